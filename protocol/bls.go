@@ -43,14 +43,15 @@ type aggregateKey struct {
 // voteKeys holds a member set's validated BLS public keys.
 type voteKeys struct {
 	keys []*blst.P2Affine
-	sum  *blst.P2
+	// getSum adds all keys at its first call, which most retired member sets never get.
+	getSum func() *blst.P2
 	// lastVerified is the key of the latest valid signature by a majority. The
 	// next certificate reuses it if it has the same signers.
 	lastVerified atomic.Pointer[aggregateKey]
 }
 
 func newVoteKeys(keys []*blst.P2Affine) *voteKeys {
-	return &voteKeys{keys: keys, sum: blst.P2AffinesAdd(keys)}
+	return &voteKeys{keys: keys, getSum: sync.OnceValue(func() *blst.P2 { return blst.P2AffinesAdd(keys) })}
 }
 
 func (v *voteKeys) isMajority(signers Bitmap) bool { return signers.CountMembers() > len(v.keys)/2 }
@@ -70,7 +71,7 @@ func (v *voteKeys) sumKeys(signers Bitmap) *blst.P2Affine {
 		sum = blst.P2AffinesAdd(selected)
 	}
 	if isMajority {
-		sum = v.sum.Sub(sum)
+		sum = v.getSum().Sub(sum)
 	}
 	return sum.ToAffine()
 }

@@ -1,9 +1,9 @@
 package protocol
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"laketon.example/laketon/protocol/codec"
@@ -101,10 +101,9 @@ func (v *Verifier) buildUpdatedSet(update *SetUpdate) *MemberSet {
 		Number: update.Number, PreviousHash: v.MemberSetHash, ChangeCounter: update.ChangeCounter, NextMemberID: update.NextMemberID,
 		Parameters: update.Parameters, Reinstated: update.Reinstated, Members: make([]Member, 0, len(members)),
 	}
-	for _, member := range members {
-		next.Members = append(next.Members, *member)
+	for _, id := range slices.Sorted(maps.Keys(members)) {
+		next.Members = append(next.Members, *members[id])
 	}
-	slices.SortFunc(next.Members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
 	return next
 }
 

@@ -19,6 +19,7 @@ import (
 	"laketon.example/laketon/client"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
+	"laketon.example/laketon/internal/handoverlog"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )
@@ -161,6 +162,9 @@ func (run *devnetRun) prepareDirectory(ctx context.Context, parameters protocol.
 	manifest, err := devnet.BuildManifest(run.directory, executable, "run")
 	if err == nil && !isNew {
 		err = run.checkReuse(genesis, manifest)
+	}
+	if err == nil {
+		err = handoverlog.RecordValidatedGenesis(genesis, manifest.ListConfigFiles())
 	}
 	return manifest, trust, err
 }

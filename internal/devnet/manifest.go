@@ -76,6 +76,15 @@ func (manifest *Manifest) ListAPIURLs() []string {
 	return urls
 }
 
+// ListConfigFiles returns each member's configuration file.
+func (manifest *Manifest) ListConfigFiles() []string {
+	files := make([]string, len(manifest.Members))
+	for index, member := range manifest.Members {
+		files[index] = member.ConfigFile
+	}
+	return files
+}
+
 // ListAddresses returns each member's endpoints.
 func (manifest *Manifest) ListAddresses() []Addresses {
 	addresses := make([]Addresses, len(manifest.Members))

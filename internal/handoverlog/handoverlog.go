@@ -3,7 +3,8 @@
 // A record is a four-byte big-endian length and the canonical encoding of a
 // [protocol.Handover], which carries the format version. Handovers verify by
 // themselves, so the file needs no checksum. Whatever follows a torn or damaged
-// record is discarded, and the node fetches it again.
+// record is discarded, and the node fetches it again. A validation record beside
+// the file saves a start from verifying again what an earlier run has verified.
 package handoverlog
 
 import (
@@ -16,8 +17,10 @@ import (
 	"sync"
 
 	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
+	"laketon.example/laketon/protocol/document"
 )
 
 // FileName is the log's name inside the data directory.
@@ -54,6 +57,8 @@ func decodeRecords(content []byte) (handovers []*protocol.Handover) {
 type Log struct {
 	directory string
 	trust     *protocol.TrustStore
+	// validationKey is nil if the log keeps no validation record.
+	validationKey *validationKey
 
 	mutex sync.Mutex
 	// The first recordCount handovers are durable, and take size bytes.
@@ -67,15 +72,58 @@ func Open(dataDirectory string, trust *protocol.TrustStore) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	log := &Log{directory: dataDirectory, trust: trust}
-	for _, handover := range handovers {
-		// An invalid or repeated handover adds nothing, and ends the usable part of the file.
-		if _, _ = trust.AddHandover(handover); len(trust.ListHandovers()) == log.recordCount {
-			break
-		}
-		log.recordCount, log.size = log.recordCount+1, log.size+int64(len(appendRecord(nil, handover)))
+	return newLog(dataDirectory, trust, handovers, 0), nil
+}
+
+// OpenWithGenesis returns the log of the member that configuration describes, with a trust store that holds genesis
+// and the stored handovers. It validates those of them that the member's validation record does not cover.
+func OpenWithGenesis(configuration *config.Config, genesis *document.Genesis) (*Log, *protocol.TrustStore, error) {
+	directory := configuration.DataDirectory
+	key, err := loadValidationKey(configuration.KeyFile, computeGenesisDigest(genesis))
+	if err != nil {
+		return nil, nil, err
 	}
-	return log, nil
+	handovers, err := Read(directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	var trust *protocol.TrustStore
+	validated, isRecorded := key.findValidated(directory, handovers)
+	if isRecorded {
+		trust, err = protocol.RestoreTrustStore(genesis.GetDecoded(), validated)
+	} else {
+		trust, err = genesis.NewTrustStore()
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", configuration.GenesisFile, err)
+	}
+	log := newLog(directory, trust, handovers, len(trust.ListHandovers()))
+	if log.validationKey = key; !isRecorded || log.recordCount > len(validated) {
+		log.saveValidationRecord()
+	}
+	return log, trust, nil
+}
+
+// newLog adds the stored handovers to trust, which holds the first trustedCount of them.
+func newLog(directory string, trust *protocol.TrustStore, handovers []*protocol.Handover, trustedCount int) *Log {
+	log := &Log{directory: directory, trust: trust}
+	for index, handover := range handovers {
+		if index >= trustedCount {
+			// An invalid or repeated handover adds nothing, and ends the usable part of the file.
+			if _, _ = trust.AddHandover(handover); len(trust.ListHandovers()) == index {
+				break
+			}
+		}
+		log.recordCount, log.size = index+1, log.size+int64(len(appendRecord(nil, handover)))
+	}
+	return log
+}
+
+func (log *Log) saveValidationRecord() {
+	if log.validationKey != nil {
+		// After an error, the next start only takes longer.
+		_ = log.validationKey.saveRecord(log.directory, log.trust.ListHandovers()[:log.recordCount])
+	}
 }
 
 // Sync returns nil once every handover of the trust store is durable. It may be retried after an error.
@@ -102,5 +150,6 @@ func (log *Log) Sync() error {
 		return fmt.Errorf("store handovers: %w", err)
 	}
 	log.recordCount, log.size = log.recordCount+len(added), log.size+int64(len(content))
+	log.saveValidationRecord()
 	return nil
 }

@@ -49,13 +49,3 @@ func TestRepairTornOrDamagedRecord(t *testing.T) {
 		}
 	}
 }
-
-func BenchmarkOpenTenHandoversOf300Members(b *testing.B) {
-	directory := b.TempDir()
-	network := writeLog(b, directory, 300, 10)
-	for b.Loop() {
-		_, err := Open(directory, protocol.NewTrustStoreWithVerifier(network.Genesis, network.Verifier))
-		require.NoError(b, err)
-	}
-	b.ReportMetric(float64(len(appendRecord(nil, network.Trust.ListHandovers()[0]))), "bytes/handover")
-}

@@ -81,10 +81,10 @@ func (n *node) findSelfInTrustStore(lowestNumber uint32) bool {
 
 // loadIdentity reads the genesis and the stored handovers, and finds the member whose keys are in the key file.
 func (n *node) loadIdentity() (err error) {
-	if n.genesis, n.trust, err = config.LoadTrustStore(n.config.GenesisFile); err != nil {
+	if n.genesis, err = config.LoadGenesis(n.config.GenesisFile); err != nil {
 		return err
 	}
-	if n.handovers, err = handoverlog.Open(n.config.DataDirectory, n.trust); err != nil {
+	if n.handovers, n.trust, err = handoverlog.OpenWithGenesis(n.config, n.genesis); err != nil {
 		return err
 	}
 	if err := n.loadKeyFile(); err != nil || n.findSelfInTrustStore(0) {

@@ -7,7 +7,6 @@ import (
 	blst "github.com/supranational/blst/bindings/go"
 
 	"laketon.example/laketon/internal/adversary"
-	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/transport"
@@ -40,7 +39,7 @@ type liar struct {
 }
 
 func newLiar(m *member, handler transport.Handler) (*liar, error) {
-	_, trust, err := config.LoadTrustStore(m.config.GenesisFile)
+	trust, err := protocol.RestoreTrustStore(m.genesis, nil) // The node has validated the genesis.
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
+	"laketon.example/laketon/internal/handoverlog"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/load"
 	"laketon.example/laketon/internal/lab/scenario"
@@ -84,8 +85,15 @@ func RunPlan(ctx context.Context, options Options) (err error) {
 	if err := r.prepareDirectory(!lastWriteAt.IsZero()); err != nil {
 		return err
 	}
-	if _, r.trust, err = config.LoadTrustStore(r.getGenesisFile()); err != nil {
+	genesis, trust, err := config.LoadTrustStore(r.getGenesisFile())
+	if err != nil {
 		return err
+	}
+	// After a power loss, the members validate for themselves whatever their disks have lost.
+	if r.trust = trust; lastWriteAt.IsZero() {
+		if err := handoverlog.RecordValidatedGenesis(genesis, r.cluster.Manifest.ListConfigFiles()); err != nil {
+			return err
+		}
 	}
 	if r.history, err = history.CreateWriter(r.getHistoryDirectory(), "runner"); err != nil {
 		return err
