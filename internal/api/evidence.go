@@ -47,6 +47,13 @@ func (server *Server) ListAccused() []protocol.MemberID {
 	return server.evidence.listAccusedLocked()
 }
 
+// IsAccused reports whether the node holds a proof against id.
+func (server *Server) IsAccused(id protocol.MemberID) bool {
+	server.evidence.mutex.Lock()
+	defer server.evidence.mutex.Unlock()
+	return server.evidence.proofs[id] != nil
+}
+
 func (table *evidenceTable) listAccusedLocked() []protocol.MemberID {
 	return append([]protocol.MemberID{}, slices.Sorted(maps.Keys(table.proofs))...)
 }

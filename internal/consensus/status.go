@@ -55,7 +55,11 @@ type Status struct {
 	IsCatchingUp bool
 	// LeaderlessReason is set while the current round has outlasted its slot.
 	LeaderlessReason Reason
+	// IsRoundActive is set while votes are being exchanged, except in a stall of more than activeRoundLimit periods.
+	IsRoundActive bool
 }
+
+const activeRoundLimit = 2
 
 // GetStatus returns the state after the latest Advance.
 func (e *Engine) GetStatus() Status {
@@ -67,6 +71,9 @@ func (e *Engine) GetStatus() Status {
 		Batch:        e.chain.head.header.Batch,
 		Coordinator:  e.getCoordinator(e.round.number),
 		IsCatchingUp: isBehind || e.isPendingRoundOpen(),
+	}
+	if e.batch.isSlotOpen || e.round.timers.isSkipDue {
+		status.IsRoundActive = e.now.Monotonic < e.batch.slotStart+e.scalePeriod(activeRoundLimit)
 	}
 	if e.round.timers.isReported {
 		status.LeaderlessReason = e.findLeaderlessReason()

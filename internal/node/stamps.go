@@ -37,7 +37,7 @@ func (n *node) startStamps() error {
 		stamp.Output
 		dueAt time.Time
 	}
-	outputs := make(chan delayedOutput, stampQueueLength)
+	outputs, proofs := make(chan delayedOutput, stampQueueLength), make(chan delayedOutput, stampQueueLength)
 	n.hooks.onActions = append(n.hooks.onActions, func(_ consensus.Instant, actions *consensus.Actions) {
 		if len(actions.Commits) == 0 {
 			return
@@ -48,6 +48,10 @@ func (n *node) startStamps() error {
 		}
 	})
 	n.hooks.onMessage = append(n.hooks.onMessage, func(from protocol.MemberID, message *wire.Message) bool {
+		// A proven cheater's claim to have been left out would cost every node a reply in each batch.
+		if _, isRequest := message.Body.(*wire.CarryRequest); isRequest && n.server.IsAccused(from) {
+			return true
+		}
 		output, isConsumed := n.stamps.HandleMessage(from, message.Body)
 		n.performStampOutput(output)
 		return isConsumed
@@ -60,8 +64,21 @@ func (n *node) startStamps() error {
 			case output := <-outputs:
 				sleepContext(ctx, time.Until(output.dueAt))
 				n.performStampOutput(output.Output)
-				if len(output.Proofs) > 0 && sleepContext(ctx, time.Until(output.dueAt.Add(n.getPeriod()/proofDelayDivisor))) {
-					n.performStampOutput(stamp.Output{Sends: output.Proofs})
+				if len(output.Proofs) > 0 {
+					trySend(proofs, delayedOutput{stamp.Output{Sends: output.Proofs}, output.dueAt.Add(n.getPeriod() / proofDelayDivisor)})
+				}
+			}
+		}
+	}, func(ctx context.Context) {
+		for pace := n.newPacer(); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case output := <-proofs:
+				sleepContext(ctx, time.Until(output.dueAt))
+				for _, send := range output.Sends {
+					pace.yieldToVoting(ctx)
+					n.sendMessage(&wire.Message{Body: send.Body}, send.To)
 				}
 			}
 		}

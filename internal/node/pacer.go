@@ -1,0 +1,51 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// After pieceLength of work a task sleeps for piecePause, so that a node with one thread polls its sockets.
+	pieceLength = time.Millisecond
+	piecePause  = 200 * time.Microsecond
+	// roundPollCount is how often in a period a waiting task checks whether the round has ended.
+	roundPollCount = 16
+	// A task waits for rounds at most maxWaitShare of the time, and maxWaitPeriodCount periods
+	// at once, so that a slow coordinator cannot starve it.
+	maxWaitShare       = 0.75
+	maxWaitPeriodCount = 2
+)
+
+// pacer keeps the work of one background task from delaying votes. It follows
+// the engine instead of the clock, because a retry falls into the middle of a slot.
+type pacer struct {
+	node           *node
+	polls          *rate.Limiter
+	pollInterval   time.Duration
+	pieceStartedAt time.Time
+}
+
+func (n *node) newPacer() *pacer {
+	pollInterval := n.getPeriod() / roundPollCount
+	return &pacer{node: n, pollInterval: pollInterval, polls: rate.NewLimiter(maxWaitShare*rate.Every(pollInterval), maxWaitPeriodCount*roundPollCount)}
+}
+
+// yieldToVoting is called before each small unit of work. It reports whether ctx is still alive.
+func (p *pacer) yieldToVoting(ctx context.Context) bool {
+	elapsed := time.Since(p.pieceStartedAt)
+	if elapsed < pieceLength {
+		return true
+	}
+	// A longer interval means that the task was idle.
+	if elapsed < p.pollInterval {
+		sleepContext(ctx, piecePause)
+	}
+	for p.node.status.Load().IsRoundActive && p.polls.Allow() && sleepContext(ctx, p.pollInterval) {
+		continue
+	}
+	p.pieceStartedAt = time.Now()
+	return ctx.Err() == nil
+}
