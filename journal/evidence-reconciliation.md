@@ -97,8 +97,15 @@ such a partition every node always has a new claim, so the cluster sends its ful
 
 A wrong guess about the tests: the first lab runs could end with no conflict at all, because a vote for a lying coordinator bypassed every behaviour.
 
-## Unexplained failure
+## A restart that no peer noticed
 
-Of simulator seeds 1 to 10,000, one fails: `go test ./internal/sim -run TestSeeds -seed 3684 -seeds 1`. With four members, a liar that makes conflicting
-proposals, and replaced disks, one honest member has no proof after 10 s. It is not yet known whether a replaced disk took one half of the conflict, which the
-check should then excuse, or whether the reconciliation has a gap.
+Of simulator seeds 1 to 10,000, seed 3684 failed: one of four members had no proof after 10 s. The guess was that a replaced disk had taken one half of the conflict and
+that the check should excuse it. That was wrong. A trace of the frames showed that all three honest members had the proof at 2.4 s. At 11.3 s one of them restarted from an
+old backup within 11 ms, and no frame was ever sent to it again.
+
+A node repeats its status when a link comes up, and the links reported only the *number* of a peer's processes, which had stayed at 1. The new process sent nothing
+either, since it had nothing to announce. The real transport had the same gap, and a wider one: after a power loss no connection is closed, so the new process links while the dead
+one still counts, which on an idle link lasts one to two minutes.
+
+The transport now also reports that one process has replaced another. A greeting from each new process would have worked too, at a frame for every pair of nodes in a healthy start.
+`TestProofsReturnToAProcessThatReplacesAnotherWithoutALinkOutage` and `TestRemoveStaleLinkWithoutReportingSecondProcess` cover the two sides. The check is unchanged.

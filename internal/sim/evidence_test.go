@@ -42,3 +42,20 @@ func TestEveryCheatInAPartitionIsProvedAndConvicted(t *testing.T) {
 		})
 	}
 }
+
+func TestProofsReturnToAProcessThatReplacesAnotherWithoutALinkOutage(t *testing.T) {
+	scenario := NewHealthyScenario(1, 4)
+	scenario.LiarCount, scenario.LyingCoordinatorCount, scenario.AreProofsShared = 1, new(0), true
+	s := startCluster(t, scenario)
+	liar, restarted := s.listMembers(func(m *member) bool { return m.isLiar })[0], s.listMembers((*member).isHonest)[0]
+	require.NoError(t, liar.processes[0].liar.SetBehaviours([]string{"many_conflicting_votes"}))
+	s.runFor(20 * time.Second)
+	require.True(t, restarted.processes[0].evidence.accused[liar.id])
+
+	restarted.stop(true)
+	restarted.disk.evidence = evidenceDisk{}
+	restarted.start()
+	// The timeout is short, because the claim of a late seal would also carry the status.
+	require.True(t, s.runUntil(s.getPeriod(), func() bool { return restarted.processes[0].evidence.accused[liar.id] }))
+	requireNoViolation(t, s)
+}

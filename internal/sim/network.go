@@ -69,6 +69,12 @@ func (p *process) refreshLinks() {
 	}
 }
 
+// linkState holds what the transport reports: a change of the count, or the replacement of a process.
+type linkState struct {
+	processCount int
+	first        *process
+}
+
 func (p *process) refreshLink(other *member) {
 	count := len(other.processes)
 	for _, active := range p.simulation.network.filters {
@@ -76,8 +82,12 @@ func (p *process) refreshLink(other *member) {
 			count = 0
 		}
 	}
-	if other != p.member && count != p.linkCounts[other.id] {
-		p.linkCounts[other.id] = count
+	state := linkState{processCount: count}
+	if count > 0 {
+		state.first = other.processes[0]
+	}
+	if other != p.member && state != p.linkStates[other.id] {
+		p.linkStates[other.id] = state
 		p.postEvent(func(now consensus.Instant) {
 			p.engine.HandleLinkState(now, other.id, count)
 			p.evidence.handleLinkState(other.id, count)

@@ -46,8 +46,8 @@ type process struct {
 
 	// signQueue[0] is being written.
 	signQueue []func()
-	// linkCounts holds, by member id, the process counts that the engine was given.
-	linkCounts          []int
+	// linkStates holds, by member id, the states that the engine was given.
+	linkStates          []linkState
 	isCheckpointPending bool
 	hasLogFailed        bool
 	status              consensus.Status
@@ -57,7 +57,7 @@ type process struct {
 func (m *member) startProcess(storage *disk) *process {
 	s := m.simulation
 	s.recordEvent("start", m.id, nil)
-	p := &process{member: m, storage: storage, startedAt: s.now, linkCounts: make([]int, len(s.members))}
+	p := &process{member: m, storage: storage, startedAt: s.now, linkStates: make([]linkState, len(s.members))}
 	p.signer = m.openSigner(storage)
 	if p.signer.IsLost() && !m.isFaulty() {
 		s.reportViolation(PropertyDurability, "member=%d lost its vote log on an intact disk", m.id)

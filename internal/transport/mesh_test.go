@@ -125,8 +125,8 @@ func TestRemoveStaleLinkWithoutReportingSecondProcess(t *testing.T) {
 	_, err := stale.Read(make([]byte, 1))
 	require.NoError(t, err, "expected a probe on the stale link")
 	require.NoError(t, stale.Close())
-	waitUntil(t, func() bool { return len(nodes[0].getLinks(1)) == 1 })
-	require.Equal(t, []int{1}, nodes[0].getStates(1))
+	waitUntil(t, func() bool { return len(nodes[0].getLinks(1)) == 1 && len(nodes[0].getStates(1)) > 1 })
+	require.Equal(t, []int{1, 1}, nodes[0].getStates(1), "expected a report of the replacement")
 }
 
 func TestReplaceLinkThatOnlyOneEndLost(t *testing.T) {

@@ -50,8 +50,14 @@ type peerState struct {
 	stopDialer        context.CancelFunc
 	unstableLinkCount int
 
-	reportMutex          sync.Mutex
-	reportedProcessCount int
+	reportMutex   sync.Mutex
+	reportedState linkState
+}
+
+// linkState is what the Handler is told of a peer. instanceID is that of the process that was linked first.
+type linkState struct {
+	processCount int
+	instanceID   uint64
 }
 
 func (p *peerState) hasKey(identityKey [32]byte) bool {
@@ -60,14 +66,17 @@ func (p *peerState) hasKey(identityKey [32]byte) bool {
 
 func (p *peerState) getAllLinksLocked() []*link { return slices.Concat(p.links.load(), p.retiredLinks) }
 
-// countProcesses does not count a second process until the first has responded to a probe, because the link of a
+// getLinkState does not count a second process until the first has responded to a probe, because the link of a
 // process that lost power looks alive until something is sent on it.
-func (p *peerState) countProcesses() int {
+func (p *peerState) getLinkState() linkState {
 	links := p.links.load()
-	if slices.ContainsFunc(links, func(l *link) bool { return l.isUnconfirmed.Load() }) {
-		return 1
+	if len(links) == 0 {
+		return linkState{}
 	}
-	return len(links)
+	if slices.ContainsFunc(links, func(l *link) bool { return l.isUnconfirmed.Load() }) {
+		return linkState{1, links[0].InstanceID}
+	}
+	return linkState{len(links), links[0].InstanceID}
 }
 
 // addLink adds an authenticated link to its peer and starts its reader.
@@ -160,12 +169,12 @@ func (m *Mesh) removeLink(removed *link, cause error) {
 	m.restartDialerLocked(peer, delay)
 }
 
-// reportLinkState calls the Handler if the process count of peer has changed.
+// reportLinkState calls the Handler if the process count of peer has changed, or one process has replaced another.
 func (m *Mesh) reportLinkState(peer *peerState) {
 	peer.reportMutex.Lock()
 	defer peer.reportMutex.Unlock()
-	if count := peer.countProcesses(); count != peer.reportedProcessCount && m.lifetime.Err() == nil {
-		peer.reportedProcessCount = count
-		m.config.Handler.HandleLinkState(peer.id, count)
+	if state := peer.getLinkState(); state != peer.reportedState && m.lifetime.Err() == nil {
+		peer.reportedState = state
+		m.config.Handler.HandleLinkState(peer.id, state.processCount)
 	}
 }

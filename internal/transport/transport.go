@@ -48,7 +48,7 @@ type Handler interface {
 	// HandleFrame is called concurrently from the goroutines of the links. The callee owns payload.
 	HandleFrame(from PeerID, lane Lane, payload []byte)
 	// HandleLinkState reports the number of distinct live processes linked under the key of peer: 0 (down), 1 or 2.
-	// Calls for one peer are serialized, and consecutive calls differ in processCount.
+	// Calls for one peer are serialized. A call repeats processCount if a new process has replaced the previous one.
 	HandleLinkState(peer PeerID, processCount int)
 }
 
