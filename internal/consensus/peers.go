@@ -38,8 +38,11 @@ type peer struct {
 	ignoreClaimsUntil time.Duration
 	// acceptChainsUntil limits catch-up data to peers that were asked for it.
 	acceptChainsUntil time.Duration
-	// pushAllUntil and pushCommitsUntil are the peer's subscriptions.
-	pushAllUntil, pushCommitsUntil time.Duration
+	// The peer is pushed the certificates of awaitedRound, and all leader certificates until pushCommitsUntil.
+	awaitedRound     uint64
+	pushCommitsUntil time.Duration
+	// requestedUntil advances with each request that is answered.
+	requestedUntil time.Duration
 	// servedUntil advances with each certificate that the peer is sent on request.
 	servedUntil time.Duration
 }
@@ -130,6 +133,23 @@ func (e *Engine) isOffender(entry *peer) bool { return e.now.Monotonic < entry.o
 
 func (e *Engine) markOffender(entry *peer) {
 	entry.offenderUntil = e.now.Monotonic + e.scalePeriod(offenderPenalty)
+}
+
+// A member answers about requestRate requests in a period, divided evenly among the
+// members, but at least minRequestRate of each. Replies are what makes a flood expensive.
+const (
+	requestRate    = 512
+	minRequestRate = 4
+)
+
+// admitRequest reports whether a request of sender is within its share.
+func (e *Engine) admitRequest(sender *peer) bool {
+	if e.isOffender(sender) || sender.requestedUntil >= e.now.Monotonic+e.scalePeriod(1) {
+		return false
+	}
+	share := max(minRequestRate, requestRate/len(e.peers.members))
+	sender.requestedUntil = max(sender.requestedUntil, e.now.Monotonic) + e.scalePeriod(1/float64(share))
+	return true
 }
 
 // samplePeers returns up to count random linked peers, other than offenders, that satisfy isEligible.

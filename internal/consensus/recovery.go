@@ -120,6 +120,9 @@ func (e *Engine) askNewLink(entry *peer) {
 func (e *Engine) handleRecoveryRequest(sender *peer, request *wire.RecoveryRequest) {
 	sender.probe = &request.Probe
 	e.returnProbe(sender, request.Probe)
+	if !e.admitRequest(sender) {
+		return
+	}
 	reply := &wire.RecoveryReply{Nonce: request.Nonce, IsPastHorizon: e.recovery.isPast}
 	if sender.latestVote != nil {
 		reply.LatestStatement = sender.latestVote.BuildSigned(e.verifier, sender.index)

@@ -197,8 +197,8 @@ func (e *Engine) acceptCertificate(certificate *wire.Certificate) {
 	}
 	if certificate.Type == protocol.TypeCommit {
 		e.applyStoredCommits()
-	} else {
-		e.pushCertificate(certificate)
+	} else if certificate.Type == protocol.TypePrepare {
+		e.pushPrepared(certificate)
 	}
 }
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"time"
 
 	"laketon.example/laketon/internal/wire"
@@ -20,7 +21,8 @@ const (
 	claimSampleSize = 2
 	// emptyClaimRate is how many claims that bring nothing are followed up in a period, for all members together.
 	emptyClaimRate = 16
-	// lateSampleSize is how many peers are asked for a late certificate on each retry.
+	// lateSampleSize is how many peers are asked for a late certificate on each retry. The first
+	// request goes to half as many: all members send it at once if the round has failed.
 	lateSampleSize = 6
 	// servedCertificateRate is how many certificates one peer may request in a period.
 	servedCertificateRate = 64
@@ -92,8 +94,12 @@ func (e *Engine) requestLateCertificates(allowed justification) {
 	coordinator := e.peers.getPeer(e.getCoordinator(e.round.number))
 	// Only relays push what they obtain later. Every third retry asks any members, in case all relays are faulty.
 	self, isRelayOnly := e.peers.getPeer(e.config.Self), e.round.timers.requestCount%3 != 0
-	receivers := e.samplePeers(lateSampleSize, func(entry *peer) bool {
-		return isMember(entry) && entry != coordinator && (!isRelayOnly || e.peers.isRelay(entry, self))
+	sampleSize := lateSampleSize
+	if e.round.timers.requestCount == 1 && !request.IsSubscription {
+		sampleSize /= 2
+	}
+	receivers := e.samplePeers(sampleSize, func(entry *peer) bool {
+		return isMember(entry) && entry != coordinator && !e.isConvicted(entry.id) && (!isRelayOnly || e.peers.isRelay(entry, self))
 	})
 	if !allowed.canExtend && coordinator.id != e.config.Self {
 		receivers = append(receivers, coordinator)
@@ -117,7 +123,7 @@ func (e *Engine) requestSync(request *wire.SyncRequest, receivers ...*peer) {
 
 func (e *Engine) handleSyncRequest(sender *peer, progress wire.Progress, request *wire.SyncRequest) {
 	if e.peers.isRelay(e.peers.getPeer(e.config.Self), sender) {
-		sender.pushAllUntil = e.now.Monotonic + e.scalePeriod(1)
+		sender.awaitedRound = cmp.Or(request.MissingRound, progress.Round)
 		if request.IsSubscription {
 			sender.pushCommitsUntil = e.now.Monotonic + e.scalePeriod(subscriptionLength)
 		}
@@ -128,7 +134,7 @@ func (e *Engine) handleSyncRequest(sender *peer, progress wire.Progress, request
 // serveChain sends receiver the result of buildChain, unless receiver has used up
 // its share. A request is far smaller than its response.
 func (e *Engine) serveChain(receiver *peer, buildChain func() *wire.Chain) {
-	if receiver.servedUntil > e.now.Monotonic+e.scalePeriod(1) {
+	if receiver.servedUntil > e.now.Monotonic+e.scalePeriod(1) || !e.admitRequest(receiver) {
 		return
 	}
 	chain := buildChain()
@@ -168,18 +174,22 @@ func (e *Engine) handleChain(sender *peer, chain *wire.Chain) {
 
 func (e *Engine) pushCommit(certificate *protocol.LeaderCertificate) {
 	e.pushChain(&wire.Chain{Commits: []protocol.LeaderCertificate{*certificate}},
-		func(entry *peer) time.Duration { return max(entry.pushAllUntil, entry.pushCommitsUntil) })
+		func(entry *peer) bool {
+			return entry.awaitedRound == certificate.VoteRound || e.now.Monotonic < entry.pushCommitsUntil
+		})
 }
 
-func (e *Engine) pushCertificate(certificate *wire.Certificate) {
+// pushPrepared serves only the members that asked for the round. Those that asked in a
+// failed round receive nothing, because pushes would outnumber the retry's own messages.
+func (e *Engine) pushPrepared(certificate *wire.Certificate) {
 	e.pushChain(&wire.Chain{Certificates: []wire.Certificate{*certificate}},
-		func(entry *peer) time.Duration { return entry.pushAllUntil })
+		func(entry *peer) bool { return entry.awaitedRound == certificate.Round })
 }
 
-func (e *Engine) pushChain(chain *wire.Chain, getSubscriptionEnd func(*peer) time.Duration) {
+func (e *Engine) pushChain(chain *wire.Chain, isSubscriber func(*peer) bool) {
 	var subscribers []protocol.MemberID
 	for _, entry := range e.peers.ordered {
-		if e.now.Monotonic < getSubscriptionEnd(entry) {
+		if isSubscriber(entry) && !e.isOffender(entry) {
 			subscribers = append(subscribers, entry.id)
 		}
 	}
@@ -202,7 +212,7 @@ func (e *Engine) handleStatus(sender *peer, progress wire.Progress, status *wire
 	own := e.getProgress()
 	if held := e.chain.findBatch(progress.Batch); held != nil && held.hash != status.HeaderHash && !e.isOffender(sender) {
 		e.requestSync(&wire.SyncRequest{AfterBatch: progress.Batch - 1}, sender)
-	} else if own.IsAhead(progress) && !progress.IsAhead(own) {
+	} else if own.IsAhead(progress) && !progress.IsAhead(own) && e.admitRequest(sender) {
 		e.sendMessage(e.buildStatus(), sender.id)
 	}
 }

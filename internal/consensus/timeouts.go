@@ -211,11 +211,11 @@ func (e *Engine) isRoundFutile() bool {
 	return !e.isUp(coordinator) && e.countLinkedMembers() >= e.verifier.QuorumSize
 }
 
-// listSkipCollectors returns the first count linked members that coordinate after round.
+// listSkipCollectors returns the first count linked and unconvicted members that coordinate after round.
 func (e *Engine) listSkipCollectors(round uint64, count int) []protocol.MemberID {
 	var collectors []protocol.MemberID
 	for offset := 1; offset <= len(e.batch.order) && len(collectors) < count; offset++ {
-		if id := e.getCoordinator(round + uint64(offset)); e.isUp(e.peers.getPeer(id)) {
+		if id := e.getCoordinator(round + uint64(offset)); e.isUp(e.peers.getPeer(id)) && !e.isConvicted(id) {
 			collectors = append(collectors, id)
 		}
 	}
