@@ -68,8 +68,25 @@ func parseTree(content []byte) (tree map[string]any) {
 	return requireValue(tree, err)
 }
 
-// mutateDocument returns content with one random change, half of the time in a field "encoded".
+// textFragments are what two JSON or UTF-8 parsers are most likely to read differently.
+var textFragments = []string{
+	"", " ", "\r\n", "\v", "\x00", "\x7f", "\u00a0", "\u2028", "\ufeff", "\xff", "\xc0\xa0", "\xed\xa0\x80", `\`, `\/`, `\u0030`, `\ud800`, `\u00`, `\x30`,
+	`"`, "'", ",", ":", "[", "]", "{", "}", "0", "-", "+", ".", "e0", "E+0", "null", "//", "/**/",
+}
+
+// mutateText inserts a fragment near a delimiter of content, possibly in place of one byte.
+func (b *corpusBuilder) mutateText(content []byte) (description string, mutant []byte) {
+	start := b.random.IntN(len(content))
+	start = min(start+bytes.IndexAny(content[start:], `",:[]{}`)+b.random.IntN(3), len(content))
+	end, fragment := min(start+b.random.IntN(2), len(content)), textFragments[b.random.IntN(len(textFragments))]
+	return fmt.Sprintf("bytes %d to %d replaced by %q", start, end, fragment), slices.Concat(content[:start], []byte(fragment), content[end:])
+}
+
+// mutateDocument returns content with one random change: to its text, to a field "encoded", or to another field.
 func (b *corpusBuilder) mutateDocument(content []byte) (description string, mutant []byte) {
+	if b.random.IntN(4) == 0 {
+		return b.mutateText(content)
+	}
 	tree := parseTree(content)
 	fields := listFields("", tree)
 	encodedFields := slices.DeleteFunc(slices.Clone(fields), func(f field) bool { return f.key != "encoded" })

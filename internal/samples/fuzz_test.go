@@ -1,0 +1,33 @@
+package samples
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/protocol/document"
+)
+
+// FuzzVerifyEncoded changes the canonical bytes of a document and derives its
+// readable fields from them, so that only the signatures and paths can refuse it.
+func FuzzVerifyEncoded(f *testing.F) {
+	history := BuildHistory(32)
+	documents := history.BuildDocuments()
+	var signedSummaries []string
+	for _, name := range listSortedKeys(documents) {
+		var fields struct{ Encoded document.HexBytes }
+		content := document.Encode(documents[name])
+		if require.NoError(f, json.Unmarshal(content, &fields)); len(fields.Encoded) > 0 {
+			f.Add([]byte(fields.Encoded))
+			signedSummaries = append(signedSummaries, requireValue(document.Verify(history.Trust, content)).Summary)
+		}
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if rendered := history.renderEncoded(encoded); rendered != nil {
+			if result, err := document.Verify(history.Trust, document.Encode(rendered)); err == nil {
+				require.Contains(t, signedSummaries, result.Summary)
+			}
+		}
+	})
+}
