@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"laketon.example/laketon/internal/fairshare"
 	"laketon.example/laketon/protocol/document"
 )
 
@@ -154,6 +155,9 @@ func (server *Server) serveLookup(response http.ResponseWriter, request *http.Re
 			return err
 		}
 		result := lookUp(status, query)
+		if result.isProvisional && fairshare.IsRevoked(ctx) {
+			return errRevoked
+		}
 		if !result.isProvisional || ctx.Err() != nil {
 			if result.err == nil {
 				server.writeJSON(response, result.body)
@@ -161,10 +165,12 @@ func (server *Server) serveLookup(response http.ResponseWriter, request *http.Re
 			return result.err
 		}
 		if !isWaiting {
-			if !server.waitingRequests.TryAcquire(1) {
-				return newProblem(document.ProblemOverloaded, "the limit of %d waiting requests is reached", server.config.Limits.MaxWaitingRequests)
+			lease, err := server.waitingRequests.acquireLease(ctx, request, 1)
+			if err != nil {
+				return err
 			}
-			defer server.waitingRequests.Release(1)
+			defer lease.Release()
+			ctx = lease.Context
 			server.extendWriteDeadline(response, wait)
 		}
 		select {

@@ -1,9 +1,11 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"laketon.example/laketon/protocol/document"
@@ -12,6 +14,9 @@ import (
 // heartbeatInterval is the period of the comment that an idle stream carries,
 // so that proxies keep it open and a dead connection is detected.
 const heartbeatInterval = 5 * time.Second
+
+// coalescedSize is the size up to which a stream that is behind joins the events of several batches into one write.
+const coalescedSize = 32 << 10
 
 var heartbeatComment = []byte(":\n\n")
 
@@ -86,10 +91,11 @@ func (server *Server) handleEvents(response http.ResponseWriter, request *http.R
 			return err
 		}
 	}
-	if !server.subscribers.TryAcquire(1) {
-		return newProblem(document.ProblemOverloaded, "the limit of %d event streams is reached", server.config.Limits.MaxSubscribers)
+	lease, err := server.subscribers.acquireLease(request.Context(), request, 1)
+	if err != nil {
+		return err
 	}
-	defer server.subscribers.Release(1)
+	defer lease.Release()
 
 	s := &subscriber{server: server, response: response, nextBatch: firstBatch}
 	if firstBatch == 0 {
@@ -100,25 +106,25 @@ func (server *Server) handleEvents(response http.ResponseWriter, request *http.R
 	if request.Method == http.MethodHead {
 		return nil
 	}
-	if err := s.streamEvents(request); err != nil && !errors.Is(err, errDisconnected) {
+	if err := s.streamEvents(lease.Context); err != nil && !errors.Is(err, errDisconnected) {
 		server.config.Logger.Error("event stream failed", "batch", s.nextBatch, "error", err)
 	}
 	return nil
 }
 
-// streamEvents sends events until the request ends, a write fails or the node is forked.
-func (s *subscriber) streamEvents(request *http.Request) error {
+// streamEvents sends events until ctx ends, a write fails or the node is forked.
+func (s *subscriber) streamEvents(ctx context.Context) error {
 	heartbeats := time.NewTicker(heartbeatInterval)
 	defer heartbeats.Stop()
 	err := s.writeEvents(nil) // This sends the response header.
-	for err == nil && request.Context().Err() == nil {
+	for err == nil && ctx.Err() == nil {
 		current := s.server.feed.getSnapshot()
 		status := s.server.config.GetStatus()
 		if status.IsForked {
 			return nil
 		}
 		var events []byte
-		if events, err = s.takeEvents(current, status); err != nil {
+		if events, err = s.coalesceEvents(current, status); err != nil {
 			return err
 		}
 		if events == nil && s.retainedIndex < len(current.retainedEvents) {
@@ -132,12 +138,28 @@ func (s *subscriber) streamEvents(request *http.Request) error {
 		}
 		select {
 		case <-current.changed:
-		case <-request.Context().Done():
+		case <-ctx.Done():
 		case <-heartbeats.C:
 			err = s.writeEvents(heartbeatComment)
 		}
 	}
 	return err
+}
+
+// coalesceEvents joins the results of takeEvents while the stream is behind the latest batch. It copies none that is alone.
+func (s *subscriber) coalesceEvents(current *snapshot, status NodeStatus) ([]byte, error) {
+	events, err := s.takeEvents(current, status)
+	events = slices.Clip(events) // Other subscribers share the array.
+	for err == nil && events != nil && len(events) < coalescedSize && s.nextBatch <= s.server.history.getLatestBatch() {
+		batch := s.nextBatch
+		next, err := s.takeEvents(current, status)
+		if err != nil || next == nil {
+			s.nextBatch = batch // The events so far are sent, and the next call meets the error again.
+			break
+		}
+		events = append(events, next...)
+	}
+	return events, err
 }
 
 // takeEvents advances the position past the events that it returns. It returns nil if none is due.

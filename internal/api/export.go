@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"laketon.example/laketon/internal/archive"
@@ -26,12 +25,12 @@ const (
 
 // exportLimits is shared by the exports of one server.
 type exportLimits struct {
-	streams *semaphore.Weighted
+	streams requestLimit
 	bytes   *rate.Limiter
 }
 
 func (server *Server) addExportRoute() {
-	limits := exportLimits{semaphore.NewWeighted(maxExportCount), rate.NewLimiter(exportByteRate, exportBurstSize)}
+	limits := exportLimits{newRequestLimit(maxExportCount, "concurrent exports"), rate.NewLimiter(exportByteRate, exportBurstSize)}
 	server.addRoutes("/v1/export", routes{http.MethodGet: func(response http.ResponseWriter, request *http.Request) error {
 		return server.handleExport(response, request, limits)
 	}})
@@ -69,10 +68,11 @@ func (server *Server) handleExport(response http.ResponseWriter, request *http.R
 	if err := checkFork(status); err != nil {
 		return err
 	}
-	if !limits.streams.TryAcquire(1) {
-		return newProblem(document.ProblemOverloaded, "the limit of %d concurrent exports is reached", maxExportCount)
+	lease, err := limits.streams.acquireLease(request.Context(), request, 1)
+	if err != nil {
+		return err
 	}
-	defer limits.streams.Release(1)
+	defer lease.Release()
 	// The latest batch is fixed first, so the handovers and evidence are at least as recent.
 	source := audit.Source{History: exportHistory{server.config.Archive, server.history, server.history.getLatestBatch()}}
 	source.Handovers = server.config.Trust.ListHandovers()
@@ -94,7 +94,7 @@ func (server *Server) handleExport(response http.ResponseWriter, request *http.R
 		return nil
 	}
 	// A bundle that fails here lacks its end record, so no reader accepts it.
-	if err := export.WriteBundle(&pacedWriter{request.Context(), server, response, limits.bytes}); err != nil && !errors.Is(err, errDisconnected) {
+	if err := export.WriteBundle(&pacedWriter{lease.Context, server, response, limits.bytes}); err != nil && !errors.Is(err, errDisconnected) {
 		server.config.Logger.Error("export failed", "error", err)
 	}
 	return nil

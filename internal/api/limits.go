@@ -2,9 +2,16 @@ package api
 
 import (
 	"cmp"
+	"context"
+	"net"
+	"net/http"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
+
+	"laketon.example/laketon/internal/fairshare"
+	"laketon.example/laketon/protocol/document"
 )
 
 // Fixed limits of the server.
@@ -19,7 +26,8 @@ const (
 	shutdownTimeout = time.Second
 )
 
-// Limits bounds the resources that clients can hold. A zero field has its default.
+// Limits bounds the resources that clients can hold together. Package
+// fairshare divides each among the clients' addresses. A zero field has its default.
 type Limits struct {
 	// MaxConnections limits the open connections of Serve; a further one is
 	// closed at once. The default is 3/4 of the process's open file limit, which
@@ -50,5 +58,48 @@ func (limits Limits) applyDefaults() Limits {
 		MaxStampRequests:   cmp.Or(limits.MaxStampRequests, min(maxConnections/2, 8192)),
 		MaxStampRate:       cmp.Or(limits.MaxStampRate, 5000*int64(min(runtime.GOMAXPROCS(0), 4))),
 		WriteTimeout:       cmp.Or(limits.WriteTimeout, 10*time.Second),
+	}
+}
+
+// errRevoked answers a waiting request whose lease was revoked.
+var errRevoked = newProblem(document.ProblemOverloaded, "a limit on waiting requests is reached, and this address holds more of it than other callers")
+
+// requestLimit limits what the requests in progress hold together.
+type requestLimit struct {
+	*fairshare.Semaphore
+	// refusal is built once, because it is needed when the node is busiest.
+	refusal error
+}
+
+func newRequestLimit(limit int64, unitName string) requestLimit {
+	return requestLimit{fairshare.NewSemaphore(limit), newProblem(document.ProblemOverloaded, "the limit of %d %s is reached", limit, unitName)}
+}
+
+// acquireLease returns a lease for the caller of request. The request must end once the lease's context does.
+func (limit requestLimit) acquireLease(ctx context.Context, request *http.Request, unitCount int) (*fairshare.Lease, error) {
+	if lease := limit.TryAcquire(ctx, fairshare.ParseCaller(request.RemoteAddr), int64(unitCount)); lease != nil {
+		return lease, nil
+	}
+	return nil, limit.refusal
+}
+
+// newConnectionLimit returns an http.Server.ConnState function that keeps at most limit connections open.
+func newConnectionLimit(limit int64) func(net.Conn, http.ConnState) {
+	semaphore := fairshare.NewSemaphore(limit)
+	var leases sync.Map
+	return func(connection net.Conn, state http.ConnState) {
+		if state == http.StateClosed {
+			if lease, isHeld := leases.LoadAndDelete(connection); isHeld {
+				lease.(*fairshare.Lease).Release()
+			}
+		} else if state == http.StateNew {
+			lease := semaphore.TryAcquire(context.Background(), fairshare.ParseCaller(connection.RemoteAddr().String()), 1)
+			if lease == nil {
+				_ = connection.Close()
+				return
+			}
+			leases.Store(connection, lease)
+			context.AfterFunc(lease.Context, func() { _ = connection.Close() })
+		}
 	}
 }

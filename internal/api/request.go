@@ -1,6 +1,8 @@
 package api
 
 import (
+	"errors"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -43,4 +45,23 @@ func parseWait(query url.Values) (time.Duration, error) {
 		return 0, newProblem(document.ProblemInvalidParameter, "wait=%.80q, expected a duration from 0s to %s, such as 5s", query.Get("wait"), maxWait)
 	}
 	return wait, nil
+}
+
+// parseBody reads the body of a request that takes no query parameters.
+func parseBody[T any](response http.ResponseWriter, request *http.Request, maxSize int64, parse func([]byte) (*T, error)) (*T, error) {
+	if _, err := parseQuery(request); err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(http.MaxBytesReader(response, request.Body, maxSize))
+	if errors.As(err, new(*http.MaxBytesError)) {
+		return nil, newProblem(document.ProblemRequestTooLarge, "the body exceeds the limit of %d bytes", maxSize)
+	}
+	var body *T
+	if err == nil {
+		body, err = parse(data)
+	}
+	if err != nil && !errors.As(err, new(*document.Problem)) {
+		err = newProblem(document.ProblemInvalidParameter, "request body: %.400v", err)
+	}
+	return body, err
 }

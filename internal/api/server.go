@@ -17,9 +17,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
 
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/protocol"
@@ -72,8 +69,8 @@ type Server struct {
 	feed            *feed
 	history         *history
 	getGenesisJSON  func() []byte
-	subscribers     *semaphore.Weighted
-	waitingRequests *semaphore.Weighted
+	subscribers     requestLimit
+	waitingRequests requestLimit
 	evidence        evidenceTable
 	stampAdmission  stampAdmission
 }
@@ -89,8 +86,8 @@ func NewServer(config Config) *Server {
 		feed:            feed,
 		history:         newHistory(config.Trust, feed, config.Archive),
 		getGenesisJSON:  sync.OnceValue(func() []byte { return document.EncodeIndented(config.GenesisDocument) }),
-		subscribers:     semaphore.NewWeighted(config.Limits.MaxSubscribers),
-		waitingRequests: semaphore.NewWeighted(config.Limits.MaxWaitingRequests),
+		subscribers:     newRequestLimit(config.Limits.MaxSubscribers, "event streams"),
+		waitingRequests: newRequestLimit(config.Limits.MaxWaitingRequests, "waiting requests"),
 	}
 	server.addRoutes("/v1/status", routes{http.MethodGet: server.handleStatus})
 	server.addRoutes("/v1/batches", routes{http.MethodGet: server.handleBatchAt})
@@ -155,7 +152,6 @@ func (server *Server) ServeHTTP(response http.ResponseWriter, request *http.Requ
 // Serve answers requests on listener until ctx ends, then closes listener and
 // all connections and returns nil.
 func (server *Server) Serve(ctx context.Context, listener net.Listener) error {
-	var connectionCount atomic.Int64
 	// With HTTP/2, waiting requests share a connection.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
@@ -171,13 +167,7 @@ func (server *Server) Serve(ctx context.Context, listener net.Listener) error {
 		MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog:       newConnectionLog(server.config.Logger),
 		BaseContext:    func(net.Listener) context.Context { return ctx },
-		ConnState: func(connection net.Conn, state http.ConnState) {
-			if state == http.StateClosed {
-				connectionCount.Add(-1)
-			} else if state == http.StateNew && connectionCount.Add(1) > server.config.Limits.MaxConnections {
-				_ = connection.Close()
-			}
-		},
+		ConnState:      newConnectionLimit(server.config.Limits.MaxConnections),
 	}
 	defer func() { _ = httpServer.Close() }()
 	result := make(chan error, 1)

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -205,16 +206,17 @@ func TestWaitForAnswerWithinLimit(t *testing.T) {
 
 func TestCloseConnectionBeyondLimit(t *testing.T) {
 	node := apitest.StartNode(t, network, api.Limits{MaxConnections: 1})
-	isServed := func(connection net.Conn) bool {
-		_, _ = io.WriteString(connection, "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n")
-		_, err := connection.Read(make([]byte, 1))
-		return err == nil
-	}
 	first := dialNode(t, node)
 	require.True(t, isServed(first))
 	require.False(t, isServed(dialNode(t, node)))
 	require.NoError(t, first.Close())
 	require.Eventually(t, func() bool { return isServed(dialNode(t, node)) }, testTimeout, pollInterval)
+}
+
+func isServed(connection net.Conn) bool {
+	_, _ = io.WriteString(connection, "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n")
+	_, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	return err == nil
 }
 
 func dialNode(t testing.TB, node *apitest.Node) net.Conn {

@@ -3,17 +3,13 @@ package api
 import (
 	"crypto/rand"
 	"encoding/hex"
-	"errors"
-	"io"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
-
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/fairshare"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
@@ -22,6 +18,10 @@ import (
 const (
 	// maxStampBodySize admits document.MaxDigestCount digests, indented and in UTF-16.
 	maxStampBodySize = 256 << 10
+	// maxWaitingLeafCount leaves half of the pool for the leaves of revoked requests.
+	maxWaitingLeafCount = stamp.MaxPendingLeafCount / 2
+	// minEncodedDigestSize is that of a digest in a request body: hex, two quotes and a comma.
+	minEncodedDigestSize = 2*len(protocol.Hash{}) + 3
 	// nodeNonceSize is the size of the nonce for a time request that has none.
 	nodeNonceSize = 16
 	// maxPooledBufferSize keeps the buffers of long receipt lists out of receiptBuffers.
@@ -32,21 +32,20 @@ var receiptBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // stampAdmission enforces the limits that time and stamp requests share.
 type stampAdmission struct {
-	rate    *rate.Limiter
-	waiting *semaphore.Weighted
-	// hasRefused is set by each refusal, until TakeOverload.
+	rate             *fairshare.RateLimiter
+	rateRefusal      error
+	requests, leaves requestLimit
+	// hasRefused is set by each refusal for rate or requests, until TakeOverload.
 	hasRefused atomic.Bool
-	// The refusals are built once, because they are needed when the node is busiest.
-	rateRefusal, waitingRefusal error
 }
 
 func (server *Server) addStampRoutes() {
 	limits := server.config.Limits
 	server.stampAdmission = stampAdmission{
-		rate:           rate.NewLimiter(rate.Limit(limits.MaxStampRate), int(max(1, limits.MaxStampRate/2))),
-		waiting:        semaphore.NewWeighted(limits.MaxStampRequests),
-		rateRefusal:    newProblem(document.ProblemOverloaded, "the limit of %d time and stamp requests per second is reached", limits.MaxStampRate),
-		waitingRefusal: newProblem(document.ProblemOverloaded, "the limit of %d waiting time and stamp requests is reached", limits.MaxStampRequests),
+		rate:        fairshare.NewRateLimiter(limits.MaxStampRate, max(1, limits.MaxStampRate/2)),
+		rateRefusal: newProblem(document.ProblemOverloaded, "the limit of %d time and stamp requests per second is reached", limits.MaxStampRate),
+		requests:    newRequestLimit(limits.MaxStampRequests, "waiting time and stamp requests"),
+		leaves:      newRequestLimit(maxWaitingLeafCount, "waiting digests and nonces"),
 	}
 	server.addRoutes("/v1/time", routes{http.MethodGet: server.admitStampRequests(server.handleTime)})
 	server.addRoutes("/v1/stamps", routes{http.MethodPost: server.admitStampRequests(server.handleStamps)})
@@ -56,16 +55,19 @@ func (server *Server) addStampRoutes() {
 func (server *Server) admitStampRequests(handle handler) handler {
 	admission := &server.stampAdmission
 	return func(response http.ResponseWriter, request *http.Request) error {
-		if !admission.waiting.TryAcquire(1) {
-			admission.hasRefused.Store(true)
-			return admission.waitingRefusal
-		}
-		defer admission.waiting.Release(1)
-		if !admission.rate.Allow() {
+		// A request that is refused for one limit takes nothing from another.
+		caller := fairshare.ParseCaller(request.RemoteAddr)
+		if admission.requests.CanAcquire(caller, 1) && !admission.rate.AdmitRequest(caller) {
 			admission.hasRefused.Store(true)
 			return admission.rateRefusal
 		}
-		return handle(response, request)
+		lease := admission.requests.TryAcquire(request.Context(), caller, 1)
+		if lease == nil {
+			admission.hasRefused.Store(true)
+			return admission.requests.refusal
+		}
+		defer lease.Release()
+		return handle(response, request.WithContext(lease.Context))
 	}
 }
 
@@ -88,7 +90,14 @@ func (server *Server) handleTime(response http.ResponseWriter, request *http.Req
 }
 
 func (server *Server) handleStamps(response http.ResponseWriter, request *http.Request) error {
-	body, err := parseBody(response, request, maxStampBodySize, document.ParseStampRequest)
+	limit := server.stampAdmission.leaves
+	body, err := parseBody(response, request, maxStampBodySize, func(data []byte) (*document.StampRequest, error) {
+		// A refusal must not cost the parsing of a long list.
+		if digestCount := min(len(data)/minEncodedDigestSize, document.MaxDigestCount); !limit.CanAcquire(fairshare.ParseCaller(request.RemoteAddr), int64(digestCount)) {
+			return nil, limit.refusal
+		}
+		return document.ParseStampRequest(data)
+	})
 	if err != nil {
 		return err
 	}
@@ -97,25 +106,6 @@ func (server *Server) handleStamps(response http.ResponseWriter, request *http.R
 		leaves[index] = protocol.NewDigestLeaf(digest)
 	}
 	return server.serveReceipts(response, request, leaves, `{"type":"`+string(document.TypeReceiptList)+`","receipts":[`, "]}\n")
-}
-
-// parseBody reads the body of a request that takes no query parameters.
-func parseBody[T any](response http.ResponseWriter, request *http.Request, maxSize int64, parse func([]byte) (*T, error)) (*T, error) {
-	if _, err := parseQuery(request); err != nil {
-		return nil, err
-	}
-	data, err := io.ReadAll(http.MaxBytesReader(response, request.Body, maxSize))
-	if errors.As(err, new(*http.MaxBytesError)) {
-		return nil, newProblem(document.ProblemRequestTooLarge, "the body exceeds the limit of %d bytes", maxSize)
-	}
-	var body *T
-	if err == nil {
-		body, err = parse(data)
-	}
-	if err != nil {
-		return nil, newProblem(document.ProblemInvalidParameter, "request body: %.400v", err)
-	}
-	return body, nil
 }
 
 // serveReceipts waits until a header covers leaves, and sends their receipts between prefix and suffix.
@@ -163,8 +153,13 @@ func (server *Server) waitForInclusion(request *http.Request, leaves []protocol.
 	if err := checkStampState(server.config.GetStatus()); err != nil {
 		return stamp.Request{}, err
 	}
+	lease, err := server.stampAdmission.leaves.acquireLease(request.Context(), request, len(leaves))
+	if err != nil {
+		return stamp.Request{}, err
+	}
 	pending, err := server.config.Stamps.AddLeaves(leaves...)
 	if err != nil {
+		lease.Release()
 		return pending, newProblem(document.ProblemOverloaded, "%v", err)
 	}
 	timeout := server.getRequestTimeout()
@@ -172,11 +167,18 @@ func (server *Server) waitForInclusion(request *http.Request, leaves []protocol.
 	defer timer.Stop()
 	select {
 	case <-pending.GetPublished():
+		lease.Release()
 		return pending, checkFork(server.config.GetStatus())
 	case <-timer.C:
-	case <-request.Context().Done():
+		lease.Release()
+	case <-lease.Context.Done():
+		// The leaves stay in the pool until the next header if their group has another request.
+		time.AfterFunc(server.config.Trust.GetLatestVerifier().MemberSet.Parameters.GetPeriod(), lease.Release)
 	}
 	server.config.Stamps.CancelRequest(pending)
+	if fairshare.IsRevoked(lease.Context) {
+		return pending, errRevoked
+	}
 	return pending, explainMissingReceipt(server.config.GetStatus(), timeout)
 }
 

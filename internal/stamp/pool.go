@@ -24,8 +24,9 @@ import (
 )
 
 const (
-	// MaxPendingLeafCount limits the digests and nonces that wait for a header.
-	MaxPendingLeafCount = 16384
+	// MaxPendingLeafCount limits the digests and nonces in the pool, including
+	// those of cancelled requests that share a group with a waiting one.
+	MaxPendingLeafCount = 32768
 	// groupLeafCount is the size at which a group takes no further request.
 	groupLeafCount = 128
 )

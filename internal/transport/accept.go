@@ -7,11 +7,13 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"laketon.example/laketon/internal/fairshare"
 )
 
 const (
 	// maxAnonymousCount bounds the inbound connections without a verified preamble. A member sends its preamble as
-	// soon as it connects, so evicting it takes this many connections within that interval.
+	// soon as it connects, so evicting it takes connections from this many addresses within that interval.
 	maxAnonymousCount = 1024
 	preambleTimeout   = 10 * time.Second
 	// maxPeerHandshakeCount bounds the concurrent inbound handshakes of one peer.
@@ -22,22 +24,42 @@ const (
 // connectionSet holds unauthenticated connections in order of arrival.
 type connectionSet struct {
 	mutex       sync.Mutex
-	connections []*net.Conn
+	connections []*callerConnection
 }
 
-// addConnection closes the oldest connection if the set would exceed maxCount. The result removes connection.
+type callerConnection struct {
+	net.Conn
+	caller fairshare.Caller
+	// callerCount is shared by the set's connections from caller, and counts them.
+	callerCount *int
+}
+
+// addConnection adds connection, and returns the function that removes it. If the set would
+// exceed maxCount, it closes the oldest connection of the caller that has the most.
 func (s *connectionSet) addConnection(connection net.Conn, maxCount int) (remove func()) {
+	added := &callerConnection{connection, fairshare.ParseCaller(connection.RemoteAddr().String()), new(int)}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.connections) == maxCount {
-		_ = (*s.connections[0]).Close()
-		s.connections = slices.Delete(s.connections, 0, 1)
+	if index := slices.IndexFunc(s.connections, func(held *callerConnection) bool { return held.caller == added.caller }); index >= 0 {
+		added.callerCount = s.connections[index].callerCount
 	}
-	s.connections = append(s.connections, &connection)
+	*added.callerCount++
+	if s.connections = append(s.connections, added); len(s.connections) > maxCount {
+		evicted := slices.MaxFunc(s.connections, func(a, b *callerConnection) int { return *a.callerCount - *b.callerCount })
+		_ = evicted.Close()
+		s.removeConnection(evicted)
+	}
 	return func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.connections = deleteElement(s.connections, &connection)
+		s.removeConnection(added)
+	}
+}
+
+func (s *connectionSet) removeConnection(connection *callerConnection) {
+	if index := slices.Index(s.connections, connection); index >= 0 {
+		*connection.callerCount--
+		s.connections = slices.Delete(s.connections, index, index+1)
 	}
 }
 
@@ -45,7 +67,7 @@ func (s *connectionSet) closeConnections() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, connection := range s.connections {
-		_ = (*connection).Close()
+		_ = connection.Close()
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"laketon.example/laketon/internal/fairshare"
 )
 
 // warningInterval is the shortest interval between two warnings, whose causes strangers can trigger.
@@ -34,7 +36,7 @@ type Mesh struct {
 	dialerCount atomic.Int64
 	reassembler *reassembler
 	warnings    rate.Sometimes
-	queries     *rate.Limiter
+	queries     *fairshare.RateLimiter
 
 	// mutex guards changes to peers, to their links and to lastSequence. Send does not take it.
 	mutex        sync.Mutex
@@ -83,7 +85,7 @@ func NewMesh(config Config) (*Mesh, error) {
 		instanceID:  rand.Uint64(),
 		dialPermits: semaphore.NewWeighted(maxConcurrentDials),
 		reassembler: newReassembler(maxReassemblySize),
-		queries:     rate.NewLimiter(queriesPerSecond, queriesPerSecond),
+		queries:     fairshare.NewRateLimiter(queriesPerSecond, queriesPerSecond),
 		warnings:    rate.Sometimes{Interval: warningInterval},
 	}
 	m.lifetime, m.cancel = context.WithCancel(context.Background())

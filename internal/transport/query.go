@@ -9,6 +9,8 @@ import (
 	"math"
 	"net"
 	"time"
+
+	"laketon.example/laketon/internal/fairshare"
 )
 
 // A node that has missed key rotations, or is about to join, cannot complete a
@@ -57,7 +59,8 @@ func (m *Mesh) answerQuery(connection net.Conn, body []byte) error {
 	if !isSameNetwork || int(request[0]) > queryRequestMaxSize {
 		return errors.New("query is malformed or for another network")
 	}
-	if m.config.AnswerQuery != nil && m.queries.Allow() && connection.SetWriteDeadline(time.Now().Add(queryTimeout)) == nil {
+	caller := fairshare.ParseCaller(connection.RemoteAddr().String())
+	if m.config.AnswerQuery != nil && m.queries.AdmitRequest(caller) && connection.SetWriteDeadline(time.Now().Add(queryTimeout)) == nil {
 		_, _ = connection.Write(m.config.AnswerQuery(request[1 : 1+request[0]])) // The caller asks again.
 	}
 	return errQuery

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"io"
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,4 +37,38 @@ func TestRenewLinkUnderNewKeyWithoutOutage(t *testing.T) {
 	nodes[0].waitForFrames(t, 1)
 	require.Equal(t, []int{1}, nodes[0].getStates(1))
 	require.Equal(t, []int{1}, nodes[1].getStates(0))
+}
+
+// dialFromSecondAddress connects from 127.0.0.2.
+func dialFromSecondAddress(t *testing.T, address string) net.Conn {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	connection, err := dialer.Dial("tcp", address)
+	if err != nil {
+		t.Skipf("this host has no second loopback address: %v", err)
+	}
+	t.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
+func TestOneCallerCannotCrowdOutQueries(t *testing.T) {
+	config := createConfigs(t, 1)[0]
+	config.AnswerQuery = func([]byte) []byte { return []byte("response") }
+	node := startNode(t, config)
+	address := config.Listener.Addr().String()
+	other := dialFromSecondAddress(t, address)
+	for range maxAnonymousCount {
+		idle, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = idle.Close() })
+	}
+	waitUntil(t, func() bool { return node.GetStatistics().HandshakesRefused >= 1 })
+	waitUntil(t, func() bool {
+		response, err := Query(t.Context(), address, config.NetworkID, nil)
+		return err == nil && len(response) == 0
+	})
+	_, err := other.Write(append(buildQueryPrefix(config.NetworkID), make([]byte, queryRequestMaxSize+1)...))
+	require.NoError(t, err)
+	actual, err := io.ReadAll(other)
+	require.NoError(t, err)
+	require.Equal(t, "response", string(actual))
 }

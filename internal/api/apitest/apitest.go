@@ -37,6 +37,7 @@ const Token = "token-of-a-test-node"
 // Node is a running server. It starts in state voting, without certificates.
 type Node struct {
 	*api.Server
+	Config  api.Config
 	URL     string
 	Archive *archive.Archive
 	// Stamps holds the waiting requests. Nothing cuts its tree.
@@ -59,7 +60,7 @@ func StartNode(t testing.TB, network *testnet.Network, limits api.Limits) *Node 
 	node := &Node{URL: "http://" + listener.Addr().String(), Archive: store, t: t}
 	node.status.Store(&api.NodeStatus{State: document.StateVoting})
 	node.Stamps = stamp.NewPool(stamp.Config{WakeEngine: func() {}})
-	node.Server = api.NewServer(api.Config{
+	node.Config = api.Config{
 		Trust:           network.Trust,
 		GenesisDocument: BuildGenesis(network),
 		Archive:         store,
@@ -71,7 +72,8 @@ func StartNode(t testing.TB, network *testnet.Network, limits api.Limits) *Node 
 			return node.SignSeal(ctx, batch, digest)
 		},
 		Limits: limits,
-	})
+	}
+	node.Server = api.NewServer(node.Config)
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() { result <- node.Serve(ctx, listener) }()

@@ -1,0 +1,108 @@
+package api_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/api"
+	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/protocol/document"
+)
+
+func buildStampBody(digestCount int) string {
+	return string(document.Encode(document.StampRequest{Digests: make([]protocol.Hash, digestCount)}))
+}
+
+// startRequest returns once the request has ended or is blocked. The result tells which, and the body if it has ended.
+func startRequest(ctx context.Context, server *api.Server, remoteAddress, target, body string) (getResult func() string) {
+	request := httptest.NewRequestWithContext(ctx, http.MethodGet, target, nil)
+	if body != "" {
+		request = httptest.NewRequestWithContext(ctx, http.MethodPost, target, strings.NewReader(body))
+	}
+	request.RemoteAddr = remoteAddress
+	response, done := httptest.NewRecorder(), make(chan struct{})
+	go func() {
+		defer close(done)
+		server.ServeHTTP(response, request)
+	}()
+	synctest.Wait()
+	return func() string {
+		select {
+		case <-done:
+			return "ended " + response.Body.String()
+		default:
+			return "blocked"
+		}
+	}
+}
+
+func TestOneCallerCannotUseUpSharedLimit(t *testing.T) {
+	for _, test := range []struct {
+		limits          api.Limits
+		target, body    string
+		admittedCount   int
+		refusal, newest string
+	}{
+		{api.Limits{MaxStampRate: 20}, "/v1/time", "", 10, "per second", "blocked"},
+		{api.Limits{MaxStampRequests: 4}, "/v1/time", "", 4, "waiting time and stamp requests", "overloaded.*other callers"},
+		{api.Limits{}, "/v1/stamps", buildStampBody(document.MaxDigestCount), 16, "waiting digests", "overloaded.*other callers"},
+		{api.Limits{MaxWaitingRequests: 4}, "/v1/batches/1?wait=1m", "", 4, "waiting requests", "overloaded.*other callers"},
+		{api.Limits{MaxSubscribers: 4}, "/v1/events", "", 4, "event streams", "ended"},
+	} {
+		t.Run(test.refusal, func(t *testing.T) {
+			config := apitest.StartNode(t, network, test.limits).Config
+			synctest.Test(t, func(t *testing.T) {
+				server := api.NewServer(config)
+				var getNewest func() string
+				for range test.admittedCount {
+					getNewest = startRequest(t.Context(), server, "192.0.2.1:1", test.target, test.body)
+					require.Equal(t, "blocked", getNewest())
+				}
+				require.Regexp(t, "overloaded.*"+test.refusal, startRequest(t.Context(), server, "192.0.2.1:2", test.target, test.body)())
+				require.Equal(t, "blocked", startRequest(t.Context(), server, "192.0.2.2:1", test.target, test.body)())
+				require.Regexp(t, test.newest, getNewest())
+			})
+		})
+	}
+}
+
+// The digests of an abandoned request stay in the pool while it shares a group with a waiting one.
+func TestAbandonedDigestsCountAgainstTheirCaller(t *testing.T) {
+	config := apitest.StartNode(t, network, api.Limits{}).Config
+	synctest.Test(t, func(t *testing.T) {
+		server := api.NewServer(config)
+		for range 64 {
+			startRequest(t.Context(), server, "192.0.2.1:1", "/v1/time", "")
+			ctx, cancel := context.WithCancel(t.Context())
+			startRequest(ctx, server, "192.0.2.1:1", "/v1/stamps", buildStampBody(document.MaxDigestCount-1))
+			cancel()
+			synctest.Wait()
+		}
+		require.Equal(t, "blocked", startRequest(t.Context(), server, "192.0.2.2:1", "/v1/stamps", buildStampBody(document.MaxDigestCount))())
+	})
+}
+
+func TestOneCallerCannotHoldAllConnections(t *testing.T) {
+	node := apitest.StartNode(t, network, api.Limits{MaxConnections: 2})
+	oldest, newest := dialNode(t, node), dialNode(t, node)
+	require.True(t, isServed(oldest) && isServed(newest))
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	other, err := dialer.Dial("tcp", oldest.RemoteAddr().String())
+	if err != nil {
+		t.Skipf("this host has no second loopback address: %v", err)
+	}
+	defer func() { _ = other.Close() }()
+	require.True(t, isServed(other))
+	_, err = io.ReadAll(newest)
+	require.NoError(t, err)
+	require.True(t, isServed(oldest))
+}
