@@ -2,9 +2,25 @@ package protocol
 
 import (
 	"crypto/rand"
+	"math/big"
+	"slices"
 
+	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 	blst "github.com/supranational/blst/bindings/go"
 )
+
+// aggregateCoefficientSize is the size in bytes of the random coefficients of
+// verifyAggregateBatch. They are drawn after the batch is fixed, so an invalid
+// batch passes with probability 2^-64, which is also that of the subgroup check.
+const aggregateCoefficientSize = 8
+
+// effectiveCofactor is h_eff of G1 (RFC 9380, section 8.8.1).
+const effectiveCofactor = 0xd201000000010001
+
+// inverseCofactor is the inverse of effectiveCofactor modulo the order of G1.
+var inverseCofactor = new(blst.Scalar).FromBEndian(
+	new(big.Int).ModInverse(new(big.Int).SetUint64(effectiveCofactor), fr.Modulus()).FillBytes(make([]byte, fr.Bytes)))
 
 // aggregateCheck is one aggregate signature of a batch.
 type aggregateCheck struct {
@@ -13,97 +29,114 @@ type aggregateCheck struct {
 	signature VoteSignature
 }
 
+// signerGroup holds the mapped messages and the coefficients of the checks with equal signers.
+type signerGroup struct {
+	signers      Bitmap
+	points       blst.P1Affines
+	coefficients []byte
+}
+
 // verifyAggregateBatch reports whether VerifyAggregate accepts every check. With
 // a random coefficient r[i] for each check, it tests
 //
-//	e(sum over i of r[i] * signature[i], g2) =
-//	product over members j of e(sum over the checks i that j signed of r[i] * H(message[i]), key[j])
+//	e(sum of r[i] * signature[i] / h_eff, g2) = product of e(r[i] * M[i], sum of the keys of signers[i])
 //
-// Grouping by member costs one Miller loop per member, whatever the number of
-// checks and however their signers vary. See journal/audit-batch-verification.md.
+// where h_eff * M[i] is the hash of message i. The pairing is bilinear on the
+// whole curve and maps the points of cofactor order to 1, so one division
+// replaces all cofactor clearing. See journal/audit-batch-verification.md.
 func (v *voteKeys) verifyAggregateBatch(checks []aggregateCheck) bool {
-	const coefficientSize = batchCoefficientBits / 8
-	coefficients := make([]byte, len(checks)*coefficientSize)
-	_, _ = rand.Read(coefficients) // It never returns an error.
-	signatures, scaledHashes := make(blst.P1Affines, len(checks)), make(blst.P1s, len(checks))
-	for index := range checks {
-		check := &checks[index]
-		if signatures[index].Uncompress(check.signature[:]) == nil || !signatures[index].SigValidate(true) {
-			return false
-		}
-		coefficient := coefficients[index*coefficientSize:][:coefficientSize]
-		scaledHashes[index] = *blst.HashToG1(check.message, []byte(VoteCiphersuite)).MultAssign(coefficient, batchCoefficientBits)
+	signatures, isValid := decodeSignatures(checks)
+	if !isValid {
+		return false
 	}
-	points := scaledHashes.ToAffine()
-	total := points.Add()
+	points, isValid := mapMessagesToCurve(checks)
+	if !isValid {
+		return false
+	}
+	coefficients := make([]byte, len(checks)*aggregateCoefficientSize)
+	_, _ = rand.Read(coefficients) // It never returns an error.
+	groups := groupBySigners(checks, points, coefficients)
+	groupSums := make(blst.P1s, len(groups))
+	for index, group := range groups {
+		groupSums[index] = *group.points.Mult(group.coefficients, 8*aggregateCoefficientSize)
+	}
+	// Each pair costs a Miller loop, and a group's pair also a sum of keys.
+	buildPairs := v.buildGroupPairs
+	if len(groups) > len(v.keys)*2/3 {
+		buildPairs = v.buildMemberPairs
+	}
+	keys, sums := buildPairs(groups, groupSums.ToAffine())
+	signatureSum := signatures.Mult(coefficients, 8*aggregateCoefficientSize).MultAssign(inverseCofactor).ToAffine()
+	return len(keys) > 0 &&
+		blst.Fp12FinalVerify(blst.Fp12MillerLoop(blst.P2Generator().ToAffine(), signatureSum), blst.Fp12MillerLoopN(keys, sums))
+}
 
-	var keys []blst.P2Affine
-	var memberSums []blst.P1Affine
-	absent := make(blst.P1Affines, 0, len(checks))
-	for memberIndex, key := range v.keys {
-		// At most a third of the members are absent from a certificate, so subtracting is cheaper than adding.
-		absent = absent[:0]
-		for index := range checks {
-			if !checks[index].signers.Contains(memberIndex) {
-				absent = append(absent, points[index])
-			}
+// decodeSignatures fails if a signature is malformed, the identity or outside the prime-order subgroup.
+func decodeSignatures(checks []aggregateCheck) (blst.P1Affines, bool) {
+	signatures, points := make(blst.P1Affines, len(checks)), make([]bls.G1Affine, len(checks))
+	for index := range checks {
+		signature := signatures[index].Uncompress(checks[index].signature[:])
+		if signature == nil || signature.Equals(new(blst.P1Affine)) {
+			return nil, false
 		}
-		if len(absent) == len(checks) {
-			continue
+		setCoordinates(signature.Serialize(), &points[index].X, &points[index].Y)
+	}
+	// Checking only the weighted sum would miss a component of order 3 in one batch of three.
+	return signatures, bls.IsInSubGroupBatchG1(points)
+}
+
+func groupBySigners(checks []aggregateCheck, points blst.P1Affines, coefficients []byte) []*signerGroup {
+	var groups []*signerGroup
+	groupsBySigners := make(map[string]*signerGroup)
+	for index, check := range checks {
+		group := groupsBySigners[string(check.signers.bits)]
+		if group == nil {
+			group = &signerGroup{signers: check.signers}
+			groups, groupsBySigners[string(check.signers.bits)] = append(groups, group), group
+		}
+		group.points = append(group.points, points[index])
+		group.coefficients = append(group.coefficients, coefficients[index*aggregateCoefficientSize:][:aggregateCoefficientSize]...)
+	}
+	return groups
+}
+
+// buildGroupPairs pairs each of groupSums with the sum of its signers' keys.
+// It returns no pair if one such sum is the identity.
+func (v *voteKeys) buildGroupPairs(groups []*signerGroup, groupSums blst.P1Affines) (keys []blst.P2Affine, sums []blst.P1Affine) {
+	for _, group := range groups {
+		keys = append(keys, *v.sumKeys(group.signers))
+	}
+	if slices.Contains(keys, blst.P2Affine{}) {
+		return nil, nil
+	}
+	return keys, groupSums
+}
+
+// buildMemberPairs pairs each member's key with the sum of the groupSums that it
+// signed, so the number of pairs does not depend on the number of groups.
+func (v *voteKeys) buildMemberPairs(groups []*signerGroup, groupSums blst.P1Affines) (keys []blst.P2Affine, sums []blst.P1Affine) {
+	total := groupSums.Add()
+	var memberSums blst.P1s
+	var present, absent blst.P1Affines
+	for memberIndex, key := range v.keys {
+		present, absent = present[:0], absent[:0]
+		for index, group := range groups {
+			if group.signers.Contains(memberIndex) {
+				present = append(present, groupSums[index])
+			} else {
+				absent = append(absent, groupSums[index])
+			}
 		}
 		sum := total
-		if len(absent) > 0 {
+		switch {
+		case len(present) == 0:
+			continue
+		case len(present) < len(absent):
+			sum = present.Add()
+		case len(absent) > 0:
 			sum = total.Sub(absent.Add())
 		}
-		keys, memberSums = append(keys, *key), append(memberSums, *sum.ToAffine())
+		keys, memberSums = append(keys, *key), append(memberSums, *sum)
 	}
-	signatureSum := signatures.Mult(coefficients, batchCoefficientBits).ToAffine()
-	return len(keys) > 0 &&
-		blst.Fp12FinalVerify(blst.Fp12MillerLoop(blst.P2Generator().ToAffine(), signatureSum), blst.Fp12MillerLoopN(keys, memberSums))
-}
-
-// deferringScheme accepts every aggregate signature and records it for a batch check.
-type deferringScheme struct {
-	Scheme
-	checks []aggregateCheck
-}
-
-func (scheme *deferringScheme) VerifyAggregate(message []byte, signers Bitmap, signature VoteSignature) bool {
-	scheme.checks = append(scheme.checks, aggregateCheck{message, signers, signature})
-	return true
-}
-
-// verifyCertificateBatch reports whether all certificates are valid. v must have a *curveScheme.
-func (v *Verifier) verifyCertificateBatch(certificates []LeaderCertificate) bool {
-	deferred, deferringVerifier := &deferringScheme{Scheme: v.Scheme}, *v
-	deferringVerifier.Scheme = deferred
-	_, err := deferringVerifier.VerifyCertificates(certificates)
-	return err == nil && v.Scheme.(*curveScheme).verifyAggregateBatch(deferred.checks)
-}
-
-// VerifyCertificates gives the verdict of [Verifier.VerifyCertificate] on many
-// certificates at a fraction of its cost. It returns the index and error of the
-// first invalid certificate, or 0 and nil.
-func (v *Verifier) VerifyCertificates(certificates []LeaderCertificate) (invalidIndex int, err error) {
-	_, isCurveScheme := v.Scheme.(*curveScheme)
-	// A single check costs about as much as the Miller loops of four members.
-	if !isCurveScheme || len(certificates) < 2+v.GetMemberCount()/4 {
-		for index := range certificates {
-			if err := v.VerifyCertificate(&certificates[index]); err != nil {
-				return index, err
-			}
-		}
-		return 0, nil
-	}
-	if v.verifyCertificateBatch(certificates) {
-		return 0, nil
-	}
-	half := len(certificates) / 2
-	if index, err := v.VerifyCertificates(certificates[:half]); err != nil {
-		return index, err
-	}
-	if index, err := v.VerifyCertificates(certificates[half:]); err != nil {
-		return half + index, err
-	}
-	return 0, nil
+	return keys, memberSums.ToAffine()
 }

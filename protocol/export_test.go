@@ -1,6 +1,10 @@
 package protocol
 
-import blst "github.com/supranational/blst/bindings/go"
+import (
+	"encoding/binary"
+
+	blst "github.com/supranational/blst/bindings/go"
+)
 
 // VerifyWithCiphersuite runs the pairing check of votes under another ciphersuite.
 func VerifyWithCiphersuite(key VoteKey, message []byte, ciphersuite string, signature VoteSignature) bool {
@@ -23,4 +27,19 @@ func VerifyPossessionBatch(members []Member) bool {
 }
 
 // VerifyCertificateBatch runs the batch check of certificates without the fallback to single checks.
-var VerifyCertificateBatch = (*Verifier).verifyCertificateBatch
+func VerifyCertificateBatch(v *Verifier, certificates []LeaderCertificate) bool {
+	return v.verifyCertificateBatch(v.Scheme.(*curveScheme), certificates)
+}
+
+// HashBatchToCurve returns the uncompressed G1 points that a batch check derives from messages, with the cofactor cleared.
+func HashBatchToCurve(messages [][]byte) (hashes [][]byte) {
+	var checks []aggregateCheck
+	for _, message := range messages {
+		checks = append(checks, aggregateCheck{message: message})
+	}
+	points, _ := mapMessagesToCurve(checks)
+	for index := range points {
+		hashes = append(hashes, points[index:][:1].Mult(binary.LittleEndian.AppendUint64(nil, effectiveCofactor), 64).Serialize())
+	}
+	return hashes
+}

@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	blst "github.com/supranational/blst/bindings/go"
@@ -50,14 +53,14 @@ func (s *fastSigner) buildHeader(parent *protocol.Header) *protocol.Header {
 	return header
 }
 
-// buildChain returns valid certificates, each by 200 signers that change every runLength batches.
-func (s *fastSigner) buildChain(batchCount, runLength int) []protocol.LeaderCertificate {
+// buildChain returns valid certificates, each by 200 of the first liveCount members, which change every runLength batches.
+func (s *fastSigner) buildChain(batchCount, runLength, liveCount int) []protocol.LeaderCertificate {
 	chain, parent := make([]protocol.LeaderCertificate, batchCount), s.verifier.BuildGenesisHeader()
 	var workers sync.WaitGroup
 	var signers []int
 	for index := range chain {
 		if index%runLength == 0 {
-			signers = rand.Perm(benchmarkMemberCount)[:s.verifier.QuorumSize]
+			signers = rand.Perm(liveCount)[:s.verifier.QuorumSize]
 		}
 		parent = s.buildHeader(parent)
 		parent.TicketProof = s.keys[parent.Leader].ProveTicket(s.verifier.BuildTicketInput(parent.Seed, parent.Batch))
@@ -97,7 +100,7 @@ func BenchmarkSignatures(b *testing.B) {
 	s := newFastSigner(b)
 	for _, runLength := range []int{1, 1024} {
 		b.Run(fmt.Sprintf("signer-run=%d", runLength), func(b *testing.B) {
-			chain := s.buildChain(2*maxChunkRecordCount*runtime.GOMAXPROCS(0), runLength)
+			chain := s.buildChain(2*maxChunkRecordCount*runtime.GOMAXPROCS(0), runLength, benchmarkMemberCount)
 			s.measureAudit(b, s.buildBundle(b, len(chain), func(index int) *protocol.LeaderCertificate { return &chain[index] }), len(chain), Options{})
 		})
 	}
@@ -118,7 +121,7 @@ func BenchmarkCheckpoint(b *testing.B) {
 // BenchmarkOneCertificate decodes and verifies certificates singly, each with other signers.
 func BenchmarkOneCertificate(b *testing.B) {
 	s := newFastSigner(b)
-	chain := s.buildChain(64, 1)
+	chain := s.buildChain(64, 1, benchmarkMemberCount)
 	for index := 0; b.Loop(); index++ {
 		var decoded protocol.LeaderCertificate
 		require.NoError(b, codec.Decode(codec.Encode(&chain[index%len(chain)]), &decoded))
@@ -127,17 +130,36 @@ func BenchmarkOneCertificate(b *testing.B) {
 	}
 }
 
-// BenchmarkBatchSize verifies batches of one size on one core, with changing signers.
+// reportCPUTime reports the CPU time of verify per certificate, which other jobs distort less than elapsed time.
+func reportCPUTime(b *testing.B, certificateCount int, verify func() (int, error)) {
+	readCPUTime := func() time.Duration {
+		var usage syscall.Rusage
+		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	start := readCPUTime()
+	for b.Loop() {
+		_, err := verify()
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64((readCPUTime()-start).Microseconds())/float64(b.N*certificateCount), "CPU-µs/certificate")
+}
+
+// BenchmarkBatchSize verifies batches of one size, as an audit does and as a node that back-fills does.
+// The signers come from 225 members, as during a partition.
 func BenchmarkBatchSize(b *testing.B) {
 	s := newFastSigner(b)
-	chain := s.buildChain(4096, 1)
-	for _, size := range []int{64, 128, 256, 1024, 4096} {
-		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			for b.Loop() {
-				_, err := s.verifier.VerifyCertificates(chain[:size])
-				require.NoError(b, err)
-			}
-			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*size), "µs/certificate")
-		})
+	for _, runLength := range []int{1, 1024} {
+		chain := s.buildChain(1025, runLength, 225)
+		slices.Reverse(chain)
+		for _, size := range []int{4, 64, 256, 600, 1024} {
+			name, certificates := fmt.Sprintf("signer-run=%d/size=%d", runLength, size), chain[1:][:size]
+			b.Run(name+"/audit", func(b *testing.B) {
+				reportCPUTime(b, size, func() (int, error) { return s.verifier.VerifyCertificates(certificates) })
+			})
+			b.Run(name+"/ancestors", func(b *testing.B) {
+				reportCPUTime(b, size, func() (int, error) { return s.verifier.VerifyAncestors(&chain[0].Header, certificates) })
+			})
+		}
 	}
 }

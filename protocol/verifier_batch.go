@@ -1,0 +1,90 @@
+package protocol
+
+import "fmt"
+
+// deferringScheme accepts every aggregate signature and records it for a batch check.
+type deferringScheme struct {
+	Scheme
+	checks []aggregateCheck
+}
+
+func (scheme *deferringScheme) VerifyAggregate(message []byte, signers Bitmap, signature VoteSignature) bool {
+	scheme.checks = append(scheme.checks, aggregateCheck{message, signers, signature})
+	return true
+}
+
+// ticketTrustingScheme accepts every VRF proof.
+type ticketTrustingScheme struct{ Scheme }
+
+func (ticketTrustingScheme) VerifyTicket(int, []byte, TicketProof) (Ticket, bool) {
+	return Ticket{}, true
+}
+
+func (v *Verifier) replaceScheme(scheme Scheme) *Verifier {
+	replaced := *v
+	replaced.Scheme = scheme
+	return &replaced
+}
+
+// VerifyCertificates gives the verdict of [Verifier.VerifyCertificate] on many
+// certificates at a fraction of its cost. It returns the index and error of the
+// first invalid certificate, or 0 and nil.
+func (v *Verifier) VerifyCertificates(certificates []LeaderCertificate) (invalidIndex int, err error) {
+	curves, _ := v.Scheme.(*curveScheme)
+	return v.findInvalidCertificate(curves, certificates)
+}
+
+// VerifyAncestors is like [Verifier.VerifyCertificates] for certificates in which each
+// is the parent of the one before it, and the first is the parent of child, a
+// verified header. It omits the VRF proofs, which are part of the headers that
+// child authenticates: the honest members of each quorum verified them. The
+// verdict therefore differs only if more than a third of the members were faulty.
+func (v *Verifier) VerifyAncestors(child *Header, certificates []LeaderCertificate) (invalidIndex int, err error) {
+	var linkErr error
+	for index := range certificates {
+		header := &certificates[index].Header
+		if hash := header.ComputeHash(); hash != child.ParentHash {
+			linkErr = fmt.Errorf("%w: batch=%d has headerHash=%s, expected %s", ErrMalformed, header.Batch, hash, child.ParentHash)
+			certificates = certificates[:index]
+			break
+		}
+		child = header
+	}
+	curves, _ := v.Scheme.(*curveScheme)
+	invalidIndex, err = v.replaceScheme(ticketTrustingScheme{v.Scheme}).findInvalidCertificate(curves, certificates)
+	if err == nil && linkErr != nil {
+		return len(certificates), linkErr
+	}
+	return invalidIndex, err
+}
+
+// findInvalidCertificate bisects certificates with batch checks on curves, or checks them singly if curves is nil.
+func (v *Verifier) findInvalidCertificate(curves *curveScheme, certificates []LeaderCertificate) (invalidIndex int, err error) {
+	const minBatchSize = 4
+	if curves == nil || len(certificates) < minBatchSize {
+		for index := range certificates {
+			if err := v.VerifyCertificate(&certificates[index]); err != nil {
+				return index, err
+			}
+		}
+		return 0, nil
+	}
+	if v.verifyCertificateBatch(curves, certificates) {
+		return 0, nil
+	}
+	half := len(certificates) / 2
+	if index, err := v.findInvalidCertificate(curves, certificates[:half]); err != nil {
+		return index, err
+	}
+	if index, err := v.findInvalidCertificate(curves, certificates[half:]); err != nil {
+		return half + index, err
+	}
+	return 0, nil
+}
+
+// verifyCertificateBatch reports whether all certificates are valid.
+func (v *Verifier) verifyCertificateBatch(curves *curveScheme, certificates []LeaderCertificate) bool {
+	deferred := &deferringScheme{Scheme: v.Scheme}
+	_, err := v.replaceScheme(deferred).findInvalidCertificate(nil, certificates)
+	return err == nil && curves.verifyAggregateBatch(deferred.checks)
+}
