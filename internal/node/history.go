@@ -14,44 +14,56 @@ import (
 )
 
 const (
-	historyQueueLength = 64
+	historyQueueLength = 256
 	// urgentGapSize is the largest gap that subscribers are likely to wait for.
 	// It is requested from urgentPeerCount peers at once.
 	urgentGapSize   = 16
 	urgentPeerCount = 3
+	// maxFetchSize is the most batches that are requested at once and verified
+	// together, which shares a fixed cost of one Miller loop per member.
+	maxFetchSize = 4 * wire.MaxHistoryBatchCount
 	// maxAskedCount bounds the unanswered requests whose responses are still admitted.
-	maxAskedCount = 3 * urgentPeerCount
+	maxAskedCount = 4 * urgentPeerCount
 	// longGapSize is the gap from which a back-fill takes at most half of one core from voting.
 	longGapSize = 2048
 	// servedBatchRate is how many certificates a node serves each second, divided
 	// evenly among the members. One that back-fills asks a different peer each time.
 	servedBatchRate = 1024
+	// totalBatchRate is the rate and burst of the budget that all peers share, about
+	// 2% of a core. It bounds the work when many spend their own bursts at once.
+	totalBatchRate = 4 * maxFetchSize
 )
 
 func (n *node) startHistoryServer() error {
-	getBudget := newPeerLimiters(servedBatchRate/rate.Limit(n.getVerifier().GetMemberCount()), wire.MaxHistoryBatchCount)
+	getBudget := newPeerLimiters(servedBatchRate/rate.Limit(n.getVerifier().GetMemberCount()), maxFetchSize)
 	requests := queueMessages[*wire.HistoryRequest](n, historyQueueLength, func(from protocol.MemberID) bool {
 		return getBudget(from).AllowN(time.Now(), urgentGapSize)
 	})
 	n.hooks.tasks = append(n.hooks.tasks, func(ctx context.Context) {
+		pace, totalBudget := n.newPacer(), rate.NewLimiter(totalBatchRate, totalBatchRate)
 		for {
 			select {
 			case <-ctx.Done():
 				return
 			case request := <-requests:
-				n.sendMessage(&wire.Message{Body: n.readHistory(request.body, getBudget(request.from))}, request.from)
+				// The largest response takes about one piece of the pacer.
+				pace.yieldToVoting(ctx)
+				isAccused, budget := n.server.IsAccused(request.from), getBudget(request.from)
+				chargeBudgets := func() bool { return !isAccused && budget.Allow() && totalBudget.Allow() }
+				n.sendMessage(&wire.Message{Body: n.readHistory(request.body, chargeBudgets)}, request.from)
 			}
 		}
 	})
 	return nil
 }
 
-// readHistory charges budget for the certificates beyond the urgentGapSize that admission paid for.
-func (n *node) readHistory(request *wire.HistoryRequest, budget *rate.Limiter) *wire.HistoryResponse {
+// readHistory returns up to the urgentGapSize certificates that admission paid
+// for, and then one more each time that chargeBudgets succeeds.
+func (n *node) readHistory(request *wire.HistoryRequest, chargeBudgets func() bool) *wire.HistoryResponse {
 	response := new(wire.HistoryResponse)
 	for batch := request.To; batch >= max(request.From, 1) && len(response.Certificates) < wire.MaxHistoryBatchCount; batch-- {
 		certificate, err := n.archive.Get(batch)
-		if err != nil || len(response.Certificates) >= urgentGapSize && !budget.Allow() {
+		if err != nil || len(response.Certificates) >= urgentGapSize && !chargeBudgets() {
 			break
 		}
 		response.Certificates = append(response.Certificates, *certificate)
@@ -65,6 +77,9 @@ type backfill struct {
 	*node
 	responses <-chan peerMessage[*wire.HistoryResponse]
 
+	// fetchSize is maxFetchSize, or one response after a timeout, so that repeated requests do not congest a slow link.
+	fetchSize uint64
+
 	mutex sync.Mutex
 	// asked has the receiver of each unanswered request, newest first.
 	asked []protocol.MemberID
@@ -76,7 +91,7 @@ func (n *node) startBackfill() error {
 }
 
 func (n *node) newBackfill() *backfill {
-	service := &backfill{node: n}
+	service := &backfill{node: n, fetchSize: maxFetchSize}
 	service.responses = queueMessages[*wire.HistoryResponse](n, maxAskedCount, service.admitResponse)
 	return service
 }
@@ -101,10 +116,13 @@ func (service *backfill) recordRequests(peers []protocol.MemberID) {
 }
 
 func (service *backfill) runBackfill(ctx context.Context) {
-	for ctx.Err() == nil {
-		from, to, hasGap := service.archive.FindNewestGap()
-		if hasGap {
-			service.fetchRange(ctx, from, to)
+	for failureCount := 0; ctx.Err() == nil; {
+		if from, to, hasGap := service.archive.FindNewestGap(); hasGap {
+			// The linked signers may all be faulty or have lost the batches, so every other attempt ignores them.
+			peers := service.choosePeers(from, to, failureCount%2 == 0)
+			if failureCount++; service.fetchRange(ctx, peers, from, to) {
+				failureCount = 0
+			}
 			continue
 		}
 		service.mutex.Lock()
@@ -117,41 +135,90 @@ func (service *backfill) runBackfill(ctx context.Context) {
 	}
 }
 
-// fetchRange returns once it has stored some of the batches, or after a timeout.
-func (service *backfill) fetchRange(ctx context.Context, from, to uint64) {
-	peerCount, timeout := urgentPeerCount, service.getPeriod()/4
-	if to-from >= urgentGapSize {
-		timeout = service.getPeriod()
-	}
+// choosePeers returns random linked peers to ask for batches from to to. If prefersSigners
+// is set, those that signed the next batch come first: after a partition most other linked
+// peers have the same gap.
+func (service *backfill) choosePeers(from, to uint64, prefersSigners bool) []protocol.MemberID {
+	peerCount := urgentPeerCount
 	if to-from >= wire.MaxHistoryBatchCount {
 		peerCount = 1
 	}
-	peers := service.links.samplePeers(peerCount)
-	service.recordRequests(peers)
-	service.sendMessage(&wire.Message{Body: &wire.HistoryRequest{From: from, To: to}}, peers...)
-	awaitedCount := len(peers)
-	for expired := time.After(timeout); ; {
+	peers := service.links.samplePeers(protocol.MaxMemberCount)
+	if child, err := service.archive.Get(to + 1); err == nil && prefersSigners {
+		if verifier, err := service.trust.FindVerifier(child.Header.MemberSetHash); err == nil {
+			var signers, others []protocol.MemberID
+			for _, id := range peers {
+				if index, isMember := verifier.MemberSet.FindIndex(id); isMember && child.Signers.Contains(index) {
+					signers = append(signers, id)
+				} else {
+					others = append(others, id)
+				}
+			}
+			peers = append(signers, others...)
+		}
+	}
+	return peers[:min(peerCount, len(peers))]
+}
+
+// fetchRange requests the newest batches of from to to from peers, and reports
+// whether it stored some of them before the timeout.
+func (service *backfill) fetchRange(ctx context.Context, peers []protocol.MemberID, from, to uint64) bool {
+	timeout := service.getPeriod() / 4
+	if to-from >= urgentGapSize {
+		timeout = service.getPeriod()
+	}
+	batchCount, awaitedCount := min(to-from+1, service.fetchSize), 0
+	for offset := uint64(0); offset < batchCount; offset += wire.MaxHistoryBatchCount {
+		service.recordRequests(peers)
+		service.sendMessage(&wire.Message{Body: &wire.HistoryRequest{From: from, To: to - offset}}, peers...)
+		awaitedCount += len(peers)
+	}
+	// incomplete holds, for each peer, the full responses that its next one continues.
+	incomplete := make(map[protocol.MemberID][]protocol.LeaderCertificate)
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	for {
 		select {
 		case <-ctx.Done():
-			return
-		case <-expired:
-			return
-		case response := <-service.responses:
-			if service.storeResponse(ctx, response.body.Certificates, from, to) {
-				return
+			return false
+		case <-timer.C:
+			if awaitedCount > 0 {
+				service.fetchSize = wire.MaxHistoryBatchCount
 			}
-			// After a partition most linked peers have the same gap, and say so at once.
-			if awaitedCount--; awaitedCount == 0 && len(response.body.Certificates) == 0 && sleepContext(ctx, service.getPeriod()/50) {
-				return
+			for _, certificates := range incomplete {
+				if service.storeCertificates(ctx, certificates, from, to) {
+					return true
+				}
+			}
+			return false
+		case response := <-service.responses:
+			certificates, received := incomplete[response.from], response.body.Certificates
+			if slices.Contains(peers, response.from) {
+				awaitedCount--
+			}
+			if len(received) > 0 && received[0].Header.Batch == to-uint64(len(certificates)) {
+				certificates = append(certificates, received...)
+				if len(received) == wire.MaxHistoryBatchCount && uint64(len(certificates)) < batchCount {
+					incomplete[response.from] = certificates
+					continue
+				}
+			}
+			delete(incomplete, response.from)
+			if service.storeCertificates(ctx, certificates, from, to) {
+				service.fetchSize = maxFetchSize
+				return true
+			}
+			// A peer that lacks the batches says so at once. Waiting after other responses limits the cost of forged ones.
+			if awaitedCount == 0 && len(certificates) == 0 {
+				timer.Reset(service.getPeriod() / 50)
 			}
 		}
 	}
 }
 
-// storeResponse stores the valid certificates of one member set that descend from
-// batch to, and reports whether there was one.
-func (service *backfill) storeResponse(ctx context.Context, certificates []protocol.LeaderCertificate, from, to uint64) bool {
-	defer service.server.NotifyArchiveChanged()
+// storeCertificates stores the valid certificates of one member set that descend
+// from batch to, and reports whether there was one.
+func (service *backfill) storeCertificates(ctx context.Context, certificates []protocol.LeaderCertificate, from, to uint64) bool {
 	startTime := time.Now()
 	var verifier *protocol.Verifier
 	for index := range certificates {
@@ -164,24 +231,35 @@ func (service *backfill) storeResponse(ctx context.Context, certificates []proto
 		verifier = signingSet
 	}
 	// The first is checked alone, so that a forged response costs one check.
-	if len(certificates) == 0 || verifier.VerifyCertificate(&certificates[0]) != nil {
+	if len(certificates) == 0 || !service.verifyAndStore(verifier, &certificates[0]) {
 		return false
 	}
-	if invalidIndex, err := verifier.VerifyCertificates(certificates[1:]); err != nil {
-		certificates = certificates[:1+invalidIndex]
+	ancestors := certificates[1:]
+	validCount, err := verifier.VerifyAncestors(&certificates[0].Header, ancestors)
+	if err == nil {
+		validCount = len(ancestors)
 	}
-	for index := range certificates {
-		if !service.storeAncestor(verifier, &certificates[index]) {
-			return index > 0
+	for index := range validCount {
+		if service.storeCertificate(&ancestors[index]) != nil {
+			break
 		}
 	}
+	if err != nil {
+		// If only its link to the child is wrong, it proves a fork.
+		service.verifyAndStore(verifier, &ancestors[validCount])
+	}
+	service.server.NotifyArchiveChanged()
 	if to-from >= longGapSize {
 		sleepContext(ctx, time.Since(startTime))
 	}
 	return true
 }
 
-func (service *backfill) storeAncestor(verifier *protocol.Verifier, certificate *protocol.LeaderCertificate) bool {
+// verifyAndStore reports whether it stored certificate.
+func (service *backfill) verifyAndStore(verifier *protocol.Verifier, certificate *protocol.LeaderCertificate) bool {
+	if verifier.VerifyCertificate(certificate) != nil {
+		return false
+	}
 	child, err := service.archive.Get(certificate.Header.Batch + 1)
 	isLinked := err == nil && child.Header.ParentHash == certificate.Header.ComputeHash()
 	// The keys of a retired member set may have leaked, so its signatures alone prove nothing.
