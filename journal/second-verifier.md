@@ -12,8 +12,8 @@ asking where the page allowed two implementations and then giving those inputs t
 
 | Finding | Resolution |
 | --- | --- |
-| Go accepted four start times that are not RFC 3339: `T0:00:00Z`, `00:00:00,000Z`, `+24:00` and `+00:60`. | The page and TypeScript stay strict, and the page now spells out the limits. Reported as a defect of the Go reader. |
-| In UTF-16, Go read two consecutive low surrogates as one U+FFFD, but their JSON escapes as two (two inputs). | The page says one for each. Reported as a defect of the Go reader. |
+| Go accepted four start times that are not RFC 3339: `T0:00:00Z`, `00:00:00,000Z`, `+24:00` and `+00:60`. | The page and TypeScript stay strict, and the page now spells out the limits. Go now refuses them too. |
+| In UTF-16, Go read two consecutive low surrogates as one U+FFFD, but their JSON escapes as two (two inputs). | The page says one for each. Go now decodes UTF-16 with the standard library, and the corpus has such cases. |
 | The page lists `member` as a type, so TypeScript accepted a `member.json`, which `laketon verify` refuses. | Go is right: a self-signed record proves nothing about a network. The page and TypeScript changed. |
 | "An invalid byte reads as U+FFFD" did not say how many for a truncated sequence. Go gives one for each byte, `TextDecoder` one in all. It matters because U+FFFD is a legal name character. | The page says one for each byte. TypeScript corrects the input of `TextDecoder`. |
 | The page did not say how a receipt or seal relates to a file. | New section. Both verifiers refuse a nonce that equals the file's digest. |

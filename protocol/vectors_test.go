@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -18,7 +19,7 @@ import (
 )
 
 // vectorDirectory holds third-party vectors, which are kept outside the repository.
-const vectorDirectory = "../../shared/vectors"
+var vectorDirectory = cmp.Or(os.Getenv("LAKETON_TEST_VECTORS"), "../../shared/vectors")
 
 func readVectors(t *testing.T, name string, destination any) {
 	t.Helper()

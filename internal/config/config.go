@@ -25,6 +25,7 @@ import (
 
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/protocol/document"
 )
 
 // The names of the files in a member directory.
@@ -109,13 +110,8 @@ func Load(path string) (*Config, error) {
 	return parseConfig(path, content)
 }
 
-const byteOrderMark = "\ufeff"
-
 func parseConfig(path string, content []byte) (*Config, error) {
-	if bytes.HasPrefix(content, []byte{0xff, 0xfe}) || bytes.HasPrefix(content, []byte{0xfe, 0xff}) {
-		return nil, fmt.Errorf("%s: encoding is UTF-16, expected UTF-8", path)
-	}
-	content = bytes.TrimPrefix(content, []byte(byteOrderMark))
+	content = document.DecodeText(content)
 	file := newDefaultFile()
 	if err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(&file); err != nil {
 		return nil, describeDecodeError(path, err)

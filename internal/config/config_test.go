@@ -12,6 +12,8 @@ import (
 
 const minimalConfig = "peer_listen_address = ':7000'\nadvertised_address = 'node.example:7000'\n"
 
+const byteOrderMark = "\ufeff"
+
 func TestParseConfigAppliesDefaultsRelativeToFile(t *testing.T) {
 	expected := &Config{
 		GenesisFile:       "/firm/genesis.json",
@@ -25,7 +27,8 @@ func TestParseConfigAppliesDefaultsRelativeToFile(t *testing.T) {
 		LogLevel:          slog.LevelWarn,
 	}
 	content := minimalConfig + "data_dir = '/var/lib/laketon/'\nkey_file = '../keys/online.json'\nlog_level = 'WARN'\n"
-	for _, saved := range []string{content, byteOrderMark + strings.ReplaceAll(content, "\n", "\r\n")} {
+	utf16Content := "\xff\xfe" + strings.Join(strings.Split(content, ""), "\x00") + "\x00"
+	for _, saved := range []string{content, utf16Content, byteOrderMark + strings.ReplaceAll(content, "\n", "\r\n")} {
 		actual, err := parseConfig("/firm/config.toml", []byte(saved))
 		require.NoError(t, err)
 		assert.Equal(t, expected, actual)
@@ -64,7 +67,6 @@ func TestParseConfigRefusesUnusableFile(t *testing.T) {
 	for content, expected := range map[string]string{
 		"":                             "advertised_address is not set",
 		"advertised_address = ':7000'": `line 1: advertised_address: address=":7000"`,
-		"\xff\xfea\x00":                "UTF-16",
 	} {
 		_, err := parseConfig("config.toml", []byte(content))
 		assert.ErrorContains(t, err, expected)

@@ -1,7 +1,6 @@
 package config
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -154,5 +153,5 @@ func readSecretFile(path string) ([]byte, error) {
 		return nil, fmt.Errorf("%s: mode=%04o gives other users access to a secret, expected 0600: run chmod 600 on it", path, mode)
 	}
 	content, err := ReadDocumentFile(path)
-	return bytes.TrimPrefix(content, []byte(byteOrderMark)), err
+	return document.DecodeText(content), err
 }

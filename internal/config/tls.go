@@ -1,15 +1,16 @@
 package config
 
 import (
-	"bytes"
 	"crypto/tls"
 	"fmt"
+
+	"laketon.example/laketon/protocol/document"
 )
 
 // ReadPEMFile returns the content of the file at path without a byte order mark.
 func ReadPEMFile(path string) ([]byte, error) {
 	content, err := ReadDocumentFile(path)
-	return bytes.TrimPrefix(content, []byte(byteOrderMark)), err
+	return document.DecodeText(content), err
 }
 
 // LoadAPICertificate reads the API's certificate chain and private key.

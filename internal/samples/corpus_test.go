@@ -36,6 +36,8 @@ func TestCorpusIsDeterministicAndHasExpectedVerdicts(t *testing.T) {
 		"receipt: 9 nested trees":                false,
 		"handover: four members remain":          true,
 		"handover: three members remain":         false,
+		"genesis: surrogates [dc00 dc00]":        true,
+		"genesis: surrogates [dc00 dc00 dc00]":   false,
 		"genesis: parameters [20 1 4 4]":         true,
 		"genesis: parameters [19 1 4 4]":         false,
 	} {

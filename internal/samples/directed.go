@@ -2,10 +2,12 @@ package samples
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
+	"unicode/utf16"
 
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
@@ -259,6 +261,8 @@ func (b *corpusBuilder) addGenesisCases() {
 	for _, address := range []string{"[::1]:7000", "::1:7000", "[a]:007", "[a]b:1", "a]:1", "[]:1", ":1", "a", "a:", "a:0", "a:65535", "a:65536", "a:+1", "a b:1", "é:1"} {
 		addEdit(fmt.Sprintf("address %q", address), func(m *document.Member) { m.AddressRecord = network.Keys[0].SignAddress(address, math.MaxUint64) })
 	}
+	addEdit("a name with two replacement characters", func(m *document.Member) { m.Name = "a\ufffd\ufffd" })
+	b.addUnpairedSurrogates(b.cases[len(b.cases)-1].Content)
 	other := b.Genesis.Members[1]
 	addEdit("another member's address record", func(m *document.Member) { m.AddressRecord = other.AddressRecord })
 	addEdit("another member's ticket key", func(m *document.Member) { m.TicketKey = other.TicketKey })
@@ -289,5 +293,14 @@ func (b *corpusBuilder) addGenesisCases() {
 		genesis := *b.Genesis
 		genesis.StartTime = startTime
 		b.addCase("genesis: start time "+startTime, TrustNone, document.Encode(&genesis))
+	}
+}
+
+// addUnpairedSurrogates adds genesis in UTF-16, with surrogates in place of its two consecutive U+FFFD.
+func (b *corpusBuilder) addUnpairedSurrogates(genesis []byte) {
+	before, after, _ := strings.Cut(string(genesis), "\ufffd\ufffd")
+	for _, surrogates := range [][]uint16{{0xdc00, 0xdc00}, {0xd800, 0xd800}, {0xdc00, 0xd800}, {0xd800, 0xdc00}, {0xdc00, 0xdc00, 0xdc00}, {0xd800}} {
+		units := slices.Concat(utf16.Encode([]rune("\ufeff"+before)), surrogates, utf16.Encode([]rune(after)))
+		b.addCase(fmt.Sprintf("genesis: surrogates %x", surrogates), TrustNone, requireValue(binary.Append(nil, binary.LittleEndian, units)))
 	}
 }

@@ -10,9 +10,6 @@ import (
 	"maps"
 	"slices"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"laketon.example/laketon/protocol"
 )
 
@@ -151,9 +148,7 @@ func parseObject(data []byte) (text []byte, object map[string]any, err error) {
 	if len(data) > MaxSize {
 		return nil, nil, fmt.Errorf("%w: size exceeds the limit of %d bytes", ErrInvalidDocument, MaxSize)
 	}
-	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data); err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidDocument, err)
-	}
+	text = DecodeText(data)
 	parser := treeParser{decoder: newNumberDecoder(text)}
 	value, err := parser.parseValue(0)
 	if errors.Is(err, io.EOF) {

@@ -1,4 +1,4 @@
-// Published test vectors. They are not part of the repository, and these tests skip without ../shared/vectors.
+// Published test vectors. They are not part of the repository, and these tests skip without VECTOR_DIRECTORY.
 
 import assert from 'node:assert/strict';
 import { existsSync, readFileSync } from 'node:fs';
@@ -10,7 +10,7 @@ import { computeRoot, hashLeaf } from '../src/crypto/merkle.js';
 import { verifyTicketProof } from '../src/crypto/vrf.js';
 import { REPOSITORY_DIRECTORY } from './support.js';
 
-const VECTOR_DIRECTORY = join(REPOSITORY_DIRECTORY, '../shared/vectors');
+const VECTOR_DIRECTORY = process.env['LAKETON_TEST_VECTORS'] || join(REPOSITORY_DIRECTORY, '../shared/vectors');
 
 function testVectorFile<T>(name: string, checkFile: (file: T) => void): void {
   const path = join(VECTOR_DIRECTORY, `${name}.json`);

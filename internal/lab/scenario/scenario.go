@@ -14,6 +14,7 @@ import (
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/load"
 	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/protocol/document"
 )
 
 // Duration is a string such as "1.5s" in JSON.
@@ -85,7 +86,7 @@ func Load(path string) (*Scenario, error) {
 
 // Parse decodes a scenario file, and refuses unknown keys.
 func Parse(name string, content []byte) (*Scenario, error) {
-	content = bytes.TrimPrefix(content, []byte("\ufeff"))
+	content = document.DecodeText(content)
 	scenario := &Scenario{Name: name, Parameters: protocol.GetDefaultParameters()}
 	err := decodeStrictly(content, scenario)
 	if syntaxError, isSyntaxError := errors.AsType[*json.SyntaxError](err); isSyntaxError {
