@@ -20,6 +20,7 @@ type Signer interface {
 	ProveTicket(input []byte) protocol.TicketProof
 	SignProbe(body codec.Value) protocol.Signature
 	IsLost() bool
+	GetFloor() signer.Position
 	IsRiskAccepted() bool
 	Contains(position signer.Position, statement protocol.Statement) bool
 }

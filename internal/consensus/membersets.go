@@ -167,7 +167,8 @@ func (e *Engine) completeHandover() {
 // enterMemberSet starts verifier's set in the round after the one that proposed
 // the head, whatever round committed it. No certificate of another set counts.
 func (e *Engine) enterMemberSet(verifier *protocol.Verifier) {
-	isNewlyAtRisk := e.verifier != nil && !e.hadPassedHorizon(e.chain.head)
+	// After a jump the head is in the new set, and so above every horizon of an earlier one.
+	isNewlyAtRisk := e.verifier != nil && (e.chain.head.verifier == verifier || !e.hadPassedHorizon(e.chain.head))
 	e.verifier = verifier
 	e.peers.setMembers(verifier.MemberSet, e.config.Self)
 	e.selectKeys()

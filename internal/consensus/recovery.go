@@ -123,7 +123,8 @@ func (e *Engine) handleRecoveryRequest(sender *peer, request *wire.RecoveryReque
 	if !e.admitRequest(sender) {
 		return
 	}
-	reply := &wire.RecoveryReply{Nonce: request.Nonce, IsPastHorizon: e.recovery.isPast}
+	// The other process under this key may have voted in later rounds than this one has reached.
+	reply := &wire.RecoveryReply{Nonce: request.Nonce, IsPastHorizon: e.recovery.isPast && e.haltReason != ReasonSecondProcess}
 	if sender.latestVote != nil {
 		reply.LatestStatement = sender.latestVote.BuildSigned(e.verifier, sender.index)
 	}
@@ -159,12 +160,24 @@ func (e *Engine) isUnlogged(verifier *protocol.Verifier, statement *protocol.Sig
 }
 
 func (e *Engine) isLogTrusted() bool {
-	return !e.config.Signer.IsLost() && (!e.recovery.isLogContradicted || e.config.Signer.IsRiskAccepted())
+	isIncomplete := e.recovery.isLogContradicted || e.doesFloorCoverHandover()
+	return !e.config.Signer.IsLost() && (!isIncomplete || e.config.Signer.IsRiskAccepted())
+}
+
+// doesFloorCoverHandover reports whether the vote log was recreated with a horizon of an earlier
+// member set that reaches that set's handover. The lost votes may then include some of a later set.
+func (e *Engine) doesFloorCoverHandover() bool {
+	floor := e.config.Signer.GetFloor()
+	return floor.SetNumber < e.verifier.MemberSet.Number && floor.Round >= e.sets.trust.ListHandovers()[floor.SetNumber].Certificate.Header.Round
 }
 
 // countReplies counts the replies whose claimed round this member has verified
 // by reaching it, and those among them from members past their own horizons.
+// Replies of a retired member set do not count, because its keys may have leaked.
 func (e *Engine) countReplies() (replyCount, pastCount int) {
+	if e.sets.end != nil {
+		return 0, 0
+	}
 	for _, reply := range e.recovery.replies {
 		if reply.round <= e.round.number {
 			if replyCount++; reply.isPastHorizon {
@@ -222,4 +235,8 @@ func (e *Engine) takeHorizon() {
 	horizon := e.getPosition()
 	horizon.Round++
 	e.recovery.horizon = &horizon
+	if e.doesFloorCoverHandover() {
+		// An accepted risk lasts only until the next vote, so the floor moves to this set.
+		e.actions.Horizon = &signer.Position{SetNumber: horizon.SetNumber}
+	}
 }

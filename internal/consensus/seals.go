@@ -32,7 +32,7 @@ func (e *Engine) RequestSeal(now Instant, batch uint64, digest protocol.Hash) er
 		refusal = ErrSealTooLate
 	case committed.header.Leader != e.config.Self:
 		refusal = ErrNotLeader
-	case e.haltReason != "" || !e.hadPassedHorizon(committed):
+	case e.haltReason != "" || e.now.Monotonic < e.recovery.probeEndsAt || !e.hadPassedHorizon(committed):
 		refusal = ErrCannotSign
 	default:
 		e.actions.SignRequests = append(e.actions.SignRequests, signer.Request{

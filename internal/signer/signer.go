@@ -196,6 +196,13 @@ func (s *Signer) IsLost() bool {
 	return s.history.isLost
 }
 
+// GetFloor returns the highest recorded horizon. The log may lack statements up to it.
+func (s *Signer) GetFloor() Position {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.history.floor
+}
+
 // IsRiskAccepted is true from AcceptRisk until the next prepare or commit vote is logged.
 func (s *Signer) IsRiskAccepted() bool {
 	s.mutex.Lock()

@@ -1,0 +1,216 @@
+package consensus_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/signer/signertest"
+	"laketon.example/laketon/internal/testnet"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+var parameters = protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2}
+
+// testMember runs the engine and signer of member 0. The test plays its peers.
+type testMember struct {
+	t       *testing.T
+	network *testnet.Network
+	trust   *protocol.TrustStore
+	logs    [2]signer.File
+	signer  *signer.Signer
+	engine  *consensus.Engine
+	now     consensus.Instant
+	// probe is that of the latest recovery request, and reply the latest reply to a peer's.
+	probe  wire.Probe
+	reply  *wire.RecoveryReply
+	signed []protocol.Statement
+}
+
+// startWithLostLog returns a member with an empty disk, which knows only the genesis of network.
+func startWithLostLog(t *testing.T, network *testnet.Network) *testMember {
+	m := &testMember{
+		t: t, network: network, trust: protocol.NewTrustStoreWithVerifier(network.Genesis, network.Verifier),
+		logs: [2]signer.File{new(signertest.File), new(signertest.File)},
+	}
+	m.restartProcess()
+	require.True(t, m.signer.IsLost())
+	return m
+}
+
+func getSignerOptions() signer.Options {
+	return signer.Options{BlockCount: signer.MinBlockCount, IsSequential: true}
+}
+
+func (m *testMember) restartProcess() {
+	var err error
+	m.signer, err = signer.Open(m.network.Verifier.NetworkID, m.network.Keys[0], m.logs, getSignerOptions())
+	require.NoError(m.t, err)
+	m.engine = consensus.New(consensus.Config{
+		Genesis: m.network.Verifier, Trust: m.trust, Signer: m.signer, Random: rand.New(rand.NewPCG(uint64(m.now.Monotonic), 0)),
+	}, m.now)
+	for id := range protocol.MemberID(4) {
+		m.engine.HandleLinkState(m.now, id+1, 1)
+	}
+	m.runFor(0)
+}
+
+func (m *testMember) runFor(duration time.Duration) {
+	const step = 10 * time.Millisecond
+	for end := m.now.Monotonic + duration; m.now.Monotonic <= end; m.now.Monotonic += step {
+		m.now.UnixNanos = testnet.StartTimeUnixMillis*int64(time.Millisecond) + int64(m.now.Monotonic)
+		actions := m.engine.Advance(m.now)
+		if actions.Horizon != nil {
+			require.NoError(m.t, m.signer.RecordHorizon(*actions.Horizon))
+		}
+		for _, request := range actions.SignRequests {
+			if signed, err := m.signer.Sign(request); err == nil {
+				m.signed = append(m.signed, signed.Statement)
+				m.engine.HandleSigned(m.now, signed)
+			}
+		}
+		for _, send := range actions.Sends {
+			switch body := send.Message.Body.(type) {
+			case *wire.RecoveryRequest:
+				m.probe = body.Probe
+			case *wire.RecoveryReply:
+				m.reply = body
+			}
+		}
+	}
+}
+
+// deliverChain answers the request that a claim of progress by member 3 causes.
+func (m *testMember) deliverChain(chain *wire.Chain) {
+	claim := wire.Progress{Batch: 99}
+	m.engine.HandleMessage(m.now, 3, &wire.Message{Progress: claim, Body: &wire.StampRoot{}})
+	m.runFor(50 * time.Millisecond)
+	m.engine.HandleMessage(m.now, 3, &wire.Message{Body: chain})
+	m.runFor(0)
+}
+
+// deliverReplies answers the latest recovery request from the member's own round.
+func (m *testMember) deliverReplies(isPastHorizon bool, senders ...protocol.MemberID) {
+	status := m.engine.GetStatus()
+	for _, id := range senders {
+		m.engine.HandleMessage(m.now, id, &wire.Message{
+			Progress: wire.Progress{SetNumber: status.SetNumber, Round: status.Round},
+			Body:     &wire.RecoveryReply{Nonce: m.probe.Nonce, IsPastHorizon: isPastHorizon},
+		})
+	}
+	m.runFor(0)
+}
+
+func (m *testMember) learnHandover() {
+	_, err := m.trust.AddHandover(m.network.Trust.ListHandovers()[0])
+	require.NoError(m.t, err)
+	m.engine.SetCandidates(m.now, nil)
+}
+
+// buildChain returns certificates from fromBatch to toBatch, with the frontier before them.
+func buildChain(certificates []*protocol.LeaderCertificate, fromBatch, toBatch int) *wire.Chain {
+	chain := &wire.Chain{Frontier: new(protocol.Frontier)}
+	for index, certificate := range certificates[:toBatch] {
+		if index+1 < fromBatch {
+			*chain.Frontier = chain.Frontier.AppendHeader(certificate.Header.ComputeHash())
+		} else {
+			chain.Commits = append(chain.Commits, *certificate)
+		}
+	}
+	return chain
+}
+
+// startBeforeHandover returns a member with a lost log, and seven batches. After batch 4, member 4 replaces
+// member 2. Members 0, 3 and 4 can thus have signed in the new set while 1, 2 and the faulty 3 reply in the old.
+func startBeforeHandover(t *testing.T) (*testMember, []*protocol.LeaderCertificate) {
+	network := testnet.New(4, 1, parameters)
+	epoch, next := network.HandOver(testnet.Edit{JoinCount: 1, Leaving: []protocol.MemberID{2}}, nil)
+	return startWithLostLog(t, network), append(epoch, next.BuildChain(3, nil)...)
+}
+
+// takeHorizonAtHandover leaves the member with a horizon of the old set that covers the handover's round.
+func takeHorizonAtHandover(t *testing.T) (*testMember, []*protocol.LeaderCertificate) {
+	m, certificates := startBeforeHandover(t)
+	m.deliverChain(buildChain(certificates, 1, 3))
+	m.deliverReplies(true, 1, 2, 3)
+	require.False(t, m.signer.IsLost())
+	m.learnHandover()
+	return m, certificates
+}
+
+func TestJumpOverHandoverNeedsHorizonOfNewSet(t *testing.T) {
+	m, certificates := takeHorizonAtHandover(t)
+	m.engine.HandleMessage(m.now, 3, &wire.Message{Body: buildChain(certificates, 5, 6)})
+	m.runFor(4 * time.Second)
+	require.EqualValues(t, 6, m.engine.GetStatus().Batch)
+	require.Empty(t, m.signed)
+
+	m.deliverReplies(true, 1, 3, 4)
+	require.Equal(t, consensus.ReasonAwaitingHorizon, m.engine.GetStatus().Reason)
+}
+
+func TestLogRecreatedBeforeHandoverIsLostInNewSet(t *testing.T) {
+	m, certificates := takeHorizonAtHandover(t)
+	for _, isRestarted := range []bool{false, true} {
+		if isRestarted {
+			m.restartProcess()
+			m.deliverChain(buildChain(certificates, 1, 4))
+		}
+		m.runFor(0)
+		require.EqualValues(t, 1, m.engine.GetStatus().SetNumber)
+		m.deliverReplies(false, 1, 3)
+		m.runFor(4 * time.Second)
+		require.Empty(t, m.signed, "a skip vote can contradict a lost commit vote")
+		require.Equal(t, consensus.ReasonVoteLogLost, m.engine.GetStatus().Reason)
+	}
+
+	// Once the member has relied on an accepted risk, its log is trusted in this set for good.
+	require.NoError(t, signer.AcceptRisk(m.logs, getSignerOptions()))
+	m.restartProcess()
+	m.deliverChain(buildChain(certificates, 1, 4))
+	m.deliverReplies(false, 1, 3)
+	m.runFor(4 * time.Second)
+	require.NotEmpty(t, m.signed)
+	require.Equal(t, signer.Position{SetNumber: 1}, m.signer.GetFloor())
+}
+
+func TestRetiredSetGivesNoHorizon(t *testing.T) {
+	m, _ := startBeforeHandover(t)
+	m.learnHandover()
+	m.deliverReplies(true, 1, 2, 3)
+	require.True(t, m.signer.IsLost())
+	require.True(t, m.engine.GetStatus().IsCatchingUp)
+}
+
+// passHorizon returns a member that has passed its horizon within milliseconds of its start, and leads batch 5.
+func passHorizon(t *testing.T) *testMember {
+	network := testnet.New(4, 1, parameters)
+	m := startWithLostLog(t, network)
+	m.deliverReplies(true, 1, 2, 3)
+	m.deliverChain(buildChain(network.BuildChain(5, nil), 1, 5))
+	return m
+}
+
+func TestSealWaitsUntilSecondProcessWouldBeFound(t *testing.T) {
+	m := passHorizon(t)
+	require.ErrorIs(t, m.engine.RequestSeal(m.now, 5, protocol.Hash{1}), consensus.ErrCannotSign)
+	m.runFor(500 * time.Millisecond)
+	require.NoError(t, m.engine.RequestSeal(m.now, 5, protocol.Hash{1}))
+}
+
+// The first process may have voted in later rounds than the second has seen.
+func TestSecondProcessDoesNotCountTowardHorizon(t *testing.T) {
+	m := passHorizon(t)
+	for _, expected := range []bool{true, false} {
+		m.runFor(500 * time.Millisecond)
+		m.engine.HandleMessage(m.now, 1, &wire.Message{Body: &wire.RecoveryRequest{}})
+		m.runFor(0)
+		require.Equal(t, expected, m.reply.IsPastHorizon)
+		m.engine.Halt(consensus.ReasonSecondProcess)
+	}
+}
