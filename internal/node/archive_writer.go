@@ -146,6 +146,10 @@ func (writer *archiveWriter) writeJob(job archiveJob) error {
 			return err
 		}
 	}
+	// Back-fill need not wait for the sync. It learns of a gap that Scrub finds with the next job.
+	if _, _, hasGap := writer.archive.FindNewestGap(); hasGap {
+		notify(writer.backfillWake)
+	}
 	if job.checkpoint != nil {
 		writer.metrics.archiveSync.startWrite()
 		err := writer.archive.SaveCheckpoint(job.checkpoint)
@@ -157,9 +161,6 @@ func (writer *archiveWriter) writeJob(job archiveJob) error {
 		if _, err := writer.archive.Scrub(scrubBatchCount); err != nil {
 			writer.logger.Warn("archive check failed", "error", err)
 		}
-	}
-	if _, _, hasGap := writer.archive.FindNewestGap(); hasGap {
-		notify(writer.backfillWake)
 	}
 	return nil
 }
