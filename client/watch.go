@@ -124,6 +124,8 @@ type watchState struct {
 	nextBatch uint64
 	// parent is the last certificate delivered, or nil.
 	parent *document.Certificate
+	// backlog holds the results for the next certificate events of the current group, as far as they are verified.
+	backlog []*document.Certificate
 	// lastClaim is the last leaderless round delivered that was not final.
 	lastClaim document.Round
 	// fatalErr ends the watch.
@@ -147,7 +149,7 @@ func (state *watchState) readStream(ctx context.Context, nodeURL string) error {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer func() { _ = body.Close() }()
-	err = sse.ReadEvents(body, func(name string, data []byte) error {
+	handleEvent := func(name string, data []byte) error {
 		receivedAt := time.Now()
 		switch name {
 		case document.EventLeaderless:
@@ -174,6 +176,20 @@ func (state *watchState) readStream(ctx context.Context, nodeURL string) error {
 			}
 		}
 		return ctx.Err()
+	}
+	err = sse.ReadEventGroups(body, func(events []sse.Event) error {
+		// The time that verification takes does not count.
+		startedAt := time.Now()
+		timer.Stop()
+		state.verifyBacklog(events)
+		deadline = deadline.Add(time.Since(startedAt))
+		timer.Reset(time.Until(deadline))
+		for _, event := range events {
+			if err := handleEvent(event.Name, event.Data); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	if errors.Is(err, sse.ErrEventTooLarge) {
 		return fmt.Errorf("%w: %w", ErrInvalidAnswer, err)
@@ -181,10 +197,35 @@ func (state *watchState) readStream(ctx context.Context, nodeURL string) error {
 	return cmp.Or(context.Cause(ctx), err)
 }
 
+// verifyBacklog verifies the certificates among events as one batch, if there are several.
+func (state *watchState) verifyBacklog(events []sse.Event) {
+	var documents [][]byte
+	for _, event := range events {
+		if event.Name == document.EventCertificate {
+			documents = append(documents, event.Data)
+		}
+	}
+	if state.backlog = nil; len(documents) > 1 {
+		state.backlog = document.VerifyCertificatePrefix(state.client.trust, documents)
+	}
+}
+
+// verifyNextCertificate is [document.VerifyCertificate] for data, the next certificate event.
+func (state *watchState) verifyNextCertificate(trust *protocol.TrustStore, data []byte) (*document.Certificate, error) {
+	if len(state.backlog) == 0 {
+		return document.VerifyCertificate(trust, data)
+	}
+	certificate := state.backlog[0]
+	state.backlog = state.backlog[1:]
+	// A handover that was fetched since verifyBacklog may have retired the member set.
+	_, err := trust.CheckHeader(&certificate.GetDecoded().Header)
+	return certificate, err
+}
+
 // deliverCertificate verifies the next certificate and delivers it after the
 // leaderless rounds that it proves. Those come from its header, so a node cannot omit them.
 func (state *watchState) deliverCertificate(ctx context.Context, nodeURL string, data []byte, receivedAt time.Time) error {
-	certificate, err := verifyAnswer(ctx, state.client, nodeURL, data, document.VerifyCertificate)
+	certificate, err := verifyAnswer(ctx, state.client, nodeURL, data, state.verifyNextCertificate)
 	if err != nil {
 		return err
 	}

@@ -73,8 +73,10 @@ func TestWatchResumesAfterNodeStops(t *testing.T) {
 }
 
 func TestWatchFailsOverFromInvalidStream(t *testing.T) {
-	honest := startHonestNode(t, chain...)
+	honest, forged := startHonestNode(t, chain...), *chain[6]
+	forged.Signature = chain[5].Signature
 	for expected, stream := range map[string]string{
+		"certificate of batch 7":  encodeEvents(t, chain[:6]...) + encodeEvents(t, &forged, chain[7]),
 		"batch=4, expected 3":     encodeEvents(t, chain[0], chain[1], chain[3]),
 		"batch=1, expected 2":     encodeEvents(t, chain[0], chain[0]),
 		"no quorum":               encodeEvents(t, chain[0], network.CertifyHeader(&chain[1].Header, 0, 1)),

@@ -46,6 +46,7 @@ type generator struct {
 
 	// handoverMutex lets one client fetch the handovers that all need.
 	handoverMutex sync.Mutex
+	backlogMutex  sync.Mutex
 	// verifications maps the history.DocumentID of a certificate to a func() verification.
 	verifications sync.Map
 	// recordedReads is a set of readKey.

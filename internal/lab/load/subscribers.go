@@ -20,6 +20,9 @@ const (
 	slowReadInterval = time.Second
 )
 
+// minBacklogSize is the fewest certificates that are verified as a batch.
+const minBacklogSize = 4
+
 // streamKeepAlive finds a connection whose machine lost power and so never closed it.
 var streamKeepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 5}
 
@@ -29,20 +32,22 @@ type verification struct {
 	duration    time.Duration
 }
 
+// verifyDocument returns the outcome for data, which m delivered.
+func (g *generator) verifyDocument(ctx context.Context, m *member, data []byte) verification {
+	startedAt := time.Now()
+	var certificate *document.Certificate
+	_ = g.verifyAcrossHandovers(ctx, m, func() (err error) {
+		certificate, err = document.VerifyCertificate(g.trust, data)
+		return err
+	})
+	return verification{certificate, time.Since(startedAt)}
+}
+
 // verifyCertificate verifies each distinct document once. Every delivery of it is charged that duration.
 func (g *generator) verifyCertificate(ctx context.Context, m *member, id history.DocumentID, data []byte) verification {
 	verify, isKnown := g.verifications.Load(id)
 	if !isKnown {
-		text := string(data)
-		verify, _ = g.verifications.LoadOrStore(id, sync.OnceValue(func() verification {
-			startedAt := time.Now()
-			var certificate *document.Certificate
-			_ = g.verifyAcrossHandovers(ctx, m, func() (err error) {
-				certificate, err = document.VerifyCertificate(g.trust, []byte(text))
-				return err
-			})
-			return verification{certificate, time.Since(startedAt)}
-		}))
+		verify, _ = g.verifications.LoadOrStore(id, sync.OnceValue(func() verification { return g.verifyDocument(ctx, m, data) }))
 	}
 	result := verify.(func() verification)()
 	if result.certificate == nil {
@@ -52,9 +57,40 @@ func (g *generator) verifyCertificate(ctx context.Context, m *member, id history
 	return result
 }
 
+// verifyBacklog verifies the new certificates among events as one batch, as the client package does.
+// Their deliveries are recorded afterwards, so the waits include its duration.
+func (g *generator) verifyBacklog(events []sse.Event) {
+	var ids []history.DocumentID
+	var documents [][]byte
+	for _, event := range events {
+		if event.Name == document.EventCertificate {
+			ids, documents = append(ids, g.writer.StoreDocument(event.Data)), append(documents, event.Data)
+		}
+	}
+	if len(ids) < minBacklogSize {
+		return
+	}
+	// Streams with the same backlog wait for the first one.
+	g.backlogMutex.Lock()
+	defer g.backlogMutex.Unlock()
+	newCount := 0
+	for index, id := range ids {
+		if _, isKnown := g.verifications.Load(id); !isKnown {
+			ids[newCount], documents[newCount] = id, documents[index]
+			newCount++
+		}
+	}
+	startedAt := time.Now()
+	certificates := document.VerifyCertificatePrefix(g.trust, documents[:newCount])
+	duration := time.Since(startedAt) / time.Duration(max(1, len(certificates)))
+	for index, certificate := range certificates {
+		g.verifications.LoadOrStore(ids[index], func() verification { return verification{certificate, duration} })
+	}
+}
+
 // recordEvents records every event of m, and resumes after the latest certificate whenever the stream ends.
 func (g *generator) recordEvents(ctx context.Context, m *member) {
-	handleEvent := func(name string, data []byte) error {
+	recordEvent := func(name string, data []byte) {
 		receivedAt := history.ReadClock()
 		event := &history.Event{Member: m.ID, Name: name, Document: g.writer.StoreDocument(data)}
 		if name == document.EventCertificate {
@@ -66,6 +102,14 @@ func (g *generator) recordEvents(ctx context.Context, m *member) {
 			}
 		}
 		g.writer.BufferRecord(history.Record{At: receivedAt, Event: event})
+	}
+	handleEvents := func(events []sse.Event) error {
+		if len(events) >= minBacklogSize {
+			g.verifyBacklog(events)
+		}
+		for _, event := range events {
+			recordEvent(event.Name, event.Data)
+		}
 		return nil
 	}
 	for {
@@ -74,7 +118,7 @@ func (g *generator) recordEvents(ctx context.Context, m *member) {
 			headers = fmt.Sprintf("Last-Event-ID: %d\r\n", latest.Batch)
 		}
 		// The cause of a stream's end does not matter: its missing deliveries show in the waits.
-		m.openStream(ctx, "/v1/events", headers, streamKeepAlive, func(body io.Reader) { _ = sse.ReadEvents(body, handleEvent) })
+		m.openStream(ctx, "/v1/events", headers, streamKeepAlive, func(body io.Reader) { _ = sse.ReadEventGroups(body, handleEvents) })
 		if devnet.SleepFor(ctx, reconnectInterval) != nil {
 			return
 		}
