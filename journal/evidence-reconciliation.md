@@ -53,7 +53,7 @@ to its only honest holder and silence it.
   carries the whole hash: 85 bytes instead of 61 at 300 members.
 - *"Compare on arrival" is not complete.* A liar can send one node a vote for a later round, wait until its claim is acknowledged, and then send the expected vote late to the
   coordinator, which announces nothing. So a receiver keeps a claim until its round has settled and compares it again, and whatever arrives after that is announced even if expected.
-- *A prepare certificate makes its proposal and votes expected*, also in a round that was then skipped. Two certificates for one round conflict only with more than f liars, which is the fork's case.
+- *A prepare certificate makes its votes expected*, also in a round that was then skipped. Two certificates for one round conflict only with more than f liars, which is the fork's case.
 - *One queue for each member was not enough.* Votes for far rounds would push out a partition's first vote in minutes. They have a queue and a rate limit of their own.
 - *No search for a fork's common ancestor.* Nodes announce their certificates backwards until more than f members are accused. That uses the same claims and needs no further protocol.
 - *The status is a list of ids, not a bitmap*, because a proof outlives the member set whose indexes a bitmap uses. It is 400 bytes with 99 accused.
@@ -64,8 +64,8 @@ It sent every claim to every peer, to a sixth of them in each slot. When 200 nod
 The wrong guess was that this is rare and harmless in the middle of a slot. At 1,000 members a few failed start-up rounds made these sweeps 54% of all CPU, and the cluster never certified a batch. At 300 on
 four machines, failed rounds caused sweeps that failed more rounds.
 
-The objection to rendezvous nodes does not hold for the statements that have many holders: a certified proposal or a recorded seal has more than f honest holders, so a secret sample finds one. Those claims
-now go to 16 rendezvous members and 16 sampled ones, 4 in a slot; a new proof is gossiped; and a slot has at most 50 visits, or 25 while no batch is certified. The price is a small probability of a miss (docs/evidence.md) and some delay:
+The objection to rendezvous nodes does not hold for the statements that have many holders: a certified proposal or a recorded seal has more than f honest holders, so a secret sample finds one. In the second version those claims
+went to 16 rendezvous members and 16 sampled ones, 4 in a slot; a new proof was gossiped; and a slot had at most 50 visits, or 25 while no batch was certified. The price was a probability of a miss, up to 1.5 in 10³, and some delay:
 
 | Simulated | Before | After |
 | --- | --- | --- |
@@ -75,6 +75,34 @@ now go to 16 rendezvous members and 16 sampled ones, 4 in a slot; a new proof is
 | one-witness storm | 268,837 frames, 3.2 s | 176,471 frames, 4.8 s |
 
 Letting acknowledgements carry the deferred claims looked free, but each such claim called for another acknowledgement: 15 frames a slot instead of 9, at 100 members.
+
+## No miss, wherever the liars are
+
+Completeness is a promise, so that probability had to go. Any deterministic scheme must connect the honest nodes after the removal of any f, so each holder needs f+1 receivers. The third version
+sends exactly those, and relies on pacing to bound the cost: one frame covers all failed rounds since the last.
+
+- *The rendezvous members are the first f+1 that are linked.* A fixed list of f+1 fails if its one honest member is down. Counting only linked members gives each node another list, but the lowest connected honest id is in all of them.
+- *Only a commit certificate makes a proposal expected.* A skip certificate then proves that no node holds an expected half, and the common case, a failed round, needs no sweep of all peers.
+- *A holder sweeps all peers only after it has passed the round without a certificate for it.* In a stall nobody has passed it, so a stall does not start 90,000 frames.
+- *A rendezvous member checks its own copy* (Ed25519) instead of fetching one, and recent statements bypass the signer's rate limit. Before, a liar could exhaust that limit with junk votes and have its proposal refused.
+
+Two ideas were dropped. Rotating the rendezvous members spreads their load, but one sweep would then serve several lists. Letting the two nodes of a pair alternate their frames about distant votes gave
+21 frames a slot instead of 24, but it assumes that both halves arrive together: if one was announced long before, the other waits for two intervals.
+
+Acknowledgements now wait for a frame that is sent anyway, proven liars get no claims, and a peer is not visited again at once while new claims keep coming. All figures are simulated, at 300 members unless stated:
+
+| | Second version | Third version |
+| --- | --- | --- |
+| frames in a healthy cluster | 0 | 0 |
+| frames for each node after one failed round | 62 (400 members) | 187 |
+| frames for each node and slot while every round fails | 7 (400 members) | 16 |
+| frames for each node and slot while a liar sends votes for distant rounds | 50, by construction | 24 |
+| eight-variant storm | 63,368 frames | 40,065 frames |
+| two-variant storm | 134,549 frames, 1.7 s | 87,289 frames, 0.7 s |
+| one-witness storm | 176,471 frames, 4.8 s | 129,888 frames, 3.2 s |
+| 99 liars among the 100 rendezvous members, no link change, eight ways to hide a proposal or seal | | 1.7 to 7.8 s from the statement to the last proof |
+
+The table under Options has the second version's figures for claims.
 
 ## On real processes
 

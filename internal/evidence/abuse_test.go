@@ -215,3 +215,26 @@ func FuzzFrame(f *testing.F) {
 		c.requireProofs(nil)
 	})
 }
+
+// BenchmarkFlood measures one input that wakes the machine of a node of 300, with 99 members accused.
+func BenchmarkFlood(b *testing.B) {
+	c := newModelCluster(b, 300, 99)
+	node := c.nodes[0]
+	first, second := c.buildStatement(protocol.TypePrepare, c.round, 1), c.buildStatement(protocol.TypePrepare, c.round, 2)
+	proof := protocol.NewEvidence(c.signVotes(first, c.liars...), c.signVotes(second, c.liars...))
+	c.serveProof(0, node, 0, proof)
+	everyone := c.verifier.MemberSet.ListIDs(protocol.NewBitmap(300, append(c.listQuorum(true), c.listQuorum(false)...)...))
+	frame, vote := codec.Encode(&evidence.Frame{Session: 1, Accused: everyone, Proofs: []protocol.Evidence{*proof}}), c.buildMessage(0, first)
+	for name, handle := range map[string]func(){
+		"frame":   func() { node.HandleFrame(0, frame) },
+		"vote":    func() { node.HandleMessage(0, vote) },
+		"advance": func() { node.Advance(c.now) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				handle()
+			}
+		})
+	}
+}

@@ -126,15 +126,37 @@ func (m *Machine) getCertificates(s subject) []*protocol.SignedStatement {
 	return certificates
 }
 
-// isTimely reports whether a statement about s could affect the node's voting.
-func (m *Machine) isTimely(s subject) bool {
+// isDistant reports whether s is too far ahead to affect the node's voting.
+func (m *Machine) isDistant(s subject) bool {
 	limit := m.chain.position
 	limit.round += 1 + timelyLead
 	limit.batch += protocol.MaxSealLag + timelyLead
 	if s.setNumber > limit.setNumber && s.setNumber == m.verifier.MemberSet.Number && m.chain.getHead() != nil {
 		limit.setNumber, limit.round = s.setNumber, m.chain.getHead().Round+1+timelyLead
 	}
-	return limit.hasPassed(s) && !m.chain.settled.hasPassed(s)
+	return !limit.hasPassed(s)
+}
+
+// isTimely reports whether a statement about s could affect the node's voting.
+func (m *Machine) isTimely(s subject) bool { return !m.isDistant(s) && !m.chain.settled.hasPassed(s) }
+
+// isRecent reports whether s is timely, or among the last recentRoundCount rounds or batches.
+func (m *Machine) isRecent(s subject) bool {
+	later := s
+	later.number += recentRoundCount
+	return !m.isDistant(s) && !m.chain.position.hasPassed(later)
+}
+
+// isDecided reports whether the node knows which proposal or seal about s, if any, another node can find expected.
+// A skip certificate excludes a commit certificate, and a prepare certificate excludes one for another header.
+func (m *Machine) isDecided(s subject) bool {
+	if !s.isSeal {
+		return len(m.getCertificates(s)) > 0
+	}
+	return slices.ContainsFunc(m.chain.headers, func(header *protocol.Header) bool {
+		recorded, isRecorded := m.findRecordedBatch(header)
+		return isRecorded && recorded == s.number
+	})
 }
 
 // implies reports whether whatever conflicts with the vote or proposal statement
@@ -143,7 +165,8 @@ func implies(certified, statement *protocol.Statement) bool {
 	if certified.Type == protocol.TypeSkip || statement.Type == protocol.TypeSkip {
 		return certified.Type == statement.Type
 	}
-	return certified.HeaderHash == statement.HeaderHash && (statement.Type != protocol.TypeCommit || certified.Type == protocol.TypeCommit)
+	// A prepared round may still be skipped, and a node with only its skip certificate does not look for an expected proposal.
+	return certified.HeaderHash == statement.HeaderHash && (statement.Type == protocol.TypePrepare || certified.Type == protocol.TypeCommit)
 }
 
 // isExpected reports whether a certificate or a certified header agrees with statement.

@@ -56,6 +56,8 @@ type cluster struct {
 	// coordinator is named in every header, and headers holds them by hash.
 	coordinator int
 	headers     map[protocol.Hash]protocol.Header
+	// onStep, if set, is called before each step.
+	onStep func()
 	// onLiarFrame, if set, sees the frames that a liar receives.
 	onLiarFrame func(liar protocol.MemberID, from *testNode, frame *evidence.Frame)
 }
@@ -159,7 +161,9 @@ func (c *cluster) splitNodes(count int) (first, second []*testNode) {
 func (c *cluster) splitHalves() (west, east []*testNode) { return c.splitNodes((len(c.nodes) + 1) / 2) }
 
 func (c *cluster) runStep() {
-	c.now += stepLength
+	if c.now += stepLength; c.onStep != nil {
+		c.onStep()
+	}
 	if step := int(c.now % period / stepLength); step < workSteps[0] || step > workSteps[1] {
 		return
 	}

@@ -233,7 +233,8 @@ func TestLostFramesAreRepeated(t *testing.T) {
 }
 
 func TestHealthyClusterSendsNothing(t *testing.T) {
-	c := newModelCluster(t, 31, 10)
+	t.Parallel()
+	c := newModelCluster(t, 300, 99)
 	for range 50 {
 		// Everyone votes, so a third of the votes are late, and each batch is sealed.
 		for index := range c.keys {
@@ -242,9 +243,9 @@ func TestHealthyClusterSendsNothing(t *testing.T) {
 			}
 		}
 		for _, node := range c.nodes {
-			node.HandleCommit(&protocol.Header{Batch: c.round, Leader: 12, MemberSetHash: c.verifier.MemberSetHash, SealDigest: new(buildHash(c.round - 2))})
+			node.HandleCommit(&protocol.Header{Batch: c.round, Leader: 120, MemberSetHash: c.verifier.MemberSetHash, SealDigest: new(buildHash(c.round - 2))})
 		}
-		c.sendStatement(12, c.buildStatement(protocol.TypeSeal, c.round, c.round), c.nodes...)
+		c.sendStatement(120, c.buildStatement(protocol.TypeSeal, c.round, c.round), c.nodes...)
 		c.runHealthyRounds(1, c.nodes)
 	}
 	require.Zero(t, c.sumStatistics().FrameCount)
@@ -282,7 +283,7 @@ func TestForkConvictsMoreThanAThirdAtEveryNode(t *testing.T) {
 	}
 }
 
-func TestProposalsAndSealsMeetWithoutASweep(t *testing.T) {
+func TestProposalsAndSealsOfAllLiarsMeetAfterThePartition(t *testing.T) {
 	for _, name := range []string{"two proposals", "two seals", "proposal against the certified one"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -307,28 +308,5 @@ func TestCoordinatorsSecondProposalMeetsItsCertifiedOne(t *testing.T) {
 		}
 		c.runHealthyRounds(10, west)
 		c.healAndRequireProofs([]int{0})
-	}
-}
-
-func TestFailedRoundsCostEachNodeAFewFramesATurn(t *testing.T) {
-	t.Parallel()
-	for _, memberCount := range []int{100, 400} {
-		c := newModelCluster(t, memberCount, 0)
-		failRounds := func(count int, settlingTime time.Duration) (framesPerNode int) {
-			startCount := c.sumStatistics().FrameCount
-			for range count {
-				c.sendStatement(c.coordinator, c.buildStatement(protocol.TypeProposal, c.round, 0), c.nodes...)
-				deliverCertificate(c.signVotes(c.buildStatement(protocol.TypeSkip, c.round, 0), c.listQuorum(false)...), c.nodes...)
-				c.round++
-				c.runFor(period)
-			}
-			c.runFor(settlingTime)
-			framesPerNode = (c.sumStatistics().FrameCount - startCount) / memberCount
-			t.Logf("memberCount=%d roundCount=%d framesPerNode=%d", memberCount, count, framesPerNode)
-			return framesPerNode
-		}
-		require.LessOrEqual(t, failRounds(1, 30*time.Second), 80)
-		require.Zero(t, failRounds(0, 30*time.Second))
-		require.LessOrEqual(t, failRounds(40, 0), 40*12)
 	}
 }

@@ -94,6 +94,9 @@ func (m *Machine) addStatement(id protocol.MemberID, statement *protocol.Stateme
 	}
 	if s.isSeal {
 		added.dueTurn += uint64(verifier.MemberSet.Parameters.SealLag)
+	} else if statement.Type.IsVote() && m.isDistant(s) && m.chain.position.round > 0 {
+		// No certificate is near, and the slower sweep needs the time.
+		added.dueTurn = m.turn.number + 1
 	}
 	m.store.pending = append(m.store.pending, added)
 }

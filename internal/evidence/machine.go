@@ -25,11 +25,7 @@ const (
 	MaxTurnCheckCount = 40
 	// maxOffenderCheckCount is the part that all offenders together may use.
 	maxOffenderCheckCount = 2
-	// maxTurnVisitCount limits the frames with announcements or acknowledgements. It is halved while no batch is certified.
-	maxTurnVisitCount = 50
-	// maxTurnDeferredCount is the part for announcements that many nodes may make at once.
-	maxTurnDeferredCount = 4
-	maxTurnClaimCount    = 16 * maxFrameClaimCount
+	maxTurnClaimCount     = 16 * maxFrameClaimCount
 )
 
 // Config holds what a machine needs for its whole life.
@@ -88,10 +84,11 @@ type Statistics struct {
 }
 
 type turn struct {
-	number                                uint64
-	startedAt                             time.Duration
-	checkCount, offenderCheckCount        int
-	visitCount, deferredCount, claimCount int
+	number                         uint64
+	startedAt                      time.Duration
+	checkCount, offenderCheckCount int
+	visitCount, claimCount         int
+	reasonCounts                   [reasonCount]int
 }
 
 // Machine is one node's state. It is not safe for concurrent use. Its time is
@@ -108,14 +105,10 @@ type Machine struct {
 	members       memberTable
 	announcements announcementLog
 	requests      requestState
-	// visits holds the peers that are due a frame.
-	visits []*member
-	// deferredVisits holds those that wait for a turn's share at the low rate.
-	deferredVisits []*member
-	sample         []protocol.MemberID
-	// rendezvous caches listRendezvous by window.
-	rendezvous map[subject][]protocol.MemberID
-	proofs     map[protocol.MemberID]*protocol.Evidence
+	sample        []protocol.MemberID
+	// isRendezvousCurrent is cleared by a change of a link or the member set.
+	isRendezvousCurrent bool
+	proofs              map[protocol.MemberID]*protocol.Evidence
 	// accused holds the keys of proofs in ascending order.
 	accused []protocol.MemberID
 	fork    forkState
@@ -134,7 +127,10 @@ func New(config Config) *Machine {
 		members:  memberTable{byID: make(map[protocol.MemberID]*member)},
 		proofs:   make(map[protocol.MemberID]*protocol.Evidence),
 	}
-	m.rendezvous = make(map[subject][]protocol.MemberID)
+	for reason := range m.members.visitCursors {
+		// Nodes start their rotations at different peers.
+		m.members.visitCursors[reason] = int(config.Session >> 1 % protocol.MaxMemberCount)
+	}
 	m.drawSample()
 	m.turn.startedAt = -m.scalePeriod(1)
 	return m
@@ -168,6 +164,7 @@ func (m *Machine) startTurn() {
 	m.followMemberSet()
 	m.chain.settled, m.chain.previous = m.chain.previous, m.chain.position
 	m.classifyPending()
+	m.reviewOpenRecords()
 	m.compareParkedClaims()
 	m.expireRecords()
 	m.scanFork()

@@ -32,6 +32,7 @@ type memberTable struct {
 	ordered []*member
 	// Each cursor is the position in ordered at which the search for one kind of job resumes.
 	receivedCursor, suspectCursor, answerCursor, offenderCursor, requestCursor int
+	visitCursors                                                               [reasonCount]int
 }
 
 func (table *memberTable) getMember(id protocol.MemberID) *member {

@@ -46,7 +46,7 @@ func (m *Machine) followMemberSet() {
 	if latest == m.verifier {
 		return
 	}
-	m.verifier = latest
+	m.verifier, m.isRendezvousCurrent = latest, false
 	m.drawSample()
 	m.accused = slices.DeleteFunc(m.accused, func(id protocol.MemberID) bool {
 		verifier, err := m.config.Trust.FindVerifier(m.proofs[id].First.MemberSetHash)
@@ -61,7 +61,6 @@ func (m *Machine) followMemberSet() {
 	for _, peer := range m.members.ordered {
 		if peer.receivedSequence > 0 {
 			peer.receivedSequence, peer.needsRewind = 0, true
-			m.queueVisit(peer)
 		}
 	}
 }

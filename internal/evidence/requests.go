@@ -164,9 +164,6 @@ func (m *Machine) requestStatements(peer *member, current wave) bool {
 			peer.mismatches = append(peer.mismatches, claim)
 		}
 	}
-	if peer.needsRewind {
-		m.queueVisit(peer)
-	}
 	if len(peer.requested) == 0 {
 		return false
 	}

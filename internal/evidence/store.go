@@ -181,6 +181,9 @@ func (m *Machine) removeRecords(g *group, isRemoved func(*record) bool) {
 
 // expireRecords also frees the statements of accused members.
 func (m *Machine) expireRecords() {
+	if log := &m.announcements; len(log.entries) > 2*log.compactedLength+maxFrameRecordCount {
+		log.compact()
+	}
 	if m.now < m.store.nextExpiryAt {
 		return
 	}

@@ -52,6 +52,8 @@ func TestProofsReturnToAProcessThatReplacesAnotherWithoutALinkOutage(t *testing.
 	s.runFor(20 * time.Second)
 	require.True(t, restarted.processes[0].evidence.accused[liar.id])
 
+	require.NoError(t, liar.processes[0].liar.SetBehaviours(nil))
+	s.runFor(5 * time.Second)
 	restarted.stop(true)
 	restarted.disk.evidence = evidenceDisk{}
 	restarted.start()

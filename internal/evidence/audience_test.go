@@ -1,0 +1,169 @@
+package evidence_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/protocol"
+)
+
+// acknowledgeAll makes the liars confirm every announcement, and do nothing about it.
+func (c *cluster) acknowledgeAll() {
+	c.onLiarFrame = func(liar protocol.MemberID, from *testNode, frame *evidence.Frame) {
+		from.receiveFrame(liar, &evidence.Frame{AcknowledgedSession: frame.Session, AcknowledgedSequence: frame.ToSequence})
+	}
+}
+
+func (c *cluster) skipRound(receivers ...*testNode) {
+	deliverCertificate(c.signVotes(c.buildStatement(protocol.TypeSkip, c.round, 0), c.listQuorum(false)...), receivers...)
+	c.round++
+}
+
+// recordSeal gives receivers the header that records digest, or void, for batch.
+func (c *cluster) recordSeal(batch uint64, digest *protocol.Hash, receivers ...*testNode) {
+	for _, node := range receivers {
+		node.HandleCommit(&protocol.Header{Batch: batch, MemberSetHash: c.verifier.MemberSetHash})
+		node.HandleCommit(&protocol.Header{Batch: batch + 2, MemberSetHash: c.verifier.MemberSetHash, SealDigest: digest})
+		node.deadline = 0
+	}
+}
+
+// hiddenConflicts gives holder one statement of member 0, and the other to the fewest nodes that the voting rules allow.
+// The holders are no rendezvous members, and no link changes, so nothing else makes a node announce to them.
+var hiddenConflicts = map[string]func(c *cluster, holder *testNode, others []*testNode){
+	"two proposals in a skipped round": func(c *cluster, holder *testNode, others []*testNode) {
+		c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 1), holder)
+		c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 2), others[0])
+		c.skipRound(c.nodes...)
+	},
+	"two proposals in a round that never ends": func(c *cluster, holder *testNode, others []*testNode) {
+		c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 1), holder)
+		c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 2), others[0])
+	},
+	"prepared proposal in a skipped round": func(c *cluster, holder *testNode, others []*testNode) {
+		c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 1), holder)
+		c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 0), others...)
+		deliverCertificate(c.signVotes(c.buildStatement(protocol.TypePrepare, c.round, 0), c.listQuorum(false)...), others...)
+		c.skipRound(c.nodes...)
+	},
+	"committed proposal whose certificate the holder never gets": func(c *cluster, holder *testNode, others []*testNode) {
+		c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 1), holder)
+		c.runHealthyRounds(1, others)
+		c.skipRound(c.nodes...)
+	},
+	"committed proposal whose certificate the holder gets after its announcement": func(c *cluster, holder *testNode, others []*testNode) {
+		c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 1), holder)
+		c.runHealthyRounds(1, others)
+		c.runFor(10 * time.Second)
+		deliverCertificate(others[0].certificates[c.round-1][0], holder)
+	},
+	"two seals of a void batch": func(c *cluster, holder *testNode, others []*testNode) {
+		c.sendStatement(0, c.buildStatement(protocol.TypeSeal, 1, 1), holder)
+		c.sendStatement(0, c.buildStatement(protocol.TypeSeal, 1, 2), others[0])
+		c.recordSeal(1, nil, c.nodes...)
+	},
+	"recorded seal whose header the holder never gets": func(c *cluster, holder *testNode, others []*testNode) {
+		c.sendStatement(0, c.buildStatement(protocol.TypeSeal, 1, 1), holder)
+		c.sendStatement(0, c.buildStatement(protocol.TypeSeal, 1, 2), others...)
+		c.recordSeal(1, new(buildHash(2)), others...)
+		c.recordSeal(4, nil, c.nodes...)
+	},
+	"two proposals while the rendezvous member is flooded": func(c *cluster, holder *testNode, others []*testNode) {
+		c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 1), holder)
+		c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 2), others[0])
+		c.skipRound(c.nodes...)
+		var round uint64 = 1 << 40
+		c.onStep = func() {
+			for range 40 {
+				round++
+				c.sendStatement(0, c.buildStatement(protocol.TypeSkip, round, 0), c.nodes[0])
+			}
+		}
+	},
+}
+
+// The liars have the lowest ids, so they are 99 of the 100 rendezvous members.
+func TestProposalsAndSealsMeetAlthoughLiarsFillTheAudience(t *testing.T) {
+	for name, play := range hiddenConflicts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newModelCluster(t, 300, 99)
+			c.acknowledgeAll()
+			c.coordinator = 0
+			play(c, c.nodes[1], c.nodes[100:])
+			t.Log(c.requireProofs([]int{0}))
+		})
+	}
+}
+
+func TestAnotherMemberReplacesAnUnreachableRendezvousMember(t *testing.T) {
+	c := newModelCluster(t, 31, 10)
+	c.acknowledgeAll()
+	unreachable, _ := c.splitNodes(1)
+	hiddenConflicts["two proposals in a skipped round"](c, c.nodes[10], c.nodes[11:])
+	c.runFor(proofTimeout)
+	require.Empty(t, unreachable[0].listAccused())
+	for _, node := range c.nodes[1:] {
+		require.Equal(t, []int{0}, node.listAccused(), "node=%d", node.id)
+	}
+}
+
+// countFrames returns the frames that the average node sends during run.
+func (c *cluster) countFrames(run func()) int {
+	startCount := c.sumStatistics().FrameCount
+	run()
+	return (c.sumStatistics().FrameCount - startCount) / len(c.nodes)
+}
+
+func TestFailedRoundsCostEachNodeAFewFramesATurn(t *testing.T) {
+	t.Parallel()
+	c := newModelCluster(t, 300, 0)
+	failRounds := func(count int, settlingTime time.Duration) int {
+		frameCount := c.countFrames(func() {
+			for range count {
+				c.sendStatement(c.coordinator, c.buildStatement(protocol.TypeProposal, c.round, 0), c.nodes...)
+				c.skipRound(c.nodes...)
+				c.runFor(period)
+			}
+			c.runFor(settlingTime)
+		})
+		t.Logf("roundCount=%d framesPerNode=%d", count, frameCount)
+		return frameCount
+	}
+	// Each of the f+1 rendezvous members gets one claim, and acknowledges it.
+	require.LessOrEqual(t, failRounds(1, 30*time.Second), 2*100)
+	require.Zero(t, failRounds(0, 30*time.Second))
+	failRounds(20, 0)
+	require.LessOrEqual(t, failRounds(40, 0), 40*2*12)
+	require.Zero(t, c.sumStatistics().CheckCount)
+}
+
+func TestVotesForDistantRoundsCostFewFramesAndStillMeet(t *testing.T) {
+	t.Parallel()
+	c := newModelCluster(t, 300, 99)
+	c.acknowledgeAll()
+	var round uint64 = 1 << 40
+	sendVotes := func(slotCount int) {
+		for range slotCount {
+			round++
+			c.sendStatement(1, c.buildStatement(protocol.TypeSkip, round, 0), c.nodes...)
+			c.runHealthyRounds(1, c.nodes)
+		}
+	}
+	sendVotes(24)
+	frameCount := c.countFrames(func() { sendVotes(12) })
+	t.Logf("framesPerNodeAndSlot=%d", frameCount/12)
+	require.LessOrEqual(t, frameCount, 12*26)
+
+	// The first half is announced before the second exists.
+	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, 1<<50, 0), c.nodes[0])
+	sendVotes(14)
+	c.sendStatement(0, c.buildStatement(protocol.TypeCommit, 1<<50, 0), c.nodes[1])
+	sendVotes(int(proofTimeout / period))
+	for _, node := range c.nodes {
+		require.Equal(t, []int{0}, node.listAccused(), "node=%d", node.id)
+	}
+}
