@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"crypto/rand"
 	"sync"
 	"sync/atomic"
 
@@ -22,10 +21,6 @@ const (
 
 // pointFlagMask selects the compression, identity and sign flags in the first byte of a point.
 const pointFlagMask = 0xe0
-
-// batchCoefficientBits is the size of the random coefficients in a batch check.
-// An invalid batch passes with probability 2^-batchCoefficientBits.
-const batchCoefficientBits = 128
 
 // millerLines holds the part of a Miller loop that depends only on its G2 point.
 type millerLines = [2][len(bls.LoopCounter) - 1]bls.LineEvaluationAff
@@ -140,26 +135,4 @@ func setCoordinates(serialized []byte, coordinates ...*fp.Element) {
 	for index, coordinate := range coordinates {
 		coordinate.SetBytes(serialized[index*fp.Bytes:][:fp.Bytes])
 	}
-}
-
-// verifyPossessionBatch reports whether every record's possession proof is valid
-// for the validated key at the same index. It checks one random linear
-// combination, so that errors in different proofs cannot cancel.
-func verifyPossessionBatch(records []*MemberRecord, keys []*blst.P2Affine) bool {
-	proofs := make([]*blst.P1Affine, len(records))
-	messages := make([]blst.Message, len(records))
-	for index, record := range records {
-		if proofs[index] = new(blst.P1Affine).Uncompress(record.Possession[:]); proofs[index] == nil {
-			return false
-		}
-		messages[index] = record.BuildPossessionMessage()
-	}
-	drawCoefficient := func(coefficient *blst.Scalar) {
-		var random [blst.BLST_SCALAR_BYTES]byte
-		_, _ = rand.Read(random[:batchCoefficientBits/8]) // It never returns an error.
-		coefficient.FromLEndian(random[:])
-	}
-	const checkProofSubgroups, checkKeySubgroups = true, false
-	return new(blst.P1Affine).MultipleAggregateVerify(proofs, checkProofSubgroups, keys, checkKeySubgroups,
-		messages, []byte(PossessionCiphersuite), drawCoefficient, batchCoefficientBits)
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // aggregateCoefficientSize is the size in bytes of the random coefficients of
-// verifyAggregateBatch. They are drawn after the batch is fixed, so an invalid
+// verifyLinearCombination. They are drawn after the batch is fixed, so an invalid
 // batch passes with probability 2^-64, which is also that of the subgroup check.
 const aggregateCoefficientSize = 8
 
@@ -36,39 +36,64 @@ type signerGroup struct {
 	coefficients []byte
 }
 
-// verifyAggregateBatch reports whether VerifyAggregate accepts every check. With
+// pairBuilder returns pairs whose product of pairings is the right side of verifyLinearCombination.
+type pairBuilder func(points blst.P1Affines, coefficients []byte) (keys []blst.P2Affine, sums []blst.P1Affine)
+
+// verifyLinearCombination reports whether the signature of every check is valid. With
 // a random coefficient r[i] for each check, it tests
 //
-//	e(sum of r[i] * signature[i] / h_eff, g2) = product of e(r[i] * M[i], sum of the keys of signers[i])
+//	e(sum of r[i] * signature[i] / h_eff, g2) = product of e(r[i] * M[i], key[i])
 //
 // where h_eff * M[i] is the hash of message i. The pairing is bilinear on the
 // whole curve and maps the points of cofactor order to 1, so one division
 // replaces all cofactor clearing. See journal/audit-batch-verification.md.
-func (v *voteKeys) verifyAggregateBatch(checks []aggregateCheck) bool {
+func verifyLinearCombination(checks []aggregateCheck, ciphersuite string, buildPairs pairBuilder) bool {
 	signatures, isValid := decodeSignatures(checks)
 	if !isValid {
 		return false
 	}
-	points, isValid := mapMessagesToCurve(checks)
+	points, isValid := mapMessagesToCurve(checks, ciphersuite)
 	if !isValid {
 		return false
 	}
 	coefficients := make([]byte, len(checks)*aggregateCoefficientSize)
 	_, _ = rand.Read(coefficients) // It never returns an error.
-	groups := groupBySigners(checks, points, coefficients)
-	groupSums := make(blst.P1s, len(groups))
-	for index, group := range groups {
-		groupSums[index] = *group.points.Mult(group.coefficients, 8*aggregateCoefficientSize)
-	}
-	// Each pair costs a Miller loop, and a group's pair also a sum of keys.
-	buildPairs := v.buildGroupPairs
-	if len(groups) > len(v.keys)*2/3 {
-		buildPairs = v.buildMemberPairs
-	}
-	keys, sums := buildPairs(groups, groupSums.ToAffine())
+	keys, sums := buildPairs(points, coefficients)
 	signatureSum := signatures.Mult(coefficients, 8*aggregateCoefficientSize).MultAssign(inverseCofactor).ToAffine()
 	return len(keys) > 0 &&
 		blst.Fp12FinalVerify(blst.Fp12MillerLoop(blst.P2Generator().ToAffine(), signatureSum), blst.Fp12MillerLoopN(keys, sums))
+}
+
+// verifyAggregateBatch reports whether VerifyAggregate accepts every check.
+func (v *voteKeys) verifyAggregateBatch(checks []aggregateCheck) bool {
+	return verifyLinearCombination(checks, VoteCiphersuite, func(points blst.P1Affines, coefficients []byte) ([]blst.P2Affine, []blst.P1Affine) {
+		groups := groupBySigners(checks, points, coefficients)
+		groupSums := make(blst.P1s, len(groups))
+		for index, group := range groups {
+			groupSums[index] = *group.points.Mult(group.coefficients, 8*aggregateCoefficientSize)
+		}
+		// Each pair costs a Miller loop, and a group's pair also a sum of keys.
+		buildPairs := v.buildGroupPairs
+		if len(groups) > len(v.keys)*2/3 {
+			buildPairs = v.buildMemberPairs
+		}
+		return buildPairs(groups, groupSums.ToAffine())
+	})
+}
+
+// verifyPossessionBatch reports whether every record's possession proof is valid for the validated key at the same index.
+func verifyPossessionBatch(records []*MemberRecord, voteKeys []*blst.P2Affine) bool {
+	checks, keys := make([]aggregateCheck, len(records)), make([]blst.P2Affine, len(records))
+	for index, record := range records {
+		checks[index], keys[index] = aggregateCheck{message: record.BuildPossessionMessage(), signature: record.Possession}, *voteKeys[index]
+	}
+	return verifyLinearCombination(checks, PossessionCiphersuite, func(points blst.P1Affines, coefficients []byte) ([]blst.P2Affine, []blst.P1Affine) {
+		scaled := make(blst.P1s, len(points))
+		for index := range points {
+			scaled[index] = *points[index:index+1].Mult(coefficients[index*aggregateCoefficientSize:][:aggregateCoefficientSize], 8*aggregateCoefficientSize)
+		}
+		return keys, scaled.ToAffine()
+	})
 }
 
 // decodeSignatures fails if a signature is malformed, the identity or outside the prime-order subgroup.

@@ -16,10 +16,10 @@ import (
 
 // mapMessagesToCurve computes hash_to_curve (RFC 9380, section 3) of each
 // message without the last step, clear_cofactor.
-func mapMessagesToCurve(checks []aggregateCheck) (blst.P1Affines, bool) {
+func mapMessagesToCurve(checks []aggregateCheck, ciphersuite string) (blst.P1Affines, bool) {
 	elements := make([]fp.Element, 0, 2*len(checks))
 	for index := range checks {
-		pair, err := fp.Hash(checks[index].message, []byte(VoteCiphersuite), 2)
+		pair, err := fp.Hash(checks[index].message, []byte(ciphersuite), 2)
 		if err != nil {
 			return nil, false
 		}

@@ -37,7 +37,7 @@ func HashBatchToCurve(messages [][]byte) (hashes [][]byte) {
 	for _, message := range messages {
 		checks = append(checks, aggregateCheck{message: message})
 	}
-	points, _ := mapMessagesToCurve(checks)
+	points, _ := mapMessagesToCurve(checks, VoteCiphersuite)
 	for index := range points {
 		hashes = append(hashes, points[index:][:1].Mult(binary.LittleEndian.AppendUint64(nil, effectiveCofactor), 64).Serialize())
 	}

@@ -182,3 +182,13 @@ func TestSuccessorReusesOnlyUnchangedKeys(t *testing.T) {
 		require.ErrorIs(t, err, protocol.ErrInvalidMemberSet)
 	}
 }
+
+func TestNameInvalidRecordInAnyBatch(t *testing.T) {
+	network := getLargeNetwork()
+	for _, index := range []int{0, 256, 299} {
+		_, err := protocol.NewVerifier(editRecord(network, index, func(record *protocol.MemberRecord) {
+			record.Possession = network.Genesis.MemberSet.Members[1].Possession
+		}))
+		require.ErrorContains(t, err, network.Genesis.MemberSet.Members[index].Name+`": possession`)
+	}
+}

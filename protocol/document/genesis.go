@@ -97,7 +97,15 @@ func (genesis *Genesis) NewTrustStore() (*protocol.TrustStore, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, member := range genesis.Members {
+	checks := make([]protocol.SignatureCheck, len(genesis.Members))
+	for index, member := range genesis.Members {
+		checks[index] = protocol.SignatureCheck{SignerIndex: index, Message: member.AddressRecord.BuildMessage(), Signature: member.AddressRecord.Signature}
+	}
+	for index, isSigned := range trust.GetLatestVerifier().Scheme.VerifySignatures(checks) {
+		member := &genesis.Members[index]
+		if isSigned && member.AddressRecord.IdentityKey == member.IdentityKey && protocol.ValidateAddress(member.AddressRecord.Address) == nil {
+			continue
+		}
 		if err := validateAddressRecord(&member.MemberRecord, &member.AddressRecord); err != nil {
 			return nil, err
 		}
