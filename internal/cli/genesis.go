@@ -97,12 +97,9 @@ func parseStartTime(text string) (int64, error) {
 func loadMembers(paths []string) ([]*document.Member, error) {
 	members := make([]*document.Member, len(paths))
 	for index, path := range paths {
-		content, err := config.ReadDocumentFile(path)
-		if err != nil {
+		var err error
+		if members[index], err = loadDocument(path, document.ParseMember); err != nil {
 			return nil, err
-		}
-		if members[index], err = document.ParseMember(content); err != nil {
-			return nil, MarkRefusal(fmt.Errorf("%s: %w", path, err))
 		}
 	}
 	return members, nil

@@ -143,7 +143,7 @@ func BenchmarkLoadIdentity(b *testing.B) {
 	for _, size := range []struct {
 		name                       string
 		memberCount, handoverCount int
-	}{{"members=1000", 1000, 0}, {"members=300", 300, 0}, {"members=300,handovers=30", 300, 30}} {
+	}{{"members=1000", 1000, 0}, {"members=300", 300, 0}, {"members=300,handovers=100", 300, 100}} {
 		b.Run(size.name, func(b *testing.B) {
 			configuration, _ := createMember(b)
 			content := document.EncodeIndented(apitest.BuildGenesis(writeLog(b, configuration.DataDirectory, size.memberCount, size.handoverCount)))

@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"laketon.example/laketon/client"
+	"laketon.example/laketon/protocol/document"
+)
+
+// clientFlags are the flags of every command that calls a node.
+type clientFlags struct {
+	nodeURLs []string
+	trustFlags
+	caFile string
+}
+
+func addClientFlags(command *cobra.Command) *clientFlags {
+	flags := &clientFlags{}
+	command.Flags().StringSliceVar(&flags.nodeURLs, "node", nil, "`URL` of a node's API; repeat it to fail over")
+	addTrustFlags(command, &flags.trustFlags)
+	addCAFlag(command, &flags.caFile)
+	RequireFlags(command, "node")
+	return flags
+}
+
+func (flags *clientFlags) newClient() (*client.Client, error) {
+	trust, err := flags.loadTrustStore()
+	if err != nil {
+		return nil, err
+	}
+	nodeClient, err := client.New(trust, flags.nodeURLs...)
+	if err != nil {
+		return nil, fmt.Errorf("--node: %w", err)
+	}
+	nodeClient.HTTPClient.Transport, err = newTransport(flags.caFile)
+	return nodeClient, err
+}
+
+// classifyClientError gives exit status 1 to a node's refusal or invalid answer.
+func classifyClientError(err error) error {
+	if errors.Is(err, client.ErrInvalidAnswer) || errors.Is(err, client.ErrInconsistentHistory) || errors.As(err, new(*document.Problem)) {
+		return MarkRefusal(err)
+	}
+	return err
+}
