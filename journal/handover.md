@@ -54,5 +54,4 @@ seeds changed the set without a skipped round or a fetch during a round.
 
 ## Open
 
-A start verifies every stored handover, 3.3 ms each at 300 members, and keeps every set in memory. Start-up passes one
-second at about 300 handovers. Loading retired sets on demand would remove both costs.
+A node keeps every member set in memory. Loading retired sets on demand would remove that cost. [Validation at start-up](start-up-validation.md) has the time that they take.

@@ -75,5 +75,4 @@ run only to name an offender. With equal coefficients two proofs with opposite e
 | 300 | 446, 453, 468 | 184, 252, 263 |
 | 1,000 | 1,568, 1,650, 1,674 | 674, 875, 928 |
 
-The rest is per-key work that batching does not remove. A node that recorded the hash of a set it had already
-validated would only decompress the vote keys, at 26 µs each; that is not built.
+The rest is per-key work that batching does not remove. [Validation at start-up](start-up-validation.md) has the later changes.
