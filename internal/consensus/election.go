@@ -109,6 +109,23 @@ func (e *Engine) handleTicket(sender *peer, message *wire.Ticket) {
 	current.verified = append(current.verified, verified)
 }
 
+// earlyTicket is an announcement that overtook the handover to its member set.
+type earlyTicket struct {
+	setNumber uint32
+	message   *wire.Ticket
+}
+
+// acceptEarlyTickets follows a handover.
+func (e *Engine) acceptEarlyTickets() {
+	for _, entry := range e.peers.members {
+		for _, early := range entry.earlyTickets {
+			if early.setNumber == e.verifier.MemberSet.Number {
+				e.handleRoundMessage(entry, early.message)
+			}
+		}
+	}
+}
+
 // getAnnouncementLimit returns the highest ticket prefix that is announced.
 func (e *Engine) getAnnouncementLimit() uint64 {
 	eligibleCount := uint64(e.verifier.GetMemberCount() - e.batch.child.Convicted.CountMembers())

@@ -117,6 +117,12 @@ func (e *Engine) HandleMessage(now Instant, from protocol.MemberID, message *wir
 		e.handleChain(sender, body)
 	case *wire.Seal:
 		e.handleSeal(sender, body)
+	case *wire.Ticket:
+		if setNumber := message.Progress.SetNumber; setNumber > e.verifier.MemberSet.Number {
+			sender.earlyTickets[body.Batch%2] = earlyTicket{setNumber, body}
+		} else {
+			e.handleRoundMessage(sender, body)
+		}
 	case *wire.Resignation:
 		sender.resignedAt = message.Progress
 	case *wire.RecoveryReply:

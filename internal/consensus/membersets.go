@@ -161,6 +161,7 @@ func (e *Engine) completeHandover() {
 	default:
 		e.chain.isAwaitingSet = false
 		e.enterMemberSet(e.sets.trust.GetVerifier(end.Update.Number))
+		e.acceptEarlyTickets()
 	}
 }
 

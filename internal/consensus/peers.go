@@ -27,6 +27,8 @@ type peer struct {
 	proposal         *wire.Proposal
 	latestVote       *wire.Vote
 	earlySeal        *wire.Seal
+	// earlyTickets holds tickets of a later member set, for an even and an odd batch.
+	earlyTickets [2]earlyTicket
 	// probe is from the peer's latest recovery request.
 	probe *wire.Probe
 	// resignedAt is the round in which the peer will not propose.

@@ -101,7 +101,7 @@ func (e *Engine) hadPassedHorizon(batch *committedBatch) bool {
 
 func (e *Engine) askForRecovery(maxCount int) {
 	var receivers []protocol.MemberID
-	for _, entry := range e.samplePeers(maxCount, func(entry *peer) bool { return isMember(entry) && !e.recovery.replies[entry.id].isPastHorizon }) {
+	for _, entry := range e.samplePeers(maxCount, func(entry *peer) bool { return isMember(entry) && !e.hasFinalReply(entry) }) {
 		receivers = append(receivers, entry.id)
 	}
 	e.sendToOthers(&wire.RecoveryRequest{Probe: e.recovery.probe}, receivers)
@@ -145,9 +145,17 @@ func (e *Engine) handleRecoveryReply(sender *peer, progress wire.Progress, reply
 		}
 		e.recovery.isLogContradicted = true
 	}
-	if !e.recovery.replies[sender.id].isPastHorizon {
+	// A later round does not replace a claim, or a member that is catching up would never reach one.
+	if held := e.recovery.replies[sender.id]; !held.isPastHorizon || !e.hasFinalReply(sender) && progress.Round < held.round {
 		e.recovery.replies[sender.id] = recoveryReply{round: progress.Round, isPastHorizon: reply.IsPastHorizon}
 	}
+}
+
+// hasFinalReply reports whether the reply of entry counts toward the horizon. A round
+// that this member has not reached may be lost, with its certificate, in a power loss.
+func (e *Engine) hasFinalReply(entry *peer) bool {
+	held := e.recovery.replies[entry.id]
+	return held.isPastHorizon && held.round <= e.round.number
 }
 
 // isUnlogged reports whether, during a recovery, statement names this member as

@@ -26,7 +26,8 @@ type testMember struct {
 	signer  *signer.Signer
 	engine  *consensus.Engine
 	now     consensus.Instant
-	// probe is that of the latest recovery request, and reply the latest reply to a peer's.
+	// These are the latest that the member has sent. probe is from a recovery request.
+	anchor *wire.Anchor
 	probe  wire.Probe
 	reply  *wire.RecoveryReply
 	signed []protocol.Statement
@@ -78,6 +79,8 @@ func (m *testMember) runFor(duration time.Duration) {
 			switch body := send.Message.Body.(type) {
 			case *wire.RecoveryRequest:
 				m.probe = body.Probe
+			case *wire.Anchor:
+				m.anchor = body
 			case *wire.RecoveryReply:
 				m.reply = body
 			}
@@ -213,4 +216,17 @@ func TestSecondProcessDoesNotCountTowardHorizon(t *testing.T) {
 		require.Equal(t, expected, m.reply.IsPastHorizon)
 		m.engine.Halt(consensus.ReasonSecondProcess)
 	}
+}
+
+// Peers can lose the certificate of their latest round with their power, after they have claimed that round.
+func TestReplyFromUnreachedRoundIsRequestedAgain(t *testing.T) {
+	m := startWithLostLog(t, testnet.New(4, 1, parameters))
+	for id := range protocol.MemberID(3) {
+		m.engine.HandleMessage(m.now, id+1, &wire.Message{Progress: wire.Progress{Round: 2}, Body: &wire.RecoveryReply{Nonce: m.probe.Nonce, IsPastHorizon: true}})
+	}
+	m.probe = wire.Probe{}
+	m.runFor(time.Second)
+	require.True(t, m.engine.GetStatus().IsCatchingUp)
+	m.deliverReplies(false, 1, 2, 3)
+	require.False(t, m.engine.GetStatus().IsCatchingUp)
 }
