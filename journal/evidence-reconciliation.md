@@ -104,6 +104,14 @@ Acknowledgements now wait for a frame that is sent anyway, proven liars get no c
 
 The table under Options has the second version's figures for claims.
 
+## Three more gaps, from a model review
+
+Each has a test in `internal/evidence/starvation_test.go` that failed before its fix.
+
+- *Requests went round in a short cycle.* The cursor moved by a fixed stride, so liars that repeated a claim and answered with nothing kept the honest holder from ever being asked, in 21 of 100 sessions. A wave now starts with the peers that were asked longest ago.
+- *Accomplices could displace a parked claim* with 256 claims of their own through the same honest holder. The holder now announces a vote again when its round settles, if it is still unexpected.
+- *Claims about old rounds read the archive under no budget*: 82,176 reads in 20 slots for one peer. Refusing the excess would never finish, because liars can flush the cache between two repeats of a frame, so the claims wait in a queue for each peer.
+
 ## On real processes
 
 `laketon-lab run`, 300 processes on one 32-core machine that ran idle-priority jobs beside them, one run each. These runs, and the simulated partition below, used the first version.

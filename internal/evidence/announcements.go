@@ -16,6 +16,12 @@ const (
 	// maxParkedCount and maxMismatchCount limit the claims that are kept for one peer.
 	maxParkedCount   = 256
 	maxMismatchCount = 1024
+	// maxUnreadCount limits one peer's claims that wait for a read of the archive.
+	maxUnreadCount = 2 * maxFrameClaimCount
+	// These limit the reads for claims: for one peer and for all in a turn, and in one Advance.
+	maxPeerReadCount  = 224
+	maxTurnReadCount  = 4096
+	maxPieceReadCount = 32
 )
 
 type announcement struct {
@@ -142,7 +148,14 @@ func (m *Machine) handleAnnouncements(peer *member, frame *Frame) {
 	isComplete := frame.FromSequence <= peer.receivedSequence
 	if m.proofs[peer.id] == nil {
 		for _, claim := range frame.Claims {
-			isComplete = m.compareClaim(peer, claim, true) && isComplete
+			switch {
+			case !claim.Type.IsVote() || !m.chain.needsRead(claim.getSubject()):
+				isComplete = m.compareClaim(peer, claim, true) && isComplete
+			case len(peer.unread) < maxUnreadCount:
+				peer.unread = append(peer.unread, claim)
+			default:
+				isComplete = false
+			}
 		}
 	}
 	if isComplete {
@@ -154,6 +167,38 @@ func (m *Machine) handleAnnouncements(peer *member, frame *Frame) {
 		}
 		peer.needsAcknowledgement, peer.needsRewind = true, peer.needsRewind || !isComplete
 	}
+}
+
+// compareUnreadClaims serves the peers in rotation, so that false claims about old rounds delay others only in proportion.
+func (m *Machine) compareUnreadClaims() {
+	for limit := min(m.turn.readCount+maxPieceReadCount, maxTurnReadCount); m.turn.readCount < limit; {
+		if !m.members.serveNext(&m.members.unreadCursor, m.compareUnreadClaim) {
+			return
+		}
+	}
+	if m.turn.readCount < maxTurnReadCount {
+		m.scheduleAt(m.now)
+	}
+	m.scheduleNextTurn()
+}
+
+// compareUnreadClaim compares the claims of peer up to the first that needs a read, and reports whether there was one.
+func (m *Machine) compareUnreadClaim(peer *member) (hasRead bool) {
+	if len(peer.unread) == 0 {
+		return false
+	}
+	if m.scheduleNextTurn(); peer.readTurn != m.turn.number {
+		peer.readTurn, peer.readCount = m.turn.number, 0
+	}
+	for !hasRead && len(peer.unread) > 0 && peer.readCount < maxPeerReadCount && len(peer.mismatches) < maxMismatchCount {
+		if hasRead = m.chain.needsRead(peer.unread[0].getSubject()); hasRead {
+			peer.readCount++
+			m.turn.readCount++
+		}
+		m.compareClaim(peer, peer.unread[0], true)
+		peer.unread = peer.unread[1:]
+	}
+	return hasRead
 }
 
 // compareClaim notes the signers of claim whose signatures are needed, and returns false if there is no room for that.

@@ -63,7 +63,7 @@ func (m *Machine) takeCustody(verifier *protocol.Verifier, signed *protocol.Sign
 	m.addRecord(verifier, &signed.Statement, &record{aggregate: signed, signerIndex: index, signature: *padSignature(signed.Signature), class: class})
 }
 
-// openRecord is an announced record whose audience depends on how its subject ends.
+// openRecord is an announced record whose subject has not ended.
 type openRecord struct {
 	*record
 	subject subject
@@ -76,20 +76,21 @@ type openRecord struct {
 // there, and no expected one exists unless a certified header contradicts r.
 func (m *Machine) announceRecord(r *record) {
 	g, log := r.group, &m.announcements
-	s, sequence := g.getSubject(), log.appendEntry(r)
+	s, isVote, sequence := g.getSubject(), g.statement.Type.IsVote(), log.appendEntry(r)
 	switch {
-	case g.statement.Type.IsVote() && m.isDistant(s):
-		log.distantSequence, log.open = sequence, append(log.open, openRecord{r, s})
-	case g.statement.Type.IsVote() || m.isContradicted(s, &g.statement):
+	case isVote && m.isDistant(s):
+		log.distantSequence = sequence
+	case isVote || m.isContradicted(s, &g.statement):
 		log.urgentSequence = sequence
 	default:
-		if log.rendezvousSequence = sequence; !m.isDecided(s) {
-			log.open = append(log.open, openRecord{r, s})
-		}
+		log.rendezvousSequence = sequence
+	}
+	if isVote && !m.chain.settled.hasPassed(s) || !isVote && !m.isDecided(s) {
+		log.open = append(log.open, openRecord{r, s})
 	}
 }
 
-// reviewOpenRecords widens the audience of the records whose subject has settled.
+// reviewOpenRecords announces again the records whose subject has settled, if an expected half may have arrived somewhere since.
 func (m *Machine) reviewOpenRecords() {
 	log := &m.announcements
 	log.open = slices.DeleteFunc(log.open, func(open openRecord) bool {
@@ -97,7 +98,7 @@ func (m *Machine) reviewOpenRecords() {
 			return false
 		}
 		switch g := open.group; {
-		case g == nil:
+		case g == nil || g.statement.Type.IsVote() && m.isExpected(open.subject, &g.statement):
 		case g.statement.Type.IsVote() || m.isContradicted(open.subject, &g.statement):
 			log.urgentSequence = log.appendEntry(open.record)
 		case !m.isDecided(open.subject):

@@ -110,18 +110,23 @@ func (chain *chainView) getHead() *protocol.Header {
 	return chain.headers[len(chain.headers)-1]
 }
 
+// needsRead reports whether getCertificates would read the archive.
+func (chain *chainView) needsRead(s subject) bool {
+	_, isCached := chain.certificates[s]
+	return !isCached && !s.isSeal && chain.position.hasPassed(s)
+}
+
 func (m *Machine) getCertificates(s subject) []*protocol.SignedStatement {
 	chain := &m.chain
-	certificates, isCached := chain.certificates[s]
-	if isCached || s.isSeal || !chain.position.hasPassed(s) {
-		return certificates
+	if !chain.needsRead(s) {
+		return chain.certificates[s]
 	}
 	if len(chain.certificates) >= maxCachedRoundCount {
 		maps.DeleteFunc(chain.certificates, func(cached subject, _ []*protocol.SignedStatement) bool {
 			return cached.setNumber != chain.position.setNumber || cached.number+recentRoundCount <= chain.position.round
 		})
 	}
-	certificates = m.config.ReadCertificates(s.setNumber, s.number)
+	certificates := m.config.ReadCertificates(s.setNumber, s.number)
 	chain.certificates[s] = certificates
 	return certificates
 }

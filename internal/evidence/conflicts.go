@@ -20,9 +20,13 @@ type holding struct {
 }
 
 // iterateHoldings yields the certificates about s, which need no check, and then the groups.
-func (m *Machine) iterateHoldings(s subject) iter.Seq[holding] {
+func (m *Machine) iterateHoldings(s subject, includesCertificates bool) iter.Seq[holding] {
 	return func(yield func(holding) bool) {
-		for _, certificate := range m.getCertificates(s) {
+		var certificates []*protocol.SignedStatement
+		if includesCertificates {
+			certificates = m.getCertificates(s)
+		}
+		for _, certificate := range certificates {
 			if !yield(holding{statement: &certificate.Statement, signers: certificate.Signers, certificate: certificate}) {
 				return
 			}
@@ -39,7 +43,7 @@ func (m *Machine) iterateHoldings(s subject) iter.Seq[holding] {
 // statement conflicts with statement, and whether there is one.
 func (m *Machine) findConflictingSigners(verifier *protocol.Verifier, statement *protocol.Statement, signers protocol.Bitmap) (protocol.Bitmap, bool) {
 	var conflicting protocol.Bitmap
-	for held := range m.iterateHoldings(getSubject(verifier, statement)) {
+	for held := range m.iterateHoldings(getSubject(verifier, statement), statement.Type.IsVote()) {
 		if !held.statement.ConflictsWith(statement) {
 			continue
 		}
@@ -106,7 +110,7 @@ func (m *Machine) resolveSuspicion(suspect *member) bool {
 // findWidestConflict returns the two conflicting holdings of the member at index that have the most unaccused signers in common.
 func (m *Machine) findWidestConflict(verifier *protocol.Verifier, s subject, index int) (pair [2]holding, common protocol.Bitmap) {
 	var signed []holding
-	for held := range m.iterateHoldings(s) {
+	for held := range m.iterateHoldings(s, true) {
 		if !held.signers.Contains(index) {
 			continue
 		}

@@ -84,11 +84,11 @@ type Statistics struct {
 }
 
 type turn struct {
-	number                         uint64
-	startedAt                      time.Duration
-	checkCount, offenderCheckCount int
-	visitCount, claimCount         int
-	reasonCounts                   [reasonCount]int
+	number                            uint64
+	startedAt                         time.Duration
+	checkCount, offenderCheckCount    int
+	visitCount, claimCount, readCount int
+	reasonCounts                      [reasonCount]int
 }
 
 // Machine is one node's state. It is not safe for concurrent use. Its time is
@@ -146,6 +146,7 @@ func (m *Machine) Advance(now time.Duration) Output {
 	if m.performCheck() {
 		m.scheduleAt(now)
 	}
+	m.compareUnreadClaims()
 	m.sendRequests()
 	m.visitPeers()
 	if len(m.store.pending) > 0 || len(m.store.unfolded) > 0 || m.chain.settled != m.chain.position || m.isForkScanActive() {

@@ -31,8 +31,8 @@ type memberTable struct {
 	// ordered makes iteration deterministic.
 	ordered []*member
 	// Each cursor is the position in ordered at which the search for one kind of job resumes.
-	receivedCursor, suspectCursor, answerCursor, offenderCursor, requestCursor int
-	visitCursors                                                               [reasonCount]int
+	receivedCursor, suspectCursor, answerCursor, offenderCursor, unreadCursor int
+	visitCursors                                                              [reasonCount]int
 }
 
 func (table *memberTable) getMember(id protocol.MemberID) *member {

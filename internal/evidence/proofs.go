@@ -76,6 +76,9 @@ func (m *Machine) holdProof(proof *protocol.Evidence, accused []protocol.MemberI
 	}
 	for _, id := range accused {
 		m.proofs[id] = proof
+		// An accused member's offers and claims are ignored, since it is one of the f.
+		peer := m.members.getMember(id)
+		peer.offered, peer.parked, peer.mismatches, peer.requested, peer.unread = nil, nil, nil, nil, nil
 	}
 	m.accused = append(m.accused, accused...)
 	slices.Sort(m.accused)

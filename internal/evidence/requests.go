@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 
 const (
 	maxWaveRequestCount = 24
+	// maxWaveCandidateCount limits the mismatches of one peer that a wave considers.
+	maxWaveCandidateCount = 64
 	// maxRedundancy limits the doubling of the peers that one wave asks about one member.
 	maxRedundancy     = 4
 	maxFailureBackoff = 6
@@ -30,12 +33,15 @@ type exchange struct {
 	// parked holds the peer's claims about unsettled subjects in ascending order
 	// of Number, and mismatches those that conflict with what is held.
 	parked, mismatches []Claim
+	// unread holds the claims that wait for a read of the archive, of which readTurn has had readCount.
+	unread    []Claim
+	readTurn  uint64
+	readCount int
 	// offered holds the members against which only the peer has a proof.
 	offered []protocol.MemberID
 
-	// requested holds the mismatches that the request numbered requestNumber asks for.
+	// requested holds the mismatches that statementRequest asks for.
 	requested                      []Claim
-	requestNumber                  uint64
 	statementRequest, proofRequest request
 	isProofAwaited                 bool
 
@@ -55,13 +61,17 @@ type exchange struct {
 type request struct {
 	retryAt      time.Duration
 	failureCount int
+	// number is that of the latest request, which orders the peers in a wave.
+	number uint64
 }
 
-func (r *request) resetTimeout() { *r = request{} }
+func (r *request) resetTimeout() { *r = request{number: r.number} }
 
 func (m *Machine) startTimeout(r *request) {
 	r.retryAt = m.now + m.scalePeriod(requestTimeout)<<min(r.failureCount, maxFailureBackoff)
 	r.failureCount++
+	m.requests.lastNumber++
+	r.number = m.requests.lastNumber
 }
 
 type requestState struct {
@@ -107,16 +117,22 @@ func (m *Machine) sendRequests() {
 	m.requests.nextWaveAt = m.now + m.scalePeriod(requestInterval)
 	m.scheduleAt(m.requests.nextWaveAt)
 	// Proofs go first, because a finished proof costs its sender no check.
-	requestCount := 0
-	for _, requestFrom := range []func(*member, wave) bool{m.requestProofs, m.requestStatements} {
-		limit := requestCount + maxWaveRequestCount/2
-		m.members.serveNext(&m.members.requestCursor, func(peer *member) bool {
-			if peer.isLinked && requestFrom(peer, current) {
-				requestCount++
-			}
-			return requestCount == limit
-		})
-		m.members.requestCursor += int(m.config.Session % 97)
+	m.requestFromPeers(func(peer *member) *request { return &peer.proofRequest }, m.requestProofs, current)
+	m.requestFromPeers(func(peer *member) *request { return &peer.statementRequest }, m.requestStatements, current)
+}
+
+// requestFromPeers tries the peers that were asked longest ago first, so that those that answer with nothing cannot take every wave.
+func (m *Machine) requestFromPeers(getRequest func(*member) *request, requestFrom func(*member, wave) bool, current wave) {
+	start := m.config.Session >> 1 % uint64(len(m.members.ordered))
+	peers := slices.Concat(m.members.ordered[start:], m.members.ordered[:start])
+	peers = slices.DeleteFunc(peers, func(peer *member) bool {
+		return !peer.isLinked || len(peer.offered)+len(peer.mismatches)+len(peer.requested) == 0
+	})
+	slices.SortStableFunc(peers, func(a, b *member) int { return cmp.Compare(getRequest(a).number, getRequest(b).number) })
+	for index, requestCount := 0, 0; index < len(peers) && requestCount < maxWaveRequestCount/2; index++ {
+		if requestFrom(peers[index], current) {
+			requestCount++
+		}
 	}
 }
 
@@ -146,10 +162,16 @@ func (m *Machine) requestStatements(peer *member, current wave) bool {
 	}
 	// An unanswered request returns to the front, to be chosen again if it is still needed.
 	candidates := append(takeSlice(&peer.requested), takeSlice(&peer.mismatches)...)
+	candidateCount := min(len(candidates), maxWaveCandidateCount)
+	peer.mismatches = candidates[candidateCount:]
 	asked := make(map[protocol.MemberID]bool)
-	for _, claim := range candidates {
+	for _, claim := range candidates[:candidateCount] {
 		verifier := m.config.Trust.GetVerifier(claim.SetNumber)
-		if claim.Signers, _ = m.selectNeededSigners(verifier, new(claim.buildStatement(verifier)), claim.Signers); findFirst(claim.Signers) < 0 {
+		// A vote is not compared again, which could read the archive.
+		if claim.Signers = m.selectUnaccused(verifier, claim.Signers); !claim.Type.IsVote() {
+			claim.Signers, _ = m.selectNeededSigners(verifier, new(claim.buildStatement(verifier)), claim.Signers)
+		}
+		if findFirst(claim.Signers) < 0 {
 			continue
 		}
 		isNeeded := false
@@ -167,26 +189,28 @@ func (m *Machine) requestStatements(peer *member, current wave) bool {
 	if len(peer.requested) == 0 {
 		return false
 	}
-	m.requests.lastNumber++
-	peer.requestNumber = m.requests.lastNumber
 	m.startTimeout(&peer.statementRequest)
-	m.sendFrame(peer, &Frame{RequestNumber: peer.requestNumber, RequestedClaims: peer.requested})
+	m.sendFrame(peer, &Frame{RequestNumber: peer.statementRequest.number, RequestedClaims: peer.requested})
 	return true
 }
 
 // handleExchange takes the status, requests and answers in frame. Whatever the node has not asked for is dropped.
 func (m *Machine) handleExchange(peer *member, frame *Frame) {
-	peer.offered = slices.DeleteFunc(slices.Compact(frame.Accused), func(id protocol.MemberID) bool {
-		return m.proofs[id] != nil || id >= m.verifier.MemberSet.NextMemberID
-	})
+	if peer.offered = nil; m.proofs[peer.id] == nil {
+		peer.offered = slices.DeleteFunc(slices.Compact(frame.Accused), func(id protocol.MemberID) bool {
+			return m.proofs[id] != nil || id >= m.verifier.MemberSet.NextMemberID
+		})
+	}
 	if len(frame.Proofs) > 0 && peer.isProofAwaited {
 		peer.isProofAwaited, peer.receivedProofs = false, frame.Proofs
 	}
-	if frame.AnswerNumber == peer.requestNumber && len(peer.requested) > 0 {
-		peer.receivedStatements = frame.Statements
+	if frame.AnswerNumber == peer.statementRequest.number && len(peer.requested) > 0 {
 		if len(frame.Statements) == maxFrameStatementCount {
 			peer.mismatches = append(peer.mismatches, peer.requested[:min(len(peer.requested), max(0, maxMismatchCount-len(peer.mismatches)))]...)
 		}
+		peer.receivedStatements = slices.DeleteFunc(frame.Statements, func(signed protocol.SignedStatement) bool {
+			return !slices.ContainsFunc(peer.requested, func(claim Claim) bool { return claim.describes(&signed.Statement) })
+		})
 		peer.requested = nil
 		peer.statementRequest.resetTimeout()
 	}

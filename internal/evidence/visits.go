@@ -125,7 +125,7 @@ func (m *Machine) updateReasons(peer *member) bool {
 }
 
 func (peer *member) canRequestRewind() bool {
-	return peer.needsRewind && len(peer.mismatches) <= maxMismatchCount/2
+	return peer.needsRewind && len(peer.mismatches) <= maxMismatchCount/2 && len(peer.unread) <= maxUnreadCount/2
 }
 
 // visitPeers sends the next few due peers a frame each, in rotation, and no peer two in one turn.
