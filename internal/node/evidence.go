@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/evidencelog"
@@ -24,9 +26,10 @@ const (
 )
 
 const (
-	// After evidencePieceLength of work the service sleeps for evidencePause, so that a node with one thread polls its sockets.
-	evidencePieceLength = time.Millisecond
-	evidencePause       = 200 * time.Microsecond
+	// Inside the window the service waits for an active round at most this share of all time, and
+	// maxEvidencePollCount polls at once. The window is 55%, so a slow coordinator cannot starve it.
+	maxEvidenceWaitShare = 0.3
+	maxEvidencePollCount = 6
 )
 
 // evidenceService drives the evidence machine on a goroutine of its own.
@@ -35,11 +38,11 @@ type evidenceService struct {
 	machine *evidence.Machine
 	queue   *evidenceInbox
 	writer  *evidenceWriter
+	pace    *pacer
 	wake    chan struct{}
 
 	// slotStart is the start of the slot in which the service last took input, in Unix milliseconds.
-	slotStart      int64
-	pieceStartedAt time.Time
+	slotStart int64
 }
 
 func (n *node) startEvidence() error {
@@ -47,8 +50,10 @@ func (n *node) startEvidence() error {
 		node:   n,
 		queue:  &evidenceInbox{usage: make(map[protocol.MemberID]*evidenceUsage)},
 		writer: &evidenceWriter{node: n, statements: evidencelog.OpenStatements(n.config.DataDirectory), wake: make(chan struct{}, 1)},
+		pace:   n.newPacer(),
 		wake:   make(chan struct{}, 1),
 	}
+	service.pace.polls = rate.NewLimiter(maxEvidenceWaitShare*rate.Every(service.pace.pollInterval), maxEvidencePollCount)
 	machineConfig := evidence.Config{Trust: n.trust, Self: n.identity.id, Session: rand.Uint64() | 1, ReadCertificates: n.readRoundCertificates}
 	_, _ = cryptorand.Read(machineConfig.Secret[:]) // It never returns an error.
 	service.machine = evidence.New(machineConfig)
@@ -59,6 +64,7 @@ func (n *node) startEvidence() error {
 			notify(service.wake)
 		}
 	})
+	n.hooks.onFork = append(n.hooks.onFork, service.writer.saveFork)
 	n.hooks.onActions = append(n.hooks.onActions, service.followActions)
 	n.hooks.tasks = append(n.hooks.tasks, service.runMachine, service.writer.runWrites)
 	n.closers = append(n.closers, service.writer.writeRemainder)
@@ -90,15 +96,17 @@ func (service *evidenceService) restoreFindings() error {
 		}
 	}
 	if findings.Fork != nil {
+		// The API may answer before the voting loop has run.
+		service.status.Store(&statusSnapshot{Status: consensus.Status{State: consensus.StateHalted, Reason: consensus.ReasonFork}})
 		service.reportFork(&consensus.Fork{Held: &findings.Fork.First, Received: &findings.Fork.Second})
 	}
 	return nil
 }
 
 // getPhase returns the elapsed fraction of the current slot, and that slot's start.
-func (service *evidenceService) getPhase(now consensus.Instant) (phase float64, slotStart int64) {
-	slotStart = service.getVerifier().ComputeSlotStart(now.GetUnixMillis())
-	phase = float64(now.UnixNanos-slotStart*int64(time.Millisecond)) / float64(service.getPeriod())
+func (n *node) getPhase(now consensus.Instant) (phase float64, slotStart int64) {
+	slotStart = n.getVerifier().ComputeSlotStart(now.GetUnixMillis())
+	phase = float64(now.UnixNanos-slotStart*int64(time.Millisecond)) / float64(n.getPeriod())
 	return min(max(phase, 0), 1), slotStart
 }
 
@@ -141,18 +149,22 @@ func (service *evidenceService) followActions(now consensus.Instant, actions *co
 func (service *evidenceService) runMachine(ctx context.Context) {
 	err := service.writer.statements.Load(func(record *evidence.Record) {
 		service.machine.RestoreRecord(record)
-		service.pauseAfterPiece(ctx)
+		service.pace.yieldToVoting(ctx)
 	})
 	if err != nil {
 		service.logger.Warn("stored statements are unreadable", "error", err)
 	}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for {
+	for passEndedAt := (time.Time{}); ; passEndedAt = time.Now() {
 		select {
 		case <-ctx.Done():
 			return
 		case <-service.wake:
+			// Frames that arrive in quick succession share one pass.
+			if delay := service.pace.pollInterval - time.Since(passEndedAt); delay > 0 {
+				sleepContext(ctx, delay)
+			}
 		case <-timer.C:
 		}
 		if deadline := service.performDueWork(ctx); deadline == evidence.NoDeadline {
@@ -165,13 +177,13 @@ func (service *evidenceService) runMachine(ctx context.Context) {
 
 // performDueWork returns the machine's next deadline.
 func (service *evidenceService) performDueWork(ctx context.Context) time.Duration {
-	for service.pieceStartedAt = time.Now(); ctx.Err() == nil; service.pauseAfterPiece(ctx) {
-		phase, slotStart := service.getPhase(service.readClocks())
-		if delay := service.computeDelay(phase, evidenceWindowStart); delay > 0 {
-			sleepContext(ctx, delay)
-			service.pieceStartedAt = time.Now()
-			continue
+	for service.waitForWindow(ctx) {
+		// The input that is taken next includes whatever has signalled so far.
+		select {
+		case <-service.wake:
+		default:
 		}
+		_, slotStart := service.getPhase(service.readClocks())
 		service.passInput(ctx, service.queue.takeInput(slotStart != service.slotStart))
 		service.slotStart = slotStart
 		now := time.Since(service.startTime)
@@ -184,11 +196,15 @@ func (service *evidenceService) performDueWork(ctx context.Context) time.Duratio
 	return evidence.NoDeadline
 }
 
-func (service *evidenceService) pauseAfterPiece(ctx context.Context) {
-	if time.Since(service.pieceStartedAt) >= evidencePieceLength {
-		sleepContext(ctx, evidencePause)
-		service.pieceStartedAt = time.Now()
+// waitForWindow is called before each small unit of work. It reports whether ctx is still alive.
+func (service *evidenceService) waitForWindow(ctx context.Context) bool {
+	for service.pace.yieldToVoting(ctx) {
+		phase, _ := service.getPhase(service.readClocks())
+		if delay := service.computeDelay(phase, evidenceWindowStart); delay == 0 || !sleepContext(ctx, delay) {
+			break
+		}
 	}
+	return ctx.Err() == nil
 }
 
 func (service *evidenceService) passInput(ctx context.Context, input evidenceInput) {
@@ -207,13 +223,13 @@ func (service *evidenceService) passInput(ctx context.Context, input evidenceInp
 	}
 	for _, message := range input.messages {
 		machine.HandleMessage(message.from, message.body)
-		service.pauseAfterPiece(ctx)
+		service.waitForWindow(ctx)
 	}
 	for _, frame := range input.frames {
 		if machine.HandleFrame(frame.from, frame.body); machine.IsOffender(frame.from) {
 			service.queue.ignoreFrames(frame.from)
 		}
-		service.pauseAfterPiece(ctx)
+		service.waitForWindow(ctx)
 	}
 }
 
@@ -222,6 +238,7 @@ func (service *evidenceService) performOutput(output *evidence.Output) {
 		service.sendFrame(transport.LaneEvidence, send.Frame, send.To)
 	}
 	service.server.WithdrawEvidence(output.Released)
+	service.queue.setAccused(output.Released, false)
 	for _, proof := range output.Proofs {
 		service.logger.Warn("members signed conflicting statements", "accused", proof.Accused, "first", proof.Evidence.First.Statement, "second", proof.Evidence.Second.Statement)
 		service.publishProof(proof)
@@ -236,6 +253,7 @@ func (service *evidenceService) performOutput(output *evidence.Output) {
 
 func (service *evidenceService) publishProof(proof evidence.Proof) {
 	service.server.PublishEvidence(proof.Evidence, proof.Accused)
+	service.queue.setAccused(proof.Accused, true)
 	service.submit(func(now consensus.Instant) {
 		for _, id := range proof.Accused {
 			service.engine.AddConviction(now, id, proof.Evidence)

@@ -15,6 +15,8 @@ const (
 	maxQueuedStatementCount = 256
 	maxQueuedFrameCount     = 16
 	maxQueuedFrameByteCount = transport.MaxEvidenceFrameSize
+	// maxAccusedFrameCount leaves an accused member enough to request the proofs.
+	maxAccusedFrameCount = 2
 )
 
 // evidenceInput holds what has arrived for the evidence machine.
@@ -29,7 +31,7 @@ type evidenceInput struct {
 
 type evidenceUsage struct {
 	statementCount, frameCount, byteCount int
-	isIgnored                             bool
+	isIgnored, isAccused                  bool
 }
 
 // evidenceInbox gathers input without waking the service, which works only in the middle of a slot.
@@ -69,27 +71,42 @@ func (inbox *evidenceInbox) pushMessage(from protocol.MemberID, message *wire.Me
 	if !evidence.CarriesStatement(message.Body) {
 		return false
 	}
-	inbox.updateInput(func(input *evidenceInput) {
-		if usage := inbox.getUsageLocked(from); usage.statementCount < maxQueuedStatementCount {
-			usage.statementCount++
-			input.messages = append(input.messages, peerMessage[wire.Body]{from, message.Body})
-		}
-	})
+	_, isVote := message.Body.(*wire.Vote)
+	inbox.mutex.Lock()
+	defer inbox.mutex.Unlock()
+	// Other messages of an accused member may cite another member's seal.
+	if usage := inbox.getUsageLocked(from); usage.statementCount < maxQueuedStatementCount && (!isVote || !usage.isAccused) {
+		usage.statementCount++
+		inbox.input.messages = append(inbox.input.messages, peerMessage[wire.Body]{from, message.Body})
+		inbox.hasInput.Store(true)
+	}
 	return false
 }
 
-// pushFrame reports whether frame was queued.
+// pushFrame reports whether the service should wake for frame. That of an accused member waits for the next pass.
 func (inbox *evidenceInbox) pushFrame(from protocol.MemberID, frame []byte) bool {
 	inbox.mutex.Lock()
 	defer inbox.mutex.Unlock()
 	usage := inbox.getUsageLocked(from)
-	if usage.isIgnored || usage.frameCount >= maxQueuedFrameCount || usage.byteCount+len(frame) > maxQueuedFrameByteCount {
+	maxFrameCount := maxQueuedFrameCount
+	if usage.isAccused {
+		maxFrameCount = maxAccusedFrameCount
+	}
+	if usage.isIgnored || usage.frameCount >= maxFrameCount || usage.byteCount+len(frame) > maxQueuedFrameByteCount {
 		return false
 	}
 	usage.frameCount, usage.byteCount = usage.frameCount+1, usage.byteCount+len(frame)
 	inbox.input.frames = append(inbox.input.frames, peerMessage[[]byte]{from, frame})
 	inbox.hasInput.Store(true)
-	return true
+	return !usage.isAccused
+}
+
+func (inbox *evidenceInbox) setAccused(ids []protocol.MemberID, isAccused bool) {
+	inbox.mutex.Lock()
+	defer inbox.mutex.Unlock()
+	for _, id := range ids {
+		inbox.getUsageLocked(id).isAccused = isAccused
+	}
 }
 
 // ignoreFrames drops all further frames of id on arrival.
@@ -108,7 +125,7 @@ func (inbox *evidenceInbox) takeInput(isNewSlot bool) evidenceInput {
 	inbox.hasInput.Store(false)
 	if isNewSlot {
 		for _, usage := range inbox.usage {
-			*usage = evidenceUsage{isIgnored: usage.isIgnored}
+			*usage = evidenceUsage{isIgnored: usage.isIgnored, isAccused: usage.isAccused}
 		}
 	}
 	return input

@@ -1,11 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
+	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/evidencelog"
 )
@@ -13,6 +16,8 @@ import (
 const (
 	// evidenceSyncInterval is the least time between two syncs, in periods. They share a disk with the vote log.
 	evidenceSyncInterval = 4
+	// A sync starts between evidenceWindowStart and this fraction of a slot, so that the disk is idle again for the next round.
+	latestEvidenceSyncPhase = 0.5
 	// maxUnwrittenRecordCount bounds the statements that wait for a slow disk. Further ones stay only in memory.
 	maxUnwrittenRecordCount = 1 << 16
 )
@@ -22,6 +27,8 @@ type evidenceWriter struct {
 	*node
 	statements *evidencelog.Statements
 	wake       chan struct{}
+	// saveMutex orders the replacements of the findings file.
+	saveMutex sync.Mutex
 
 	mutex           sync.Mutex
 	records         []evidence.Record
@@ -30,8 +37,7 @@ type evidenceWriter struct {
 }
 
 func (writer *evidenceWriter) queueOutput(output *evidence.Output) {
-	hasFinding := len(output.Proofs) > 0 || output.Fork != nil
-	if !hasFinding && len(output.Records) == 0 {
+	if len(output.Proofs) == 0 && len(output.Records) == 0 {
 		return
 	}
 	writer.mutex.Lock()
@@ -40,45 +46,74 @@ func (writer *evidenceWriter) queueOutput(output *evidence.Output) {
 		writer.records = append(writer.records, output.Records...)
 	}
 	writer.findings.Proofs = append(writer.findings.Proofs, output.Proofs...)
-	if output.Fork != nil {
-		writer.findings.Fork = output.Fork
-	}
-	writer.hasUnsavedProof = writer.hasUnsavedProof || hasFinding
+	writer.hasUnsavedProof = writer.hasUnsavedProof || len(output.Proofs) > 0
 	notify(writer.wake)
+}
+
+// saveFork returns once the halt is durable. It runs on the voting loop, which has nothing else left to do.
+func (writer *evidenceWriter) saveFork(fork *consensus.Fork) {
+	writer.mutex.Lock()
+	isNew := writer.findings.Fork == nil
+	if isNew {
+		// A certificate that contradicts the genesis has no counterpart.
+		writer.findings.Fork, writer.hasUnsavedProof = &evidence.Fork{First: *cmp.Or(fork.Held, fork.Received), Second: *fork.Received}, true
+	}
+	writer.mutex.Unlock()
+	if !isNew {
+		return
+	}
+	if err := writer.saveFindings(); err != nil {
+		writer.logger.Error("could not store the fork; a restart before a retry succeeds would end the halt", "error", err)
+		notify(writer.wake)
+	}
 }
 
 func (writer *evidenceWriter) runWrites(ctx context.Context) {
 	var syncedAt time.Time
 	var syncDue <-chan time.Time
+	pace := writer.newPacer()
 	for isFailing := false; ; {
+		maySync := false
 		select {
 		case <-ctx.Done():
 			return
 		case <-writer.wake:
 		case <-syncDue:
+			syncDue, maySync = nil, true
 		}
-		// A delay of whole periods keeps a sync in the middle of a slot.
-		interval := evidenceSyncInterval * writer.getPeriod()
-		maySync := time.Since(syncedAt) >= interval
+		if maySync {
+			pace.yieldToVoting(ctx)
+		}
 		needsSync, err := writer.writeQueued(maySync)
 		if err != nil && !isFailing {
 			writer.logger.Error("evidence write failed; this node keeps it in memory", "error", err)
 		}
-		if isFailing = err != nil; needsSync && maySync {
+		if isFailing = err != nil; maySync || isFailing && syncDue == nil {
 			syncedAt = time.Now()
 		}
-		if syncDue = nil; isFailing {
-			syncDue = time.After(interval)
-		} else if needsSync && !maySync {
-			syncDue = time.After(interval - time.Since(syncedAt))
+		if syncDue == nil && (isFailing || needsSync && !maySync) {
+			syncDue = time.After(writer.computeSyncDelay(syncedAt))
 		}
 	}
+}
+
+// computeSyncDelay returns the time until a sync may follow the one at syncedAt.
+func (writer *evidenceWriter) computeSyncDelay(syncedAt time.Time) time.Duration {
+	period := float64(writer.getPeriod())
+	phase, _ := writer.getPhase(writer.readClocks())
+	earliest := phase + max(0, evidenceSyncInterval-float64(time.Since(syncedAt))/period)
+	if slotCount, earliestPhase := math.Modf(earliest); earliestPhase > latestEvidenceSyncPhase {
+		earliest = slotCount + 1 + evidenceWindowStart
+	} else {
+		earliest = max(earliest, slotCount+evidenceWindowStart)
+	}
+	return time.Duration((earliest - phase) * period)
 }
 
 // writeQueued reports whether there was something to sync, which it does only if maySync is set.
 func (writer *evidenceWriter) writeQueued(maySync bool) (needsSync bool, err error) {
 	writer.mutex.Lock()
-	records, findings, hasUnsavedProof := writer.records, writer.findings, writer.hasUnsavedProof
+	records, hasUnsavedProof := writer.records, writer.hasUnsavedProof
 	writer.records = nil
 	writer.mutex.Unlock()
 	err = writer.statements.Append(records)
@@ -87,13 +122,23 @@ func (writer *evidenceWriter) writeQueued(maySync bool) (needsSync bool, err err
 		err = errors.Join(err, writer.statements.Sync())
 	}
 	if maySync && hasUnsavedProof {
-		saveErr := evidencelog.SaveFindings(writer.config.DataDirectory, findings)
-		writer.mutex.Lock()
-		writer.hasUnsavedProof = saveErr != nil || len(writer.findings.Proofs) > len(findings.Proofs) || writer.findings.Fork != findings.Fork
-		writer.mutex.Unlock()
-		err = errors.Join(err, saveErr)
+		err = errors.Join(err, writer.saveFindings())
 	}
 	return needsSync, err
+}
+
+func (writer *evidenceWriter) saveFindings() error {
+	writer.saveMutex.Lock()
+	defer writer.saveMutex.Unlock()
+	writer.mutex.Lock()
+	findings := writer.findings
+	writer.hasUnsavedProof = false
+	writer.mutex.Unlock()
+	err := evidencelog.SaveFindings(writer.config.DataDirectory, findings)
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	writer.hasUnsavedProof = writer.hasUnsavedProof || err != nil
+	return err
 }
 
 // writeRemainder runs after all goroutines have ended.

@@ -42,6 +42,9 @@ func (n *node) performActions(now consensus.Instant, actions *consensus.Actions)
 	n.requestSignatures(actions)
 	n.performSends(actions.Sends)
 	if fork := actions.Fork; fork != nil {
+		for _, hook := range n.hooks.onFork {
+			hook(fork)
+		}
 		n.logFork(fork)
 	}
 	// A client that holds a certificate must see its batch in the status. But the status

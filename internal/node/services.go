@@ -26,6 +26,8 @@ type hooks struct {
 	onLinkState []func(peer protocol.MemberID, isLinked bool)
 	// onSigned sees each result of the signer on the signer's goroutine.
 	onSigned []func(request *signer.Request, signed signer.Signed, err error)
+	// onFork sees a fork on the voting loop before the node reports it. It may block, because the node has halted.
+	onFork []func(fork *consensus.Fork)
 	// onActions sees the engine's actions on the voting loop, after the node has
 	// sent and published them. It may use the engine, and lower actions.Deadline.
 	onActions []func(now consensus.Instant, actions *consensus.Actions)

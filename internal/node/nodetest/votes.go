@@ -12,12 +12,30 @@ import (
 
 // BuildConflictingVotes returns the frames of two prepare votes by the genesis member at index, for different headers in one round.
 func (cluster *Cluster) BuildConflictingVotes(index int) (frames [2][]byte) {
-	generations, err := config.LoadOnlineKeys(cluster.Members[index].Config.KeyFile)
-	require.NoError(cluster.t, err)
-	verifier, keys := cluster.Trust.GetVerifier(0), signer.NewOnlineKeys(generations[0].Seeds)
+	verifier, keys := cluster.Trust.GetVerifier(0), cluster.loadKeys(index)
 	for frameIndex := range frames {
 		statement := protocol.Statement{Type: protocol.TypePrepare, MemberSetHash: verifier.MemberSetHash, Round: 1 << 20, HeaderHash: protocol.Hash{byte(frameIndex)}}
 		frames[frameIndex] = codec.Encode(&wire.Message{Body: &wire.Vote{Statement: statement, Share: keys.SignVote(statement.BuildMessage(verifier.NetworkID))}})
 	}
 	return frames
+}
+
+// CertifyHeader returns a certificate for header with the votes of all genesis members.
+func (cluster *Cluster) CertifyHeader(header *protocol.Header) *protocol.LeaderCertificate {
+	verifier, certificate := cluster.Trust.GetVerifier(0), &protocol.LeaderCertificate{Header: *header, VoteRound: header.Round}
+	statement := certificate.BuildCommit().Statement
+	shares := make([]protocol.MemberShare, verifier.GetMemberCount())
+	for index := range shares {
+		shares[index] = protocol.MemberShare{SignerIndex: index, Share: cluster.loadKeys(index).SignVote(statement.BuildMessage(verifier.NetworkID))}
+	}
+	commit, isValid := verifier.AggregateVotes(statement, shares)
+	require.True(cluster.t, isValid)
+	certificate.Signers, certificate.Signature = commit.Signers, commit.VoteSignature
+	return certificate
+}
+
+func (cluster *Cluster) loadKeys(index int) signer.Keys {
+	generations, err := config.LoadOnlineKeys(cluster.Members[index].Config.KeyFile)
+	require.NoError(cluster.t, err)
+	return signer.NewOnlineKeys(generations[0].Seeds)
 }
