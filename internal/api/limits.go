@@ -88,11 +88,12 @@ func newConnectionLimit(limit int64) func(net.Conn, http.ConnState) {
 	semaphore := fairshare.NewSemaphore(limit)
 	var leases sync.Map
 	return func(connection net.Conn, state http.ConnState) {
-		if state == http.StateClosed {
+		switch state {
+		case http.StateClosed:
 			if lease, isHeld := leases.LoadAndDelete(connection); isHeld {
 				lease.(*fairshare.Lease).Release()
 			}
-		} else if state == http.StateNew {
+		case http.StateNew:
 			lease := semaphore.TryAcquire(context.Background(), fairshare.ParseCaller(connection.RemoteAddr().String()), 1)
 			if lease == nil {
 				_ = connection.Close()

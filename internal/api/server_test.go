@@ -215,8 +215,8 @@ func TestCloseConnectionBeyondLimit(t *testing.T) {
 
 func isServed(connection net.Conn) bool {
 	_, _ = io.WriteString(connection, "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n")
-	_, err := http.ReadResponse(bufio.NewReader(connection), nil)
-	return err == nil
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	return err == nil && response.Body.Close() == nil
 }
 
 func dialNode(t testing.TB, node *apitest.Node) net.Conn {
