@@ -16,7 +16,7 @@ const maxArchiveReaders = 4
 // archive.ErrNotFound or archive.ErrIncomplete. It is safe for concurrent use.
 type Archive interface {
 	audit.History
-	Get(batch uint64) (*protocol.LeaderCertificate, error)
+	ReadCertificate(batch uint64) (*protocol.LeaderCertificate, error)
 	// FindByRound returns the first certificate with a round of at least round.
 	FindByRound(round uint64) (*protocol.LeaderCertificate, error)
 }
@@ -58,7 +58,7 @@ func (h *history) getBatch(batch uint64) (*record, error) {
 	if r := h.feed.getRecord(batch); r != nil {
 		return r, nil
 	}
-	return h.readArchive(func() (*protocol.LeaderCertificate, error) { return h.archive.Get(batch) })
+	return h.readArchive(func() (*protocol.LeaderCertificate, error) { return h.archive.ReadCertificate(batch) })
 }
 
 func (h *history) readArchive(read func() (*protocol.LeaderCertificate, error)) (*record, error) {

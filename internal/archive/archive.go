@@ -27,7 +27,7 @@ import (
 const (
 	// MaxBatch is the highest batch that the archive accepts.
 	MaxBatch = 1 << 40
-	// MaxGapCount is the number of gaps at which Put refuses to open another.
+	// MaxGapCount is the number of gaps at which PutCertificate refuses to open another.
 	MaxGapCount = 1 << 16
 
 	// defaultSegmentHeight gives segments of 65,536 batches.

@@ -29,7 +29,7 @@ func TestQueriesMatchReference(t *testing.T) {
 			for range 12 {
 				first := 1 + random.Uint64N(batchCount)
 				for _, offset := range random.Perm(int(min(random.Uint64N(70), batchCount+1-first))) {
-					require.NoError(t, a.Put(certificates[first+uint64(offset)]))
+					require.NoError(t, a.PutCertificate(certificates[first+uint64(offset)]))
 					stored[first+uint64(offset)] = true
 				}
 				if random.IntN(4) == 0 {
@@ -108,7 +108,7 @@ func TestRefuseArgumentsOutOfRange(t *testing.T) {
 	a := openArchive(t, t.TempDir(), getTestOptions())
 	buildChain(1, 5).putRange(t, a, 1, 5)
 	for _, batch := range []uint64{0, MaxBatch + 1} {
-		require.ErrorContains(t, a.Put(&protocol.LeaderCertificate{Header: protocol.Header{Batch: batch}}), "expected a batch from 1")
+		require.ErrorContains(t, a.PutCertificate(&protocol.LeaderCertificate{Header: protocol.Header{Batch: batch}}), "expected a batch from 1")
 		_, err := a.BuildHistoryPath(batch, batch)
 		require.ErrorIs(t, err, protocol.ErrInvalidPath)
 	}
@@ -127,9 +127,9 @@ func TestRefuseGapBeyondLimit(t *testing.T) {
 	for index := range uint64(MaxGapCount - 1) {
 		a.addStored(100+2*index, 100+2*index)
 	}
-	require.NoError(t, a.Put(certificates[5]))
-	require.ErrorIs(t, a.Put(certificates[3]), ErrTooManyGaps)
-	require.ErrorIs(t, a.Put(certificates[7]), ErrTooManyGaps)
+	require.NoError(t, a.PutCertificate(certificates[5]))
+	require.ErrorIs(t, a.PutCertificate(certificates[3]), ErrTooManyGaps)
+	require.ErrorIs(t, a.PutCertificate(certificates[7]), ErrTooManyGaps)
 	certificates.putRange(t, a, 4, 7)
 }
 
@@ -144,12 +144,12 @@ func TestReportFork(t *testing.T) {
 		received := *certificates[batch]
 		modifyHeader(&received.Header)
 		var fork *ForkError
-		require.ErrorAs(t, a.Put(&received), &fork)
+		require.ErrorAs(t, a.PutCertificate(&received), &fork)
 		require.Equal(t, &ForkError{Stored: certificates[32], Received: &received}, fork)
 	}
 	repeated := *certificates[32]
 	repeated.VoteRound++
-	require.NoError(t, a.Put(&repeated))
+	require.NoError(t, a.PutCertificate(&repeated))
 	require.Equal(t, map[uint64]bool{32: true}, certificates.listStored(t, a))
 }
 
@@ -164,7 +164,7 @@ func TestOpenChecksLockNetworkAndVersion(t *testing.T) {
 	require.ErrorIs(t, err, ErrLocked)
 	require.NoError(t, a.Close())
 	require.NoError(t, a.Close())
-	require.ErrorIs(t, a.Put(certificates[1]), ErrClosed)
+	require.ErrorIs(t, a.PutCertificate(certificates[1]), ErrClosed)
 
 	for _, options := range []Options{{}, {NetworkID: protocol.Hash{9}}, {NetworkID: protocol.Hash{9}, ReadOnly: true}} {
 		_, err = Open(directory, options)
@@ -172,7 +172,7 @@ func TestOpenChecksLockNetworkAndVersion(t *testing.T) {
 	}
 	a = openArchive(t, directory, Options{ReadOnly: true})
 	require.Equal(t, testNetworkID, a.GetNetworkID())
-	require.ErrorIs(t, a.Put(certificates[1]), ErrReadOnly)
+	require.ErrorIs(t, a.PutCertificate(certificates[1]), ErrReadOnly)
 	require.ErrorIs(t, a.SaveCheckpoint(nil), ErrReadOnly)
 
 	record := appendChecksum(0, append([]byte(identityMagic), formatVersion+1))
@@ -191,7 +191,7 @@ func TestRetentionKeepsLatestBatchesProvable(t *testing.T) {
 	require.NoError(t, a.Close())
 
 	a = openArchive(t, directory, options)
-	require.NoError(t, a.Put(certificates[576]))
+	require.NoError(t, a.PutCertificate(certificates[576]))
 	require.Len(t, certificates.listStored(t, a), 700-576)
 	require.Len(t, a.batches.listSegments(), 4)
 	_, _, found := a.FindNewestGap()
@@ -265,7 +265,7 @@ func TestConcurrentUse(t *testing.T) {
 	for seed := range uint64(3) {
 		writers.Go(func() (err error) {
 			for count, index := range newRandom(seed).Perm(batchCount) {
-				err = errors.Join(err, a.Put(certificates[index+1]))
+				err = errors.Join(err, a.PutCertificate(certificates[index+1]))
 				if count == 700 {
 					err = errors.Join(err, a.SaveCheckpoint([]byte("state")))
 				}
@@ -278,7 +278,7 @@ func TestConcurrentUse(t *testing.T) {
 				if actual, err := a.FindByRound(header.Round); err == nil && actual.Header.Batch != header.Batch {
 					return fmt.Errorf("batch=%d, expected %d", actual.Header.Batch, header.Batch)
 				}
-				if result, err := a.Scrub(50); err != nil || result.HasFoundDamage {
+				if result, err := a.ScrubBatches(50); err != nil || result.HasFoundDamage {
 					return errors.Join(err, fmt.Errorf("scrub: %+v", result))
 				}
 			}

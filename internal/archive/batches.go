@@ -21,11 +21,11 @@ func (e *ForkError) Error() string {
 		e.Received.Header.ComputeHash(), e.Received.Header.Batch, e.Stored.Header.ComputeHash(), e.Stored.Header.Batch)
 }
 
-// Put stores a verified certificate of any batch. It is readable at once, and
-// durable after the next SaveCheckpoint. Put does nothing if the header is
+// PutCertificate stores a verified certificate of any batch. It is readable at once, and
+// durable after the next SaveCheckpoint. PutCertificate does nothing if the header is
 // already stored or is older than the retained batches. It returns a *ForkError
 // if the header contradicts the stored one of the same or an adjacent batch.
-func (a *Archive) Put(certificate *protocol.LeaderCertificate) error {
+func (a *Archive) PutCertificate(certificate *protocol.LeaderCertificate) error {
 	a.writeMutex.Lock()
 	defer a.writeMutex.Unlock()
 	if err := a.storeCertificate(certificate); err != nil {
@@ -111,9 +111,9 @@ func decodeCertificate(run recordRun, batch uint64) *protocol.LeaderCertificate 
 	return &certificate
 }
 
-// Get returns the certificate of batch, or ErrNotFound. A damaged record is
+// ReadCertificate returns the certificate of batch, or ErrNotFound. A damaged record is
 // logged and becomes a gap.
-func (a *Archive) Get(batch uint64) (*protocol.LeaderCertificate, error) {
+func (a *Archive) ReadCertificate(batch uint64) (*protocol.LeaderCertificate, error) {
 	run, err := a.readStoredRun(batch, 1)
 	if err != nil {
 		return nil, err

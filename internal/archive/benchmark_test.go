@@ -54,7 +54,7 @@ func benchmarkOpen(b *testing.B, directory string, expectedLatestBatch uint64) {
 	require.Equal(b, expectedLatestBatch, a.GetLatestBatch())
 }
 
-// writeSegment stores the segment after parent as Put would, and returns its last header.
+// writeSegment stores the segment after parent as PutCertificate would, and returns its last header.
 func writeSegment(b *testing.B, a *Archive, random *rand.Rand, parent *protocol.Header) *protocol.Header {
 	first, seriesSeed := parent.Batch+1, computeSeriesSeed(testNetworkID, leaderSeries)
 	content := make([]byte, 0, (certificateSize+checksumSize)<<defaultSegmentHeight)
@@ -79,7 +79,7 @@ func BenchmarkArchive(b *testing.B) {
 	a, latest := openArchive(b, directory, Options{NetworkID: testNetworkID}), new(protocol.Header)
 	appendBatch := func() {
 		certificate := buildChild(random, latest, 300)
-		if err := a.Put(certificate); err != nil {
+		if err := a.PutCertificate(certificate); err != nil {
 			b.Fatal(err)
 		}
 		// A node also stores the prepare and commit certificates of a certified round, and the skip certificate of a failed one.
@@ -123,7 +123,7 @@ func BenchmarkArchive(b *testing.B) {
 			}
 		})
 	}
-	runBenchmark("Get", func() (any, error) { return a.Get(1 + random.Uint64N(batchCount)) })
+	runBenchmark("Get", func() (any, error) { return a.ReadCertificate(1 + random.Uint64N(batchCount)) })
 	runBenchmark("FindByRound", func() (any, error) { return a.FindByRound(1 + random.Uint64N(latest.Round)) })
 	runBenchmark("FindByTime", func() (any, error) { return a.FindByTime(5000 + random.Int64N(latest.TimeUnixMillis)) })
 	runBenchmark("BuildHistoryPath", func() (any, error) {
@@ -131,7 +131,7 @@ func BenchmarkArchive(b *testing.B) {
 		return a.BuildHistoryPath(1+random.Uint64N(treeSize), treeSize)
 	})
 	runBenchmark("ReadAll", func() (any, error) { return nil, a.ReadRange(1, batchCount, func([]byte) error { return nil }) })
-	runBenchmark("Scrub1000", func() (any, error) { return a.Scrub(1000) })
+	runBenchmark("Scrub1000", func() (any, error) { return a.ScrubBatches(1000) })
 	snapshot := make([]byte, 4096)
 	runBenchmark("Put4AndSaveCheckpoint", func() (any, error) {
 		for range 4 {

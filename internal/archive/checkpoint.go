@@ -29,7 +29,7 @@ type checkpoint struct {
 	sequence uint64
 	// highestBatch is the highest batch ever stored, even if it is now a gap.
 	highestBatch uint64
-	// scrubCursor is the batch at which Scrub continues.
+	// scrubCursor is the batch at which ScrubBatches continues.
 	scrubCursor uint64
 	stored      intervalSet
 	// snapshot is never modified in place.

@@ -103,7 +103,7 @@ func TestSurvivePowerLossKillAndFullDisk(t *testing.T) {
 					stored := certificates.listStored(t, a)
 					first := 1 + random.Uint64N(batchCount-15)
 					for batch := first; batch < first+15; batch++ {
-						if err := a.Put(certificates[batch]); err == nil {
+						if err := a.PutCertificate(certificates[batch]); err == nil {
 							stored[batch] = true
 						} else {
 							require.ErrorIs(t, err, syscall.ENOSPC)
@@ -184,11 +184,11 @@ func TestOnlyMediaErrorsBecomeGaps(t *testing.T) {
 	a := openArchive(t, t.TempDir(), options)
 	buildChain(1, 2).putRange(t, a, 1, 2)
 	readError = syscall.EMFILE
-	_, err := a.Get(2)
+	_, err := a.ReadCertificate(2)
 	require.ErrorIs(t, err, syscall.EMFILE)
 	require.EqualValues(t, 2, a.GetLatestBatch())
 	readError = syscall.EIO
-	_, err = a.Get(2)
+	_, err = a.ReadCertificate(2)
 	require.ErrorIs(t, err, ErrNotFound)
 	require.EqualValues(t, 1, a.GetLatestBatch())
 	readError = nil
@@ -263,7 +263,7 @@ func TestScrubFindsDamageForRepair(t *testing.T) {
 
 	a := openArchive(t, directory, options)
 	requireScrub := func(expected ScrubResult) {
-		actual, err := a.Scrub(20)
+		actual, err := a.ScrubBatches(20)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}
@@ -342,7 +342,7 @@ func requireRepairIsComplete(t *testing.T, directory string, certificates chain)
 		if a.countStored(batch) == 0 {
 			_, gapEnd, hasGap := a.FindNewestGap()
 			require.True(t, batch > a.state.highestBatch || hasGap && gapEnd >= batch, "batch %d is missing without a reported gap", batch)
-			require.NoError(t, a.Put(certificates[batch]))
+			require.NoError(t, a.PutCertificate(certificates[batch]))
 		}
 	}
 	require.Len(t, certificates.listStored(t, a), 36)

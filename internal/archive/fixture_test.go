@@ -69,7 +69,7 @@ func buildChain(seed uint64, batchCount int) chain {
 func (c chain) putRange(t testing.TB, a *Archive, from, to uint64) {
 	t.Helper()
 	for batch := from; batch <= to; batch++ {
-		require.NoError(t, a.Put(c[batch]))
+		require.NoError(t, a.PutCertificate(c[batch]))
 	}
 }
 
@@ -78,7 +78,7 @@ func (c chain) listStored(t testing.TB, a *Archive) map[uint64]bool {
 	t.Helper()
 	stored := map[uint64]bool{}
 	for batch := range uint64(len(c)) + 1 {
-		actual, err := a.Get(batch)
+		actual, err := a.ReadCertificate(batch)
 		if err != nil {
 			require.ErrorIs(t, err, ErrNotFound)
 			continue
@@ -92,10 +92,10 @@ func (c chain) listStored(t testing.TB, a *Archive) map[uint64]bool {
 // fillGaps stores the latest batch and then the missing ones, newest first.
 func (c chain) fillGaps(t testing.TB, a *Archive) {
 	t.Helper()
-	require.NoError(t, a.Put(c[len(c)-1]))
+	require.NoError(t, a.PutCertificate(c[len(c)-1]))
 	for from, to, found := a.FindNewestGap(); found; from, to, found = a.FindNewestGap() {
 		for batch := to; batch >= from; batch-- {
-			require.NoError(t, a.Put(c[batch]))
+			require.NoError(t, a.PutCertificate(c[batch]))
 		}
 	}
 }

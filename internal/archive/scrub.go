@@ -2,7 +2,7 @@ package archive
 
 import "errors"
 
-// ScrubResult describes one call of Scrub.
+// ScrubResult describes one call of ScrubBatches.
 type ScrubResult struct {
 	// CheckedBatchCount counts the records that were valid.
 	CheckedBatchCount uint64
@@ -12,10 +12,10 @@ type ScrubResult struct {
 	IsPassComplete bool
 }
 
-// Scrub verifies the checksums of at most maxBatchCount records and restores
+// ScrubBatches verifies the checksums of at most maxBatchCount records and restores
 // the missing history nodes above them. Each call continues where the previous
 // one ended, also across a checkpoint and a restart.
-func (a *Archive) Scrub(maxBatchCount uint64) (ScrubResult, error) {
+func (a *Archive) ScrubBatches(maxBatchCount uint64) (ScrubResult, error) {
 	var result ScrubResult
 	for result.CheckedBatchCount < maxBatchCount && !result.HasFoundDamage {
 		a.stateMutex.Lock()

@@ -28,7 +28,7 @@ func (a *Archive) FindByRound(round uint64) (*protocol.LeaderCertificate, error)
 }
 
 // FindByTime returns the latest batch whose time is at most unixMillis. For a
-// time after the latest batch that is the latest batch, which a later Put may
+// time after the latest batch that is the latest batch, which a later PutCertificate may
 // supersede. It returns ErrNotFound for a time before batch 1, and ErrIncomplete
 // if a batch in a gap could be the answer.
 func (a *Archive) FindByTime(unixMillis int64) (*protocol.LeaderCertificate, error) {
@@ -94,7 +94,7 @@ func (a *Archive) searchBoundary(target uint64, getKey func(*protocol.Header) ui
 			found.hasGap = true
 			break
 		}
-		certificate, err := a.Get(batch)
+		certificate, err := a.ReadCertificate(batch)
 		switch {
 		case errors.Is(err, ErrNotFound): // The batch is now a gap and is not probed again.
 		case err != nil:

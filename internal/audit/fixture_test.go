@@ -49,7 +49,7 @@ func BuildSource(t testing.TB, trust *protocol.TrustStore, chain []*protocol.Lea
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, history.Close()) })
 	for _, certificate := range chain {
-		require.NoError(t, history.Put(certificate))
+		require.NoError(t, history.PutCertificate(certificate))
 	}
 	return Source{History: history, Handovers: trust.ListHandovers(), Evidence: evidence}
 }

@@ -112,7 +112,7 @@ func (flags *exportFlags) streamBundle(ctx context.Context, consume func(io.Read
 	}
 	defer func() { _ = history.Close() }()
 	source := audit.Source{History: history}
-	if source.Handovers, err = handoverlog.Read(flags.dataDirectory); err != nil {
+	if source.Handovers, err = handoverlog.ReadHandovers(flags.dataDirectory); err != nil {
 		return err
 	}
 	findings, err := evidencelog.LoadFindings(flags.dataDirectory)

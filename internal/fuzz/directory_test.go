@@ -86,7 +86,7 @@ func checkArchive(t *testing.T, store *archive.Archive) {
 				require.Equal(t, codec.Encode(expected), codec.Encode(actual))
 			}
 		}
-		requireExpected(store.Get(header.Batch))
+		requireExpected(store.ReadCertificate(header.Batch))
 		requireExpected(store.FindByRound(header.Round))
 		if header.Batch < batchCount {
 			requireExpected(store.FindByTime(header.TimeUnixMillis))
@@ -94,8 +94,8 @@ func checkArchive(t *testing.T, store *archive.Archive) {
 	}
 	// Back-fill repairs whatever the reads have found damaged.
 	for _, expected := range chain {
-		require.NoError(t, store.Put(expected))
-		actual, err := store.Get(expected.Header.Batch)
+		require.NoError(t, store.PutCertificate(expected))
+		actual, err := store.ReadCertificate(expected.Header.Batch)
 		require.NoError(t, err)
 		requireCertifiedHeader(t, &actual.Header)
 	}

@@ -62,7 +62,7 @@ func certifyStamps(pool *stamp.Pool) {
 	header.StampsRoot = tree.GetRoot()
 	commit := consensus.Commit{Certificate: network.CertifyHeader(&header, network.ListQuorum()...), StampPath: new(tree.BuildPath(0))}
 	for _, group := range pool.HandleCommits([]consensus.Commit{commit}).Covered {
-		group.Publish()
+		group.PublishInclusion()
 	}
 }
 
@@ -71,7 +71,7 @@ func openArchive(f *testing.F) *archive.Archive {
 	require.NoError(f, err)
 	f.Cleanup(func() { require.NoError(f, store.Close()) })
 	for _, certificate := range getHistory().Chain {
-		require.NoError(f, store.Put(certificate))
+		require.NoError(f, store.PutCertificate(certificate))
 	}
 	return store
 }

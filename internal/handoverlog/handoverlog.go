@@ -33,8 +33,8 @@ func appendRecord(content []byte, handover *protocol.Handover) []byte {
 	return append(binary.BigEndian.AppendUint32(content, uint32(len(encoded))), encoded...)
 }
 
-// Read returns the well-formed handovers in dataDirectory, in order and unverified. It writes nothing.
-func Read(dataDirectory string) ([]*protocol.Handover, error) {
+// ReadHandovers returns the well-formed handovers in dataDirectory, in order and unverified. It writes nothing.
+func ReadHandovers(dataDirectory string) ([]*protocol.Handover, error) {
 	content, err := os.ReadFile(filepath.Join(dataDirectory, FileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read handovers: %w", err)
@@ -68,7 +68,7 @@ type Log struct {
 
 // Open verifies the handovers in dataDirectory and adds them to trust, which must have none yet.
 func Open(dataDirectory string, trust *protocol.TrustStore) (*Log, error) {
-	handovers, err := Read(dataDirectory)
+	handovers, err := ReadHandovers(dataDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +83,7 @@ func OpenWithGenesis(configuration *config.Config, genesis *document.Genesis) (*
 	if err != nil {
 		return nil, nil, err
 	}
-	handovers, err := Read(directory)
+	handovers, err := ReadHandovers(directory)
 	if err != nil {
 		return nil, nil, err
 	}

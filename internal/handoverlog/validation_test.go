@@ -29,7 +29,7 @@ func createMember(t testing.TB) (configuration *config.Config, configFile string
 func countValidated(t *testing.T, configuration *config.Config, genesis *document.Genesis) int {
 	key, err := loadValidationKey(configuration.KeyFile, computeGenesisDigest(genesis))
 	require.NoError(t, err)
-	handovers, err := Read(configuration.DataDirectory)
+	handovers, err := ReadHandovers(configuration.DataDirectory)
 	require.NoError(t, err)
 	if validated, isRecorded := key.findValidated(configuration.DataDirectory, handovers); isRecorded {
 		return len(validated)

@@ -211,9 +211,9 @@ func (m *Manager) handleRequests(sender *peer, requests *wire.SetRequests) {
 	}
 }
 
-// Submit verifies requests at once, stores them and sends them to everyone.
+// SubmitRequests verifies requests at once, stores them and sends them to everyone.
 // Submitting a request again is harmless.
-func (m *Manager) Submit(requests *wire.SetRequests) error {
+func (m *Manager) SubmitRequests(requests *wire.SetRequests) error {
 	if err := m.addLocalRequests(requests); err != nil {
 		return err
 	}

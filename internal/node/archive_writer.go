@@ -146,7 +146,7 @@ func (writer *archiveWriter) writeJob(job archiveJob) error {
 			return err
 		}
 	}
-	// Back-fill need not wait for the sync. It learns of a gap that Scrub finds with the next job.
+	// Back-fill need not wait for the sync. It learns of a gap that ScrubBatches finds with the next job.
 	if _, _, hasGap := writer.archive.FindNewestGap(); hasGap {
 		notify(writer.backfillWake)
 	}
@@ -158,7 +158,7 @@ func (writer *archiveWriter) writeJob(job archiveJob) error {
 			return err
 		}
 		writer.signer.Release(job.voteLogSequence)
-		if _, err := writer.archive.Scrub(scrubBatchCount); err != nil {
+		if _, err := writer.archive.ScrubBatches(scrubBatchCount); err != nil {
 			writer.logger.Warn("archive check failed", "error", err)
 		}
 	}
@@ -167,7 +167,7 @@ func (writer *archiveWriter) writeJob(job archiveJob) error {
 
 // storeCertificate archives a verified certificate, and halts the node if the archive contradicts it.
 func (n *node) storeCertificate(certificate *protocol.LeaderCertificate) error {
-	err := n.archive.Put(certificate)
+	err := n.archive.PutCertificate(certificate)
 	if fork, isFork := errors.AsType[*archive.ForkError](err); isFork {
 		n.reportFork(&consensus.Fork{Held: fork.Stored, Received: fork.Received})
 		return nil

@@ -46,7 +46,7 @@ func newArchiveNode(t testing.TB, certificates []*protocol.LeaderCertificate) *n
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, stored.Close()) })
 	for _, certificate := range certificates {
-		require.NoError(t, stored.Put(certificate))
+		require.NoError(t, stored.PutCertificate(certificate))
 	}
 	return &node{
 		trust: network.Trust, archive: stored, links: newLinkTable(), inbox: newInbox(), logger: slog.New(slog.DiscardHandler),

@@ -62,7 +62,7 @@ func (n *node) startHistoryServer() error {
 func (n *node) readHistory(request *wire.HistoryRequest, chargeBudgets func() bool) *wire.HistoryResponse {
 	response := new(wire.HistoryResponse)
 	for batch := request.To; batch >= max(request.From, 1) && len(response.Certificates) < wire.MaxHistoryBatchCount; batch-- {
-		certificate, err := n.archive.Get(batch)
+		certificate, err := n.archive.ReadCertificate(batch)
 		if err != nil || len(response.Certificates) >= urgentGapSize && !chargeBudgets() {
 			break
 		}
@@ -144,7 +144,7 @@ func (service *backfill) choosePeers(from, to uint64, prefersSigners bool) []pro
 		peerCount = 1
 	}
 	peers := service.links.samplePeers(protocol.MaxMemberCount)
-	if child, err := service.archive.Get(to + 1); err == nil && prefersSigners {
+	if child, err := service.archive.ReadCertificate(to + 1); err == nil && prefersSigners {
 		if verifier, err := service.trust.FindVerifier(child.Header.MemberSetHash); err == nil {
 			var signers, others []protocol.MemberID
 			for _, id := range peers {
@@ -260,7 +260,7 @@ func (service *backfill) verifyAndStore(verifier *protocol.Verifier, certificate
 	if verifier.VerifyCertificate(certificate) != nil {
 		return false
 	}
-	child, err := service.archive.Get(certificate.Header.Batch + 1)
+	child, err := service.archive.ReadCertificate(certificate.Header.Batch + 1)
 	isLinked := err == nil && child.Header.ParentHash == certificate.Header.ComputeHash()
 	// The keys of a retired member set may have leaked, so its signatures alone prove nothing.
 	if !isLinked && verifier != service.getVerifier() {

@@ -99,7 +99,7 @@ func seedHistory(t testing.TB, cluster *nodetest.Cluster, lastBatch, storedCount
 		stored, err := archive.Open(getArchiveDirectory(member), archive.Options{NetworkID: verifier.NetworkID})
 		require.NoError(t, err)
 		for index := range chain {
-			require.NoError(t, stored.Put(&chain[index]))
+			require.NoError(t, stored.PutCertificate(&chain[index]))
 		}
 		require.NoError(t, stored.SaveCheckpoint(codec.Encode(checkpoint)))
 		require.NoError(t, stored.Close())

@@ -250,7 +250,7 @@ func (service *membershipService) watchKeyFile() {
 
 func (service *membershipService) runQuery(ctx context.Context, query membership.Query) {
 	defer func() { <-service.queries }()
-	response, err := transport.Query(ctx, query.Address, service.getVerifier().NetworkID, codec.Encode(query.Request))
+	response, err := transport.SendQuery(ctx, query.Address, service.getVerifier().NetworkID, codec.Encode(query.Request))
 	if directory := new(wire.Directory); err == nil && codec.Decode(response, directory) == nil {
 		service.events.pushCall(func(consensus.Instant) { service.manager.HandleQueryResponse(directory) })
 	}
@@ -270,7 +270,7 @@ func (service *membershipService) answerQuery(encoded []byte) []byte {
 func (service *membershipService) SubmitRequests(requests *wire.SetRequests) error {
 	defer notify(service.events.wake)
 	defer service.lockManager()()
-	return service.manager.Submit(requests)
+	return service.manager.SubmitRequests(requests)
 }
 
 // BuildReport implements api.Membership.

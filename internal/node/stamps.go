@@ -95,7 +95,7 @@ func (n *node) performStampOutput(output stamp.Output) {
 		n.sendMessage(&wire.Message{Body: send.Body}, receivers...)
 	}
 	for _, group := range output.Covered {
-		group.Publish()
+		group.PublishInclusion()
 		// The oldest requests are answered first, and the run queue stays short for the voting loop.
 		runtime.Gosched()
 	}

@@ -21,7 +21,7 @@ func (h *History) WriteDataDirectory(directory string) error {
 		return err
 	}
 	for _, certificate := range h.Chain {
-		err = errors.Join(err, store.Put(certificate))
+		err = errors.Join(err, store.PutCertificate(certificate))
 	}
 	if err := errors.Join(err, store.SaveCheckpoint(codec.Encode(h.buildCheckpoint())), store.Close()); err != nil {
 		return err

@@ -105,7 +105,7 @@ func (s *Simulation) approveReplacement(leaving protocol.MemberID) *wire.SetRequ
 // submitRequests hands requests to m's process, if it has one. They may be out of date by then.
 func (m *member) submitRequests(requests *wire.SetRequests) {
 	for _, p := range m.processes {
-		p.membership.postCall(func() { _ = p.membership.manager.Submit(requests) })
+		p.membership.postCall(func() { _ = p.membership.manager.SubmitRequests(requests) })
 	}
 }
 

@@ -105,7 +105,7 @@ func (clients *stampClients) performOutput(output stamp.Output) {
 		p.sendMessages([]consensus.Send{{To: receivers, Message: &wire.Message{Body: send.Body}}})
 	}
 	for _, group := range output.Covered {
-		group.Publish()
+		group.PublishInclusion()
 	}
 	if len(output.Covered) > 0 {
 		clients.waiting = slices.DeleteFunc(clients.waiting, clients.checkReceipt)

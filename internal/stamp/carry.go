@@ -152,13 +152,13 @@ func (pool *Pool) HandleMessage(from protocol.MemberID, body wire.Body) (output 
 	switch body := body.(type) {
 	case *wire.CarryRequest:
 		pool.mutex.Lock()
-		defer pool.unlock()
+		defer pool.releaseMutex()
 		// A later request to a sample must not lift the audit of a root that is still carried.
 		previous := pool.carrying.roots[from]
 		pool.carrying.roots[from] = &carriedRoot{owner: from, root: body.Root, requiresAudit: body.RequiresAudit || previous != nil && previous.requiresAudit}
 	case *wire.CarryProof:
 		pool.mutex.Lock()
-		defer pool.unlock()
+		defer pool.releaseMutex()
 		for _, tree := range pool.carrying.requested {
 			if _, isRepeated := tree.proofs[from]; !isRepeated && tree.GetRoot() == body.Root {
 				tree.proofs[from] = body

@@ -56,8 +56,8 @@ type Inclusion struct {
 	Encoding atomic.Value
 }
 
-// Publish wakes the requests of a group that the pool has returned in [Output].
-func (group *Group) Publish() { close(group.published) }
+// PublishInclusion wakes the requests of a group that the pool has returned in [Output].
+func (group *Group) PublishInclusion() { close(group.published) }
 
 // Request is a client's claim on consecutive leaves of a group.
 type Request struct {
@@ -122,7 +122,7 @@ func (pool *Pool) AddLeaves(leaves ...protocol.StampLeaf) (Request, error) {
 		leafHashes[index] = leaf.ComputeHash()
 	}
 	pool.mutex.Lock()
-	defer pool.unlock()
+	defer pool.releaseMutex()
 	if pool.leafCount+len(leaves) > MaxPendingLeafCount {
 		return Request{}, fmt.Errorf("%w: pendingCount=%d addedCount=%d, expected at most %d in total", ErrFull, pool.leafCount, len(leaves), MaxPendingLeafCount)
 	}
@@ -143,7 +143,7 @@ func (pool *Pool) AddLeaves(leaves ...protocol.StampLeaf) (Request, error) {
 // CancelRequest withdraws a request. A group leaves the pool with its last one.
 func (pool *Pool) CancelRequest(request Request) {
 	pool.mutex.Lock()
-	defer pool.unlock()
+	defer pool.releaseMutex()
 	if request.group.requestCount--; request.group.requestCount == 0 {
 		pool.removeGroup(request.group)
 	}
@@ -159,8 +159,8 @@ func (pool *Pool) removeGroup(group *Group) bool {
 	return index >= 0
 }
 
-// unlock updates hasPending and releases the mutex.
-func (pool *Pool) unlock() {
+// releaseMutex updates hasPending and releases the mutex.
+func (pool *Pool) releaseMutex() {
 	hasPending := len(pool.pending) > 0 || len(pool.carrying.roots) > 0
 	hadPending := pool.hasPending.Swap(hasPending)
 	pool.mutex.Unlock()
@@ -175,7 +175,7 @@ func (pool *Pool) HasPending() bool { return pool.hasPending.Load() }
 // CutTree implements [consensus.StampSource].
 func (pool *Pool) CutTree(batch uint64) (root *protocol.Hash, isCarrying bool) {
 	pool.mutex.Lock()
-	defer pool.unlock()
+	defer pool.releaseMutex()
 	if batch != pool.cutBatch {
 		pool.cutBatch = batch
 		pool.carrying.ageRoots()
@@ -226,7 +226,7 @@ func (pool *Pool) coverGroups(tree *rootTree, certificate *protocol.LeaderCertif
 // HandleCommits takes the commits of one call of the engine, of which there must be at least one.
 func (pool *Pool) HandleCommits(commits []consensus.Commit) (output Output) {
 	pool.mutex.Lock()
-	defer pool.unlock()
+	defer pool.releaseMutex()
 	for _, commit := range commits {
 		for _, cut := range pool.cuts {
 			if commit.StampPath != nil && commit.StampPath.LinksStampRoot(cut.GetRoot(), &commit.Certificate.Header) {

@@ -32,9 +32,9 @@ func buildQueryPrefix(networkID [32]byte) []byte {
 	return append([]byte{0xff, 0xff, 0xff, 0xff}, networkID[:queryNetworkIDSize]...)
 }
 
-// Query sends request, of at most 47 bytes, to the peer port at address and
+// SendQuery sends request, of at most 47 bytes, to the peer port at address and
 // returns the result of that node's Config.AnswerQuery. It is empty if the node declines.
-func Query(ctx context.Context, address string, networkID [32]byte, request []byte) ([]byte, error) {
+func SendQuery(ctx context.Context, address string, networkID [32]byte, request []byte) ([]byte, error) {
 	if len(request) > queryRequestMaxSize {
 		return nil, fmt.Errorf("query %s: requestSize=%d, expected at most %d", address, len(request), queryRequestMaxSize)
 	}

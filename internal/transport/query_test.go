@@ -13,12 +13,12 @@ func TestAnswerQueryOfOwnNetworkOnly(t *testing.T) {
 	config.AnswerQuery = func(request []byte) []byte { return append([]byte("response to "), request...) }
 	startNode(t, config)
 	address := config.Listener.Addr().String()
-	actual, err := Query(t.Context(), address, config.NetworkID, []byte("request"))
+	actual, err := SendQuery(t.Context(), address, config.NetworkID, []byte("request"))
 	require.NoError(t, err)
 	require.Equal(t, "response to request", string(actual))
 
 	config.NetworkID[0]++
-	actual, _ = Query(t.Context(), address, config.NetworkID, []byte("request"))
+	actual, _ = SendQuery(t.Context(), address, config.NetworkID, []byte("request"))
 	require.Empty(t, actual)
 }
 
@@ -63,7 +63,7 @@ func TestOneCallerCannotCrowdOutQueries(t *testing.T) {
 	}
 	waitUntil(t, func() bool { return node.GetStatistics().HandshakesRefused >= 1 })
 	waitUntil(t, func() bool {
-		response, err := Query(t.Context(), address, config.NetworkID, nil)
+		response, err := SendQuery(t.Context(), address, config.NetworkID, nil)
 		return err == nil && len(response) == 0
 	})
 	_, err := other.Write(append(buildQueryPrefix(config.NetworkID), make([]byte, queryRequestMaxSize+1)...))

@@ -104,7 +104,7 @@ type Config struct {
 	Dial    func(ctx context.Context, peer Peer) (net.Conn, error)
 	Peers   []Peer
 	Handler Handler
-	// AnswerQuery, if set, returns the response to a [Query] of an unauthenticated caller. It is called concurrently,
+	// AnswerQuery, if set, returns the response to a [SendQuery] of an unauthenticated caller. It is called concurrently,
 	// at a bounded rate.
 	AnswerQuery func(request []byte) []byte
 	// Logger may be nil.

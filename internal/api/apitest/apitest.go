@@ -96,14 +96,14 @@ func (node *Node) SetStatus(status api.NodeStatus) {
 func (node *Node) PublishCertificates(certificates ...*protocol.LeaderCertificate) {
 	for _, certificate := range certificates {
 		node.PublishCertificate(certificate)
-		require.NoError(node.t, node.Archive.Put(certificate))
+		require.NoError(node.t, node.Archive.PutCertificate(certificate))
 	}
 }
 
 // StoreCertificates adds certificates to the archive only, as back-fill does.
 func (node *Node) StoreCertificates(certificates ...*protocol.LeaderCertificate) {
 	for _, certificate := range certificates {
-		require.NoError(node.t, node.Archive.Put(certificate))
+		require.NoError(node.t, node.Archive.PutCertificate(certificate))
 	}
 	node.NotifyArchiveChanged()
 }

@@ -108,7 +108,7 @@ func newChecker(recorded *history.History) (*checker, error) {
 			c.end = record.At
 			for _, member := range record.Observed.Members {
 				if !c.isLiar[member] {
-					c.observed[member] = append(c.observed[member], span{record.Observed.Start, record.At}).merge()
+					c.observed[member] = append(c.observed[member], span{record.Observed.Start, record.At}).mergeSpans()
 				}
 			}
 		}

@@ -100,7 +100,7 @@ func (c *checker) findFirstHeal(member protocol.MemberID, conflicts []conflict) 
 	first := maxInstant
 	for _, delivered := range conflicts {
 		disconnected := uniteSpans(spans{{0, delivered.receipts.end}}, c.listDisconnections(member, delivered.holders[0], delivered.holders[1]))
-		for _, connected := range disconnected.invert() {
+		for _, connected := range disconnected.invertSpans() {
 			storage := span{delivered.receipts.start, connected.start.Add(proofDeadline)}
 			isLost := slices.ContainsFunc(slices.Concat(c.faults.dataLosses[delivered.holders[0]], c.faults.dataLosses[delivered.holders[1]]), storage.contains)
 			if storage.end <= connected.end && !isLost {
@@ -127,8 +127,8 @@ func (c *checker) listProofDelays() (delays []proofDelay) {
 	for _, member := range c.listPolledMembers() {
 		for _, accused := range slices.Sorted(maps.Keys(conflicts)) {
 			key := proofKey{member, accused}
-			unjudged := uniteSpans(spans{{0, c.findFirstHeal(member, conflicts[accused])}}, c.listDisconnections(member), c.observed[member].invert())
-			for _, connected := range unjudged.invert() {
+			unjudged := uniteSpans(spans{{0, c.findFirstHeal(member, conflicts[accused])}}, c.listDisconnections(member), c.observed[member].invertSpans())
+			for _, connected := range unjudged.invertSpans() {
 				if connected.end.Sub(connected.start) < proofDeadline {
 					continue
 				}

@@ -67,7 +67,7 @@ func (c *checker) checkQuorumNeeded(result *Result) {
 // checkStallReports accepts certificates too, which Byzantine members on no side of a partition can relay.
 func (c *checker) checkStallReports(result *Result) {
 	for _, member := range c.listObservedMembers() {
-		for _, outage := range c.faults.isolated[member].subtract(uniteSpans(c.faults.stopped[member], c.observed[member].invert())) {
+		for _, outage := range c.faults.isolated[member].subtractSpans(uniteSpans(c.faults.stopped[member], c.observed[member].invertSpans())) {
 			if outage.end.Sub(outage.start) < max(minStallDuration, minStallSlotCount*c.period) {
 				continue
 			}

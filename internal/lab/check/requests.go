@@ -57,7 +57,7 @@ func (c *checker) findLongestRefusalRun(window span, members []protocol.MemberID
 		if run == nil || record.At-run.Start <= longest.end-longest.start || !slices.Contains(members, run.Member) {
 			continue
 		}
-		for _, part := range (spans{window.intersect(span{run.Start, record.At})}).merge().subtract(c.listExclusions(run.Member)) {
+		for _, part := range (spans{window.intersectSpan(span{run.Start, record.At})}).mergeSpans().subtractSpans(c.listExclusions(run.Member)) {
 			if part.end-part.start > longest.end-longest.start {
 				longest = refusalRun{run, part}
 			}

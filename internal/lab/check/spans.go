@@ -18,15 +18,15 @@ func (s span) contains(instant history.Instant) bool { return s.start <= instant
 
 func (s span) overlaps(other span) bool { return s.start < other.end && other.start < s.end }
 
-func (s span) intersect(other span) span {
+func (s span) intersectSpan(other span) span {
 	return span{max(s.start, other.start), min(s.end, other.end)}
 }
 
 // spans is a set of instants, as disjoint spans in ascending order.
 type spans []span
 
-// merge sorts list in place and joins the spans that touch.
-func (list spans) merge() spans {
+// mergeSpans sorts list in place and joins the spans that touch.
+func (list spans) mergeSpans() spans {
 	slices.SortFunc(list, func(a, b span) int { return cmp.Compare(a.start, b.start) })
 	merged := list[:0]
 	for _, next := range list {
@@ -39,7 +39,7 @@ func (list spans) merge() spans {
 	return merged
 }
 
-func uniteSpans(lists ...spans) spans { return slices.Concat(lists...).merge() }
+func uniteSpans(lists ...spans) spans { return slices.Concat(lists...).mergeSpans() }
 
 // setMembership makes the instants from at onwards members of the set or not. Calls have ascending at.
 func (list spans) setMembership(at history.Instant, isMember bool) spans {
@@ -59,14 +59,14 @@ func (list spans) covers(other span) bool {
 	return slices.ContainsFunc(list, func(s span) bool { return s.start <= other.start && other.end <= s.end })
 }
 
-// invert returns the instants that are not in list.
-func (list spans) invert() (inverse spans) {
+// invertSpans returns the instants that are not in list.
+func (list spans) invertSpans() (inverse spans) {
 	var start history.Instant
 	for _, s := range list {
 		inverse, start = append(inverse, span{start, s.start}), s.end
 	}
-	return append(inverse, span{start, maxInstant}).merge()
+	return append(inverse, span{start, maxInstant}).mergeSpans()
 }
 
-// subtract returns the instants of list that are not in other.
-func (list spans) subtract(other spans) spans { return uniteSpans(list.invert(), other).invert() }
+// subtractSpans returns the instants of list that are not in other.
+func (list spans) subtractSpans(other spans) spans { return uniteSpans(list.invertSpans(), other).invertSpans() }

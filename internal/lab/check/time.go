@@ -53,9 +53,9 @@ func (clock medianClock) listMatches(timeUnixMillis int64, window span, bound ti
 	for _, segment := range clock {
 		center := convertMillis(timeUnixMillis).Add(-segment.offset)
 		validity := span{segment.start.Add(-clockStepDelay), segment.end.Add(clockStepDelay)}
-		matches = append(matches, span{center.Add(-bound), center.Add(bound) + 1}.intersect(validity).intersect(window))
+		matches = append(matches, span{center.Add(-bound), center.Add(bound) + 1}.intersectSpan(validity).intersectSpan(window))
 	}
-	return matches.merge()
+	return matches.mergeSpans()
 }
 
 func (c *checker) getTimeBound() time.Duration {

@@ -59,7 +59,7 @@ func (c *checker) findRecovery(member protocol.MemberID, instant history.Instant
 
 // listAbsences returns the outages of member and the times at which no client observed it.
 func (c *checker) listAbsences(member protocol.MemberID) spans {
-	return uniteSpans(c.faults.listOutages(member), c.observed[member].invert())
+	return uniteSpans(c.faults.listOutages(member), c.observed[member].invertSpans())
 }
 
 // listExclusions extends each outage of member by its recovery.
@@ -68,7 +68,7 @@ func (c *checker) listExclusions(member protocol.MemberID) spans {
 	for index, outage := range outages {
 		outages[index].end = min(c.findRecovery(member, outage.end), outage.end.Add(maxRecoveryDuration))
 	}
-	return uniteSpans(outages, c.observed[member].invert())
+	return uniteSpans(outages, c.observed[member].invertSpans())
 }
 
 // buildDeliveries puts the certificates of member on the real slot grid. If the honest median is offset, its
@@ -147,7 +147,7 @@ func (c *checker) listCatchUps(window span, members []protocol.MemberID) (catchU
 	for _, member := range members {
 		outages := c.faults.listOutages(member)
 		heals := slices.Concat(outages, c.faults.partitioned)
-		for _, present := range c.listAbsences(member).invert() {
+		for _, present := range c.listAbsences(member).invertSpans() {
 			for _, heal := range heals {
 				if window.contains(heal.end) && present.contains(heal.end) {
 					recovery := c.findRecovery(member, heal.end)
