@@ -30,8 +30,7 @@ Each has a test that failed before its fix.
 These come from reading, and have no test.
 
 - A fork is stored by the evidence service, in the middle of a slot. A node that stops within that slot forgets it, until a peer passes the pair again.
-- The unauthenticated query has one rate limit for all callers, so whoever reaches a peer port can use it up. The caller then asks other members.
-- Time and stamp requests need no token and have no limit for each client, so one client can use up the limits of all.
+- One caller could use up the limits on queries and on time and stamp requests, until [fair shares](fair-shares.md) were added.
 
 ## Tests that were missing
 
@@ -45,4 +44,18 @@ The commands of seven pages ran against a devnet of 7 members. Three failed as w
 that no step created, `verify` needs `--handovers` after the first handover, and `BenchmarkFanOut` counted seal events as certificates and panicked.
 
 `BenchmarkEmptyStart` failed once, after 97 s instead of the usual 42, at idle priority on a loaded machine and before the fixes above. Its
-output was not kept. It then passed 237 empty starts after the fixes and 54 before them, so the cause is unknown. The duration suggests one 60 s wait that timed out.
+output was not kept. It then passed 237 empty starts after the fixes and 54 before them. The duration suggests one 60 s wait that timed out.
+
+The guess was a race in the recovery. The benchmark's loop was run on 16 clusters at once, at idle priority, half of them with a period of 100 ms:
+
+| `max_time_error_ms` | Process stopped for 5.5 s after every 6 to 16 s | Empty starts | Timeouts |
+| --- | --- | --- | --- |
+| 250 | no | 1,185 | 3 |
+| 250 | yes | 726 | 5 |
+| 10,000 | no | 2,464 | 0 |
+| 10,000 | yes | 1,408 | 0 |
+
+All eight timeouts came in the same two minutes, in which other jobs drove the load average to 600 on 32 cores. In each, the running members were within one round of each other and in the same state,
+so the empty one was not left behind: `clock_disagreement` in five, and recovering from the latest pause in three. Two came before any disk was erased in that iteration.
+A starved process takes longer than the time bound for a round, and the cluster then certifies nothing, as it should. The runs with the wide bound met no such peak, so they
+exclude a frequent race rather than prove this cause. Nothing in the node changed. A wait for a batch that times out now prints the member's status.

@@ -140,7 +140,10 @@ func (cluster *Cluster) WaitForBatch(index int, batch uint64) (certificate *docu
 		certificate, err = cluster.Members[index].Client.GetBatch(ctx, batch)
 		return err == nil
 	})
-	require.True(cluster.t, isMet, "member %d did not serve batch %d: %v", index, batch, err)
+	if !isMet {
+		status, _ := cluster.Members[index].Client.GetStatus(cluster.t.Context())
+		cluster.t.Fatalf("member %d did not serve batch %d: status=%+v error=%v", index, batch, status, err)
+	}
 	return certificate
 }
 
