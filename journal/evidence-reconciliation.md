@@ -30,7 +30,7 @@ time and model signatures. The figures are totals over the 201 honest nodes, and
 
 Flooding until convicted sends fewer frames in the first storm, because it has no acknowledgements and no retries to the silent liars.
 
-Flooding was counted, not timed, and never ran on real processes. At 1 ms each, its checks in the two-variant storm need 12 s of all 32 cores, or 7 s if it stops at
+These figures are counts, not times. At 1 ms each, its checks in the two-variant storm need 12 s of all 32 cores, or 7 s if it stops at
 convictions; both grow with the length of the partition, because nobody is convicted before the heal.
 
 What each part gains by itself:
@@ -125,13 +125,48 @@ Each has a test in `internal/evidence/starvation_test.go` that failed before its
 | `evidence-storm` | all 99 at all 201 nodes before the heal, with about one proof at each node | **29 of 120 slots missed**; after the heal 65% of waits ended within the slot, where the scenario expects 95% |
 
 The storm's miss is open. Its liars send 99 × 8 × 100, about 80,000, single votes in each round, on the voting lane and during the voting phase. At 0.1 ms each that is
-half of the machine's whole slot, and each one wakes the receiver's voting loop. That explanation is arithmetic, not a profile. Dropping an accused member's
-surplus votes on the link's goroutine would save the wake-ups but not the system calls, and has not been tried.
+half of the machine's whole slot, and each one wakes the receiver's voting loop. That explanation is arithmetic, not a profile.
 
 With simulated time at 300 members, a 5-minute partition in which each liar also sends 4 unrelated votes a second was proved 3.7 s after the heal. During
 such a partition every node always has a new claim, so the cluster sends its full 20,000 frames a second. A healthy slot costs the machine 23 µs.
 
 A wrong guess about the tests: the first lab runs could end with no conflict at all, because a vote for a lying coordinator bypassed every behaviour.
+
+## Flooding on real processes
+
+The branch `flooding` replaces the machine by `Flooder` in real nodes. It keeps the service's window and pacing, has no budget of checks, encodes a frame once for all peers, and checks proofs before statements.
+`LAKETON_FLOODING` selects the variant. `laketon-lab run scenarios/evidence-storm.json --members 13 --duration 30s`, one run each; totals of the 9 honest nodes' `/metrics` after 28 s:
+
+| Design | Checks | Frames | kB | CPU, whole process |
+| --- | --- | --- | --- | --- |
+| claims | 27 | 686 | 62 | 6 s |
+| `all`: every first-hand statement and proof | 8,289 | 15,797 | 16,593 | 21 s |
+| `unexpected`: none that a certificate agrees with | 5,933 | 11,194 | 10,477 | 17 s |
+| `until_convicted`: also none of an accused member | 200 | 971 | 554 | 5 s |
+
+Every design proved all 4 liars at all nodes. The runs shared a busy machine at idle priority, so their waits mean nothing. At this size flooding until convicted is as cheap as claims: in this storm each node receives both halves itself.
+
+## What a flood costs an honest node
+
+`BenchmarkFlood`, at 300 members: a flooded frame costs the machine 14 µs, an accused member's vote 0.07 µs, and one `Advance` 40 µs. Every frame inside the window used to wake the service for an `Advance` of its own.
+Frames now share a pass in each 1/16 of a period. An accused member wakes nothing: two of its frames a slot are queued, and its votes are dropped on the link's goroutine. Syncs used to start as late as 85% of a slot and
+share the disk with the next round's vote log; they now start between 30% and 50%.
+
+The guess that the service was the main cost was wrong. `perf` over a whole run at 31 members, one run each, as shares of all processes' CPU:
+
+| | Flood, before | Flood, after | Storm, before | Storm, after |
+| --- | --- | --- | --- | --- |
+| evidence service | 4.0% | 3.0% | 2.1% | 2.3% |
+| link readers: system call, TLS, decoding | 11.2% | 10.8% | 10.5% | 11.3% |
+| Go scheduler | 13.1% | 13.3% | 12.6% | 13.6% |
+| liars' senders | 6.3% | 6.6% | 4.7% | 4.9% |
+
+What remains is paid before the evidence code sees a frame, so only the transport's budgets can cut it.
+
+## A fork that a restart forgot
+
+The fork reached the disk through the service's next pass and the writer's next sync, while the status said `fork` at once. The voting loop now syncs it before it logs or publishes anything. That is the loop's only
+wait for a disk, and it has halted by then. A restarted node answers `fork` from its first request.
 
 ## A restart that no peer noticed
 
