@@ -19,6 +19,7 @@ type bufferConnection struct {
 }
 
 func (c bufferConnection) Read(data []byte) (int, error)  { return c.buffer.Read(data) }
+func (bufferConnection) RemoteAddr() net.Addr             { return new(net.TCPAddr) }
 func (c bufferConnection) Write(data []byte) (int, error) { return c.buffer.Write(data) }
 func (bufferConnection) SetWriteDeadline(time.Time) error { return nil }
 

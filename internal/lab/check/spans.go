@@ -69,4 +69,6 @@ func (list spans) invertSpans() (inverse spans) {
 }
 
 // subtractSpans returns the instants of list that are not in other.
-func (list spans) subtractSpans(other spans) spans { return uniteSpans(list.invertSpans(), other).invertSpans() }
+func (list spans) subtractSpans(other spans) spans {
+	return uniteSpans(list.invertSpans(), other).invertSpans()
+}
