@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,12 +23,13 @@ func newWakeTimer(wake chan<- struct{}) (*wakeTimer, error) {
 		return nil, fmt.Errorf("create timer: %w", err)
 	}
 	timer := &wakeTimer{file: os.NewFile(uintptr(descriptor), "timer"), descriptor: descriptor}
+	connection, _ := timer.file.SyscallConn() // fails only for a nil file
+	// The poller is edge-triggered and setDelay resets the expiration count, so the descriptor is never read.
 	go func() {
-		for expirationCount := make([]byte, 8); ; notify(wake) {
-			if _, err := timer.file.Read(expirationCount); err != nil {
-				return
-			}
-		}
+		_ = connection.Read(func(uintptr) bool { // returns at Close
+			notify(wake)
+			return false
+		})
 	}()
 	return timer, nil
 }
@@ -36,8 +38,9 @@ func newWakeTimer(wake chan<- struct{}) (*wakeTimer, error) {
 func (timer *wakeTimer) setDelay(delay time.Duration) {
 	// A zero value would disarm the timer.
 	expiry := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(delay, 1)))}
-	if err := unix.TimerfdSettime(timer.descriptor, 0, &expiry, nil); err != nil {
-		panic(fmt.Sprintf("set timer: delay=%s: %v", delay, err))
+	// The call never blocks, and the raw form does not wake the runtime's monitor thread.
+	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(timer.descriptor), 0, uintptr(unsafe.Pointer(&expiry)), 0, 0, 0); errno != 0 {
+		panic(fmt.Sprintf("set timer: delay=%s: %v", delay, errno))
 	}
 }
 

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -36,6 +37,11 @@ type socket struct {
 	// rawWriter is writeRawInput as a function value, stored with its argument to avoid an allocation per write.
 	rawWriter func(descriptor uintptr) bool
 	rawInput  []byte
+
+	// rawReader is readRawOutput as a function value. It and its argument and results belong to the reading goroutine.
+	rawReader func(descriptor uintptr) bool
+	rawOutput []byte
+	rawErr    error
 }
 
 // newSocket sets the TCP options of connection.
@@ -49,7 +55,7 @@ func newSocket(connection net.Conn) (*socket, error) {
 	if s.raw, err = tcp.SyscallConn(); err != nil {
 		return nil, err
 	}
-	s.rawWriter = s.writeRawInput
+	s.rawWriter, s.rawReader = s.writeRawInput, s.readRawOutput
 	var optionErr error
 	err = s.raw.Control(func(descriptor uintptr) { optionErr = setPlatformOptions(descriptor) })
 	keepAlive := net.KeepAliveConfig{
@@ -62,11 +68,38 @@ func newSocket(connection net.Conn) (*socket, error) {
 func (s *socket) enableLinkMode(chargeRead func(byteCount int)) { s.chargeRead = chargeRead }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	byteCount, err := s.Conn.Read(buffer)
+	byteCount, err := s.readBytes(buffer)
 	if s.chargeRead != nil && err == nil {
 		s.chargeRead(byteCount)
 	}
 	return byteCount, err
+}
+
+func (s *socket) readBytes(buffer []byte) (int, error) {
+	if s.raw == nil || len(buffer) == 0 {
+		return s.Conn.Read(buffer)
+	}
+	s.rawOutput = buffer
+	if err := s.raw.Read(s.rawReader); err != nil {
+		return 0, err
+	}
+	if s.rawErr != nil {
+		return 0, &net.OpError{Op: "read", Net: "tcp", Source: s.LocalAddr(), Addr: s.RemoteAddr(), Err: s.rawErr}
+	}
+	if len(s.rawOutput) == 0 {
+		return 0, io.EOF
+	}
+	return len(s.rawOutput), nil
+}
+
+// readRawOutput truncates rawOutput to the bytes read. It returns false to wait for the poller.
+func (s *socket) readRawOutput(descriptor uintptr) bool {
+	byteCount, err := readNonBlocking(descriptor, s.rawOutput)
+	if errors.Is(err, syscall.EAGAIN) {
+		return false
+	}
+	s.rawOutput, s.rawErr = s.rawOutput[:max(0, byteCount)], err
+	return true
 }
 
 func (s *socket) Write(data []byte) (int, error) {

@@ -2,7 +2,10 @@
 
 package transport
 
-import "syscall"
+import (
+	"errors"
+	"syscall"
+)
 
 // setPlatformOptions sets nothing outside Linux, so recovery from a partition follows the system's TCP timeouts.
 func setPlatformOptions(uintptr) error { return nil }
@@ -14,4 +17,13 @@ func writeNonBlocking(descriptor uintptr, data []byte) int {
 		return 0
 	}
 	return byteCount
+}
+
+// readNonBlocking reads from a non-blocking socket.
+func readNonBlocking(descriptor uintptr, buffer []byte) (int, error) {
+	for {
+		if byteCount, err := syscall.Read(int(descriptor), buffer); !errors.Is(err, syscall.EINTR) {
+			return byteCount, err
+		}
+	}
 }
