@@ -80,9 +80,13 @@ Why each step is safe:
   of the members to be faulty. An audit makes no such assumption and verifies every ticket. The aggregate signature is outside the header, so it is always verified.
 - **64 bits.** The verifier draws the coefficients after the batch is fixed, so an attacker cannot search offline. Each attempt succeeds with probability 2^-64.
 - **Subgroup.** The cofactor has the factor 3, so checking only the weighted sum would pass a bad signature in one batch of three. `IsInSubGroupBatchG1` checks 64 random subset sums, and also errs with probability 2^-64.
-- **Cofactor.** The pairing ignores a G1 component of cofactor order, so the sum of the signatures is divided by `h_eff` once and no hash is multiplied by it. A test compares the map with blst's hash.
 
 Replacing the subgroup check by `true`, or the coefficients by a constant, makes the tests fail.
+
+**The custom map was removed again.** The row "After" used a simplified SWU map of the project's own, which shared inversions among the messages of a batch and replaced all cofactor clearing by
+one division of the signatures' sum (`protocol/bls_map.go` in `ddbb2c3`). That was 87 lines of curve formulas with exceptional cases, for about 30 µs a certificate. The batch now calls blst's `HashToG1`, as single checks do:
+302, 296, 302 µs against 284, 267, 266 with changing signers, and 152, 144, 156 against 121, 127, 126 with equal ones, both builds at once on a busy host. gnark-crypto's map was no faster in the table, and needs the division.
+Possession proofs use the same batch check, so each of them pays the difference too.
 
 Tried without gain: gnark-crypto's Miller loop (286, 205, 219 µs a pair against blst's 289, 200, 212), and its 64-bit multiplication (57, 44, 49 µs against 55, 62, 56), which did not pay for a second code path.
 What remains with changing signers is roughly 80 µs of Miller loops, 50 of multiplication, 60 for three square roots, and 25 of subgroup check. Storing takes about 23 µs and serving 5.

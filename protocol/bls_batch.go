@@ -2,11 +2,9 @@ package protocol
 
 import (
 	"crypto/rand"
-	"math/big"
 	"slices"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
-	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 	blst "github.com/supranational/blst/bindings/go"
 )
 
@@ -15,13 +13,6 @@ import (
 // batch passes with probability 2^-64, which is also that of the subgroup check.
 const aggregateCoefficientSize = 8
 
-// effectiveCofactor is h_eff of G1 (RFC 9380, section 8.8.1).
-const effectiveCofactor = 0xd201000000010001
-
-// inverseCofactor is the inverse of effectiveCofactor modulo the order of G1.
-var inverseCofactor = new(blst.Scalar).FromBEndian(
-	new(big.Int).ModInverse(new(big.Int).SetUint64(effectiveCofactor), fr.Modulus()).FillBytes(make([]byte, fr.Bytes)))
-
 // aggregateCheck is one aggregate signature of a batch.
 type aggregateCheck struct {
 	message   []byte
@@ -29,7 +20,7 @@ type aggregateCheck struct {
 	signature VoteSignature
 }
 
-// signerGroup holds the mapped messages and the coefficients of the checks with equal signers.
+// signerGroup holds the hashed messages and the coefficients of the checks with equal signers.
 type signerGroup struct {
 	signers      Bitmap
 	points       blst.P1Affines
@@ -42,24 +33,22 @@ type pairBuilder func(points blst.P1Affines, coefficients []byte) (keys []blst.P
 // verifyLinearCombination reports whether the signature of every check is valid. With
 // a random coefficient r[i] for each check, it tests
 //
-//	e(sum of r[i] * signature[i] / h_eff, g2) = product of e(r[i] * M[i], key[i])
+//	e(sum of r[i] * signature[i], g2) = product of e(r[i] * H(message[i]), key[i])
 //
-// where h_eff * M[i] is the hash of message i. The pairing is bilinear on the
-// whole curve and maps the points of cofactor order to 1, so one division
-// replaces all cofactor clearing. See journal/audit-batch-verification.md.
+// See journal/audit-batch-verification.md.
 func verifyLinearCombination(checks []aggregateCheck, ciphersuite string, buildPairs pairBuilder) bool {
 	signatures, isValid := decodeSignatures(checks)
 	if !isValid {
 		return false
 	}
-	points, isValid := mapMessagesToCurve(checks, ciphersuite)
-	if !isValid {
-		return false
+	hashes := make(blst.P1s, len(checks))
+	for index := range checks {
+		hashes[index] = *blst.HashToG1(checks[index].message, []byte(ciphersuite))
 	}
 	coefficients := make([]byte, len(checks)*aggregateCoefficientSize)
 	_, _ = rand.Read(coefficients) // It never returns an error.
-	keys, sums := buildPairs(points, coefficients)
-	signatureSum := signatures.Mult(coefficients, 8*aggregateCoefficientSize).MultAssign(inverseCofactor).ToAffine()
+	keys, sums := buildPairs(hashes.ToAffine(), coefficients)
+	signatureSum := signatures.Mult(coefficients, 8*aggregateCoefficientSize).ToAffine()
 	return len(keys) > 0 &&
 		blst.Fp12FinalVerify(blst.Fp12MillerLoop(blst.P2Generator().ToAffine(), signatureSum), blst.Fp12MillerLoopN(keys, sums))
 }

@@ -13,15 +13,6 @@ import (
 	"laketon.example/laketon/protocol"
 )
 
-func TestBatchMapMatchesHashToCurve(t *testing.T) {
-	var messages, expected [][]byte
-	for size := range 300 {
-		messages = append(messages, make([]byte, size))
-		expected = append(expected, protocol.HashToCurve(messages[size], protocol.VoteCiphersuite))
-	}
-	require.Equal(t, expected, protocol.HashBatchToCurve(messages))
-}
-
 // buildAncestors returns a header and its ancestors, newest first, whose signers change every runLength batches.
 func buildAncestors(network *testnet.Network, ancestorCount, runLength int) (child *protocol.Header, ancestors []protocol.LeaderCertificate) {
 	random, chain := rand.New(rand.NewPCG(1, 0)), network.BuildChain(ancestorCount+1, nil)

@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"encoding/binary"
-
 	blst "github.com/supranational/blst/bindings/go"
 )
 
@@ -29,17 +27,4 @@ func VerifyPossessionBatch(members []Member) bool {
 // VerifyCertificateBatch runs the batch check of certificates without the fallback to single checks.
 func VerifyCertificateBatch(v *Verifier, certificates []LeaderCertificate) bool {
 	return v.verifyCertificateBatch(v.Scheme.(*curveScheme), certificates)
-}
-
-// HashBatchToCurve returns the uncompressed G1 points that a batch check derives from messages, with the cofactor cleared.
-func HashBatchToCurve(messages [][]byte) (hashes [][]byte) {
-	var checks []aggregateCheck
-	for _, message := range messages {
-		checks = append(checks, aggregateCheck{message: message})
-	}
-	points, _ := mapMessagesToCurve(checks, VoteCiphersuite)
-	for index := range points {
-		hashes = append(hashes, points[index:][:1].Mult(binary.LittleEndian.AppendUint64(nil, effectiveCofactor), 64).Serialize())
-	}
-	return hashes
 }
