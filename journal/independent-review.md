@@ -1,11 +1,13 @@
-# Review outside the voting rules
+# Reviews by models that had not written the code
+
+## Outside the voting rules
 
 The voting rules had been reviewed once. Member set changes, receipts, seals, documents, the API, the client, the audit and the
 node had not. A model that wrote none of them read them for wrong answers, lost data, leaked secrets, and ways for one faulty
 member or client to stall a node. This is model-reviewed code, not an audit. `internal/evidence`, `internal/stamp`, the archive's
 and signer's internals and the links' handshake were not read.
 
-## Faults
+### Faults
 
 Each has a test that failed before its fix.
 
@@ -19,26 +21,26 @@ Each has a test that failed before its fix.
 | One peer could queue 20,000 address records, because only their cost was bounded. | Memory in proportion to the faulty members. | At most 1,024 jobs for each peer. |
 | HTTP/2 resets a stream at its write deadline even if nothing is being written. | Every `?wait=` above 10 s failed, and so would time requests with long periods. HTTP/1.1 hid it. | A long wait extends the deadline first. |
 
-## Suspicions that were wrong
+### Suspicions that were wrong
 
 - The voting loop calls `Signer.GetSequence`, but the signer does not hold that mutex during a sync.
 - `ReadTimeout` does not end a long wait over HTTP/1.1.
 - A forged handover cannot enter an audit report under a checkpoint: only those inside the reported range are listed, and those must equal a header of the chain.
 
-## Limits that remain
+### Limits that remain
 
 These come from reading, and have no test.
 
 - A fork is stored by the evidence service, in the middle of a slot. A node that stops within that slot forgets it, until a peer passes the pair again.
 - One caller could use up the limits on queries and on time and stamp requests, until [fair shares](fair-shares.md) were added.
 
-## Tests that were missing
+### Tests that were missing
 
 Document size limits and a conflicting handover to another set were covered. New tests cover a valid successor that the header does
 not name, a second handover to the same set, and a self-consistent genesis out of name order. On real nodes they cover reinstatement,
 also across a restart and while the member repeats its old conflict, and `bootstrap_addresses` after every member has moved. All passed at once.
 
-## Commands in the manual
+### Commands in the manual
 
 The commands of seven pages ran against a devnet of 7 members. Three failed as written: `members approve` wrote into a directory
 that no step created, `verify` needs `--handovers` after the first handover, and `BenchmarkFanOut` counted seal events as certificates and panicked.
@@ -59,3 +61,58 @@ All eight timeouts came in the same two minutes, in which other jobs drove the l
 so the empty one was not left behind: `clock_disagreement` in five, and recovering from the latest pause in three. Two came before any disk was erased in that iteration.
 A starved process takes longer than the time bound for a round, and the cluster then certifies nothing, as it should. The runs with the wide bound met no such peak, so they
 exclude a frequent race rather than prove this cause. Nothing in the node changed. A wait for a batch that times out now prints the member's status.
+
+## Signer, restart, stamps, evidence and libraries
+
+Another model read `internal/signer`, `internal/consensus`, `internal/stamp`, `internal/evidence` and the node's stamp, seal and evidence
+services line by line. This too is model-reviewed code. It found no way to two headers for one batch, or to a time outside the bound.
+
+### Faults
+
+Each test failed before its fix. The first seven are in `internal/consensus`, and the last three in `internal/evidence`.
+
+| Fault | Consequence | Fix | Test |
+| --- | --- | --- | --- |
+| A jump over a handover started no new recovery. | A member with an empty disk could contradict its own votes. | Every jump into another set does. | `JumpOverHandoverNeedsHorizonOfNewSet` |
+| A log recreated with a horizon at the handover counted as complete in the new set. | After 2 s it could skip a round in which it had committed. | It counts as lost until it has a horizon of the new set, also after a restart. | `LogRecreatedBeforeHandoverIsLostInNewSet` |
+| Replies of a set known to be retired gave a horizon. | Leaked keys could choose a low one. | They do not count. | `RetiredSetGivesNoHorizon` |
+| A halted second process replied as past its horizon. | It may lag the first, and so lower another member's horizon. | It replies as not past. | `SecondProcessDoesNotCountTowardHorizon` |
+| Seals did not wait for the 500 ms probe. | With a short period, two processes could seal one batch. | They wait. | `SealWaitsUntilSecondProcessWouldBeFound` |
+| A reply from a round that the member never reached was kept, and never asked for again. | If all holders of that round's certificate lost power, the member never got a quorum of replies, and a cluster that needed it stalled for good. | It is asked for again, and an earlier round replaces it. | `ReplyFromUnreachedRoundIsRequestedAgain` |
+| A ticket that overtook a handover was dropped. | A set's first leader might not hold the lowest timely ticket. | It is kept until the handover. | `AnchorCitesTicketThatOvertookTheHandover` |
+| The waves of requests moved by a fixed stride. | Liars that answered with nothing kept the honest holder from being asked in 21 of 100 sessions, also in 10 minutes. | The peers that were asked longest ago go first. | `EmptyAnswersCannotStarveTheRequestToAnHonestHolder` |
+| A node kept only 256 early claims of a peer, and acknowledged the others. | Two accomplices within their limits could hide a third member's conflict. | The holder announces again when the round has settled. | `AccomplicesCannotDisplaceAClaimThatPrecedesItsExpectedVote` |
+| Claims about old rounds read the archive under no budget. | One peer caused 82,176 reads in 20 slots. | The reads have a budget. | `ClaimsCostBoundedArchiveReads` |
+
+The first two need only one replaced member. Of the old set A, B, C and the liar L, let B and C miss the handover's commit certificate. A, L and
+the new member D can vote in the new set, while B, C and L are a quorum of replies in the old one. The horizon then covers the handover's round, and says nothing about A's votes after it.
+
+The sixth and seventh came from `TestHandoverSeeds`, which runs 50 seeds by default: 3 of the first 750 failed. After the fixes, 2,300 further seeds passed, 800 of them at four members with crashes,
+power losses, replaced disks and lost messages.
+
+### Checked and right
+
+- The signer refuses exactly the pairs that are evidence. A record is durable in both copies before its signature is returned, and the AIO structures match the kernel's layout.
+- Prepare, commit and skip follow the rules, also for a repeated handover and the repeat after 64 skips. The clock is read after the proposal arrives.
+- Every stamp tree has a salt, so no receipt can come from a header that was proposed before its request. Cancelled requests and carried roots are bounded.
+- blst: `Deserialize` checks the curve but not the subgroup, which `SigValidate` then does for the sum. `P2.Sub` copies its receiver, so the shared sum of keys is never written.
+- gnark-crypto: `MillerLoopFixedQ` overwrites its lines and skips points at infinity. The code passes copies and refuses such points first. Its batch subgroup check draws from `crypto/rand`.
+- curve25519-voi: `ecvrf.Verify` refuses a non-canonical key, point or scalar and a key of small order, and its challenge covers the key.
+- crypto/tls: `VerifyConnection` runs before the peer's signature is checked. The link uses the key that it stores only after `Handshake` has returned.
+
+### Fuzzing
+
+There were 17 targets, and none for an HTTP handler, the client, key files, requests, the link preamble or the engine. There are now 33; [Testing](../docs/testing.md#fuzzing) lists them.
+15 s on each found nothing, and neither did 6 minutes on the two slowest new ones. A quarter of the mutant corpus now changes the JSON text itself. The two verifiers agreed on 41,082 cases.
+
+### Limits that remain
+
+These come from reading, and have no test.
+
+- A member with an empty disk knows only the genesis. If it reaches only holders of a quorum of leaked retired keys, they can give it a low horizon in that set.
+- All members share the 512 MiB of unexpected statements on disk. Liars that fill it shorten how long another member's statement survives a restart.
+
+### Tests that changed
+
+`TestRemoveStaleLinkWithoutReportingSecondProcess` expects one more report, and is as strict. `TestFailedRoundsCostEachNodeAFewFramesATurn` is less strict: with `f+1` rendezvous
+members instead of 16 it allows 200 frames after a failed round instead of 80, and 24 a slot instead of 12. It bounds a cost, which was traded for a certain meeting, and no promise.
