@@ -101,6 +101,9 @@ Acknowledgements now wait for a frame that is sent anyway, proven liars get no c
 | two-variant storm | 134,549 frames, 1.7 s | 87,289 frames, 0.7 s |
 | one-witness storm | 176,471 frames, 4.8 s | 129,888 frames, 3.2 s |
 | 99 liars among the 100 rendezvous members, no link change, eight ways to hide a proposal or seal | | 1.7 to 7.8 s from the statement to the last proof |
+| the same, with a double proposal by each liar, during a stall | | 6.3 s |
+| a conflict by each liar amid unrelated votes in every round, no link change | | 7.5 s |
+| the same at the end of a partition of 150 rounds | | 2.3 s from the heal |
 
 The table under Options has the second version's figures for claims.
 

@@ -99,6 +99,15 @@ func TestProposalsAndSealsMeetAlthoughLiarsFillTheAudience(t *testing.T) {
 	}
 }
 
+func TestProposalsOfAllLiarsMeetAtOneRendezvousMemberDuringAStall(t *testing.T) {
+	t.Parallel()
+	c := newModelCluster(t, 300, 99)
+	c.acknowledgeAll()
+	c.sendStatement(c.coordinator, c.buildStatement(protocol.TypeProposal, c.round, 0), c.nodes...)
+	sendPair(protocol.TypeProposal, protocol.TypeProposal)(c, c.nodes[1:101], c.nodes[101:])
+	t.Log(c.requireProofs(c.liars))
+}
+
 func TestAnotherMemberReplacesAnUnreachableRendezvousMember(t *testing.T) {
 	c := newModelCluster(t, 31, 10)
 	c.acknowledgeAll()
