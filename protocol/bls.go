@@ -113,21 +113,53 @@ func computeLines(key *blst.P2Affine) *millerLines {
 // shared Miller loop. It refuses nil keyLines, and a signature that is the
 // identity or outside the prime-order subgroup.
 func verifyPairing(keyLines *millerLines, message []byte, ciphersuite string, signature VoteSignature) bool {
-	signaturePoint := new(blst.P1Affine).Uncompress(signature[:])
-	if keyLines == nil || signaturePoint == nil || !signaturePoint.SigValidate(true) {
+	point, isValid := decodeSignature(signature)
+	if keyLines == nil || !isValid {
 		return false
 	}
-	var points [2]bls.G1Affine
-	setCoordinates(signaturePoint.Serialize(), &points[0].X, &points[0].Y)
-	setCoordinates(hashToCurve(message, ciphersuite), &points[1].X, &points[1].Y)
-	// PairingCheckFixedQ overwrites its lines, so it receives copies.
-	isValid, err := bls.PairingCheckFixedQ(points[:], []millerLines{*getNegatedGeneratorLines(), *keyLines})
-	return err == nil && isValid
+	loop := computeMillerLoop([]bls.G1Affine{point, convertPoint(hashToCurve(message, ciphersuite))}, getNegatedGeneratorLines(), keyLines)
+	return isPairingOne(&loop)
+}
+
+// decodeSignature fails if signature is malformed, the identity or outside the prime-order subgroup.
+func decodeSignature(signature VoteSignature) (bls.G1Affine, bool) {
+	point := new(blst.P1Affine).Uncompress(signature[:])
+	if point == nil || !point.SigValidate(true) {
+		return bls.G1Affine{}, false
+	}
+	return convertPoint(point.Serialize()), true
+}
+
+// lineBuffers holds the copies that MillerLoopFixedQ overwrites, 24 kB for each pair.
+var lineBuffers = sync.Pool{New: func() any { return new([2]millerLines) }}
+
+// computeMillerLoop returns the product of the Miller loops of one or two points with the lines at the same index.
+func computeMillerLoop(points []bls.G1Affine, lines ...*millerLines) bls.GT {
+	buffer, _ := lineBuffers.Get().(*[2]millerLines)
+	defer lineBuffers.Put(buffer)
+	for index := range lines {
+		buffer[index] = *lines[index]
+	}
+	loop, err := bls.MillerLoopFixedQ(points, buffer[:len(lines)])
+	requireSuccess(err)
+	return loop
+}
+
+// isPairingOne reports whether the final exponentiation maps loop to 1.
+func isPairingOne(loop *bls.GT) bool {
+	pairing := bls.FinalExponentiation(loop)
+	return pairing.IsOne()
 }
 
 // hashToCurve returns the uncompressed G1 point of message (RFC 9380).
 func hashToCurve(message []byte, ciphersuite string) []byte {
 	return blst.HashToG1(message, []byte(ciphersuite)).Serialize()
+}
+
+// convertPoint converts an uncompressed G1 point other than the identity.
+func convertPoint(serialized []byte) (point bls.G1Affine) {
+	setCoordinates(serialized, &point.X, &point.Y)
+	return point
 }
 
 // setCoordinates fills coordinates from an uncompressed point other than the identity.

@@ -93,7 +93,7 @@ func decodeSignatures(checks []aggregateCheck) (blst.P1Affines, bool) {
 		if signature == nil || signature.Equals(new(blst.P1Affine)) {
 			return nil, false
 		}
-		setCoordinates(signature.Serialize(), &points[index].X, &points[index].Y)
+		points[index] = convertPoint(signature.Serialize())
 	}
 	// Checking only the weighted sum would miss a component of order 3 in one batch of three.
 	return signatures, bls.IsInSubGroupBatchG1(points)
