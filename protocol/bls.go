@@ -33,6 +33,10 @@ var getNegatedGeneratorLines = sync.OnceValue(func() *millerLines {
 type aggregateKey struct {
 	signers Bitmap
 	lines   *millerLines
+	// isRepeated is set once a second signature has named the same signers.
+	isRepeated atomic.Bool
+	// precomputed holds the result of the latest PrecomputeVotes.
+	precomputed atomic.Pointer[[]precomputedLoop]
 }
 
 // voteKeys holds a member set's validated BLS public keys.
@@ -73,7 +77,8 @@ func (v *voteKeys) sumKeys(signers Bitmap) *blst.P2Affine {
 
 func (v *voteKeys) VerifyAggregate(message []byte, signers Bitmap, signature VoteSignature) bool {
 	if last := v.lastVerified.Load(); last != nil && last.signers.Equal(signers) {
-		return verifyPairing(last.lines, message, VoteCiphersuite, signature)
+		last.isRepeated.Store(true)
+		return last.verifyVote(message, signature)
 	}
 	lines := computeLines(v.sumKeys(signers))
 	isValid := verifyPairing(lines, message, VoteCiphersuite, signature)

@@ -28,3 +28,9 @@ func VerifyPossessionBatch(members []Member) bool {
 func VerifyCertificateBatch(v *Verifier, certificates []LeaderCertificate) bool {
 	return v.verifyCertificateBatch(v.Scheme.(*curveScheme), certificates)
 }
+
+// IsPrecomputed reports whether v holds the Miller loop of statement for its latest signers.
+func IsPrecomputed(v *Verifier, statement Statement) bool {
+	key := v.Scheme.(*curveScheme).lastVerified.Load()
+	return key != nil && key.findLoop(statement.BuildMessage(v.NetworkID)) != nil
+}

@@ -6,6 +6,7 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/protocol"
 )
 
 // signingQueueLength bounds the requests that wait for a slow disk. Further ones
@@ -16,6 +17,8 @@ type signingJob struct {
 	// Exactly one field is set.
 	horizon *signer.Position
 	request *signer.Request
+	// sentPrepare is a prepare vote whose certificate has not arrived yet.
+	sentPrepare *protocol.Statement
 }
 
 // requestSignatures runs on the voting loop.
@@ -62,14 +65,37 @@ func (n *node) performSigningJob(job signingJob) error {
 	if job.horizon != nil {
 		return n.signer.RecordHorizon(*job.horizon)
 	}
+	if job.sentPrepare != nil {
+		n.precomputeRound(*job.sentPrepare)
+		return nil
+	}
 	n.metrics.voteLogSync.startWrite()
 	signed, err := n.signer.Sign(*job.request)
 	n.metrics.voteLogSync.finishWrite(err)
 	if err == nil {
-		n.submit(func(now consensus.Instant) { n.engine.HandleSigned(now, signed) })
+		n.submit(func(now consensus.Instant) { n.handleSigned(now, signed) })
 	}
 	for _, hook := range n.hooks.onSigned {
 		hook(job.request, signed, err)
 	}
 	return err
+}
+
+// handleSigned runs on the voting loop, which sends the vote before it yields its thread to the signer.
+func (n *node) handleSigned(now consensus.Instant, signed signer.Signed) {
+	n.engine.HandleSigned(now, signed)
+	if signed.Statement.Type == protocol.TypePrepare && signed.Round == n.status.Load().Round {
+		trySend(n.signingQueue, signingJob{sentPrepare: &signed.Statement})
+	}
+}
+
+// precomputeRound uses the wait for the certificate of prepare, unless a request is waiting (journal/pairing-check.md).
+func (n *node) precomputeRound(prepare protocol.Statement) {
+	verifier, err := n.trust.FindVerifier(prepare.MemberSetHash)
+	if err != nil || len(n.signingQueue) > 0 {
+		return
+	}
+	commit := prepare
+	commit.Type = protocol.TypeCommit
+	verifier.PrecomputeVotes(prepare, commit)
 }
