@@ -98,4 +98,5 @@ func (n *node) precomputeRound(prepare protocol.Statement) {
 	commit := prepare
 	commit.Type = protocol.TypeCommit
 	verifier.PrecomputeVotes(prepare, commit)
+	n.signer.PrecomputeVote(commit)
 }

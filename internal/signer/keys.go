@@ -14,7 +14,7 @@ import (
 )
 
 // Keys signs with a member's three online keys and applies no rule. A simulator
-// substitutes a cheaper model. Implementations are safe for concurrent use.
+// substitutes a cheaper model. Implementations are comparable and safe for concurrent use.
 type Keys interface {
 	SignVote(message []byte) protocol.VoteShare
 	SignIdentity(message []byte) protocol.Signature
@@ -64,9 +64,10 @@ func NewOnlineKeys(seeds OnlineSeeds) *OnlineKeys {
 	}
 }
 
-// SignVote implements Keys.
+// SignVote implements Keys. blst multiplies and converts the result to affine
+// coordinates in constant time. Its Sign would hash message again.
 func (keys *OnlineKeys) SignVote(message []byte) protocol.VoteShare {
-	return protocol.VoteShare(new(blst.P1Affine).Sign(keys.vote, message, []byte(protocol.VoteCiphersuite)).Serialize())
+	return protocol.VoteShare(protocol.HashVote(message).MultAssign(keys.vote).Serialize())
 }
 
 // SignIdentity implements Keys.

@@ -65,14 +65,15 @@ type Signed struct {
 	Signature protocol.Signature
 }
 
-// Signer is safe for concurrent use. Only Sign and RecordHorizon wait for the disk.
+// Signer is safe for concurrent use. Only Sign, PrecomputeVote and RecordHorizon wait for the disk.
 type Signer struct {
 	networkID protocol.Hash
 	keyring   keyring
 
-	// writeMutex serializes Sign and RecordHorizon, and guards failure.
-	writeMutex sync.Mutex
-	failure    error
+	// writeMutex serializes Sign and RecordHorizon, and guards the next two fields.
+	writeMutex  sync.Mutex
+	failure     error
+	precomputed precomputedShare
 
 	// mutex guards the fields below and is never held during I/O. Changing log or
 	// history takes both mutexes, so either suffices for reading them.
@@ -152,12 +153,31 @@ func (s *Signer) logAndSign(request *Request) (signed Signed, err error) {
 func (s *Signer) computeSignature(logged *entry) Signed {
 	signed := Signed{Position: logged.Position, Statement: logged.Statement}
 	keys, message := s.keyring.selectKeys(logged.Statement.MemberSetHash), logged.Statement.BuildMessage(s.networkID)
-	if logged.Statement.Type.IsVote() {
-		signed.Share = keys.SignVote(message)
-	} else {
+	switch {
+	case !logged.Statement.Type.IsVote():
 		signed.Signature = keys.SignIdentity(message)
+	case s.precomputed.statement == logged.Statement && s.precomputed.keys == keys:
+		signed.Share = s.precomputed.share
+	default:
+		signed.Share = keys.SignVote(message)
 	}
 	return signed
+}
+
+// precomputedShare is the share of a vote that may never be logged. It stays in memory.
+type precomputedShare struct {
+	statement protocol.Statement
+	keys      Keys
+	share     protocol.VoteShare
+}
+
+// PrecomputeVote computes the share that a later Sign of statement returns, in
+// place of the previous one. It grants nothing: Sign applies every rule and logs first.
+func (s *Signer) PrecomputeVote(statement protocol.Statement) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	keys := s.keyring.selectKeys(statement.MemberSetHash)
+	s.precomputed = precomputedShare{statement, keys, keys.SignVote(statement.BuildMessage(s.networkID))}
 }
 
 // stopSigning makes cause permanent, because a sync that is retried can report

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	blst "github.com/supranational/blst/bindings/go"
 
 	"laketon.example/laketon/protocol"
 )
@@ -194,4 +195,48 @@ func TestRotationKeepsTheKeysOfEarlierSets(t *testing.T) {
 	probe := f.SignProbe(&nextSetHash)
 	require.True(t, ed25519.Verify(publicKey[:], protocol.DomainProbe.BuildMessage(&testNetworkID, &nextSetHash), probe[:]))
 	require.Equal(t, keys.ProveTicket([]byte("input")), f.ProveTicket([]byte("input")))
+}
+
+// countingKeys counts the shares that it computes.
+type countingKeys struct {
+	hashKeys
+	shareCount int
+}
+
+func (keys *countingKeys) SignVote(message []byte) protocol.VoteShare {
+	keys.shareCount++
+	return keys.hashKeys.SignVote(message)
+}
+
+func TestPrecomputedShareServesOnlyItsLoggedStatement(t *testing.T) {
+	f, keys := newFixture(t), &countingKeys{hashKeys: 2}
+	f.AddKeys(testSetHash, keys)
+	requireShare := func(request Request, signingKeys hashKeys) {
+		require.Equal(t, signingKeys.SignVote(request.Statement.BuildMessage(testNetworkID)), f.requireSigned(request).Share)
+	}
+	commit := buildRequest(protocol.TypeCommit, 1, 1)
+	f.PrecomputeVote(commit.Statement)
+	require.False(t, f.Contains(commit.Position, commit.Statement))
+	requireShare(buildPrepare(1), 2)
+	requireShare(commit, 2)
+	require.Equal(t, 2, keys.shareCount)
+	require.True(t, f.Contains(commit.Position, commit.Statement))
+
+	refused := buildRequest(protocol.TypeCommit, 2, 1)
+	f.PrecomputeVote(refused.Statement)
+	requireShare(buildRequest(protocol.TypeCommit, 2, 2), 2)
+	f.requireRefused(refused, ErrConflict)
+
+	rotated := buildRequest(protocol.TypeCommit, 3, 1)
+	f.PrecomputeVote(rotated.Statement)
+	f.AddKeys(testSetHash, hashKeys(3))
+	requireShare(rotated, 3)
+}
+
+func TestSignVoteMatchesReference(t *testing.T) {
+	for seed := range byte(20) {
+		keys, message := NewOnlineKeys(OnlineSeeds{Vote: Seed{seed}}), []byte{seed / 2}
+		expected := new(blst.P1Affine).Sign(keys.vote, message, []byte(protocol.VoteCiphersuite)).Serialize()
+		require.Equal(t, protocol.VoteShare(expected), keys.SignVote(message))
+	}
 }
