@@ -1,0 +1,49 @@
+# An independent check of the promises
+
+## Problem
+
+The lab's checker and scenarios grew with the system, so they can share its misreadings. Its honest members also run inside a wrapper,
+on the genesis member set, with one or two kinds of fault at a time.
+
+## Method
+
+The branch `independent-check` (commit afb7e73) has a second driver and checker, model-written from the documentation without reading the lab's load, history or checker.
+It is not in the tree, because two harnesses for one job would have to be maintained.
+
+- Honest members run the `laketon` binary. Member changes and audits use its commands.
+- One 300 s plan overlaps three partitions (with a quorum, without one, and one-way), four power losses, clock steps, 30 s pauses, kills,
+  empty and old disks, three evidence storms, a member change and key rotations, under uneven load. It ends with every lying behaviour, and then silence.
+- The TypeScript verifier checks every distinct document. Partitions, outages and clock offsets are taken from the record, not from the plan.
+- Each of the 40 rules has a planted violation that it must find. A rule that never applied fails the run.
+
+## Runs on one machine
+
+Each driver had its own network namespace, so partitions were real. A power loss was SIGKILL. Runs with clock steps had to use the lab's wrapper for honest members too.
+The machine was shared, and the runs had idle priority.
+
+| Seed | Members, drivers | Clock steps | Result |
+| --- | --- | --- | --- |
+| 1573630255 | 31, 10 | yes | stalled from 240 s: the harness had stepped all clocks but the two joining members'; late refusals |
+| 163177425 | 13, 3 | no | late refusals; three hosts gave no partition without a quorum |
+| 2352523105 | 31, 10 | yes | late refusals |
+| 1272414912 | 31, 10 | no | late refusals, and an 8 s stall under every lying behaviour; drivers woke up to 1.1 s late |
+| 37639484 | 30, 10 | yes | late refusals and one failed connection; drivers woke up to 0.9 s late |
+| 1175020834 | 31, 10 | yes | late refusals, while drivers woke up to 1.6 s late |
+| 1944318398 | 31, 10 | yes | no violation in 498 batches, 189,035 requests and 68,243 events; all 40 planted violations found |
+
+No run had a wrong or vanished answer, an accused honest member or a late proof. Only the last had the processor nearly throughout.
+
+## Findings
+
+- A time request is refused after 2.8 s, which leaves 0.2 s of the promised 3 s. A starved node misses that. With seed 1175020834, the 5,456 refusals
+  that were not near a late wake-up of a driver took at most 2.94 s.
+- A joining node closes and reopens its API when a header names its set, so a few requests fail. The checker excuses this before the node is a member.
+- The lab's liar does not follow a handover. The branch adds that.
+- Four documented behaviours had no test, and now have one: the start and the expiry of the client's interval, the limit on exports, and that
+  a restarted leader does not seal an earlier batch. [The table of promises](../docs/promises.md) names them.
+
+## Wrong guesses
+
+- The first checker required every node to report a stall 3 s after the cluster's last batch. A node that has just caught up on that batch
+  rightly reports `voting` for one slot, so the rule now counts from the node's own last batch.
+- The failed connection was probably one that the client had opened and left unused until the node closed it. The driver now closes those first, and records the error.
