@@ -56,6 +56,8 @@ type peerTable struct {
 	// members is indexed like the current member set.
 	members  []*peer
 	otherIDs []protocol.MemberID
+	// subscribers lists the peers that have ever asked this member as their relay.
+	subscribers []*peer
 	// relayOffsets holds the distances, in member indexes, from a member to its relays.
 	relayOffsets []int
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/wire"
@@ -123,6 +124,9 @@ func (e *Engine) requestSync(request *wire.SyncRequest, receivers ...*peer) {
 
 func (e *Engine) handleSyncRequest(sender *peer, progress wire.Progress, request *wire.SyncRequest) {
 	if e.peers.isRelay(e.peers.getPeer(e.config.Self), sender) {
+		if !slices.Contains(e.peers.subscribers, sender) {
+			e.peers.subscribers = append(e.peers.subscribers, sender)
+		}
 		sender.awaitedRound = cmp.Or(request.MissingRound, progress.Round)
 		if request.IsSubscription {
 			sender.pushCommitsUntil = e.now.Monotonic + e.scalePeriod(subscriptionLength)
@@ -188,7 +192,7 @@ func (e *Engine) pushPrepared(certificate *wire.Certificate) {
 
 func (e *Engine) pushChain(chain *wire.Chain, isSubscriber func(*peer) bool) {
 	var subscribers []protocol.MemberID
-	for _, entry := range e.peers.ordered {
+	for _, entry := range e.peers.subscribers {
 		if isSubscriber(entry) && !e.isOffender(entry) {
 			subscribers = append(subscribers, entry.id)
 		}
