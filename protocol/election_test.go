@@ -57,6 +57,9 @@ func TestDifferentProofsGiveOneTicket(t *testing.T) {
 		require.NoError(t, err)
 		ticket, err := verifier.VerifyTicket(protocol.Hash{}, 1, protocol.TicketClaim{Proof: protocol.TicketProof(proof)})
 		require.NoError(t, err)
+		unverified, isWellFormed := verifier.Scheme.ReadTicket(protocol.TicketProof(proof))
+		require.True(t, isWellFormed)
+		require.Equal(t, ticket, unverified)
 		proofs[protocol.TicketProof(proof)], tickets[ticket] = true, true
 	}
 	require.Len(t, proofs, 3)

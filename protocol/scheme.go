@@ -31,6 +31,9 @@ type Scheme interface {
 	VerifySignatures(checks []SignatureCheck) []bool
 	// VerifyTicket returns the VRF output if proof is valid for input.
 	VerifyTicket(memberIndex int, input []byte, proof TicketProof) (Ticket, bool)
+	// ReadTicket returns the VRF output of proof without verifying it, so it is only for the
+	// caller's own proof. It fails if proof is malformed.
+	ReadTicket(proof TicketProof) (Ticket, bool)
 	// NewSuccessor returns the scheme of another member set. It validates each
 	// record that is neither in this scheme's set nor in validated.
 	NewSuccessor(members []Member, validated []*ValidatedRecord) (Scheme, error)
@@ -107,6 +110,14 @@ func (scheme *curveScheme) verifySignatureBatch(checks []SignatureCheck) []bool 
 	}
 	_, results := batch.Verify(nil)
 	return results
+}
+
+func (*curveScheme) ReadTicket(proof TicketProof) (Ticket, bool) {
+	output, err := ecvrf.ProofToHash(proof[:])
+	if err != nil {
+		return Ticket{}, false
+	}
+	return Ticket(output), true
 }
 
 func (scheme *curveScheme) VerifyTicket(memberIndex int, input []byte, proof TicketProof) (Ticket, bool) {

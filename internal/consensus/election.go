@@ -135,6 +135,20 @@ func (e *Engine) getAnnouncementLimit() uint64 {
 	return math.MaxUint64 / eligibleCount * announcerCount
 }
 
+// drawTicket returns nil if the member set lists another ticket key than the signer's.
+// Only the first proof in a set is verified, because that costs more than making it.
+func (e *Engine) drawTicket(current *election) *verifiedTicket {
+	claim := protocol.TicketClaim{Member: e.config.Self, Proof: e.config.Signer.ProveTicket(e.verifier.BuildTicketInput(current.seed, current.batch))}
+	if e.isTicketKeyVerified {
+		if ticket, isWellFormed := e.verifier.Scheme.ReadTicket(claim.Proof); isWellFormed {
+			current.cache[claim] = &verifiedTicket{claim: claim, ticket: ticket}
+		}
+	}
+	own := e.verifyTicket(current, claim)
+	e.isTicketKeyVerified = own != nil
+	return own
+}
+
 // announceTicket draws this member's ticket for batch ahead of slotStart and
 // announces it if it is low. Lower tickets go out earlier and silence the higher
 // ones, so a LAN carries about one announcement for each batch.
@@ -150,8 +164,7 @@ func (e *Engine) announceTicket(batch uint64, slotStart time.Duration) {
 	if current.own == nil {
 		// The process is awake and no round is open, so this is the cheapest moment for a status.
 		e.sendStatus()
-		proof := e.config.Signer.ProveTicket(e.verifier.BuildTicketInput(current.seed, batch))
-		if current.own = e.verifyTicket(current, protocol.TicketClaim{Member: e.config.Self, Proof: proof}); current.own == nil {
+		if current.own = e.drawTicket(current); current.own == nil {
 			current.isAnnounced = true
 			return
 		}

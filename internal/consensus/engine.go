@@ -66,6 +66,8 @@ type Engine struct {
 	sync        syncState
 	recovery    recoveryState
 	haltReason  Reason
+	// isTicketKeyVerified is set once a proof by Signer has verified in the current member set.
+	isTicketKeyVerified bool
 	// extraStampLead is added to minStampLead.
 	extraStampLead float64
 

@@ -62,7 +62,7 @@ func (e *Engine) SetCandidates(now Instant, candidates []Candidate) {
 }
 
 func (e *Engine) selectKeys() {
-	e.selfIndex = e.peers.getPeer(e.config.Self).index
+	e.selfIndex, e.isTicketKeyVerified = e.peers.getPeer(e.config.Self).index, false
 	if e.selfIndex >= 0 && e.config.SelectKeys != nil && !e.config.SelectKeys(e.verifier) {
 		e.selfIndex = -1
 	}

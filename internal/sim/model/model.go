@@ -133,6 +133,11 @@ func (scheme Scheme) VerifyTicket(memberIndex int, input []byte, proof protocol.
 	if proof != scheme[memberIndex].ProveTicket(input) {
 		return protocol.Ticket{}, false
 	}
+	return scheme.ReadTicket(proof)
+}
+
+// ReadTicket implements protocol.Scheme.
+func (Scheme) ReadTicket(proof protocol.TicketProof) (protocol.Ticket, bool) {
 	return sha512.Sum512(proof[:]), true
 }
 
