@@ -11,6 +11,7 @@ package protocol
 import (
 	"crypto/sha256"
 	"errors"
+	"slices"
 
 	"laketon.example/laketon/protocol/codec"
 )
@@ -78,16 +79,19 @@ const (
 // BuildMessage returns the domain tag, a zero byte, the format version and the
 // encodings of values.
 func (domain Domain) BuildMessage(values ...codec.Value) []byte {
-	message := append(append(make([]byte, 0, 256), domain...), 0, Version)
-	for _, value := range values {
-		message = codec.Append(message, value)
-	}
+	var message []byte
+	codec.UseEncoding(func(encoded []byte) { message = slices.Concat([]byte(domain), []byte{0, Version}, encoded) }, values...)
 	return message
 }
 
 // ComputeHash returns the SHA-256 hash of BuildMessage(values...).
 func (domain Domain) ComputeHash(values ...codec.Value) Hash {
-	return sha256.Sum256(domain.BuildMessage(values...))
+	var hash Hash
+	codec.UseEncoding(func(encoded []byte) {
+		var buffer [1024]byte // A header's message fits, and stays on the stack.
+		hash = sha256.Sum256(append(append(append(buffer[:0], domain...), 0, Version), encoded...))
+	}, values...)
+	return hash
 }
 
 // counter adapts an integer to [codec.Value].

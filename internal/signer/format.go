@@ -169,7 +169,9 @@ func (r *record) getEndBlock() uint64 { return r.startBlock + r.blockCount }
 func countFragments(frameSize uint64) uint64 { return (frameSize + fragmentSize - 1) / fragmentSize }
 
 func (r *record) computeBlockCount() uint64 {
-	return countFragments(uint64(frameHeaderSize + len(codec.Encode(r))))
+	var size int
+	codec.UseEncoding(func(encoded []byte) { size = len(encoded) }, r)
+	return countFragments(uint64(frameHeaderSize + size))
 }
 
 // encodeBlocks returns r.blockCount whole blocks.

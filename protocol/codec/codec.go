@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -32,7 +33,28 @@ type Codec struct {
 
 // Encode returns the canonical encoding of value.
 func Encode(value Value) []byte {
-	return Append(make([]byte, 0, 256), value)
+	var encoded []byte
+	UseEncoding(func(scratch []byte) { encoded = append(make([]byte, 0, len(scratch)), scratch...) }, value)
+	return encoded
+}
+
+// maxPooledSize keeps the buffer of a bulk message out of encoders.
+const maxPooledSize = 64 << 10
+
+var encoders = sync.Pool{New: func() any { return new(Codec) }}
+
+// UseEncoding calls use with the concatenated encodings of values, in a buffer
+// that use must not retain.
+func UseEncoding(use func(encoded []byte), values ...Value) {
+	c := encoders.Get().(*Codec)
+	for _, value := range values {
+		value.Transcode(c)
+	}
+	use(c.buffer)
+	if cap(c.buffer) <= maxPooledSize {
+		*c = Codec{buffer: c.buffer[:0]}
+		encoders.Put(c)
+	}
 }
 
 // Append appends the canonical encoding of value to prefix.
