@@ -40,6 +40,8 @@ func (client *Client) wrapNodeError(index int, err error) error {
 
 // apiCall is one HTTP request. body and token may be empty.
 type apiCall struct {
+	// preference is the value of the Prefer header, if any.
+	preference         string
 	method, url, token string
 	body               []byte
 	maxResponseSize    int
@@ -73,11 +75,7 @@ func (client *Client) readResponse(ctx context.Context, call apiCall) ([]byte, e
 	return readLimited(body, call.maxResponseSize)
 }
 
-// openBody sends a GET request and returns the body of a response with status 200.
-func (client *Client) openBody(ctx context.Context, requestURL string) (io.ReadCloser, error) {
-	return client.sendCall(ctx, newGetCall(requestURL))
-}
-
+// sendCall returns the body of a response with status 200.
 func (client *Client) sendCall(ctx context.Context, call apiCall) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, call.method, call.url, bytes.NewReader(call.body))
 	if err != nil {
@@ -88,6 +86,9 @@ func (client *Client) sendCall(ctx context.Context, call apiCall) (io.ReadCloser
 	}
 	if call.token != "" {
 		request.Header.Set("Authorization", "Bearer "+call.token)
+	}
+	if call.preference != "" {
+		request.Header.Set("Prefer", call.preference)
 	}
 	response, err := client.HTTPClient.Do(request)
 	if err != nil {

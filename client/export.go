@@ -37,7 +37,7 @@ func DownloadBundle(ctx context.Context, transport http.RoundTripper, nodeURL st
 	timer := time.AfterFunc(bundleIdleTimeout, func() { cancel(fmt.Errorf("the node sent nothing for %s", bundleIdleTimeout)) })
 	defer timer.Stop()
 	client := &Client{HTTPClient: &http.Client{Transport: transport, CheckRedirect: refuseRedirect}}
-	body, err := client.openBody(ctx, nodeURL+"/v1/export?"+query.Encode())
+	body, err := client.sendCall(ctx, newGetCall(nodeURL+"/v1/export?"+query.Encode()))
 	if err == nil {
 		defer func() { _ = body.Close() }()
 		err = consume(&idleTimeoutReader{body, timer})

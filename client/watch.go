@@ -144,7 +144,9 @@ func (state *watchState) readStream(ctx context.Context, nodeURL string) error {
 	if state.nextBatch > 0 {
 		streamURL += "?from_batch=" + strconv.FormatUint(state.nextBatch, 10)
 	}
-	body, err := state.client.openBody(ctx, streamURL)
+	call := newGetCall(streamURL)
+	call.preference = document.PreferOmitSeals
+	body, err := state.client.sendCall(ctx, call)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}

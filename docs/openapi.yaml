@@ -110,6 +110,7 @@ paths:
       parameters:
         - {name: from_batch, in: query, schema: {type: integer, format: int64, minimum: 1}}
         - {name: Last-Event-ID, in: header, description: The last batch received., schema: {type: integer, format: int64, minimum: 0}}
+        - {name: Prefer, in: header, description: With omit-seals the stream has no seal events., schema: {type: string}}
       responses:
         "200":
           description: Server-sent events. x-events gives the schema of each event's data.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"laketon.example/laketon/protocol/document"
@@ -25,7 +26,7 @@ var errDisconnected = errors.New("subscriber is disconnected")
 
 // encodeEvents gives only the certificate an id, so a stream that is resumed
 // from Last-Event-ID repeats the events before it rather than losing them.
-func (r *record) encodeEvents() ([]byte, error) {
+func (r *record) encodeEvents(includesSeal bool) ([]byte, error) {
 	certificate, err := r.getDocument()
 	if err != nil {
 		return nil, err
@@ -34,8 +35,10 @@ func (r *record) encodeEvents() ([]byte, error) {
 	for _, round := range document.ListLeaderlessRounds(certificate) {
 		events = appendEvent(events, document.EventLeaderless, encodeLine(round))
 	}
-	if seal := document.NewFinalSeal(certificate); seal != nil {
-		events = appendEvent(events, document.EventSeal, encodeLine(seal))
+	if includesSeal {
+		if seal := document.NewFinalSeal(certificate); seal != nil {
+			events = appendEvent(events, document.EventSeal, encodeLine(seal))
+		}
 	}
 	line, err := r.getJSON()
 	return appendEvent(fmt.Appendf(events, "id: %d\n", certificate.Batch), document.EventCertificate, line), err
@@ -43,6 +46,12 @@ func (r *record) encodeEvents() ([]byte, error) {
 
 func appendEvent(events []byte, name string, line []byte) []byte {
 	return fmt.Appendf(events, "event: %s\ndata: %s\n", name, line)
+}
+
+// hasPreference reports whether a Prefer header of request lists token.
+func hasPreference(request *http.Request, token string) bool {
+	preferences := strings.Split(strings.Join(request.Header.Values("Prefer"), ","), ",")
+	return slices.ContainsFunc(preferences, func(preference string) bool { return strings.EqualFold(strings.TrimSpace(preference), token) })
 }
 
 // parseFirstBatch returns the batch at which the stream starts, or 0 for the
@@ -65,9 +74,10 @@ func parseFirstBatch(request *http.Request) (uint64, error) {
 
 // subscriber is the position of one event stream.
 type subscriber struct {
-	server    *Server
-	response  http.ResponseWriter
-	nextBatch uint64
+	server     *Server
+	response   http.ResponseWriter
+	nextBatch  uint64
+	omitsSeals bool
 	// isAwaitingCatchUp is set while a stream without a start position must not
 	// present the batches of a node that is catching up as new.
 	isAwaitingCatchUp bool
@@ -97,7 +107,7 @@ func (server *Server) handleEvents(response http.ResponseWriter, request *http.R
 	}
 	defer lease.Release()
 
-	s := &subscriber{server: server, response: response, nextBatch: firstBatch}
+	s := &subscriber{server: server, response: response, nextBatch: firstBatch, omitsSeals: hasPreference(request, document.PreferOmitSeals)}
 	if firstBatch == 0 {
 		s.nextBatch, s.isAwaitingCatchUp = server.history.getLatestBatch()+1, status.IsCatchingUp
 		s.retainedIndex = len(server.feed.getSnapshot().retainedEvents)
@@ -177,6 +187,9 @@ func (s *subscriber) takeEvents(current *snapshot, status NodeStatus) ([]byte, e
 	switch {
 	case err == nil:
 		s.nextBatch++
+		if s.omitsSeals {
+			return r.getEventsWithoutSeal()
+		}
 		return r.getEvents()
 	case errors.Is(err, errNotFetched):
 		return nil, nil

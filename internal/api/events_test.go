@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -22,12 +23,13 @@ import (
 )
 
 // openStream returns once the server has fixed the stream's start position.
-func openStream(t testing.TB, node *apitest.Node, query, lastEventID string) io.Reader {
+func openStream(t testing.TB, node *apitest.Node, query, lastEventID string, preferences ...string) io.Reader {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.URL+"/v1/events"+query, nil)
 	require.NoError(t, err)
 	request.Header.Set("Last-Event-ID", lastEventID)
+	request.Header["Prefer"] = preferences
 	response, err := http.DefaultClient.Do(request) //nolint:bodyclose // The end of ctx closes it.
 	require.NoError(t, err)
 	require.Equal(t, http.StatusOK, response.StatusCode)
@@ -36,8 +38,8 @@ func openStream(t testing.TB, node *apitest.Node, query, lastEventID string) io.
 }
 
 // subscribeEvents returns a description of each event. The channel is closed when the stream ends.
-func subscribeEvents(t *testing.T, node *apitest.Node, query, lastEventID string) <-chan string {
-	stream := openStream(t, node, query, lastEventID)
+func subscribeEvents(t *testing.T, node *apitest.Node, query, lastEventID string, preferences ...string) <-chan string {
+	stream := openStream(t, node, query, lastEventID, preferences...)
 	events := make(chan string, 2*len(chain))
 	go func() {
 		defer close(events)
@@ -101,6 +103,14 @@ func TestRetainedEventIsReplayedOnlyFromPosition(t *testing.T) {
 	later := publishRound(2)
 	requireEvents(t, replayed, earlier, later)
 	requireEvents(t, live, later)
+}
+
+func TestStreamOmitsSealsOnRequest(t *testing.T) {
+	node := apitest.StartNode(t, network, api.Limits{})
+	node.PublishCertificates(chain[:5]...)
+	withoutSeals := slices.DeleteFunc(listEvents(1, 5), func(event string) bool { return strings.HasPrefix(event, "seal") })
+	requireEvents(t, subscribeEvents(t, node, "?from_batch=1", "", "wait=5", "respond-async, Omit-Seals"), withoutSeals...)
+	requireEvents(t, subscribeEvents(t, node, "?from_batch=1", "", "wait=5"), listEvents(1, 5)...)
 }
 
 func TestStreamFormat(t *testing.T) {

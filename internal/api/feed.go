@@ -23,8 +23,9 @@ type record struct {
 	header      *protocol.Header
 	getDocument func() (*document.Certificate, error)
 	// getEvents returns the events of the leaderless rounds and the seal that the certificate proves, then its own.
-	getEvents func() ([]byte, error)
-	getJSON   func() ([]byte, error)
+	getEvents            func() ([]byte, error)
+	getEventsWithoutSeal func() ([]byte, error)
+	getJSON              func() ([]byte, error)
 	// sealClaim is the leader's signature of the batch's digest, once the node knows one.
 	sealClaim atomic.Pointer[protocol.SealClaim]
 	// wait is nil unless the node followed the batch as it was certified.
@@ -41,7 +42,8 @@ func newRecord(trust *protocol.TrustStore, certificate *protocol.LeaderCertifica
 		}
 		return encodeLine(certificateDocument), nil
 	})
-	r.getEvents = sync.OnceValues(r.encodeEvents)
+	r.getEvents = sync.OnceValues(func() ([]byte, error) { return r.encodeEvents(true) })
+	r.getEventsWithoutSeal = sync.OnceValues(func() ([]byte, error) { return r.encodeEvents(false) })
 	return r
 }
 

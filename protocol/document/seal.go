@@ -13,6 +13,10 @@ const TypeSeal Type = "seal"
 // EventSeal is the name of the server-sent event whose data is a final [Seal].
 const EventSeal = "seal"
 
+// PreferOmitSeals is a value of the Prefer header (RFC 7240) that removes the seal events from a
+// stream, and so half of its bytes. [NewFinalSeal] derives each from the certificate that follows it.
+const PreferOmitSeals = "omit-seals"
+
 func init() { registerType(TypeSeal, VerifySeal) }
 
 // SealStatus is the outcome of a batch.

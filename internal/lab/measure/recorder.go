@@ -111,6 +111,7 @@ func (recorder *Recorder) connectStream(ctx context.Context, stream *stream) io.
 	if err != nil {
 		return nil
 	}
+	request.Header.Set("Prefer", document.PreferOmitSeals) // As client.Watch does.
 	if latest := stream.getLatestCertificate(); latest != nil {
 		request.Header.Set("Last-Event-ID", strconv.FormatUint(latest.Batch, 10))
 	}
