@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/ecvrf"
 	blst "github.com/supranational/blst/bindings/go"
 )
@@ -47,6 +48,9 @@ func VerifySignature(key PublicKey, message []byte, signature Signature) bool {
 	return ed25519.VerifyWithOptions(key[:], message, signature[:], zip215)
 }
 
+// identityVerifier keeps recently used identity keys decompressed, with their tables, at 1.5 kB each.
+var identityVerifier = cache.NewVerifier(cache.NewLRUCache(MaxMemberCount))
+
 // curveScheme implements Scheme with BLS12-381, Ed25519 and ECVRF.
 type curveScheme struct {
 	*voteKeys
@@ -84,7 +88,7 @@ func (scheme *curveScheme) NewSuccessor(members []Member, known []*ValidatedReco
 func (scheme *curveScheme) VerifySignatures(checks []SignatureCheck) []bool {
 	if len(checks) == 1 {
 		check := checks[0]
-		return []bool{VerifySignature(scheme.members[check.SignerIndex].IdentityKey, check.Message, check.Signature)}
+		return []bool{identityVerifier.VerifyWithOptions(scheme.members[check.SignerIndex].IdentityKey[:], check.Message, check.Signature[:], zip215)}
 	}
 	if len(checks) < 2*minSignatureBatchSize || runtime.GOMAXPROCS(0) == 1 {
 		return scheme.verifySignatureBatch(checks)
@@ -100,13 +104,13 @@ func (scheme *curveScheme) VerifySignatures(checks []SignatureCheck) []bool {
 }
 
 // minSignatureBatchSize is the smallest batch that is worth a thread of its own.
-const minSignatureBatchSize = 16
+const minSignatureBatchSize = 8
 
 func (scheme *curveScheme) verifySignatureBatch(checks []SignatureCheck) []bool {
-	batch := ed25519.NewBatchVerifierWithCapacity(len(checks)).ForceNoPublicKeyExpansion()
+	batch := ed25519.NewBatchVerifierWithCapacity(len(checks))
 	for index := range checks {
 		check := &checks[index]
-		batch.AddWithOptions(scheme.members[check.SignerIndex].IdentityKey[:], check.Message, check.Signature[:], zip215)
+		identityVerifier.AddWithOptions(batch, scheme.members[check.SignerIndex].IdentityKey[:], check.Message, check.Signature[:], zip215)
 	}
 	_, results := batch.Verify(nil)
 	return results
