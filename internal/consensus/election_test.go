@@ -40,3 +40,20 @@ func TestAnchorCitesTicketThatOvertookTheHandover(t *testing.T) {
 	require.Equal(t, first.Batch, m.anchor.Batch)
 	require.Equal(t, expected, *m.anchor.Ticket)
 }
+
+func TestAnchorCitesOwnTicketOnlyIfValid(t *testing.T) {
+	for _, isKeyWrong := range []bool{false, true} {
+		network := testnet.New(4, 2, parameters)
+		chain := buildChain(network.BuildChain(3, nil), 1, 3)
+		if isKeyWrong {
+			network.Keys[0] = network.Keys[1]
+		}
+		// The member draws a ticket for batch 1 before the one for batch 4. With this seed it does not coordinate, so it sends its anchor.
+		m := startWithLostLog(t, network)
+		m.deliverReplies(true, 1, 2, 3)
+		m.deliverChain(chain)
+		m.runFor(time.Second)
+		require.NotNil(t, m.anchor)
+		require.Equal(t, isKeyWrong, m.anchor.Ticket == nil)
+	}
+}
