@@ -52,16 +52,85 @@ are copied. `TestVerifyAggregateMatchesReference` compares the result with blst'
 | after, the same signers | 789 | 952 | 948 | 638 |
 
 That is 3 to 8% in general and 31% on repeated signers. A coordinator that takes the first 200 votes will
-rarely repeat its signers. The pairing is now 78% of a check, and no variant of either library was faster.
+rarely repeat its signers, which is one reason why it now [asks the previous ones](round-latency.md). The pairing is now 78% of a check, and no variant of either library was faster.
 
 ## Not adopted
 
 | option | gain per check | reason |
 | --- | --- | --- |
-| Reuse the hash computed for signing | at most 56 µs, 6% | The signer would multiply by the secret outside blst's `Sign`, through a cache shared with the verifier. |
+| Reuse the hash computed for signing | at most 56 µs, 6% | The signer would multiply by the secret outside blst's `Sign`, through a cache shared with the verifier. Adopted later, with the [precomputation](#work-before-the-certificate-arrives). |
 | Tables of key sums, 4-bit windows | 26 µs (60 additions for 100) | 3%, for 230 KB a process. |
 | The same, 8-bit windows | 45 µs (37 additions) | 1.9 MB a process, read with a cold cache. |
 | Skip the subgroup check | 40 µs | Unsafe: a signature plus the order-3 point (0, 2) then verifies, as the tests show with the check removed. |
+
+## A second search for a faster check
+
+With 300 one-thread processes on 32 vCPUs, the two checks make the second half of a round CPU-bound: 100 µs less for each voter is over 1 ms less wait.
+From here on, times are the thread's CPU time in µs, minimum / median of 301 or more interleaved calls, on a busy host.
+
+| step | blst | gnark-crypto |
+| --- | --- | --- |
+| decompress and check the subgroup | 15 + 39 / 22 + 52 | 57 / 74 |
+| hash to G1 | 57 / 83 | 94 / 148 |
+| Miller loop, one pair | 237 / 338 | with lines: 169 / 249 |
+| Miller loop, two pairs | | 389 / 574 |
+| the same with lines, copied to a new slice | | 266 / 412 |
+| **the same with lines, copied to a reused buffer** | | 250 / 378 |
+| final exponentiation | 319 / 460 | 273 / 389 |
+
+The present mix already has the faster library at each step. The only avoidable work was allocating 48 kB for the lines in each check; a pool saves 16 / 34 µs.
+
+| Tried | Result |
+| --- | --- |
+| gnark-crypto 0.23.0 | Not timed. Its `pairing.go` differs from that of 0.21.0 only in comments, and it needs Go 1.27. It does correct the test for a zero coordinate in Karabina's decompression, a case that a 381-bit signature has negligible chance to reach, so take it with the next Go release. |
+| Profile-guided optimization | Minimum of the final exponentiation in three runs: 254, 251, 244 against 252, 254, 256. No gain. |
+| `GOAMD64=v3` | 254, 249, 247. No gain: the field arithmetic is assembly either way. |
+| herumi's mcl | Not measured: its Go module was not available to the build. |
+
+## Work before the certificate arrives
+
+A voter is idle from its prepare vote until the prepare certificate. It already knows both messages, and the signers usually repeat. So after the send it
+computes the Miller loop of each message's hash with the cached key, and its commit share. Each message is hashed once, for both uses.
+
+| work of one voter | before | after |
+| --- | --- | --- |
+| prepare share | 123 / 177 | the same |
+| while idle: the commit hash and two Miller loops | | 390 / 590 |
+| while idle: the commit share | | 73 / 105 |
+| after the prepare certificate: the check | 614 / 934 | 482 / 721 |
+| after the prepare certificate: the commit share | 123 / 177 | |
+| after the commit certificate: the check | 614 / 934 | 482 / 721 |
+| sum of the minimums | 1,474 | 1,550 |
+
+A check gains 132 / 213 µs, and the step from the prepare certificate to the commit vote 255 / 390. The sum grows by 5%, because two separate loops do not share
+their squarings. While signers change from one certificate to the next the loops would be wasted, so they are skipped. Members that were not asked to vote
+learn the header only with the commit certificate, and gain nothing. `BenchmarkPrecomputeVotes` times the present code.
+
+No check is weaker. A stored loop belongs to one aggregate key and is used only for an equal message; the signature's decoding, subgroup check and loop are unchanged.
+The commit share stays in the signer, and `Sign` returns it after the same rules and the same sync, for an equal statement and key. Signing now calls blst's
+multiplication on the shared hash. That is the constant-time routine of its `Sign`, but the inversion after it is `ct_inverse_mod_384` instead of an exponentiation.
+
+## The coordinator's serial steps
+
+300 engines with real keys ran in one thread, and each `Advance` was timed. Building a proposal from 300 anchors took 4,842 / 7,293 µs, of which 85% was
+signature checks, which a real coordinator divides among its threads, and 11% the anchors root. Forming a certificate from 200 votes took 743 / 1,106 µs with the
+precomputation, which the coordinator also gets after its own vote.
+
+| Change | Result, µs | Verdict |
+| --- | --- | --- |
+| Expanded identity keys, from the library's LRU cache | 26 anchors: 351 / 540 against 431 / 643. A proposal's signature: 26 / 38 against 43 / 64. | kept; 1.5 kB a key |
+| Batches from 8 anchors a thread, not 16 | A batch of 8 costs 16 an anchor, and one of 26 costs 13. So 16 to 31 last anchors no longer run on one thread. | kept; not timed on several threads |
+| One encoding buffer for the anchors root | 395 against 426 at best, less than the spread of the runs | dropped |
+| Overlap the root with the checks | at most 400 | not built: the root depends on which anchors are valid, and the engine starts no goroutine |
+| Decode and add shares as they arrive | at most 170 | not built: every scheme would need an accumulator with removal |
+| The two Miller loops on two threads | | not built: only one loop is left after the last vote |
+| Fewer ticket and seal look-ups | | not built: they are cached, and the profile had no sample in them |
+
+## A member's own ticket
+
+A VRF proof takes 91 / 153 µs, its verification 86 / 128, and reading its output 7 / 10. A member therefore verifies only its first proof in each member set, which
+detects a wrong key. A ticket that is too high to announce needs no proof, but the library exports no function for the output alone. Writing the first half of
+`ECVRF_prove` here would put the secret scalar in the project's own code, for work that is outside the round.
 
 ## Validating a member set
 
