@@ -40,6 +40,10 @@ type evidenceService struct {
 	writer  *evidenceWriter
 	pace    *pacer
 	wake    chan struct{}
+	// timer signals expiry at the machine's deadline, which a healthy slot postpones. A runtime
+	// timer would still wake the process at the earlier deadline, in the next round.
+	timer  *wakeTimer
+	expiry chan struct{}
 
 	// slotStart is the start of the slot in which the service last took input, in Unix milliseconds.
 	slotStart int64
@@ -52,7 +56,13 @@ func (n *node) startEvidence() error {
 		writer: &evidenceWriter{node: n, statements: evidencelog.OpenStatements(n.config.DataDirectory), wake: make(chan struct{}, 1)},
 		pace:   n.newPacer(),
 		wake:   make(chan struct{}, 1),
+		expiry: make(chan struct{}, 1),
 	}
+	var err error
+	if service.timer, err = newWakeTimer(service.expiry); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, service.timer.Close)
 	service.pace.polls = rate.NewLimiter(maxEvidenceWaitShare*rate.Every(service.pace.pollInterval), maxEvidencePollCount)
 	machineConfig := evidence.Config{Trust: n.trust, Self: n.identity.id, Session: rand.Uint64() | 1, ReadCertificates: n.readRoundCertificates}
 	_, _ = cryptorand.Read(machineConfig.Secret[:]) // It never returns an error.
@@ -154,8 +164,6 @@ func (service *evidenceService) runMachine(ctx context.Context) {
 	if err != nil {
 		service.logger.Warn("stored statements are unreadable", "error", err)
 	}
-	timer := time.NewTimer(0)
-	defer timer.Stop()
 	for passEndedAt := (time.Time{}); ; passEndedAt = time.Now() {
 		select {
 		case <-ctx.Done():
@@ -165,13 +173,10 @@ func (service *evidenceService) runMachine(ctx context.Context) {
 			if delay := service.pace.pollInterval - time.Since(passEndedAt); delay > 0 {
 				sleepContext(ctx, delay)
 			}
-		case <-timer.C:
+		case <-service.expiry:
 		}
-		if deadline := service.performDueWork(ctx); deadline == evidence.NoDeadline {
-			timer.Stop()
-		} else {
-			timer.Reset(deadline - time.Since(service.startTime))
-		}
+		deadline := service.performDueWork(ctx)
+		service.timer.setDelay(deadline - time.Since(service.startTime))
 	}
 }
 

@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// wakeTimer wakes the voting loop through a timerfd. Runtime timers round up to
-// a millisecond and are subject to the process's timer slack, and either would
-// delay every slot.
+// wakeTimer signals a channel once when it is created, and then at each expiry of
+// a timerfd. Runtime timers round up to a millisecond and are subject to the
+// process's timer slack, and either would delay every slot.
 type wakeTimer struct {
 	file       *os.File
 	descriptor int

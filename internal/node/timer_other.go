@@ -4,7 +4,7 @@ package node
 
 import "time"
 
-// wakeTimer wakes the voting loop.
+// wakeTimer signals a channel once when it is created, and then at each expiry.
 type wakeTimer struct{ timer *time.Timer }
 
 func newWakeTimer(wake chan<- struct{}) (*wakeTimer, error) {
