@@ -113,7 +113,7 @@ func (e *Engine) distributeCertificate(certificate *wire.Certificate) {
 		e.broadcastMessage(certificate)
 		return
 	}
-	latency := min(e.now.Monotonic-current.phaseStart, e.scalePeriod(maxHedgeDelay/2))
+	latency := min(e.now.Monotonic-current.phaseStart, e.scaleTimeout(maxHedgeDelay/2))
 	if len(current.reserves) > 0 {
 		// Any one voter can delay an exact quorum, so only a phase without reserves raises the estimate.
 		latency = min(latency, state.phaseLatency)
@@ -135,7 +135,7 @@ func (e *Engine) distributeCertificate(certificate *wire.Certificate) {
 // hedgeFanOut asks the reserves once a quorum of votes is late.
 func (e *Engine) hedgeFanOut() {
 	state, current := &e.fanOut, e.fanOut.current
-	delay := max(e.scalePeriod(minHedgeDelay), 2*state.phaseLatency)
+	delay := max(e.scaleTimeout(minHedgeDelay), 2*state.phaseLatency)
 	if current == nil || len(current.reserves) == 0 || !e.hasReached(current.phaseStart+delay) {
 		return
 	}

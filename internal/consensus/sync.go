@@ -46,7 +46,7 @@ func (e *Engine) noteProgress(sender *peer, claimed wire.Progress) {
 	}
 	sender.claimed = claimed
 	if e.sync.nextClaimCheckAt == 0 && claimed.IsAhead(e.getProgress()) {
-		e.sync.nextClaimCheckAt = e.now.Monotonic + e.scalePeriod(syncDelay)
+		e.sync.nextClaimCheckAt = e.now.Monotonic + e.scaleTimeout(syncDelay)
 	}
 }
 
@@ -62,7 +62,7 @@ func (e *Engine) advanceSync() {
 	ahead := e.samplePeers(claimSampleSize, func(entry *peer) bool { return entry.claimed.IsAhead(own) })
 	e.sync.nextClaimCheckAt = 0
 	if len(ahead) > 0 {
-		e.sync.nextClaimCheckAt = e.scheduleAfter(e.scalePeriod(syncDelay))
+		e.sync.nextClaimCheckAt = e.scheduleAfter(e.scaleTimeout(syncDelay))
 		for _, entry := range ahead {
 			entry.ignoreClaimsUntil = e.now.Monotonic + e.scalePeriod(float64(e.verifier.GetMemberCount())/emptyClaimRate)
 		}

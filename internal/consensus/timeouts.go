@@ -34,6 +34,7 @@ const (
 )
 
 const (
+	baselinesPerPeriod = 4
 	// backoffThreshold is how many rounds of one batch time out before timeouts double.
 	backoffThreshold = 3
 	// maxClockTimeoutCount limits the backoff from rounds that fail on clocks. A
@@ -69,6 +70,12 @@ func (e *Engine) scalePeriod(factor float64) time.Duration {
 	return time.Duration(factor * float64(e.verifier.MemberSet.Parameters.GetPeriod()))
 }
 
+// scaleTimeout is like scalePeriod, unless a batch takes more than a quarter of the period under
+// every coordinator. Timeouts that fit the slot would then fail healthy rounds, and add their own load.
+func (e *Engine) scaleTimeout(factor float64) time.Duration {
+	return max(e.scalePeriod(factor), time.Duration(factor*baselinesPerPeriod*float64(e.term.baseline)))
+}
+
 func (e *Engine) isDisseminated(receivedAt time.Duration) bool {
 	return e.now.Monotonic >= receivedAt+e.scalePeriod(disseminationDelay)
 }
@@ -76,7 +83,7 @@ func (e *Engine) isDisseminated(receivedAt time.Duration) bool {
 // recordLatency learns from a certificate that came straight from its collector.
 func (e *Engine) recordLatency(before latencySample, certificate *wire.Certificate) {
 	update := func(peak *time.Duration, since time.Duration) {
-		*peak = max(*peak-*peak/16, min(e.now.Monotonic-since, e.scalePeriod(maxPrepareTimeout/2)))
+		*peak = max(*peak-*peak/16, min(e.now.Monotonic-since, e.scaleTimeout(maxPrepareTimeout/2)))
 	}
 	switch {
 	case certificate.Type == protocol.TypePrepare && certificate.Round == before.round && before.startedAt != never:
@@ -108,7 +115,7 @@ func (e *Engine) getRoundStart() time.Duration { return max(e.round.enteredAt, e
 // getPrepareTimeout allows the maximum once the member has prepared. The coordinator is then
 // alive, and while f members are silent, two early skip votes are enough to fail the commit.
 func (e *Engine) getPrepareTimeout() time.Duration {
-	minimum, maximum := e.scalePeriod(minPrepareTimeout), e.scalePeriod(maxPrepareTimeout)
+	minimum, maximum := e.scaleTimeout(minPrepareTimeout), e.scaleTimeout(maxPrepareTimeout)
 	if e.round.isPrepared && e.batch.timeoutCount == 0 {
 		minimum = maximum
 	}
@@ -116,8 +123,8 @@ func (e *Engine) getPrepareTimeout() time.Duration {
 }
 
 func (e *Engine) getCommitTimeout() time.Duration {
-	remaining := e.scalePeriod(roundBudget) - max(0, e.round.enteredAt-e.batch.slotStart)
-	return e.computeTimeout(e.latency.commit, e.scalePeriod(minCommitTimeout), max(remaining, e.scalePeriod(roundBudget-maxPrepareTimeout)))
+	remaining := e.scaleTimeout(roundBudget) - max(0, e.round.enteredAt-e.batch.slotStart)
+	return e.computeTimeout(e.latency.commit, e.scaleTimeout(minCommitTimeout), max(remaining, e.scaleTimeout(roundBudget-maxPrepareTimeout)))
 }
 
 func (e *Engine) computeTimeout(peak, minimum, maximum time.Duration) time.Duration {
@@ -125,7 +132,7 @@ func (e *Engine) computeTimeout(peak, minimum, maximum time.Duration) time.Durat
 	if e.latency.isMeasured {
 		timeout = max(minimum, min(2*peak, maximum))
 	}
-	return min(timeout<<max(0, e.batch.timeoutCount+1-backoffThreshold), e.scalePeriod(maxBackoffTimeout))
+	return min(timeout<<max(0, e.batch.timeoutCount+1-backoffThreshold), e.scaleTimeout(maxBackoffTimeout))
 }
 
 func (e *Engine) noteClockDisagreement() {
@@ -193,7 +200,7 @@ func (e *Engine) advanceTimeouts(allowed justification) {
 }
 
 func (e *Engine) getRetryInterval(retryCount int) time.Duration {
-	return min(e.scalePeriod(minRetryInterval)<<min(retryCount, 8), e.scalePeriod(maxRetryInterval))
+	return min(e.scaleTimeout(minRetryInterval)<<min(retryCount, 8), e.scaleTimeout(maxRetryInterval))
 }
 
 // isRoundFutile reports whether waiting for the timeout would gain nothing.
