@@ -24,15 +24,16 @@ const (
 // Limits on the number of batches in which everyone is asked after a hedge.
 const (
 	minHedgeBackoff = 1
-	maxHedgeBackoff = 1024
+	maxHedgeBackoff = 128
 )
 
 type fanOutState struct {
 	// signers signed the latest commit certificate that this member formed, for a header of signersSet.
 	signers    protocol.Bitmap
 	signersSet protocol.Hash
-	// phaseLatency is a decaying peak of the time from a fan-out to its quorum.
-	phaseLatency time.Duration
+	// Each latency is a decaying peak of the time from a fan-out to its quorum. A
+	// commit vote follows a pairing check, so that phase is the longer one.
+	prepareLatency, commitLatency time.Duration
 	// resumeBatch is the first batch that may hold members in reserve again.
 	resumeBatch uint64
 	backoff     float64
@@ -47,6 +48,14 @@ type fanOut struct {
 	// prepared is the prepare certificate, once it exists.
 	prepared   *wire.Certificate
 	phaseStart time.Duration
+}
+
+// getPhaseLatency returns the estimate for the current phase.
+func (state *fanOutState) getPhaseLatency() *time.Duration {
+	if state.current.prepared == nil {
+		return &state.prepareLatency
+	}
+	return &state.commitLatency
 }
 
 // startFanOut sends a signed proposal to the members that are to vote.
@@ -113,18 +122,18 @@ func (e *Engine) distributeCertificate(certificate *wire.Certificate) {
 		e.broadcastMessage(certificate)
 		return
 	}
-	latency := min(e.now.Monotonic-current.phaseStart, e.scaleTimeout(maxHedgeDelay/2))
+	peak, latency := state.getPhaseLatency(), min(e.now.Monotonic-current.phaseStart, e.scaleTimeout(maxHedgeDelay/2))
 	if len(current.reserves) > 0 {
 		// Any one voter can delay an exact quorum, so only a phase without reserves raises the estimate.
-		latency = min(latency, state.phaseLatency)
+		latency = min(latency, *peak)
 	}
-	state.phaseLatency = max(state.phaseLatency-state.phaseLatency/16, latency)
+	*peak = max(*peak-*peak/16, latency)
 	if certificate.Type == protocol.TypePrepare {
 		current.prepared, current.phaseStart = certificate, e.now.Monotonic
 	} else {
 		state.signers, state.signersSet, state.current = certificate.Signers, certificate.MemberSetHash, nil
 		if len(current.reserves) > 0 {
-			state.backoff *= 63.0 / 64
+			state.backoff *= 15.0 / 16
 		}
 		e.sendStampPaths(current.proposal, current.reserves)
 		e.sendMessage(&wire.Certificate{SignedStatement: certificate.SignedStatement, Header: &current.proposal.message.Header}, current.reserves...)
@@ -135,8 +144,8 @@ func (e *Engine) distributeCertificate(certificate *wire.Certificate) {
 // hedgeFanOut asks the reserves once a quorum of votes is late.
 func (e *Engine) hedgeFanOut() {
 	state, current := &e.fanOut, e.fanOut.current
-	delay := max(e.scaleTimeout(minHedgeDelay), 2*state.phaseLatency)
-	if current == nil || len(current.reserves) == 0 || !e.hasReached(current.phaseStart+delay) {
+	if current == nil || len(current.reserves) == 0 ||
+		!e.hasReached(current.phaseStart+max(e.scaleTimeout(minHedgeDelay), 2**state.getPhaseLatency())) {
 		return
 	}
 	e.sendProposalTo(current.proposal, current.reserves)
