@@ -24,8 +24,10 @@ const (
 	// probeDelay is how long a member signs nothing, so that a second
 	// process is found even if rounds pass the horizon at once.
 	probeDelay = 500 * time.Millisecond
-	// recoverySampleSize is how many peers are asked again in each period.
+	// recoverySampleSize is how many peers are asked again in each period, or each probeDelay if that is longer.
+	// While the round stays the same, as when all members start, the interval doubles up to maxAskBackoffCount times.
 	recoverySampleSize = 64
+	maxAskBackoffCount = 3
 )
 
 type recoveryReply struct {
@@ -34,9 +36,12 @@ type recoveryReply struct {
 }
 
 type recoveryState struct {
-	probe       wire.Probe
-	startedAt   time.Duration
-	nextAskAt   time.Duration
+	probe     wire.Probe
+	startedAt time.Duration
+	nextAskAt time.Duration
+	// askCount is the number of requests that were repeated in askedRound.
+	askedRound  uint64
+	askCount    int
 	probeEndsAt time.Duration
 	replies     map[protocol.MemberID]recoveryReply
 	// hasQuorum is set once the member has caught up with a quorum of replies, its own included.
@@ -76,7 +81,7 @@ func (e *Engine) startRecovery() {
 	e.recovery = recoveryState{
 		probe:             wire.Probe{Nonce: e.config.Random.Uint64(), ProcessID: previous.probe.ProcessID},
 		startedAt:         e.now.Monotonic,
-		nextAskAt:         e.now.Monotonic + e.scalePeriod(1),
+		nextAskAt:         e.now.Monotonic + e.getAskInterval(),
 		probeEndsAt:       e.now.Monotonic + probeDelay,
 		replies:           make(map[protocol.MemberID]recoveryReply),
 		isLogContradicted: previous.isLogContradicted,
@@ -228,8 +233,22 @@ func (e *Engine) advanceRecovery() {
 			e.actions.SignRequests = append(e.actions.SignRequests, takeSlice(&recovery.logged)...)
 		}
 	}
-	if recovery.horizon == nil && e.hasReached(recovery.nextAskAt) {
-		recovery.nextAskAt = e.scheduleAfter(e.scalePeriod(1))
+	if recovery.horizon == nil {
+		e.repeatRecoveryRequest()
+	}
+}
+
+func (e *Engine) getAskInterval() time.Duration { return max(e.scalePeriod(1), probeDelay) }
+
+func (e *Engine) repeatRecoveryRequest() {
+	recovery := &e.recovery
+	if recovery.askedRound != e.round.number {
+		recovery.askedRound, recovery.askCount = e.round.number, 0
+		recovery.nextAskAt = min(recovery.nextAskAt, e.now.Monotonic+e.getAskInterval())
+	}
+	if e.hasReached(recovery.nextAskAt) {
+		recovery.nextAskAt = e.scheduleAfter(e.getAskInterval() << min(recovery.askCount, maxAskBackoffCount))
+		recovery.askCount++
 		e.askForRecovery(recoverySampleSize)
 	}
 }

@@ -63,6 +63,12 @@ func (s *connectionSet) removeConnection(connection *callerConnection) {
 	}
 }
 
+func (s *connectionSet) countConnections() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.connections)
+}
+
 func (s *connectionSet) closeConnections() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

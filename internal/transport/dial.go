@@ -34,6 +34,11 @@ const (
 	// unresponsive peers cannot delay the others for long.
 	maxConcurrentDials    = 16
 	maxDialPermitDuration = 250 * time.Millisecond
+	// secondDialerDelay queues a dial behind those for which this member is the first dialer.
+	secondDialerDelay = 10 * time.Millisecond
+	// A dial waits for a handshake that the peer has begun, but only a few times: its preamble may be a replay.
+	inboundHandshakeDelay = time.Second
+	maxDeferralCount      = 4
 )
 
 func dialTCP(ctx context.Context, peer Peer) (net.Conn, error) {
@@ -57,6 +62,10 @@ func (m *Mesh) restartDialerLocked(peer *peerState, delay time.Duration) {
 	if len(links) > 0 {
 		delay = rand.N(renewalPeriodCount * min(m.config.Period, maxBudgetPeriod))
 	}
+	// Each member is the first dialer for half of its peers, so members that start together rarely dial each other at once.
+	if isFirstDialer := m.isSequencerFor(peer) == ((m.config.Self+peer.id)%2 == 0); !isFirstDialer {
+		delay += secondDialerDelay
+	}
 	ctx, cancel := context.WithCancel(m.lifetime)
 	peer.stopDialer = cancel
 	m.goroutines.Go(func() { m.runDialer(ctx, peer, entries, delay) })
@@ -66,7 +75,7 @@ func (m *Mesh) restartDialerLocked(peer *peerState, delay time.Duration) {
 func (m *Mesh) runDialer(ctx context.Context, peer *peerState, entries []Peer, delay time.Duration) {
 	m.dialerCount.Add(1)
 	defer m.dialerCount.Add(-1)
-	refusalCount, needsPermit := 0, true
+	refusalCount, deferralCount, needsPermit := 0, 0, true
 	for attempt := 0; waitForDelay(ctx, delay); attempt++ {
 		releasePermit := func() {}
 		if needsPermit {
@@ -75,6 +84,11 @@ func (m *Mesh) runDialer(ctx context.Context, peer *peerState, entries []Peer, d
 		if ctx.Err() != nil {
 			releasePermit()
 			return
+		}
+		if deferralCount < maxDeferralCount && peer.inboundHandshakes.countConnections() > 0 {
+			releasePermit()
+			deferralCount, delay = deferralCount+1, inboundHandshakeDelay
+			continue
 		}
 		startTime := time.Now()
 		interval := min(max(time.Duration(m.dialerCount.Load())*unreachableIntervalPerPeer, minUnreachableInterval), maxUnreachableInterval)

@@ -136,7 +136,6 @@ func (m *Mesh) SetPeers(peers []Peer) {
 		}
 	}
 	m.peers.Store(&states)
-	// Map order is random, so members that start together rarely dial each other at the same time.
 	for id, peer := range states {
 		if slices.Equal(peer.entries.load(), entries[id]) {
 			continue
