@@ -17,8 +17,6 @@ type signingJob struct {
 	// Exactly one field is set.
 	horizon *signer.Position
 	request *signer.Request
-	// sentPrepare is a prepare vote whose certificate has not arrived yet.
-	sentPrepare *protocol.Statement
 }
 
 // requestSignatures runs on the voting loop.
@@ -65,15 +63,11 @@ func (n *node) performSigningJob(job signingJob) error {
 	if job.horizon != nil {
 		return n.signer.RecordHorizon(*job.horizon)
 	}
-	if job.sentPrepare != nil {
-		n.precomputeRound(*job.sentPrepare)
-		return nil
-	}
 	n.metrics.voteLogSync.startWrite()
-	signed, err := n.signer.Sign(*job.request)
+	signed, err := n.signRequest(*job.request)
 	n.metrics.voteLogSync.finishWrite(err)
 	if err == nil {
-		n.submit(func(now consensus.Instant) { n.handleSigned(now, signed) })
+		n.submit(func(now consensus.Instant) { n.engine.HandleSigned(now, signed) })
 	}
 	for _, hook := range n.hooks.onSigned {
 		hook(job.request, signed, err)
@@ -81,22 +75,13 @@ func (n *node) performSigningJob(job signingJob) error {
 	return err
 }
 
-// handleSigned runs on the voting loop, which sends the vote before it yields its thread to the signer.
-func (n *node) handleSigned(now consensus.Instant, signed signer.Signed) {
-	n.engine.HandleSigned(now, signed)
-	if signed.Statement.Type == protocol.TypePrepare && signed.Round == n.status.Load().Round {
-		trySend(n.signingQueue, signingJob{sentPrepare: &signed.Statement})
-	}
-}
-
-// precomputeRound uses the wait for the certificate of prepare, unless a request is waiting (journal/pairing-check.md).
-func (n *node) precomputeRound(prepare protocol.Statement) {
-	verifier, err := n.trust.FindVerifier(prepare.MemberSetHash)
-	if err != nil || len(n.signingQueue) > 0 {
-		return
-	}
-	commit := prepare
+// signRequest uses the sync of a prepare vote for the rest of the round (journal/pairing-check.md).
+func (n *node) signRequest(request signer.Request) (signer.Signed, error) {
+	prepare, commit := request.Statement, request.Statement
 	commit.Type = protocol.TypeCommit
-	verifier.PrecomputeVotes(prepare, commit)
-	n.signer.PrecomputeVote(commit)
+	verifier, err := n.trust.FindVerifier(prepare.MemberSetHash)
+	if err != nil || prepare.Type != protocol.TypePrepare {
+		return n.signer.Sign(request)
+	}
+	return n.signer.SignAndPrecompute(request, commit, func() { verifier.PrecomputeVotes(prepare, commit) })
 }

@@ -156,7 +156,7 @@ func (log *voteLog) addRecord(written *record) {
 }
 
 // writeRecord makes next durable in both copies, and calls compute meanwhile.
-func (log *voteLog) writeRecord(next *record, compute func()) error {
+func (log *voteLog) writeRecord(next *record, duringSync, compute func()) error {
 	blocks, ringBlockCount := next.encodeBlocks(), log.getRingBlockCount()
 	first, isFirstAsync := log.copies[0].(asyncFile)
 	second, isSecondAsync := log.copies[1].(asyncFile)
@@ -168,9 +168,10 @@ func (log *voteLog) writeRecord(next *record, compute func()) error {
 			return err
 		}
 		waitForFirst, waitForSecond = first.startSync(), second.startSync()
+		duringSync()
 		return errors.Join(waitForFirst(), waitForSecond())
 	}
-	return log.updateCopies(compute, func(file File) error {
+	return log.updateCopies(func() { compute(); duringSync() }, func(file File) error {
 		if err := writeRingBlocks(file, blocks, next.startBlock, ringBlockCount); err != nil {
 			return err
 		}

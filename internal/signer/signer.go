@@ -107,15 +107,26 @@ func Open(networkID protocol.Hash, keys Keys, copies [2]File, options Options) (
 
 // Sign returns the signature of request.Statement once both copies of the log
 // hold it. A statement that the log retains is signed again without a write.
-func (s *Signer) Sign(request Request) (Signed, error) {
-	signed, err := s.logAndSign(&request)
+func (s *Signer) Sign(request Request) (Signed, error) { return s.signRequest(request, func() {}) }
+
+// SignAndPrecompute is Sign. While it waits for the sync, it calls precompute, which must not
+// use s, and does PrecomputeVote for next.
+func (s *Signer) SignAndPrecompute(request Request, next protocol.Statement, precompute func()) (Signed, error) {
+	return s.signRequest(request, func() {
+		precompute()
+		s.precomputeShare(next)
+	})
+}
+
+func (s *Signer) signRequest(request Request, duringSync func()) (Signed, error) {
+	signed, err := s.logAndSign(&request, duringSync)
 	if err != nil {
 		return Signed{}, fmt.Errorf("sign %s: %w", request.Statement, err)
 	}
 	return signed, nil
 }
 
-func (s *Signer) logAndSign(request *Request) (signed Signed, err error) {
+func (s *Signer) logAndSign(request *Request, duringSync func()) (signed Signed, err error) {
 	if err := request.validateFields(); err != nil {
 		return Signed{}, err
 	}
@@ -139,7 +150,7 @@ func (s *Signer) logAndSign(request *Request) (signed Signed, err error) {
 	if err != nil {
 		return Signed{}, err
 	}
-	if err := s.log.writeRecord(next, func() { signed = s.computeSignature(&candidate) }); err != nil {
+	if err := s.log.writeRecord(next, duringSync, func() { signed = s.computeSignature(&candidate) }); err != nil {
 		return Signed{}, s.stopSigning(err)
 	}
 	s.mutex.Lock()
@@ -176,6 +187,10 @@ type precomputedShare struct {
 func (s *Signer) PrecomputeVote(statement protocol.Statement) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	s.precomputeShare(statement)
+}
+
+func (s *Signer) precomputeShare(statement protocol.Statement) {
 	keys := s.keyring.selectKeys(statement.MemberSetHash)
 	s.precomputed = precomputedShare{statement, keys, keys.SignVote(statement.BuildMessage(s.networkID))}
 }
