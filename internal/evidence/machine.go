@@ -11,6 +11,9 @@ import (
 // NoDeadline is the [Output.Deadline] of a machine that waits only for input.
 const NoDeadline = time.Duration(math.MaxInt64)
 
+// minPeriod stands in for a shorter period, which leaves a node less time for evidence, not more.
+const minPeriod = 500 * time.Millisecond
+
 // Intervals, as multiples of the period.
 const (
 	// minTurnLength is below 1, so that a caller that works once in each slot starts a turn each time.
@@ -206,7 +209,7 @@ func (m *Machine) chargeChecks(count int) {
 }
 
 func (m *Machine) scalePeriod(factor float64) time.Duration {
-	return time.Duration(factor * float64(m.verifier.MemberSet.Parameters.GetPeriod()))
+	return time.Duration(factor * float64(max(minPeriod, m.verifier.MemberSet.Parameters.GetPeriod())))
 }
 
 func (m *Machine) scheduleAt(deadline time.Duration) {
