@@ -46,6 +46,7 @@ func (e *Engine) appendCommit(certificate *protocol.LeaderCertificate, verifier 
 		return
 	}
 	e.assessTerm(certificate)
+	e.assessTimeouts()
 	e.recordCommit(certificate, verifier)
 	e.startAfterHead()
 }

@@ -88,7 +88,9 @@ func (e *Engine) selectAnchors() []protocol.Anchor {
 	isUsable := len(selected) >= e.verifier.QuorumSize && median >= e.verifier.ComputeNextSlotStart(e.chain.head.header)
 	// Among the first quorum, faulty members and one wrong clock can set the
 	// median. If it is far from this member's anchor, more anchors correct it.
-	if own := e.round.anchor; isUsable && (own == nil || isWithin(median, own.TimeUnixMillis, maxError/2)) {
+	// A time that this member's clock has passed since is not far: in a retry it enters the round first.
+	own := e.round.anchor
+	if isUsable && (own == nil || isWithin(median, own.TimeUnixMillis, maxError/2) || own.TimeUnixMillis <= median && median <= e.now.GetUnixMillis()) {
 		return selected
 	}
 	if !e.batch.isSlotOpen || !e.hasReached(e.getRoundStart()+e.getPrepareTimeout()/3) {

@@ -195,10 +195,12 @@ func (e *Engine) acceptCertificate(certificate *wire.Certificate) {
 	if certificate.Type != protocol.TypeSkip && certificate.HeaderHash == e.chain.head.hash {
 		e.setBaseRound(round)
 	}
-	if certificate.Type == protocol.TypeCommit {
+	switch certificate.Type {
+	case protocol.TypeCommit:
 		e.applyStoredCommits()
-	} else if certificate.Type == protocol.TypePrepare {
+	case protocol.TypePrepare:
 		e.pushPrepared(certificate)
+	default:
 	}
 }
 

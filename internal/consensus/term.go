@@ -45,12 +45,15 @@ func (e *Engine) assessTerm(certificate *protocol.LeaderCertificate) {
 	if header.Coordinator != term.coordinator {
 		term.coordinator, term.slowScore, term.isMeasured = header.Coordinator, 0, false
 	}
-	if isFirstAttempt := certificate.VoteRound == header.ParentRound+1; !isFirstAttempt || !e.batch.isSlotOpen {
+	if !e.batch.isSlotOpen {
 		return
 	}
 	duration := e.now.Monotonic - e.batch.slotStart
 	if term.baseline == 0 {
 		term.baseline = min(duration, e.scalePeriod(maxInitialBaseline))
+	}
+	if isFirstAttempt := certificate.VoteRound == header.ParentRound+1; !isFirstAttempt {
+		return
 	}
 	limit := max(e.scalePeriod(minSlowDuration), time.Duration(slowFactor*float64(term.baseline)))
 	if !term.isMeasured || duration < term.baseline {

@@ -34,7 +34,10 @@ const (
 )
 
 const (
-	baselinesPerPeriod = 4
+	// Stretched timeouts are those of a period of stretchFactor baselines, and last
+	// until stretchBatchCount consecutive batches have not needed them.
+	stretchFactor     = 4
+	stretchBatchCount = 256
 	// backoffThreshold is how many rounds of one batch time out before timeouts double.
 	backoffThreshold = 3
 	// maxClockTimeoutCount limits the backoff from rounds that fail on clocks. A
@@ -50,6 +53,8 @@ const (
 type latencyEstimate struct {
 	prepare, commit time.Duration
 	isMeasured      bool
+	// stretchEndBatch is the first head with which timeouts fit the slot again.
+	stretchEndBatch uint64
 }
 
 type timerState struct {
@@ -70,10 +75,22 @@ func (e *Engine) scalePeriod(factor float64) time.Duration {
 	return time.Duration(factor * float64(e.verifier.MemberSet.Parameters.GetPeriod()))
 }
 
-// scaleTimeout is like scalePeriod, unless a batch takes more than a quarter of the period under
-// every coordinator. Timeouts that fit the slot would then fail healthy rounds, and add their own load.
+// scaleTimeout is like scalePeriod, except in a cluster that has proved too slow for
+// timeouts that fit the slot. Those would fail healthy rounds, and add their own load.
 func (e *Engine) scaleTimeout(factor float64) time.Duration {
-	return max(e.scalePeriod(factor), time.Duration(factor*baselinesPerPeriod*float64(e.term.baseline)))
+	if e.chain.head.header.Batch >= e.latency.stretchEndBatch {
+		return e.scalePeriod(factor)
+	}
+	return max(e.scalePeriod(factor), time.Duration(factor*stretchFactor*float64(e.term.baseline)))
+}
+
+// assessTimeouts is called with the certificate of the batch after the head.
+func (e *Engine) assessTimeouts() {
+	batch, limit := e.batch.child.Batch, e.scalePeriod(maxPrepareTimeout)
+	isStillSlow := batch <= e.latency.stretchEndBatch && e.batch.isSlotOpen && e.now.Monotonic-e.batch.slotStart > limit
+	if e.batch.timeoutCount >= backoffThreshold || e.term.baseline > limit*9/10 || isStillSlow {
+		e.latency.stretchEndBatch = batch + stretchBatchCount
+	}
 }
 
 func (e *Engine) isDisseminated(receivedAt time.Duration) bool {
@@ -148,6 +165,11 @@ func (e *Engine) expireRound() {
 	}
 	if e.round.timers.isExpired = true; e.batch.timeoutCount < limit {
 		e.batch.timeoutCount++
+	}
+	// The lowest ticket is announced again, in case links were down. Otherwise every
+	// anchor cites another ticket, and checking those makes the proposal stale.
+	if current := e.elections[e.batch.child.Batch]; current != nil && e.batch.timeoutCount >= backoffThreshold {
+		current.isAnnounced = false
 	}
 }
 
