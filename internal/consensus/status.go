@@ -57,6 +57,8 @@ type Status struct {
 	LeaderlessReason Reason
 	// IsRoundActive is set while votes are being exchanged, except in a stall of more than activeRoundLimit periods.
 	IsRoundActive bool
+	// IsCoordinating is set while prepare or commit votes may be due at this member.
+	IsCoordinating bool
 }
 
 const activeRoundLimit = 2
@@ -72,6 +74,7 @@ func (e *Engine) GetStatus() Status {
 		Coordinator:  e.getCoordinator(e.round.number),
 		IsCatchingUp: isBehind || e.isPendingRoundOpen(),
 	}
+	status.IsCoordinating = status.Coordinator == e.config.Self || e.fanOut.current != nil
 	if e.batch.isSlotOpen || e.round.timers.isSkipDue {
 		status.IsRoundActive = e.now.Monotonic < e.batch.slotStart+e.scalePeriod(activeRoundLimit)
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/transport"
@@ -77,11 +78,19 @@ func (n *node) HandleFrame(peer transport.PeerID, lane transport.Lane, frame []b
 		for _, hook := range n.hooks.onEvidenceFrame {
 			hook(from, frame)
 		}
+		if n.server.IsAccused(from) {
+			n.pauseLink()
+		}
 		return
 	}
 	message, err := wire.Decode(frame)
 	if err != nil {
 		n.logger.Debug("dropped a malformed message", "from", from, "error", err)
+		n.pauseLink()
+		return
+	}
+	if vote, isVote := message.Body.(*wire.Vote); isVote && vote.Statement.Type != protocol.TypeSkip && !n.status.Load().IsCoordinating && n.server.IsAccused(from) {
+		n.pauseLink()
 		return
 	}
 	for _, hook := range n.hooks.onMessage {
@@ -90,6 +99,17 @@ func (n *node) HandleFrame(peer transport.PeerID, lane transport.Lane, frame []b
 		}
 	}
 	n.inbox.pushMessage(from, message, len(frame))
+}
+
+// linkPauseDivisor gives the share of a period for which pauseLink blocks.
+const linkPauseDivisor = 8
+
+// pauseLink delays the next read from a faulty peer whose frame was of no use to the round. A
+// flood that stays within the transport's budgets then costs a round one or two reads of each link.
+func (n *node) pauseLink() {
+	if n.status.Load().IsRoundActive {
+		time.Sleep(min(n.getPeriod(), time.Second) / linkPauseDivisor)
+	}
 }
 
 // HandleLinkState implements [transport.Handler].
