@@ -18,12 +18,16 @@ func buildProcessAttributes() *syscall.SysProcAttr {
 // sharedTimerSlack stops the Go runtime's monitor thread from waking every 70 µs while a node is busy.
 const sharedTimerSlack = 4 * time.Millisecond
 
+// sharedTimeSlice lets a coordinator finish a fan-out before the members that it has woken run. Linux honours it from 6.12.
+const sharedTimeSlice = 20 * time.Millisecond
+
 // tuneThreadForSharedCores sets what a child of the calling thread inherits. Under SCHED_BATCH, a
 // woken voter does not preempt the coordinator that is still sending. A refusal costs only speed.
 func tuneThreadForSharedCores() {
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(sharedTimerSlack), 0, 0, 0)
 	if attributes, err := unix.SchedGetAttr(0, 0); err == nil && attributes.Policy == unix.SCHED_NORMAL {
 		attributes.Policy = unix.SCHED_BATCH
+		attributes.Runtime = uint64(sharedTimeSlice)
 		_ = unix.SchedSetAttr(0, attributes, 0)
 	}
 }

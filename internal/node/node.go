@@ -103,6 +103,7 @@ type node struct {
 
 // Run runs the member that configuration describes until ctx ends.
 func Run(ctx context.Context, configuration *config.Config, environment Environment) error {
+	resetTimerSlack()
 	environment = environment.applyDefaults()
 	n := &node{
 		config: configuration, environment: environment, logger: environment.Logger, startTime: time.Now(),
