@@ -4,7 +4,7 @@
 // A [Liar] sits between an unmodified consensus engine and the network, and
 // works from messages alone. It is a seeded state machine without I/O, clock or
 // goroutine: the caller passes every message in either direction to a Handle
-// method, then calls [Liar.Advance] and performs the returned [Output].
+// method, then calls [Liar.AdvanceState] and performs the returned [Output].
 //
 // The liars of one coalition share their keys and a seed, so they act in
 // concert without a channel of their own. They send forgeries only to honest
@@ -49,7 +49,7 @@ type Config struct {
 	FloodRate int
 }
 
-// Output is the work that the caller of [Liar.Advance] must perform.
+// Output is the work that the caller of [Liar.AdvanceState] must perform.
 type Output struct {
 	// Deliveries go to the liar's own engine.
 	Deliveries []Delivery
@@ -192,8 +192,8 @@ func (l *Liar) HandleIncoming(now consensus.Instant, from protocol.MemberID, mes
 	l.deliverMessage(from, message)
 }
 
-// Advance returns the work that is due at now.
-func (l *Liar) Advance(now consensus.Instant) Output {
+// AdvanceState returns the work that is due at now.
+func (l *Liar) AdvanceState(now consensus.Instant) Output {
 	l.now = now
 	l.advanceFlood()
 	l.advanceTakeovers()

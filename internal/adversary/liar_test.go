@@ -51,7 +51,7 @@ func (f *fixture) buildVote(voter protocol.MemberID, voteType protocol.Statement
 
 func (f *fixture) sendBody(liar *adversary.Liar, round uint64, body wire.Body, to ...protocol.MemberID) adversary.Output {
 	liar.HandleOutgoing(f.now, consensus.Send{To: to, Message: &wire.Message{Progress: wire.Progress{Round: round, Batch: round - 1}, Body: body}})
-	return liar.Advance(f.now)
+	return liar.AdvanceState(f.now)
 }
 
 // answerWithVotes has every honest receiver of sends vote for the header that
@@ -71,7 +71,7 @@ func (f *fixture) answerWithVotes(liar *adversary.Liar, sends []consensus.Send, 
 			}
 		}
 	}
-	return liar.Advance(f.now).Sends
+	return liar.AdvanceState(f.now).Sends
 }
 
 func TestRefuseInvalidConfig(t *testing.T) {
@@ -103,8 +103,8 @@ func TestDelayedMessageLeavesAtDeadline(t *testing.T) {
 	liar := f.newLiar(0, "delayed_messages")
 	output := f.sendBody(liar, 1, new(wire.Status), 5)
 	require.Empty(t, output.Sends)
-	require.Empty(t, liar.Advance(consensus.Instant{Monotonic: output.Deadline - 1}).Sends)
-	require.Len(t, liar.Advance(consensus.Instant{Monotonic: output.Deadline}).Sends, 1)
+	require.Empty(t, liar.AdvanceState(consensus.Instant{Monotonic: output.Deadline - 1}).Sends)
+	require.Len(t, liar.AdvanceState(consensus.Instant{Monotonic: output.Deadline}).Sends, 1)
 }
 
 func TestCancellingSharesAreValidOnlyTogether(t *testing.T) {
@@ -186,7 +186,7 @@ func TestFloodKeepsConfiguredRate(t *testing.T) {
 		require.NoError(t, err)
 		frameCount, malformedCount := 0, 0
 		for now := time.Duration(0); now < 10*time.Second; {
-			output := liar.Advance(consensus.Instant{Monotonic: now})
+			output := liar.AdvanceState(consensus.Instant{Monotonic: now})
 			frameCount, now = frameCount+len(output.Sends)+len(output.Frames), output.Deadline
 			for _, frame := range output.Frames {
 				if _, err := wire.Decode(frame.Data); err != nil {

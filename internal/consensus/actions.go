@@ -19,7 +19,7 @@ type Instant struct {
 // GetUnixMillis returns the wall clock in the unit of anchors and headers.
 func (instant Instant) GetUnixMillis() int64 { return instant.UnixNanos / int64(time.Millisecond) }
 
-// Actions is the work that the caller of [Engine.Advance] must perform.
+// Actions is the work that the caller of [Engine.AdvanceState] must perform.
 type Actions struct {
 	// Horizon, if set, goes to Signer.RecordHorizon before SignRequests.
 	Horizon *signer.Position

@@ -86,12 +86,12 @@ func (e *Engine) startAfterHead() {
 
 func (e *Engine) reportFork(held *committedBatch, received *protocol.LeaderCertificate) {
 	e.actions.Fork = &Fork{Held: held.certificate, Received: received}
-	e.Halt(ReasonFork)
+	e.HaltSigning(ReasonFork)
 }
 
-// Restore applies a stored chain without verifying it. The caller passes the
+// RestoreChain applies a stored chain without verifying it. The caller passes the
 // archive's checkpoint, then the vote log's attachments, oldest first.
-func (e *Engine) Restore(chain *wire.Chain) {
+func (e *Engine) RestoreChain(chain *wire.Chain) {
 	e.applyChain(chain, true)
 	if prepared := chain.Prepared; prepared != nil && prepared.Batch == e.batch.child.Batch {
 		e.batch.prepared = prepared
@@ -99,7 +99,7 @@ func (e *Engine) Restore(chain *wire.Chain) {
 	}
 }
 
-// BuildCheckpoint returns the state that Restore needs. Once it is durable, the
+// BuildCheckpoint returns the state that RestoreChain needs. Once it is durable, the
 // vote log's earlier attachments are not needed.
 func (e *Engine) BuildCheckpoint() *wire.Chain {
 	chain := e.buildCommits(0)

@@ -1,6 +1,6 @@
 // Package consensus holds one member's voting rules as a state machine without
 // I/O, clock or goroutine. The caller passes events to the Handle methods, then
-// calls [Engine.Advance] and performs the returned [Actions].
+// calls [Engine.AdvanceState] and performs the returned [Actions].
 //
 // At most f of the members are Byzantine, and the network is partially
 // synchronous. The skeleton is Simplex (Chan and Pass, 2023):

@@ -47,7 +47,7 @@ func (e *Engine) handleProbeReply(sender *peer, reply *wire.ProbeReply) {
 		return
 	}
 	if e.verifier.VerifyIdentitySignature(e.selfIndex, protocol.DomainProbe.BuildMessage(&e.verifier.NetworkID, answer), reply.Signature) {
-		e.Halt(ReasonSecondProcess)
+		e.HaltSigning(ReasonSecondProcess)
 	} else {
 		e.markOffender(sender)
 	}

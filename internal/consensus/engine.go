@@ -71,7 +71,7 @@ type Engine struct {
 	// extraStampLead is added to minStampLead.
 	extraStampLead float64
 
-	// unverifiedCertificates waits for Advance, which may find a later one that supersedes them.
+	// unverifiedCertificates waits for AdvanceState, which may find a later one that supersedes them.
 	unverifiedCertificates []receivedCertificate
 	// loopback holds messages from this member to itself.
 	loopback []wire.Body
@@ -79,7 +79,7 @@ type Engine struct {
 }
 
 // New returns an engine at the genesis. The caller supplies stored state through
-// SetCandidates, Restore and RestoreVote before the first Advance.
+// SetCandidates, RestoreChain and RestoreVote before the first AdvanceState.
 func New(config Config, now Instant) *Engine {
 	e := &Engine{
 		config:      config,
@@ -176,17 +176,17 @@ func (e *Engine) HandleSigned(now Instant, signed signer.Signed) {
 	}
 }
 
-// Halt stops all signing for good. Unless reason is ReasonFork, the engine
+// HaltSigning stops all signing for good. Unless reason is ReasonFork, the engine
 // keeps following certificates.
-func (e *Engine) Halt(reason Reason) {
+func (e *Engine) HaltSigning(reason Reason) {
 	if e.haltReason != ReasonFork {
 		e.haltReason = reason
 	}
 }
 
-// Advance applies every rule whose condition holds at now, and returns the
+// AdvanceState applies every rule whose condition holds at now, and returns the
 // actions since the previous call. now must be read after the events arrived.
-func (e *Engine) Advance(now Instant) Actions {
+func (e *Engine) AdvanceState(now Instant) Actions {
 	e.setTime(now)
 	for isChanged := true; isChanged; {
 		e.actions.Deadline = now.Monotonic + e.scalePeriod(statusInterval)

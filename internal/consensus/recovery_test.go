@@ -65,7 +65,7 @@ func (m *testMember) runFor(duration time.Duration) {
 	const step = 10 * time.Millisecond
 	for end := m.now.Monotonic + duration; m.now.Monotonic <= end; m.now.Monotonic += step {
 		m.now.UnixNanos = testnet.StartTimeUnixMillis*int64(time.Millisecond) + int64(m.now.Monotonic)
-		actions := m.engine.Advance(m.now)
+		actions := m.engine.AdvanceState(m.now)
 		if actions.Horizon != nil {
 			require.NoError(m.t, m.signer.RecordHorizon(*actions.Horizon))
 		}
@@ -214,7 +214,7 @@ func TestSecondProcessDoesNotCountTowardHorizon(t *testing.T) {
 		m.engine.HandleMessage(m.now, 1, &wire.Message{Body: &wire.RecoveryRequest{}})
 		m.runFor(0)
 		require.Equal(t, expected, m.reply.IsPastHorizon)
-		m.engine.Halt(consensus.ReasonSecondProcess)
+		m.engine.HaltSigning(consensus.ReasonSecondProcess)
 	}
 }
 

@@ -63,7 +63,7 @@ type Status struct {
 
 const activeRoundLimit = 2
 
-// GetStatus returns the state after the latest Advance.
+// GetStatus returns the state after the latest AdvanceState.
 func (e *Engine) GetStatus() Status {
 	isBehind := !e.recovery.hasQuorum || e.chain.isAwaitingSet
 	status := Status{

@@ -228,7 +228,7 @@ func BenchmarkFlood(b *testing.B) {
 	for name, handle := range map[string]func(){
 		"frame":   func() { node.HandleFrame(0, frame) },
 		"vote":    func() { node.HandleMessage(0, vote) },
-		"advance": func() { node.Advance(c.now) },
+		"advance": func() { node.AdvanceState(c.now) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

@@ -18,7 +18,7 @@ const (
 	maxMismatchCount = 1024
 	// maxUnreadCount limits one peer's claims that wait for a read of the archive.
 	maxUnreadCount = 2 * maxFrameClaimCount
-	// These limit the reads for claims: for one peer and for all in a turn, and in one Advance.
+	// These limit the reads for claims: for one peer and for all in a turn, and in one AdvanceState.
 	maxPeerReadCount  = 224
 	maxTurnReadCount  = 4096
 	maxPieceReadCount = 32
@@ -45,7 +45,7 @@ func (log *announcementLog) hasBroadcast() bool {
 	return max(log.urgentSequence, log.distantSequence, log.statusSequence) > 0
 }
 
-func (log *announcementLog) compact() {
+func (log *announcementLog) compactEntries() {
 	log.entries = slices.DeleteFunc(log.entries, func(entry announcement) bool { return entry.group == nil })
 	log.open = slices.DeleteFunc(log.open, func(open openRecord) bool { return open.group == nil })
 	log.compactedLength = len(log.entries)

@@ -44,7 +44,7 @@ func (m *Machine) needsCustody(verifier *protocol.Verifier, statement *protocol.
 	claim := buildClaim(verifier.MemberSet.Number, statement, protocol.Bitmap{})
 	var held []*record
 	for _, g := range m.store.groups[claim.getSubject()] {
-		if g.signers.Contains(index) && claim.describes(&g.statement) {
+		if g.signers.Contains(index) && claim.matchesStatement(&g.statement) {
 			held = append(held, g.records...)
 		}
 	}

@@ -164,9 +164,9 @@ func (m *Machine) isDecided(s subject) bool {
 	})
 }
 
-// implies reports whether whatever conflicts with the vote or proposal statement
+// subsumesStatement reports whether whatever conflicts with the vote or proposal statement
 // also conflicts with a vote for certified, or with its proposal.
-func implies(certified, statement *protocol.Statement) bool {
+func subsumesStatement(certified, statement *protocol.Statement) bool {
 	if certified.Type == protocol.TypeSkip || statement.Type == protocol.TypeSkip {
 		return certified.Type == statement.Type
 	}
@@ -178,7 +178,7 @@ func implies(certified, statement *protocol.Statement) bool {
 func (m *Machine) isExpected(s subject, statement *protocol.Statement) bool {
 	if !s.isSeal {
 		return slices.ContainsFunc(m.getCertificates(s), func(certificate *protocol.SignedStatement) bool {
-			return implies(&certificate.Statement, statement)
+			return subsumesStatement(&certificate.Statement, statement)
 		})
 	}
 	digest := m.findRecordedDigest(s.number)
@@ -220,6 +220,6 @@ func (m *Machine) isContradicted(s subject, statement *protocol.Statement) bool 
 // isCovered reports whether a certificate can stand in for the vote of the member at signerIndex in any proof.
 func (m *Machine) isCovered(s subject, statement *protocol.Statement, signerIndex int) bool {
 	return statement.Type.IsVote() && slices.ContainsFunc(m.getCertificates(s), func(certificate *protocol.SignedStatement) bool {
-		return certificate.Signers.Contains(signerIndex) && implies(&certificate.Statement, statement)
+		return certificate.Signers.Contains(signerIndex) && subsumesStatement(&certificate.Statement, statement)
 	})
 }

@@ -178,7 +178,7 @@ func (c *cluster) runStep() {
 		}
 		// A piece takes about 2 ms.
 		for pieceCount := 0; node.deadline <= c.now && pieceCount < int(stepLength/(2*time.Millisecond)); pieceCount++ {
-			c.performOutput(node, node.Advance(c.now))
+			c.performOutput(node, node.AdvanceState(c.now))
 		}
 	}
 }

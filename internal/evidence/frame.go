@@ -60,8 +60,8 @@ func (claim *Claim) buildStatement(verifier *protocol.Verifier) protocol.Stateme
 	return protocol.Statement{Type: claim.Type, MemberSetHash: verifier.MemberSetHash, Round: claim.Number, HeaderHash: claim.Content}
 }
 
-// describes reports whether claim is about statement, which is of claim's member set.
-func (claim *Claim) describes(statement *protocol.Statement) bool {
+// matchesStatement reports whether claim is about statement, which is of claim's member set.
+func (claim *Claim) matchesStatement(statement *protocol.Statement) bool {
 	other := buildClaim(claim.SetNumber, statement, claim.Signers)
 	return other.Type == claim.Type && other.Number == claim.Number && other.Content == claim.Content
 }

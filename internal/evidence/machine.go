@@ -66,7 +66,7 @@ func (proof *Proof) Transcode(c *codec.Codec) {
 	codec.Slice(c, &proof.Accused, protocol.MaxMemberCount)
 }
 
-// Output is the work that the caller of [Machine.Advance] must perform.
+// Output is the work that the caller of [Machine.AdvanceState] must perform.
 type Output struct {
 	Sends []Send
 	// Proofs, Records and Fork are new, to be stored and passed to the Restore methods of the next process.
@@ -95,7 +95,7 @@ type turn struct {
 }
 
 // Machine is one node's state. It is not safe for concurrent use. Its time is
-// monotonic, and input counts as received at the latest Advance.
+// monotonic, and input counts as received at the latest AdvanceState.
 type Machine struct {
 	config Config
 	now    time.Duration
@@ -139,9 +139,9 @@ func New(config Config) *Machine {
 	return m
 }
 
-// Advance does one piece of work: at most one signature check and a few frames.
+// AdvanceState does one piece of work: at most one signature check and a few frames.
 // The returned deadline is now while more can be done at once.
-func (m *Machine) Advance(now time.Duration) Output {
+func (m *Machine) AdvanceState(now time.Duration) Output {
 	m.now, m.output.Deadline = now, NoDeadline
 	if now >= m.turn.startedAt+m.scalePeriod(minTurnLength) {
 		m.startTurn()

@@ -209,7 +209,7 @@ func (m *Machine) handleExchange(peer *member, frame *Frame) {
 			peer.mismatches = append(peer.mismatches, peer.requested[:min(len(peer.requested), max(0, maxMismatchCount-len(peer.mismatches)))]...)
 		}
 		peer.receivedStatements = slices.DeleteFunc(frame.Statements, func(signed protocol.SignedStatement) bool {
-			return !slices.ContainsFunc(peer.requested, func(claim Claim) bool { return claim.describes(&signed.Statement) })
+			return !slices.ContainsFunc(peer.requested, func(claim Claim) bool { return claim.matchesStatement(&signed.Statement) })
 		})
 		peer.requested = nil
 		peer.statementRequest.resetTimeout()
@@ -283,7 +283,7 @@ func (m *Machine) prepareAnswer(peer *member) bool {
 // findAnnouncedGroup returns the group that claim describes if the node has announced the signature of the member at index in it.
 func (m *Machine) findAnnouncedGroup(claim *Claim, index int) *group {
 	for _, g := range m.store.groups[claim.getSubject()] {
-		if g.signers.Contains(index) && claim.describes(&g.statement) &&
+		if g.signers.Contains(index) && claim.matchesStatement(&g.statement) &&
 			slices.ContainsFunc(g.records, func(r *record) bool { return r.isAnnounced && r.hasSigner(index) }) {
 			return g
 		}

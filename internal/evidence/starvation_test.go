@@ -55,7 +55,7 @@ func TestEmptyAnswersCannotStarveTheRequestToAnHonestHolder(t *testing.T) {
 			if step := int(now % period / stepLength); step < workSteps[0] || step > workSteps[1] {
 				continue
 			}
-			for _, send := range node.Advance(now).Sends {
+			for _, send := range node.AdvanceState(now).Sends {
 				var frame evidence.Frame
 				require.NoError(t, codec.Decode(send.Frame, &frame))
 				if frame.RequestNumber != 0 {

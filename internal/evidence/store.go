@@ -182,7 +182,7 @@ func (m *Machine) removeRecords(g *group, isRemoved func(*record) bool) {
 // expireRecords also frees the statements of accused members.
 func (m *Machine) expireRecords() {
 	if log := &m.announcements; len(log.entries) > 2*log.compactedLength+maxFrameRecordCount {
-		log.compact()
+		log.compactEntries()
 	}
 	if m.now < m.store.nextExpiryAt {
 		return
@@ -200,7 +200,7 @@ func (m *Machine) expireRecords() {
 			m.trimQueue(queue, class)
 		}
 	}
-	m.announcements.compact()
+	m.announcements.compactEntries()
 }
 
 // storeRecord asks the caller to keep r on disk.

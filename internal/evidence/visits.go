@@ -36,7 +36,7 @@ const (
 	// While new claims keep coming, the visits of one peer are spaced so that a turn has about this many for their reason.
 	sustainedUrgentCount  = 36
 	sustainedDistantCount = 25
-	// maxPieceVisitCount limits the frames of one Advance.
+	// maxPieceVisitCount limits the frames of one AdvanceState.
 	maxPieceVisitCount = 10
 	// An unacknowledged frame is repeated after at least minAcknowledgementTimeout periods. From the third retry that doubles, up to maxBackoffCount times.
 	minAcknowledgementTimeout = 12
@@ -57,7 +57,7 @@ type link struct {
 	prioritySequence, sweepSequence uint64
 	// visitedTurn is the turn of the latest visit, and the others are the earliest turns of a visit for their reason.
 	visitedTurn, urgentTurn, distantTurn, acknowledgementTurn uint64
-	// reasons is as of this Advance.
+	// reasons is as of this AdvanceState.
 	reasons                            [reasonCount]bool
 	sentSequence, acknowledgedSequence uint64
 	retryAt                            time.Duration

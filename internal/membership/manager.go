@@ -54,7 +54,7 @@ type Config struct {
 	Random  *rand.Rand
 }
 
-// Actions is the work that the caller of [Manager.Advance] must perform.
+// Actions is the work that the caller of [Manager.AdvanceState] must perform.
 type Actions struct {
 	Sends []consensus.Send
 	// Queries go to peer ports without authentication. A response returns through [Manager.HandleQueryResponse].
@@ -215,9 +215,9 @@ func (m *Manager) HandleLinkState(id protocol.MemberID, isLinked bool) {
 	entry.isLinked = isLinked
 }
 
-// Advance does the work that is due, and returns the actions since the previous
+// AdvanceState does the work that is due, and returns the actions since the previous
 // call. Each call follows a SetHead, which supplies the time.
-func (m *Manager) Advance() Actions {
+func (m *Manager) AdvanceState() Actions {
 	m.runImmediateJobs()
 	if m.hasBackgroundWork() && m.beginSlotWork() {
 		m.runPacedJobs()

@@ -46,7 +46,7 @@ func newTestManager(self protocol.MemberID) *testManager {
 // advanceSlot runs the manager in the middle of the next slot, and returns the offer steps that it sends.
 func (m *testManager) advanceSlot() (steps []wire.OfferStep) {
 	m.SetHead(consensus.Instant{Monotonic: m.now.Monotonic + m.scalePeriod(1), UnixNanos: m.now.UnixNanos + int64(m.scalePeriod(1))}, nil)
-	for _, send := range m.Advance().Sends {
+	for _, send := range m.AdvanceState().Sends {
 		if offer, isOffer := send.Message.Body.(*wire.SetOffer); isOffer {
 			steps = append(steps, offer.Step)
 		}
@@ -59,7 +59,7 @@ func TestIdleManagerSchedulesNothing(t *testing.T) {
 	for id := range protocol.MemberID(6) {
 		m.HandleLinkState(id+1, true)
 	}
-	actions := m.Advance()
+	actions := m.AdvanceState()
 	require.Empty(t, actions.Sends)
 	require.Equal(t, NoDeadline, actions.Deadline)
 }

@@ -148,7 +148,7 @@ func (writer *archiveWriter) writeJob(job archiveJob) error {
 	}
 	// Back-fill need not wait for the sync. It learns of a gap that ScrubBatches finds with the next job.
 	if _, _, hasGap := writer.archive.FindNewestGap(); hasGap {
-		notify(writer.backfillWake)
+		signalChannel(writer.backfillWake)
 	}
 	if job.checkpoint != nil {
 		writer.metrics.archiveSync.startWrite()

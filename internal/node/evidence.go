@@ -71,7 +71,7 @@ func (n *node) startEvidence() error {
 	n.hooks.onLinkState = append(n.hooks.onLinkState, service.queue.pushLinkState)
 	n.hooks.onEvidenceFrame = append(n.hooks.onEvidenceFrame, func(from protocol.MemberID, frame []byte) {
 		if service.queue.pushFrame(from, frame) {
-			notify(service.wake)
+			signalChannel(service.wake)
 		}
 	})
 	n.hooks.onFork = append(n.hooks.onFork, service.writer.saveFork)
@@ -152,7 +152,7 @@ func (service *evidenceService) followActions(now consensus.Instant, actions *co
 	if delay := service.computeDelay(phase, evidenceWakePhase); delay > 0 {
 		actions.Deadline = min(actions.Deadline, now.Monotonic+delay)
 	} else {
-		notify(service.wake)
+		signalChannel(service.wake)
 	}
 }
 
@@ -192,7 +192,7 @@ func (service *evidenceService) performDueWork(ctx context.Context) time.Duratio
 		service.passInput(ctx, service.queue.takeInput(slotStart != service.slotStart))
 		service.slotStart = slotStart
 		now := time.Since(service.startTime)
-		output := service.machine.Advance(now)
+		output := service.machine.AdvanceState(now)
 		service.performOutput(&output)
 		if output.Deadline > now {
 			return output.Deadline
@@ -259,7 +259,7 @@ func (service *evidenceService) performOutput(output *evidence.Output) {
 func (service *evidenceService) publishProof(proof evidence.Proof) {
 	service.server.PublishEvidence(proof.Evidence, proof.Accused)
 	service.queue.setAccused(proof.Accused, true)
-	service.submit(func(now consensus.Instant) {
+	service.submitCall(func(now consensus.Instant) {
 		for _, id := range proof.Accused {
 			service.engine.AddConviction(now, id, proof.Evidence)
 		}

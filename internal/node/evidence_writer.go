@@ -47,7 +47,7 @@ func (writer *evidenceWriter) queueOutput(output *evidence.Output) {
 	}
 	writer.findings.Proofs = append(writer.findings.Proofs, output.Proofs...)
 	writer.hasUnsavedProof = writer.hasUnsavedProof || len(output.Proofs) > 0
-	notify(writer.wake)
+	signalChannel(writer.wake)
 }
 
 // saveFork returns once the halt is durable. It runs on the voting loop, which has nothing else left to do.
@@ -64,7 +64,7 @@ func (writer *evidenceWriter) saveFork(fork *consensus.Fork) {
 	}
 	if err := writer.saveFindings(); err != nil {
 		writer.logger.Error("could not store the fork; a restart before a retry succeeds would end the halt", "error", err)
-		notify(writer.wake)
+		signalChannel(writer.wake)
 	}
 }
 

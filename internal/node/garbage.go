@@ -24,7 +24,7 @@ func (n *node) startGarbageCollection() error {
 			metrics.Read(samples)
 			// The runtime starts a cycle at 70% of the way from the live heap to its goal, at the earliest.
 			if used, live, goal := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64(); used > live+(goal-live)/10*6 {
-				notify(wake)
+				signalChannel(wake)
 			}
 		}
 	})

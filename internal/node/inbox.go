@@ -45,18 +45,18 @@ func (queue *inbox) pushMessage(from protocol.MemberID, message *wire.Message, b
 		queue.events = append(queue.events, event{from: from, message: message})
 	}
 	queue.mutex.Unlock()
-	notify(queue.wake)
+	signalChannel(queue.wake)
 }
 
-// submit schedules call on the voting loop, where it may use the engine. It is
+// submitCall schedules call on the voting loop, where it may use the engine. It is
 // never dropped, so callers bound their own rate.
-func (n *node) submit(call func(now consensus.Instant)) { n.inbox.pushCall(call) }
+func (n *node) submitCall(call func(now consensus.Instant)) { n.inbox.pushCall(call) }
 
 func (queue *inbox) pushCall(call func(now consensus.Instant)) {
 	queue.mutex.Lock()
 	queue.events = append(queue.events, event{call: call})
 	queue.mutex.Unlock()
-	notify(queue.wake)
+	signalChannel(queue.wake)
 }
 
 // takeEvents returns the queued events, and reuses the storage of spare.
@@ -70,8 +70,8 @@ func (queue *inbox) takeEvents(spare []event) []event {
 	return events
 }
 
-// notify signals wake, a channel of capacity 1, without blocking.
-func notify(wake chan<- struct{}) { trySend(wake, struct{}{}) }
+// signalChannel signals wake, a channel of capacity 1, without blocking.
+func signalChannel(wake chan<- struct{}) { trySend(wake, struct{}{}) }
 
 // trySend reports whether queue had room for value.
 func trySend[T any](queue chan<- T, value T) bool {

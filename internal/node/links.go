@@ -119,7 +119,7 @@ func (n *node) HandleLinkState(peer transport.PeerID, processCount int) {
 	for _, hook := range n.hooks.onLinkState {
 		hook(id, processCount > 0)
 	}
-	n.submit(func(now consensus.Instant) { n.engine.HandleLinkState(now, id, processCount) })
+	n.submitCall(func(now consensus.Instant) { n.engine.HandleLinkState(now, id, processCount) })
 }
 
 // sendMessage may be called from any task. It never blocks.

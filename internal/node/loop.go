@@ -13,7 +13,7 @@ func (n *node) runVotingLoop(ctx context.Context, timer *wakeTimer) {
 	var events []event
 	// armedDeadline is the timer's expiry. Setting it is a system call, so a change within timerTolerance is ignored.
 	var armedDeadline time.Duration
-	for notify(n.inbox.wake); ; {
+	for signalChannel(n.inbox.wake); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -29,7 +29,7 @@ func (n *node) runVotingLoop(ctx context.Context, timer *wakeTimer) {
 			}
 		}
 		now = n.readClocks()
-		actions := n.engine.Advance(now)
+		actions := n.engine.AdvanceState(now)
 		n.performActions(now, &actions)
 		if armedDeadline <= now.Monotonic || (actions.Deadline-armedDeadline).Abs() > timerTolerance {
 			armedDeadline = actions.Deadline
@@ -69,8 +69,8 @@ func (n *node) performActions(now consensus.Instant, actions *consensus.Actions)
 
 // reportFork halts the node from any goroutine, on a fork that the engine has not seen.
 func (n *node) reportFork(fork *consensus.Fork) {
-	n.submit(func(now consensus.Instant) {
-		n.engine.Halt(consensus.ReasonFork)
+	n.submitCall(func(now consensus.Instant) {
+		n.engine.HaltSigning(consensus.ReasonFork)
 		n.performActions(now, &consensus.Actions{Fork: fork})
 	})
 }

@@ -120,7 +120,7 @@ func (service *membershipService) followActions(_ consensus.Instant, actions *co
 		previous, latest := service.head.Swap(head), service.getVerifier()
 		if previous == nil || previous.Header.NextMemberSetHash != head.Header.NextMemberSetHash ||
 			latest.MemberSet.Number != service.setNumber.Load() || latest.IsHandover(&head.Header) {
-			notify(service.events.wake)
+			signalChannel(service.events.wake)
 		}
 	}
 	if missing := actions.MissingSet; missing != nil {
@@ -163,10 +163,10 @@ func (service *membershipService) advanceManager(ctx context.Context, events []e
 			service.manager.HandleMessage(next.from, next.message.Body)
 		}
 	}
-	actions := service.manager.Advance()
+	actions := service.manager.AdvanceState()
 	if set := service.getVerifier().MemberSet; service.setNumber.Swap(set.Number) != set.Number {
 		service.logger.Info("member set changed", "member_set", set.Number, "member_count", len(set.Members))
-		notify(service.events.wake) // The engine may have added the set after SetHead.
+		signalChannel(service.events.wake) // The engine may have added the set after SetHead.
 	}
 	for _, query := range actions.Queries {
 		if trySend(service.queries, struct{}{}) {
@@ -190,7 +190,7 @@ func (service *membershipService) advanceManager(ctx context.Context, events []e
 
 func (service *membershipService) supplyCandidates() {
 	candidates := service.manager.ListCandidates()
-	service.submit(func(now consensus.Instant) { service.engine.SetCandidates(now, candidates) })
+	service.submitCall(func(now consensus.Instant) { service.engine.SetCandidates(now, candidates) })
 }
 
 func (service *membershipService) listPeers() (peers []transport.Peer) {
@@ -236,7 +236,7 @@ func (service *membershipService) watchKeyFile() {
 		if !isMissing() {
 			service.supplyCandidates()
 			service.manager.RefreshOwnAddress()
-			notify(service.events.wake)
+			signalChannel(service.events.wake)
 		} else if !service.areKeysMissing {
 			service.logger.Error("key_file lacks this member's rotated keys; the node cannot vote with them until it has them", "key_file", service.config.KeyFile, "error", err)
 		}
@@ -268,7 +268,7 @@ func (service *membershipService) answerQuery(encoded []byte) []byte {
 
 // SubmitRequests implements api.Membership.
 func (service *membershipService) SubmitRequests(requests *wire.SetRequests) error {
-	defer notify(service.events.wake)
+	defer signalChannel(service.events.wake)
 	defer service.lockManager()()
 	return service.manager.SubmitRequests(requests)
 }

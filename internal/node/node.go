@@ -85,7 +85,7 @@ type node struct {
 	stamps     *stamp.Pool
 	metrics    *nodeMetrics
 	clock      *clockMonitor
-	// engine, pendingHorizon and stateLog belong to the voting loop. Other goroutines reach the engine through submit.
+	// engine, pendingHorizon and stateLog belong to the voting loop. Other goroutines reach the engine through submitCall.
 	engine         *consensus.Engine
 	pendingHorizon *signer.Position
 	stateLog       stateLog
@@ -113,7 +113,7 @@ func Run(ctx context.Context, configuration *config.Config, environment Environm
 	return n.runSteps(
 		n.lockDirectories, func() error { return n.loadOrAwaitIdentity(ctx) },
 		n.openSigner, n.openArchive, n.createEngine, n.startServices, n.restoreEngine, n.openNetwork,
-		func() error { return n.serve(ctx) },
+		func() error { return n.runServices(ctx) },
 	)
 }
 
@@ -136,7 +136,7 @@ func (n *node) runSteps(steps ...func() error) (err error) {
 	return err
 }
 
-func (n *node) serve(ctx context.Context) error {
+func (n *node) runServices(ctx context.Context) error {
 	timer, err := newWakeTimer(n.inbox.wake)
 	if err != nil {
 		return err

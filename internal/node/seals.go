@@ -57,7 +57,7 @@ func (service *sealService) signSeal(ctx context.Context, batch uint64, digest p
 	}
 	job := &sealJob{batch: batch, digest: digest, result: make(chan sealResult, 1)}
 	service.current.Store(job)
-	service.submit(func(now consensus.Instant) {
+	service.submitCall(func(now consensus.Instant) {
 		if err := service.engine.RequestSeal(now, batch, digest); err != nil {
 			trySend(job.result, sealResult{err: err})
 		}

@@ -22,7 +22,7 @@ func (n *node) delayCancellation(ctx context.Context) (context.Context, context.
 	})
 	context.AfterFunc(ctx, func() {
 		time.AfterFunc(shutdownPeriodCount*n.getPeriod(), cancel)
-		n.submit(func(consensus.Instant) {
+		n.submitCall(func(consensus.Instant) {
 			isStopping = true
 			n.engine.BeginShutdown()
 		})

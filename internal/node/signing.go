@@ -48,7 +48,7 @@ func (n *node) runSigner(ctx context.Context) {
 		switch {
 		case errors.Is(err, signer.ErrLogFailed):
 			n.logger.Error("this node stops signing", "error", err)
-			n.submit(func(consensus.Instant) { n.engine.Halt(consensus.ReasonDiskFailure) })
+			n.submitCall(func(consensus.Instant) { n.engine.HaltSigning(consensus.ReasonDiskFailure) })
 			return
 		case errors.Is(err, signer.ErrLogFull) && !isLogFull:
 			n.logger.Error("this node does not vote until its archive is writable", "error", err)
@@ -67,7 +67,7 @@ func (n *node) performSigningJob(job signingJob) error {
 	signed, err := n.signRequest(*job.request)
 	n.metrics.voteLogSync.finishWrite(err)
 	if err == nil {
-		n.submit(func(now consensus.Instant) { n.engine.HandleSigned(now, signed) })
+		n.submitCall(func(now consensus.Instant) { n.engine.HandleSigned(now, signed) })
 	}
 	for _, hook := range n.hooks.onSigned {
 		hook(job.request, signed, err)

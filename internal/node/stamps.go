@@ -28,7 +28,7 @@ func (n *node) newStampPool() *stamp.Pool {
 			_, _ = rand.Read(salt[:]) // It never fails.
 			return salt
 		},
-		WakeEngine: func() { notify(n.inbox.wake) },
+		WakeEngine: func() { signalChannel(n.inbox.wake) },
 	})
 }
 

@@ -95,7 +95,7 @@ func (n *node) restoreEngine() error {
 		if err := codec.Decode(request.Attachment, &chain); err != nil {
 			return fmt.Errorf("decode stored certificates in %s: %w", n.config.DataDirectory, err)
 		}
-		n.engine.Restore(&chain)
+		n.engine.RestoreChain(&chain)
 		n.engine.RestoreVote(request)
 	}
 	return nil

@@ -27,7 +27,7 @@ func newWakeTimer(wake chan<- struct{}) (*wakeTimer, error) {
 	// The poller is edge-triggered and setDelay resets the expiration count, so the descriptor is never read.
 	go func() {
 		_ = connection.Read(func(uintptr) bool { // returns at Close
-			notify(wake)
+			signalChannel(wake)
 			return false
 		})
 	}()

@@ -8,7 +8,7 @@ import "time"
 type wakeTimer struct{ timer *time.Timer }
 
 func newWakeTimer(wake chan<- struct{}) (*wakeTimer, error) {
-	return &wakeTimer{time.AfterFunc(0, func() { notify(wake) })}, nil
+	return &wakeTimer{time.AfterFunc(0, func() { signalChannel(wake) })}, nil
 }
 
 // setDelay replaces the pending expiry.

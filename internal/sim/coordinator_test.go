@@ -73,7 +73,7 @@ func TestHaltedCoordinatorCostsNoTimeout(t *testing.T) {
 	s := startHealthyCluster(t, 1, 7)
 	halted := s.getCoordinator()
 	p := halted.processes[0]
-	p.postEvent(func(consensus.Instant) { p.engine.Halt(consensus.ReasonDiskFailure) })
+	p.postEvent(func(consensus.Instant) { p.engine.HaltSigning(consensus.ReasonDiskFailure) })
 	requireFastSlots(t, s, halted)
 }
 
@@ -82,8 +82,8 @@ func TestRecoveringCoordinatorCostsNoTimeout(t *testing.T) {
 	t.Parallel()
 	s := startHealthyCluster(t, 1, 7)
 	restarted := s.getCoordinator()
-	restarted.stop(false)
-	restarted.start()
+	restarted.killProcesses(false)
+	restarted.ensureProcess()
 	requireFastSlots(t, s, restarted)
 }
 
@@ -140,7 +140,7 @@ func TestStoppingCoordinatorCostsNoTimeout(t *testing.T) {
 		p.engine.BeginShutdown()
 		p.scheduleWake()
 		require.True(t, s.runUntil(s.getPeriod()/4, p.engine.CanStop), "offset=%s", offset)
-		stopping.stop(false)
+		stopping.killProcesses(false)
 		s.runFor(3 * s.getPeriod())
 		requireNoViolation(t, s)
 		summary := meter.summarizeSlots(func(_ int, m *member) bool { return m != stopping })

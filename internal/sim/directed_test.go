@@ -70,14 +70,14 @@ func TestHealthyClusterCertifiesEverySlot(t *testing.T) {
 func TestQuorumOf300DecidesProgress(t *testing.T) {
 	s := startHealthyCluster(t, 1, 300)
 	requireBatchInEverySlot(t, s, 2)
-	s.getCoordinator().stop(false)
+	s.getCoordinator().killProcesses(false)
 	running := s.listMembers(func(m *member) bool { return len(m.processes) > 0 })
 	for _, m := range running[:99] {
-		m.stop(false)
+		m.killProcesses(false)
 	}
 	requireBatchInEverySlot(t, s, 3)
 
-	running[99].stop(false)
+	running[99].killProcesses(false)
 	batchCount := s.oracle.getCommittedCount()
 	s.runFor(2 * time.Second)
 	require.Equal(t, batchCount, s.oracle.getCommittedCount())
@@ -94,7 +94,7 @@ func TestSecondProcessNeverVotes(t *testing.T) {
 		if seed < 20 {
 			// The key that runs twice takes over, so two voting processes would both propose.
 			m = s.getSuccessor(coordinator)
-			s.schedule(2*time.Second, func() { coordinator.stop(false) })
+			s.schedule(2*time.Second, func() { coordinator.killProcesses(false) })
 		}
 		second := m.startProcess(m.disk.cloneContent())
 		s.runFor(5 * time.Second)
@@ -120,7 +120,7 @@ func TestMembersWithDifferentCommitRoundsConverge(t *testing.T) {
 			return others[0].isVotingAt(batch) && others[1].isVotingAt(batch) && others[2].isVotingAt(batch)
 		}))
 		require.NotZero(t, s.counts["repeat"])
-		others[0].stop(false)
+		others[0].killProcesses(false)
 		removeFilter()
 		require.True(t, s.runUntil(10*time.Second, func() bool { return first.isVotingAt(batch + 1) }), s.describeMembers())
 		requireNoViolation(t, s)
@@ -144,13 +144,13 @@ func TestLostLogSignsOnlyAboveEarlierRounds(t *testing.T) {
 		s.runFor(4 * s.getPeriod())
 		require.Equal(t, s.members[2].processes[0].status.Round+1, s.oracle.histories[target.id].highestRound)
 
-		target.stop(true)
+		target.killProcesses(true)
 		if target.disk = newEmptyDisk(); isRolledBack {
 			target.disk = target.backup
 		}
 		s.oracle.recordLogLoss(target, isRolledBack)
 		removeDelay := s.addFilter(filter{isDropped: func(from, to protocol.MemberID, _ *wire.Message) bool { return to == target.id && from != behind.id }})
-		target.start()
+		target.ensureProcess()
 		s.runFor(s.getPeriod() / 2)
 		removeDelay()
 		s.runFor(2 * s.getPeriod())

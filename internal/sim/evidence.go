@@ -117,7 +117,7 @@ func (service *evidenceService) scheduleAt(wakeAt time.Duration) {
 func (service *evidenceService) advanceMachine() {
 	s, stored := service.simulation, &service.storage.evidence
 	checkCount := service.machine.GetStatistics().CheckCount
-	output := service.machine.Advance(s.now - service.startedAt)
+	output := service.machine.AdvanceState(s.now - service.startedAt)
 	s.counts["evidence check"] += service.machine.GetStatistics().CheckCount - checkCount
 	for _, send := range output.Sends {
 		service.transmitEvidence(send.To, send.Frame)

@@ -29,8 +29,8 @@ func TestEveryCheatInAPartitionIsProvedAndConvicted(t *testing.T) {
 			}
 			s.runFor(20 * time.Second)
 			for _, m := range honest {
-				m.stop(false)
-				m.start()
+				m.killProcesses(false)
+				m.ensureProcess()
 			}
 			s.runFor(5 * time.Second)
 			s.healCluster()
@@ -54,9 +54,9 @@ func TestProofsReturnToAProcessThatReplacesAnotherWithoutALinkOutage(t *testing.
 
 	require.NoError(t, liar.processes[0].liar.SetBehaviours(nil))
 	s.runFor(5 * time.Second)
-	restarted.stop(true)
+	restarted.killProcesses(true)
 	restarted.disk.evidence = evidenceDisk{}
-	restarted.start()
+	restarted.ensureProcess()
 	// The timeout is short, because the claim of a late seal would also carry the status.
 	require.True(t, s.runUntil(s.getPeriod(), func() bool { return restarted.processes[0].evidence.accused[liar.id] }))
 	requireNoViolation(t, s)

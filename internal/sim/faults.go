@@ -136,16 +136,16 @@ func (s *Simulation) injectSelectiveLoss() {
 
 func (s *Simulation) injectCrash() {
 	for _, m := range s.pickTargets() {
-		m.stop(s.drawChance(0.5))
-		s.schedule(s.drawOutage(), m.start)
+		m.killProcesses(s.drawChance(0.5))
+		s.schedule(s.drawOutage(), m.ensureProcess)
 	}
 }
 
 func (s *Simulation) injectPowerLoss() {
 	outage := s.drawOutage()
 	for _, m := range s.members {
-		m.stop(true)
-		s.schedule(s.drawDuration(outage), m.start)
+		m.killProcesses(true)
+		s.schedule(s.drawDuration(outage), m.ensureProcess)
 	}
 }
 
@@ -159,7 +159,7 @@ func (s *Simulation) injectDiskReplacement() {
 	if !m.isHonest() || m.isFaulty() || isIncomplete && !s.hasFaultBudget(m) {
 		return
 	}
-	m.stop(true)
+	m.killProcesses(true)
 	replacement := m.backup.cloneContent()
 	if isEmpty {
 		replacement = newEmptyDisk()
@@ -173,7 +173,7 @@ func (s *Simulation) injectDiskReplacement() {
 		m.isBackupDivergent = true
 		s.oracle.recordLogLoss(m, !isEmpty && isWholeMachine)
 	}
-	s.schedule(s.drawOutage(), m.start)
+	s.schedule(s.drawOutage(), m.ensureProcess)
 	s.schedule(s.drawDuration(10*time.Second), func() {
 		if !m.isFaulty() {
 			m.backup, m.isBackupDivergent = m.disk.cloneContent(), false
@@ -190,8 +190,8 @@ func (s *Simulation) injectDiskFailure() {
 	p := m.processes[0]
 	pickOne(s.random, p.storage.logs[:]...).FailAfter(s.random.IntN(6))
 	p.runAfter(s.drawOutage(), func() {
-		p.kill(true)
-		m.start()
+		p.killProcess(true)
+		m.ensureProcess()
 	})
 }
 
@@ -224,7 +224,7 @@ func (s *Simulation) injectSecondProcess() {
 	m.isAtRisk = true
 	second := m.startProcess(m.disk.cloneContent())
 	second.runAfter(2*s.drawOutage(), func() {
-		m.stop(false)
-		m.start()
+		m.killProcesses(false)
+		m.ensureProcess()
 	})
 }

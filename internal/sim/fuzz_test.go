@@ -62,8 +62,8 @@ func FuzzEngineMessages(f *testing.F) {
 		}})
 		s.schedule(4*time.Second, func() {
 			restarted := s.members[(int(liar.id)+1)%len(s.members)]
-			restarted.stop(true)
-			restarted.start()
+			restarted.killProcesses(true)
+			restarted.ensureProcess()
 		})
 		if _, err := s.Run(); err != nil {
 			t.Fatal(err)

@@ -59,7 +59,7 @@ func (p *process) advanceLiar(now consensus.Instant, sends []consensus.Send) tim
 	for _, send := range sends {
 		p.liar.HandleOutgoing(now, send)
 	}
-	output := p.liar.Advance(now)
+	output := p.liar.AdvanceState(now)
 	for _, delivery := range output.Deliveries {
 		p.postEvent(func(now consensus.Instant) { p.engine.HandleMessage(now, delivery.From, delivery.Message) })
 	}

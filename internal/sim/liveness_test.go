@@ -19,8 +19,8 @@ func measureCoordinatorFault(t *testing.T, inject func(*member)) (maxMissedSlotC
 		target := s.getCoordinator()
 		s.schedule(s.getPeriod()/2+offset, func() { inject(target) })
 		maxMissedSlotCount = max(maxMissedSlotCount, measureService(t, s, 3, target).missedSlotCount)
-		target.stop(false)
-		target.start()
+		target.killProcesses(false)
+		target.ensureProcess()
 		s.runFor(4 * s.getPeriod())
 	}
 	return maxMissedSlotCount
@@ -28,7 +28,7 @@ func measureCoordinatorFault(t *testing.T, inject func(*member)) (maxMissedSlotC
 
 func TestKilledCoordinatorCostsNoSlot(t *testing.T) {
 	t.Parallel()
-	require.Zero(t, measureCoordinatorFault(t, func(m *member) { m.stop(false) }))
+	require.Zero(t, measureCoordinatorFault(t, func(m *member) { m.killProcesses(false) }))
 }
 
 func TestPausedCoordinatorCostsAtMostOneSlot(t *testing.T) {
@@ -46,9 +46,9 @@ func TestRollingRestartCostsNoSlot(t *testing.T) {
 	order := s.verifier.ComputeCoordinatorOrder(s.verifier.BuildGenesisHeader())
 	for position := range order {
 		m, firstSlot := s.members[order[(position+genesisSkipCount)%len(order)]], int(s.now/s.getPeriod())
-		m.stop(false)
+		m.killProcesses(false)
 		s.runFor(s.drawDuration(s.getPeriod()))
-		m.start()
+		m.ensureProcess()
 		require.True(t, s.runUntil(5*time.Second, func() bool { return m.isVotingAt(0) }))
 		downSlots[m] = [2]int{firstSlot, int(s.now / s.getPeriod())}
 	}
@@ -80,15 +80,15 @@ func TestMemberWithEmptyDiskVotesWithinFiveSeconds(t *testing.T) {
 	setBehaviours(t, s, "overstated_progress", "ignored_recovery_requests")
 	s.runFor(20 * time.Second)
 	target := s.listMembers((*member).isHonest)[0]
-	target.stop(true)
+	target.killProcesses(true)
 	target.disk = newEmptyDisk()
 	s.oracle.recordLogLoss(target, false)
-	target.start()
+	target.ensureProcess()
 	startTime := s.now
 	require.True(t, s.runUntil(5*time.Second, func() bool { return target.isVotingAt(s.oracle.getCommittedCount()) }), s.describeMembers())
 	t.Logf("recoveryTime=%s", s.now-startTime)
 	// With the liars silent and one more member down, every quorum needs the target.
-	s.listMembers((*member).isHonest)[1].stop(false)
+	s.listMembers((*member).isHonest)[1].killProcesses(false)
 	setBehaviours(t, s, "silence")
 	s.runFor(2 * time.Second)
 	require.Zero(t, measureService(t, s, 4, s.listMembers((*member).isHonest)[1]).missCount)

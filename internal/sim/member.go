@@ -60,17 +60,17 @@ func (m *member) isHonest() bool { return !m.isLiar }
 // isFaulty reports whether the member counts among the f.
 func (m *member) isFaulty() bool { return !m.isHonest() || m.isAtRisk || m.isLogIncomplete }
 
-// start runs a process on the member's disk, unless one is running.
-func (m *member) start() {
+// ensureProcess runs a process on the member's disk, unless one is running.
+func (m *member) ensureProcess() {
 	if len(m.processes) == 0 {
 		m.startProcess(m.disk)
 	}
 }
 
-// stop kills every process of the member.
-func (m *member) stop(isPowerLoss bool) {
+// killProcesses kills every process of the member.
+func (m *member) killProcesses(isPowerLoss bool) {
 	for _, p := range slices.Clone(m.processes) {
-		p.kill(isPowerLoss)
+		p.killProcess(isPowerLoss)
 	}
 }
 

@@ -201,7 +201,7 @@ func (service *membershipService) postCall(call func()) {
 	service.postEvent(func(now consensus.Instant) {
 		service.manager.SetHead(now, service.head)
 		call()
-		actions := service.manager.Advance()
+		actions := service.manager.AdvanceState()
 		for _, send := range actions.Sends {
 			if service.isLiar && service.simulation.drawChance(0.3) {
 				send.To = send.To[:len(send.To)/2]

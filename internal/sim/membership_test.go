@@ -113,7 +113,7 @@ func TestPowerLossEverywhereAroundHandover(t *testing.T) {
 		runUntilBeforeHandover(t, s)
 		s.runFor(s.getPeriod() - s.now%s.getPeriod() + time.Duration(step%12)*time.Millisecond + time.Duration(step/12)*s.getPeriod())
 		for _, m := range s.members {
-			m.stop(true)
+			m.killProcesses(true)
 		}
 		s.checkProgress()
 		requireNoViolation(t, s)

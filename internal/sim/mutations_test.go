@@ -103,5 +103,5 @@ var mutations = []mutation{
 	newDirectedMutation("horizon_stops_signing", "TestLostLogSignsOnlyAboveEarlierRounds",
 		disableCondition(rulesPath, "!h.floor.IsBefore(candidate.Position)"),
 		substitution{recoveryPath, "return e.recovery.horizon.IsBefore(e.getPosition()) ||", "return true ||"}),
-	newDirectedMutation("second_process_halts", "TestSecondProcessNeverVotes", substitution{"internal/consensus/duplicate.go", "e.Halt(ReasonSecondProcess)", ""}),
+	newDirectedMutation("second_process_halts", "TestSecondProcessNeverVotes", substitution{"internal/consensus/duplicate.go", "e.HaltSigning(ReasonSecondProcess)", ""}),
 }

@@ -252,7 +252,7 @@ func (o *oracle) checkMessage(p *process, message *wire.Message) {
 	}
 }
 
-// checkActions is called with the result of each Advance.
+// checkActions is called with the result of each AdvanceState.
 func (o *oracle) checkActions(p *process, actions *consensus.Actions) {
 	if !p.isHonest() {
 		return

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// maxWakeDelay lets several events reach one call of Advance.
+	// maxWakeDelay lets several events reach one call of AdvanceState.
 	maxWakeDelay       = 300 * time.Microsecond
 	checkpointInterval = time.Second
 	maxCheckpointDelay = 100 * time.Millisecond
@@ -92,12 +92,12 @@ func (p *process) restoreChain(encoded []byte) {
 	if len(encoded) > 0 {
 		chain := new(wire.Chain)
 		requireSuccess(codec.Decode(encoded, chain))
-		p.engine.Restore(chain)
+		p.engine.RestoreChain(chain)
 	}
 }
 
-// kill ends the process, possibly between the write and the sync of a record.
-func (p *process) kill(isPowerLoss bool) {
+// killProcess ends the process, possibly between the write and the sync of a record.
+func (p *process) killProcess(isPowerLoss bool) {
 	s := p.simulation
 	s.recordEvent("kill", p.id, nil)
 	if len(p.signQueue) > 0 {
@@ -177,7 +177,7 @@ func (p *process) advanceEngine() {
 	for _, handle := range inbox {
 		handle(now)
 	}
-	actions := p.engine.Advance(now)
+	actions := p.engine.AdvanceState(now)
 	p.status = p.engine.GetStatus()
 	s.oracle.checkActions(p, &actions)
 	p.membership.followActions(&actions)
@@ -238,7 +238,7 @@ func (p *process) handleLogError(err error) {
 		p.writeCheckpoint()
 	case errors.Is(err, signer.ErrLogFailed):
 		p.hasLogFailed = true
-		p.postEvent(func(consensus.Instant) { p.engine.Halt(consensus.ReasonDiskFailure) })
+		p.postEvent(func(consensus.Instant) { p.engine.HaltSigning(consensus.ReasonDiskFailure) })
 	case errors.Is(err, signer.ErrConflict):
 		p.simulation.counts["refused conflict"]++
 	case !errors.Is(err, signer.ErrStale) && !errors.Is(err, signer.ErrLogLost):

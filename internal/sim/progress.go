@@ -32,9 +32,9 @@ func (s *Simulation) healCluster() {
 			m.setClockOffset(s.drawClockSkew())
 		}
 		if slices.ContainsFunc(m.processes, (*process).isRestartNeeded) {
-			m.stop(false)
+			m.killProcesses(false)
 		}
-		m.start()
+		m.ensureProcess()
 		for _, file := range m.disk.logs {
 			file.FailAfter(-1)
 		}

@@ -22,15 +22,15 @@ func TestEmptyOrOldDataDirectoryCausesNoConflict(t *testing.T) {
 			s.runFor(5 * time.Second)
 			if isStalled {
 				for _, m := range s.listMembers(func(m *member) bool { return m != target })[:3] {
-					m.stop(true)
+					m.killProcesses(true)
 				}
 			}
 			highestRound := s.oracle.histories[target.id].highestRound
 			s.oracle.recordLogLoss(target, false)
 			for _, replacement := range []*disk{newEmptyDisk(), backup} {
-				target.stop(true)
+				target.killProcesses(true)
 				replacement.logs[1], target.disk = target.disk.logs[1], replacement
-				target.start()
+				target.ensureProcess()
 				s.runFor(10 * time.Second)
 				requireNoViolation(t, s)
 			}
@@ -56,7 +56,7 @@ func TestSecondProcessHaltsAtEveryPeriod(t *testing.T) {
 			target := s.getCoordinator()
 			if isStalled {
 				for _, m := range s.listMembers(func(m *member) bool { return m != target })[:3] {
-					m.stop(false)
+					m.killProcesses(false)
 				}
 			}
 			second := target.startProcess(target.disk.cloneContent())
@@ -92,7 +92,7 @@ func TestClusterResumesAfterPowerLossInEachStepOfRound(t *testing.T) {
 		s := startHealthyCluster(t, uint64(offset), 7)
 		s.runFor(s.getPeriod()/2 + offset)
 		for _, m := range s.members {
-			m.stop(true)
+			m.killProcesses(true)
 		}
 		s.runFor(time.Minute)
 		s.healCluster()
@@ -109,10 +109,10 @@ func TestMemberIsCatchingUpUntilItHoldsEachDeliveredBatch(t *testing.T) {
 		getStatus := func() consensus.Status { return target.processes[0].status }
 		require.True(t, s.runUntil(5*time.Second, func() bool { return getStatus().Batch >= batch }))
 		for _, m := range s.members {
-			m.stop(true)
+			m.killProcesses(true)
 		}
 		for _, m := range s.members {
-			m.start()
+			m.ensureProcess()
 		}
 		require.True(t, s.runUntil(time.Second, func() bool { return getStatus().IsCatchingUp }))
 		if getStatus().Batch < batch {

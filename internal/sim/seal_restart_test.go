@@ -18,12 +18,12 @@ func TestRestartedLeaderDoesNotSealEarlierBatch(t *testing.T) {
 	leader := s.members[header.Leader]
 	// Without a quorum the batch stays open.
 	for _, m := range s.listMembers(func(m *member) bool { return m != leader })[:2] {
-		m.stop(false)
+		m.killProcesses(false)
 	}
-	leader.stop(true)
+	leader.killProcesses(true)
 	leader.disk = newEmptyDisk()
 	s.oracle.recordLogLoss(leader, false)
-	leader.start()
+	leader.ensureProcess()
 	restarted := leader.processes[0]
 	require.True(t, s.runUntil(5*time.Second, func() bool { return restarted.status.Batch == header.Batch }), s.describeMembers())
 	require.ErrorIs(t, restarted.engine.RequestSeal(restarted.readClocks(), header.Batch, protocol.Hash{1}), consensus.ErrCannotSign)

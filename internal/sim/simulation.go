@@ -110,7 +110,7 @@ func New(scenario Scenario) *Simulation {
 	s.addApplicants()
 	s.oracle = newOracle(s)
 	for _, m := range s.members {
-		s.schedule(s.drawDuration(s.getPeriod()), m.start)
+		s.schedule(s.drawDuration(s.getPeriod()), m.ensureProcess)
 	}
 	return s
 }

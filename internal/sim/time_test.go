@@ -69,7 +69,7 @@ func TestMemberVotesAgainAfterClockStepOfFourHours(t *testing.T) {
 
 		stepped.setClockOffset(0)
 		down := s.listMembers(func(m *member) bool { return m != stepped })[0]
-		down.stop(false)
+		down.killProcesses(false)
 		s.runFor(2 * s.getPeriod())
 		require.Zero(t, measureService(t, s, 4, down).missCount)
 	}

@@ -126,7 +126,7 @@ func (l *liar) runAdversary() {
 		case call := <-l.calls:
 			call(l.readClocks())
 		}
-		output := l.adversary.Advance(l.readClocks())
+		output := l.adversary.AdvanceState(l.readClocks())
 		l.performOutput(&output)
 		timer.Reset(output.Deadline - time.Since(l.startTime))
 	}
