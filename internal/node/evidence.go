@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/evidencelog"
@@ -26,10 +24,10 @@ const (
 )
 
 const (
-	// Inside the window the service waits for an active round at most this share of all time, and
-	// maxEvidencePollCount polls at once. The window is 55%, so a slow coordinator cannot starve it.
+	// Inside the window the service waits for an active round at most this share of all time, after
+	// a burst of evidencePollBurst polls. The window is 55%, so a slow coordinator cannot starve it.
 	maxEvidenceWaitShare = 0.3
-	maxEvidencePollCount = 6
+	evidencePollBurst    = 6
 )
 
 // evidenceService drives the evidence machine on a goroutine of its own.
@@ -54,7 +52,7 @@ func (n *node) startEvidence() error {
 		node:   n,
 		queue:  &evidenceInbox{usage: make(map[protocol.MemberID]*evidenceUsage)},
 		writer: &evidenceWriter{node: n, statements: evidencelog.OpenStatements(n.config.DataDirectory), wake: make(chan struct{}, 1)},
-		pace:   n.newPacer(),
+		pace:   n.newPacerWithLimits(maxEvidenceWaitShare, evidencePollBurst),
 		wake:   make(chan struct{}, 1),
 		expiry: make(chan struct{}, 1),
 	}
@@ -63,7 +61,6 @@ func (n *node) startEvidence() error {
 		return err
 	}
 	n.closers = append(n.closers, service.timer.Close)
-	service.pace.polls = rate.NewLimiter(maxEvidenceWaitShare*rate.Every(service.pace.pollInterval), maxEvidencePollCount)
 	machineConfig := evidence.Config{Trust: n.trust, Self: n.identity.id, Session: rand.Uint64() | 1, ReadCertificates: n.readRoundCertificates}
 	_, _ = cryptorand.Read(machineConfig.Secret[:]) // It never returns an error.
 	service.machine = evidence.New(machineConfig)
@@ -170,7 +167,7 @@ func (service *evidenceService) runMachine(ctx context.Context) {
 			return
 		case <-service.wake:
 			// Frames that arrive in quick succession share one pass.
-			if delay := service.pace.pollInterval - time.Since(passEndedAt); delay > 0 {
+			if delay := service.getPollInterval() - time.Since(passEndedAt); delay > 0 {
 				sleepContext(ctx, delay)
 			}
 		case <-service.expiry:
