@@ -1,0 +1,180 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+// countMessages counts the later messages of one kind, once for each receiver, until the network heals.
+func countMessages(s *Simulation, kind string) *int {
+	count := new(int)
+	s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool {
+		if getMessageKind(message) == kind {
+			*count++
+		}
+		return false
+	}})
+	return count
+}
+
+// delayMessages adds to each message the delay of its kind.
+func delayMessages(s *Simulation, delays map[string]time.Duration) {
+	s.network.getExtraDelay = func(_ protocol.MemberID, message *wire.Message) time.Duration {
+		return delays[getMessageKind(message)]
+	}
+}
+
+// dropMessages drops all messages of one kind until remove is called.
+func dropMessages(s *Simulation, kind string) (remove func()) {
+	return s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool { return getMessageKind(message) == kind }})
+}
+
+func TestLongerCommitPhaseCausesNoHedge(t *testing.T) {
+	t.Parallel()
+	s := New(NewHealthyScenario(1, 10))
+	delayMessages(s, map[string]time.Duration{"prepare vote": 12 * time.Millisecond, "commit vote": 28 * time.Millisecond})
+	s.runFor(20*s.getPeriod() + s.getPeriod()/2)
+	const slotCount = 200
+	certificateCount := countMessages(s, "prepare certificate")
+	requireBatchInEverySlot(t, s, slotCount)
+	require.Equal(t, slotCount*(s.verifier.QuorumSize-1), *certificateCount)
+}
+
+// The prepare certificate takes 330 ms, and the timeouts that fit the slot allow 300.
+func TestClusterTooSlowForItsTimeoutsSettles(t *testing.T) {
+	t.Parallel()
+	s := startHealthyCluster(t, 1, 7)
+	delayMessages(s, map[string]time.Duration{"prepare vote": 330 * time.Millisecond})
+	s.runFor(400 * s.getPeriod())
+	skipVoteCount := countMessages(s, "skip vote")
+	// The measurement outlasts the 256 batches for which one assessment stretches the timeouts.
+	require.Zero(t, measureService(t, s, 300).missCount)
+	require.Zero(t, *skipVoteCount)
+}
+
+// Liars are the first coordinators after the genesis, so they supply the first measurements.
+// Each is as slow as it can be without losing its role, and then hands it to the next.
+func TestLyingCoordinatorsLeaveNoStretchedTimeouts(t *testing.T) {
+	t.Parallel()
+	scenario := newLyingScenario(1, getClusterSize())
+	scenario.LyingCoordinatorCount = new(6)
+	s := New(scenario)
+	s.network.getExtraDelay = func(from protocol.MemberID, message *wire.Message) time.Duration {
+		if _, isCertificate := message.Body.(*wire.Certificate); isCertificate && s.members[from].isLiar {
+			return 175 * time.Millisecond
+		}
+		return 0
+	}
+	s.runFor(4*time.Second + s.getPeriod()*9/10)
+	require.True(t, s.getCoordinator().isLiar)
+	for s.getCoordinator().isLiar {
+		require.Zero(t, measureService(t, s, 4).missCount)
+		s.getCoordinator().killProcesses(false)
+		s.runFor(s.getPeriod())
+	}
+	s.runFor(32 * s.getPeriod())
+	paused := s.getCoordinator()
+	paused.processes[0].pausedUntil = s.now + time.Minute
+	stopped := s.listMembers(func(m *member) bool { return m == paused || m.isLiar })
+	summary := measureService(t, s, 3, stopped...)
+	require.Less(t, summary.maxWait, 200*time.Millisecond, "%+v", summary)
+}
+
+func TestFailedRoundCausesNoPushInItsRetry(t *testing.T) {
+	t.Parallel()
+	s := startHealthyCluster(t, 1, getClusterSize())
+	paused, batchCount := s.getCoordinator(), s.oracle.getCommittedCount()
+	paused.processes[0].pausedUntil = s.now + time.Minute
+	requestCount := countMessages(s, "SyncRequest")
+	proposalCount := countMessages(s, "Proposal")
+	require.True(t, s.runUntil(2*s.getPeriod(), func() bool { return *proposalCount > 0 }))
+	require.Positive(t, *requestCount)
+	chainCount := countMessages(s, "Chain")
+	s.runFor(2 * s.getPeriod())
+	require.Equal(t, batchCount+3, s.oracle.getCommittedCount())
+	require.Zero(t, *chainCount)
+}
+
+// Only the next coordinator receives skip votes, and its certificate takes longer than half the time bound.
+// So the median of the anchors is that much later than its own.
+func TestCoordinatorThatEnteredRetryEarlyProposesAtOnce(t *testing.T) {
+	t.Parallel()
+	scenario := NewHealthyScenario(1, 7)
+	scenario.Parameters.MaxTimeErrorMillis = 40
+	s := startCluster(t, scenario)
+	paused := s.getCoordinator()
+	successor := s.getSuccessor(paused)
+	paused.processes[0].pausedUntil = s.now + time.Minute
+	delayMessages(s, map[string]time.Duration{"skip certificate": 25 * time.Millisecond})
+	var lastAnchorAt, proposedAt time.Duration
+	s.addFilter(filter{isDropped: func(_, to protocol.MemberID, message *wire.Message) bool {
+		kind := getMessageKind(message)
+		if kind == "Anchor" {
+			lastAnchorAt = s.now
+		} else if kind == "Proposal" {
+			proposedAt = s.now
+		}
+		return kind == "skip vote" && to != successor.id || kind == "Chain"
+	}})
+	require.True(t, s.runUntil(2*s.getPeriod(), func() bool { return proposedAt != 0 }))
+	require.Same(t, successor, s.members[successor.processes[0].status.Coordinator])
+	require.Less(t, proposedAt-lastAnchorAt, 5*time.Millisecond)
+}
+
+func TestLowestTicketIsAnnouncedAgainAfterThreeTimeouts(t *testing.T) {
+	t.Parallel()
+	s := startHealthyCluster(t, 1, 7)
+	dropMessages(s, "Proposal")
+	skipCount := s.counts["skip quorum"]
+	waitForSkips := func(count int) {
+		require.True(t, s.runUntil(time.Minute, func() bool { return s.counts["skip quorum"] == skipCount+count }))
+	}
+	waitForSkips(1)
+	stalledBatch, ticketCount := s.oracle.getCommittedCount()+1, 0
+	s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool {
+		if ticket, isTicket := message.Body.(*wire.Ticket); isTicket && ticket.Batch == stalledBatch {
+			ticketCount++
+		}
+		return false
+	}})
+	waitForSkips(2)
+	require.Zero(t, ticketCount)
+	require.True(t, s.runUntil(time.Minute, func() bool { return ticketCount > 0 || s.counts["skip quorum"] == skipCount+5 }))
+	require.Equal(t, len(s.members)-1, ticketCount)
+}
+
+func TestRequestsOfOneMemberLeaveTheOthersTheirShare(t *testing.T) {
+	t.Parallel()
+	const memberCount, expectedShare = 32, 16
+	s := startHealthyCluster(t, 1, memberCount)
+	// No member has sent a request in the last period.
+	s.runFor(4 * s.getPeriod())
+	target, flooder, other := s.members[0].processes[0], s.members[1].id, s.members[2].id
+	replyCounts := make(map[protocol.MemberID]int)
+	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+		if from == target.id && getMessageKind(message) == "RecoveryReply" {
+			replyCounts[to]++
+		}
+		return false
+	}})
+	sendRequests := func(from protocol.MemberID, count int) {
+		for range count {
+			target.scheduleDelivery(from, &wire.Message{Body: new(wire.RecoveryRequest)})
+		}
+		s.runFor(5 * time.Millisecond)
+	}
+	sendRequests(flooder, 1000)
+	sendRequests(other, expectedShare)
+	require.InDelta(t, expectedShare, replyCounts[flooder], 1)
+	require.Equal(t, expectedShare, replyCounts[other])
+
+	s.runFor(s.getPeriod())
+	clear(replyCounts)
+	sendRequests(flooder, 1000)
+	require.InDelta(t, expectedShare, replyCounts[flooder], 1)
+}
