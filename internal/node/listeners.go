@@ -15,6 +15,26 @@ func listenTCP(setting, address string) (net.Listener, error) {
 	return listener, nil
 }
 
+// openAPISocket returns a new listener on the API's socket. The socket stays open between two
+// listeners, so that a client that connects while a joining node changes its server only waits.
+func (n *node) openAPISocket() (net.Listener, error) {
+	if n.apiSocket == nil {
+		listener, err := listenTCP("api_listen_address", n.config.APIListenAddress)
+		if err != nil {
+			return nil, err
+		}
+		defer func() { _ = listener.Close() }()
+		if n.apiSocket, err = listener.(*net.TCPListener).File(); err != nil {
+			return nil, err
+		}
+		n.closers = append(n.closers, func() error {
+			_ = n.apiSocket.Close() // It fails if runServices has closed it.
+			return nil
+		})
+	}
+	return net.FileListener(n.apiSocket)
+}
+
 // listenForClients returns the API's listener and its URL.
 func (n *node) listenForClients() (net.Listener, string, error) {
 	var certificate tls.Certificate
@@ -25,7 +45,7 @@ func (n *node) listenForClients() (net.Listener, string, error) {
 			return nil, "", err
 		}
 	}
-	listener, err := listenTCP("api_listen_address", n.config.APIListenAddress)
+	listener, err := n.openAPISocket()
 	if err != nil {
 		return nil, "", err
 	}

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -82,6 +83,7 @@ type node struct {
 	archive    *archive.Archive
 	network    transport.Network
 	server     *api.Server
+	apiSocket  *os.File
 	stamps     *stamp.Pool
 	metrics    *nodeMetrics
 	clock      *clockMonitor
@@ -146,6 +148,8 @@ func (n *node) runServices(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// With listener as the only descriptor, connections are refused as soon as the server stops.
+	_ = n.apiSocket.Close()
 	n.logger.Info("node started", "member", n.identity.id, "network_id", n.getVerifier().NetworkID, "api", apiURL, "version", version.ReadBuild().Version)
 
 	ctx, cancel := n.delayCancellation(ctx)
