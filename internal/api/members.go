@@ -1,10 +1,8 @@
 package api
 
 import (
-	"context"
 	"errors"
 	"math"
-	"net"
 	"net/http"
 
 	"laketon.example/laketon/internal/wire"
@@ -82,8 +80,8 @@ func (server *Server) handleHandovers(response http.ResponseWriter, request *htt
 	return err
 }
 
-// ServeStatusOnly is [Server.Serve] for a node that waits to become a member. It needs only config.Trust and config.GetStatus.
-func ServeStatusOnly(ctx context.Context, listener net.Listener, config Config) error {
+// NewStatusOnlyServer returns the server of a node that waits to become a member. It needs only config.Trust and config.GetStatus.
+func NewStatusOnlyServer(config Config) *Server {
 	server := NewServer(config)
 	allRoutes := server.mux
 	server.mux = http.NewServeMux()
@@ -92,5 +90,5 @@ func ServeStatusOnly(ctx context.Context, listener net.Listener, config Config) 
 	server.mux.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {
 		server.writeError(response, server.handleReadiness(response, request))
 	})
-	return server.Serve(ctx, listener)
+	return server
 }

@@ -139,3 +139,17 @@ func TestChosenPortRangesAreDisjointWithoutListeners(t *testing.T) {
 		}
 	}
 }
+
+func FuzzLoadManifest(f *testing.F) {
+	f.Add([]byte(`{"genesis": "/genesis.json", "members": [{"id": 1, "api_url": "http://127.0.0.1:1", "command": ["laketon"]}]}`))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		path := filepath.Join(t.TempDir(), ManifestFileName)
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		if manifest, err := LoadManifest(path); err == nil {
+			require.NoError(t, manifest.WriteFile(path))
+			reloaded, err := LoadManifest(path)
+			require.NoError(t, err)
+			require.Equal(t, manifest, reloaded)
+		}
+	})
+}

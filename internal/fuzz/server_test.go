@@ -146,6 +146,10 @@ func checkResponse(t *testing.T, response *httptest.ResponseRecorder) {
 // fuzzRoutes runs a target whose seeds are requests, each a request line with optional headers and a body.
 func fuzzRoutes(f *testing.F, requests ...string) {
 	store := openArchive(f)
+	fuzzServer(f, func(status api.NodeStatus) *api.Server { return newServer(store, status) }, requests...)
+}
+
+func fuzzServer(f *testing.F, createServer func(api.NodeStatus) *api.Server, requests ...string) {
 	for index, request := range requests {
 		head, body, _ := strings.Cut(request, "\n\n")
 		requestLine, headers, _ := strings.Cut(head, "\n")
@@ -159,7 +163,7 @@ func fuzzRoutes(f *testing.F, requests ...string) {
 			return
 		}
 		request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
-		checkResponse(t, serveRequest(t, newServer(store, statuses[int(statusIndex)%len(statuses)]), request))
+		checkResponse(t, serveRequest(t, createServer(statuses[int(statusIndex)%len(statuses)]), request))
 	})
 }
 
@@ -188,4 +192,11 @@ func FuzzSubmissionRoutes(f *testing.F) {
 func FuzzStatusRoutes(f *testing.F) {
 	fuzzRoutes(f, "GET /", "GET /page/page.css", "GET /v1/overview", "GET /v1/status", "GET /v1/genesis", "GET /v1/members",
 		"GET /healthz", "GET /readyz", "GET /metrics\nAccept: application/openmetrics-text", "DELETE /v1/status", "GET /v1//status")
+}
+
+func FuzzStatusOnlyRoutes(f *testing.F) {
+	fuzzServer(f, func(api.NodeStatus) *api.Server {
+		status := api.NodeStatus{State: document.StateRecovering, Reason: string(consensus.ReasonNotMember), IsCatchingUp: true}
+		return api.NewStatusOnlyServer(api.Config{Trust: getHistory().Trust, GetStatus: func() api.NodeStatus { return status }})
+	}, "GET /v1/status", "GET /healthz", "GET /readyz", "GET /v1/batches/latest", "POST /v1/status", "GET /v1//status")
 }

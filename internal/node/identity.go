@@ -132,9 +132,9 @@ func (n *node) awaitAdmission(ctx context.Context) error {
 	var group errgroup.Group
 	group.Go(func() error {
 		defer stop()
-		return api.ServeStatusOnly(waiting, listener, api.Config{Trust: n.trust, Logger: n.logger, GetStatus: func() api.NodeStatus {
+		return api.NewStatusOnlyServer(api.Config{Trust: n.trust, Logger: n.logger, GetStatus: func() api.NodeStatus {
 			return api.NodeStatus{State: document.StateRecovering, Reason: string(consensus.ReasonNotMember), Member: membership.NoMember, IsCatchingUp: true}
-		}})
+		}}).Serve(waiting, listener)
 	})
 	service.runManager(waiting)
 	if err := errors.Join(group.Wait(), n.handovers.Sync()); err != nil || n.identity.keys != nil {
