@@ -12,7 +12,7 @@ import (
 const (
 	// driftDivisor allows the local clock and the members' to differ in rate by 0.1%.
 	driftDivisor = 1000
-	// maxAnswerAgeFactor times the stamp timeout is the age at which a time answer expires: 11.2 s by default.
+	// maxAnswerAgeFactor times the stamp timeout is the age at which a time answer expires: 10.4 s by default.
 	maxAnswerAgeFactor = 4
 )
 

@@ -98,8 +98,9 @@ func (receipt *Receipt) VerifyInclusion() error {
 	return receipt.Paths.VerifyInclusion(receipt.Leaf.ComputeHash(), &receipt.Certificate.Header)
 }
 
-// GetStampTimeout returns how long a node lets a time or stamp request wait: 5.6
-// periods and at least 2.8 s, so that a refusal arrives within 3 s by default.
+// GetStampTimeout returns how long a node lets a time or stamp request wait: 5.2
+// periods and at least 2.6 s, so that a refusal arrives within 3 s by default. A
+// coordinator that censors a request can delay its receipt by almost that long.
 func (parameters Parameters) GetStampTimeout() time.Duration {
-	return max(parameters.GetPeriod(), 500*time.Millisecond) * 28 / 5
+	return max(parameters.GetPeriod(), 500*time.Millisecond) * 26 / 5
 }

@@ -37,7 +37,7 @@ func TestTimeRefusalNamesReason(t *testing.T) {
 		`not-voting.*awaiting_horizon`:   {State: document.StateRecovering, Reason: "awaiting_horizon"},
 		`no-quorum.*no_quorum`:           {State: document.StateStalled, Reason: "no_quorum"},
 		`no-quorum.*clock_disagreement`:  {State: document.StateStalled, Reason: "clock_disagreement"},
-		`not-included.*batch 3 .* 2\.8s`: {State: document.StateVoting, Batch: 3},
+		`not-included.*batch 3 .* 2\.6s`: {State: document.StateVoting, Batch: 3},
 	} {
 		t.Run(status.Reason, func(t *testing.T) {
 			t.Parallel()
