@@ -36,8 +36,8 @@ No run had a wrong or vanished answer, an accused honest member or a late proof.
 ## Findings
 
 - A time request is refused after 2.8 s, which leaves 0.2 s of the promised 3 s. A starved node misses that. With seed 1175020834, the 5,456 refusals
-  that were not near a late wake-up of a driver took at most 2.94 s.
-- A joining node closes and reopens its API when a header names its set, so a few requests fail. The checker excuses this before the node is a member.
+  that were not near a late wake-up of a driver took at most 2.94 s. The timeout is now [2.6 s](independent-review.md#precomputation-batch-checks-timeouts-and-pacing).
+- A joining node closes and reopens its API when a header names its set, so a few requests fail. The checker excuses this before the node is a member. The socket now stays open.
 - The lab's liar does not follow a handover. The branch adds that.
 - Four documented behaviours had no test, and now have one: the start and the expiry of the client's interval, the limit on exports, and that
   a restarted leader does not seal an earlier batch. [The table of promises](../docs/promises.md) names them.

@@ -116,3 +116,41 @@ These come from reading, and have no test.
 
 `TestRemoveStaleLinkWithoutReportingSecondProcess` expects one more report, and is as strict. `TestFailedRoundsCostEachNodeAFewFramesATurn` is less strict: with `f+1` rendezvous
 members instead of 16 it allows 200 frames after a failed round instead of 80, and 24 a slot instead of 12. It bounds a cost, which was traded for a certain meeting, and no promise.
+
+## Precomputation, batch checks, timeouts and pacing
+
+Another model read the changes since `b91ae8f` to `protocol`, `internal/consensus`, `internal/signer`, `internal/node` and `internal/transport`. This too is model-reviewed code.
+It found no share that leaves before its record is durable, and no check that passes although it failed before.
+
+### Faults
+
+| Fault | Consequence | Fix | Test |
+| --- | --- | --- | --- |
+| The pacer's burst ignored that its limiter refills during a wait. | Back-to-back rounds held history responses and stamp proofs for 7.8 periods instead of 2. | A burst of 8 polls instead of 32. | `PacerLimitsItsWaitForAnEndlessRound` |
+| The pacer kept the period of the node's start. | After a change from 60 s to 500 ms, a wait lasted 469 times its limit. | It reads the period for each piece. | `PacerFollowsAChangeOfThePeriod` |
+| A joining node closed its API's socket before it opened it again. | Connections were refused in between. | The socket stays open. Idle connections are still closed. | `ConnectionBetweenTwoAPIListenersReachesTheSecond` |
+
+Both pacer tests failed before the fix. Each test in `internal/sim/timeouts_test.go`, and that of the dial deferral, fails with the rule that it covers removed.
+
+### Can liars stretch the timeouts?
+
+A term raises the baseline once, by at most 1/16 or 31 ms, and each honest batch lowers it by up to 1/8. From a local network's baseline, 270 ms therefore takes about 17 lying coordinators in a row.
+The exception is the first measurement, which may be 250 ms: if the first two coordinators after a start of the whole cluster lie, they reach 282 ms. The next honest coordinator undoes that.
+These figures are computed. A first test, in which six liars started from a local network's baseline, passed even with the lowering removed, and was replaced.
+
+### The timeout of a time request
+
+The refusal after 2.8 s left a loaded node only 0.2 s. The lower limit is the time for which a censoring coordinator can delay a receipt. In the simulator:
+
+| Timeout | `LyingCoordinatorCannotKeepStampsOut` |
+| --- | --- |
+| 2.4 s | fails on the first seed, with withheld paths and delayed certificates |
+| 2.5 s, 2.6 s, 2.7 s | its two mixes with delayed certificates pass at 4 and 7 members, with five times the usual runs |
+| 2.6 s | also passes as a whole |
+
+A real node sends proofs 78 ms later than the simulator does, so the timeout is 2.6 s.
+
+### Limits
+
+The two limits of the previous section are now in the manual. A node that knows only the genesis cannot tell a retired set from the current one, so no rule can refuse its horizon.
+The shared disk quota matters only after a restart, because memory is limited for each member.
