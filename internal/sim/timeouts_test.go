@@ -114,9 +114,10 @@ func TestCoordinatorThatEnteredRetryEarlyProposesAtOnce(t *testing.T) {
 	var lastAnchorAt, proposedAt time.Duration
 	s.addFilter(filter{isDropped: func(_, to protocol.MemberID, message *wire.Message) bool {
 		kind := getMessageKind(message)
-		if kind == "Anchor" {
+		switch kind {
+		case "Anchor":
 			lastAnchorAt = s.now
-		} else if kind == "Proposal" {
+		case "Proposal":
 			proposedAt = s.now
 		}
 		return kind == "skip vote" && to != successor.id || kind == "Chain"
