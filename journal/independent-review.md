@@ -121,6 +121,8 @@ members instead of 16 it allows 200 frames after a failed round instead of 80, a
 
 Another model read the changes since `b91ae8f` to `protocol`, `internal/consensus`, `internal/signer`, `internal/node` and `internal/transport`. This too is model-reviewed code.
 It found no share that leaves before its record is durable, and no check that passes although it failed before.
+Signing on the shared hash runs the same multiplication as blst's `Sign`. The conversion to affine coordinates differs: `Sign` inverts by exponentiation, and `Serialize`
+by `ct_inverse_mod`, which is constant-time too but falls back to the exponentiation if its result fails a check.
 
 ### Faults
 
