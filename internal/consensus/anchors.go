@@ -44,6 +44,11 @@ func (e *Engine) isAnchorCurrent(anchor *protocol.Anchor) bool {
 	return anchor != nil && anchor.Round == e.round.number && anchor.Batch == e.batch.child.Batch
 }
 
+// isAnchorRecent reports whether anchor is for this batch or the previous one.
+func (e *Engine) isAnchorRecent(anchor *protocol.Anchor) bool {
+	return anchor != nil && e.batch.child.Batch-anchor.Batch <= 1
+}
+
 // verifyAnchors reports for each anchor whether a member signed it for the
 // current round, and whether what it cites is valid.
 func (e *Engine) verifyAnchors(anchors []protocol.Anchor) []bool {

@@ -67,11 +67,12 @@ func (e *Engine) startFanOut(proposal *ownProposal) {
 }
 
 // chooseVoters prefers this member and the previous signers, and fills the quorum
-// with members whose anchors were selected.
+// with members whose anchors were selected, or else came late. It leaves out proven cheaters.
 func (e *Engine) chooseVoters(proposal *ownProposal) (voters, reserves []protocol.MemberID) {
 	chosen := protocol.NewBitmap(e.verifier.GetMemberCount())
 	choose := func(entry *peer) {
-		if len(voters) < e.verifier.QuorumSize && !chosen.Contains(entry.index) && e.isUp(entry) && !e.isOffender(entry) {
+		_, isAccused := e.findConviction(entry.id)
+		if len(voters) < e.verifier.QuorumSize && !chosen.Contains(entry.index) && e.isUp(entry) && !e.isOffender(entry) && !isAccused {
 			chosen.Add(entry.index)
 			voters = append(voters, entry.id)
 		}
@@ -83,6 +84,11 @@ func (e *Engine) chooseVoters(proposal *ownProposal) (voters, reserves []protoco
 		}
 		for _, anchor := range proposal.audit.Anchors {
 			choose(e.peers.getPeer(anchor.Member))
+		}
+		for _, entry := range e.peers.members {
+			if e.isAnchorRecent(entry.anchor) {
+				choose(entry)
+			}
 		}
 	}
 	for _, entry := range e.peers.members {
