@@ -12,8 +12,12 @@ import (
 // members that signed its previous one. The others, the reserves, receive only
 // the commit certificate. That saves a third of the signatures and synced
 // writes, and a verifier reuses its prepared key when the signers repeat. If a
-// vote is late the coordinator hedges: it asks the reserves too, and then asks
-// everyone for a number of batches that doubles with each hedge.
+// few votes are late the coordinator hedges: it asks a few reserves as substitutes.
+// If many are, or the substitutes are late too, it asks all reserves, and then asks
+// everyone for a number of batches that doubles with each such hedge.
+
+// substitutesPerVote reserves are asked for each missing vote, and as many again.
+const substitutesPerVote = 2
 
 // The hedge delay is twice the recent peak latency of a phase, within these multiples of the period.
 const (
@@ -46,8 +50,9 @@ type fanOut struct {
 	proposal         *ownProposal
 	voters, reserves []protocol.MemberID
 	// prepared is the prepare certificate, once it exists.
-	prepared   *wire.Certificate
-	phaseStart time.Duration
+	prepared       *wire.Certificate
+	phaseStart     time.Duration
+	hasSubstitutes bool
 }
 
 // getPhaseLatency returns the estimate for the current phase.
@@ -71,8 +76,7 @@ func (e *Engine) startFanOut(proposal *ownProposal) {
 func (e *Engine) chooseVoters(proposal *ownProposal) (voters, reserves []protocol.MemberID) {
 	chosen := protocol.NewBitmap(e.verifier.GetMemberCount())
 	choose := func(entry *peer) {
-		_, isAccused := e.findConviction(entry.id)
-		if len(voters) < e.verifier.QuorumSize && !chosen.Contains(entry.index) && e.isUp(entry) && !e.isOffender(entry) && !isAccused {
+		if len(voters) < e.verifier.QuorumSize && !chosen.Contains(entry.index) && e.isUsableVoter(entry) {
 			chosen.Add(entry.index)
 			voters = append(voters, entry.id)
 		}
@@ -147,20 +151,60 @@ func (e *Engine) distributeCertificate(certificate *wire.Certificate) {
 	e.sendMessage(certificate, current.voters...)
 }
 
-// hedgeFanOut asks the reserves once a quorum of votes is late.
+// hedgeFanOut asks reserves once a quorum of votes is late.
 func (e *Engine) hedgeFanOut() {
 	state, current := &e.fanOut, e.fanOut.current
-	if current == nil || len(current.reserves) == 0 ||
-		!e.hasReached(current.phaseStart+max(e.scaleTimeout(minHedgeDelay), 2**state.getPhaseLatency())) {
+	if current == nil || len(current.reserves) == 0 {
 		return
 	}
-	e.sendProposalTo(current.proposal, current.reserves)
-	if current.prepared != nil {
-		e.sendMessage(current.prepared, current.reserves...)
+	delay := max(e.scaleTimeout(minHedgeDelay), 2**state.getPhaseLatency())
+	if current.hasSubstitutes {
+		delay += delay / 2
 	}
-	current.voters, current.reserves = append(current.voters, current.reserves...), nil
-	state.backoff = min(max(2*state.backoff, minHedgeBackoff), maxHedgeBackoff)
-	state.resumeBatch = current.proposal.message.Header.Batch + uint64(state.backoff)
+	if !e.hasReached(current.phaseStart + delay) {
+		return
+	}
+	asked := e.chooseSubstitutes(current)
+	if current.hasSubstitutes = asked != nil; current.hasSubstitutes {
+		e.hasReached(current.phaseStart + delay + delay/2)
+	} else {
+		asked = slices.Clone(current.reserves)
+		state.backoff = min(max(2*state.backoff, minHedgeBackoff), maxHedgeBackoff)
+		state.resumeBatch = current.proposal.message.Header.Batch + uint64(state.backoff)
+	}
+	e.sendProposalTo(current.proposal, asked)
+	if current.prepared != nil {
+		e.sendMessage(current.prepared, asked...)
+	}
+	current.voters = append(current.voters, asked...)
+	current.reserves = slices.DeleteFunc(slices.Clone(current.reserves), func(id protocol.MemberID) bool { return slices.Contains(asked, id) })
+}
+
+// chooseSubstitutes returns a few reserves for a few missing votes, or nil if all reserves are to be asked.
+func (e *Engine) chooseSubstitutes(current *fanOut) (substitutes []protocol.MemberID) {
+	statement := current.proposal.message.Statement
+	if statement.Type = protocol.TypePrepare; current.prepared != nil {
+		statement.Type = protocol.TypeCommit
+	}
+	votes := e.collectors[statement]
+	if current.hasSubstitutes || votes == nil {
+		return nil
+	}
+	count := substitutesPerVote * (e.verifier.QuorumSize - len(votes.shares) + 1)
+	for _, id := range current.reserves {
+		if entry := e.peers.getPeer(id); e.isUsableVoter(entry) && e.isAnchorRecent(entry.anchor) {
+			substitutes = append(substitutes, id)
+		}
+	}
+	if 2*count > len(substitutes) {
+		return nil
+	}
+	return substitutes[:count]
+}
+
+func (e *Engine) isUsableVoter(entry *peer) bool {
+	_, isAccused := e.findConviction(entry.id)
+	return e.isUp(entry) && !e.isOffender(entry) && !isAccused
 }
 
 // IsCollecting reports whether this member coordinates, or holds more skip votes

@@ -179,3 +179,22 @@ func TestRequestsOfOneMemberLeaveTheOthersTheirShare(t *testing.T) {
 	sendRequests(flooder, 1000)
 	require.InDelta(t, expectedShare, replyCounts[flooder], 1)
 }
+
+func TestOneLateVoteIsHedgedWithFewReserves(t *testing.T) {
+	t.Parallel()
+	s := startHealthyCluster(t, 1, 31)
+	s.runFor(20*s.getPeriod() + s.getPeriod()/2)
+	var lateVoter *protocol.MemberID
+	s.addFilter(filter{isDropped: func(from, _ protocol.MemberID, message *wire.Message) bool {
+		if getMessageKind(message) != "prepare vote" || lateVoter != nil {
+			return false
+		}
+		lateVoter = &from
+		return true
+	}})
+	const slotCount, substituteCount = 10, 4
+	certificateCount := countMessages(s, "prepare certificate")
+	requireBatchInEverySlot(t, s, slotCount)
+	require.NotNil(t, lateVoter)
+	require.Equal(t, slotCount*(s.verifier.QuorumSize-1)+substituteCount, *certificateCount)
+}
