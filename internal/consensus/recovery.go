@@ -156,11 +156,12 @@ func (e *Engine) handleRecoveryReply(sender *peer, progress wire.Progress, reply
 	}
 }
 
-// hasFinalReply reports whether the reply of entry counts toward the horizon. A round
+// hasFinalReply reports whether entry need not be asked again. A round
 // that this member has not reached may be lost, with its certificate, in a power loss.
+// Until a quorum has replied at all, any reply will do.
 func (e *Engine) hasFinalReply(entry *peer) bool {
-	held := e.recovery.replies[entry.id]
-	return held.isPastHorizon && held.round <= e.round.number
+	held, hasReplied := e.recovery.replies[entry.id]
+	return (held.isPastHorizon || hasReplied && !e.recovery.hasQuorum) && held.round <= e.round.number
 }
 
 // isUnlogged reports whether, during a recovery, statement names this member as
