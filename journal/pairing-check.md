@@ -89,8 +89,8 @@ The present mix already has the faster library at each step. The only avoidable 
 
 ## Work before the certificate arrives
 
-A voter is idle from its prepare vote until the prepare certificate. It already knows both messages, and the signers usually repeat. So after the send it
-computes the Miller loop of each message's hash with the cached key, and its commit share. Each message is hashed once, for both uses.
+A voter is idle from the write of its prepare vote until the prepare certificate. It already knows both messages, and the signers usually repeat. So while that vote's record
+is being synced, it computes the Miller loop of each message's hash with the cached key, and its commit share. Each message is hashed once, for both uses.
 
 | work of one voter | before | after |
 | --- | --- | --- |
@@ -105,6 +105,8 @@ computes the Miller loop of each message's hash with the cached key, and its com
 A check gains 132 / 213 µs, and the step from the prepare certificate to the commit vote 255 / 390. The sum grows by 5%, because two separate loops do not share
 their squarings. While signers change from one certificate to the next the loops would be wasted, so they are skipped. Members that were not asked to vote
 learn the header only with the commit certificate, and gain nothing. `BenchmarkPrecomputeVotes` times the present code.
+
+The first version did this work after the send, where it delayed the last voters and gained little; [round-latency.md](round-latency.md) has both at 300 processes.
 
 No check is weaker. A stored loop belongs to one aggregate key and is used only for an equal message; the signature's decoding, subgroup check and loop are unchanged.
 The commit share stays in the signer, and `Sign` returns it after the same rules and the same sync, for an equal statement and key. Signing now calls blst's

@@ -42,7 +42,7 @@ wakes it: a `futex` wake in the caller's path, then a `nanosleep` and a `futex` 
 
 | Option | Result |
 | --- | --- |
-| Wait for AIO through an eventfd in the poller, commit `1c98dba` | Sleeps were 24.6, 22.8, 20.3, 23.9, 24.9, 27.6 without and 22.4, 21.7, 20.4, 21.8, 27.1, 24.0 with it, for about 10 more system calls. It avoids a hand-off between threads, which happens only if a request takes over 4 ms, so it may yet gain on a disk that 300 processes share. |
+| Wait for AIO through an eventfd in the poller, commit `1c98dba` | Sleeps were 24.6, 22.8, 20.3, 23.9, 24.9, 27.6 without and 22.4, 21.7, 20.4, 21.8, 27.1, 24.0 with it, for about 10 more system calls. It avoids a hand-off between threads, which happens only if a request takes over 4 ms, and at 300 processes it gained nothing either ([round-latency.md](round-latency.md)). |
 | Wait for the second log copy first | 31.9 and 34.4 context switches against 35.2 and 33.2. |
 | Huge pages for the heap, and for the program text | 5.9 and 6.1 ms of CPU against 6.1, and 4 MB more memory. One run. |
 | Profile-guided optimization, from 30 s of 31 nodes | 7.0, 6.1 and 7.0 ms against 6.5, 5.0 and 6.7. It would also rebuild the standard library for each new profile. |
