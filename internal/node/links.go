@@ -107,7 +107,7 @@ const linkPauseDivisor = 8
 // pauseLink delays the next read from a faulty peer whose frame was of no use to the round. A
 // flood that stays within the transport's budgets then costs a round one or two reads of each link.
 func (n *node) pauseLink() {
-	if n.status.Load().IsRoundActive {
+	if status := n.status.Load(); status.IsRoundActive || status.State == consensus.StateStalled {
 		time.Sleep(min(n.getPeriod(), time.Second) / linkPauseDivisor)
 	}
 }

@@ -80,6 +80,7 @@ func TestOnlyUselessFramesOfFaultyPeersPauseTheirLink(t *testing.T) {
 	}{
 		"malformed":                     {status: active, from: honest, frame: []byte{0xff}, isPaused: true},
 		"malformed between rounds":      {from: honest, frame: []byte{0xff}},
+		"malformed in a stall":          {status: consensus.Status{State: consensus.StateStalled}, from: honest, frame: []byte{0xff}, isPaused: true},
 		"honest evidence":               {status: active, from: honest, lane: transport.LaneEvidence},
 		"accused evidence":              {status: active, from: accused, lane: transport.LaneEvidence, isPaused: true},
 		"honest vote":                   {status: active, from: honest, frame: encodeVote(protocol.TypePrepare), isQueued: true},

@@ -218,6 +218,9 @@ func (l *link) receiveFrame(decoder *frameDecoder) error {
 	case l.isUnconfirmed.Swap(false):
 		l.mesh.reportLinkState(l.peer)
 	}
+	if lane == LaneVoting {
+		l.chargeBudget(l.peer.budgets.receivedVotingFrames, 1)
+	}
 	l.chargeBudget(l.peer.budgets.receivedFrames, 1)
 	return nil
 }

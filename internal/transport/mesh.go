@@ -132,7 +132,7 @@ func (m *Mesh) SetPeers(peers []Peer) {
 		}
 		entries[entry.ID] = append(entries[entry.ID], entry)
 		if states[entry.ID] == nil {
-			states[entry.ID] = &peerState{id: entry.ID, budgets: newBudgets(m.config.Period)}
+			states[entry.ID] = &peerState{id: entry.ID, budgets: newBudgets(m.config.Period, len(peers))}
 		}
 	}
 	m.peers.Store(&states)

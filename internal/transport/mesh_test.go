@@ -279,3 +279,12 @@ func TestRejectInvalidConfig(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestPeersDivideTheVotingBudget(t *testing.T) {
+	now := time.Now()
+	for peerCount, expectedBurst := range map[int]int{4: 2048, 300: 32, 1000: 32} {
+		budget := newBudgets(testPeriod, peerCount).receivedVotingFrames
+		require.True(t, budget.AllowN(now, expectedBurst), "peerCount=%d", peerCount)
+		require.False(t, budget.AllowN(now, 1), "peerCount=%d", peerCount)
+	}
+}
