@@ -11,7 +11,8 @@ import (
 )
 
 // A frame is a sequence of chunks of one lane, and chunks of different lanes interleave. A chunk is a big-endian
-// 16-bit header (2 bits lane, 1 bit final flag, 13 bits length) and its data. Every chunk but the final one is full.
+// 16-bit header (2 bits lane, 1 bit final flag, 13 bits length) and its data. Every chunk but the final one is full,
+// and only an empty frame has an empty chunk.
 const (
 	chunkHeaderSize = 2
 	// maxChunkSize includes the header. A chunk is one TLS record, so this also bounds the TLS input buffer.
@@ -93,6 +94,9 @@ func (d *frameDecoder) readChunk() (lane Lane, data []byte, isFinal bool, err er
 	}
 	frameSize := length
 	if partial := d.partials[lane]; partial != nil {
+		if length == 0 {
+			return 0, nil, false, fmt.Errorf("%w: length=0 after a full chunk, expected at least 1", errInvalidChunk)
+		}
 		frameSize += partial.size
 	}
 	if frameSize > maxFrameSizes[lane] {

@@ -37,6 +37,7 @@ func TestRejectInvalidChunkFromHeaderAlone(t *testing.T) {
 	for name, input := range map[string][]byte{
 		"long chunk":            {0x3f, 0xff},
 		"short non-final chunk": {0x00, 0x01},
+		"empty second chunk":    slices.Concat(oversized[:maxChunkSize], encodeFrame(LaneEvidence, nil)),
 		"long control frame":    {0xe0, 0x02},
 		"oversized frame":       oversized[:len(oversized)/maxChunkSize*maxChunkSize+chunkHeaderSize],
 	} {
