@@ -6,7 +6,7 @@ receives, a round costs 179,400 messages and as many signature checks, twice a s
 ## Options
 
 The CPU figures are computed from single-thread minima (method in [pairing-check.md](pairing-check.md)): an
-Ed25519 check takes 28.9 µs, a batch of 200 takes 2.89 ms, and a BLS aggregate check 864 µs. Only the last row was built.
+Ed25519 check takes 28.9 µs, a batch of 200 takes 2.89 ms, and a BLS aggregate check 864 µs. The last row is the product; [alternatives.md](alternatives.md) measures all-to-all with BLS on real processes.
 
 | design | vote and certificate messages per round | checking per member and round | 300 members on 32 cores | signatures in a certificate |
 | --- | --- | --- | --- | --- |

@@ -137,7 +137,7 @@ A wrong guess about the tests: the first lab runs could end with no conflict at 
 
 ## Flooding on real processes
 
-The branch `flooding` replaces the machine by `Flooder` in real nodes. It keeps the service's window and pacing, has no budget of checks, encodes a frame once for all peers, and checks proofs before statements.
+Commit `48a60c8` replaces the machine by `Flooder` in real nodes. It keeps the service's window and pacing, has no budget of checks, encodes a frame once for all peers, and checks proofs before statements.
 `LAKETON_FLOODING` selects the variant. `laketon-lab run scenarios/evidence-storm.json --members 13 --duration 30s`, one run each; totals of the 9 honest nodes' `/metrics` after 28 s:
 
 | Design | Checks | Frames | kB | CPU, whole process |
@@ -148,6 +148,16 @@ The branch `flooding` replaces the machine by `Flooder` in real nodes. It keeps 
 | `until_convicted`: also none of an accused member | 200 | 971 | 554 | 5 s |
 
 Every design proved all 4 liars at all nodes. The runs shared a busy machine at idle priority, so their waits mean nothing. At this size flooding until convicted is as cheap as claims: in this storm each node receives both halves itself.
+
+At 300 processes on one host, with the unscaled scenario; one run each, totals of the 201 honest nodes about 50 s into it:
+
+| Design | Checks | Frames | MB | CPU, whole process | Last proof after the heal | Served from 10 s after the heal |
+| --- | --- | --- | --- | --- | --- | --- |
+| claims, `20ce9f6` | 264 | 211,000 | 98 | 489 s | held before the heal | 100% |
+| `until_convicted` | 224,000 | 18.5 million | 11,407 | 1,387 s | 15.7 s | 100% |
+| `all` | 169,000 | 14.1 million | 9,355 | 1,346 s | never at some nodes | 42% |
+
+Both kinds of flooding saturate the host and break the 10 s promise. `all` has fewer checks only because it falls behind.
 
 ## What a flood costs an honest node
 

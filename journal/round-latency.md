@@ -51,31 +51,54 @@ For scale, row 0 with its files on tmpfs gave 80 and 102 ms, and row 5 on tmpfs 
 | For scale: direct writes and one flush through another file, which no file system promises | 13.3 ms | |
 | For scale: direct writes alone, not durable | 6.6 ms | |
 
-## Roofline
+## A trace of the round
 
-| Part of a round | Floor | Measured, row 10 |
-| --- | --- | --- |
-| 300 wake-ups and anchors, 200 anchor checks, the proposal's sync | about 3 ms | 8 to 13 ms |
-| Prepare: 400 synced writes on the one disk | 14 ms | 18 to 22 ms |
-| Commit: 200 pairing checks, overlapped with 400 synced writes | 15 ms | 24 to 27 ms |
-| 300 pairing checks and events | 10 ms | about 10 ms to the median member, 20 to the last |
-| The client's own check | 1 ms | 1 ms |
-| Total | 43 ms | p50 68 ms |
+Single runs could not resolve less than 8 ms, and the first roofline (43 ms, two thirds of it the disk) was put together from micro-benchmarks. A throwaway build then logged
+every send and signing request at all 300 nodes. It resolves about 2 ms, and showed that roofline to be wrong: the disk bounds only the prepare phase, and the rest is CPU.
+The table has the median slot, in ms from its start, on a machine that ran nothing else.
 
-A check that takes 0.64 ms alone takes about 1.05 ms when all 32 vCPUs run one, with cold caches; the floor uses the latter. Two thirds of the floor is
-the queue of a single disk that stands in for 600. The pairing checks could be removed only by trusting the coordinator, and a sync only by sending a vote
-before it is saved.
+| Event | Before the changes below | After | Floor of the step |
+| --- | --- | --- | --- |
+| the coordinator has checked the anchors and asks to sign | 7 | 4 to 7 | 3: 300 wake-ups, and 200 checks on 8 threads |
+| the last prepare vote is sent | 23 | 23 to 25 | 11: one sync, then 400 synced writes on one disk |
+| the last commit vote is sent | 47 | 40 to 43 | 12: the next 400 writes, which overlap 200 checks |
+| the median member has the certificate | 59 | 49 to 53 | 7: the coordinator's check, and half of 300 checks |
+| the last member has it | 73 | 60 to 65 | 6: the other half |
+| the median client has verified it | 65 to 67 | 56 to 59 | 1 |
+
+The floors add up to 40 ms for the last client of an ordinary slot. They assume 0.55 ms a check on 16 cores: a check slows from 0.6 to over 1 ms when all 32 vCPUs run one,
+so they are probably 16 cores with two threads each. The 20 to 25 ms above the floor are mostly the other work around each check, about 1 ms a node with cold caches (a wake-up, TLS, two
+goroutine switches, the event stream), and the ramp at each end of a phase, where cores are idle. The p99 lies another 10 to 25 ms higher, because among 50 slots it is set by the worst one,
+and it follows the time that the virtual machine waited for its host. The recorder shares the cores, and adds about 7 ms.
+
+| # | Change | Last member, ms, two runs each | Verdict |
+| --- | --- | --- | --- |
+| 11 | A hedge delay for each phase, `70321c7` | unchanged; hedged slots fell from 2 of 46, 3 of 26 and 1 of 26 to 0 of 26 | kept |
+| 12 | Precompute after the prepare vote's send | 71, 69 against 71, 71 | no gain: the prepare phase grew by 5 ms |
+| 13 | Precompute during that vote's sync instead, `3d7886c` | 66, 63 against 71, 71 | kept |
+| 14 | No timer slack on the coordinator, `a281f5e` | 67, 63 against 71, 69 | needs a privilege |
+| 15 | Timer slack only on the monitor thread, `aea2cc6` | 60, 65 against 63, 64 | kept for 14's gain, but on top of 13 it is within the noise |
+| 16 | Time slices of 20 ms | 71, 69 against 70, 64; later 60, 65 against 63, 67 | no gain at 300; kept for [1,000](scale.md) |
+| 17 | Pin each node to 1, 2, 4 or 8 cores | 93 and 75; 77; 76; 74 against 78 | dropped |
+| 18 | Wait for the disk in the poller, `1c98dba` | 73, 73 against 71, 69 | dropped |
+| 19 | `GOGC=400` | 79 against 73 and 71, and 7 MB more | dropped |
+
+Change 11 was a fault. Both phases shared one latency estimate, which decayed to that of the shorter phase, so healthy commit phases were hedged. Wrong guess for 17: that the scheduler left cores idle.
+The phases took as long with a perfect balance. [wake-ups.md](wake-ups.md) and [pairing-check.md](pairing-check.md) have the changes that were measured in counts and microseconds.
+
+One option was rejected without building it. A record written before the slot could reserve the prepare vote, and a member that restarts would then only skip that round. That saves 11 ms and cannot
+make a member contradict itself, but the vote itself would leave before it is saved, which is a promise. The same trick for the commit vote would block a round for good after a power loss.
 
 ## Against the baseline
 
-`laketon-lab bench --members 300 --duration 25s`, alternately, on a fresh 32-vCPU machine that ran nothing else.
+`laketon-lab bench --members 300 --duration 25s`, alternately, on a fresh 32-vCPU machine that ran nothing else. The two comparisons used different machines.
 
 | Commit | p50, ms | p99, ms | CPU, ms | RSS, MB |
 | --- | --- | --- | --- | --- |
 | `baseline` | 63.3, 64.6, 67.8 | 90.7, 83.2, 95.5 | 5.26, 5.21, 5.53 | 24 |
 | `71ee4d7`: row 10, and evidence, stamps, member changes, metrics and the clock monitor | 69.9, 65.4, 64.4 | 103.6, 109.9, 90.2 | 5.90, 5.62, 5.46 | 29 |
+| `baseline` | 70.7, 64.6, 67.2 | 89.5, 78.8, 88.0 | 5.51, 5.18, 5.27 | 24 |
+| `22d30b0`: rows 11 to 16 | 60.7, 66.2, 59.2 | 84.9, 88.4, 76.0 | 5.21, 5.41, 5.20 | 29 |
 
-The median is unchanged and the p99 is worse. Either row 10 gains nothing on that machine's disk, or the new services take its gain back; they were not timed apart.
-With 50 slots a run, the p99 is close to the worst slot.
-
-Not yet built: lazy links or datagrams, several collectors, and all-to-all checking on a cluster.
+The services had cost about 10 ms of p99, and that is won back. Against the baseline the median is about 6 ms lower, and the gain in p99 is within the baseline's range.
+[alternatives.md](alternatives.md) has other transports and collectors, and CometBFT.
