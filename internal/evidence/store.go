@@ -220,11 +220,13 @@ func (m *Machine) RestoreRecord(stored *Record) {
 	if err != nil {
 		return
 	}
+	// A retired set's record is kept even if the head is unknown. Its expiry is checked when a proof is formed.
 	var restored *record
 	switch index := int(stored.SignerIndex); {
 	case stored.Aggregate != nil && stored.Aggregate.Signers.GetSize() == verifier.GetMemberCount():
 		restored = m.addAggregate(verifier, stored.Aggregate)
-	case stored.Aggregate == nil && index < verifier.GetMemberCount() && m.canAccuse(verifier, verifier.MemberSet.Members[index].ID) &&
+	case stored.Aggregate == nil && index < verifier.GetMemberCount() && m.proofs[verifier.MemberSet.Members[index].ID] == nil &&
+		!m.isReinstated(verifier, verifier.MemberSet.Members[index].ID) &&
 		m.hasRoom(getSubject(verifier, &stored.Statement), &stored.Statement, index, &stored.Signature):
 		restored = m.addRecord(verifier, &stored.Statement, &record{signerIndex: index, signature: stored.Signature, class: stored.Class})
 	default:

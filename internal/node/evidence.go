@@ -153,7 +153,22 @@ func (service *evidenceService) followActions(now consensus.Instant, actions *co
 	}
 }
 
+// supplyFirstHead waits for the head if a member set has retired. Without one, the
+// machine cannot date that set's statements, and accuses nobody on them.
+func (service *evidenceService) supplyFirstHead(ctx context.Context) {
+	for service.getVerifier().MemberSet.Number > 0 {
+		if head := service.membership.head.Load(); head != nil {
+			service.machine.HandleCommit(&head.Header)
+			return
+		}
+		if !sleepContext(ctx, service.getPollInterval()) {
+			return
+		}
+	}
+}
+
 func (service *evidenceService) runMachine(ctx context.Context) {
+	service.supplyFirstHead(ctx)
 	err := service.writer.statements.Load(func(record *evidence.Record) {
 		service.machine.RestoreRecord(record)
 		service.pace.yieldToVoting(ctx)

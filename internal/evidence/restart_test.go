@@ -1,0 +1,39 @@
+package evidence_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"laketon.example/laketon/internal/testnet"
+	"laketon.example/laketon/protocol"
+)
+
+func TestStatementsOfRetiredSetSurviveRestart(t *testing.T) {
+	for _, hasHandover := range []bool{false, true} {
+		for _, hasRestart := range []bool{false, true} {
+			t.Run(fmt.Sprintf("handover=%t,restart=%t", hasHandover, hasRestart), func(t *testing.T) {
+				c, network := newCurveCluster(t, 10, 3)
+				west, east := c.splitHalves()
+				c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round, 1), west[0])
+				c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round, 2), east[0])
+				c.runFor(3 * time.Second)
+				var head *protocol.Header
+				if hasHandover {
+					_, next := network.HandOver(testnet.Edit{Reinstated: []protocol.MemberID{2}}, nil)
+					head = &next.BuildChain(1, nil)[0].Header
+				}
+				for _, node := range c.nodes {
+					if hasRestart {
+						c.restartNode(node)
+					}
+					if head != nil {
+						node.HandleCommit(head)
+					}
+				}
+				c.runFor(time.Second)
+				c.healAndRequireProofs([]int{0})
+			})
+		}
+	}
+}
