@@ -30,7 +30,7 @@ The changes were not timed one by one, for lack of machine time:
 
 After them, the coordinator and crash-loop scenarios missed no slot on several machines.
 
-## What still misses 99.9%
+## Floods at default parameters
 
 At default parameters on ten machines, with the coordinator restarted every 20 s to bring liars into the role:
 
@@ -43,7 +43,28 @@ So the misses come from volume, not from the protocol's reaction to lies. The tr
 which is one TCP retransmission timeout. And gaps of 3 to 5 s, in which no honest member proposes, often follow a coordinator's restart. The likely cause, not confirmed: the liars are silent, one honest member is
 recovering, and half of the flood converges on another, which has one thread and a budget of 128 frames a slot from each of 99 peers. That leaves 199 members.
 
-Not tried: a far smaller budget for the voting lane than for bulk data, serving requests after votes within a batch of events, and a rate limit on carry requests.
+Counting frames by kind, on one host, showed where the volume came from. A frame costs about 100 µs there, both ends together.
+
+| Amplifier | Frames | Change | Frames after |
+| --- | --- | --- | --- |
+| After a failed round every member had subscribed at six relays, which pushed the retry's certificates | 18,000 to 25,000 a second in a run of failures | pushes only for the round that was asked about, `fa942ef` | 2,500 to 3,100 |
+| False carry requests, one reply each | 19,000 a batch | none for proven cheaters, `4fc0ed3` | 6,700 |
+| Claims about votes for distant rounds | 50 a node and slot, simulated | fuller frames | 24 |
+| Background work ran by the clock, in the middle of a slot, which is when retries happen | | it waits for the engine's round, `4fc0ed3` | |
+| One request made a node read 256 certificates | | paced, and shared among the peers | |
+| A flood's target read every frame at once | 5,000 to 12,500 a slot | a faulty peer's link pauses during a round, `eb933f2`; a shared voting budget, `22d30b0` | |
+
+The effect of each on the served share could not be separated. Eighty-second runs of unchanged code gave 68 to 98%, following the 0 to 34% of the CPU that the host's other tenants took.
+Together, before `22d30b0`, the whole scenario gave 99.75% on one host: 3,000 batches in 3,000 slots, with 27 rounds under lying coordinators. `evidence-flood` on that host went from a p99 of 206 ms to 110.
+
+The 1,489 late pairs are in about eight slots, most just after one of the 75 restarts. The restarted member is then absent, so while the liars are silent all 200 others are needed, and each convicted or silent successor costs a
+skip round of 60 to 130 ms. Two or three of those use up the slot. Not built: returning the role to a coordinator that has served well, which needs state in the header.
+
+### Clock spread across regions
+
+A first run with liars across regions stalled for 70 s. A quarter of its machines' clocks were 100 ms slow, so the spread, the round trip and processing exceeded the time bound, and with silent liars no member can be spared.
+The simulator reproduces a milder form: 62 of 600 slots are late with a spread of 160 ms. Wrong guess: that liars pulled the median to the slow clocks. Dropping the earliest anchors left 59, and waiting for more anchors made it 101. Neither was kept.
+With synchronized clocks the longest gap was 6 s, and 87.7% were served. Nearly all misses came in the last 200 s, and one machine had lost a fifth of its CPU over the run; that is the likely cause, not a proven one.
 
 ## Catching up after five minutes
 
@@ -57,4 +78,6 @@ A client's stream has no gaps, so it is current only once its node has fetched a
 
 The times on machines include 0.5 to 1 s by which the heal came late. The sleep had been meant to last 1 ms, and timer slack made it 5. Wrong guess: that handshakes were what remained. Spreading them saved
 the missed slots, but on the machines hardly any time. The time follows the number of cut-off nodes for each core, so it is the back-fill: about 0.3 s of CPU for each node, and 75 nodes on 8 vCPUs. A node with a machine of its own was not measured.
+[Grouped batch checks](audit-batch-verification.md), one round trip for 1,024 batches, and a lab client that checks a backlog as one batch then gave 1.7 s on the host and 7.0 s on four machines, where the heal came 1.3 s late.
+Part of the earlier times had been that client's 600 single checks. On four machines the 75 nodes also share 17,000 handshakes and 90,000 events.
 Fetching the oldest missing batches first would not help the client, which waits for all of them.
