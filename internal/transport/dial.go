@@ -49,6 +49,9 @@ func (m *Mesh) restartDialerLocked(peer *peerState, delay time.Duration) {
 		peer.stopDialer()
 		peer.stopDialer = nil
 	}
+	if m.config.IsLazy && !peer.isNeeded {
+		return
+	}
 	entries := peer.entries.load()
 	links := peer.links.load()
 	if len(entries) == 0 || slices.ContainsFunc(links, func(l *link) bool { return l.local == m.identity.Load() }) || m.lifetime.Err() != nil {
@@ -84,6 +87,7 @@ func (m *Mesh) runDialer(ctx context.Context, peer *peerState, entries []Peer, d
 		}
 		isRefused := m.dialPeer(ctx, peer, entries[attempt%len(entries)], timeout)
 		releasePermit()
+		m.handleDialEnd(ctx, peer)
 		// Unreachable peers need no permit: they would occupy all of them for the duration of a partition.
 		needsPermit = isRefused
 		if isRefused {

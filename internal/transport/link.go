@@ -63,14 +63,21 @@ type link struct {
 func (l *link) sendFrame(lane Lane, frame queuedFrame) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	queue := &l.queues[lane]
-	size := queue.size + len(frame.chunks) + queueEntryOverhead
-	if l.isStopped || size > maxQueueSizes[lane] {
+	if l.isStopped || !l.queues[lane].appendFrame(lane, frame) {
 		l.mesh.dropped.countQueuedFrame(frame)
 		return
 	}
-	queue.frames, queue.size = append(queue.frames, frame), size
 	l.resumeWritingLocked()
+}
+
+// appendFrame returns false if frame would exceed the queue limit of lane.
+func (q *sendQueue) appendFrame(lane Lane, frame queuedFrame) bool {
+	size := q.size + len(frame.chunks) + queueEntryOverhead
+	if size > maxQueueSizes[lane] {
+		return false
+	}
+	q.frames, q.size = append(q.frames, frame), size
+	return true
 }
 
 func (l *link) resumeWritingLocked() {

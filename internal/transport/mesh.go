@@ -38,7 +38,7 @@ type Mesh struct {
 	warnings    rate.Sometimes
 	queries     *fairshare.RateLimiter
 
-	// mutex guards changes to peers, to their links and to lastSequence. Send does not take it.
+	// mutex guards changes to peers, to their links and to lastSequence. Send takes it only for a presumed peer.
 	mutex        sync.Mutex
 	peers        atomic.Pointer[map[PeerID]*peerState]
 	lastSequence uint64
@@ -106,13 +106,19 @@ func (m *Mesh) Send(to []PeerID, lane Lane, payload []byte) {
 	frame := queuedFrame{payloadSize: len(payload)}
 	for _, id := range to {
 		var links []*link
-		if peer := peers[id]; peer != nil && isValid {
-			links = peer.links.load()
+		peer, isPresumedUp := peers[id], false
+		if peer != nil && isValid {
+			isPresumedUp, links = peer.isPresumedUp.Load(), peer.links.load()
 		}
-		if len(links) == 0 {
+		if len(links) == 0 && !isPresumedUp {
 			m.dropped.countFrame(len(payload))
 		} else if frame.chunks == nil {
 			frame.chunks = encodeFrame(lane, payload)
+		}
+		if isPresumedUp {
+			// The mutex orders frame after the pending frames.
+			m.sendOrQueueFrame(peer, lane, frame)
+			continue
 		}
 		for _, l := range links {
 			l.sendFrame(lane, frame)
@@ -141,6 +147,7 @@ func (m *Mesh) SetPeers(peers []Peer) {
 		if slices.Equal(peer.entries.load(), entries[id]) {
 			continue
 		}
+		m.updatePresumptionLocked(peer, entries[id])
 		peer.entries.store(entries[id])
 		for _, l := range peer.getAllLinksLocked() {
 			if !peer.hasKey(l.identityKey) {

@@ -42,6 +42,7 @@ type peerState struct {
 	id                PeerID
 	budgets           budgets
 	inboundHandshakes connectionSet
+	lazyState
 
 	// Mesh.mutex guards changes to the fields of this group.
 	entries           atomicSlice[Peer]
@@ -69,7 +70,11 @@ func (p *peerState) getAllLinksLocked() []*link { return slices.Concat(p.links.l
 // getLinkState does not count a second process until the first has responded to a probe, because the link of a
 // process that lost power looks alive until something is sent on it.
 func (p *peerState) getLinkState() linkState {
-	links := p.links.load()
+	// addLink stores a link before it ends the presumption, so this order of loads never finds neither.
+	isPresumedUp, links := p.isPresumedUp.Load(), p.links.load()
+	if len(links) == 0 && isPresumedUp {
+		return presumedState
+	}
 	if len(links) == 0 {
 		return linkState{}
 	}
@@ -125,6 +130,8 @@ func (m *Mesh) addLink(added *link) error {
 		m.retireLinkLocked(added)
 	}
 	peer.links.store(links)
+	peer.isNeeded = true
+	m.endPresumptionLocked(peer, added)
 	m.restartDialerLocked(peer, 0)
 	m.handshakesCompleted.Add(1)
 	// The reader is a new goroutine because the handshake has grown the stack of this one.
@@ -173,7 +180,11 @@ func (m *Mesh) removeLink(removed *link, cause error) {
 func (m *Mesh) reportLinkState(peer *peerState) {
 	peer.reportMutex.Lock()
 	defer peer.reportMutex.Unlock()
-	if state := peer.getLinkState(); state != peer.reportedState && m.lifetime.Err() == nil {
+	state := peer.getLinkState()
+	if peer.reportedState == presumedState && state.processCount == 1 {
+		peer.reportedState = state // The first link replaces no process.
+	}
+	if state != peer.reportedState && m.lifetime.Err() == nil {
 		peer.reportedState = state
 		m.config.Handler.HandleLinkState(peer.id, state.processCount)
 	}

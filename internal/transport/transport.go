@@ -107,6 +107,8 @@ type Config struct {
 	// AnswerQuery, if set, returns the response to a [SendQuery] of an unauthenticated caller. It is called concurrently,
 	// at a bounded rate.
 	AnswerQuery func(request []byte) []byte
+	// IsLazy dials a peer only for its first frame, and reports it as up until that attempt fails.
+	IsLazy bool
 	// Logger may be nil.
 	Logger *slog.Logger
 	// Period is the slot length. The receive budgets are per Period.
