@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/transport"
@@ -13,6 +14,9 @@ import (
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
 )
+
+// linkIdleTimeout outlasts the gaps between the frames of a round.
+const linkIdleTimeout = 10 * time.Second
 
 // linkTable holds the members that are linked, for services outside the voting loop.
 type linkTable struct {
@@ -61,6 +65,7 @@ func (n *node) openNetwork() error {
 		AnswerQuery: n.membership.answerQuery,
 		Handler:     n,
 		IsLazy:      true,
+		IdleTimeout: linkIdleTimeout,
 		Logger:      n.logger,
 		Period:      n.getPeriod(),
 	})

@@ -2,11 +2,14 @@ package transport
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
+	"time"
 )
 
 // With Config.IsLazy a peer is dialed for its first frame. Until that attempt fails the peer is presumed up, so that
 // the Handler's owner sends to it. From then on it is treated as in a full mesh: down while it has no link, and redialed.
+// With Config.IdleTimeout an unused link is closed, and the presumption starts again.
 
 var presumedState = linkState{processCount: 1}
 
@@ -76,4 +79,44 @@ func (m *Mesh) updatePresumptionLocked(peer *peerState, entries []Peer) {
 	}
 	// The Handler may call Send, which takes the mutex.
 	m.goroutines.Go(func() { m.reportLinkState(peer) })
+}
+
+func (l *link) markUsed() {
+	if l.mesh.config.IdleTimeout > 0 {
+		l.usedAt.Store(int64(time.Since(l.startTime)))
+	}
+}
+
+func (l *link) getIdleDuration() time.Duration {
+	return time.Since(l.startTime) - time.Duration(l.usedAt.Load())
+}
+
+// closeWhenIdle closes the link after between one and two IdleTimeouts without a frame. The spread keeps the links
+// of one broadcast from closing together.
+func (l *link) closeWhenIdle() {
+	timeout := l.mesh.config.IdleTimeout
+	if timeout == 0 {
+		return
+	}
+	time.AfterFunc(timeout-l.getIdleDuration()+rand.N(timeout), func() {
+		select {
+		case <-l.closed:
+		default:
+			if l.getIdleDuration() >= timeout {
+				l.closeConnection()
+			} else {
+				l.closeWhenIdle()
+			}
+		}
+	})
+}
+
+// handleIdleCloseLocked presumes the peer up again if removed, its last link, may have been closed as idle. A peer
+// that has exited meanwhile is found by the next dial.
+func (m *Mesh) handleIdleCloseLocked(removed *link) {
+	peer, timeout := removed.peer, m.config.IdleTimeout
+	if timeout > 0 && removed.getIdleDuration() >= timeout/2 && len(peer.links.load()) == 1 && len(peer.entries.load()) > 0 {
+		peer.isNeeded = false
+		peer.isPresumedUp.Store(true)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -52,4 +53,20 @@ func TestReportPresumedPeerDownAfterFailedDial(t *testing.T) {
 	require.NoError(t, restarted.Close())
 	sender.waitForProcessCount(t, 1, 0)
 	require.Equal(t, []int{1, 0, 1, 0}, sender.getStates(1))
+}
+
+func TestCloseIdleLinkWithoutDownReport(t *testing.T) {
+	configs := createLazyConfigs(t, 2)
+	configs[0].IdleTimeout, configs[1].IdleTimeout = 2*time.Second, 2*time.Second
+	sender, receiver := startNode(t, configs[0]), startNode(t, configs[1])
+	for index := range 2 {
+		sender.Send([]PeerID{1}, LaneVoting, []byte("vote"))
+		receiver.waitForFrames(t, index+1)
+		waitUntil(t, func() bool {
+			return sender.GetStatistics().LinkedPeerCount+receiver.GetStatistics().LinkedPeerCount == 0
+		})
+	}
+	require.EqualValues(t, 2, sender.GetStatistics().DialsStarted)
+	require.Equal(t, []int{1}, sender.getStates(1))
+	require.Equal(t, []int{1}, receiver.getStates(0))
 }

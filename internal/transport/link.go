@@ -46,6 +46,8 @@ type link struct {
 	local *identity
 	hello
 	startTime time.Time
+	// usedAt is the time of the latest frame, in nanoseconds since startTime.
+	usedAt atomic.Int64
 	// isUnconfirmed is true from the arrival of another process under the same key until a probe response.
 	isUnconfirmed atomic.Bool
 	closeOnce     sync.Once
@@ -61,6 +63,7 @@ type link struct {
 
 // sendFrame queues frame, and writes it on the calling goroutine if the link is idle.
 func (l *link) sendFrame(lane Lane, frame queuedFrame) {
+	l.markUsed()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isStopped || !l.queues[lane].appendFrame(lane, frame) {
@@ -197,6 +200,7 @@ func (l *link) closeConnection() {
 // runReader delivers the frames of the link until it closes.
 func (l *link) runReader() {
 	l.mesh.reportLinkState(l.peer)
+	l.closeWhenIdle()
 	decoder := frameDecoder{reader: l.connection, reassembler: l.mesh.reassembler}
 	var err error
 	for err == nil {
@@ -216,6 +220,7 @@ func (l *link) receiveFrame(decoder *frameDecoder) error {
 	if err != nil {
 		return err
 	}
+	l.markUsed()
 	switch {
 	case lane != laneControl:
 		l.mesh.received.countFrame(len(payload))

@@ -70,9 +70,9 @@ func (p *peerState) getAllLinksLocked() []*link { return slices.Concat(p.links.l
 // getLinkState does not count a second process until the first has responded to a probe, because the link of a
 // process that lost power looks alive until something is sent on it.
 func (p *peerState) getLinkState() linkState {
-	// addLink stores a link before it ends the presumption, so this order of loads never finds neither.
-	isPresumedUp, links := p.isPresumedUp.Load(), p.links.load()
-	if len(links) == 0 && isPresumedUp {
+	// A link and the presumption overlap whenever one replaces the other, so these loads never find neither.
+	wasPresumedUp, links := p.isPresumedUp.Load(), p.links.load()
+	if len(links) == 0 && (wasPresumedUp || p.isPresumedUp.Load()) {
 		return presumedState
 	}
 	if len(links) == 0 {
@@ -164,6 +164,7 @@ func (m *Mesh) removeLink(removed *link, cause error) {
 	if !slices.Contains(links, removed) {
 		return
 	}
+	m.handleIdleCloseLocked(removed)
 	peer.links.store(deleteElement(slices.Clone(links), removed))
 	peer.unstableLinkCount++
 	if time.Since(removed.startTime) >= minStableLinkDuration {
@@ -181,8 +182,8 @@ func (m *Mesh) reportLinkState(peer *peerState) {
 	peer.reportMutex.Lock()
 	defer peer.reportMutex.Unlock()
 	state := peer.getLinkState()
-	if peer.reportedState == presumedState && state.processCount == 1 {
-		peer.reportedState = state // The first link replaces no process.
+	if previous := peer.reportedState; previous.processCount == state.processCount && (previous == presumedState || state == presumedState) {
+		peer.reportedState = state // Neither a first link nor an idle close replaces a process.
 	}
 	if state != peer.reportedState && m.lifetime.Err() == nil {
 		peer.reportedState = state

@@ -109,6 +109,8 @@ type Config struct {
 	AnswerQuery func(request []byte) []byte
 	// IsLazy dials a peer only for its first frame, and reports it as up until that attempt fails.
 	IsLazy bool
+	// IdleTimeout, if positive, closes an unused link of a lazy mesh. It must be equal at both ends.
+	IdleTimeout time.Duration
 	// Logger may be nil.
 	Logger *slog.Logger
 	// Period is the slot length. The receive budgets are per Period.
