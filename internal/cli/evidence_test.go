@@ -40,7 +40,7 @@ func startEquivocatingCluster(t *testing.T) *nodetest.Cluster {
 	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
 	liar, votes := cluster.Members[equivocator], cluster.BuildConflictingVotes(equivocator)
 	liar.Environment.OpenNetwork = func(networkConfig transport.Config) (transport.Network, error) {
-		mesh, err := transport.NewMesh(networkConfig)
+		mesh, err := transport.NewDatagramNetwork(networkConfig)
 		return equivocatingNetwork{mesh, votes}, err
 	}
 	cluster.StartAll()

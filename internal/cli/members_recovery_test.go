@@ -38,7 +38,7 @@ func TestReinstatedMemberLeadsAgain(t *testing.T) {
 	o := &memberOperator{Cluster: nodetest.CreateCluster(t, 4, nodetest.GetParameters()), t: t, directory: t.TempDir()}
 	liar, votes := o.Members[convicted], o.BuildConflictingVotes(convicted)
 	liar.Environment.OpenNetwork = func(networkConfig transport.Config) (transport.Network, error) {
-		mesh, err := transport.NewMesh(networkConfig)
+		mesh, err := transport.NewDatagramNetwork(networkConfig)
 		return doubleVotingNetwork{mesh, votes}, err
 	}
 	o.StartAll()

@@ -42,12 +42,13 @@ var reservations struct {
 func findFreeAddresses(memberCount int) (addresses []Addresses, err error) {
 	// The range ends below Linux's ephemeral ports, which the nodes' own outgoing connections take.
 	const minBlock, maxBlock, attemptCount = 10_000 / portBlockSize, 32_768 / portBlockSize, 100
-	blockCount := (2*memberCount + portBlockSize - 1) / portBlockSize
+	blockCount := 2*memberCount/portBlockSize + 1
 	for range attemptCount {
 		firstBlock := minBlock + rand.IntN(maxBlock-minBlock-blockCount)
 		var sockets []net.PacketConn
 		if sockets, err = reservePortBlocks(firstBlock, blockCount); err == nil {
-			addresses, err = AssignLoopbackAddresses(memberCount, firstBlock*portBlockSize)
+			// Peer ports are odd, because a node also binds its own for UDP.
+			addresses, err = AssignLoopbackAddresses(memberCount, firstBlock*portBlockSize+1)
 		}
 		if err == nil {
 			reservations.Lock()

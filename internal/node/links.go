@@ -60,7 +60,6 @@ func (n *node) openNetwork() error {
 		Peers:       n.membership.listPeers(),
 		AnswerQuery: n.membership.answerQuery,
 		Handler:     n,
-		IsLazy:      true,
 		Logger:      n.logger,
 		Period:      n.getPeriod(),
 	})

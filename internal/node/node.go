@@ -59,7 +59,7 @@ func (environment Environment) applyDefaults() Environment {
 	}
 	if environment.OpenNetwork == nil {
 		environment.OpenNetwork = func(networkConfig transport.Config) (transport.Network, error) {
-			return transport.NewMesh(networkConfig)
+			return transport.NewDatagramNetwork(networkConfig)
 		}
 	}
 	return environment

@@ -35,6 +35,10 @@ func startStar(b *testing.B, handler Handler) (center *testNode, peerIDs []PeerI
 func BenchmarkFanOut(b *testing.B) {
 	received := make(signalingHandler, benchmarkPeerCount)
 	center, peerIDs := startStar(b, received)
+	measureFanOut(b, center, peerIDs, received)
+}
+
+func measureFanOut(b *testing.B, center Network, peerIDs []PeerID, received signalingHandler) {
 	payload := createPayload(640)
 	var sendDuration time.Duration
 	b.ReportAllocs()

@@ -77,3 +77,14 @@ func (m *Mesh) updatePresumptionLocked(peer *peerState, entries []Peer) {
 	// The Handler may call Send, which takes the mutex.
 	m.goroutines.Go(func() { m.reportLinkState(peer) })
 }
+
+// restorePresumption stops redialing a peer that is down, so that the next frame for it is queued and dials at once.
+func (m *Mesh) restorePresumption(id PeerID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if peer := (*m.peers.Load())[id]; !peer.isPresumedUp.Load() && len(peer.links.load()) == 0 && len(peer.entries.load()) > 0 {
+		peer.isNeeded = false
+		peer.isPresumedUp.Store(true)
+		m.restartDialerLocked(peer, 0)
+	}
+}

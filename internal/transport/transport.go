@@ -87,6 +87,8 @@ type Statistics struct {
 	HandshakesRefused uint64
 	// ReadsThrottled counts the pauses imposed on peers that exceeded their receive budget.
 	ReadsThrottled uint64
+	// The counters of a DatagramNetwork include handshakes, probes and copies.
+	DatagramsSent, DatagramsReceived, SessionsEstablished uint64
 	// LinkedPeerCount is the current number of peers with at least one link.
 	LinkedPeerCount int
 }

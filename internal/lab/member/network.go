@@ -28,7 +28,7 @@ func (m *member) openNetwork(config transport.Config) (transport.Network, error)
 		}
 	}
 	config.Handler, config.Dial = newPartitionFilter(m, newDelayLine(m, wrapper)), m.sockets.dialPeer
-	mesh, err := transport.NewMesh(config)
+	mesh, err := transport.NewDatagramNetwork(config)
 	if err != nil {
 		return nil, err
 	}
