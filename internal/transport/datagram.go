@@ -12,8 +12,8 @@ import (
 	"time"
 )
 
-// DatagramNetwork is the Network that sends each frame of at most MaxDatagramFrameSize bytes as one encrypted UDP
-// datagram, from the port of Config.Listener. Larger frames and queries use a lazy Mesh. A peer is up while it has a
+// DatagramNetwork is the Network that sends each frame of at most MaxDatagramFrameSize bytes as encrypted UDP
+// datagrams, from the port of Config.Listener. Larger frames and queries use a lazy Mesh. A peer is up while it has a
 // responsive datagram session. Frames arrive at most once and in any order, and none is retransmitted.
 type DatagramNetwork struct {
 	// mesh also supplies the configuration, the lifetime, the budgets and the frame counters.
@@ -94,7 +94,7 @@ func (d *DatagramNetwork) Send(to []PeerID, lane Lane, payload []byte) {
 				case peer == nil || len(peer.processes) == 0:
 					d.mesh.dropped.countFrame(len(payload))
 				// A datagram has no queue, so the link takes the bulk frames that exceed the budget.
-				case isSmall && (lane == LaneVoting || peer.budgets.sentBulkBytes.AllowN(now, minBulkChunkCost)):
+				case isSmall && (lane == LaneVoting || peer.budgets.sentBulkBytes.AllowN(now, countFragments(payload)*minBulkChunkCost)):
 					d.sendFrameLocked(now, output, peer, lane, payload)
 				default:
 					linkReceivers = append(linkReceivers, id)
@@ -114,7 +114,7 @@ func (d *DatagramNetwork) sendFrameLocked(now time.Time, output *packetBatch, pe
 		if receiver.unansweredCount++; receiver.unansweredCount >= maxUnansweredCount || lane != LaneVoting {
 			d.awaitAcknowledgementLocked(now, peer, receiver)
 		}
-		d.sealPacketLocked(now, output, receiver, uint8(lane), payload)
+		d.sealFrameLocked(now, output, receiver, lane, payload)
 		d.mesh.sent.countFrame(len(payload))
 	}
 }
@@ -159,11 +159,11 @@ func (d *DatagramNetwork) handlePacket(source netip.AddrPort, packet []byte) {
 	}
 	if sender != nil {
 		d.mesh.received.countFrame(len(payload))
-		d.mesh.config.Handler.HandleFrame(sender.id, Lane(header.flags&laneMask), slices.Clone(payload))
+		d.mesh.config.Handler.HandleFrame(sender.id, Lane(header.flags&laneMask), payload)
 	}
 }
 
-// handleDataLocked decrypts packet in place. sender is nil unless packet holds a new frame within the budgets.
+// handleDataLocked decrypts packet in place. sender is nil unless packet completes a new frame within the budgets.
 func (d *DatagramNetwork) handleDataLocked(now time.Time, output *packetBatch, header packetHeader, packet []byte) (sender *datagramPeer, payload []byte) {
 	current := d.sessions[header.receiverIndex]
 	if current == nil || current.opener == nil {
@@ -190,7 +190,10 @@ func (d *DatagramNetwork) handleDataLocked(now time.Time, output *packetBatch, h
 	if Lane(header.flags&laneMask) == laneControl {
 		return nil, nil
 	}
-	return peer, payload
+	if frame, isComplete := current.addFragment(header, payload); isComplete {
+		return peer, frame
+	}
+	return nil, nil
 }
 
 // handleRefusal takes the packet that an ICMP "port unreachable" quotes. A sender that is off the path must guess both indexes.
@@ -260,7 +263,7 @@ func (d *DatagramNetwork) GetStatistics() Statistics {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, peer := range d.peers {
-		statistics.LinkedPeerCount += min(peer.reportedProcessCount, 1)
+		statistics.LinkedPeerCount += min(peer.reportedState.processCount, 1)
 	}
 	return statistics
 }

@@ -79,6 +79,7 @@ type session struct {
 	sealer, opener   cipher.AEAD
 	nextSequence     uint64
 	window           replayWindow
+	fragmented       []*fragmentedFrame
 	// process is nil until the session is established.
 	process *process
 }

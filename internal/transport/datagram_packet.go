@@ -14,13 +14,11 @@ const (
 	packetTagSize    = 16
 	// maxPacketSize fits an MTU of 1,500 bytes over IPv6.
 	maxPacketSize = 1452
-	// MaxDatagramFrameSize is the largest payload that a DatagramNetwork sends as a datagram.
-	MaxDatagramFrameSize = maxPacketSize - packetHeaderSize - packetTagSize
 
 	// packetBufferSize is requested for both socket buffers. Linux doubles it and charges about 1 kB for a vote, so
 	// it holds two copies of 1,000 votes.
 	packetBufferSize = 2 << 20
-	// maxSendBatchSize is the number of packets in one system call.
+	// maxSendBatchSize is the number of receivers in one system call.
 	maxSendBatchSize = 64
 )
 
@@ -36,6 +34,8 @@ const (
 	flagRequestsAcknowledgement = 1 << 2
 	flagRequestsCopies          = 1 << 3
 	flagClose                   = 1 << 4
+	flagHasNextFragment         = 1 << 5
+	fragmentIndexShift          = 6
 )
 
 type packetHeader struct {

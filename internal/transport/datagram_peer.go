@@ -47,7 +47,7 @@ type datagramPeer struct {
 	generation              uint64
 	attemptCount, exitCount int
 	isResolving             bool
-	reportedProcessCount    int
+	reportedState           linkState
 }
 
 // process is a remote process with at least one established session.
@@ -65,21 +65,26 @@ type process struct {
 
 func (p *process) isSilent() bool { return p.probeCount > maxProbeCount }
 
-func (p *datagramPeer) countProcesses() (count int) {
+// getLinkState counts the processes that are not silent, and a second one only after the first has responded.
+func (p *datagramPeer) getLinkState() (state linkState) {
 	for _, candidate := range p.processes {
-		if candidate.isUnconfirmed && !candidate.isSilent() {
-			return 1
-		} else if !candidate.isSilent() {
-			count++
+		if candidate.isSilent() {
+			continue
+		}
+		if state.processCount++; state.processCount == 1 {
+			state.instanceID = candidate.sessions[0].instanceID
+		}
+		if candidate.isUnconfirmed {
+			break
 		}
 	}
-	return count
+	return state
 }
 
 func (d *DatagramNetwork) queueReportLocked(peer *datagramPeer) {
-	if count := peer.countProcesses(); count != peer.reportedProcessCount {
-		peer.reportedProcessCount = count
-		d.reports = append(d.reports, linkReport{peer.id, count})
+	if state := peer.getLinkState(); state != peer.reportedState {
+		peer.reportedState = state
+		d.reports = append(d.reports, linkReport{peer.id, state.processCount})
 	}
 }
 
@@ -261,11 +266,11 @@ func (d *DatagramNetwork) makeAttemptLocked(now time.Time, output *packetBatch, 
 			d.sendProbeLocked(now, output, receiver)
 		}
 	}
-	if peer.countProcesses() > 0 {
+	if peer.getLinkState().processCount > 0 {
 		d.removeEstablishedLocked(peer, func(s *session) bool { return s.process.isSilent() })
 	}
 	d.queueReportLocked(peer)
-	isStale := peer.reportedProcessCount == 0 && (peer.attemptCount+1)%attemptsPerSilentHandshake == 0
+	isStale := peer.reportedState.processCount == 0 && (peer.attemptCount+1)%attemptsPerSilentHandshake == 0
 	// The first attempt yields to a handshake that the peer has begun.
 	if (isStale || !d.hasCurrentSessionLocked(peer)) && (peer.attemptCount > 0 || len(peer.responses) == 0) {
 		d.initiateLocked(output, peer)

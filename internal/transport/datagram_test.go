@@ -78,7 +78,7 @@ func TestSendOnlyLargeFramesOverLink(t *testing.T) {
 	}
 	sender, receiver := startDatagramPair(t, configs)
 	frameCount := 0
-	for _, size := range []int{0, MaxDatagramFrameSize, MaxDatagramFrameSize + 1, MaxVotingFrameSize} {
+	for _, size := range []int{0, maxFragmentSize, maxFragmentSize + 1, MaxDatagramFrameSize, MaxDatagramFrameSize + 1, MaxVotingFrameSize} {
 		for lane := range LaneCount {
 			sender.Send([]PeerID{0, 1, 7}, lane, createPayload(size))
 			frameCount++
@@ -137,19 +137,38 @@ func TestDeliverCopiesAfterLoss(t *testing.T) {
 		return [][]byte{packet}
 	})))
 	// The original of every full frame is lost. The small frames reveal the gaps.
-	isFull := func(frame receivedFrame) bool { return len(frame.payload) == MaxDatagramFrameSize }
+	isFull := func(frame receivedFrame) bool { return len(frame.payload) == maxFragmentSize }
 	waitUntil(t, func() bool {
-		sender.Send([]PeerID{1}, LaneVoting, createPayload(MaxDatagramFrameSize))
+		sender.Send([]PeerID{1}, LaneVoting, createPayload(maxFragmentSize))
 		sender.Send([]PeerID{1}, LaneVoting, nil)
 		receiver.mutex.Lock()
 		defer receiver.mutex.Unlock()
 		return receiver.loss.lossyUntil != time.Time{}
 	})
 	waitUntil(t, func() bool {
-		sender.Send([]PeerID{1}, LaneVoting, createPayload(MaxDatagramFrameSize))
+		sender.Send([]PeerID{1}, LaneVoting, createPayload(maxFragmentSize))
 		receiver.Send([]PeerID{0}, LaneVoting, nil)
 		return slices.ContainsFunc(receiver.waitForFrames(t, 1), isFull)
 	})
+}
+
+func TestReassembleReorderedFragments(t *testing.T) {
+	configs := createConfigs(t, 2)
+	filter := startRelay(t, configs)
+	sender, receiver := startDatagramPair(t, configs)
+	var held [][]byte
+	filter.Store(new(packetFilter(func(packet []byte) [][]byte {
+		if header, _ := decodeHeader(packet); len(packet) < maxPacketSize || header.counter%2 == 1 {
+			return nil
+		}
+		if held = append(held, packet); len(held) < 2*maxFragmentCount {
+			return nil
+		}
+		return [][]byte{held[3], held[6], held[1], held[0], held[7], held[2], held[4], held[5]}
+	})))
+	expected := receivedFrame{0, LaneVoting, createPayload(MaxDatagramFrameSize)}
+	sender.Send([]PeerID{1, 1}, LaneVoting, expected.payload)
+	require.Equal(t, []receivedFrame{expected, expected}, receiver.waitForFrames(t, 2))
 }
 
 func TestIgnoreReorderingAsLoss(t *testing.T) {
