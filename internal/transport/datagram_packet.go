@@ -119,7 +119,11 @@ func (d *DatagramNetwork) openPacketLocked(now time.Time, current *session, head
 	if err != nil {
 		return nil, false
 	}
+	wasLossy := now.Before(d.loss.lossyUntil)
 	d.loss.observePacket(now, current.window.addSequence(sequence), header.counter%2 == 1)
+	if !wasLossy && now.Before(d.loss.lossyUntil) {
+		d.mesh.config.Logger.Info("datagrams were lost; each is sent twice until the loss ends", "copy_duration", copyDuration)
+	}
 	return payload, true
 }
 
@@ -156,7 +160,8 @@ const (
 // packet, and would cost acknowledgements and timers on a lossless network too. Copies turn a rate p of independent
 // losses into p*p without delay. The detector covers all sessions, because most carry too few packets for an estimate.
 type lossDetector struct {
-	missingCount             int
+	// missingCount packets may still be late. lostCount packets have counted as lost since the copies began.
+	missingCount, lostCount  int
 	missingSince, lossyUntil time.Time
 }
 
@@ -165,8 +170,19 @@ func (l *lossDetector) observePacket(now time.Time, missingChange int, isCopy bo
 	if l.missingCount == 0 {
 		l.missingSince = now
 	}
-	l.missingCount = max(0, l.missingCount+missingChange)
-	if isCopy || l.missingCount > 0 && now.Sub(l.missingSince) > reorderTimeout {
-		l.missingCount, l.lossyUntil = 0, now.Add(copyDuration)
+	if !now.Before(l.lossyUntil) {
+		l.lostCount = 0
+	}
+	if l.missingCount += missingChange; l.missingCount < 0 {
+		// The packet had counted as lost, but its sender was only preempted.
+		if l.missingCount, l.lostCount = 0, max(0, l.lostCount-1); l.lostCount == 0 {
+			l.lossyUntil = time.Time{}
+		}
+	}
+	if isCopy {
+		l.lostCount, l.lossyUntil = l.lostCount+1, now.Add(copyDuration)
+	}
+	if l.missingCount > 0 && now.Sub(l.missingSince) > reorderTimeout {
+		l.missingCount, l.lostCount, l.lossyUntil = 0, l.lostCount+l.missingCount, now.Add(copyDuration)
 	}
 }

@@ -178,6 +178,12 @@ func TestIgnoreReorderingAsLoss(t *testing.T) {
 	detector.observePacket(start.Add(reorderTimeout/2), -1, false)
 	detector.observePacket(start.Add(time.Second), 0, false)
 	require.Zero(t, detector.lossyUntil)
+
+	detector.observePacket(start.Add(2*time.Second), 1, false)
+	detector.observePacket(start.Add(3*time.Second), 0, false)
+	require.NotZero(t, detector.lossyUntil)
+	detector.observePacket(start.Add(4*time.Second), -1, false)
+	require.Zero(t, detector.lossyUntil, "the missing packet has arrived")
 }
 
 func TestMatchReplayWindowWithSet(t *testing.T) {
