@@ -1,8 +1,9 @@
-// Package transport links the members of a network in a full mesh of TLS 1.3 connections, each pinned to the
-// Ed25519 identity keys of both ends.
+// Package transport connects the members of a network by Noise datagrams ([DatagramNetwork]) and TLS 1.3 links
+// ([Mesh]), each pinned to the Ed25519 identity keys of both ends.
 //
-// Delivery is best effort. Frames of one lane on one link arrive in order, but frames are dropped while a peer is
-// down, when a send queue is full, and when a link closes. A link authenticates its peer and nothing more: the peer
+// Delivery is best effort. Datagrams may be lost or reordered. Frames of one lane on one link arrive in order, but
+// frames are dropped while a peer is down, when a send queue is full, and when a link closes.
+// A link or a session authenticates its peer and nothing more: the peer
 // may be Byzantine, so every size, queue and rate that it can influence is bounded.
 package transport
 
