@@ -39,7 +39,7 @@ func TestForkIsDurableBeforeItIsReported(t *testing.T) {
 	witness.Environment.Logger = slog.New(slog.NewTextHandler(log, nil))
 	witness.Environment.OpenNetwork = func(networkConfig transport.Config) (transport.Network, error) {
 		handlers <- networkConfig.Handler
-		return transport.NewMesh(networkConfig)
+		return transport.NewDatagramNetwork(networkConfig)
 	}
 	cluster.StartAll()
 	cluster.WaitForProgress(0, 1)
