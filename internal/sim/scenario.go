@@ -23,6 +23,8 @@ type Scenario struct {
 	Parameters      protocol.Parameters
 	// AreStampsGuaranteed makes it a violation if an honest member that votes refuses a time request.
 	AreStampsGuaranteed bool
+	// HasNoStampClients leaves out the time requests that every member otherwise receives.
+	HasNoStampClients bool
 	// HasMemberChanges runs the membership manager. It needs the model, and excludes AreProofsShared.
 	HasMemberChanges bool
 	// ApplicantCount further members may each replace one, so the member count stays the same.

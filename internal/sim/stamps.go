@@ -29,7 +29,9 @@ type stampRequest struct {
 
 func (p *process) startStampClients() *stampClients {
 	clients := &stampClients{process: p, Pool: stamp.NewPool(stamp.Config{DrawSalt: p.simulation.drawHash, WakeEngine: p.scheduleWake})}
-	clients.scheduleRequest()
+	if !p.simulation.scenario.HasNoStampClients {
+		clients.scheduleRequest()
+	}
 	return clients
 }
 
