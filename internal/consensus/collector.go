@@ -25,7 +25,7 @@ func (e *Engine) openCollector(statement protocol.Statement) *collector {
 	return e.collectors[statement]
 }
 
-// handleVote counts prepare and commit votes for this member's own proposals,
+// handleVote counts prepare and commit votes for the rounds near the current one,
 // and skip votes for the current and the next round.
 func (e *Engine) handleVote(sender *peer, vote *wire.Vote) {
 	statement := vote.Statement
@@ -39,16 +39,20 @@ func (e *Engine) handleVote(sender *peer, vote *wire.Vote) {
 	if votes == nil && statement.Type == protocol.TypeSkip && statement.Round-e.round.number <= 1 {
 		votes = e.openCollector(statement)
 	}
+	if votes == nil && statement.Type != protocol.TypeSkip && e.admitStatement(sender, statement) {
+		votes = e.openCollector(statement)
+	}
 	if votes != nil && !votes.voters.Contains(sender.index) {
 		votes.voters.Add(sender.index)
 		votes.shares = append(votes.shares, protocol.MemberShare{SignerIndex: sender.index, Share: vote.Share})
 	}
 }
 
-// formCertificates turns each quorum of votes into a certificate for everyone.
+// formCertificates turns each quorum of votes into a certificate.
 func (e *Engine) formCertificates() {
 	var complete []*collector
 	for _, votes := range e.collectors {
+		e.verifyNewShares(votes)
 		if len(votes.shares) >= e.verifier.QuorumSize {
 			complete = append(complete, votes)
 		}
@@ -69,7 +73,9 @@ func (e *Engine) formCertificates() {
 		certificate, sample := &wire.Certificate{SignedStatement: *aggregate}, e.takeLatencySample()
 		e.applyCertificate(certificate, true)
 		e.recordLatency(sample, certificate)
-		e.distributeCertificate(certificate)
+		if certificate.Type == protocol.TypeSkip {
+			e.broadcastMessage(certificate)
+		}
 	}
 }
 

@@ -157,5 +157,5 @@ func (e *Engine) sendProposal(signed signer.Signed) {
 		e.openCollector(e.buildStatement(voteType, signed.Statement.HeaderHash))
 	}
 	proposal.message.Signature = signed.Signature
-	e.startFanOut(proposal)
+	e.sendProposalTo(proposal, append([]protocol.MemberID{e.config.Self}, e.peers.otherIDs...))
 }

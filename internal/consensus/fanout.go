@@ -152,7 +152,7 @@ func (e *Engine) hedgeFanOut() {
 // than the faulty members alone can send.
 func (e *Engine) IsCollecting() bool {
 	for _, votes := range e.collectors {
-		if len(votes.shares) > protocol.ComputeFaultLimit(e.verifier.GetMemberCount()) {
+		if votes.statement.Type == protocol.TypeSkip && len(votes.shares) > protocol.ComputeFaultLimit(e.verifier.GetMemberCount()) {
 			return true
 		}
 	}
