@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"slices"
-
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )
@@ -33,22 +31,11 @@ func (e *Engine) admitStatement(sender *peer, statement protocol.Statement) bool
 	return true
 }
 
-// verifyNewShares checks the signature of each vote that has arrived, until a
-// quorum is valid. Prepare votes wait for this member's own, because its check
-// of the proposal's time would fail behind them.
-func (e *Engine) verifyNewShares(votes *collector) {
-	isBeforeOwnVote := votes.statement.Round == e.round.number && !votes.voters.Contains(e.selfIndex)
-	if votes.statement.Type == protocol.TypeSkip || isBeforeOwnVote && len(votes.shares) < e.verifier.QuorumSize {
-		return
+// getFormationRank puts a commit quorum first, so that a late member skips the
+// prepare certificate and its own commit vote, as it does under a coordinator.
+func getFormationRank(statement protocol.Statement) int {
+	if statement.Type == protocol.TypeCommit {
+		return -1
 	}
-	for votes.validCount < min(len(votes.shares), e.verifier.QuorumSize) {
-		next := votes.validCount
-		if _, isValid := e.verifier.AggregateVotes(votes.statement, votes.shares[next:next+1]); isValid {
-			votes.validCount++
-		} else {
-			e.markOffender(e.peers.members[votes.shares[next].SignerIndex])
-			votes.shares = slices.Delete(votes.shares, next, next+1)
-		}
-	}
-	votes.shares = votes.shares[:votes.validCount]
+	return int(statement.Type)
 }

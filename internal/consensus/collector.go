@@ -52,13 +52,12 @@ func (e *Engine) handleVote(sender *peer, vote *wire.Vote) {
 func (e *Engine) formCertificates() {
 	var complete []*collector
 	for _, votes := range e.collectors {
-		e.verifyNewShares(votes)
 		if len(votes.shares) >= e.verifier.QuorumSize {
 			complete = append(complete, votes)
 		}
 	}
 	slices.SortFunc(complete, func(a, b *collector) int {
-		return cmp.Or(cmp.Compare(a.statement.Round, b.statement.Round), cmp.Compare(a.statement.Type, b.statement.Type))
+		return cmp.Or(cmp.Compare(a.statement.Round, b.statement.Round), cmp.Compare(getFormationRank(a.statement), getFormationRank(b.statement)))
 	})
 	for _, votes := range complete {
 		if !e.isCertificateNew(&wire.Certificate{SignedStatement: protocol.SignedStatement{Statement: votes.statement}}) {
