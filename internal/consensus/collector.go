@@ -25,7 +25,7 @@ func (e *Engine) openCollector(statement protocol.Statement) *collector {
 	return e.collectors[statement]
 }
 
-// handleVote counts prepare and commit votes for this member's own proposals,
+// handleVote counts prepare and commit votes for the rounds near the current one,
 // and skip votes for the current and the next round.
 func (e *Engine) handleVote(sender *peer, vote *wire.Vote) {
 	statement := vote.Statement
@@ -37,6 +37,9 @@ func (e *Engine) handleVote(sender *peer, vote *wire.Vote) {
 	}
 	votes := e.collectors[statement]
 	if votes == nil && statement.Type == protocol.TypeSkip && statement.Round-e.round.number <= 1 {
+		votes = e.openCollector(statement)
+	}
+	if votes == nil && statement.Type != protocol.TypeSkip && e.admitStatement(sender, statement) {
 		votes = e.openCollector(statement)
 	}
 	if votes != nil && !votes.voters.Contains(sender.index) {
@@ -67,9 +70,14 @@ func (e *Engine) formCertificates() {
 		}
 		delete(e.collectors, votes.statement)
 		certificate, sample := &wire.Certificate{SignedStatement: *aggregate}, e.takeLatencySample()
+		position := slices.Index(e.listCollectors(certificate.Round), e.config.Self)
 		e.applyCertificate(certificate, true)
 		e.recordLatency(sample, certificate)
-		e.distributeCertificate(certificate)
+		if certificate.Type == protocol.TypeSkip || e.isOwnRound(certificate) {
+			e.distributeCertificate(certificate)
+		} else {
+			e.sendAsCollector(certificate, position)
+		}
 	}
 }
 

@@ -68,7 +68,10 @@ func (e *Engine) chooseVoters(proposal *ownProposal) (voters, reserves []protoco
 		}
 	}
 	if proposal.audit != nil && proposal.message.Header.Batch >= e.fanOut.resumeBatch && e.fanOut.signersSet == e.verifier.MemberSetHash {
-		choose(e.peers.members[e.selfIndex])
+		// The collectors need the header, to send it to the reserves. This member is the first.
+		for _, id := range e.listCollectors(e.round.number) {
+			choose(e.peers.getPeer(id))
+		}
 		for index := range e.fanOut.signers.IterateIndexes() {
 			choose(e.peers.members[index])
 		}

@@ -29,6 +29,8 @@ type peer struct {
 	earlySeal        *wire.Seal
 	// earlyTickets holds tickets of a later member set, for an even and an odd batch.
 	earlyTickets [2]earlyTicket
+	// openedPrepare and openedCommit are the latest statements for which the peer's vote opened a collector.
+	openedPrepare, openedCommit protocol.Statement
 	// probe is from the peer's latest recovery request.
 	probe *wire.Probe
 	// resignedAt is the round in which the peer will not propose.

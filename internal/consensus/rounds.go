@@ -101,7 +101,7 @@ func (e *Engine) handleCertificate(sender *peer, certificate *wire.Certificate) 
 	if certificate.Type == protocol.TypeSkip {
 		isExpected = isExpected && e.isSkipCollector(sender, certificate.Round)
 	} else {
-		isExpected = isExpected && sender.id == e.getCoordinator(certificate.Round)
+		isExpected = isExpected && e.isFromCollector(sender, certificate)
 	}
 	if isExpected && e.isCertificateNew(certificate) {
 		e.unverifiedCertificates = append(e.unverifiedCertificates, receivedCertificate{sender, certificate})
@@ -123,11 +123,14 @@ func (e *Engine) verifyCertificates() {
 		if e.isOffender(received.sender) {
 			continue
 		}
-		sample := e.takeLatencySample()
+		sample, isNew := e.takeLatencySample(), e.isCertificateNew(received.certificate)
 		if !e.applyCertificate(received.certificate, false) {
 			e.markOffender(received.sender)
-		} else {
+		} else if isNew {
 			e.recordLatency(sample, received.certificate)
+			if e.isOwnRound(received.certificate) {
+				e.distributeCertificate(&wire.Certificate{SignedStatement: received.certificate.SignedStatement})
+			}
 			e.sync.isServedByPeers = false
 		}
 	}

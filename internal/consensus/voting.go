@@ -118,6 +118,6 @@ func (e *Engine) sendVote(vote *wire.Vote) {
 			e.sendSkipVote()
 		}
 	case round > e.chain.baseRound && !e.chain.isAwaitingSet:
-		e.sendMessage(vote, e.getCoordinator(round))
+		e.sendMessage(vote, e.listCollectors(round)...)
 	}
 }
