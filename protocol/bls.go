@@ -84,17 +84,32 @@ func (v *voteKeys) VerifyAggregate(message []byte, signers Bitmap, signature Vot
 }
 
 func (*voteKeys) AggregateShares(shares []VoteShare) (VoteSignature, bool) {
+	if sum := addShares(shares); sum != nil {
+		return VoteSignature(sum.Compress()), true
+	}
+	return VoteSignature{}, false
+}
+
+func (*voteKeys) SumShares(shares []VoteShare) (VoteShare, bool) {
+	if sum := addShares(shares); sum != nil {
+		return VoteShare(sum.Serialize()), true
+	}
+	return VoteShare{}, false
+}
+
+// addShares returns nil if shares is empty or one of them is not a canonical, non-identity curve point.
+func addShares(shares []VoteShare) *blst.P1 {
 	if len(shares) == 0 {
-		return VoteSignature{}, false
+		return nil
 	}
 	points := make(blst.P1Affines, len(shares))
 	for index := range shares {
 		// Deserialize also accepts the identity, and a compressed point followed by any 48 bytes.
 		if shares[index][0]&pointFlagMask != 0 || points[index].Deserialize(shares[index][:]) == nil {
-			return VoteSignature{}, false
+			return nil
 		}
 	}
-	return VoteSignature(points.Add().Compress()), true
+	return points.Add()
 }
 
 // computeLines prepares key, a point of G2, for verifyPairing. It returns nil

@@ -24,6 +24,8 @@ type Scheme interface {
 	// AggregateShares adds shares. It fails if there is none or one is not a
 	// canonical, non-identity curve point. VerifyAggregate checks the subgroup.
 	AggregateShares(shares []VoteShare) (VoteSignature, bool)
+	// SumShares is AggregateShares with a result that can be added again.
+	SumShares(shares []VoteShare) (VoteShare, bool)
 	// VerifyAggregate reports whether signature is the sum of the signatures of
 	// message by signers. A valid sum does not imply valid shares.
 	VerifyAggregate(message []byte, signers Bitmap, signature VoteSignature) bool

@@ -37,6 +37,7 @@ func (e *Engine) handleAnchor(sender *peer, anchor *protocol.Anchor) {
 	held := sender.anchor
 	if anchor.Member == sender.id && (held == nil || held.Round != anchor.Round || held.Batch != anchor.Batch) {
 		sender.anchor, sender.isAnchorVerified = anchor, false
+		sender.anchorDelayMillis = e.now.GetUnixMillis() - anchor.TimeUnixMillis
 	}
 }
 

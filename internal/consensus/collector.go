@@ -49,7 +49,7 @@ func (e *Engine) handleVote(sender *peer, vote *wire.Vote) {
 func (e *Engine) formCertificates() {
 	var complete []*collector
 	for _, votes := range e.collectors {
-		if len(votes.shares) >= e.verifier.QuorumSize {
+		if _, groupVoteCount := e.listGroupSums(votes); len(votes.shares)+groupVoteCount >= e.verifier.QuorumSize {
 			complete = append(complete, votes)
 		}
 	}
@@ -76,6 +76,9 @@ func (e *Engine) formCertificates() {
 // aggregateVotes returns a valid quorum's aggregate, or nil if removing the
 // invalid shares leaves too few.
 func (e *Engine) aggregateVotes(votes *collector) *protocol.SignedStatement {
+	if len(votes.shares) < e.verifier.QuorumSize {
+		return e.aggregateWithGroups(votes)
+	}
 	if aggregate, isValid := e.verifier.AggregateVotes(votes.statement, votes.shares); isValid {
 		return aggregate
 	}

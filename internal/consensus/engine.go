@@ -63,6 +63,7 @@ type Engine struct {
 	latency     latencyEstimate
 	term        termState
 	fanOut      fanOutState
+	duty        *groupDuty
 	sync        syncState
 	recovery    recoveryState
 	haltReason  Reason
@@ -145,7 +146,14 @@ func (e *Engine) handleRoundMessage(sender *peer, body wire.Body) {
 	case *wire.Anchor:
 		e.handleAnchor(sender, &body.Anchor)
 	case *wire.Proposal:
+		e.leaveTree(sender, body)
 		e.handleProposal(sender, body)
+	case *wire.RelayedProposal:
+		e.handleRelayedProposal(sender, &body.Proposal)
+	case *wire.GroupAssignment:
+		e.handleGroupAssignment(sender, body)
+	case *wire.GroupVote:
+		e.handleGroupVote(sender, body)
 	case *wire.Vote:
 		e.handleVote(sender, body)
 	case *wire.Certificate:
@@ -208,6 +216,7 @@ func (e *Engine) applyRules() {
 	e.verifyCertificates()
 	e.formCertificates()
 	e.hedgeFanOut()
+	e.serveGroup()
 	e.advanceRecovery()
 	if !e.chain.isAwaitingSet {
 		justification := e.findJustification()

@@ -17,8 +17,8 @@ import (
 
 // The hedge delay is twice the recent peak latency of a phase, within these multiples of the period.
 const (
-	minHedgeDelay = 0.04
-	maxHedgeDelay = 0.125
+	minHedgeDelay = 0.08
+	maxHedgeDelay = 0.3
 )
 
 // Limits on the number of batches in which everyone is asked after a hedge.
@@ -47,6 +47,11 @@ type fanOut struct {
 	// prepared is the prepare certificate, once it exists.
 	prepared   *wire.Certificate
 	phaseStart time.Duration
+
+	groups []*group
+	// leaves holds the members that an aggregator serves.
+	leaves       map[protocol.MemberID]bool
+	isSumInvalid bool
 }
 
 // startFanOut sends a signed proposal to the members that are to vote.
@@ -54,7 +59,8 @@ func (e *Engine) startFanOut(proposal *ownProposal) {
 	current := &fanOut{proposal: proposal, phaseStart: e.now.Monotonic}
 	current.voters, current.reserves = e.chooseVoters(proposal)
 	e.fanOut.current = current
-	e.sendProposalTo(proposal, current.voters)
+	e.buildTree(current)
+	e.sendProposalTo(proposal, current.selectDirect(current.voters))
 }
 
 // chooseVoters prefers this member and the previous signers, and fills the quorum
@@ -127,21 +133,22 @@ func (e *Engine) distributeCertificate(certificate *wire.Certificate) {
 			state.backoff *= 63.0 / 64
 		}
 		e.sendStampPaths(current.proposal, current.reserves)
-		e.sendMessage(&wire.Certificate{SignedStatement: certificate.SignedStatement, Header: &current.proposal.message.Header}, current.reserves...)
+		e.sendMessage(&wire.Certificate{SignedStatement: certificate.SignedStatement, Header: &current.proposal.message.Header}, current.selectDirect(current.reserves)...)
 	}
-	e.sendMessage(certificate, current.voters...)
+	e.sendMessage(certificate, current.selectDirect(current.voters)...)
 }
 
 // hedgeFanOut asks the reserves once a quorum of votes is late.
 func (e *Engine) hedgeFanOut() {
 	state, current := &e.fanOut, e.fanOut.current
 	delay := max(e.scalePeriod(minHedgeDelay), 2*state.phaseLatency)
-	if current == nil || len(current.reserves) == 0 || !e.hasReached(current.phaseStart+delay) {
+	if current == nil || len(current.reserves) == 0 || !current.isSumInvalid && !e.hasReached(current.phaseStart+delay) {
 		return
 	}
-	e.sendProposalTo(current.proposal, current.reserves)
+	receivers := current.dissolveTree()
+	e.sendProposalTo(current.proposal, receivers)
 	if current.prepared != nil {
-		e.sendMessage(current.prepared, current.reserves...)
+		e.sendMessage(current.prepared, receivers...)
 	}
 	current.voters, current.reserves = append(current.voters, current.reserves...), nil
 	state.backoff = min(max(2*state.backoff, minHedgeBackoff), maxHedgeBackoff)

@@ -29,6 +29,10 @@ type peer struct {
 	earlySeal        *wire.Seal
 	// earlyTickets holds tickets of a later member set, for an even and an odd batch.
 	earlyTickets [2]earlyTicket
+	// route is set if proposal came from an aggregator.
+	route *relayRoute
+	// anchorDelayMillis is the latest anchor's transit time plus the difference of the clocks.
+	anchorDelayMillis int64
 	// probe is from the peer's latest recovery request.
 	probe *wire.Probe
 	// resignedAt is the round in which the peer will not propose.

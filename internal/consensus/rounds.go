@@ -93,15 +93,13 @@ func (e *Engine) findJustification() justification {
 	return result
 }
 
-// handleCertificate queues a certificate from a member that collects such votes.
-// From any other member it counts only as a claim of progress, which limits the
-// pairing checks that faulty members can cause.
+// handleCertificate queues a skip certificate from a member that collects such votes,
+// and other certificates from any member, because any may be an aggregator. An
+// invalid one makes its sender an offender, which limits the pairing checks.
 func (e *Engine) handleCertificate(sender *peer, certificate *wire.Certificate) {
 	isExpected := certificate.Round <= e.round.number && !e.chain.isAwaitingSet
 	if certificate.Type == protocol.TypeSkip {
 		isExpected = isExpected && e.isSkipCollector(sender, certificate.Round)
-	} else {
-		isExpected = isExpected && sender.id == e.getCoordinator(certificate.Round)
 	}
 	if isExpected && e.isCertificateNew(certificate) {
 		e.unverifiedCertificates = append(e.unverifiedCertificates, receivedCertificate{sender, certificate})

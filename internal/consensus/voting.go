@@ -85,7 +85,8 @@ func (e *Engine) prepareProposal(allowed justification) {
 	case verdictUntimely:
 		e.noteClockDisagreement()
 	default:
-		e.round.isProposalInvalid = true
+		// A relayed copy may have been altered, so it proves nothing against the coordinator.
+		e.round.isProposalInvalid = coordinator.route == nil
 	}
 }
 
@@ -118,6 +119,6 @@ func (e *Engine) sendVote(vote *wire.Vote) {
 			e.sendSkipVote()
 		}
 	case round > e.chain.baseRound && !e.chain.isAwaitingSet:
-		e.sendMessage(vote, e.getCoordinator(round))
+		e.routeVote(vote)
 	}
 }

@@ -49,6 +49,9 @@ var bodyTypes = []bodyType{
 	{Type: reflect.TypeFor[MemberAddress](), isBulk: true},
 	{Type: reflect.TypeFor[DirectoryRequest](), isBulk: true},
 	{Type: reflect.TypeFor[Directory](), isBulk: true},
+	{Type: reflect.TypeFor[GroupAssignment]()},
+	{Type: reflect.TypeFor[RelayedProposal]()},
+	{Type: reflect.TypeFor[GroupVote]()},
 }
 
 var bodyKinds = func() map[reflect.Type]uint8 {

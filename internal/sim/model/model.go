@@ -110,6 +110,12 @@ func (Scheme) AggregateShares(shares []protocol.VoteShare) (protocol.VoteSignatu
 	return encodeAggregate(sum), len(shares) > 0
 }
 
+// SumShares implements protocol.Scheme.
+func (scheme Scheme) SumShares(shares []protocol.VoteShare) (protocol.VoteShare, bool) {
+	sum, isValid := scheme.AggregateShares(shares)
+	return encodeShare(binary.BigEndian.Uint64(sum[:])), isValid
+}
+
 // VerifyAggregate implements protocol.Scheme.
 func (scheme Scheme) VerifyAggregate(message []byte, signers protocol.Bitmap, signature protocol.VoteSignature) bool {
 	var key uint64
