@@ -11,7 +11,7 @@ import (
 const (
 	maxFrameClaimCount     = 1024
 	maxRequestClaimCount   = 16
-	maxFrameStatementCount = 64
+	maxFrameStatementCount = 160
 	MaxFrameProofCount     = 32
 )
 

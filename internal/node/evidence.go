@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
@@ -35,7 +37,7 @@ const (
 // evidenceService drives the evidence machine on a goroutine of its own.
 type evidenceService struct {
 	*node
-	machine *evidence.Machine
+	machine *evidence.Flooder
 	queue   *evidenceInbox
 	writer  *evidenceWriter
 	pace    *pacer
@@ -56,7 +58,10 @@ func (n *node) startEvidence() error {
 	service.pace.polls = rate.NewLimiter(maxEvidenceWaitShare*rate.Every(service.pace.pollInterval), maxEvidencePollCount)
 	machineConfig := evidence.Config{Trust: n.trust, Self: n.identity.id, Session: rand.Uint64() | 1, ReadCertificates: n.readRoundCertificates}
 	_, _ = cryptorand.Read(machineConfig.Secret[:]) // It never returns an error.
-	service.machine = evidence.New(machineConfig)
+	var err error
+	if service.machine, err = evidence.NewFlooder(machineConfig, evidence.FloodMode(cmp.Or(os.Getenv("LAKETON_FLOODING"), string(evidence.FloodAll)))); err != nil {
+		return err
+	}
 	n.hooks.onMessage = slices.Insert(n.hooks.onMessage, 0, service.queue.pushMessage)
 	n.hooks.onLinkState = append(n.hooks.onLinkState, service.queue.pushLinkState)
 	n.hooks.onEvidenceFrame = append(n.hooks.onEvidenceFrame, func(from protocol.MemberID, frame []byte) {
@@ -253,7 +258,7 @@ func (service *evidenceService) performOutput(output *evidence.Output) {
 
 func (service *evidenceService) publishProof(proof evidence.Proof) {
 	service.server.PublishEvidence(proof.Evidence, proof.Accused)
-	service.queue.setAccused(proof.Accused, true)
+	service.queue.setAccused(proof.Accused, service.machine.IgnoresAccused())
 	service.submit(func(now consensus.Instant) {
 		for _, id := range proof.Accused {
 			service.engine.AddConviction(now, id, proof.Evidence)
