@@ -25,6 +25,9 @@ const (
 	minReceiversPerWorker = 16
 	// collectorLinger avoids stopping the world for each change of role.
 	collectorLinger = 2 * time.Second
+	// collectorTimerSlackNanos is the kernel's default. The Go scheduler sleeps 3 µs plus the
+	// slack before it steals a goroutine that was just woken, and wakes no other thread meanwhile.
+	collectorTimerSlackNanos = "50000"
 )
 
 func (n *node) startCollectorScaling() error {
@@ -38,6 +41,7 @@ func (n *node) startCollectorScaling() error {
 	}
 	baseProcs := runtime.GOMAXPROCS(0)
 	currentProcs := baseProcs
+	baseSlack, _ := os.ReadFile("/proc/self/timerslack_ns")
 	var collectingUntil time.Duration
 	n.hooks.onActions = append(n.hooks.onActions, func(now consensus.Instant, _ *consensus.Actions) {
 		if n.server.TakeOverload() || n.engine.IsCollecting() {
@@ -48,11 +52,24 @@ func (n *node) startCollectorScaling() error {
 			procs = max(baseProcs, collectorProcs)
 		}
 		if procs != currentProcs {
+			if procs == baseProcs {
+				setTimerSlack(baseSlack)
+			} else {
+				setTimerSlack([]byte(collectorTimerSlackNanos))
+			}
 			runtime.GOMAXPROCS(procs)
 			currentProcs = procs
 		}
 	})
 	return nil
+}
+
+// setTimerSlack applies slackNanos to every thread, which needs Linux and CAP_SYS_NICE. A refusal costs only speed.
+func setTimerSlack(slackNanos []byte) {
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		_ = os.WriteFile("/proc/"+thread.Name()+"/timerslack_ns", slackNanos, 0)
+	}
 }
 
 // performSends divides a large fan-out among the cores by receiver, which keeps
