@@ -21,7 +21,7 @@ Later runs were ready in 60 to 92 s. The floor is 499,500 handshakes of 0.7 ms o
 | A retry's coordinator enters the round first, took the median for too far from its own anchor, and waited | every proposal was stale | a time that its clock has passed is accepted |
 | Tickets had been announced before the links were up, so 200 anchors cited 200 tickets | building a proposal took 19 to 37 ms | the lowest is announced again; with the next row, ready in 10 s instead of 85 at a 100 ms period |
 | Evidence budgets were per period | 29% of the CPU at 100 ms | they stay those of 500 ms |
-| One late vote made the coordinator ask everyone for many batches | at 1,000 those slots ended at 380 to 410 ms instead of 250 | a few substitutes first, `25493af`; its gain was not measured, because the next run stayed overloaded |
+| One late vote made the coordinator ask everyone for many batches | at 1,000 those slots ended at 380 to 410 ms instead of 250 | a few substitutes first, `25493af`; not timed by itself |
 | The coordinator's senders lost their cores to the members that they woke | the last fan-out took 113 ms at 1,000, on the datagram branch | time slices of 20 ms: 69 ms on the mesh |
 
 Wrong guess: to stretch timeouts whenever a round takes a quarter of the period. A lying coordinator across regions then cost 10 slots instead of 4 in the simulator.
@@ -29,8 +29,16 @@ Wrong guess: to stretch timeouts whenever a round takes a quarter of the period.
 Periods of 200 and 150 ms now serve 100% and 99.96%. **100 ms still serves nothing**, although it certifies a batch every few slots. A slot needs 5.3 ms x 300 / 32 = 50 ms of every core and a 60 ms chain of steps, so it would fit.
 But a round that begins late takes its anchors over the 30 ms in which members check the previous certificate, and its time is then older than the 50 ms bound when voters see it.
 
-**1,000 members are bistable.** Four runs settled, at a p50 of 202 to 305 ms and a p99 of 360 to 485 ms. Three later ones, on slower hosts, stayed overloaded. The floor is 1,000 / 300 of 40 ms, about 130 ms. In the overloaded state a slot carried 95 MB,
-probably evidence claims about the failed rounds, which then fail more rounds. Not tried: fewer evidence visits while rounds fail, which would delay proofs.
+**1,000 members are bistable.** Four runs settled, at a p50 of 202 to 305 ms and a p99 of 360 to 485 ms. Three later ones, on slower hosts, stayed overloaded. The floor is 1,000 / 300 of 40 ms, about 130 ms. In the overloaded state a slot carried 95 MB.
+
+The cause is evidence. Each failed round leaves unexpected statements, whose claims then fail more rounds. Confining the lab to 26 vCPUs reproduces it; both rows have the partial hedge:
+
+| Evidence visits in a turn | Evidence frames a second | Served | Wait p50 / p99 |
+| --- | --- | --- | --- |
+| as built, up to 74 | 25,000 to 70,000 | 0% | 1,553 / 2,662 ms |
+| at most 2 for each reason, and 4 in all; a throwaway build | 9,000 | 100% | 180 / 274 ms |
+
+That limit was not kept: a sweep of 1,000 peers would take minutes, and proofs are promised within 10 s. What is needed is fewer claims for a round that failed without any conflict, not slower ones.
 
 ## 333 liars
 
