@@ -7,7 +7,7 @@ on the genesis member set, with one or two kinds of fault at a time.
 
 ## Method
 
-The branch `independent-check` (commit afb7e73) has a second driver and checker, model-written from the documentation without reading the lab's load, history or checker.
+Commit `3430d09` (first `afb7e73`) has a second driver and checker, model-written from the documentation without reading the lab's load, history or checker.
 It is not in the tree, because two harnesses for one job would have to be maintained.
 
 - Honest members run the `laketon` binary. Member changes and audits use its commands.
@@ -33,7 +33,31 @@ The machine was shared, and the runs had idle priority.
 
 No run had a wrong or vanished answer, an accused honest member or a late proof. Only the last had the processor nearly throughout.
 
-## Findings
+## Runs at 300 processes
+
+Ten machines of 8 vCPUs, 99 liars, real partitions, power losses and clock steps. Each run had about 500 batches, three or four handovers and 407,000 requests, and took 5 minutes.
+Each record and verdict was model-reviewed, independently of the product.
+
+| Commit | Seed | Result |
+| --- | --- | --- |
+| `113876a` | 501366478 | **four liars stayed unproved for 45 s after a heal**; the other 39 rules held |
+| `d296742` | 374941013 | no violation, after one rule was corrected; that rule had failed 21 of 590 cases |
+| `d296742` | 501366478 | no violation, under the old rule and the new |
+
+**The fault.** The liars signed conflicting votes in the last round of a member set. A partition then separated the halves, and every machine lost power. A restarted node restored its statements before it had a head,
+counted the retired set as expired, and dropped them. `d296742` keeps them, and supplies the head first. Handovers fell at other moments in the two later runs, so only
+`TestStatementsOfRetiredSetSurviveRestart` and `TestRestoredConflictOfRetiredSetIsProved` show that the fix works.
+
+**The corrected rule** demanded a leaderless report during the cluster's stall, from nodes that had been cut off earlier and had already reported the same round. An earlier report of that round now counts. A second reviewer found it as strict for the promise,
+except that a report from before a restart would also count.
+
+**The thinnest margin:** after the power loss everywhere, the last proof list was complete 8.6 s after the heal.
+
+## Fuzzing
+
+Each of the 35 Go targets ran for 10 minutes on one core, for 23,000 to 7.6 million inputs. One failed: the frame decoder accepted an empty last chunk, so a frame had two encodings. It now refuses that, and passed another 10 minutes.
+
+## Findings on one machine
 
 - A time request is refused after 2.8 s, which leaves 0.2 s of the promised 3 s. A starved node misses that. With seed 1175020834, the 5,456 refusals
   that were not near a late wake-up of a driver took at most 2.94 s. The timeout is now [2.6 s](independent-review.md#precomputation-batch-checks-timeouts-and-pacing).

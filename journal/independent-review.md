@@ -102,7 +102,7 @@ power losses, replaced disks and lost messages.
 
 ### Fuzzing
 
-There were 17 targets, and none for an HTTP handler, the client, key files, requests, the link preamble or the engine. There are now 33; [Testing](../docs/testing.md#fuzzing) lists them.
+There were 17 targets, and none for an HTTP handler, the client, key files, requests, the link preamble or the engine. There are now 35; [Testing](../docs/testing.md#fuzzing) lists them.
 15 s on each found nothing, and neither did 6 minutes on the two slowest new ones. A quarter of the mutant corpus now changes the JSON text itself. The two verifiers agreed on 41,082 cases.
 
 ### Limits that remain
