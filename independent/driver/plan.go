@@ -99,6 +99,7 @@ func listExternalFaults(hostCount int) []externalFault {
 		{206, "power_loss", selectTenths(6, 7), 0},
 		{212, "start_driver", selectTenths(6, 7), 0},
 		{220, "heal", all, 0},
+		{234, "clock_step", all, 1000},
 	}
 }
 

@@ -55,7 +55,7 @@ for (const rule of new Set([...Object.keys(planters), ...findings.checkCounts.ke
   let verdict = violations.length > 0 ? `VIOLATED ${violations.length} times` : checkCount === 0 ? 'NEVER APPLIED' : 'ok';
   if (values.plant) {
     const copy: RunRecord = { bodies: new Map(record.bodies), entries: Object.fromEntries(Object.entries(record.entries).map(([kind, list]) => [kind, [...list]])) as RunRecord['entries'] };
-    planters[rule]?.(copy);
+    planters[rule]?.()(copy);
     sortEntries(copy);
     const planted = await checkRun(new Run(copy), pool, rule === 'document-verifies' ? [...copy.bodies.values()].slice(record.bodies.size) : []);
     verdict += planted.violations.get(rule)?.some((violation) => !violations.includes(violation)) ? ', planted violation found' : ', PLANTED VIOLATION MISSED';
