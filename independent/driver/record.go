@@ -100,11 +100,16 @@ func (r *recorder) closeFile() {
 	requireSuccess(r.file.Close())
 }
 
-// recordClock records each change of the wall clock's offset from the reference clock, and flushes the record.
+// recordClock records each change of the wall clock's offset from the reference clock, and each late wake-up,
+// which shows an overloaded host. It also flushes the record.
 func (d *driver) recordClock(ctx context.Context) {
 	recordedOffset := int64(1 << 40)
-	for waitDuration(ctx, flushInterval) {
+	for previous := d.clock.readMillis(); waitDuration(ctx, flushInterval); {
 		before := d.clock.readMillis()
+		if lag := before - previous - flushInterval.Milliseconds(); lag > 100 {
+			d.recorder.writeRecord("lag", fields{"millis": lag})
+		}
+		previous = before
 		offset := time.Now().UnixMilli() - before + d.computeSimulatedOffsetMillis()
 		if isPrecise := d.clock.readMillis()-before <= 1; isPrecise && max(offset-recordedOffset, recordedOffset-offset) > 3 {
 			recordedOffset = offset

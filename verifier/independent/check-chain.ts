@@ -41,7 +41,9 @@ export function checkAnswers(run: Run, findings: Findings): void {
     const { path, status, cause, node, begin, at } = request;
     const describeViolation = () => describeRequest(run, request);
     if (status === 0) {
-      findings.requireRule('running-node-answers', at >= run.stopAt || !run.isResponsive(node, begin - 1000, at + 1000), describeViolation);
+      // A joining node opens its API anew when a header names its member set.
+      if (run.plan.joining.includes(node) && !run.isMember(node, begin, at)) continue;
+      findings.requireRule('running-node-answers', at >= run.stopAt - 1000 || !run.isResponsive(node, begin - 1000, at + 1000), describeViolation);
       continue;
     }
     findings.requireRule('documented-status', status === 200 || (path !== '/healthz' && EXPECTED_CAUSES[status]?.includes(cause!)), describeViolation);

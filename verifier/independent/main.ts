@@ -31,6 +31,7 @@ function printSummary(run: Run): void {
     `${run.chain.size} batches in ${last?.round} rounds; ${last?.header.convicted.indexes.length} convicted; ${run.requests.length} requests; ${entries.event.length} events on ${entries.stream.length} streams`,
     `handovers: ${run.handovers.map(({ last_batch: batch }) => run.formatTime(run.chain.get(batch)?.firstSeenAt ?? NaN)).join(', ')}`,
     `process events: ${formatCounts(entries.process, ({ event, detail }) => `${event} ${detail}`.trim())}; ${entries.power_loss.length} power losses`,
+    `driver wake-ups over 100 ms late: ${entries.lag.length}, at most ${Math.max(0, ...entries.lag.map(({ millis }) => millis))} ms, in seconds ${[...new Set(entries.lag.map(({ at }) => Math.floor((at - run.start) / 1000)))].slice(0, 60)}`,
     `partitions: ${formatIntervals(run.partitions)}`,
     `stalls over 2 s: ${formatIntervals(run.listStalls(2000))}`,
     `states: ${formatCounts([...run.statuses.values()].flat(), ({ state, reason }) => `${state} ${reason}`.trim())}`,

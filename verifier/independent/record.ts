@@ -21,6 +21,7 @@ interface Details {
   driver: { start: number; plan: Plan };
   genesis: { document: string };
   clock: { offset: number };
+  lag: { millis: number };
   link: { peer: number; isUp: boolean };
   delay: { peer: number; millis: number };
   process: { node: number; event: 'start' | 'stop' | 'exit' | 'pause' | 'resume' | 'disk'; detail: string };
@@ -65,7 +66,7 @@ export function sortEntries({ entries }: RunRecord): void {
 export function loadRecord(directories: readonly string[]): RunRecord {
   const record: RunRecord = {
     bodies: new Map(),
-    entries: { driver: [], genesis: [], clock: [], link: [], delay: [], process: [], conflict: [], request: [], stream: [], event: [], operator: [], audit: [], stop: [], end: [], power_loss: [] },
+    entries: { driver: [], genesis: [], clock: [], lag: [], link: [], delay: [], process: [], conflict: [], request: [], stream: [], event: [], operator: [], audit: [], stop: [], end: [], power_loss: [] },
   };
   const paths = directories.flatMap((directory) => readdirSync(directory).filter((name) => name.endsWith('.jsonl.gz')).map((name) => join(directory, name)));
   for (const [file, path] of paths.entries()) {
