@@ -65,6 +65,8 @@ export function checkEvidence(run: Run, findings: Findings): void {
   const sources = listSources(run);
   const isAvailable = ({ node, since }: Holder, from: number, to: number) => since <= from && run.isResponsive(node, from, to) && run.isMember(node, since, to)
     && !run.hasProcessEvent(node, 'disk', since, to) && !run.hasProcessEvent(node, 'stop', since, since + SYNC_LIMIT_MILLIS);
+  const findEarliest = (holders: Holder[]) => Math.min(...holders.map(({ since }) => since));
+  const timedSources = [...sources].map(([member, list]) => ({ member, list, since: Math.min(...list.map((source) => Math.max(...source.map(findEarliest)))) }));
   const previousPolls = new Map<number, Answer>();
   for (const poll of listPolls(run)) {
     const { node, begin, at } = poll;
@@ -77,8 +79,8 @@ export function checkEvidence(run: Run, findings: Findings): void {
     }
     const from = begin - PROOF_LIMIT_MILLIS - run.toleranceMillis;
     if (!run.isConnected(from, begin) || !run.isResponsive(node, from, at) || !run.isMember(node, from, at)) continue;
-    const missing = [...sources].filter(([member, list]) => !accused.has(member)
-      && list.some((source) => source.every((half) => half.some((holder) => isAvailable(holder, from, begin))))).map(([member]) => member);
+    const missing = timedSources.filter(({ member, list, since }) => since <= from && !accused.has(member)
+      && list.some((source) => source.every((half) => half.some((holder) => isAvailable(holder, from, begin))))).map(({ member }) => member);
     findings.requireRule('proof-within-10s', missing.length === 0, () => `node ${node} at ${run.formatTime(begin)} lacks proofs against ${missing}`);
   }
 

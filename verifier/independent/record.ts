@@ -86,6 +86,9 @@ export function loadRecord(directories: readonly string[]): RunRecord {
     }
     if (host >= 0 && !hasStopped) record.entries.power_loss.push({ at: lastAt, host, file });
   }
+  // A power loss may kill a node just before its driver, which then records the exit.
+  record.entries.process = record.entries.process.filter(({ event, detail, file, at }) =>
+    event !== 'exit' || detail !== 'signal: killed' || !record.entries.power_loss.some((loss) => loss.file === file && loss.at - at < 1000));
   sortEntries(record);
   return record;
 }
