@@ -27,7 +27,8 @@ const (
 	requestTimeout = 40 * time.Second
 )
 
-var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32}}
+// httpClient closes an unused connection before the node does, which is 10 s after accepting it.
+var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32, IdleConnTimeout: 5 * time.Second}}
 
 // position is the highest batch, with its round and time, that a client of this host has received. It survives a restart of the driver.
 type position struct {
@@ -86,6 +87,7 @@ func (n *node) sendRequest(ctx context.Context, method, path string, body any) [
 	record["at"], record["elapsed"] = end, end-begin
 	defer n.recorder.writeRecord("request", record)
 	if err != nil {
+		record["cause"] = err.Error()[strings.LastIndex(err.Error(), ": ")+1:]
 		return nil
 	}
 	var parsed struct {

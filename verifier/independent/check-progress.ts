@@ -24,7 +24,9 @@ export function checkLeaderless(run: Run, findings: Findings): void {
   const leaderless = groupBy(reports.filter(({ document }) => !document.final && document.status === 'leaderless'), ({ node }) => node);
   for (const { from, to } of run.listStalls(2 * NOTICE_LIMIT_MILLIS)) {
     for (const [node, statuses] of run.statuses) {
-      const during = statuses.filter(({ begin, at }) => begin > from + NOTICE_LIMIT_MILLIS && at < to - 1000 && run.isResponsive(node, begin - NOTICE_LIMIT_MILLIS, at));
+      // For a node that has just caught up on an earlier batch, the stall starts with that batch.
+      const during = statuses.filter(({ begin, at, batch }) => begin > from + NOTICE_LIMIT_MILLIS && at < to - 1000
+        && run.isResponsive(node, begin - NOTICE_LIMIT_MILLIS, at) && findLatest(statuses, begin - NOTICE_LIMIT_MILLIS)?.batch === batch);
       for (const { state, at } of during) findings.requireRule('stall-is-reported', state !== 'voting', () => `node ${node} reports voting at ${run.formatTime(at)} in a stall since ${run.formatTime(from)}`);
       if (during.filter(({ state }) => state === 'stalled').length > 2) {
         findings.requireRule('leaderless-round-is-reported', leaderless.get(node)?.some(({ at }) => at > from && at < to), () => `node ${node} in the stall since ${run.formatTime(from)}`);
