@@ -1,26 +1,34 @@
 package member
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/adversary"
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/internal/handoverlog"
 	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/protocol/codec"
 )
 
 // followHandovers gives the adversary each member set that the liar's node has stored.
 func (l *liar) followHandovers(trust *protocol.TrustStore) {
 	for ; l.member.lifetime.Err() == nil; time.Sleep(200 * time.Millisecond) {
-		handovers, _ := handoverlog.Read(l.member.config.DataDirectory) // The next read repeats a failed one.
-		for _, handover := range handovers[min(len(handovers), len(trust.ListHandovers())):] {
-			if verifier, err := trust.AddHandover(handover); err == nil {
-				l.calls <- func(consensus.Instant) { l.adversary.AddMemberSet(verifier) }
+		// Each record is a four-byte length and a handover. The next read repeats a failed or partial one.
+		content, _ := os.ReadFile(filepath.Join(l.member.config.DataDirectory, "handovers.log"))
+		for index := 0; len(content) >= 4 && len(content) >= 4+int(binary.BigEndian.Uint32(content)); index++ {
+			end, handover := 4+int(binary.BigEndian.Uint32(content)), new(protocol.Handover)
+			if index == len(trust.ListHandovers()) && codec.Decode(content[4:end], handover) == nil {
+				if verifier, err := trust.AddHandover(handover); err == nil {
+					l.calls <- func(consensus.Instant) { l.adversary.AddMemberSet(verifier) }
+					l.member.logger.Info("liar follows a handover", "member_set_number", verifier.MemberSet.Number)
+				}
 			}
+			content = content[end:]
 		}
 	}
 }
