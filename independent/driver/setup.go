@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -29,7 +30,7 @@ func (d *driver) runCommand(arguments ...string) ([]byte, error) {
 	command := exec.Command(filepath.Join(d.binaryDirectory, "laketon"), arguments...)
 	command.Env = append(os.Environ(), "GOMAXPROCS=2")
 	output, err := command.Output()
-	if exit, isExit := err.(*exec.ExitError); isExit {
+	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit {
 		err = fmt.Errorf("laketon %v: %w: %s", arguments[:2], err, exit.Stderr)
 	}
 	return output, err
