@@ -28,8 +28,11 @@ export function checkLeaderless(run: Run, findings: Findings): void {
       const during = statuses.filter(({ begin, at, batch }) => begin > from + NOTICE_LIMIT_MILLIS && at < to - 1000
         && run.isResponsive(node, begin - NOTICE_LIMIT_MILLIS, at) && findLatest(statuses, begin - NOTICE_LIMIT_MILLIS)?.batch === batch);
       for (const { state, at } of during) findings.requireRule('stall-is-reported', state !== 'voting', () => `node ${node} reports voting at ${run.formatTime(at)} in a stall since ${run.formatTime(from)}`);
-      if (during.filter(({ state }) => state === 'stalled').length > 2) {
-        findings.requireRule('leaderless-round-is-reported', leaderless.get(node)?.some(({ at }) => at > from && at < to), () => `node ${node} in the stall since ${run.formatTime(from)}`);
+      const stalled = during.filter(({ state }) => state === 'stalled');
+      if (stalled.length > 2) {
+        // A node sends one event per round, so a report before `from` counts if every stalled status names its round.
+        const isReported = leaderless.get(node)?.some(({ at, document }) => at < to && (at > from || stalled.every(({ round }) => round === document.round)));
+        findings.requireRule('leaderless-round-is-reported', isReported, () => `node ${node} in the stall since ${run.formatTime(from)}`);
       }
     }
   }
