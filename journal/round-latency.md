@@ -91,7 +91,7 @@ make a member contradict itself, but the vote itself would leave before it is sa
 
 ## Against the baseline
 
-`laketon-lab bench --members 300 --duration 25s`, alternately, on a fresh 32-vCPU machine that ran nothing else. The two comparisons used different machines.
+`laketon-lab bench --members 300 --duration 25s`, alternately, on a fresh 32-vCPU machine that ran nothing else. The three comparisons used different machines.
 
 | Commit | p50, ms | p99, ms | CPU, ms | RSS, MB |
 | --- | --- | --- | --- | --- |
@@ -99,6 +99,8 @@ make a member contradict itself, but the vote itself would leave before it is sa
 | `71ee4d7`: row 10, and evidence, stamps, member changes, metrics and the clock monitor | 69.9, 65.4, 64.4 | 103.6, 109.9, 90.2 | 5.90, 5.62, 5.46 | 29 |
 | `baseline` | 70.7, 64.6, 67.2 | 89.5, 78.8, 88.0 | 5.51, 5.18, 5.27 | 24 |
 | `22d30b0`: rows 11 to 16 | 60.7, 66.2, 59.2 | 84.9, 88.4, 76.0 | 5.21, 5.41, 5.20 | 29 |
+| `baseline` | 74.1, 63.2, 64.7 | 116.3, 87.1, 83.8 | 5.67, 5.10, 5.14 | 24 |
+| `1e8310d` | 64.8, 59.9, 59.9 | 139.4, 82.0, 75.8 | 5.45, 5.07, 5.25 | 29 |
 
-The services had cost about 10 ms of p99, and that is won back. Against the baseline the median is about 6 ms lower, and the gain in p99 is within the baseline's range.
+The services had cost about 10 ms of p99, and that is won back. Against the baseline the median is about 5 ms lower. No gain in p99 is shown: the ranges overlap.
 [alternatives.md](alternatives.md) has other transports and collectors, and CometBFT.

@@ -4,7 +4,7 @@ $figures << END
 4 13 21 6.9
 31 21 27 7.6
 100 30 38 5.2
-300 61 85 5.2
+300 60 82 5.3
 1000 212 360 8.0
 END
 set terminal svg size 900,340 font "sans-serif,13" background "white"
