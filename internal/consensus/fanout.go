@@ -166,9 +166,10 @@ func (e *Engine) hedgeFanOut() {
 	}
 	asked := e.chooseSubstitutes(current)
 	if current.hasSubstitutes = asked != nil; current.hasSubstitutes {
+		current.reserves = slices.DeleteFunc(current.reserves, func(id protocol.MemberID) bool { return slices.Contains(asked, id) })
 		e.hasReached(current.phaseStart + delay + delay/2)
 	} else {
-		asked = slices.Clone(current.reserves)
+		asked, current.reserves = current.reserves, nil
 		state.backoff = min(max(2*state.backoff, minHedgeBackoff), maxHedgeBackoff)
 		state.resumeBatch = current.proposal.message.Header.Batch + uint64(state.backoff)
 	}
@@ -177,7 +178,6 @@ func (e *Engine) hedgeFanOut() {
 		e.sendMessage(current.prepared, asked...)
 	}
 	current.voters = append(current.voters, asked...)
-	current.reserves = slices.DeleteFunc(slices.Clone(current.reserves), func(id protocol.MemberID) bool { return slices.Contains(asked, id) })
 }
 
 // chooseSubstitutes returns a few reserves for a few missing votes, or nil if all reserves are to be asked.
