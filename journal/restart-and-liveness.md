@@ -93,3 +93,4 @@ four versions of the engine missed 13, 26, 20 and 27 pairs, the last with five l
 
 The test keeps its seed and length, and now allows at most one missed slot for each lying coordinator. The 0.1% bound stays for the local network,
 and `TestLiarsCostAtMostOnePairInAThousand` asserts it for the expected share on both. The replacement was model-reviewed.
+The wide-area run later missed 20 pairs, so its 0.1% bound is back beside the other. Its margin is one pair.

@@ -122,7 +122,8 @@ func TestLiarsCostAtMostOnePairInAThousand(t *testing.T) {
 }
 
 // On the wide area network a failed round outlasts its slot, and the epoch seeds decide how many liars coordinate.
-// So each of them may cost one slot there, and no other slot may be missed. TestLiarsCostAtMostOnePairInAThousand bounds the expected share.
+// So each of them may cost one slot there, no other slot may be missed, and 99.9% of the pairs are served.
+// TestLiarsCostAtMostOnePairInAThousand bounds the expected share.
 func TestLongRunWithLiarsServesEverySlot(t *testing.T) {
 	for name, conditions := range map[string]Conditions{"local_area": localArea, "wide_area": wideArea} {
 		t.Run(name, func(t *testing.T) {
@@ -147,9 +148,7 @@ func TestLongRunWithLiarsServesEverySlot(t *testing.T) {
 			summary := meter.summarizeSlots(func(int, *member) bool { return true })
 			t.Logf("lyingCoordinatorCount=%d %+v", lyingCoordinatorCount, summary)
 			require.LessOrEqual(t, summary.missedSlotCount, lyingCoordinatorCount)
-			if name == "local_area" {
-				require.LessOrEqual(t, 1000*summary.missCount, summary.pairCount)
-			}
+			require.LessOrEqual(t, 1000*summary.missCount, summary.pairCount)
 		})
 	}
 }
