@@ -149,7 +149,7 @@ Commit `48a60c8` replaces the machine by `Flooder` in real nodes. It keeps the s
 
 Every design proved all 4 liars at all nodes. The runs shared a busy machine at idle priority, so their waits mean nothing. At this size flooding until convicted is as cheap as claims: in this storm each node receives both halves itself.
 
-At 300 processes on one host, with the unscaled scenario; one run each, totals of the 201 honest nodes about 50 s into it:
+At 300 processes on one host, with the unscaled scenario; one run each, totals of the 201 honest nodes at its end:
 
 | Design | Checks | Frames | MB | CPU, whole process | Last proof after the heal | Served from 10 s after the heal |
 | --- | --- | --- | --- | --- | --- | --- |
