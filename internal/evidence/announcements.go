@@ -35,9 +35,9 @@ type announcementLog struct {
 	// sequence is the latest number in use. A change of status takes a number without an entry.
 	sequence uint64
 	// Each of these is the latest number that makes a visit due for its [visitReason].
-	urgentSequence, distantSequence, statusSequence, rendezvousSequence, sweepSequence uint64
-	open                                                                               []openRecord
-	compactedLength                                                                    int
+	urgentSequence, distantSequence, statusSequence, gossipSequence uint64
+	open                                                            []openRecord
+	compactedLength                                                 int
 }
 
 // hasBroadcast reports whether the process has announced anything that is for every peer at a high rate.

@@ -7,32 +7,34 @@ import (
 	"laketon.example/laketon/protocol"
 )
 
-// sampleSize is the number of secretly drawn peers that hear of a new proof first.
-const sampleSize = 16
+// A node gossips to its sample: the first sampleSize peers, in a secret order, that are linked
+// and not known to be faulty. All of them are faulty with probability 3^-32.
+const (
+	sampleSize = 32
+	// statusSampleSize of them hear of a new proof at once.
+	statusSampleSize = 16
+)
 
-func (m *Machine) drawSample() {
-	random, members := rand.NewChaCha8(m.config.Secret), m.verifier.MemberSet.Members
-	m.sample = nil
-	for len(m.sample) < min(sampleSize, len(members)) {
-		m.sample = appendBounded(m.sample, members[random.Uint64()%uint64(len(members))].ID, sampleSize)
-	}
+func (m *Machine) drawSampleOrder() {
+	members := m.verifier.MemberSet.Members
+	m.sampleOrder, m.isSampleCurrent = rand.New(rand.NewChaCha8(m.config.Secret)).Perm(len(members)), false
 }
 
-// selectRendezvous marks the first f+1 members that are linked or the node itself.
-// At most f of them are faulty, so among connected honest nodes the one with the
-// lowest id is a rendezvous member of all.
-func (m *Machine) selectRendezvous() {
+func (m *Machine) selectSample() {
 	for _, peer := range m.members.ordered {
-		peer.isRendezvous = false
+		peer.isSampled, peer.isStatusSampled = false, false
 	}
-	remainingCount := protocol.ComputeFaultLimit(m.verifier.GetMemberCount()) + 1
-	for index := 0; index < m.verifier.GetMemberCount() && remainingCount > 0; index++ {
-		if peer := m.members.getSigner(m.verifier, index); peer.isLinked || peer.id == m.config.Self {
-			peer.isRendezvous = true
-			remainingCount--
+	count := 0
+	for _, index := range m.sampleOrder {
+		if count == sampleSize {
+			break
+		}
+		if peer := m.members.getSigner(m.verifier, index); peer.isLinked && !peer.isOffender && m.proofs[peer.id] == nil {
+			peer.isSampled, peer.isStatusSampled = true, count < statusSampleSize
+			count++
 		}
 	}
-	m.isRendezvousCurrent = true
+	m.isSampleCurrent = true
 }
 
 // needsCustody reports whether the node should fetch statement, a proposal or seal of
@@ -42,6 +44,9 @@ func (m *Machine) needsCustody(verifier *protocol.Verifier, statement *protocol.
 		return false
 	}
 	claim := buildClaim(verifier.MemberSet.Number, statement, protocol.Bitmap{})
+	if !m.isRecent(claim.getSubject()) && !m.hasUntimelyBudget(m.members.getSigner(verifier, index)) {
+		return false
+	}
 	var held []*record
 	for _, g := range m.store.groups[claim.getSubject()] {
 		if g.signers.Contains(index) && claim.matchesStatement(&g.statement) {
@@ -51,19 +56,23 @@ func (m *Machine) needsCustody(verifier *protocol.Verifier, statement *protocol.
 	return !slices.ContainsFunc(held, func(r *record) bool { return r.hasSigner(index) && (r.aggregate != nil || m.verifyRecord(r)) })
 }
 
-// takeCustody holds signed, a verified proposal or seal. It is not stored, because its holders announce it again to a new process.
+// takeCustody holds and forwards signed, a verified proposal or seal. It is not stored, because its holders announce it again to a new process.
 // A signer has one for each recent subject unless it is convicted, so those need no rate limit, which it could exhaust to hide one.
 func (m *Machine) takeCustody(verifier *protocol.Verifier, signed *protocol.SignedStatement) {
-	index, class := findFirst(signed.Signers), ClassTimely
-	if !m.isRecent(getSubject(verifier, &signed.Statement)) {
+	s, index, class := getSubject(verifier, &signed.Statement), findFirst(signed.Signers), ClassTimely
+	if !m.isRecent(s) {
 		if class = ClassUntimely; !m.admitUntimely(m.members.getSigner(verifier, index)) {
 			return
 		}
 	}
-	m.addRecord(verifier, &signed.Statement, &record{aggregate: signed, signerIndex: index, signature: *padSignature(signed.Signature), class: class})
+	added := m.addRecord(verifier, &signed.Statement, &record{aggregate: signed, signerIndex: index, signature: *padSignature(signed.Signature), class: class})
+	// Otherwise nodes that restart would pass a statement back and forth for good.
+	if m.isRetained(s) {
+		m.announceRecord(added)
+	}
 }
 
-// openRecord is an announced record whose subject has not ended.
+// openRecord is an announced vote whose round has not ended.
 type openRecord struct {
 	*record
 	subject subject
@@ -71,50 +80,42 @@ type openRecord struct {
 
 // announceRecord makes r due for the peers that may hold a conflicting statement.
 //
-// A vote has few holders, which tell every peer. A failed round's proposal or a late
-// seal has hundreds, which tell only the rendezvous members. Two unexpected halves meet
-// there, and no expected one exists unless a certified header contradicts r.
+// A vote has few holders, which tell every peer. A failed round's proposal or a late seal has
+// hundreds, which tell only their samples. Those fetch and forward it, so it reaches every node.
 func (m *Machine) announceRecord(r *record) {
-	g, log := r.group, &m.announcements
-	s, isVote, sequence := g.getSubject(), g.statement.Type.IsVote(), log.appendEntry(r)
+	log := &m.announcements
+	s, sequence := r.group.getSubject(), log.appendEntry(r)
 	switch {
-	case isVote && m.isDistant(s):
+	case !r.group.statement.Type.IsVote():
+		log.gossipSequence = sequence
+		return
+	case m.isDistant(s):
 		log.distantSequence = sequence
-	case isVote || m.isContradicted(s, &g.statement):
-		log.urgentSequence = sequence
 	default:
-		log.rendezvousSequence = sequence
+		log.urgentSequence = sequence
 	}
-	if isVote && !m.chain.settled.hasPassed(s) || !isVote && !m.isDecided(s) {
+	if !m.chain.settled.hasPassed(s) {
 		log.open = append(log.open, openRecord{r, s})
 	}
 }
 
-// reviewOpenRecords announces again the records whose subject has settled, if an expected half may have arrived somewhere since.
+// reviewOpenRecords announces again the unexpected votes whose round has settled, because an expected half may have arrived somewhere since.
 func (m *Machine) reviewOpenRecords() {
 	log := &m.announcements
 	log.open = slices.DeleteFunc(log.open, func(open openRecord) bool {
 		if !m.chain.settled.hasPassed(open.subject) {
 			return false
 		}
-		switch g := open.group; {
-		case g == nil || g.statement.Type.IsVote() && m.isExpected(open.subject, &g.statement):
-		case g.statement.Type.IsVote() || m.isContradicted(open.subject, &g.statement):
+		if open.group != nil && !m.isExpected(open.subject, &open.group.statement) {
 			log.urgentSequence = log.appendEntry(open.record)
-		case !m.isDecided(open.subject):
-			// The node has missed the outcome, which may have made the other half expected at f+1 honest members.
-			log.sweepSequence = log.appendEntry(open.record)
 		}
 		return true
 	})
 }
 
-// announceStatus gossips a new proof or fork: at once to the sample, and to the others at a low rate.
+// announceStatus gossips a new proof or fork: at once to part of the sample, and to the others at a low rate.
 func (m *Machine) announceStatus() {
 	log := &m.announcements
 	log.sequence++
-	log.statusSequence = log.sequence
-	for _, id := range m.sample {
-		m.members.getMember(id).prioritySequence = log.sequence
-	}
+	log.statusSequence, m.isSampleCurrent = log.sequence, false
 }

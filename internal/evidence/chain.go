@@ -152,16 +152,12 @@ func (m *Machine) isRecent(s subject) bool {
 	return !m.isDistant(s) && !m.chain.position.hasPassed(later)
 }
 
-// isDecided reports whether the node knows which proposal or seal about s, if any, another node can find expected.
-// A skip certificate excludes a commit certificate, and a prepare certificate excludes one for another header.
-func (m *Machine) isDecided(s subject) bool {
-	if !s.isSeal {
-		return len(m.getCertificates(s)) > 0
-	}
-	return slices.ContainsFunc(m.chain.headers, func(header *protocol.Header) bool {
-		recorded, isRecorded := m.findRecordedBatch(header)
-		return isRecorded && recorded == s.number
-	})
+// isRetained reports whether s is at most RetentionTime behind the node, at one round or batch in each period.
+func (m *Machine) isRetained(s subject) bool {
+	later := s
+	later.setNumber = m.chain.position.setNumber
+	later.number += uint64(RetentionTime / m.verifier.MemberSet.Parameters.GetPeriod())
+	return later.number < s.number || !m.chain.position.hasPassed(later)
 }
 
 // subsumesStatement reports whether whatever conflicts with the vote or proposal statement
@@ -170,7 +166,7 @@ func subsumesStatement(certified, statement *protocol.Statement) bool {
 	if certified.Type == protocol.TypeSkip || statement.Type == protocol.TypeSkip {
 		return certified.Type == statement.Type
 	}
-	// A prepared round may still be skipped, and a node with only its skip certificate does not look for an expected proposal.
+	// Only a commit certificate makes a proposal expected.
 	return certified.HeaderHash == statement.HeaderHash && (statement.Type == protocol.TypePrepare || certified.Type == protocol.TypeCommit)
 }
 
@@ -203,18 +199,6 @@ func (chain *chainView) findHeader(batch uint64) *protocol.Header {
 		return chain.headers[position]
 	}
 	return nil
-}
-
-// isContradicted reports whether another header or digest than that of statement,
-// a proposal or seal, is certified. That never holds for an honest member's.
-func (m *Machine) isContradicted(s subject, statement *protocol.Statement) bool {
-	if s.isSeal {
-		digest := m.findRecordedDigest(s.number)
-		return digest != nil && *digest != statement.Digest
-	}
-	return slices.ContainsFunc(m.getCertificates(s), func(certificate *protocol.SignedStatement) bool {
-		return certificate.Type != protocol.TypeSkip && certificate.HeaderHash != statement.HeaderHash
-	})
 }
 
 // isCovered reports whether a certificate can stand in for the vote of the member at signerIndex in any proof.

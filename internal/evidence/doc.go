@@ -7,7 +7,7 @@
 // certified header agrees with it. While at most f members are faulty, two
 // expected statements never conflict, so every conflict has an unexpected half.
 // Its holder announces that half as a claim without a signature: a vote to every
-// peer, and a proposal or seal, which has many holders, to f+1 members that all nodes agree on.
+// peer, and a proposal or seal, which has many holders, to a secret sample, which forwards it.
 // A peer that holds the other half requests the signature and builds the proof.
 // Signatures are verified only then, and as sums where possible.
 //

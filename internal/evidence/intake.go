@@ -121,10 +121,14 @@ func (m *Machine) hasRoom(s subject, statement *protocol.Statement, index int, s
 	return count < maxSubjectRecordCount
 }
 
-func (m *Machine) admitUntimely(sender *member) bool {
+func (m *Machine) hasUntimelyBudget(sender *member) bool {
 	sender.untimelyDebt -= min(sender.untimelyDebt, (m.turn.number-sender.debtTurn)*untimelyRate)
 	sender.debtTurn = m.turn.number
-	if sender.untimelyDebt >= untimelyBurst {
+	return sender.untimelyDebt < untimelyBurst
+}
+
+func (m *Machine) admitUntimely(sender *member) bool {
+	if !m.hasUntimelyBudget(sender) {
 		return false
 	}
 	sender.untimelyDebt++

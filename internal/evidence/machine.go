@@ -22,7 +22,10 @@ const (
 	idleTurnLength = 1.5
 )
 
-// The budgets of one turn.
+// baseMemberCount is the size for which the budgets are stated.
+const baseMemberCount = 300
+
+// The budgets of one turn, before [Machine.scaleBudget].
 const (
 	// MaxTurnCheckCount limits the signature checks, of about 1 ms each.
 	MaxTurnCheckCount = 40
@@ -108,10 +111,11 @@ type Machine struct {
 	members       memberTable
 	announcements announcementLog
 	requests      requestState
-	sample        []protocol.MemberID
-	// isRendezvousCurrent is cleared by a change of a link or the member set.
-	isRendezvousCurrent bool
-	proofs              map[protocol.MemberID]*protocol.Evidence
+	// sampleOrder is a secret permutation of the member indexes.
+	sampleOrder []int
+	// isSampleCurrent is cleared by a change of a link, the member set, or who is known to be faulty.
+	isSampleCurrent bool
+	proofs          map[protocol.MemberID]*protocol.Evidence
 	// accused holds the keys of proofs in ascending order.
 	accused []protocol.MemberID
 	fork    forkState
@@ -134,7 +138,7 @@ func New(config Config) *Machine {
 		// Nodes start their rotations at different peers.
 		m.members.visitCursors[reason] = int(config.Session >> 1 % protocol.MaxMemberCount)
 	}
-	m.drawSample()
+	m.drawSampleOrder()
 	m.turn.startedAt = -m.scalePeriod(1)
 	return m
 }
@@ -178,7 +182,7 @@ func (m *Machine) startTurn() {
 // reports whether there was one. Each pairing of the first two kinds ends in a
 // conviction or exposes an offender, so they cannot starve the others for long.
 func (m *Machine) performCheck() bool {
-	if m.turn.checkCount >= MaxTurnCheckCount {
+	if m.turn.checkCount >= m.scaleBudget(MaxTurnCheckCount) {
 		m.scheduleNextTurn()
 		return false
 	}
@@ -210,6 +214,11 @@ func (m *Machine) chargeChecks(count int) {
 
 func (m *Machine) scalePeriod(factor float64) time.Duration {
 	return time.Duration(factor * float64(max(minPeriod, m.verifier.MemberSet.Parameters.GetPeriod())))
+}
+
+// scaleBudget raises count in proportion to the members beyond baseMemberCount, so that proofs take no longer there.
+func (m *Machine) scaleBudget(count int) int {
+	return count * max(baseMemberCount, m.verifier.GetMemberCount()) / baseMemberCount
 }
 
 func (m *Machine) scheduleAt(deadline time.Duration) {

@@ -61,7 +61,7 @@ func (table *memberTable) serveNext(cursor *int, serve func(*member) bool) bool 
 }
 
 func (m *Machine) markOffender(offender *member) {
-	offender.isOffender, offender.exchange = true, exchange{}
+	offender.isOffender, offender.exchange, m.isSampleCurrent = true, exchange{}, false
 }
 
 // IsOffender reports whether HandleFrame ignores the frames of id.

@@ -46,8 +46,8 @@ func (m *Machine) followMemberSet() {
 	if latest == m.verifier {
 		return
 	}
-	m.verifier, m.isRendezvousCurrent = latest, false
-	m.drawSample()
+	m.verifier = latest
+	m.drawSampleOrder()
 	m.accused = slices.DeleteFunc(m.accused, func(id protocol.MemberID) bool {
 		verifier, err := m.config.Trust.FindVerifier(m.proofs[id].First.MemberSetHash)
 		if err != nil || !m.isReinstated(verifier, id) {

@@ -17,22 +17,19 @@ const (
 	reasonUrgent
 	reasonDistant
 	reasonStatus
-	// Hundreds of nodes may have the next two reasons at once, and after every round.
-	// Their low rates are outside maxTurnVisitCount, so that other traffic cannot delay them.
-	reasonRendezvous
-	reasonSweep
+	// reasonGossip may hold at every node at once, and after every round. Its low
+	// rate is outside maxTurnVisitCount, so that other traffic cannot delay it.
+	reasonGossip
 	// reasonAcknowledgement gives a frame without claims, which would call for another acknowledgement.
 	reasonAcknowledgement
 	reasonCount
 )
 
-func (reason visitReason) isPaced() bool { return reason == reasonRendezvous || reason == reasonSweep }
-
 const (
 	// maxTurnVisitCount limits the visits of one turn. It is halved while no batch is certified.
 	maxTurnVisitCount = 50
-	// maxPacedVisitCount reaches 100 rendezvous members, and as many other peers, in 9 turns.
-	maxPacedVisitCount = 12
+	// maxSlowVisitCount is the limit of a turn for reasonStatus, and for reasonGossip.
+	maxSlowVisitCount = 4
 	// While new claims keep coming, the visits of one peer are spaced so that a turn has about this many for their reason.
 	sustainedUrgentCount  = 36
 	sustainedDistantCount = 25
@@ -43,18 +40,16 @@ const (
 	maxBackoffCount           = 4
 )
 
-var maxReasonVisitCounts = [reasonCount]int{
-	reasonNewLink: maxTurnVisitCount, reasonPriority: sampleSize, reasonUrgent: maxTurnVisitCount, reasonDistant: maxTurnVisitCount,
-	reasonStatus: 4, reasonAcknowledgement: maxTurnVisitCount, reasonRendezvous: maxPacedVisitCount, reasonSweep: maxPacedVisitCount,
-}
+// maxReasonVisitCounts holds the limits of a turn for the reasons that have their own.
+var maxReasonVisitCounts = [reasonCount]int{reasonPriority: statusSampleSize, reasonStatus: maxSlowVisitCount, reasonGossip: maxSlowVisitCount}
 
 // link holds the progress of the announcements to and from one peer.
 type link struct {
-	isLinked, isRendezvous bool
+	isLinked, isSampled, isStatusSampled bool
 	// isNewLink is set until the first visit over a link, which may lead to a new process.
 	isNewLink bool
-	// prioritySequence and sweepSequence are the latest announcements that this peer in particular is due.
-	prioritySequence, sweepSequence uint64
+	// prioritySequence is the latest announcement that this peer in particular is due.
+	prioritySequence uint64
 	// visitedTurn is the turn of the latest visit, and the others are the earliest turns of a visit for their reason.
 	visitedTurn, urgentTurn, distantTurn, acknowledgementTurn uint64
 	// reasons is as of this AdvanceState.
@@ -70,11 +65,13 @@ type link struct {
 
 // getVisitInterval returns the turns that a sweep of all peers takes at visitCount in each.
 func (m *Machine) getVisitInterval(visitCount int) uint64 {
-	return uint64(m.verifier.GetMemberCount() / visitCount)
+	return uint64(m.verifier.GetMemberCount() / m.scaleBudget(visitCount))
 }
 
 // getAcknowledgementDelay returns the turns for which an acknowledgement waits for a frame that is sent anyway.
-func (m *Machine) getAcknowledgementDelay() uint64 { return m.getVisitInterval(sustainedDistantCount) }
+func (m *Machine) getAcknowledgementDelay() uint64 {
+	return uint64(m.verifier.GetMemberCount() / sustainedDistantCount)
+}
 
 func (m *Machine) getAcknowledgementTimeout() time.Duration {
 	return m.scalePeriod(float64(max(minAcknowledgementTimeout, m.getAcknowledgementDelay()+m.getVisitInterval(sustainedUrgentCount))))
@@ -83,11 +80,11 @@ func (m *Machine) getAcknowledgementTimeout() time.Duration {
 // HandleLinkState reports each change of a peer's link, and each replacement of its process.
 func (m *Machine) HandleLinkState(id protocol.MemberID, isLinked bool) {
 	peer, log := m.members.getMember(id), &m.announcements
-	peer.isLinked, m.isRendezvousCurrent = isLinked && id != m.config.Self, false
+	peer.isLinked, m.isSampleCurrent = isLinked && id != m.config.Self, false
 	peer.sentSequence, peer.retryCount, peer.retryAt = peer.acknowledgedSequence, 0, 0
 	peer.statementRequest.resetTimeout()
 	peer.proofRequest.resetTimeout()
-	peer.isNewLink, peer.sweepSequence = log.sequence > 0, log.sequence
+	peer.isNewLink = log.sequence > 0
 	if log.hasBroadcast() {
 		peer.prioritySequence, peer.visitedTurn = log.sequence, 0
 	}
@@ -107,15 +104,13 @@ func (m *Machine) updateReasons(peer *member) bool {
 		sent = log.sequence
 	}
 	reasons[reasonNewLink] = peer.isNewLink && log.hasBroadcast()
-	reasons[reasonPriority] = sent < peer.prioritySequence || peer.canRequestRewind()
+	reasons[reasonPriority] = sent < peer.prioritySequence || peer.isStatusSampled && sent < log.statusSequence || peer.canRequestRewind()
 	reasons[reasonStatus] = sent < log.statusSequence
 	reasons[reasonAcknowledgement] = peer.needsAcknowledgement
 	if (sent < log.sequence || peer.isNewLink) && m.proofs[peer.id] == nil {
 		reasons[reasonUrgent] = sent < log.urgentSequence
 		reasons[reasonDistant] = sent < log.distantSequence
-		isSweepDue := peer.isNewLink || sent < max(log.sweepSequence, peer.sweepSequence)
-		reasons[reasonRendezvous] = peer.isRendezvous && (isSweepDue || sent < log.rendezvousSequence)
-		reasons[reasonSweep] = !peer.isRendezvous && isSweepDue
+		reasons[reasonGossip] = peer.isSampled && (peer.isNewLink || sent < log.gossipSequence)
 	}
 	isDue := *reasons != [reasonCount]bool{}
 	reasons[reasonUrgent] = reasons[reasonUrgent] && (turn >= peer.urgentTurn || m.fork.proof != nil) || reasons[reasonPriority]
@@ -130,8 +125,8 @@ func (peer *member) canRequestRewind() bool {
 
 // visitPeers sends the next few due peers a frame each, in rotation, and no peer two in one turn.
 func (m *Machine) visitPeers() {
-	if !m.isRendezvousCurrent && m.announcements.sequence > 0 {
-		m.selectRendezvous()
+	if !m.isSampleCurrent && m.announcements.sequence > 0 {
+		m.selectSample()
 	}
 	isDue := false
 	for _, peer := range m.members.ordered {
@@ -157,17 +152,18 @@ func (m *Machine) visitPeers() {
 }
 
 func (m *Machine) hasVisitBudget(reason visitReason) bool {
-	maxVisitCount := maxTurnVisitCount
+	maxVisitCount := m.scaleBudget(maxTurnVisitCount)
 	if m.turn.number > m.chain.committedTurn+pendingTurnCount {
 		maxVisitCount /= 2
 	}
-	return m.turn.claimCount < maxTurnClaimCount && m.turn.reasonCounts[reason] < maxReasonVisitCounts[reason] &&
-		(reason.isPaced() || m.turn.visitCount < maxVisitCount)
+	ownLimit := maxReasonVisitCounts[reason]
+	return m.turn.claimCount < m.scaleBudget(maxTurnClaimCount) && (ownLimit == 0 || m.turn.reasonCounts[reason] < ownLimit) &&
+		(reason == reasonGossip || m.turn.visitCount < maxVisitCount)
 }
 
 func (m *Machine) visitPeer(peer *member, reason visitReason) {
 	peer.visitedTurn = m.turn.number
-	if m.turn.reasonCounts[reason]++; !reason.isPaced() {
+	if m.turn.reasonCounts[reason]++; reason != reasonGossip {
 		m.turn.visitCount++
 	}
 	frame := &Frame{FromSequence: peer.sentSequence, ToSequence: peer.sentSequence, Fork: m.fork.proof}
