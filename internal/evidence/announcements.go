@@ -37,12 +37,14 @@ type announcementLog struct {
 	// Each of these is the latest number that makes a visit due for its [visitReason].
 	urgentSequence, distantSequence, statusSequence, gossipSequence uint64
 	open                                                            []openRecord
-	compactedLength                                                 int
+	// listedSequence is the latest whose receivers have been added to [memberTable.visitable].
+	listedSequence  uint64
+	compactedLength int
 }
 
-// hasBroadcast reports whether the process has announced anything that is for every peer at a high rate.
-func (log *announcementLog) hasBroadcast() bool {
-	return max(log.urgentSequence, log.distantSequence, log.statusSequence) > 0
+// getBroadcastSequence returns the number of the latest announcement that is for every peer, or 0.
+func (log *announcementLog) getBroadcastSequence() uint64 {
+	return max(log.urgentSequence, log.distantSequence, log.statusSequence)
 }
 
 func (log *announcementLog) compactEntries() {
@@ -114,6 +116,8 @@ func (m *Machine) HandleFrame(from protocol.MemberID, encoded []byte) {
 		}
 		return
 	}
+	m.members.busy.addMember(peer)
+	m.members.visitable.addMember(peer)
 	if frame.Session != peer.peerSession {
 		if peer.peerSession != 0 {
 			peer.sentSequence, peer.acknowledgedSequence = 0, 0
@@ -172,7 +176,7 @@ func (m *Machine) handleAnnouncements(peer *member, frame *Frame) {
 // compareUnreadClaims serves the peers in rotation, so that false claims about old rounds delay others only in proportion.
 func (m *Machine) compareUnreadClaims() {
 	for limit := min(m.turn.readCount+maxPieceReadCount, maxTurnReadCount); m.turn.readCount < limit; {
-		if !m.members.serveNext(&m.members.unreadCursor, m.compareUnreadClaim) {
+		if !m.members.busy.serveNext(&m.members.unreadCursor, m.compareUnreadClaim) {
 			return
 		}
 	}
@@ -209,6 +213,7 @@ func (m *Machine) compareClaim(peer *member, claim Claim, mayPark bool) bool {
 	}
 	if mayPark && !m.chain.settled.hasPassed(claim.getSubject()) {
 		peer.parkClaim(claim)
+		m.members.parking.addMember(peer)
 	}
 	var isNeeded bool
 	if claim.Signers, isNeeded = m.selectNeededSigners(verifier, new(claim.buildStatement(verifier)), claim.Signers); !isNeeded {
@@ -231,9 +236,11 @@ func (peer *member) parkClaim(claim Claim) {
 
 // compareParkedClaims repeats the comparison for the claims whose subject has settled since they arrived.
 func (m *Machine) compareParkedClaims() {
-	for _, peer := range m.members.ordered {
+	m.members.parking.retainMembers(func(peer *member) bool {
+		m.members.busy.addMember(peer)
 		peer.parked = slices.DeleteFunc(peer.parked, func(claim Claim) bool {
 			return m.chain.settled.hasPassed(claim.getSubject()) && m.compareClaim(peer, claim, false)
 		})
-	}
+		return len(peer.parked) > 0
+	})
 }

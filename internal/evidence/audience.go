@@ -21,17 +21,17 @@ func (m *Machine) drawSampleOrder() {
 }
 
 func (m *Machine) selectSample() {
-	for _, peer := range m.members.ordered {
+	for _, peer := range takeSlice(&m.sample) {
 		peer.isSampled, peer.isStatusSampled = false, false
 	}
-	count := 0
 	for _, index := range m.sampleOrder {
-		if count == sampleSize {
+		if len(m.sample) == sampleSize {
 			break
 		}
 		if peer := m.members.getSigner(m.verifier, index); peer.isLinked && !peer.isOffender && m.proofs[peer.id] == nil {
-			peer.isSampled, peer.isStatusSampled = true, count < statusSampleSize
-			count++
+			peer.isSampled, peer.isStatusSampled = true, len(m.sample) < statusSampleSize
+			m.sample = append(m.sample, peer)
+			m.members.visitable.addMember(peer)
 		}
 	}
 	m.isSampleCurrent = true

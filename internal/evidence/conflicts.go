@@ -64,6 +64,7 @@ func (m *Machine) raiseSuspicions(verifier *protocol.Verifier, statement *protoc
 	for index := range conflicting.IterateIndexes() {
 		suspect := m.members.getSigner(verifier, index)
 		suspect.suspicions = appendBounded(suspect.suspicions, getSubject(verifier, statement), maxSuspicionCount)
+		m.members.busy.addMember(suspect)
 	}
 }
 

@@ -113,6 +113,7 @@ type Machine struct {
 	requests      requestState
 	// sampleOrder is a secret permutation of the member indexes.
 	sampleOrder []int
+	sample      []*member
 	// isSampleCurrent is cleared by a change of a link, the member set, or who is known to be faulty.
 	isSampleCurrent bool
 	proofs          map[protocol.MemberID]*protocol.Evidence
@@ -134,6 +135,7 @@ func New(config Config) *Machine {
 		members:  memberTable{byID: make(map[protocol.MemberID]*member)},
 		proofs:   make(map[protocol.MemberID]*protocol.Evidence),
 	}
+	m.members.busy.table, m.members.parking.table, m.members.visitable.table = &m.members, &m.members, &m.members
 	for reason := range m.members.visitCursors {
 		// Nodes start their rotations at different peers.
 		m.members.visitCursors[reason] = int(config.Session >> 1 % protocol.MaxMemberCount)
@@ -150,6 +152,7 @@ func (m *Machine) AdvanceState(now time.Duration) Output {
 	if now >= m.turn.startedAt+m.scalePeriod(minTurnLength) {
 		m.startTurn()
 	}
+	m.members.busy.retainMembers((*member).hasJob)
 	if m.performCheck() {
 		m.scheduleAt(now)
 	}
@@ -186,9 +189,9 @@ func (m *Machine) performCheck() bool {
 		m.scheduleNextTurn()
 		return false
 	}
-	if m.members.serveNext(&m.members.receivedCursor, m.verifyReceived) ||
-		m.members.serveNext(&m.members.suspectCursor, m.proveConflict) ||
-		m.members.serveNext(&m.members.answerCursor, m.prepareAnswer) ||
+	if m.members.busy.serveNext(&m.members.receivedCursor, m.verifyReceived) ||
+		m.members.busy.serveNext(&m.members.suspectCursor, m.proveConflict) ||
+		m.members.busy.serveNext(&m.members.answerCursor, m.prepareAnswer) ||
 		m.foldLateVotes() {
 		return true
 	}
@@ -196,7 +199,7 @@ func (m *Machine) performCheck() bool {
 		m.scheduleNextTurn()
 		return false
 	}
-	return m.members.serveNext(&m.members.offenderCursor, m.checkOffender)
+	return m.members.busy.serveNext(&m.members.offenderCursor, m.checkOffender)
 }
 
 // verifyStatement charges the turn's budget for a vote. Ed25519 checks are 25 times cheaper, and the waves of requests bound them.

@@ -9,6 +9,8 @@ import (
 // member holds what the machine knows of one member, as a signer and as a peer.
 type member struct {
 	id protocol.MemberID
+	// position is the index in [memberTable.ordered].
+	position int
 	// isOffender is set once the member has sent an invalid signature or a
 	// malformed frame, which no honest member does. Its frames are then ignored,
 	// and its own statements are checked last.
@@ -30,6 +32,10 @@ type memberTable struct {
 	byID map[protocol.MemberID]*member
 	// ordered makes iteration deterministic.
 	ordered []*member
+	// AdvanceState reads only the members in these lists. Any input that could give a member
+	// work adds it, and only a check that it has none removes it: [member.hasJob] for busy,
+	// its parked claims for parking, and [Machine.updateReasons] for visitable.
+	busy, parking, visitable worklist
 	// Each cursor is the position in ordered at which the search for one kind of job resumes.
 	receivedCursor, suspectCursor, answerCursor, offenderCursor, unreadCursor int
 	visitCursors                                                              [reasonCount]int
@@ -38,7 +44,7 @@ type memberTable struct {
 func (table *memberTable) getMember(id protocol.MemberID) *member {
 	entry := table.byID[id]
 	if entry == nil {
-		entry = &member{id: id}
+		entry = &member{id: id, position: len(table.ordered)}
 		table.byID[id], table.ordered = entry, append(table.ordered, entry)
 	}
 	return entry
@@ -48,16 +54,10 @@ func (table *memberTable) getSigner(verifier *protocol.Verifier, index int) *mem
 	return table.getMember(verifier.MemberSet.Members[index].ID)
 }
 
-// serveNext calls serve for each member in rotation until it returns true, so
-// that the members share a budget evenly.
-func (table *memberTable) serveNext(cursor *int, serve func(*member) bool) bool {
-	for range len(table.ordered) {
-		*cursor = (*cursor + 1) % len(table.ordered)
-		if serve(table.ordered[*cursor]) {
-			return true
-		}
-	}
-	return false
+// hasJob reports whether the member has input that waits for a signature check, an archive read or a request.
+func (entry *member) hasJob() bool {
+	return entry.receivedFork != nil || entry.answer != nil || entry.needsRequest() ||
+		len(entry.receivedProofs)+len(entry.receivedStatements)+len(entry.unread)+len(entry.suspicions)+len(entry.deferred) > 0
 }
 
 func (m *Machine) markOffender(offender *member) {

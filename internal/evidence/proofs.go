@@ -59,7 +59,7 @@ func (m *Machine) followMemberSet() {
 	})
 	// Whatever peers announced in this set was meaningless until now.
 	for _, peer := range m.members.ordered {
-		if peer.receivedSequence > 0 {
+		if m.members.visitable.addMember(peer); peer.receivedSequence > 0 {
 			peer.receivedSequence, peer.needsRewind = 0, true
 		}
 	}

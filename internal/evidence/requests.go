@@ -57,6 +57,10 @@ type exchange struct {
 	answerCount  int
 }
 
+func (e *exchange) needsStatements() bool { return len(e.mismatches)+len(e.requested) > 0 }
+
+func (e *exchange) needsRequest() bool { return len(e.offered) > 0 || e.needsStatements() }
+
 // request holds the timeout of one kind of request to one peer.
 type request struct {
 	retryAt      time.Duration
@@ -98,11 +102,11 @@ func (w wave) takeMember(id protocol.MemberID) bool {
 // It waits while earlier answers are unchecked, since they may make that unnecessary.
 func (m *Machine) sendRequests() {
 	hasNeed, hasBacklog := false, false
-	for _, peer := range m.members.ordered {
+	for peer := range m.members.busy.iterateFrom(0) {
 		hasBacklog = hasBacklog || len(peer.receivedProofs)+len(peer.receivedStatements) > 0 || len(peer.suspicions) > 0 && !peer.isOffender
 		if peer.isLinked {
 			needsProofs := len(peer.offered) > 0 && m.hasReached(peer.proofRequest.retryAt)
-			needsStatements := len(peer.mismatches)+len(peer.requested) > 0 && m.hasReached(peer.statementRequest.retryAt)
+			needsStatements := peer.needsStatements() && m.hasReached(peer.statementRequest.retryAt)
 			hasNeed = hasNeed || needsProofs || needsStatements
 		}
 	}
@@ -124,10 +128,8 @@ func (m *Machine) sendRequests() {
 // requestFromPeers tries the peers that were asked longest ago first, so that those that answer with nothing cannot take every wave.
 func (m *Machine) requestFromPeers(getRequest func(*member) *request, requestFrom func(*member, wave) bool, current wave) {
 	start := m.config.Session >> 1 % uint64(len(m.members.ordered))
-	peers := slices.Concat(m.members.ordered[start:], m.members.ordered[:start])
-	peers = slices.DeleteFunc(peers, func(peer *member) bool {
-		return !peer.isLinked || len(peer.offered)+len(peer.mismatches)+len(peer.requested) == 0
-	})
+	peers := slices.Collect(m.members.busy.iterateFrom(int(start)))
+	peers = slices.DeleteFunc(peers, func(peer *member) bool { return !peer.isLinked || !peer.needsRequest() })
 	slices.SortStableFunc(peers, func(a, b *member) int { return cmp.Compare(getRequest(a).number, getRequest(b).number) })
 	for index, requestCount := 0, 0; index < len(peers) && requestCount < maxWaveRequestCount/2; index++ {
 		if requestFrom(peers[index], current) {
@@ -269,6 +271,7 @@ func (m *Machine) prepareAnswer(peer *member) bool {
 			answer.Statements, claim.Signers = append(answer.Statements, *signed), claim.Signers.Subtract(signed.Signers)
 		} else if signer := m.members.getSigner(verifier, index); signer.isOffender {
 			signer.deferRecords(g, index)
+			m.members.busy.addMember(signer)
 			claim.Signers.Remove(index)
 		} else {
 			m.verifySignatures(g, index, claim.Signers)

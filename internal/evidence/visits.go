@@ -85,7 +85,7 @@ func (m *Machine) HandleLinkState(id protocol.MemberID, isLinked bool) {
 	peer.statementRequest.resetTimeout()
 	peer.proofRequest.resetTimeout()
 	peer.isNewLink = log.sequence > 0
-	if log.hasBroadcast() {
+	if m.members.visitable.addMember(peer); log.getBroadcastSequence() > 0 {
 		peer.prioritySequence, peer.visitedTurn = log.sequence, 0
 	}
 }
@@ -103,7 +103,7 @@ func (m *Machine) updateReasons(peer *member) bool {
 		// A peer that has left a retry unacknowledged gets nothing new.
 		sent = log.sequence
 	}
-	reasons[reasonNewLink] = peer.isNewLink && log.hasBroadcast()
+	reasons[reasonNewLink] = peer.isNewLink && log.getBroadcastSequence() > 0
 	reasons[reasonPriority] = sent < peer.prioritySequence || peer.isStatusSampled && sent < log.statusSequence || peer.canRequestRewind()
 	reasons[reasonStatus] = sent < log.statusSequence
 	reasons[reasonAcknowledgement] = peer.needsAcknowledgement
@@ -123,27 +123,50 @@ func (peer *member) canRequestRewind() bool {
 	return peer.needsRewind && len(peer.mismatches) <= maxMismatchCount/2 && len(peer.unread) <= maxUnreadCount/2
 }
 
-// visitPeers sends the next few due peers a frame each, in rotation, and no peer two in one turn.
-func (m *Machine) visitPeers() {
-	if !m.isSampleCurrent && m.announcements.sequence > 0 {
+// listReceivers makes the receivers of the announcements since the last call visitable.
+func (m *Machine) listReceivers() {
+	log := &m.announcements
+	if !m.isSampleCurrent && log.sequence > 0 {
 		m.selectSample()
 	}
-	isDue := false
-	for _, peer := range m.members.ordered {
-		isDue = m.updateReasons(peer) || isDue
+	var receivers []*member
+	if log.getBroadcastSequence() > log.listedSequence {
+		receivers = m.members.ordered
+	} else if log.sequence > log.listedSequence {
+		receivers = m.sample
 	}
+	for _, peer := range receivers {
+		m.members.visitable.addMember(peer)
+	}
+	log.listedSequence = log.sequence
+}
+
+// visitPeers sends the next few due peers a frame each, in rotation, and no peer two in one turn.
+func (m *Machine) visitPeers() {
+	m.listReceivers()
+	isDue, hasReason := false, [reasonCount]bool{}
+	m.members.visitable.retainMembers(func(peer *member) bool {
+		if !m.updateReasons(peer) {
+			return peer.isLinked && !peer.isOffender && (peer.sentSequence > peer.acknowledgedSequence || peer.needsRewind)
+		}
+		for reason, isSet := range peer.reasons {
+			hasReason[reason] = hasReason[reason] || isSet
+		}
+		isDue = true
+		return true
+	})
 	if !isDue {
 		return
 	}
 	m.scheduleNextTurn()
 	pieceCount, claimCount := 0, m.turn.claimCount
 	for reason := range reasonCount {
-		for cursor := &m.members.visitCursors[reason]; m.hasVisitBudget(reason); pieceCount++ {
+		for cursor := &m.members.visitCursors[reason]; hasReason[reason] && m.hasVisitBudget(reason); pieceCount++ {
 			if pieceCount == maxPieceVisitCount || m.turn.claimCount-claimCount >= maxFrameClaimCount {
 				m.scheduleAt(m.now)
 				return
 			}
-			if !m.members.serveNext(cursor, func(peer *member) bool { return peer.reasons[reason] && peer.visitedTurn != m.turn.number }) {
+			if !m.members.visitable.serveNext(cursor, func(peer *member) bool { return peer.reasons[reason] && peer.visitedTurn != m.turn.number }) {
 				break
 			}
 			m.visitPeer(m.members.ordered[*cursor], reason)
