@@ -111,11 +111,15 @@ func TestUnrequestedProofsCostNoCheck(t *testing.T) {
 
 // The liars offer every proof and claim every conflict, and then stay silent, answer nothing or forge.
 func TestFalseOffersDelayNoProofBeyondTheTimeout(t *testing.T) {
-	c := newModelCluster(t, 100, 33)
+	checkFalseOffers(t, 100)
+}
+
+func checkFalseOffers(t *testing.T, memberCount int) {
+	c := newModelCluster(t, memberCount, protocol.ComputeFaultLimit(memberCount))
 	west, east := c.splitHalves()
 	sendPair(protocol.TypeCommit, protocol.TypeSkip)(c, west, east)
 	c.runFor(3 * time.Second)
-	everyone := protocol.NewBitmap(100, append(c.listQuorum(true), c.listQuorum(false)...)...)
+	everyone := protocol.NewBitmap(memberCount, append(c.listQuorum(true), c.listQuorum(false)...)...)
 	claims := []evidence.Claim{{Type: protocol.TypeCommit, Number: c.round, Signers: everyone}}
 	offer := func() *evidence.Frame {
 		return &evidence.Frame{ToSequence: 1, Claims: claims, Accused: c.verifier.MemberSet.ListIDs(everyone)}
@@ -136,7 +140,7 @@ func TestFalseOffersDelayNoProofBeyondTheTimeout(t *testing.T) {
 			node.receiveFrame(protocol.MemberID(liar), offer())
 		}
 	}
-	c.healAndRequireProofs(c.liars)
+	t.Log(c.healAndRequireProofs(c.liars))
 }
 
 func TestFarFutureVotesAreCappedAndDisplaceNoTimelyVote(t *testing.T) {

@@ -13,7 +13,7 @@ const (
 	maxFrameClaimSize = 96 << 10
 	// maxFrameRecordCount limits the log entries that one frame covers.
 	maxFrameRecordCount = 16384
-	// maxParkedCount and maxMismatchCount limit the claims that are kept for one peer.
+	// maxParkedCount and maxMismatchCount limit the claims that are kept for one peer. The second applies to each of two queues.
 	maxParkedCount   = 256
 	maxMismatchCount = 1024
 	// maxUnreadCount limits one peer's claims that wait for a read of the archive.
@@ -26,6 +26,8 @@ const (
 
 type announcement struct {
 	sequence uint64
+	// isGossip is set if the entry is only for the sample.
+	isGossip bool
 	*record
 }
 
@@ -37,6 +39,8 @@ type announcementLog struct {
 	// Each of these is the latest number that makes a visit due for its [visitReason].
 	urgentSequence, distantSequence, statusSequence, gossipSequence uint64
 	open                                                            []openRecord
+	// early holds the proposals and seals that were announced before the first certificate, such as the restored ones.
+	early []*record
 	// listedSequence is the latest whose receivers have been added to [memberTable.visitable].
 	listedSequence  uint64
 	compactedLength int
@@ -50,30 +54,39 @@ func (log *announcementLog) getBroadcastSequence() uint64 {
 func (log *announcementLog) compactEntries() {
 	log.entries = slices.DeleteFunc(log.entries, func(entry announcement) bool { return entry.group == nil })
 	log.open = slices.DeleteFunc(log.open, func(open openRecord) bool { return open.group == nil })
+	log.early = slices.DeleteFunc(log.early, func(r *record) bool { return r.group == nil })
 	log.compactedLength = len(log.entries)
 }
 
 func (log *announcementLog) appendEntry(r *record) (sequence uint64) {
 	log.sequence++
-	r.isAnnounced, log.entries = true, append(log.entries, announcement{log.sequence, r})
+	r.isAnnounced, log.entries = true, append(log.entries, announcement{sequence: log.sequence, record: r})
 	return log.sequence
 }
 
+func (log *announcementLog) appendGossip(r *record) {
+	log.gossipSequence = log.appendEntry(r)
+	log.entries[len(log.entries)-1].isGossip = true
+}
+
 // addClaims describes the records after frame.FromSequence, the oldest first, and lowers ToSequence if they do not fit.
-func (m *Machine) addClaims(frame *Frame) {
+// A peer outside the sample gets no gossip, of which a day's backlog would delay a vote.
+func (m *Machine) addClaims(peer *member, frame *Frame) {
 	entries := m.announcements.entries
 	first, _ := slices.BinarySearchFunc(entries, frame.FromSequence+1, func(entry announcement, sequence uint64) int {
 		return cmp.Compare(entry.sequence, sequence)
 	})
-	positions, size := make(map[*group]int), 0
-	for count, entry := range entries[first:] {
-		if entry.sequence > frame.ToSequence {
-			return
+	positions, size, count := make(map[*group]int), 0, 0
+	for _, entry := range entries[first:] {
+		if entry.isGossip && !peer.isSampled {
+			peer.omittedSequence = min(entry.sequence, cmp.Or(peer.omittedSequence, entry.sequence))
+			continue
 		}
 		if len(frame.Claims) == maxFrameClaimCount || size > maxFrameClaimSize || count == maxFrameRecordCount {
 			frame.ToSequence = entry.sequence - 1
 			return
 		}
+		count++
 		g := entry.group
 		if g == nil || entry.signerIndex >= 0 && m.proofs[g.verifier.MemberSet.Members[entry.signerIndex].ID] != nil {
 			continue
@@ -133,7 +146,7 @@ func (m *Machine) handleAcknowledgement(peer *member, frame *Frame) {
 	if frame.AcknowledgedSession != m.config.Session {
 		return
 	}
-	sequence := min(frame.AcknowledgedSequence, m.announcements.sequence)
+	sequence := min(frame.AcknowledgedSequence, peer.maxSentSequence)
 	if frame.IsRewindRequested {
 		peer.sentSequence, peer.acknowledgedSequence, peer.urgentTurn, peer.distantTurn = sequence, sequence, 0, 0
 	} else if sequence > peer.acknowledgedSequence {
@@ -153,7 +166,7 @@ func (m *Machine) handleAnnouncements(peer *member, frame *Frame) {
 	if m.proofs[peer.id] == nil {
 		for _, claim := range frame.Claims {
 			switch {
-			case !claim.Type.IsVote() || !m.chain.needsRead(claim.getSubject()):
+			case !m.chain.needsRead(claim.getSubject()):
 				isComplete = m.compareClaim(peer, claim, true) && isComplete
 			case len(peer.unread) < maxUnreadCount:
 				peer.unread = append(peer.unread, claim)
@@ -194,10 +207,11 @@ func (m *Machine) compareUnreadClaim(peer *member) (hasRead bool) {
 	if m.scheduleNextTurn(); peer.readTurn != m.turn.number {
 		peer.readTurn, peer.readCount = m.turn.number, 0
 	}
-	for !hasRead && len(peer.unread) > 0 && peer.readCount < maxPeerReadCount && len(peer.mismatches) < maxMismatchCount {
+	for !hasRead && len(peer.unread) > 0 && peer.readCount < maxPeerReadCount && peer.getQueueLength() < maxMismatchCount {
 		if hasRead = m.chain.needsRead(peer.unread[0].getSubject()); hasRead {
 			peer.readCount++
 			m.turn.readCount++
+			m.getCertificates(peer.unread[0].getSubject())
 		}
 		m.compareClaim(peer, peer.unread[0], true)
 		peer.unread = peer.unread[1:]
@@ -215,14 +229,22 @@ func (m *Machine) compareClaim(peer *member, claim Claim, mayPark bool) bool {
 		peer.parkClaim(claim)
 		m.members.parking.addMember(peer)
 	}
-	var isNeeded bool
-	if claim.Signers, isNeeded = m.selectNeededSigners(verifier, new(claim.buildStatement(verifier)), claim.Signers); !isNeeded {
+	statement, queue := claim.buildStatement(verifier), &peer.mismatches
+	needed, isNeeded := m.findConflictingSigners(verifier, &statement, claim.Signers)
+	if !claim.Type.IsVote() {
+		if !isNeeded {
+			queue = &peer.missing
+		}
+		needed, isNeeded = m.selectNeededSigners(verifier, &statement, claim.Signers)
+	}
+	if !isNeeded {
 		return true
 	}
-	if len(peer.mismatches) >= maxMismatchCount {
+	if len(*queue) >= maxMismatchCount {
 		return false
 	}
-	peer.mismatches = append(peer.mismatches, claim)
+	claim.Signers = needed
+	*queue = append(*queue, claim)
 	return true
 }
 

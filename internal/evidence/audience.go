@@ -31,6 +31,7 @@ func (m *Machine) selectSample() {
 		if peer := m.members.getSigner(m.verifier, index); peer.isLinked && !peer.isOffender && m.proofs[peer.id] == nil {
 			peer.isSampled, peer.isStatusSampled = true, len(m.sample) < statusSampleSize
 			m.sample = append(m.sample, peer)
+			peer.rewindToOmitted()
 			m.members.visitable.addMember(peer)
 		}
 	}
@@ -44,11 +45,17 @@ func (m *Machine) needsCustody(verifier *protocol.Verifier, statement *protocol.
 		return false
 	}
 	claim := buildClaim(verifier.MemberSet.Number, statement, protocol.Bitmap{})
-	if !m.isRecent(claim.getSubject()) && !m.hasUntimelyBudget(m.members.getSigner(verifier, index)) {
+	s := claim.getSubject()
+	// Without a limit on age, nodes that restart would pass a statement back and forth for good.
+	if m.chain.isFarAhead(s) || !m.isRetained(s) || !m.isRecent(s) && !m.hasUntimelyBudget(m.members.getSigner(verifier, index)) {
+		return false
+	}
+	// An expected statement needs no forwarding, because a conflicting one is forwarded to its holders.
+	if !m.chain.needsRead(s) && m.isExpected(s, statement) {
 		return false
 	}
 	var held []*record
-	for _, g := range m.store.groups[claim.getSubject()] {
+	for _, g := range m.store.groups[s] {
 		if g.signers.Contains(index) && claim.matchesStatement(&g.statement) {
 			held = append(held, g.records...)
 		}
@@ -66,10 +73,7 @@ func (m *Machine) takeCustody(verifier *protocol.Verifier, signed *protocol.Sign
 		}
 	}
 	added := m.addRecord(verifier, &signed.Statement, &record{aggregate: signed, signerIndex: index, signature: *padSignature(signed.Signature), class: class})
-	// Otherwise nodes that restart would pass a statement back and forth for good.
-	if m.isRetained(s) {
-		m.announceRecord(added)
-	}
+	m.announcements.appendGossip(added)
 }
 
 // openRecord is an announced vote whose round has not ended.
@@ -82,19 +86,22 @@ type openRecord struct {
 //
 // A vote has few holders, which tell every peer. A failed round's proposal or a late seal has
 // hundreds, which tell only their samples. Those fetch and forward it, so it reaches every node.
+// One that arrives far from its round is no honest member's, and peers may refuse it, so it is announced like a vote.
 func (m *Machine) announceRecord(r *record) {
 	log := &m.announcements
-	s, sequence := r.group.getSubject(), log.appendEntry(r)
+	s, isVote := r.group.getSubject(), r.group.statement.Type.IsVote()
 	switch {
-	case !r.group.statement.Type.IsVote():
-		log.gossipSequence = sequence
-		return
-	case m.isDistant(s):
-		log.distantSequence = sequence
+	case !isVote && m.chain.position.round == 0:
+		log.appendGossip(r)
+		log.early = append(log.early, r)
+	case !isVote && !m.chain.isFarAhead(s) && !m.chain.isBehind(s, recentRoundCount):
+		log.appendGossip(r)
+	case !isVote || m.isDistant(s):
+		log.distantSequence = log.appendEntry(r)
 	default:
-		log.urgentSequence = sequence
+		log.urgentSequence = log.appendEntry(r)
 	}
-	if !m.chain.settled.hasPassed(s) {
+	if isVote && !m.chain.settled.hasPassed(s) {
 		log.open = append(log.open, openRecord{r, s})
 	}
 }
@@ -111,6 +118,18 @@ func (m *Machine) reviewOpenRecords() {
 		}
 		return true
 	})
+}
+
+// reviewEarlyRecords tells every peer of the proposals and seals that the node's first certificate shows to be far ahead.
+func (m *Machine) reviewEarlyRecords() {
+	if m.chain.position.round == 0 {
+		return
+	}
+	for _, r := range takeSlice(&m.announcements.early) {
+		if r.group != nil && m.chain.isFarAhead(r.group.getSubject()) {
+			m.announceRecord(r)
+		}
+	}
 }
 
 // announceStatus gossips a new proof or fork: at once to part of the sample, and to the others at a low rate.

@@ -32,7 +32,7 @@ func (c *cluster) recordSeal(batch uint64, digest *protocol.Hash, receivers ...*
 }
 
 // hiddenConflicts gives holder one statement of member 0, and the other to the fewest nodes that the voting rules allow.
-// The holders are no rendezvous members, and no link changes, so nothing else makes a node announce to them.
+// No link changes, so nothing else makes a node announce.
 var hiddenConflicts = map[string]func(c *cluster, holder *testNode, others []*testNode){
 	"two proposals in a skipped round": func(c *cluster, holder *testNode, others []*testNode) {
 		c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 1), holder)
@@ -71,7 +71,7 @@ var hiddenConflicts = map[string]func(c *cluster, holder *testNode, others []*te
 		c.recordSeal(1, new(buildHash(2)), others...)
 		c.recordSeal(4, nil, c.nodes...)
 	},
-	"two proposals while the rendezvous member is flooded": func(c *cluster, holder *testNode, others []*testNode) {
+	"two proposals while the signer floods a third node": func(c *cluster, holder *testNode, others []*testNode) {
 		c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 1), holder)
 		c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 2), others[0])
 		c.skipRound(c.nodes...)
@@ -85,21 +85,16 @@ var hiddenConflicts = map[string]func(c *cluster, holder *testNode, others []*te
 	},
 }
 
-// The liars have the lowest ids, so they are 99 of the 100 rendezvous members.
-func TestProposalsAndSealsMeetAlthoughLiarsFillTheAudience(t *testing.T) {
+func TestProposalsAndSealsMeetAlthoughLiarsForwardNothing(t *testing.T) {
 	for name, play := range hiddenConflicts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newModelCluster(t, 300, 99)
-			c.acknowledgeAll()
-			c.coordinator = 0
-			play(c, c.nodes[1], c.nodes[100:])
-			t.Log(c.requireProofs([]int{0}))
+			checkHiddenConflict(t, 300, play)
 		})
 	}
 }
 
-func TestProposalsOfAllLiarsMeetAtOneRendezvousMemberDuringAStall(t *testing.T) {
+func TestProposalsOfAllLiarsMeetDuringAStall(t *testing.T) {
 	t.Parallel()
 	c := newModelCluster(t, 300, 99)
 	c.acknowledgeAll()
@@ -108,7 +103,7 @@ func TestProposalsOfAllLiarsMeetAtOneRendezvousMemberDuringAStall(t *testing.T) 
 	t.Log(c.requireProofs(c.liars))
 }
 
-func TestAnotherMemberReplacesAnUnreachableRendezvousMember(t *testing.T) {
+func TestProposalsMeetWhileAnHonestMemberIsUnreachable(t *testing.T) {
 	c := newModelCluster(t, 31, 10)
 	c.acknowledgeAll()
 	unreachable, _ := c.splitNodes(1)
@@ -129,7 +124,11 @@ func (c *cluster) countFrames(run func()) int {
 
 func TestFailedRoundsCostEachNodeAFewFramesATurn(t *testing.T) {
 	t.Parallel()
-	c := newModelCluster(t, 300, 0)
+	checkFailedRoundCost(t, 300)
+}
+
+func checkFailedRoundCost(t *testing.T, memberCount int) {
+	c := newModelCluster(t, memberCount, 0)
 	failRounds := func(count int, settlingTime time.Duration) int {
 		frameCount := c.countFrames(func() {
 			for range count {
@@ -142,11 +141,12 @@ func TestFailedRoundsCostEachNodeAFewFramesATurn(t *testing.T) {
 		t.Logf("roundCount=%d framesPerNode=%d", count, frameCount)
 		return frameCount
 	}
-	// Each of the f+1 rendezvous members gets one claim, and acknowledges it.
-	require.LessOrEqual(t, failRounds(1, 30*time.Second), 2*100)
+	// Each of the 32 members of a sample gets one claim, and acknowledges it.
+	require.LessOrEqual(t, failRounds(1, 30*time.Second), 80)
 	require.Zero(t, failRounds(0, 30*time.Second))
 	failRounds(20, 0)
-	require.LessOrEqual(t, failRounds(40, 0), 40*2*12)
+	// A turn has 4 frames of gossip, and at most as many acknowledgements.
+	require.LessOrEqual(t, failRounds(40, 0), 40*2*4)
 	require.Zero(t, c.sumStatistics().CheckCount)
 }
 

@@ -154,10 +154,26 @@ func (m *Machine) isRecent(s subject) bool {
 
 // isRetained reports whether s is at most RetentionTime behind the node, at one round or batch in each period.
 func (m *Machine) isRetained(s subject) bool {
-	later := s
-	later.setNumber = m.chain.position.setNumber
-	later.number += uint64(RetentionTime / m.verifier.MemberSet.Parameters.GetPeriod())
-	return later.number < s.number || !m.chain.position.hasPassed(later)
+	return !m.chain.isBehind(s, uint64(RetentionTime/m.verifier.MemberSet.Parameters.GetPeriod()))
+}
+
+// isBehind reports whether s is at least count rounds or batches behind the node, in any member set.
+func (chain *chainView) isBehind(s subject, count uint64) bool {
+	current := chain.position.round
+	if s.isSeal {
+		current = chain.position.batch
+	}
+	return current >= count && s.number <= current-count
+}
+
+// isFarAhead reports whether s is more than recentRoundCount rounds or batches ahead of a node that has a certificate.
+func (chain *chainView) isFarAhead(s subject) bool {
+	current := chain.position.round
+	if head := chain.getHead(); s.isSeal && head != nil {
+		// A node that is catching up has the certificates of the latest rounds before their headers.
+		current = head.Batch + current - min(current, head.Round)
+	}
+	return chain.position.round > 0 && s.number > current+recentRoundCount
 }
 
 // subsumesStatement reports whether whatever conflicts with the vote or proposal statement

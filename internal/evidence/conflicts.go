@@ -213,19 +213,16 @@ func (m *Machine) verifyDeferred(offender *member) bool {
 	return true
 }
 
-// selectNeededSigners returns those of signers whose signature of statement the node should fetch, and whether there is one.
+// selectNeededSigners returns those of signers whose signature of statement, a proposal or seal, the node should fetch, and whether there is one.
 func (m *Machine) selectNeededSigners(verifier *protocol.Verifier, statement *protocol.Statement, signers protocol.Bitmap) (protocol.Bitmap, bool) {
-	if !statement.Type.IsVote() {
-		needed, isConflicting := m.findConflictingSigners(verifier, statement, signers)
-		if !isConflicting {
-			needed = protocol.NewBitmap(verifier.GetMemberCount())
-		}
-		for index := range signers.IterateIndexes() {
-			if m.needsCustody(verifier, statement, index) {
-				needed.Add(index)
-			}
-		}
-		return needed, findFirst(needed) >= 0
+	needed, isConflicting := m.findConflictingSigners(verifier, statement, signers)
+	if !isConflicting {
+		needed = protocol.NewBitmap(verifier.GetMemberCount())
 	}
-	return m.findConflictingSigners(verifier, statement, signers)
+	for index := range signers.IterateIndexes() {
+		if m.needsCustody(verifier, statement, index) {
+			needed.Add(index)
+		}
+	}
+	return needed, findFirst(needed) >= 0
 }

@@ -176,6 +176,7 @@ func (m *Machine) startTurn() {
 	m.chain.settled, m.chain.previous = m.chain.previous, m.chain.position
 	m.classifyPending()
 	m.reviewOpenRecords()
+	m.reviewEarlyRecords()
 	m.compareParkedClaims()
 	m.expireRecords()
 	m.scanFork()

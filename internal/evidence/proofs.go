@@ -78,7 +78,7 @@ func (m *Machine) holdProof(proof *protocol.Evidence, accused []protocol.MemberI
 		m.proofs[id] = proof
 		// An accused member's offers and claims are ignored, since it is one of the f.
 		peer := m.members.getMember(id)
-		peer.offered, peer.parked, peer.mismatches, peer.requested, peer.unread = nil, nil, nil, nil, nil
+		peer.offered, peer.parked, peer.mismatches, peer.missing, peer.requested, peer.unread = nil, nil, nil, nil, nil, nil
 	}
 	m.accused = append(m.accused, accused...)
 	slices.Sort(m.accused)

@@ -33,6 +33,8 @@ type exchange struct {
 	// parked holds the peer's claims about unsettled subjects in ascending order
 	// of Number, and mismatches those that conflict with what is held.
 	parked, mismatches []Claim
+	// missing holds the claims of proposals and seals that the node lacks. They are requested after the mismatches.
+	missing []Claim
 	// unread holds the claims that wait for a read of the archive, of which readTurn has had readCount.
 	unread    []Claim
 	readTurn  uint64
@@ -57,7 +59,10 @@ type exchange struct {
 	answerCount  int
 }
 
-func (e *exchange) needsStatements() bool { return len(e.mismatches)+len(e.requested) > 0 }
+// getQueueLength returns the length of the longer queue of claims to request.
+func (e *exchange) getQueueLength() int { return max(len(e.mismatches), len(e.missing)) }
+
+func (e *exchange) needsStatements() bool { return e.getQueueLength()+len(e.requested) > 0 }
 
 func (e *exchange) needsRequest() bool { return len(e.offered) > 0 || e.needsStatements() }
 
@@ -86,10 +91,17 @@ type requestState struct {
 	lastNumber uint64
 }
 
-// wave counts the peers that one wave has asked about each member.
+// wave counts the peers that one wave has asked about each member, and for each missing statement.
 type wave struct {
-	counts map[protocol.MemberID]int
-	limit  int
+	claimCounts map[claimKey]int
+	counts      map[protocol.MemberID]int
+	limit       int
+}
+
+type claimKey struct {
+	subject          subject
+	content          protocol.Hash
+	firstSignerIndex int
 }
 
 // takeMember reports whether one more peer may be asked about id.
@@ -116,7 +128,7 @@ func (m *Machine) sendRequests() {
 	if m.now > m.requests.nextWaveAt+m.scalePeriod(requestTimeout) {
 		m.requests.redundancy = 0
 	}
-	current := wave{counts: make(map[protocol.MemberID]int), limit: 1 << m.requests.redundancy}
+	current := wave{counts: make(map[protocol.MemberID]int), claimCounts: make(map[claimKey]int), limit: 1 << m.requests.redundancy}
 	m.requests.redundancy = min(m.requests.redundancy+1, maxRedundancy)
 	m.requests.nextWaveAt = m.now + m.scalePeriod(requestInterval)
 	m.scheduleAt(m.requests.nextWaveAt)
@@ -163,22 +175,41 @@ func (m *Machine) requestStatements(peer *member, current wave) bool {
 		return false
 	}
 	// An unanswered request returns to the front, to be chosen again if it is still needed.
-	candidates := append(takeSlice(&peer.requested), takeSlice(&peer.mismatches)...)
-	candidateCount := min(len(candidates), maxWaveCandidateCount)
-	peer.mismatches = candidates[candidateCount:]
-	asked := make(map[protocol.MemberID]bool)
-	for _, claim := range candidates[:candidateCount] {
+	peer.mismatches = append(takeSlice(&peer.requested), peer.mismatches...)
+	m.requestMismatches(peer, current)
+	m.requestMissing(peer, current)
+	if len(peer.requested) == 0 {
+		return false
+	}
+	m.startTimeout(&peer.statementRequest)
+	m.sendFrame(peer, &Frame{RequestNumber: peer.statementRequest.number, RequestedClaims: peer.requested})
+	return true
+}
+
+// takeCandidates removes the first claims of queue, and returns them with the signers that are still needed.
+func (m *Machine) takeCandidates(queue *[]Claim) (candidates []Claim) {
+	candidateCount := min(len(*queue), maxWaveCandidateCount)
+	for _, claim := range (*queue)[:candidateCount] {
 		verifier := m.config.Trust.GetVerifier(claim.SetNumber)
 		// A vote is not compared again, which could read the archive.
 		if claim.Signers = m.selectUnaccused(verifier, claim.Signers); !claim.Type.IsVote() {
 			claim.Signers, _ = m.selectNeededSigners(verifier, new(claim.buildStatement(verifier)), claim.Signers)
 		}
-		if findFirst(claim.Signers) < 0 {
-			continue
+		if findFirst(claim.Signers) >= 0 {
+			candidates = append(candidates, claim)
 		}
-		isNeeded := false
+	}
+	*queue = (*queue)[candidateCount:]
+	return candidates
+}
+
+// requestMismatches adds one claim for each signer to peer.requested, because one conflict convicts it.
+func (m *Machine) requestMismatches(peer *member, current wave) {
+	asked := make(map[protocol.MemberID]bool)
+	for _, claim := range m.takeCandidates(&peer.mismatches) {
+		members, isNeeded := m.config.Trust.GetVerifier(claim.SetNumber).MemberSet.Members, false
 		for index := range claim.Signers.IterateIndexes() {
-			if id := verifier.MemberSet.Members[index].ID; len(peer.requested) < maxRequestClaimCount && !asked[id] {
+			if id := members[index].ID; len(peer.requested) < maxRequestClaimCount && !asked[id] {
 				asked[id], isNeeded = true, current.takeMember(id) || isNeeded
 			}
 		}
@@ -188,12 +219,25 @@ func (m *Machine) requestStatements(peer *member, current wave) bool {
 			peer.mismatches = append(peer.mismatches, claim)
 		}
 	}
-	if len(peer.requested) == 0 {
-		return false
+}
+
+// requestMissing fills peer.requested with proposals and seals, first those for which the wave has asked the fewest peers.
+func (m *Machine) requestMissing(peer *member, current wave) {
+	getKey := func(claim Claim) claimKey {
+		return claimKey{claim.getSubject(), claim.Content, findFirst(claim.Signers)}
 	}
-	m.startTimeout(&peer.statementRequest)
-	m.sendFrame(peer, &Frame{RequestNumber: peer.statementRequest.number, RequestedClaims: peer.requested})
-	return true
+	candidates := m.takeCandidates(&peer.missing)
+	slices.SortStableFunc(candidates, func(a, b Claim) int {
+		return cmp.Compare(current.claimCounts[getKey(a)], current.claimCounts[getKey(b)])
+	})
+	for _, claim := range candidates {
+		if key := getKey(claim); len(peer.requested) < maxRequestClaimCount && current.claimCounts[key] < current.limit {
+			current.claimCounts[key]++
+			peer.requested = append(peer.requested, claim)
+		} else {
+			peer.missing = append(peer.missing, claim)
+		}
+	}
 }
 
 // handleExchange takes the status, requests and answers in frame. Whatever the node has not asked for is dropped.

@@ -55,12 +55,22 @@ type link struct {
 	// reasons is as of this AdvanceState.
 	reasons                            [reasonCount]bool
 	sentSequence, acknowledgedSequence uint64
-	retryAt                            time.Duration
-	retryCount                         int
+	// maxSentSequence limits an acknowledgement, and omittedSequence is the first gossip that a frame has left out, or 0.
+	maxSentSequence, omittedSequence uint64
+	retryAt                          time.Duration
+	retryCount                       int
 
 	peerSession, receivedSequence uint64
 	// needsAcknowledgement and needsRewind are for the next frame to the peer.
 	needsAcknowledgement, needsRewind bool
+}
+
+// rewindToOmitted makes a peer that enters the sample due the gossip that it was not sent.
+func (l *link) rewindToOmitted() {
+	if l.omittedSequence > 0 {
+		sequence := min(l.acknowledgedSequence, l.omittedSequence-1)
+		l.sentSequence, l.acknowledgedSequence, l.maxSentSequence, l.omittedSequence = sequence, sequence, sequence, 0
+	}
 }
 
 // getVisitInterval returns the turns that a sweep of all peers takes at visitCount in each.
@@ -120,7 +130,7 @@ func (m *Machine) updateReasons(peer *member) bool {
 }
 
 func (peer *member) canRequestRewind() bool {
-	return peer.needsRewind && len(peer.mismatches) <= maxMismatchCount/2 && len(peer.unread) <= maxUnreadCount/2
+	return peer.needsRewind && peer.getQueueLength() <= maxMismatchCount/2 && len(peer.unread) <= maxUnreadCount/2
 }
 
 // listReceivers makes the receivers of the announcements since the last call visitable.
@@ -186,26 +196,31 @@ func (m *Machine) hasVisitBudget(reason visitReason) bool {
 
 func (m *Machine) visitPeer(peer *member, reason visitReason) {
 	peer.visitedTurn = m.turn.number
-	if m.turn.reasonCounts[reason]++; reason != reasonGossip {
-		m.turn.visitCount++
-	}
 	frame := &Frame{FromSequence: peer.sentSequence, ToSequence: peer.sentSequence, Fork: m.fork.proof}
 	if reason != reasonAcknowledgement {
 		m.addAnnouncements(peer, frame)
 	}
 	m.sendFrame(peer, frame)
+	if reason != reasonGossip {
+		m.turn.visitCount++
+	} else if frame.ToSequence < m.announcements.sequence {
+		// Only maxTurnClaimCount limits full frames, so that gossip builds no backlog.
+		return
+	}
+	m.turn.reasonCounts[reason]++
 }
 
 // addAnnouncements extends frame over all that peer lacks, as far as it fits, and starts the timeout.
 func (m *Machine) addAnnouncements(peer *member, frame *Frame) {
 	log := &m.announcements
 	if frame.ToSequence = log.sequence; m.proofs[peer.id] == nil {
-		m.addClaims(frame)
+		m.addClaims(peer, frame)
 	}
 	m.turn.claimCount += len(frame.Claims)
 	if peer.sentSequence == peer.acknowledgedSequence {
 		peer.retryAt = m.now + m.getAcknowledgementTimeout()<<min(max(0, peer.retryCount-1), maxBackoffCount)
 	}
+	peer.maxSentSequence = max(peer.maxSentSequence, frame.ToSequence)
 	if peer.sentSequence = frame.ToSequence; peer.sentSequence > peer.acknowledgedSequence {
 		m.scheduleAt(peer.retryAt)
 	}

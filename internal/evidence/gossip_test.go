@@ -1,0 +1,203 @@
+package evidence_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/protocol/codec"
+)
+
+const (
+	sampleSize    = 32
+	dayRoundCount = uint64(evidence.RetentionTime / period)
+)
+
+// countNewHolders returns the nodes that hold more statements after run than before.
+func (c *cluster) countNewHolders(run func()) (holderCount int) {
+	recordCounts := make([]int, len(c.nodes))
+	for index, node := range c.nodes {
+		recordCounts[index] = node.GetStatistics().RecordCount
+	}
+	run()
+	for index, node := range c.nodes {
+		if node.GetStatistics().RecordCount > recordCounts[index] {
+			holderCount++
+		}
+	}
+	return holderCount
+}
+
+func TestProposalIsForwardedToEveryNodeUnlessFarAheadOrADayOld(t *testing.T) {
+	t.Parallel()
+	const currentRound, nodeCount = 3 * dayRoundCount, 67
+	for round, expected := range map[uint64]int{
+		currentRound:                      nodeCount,
+		currentRound - dayRoundCount + 10: nodeCount,
+		currentRound + 60:                 nodeCount,
+		currentRound - dayRoundCount - 10: 1,
+		currentRound + 70:                 1,
+		1<<64 - 1:                         1,
+	} {
+		c := newModelCluster(t, 100, 33)
+		c.round = currentRound - 4
+		c.runHealthyRounds(4, c.nodes)
+		require.Equal(t, expected, c.countNewHolders(func() {
+			c.sendStatement(0, c.buildStatement(protocol.TypeProposal, round, 1), c.nodes[0])
+			c.runFor(proofTimeout)
+		}), "round=%d", round)
+	}
+}
+
+func TestProposalFarFromItsRoundIsAnnouncedToEveryPeer(t *testing.T) {
+	for _, round := range []uint64{100, 1000 + 70} {
+		c := newModelCluster(t, 100, 99)
+		receivers := c.recordReceivers(protocol.TypeProposal)
+		c.round = 1000
+		c.runHealthyRounds(4, c.nodes)
+		c.sendStatement(0, c.buildStatement(protocol.TypeProposal, round, 1), c.nodes...)
+		c.runFor(proofTimeout)
+		require.Len(t, receivers, 99, "round=%d", round)
+		if clear(receivers); round > c.round {
+			c.restartNode(c.nodes[0])
+			c.runFor(proofTimeout)
+			require.Len(t, receivers, 99, "round=%d after a restart", round)
+		}
+	}
+}
+
+// The cheater sends one proposal a round, which is within its limits. After the heal no node takes custody of them all.
+func TestProposalsAtTwoIsolatedNodesMeetAfterALongPartition(t *testing.T) {
+	t.Parallel()
+	for _, conflictOffset := range []uint64{60, 400} {
+		c := newModelCluster(t, 300, 99)
+		c.acknowledgeAll()
+		c.splitNodes(2)
+		west, east := c.nodes[0], c.nodes[1]
+		east.side = 2
+		c.reportLinks(west)
+		c.reportLinks(east)
+		for offset := range uint64(600) {
+			c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round+offset, 1), west)
+			if offset == conflictOffset {
+				c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round+offset, 2), east)
+			} else {
+				c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round+offset, 1), east)
+			}
+			if offset%8 == 0 {
+				c.runFor(period)
+			}
+		}
+		c.round += 600
+		c.runHealthyRounds(10, c.nodes[2:])
+		t.Log(c.healAndRequireProofs([]int{0}))
+	}
+}
+
+func TestReplayedCertifiedProposalIsNotFetched(t *testing.T) {
+	c := newModelCluster(t, 10, 3)
+	statement := c.buildStatement(protocol.TypeProposal, c.round, 0)
+	signed := protocol.SignedStatement{
+		Statement: statement, Signers: protocol.NewBitmap(10, c.coordinator), Signature: c.buildMessage(c.coordinator, statement).(*wire.Proposal).Signature,
+	}
+	c.commitRound(c.listQuorum(false), c.nodes)
+	c.runHealthyRounds(100, c.nodes)
+	c.onLiarFrame = func(liar protocol.MemberID, from *testNode, frame *evidence.Frame) {
+		from.receiveFrame(liar, &evidence.Frame{AnswerNumber: frame.RequestNumber, Statements: []protocol.SignedStatement{signed}})
+	}
+	require.Zero(t, c.countNewHolders(func() {
+		claim := evidence.Claim{Type: statement.Type, Number: statement.Round, Content: statement.HeaderHash, Signers: signed.Signers}
+		c.nodes[0].receiveFrame(0, &evidence.Frame{ToSequence: 1, Claims: []evidence.Claim{claim}})
+		c.runFor(proofTimeout)
+	}))
+}
+
+// The holder has the proposals of 5,000 failed rounds, which the peers outside its sample have never been sent.
+func TestOldProposalsDoNotDelayTheClaimOfAVote(t *testing.T) {
+	t.Parallel()
+	c := newModelCluster(t, 300, 299)
+	receivers := c.recordReceivers(protocol.TypeSkip)
+	for range 5000 {
+		c.sendStatement(int(c.round%299), c.buildStatement(protocol.TypeProposal, c.round, 1), c.nodes...)
+		if c.skipRound(c.nodes...); c.round%10 == 0 {
+			c.runFor(period)
+		}
+	}
+	c.runHealthyRounds(120, c.nodes)
+	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, c.round, 0), c.nodes...)
+	c.runHealthyRounds(12, c.nodes)
+	require.Len(t, receivers, 299)
+}
+
+func TestMissingProposalsDoNotDelayTheRequestForAConflictingVote(t *testing.T) {
+	c := newModelCluster(t, 4, 1)
+	west, east := c.splitNodes(1)
+	for offset := range uint64(200) {
+		c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round+offset, 1), west...)
+	}
+	c.runFor(3 * time.Second)
+	c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round, 1), west...)
+	c.commitRound(c.listQuorum(true), east)
+	c.runFor(3 * time.Second)
+	c.healAndRequireProofs(c.liars)
+}
+
+// recordReceivers makes the liars acknowledge every frame, and returns the set to which those that get a claim of claimType are added.
+func (c *cluster) recordReceivers(claimType protocol.StatementType) map[protocol.MemberID]bool {
+	c.acknowledgeAll()
+	receivers, acknowledgeFrame := map[protocol.MemberID]bool{}, c.onLiarFrame
+	c.onLiarFrame = func(liar protocol.MemberID, from *testNode, frame *evidence.Frame) {
+		if acknowledgeFrame(liar, from, frame); slices.ContainsFunc(frame.Claims, func(claim evidence.Claim) bool { return claim.Type == claimType }) {
+			receivers[liar] = true
+		}
+	}
+	return receivers
+}
+
+func TestSampleFollowsLinksAndDropsFaultyMembers(t *testing.T) {
+	c := newModelCluster(t, 100, 99)
+	node, receivers := c.nodes[0], c.recordReceivers(protocol.TypeProposal)
+	listReceivers := func() []protocol.MemberID {
+		clear(receivers)
+		node.deadline = 0
+		c.runFor(30 * time.Second)
+		return slices.Sorted(maps.Keys(receivers))
+	}
+	failRound := func() []protocol.MemberID {
+		c.sendStatement(c.coordinator, c.buildStatement(protocol.TypeProposal, c.round, 0), node)
+		c.skipRound(node)
+		return listReceivers()
+	}
+	sample := failRound()
+	require.Len(t, sample, sampleSize)
+	require.Equal(t, sample, failRound())
+	// Every peer acknowledges this later vote. One that then enters the sample must still get the proposals.
+	c.sendStatement(c.coordinator, c.buildStatement(protocol.TypeSkip, c.round+1, 0), node)
+	require.Empty(t, listReceivers())
+
+	node.HandleLinkState(sample[0], false)
+	replacements := listReceivers()
+	require.Len(t, replacements, 1)
+	require.NotContains(t, sample, replacements[0])
+	require.ElementsMatch(t, append(replacements, sample[1:]...), failRound())
+	node.HandleLinkState(sample[0], true)
+	require.Equal(t, sample, failRound())
+
+	accused, offender := sample[0], sample[1]
+	for variant := range uint64(2) {
+		c.sendStatement(int(accused), c.buildStatement(protocol.TypePrepare, c.round, variant), node)
+	}
+	node.HandleFrame(offender, codec.Encode(&evidence.Frame{FromSequence: 1}))
+	c.requireProofs([]int{int(accused)})
+	actual := failRound()
+	require.Len(t, actual, sampleSize)
+	require.Subset(t, actual, sample[2:])
+	require.NotContains(t, actual, accused)
+	require.NotContains(t, actual, offender)
+}

@@ -1,0 +1,67 @@
+package evidence_test
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"laketon.example/laketon/protocol"
+)
+
+var isFullScale = flag.Bool("full-scale", false, "run the slow tests with 1,000 members")
+
+const largeMemberCount, largeLiarCount = 1000, 333
+
+func TestTwoProposalsMeetAmongAThousandMembers(t *testing.T) {
+	t.Parallel()
+	checkHiddenConflict(t, largeMemberCount, hiddenConflicts["two proposals in a skipped round"])
+}
+
+func checkHiddenConflict(t *testing.T, memberCount int, play func(c *cluster, holder *testNode, others []*testNode)) {
+	liarCount := (memberCount - 1) / 3
+	c := newModelCluster(t, memberCount, liarCount)
+	c.acknowledgeAll()
+	c.coordinator = 0
+	play(c, c.nodes[1], c.nodes[len(c.nodes)-liarCount-2:])
+	t.Log(c.requireProofs([]int{0}))
+}
+
+func TestThousandMembers(t *testing.T) {
+	if !*isFullScale {
+		t.Skip("needs -full-scale")
+	}
+	runCase := func(name string, check func(*testing.T)) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			check(t)
+		})
+	}
+	runCase("failed rounds", func(t *testing.T) { checkFailedRoundCost(t, largeMemberCount) })
+	runCase("false offers", func(t *testing.T) { checkFalseOffers(t, largeMemberCount) })
+	for name, play := range hiddenConflicts {
+		runCase("hidden/"+name, func(t *testing.T) { checkHiddenConflict(t, largeMemberCount, play) })
+	}
+	for _, current := range storms {
+		runCase("storm/"+current.name, func(t *testing.T) {
+			elapsed, cost := runStorm(t, largeMemberCount, current.play)
+			t.Logf("%s %+v", elapsed, cost)
+		})
+	}
+	for name, play := range cheats {
+		runCase("partition/"+name, func(t *testing.T) {
+			c := newModelCluster(t, largeMemberCount, largeLiarCount)
+			west, east := c.splitHalves()
+			play(c, west, east)
+			c.runFor(5 * time.Second)
+			t.Log(c.healAndRequireProofs(c.liars))
+		})
+	}
+	for _, statementType := range []protocol.StatementType{protocol.TypePrepare, protocol.TypeProposal} {
+		runCase("stall without a link change/"+statementType.String(), func(t *testing.T) {
+			c := newModelCluster(t, largeMemberCount, largeLiarCount)
+			c.acknowledgeAll()
+			sendPair(statementType, statementType)(c, c.nodes[:largeLiarCount], c.nodes[largeLiarCount:])
+			t.Log(c.requireProofs(c.liars))
+		})
+	}
+}
