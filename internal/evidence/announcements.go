@@ -229,16 +229,13 @@ func (m *Machine) compareClaim(peer *member, claim Claim, mayPark bool) bool {
 		peer.parkClaim(claim)
 		m.members.parking.addMember(peer)
 	}
-	statement, queue := claim.buildStatement(verifier), &peer.mismatches
-	needed, isNeeded := m.findConflictingSigners(verifier, &statement, claim.Signers)
-	if !claim.Type.IsVote() {
-		if !isNeeded {
-			queue = &peer.missing
-		}
-		needed, isNeeded = m.selectNeededSigners(verifier, &statement, claim.Signers)
-	}
-	if !isNeeded {
+	needed, isConflicting := m.selectNeededSigners(verifier, &claim)
+	if findFirst(needed) < 0 {
 		return true
+	}
+	queue := &peer.missing
+	if isConflicting {
+		queue = &peer.mismatches
 	}
 	if len(*queue) >= maxMismatchCount {
 		return false

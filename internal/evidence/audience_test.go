@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )
 
@@ -71,12 +72,17 @@ var hiddenConflicts = map[string]func(c *cluster, holder *testNode, others []*te
 		c.recordSeal(1, new(buildHash(2)), others...)
 		c.recordSeal(4, nil, c.nodes...)
 	},
-	"two proposals while the signer floods a third node": func(c *cluster, holder *testNode, others []*testNode) {
+	"two proposals while the signer exhausts its rate limit": func(c *cluster, holder *testNode, others []*testNode) {
 		c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 1), holder)
 		c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 2), others[0])
 		c.skipRound(c.nodes...)
 		var round uint64 = 1 << 40
+		c.recordSeal(1, nil, c.nodes...)
 		c.onStep = func() {
+			// An invalid cited seal counts against the limit of its sender, and causes no announcement.
+			for range 20 {
+				deliverMessage(0, &wire.Anchor{Anchor: protocol.Anchor{Batch: 3, Seal: new(protocol.SealClaim)}}, c.nodes...)
+			}
 			for range 40 {
 				round++
 				c.sendStatement(0, c.buildStatement(protocol.TypeSkip, round, 0), c.nodes[0])

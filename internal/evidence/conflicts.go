@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"iter"
+	"slices"
 
 	"laketon.example/laketon/protocol"
 )
@@ -43,11 +44,13 @@ func (m *Machine) iterateHoldings(s subject, includesCertificates bool) iter.Seq
 // statement conflicts with statement, and whether there is one.
 func (m *Machine) findConflictingSigners(verifier *protocol.Verifier, statement *protocol.Statement, signers protocol.Bitmap) (protocol.Bitmap, bool) {
 	var conflicting protocol.Bitmap
+	// Liars can give a subject a holding each, so the bitmap is read only once.
+	indexes := slices.Collect(signers.IterateIndexes())
 	for held := range m.iterateHoldings(getSubject(verifier, statement), statement.Type.IsVote()) {
-		if !held.statement.ConflictsWith(statement) {
+		if len(indexes) == 1 && !held.signers.Contains(indexes[0]) || !held.statement.ConflictsWith(statement) {
 			continue
 		}
-		for index := range signers.IterateIndexes() {
+		for _, index := range indexes {
 			if held.signers.Contains(index) && m.canAccuse(verifier, verifier.MemberSet.Members[index].ID) {
 				if conflicting.GetSize() == 0 {
 					conflicting = protocol.NewBitmap(verifier.GetMemberCount())
@@ -213,16 +216,19 @@ func (m *Machine) verifyDeferred(offender *member) bool {
 	return true
 }
 
-// selectNeededSigners returns those of signers whose signature of statement, a proposal or seal, the node should fetch, and whether there is one.
-func (m *Machine) selectNeededSigners(verifier *protocol.Verifier, statement *protocol.Statement, signers protocol.Bitmap) (protocol.Bitmap, bool) {
-	needed, isConflicting := m.findConflictingSigners(verifier, statement, signers)
+// selectNeededSigners returns those of claim.Signers whose signature the node should fetch, and whether one of them is in conflict.
+func (m *Machine) selectNeededSigners(verifier *protocol.Verifier, claim *Claim) (needed protocol.Bitmap, isConflicting bool) {
+	statement := claim.buildStatement(verifier)
+	if needed, isConflicting = m.findConflictingSigners(verifier, &statement, claim.Signers); claim.Type.IsVote() {
+		return needed, isConflicting
+	}
 	if !isConflicting {
 		needed = protocol.NewBitmap(verifier.GetMemberCount())
 	}
-	for index := range signers.IterateIndexes() {
-		if m.needsCustody(verifier, statement, index) {
+	for index := range claim.Signers.IterateIndexes() {
+		if m.needsCustody(verifier, &statement, index) {
 			needed.Add(index)
 		}
 	}
-	return needed, findFirst(needed) >= 0
+	return needed, isConflicting
 }

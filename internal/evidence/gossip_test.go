@@ -135,6 +135,22 @@ func TestOldProposalsDoNotDelayTheClaimOfAVote(t *testing.T) {
 	require.Len(t, receivers, 299)
 }
 
+func TestProposalsOfAllLiarsInEveryRoundBuildNoBacklog(t *testing.T) {
+	t.Parallel()
+	c := newModelCluster(t, 300, 299)
+	receivers := c.recordReceivers(protocol.TypeSeal)
+	for roundCount := range 60 {
+		for _, liar := range c.liars {
+			c.sendStatement(liar, c.buildStatement(protocol.TypeProposal, c.round, uint64(liar+1)), c.nodes...)
+		}
+		if roundCount == 45 {
+			c.sendStatement(0, c.buildStatement(protocol.TypeSeal, 1, 1), c.nodes...)
+		}
+		c.runHealthyRounds(1, c.nodes)
+	}
+	require.Len(t, receivers, sampleSize)
+}
+
 func TestMissingProposalsDoNotDelayTheRequestForAConflictingVote(t *testing.T) {
 	c := newModelCluster(t, 4, 1)
 	west, east := c.splitNodes(1)

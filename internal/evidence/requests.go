@@ -17,6 +17,7 @@ const (
 )
 
 const (
+	// maxWaveRequestCount is before [Machine.scaleBudget].
 	maxWaveRequestCount = 24
 	// maxWaveCandidateCount limits the mismatches of one peer that a wave considers.
 	maxWaveCandidateCount = 64
@@ -129,6 +130,9 @@ func (m *Machine) sendRequests() {
 		m.requests.redundancy = 0
 	}
 	current := wave{counts: make(map[protocol.MemberID]int), claimCounts: make(map[claimKey]int), limit: 1 << m.requests.redundancy}
+	if m.requests.redundancy == maxRedundancy {
+		current.limit = m.scaleBudget(current.limit)
+	}
 	m.requests.redundancy = min(m.requests.redundancy+1, maxRedundancy)
 	m.requests.nextWaveAt = m.now + m.scalePeriod(requestInterval)
 	m.scheduleAt(m.requests.nextWaveAt)
@@ -143,7 +147,7 @@ func (m *Machine) requestFromPeers(getRequest func(*member) *request, requestFro
 	peers := slices.Collect(m.members.busy.iterateFrom(int(start)))
 	peers = slices.DeleteFunc(peers, func(peer *member) bool { return !peer.isLinked || !peer.needsRequest() })
 	slices.SortStableFunc(peers, func(a, b *member) int { return cmp.Compare(getRequest(a).number, getRequest(b).number) })
-	for index, requestCount := 0, 0; index < len(peers) && requestCount < maxWaveRequestCount/2; index++ {
+	for index, requestCount := 0, 0; index < len(peers) && requestCount < m.scaleBudget(maxWaveRequestCount/2); index++ {
 		if requestFrom(peers[index], current) {
 			requestCount++
 		}
@@ -193,7 +197,7 @@ func (m *Machine) takeCandidates(queue *[]Claim) (candidates []Claim) {
 		verifier := m.config.Trust.GetVerifier(claim.SetNumber)
 		// A vote is not compared again, which could read the archive.
 		if claim.Signers = m.selectUnaccused(verifier, claim.Signers); !claim.Type.IsVote() {
-			claim.Signers, _ = m.selectNeededSigners(verifier, new(claim.buildStatement(verifier)), claim.Signers)
+			claim.Signers, _ = m.selectNeededSigners(verifier, &claim)
 		}
 		if findFirst(claim.Signers) >= 0 {
 			candidates = append(candidates, claim)
@@ -230,14 +234,17 @@ func (m *Machine) requestMissing(peer *member, current wave) {
 	slices.SortStableFunc(candidates, func(a, b Claim) int {
 		return cmp.Compare(current.claimCounts[getKey(a)], current.claimCounts[getKey(b)])
 	})
+	var remaining []Claim
 	for _, claim := range candidates {
 		if key := getKey(claim); len(peer.requested) < maxRequestClaimCount && current.claimCounts[key] < current.limit {
 			current.claimCounts[key]++
 			peer.requested = append(peer.requested, claim)
 		} else {
-			peer.missing = append(peer.missing, claim)
+			remaining = append(remaining, claim)
 		}
 	}
+	// They stay at the front, because the signer's rate limit may refuse the statements that are fetched last.
+	peer.missing = slices.Insert(peer.missing, 0, remaining...)
 }
 
 // handleExchange takes the status, requests and answers in frame. Whatever the node has not asked for is dropped.
