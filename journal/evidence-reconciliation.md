@@ -115,6 +115,54 @@ Each has a test in `internal/evidence/starvation_test.go` that failed before its
 - *Accomplices could displace a parked claim* with 256 claims of their own through the same honest holder. The holder now announces a vote again when its round settles, if it is still unexpected.
 - *Claims about old rounds read the archive under no budget*: 82,176 reads in 20 slots for one peer. Refusing the excess would never finish, because liars can flush the cache between two repeats of a frame, so the claims wait in a queue for each peer.
 
+## Gossip replaces the rendezvous members
+
+The third version's f+1 receivers cost each node n/3 claims and as many acknowledgements for a failed round. At 1,000 processes on one host that was 25,000 to 70,000 frames a second, and half of the runs stayed overloaded
+and served 0%: the frames failed the rounds that caused more frames. No deterministic scheme can use fewer receivers, so the fourth version gives up certainty for proposals and seals. A holder tells a secret sample of 32 linked peers, 4 in a slot.
+Unlike in the second version, a receiver fetches, verifies and forwards what it lacks, so a statement reaches every node. The chance of a miss is below 1 in 10⁹ instead of 1.5 in 10³. Votes still go to every peer.
+The budgets for visits, checks and claims now grow with the member count above 300.
+
+| | Third version | Gossip |
+| --- | --- | --- |
+| frames for each node after one failed round, simulated | 187 | 62 (63 at 1,000 members) |
+| frames for each node and slot while every round fails, simulated | 16 | 5.6 (4.8 at 1,000) |
+| eight ways to hide a proposal or seal, simulated | up to 7.8 s | up to 3.7 s (3.9 s at 1,000) |
+| a double proposal by each liar during a stall, simulated | 6.3 s | 4.7 s (5.3 s at 1,000) |
+| 1,000 processes confined to 26 vCPUs; one run with gossip, before the fixes below | overloaded | 100% served, p50 244 ms, p99 433 ms; at most 24,000 frames a second, in the start-up |
+
+A model review of the first gossip commit, `c566f19`, found six faults. Each has a test in `internal/evidence/gossip_test.go` that fails there.
+
+- *Old gossip delayed votes.* A frame carried all that its receiver lacked, so a peer outside the sample got every failed round's proposal before a vote's claim. After 5,000 failed rounds the claim had reached 19 of 299 peers in 6 s.
+  Such a peer now gets no gossip, and is rewound if it enters the sample. The third version had the same design for the peers that were no rendezvous members.
+- *Gossip could fall behind for good.* Four frames a slot carry 128 claims for each of 32 peers, and liars can sign more. A full frame no longer counts among the four.
+- *Fetches delayed conflicts.* They shared one queue, and a request held one claim for each signer, so 200 proposals by a liar kept its conflicting vote from being requested for over 10 s. They now have a queue of their own, which is served second.
+- *Refused statements were lost.* A liar within its limits gave two isolated nodes 600 proposals each. After the heal the others took 256 and acknowledged the rest. A statement that arrives 64 or more rounds from its own now goes to every peer.
+  The first fix moved unrequested claims to the back of their queue, where the rate limit refused the one that mattered: 9.8 s, and a miss after an unrelated change. In order of arrival it takes 4.2 s.
+- *A proposal for a far-future round was forwarded to every node*, and never became a day old. Nodes now fetch nothing more than 64 rounds ahead.
+- *A liar could replay certified proposals*, and every node fetched and forwarded them. An expected statement is no longer fetched.
+
+Telling every peer whenever a holder lacks a quorum of links would also cover a liar that exhausts its own rate limit during a long partition. It was rejected on paper: an overloaded start-up looks the same, and would cost n² frames again.
+What remains is that liars can keep every node fetching up to 8 old proposals for each liar and slot.
+
+At 1,000 members with 333 liars every simulated case met the 10 s. The closest was that of false offers, at 9.2 s; scaling the request waves too made it 8.2 s. The archive reads and the status sweep needed no change.
+One case took minutes of CPU: with a proposal by each liar, comparing one claim read its bitmap again for each of the round's hundreds of held statements. It is now read once.
+
+## A step that scanned every member
+
+In a `perf` profile of 1,000 processes after failed rounds, `AdvanceState` took 13% of all CPU, nearly all in about eight scans of the member table with cold caches. Three bitmaps now list the members that may have a job, parked claims or a visit.
+Any input from a peer adds it, and only a check that it has no work removes it, so no new kind of job needs its own bookkeeping. The order of the rotation is unchanged.
+
+`BenchmarkAdvanceState`, thread CPU time of one call with cold caches, three runs before and four after, on a busy machine:
+
+| | Before | After |
+| --- | --- | --- |
+| 300 members, healthy | 27 to 35 µs | 0.2 µs |
+| 300 members, after 12 failed rounds | 35 to 47 µs | 8 to 10 µs |
+| 1,000 members, healthy | 87 to 112 µs | 0.2 to 0.3 µs |
+| 1,000 members, after 12 failed rounds | 105 to 142 µs | 21 to 25 µs |
+
+What remains is `updateReasons` for the peers that await or owe an acknowledgement. A sweep of all peers still reads each one that it has yet to reach. Caching their reasons was not tried, because every input would have to invalidate them.
+
 ## On real processes
 
 `laketon-lab run`, 300 processes on one 32-core machine that ran idle-priority jobs beside them, one run each. These runs, and the simulated partition below, used the first version.
