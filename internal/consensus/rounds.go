@@ -189,6 +189,9 @@ func (e *Engine) acceptCertificate(certificate *wire.Certificate) {
 		record.skip = certificate
 		if round == e.round.number {
 			e.reportLeaderless()
+			if e.batch.isSlotOpen {
+				e.postponeLateRound()
+			}
 		}
 	} else {
 		record.quorum = certificate

@@ -19,6 +19,8 @@ type batchState struct {
 	// clock until it is reached.
 	slotStart  time.Duration
 	isSlotOpen bool
+	// postponedUntil is the start of a later slot, for which the current round waits.
+	postponedUntil time.Duration
 
 	// prepared is the latest header that this member asked to prepare.
 	prepared *protocol.Header
@@ -62,7 +64,9 @@ func (e *Engine) advanceSlot() {
 		period := e.scalePeriod(1)
 		remaining = max(-period, min(remaining, period))
 		batch.slotStart = max(batch.startedAt, min(e.now.Monotonic+remaining, batch.startedAt+period))
-		batch.isSlotOpen = e.hasReached(batch.slotStart)
+		if batch.isSlotOpen = e.hasReached(batch.slotStart); batch.isSlotOpen && batch.slotStart == batch.startedAt {
+			e.postponeLateRound()
+		}
 	}
 	if e.selfIndex < 0 || e.haltReason != "" {
 		return
@@ -73,3 +77,27 @@ func (e *Engine) advanceSlot() {
 	}
 	e.cutStamps()
 }
+
+const (
+	// maxLateStart is the part of a slot after which postponeLateRound waits for the next.
+	maxLateStart = 0.3
+	// maxTightTimeErrorMillis excludes networks across regions, where a pause gains nothing and members disagree about it.
+	maxTightTimeErrorMillis = 75
+)
+
+// postponeLateRound makes a late round wait for the next slot, in a cluster whose rounds take over half
+// of the period and have missed a tight time bound. A round that follows another without a pause takes its anchors
+// while members still check the previous certificate, misses the bound again, and never catches up (journal/scale.md).
+func (e *Engine) postponeLateRound() {
+	if e.verifier.MemberSet.Parameters.MaxTimeErrorMillis > maxTightTimeErrorMillis || e.chain.head.header.Batch >= e.latency.postponeEndBatch || !e.isBaselineSlow() {
+		return
+	}
+	elapsed := time.Unix(0, e.now.UnixNanos).Sub(time.UnixMilli(e.verifier.ComputeSlotStart(e.now.GetUnixMillis())))
+	if elapsed > e.scalePeriod(maxLateStart) {
+		e.batch.postponedUntil = e.now.Monotonic + e.scalePeriod(1) - elapsed
+		e.latency.postponeEndBatch = e.batch.child.Batch + stretchBatchCount
+	}
+}
+
+// getBatchStart returns when the latest attempt at the batch could begin.
+func (e *Engine) getBatchStart() time.Duration { return max(e.batch.slotStart, e.batch.postponedUntil) }

@@ -45,10 +45,10 @@ func (e *Engine) assessTerm(certificate *protocol.LeaderCertificate) {
 	if header.Coordinator != term.coordinator {
 		term.coordinator, term.slowScore, term.isMeasured = header.Coordinator, 0, false
 	}
-	if !e.batch.isSlotOpen {
+	if !e.batch.isSlotOpen || e.now.Monotonic < e.batch.postponedUntil {
 		return
 	}
-	duration := e.now.Monotonic - e.batch.slotStart
+	duration := e.now.Monotonic - e.getBatchStart()
 	if term.baseline == 0 {
 		term.baseline = min(duration, e.scalePeriod(maxInitialBaseline))
 	}

@@ -56,6 +56,8 @@ type latencyEstimate struct {
 	isMeasured      bool
 	// stretchEndBatch is the first head with which timeouts fit the slot again.
 	stretchEndBatch uint64
+	// postponeEndBatch is the first head with which a late round starts at once again.
+	postponeEndBatch uint64
 }
 
 type timerState struct {
@@ -89,9 +91,14 @@ func (e *Engine) scaleTimeout(factor float64) time.Duration {
 func (e *Engine) assessTimeouts() {
 	batch, limit := e.batch.child.Batch, e.scalePeriod(maxPrepareTimeout)
 	isStillSlow := batch <= e.latency.stretchEndBatch && e.batch.isSlotOpen && e.now.Monotonic-e.batch.slotStart > limit
-	if e.batch.timeoutCount >= backoffThreshold || e.term.baseline > limit*9/10 || isStillSlow {
+	if e.batch.timeoutCount >= backoffThreshold || e.isBaselineSlow() || isStillSlow {
 		e.latency.stretchEndBatch = batch + stretchBatchCount
 	}
+}
+
+// isBaselineSlow reports whether a healthy batch comes close to the longest timeout that fits the slot.
+func (e *Engine) isBaselineSlow() bool {
+	return e.term.baseline > e.scalePeriod(maxPrepareTimeout)*9/10
 }
 
 func (e *Engine) isDisseminated(receivedAt time.Duration) bool {
@@ -128,7 +135,7 @@ func (e *Engine) takeLatencySample() latencySample {
 }
 
 // getRoundStart returns the later of the round's entry and its slot's start.
-func (e *Engine) getRoundStart() time.Duration { return max(e.round.enteredAt, e.batch.slotStart) }
+func (e *Engine) getRoundStart() time.Duration { return max(e.round.enteredAt, e.getBatchStart()) }
 
 // getPrepareTimeout is longer once the member has prepared. The coordinator was then alive,
 // and while f members are silent, two early skip votes are enough to fail the commit.
@@ -154,7 +161,7 @@ func (e *Engine) limitPeak(peak time.Duration, baselineShare float64) time.Durat
 }
 
 func (e *Engine) getCommitTimeout() time.Duration {
-	remaining := e.scaleTimeout(roundBudget) - max(0, e.round.enteredAt-e.batch.slotStart)
+	remaining := e.scaleTimeout(roundBudget) - max(0, e.round.enteredAt-e.getBatchStart())
 	return e.computeTimeout(e.limitPeak(e.latency.commit, 0.5), e.scaleTimeout(minCommitTimeout), max(remaining, e.scaleTimeout(roundBudget-maxPrepareTimeout)))
 }
 
@@ -168,6 +175,7 @@ func (e *Engine) computeTimeout(peak, minimum, maximum time.Duration) time.Durat
 
 func (e *Engine) noteClockDisagreement() {
 	e.batch.isClockDisagreement, e.round.timers.isClockDisagreement = true, true
+	e.latency.postponeEndBatch = e.batch.child.Batch + stretchBatchCount
 }
 
 // expireRound counts the round toward the backoff. A round that is skipped without
@@ -209,7 +217,7 @@ func (e *Engine) advanceTimeouts(allowed justification) {
 	e.resignIfUnable()
 	timers := &e.round.timers
 	commitDeadline := e.getCommitDeadline(allowed)
-	if e.batch.isSlotOpen && !timers.isExpired && e.hasReached(max(commitDeadline, e.batch.slotStart)+e.getPrepareTimeout()) {
+	if e.batch.isSlotOpen && !timers.isExpired && e.hasReached(max(commitDeadline, e.getBatchStart())+e.getPrepareTimeout()) {
 		e.expireRound()
 	}
 	isLate := e.batch.isSlotOpen && timers.isExpired

@@ -282,3 +282,46 @@ func TestSilentSuccessorCostsNoSlotAcrossRegions(t *testing.T) {
 	paused.processes[0].pausedUntil = s.now + time.Minute
 	require.Less(t, measureService(t, s, 3, killed, paused).maxWait, 450*time.Millisecond)
 }
+
+// One proposal is held until its time is stale, and the skip certificate comes in the middle of a slot.
+func TestRetryAfterStaleTimeWaitsOnlyInSlowClusterWithTightBound(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		periodMillis uint32
+		// voteDelay is in hundredths of the period.
+		voteDelay   time.Duration
+		isPostponed bool
+	}{{100, 30, true}, {100, 0, false}, {500, 30, false}} {
+		scenario := NewHealthyScenario(1, 7)
+		scenario.Parameters.PeriodMillis, scenario.Parameters.MaxTimeErrorMillis = test.periodMillis, test.periodMillis/2
+		s := New(scenario)
+		step := s.getPeriod() / 100
+		delays := map[string]time.Duration{"prepare vote": test.voteDelay * step, "commit vote": test.voteDelay * step}
+		delayMessages(s, delays)
+		s.runFor(10*time.Second + 90*step)
+		for range 6 {
+			// The baseline rises once in each term.
+			previous := s.getCoordinator()
+			previous.killProcesses(false)
+			previous.ensureProcess()
+			s.runFor(10 * time.Second)
+		}
+		delays["Proposal"] = 55 * step
+		allowSkipVotes := dropMessages(s, "skip vote")
+		s.runFor(10 * s.getPeriod())
+		delete(delays, "Proposal")
+		allowSkipVotes()
+		s.network.getExtraDelay = func(_ protocol.MemberID, message *wire.Message) time.Duration {
+			if kind := getMessageKind(message); kind != "skip vote" {
+				return delays[kind]
+			}
+			return (s.getPeriod()*3/2 - s.now%s.getPeriod()) % s.getPeriod()
+		}
+		anchorCount := countMessages(s, "Anchor")
+		require.True(t, s.runUntil(10*time.Second, func() bool { return *anchorCount > 0 }))
+		isMidSlot := (s.now%s.getPeriod() - 50*step).Abs() < 20*step
+		require.Equal(t, test.isPostponed, !isMidSlot, "%+v", test)
+		s.runFor(s.getPeriod())
+		require.Zero(t, measureService(t, s, 4).missCount, "%+v", test)
+	}
+}
