@@ -81,11 +81,13 @@ func (e *Engine) scalePeriod(factor float64) time.Duration {
 // scaleTimeout is like scalePeriod, except in a cluster that has proved too slow for
 // timeouts that fit the slot. Those would fail healthy rounds, and add their own load.
 func (e *Engine) scaleTimeout(factor float64) time.Duration {
-	if e.chain.head.header.Batch >= e.latency.stretchEndBatch {
+	if !e.isStretched() {
 		return e.scalePeriod(factor)
 	}
 	return max(e.scalePeriod(factor), time.Duration(factor*stretchFactor*float64(e.term.baseline)))
 }
+
+func (e *Engine) isStretched() bool { return e.chain.head.header.Batch < e.latency.stretchEndBatch }
 
 // assessTimeouts is called with the certificate of the batch after the head.
 func (e *Engine) assessTimeouts() {
@@ -154,7 +156,7 @@ func (e *Engine) getPrepareTimeout() time.Duration {
 // limitPeak holds a new coordinator to a share of the baseline, because a slow predecessor may
 // have trained the peak. It asks everyone, so its proposal is due after a third of a batch.
 func (e *Engine) limitPeak(peak time.Duration, baselineShare float64) time.Duration {
-	if !e.isNewTerm() || e.batch.timeoutCount >= backoffThreshold {
+	if !e.isNewTerm() || e.batch.timeoutCount >= backoffThreshold || e.isStretched() {
 		return peak
 	}
 	return min(peak, time.Duration(baselineShare*float64(e.term.baseline)))
