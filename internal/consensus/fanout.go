@@ -52,9 +52,8 @@ type fanOut struct {
 	proposal         *ownProposal
 	voters, reserves []protocol.MemberID
 	// prepared is the prepare certificate, once it exists.
-	prepared       *wire.Certificate
-	phase          votingPhase
-	hasSubstitutes bool
+	prepared *wire.Certificate
+	phase    votingPhase
 }
 
 // votingPhase follows the arrival of the prepare or commit votes.
@@ -172,7 +171,7 @@ func (e *Engine) hedgeFanOut() {
 		return
 	}
 	asked := e.chooseSubstitutes(current)
-	if current.hasSubstitutes = asked != nil; current.hasSubstitutes {
+	if current.phase.hedgedAt = e.now.Monotonic; asked != nil {
 		current.reserves = slices.DeleteFunc(current.reserves, func(id protocol.MemberID) bool { return slices.Contains(asked, id) })
 	} else {
 		asked, current.reserves = current.reserves, nil
@@ -203,7 +202,6 @@ func (e *Engine) isHedgeDue(current *fanOut) bool {
 		e.scheduleAfter(interval)
 		return false
 	}
-	phase.hedgedAt = e.now.Monotonic
 	e.scheduleAfter(delay / 2)
 	return true
 }
@@ -221,7 +219,7 @@ func (e *Engine) countMissingVotes(current *fanOut) int {
 
 // chooseSubstitutes returns a few reserves for a few missing votes, or nil if all reserves are to be asked.
 func (e *Engine) chooseSubstitutes(current *fanOut) (substitutes []protocol.MemberID) {
-	if current.hasSubstitutes {
+	if current.phase.hedgedAt != 0 {
 		return nil
 	}
 	count := substitutesPerVote * (e.countMissingVotes(current) + 1)
