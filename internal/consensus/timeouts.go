@@ -12,8 +12,8 @@ import (
 const (
 	// announcementLead is how long before the slot the lowest possible ticket is
 	// announced, and announcementWindow how much later the highest.
-	announcementLead   = 0.5
-	announcementWindow = 0.25
+	announcementLead   = 0.4
+	announcementWindow = 0.2
 
 	// The timeouts are twice the recent peak latency, within these limits. The
 	// minimum leaves room for retries inside the slot. roundBudget caps their sum,

@@ -67,7 +67,7 @@ func (writer *archiveWriter) gatherWrites(now consensus.Instant, actions *consen
 	if writer.isStarted && len(pending.certificates) == 0 {
 		return
 	}
-	// The loop wakes half a period before each slot in any case, so waiting for
+	// The loop wakes in the middle of each slot in any case, so waiting for
 	// that costs no wake-up. Several commits at once mean a catch-up, where
 	// subscribers wait for the archive.
 	period := writer.getPeriod()
