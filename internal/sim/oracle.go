@@ -279,10 +279,16 @@ func (o *oracle) checkActions(p *process, actions *consensus.Actions) {
 	}
 }
 
+// isHeadAboveFloor reports whether no handover can be among the rounds that a recreated
+// vote log may have lost. After such a handover the member recovers again, as with a lost log.
+func (o *oracle) isHeadAboveFloor(p *process) bool {
+	return p.status.Batch < uint64(len(o.chain)) && o.chain[p.status.Batch].header.Round > p.signer.GetFloor().Round
+}
+
 func (o *oracle) trackRecovery(p *process) {
 	s, past := o.simulation, &o.histories[p.id]
 	switch {
-	case p.status.State == consensus.StateVoting && past.highestRound > past.lostRound:
+	case p.status.State == consensus.StateVoting && past.highestRound > past.lostRound && o.isHeadAboveFloor(p):
 		p.isLogIncomplete = false
 	case past.isRolledBack && !p.isAtRisk && p.status.State == consensus.StateRecovering && s.now-p.startedAt >= rollbackGracePeriod*s.getPeriod():
 		s.recordEvent("rollback at risk", p.id, nil)
