@@ -39,6 +39,9 @@ const (
 	// until stretchBatchCount consecutive batches have not needed them.
 	stretchFactor     = 4
 	stretchBatchCount = 256
+	// A new coordinator asks everyone. Its proposal and its commit phase each take about a third of a batch.
+	proposalBaselineShare = 0.375
+	commitBaselineShare   = 0.5
 	// backoffThreshold is how many rounds of one batch time out before timeouts double.
 	backoffThreshold = 3
 	// maxClockTimeoutCount limits the backoff from rounds that fail on clocks. A
@@ -142,19 +145,22 @@ func (e *Engine) getRoundStart() time.Duration { return max(e.round.enteredAt, e
 // getPrepareTimeout is longer once the member has prepared. The coordinator was then alive,
 // and while f members are silent, two early skip votes are enough to fail the commit.
 func (e *Engine) getPrepareTimeout() time.Duration {
-	maximum := e.scaleTimeout(maxPrepareTimeout)
-	if e.round.isPrepared && e.batch.timeoutCount == 0 {
-		return e.computeTimeout(e.limitPeak(e.latency.prepare*3/2, 1), e.scaleTimeout(minPreparedTimeout), maximum)
+	peak, minimum := e.latency.prepare, e.scaleTimeout(minPrepareTimeout)
+	switch {
+	case e.round.isPrepared && e.batch.timeoutCount == 0:
+		peak, minimum = e.limitPeak(peak*3/2, 1), e.scaleTimeout(minPreparedTimeout)
+	case e.round.isPrepared:
+		peak = e.limitPeak(peak, 1)
+	case e.isNewTerm():
+		peak = e.limitPeak(peak, proposalBaselineShare)
+	default:
+		// The member may be a reserve, which hears nothing before the end of the batch.
+		peak = max(peak, e.term.baseline)
 	}
-	baselineShare := 0.375
-	if e.round.isPrepared {
-		baselineShare = 1
-	}
-	return e.computeTimeout(e.limitPeak(e.latency.prepare, baselineShare), e.scaleTimeout(minPrepareTimeout), maximum)
+	return e.computeTimeout(peak, minimum, e.scaleTimeout(maxPrepareTimeout))
 }
 
-// limitPeak holds a new coordinator to a share of the baseline, because a slow predecessor may
-// have trained the peak. It asks everyone, so its proposal is due after a third of a batch.
+// limitPeak holds a new coordinator to a share of the baseline, because a slow predecessor may have trained the peak.
 func (e *Engine) limitPeak(peak time.Duration, baselineShare float64) time.Duration {
 	if !e.isNewTerm() || e.batch.timeoutCount >= backoffThreshold || e.isStretched() {
 		return peak
@@ -164,7 +170,7 @@ func (e *Engine) limitPeak(peak time.Duration, baselineShare float64) time.Durat
 
 func (e *Engine) getCommitTimeout() time.Duration {
 	remaining := e.scaleTimeout(roundBudget) - max(0, e.round.enteredAt-e.getBatchStart())
-	return e.computeTimeout(e.limitPeak(e.latency.commit, 0.5), e.scaleTimeout(minCommitTimeout), max(remaining, e.scaleTimeout(roundBudget-maxPrepareTimeout)))
+	return e.computeTimeout(e.limitPeak(e.latency.commit, commitBaselineShare), e.scaleTimeout(minCommitTimeout), max(remaining, e.scaleTimeout(roundBudget-maxPrepareTimeout)))
 }
 
 func (e *Engine) computeTimeout(peak, minimum, maximum time.Duration) time.Duration {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )
@@ -294,6 +295,8 @@ func TestRetryAfterStaleTimeWaitsOnlyInSlowClusterWithTightBound(t *testing.T) {
 	}{{100, 30, true}, {100, 0, false}, {500, 30, false}} {
 		scenario := NewHealthyScenario(1, 7)
 		scenario.Parameters.PeriodMillis, scenario.Parameters.MaxTimeErrorMillis = test.periodMillis, test.periodMillis/2
+		// The simulated archive is synced at fixed intervals, which span more rounds at a short period.
+		scenario.LogBlockCount = signer.DefaultBlockCount
 		s := New(scenario)
 		step := s.getPeriod() / 100
 		delays := map[string]time.Duration{"prepare vote": test.voteDelay * step, "commit vote": test.voteDelay * step}
@@ -301,10 +304,8 @@ func TestRetryAfterStaleTimeWaitsOnlyInSlowClusterWithTightBound(t *testing.T) {
 		s.runFor(10*time.Second + 90*step)
 		for range 6 {
 			// The baseline rises once in each term.
-			previous := s.getCoordinator()
-			previous.killProcesses(false)
-			previous.ensureProcess()
-			s.runFor(10 * time.Second)
+			s.getCoordinator().processes[0].pausedUntil = s.now + 2*s.getPeriod()
+			s.runFor(20 * s.getPeriod())
 		}
 		delays["Proposal"] = 55 * step
 		allowSkipVotes := dropMessages(s, "skip vote")
@@ -324,4 +325,22 @@ func TestRetryAfterStaleTimeWaitsOnlyInSlowClusterWithTightBound(t *testing.T) {
 		s.runFor(s.getPeriod())
 		require.Zero(t, measureService(t, s, 4).missCount, "%+v", test)
 	}
+}
+
+// A voter whose vote is lost becomes a reserve. Until then it has measured only the latency of each phase.
+func TestNewReserveOutwaitsTheCommitPhase(t *testing.T) {
+	t.Parallel()
+	s := New(NewHealthyScenario(1, 10))
+	delayMessages(s, map[string]time.Duration{"Anchor": 40 * time.Millisecond, "commit certificate": 100 * time.Millisecond})
+	s.runFor(80*s.getPeriod() + s.getPeriod()*9/10)
+	isLost := false
+	s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool {
+		isDropped := !isLost && getMessageKind(message) == "commit vote"
+		isLost = isLost || isDropped
+		return isDropped
+	}})
+	skipVoteCount := countMessages(s, "skip vote")
+	s.runFor(4 * s.getPeriod())
+	require.True(t, isLost)
+	require.Zero(t, *skipVoteCount)
 }
