@@ -76,7 +76,7 @@ func (m *Machine) takeCustody(verifier *protocol.Verifier, signed *protocol.Sign
 	m.announcements.appendGossip(added)
 }
 
-// openRecord is an announced vote whose round has not ended.
+// openRecord is an announced record whose subject has not ended, and which peers may not hold: a vote, or a distant proposal or seal.
 type openRecord struct {
 	*record
 	subject subject
@@ -101,20 +101,24 @@ func (m *Machine) announceRecord(r *record) {
 	default:
 		log.urgentSequence = log.appendEntry(r)
 	}
-	if isVote && !m.chain.settled.hasPassed(s) {
+	if isVote && !m.chain.settled.hasPassed(s) || m.chain.position.round > 0 && m.isDistant(s) {
 		log.open = append(log.open, openRecord{r, s})
 	}
 }
 
-// reviewOpenRecords announces again the unexpected votes whose round has settled, because an expected half may have arrived somewhere since.
+// reviewOpenRecords announces again the unexpected records whose subject has settled, because an expected half may have arrived somewhere since.
 func (m *Machine) reviewOpenRecords() {
 	log := &m.announcements
 	log.open = slices.DeleteFunc(log.open, func(open openRecord) bool {
 		if !m.chain.settled.hasPassed(open.subject) {
 			return false
 		}
-		if open.group != nil && !m.isExpected(open.subject, &open.group.statement) {
+		switch g := open.group; {
+		case g == nil || m.isExpected(open.subject, &g.statement):
+		case g.statement.Type.IsVote():
 			log.urgentSequence = log.appendEntry(open.record)
+		default:
+			log.appendGossip(open.record)
 		}
 		return true
 	})

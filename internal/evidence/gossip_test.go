@@ -217,3 +217,24 @@ func TestSampleFollowsLinksAndDropsFaultyMembers(t *testing.T) {
 	require.NotContains(t, actual, accused)
 	require.NotContains(t, actual, offender)
 }
+
+// The votes of other liars fill the claims that peers keep for the holder, and the coordinator never sends it the certified proposal.
+func TestEarlyProposalMeetsTheCertifiedOneAlthoughItsClaimWasDropped(t *testing.T) {
+	t.Parallel()
+	c := newModelCluster(t, 10, 3)
+	c.acknowledgeAll()
+	holder, others, conflictRound := c.nodes[0], c.nodes[1:], c.round+400
+	for offset := range uint64(300) {
+		c.sendStatement(1+int(offset%2), c.buildStatement(protocol.TypeSkip, c.round+99+offset, 0), holder)
+	}
+	c.runFor(proofTimeout)
+	c.coordinator = 0
+	c.sendStatement(0, c.buildStatement(protocol.TypeProposal, conflictRound, 1), holder)
+	c.runFor(proofTimeout)
+	for c.round < conflictRound {
+		c.commitRound(c.listQuorum(false), c.nodes)
+	}
+	c.sendStatement(0, c.buildStatement(protocol.TypeProposal, conflictRound, 0), others...)
+	c.commitRound(c.listQuorum(false), c.nodes)
+	c.requireProofs([]int{0})
+}
