@@ -24,7 +24,7 @@ type member struct {
 	// processes holds the running processes: two while the key runs twice.
 	processes []*process
 
-	// isLogIncomplete is set from the loss or rollback of the vote log until the member votes again.
+	// isLogIncomplete is set from the loss or rollback of the vote log until the member votes again with a head above its floor.
 	isLogIncomplete bool
 	// isAtRisk is set once the member has met a fault that no protocol can mask.
 	// It then counts among the f, and its conflicting statements are no violation.

@@ -288,8 +288,9 @@ func (o *oracle) isHeadAboveFloor(p *process) bool {
 func (o *oracle) trackRecovery(p *process) {
 	s, past := o.simulation, &o.histories[p.id]
 	switch {
-	case p.status.State == consensus.StateVoting && past.highestRound > past.lostRound && o.isHeadAboveFloor(p):
-		p.isLogIncomplete = false
+	case p.status.State == consensus.StateVoting && past.highestRound > past.lostRound:
+		// A later recovery does not excuse a conflict, even while the member still counts among the f.
+		p.isLogIncomplete, past.isRolledBack = !o.isHeadAboveFloor(p), false
 	case past.isRolledBack && !p.isAtRisk && p.status.State == consensus.StateRecovering && s.now-p.startedAt >= rollbackGracePeriod*s.getPeriod():
 		s.recordEvent("rollback at risk", p.id, nil)
 		p.isAtRisk = true
