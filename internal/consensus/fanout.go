@@ -54,6 +54,8 @@ type fanOut struct {
 	// prepared is the prepare certificate, once it exists.
 	prepared *wire.Certificate
 	phase    votingPhase
+	// deadline is when all remaining reserves are asked, whatever the rate of votes.
+	deadline time.Duration
 }
 
 // votingPhase follows the arrival of the prepare or commit votes.
@@ -74,10 +76,17 @@ func (state *fanOutState) getPhaseLatency() *time.Duration {
 
 // startFanOut sends a signed proposal to the members that are to vote.
 func (e *Engine) startFanOut(proposal *ownProposal) {
-	current := &fanOut{proposal: proposal, phase: votingPhase{startedAt: e.now.Monotonic}}
+	current := &fanOut{proposal: proposal, phase: votingPhase{startedAt: e.now.Monotonic}, deadline: e.getRoundStart() + e.getReserveLimit()}
 	current.voters, current.reserves = e.chooseVoters(proposal)
 	e.fanOut.current = current
 	e.sendProposalTo(proposal, current.voters)
+}
+
+// getReserveLimit returns for how long a round may keep members in reserve. It ends shortly before they
+// time out and before the batch counts as slow, or faulty voters could spread their votes to depose the coordinator.
+func (e *Engine) getReserveLimit() time.Duration {
+	reserveTimeout := max(e.scaleTimeout(minPrepareTimeout), 2*(e.latency.prepare+e.latency.commit))
+	return min(reserveTimeout*7/8, e.getSlowLimit()*15/16)
 }
 
 // chooseVoters prefers this member and the previous signers, and fills the quorum
@@ -167,7 +176,7 @@ func (e *Engine) distributeCertificate(certificate *wire.Certificate) {
 // hedgeFanOut asks reserves once a quorum of votes is late.
 func (e *Engine) hedgeFanOut() {
 	state, current := &e.fanOut, e.fanOut.current
-	if current == nil || len(current.reserves) == 0 || !e.isHedgeDue(current) {
+	if current == nil || len(current.reserves) == 0 || !e.hasReached(current.deadline) && !e.isHedgeDue(current) {
 		return
 	}
 	asked := e.chooseSubstitutes(current)
@@ -219,7 +228,7 @@ func (e *Engine) countMissingVotes(current *fanOut) int {
 
 // chooseSubstitutes returns a few reserves for a few missing votes, or nil if all reserves are to be asked.
 func (e *Engine) chooseSubstitutes(current *fanOut) (substitutes []protocol.MemberID) {
-	if current.phase.hedgedAt != 0 {
+	if current.phase.hedgedAt != 0 || e.now.Monotonic >= current.deadline {
 		return nil
 	}
 	count := substitutesPerVote * (e.countMissingVotes(current) + 1)

@@ -107,8 +107,7 @@ func (e *Engine) handleCertificate(sender *peer, certificate *wire.Certificate) 
 		isExpected = isExpected && sender.id == e.getCoordinator(certificate.Round)
 	}
 	if head := e.chain.head; certificate.Type == protocol.TypeCommit && certificate.HeaderHash == head.hash && sender.id == head.header.Coordinator {
-		// The coordinator is only slow. Subscriptions would add to the load that slows it.
-		e.sync.isServedByPeers = false
+		e.noteLateCopy()
 	}
 	if isExpected && e.isCertificateNew(certificate) {
 		e.unverifiedCertificates = append(e.unverifiedCertificates, receivedCertificate{sender, certificate})
@@ -135,7 +134,7 @@ func (e *Engine) verifyCertificates() {
 			e.markOffender(received.sender)
 		} else {
 			e.recordLatency(sample, received.certificate)
-			e.sync.isServedByPeers = false
+			e.noteDirectCertificate(received.certificate)
 		}
 	}
 }

@@ -38,6 +38,24 @@ type syncState struct {
 	nextStatusAt     time.Duration
 	// isServedByPeers is set while certificates come from peers, not from the coordinator.
 	isServedByPeers bool
+	// lateCopyScore is the excess of the coordinators' late commit certificates over their timely ones.
+	lateCopyScore int
+}
+
+// noteLateCopy is called when the coordinator sends the certificate of the head. It is then only slow, and subscriptions
+// would add to its load. One that is slow for everyone loses its role within maxSlowScore batches.
+func (e *Engine) noteLateCopy() {
+	if e.sync.isServedByPeers && e.sync.lateCopyScore < maxSlowScore {
+		e.sync.isServedByPeers = false
+		e.sync.lateCopyScore++
+	}
+}
+
+// noteDirectCertificate ignores a prepare certificate, because the coordinator may withhold only the commit certificate.
+func (e *Engine) noteDirectCertificate(certificate *wire.Certificate) {
+	if certificate.Type != protocol.TypePrepare {
+		e.sync.isServedByPeers, e.sync.lateCopyScore = false, max(0, e.sync.lateCopyScore-1)
+	}
 }
 
 func (e *Engine) noteProgress(sender *peer, claimed wire.Progress) {

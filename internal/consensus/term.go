@@ -57,7 +57,7 @@ func (e *Engine) assessTerm(certificate *protocol.LeaderCertificate) {
 	if isFirstAttempt := certificate.VoteRound == header.ParentRound+1; !isFirstAttempt {
 		return
 	}
-	limit := max(e.scalePeriod(minSlowDuration), time.Duration(slowFactor*float64(term.baseline)))
+	limit := e.getSlowLimit()
 	if !term.isMeasured || duration < term.baseline {
 		term.baseline += (min(duration, limit) - term.baseline) / baselineWeight
 	}
@@ -74,6 +74,11 @@ func (e *Engine) assessTerm(certificate *protocol.LeaderCertificate) {
 	if term.slowScore >= maxSlowScore {
 		term.slowScore, term.deposedRound = 0, certificate.VoteRound+1
 	}
+}
+
+// getSlowLimit returns the duration above which a batch counts against its coordinator.
+func (e *Engine) getSlowLimit() time.Duration {
+	return max(e.scalePeriod(minSlowDuration), time.Duration(slowFactor*float64(e.term.baseline)))
 }
 
 // isNewTerm reports whether the coordinator of the current round is not the one that proposed the head.
