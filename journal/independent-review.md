@@ -156,3 +156,45 @@ A real node sends proofs 78 ms later than the simulator does, so the timeout is 
 
 The two limits of the previous section are now in the manual. A node that knows only the genesis cannot tell a retired set from the current one, so no rule can refuse its horizon.
 The shared disk quota matters only after a restart, because memory is limited for each member.
+
+## Hedging, spent rounds and gossip to a sample
+
+Another model read the changes since `0b2d5a8` to `internal/consensus`, `internal/evidence` and `internal/sim`, and the signer's rules, the voting rules and the recovery again.
+This too is model-reviewed code. It found no path to a wrong answer, a conflicting honest signature or a false accusation, and no lost timer or job.
+
+### Faults
+
+Each test failed before its fix. The figures are from the simulator.
+
+| Fault | Consequence | Fix | Test |
+| --- | --- | --- | --- |
+| Only votes were announced again when their round ended. | Liars displaced the claim of a proposal for a round far ahead with 300 votes. Its conflict with the certified proposal was never found. The release found it. | A distant proposal or seal is announced again too. | `EarlyProposalMeetsTheCertifiedOneAlthoughItsClaimWasDropped` |
+| Spread votes postponed the hedge in both phases until the reserves had skipped. | At round trips of 14 to 26 ms, liars failed an honest coordinator's round and ended its term in 3 of 20 settings, against 0 in the release and after the fix. | All reserves are asked at 7/8 of their estimated timeout, or 15/16 of the limit for a slow batch. | `SpreadVotesCannotPostponeTheHedgeUntilReservesSkip` |
+| A late copy of each commit certificate kept a member from subscribing. In the release, so did a prepare certificate. | A coordinator's victims waited 128 to 134 ms in every slot, instead of 14. | Late copies count only up to 16 more than timely ones, and a prepare certificate does not count. | `WithholdingCoordinatorCannotSuppressSubscriptions` |
+
+The first two sweeps for the hedge found nothing. Their clusters had run for 5 to 8 s, and the second had 46 members; the third had 20 s and 61.
+False claims of missing proposals by 99 liars, answered with nothing or not at all, delayed no proof beyond 2.2 s.
+
+### Tests that changed
+
+**The oracle's count of lost logs was wrong.** In seed 15 of `TestHandoverSeeds`, member 6 recreated its log with the floor 11/83 and voted in round 84, which ended its count among the f.
+The handover had been proposed in round 83, so it recovered again, and could sign nothing in the next set up to round 85. Member 0 then lost its log. Two of four members could not sign.
+
+| 500 seeds each | Replacements of a whole machine or by an empty disk, old oracle | New oracle |
+| --- | --- | --- |
+| `TestSeeds` | 222 | 219 |
+| `TestHandoverSeeds` | 197 | 192 |
+
+The horizon check now applies for longer. One exemption had grown with it: a rolled-back member that had voted and then recovered again was excused from the conflict check.
+That ends at its first vote again, so the oracle is as strict as before.
+
+**The tests of `internal/evidence` are as strict.** The sizes, holders and the 10 s are unchanged, the flooding signer now also exhausts its rate limit at every node, and a failed round may cost 80 frames instead of 200.
+The liars' ids were the worst case for rendezvous members. No ids are for a secret sample, so those tests now cover one draw of the samples.
+
+### Limits that remain
+
+These have no test, and the first two come from reading.
+
+- Nodes of `0b2d5a8` do not forward gossip. While few nodes are upgraded, two unexpected proposals or seals can fail to meet if one is held only by an upgraded node, the other only by an old one, and most of the f+1 lowest ids lie. Votes are not affected.
+- A coordinator can serve its victims just before their timeout, or withhold in every second slot, without causing a subscription.
+- Liars that spread their votes can keep the wait under an honest coordinator high without failing a round. The sweep above measured a median of up to 222 ms at a round trip of 24 ms, against 79 ms in the release.
