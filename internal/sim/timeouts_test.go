@@ -290,7 +290,7 @@ func TestRetryAfterStaleTimeWaitsOnlyInSlowClusterWithTightBound(t *testing.T) {
 	for _, test := range []struct {
 		periodMillis uint32
 		// voteDelay is in hundredths of the period.
-		voteDelay   time.Duration
+		voteDelay   int
 		isPostponed bool
 	}{{100, 30, true}, {100, 0, false}, {500, 30, false}} {
 		scenario := NewHealthyScenario(1, 7)
@@ -299,7 +299,7 @@ func TestRetryAfterStaleTimeWaitsOnlyInSlowClusterWithTightBound(t *testing.T) {
 		scenario.LogBlockCount = signer.DefaultBlockCount
 		s := New(scenario)
 		step := s.getPeriod() / 100
-		delays := map[string]time.Duration{"prepare vote": test.voteDelay * step, "commit vote": test.voteDelay * step}
+		delays := map[string]time.Duration{"prepare vote": time.Duration(test.voteDelay) * step, "commit vote": time.Duration(test.voteDelay) * step}
 		delayMessages(s, delays)
 		s.runFor(10*time.Second + 90*step)
 		for range 6 {
