@@ -17,8 +17,6 @@ const (
 	minSlowDuration = 0.5
 	// maxSlowScore is the excess of slow over other batches that ends a term.
 	maxSlowScore = 16
-	// initialSlowScore ends a term sooner if it is slow from its start.
-	initialSlowScore = maxSlowScore - 4
 	// maxInitialBaseline, in periods, limits the first measurement, which may be of a faulty coordinator.
 	maxInitialBaseline = 0.5
 	// baselineWeight is the inverse of the weight of a measurement in the baseline.
@@ -45,7 +43,7 @@ type termState struct {
 func (e *Engine) assessTerm(certificate *protocol.LeaderCertificate) {
 	term, header := &e.term, &certificate.Header
 	if header.Coordinator != term.coordinator {
-		term.coordinator, term.slowScore, term.isMeasured = header.Coordinator, initialSlowScore, false
+		term.coordinator, term.slowScore, term.isMeasured = header.Coordinator, 0, false
 	}
 	if !e.batch.isSlotOpen || e.now.Monotonic < e.batch.postponedUntil {
 		return

@@ -289,8 +289,8 @@ func (e *Engine) isSkipCollector(sender *peer, round uint64) bool {
 func (e *Engine) sendSkipVote() {
 	timers := &e.round.timers
 	timers.skipCollectors = e.listSkipCollectors(e.round.number, min(minSkipFanOut<<min(timers.skipRetryCount, 8), maxSkipFanOut))
-	if coordinator := e.getCoordinator(e.round.number); e.round.isSpent && !slices.Contains(timers.skipCollectors, coordinator) {
-		// Only some members may be spent. The coordinator resigns if they are too many.
+	if coordinator := e.getCoordinator(e.round.number); (e.round.isSpent || e.term.deposedRound == e.round.number) && !slices.Contains(timers.skipCollectors, coordinator) {
+		// Only some members may skip for these reasons. The coordinator resigns if they are too many.
 		timers.skipCollectors = append(timers.skipCollectors, coordinator)
 	}
 	e.sendMessage(timers.skipVote, timers.skipCollectors...)

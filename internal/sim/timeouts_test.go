@@ -344,3 +344,29 @@ func TestNewReserveOutwaitsTheCommitPhase(t *testing.T) {
 	require.True(t, isLost)
 	require.Zero(t, *skipVoteCount)
 }
+
+// delayByRegion puts member i in region i mod 3, and adds the one-way delay between two regions to each message.
+func delayByRegion(s *Simulation, delays [3][3]time.Duration) {
+	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+		for _, receiver := range s.members[to].processes {
+			s.schedule(delays[from%3][to%3], func() { receiver.scheduleDelivery(from, message) })
+		}
+		return true
+	}})
+}
+
+// A coordinator in the farthest region is slow for one region only, so its members alone would end the term.
+func TestCoordinatorsInUnequalRegionsMissNoSlot(t *testing.T) {
+	t.Parallel()
+	const near, middle, far, local = 35 * time.Millisecond, 55 * time.Millisecond, 70 * time.Millisecond, 5 * time.Millisecond
+	for _, epochLength := range []uint32{8, 64} {
+		scenario := NewHealthyScenario(1, 30)
+		scenario.Parameters.EpochLength, scenario.Network = epochLength, Conditions{MinDelay: 6 * time.Millisecond, Jitter: 10 * time.Millisecond}
+		s := New(scenario)
+		delayByRegion(s, [3][3]time.Duration{{local, near, middle}, {near, local, far}, {middle, far, local}})
+		s.runFor(10 * time.Second)
+		summary := measureService(t, s, 300)
+		t.Logf("epochLength=%d %+v", epochLength, summary)
+		require.Zero(t, summary.missCount, "epochLength=%d", epochLength)
+	}
+}
