@@ -73,8 +73,7 @@ func (h *History) renderEncoded(encoded []byte) any {
 			return &document.Seal{Type: document.TypeSeal, Status: document.SealVoid, IsFinal: true, CertificateBatch: rendered.Batch, Encoded: encoded}
 		})
 	case codec.Decode(encoded, &evidence) == nil:
-		if verifier, err := h.Trust.FindVerifier(evidence.First.MemberSetHash); err == nil && !evidence.ComputeAccused().Contains(verifier.GetMemberCount()) {
-			rendered := requireValue(document.NewEvidence(h.Trust, &evidence))
+		if rendered, err := document.NewEvidence(h.Trust, &evidence); err == nil {
 			rendered.Accused, rendered.AccusedNames = append([]protocol.MemberID{}, rendered.Accused...), append([]string{}, rendered.AccusedNames...)
 			return rendered
 		}

@@ -67,11 +67,15 @@ type Evidence struct {
 }
 
 // NewEvidence returns the document for evidence, which the caller has verified.
-// It fails if trust lacks the member set.
+// It fails if trust lacks the member set, or the accused are no bitmap over that set.
 func NewEvidence(trust *protocol.TrustStore, evidence *protocol.Evidence) (*Evidence, error) {
 	verifier, err := trust.FindVerifier(evidence.First.MemberSetHash)
 	if err != nil {
 		return nil, err
+	}
+	accused := evidence.ComputeAccused()
+	if accused.GetSize() != verifier.GetMemberCount() {
+		return nil, fmt.Errorf("%w: bitmapSize=%d, expected memberCount=%d", ErrInvalidDocument, accused.GetSize(), verifier.GetMemberCount())
 	}
 	result := &Evidence{
 		Type:            TypeEvidence,
@@ -84,7 +88,7 @@ func NewEvidence(trust *protocol.TrustStore, evidence *protocol.Evidence) (*Evid
 	if retiredAtUnixMillis, isRetired := trust.GetTerm(verifier).GetRetirementTime(); isRetired {
 		result.retiredAt = FormatTime(retiredAtUnixMillis)
 	}
-	for index := range evidence.ComputeAccused().IterateIndexes() {
+	for index := range accused.IterateIndexes() {
 		member := &verifier.MemberSet.Members[index]
 		result.Accused, result.AccusedNames = append(result.Accused, member.ID), append(result.AccusedNames, member.Name)
 	}
