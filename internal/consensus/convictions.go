@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )
@@ -46,12 +47,22 @@ func (e *Engine) chooseConvictions() (protocol.Bitmap, []protocol.Evidence) {
 	var proofs []protocol.Evidence
 	for index, entry := range e.peers.members {
 		known, isAccused := e.findConviction(entry.id)
-		if isAccused && !convicted.Contains(index) && e.isDisseminated(known.receivedAt) && len(proofs) < wire.MaxNewConvictionCount {
+		if isAccused && !convicted.Contains(index) && e.isDisseminated(known.receivedAt) && !e.isProofExpired(known.evidence) && len(proofs) < wire.MaxNewConvictionCount {
 			convicted.Add(index)
 			proofs = append(proofs, *known.evidence)
 		}
 	}
 	return convicted, proofs
+}
+
+// isProofExpired reports whether members that lack proof now refuse it, and with it a header that convicts on it.
+func (e *Engine) isProofExpired(proof *protocol.Evidence) bool {
+	verifier, err := e.sets.trust.FindVerifier(proof.First.MemberSetHash)
+	if err != nil {
+		return true
+	}
+	retiredAtUnixMillis, isRetired := e.sets.trust.GetTerm(verifier).GetRetirementTime()
+	return isRetired && e.chain.head.header.TimeUnixMillis-retiredAtUnixMillis > evidence.RetentionTime.Milliseconds()
 }
 
 // hasProvenConvictions reports whether the header keeps its parent's
