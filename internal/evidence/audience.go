@@ -124,13 +124,13 @@ func (m *Machine) reviewOpenRecords() {
 	})
 }
 
-// reviewEarlyRecords tells every peer of the proposals and seals that the node's first certificate shows to be far ahead.
+// reviewEarlyRecords announces again the proposals and seals that the node's first certificate shows to be distant.
 func (m *Machine) reviewEarlyRecords() {
 	if m.chain.position.round == 0 {
 		return
 	}
 	for _, r := range takeSlice(&m.announcements.early) {
-		if r.group != nil && m.chain.isFarAhead(r.group.getSubject()) {
+		if r.group != nil && m.isDistant(r.group.getSubject()) {
 			m.announceRecord(r)
 		}
 	}
