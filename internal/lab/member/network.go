@@ -36,8 +36,8 @@ func (m *member) openNetwork(config transport.Config) (transport.Network, error)
 	return wrapper, nil
 }
 
-// maxDelayedByteCount bounds the frames in flight to one member. Further ones are dropped.
-const maxDelayedByteCount = 64 << 20
+// maxDelayedByteCount bounds the frames in flight on one path. Further ones are dropped.
+const maxDelayedByteCount = 8 << 20
 
 // delayLine delays the frames from other regions.
 type delayLine struct {
@@ -49,14 +49,16 @@ type delayLine struct {
 
 	mutex sync.Mutex
 	// delayed is in ascending order of dueAt.
-	delayed          []delayedFrame
-	delayedByteCount int
+	delayed []delayedFrame
 }
 
 type path struct {
 	delay, jitter time.Duration
 	// latestDueAt keeps the frames of a link in order.
 	latestDueAt time.Time
+	byteCount   int
+	// due holds the frames that await delivery. A goroutine runs for them while it is not empty.
+	due []delayedFrame
 }
 
 type delayedFrame struct {
@@ -94,7 +96,7 @@ func (line *delayLine) HandleFrame(from transport.PeerID, lane transport.Lane, p
 	}
 	line.mutex.Lock()
 	defer line.mutex.Unlock()
-	if line.delayedByteCount > maxDelayedByteCount {
+	if path.byteCount > maxDelayedByteCount {
 		return
 	}
 	if dueAt := time.Now().Add(path.delay + rand.N(path.jitter+1)); dueAt.After(path.latestDueAt) {
@@ -102,7 +104,7 @@ func (line *delayLine) HandleFrame(from transport.PeerID, lane transport.Lane, p
 	}
 	index := sort.Search(len(line.delayed), func(index int) bool { return line.delayed[index].dueAt.After(path.latestDueAt) })
 	line.delayed = slices.Insert(line.delayed, index, delayedFrame{path.latestDueAt, from, lane, payload})
-	line.delayedByteCount += len(payload)
+	path.byteCount += len(payload)
 	if index == 0 {
 		line.timer.Reset(time.Until(path.latestDueAt))
 	}
@@ -115,24 +117,38 @@ func (line *delayLine) deliverDelayedFrames() {
 			return
 		case <-line.timer.C:
 		}
-		for frame, isDue := line.takeDueFrame(); isDue; frame, isDue = line.takeDueFrame() {
-			line.Handler.HandleFrame(frame.from, frame.lane, frame.payload)
+		line.dispatchDueFrames()
+	}
+}
+
+// dispatchDueFrames moves the frames that are due to their paths, and sets the timer for the next.
+func (line *delayLine) dispatchDueFrames() {
+	line.mutex.Lock()
+	defer line.mutex.Unlock()
+	for len(line.delayed) > 0 {
+		frame := line.delayed[0]
+		if remaining := time.Until(frame.dueAt); remaining > 0 {
+			line.timer.Reset(remaining)
+			return
+		}
+		line.delayed[0], line.delayed = delayedFrame{}, line.delayed[1:]
+		path := line.paths[frame.from]
+		if path.due = append(path.due, frame); len(path.due) == 1 {
+			go line.deliverDueFrames(path)
 		}
 	}
 }
 
-// takeDueFrame removes the first frame if it is due, and otherwise sets the timer for it.
-func (line *delayLine) takeDueFrame() (frame delayedFrame, isDue bool) {
+// deliverDueFrames has a goroutine for each path, like the mesh, because the handler pauses a faulty peer's link by blocking.
+func (line *delayLine) deliverDueFrames(path *path) {
 	line.mutex.Lock()
 	defer line.mutex.Unlock()
-	if len(line.delayed) == 0 {
-		return frame, false
+	for len(path.due) > 0 {
+		frame := path.due[0]
+		line.mutex.Unlock()
+		line.Handler.HandleFrame(frame.from, frame.lane, frame.payload)
+		line.mutex.Lock()
+		path.due[0], path.due = delayedFrame{}, path.due[1:]
+		path.byteCount -= len(frame.payload)
 	}
-	if remaining := time.Until(line.delayed[0].dueAt); remaining > 0 {
-		line.timer.Reset(remaining)
-		return frame, false
-	}
-	frame, line.delayed[0], line.delayed = line.delayed[0], delayedFrame{}, line.delayed[1:]
-	line.delayedByteCount -= len(frame.payload)
-	return frame, true
 }
