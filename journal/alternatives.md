@@ -50,7 +50,9 @@ The tree halves the coordinator's CPU and gains nothing else at 300; across regi
 
 Four collectors are a real gain across regions, and hide loss completely, because every member gets each certificate from the nearest of four. They cost 15% more CPU and 60% more traffic, and on that branch
 stamp carrying never stops in one simulator test. One coordinator already meets the 300 ms goal across regions, so it stays. A consortium with lossy links should start from that commit.
-Neither collector variant was measured after a heal, where the time is spent on links.
+
+After a 20 s split on one host, the last member was current in 2.0 s with one coordinator, 1.8 s with four collectors, 1.5 s with the tree and 2.6 s all-to-all, which then served only 71%. These are single runs, and two runs of
+the product differed by 0.6 s, so they show no gain: the time is spent on links.
 
 ## CometBFT
 

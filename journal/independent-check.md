@@ -43,6 +43,8 @@ Each record and verdict was model-reviewed, independently of the product.
 | `113876a` | 501366478 | **four liars stayed unproved for 45 s after a heal**; the other 39 rules held |
 | `d296742` | 374941013 | no violation, after one rule was corrected; that rule had failed 21 of 590 cases |
 | `d296742` | 501366478 | no violation, under the old rule and the new |
+| `fe34db5` | 587238715 | no violation of 42 rules; the review of its stalls found a fault, below |
+| `15663a8` | 521473758 | FINALRESULT |
 
 **The fault.** The liars signed conflicting votes in the last round of a member set. A partition then separated the halves, and every machine lost power. A restarted node restored its statements before it had a head,
 counted the retired set as expired, and dropped them. `d296742` keeps them, and supplies the head first. Handovers fell at other moments in the two later runs, so only
@@ -51,11 +53,19 @@ counted the retired set as expired, and dropped them. `d296742` keeps them, and 
 **The corrected rule** demanded a leaderless report during the cluster's stall, from nodes that had been cut off earlier and had already reported the same round. An earlier report of that round now counts. A second reviewer found it as strict for the promise,
 except that a report from before a restart would also count.
 
-**The thinnest margin:** after the power loss everywhere, the last proof list was complete 8.6 s after the heal.
+**Two more rules** were added for the last two runs (commit `b511328`). Thirteen liars each give one honest node on either side of a partition one of two proposals, seals or statements of a retired set; seven pairs also cross the power loss everywhere.
+With `d296742` reverted, that rule fails at 31 members. The first storm has 53 liars instead of 66.
+
+**A stall that broke no rule.** With seed 587238715 the cluster stalled from 152 to 186 s, while nine honest members were paused. The liars refused headers that convicted on a retired set's proof, which they lacked. That exceeds f, but
+reading the rule showed a stall within f: a proof that reaches only some members before it expires is proposed for good. `74d9060` stops that, and `TestExpiredProofFailsNoRound` covers it.
+
+**The thinnest margin:** on `d296742`, the last proof list was complete 8.6 s after the heal that followed the power loss everywhere.
 
 ## Fuzzing
 
 Each of the 35 Go targets ran for 10 minutes on one core, for 23,000 to 7.6 million inputs. One failed: the frame decoder accepted an empty last chunk, so a frame had two encodings. It now refuses that, and passed another 10 minutes.
+
+A second pass on `d32140f` made `document.NewEvidence` panic on an oversized bitmap, which only an unverified input can have. It now returns an error. One other target ended with the fuzzing engine's `context deadline exceeded` at its time limit, and no input. Both passed another 10 minutes.
 
 ## Findings on one machine
 

@@ -91,7 +91,7 @@ make a member contradict itself, but the vote itself would leave before it is sa
 
 ## Against the baseline
 
-`laketon-lab bench --members 300 --duration 25s`, alternately, on a fresh 32-vCPU machine that ran nothing else. The three comparisons used different machines.
+`laketon-lab bench --members 300 --duration 25s`, alternately, on a fresh 32-vCPU machine that ran nothing else. The four comparisons used different machines.
 
 | Commit | p50, ms | p99, ms | CPU, ms | RSS, MB |
 | --- | --- | --- | --- | --- |
@@ -101,6 +101,11 @@ make a member contradict itself, but the vote itself would leave before it is sa
 | `22d30b0`: rows 11 to 16 | 60.7, 66.2, 59.2 | 84.9, 88.4, 76.0 | 5.21, 5.41, 5.20 | 29 |
 | `baseline` | 74.1, 63.2, 64.7 | 116.3, 87.1, 83.8 | 5.67, 5.10, 5.14 | 24 |
 | `1e8310d` | 64.8, 59.9, 59.9 | 139.4, 82.0, 75.8 | 5.45, 5.07, 5.25 | 29 |
+| `baseline` | 67.1, 66.0, 66.3 | 98.7, 126.1, 84.5 | 5.37, 5.37, 5.30 | 24 |
+| `fe34db5` | 58.6, 60.3, 61.4 | 76.1, 74.1, 79.8 | 5.07, 5.20, 5.10 | 29 |
 
-The services had cost about 10 ms of p99, and that is won back. Against the baseline the median is about 5 ms lower. No gain in p99 is shown: the ranges overlap.
+The services had cost about 10 ms of p99, and that is won back. Against the baseline the median is about 6 ms lower. Only in the last comparison is the p99 below the baseline's range.
+
+A profile by the phase of the slot bounds what is left. A round takes 1,210 ms of CPU in all, which is 38 ms of 32 vCPUs even with none idle; 630 ms of that is BLS arithmetic. Another 400 ms follows in the middle of the slot.
+So the round alone uses the 4 ms that a member may have, and a p99 of 50 ms would need every slot within a third of a perfect packing. A pairing twice as fast would save about 8 ms, and neither library has one.
 [alternatives.md](alternatives.md) has other transports and collectors, and CometBFT.

@@ -60,6 +60,30 @@ Together, before `22d30b0`, the whole scenario gave 99.75% on one host: 3,000 ba
 The 1,489 late pairs are in about eight slots, most just after one of the 75 restarts. The restarted member is then absent, so while the liars are silent all 200 others are needed, and each convicted or silent successor costs a
 skip round of 60 to 130 ms. Two or three of those use up the slot. Not built: returning the role to a coordinator that has served well, which needs state in the header.
 
+### Lying successors
+
+The simulator reproduces those misses: 48 members with 15 liars, 600 restarts of the coordinator, one in every 20 s. The figures are the pairs not served within their slot.
+
+| Change | 6 to 20 ms each way | 25 to 42 ms |
+| --- | --- | --- |
+| `0b2d5a8` | 0.169% | 0.754% |
+| a hedge that waits for arriving votes; 200 ms after a prepare vote; spent rounds, `4be283a` | 0.161% | |
+| a new coordinator gets the baseline for its proposal, not the timeouts that its predecessor trained | 0.087% | 0.992% |
+| its later phases too | 0.079% | 0.892% |
+| 3/4 of the baseline for the proposal | 0.082% | 0.753% |
+| the hedge measures the rate in eighths of its delay, and does not stretch | 0.082% | 0.483% |
+| no limit from the baseline while timeouts are stretched, for overloaded clusters | 0.094% | 0.513% |
+
+A *spent* round follows a late commit certificate: members had prepared the standby's repeat, so they could not prepare the next header, and waited 300 ms. They now skip at once. In a test of slow liars, seeds with a miss fell from 3 of 12 to 0 of 80.
+
+Wrong guess: to end a term after four slow batches if it is slow from its start (`1eacc47`). `three-regions` then served 94%, because only one region found a far coordinator slow, and its skip votes broke the commit quorum.
+That was withdrawn, and the coordinator is now told of such votes and resigns (`723f833`). Over 16 simulated runs in unequal regions, missed slots were 21 at `0b2d5a8`, 26 with the wrong guess and 5 after.
+
+On real processes `lying-members-default` showed no gain: 99.68% against 99.75%, with up to 10% of the CPU stolen for three minutes. An earlier run had two late slots in its first 820 s, and then collapsed to 93% while 18 to 31% was stolen.
+`lying-members` served 99.2%, against 97.7%. Each lying successor still costs a timeout and a skip round, about 150 ms, so three in a row lose the slot; one restart in 27 meets three.
+
+The lab's emulated regions had delivered all frames on one goroutine, which a paused link blocked. With liars, such a cluster never started. Each peer now has its own, and 150 s of `hosts-regions-liars` on one host served 99.95%.
+
 ### Clock spread across regions
 
 A first run with liars across regions stalled for 70 s. A quarter of its machines' clocks were 100 ms slow, so the spread, the round trip and processing exceeded the time bound, and with silent liars no member can be spared.
