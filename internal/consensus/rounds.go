@@ -103,6 +103,10 @@ func (e *Engine) handleCertificate(sender *peer, certificate *wire.Certificate) 
 	} else {
 		isExpected = isExpected && sender.id == e.getCoordinator(certificate.Round)
 	}
+	if head := e.chain.head; certificate.Type == protocol.TypeCommit && certificate.HeaderHash == head.hash && sender.id == head.header.Coordinator {
+		// The coordinator is only slow. Subscriptions would add to the load that slows it.
+		e.sync.isServedByPeers = false
+	}
 	if isExpected && e.isCertificateNew(certificate) {
 		e.unverifiedCertificates = append(e.unverifiedCertificates, receivedCertificate{sender, certificate})
 	}

@@ -221,8 +221,9 @@ func (e *Engine) advanceTimeouts(allowed justification) {
 	timers.nextSkipAt = e.scheduleAfter(e.getRetryInterval(timers.skipRetryCount))
 }
 
+// getRetryInterval starts at the latency of a voting phase, before which no certificate can be expected.
 func (e *Engine) getRetryInterval(retryCount int) time.Duration {
-	return min(e.scaleTimeout(minRetryInterval)<<min(retryCount, 8), e.scaleTimeout(maxRetryInterval))
+	return min(max(e.scaleTimeout(minRetryInterval), e.latency.commit)<<min(retryCount, 8), e.scaleTimeout(maxRetryInterval))
 }
 
 // isRoundFutile reports whether waiting for the timeout would gain nothing.
