@@ -25,6 +25,12 @@ const (
 	maxHedgeDelay = 0.125
 )
 
+// A hedge comes after this many halves of the hedge delay.
+const (
+	minHedgeStepCount = 2
+	maxHedgeStepCount = 4
+)
+
 // Limits on the number of batches in which everyone is asked after a hedge.
 const (
 	minHedgeBackoff = 1
@@ -51,8 +57,17 @@ type fanOut struct {
 	voters, reserves []protocol.MemberID
 	// prepared is the prepare certificate, once it exists.
 	prepared       *wire.Certificate
-	phaseStart     time.Duration
+	phase          votingPhase
 	hasSubstitutes bool
+}
+
+// votingPhase follows the arrival of the prepare or commit votes, in steps of half the hedge delay.
+type votingPhase struct {
+	startedAt time.Duration
+	stepCount int
+	// voteCount is as of steppedAt.
+	steppedAt time.Duration
+	voteCount int
 }
 
 // getPhaseLatency returns the estimate for the current phase.
@@ -65,7 +80,7 @@ func (state *fanOutState) getPhaseLatency() *time.Duration {
 
 // startFanOut sends a signed proposal to the members that are to vote.
 func (e *Engine) startFanOut(proposal *ownProposal) {
-	current := &fanOut{proposal: proposal, phaseStart: e.now.Monotonic}
+	current := &fanOut{proposal: proposal, phase: votingPhase{startedAt: e.now.Monotonic}}
 	current.voters, current.reserves = e.chooseVoters(proposal)
 	e.fanOut.current = current
 	e.sendProposalTo(proposal, current.voters)
@@ -132,14 +147,14 @@ func (e *Engine) distributeCertificate(certificate *wire.Certificate) {
 		e.broadcastMessage(certificate)
 		return
 	}
-	peak, latency := state.getPhaseLatency(), min(e.now.Monotonic-current.phaseStart, e.scaleTimeout(maxHedgeDelay/2))
+	peak, latency := state.getPhaseLatency(), min(e.now.Monotonic-current.phase.startedAt, e.scaleTimeout(maxHedgeDelay/2))
 	if len(current.reserves) > 0 {
 		// Any one voter can delay an exact quorum, so only a phase without reserves raises the estimate.
 		latency = min(latency, *peak)
 	}
 	*peak = max(*peak-*peak/16, latency)
 	if certificate.Type == protocol.TypePrepare {
-		current.prepared, current.phaseStart = certificate, e.now.Monotonic
+		current.prepared, current.phase = certificate, votingPhase{startedAt: e.now.Monotonic}
 	} else {
 		state.signers, state.signersSet, state.current = certificate.Signers, certificate.MemberSetHash, nil
 		if len(current.reserves) > 0 {
@@ -154,20 +169,12 @@ func (e *Engine) distributeCertificate(certificate *wire.Certificate) {
 // hedgeFanOut asks reserves once a quorum of votes is late.
 func (e *Engine) hedgeFanOut() {
 	state, current := &e.fanOut, e.fanOut.current
-	if current == nil || len(current.reserves) == 0 {
-		return
-	}
-	delay := max(e.scaleTimeout(minHedgeDelay), 2**state.getPhaseLatency())
-	if current.hasSubstitutes {
-		delay += delay / 2
-	}
-	if !e.hasReached(current.phaseStart + delay) {
+	if current == nil || len(current.reserves) == 0 || !e.isHedgeDue(current) {
 		return
 	}
 	asked := e.chooseSubstitutes(current)
 	if current.hasSubstitutes = asked != nil; current.hasSubstitutes {
 		current.reserves = slices.DeleteFunc(current.reserves, func(id protocol.MemberID) bool { return slices.Contains(asked, id) })
-		e.hasReached(current.phaseStart + delay + delay/2)
 	} else {
 		asked, current.reserves = current.reserves, nil
 		state.backoff = min(max(2*state.backoff, minHedgeBackoff), maxHedgeBackoff)
@@ -180,17 +187,41 @@ func (e *Engine) hedgeFanOut() {
 	current.voters = append(current.voters, asked...)
 }
 
-// chooseSubstitutes returns a few reserves for a few missing votes, or nil if all reserves are to be asked.
-func (e *Engine) chooseSubstitutes(current *fanOut) (substitutes []protocol.MemberID) {
+// isHedgeDue ends a step of the phase. Votes that still arrive fast enough to complete the quorum in the
+// next step postpone the hedge: the voters are then busy, not faulty, and more voters would add load.
+func (e *Engine) isHedgeDue(current *fanOut) bool {
+	phase, step := &current.phase, max(e.scaleTimeout(minHedgeDelay)/2, *e.fanOut.getPhaseLatency())
+	if !e.hasReached(max(phase.startedAt, phase.steppedAt) + step) {
+		return false
+	}
+	missingCount := e.countMissingVotes(current)
+	voteCount := e.verifier.QuorumSize - missingCount
+	isProgressing := voteCount-phase.voteCount >= missingCount
+	phase.voteCount, phase.stepCount, phase.steppedAt = voteCount, phase.stepCount+1, e.now.Monotonic
+	e.scheduleAfter(step)
+	if current.hasSubstitutes {
+		return phase.stepCount > minHedgeStepCount
+	}
+	return phase.stepCount >= maxHedgeStepCount || phase.stepCount >= minHedgeStepCount && !isProgressing
+}
+
+func (e *Engine) countMissingVotes(current *fanOut) int {
 	statement := current.proposal.message.Statement
 	if statement.Type = protocol.TypePrepare; current.prepared != nil {
 		statement.Type = protocol.TypeCommit
 	}
-	votes := e.collectors[statement]
-	if current.hasSubstitutes || votes == nil {
+	if votes := e.collectors[statement]; votes != nil {
+		return e.verifier.QuorumSize - len(votes.shares)
+	}
+	return e.verifier.QuorumSize
+}
+
+// chooseSubstitutes returns a few reserves for a few missing votes, or nil if all reserves are to be asked.
+func (e *Engine) chooseSubstitutes(current *fanOut) (substitutes []protocol.MemberID) {
+	if current.hasSubstitutes {
 		return nil
 	}
-	count := substitutesPerVote * (e.verifier.QuorumSize - len(votes.shares) + 1)
+	count := substitutesPerVote * (e.countMissingVotes(current) + 1)
 	for _, id := range current.reserves {
 		if entry := e.peers.getPeer(id); e.isUsableVoter(entry) && e.isAnchorRecent(entry.anchor) {
 			substitutes = append(substitutes, id)
