@@ -135,6 +135,13 @@ func (e *Engine) getAnnouncementLimit() uint64 {
 	return math.MaxUint64 / eligibleCount * announcerCount
 }
 
+// computeWindowShare returns the part of the announcement window that precedes a ticket. The lowest
+// ticket is most likely near 0, so the tickets there get most of the window. With exponent 1/2 in the
+// expected rank, the fewest other tickets are announced while the lowest is still on its way.
+func computeWindowShare(prefix, limit uint64) float64 {
+	return 1 - math.Exp(-announcerCount*float64(prefix)/float64(limit)/2)
+}
+
 // drawTicket returns nil if the member set lists another ticket key than the signer's.
 // Only the first proof in a set is verified, because that costs more than making it.
 func (e *Engine) drawTicket(current *election) *verifiedTicket {
@@ -173,7 +180,7 @@ func (e *Engine) announceTicket(batch uint64, slotStart time.Duration) {
 	prefix, limit := current.own.getPrefix(), e.getAnnouncementLimit()
 	if prefix > limit || e.findLowestTicket(current) != current.own {
 		current.isAnnounced = true
-	} else if e.hasReached(windowStart + e.scalePeriod(announcementWindow*float64(prefix)/float64(limit))) {
+	} else if e.hasReached(windowStart + e.scalePeriod(announcementWindow*computeWindowShare(prefix, limit))) {
 		current.isAnnounced = true
 		e.broadcastMessage(&wire.Ticket{Batch: batch, Prefix: prefix, Proof: current.own.claim.Proof})
 	}
