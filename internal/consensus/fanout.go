@@ -123,18 +123,22 @@ func (e *Engine) chooseVoters(proposal *ownProposal) (voters, reserves []protoco
 
 // sendProposalTo adds a stamp path for each receiver that sent a root.
 func (e *Engine) sendProposalTo(proposal *ownProposal, receivers []protocol.MemberID) {
-	e.sendMessage(&proposal.message, e.sendStampPaths(proposal, receivers)...)
+	e.sendMessage(&proposal.message, e.sendStampPaths(proposal, nil, receivers)...)
 }
 
-// sendStampPaths sends the proposal to the receivers that have a stamp path, and returns the others.
-func (e *Engine) sendStampPaths(proposal *ownProposal, receivers []protocol.MemberID) (others []protocol.MemberID) {
+// sendStampPaths sends the proposal to the receivers that have a stamp path, and returns the
+// others. commit, if set, follows each proposal at once, or its receiver would vote for nothing.
+func (e *Engine) sendStampPaths(proposal *ownProposal, commit *wire.Certificate, receivers []protocol.MemberID) (others []protocol.MemberID) {
 	for _, id := range receivers {
-		if leafIndex, hasRoot := slices.BinarySearch(proposal.stampOwners, id); hasRoot {
-			individual := proposal.message
-			individual.StampPath = new(proposal.stampsTree.BuildPath(leafIndex))
-			e.sendMessage(&individual, id)
-		} else {
+		leafIndex, hasRoot := slices.BinarySearch(proposal.stampOwners, id)
+		if !hasRoot {
 			others = append(others, id)
+			continue
+		}
+		individual := proposal.message
+		individual.StampPath = new(proposal.stampsTree.BuildPath(leafIndex))
+		if e.sendMessage(&individual, id); commit != nil {
+			e.sendMessage(commit, id)
 		}
 	}
 	return others
@@ -160,8 +164,8 @@ func (e *Engine) distributeCertificate(certificate *wire.Certificate) {
 		if len(current.reserves) > 0 {
 			state.backoff *= 15.0 / 16
 		}
-		e.sendStampPaths(current.proposal, current.reserves)
-		e.sendMessage(&wire.Certificate{SignedStatement: certificate.SignedStatement, Header: &current.proposal.message.Header}, current.reserves...)
+		withHeader := &wire.Certificate{SignedStatement: certificate.SignedStatement, Header: &current.proposal.message.Header}
+		e.sendMessage(withHeader, e.sendStampPaths(current.proposal, withHeader, current.reserves)...)
 	}
 	e.sendMessage(certificate, current.voters...)
 }
