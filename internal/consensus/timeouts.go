@@ -18,10 +18,11 @@ const (
 	// The timeouts are twice the recent peak latency, within these limits. The
 	// minimum leaves room for retries inside the slot. roundBudget caps their sum,
 	// so a slow coordinator cannot train them past the slot.
-	minPrepareTimeout = 0.25
-	maxPrepareTimeout = 0.6
-	minCommitTimeout  = 0.25
-	roundBudget       = 0.85
+	minPrepareTimeout  = 0.25
+	minPreparedTimeout = 0.4
+	maxPrepareTimeout  = 0.6
+	minCommitTimeout   = 0.25
+	roundBudget        = 0.85
 	// maxBackoffTimeout caps a timeout that has doubled over failed rounds.
 	maxBackoffTimeout = 4
 
@@ -129,14 +130,14 @@ func (e *Engine) takeLatencySample() latencySample {
 // getRoundStart returns the later of the round's entry and its slot's start.
 func (e *Engine) getRoundStart() time.Duration { return max(e.round.enteredAt, e.batch.slotStart) }
 
-// getPrepareTimeout allows the maximum once the member has prepared. The coordinator is then
-// alive, and while f members are silent, two early skip votes are enough to fail the commit.
+// getPrepareTimeout is longer once the member has prepared. The coordinator was then alive,
+// and while f members are silent, two early skip votes are enough to fail the commit.
 func (e *Engine) getPrepareTimeout() time.Duration {
-	minimum, maximum := e.scaleTimeout(minPrepareTimeout), e.scaleTimeout(maxPrepareTimeout)
+	peak, minimum := e.latency.prepare, e.scaleTimeout(minPrepareTimeout)
 	if e.round.isPrepared && e.batch.timeoutCount == 0 {
-		minimum = maximum
+		peak, minimum = peak*3/2, e.scaleTimeout(minPreparedTimeout)
 	}
-	return e.computeTimeout(e.latency.prepare, minimum, maximum)
+	return e.computeTimeout(peak, minimum, e.scaleTimeout(maxPrepareTimeout))
 }
 
 func (e *Engine) getCommitTimeout() time.Duration {
