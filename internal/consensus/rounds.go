@@ -35,6 +35,9 @@ type roundState struct {
 	// evaluated is the proposal that has been prepared or refused.
 	evaluated  *wire.Proposal
 	isPrepared bool
+	// isSpent is set if the member has prepared a repeat whose batch has been certified
+	// since. It can then neither prepare nor commit a new header in this round.
+	isSpent bool
 	// syncedPeer is the coordinator that was asked to justify its proposal.
 	syncedPeer *peer
 	// isProposalInvalid is set when the coordinator has shown itself faulty.

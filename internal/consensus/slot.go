@@ -43,6 +43,7 @@ func (e *Engine) startBatch() {
 	// An anchor, and a proposal refused in this round, were for the batch just committed.
 	e.round.anchor, e.round.audit, e.round.isProposalInvalid = nil, auditState{}, false
 	e.round.timers.nextRequestAt, e.round.timers.isExpired = 0, false
+	e.round.isSpent = e.round.isPrepared
 	maps.DeleteFunc(e.elections, func(batch uint64, _ *election) bool { return batch < child.Batch })
 	e.acceptEarlySeal()
 }

@@ -82,12 +82,18 @@ func (e *Engine) isTermOver(coordinator *peer) bool {
 // resignIfUnable tells everyone, once in a round, that this member will not propose in it.
 func (e *Engine) resignIfUnable() {
 	self := e.peers.getPeer(e.config.Self)
-	isUnable := !e.maySign(protocol.TypeProposal) || e.isLastBatchCertified()
+	isUnable := !e.maySign(protocol.TypeProposal) || e.isLastBatchCertified() || e.isCommitQuorumLost()
 	// The other process under this key may well propose.
 	if isUnable && e.getCoordinator(e.round.number) == self.id && self.resignedAt != e.getProgress() && e.haltReason != ReasonSecondProcess {
 		self.resignedAt = e.getProgress()
 		e.broadcastMessage(new(wire.Resignation))
 	}
+}
+
+// isCommitQuorumLost reports whether so many members have skipped the round that the others cannot commit in it.
+func (e *Engine) isCommitQuorumLost() bool {
+	skips := e.collectors[e.buildStatement(protocol.TypeSkip, protocol.Hash{})]
+	return skips != nil && len(skips.shares) > e.verifier.GetMemberCount()-e.verifier.QuorumSize
 }
 
 // BeginShutdown makes the member finish the batch whose slot is open, and then

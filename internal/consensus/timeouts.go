@@ -229,7 +229,7 @@ func (e *Engine) getRetryInterval(retryCount int) time.Duration {
 
 // isRoundFutile reports whether waiting for the timeout would gain nothing.
 func (e *Engine) isRoundFutile() bool {
-	if e.round.isProposalInvalid || e.maySign(protocol.TypeSkip) && !e.maySign(protocol.TypePrepare) {
+	if e.round.isProposalInvalid || e.round.isSpent || e.maySign(protocol.TypeSkip) && !e.maySign(protocol.TypePrepare) {
 		return true
 	}
 	coordinator := e.peers.getPeer(e.getCoordinator(e.round.number))
@@ -260,5 +260,9 @@ func (e *Engine) isSkipCollector(sender *peer, round uint64) bool {
 func (e *Engine) sendSkipVote() {
 	timers := &e.round.timers
 	timers.skipCollectors = e.listSkipCollectors(e.round.number, min(minSkipFanOut<<min(timers.skipRetryCount, 8), maxSkipFanOut))
+	if coordinator := e.getCoordinator(e.round.number); e.round.isSpent && !slices.Contains(timers.skipCollectors, coordinator) {
+		// Only some members may be spent. The coordinator resigns if they are too many.
+		timers.skipCollectors = append(timers.skipCollectors, coordinator)
+	}
 	e.sendMessage(timers.skipVote, timers.skipCollectors...)
 }
