@@ -19,16 +19,12 @@ import (
 // substitutesPerVote reserves are asked for each missing vote, and as many again.
 const substitutesPerVote = 2
 
-// The hedge delay is twice the recent peak latency of a phase, within these multiples of the period.
+// The hedge delay is twice the recent peak latency of a phase, within these limits.
 const (
-	minHedgeDelay = 0.04
-	maxHedgeDelay = 0.125
-)
-
-// A hedge comes after this many halves of the hedge delay.
-const (
-	minHedgeStepCount = 2
-	maxHedgeStepCount = 4
+	minHedgeDelay = 20 * time.Millisecond
+	maxHedgeDelay = 62500 * time.Microsecond
+	// hedgeSampleCount is how often in one hedge delay the rate of votes is measured.
+	hedgeSampleCount = 8
 )
 
 // Limits on the number of batches in which everyone is asked after a hedge.
@@ -61,13 +57,12 @@ type fanOut struct {
 	hasSubstitutes bool
 }
 
-// votingPhase follows the arrival of the prepare or commit votes, in steps of half the hedge delay.
+// votingPhase follows the arrival of the prepare or commit votes.
 type votingPhase struct {
-	startedAt time.Duration
-	stepCount int
-	// voteCount is as of steppedAt.
-	steppedAt time.Duration
-	voteCount int
+	startedAt, hedgedAt time.Duration
+	// missingCount is the number of votes that the quorum lacked at sampledAt.
+	sampledAt    time.Duration
+	missingCount int
 }
 
 // getPhaseLatency returns the estimate for the current phase.
@@ -96,7 +91,7 @@ func (e *Engine) chooseVoters(proposal *ownProposal) (voters, reserves []protoco
 			voters = append(voters, entry.id)
 		}
 	}
-	if proposal.audit != nil && proposal.message.Header.Batch >= e.fanOut.resumeBatch && e.fanOut.signersSet == e.verifier.MemberSetHash {
+	if proposal.audit != nil && !e.isNewTerm() && proposal.message.Header.Batch >= e.fanOut.resumeBatch && e.fanOut.signersSet == e.verifier.MemberSetHash {
 		choose(e.peers.members[e.selfIndex])
 		for index := range e.fanOut.signers.IterateIndexes() {
 			choose(e.peers.members[index])
@@ -151,7 +146,7 @@ func (e *Engine) distributeCertificate(certificate *wire.Certificate) {
 		e.broadcastMessage(certificate)
 		return
 	}
-	peak, latency := state.getPhaseLatency(), min(e.now.Monotonic-current.phase.startedAt, e.scaleTimeout(maxHedgeDelay/2))
+	peak, latency := state.getPhaseLatency(), min(e.now.Monotonic-current.phase.startedAt, maxHedgeDelay/2)
 	if len(current.reserves) > 0 {
 		// Any one voter can delay an exact quorum, so only a phase without reserves raises the estimate.
 		latency = min(latency, *peak)
@@ -191,22 +186,26 @@ func (e *Engine) hedgeFanOut() {
 	current.voters = append(current.voters, asked...)
 }
 
-// isHedgeDue ends a step of the phase. Votes that still arrive fast enough to complete the quorum in the
-// next step postpone the hedge: the voters are then busy, not faulty, and more voters would add load.
+// isHedgeDue waits beyond the hedge delay while votes arrive at a rate that completes the quorum
+// within twice that delay. The voters are then busy, not faulty, and more voters would add load.
 func (e *Engine) isHedgeDue(current *fanOut) bool {
-	phase, step := &current.phase, max(e.scaleTimeout(minHedgeDelay)/2, *e.fanOut.getPhaseLatency())
-	if !e.hasReached(max(phase.startedAt, phase.steppedAt) + step) {
+	phase, delay := &current.phase, max(minHedgeDelay, 2**e.fanOut.getPhaseLatency())
+	if phase.hedgedAt != 0 {
+		return e.hasReached(phase.hedgedAt + delay/2)
+	}
+	interval := delay / hedgeSampleCount
+	if !e.hasReached(max(phase.startedAt+delay-interval, phase.sampledAt+interval)) {
 		return false
 	}
-	missingCount := e.countMissingVotes(current)
-	voteCount := e.verifier.QuorumSize - missingCount
-	isProgressing := voteCount-phase.voteCount >= missingCount
-	phase.voteCount, phase.stepCount, phase.steppedAt = voteCount, phase.stepCount+1, e.now.Monotonic
-	e.scheduleAfter(step)
-	if current.hasSubstitutes {
-		return phase.stepCount > minHedgeStepCount
+	missingCount, remaining := e.countMissingVotes(current), phase.startedAt+2*delay-e.now.Monotonic
+	if phase.sampledAt == 0 || time.Duration(phase.missingCount-missingCount)*remaining >= time.Duration(missingCount)*(e.now.Monotonic-phase.sampledAt) {
+		phase.missingCount, phase.sampledAt = missingCount, e.now.Monotonic
+		e.scheduleAfter(interval)
+		return false
 	}
-	return phase.stepCount >= maxHedgeStepCount || phase.stepCount >= minHedgeStepCount && !isProgressing
+	phase.hedgedAt = e.now.Monotonic
+	e.scheduleAfter(delay / 2)
+	return true
 }
 
 func (e *Engine) countMissingVotes(current *fanOut) int {
