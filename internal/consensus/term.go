@@ -74,6 +74,11 @@ func (e *Engine) assessTerm(certificate *protocol.LeaderCertificate) {
 	}
 }
 
+// isNewTerm reports whether the coordinator of the current round is not the one that proposed the head.
+func (e *Engine) isNewTerm() bool {
+	return e.getCoordinator(e.round.number) != e.chain.head.header.Coordinator
+}
+
 // isTermOver reports whether coordinator, that of the current round, has resigned or been too slow.
 func (e *Engine) isTermOver(coordinator *peer) bool {
 	return coordinator.resignedAt == e.getProgress() || e.term.deposedRound == e.round.number && coordinator.id == e.term.coordinator

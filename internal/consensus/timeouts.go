@@ -133,16 +133,29 @@ func (e *Engine) getRoundStart() time.Duration { return max(e.round.enteredAt, e
 // getPrepareTimeout is longer once the member has prepared. The coordinator was then alive,
 // and while f members are silent, two early skip votes are enough to fail the commit.
 func (e *Engine) getPrepareTimeout() time.Duration {
-	peak, minimum := e.latency.prepare, e.scaleTimeout(minPrepareTimeout)
+	maximum := e.scaleTimeout(maxPrepareTimeout)
 	if e.round.isPrepared && e.batch.timeoutCount == 0 {
-		peak, minimum = peak*3/2, e.scaleTimeout(minPreparedTimeout)
+		return e.computeTimeout(e.limitPeak(e.latency.prepare*3/2, 1), e.scaleTimeout(minPreparedTimeout), maximum)
 	}
-	return e.computeTimeout(peak, minimum, e.scaleTimeout(maxPrepareTimeout))
+	baselineShare := 0.375
+	if e.round.isPrepared {
+		baselineShare = 1
+	}
+	return e.computeTimeout(e.limitPeak(e.latency.prepare, baselineShare), e.scaleTimeout(minPrepareTimeout), maximum)
+}
+
+// limitPeak holds a new coordinator to a share of the baseline, because a slow predecessor may
+// have trained the peak. It asks everyone, so its proposal is due after a third of a batch.
+func (e *Engine) limitPeak(peak time.Duration, baselineShare float64) time.Duration {
+	if !e.isNewTerm() || e.batch.timeoutCount >= backoffThreshold {
+		return peak
+	}
+	return min(peak, time.Duration(baselineShare*float64(e.term.baseline)))
 }
 
 func (e *Engine) getCommitTimeout() time.Duration {
 	remaining := e.scaleTimeout(roundBudget) - max(0, e.round.enteredAt-e.batch.slotStart)
-	return e.computeTimeout(e.latency.commit, e.scaleTimeout(minCommitTimeout), max(remaining, e.scaleTimeout(roundBudget-maxPrepareTimeout)))
+	return e.computeTimeout(e.limitPeak(e.latency.commit, 0.5), e.scaleTimeout(minCommitTimeout), max(remaining, e.scaleTimeout(roundBudget-maxPrepareTimeout)))
 }
 
 func (e *Engine) computeTimeout(peak, minimum, maximum time.Duration) time.Duration {

@@ -198,3 +198,87 @@ func TestOneLateVoteIsHedgedWithFewReserves(t *testing.T) {
 	require.NotNil(t, lateVoter)
 	require.Equal(t, slotCount*(s.verifier.QuorumSize-1)+substituteCount, *certificateCount)
 }
+
+// The commit certificate is so late that some members prepare a repeat, which uses up their vote in the next round.
+func TestRepeatThatComesToNothingCostsNoTimeout(t *testing.T) {
+	t.Parallel()
+	const memberCount = 31
+	for _, repeaterCount := range []int{memberCount / 2, memberCount} {
+		s := startHealthyCluster(t, 1, memberCount)
+		s.runFor(20*s.getPeriod() + s.getPeriod()/2)
+		slow, repeatVoteCount := s.getCoordinator(), 0
+		standby := s.getSuccessor(slow)
+		// Late prepare votes make the coordinator ask everyone.
+		delayMessages(s, map[string]time.Duration{"prepare vote": 60 * time.Millisecond, "commit certificate": 250 * time.Millisecond})
+		removeFilter := s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+			kind := getMessageKind(message)
+			if kind == "prepare vote" && to == standby.id {
+				repeatVoteCount++
+				return true
+			}
+			return kind == "Chain" && from == slow.id || kind == "Proposal" && from == standby.id && int(to) >= repeaterCount
+		}})
+		s.runFor(s.getPeriod() * 14 / 10)
+		require.Greater(t, repeatVoteCount, memberCount-s.verifier.QuorumSize)
+		removeFilter()
+		delayMessages(s, nil)
+		require.Less(t, measureService(t, s, 2).maxWait, 50*time.Millisecond, "repeaterCount=%d", repeaterCount)
+	}
+}
+
+func TestSlowCoordinatorCausesNoSubscription(t *testing.T) {
+	t.Parallel()
+	s := startHealthyCluster(t, 1, 31)
+	s.runFor(20*s.getPeriod() + s.getPeriod()/2)
+	slow, subscriptionCount := s.getCoordinator(), 0
+	s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool {
+		if request, isRequest := message.Body.(*wire.SyncRequest); isRequest && request.IsSubscription {
+			subscriptionCount++
+		}
+		return false
+	}})
+	// Half of the members get the certificate from the others first.
+	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+		isLate := getMessageKind(message) == "commit certificate" && to%2 == 0 && to != s.getSuccessor(slow).id
+		if isLate {
+			s.schedule(350*time.Millisecond, func() { s.members[to].processes[0].scheduleDelivery(from, message) })
+		}
+		return isLate
+	}})
+	chainCount := countMessages(s, "Chain")
+	s.runFor(4 * s.getPeriod())
+	require.Equal(t, slow.id, s.getCoordinator().id)
+	require.Positive(t, *chainCount)
+	require.Zero(t, subscriptionCount)
+}
+
+// The commit votes arrive evenly over 80 ms, as from voters that share cores. The hedge delay is at most 62 ms.
+func TestVotesThatKeepArrivingCauseNoHedge(t *testing.T) {
+	t.Parallel()
+	s := startHealthyCluster(t, 1, 31)
+	s.network.getExtraDelay = func(from protocol.MemberID, message *wire.Message) time.Duration {
+		if getMessageKind(message) != "commit vote" {
+			return 0
+		}
+		return time.Duration(from) * 80 * time.Millisecond / time.Duration(s.verifier.QuorumSize)
+	}
+	s.runFor(20*s.getPeriod() + s.getPeriod()/2)
+	const slotCount = 50
+	certificateCount := countMessages(s, "prepare certificate")
+	requireBatchInEverySlot(t, s, slotCount)
+	require.Equal(t, slotCount*(s.verifier.QuorumSize-1), *certificateCount)
+}
+
+// Reserves have learned timeouts that cover a whole round, but a new coordinator asks everyone.
+func TestSilentSuccessorCostsNoSlotAcrossRegions(t *testing.T) {
+	t.Parallel()
+	scenario := NewHealthyScenario(1, 31)
+	scenario.Network = Conditions{MinDelay: 28 * time.Millisecond, Jitter: 10 * time.Millisecond}
+	s := startCluster(t, scenario)
+	s.runFor(60*s.getPeriod() + s.getPeriod()*6/10)
+	killed := s.getCoordinator()
+	paused := s.getSuccessor(killed)
+	killed.killProcesses(false)
+	paused.processes[0].pausedUntil = s.now + time.Minute
+	require.Less(t, measureService(t, s, 3, killed, paused).maxWait, 450*time.Millisecond)
+}
