@@ -205,11 +205,11 @@ func TestRepeatThatComesToNothingCostsNoTimeout(t *testing.T) {
 	const memberCount = 31
 	for _, repeaterCount := range []int{memberCount / 2, memberCount} {
 		s := startHealthyCluster(t, 1, memberCount)
-		s.runFor(20*s.getPeriod() + s.getPeriod()/2)
+		s.runFor(20*s.getPeriod() - s.now%s.getPeriod() - s.getPeriod()/10)
 		slow, repeatVoteCount := s.getCoordinator(), 0
 		standby := s.getSuccessor(slow)
 		// Late prepare votes make the coordinator ask everyone.
-		delayMessages(s, map[string]time.Duration{"prepare vote": 60 * time.Millisecond, "commit certificate": 250 * time.Millisecond})
+		delayMessages(s, map[string]time.Duration{"prepare vote": 60 * time.Millisecond, "commit certificate": 170 * time.Millisecond})
 		removeFilter := s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
 			kind := getMessageKind(message)
 			if kind == "prepare vote" && to == standby.id {
@@ -218,7 +218,7 @@ func TestRepeatThatComesToNothingCostsNoTimeout(t *testing.T) {
 			}
 			return kind == "Chain" && from == slow.id || kind == "Proposal" && from == standby.id && int(to) >= repeaterCount
 		}})
-		s.runFor(s.getPeriod() * 14 / 10)
+		s.runFor(s.getPeriod() * 6 / 10)
 		require.Greater(t, repeatVoteCount, memberCount-s.verifier.QuorumSize)
 		removeFilter()
 		delayMessages(s, nil)
@@ -275,7 +275,7 @@ func TestSilentSuccessorCostsNoSlotAcrossRegions(t *testing.T) {
 	scenario := NewHealthyScenario(1, 31)
 	scenario.Network = Conditions{MinDelay: 28 * time.Millisecond, Jitter: 10 * time.Millisecond}
 	s := startCluster(t, scenario)
-	s.runFor(60*s.getPeriod() + s.getPeriod()*6/10)
+	s.runFor(60*s.getPeriod() - s.now%s.getPeriod() + s.getPeriod()*6/10)
 	killed := s.getCoordinator()
 	paused := s.getSuccessor(killed)
 	killed.killProcesses(false)
