@@ -10,7 +10,7 @@ import (
 
 // sendAnchor takes this member's anchor, once in each round that allows a new header.
 func (e *Engine) sendAnchor(allowed justification) {
-	if e.round.anchor != nil || !allowed.canExtend || !e.batch.isSlotOpen || !e.maySign(protocol.TypePrepare) {
+	if e.round.anchor != nil || !allowed.canExtend || !e.batch.isSlotOpen || !e.maySign(protocol.TypePrepare) || !e.hasReached(e.round.startAt) {
 		return
 	}
 	anchor := protocol.Anchor{

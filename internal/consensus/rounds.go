@@ -27,6 +27,8 @@ type roundRecord struct {
 type roundState struct {
 	number    uint64
 	enteredAt time.Duration
+startAt time.Duration
+alignedBatch uint64
 
 	anchor *protocol.Anchor
 	// citedTicket is the ticket that anchor cites, if any.

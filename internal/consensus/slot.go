@@ -52,6 +52,17 @@ func (e *Engine) getCoordinator(round uint64) protocol.MemberID {
 	return e.batch.order.GetCoordinator(e.batch.child.Batch, round)
 }
 
+func (e *Engine) alignRound() {
+	if !e.batch.isSlotOpen || e.round.alignedBatch == e.batch.child.Batch {
+		return
+	}
+	e.round.alignedBatch, e.round.startAt = e.batch.child.Batch, 0
+	elapsed := time.Duration(e.now.UnixNanos) - time.Duration(e.verifier.ComputeSlotStart(e.now.GetUnixMillis()))*time.Millisecond
+	if e.chain.head.header.Batch < e.latency.stretchEndBatch && elapsed > e.scalePeriod(0.3) {
+		e.round.startAt = e.now.Monotonic + e.scalePeriod(1) - elapsed
+	}
+}
+
 // advanceSlot opens the slot when the wall clock enters the first slot after the
 // head's time, or one period after the head arrived if that is sooner, so a slow
 // clock cannot hold a member back. It also does the work that precedes the slot.
@@ -64,6 +75,7 @@ func (e *Engine) advanceSlot() {
 		batch.slotStart = max(batch.startedAt, min(e.now.Monotonic+remaining, batch.startedAt+period))
 		batch.isSlotOpen = e.hasReached(batch.slotStart)
 	}
+	e.alignRound()
 	if e.selfIndex < 0 || e.haltReason != "" {
 		return
 	}

@@ -128,7 +128,7 @@ func (e *Engine) takeLatencySample() latencySample {
 }
 
 // getRoundStart returns the later of the round's entry and its slot's start.
-func (e *Engine) getRoundStart() time.Duration { return max(e.round.enteredAt, e.batch.slotStart) }
+func (e *Engine) getRoundStart() time.Duration { return max(e.round.enteredAt, e.batch.slotStart, e.round.startAt) }
 
 // getPrepareTimeout is longer once the member has prepared. The coordinator was then alive,
 // and while f members are silent, two early skip votes are enough to fail the commit.
@@ -209,7 +209,7 @@ func (e *Engine) advanceTimeouts(allowed justification) {
 	e.resignIfUnable()
 	timers := &e.round.timers
 	commitDeadline := e.getCommitDeadline(allowed)
-	if e.batch.isSlotOpen && !timers.isExpired && e.hasReached(max(commitDeadline, e.batch.slotStart)+e.getPrepareTimeout()) {
+	if e.batch.isSlotOpen && !timers.isExpired && e.hasReached(max(commitDeadline, e.getRoundStart())+e.getPrepareTimeout()) {
 		e.expireRound()
 	}
 	isLate := e.batch.isSlotOpen && timers.isExpired
