@@ -124,13 +124,13 @@ func (m *Machine) reviewOpenRecords() {
 	})
 }
 
-// reviewEarlyRecords announces again the proposals and seals that the node's first certificate shows to be distant.
+// reviewEarlyRecords announces again the proposals and seals that the node's first certificate shows to be distant, or, in a retired member set, far ahead.
 func (m *Machine) reviewEarlyRecords() {
 	if m.chain.position.round == 0 {
 		return
 	}
 	for _, r := range takeSlice(&m.announcements.early) {
-		if r.group != nil && m.isDistant(r.group.getSubject()) {
+		if g := r.group; g != nil && (m.isDistant(g.getSubject()) || m.chain.isFarAhead(g.getSubject())) {
 			m.announceRecord(r)
 		}
 	}
