@@ -44,7 +44,7 @@ Each record and verdict was model-reviewed, independently of the product.
 | `d296742` | 374941013 | no violation, after one rule was corrected; that rule had failed 21 of 590 cases |
 | `d296742` | 501366478 | no violation, under the old rule and the new |
 | `fe34db5` | 587238715 | no violation of 42 rules; the review of its stalls found a fault, below |
-| `15663a8` | 521473758 | FINALRESULT |
+| `15663a8` | 521473758 | no violation; a stall outlasted its heal by 7.5 s; the review found a gap in the last fix |
 
 **The fault.** The liars signed conflicting votes in the last round of a member set. A partition then separated the halves, and every machine lost power. A restarted node restored its statements before it had a head,
 counted the retired set as expired, and dropped them. `d296742` keeps them, and supplies the head first. Handovers fell at other moments in the two later runs, so only
