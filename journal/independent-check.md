@@ -45,6 +45,7 @@ Each record and verdict was model-reviewed, independently of the product.
 | `d296742` | 501366478 | no violation, under the old rule and the new |
 | `fe34db5` | 587238715 | no violation of 42 rules; the review of its stalls found a fault, below |
 | `15663a8` | 521473758 | no violation; a stall outlasted its heal by 7.5 s; the review found a gap in the last fix |
+| `d5724c7` | 885402053 | no violation; every proof within 2.3 s of its heal, and every refusal of a running node within 2.7 s |
 
 **The fault.** The liars signed conflicting votes in the last round of a member set. A partition then separated the halves, and every machine lost power. A restarted node restored its statements before it had a head,
 counted the retired set as expired, and dropped them. `d296742` keeps them, and supplies the head first. Handovers fell at other moments in the two later runs, so only
@@ -53,11 +54,13 @@ counted the retired set as expired, and dropped them. `d296742` keeps them, and 
 **The corrected rule** demanded a leaderless report during the cluster's stall, from nodes that had been cut off earlier and had already reported the same round. An earlier report of that round now counts. A second reviewer found it as strict for the promise,
 except that a report from before a restart would also count.
 
-**Two more rules** were added for the last two runs (commit `b511328`). Thirteen liars each give one honest node on either side of a partition one of two proposals, seals or statements of a retired set; seven pairs also cross the power loss everywhere.
+**Two more rules** were added for the last three runs (commit `b511328`). Thirteen liars each give one honest node on either side of a partition one of two proposals, seals or statements of a retired set; seven pairs also cross the power loss everywhere.
 With `d296742` reverted, that rule fails at 31 members. The first storm has 53 liars instead of 66.
 
 **A stall that broke no rule.** With seed 587238715 the cluster stalled from 152 to 186 s, while nine honest members were paused. The liars refused headers that convicted on a retired set's proof, which they lacked. That exceeds f, but
 reading the rule showed a stall within f: a proof that reaches only some members before it expires is proposed for good. `74d9060` stops that, and `TestExpiredProofFailsNoRound` covers it.
+
+With seed 521473758, four rounds after a heal each failed at the longest timeout, 2 s. Their coordinators were not identified. The last split conflict of that run took 8.3 s.
 
 **The thinnest margin:** on `d296742`, the last proof list was complete 8.6 s after the heal that followed the power loss everywhere.
 
