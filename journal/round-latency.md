@@ -105,6 +105,7 @@ make a member contradict itself, but the vote itself would leave before it is sa
 | `fe34db5` | 58.6, 60.3, 61.4 | 76.1, 74.1, 79.8 | 5.07, 5.20, 5.10 | 29 |
 
 The services had cost about 10 ms of p99, and that is won back. Against the baseline the median is about 6 ms lower. Only in the last comparison is the p99 below the baseline's range.
+On a slower host, in runs of 15 s, `d5724c7` had p50s of 78, 77 and 93 ms against the baseline's 94, 91 and 99, and p99s of 144, 102 and 125 against 133, 111 and 124.
 
 A profile by the phase of the slot bounds what is left. A round takes 1,210 ms of CPU in all, which is 38 ms of 32 vCPUs even with none idle; 630 ms of that is BLS arithmetic. Another 400 ms follows in the middle of the slot.
 So the round alone uses the 4 ms that a member may have, and a p99 of 50 ms would need every slot within a third of a perfect packing. A pairing twice as fast would save about 8 ms, and neither library has one.
