@@ -35,15 +35,20 @@ func dropMessages(s *Simulation, kind string) (remove func()) {
 	return s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool { return getMessageKind(message) == kind }})
 }
 
+// requireNoHedge lets the latency estimates settle, and then requires that slotCount slots each ask exactly a quorum.
+func requireNoHedge(t *testing.T, s *Simulation, slotCount uint64) {
+	t.Helper()
+	s.runFor(20*s.getPeriod() + s.getPeriod()/2)
+	certificateCount := countMessages(s, "prepare certificate")
+	requireBatchInEverySlot(t, s, slotCount)
+	require.Equal(t, int(slotCount)*(s.verifier.QuorumSize-1), *certificateCount)
+}
+
 func TestLongerCommitPhaseCausesNoHedge(t *testing.T) {
 	t.Parallel()
 	s := New(NewHealthyScenario(1, 10))
 	delayMessages(s, map[string]time.Duration{"prepare vote": 12 * time.Millisecond, "commit vote": 28 * time.Millisecond})
-	s.runFor(20*s.getPeriod() + s.getPeriod()/2)
-	const slotCount = 200
-	certificateCount := countMessages(s, "prepare certificate")
-	requireBatchInEverySlot(t, s, slotCount)
-	require.Equal(t, slotCount*(s.verifier.QuorumSize-1), *certificateCount)
+	requireNoHedge(t, s, 200)
 }
 
 // The prepare certificate takes 330 ms, and the timeouts that fit the slot allow 300.
@@ -263,11 +268,7 @@ func TestVotesThatKeepArrivingCauseNoHedge(t *testing.T) {
 		}
 		return time.Duration(from) * 80 * time.Millisecond / time.Duration(s.verifier.QuorumSize)
 	}
-	s.runFor(20*s.getPeriod() + s.getPeriod()/2)
-	const slotCount = 50
-	certificateCount := countMessages(s, "prepare certificate")
-	requireBatchInEverySlot(t, s, slotCount)
-	require.Equal(t, slotCount*(s.verifier.QuorumSize-1), *certificateCount)
+	requireNoHedge(t, s, 50)
 }
 
 // Reserves have learned timeouts that cover a whole round, but a new coordinator asks everyone.
