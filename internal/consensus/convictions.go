@@ -58,11 +58,7 @@ func (e *Engine) chooseConvictions() (protocol.Bitmap, []protocol.Evidence) {
 // isProofExpired reports whether members that lack proof now refuse it, and with it a header that convicts on it.
 func (e *Engine) isProofExpired(proof *protocol.Evidence) bool {
 	verifier, err := e.sets.trust.FindVerifier(proof.First.MemberSetHash)
-	if err != nil {
-		return true
-	}
-	retiredAtUnixMillis, isRetired := e.sets.trust.GetTerm(verifier).GetRetirementTime()
-	return isRetired && e.chain.head.header.TimeUnixMillis-retiredAtUnixMillis > evidence.RetentionTime.Milliseconds()
+	return err != nil || evidence.IsTermExpired(e.sets.trust.GetTerm(verifier), e.chain.head.header)
 }
 
 // hasProvenConvictions reports whether the header keeps its parent's

@@ -24,8 +24,8 @@ func (m *Machine) isReinstated(verifier *protocol.Verifier, id protocol.MemberID
 // isExpired reports whether verifier's set was retired so long ago that its keys
 // may have leaked. That is no concern if a header has already convicted id.
 func (m *Machine) isExpired(verifier *protocol.Verifier, id protocol.MemberID) bool {
-	retiredAtUnixMillis, isRetired := m.config.Trust.GetTerm(verifier).GetRetirementTime()
-	if !isRetired {
+	term := m.config.Trust.GetTerm(verifier)
+	if term.End == nil {
 		return false
 	}
 	head := m.chain.getHead()
@@ -37,7 +37,13 @@ func (m *Machine) isExpired(verifier *protocol.Verifier, id protocol.MemberID) b
 		return true
 	}
 	index, isMember := current.MemberSet.FindIndex(id)
-	return head.TimeUnixMillis-retiredAtUnixMillis > RetentionTime.Milliseconds() && (!isMember || !head.Convicted.Contains(index))
+	return IsTermExpired(term, head) && (!isMember || !head.Convicted.Contains(index))
+}
+
+// IsTermExpired reports whether term ended more than RetentionTime before the time of head.
+func IsTermExpired(term protocol.Term, head *protocol.Header) bool {
+	retiredAtUnixMillis, isRetired := term.GetRetirementTime()
+	return isRetired && head.TimeUnixMillis-retiredAtUnixMillis > RetentionTime.Milliseconds()
 }
 
 // followMemberSet releases the members that a new set reinstates.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"laketon.example/laketon/internal/testnet"
 	"laketon.example/laketon/protocol"
 )
@@ -35,5 +37,29 @@ func TestStatementsOfRetiredSetSurviveRestart(t *testing.T) {
 				c.healAndRequireProofs([]int{0})
 			})
 		}
+	}
+}
+
+// Peers may have dropped the first claim, so the holder repeats it once the round has settled.
+func TestDistantProposalBeforeFirstCertificateIsAnnouncedAgainAfterItsRound(t *testing.T) {
+	for _, leadRoundCount := range []uint64{4, 30, 63} {
+		t.Run(fmt.Sprintf("lead=%d", leadRoundCount), func(t *testing.T) {
+			c := newModelCluster(t, 50, 49)
+			receivers := c.recordReceivers(protocol.TypeProposal)
+			node, proposalRound := c.nodes[0], c.round+leadRoundCount
+			clear(node.certificates)
+			c.restartNode(node)
+			c.sendStatement(0, c.buildStatement(protocol.TypeProposal, proposalRound, 1), node)
+			c.runFor(proofTimeout)
+			require.Len(t, receivers, sampleSize, "before the first certificate")
+			c.commitRound(c.listQuorum(false), c.nodes)
+			c.runFor(proofTimeout)
+			clear(receivers)
+			for c.round <= proposalRound+1 {
+				c.commitRound(c.listQuorum(false), c.nodes)
+			}
+			c.runFor(proofTimeout)
+			require.Len(t, receivers, sampleSize, "after round=%d", proposalRound)
+		})
 	}
 }

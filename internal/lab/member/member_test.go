@@ -55,6 +55,37 @@ func (queue frameQueue) takeFrames() (frames []string) {
 	return frames
 }
 
+// blockingHandler blocks on the frames of blockedPeer until release is closed.
+type blockingHandler struct {
+	frameQueue
+	blockedPeer transport.PeerID
+	release     chan struct{}
+}
+
+func (handler blockingHandler) HandleFrame(from transport.PeerID, lane transport.Lane, payload []byte) {
+	if from == handler.blockedPeer {
+		<-handler.release
+	}
+	handler.frameQueue.HandleFrame(from, lane, payload)
+}
+
+func TestBlockedDeliveryOfOnePeerDelaysNoOtherPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 100 * time.Millisecond
+		route := scenario.Route{Ends: [2][]protocol.MemberID{{0}, {1, 2}}, RoundTrip: scenario.Duration(roundTrip)}
+		handler := blockingHandler{make(frameQueue, 8), 1, make(chan struct{})}
+		line := newDelayLine(newTestMember(t, scenario.Setup{Routes: []scenario.Route{route}}), handler)
+		line.HandleFrame(1, transport.LaneVoting, []byte("first of 1"))
+		line.HandleFrame(1, transport.LaneVoting, []byte("second of 1"))
+		line.HandleFrame(2, transport.LaneVoting, []byte("first of 2"))
+		time.Sleep(roundTrip / 2)
+		deliveredWhileBlocked := handler.takeFrames()
+		close(handler.release)
+		require.Equal(t, []string{"first of 2"}, deliveredWhileBlocked)
+		require.Equal(t, []string{"first of 1", "second of 1"}, handler.takeFrames())
+	})
+}
+
 func TestOneWayPartitionHoldsFramesOfSurvivingLinks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, queue := newTestMember(t, scenario.Setup{}), make(frameQueue, 8)
