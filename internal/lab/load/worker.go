@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"runtime"
 	"runtime/debug"
 	"time"
 )
@@ -18,6 +19,9 @@ const maxMainConnectionCount = 1000
 
 // workerGCPercent makes collections rare, because each scans the stacks of thousands of waiting requests.
 const workerGCPercent = 500
+
+// minWorkerProcs lets a worker send while one of its threads verifies a certificate.
+const minWorkerProcs = 2
 
 // WorkerCommand is the subcommand for which this executable must call [RunWorker].
 const WorkerCommand = "record-worker"
@@ -93,6 +97,8 @@ func RunWorker(ctx context.Context, input io.Reader) error {
 		cancel()
 	}()
 	debug.SetGCPercent(workerGCPercent)
+	// With a thread per core in each worker, the workers would spend their time waking and preempting threads.
+	runtime.GOMAXPROCS(max(minWorkerProcs, (runtime.GOMAXPROCS(0)-1)/max(1, decoded.Shard.Count)+1))
 	g.shard = decoded.Shard
 	g.startPhases(ctx, false)
 	return g.flushUntilDone(ctx, func() {})
