@@ -28,6 +28,7 @@ Anyone who knows the seed knows the keys, and members accept peers on all interf
 	start := flags.Time("start-at", time.Time{}, []string{time.RFC3339}, "the origin of the timeline, in RFC 3339 format")
 	dataDirectory := flags.String("data", "", "`directory` for the members' disks")
 	basePort := flags.Int("base-port", 7000, "first `port`; member i has peer port base+2i and API port base+2i+1")
+	isMachineShared := flags.Bool("shared-machine", false, "all hosts run on this machine: choose the members' thread counts as \"run\" does")
 	cli.RequireFlags(command, "hosts", "index", "start-at", "data")
 	setScenarioAction(command, func(options runner.Options) (err error) {
 		switch plan := options.Plan; {
@@ -40,6 +41,7 @@ Anyone who knows the seed knows the keys, and members accept peers on all interf
 				start.Format(time.RFC3339), time.Now().Add(-plan.Duration).Format(time.RFC3339), plan.Duration)
 		}
 		options.HostIndex, options.HostCount, options.Start, options.DataDirectory = *index, len(*hosts), *start, *dataDirectory
+		options.IsMachineShared = *isMachineShared
 		if options.Addresses, err = runner.AssignHostAddresses(options.Plan.MemberCount, *hosts, *basePort); err != nil {
 			return err
 		}

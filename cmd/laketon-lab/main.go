@@ -28,6 +28,7 @@ Exit status: 0 success, 1 a violation was found, 2 usage or I/O error.`,
 		newCheckCommand(),
 		newRunCommand(),
 		newHostCommand(),
+		newExternalFaultsCommand(),
 		newMemberCommand(),
 	)
 	return root

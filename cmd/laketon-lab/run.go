@@ -55,36 +55,44 @@ members' sent statements. It writes DIR/devnet.json once the cluster is ready, a
 	return command
 }
 
-// setScenarioAction defines the argument and flags that select a plan, and makes command call execute with it.
-func setScenarioAction(command *cobra.Command, execute func(runner.Options) error) {
+// setPlanAction defines the argument and flags that select a plan, and makes command call execute with it.
+func setPlanAction(command *cobra.Command, execute func(*scenario.Plan) error) {
 	var overrides scenario.Overrides
-	var options runner.Options
 	flags := command.Flags()
-	flags.StringVar(&options.OutputDirectory, "out", "", "`directory` for the results")
 	flags.IntVar(&overrides.MemberCount, "members", 0, "scale the scenario's groups and load to this `number` of members")
 	flags.DurationVar(&overrides.Duration, "duration", 0, "scale the scenario's timeline to this length")
 	flags.Uint64Var(&overrides.Seed, "seed", 0, "replace the scenario's seed by this positive `number`")
 	isPromisesOnly := flags.Bool("promises-only", false, "ignore the scenario's expectations, whose timing needs an otherwise idle machine")
-	cli.RequireFlags(command, "out")
 	command.Args = cobra.ExactArgs(1)
-	command.RunE = func(command *cobra.Command, arguments []string) error {
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		loaded, err := scenario.Load(arguments[0])
 		if err != nil {
 			return err
 		}
-		if options.Plan, err = loaded.BuildPlan(overrides); err != nil {
+		plan, err := loaded.BuildPlan(overrides)
+		if err != nil {
 			return err
 		}
 		if *isPromisesOnly {
-			options.Plan.Expectations = nil
+			plan.Expectations = nil
 		}
-		if options.Executable, err = os.Executable(); err != nil {
+		return execute(plan)
+	}
+}
+
+// setScenarioAction is [setPlanAction] for a command that runs the plan. It adds the flag --out.
+func setScenarioAction(command *cobra.Command, execute func(runner.Options) error) {
+	outputDirectory := command.Flags().String("out", "", "`directory` for the results")
+	cli.RequireFlags(command, "out")
+	setPlanAction(command, func(plan *scenario.Plan) error {
+		executable, err := os.Executable()
+		if err != nil {
 			return err
 		}
-		options.Progress = log.New(command.ErrOrStderr(), "", 0)
-		if err = execute(options); errors.Is(err, runner.ErrUnexpectedExit) {
+		err = execute(runner.Options{Plan: plan, Executable: executable, OutputDirectory: *outputDirectory, Progress: log.New(command.ErrOrStderr(), "", 0)})
+		if errors.Is(err, runner.ErrUnexpectedExit) {
 			return cli.MarkRefusal(err)
 		}
 		return err
-	}
+	})
 }

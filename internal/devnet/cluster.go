@@ -27,6 +27,8 @@ type Cluster struct {
 	Manifest *Manifest
 	// Processes holds the latest process of each member, in the order of Manifest.Members.
 	Processes []*Process
+	// OtherProcessCount is the number of members that other supervisors run on this machine's cores.
+	OtherProcessCount int
 }
 
 // StartCluster runs the command of each member of manifest and records its process id there.
@@ -48,7 +50,7 @@ func StartCluster(ctx context.Context, manifest *Manifest) (*Cluster, error) {
 // StartMember runs the command of the member at index, whose previous process must have exited.
 func (cluster *Cluster) StartMember(index int) error {
 	member := &cluster.Manifest.Members[index]
-	environment := buildEnvironment(len(cluster.Processes), runtime.GOMAXPROCS(0))
+	environment := buildEnvironment(len(cluster.Processes)+cluster.OtherProcessCount, runtime.GOMAXPROCS(0))
 	process, err := startProcess(member.Command, environment, member.LogFile, environment != nil)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", member.Name, err)

@@ -41,6 +41,8 @@ type Options struct {
 	// Addresses is indexed by member id, and is the same on every machine.
 	Addresses            []Addresses
 	HostIndex, HostCount int
+	// IsMachineShared states that all hosts run on this machine, so the members of all count against its cores and memory.
+	IsMachineShared bool
 	// DataDirectory holds the members' disks. OutputDirectory holds the history, and must survive a power loss.
 	DataDirectory, OutputDirectory string
 	// Start is the origin of the timeline. If it is zero, the timeline starts once this machine's members are ready.
@@ -75,7 +77,7 @@ func RunPlan(ctx context.Context, options Options) (err error) {
 		}
 	}
 	r.createSupervisors()
-	if err := errors.Join(devnet.CheckLimits(len(r.supervisors)), os.MkdirAll(r.getMemberHistoryDirectory(), 0o755)); err != nil {
+	if err := errors.Join(devnet.CheckLimits(len(r.supervisors)+r.cluster.OtherProcessCount), os.MkdirAll(r.getMemberHistoryDirectory(), 0o755)); err != nil {
 		return err
 	}
 	lastWriteAt, err := r.findLastWrite()
@@ -126,6 +128,8 @@ func (r *runner) createSupervisors() {
 		if r.isLocal(id) {
 			entry := r.describeMember(id, false)
 			r.supervisors = append(r.supervisors, &supervisor{runner: r, entry: entry, index: r.addProcess(entry), recorded: make(map[history.FaultKind]bool)})
+		} else if r.IsMachineShared {
+			r.cluster.OtherProcessCount++
 		}
 	}
 }
