@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # Functions that run several hosts on one machine. A host is a network namespace on a bridge, and a data directory.
 # The caller sets output_directory and host_count, and then calls create_hosts.
-# shellcheck disable=SC2154
+# shellcheck disable=SC2034,SC2154 # Variables are shared with the caller.
 
 exit_with_error() {
   echo "${0##*/}: $*" >&2
@@ -12,7 +12,7 @@ exit_with_error() {
 # namespaces. When it exits, the kernel removes all of its processes, links, mounts and loop devices.
 enter_namespaces() {
   ((EUID == 0)) || exit_with_error "EUID=$EUID, expected root for namespaces and loop devices"
-  (($$ == 1)) && [[ -n ${HAS_PRIVATE_NAMESPACES:-} ]] ||
+  [[ $$ == 1 && -n ${HAS_PRIVATE_NAMESPACES:-} ]] ||
     HAS_PRIVATE_NAMESPACES=1 exec setpriv --pdeathsig KILL unshare --mount --net --pid --fork --kill-child --mount-proc "$0" "$@"
   # Process 1 ignores a signal that has no handler.
   trap 'exit 130' INT TERM HUP
@@ -54,6 +54,18 @@ set_neighbours() {
   for ((peer = 0; peer < host_count; peer++)); do
     printf 'neighbour replace 192.0.2.%d lladdr 02:00:00:00:01:%02x dev eth0\n' $((peer + 1)) $peer
   done | ip -netns "host$1" -batch -
+}
+
+# schedule_partitions START_UNIX_SECONDS reads the output of "laketon-lab external-faults". The kernel
+# compares each packet's time with the rule's, so no load on this script can delay a heal.
+schedule_partitions() {
+  jq -r --argjson start "$1" '
+    def format_hosts: "{ \(map("192.0.2.\(. + 1)") | join(", ")) }";
+    .faults[] | select(.action == "partition") | . as $fault | (.sides | keys[]) as $from | (.sides | keys[]) as $to |
+    select($from < $to or ($from > $to and ($fault.one_way | not))) |
+    "add table bridge lab; add chain bridge lab partitions { type filter hook forward priority 0; }",
+    "add rule bridge lab partitions ip saddr \(.sides[$from] | format_hosts) ip daddr \(.sides[$to] | format_hosts)" +
+      " meta time >= \($start + .begin_ms / 1000 | ceil) meta time < \($start + (.end_ms // 1e9) / 1000 | floor) drop"' | TZ=UTC nft -f -
 }
 
 # start_on_host HOST COMMAND... sets process_ids[HOST].
