@@ -81,7 +81,7 @@ func (m *member) openConnection(ctx context.Context, keepAlive net.KeepAliveConf
 	if !m.limit.TryAcquire(1) {
 		return nil, errConnectionLimit
 	}
-	socket, err := (&net.Dialer{Timeout: requestTimeout, KeepAlive: -1, KeepAliveConfig: keepAlive, Control: enableAllLocalPorts}).DialContext(ctx, "tcp", m.host)
+	socket, err := (&net.Dialer{Timeout: requestTimeout, KeepAlive: -1, KeepAliveConfig: keepAlive, Control: enableOddLocalPorts}).DialContext(ctx, "tcp", m.host)
 	if err != nil {
 		m.limit.Release(1)
 		return nil, err

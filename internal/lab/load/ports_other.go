@@ -4,4 +4,4 @@ package load
 
 import "syscall"
 
-func enableAllLocalPorts(_, _ string, _ syscall.RawConn) error { return nil }
+func enableOddLocalPorts(_, _ string, _ syscall.RawConn) error { return nil }
