@@ -1,7 +1,9 @@
 package protocol
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/transparency-dev/merkle/compact"
 	"github.com/transparency-dev/merkle/proof"
@@ -13,10 +15,25 @@ import (
 // maxTreeHeight bounds the hashes in a path or frontier.
 const maxTreeHeight = 64
 
-var rangeFactory = compact.RangeFactory{Hash: rfc6962.DefaultHasher.HashChildren}
+// hasher is the library's hasher with one heap allocation for each inner node instead of three.
+type hasher struct{ *rfc6962.Hasher }
+
+func (hasher) HashChildren(left, right []byte) []byte {
+	hash := hashPrefixed(rfc6962.RFC6962NodeHashPrefix, left, right)
+	return hash[:]
+}
+
+func hashPrefixed(prefix byte, first, second []byte) Hash {
+	return sha256.Sum256(append(append(append(make([]byte, 0, 128), prefix), first...), second...))
+}
+
+var (
+	treeHasher   = hasher{rfc6962.DefaultHasher}
+	rangeFactory = compact.RangeFactory{Hash: treeHasher.HashChildren}
+)
 
 // HashLeaf returns the RFC 6962 hash of a leaf.
-func HashLeaf(leaf []byte) Hash { return Hash(rfc6962.DefaultHasher.HashLeaf(leaf)) }
+func HashLeaf(leaf []byte) Hash { return hashPrefixed(rfc6962.RFC6962LeafHashPrefix, leaf, nil) }
 
 // StampLeafKind separates the leaves of stamp trees, so that a client's digest
 // cannot pose as a nonce or as the root of another tree.
@@ -59,7 +76,7 @@ func (path *Path) Transcode(c *codec.Codec) {
 
 // ComputeRoot returns the root of the tree in which path leads up from leafHash.
 func (path *Path) ComputeRoot(leafHash Hash) (Hash, error) {
-	root, err := proof.RootFromInclusionProof(rfc6962.DefaultHasher, path.LeafIndex, path.TreeSize, leafHash[:], convertToSlices(path.Hashes))
+	root, err := proof.RootFromInclusionProof(treeHasher, path.LeafIndex, path.TreeSize, leafHash[:], convertToSlices(path.Hashes))
 	if err != nil {
 		return Hash{}, fmt.Errorf("%w: %w", ErrInvalidPath, err)
 	}
@@ -174,10 +191,10 @@ func convertToSlices(hashes []Hash) [][]byte {
 	return converted
 }
 
-func convertToHashes(slices [][]byte) []Hash {
-	var converted []Hash
-	for _, slice := range slices {
-		converted = append(converted, Hash(slice))
+func convertToHashes(hashes [][]byte) []Hash {
+	converted := slices.Grow([]Hash(nil), len(hashes))
+	for _, hash := range hashes {
+		converted = append(converted, Hash(hash))
 	}
 	return converted
 }

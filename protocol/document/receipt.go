@@ -127,8 +127,15 @@ type ReceiptVerifier struct {
 	trust *protocol.TrustStore
 
 	// mutex is held during a signature check, so concurrent callers do not repeat it.
-	mutex  sync.Mutex
-	recent []*Certificate
+	mutex sync.Mutex
+	// recent holds the newest first.
+	recent []*cachedCertificate
+}
+
+type cachedCertificate struct {
+	*Certificate
+	// sharedFields is the result of encodeSharedFields.
+	sharedFields []byte
 }
 
 // NewReceiptVerifier returns a verifier for the network of trust.
@@ -138,8 +145,11 @@ func NewReceiptVerifier(trust *protocol.TrustStore) *ReceiptVerifier {
 
 // VerifyReceipt is like the function [VerifyReceipt].
 func (v *ReceiptVerifier) VerifyReceipt(data []byte) (*Receipt, error) {
-	actual, err := decodeFrequent[Receipt](data, TypeReceipt)
-	if err != nil {
+	if receipt, rest := v.verifyCompact(data); receipt != nil && isLineEnd(rest, "") {
+		return receipt, nil
+	}
+	actual := new(Receipt)
+	if err := decodeStrictly(data, TypeReceipt, actual); err != nil {
 		return nil, err
 	}
 	return v.verifyDecoded(actual)
@@ -147,7 +157,11 @@ func (v *ReceiptVerifier) VerifyReceipt(data []byte) (*Receipt, error) {
 
 // VerifyReceiptList is like the function [VerifyReceiptList].
 func (v *ReceiptVerifier) VerifyReceiptList(data []byte) (*ReceiptList, error) {
-	list, err := decodeFrequent[ReceiptList](data, TypeReceiptList)
+	if list := v.verifyCompactList(data); list != nil {
+		return list, nil
+	}
+	list := new(ReceiptList)
+	err := decodeStrictly(data, TypeReceiptList, list)
 	if err != nil {
 		return nil, err
 	}
@@ -175,34 +189,41 @@ func (v *ReceiptVerifier) verifyDecoded(actual *Receipt) (*Receipt, error) {
 
 // VerifyEncoded returns the document for encoded, the canonical bytes of a valid receipt.
 func (v *ReceiptVerifier) VerifyEncoded(encoded []byte) (*Receipt, error) {
-	var decoded protocol.Receipt
-	if err := codec.Decode(encoded, &decoded); err != nil {
-		return nil, fmt.Errorf("decode field \"encoded\": %w", err)
-	}
-	if err := decoded.VerifyInclusion(); err != nil {
-		return nil, err
-	}
-	certificate, err := v.verifyCertificate(&decoded.Certificate)
+	decoded, certificate, err := v.decodeAndVerify(encoded)
 	if err != nil {
 		return nil, err
 	}
-	return NewReceipt(certificate, decoded.Leaf, decoded.Paths), nil
+	return NewReceipt(certificate.Certificate, decoded.Leaf, decoded.Paths), nil
 }
 
-func (v *ReceiptVerifier) verifyCertificate(decoded *protocol.LeaderCertificate) (*Certificate, error) {
-	encoded := codec.Encode(decoded)
+func (v *ReceiptVerifier) decodeAndVerify(encoded []byte) (*protocol.Receipt, *cachedCertificate, error) {
+	decoded := new(protocol.Receipt)
+	if err := codec.Decode(encoded, decoded); err != nil {
+		return nil, nil, fmt.Errorf("decode field \"encoded\": %w", err)
+	}
+	if err := decoded.VerifyInclusion(); err != nil {
+		return nil, nil, err
+	}
+	certificate, err := v.verifyCertificate(&decoded.Certificate)
+	return decoded, certificate, err
+}
+
+func (v *ReceiptVerifier) verifyCertificate(decoded *protocol.LeaderCertificate) (*cachedCertificate, error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	for _, certificate := range slices.Backward(v.recent) {
-		if bytes.Equal(certificate.Encoded, encoded) {
-			// A handover that was added since may have retired its keys.
-			_, err := v.trust.CheckHeader(&decoded.Header)
-			return certificate, err
-		}
+	index := -1
+	codec.UseEncoding(func(encoded []byte) {
+		index = slices.IndexFunc(v.recent, func(cached *cachedCertificate) bool { return bytes.Equal(cached.Encoded, encoded) })
+	}, decoded)
+	if index >= 0 {
+		// A handover that was added since may have retired its keys.
+		_, err := v.trust.CheckHeader(&decoded.Header)
+		return v.recent[index], err
 	}
 	certificate, err := verifyLeaderCertificate(v.trust, decoded)
-	if err == nil {
-		v.recent = append(v.recent[max(0, len(v.recent)+1-cachedCertificateCount):], certificate)
+	if err != nil {
+		return nil, err
 	}
-	return certificate, err
+	v.recent = slices.Insert(v.recent[:min(len(v.recent), cachedCertificateCount-1)], 0, &cachedCertificate{certificate, encodeSharedFields(certificate)})
+	return v.recent[0], nil
 }

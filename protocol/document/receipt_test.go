@@ -134,6 +134,37 @@ func TestParseStampRequest(t *testing.T) {
 	}
 }
 
+// A leading space sends a text to the strict parser.
+func TestCompactParsersAgreeWithStrictParser(t *testing.T) {
+	receipt, verifier := buildReceipt(t, protocol.NewDigestLeaf(sampleDigest)), document.NewReceiptVerifier(network.Trust)
+	for _, test := range []struct {
+		document any
+		parse    func([]byte) (any, error)
+	}{
+		{receipt, func(data []byte) (any, error) { return verifier.VerifyReceipt(data) }},
+		{
+			&document.ReceiptList{Type: document.TypeReceiptList, Receipts: []*document.Receipt{receipt, receipt}},
+			func(data []byte) (any, error) { return verifier.VerifyReceiptList(data) },
+		},
+		{&document.StampRequest{Digests: []protocol.Hash{sampleDigest, {1}}}, func(data []byte) (any, error) { return document.ParseStampRequest(data) }},
+	} {
+		valid := document.Encode(test.document)
+		inputs := [][]byte{valid, slices.Concat(valid, []byte("\n")), slices.Concat(valid, []byte("\n}"))}
+		for index := range valid {
+			// The middle of a receipt's hex is left to TestRefuseEveryCorruptedByteOfReceiptAndSeal.
+			if index < 400 || bytes.ContainsAny(valid[index:min(index+4, len(valid))], `"]}`) {
+				inputs = append(inputs, valid[:index], slices.Concat(valid[:index], valid[index+1:]), slices.Concat(valid[:index], []byte{valid[index] ^ 1}, valid[index+1:]))
+			}
+		}
+		for _, input := range inputs {
+			expected, expectedErr := test.parse(slices.Concat([]byte(" "), input))
+			actual, actualErr := test.parse(input)
+			require.Equal(t, expectedErr == nil, actualErr == nil, "%s", input)
+			require.Equal(t, document.Encode(expected), document.Encode(actual))
+		}
+	}
+}
+
 func FuzzVerifyReceiptAndSeal(f *testing.F) {
 	receipt := buildReceipt(f, protocol.NewDigestLeaf(sampleDigest))
 	_, signed, sealed, _ := buildSeals(f)
@@ -162,4 +193,20 @@ func BenchmarkEncodeReceipt(b *testing.B) {
 			buffer = encoder.AppendReceipt(buffer[:0], leaf, paths[0])
 		}
 	})
+}
+
+func BenchmarkVerifyReceipt(b *testing.B) {
+	leaf := protocol.NewDigestLeaf(sampleDigest)
+	// The trees are those of a busy member among 300.
+	group := protocol.NewTree(append(make([]protocol.Hash, 127), leaf.ComputeHash()))
+	cut := protocol.NewStampsTree(slices.Repeat([]protocol.Hash{group.GetRoot()}, 16))
+	stamps := protocol.NewStampsTree(slices.Repeat([]protocol.Hash{cut.GetRoot()}, 300))
+	certificate, err := document.NewCertificate(network.Trust, network.BuildChain(1, func(header *protocol.Header) { header.StampsRoot = stamps.GetRoot() })[0])
+	require.NoError(b, err)
+	data := document.Encode(document.NewReceipt(certificate, leaf, protocol.PathChain{group.BuildPath(127), cut.BuildPath(0), stamps.BuildPath(0)}))
+	b.ReportAllocs()
+	for verifier := document.NewReceiptVerifier(network.Trust); b.Loop(); {
+		_, err = verifier.VerifyReceipt(data)
+	}
+	require.NoError(b, err)
 }

@@ -2,7 +2,6 @@ package document
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 
 	"laketon.example/laketon/protocol"
@@ -20,27 +19,37 @@ type SealRequest struct {
 
 // ParseStampRequest decodes data, which must name 1 to MaxDigestCount digests.
 func ParseStampRequest(data []byte) (*StampRequest, error) {
-	request, err := decodeFrequent[StampRequest](data, "")
-	if err == nil && (len(request.Digests) == 0 || len(request.Digests) > MaxDigestCount) {
+	request := &StampRequest{Digests: parseCompactDigests(data)}
+	if request.Digests == nil {
+		if err := decodeStrictly(data, "", request); err != nil {
+			return nil, err
+		}
+	}
+	if len(request.Digests) == 0 || len(request.Digests) > MaxDigestCount {
 		return nil, fmt.Errorf("%w: digestCount=%d, expected 1 to %d", ErrInvalidDocument, len(request.Digests), MaxDigestCount)
 	}
-	return request, err
+	return request, nil
 }
 
 // ParseSealRequest decodes data.
 func ParseSealRequest(data []byte) (*SealRequest, error) {
-	return decodeFrequent[SealRequest](data, "")
+	request := new(SealRequest)
+	return request, decodeStrictly(data, "", request)
 }
 
-// decodeFrequent is like decodeStrictly for a structure without a version. It
-// is several times faster if data is what Encode writes, which no parser can
-// read differently. expectedType is empty for a structure without a type.
-func decodeFrequent[T any](data []byte, expectedType Type) (*T, error) {
-	decoded := new(T)
-	hasType := expectedType == "" || bytes.HasPrefix(data, []byte(`{"type":"`+expectedType+`"`))
-	if hasType && len(data) <= MaxSize && json.Unmarshal(data, decoded) == nil && bytes.Equal(Encode(decoded), bytes.TrimSuffix(data, []byte("\n"))) {
-		return decoded, nil
+// parseCompactDigests returns the digests of a StampRequest without white space or escapes, and nil for any other data.
+func parseCompactDigests(data []byte) (digests []protocol.Hash) {
+	rest, hasNext := bytes.CutPrefix(data, []byte(`{"digests":["`))
+	for hasNext && len(digests) < MaxDigestCount {
+		var digest protocol.Hash
+		textSize := 2 * len(digest)
+		if len(rest) < textSize || digest.UnmarshalText(rest[:textSize]) != nil {
+			break
+		}
+		if digests = append(digests, digest); isLineEnd(rest[textSize:], `"]}`) {
+			return digests
+		}
+		rest, hasNext = bytes.CutPrefix(rest[textSize:], []byte(`","`))
 	}
-	decoded = new(T)
-	return decoded, decodeStrictly(data, expectedType, decoded)
+	return nil
 }
