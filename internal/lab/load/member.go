@@ -33,7 +33,10 @@ const (
 	reconnectInterval = 100 * time.Millisecond
 	// reservedFileCount descriptors are left for the rest of the process.
 	reservedFileCount = 2048
-	problemPrefix     = "urn:laketon:problem:"
+	// localPortCount limits the connections of all workers to one member. Linux has
+	// 28,232 ports by default, and a connect that finds none scans them all.
+	localPortCount = 26000
+	problemPrefix  = "urn:laketon:problem:"
 )
 
 var errConnectionLimit = errors.New("the generator's connection limit is reached")
@@ -55,6 +58,9 @@ type member struct {
 	devnet.Member
 	host  string
 	limit *semaphore.Weighted
+	// maxConnectionCount is this process's share of localPortCount.
+	maxConnectionCount int64
+	connectionCount    atomic.Int64
 	// latest is the last valid certificate of the member's event stream.
 	latest atomic.Pointer[document.Certificate]
 
@@ -74,16 +80,17 @@ func newMember(entry devnet.Member, limit *semaphore.Weighted) (*member, error) 
 	if err != nil || parsed.Scheme != "http" || parsed.Port() == "" {
 		return nil, fmt.Errorf("member=%d has api_url=%q, expected http://HOST:PORT", entry.ID, entry.APIURL)
 	}
-	return &member{Member: entry, host: parsed.Host, limit: limit, open: make(map[*connection]struct{})}, nil
+	return &member{Member: entry, host: parsed.Host, limit: limit, maxConnectionCount: localPortCount, open: make(map[*connection]struct{})}, nil
 }
 
 func (m *member) openConnection(ctx context.Context, keepAlive net.KeepAliveConfig) (*connection, error) {
-	if !m.limit.TryAcquire(1) {
+	if m.connectionCount.Add(1) > m.maxConnectionCount || !m.limit.TryAcquire(1) {
+		m.connectionCount.Add(-1)
 		return nil, errConnectionLimit
 	}
 	socket, err := (&net.Dialer{Timeout: requestTimeout, KeepAlive: -1, KeepAliveConfig: keepAlive, Control: enableOddLocalPorts}).DialContext(ctx, "tcp", m.host)
 	if err != nil {
-		m.limit.Release(1)
+		m.releaseLimits()
 		return nil, err
 	}
 	c := &connection{Conn: socket, reader: bufio.NewReader(socket)}
@@ -97,9 +104,14 @@ func (m *member) openConnection(ctx context.Context, keepAlive net.KeepAliveConf
 	return c, nil
 }
 
+func (m *member) releaseLimits() {
+	m.connectionCount.Add(-1)
+	m.limit.Release(1)
+}
+
 func (m *member) closeConnection(c *connection) {
 	_ = c.Close()
-	m.limit.Release(1)
+	m.releaseLimits()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delete(m.open, c)
@@ -137,6 +149,19 @@ type reply struct {
 	history.Answer
 	end  history.Instant
 	body []byte
+	// buffer holds body.
+	buffer *bytes.Buffer
+}
+
+var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// releaseBody lets another reply use the memory of the body. Calling it is optional.
+func (r *reply) releaseBody() {
+	if r.buffer != nil {
+		r.buffer.Reset()
+		bodyBuffers.Put(r.buffer)
+	}
+	r.body, r.buffer = nil, nil
 }
 
 func (r *reply) markInvalid(err error) { r.Outcome, r.Detail = history.OutcomeInvalid, err.Error() }
@@ -199,7 +224,9 @@ func (c *connection) sendRequest(request []byte, deadline time.Time) (*http.Resp
 }
 
 func (r *reply) readResponse(response *http.Response) error {
-	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 2048), client.MaxResponseSize)+bytes.MinRead))
+	body, _ := bodyBuffers.Get().(*bytes.Buffer)
+	r.buffer = body
+	body.Grow(int(min(max(response.ContentLength, 2048), client.MaxResponseSize)) + bytes.MinRead)
 	if _, err := body.ReadFrom(io.LimitReader(response.Body, document.MaxSize+1)); err != nil {
 		return err
 	}

@@ -100,9 +100,16 @@ func (g *generator) startPhases(ctx context.Context, isMain bool) {
 	}
 }
 
-// runOpenLoop calls send in a new goroutine at each arrival, with the time at which it was due, until ctx ends.
+// runOpenLoop calls send concurrently at each arrival, with the time at which it was due, until ctx ends.
 func (g *generator) runOpenLoop(ctx context.Context, phase *Phase, rate float64, random *rand.Rand, send func(*member, history.Instant)) {
 	start := g.Start.Add(time.Duration(phase.From))
+	type arrival struct {
+		member *member
+		due    history.Instant
+	}
+	// An idle goroutine is reused, because a new one must grow its stack.
+	arrivals := make(chan arrival)
+	defer close(arrivals)
 	// A process that starts during a phase does not make up for the past.
 	for offset := max(time.Since(start)-time.Second, 0); ctx.Err() == nil; {
 		offset = phase.computeNextArrival(offset, rate, random)
@@ -110,7 +117,15 @@ func (g *generator) runOpenLoop(ctx context.Context, phase *Phase, rate float64,
 		if delay := time.Until(due); delay > 0 && devnet.SleepFor(ctx, max(delay, minSleep)) != nil {
 			return
 		}
-		m := g.members[g.zipf.drawIndex(random)]
-		g.group.Go(func() { send(m, history.NewInstant(due)) })
+		first := arrival{g.members[g.zipf.drawIndex(random)], history.NewInstant(due)}
+		select {
+		case arrivals <- first:
+		default:
+			g.group.Go(func() {
+				for next, isOpen := first, true; isOpen; next, isOpen = <-arrivals {
+					send(next.member, next.due)
+				}
+			})
+		}
 	}
 }

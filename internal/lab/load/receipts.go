@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	cryptorand "crypto/rand"
-	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -41,7 +40,9 @@ func (g *generator) requestTime(ctx context.Context, m *member) (*reply, *docume
 }
 
 // verifyReceipt returns the receipt in r if it is valid and isRequested accepts it. Otherwise r does not have history.OutcomeOK.
+// It releases the body of r.
 func (g *generator) verifyReceipt(ctx context.Context, m *member, r *reply, isRequested func(*document.Receipt) bool) *document.Receipt {
+	defer r.releaseBody()
 	if r.Outcome != history.OutcomeOK {
 		return nil
 	}
@@ -60,20 +61,7 @@ func (g *generator) verifyReceipt(ctx context.Context, m *member, r *reply, isRe
 	return receipt
 }
 
-// parseReceipt skips the strict JSON parser, the most expensive step, if body is exactly the encoding of the verified receipt.
 func (g *generator) parseReceipt(body []byte, isList bool) (*document.Receipt, error) {
-	_, field, _ := bytes.Cut(body, []byte(`"encoded":"`))
-	field, _, _ = bytes.Cut(field, []byte(`"`))
-	encoded, _ := hex.AppendDecode(nil, field) // Invalid hex fails below.
-	if receipt, err := g.receipts.VerifyEncoded(encoded); err == nil {
-		var expected any = receipt
-		if isList {
-			expected = &document.ReceiptList{Type: document.TypeReceiptList, Receipts: []*document.Receipt{receipt}}
-		}
-		if bytes.Equal(body, document.Encode(expected)) {
-			return receipt, nil
-		}
-	}
 	if !isList {
 		return g.receipts.VerifyReceipt(body)
 	}

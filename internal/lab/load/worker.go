@@ -18,7 +18,8 @@ import (
 const maxMainConnectionCount = 1000
 
 // workerGCPercent makes collections rare, because each scans the stacks of thousands of waiting requests.
-const workerGCPercent = 500
+// A higher value costs more in page faults than it saves.
+const workerGCPercent = 200
 
 // minWorkerProcs lets a worker send while one of its threads verifies a certificate.
 const minWorkerProcs = 2
@@ -100,6 +101,9 @@ func RunWorker(ctx context.Context, input io.Reader) error {
 	// With a thread per core in each worker, the workers would spend their time waking and preempting threads.
 	runtime.GOMAXPROCS(max(minWorkerProcs, (runtime.GOMAXPROCS(0)-1)/max(1, decoded.Shard.Count)+1))
 	g.shard = decoded.Shard
+	for _, m := range g.members {
+		m.maxConnectionCount /= int64(max(1, g.shard.Count))
+	}
 	g.startPhases(ctx, false)
 	return g.flushUntilDone(ctx, func() {})
 }
