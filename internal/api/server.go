@@ -73,6 +73,7 @@ type Server struct {
 	waitingRequests requestLimit
 	evidence        evidenceTable
 	stampAdmission  stampAdmission
+	scheduler       scheduler
 }
 
 // NewServer returns a server for config. It starts no goroutine.
@@ -88,6 +89,7 @@ func NewServer(config Config) *Server {
 		getGenesisJSON:  sync.OnceValue(func() []byte { return document.EncodeIndented(config.GenesisDocument) }),
 		subscribers:     newRequestLimit(config.Limits.MaxSubscribers, "event streams"),
 		waitingRequests: newRequestLimit(config.Limits.MaxWaitingRequests, "waiting requests"),
+		scheduler:       scheduler{notifyOverload: func() {}},
 	}
 	server.addRoutes("/v1/status", routes{http.MethodGet: server.handleStatus})
 	server.addRoutes("/v1/batches", routes{http.MethodGet: server.handleBatchAt})
@@ -104,7 +106,7 @@ func NewServer(config Config) *Server {
 	server.addRoutes("/v1/genesis", routes{http.MethodGet: server.handleGenesis})
 	server.addRoutes("/healthz", routes{http.MethodGet: server.handleHealth})
 	server.addRoutes("/readyz", routes{http.MethodGet: server.handleReadiness})
-	server.mux.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {
+	server.addQueuedHandler("/", func(response http.ResponseWriter, request *http.Request) {
 		server.writeError(response, newProblem(document.ProblemUnknownRoute, "path=%.200q is not a route of this API", request.URL.Path))
 	})
 	return server
@@ -121,7 +123,7 @@ func (server *Server) addRoutes(pattern string, handlers routes) {
 		handlers[http.MethodHead] = handleGet
 	}
 	allowedMethods := strings.Join(slices.Sorted(maps.Keys(handlers)), ", ")
-	server.mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
+	server.addQueuedHandler(pattern, func(response http.ResponseWriter, request *http.Request) {
 		var err error
 		switch handle, isAllowed := handlers[request.Method]; {
 		case !isAllowed:
@@ -138,6 +140,21 @@ func (server *Server) addRoutes(pattern string, handlers routes) {
 	})
 }
 
+// addQueuedHandler gives pattern a queue of its own, so that a flood of requests delays no other route.
+func (server *Server) addQueuedHandler(pattern string, handle http.HandlerFunc) {
+	queue := server.newWorkQueue()
+	server.mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
+		queue.waitForTurn(1 + max(0, request.ContentLength)/bodySizePerCost)
+		handle(response, request)
+	})
+}
+
+func (server *Server) newWorkQueue() *workQueue { return &workQueue{scheduler: &server.scheduler} }
+
+// SetOverloadHandler must be called before Serve. notify must not block. It is called
+// while a queue of requests is long, or time and stamp requests are over a limit.
+func (server *Server) SetOverloadHandler(notify func()) { server.scheduler.notifyOverload = notify }
+
 // ServeHTTP implements http.Handler.
 func (server *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	response.Header().Set("X-Content-Type-Options", "nosniff")
@@ -152,6 +169,13 @@ func (server *Server) ServeHTTP(response http.ResponseWriter, request *http.Requ
 // Serve answers requests on listener until ctx ends, then closes listener and
 // all connections and returns nil.
 func (server *Server) Serve(ctx context.Context, listener net.Listener) error {
+	pipe, err := openPollerPipe()
+	if err != nil {
+		_ = listener.Close()
+		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
+	}
+	defer pipe.closeFiles()
+	server.scheduler.pipe.Store(pipe)
 	// With HTTP/2, waiting requests share a connection.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
@@ -171,7 +195,7 @@ func (server *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	defer func() { _ = httpServer.Close() }()
 	result := make(chan error, 1)
-	go func() { result <- httpServer.Serve(listener) }()
+	go func() { result <- httpServer.Serve(queuedListener{listener, server.newWorkQueue()}) }()
 	select {
 	case err := <-result:
 		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)

@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
@@ -35,17 +34,18 @@ type stampAdmission struct {
 	rate             *fairshare.RateLimiter
 	rateRefusal      error
 	requests, leaves requestLimit
-	// hasRefused is set by each refusal for rate or requests, until TakeOverload.
-	hasRefused atomic.Bool
+	// receiptQueue is apart from the routes' queues, so that a refusal does not wait for the receipts of a batch.
+	receiptQueue *workQueue
 }
 
 func (server *Server) addStampRoutes() {
 	limits := server.config.Limits
 	server.stampAdmission = stampAdmission{
-		rate:        fairshare.NewRateLimiter(limits.MaxStampRate, max(1, limits.MaxStampRate/2)),
-		rateRefusal: newProblem(document.ProblemOverloaded, "the limit of %d time and stamp requests per second is reached", limits.MaxStampRate),
-		requests:    newRequestLimit(limits.MaxStampRequests, "waiting time and stamp requests"),
-		leaves:      newRequestLimit(maxWaitingLeafCount, "waiting digests and nonces"),
+		rate:         fairshare.NewRateLimiter(limits.MaxStampRate, max(1, limits.MaxStampRate/2)),
+		rateRefusal:  newProblem(document.ProblemOverloaded, "the limit of %d time and stamp requests per second is reached", limits.MaxStampRate),
+		requests:     newRequestLimit(limits.MaxStampRequests, "waiting time and stamp requests"),
+		leaves:       newRequestLimit(maxWaitingLeafCount, "waiting digests and nonces"),
+		receiptQueue: server.newWorkQueue(),
 	}
 	server.addRoutes("/v1/time", routes{http.MethodGet: server.admitStampRequests(server.handleTime)})
 	server.addRoutes("/v1/stamps", routes{http.MethodPost: server.admitStampRequests(server.handleStamps)})
@@ -58,21 +58,18 @@ func (server *Server) admitStampRequests(handle handler) handler {
 		// A request that is refused for one limit takes nothing from another.
 		caller := fairshare.ParseCaller(request.RemoteAddr)
 		if admission.requests.CanAcquire(caller, 1) && !admission.rate.AdmitRequest(caller) {
-			admission.hasRefused.Store(true)
+			server.scheduler.notifyOverload()
 			return admission.rateRefusal
 		}
 		lease := admission.requests.TryAcquire(request.Context(), caller, 1)
 		if lease == nil {
-			admission.hasRefused.Store(true)
+			server.scheduler.notifyOverload()
 			return admission.requests.refusal
 		}
 		defer lease.Release()
 		return handle(response, request.WithContext(lease.Context))
 	}
 }
-
-// TakeOverload reports whether a time or stamp request was over a limit since the previous call.
-func (server *Server) TakeOverload() bool { return server.stampAdmission.hasRefused.Swap(false) }
 
 func (server *Server) handleTime(response http.ResponseWriter, request *http.Request) error {
 	query, err := parseQuery(request, "nonce")
@@ -167,6 +164,7 @@ func (server *Server) waitForInclusion(request *http.Request, leaves []protocol.
 	defer timer.Stop()
 	select {
 	case <-pending.GetPublished():
+		server.stampAdmission.receiptQueue.waitForTurn(1 + int64(len(leaves)/receiptCountPerCost))
 		lease.Release()
 		return pending, checkFork(server.config.GetStatus())
 	case <-timer.C:

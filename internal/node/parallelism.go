@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
@@ -14,7 +15,7 @@ import (
 )
 
 // CollectorProcsVariable names the environment variable that gives GOMAXPROCS
-// for the time that a node collects votes or refuses requests for overload.
+// for the time that a node collects votes or is overloaded with requests.
 // It is unset by default, because a node with its own machine already uses every core. A host with more nodes than
 // cores runs each on one thread, which spares the scheduler's wake-ups, and sets
 // this so that the coordinator is not the bottleneck (journal/round-latency.md).
@@ -37,19 +38,24 @@ func (n *node) startCollectorScaling() error {
 		return fmt.Errorf("%s=%q, expected a positive integer", CollectorProcsVariable, value)
 	}
 	baseProcs := runtime.GOMAXPROCS(0)
-	currentProcs := baseProcs
+	var isOverloaded, isScaled atomic.Bool
+	n.server.SetOverloadHandler(func() {
+		// The next event of the voting loop may be a period away.
+		if !isOverloaded.Swap(true) && !isScaled.Load() {
+			signalChannel(n.inbox.wake)
+		}
+	})
 	var collectingUntil time.Duration
 	n.hooks.onActions = append(n.hooks.onActions, func(now consensus.Instant, _ *consensus.Actions) {
-		if n.server.TakeOverload() || n.engine.IsCollecting() {
+		if isOverloaded.Swap(false) || n.engine.IsCollecting() {
 			collectingUntil = now.Monotonic + collectorLinger
 		}
-		procs := baseProcs
-		if now.Monotonic < collectingUntil {
+		procs, isCollecting := baseProcs, now.Monotonic < collectingUntil
+		if isCollecting {
 			procs = max(baseProcs, collectorProcs)
 		}
-		if procs != currentProcs {
+		if isScaled.Swap(isCollecting) != isCollecting {
 			runtime.GOMAXPROCS(procs)
-			currentProcs = procs
 		}
 	})
 	return nil

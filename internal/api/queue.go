@@ -1,0 +1,114 @@
+package api
+
+import (
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// The Go scheduler has no priorities, and reads the network poller only when it has no
+// runnable goroutine, or after 10 ms. A peer's frame would therefore wait behind the requests
+// of all connections. Client work instead waits in queues, each of which releases one small
+// group per poll. No thread idles while a queue holds work (journal/request-overload.md).
+
+const (
+	// groupCost is the work that a queue releases per poll, in units of one small request.
+	groupCost = 16
+	// Parsing bodySizePerCost bytes, or encoding receiptCountPerCost receipts, costs about one unit.
+	bodySizePerCost     = 2 << 10
+	receiptCountPerCost = 8
+	// overloadGroupCount waiting groups in one queue are reported as an overload.
+	overloadGroupCount = 64
+)
+
+// scheduler holds what the queues of one server share.
+type scheduler struct {
+	// pipe is nil before Serve, and until then no queue waits.
+	pipe atomic.Pointer[pollerPipe]
+	// notifyOverload must not block.
+	notifyOverload func()
+}
+
+// pollerPipe lets a goroutine sleep until the network poller has reported every socket that is ready now.
+type pollerPipe struct {
+	reader, writer *os.File
+	rawReader      syscall.RawConn
+}
+
+func openPollerPipe() (*pollerPipe, error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	rawReader, _ := reader.SyscallConn() // It fails only for a nil file.
+	return &pollerPipe{reader, writer, rawReader}, nil
+}
+
+// waitForPoll returns at once after closeFiles. Concurrent calls wait for one poll each.
+func (pipe *pollerPipe) waitForPoll() {
+	var token [1]byte
+	isWritten := false
+	_ = pipe.rawReader.Read(func(descriptor uintptr) (isDone bool) {
+		if isWritten {
+			_, _ = syscall.Read(int(descriptor), token[:]) // The pipe holds the token.
+			return true
+		}
+		_, err := pipe.writer.Write(token[:])
+		isWritten = true
+		return err != nil
+	})
+}
+
+func (pipe *pollerPipe) closeFiles() { _, _ = pipe.reader.Close(), pipe.writer.Close() }
+
+// workQueue releases goroutines in order of arrival. A backlog in one queue does not delay another.
+type workQueue struct {
+	scheduler         *scheduler
+	waitingGroupCount atomic.Int64
+
+	mutex sync.Mutex
+	// released is closed once the newest group may run, and remainingCost is what that group can still take.
+	released      chan struct{}
+	remainingCost int64
+}
+
+// waitForTurn precedes work of the given cost, which is at least 1.
+func (queue *workQueue) waitForTurn(cost int64) {
+	pipe := queue.scheduler.pipe.Load()
+	if pipe == nil {
+		return
+	}
+	queue.mutex.Lock()
+	previous := queue.released
+	if queue.remainingCost -= cost; queue.remainingCost >= 0 {
+		queue.mutex.Unlock()
+		<-previous
+		return
+	}
+	// The first goroutine of a group releases it.
+	released := make(chan struct{})
+	queue.released, queue.remainingCost = released, groupCost-cost
+	queue.mutex.Unlock()
+	if queue.waitingGroupCount.Add(1) >= overloadGroupCount {
+		queue.scheduler.notifyOverload()
+	}
+	if previous != nil {
+		<-previous
+	}
+	pipe.waitForPoll()
+	queue.waitingGroupCount.Add(-1)
+	close(released)
+}
+
+// queuedListener keeps a full backlog of connections from occupying a thread.
+type queuedListener struct {
+	net.Listener
+	queue *workQueue
+}
+
+func (listener queuedListener) Accept() (net.Conn, error) {
+	listener.queue.waitForTurn(1)
+	return listener.Listener.Accept()
+}
