@@ -27,6 +27,8 @@ type Actions struct {
 	// [Engine.HandleSigned]; a refusal needs no event.
 	SignRequests []signer.Request
 	Sends        []Send
+	// LinkRequests lists unlinked members that are to be dialed ahead of the others.
+	LinkRequests []protocol.MemberID
 	// Commits is in ascending order of batch, with a gap after a catch-up.
 	Commits []Commit
 	// Certificates holds newly verified prepare, commit and skip certificates.

@@ -119,6 +119,9 @@ func (e *Engine) HandleLinkState(now Instant, id protocol.MemberID, processCount
 	if isNewLink {
 		e.askNewLink(entry)
 	}
+	if isNewLink && isMember(entry) && e.haltReason == "" {
+		e.handleNewLink(entry)
+	}
 }
 
 func (e *Engine) isUp(entry *peer) bool { return entry.processCount > 0 || entry.id == e.config.Self }

@@ -199,6 +199,7 @@ func (e *Engine) acceptCertificate(certificate *wire.Certificate) {
 		e.requestCommit(certificate)
 	}
 	if round >= e.round.number {
+		e.detectOutage()
 		e.enterRound(round + 1)
 	}
 	if certificate.Type != protocol.TypeSkip && certificate.HeaderHash == e.chain.head.hash {

@@ -31,6 +31,7 @@ type batchState struct {
 	isClockDisagreement bool
 	// timeoutCount counts the rounds of this batch that a longer timeout might have saved.
 	timeoutCount int
+	links        linkState
 }
 
 func (e *Engine) startBatch() {

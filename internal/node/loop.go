@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/transport"
 )
 
 const timerTolerance = 20 * time.Microsecond
@@ -41,6 +42,9 @@ func (n *node) runVotingLoop(ctx context.Context, timer *wakeTimer) {
 func (n *node) performActions(now consensus.Instant, actions *consensus.Actions) {
 	n.requestSignatures(actions)
 	n.performSends(actions.Sends)
+	for _, id := range actions.LinkRequests {
+		n.network.RequestLink(transport.PeerID(id))
+	}
 	if fork := actions.Fork; fork != nil {
 		for _, hook := range n.hooks.onFork {
 			hook(fork)

@@ -31,6 +31,8 @@ type network struct {
 	filters    []*filter
 	// getExtraDelay, if set, slows chosen messages.
 	getExtraDelay func(from protocol.MemberID, message *wire.Message) time.Duration
+	// onLinkRequest, if set, is called for each link that an engine requests.
+	onLinkRequest func(from, to *member)
 }
 
 // addFilter applies added until remove is called or the network heals.
@@ -93,6 +95,14 @@ func (p *process) refreshLink(other *member) {
 			p.evidence.handleLinkState(other.id, count)
 			p.membership.handleLinkState(other.id, count)
 		})
+	}
+}
+
+func (p *process) requestLinks(ids []protocol.MemberID) {
+	if s := p.simulation; s.network.onLinkRequest != nil {
+		for _, id := range ids {
+			s.network.onLinkRequest(p.member, s.members[id])
+		}
 	}
 }
 

@@ -193,6 +193,7 @@ func (p *process) advanceEngine() {
 	} else {
 		p.sendMessages(actions.Sends)
 	}
+	p.requestLinks(actions.LinkRequests)
 	p.stamps.handleCommits(actions.Commits)
 	for _, commit := range actions.Commits {
 		p.scheduleSeal(&commit.Certificate.Header)

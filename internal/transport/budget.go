@@ -38,6 +38,7 @@ type budgets struct {
 	receivedBytes        *rate.Limiter
 	sentBulkBytes        *rate.Limiter
 	inboundHandshakes    *rate.Limiter
+	requestedDials       *rate.Limiter
 	// minPause is the shortest pause of a link that is over budget, so that it does its work in batches.
 	minPause time.Duration
 }
@@ -54,6 +55,7 @@ func newBudgets(period time.Duration, peerCount int) budgets {
 		receivedBytes:        newLimiter(receiveBytesPerPeriod, receiveByteBurst),
 		sentBulkBytes:        newLimiter(bulkBytesPerPeriod, bulkByteBurst),
 		inboundHandshakes:    newLimiter(inboundHandshakesPerPeriod, inboundHandshakeBurst),
+		requestedDials:       rate.NewLimiter(rate.Every(minRequestedDialInterval), 1),
 		minPause:             period / 4,
 	}
 }

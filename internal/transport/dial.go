@@ -23,6 +23,8 @@ const (
 	unreachableIntervalPerPeer = 100 * time.Millisecond
 	// probeDialTimeout ends an attempt before its SYN is retransmitted.
 	probeDialTimeout = 950 * time.Millisecond
+	// minRequestedDialInterval limits the attempts that RequestLink adds for one peer.
+	minRequestedDialInterval = 200 * time.Millisecond
 	// A peer that refuses connections dials by itself when it starts or learns a key, so the backoff can be long.
 	minRedialBackoff = 100 * time.Millisecond
 	maxRedialBackoff = 20 * time.Second
@@ -109,6 +111,19 @@ func (m *Mesh) runDialer(ctx context.Context, peer *peerState, entries []Peer, d
 	}
 }
 
+// RequestLink implements Network. It adds an attempt and cancels none, because a pending SYN may be lost or only slow.
+func (m *Mesh) RequestLink(id PeerID) {
+	peer := (*m.peers.Load())[id]
+	if peer == nil || !peer.isUnreachable.Load() || peer.outboundHandshakeCount.Load() > 0 || peer.inboundHandshakes.countConnections() > 0 {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if entries := peer.entries.load(); len(entries) > 0 && len(peer.links.load()) == 0 && m.lifetime.Err() == nil && peer.budgets.requestedDials.Allow() {
+		m.goroutines.Go(func() { m.dialPeer(m.lifetime, peer, entries[rand.N(len(entries))], probeDialTimeout) })
+	}
+}
+
 // acquireDialPermit blocks until a permit is free or ctx is canceled, and returns the function that releases it.
 func (m *Mesh) acquireDialPermit(ctx context.Context) (release func()) {
 	if m.dialPermits.Acquire(ctx, 1) != nil {
@@ -131,8 +146,13 @@ func (m *Mesh) dialPeer(ctx context.Context, peer *peerState, entry Peer, timeou
 	if err != nil {
 		m.config.Logger.Debug("dial peer", "peer", peer.id, "address", entry.Address, "error", err)
 		dnsError, isDNSError := errors.AsType[*net.DNSError](err)
-		return errors.Is(err, syscall.ECONNREFUSED) || (isDNSError && dnsError.IsNotFound)
+		isRefused = errors.Is(err, syscall.ECONNREFUSED) || (isDNSError && dnsError.IsNotFound)
+		peer.isUnreachable.Store(!isRefused && len(peer.links.load()) == 0)
+		return isRefused
 	}
+	peer.isUnreachable.Store(false)
+	peer.outboundHandshakeCount.Add(1)
+	defer peer.outboundHandshakeCount.Add(-1)
 	if err = m.establishLink(connection, peer, true); err != nil {
 		_ = connection.Close()
 		m.logWarning("handshake with peer failed", "peer", peer.id, "address", entry.Address, "error", err)

@@ -42,6 +42,10 @@ type peerState struct {
 	id                PeerID
 	budgets           budgets
 	inboundHandshakes connectionSet
+	// outboundHandshakeCount counts the dialed connections that are not yet links.
+	outboundHandshakeCount atomic.Int32
+	// isUnreachable is set from an attempt without a response until a refusal or a link.
+	isUnreachable atomic.Bool
 
 	// Mesh.mutex guards changes to the fields of this group.
 	entries           atomicSlice[Peer]
@@ -125,6 +129,7 @@ func (m *Mesh) addLink(added *link) error {
 		m.retireLinkLocked(added)
 	}
 	peer.links.store(links)
+	peer.isUnreachable.Store(false)
 	m.restartDialerLocked(peer, 0)
 	m.handshakesCompleted.Add(1)
 	// The reader is a new goroutine because the handshake has grown the stack of this one.

@@ -57,6 +57,9 @@ type Network interface {
 	// Send transmits payload to each peer in to. It never blocks, and neither modifies nor retains payload or to.
 	// It drops the frame for a peer that is unknown, is down or has a full queue, and for the local member.
 	Send(to []PeerID, lane Lane, payload []byte)
+	// RequestLink dials peer ahead of its redial schedule, if it has no link and did not respond to the latest attempt.
+	// It never blocks, and dials one peer at most five times a second.
+	RequestLink(peer PeerID)
 	// SetPeers replaces the accepted peers, and keeps each link whose key is still listed. One ID may be listed with
 	// two keys during a key rotation. Entries for the local member are ignored.
 	SetPeers(peers []Peer)

@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+// The transport's redial interval with over 100 unlinked peers, and the time that a process spends on one handshake.
+const (
+	maxRedialInterval = 10 * time.Second
+	handshakeDuration = time.Millisecond
+)
+
+// gradualPartition separates the members below boundary from the others, and heals as the transport does.
+type gradualPartition struct {
+	simulation *Simulation
+	boundary   protocol.MemberID
+	// dialed holds the pairs whose handshake has begun, and is true once it has ended.
+	dialed map[[2]protocol.MemberID]bool
+	// busyUntil holds the end of each member's queue of handshakes.
+	busyUntil          map[protocol.MemberID]time.Duration
+	requestedLinkCount int
+}
+
+func startGradualPartition(s *Simulation, boundary int) *gradualPartition {
+	partition := &gradualPartition{
+		simulation: s, boundary: protocol.MemberID(boundary),
+		dialed: map[[2]protocol.MemberID]bool{}, busyUntil: map[protocol.MemberID]time.Duration{},
+	}
+	s.addFilter(filter{isPartition: true, isDropped: func(from, to protocol.MemberID, _ *wire.Message) bool {
+		return partition.isCrossing(from, to) && !partition.dialed[sortPair(from, to)]
+	}})
+	return partition
+}
+
+func sortPair(a, b protocol.MemberID) [2]protocol.MemberID {
+	return [2]protocol.MemberID{min(a, b), max(a, b)}
+}
+
+func (partition *gradualPartition) isCrossing(from, to protocol.MemberID) bool {
+	return from < partition.boundary != (to < partition.boundary)
+}
+
+// dialPeer reports whether it has begun a handshake.
+func (partition *gradualPartition) dialPeer(from, to *member) bool {
+	s, pair := partition.simulation, sortPair(from.id, to.id)
+	if _, isDialed := partition.dialed[pair]; isDialed || !partition.isCrossing(from.id, to.id) {
+		return false
+	}
+	partition.dialed[pair] = false
+	partition.busyUntil[to.id] = max(partition.busyUntil[to.id], s.now) + handshakeDuration
+	s.schedule(partition.busyUntil[to.id]-s.now, func() {
+		partition.dialed[pair] = true
+		for _, ends := range [][2]*member{{from, to}, {to, from}} {
+			for _, p := range ends[0].processes {
+				p.refreshLink(ends[1])
+			}
+		}
+	})
+	return true
+}
+
+// measureHeal lets each member redial each peer at a random time, or on request. It returns the time until
+// each of observed has delivered a batch that was certified after the heal.
+func (partition *gradualPartition) measureHeal(t *testing.T, observed []*member) time.Duration {
+	s := partition.simulation
+	for _, from := range s.members {
+		for _, to := range s.members {
+			s.schedule(s.drawDuration(maxRedialInterval), func() { partition.dialPeer(from, to) })
+		}
+	}
+	s.network.onLinkRequest = func(from, to *member) {
+		if partition.dialPeer(from, to) {
+			partition.requestedLinkCount++
+		}
+	}
+	healedAt, healedBatch, pending := s.now, uint64(0), slices.Clone(observed)
+	for _, m := range observed {
+		healedBatch = max(healedBatch, m.processes[0].status.Batch)
+	}
+	s.onDelivery = func(delivering *member, header *protocol.Header) {
+		pending = slices.DeleteFunc(pending, func(m *member) bool { return m == delivering && header.Batch > healedBatch })
+	}
+	s.runUntil(2*maxRedialInterval, func() bool { return len(pending) == 0 })
+	require.Nil(t, s.violation)
+	require.Empty(t, pending)
+	return s.now - healedAt
+}
+
+func TestRoundsResumeBeforeMostLinksAreRestored(t *testing.T) {
+	memberCount := selectScale(90, 300)
+	for _, test := range []struct {
+		name     string
+		boundary int
+		network  Conditions
+		// hasSilentMembers silences f members from the heal on. hasBackoff first fails rounds until the timeouts are longest.
+		hasSilentMembers, hasBackoff bool
+		limit                        time.Duration
+	}{
+		{name: "halves", boundary: memberCount / 2, network: localArea, limit: time.Second},
+		{name: "minority", boundary: memberCount * 3 / 10, network: localArea, limit: time.Second},
+		{name: "silent", boundary: memberCount / 2, network: localArea, hasSilentMembers: true, limit: 3 * time.Second},
+		{name: "backoff", boundary: memberCount / 2, network: localArea, hasSilentMembers: true, hasBackoff: true, limit: 2 * time.Second},
+		{name: "wide", boundary: memberCount / 2, network: wideArea, hasSilentMembers: true, hasBackoff: true, limit: 2 * time.Second},
+	} {
+		for seed := range selectScale[uint64](20, 8) {
+			t.Run(fmt.Sprintf("%s,seed=%d", test.name, seed), func(t *testing.T) {
+				t.Parallel()
+				scenario := NewHealthyScenario(seed, memberCount)
+				scenario.Network = test.network
+				s := startCluster(t, scenario)
+				if test.hasBackoff {
+					remove := dropMessages(s, "Proposal")
+					s.runFor(6 * time.Second)
+					remove()
+				}
+				partition := startGradualPartition(s, test.boundary)
+				s.runFor(5*time.Second + s.drawDuration(s.getPeriod()))
+				isSilent := func(id protocol.MemberID) bool { return test.hasSilentMembers && id%3 == 0 && id > 0 }
+				s.addFilter(filter{isDropped: func(from, _ protocol.MemberID, _ *wire.Message) bool { return isSilent(from) }})
+				actual := partition.measureHeal(t, s.listMembers(func(m *member) bool { return !isSilent(m.id) }))
+				t.Logf("RESULT %s %.2f %d", test.name, actual.Seconds(), partition.requestedLinkCount)
+				require.Less(t, actual, test.limit)
+			})
+		}
+	}
+}
