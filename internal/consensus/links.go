@@ -1,14 +1,9 @@
 package consensus
 
-import (
-	"time"
-
-	"laketon.example/laketon/internal/wire"
-)
+import "time"
 
 // After a partition the transport restores links in random order over up to 10 s. A round needs only those of its
-// coordinator, but nearly all of them while f members are silent. This file has those dialed first, and sends on
-// a new link what was dropped for lack of it (journal/peer-links.md).
+// coordinator, but nearly all of them while f members are silent. This file has those dialed first (journal/peer-links.md).
 
 // linkRequestInterval, in periods, is the shortest interval between two link requests for one batch.
 const linkRequestInterval = 0.5
@@ -29,14 +24,13 @@ func (e *Engine) detectOutage() {
 	}
 }
 
-// handleNewLink is called for each new link to a member, which may be the first sign of a heal.
-func (e *Engine) handleNewLink(linked *peer) {
+// handleNewLink is called for each new link, which may be the first sign of a heal.
+func (e *Engine) handleNewLink() {
 	if e.detectOutage(); e.batch.links.hasOutage {
 		// The network was cut, not slow. The next round may still lack links, and must then fail quickly.
 		e.batch.timeoutCount, e.batch.links.hasOutage = min(e.batch.timeoutCount, 1), false
 	}
 	e.requestCoordinatorLinks()
-	e.resendRoundMessages(linked)
 }
 
 // requestCoordinatorLinks covers the current coordinator. While the batch is late, each
@@ -54,22 +48,5 @@ func (e *Engine) requestCoordinatorLinks() {
 		if id := e.getCoordinator(e.round.number + offset); !e.isUp(e.peers.getPeer(id)) {
 			e.actions.LinkRequests = append(e.actions.LinkRequests, id)
 		}
-	}
-}
-
-// resendRoundMessages sends linked, a peer with a new link, the messages of this round that it may have missed.
-func (e *Engine) resendRoundMessages(linked *peer) {
-	if anchor := e.round.anchor; anchor != nil && linked.id == e.getCoordinator(e.round.number) {
-		e.sendMessage(&wire.Anchor{Anchor: *anchor}, linked.id)
-	}
-	timers, previous := &e.round.timers, e.rounds[e.round.number-1]
-	switch {
-	case timers.skipVote != nil && e.isSkipCollector(linked, e.round.number):
-		e.sendMessage(timers.skipVote, linked.id)
-	case previous != nil && previous.skip != nil:
-		e.sendMessage(previous.skip, linked.id)
-	case timers.isExpired:
-		// A peer that is ahead answers a status.
-		e.sendMessage(e.buildStatus(), linked.id)
 	}
 }

@@ -118,9 +118,7 @@ func (e *Engine) HandleLinkState(now Instant, id protocol.MemberID, processCount
 	entry.processCount = processCount
 	if isNewLink {
 		e.askNewLink(entry)
-	}
-	if isNewLink && isMember(entry) && e.haltReason == "" {
-		e.handleNewLink(entry)
+		e.handleNewLink()
 	}
 }
 

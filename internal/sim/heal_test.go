@@ -106,7 +106,7 @@ func TestRoundsResumeBeforeMostLinksAreRestored(t *testing.T) {
 	}{
 		{name: "halves", boundary: memberCount / 2, network: localArea, limit: time.Second},
 		{name: "minority", boundary: memberCount * 3 / 10, network: localArea, limit: time.Second},
-		{name: "silent", boundary: memberCount / 2, network: localArea, hasSilentMembers: true, limit: 3 * time.Second},
+		{name: "silent", boundary: memberCount / 2, network: localArea, hasSilentMembers: true, limit: 2 * time.Second},
 		{name: "backoff", boundary: memberCount / 2, network: localArea, hasSilentMembers: true, hasBackoff: true, limit: 2 * time.Second},
 		{name: "wide", boundary: memberCount / 2, network: wideArea, hasSilentMembers: true, hasBackoff: true, limit: 2 * time.Second},
 	} {
