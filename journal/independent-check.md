@@ -60,7 +60,7 @@ With `d296742` reverted, that rule fails at 31 members. The first storm has 53 l
 **A stall that broke no rule.** With seed 587238715 the cluster stalled from 152 to 186 s, while nine honest members were paused. The liars refused headers that convicted on a retired set's proof, which they lacked. That exceeds f, but
 reading the rule showed a stall within f: a proof that reaches only some members before it expires is proposed for good. `74d9060` stops that, and `TestExpiredProofFailsNoRound` covers it.
 
-With seed 521473758, four rounds after a heal each failed at the longest timeout, 2 s. Their coordinators were not identified. The last split conflict of that run took 8.3 s.
+With seed 521473758, four rounds after a heal each failed at the longest timeout, 2 s. Their coordinators were not identified. The simulator later showed [stalls of that length](peer-links.md#which-links-return-first) from the order of redials. The last split conflict of that run took 8.3 s.
 
 **The thinnest margin:** on `d296742`, the last proof list was complete 8.6 s after the heal that followed the power loss everywhere.
 

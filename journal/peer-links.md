@@ -35,6 +35,36 @@ the duration should not matter.
 | Both directions | 895 ms | 737 ms | 458 ms | 276 ms |
 | One direction | 913 ms | 674 ms | 945 ms | 721 ms |
 
+## Which links return first
+
+`split-partition` (two halves of 150, no quorum) allows 3 s from the heal, and took 2.5 and 3.1 s. In another run a stall outlasted its heal by 7.5 s.
+Redials are spread over up to 10 s, so that 22,500 handshakes cost no slot, and their order was random. A coordinator with half of the members needs a third
+of its missing links. While `f` members are silent it needs nearly all of the honest ones, which takes the whole 10 s. The simulator had hidden this: it restored every link within 50 ms.
+
+`TestRoundsResumeBeforeMostLinksAreRestored` now restores each link at the earlier of two uniform times within 10 s, with 1 ms for a handshake. The table gives the time in seconds until
+every member that is not silent has a new batch: minimum to maximum of 20 seeds at 90 members, with the silent members chosen by id. "Backoff" begins the partition with timeouts of 2 s.
+
+| Variant | Halves | 30% cut off | Halves, `f` silent | and backoff | and 80 ms round trips |
+| --- | --- | --- | --- | --- | --- |
+| before | 1.49 to 3.05 | 0.40 to 0.77 | 5.6 to 12.3 | 6.3 to 14.9 | 7.0 to 12.4 |
+| resending and backoff reset | 1.19 to 2.75 | 0.37 to 0.77 | 6.2 to 11.2 | 6.2 to 11.2 | 6.9 to 17.2 |
+| coordinators first | 0.18 to 0.67 | 0.32 to 0.68 | 0.38 to 0.95 | 0.33 to 4.34 | 0.61 to 5.11 |
+| coordinators first and backoff reset (chosen) | 0.18 to 0.67 | 0.32 to 0.68 | 0.38 to 0.95 | 0.33 to 0.65 | 0.61 to 1.41 |
+| all three (`50a64a0`) | 0.11 to 0.28 | 0.20 to 0.56 | 0.25 to 2.65 | 0.32 to 0.87 | 0.42 to 1.20 |
+
+- **Coordinators first.** Ordinary redials reach a member about every 25 ms, so any new link serves as the signal of a heal, and a partition costs no additional SYN. The engine then names
+  the next coordinators, and `RequestLink` adds an attempt for each that was unreachable. It cancels no pending attempt, which would starve a path whose round trip exceeds the request interval.
+  At 300 members, halves needed at most 1,274 requested handshakes of 22,500.
+- **Backoff reset.** The first round after a heal often fails, because its anchors are spread over the coordinator's handshakes, and that cost a 2 s timeout. The first form looked only at the
+  round in which the link arrived. It gained nothing, so the outage is now remembered for the batch: a member may get the skip certificate from its own side before it has a new link.
+- **Resending** the skip vote, anchor, skip certificate or status on a new link was a wrong guess. It gains about 0.1 s in most cases, but a skip certificate then forms before the next coordinator has its links. That
+  loses a round, and in the slowest seeds silent coordinators followed.
+
+Real processes, `split-partition`: 0.62 s at 300 members (one run). At 40 members on a busy machine, alternating, 0.56, 0.57 and 1.00 s before, and 0.21 (with resending), 0.20 and 0.29 s after.
+
+What remains: consecutive silent coordinators cost their timeouts, heal or not. One of eight seeds at 300 members with 80 ms round trips had five, and took 5.6 s. The test therefore silences every third member of the
+coordinator order. After a long partition of a minority the links are a small part; the rest is the [back-fill](service-under-faults.md#catching-up-after-five-minutes).
+
 ## Key exchange
 
 `BenchmarkHandshake`, both ends, three alternating runs:
@@ -79,6 +109,6 @@ The alternatives below were not built, so they have no numbers.
 - **Two redial schedules.** A refusal means that the host is up and the process will dial when it starts, so the
   backoff grows to 10 to 20 s. Silence may be a partition whose end nothing announces, so one SYN goes out per second, or one in up to 10 s
   while many peers are unlinked ([service-under-faults.md](service-under-faults.md)).
-  `Send` does not hasten a redial: periodic messages to all peers would cancel the backoff.
+  `Send` does not hasten a redial: periodic messages to all peers would cancel the backoff. Only [`RequestLink`](#which-links-return-first) does.
 - **Keep-alive after 60 to 120 s.** It only has to find a dead host behind an idle link. With `TCP_USER_TIMEOUT` set, one
   lost probe is expected to close an idle link, which costs a brief down report and one handshake.

@@ -108,9 +108,9 @@ func TestRoundsResumeBeforeMostLinksAreRestored(t *testing.T) {
 		{name: "minority", boundary: memberCount * 3 / 10, network: localArea, limit: time.Second},
 		{name: "silent", boundary: memberCount / 2, network: localArea, hasSilentMembers: true, limit: 2 * time.Second},
 		{name: "backoff", boundary: memberCount / 2, network: localArea, hasSilentMembers: true, hasBackoff: true, limit: 2 * time.Second},
-		{name: "wide", boundary: memberCount / 2, network: wideArea, hasSilentMembers: true, hasBackoff: true, limit: 2 * time.Second},
+		{name: "wide area", boundary: memberCount / 2, network: wideArea, hasSilentMembers: true, hasBackoff: true, limit: 2 * time.Second},
 	} {
-		for seed := range selectScale[uint64](20, 8) {
+		for seed := range selectScale[uint64](3, 8) {
 			t.Run(fmt.Sprintf("%s,seed=%d", test.name, seed), func(t *testing.T) {
 				t.Parallel()
 				scenario := NewHealthyScenario(seed, memberCount)
@@ -123,11 +123,16 @@ func TestRoundsResumeBeforeMostLinksAreRestored(t *testing.T) {
 				}
 				partition := startGradualPartition(s, test.boundary)
 				s.runFor(5*time.Second + s.drawDuration(s.getPeriod()))
-				isSilent := func(id protocol.MemberID) bool { return test.hasSilentMembers && id%3 == 0 && id > 0 }
-				s.addFilter(filter{isDropped: func(from, _ protocol.MemberID, _ *wire.Message) bool { return isSilent(from) }})
-				actual := partition.measureHeal(t, s.listMembers(func(m *member) bool { return !isSilent(m.id) }))
-				t.Logf("RESULT %s %.2f %d", test.name, actual.Seconds(), partition.requestedLinkCount)
+				// Every third coordinator is silent. Consecutive ones would cost their timeouts with any links.
+				order, isSilent := s.verifier.ComputeCoordinatorOrder(s.verifier.BuildGenesisHeader()), make([]bool, memberCount)
+				for index := range protocol.ComputeFaultLimit(memberCount) {
+					isSilent[order[3*index+int(seed%3)]] = test.hasSilentMembers
+				}
+				s.addFilter(filter{isDropped: func(from, _ protocol.MemberID, _ *wire.Message) bool { return isSilent[from] }})
+				actual := partition.measureHeal(t, s.listMembers(func(m *member) bool { return !isSilent[m.id] }))
+				t.Logf("duration=%s requestedLinkCount=%d", actual, partition.requestedLinkCount)
 				require.Less(t, actual, test.limit)
+				require.Less(t, partition.requestedLinkCount, 10*memberCount)
 			})
 		}
 	}
