@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/fairshare"
-	"laketon.example/laketon/protocol/document"
 )
 
 // Fixed limits of the server.
@@ -62,17 +61,16 @@ func (limits Limits) applyDefaults() Limits {
 }
 
 // errRevoked answers a waiting request whose lease was revoked.
-var errRevoked = newProblem(document.ProblemOverloaded, "a limit on waiting requests is reached, and this address holds more of it than other callers")
+var errRevoked = newRefusal("a limit on waiting requests is reached, and this address holds more of it than other callers")
 
 // requestLimit limits what the requests in progress hold together.
 type requestLimit struct {
 	*fairshare.Semaphore
-	// refusal is built once, because it is needed when the node is busiest.
 	refusal error
 }
 
 func newRequestLimit(limit int64, unitName string) requestLimit {
-	return requestLimit{fairshare.NewSemaphore(limit), newProblem(document.ProblemOverloaded, "the limit of %d %s is reached", limit, unitName)}
+	return requestLimit{fairshare.NewSemaphore(limit), newRefusal("the limit of %d %s is reached", limit, unitName)}
 }
 
 // acquireLease returns a lease for the caller of request. The request must end once the lease's context does.

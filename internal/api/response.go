@@ -38,17 +38,38 @@ func newProblem(problemType document.ProblemType, format string, arguments ...an
 	return &problem
 }
 
+// refusalError is a problem that is encoded once, because it is needed when the node is busiest.
+type refusalError struct {
+	*document.Problem
+	line []byte
+}
+
+func newRefusal(format string, arguments ...any) error {
+	problem := newProblem(document.ProblemOverloaded, format, arguments...)
+	return &refusalError{problem, encodeLine(problem)}
+}
+
+func (refusal *refusalError) Unwrap() error { return refusal.Problem }
+
 // writeError sends err if it is a problem. Any other error is logged and not disclosed.
 func (server *Server) writeError(response http.ResponseWriter, err error) {
-	var problem *document.Problem
-	if !errors.As(err, &problem) {
+	if refusal, isRefusal := errors.AsType[*refusalError](err); isRefusal {
+		server.writeProblem(response, refusal.Status, refusal.line)
+		return
+	}
+	problem, isProblem := errors.AsType[*document.Problem](err)
+	if !isProblem {
 		server.config.Logger.Error("HTTP request failed", "error", err)
 		problem = newProblem(document.ProblemInternal, "the node's log has the cause")
 	}
-	if problem.Status == http.StatusServiceUnavailable {
+	server.writeProblem(response, problem.Status, encodeLine(problem))
+}
+
+func (server *Server) writeProblem(response http.ResponseWriter, status int, line []byte) {
+	if status == http.StatusServiceUnavailable {
 		response.Header().Set("Retry-After", "1")
 	}
-	server.writeResponse(response, problem.Status, document.ProblemMediaType, encodeLine(problem))
+	server.writeResponse(response, status, document.ProblemMediaType, line)
 }
 
 func (server *Server) writeJSON(response http.ResponseWriter, body []byte) {

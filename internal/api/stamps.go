@@ -42,7 +42,7 @@ func (server *Server) addStampRoutes() {
 	limits := server.config.Limits
 	server.stampAdmission = stampAdmission{
 		rate:         fairshare.NewRateLimiter(limits.MaxStampRate, max(1, limits.MaxStampRate/2)),
-		rateRefusal:  newProblem(document.ProblemOverloaded, "the limit of %d time and stamp requests per second is reached", limits.MaxStampRate),
+		rateRefusal:  newRefusal("the limit of %d time and stamp requests per second is reached", limits.MaxStampRate),
 		requests:     newRequestLimit(limits.MaxStampRequests, "waiting time and stamp requests"),
 		leaves:       newRequestLimit(maxWaitingLeafCount, "waiting digests and nonces"),
 		receiptQueue: server.newWorkQueue(),
@@ -51,8 +51,16 @@ func (server *Server) addStampRoutes() {
 	server.addRoutes("/v1/stamps", routes{http.MethodPost: server.admitStampRequests(server.handleStamps)})
 }
 
+// admittedRequest is a time or stamp request that holds a lease.
+type admittedRequest struct {
+	*http.Request
+	caller fairshare.Caller
+	// revoked signals that another caller has taken one of the request's leases.
+	revoked chan struct{}
+}
+
 // admitStampRequests applies the limits before handle reads or parses anything.
-func (server *Server) admitStampRequests(handle handler) handler {
+func (server *Server) admitStampRequests(handle func(http.ResponseWriter, admittedRequest) error) handler {
 	admission := &server.stampAdmission
 	return func(response http.ResponseWriter, request *http.Request) error {
 		// A request that is refused for one limit takes nothing from another.
@@ -61,18 +69,19 @@ func (server *Server) admitStampRequests(handle handler) handler {
 			server.scheduler.notifyOverload()
 			return admission.rateRefusal
 		}
-		lease := admission.requests.TryAcquire(request.Context(), caller, 1)
+		admitted := admittedRequest{request, caller, make(chan struct{}, 1)}
+		lease := admission.requests.TryAcquireWithSignal(admitted.revoked, caller, 1)
 		if lease == nil {
 			server.scheduler.notifyOverload()
 			return admission.requests.refusal
 		}
 		defer lease.Release()
-		return handle(response, request.WithContext(lease.Context))
+		return handle(response, admitted)
 	}
 }
 
-func (server *Server) handleTime(response http.ResponseWriter, request *http.Request) error {
-	query, err := parseQuery(request, "nonce")
+func (server *Server) handleTime(response http.ResponseWriter, request admittedRequest) error {
+	query, err := parseQuery(request.Request, "nonce")
 	if err != nil {
 		return err
 	}
@@ -86,11 +95,11 @@ func (server *Server) handleTime(response http.ResponseWriter, request *http.Req
 	return server.serveReceipts(response, request, []protocol.StampLeaf{protocol.NewNonceLeaf(nonce)}, "", "\n")
 }
 
-func (server *Server) handleStamps(response http.ResponseWriter, request *http.Request) error {
+func (server *Server) handleStamps(response http.ResponseWriter, request admittedRequest) error {
 	limit := server.stampAdmission.leaves
-	body, err := parseBody(response, request, maxStampBodySize, func(data []byte) (*document.StampRequest, error) {
+	body, err := parseBody(response, request.Request, maxStampBodySize, func(data []byte) (*document.StampRequest, error) {
 		// A refusal must not cost the parsing of a long list.
-		if digestCount := min(len(data)/minEncodedDigestSize, document.MaxDigestCount); !limit.CanAcquire(fairshare.ParseCaller(request.RemoteAddr), int64(digestCount)) {
+		if digestCount := min(len(data)/minEncodedDigestSize, document.MaxDigestCount); !limit.CanAcquire(request.caller, int64(digestCount)) {
 			return nil, limit.refusal
 		}
 		return document.ParseStampRequest(data)
@@ -106,7 +115,7 @@ func (server *Server) handleStamps(response http.ResponseWriter, request *http.R
 }
 
 // serveReceipts waits until a header covers leaves, and sends their receipts between prefix and suffix.
-func (server *Server) serveReceipts(response http.ResponseWriter, request *http.Request, leaves []protocol.StampLeaf, prefix, suffix string) error {
+func (server *Server) serveReceipts(response http.ResponseWriter, request admittedRequest, leaves []protocol.StampLeaf, prefix, suffix string) error {
 	server.extendWriteDeadline(response, server.getRequestTimeout())
 	pending, err := server.waitForInclusion(request, leaves)
 	if err != nil {
@@ -146,13 +155,13 @@ func (server *Server) getReceiptEncoder(inclusion *stamp.Inclusion) (*document.R
 	return encoder, nil
 }
 
-func (server *Server) waitForInclusion(request *http.Request, leaves []protocol.StampLeaf) (stamp.Request, error) {
+func (server *Server) waitForInclusion(request admittedRequest, leaves []protocol.StampLeaf) (stamp.Request, error) {
 	if err := checkStampState(server.config.GetStatus()); err != nil {
 		return stamp.Request{}, err
 	}
-	lease, err := server.stampAdmission.leaves.acquireLease(request.Context(), request, len(leaves))
-	if err != nil {
-		return stamp.Request{}, err
+	lease := server.stampAdmission.leaves.TryAcquireWithSignal(request.revoked, request.caller, int64(len(leaves)))
+	if lease == nil {
+		return stamp.Request{}, server.stampAdmission.leaves.refusal
 	}
 	pending, err := server.config.Stamps.AddLeaves(leaves...)
 	if err != nil {
@@ -169,15 +178,17 @@ func (server *Server) waitForInclusion(request *http.Request, leaves []protocol.
 		return pending, checkFork(server.config.GetStatus())
 	case <-timer.C:
 		lease.Release()
-	case <-lease.Context.Done():
-		// The leaves stay in the pool until the next header if their group has another request.
-		time.AfterFunc(server.config.Trust.GetLatestVerifier().MemberSet.Parameters.GetPeriod(), lease.Release)
+		server.config.Stamps.CancelRequest(pending)
+		return pending, explainMissingReceipt(server.config.GetStatus(), timeout)
+	case <-request.revoked:
+		err = errRevoked
+	case <-request.Context().Done():
+		err = explainMissingReceipt(server.config.GetStatus(), timeout)
 	}
+	// The leaves stay in the pool until the next header if their group has another request.
+	time.AfterFunc(server.config.Trust.GetLatestVerifier().MemberSet.Parameters.GetPeriod(), lease.Release)
 	server.config.Stamps.CancelRequest(pending)
-	if fairshare.IsRevoked(lease.Context) {
-		return pending, errRevoked
-	}
-	return pending, explainMissingReceipt(server.config.GetStatus(), timeout)
+	return pending, err
 }
 
 // getRequestTimeout returns how long a request may wait for the cluster.

@@ -31,10 +31,12 @@ type holder struct {
 
 // Lease is a caller's hold on units of a [Semaphore].
 type Lease struct {
-	// Context ends with its parent, with Release, or with the cause [ErrRevoked].
+	// Context ends with its parent, with Release, or with the cause [ErrRevoked]. Only TryAcquire sets it.
 	Context context.Context
 
+	// Exactly one of cancel and revoked is set.
 	cancel    context.CancelCauseFunc
+	revoked   chan<- struct{}
 	semaphore *Semaphore
 	unitCount int64
 	// holder is nil once the units are returned.
@@ -66,6 +68,26 @@ func (s *Semaphore) hasShare(caller Caller, unitCount int64) bool {
 func (s *Semaphore) TryAcquire(ctx context.Context, caller Caller, unitCount int64) *Lease {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	lease := s.grantLease(caller, unitCount)
+	if lease != nil {
+		lease.Context, lease.cancel = context.WithCancelCause(ctx)
+	}
+	return lease
+}
+
+// TryAcquireWithSignal is like TryAcquire without the cost of a context. A revocation
+// signals revoked, which must have a capacity of 1 and may serve several leases.
+func (s *Semaphore) TryAcquireWithSignal(revoked chan<- struct{}, caller Caller, unitCount int64) *Lease {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	lease := s.grantLease(caller, unitCount)
+	if lease != nil {
+		lease.revoked = revoked
+	}
+	return lease
+}
+
+func (s *Semaphore) grantLease(caller Caller, unitCount int64) *Lease {
 	if !s.hasShare(caller, unitCount) {
 		return nil
 	}
@@ -79,7 +101,6 @@ func (s *Semaphore) TryAcquire(ctx context.Context, caller Caller, unitCount int
 		heap.Push(&s.byCount, own)
 	}
 	lease := &Lease{semaphore: s, unitCount: unitCount, holder: own}
-	lease.Context, lease.cancel = context.WithCancelCause(ctx)
 	lease.element = own.leases.PushBack(lease)
 	own.unitCount, s.freeCount = own.unitCount+unitCount, s.freeCount-unitCount
 	heap.Fix(&s.byCount, own.heapIndex)
@@ -97,7 +118,14 @@ func (lease *Lease) Release() {
 
 func (lease *Lease) returnUnits(cause error) {
 	s, own := lease.semaphore, lease.holder
-	lease.cancel(cause)
+	if lease.cancel != nil {
+		lease.cancel(cause)
+	} else if cause != nil {
+		select {
+		case lease.revoked <- struct{}{}:
+		default:
+		}
+	}
 	own.leases.Remove(lease.element)
 	lease.holder, own.unitCount, s.freeCount = nil, own.unitCount-lease.unitCount, s.freeCount+lease.unitCount
 	if own.leases.Len() > 0 {

@@ -1,0 +1,52 @@
+package api
+
+import (
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// A peer's frame that becomes readable during a backlog of requests must not wait for that backlog.
+func TestReadySocketPrecedesBacklog(t *testing.T) {
+	const requestCount = 4 * overloadGroupCount * groupCost
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	pipe, err := openPollerPipe()
+	require.NoError(t, err)
+	defer pipe.closeFiles()
+	peerReader, peerWriter, err := os.Pipe()
+	require.NoError(t, err)
+	defer func() { _, _ = peerReader.Close(), peerWriter.Close() }()
+
+	var isOverloaded atomic.Bool
+	shared := &scheduler{notifyOverload: func() { isOverloaded.Store(true) }}
+	shared.pipe.Store(pipe)
+	flooded, other := &workQueue{scheduler: shared}, &workQueue{scheduler: shared}
+	var servedCount atomic.Int64
+	var group sync.WaitGroup
+	group.Go(func() {
+		_, err := peerReader.Read(make([]byte, 1))
+		assert.NoError(t, err)
+		assert.LessOrEqual(t, servedCount.Load(), int64(8*groupCost), "requests served before the frame")
+		other.waitForTurn(1)
+		assert.LessOrEqual(t, servedCount.Load(), int64(16*groupCost), "requests served before one of another queue")
+	})
+	start := make(chan struct{})
+	for range requestCount {
+		group.Go(func() {
+			<-start
+			flooded.waitForTurn(1)
+			if servedCount.Add(1) == 1 {
+				_, err := peerWriter.Write([]byte{0})
+				assert.NoError(t, err)
+			}
+		})
+	}
+	close(start)
+	group.Wait()
+	require.True(t, isOverloaded.Load())
+}
