@@ -3,9 +3,12 @@ package api
 import (
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"golang.org/x/sync/singleflight"
 )
 
 // The Go scheduler has no priorities, and reads the network poller only when it has no
@@ -14,13 +17,13 @@ import (
 // group per poll. No thread idles while a queue holds work (journal/request-overload.md).
 
 const (
-	// groupCost is the work that a queue releases per poll, in units of one small request.
+	// groupCost is the work that a queue releases per poll and thread, in units of one small request.
 	groupCost = 16
 	// Parsing bodySizePerCost bytes, or encoding receiptCountPerCost receipts, costs about one unit.
 	bodySizePerCost     = 2 << 10
 	receiptCountPerCost = 8
-	// overloadGroupCount waiting groups in one queue are reported as an overload.
-	overloadGroupCount = 64
+	// overloadWaitingCount goroutines in one queue are reported as an overload.
+	overloadWaitingCount = 1024
 )
 
 // scheduler holds what the queues of one server share.
@@ -35,6 +38,7 @@ type scheduler struct {
 type pollerPipe struct {
 	reader, writer *os.File
 	rawReader      syscall.RawConn
+	polls          singleflight.Group
 }
 
 func openPollerPipe() (*pollerPipe, error) {
@@ -43,14 +47,18 @@ func openPollerPipe() (*pollerPipe, error) {
 		return nil, err
 	}
 	rawReader, _ := reader.SyscallConn() // It fails only for a nil file.
-	return &pollerPipe{reader, writer, rawReader}, nil
+	return &pollerPipe{reader: reader, writer: writer, rawReader: rawReader}, nil
 }
 
-// waitForPoll returns at once after closeFiles. Concurrent calls wait for one poll each.
+// waitForPoll returns at once after closeFiles. Concurrent calls share one poll.
 func (pipe *pollerPipe) waitForPoll() {
+	_, _, _ = pipe.polls.Do("", func() (any, error) { return nil, pipe.transferToken() })
+}
+
+func (pipe *pollerPipe) transferToken() error {
 	var token [1]byte
 	isWritten := false
-	_ = pipe.rawReader.Read(func(descriptor uintptr) (isDone bool) {
+	return pipe.rawReader.Read(func(descriptor uintptr) (isDone bool) {
 		if isWritten {
 			_, _ = syscall.Read(int(descriptor), token[:]) // The pipe holds the token.
 			return true
@@ -65,8 +73,8 @@ func (pipe *pollerPipe) closeFiles() { _, _ = pipe.reader.Close(), pipe.writer.C
 
 // workQueue releases goroutines in order of arrival. A backlog in one queue does not delay another.
 type workQueue struct {
-	scheduler         *scheduler
-	waitingGroupCount atomic.Int64
+	scheduler    *scheduler
+	waitingCount atomic.Int64
 
 	mutex sync.Mutex
 	// released is closed once the newest group may run, and remainingCost is what that group can still take.
@@ -80,6 +88,10 @@ func (queue *workQueue) waitForTurn(cost int64) {
 	if pipe == nil {
 		return
 	}
+	if queue.waitingCount.Add(1) >= overloadWaitingCount {
+		queue.scheduler.notifyOverload()
+	}
+	defer queue.waitingCount.Add(-1)
 	queue.mutex.Lock()
 	previous := queue.released
 	if queue.remainingCost -= cost; queue.remainingCost >= 0 {
@@ -89,16 +101,12 @@ func (queue *workQueue) waitForTurn(cost int64) {
 	}
 	// The first goroutine of a group releases it.
 	released := make(chan struct{})
-	queue.released, queue.remainingCost = released, groupCost-cost
+	queue.released, queue.remainingCost = released, groupCost*int64(runtime.GOMAXPROCS(0))-cost
 	queue.mutex.Unlock()
-	if queue.waitingGroupCount.Add(1) >= overloadGroupCount {
-		queue.scheduler.notifyOverload()
-	}
 	if previous != nil {
 		<-previous
 	}
 	pipe.waitForPoll()
-	queue.waitingGroupCount.Add(-1)
 	close(released)
 }
 

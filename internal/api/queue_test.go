@@ -13,7 +13,7 @@ import (
 
 // A peer's frame that becomes readable during a backlog of requests must not wait for that backlog.
 func TestReadySocketPrecedesBacklog(t *testing.T) {
-	const requestCount = 4 * overloadGroupCount * groupCost
+	const requestCount = 4 * overloadWaitingCount
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	pipe, err := openPollerPipe()
 	require.NoError(t, err)
