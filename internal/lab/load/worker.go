@@ -18,11 +18,11 @@ import (
 const maxMainConnectionCount = 1000
 
 // workerGCPercent makes collections rare, because each scans the stacks of thousands of waiting requests.
-// A higher value costs more in page faults than it saves.
-const workerGCPercent = 200
+const workerGCPercent = 500
 
-// minWorkerProcs lets a worker send while one of its threads verifies a certificate.
-const minWorkerProcs = 2
+// workerThreadsPerCore is for all workers together. With fewer threads, they get too little of a
+// busy host and send late. With many more, they spend their time waking and preempting threads.
+const workerThreadsPerCore = 2
 
 // WorkerCommand is the subcommand for which this executable must call [RunWorker].
 const WorkerCommand = "record-worker"
@@ -64,6 +64,8 @@ func superviseWorker(ctx context.Context, input workerInput) error {
 	var output bytes.Buffer
 	command := exec.CommandContext(ctx, executable, WorkerCommand)
 	command.Stderr = &output
+	// The goroutine of a waiting request would grow its stack again for the answer.
+	command.Env = append(os.Environ(), "GODEBUG=gcshrinkstackoff=1")
 	pipe, err := command.StdinPipe()
 	if err != nil {
 		return err
@@ -98,8 +100,7 @@ func RunWorker(ctx context.Context, input io.Reader) error {
 		cancel()
 	}()
 	debug.SetGCPercent(workerGCPercent)
-	// With a thread per core in each worker, the workers would spend their time waking and preempting threads.
-	runtime.GOMAXPROCS(max(minWorkerProcs, (runtime.GOMAXPROCS(0)-1)/max(1, decoded.Shard.Count)+1))
+	runtime.GOMAXPROCS((workerThreadsPerCore*runtime.GOMAXPROCS(0)-1)/max(workerThreadsPerCore, decoded.Shard.Count) + 1)
 	g.shard = decoded.Shard
 	for _, m := range g.members {
 		m.maxConnectionCount /= int64(max(1, g.shard.Count))
