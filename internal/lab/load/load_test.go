@@ -225,6 +225,20 @@ func TestClassifyWrongTimeAnswers(t *testing.T) {
 	}
 }
 
+func TestLimitConnectionsToOneMember(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	m, err := newMember(devnet.Member{APIURL: server.URL}, newConnectionLimit())
+	require.NoError(t, err)
+	defer m.closeConnections()
+	m.maxConnectionCount = 1
+	first, err := m.openConnection(t.Context(), streamKeepAlive)
+	require.NoError(t, err)
+	require.Equal(t, history.OutcomeNotSent, m.requestStatus(t.Context()).Outcome)
+	m.closeConnection(first)
+	require.NotEqual(t, history.OutcomeNotSent, m.requestStatus(t.Context()).Outcome)
+}
+
 func TestArrivalsFollowTheRateTheBurstsAndZipf(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	phase := &Phase{BurstFactor: 5, BurstDuration: history.Duration(time.Second), BurstInterval: history.Duration(4 * time.Second)}
