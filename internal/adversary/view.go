@@ -88,7 +88,7 @@ func (v *view) noteMessage(now consensus.Instant, from protocol.MemberID, messag
 			return
 		}
 		v.anchors[from] = &body.Anchor
-		if body.Round != v.anchoredRound {
+		if body.Round != v.anchoredRound && body.Round == message.Progress.Round {
 			v.anchoredRound, v.anchoredAt = body.Round, now.Monotonic
 		}
 	case *wire.Proposal:

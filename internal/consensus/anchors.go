@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
@@ -13,31 +14,54 @@ func (e *Engine) sendAnchor(allowed justification) {
 	if e.round.anchor != nil || !allowed.canExtend || !e.batch.isSlotOpen || !e.maySign(protocol.TypePrepare) || !e.hasReached(e.batch.postponedUntil) {
 		return
 	}
-	anchor := protocol.Anchor{
+	e.round.anchor, e.round.citedTicket = e.takeAnchor(e.round.number)
+	e.sendMessage(&wire.Anchor{Anchor: *e.round.anchor}, e.getCoordinator(e.round.number))
+}
+
+// sendEarlyAnchor accompanies a skip vote. The next coordinator collects those, and can then
+// propose as soon as it has the skip certificate, which saves the retry a round trip.
+func (e *Engine) sendEarlyAnchor() {
+	next := e.peers.getPeer(e.getCoordinator(e.round.number + 1))
+	if e.round.anchor != nil && e.isUp(next) && !e.isConvicted(next.id) {
+		anchor, _ := e.takeAnchor(e.round.number + 1)
+		e.sendMessage(&wire.Anchor{Anchor: *anchor}, next.id)
+	}
+}
+
+// takeAnchor returns a signed anchor for round, and the ticket that it cites, if any.
+func (e *Engine) takeAnchor(round uint64) (*protocol.Anchor, *verifiedTicket) {
+	anchor := &protocol.Anchor{
 		Member:         e.config.Self,
-		Round:          e.round.number,
+		Round:          round,
 		Batch:          e.batch.child.Batch,
 		TimeUnixMillis: e.now.GetUnixMillis(),
-		StampRoot:      e.getStampRoot(),
+		StampRoot:      e.getStampRoot(round),
 	}
-	e.round.citedTicket = e.findLowestTicket(e.getElection(anchor.Batch))
-	if e.round.citedTicket != nil {
-		anchor.Ticket = &e.round.citedTicket.claim
+	cited := e.findLowestTicket(e.getElection(anchor.Batch))
+	if cited != nil {
+		anchor.Ticket = &cited.claim
 	}
 	if due := e.findDueBatch(); due != nil && len(due.seals) > 0 {
 		anchor.Seal = new(due.seals[0])
 	}
-	e.config.Signer.SignAnchor(&anchor, e.verifier.MemberSetHash)
-	e.round.anchor = &anchor
-	e.sendMessage(&wire.Anchor{Anchor: anchor}, e.getCoordinator(anchor.Round))
+	e.config.Signer.SignAnchor(anchor, e.verifier.MemberSetHash)
+	return anchor, cited
 }
 
-// handleAnchor keeps a member's first anchor for its latest round and batch.
-func (e *Engine) handleAnchor(sender *peer, anchor *protocol.Anchor) {
-	held := sender.anchor
-	if anchor.Member == sender.id && (held == nil || held.Round != anchor.Round || held.Batch != anchor.Batch) {
+// handleAnchor keeps a member's first anchor for its latest round and batch. An early one,
+// which the member sent from the previous round, gives way to the one that it takes on entry.
+func (e *Engine) handleAnchor(sender *peer, anchor *protocol.Anchor, senderRound uint64) {
+	held, isEarly := sender.anchor, senderRound < anchor.Round
+	if anchor.Member == sender.id && (held == nil || held.Round != anchor.Round || held.Batch != anchor.Batch || sender.isAnchorEarly && !isEarly) {
 		sender.anchor, sender.isAnchorVerified = anchor, false
+		sender.isAnchorEarly, sender.anchorReceivedAt = isEarly, e.now.Monotonic
 	}
+}
+
+// isAnchorUsable leaves out an early anchor that has waited for a third of the time bound, which voters need for the proposal's delay.
+func (e *Engine) isAnchorUsable(entry *peer) bool {
+	maxAge := time.Duration(e.verifier.MemberSet.Parameters.MaxTimeErrorMillis) * time.Millisecond / 3
+	return e.isAnchorCurrent(entry.anchor) && (!entry.isAnchorEarly || e.now.Monotonic-entry.anchorReceivedAt <= maxAge)
 }
 
 func (e *Engine) isAnchorCurrent(anchor *protocol.Anchor) bool {

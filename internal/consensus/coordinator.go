@@ -44,7 +44,7 @@ func (e *Engine) proposeHeader(allowed justification) {
 func (e *Engine) collectAnchors() []protocol.Anchor {
 	var current, unverified []*peer
 	for _, entry := range e.peers.members {
-		if e.isAnchorCurrent(entry.anchor) {
+		if e.isAnchorUsable(entry) {
 			if current = append(current, entry); !entry.isAnchorVerified {
 				unverified = append(unverified, entry)
 			}

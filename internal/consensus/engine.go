@@ -127,6 +127,10 @@ func (e *Engine) HandleMessage(now Instant, from protocol.MemberID, message *wir
 		}
 	case *wire.Resignation:
 		sender.resignedAt = message.Progress
+	case *wire.Anchor:
+		if sender.index >= 0 && !e.isOffender(sender) {
+			e.handleAnchor(sender, &body.Anchor, message.Progress.Round)
+		}
 	case *wire.RecoveryReply:
 		e.handleRecoveryReply(sender, message.Progress, body)
 	default:
@@ -145,7 +149,7 @@ func (e *Engine) handleRoundMessage(sender *peer, body wire.Body) {
 	case *wire.StampRoot:
 		sender.stampRoot = body
 	case *wire.Anchor:
-		e.handleAnchor(sender, &body.Anchor)
+		e.handleAnchor(sender, &body.Anchor, e.round.number)
 	case *wire.Proposal:
 		e.handleProposal(sender, body)
 	case *wire.Vote:

@@ -23,6 +23,8 @@ type peer struct {
 
 	anchor           *protocol.Anchor
 	isAnchorVerified bool
+	isAnchorEarly    bool
+	anchorReceivedAt time.Duration
 	stampRoot        *wire.StampRoot
 	proposal         *wire.Proposal
 	latestVote       *wire.Vote

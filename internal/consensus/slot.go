@@ -45,7 +45,7 @@ func (e *Engine) startBatch() {
 	e.batch = batchState{child: child, order: order, startedAt: e.now.Monotonic, slotStart: never}
 	// An anchor, and a proposal refused in this round, were for the batch just committed.
 	e.round.anchor, e.round.audit, e.round.isProposalInvalid = nil, auditState{}, false
-	e.round.timers.nextRequestAt, e.round.timers.isExpired = 0, false
+	e.round.timers.nextRequestAt, e.round.timers.isExpired, e.round.timers.prepareExpiresAt = 0, false, 0
 	e.round.isSpent = e.round.isPrepared
 	maps.DeleteFunc(e.elections, func(batch uint64, _ *election) bool { return batch < child.Batch })
 	e.acceptEarlySeal()

@@ -87,11 +87,11 @@ func (e *Engine) cutTree(round uint64) {
 	}
 }
 
-// getStampRoot returns the root for the anchor of this round, or nil. It cuts the tree unless a recent one exists.
-func (e *Engine) getStampRoot() *protocol.Hash {
+// getStampRoot returns the root for the anchor of round, or nil. It cuts the tree unless a recent one exists.
+func (e *Engine) getStampRoot(round uint64) *protocol.Hash {
 	stamps := &e.batch.stamps
-	if (stamps.round < e.round.number || e.now.Monotonic > stamps.cutAt+e.scalePeriod(1)) && e.hasPendingStamps() {
-		e.cutTree(e.round.number)
+	if (stamps.round < round || e.now.Monotonic > stamps.cutAt+e.scalePeriod(1)) && e.hasPendingStamps() {
+		e.cutTree(round)
 	}
 	return stamps.root
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -53,6 +54,9 @@ const (
 	maxSkipFanOut = 32
 )
 
+// drainDelay is the time that a process needs to read its sockets after a suspension.
+const drainDelay = 2 * time.Millisecond
+
 // latencyEstimate holds decaying peaks of the time to a certificate.
 type latencyEstimate struct {
 	prepare, commit time.Duration
@@ -75,6 +79,8 @@ type timerState struct {
 	requestCount        int
 	nextRequestAt       time.Duration
 	isReported          bool
+	// prepareExpiresAt and commitExpiresAt belong to hasTimedOut.
+	prepareExpiresAt, commitExpiresAt time.Duration
 }
 
 func (e *Engine) scalePeriod(factor float64) time.Duration {
@@ -162,7 +168,7 @@ func (e *Engine) getPrepareTimeout() time.Duration {
 
 // limitPeak holds a new coordinator to a share of the baseline, because a slow predecessor may have trained the peak.
 func (e *Engine) limitPeak(peak time.Duration, baselineShare float64) time.Duration {
-	if !e.isNewTerm() || e.batch.timeoutCount >= backoffThreshold || e.isStretched() {
+	if !e.isNewTerm() || e.batch.timeoutCount >= backoffThreshold || e.scaleTimeout(1) > e.scalePeriod(1) {
 		return peak
 	}
 	return min(peak, time.Duration(baselineShare*float64(e.term.baseline)))
@@ -213,7 +219,19 @@ func (e *Engine) getCommitDeadline(allowed justification) time.Duration {
 }
 
 func (e *Engine) isCommitWaitOver(allowed justification) bool {
-	return e.round.timers.isExpired || e.hasReached(e.getCommitDeadline(allowed))
+	timers, deadline := &e.round.timers, e.getCommitDeadline(allowed)
+	return timers.isExpired || deadline == e.round.enteredAt || e.hasTimedOut(deadline, &timers.commitExpiresAt)
+}
+
+// hasTimedOut is like hasReached, but if the process was suspended across deadline, it leaves drainDelay for the
+// messages that arrived meanwhile. While f members are silent, two needless skip votes fail a round. expiresAt holds the state.
+func (e *Engine) hasTimedOut(deadline time.Duration, expiresAt *time.Duration) bool {
+	if !e.hasReached(deadline - drainDelay) {
+		*expiresAt = 0
+		return false
+	}
+	*expiresAt = cmp.Or(*expiresAt, e.now.Monotonic+drainDelay)
+	return e.hasReached(*expiresAt)
 }
 
 // advanceTimeouts skips the round when it is late or its coordinator cannot
@@ -225,7 +243,7 @@ func (e *Engine) advanceTimeouts(allowed justification) {
 	e.resignIfUnable()
 	timers := &e.round.timers
 	commitDeadline := e.getCommitDeadline(allowed)
-	if e.batch.isSlotOpen && !timers.isExpired && e.hasReached(max(commitDeadline, e.getBatchStart())+e.getPrepareTimeout()) {
+	if e.batch.isSlotOpen && !timers.isExpired && e.hasTimedOut(max(commitDeadline, e.getBatchStart())+e.getPrepareTimeout(), &timers.prepareExpiresAt) {
 		e.expireRound()
 	}
 	isLate := e.batch.isSlotOpen && timers.isExpired
@@ -244,6 +262,9 @@ func (e *Engine) advanceTimeouts(allowed justification) {
 	if timers.skipVote == nil {
 		// The request is repeated while it is unanswered, because a full vote log refuses it.
 		e.requestSignature(e.buildStatement(protocol.TypeSkip, protocol.Hash{}), e.buildEntryChain())
+		if timers.nextSkipAt == 0 {
+			e.sendEarlyAnchor()
+		}
 	} else {
 		timers.skipRetryCount++
 		e.sendSkipVote()

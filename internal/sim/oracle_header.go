@@ -15,7 +15,8 @@ type observations struct {
 	tickets    []announcedTicket
 	seals      []*wire.Seal
 	stampRoots []stampRoot
-	anchor     protocol.Anchor
+	// anchors holds the latest anchors for an even and an odd round.
+	anchors [2]protocol.Anchor
 	// restored holds the statements that the vote log held at the start.
 	restored []protocol.Statement
 }
@@ -68,7 +69,7 @@ func (o *oracle) recordAnchor(p *process, anchor *protocol.Anchor) {
 	if !p.isHonest() {
 		return
 	}
-	p.observed.anchor = *anchor
+	p.observed.anchors[anchor.Round%2] = *anchor
 	isDue := func(seal *wire.Seal) bool {
 		return seal.Batch+uint64(o.verifier.MemberSet.Parameters.SealLag) == anchor.Batch
 	}

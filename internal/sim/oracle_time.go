@@ -56,7 +56,7 @@ func (o *oracle) checkVoterClock(p *process, vote protocol.Statement) {
 		return
 	}
 	certified := o.convertTime(proposed.header.TimeUnixMillis)
-	for _, reading := range []time.Duration{o.convertTime(p.observed.anchor.TimeUnixMillis), o.simulation.now + p.clockOffset} {
+	for _, reading := range []time.Duration{o.convertTime(p.observed.anchors[vote.Round%2].TimeUnixMillis), o.simulation.now + p.clockOffset} {
 		if (certified - reading).Abs() > o.getTimeTolerance() {
 			o.reportViolation(PropertyTime, "member=%d prepared time=%s with clockReading=%s", p.id, certified, reading)
 		}
