@@ -18,7 +18,7 @@ func (e *Engine) sendAnchor(allowed justification) {
 	e.sendMessage(&wire.Anchor{Anchor: *e.round.anchor}, e.getCoordinator(e.round.number))
 }
 
-// sendEarlyAnchor accompanies a skip vote. The next coordinator collects those, and can then
+// sendEarlyAnchor accompanies each copy of a skip vote. The next coordinator collects those, and can then
 // propose as soon as it has the skip certificate, which saves the retry a round trip.
 func (e *Engine) sendEarlyAnchor() {
 	next := e.peers.getPeer(e.getCoordinator(e.round.number + 1))
@@ -49,10 +49,10 @@ func (e *Engine) takeAnchor(round uint64) (*protocol.Anchor, *verifiedTicket) {
 }
 
 // handleAnchor keeps a member's first anchor for its latest round and batch. An early one,
-// which the member sent from the previous round, gives way to the one that it takes on entry.
+// which the member sent from the previous round, gives way to the next.
 func (e *Engine) handleAnchor(sender *peer, anchor *protocol.Anchor, senderRound uint64) {
 	held, isEarly := sender.anchor, senderRound < anchor.Round
-	if anchor.Member == sender.id && (held == nil || held.Round != anchor.Round || held.Batch != anchor.Batch || sender.isAnchorEarly && !isEarly) {
+	if anchor.Member == sender.id && (held == nil || held.Round != anchor.Round || held.Batch != anchor.Batch || sender.isAnchorEarly) {
 		sender.anchor, sender.isAnchorVerified = anchor, false
 		sender.isAnchorEarly, sender.anchorReceivedAt = isEarly, e.now.Monotonic
 	}

@@ -85,7 +85,7 @@ func (e *Engine) startFanOut(proposal *ownProposal) {
 // getReserveLimit returns for how long a round may keep members in reserve. It ends shortly before they
 // time out and before the batch counts as slow, or faulty voters could spread their votes to depose the coordinator.
 func (e *Engine) getReserveLimit() time.Duration {
-	reserveTimeout := max(e.scaleTimeout(minPrepareTimeout), 2*(e.latency.prepare+e.latency.commit))
+	reserveTimeout := max(e.scaleTimeout(minPrepareTimeout), 2*e.term.baseline)
 	return min(reserveTimeout*7/8, e.getSlowLimit()*15/16)
 }
 

@@ -262,13 +262,11 @@ func (e *Engine) advanceTimeouts(allowed justification) {
 	if timers.skipVote == nil {
 		// The request is repeated while it is unanswered, because a full vote log refuses it.
 		e.requestSignature(e.buildStatement(protocol.TypeSkip, protocol.Hash{}), e.buildEntryChain())
-		if timers.nextSkipAt == 0 {
-			e.sendEarlyAnchor()
-		}
 	} else {
 		timers.skipRetryCount++
 		e.sendSkipVote()
 	}
+	e.sendEarlyAnchor()
 	timers.nextSkipAt = e.scheduleAfter(e.getRetryInterval(timers.skipRetryCount))
 }
 

@@ -69,7 +69,11 @@ func (o *oracle) recordAnchor(p *process, anchor *protocol.Anchor) {
 	if !p.isHonest() {
 		return
 	}
-	p.observed.anchors[anchor.Round%2] = *anchor
+	previous := p.observed.anchors[anchor.Round%2]
+	if p.observed.anchors[anchor.Round%2] = *anchor; previous.Round == anchor.Round && previous.Batch == anchor.Batch {
+		// The coordinator may select the early anchor, so an input is timely only if it preceded that.
+		return
+	}
 	isDue := func(seal *wire.Seal) bool {
 		return seal.Batch+uint64(o.verifier.MemberSet.Parameters.SealLag) == anchor.Batch
 	}
