@@ -255,7 +255,7 @@ func (e *Engine) advanceTimeouts(allowed justification) {
 	if isLate && !timers.isReported && e.hasReached(e.batch.slotStart+e.scalePeriod(1)) {
 		e.reportLeaderless()
 	}
-	timers.isSkipDue = timers.isSkipDue || isLate || e.isRoundFutile()
+	timers.isSkipDue = timers.isSkipDue || isLate || e.isRoundFutile() && e.isCommitFetchOver(commitDeadline)
 	if !timers.isSkipDue || !e.maySign(protocol.TypeSkip) || !e.hasReached(timers.nextSkipAt) {
 		return
 	}
@@ -268,6 +268,12 @@ func (e *Engine) advanceTimeouts(allowed justification) {
 	}
 	e.sendEarlyAnchor()
 	timers.nextSkipAt = e.scheduleAfter(e.getRetryInterval(timers.skipRetryCount))
+}
+
+// isCommitFetchOver gives the peers time to supply a late commit certificate. With it the round
+// has another coordinator than the standby, and a skip vote would be missed in that one's quorum.
+func (e *Engine) isCommitFetchOver(commitDeadline time.Duration) bool {
+	return commitDeadline == e.round.enteredAt || e.hasReached(e.round.timers.commitExpiresAt+e.scaleTimeout(minRetryInterval/2))
 }
 
 // getRetryInterval starts at the latency of a voting phase, before which no certificate can be expected.

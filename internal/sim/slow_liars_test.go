@@ -16,8 +16,9 @@ func TestSpreadVotesCannotPostponeTheHedgeUntilReservesSkip(t *testing.T) {
 	t.Parallel()
 	const memberCount = 61
 	liarCount := protocol.MemberID(protocol.ComputeFaultLimit(memberCount))
-	for _, linkDelay := range []time.Duration{7 * time.Millisecond, 12 * time.Millisecond, 13 * time.Millisecond} {
-		scenario := NewHealthyScenario(1, memberCount)
+	for index := range 12 {
+		linkDelay := []time.Duration{7, 12, 13}[index%3] * time.Millisecond
+		scenario := NewHealthyScenario(uint64(1+index/3), memberCount)
 		scenario.Network = Conditions{MinDelay: linkDelay, Jitter: time.Millisecond}
 		s, hedgeDelay := New(scenario), 4*linkDelay+3*time.Millisecond
 		var coordinator *member

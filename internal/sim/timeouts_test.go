@@ -100,7 +100,14 @@ func TestFailedRoundCausesNoPushInItsRetry(t *testing.T) {
 	proposalCount := countMessages(s, "Proposal")
 	require.True(t, s.runUntil(2*s.getPeriod(), func() bool { return *proposalCount > 0 }))
 	require.Positive(t, *requestCount)
-	chainCount := countMessages(s, "Chain")
+	// Requests are still in flight, and may be answered with the failed round's skip certificate.
+	chainCount := new(int)
+	s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool {
+		if chain, isChain := message.Body.(*wire.Chain); isChain && (len(chain.Commits) > 0 || len(chain.Certificates) != 1 || chain.Certificates[0].Type != protocol.TypeSkip) {
+			*chainCount++
+		}
+		return false
+	}})
 	s.runFor(2 * s.getPeriod())
 	require.Equal(t, batchCount+3, s.oracle.getCommittedCount())
 	require.Zero(t, *chainCount)
@@ -117,6 +124,7 @@ func TestCoordinatorThatEnteredRetryEarlyProposesAtOnce(t *testing.T) {
 	successor := s.getSuccessor(paused)
 	paused.processes[0].pausedUntil = s.now + time.Minute
 	delayMessages(s, map[string]time.Duration{"skip certificate": 25 * time.Millisecond})
+	s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool { return isEarlyAnchor(message) }})
 	var lastAnchorAt, proposedAt time.Duration
 	s.addFilter(filter{isDropped: func(_, to protocol.MemberID, message *wire.Message) bool {
 		kind := getMessageKind(message)
