@@ -58,10 +58,11 @@ func (e *Engine) handleAnchor(sender *peer, anchor *protocol.Anchor, senderRound
 	}
 }
 
-// isAnchorUsable leaves out an early anchor that has waited for a third of the time bound, which voters need for the proposal's delay.
+// isAnchorUsable leaves out an early anchor that is older than a third of the time bound when voters
+// can first act on a proposal. They need the rest for the proposal's delay.
 func (e *Engine) isAnchorUsable(entry *peer) bool {
 	maxAge := time.Duration(e.verifier.MemberSet.Parameters.MaxTimeErrorMillis) * time.Millisecond / 3
-	return e.isAnchorCurrent(entry.anchor) && (!entry.isAnchorEarly || e.now.Monotonic-entry.anchorReceivedAt <= maxAge)
+	return e.isAnchorCurrent(entry.anchor) && (!entry.isAnchorEarly || max(e.now.Monotonic, e.batch.postponedUntil)-entry.anchorReceivedAt <= maxAge)
 }
 
 func (e *Engine) isAnchorCurrent(anchor *protocol.Anchor) bool {

@@ -327,8 +327,13 @@ func TestRetryAfterStaleTimeWaitsOnlyInSlowClusterWithTightBound(t *testing.T) {
 			}
 			return (s.getPeriod()*3/2 - s.now%s.getPeriod()) % s.getPeriod()
 		}
-		anchorCount := countMessages(s, "Anchor")
-		require.True(t, s.runUntil(10*time.Second, func() bool { return *anchorCount > 0 }))
+		isRetryStarted := false
+		s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool {
+			kind := getMessageKind(message)
+			isRetryStarted = isRetryStarted || kind == "Proposal" || kind == "Anchor" && !isEarlyAnchor(message)
+			return false
+		}})
+		require.True(t, s.runUntil(10*time.Second, func() bool { return isRetryStarted }))
 		isMidSlot := (s.now%s.getPeriod() - 50*step).Abs() < 20*step
 		require.Equal(t, test.isPostponed, !isMidSlot, "%+v", test)
 		s.runFor(s.getPeriod())
