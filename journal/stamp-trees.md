@@ -50,7 +50,7 @@ A refusal costs about as much as an answer, because nearly all of both is `net/h
 16,000 requests a second. So a thread now admits 5,000 a second, and an overloaded node on a shared host takes more threads. That has not made
 refusals quick in this test. When the rate jumped, the load generator used 19 of the 32 cores and the machine spent 58% of its time in the kernel,
 probably opening connections; the generator's own delay counts in the latency. HTTP/2 cost 179 µs a request against 135 µs for HTTP/1.1 at 3,200 a second,
-so it saves descriptors, not time.
+so it saves descriptors, not time. [request-overload.md](request-overload.md) continues this.
 
 ## Carrying
 

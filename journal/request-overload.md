@@ -1,0 +1,80 @@
+# Voting under a flood of requests
+
+## Problem
+
+In two runs of `time-requests-load` on 300 processes and 32 vCPUs, the phase of 100,000 requests a second missed 12 and 14 of 30 slots,
+and refusals took 4.1 and 5.9 s at p99. The limits are 0 slots and 250 ms. Profiles showed three causes: the generator's `connect`,
+no priority for voting inside a node, and a host that was 95% busy.
+
+## Priority for voting
+
+The Go scheduler reads the network poller when it has nothing to run, or after 10 ms, and the kernel reports ready sockets in order.
+A peer's frame and the slot's timer therefore wait behind every ready client connection, at each step of a round.
+
+| Option | Verdict |
+| --- | --- |
+| Hold requests while the round is active | Not built. The timer that opens the round is itself behind the backlog, a refusal would wait for the round, and a slow coordinator would control the delay. |
+| Admit less when the node is short of CPU | Not built. Refusals alone fill a thread, and a noisy host would cause refusals at a load that the node can serve. |
+| Queue client work, and release 16 entries at each poll | Chosen. It needs no signal from the engine, and no thread idles while work waits. |
+
+A goroutine waits for a poll by writing to a pipe and sleeping until that is reported readable. `runtime.Gosched` returns before the poller is read.
+Each route, the receipts and the listener have their own queue.
+
+Four members, one of them with 6,000 connections that each send the next request at once, for 10 s. Three alternating runs at idle priority on a shared host.
+The wait is the worst member's longest of 22 slots. No run missed a slot. "After" includes the savings below.
+
+| | 1 thread, before | 1 thread, after | 4 threads, before | 4 threads, after |
+| --- | --- | --- | --- | --- |
+| Wait, ms | 385, 228, 218 | 88, 59, 31 | 61, 54, 33 | 12, 13, 230 |
+| Receipts a second | 4,662, 4,568, 4,680 | 4,686, 4,843, 4,809 | 11,422, 11,424, 11,551 | 11,515, 11,635, 11,070 |
+| Refusals a second | 5,190, 10,763, 16,420 | 5,423, 7,126, 10,118 | none | none |
+| p99 of a refusal, ms | 226, 283, 293 | 521, 631, 465 | | |
+
+The 230 ms is unexplained; the host reported steal time in that run. Four threads were not driven past their limit, because 6,000 connections carry only 12,000 requests a second.
+One more pair on one thread gave 546 ms before and 626 ms after, but in the second a cluster of 300 was starting and the member got under half a core.
+
+The priority has a price. A saturated thread answered up to 29% fewer requests, and its refusals took twice as long. The likely cause is that a queued request is touched twice, with a cold cache.
+
+The first version released 16 entries whatever the number of threads, and each queue waited for its own poll. At 300 processes the busiest member then used
+1.35 cores with eight threads while its backlog grew. The inferred cause is that on a busy host each poll costs the wake-up of a thread.
+A group now has 16 entries for each thread, and the queues share a poll.
+
+On a shared host, an overloaded node took its additional threads at the next event of the voting loop, up to a period later. The overload now wakes the loop,
+and a queue of 1,024 counts as one. Neither of these two changes was timed alone.
+
+## The generator
+
+Linux gives `connect` the even ports first. Once they are in use for one destination, each call scans all 14,000 before it takes an odd one; an 8 s stall had 78% system time.
+With `IP_LOCAL_PORT_RANGE` the search has step 1: at 15,000 connections a call took 34 µs instead of 3,329 µs.
+That at first let the generator take every port, and `bind` to port 0 failed for other programs. It now leaves 1,000.
+When no port is left, each call scans them all, so a request past 26,000 connections to one member is `not-sent`. A node accepts fewer with the open file limit of these runs.
+
+Workers went from 32 threads each to 4, and from `GOGC` 500 to 200 to save page faults. Both were too low: for 4 s after the rate jumped, a request that
+was not sent had waited 280 to 570 ms at p50, and assists and stack copies were 12% of the workers' profile. They now have 8 threads and 500, and do not shrink stacks.
+
+## CPU for each request
+
+| `BenchmarkVerifyReceipt`, three alternating runs | µs | Allocations |
+| --- | --- | --- |
+| Parse the JSON, verify, encode twice and compare | 81 to 86 | 128 |
+| Verify `encoded`, and compare the text with the one that it yields | 21 to 25 | 106 |
+| Also hash tree nodes in a buffer on the stack | 19 to 20 | 54 |
+
+The public client gains all of that. The generator already skipped the parser, and gains less.
+
+Four members at 12,000 requests a second, CPU time in µs for each request with voting included, three alternating runs at a load average of 55 to 113:
+
+| | Nodes | Generator |
+| --- | --- | --- |
+| Before | 183, 211, 224 | 118, 97, 103 |
+| First queues; no JSON parser for receipts and stamp requests; generator reuses goroutines and buffers | 219, 221, 237 | 87, 89, 92 |
+| Shared polls; leases without contexts; refusals encoded once; the workers' present settings | 129, 182, 172 | 79, 109, 107 |
+
+The goal was a third less on both sides, and it was missed. The nodes gained about a fifth, and the generator nothing that this noise shows.
+In a flooded node, system calls are 27% of the profile and the handlers 35%; most of the rest is `net/http` and garbage collection.
+
+## At 300 processes
+
+With the first queues and 4 threads for each worker, the phase missed 0 of 30 slots, in one run. Refusals still took 4.6 s at p99, and 211,000 of the 1.5 million requests were not sent.
+The nodes used 17.8 cores and the generator 9.6. The backlog from the jump in rate, which needs some 50,000 new connections, took about ten seconds to drain.
+A run with the present settings had 24% steal time and missed slots in both phases of load, so it shows nothing about them.
