@@ -40,6 +40,10 @@ func (e *Engine) auditProposal(proposal *wire.Proposal, winner *verifiedTicket) 
 	if len(anchors) < e.verifier.QuorumSize || !hasAscendingMembers(anchors) || slices.Contains(e.verifyAnchors(anchors), false) {
 		return verdictInvalid
 	}
+	// A member signs early anchors throughout a stall. An old one would hide what reached the member since.
+	if len(selectWindow(slices.Clone(anchors), e.verifier.MemberSet.Parameters.MaxTimeErrorMillis)) < len(anchors) {
+		return verdictInvalid
+	}
 	summary := e.summarizeAnchors(anchors)
 	if summary.root != header.AnchorsRoot || summary.timeUnixMillis != header.TimeUnixMillis {
 		return verdictInvalid

@@ -90,6 +90,7 @@ var mutations = []mutation{
 	newMutation("audit_anchor_count", "forged_audit", "none", disableCondition(auditPath, "len(anchors) < e.verifier.QuorumSize")),
 	newMutation("audit_distinct_anchors", "forged_audit", "none", disableCondition(auditPath, "!hasAscendingMembers(anchors)")),
 	newMutation("audit_anchor_signatures", "forged_audit", "none", disableCondition(auditPath, "slices.Contains(e.verifyAnchors(anchors), false)")),
+	newDirectedMutation("audit_anchor_window", "TestAuditRefusesReplayedEarlyAnchor", substitution{auditPath, "MaxTimeErrorMillis)) < len(anchors)", "MaxTimeErrorMillis)) < 0"}),
 	newMutation("audit_lowest_ticket", "dropped_tickets", "none", disableCondition(auditPath, "summary.ticket == nil || summary.ticket.ticket != winner.ticket")),
 	newMutation("audit_lowest_seal", "voided_seal", "none",
 		substitution{auditPath, "(summary.seal == nil) != (header.SealDigest == nil) || summary.seal != nil &&", "header.SealDigest != nil && summary.seal != nil &&"}),

@@ -35,9 +35,10 @@ type anchorKey struct{ round, batch uint64 }
 
 // takenAnchor is an honest member's anchor, with the inputs that had reached the member by then.
 type takenAnchor struct {
-	member  protocol.MemberID
-	tickets []protocol.TicketClaim
-	hasSeal bool
+	member         protocol.MemberID
+	tickets        []protocol.TicketClaim
+	hasSeal        bool
+	timeUnixMillis int64
 }
 
 func (observed *observations) advanceToBatch(batch uint64) {
@@ -69,15 +70,11 @@ func (o *oracle) recordAnchor(p *process, anchor *protocol.Anchor) {
 	if !p.isHonest() {
 		return
 	}
-	previous := p.observed.anchors[anchor.Round%2]
-	if p.observed.anchors[anchor.Round%2] = *anchor; previous.Round == anchor.Round && previous.Batch == anchor.Batch {
-		// The coordinator may select the early anchor, so an input is timely only if it preceded that.
-		return
-	}
+	p.observed.anchors[anchor.Round%2] = *anchor
 	isDue := func(seal *wire.Seal) bool {
 		return seal.Batch+uint64(o.verifier.MemberSet.Parameters.SealLag) == anchor.Batch
 	}
-	taken := takenAnchor{member: p.id, hasSeal: anchor.Seal != nil || slices.ContainsFunc(p.observed.seals, isDue)}
+	taken := takenAnchor{member: p.id, timeUnixMillis: anchor.TimeUnixMillis, hasSeal: anchor.Seal != nil || slices.ContainsFunc(p.observed.seals, isDue)}
 	if anchor.Ticket != nil {
 		taken.tickets = append(taken.tickets, *anchor.Ticket)
 	}
@@ -91,14 +88,18 @@ func (o *oracle) recordAnchor(p *process, anchor *protocol.Anchor) {
 }
 
 // isBlockingSet reports whether the honest members whose anchors for header satisfy isCounted intersect every quorum.
+// A member may have several anchors for a round. The coordinator can select any that is within the time bound of header.
 func (o *oracle) isBlockingSet(header *protocol.Header, isCounted func(takenAnchor) bool) bool {
-	counted := protocol.NewBitmap(len(o.histories))
+	counted, avoidable := protocol.NewBitmap(len(o.histories)), protocol.NewBitmap(len(o.histories))
+	maxErrorMillis := int64(o.verifier.MemberSet.Parameters.MaxTimeErrorMillis)
 	for _, anchor := range o.anchors[anchorKey{header.Round, header.Batch}] {
 		if !o.simulation.members[anchor.member].isAtRisk && isCounted(anchor) {
 			counted.Add(int(anchor.member))
+		} else if distanceMillis := anchor.timeUnixMillis - header.TimeUnixMillis; max(distanceMillis, -distanceMillis) <= maxErrorMillis {
+			avoidable.Add(int(anchor.member))
 		}
 	}
-	return counted.CountMembers() > o.verifier.GetMemberCount()-o.quorumSize
+	return counted.Subtract(avoidable).CountMembers() > o.verifier.GetMemberCount()-o.quorumSize
 }
 
 // checkHeader is called for the first prepare quorum of a header.

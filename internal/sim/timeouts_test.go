@@ -327,15 +327,21 @@ func TestRetryAfterStaleTimeWaitsOnlyInSlowClusterWithTightBound(t *testing.T) {
 			}
 			return (s.getPeriod()*3/2 - s.now%s.getPeriod()) % s.getPeriod()
 		}
-		isRetryStarted := false
+		isRetryStarted, anchorCount := false, 0
 		s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool {
 			kind := getMessageKind(message)
-			isRetryStarted = isRetryStarted || kind == "Proposal" || kind == "Anchor" && !isEarlyAnchor(message)
+			if kind == "Anchor" && !isEarlyAnchor(message) {
+				anchorCount++
+			}
+			isRetryStarted = isRetryStarted || kind == "Proposal" || anchorCount > 0
 			return false
 		}})
-		require.True(t, s.runUntil(10*time.Second, func() bool { return isRetryStarted }))
-		isMidSlot := (s.now%s.getPeriod() - 50*step).Abs() < 20*step
-		require.Equal(t, test.isPostponed, !isMidSlot, "%+v", test)
+		// The first member and a quorum must both start at the expected point of the slot.
+		for _, hasStarted := range []func() bool{func() bool { return isRetryStarted }, func() bool { return anchorCount >= s.verifier.QuorumSize-1 }} {
+			require.True(t, s.runUntil(10*time.Second, hasStarted))
+			isMidSlot := (s.now%s.getPeriod() - 50*step).Abs() < 20*step
+			require.Equal(t, test.isPostponed, !isMidSlot, "%+v", test)
+		}
 		s.runFor(s.getPeriod())
 		require.Zero(t, measureService(t, s, 4).missCount, "%+v", test)
 	}
