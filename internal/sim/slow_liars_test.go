@@ -17,7 +17,7 @@ func TestSpreadVotesCannotPostponeTheHedgeUntilReservesSkip(t *testing.T) {
 	const memberCount = 61
 	liarCount := protocol.MemberID(protocol.ComputeFaultLimit(memberCount))
 	for index := range 12 {
-		linkDelay := []time.Duration{7, 12, 13}[index%3] * time.Millisecond
+		linkDelay := time.Duration([]int{7, 12, 13}[index%3]) * time.Millisecond
 		scenario := NewHealthyScenario(uint64(1+index/3), memberCount)
 		scenario.Network = Conditions{MinDelay: linkDelay, Jitter: time.Millisecond}
 		s, hedgeDelay := New(scenario), 4*linkDelay+3*time.Millisecond
