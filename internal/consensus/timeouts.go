@@ -163,7 +163,8 @@ func (e *Engine) getPrepareTimeout() time.Duration {
 		// The member may be a reserve, which hears nothing before the end of the batch.
 		peak = max(peak, e.term.baseline)
 	}
-	return e.computeTimeout(peak, minimum, e.scaleTimeout(maxPrepareTimeout))
+	timeout := e.computeTimeout(peak, minimum, e.scaleTimeout(maxPrepareTimeout))
+	return min(timeout<<max(0, e.batch.timeoutCount+1-backoffThreshold), e.scaleTimeout(maxBackoffTimeout))
 }
 
 // limitPeak holds a new coordinator to a share of the baseline, because a slow predecessor may have trained the peak.
@@ -174,17 +175,18 @@ func (e *Engine) limitPeak(peak time.Duration, baselineShare float64) time.Durat
 	return min(peak, time.Duration(baselineShare*float64(e.term.baseline)))
 }
 
+// getCommitTimeout has no backoff. Members differ in their timeoutCount after a restart or an
+// outage, and those with a low one would skip each repeat before the others prepare it.
 func (e *Engine) getCommitTimeout() time.Duration {
 	remaining := e.scaleTimeout(roundBudget) - max(0, e.round.enteredAt-e.getBatchStart())
 	return e.computeTimeout(e.limitPeak(e.latency.commit, commitBaselineShare), e.scaleTimeout(minCommitTimeout), max(remaining, e.scaleTimeout(roundBudget-maxPrepareTimeout)))
 }
 
 func (e *Engine) computeTimeout(peak, minimum, maximum time.Duration) time.Duration {
-	timeout := maximum
-	if e.latency.isMeasured {
-		timeout = max(minimum, min(2*peak, maximum))
+	if !e.latency.isMeasured {
+		return maximum
 	}
-	return min(timeout<<max(0, e.batch.timeoutCount+1-backoffThreshold), e.scaleTimeout(maxBackoffTimeout))
+	return max(minimum, min(2*peak, maximum))
 }
 
 func (e *Engine) noteClockDisagreement() {

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )
@@ -97,4 +99,30 @@ func TestLateCommitCertificateIsFetchedBeforeTheStandbyIsSkipped(t *testing.T) {
 	requireBatchInEverySlot(t, s, 4)
 	require.Positive(t, *requestCount)
 	require.Zero(t, *skipVoteCount)
+}
+
+// Six members have backed off, and three have restarted since. The repeat needs a commit vote from both groups.
+func TestRepeatSucceedsWithUnequalBackoff(t *testing.T) {
+	t.Parallel()
+	s := startHealthyCluster(t, 1, 10)
+	allowProposals := dropMessages(s, "Proposal")
+	s.runFor(20 * time.Second)
+	restarted := s.members[:3]
+	for _, m := range restarted {
+		m.killProcesses(false)
+		m.ensureProcess()
+	}
+	require.True(t, s.runUntil(time.Minute, func() bool {
+		return !slices.ContainsFunc(restarted, func(m *member) bool { return m.processes[0].status.State == consensus.StateRecovering })
+	}))
+	s.members[3].killProcesses(false)
+	allowProposals()
+	allowCommitVotes := dropMessages(s, "commit vote")
+	certificateCount := countMessages(s, "prepare certificate")
+	require.True(t, s.runUntil(time.Minute, func() bool { return *certificateCount > 0 }))
+	s.runFor(100 * time.Millisecond)
+	allowCommitVotes()
+	batchCount := s.oracle.getCommittedCount()
+	require.True(t, s.runUntil(4*s.getPeriod(), func() bool { return s.oracle.getCommittedCount() > batchCount }))
+	requireNoViolation(t, s)
 }
