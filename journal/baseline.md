@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `adf0ba4`: the first that ran 300 processes for 10 minutes with a p99 wait under 150 ms and
+`baseline` in these entries is commit `adf0ba4`: the first that ran 300 processes for 10 minutes with a p99 wait under 150 ms and
 had the simulator with its mutation check. Later speed work is measured against it.
 
 Method: `laketon devnet --members 300` and `laketon-lab measure --duration 10m`, on one virtual machine with 32 vCPUs
