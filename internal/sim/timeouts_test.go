@@ -344,7 +344,29 @@ func TestRetryAfterStaleTimeWaitsOnlyInSlowClusterWithTightBound(t *testing.T) {
 		}
 		s.runFor(s.getPeriod())
 		require.Zero(t, measureService(t, s, 4).missCount, "%+v", test)
+		if test.isPostponed {
+			requireEarlyAnchorsWaitForPostponedRound(t, s, delays)
+		}
 	}
+}
+
+// requireEarlyAnchorsWaitForPostponedRound fails one round. The next coordinator receives a quorum of
+// skip votes and early anchors in the middle of a slot, and must not propose before the next slot.
+func requireEarlyAnchorsWaitForPostponedRound(t *testing.T, s *Simulation, delays map[string]time.Duration) {
+	t.Helper()
+	period := s.getPeriod()
+	s.runFor(period*19/10 - s.now%period)
+	s.network.getExtraDelay = func(_ protocol.MemberID, message *wire.Message) time.Duration {
+		if kind := getMessageKind(message); kind != "skip vote" && !isEarlyAnchor(message) {
+			return delays[kind]
+		}
+		return (period*3/2 - s.now%period) % period
+	}
+	allowProposals := dropMessages(s, "Proposal")
+	runUntilSent(t, s, "skip vote")
+	allowProposals()
+	offset := runUntilSent(t, s, "Proposal") % period
+	require.Less(t, offset, period/5, "expected the proposal at the start of a slot")
 }
 
 // A voter whose vote is lost becomes a reserve. Until then it has measured only the latency of each phase.
