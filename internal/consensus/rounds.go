@@ -16,6 +16,10 @@ import (
 // clocks disagree.
 const compactionInterval = 64
 
+// commitCollectionRoundCount is the number of later rounds in which a coordinator still counts commit votes.
+// The commit timeout has no backoff, so repeats follow each other at that interval until slow votes arrive.
+const commitCollectionRoundCount = 64
+
 // roundRecord holds the verified certificates of one round.
 type roundRecord struct {
 	skip *wire.Certificate
@@ -67,7 +71,8 @@ type justification struct {
 func (e *Engine) enterRound(number uint64) {
 	e.round = roundState{number: number, enteredAt: e.now.Monotonic}
 	maps.DeleteFunc(e.collectors, func(statement protocol.Statement, _ *collector) bool {
-		return statement.Round < number && statement.Type != protocol.TypeCommit || statement.Round+2 < number
+		return statement.Round < number && statement.Type != protocol.TypeCommit || statement.Round <= e.chain.baseRound ||
+			statement.Round+commitCollectionRoundCount < number
 	})
 }
 

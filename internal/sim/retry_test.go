@@ -126,3 +126,16 @@ func TestRepeatSucceedsWithUnequalBackoff(t *testing.T) {
 	require.True(t, s.runUntil(4*s.getPeriod(), func() bool { return s.oracle.getCommittedCount() > batchCount }))
 	requireNoViolation(t, s)
 }
+
+// Each repeat is prepared at once, so no timeout backs off, and several rounds pass before a quorum of commit votes arrives.
+func TestCommitVotesCountAfterSeveralRepeats(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{350 * time.Millisecond, 2 * time.Second} {
+		s := startHealthyCluster(t, 1, 7)
+		delayMessages(s, map[string]time.Duration{"commit vote": delay})
+		expectedBatch := s.oracle.getCommittedCount() + 3
+		isDelivered := s.runUntil(3*(delay+2*s.getPeriod()), func() bool { return s.members[0].isVotingAt(expectedBatch) })
+		requireNoViolation(t, s)
+		require.True(t, isDelivered, "delay=%s\n%s", delay, s.describeMembers())
+	}
+}
