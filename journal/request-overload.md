@@ -78,3 +78,15 @@ In a flooded node, system calls are 27% of the profile and the handlers 35%; mos
 With the first queues and 4 threads for each worker, the phase missed 0 of 30 slots, in one run. Refusals still took 4.6 s at p99, and 211,000 of the 1.5 million requests were not sent.
 The nodes used 17.8 cores and the generator 9.6. The backlog from the jump in rate, which needs some 50,000 new connections, took about ten seconds to drain.
 A run with the present settings had 24% steal time and missed slots in both phases of load, so it shows nothing about them.
+
+Three alternating runs on a machine that ran nothing else:
+
+| | `d51d4e0` | `5e0eb07` |
+| --- | --- | --- |
+| Slots missed of 30, at 100,000 requests a second | 7, 13, 10 | 0, 0, 0 |
+| p99 of a refusal, against 250 ms | 13.6, 8.7, 6.3 s | 2.6, 0.93, 1.3 s |
+
+At 20,000 a second `5e0eb07` answered everything, and its wait p99 was 2.06, 1.66 and 1.52 times the idle figure, against 2.
+The generator shares the 32 vCPUs, so a refusal's time includes the generator's own backlog.
+
+A limit of the queues: beside a goroutine that never blocks, on one thread, each releases only about 400 requests a second, and 48 if their bodies are large.

@@ -69,6 +69,17 @@ Three alternating runs each, on a machine that ran nothing else:
 The run with 1.3% lost 2.9% of its CPU, and the two others at most 0.5%. The first form of the wait (`350d1e4`) applied to every slow cluster. In the simulator, at 58 ms each way, members disagreed about it, and a
 stale proposal cost three more slots. So it applies only under a time bound of at most 75 ms, which no network across regions can use.
 
+After the [changes to retries](retries.md) and [redials](peer-links.md#which-links-return-first), again alternately:
+
+| | `d51d4e0` | `bf9e221` |
+| --- | --- | --- |
+| Served at 100 ms | 64.9, 100, 87.7% | 99.14, 99.997, 99.93% |
+| p99 at 1,000, ms | 400, 209, 194 | 216, 200, 348 |
+| Ready at 1,000, s | 73, 61, 60 | 58, 55, 65 |
+
+Each side's worst run at 1,000 lost 1.4 and 2.3% of its CPU, and the others at most 0.4%. At 100 ms the longest wait fell from 655 to 117 ms.
+An earlier series on `a92a2df` served 53% at 100 ms with 1.8% stolen, and 100% twice. With a warm-up of 10 s, its p99s at 1,000 were 500, 427 and 196 ms.
+
 The start is spread thin: 34% TLS handshakes, 11% recovery messages, and nothing else above 6%. Datagrams were ready in 43 s ([alternatives](alternatives.md)).
 
 ## 333 liars

@@ -80,7 +80,7 @@ Wrong guess: to end a term after four slow batches if it is slow from its start 
 That was withdrawn, and the coordinator is now told of such votes and resigns (`723f833`). Over 16 simulated runs in unequal regions, missed slots were 21 at `0b2d5a8`, 26 with the wrong guess and 5 after.
 
 On real processes `lying-members-default` showed no gain: 99.68% against 99.75%, with up to 10% of the CPU stolen for three minutes. An earlier run had two late slots in its first 820 s, and then collapsed to 93% while 18 to 31% was stolen.
-`lying-members` served 99.2%, against 97.7%. Each lying successor still costs a timeout and a skip round, about 150 ms, so three in a row lose the slot; one restart in 27 meets three.
+`lying-members` served 99.2%, against 97.7%. Each lying successor still costs a timeout and a skip round, about 150 ms, so three in a row lose the slot; one restart in 27 meets three. [retries.md](retries.md) continues this.
 
 The lab's emulated regions had delivered all frames on one goroutine, which a paused link blocked. With liars, such a cluster never started. Each peer now has its own, and 150 s of `hosts-regions-liars` on one host served 99.95%.
 
