@@ -53,6 +53,7 @@ func newLiar(m *member, handler transport.Handler) (*liar, error) {
 		Genesis: trust.GetLatestVerifier(), Self: m.id, Coalition: coalition, Seed: m.settings.Seed, FloodRate: m.settings.FloodRate,
 		SignJointVote: voteKeys.signJointVote,
 	})
+	go l.followHandovers(trust)
 	return l, err
 }
 
@@ -154,6 +155,7 @@ func selectLane(message *wire.Message) transport.Lane {
 }
 
 func (l *liar) performOutput(output *adversary.Output) {
+	l.printConflicts(output.Conflicts)
 	for _, send := range output.Sends {
 		l.Network.Send(convertIDs[transport.PeerID](send.To), selectLane(send.Message), codec.Encode(send.Message))
 	}
