@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -36,6 +37,8 @@ type driver struct {
 	recorder *recorder
 	nodes    []*node
 	position position
+	// heardAt holds the time of the latest heartbeat from each host.
+	heardAt []atomic.Int64
 }
 
 func main() {
@@ -56,7 +59,7 @@ func main() {
 	if len(parsed.hosts) < 3 || parsed.hostIndex < 0 || parsed.hostIndex >= len(parsed.hosts) || parsed.memberCount < 13 || parsed.seed == 0 {
 		log.Fatal("expected at least 3 -hosts, an -index among them, at least 13 -members and a -seed other than 0")
 	}
-	d := &driver{options: parsed, plan: derivePlan(parsed.seed, parsed.memberCount, len(parsed.hosts))}
+	d := &driver{options: parsed, plan: derivePlan(parsed.seed, parsed.memberCount, len(parsed.hosts)), heardAt: make([]atomic.Int64, len(parsed.hosts))}
 	if *printsPlan {
 		requireSuccess(json.NewEncoder(os.Stdout).Encode(d.plan))
 		return
@@ -116,6 +119,11 @@ func (d *driver) runPlan(ctx context.Context) {
 	}
 	for _, n := range d.nodes {
 		background.Go(func() { n.applyFaults(loadContext) })
+		for _, split := range d.plan.Splits {
+			if split.Liar == n.index {
+				background.Go(func() { n.sendSplitConflict(loadContext, split) })
+			}
+		}
 		if !n.isLiar {
 			n.startClients(loadContext, &background)
 			sweeps.Go(func() { n.sweepArchive(loadContext) })

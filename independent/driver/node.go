@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -31,6 +32,7 @@ type node struct {
 
 type process struct {
 	*os.Process
+	input      io.Writer
 	isStopping atomic.Bool
 	exited     chan struct{}
 }
@@ -62,9 +64,10 @@ func (n *node) startProcess(ctx context.Context) {
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", "LAKETON_COLLECTOR_PROCS=8")
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	output := bufio.NewScanner(requireValue(command.StdoutPipe()))
+	input := requireValue(command.StdinPipe())
 	n.recordProcess("start", "")
 	requireSuccess(command.Start())
-	started := &process{Process: command.Process, exited: make(chan struct{})}
+	started := &process{Process: command.Process, input: input, exited: make(chan struct{})}
 	n.mutex.Lock()
 	n.process = started
 	n.mutex.Unlock()
@@ -74,7 +77,11 @@ func (n *node) startProcess(ctx context.Context) {
 		for output.Scan() {
 			if conflict := (fields{}); json.Unmarshal(output.Bytes(), &conflict) == nil {
 				conflict["node"] = n.index
-				n.recorder.writeRecord("conflict", conflict)
+				kind := "conflict"
+				if conflict["halfIndex"] != nil {
+					kind = "split"
+				}
+				n.recorder.writeRecord(kind, conflict)
 			}
 		}
 		if err := command.Wait(); !started.isStopping.Load() {

@@ -18,6 +18,7 @@ type plan struct {
 	Rotations   []rotation      `json:"rotations"`
 	Faults      []nodeFault     `json:"faults"`
 	Phases      []liarPhase     `json:"phases"`
+	Splits      []splitConflict `json:"splits"`
 	External    []externalFault `json:"external"`
 	// ChangeSecond is when the approved change is first submitted.
 	ChangeSecond float64 `json:"changeSecond"`
@@ -161,13 +162,14 @@ func derivePlan(seed uint64, memberCount, hostCount int) *plan {
 		}
 	}
 	slices.SortStableFunc(p.Faults, func(a, b nodeFault) int { return cmp.Compare(a.Second, b.Second) })
-	p.Phases = listLiarPhases(liars)
+	p.Phases = p.listLiarPhases(liars, p.addSplitConflicts(random, liars[:len(liars)*2/3], honest))
 	return p
 }
 
 // listLiarPhases keeps some liars unconvicted for each later partition. Forgeries come
 // late, because receivers then ignore the forger and every honest member is needed for a quorum.
-func listLiarPhases(liars []int) []liarPhase {
+// The liars of the split conflicts join the storms that follow their heal.
+func (p *plan) listLiarPhases(liars, firstStormLiars []int) []liarPhase {
 	covert := []string{
 		"selective_tickets", "withheld_tickets", "censored_stamps", "withheld_stamp_paths", "overstated_progress", "understated_recovery_replies",
 		"withheld_certificates", "hidden_commit", "sibling_header", "unjustified_repeat", "distant_time", "parent_slot_time", "stale_proposal",
@@ -177,17 +179,19 @@ func listLiarPhases(liars []int) []liarPhase {
 	first, second, third := liars[:len(liars)*2/3], liars[len(liars)*2/3:len(liars)*5/6], liars[len(liars)*5/6:]
 	return []liarPhase{
 		{-3600, liars, covert},
-		{17, first, storm},
+		{17, firstStormLiars, storm},
 		{58, first, covert},
 		{88, liars, append([]string{"near_bound_anchors"}, covert...)},
 		{100, liars, covert},
 		{107, second, []string{"single_conflict"}},
 		{110, first, storm},
+		{110, p.listSplitLiars(110), covert},
 		{146, liars, covert},
 		{158, liars, []string{"skewed_anchors", "replayed_anchors"}},
 		{176, liars, covert},
 		{197, liars, storm},
 		{197, third, []string{"conflicting_votes", "commit_and_skip"}},
+		{197, p.listSplitLiars(197), covert},
 		{228, liars, covert},
 		{240, liars, []string{"all"}},
 		{268, liars, []string{"silence"}},

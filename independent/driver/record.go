@@ -158,6 +158,7 @@ func (d *driver) recordLinks(ctx context.Context) {
 				d.recorder.writeRecord("link", fields{"peer": peer, "isUp": true})
 			}
 			receivedAt[peer] = now
+			d.heardAt[peer].Store(now)
 			delay := now - int64(binary.BigEndian.Uint64(buffer[2:]))
 			if least, isKnown := leastDelays[peer]; !isKnown || delay < least {
 				leastDelays[peer] = delay

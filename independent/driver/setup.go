@@ -109,7 +109,7 @@ func (d *driver) computeSimulatedOffsetMillis() (offset int64) {
 func (d *driver) writeSettings() {
 	var faults []fields
 	for _, phase := range d.plan.Phases {
-		if phase.Second <= d.getPlanSecond() {
+		if phase.Second <= d.getPlanSecond() && len(phase.Members) > 0 {
 			faults = append(faults, fields{"action": "set_behaviours", "members": slices.Sorted(slices.Values(phase.Members)), "behaviours": phase.Behaviours})
 		}
 	}

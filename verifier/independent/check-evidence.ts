@@ -3,20 +3,20 @@
 import { type Entry, groupBy } from './record.js';
 import type { Answer, Findings, Run } from './run.js';
 
-const PROOF_LIMIT_MILLIS = 10_000;
+export const PROOF_LIMIT_MILLIS = 10_000;
 /** A statement or proof is written in the next slot, and synced within four periods. */
 const SYNC_LIMIT_MILLIS = 3000;
 /** A liar's link is taken to be up once both processes have been running and connected for this long. */
-const LINK_LIMIT_MILLIS = 5000;
+export const LINK_LIMIT_MILLIS = 5000;
 const [COMMIT_TYPE, SKIP_TYPE] = [2, 3];
 
 /** An honest node that has held a proof, or one half of a conflict, since an instant. */
-interface Holder { node: number; since: number }
+export interface Holder { node: number; since: number }
 
 /** Lists of holders such that a proof can be formed while each list has a reachable holder: one list for a proof, two for a conflict. */
 type Source = Holder[][];
 
-function listPolls(run: Run): Answer[] {
+export function listPolls(run: Run): Answer[] {
   return run.answers.filter(({ document }) => document.type === 'evidence_list');
 }
 
@@ -52,6 +52,12 @@ function listSources(run: Run): Map<number, Source[]> {
   return sources;
 }
 
+/** Reports whether the holder still has its proof or half, and runs throughout the interval. */
+export function isAvailable(run: Run, { node, since }: Holder, from: number, to: number): boolean {
+  return since <= from && run.isResponsive(node, from, to) && run.isMember(node, since, to)
+    && !run.hasProcessEvent(node, 'disk', since, to) && !run.hasProcessEvent(node, 'stop', since, since + SYNC_LIMIT_MILLIS);
+}
+
 export function checkEvidence(run: Run, findings: Findings): void {
   const requireLiars = (members: readonly number[], describeSource: () => string) =>
     findings.requireRule('no-honest-member-accused', members.every((member) => run.liars.has(member)), () => `${describeSource()} accuses ${members.filter((member) => !run.liars.has(member))}`);
@@ -63,8 +69,6 @@ export function checkEvidence(run: Run, findings: Findings): void {
   }
 
   const sources = listSources(run);
-  const isAvailable = ({ node, since }: Holder, from: number, to: number) => since <= from && run.isResponsive(node, from, to) && run.isMember(node, since, to)
-    && !run.hasProcessEvent(node, 'disk', since, to) && !run.hasProcessEvent(node, 'stop', since, since + SYNC_LIMIT_MILLIS);
   const findEarliest = (holders: Holder[]) => Math.min(...holders.map(({ since }) => since));
   const timedSources = [...sources].map(([member, list]) => ({ member, list, since: Math.min(...list.map((source) => Math.max(...source.map(findEarliest)))) }));
   const previousPolls = new Map<number, Answer>();
@@ -80,7 +84,7 @@ export function checkEvidence(run: Run, findings: Findings): void {
     const from = begin - PROOF_LIMIT_MILLIS - run.toleranceMillis;
     if (!run.isConnected(from, begin) || !run.isResponsive(node, from, at) || !run.isMember(node, from, at)) continue;
     const missing = timedSources.filter(({ member, list, since }) => since <= from && !accused.has(member)
-      && list.some((source) => source.every((half) => half.some((holder) => isAvailable(holder, from, begin))))).map(({ member }) => member);
+      && list.some((source) => source.every((half) => half.some((holder) => isAvailable(run, holder, from, begin))))).map(({ member }) => member);
     findings.requireRule('proof-within-10s', missing.length === 0, () => `node ${node} at ${run.formatTime(begin)} lacks proofs against ${missing}`);
   }
 

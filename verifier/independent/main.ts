@@ -5,13 +5,14 @@ import { parseArgs } from 'node:util';
 import { checkAnswers, checkAudits, checkHeaders, checkNothingDisappears, checkStreams } from './check-chain.js';
 import { checkEvidence, describeProofDelays } from './check-evidence.js';
 import { checkCompleteness, checkLeaderless, checkRecovery } from './check-progress.js';
+import { checkSplitConflicts, describeSplitConflicts } from './check-splits.js';
 import { checkSeals, checkTime } from './check-time.js';
 import { listPlanters } from './plant.js';
 import { groupBy, loadRecord, type RunRecord, sortEntries } from './record.js';
 import { Findings, Run } from './run.js';
 import { VerifierPool } from './signatures.js';
 
-const CHECKS = [checkHeaders, checkAnswers, checkNothingDisappears, checkStreams, checkAudits, checkTime, checkSeals, checkEvidence, checkLeaderless, checkRecovery, checkCompleteness];
+const CHECKS = [checkHeaders, checkAnswers, checkNothingDisappears, checkStreams, checkAudits, checkTime, checkSeals, checkEvidence, checkSplitConflicts, checkLeaderless, checkRecovery, checkCompleteness];
 
 async function checkRun(run: Run, pool: VerifierPool, bodies: string[]): Promise<Findings> {
   const findings = new Findings();
@@ -37,6 +38,7 @@ function printSummary(run: Run): void {
     `states: ${formatCounts([...run.statuses.values()].flat(), ({ state, reason }) => `${state} ${reason}`.trim())}`,
     `time and stamp requests: ${formatCounts(run.requests.filter(({ path }) => /^\/v1\/(time|stamps)/.test(path)), ({ status, cause }) => cause ?? `status-${status}`)}`,
     ...describeProofDelays(run),
+    ...describeSplitConflicts(run),
   ].join('\n'));
 }
 

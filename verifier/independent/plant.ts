@@ -90,6 +90,17 @@ export function listPlanters(run: Run): Record<string, () => (record: RunRecord)
     'proof-does-not-disappear': () => replaceRequests((request) => isPoll(request) && request.node === node && request.at > late, emptyList),
     // No node reports a proof, so only the liars' own output shows that one is due.
     'proof-within-10s': () => replaceRequests((request) => isPoll(request) && request.document, emptyList),
+    // One node never learns of the liars of the split conflicts.
+    'split-conflict-proved-within-10s': () => (record) => {
+      const splitLiars = run.plan.splits.map(({ liar }) => liar);
+      const observer = run.plan.splits[0]!.localReceiver;
+      record.entries.request = entries.request.map((request) => {
+        if (!isPoll(request) || request.node !== observer || !request.document) return request;
+        const list = run.getDocument(request.document);
+        return { ...request, document: storeDocument(record, { ...list, accused: list.accused?.filter((member) => !splitLiars.includes(member)) }) };
+      });
+    },
+    'split-conflicts-are-exercised': () => (record) => { record.entries.split = []; },
     'final-proofs-are-served': () => removeAnswers((entry, { type }) => entry.node === node && type === 'evidence'),
     'no-leader-is-guessed': () => addRequest('/v1/rounds/1000000', {}, { type: 'round', round: 1e6, status: 'leaderless', final: false, reason: 'no_quorum', leader: node }),
     'no-batch-without-quorum': () => (record) => { record.entries.link = entries.link.filter(({ isUp }) => !isUp); },

@@ -13,6 +13,7 @@ export interface Plan {
   joining: number[];
   leaving: number[];
   rotations: { node: number }[];
+  splits: { liar: number; second: number; localReceiver: number }[];
   sweepSecond: number;
   endSecond: number;
 }
@@ -26,6 +27,8 @@ interface Details {
   delay: { peer: number; millis: number };
   process: { node: number; event: 'start' | 'stop' | 'exit' | 'pause' | 'resume' | 'disk'; detail: string };
   conflict: { node: number; type: number; round: number; hash: string; receivers: number[] };
+  /** One half of a conflict, sent to one receiver. The two halves of one liar's attempt conflict. */
+  split: { node: number; attemptIndex: number; halfIndex: number; receiver: number; type: number; isRetired: boolean };
   request: {
     node: number; method: string; path: string; elapsed: number; status: number; cause?: string; document?: string;
     sent?: { digest?: string; digests?: string[] }; state?: string; reason?: string; batch?: number; round?: number;
@@ -66,7 +69,7 @@ export function sortEntries({ entries }: RunRecord): void {
 export function loadRecord(directories: readonly string[]): RunRecord {
   const record: RunRecord = {
     bodies: new Map(),
-    entries: { driver: [], genesis: [], clock: [], lag: [], link: [], delay: [], process: [], conflict: [], request: [], stream: [], event: [], operator: [], audit: [], stop: [], end: [], power_loss: [] },
+    entries: { driver: [], genesis: [], clock: [], lag: [], link: [], delay: [], process: [], conflict: [], split: [], request: [], stream: [], event: [], operator: [], audit: [], stop: [], end: [], power_loss: [] },
   };
   const paths = directories.flatMap((directory) => readdirSync(directory).filter((name) => name.endsWith('.jsonl.gz')).map((name) => join(directory, name)));
   for (const [file, path] of paths.entries()) {

@@ -11,6 +11,7 @@ import (
 
 	"laketon.example/laketon/internal/adversary"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
 )
@@ -29,6 +30,37 @@ func (l *liar) followHandovers(trust *protocol.TrustStore) {
 				}
 			}
 			content = content[end:]
+		}
+	}
+}
+
+// splitHalf is a command on standard input. It is echoed to standard output once the half is sent.
+type splitHalf struct {
+	AttemptIndex int  `json:"attemptIndex"`
+	HalfIndex    int  `json:"halfIndex"`
+	Receiver     int  `json:"receiver"`
+	Type         int  `json:"type"`
+	IsRetired    bool `json:"isRetired"`
+}
+
+// sendSplitHalves sends each commanded half to its one receiver. The two halves of an attempt conflict, and those of different attempts do not.
+func (l *liar) sendSplitHalves() {
+	statements, isRetired, minSubject := make(map[int]protocol.Statement), make(map[int]bool), uint64(0)
+	for commands := json.NewDecoder(os.Stdin); ; {
+		var half splitHalf
+		if commands.Decode(&half) != nil {
+			return
+		}
+		l.calls <- func(consensus.Instant) {
+			index := half.AttemptIndex
+			if half.HalfIndex == 0 {
+				statements[index], isRetired[index] = l.adversary.BuildSplitStatement(protocol.StatementType(half.Type), minSubject, half.IsRetired)
+				minSubject = statements[index].Round + statements[index].Batch + 1
+			}
+			message := l.adversary.SignSplitHalf(statements[index], half.HalfIndex)
+			l.Network.Send([]transport.PeerID{transport.PeerID(half.Receiver)}, selectLane(message), codec.Encode(message))
+			half.IsRetired = isRetired[index]
+			_ = json.NewEncoder(os.Stdout).Encode(half)
 		}
 	}
 }

@@ -54,6 +54,7 @@ func newLiar(m *member, handler transport.Handler) (*liar, error) {
 		SignJointVote: voteKeys.signJointVote,
 	})
 	go l.followHandovers(trust)
+	go l.sendSplitHalves()
 	return l, err
 }
 
