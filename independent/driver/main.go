@@ -27,7 +27,7 @@ type options struct {
 	seed                                            uint64
 	startUnixSeconds                                int64
 	dataDirectory, outputDirectory, binaryDirectory string
-	simulatesClockSteps                             bool
+	simulatesClockSteps, sharesCores                bool
 }
 
 type driver struct {
@@ -53,6 +53,7 @@ func main() {
 	flag.StringVar(&parsed.outputDirectory, "out", "", "`directory` of the record, which must survive a power loss")
 	flag.StringVar(&parsed.binaryDirectory, "bin", "bin", "`directory` with laketon and laketon-lab")
 	flag.BoolVar(&parsed.simulatesClockSteps, "simulate-clock-steps", false, "run all nodes as laketon-lab members and step their clocks, for hosts that share one clock")
+	flag.BoolVar(&parsed.sharesCores, "shared-cores", false, "schedule the nodes as laketon devnet does when they outnumber the cores")
 	printsPlan := flag.Bool("print-plan", false, "print the plan as JSON and exit")
 	flag.Parse()
 	parsed.hosts = strings.Split(*hosts, ",")

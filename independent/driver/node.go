@@ -9,12 +9,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // node is one member's directory, process and clients.
@@ -66,8 +69,9 @@ func (n *node) startProcess(ctx context.Context) {
 	output := bufio.NewScanner(requireValue(command.StdoutPipe()))
 	input := requireValue(command.StdinPipe())
 	n.recordProcess("start", "")
-	requireSuccess(command.Start())
-	started := &process{Process: command.Process, input: input, exited: make(chan struct{})}
+	started := &process{input: input, exited: make(chan struct{})}
+	n.startCommand(command, started.exited)
+	started.Process = command.Process
 	n.mutex.Lock()
 	n.process = started
 	n.mutex.Unlock()
@@ -91,6 +95,23 @@ func (n *node) startProcess(ctx context.Context) {
 	if !n.isLiar {
 		go n.probeRestartedNode(ctx)
 	}
+}
+
+// startCommand forks from a thread of its own, whose scheduling settings the child inherits.
+// That thread lasts until exited is closed, because its end sends the parent-death signal.
+func (n *node) startCommand(command *exec.Cmd, exited <-chan struct{}) {
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		if attributes := requireValue(unix.SchedGetAttr(0, 0)); n.sharesCores && attributes.Policy == unix.SCHED_NORMAL {
+			attributes.Policy, attributes.Runtime = unix.SCHED_BATCH, uint64(20*time.Millisecond)
+			requireSuccess(unix.SchedSetAttr(0, attributes, 0))
+			requireSuccess(unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(4*time.Millisecond), 0, 0, 0))
+		}
+		result <- command.Start()
+		<-exited
+	}()
+	requireSuccess(<-result)
 }
 
 func (n *node) getProcess() *process {
