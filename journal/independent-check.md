@@ -64,6 +64,23 @@ With seed 521473758, four rounds after a heal each failed at the longest timeout
 
 **The thinnest margin:** on `d296742`, the last proof list was complete 8.6 s after the heal that followed the power loss everywhere.
 
+## Runs at 300 processes on one machine
+
+Ten network namespaces on 32 vCPUs, with a real power loss through a shutdown of each host's file system. Clock steps were simulated, so only the two joining members ran the `laketon` binary. The harness is `07ceee9`.
+
+| Commit | Seed | Batches, requests | Violations of 42 rules | Slowest refusal | Last proof after a heal |
+| --- | --- | --- | --- | --- | --- |
+| `bf9e221` | 1126299182 | 483, 409,131 | 0 | 2,972 ms | 5.9 s |
+| `1031be4` | 2125102382 | 529, 413,745 | 0 | 2,666 ms | 5.6 s |
+
+A run of 31 members on `bf9e221` (seed 3676221975) had no violation, and found all 42 planted ones. These broke no rule:
+
+- The first run stalled for 9.5 s beyond f: 57 liars refused the header, the two joining members' clocks were 1 s off, and six members were killed in turn. A restarted member then needed 4 s to pass its horizon.
+- Both runs reported `clock_disagreement` while the honest clocks agreed, under load and while a quorum needed the liars' anchors. The exact cause was not confirmed.
+- In the second, one certificate came 782 ms after its slot's start, when the final sweep of the archives raised the load to 37,000 requests a second.
+
+No rule covers a dropped ticket, the cost of a failed coordinator, or overload, and the plan never delays commit votes. Those rest on the simulator and the scenarios.
+
 ## Fuzzing
 
 Each of the 35 Go targets ran for 10 minutes on one core, for 23,000 to 7.6 million inputs. One failed: the frame decoder accepted an empty last chunk, so a frame had two encodings. It now refuses that, and passed another 10 minutes.

@@ -87,6 +87,7 @@ Three alternating runs on a machine that ran nothing else:
 | p99 of a refusal, against 250 ms | 13.6, 8.7, 6.3 s | 2.6, 0.93, 1.3 s |
 
 At 20,000 a second `5e0eb07` answered everything, and its wait p99 was 2.06, 1.66 and 1.52 times the idle figure, against 2.
-The generator shares the 32 vCPUs, so a refusal's time includes the generator's own backlog.
+A second series gave 0, 0 and 4 missed slots on `5e0eb07`, and none on `1031be4`, with refusals of 8.7, 1.8 and 2.9 s against 1.1, 2.1 and 2.7. On another host `1031be4` missed 9, with 0.2% of the CPU stolen and 457,000 requests not sent.
+So the priority makes a collapse rarer, and does not exclude it. The generator shares the 32 vCPUs, so a refusal's time includes the generator's own backlog.
 
 A limit of the queues: beside a goroutine that never blocks, on one thread, each releases only about 400 requests a second, and 48 if their bodies are large.

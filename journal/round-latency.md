@@ -91,7 +91,7 @@ make a member contradict itself, but the vote itself would leave before it is sa
 
 ## Against the baseline
 
-`laketon-lab bench --members 300 --duration 25s`, alternately, on a fresh 32-vCPU machine that ran nothing else. The six comparisons used different machines.
+`laketon-lab bench --members 300 --duration 25s`, alternately, on a fresh 32-vCPU machine that ran nothing else. The seven comparisons used different machines.
 
 | Commit | p50, ms | p99, ms | CPU, ms | RSS, MB |
 | --- | --- | --- | --- | --- |
@@ -107,9 +107,11 @@ make a member contradict itself, but the vote itself would leave before it is sa
 | `a92a2df` | 59.3, 58.8, 57.0 | 102.8, 76.2, 74.8 | 5.01, 5.05, 4.89 | 29 |
 | `baseline`, with 0.8, 1.3 and 0.1% of the CPU stolen | 72.0, 84.2, 65.1 | 90.5, 136.2, 85.9 | 5.65, 6.47, 5.20 | 24 |
 | `bf9e221`, with 2.2, 0.4 and 0.2% | 83.6, 70.4, 60.3 | 230.0, 106.2, 82.3 | 6.15, 5.72, 5.12 | 29 |
+| `baseline`, with 1.1, 0.2 and 0.3% | 72.9, 78.2, 67.8 | 129.7, 149.9, 88.9 | 5.82, 6.04, 5.33 | 24 |
+| `1031be4`, with 0.5, 1.9 and 1.5% | 65.7, 81.9, 64.1 | 93.7, 99.2, 94.4 | 5.36, 6.15, 5.45 | 30 |
 
 The services had cost about 10 ms of p99, and that is won back. Against the baseline the median is 2 to 7 ms lower. Only in one comparison is the p99 below the baseline's range, so no gain in the p99 is shown.
-With 99 dead, the last pair had p50s of 56, 68 and 57 ms against the baseline's 61, 71 and 66, and p99s of 75, 96 and 70 against 95, 91 and 90.
+With 99 dead, the last pair had p50s of 60, 59 and 58 ms against the baseline's 63, 67 and 65, and p99s of 83, 74 and 82 against 77, 85 and 76.
 On a slower host, in runs of 15 s, `d5724c7` had p50s of 78, 77 and 93 ms against the baseline's 94, 91 and 99, and p99s of 144, 102 and 125 against 133, 111 and 124.
 
 A profile by the phase of the slot bounds what is left. A round takes 1,210 ms of CPU in all, which is 38 ms of 32 vCPUs even with none idle; 630 ms of that is BLS arithmetic. Another 400 ms follows in the middle of the slot.

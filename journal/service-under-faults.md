@@ -105,3 +105,14 @@ the missed slots, but on the machines hardly any time. The time follows the numb
 [Grouped batch checks](audit-batch-verification.md), one round trip for 1,024 batches, and a lab client that checks a backlog as one batch then gave 1.7 s on the host and 7.0 s on four machines, where the heal came 1.3 s late.
 Part of the earlier times had been that client's 600 single checks. On four machines the 75 nodes also share 17,000 handshakes and 90,000 events.
 Fetching the oldest missing batches first would not help the client, which waits for all of them.
+
+## The scenarios for several machines, on one
+
+With network namespaces, `hosts-power-loss` and `hosts-long-partition` passed when they first ran on one host (catch-up 1.8 s). On `1031be4` each failed one limit on timing, with 3.3 and 4.9% of the CPU stolen. Neither was repeated.
+
+- `hosts-long-partition` caught up in 3.5 s against 3.
+- `hosts-power-loss` missed 3 slots. Each came within 1.5 s after some 20 processes had started together, ten of them with a lost disk. In those seconds a status request took up to 594 ms, and two coordinators sent
+  their proposal 260 ms into the slot. That points at the shared cores, without proving it.
+
+To rule out the three product commits between the two, `a92a2df` and `1031be4` alternated on `hosts-power-loss --duration 35s`, which has its faults closer together. They missed 5, 8 and 4 slots against 4, 3 and 4, mostly
+after the power loss everywhere. The older commit's runs had more steal, so this shows no regression and no gain.
