@@ -1,11 +1,11 @@
 # Draws scaling.svg from the table "Healthy cluster on one host" of performance.md: gnuplot scaling.gnuplot
 $figures << END
 # members, p50 ms, p99 ms, CPU ms
-4 13 16 7.3
-31 22 26 7.7
-100 31 35 5.2
-300 60 76 5.1
-1000 180 245 5.2
+4 13 18 7.6
+31 22 29 7.6
+100 30 38 5.3
+300 58 75 5.0
+1000 175 216 5.1
 END
 set terminal svg size 900,340 font "sans-serif,13" background "white"
 set output "scaling.svg"
