@@ -23,6 +23,7 @@ Real processes were too noisy to time them one by one. Together, the pairs not s
 | --- | --- | --- |
 | Simulated, 48 members, 600 restarts, 6 to 20 ms each way | 0.089% | 0.078% |
 | The same at 25 to 42 ms | 0.497% | 0.464% |
+| `lying-members-default`, single runs | 0.32%, and 3 slots without a batch | 0.14%, and none |
 | 300 processes, 32 restarts in 150 s, single runs | 1.8%, and 4.1% with stolen CPU | 0% |
 
 The simulator gains little, because its members are never descheduled. Its remaining misses are three lying coordinators in a row.

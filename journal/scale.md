@@ -90,6 +90,7 @@ The attack's traffic grows with the square of the member count, such as 222,000 
 
 The late proofs had a plain cause: a node's budgets were those of 300 members. They now grow with the count, and the slowest simulated case at 1,000 takes 8.2 s. That run on 30 machines was not repeated.
 On one host, with the period 8 times as long and the rates divided by 8, all 60 slots were served, with a p99 of 0.38 periods and all proofs within 2.6. So the CPU of 30 machines suffices. That points at the tunnels, without proving it.
+At full rates on one host, which has 32 of the 240 vCPUs that the scenario is sized for, two runs certified one batch in 3 minutes, and proofs took up to 117 and 147 s. So the 10 s have never been shown at 1,000 on real processes at full rates.
 
 ## What breaks first at 10,000
 

@@ -116,3 +116,6 @@ With network namespaces, `hosts-power-loss` and `hosts-long-partition` passed wh
 
 To rule out the three product commits between the two, `a92a2df` and `1031be4` alternated on `hosts-power-loss --duration 35s`, which has its faults closer together. They missed 5, 8 and 4 slots against 4, 3 and 4, mostly
 after the power loss everywhere. The older commit's runs had more steal, so this shows no regression and no gain.
+
+`hosts-regions-liars` served all but one of 217,080 pairs when it first ran, and 98.3% on `1031be4` with 3.6% stolen. The same two commits then alternated on 160 s of it. All six runs served 100%,
+with p99s of 339, 280 and 328 ms against 332, 328 and 283. The full nine minutes were not repeated.
