@@ -14,7 +14,7 @@ import (
 	"laketon.example/laketon/client"
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
-	"laketon.example/laketon/internal/testnet"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )

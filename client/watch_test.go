@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/client"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/sse"
-	"laketon.example/laketon/internal/testnet"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	blst "github.com/supranational/blst/bindings/go"
 
-	"laketon.example/laketon/internal/testnet"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/protocol"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/ecvrf"
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/testnet"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/protocol"
 )
 

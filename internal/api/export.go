@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"laketon.example/laketon/internal/archive"
 	"laketon.example/laketon/internal/audit"
+	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
 	"laketon.example/laketon/protocol/document"

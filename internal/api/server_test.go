@@ -16,7 +16,7 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
-	"laketon.example/laketon/internal/testnet"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )

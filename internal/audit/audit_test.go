@@ -14,10 +14,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/archive"
 	"laketon.example/laketon/internal/audit"
-	"laketon.example/laketon/internal/samples"
-	"laketon.example/laketon/internal/testnet"
+	"laketon.example/laketon/internal/lab/samples"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
 	"laketon.example/laketon/protocol/document"

@@ -7,7 +7,7 @@ import (
 	"io"
 	"slices"
 
-	"laketon.example/laketon/internal/archive"
+	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
 	"laketon.example/laketon/protocol/document"

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/archive"
+	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )

@@ -14,7 +14,7 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
-	"laketon.example/laketon/internal/samples"
+	"laketon.example/laketon/internal/lab/samples"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )

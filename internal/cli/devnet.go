@@ -19,7 +19,7 @@ import (
 	"laketon.example/laketon/client"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
-	"laketon.example/laketon/internal/handoverlog"
+	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )

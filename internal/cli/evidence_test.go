@@ -13,7 +13,7 @@ import (
 	"laketon.example/laketon/client"
 	"laketon.example/laketon/internal/cli"
 	"laketon.example/laketon/internal/devnet"
-	"laketon.example/laketon/internal/evidencelog"
+	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/protocol/document"

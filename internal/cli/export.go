@@ -10,12 +10,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"laketon.example/laketon/client"
-	"laketon.example/laketon/internal/archive"
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/audit"
-	"laketon.example/laketon/internal/evidencelog"
-	"laketon.example/laketon/internal/handoverlog"
+	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/node"
+	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/protocol/document"
 )
 

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/signertest"
-	"laketon.example/laketon/internal/testnet"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )

@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/lab/sim/model"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/internal/sim/model"
-	"laketon.example/laketon/internal/testnet"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"

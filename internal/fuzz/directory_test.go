@@ -10,11 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/archive"
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/evidencelog"
-	"laketon.example/laketon/internal/handoverlog"
+	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/node"
+	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
 )

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/audit"
-	"laketon.example/laketon/internal/samples"
+	"laketon.example/laketon/internal/lab/samples"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )

@@ -20,9 +20,9 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
-	"laketon.example/laketon/internal/archive"
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/internal/samples"
+	"laketon.example/laketon/internal/lab/samples"
+	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/sse"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/internal/wire"

@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"laketon.example/laketon/internal/archive"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
 )

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/api"
-	"laketon.example/laketon/internal/archive"
-	"laketon.example/laketon/internal/testnet"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"

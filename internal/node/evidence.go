@@ -10,7 +10,7 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/evidencelog"
+	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/protocol"
 )

@@ -9,7 +9,7 @@ import (
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/evidencelog"
+	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"

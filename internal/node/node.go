@@ -21,11 +21,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laketon.example/laketon/internal/api"
-	"laketon.example/laketon/internal/archive"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/handoverlog"
+	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/internal/transport"

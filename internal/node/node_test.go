@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/archive"
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/protocol/document"
 )

@@ -10,7 +10,7 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/internal/testnet"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"

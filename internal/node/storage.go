@@ -8,8 +8,8 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"laketon.example/laketon/internal/archive"
 	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol/codec"

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"laketon.example/laketon/internal/api/apitest"
-	"laketon.example/laketon/internal/testnet"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )

@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/api"
-	"laketon.example/laketon/internal/archive"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/stamp"
-	"laketon.example/laketon/internal/testnet"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )

@@ -21,8 +21,8 @@ import (
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/check"
 	"laketon.example/laketon/internal/lab/history"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/node/nodetest"
-	"laketon.example/laketon/internal/testnet"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )

@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
-	"laketon.example/laketon/internal/archive"
 	"laketon.example/laketon/internal/lab/scenario"
+	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
 )
 

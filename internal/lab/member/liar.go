@@ -6,8 +6,8 @@ import (
 
 	blst "github.com/supranational/blst/bindings/go"
 
-	"laketon.example/laketon/internal/adversary"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"

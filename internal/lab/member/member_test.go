@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 	blst "github.com/supranational/blst/bindings/go"
 
-	"laketon.example/laketon/internal/archive"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/scenario"
+	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"laketon.example/laketon/internal/adversary"
+	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"

@@ -15,10 +15,10 @@ import (
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
-	"laketon.example/laketon/internal/handoverlog"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/load"
 	"laketon.example/laketon/internal/lab/scenario"
+	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"laketon.example/laketon/internal/adversary"
+	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/protocol"
 )
 

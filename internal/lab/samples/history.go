@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"laketon.example/laketon/internal/api/apitest"
-	"laketon.example/laketon/internal/testnet"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
 	"laketon.example/laketon/protocol/document"

@@ -10,7 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"laketon.example/laketon/internal/samples"
+	"laketon.example/laketon/internal/lab/samples"
 	"laketon.example/laketon/protocol/document"
 )
 

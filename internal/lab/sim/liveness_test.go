@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/adversary"
+	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )

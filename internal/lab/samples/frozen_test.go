@@ -13,13 +13,13 @@ import (
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/config"
-	"laketon.example/laketon/internal/testnet"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )
 
 const (
-	frozenDirectory = "../../testdata/version-1"
+	frozenDirectory = "../../../testdata/version-1"
 	frozenNetworkID = "c32e30f19e5af466fc1469ed481fe09dd1c06ac7747ec8ca6a2c1e3ff0e14d09"
 )
 

@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/adversary"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/lab/adversary"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/internal/testnet"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )
@@ -200,7 +200,7 @@ func TestFloodKeepsConfiguredRate(t *testing.T) {
 }
 
 func TestProductLinksNoFaultInjectionOrTestCode(t *testing.T) {
-	dependencies, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "../../cmd/laketon").Output()
+	dependencies, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "../../../cmd/laketon").Output()
 	require.NoError(t, err)
 	require.Contains(t, string(dependencies), "laketon/protocol\n")
 	for _, name := range []string{"adversary", "lab", "sim", "testnet", "samples"} {

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"laketon.example/laketon/internal/sim/model"
+	"laketon.example/laketon/internal/lab/sim/model"
 	"laketon.example/laketon/protocol"
 )
 

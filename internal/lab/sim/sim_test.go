@@ -82,7 +82,7 @@ func runSeeds(t *testing.T, firstSeed, seedCount uint64, selected selection) {
 			}
 			result, err := simulation.Run()
 			if err != nil && (!*isSafetyOnly || simulation.violation.Property != PropertyProgress) {
-				t.Errorf("seed=%d: %v\nscenario: %+v\nreplay: go test ./internal/sim -run %s -seed %d -seeds 1 %s -trace-events",
+				t.Errorf("seed=%d: %v\nscenario: %+v\nreplay: go test ./internal/lab/sim -run %s -seed %d -seeds 1 %s -trace-events",
 					seed, err, scenario, t.Name(), seed, strings.Join(selected.formatFlags(), " "))
 			}
 			mutex.Lock()

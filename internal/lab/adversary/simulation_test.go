@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/adversary"
-	"laketon.example/laketon/internal/sim"
+	"laketon.example/laketon/internal/lab/adversary"
+	"laketon.example/laketon/internal/lab/sim"
 )
 
 // maxSeedCount bounds the search for a run in which a behaviour has its opportunity.

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/lab/sim/model"
 	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/internal/sim/model"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"laketon.example/laketon/internal/adversary"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/protocol"

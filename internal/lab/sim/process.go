@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"laketon.example/laketon/internal/adversary"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"

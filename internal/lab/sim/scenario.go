@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"laketon.example/laketon/internal/adversary"
+	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/protocol"
 )

@@ -18,9 +18,9 @@ import (
 	"runtime/debug"
 	"time"
 
+	"laketon.example/laketon/internal/lab/sim/model"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/internal/sim/model"
-	"laketon.example/laketon/internal/testnet"
 	"laketon.example/laketon/protocol"
 )
 

@@ -41,7 +41,7 @@ type mutation struct {
 func applyMutation(t *testing.T, mutated mutation) map[string]string {
 	contents := make(map[string]string)
 	for _, change := range mutated.substitutions {
-		path, err := filepath.Abs(filepath.Join("..", "..", change.path))
+		path, err := filepath.Abs(filepath.Join("..", "..", "..", change.path))
 		require.NoError(t, err)
 		if contents[path] == "" {
 			original, err := os.ReadFile(path)
