@@ -86,7 +86,12 @@ func (v *Verifier) ComputeSeedMix(child *Header, ticket Ticket) Hash {
 // BuildTicketInput returns the VRF input for batch. It does not depend on the
 // round, so failing a round does not redraw the tickets.
 func (v *Verifier) BuildTicketInput(seed Hash, batch uint64) []byte {
-	return DomainRoundSeed.BuildMessage(&v.NetworkID, &seed, (*counter)(&batch))
+	return BuildTicketInput(v.NetworkID, seed, batch)
+}
+
+// BuildTicketInput is [Verifier.BuildTicketInput] for a signer, which has no verifier.
+func BuildTicketInput(networkID, seed Hash, batch uint64) []byte {
+	return DomainRoundSeed.BuildMessage(&networkID, &seed, (*counter)(&batch))
 }
 
 // CoordinatorOrder lists member ids in the order in which they coordinate during one epoch.

@@ -70,6 +70,7 @@ const (
 	DomainStatement  Domain = "laketon/statement"
 	DomainAnchor     Domain = "laketon/anchor"
 	DomainProbe      Domain = "laketon/probe"
+	DomainComplaint  Domain = "laketon/complaint"
 	DomainRoundSeed  Domain = "laketon/round-seed"
 	DomainSeedMix    Domain = "laketon/seed-mix"
 	DomainEpochSeed  Domain = "laketon/epoch-seed"

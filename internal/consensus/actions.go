@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )
@@ -26,19 +27,31 @@ type Actions struct {
 	// SignRequests go to Signer.Sign in order. Each result returns through
 	// [Engine.HandleSigned]; a refusal needs no event.
 	SignRequests []signer.Request
-	Sends        []Send
+	// UnloggedRequests go to Signer.SignUnlogged. Each result returns through
+	// [Engine.HandleUnlogged]; a failure needs no event.
+	UnloggedRequests []signer.UnloggedRequest
+	// Jobs run away from the engine's goroutine. Each returns through [Engine.HandleVerified], in any order.
+	Jobs  []verify.Job
+	Sends []Send
 	// LinkRequests lists unlinked members that are to be dialed ahead of the others.
 	LinkRequests []protocol.MemberID
 	// Commits is in ascending order of batch, with a gap after a catch-up.
 	Commits []Commit
 	// Certificates holds newly verified prepare, commit and skip certificates.
 	Certificates []RoundCertificate
+	// Statements holds the verified proposals and seals that the member acts on, to be kept as evidence.
+	Statements []*protocol.SignedStatement
+	// Proofs holds verified proofs that came with a proposal or an offer, to be kept as evidence.
+	Proofs []*protocol.Evidence
 	// Seals holds newly verified seals of batches that are still open.
 	Seals []VerifiedSeal
 	// Leaderless holds rounds that failed or have no quorum so far.
 	Leaderless []LeaderlessRound
 	// MissingSet, if set, is to be fetched and supplied through [Engine.SetCandidates].
 	MissingSet *MissingSet
+	// OmittedSet, if set, is a candidate that its coordinator has not named. The caller
+	// sends that coordinator everything that it needs to hold the candidate too.
+	OmittedSet *MissingSet
 	// Fork, if set, proves that more than f members are faulty.
 	Fork *Fork
 	// Deadline is the monotonic time of the next call, unless an event comes first.
@@ -47,8 +60,9 @@ type Actions struct {
 
 // Send is a message for other members. Delivery is not required.
 type Send struct {
-	To      []protocol.MemberID
-	Message *wire.Message
+	To       []protocol.MemberID
+	Message  *wire.Message
+	Delivery wire.Delivery
 }
 
 // Commit is a verified leader certificate.

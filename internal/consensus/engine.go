@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
@@ -39,6 +41,8 @@ type Config struct {
 	// Random chooses peers, nonces and the process id. Outside a simulation it
 	// must be a cryptographic generator.
 	Random *rand.Rand
+	// Offenders is shared with the node's other services. It may be nil.
+	Offenders *admission.Offenders
 	// Stamps may be nil.
 	Stamps StampSource
 }
@@ -178,6 +182,20 @@ func (e *Engine) HandleSigned(now Instant, signed signer.Signed) {
 	default:
 		e.sendVote(&wire.Vote{Statement: signed.Statement, Share: signed.Share})
 	}
+}
+
+// HandleUnlogged takes the result of one of [Actions.UnloggedRequests].
+func (e *Engine) HandleUnlogged(now Instant, _ signer.UnloggedResult) { e.setTime(now) }
+
+// HandleVerified takes one of [Actions.Jobs] after it has run.
+func (e *Engine) HandleVerified(now Instant, _ verify.Job) { e.setTime(now) }
+
+// HandleLinkPath records the path to a member: before the HandleLinkState of each new link, and when it changes.
+func (e *Engine) HandleLinkPath(now Instant, _ protocol.MemberID, _ wire.Path) { e.setTime(now) }
+
+// RestoreSeal supplies one of the [Actions.Seals] of an earlier process, after RestoreChain.
+func (e *Engine) RestoreSeal(seal VerifiedSeal) {
+	e.handleSeal(e.peers.getPeer(seal.Header.Leader), &wire.Seal{Batch: seal.Header.Batch, Claim: seal.Claim})
 }
 
 // HaltSigning stops all signing for good. Unless reason is ReasonFork, the engine

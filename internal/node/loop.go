@@ -41,6 +41,14 @@ func (n *node) runVotingLoop(ctx context.Context, timer *wakeTimer) {
 
 func (n *node) performActions(now consensus.Instant, actions *consensus.Actions) {
 	n.requestSignatures(actions)
+	for _, request := range actions.UnloggedRequests {
+		if result, err := n.signer.SignUnlogged(request); err == nil {
+			n.submitCall(func(now consensus.Instant) { n.engine.HandleUnlogged(now, result) })
+		}
+	}
+	for _, job := range actions.Jobs {
+		n.verification.SubmitJob(job)
+	}
 	n.performSends(actions.Sends)
 	for _, id := range actions.LinkRequests {
 		n.network.RequestLink(transport.PeerID(id))

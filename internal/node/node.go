@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
@@ -29,6 +30,7 @@ import (
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/internal/transport"
+	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/version"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
@@ -93,6 +95,8 @@ type node struct {
 	stateLog       stateLog
 
 	inbox        *inbox
+	verification *verify.Pool
+	offenders    admission.Offenders
 	links        *linkTable
 	signingQueue chan signingJob
 	backfillWake chan struct{}
@@ -175,8 +179,11 @@ func (n *node) createEngine() error {
 		return err
 	}
 	n.stamps = n.newStampPool()
+	n.verification = verify.NewPool(func(job verify.Job) {
+		n.submitCall(func(now consensus.Instant) { n.engine.HandleVerified(now, job) })
+	})
 	n.engine = consensus.New(consensus.Config{
-		Genesis: n.trust.GetVerifier(0), Trust: n.trust, SelectKeys: n.selectKeys,
+		Genesis: n.trust.GetVerifier(0), Trust: n.trust, SelectKeys: n.selectKeys, Offenders: &n.offenders,
 		Self: n.identity.id, Signer: n.signer, Stamps: n.stamps, Random: rand.New(rand.NewChaCha8(seed)),
 	}, n.readClocks())
 	n.server = api.NewServer(api.Config{

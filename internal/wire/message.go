@@ -16,6 +16,8 @@ type bodyType struct {
 	reflect.Type
 	// isBulk marks messages that may be large and must not delay votes.
 	isBulk bool
+	// isVersion2 marks messages that a peer of Version1 cannot decode.
+	isVersion2 bool
 }
 
 // bodyTypes is indexed by a message's first byte. Entries are only ever appended.
@@ -49,6 +51,10 @@ var bodyTypes = []bodyType{
 	{Type: reflect.TypeFor[MemberAddress](), isBulk: true},
 	{Type: reflect.TypeFor[DirectoryRequest](), isBulk: true},
 	{Type: reflect.TypeFor[Directory](), isBulk: true},
+	{Type: reflect.TypeFor[Complaint](), isVersion2: true},
+	{Type: reflect.TypeFor[ComplaintCertificate](), isVersion2: true},
+	{Type: reflect.TypeFor[ForwardedProposal](), isVersion2: true},
+	{Type: reflect.TypeFor[ProofOffer](), isVersion2: true},
 }
 
 var bodyKinds = func() map[reflect.Type]uint8 {
@@ -83,6 +89,14 @@ type Message struct {
 // IsBulk reports whether the message belongs in the lane for large messages.
 func (message *Message) IsBulk() bool {
 	return bodyTypes[bodyKinds[reflect.TypeOf(message.Body)]].isBulk
+}
+
+// GetMinVersion returns the lowest [Path.Version] to which the message may be sent.
+func (message *Message) GetMinVersion() int {
+	if bodyTypes[bodyKinds[reflect.TypeOf(message.Body)]].isVersion2 {
+		return Version2
+	}
+	return Version1
 }
 
 // Transcode implements [codec.Value].

@@ -188,6 +188,20 @@ func (p *process) advanceEngine() {
 	for _, request := range actions.SignRequests {
 		p.queueLogWrite(func() { p.signRequest(request) })
 	}
+	for _, request := range actions.UnloggedRequests {
+		result, err := p.signer.SignUnlogged(request)
+		requireSuccess(err)
+		if request.Anchor != nil {
+			anchor := *result.Anchor
+			anchor.Signature = result.Signature
+			s.oracle.recordAnchor(p, &anchor)
+		}
+		p.postEvent(func(now consensus.Instant) { p.engine.HandleUnlogged(now, result) })
+	}
+	for _, job := range actions.Jobs {
+		job.Run()
+		p.postEvent(func(now consensus.Instant) { p.engine.HandleVerified(now, job) })
+	}
 	if p.liar != nil {
 		actions.Deadline = min(actions.Deadline, p.advanceLiar(now, actions.Sends))
 	} else {

@@ -1,0 +1,53 @@
+package signer
+
+import (
+	"fmt"
+
+	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/protocol/codec"
+)
+
+// UnloggedRequest asks for a signature that cannot conflict with another, and so is not logged.
+// Exactly one of the fields after MemberSetHash is set.
+type UnloggedRequest struct {
+	// MemberSetHash selects the keys.
+	MemberSetHash protocol.Hash
+	Anchor        *protocol.Anchor
+	Ticket        *TicketInput
+	Complaint     *protocol.Complaint
+	// ProbeAnswer is signed in protocol.DomainProbe.
+	ProbeAnswer codec.Value
+}
+
+// TicketInput names the election of Batch, in the epoch of Seed.
+type TicketInput struct {
+	Seed  protocol.Hash
+	Batch uint64
+}
+
+// UnloggedResult is a request with its signature.
+type UnloggedResult struct {
+	UnloggedRequest
+	// Signature is set for an anchor or a probe answer, Proof for a ticket and Share for a complaint.
+	Signature protocol.Signature
+	Proof     protocol.TicketProof
+	Share     protocol.VoteShare
+}
+
+// SignUnlogged performs request without I/O.
+func (s *Signer) SignUnlogged(request UnloggedRequest) (UnloggedResult, error) {
+	result, keys, networkID := UnloggedResult{UnloggedRequest: request}, s.keyring.selectKeys(request.MemberSetHash), s.networkID
+	switch {
+	case request.Anchor != nil:
+		result.Signature = keys.SignIdentity(request.Anchor.BuildMessage(networkID, request.MemberSetHash))
+	case request.Ticket != nil:
+		result.Proof = keys.ProveTicket(protocol.BuildTicketInput(networkID, request.Ticket.Seed, request.Ticket.Batch))
+	case request.Complaint != nil:
+		result.Share = keys.SignVote(request.Complaint.BuildMessage(networkID))
+	case request.ProbeAnswer != nil:
+		result.Signature = keys.SignIdentity(protocol.DomainProbe.BuildMessage(&networkID, request.ProbeAnswer))
+	default:
+		return UnloggedResult{}, fmt.Errorf("%w: unlogged request has no content", protocol.ErrMalformed)
+	}
+	return result, nil
+}

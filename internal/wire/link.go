@@ -1,0 +1,35 @@
+package wire
+
+import "time"
+
+// The versions of the peer protocol. A link uses the highest that both ends offer.
+const (
+	// Version1 has neither datagrams nor the messages for which [Message.GetMinVersion] is higher.
+	Version1 = 1
+	Version2 = 2
+)
+
+// MaxDatagramSize is the largest encoded message that is sent as a datagram.
+const MaxDatagramSize = 1200
+
+// Path describes the link to a peer.
+type Path struct {
+	// Version is the negotiated version of the peer protocol.
+	Version int
+	// RoundTrip is the lowest recently measured round trip.
+	RoundTrip time.Duration
+	// HasDatagrams is set while datagrams are known to pass in both directions.
+	HasDatagrams bool
+}
+
+// Delivery selects how a message travels.
+type Delivery uint8
+
+const (
+	// DeliveryStream uses the TLS link.
+	DeliveryStream Delivery = iota
+	// DeliveryDatagram uses a datagram if the path has them and the message fits, and otherwise the TLS link.
+	DeliveryDatagram
+	// DeliveryRetransmission is for a further copy. It uses a datagram if DeliveryDatagram would, and is otherwise not sent.
+	DeliveryRetransmission
+)
