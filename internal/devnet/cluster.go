@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"laketon.example/laketon/internal/node"
+	"laketon.example/laketon/internal/hosttuning"
 )
 
 const (
@@ -68,7 +68,7 @@ func buildEnvironment(memberCount, coreCount int) []string {
 	if memberCount <= coreCount || os.Getenv("GOMAXPROCS") != "" {
 		return nil
 	}
-	return []string{"GOMAXPROCS=1", node.CollectorProcsVariable + "=" + strconv.Itoa(min(coreCount, maxCollectorProcs))}
+	return []string{"GOMAXPROCS=1", hosttuning.CollectorProcsVariable + "=" + strconv.Itoa(min(coreCount, maxCollectorProcs))}
 }
 
 // WaitUntilReady returns nil once each member that is not Byzantine has answered /readyz with 200.

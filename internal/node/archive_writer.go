@@ -3,11 +3,15 @@ package node
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/replica"
 	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
 )
@@ -35,8 +39,15 @@ type archiveJob struct {
 // archiveWriter keeps archive writes out of the voting phase: the voting loop
 // gathers them, and hands them over in the quiet middle of a slot.
 type archiveWriter struct {
-	*node
-	queue chan archiveJob
+	logger           *slog.Logger
+	trust            *protocol.TrustStore
+	archive          *archive.Archive
+	handovers        *handoverlog.Log
+	signer           *signer.Signer
+	backfill         *replica.Backfill
+	syncTimer        *syncTimer
+	storeCertificate func(*protocol.LeaderCertificate) error
+	queue            chan archiveJob
 
 	pending      archiveJob
 	pendingSince time.Duration
@@ -47,15 +58,17 @@ type archiveWriter struct {
 	isInterrupted bool
 }
 
-func (n *node) startArchiveWriter() error {
-	writer := &archiveWriter{node: n, queue: make(chan archiveJob, archiveQueueLength)}
-	n.hooks.onActions = append(n.hooks.onActions, writer.gatherWrites)
-	n.hooks.tasks = append(n.hooks.tasks, writer.runWrites)
-	n.closers = append(n.closers, writer.writeRemainder)
-	return nil
+func (n *node) newArchiveWriter(replicaConfig replica.Config) *archiveWriter {
+	writer := &archiveWriter{
+		logger: n.logger, trust: n.trust, archive: n.archive, handovers: n.handovers, signer: n.signer, storeCertificate: replicaConfig.StoreCertificate,
+		backfill: n.services.backfill, syncTimer: n.services.metrics.archiveSync, queue: make(chan archiveJob, archiveQueueLength),
+	}
+	n.closers = append(n.closers, func() error { return writer.writeRemainder(n.engine.engine) })
+	return writer
 }
 
-func (writer *archiveWriter) gatherWrites(now consensus.Instant, actions *consensus.Actions) {
+// followActions runs on the voting loop.
+func (writer *archiveWriter) followActions(engine *consensus.Engine, now consensus.Instant, actions *consensus.Actions) {
 	pending := &writer.pending
 	if len(pending.certificates) == 0 {
 		writer.pendingSince = now.Monotonic
@@ -70,13 +83,13 @@ func (writer *archiveWriter) gatherWrites(now consensus.Instant, actions *consen
 	// The loop wakes in the middle of each slot in any case, so waiting for
 	// that costs no wake-up. Several commits at once mean a catch-up, where
 	// subscribers wait for the archive.
-	period := writer.getPeriod()
+	period := getPeriod(writer.trust)
 	if writer.isStarted && len(pending.commits) < 2 && now.Monotonic < writer.pendingSince+period/4 {
 		actions.Deadline = min(actions.Deadline, writer.pendingSince+period*3/4)
 		return
 	}
 	if writer.untilCheckpoint -= len(pending.certificates); writer.untilCheckpoint <= 0 {
-		writer.addCheckpoint()
+		writer.addCheckpoint(engine)
 		writer.untilCheckpoint = checkpointInterval
 		if !writer.isStarted {
 			// Members that share a disk then sync in different slots.
@@ -87,9 +100,9 @@ func (writer *archiveWriter) gatherWrites(now consensus.Instant, actions *consen
 	*pending, writer.isStarted = archiveJob{}, true
 }
 
-func (writer *archiveWriter) addCheckpoint() {
+func (writer *archiveWriter) addCheckpoint(engine *consensus.Engine) {
 	writer.pending.voteLogSequence = writer.signer.GetSequence()
-	writer.pending.checkpoint = codec.Encode(writer.engine.BuildCheckpoint())
+	writer.pending.checkpoint = codec.Encode(engine.BuildCheckpoint())
 }
 
 func (writer *archiveWriter) runWrites(ctx context.Context) {
@@ -116,7 +129,7 @@ func (writer *archiveWriter) runWrites(ctx context.Context) {
 }
 
 // writeRemainder runs after all goroutines have ended.
-func (writer *archiveWriter) writeRemainder() error {
+func (writer *archiveWriter) writeRemainder(engine *consensus.Engine) error {
 	if !writer.isStarted || writer.isInterrupted {
 		return nil
 	}
@@ -125,7 +138,7 @@ func (writer *archiveWriter) writeRemainder() error {
 			return err
 		}
 	}
-	writer.addCheckpoint()
+	writer.addCheckpoint(engine)
 	return writer.writeJob(writer.pending)
 }
 
@@ -147,13 +160,11 @@ func (writer *archiveWriter) writeJob(job archiveJob) error {
 		}
 	}
 	// Back-fill need not wait for the sync. It learns of a gap that ScrubBatches finds with the next job.
-	if _, _, hasGap := writer.archive.FindNewestGap(); hasGap {
-		signalChannel(writer.backfillWake)
-	}
+	writer.backfill.CheckGaps()
 	if job.checkpoint != nil {
-		writer.metrics.archiveSync.startWrite()
+		writer.syncTimer.startWrite()
 		err := writer.archive.SaveCheckpoint(job.checkpoint)
-		writer.metrics.archiveSync.finishWrite(err)
+		writer.syncTimer.finishWrite(err)
 		if err != nil {
 			return err
 		}
@@ -163,14 +174,4 @@ func (writer *archiveWriter) writeJob(job archiveJob) error {
 		}
 	}
 	return nil
-}
-
-// storeCertificate archives a verified certificate, and halts the node if the archive contradicts it.
-func (n *node) storeCertificate(certificate *protocol.LeaderCertificate) error {
-	err := n.archive.PutCertificate(certificate)
-	if fork, isFork := errors.AsType[*archive.ForkError](err); isFork {
-		n.reportFork(&consensus.Fork{Held: fork.Stored, Received: fork.Received})
-		return nil
-	}
-	return err
 }

@@ -35,7 +35,10 @@ type clockSample struct {
 // wrong that clock is (journal/operations.md). Samples refer to the monotonic
 // clock, so a step of the wall clock shows at once.
 type clockMonitor struct {
-	*node
+	trust             *protocol.TrustStore
+	clock             *clock
+	links             *peerLinks
+	isRequestAdmitted func(protocol.MemberID) bool
 	// medianOriginUnixNanos is nil until a peer has replied.
 	medianOriginUnixNanos atomic.Pointer[int64]
 	// nextRequestAt belongs to the voting loop.
@@ -49,24 +52,19 @@ type clockMonitor struct {
 	samples map[protocol.MemberID]clockSample
 }
 
-func (n *node) startClockMonitor() error {
-	n.clock = &clockMonitor{node: n, samples: make(map[protocol.MemberID]clockSample)}
-	n.hooks.onActions = append(n.hooks.onActions, n.clock.requestSamples)
-	isAdmitted := newPeerLimiter(4)
-	n.hooks.onMessage = append(n.hooks.onMessage, func(from protocol.MemberID, message *wire.Message) bool {
-		switch body := message.Body.(type) {
-		case *wire.ClockRequest:
-			if isAdmitted(from) {
-				n.sendMessage(&wire.Message{Body: &wire.ClockReply{Nonce: body.Nonce, UnixNanos: n.readClocks().UnixNanos}}, from)
-			}
-		case *wire.ClockReply:
-			n.clock.recordSample(from, body)
-		default:
-			return false
+func newClockMonitor(trust *protocol.TrustStore, clock *clock, links *peerLinks) *clockMonitor {
+	return &clockMonitor{trust: trust, clock: clock, links: links, isRequestAdmitted: newPeerLimiter(4), samples: make(map[protocol.MemberID]clockSample)}
+}
+
+func (monitor *clockMonitor) handleMessage(from protocol.MemberID, body wire.Body) {
+	switch body := body.(type) {
+	case *wire.ClockRequest:
+		if monitor.isRequestAdmitted(from) {
+			monitor.links.SendMessage(&wire.Message{Body: &wire.ClockReply{Nonce: body.Nonce, UnixNanos: monitor.clock.readInstant().UnixNanos}}, from)
 		}
-		return true
-	})
-	return nil
+	case *wire.ClockReply:
+		monitor.recordSample(from, body)
+	}
 }
 
 // getOffset returns how far the wall clock of now is ahead of the peers' median, or 0 without a sample.
@@ -78,12 +76,12 @@ func (monitor *clockMonitor) getOffset(now consensus.Instant) time.Duration {
 	return time.Duration(now.UnixNanos-*origin) - now.Monotonic
 }
 
-// requestSamples uses a wake-up that the voting loop has in any case, outside a round if it can.
-func (monitor *clockMonitor) requestSamples(now consensus.Instant, actions *consensus.Actions) {
+// followActions requests samples in a wake-up that the voting loop has in any case, outside a round if it can.
+func (monitor *clockMonitor) followActions(now consensus.Instant, actions *consensus.Actions) {
 	if now.Monotonic < monitor.nextRequestAt && len(actions.Commits) == 0 {
 		return
 	}
-	parameters := monitor.getVerifier().MemberSet.Parameters
+	parameters := monitor.trust.GetLatestVerifier().MemberSet.Parameters
 	period := parameters.GetPeriod()
 	if len(actions.Commits) > 0 {
 		monitor.nextRequestAt = max(monitor.nextRequestAt, now.Monotonic+period/4)
@@ -99,17 +97,17 @@ func (monitor *clockMonitor) requestSamples(now consensus.Instant, actions *cons
 	if len(monitor.samples) < min(clockBurstSize, monitor.links.countPeers()) || monitor.getOffset(now).Abs().Milliseconds() > int64(parameters.MaxTimeErrorMillis/4) {
 		requestCount = clockBurstSize
 	}
-	receivers := monitor.links.samplePeers(requestCount)
+	receivers := monitor.links.SamplePeers(requestCount)
 	request := &wire.ClockRequest{Nonce: rand.Uint64()}
-	monitor.nonce, monitor.awaited, monitor.requestedAt = request.Nonce, slices.Clone(receivers), time.Since(monitor.startTime)
+	monitor.nonce, monitor.awaited, monitor.requestedAt = request.Nonce, slices.Clone(receivers), monitor.clock.readMonotonic()
 	monitor.mutex.Unlock()
-	monitor.sendMessage(&wire.Message{Body: request}, receivers...)
+	monitor.links.SendMessage(&wire.Message{Body: request}, receivers...)
 }
 
 func (monitor *clockMonitor) recordSample(from protocol.MemberID, reply *wire.ClockReply) {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	now := time.Since(monitor.startTime)
+	now := monitor.clock.readMonotonic()
 	index, roundTrip := slices.Index(monitor.awaited, from), now-monitor.requestedAt
 	if index < 0 || reply.Nonce != monitor.nonce || roundTrip > maxClockRoundTrip {
 		return

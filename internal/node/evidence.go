@@ -4,14 +4,20 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/evidence/evidencelog"
+	"laketon.example/laketon/internal/hosttuning"
+	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/transport"
+	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )
 
@@ -32,65 +38,84 @@ const (
 
 // evidenceService drives the evidence machine on a goroutine of its own.
 type evidenceService struct {
-	*node
-	machine *evidence.Machine
-	queue   *evidenceInbox
-	writer  *evidenceWriter
-	pace    *pacer
-	wake    chan struct{}
+	self    protocol.MemberID
+	logger  *slog.Logger
+	trust   *protocol.TrustStore
+	clock   *clock
+	archive *archive.Archive
+	links   *peerLinks
+	engine  *engineHandle
+	status  *statusBoard
+	server  *api.Server
+	getHead func() *protocol.LeaderCertificate
+
+	statistics atomic.Pointer[evidence.Statistics]
+	machine    *evidence.Machine
+	queue      *evidenceInbox
+	writer     *evidenceWriter
+	pace       *pacer
+	wake       chan struct{}
 	// timer signals expiry at the machine's deadline, which a healthy slot postpones. A runtime
 	// timer would still wake the process at the earlier deadline, in the next round.
-	timer  *wakeTimer
+	timer  *hosttuning.WakeTimer
 	expiry chan struct{}
 
 	// slotStart is the start of the slot in which the service last took input, in Unix milliseconds.
 	slotStart int64
 }
 
-func (n *node) startEvidence() error {
+func (n *node) newEvidenceService() (*evidenceService, error) {
 	service := &evidenceService{
-		node:   n,
-		queue:  &evidenceInbox{usage: make(map[protocol.MemberID]*evidenceUsage)},
-		writer: &evidenceWriter{node: n, statements: evidencelog.OpenStatements(n.config.DataDirectory), wake: make(chan struct{}, 1)},
+		self: n.identity.id, logger: n.logger, trust: n.trust, clock: n.clock, archive: n.archive, links: n.links, engine: n.engine, status: n.status, server: n.server,
+		getHead: n.services.membership.head.Load,
+		queue:   &evidenceInbox{usage: make(map[protocol.MemberID]*evidenceUsage)},
+		writer: &evidenceWriter{dataDirectory: n.config.DataDirectory, logger: n.logger, trust: n.trust, clock: n.clock, pace: n.newPacer(),
+			statements: evidencelog.OpenStatements(n.config.DataDirectory), wake: make(chan struct{}, 1)},
 		pace:   n.newPacerWithLimits(maxEvidenceWaitShare, evidencePollBurst),
 		wake:   make(chan struct{}, 1),
 		expiry: make(chan struct{}, 1),
 	}
 	var err error
-	if service.timer, err = newWakeTimer(service.expiry); err != nil {
-		return err
+	if service.timer, err = hosttuning.NewWakeTimer(service.expiry); err != nil {
+		return nil, err
 	}
 	n.closers = append(n.closers, service.timer.Close)
-	machineConfig := evidence.Config{Trust: n.trust, Self: n.identity.id, Session: rand.Uint64() | 1, ReadCertificates: n.readRoundCertificates}
+	machineConfig := evidence.Config{Trust: n.trust, Self: n.identity.id, Session: rand.Uint64() | 1, ReadCertificates: service.readRoundCertificates}
 	_, _ = cryptorand.Read(machineConfig.Secret[:]) // It never returns an error.
 	service.machine = evidence.New(machineConfig)
-	n.hooks.onMessage = slices.Insert(n.hooks.onMessage, 0, service.queue.pushMessage)
-	n.hooks.onLinkState = append(n.hooks.onLinkState, service.queue.pushLinkState)
-	n.hooks.onEvidenceFrame = append(n.hooks.onEvidenceFrame, func(from protocol.MemberID, frame []byte) {
-		if service.queue.pushFrame(from, frame) {
-			signalChannel(service.wake)
-		}
-	})
-	n.hooks.onFork = append(n.hooks.onFork, service.writer.saveFork)
-	n.hooks.onActions = append(n.hooks.onActions, service.followActions)
-	n.hooks.tasks = append(n.hooks.tasks, service.runMachine, service.writer.runWrites)
 	n.closers = append(n.closers, service.writer.writeRemainder)
-	return service.restoreFindings()
+	return service, service.restoreFindings()
 }
 
-func (n *node) readRoundCertificates(setNumber uint32, round uint64) (certificates []*protocol.SignedStatement) {
-	err := n.archive.ReadRoundCertificates(setNumber, round, round, func(certificate *protocol.SignedStatement) error {
+// observeMessage sees each decoded message, on the goroutine that read it.
+func (service *evidenceService) observeMessage(from protocol.MemberID, message *wire.Message) {
+	service.queue.pushMessage(from, message)
+}
+
+// handleFrame takes a frame of the evidence lane, on its link's goroutine.
+func (service *evidenceService) handleFrame(from protocol.MemberID, frame []byte) {
+	if service.queue.pushFrame(from, frame) {
+		signalChannel(service.wake)
+	}
+}
+
+func (service *evidenceService) handleLinkState(id protocol.MemberID, isLinked bool) {
+	service.queue.pushLinkState(id, isLinked)
+}
+
+func (service *evidenceService) readRoundCertificates(setNumber uint32, round uint64) (certificates []*protocol.SignedStatement) {
+	err := service.archive.ReadRoundCertificates(setNumber, round, round, func(certificate *protocol.SignedStatement) error {
 		certificates = append(certificates, certificate)
 		return nil
 	})
 	if err != nil {
-		n.logger.Debug("could not read a round's certificates", "round", round, "error", err)
+		service.logger.Debug("could not read a round's certificates", "round", round, "error", err)
 	}
 	return certificates
 }
 
 func (service *evidenceService) restoreFindings() error {
-	findings, err := evidencelog.LoadFindings(service.config.DataDirectory)
+	findings, err := evidencelog.LoadFindings(service.writer.dataDirectory)
 	if errors.Is(err, evidencelog.ErrDamaged) {
 		service.logger.Warn("stored proofs are damaged; this node fetches them from its peers", "error", err)
 	} else if err != nil {
@@ -104,16 +129,16 @@ func (service *evidenceService) restoreFindings() error {
 	}
 	if findings.Fork != nil {
 		// The API may answer before the voting loop has run.
-		service.status.Store(&statusSnapshot{Status: consensus.Status{State: consensus.StateHalted, Reason: consensus.ReasonFork}})
-		service.reportFork(&consensus.Fork{Held: &findings.Fork.First, Received: &findings.Fork.Second})
+		service.status.snapshot.Store(&statusSnapshot{Status: consensus.Status{State: consensus.StateHalted, Reason: consensus.ReasonFork}})
+		service.engine.reportFork(&findings.Fork.First, &findings.Fork.Second)
 	}
 	return nil
 }
 
 // getPhase returns the elapsed fraction of the current slot, and that slot's start.
-func (n *node) getPhase(now consensus.Instant) (phase float64, slotStart int64) {
-	slotStart = n.getVerifier().ComputeSlotStart(now.GetUnixMillis())
-	phase = float64(now.UnixNanos-slotStart*int64(time.Millisecond)) / float64(n.getPeriod())
+func getPhase(trust *protocol.TrustStore, now consensus.Instant) (phase float64, slotStart int64) {
+	slotStart = trust.GetLatestVerifier().ComputeSlotStart(now.GetUnixMillis())
+	phase = float64(now.UnixNanos-slotStart*int64(time.Millisecond)) / float64(getPeriod(trust))
 	return min(max(phase, 0), 1), slotStart
 }
 
@@ -124,7 +149,7 @@ func (service *evidenceService) computeDelay(phase, wakePhase float64) time.Dura
 	} else if phase >= evidenceWindowStart {
 		return 0
 	}
-	return time.Duration((wakePhase - phase) * float64(service.getPeriod()))
+	return time.Duration((wakePhase - phase) * float64(getPeriod(service.trust)))
 }
 
 // followActions runs on the voting loop.
@@ -145,7 +170,7 @@ func (service *evidenceService) followActions(now consensus.Instant, actions *co
 	if !service.queue.hasInput.Load() {
 		return
 	}
-	phase, _ := service.getPhase(now)
+	phase, _ := getPhase(service.trust, now)
 	if delay := service.computeDelay(phase, evidenceWakePhase); delay > 0 {
 		actions.Deadline = min(actions.Deadline, now.Monotonic+delay)
 	} else {
@@ -156,12 +181,12 @@ func (service *evidenceService) followActions(now consensus.Instant, actions *co
 // supplyFirstHead waits for the head if a member set has retired. Without one, the
 // machine cannot date that set's statements, and accuses nobody on them.
 func (service *evidenceService) supplyFirstHead(ctx context.Context) {
-	for service.getVerifier().MemberSet.Number > 0 {
-		if head := service.membership.head.Load(); head != nil {
+	for service.trust.GetLatestVerifier().MemberSet.Number > 0 {
+		if head := service.getHead(); head != nil {
 			service.machine.HandleCommit(&head.Header)
 			return
 		}
-		if !sleepContext(ctx, service.getPollInterval()) {
+		if !sleepContext(ctx, getPollInterval(service.trust)) {
 			return
 		}
 	}
@@ -182,13 +207,13 @@ func (service *evidenceService) runMachine(ctx context.Context) {
 			return
 		case <-service.wake:
 			// Frames that arrive in quick succession share one pass.
-			if delay := service.getPollInterval() - time.Since(passEndedAt); delay > 0 {
+			if delay := getPollInterval(service.trust) - time.Since(passEndedAt); delay > 0 {
 				sleepContext(ctx, delay)
 			}
 		case <-service.expiry:
 		}
 		deadline := service.performDueWork(ctx)
-		service.timer.setDelay(deadline - time.Since(service.startTime))
+		service.timer.SetDelay(deadline - service.clock.readMonotonic())
 	}
 }
 
@@ -200,10 +225,10 @@ func (service *evidenceService) performDueWork(ctx context.Context) time.Duratio
 		case <-service.wake:
 		default:
 		}
-		_, slotStart := service.getPhase(service.readClocks())
+		_, slotStart := getPhase(service.trust, service.clock.readInstant())
 		service.passInput(ctx, service.queue.takeInput(slotStart != service.slotStart))
 		service.slotStart = slotStart
-		now := time.Since(service.startTime)
+		now := service.clock.readMonotonic()
 		output := service.machine.AdvanceState(now)
 		service.performOutput(&output)
 		if output.Deadline > now {
@@ -216,7 +241,7 @@ func (service *evidenceService) performDueWork(ctx context.Context) time.Duratio
 // waitForWindow is called before each small unit of work. It reports whether ctx is still alive.
 func (service *evidenceService) waitForWindow(ctx context.Context) bool {
 	for service.pace.yieldToVoting(ctx) {
-		phase, _ := service.getPhase(service.readClocks())
+		phase, _ := getPhase(service.trust, service.clock.readInstant())
 		if delay := service.computeDelay(phase, evidenceWindowStart); delay == 0 || !sleepContext(ctx, delay) {
 			break
 		}
@@ -252,7 +277,7 @@ func (service *evidenceService) passInput(ctx context.Context, input evidenceInp
 
 func (service *evidenceService) performOutput(output *evidence.Output) {
 	for _, send := range output.Sends {
-		service.sendFrame(transport.LaneEvidence, send.Frame, send.To)
+		service.links.sendFrame(transport.LaneEvidence, send.Frame, send.To)
 	}
 	service.server.WithdrawEvidence(output.Released)
 	service.queue.setAccused(output.Released, false)
@@ -260,30 +285,30 @@ func (service *evidenceService) performOutput(output *evidence.Output) {
 		service.logger.Warn("members signed conflicting statements", "accused", proof.Accused, "first", proof.Evidence.First.Statement, "second", proof.Evidence.Second.Statement)
 		service.publishProof(proof)
 	}
-	if fork := output.Fork; fork != nil && !service.getStatus().IsForked {
-		service.reportFork(&consensus.Fork{Held: &fork.First, Received: &fork.Second})
+	if fork := output.Fork; fork != nil && !service.status.getStatus().IsForked {
+		service.engine.reportFork(&fork.First, &fork.Second)
 	}
 	service.writer.queueOutput(output)
 	statistics := service.machine.GetStatistics()
-	service.evidenceStatistics.Store(&statistics)
+	service.statistics.Store(&statistics)
 }
 
 func (service *evidenceService) publishProof(proof evidence.Proof) {
 	service.server.PublishEvidence(proof.Evidence, proof.Accused)
 	service.queue.setAccused(proof.Accused, true)
-	service.submitCall(func(now consensus.Instant) {
+	service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) {
 		for _, id := range proof.Accused {
-			service.engine.AddConviction(now, id, proof.Evidence)
+			engine.AddConviction(now, id, proof.Evidence)
 		}
 	})
 }
 
-func (n *node) collectEvidence(samples scrape) {
-	accused := n.server.ListAccused()
+func (service *evidenceService) collectMetrics(samples scrape) {
+	accused := service.server.ListAccused()
 	samples.addGauge("laketon_accused_members", "Members against which this node holds a proof.", float64(len(accused)))
-	samples.addGauge("laketon_self_accused", "1 if this node holds a proof against its own member.", convertFlag(slices.Contains(accused, n.identity.id)))
+	samples.addGauge("laketon_self_accused", "1 if this node holds a proof against its own member.", convertFlag(slices.Contains(accused, service.self)))
 	var statistics evidence.Statistics
-	if latest := n.evidenceStatistics.Load(); latest != nil {
+	if latest := service.statistics.Load(); latest != nil {
 		statistics = *latest
 	}
 	samples.addGauge("laketon_evidence_statements", "Signed statements in memory that may become half of a proof.", float64(statistics.RecordCount))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"math"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/evidence/evidencelog"
+	"laketon.example/laketon/protocol"
 )
 
 const (
@@ -24,9 +26,13 @@ const (
 
 // evidenceWriter stores the evidence machine's output on a goroutine of its own.
 type evidenceWriter struct {
-	*node
-	statements *evidencelog.Statements
-	wake       chan struct{}
+	dataDirectory string
+	logger        *slog.Logger
+	trust         *protocol.TrustStore
+	clock         *clock
+	pace          *pacer
+	statements    *evidencelog.Statements
+	wake          chan struct{}
 	// saveMutex orders the replacements of the findings file.
 	saveMutex sync.Mutex
 
@@ -71,7 +77,6 @@ func (writer *evidenceWriter) saveFork(fork *consensus.Fork) {
 func (writer *evidenceWriter) runWrites(ctx context.Context) {
 	var syncedAt time.Time
 	var syncDue <-chan time.Time
-	pace := writer.newPacer()
 	for isFailing := false; ; {
 		maySync := false
 		select {
@@ -82,7 +87,7 @@ func (writer *evidenceWriter) runWrites(ctx context.Context) {
 			syncDue, maySync = nil, true
 		}
 		if maySync {
-			pace.yieldToVoting(ctx)
+			writer.pace.yieldToVoting(ctx)
 		}
 		needsSync, err := writer.writeQueued(maySync)
 		if err != nil && !isFailing {
@@ -99,8 +104,8 @@ func (writer *evidenceWriter) runWrites(ctx context.Context) {
 
 // computeSyncDelay returns the time until a sync may follow the one at syncedAt.
 func (writer *evidenceWriter) computeSyncDelay(syncedAt time.Time) time.Duration {
-	period := float64(writer.getPeriod())
-	phase, _ := writer.getPhase(writer.readClocks())
+	period := float64(getPeriod(writer.trust))
+	phase, _ := getPhase(writer.trust, writer.clock.readInstant())
 	earliest := phase + max(0, evidenceSyncInterval-float64(time.Since(syncedAt))/period)
 	if slotCount, earliestPhase := math.Modf(earliest); earliestPhase > latestEvidenceSyncPhase {
 		earliest = slotCount + 1 + evidenceWindowStart
@@ -134,7 +139,7 @@ func (writer *evidenceWriter) saveFindings() error {
 	findings := writer.findings
 	writer.hasUnsavedProof = false
 	writer.mutex.Unlock()
-	err := evidencelog.SaveFindings(writer.config.DataDirectory, findings)
+	err := evidencelog.SaveFindings(writer.dataDirectory, findings)
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	writer.hasUnsavedProof = writer.hasUnsavedProof || err != nil

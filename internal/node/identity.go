@@ -32,8 +32,8 @@ type identity struct {
 	generations atomic.Pointer[map[protocol.PublicKey]*signer.OnlineKeys]
 }
 
-func (n *node) loadKeyFile() error {
-	generations, err := config.LoadOnlineKeys(n.config.KeyFile)
+func (own *identity) loadKeyFile(path string) error {
+	generations, err := config.LoadOnlineKeys(path)
 	if err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (n *node) loadKeyFile() error {
 		keys := signer.NewOnlineKeys(generation.Seeds)
 		byIdentityKey[keys.GetIdentityKey()] = keys
 	}
-	n.identity.generations.Store(&byIdentityKey)
+	own.generations.Store(&byIdentityKey)
 	return nil
 }
 
@@ -87,7 +87,7 @@ func (n *node) loadIdentity() (err error) {
 	if n.handovers, n.trust, err = handoverlog.OpenWithGenesis(n.config, n.genesis); err != nil {
 		return err
 	}
-	if err := n.loadKeyFile(); err != nil || n.findSelfInTrustStore(0) {
+	if err := n.identity.loadKeyFile(n.config.KeyFile); err != nil || n.findSelfInTrustStore(0) {
 		return err
 	}
 	return fmt.Errorf("%w in %s: build the genesis %s with this firm's %s, or set join = true if the firm joins a running network",

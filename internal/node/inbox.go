@@ -48,10 +48,6 @@ func (queue *inbox) pushMessage(from protocol.MemberID, message *wire.Message, b
 	signalChannel(queue.wake)
 }
 
-// submitCall schedules call on the voting loop, where it may use the engine. It is
-// never dropped, so callers bound their own rate.
-func (n *node) submitCall(call func(now consensus.Instant)) { n.inbox.pushCall(call) }
-
 func (queue *inbox) pushCall(call func(now consensus.Instant)) {
 	queue.mutex.Lock()
 	queue.events = append(queue.events, event{call: call})

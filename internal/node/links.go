@@ -6,44 +6,54 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
 )
 
-// linkTable holds the members that are linked, for services outside the voting loop.
-type linkTable struct {
+// peerLinks sends to the other members and knows which are linked. It is safe for concurrent use.
+type peerLinks struct {
+	// network is set before any service runs.
+	network transport.Network
+
 	mutex  sync.Mutex
 	linked map[protocol.MemberID]struct{}
 }
 
-func newLinkTable() *linkTable { return &linkTable{linked: make(map[protocol.MemberID]struct{})} }
+func newPeerLinks() *peerLinks { return &peerLinks{linked: make(map[protocol.MemberID]struct{})} }
 
-func (table *linkTable) setLinked(id protocol.MemberID, isLinked bool) {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
+func (links *peerLinks) setLinked(id protocol.MemberID, isLinked bool) {
+	links.mutex.Lock()
+	defer links.mutex.Unlock()
 	if isLinked {
-		table.linked[id] = struct{}{}
+		links.linked[id] = struct{}{}
 	} else {
-		delete(table.linked, id)
+		delete(links.linked, id)
 	}
 }
 
-func (table *linkTable) countPeers() int {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	return len(table.linked)
+func (links *peerLinks) isLinked(id protocol.MemberID) bool {
+	links.mutex.Lock()
+	defer links.mutex.Unlock()
+	_, isLinked := links.linked[id]
+	return isLinked
 }
 
-// samplePeers returns up to count linked members, chosen at random.
-func (table *linkTable) samplePeers(count int) []protocol.MemberID {
-	table.mutex.Lock()
-	ids := slices.Collect(maps.Keys(table.linked))
-	table.mutex.Unlock()
+func (links *peerLinks) countPeers() int {
+	links.mutex.Lock()
+	defer links.mutex.Unlock()
+	return len(links.linked)
+}
+
+// SamplePeers returns up to count linked members, chosen at random.
+func (links *peerLinks) SamplePeers(count int) []protocol.MemberID {
+	links.mutex.Lock()
+	ids := slices.Collect(maps.Keys(links.linked))
+	links.mutex.Unlock()
 	rand.Shuffle(len(ids), func(a, b int) { ids[a], ids[b] = ids[b], ids[a] })
 	return ids[:min(count, len(ids))]
 }
@@ -53,88 +63,64 @@ func (n *node) openNetwork() error {
 	if err != nil {
 		return err
 	}
-	n.network, err = n.environment.OpenNetwork(transport.Config{
+	n.links.network, err = n.environment.OpenNetwork(transport.Config{
 		Self:        transport.PeerID(n.identity.id),
-		Identity:    n.membership.linkKeys.GetLinkSigner(),
+		Identity:    n.services.membership.linkKeys.GetLinkSigner(),
 		NetworkID:   n.getVerifier().NetworkID,
 		Listener:    listener,
-		Peers:       n.membership.listPeers(),
-		AnswerQuery: n.membership.answerQuery,
-		Handler:     n,
+		Peers:       n.services.membership.listPeers(),
+		AnswerQuery: n.services.membership.answerQuery,
+		Handler:     &router{logger: n.logger, trust: n.trust, status: n.status, server: n.server, links: n.links, engine: n.engine, services: &n.services},
 		Logger:      n.logger,
-		Period:      n.getPeriod(),
+		Period:      getPeriod(n.trust),
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	n.closers = append(n.closers, n.network.Close)
+	n.closers = append(n.closers, n.links.network.Close)
 	return nil
 }
 
-// HandleFrame implements [transport.Handler].
-func (n *node) HandleFrame(peer transport.PeerID, lane transport.Lane, frame []byte) {
-	from := protocol.MemberID(peer)
-	if lane == transport.LaneEvidence {
-		for _, hook := range n.hooks.onEvidenceFrame {
-			hook(from, frame)
-		}
-		if n.server.IsAccused(from) {
-			n.pauseLink()
-		}
-		return
-	}
-	message, err := wire.Decode(frame)
-	if err != nil {
-		n.logger.Debug("dropped a malformed message", "from", from, "error", err)
-		n.pauseLink()
-		return
-	}
-	if vote, isVote := message.Body.(*wire.Vote); isVote && vote.Statement.Type != protocol.TypeSkip && !n.status.Load().IsCoordinating && n.server.IsAccused(from) {
-		n.pauseLink()
-		return
-	}
-	for _, hook := range n.hooks.onMessage {
-		if hook(from, message) {
-			return
-		}
-	}
-	n.inbox.pushMessage(from, message, len(frame))
-}
-
-// linkPauseDivisor gives the share of a period for which pauseLink blocks.
-const linkPauseDivisor = 8
-
-// pauseLink delays the next read from a faulty peer whose frame was of no use to the round. A
-// flood that stays within the transport's budgets then costs a round one or two reads of each link.
-func (n *node) pauseLink() {
-	if status := n.status.Load(); status.IsRoundActive || status.State == consensus.StateStalled {
-		time.Sleep(min(n.getPeriod(), time.Second) / linkPauseDivisor)
-	}
-}
-
-// HandleLinkState implements [transport.Handler].
-func (n *node) HandleLinkState(peer transport.PeerID, processCount int) {
-	id := protocol.MemberID(peer)
-	n.links.setLinked(id, processCount > 0)
-	for _, hook := range n.hooks.onLinkState {
-		hook(id, processCount > 0)
-	}
-	n.submitCall(func(now consensus.Instant) { n.engine.HandleLinkState(now, id, processCount) })
-}
-
-// sendMessage may be called from any task. It never blocks.
-func (n *node) sendMessage(message *wire.Message, receivers ...protocol.MemberID) {
+// SendMessage may be called from any task. It never blocks.
+func (links *peerLinks) SendMessage(message *wire.Message, recipients ...protocol.MemberID) {
 	lane := transport.LaneVoting
 	if message.IsBulk() {
 		lane = transport.LaneSync
 	}
-	n.sendFrame(lane, codec.Encode(message), receivers...)
+	links.sendFrame(lane, codec.Encode(message), recipients...)
 }
 
-func (n *node) sendFrame(lane transport.Lane, frame []byte, receivers ...protocol.MemberID) {
-	peers := make([]transport.PeerID, len(receivers))
-	for index, id := range receivers {
+func (links *peerLinks) sendFrame(lane transport.Lane, frame []byte, recipients ...protocol.MemberID) {
+	peers := make([]transport.PeerID, len(recipients))
+	for index, id := range recipients {
 		peers[index] = transport.PeerID(id)
 	}
-	n.network.Send(peers, lane, frame)
+	links.network.Send(peers, lane, frame)
+}
+
+// performSends divides a large fan-out among the cores by recipient, which keeps each recipient's messages in order.
+func (links *peerLinks) performSends(sends []consensus.Send) {
+	recipientCount := 0
+	for _, send := range sends {
+		recipientCount += len(send.To)
+	}
+	workerCount := hosttuning.CountSendWorkers(recipientCount)
+	if workerCount == 1 {
+		for _, send := range sends {
+			links.SendMessage(send.Message, send.To...)
+		}
+		return
+	}
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() {
+			isForOtherWorker := func(id protocol.MemberID) bool { return int(id)%workerCount != worker }
+			for _, send := range sends {
+				if recipients := slices.DeleteFunc(slices.Clone(send.To), isForOtherWorker); len(recipients) > 0 {
+					links.SendMessage(send.Message, recipients...)
+				}
+			}
+		})
+	}
+	workers.Wait()
 }

@@ -1,93 +1,168 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"log/slog"
 	"time"
 
+	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/internal/transport"
+	"laketon.example/laketon/internal/hosttuning"
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/verify"
+	"laketon.example/laketon/protocol"
 )
 
-const timerTolerance = 20 * time.Microsecond
+const (
+	timerTolerance = 20 * time.Microsecond
+	// shutdownPeriodCount bounds how long a node that is asked to stop keeps voting.
+	shutdownPeriodCount = 2
+)
 
-func (n *node) runVotingLoop(ctx context.Context, timer *wakeTimer) {
+// engineHandle is how other goroutines reach the engine, which belongs to the voting loop.
+type engineHandle struct {
+	inbox *inbox
+	// engine and reportedFork belong to the voting loop, once that has started.
+	engine       *consensus.Engine
+	reportedFork *consensus.Fork
+}
+
+// submitCall schedules call on the voting loop. It is never dropped, so callers bound their own rate.
+func (handle *engineHandle) submitCall(call func(engine *consensus.Engine, now consensus.Instant)) {
+	handle.inbox.pushCall(func(now consensus.Instant) { call(handle.engine, now) })
+}
+
+func (handle *engineHandle) wakeLoop() { signalChannel(handle.inbox.wake) }
+
+// reportFork halts the node on a fork that the engine has not seen.
+func (handle *engineHandle) reportFork(held, received *protocol.LeaderCertificate) {
+	handle.submitCall(func(engine *consensus.Engine, _ consensus.Instant) {
+		engine.HaltSigning(consensus.ReasonFork)
+		handle.reportedFork = &consensus.Fork{Held: held, Received: received}
+	})
+}
+
+// votingLoop passes events to the engine and performs its actions, on one goroutine.
+type votingLoop struct {
+	*engineHandle
+	logger       *slog.Logger
+	trust        *protocol.TrustStore
+	clock        *clock
+	signer       *signer.Signer
+	verification *verify.Pool
+	links        *peerLinks
+	server       *api.Server
+	status       *statusBoard
+	services     *services
+
+	stateLog stateLog
+	// stopNode is set once the node has been asked to stop.
+	stopNode context.CancelFunc
+}
+
+func (n *node) newVotingLoop() *votingLoop {
+	return &votingLoop{
+		engineHandle: n.engine, logger: n.logger, trust: n.trust, clock: n.clock, signer: n.signer, links: n.links,
+		server: n.server, status: n.status, services: &n.services, stateLog: stateLog{logger: n.logger},
+		verification: verify.NewPool(func(job verify.Job) {
+			n.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleVerified(now, job) })
+		}),
+	}
+}
+
+// delayCancellation returns a context that ends after ctx, once the open round is over and another member coordinates.
+func (loop *votingLoop) delayCancellation(ctx context.Context) (context.Context, context.CancelFunc) {
+	delayed, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() {
+		time.AfterFunc(shutdownPeriodCount*getPeriod(loop.trust), cancel)
+		loop.submitCall(func(engine *consensus.Engine, _ consensus.Instant) {
+			loop.stopNode = cancel
+			engine.BeginShutdown()
+		})
+	})
+	return delayed, cancel
+}
+
+func (loop *votingLoop) runPasses(ctx context.Context, timer *hosttuning.WakeTimer) {
 	var events []event
 	// armedDeadline is the timer's expiry. Setting it is a system call, so a change within timerTolerance is ignored.
 	var armedDeadline time.Duration
-	for signalChannel(n.inbox.wake); ; {
+	for loop.wakeLoop(); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-n.inbox.wake:
+		case <-loop.inbox.wake:
 		}
-		events = n.inbox.takeEvents(events)
-		now := n.readClocks()
+		events = loop.inbox.takeEvents(events)
+		now := loop.clock.readInstant()
 		for _, next := range events {
 			if next.call != nil {
 				next.call(now)
 			} else {
-				n.engine.HandleMessage(now, next.from, next.message)
+				loop.engine.HandleMessage(now, next.from, next.message)
 			}
 		}
-		now = n.readClocks()
-		actions := n.engine.AdvanceState(now)
-		n.performActions(now, &actions)
+		now = loop.clock.readInstant()
+		actions := loop.engine.AdvanceState(now)
+		actions.Fork, loop.reportedFork = cmp.Or(actions.Fork, loop.reportedFork), nil
+		loop.performActions(now, &actions)
 		if armedDeadline <= now.Monotonic || (actions.Deadline-armedDeadline).Abs() > timerTolerance {
 			armedDeadline = actions.Deadline
-			timer.setDelay(armedDeadline - time.Since(n.startTime))
+			timer.SetDelay(armedDeadline - loop.clock.readMonotonic())
+		}
+		if loop.stopNode != nil && loop.engine.CanStop() {
+			loop.stopNode()
 		}
 	}
 }
 
-func (n *node) performActions(now consensus.Instant, actions *consensus.Actions) {
-	n.requestSignatures(actions)
+// performActions may lower actions.Deadline. It blocks only to store a fork, on which the node has halted.
+func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus.Actions) {
+	services := loop.services
+	services.signing.requestSignatures(actions)
 	for _, request := range actions.UnloggedRequests {
-		if result, err := n.signer.SignUnlogged(request); err == nil {
-			n.submitCall(func(now consensus.Instant) { n.engine.HandleUnlogged(now, result) })
+		if result, err := loop.signer.SignUnlogged(request); err == nil {
+			loop.submitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleUnlogged(now, result) })
 		}
 	}
 	for _, job := range actions.Jobs {
-		n.verification.SubmitJob(job)
+		loop.verification.SubmitJob(job)
 	}
-	n.performSends(actions.Sends)
-	for _, id := range actions.LinkRequests {
-		n.network.RequestLink(transport.PeerID(id))
-	}
+	loop.links.performSends(actions.Sends)
 	if fork := actions.Fork; fork != nil {
-		for _, hook := range n.hooks.onFork {
-			hook(fork)
-		}
-		n.logFork(fork)
+		services.evidence.writer.saveFork(fork)
+		loop.logger.Error("two certified headers contradict each other, so more than a third of the members are faulty; this node stops serving",
+			"received_batch", fork.Received.Header.Batch, "received_header", fork.Received.Header.ComputeHash())
 	}
+	loop.publishActions(now, actions)
+	services.metrics.followActions(now, actions)
+	services.clockMonitor.followActions(now, actions)
+	services.archive.followActions(loop.engine, now, actions)
+	services.membership.followActions(now, actions)
+	services.evidence.followActions(now, actions)
+	services.stamps.followActions(actions)
+	services.threads.AdjustThreads(now.Monotonic, loop.engine.IsCollecting())
+	services.garbage.RecordPass(now.Monotonic, getPeriod(loop.trust), len(actions.Commits) > 0)
+}
+
+func (loop *votingLoop) publishActions(now consensus.Instant, actions *consensus.Actions) {
 	// A client that holds a certificate must see its batch in the status. But the status
 	// may end a catch-up only after the certificates, or the API would deny their batches.
-	wasCatchingUp := n.status.Load().IsCatchingUp
+	wasCatchingUp := loop.status.getSnapshot().IsCatchingUp
 	if !wasCatchingUp {
-		n.publishStatus(now)
+		loop.publishStatus(now)
 	}
 	for _, commit := range actions.Commits {
-		n.server.PublishCertificate(commit.Certificate)
+		loop.server.PublishCertificate(commit.Certificate)
 	}
 	if wasCatchingUp {
-		n.publishStatus(now)
+		loop.publishStatus(now)
 	}
 	for _, leaderless := range actions.Leaderless {
-		n.server.PublishLeaderless(leaderless.Round, string(leaderless.Reason))
+		loop.server.PublishLeaderless(leaderless.Round, string(leaderless.Reason))
 	}
-	for _, hook := range n.hooks.onActions {
-		hook(now, actions)
+	for _, seal := range actions.Seals {
+		loop.server.PublishSeal(seal.Header.Batch, seal.Claim)
 	}
-}
-
-// reportFork halts the node from any goroutine, on a fork that the engine has not seen.
-func (n *node) reportFork(fork *consensus.Fork) {
-	n.submitCall(func(now consensus.Instant) {
-		n.engine.HaltSigning(consensus.ReasonFork)
-		n.performActions(now, &consensus.Actions{Fork: fork})
-	})
-}
-
-func (n *node) logFork(fork *consensus.Fork) {
-	n.logger.Error("two certified headers contradict each other, so more than a third of the members are faulty; this node stops serving",
-		"received_batch", fork.Received.Header.Batch, "received_header", fork.Received.Header.ComputeHash())
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/signer"
@@ -34,7 +36,15 @@ const (
 
 // membershipService drives the membership manager on a goroutine of its own.
 type membershipService struct {
-	*node
+	config   *config.Config
+	logger   *slog.Logger
+	trust    *protocol.TrustStore
+	clock    *clock
+	identity *identity
+	links    *peerLinks
+	engine   *engineHandle
+
+	isClaimAdmitted func(protocol.MemberID) bool
 	// events bounds each peer's messages. Its calls run on the service's goroutine.
 	events *inbox
 	head   atomic.Pointer[protocol.LeaderCertificate]
@@ -58,7 +68,10 @@ func (n *node) newMembershipService() (*membershipService, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	service := &membershipService{node: n, events: newInbox(), queries: make(chan struct{}, maxQueryCount)}
+	service := &membershipService{
+		config: n.config, logger: n.logger, trust: n.trust, clock: n.clock, identity: &n.identity, links: n.links, engine: n.engine,
+		isClaimAdmitted: newPeerLimiter(claimRate), events: newInbox(), queries: make(chan struct{}, maxQueryCount),
+	}
 	hasFailed := false
 	service.manager = membership.New(membership.Config{
 		Trust: n.trust, Self: n.identity.id, GenesisAddresses: n.genesis.ListAddresses(), Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -80,44 +93,44 @@ func (n *node) newMembershipService() (*membershipService, error) {
 			hasFailed = err != nil
 			return err
 		},
-	}, n.readClocks(), state)
+	}, n.clock.readInstant(), state)
 	service.setNumber.Store(n.getVerifier().MemberSet.Number)
 	return service, nil
 }
 
-func (n *node) startMembership() (err error) {
-	if n.membership, err = n.newMembershipService(); err != nil {
-		return err
+func (n *node) startMembership() (*membershipService, error) {
+	service, err := n.newMembershipService()
+	if err != nil {
+		return nil, err
 	}
-	service, isClaimAdmitted := n.membership, newPeerLimiter(claimRate)
 	service.linkKeys = service.chooseLinkKeys()
 	service.afterAdvance = service.watchKeyFile
-	n.engine.SetCandidates(n.readClocks(), service.manager.ListCandidates())
+	n.engine.engine.SetCandidates(n.clock.readInstant(), service.manager.ListCandidates())
 	n.server.AddMembershipRoutes(service)
-	n.hooks.onMessage = append(n.hooks.onMessage, func(from protocol.MemberID, message *wire.Message) bool {
-		if number := message.Progress.SetNumber; number > service.setNumber.Load() && isClaimAdmitted(from) {
-			service.events.pushCall(func(consensus.Instant) { service.manager.HandleClaim(from, number) })
-		}
-		isConsumed := membership.IsMembershipMessage(message.Body)
-		if isConsumed {
-			service.events.pushMessage(from, message, len(codec.Encode(message)))
-		}
-		return isConsumed
-	})
-	n.hooks.onLinkState = append(n.hooks.onLinkState, func(peer protocol.MemberID, isLinked bool) {
-		service.events.pushCall(func(consensus.Instant) { service.manager.HandleLinkState(peer, isLinked) })
-	})
-	n.hooks.onActions = append(n.hooks.onActions, service.followActions)
-	n.hooks.tasks = append(n.hooks.tasks, service.runManager)
 	n.closers = append(n.closers, n.handovers.Sync)
-	return nil
+	return service, nil
+}
+
+// observeProgress sees the claim in each message, on the goroutine that read it.
+func (service *membershipService) observeProgress(from protocol.MemberID, progress wire.Progress) {
+	if number := progress.SetNumber; number > service.setNumber.Load() && service.isClaimAdmitted(from) {
+		service.events.pushCall(func(consensus.Instant) { service.manager.HandleClaim(from, number) })
+	}
+}
+
+func (service *membershipService) handleMessage(from protocol.MemberID, message *wire.Message, byteCount int) {
+	service.events.pushMessage(from, message, byteCount)
+}
+
+func (service *membershipService) handleLinkState(peer protocol.MemberID, isLinked bool) {
+	service.events.pushCall(func(consensus.Instant) { service.manager.HandleLinkState(peer, isLinked) })
 }
 
 // followActions runs on the voting loop, and wakes the service only when a header names a set or hands over.
 func (service *membershipService) followActions(_ consensus.Instant, actions *consensus.Actions) {
 	if count := len(actions.Commits); count > 0 {
 		head := actions.Commits[count-1].Certificate
-		previous, latest := service.head.Swap(head), service.getVerifier()
+		previous, latest := service.head.Swap(head), service.trust.GetLatestVerifier()
 		if previous == nil || previous.Header.NextMemberSetHash != head.Header.NextMemberSetHash ||
 			latest.MemberSet.Number != service.setNumber.Load() || latest.IsHandover(&head.Header) {
 			signalChannel(service.events.wake)
@@ -142,7 +155,7 @@ func (service *membershipService) runManager(ctx context.Context) {
 		events = service.events.takeEvents(events)
 		deadline := service.advanceManager(ctx, events)
 		if timer.Stop(); deadline != membership.NoDeadline {
-			timer.Reset(deadline - time.Since(service.startTime))
+			timer.Reset(deadline - service.clock.readMonotonic())
 		}
 	}
 }
@@ -150,7 +163,7 @@ func (service *membershipService) runManager(ctx context.Context) {
 // lockManager brings the manager's time and head up to date, and returns the function that unlocks it.
 func (service *membershipService) lockManager() (unlock func()) {
 	service.mutex.Lock()
-	service.manager.SetHead(service.readClocks(), service.head.Load())
+	service.manager.SetHead(service.clock.readInstant(), service.head.Load())
 	return service.mutex.Unlock
 }
 
@@ -158,13 +171,13 @@ func (service *membershipService) advanceManager(ctx context.Context, events []e
 	defer service.lockManager()()
 	for _, next := range events {
 		if next.call != nil {
-			next.call(service.readClocks())
+			next.call(service.clock.readInstant())
 		} else {
 			service.manager.HandleMessage(next.from, next.message.Body)
 		}
 	}
 	actions := service.manager.AdvanceState()
-	if set := service.getVerifier().MemberSet; service.setNumber.Swap(set.Number) != set.Number {
+	if set := service.trust.GetLatestVerifier().MemberSet; service.setNumber.Swap(set.Number) != set.Number {
 		service.logger.Info("member set changed", "member_set", set.Number, "member_count", len(set.Members))
 		signalChannel(service.events.wake) // The engine may have added the set after SetHead.
 	}
@@ -173,10 +186,10 @@ func (service *membershipService) advanceManager(ctx context.Context, events []e
 			go service.runQuery(ctx, query)
 		}
 	}
-	if service.network != nil {
-		service.performSends(actions.Sends)
+	if service.links.network != nil {
+		service.links.performSends(actions.Sends)
 		if actions.ArePeersChanged {
-			service.network.SetPeers(service.listPeers())
+			service.links.network.SetPeers(service.listPeers())
 		}
 		if actions.AreSetsChanged {
 			service.supplyCandidates()
@@ -190,7 +203,7 @@ func (service *membershipService) advanceManager(ctx context.Context, events []e
 
 func (service *membershipService) supplyCandidates() {
 	candidates := service.manager.ListCandidates()
-	service.submitCall(func(now consensus.Instant) { service.engine.SetCandidates(now, candidates) })
+	service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.SetCandidates(now, candidates) })
 }
 
 func (service *membershipService) listPeers() (peers []transport.Peer) {
@@ -202,7 +215,7 @@ func (service *membershipService) listPeers() (peers []transport.Peer) {
 
 // listOwnKeys returns this member's keys in the current and the named set, with nil for those that the key file lacks.
 func (service *membershipService) listOwnKeys() (keys []*signer.OnlineKeys) {
-	for _, verifier := range []*protocol.Verifier{service.getVerifier(), service.manager.GetNamedSet()} {
+	for _, verifier := range []*protocol.Verifier{service.trust.GetLatestVerifier(), service.manager.GetNamedSet()} {
 		if verifier == nil {
 			continue
 		}
@@ -230,9 +243,9 @@ func (service *membershipService) chooseLinkKeys() *signer.OnlineKeys {
 // watchKeyFile reads the key file again while it lacks keys that the member has or is about to have.
 func (service *membershipService) watchKeyFile() {
 	isMissing := func() bool { return slices.Contains(service.listOwnKeys(), nil) }
-	if now := time.Since(service.startTime); now >= service.nextKeyFileRead && isMissing() {
-		err := service.loadKeyFile()
-		service.nextKeyFileRead = now + keyFileInterval*service.getPeriod()
+	if now := service.clock.readMonotonic(); now >= service.nextKeyFileRead && isMissing() {
+		err := service.identity.loadKeyFile(service.config.KeyFile)
+		service.nextKeyFileRead = now + keyFileInterval*getPeriod(service.trust)
 		if !isMissing() {
 			service.supplyCandidates()
 			service.manager.RefreshOwnAddress()
@@ -244,13 +257,13 @@ func (service *membershipService) watchKeyFile() {
 	service.areKeysMissing = isMissing()
 	if keys := service.chooseLinkKeys(); keys.GetIdentityKey() != service.linkKeys.GetIdentityKey() {
 		service.linkKeys = keys
-		service.network.SetIdentity(keys.GetLinkSigner())
+		service.links.network.SetIdentity(keys.GetLinkSigner())
 	}
 }
 
 func (service *membershipService) runQuery(ctx context.Context, query membership.Query) {
 	defer func() { <-service.queries }()
-	response, err := transport.SendQuery(ctx, query.Address, service.getVerifier().NetworkID, codec.Encode(query.Request))
+	response, err := transport.SendQuery(ctx, query.Address, service.trust.GetLatestVerifier().NetworkID, codec.Encode(query.Request))
 	if directory := new(wire.Directory); err == nil && codec.Decode(response, directory) == nil {
 		service.events.pushCall(func(consensus.Instant) { service.manager.HandleQueryResponse(directory) })
 	}
@@ -276,7 +289,7 @@ func (service *membershipService) SubmitRequests(requests *wire.SetRequests) err
 // BuildReport implements api.Membership.
 func (service *membershipService) BuildReport() *document.Membership {
 	defer service.lockManager()()
-	set := service.getVerifier().MemberSet
+	set := service.trust.GetLatestVerifier().MemberSet
 	report := &document.Membership{MemberSetNumber: set.Number, PendingChanges: []protocol.Hash{}, PendingRotations: []protocol.MemberID{}}
 	if named := service.manager.GetNamedSet(); named != nil {
 		report.NextMemberSetHash = &named.MemberSetHash

@@ -10,6 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"laketon.example/laketon/internal/api"
+	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/version"
 	"laketon.example/laketon/internal/wire"
@@ -22,7 +24,15 @@ const secondProcessWindow = 10 * time.Minute
 // nodeMetrics holds the metrics that events update, with atomic operations. All
 // others are read from the node during a scrape.
 type nodeMetrics struct {
-	*node
+	self     protocol.MemberID
+	config   *config.Config
+	trust    *protocol.TrustStore
+	clock    *clock
+	links    *peerLinks
+	status   *statusBoard
+	server   *api.Server
+	services *services
+
 	voteLogSync, archiveSync *syncTimer
 
 	certifiedBatches, leaderlessRounds, ledBatches, voidBatches, missedSeals prometheus.Counter
@@ -36,7 +46,7 @@ type nodeMetrics struct {
 	secondProcessReports map[protocol.MemberID]time.Duration
 }
 
-func (n *node) startMetrics() error {
+func (n *node) newMetrics() *nodeMetrics {
 	registry := prometheus.NewRegistry()
 	factory := promauto.With(registry)
 	newCounter := func(name, help string) prometheus.Counter {
@@ -46,10 +56,11 @@ func (n *node) startMetrics() error {
 		Name: "laketon_sync_duration_seconds", Help: "Time to make a vote (with its signature) or an archive checkpoint durable.",
 		Buckets: []float64{.0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 5},
 	}, []string{"file"})
-	n.metrics = &nodeMetrics{
-		node:             n,
-		voteLogSync:      &syncTimer{origin: n.startTime, durations: syncDurations.WithLabelValues("vote_log")},
-		archiveSync:      &syncTimer{origin: n.startTime, durations: syncDurations.WithLabelValues("archive")},
+	metrics := &nodeMetrics{
+		self: n.identity.id, config: n.config, trust: n.trust, clock: n.clock, links: n.links, status: n.status, server: n.server, services: &n.services,
+
+		voteLogSync:      &syncTimer{origin: time.Now(), durations: syncDurations.WithLabelValues("vote_log")},
+		archiveSync:      &syncTimer{origin: time.Now(), durations: syncDurations.WithLabelValues("archive")},
 		certifiedBatches: newCounter("laketon_certified_batches_total", "Certificates that this process has followed, without back-filled history."),
 		leaderlessRounds: newCounter("laketon_leaderless_rounds_total", "Rounds that those certificates prove leaderless."),
 		ledBatches:       newCounter("laketon_led_batches_total", "Batches that this member led."),
@@ -66,19 +77,18 @@ func (n *node) startMetrics() error {
 		"version": build.Version, "protocol_version": strconv.Itoa(build.ProtocolVersion),
 		"member": strconv.Itoa(int(n.identity.id)), "network_id": n.getVerifier().NetworkID.String(),
 	}}).Set(1)
-	registry.MustRegister(n.metrics, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(metrics, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.server.AddMetricsRoute(registry)
-	n.hooks.onActions = append(n.hooks.onActions, n.metrics.recordActions)
-	return nil
+	return metrics
 }
 
-func (metrics *nodeMetrics) recordActions(now consensus.Instant, actions *consensus.Actions) {
+func (metrics *nodeMetrics) followActions(now consensus.Instant, actions *consensus.Actions) {
 	for _, commit := range actions.Commits {
 		metrics.recordHeader(now, &commit.Certificate.Header)
 	}
 	for _, send := range actions.Sends {
 		// The engine answers a probe only if its process id is not this process's.
-		if reply, isReply := send.Message.Body.(*wire.ProbeReply); isReply && reply.Member == metrics.identity.id {
+		if reply, isReply := send.Message.Body.(*wire.ProbeReply); isReply && reply.Member == metrics.self {
 			metrics.mutex.Lock()
 			metrics.secondProcessReports[send.To[0]] = now.Monotonic
 			metrics.mutex.Unlock()
@@ -88,14 +98,14 @@ func (metrics *nodeMetrics) recordActions(now consensus.Instant, actions *consen
 
 func (metrics *nodeMetrics) recordHeader(now consensus.Instant, header *protocol.Header) {
 	metrics.latestHeader.Store(header)
-	verifier := metrics.getVerifier()
+	verifier := metrics.trust.GetLatestVerifier()
 	sealLag := uint64(verifier.MemberSet.Parameters.SealLag)
 	metrics.certifiedBatches.Inc()
 	// The first rounds of a network lie below every member's horizon, and are always skipped.
 	if header.Batch > 1 {
 		metrics.leaderlessRounds.Add(float64(header.Round - header.ParentRound - 1))
 	}
-	if status := metrics.status.Load(); status.State != consensus.StateRecovering {
+	if status := metrics.status.getSnapshot(); status.State != consensus.StateRecovering {
 		slotStart := verifier.ComputeSlotStart(header.TimeUnixMillis)
 		wait := max(0, time.Unix(0, now.UnixNanos).Sub(time.UnixMilli(slotStart)))
 		metrics.certificateWait.Observe(wait.Seconds())
@@ -110,7 +120,7 @@ func (metrics *nodeMetrics) recordHeader(now consensus.Instant, header *protocol
 			metrics.missedSeals.Inc()
 		}
 	}
-	if header.Leader == metrics.identity.id {
+	if header.Leader == metrics.self {
 		metrics.ledBatches.Inc()
 		metrics.unsettled = append(metrics.unsettled, header.Batch)
 	}
@@ -120,7 +130,7 @@ func (metrics *nodeMetrics) countSecondProcessReports() (count int) {
 	metrics.mutex.Lock()
 	defer metrics.mutex.Unlock()
 	for _, reportedAt := range metrics.secondProcessReports {
-		if time.Since(metrics.startTime)-reportedAt < secondProcessWindow {
+		if metrics.clock.readMonotonic()-reportedAt < secondProcessWindow {
 			count++
 		}
 	}

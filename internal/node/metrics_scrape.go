@@ -43,13 +43,13 @@ func (*nodeMetrics) Describe(chan<- *prometheus.Desc) {}
 func (metrics *nodeMetrics) Collect(samples chan<- prometheus.Metric) {
 	metrics.collectStatus(samples)
 	metrics.collectConvictions(samples)
-	metrics.collectEvidence(samples)
+	metrics.services.evidence.collectMetrics(samples)
 	metrics.collectStorage(samples)
 	metrics.collectLinks(samples)
 }
 
 func (metrics *nodeMetrics) collectStatus(samples scrape) {
-	status, verifier := metrics.getStatus(), metrics.getVerifier()
+	status, verifier := metrics.status.getStatus(), metrics.trust.GetLatestVerifier()
 	parameters := verifier.MemberSet.Parameters
 	samples.addGauge("laketon_state", "Always 1. The labels are the state and reason of /v1/status.", 1, "state", string(status.State), "reason", status.Reason)
 	samples.addGauge("laketon_round", "The current round.", float64(status.Round))
@@ -60,7 +60,7 @@ func (metrics *nodeMetrics) collectStatus(samples scrape) {
 	samples.addGauge("laketon_fault_limit", "Members that may be faulty.", float64(protocol.ComputeFaultLimit(verifier.GetMemberCount())))
 	samples.addGauge("laketon_period_seconds", "The length of a slot.", parameters.GetPeriod().Seconds())
 	samples.addGauge("laketon_max_time_error_seconds", "The bound on the error of a certified time.", float64(parameters.MaxTimeErrorMillis)/1000)
-	samples.addGauge("laketon_clock_offset_seconds", "How far this node's clock is ahead of its peers' median.", metrics.status.Load().clockOffset.Seconds())
+	samples.addGauge("laketon_clock_offset_seconds", "How far this node's clock is ahead of its peers' median.", metrics.status.getSnapshot().clockOffset.Seconds())
 	samples.addGauge("laketon_second_process_reports", "Peers that have reported another process with this member's key in the last 10 minutes.", float64(metrics.countSecondProcessReports()))
 }
 
@@ -69,7 +69,7 @@ func (metrics *nodeMetrics) collectConvictions(samples scrape) {
 	if header := metrics.latestHeader.Load(); header != nil {
 		convictedCount = header.Convicted.CountMembers()
 		if verifier, err := metrics.trust.FindVerifier(header.MemberSetHash); err == nil {
-			index, isMember := verifier.MemberSet.FindIndex(metrics.identity.id)
+			index, isMember := verifier.MemberSet.FindIndex(metrics.self)
 			isConvicted = isMember && header.Convicted.Contains(index)
 		}
 	}
@@ -91,9 +91,9 @@ func (metrics *nodeMetrics) collectStorage(samples scrape) {
 }
 
 func (metrics *nodeMetrics) collectLinks(samples scrape) {
-	verifier := metrics.getVerifier()
+	verifier := metrics.trust.GetLatestVerifier()
 	linkedCount := 0
-	for _, id := range append(metrics.links.samplePeers(2*protocol.MaxMemberCount), metrics.identity.id) {
+	for _, id := range append(metrics.links.SamplePeers(2*protocol.MaxMemberCount), metrics.self) {
 		if _, isMember := verifier.MemberSet.FindIndex(id); isMember {
 			linkedCount++
 		}
@@ -101,7 +101,7 @@ func (metrics *nodeMetrics) collectLinks(samples scrape) {
 	// A healthy coordinator asks exactly a quorum to vote, so a certificate's signer count shows no margin.
 	samples.addGauge("laketon_quorum_margin", "Members that this node is linked to, itself included, minus the quorum size.", float64(linkedCount-verifier.QuorumSize))
 
-	statistics := metrics.network.GetStatistics()
+	statistics := metrics.links.network.GetStatistics()
 	samples.addCounter("laketon_peer_sent_bytes_total", "Payload bytes sent to peers.", statistics.BytesSent)
 	samples.addCounter("laketon_peer_received_bytes_total", "Payload bytes received from peers.", statistics.BytesReceived)
 	samples.addCounter("laketon_peer_dropped_frames_total", "Frames dropped because a peer was down or its queue was full.", statistics.FramesDropped)

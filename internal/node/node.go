@@ -15,7 +15,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,13 +23,12 @@ import (
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/internal/transport"
-	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/version"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
@@ -68,57 +66,43 @@ func (environment Environment) applyDefaults() Environment {
 	return environment
 }
 
-// node holds the parts that the voting loop and the services share. Except for
-// the atomic ones, its fields do not change once the goroutines have started.
+// node opens a member's resources and connects its services. Only the start and the end of [Run] use
+// it: each service holds its own dependencies.
 type node struct {
 	config      *config.Config
 	environment Environment
 	logger      *slog.Logger
-	startTime   time.Time
+	clock       *clock
 
-	genesis    *document.Genesis
-	trust      *protocol.TrustStore
-	identity   identity
-	handovers  *handoverlog.Log
-	membership *membershipService
-	signer     *signer.Signer
-	archive    *archive.Archive
-	network    transport.Network
-	server     *api.Server
-	apiSocket  *os.File
-	stamps     *stamp.Pool
-	metrics    *nodeMetrics
-	clock      *clockMonitor
-	// engine, pendingHorizon and stateLog belong to the voting loop. Other goroutines reach the engine through submitCall.
-	engine         *consensus.Engine
-	pendingHorizon *signer.Position
-	stateLog       stateLog
+	genesis   *document.Genesis
+	trust     *protocol.TrustStore
+	identity  identity
+	handovers *handoverlog.Log
+	signer    *signer.Signer
+	archive   *archive.Archive
+	server    *api.Server
+	apiSocket *os.File
+	stamps    *stamp.Pool
+	offenders admission.Offenders
 
-	inbox        *inbox
-	verification *verify.Pool
-	offenders    admission.Offenders
-	links        *linkTable
-	signingQueue chan signingJob
-	backfillWake chan struct{}
-	hooks        hooks
-	status       atomic.Pointer[statusSnapshot]
-	closers      []func() error
-
-	evidenceStatistics atomic.Pointer[evidence.Statistics]
+	engine   *engineHandle
+	links    *peerLinks
+	status   *statusBoard
+	services services
+	closers  []func() error
 }
 
 // Run runs the member that configuration describes until ctx ends.
 func Run(ctx context.Context, configuration *config.Config, environment Environment) error {
-	resetTimerSlack()
+	hosttuning.ResetTimerSlack()
 	environment = environment.applyDefaults()
 	n := &node{
-		config: configuration, environment: environment, logger: environment.Logger, startTime: time.Now(),
-		inbox: newInbox(), links: newLinkTable(), signingQueue: make(chan signingJob, signingQueueLength),
-		backfillWake: make(chan struct{}, 1), stateLog: stateLog{logger: environment.Logger},
+		config: configuration, environment: environment, logger: environment.Logger, clock: newClock(environment.ReadWallClock),
+		engine: &engineHandle{inbox: newInbox()}, links: newPeerLinks(),
 	}
 	return n.runSteps(
 		n.lockDirectories, func() error { return n.loadOrAwaitIdentity(ctx) },
-		n.openSigner, n.openArchive, n.createEngine, n.startServices, n.restoreEngine, n.openNetwork,
+		n.openSigner, n.openArchive, n.createEngine, n.createServices, n.restoreEngine, n.openNetwork,
 		func() error { return n.runServices(ctx) },
 	)
 }
@@ -143,7 +127,7 @@ func (n *node) runSteps(steps ...func() error) (err error) {
 }
 
 func (n *node) runServices(ctx context.Context) error {
-	timer, err := newWakeTimer(n.inbox.wake)
+	timer, err := hosttuning.NewWakeTimer(n.engine.inbox.wake)
 	if err != nil {
 		return err
 	}
@@ -156,11 +140,12 @@ func (n *node) runServices(ctx context.Context) error {
 	_ = n.apiSocket.Close()
 	n.logger.Info("node started", "member", n.identity.id, "network_id", n.getVerifier().NetworkID, "api", apiURL, "version", version.ReadBuild().Version)
 
-	ctx, cancel := n.delayCancellation(ctx)
+	loop := n.newVotingLoop()
+	ctx, cancel := loop.delayCancellation(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.server.Serve(ctx, listener) })
-	for _, task := range append(n.hooks.tasks, n.runSigner, func(ctx context.Context) { n.runVotingLoop(ctx, timer) }) {
+	for _, task := range append(n.services.listTasks(), func(ctx context.Context) { loop.runPasses(ctx, timer) }) {
 		group.Go(func() error {
 			task(ctx)
 			return nil
@@ -179,29 +164,26 @@ func (n *node) createEngine() error {
 		return err
 	}
 	n.stamps = n.newStampPool()
-	n.verification = verify.NewPool(func(job verify.Job) {
-		n.submitCall(func(now consensus.Instant) { n.engine.HandleVerified(now, job) })
-	})
-	n.engine = consensus.New(consensus.Config{
+	n.engine.engine = consensus.New(consensus.Config{
 		Genesis: n.trust.GetVerifier(0), Trust: n.trust, SelectKeys: n.selectKeys, Offenders: &n.offenders,
 		Self: n.identity.id, Signer: n.signer, Stamps: n.stamps, Random: rand.New(rand.NewChaCha8(seed)),
-	}, n.readClocks())
+	}, n.clock.readInstant())
+	n.status = newStatusBoard(n.identity.id, n.clock, n.engine.engine)
+	n.services.seals = newSealService(n.engine)
 	n.server = api.NewServer(api.Config{
-		Trust: n.trust, GenesisDocument: n.genesis, Archive: n.archive, GetStatus: n.getStatus, Logger: n.logger,
-		Stamps: n.stamps, SignSeal: n.newSealService().signSeal, Token: token, AllowsCleartextToken: n.config.AllowsCleartextToken,
+		Trust: n.trust, GenesisDocument: n.genesis, Archive: n.archive, GetStatus: n.status.getStatus, Logger: n.logger,
+		Stamps: n.stamps, SignSeal: n.services.seals.signSeal, Token: token, AllowsCleartextToken: n.config.AllowsCleartextToken,
 	})
-	n.status.Store(&statusSnapshot{Status: n.engine.GetStatus(), pauseLimit: n.engine.GetPauseLimit()})
 	return nil
-}
-
-func (n *node) readClocks() consensus.Instant {
-	return consensus.Instant{Monotonic: time.Since(n.startTime), UnixNanos: n.environment.ReadWallClock().UnixNano()}
 }
 
 // getVerifier returns the verifier of the newest authenticated member set.
 func (n *node) getVerifier() *protocol.Verifier { return n.trust.GetLatestVerifier() }
 
-func (n *node) getPeriod() time.Duration { return n.getVerifier().MemberSet.Parameters.GetPeriod() }
+// getPeriod returns the period of the newest member set in trust.
+func getPeriod(trust *protocol.TrustStore) time.Duration {
+	return trust.GetLatestVerifier().MemberSet.Parameters.GetPeriod()
+}
 
 // sleepContext waits for duration and reports whether ctx is still alive.
 func sleepContext(ctx context.Context, duration time.Duration) bool {

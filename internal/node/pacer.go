@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"laketon.example/laketon/protocol"
 )
 
 const (
@@ -24,7 +26,8 @@ const (
 // pacer keeps the work of one background task from delaying votes. It follows
 // the engine instead of the clock, because a retry falls into the middle of a slot.
 type pacer struct {
-	node           *node
+	trust          *protocol.TrustStore
+	status         *statusBoard
 	waitShare      rate.Limit
 	polls          *rate.Limiter
 	pieceStartedAt time.Time
@@ -33,11 +36,13 @@ type pacer struct {
 func (n *node) newPacer() *pacer { return n.newPacerWithLimits(maxWaitShare, pollBurst) }
 
 func (n *node) newPacerWithLimits(waitShare rate.Limit, burst int) *pacer {
-	return &pacer{node: n, waitShare: waitShare, polls: rate.NewLimiter(waitShare*rate.Every(n.getPollInterval()), burst)}
+	return &pacer{trust: n.trust, status: n.status, waitShare: waitShare, polls: rate.NewLimiter(waitShare*rate.Every(getPollInterval(n.trust)), burst)}
 }
 
 // getPollInterval follows the period, which a handover may change.
-func (n *node) getPollInterval() time.Duration { return n.getPeriod() / roundPollCount }
+func getPollInterval(trust *protocol.TrustStore) time.Duration {
+	return getPeriod(trust) / roundPollCount
+}
 
 // yieldToVoting is called before each small unit of work. It reports whether ctx is still alive.
 func (p *pacer) yieldToVoting(ctx context.Context) bool {
@@ -45,13 +50,13 @@ func (p *pacer) yieldToVoting(ctx context.Context) bool {
 	if elapsed < pieceLength {
 		return true
 	}
-	pollInterval := p.node.getPollInterval()
+	pollInterval := getPollInterval(p.trust)
 	p.polls.SetLimit(p.waitShare * rate.Every(pollInterval))
 	// A longer interval means that the task was idle.
 	if elapsed < pollInterval {
 		sleepContext(ctx, piecePause)
 	}
-	for p.node.status.Load().IsRoundActive && p.polls.Allow() && sleepContext(ctx, pollInterval) {
+	for p.status.getSnapshot().IsRoundActive && p.polls.Allow() && sleepContext(ctx, pollInterval) {
 		continue
 	}
 	p.pieceStartedAt = time.Now()

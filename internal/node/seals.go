@@ -13,7 +13,7 @@ import (
 // sealService passes the application's digests to the engine, one at a time, so
 // that they cannot displace votes in the signer's queue.
 type sealService struct {
-	*node
+	engine *engineHandle
 	// turn has capacity 1 and is full while a request is with the engine or the signer.
 	turn    chan struct{}
 	current atomic.Pointer[sealJob]
@@ -30,21 +30,16 @@ type sealResult struct {
 	err       error
 }
 
-// newSealService registers the service's hooks. They use n.server only once the node runs.
-func (n *node) newSealService() *sealService {
-	service := &sealService{node: n, turn: make(chan struct{}, 1)}
-	n.hooks.onSigned = append(n.hooks.onSigned, func(request *signer.Request, signed signer.Signed, err error) {
-		statement := &request.Statement
-		if job := service.current.Load(); job != nil && statement.Type == protocol.TypeSeal && statement.Batch == job.batch && statement.Digest == job.digest {
-			trySend(job.result, sealResult{signed.Signature, err})
-		}
-	})
-	n.hooks.onActions = append(n.hooks.onActions, func(_ consensus.Instant, actions *consensus.Actions) {
-		for _, seal := range actions.Seals {
-			n.server.PublishSeal(seal.Header.Batch, seal.Claim)
-		}
-	})
-	return service
+func newSealService(engine *engineHandle) *sealService {
+	return &sealService{engine: engine, turn: make(chan struct{}, 1)}
+}
+
+// handleSigned sees each result of the signer, on the signer's goroutine.
+func (service *sealService) handleSigned(request *signer.Request, signed signer.Signed, err error) {
+	statement := &request.Statement
+	if job := service.current.Load(); job != nil && statement.Type == protocol.TypeSeal && statement.Batch == job.batch && statement.Digest == job.digest {
+		trySend(job.result, sealResult{signed.Signature, err})
+	}
 }
 
 // signSeal returns once the seal is in the vote log. The engine then sends it to everyone.
@@ -57,8 +52,8 @@ func (service *sealService) signSeal(ctx context.Context, batch uint64, digest p
 	}
 	job := &sealJob{batch: batch, digest: digest, result: make(chan sealResult, 1)}
 	service.current.Store(job)
-	service.submitCall(func(now consensus.Instant) {
-		if err := service.engine.RequestSeal(now, batch, digest); err != nil {
+	service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) {
+		if err := engine.RequestSeal(now, batch, digest); err != nil {
 			trySend(job.result, sealResult{err: err})
 		}
 	})

@@ -6,52 +6,70 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/internal/api"
+	"laketon.example/laketon/internal/hosttuning"
+	"laketon.example/laketon/internal/replica"
 	"laketon.example/laketon/protocol"
 )
 
-// hooks connects background services to the node. Services append to it while
-// they start, before any goroutine runs. No hook may block.
-type hooks struct {
-	// tasks each run on their own goroutine until the context ends.
-	tasks []func(ctx context.Context)
-	// onMessage sees each decoded message on its link's goroutine. If it returns
-	// true, the message is consumed and does not reach the engine.
-	onMessage []func(from protocol.MemberID, message *wire.Message) (isConsumed bool)
-	// onEvidenceFrame receives the frames of the evidence lane on their link's goroutine.
-	onEvidenceFrame []func(from protocol.MemberID, frame []byte)
-	// onLinkState sees each change of a peer's links, on a link's goroutine.
-	onLinkState []func(peer protocol.MemberID, isLinked bool)
-	// onSigned sees each result of the signer on the signer's goroutine.
-	onSigned []func(request *signer.Request, signed signer.Signed, err error)
-	// onFork sees a fork on the voting loop before the node reports it. It may block, because the node has halted.
-	onFork []func(fork *consensus.Fork)
-	// onActions sees the engine's actions on the voting loop, after the node has
-	// sent and published them. It may use the engine, and lower actions.Deadline.
-	onActions []func(now consensus.Instant, actions *consensus.Actions)
+// services holds what runs beside the engine. The router passes them messages, and the voting loop the engine's actions.
+type services struct {
+	metrics      *nodeMetrics
+	clockMonitor *clockMonitor
+	seals        *sealService
+	signing      *signingService
+	archive      *archiveWriter
+	history      *replica.HistoryServer
+	backfill     *replica.Backfill
+	membership   *membershipService
+	evidence     *evidenceService
+	stamps       *stampService
+	threads      *hosttuning.ThreadScaler
+	garbage      *hosttuning.GarbageScheduler
 }
 
-func (n *node) startServices() error {
-	for _, start := range []func() error{
-		n.startMetrics,
-		n.startStatusPage,
-		n.startClockMonitor,
-		n.startArchiveWriter,
-		n.startMembership,
-		n.startHistoryServer,
-		n.startBackfill,
-		n.startEvidence,
-		n.startStamps,
-		n.startCollectorScaling,
-		n.startGarbageCollection,
-	} {
-		if err := start(); err != nil {
-			return err
-		}
+// createServices starts no goroutine.
+func (n *node) createServices() (err error) {
+	s := &n.services
+	s.metrics = n.newMetrics()
+	s.clockMonitor = newClockMonitor(n.trust, n.clock, n.links)
+	s.signing = n.newSigningService()
+	replicaConfig := replica.Config{
+		Trust: n.trust, Archive: n.archive, Peers: n.links,
+		IsAccused: n.server.IsAccused, ReportFork: n.engine.reportFork, NotifyArchiveChanged: n.server.NotifyArchiveChanged,
 	}
+	s.history, s.backfill = replica.NewHistoryServer(replicaConfig), replica.NewBackfill(replicaConfig)
+	s.archive = n.newArchiveWriter(replicaConfig)
+	if s.membership, err = n.startMembership(); err != nil {
+		return err
+	}
+	if s.evidence, err = n.newEvidenceService(); err != nil {
+		return err
+	}
+	s.stamps = n.newStampService()
+	if s.threads, err = hosttuning.NewThreadScaler(n.engine.inbox.wake); err != nil {
+		return err
+	}
+	s.garbage = hosttuning.NewGarbageScheduler()
+	n.server.SetOverloadHandler(s.threads.ReportOverload)
+	n.server.AddPageRoutes(api.OverviewSource{IsLinked: n.links.isLinked, ReadWallClock: n.environment.ReadWallClock})
 	return nil
+}
+
+// listTasks returns the functions that each run on a goroutine of their own until their context ends.
+func (s *services) listTasks() []func(context.Context) {
+	return []func(context.Context){
+		s.signing.runSigner,
+		s.archive.runWrites,
+		s.history.ServeRequests,
+		s.backfill.RepairGaps,
+		s.membership.runManager,
+		s.evidence.runMachine,
+		s.evidence.writer.runWrites,
+		s.stamps.runReceipts,
+		s.stamps.runProofs,
+		s.garbage.RunCollections,
+	}
 }
 
 type peerMessage[T any] struct {
@@ -59,34 +77,14 @@ type peerMessage[T any] struct {
 	body T
 }
 
-// queueMessages diverts the messages with a body of type T from the engine to a
-// queue, and drops them while it is full.
-func queueMessages[T wire.Body](n *node, capacity int, isAdmitted func(from protocol.MemberID) bool) <-chan peerMessage[T] {
-	queue := make(chan peerMessage[T], capacity)
-	n.hooks.onMessage = append(n.hooks.onMessage, func(from protocol.MemberID, message *wire.Message) bool {
-		body, isMatch := message.Body.(T)
-		if isMatch && isAdmitted(from) {
-			trySend(queue, peerMessage[T]{from, body})
-		}
-		return isMatch
-	})
-	return queue
-}
-
-// newPeerLimiters returns a function that gives each peer a token bucket of its own.
-func newPeerLimiters(perSecond rate.Limit, burst int) func(protocol.MemberID) *rate.Limiter {
-	var limiters sync.Map
-	return func(id protocol.MemberID) *rate.Limiter {
-		limiter, isKnown := limiters.Load(id)
-		if !isKnown {
-			limiter, _ = limiters.LoadOrStore(id, rate.NewLimiter(perSecond, burst))
-		}
-		return limiter.(*rate.Limiter)
-	}
-}
-
 // newPeerLimiter returns a function that admits each peer at most perSecond times a second.
 func newPeerLimiter(perSecond int) func(protocol.MemberID) bool {
-	getLimiter := newPeerLimiters(rate.Limit(perSecond), perSecond)
-	return func(id protocol.MemberID) bool { return getLimiter(id).Allow() }
+	var limiters sync.Map
+	return func(id protocol.MemberID) bool {
+		limiter, isKnown := limiters.Load(id)
+		if !isKnown {
+			limiter, _ = limiters.LoadOrStore(id, rate.NewLimiter(rate.Limit(perSecond), perSecond))
+		}
+		return limiter.(*rate.Limiter).Allow()
+	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"log/slog"
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/signer"
@@ -19,69 +20,87 @@ type signingJob struct {
 	request *signer.Request
 }
 
+// signingService performs the signer's durable writes on a goroutine of its own.
+type signingService struct {
+	logger    *slog.Logger
+	trust     *protocol.TrustStore
+	signer    *signer.Signer
+	engine    *engineHandle
+	seals     *sealService
+	syncTimer *syncTimer
+	queue     chan signingJob
+	// pendingHorizon belongs to the voting loop.
+	pendingHorizon *signer.Position
+}
+
+func (n *node) newSigningService() *signingService {
+	return &signingService{
+		logger: n.logger, trust: n.trust, signer: n.signer, engine: n.engine, seals: n.services.seals,
+		syncTimer: n.services.metrics.voteLogSync, queue: make(chan signingJob, signingQueueLength),
+	}
+}
+
 // requestSignatures runs on the voting loop.
-func (n *node) requestSignatures(actions *consensus.Actions) {
+func (service *signingService) requestSignatures(actions *consensus.Actions) {
 	// A horizon that does not fit is retried, because nothing may be signed before it.
 	if actions.Horizon != nil {
-		n.pendingHorizon = actions.Horizon
+		service.pendingHorizon = actions.Horizon
 	}
-	if n.pendingHorizon != nil && trySend(n.signingQueue, signingJob{horizon: n.pendingHorizon}) {
-		n.pendingHorizon = nil
+	if service.pendingHorizon != nil && trySend(service.queue, signingJob{horizon: service.pendingHorizon}) {
+		service.pendingHorizon = nil
 	}
 	for index := range actions.SignRequests {
-		if n.pendingHorizon == nil {
-			trySend(n.signingQueue, signingJob{request: &actions.SignRequests[index]})
+		if service.pendingHorizon == nil {
+			trySend(service.queue, signingJob{request: &actions.SignRequests[index]})
 		}
 	}
 }
 
-func (n *node) runSigner(ctx context.Context) {
+func (service *signingService) runSigner(ctx context.Context) {
 	isLogFull := false
 	for {
 		var job signingJob
 		select {
 		case <-ctx.Done():
 			return
-		case job = <-n.signingQueue:
+		case job = <-service.queue:
 		}
-		err := n.performSigningJob(job)
+		err := service.performSigningJob(job)
 		switch {
 		case errors.Is(err, signer.ErrLogFailed):
-			n.logger.Error("this node stops signing", "error", err)
-			n.submitCall(func(consensus.Instant) { n.engine.HaltSigning(consensus.ReasonDiskFailure) })
+			service.logger.Error("this node stops signing", "error", err)
+			service.engine.submitCall(func(engine *consensus.Engine, _ consensus.Instant) { engine.HaltSigning(consensus.ReasonDiskFailure) })
 			return
 		case errors.Is(err, signer.ErrLogFull) && !isLogFull:
-			n.logger.Error("this node does not vote until its archive is writable", "error", err)
+			service.logger.Error("this node does not vote until its archive is writable", "error", err)
 		case err != nil:
-			n.logger.Debug("signer refused a request", "error", err)
+			service.logger.Debug("signer refused a request", "error", err)
 		}
 		isLogFull = errors.Is(err, signer.ErrLogFull)
 	}
 }
 
-func (n *node) performSigningJob(job signingJob) error {
+func (service *signingService) performSigningJob(job signingJob) error {
 	if job.horizon != nil {
-		return n.signer.RecordHorizon(*job.horizon)
+		return service.signer.RecordHorizon(*job.horizon)
 	}
-	n.metrics.voteLogSync.startWrite()
-	signed, err := n.signRequest(*job.request)
-	n.metrics.voteLogSync.finishWrite(err)
+	service.syncTimer.startWrite()
+	signed, err := service.signRequest(*job.request)
+	service.syncTimer.finishWrite(err)
 	if err == nil {
-		n.submitCall(func(now consensus.Instant) { n.engine.HandleSigned(now, signed) })
+		service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleSigned(now, signed) })
 	}
-	for _, hook := range n.hooks.onSigned {
-		hook(job.request, signed, err)
-	}
+	service.seals.handleSigned(job.request, signed, err)
 	return err
 }
 
 // signRequest uses the sync of a prepare vote for the rest of the round (journal/pairing-check.md).
-func (n *node) signRequest(request signer.Request) (signer.Signed, error) {
+func (service *signingService) signRequest(request signer.Request) (signer.Signed, error) {
 	prepare, commit := request.Statement, request.Statement
 	commit.Type = protocol.TypeCommit
-	verifier, err := n.trust.FindVerifier(prepare.MemberSetHash)
+	verifier, err := service.trust.FindVerifier(prepare.MemberSetHash)
 	if err != nil || prepare.Type != protocol.TypePrepare {
-		return n.signer.Sign(request)
+		return service.signer.Sign(request)
 	}
-	return n.signer.SignAndPrecompute(request, commit, func() { verifier.PrecomputeVotes(prepare, commit) })
+	return service.signer.SignAndPrecompute(request, commit, func() { verifier.PrecomputeVotes(prepare, commit) })
 }

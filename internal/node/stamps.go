@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"time"
 
+	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/internal/wire"
@@ -28,71 +29,89 @@ func (n *node) newStampPool() *stamp.Pool {
 			_, _ = rand.Read(salt[:]) // It never fails.
 			return salt
 		},
-		WakeEngine: func() { signalChannel(n.inbox.wake) },
+		WakeEngine: n.engine.wakeLoop,
 	})
 }
 
-func (n *node) startStamps() error {
-	type delayedOutput struct {
-		stamp.Output
-		dueAt time.Time
+type delayedStampOutput struct {
+	stamp.Output
+	dueAt time.Time
+}
+
+// stampService performs the output of the stamp pool.
+type stampService struct {
+	trust           *protocol.TrustStore
+	pool            *stamp.Pool
+	links           *peerLinks
+	server          *api.Server
+	pace            *pacer
+	outputs, proofs chan delayedStampOutput
+}
+
+func (n *node) newStampService() *stampService {
+	return &stampService{
+		trust: n.trust, pool: n.stamps, links: n.links, server: n.server, pace: n.newPacer(),
+		outputs: make(chan delayedStampOutput, stampQueueLength), proofs: make(chan delayedStampOutput, stampQueueLength),
 	}
-	outputs, proofs := make(chan delayedOutput, stampQueueLength), make(chan delayedOutput, stampQueueLength)
-	n.hooks.onActions = append(n.hooks.onActions, func(_ consensus.Instant, actions *consensus.Actions) {
-		if len(actions.Commits) == 0 {
-			return
-		}
-		output := n.stamps.HandleCommits(actions.Commits)
-		if len(output.Covered)+len(output.Sends)+len(output.Proofs) > 0 && !trySend(outputs, delayedOutput{output, time.Now().Add(n.getPeriod() / receiptDelayDivisor)}) {
-			n.performStampOutput(output)
-		}
-	})
-	n.hooks.onMessage = append(n.hooks.onMessage, func(from protocol.MemberID, message *wire.Message) bool {
-		// A proven cheater's claim to have been left out would cost every node a reply in each batch.
-		if _, isRequest := message.Body.(*wire.CarryRequest); isRequest && n.server.IsAccused(from) {
-			return true
-		}
-		output, isConsumed := n.stamps.HandleMessage(from, message.Body)
-		n.performStampOutput(output)
-		return isConsumed
-	})
-	n.hooks.tasks = append(n.hooks.tasks, func(ctx context.Context) {
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case output := <-outputs:
-				sleepContext(ctx, time.Until(output.dueAt))
-				n.performStampOutput(output.Output)
-				if len(output.Proofs) > 0 {
-					trySend(proofs, delayedOutput{stamp.Output{Sends: output.Proofs}, output.dueAt.Add(n.getPeriod() / proofDelayDivisor)})
-				}
-			}
-		}
-	}, func(ctx context.Context) {
-		for pace := n.newPacer(); ; {
-			select {
-			case <-ctx.Done():
-				return
-			case output := <-proofs:
-				sleepContext(ctx, time.Until(output.dueAt))
-				for _, send := range output.Sends {
-					pace.yieldToVoting(ctx)
-					n.sendMessage(&wire.Message{Body: send.Body}, send.To)
-				}
-			}
-		}
-	})
-	return nil
 }
 
-func (n *node) performStampOutput(output stamp.Output) {
+// followActions runs on the voting loop.
+func (service *stampService) followActions(actions *consensus.Actions) {
+	if len(actions.Commits) == 0 {
+		return
+	}
+	output := service.pool.HandleCommits(actions.Commits)
+	if len(output.Covered)+len(output.Sends)+len(output.Proofs) > 0 && !trySend(service.outputs, delayedStampOutput{output, time.Now().Add(getPeriod(service.trust) / receiptDelayDivisor)}) {
+		service.performOutput(output)
+	}
+}
+
+func (service *stampService) handleMessage(from protocol.MemberID, body wire.Body) {
+	// An accused member's claim to have been left out would cost every node a reply in each batch.
+	if _, isRequest := body.(*wire.CarryRequest); isRequest && service.server.IsAccused(from) {
+		return
+	}
+	output, _ := service.pool.HandleMessage(from, body)
+	service.performOutput(output)
+}
+
+func (service *stampService) runReceipts(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case output := <-service.outputs:
+			sleepContext(ctx, time.Until(output.dueAt))
+			service.performOutput(output.Output)
+			if len(output.Proofs) > 0 {
+				trySend(service.proofs, delayedStampOutput{stamp.Output{Sends: output.Proofs}, output.dueAt.Add(getPeriod(service.trust) / proofDelayDivisor)})
+			}
+		}
+	}
+}
+
+func (service *stampService) runProofs(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case output := <-service.proofs:
+			sleepContext(ctx, time.Until(output.dueAt))
+			for _, send := range output.Sends {
+				service.pace.yieldToVoting(ctx)
+				service.links.SendMessage(&wire.Message{Body: send.Body}, send.To)
+			}
+		}
+	}
+}
+
+func (service *stampService) performOutput(output stamp.Output) {
 	for _, send := range output.Sends {
 		receivers := []protocol.MemberID{send.To}
 		if send.SampleSize > 0 {
-			receivers = n.links.samplePeers(send.SampleSize)
+			receivers = service.links.SamplePeers(send.SampleSize)
 		}
-		n.sendMessage(&wire.Message{Body: send.Body}, receivers...)
+		service.links.SendMessage(&wire.Message{Body: send.Body}, receivers...)
 	}
 	for _, group := range output.Covered {
 		group.PublishInclusion()

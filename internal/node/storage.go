@@ -95,8 +95,8 @@ func (n *node) restoreEngine() error {
 		if err := codec.Decode(request.Attachment, &chain); err != nil {
 			return fmt.Errorf("decode stored certificates in %s: %w", n.config.DataDirectory, err)
 		}
-		n.engine.RestoreChain(&chain)
-		n.engine.RestoreVote(request)
+		n.engine.engine.RestoreChain(&chain)
+		n.engine.engine.RestoreVote(request)
 	}
 	return nil
 }

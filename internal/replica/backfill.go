@@ -1,4 +1,4 @@
-package node
+package replica
 
 import (
 	"context"
@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )
@@ -34,35 +33,51 @@ const (
 	totalBatchRate = 4 * maxFetchSize
 )
 
-func (n *node) startHistoryServer() error {
-	getBudget := newPeerLimiters(servedBatchRate/rate.Limit(n.getVerifier().GetMemberCount()), maxFetchSize)
-	requests := queueMessages[*wire.HistoryRequest](n, historyQueueLength, func(from protocol.MemberID) bool {
-		return getBudget(from).AllowN(time.Now(), urgentGapSize)
-	})
-	n.hooks.tasks = append(n.hooks.tasks, func(ctx context.Context) {
-		pace, totalBudget := n.newPacer(), rate.NewLimiter(totalBatchRate, totalBatchRate)
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case request := <-requests:
-				// The largest response takes about one piece of the pacer.
-				pace.yieldToVoting(ctx)
-				isAccused, budget := n.server.IsAccused(request.from), getBudget(request.from)
-				chargeBudgets := func() bool { return !isAccused && budget.Allow() && totalBudget.Allow() }
-				n.sendMessage(&wire.Message{Body: n.readHistory(request.body, chargeBudgets)}, request.from)
-			}
+// HistoryServer answers other members' requests for stored certificates.
+type HistoryServer struct {
+	config   Config
+	requests chan peerMessage[*wire.HistoryRequest]
+	budgets  sync.Map
+}
+
+// NewHistoryServer returns a server. The caller runs [HistoryServer.ServeRequests].
+func NewHistoryServer(config Config) *HistoryServer {
+	return &HistoryServer{config: config, requests: make(chan peerMessage[*wire.HistoryRequest], historyQueueLength)}
+}
+
+func (server *HistoryServer) getBudget(id protocol.MemberID) *rate.Limiter {
+	budget, _ := server.budgets.LoadOrStore(id, rate.NewLimiter(servedBatchRate/rate.Limit(server.config.Trust.GetLatestVerifier().GetMemberCount()), maxFetchSize))
+	return budget.(*rate.Limiter)
+}
+
+// HandleMessage queues body if it is a request. It never blocks.
+func (server *HistoryServer) HandleMessage(from protocol.MemberID, body wire.Body) {
+	if request, isRequest := body.(*wire.HistoryRequest); isRequest && server.getBudget(from).AllowN(time.Now(), urgentGapSize) {
+		trySend(server.requests, peerMessage[*wire.HistoryRequest]{from, request})
+	}
+}
+
+// ServeRequests returns when ctx ends.
+func (server *HistoryServer) ServeRequests(ctx context.Context) {
+	totalBudget := rate.NewLimiter(totalBatchRate, totalBatchRate)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case request := <-server.requests:
+			isAccused, budget := server.config.IsAccused(request.from), server.getBudget(request.from)
+			chargeBudgets := func() bool { return !isAccused && budget.Allow() && totalBudget.Allow() }
+			server.config.Peers.SendMessage(&wire.Message{Body: server.readHistory(request.body, chargeBudgets)}, request.from)
 		}
-	})
-	return nil
+	}
 }
 
 // readHistory returns up to the urgentGapSize certificates that admission paid
 // for, and then one more each time that chargeBudgets succeeds.
-func (n *node) readHistory(request *wire.HistoryRequest, chargeBudgets func() bool) *wire.HistoryResponse {
+func (server *HistoryServer) readHistory(request *wire.HistoryRequest, chargeBudgets func() bool) *wire.HistoryResponse {
 	response := new(wire.HistoryResponse)
 	for batch := request.To; batch >= max(request.From, 1) && len(response.Certificates) < wire.MaxHistoryBatchCount; batch-- {
-		certificate, err := n.archive.ReadCertificate(batch)
+		certificate, err := server.config.Archive.ReadCertificate(batch)
 		if err != nil || len(response.Certificates) >= urgentGapSize && !chargeBudgets() {
 			break
 		}
@@ -71,11 +86,12 @@ func (n *node) readHistory(request *wire.HistoryRequest, chargeBudgets func() bo
 	return response
 }
 
-// backfill fetches the batches that the archive lacks, newest first, so that
+// Backfill fetches the batches that the archive lacks, newest first, so that
 // each is authenticated by the parent hash of one that is already stored.
-type backfill struct {
-	*node
-	responses <-chan peerMessage[*wire.HistoryResponse]
+type Backfill struct {
+	config    Config
+	wake      chan struct{}
+	responses chan peerMessage[*wire.HistoryResponse]
 
 	// fetchSize is maxFetchSize, or one response after a timeout, so that repeated requests do not congest a slow link.
 	fetchSize uint64
@@ -85,20 +101,28 @@ type backfill struct {
 	asked []protocol.MemberID
 }
 
-func (n *node) startBackfill() error {
-	n.hooks.tasks = append(n.hooks.tasks, n.newBackfill().runBackfill)
-	return nil
+// NewBackfill returns a back-fill. The caller runs [Backfill.RepairGaps].
+func NewBackfill(config Config) *Backfill {
+	return &Backfill{config: config, fetchSize: maxFetchSize, wake: make(chan struct{}, 1), responses: make(chan peerMessage[*wire.HistoryResponse], maxAskedCount)}
 }
 
-func (n *node) newBackfill() *backfill {
-	service := &backfill{node: n, fetchSize: maxFetchSize}
-	service.responses = queueMessages[*wire.HistoryResponse](n, maxAskedCount, service.admitResponse)
-	return service
+// HandleMessage queues body if it is a response to a request. It never blocks.
+func (service *Backfill) HandleMessage(from protocol.MemberID, body wire.Body) {
+	if response, isResponse := body.(*wire.HistoryResponse); isResponse && service.admitResponse(from) {
+		trySend(service.responses, peerMessage[*wire.HistoryResponse]{from, response})
+	}
+}
+
+// CheckGaps starts a repair if the archive has a gap.
+func (service *Backfill) CheckGaps() {
+	if _, _, hasGap := service.config.Archive.FindNewestGap(); hasGap {
+		trySend(service.wake, struct{}{})
+	}
 }
 
 // admitResponse admits one response for each request, so that a faulty peer can
 // neither displace the responses of others nor cause repeated signature checks.
-func (service *backfill) admitResponse(from protocol.MemberID) bool {
+func (service *Backfill) admitResponse(from protocol.MemberID) bool {
 	service.mutex.Lock()
 	defer service.mutex.Unlock()
 	index := slices.Index(service.asked, from)
@@ -109,15 +133,16 @@ func (service *backfill) admitResponse(from protocol.MemberID) bool {
 }
 
 // recordRequests keeps earlier requests, because a slow peer's response is still useful.
-func (service *backfill) recordRequests(peers []protocol.MemberID) {
+func (service *Backfill) recordRequests(peers []protocol.MemberID) {
 	service.mutex.Lock()
 	defer service.mutex.Unlock()
 	service.asked = slices.Concat(peers, service.asked[:min(len(service.asked), maxAskedCount-len(peers))])
 }
 
-func (service *backfill) runBackfill(ctx context.Context) {
+// RepairGaps returns when ctx ends.
+func (service *Backfill) RepairGaps(ctx context.Context) {
 	for failureCount := 0; ctx.Err() == nil; {
-		if from, to, hasGap := service.archive.FindNewestGap(); hasGap {
+		if from, to, hasGap := service.config.Archive.FindNewestGap(); hasGap {
 			// The linked signers may all be faulty or have lost the batches, so every other attempt ignores them.
 			peers := service.choosePeers(from, to, failureCount%2 == 0)
 			if failureCount++; service.fetchRange(ctx, peers, from, to) {
@@ -130,7 +155,7 @@ func (service *backfill) runBackfill(ctx context.Context) {
 		service.mutex.Unlock()
 		select {
 		case <-ctx.Done():
-		case <-service.backfillWake:
+		case <-service.wake:
 		}
 	}
 }
@@ -138,14 +163,14 @@ func (service *backfill) runBackfill(ctx context.Context) {
 // choosePeers returns random linked peers to ask for batches from to to. If prefersSigners
 // is set, those that signed the next batch come first: after a partition most other linked
 // peers have the same gap.
-func (service *backfill) choosePeers(from, to uint64, prefersSigners bool) []protocol.MemberID {
+func (service *Backfill) choosePeers(from, to uint64, prefersSigners bool) []protocol.MemberID {
 	peerCount := urgentPeerCount
 	if to-from >= wire.MaxHistoryBatchCount {
 		peerCount = 1
 	}
-	peers := service.links.samplePeers(protocol.MaxMemberCount)
-	if child, err := service.archive.ReadCertificate(to + 1); err == nil && prefersSigners {
-		if verifier, err := service.trust.FindVerifier(child.Header.MemberSetHash); err == nil {
+	peers := service.config.Peers.SamplePeers(protocol.MaxMemberCount)
+	if child, err := service.config.Archive.ReadCertificate(to + 1); err == nil && prefersSigners {
+		if verifier, err := service.config.Trust.FindVerifier(child.Header.MemberSetHash); err == nil {
 			var signers, others []protocol.MemberID
 			for _, id := range peers {
 				if index, isMember := verifier.MemberSet.FindIndex(id); isMember && child.Signers.Contains(index) {
@@ -162,15 +187,15 @@ func (service *backfill) choosePeers(from, to uint64, prefersSigners bool) []pro
 
 // fetchRange requests the newest batches of from to to from peers, and reports
 // whether it stored some of them before the timeout.
-func (service *backfill) fetchRange(ctx context.Context, peers []protocol.MemberID, from, to uint64) bool {
-	timeout := service.getPeriod() / 4
+func (service *Backfill) fetchRange(ctx context.Context, peers []protocol.MemberID, from, to uint64) bool {
+	timeout := service.config.getPeriod() / 4
 	if to-from >= urgentGapSize {
-		timeout = service.getPeriod()
+		timeout = service.config.getPeriod()
 	}
 	batchCount, awaitedCount := min(to-from+1, service.fetchSize), 0
 	for offset := uint64(0); offset < batchCount; offset += wire.MaxHistoryBatchCount {
 		service.recordRequests(peers)
-		service.sendMessage(&wire.Message{Body: &wire.HistoryRequest{From: from, To: to - offset}}, peers...)
+		service.config.Peers.SendMessage(&wire.Message{Body: &wire.HistoryRequest{From: from, To: to - offset}}, peers...)
 		awaitedCount += len(peers)
 	}
 	// incomplete holds, for each peer, the full responses that its next one continues.
@@ -210,7 +235,7 @@ func (service *backfill) fetchRange(ctx context.Context, peers []protocol.Member
 			}
 			// A peer that lacks the batches says so at once. Waiting after other responses limits the cost of forged ones.
 			if awaitedCount == 0 && len(certificates) == 0 {
-				timer.Reset(service.getPeriod() / 50)
+				timer.Reset(service.config.getPeriod() / 50)
 			}
 		}
 	}
@@ -218,12 +243,12 @@ func (service *backfill) fetchRange(ctx context.Context, peers []protocol.Member
 
 // storeCertificates stores the valid certificates of one member set that descend
 // from batch to, and reports whether there was one.
-func (service *backfill) storeCertificates(ctx context.Context, certificates []protocol.LeaderCertificate, from, to uint64) bool {
+func (service *Backfill) storeCertificates(ctx context.Context, certificates []protocol.LeaderCertificate, from, to uint64) bool {
 	startTime := time.Now()
 	var verifier *protocol.Verifier
 	for index := range certificates {
 		header := &certificates[index].Header
-		signingSet, err := service.trust.CheckHeader(header)
+		signingSet, err := service.config.Trust.CheckHeader(header)
 		if batch := to - uint64(index); batch < from || header.Batch != batch || err != nil || index > 0 && signingSet != verifier {
 			certificates = certificates[:index]
 			break
@@ -240,7 +265,7 @@ func (service *backfill) storeCertificates(ctx context.Context, certificates []p
 		validCount = len(ancestors)
 	}
 	for index := range validCount {
-		if service.storeCertificate(&ancestors[index]) != nil {
+		if service.config.StoreCertificate(&ancestors[index]) != nil {
 			break
 		}
 	}
@@ -248,7 +273,7 @@ func (service *backfill) storeCertificates(ctx context.Context, certificates []p
 		// If only its link to the child is wrong, it proves a fork.
 		service.verifyAndStore(verifier, &ancestors[validCount])
 	}
-	service.server.NotifyArchiveChanged()
+	service.config.NotifyArchiveChanged()
 	if to-from >= longGapSize {
 		sleepContext(ctx, time.Since(startTime))
 	}
@@ -256,19 +281,19 @@ func (service *backfill) storeCertificates(ctx context.Context, certificates []p
 }
 
 // verifyAndStore reports whether it stored certificate.
-func (service *backfill) verifyAndStore(verifier *protocol.Verifier, certificate *protocol.LeaderCertificate) bool {
+func (service *Backfill) verifyAndStore(verifier *protocol.Verifier, certificate *protocol.LeaderCertificate) bool {
 	if verifier.VerifyCertificate(certificate) != nil {
 		return false
 	}
-	child, err := service.archive.ReadCertificate(certificate.Header.Batch + 1)
+	child, err := service.config.Archive.ReadCertificate(certificate.Header.Batch + 1)
 	isLinked := err == nil && child.Header.ParentHash == certificate.Header.ComputeHash()
 	// The keys of a retired member set may have leaked, so its signatures alone prove nothing.
-	if !isLinked && verifier != service.getVerifier() {
+	if !isLinked && verifier != service.config.Trust.GetLatestVerifier() {
 		return false
 	}
 	if !isLinked && err == nil {
-		service.reportFork(&consensus.Fork{Held: child, Received: certificate})
+		service.config.ReportFork(child, certificate)
 		return false
 	}
-	return service.storeCertificate(certificate) == nil
+	return service.config.StoreCertificate(certificate) == nil
 }

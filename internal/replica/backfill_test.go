@@ -1,35 +1,37 @@
-package node
+package replica
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
 )
 
-// funcNetwork passes each frame to send.
-type funcNetwork struct {
-	transport.Network
-	send func(to protocol.MemberID, frame []byte)
+// fakePeers passes each message, encoded and decoded, to send.
+type fakePeers struct {
+	linked []protocol.MemberID
+	send   func(to protocol.MemberID, body wire.Body)
 }
 
-func (network funcNetwork) Send(peers []transport.PeerID, _ transport.Lane, frame []byte) {
-	for _, peer := range peers {
-		network.send(protocol.MemberID(peer), frame)
+func (peers *fakePeers) SendMessage(message *wire.Message, recipients ...protocol.MemberID) {
+	for _, id := range recipients {
+		if decoded, err := wire.Decode(codec.Encode(message)); err == nil && peers.send != nil {
+			peers.send(id, decoded.Body)
+		}
 	}
+}
+
+func (peers *fakePeers) SamplePeers(count int) []protocol.MemberID {
+	return slices.Clone(peers.linked[:min(count, len(peers.linked))])
 }
 
 // getBackfillChain returns a network with a long period, so that no fetch times out, and 601 of its batches.
@@ -40,7 +42,7 @@ var getBackfillChain = sync.OnceValues(func() (*testnet.Network, []*protocol.Lea
 	return network, network.BuildChain(601, nil)
 })
 
-func newArchiveNode(t testing.TB, certificates []*protocol.LeaderCertificate) *node {
+func newArchiveConfig(t testing.TB, certificates []*protocol.LeaderCertificate) Config {
 	network, _ := getBackfillChain()
 	stored, err := archive.Open(t.TempDir(), archive.Options{NetworkID: network.Verifier.NetworkID})
 	require.NoError(t, err)
@@ -48,33 +50,27 @@ func newArchiveNode(t testing.TB, certificates []*protocol.LeaderCertificate) *n
 	for _, certificate := range certificates {
 		require.NoError(t, stored.PutCertificate(certificate))
 	}
-	return &node{
-		trust: network.Trust, archive: stored, links: newLinkTable(), inbox: newInbox(), logger: slog.New(slog.DiscardHandler),
-		server: api.NewServer(api.Config{Trust: network.Trust, Archive: stored}), network: funcNetwork{send: func(protocol.MemberID, []byte) {}},
-	}
+	return Config{Trust: network.Trust, Archive: stored, Peers: new(fakePeers), IsAccused: func(protocol.MemberID) bool { return false }, NotifyArchiveChanged: func() {}}
 }
 
 // newGapBackfill returns the service of a node that holds only batch 601. Every peer answers from the archive of source.
-func newGapBackfill(t testing.TB, source *node) *backfill {
+func newGapBackfill(t testing.TB, source Config) *Backfill {
 	_, chain := getBackfillChain()
-	service := newArchiveNode(t, chain[600:]).newBackfill()
-	service.network = funcNetwork{send: func(peer protocol.MemberID, frame []byte) {
-		request, err := wire.Decode(frame)
-		require.NoError(t, err)
-		response := source.readHistory(request.Body.(*wire.HistoryRequest), func() bool { return true })
-		service.HandleFrame(transport.PeerID(peer), transport.LaneSync, codec.Encode(&wire.Message{Body: response}))
+	service := NewBackfill(newArchiveConfig(t, chain[600:]))
+	service.config.Peers = &fakePeers{send: func(peer protocol.MemberID, body wire.Body) {
+		service.HandleMessage(peer, NewHistoryServer(source).readHistory(body.(*wire.HistoryRequest), func() bool { return true }))
 	}}
 	return service
 }
 
 func TestBackfillAdmitsOneResponsePerRequest(t *testing.T) {
-	service := newArchiveNode(t, nil).newBackfill()
+	service := NewBackfill(newArchiveConfig(t, nil))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	service.fetchRange(ctx, []protocol.MemberID{1, 2}, 1, 1)
 
 	for _, from := range []protocol.MemberID{3, 1, 1, 1, 1, 2} {
-		service.hooks.onMessage[0](from, &wire.Message{Body: new(wire.HistoryResponse)})
+		service.HandleMessage(from, new(wire.HistoryResponse))
 	}
 	var senders []protocol.MemberID
 	for len(service.responses) > 0 {
@@ -92,9 +88,9 @@ func TestBackfillStoresValidCertificatesInOneFetch(t *testing.T) {
 			served[invalidBatch-1] = new(*chain[invalidBatch-1])
 			served[invalidBatch-1].Signature = chain[600].Signature
 		}
-		service := newGapBackfill(t, newArchiveNode(t, served))
+		service := newGapBackfill(t, newArchiveConfig(t, served))
 		require.True(t, service.fetchRange(t.Context(), []protocol.MemberID{1}, 1, 600))
-		_, newestMissingBatch, _ := service.archive.FindNewestGap()
+		_, newestMissingBatch, _ := service.config.Archive.FindNewestGap()
 		require.Equal(t, invalidBatch, newestMissingBatch)
 	}
 
@@ -105,20 +101,21 @@ func TestBackfillStoresValidCertificatesInOneFetch(t *testing.T) {
 		for _, certificate := range slices.Backward(chain[595:600]) {
 			response = append(response, *certificate)
 		}
-		service := newGapBackfill(t, nil)
+		service, forkCount := newGapBackfill(t, Config{}), 0
+		service.config.ReportFork = func(_, _ *protocol.LeaderCertificate) { forkCount++ }
 		require.True(t, service.storeCertificates(t.Context(), append(response, *network.CertifyHeader(&header, 0, 1, 2)), 1, 600))
-		_, newestMissingBatch, _ := service.archive.FindNewestGap()
+		_, newestMissingBatch, _ := service.config.Archive.FindNewestGap()
 		require.EqualValues(t, 595, newestMissingBatch)
-		require.Len(t, service.inbox.takeEvents(nil), 1, "expected the report of the fork")
+		require.Equal(t, 1, forkCount)
 	})
 }
 
 func TestBackfillPrefersSignersOfNextBatch(t *testing.T) {
 	network, chain := getBackfillChain()
-	service := newArchiveNode(t, []*protocol.LeaderCertificate{network.CertifyHeader(&chain[600].Header, 0, 2, 3)}).newBackfill()
-	service.links.setLinked(1, true)
+	service := NewBackfill(newArchiveConfig(t, []*protocol.LeaderCertificate{network.CertifyHeader(&chain[600].Header, 0, 2, 3)}))
+	service.config.Peers = &fakePeers{linked: []protocol.MemberID{1}}
 	require.Equal(t, []protocol.MemberID{1}, service.choosePeers(1, 600, true))
-	service.links.setLinked(2, true)
+	service.config.Peers = &fakePeers{linked: []protocol.MemberID{1, 2}}
 	for range 30 {
 		require.Equal(t, []protocol.MemberID{2}, service.choosePeers(1, 600, true))
 	}
@@ -127,19 +124,16 @@ func TestBackfillPrefersSignersOfNextBatch(t *testing.T) {
 func TestHistoryServerBoundsTotalOfAllPeers(t *testing.T) {
 	const peerCount = 99
 	_, chain := getBackfillChain()
-	source, responseSizes := newArchiveNode(t, chain), make(chan int, peerCount)
-	source.status.Store(new(statusSnapshot))
-	source.network = funcNetwork{send: func(_ protocol.MemberID, frame []byte) {
-		if message, err := wire.Decode(frame); assert.NoError(t, err) {
-			responseSizes <- len(message.Body.(*wire.HistoryResponse).Certificates)
-		}
+	source, responseSizes := newArchiveConfig(t, chain), make(chan int, peerCount)
+	source.Peers = &fakePeers{send: func(_ protocol.MemberID, body wire.Body) {
+		responseSizes <- len(body.(*wire.HistoryResponse).Certificates)
 	}}
-	require.NoError(t, source.startHistoryServer())
+	server := NewHistoryServer(source)
 	for peer := range protocol.MemberID(peerCount) {
-		source.hooks.onMessage[0](peer, &wire.Message{Body: &wire.HistoryRequest{From: 1, To: 600}})
+		server.HandleMessage(peer, &wire.HistoryRequest{From: 1, To: 600})
 	}
 	startTime, totalCount := time.Now(), 0
-	go source.hooks.tasks[0](t.Context())
+	go server.ServeRequests(t.Context())
 	for range peerCount {
 		size := <-responseSizes
 		require.GreaterOrEqual(t, size, urgentGapSize)
@@ -152,7 +146,7 @@ func TestHistoryServerBoundsTotalOfAllPeers(t *testing.T) {
 // BenchmarkBackfill serves, decodes, verifies and stores 600 certificates with equal signers.
 func BenchmarkBackfill(b *testing.B) {
 	_, chain := getBackfillChain()
-	source := newArchiveNode(b, chain)
+	source := newArchiveConfig(b, chain)
 	for b.Loop() {
 		b.StopTimer()
 		service := newGapBackfill(b, source)

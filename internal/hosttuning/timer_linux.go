@@ -1,4 +1,4 @@
-package node
+package hosttuning
 
 import (
 	"fmt"
@@ -9,22 +9,24 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// wakeTimer signals a channel once when it is created, and then at each expiry of
+// WakeTimer signals a channel once when it is created, and then at each expiry of
 // a timerfd. Runtime timers round up to a millisecond and are subject to the
-// process's timer slack, and either would delay every slot.
-type wakeTimer struct {
+// process's timer slack, and either would delay every slot. With the raw system calls, a
+// member sleeps 23 times in a slot instead of 27 (13 members, journal/wake-ups.md).
+type WakeTimer struct {
 	file       *os.File
 	descriptor int
 }
 
-func newWakeTimer(wake chan<- struct{}) (*wakeTimer, error) {
+// NewWakeTimer returns a timer that signals wake, a channel of capacity 1.
+func NewWakeTimer(wake chan<- struct{}) (*WakeTimer, error) {
 	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("create timer: %w", err)
 	}
-	timer := &wakeTimer{file: os.NewFile(uintptr(descriptor), "timer"), descriptor: descriptor}
+	timer := &WakeTimer{file: os.NewFile(uintptr(descriptor), "timer"), descriptor: descriptor}
 	connection, _ := timer.file.SyscallConn() // fails only for a nil file
-	// The poller is edge-triggered and setDelay resets the expiration count, so the descriptor is never read.
+	// The poller is edge-triggered and SetDelay resets the expiration count, so the descriptor is never read.
 	go func() {
 		_ = connection.Read(func(uintptr) bool { // returns at Close
 			signalChannel(wake)
@@ -34,8 +36,8 @@ func newWakeTimer(wake chan<- struct{}) (*wakeTimer, error) {
 	return timer, nil
 }
 
-// setDelay replaces the pending expiry. It must not be called after Close.
-func (timer *wakeTimer) setDelay(delay time.Duration) {
+// SetDelay replaces the pending expiry. It must not be called after Close.
+func (timer *WakeTimer) SetDelay(delay time.Duration) {
 	// A zero value would disarm the timer.
 	expiry := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(delay, 1)))}
 	// The call never blocks, and the raw form does not wake the runtime's monitor thread.
@@ -44,4 +46,5 @@ func (timer *wakeTimer) setDelay(delay time.Duration) {
 	}
 }
 
-func (timer *wakeTimer) Close() error { return timer.file.Close() }
+// Close releases the timer.
+func (timer *WakeTimer) Close() error { return timer.file.Close() }

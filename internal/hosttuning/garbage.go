@@ -1,0 +1,52 @@
+package hosttuning
+
+import (
+	"context"
+	"runtime"
+	"runtime/metrics"
+	"time"
+)
+
+// GarbageScheduler collects between rounds, shortly before the runtime would. Most allocation
+// happens during a round, so the runtime would start there, and the quorum would wait for it.
+// The median wait fell from 81 to 72 ms (journal/round-latency.md, row 8).
+type GarbageScheduler struct {
+	wake    chan struct{}
+	samples []metrics.Sample
+	checkAt time.Duration
+}
+
+// NewGarbageScheduler returns a scheduler. The caller runs [GarbageScheduler.RunCollections].
+func NewGarbageScheduler() *GarbageScheduler {
+	return &GarbageScheduler{
+		wake:    make(chan struct{}, 1),
+		samples: []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}},
+	}
+}
+
+// RecordPass is called in each pass of the voting loop. hasCommit is set in the pass that ends a round.
+func (scheduler *GarbageScheduler) RecordPass(now, period time.Duration, hasCommit bool) {
+	if hasCommit {
+		scheduler.checkAt = now + period/4
+	} else if scheduler.checkAt != 0 && now >= scheduler.checkAt {
+		scheduler.checkAt = 0
+		samples := scheduler.samples
+		metrics.Read(samples)
+		// The runtime starts a cycle at 70% of the way from the live heap to its goal, at the earliest.
+		if used, live, goal := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64(); used > live+(goal-live)/10*6 {
+			signalChannel(scheduler.wake)
+		}
+	}
+}
+
+// RunCollections performs the scheduled collections until ctx ends.
+func (scheduler *GarbageScheduler) RunCollections(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-scheduler.wake:
+			runtime.GC()
+		}
+	}
+}

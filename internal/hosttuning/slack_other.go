@@ -1,0 +1,6 @@
+//go:build !linux
+
+package hosttuning
+
+// ResetTimerSlack does nothing outside Linux.
+func ResetTimerSlack() {}

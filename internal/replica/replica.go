@@ -1,0 +1,72 @@
+// Package replica is the part of a node that needs no keys: the archive and its repair from peers, the
+// handovers, the event feed and the accused members. It imports neither package consensus nor package
+// signer, so that an observer can be built from it and package api.
+package replica
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+// Peers reaches the linked members. Its methods are safe for concurrent use and never block.
+type Peers interface {
+	SendMessage(message *wire.Message, recipients ...protocol.MemberID)
+	// SamplePeers returns up to count linked members, in random order.
+	SamplePeers(count int) []protocol.MemberID
+}
+
+// Config holds the dependencies of a [HistoryServer] and a [Backfill]. Its functions are called concurrently and must not block.
+type Config struct {
+	Trust     *protocol.TrustStore
+	Archive   *archive.Archive
+	Peers     Peers
+	IsAccused func(protocol.MemberID) bool
+	// ReportFork receives two valid certificates that cannot be in one chain.
+	ReportFork func(held, received *protocol.LeaderCertificate)
+	// NotifyArchiveChanged is called after older batches were stored.
+	NotifyArchiveChanged func()
+}
+
+// StoreCertificate archives a verified certificate, and reports a fork if the archive contradicts it.
+func (config *Config) StoreCertificate(certificate *protocol.LeaderCertificate) error {
+	err := config.Archive.PutCertificate(certificate)
+	if fork, isFork := errors.AsType[*archive.ForkError](err); isFork {
+		config.ReportFork(fork.Stored, fork.Received)
+		return nil
+	}
+	return err
+}
+
+func (config *Config) getPeriod() time.Duration {
+	return config.Trust.GetLatestVerifier().MemberSet.Parameters.GetPeriod()
+}
+
+type peerMessage[T any] struct {
+	from protocol.MemberID
+	body T
+}
+
+// trySend reports whether queue had room for value.
+func trySend[T any](queue chan<- T, value T) bool {
+	select {
+	case queue <- value:
+		return true
+	default:
+		return false
+	}
+}
+
+// sleepContext waits for duration and reports whether ctx is still alive.
+func sleepContext(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
