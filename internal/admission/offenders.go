@@ -1,4 +1,3 @@
-// Package admission decides which frames of other members a node reads and verifies.
 package admission
 
 import (

@@ -27,12 +27,12 @@ type equivocatingNetwork struct {
 	votes [2][]byte
 }
 
-func (network equivocatingNetwork) Send(to []transport.PeerID, lane transport.Lane, payload []byte) {
-	if lane != transport.LaneEvidence {
-		network.Network.Send(to, lane, payload)
+func (network equivocatingNetwork) Send(to []transport.PeerID, frame transport.Frame) {
+	if frame.Lane != transport.LaneEvidence {
+		network.Network.Send(to, frame)
 	}
 	for receiver, vote := range network.votes {
-		network.Network.Send([]transport.PeerID{transport.PeerID(receiver)}, transport.LaneVoting, vote)
+		network.Network.Send([]transport.PeerID{transport.PeerID(receiver)}, transport.Frame{Lane: transport.LaneVoting, Payload: vote})
 	}
 }
 

@@ -18,10 +18,10 @@ type doubleVotingNetwork struct {
 	votes [2][]byte
 }
 
-func (network doubleVotingNetwork) Send(to []transport.PeerID, lane transport.Lane, payload []byte) {
-	network.Network.Send(to, lane, payload)
+func (network doubleVotingNetwork) Send(to []transport.PeerID, frame transport.Frame) {
+	network.Network.Send(to, frame)
 	for _, vote := range network.votes {
-		network.Network.Send(to, transport.LaneVoting, vote)
+		network.Network.Send(to, transport.Frame{Lane: transport.LaneVoting, Payload: vote})
 	}
 }
 

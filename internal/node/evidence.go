@@ -277,7 +277,7 @@ func (service *evidenceService) passInput(ctx context.Context, input evidenceInp
 
 func (service *evidenceService) performOutput(output *evidence.Output) {
 	for _, send := range output.Sends {
-		service.links.sendFrame(transport.LaneEvidence, send.Frame, send.To)
+		service.links.sendFrame(transport.Frame{Lane: transport.LaneEvidence, Payload: send.Frame}, send.To)
 	}
 	service.server.WithdrawEvidence(output.Released)
 	service.queue.setAccused(output.Released, false)

@@ -8,11 +8,11 @@ import (
 	"laketon.example/laketon/protocol"
 )
 
-// A peer's messages beyond these limits are dropped until the voting loop has
-// drained the inbox, so no peer can displace another's.
+// Admission limits each peer's rate, so only a consumer that has stalled reaches maxQueuedByteCount.
+// Further messages are then dropped. Each counts messageOverhead bytes more than its size.
 const (
-	maxQueuedMessageCount = 128
-	maxQueuedByteCount    = 1 << 20
+	maxQueuedByteCount = 16 << 20
+	messageOverhead    = 256
 )
 
 // event is a peer's message, or a call to make on the voting loop.
@@ -22,26 +22,24 @@ type event struct {
 	call    func(now consensus.Instant)
 }
 
-type queueUsage struct{ messageCount, byteCount int }
-
 // inbox hands events to the voting loop in batches, so that the engine verifies
 // anchors together and can pass over superseded certificates.
 type inbox struct {
 	wake chan struct{}
 
-	mutex  sync.Mutex
-	events []event
-	usage  map[protocol.MemberID]queueUsage
+	mutex     sync.Mutex
+	events    []event
+	byteCount int
 }
 
 func newInbox() *inbox {
-	return &inbox{wake: make(chan struct{}, 1), usage: make(map[protocol.MemberID]queueUsage)}
+	return &inbox{wake: make(chan struct{}, 1)}
 }
 
 func (queue *inbox) pushMessage(from protocol.MemberID, message *wire.Message, byteCount int) {
 	queue.mutex.Lock()
-	if usage := queue.usage[from]; usage.messageCount < maxQueuedMessageCount && usage.byteCount < maxQueuedByteCount {
-		queue.usage[from] = queueUsage{usage.messageCount + 1, usage.byteCount + byteCount}
+	if queue.byteCount < maxQueuedByteCount {
+		queue.byteCount += byteCount + messageOverhead
 		queue.events = append(queue.events, event{from: from, message: message})
 	}
 	queue.mutex.Unlock()
@@ -62,7 +60,7 @@ func (queue *inbox) takeEvents(spare []event) []event {
 	defer queue.mutex.Unlock()
 	events := queue.events
 	queue.events = spare[:0]
-	clear(queue.usage)
+	queue.byteCount = 0
 	return events
 }
 

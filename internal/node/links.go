@@ -70,9 +70,11 @@ func (n *node) openNetwork() error {
 		Listener:    listener,
 		Peers:       n.services.membership.listPeers(),
 		AnswerQuery: n.services.membership.answerQuery,
-		Handler:     &router{logger: n.logger, trust: n.trust, status: n.status, server: n.server, links: n.links, engine: n.engine, services: &n.services},
+		Handler:     &router{logger: n.logger, links: n.links, engine: n.engine, services: &n.services},
 		Logger:      n.logger,
 		Period:      getPeriod(n.trust),
+		Admission:   n.admission,
+		ReadClock:   n.clock.readMonotonic,
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())
@@ -83,19 +85,23 @@ func (n *node) openNetwork() error {
 
 // SendMessage may be called from any task. It never blocks.
 func (links *peerLinks) SendMessage(message *wire.Message, recipients ...protocol.MemberID) {
+	links.sendFrame(encodeMessage(message, wire.DeliveryStream), recipients...)
+}
+
+func encodeMessage(message *wire.Message, delivery wire.Delivery) transport.Frame {
 	lane := transport.LaneVoting
 	if message.IsBulk() {
 		lane = transport.LaneSync
 	}
-	links.sendFrame(lane, codec.Encode(message), recipients...)
+	return transport.Frame{Lane: lane, Payload: codec.Encode(message), Delivery: delivery, MinVersion: message.GetMinVersion()}
 }
 
-func (links *peerLinks) sendFrame(lane transport.Lane, frame []byte, recipients ...protocol.MemberID) {
+func (links *peerLinks) sendFrame(frame transport.Frame, recipients ...protocol.MemberID) {
 	peers := make([]transport.PeerID, len(recipients))
 	for index, id := range recipients {
 		peers[index] = transport.PeerID(id)
 	}
-	links.network.Send(peers, lane, frame)
+	links.network.Send(peers, frame)
 }
 
 // performSends divides a large fan-out among the cores by recipient, which keeps each recipient's messages in order.
@@ -107,7 +113,7 @@ func (links *peerLinks) performSends(sends []consensus.Send) {
 	workerCount := hosttuning.CountSendWorkers(recipientCount)
 	if workerCount == 1 {
 		for _, send := range sends {
-			links.SendMessage(send.Message, send.To...)
+			links.sendFrame(encodeMessage(send.Message, send.Delivery), send.To...)
 		}
 		return
 	}
@@ -117,7 +123,7 @@ func (links *peerLinks) performSends(sends []consensus.Send) {
 			isForOtherWorker := func(id protocol.MemberID) bool { return int(id)%workerCount != worker }
 			for _, send := range sends {
 				if recipients := slices.DeleteFunc(slices.Clone(send.To), isForOtherWorker); len(recipients) > 0 {
-					links.SendMessage(send.Message, recipients...)
+					links.sendFrame(encodeMessage(send.Message, send.Delivery), recipients...)
 				}
 			}
 		})

@@ -83,7 +83,7 @@ type node struct {
 	server    *api.Server
 	apiSocket *os.File
 	stamps    *stamp.Pool
-	offenders admission.Offenders
+	admission *admission.Controller
 
 	engine   *engineHandle
 	links    *peerLinks
@@ -163,9 +163,9 @@ func (n *node) createEngine() error {
 	if err != nil {
 		return err
 	}
-	n.stamps = n.newStampPool()
+	n.stamps, n.admission = n.newStampPool(), admission.NewController(getPeriod(n.trust))
 	n.engine.engine = consensus.New(consensus.Config{
-		Genesis: n.trust.GetVerifier(0), Trust: n.trust, SelectKeys: n.selectKeys, Offenders: &n.offenders,
+		Genesis: n.trust.GetVerifier(0), Trust: n.trust, SelectKeys: n.selectKeys, Offenders: &n.admission.Offenders,
 		Self: n.identity.id, Signer: n.signer, Stamps: n.stamps, Random: rand.New(rand.NewChaCha8(seed)),
 	}, n.clock.readInstant())
 	n.status = newStatusBoard(n.identity.id, n.clock, n.engine.engine)

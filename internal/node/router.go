@@ -2,9 +2,7 @@ package node
 
 import (
 	"log/slog"
-	"time"
 
-	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/node/route"
 	"laketon.example/laketon/internal/transport"
@@ -15,9 +13,6 @@ import (
 // router is the node's [transport.Handler]. It passes each frame to its service, on the goroutine that read it.
 type router struct {
 	logger   *slog.Logger
-	trust    *protocol.TrustStore
-	status   *statusBoard
-	server   *api.Server
 	links    *peerLinks
 	engine   *engineHandle
 	services *services
@@ -28,19 +23,11 @@ func (r *router) HandleFrame(peer transport.PeerID, lane transport.Lane, frame [
 	from := protocol.MemberID(peer)
 	if lane == transport.LaneEvidence {
 		r.services.evidence.handleFrame(from, frame)
-		if r.server.IsAccused(from) {
-			r.pauseLink()
-		}
 		return
 	}
 	message, err := wire.Decode(frame)
 	if err != nil {
 		r.logger.Debug("dropped a malformed message", "from", from, "error", err)
-		r.pauseLink()
-		return
-	}
-	if vote, isVote := message.Body.(*wire.Vote); isVote && vote.Statement.Type != protocol.TypeSkip && !r.status.getSnapshot().IsCoordinating && r.server.IsAccused(from) {
-		r.pauseLink()
 		return
 	}
 	r.services.evidence.observeMessage(from, message)
@@ -60,15 +47,11 @@ func (r *router) HandleFrame(peer transport.PeerID, lane transport.Lane, frame [
 	}
 }
 
-// linkPauseDivisor gives the share of a period for which pauseLink blocks.
-const linkPauseDivisor = 8
-
-// pauseLink delays the next read from a faulty peer whose frame was of no use to the round. A
-// flood that stays within the transport's budgets then costs a round one or two reads of each link.
-func (r *router) pauseLink() {
-	if status := r.status.getSnapshot(); status.IsRoundActive || status.State == consensus.StateStalled {
-		time.Sleep(min(getPeriod(r.trust), time.Second) / linkPauseDivisor)
-	}
+// HandleLinkPath implements [transport.Handler].
+func (r *router) HandleLinkPath(peer transport.PeerID, path wire.Path) {
+	r.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) {
+		engine.HandleLinkPath(now, protocol.MemberID(peer), path)
+	})
 }
 
 // HandleLinkState implements [transport.Handler].

@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"testing"
 	"time"
+
+	"laketon.example/laketon/internal/wire"
 )
 
 const benchmarkPeerCount = 299
@@ -12,6 +14,7 @@ const benchmarkPeerCount = 299
 type signalingHandler chan struct{}
 
 func (h signalingHandler) HandleFrame(PeerID, Lane, []byte) { h <- struct{}{} }
+func (signalingHandler) HandleLinkPath(PeerID, wire.Path)   {}
 func (signalingHandler) HandleLinkState(PeerID, int)        {}
 
 // startStar links member 0 with each of the other members, which do not list each other.
@@ -40,7 +43,7 @@ func BenchmarkFanOut(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		startTime := time.Now()
-		center.Send(peerIDs, LaneVoting, payload)
+		center.Send(peerIDs, Frame{Lane: LaneVoting, Payload: payload})
 		sendDuration += time.Since(startTime)
 		for range peerIDs {
 			<-received

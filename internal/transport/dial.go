@@ -111,19 +111,6 @@ func (m *Mesh) runDialer(ctx context.Context, peer *peerState, entries []Peer, d
 	}
 }
 
-// RequestLink implements Network. It adds an attempt and cancels none, because a pending SYN may be lost or only slow.
-func (m *Mesh) RequestLink(id PeerID) {
-	peer := (*m.peers.Load())[id]
-	if peer == nil || !peer.isUnreachable.Load() || peer.outboundHandshakeCount.Load() > 0 || peer.inboundHandshakes.countConnections() > 0 {
-		return
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if entries := peer.entries.load(); len(entries) > 0 && len(peer.links.load()) == 0 && m.lifetime.Err() == nil && peer.budgets.requestedDials.Allow() {
-		m.goroutines.Go(func() { m.dialPeer(m.lifetime, peer, entries[rand.N(len(entries))], probeDialTimeout) })
-	}
-}
-
 // acquireDialPermit blocks until a permit is free or ctx is canceled, and returns the function that releases it.
 func (m *Mesh) acquireDialPermit(ctx context.Context) (release func()) {
 	if m.dialPermits.Acquire(ctx, 1) != nil {

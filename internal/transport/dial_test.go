@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"net"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -50,61 +49,4 @@ func (listener idleListener) Accept() (net.Conn, error) {
 func (listener idleListener) Close() error {
 	close(listener.closed)
 	return nil
-}
-
-func TestRequestedDialsAreBoundedAndOnlyForUnreachablePeers(t *testing.T) {
-	refuseDial := func(context.Context, Peer) (net.Conn, error) { return nil, syscall.ECONNREFUSED }
-	stallHandshake := func(context.Context, Peer) (net.Conn, error) {
-		connection, _ := net.Pipe()
-		return connection, nil
-	}
-	for name, test := range map[string]struct {
-		dial     func(context.Context, Peer) (net.Conn, error)
-		expected int32
-	}{"unreachable": {dialUnreachable, 5}, "refusing": {refuseDial, 1}, "slow handshake": {stallHandshake, 1}} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				config := Config{Identity: deriveKey(0), Listener: idleListener{closed: make(chan struct{})}, Period: testPeriod}
-				config.Peers = []Peer{{ID: 1}}
-				var requestedCount atomic.Int32
-				config.Dial = func(ctx context.Context, peer Peer) (net.Conn, error) {
-					// With one peer, only a requested attempt has the shorter timeout.
-					if deadline, _ := ctx.Deadline(); time.Until(deadline) > probeDialTimeout {
-						return dialUnreachable(ctx, peer)
-					}
-					requestedCount.Add(1)
-					return test.dial(ctx, peer)
-				}
-				node := startNode(t, config)
-				node.RequestLink(1)
-				node.RequestLink(2)
-				time.Sleep(dialTimeout + minRedialBackoff)
-				require.Zero(t, requestedCount.Load(), "before an attempt has timed out")
-				for range 100 {
-					node.RequestLink(1)
-					time.Sleep(9 * time.Millisecond)
-				}
-				require.Equal(t, test.expected, requestedCount.Load())
-			})
-		})
-	}
-}
-
-func TestRequestedLinkNeedsNoScheduledDial(t *testing.T) {
-	configs := createConfigs(t, 2)
-	var dialCount atomic.Int32
-	configs[0].Dial = dialUnreachable
-	configs[1].Dial = func(ctx context.Context, peer Peer) (net.Conn, error) {
-		if deadline, _ := ctx.Deadline(); dialCount.Add(1) == 1 || time.Until(deadline) > probeDialTimeout {
-			return nil, syscall.EHOSTUNREACH
-		}
-		return dialTCP(ctx, peer)
-	}
-	acceptor, dialer := startNode(t, configs[0]), startNode(t, configs[1])
-	waitUntil(t, func() bool {
-		dialer.RequestLink(0)
-		return len(dialer.getStates(0)) > 0
-	})
-	dialer.Send([]PeerID{0}, LaneVoting, []byte("vote"))
-	require.Equal(t, []byte("vote"), acceptor.waitForFrames(t, 1)[0].payload)
 }

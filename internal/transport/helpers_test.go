@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/wire"
 )
 
 const (
@@ -42,6 +44,8 @@ func (n *testNode) HandleFrame(from PeerID, lane Lane, payload []byte) {
 	defer n.mutex.Unlock()
 	n.frames = append(n.frames, receivedFrame{from, lane, payload})
 }
+
+func (*testNode) HandleLinkPath(PeerID, wire.Path) {}
 
 func (n *testNode) HandleLinkState(peer PeerID, processCount int) {
 	n.mutex.Lock()

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"laketon.example/laketon/internal/fairshare"
+	"laketon.example/laketon/internal/wire"
 )
 
 // warningInterval is the shortest interval between two warnings, whose causes strangers can trigger.
@@ -97,7 +98,11 @@ func NewMesh(config Config) (*Mesh, error) {
 }
 
 // Send implements Network.
-func (m *Mesh) Send(to []PeerID, lane Lane, payload []byte) {
+func (m *Mesh) Send(to []PeerID, sent Frame) {
+	if sent.Delivery == wire.DeliveryRetransmission || sent.MinVersion > wire.Version1 {
+		return
+	}
+	lane, payload := sent.Lane, sent.Payload
 	isValid := lane < LaneCount && len(payload) <= maxFrameSizes[lane]
 	if !isValid {
 		m.logWarning("dropped frame with invalid lane or size", "lane", lane, "size", len(payload))

@@ -24,18 +24,18 @@ func TestDeliverFramesUpToLaneLimits(t *testing.T) {
 			nodes := startLinkedNodes(t, configs)
 			frameCount, byteCount := 0, 0
 			for lane := range LaneCount {
-				nodes[1].Send([]PeerID{0}, lane, make([]byte, maxFrameSizes[lane]+1))
+				nodes[1].Send([]PeerID{0}, Frame{Lane: lane, Payload: make([]byte, maxFrameSizes[lane]+1)})
 				for _, size := range []int{0, 1, maxChunkDataSize, maxChunkDataSize + 1, maxFrameSizes[lane]} {
 					payload := createPayload(size)
-					nodes[1].Send([]PeerID{0}, lane, payload)
+					nodes[1].Send([]PeerID{0}, Frame{Lane: lane, Payload: payload})
 					clear(payload)
 					frameCount, byteCount = frameCount+1, byteCount+size
 					actual := nodes[0].waitForFrames(t, frameCount)[frameCount-1]
 					require.Equal(t, receivedFrame{1, lane, createPayload(size)}, actual)
 				}
 			}
-			nodes[1].Send([]PeerID{1, 7}, LaneVoting, nil)
-			nodes[1].Send([]PeerID{0}, LaneCount, nil)
+			nodes[1].Send([]PeerID{1, 7}, Frame{Lane: LaneVoting, Payload: nil})
+			nodes[1].Send([]PeerID{0}, Frame{Lane: LaneCount, Payload: nil})
 			waitUntil(t, func() bool { return nodes[1].GetStatistics().BytesSent == uint64(byteCount) })
 			require.EqualValues(t, LaneCount+3, nodes[1].GetStatistics().FramesDropped)
 			require.EqualValues(t, byteCount, nodes[0].GetStatistics().BytesReceived)
@@ -58,7 +58,7 @@ func TestKeepOneLinkAfterSimultaneousDials(t *testing.T) {
 	}
 	for _, node := range nodes {
 		waitUntil(t, func() bool { return node.GetStatistics().HandshakesCompleted == 2*(memberCount-1) })
-		node.Send([]PeerID{0, 1, 2, 3, 4, 5}, LaneVoting, []byte("vote"))
+		node.Send([]PeerID{0, 1, 2, 3, 4, 5}, Frame{Lane: LaneVoting, Payload: []byte("vote")})
 	}
 	for _, node := range nodes {
 		for peer := range PeerID(memberCount) {
@@ -79,7 +79,7 @@ func TestRelinkAfterRestartAtUnknownAddress(t *testing.T) {
 	require.Zero(t, nodes[0].GetStatistics().LinkedPeerCount)
 	restarted := startAtNewAddress(t, configs[1])
 	nodes[0].waitForProcessCount(t, 1, 1)
-	nodes[0].Send([]PeerID{1}, LaneVoting, []byte("vote"))
+	nodes[0].Send([]PeerID{1}, Frame{Lane: LaneVoting, Payload: []byte("vote")})
 	restarted.waitForFrames(t, 1)
 	require.Equal(t, []int{1, 0, 1}, nodes[0].getStates(1))
 }
@@ -92,7 +92,7 @@ func TestReportSecondProcessAndRefuseThird(t *testing.T) {
 	third := startAtNewAddress(t, configs[1])
 	waitUntil(t, func() bool { return nodes[0].GetStatistics().HandshakesRefused > 0 })
 	require.NoError(t, third.Close())
-	nodes[0].Send([]PeerID{1}, LaneVoting, []byte("vote"))
+	nodes[0].Send([]PeerID{1}, Frame{Lane: LaneVoting, Payload: []byte("vote")})
 	nodes[1].waitForFrames(t, 1)
 	second.waitForFrames(t, 1)
 	require.Equal(t, []int{1, 2}, nodes[0].getStates(1))
@@ -142,7 +142,7 @@ func TestReplaceLinkThatOnlyOneEndLost(t *testing.T) {
 	nodes[1].getLinks(0)[0].closeConnection()
 	waitUntil(t, func() bool { return slices.Equal(nodes[1].getStates(0), []int{1, 0, 1}) })
 	waitUntil(t, func() bool { return nodes[0].GetStatistics().HandshakesCompleted == 2 })
-	nodes[0].Send([]PeerID{1}, LaneVoting, []byte("vote"))
+	nodes[0].Send([]PeerID{1}, Frame{Lane: LaneVoting, Payload: []byte("vote")})
 	nodes[1].waitForFrames(t, 1)
 	require.Equal(t, []int{1}, nodes[0].getStates(1))
 }
@@ -154,7 +154,7 @@ func TestRotateKeyAndRemovePeer(t *testing.T) {
 	newEntry.IdentityKey = getPublicKey(newKey)
 	nodes[0].SetPeers([]Peer{oldEntry, newEntry})
 	nodes[1].SetIdentity(newKey)
-	nodes[1].Send([]PeerID{0}, LaneVoting, []byte("vote"))
+	nodes[1].Send([]PeerID{0}, Frame{Lane: LaneVoting, Payload: []byte("vote")})
 	nodes[0].waitForFrames(t, 1)
 	require.Equal(t, []int{1}, nodes[0].getStates(1))
 
@@ -187,10 +187,10 @@ func TestDropForSlowPeerOnly(t *testing.T) {
 	nodes[0].pauseReading(t)
 	payload := createPayload(MaxVotingFrameSize)
 	for range 1000 {
-		nodes[2].Send([]PeerID{0}, LaneVoting, payload)
+		nodes[2].Send([]PeerID{0}, Frame{Lane: LaneVoting, Payload: payload})
 	}
 	require.Greater(t, nodes[2].GetStatistics().FramesDropped, uint64(500))
-	nodes[2].Send([]PeerID{0, 1}, LaneVoting, payload)
+	nodes[2].Send([]PeerID{0, 1}, Frame{Lane: LaneVoting, Payload: payload})
 	require.True(t, bytes.Equal(payload, nodes[1].waitForFrames(t, 1)[0].payload))
 }
 
@@ -198,10 +198,10 @@ func TestSendVotingBeforeSyncBeforeEvidence(t *testing.T) {
 	nodes := startLinkedNodes(t, createConfigs(t, 2))
 	syncPayload := createPayload(MaxSyncFrameSize)
 	resumeReading := nodes[0].pauseReading(t)
-	nodes[1].Send([]PeerID{0}, LaneVoting, []byte("blocks the reader"))
-	nodes[1].Send([]PeerID{0}, LaneSync, syncPayload)
-	nodes[1].Send([]PeerID{0}, LaneEvidence, []byte("evidence"))
-	nodes[1].Send([]PeerID{0}, LaneVoting, []byte("vote"))
+	nodes[1].Send([]PeerID{0}, Frame{Lane: LaneVoting, Payload: []byte("blocks the reader")})
+	nodes[1].Send([]PeerID{0}, Frame{Lane: LaneSync, Payload: syncPayload})
+	nodes[1].Send([]PeerID{0}, Frame{Lane: LaneEvidence, Payload: []byte("evidence")})
+	nodes[1].Send([]PeerID{0}, Frame{Lane: LaneVoting, Payload: []byte("vote")})
 	resumeReading()
 	var actual []Lane
 	for _, frame := range nodes[0].waitForFrames(t, 4) {
@@ -218,7 +218,7 @@ func TestThrottleFloodingPeer(t *testing.T) {
 			payload := make([]byte, payloadSize)
 			waitUntil(t, func() bool {
 				for range 100 {
-					nodes[1].Send([]PeerID{0}, LaneVoting, payload)
+					nodes[1].Send([]PeerID{0}, Frame{Lane: LaneVoting, Payload: payload})
 				}
 				return nodes[0].GetStatistics().ReadsThrottled >= 4
 			})
@@ -235,7 +235,7 @@ func TestPaceBulkLanesBelowReceiveBudget(t *testing.T) {
 	configs[0].Period, configs[1].Period = 50*time.Millisecond, 50*time.Millisecond
 	nodes := startLinkedNodes(t, configs)
 	for index := range 3 {
-		nodes[1].Send([]PeerID{0}, LaneSync, make([]byte, MaxSyncFrameSize))
+		nodes[1].Send([]PeerID{0}, Frame{Lane: LaneSync, Payload: make([]byte, MaxSyncFrameSize)})
 		nodes[0].waitForFrames(t, index+1)
 	}
 	require.Zero(t, nodes[0].GetStatistics().ReadsThrottled)

@@ -33,7 +33,7 @@ func TestRenewLinkUnderNewKeyWithoutOutage(t *testing.T) {
 		return nodes[0].getLinks(1)[0].identityKey == newEntry.IdentityKey && nodes[1].getLinks(0)[0].local == nodes[1].identity.Load()
 	})
 	nodes[0].SetPeers([]Peer{newEntry})
-	nodes[1].Send([]PeerID{0}, LaneVoting, []byte("vote"))
+	nodes[1].Send([]PeerID{0}, Frame{Lane: LaneVoting, Payload: []byte("vote")})
 	nodes[0].waitForFrames(t, 1)
 	require.Equal(t, []int{1}, nodes[0].getStates(1))
 	require.Equal(t, []int{1}, nodes[1].getStates(0))

@@ -11,7 +11,11 @@ import (
 	"crypto"
 	"log/slog"
 	"net"
+	"syscall"
 	"time"
+
+	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/wire"
 )
 
 // PeerID is the member ID of a peer.
@@ -46,20 +50,31 @@ type Peer struct {
 // Handler receives the events of a Network. Its methods may call Send, and must not block for long.
 type Handler interface {
 	// HandleFrame is called concurrently from the goroutines of the links. The callee owns payload.
+	// Datagrams arrive on LaneVoting from goroutines that peers share, so a call for that lane must not block.
 	HandleFrame(from PeerID, lane Lane, payload []byte)
+	// HandleLinkPath precedes the HandleLinkState of each new link, and is repeated when the version, the availability
+	// of datagrams or, materially, the round trip changes. It is serialized with HandleLinkState.
+	HandleLinkPath(peer PeerID, path wire.Path)
 	// HandleLinkState reports the number of distinct live processes linked under the key of peer: 0 (down), 1 or 2.
 	// Calls for one peer are serialized. A call repeats processCount if a new process has replaced the previous one.
 	HandleLinkState(peer PeerID, processCount int)
 }
 
+// Frame is a payload and how to send it.
+type Frame struct {
+	Lane    Lane
+	Payload []byte
+	// Delivery can select a datagram only on LaneVoting.
+	Delivery wire.Delivery
+	// MinVersion excludes the links that have negotiated a lower version.
+	MinVersion int
+}
+
 // Network is the interface through which a node reaches its peers. All methods are safe for concurrent use.
 type Network interface {
-	// Send transmits payload to each peer in to. It never blocks, and neither modifies nor retains payload or to.
+	// Send transmits frame to each peer in to, in that order. It never blocks, and neither modifies nor retains its arguments.
 	// It drops the frame for a peer that is unknown, is down or has a full queue, and for the local member.
-	Send(to []PeerID, lane Lane, payload []byte)
-	// RequestLink dials peer ahead of its redial schedule, if it has no link and did not respond to the latest attempt.
-	// It never blocks, and dials one peer at most five times a second.
-	RequestLink(peer PeerID)
+	Send(to []PeerID, frame Frame)
 	// SetPeers replaces the accepted peers, and keeps each link whose key is still listed. One ID may be listed with
 	// two keys during a key rotation. Entries for the local member are ignored.
 	SetPeers(peers []Peer)
@@ -92,6 +107,15 @@ type Statistics struct {
 	ReadsThrottled uint64
 	// LinkedPeerCount is the current number of peers with at least one link.
 	LinkedPeerCount int
+	// DatagramsSent and DatagramsReceived count the frames that travelled as datagrams.
+	DatagramsSent     uint64
+	DatagramsReceived uint64
+	// DatagramsRejected counts the datagrams that were read, and were unauthentic, replayed or over budget.
+	DatagramsRejected uint64
+	// DatagramPeerCount is the current number of linked peers with which datagrams pass in both directions.
+	DatagramPeerCount int
+	// DatagramBlockedPeerCount is the current number of linked peers that support datagrams and answer no probe.
+	DatagramBlockedPeerCount int
 }
 
 // Config holds the parameters of NewMesh.
@@ -114,4 +138,13 @@ type Config struct {
 	Logger *slog.Logger
 	// Period is the slot length. The receive budgets are per Period.
 	Period time.Duration
+	// Admission holds the receive budgets and the offenders, whose links the mesh closes and refuses. ReadClock returns
+	// the monotonic time that the other users of Admission pass to it. If they are nil, the mesh creates its own.
+	Admission *admission.Controller
+	ReadClock func() time.Duration
+	// ControlDatagramSocket, if set, is called for each UDP socket before it is bound.
+	ControlDatagramSocket func(socket syscall.RawConn) error
+	// RedialsPerSecond, if positive, limits the repeated connection attempts to all peers together. It delays a heal, so
+	// set it only if many nodes share a host, whose cores their handshakes would saturate. See journal/peer-links.md.
+	RedialsPerSecond int
 }

@@ -95,10 +95,10 @@ func (l *liar) submitMessage(lane transport.Lane, payload []byte, handle func(co
 }
 
 // Send implements [transport.Network].
-func (l *liar) Send(to []transport.PeerID, lane transport.Lane, payload []byte) {
+func (l *liar) Send(to []transport.PeerID, frame transport.Frame) {
 	receivers := convertIDs[protocol.MemberID](to)
-	l.submitMessage(lane, slices.Clone(payload), func(now consensus.Instant, message *wire.Message) {
-		l.adversary.HandleOutgoing(now, consensus.Send{To: receivers, Message: message})
+	l.submitMessage(frame.Lane, slices.Clone(frame.Payload), func(now consensus.Instant, message *wire.Message) {
+		l.adversary.HandleOutgoing(now, consensus.Send{To: receivers, Message: message, Delivery: frame.Delivery})
 	})
 }
 
@@ -155,10 +155,12 @@ func selectLane(message *wire.Message) transport.Lane {
 
 func (l *liar) performOutput(output *adversary.Output) {
 	for _, send := range output.Sends {
-		l.Network.Send(convertIDs[transport.PeerID](send.To), selectLane(send.Message), codec.Encode(send.Message))
+		l.Network.Send(convertIDs[transport.PeerID](send.To), transport.Frame{
+			Lane: selectLane(send.Message), Payload: codec.Encode(send.Message), Delivery: send.Delivery, MinVersion: send.Message.GetMinVersion(),
+		})
 	}
 	for _, frame := range output.Frames {
-		l.Network.Send([]transport.PeerID{transport.PeerID(frame.To)}, frame.Lane, frame.Data)
+		l.Network.Send([]transport.PeerID{transport.PeerID(frame.To)}, transport.Frame{Lane: frame.Lane, Payload: frame.Data})
 	}
 	for _, delivery := range output.Deliveries {
 		l.Handler.HandleFrame(transport.PeerID(delivery.From), selectLane(delivery.Message), codec.Encode(delivery.Message))
@@ -170,7 +172,7 @@ func (l *liar) performOutput(output *adversary.Output) {
 		if len(receivers) > 0 && l.noticeCount < maxNoticeCount {
 			l.noticeCount++
 			receivers = receivers[:min(len(receivers), maxNoticeReceiverCount)]
-			l.Network.Send(convertIDs[transport.PeerID](receivers), transport.LaneVoting, encodeNotice(&conflict.Statement))
+			l.Network.Send(convertIDs[transport.PeerID](receivers), transport.Frame{Lane: transport.LaneVoting, Payload: encodeNotice(&conflict.Statement)})
 		}
 	}
 }

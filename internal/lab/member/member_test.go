@@ -46,7 +46,8 @@ func (queue frameQueue) HandleFrame(_ transport.PeerID, _ transport.Lane, payloa
 	queue <- string(payload)
 }
 
-func (frameQueue) HandleLinkState(transport.PeerID, int) {}
+func (frameQueue) HandleLinkPath(transport.PeerID, wire.Path) {}
+func (frameQueue) HandleLinkState(transport.PeerID, int)      {}
 
 func (queue frameQueue) takeFrames() (frames []string) {
 	for synctest.Wait(); len(queue) > 0; {

@@ -78,13 +78,13 @@ func appendRecent[T any](recent []T, latest T) []T {
 }
 
 // Send implements [transport.Network]. A statement is recorded before it leaves.
-func (r *recorder) Send(to []transport.PeerID, lane transport.Lane, payload []byte) {
-	if hasStatement(lane, payload) {
-		if statement, isSigned := r.findSignedStatement(payload, r.member.id); isSigned {
+func (r *recorder) Send(to []transport.PeerID, frame transport.Frame) {
+	if hasStatement(frame.Lane, frame.Payload) {
+		if statement, isSigned := r.findSignedStatement(frame.Payload, r.member.id); isSigned {
 			r.recordSent(statement)
 		}
 	}
-	r.Network.Send(to, lane, payload)
+	r.Network.Send(to, frame)
 }
 
 func (r *recorder) recordSent(statement protocol.Statement) {
