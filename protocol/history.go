@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	"laketon.example/laketon/protocol/codec"
@@ -38,4 +39,29 @@ func (h *Header) VerifyAncestor(batch uint64, headerHash Hash, path *Path) error
 		err = fmt.Errorf("%w: header %s of batch %d is not in the history of batch %d", ErrInvalidPath, headerHash, batch, h.Batch)
 	}
 	return err
+}
+
+// ErrConflictingHeaders reports two headers that cannot be in one history. If both are certified,
+// a third of the members were faulty, or their keys have leaked or signed in a second cluster.
+var ErrConflictingHeaders = errors.New("conflicting headers")
+
+// CheckSameHistory returns an error if first and second, in either order, cannot
+// be in one history. For headers more than one batch apart, nil does not prove
+// that they are; [Header.VerifyAncestor] does.
+func CheckSameHistory(first, second *Header) error {
+	if first.Batch > second.Batch {
+		first, second = second, first
+	}
+	isConsistent := first.Round <= second.ParentRound && first.TimeUnixMillis < second.TimeUnixMillis
+	switch second.Batch - first.Batch {
+	case 0:
+		isConsistent = first.ComputeHash() == second.ComputeHash()
+	case 1:
+		isConsistent = isConsistent && first.ComputeHash() == second.ParentHash
+	}
+	if isConsistent {
+		return nil
+	}
+	return fmt.Errorf("%w: header %s of batch %d and header %s of batch %d cannot be in one history",
+		ErrConflictingHeaders, first.ComputeHash(), first.Batch, second.ComputeHash(), second.Batch)
 }

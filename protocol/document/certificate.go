@@ -30,6 +30,7 @@ type Certificate struct {
 
 	decoded  *protocol.LeaderCertificate
 	verifier *protocol.Verifier
+	trust    *protocol.TrustStore
 }
 
 // NewCertificate returns the document for certificate, which the caller has
@@ -59,6 +60,7 @@ func NewCertificate(trust *protocol.TrustStore, certificate *protocol.LeaderCert
 		Encoded:             codec.Encode(certificate),
 		decoded:             certificate,
 		verifier:            verifier,
+		trust:               trust,
 	}, nil
 }
 
@@ -98,15 +100,15 @@ func verifyLeaderCertificate(trust *protocol.TrustStore, decoded *protocol.Leade
 // It is nil unless certificate comes from a function of this package.
 func (certificate *Certificate) GetDecoded() *protocol.LeaderCertificate { return certificate.decoded }
 
-// IsLastAt reports whether certificate is the last batch with a time of at most
-// timeUnixMillis. A slot has at most one batch, so it calls getChild, which
-// returns the next batch, only if timeUnixMillis is in a later slot.
+// IsLastAt is [protocol.TrustStore.IsLastAt] for documents. getChild returns the next batch.
 func (certificate *Certificate) IsLastAt(timeUnixMillis int64, getChild func() (*Certificate, error)) (bool, error) {
-	if timeUnixMillis < certificate.verifier.ComputeNextSlotStart(&certificate.decoded.Header) {
-		return certificate.TimeUnixMillis <= timeUnixMillis, nil
-	}
-	child, err := getChild()
-	return err == nil && child.TimeUnixMillis > timeUnixMillis, err
+	return certificate.trust.IsLastAt(&certificate.decoded.Header, timeUnixMillis, func() (*protocol.Header, error) {
+		child, err := getChild()
+		if err != nil {
+			return nil, err
+		}
+		return &child.decoded.Header, nil
+	})
 }
 
 // FormatSummary implements [Proof].
