@@ -15,10 +15,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/literal"
 	"laketon.example/laketon/protocol"
 )
 
@@ -87,14 +87,12 @@ func FormatTime(timeUnixMillis int64) string {
 	return time.UnixMilli(timeUnixMillis).UTC().Format("2006-01-02T15:04:05.000Z07:00")
 }
 
-// timeSyntax is the grammar of RFC 3339. time.Parse also accepts a one-digit hour, a decimal comma and offsets of 24 hours or 60 minutes.
-var timeSyntax = regexp.MustCompile(`^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]([01]\d|2[0-3]):[0-5]\d)$`)
-
-// ParseTime returns the Unix milliseconds of text, an RFC 3339 time, rounded down.
+// ParseTime returns the Unix milliseconds of text, rounded down. text is an RFC 3339
+// time or another unambiguous spelling with a zone, such as "2027-01-01 09:30 UTC".
 func ParseTime(text string) (int64, error) {
-	parsed, err := time.Parse(time.RFC3339, text)
-	if err != nil || !timeSyntax.MatchString(text) {
-		return 0, fmt.Errorf("time=%.80q, expected RFC 3339 with a time zone, such as 2027-01-01T09:30:00Z", text)
+	parsed, err := literal.ParseTime(text)
+	if err != nil {
+		return 0, fmt.Errorf("time=%.80q, %w", text, err)
 	}
 	return parsed.UnixMilli(), nil
 }
