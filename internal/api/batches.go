@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"laketon.example/laketon/internal/fairshare"
+	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/protocol/document"
 )
 
@@ -39,16 +41,16 @@ func (server *Server) handleBatch(response http.ResponseWriter, request *http.Re
 		return err
 	}
 	return server.serveLookup(response, request, nil, func(status NodeStatus, _ url.Values) answer {
-		r, err := server.history.getBatch(batch)
+		r, err := server.GetRecord(batch)
 		return server.buildCertificateAnswer(r, err, status, fmt.Sprintf("batch=%d", batch))
 	})
 }
 
 func (server *Server) handleLatestBatch(response http.ResponseWriter, request *http.Request) error {
 	return server.serveLookup(response, request, nil, func(status NodeStatus, _ url.Values) answer {
-		r, err := server.history.getLatest()
+		r, err := server.GetLatestRecord()
 		if status.IsCatchingUp {
-			err = errNotFetched
+			err = feed.ErrNotFetched
 		}
 		return server.buildCertificateAnswer(r, err, status, "batch=latest")
 	})
@@ -68,7 +70,7 @@ func (server *Server) handleBatchAt(response http.ResponseWriter, request *http.
 		if err != nil {
 			return answer{err: err}
 		}
-		r, err := server.history.findByTime(timeUnixMillis)
+		r, err := server.FindByTime(timeUnixMillis)
 		return server.buildCertificateAnswer(r, err, status, "at="+document.FormatTime(timeUnixMillis))
 	})
 }
@@ -79,15 +81,15 @@ func (server *Server) handleRound(response http.ResponseWriter, request *http.Re
 		return err
 	}
 	return server.serveLookup(response, request, nil, func(status NodeStatus, _ url.Values) answer {
-		claims := server.feed.getSnapshot().claims
-		r, err := server.history.findByRound(round)
-		if errors.Is(err, errNotCertified) && !status.IsCatchingUp {
+		claims := server.GetSnapshot().Claims
+		r, err := server.FindByRound(round)
+		if errors.Is(err, feed.ErrNotCertified) && !status.IsCatchingUp {
 			return answer{body: encodeLine(buildOpenRound(round, status, claims)), isProvisional: true}
 		}
 		if err != nil {
 			return server.buildErrorAnswer(err, status, fmt.Sprintf("round=%d", round))
 		}
-		certificate, err := r.getDocument()
+		certificate, err := r.GetDocument()
 		if err != nil {
 			return answer{err: err}
 		}
@@ -97,38 +99,42 @@ func (server *Server) handleRound(response http.ResponseWriter, request *http.Re
 }
 
 // buildOpenRound describes a round that no certificate decides yet.
-func buildOpenRound(round uint64, status NodeStatus, claims []claim) *document.Round {
+func buildOpenRound(round uint64, status NodeStatus, claims []feed.Claim) *document.Round {
 	if round == status.Round && status.LeaderlessReason != "" {
 		return document.NewOpenRound(round, document.RoundLeaderless, status.LeaderlessReason)
 	}
 	for _, c := range slices.Backward(claims) {
-		if c.round == round {
-			return document.NewOpenRound(round, document.RoundLeaderless, c.reason)
+		if c.Round == round {
+			return document.NewOpenRound(round, document.RoundLeaderless, c.Reason)
 		}
 	}
-	hasLaterRoundFailed := round < status.Round && status.LeaderlessReason != "" || len(claims) > 0 && round < claims[len(claims)-1].round
+	hasLaterRoundFailed := round < status.Round && status.LeaderlessReason != "" || len(claims) > 0 && round < claims[len(claims)-1].Round
 	if hasLaterRoundFailed {
 		return document.NewOpenRound(round, document.RoundLeaderless, reasonNoQuorum)
 	}
 	return document.NewOpenRound(round, document.RoundPending, "")
 }
 
-func (server *Server) buildCertificateAnswer(r *record, lookupErr error, status NodeStatus, subject string) answer {
+func (server *Server) buildCertificateAnswer(r *feed.Record, lookupErr error, status NodeStatus, subject string) answer {
 	if lookupErr != nil {
 		return server.buildErrorAnswer(lookupErr, status, subject)
 	}
-	body, err := r.getJSON()
+	body, err := r.GetJSON()
 	return answer{body: body, err: err}
 }
 
 // buildErrorAnswer translates the error of a history lookup for subject. A node
 // that is catching up never says that a batch does not exist.
 func (server *Server) buildErrorAnswer(err error, status NodeStatus, subject string) answer {
-	switch isNotCertified := errors.Is(err, errNotCertified); {
+	switch isNotCertified := errors.Is(err, feed.ErrNotCertified); {
 	case isNotCertified && !status.IsCatchingUp:
-		err = newProblem(document.ProblemBatchNotFound, "%s is not certified yet: the latest batch is %d", subject, server.history.getLatestBatch())
-	case isNotCertified || errors.Is(err, errNotFetched):
+		err = newProblem(document.ProblemBatchNotFound, "%s is not certified yet: the latest batch is %d", subject, server.GetLatestBatch())
+	case isNotCertified || errors.Is(err, feed.ErrNotFetched):
 		err = newProblem(document.ProblemCatchingUp, "%s is not available: the node is fetching certificates from its peers", subject)
+	case errors.Is(err, feed.ErrBeforeFirstBatch):
+		return answer{err: newProblem(document.ProblemBatchNotFound, "%s: %v", subject, err)}
+	case errors.Is(err, archive.ErrPruned):
+		return answer{err: newProblem(document.ProblemBatchPruned, "%v; ask a member that keeps the whole history", err)}
 	default:
 		return answer{err: fmt.Errorf("look up %s: %w", subject, err)}
 	}
@@ -149,7 +155,7 @@ func (server *Server) serveLookup(response http.ResponseWriter, request *http.Re
 	ctx, cancel := context.WithTimeout(request.Context(), wait)
 	defer cancel()
 	for isWaiting := false; ; isWaiting = true {
-		changed := server.feed.getSnapshot().changed
+		changed := server.GetSnapshot().Changed
 		status := server.config.GetStatus()
 		if err := checkFork(status); err != nil {
 			return err

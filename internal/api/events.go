@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"laketon.example/laketon/internal/replica/feed"
+	"laketon.example/laketon/internal/sse"
 	"laketon.example/laketon/protocol/document"
 )
 
@@ -23,30 +25,6 @@ var heartbeatComment = []byte(":\n\n")
 
 // errDisconnected reports a failed or timed-out write to a subscriber.
 var errDisconnected = errors.New("subscriber is disconnected")
-
-// encodeEvents gives only the certificate an id, so a stream that is resumed
-// from Last-Event-ID repeats the events before it rather than losing them.
-func (r *record) encodeEvents(includesSeal bool) ([]byte, error) {
-	certificate, err := r.getDocument()
-	if err != nil {
-		return nil, err
-	}
-	var events []byte
-	for _, round := range document.ListLeaderlessRounds(certificate) {
-		events = appendEvent(events, document.EventLeaderless, encodeLine(round))
-	}
-	if includesSeal {
-		if seal := document.NewFinalSeal(certificate); seal != nil {
-			events = appendEvent(events, document.EventSeal, encodeLine(seal))
-		}
-	}
-	line, err := r.getJSON()
-	return appendEvent(fmt.Appendf(events, "id: %d\n", certificate.Batch), document.EventCertificate, line), err
-}
-
-func appendEvent(events []byte, name string, line []byte) []byte {
-	return fmt.Appendf(events, "event: %s\ndata: %s\n", name, line)
-}
 
 // hasPreference reports whether a Prefer header of request lists token.
 func hasPreference(request *http.Request, token string) bool {
@@ -96,9 +74,9 @@ func (server *Server) handleEvents(response http.ResponseWriter, request *http.R
 	if err := checkFork(status); err != nil {
 		return err
 	}
-	if firstBatch > 0 && firstBatch < server.config.Archive.GetOldestBatch() {
-		if _, err := server.history.getBatch(firstBatch); err != nil {
-			return err
+	if firstBatch > 0 && firstBatch < server.GetOldestBatch() {
+		if _, err := server.GetRecord(firstBatch); err != nil {
+			return server.buildErrorAnswer(err, status, fmt.Sprintf("batch=%d", firstBatch)).err
 		}
 	}
 	lease, err := server.subscribers.acquireLease(request.Context(), request, 1)
@@ -109,8 +87,8 @@ func (server *Server) handleEvents(response http.ResponseWriter, request *http.R
 
 	s := &subscriber{server: server, response: response, nextBatch: firstBatch, omitsSeals: hasPreference(request, document.PreferOmitSeals)}
 	if firstBatch == 0 {
-		s.nextBatch, s.isAwaitingCatchUp = server.history.getLatestBatch()+1, status.IsCatchingUp
-		s.retainedIndex = len(server.feed.getSnapshot().retainedEvents)
+		s.nextBatch, s.isAwaitingCatchUp = server.GetLatestBatch()+1, status.IsCatchingUp
+		s.retainedIndex = len(server.GetSnapshot().RetainedEvents)
 	}
 	response.Header().Set("Content-Type", "text/event-stream")
 	if request.Method == http.MethodHead {
@@ -128,7 +106,7 @@ func (s *subscriber) streamEvents(ctx context.Context) error {
 	defer heartbeats.Stop()
 	err := s.writeEvents(nil) // This sends the response header.
 	for err == nil && ctx.Err() == nil {
-		current := s.server.feed.getSnapshot()
+		current := s.server.GetSnapshot()
 		status := s.server.config.GetStatus()
 		if status.IsForked {
 			return nil
@@ -137,8 +115,8 @@ func (s *subscriber) streamEvents(ctx context.Context) error {
 		if events, err = s.coalesceEvents(current, status); err != nil {
 			return err
 		}
-		if events == nil && s.retainedIndex < len(current.retainedEvents) {
-			events = current.retainedEvents[s.retainedIndex]()
+		if events == nil && s.retainedIndex < len(current.RetainedEvents) {
+			events = current.RetainedEvents[s.retainedIndex]()
 			s.retainedIndex++
 		}
 		if events != nil {
@@ -147,7 +125,7 @@ func (s *subscriber) streamEvents(ctx context.Context) error {
 			continue
 		}
 		select {
-		case <-current.changed:
+		case <-current.Changed:
 		case <-ctx.Done():
 		case <-heartbeats.C:
 			err = s.writeEvents(heartbeatComment)
@@ -157,10 +135,10 @@ func (s *subscriber) streamEvents(ctx context.Context) error {
 }
 
 // coalesceEvents joins the results of takeEvents while the stream is behind the latest batch. It copies none that is alone.
-func (s *subscriber) coalesceEvents(current *snapshot, status NodeStatus) ([]byte, error) {
+func (s *subscriber) coalesceEvents(current *feed.Snapshot, status NodeStatus) ([]byte, error) {
 	events, err := s.takeEvents(current, status)
 	events = slices.Clip(events) // Other subscribers share the array.
-	for err == nil && events != nil && len(events) < coalescedSize && s.nextBatch <= s.server.history.getLatestBatch() {
+	for err == nil && events != nil && len(events) < coalescedSize && s.nextBatch <= s.server.GetLatestBatch() {
 		batch := s.nextBatch
 		next, err := s.takeEvents(current, status)
 		if err != nil || next == nil {
@@ -173,36 +151,36 @@ func (s *subscriber) coalesceEvents(current *snapshot, status NodeStatus) ([]byt
 }
 
 // takeEvents advances the position past the events that it returns. It returns nil if none is due.
-func (s *subscriber) takeEvents(current *snapshot, status NodeStatus) ([]byte, error) {
+func (s *subscriber) takeEvents(current *feed.Snapshot, status NodeStatus) ([]byte, error) {
 	if s.isAwaitingCatchUp {
 		if status.IsCatchingUp {
-			if current.latest != nil {
-				s.nextBatch = current.latest.header.Batch + 1
+			if current.Latest != nil {
+				s.nextBatch = current.Latest.Header.Batch + 1
 			}
 			return nil, nil
 		}
-		s.nextBatch, s.isAwaitingCatchUp = max(s.nextBatch, s.server.history.getLatestBatch()), false
+		s.nextBatch, s.isAwaitingCatchUp = max(s.nextBatch, s.server.GetLatestBatch()), false
 	}
-	r, err := s.server.history.getBatch(s.nextBatch)
+	r, err := s.server.GetRecord(s.nextBatch)
 	switch {
 	case err == nil:
 		s.nextBatch++
 		if s.omitsSeals {
-			return r.getEventsWithoutSeal()
+			return r.GetEventsWithoutSeal()
 		}
-		return r.getEvents()
-	case errors.Is(err, errNotFetched):
+		return r.GetEvents()
+	case errors.Is(err, feed.ErrNotFetched):
 		return nil, nil
-	case !errors.Is(err, errNotCertified):
+	case !errors.Is(err, feed.ErrNotCertified):
 		return nil, err
 	}
 	var events []byte
-	for _, c := range current.claims {
-		if c.sequence > s.claimSequence {
-			events = appendEvent(events, document.EventLeaderless, encodeLine(document.NewOpenRound(c.round, document.RoundLeaderless, c.reason)))
+	for _, c := range current.Claims {
+		if c.Sequence > s.claimSequence {
+			events = sse.AppendEvent(events, document.EventLeaderless, document.Encode(document.NewOpenRound(c.Round, document.RoundLeaderless, c.Reason)))
 		}
 	}
-	s.claimSequence = current.lastSequence
+	s.claimSequence = current.LastSequence
 	return events, nil
 }
 

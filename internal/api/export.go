@@ -3,16 +3,13 @@ package api
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 
 	"golang.org/x/time/rate"
 
 	"laketon.example/laketon/internal/audit"
-	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
+	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/protocol/document"
 )
 
@@ -74,20 +71,17 @@ func (server *Server) handleExport(response http.ResponseWriter, request *http.R
 	}
 	defer lease.Release()
 	// The latest batch is fixed first, so the handovers and evidence are at least as recent.
-	source := audit.Source{History: exportHistory{server.config.Archive, server.history, server.history.getLatestBatch()}}
-	source.Handovers = server.config.Trust.ListHandovers()
-	if source.Evidence, err = server.evidence.listProofs(); err != nil {
-		return err
-	}
+	source := audit.Source{History: server.GetExportHistory()}
+	source.Handovers, source.Evidence = server.config.Trust.ListHandovers(), server.ListProofs()
 	export, err := audit.PrepareExport(source, parsed)
 	switch {
 	case errors.Is(err, audit.ErrInvalidRange) && !status.IsCatchingUp:
 		return newProblem(document.ProblemBatchNotFound, "%v", err)
 	case errors.Is(err, audit.ErrInvalidRange):
-		err = errNotFetched
+		err = feed.ErrNotFetched
 	}
 	if err != nil {
-		return server.buildErrorAnswer(translateArchiveError(err), status, "the requested history").err
+		return server.buildErrorAnswer(feed.TranslateArchiveError(err), status, "the requested history").err
 	}
 	response.Header().Set("Content-Type", "application/octet-stream")
 	if request.Method == http.MethodHead {
@@ -119,76 +113,4 @@ func (writer *pacedWriter) Write(data []byte) (int, error) {
 		}
 	}
 	return len(data), nil
-}
-
-func (table *evidenceTable) listProofs() (proofs []*protocol.Evidence, err error) {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	for _, id := range table.listAccusedLocked() {
-		proof, err := table.proofs[id].getDocument()
-		if err != nil {
-			return nil, err
-		}
-		if !slices.Contains(proofs, proof.GetDecoded()) {
-			proofs = append(proofs, proof.GetDecoded())
-		}
-	}
-	return proofs, nil
-}
-
-// exportHistory adds the certificates that are still only in memory to the archive.
-type exportHistory struct {
-	Archive
-	history     *history
-	latestBatch uint64
-}
-
-func (h exportHistory) GetLatestBatch() uint64 { return h.latestBatch }
-
-// findRecent returns the certificates in memory that end the range, and the batch before them.
-func (h exportHistory) findRecent(from, to uint64) (lastArchived uint64, recent []*protocol.LeaderCertificate) {
-	for ; to >= from; to-- {
-		r := h.history.feed.getRecord(to)
-		if r == nil {
-			break
-		}
-		recent = append(recent, r.certificate)
-	}
-	slices.Reverse(recent)
-	return to, recent
-}
-
-func (h exportHistory) CheckRange(from, to uint64) error {
-	lastArchived, _ := h.findRecent(from, to)
-	return h.Archive.CheckRange(from, lastArchived)
-}
-
-func (h exportHistory) ReadRange(from, to uint64, visit func(encoded []byte) error) error {
-	lastArchived, recent := h.findRecent(from, to)
-	err := h.Archive.ReadRange(from, lastArchived, visit)
-	for index := 0; err == nil && index < len(recent); index++ {
-		err = visit(codec.Encode(recent[index]))
-	}
-	return err
-}
-
-func (h exportHistory) FindByTime(timeUnixMillis int64) (*protocol.LeaderCertificate, error) {
-	r, err := h.history.findByTime(timeUnixMillis)
-	if errors.Is(err, errNotCertified) {
-		return nil, fmt.Errorf("%w: %w", audit.ErrInvalidRange, err)
-	} else if err != nil {
-		return nil, err
-	}
-	return r.certificate, nil
-}
-
-// translateArchiveError returns the error of a history lookup for one of the archive.
-func translateArchiveError(err error) error {
-	switch {
-	case errors.Is(err, archive.ErrPruned):
-		return newProblem(document.ProblemBatchPruned, "%v; ask a member that keeps the whole history", err)
-	case errors.Is(err, archive.ErrNotFound) || errors.Is(err, archive.ErrIncomplete):
-		return errNotFetched
-	}
-	return err
 }

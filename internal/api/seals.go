@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
@@ -18,34 +19,11 @@ import (
 
 const maxSealBodySize = 4 << 10
 
-// PublishSeal adds claim, the leader's verified signature, to the open seal of
-// batch, unless that has one. It never blocks.
-func (server *Server) PublishSeal(batch uint64, claim protocol.SealClaim) {
-	if r := server.feed.getRecord(batch); r != nil {
-		r.sealClaim.CompareAndSwap(nil, &claim)
-	}
-}
-
-// findSeal returns the seal of batch, with the record of batch if the seal is open.
-func (h *history) findSeal(batch uint64) (*document.Seal, *record, error) {
-	sealLag := uint64(h.trust.GetLatestVerifier().MemberSet.Parameters.SealLag)
-	r, err := h.getBatch(batch + sealLag)
-	isOpen := errors.Is(err, errNotCertified)
-	if isOpen {
-		r, err = h.getBatch(batch)
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	certificate, err := r.getDocument()
-	switch {
-	case err != nil:
-		return nil, nil, err
-	case isOpen:
-		return document.NewOpenSeal(certificate, r.sealClaim.Load()), r, nil
-	}
-	return document.NewFinalSeal(certificate), nil, nil
-}
+// The final errors of [Config.SignSeal].
+var (
+	ErrSealConflict = errors.New("the member has sealed another digest")
+	ErrSealTooLate  = errors.New("no header can record the seal")
+)
 
 func (server *Server) handleGetSeal(response http.ResponseWriter, request *http.Request) error {
 	batch, err := parseBatch(request)
@@ -53,9 +31,9 @@ func (server *Server) handleGetSeal(response http.ResponseWriter, request *http.
 		return err
 	}
 	return server.serveLookup(response, request, nil, func(status NodeStatus, _ url.Values) answer {
-		seal, _, err := server.history.findSeal(batch)
+		seal, err := server.FindSeal(batch)
 		if err == nil && !seal.IsFinal && status.IsCatchingUp {
-			err = errNotFetched
+			err = feed.ErrNotFetched
 		}
 		if err != nil {
 			return server.buildErrorAnswer(err, status, fmt.Sprintf("batch=%d", batch))
@@ -108,16 +86,15 @@ func (server *Server) sealBatch(ctx context.Context, batch uint64, digest protoc
 		return nil, err
 	}
 	var seal *document.Seal
-	var open *record
-	r, err := server.history.getBatch(batch)
+	r, err := server.GetRecord(batch)
 	if err == nil {
-		seal, open, err = server.history.findSeal(batch)
+		seal, err = server.FindSeal(batch)
 	}
 	switch {
 	case err != nil:
 		return nil, server.buildErrorAnswer(err, status, fmt.Sprintf("batch=%d", batch)).err
-	case r.header.Leader != status.Member:
-		return nil, newProblem(document.ProblemNotLeader, "batch=%d has leader=%d, and this node is member %d", batch, r.header.Leader, status.Member)
+	case r.Header.Leader != status.Member:
+		return nil, newProblem(document.ProblemNotLeader, "batch=%d has leader=%d, and this node is member %d", batch, r.Header.Leader, status.Member)
 	case seal.CoversDigest(digest):
 		return seal, nil
 	case seal.Digest != nil:
@@ -127,9 +104,9 @@ func (server *Server) sealBatch(ctx context.Context, batch uint64, digest protoc
 	}
 	claim, err := server.config.SignSeal(ctx, batch, digest)
 	switch {
-	case errors.Is(err, signer.ErrConflict):
+	case errors.Is(err, signer.ErrConflict) || errors.Is(err, ErrSealConflict):
 		return nil, newProblem(document.ProblemSealConflict, "%v", err)
-	case errors.Is(err, consensus.ErrSealTooLate):
+	case errors.Is(err, consensus.ErrSealTooLate) || errors.Is(err, ErrSealTooLate):
 		return nil, newProblem(document.ProblemSealTooLate, "%v", err)
 	case errors.Is(err, signer.ErrLogFailed):
 		// The cause names a local path.
@@ -137,6 +114,6 @@ func (server *Server) sealBatch(ctx context.Context, batch uint64, digest protoc
 	case err != nil:
 		return nil, newProblem(document.ProblemNotVoting, "state=%s reason=%q: %v", status.State, status.Reason, err)
 	}
-	open.sealClaim.CompareAndSwap(nil, &claim)
+	server.PublishSeal(batch, claim)
 	return document.NewOpenSeal(seal.GetCertificate(), &claim), nil
 }

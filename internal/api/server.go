@@ -9,6 +9,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -18,6 +19,8 @@ import (
 	"strings"
 	"sync"
 
+	"laketon.example/laketon/internal/replica/accused"
+	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
@@ -35,6 +38,8 @@ type NodeStatus struct {
 	ClockOffsetMillis int64
 	// IsCatchingUp means that batches after the node's latest may already exist.
 	IsCatchingUp bool
+	// IsIsolated means that a quorum can form without this node and the members that it hears from.
+	IsIsolated bool
 	// IsForked stops all serving of certificates.
 	IsForked bool
 	// LeaderlessReason is a snake_case code if Round has timed out, and otherwise empty.
@@ -45,15 +50,21 @@ type NodeStatus struct {
 type Config struct {
 	Trust           *protocol.TrustStore
 	GenesisDocument *document.Genesis
-	Archive         Archive
+	Archive         feed.Archive
+	// Feed and Accused default to empty ones over Archive.
+	Feed    *feed.Feed
+	Accused *accused.Table
 	// GetStatus is called concurrently, for every request and by every
 	// subscriber for every event. It must be as cheap as an atomic load.
 	GetStatus func() NodeStatus
+	// TLS is nil for clear text.
+	TLS *tls.Config
 	// AllowsCleartextToken admits an Authorization header without TLS from beyond loopback.
 	AllowsCleartextToken bool
 	// Stamps takes the leaves of time and stamp requests.
 	Stamps *stamp.Pool
-	// SignSeal returns this member's seal of batch once it is in the vote log.
+	// SignSeal returns this member's seal of batch once it is in the vote log. Its error is shown
+	// to the client, and wraps [ErrSealConflict] or [ErrSealTooLate] if a retry cannot succeed.
 	SignSeal func(ctx context.Context, batch uint64, digest protocol.Hash) (protocol.SealClaim, error)
 	// Token authorizes sealing. If it is empty, nothing does.
 	Token string
@@ -64,14 +75,14 @@ type Config struct {
 
 // Server is the http.Handler of one node. All its methods are safe for concurrent use.
 type Server struct {
+	*feed.Feed
+	*accused.Table
+
 	config          Config
 	mux             *http.ServeMux
-	feed            *feed
-	history         *history
 	getGenesisJSON  func() []byte
 	subscribers     requestLimit
 	waitingRequests requestLimit
-	evidence        evidenceTable
 	stampAdmission  stampAdmission
 	scheduler       scheduler
 }
@@ -80,12 +91,15 @@ type Server struct {
 func NewServer(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Limits = config.Limits.applyDefaults()
-	feed := newFeed()
+	if config.Feed == nil {
+		config.Feed = feed.New(config.Trust, config.Archive)
+		config.Accused = accused.NewTable(config.Trust, config.Feed)
+	}
 	server := &Server{
 		config:          config,
 		mux:             http.NewServeMux(),
-		feed:            feed,
-		history:         newHistory(config.Trust, feed, config.Archive),
+		Feed:            config.Feed,
+		Table:           config.Accused,
 		getGenesisJSON:  sync.OnceValue(func() []byte { return document.EncodeIndented(config.GenesisDocument) }),
 		subscribers:     newRequestLimit(config.Limits.MaxSubscribers, "event streams"),
 		waitingRequests: newRequestLimit(config.Limits.MaxWaitingRequests, "waiting requests"),
@@ -194,6 +208,9 @@ func (server *Server) Serve(ctx context.Context, listener net.Listener) error {
 		ConnState:      newConnectionLimit(server.config.Limits.MaxConnections),
 	}
 	defer func() { _ = httpServer.Close() }()
+	if server.config.TLS != nil {
+		listener = tls.NewListener(listener, server.config.TLS)
+	}
 	result := make(chan error, 1)
 	go func() { result <- httpServer.Serve(queuedListener{listener, server.newWorkQueue()}) }()
 	select {
@@ -205,24 +222,4 @@ func (server *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	_ = httpServer.Shutdown(shutdownContext) // After the timeout, Close ends the remaining connections.
 	return nil
-}
-
-// PublishCertificate makes certificate available and wakes the waiting clients.
-// It never blocks. The caller passes verified certificates in ascending batch
-// order, possibly with gaps, does not modify them afterwards, and stores each
-// in the archive before 256 more are published.
-func (server *Server) PublishCertificate(certificate *protocol.LeaderCertificate) {
-	server.feed.addRecord(newRecord(server.config.Trust, certificate))
-}
-
-// PublishLeaderless reports that round has no quorum so far. reason is a
-// snake_case code of at most 64 bytes. It never blocks.
-func (server *Server) PublishLeaderless(round uint64, reason string) {
-	server.feed.addClaim(round, reason)
-}
-
-// NotifyArchiveChanged wakes the clients that wait for an older batch. The
-// caller also uses it after a change of IsCatchingUp or IsForked. It never blocks.
-func (server *Server) NotifyArchiveChanged() {
-	server.feed.updateSnapshot(func(*snapshot) {})
 }

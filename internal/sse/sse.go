@@ -1,4 +1,4 @@
-// Package sse parses a stream of server-sent events with LF or CRLF line ends.
+// Package sse encodes server-sent events, and parses a stream of them with LF or CRLF line ends.
 package sse
 
 import (
@@ -49,4 +49,9 @@ func ReadEvents(stream io.Reader, handleEvent func(name string, data []byte) err
 		return err
 	}
 	return errors.New("the node closed the event stream")
+}
+
+// AppendEvent appends an event to stream. Neither name nor data contains a line end.
+func AppendEvent(stream []byte, name string, data []byte) []byte {
+	return fmt.Appendf(stream, "event: %s\ndata: %s\n\n", name, data)
 }

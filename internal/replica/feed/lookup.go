@@ -1,0 +1,162 @@
+package feed
+
+import (
+	"errors"
+	"fmt"
+
+	"laketon.example/laketon/internal/audit"
+	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/protocol/document"
+)
+
+// maxArchiveReaders limits concurrent archive reads, so that replaying clients
+// cannot occupy the disk or an unbounded number of threads.
+const maxArchiveReaders = 4
+
+// Archive reads stored certificates. A lookup without a result fails with
+// archive.ErrNotFound or archive.ErrIncomplete. It is safe for concurrent use.
+type Archive interface {
+	audit.History
+	ReadCertificate(batch uint64) (*protocol.LeaderCertificate, error)
+	// FindByRound returns the first certificate with a round of at least round.
+	FindByRound(round uint64) (*protocol.LeaderCertificate, error)
+}
+
+// Errors of a lookup, which can also fail with [archive.ErrPruned].
+var (
+	ErrNotCertified     = errors.New("the answer is after the latest batch that the node holds")
+	ErrNotFetched       = errors.New("the node has not fetched the batch yet")
+	ErrBeforeFirstBatch = errors.New("the instant is before batch 1")
+)
+
+// GetOldestBatch returns the lowest batch that the archive retains.
+func (f *Feed) GetOldestBatch() uint64 { return f.archive.GetOldestBatch() }
+
+// GetLatestBatch returns the highest batch that the node holds, or 0. Once a
+// certificate is published, it does not touch the archive.
+func (f *Feed) GetLatestBatch() uint64 {
+	if latest := f.GetSnapshot().Latest; latest != nil {
+		return latest.Header.Batch
+	}
+	return f.archive.GetLatestBatch()
+}
+
+// GetLatestRecord returns the record of the highest batch that the node holds.
+func (f *Feed) GetLatestRecord() (*Record, error) { return f.GetRecord(max(1, f.GetLatestBatch())) }
+
+// GetRecord returns the record of batch.
+func (f *Feed) GetRecord(batch uint64) (*Record, error) {
+	if batch > f.GetLatestBatch() {
+		return nil, ErrNotCertified
+	}
+	if r := f.GetRecentRecord(batch); r != nil {
+		return r, nil
+	}
+	return f.readArchive(func() (*protocol.LeaderCertificate, error) { return f.archive.ReadCertificate(batch) })
+}
+
+func (f *Feed) readArchive(read func() (*protocol.LeaderCertificate, error)) (*Record, error) {
+	f.archiveReaders <- struct{}{}
+	defer func() { <-f.archiveReaders }()
+	certificate, err := read()
+	if err != nil {
+		return nil, TranslateArchiveError(err)
+	}
+	return newRecord(f.trust, certificate), nil
+}
+
+// FindByRound returns the record that proves the outcome of round.
+func (f *Feed) FindByRound(round uint64) (*Record, error) {
+	latest, err := f.GetLatestRecord()
+	if err != nil {
+		return nil, err
+	}
+	if round > latest.Header.Round {
+		return nil, ErrNotCertified
+	}
+	if r := f.findLastRecord(func(header *protocol.Header) bool { return header.ParentRound < round && round <= header.Round }); r != nil {
+		return r, nil
+	}
+	return f.readArchive(func() (*protocol.LeaderCertificate, error) { return f.archive.FindByRound(round) })
+}
+
+// FindByTime returns the last batch with a time of at most timeUnixMillis, once
+// no future batch can change that answer.
+func (f *Feed) FindByTime(timeUnixMillis int64) (*Record, error) {
+	if r := f.findLastRecord(func(header *protocol.Header) bool { return header.TimeUnixMillis <= timeUnixMillis }); r != nil {
+		// The candidate is too early only if the archive holds batches from a gap after it.
+		if err := f.confirmLastAt(r, timeUnixMillis); !errors.Is(err, ErrNotFetched) {
+			return r, err
+		}
+	}
+	r, err := f.readArchive(func() (*protocol.LeaderCertificate, error) { return f.archive.FindByTime(timeUnixMillis) })
+	if errors.Is(err, ErrNotFetched) {
+		return nil, f.explainMissingTime(timeUnixMillis)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r, f.confirmLastAt(r, timeUnixMillis)
+}
+
+func (f *Feed) confirmLastAt(candidate *Record, timeUnixMillis int64) error {
+	certificate, err := candidate.GetDocument()
+	if err != nil {
+		return err
+	}
+	isLast, err := certificate.IsLastAt(timeUnixMillis, func() (*document.Certificate, error) {
+		child, err := f.GetRecord(certificate.Batch + 1)
+		if err != nil {
+			return nil, err
+		}
+		return child.GetDocument()
+	})
+	if err == nil && !isLast {
+		return ErrNotFetched
+	}
+	return err
+}
+
+func (f *Feed) explainMissingTime(timeUnixMillis int64) error {
+	if f.archive.GetOldestBatch() > 1 {
+		return ErrNotFetched
+	}
+	first, err := f.GetRecord(1)
+	if err != nil {
+		return err
+	}
+	if first.Header.TimeUnixMillis <= timeUnixMillis {
+		return ErrNotFetched
+	}
+	return fmt.Errorf("%w, which has time %s", ErrBeforeFirstBatch, document.FormatTime(first.Header.TimeUnixMillis))
+}
+
+// TranslateArchiveError returns [ErrNotFetched] if err reports a gap in the archive, and otherwise err.
+func TranslateArchiveError(err error) error {
+	if !errors.Is(err, archive.ErrPruned) && (errors.Is(err, archive.ErrNotFound) || errors.Is(err, archive.ErrIncomplete)) {
+		return ErrNotFetched
+	}
+	return err
+}
+
+// FindSeal returns the seal of batch, which is open until a later header records it.
+func (f *Feed) FindSeal(batch uint64) (*document.Seal, error) {
+	sealLag := uint64(f.trust.GetLatestVerifier().MemberSet.Parameters.SealLag)
+	r, err := f.GetRecord(batch + sealLag)
+	isOpen := errors.Is(err, ErrNotCertified)
+	if isOpen {
+		r, err = f.GetRecord(batch)
+	}
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := r.GetDocument()
+	switch {
+	case err != nil:
+		return nil, err
+	case isOpen:
+		return document.NewOpenSeal(certificate, r.sealClaim.Load()), nil
+	}
+	return document.NewFinalSeal(certificate), nil
+}
