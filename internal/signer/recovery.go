@@ -7,26 +7,57 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"syscall"
 )
 
 // scannedCopy is the content of one copy before its repair.
 type scannedCopy struct {
-	file        File
-	superblocks []byte
+	file File
 	// state is the first valid superblock, at stateIndex, or nil.
 	state      *superblock
 	stateIndex int
 	ring       ringImage
 	// records are all intact records, recycled ones included, newest first.
 	records []*record
+	// unreadableOffsets lists the blocks that the disk could not read. They count as zeros.
+	unreadableOffsets []int64
+	// hasFailedSync is set if any block may be readable without being durable.
+	hasFailedSync bool
+}
+
+// readBlocks fills content from file, and returns the offsets of the blocks that fail with EIO.
+func readBlocks(file File, content []byte, offset int64) (unreadableOffsets []int64, err error) {
+	switch _, err := file.ReadAt(content, offset); {
+	case err == nil || errors.Is(err, io.EOF):
+		return nil, nil
+	case !errors.Is(err, syscall.EIO):
+		return nil, err
+	case len(content) == blockSize:
+		clear(content)
+		return []int64{offset}, nil
+	}
+	for block := range slices.Chunk(content, blockSize) {
+		failed, err := readBlocks(file, block, offset)
+		if err != nil {
+			return nil, err
+		}
+		unreadableOffsets, offset = append(unreadableOffsets, failed...), offset+blockSize
+	}
+	return unreadableOffsets, nil
 }
 
 func scanCopy(file File, blockCount uint32) (*scannedCopy, error) {
 	content := make([]byte, int(blockCount)*blockSize)
-	if _, err := file.ReadAt(content, 0); err != nil && !errors.Is(err, io.EOF) {
+	// A killed process may have left a record that is readable but not durable.
+	syncErr := file.Sync()
+	unreadableOffsets, err := readBlocks(file, content, 0)
+	if err != nil {
 		return nil, err
 	}
-	scanned := &scannedCopy{file: file, superblocks: content[:superblockCount*blockSize], ring: content[superblockCount*blockSize:]}
+	scanned := &scannedCopy{
+		file: file, ring: content[superblockCount*blockSize:],
+		unreadableOffsets: unreadableOffsets, hasFailedSync: syncErr != nil,
+	}
 	for index := 0; index < superblockCount && scanned.state == nil; index++ {
 		state, err := decodeSuperblock(content[index*blockSize:][:blockSize])
 		if err != nil {
@@ -134,6 +165,16 @@ func (log *voteLog) mergeRecords(found []*record) (isComplete bool) {
 	return isComplete
 }
 
+// mayHideNextRecord reports whether an unreadable block of scanned lies where a record after the last one would.
+func (log *voteLog) mayHideNextRecord(scanned *scannedCopy) bool {
+	for index := range uint64(maxRecordBlockCount) {
+		if slices.Contains(scanned.unreadableOffsets, computeRingOffset((log.getLastRecord().getEndBlock()+index)%log.getRingBlockCount())) {
+			return true
+		}
+	}
+	return false
+}
+
 // listRepairs returns the ring blocks in which scanned must change, by index.
 // The others are nil.
 func (log *voteLog) listRepairs(scanned *scannedCopy) [][]byte {
@@ -160,11 +201,21 @@ func (log *voteLog) listRepairs(scanned *scannedCopy) [][]byte {
 // repairCopy makes scanned equal to log. The lost state is durable before the
 // damage that caused it is overwritten, and isRepairing tells the next recovery
 // that the gaps of an interrupted repair are not damage.
+//
+// After a failed sync, Linux keeps the pages readable and marks them clean, so a later sync
+// stores nothing. Whatever the previous process may have written last is therefore written
+// again: the superblocks, the last record, and the whole ring after an interrupted repair.
 func (log *voteLog) repairCopy(scanned *scannedCopy) error {
 	repairs := log.listRepairs(scanned)
+	if scanned.hasFailedSync || len(scanned.unreadableOffsets) > 0 || scanned.state != nil && scanned.state.isRepairing {
+		for index, block := range repairs {
+			copy(scanned.ring.getBlock(uint64(index)), block)
+		}
+		repairs = [][]byte{scanned.ring}
+	}
 	if !slices.ContainsFunc(repairs, func(block []byte) bool { return block != nil }) {
-		if bytes.Equal(scanned.superblocks, bytes.Repeat(log.state.encodeBlock(), superblockCount)) {
-			return nil
+		if err := log.rewriteLastRecord(scanned.file); err != nil {
+			return err
 		}
 		return writeSuperblock(scanned.file, log.state, scanned.stateIndex)
 	}
@@ -178,10 +229,19 @@ func (log *voteLog) repairCopy(scanned *scannedCopy) error {
 			return err
 		}
 	}
-	if err := scanned.file.Sync(); err != nil {
+	if err := log.rewriteLastRecord(scanned.file); err != nil {
 		return err
 	}
 	return writeSuperblock(scanned.file, log.state, 0)
+}
+
+// rewriteLastRecord writes the last record, if there is one, and syncs file.
+func (log *voteLog) rewriteLastRecord(file File) error {
+	last := log.getLastRecord()
+	if err := writeRingBlocks(file, last.encodeBlocks(), last.startBlock, log.getRingBlockCount()); err != nil {
+		return err
+	}
+	return file.Sync()
 }
 
 // recoverLog reads the union of copies and repairs them, one after the other.
@@ -194,10 +254,6 @@ func recoverLog(identity logIdentity, copies [2]File, options Options) (*voteLog
 	log := &voteLog{copies: copies, isSequential: options.IsSequential, state: superblock{blockCount: blockCount, identity: identity}}
 	var scans [2]*scannedCopy
 	for index, file := range copies {
-		// A killed process may have left a record that is readable but not durable.
-		if err := file.Sync(); err != nil {
-			return nil, fmt.Errorf("sync vote log copy %d: %w", index, err)
-		}
 		if scans[index], err = scanCopy(file, blockCount); err == nil {
 			err = log.mergeState(scans[index])
 		}
@@ -206,7 +262,7 @@ func recoverLog(identity logIdentity, copies [2]File, options Options) (*voteLog
 		}
 	}
 	isComplete := log.mergeRecords(slices.Concat(scans[0].records, scans[1].records))
-	if !isComplete || scans[0].isDamaged() || scans[1].isDamaged() {
+	if !isComplete || scans[0].isDamaged() || scans[1].isDamaged() || slices.ContainsFunc(scans[:], log.mayHideNextRecord) {
 		log.state.isLost = true
 	}
 	if log.state.isLost {
