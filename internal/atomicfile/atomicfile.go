@@ -13,18 +13,39 @@ import (
 
 // WriteFile durably creates or replaces path. A concurrent reader, or a reader
 // after a power loss, sees either the previous content or data.
+//
+// mode applies to a new file; a replaced one keeps its owner and permissions. A symbolic link
+// is followed, and a pipe or device is written to. Other hard links keep the previous content.
 func WriteFile(path string, data []byte, mode fs.FileMode) error {
 	return WriteStream(path, mode, newContentWriter(data))
 }
 
-// WriteStream is like [WriteFile] for the content that write produces. If write fails, path is unchanged.
+// WriteStream is like [WriteFile] for the content that write produces. If write fails, a regular file is unchanged.
 func WriteStream(path string, mode fs.FileMode, write func(io.Writer) error) error {
-	return publishFile(path, write, mode, os.Rename)
+	setPermissions := newModeSetter(mode)
+	switch previous, err := os.Stat(path); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case !previous.Mode().IsRegular():
+		return writeSpecialFile(path, write)
+	default:
+		setPermissions = func(file *os.File) error { return copyPermissions(file, path, previous) }
+	}
+	target, err := ResolvePath(path)
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return publishFile(target, write, setPermissions, os.Rename)
 }
 
 // CreateFile is like [WriteFile], but fails with [fs.ErrExist] if path exists.
 func CreateFile(path string, data []byte, mode fs.FileMode) error {
-	return publishFile(path, newContentWriter(data), mode, os.Link)
+	return publishFile(path, newContentWriter(data), newModeSetter(mode), os.Link)
+}
+
+func newModeSetter(mode fs.FileMode) func(*os.File) error {
+	return func(file *os.File) error { return file.Chmod(mode) }
 }
 
 func newContentWriter(data []byte) func(io.Writer) error {
@@ -34,13 +55,13 @@ func newContentWriter(data []byte) func(io.Writer) error {
 	}
 }
 
-func publishFile(path string, write func(io.Writer) error, mode fs.FileMode, publish func(temporaryPath, path string) error) error {
+func publishFile(path string, write func(io.Writer) error, setPermissions func(*os.File) error, publish func(temporaryPath, path string) error) error {
 	directory := filepath.Dir(path)
 	file, err := os.CreateTemp(directory, "."+filepath.Base(path)+".*.tmp")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	if err = errors.Join(write(file), file.Chmod(mode), file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(write(file), setPermissions(file), file.Sync(), file.Close()); err == nil {
 		err = publish(file.Name(), path)
 	}
 	_ = os.Remove(file.Name()) // After a rename, the temporary name no longer exists.

@@ -1,0 +1,67 @@
+package atomicfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+)
+
+// ResolvePath returns path without symbolic links. Unlike [filepath.EvalSymlinks], it accepts a path
+// or link target that does not exist yet, and returns where creating it would put the file.
+func ResolvePath(path string) (string, error) {
+	resolved, err := filepath.EvalSymlinks(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return resolved, err
+	}
+	// filepath.Dir and filepath.Join would remove "link/.." lexically.
+	directory, name := filepath.Split(strings.TrimRight(path, "/"))
+	if name == "" || name == ".." {
+		return "", err
+	}
+	if directory != "" {
+		if directory, err = ResolvePath(directory); err != nil {
+			return "", err
+		}
+	}
+	path = filepath.Join(directory, name)
+	target, err := os.Readlink(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return path, nil
+	case err != nil:
+		return filepath.EvalSymlinks(path)
+	case !filepath.IsAbs(target):
+		target = filepath.Dir(path) + "/" + target
+	}
+	return ResolvePath(target)
+}
+
+// writeSpecialFile writes to a pipe or device, which has no content to replace.
+func writeSpecialFile(path string, write func(io.Writer) error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file), file.Close())
+}
+
+// copyPermissions gives file the owner, group, mode and access control list of the file at previousPath.
+func copyPermissions(file *os.File, previousPath string, previous fs.FileInfo) error {
+	created, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	expected, actual := previous.Sys().(*syscall.Stat_t), created.Sys().(*syscall.Stat_t)
+	if expected.Uid != actual.Uid || expected.Gid != actual.Gid {
+		// Another owner locks no reader out of a file that everyone may read.
+		if err := file.Chown(int(expected.Uid), int(expected.Gid)); err != nil && previous.Mode()&0o004 == 0 {
+			return fmt.Errorf("keep uid=%d and gid=%d, which needs that user or root: %w", expected.Uid, expected.Gid, err)
+		}
+	}
+	return errors.Join(file.Chmod(previous.Mode().Perm()), copyAccessList(file, previousPath))
+}
