@@ -75,16 +75,16 @@ type configFile struct {
 	GenesisFile          string   `toml:"genesis_file" comment:"The network's genesis. Compare its fingerprint with the other members' before the first start.\nEvery relative path in this file is relative to the file's directory."`
 	DataDirectory        string   `toml:"data_dir" comment:"The certificate archive and one copy of the vote log."`
 	RetainedBatchCount   uint64   `toml:"retained_batch_count" comment:"The minimum number of latest batches that the archive keeps. 0 keeps all; 172800 is a day at the default period."`
-	KeyFile              string   `toml:"key_file" comment:"The online keys. Only the file's owner may have access to it."`
+	KeyFile              string   `toml:"key_file" comment:"The online keys. Other users may have no access to it."`
 	VoteLogFile          string   `toml:"vote_log_file" comment:"The other copy of the vote log. Keep it outside data_dir, so that restoring one copy\nfrom a backup cannot make the node forget a vote."`
-	TokenFile            string   `toml:"token_file" comment:"The bearer token that authorizes sealing. Only the file's owner may have access to it."`
+	TokenFile            string   `toml:"token_file" comment:"The bearer token that authorizes sealing. Other users may have no access to it."`
 	PeerListenAddress    string   `toml:"peer_listen_address" comment:"Where the node accepts other members' connections. An empty host means all interfaces."`
 	AdvertisedAddress    string   `toml:"advertised_address" comment:"The HOST:PORT that other members dial."`
 	BootstrapAddresses   []string `toml:"bootstrap_addresses" comment:"The HOST:PORT of some current members. A node with an empty data_dir needs them only if\nno member listens at its address in the genesis any more."`
 	IsJoining            bool     `toml:"join" comment:"Wait until a later member set admits this firm, instead of requiring its keys in the genesis."`
 	APIListenAddress     string   `toml:"api_listen_address" comment:"Where the node serves its HTTP API and metrics. 127.0.0.1 admits this machine alone."`
 	APICertificateFile   string   `toml:"api_tls_certificate_file" comment:"The API's PEM certificate chain. With it the API serves only HTTPS. It is read at the start."`
-	APIKeyFile           string   `toml:"api_tls_key_file" comment:"That certificate's PEM private key. Only the file's owner may have access to it."`
+	APIKeyFile           string   `toml:"api_tls_key_file" comment:"That certificate's PEM private key. Other users may have no access to it."`
 	AllowsCleartextToken bool     `toml:"api_allow_cleartext_token" comment:"Accept the bearer token without TLS from other machines. Anyone who can read that traffic can then\nseal this member's batches: set it only behind a TLS proxy on a private link."`
 	LogLevel             string   `toml:"log_level" comment:"One of debug, info, warn and error. The log goes to standard error."`
 }
@@ -116,6 +116,10 @@ func parseConfig(path string, content []byte) (*Config, error) {
 	if err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(&file); err != nil {
 		return nil, describeDecodeError(path, err)
 	}
+	keyLines, err := findKeyLines(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	directory, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
 		return nil, err
@@ -124,7 +128,7 @@ func parseConfig(path string, content []byte) (*Config, error) {
 	if err == nil {
 		return config, nil
 	}
-	if line := findKeyLine(content, invalidKey); line > 0 {
+	if line := keyLines[invalidKey]; line > 0 {
 		return nil, fmt.Errorf("%s: line %d: %s: %w", path, line, invalidKey, err)
 	}
 	return nil, fmt.Errorf("%s: %s is not set: %w", path, invalidKey, err)
@@ -183,9 +187,8 @@ func (file *configFile) buildConfig(directory string) (config *Config, invalidKe
 	if config.LogLevel.UnmarshalText([]byte(file.LogLevel)) != nil {
 		return nil, "log_level", fmt.Errorf("level=%q, expected debug, info, warn or error", file.LogLevel)
 	}
-	if relative, err := filepath.Rel(config.DataDirectory, config.VoteLogFile); err == nil && filepath.IsLocal(relative) {
-		return nil, "vote_log_file", fmt.Errorf("%s is inside data_dir, expected a path outside it, so that one restore cannot roll back both copies of the vote log",
-			config.VoteLogFile)
+	if err := config.checkVoteLogPaths(); err != nil {
+		return nil, "vote_log_file", err
 	}
 	return config, "", nil
 }
@@ -198,16 +201,21 @@ func validateListenAddress(address string) error {
 	return nil
 }
 
-// findKeyLine returns the line on which the TOML document content sets key, or 0.
-// Like the decoder, it ignores the key's case.
-func findKeyLine(content []byte, key string) int {
+// findKeyLines returns the line of each key of the TOML document content, by its lower-case form.
+// The decoder matches keys in any case, but refuses only duplicates of the same case.
+func findKeyLines(content []byte) (map[string]int, error) {
+	lines := make(map[string]int)
 	var parser unstable.Parser
 	for parser.Reset(content); parser.NextExpression(); {
-		if parts := parser.Expression().Key(); parts.Next() && strings.EqualFold(string(parts.Node().Data), key) {
-			return parser.Shape(parts.Node().Raw).Start.Line
+		if parts := parser.Expression().Key(); parts.Next() {
+			key, line := strings.ToLower(string(parts.Node().Data)), parser.Shape(parts.Node().Raw).Start.Line
+			if lines[key] > 0 {
+				return nil, fmt.Errorf("line %d: %s is already set on line %d", line, key, lines[key])
+			}
+			lines[key] = line
 		}
 	}
-	return 0
+	return lines, nil
 }
 
 // typeMismatch matches the decoder's message that names a Go field instead of the key.

@@ -1,7 +1,9 @@
 package config
 
 import (
+	"errors"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -39,6 +41,9 @@ func TestParseConfigAppliesDefaultsRelativeToFile(t *testing.T) {
 func TestParseConfigNamesLineOfError(t *testing.T) {
 	for line, expected := range map[string]string{
 		"datadir = 'x'":                        `line 3: unknown key "datadir"`,
+		"join = false\nJOIN = true":            `line 4: join is already set on line 3`,
+		"Join = false\n\"jo\\u0049n\" = true":  `line 4: join is already set on line 3`,
+		"vote_log_file = 'online-keys.json'":   `line 3: vote_log_file: a copy of the vote log would overwrite`,
 		"[api]":                                `line 3: unknown key "api"`,
 		"log_level = 'loud'":                   `line 3: log_level: level="loud"`,
 		"api_listen_address = '7001'":          `line 3: api_listen_address: address="7001"`,
@@ -70,6 +75,32 @@ func TestParseConfigRefusesUnusableFile(t *testing.T) {
 	} {
 		_, err := parseConfig("config.toml", []byte(content))
 		assert.ErrorContains(t, err, expected)
+	}
+}
+
+func TestRefuseVoteLogsThatLinksPutTogether(t *testing.T) {
+	for name, test := range map[string]struct {
+		createLink                       func(target, path string) error
+		target, path, settings, expected string
+	}{
+		"linked data directory":  {os.Symlink, "volume", "link", "data_dir = 'link'\nvote_log_file = 'volume/new/second.log'", "inside data_dir"},
+		"linked log directory":   {os.Symlink, "data", "link", "vote_log_file = 'link/second.log'", "inside data_dir"},
+		"dangling link":          {os.Symlink, "new/second.log", "votes.log", "data_dir = 'new'", "inside data_dir"},
+		"link to the other copy": {os.Symlink, "../votes.log", "data/votes.log", "", "are one file"},
+		"link beside the other":  {os.Symlink, "../second.log", "data/votes.log", "", "expected two directories"},
+		"hard link":              {os.Link, "volume/votes.log", "votes.log", "data_dir = 'volume'", "are one file"},
+		"separate volume":        {os.Symlink, "volume/votes.log", "votes.log", "", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Chdir(t.TempDir())
+			require.NoError(t, errors.Join(os.Mkdir("data", 0o700), os.Mkdir("volume", 0o700), os.WriteFile("volume/votes.log", nil, 0o600)))
+			require.NoError(t, test.createLink(test.target, test.path))
+			if _, err := parseConfig(ConfigFileName, []byte(minimalConfig+test.settings)); test.expected == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, test.expected)
+			}
+		})
 	}
 }
 

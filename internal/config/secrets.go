@@ -3,9 +3,11 @@ package config
 import (
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/protocol/document"
@@ -143,14 +145,19 @@ func loadKeyFile(path, expectedType string, file any) error {
 	return nil
 }
 
-// readSecretFile refuses a file to which anyone but its owner has access.
+// isSecretProtected reports whether only a file's owner has access to it, or root owns it and lets one
+// group read it. A secret store mounts files in that way for a service that is not root.
+func isSecretProtected(mode fs.FileMode, ownerID uint32) bool {
+	return mode&0o077 == 0 || mode == 0o440 && ownerID == 0
+}
+
 func readSecretFile(path string) ([]byte, error) {
 	information, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	if mode := information.Mode().Perm(); mode&0o077 != 0 {
-		return nil, fmt.Errorf("%s: mode=%04o gives other users access to a secret, expected 0600: run chmod 600 on it", path, mode)
+	if mode := information.Mode().Perm(); !isSecretProtected(mode, information.Sys().(*syscall.Stat_t).Uid) {
+		return nil, fmt.Errorf("%s: mode=%04o gives other users access to a secret, expected 0600, or 0440 with owner root: run chmod 600 on it", path, mode)
 	}
 	content, err := ReadDocumentFile(path)
 	return document.DecodeText(content), err

@@ -71,3 +71,10 @@ func TestLoadToken(t *testing.T) {
 		assert.ErrorContains(t, err, "at least 16")
 	}
 }
+
+func TestGroupMayReadOnlySecretOfRoot(t *testing.T) {
+	for mode, expected := range map[os.FileMode]bool{0o440: true, 0o460: false, 0o444: false} {
+		assert.Equal(t, expected, isSecretProtected(mode, 0), "mode=%04o", mode)
+		assert.False(t, isSecretProtected(mode, 1000), "mode=%04o", mode)
+	}
+}
