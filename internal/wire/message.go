@@ -55,6 +55,9 @@ var bodyTypes = []bodyType{
 	{Type: reflect.TypeFor[ComplaintCertificate](), isVersion2: true},
 	{Type: reflect.TypeFor[ForwardedProposal](), isVersion2: true},
 	{Type: reflect.TypeFor[ProofOffer](), isVersion2: true},
+	{Type: reflect.TypeFor[Citation](), isVersion2: true},
+	{Type: reflect.TypeFor[Subscription](), isVersion2: true},
+	{Type: reflect.TypeFor[ProposalRequest](), isVersion2: true},
 }
 
 var bodyKinds = func() map[reflect.Type]uint8 {
