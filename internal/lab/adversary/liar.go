@@ -78,8 +78,9 @@ type Frame struct {
 
 // packet is a message on its way to the network.
 type packet struct {
-	to      []protocol.MemberID
-	message *wire.Message
+	to       []protocol.MemberID
+	message  *wire.Message
+	delivery wire.Delivery
 	// sendAt is the monotonic time before which the packet is held.
 	sendAt time.Duration
 	// isForged keeps a statement with an invalid signature out of Output.Conflicts.
@@ -160,7 +161,7 @@ func (l *Liar) HandleOutgoing(now consensus.Instant, send consensus.Send) {
 	l.now = now
 	l.view.followProgress(send.Message.Progress)
 	l.view.noteMessage(now, l.config.Self, send.Message)
-	original := packet{to: send.To, message: send.Message}
+	original := packet{to: send.To, message: send.Message, delivery: send.Delivery}
 	if l.interceptOutgoing(original) {
 		return
 	}
@@ -200,7 +201,7 @@ func (l *Liar) AdvanceState(now consensus.Instant) Output {
 	for len(l.queue) > 0 && l.hasReached(l.queue[0].sendAt) {
 		due := l.queue[0]
 		l.queue = l.queue[1:]
-		l.output.Sends = append(l.output.Sends, consensus.Send{To: due.to, Message: due.message})
+		l.output.Sends = append(l.output.Sends, consensus.Send{To: due.to, Message: due.message, Delivery: due.delivery})
 		l.output.Conflicts = append(l.output.Conflicts, l.sent.recordPacket(due)...)
 	}
 	output := l.output

@@ -141,19 +141,12 @@ func (service *evidenceService) publishProof(proof *protocol.Evidence, accused [
 
 // transmitEvidence passes a frame of the evidence lane through the network. Only partitions filter that lane.
 func (p *process) transmitEvidence(to protocol.MemberID, frame []byte) {
-	s, conditions := p.simulation, &p.simulation.network.conditions
+	s := p.simulation
 	if p.isHonest() {
 		s.recordEvent("evidence frame", p.id, frame)
 		s.counts["evidence byte"] += len(frame)
 	}
-	if slices.ContainsFunc(s.network.filters, func(active *filter) bool { return active.isPartition && active.isDropped(p.id, to, nil) }) {
-		return
-	}
-	for _, receiver := range s.members[to].processes {
-		if !s.drawChance(conditions.LossRate) {
-			receiver.runAfter(conditions.MinDelay+s.drawDuration(conditions.Jitter), func() {
-				receiver.evidence.passInput(func(machine *evidence.Machine) { machine.HandleFrame(p.id, frame) })
-			})
-		}
-	}
+	p.transmitOpaque(to, len(frame), func(receiver *process) {
+		receiver.evidence.passInput(func(machine *evidence.Machine) { machine.HandleFrame(p.id, frame) })
+	})
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"reflect"
 	"time"
 
 	"laketon.example/laketon/internal/wire"
@@ -52,7 +53,7 @@ func (s *Simulation) scheduleFault() {
 }
 
 func (s *Simulation) estimateRoundDuration() time.Duration {
-	return 6*(s.scenario.Network.MinDelay+s.scenario.Network.Jitter*2/3) + 2*s.scenario.MaxSyncDelay
+	return 3*s.scenario.Network.getRoundTrip(1, 2) + 4*s.scenario.Network.Jitter + 2*s.scenario.MaxSyncDelay
 }
 
 func (s *Simulation) scheduleBeforeHeal(delay time.Duration, run func()) {
@@ -117,7 +118,7 @@ func getMessageKind(message *wire.Message) string {
 	case *wire.Certificate:
 		return body.Type.String() + " certificate"
 	default:
-		return fmt.Sprintf("%T", body)[len("*wire."):]
+		return reflect.TypeOf(body).Elem().Name()
 	}
 }
 

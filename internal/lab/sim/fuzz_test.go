@@ -55,7 +55,7 @@ func FuzzEngineMessages(f *testing.F) {
 			if changed, err := wire.Decode(frame); err == nil {
 				liar.signAgain(changed.Body)
 				isResending = true
-				liar.processes[0].transmitFrame([]protocol.MemberID{to}, codec.Encode(changed))
+				liar.processes[0].transmitFrame([]protocol.MemberID{to}, codec.Encode(changed), wire.DeliveryStream)
 				isResending = false
 			}
 			return true

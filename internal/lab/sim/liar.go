@@ -8,6 +8,7 @@ import (
 	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/transport"
+	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )
 
@@ -68,7 +69,7 @@ func (p *process) advanceLiar(now consensus.Instant, sends []consensus.Send) tim
 		if frame.Lane == transport.LaneEvidence {
 			p.transmitEvidence(frame.To, frame.Data)
 		} else {
-			p.transmitFrame([]protocol.MemberID{frame.To}, frame.Data)
+			p.transmitFrame([]protocol.MemberID{frame.To}, frame.Data, wire.DeliveryStream)
 		}
 	}
 	return output.Deadline

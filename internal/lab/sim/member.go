@@ -17,8 +17,10 @@ type member struct {
 	record      protocol.MemberRecord
 	isLiar      bool
 	clockOffset time.Duration
-	disk        *disk
-	backup      *disk
+	// clockHistory holds each value of clockOffset.
+	clockHistory []clockChange
+	disk         *disk
+	backup       *disk
 	// isBackupDivergent is set while backup is from before a loss or rollback of the log.
 	isBackupDivergent bool
 	// processes holds the running processes: two while the key runs twice.
@@ -33,6 +35,7 @@ type member struct {
 
 func (s *Simulation) newMember(id protocol.MemberID, keys signer.Keys, record protocol.MemberRecord) *member {
 	m := &member{simulation: s, id: id, keys: keys, record: record, clockOffset: s.drawClockSkew(), disk: newEmptyDisk()}
+	m.clockHistory = []clockChange{{offset: m.clockOffset}}
 	for _, file := range m.disk.logs {
 		requireSuccess(signer.InitializeLog(file, m.getSignerOptions()))
 	}
@@ -75,7 +78,7 @@ func (m *member) killProcesses(isPowerLoss bool) {
 }
 
 func (m *member) setClockOffset(offset time.Duration) {
-	m.clockOffset = offset
+	m.clockOffset, m.clockHistory = offset, append(m.clockHistory, clockChange{m.simulation.now, offset})
 	m.simulation.oracle.recordClocks()
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/node/route"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
@@ -13,6 +14,8 @@ import (
 
 const (
 	maxLateDelay = 1500 * time.Millisecond
+	// minRoundTrip is the measured round trip of a path without delay.
+	minRoundTrip = 50 * time.Microsecond
 	// maxLinkDelay is the time to notice a new or a closed connection.
 	maxLinkDelay = 50 * time.Millisecond
 	// maxKeepaliveDelay is the time to notice that packets are dropped.
@@ -31,6 +34,8 @@ type network struct {
 	filters    []*filter
 	// getExtraDelay, if set, slows chosen messages.
 	getExtraDelay func(from protocol.MemberID, message *wire.Message) time.Duration
+	// onSend, if set, is called for each message with the number of members that it was sent to.
+	onSend func(sender *process, message *wire.Message, size, recipientCount int)
 	// onLinkRequest, if set, is called for each link that an engine requests.
 	onLinkRequest func(from, to *member)
 }
@@ -47,6 +52,21 @@ func (s *Simulation) addFilter(added filter) (remove func()) {
 			s.refreshAllLinks(maxLinkDelay)
 		}
 	}
+}
+
+// setConditions changes the network, and reports the new round trips to the engines.
+func (s *Simulation) setConditions(conditions Conditions) {
+	s.network.conditions = conditions
+	s.refreshAllLinks(maxLinkDelay)
+}
+
+func (s *Simulation) getPath(from, to protocol.MemberID) wire.Path {
+	lowerID := int(min(from, to))
+	path := wire.Path{Version: wire.Version1, RoundTrip: s.network.conditions.getRoundTrip(from, to) + minRoundTrip}
+	if lowerID >= s.scenario.Version1Count {
+		path.Version, path.HasDatagrams = wire.Version2, lowerID >= s.scenario.BlockedUDPCount
+	}
+	return path
 }
 
 func (s *Simulation) refreshAllLinks(maxDelay time.Duration) {
@@ -88,7 +108,15 @@ func (p *process) refreshLink(other *member) {
 	if count > 0 {
 		state.first = other.processes[0]
 	}
-	if other != p.member && state != p.linkStates[other.id] {
+	if other == p.member {
+		return
+	}
+	isChanged := state != p.linkStates[other.id]
+	if path := p.simulation.getPath(p.id, other.id); count > 0 && (isChanged || path.RoundTrip != p.roundTrips[other.id]) {
+		p.roundTrips[other.id] = path.RoundTrip
+		p.postEvent(func(now consensus.Instant) { p.engine.HandleLinkPath(now, other.id, path) })
+	}
+	if isChanged {
 		p.linkStates[other.id] = state
 		p.postEvent(func(now consensus.Instant) {
 			p.engine.HandleLinkState(now, other.id, count)
@@ -108,12 +136,12 @@ func (p *process) requestLinks(ids []protocol.MemberID) {
 
 func (p *process) sendMessages(sends []consensus.Send) {
 	for _, send := range sends {
-		p.transmitFrame(send.To, codec.Encode(send.Message))
+		p.transmitFrame(send.To, codec.Encode(send.Message), send.Delivery)
 	}
 }
 
 // transmitFrame passes frame through the network. Messages are immutable, so it is decoded once for all receivers.
-func (p *process) transmitFrame(receivers []protocol.MemberID, frame []byte) {
+func (p *process) transmitFrame(receivers []protocol.MemberID, frame []byte, delivery wire.Delivery) {
 	s := p.simulation
 	s.recordEvent("message", p.id, frame)
 	decoded, err := wire.Decode(frame)
@@ -124,51 +152,100 @@ func (p *process) transmitFrame(receivers []protocol.MemberID, frame []byte) {
 		return
 	}
 	if s.Trace != nil {
-		s.writeTrace(p.id, "to=%v %+v %s", receivers, decoded.Progress, describeBody(decoded.Body))
+		s.writeTrace(p.id, "to=%v delivery=%d %+v %s", receivers, delivery, decoded.Progress, describeBody(decoded.Body))
 	}
 	s.oracle.checkMessage(p, decoded)
-	conditions := &s.network.conditions
+	conditions, sent, minVersion, recipientCount := &s.network.conditions, &transmission{p.id, decoded}, decoded.GetMinVersion(), 0
 	for _, id := range receivers {
-		if id == p.id || slices.ContainsFunc(s.network.filters, func(active *filter) bool { return active.isDropped(p.id, id, decoded) }) {
+		path := s.getPath(p.id, id)
+		isDatagram := delivery != wire.DeliveryStream && path.HasDatagrams && len(frame) <= wire.MaxDatagramSize
+		if id == p.id || path.Version < minVersion || delivery == wire.DeliveryRetransmission && !isDatagram {
+			continue
+		}
+		recipientCount++
+		p.chargeLoop(sendCost)
+		if slices.ContainsFunc(s.network.filters, func(active *filter) bool { return active.isDropped(p.id, id, decoded) }) {
 			continue
 		}
 		for _, receiver := range s.members[id].processes {
 			if !s.drawChance(conditions.LossRate) {
-				receiver.scheduleDelivery(p.id, decoded)
+				p.sendCopy(receiver, sent, len(frame), isDatagram)
 			}
 			if s.drawChance(conditions.DuplicateRate) {
-				receiver.scheduleDelivery(p.id, decoded)
+				p.sendCopy(receiver, sent, len(frame), isDatagram)
 			}
+		}
+	}
+	if s.network.onSend != nil {
+		s.network.onSend(p, decoded, len(frame), recipientCount)
+	}
+}
+
+func (p *process) sendCopy(receiver *process, sent *transmission, size int, isDatagram bool) {
+	s := p.simulation
+	arrival, delay := event{receiver: receiver, transmission: sent}, s.drawMessageDelay(sent, receiver.id)
+	if !isDatagram {
+		p.sendOnStream(receiver.id, size, delay, arrival)
+	} else if departure := p.occupyUplink(size); !s.isPacketLost(p.id, receiver.id, departure) {
+		arrival.time = departure + delay
+		s.queue.pushEvent(arrival)
+	}
+}
+
+// transmitOpaque sends size bytes that are no wire.Message on the stream to member to, and calls
+// handleArrival with each process that reads them. Only partitions filter them.
+func (p *process) transmitOpaque(to protocol.MemberID, size int, handleArrival func(receiver *process)) {
+	s := p.simulation
+	if slices.ContainsFunc(s.network.filters, func(active *filter) bool { return active.isPartition && active.isDropped(p.id, to, nil) }) {
+		return
+	}
+	for _, receiver := range s.members[to].processes {
+		if !s.drawChance(s.network.conditions.LossRate) {
+			p.sendOnStream(to, size, s.drawDelay(p.id, to), event{run: func() { receiver.runAfter(0, func() { handleArrival(receiver) }) }})
 		}
 	}
 }
 
-func (p *process) scheduleDelivery(from protocol.MemberID, message *wire.Message) {
-	s := p.simulation
+func (s *Simulation) drawDelay(from, to protocol.MemberID) time.Duration {
 	conditions := &s.network.conditions
-	delay := conditions.MinDelay + s.drawDuration(conditions.Jitter)
-	if s.drawChance(conditions.LateRate) {
+	return conditions.MinDelay + conditions.getDelay(from, to) + s.drawDuration(conditions.Jitter)
+}
+
+func (s *Simulation) drawMessageDelay(sent *transmission, to protocol.MemberID) time.Duration {
+	delay := s.drawDelay(sent.from, to)
+	if s.drawChance(s.network.conditions.LateRate) {
 		delay += s.drawDuration(maxLateDelay)
 	}
 	if s.network.getExtraDelay != nil {
-		delay += s.network.getExtraDelay(from, message)
+		delay += s.network.getExtraDelay(sent.from, sent.message)
 	}
-	s.schedule(delay, func() {
-		p.postEvent(func(now consensus.Instant) {
-			if p.membership.consumeMessage(from, message) {
-				return
-			}
-			if p.liar != nil {
-				p.liar.HandleIncoming(now, from, message)
-				return
-			}
-			s.oracle.recordDelivery(p, from, message)
-			p.evidence.handleMessage(from, message.Body)
-			if !p.stamps.consumeMessage(from, message) {
-				p.engine.HandleMessage(now, from, message)
-			}
-		})
-	})
+	return max(0, delay)
+}
+
+// scheduleDelivery delivers message after the network's delay, past all filters and without loss.
+func (p *process) scheduleDelivery(from protocol.MemberID, message *wire.Message) {
+	s, sent := p.simulation, &transmission{from, message}
+	s.queue.pushEvent(event{time: s.now + s.drawMessageDelay(sent, p.id), receiver: p, transmission: sent})
+}
+
+func (p *process) routeMessage(now consensus.Instant, from protocol.MemberID, message *wire.Message) {
+	if p.membership.consumeMessage(from, message) {
+		return
+	}
+	if p.liar != nil {
+		p.liar.HandleIncoming(now, from, message)
+		return
+	}
+	p.chargeLoop(receiveCost)
+	p.simulation.oracle.recordDelivery(p, from, message)
+	switch route.ClassifyMessage(message.Body) {
+	case route.ServiceStamps:
+		p.stamps.handleMessage(from, message.Body)
+	case route.ServiceEngine:
+		p.evidence.handleMessage(from, message.Body)
+		p.engine.HandleMessage(now, from, message)
+	default: // The other services are not simulated.
+	}
 }
 
 func describeBody(body wire.Body) string {
@@ -183,6 +260,16 @@ func describeBody(body wire.Body) string {
 		details = describeStatement(&body.Statement)
 	case *wire.Proposal:
 		details = fmt.Sprintf("%s batch=%d round=%d", describeStatement(&body.Statement), body.Header.Batch, body.Header.Round)
+	case *wire.ForwardedProposal:
+		details = describeStatement(&body.Proposal.Statement)
+	case *wire.Anchor:
+		details = fmt.Sprintf("batch=%d round=%d", body.Batch, body.Round)
+	case *wire.Ticket:
+		details = fmt.Sprintf("batch=%d prefix=%016x", body.Batch, body.Prefix)
+	case *wire.Complaint:
+		details = body.Complaint.Round
+	case *wire.ComplaintCertificate:
+		details = body.Complaint.Round
 	case *wire.Chain:
 		descriptions := []string{fmt.Sprintf("commitCount=%d", len(body.Commits))}
 		for index := range body.Certificates {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -34,6 +35,9 @@ const (
 // replies before it trusts its log. A rolled-back log is safe only within it.
 const rollbackGracePeriod = 4
 
+// retainedBatchCount is how long the oracle keeps anchors. It covers the longest pause of a voter.
+const retainedBatchCount = 128
+
 // oracle checks a run from outside. It counts a certificate as existing once the
 // lying members could complete it with their own votes, whether or not they do.
 type oracle struct {
@@ -42,6 +46,8 @@ type oracle struct {
 	quorumSize int
 	// verifiers holds every member set that a member has built. All have the same size and parameters.
 	verifiers map[protocol.Hash]*protocol.Verifier
+	// liarCounts caches countLiars.
+	liarCounts map[protocol.Hash]int
 
 	// histories is indexed by member id.
 	histories []history
@@ -56,7 +62,7 @@ type oracle struct {
 	validAggregates map[string]bool
 	anchors         map[anchorKey][]takenAnchor
 	// medianOffsets holds each change of the honest members' median clock offset.
-	medianOffsets []medianOffset
+	medianOffsets []clockChange
 	// seals holds every seal statement that a leader released.
 	seals map[protocol.Statement]bool
 }
@@ -92,6 +98,7 @@ func newOracle(s *Simulation) *oracle {
 		simulation: s, verifier: s.verifier,
 		histories:       make([]history, len(s.members)),
 		verifiers:       map[protocol.Hash]*protocol.Verifier{s.verifier.MemberSetHash: s.verifier},
+		liarCounts:      make(map[protocol.Hash]int),
 		voters:          make(map[protocol.Statement]protocol.Bitmap),
 		proposals:       make(map[protocol.Hash]*proposedHeader),
 		chain:           []committedHeader{{header: genesis, hash: genesis.ComputeHash()}},
@@ -156,10 +163,10 @@ func (o *oracle) checkStatement(p *process, statement protocol.Statement) {
 	voters, isKnown := o.voters[statement]
 	if !isKnown {
 		voters = protocol.NewBitmap(len(o.histories))
-		o.voters[statement] = voters
+		o.voters[statement], o.liarCounts[statement.MemberSetHash] = voters, o.countLiars(statement.MemberSetHash)
 	}
 	voters.Add(int(p.id))
-	if voters.CountMembers() == o.quorumSize-o.countLiars(statement.MemberSetHash) {
+	if voters.CountMembers() == o.quorumSize-o.liarCounts[statement.MemberSetHash] {
 		o.checkQuorum(statement)
 	}
 }
@@ -214,6 +221,7 @@ func (o *oracle) checkQuorum(vote protocol.Statement) {
 func (o *oracle) commitHeader(header *protocol.Header, hash protocol.Hash, voteRound uint64) {
 	if header.Batch > o.getCommittedCount() {
 		o.simulation.counts["batch"]++
+		maps.DeleteFunc(o.anchors, func(key anchorKey, _ []takenAnchor) bool { return key.batch+retainedBatchCount < header.Batch })
 		o.chain = append(o.chain, committedHeader{header, hash, voteRound, o.chain[header.Batch-1].history.AppendHeader(hash)})
 		if o.getCurrentVerifier().MemberSetHash != header.MemberSetHash {
 			o.simulation.counts["handover"]++

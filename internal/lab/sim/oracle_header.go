@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/wire"
@@ -17,8 +18,16 @@ type observations struct {
 	stampRoots []stampRoot
 	// anchors holds the latest anchors for an even and an odd round.
 	anchors [2]protocol.Anchor
+	// proposals holds the first arrival of each proposal.
+	proposals []proposalArrival
 	// restored holds the statements that the vote log held at the start.
 	restored []protocol.Statement
+}
+
+type proposalArrival struct {
+	batch      uint64
+	headerHash protocol.Hash
+	arrivedAt  time.Duration
 }
 
 type announcedTicket struct {
@@ -43,24 +52,36 @@ type takenAnchor struct {
 
 func (observed *observations) advanceToBatch(batch uint64) {
 	observed.batch = batch
+	observed.proposals = slices.DeleteFunc(observed.proposals, func(arrival proposalArrival) bool { return arrival.batch < batch })
 	observed.tickets = slices.DeleteFunc(observed.tickets, func(ticket announcedTicket) bool { return ticket.batch <= batch })
 	observed.seals = slices.DeleteFunc(observed.seals, func(seal *wire.Seal) bool { return seal.Batch+protocol.MaxSealLag <= batch })
 	observed.stampRoots = slices.DeleteFunc(observed.stampRoots, func(stamp stampRoot) bool { return stamp.batch <= batch })
 }
 
-// recordDelivery notes the honest tickets and seals that reach p in time: a
+func (observed *observations) findArrival(headerHash protocol.Hash) int {
+	return slices.IndexFunc(observed.proposals, func(arrival proposalArrival) bool { return arrival.headerHash == headerHash })
+}
+
+func (observed *observations) recordProposal(now time.Duration, proposal *wire.Proposal) {
+	if hash := proposal.Statement.HeaderHash; observed.findArrival(hash) < 0 {
+		observed.proposals = append(observed.proposals, proposalArrival{proposal.Header.Batch, hash, now})
+	}
+}
+
+// recordDelivery notes proposals, and the honest tickets and seals that reach p in time: a
 // ticket at most two batches early, and a seal after its batch's certificate.
 func (o *oracle) recordDelivery(p *process, from protocol.MemberID, message *wire.Message) {
-	if !o.simulation.members[from].isHonest() {
-		return
-	}
 	switch body := message.Body.(type) {
+	case *wire.Proposal:
+		p.observed.recordProposal(o.simulation.now, body)
+	case *wire.ForwardedProposal:
+		p.observed.recordProposal(o.simulation.now, &body.Proposal)
 	case *wire.Ticket:
-		if body.Batch <= p.observed.batch+2 {
+		if o.simulation.members[from].isHonest() && body.Batch <= p.observed.batch+2 {
 			p.observed.tickets = append(p.observed.tickets, announcedTicket{body.Batch, protocol.TicketClaim{Member: from, Proof: body.Proof}})
 		}
 	case *wire.Seal:
-		if body.Batch <= p.observed.batch {
+		if o.simulation.members[from].isHonest() && body.Batch <= p.observed.batch {
 			p.observed.seals = append(p.observed.seals, body)
 		}
 	}
@@ -88,14 +109,15 @@ func (o *oracle) recordAnchor(p *process, anchor *protocol.Anchor) {
 }
 
 // isBlockingSet reports whether the honest members whose anchors for header satisfy isCounted intersect every quorum.
-// A member may have several anchors for a round. The coordinator can select any that is within the time bound of header.
+// A member may have several anchors for a round. The coordinator can select any that an audit accepts.
 func (o *oracle) isBlockingSet(header *protocol.Header, isCounted func(takenAnchor) bool) bool {
 	counted, avoidable := protocol.NewBitmap(len(o.histories)), protocol.NewBitmap(len(o.histories))
-	maxErrorMillis := int64(o.verifier.MemberSet.Parameters.MaxTimeErrorMillis)
+	allowanceMillis := o.computeAllowance(header).Milliseconds()
+	spanMillis := int64(o.verifier.MemberSet.Parameters.MaxTimeErrorMillis) + allowanceMillis
 	for _, anchor := range o.anchors[anchorKey{header.Round, header.Batch}] {
 		if !o.simulation.members[anchor.member].isAtRisk && isCounted(anchor) {
 			counted.Add(int(anchor.member))
-		} else if distanceMillis := anchor.timeUnixMillis - header.TimeUnixMillis; max(distanceMillis, -distanceMillis) <= maxErrorMillis {
+		} else if ageMillis := header.TimeUnixMillis - anchor.timeUnixMillis; -spanMillis <= ageMillis && ageMillis <= spanMillis+allowanceMillis {
 			avoidable.Add(int(anchor.member))
 		}
 	}

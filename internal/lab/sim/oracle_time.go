@@ -1,14 +1,27 @@
 package sim
 
 import (
+	"iter"
 	"slices"
 	"time"
 
 	"laketon.example/laketon/protocol"
 )
 
-// medianOffset is the honest members' median clock offset from since until the next entry.
-type medianOffset struct{ since, offset time.Duration }
+// clockChange is a clock's offset from since until the next entry.
+type clockChange struct{ since, offset time.Duration }
+
+// iterateReadings yields the lowest and highest reading of each interval between the steps of a clock, from start to end.
+func iterateReadings(changes []clockChange, start, end time.Duration) iter.Seq2[time.Duration, time.Duration] {
+	return func(yield func(lowest, highest time.Duration) bool) {
+		for _, change := range slices.Backward(changes) {
+			if end < start || !yield(max(change.since, start)+change.offset, end+change.offset) {
+				return
+			}
+			end = change.since
+		}
+	}
+}
 
 func (o *oracle) recordClocks() {
 	var offsets []time.Duration
@@ -16,7 +29,7 @@ func (o *oracle) recordClocks() {
 		offsets = append(offsets, m.clockOffset)
 	}
 	slices.Sort(offsets)
-	o.medianOffsets = append(o.medianOffsets, medianOffset{o.simulation.now, offsets[(len(offsets)-1)/2]})
+	o.medianOffsets = append(o.medianOffsets, clockChange{o.simulation.now, offsets[(len(offsets)-1)/2]})
 }
 
 // getTimeTolerance returns the bound on certified time, plus the truncation of a clock reading to milliseconds.
@@ -36,29 +49,48 @@ func (o *oracle) checkTime(proposed *proposedHeader, parent *protocol.Header) {
 	if (certified+period)/period <= (o.convertTime(parent.TimeUnixMillis)+period)/period {
 		o.reportViolation(PropertyTime, "batch=%d has time=%d, expected a later slot than parentTime=%d", header.Batch, header.TimeUnixMillis, parent.TimeUnixMillis)
 	}
-	end := o.simulation.now
-	for _, median := range slices.Backward(o.medianOffsets) {
-		start := max(median.since, proposed.proposedAt)
-		if start <= end && start+median.offset-tolerance <= certified && certified <= end+median.offset+tolerance {
+	for lowest, highest := range iterateReadings(o.medianOffsets, proposed.proposedAt, o.simulation.now) {
+		if lowest-tolerance <= certified && certified <= highest+tolerance {
 			return
 		}
-		end = median.since
 	}
 	o.reportViolation(PropertyTime, "batch=%d has time=%s, expected within %s of the honest median at some instant since %s",
 		header.Batch, certified, tolerance, proposed.proposedAt)
 }
 
-// checkVoterClock is called when p asks for a prepare vote. For a new header,
-// it requires a time within the bound of the voter's anchor and clock.
+// computeAllowance returns how far the time of header may be after the median of its anchors.
+func (o *oracle) computeAllowance(header *protocol.Header) time.Duration {
+	const constantAttemptCount, maxPeriodCount = 4, 4
+	period := o.simulation.getPeriod()
+	allowance := max(o.getTimeTolerance()-time.Millisecond, period/2) / 2
+	for attempt := uint64(constantAttemptCount); attempt < header.Round-header.ParentRound && allowance < maxPeriodCount*period; attempt++ {
+		allowance = min(2*allowance, maxPeriodCount*period)
+	}
+	return allowance
+}
+
+// checkVoterClock is called when p asks for a prepare vote. For a new header with time T, the voter's clock must
+// have shown at most T+ε and at least T-ε since the proposal arrived, and T must fit the voter's anchor.
 func (o *oracle) checkVoterClock(p *process, vote protocol.Statement) {
 	proposed := o.proposals[vote.HeaderHash]
 	if proposed == nil || proposed.header.Round != vote.Round || slices.Contains(p.observed.restored, vote) {
 		return
 	}
-	certified := o.convertTime(proposed.header.TimeUnixMillis)
-	for _, reading := range []time.Duration{o.convertTime(p.observed.anchors[vote.Round%2].TimeUnixMillis), o.simulation.now + p.clockOffset} {
-		if (certified - reading).Abs() > o.getTimeTolerance() {
-			o.reportViolation(PropertyTime, "member=%d prepared time=%s with clockReading=%s", p.id, certified, reading)
-		}
+	header, arrivedAt := proposed.header, proposed.proposedAt
+	certified, tolerance := o.convertTime(header.TimeUnixMillis), o.getTimeTolerance()
+	maxLead := o.computeAllowance(header) * time.Duration(2-(header.Round-header.ParentRound)%2)
+	if anchored := o.convertTime(p.observed.anchors[vote.Round%2].TimeUnixMillis); certified < anchored-tolerance || certified > anchored+tolerance+maxLead {
+		o.reportViolation(PropertyTime, "member=%d prepared time=%s with anchorTime=%s and maxLead=%s", p.id, certified, anchored, maxLead)
+	}
+	if index := p.observed.findArrival(vote.HeaderHash); index >= 0 && p.id != header.Coordinator {
+		arrivedAt = p.observed.proposals[index].arrivedAt
+	}
+	isFresh, isReached := false, false
+	for lowest, highest := range iterateReadings(p.clockHistory, arrivedAt, o.simulation.now) {
+		isFresh, isReached = isFresh || lowest <= certified+tolerance, isReached || highest >= certified-tolerance
+	}
+	if !isFresh || !isReached {
+		o.reportViolation(PropertyTime, "member=%d prepared time=%s with clockReading=%s, %s after the proposal arrived",
+			p.id, certified, o.simulation.now+p.clockOffset, o.simulation.now-arrivedAt)
 	}
 }

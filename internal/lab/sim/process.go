@@ -21,6 +21,12 @@ const (
 	maxCheckpointDelay = 100 * time.Millisecond
 )
 
+// input is a call of the engine or, if handle is nil, a received message.
+type input struct {
+	handle func(consensus.Instant)
+	*transmission
+}
+
 // process does for one engine and signer what the node does.
 type process struct {
 	*member
@@ -37,17 +43,24 @@ type process struct {
 	startedAt, killedAt time.Duration
 	isKilled            bool
 
-	// inbox holds the events that wait for the next wake-up.
-	inbox           []func(consensus.Instant)
+	// inbox holds the inputs that wait for the next wake-up, and spareInbox the buffer for those after it.
+	inbox, spareInbox []input
+	// wake is handleWake, allocated once.
+	wake            func()
 	isWakeScheduled bool
 	pausedUntil     time.Duration
 	// deadline is the engine's, and timerAt that of the earliest scheduled timer, or 0.
 	deadline, timerAt time.Duration
+	// The voting loop, the verification workers and the uplink are occupied until these times.
+	busyUntil, workersBusyUntil, uplinkBusyUntil time.Duration
+	// streams is indexed by the receiver's id.
+	streams []stream
 
 	// signQueue[0] is being written.
 	signQueue []func()
-	// linkStates holds, by member id, the states that the engine was given.
+	// linkStates and roundTrips hold, by member id, what the engine was given.
 	linkStates          []linkState
+	roundTrips          []time.Duration
 	isCheckpointPending bool
 	hasLogFailed        bool
 	status              consensus.Status
@@ -58,6 +71,7 @@ func (m *member) startProcess(storage *disk) *process {
 	s := m.simulation
 	s.recordEvent("start", m.id, nil)
 	p := &process{member: m, storage: storage, startedAt: s.now, linkStates: make([]linkState, len(s.members))}
+	p.roundTrips, p.wake = make([]time.Duration, len(s.members)), p.handleWake
 	p.signer = m.openSigner(storage)
 	if p.signer.IsLost() && !m.isFaulty() {
 		s.reportViolation(PropertyDurability, "member=%d lost its vote log on an intact disk", m.id)
@@ -137,17 +151,29 @@ func (p *process) runAfter(delay time.Duration, run func()) {
 }
 
 // postEvent queues a call of the engine.
-func (p *process) postEvent(handle func(consensus.Instant)) {
+func (p *process) postEvent(handle func(consensus.Instant)) { p.postInput(input{handle: handle}) }
+
+func (p *process) postInput(posted input) {
 	if !p.isKilled {
-		p.inbox = append(p.inbox, handle)
+		p.inbox = append(p.inbox, posted)
 		p.scheduleWake()
 	}
 }
 
 func (p *process) scheduleWake() {
-	if !p.isWakeScheduled {
+	if s := p.simulation; !p.isWakeScheduled {
 		p.isWakeScheduled = true
-		p.runAfter(p.simulation.drawDuration(maxWakeDelay), p.advanceEngine)
+		s.schedule(s.drawDuration(maxWakeDelay), p.wake)
+	}
+}
+
+func (p *process) handleWake() {
+	switch remaining := max(p.pausedUntil, p.busyUntil) - p.simulation.now; {
+	case p.isKilled:
+	case remaining > 0:
+		p.simulation.schedule(remaining, p.wake)
+	default:
+		p.advanceEngine()
 	}
 }
 
@@ -173,11 +199,17 @@ func (p *process) armTimer() {
 
 func (p *process) advanceEngine() {
 	s, now, inbox := p.simulation, p.readClocks(), p.inbox
-	p.inbox, p.isWakeScheduled = nil, false
-	for _, handle := range inbox {
-		handle(now)
+	p.inbox, p.spareInbox, p.isWakeScheduled = p.spareInbox[:0], inbox, false
+	s.takeVerificationCost()
+	for _, next := range inbox {
+		if next.handle != nil {
+			next.handle(now)
+		} else {
+			p.routeMessage(now, next.from, next.message)
+		}
 	}
 	actions := p.engine.AdvanceState(now)
+	p.chargeLoop(s.takeVerificationCost() + time.Duration(len(actions.UnloggedRequests))*signUnloggedCost)
 	p.status = p.engine.GetStatus()
 	s.oracle.checkActions(p, &actions)
 	p.membership.followActions(&actions)
@@ -199,8 +231,7 @@ func (p *process) advanceEngine() {
 		p.postEvent(func(now consensus.Instant) { p.engine.HandleUnlogged(now, result) })
 	}
 	for _, job := range actions.Jobs {
-		job.Run()
-		p.postEvent(func(now consensus.Instant) { p.engine.HandleVerified(now, job) })
+		p.runJob(job)
 	}
 	if p.liar != nil {
 		actions.Deadline = min(actions.Deadline, p.advanceLiar(now, actions.Sends))
@@ -224,7 +255,7 @@ func (p *process) queueLogWrite(write func()) {
 
 func (p *process) startLogWrite() {
 	s := p.simulation
-	p.runAfter(s.drawDuration(s.scenario.MaxSyncDelay), func() {
+	p.runAfter(max(p.scaleCost(signVoteCost), s.drawDuration(s.scenario.MaxSyncDelay)), func() {
 		p.signQueue[0]()
 		if p.signQueue = p.signQueue[1:]; len(p.signQueue) > 0 {
 			p.startLogWrite()

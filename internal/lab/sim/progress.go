@@ -26,7 +26,9 @@ const (
 func (s *Simulation) healCluster() {
 	s.recordEvent("heal", 0, nil)
 	s.isHealed = true
-	s.network = network{conditions: Conditions{MinDelay: s.scenario.Network.MinDelay, Jitter: s.scenario.Network.Jitter}}
+	healed := Conditions{MinDelay: s.scenario.Network.MinDelay, Jitter: s.scenario.Network.Jitter, Topology: s.scenario.Network.Topology}
+	healed.PacketLossRate, healed.BurstRate = 0, 0
+	s.network = network{conditions: healed}
 	for _, m := range s.members {
 		if m.clockOffset.Abs() > s.scenario.MaxClockSkew {
 			m.setClockOffset(s.drawClockSkew())

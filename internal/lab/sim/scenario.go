@@ -35,6 +35,12 @@ type Scenario struct {
 	HasCancellingKeys bool
 
 	Network Conditions
+	// The members with an id below BlockedUDPCount have no datagrams, and those below Version1Count negotiate wire.Version1.
+	BlockedUDPCount, Version1Count int
+	// CoreCount, unless 0, is the number of cores of an honest member, whose work then takes time.
+	CoreCount int
+	// MaxJobDelay bounds a further delay of each verification job.
+	MaxJobDelay time.Duration
 	// MaxSyncDelay bounds the duration of a vote log write.
 	MaxSyncDelay  time.Duration
 	LogBlockCount uint32
@@ -50,8 +56,22 @@ type Scenario struct {
 // Conditions describes the delivery of each message between connected processes.
 type Conditions struct {
 	MinDelay, Jitter time.Duration
-	// LateRate is the share of messages that take up to maxLateDelay longer.
+	// These rates apply to whole messages, also on a stream. LateRate is the share that takes up to maxLateDelay longer.
 	LossRate, DuplicateRate, LateRate float64
+	Topology
+}
+
+func (conditions *Conditions) getRoundTrip(from, to protocol.MemberID) time.Duration {
+	return 2 * (conditions.MinDelay + conditions.getDelay(from, to))
+}
+
+// NewRegionalScenario returns a cluster without faults in three regions, with round
+// trips of 40, 60 and 80 ms. Each member has four cores and an uplink of 1 Gbit/s.
+func NewRegionalScenario(seed uint64, memberCount int) Scenario {
+	scenario := NewHealthyScenario(seed, memberCount)
+	scenario.Network.RoundTrips = [regionCount]time.Duration{40 * time.Millisecond, 60 * time.Millisecond, 80 * time.Millisecond}
+	scenario.Network.UplinkBytesPerSecond, scenario.CoreCount = 125_000_000, 4
+	return scenario
 }
 
 // NewHealthyScenario returns a LAN cluster with default parameters and no fault.
@@ -101,6 +121,13 @@ func GenerateScenario(seed uint64, memberCount int) Scenario {
 		scenario.Behaviours = []string{adversary.All}
 	}
 	scenario.AreProofsShared = random.IntN(2) == 0
+	if scenario.Network.MinDelay <= time.Millisecond && random.IntN(2) == 0 {
+		scenario.Network.Topology = NewRegionalScenario(seed, memberCount).Network.Topology
+		scenario.Network.PacketLossRate, scenario.Network.BurstRate = pickOne(random, 0, 0.01, 0.05), pickOne(random, 0, 0.005, 0.05)
+	}
+	scenario.BlockedUDPCount = pickOne(random, 0, 0, 0, random.IntN(memberCount+1))
+	scenario.Version1Count = pickOne(random, 0, 0, 0, 0, 0, random.IntN(memberCount+1))
+	scenario.CoreCount, scenario.MaxJobDelay = pickOne(random, 0, 1, 4), pickDuration(random, time.Millisecond, 0, 1, 10)
 	return scenario
 }
 

@@ -8,7 +8,6 @@
 package sim
 
 import (
-	"container/heap"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -16,6 +15,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"laketon.example/laketon/internal/lab/sim/model"
@@ -45,27 +45,6 @@ func (violation *Violation) Error() string {
 	return fmt.Sprintf("violation of %s at time=%s: %s", violation.Property, violation.Time, violation.Detail)
 }
 
-type event struct {
-	time     time.Duration
-	sequence uint64
-	run      func()
-}
-
-// eventQueue implements [heap.Interface]. Simultaneous events keep their order.
-type eventQueue []*event
-
-func (q eventQueue) Len() int      { return len(q) }
-func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q eventQueue) Less(i, j int) bool {
-	return q[i].time < q[j].time || q[i].time == q[j].time && q[i].sequence < q[j].sequence
-}
-func (q *eventQueue) Push(value any) { *q = append(*q, value.(*event)) }
-func (q *eventQueue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
-}
-
 // Simulation is one run. It is not safe for concurrent use.
 type Simulation struct {
 	// Trace, if set, receives a line for each message, fault and delivered certificate.
@@ -74,12 +53,13 @@ type Simulation struct {
 	scenario Scenario
 	random   *rand.Rand
 	// now is the true time since the genesis.
-	now        time.Duration
-	queue      eventQueue
-	eventCount uint64
-	digest     hash.Hash
-	counts     map[string]int
-	violation  *Violation
+	now       time.Duration
+	queue     eventQueue
+	digest    hash.Hash
+	counts    map[string]int
+	violation *Violation
+	// verificationNanos accumulates the costs of a meteredScheme.
+	verificationNanos atomic.Int64
 
 	verifier *protocol.Verifier
 	trust    *protocol.TrustStore
@@ -131,6 +111,9 @@ func (s *Simulation) generateKeys() (keys []signer.Keys) {
 		modelKeys = model.NewScheme(set)
 		verifier = protocol.NewVerifierWithScheme(genesis, set, model.Scheme(modelKeys))
 	}
+	if s.scenario.CoreCount > 0 {
+		verifier = protocol.NewVerifierWithScheme(genesis, &genesis.MemberSet, meteredScheme{verifier.Scheme, &s.verificationNanos})
+	}
 	s.verifier, s.trust = verifier, protocol.NewTrustStoreWithVerifier(genesis, verifier)
 	for _, memberKeys := range modelKeys {
 		keys = append(keys, memberKeys)
@@ -173,20 +156,22 @@ func (s *Simulation) runUntil(timeout time.Duration, isDone func() bool) bool {
 		if isDone() {
 			return true
 		}
-		if len(s.queue) == 0 || s.queue[0].time > end {
+		next, isDue := s.queue.popEvent(end)
+		if !isDue {
 			s.now = end
 			break
 		}
-		next := heap.Pop(&s.queue).(*event)
-		s.now = next.time
-		next.run()
+		if s.now = next.time; next.run != nil {
+			next.run()
+		} else {
+			next.receiver.postInput(input{transmission: next.transmission})
+		}
 	}
 	return false
 }
 
 func (s *Simulation) schedule(delay time.Duration, run func()) {
-	s.eventCount++
-	heap.Push(&s.queue, &event{time: s.now + delay, sequence: s.eventCount, run: run})
+	s.queue.pushEvent(event{time: s.now + max(0, delay), run: run})
 }
 
 func (s *Simulation) reportViolation(property Property, format string, arguments ...any) {

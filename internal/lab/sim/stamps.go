@@ -78,11 +78,9 @@ func (clients *stampClients) handleCommits(commits []consensus.Commit) {
 	}
 }
 
-// consumeMessage reports whether message belongs to the pool.
-func (clients *stampClients) consumeMessage(from protocol.MemberID, message *wire.Message) bool {
-	output, isConsumed := clients.HandleMessage(from, message.Body)
+func (clients *stampClients) handleMessage(from protocol.MemberID, body wire.Body) {
+	output, _ := clients.HandleMessage(from, body)
 	clients.performOutput(output)
-	return isConsumed
 }
 
 // performOutput sends nothing for a liar, which therefore carries no root.

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"sync/atomic"
+	"time"
+
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/verify"
+	"laketon.example/laketon/protocol"
+)
+
+// The CPU time of each operation, on one core of an AMD EPYC (Zen 5).
+const (
+	sendCost           = 16 * time.Microsecond
+	receiveCost        = 8 * time.Microsecond
+	signVoteCost       = 154 * time.Microsecond
+	signUnloggedCost   = 74 * time.Microsecond
+	pairingCost        = 970 * time.Microsecond
+	addPointCost       = time.Microsecond
+	batchSetupCost     = 25 * time.Microsecond
+	batchSignatureCost = 14 * time.Microsecond
+	verifyTicketCost   = 73 * time.Microsecond
+)
+
+// meteredScheme adds the cost of each verification to spentNanos.
+type meteredScheme struct {
+	protocol.Scheme
+	spentNanos *atomic.Int64
+}
+
+// VerifyAggregate implements [protocol.Scheme].
+func (scheme meteredScheme) VerifyAggregate(message []byte, signers protocol.Bitmap, signature protocol.VoteSignature) bool {
+	scheme.spentNanos.Add(int64(pairingCost + time.Duration(signers.CountMembers())*addPointCost))
+	return scheme.Scheme.VerifyAggregate(message, signers, signature)
+}
+
+// VerifySignatures implements [protocol.Scheme].
+func (scheme meteredScheme) VerifySignatures(checks []protocol.SignatureCheck) []bool {
+	scheme.spentNanos.Add(int64(batchSetupCost + time.Duration(len(checks))*batchSignatureCost))
+	return scheme.Scheme.VerifySignatures(checks)
+}
+
+// VerifyTicket implements [protocol.Scheme].
+func (scheme meteredScheme) VerifyTicket(memberIndex int, input []byte, proof protocol.TicketProof) (protocol.Ticket, bool) {
+	scheme.spentNanos.Add(int64(verifyTicketCost))
+	return scheme.Scheme.VerifyTicket(memberIndex, input, proof)
+}
+
+// NewSuccessor implements [protocol.Scheme].
+func (scheme meteredScheme) NewSuccessor(members []protocol.Member, validated []*protocol.ValidatedRecord) (protocol.Scheme, error) {
+	successor, err := scheme.Scheme.NewSuccessor(members, validated)
+	return meteredScheme{successor, scheme.spentNanos}, err
+}
+
+// takeVerificationCost returns the cost of the verifications since the previous call.
+func (s *Simulation) takeVerificationCost() time.Duration {
+	if s.verificationNanos.Load() == 0 {
+		return 0
+	}
+	return time.Duration(s.verificationNanos.Swap(0))
+}
+
+// chargeLoop occupies the voting loop for cost, which delays its sends and its next wake-up. Liars have unlimited CPU.
+func (p *process) chargeLoop(cost time.Duration) {
+	p.busyUntil = max(p.busyUntil, p.simulation.now) + p.scaleCost(cost)
+}
+
+func (p *process) scaleCost(cost time.Duration) time.Duration {
+	if p.simulation.scenario.CoreCount == 0 || p.isLiar {
+		return 0
+	}
+	return cost
+}
+
+// runJob returns job to the engine once the member's cores have done it and the jobs before it.
+// A pairing is the largest part of a job that cannot be divided among cores.
+func (p *process) runJob(job verify.Job) {
+	s := p.simulation
+	s.takeVerificationCost()
+	job.Run()
+	cost, startTime := p.scaleCost(s.takeVerificationCost()), max(s.now, p.workersBusyUntil)
+	p.workersBusyUntil = startTime + cost/time.Duration(max(1, s.scenario.CoreCount))
+	endTime := max(p.workersBusyUntil, startTime+min(cost, pairingCost)) + s.drawDuration(s.scenario.MaxJobDelay)
+	p.runAfter(endTime-s.now, func() {
+		p.postEvent(func(now consensus.Instant) { p.engine.HandleVerified(now, job) })
+	})
+}

@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"time"
+
+	"laketon.example/laketon/protocol"
+)
+
+const (
+	regionCount   = 3
+	burstDuration = 30 * time.Millisecond
+	// segmentSize, initialWindow (in segments) and minRetransmissionTimeout are those of TCP on Linux.
+	segmentSize              = 1400
+	initialWindow            = 10
+	minRetransmissionTimeout = 200 * time.Millisecond
+	// packetOverhead is the size of the IP, transport and encryption headers.
+	packetOverhead = 70
+)
+
+// Topology describes the IP packets below the messages. Member id is in region id%3.
+// With the zero value, stream messages are as independent of each other as datagrams.
+type Topology struct {
+	// RoundTrips holds the round trips from region 0 to 1, from 1 to 2 and from 2 to 0.
+	RoundTrips [regionCount]time.Duration
+	// PacketLossRate is the share of the packets between regions that are lost, independently.
+	PacketLossRate float64
+	// BurstRate is the share of the windows of 30 ms in which a member's uplink is down, and likewise its downlink.
+	BurstRate float64
+	// UplinkBytesPerSecond, unless 0, limits what each member sends.
+	UplinkBytesPerSecond int
+}
+
+// getDelay returns the propagation delay between two members.
+func (topology *Topology) getDelay(from, to protocol.MemberID) time.Duration {
+	switch first, second := from%regionCount, to%regionCount; second {
+	case first:
+		return 0
+	case (first + 1) % regionCount:
+		return topology.RoundTrips[first] / 2
+	default:
+		return topology.RoundTrips[second] / 2
+	}
+}
+
+// isInBurst reports whether the uplink (direction 0) or downlink (1) of member id is down at instant.
+func (s *Simulation) isInBurst(id protocol.MemberID, direction uint64, instant time.Duration) bool {
+	var generator rand.PCG
+	generator.Seed(uint64(instant/burstDuration), s.scenario.Seed<<32+2*uint64(id)+direction)
+	return float64(generator.Uint64()) < s.network.conditions.BurstRate*(1<<64)
+}
+
+// isPacketLost draws the fate of a packet that is sent at departure.
+func (s *Simulation) isPacketLost(from, to protocol.MemberID, departure time.Duration) bool {
+	topology := &s.network.conditions.Topology
+	isLost := from%regionCount != to%regionCount && s.drawChance(topology.PacketLossRate) ||
+		topology.BurstRate > 0 && (s.isInBurst(from, 0, departure) || s.isInBurst(to, 1, departure+topology.getDelay(from, to)))
+	if isLost && s.Trace != nil {
+		s.writeTrace(from, "lost a packet to=%d", to)
+	}
+	return isLost
+}
+
+// occupyUplink returns the time at which a message of size bytes has left the member.
+func (p *process) occupyUplink(size int) time.Duration {
+	s := p.simulation
+	departure := max(s.now, p.busyUntil)
+	if rate := s.network.conditions.UplinkBytesPerSecond; rate > 0 {
+		size += (1 + size/segmentSize) * packetOverhead
+		departure = max(departure, p.uplinkBusyUntil) + time.Duration(size)*time.Second/time.Duration(rate)
+		p.uplinkBusyUntil = departure
+	}
+	return departure
+}
+
+// stream is one direction of a TCP connection.
+type stream struct {
+	lastArrival time.Duration
+	// blocked holds, in order, a message with a lost segment and the messages behind it. Each time is when its last segment arrives.
+	blocked []event
+}
+
+// sendOnStream schedules arrival for the time at which member to can read a message of size bytes.
+func (p *process) sendOnStream(to protocol.MemberID, size int, delay time.Duration, arrival event) {
+	s, departure := p.simulation, p.occupyUplink(size)
+	if s.network.conditions.Topology == (Topology{}) {
+		arrival.time = departure + delay
+		s.queue.pushEvent(arrival)
+		return
+	}
+	if p.streams == nil {
+		p.streams = make([]stream, len(s.members))
+	}
+	link, roundTrip := &p.streams[to], s.network.conditions.getRoundTrip(p.id, to)
+	sentAt, hasLoss := s.transferSegments(p.id, to, size, departure)
+	if arrival.time = sentAt + delay; !hasLoss && len(link.blocked) == 0 {
+		arrival.time = max(arrival.time, link.lastArrival)
+		link.lastArrival = arrival.time
+		s.queue.pushEvent(arrival)
+		return
+	}
+	// The acknowledgement of this message reveals the earlier losses.
+	for index := range link.blocked {
+		if repairedAt := arrival.time + roundTrip*5/4; repairedAt < link.blocked[index].time {
+			link.blocked[index].time = repairedAt
+			s.schedule(repairedAt-s.now, func() { s.releaseBlocked(link) })
+		}
+	}
+	link.blocked = append(link.blocked, arrival)
+	s.schedule(arrival.time-s.now, func() { s.releaseBlocked(link) })
+}
+
+// transferSegments returns when the last necessary segment of a message is sent. The congestion window starts
+// anew, as after an idle period. A later segment reveals a loss; that of the last one takes a timeout.
+func (s *Simulation) transferSegments(from, to protocol.MemberID, size int, departure time.Duration) (lastSentAt time.Duration, hasLoss bool) {
+	roundTrip, segmentCount := s.network.conditions.getRoundTrip(from, to), 1+size/segmentSize
+	for index := range segmentCount {
+		sentAt := departure + time.Duration(bits.Len(uint(index/initialWindow+1))-1)*roundTrip
+		timeout, isRevealed := roundTrip+minRetransmissionTimeout, index < segmentCount-1
+		for ; s.isPacketLost(from, to, sentAt); isRevealed = false {
+			if hasLoss = true; isRevealed {
+				sentAt += roundTrip * 5 / 4
+			} else {
+				sentAt, timeout = sentAt+timeout, 2*timeout
+			}
+		}
+		lastSentAt = max(lastSentAt, sentAt)
+	}
+	return lastSentAt, hasLoss
+}
+
+func (s *Simulation) releaseBlocked(link *stream) {
+	for ; len(link.blocked) > 0 && link.blocked[0].time <= s.now; link.blocked = link.blocked[1:] {
+		link.lastArrival = max(link.lastArrival, s.now)
+		link.blocked[0].time = link.lastArrival
+		s.queue.pushEvent(link.blocked[0])
+	}
+}
