@@ -7,16 +7,13 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strings"
 
 	"laketon.example/laketon/internal/fairshare"
+	"laketon.example/laketon/internal/literal"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/protocol/document"
 )
-
-// reasonNoQuorum is the reason of a failed round whose own reason is no longer in memory.
-const reasonNoQuorum = "no_quorum"
 
 // answer is a response body, or the error to send instead.
 type answer struct {
@@ -40,16 +37,16 @@ func (server *Server) handleBatch(response http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
-	return server.serveLookup(response, request, nil, func(status NodeStatus, _ url.Values) answer {
+	return server.serveLookup(response, request, nil, func(status nodeView, _ url.Values) answer {
 		r, err := server.GetRecord(batch)
 		return server.buildCertificateAnswer(r, err, status, fmt.Sprintf("batch=%d", batch))
 	})
 }
 
 func (server *Server) handleLatestBatch(response http.ResponseWriter, request *http.Request) error {
-	return server.serveLookup(response, request, nil, func(status NodeStatus, _ url.Values) answer {
+	return server.serveLookup(response, request, nil, func(status nodeView, _ url.Values) answer {
 		r, err := server.GetLatestRecord()
-		if status.IsCatchingUp {
+		if !status.isCurrent() {
 			err = feed.ErrNotFetched
 		}
 		return server.buildCertificateAnswer(r, err, status, "batch=latest")
@@ -57,15 +54,15 @@ func (server *Server) handleLatestBatch(response http.ResponseWriter, request *h
 }
 
 func parseInstant(query url.Values) (timeUnixMillis int64, err error) {
-	// An unescaped "+" of a zone offset arrives as a space.
-	if timeUnixMillis, err = document.ParseTime(strings.ReplaceAll(query.Get("at"), " ", "+")); err != nil {
-		return 0, newProblem(document.ProblemInvalidParameter, "parameter at: %v", err)
+	instant, err := literal.ParseQueryTime(query.Get("at"))
+	if err != nil {
+		return 0, newProblem(document.ProblemInvalidParameter, "at=%.80q, %v", query.Get("at"), err)
 	}
-	return timeUnixMillis, nil
+	return instant.UnixMilli(), nil
 }
 
 func (server *Server) handleBatchAt(response http.ResponseWriter, request *http.Request) error {
-	return server.serveLookup(response, request, []string{"at"}, func(status NodeStatus, query url.Values) answer {
+	return server.serveLookup(response, request, []string{"at"}, func(status nodeView, query url.Values) answer {
 		timeUnixMillis, err := parseInstant(query)
 		if err != nil {
 			return answer{err: err}
@@ -80,10 +77,10 @@ func (server *Server) handleRound(response http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
-	return server.serveLookup(response, request, nil, func(status NodeStatus, _ url.Values) answer {
+	return server.serveLookup(response, request, nil, func(status nodeView, _ url.Values) answer {
 		claims := server.GetSnapshot().Claims
 		r, err := server.FindByRound(round)
-		if errors.Is(err, feed.ErrNotCertified) && !status.IsCatchingUp {
+		if errors.Is(err, feed.ErrNotCertified) && status.isCurrent() {
 			return answer{body: encodeLine(buildOpenRound(round, status, claims)), isProvisional: true}
 		}
 		if err != nil {
@@ -99,7 +96,7 @@ func (server *Server) handleRound(response http.ResponseWriter, request *http.Re
 }
 
 // buildOpenRound describes a round that no certificate decides yet.
-func buildOpenRound(round uint64, status NodeStatus, claims []feed.Claim) *document.Round {
+func buildOpenRound(round uint64, status nodeView, claims []feed.Claim) *document.Round {
 	if round == status.Round && status.LeaderlessReason != "" {
 		return document.NewOpenRound(round, document.RoundLeaderless, status.LeaderlessReason)
 	}
@@ -115,7 +112,7 @@ func buildOpenRound(round uint64, status NodeStatus, claims []feed.Claim) *docum
 	return document.NewOpenRound(round, document.RoundPending, "")
 }
 
-func (server *Server) buildCertificateAnswer(r *feed.Record, lookupErr error, status NodeStatus, subject string) answer {
+func (server *Server) buildCertificateAnswer(r *feed.Record, lookupErr error, status nodeView, subject string) answer {
 	if lookupErr != nil {
 		return server.buildErrorAnswer(lookupErr, status, subject)
 	}
@@ -124,13 +121,13 @@ func (server *Server) buildCertificateAnswer(r *feed.Record, lookupErr error, st
 }
 
 // buildErrorAnswer translates the error of a history lookup for subject. A node
-// that is catching up never says that a batch does not exist.
-func (server *Server) buildErrorAnswer(err error, status NodeStatus, subject string) answer {
+// that is not current never says that a batch does not exist.
+func (server *Server) buildErrorAnswer(err error, status nodeView, subject string) answer {
 	switch isNotCertified := errors.Is(err, feed.ErrNotCertified); {
-	case isNotCertified && !status.IsCatchingUp:
+	case isNotCertified && status.isCurrent():
 		err = newProblem(document.ProblemBatchNotFound, "%s is not certified yet: the latest batch is %d", subject, server.GetLatestBatch())
 	case isNotCertified || errors.Is(err, feed.ErrNotFetched):
-		err = newProblem(document.ProblemCatchingUp, "%s is not available: the node is fetching certificates from its peers", subject)
+		err = status.explainUnavailable(subject)
 	case errors.Is(err, feed.ErrBeforeFirstBatch):
 		return answer{err: newProblem(document.ProblemBatchNotFound, "%s: %v", subject, err)}
 	case errors.Is(err, archive.ErrPruned):
@@ -142,8 +139,8 @@ func (server *Server) buildErrorAnswer(err error, status NodeStatus, subject str
 }
 
 // serveLookup sends the answer of lookUp. While that is provisional and the
-// request's ?wait= has not expired, it repeats the lookup after each change.
-func (server *Server) serveLookup(response http.ResponseWriter, request *http.Request, parameterNames []string, lookUp func(NodeStatus, url.Values) answer) error {
+// request's ?wait= has not expired, it repeats the lookup after each change, unless the node has lost the cluster.
+func (server *Server) serveLookup(response http.ResponseWriter, request *http.Request, parameterNames []string, lookUp func(nodeView, url.Values) answer) error {
 	query, err := parseQuery(request, append(parameterNames, "wait")...)
 	if err != nil {
 		return err
@@ -156,15 +153,15 @@ func (server *Server) serveLookup(response http.ResponseWriter, request *http.Re
 	defer cancel()
 	for isWaiting := false; ; isWaiting = true {
 		changed := server.GetSnapshot().Changed
-		status := server.config.GetStatus()
-		if err := checkFork(status); err != nil {
+		status := server.getView()
+		if err := checkFork(status.NodeStatus); err != nil {
 			return err
 		}
 		result := lookUp(status, query)
 		if result.isProvisional && fairshare.IsRevoked(ctx) {
 			return errRevoked
 		}
-		if !result.isProvisional || ctx.Err() != nil {
+		if !result.isProvisional || ctx.Err() != nil || status.isStale && !status.IsCatchingUp {
 			if result.err == nil {
 				server.writeJSON(response, result.body)
 			}
@@ -181,6 +178,7 @@ func (server *Server) serveLookup(response http.ResponseWriter, request *http.Re
 		}
 		select {
 		case <-changed:
+		case <-status.watchStaleness():
 		case <-ctx.Done():
 		}
 	}

@@ -70,11 +70,15 @@ func (server *Server) handleEvents(response http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
-	status := server.config.GetStatus()
-	if err := checkFork(status); err != nil {
+	status := server.getView()
+	if err := checkFork(status.NodeStatus); err != nil {
 		return err
 	}
-	if firstBatch > 0 && firstBatch < server.GetOldestBatch() {
+	// A stale node still replays the batches that it holds.
+	if status.isStale && (firstBatch == 0 || firstBatch > server.GetLatestBatch()) {
+		return status.explainUnavailable("the next batch")
+	}
+	if status.isStale || firstBatch > 0 && firstBatch < server.GetOldestBatch() {
 		if _, err := server.GetRecord(firstBatch); err != nil {
 			return server.buildErrorAnswer(err, status, fmt.Sprintf("batch=%d", firstBatch)).err
 		}
@@ -90,7 +94,7 @@ func (server *Server) handleEvents(response http.ResponseWriter, request *http.R
 		s.nextBatch, s.isAwaitingCatchUp = server.GetLatestBatch()+1, status.IsCatchingUp
 		s.retainedIndex = len(server.GetSnapshot().RetainedEvents)
 	}
-	response.Header().Set("Content-Type", "text/event-stream")
+	setStreamHeaders(response, "text/event-stream")
 	if request.Method == http.MethodHead {
 		return nil
 	}
@@ -100,14 +104,14 @@ func (server *Server) handleEvents(response http.ResponseWriter, request *http.R
 	return nil
 }
 
-// streamEvents sends events until ctx ends, a write fails or the node is forked.
+// streamEvents sends events until ctx ends, a write fails, the node is forked, or it is stale and has no further event.
 func (s *subscriber) streamEvents(ctx context.Context) error {
 	heartbeats := time.NewTicker(heartbeatInterval)
 	defer heartbeats.Stop()
 	err := s.writeEvents(nil) // This sends the response header.
 	for err == nil && ctx.Err() == nil {
 		current := s.server.GetSnapshot()
-		status := s.server.config.GetStatus()
+		status := s.server.getView()
 		if status.IsForked {
 			return nil
 		}
@@ -124,8 +128,12 @@ func (s *subscriber) streamEvents(ctx context.Context) error {
 			err = s.writeEvents(events)
 			continue
 		}
+		if status.isStale {
+			return nil
+		}
 		select {
 		case <-current.Changed:
+		case <-status.watchStaleness():
 		case <-ctx.Done():
 		case <-heartbeats.C:
 			err = s.writeEvents(heartbeatComment)
@@ -135,7 +143,7 @@ func (s *subscriber) streamEvents(ctx context.Context) error {
 }
 
 // coalesceEvents joins the results of takeEvents while the stream is behind the latest batch. It copies none that is alone.
-func (s *subscriber) coalesceEvents(current *feed.Snapshot, status NodeStatus) ([]byte, error) {
+func (s *subscriber) coalesceEvents(current *feed.Snapshot, status nodeView) ([]byte, error) {
 	events, err := s.takeEvents(current, status)
 	events = slices.Clip(events) // Other subscribers share the array.
 	for err == nil && events != nil && len(events) < coalescedSize && s.nextBatch <= s.server.GetLatestBatch() {
@@ -151,7 +159,7 @@ func (s *subscriber) coalesceEvents(current *feed.Snapshot, status NodeStatus) (
 }
 
 // takeEvents advances the position past the events that it returns. It returns nil if none is due.
-func (s *subscriber) takeEvents(current *feed.Snapshot, status NodeStatus) ([]byte, error) {
+func (s *subscriber) takeEvents(current *feed.Snapshot, status nodeView) ([]byte, error) {
 	if s.isAwaitingCatchUp {
 		if status.IsCatchingUp {
 			if current.Latest != nil {
@@ -185,6 +193,11 @@ func (s *subscriber) takeEvents(current *feed.Snapshot, status NodeStatus) ([]by
 }
 
 func (s *subscriber) writeEvents(events []byte) error {
+	connection := getConnection(s.response)
+	if !connection.ReserveOutput(len(events)) {
+		return errDisconnected
+	}
+	defer connection.ReleaseOutput(len(events))
 	s.server.resetWriteDeadline(s.response)
 	if _, err := s.response.Write(events); err != nil || http.NewResponseController(s.response).Flush() != nil {
 		return errDisconnected

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"fmt"
 	"math"
 	"net/http"
+	"slices"
 
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
@@ -15,13 +17,16 @@ func (server *Server) handleEvidenceList(response http.ResponseWriter, request *
 		return err
 	}
 	var body []byte
+	view, accused := server.getView(), server.ListAccused()
 	switch value := query.Get("proofs"); {
-	case value == "false":
-		body = encodeLine(document.EvidenceList{Type: document.TypeEvidenceList, Accused: server.ListAccused()})
-	case value == "true" || !query.Has("proofs"):
-		body, err = server.GetListJSON()
-	default:
+	case value != "true" && value != "false" && query.Has("proofs"):
 		err = newProblem(document.ProblemInvalidParameter, "proofs=%.80q, expected true or false", value)
+	case view.isStale && !view.IsForked && len(accused) == 0:
+		err = view.explainUnavailable("the list of accused members")
+	case value == "false":
+		body = encodeLine(document.EvidenceList{Type: document.TypeEvidenceList, Accused: accused})
+	default:
+		body, err = server.GetListJSON()
 	}
 	if err == nil {
 		server.writeJSON(response, body)
@@ -39,10 +44,33 @@ func (server *Server) handleEvidence(response http.ResponseWriter, request *http
 	}
 	proof, err := server.FindProof(protocol.MemberID(id))
 	if err == nil && proof == nil || id > math.MaxUint32 {
-		return newProblem(document.ProblemEvidenceNotFound, "this node holds no proof against member=%d", id)
+		if view := server.getView(); !view.isCurrent() || server.isConvicted(id) {
+			return view.explainUnavailable(fmt.Sprintf("evidence against member=%d", id))
+		}
+		return newProblem(document.ProblemEvidenceNotFound, "this node holds no proof against member=%d, which does not show that none exists", id)
 	}
 	if err == nil {
 		server.writeJSON(response, encodeLine(proof))
 	}
 	return err
+}
+
+// isConvicted reports whether the latest header convicts the member with id.
+func (server *Server) isConvicted(id uint64) bool {
+	_, convicted := server.listLatestMembers()
+	return id <= math.MaxUint32 && slices.Contains(convicted, protocol.MemberID(id))
+}
+
+// listLatestMembers returns the members in the bitmaps of the latest certificate, or nothing if none is readable.
+func (server *Server) listLatestMembers() (signers, convicted []protocol.MemberID) {
+	latest, err := server.GetLatestRecord()
+	if err != nil {
+		return nil, nil
+	}
+	// Directly after a handover, the bitmaps index the previous set.
+	signing, err := server.config.Trust.FindVerifier(latest.Header.MemberSetHash)
+	if err != nil {
+		return nil, nil
+	}
+	return signing.MemberSet.ListIDs(latest.Certificate.Signers), signing.MemberSet.ListIDs(latest.Header.Convicted)
 }

@@ -61,8 +61,8 @@ func (server *Server) handleExport(response http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
-	status := server.config.GetStatus()
-	if err := checkFork(status); err != nil {
+	status := server.getView()
+	if err := checkFork(status.NodeStatus); err != nil {
 		return err
 	}
 	lease, err := limits.streams.acquireLease(request.Context(), request, 1)
@@ -75,7 +75,7 @@ func (server *Server) handleExport(response http.ResponseWriter, request *http.R
 	source.Handovers, source.Evidence = server.config.Trust.ListHandovers(), server.ListProofs()
 	export, err := audit.PrepareExport(source, parsed)
 	switch {
-	case errors.Is(err, audit.ErrInvalidRange) && !status.IsCatchingUp:
+	case errors.Is(err, audit.ErrInvalidRange) && status.isCurrent():
 		return newProblem(document.ProblemBatchNotFound, "%v", err)
 	case errors.Is(err, audit.ErrInvalidRange):
 		err = feed.ErrNotFetched
@@ -83,23 +83,31 @@ func (server *Server) handleExport(response http.ResponseWriter, request *http.R
 	if err != nil {
 		return server.buildErrorAnswer(feed.TranslateArchiveError(err), status, "the requested history").err
 	}
-	response.Header().Set("Content-Type", "application/octet-stream")
+	setStreamHeaders(response, "application/octet-stream")
 	if request.Method == http.MethodHead {
 		return nil
 	}
-	// A bundle that fails here lacks its end record, so no reader accepts it.
-	if err := export.WriteBundle(&pacedWriter{lease.Context, server, response, limits.bytes}); err != nil && !errors.Is(err, errDisconnected) {
+	writer := &pacedWriter{ctx: lease.Context, server: server, response: response, limiter: limits.bytes}
+	switch err := export.WriteBundle(writer); {
+	case err == nil:
+		return nil
+	case errors.Is(err, errDisconnected):
+	case !writer.hasStarted:
+		return server.buildErrorAnswer(feed.TranslateArchiveError(err), status, "the requested history").err
+	default:
 		server.config.Logger.Error("export failed", "error", err)
 	}
-	return nil
+	// Status 200 is sent. If the handler returned, net/http would end the body as if it were complete.
+	panic(http.ErrAbortHandler)
 }
 
 // pacedWriter writes a long response at a limited rate, with a timeout for each part.
 type pacedWriter struct {
-	ctx      context.Context
-	server   *Server
-	response http.ResponseWriter
-	limiter  *rate.Limiter
+	ctx        context.Context
+	server     *Server
+	response   http.ResponseWriter
+	limiter    *rate.Limiter
+	hasStarted bool
 }
 
 func (writer *pacedWriter) Write(data []byte) (int, error) {
@@ -107,6 +115,7 @@ func (writer *pacedWriter) Write(data []byte) (int, error) {
 		if writer.limiter.WaitN(writer.ctx, len(part)) != nil {
 			return 0, errDisconnected
 		}
+		writer.hasStarted = true
 		writer.server.resetWriteDeadline(writer.response)
 		if _, err := writer.response.Write(part); err != nil {
 			return 0, errDisconnected

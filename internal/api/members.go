@@ -38,7 +38,7 @@ func (server *Server) AddMembershipRoutes(membership Membership) {
 			if err := server.checkToken(response, request); err != nil {
 				return err
 			}
-			requests, err := parseBody(response, request, maxSize, parse)
+			requests, err := parseBody(request, maxSize, parse)
 			if err == nil {
 				err = membership.SubmitRequests(requests)
 			}

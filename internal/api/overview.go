@@ -50,13 +50,8 @@ func (server *Server) buildOverview(source OverviewSource) *overview {
 		}
 	}
 	markMembers(server.ListAccused(), func(member *overviewMember) { member.IsAccused = true })
-	// A node without a readable certificate still reports its links.
-	if latest, err := server.GetLatestRecord(); err == nil {
-		// Directly after a handover, the bitmaps index the previous set.
-		if signing, err := server.config.Trust.FindVerifier(latest.Header.MemberSetHash); err == nil {
-			markMembers(signing.MemberSet.ListIDs(latest.Certificate.Signers), func(member *overviewMember) { member.HasSigned = true })
-			markMembers(signing.MemberSet.ListIDs(latest.Header.Convicted), func(member *overviewMember) { member.IsConvicted = true })
-		}
-	}
+	signers, convicted := server.listLatestMembers()
+	markMembers(signers, func(member *overviewMember) { member.HasSigned = true })
+	markMembers(convicted, func(member *overviewMember) { member.IsConvicted = true })
 	return result
 }

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"net"
 	"os"
 	"runtime"
 	"sync"
@@ -22,6 +21,8 @@ const (
 	// Parsing bodySizePerCost bytes, or encoding receiptCountPerCost receipts, costs about one unit.
 	bodySizePerCost     = 2 << 10
 	receiptCountPerCost = 8
+	// inputSizePerCost bytes of HTTP/2 frames can hold several requests.
+	inputSizePerCost = 128
 	// overloadWaitingCount goroutines in one queue are reported as an overload.
 	overloadWaitingCount = 1024
 )
@@ -108,15 +109,4 @@ func (queue *workQueue) waitForTurn(cost int64) {
 	}
 	pipe.waitForPoll()
 	close(released)
-}
-
-// queuedListener keeps a full backlog of connections from occupying a thread.
-type queuedListener struct {
-	net.Listener
-	queue *workQueue
-}
-
-func (listener queuedListener) Accept() (net.Conn, error) {
-	listener.queue.waitForTurn(1)
-	return listener.Listener.Accept()
 }

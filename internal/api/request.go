@@ -3,12 +3,14 @@ package api
 import (
 	"errors"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"time"
 
+	"laketon.example/laketon/internal/api/budget"
+	"laketon.example/laketon/internal/literal"
 	"laketon.example/laketon/protocol/document"
 )
 
@@ -29,8 +31,8 @@ func parseQuery(request *http.Request, allowedNames ...string) (url.Values, erro
 
 // parseNumber parses a batch or round number. The upper limit leaves room to increment it.
 func parseNumber(name, text string, minimum uint64) (uint64, error) {
-	number, err := strconv.ParseUint(text, 10, 63)
-	if err != nil || number < minimum {
+	number, err := literal.ParseUint(text)
+	if err != nil || number < minimum || number > math.MaxInt64 {
 		return 0, newProblem(document.ProblemInvalidParameter, "%s=%.80q, expected a decimal integer from %d to 2^63-1", name, text, minimum)
 	}
 	return number, nil
@@ -40,22 +42,37 @@ func parseWait(query url.Values) (time.Duration, error) {
 	if !query.Has("wait") {
 		return 0, nil
 	}
-	wait, err := time.ParseDuration(query.Get("wait"))
+	wait, err := literal.ParseDuration(query.Get("wait"))
 	if err != nil || wait < 0 || wait > maxWait {
 		return 0, newProblem(document.ProblemInvalidParameter, "wait=%.80q, expected a duration from 0s to %s, such as 5s", query.Get("wait"), maxWait)
 	}
 	return wait, nil
 }
 
+// readBody refuses a body by its declared size before it reads any of it.
+func readBody(request *http.Request, maxSize int64) (data []byte, err error) {
+	size := request.ContentLength
+	if size < 0 {
+		size = maxSize
+	}
+	if size <= maxSize {
+		if !budget.GetConnection(request.Context()).HasHeadroomForBody(size) {
+			return nil, errMemoryExhausted
+		}
+		data, err = io.ReadAll(io.LimitReader(request.Body, maxSize+1))
+	}
+	if max(size, int64(len(data))) > maxSize {
+		return nil, newProblem(document.ProblemRequestTooLarge, "the body exceeds the limit of %d bytes", maxSize)
+	}
+	return data, err
+}
+
 // parseBody reads the body of a request that takes no query parameters.
-func parseBody[T any](response http.ResponseWriter, request *http.Request, maxSize int64, parse func([]byte) (*T, error)) (*T, error) {
+func parseBody[T any](request *http.Request, maxSize int64, parse func([]byte) (*T, error)) (*T, error) {
 	if _, err := parseQuery(request); err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(http.MaxBytesReader(response, request.Body, maxSize))
-	if errors.As(err, new(*http.MaxBytesError)) {
-		return nil, newProblem(document.ProblemRequestTooLarge, "the body exceeds the limit of %d bytes", maxSize)
-	}
+	data, err := readBody(request, maxSize)
 	var body *T
 	if err == nil {
 		body, err = parse(data)

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
+	"laketon.example/laketon/internal/api/budget"
 	"laketon.example/laketon/protocol/document"
 )
 
@@ -77,11 +79,48 @@ func (server *Server) writeJSON(response http.ResponseWriter, body []byte) {
 }
 
 func (server *Server) writeResponse(response http.ResponseWriter, status int, contentType string, body []byte) {
+	connection := getConnection(response)
+	if !connection.ReserveOutput(len(body)) {
+		server.writeError(response, errMemoryExhausted)
+		return
+	}
+	defer connection.ReleaseOutput(len(body))
 	server.resetWriteDeadline(response)
 	response.Header().Set("Content-Type", contentType)
 	response.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	response.WriteHeader(status)
 	_, _ = response.Write(body) // After a failure, net/http closes the connection.
+}
+
+// budgetedResponse is the response that every handler gets.
+type budgetedResponse struct {
+	http.ResponseWriter
+	connection *budget.Connection
+}
+
+func getConnection(response http.ResponseWriter) *budget.Connection {
+	return response.(*budgetedResponse).connection
+}
+
+// Unwrap serves [http.ResponseController].
+func (response *budgetedResponse) Unwrap() http.ResponseWriter { return response.ResponseWriter }
+
+// Write divides data, because an HTTP/2 connection keeps a buffer of the size of its largest frame.
+func (response *budgetedResponse) Write(data []byte) (writtenSize int, err error) {
+	for part := range slices.Chunk(data, budget.MaxFrameSize) {
+		size, err := response.ResponseWriter.Write(part)
+		if writtenSize += size; err != nil {
+			return writtenSize, err
+		}
+	}
+	return writtenSize, nil
+}
+
+// setStreamHeaders asks proxies to pass on each part of a response as it comes, without buffering or compressing it.
+func setStreamHeaders(response http.ResponseWriter, contentType string) {
+	response.Header().Set("Content-Type", contentType)
+	response.Header().Set("Cache-Control", "no-store, no-transform")
+	response.Header().Set("X-Accel-Buffering", "no")
 }
 
 func (server *Server) resetWriteDeadline(response http.ResponseWriter) {

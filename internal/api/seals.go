@@ -10,9 +10,7 @@ import (
 	"net/url"
 	"strings"
 
-	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/replica/feed"
-	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )
@@ -30,9 +28,9 @@ func (server *Server) handleGetSeal(response http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
-	return server.serveLookup(response, request, nil, func(status NodeStatus, _ url.Values) answer {
+	return server.serveLookup(response, request, nil, func(status nodeView, _ url.Values) answer {
 		seal, err := server.FindSeal(batch)
-		if err == nil && !seal.IsFinal && status.IsCatchingUp {
+		if err == nil && !seal.IsFinal && !status.isCurrent() {
 			err = feed.ErrNotFetched
 		}
 		if err != nil {
@@ -50,7 +48,7 @@ func (server *Server) handlePutSeal(response http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
-	body, err := parseBody(response, request, maxSealBodySize, document.ParseSealRequest)
+	body, err := parseBody(request, maxSealBodySize, document.ParseSealRequest)
 	if err != nil {
 		return err
 	}
@@ -75,14 +73,15 @@ func (server *Server) checkToken(response http.ResponseWriter, request *http.Req
 // isAuthorized compares hashes, so that its time depends on neither the content nor the length of the token.
 func (server *Server) isAuthorized(request *http.Request) bool {
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	actual, expected := sha256.Sum256([]byte(strings.TrimSpace(token))), sha256.Sum256([]byte(server.config.Token))
-	return subtle.ConstantTimeCompare(actual[:], expected[:]) == 1 && strings.EqualFold(scheme, "Bearer") && server.config.Token != ""
+	expectedToken := server.config.GetToken()
+	actual, expected := sha256.Sum256([]byte(strings.TrimSpace(token))), sha256.Sum256([]byte(expectedToken))
+	return subtle.ConstantTimeCompare(actual[:], expected[:]) == 1 && strings.EqualFold(scheme, "Bearer") && expectedToken != ""
 }
 
 // sealBatch reaches the signer only for an open batch without a known seal.
 func (server *Server) sealBatch(ctx context.Context, batch uint64, digest protocol.Hash) (*document.Seal, error) {
-	status := server.config.GetStatus()
-	if err := checkFork(status); err != nil {
+	status := server.getView()
+	if err := checkFork(status.NodeStatus); err != nil {
 		return nil, err
 	}
 	var seal *document.Seal
@@ -101,16 +100,15 @@ func (server *Server) sealBatch(ctx context.Context, batch uint64, digest protoc
 		return nil, newProblem(document.ProblemSealConflict, "batch=%d is sealed with digest=%s", batch, seal.Digest)
 	case seal.IsFinal:
 		return nil, newProblem(document.ProblemSealTooLate, "batch=%d is void: the header of batch %d records no seal", batch, seal.CertificateBatch)
+	case status.isStale:
+		return nil, status.explainUnavailable(fmt.Sprintf("the seal of batch=%d", batch))
 	}
 	claim, err := server.config.SignSeal(ctx, batch, digest)
 	switch {
-	case errors.Is(err, signer.ErrConflict) || errors.Is(err, ErrSealConflict):
+	case errors.Is(err, ErrSealConflict):
 		return nil, newProblem(document.ProblemSealConflict, "%v", err)
-	case errors.Is(err, consensus.ErrSealTooLate) || errors.Is(err, ErrSealTooLate):
+	case errors.Is(err, ErrSealTooLate):
 		return nil, newProblem(document.ProblemSealTooLate, "%v", err)
-	case errors.Is(err, signer.ErrLogFailed):
-		// The cause names a local path.
-		return nil, newProblem(document.ProblemNotVoting, "seal batch %d: %v", batch, signer.ErrLogFailed)
 	case err != nil:
 		return nil, newProblem(document.ProblemNotVoting, "state=%s reason=%q: %v", status.State, status.Reason, err)
 	}

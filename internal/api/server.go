@@ -19,6 +19,7 @@ import (
 	"strings"
 	"sync"
 
+	"laketon.example/laketon/internal/api/budget"
 	"laketon.example/laketon/internal/replica/accused"
 	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/stamp"
@@ -66,8 +67,8 @@ type Config struct {
 	// SignSeal returns this member's seal of batch once it is in the vote log. Its error is shown
 	// to the client, and wraps [ErrSealConflict] or [ErrSealTooLate] if a retry cannot succeed.
 	SignSeal func(ctx context.Context, batch uint64, digest protocol.Hash) (protocol.SealClaim, error)
-	// Token authorizes sealing. If it is empty, nothing does.
-	Token string
+	// GetToken returns the token that authorizes sealing. If that is empty, nothing does.
+	GetToken func() string
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	Limits Limits
@@ -126,6 +127,10 @@ func NewServer(config Config) *Server {
 	return server
 }
 
+func (server *Server) getParameters() protocol.Parameters {
+	return server.config.Trust.GetLatestVerifier().MemberSet.Parameters
+}
+
 // handler either writes a response and returns nil, or writes nothing and returns an error.
 type handler func(http.ResponseWriter, *http.Request) error
 
@@ -171,6 +176,12 @@ func (server *Server) SetOverloadHandler(notify func()) { server.scheduler.notif
 
 // ServeHTTP implements http.Handler.
 func (server *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	connection := budget.GetConnection(request.Context())
+	if !connection.BeginHandler() {
+		return
+	}
+	defer connection.EndHandler()
+	response = &budgetedResponse{response, connection}
 	response.Header().Set("X-Content-Type-Options", "nosniff")
 	response.Header().Set("Cache-Control", "no-store")
 	if err := server.checkTokenTransport(request); err != nil {
@@ -180,12 +191,21 @@ func (server *Server) ServeHTTP(response http.ResponseWriter, request *http.Requ
 	server.mux.ServeHTTP(response, request)
 }
 
-// Serve answers requests on listener until ctx ends, then closes listener and
+// Serve answers requests on listener, which is plain TCP, until ctx ends, then closes listener and
 // all connections and returns nil.
 func (server *Server) Serve(ctx context.Context, listener net.Listener) error {
+	defer func() { _ = listener.Close() }()
+	limits, acceptQueue, inputQueue := server.config.Limits, server.newWorkQueue(), server.newWorkQueue()
+	budgeted, err := budget.NewListener(listener, budget.Config{
+		MaxSize: limits.MaxMemorySize, MaxConnections: limits.MaxConnections, TLS: server.config.TLS, ReadTimeout: readTimeout, WriteTimeout: limits.WriteTimeout,
+		WaitToAccept: func() { acceptQueue.waitForTurn(1) },
+		WaitToParse:  func(inputSize int) { inputQueue.waitForTurn(int64(inputSize / inputSizePerCost)) },
+	})
+	if err != nil {
+		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
+	}
 	pipe, err := openPollerPipe()
 	if err != nil {
-		_ = listener.Close()
 		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
 	}
 	defer pipe.closeFiles()
@@ -197,22 +217,24 @@ func (server *Server) Serve(ctx context.Context, listener net.Listener) error {
 	protocols.SetUnencryptedHTTP2(true)
 	httpServer := &http.Server{
 		Protocols:      &protocols,
-		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount, WriteByteTimeout: server.config.Limits.WriteTimeout},
+		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: budget.MaxStreamCount, MaxReadFrameSize: budget.MaxFrameSize, WriteByteTimeout: limits.WriteTimeout},
 		Handler:        server,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   server.config.Limits.WriteTimeout,
 		IdleTimeout:    idleTimeout,
-		MaxHeaderBytes: maxHeaderBytes,
+		MaxHeaderBytes: budget.MaxHeaderSize,
 		ErrorLog:       newConnectionLog(server.config.Logger),
 		BaseContext:    func(net.Listener) context.Context { return ctx },
-		ConnState:      newConnectionLimit(server.config.Limits.MaxConnections),
+		ConnContext:    budget.AttachConnection,
+		// Only ServeHTTP releases the memory of an HTTP/1 request.
+		DisableGeneralOptionsHandler: true,
 	}
 	defer func() { _ = httpServer.Close() }()
 	if server.config.TLS != nil {
 		listener = tls.NewListener(listener, server.config.TLS)
 	}
 	result := make(chan error, 1)
-	go func() { result <- httpServer.Serve(queuedListener{listener, server.newWorkQueue()}) }()
+	go func() { result <- httpServer.Serve(budgeted) }()
 	select {
 	case err := <-result:
 		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)

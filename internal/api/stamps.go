@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/fairshare"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/protocol"
@@ -63,6 +62,10 @@ type admittedRequest struct {
 func (server *Server) admitStampRequests(handle func(http.ResponseWriter, admittedRequest) error) handler {
 	admission := &server.stampAdmission
 	return func(response http.ResponseWriter, request *http.Request) error {
+		if !getConnection(response).HasHeadroom(0) {
+			server.scheduler.notifyOverload()
+			return errMemoryExhausted
+		}
 		// A request that is refused for one limit takes nothing from another.
 		caller := fairshare.ParseCaller(request.RemoteAddr)
 		if admission.requests.CanAcquire(caller, 1) && !admission.rate.AdmitRequest(caller) {
@@ -97,7 +100,7 @@ func (server *Server) handleTime(response http.ResponseWriter, request admittedR
 
 func (server *Server) handleStamps(response http.ResponseWriter, request admittedRequest) error {
 	limit := server.stampAdmission.leaves
-	body, err := parseBody(response, request.Request, maxStampBodySize, func(data []byte) (*document.StampRequest, error) {
+	body, err := parseBody(request.Request, maxStampBodySize, func(data []byte) (*document.StampRequest, error) {
 		// A refusal must not cost the parsing of a long list.
 		if digestCount := min(len(data)/minEncodedDigestSize, document.MaxDigestCount); !limit.CanAcquire(request.caller, int64(digestCount)) {
 			return nil, limit.refusal
@@ -156,8 +159,13 @@ func (server *Server) getReceiptEncoder(inclusion *stamp.Inclusion) (*document.R
 }
 
 func (server *Server) waitForInclusion(request admittedRequest, leaves []protocol.StampLeaf) (stamp.Request, error) {
-	if err := checkStampState(server.config.GetStatus()); err != nil {
+	status, timeout := server.config.GetStatus(), server.getRequestTimeout()
+	if err := checkStampState(status); err != nil {
 		return stamp.Request{}, err
+	}
+	// The requests of the last timeout got no receipt, and nothing suggests that this one would.
+	if status.State != document.StateVoting && time.Since(server.GetSnapshot().AdvancedAt) > timeout {
+		return stamp.Request{}, explainMissingReceipt(status, timeout)
 	}
 	lease := server.stampAdmission.leaves.TryAcquireWithSignal(request.revoked, request.caller, int64(len(leaves)))
 	if lease == nil {
@@ -168,7 +176,6 @@ func (server *Server) waitForInclusion(request admittedRequest, leaves []protoco
 		lease.Release()
 		return pending, newProblem(document.ProblemOverloaded, "%v", err)
 	}
-	timeout := server.getRequestTimeout()
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
@@ -186,14 +193,14 @@ func (server *Server) waitForInclusion(request admittedRequest, leaves []protoco
 		err = explainMissingReceipt(server.config.GetStatus(), timeout)
 	}
 	// The leaves stay in the pool until the next header if their group has another request.
-	time.AfterFunc(server.config.Trust.GetLatestVerifier().MemberSet.Parameters.GetPeriod(), lease.Release)
+	time.AfterFunc(server.getParameters().GetPeriod(), lease.Release)
 	server.config.Stamps.CancelRequest(pending)
 	return pending, err
 }
 
 // getRequestTimeout returns how long a request may wait for the cluster.
 func (server *Server) getRequestTimeout() time.Duration {
-	return server.config.Trust.GetLatestVerifier().MemberSet.Parameters.GetStampTimeout()
+	return server.getParameters().GetStampTimeout()
 }
 
 // checkStampState refuses at once if waiting cannot succeed, so that the client can ask another node.
@@ -203,9 +210,9 @@ func checkStampState(status NodeStatus) error {
 		return checkFork(status)
 	case status.IsCatchingUp:
 		return newProblem(document.ProblemCatchingUp, "reason=%q: the node has not yet learned the current batch from a quorum of its peers", status.Reason)
-	case status.State == document.StateHalted || status.Reason == string(consensus.ReasonNotMember):
+	case status.State == document.StateHalted || status.Reason == reasonNotMember:
 		return newProblem(document.ProblemNotVoting, "state=%s reason=%q: the node takes no part in rounds", status.State, status.Reason)
-	case status.State == document.StateStalled && status.Reason == string(consensus.ReasonNoQuorum):
+	case status.State == document.StateStalled && status.Reason == reasonNoQuorum:
 		return newProblem(document.ProblemNoQuorum, "reason=%q: round %d has no quorum at peerCount=%d", status.Reason, status.Round, status.PeerCount)
 	}
 	return nil

@@ -6,6 +6,13 @@ import (
 	"laketon.example/laketon/protocol/document"
 )
 
+// The values of NodeStatus.Reason that change an answer.
+const (
+	// reasonNoQuorum is also that of a failed round whose own reason is no longer in memory.
+	reasonNoQuorum  = "no_quorum"
+	reasonNotMember = "not_a_member"
+)
+
 func (server *Server) handleStatus(response http.ResponseWriter, _ *http.Request) error {
 	status := server.config.GetStatus()
 	server.writeJSON(response, encodeLine(&document.Status{

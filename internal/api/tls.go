@@ -14,7 +14,7 @@ import (
 // checkTokenTransport refuses credentials that crossed a network in clear text,
 // whether or not they are valid.
 func (server *Server) checkTokenTransport(request *http.Request) error {
-	if request.Header.Get("Authorization") == "" || request.TLS != nil || server.config.AllowsCleartextToken {
+	if request.Header.Get("Authorization") == "" || server.config.TLS != nil || server.config.AllowsCleartextToken {
 		return nil
 	}
 	if remote, _ := netip.ParseAddrPort(request.RemoteAddr); remote.Addr().IsLoopback() {
@@ -25,15 +25,15 @@ func (server *Server) checkTokenTransport(request *http.Request) error {
 }
 
 // connectionLog receives the lines of http.Server. Anyone who can connect can
-// fail a TLS handshake, so those lines are at debug level.
+// violate HTTP/2, so only a panic or a failure to accept is a warning.
 type connectionLog struct{ logger *slog.Logger }
 
 func newConnectionLog(logger *slog.Logger) *log.Logger { return log.New(connectionLog{logger}, "", 0) }
 
 func (writer connectionLog) Write(line []byte) (int, error) {
-	text, level := strings.TrimSpace(string(line)), slog.LevelWarn
-	if strings.HasPrefix(text, "http: TLS handshake error") {
-		level = slog.LevelDebug
+	text, level := strings.TrimSpace(string(line)), slog.LevelDebug
+	if _, message, _ := strings.Cut(text, ": "); strings.HasPrefix(message, "panic") || strings.HasPrefix(message, "Accept error") {
+		level = slog.LevelWarn
 	}
 	writer.logger.Log(context.Background(), level, "API connection failed", "error", text)
 	return len(line), nil

@@ -30,10 +30,11 @@ func TestRefuseTokenInClearTextFromBeyondLoopback(t *testing.T) {
 		request.RemoteAddr = testCase.remoteAddress
 		request.Header.Set("Authorization", testCase.authorization)
 		request.Header.Set("X-Forwarded-For", "127.0.0.1")
+		config := Config{AllowsCleartextToken: testCase.allowsCleartext}
 		if testCase.isTLS {
-			request.TLS = &tls.ConnectionState{}
+			config.TLS = &tls.Config{}
 		}
-		NewServer(Config{AllowsCleartextToken: testCase.allowsCleartext}).ServeHTTP(response, request)
+		NewServer(config).ServeHTTP(response, request)
 		assert.Equal(t, testCase.expectedStatus, response.Code, "%+v", testCase)
 	}
 }
@@ -42,6 +43,7 @@ func TestFailedHandshakeIsNoWarning(t *testing.T) {
 	var output strings.Builder
 	connectionLog := newConnectionLog(slog.New(slog.NewTextHandler(&output, nil)))
 	connectionLog.Print("http: TLS handshake error from 192.0.2.1:5: EOF")
+	connectionLog.Print("http2: server connection error from 192.0.2.1:5: connection error: PROTOCOL_ERROR")
 	assert.Empty(t, output.String())
 	connectionLog.Print("http: panic serving 192.0.2.1:5")
 	assert.Contains(t, output.String(), "level=WARN")

@@ -58,10 +58,33 @@ func (s *Semaphore) CanAcquire(caller Caller, unitCount int64) bool {
 
 func (s *Semaphore) hasShare(caller Caller, unitCount int64) bool {
 	missingCount := unitCount - s.freeCount
+	return missingCount <= 0 || len(s.byCount) > 0 && s.byCount[0].unitCount-missingCount >= s.countHeldUnits(caller)+unitCount
+}
+
+// HasHeadroom reports whether unitCount more units for caller would leave
+// reservedCount free, or caller with at most half of what another holds.
+func (s *Semaphore) HasHeadroom(caller Caller, unitCount, reservedCount int64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.freeCount-unitCount >= reservedCount || len(s.byCount) > 0 && s.byCount[0].unitCount >= 2*(s.countHeldUnits(caller)+unitCount)
+}
+
+func (s *Semaphore) countHeldUnits(caller Caller) int64 {
 	if own := s.holders[caller]; own != nil {
-		unitCount += own.unitCount
+		return own.unitCount
 	}
-	return missingCount <= 0 || len(s.byCount) > 0 && s.byCount[0].unitCount-missingCount >= unitCount
+	return 0
+}
+
+// freeUnits revokes leases of other callers until unitCount units are free, if caller has a share of that size.
+func (s *Semaphore) freeUnits(caller Caller, unitCount int64) bool {
+	if !s.hasShare(caller, unitCount) {
+		return false
+	}
+	for s.freeCount < unitCount {
+		s.byCount[0].leases.Back().Value.(*Lease).returnUnits(ErrRevoked)
+	}
+	return true
 }
 
 // TryAcquire returns a lease of unitCount units whose context is a child of ctx, or nil. It never waits.
@@ -88,11 +111,8 @@ func (s *Semaphore) TryAcquireWithSignal(revoked chan<- struct{}, caller Caller,
 }
 
 func (s *Semaphore) grantLease(caller Caller, unitCount int64) *Lease {
-	if !s.hasShare(caller, unitCount) {
+	if !s.freeUnits(caller, unitCount) {
 		return nil
-	}
-	for s.freeCount < unitCount {
-		s.byCount[0].leases.Back().Value.(*Lease).returnUnits(ErrRevoked)
 	}
 	own := s.holders[caller]
 	if own == nil {
@@ -105,6 +125,21 @@ func (s *Semaphore) grantLease(caller Caller, unitCount int64) *Lease {
 	own.unitCount, s.freeCount = own.unitCount+unitCount, s.freeCount-unitCount
 	heap.Fix(&s.byCount, own.heapIndex)
 	return lease
+}
+
+// TryResize reports whether the lease now has unitCount units. It grows by
+// the rule for a new lease, and fails once it has been revoked or released.
+func (lease *Lease) TryResize(unitCount int64) bool {
+	s := lease.semaphore
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	own, growth := lease.holder, unitCount-lease.unitCount
+	if own == nil || !s.freeUnits(own.caller, growth) {
+		return false
+	}
+	lease.unitCount, own.unitCount, s.freeCount = unitCount, own.unitCount+growth, s.freeCount-growth
+	heap.Fix(&s.byCount, own.heapIndex)
+	return true
 }
 
 // Release returns the units, unless they have been revoked or released.

@@ -84,7 +84,7 @@ func newServer(store *archive.Archive, status api.NodeStatus) *api.Server {
 	var pool *stamp.Pool
 	pool = stamp.NewPool(stamp.Config{DrawSalt: func() protocol.Hash { return protocol.Hash{} }, WakeEngine: func() { certifyStamps(pool) }})
 	server := api.NewServer(api.Config{
-		Trust: history.Trust, GenesisDocument: history.Genesis, Archive: store, Stamps: pool, Token: apitest.Token,
+		Trust: history.Trust, GenesisDocument: history.Genesis, Archive: store, Stamps: pool, GetToken: func() string { return apitest.Token },
 		GetStatus: func() api.NodeStatus { return status }, Logger: slog.New(slog.DiscardHandler),
 		SignSeal: func(_ context.Context, batch uint64, digest protocol.Hash) (protocol.SealClaim, error) {
 			leaderIndex, _ := network.Verifier.MemberSet.FindIndex(last.Leader)
@@ -102,12 +102,18 @@ func newServer(store *archive.Archive, status api.NodeStatus) *api.Server {
 	return server
 }
 
-func serveRequest(t *testing.T, server *api.Server, request *http.Request) *httptest.ResponseRecorder {
+func serveRequest(t *testing.T, server *api.Server, request *http.Request) (response *httptest.ResponseRecorder) {
 	ctx, cancel := context.WithTimeout(t.Context(), requestTimeout)
 	defer cancel()
 	request = request.WithContext(ctx)
 	request.RemoteAddr = "127.0.0.1:1"
-	response := httptest.NewRecorder()
+	response = httptest.NewRecorder()
+	defer func() {
+		// An export that requestTimeout cuts short aborts its response.
+		if cause := recover(); cause != nil && (cause != any(http.ErrAbortHandler) || request.URL.Path != "/v1/export") {
+			panic(cause)
+		}
+	}()
 	server.ServeHTTP(response, request)
 	return response
 }

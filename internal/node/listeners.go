@@ -37,21 +37,21 @@ func (n *node) openAPISocket() (net.Listener, error) {
 
 // listenForClients returns the API's listener and its URL.
 func (n *node) listenForClients() (net.Listener, string, error) {
-	var certificate tls.Certificate
-	isTLS := n.config.APICertificateFile != ""
-	if isTLS {
-		var err error
-		if certificate, err = n.config.LoadAPICertificate(); err != nil {
-			return nil, "", err
-		}
-	}
 	listener, err := n.openAPISocket()
 	if err != nil {
 		return nil, "", err
 	}
-	if !isTLS {
+	if n.config.APICertificateFile == "" {
 		return listener, "http://" + listener.Addr().String(), nil
 	}
-	tlsConfig := &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}
-	return tls.NewListener(listener, tlsConfig), "https://" + listener.Addr().String(), nil
+	return listener, "https://" + listener.Addr().String(), nil
+}
+
+// loadAPITLS returns nil if the API is served in clear text.
+func (n *node) loadAPITLS() (*tls.Config, error) {
+	if n.config.APICertificateFile == "" {
+		return nil, nil
+	}
+	certificate, err := n.config.LoadAPICertificate()
+	return &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}, err
 }

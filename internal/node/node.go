@@ -24,7 +24,9 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/hosttuning"
+	"laketon.example/laketon/internal/replica/accused"
 	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/stamp"
@@ -80,6 +82,8 @@ type node struct {
 	handovers *handoverlog.Log
 	signer    *signer.Signer
 	archive   *archive.Archive
+	feed      *feed.Feed
+	accused   *accused.Table
 	server    *api.Server
 	apiSocket *os.File
 	stamps    *stamp.Pool
@@ -170,9 +174,15 @@ func (n *node) createEngine() error {
 	}, n.clock.readInstant())
 	n.status = newStatusBoard(n.identity.id, n.clock, n.engine.engine)
 	n.services.seals = newSealService(n.engine)
+	tlsConfig, err := n.loadAPITLS()
+	if err != nil {
+		return err
+	}
+	n.feed = feed.New(n.trust, n.archive)
+	n.accused = accused.NewTable(n.trust, n.feed)
 	n.server = api.NewServer(api.Config{
-		Trust: n.trust, GenesisDocument: n.genesis, Archive: n.archive, GetStatus: n.status.getStatus, Logger: n.logger,
-		Stamps: n.stamps, SignSeal: n.services.seals.signSeal, Token: token, AllowsCleartextToken: n.config.AllowsCleartextToken,
+		Trust: n.trust, GenesisDocument: n.genesis, Feed: n.feed, Accused: n.accused, TLS: tlsConfig, GetStatus: n.status.getStatus, Logger: n.logger,
+		Stamps: n.stamps, SignSeal: n.services.seals.signSeal, GetToken: func() string { return token }, AllowsCleartextToken: n.config.AllowsCleartextToken,
 	})
 	return nil
 }

@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
+	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/protocol"
@@ -59,8 +61,22 @@ func (service *sealService) signSeal(ctx context.Context, batch uint64, digest p
 	})
 	select {
 	case result := <-job.result:
-		return protocol.SealClaim{Digest: digest, Signature: result.signature}, result.err
+		return protocol.SealClaim{Digest: digest, Signature: result.signature}, translateSealError(batch, result.err)
 	case <-ctx.Done():
 		return protocol.SealClaim{}, fmt.Errorf("seal batch %d: wait for the vote log, which may still record the seal: %w", batch, ctx.Err())
 	}
+}
+
+// translateSealError returns the error that [api.Config.SignSeal] requires for one of the engine or the signer.
+func translateSealError(batch uint64, err error) error {
+	switch {
+	case errors.Is(err, signer.ErrConflict):
+		return fmt.Errorf("%w: %w", api.ErrSealConflict, err)
+	case errors.Is(err, consensus.ErrSealTooLate):
+		return fmt.Errorf("%w: %w", api.ErrSealTooLate, err)
+	case errors.Is(err, signer.ErrLogFailed):
+		// The cause names a local path.
+		return fmt.Errorf("seal batch %d: %w", batch, signer.ErrLogFailed)
+	}
+	return err
 }

@@ -67,7 +67,7 @@ func StartNode(t testing.TB, network *testnet.Network, limits api.Limits) *Node 
 		GetStatus:       func() api.NodeStatus { return *node.status.Load() },
 		Logger:          slog.New(slog.NewTextHandler(t.Output(), nil)),
 		Stamps:          node.Stamps,
-		Token:           Token,
+		GetToken:        func() string { return Token },
 		SignSeal: func(ctx context.Context, batch uint64, digest protocol.Hash) (protocol.SealClaim, error) {
 			return node.SignSeal(ctx, batch, digest)
 		},

@@ -14,7 +14,6 @@ import (
 
 // heldProof builds its document on first use.
 type heldProof struct {
-	evidence    *protocol.Evidence
 	getDocument func() (*document.Evidence, error)
 }
 
@@ -30,6 +29,8 @@ type Table struct {
 	events      *feed.Feed
 	current     atomic.Pointer[snapshot]
 	writerMutex sync.Mutex
+	// published only grows.
+	published []*protocol.Evidence
 }
 
 // NewTable returns an empty table that announces each proof in events.
@@ -45,9 +46,18 @@ func newSnapshot(proofs map[protocol.MemberID]*heldProof) *snapshot {
 	return s
 }
 
-// PublishEvidence makes evidence, which is verified, the proof against each of accused, and sends one event. It never blocks.
+// PublishEvidence makes evidence, which is verified, the proof against each of accused, and sends one event.
+// A proof without accused is kept only for ListProofs. It never blocks.
 func (table *Table) PublishEvidence(evidence *protocol.Evidence, accused []protocol.MemberID) {
-	proof := &heldProof{evidence, sync.OnceValues(func() (*document.Evidence, error) { return document.NewEvidence(table.trust, evidence) })}
+	table.writerMutex.Lock()
+	if !slices.Contains(table.published, evidence) {
+		table.published = append(table.published, evidence)
+	}
+	table.writerMutex.Unlock()
+	if len(accused) == 0 {
+		return
+	}
+	proof := &heldProof{sync.OnceValues(func() (*document.Evidence, error) { return document.NewEvidence(table.trust, evidence) })}
 	table.updateProofs(accused, proof)
 	table.events.PublishRetainedEvent(document.EventEvidence, func() any {
 		built, _ := proof.getDocument() // Verified evidence belongs to a trusted member set.
@@ -92,12 +102,12 @@ func (table *Table) FindProof(id protocol.MemberID) (*document.Evidence, error) 
 	return nil, nil
 }
 
-// ListProofs returns each proof once, in order of its lowest accused member.
-func (table *Table) ListProofs() (proofs []*protocol.Evidence) {
-	for _, proof := range table.current.Load().listProofs() {
-		proofs = append(proofs, proof.evidence)
-	}
-	return proofs
+// ListProofs returns every published proof, oldest first. It includes the
+// withdrawn and replaced ones, because an audit matches them to past convictions.
+func (table *Table) ListProofs() []*protocol.Evidence {
+	table.writerMutex.Lock()
+	defer table.writerMutex.Unlock()
+	return slices.Clip(table.published)
 }
 
 // GetListJSON returns a [document.EvidenceList] with its proofs on one line. Callers share the result.

@@ -1,0 +1,72 @@
+package budget
+
+import (
+	"context"
+	"net"
+)
+
+type connectionKey struct{}
+
+// AttachConnection is the http.Server.ConnContext of a server on a [Listener].
+func AttachConnection(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// GetConnection returns the connection of a request's ctx. For a request that
+// did not arrive on a [Listener] it returns nil, whose methods in this file limit nothing.
+func GetConnection(ctx context.Context) *Connection {
+	c, _ := ctx.Value(connectionKey{}).(*Connection)
+	return c
+}
+
+// BeginHandler reports whether a handler may run, which then calls EndHandler. Otherwise it resets the connection.
+func (c *Connection) BeginHandler() bool {
+	if c == nil {
+		return true
+	}
+	if !c.resizeOrReset(handlerSize) {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.handlerCount++
+	return true
+}
+
+// EndHandler releases the memory of a request.
+func (c *Connection) EndHandler() {
+	if c == nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.handlerCount--
+	c.resizeLocked(c.http1.bufferedSize - c.http1.parsedSize - handlerSize)
+	c.http1.parsedSize = c.http1.bufferedSize
+	if c.http2 == nil {
+		c.unqueuedSize = 0 // The request has waited for a turn of its own.
+	}
+}
+
+// HasHeadroom reports whether a request may hold size more bytes for a long time. If not, it should be refused.
+func (c *Connection) HasHeadroom(size int64) bool {
+	return c == nil || c.listener.memory.HasHeadroom(c.caller, size, c.listener.config.MaxSize/requestReserveDivisor)
+}
+
+// HasHeadroomForBody is HasHeadroom for reading a request body of size bytes. It admits every small one.
+func (c *Connection) HasHeadroomForBody(size int64) bool {
+	return size <= readBufferSize || c.HasHeadroom(inputFactor*size)
+}
+
+// ReserveOutput reports whether a handler may hold size bytes until the client
+// has accepted them, and then call ReleaseOutput. It admits every small response.
+func (c *Connection) ReserveOutput(size int) bool {
+	return c == nil || size <= leaseUnitSize || (size <= MaxFrameSize || c.HasHeadroom(int64(size))) && c.resizeLease(int64(size))
+}
+
+// ReleaseOutput undoes a successful ReserveOutput of size bytes.
+func (c *Connection) ReleaseOutput(size int) {
+	if c != nil && size > leaseUnitSize {
+		c.resizeLease(-int64(size))
+	}
+}

@@ -1,0 +1,47 @@
+package budget
+
+import "bytes"
+
+// Upper bounds on live bytes, goroutine stacks and kernel structures included.
+// TestLeasesCoverLiveMemory compares them with the runtime's figures.
+const (
+	connectionSize = 21 << 10
+	// tlsSize and http2Size are in addition to connectionSize.
+	tlsSize   = 16 << 10
+	http2Size = 80 << 10
+	// receiveBufferSize is the kernel's limit for the unread input of one socket.
+	receiveBufferSize = 64 << 10
+	// handlerSize is that of a request inside its handler, and streamSize that of an open HTTP/2 stream.
+	handlerSize = 8 << 10
+	streamSize  = 10 << 10
+	// streamSlotSize is that of a stream's entries in the maps and pools of its connection, which never shrink.
+	streamSlotSize = 384
+	// inputFactor covers a buffer that grows by doubling, and one parsed copy.
+	inputFactor = 3
+	// headerFieldSize is that of one entry of an http.Header, without its text.
+	headerFieldSize = 128
+	// maxHeaderBlockSize is that of the largest header list that HTTP/2 decodes.
+	maxHeaderBlockSize = 48 << 10
+
+	// leaseUnitSize spares most small changes the lock of the shared semaphore.
+	leaseUnitSize = 2 << 10
+	// readBufferSize is that of the buffer in which net/http holds HTTP/1 input.
+	readBufferSize = 4 << 10
+)
+
+// The sizes above hold for a server that keeps to these limits.
+const (
+	// MaxHeaderSize is for http.Server.MaxHeaderBytes.
+	MaxHeaderSize = 8 << 10
+	// MaxFrameSize limits a received HTTP/2 frame, and one call of a response's Write.
+	MaxFrameSize = 16 << 10
+	// MaxStreamCount limits the concurrent requests of one HTTP/2 connection.
+	MaxStreamCount = 4096
+)
+
+func roundSize(size int64) int64 { return (size + leaseUnitSize - 1) / leaseUnitSize * leaseUnitSize }
+
+// computeParsedSize bounds what net/http and a handler build from HTTP/1 input, in which each line may be a header field.
+func computeParsedSize(input []byte) int64 {
+	return int64(inputFactor*len(input) + headerFieldSize*bytes.Count(input, []byte{'\n'}))
+}
