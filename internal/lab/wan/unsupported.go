@@ -1,0 +1,31 @@
+//go:build !linux
+
+package wan
+
+import (
+	"context"
+	"errors"
+	"io"
+	"syscall"
+)
+
+var errNeedsLinux = errors.New("delaying and dropping packets needs Linux")
+
+// HasPrivateNetwork returns false.
+func HasPrivateNetwork() bool { return false }
+
+// RunInPrivateNetwork returns an error.
+func RunInPrivateNetwork(context.Context, []string, io.Writer, io.Writer) error { return errNeedsLinux }
+
+// CompileProgram returns an error unless filter drops nothing.
+func (filter Filter) CompileProgram() (func(syscall.RawConn) error, error) {
+	if filter.IsDroppingAll || len(filter.BlockedSenders) > 0 || filter.Bursts.Share > 0 {
+		return nil, errNeedsLinux
+	}
+	return func(syscall.RawConn) error { return nil }, nil
+}
+
+// AllowPortReuse returns an error.
+func AllowPortReuse(syscall.RawConn) error { return errNeedsLinux }
+
+func createHost([]string) (routedHost, error) { return routedHost{}, errNeedsLinux }
