@@ -3,7 +3,9 @@ module laketon.example/laketon
 go 1.26.0
 
 require (
+	github.com/cilium/ebpf v0.22.0
 	github.com/gofrs/flock v0.13.2
+	github.com/klauspost/compress v1.21.1
 	github.com/oasisprotocol/curve25519-voi v0.0.0-20230904125328-1f23a7beb09a
 	github.com/pelletier/go-toml/v2 v2.4.3
 	github.com/prometheus/client_golang v1.25.0
@@ -15,11 +17,6 @@ require (
 	golang.org/x/sync v0.25.0
 	golang.org/x/text v0.45.0
 	golang.org/x/time v0.16.0
-)
-
-require (
-	github.com/cilium/ebpf v0.22.0 // indirect
-	github.com/klauspost/compress v1.21.1 // indirect
 )
 
 require (

@@ -28,7 +28,7 @@ as JSON and prints a summary. A check that has no data is reported as not exerci
 		if err != nil {
 			return err
 		}
-		err = errors.Join(output.PrintResult(report, "%s", report.FormatText()), report.WriteFile(cmp.Or(*reportFile, filepath.Join(directories[0], "report.json"))))
+		err = errors.Join(output.PrintResult(report, "%s", report.FormatText()), report.WriteFile(cmp.Or(*reportFile, filepath.Join(directories[0], reportFileName))))
 		if err == nil && report.HasViolation() {
 			return cli.MarkRefusal(errors.New("the history violates a promise or an expectation"))
 		}

@@ -54,8 +54,8 @@ func describeExternalFault(plan *scenario.Plan, occurrence scenario.Occurrence) 
 	if occurrence.End <= plan.Duration {
 		fault.EndMillis = new(occurrence.End.Milliseconds())
 	}
-	if occurrence.IsOnCoordinator {
-		return fault, fmt.Errorf("target=%s, expected whole hosts", scenario.TargetCoordinator)
+	if occurrence.Role != "" {
+		return fault, fmt.Errorf("target=%s, expected whole hosts", occurrence.Role)
 	}
 	for _, side := range occurrence.Sides {
 		hosts, err := listWholeHosts(plan, side)

@@ -2,12 +2,14 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"laketon.example/laketon/internal/cli"
 	"laketon.example/laketon/internal/lab/runner"
+	"laketon.example/laketon/internal/lab/scenario"
 )
 
 func newHostCommand() *cobra.Command {
@@ -19,6 +21,8 @@ hosts is --index, applies their faults by the wall clock, and drives their clien
 except --index, early enough for the cluster to be ready at --start-at. After a power loss, the same command resumes
 the run. Afterwards, give all machines' output directories to "check".
 
+The delay and the independent loss between regions are the real network's. The members add the scenario's bursts, as root.
+
 Anyone who knows the seed knows the keys, and members accept peers on all interfaces: use a private network.`,
 		Example: "  laketon-lab host scenarios/hosts-power-loss.json --hosts a,b,c,d --index 0 \\\n    --start-at 2030-01-01T12:00:00Z --data /srv/lab --out /var/tmp/lab",
 	}
@@ -29,20 +33,26 @@ Anyone who knows the seed knows the keys, and members accept peers on all interf
 	dataDirectory := flags.String("data", "", "`directory` for the members' disks")
 	basePort := flags.Int("base-port", 7000, "first `port`; member i has peer port base+2i and API port base+2i+1")
 	isMachineShared := flags.Bool("shared-machine", false, "all hosts run on this machine: choose the members' thread counts as \"run\" does")
+	loadHostCount := flags.Int("load-hosts", 0, "this `number` of machines at the end of --hosts run no members, and send the time requests, stamps and additional subscriptions")
 	cli.RequireFlags(command, "hosts", "index", "start-at", "data")
 	setScenarioAction(command, func(options runner.Options) (err error) {
+		hostCount := len(*hosts) - *loadHostCount
 		switch plan := options.Plan; {
-		case *index < 0 || *index >= len(*hosts) || len(*hosts) > plan.MemberCount:
+		case *loadHostCount < 0 || hostCount < 1:
+			return fmt.Errorf("--load-hosts=%d, expected 0 to %d", *loadHostCount, len(*hosts)-1)
+		case slices.ContainsFunc(plan.Occurrences, scenario.Occurrence.NeedsRouter):
+			return fmt.Errorf("scenario %s has a link_delay, a bandwidth_limit or a second process with a side: start it with 'laketon-lab run'", plan.Name)
+		case *index < 0 || *index >= len(*hosts) || hostCount > plan.MemberCount:
 			return fmt.Errorf("--index=%d with %d hosts, expected an index into --hosts and at most %d hosts", *index, len(*hosts), plan.MemberCount)
-		case plan.HostCount != 0 && plan.HostCount != len(*hosts):
-			return fmt.Errorf("--hosts has %d names, expected the %d of scenario %s", len(*hosts), plan.HostCount, plan.Name)
+		case plan.HostCount != 0 && plan.HostCount != hostCount:
+			return fmt.Errorf("--hosts has %d machines for members, expected the %d of scenario %s", hostCount, plan.HostCount, plan.Name)
 		case time.Since(*start) > plan.Duration:
 			return fmt.Errorf("--start-at=%s, expected a time after %s, because the run lasts %s",
 				start.Format(time.RFC3339), time.Now().Add(-plan.Duration).Format(time.RFC3339), plan.Duration)
 		}
-		options.HostIndex, options.HostCount, options.Start, options.DataDirectory = *index, len(*hosts), *start, *dataDirectory
-		options.IsMachineShared = *isMachineShared
-		if options.Addresses, err = runner.AssignHostAddresses(options.Plan.MemberCount, *hosts, *basePort); err != nil {
+		options.HostIndex, options.HostCount, options.Start, options.DataDirectory = *index, hostCount, *start, *dataDirectory
+		options.IsMachineShared, options.LoadHostCount = *isMachineShared, *loadHostCount
+		if options.Addresses, err = runner.AssignHostAddresses(options.Plan.MemberCount, (*hosts)[:hostCount], *basePort, *loadHostCount > 0); err != nil {
 			return err
 		}
 		return runner.RunPlan(command.Context(), options)

@@ -22,6 +22,7 @@ Exit status: 0 success, 1 a violation was found, 2 usage or I/O error.`,
 	}
 	root.AddCommand(
 		newBenchCommand(),
+		newBenchTableCommand(),
 		newMeasureCommand(),
 		newRecordCommand(),
 		newRecordWorkerCommand(),

@@ -5,14 +5,24 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"laketon.example/laketon/internal/cli"
 	"laketon.example/laketon/internal/lab/check"
 	"laketon.example/laketon/internal/lab/runner"
 	"laketon.example/laketon/internal/lab/scenario"
+	"laketon.example/laketon/internal/lab/wan"
+)
+
+// The entries of a run's output directory.
+const (
+	clusterDirectoryName = "cluster"
+	reportFileName       = "report.json"
 )
 
 func newRunCommand() *cobra.Command {
@@ -20,7 +30,8 @@ func newRunCommand() *cobra.Command {
 		Use:   "run SCENARIO.json --out DIR",
 		Short: "Run a fault scenario on this machine and check every promise",
 		Long: `Run starts a cluster, applies the scenario's timeline, drives clients, and checks their history and the
-members' sent statements. It writes DIR/devnet.json once the cluster is ready, and DIR/report.json at the end.`,
+members' sent statements. It writes DIR/devnet.json once the cluster is ready, and DIR/report.json at the end.
+A scenario that delays or drops packets runs in network namespaces of its own, and needs iproute2 and nsenter.`,
 		Example: "  laketon-lab run scenarios/lying-members.json --members 31 --duration 30s --out /tmp/lying-members",
 	}
 	basePort := command.Flags().Int("base-port", 0, "first `port`; each member has two; 0 chooses a free range")
@@ -28,9 +39,16 @@ members' sent statements. It writes DIR/devnet.json once the cluster is ready, a
 		if options.Plan.HostCount > 0 {
 			return fmt.Errorf("scenario %s has hosts=%d: start it with 'laketon-lab host' on each machine", options.Plan.Name, options.Plan.HostCount)
 		}
-		options.HostCount, options.DataDirectory = 1, filepath.Join(options.OutputDirectory, "cluster")
-		if options.Addresses, err = runner.AssignLoopbackAddresses(options.Plan.MemberCount, *basePort); err != nil {
-			return err
+		options.HostCount, options.DataDirectory = 1, filepath.Join(options.OutputDirectory, clusterDirectoryName)
+		switch options.HasRouter = options.Plan.NeedsRouter(); {
+		case options.HasRouter && !wan.HasPrivateNetwork():
+			return repeatInPrivateNetwork(command, options.Binaries.Lab)
+		case options.HasRouter:
+			options.Addresses = runner.AssignRoutedAddresses(options.Plan.MemberCount)
+		default:
+			if options.Addresses, err = runner.AssignLoopbackAddresses(options.Plan.MemberCount, *basePort); err != nil {
+				return err
+			}
 		}
 		runErr := runner.RunPlan(command.Context(), options)
 		if runErr != nil && !errors.Is(runErr, runner.ErrUnexpectedExit) {
@@ -40,7 +58,7 @@ members' sent statements. It writes DIR/devnet.json once the cluster is ready, a
 		if err != nil {
 			return err
 		}
-		reportFile := filepath.Join(options.OutputDirectory, "report.json")
+		reportFile := filepath.Join(options.OutputDirectory, reportFileName)
 		if err := report.WriteFile(reportFile); err != nil {
 			return err
 		}
@@ -55,13 +73,48 @@ members' sent statements. It writes DIR/devnet.json once the cluster is ready, a
 	return command
 }
 
-// setPlanAction defines the argument and flags that select a plan, and makes command call execute with it.
-func setPlanAction(command *cobra.Command, execute func(*scenario.Plan) error) {
-	var overrides scenario.Overrides
-	flags := command.Flags()
+// listChangedFlags returns the flags that command was given, except those named omitted, as arguments.
+func listChangedFlags(command *cobra.Command, omitted ...string) (arguments []string) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if !slices.Contains(omitted, flag.Name) {
+			arguments = append(arguments, fmt.Sprintf("--%s=%s", flag.Name, flag.Value))
+		}
+	})
+	return arguments
+}
+
+// isViolationExit reports whether err is the exit status 1 of a child that ran this executable.
+func isViolationExit(err error) bool {
+	exit, isExit := errors.AsType[*exec.ExitError](err)
+	return isExit && exit.ExitCode() == 1
+}
+
+// repeatInPrivateNetwork executes command again, in a process with a network namespace of its own.
+func repeatInPrivateNetwork(command *cobra.Command, executable string) error {
+	arguments := slices.Concat([]string{executable, command.Name()}, listChangedFlags(command), []string{"--"}, command.Flags().Args())
+	err := wan.RunInPrivateNetwork(command.Context(), arguments, command.OutOrStdout(), command.ErrOrStderr())
+	if err == nil {
+		return nil
+	}
+	if err = fmt.Errorf("run in a new network namespace: %w", err); isViolationExit(err) {
+		return cli.MarkRefusal(err)
+	}
+	return err
+}
+
+// addOverrideFlags defines the flags that scale a scenario.
+func addOverrideFlags(flags *pflag.FlagSet) *scenario.Overrides {
+	overrides := new(scenario.Overrides)
 	flags.IntVar(&overrides.MemberCount, "members", 0, "scale the scenario's groups and load to this `number` of members")
 	flags.DurationVar(&overrides.Duration, "duration", 0, "scale the scenario's timeline to this length")
 	flags.Uint64Var(&overrides.Seed, "seed", 0, "replace the scenario's seed by this positive `number`")
+	return overrides
+}
+
+// setPlanAction defines the argument and flags that select a plan, and makes command call execute with it.
+func setPlanAction(command *cobra.Command, execute func(*scenario.Plan) error) {
+	flags := command.Flags()
+	overrides := addOverrideFlags(flags)
 	isPromisesOnly := flags.Bool("promises-only", false, "ignore the scenario's expectations, whose timing needs an otherwise idle machine")
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -69,7 +122,7 @@ func setPlanAction(command *cobra.Command, execute func(*scenario.Plan) error) {
 		if err != nil {
 			return err
 		}
-		plan, err := loaded.BuildPlan(overrides)
+		plan, err := loaded.BuildPlan(*overrides)
 		if err != nil {
 			return err
 		}
@@ -80,16 +133,18 @@ func setPlanAction(command *cobra.Command, execute func(*scenario.Plan) error) {
 	}
 }
 
-// setScenarioAction is [setPlanAction] for a command that runs the plan. It adds the flag --out.
+// setScenarioAction is [setPlanAction] for a command that runs the plan. It adds the flags for the output and the binaries.
 func setScenarioAction(command *cobra.Command, execute func(runner.Options) error) {
 	outputDirectory := command.Flags().String("out", "", "`directory` for the results")
 	cli.RequireFlags(command, "out")
-	setPlanAction(command, func(plan *scenario.Plan) error {
-		executable, err := os.Executable()
-		if err != nil {
+	var binaries runner.Binaries
+	command.Flags().StringVar(&binaries.Shipped, "laketon", "", "`path` of a laketon binary for the honest members that have no clock, disk or socket fault")
+	command.Flags().StringVar(&binaries.Previous, "previous-laketon", "", "`path` of the laketon binary that members run until their upgrade")
+	setPlanAction(command, func(plan *scenario.Plan) (err error) {
+		if binaries.Lab, err = os.Executable(); err != nil {
 			return err
 		}
-		err = execute(runner.Options{Plan: plan, Executable: executable, OutputDirectory: *outputDirectory, Progress: log.New(command.ErrOrStderr(), "", 0)})
+		err = execute(runner.Options{Plan: plan, Binaries: binaries, OutputDirectory: *outputDirectory, Progress: log.New(command.ErrOrStderr(), "", 0)})
 		if errors.Is(err, runner.ErrUnexpectedExit) {
 			return cli.MarkRefusal(err)
 		}

@@ -16,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/check"
 	"laketon.example/laketon/internal/lab/history"
+	"laketon.example/laketon/internal/lab/wan"
 )
 
 // TestMain lets the test binary stand in for laketon-lab in the processes that a run starts.
@@ -131,4 +132,20 @@ func TestKilledHostResumesItsRun(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, report.HasViolation(), report.FormatText())
 	require.Positive(t, countRecords(t, directory, isLogCheck))
+}
+
+func TestRunDelaysAndDropsRealPackets(t *testing.T) {
+	path := writeScenario(t, `{"members": 4, "duration": "8s", "network": {"round_trips": ["40ms", "40ms", "40ms"], "loss_share": 0.01, "burst_share": 0.005}}`)
+	probe := []string{"sh", "-c", "command -v nsenter && ip tuntap add mode tun && ip link add type veth"}
+	if err := wan.RunInPrivateNetwork(t.Context(), probe, io.Discard, t.Output()); err != nil {
+		t.Skipf("this machine allows no network namespace with a tunnel: %v", err)
+	}
+	directory, err := runScenario(t, path)
+	require.NoError(t, err)
+	report, err := check.CheckDirectories(directory)
+	require.NoError(t, err)
+	require.Positive(t, report.Figures.BatchCount)
+	require.Greater(t, report.Figures.WaitP50Millis, 60.0, "a round crosses between regions at least three times")
+	require.Equal(t, 4, report.Figures.Usage.MemberCount)
+	require.Positive(t, report.Figures.SentFrames["Vote"].Mean)
 }

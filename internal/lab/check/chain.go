@@ -28,6 +28,10 @@ type certifiedHeader struct {
 	certificate *document.Certificate
 	// firstSeen is when any client first received the header.
 	firstSeen history.Instant
+	// rounds is set for the headers of chain.batches.
+	rounds []Round
+	// clockOffset is the offset of the honest median when the header was proposed.
+	clockOffset time.Duration
 }
 
 type delivery struct {
@@ -46,7 +50,8 @@ func (c *checker) buildChain() {
 		}
 		header := byHash[certificate.HeaderHash]
 		if header == nil {
-			header = &certifiedHeader{&certificate.GetDecoded().Header, certificate.HeaderHash, certificate, record.At}
+			header = &certifiedHeader{Header: &certificate.GetDecoded().Header, hash: certificate.HeaderHash, certificate: certificate, firstSeen: record.At}
+			header.clockOffset = c.findClockOffset(header)
 			byHash[header.hash], c.headers = header, append(c.headers, header)
 			c.byBatch[header.Batch] = cmp.Or(c.byBatch[header.Batch], header)
 		}
@@ -56,6 +61,7 @@ func (c *checker) buildChain() {
 		}
 	}
 	c.batches = slices.SortedFunc(maps.Values(c.byBatch), func(a, b *certifiedHeader) int { return cmp.Compare(a.Batch, b.Batch) })
+	c.assignRounds()
 }
 
 // findLastDelivery returns the last certificate event of member before instant.
@@ -162,7 +168,7 @@ func (c *checker) checkConvictedLeaders(result *Result) {
 		if parent == nil || parent.Convicted.CountMembers() == 0 {
 			continue
 		}
-		convicted, set := c.listConvicted(parent), c.getMemberSet(header)
+		convicted, set := c.listConvicted(parent), c.getVerifier(header).MemberSet
 		isReinstated := header.MemberSetHash != parent.MemberSetHash && slices.Contains(set.Reinstated, header.Leader)
 		result.judgeCase(!slices.Contains(convicted, header.Leader) || isReinstated, "member=%d leads batch=%d, and batch=%d lists it as convicted", header.Leader, header.Batch, parent.Batch)
 		remaining := c.listConvicted(header)
@@ -174,11 +180,11 @@ func (c *checker) checkConvictedLeaders(result *Result) {
 	}
 }
 
-func (c *checker) getMemberSet(header *certifiedHeader) *protocol.MemberSet {
+func (c *checker) getVerifier(header *certifiedHeader) *protocol.Verifier {
 	verifier, _ := c.trust.FindVerifier(header.MemberSetHash) // The header's certificate has passed verification.
-	return verifier.MemberSet
+	return verifier
 }
 
 func (c *checker) listConvicted(header *certifiedHeader) []protocol.MemberID {
-	return c.getMemberSet(header).ListIDs(header.Convicted)
+	return c.getVerifier(header).MemberSet.ListIDs(header.Convicted)
 }

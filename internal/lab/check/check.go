@@ -114,9 +114,9 @@ func newChecker(recorded *history.History) (*checker, error) {
 		}
 	}
 	c.verifyDocuments()
+	c.clock = c.buildMedianClock()
 	c.buildChain()
 	c.faults = c.buildFaultTimeline()
-	c.clock = c.buildMedianClock()
 	c.statuses = c.buildStatusSpans()
 	c.proofs = c.buildProofSpans()
 	c.proofDelays = c.listProofDelays()

@@ -31,6 +31,8 @@ func (c *checker) checkExpectation(expectation *history.Expectation) []*Result {
 	e.checkReasons()
 	e.checkRequests()
 	e.checkAccusedCount()
+	e.checkConvictedCount()
+	e.checkUsage()
 	for _, result := range e.results {
 		result.setStatus()
 	}
@@ -53,9 +55,6 @@ func (e *expectationCheck) judgeFigure(name string, limit any, sampleCount int, 
 }
 
 func (e *expectationCheck) checkWaits() {
-	if e.MinServedShare == 0 && e.MaxMissedSlots == nil && e.MaxWaitP99 == 0 && e.MaxWait == 0 && e.MaxWaitP99Ratio == 0 {
-		return
-	}
 	waits := e.computeWaits(e.window, e.members)
 	if e.MinServedShare != 0 {
 		e.judgeFigure("min_served_share", e.MinServedShare, waits.PairCount, waits.ServedShare >= e.MinServedShare,
@@ -65,6 +64,16 @@ func (e *expectationCheck) checkWaits() {
 		e.judgeFigure("max_missed_slots", *e.MaxMissedSlots, waits.SlotCount-waits.LeftOutSlotCount, waits.MissedSlotCount <= *e.MaxMissedSlots,
 			"%d of %d slots %v", waits.MissedSlotCount, waits.SlotCount-waits.LeftOutSlotCount, waits.MissedSlots)
 	}
+	if e.MinBatchShare != 0 {
+		e.judgeFigure("min_batch_share", e.MinBatchShare, waits.SlotCount-waits.LeftOutSlotCount, waits.BatchShare >= e.MinBatchShare, "%.5f", waits.BatchShare)
+	}
+	if limit := e.MinHonestServedShare; limit != 0 {
+		e.judgeFigure("min_served_share_under_honest", limit, waits.HonestPairCount, waits.HonestServedShare >= limit, "%.5f", waits.HonestServedShare)
+	}
+	if limit := e.MaxCoordinatorCost; limit != 0 {
+		e.judgeFigure("max_coordinator_cost", limit, len(waits.ByzantineTerms), waits.MaxTermCostMillis <= measure.ConvertToMillis(time.Duration(limit)),
+			"%.0f ms in %d terms", waits.MaxTermCostMillis, len(waits.ByzantineTerms))
+	}
 	judgeWait := func(name string, limit history.Duration, actualMillis float64) {
 		if limit != 0 {
 			e.judgeFigure(name, limit, waits.PairCount, actualMillis <= measure.ConvertToMillis(time.Duration(limit)), "%.1f ms", actualMillis)
@@ -72,6 +81,7 @@ func (e *expectationCheck) checkWaits() {
 	}
 	judgeWait("max_wait_p99", e.MaxWaitP99, waits.WaitP99Millis)
 	judgeWait("max_wait", e.MaxWait, waits.WaitMaxMillis)
+	judgeWait("max_gap", e.MaxGap, waits.LongestGapMillis)
 	if e.MaxWaitP99Ratio != 0 {
 		quiet := e.computeWaits(e.getWindow(e.QuietFrom, e.QuietTo), e.members)
 		e.judgeFigure("max_wait_p99_ratio", e.MaxWaitP99Ratio, min(waits.PairCount, quiet.PairCount), waits.WaitP99Millis <= e.MaxWaitP99Ratio*quiet.WaitP99Millis,
@@ -124,6 +134,7 @@ func (e *expectationCheck) checkRequests() {
 	}
 	judgeLatency("max_request_p99", e.MaxRequestP99, sums[history.OutcomeOK])
 	judgeLatency("max_overload_p99", e.MaxOverloadP99, sums[history.OutcomeOverloaded])
+	judgeLatency("max_refusal_p99", e.MaxRefusalP99, sums.sumRefusals())
 	requestCount, receiptCount := sums.countRequests(), sums[history.OutcomeOK].CountSamples()
 	if e.MinReceiptShare != 0 {
 		e.judgeFigure("min_receipt_share", e.MinReceiptShare, requestCount, float64(receiptCount) >= e.MinReceiptShare*float64(requestCount), "%d of %d requests", receiptCount, requestCount)
@@ -154,5 +165,28 @@ func (e *expectationCheck) checkAccusedCount() {
 			fewest = min(fewest, count)
 			result.Note = fmt.Sprintf("at least %d at each of %d members", fewest, result.CaseCount)
 		}
+	}
+}
+
+func (e *expectationCheck) checkConvictedCount() {
+	if e.MinConvictedCount == 0 {
+		return
+	}
+	count := 0
+	for _, header := range e.batches {
+		if header.firstSeen <= e.window.end {
+			count = max(count, header.Convicted.CountMembers())
+		}
+	}
+	e.judgeFigure("min_convicted_count", e.MinConvictedCount, len(e.batches), count >= e.MinConvictedCount, "%d members", count)
+}
+
+func (e *expectationCheck) checkUsage() {
+	usage := e.computeUsage(e.window, e.members)
+	if e.MaxCoreShare != 0 {
+		e.judgeFigure("max_core_share", e.MaxCoreShare, usage.MemberCount, usage.CoreShare.Max <= e.MaxCoreShare, "%.3f at member=%d", usage.CoreShare.Max, usage.BusiestMember)
+	}
+	if limit := e.MaxResidentMegabytes; limit != 0 {
+		e.judgeFigure("max_rss_mb", limit, usage.MemberCount, usage.ResidentMegabytes.Max <= float64(limit), "%.0f MB", usage.ResidentMegabytes.Max)
 	}
 }

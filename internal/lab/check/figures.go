@@ -15,8 +15,11 @@ import (
 // Figures describes the whole run.
 type Figures struct {
 	Waits
-	Roles    Roles                                 `json:"roles"`
-	Requests map[history.RequestKind]RequestFigure `json:"requests"`
+	Roles          Roles                                 `json:"roles"`
+	Requests       map[history.RequestKind]RequestFigure `json:"requests"`
+	Usage          Usage                                 `json:"usage"`
+	SentFrames     FrameRates                            `json:"sent_frames_per_slot"`
+	ReceivedFrames FrameRates                            `json:"received_frames_per_slot"`
 	// CatchUpCount heals of a member were followed by a current certificate, the slowest after CatchUpMaxMillis.
 	CatchUpCount        int     `json:"catch_up_count"`
 	CatchUpMaxMillis    float64 `json:"catch_up_max_ms"`
@@ -39,17 +42,23 @@ type Roles struct {
 	LiarCoordinatorRoundCount int `json:"liar_coordinator_round_count"`
 }
 
-// RequestFigure describes the requests of one kind. The latencies are those of successful requests, from the intended send time.
+// RequestFigure describes the requests of one kind. The latencies, of successful requests and of refusals, run from the intended send time.
 type RequestFigure struct {
 	Outcomes         map[string]int `json:"outcomes"`
 	LatencyP50Millis float64        `json:"latency_p50_ms"`
 	LatencyP99Millis float64        `json:"latency_p99_ms"`
 	LatencyMaxMillis float64        `json:"latency_max_ms"`
+	RefusalP50Millis float64        `json:"refusal_p50_ms"`
+	RefusalP99Millis float64        `json:"refusal_p99_ms"`
+	RefusalMaxMillis float64        `json:"refusal_max_ms"`
 }
 
 func (c *checker) computeFigures() Figures {
 	window, members := c.getWindow(0, c.run.Duration), c.listObservedMembers()
 	figures := Figures{Waits: c.computeWaits(window, members), Roles: c.countRoles(), Requests: c.computeRequestFigures()}
+	figures.Usage = c.computeUsage(window, members)
+	figures.SentFrames = c.computeFrameRates(func(frames *history.Frames) map[string]uint64 { return frames.Sent })
+	figures.ReceivedFrames = c.computeFrameRates(func(frames *history.Frames) map[string]uint64 { return frames.Received })
 	for _, entry := range c.listCatchUps(window, members) {
 		if !entry.isInterrupted {
 			figures.CatchUpCount++
@@ -75,27 +84,22 @@ func (c *checker) computeFigures() Figures {
 }
 
 func (c *checker) countRoles() (roles Roles) {
-	// maxRoundCount bounds the work for a forged header.
-	const maxRoundCount = 1 << 16
-	var order protocol.CoordinatorOrder
-	for index, header := range c.batches {
-		if index == 0 || header.Seed != c.batches[index-1].Seed {
-			verifier, _ := c.trust.FindVerifier(header.MemberSetHash) // The header's certificate has passed verification.
-			order = verifier.ComputeCoordinatorOrder(header.Header)
-		}
+	for _, header := range c.batches {
 		roles.BatchCount++
 		if c.isLiar[header.Leader] {
 			roles.LiarLeaderCount++
 		}
-		for offset := range min(header.Round-header.ParentRound, maxRoundCount) {
-			roles.RoundCount++
-			if c.isLiar[order.GetCoordinator(header.Batch, header.Round-offset)] {
+		for _, round := range header.rounds {
+			if round.Round > header.Round {
+				break
+			}
+			if roles.RoundCount++; round.IsByzantine {
 				roles.LiarCoordinatorRoundCount++
 			}
 		}
 	}
 	roles.LeaderlessRoundCount = roles.RoundCount - roles.BatchCount
-	roles.LiarLeaderShare = float64(roles.LiarLeaderCount) / float64(max(roles.BatchCount, 1))
+	roles.LiarLeaderShare = computeShare(roles.LiarLeaderCount, roles.BatchCount)
 	return roles
 }
 
@@ -106,10 +110,14 @@ func (c *checker) computeRequestFigures() map[history.RequestKind]RequestFigure 
 			continue
 		}
 		sums := c.sumTallies(span{0, maxInstant}, record.Tally.Kind)
-		getMillis := func(percent int) float64 {
-			return measure.ConvertToMillis(sums[history.OutcomeOK].ComputePercentile(percent))
+		getMillis := func(latencies history.Histogram, percent int) float64 {
+			return measure.ConvertToMillis(latencies.ComputePercentile(percent))
 		}
-		figure := RequestFigure{make(map[string]int), getMillis(50), getMillis(99), getMillis(100)}
+		successes, refusals := sums[history.OutcomeOK], sums.sumRefusals()
+		figure := RequestFigure{
+			make(map[string]int), getMillis(successes, 50), getMillis(successes, 99), getMillis(successes, 100),
+			getMillis(refusals, 50), getMillis(refusals, 99), getMillis(refusals, 100),
+		}
 		for outcome, latencies := range sums {
 			figure.Outcomes[outcome] = latencies.CountSamples()
 		}
@@ -120,7 +128,7 @@ func (c *checker) computeRequestFigures() map[history.RequestKind]RequestFigure 
 
 func (f *Figures) formatLines() []string {
 	lines := []string{
-		formatLine("slots", "%d with %d batches; %d missed %v, %d left out", f.SlotCount, f.BatchCount, f.MissedSlotCount, f.MissedSlots, f.LeftOutSlotCount),
+		formatLine("slots", "%d with %d batches (a batch in %.3f%%); %d missed %v, %d left out", f.SlotCount, f.BatchCount, 100*f.BatchShare, f.MissedSlotCount, f.MissedSlots, f.LeftOutSlotCount),
 		formatLine("wait", "p50 %.1f ms, p99 %.1f ms, max %.1f ms; worst member's p99 %.1f ms (member %d); longest gap %.1f ms",
 			f.WaitP50Millis, f.WaitP99Millis, f.WaitMaxMillis, f.WorstMemberP99Millis, f.WorstMember, f.LongestGapMillis),
 		formatLine("served", "%.3f%% within the slot (%d of %d pairs); left out: %d in outages, %d in recovery",
@@ -128,6 +136,14 @@ func (f *Figures) formatLines() []string {
 		formatLine("time error", "p50 %.1f ms, max %.1f ms from the honest median at first delivery", f.TimeErrorP50Millis, f.TimeErrorMaxMillis),
 		formatLine("roles", "liars led %d of %d batches (%.1f%%) and coordinated %d of %d rounds; %d rounds leaderless; %d batches sealed",
 			f.Roles.LiarLeaderCount, f.Roles.BatchCount, 100*f.Roles.LiarLeaderShare, f.Roles.LiarCoordinatorRoundCount, f.Roles.RoundCount, f.Roles.LeaderlessRoundCount, f.SealedBatchCount),
+	}
+	lines = append(lines, f.Attribution.formatLines()...)
+	if usage := f.Usage; usage.MemberCount > 0 {
+		lines = append(lines, formatLine("honest node", "CPU mean %.1f%% of a core, max %.1f%% (member %d); peak memory mean %.0f MB, max %.0f MB",
+			100*usage.CoreShare.Mean, 100*usage.CoreShare.Max, usage.BusiestMember, usage.ResidentMegabytes.Mean, usage.ResidentMegabytes.Max))
+	}
+	if len(f.SentFrames) > 0 {
+		lines = append(lines, formatLine("frames out", "%s", f.SentFrames.formatRates()), formatLine("frames in", "%s", f.ReceivedFrames.formatRates()))
 	}
 	if f.CatchUpCount > 0 {
 		lines = append(lines, formatLine("catch-up", "at most %.1f ms after %d heals of a member", f.CatchUpMaxMillis, f.CatchUpCount))
@@ -142,6 +158,9 @@ func (f *Figures) formatLines() []string {
 			counts = append(counts, fmt.Sprintf("%d %s", figure.Outcomes[outcome], outcome))
 		}
 		lines = append(lines, formatLine(string(kind), "%s; p50 %.1f ms, p99 %.1f ms", strings.Join(counts, ", "), figure.LatencyP50Millis, figure.LatencyP99Millis))
+		if figure.RefusalMaxMillis > 0 {
+			lines[len(lines)-1] += fmt.Sprintf("; refusals p50 %.1f ms, p99 %.1f ms, max %.1f ms", figure.RefusalP50Millis, figure.RefusalP99Millis, figure.RefusalMaxMillis)
+		}
 	}
 	if f.RefusalRunMaxMillis > 0 {
 		lines = append(lines, formatLine("refusals", "longest run at an available member %s", time.Duration(f.RefusalRunMaxMillis)*time.Millisecond))

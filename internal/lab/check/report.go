@@ -70,10 +70,24 @@ type Report struct {
 }
 
 // HasViolation reports whether a check failed, an expectation had no data, or no promise had any.
-func (report *Report) HasViolation() bool {
-	return slices.ContainsFunc(report.Promises, func(result *Result) bool { return result.Status == StatusFailed }) ||
-		slices.ContainsFunc(report.Expectations, func(result *Result) bool { return result.Status != StatusPassed }) ||
-		!slices.ContainsFunc(report.Promises, func(result *Result) bool { return result.Status == StatusPassed })
+func (report *Report) HasViolation() bool { return len(report.ListViolations()) > 0 }
+
+// ListViolations returns the names of the checks for which [Report.HasViolation] is true.
+func (report *Report) ListViolations() (names []string) {
+	for _, result := range report.Promises {
+		if result.Status == StatusFailed {
+			names = append(names, result.Name)
+		}
+	}
+	for _, result := range report.Expectations {
+		if result.Status != StatusPassed {
+			names = append(names, result.Name)
+		}
+	}
+	if !slices.ContainsFunc(report.Promises, func(result *Result) bool { return result.Status == StatusPassed }) {
+		names = append(names, "no_data")
+	}
+	return names
 }
 
 // FormatText returns a short summary without a final newline.

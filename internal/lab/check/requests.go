@@ -34,6 +34,17 @@ func (sums outcomeLatencies) countRequests() (count int) {
 	return count
 }
 
+// sumRefusals returns the latencies of the requests that a node refused with a cause.
+func (sums outcomeLatencies) sumRefusals() history.Histogram {
+	refusals := history.Histogram{}
+	for outcome, latencies := range sums {
+		if !slices.Contains([]string{history.OutcomeOK, history.OutcomeInvalid, history.OutcomeNoAnswer, history.OutcomeNotSent}, outcome) {
+			refusals.AddHistogram(latencies)
+		}
+	}
+	return refusals
+}
+
 // countRefusals sums the whole of each run of members that overlaps window.
 func (c *checker) countRefusals(window span, members []protocol.MemberID) (count int) {
 	for _, record := range c.Records {

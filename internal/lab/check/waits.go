@@ -25,6 +25,9 @@ type Waits struct {
 	LeftOutSlotCount int `json:"left_out_slot_count"`
 	// MissedSlots holds the first missed slots, as offsets into the run.
 	MissedSlots []string `json:"missed_slots,omitempty"`
+	// BatchShare is the share of the slots that are not missed, among those that are not left out.
+	BatchShare float64 `json:"batch_share"`
+	Attribution
 }
 
 // getWindow returns the part of the run between two offsets.
@@ -32,13 +35,13 @@ func (c *checker) getWindow(from, to history.Duration) span {
 	return span{c.run.Start.Add(time.Duration(from)), c.run.Start.Add(time.Duration(to))}
 }
 
-// getRealTime returns the instant at which the honest median clock showed the time of header.
-func (c *checker) getRealTime(header *certifiedHeader) history.Instant {
-	return convertMillis(header.TimeUnixMillis).Add(-c.getClockOffset(header))
+// getGridTime puts the time of header on the real slot grid. If the honest median is offset, its slots begin at
+// other instants; shifting a delivery by the rest of the offset, modulo the period, preserves its wait.
+func (c *checker) getGridTime(header *certifiedHeader) history.Instant {
+	return convertMillis(header.TimeUnixMillis).Add(-header.clockOffset.Round(c.period))
 }
 
-// getClockOffset returns the offset of the honest median when header was proposed.
-func (c *checker) getClockOffset(header *certifiedHeader) time.Duration {
+func (c *checker) findClockOffset(header *certifiedHeader) time.Duration {
 	for _, segment := range slices.Backward(c.clock) {
 		if len((medianClock{segment}).listMatches(header.TimeUnixMillis, span{0, header.firstSeen}, c.getTimeBound())) > 0 {
 			return segment.offset
@@ -50,7 +53,7 @@ func (c *checker) getClockOffset(header *certifiedHeader) time.Duration {
 // findRecovery returns when member first held a certificate of the slot that contains instant, or of a later one.
 func (c *checker) findRecovery(member protocol.MemberID, instant history.Instant) history.Instant {
 	for _, d := range c.deliveries[member] {
-		if d.heldAt >= instant && convertMillis(d.certificate.SlotStartUnixMillis).Add(c.period-c.getClockOffset(d.certifiedHeader)) > instant {
+		if d.heldAt >= instant && convertMillis(d.certificate.SlotStartUnixMillis).Add(c.period-d.clockOffset) > instant {
 			return d.heldAt
 		}
 	}
@@ -71,15 +74,11 @@ func (c *checker) listExclusions(member protocol.MemberID) spans {
 	return uniteSpans(outages, c.observed[member].invertSpans())
 }
 
-// buildDeliveries puts the certificates of member on the real slot grid. If the honest median is offset, its
-// slots begin at other instants; shifting both times by the same offset modulo the period preserves each wait.
+// buildDeliveries puts the certificates of member on the real slot grid.
 func (c *checker) buildDeliveries(member protocol.MemberID) (deliveries []measure.Delivery) {
 	for _, d := range c.deliveries[member] {
-		offset := c.getClockOffset(d.certifiedHeader)
-		remainder := offset - offset.Round(c.period)
-		deliveries = append(deliveries, measure.Delivery{
-			Batch: d.Batch, CertifiedTime: c.getRealTime(d.certifiedHeader).Add(remainder).GetTime(), HeldAt: d.heldAt.Add(remainder).GetTime(),
-		})
+		heldAt := d.heldAt.Add(d.clockOffset - d.clockOffset.Round(c.period))
+		deliveries = append(deliveries, measure.Delivery{Batch: d.Batch, CertifiedTime: c.getGridTime(d.certifiedHeader).GetTime(), HeldAt: heldAt.GetTime()})
 	}
 	return deliveries
 }
@@ -131,8 +130,12 @@ func (c *checker) computeWaits(window span, members []protocol.MemberID) Waits {
 			}
 		}
 	}
+	waits.BatchShare = computeShare(waits.SlotCount-waits.LeftOutSlotCount-waits.MissedSlotCount, waits.SlotCount-waits.LeftOutSlotCount)
+	waits.Attribution = c.attributeSlots(slots, histories)
 	return waits
 }
+
+func computeShare(count, totalCount int) float64 { return float64(count) / float64(max(totalCount, 1)) }
 
 // catchUp is the time from the end of an outage or partition until a member held a current certificate.
 type catchUp struct {

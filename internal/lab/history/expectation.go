@@ -1,8 +1,8 @@
 package history
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 
 	"laketon.example/laketon/protocol"
 )
@@ -21,6 +21,14 @@ type Expectation struct {
 	MaxMissedSlots *int     `json:"max_missed_slots,omitempty"`
 	MaxWaitP99     Duration `json:"max_wait_p99,omitempty"`
 	MaxWait        Duration `json:"max_wait,omitempty"`
+	// MinBatchShare is the least share of the slots that contain a batch's certified time.
+	MinBatchShare float64 `json:"min_batch_share,omitempty"`
+	// MaxGap limits the time in which one member delivers no certificate.
+	MaxGap Duration `json:"max_gap,omitempty"`
+	// MinHonestServedShare is like MinServedShare, for the slots in which no Byzantine coordinator had a part.
+	MinHonestServedShare float64 `json:"min_served_share_under_honest,omitempty"`
+	// MaxCoordinatorCost limits the length of the late slots for each Byzantine coordinator.
+	MaxCoordinatorCost Duration `json:"max_coordinator_cost,omitempty"`
 	// MaxWaitP99Ratio limits the p99 wait relative to that of the window from QuietFrom to QuietTo.
 	MaxWaitP99Ratio float64  `json:"max_wait_p99_ratio,omitempty"`
 	QuietFrom       Duration `json:"quiet_from,omitempty"`
@@ -40,6 +48,8 @@ type Expectation struct {
 	MinReceiptShare float64 `json:"min_receipt_share,omitempty"`
 	// MaxOverloadP99 limits the latency of the refusals for overload.
 	MaxOverloadP99 Duration `json:"max_overload_p99,omitempty"`
+	// MaxRefusalP99 limits the latency of all refusals of time and stamp requests.
+	MaxRefusalP99 Duration `json:"max_refusal_p99,omitempty"`
 	// MaxRefusalRun limits how long an available member refuses all time and stamp requests.
 	MaxRefusalRun Duration `json:"max_refusal_run,omitempty"`
 	// MaxRefusalCount limits the requests in the runs of refusals that Members have in the window.
@@ -47,18 +57,26 @@ type Expectation struct {
 
 	// MinAccusedCount is the least number of members that each of Members holds proofs against at the window's end.
 	MinAccusedCount int `json:"min_accused_count,omitempty"`
+	// MinConvictedCount is the least number of members that a header has convicted by the window's end.
+	MinConvictedCount int `json:"min_convicted_count,omitempty"`
+
+	// MaxCoreShare limits the mean CPU use of each of Members, as a share of one core.
+	MaxCoreShare float64 `json:"max_core_share,omitempty"`
+	// MaxResidentMegabytes limits the peak memory of each of Members.
+	MaxResidentMegabytes int `json:"max_rss_mb,omitempty"`
 }
 
 // Validate returns nil if the windows lie within a run of runDuration and the shares are at most 1.
 func (expectation *Expectation) Validate(runDuration Duration) error {
+	shares := []float64{expectation.MinServedShare, expectation.MinHonestServedShare, expectation.MinBatchShare, expectation.MinReceiptShare}
 	switch {
 	case expectation.From < 0 || expectation.From >= expectation.GetEnd(runDuration) || expectation.To > runDuration:
 		return fmt.Errorf("expectation from=%s to=%s, expected a window within the run's duration=%s", expectation.From, expectation.To, runDuration)
 	case expectation.MaxWaitP99Ratio != 0 && (expectation.QuietFrom < 0 || expectation.QuietFrom >= expectation.QuietTo || expectation.QuietTo > runDuration):
 		return fmt.Errorf("expectation quiet_from=%s quiet_to=%s, expected a window within the run's duration=%s",
 			expectation.QuietFrom, expectation.QuietTo, runDuration)
-	case min(expectation.MinServedShare, expectation.MinReceiptShare) < 0 || max(expectation.MinServedShare, expectation.MinReceiptShare) > 1:
-		return errors.New("expectation min_served_share or min_receipt_share is out of range, expected 0 to 1")
+	case slices.Min(shares) < 0 || slices.Max(shares) > 1:
+		return fmt.Errorf("expectation has the minimum shares %v, expected 0 to 1", shares)
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package history
 
 import (
 	"bytes"
-	"compress/gzip"
 	"encoding/json"
 	"math/rand/v2"
 	"os"
@@ -40,35 +39,42 @@ func loadDocuments(t *testing.T, paths ...string) (documents []string) {
 	return documents
 }
 
-func compressContent(t *testing.T, content []byte) []byte {
-	var compressed bytes.Buffer
-	writer := gzip.NewWriter(&compressed)
-	_, err := writer.Write(content)
-	require.NoError(t, err)
-	require.NoError(t, writer.Close())
-	return compressed.Bytes()
-}
-
 func TestMergeFilesByTimeAndStoreEachDocumentOnce(t *testing.T) {
 	root := t.TempDir()
 	path, content := writeEvents(t, filepath.Join(root, "a"), 1, "first", "", "first")
 	assert.Equal(t, 1, bytes.Count(content, []byte("first")))
 	writeEvents(t, filepath.Join(root, "b", "c"), 2, "line\nfeed", "first")
-	require.NoError(t, os.WriteFile(path+".gz", compressContent(t, content), 0o644))
+	require.NoError(t, PackDirectory(filepath.Dir(path)))
+	require.NoError(t, os.WriteFile(path, content, 0o644)) // An interruption left the plain file.
 	assert.Equal(t, []string{"first", "line\nfeed", "", "first", "first"}, loadDocuments(t, root, filepath.Join(root, "a")))
 }
 
 func TestReadThePrefixOfATruncatedFile(t *testing.T) {
 	expected := []string{"a", "b", "c"}
 	path, content := writeEvents(t, t.TempDir(), 1, expected...)
-	for path, content := range map[string][]byte{path: content, path + ".gz": compressContent(t, content)} {
-		for size := range len(content) + 1 {
-			require.NoError(t, os.WriteFile(path, content[:size], 0o644))
-			actual := loadDocuments(t, path)
-			require.True(t, slices.Equal(expected[:len(actual)], actual), "size=%d", size)
-		}
-		assert.Equal(t, expected, loadDocuments(t, path))
+	for size := range len(content) + 1 {
+		require.NoError(t, os.WriteFile(path, content[:size], 0o644))
+		actual := loadDocuments(t, path)
+		require.True(t, slices.Equal(expected[:len(actual)], actual), "size=%d", size)
 	}
+	assert.Equal(t, expected, loadDocuments(t, path))
+}
+
+func TestPackingKeepsProcessesApartAndDropsTornLines(t *testing.T) {
+	directory := t.TempDir()
+	for first, text := range []string{"a", "b"} {
+		path, content := writeEvents(t, directory, Instant(first+1), text, "torn")
+		require.NoError(t, os.WriteFile(path, content[:len(content)-3], 0o644))
+	}
+	require.NoError(t, PackDirectory(directory))
+	assert.Equal(t, []string{"a", "b"}, loadDocuments(t, directory))
+	loaded, err := Load(directory)
+	require.NoError(t, err)
+	assert.NotEqual(t, loaded.Records[0].FileIndex, loaded.Records[1].FileIndex)
+
+	require.NoError(t, os.Truncate(loaded.Files[0], 20))
+	_, err = Load(directory)
+	assert.Error(t, err, "an incomplete copy must not pass as a shorter history")
 }
 
 func TestRefuseDamageOtherThanTruncation(t *testing.T) {
@@ -121,7 +127,7 @@ func FuzzReadLines(f *testing.F) {
 	f.Add([]byte("{\"version\":1}\n{\"at\":1,\"sent\":{\"member\":1,\"statement\":\"1 00 2 ff\"}}\n"))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		loaded := &History{Documents: []string{""}, documentIDs: make(map[string]DocumentID)}
-		_ = loaded.readLines(bytes.NewReader(content), 0)
+		_ = loaded.readLines(bytes.NewReader(content), "")
 		for _, record := range loaded.Records {
 			for _, id := range record.listDocumentIDs() {
 				require.Less(t, int(*id), len(loaded.Documents))

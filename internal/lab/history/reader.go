@@ -3,9 +3,7 @@ package history
 import (
 	"bufio"
 	"cmp"
-	"compress/gzip"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -13,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/klauspost/compress/zstd"
 )
 
 // maxLineSize admits a run record with the largest genesis.
@@ -24,14 +24,14 @@ type History struct {
 	Records []Record
 	// Documents holds the distinct documents by DocumentID. Index 0 is empty.
 	Documents []string
-	// Files holds the paths by Record.FileIndex.
+	// Files holds the paths by Record.FileIndex. A packed file has an entry for each file in it.
 	Files []string
 
 	documentIDs map[string]DocumentID
 }
 
 // ListFiles returns each distinct history file that is one of paths or lies anywhere below one.
-// Of a file that exists both plain and compressed, it returns the plain one.
+// A packed file stands for all plain files of its directory.
 func ListFiles(paths ...string) (files []string, err error) {
 	for _, root := range paths {
 		if root, err = filepath.Abs(root); err != nil {
@@ -42,7 +42,7 @@ func ListFiles(paths ...string) (files []string, err error) {
 			root += string(filepath.Separator)
 		}
 		err = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && !entry.IsDir() && strings.HasSuffix(strings.TrimSuffix(path, ".gz"), FileSuffix) {
+			if err == nil && !entry.IsDir() && (strings.HasSuffix(path, FileSuffix) || entry.Name() == packedFileName) {
 				files = append(files, path)
 			}
 			return err
@@ -52,22 +52,24 @@ func ListFiles(paths ...string) (files []string, err error) {
 		}
 	}
 	slices.Sort(files)
-	return slices.CompactFunc(files, func(a, b string) bool { return strings.TrimSuffix(a, ".gz") == strings.TrimSuffix(b, ".gz") }), nil
+	files = slices.Compact(files)
+	return slices.DeleteFunc(slices.Clone(files), func(path string) bool {
+		return strings.HasSuffix(path, FileSuffix) && slices.Contains(files, filepath.Join(filepath.Dir(path), packedFileName))
+	}), nil
 }
 
-// Load merges the files that [ListFiles] returns for paths. It ignores a last line without a line feed, and
-// the missing end of a gzip stream; any other damage is an error.
+// Load merges the files that [ListFiles] returns for paths. It ignores a last line without a line feed; any other damage is an error.
 func Load(paths ...string) (*History, error) {
 	files, err := ListFiles(paths...)
 	if err != nil {
 		return nil, err
 	}
 	if len(files) == 0 {
-		return nil, fmt.Errorf("paths=%q hold no history, expected files named *%s or *%[2]s.gz", paths, FileSuffix)
+		return nil, fmt.Errorf("paths=%q hold no history, expected files named *%s or %s", paths, FileSuffix, packedFileName)
 	}
-	history := &History{Documents: []string{""}, Files: files, documentIDs: make(map[string]DocumentID)}
-	for index, path := range files {
-		if err := history.readFile(index); err != nil {
+	history := &History{Documents: []string{""}, documentIDs: make(map[string]DocumentID)}
+	for _, path := range files {
+		if err := history.readFile(path); err != nil {
 			return nil, fmt.Errorf("read history file %s: %w", path, err)
 		}
 	}
@@ -75,24 +77,24 @@ func Load(paths ...string) (*History, error) {
 	return history, nil
 }
 
-func (history *History) readFile(fileIndex int) error {
-	file, err := os.Open(history.Files[fileIndex])
+func (history *History) readFile(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	var content io.Reader = file
-	if strings.HasSuffix(file.Name(), ".gz") {
-		if content, err = gzip.NewReader(file); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
+	if filepath.Base(path) != packedFileName {
+		return history.readLines(file, path)
 	}
-	return history.readLines(content, fileIndex)
+	decoder, err := zstd.NewReader(file)
+	if err != nil {
+		return err
+	}
+	defer decoder.Close()
+	return history.readLines(decoder, path)
 }
 
-func (history *History) readLines(content io.Reader, fileIndex int) error {
+func (history *History) readLines(content io.Reader, path string) error {
 	scanner := bufio.NewScanner(content)
 	scanner.Buffer(nil, maxLineSize)
 	scanner.Split(func(data []byte, _ bool) (int, []byte, error) { return bufio.ScanLines(data, false) })
@@ -103,7 +105,9 @@ func (history *History) readLines(content io.Reader, fileIndex int) error {
 			return fmt.Errorf("line %d: %w", lineNumber, err)
 		}
 		switch {
-		case lineNumber == 1 && parsed.Version != formatVersion:
+		case parsed.Version == formatVersion:
+			history.Files, mergedIDs = append(history.Files, path), mergedIDs[:1]
+		case lineNumber == 1 || parsed.Version != 0:
 			return fmt.Errorf("version=%d, expected %d", parsed.Version, formatVersion)
 		case parsed.Document != nil:
 			mergedIDs = append(mergedIDs, history.mergeDocument(*parsed.Document))
@@ -114,14 +118,11 @@ func (history *History) readLines(content io.Reader, fileIndex int) error {
 				}
 				*id = mergedIDs[*id]
 			}
-			parsed.FileIndex = fileIndex
+			parsed.FileIndex = len(history.Files) - 1
 			history.Records = append(history.Records, *parsed.Record)
 		}
 	}
-	if err := scanner.Err(); !errors.Is(err, io.ErrUnexpectedEOF) {
-		return err
-	}
-	return nil
+	return scanner.Err()
 }
 
 func (history *History) mergeDocument(text string) DocumentID {

@@ -24,6 +24,7 @@ type Record struct {
 	Heal      *Fault       `json:"heal,omitempty"`
 	Partition *Partition   `json:"partition,omitempty"`
 	Clock     *ClockOffset `json:"clock,omitempty"`
+	Usage     *Usage       `json:"usage,omitempty"`
 
 	// Honest members write these.
 	Sent     *MemberStatement `json:"sent,omitempty"`
@@ -31,6 +32,7 @@ type Record struct {
 	Received *Received        `json:"received,omitempty"`
 	// LogCheck is written after each comparison of a reopened vote log with the statements sent before.
 	LogCheck *LogCheck `json:"log_check,omitempty"`
+	Frames   *Frames   `json:"frames,omitempty"`
 
 	// Clients write these.
 	Observed *Observed `json:"observed,omitempty"`
@@ -49,6 +51,8 @@ type Run struct {
 	Genesis json.RawMessage `json:"genesis"`
 	// Byzantine lists the members that lie at any time of the run. All others are honest.
 	Byzantine []protocol.MemberID `json:"byzantine"`
+	// Shipped lists the honest members that run the laketon binary itself, and so record nothing.
+	Shipped []protocol.MemberID `json:"shipped,omitempty"`
 	// Start is the origin of the scenario's timeline. The slots from Start to Start+Duration are measured.
 	Start        Instant       `json:"start"`
 	Duration     Duration      `json:"duration"`
@@ -95,6 +99,23 @@ type Partition struct {
 type ClockOffset struct {
 	Members []protocol.MemberID `json:"members"`
 	Offset  Duration            `json:"offset"`
+}
+
+// Usage is the resource use of honest members from Start until Record.At. Its slices are parallel.
+type Usage struct {
+	Start     Instant             `json:"start"`
+	Members   []protocol.MemberID `json:"members"`
+	CPUMillis []int64             `json:"cpu_ms"`
+	// ResidentMegabytes is the peak since the process started, in units of 10^6 bytes. It includes pages that processes share.
+	ResidentMegabytes []int `json:"rss_mb"`
+}
+
+// Frames counts the frames and datagrams of Member from Start until Record.At, by kind of message and once for each recipient.
+type Frames struct {
+	Member   protocol.MemberID `json:"member"`
+	Start    Instant           `json:"start"`
+	Sent     map[string]uint64 `json:"sent"`
+	Received map[string]uint64 `json:"received"`
 }
 
 // MemberStatement is a statement that Member signed. As Record.Sent it was handed to the network;

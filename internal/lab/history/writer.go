@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// FileSuffix ends the name of a history file, before an optional ".gz".
+	// FileSuffix ends the name of a history file.
 	FileSuffix    = ".history.jsonl"
 	formatVersion = 1
 )

@@ -3,6 +3,8 @@ package load
 
 import (
 	"fmt"
+	"math"
+	"slices"
 
 	"laketon.example/laketon/internal/lab/history"
 )
@@ -68,4 +70,22 @@ func (config *Config) Validate() error {
 		}
 	}
 	return nil
+}
+
+// ScalePhases returns config with its rates and client counts multiplied: by remoteShare those that a machine
+// without members can send, and the others by localShare. Counts are rounded up.
+func (config *Config) ScalePhases(localShare, remoteShare float64) Config {
+	scaled := *config
+	scaled.Phases = slices.Clone(config.Phases)
+	scaleCount := func(count *int, share float64) { *count = int(math.Ceil(float64(*count) * share)) }
+	for index := range scaled.Phases {
+		phase := &scaled.Phases[index]
+		phase.ReadRate *= localShare
+		scaleCount(&phase.TimeClientCount, localShare)
+		phase.TimeRate *= remoteShare
+		phase.StampRate *= remoteShare
+		scaleCount(&phase.SubscriberCount, remoteShare)
+		scaleCount(&phase.SlowSubscriberCount, remoteShare)
+	}
+	return scaled
 }

@@ -1,10 +1,13 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,7 +30,14 @@ type Options struct {
 	Directory string
 	// Start is the origin of the phases. It may be in the future; subscribers connect at once.
 	Start time.Time
-	Seed  uint64
+	// Seed is the same on all machines of a run, and HostIndex differs.
+	Seed      uint64
+	HostIndex int
+	// Population lists the honest members of all machines, over which the load is spread. This process sends
+	// the part that falls on the members of Manifest. The default is those members.
+	Population []protocol.MemberID
+	// IsRemote sends only time requests, stamps and additional subscriptions. The members' own machines do the rest.
+	IsRemote bool
 }
 
 // generator holds the clients of one process.
@@ -62,7 +72,7 @@ func RecordClients(ctx context.Context, options Options) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	workerCount := countWorkers(&options.Config, g.period)
+	workerCount := countWorkers(&g.Config, g.period)
 	workerErrors := make([]error, workerCount)
 	for index := range workerCount {
 		g.group.Go(func() {
@@ -73,6 +83,16 @@ func RecordClients(ctx context.Context, options Options) error {
 	if workerCount == 0 {
 		g.shard = shard{Count: 1}
 	}
+	if options.IsRemote {
+		g.startPhases(ctx, false)
+		err = g.flushUntilDone(ctx, func() {})
+	} else {
+		err = g.observeMembers(ctx)
+	}
+	return errors.Join(err, errors.Join(workerErrors...))
+}
+
+func (g *generator) observeMembers(ctx context.Context) error {
 	observed := &history.Observed{Start: history.ReadClock()}
 	for _, m := range g.members {
 		observed.Members = append(observed.Members, m.ID)
@@ -83,8 +103,7 @@ func RecordClients(ctx context.Context, options Options) error {
 		}
 	}
 	g.startPhases(ctx, true)
-	err = g.flushUntilDone(ctx, func() { g.writer.BufferRecord(history.Record{Observed: observed}) })
-	return errors.Join(err, errors.Join(workerErrors...))
+	return g.flushUntilDone(ctx, func() { g.writer.BufferRecord(history.Record{Observed: observed}) })
 }
 
 // WriteRun describes a run of duration without faults or expectations, for a recording that no scenario drives.
@@ -129,14 +148,35 @@ func newGenerator(options Options, source string) (*generator, error) {
 	if len(g.members) == 0 {
 		return nil, fmt.Errorf("the manifest has %d members, expected at least one that is not Byzantine", len(options.Manifest.Members))
 	}
-	// The order is the Zipf rank, which must be the same in every process of a run.
-	g.newRandom(0).Shuffle(len(g.members), func(a, b int) { g.members[a], g.members[b] = g.members[b], g.members[a] })
-	g.zipf = newZipfSampler(len(g.members), options.Config.ZipfExponent)
+	g.rankMembers()
 	if g.writer, err = history.CreateWriter(options.Directory, source); err != nil {
 		return nil, err
 	}
 	g.totals = newTotals(g.writer)
 	return g, nil
+}
+
+// rankMembers gives the members their Zipf weights, by a rank in the population that is the same in every
+// process of a run, and scales the phases to the members' share of the population's weight.
+func (g *generator) rankMembers() {
+	ranking := slices.Clone(g.Population)
+	if len(ranking) == 0 {
+		for _, m := range g.members {
+			ranking = append(ranking, m.ID)
+		}
+	}
+	g.newRandom(0).Shuffle(len(ranking), func(a, b int) { ranking[a], ranking[b] = ranking[b], ranking[a] })
+	var ranked []*member
+	var ownWeight, totalWeight float64
+	for rank, id := range ranking {
+		weight := math.Pow(float64(rank+1), -cmp.Or(g.Config.ZipfExponent, 1))
+		totalWeight += weight
+		if index := slices.IndexFunc(g.members, func(m *member) bool { return m.ID == id }); index >= 0 {
+			ownWeight += weight
+			ranked, g.zipf = append(ranked, g.members[index]), append(g.zipf, ownWeight)
+		}
+	}
+	g.members, g.Config = ranked, g.Config.ScalePhases(ownWeight/totalWeight, ownWeight/totalWeight)
 }
 
 // newRandom returns the generator that the run's seed and stream determine.

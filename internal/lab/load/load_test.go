@@ -239,10 +239,29 @@ func TestLimitConnectionsToOneMember(t *testing.T) {
 	require.NotEqual(t, history.OutcomeNotSent, m.requestStatus(t.Context()).Outcome)
 }
 
+func newRankedGenerator(population []protocol.MemberID, ids ...protocol.MemberID) *generator {
+	g := &generator{Options: Options{Population: population, Config: Config{Phases: []Phase{{TimeRate: 11}}}}}
+	for _, id := range ids {
+		g.members = append(g.members, &member{Member: devnet.Member{ID: id}})
+	}
+	g.rankMembers()
+	return g
+}
+
+func TestMachinesShareOneZipfLaw(t *testing.T) {
+	population := []protocol.MemberID{0, 1, 2}
+	var rates []float64
+	for _, id := range population {
+		rates = append(rates, newRankedGenerator(population, id).Config.Phases[0].TimeRate)
+	}
+	slices.Sort(rates)
+	assert.InDeltaSlice(t, []float64{2, 3, 6}, rates, 1e-9)
+}
+
 func TestArrivalsFollowTheRateTheBurstsAndZipf(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	phase := &Phase{BurstFactor: 5, BurstDuration: history.Duration(time.Second), BurstInterval: history.Duration(4 * time.Second)}
-	countsBySecond, countsByRank, sampler := make([]float64, 4), make([]float64, 3), newZipfSampler(3, 0)
+	countsBySecond, countsByRank, sampler := make([]float64, 4), make([]float64, 3), newRankedGenerator(nil, 0, 1, 2).zipf
 	for offset := time.Duration(0); offset < 40*time.Second; offset = phase.computeNextArrival(offset, 1000, random) {
 		countsBySecond[offset/time.Second%4]++
 		countsByRank[sampler.drawIndex(random)]++

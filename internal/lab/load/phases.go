@@ -1,9 +1,7 @@
 package load
 
 import (
-	"cmp"
 	"context"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -21,15 +19,6 @@ const (
 
 // zipfSampler holds cumulative weights. Unlike rand.Zipf, it admits exponents of 1 and below.
 type zipfSampler []float64
-
-func newZipfSampler(count int, exponent float64) zipfSampler {
-	sampler, total := make(zipfSampler, count), 0.0
-	for index := range sampler {
-		total += math.Pow(float64(index+1), -cmp.Or(exponent, 1))
-		sampler[index] = total
-	}
-	return sampler
-}
 
 func (sampler zipfSampler) drawIndex(random *rand.Rand) int {
 	index, _ := slices.BinarySearch(sampler, random.Float64()*sampler[len(sampler)-1])
@@ -51,7 +40,7 @@ func (phase *Phase) computeNextArrival(previous time.Duration, rate float64, ran
 // startPhases starts the load of this process's shard and, if isMain is set, the clients that are never sharded.
 func (g *generator) startPhases(ctx context.Context, isMain bool) {
 	// Each client has its own random stream, which differs between processes.
-	stream := uint64(g.shard.Count+g.shard.Index) << 32
+	stream := uint64(g.HostIndex)<<48 | uint64(g.shard.Count+g.shard.Index)<<32
 	clientCount := 0
 	for _, phase := range g.Config.Phases {
 		start := g.Start.Add(time.Duration(phase.From))

@@ -140,10 +140,15 @@ func ComputeStatistics(window Window, histories []History) Statistics {
 	statistics := Statistics{SlotCount: window.SlotCount}
 	var allWaits []time.Duration
 	for _, history := range histories {
-		waits, servedCount, unansweredCount := computeWaits(window, history)
+		var waits []time.Duration
+		for _, pair := range ListPairs(window, history) {
+			if waits = append(waits, pair.Wait); pair.IsServed {
+				statistics.ServedPairCount++
+			} else if pair.IsUnanswered {
+				statistics.UnansweredPairCount++
+			}
+		}
 		allWaits = append(allWaits, waits...)
-		statistics.ServedPairCount += servedCount
-		statistics.UnansweredPairCount += unansweredCount
 		if p99 := computePercentileMillis(waits, 99); p99 > statistics.WorstMemberP99Millis {
 			statistics.WorstMember, statistics.WorstMemberP99Millis = history.Member, p99
 		}
@@ -162,7 +167,16 @@ func ComputeStatistics(window Window, histories []History) Statistics {
 	return statistics
 }
 
-func computeWaits(window Window, history History) (waits []time.Duration, servedCount, unansweredCount int) {
+// Pair is the outcome of one slot at one member.
+type Pair struct {
+	SlotIndex int
+	Wait      time.Duration
+	// IsUnanswered means that Wait is a lower bound.
+	IsServed, IsUnanswered bool
+}
+
+// ListPairs returns the slots of window that count for history.
+func ListPairs(window Window, history History) (pairs []Pair) {
 	remaining := history.Deliveries
 	for slot := range window.SlotCount {
 		start, end := window.GetSlotStart(slot), window.GetSlotStart(slot+1)
@@ -176,17 +190,13 @@ func computeWaits(window Window, history History) (waits []time.Duration, served
 			remaining = remaining[1:]
 		}
 		if len(remaining) == 0 {
-			waits = append(waits, history.ObservedUntil.Sub(start))
-			unansweredCount++
+			pairs = append(pairs, Pair{SlotIndex: slot, Wait: history.ObservedUntil.Sub(start), IsUnanswered: true})
 			continue
 		}
 		next := remaining[0]
-		waits = append(waits, max(next.HeldAt.Sub(start), 0))
-		if next.CertifiedTime.Before(end) && next.HeldAt.Before(end) {
-			servedCount++
-		}
+		pairs = append(pairs, Pair{SlotIndex: slot, Wait: max(next.HeldAt.Sub(start), 0), IsServed: next.CertifiedTime.Before(end) && next.HeldAt.Before(end)})
 	}
-	return waits, servedCount, unansweredCount
+	return pairs
 }
 
 func computeLongestGap(window Window, history History) (longest time.Duration) {

@@ -56,6 +56,17 @@ func readProcessUsage(id int) (usage processUsage, isRunning bool) {
 	return processUsage{cpu: time.Duration(status.CPUTime() * float64(time.Second)), residentBytes: status.ResidentMemory()}, true
 }
 
+// ReadPeakUsage returns the CPU time and the peak resident memory of process id, if it is running.
+func ReadPeakUsage(id int) (cpu time.Duration, residentBytes uint64, isRunning bool) {
+	process, err := procfs.NewProc(id)
+	if err != nil {
+		return 0, 0, false
+	}
+	status, err := process.NewStatus()
+	usage, isRunning := readProcessUsage(id)
+	return usage.cpu, status.VmHWM, isRunning && err == nil
+}
+
 // Spread is the mean and the maximum of a figure over members.
 type Spread struct {
 	Mean float64 `json:"mean"`

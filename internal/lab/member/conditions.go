@@ -1,7 +1,6 @@
 package member
 
 import (
-	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/lab/scenario"
@@ -11,8 +10,10 @@ import (
 // conditions is the immutable effect of the faults in force on one member.
 type conditions struct {
 	clockOffset time.Duration
-	// links has an entry for each peer that a partition separates from the member.
-	links map[protocol.MemberID]linkFault
+	// links has an entry for each peer whose packets the member drops, or the reverse.
+	links        map[protocol.MemberID]linkFault
+	isUDPBlocked bool
+	isMeasuring  bool
 	// side is the first side of the latest partition.
 	side       []protocol.MemberID
 	behaviours []string
@@ -23,16 +24,25 @@ type conditions struct {
 	replaced chan struct{}
 }
 
-type linkFault struct{ dropsIncoming, dropsOutgoing bool }
+type linkFault struct{ dropsIncoming, dropsOutgoing, isUDPBlocked bool }
 
 func (fault linkFault) isCut() bool { return fault.dropsIncoming && fault.dropsOutgoing }
 
 func computeConditions(settings *Settings, self protocol.MemberID) *conditions {
-	result := &conditions{behaviours: settings.Behaviours, links: make(map[protocol.MemberID]linkFault), replaced: make(chan struct{})}
+	result := &conditions{isMeasuring: settings.IsMeasuring, behaviours: settings.Behaviours, links: make(map[protocol.MemberID]linkFault), replaced: make(chan struct{})}
 	for _, fault := range settings.Faults {
 		switch {
 		case fault.Action == scenario.ActionPartition:
-			result.addPartition(fault, self)
+			if result.side = fault.Sides[0]; fault.IsOneWay || !settings.HasRouter {
+				result.addPartition(fault, self)
+			}
+		case fault.Action == scenario.ActionBlockedUDP && !settings.HasRouter:
+			result.isUDPBlocked = result.isUDPBlocked || fault.HasMember(self)
+			for _, id := range fault.Members {
+				link := result.links[id]
+				link.isUDPBlocked = true
+				result.links[id] = link
+			}
 		case !fault.HasMember(self):
 		case fault.Action == scenario.ActionClockStep:
 			result.clockOffset += fault.ComputeClockOffset(self)
@@ -48,17 +58,25 @@ func computeConditions(settings *Settings, self protocol.MemberID) *conditions {
 }
 
 func (c *conditions) addPartition(partition scenario.Occurrence, self protocol.MemberID) {
-	c.side = partition.Sides[0]
-	ownIndex := slices.IndexFunc(partition.Sides, func(side []protocol.MemberID) bool { return slices.Contains(side, self) })
+	ownIndex := partition.FindSide(self) - 1
 	for index, side := range partition.Sides {
 		if ownIndex < 0 || index == ownIndex {
 			continue
 		}
 		for _, id := range side {
-			c.links[id] = linkFault{
-				dropsIncoming: c.links[id].dropsIncoming || !partition.IsOneWay || index < ownIndex,
-				dropsOutgoing: c.links[id].dropsOutgoing || !partition.IsOneWay || index > ownIndex,
-			}
+			link := c.links[id]
+			link.dropsIncoming, link.dropsOutgoing = !partition.IsOneWay || index < ownIndex, !partition.IsOneWay || index > ownIndex
+			c.links[id] = link
 		}
 	}
+}
+
+// listBlockedSenders returns the peers whose datagrams do not arrive.
+func (c *conditions) listBlockedSenders() (senders []uint32) {
+	for id, link := range c.links {
+		if link.dropsIncoming || link.isUDPBlocked {
+			senders = append(senders, uint32(id))
+		}
+	}
+	return senders
 }

@@ -167,7 +167,7 @@ func (l *liar) performOutput(output *adversary.Output) {
 	}
 	for _, conflict := range output.Conflicts {
 		receivers := slices.DeleteFunc(slices.Clone(conflict.To), func(id protocol.MemberID) bool {
-			return l.member.isLiar(id) || l.applied.links[id].dropsOutgoing
+			return l.member.isLiar(id) || l.applied.links[id].dropsOutgoing || slices.Contains(l.member.settings.ShippedMembers, id)
 		})
 		if len(receivers) > 0 && l.noticeCount < maxNoticeCount {
 			l.noticeCount++

@@ -19,6 +19,7 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/scenario"
+	"laketon.example/laketon/internal/lab/wan"
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/protocol"
@@ -33,7 +34,16 @@ type Settings struct {
 	scenario.Setup
 	// HistoryDirectory gets a subdirectory for each member.
 	HistoryDirectory string `json:"history_directory"`
-	// Faults holds the faults in force, oldest first. Only this field may change during a run.
+	// HasRouter means that a router applies the bursts, the two-way partitions and blocked UDP. Otherwise the members do.
+	HasRouter bool `json:"has_router"`
+	// Bursts is zero if HasRouter is set.
+	Bursts wan.Bursts `json:"bursts"`
+	// ShippedMembers, in ascending order, run a laketon binary at some time, and so know no frame of the lab.
+	ShippedMembers []protocol.MemberID `json:"shipped_members"`
+
+	// Only the following fields change during a run. IsMeasuring is set while the timeline runs.
+	IsMeasuring bool `json:"measuring"`
+	// Faults holds the faults in force, oldest first.
 	Faults []scenario.Occurrence `json:"faults"`
 }
 
@@ -75,7 +85,7 @@ type member struct {
 	lifetime                 context.Context
 	history                  *history.Writer
 	conditions               atomic.Pointer[conditions]
-	sockets                  socketTable
+	frames                   frameCounter
 }
 
 // Run runs one member until ctx ends.
@@ -86,7 +96,6 @@ func Run(ctx context.Context, options Options) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	m := &member{id: options.ID, lifetime: ctx}
-	m.sockets = socketTable{member: m, dialed: make(map[protocol.MemberID]*dialedSocket)}
 	if err := m.loadFiles(options); err != nil {
 		return err
 	}
@@ -103,6 +112,8 @@ func Run(ctx context.Context, options Options) (err error) {
 			return err
 		}
 		defer func() { err = errors.Join(err, m.history.Close()) }()
+		go m.watchConditions(func(current *conditions) { m.setMeasuring(current.isMeasuring) })
+		defer m.setMeasuring(false)
 		if !options.IsSecondProcess {
 			if err := m.auditVoteLog(directory); err != nil {
 				return fmt.Errorf("compare the vote log with the sent statements: %w", err)
@@ -157,9 +168,19 @@ func (m *member) reloadConditions(reloads <-chan os.Signal, settingsFile string)
 }
 
 func (m *member) applySettings(settings *Settings) {
-	current := computeConditions(settings, m.id)
-	close(m.conditions.Swap(current).replaced)
-	m.sockets.applyConditions(current)
+	close(m.conditions.Swap(computeConditions(settings, m.id)).replaced)
+}
+
+// watchConditions calls apply with the current conditions, and again after each change, until the member stops.
+func (m *member) watchConditions(apply func(*conditions)) {
+	for m.lifetime.Err() == nil {
+		current := m.conditions.Load()
+		apply(current)
+		select {
+		case <-m.lifetime.Done():
+		case <-current.replaced:
+		}
+	}
 }
 
 func (m *member) readWallClock() time.Time { return time.Now().Add(m.conditions.Load().clockOffset) }

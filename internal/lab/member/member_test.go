@@ -17,6 +17,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/scenario"
+	"laketon.example/laketon/internal/lab/wan"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/transport"
@@ -28,7 +29,6 @@ import (
 // newTestMember returns member 0.
 func newTestMember(t *testing.T, setup scenario.Setup) *member {
 	m := &member{settings: &Settings{Setup: setup}, lifetime: t.Context()}
-	m.sockets = socketTable{member: m, dialed: make(map[protocol.MemberID]*dialedSocket)}
 	m.conditions.Store(computeConditions(m.settings, m.id))
 	return m
 }
@@ -56,37 +56,6 @@ func (queue frameQueue) takeFrames() (frames []string) {
 	return frames
 }
 
-// blockingHandler blocks on the frames of blockedPeer until release is closed.
-type blockingHandler struct {
-	frameQueue
-	blockedPeer transport.PeerID
-	release     chan struct{}
-}
-
-func (handler blockingHandler) HandleFrame(from transport.PeerID, lane transport.Lane, payload []byte) {
-	if from == handler.blockedPeer {
-		<-handler.release
-	}
-	handler.frameQueue.HandleFrame(from, lane, payload)
-}
-
-func TestBlockedDeliveryOfOnePeerDelaysNoOtherPeer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const roundTrip = 100 * time.Millisecond
-		route := scenario.Route{Ends: [2][]protocol.MemberID{{0}, {1, 2}}, RoundTrip: scenario.Duration(roundTrip)}
-		handler := blockingHandler{make(frameQueue, 8), 1, make(chan struct{})}
-		line := newDelayLine(newTestMember(t, scenario.Setup{Routes: []scenario.Route{route}}), handler)
-		line.HandleFrame(1, transport.LaneVoting, []byte("first of 1"))
-		line.HandleFrame(1, transport.LaneVoting, []byte("second of 1"))
-		line.HandleFrame(2, transport.LaneVoting, []byte("first of 2"))
-		time.Sleep(roundTrip / 2)
-		deliveredWhileBlocked := handler.takeFrames()
-		close(handler.release)
-		require.Equal(t, []string{"first of 2"}, deliveredWhileBlocked)
-		require.Equal(t, []string{"first of 1", "second of 1"}, handler.takeFrames())
-	})
-}
-
 func TestOneWayPartitionHoldsFramesOfSurvivingLinks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, queue := newTestMember(t, scenario.Setup{}), make(frameQueue, 8)
@@ -110,7 +79,9 @@ func TestPartitionDropsPacketsAndDials(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { _ = listener.Close() }()
 	m, peer := newTestMember(t, scenario.Setup{}), transport.Peer{ID: 1, Address: listener.Addr().String()}
-	dialed, err := m.sockets.dialPeer(t.Context(), peer)
+	sockets, err := newSocketTable(m, wan.Filter{})
+	require.NoError(t, err)
+	dialed, err := sockets.dialPeer(t.Context(), peer)
 	require.NoError(t, err)
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
@@ -122,32 +93,25 @@ func TestPartitionDropsPacketsAndDials(t *testing.T) {
 	}
 
 	setFaults(m, buildPartition(false, []protocol.MemberID{0}, []protocol.MemberID{1}))
+	require.NoError(t, sockets.applyConditions(m.conditions.Load()))
 	_, err = accepted.Write([]byte{1})
 	require.NoError(t, err)
 	require.ErrorIs(t, readByte(100*time.Millisecond), os.ErrDeadlineExceeded)
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	_, err = m.sockets.dialPeer(ctx, peer)
+	_, err = sockets.dialPeer(ctx, peer)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	setFaults(m)
+	require.NoError(t, sockets.applyConditions(m.conditions.Load()))
 	require.NoError(t, readByte(time.Minute))
 }
 
-func TestRegionDelayKeepsTheOrderOfALink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		route := scenario.Route{Ends: [2][]protocol.MemberID{{1}, {0}}, RoundTrip: scenario.Duration(100 * time.Millisecond), Jitter: scenario.Duration(40 * time.Millisecond)}
-		queue := make(frameQueue, 8)
-		line := newDelayLine(newTestMember(t, scenario.Setup{Routes: []scenario.Route{route}}), queue)
-		expected := []string{"a", "b", "c", "d", "e", "f"}
-		for _, payload := range expected {
-			line.HandleFrame(1, transport.LaneVoting, []byte(payload))
-		}
-		line.HandleFrame(2, transport.LaneVoting, []byte("local"))
-		time.Sleep(49 * time.Millisecond)
-		require.Equal(t, []string{"local"}, queue.takeFrames())
-		time.Sleep(21 * time.Millisecond)
-		require.Equal(t, expected, queue.takeFrames())
-	})
+func TestDatagramsOfPartitionedAndBlockedPeersAreDropped(t *testing.T) {
+	blockUDP := scenario.Occurrence{Effect: scenario.Effect{Action: scenario.ActionBlockedUDP}, Members: []protocol.MemberID{4}}
+	settings := &Settings{Faults: []scenario.Occurrence{blockUDP, buildPartition(true, []protocol.MemberID{1}, []protocol.MemberID{0}, []protocol.MemberID{2})}}
+	require.ElementsMatch(t, []uint32{1, 4}, computeConditions(settings, 0).listBlockedSenders())
+	require.False(t, computeConditions(settings, 0).isUDPBlocked)
+	require.True(t, computeConditions(settings, 4).isUDPBlocked)
 }
 
 func TestVoteLogFaults(t *testing.T) {

@@ -30,16 +30,7 @@ type heldFrame struct {
 
 func newPartitionFilter(m *member, handler transport.Handler) *partitionFilter {
 	filter := &partitionFilter{Handler: handler, member: m, held: make(map[transport.PeerID][]heldFrame)}
-	go func() {
-		for m.lifetime.Err() == nil {
-			replaced := m.conditions.Load().replaced
-			filter.releaseFrames()
-			select {
-			case <-m.lifetime.Done():
-			case <-replaced:
-			}
-		}
-	}()
+	go m.watchConditions(func(*conditions) { filter.releaseFrames() })
 	return filter
 }
 

@@ -1,6 +1,8 @@
 package member
 
 import (
+	"bytes"
+	"hash/maphash"
 	"slices"
 	"sync"
 
@@ -46,6 +48,8 @@ type recorder struct {
 
 	mutex      sync.Mutex
 	recentSent []protocol.Statement
+	// recentHashes identifies the latest sent frames with a statement, so that a retransmission is not decoded.
+	recentHashes []uint64
 	// recentFrames holds, by liar, the latest frames with a statement.
 	recentFrames map[protocol.MemberID][][]byte
 }
@@ -79,12 +83,27 @@ func appendRecent[T any](recent []T, latest T) []T {
 
 // Send implements [transport.Network]. A statement is recorded before it leaves.
 func (r *recorder) Send(to []transport.PeerID, frame transport.Frame) {
-	if hasStatement(frame.Lane, frame.Payload) {
+	r.member.frames.sent.addFrames(frame.Lane, frame.Payload, len(to))
+	if hasStatement(frame.Lane, frame.Payload) && r.addSentFrame(frame.Payload) {
 		if statement, isSigned := r.findSignedStatement(frame.Payload, r.member.id); isSigned {
 			r.recordSent(statement)
 		}
 	}
 	r.Network.Send(to, frame)
+}
+
+var frameHashSeed = maphash.MakeSeed()
+
+// addSentFrame returns false if payload was sent recently.
+func (r *recorder) addSentFrame(payload []byte) bool {
+	hash := maphash.Bytes(frameHashSeed, payload)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if slices.Contains(r.recentHashes, hash) {
+		return false
+	}
+	r.recentHashes = appendRecent(r.recentHashes, hash)
+	return true
 }
 
 func (r *recorder) recordSent(statement protocol.Statement) {
@@ -98,12 +117,15 @@ func (r *recorder) recordSent(statement protocol.Statement) {
 
 // HandleFrame implements [transport.Handler].
 func (r *recorder) HandleFrame(from transport.PeerID, lane transport.Lane, payload []byte) {
+	r.member.frames.received.addFrames(lane, payload, 1)
 	if sender := protocol.MemberID(from); r.member.isLiar(sender) {
 		var noticed protocol.Statement
 		switch {
 		case hasStatement(lane, payload):
 			r.mutex.Lock()
-			r.recentFrames[sender] = appendRecent(r.recentFrames[sender], payload)
+			if !slices.ContainsFunc(r.recentFrames[sender], func(recent []byte) bool { return bytes.Equal(recent, payload) }) {
+				r.recentFrames[sender] = appendRecent(r.recentFrames[sender], payload)
+			}
 			r.mutex.Unlock()
 		case len(payload) > 0 && payload[0] == conflictNoticeKind && codec.Decode(payload[1:], &noticed) == nil:
 			r.recordConflict(sender, noticed)

@@ -20,7 +20,8 @@ func (m *member) prepareSecondProcess() error {
 	if err != nil {
 		return err
 	}
-	m.config.PeerListenAddress, m.config.APIListenAddress = "127.0.0.1:0", listener.Addr().String()
+	host, _, _ := net.SplitHostPort(m.config.PeerListenAddress) // The configuration is validated.
+	m.config.PeerListenAddress, m.config.APIListenAddress = net.JoinHostPort(host, "0"), listener.Addr().String()
 	_, trust, err := config.LoadTrustStore(m.config.GenesisFile)
 	if err := errors.Join(err, listener.Close()); err != nil {
 		return err

@@ -36,7 +36,7 @@ func (r *runner) getSettingsFile() string { return filepath.Join(r.DataDirectory
 // describeMember returns the manifest entry of member id, or of its second process.
 func (r *runner) describeMember(id protocol.MemberID, isSecondProcess bool) devnet.Member {
 	name := devnet.FormatMemberName(int(id), r.Plan.MemberCount)
-	command := []string{r.Executable, "member", "--settings", r.getSettingsFile(), "--id", strconv.Itoa(int(id))}
+	command := []string{r.Binaries.Lab, "member", "--settings", r.getSettingsFile(), "--id", strconv.Itoa(int(id))}
 	if isSecondProcess {
 		name, command = name+"-second", append(command, "--second-process")
 	}
@@ -102,8 +102,8 @@ func (r *runner) createMemberDirectory(entry devnet.Member) error {
 	}
 	_, seeds := member.DeriveKeySeeds(r.Plan.Seed, entry.ID)
 	addresses := r.Addresses[entry.ID]
-	configContent := fmt.Appendf(nil, "genesis_file = %q\nadvertised_address = %q\npeer_listen_address = %q\napi_listen_address = %q\n",
-		filepath.Join("..", config.GenesisFileName), addresses.Peer, addresses.PeerListen, addresses.API)
+	configContent := fmt.Appendf(nil, "genesis_file = %q\nadvertised_address = %q\npeer_listen_address = %q\napi_listen_address = %q\napi_allow_cleartext_token = %t\n",
+		filepath.Join("..", config.GenesisFileName), addresses.Peer, addresses.PeerListen, addresses.APIListen, addresses.API != addresses.APIListen)
 	return errors.Join(
 		atomicfile.CreateFile(entry.ConfigFile, configContent, 0o644),
 		atomicfile.CreateFile(entry.TokenFile, []byte(rand.Text()+"\n"), 0o600),

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"laketon.example/laketon/internal/lab/history"
@@ -43,16 +42,8 @@ func (r *runner) packOutput() error {
 	if err := r.mergeMemberHistories(); err != nil {
 		return err
 	}
-	paths, err := history.ListFiles(r.getHistoryDirectory())
-	if err != nil {
+	if err := history.PackDirectory(r.getHistoryDirectory()); err != nil {
 		return err
-	}
-	for _, path := range paths {
-		if !strings.HasSuffix(path, ".gz") {
-			if err := compressFile(path); err != nil {
-				return err
-			}
-		}
 	}
 	var logs bytes.Buffer
 	for _, entry := range r.cluster.Manifest.Members {
@@ -82,17 +73,6 @@ func (r *runner) mergeMemberHistories() error {
 		return err
 	}
 	return os.RemoveAll(r.getMemberHistoryDirectory())
-}
-
-func compressFile(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(writeCompressed(path+".gz", file), file.Close()); err != nil {
-		return err
-	}
-	return os.Remove(path)
 }
 
 func writeCompressed(path string, content io.Reader) error {

@@ -16,7 +16,6 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/history"
-	"laketon.example/laketon/internal/lab/load"
 	"laketon.example/laketon/internal/lab/scenario"
 	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/protocol"
@@ -35,12 +34,14 @@ var ErrUnexpectedExit = errors.New("a member exited by itself")
 
 // Options describes one machine's share of a run.
 type Options struct {
-	Plan *scenario.Plan
-	// Executable is the laketon-lab binary.
-	Executable string
+	Plan     *scenario.Plan
+	Binaries Binaries
 	// Addresses is indexed by member id, and is the same on every machine.
-	Addresses            []Addresses
-	HostIndex, HostCount int
+	Addresses []Addresses
+	// The first HostCount machines run members. LoadHostCount more only send load.
+	HostIndex, HostCount, LoadHostCount int
+	// HasRouter puts each member in a network namespace of its own. Addresses must come from [AssignRoutedAddresses].
+	HasRouter bool
 	// IsMachineShared states that all hosts run on this machine, so the members of all count against its cores and memory.
 	IsMachineShared bool
 	// DataDirectory holds the members' disks. OutputDirectory holds the history, and must survive a power loss.
@@ -56,9 +57,13 @@ type runner struct {
 	history     *history.Writer
 	abort       context.CancelCauseFunc
 	supervisors []*supervisor
-	// active holds the faults in force that the lab applies, oldest first. It and hasBackup belong to the timeline.
-	active    []*scenario.Occurrence
-	hasBackup map[string]bool
+	assignment  binaryAssignment
+	// network is nil unless HasRouter is set.
+	network *routedNetwork
+	// active holds the faults in force that the lab applies, oldest first. It and the next two fields belong to the timeline.
+	active      []*scenario.Occurrence
+	hasBackup   map[string]bool
+	isMeasuring bool
 
 	// mutex guards the fields below.
 	mutex   sync.Mutex
@@ -75,6 +80,15 @@ func RunPlan(ctx context.Context, options Options) (err error) {
 		if *directory, err = filepath.Abs(*directory); err != nil {
 			return err
 		}
+	}
+	if r.assignment, err = r.assignBinaries(); err != nil {
+		return err
+	}
+	if r.HasRouter {
+		if r.network, err = startRoutedNetwork(r.Plan); err != nil {
+			return err
+		}
+		defer r.network.Close()
 	}
 	r.createSupervisors()
 	if err := errors.Join(devnet.CheckLimits(len(r.supervisors)+r.cluster.OtherProcessCount), os.MkdirAll(r.getMemberHistoryDirectory(), 0o755)); err != nil {
@@ -142,9 +156,17 @@ func (r *runner) addProcess(entry devnet.Member) int {
 	return len(r.cluster.Processes) - 1
 }
 
-func (r *runner) startProcess(index int) (*child, error) {
+// listProcesses returns the cluster's manifest entries: those of the supervisors, and then the second processes.
+func (r *runner) listProcesses() []devnet.Member {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	return slices.Clone(r.cluster.Manifest.Members)
+}
+
+func (r *runner) startProcess(index int, command []string) (*child, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.cluster.Manifest.Members[index].Command = command
 	if err := r.cluster.StartMember(index); err != nil {
 		return nil, err
 	}
@@ -158,6 +180,17 @@ func (r *runner) startProcess(index int) (*child, error) {
 		}
 	}()
 	return process, nil
+}
+
+// selectStartedProcesses returns the cluster without the members that have never run.
+func (r *runner) selectStartedProcesses() *devnet.Cluster {
+	started := &devnet.Cluster{Manifest: new(devnet.Manifest)}
+	for index, process := range r.cluster.Processes {
+		if process != nil {
+			started.Manifest.Members, started.Processes = append(started.Manifest.Members, r.cluster.Manifest.Members[index]), append(started.Processes, process)
+		}
+	}
+	return started
 }
 
 // runOnAll queues operation for every supervisor, and returns once all are done.
@@ -176,18 +209,23 @@ func (r *runner) runCluster(ctx context.Context, lastWriteAt time.Time) error {
 		elapsed = max(elapsed, time.Since(r.Start))
 	}
 	steps, active := listSteps(r.Plan, elapsed)
+	for _, s := range r.supervisors {
+		s.isUpgradePending = slices.ContainsFunc(steps, func(next step) bool {
+			return next.kind == stepBegin && next.fault.Action == scenario.ActionUpgrade && next.fault.HasMember(s.entry.ID)
+		})
+	}
 	if err := r.startMembers(ctx, active, lastWriteAt); err != nil {
 		return err
 	}
 	if r.Start.IsZero() {
 		readyContext, cancel := context.WithTimeout(ctx, readyTimeout)
 		defer cancel()
-		if err := r.cluster.WaitUntilReady(readyContext); err != nil {
+		if err := r.selectStartedProcesses().WaitUntilReady(readyContext); err != nil {
 			return err
 		}
 		r.Start = time.Now().Add(clientLead).Round(r.Plan.Parameters.GetPeriod())
 	}
-	manifest := &devnet.Manifest{GenesisFile: r.getGenesisFile(), Members: slices.Clone(r.cluster.Manifest.Members)}
+	manifest := &devnet.Manifest{GenesisFile: r.getGenesisFile(), Members: r.listProcesses()}
 	if err := manifest.WriteFile(filepath.Join(r.OutputDirectory, devnet.ManifestFileName)); err != nil {
 		return err
 	}
@@ -206,6 +244,7 @@ func (r *runner) runCluster(ctx context.Context, lastWriteAt time.Time) error {
 			r.abort(fmt.Errorf("record clients: %w", err))
 		}
 	})
+	clients.Go(func() { r.recordUsage(clientContext) })
 	err := r.runTimeline(ctx, steps)
 	if err == nil {
 		err = devnet.SleepFor(ctx, time.Until(r.Start.Add(r.Plan.Duration+drainDuration)))
@@ -233,7 +272,7 @@ func (r *runner) startMembers(ctx context.Context, active []*scenario.Occurrence
 	}
 	r.active = slices.DeleteFunc(active, func(fault *scenario.Occurrence) bool { return fault.IsExternal })
 	r.recordClocks(ids)
-	if err := r.writeSettings(); err != nil {
+	if err := r.publishFaults(); err != nil {
 		return err
 	}
 	r.runOnAll(func(s *supervisor) error {
@@ -249,20 +288,8 @@ func (r *runner) recordRun() error {
 		return err
 	}
 	r.history.WriteRecord(history.Record{Run: &history.Run{
-		Name: r.Plan.Name, Seed: r.Plan.Seed, Genesis: genesis, Byzantine: r.Plan.Liars,
+		Name: r.Plan.Name, Seed: r.Plan.Seed, Genesis: genesis, Byzantine: r.Plan.Liars, Shipped: r.assignment.shipped,
 		Start: history.NewInstant(r.Start), Duration: history.Duration(r.Plan.Duration), Expectations: r.Plan.Expectations,
 	}})
 	return nil
-}
-
-// recordClients drives this machine's share of the load until ctx ends.
-func (r *runner) recordClients(ctx context.Context, manifest *devnet.Manifest) error {
-	loadConfig := r.Plan.Load
-	loadConfig.Phases = nil
-	for _, phase := range r.Plan.Load.Phases {
-		loadConfig.Phases = append(loadConfig.Phases, scenario.ScalePhase(phase, 1/float64(r.HostCount)))
-	}
-	return load.RecordClients(ctx, load.Options{
-		Manifest: manifest, Config: loadConfig, Directory: r.getHistoryDirectory(), Start: r.Start, Seed: r.Plan.Seed + uint64(r.HostIndex),
-	})
 }

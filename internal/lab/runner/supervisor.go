@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -43,7 +44,10 @@ type supervisor struct {
 	// faults holds the faults in force.
 	faults []*scenario.Occurrence
 	// hasFailedWrite lasts until the next start, because a node stops signing after a failed write or sync.
-	hasFailedWrite bool
+	hasFailedWrite   bool
+	isUpgradePending bool
+	// stopThrottle ends the CPU limit in force, if it is not nil.
+	stopThrottle func()
 	// recorded holds what the history says about the member.
 	recorded map[history.FaultKind]bool
 }
@@ -82,7 +86,7 @@ func (s *supervisor) recordState(kind history.FaultKind, isActive bool) {
 func (s *supervisor) reconcileProcesses() (err error) {
 	if s.process == nil && !s.hasFault(scenario.Action.IsStopping) {
 		s.hasFailedWrite = false
-		if s.process, err = s.runner.startProcess(s.index); err != nil {
+		if s.process, err = s.runner.startProcess(s.index, s.buildCommand(false)); err != nil {
 			return err
 		}
 	}
@@ -90,15 +94,56 @@ func (s *supervisor) reconcileProcesses() (err error) {
 	s.recordState(history.FaultImpaired, s.hasFailedWrite || s.hasAction(scenario.ActionBlockedDisk))
 	s.recordState(history.FaultDown, s.process == nil)
 	s.recordState(history.FaultPaused, s.hasAction(scenario.ActionPause))
-	if s.recorded[history.FaultPaused] {
-		s.process.sendSignal(syscall.SIGSTOP)
-	} else {
-		s.process.sendSignal(syscall.SIGCONT)
-	}
+	s.scheduleProcess()
 	if !s.hasAction(scenario.ActionSecondProcess) {
 		stopProcess(&s.secondProcess, 0)
 	}
 	return nil
+}
+
+// scheduleProcess pauses, throttles or resumes the first process.
+func (s *supervisor) scheduleProcess() {
+	if s.stopThrottle != nil {
+		s.stopThrottle()
+		s.stopThrottle = nil
+	}
+	limitIndex := slices.IndexFunc(s.faults, func(fault *scenario.Occurrence) bool { return fault.Action == scenario.ActionCPULimit })
+	switch {
+	case s.recorded[history.FaultPaused]:
+		s.process.sendSignal(syscall.SIGSTOP)
+	case limitIndex >= 0 && s.process != nil:
+		s.stopThrottle = s.process.startThrottle(s.faults[limitIndex].CPUShare)
+	default:
+		s.process.sendSignal(syscall.SIGCONT)
+	}
+}
+
+// throttlePeriod is the default period of a control group's CPU quota.
+const throttlePeriod = 100 * time.Millisecond
+
+// startThrottle lets the process run only for share of each throttlePeriod, until it exits or stop is called.
+func (process *child) startThrottle(share float64) (stop func()) {
+	stopping := make(chan struct{})
+	holdSignal := func(signal os.Signal, share float64) bool {
+		process.SendSignal(signal)
+		select {
+		case <-stopping:
+		case <-process.GetExitChannel():
+		case <-time.After(time.Duration(share * float64(throttlePeriod))):
+			return true
+		}
+		return false
+	}
+	var throttle sync.WaitGroup
+	throttle.Go(func() {
+		for isRunning := true; isRunning; {
+			isRunning = holdSignal(syscall.SIGCONT, share) && holdSignal(syscall.SIGSTOP, 1-share)
+		}
+	})
+	return func() {
+		close(stopping)
+		throttle.Wait()
+	}
 }
 
 func (process *child) sendSignal(signal os.Signal) {
@@ -122,7 +167,8 @@ func stopProcess(process **child, timeout time.Duration) {
 func (s *supervisor) beginFault(fault *scenario.Occurrence) (err error) {
 	s.faults = append(s.faults, fault)
 	switch {
-	case fault.Action == scenario.ActionRestart:
+	case fault.Action == scenario.ActionRestart || fault.Action == scenario.ActionUpgrade:
+		s.isUpgradePending = s.isUpgradePending && fault.Action != scenario.ActionUpgrade
 		s.recordState(history.FaultDown, true)
 		stopProcess(&s.process, terminationTimeout)
 	case fault.Action.IsStopping():
@@ -132,7 +178,7 @@ func (s *supervisor) beginFault(fault *scenario.Occurrence) (err error) {
 	case fault.Action == scenario.ActionSecondProcess && s.secondProcess == nil:
 		second := s.runner.describeMember(s.entry.ID, true)
 		if err = s.copyDirectory(filepath.Dir(second.ConfigFile)); err == nil {
-			s.secondProcess, err = s.runner.startProcess(s.runner.addProcess(second))
+			s.secondProcess, err = s.runner.startProcess(s.runner.addProcess(second), s.buildCommand(true))
 		}
 	}
 	return errors.Join(err, s.reconcileProcesses())

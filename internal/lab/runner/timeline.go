@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -16,7 +16,6 @@ import (
 	"laketon.example/laketon/internal/lab/member"
 	"laketon.example/laketon/internal/lab/scenario"
 	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 const (
@@ -56,6 +55,12 @@ func listSteps(plan *scenario.Plan, elapsed time.Duration) (steps []step, active
 }
 
 func (r *runner) runTimeline(ctx context.Context, steps []step) error {
+	if len(r.supervisors) == 0 {
+		return nil
+	}
+	if err := r.setMeasuring(ctx, -r.Plan.Parameters.GetPeriod(), true); err != nil {
+		return err
+	}
 	for _, next := range steps {
 		if err := devnet.SleepFor(ctx, time.Until(r.Start.Add(next.at))); err != nil {
 			return err
@@ -64,6 +69,22 @@ func (r *runner) runTimeline(ctx context.Context, steps []step) error {
 			return err
 		}
 	}
+	return r.setMeasuring(ctx, r.Plan.Duration, false)
+}
+
+// setMeasuring tells the members to begin or end counting frames. The offset at lies outside the measured slots, because all members wake.
+func (r *runner) setMeasuring(ctx context.Context, at time.Duration, isMeasuring bool) error {
+	if err := devnet.SleepFor(ctx, time.Until(r.Start.Add(at))); err != nil {
+		return err
+	}
+	r.isMeasuring = isMeasuring
+	if err := r.publishFaults(); err != nil {
+		return err
+	}
+	r.runOnAll(func(s *supervisor) error {
+		s.process.sendSignal(member.ReloadSignal)
+		return nil
+	})
 	return nil
 }
 
@@ -73,12 +94,12 @@ func (r *runner) performStep(ctx context.Context, next step) error {
 		r.queueBackups(fault)
 		return nil
 	}
-	if isBegin && fault.IsOnCoordinator {
-		coordinator, err := r.findCoordinator(ctx)
+	if isBegin && fault.Role != "" {
+		id, err := r.findRole(ctx, fault.Role)
 		if err != nil {
 			return err
 		}
-		fault.Members = []protocol.MemberID{coordinator}
+		fault.Members = []protocol.MemberID{id}
 	}
 	if fault.IsExternal {
 		r.recordOccurrence(history.NewInstant(r.Start.Add(next.at)), fault, isBegin)
@@ -90,13 +111,13 @@ func (r *runner) performStep(ctx context.Context, next step) error {
 		r.active = slices.DeleteFunc(r.active, func(other *scenario.Occurrence) bool { return other == fault })
 	}
 	r.recordOccurrence(0, fault, isBegin)
-	if isAppliedByMember(fault) {
-		if err := r.writeSettings(); err != nil {
+	if isAppliedByMember(fault) || r.HasRouter && fault.NeedsRouter() {
+		if err := r.publishFaults(); err != nil {
 			return err
 		}
 	}
 	for _, s := range r.supervisors {
-		if fault.Action != scenario.ActionPartition && !fault.HasMember(s.entry.ID) {
+		if !fault.Action.IsDroppingPackets() && !fault.HasMember(s.entry.ID) {
 			continue
 		}
 		s.queueOperation(func() (err error) {
@@ -116,21 +137,30 @@ func (r *runner) performStep(ctx context.Context, next step) error {
 }
 
 func isAppliedByMember(fault *scenario.Occurrence) bool {
-	return !fault.Action.IsStopping() && fault.Action != scenario.ActionPause && fault.Action != scenario.ActionSecondProcess
+	return fault.Action.IsInProcess() || fault.Action.IsDroppingPackets()
 }
 
 // queueBackups takes the backups that fault will restore, unless another fault shares them.
 func (r *runner) queueBackups(fault *scenario.Occurrence) {
 	for _, s := range r.supervisors {
-		if directory := s.getBackupDirectory(fault.BackupAt); !r.hasBackup[directory] && (fault.IsOnCoordinator || fault.HasMember(s.entry.ID)) {
+		if directory := s.getBackupDirectory(fault.BackupAt); !r.hasBackup[directory] && fault.MayAffectMember(s.entry.ID) {
 			r.hasBackup[directory] = true
 			s.queueOperation(func() error { return s.copyDirectory(directory) })
 		}
 	}
 }
 
-func (r *runner) writeSettings() error {
-	settings := member.Settings{Setup: r.Plan.Setup, HistoryDirectory: r.getMemberHistoryDirectory()}
+// publishFaults gives the faults in force to the router, and writes them to the members' settings file.
+func (r *runner) publishFaults() error {
+	settings := member.Settings{
+		Setup: r.Plan.Setup, HistoryDirectory: r.getMemberHistoryDirectory(), HasRouter: r.HasRouter, IsMeasuring: r.isMeasuring,
+		ShippedMembers: slices.Sorted(slices.Values(slices.Concat(r.assignment.shipped, r.assignment.upgraded))),
+	}
+	if r.HasRouter {
+		r.network.applyFaults(r.active)
+	} else {
+		settings.Bursts = r.Plan.Bursts
+	}
 	for _, fault := range r.active {
 		if isAppliedByMember(fault) {
 			settings.Faults = append(settings.Faults, *fault)
@@ -143,31 +173,50 @@ func (r *runner) writeSettings() error {
 	return atomicfile.WriteFile(r.getSettingsFile(), content, 0o644)
 }
 
-// findCoordinator asks a few running honest members, and believes the one in the highest round.
-func (r *runner) findCoordinator(ctx context.Context) (protocol.MemberID, error) {
-	var statuses []*document.Status
-	for _, s := range r.supervisors {
-		if len(statuses) == statusSampleSize {
-			break
+// findRole asks a few of this machine's running members, honest ones first, and believes the one in the highest round.
+func (r *runner) findRole(ctx context.Context, role string) (holder protocol.MemberID, err error) {
+	var highestRound uint64
+	answerCount := 0
+	for _, isByzantine := range []bool{false, true} {
+		for _, s := range r.supervisors {
+			isStopped := func(fault *scenario.Occurrence) bool {
+				return (fault.Action.IsStopping() || fault.Action == scenario.ActionPause) && fault.HasMember(s.entry.ID)
+			}
+			if answerCount == statusSampleSize || s.entry.IsByzantine != isByzantine || slices.ContainsFunc(r.active, isStopped) {
+				continue
+			}
+			if id, round, err := r.requestRole(ctx, s.entry.APIURL, role); err == nil {
+				if answerCount++; round >= highestRound {
+					holder, highestRound = id, round
+				}
+			}
 		}
-		isDisturbing := func(fault *scenario.Occurrence) bool { return !isAppliedByMember(fault) && fault.HasMember(s.entry.ID) }
-		if s.entry.IsByzantine || slices.ContainsFunc(r.active, isDisturbing) {
-			continue
-		}
-		nodeClient, err := client.New(r.trust, s.entry.APIURL)
+	}
+	if answerCount == 0 {
+		return 0, fmt.Errorf("find the %s: no member of this machine answers", role)
+	}
+	return holder, nil
+}
+
+func (r *runner) requestRole(ctx context.Context, apiURL, role string) (holder protocol.MemberID, round uint64, err error) {
+	nodeClient, err := client.New(r.trust, apiURL)
+	if err != nil {
+		return 0, 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	if role == scenario.TargetLeader {
+		certificate, err := nodeClient.GetLatestBatch(ctx)
 		if err != nil {
-			return 0, err
+			return 0, 0, err
 		}
-		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
-		if status, err := nodeClient.GetStatus(requestContext); err == nil {
-			statuses = append(statuses, status)
-		}
-		cancel()
+		return certificate.Leader, certificate.Round, nil
 	}
-	if len(statuses) == 0 {
-		return 0, errors.New("find the coordinator: no honest member of this machine answers a status request")
+	status, err := nodeClient.GetStatus(ctx)
+	if err != nil {
+		return 0, 0, err
 	}
-	return slices.MaxFunc(statuses, func(a, b *document.Status) int { return cmp.Compare(a.Round, b.Round) }).Coordinator, nil
+	return status.Coordinator, status.Round, nil
 }
 
 func (r *runner) recordFault(at history.Instant, kind history.FaultKind, isBegin bool, ids []protocol.MemberID) {

@@ -24,12 +24,14 @@ const (
 	ActionOldDisk       Action = "old_disk"
 	ActionPowerLoss     Action = "power_loss"
 	ActionSecondProcess Action = "second_process"
+	ActionCPULimit      Action = "cpu_limit"
+	// ActionUpgrade restarts a member that has run the previous release until then.
+	ActionUpgrade Action = "upgrade"
 )
 
 // The actions that a member's process applies to itself.
 const (
 	ActionClockStep     Action = "clock_step"
-	ActionPartition     Action = "partition"
 	ActionSlowDisk      Action = "slow_disk"
 	ActionBlockedDisk   Action = "blocked_disk"
 	ActionFailingFsync  Action = "failing_fsync"
@@ -37,22 +39,39 @@ const (
 	ActionSetBehaviours Action = "set_behaviours"
 )
 
+// The actions that a router applies, or without one the members' socket filters.
+const (
+	ActionPartition  Action = "partition"
+	ActionBlockedUDP Action = "blocked_udp"
+)
+
+// The actions that only a router applies.
+const (
+	ActionLinkDelay      Action = "link_delay"
+	ActionBandwidthLimit Action = "bandwidth_limit"
+)
+
 // actionKeys lists the keys that each action accepts, besides those of its timing.
 var actionKeys = map[Action][]string{
-	ActionKill:          {"target"},
-	ActionPause:         {"target", "external"},
-	ActionRestart:       {"target"},
-	ActionEmptyDisk:     {"target", "both_vote_logs"},
-	ActionOldDisk:       {"target", "both_vote_logs", "backup_at"},
-	ActionPowerLoss:     {"target", "external"},
-	ActionSecondProcess: {"target"},
-	ActionClockStep:     {"target", "offset", "spread"},
-	ActionPartition:     {"sides", "one_way", "external"},
-	ActionSlowDisk:      {"target", "delay"},
-	ActionBlockedDisk:   {"target"},
-	ActionFailingFsync:  {"target"},
-	ActionFullDisk:      {"target"},
-	ActionSetBehaviours: {"target", "behaviours"},
+	ActionKill:           {"target"},
+	ActionPause:          {"target", "external"},
+	ActionRestart:        {"target"},
+	ActionEmptyDisk:      {"target", "both_vote_logs"},
+	ActionOldDisk:        {"target", "both_vote_logs", "backup_at"},
+	ActionPowerLoss:      {"target", "external"},
+	ActionSecondProcess:  {"target", "side"},
+	ActionCPULimit:       {"target", "cpu_share"},
+	ActionUpgrade:        {"target"},
+	ActionBlockedUDP:     {"target"},
+	ActionLinkDelay:      {"target", "delay", "external"},
+	ActionBandwidthLimit: {"target", "megabits_per_second", "external"},
+	ActionClockStep:      {"target", "offset", "spread"},
+	ActionPartition:      {"sides", "one_way", "external"},
+	ActionSlowDisk:       {"target", "delay"},
+	ActionBlockedDisk:    {"target"},
+	ActionFailingFsync:   {"target"},
+	ActionFullDisk:       {"target"},
+	ActionSetBehaviours:  {"target", "behaviours"},
 }
 
 // IsDiskFault reports whether action makes the reads and writes of a running member slow or fail.
@@ -62,7 +81,17 @@ func (action Action) IsDiskFault() bool {
 
 // IsStopping reports whether action ends its members' processes, which start again when the fault ends.
 func (action Action) IsStopping() bool {
-	return slices.Contains([]Action{ActionKill, ActionRestart, ActionEmptyDisk, ActionOldDisk, ActionPowerLoss}, action)
+	return slices.Contains([]Action{ActionKill, ActionRestart, ActionUpgrade, ActionEmptyDisk, ActionOldDisk, ActionPowerLoss}, action)
+}
+
+// IsDroppingPackets reports whether action is applied by a router if there is one, and otherwise by socket filters.
+func (action Action) IsDroppingPackets() bool {
+	return action == ActionPartition || action == ActionBlockedUDP
+}
+
+// IsInProcess reports whether only the member's own process can apply action.
+func (action Action) IsInProcess() bool {
+	return action.IsDiskFault() || action == ActionClockStep || action == ActionSetBehaviours
 }
 
 // Effect holds what a fault does to its members.
@@ -76,13 +105,24 @@ type Effect struct {
 	Offset Duration `json:"offset,omitempty"`
 	// Spread adds a further offset between -Spread and Spread, which differs among the members.
 	Spread Duration `json:"spread,omitempty"`
-	// Delay is added to each sync of a slow disk.
+	// Delay is added to each sync of a slow disk, or to each packet that a member sends.
 	Delay      Duration `json:"delay,omitempty"`
 	Behaviours []string `json:"behaviours,omitempty"`
 	// HasBothVoteLogs extends an empty or old disk to the copy of the vote log beside the keys.
 	HasBothVoteLogs bool `json:"both_vote_logs,omitempty"`
 	// BackupAt is when the backup that an old disk restores is taken.
 	BackupAt Duration `json:"backup_at,omitempty"`
+	// Side, counted from 1, puts a second process on that side of each partition. By default it is on its member's side.
+	Side int `json:"side,omitempty"`
+	// CPUShare is the share of the time in which a process may run.
+	CPUShare float64 `json:"cpu_share,omitempty"`
+	// MegabitsPerSecond limits a member's peer traffic, each way.
+	MegabitsPerSecond float64 `json:"megabits_per_second,omitempty"`
+}
+
+// NeedsRouter reports whether the lab can apply the effect only on one machine.
+func (effect Effect) NeedsRouter() bool {
+	return !effect.IsExternal && (effect.Action == ActionLinkDelay || effect.Action == ActionBandwidthLimit || effect.Side != 0)
 }
 
 // Fault is an entry of a scenario's timeline. Its times count from the start of the run.
@@ -104,11 +144,12 @@ type Fault struct {
 // Occurrence is one application of a fault to definite members.
 type Occurrence struct {
 	Effect
-	// Members is in ascending order. It is nil for a partition, and for the coordinator until Begin.
-	Members         []protocol.MemberID   `json:"members,omitempty"`
-	IsOnCoordinator bool                  `json:"on_coordinator,omitempty"`
-	Sides           [][]protocol.MemberID `json:"sides,omitempty"`
-	Begin           time.Duration         `json:"begin"`
+	// Members is in ascending order. It is nil for a partition, and for a Role until Begin.
+	Members []protocol.MemberID `json:"members,omitempty"`
+	// Role is TargetCoordinator, TargetLeader or empty.
+	Role  string                `json:"role,omitempty"`
+	Sides [][]protocol.MemberID `json:"sides,omitempty"`
+	Begin time.Duration         `json:"begin"`
 	// End is Never if the fault lasts until the end of the run.
 	End time.Duration `json:"end"`
 }
@@ -117,6 +158,16 @@ type Occurrence struct {
 func (occurrence *Occurrence) HasMember(id protocol.MemberID) bool {
 	_, isFound := slices.BinarySearch(occurrence.Members, id)
 	return isFound
+}
+
+// MayAffectMember reports whether id is one of the occurrence's members, is on one of its sides, or may turn out to have its role.
+func (occurrence *Occurrence) MayAffectMember(id protocol.MemberID) bool {
+	return occurrence.Role != "" || occurrence.HasMember(id) || occurrence.FindSide(id) > 0
+}
+
+// FindSide returns the side of the partition that id is on, counted from 1, or 0 for none.
+func (occurrence *Occurrence) FindSide(id protocol.MemberID) int {
+	return 1 + slices.IndexFunc(occurrence.Sides, func(side []protocol.MemberID) bool { return slices.Contains(side, id) })
 }
 
 // ComputeClockOffset returns how far the occurrence moves the clock of id, which must be one of its members.
@@ -134,7 +185,8 @@ func (fault *Fault) validateKeys() error {
 	for key, isSet := range map[string]bool{
 		"target": !fault.Target.isEmpty(), "sides": fault.Sides != nil, "external": fault.IsExternal, "one_way": fault.IsOneWay,
 		"offset": fault.Offset != 0, "spread": fault.Spread != 0, "delay": fault.Delay != 0, "behaviours": fault.Behaviours != nil,
-		"both_vote_logs": fault.HasBothVoteLogs, "backup_at": fault.BackupAt != 0,
+		"both_vote_logs": fault.HasBothVoteLogs, "backup_at": fault.BackupAt != 0, "side": fault.Side != 0,
+		"cpu_share": fault.CPUShare != 0, "megabits_per_second": fault.MegabitsPerSecond != 0,
 	} {
 		if isSet && !slices.Contains(allowed, key) {
 			return fmt.Errorf("action %s does not use %s, expected only %s", fault.Action, key, allowed)
@@ -143,7 +195,13 @@ func (fault *Fault) validateKeys() error {
 	switch {
 	case fault.Action == ActionPartition && len(fault.Sides) < 2:
 		return fmt.Errorf("sides has %d entries, expected at least 2", len(fault.Sides))
-	case fault.Action == ActionSlowDisk && fault.Delay <= 0:
+	case fault.Side < 0:
+		return fmt.Errorf("side=%d, expected at least 1", fault.Side)
+	case fault.Action == ActionCPULimit && (fault.CPUShare <= 0 || fault.CPUShare >= 1):
+		return fmt.Errorf("cpu_share=%g, expected more than 0 and less than 1", fault.CPUShare)
+	case fault.Action == ActionBandwidthLimit && fault.MegabitsPerSecond <= 0:
+		return fmt.Errorf("megabits_per_second=%g, expected a positive rate", fault.MegabitsPerSecond)
+	case (fault.Action == ActionSlowDisk || fault.Action == ActionLinkDelay) && fault.Delay <= 0:
 		return fmt.Errorf("delay=%s, expected a positive duration", fault.Delay)
 	case fault.Action == ActionClockStep && fault.Offset == 0 && fault.Spread == 0:
 		return errors.New("offset and spread are both missing, expected at least one")
@@ -211,12 +269,12 @@ func (r *resolver) resolveFault(fault Fault) (occurrence Occurrence, err error) 
 	switch {
 	case fault.Action == ActionPartition:
 		occurrence.Sides, err = r.resolveSides(fault.Sides)
-	case fault.Target.Group == TargetCoordinator && fault.Target.RandomCount == 0:
-		occurrence.IsOnCoordinator = true
+	case isRole(fault.Target.Group) && fault.Target.RandomCount == 0:
+		occurrence.Role = fault.Target.Group
 	default:
 		occurrence.Members, err = r.resolveSelector(fault.Target)
 	}
-	if fault.Action == ActionSetBehaviours && (occurrence.IsOnCoordinator || slices.ContainsFunc(r.groups[GroupHonest], occurrence.HasMember)) {
+	if fault.Action == ActionSetBehaviours && (occurrence.Role != "" || slices.ContainsFunc(r.groups[GroupHonest], occurrence.HasMember)) {
 		return occurrence, errors.New("target has honest members, expected only liars")
 	}
 	return occurrence, err

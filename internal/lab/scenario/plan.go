@@ -11,6 +11,7 @@ import (
 	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/load"
+	"laketon.example/laketon/internal/lab/wan"
 	"laketon.example/laketon/protocol"
 )
 
@@ -38,6 +39,8 @@ type Plan struct {
 	Duration               time.Duration
 	Parameters             protocol.Parameters
 	Setup
+	Routes []Route
+	Bursts wan.Bursts
 	// Occurrences is in ascending order of Begin.
 	Occurrences  []Occurrence
 	Load         load.Config
@@ -50,19 +53,11 @@ type Setup struct {
 	Liars      []protocol.MemberID `json:"liars"`
 	Behaviours []string            `json:"behaviours"`
 	FloodRate  int                 `json:"flood_rate"`
-	Routes     []Route             `json:"routes"`
 	// FaultyDiskMembers have a disk fault at some time, or are in one of the next two lists.
 	FaultyDiskMembers []protocol.MemberID `json:"faulty_disk_members"`
 	// VolatileDiskMembers have a simulated power loss at some time.
 	VolatileDiskMembers []protocol.MemberID `json:"volatile_disk_members"`
 	NoFsyncMembers      []protocol.MemberID `json:"no_fsync_members"`
-}
-
-// Route is a resolved [RegionPair]. A later route replaces an earlier one.
-type Route struct {
-	Ends      [2][]protocol.MemberID `json:"ends"`
-	RoundTrip Duration               `json:"round_trip"`
-	Jitter    Duration               `json:"jitter"`
 }
 
 // FindHost returns the index of the machine that runs member id.
@@ -77,7 +72,7 @@ func (scenario *Scenario) BuildPlan(overrides Overrides) (*Plan, error) {
 		Setup:       Setup{Seed: cmp.Or(overrides.Seed, scenario.Seed), Behaviours: scenario.Liars.Behaviours, FloodRate: scenario.Liars.FloodRate},
 	}
 	b := &planBuilder{scenario: scenario, plan: plan, timeScale: float64(plan.Duration) / float64(scenario.Duration)}
-	for _, step := range []func() error{b.validateSettings, b.resolveGroups, b.resolveRoutes, b.resolveTimeline, b.resolveDisks, b.resolveClients} {
+	for _, step := range []func() error{b.validateSettings, b.resolveGroups, b.resolveNetwork, b.resolveRoutes, b.resolveTimeline, b.resolveDisks, b.resolveClients} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("scenario %s: %w", scenario.Name, err)
 		}
@@ -136,25 +131,11 @@ func (b *planBuilder) resolveGroups() error {
 	return visitEach("groups", b.scenario.Groups, b.addGroup)
 }
 
-func (b *planBuilder) resolveRoutes() error {
-	return visitEach("regions", b.scenario.Regions, func(pair RegionPair) (err error) {
-		if len(pair.Between) != 2 || pair.RoundTrip <= 0 || pair.Jitter < 0 {
-			return fmt.Errorf("between has %d entries, round_trip=%s jitter=%s, expected 2 groups, a positive round trip and no negative jitter",
-				len(pair.Between), pair.RoundTrip, pair.Jitter)
-		}
-		route := Route{RoundTrip: pair.RoundTrip, Jitter: pair.Jitter}
-		for index, selector := range pair.Between {
-			if route.Ends[index], err = b.resolveSelector(selector); err != nil {
-				return err
-			}
-		}
-		b.plan.Routes = append(b.plan.Routes, route)
-		return nil
-	})
-}
-
 func (b *planBuilder) resolveTimeline() error {
 	plan := b.plan
+	if b.scenario.Liars.IsDead {
+		plan.Occurrences = []Occurrence{{Effect: Effect{Action: ActionKill}, Members: plan.Liars, Begin: BeforeStart, End: Never}}
+	}
 	err := visitEach("clocks", b.scenario.Clocks, func(clock Clock) error {
 		ids, err := b.resolveSelector(clock.Target)
 		effect := Effect{Action: ActionClockStep, Offset: clock.Offset, Spread: clock.Spread}
@@ -196,7 +177,7 @@ func (b *planBuilder) resolveDisks() (err error) {
 	for _, id := range b.groups[GroupAll] {
 		isFaulty, isVolatile := slices.Contains(plan.NoFsyncMembers, id), false
 		for _, occurrence := range plan.Occurrences {
-			if !occurrence.IsExternal && (occurrence.IsOnCoordinator || occurrence.HasMember(id)) {
+			if !occurrence.IsExternal && occurrence.MayAffectMember(id) {
 				isFaulty = isFaulty || occurrence.Action.IsDiskFault()
 				isVolatile = isVolatile || occurrence.Action == ActionPowerLoss
 			}
@@ -218,12 +199,10 @@ func (b *planBuilder) scaleTimes(times ...*Duration) {
 }
 
 func (b *planBuilder) resolveClients() error {
-	b.plan.Load = b.scenario.Load
-	b.plan.Load.Phases = nil
 	share := float64(b.memberCount) / float64(b.statedCount)
-	for _, phase := range b.scenario.Load.Phases {
-		b.scaleTimes(&phase.From, &phase.To)
-		b.plan.Load.Phases = append(b.plan.Load.Phases, ScalePhase(phase, share))
+	b.plan.Load = b.scenario.Load.ScalePhases(share, share)
+	for index := range b.plan.Load.Phases {
+		b.scaleTimes(&b.plan.Load.Phases[index].From, &b.plan.Load.Phases[index].To)
 	}
 	return visitEach("expect", b.scenario.Expectations, func(expectation Expectation) (err error) {
 		if err := expectation.Validate(b.scenario.Duration); err != nil {
@@ -231,21 +210,11 @@ func (b *planBuilder) resolveClients() error {
 		}
 		b.scaleTimes(&expectation.From, &expectation.To, &expectation.QuietFrom, &expectation.QuietTo)
 		expectation.MinAccusedCount = b.scaleCount(expectation.MinAccusedCount)
+		expectation.MinConvictedCount = b.scaleCount(expectation.MinConvictedCount)
 		if !expectation.Target.isEmpty() {
 			expectation.Members, err = b.resolveSelector(expectation.Target)
 		}
 		b.plan.Expectations = append(b.plan.Expectations, expectation.Expectation)
 		return err
 	})
-}
-
-// ScalePhase returns phase with its rates and client counts multiplied by share. Counts are rounded up.
-func ScalePhase(phase load.Phase, share float64) load.Phase {
-	for _, rate := range []*float64{&phase.ReadRate, &phase.TimeRate, &phase.StampRate} {
-		*rate *= share
-	}
-	for _, count := range []*int{&phase.SubscriberCount, &phase.SlowSubscriberCount, &phase.TimeClientCount} {
-		*count = int(math.Ceil(float64(*count) * share))
-	}
-	return phase
 }

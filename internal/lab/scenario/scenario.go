@@ -32,6 +32,7 @@ type Scenario struct {
 	Parameters protocol.Parameters `json:"parameters"`
 	Liars      Liars               `json:"liars"`
 	Groups     []Group             `json:"groups"`
+	Network    Network             `json:"network"`
 	Regions    []RegionPair        `json:"regions"`
 	Clocks     []Clock             `json:"clocks"`
 	// NoFsync selects members that never sync their vote logs.
@@ -46,16 +47,10 @@ type Liars struct {
 	Count int `json:"count"`
 	// Behaviours are in force from the first start, until a fault replaces them.
 	Behaviours []string `json:"behaviours"`
+	// IsDead never starts the liars' processes.
+	IsDead bool `json:"dead"`
 	// FloodRate is in frames per second for each liar. 0 selects the adversary's default.
 	FloodRate int `json:"flood_rate"`
-}
-
-// RegionPair delays the frames between two groups, or within one that is named twice.
-type RegionPair struct {
-	Between   []Selector `json:"between"`
-	RoundTrip Duration   `json:"round_trip"`
-	// Jitter is the most that is added at random to a round trip.
-	Jitter Duration `json:"jitter"`
 }
 
 // Clock is a wall clock error that is present from the first start. Its fields are those of a clock step.

@@ -19,7 +19,11 @@ const (
 	GroupLiars  = "liars"
 	// TargetCoordinator selects whichever member coordinates when a fault begins.
 	TargetCoordinator = "coordinator"
+	// TargetLeader selects the leader of the latest batch when a fault begins.
+	TargetLeader = "leader"
 )
+
+func isRole(name string) bool { return name == TargetCoordinator || name == TargetLeader }
 
 // Selector names members. In JSON it is a group's name, an array of ids, or
 // {"random": COUNT, "from": GROUP}, which is drawn anew for each use.
@@ -106,7 +110,7 @@ func (r *resolver) findGroup(name string) ([]protocol.MemberID, error) {
 }
 
 func (r *resolver) addGroup(group Group) error {
-	if _, isKnown := r.groups[group.Name]; isKnown || group.Name == "" || group.Name == TargetCoordinator {
+	if _, isKnown := r.groups[group.Name]; isKnown || group.Name == "" || isRole(group.Name) {
 		return fmt.Errorf("name=%q, expected an unused name", group.Name)
 	}
 	if group.From == "" {

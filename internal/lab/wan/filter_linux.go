@@ -42,7 +42,9 @@ func (filter Filter) CompileProgram() (attach func(syscall.RawConn) error, err e
 
 // AllowPortReuse lets connections to different destinations bind the same source port.
 func AllowPortReuse(socket syscall.RawConn) error {
-	return controlSocket(socket, func(descriptor int) error { return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1) })
+	return controlSocket(socket, func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
+	})
 }
 
 func controlSocket(socket syscall.RawConn, control func(descriptor int) error) (err error) {

@@ -17,10 +17,10 @@ func HasPrivateNetwork() bool { return false }
 // RunInPrivateNetwork returns an error.
 func RunInPrivateNetwork(context.Context, []string, io.Writer, io.Writer) error { return errNeedsLinux }
 
-// CompileProgram returns an error unless filter drops nothing.
+// CompileProgram returns a function that fails unless filter drops nothing.
 func (filter Filter) CompileProgram() (func(syscall.RawConn) error, error) {
 	if filter.IsDroppingAll || len(filter.BlockedSenders) > 0 || filter.Bursts.Share > 0 {
-		return nil, errNeedsLinux
+		return func(syscall.RawConn) error { return errNeedsLinux }, nil
 	}
 	return func(syscall.RawConn) error { return nil }, nil
 }
