@@ -594,6 +594,18 @@ components:
         pending_changes: {type: array, items: {$ref: "#/components/schemas/Hash"}}
         pending_rotations: {$ref: "#/components/schemas/MemberIDs"}
         addresses: {type: array, items: {$ref: "#/components/schemas/MemberAddress"}}
+        notices: {type: array, items: {$ref: "#/components/schemas/RequestNotice"}}
+
+    RequestNotice:
+      type: object
+      description: Why a change, or a member's rotation to a key sequence, has not taken effect.
+      required: [outcome, reason]
+      properties:
+        change: {$ref: "#/components/schemas/Hash"}
+        member: {$ref: "#/components/schemas/MemberID"}
+        key_sequence: {$ref: "#/components/schemas/Number"}
+        outcome: {type: string, enum: [delayed, dropped]}
+        reason: {type: string}
 
     Approval:
       type: object

@@ -12,9 +12,10 @@ import (
 
 // The domains of requests for a new member set.
 const (
-	DomainChange   Domain = "laketon/change"
-	DomainApproval Domain = "laketon/approval"
-	DomainRotation Domain = "laketon/rotation"
+	DomainChange    Domain = "laketon/change"
+	DomainApproval  Domain = "laketon/approval"
+	DomainRotation  Domain = "laketon/rotation"
+	DomainReadiness Domain = "laketon/readiness"
 )
 
 // ErrInvalidChange reports a change, approval or rotation that does not apply to a member set.
@@ -117,6 +118,18 @@ func (approval *Approval) Verify(message []byte) error {
 		return fmt.Errorf("approval by owner_key=%x: %w", approval.OwnerKey[:], ErrInvalidSignature)
 	}
 	return nil
+}
+
+// Readiness is what an identity key signs to say that its node runs, holds the member set
+// MemberSetHash, and can vote in a successor that the epoch of Seed names. A seed is known
+// at most half an epoch ahead, so no earlier signature counts.
+type Readiness struct {
+	MemberSetHash, Seed Hash
+}
+
+// BuildMessage returns the bytes that the identity key signs.
+func (readiness Readiness) BuildMessage(networkID Hash) []byte {
+	return DomainReadiness.BuildMessage(&networkID, &readiness.MemberSetHash, &readiness.Seed)
 }
 
 // Rotation replaces one member's online keys. It needs only that firm's owner

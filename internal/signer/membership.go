@@ -14,3 +14,8 @@ func (owner *OwnerKey) SignRotation(networkID protocol.Hash, member *protocol.Me
 	rotation.OwnerSignature, rotation.IdentitySignature, rotation.TicketProof = owner.SignMessage(message), keys.SignIdentity(message), keys.ProveTicket(message)
 	return rotation
 }
+
+// SignReadiness returns the identity key's signature of statement.
+func (keys *OnlineKeys) SignReadiness(networkID protocol.Hash, statement protocol.Readiness) protocol.Signature {
+	return keys.SignIdentity(statement.BuildMessage(networkID))
+}

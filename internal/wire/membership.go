@@ -9,6 +9,8 @@ import (
 const (
 	MaxRotationCount          = 512
 	MaxDirectoryHandoverCount = 64
+	// MaxReadinessSignatureCount admits a full member set and as many joiners.
+	MaxReadinessSignatureCount = 2 * protocol.MaxMemberCount
 )
 
 // SetRequests holds what owners have signed for a next member set: at most one
@@ -22,6 +24,44 @@ type SetRequests struct {
 func (m *SetRequests) Transcode(c *codec.Codec) {
 	codec.Optional(c, &m.Change)
 	codec.Slice(c, &m.Rotations, MaxRotationCount)
+}
+
+// ReadinessSignature is one node's signature of a [protocol.Readiness].
+type ReadinessSignature struct {
+	IdentityKey protocol.PublicKey
+	Signature   protocol.Signature
+}
+
+// Transcode implements [codec.Value].
+func (m *ReadinessSignature) Transcode(c *codec.Codec) {
+	m.IdentityKey.Transcode(c)
+	m.Signature.Transcode(c)
+}
+
+// SetReadiness carries the readiness of members and of firms that join. It also asks the recipient for its own.
+type SetReadiness struct {
+	protocol.Readiness
+	Signatures []ReadinessSignature
+}
+
+// Transcode implements [codec.Value].
+func (m *SetReadiness) Transcode(c *codec.Codec) {
+	m.MemberSetHash.Transcode(c)
+	m.Seed.Transcode(c)
+	codec.Slice(c, &m.Signatures, MaxReadinessSignatureCount)
+}
+
+// ReadinessRequest is a query for the [SetReadiness] of a node that waits to be admitted.
+// Its size tells it from a [DirectoryRequest].
+type ReadinessRequest struct {
+	SetNumber uint32
+	Seed      protocol.Hash
+}
+
+// Transcode implements [codec.Value].
+func (m *ReadinessRequest) Transcode(c *codec.Codec) {
+	c.Uint32(&m.SetNumber)
+	m.Seed.Transcode(c)
 }
 
 // OfferStep is the meaning of a [SetOffer].

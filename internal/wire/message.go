@@ -58,6 +58,7 @@ var bodyTypes = []bodyType{
 	{Type: reflect.TypeFor[Citation](), isVersion2: true},
 	{Type: reflect.TypeFor[Subscription](), isVersion2: true},
 	{Type: reflect.TypeFor[ProposalRequest](), isVersion2: true},
+	{Type: reflect.TypeFor[SetReadiness](), isBulk: true, isVersion2: true},
 }
 
 var bodyKinds = func() map[reflect.Type]uint8 {

@@ -135,6 +135,33 @@ type Membership struct {
 	PendingChanges   []protocol.Hash     `json:"pending_changes"`
 	PendingRotations []protocol.MemberID `json:"pending_rotations"`
 	Addresses        []MemberAddress     `json:"addresses"`
+	// Notices lists recent requests that have not taken effect, oldest first.
+	Notices []RequestNotice `json:"notices,omitempty"`
+}
+
+// The values of RequestNotice.Outcome.
+const (
+	// OutcomeDelayed is a request that missed an epoch and stays pending.
+	OutcomeDelayed = "delayed"
+	// OutcomeDropped is a request that can never take effect.
+	OutcomeDropped = "dropped"
+)
+
+// RequestNotice says why a change, or the rotation of Member to KeySequence, has not taken effect.
+type RequestNotice struct {
+	Change      *protocol.Hash     `json:"change,omitempty"`
+	Member      *protocol.MemberID `json:"member,omitempty"`
+	KeySequence uint32             `json:"key_sequence,omitempty"`
+	Outcome     string             `json:"outcome"`
+	Reason      string             `json:"reason"`
+}
+
+// DescribeRequest returns a text that identifies the request.
+func (notice RequestNotice) DescribeRequest() string {
+	if notice.Member != nil {
+		return fmt.Sprintf("rotation of member %d to key sequence %d", *notice.Member, notice.KeySequence)
+	}
+	return fmt.Sprintf("change %v", notice.Change)
 }
 
 // MemberAddress is where a member's node listens for peers.
