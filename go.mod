@@ -19,6 +19,8 @@ require (
 	golang.org/x/time v0.16.0
 )
 
+require golang.zx2c4.com/wireguard v0.0.0-20261024220952-b3bc704ef0ee
+
 require (
 	github.com/getkin/kin-openapi v0.153.0
 	github.com/go-openapi/jsonpointer v0.22.5 // indirect

@@ -3,8 +3,10 @@
 package admission
 
 import (
+	"sync"
 	"time"
 
+	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )
 
@@ -16,58 +18,44 @@ const (
 	ClassVoting Class = iota
 	ClassSync
 	ClassEvidence
-	// ClassDatagram is the datagrams that carry a peer's token, whether or not they are authentic.
-	ClassDatagram
-	// ClassOverhead is the socket reads that yield no frame data, such as empty TLS records and key updates.
-	ClassOverhead
-	// ClassInboundHandshake and ClassOutboundHandshake are separate, so that replayed preambles cannot prevent a dial.
-	ClassInboundHandshake
-	ClassOutboundHandshake
+	// classResponse replaces ClassSync while the sender has a request of this node to answer.
+	classResponse
 	classCount
 )
 
 const (
-	// referencePeriod is the period for which budgets is stated. A shorter period raises each rate in proportion.
+	// referencePeriod is the period for which the rates are stated. A shorter period raises them in proportion.
 	referencePeriod = 500 * time.Millisecond
+	// maxOpenRequestCount bounds the responses that one peer can save up.
+	maxOpenRequestCount = 16
+	// DatagramPenalty is how long the datagrams of a peer are not read after it has flooded.
+	DatagramPenalty = time.Minute
+	// minSendCost is the least that a chunk counts against a send rate, which keeps the sender within the frame budget too.
+	minSendCost = 2 << 10
 )
 
-// budget limits the frames and the bytes of one class, each by a share for every peer and a pool for all.
-type budget struct{ frames, pooledFrames, bytes, pooledBytes Rate }
-
-// The shares cover what an honest member sends in any role. The pools cover small networks, where one peer does the
-// work of many, and the backlog after a pause.
-var budgets = [classCount]budget{
-	ClassVoting:            {Rate{32, 128}, Rate{2048, 8192}, Rate{64 << 10, 512 << 10}, Rate{2 << 20, 8 << 20}},
-	ClassSync:              {Rate{8, 64}, Rate{512, 4096}, Rate{32 << 10, 256 << 10}, Rate{4 << 20, 16 << 20}},
-	ClassEvidence:          {Rate{32, 128}, Rate{256, 1024}, Rate{64 << 10, 512 << 10}, Rate{1 << 20, 8 << 20}},
-	ClassDatagram:          {frames: Rate{200, 400}},
-	ClassOverhead:          {Rate{8, 256}, Rate{1024, 8192}, Rate{16 << 10, 256 << 10}, Rate{2 << 20, 16 << 20}},
-	ClassInboundHandshake:  {frames: Rate{0.5, 16}},
-	ClassOutboundHandshake: {frames: Rate{0.25, 16}},
+// A share covers what an honest member sends in any role. A pool covers small networks, where one peer does the work
+// of many, and the backlog after a pause.
+var receiveBudgets = [classCount]struct{ frames, pooledFrames, bytes, pooledBytes Rate }{
+	ClassVoting:   {Rate{64, 512}, Rate{1024, 8192}, Rate{64 << 10, 256 << 10}, Rate{1 << 20, 8 << 20}},
+	ClassSync:     {Rate{8, 64}, Rate{256, 4096}, Rate{32 << 10, 256 << 10}, Rate{1 << 20, 8 << 20}},
+	ClassEvidence: {Rate{32, 256}, Rate{256, 1024}, Rate{64 << 10, 512 << 10}, Rate{1 << 20, 8 << 20}},
+	classResponse: {frames: Rate{256, 4096}, bytes: Rate{512 << 10, 6 << 20}},
 }
 
-// meter holds the quotas of one budget. bytes is nil if the budget counts only frames.
-type meter struct{ frames, bytes *Quota }
+// sendRates keep the bulk lanes below three quarters of the receiver's budget, so that it never stops reading an honest
+// peer, whose votes are on the same stream. A peer of [wire.Version1] has one budget for both, that of classResponse.
+var sendRates = [classCount]Rate{ClassSync: {336 << 10, 4224 << 10}, ClassEvidence: {48 << 10, 384 << 10}}
 
-func newMeter(limits budget, period time.Duration, fraction float64) meter {
-	speed := max(1, float64(referencePeriod)/float64(period))
-	scaleRate := func(r Rate) Rate { return Rate{r.PerSecond * speed * fraction, int(float64(r.Burst) * fraction)} }
-	result := meter{frames: NewQuota(scaleRate(limits.frames), scaleRate(limits.pooledFrames))}
-	if limits.bytes.Burst > 0 {
-		result.bytes = NewQuota(scaleRate(limits.bytes), scaleRate(limits.pooledBytes))
-	}
-	return result
-}
+var (
+	// datagramRate covers four messages every 20 ms for 400 ms of each period. A peer that also exhausts
+	// excessDatagramRate is flooding.
+	datagramRate       = Rate{160, 512}
+	excessDatagramRate = Rate{60, 256}
 
-func (m meter) chargeTraffic(now time.Duration, id protocol.MemberID, frameCount, byteCount int) (delay time.Duration) {
-	if frameCount > 0 {
-		delay = m.frames.ChargeCost(now, id, frameCount)
-	}
-	if m.bytes != nil {
-		delay = max(delay, m.bytes.ChargeCost(now, id, byteCount))
-	}
-	return delay
-}
+	inboundHandshakeRate  = Rate{0.5, 16}
+	outboundHandshakeRate = Rate{0.25, 16}
+)
 
 // Controller holds a node's budgets for its peers. They outlive links, so reconnecting refills nothing. It is safe
 // for concurrent use.
@@ -75,26 +63,103 @@ type Controller struct {
 	// Offenders is the node's one offender list.
 	Offenders Offenders
 
-	received [classCount]meter
-	minPause time.Duration
+	receivedFrames, receivedBytes, sentBytes [classCount]*Quota
+	datagrams, excessDatagrams               *Quota
+	// The directions are separate, so that replayed preambles cannot prevent a dial.
+	inboundHandshakes, outboundHandshakes *Quota
+	minPause                              time.Duration
+
+	mutex             sync.Mutex
+	openRequestCounts map[protocol.MemberID]int
 }
 
 // NewController returns full budgets for a network whose slot length is period, which must be positive.
 func NewController(period time.Duration) *Controller {
-	controller := &Controller{minPause: min(period, referencePeriod)}
-	for class, limits := range budgets {
-		controller.received[class] = newMeter(limits, period, 1)
+	period = min(period, referencePeriod)
+	factor := float64(referencePeriod) / float64(period)
+	newQuota := func(share, pool Rate) *Quota {
+		return NewQuota(Rate{share.PerSecond * factor, share.Burst}, Rate{pool.PerSecond * factor, pool.Burst})
 	}
-	return controller
+	c := &Controller{
+		datagrams: newQuota(datagramRate, Rate{}), excessDatagrams: newQuota(excessDatagramRate, Rate{}),
+		inboundHandshakes: newQuota(inboundHandshakeRate, Rate{}), outboundHandshakes: newQuota(outboundHandshakeRate, Rate{}),
+		minPause: period, openRequestCounts: make(map[protocol.MemberID]int),
+	}
+	for class, budget := range receiveBudgets {
+		c.receivedFrames[class] = newQuota(budget.frames, budget.pooledFrames)
+		c.receivedBytes[class] = newQuota(budget.bytes, budget.pooledBytes)
+		c.sentBytes[class] = newQuota(sendRates[class], Rate{})
+	}
+	return c
 }
 
-// ChargeFrame charges from for a received frame of byteCount bytes. It returns how long the caller must read nothing
-// more on that frame's channel, which is 0 within the budget.
-func (controller *Controller) ChargeFrame(now time.Duration, from protocol.MemberID, class Class, byteCount int) time.Duration {
-	delay := controller.received[class].chargeTraffic(now, from, 1, byteCount)
+// ChargeFrame charges from for a received frame, of which ChargeBytes has counted all but byteCount bytes. It returns
+// how long the caller must leave the link unread, which is 0 within the budget.
+func (c *Controller) ChargeFrame(now time.Duration, from protocol.MemberID, class Class, byteCount int) time.Duration {
+	class = c.resolveClass(from, class, 1)
+	return c.computePause(max(c.receivedFrames[class].ChargeCost(now, from, 1), c.receivedBytes[class].ChargeCost(now, from, byteCount)))
+}
+
+// ChargeBytes is ChargeFrame for a part of a frame other than its last.
+func (c *Controller) ChargeBytes(now time.Duration, from protocol.MemberID, class Class, byteCount int) time.Duration {
+	return c.computePause(c.receivedBytes[c.resolveClass(from, class, 0)].ChargeCost(now, from, byteCount))
+}
+
+// computePause lengthens a short delay, so that a flood is read in batches and causes few wake-ups.
+func (c *Controller) computePause(delay time.Duration) time.Duration {
 	if delay == 0 {
 		return 0
 	}
-	// A flood is then read in batches, which costs few wake-ups.
-	return max(delay, controller.minPause)
+	return max(delay, c.minPause)
+}
+
+// resolveClass returns the class whose budget applies, and counts responseCount requests as answered.
+func (c *Controller) resolveClass(from protocol.MemberID, class Class, responseCount int) Class {
+	if class != ClassSync {
+		return class
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.openRequestCounts[from] == 0 {
+		return ClassSync
+	}
+	c.openRequestCounts[from] -= responseCount
+	return classResponse
+}
+
+// RecordSend must see the messages that the node sends. If body is a request for bulk data, each recipient may answer
+// with one frame of any size.
+func (c *Controller) RecordSend(body wire.Body, recipients []protocol.MemberID) {
+	switch body.(type) {
+	case *wire.SyncRequest, *wire.AuditRequest, *wire.HistoryRequest, *wire.DirectoryRequest:
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		for _, id := range recipients {
+			c.openRequestCounts[id] = min(c.openRequestCounts[id]+1, maxOpenRequestCount)
+		}
+	}
+}
+
+// AdmitSend reports whether a chunk of byteCount bytes may be sent to a peer now, and if so charges for it.
+func (c *Controller) AdmitSend(now time.Duration, to protocol.MemberID, class Class, byteCount int) bool {
+	return class == ClassVoting || c.sentBytes[class].AdmitCost(now, to, max(byteCount, minSendCost))
+}
+
+// AdmitDatagram charges from for a datagram. If isFlooding is set, the caller must read none of that peer's datagrams
+// for DatagramPenalty.
+func (c *Controller) AdmitDatagram(now time.Duration, from protocol.MemberID) (isAdmitted, isFlooding bool) {
+	if c.datagrams.AdmitCost(now, from, 1) {
+		return true, false
+	}
+	return false, !c.excessDatagrams.AdmitCost(now, from, 1)
+}
+
+// AdmitHandshake reports whether from may begin a handshake, and if so charges for it.
+func (c *Controller) AdmitHandshake(now time.Duration, from protocol.MemberID) bool {
+	return c.inboundHandshakes.AdmitCost(now, from, 1)
+}
+
+// ChargeDial charges for a handshake that this node began, and returns the least delay before it begins another.
+func (c *Controller) ChargeDial(now time.Duration, to protocol.MemberID) time.Duration {
+	return c.outboundHandshakes.ChargeCost(now, to, 1)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/transport"
@@ -17,8 +18,9 @@ import (
 
 // peerLinks sends to the other members and knows which are linked. It is safe for concurrent use.
 type peerLinks struct {
-	// network is set before any service runs.
-	network transport.Network
+	// network and admission are set before any service runs.
+	network   transport.Network
+	admission *admission.Controller
 
 	mutex  sync.Mutex
 	linked map[protocol.MemberID]struct{}
@@ -63,6 +65,7 @@ func (n *node) openNetwork() error {
 	if err != nil {
 		return err
 	}
+	n.links.admission = n.admission
 	n.links.network, err = n.environment.OpenNetwork(transport.Config{
 		Self:        transport.PeerID(n.identity.id),
 		Identity:    n.services.membership.linkKeys.GetLinkSigner(),
@@ -75,6 +78,8 @@ func (n *node) openNetwork() error {
 		Period:      getPeriod(n.trust),
 		Admission:   n.admission,
 		ReadClock:   n.clock.readMonotonic,
+
+		RedialsPerSecond: hosttuning.GetRedialsPerSecond(),
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())
@@ -85,6 +90,7 @@ func (n *node) openNetwork() error {
 
 // SendMessage may be called from any task. It never blocks.
 func (links *peerLinks) SendMessage(message *wire.Message, recipients ...protocol.MemberID) {
+	links.admission.RecordSend(message.Body, recipients)
 	links.sendFrame(encodeMessage(message, wire.DeliveryStream), recipients...)
 }
 
@@ -108,6 +114,7 @@ func (links *peerLinks) sendFrame(frame transport.Frame, recipients ...protocol.
 func (links *peerLinks) performSends(sends []consensus.Send) {
 	recipientCount := 0
 	for _, send := range sends {
+		links.admission.RecordSend(send.Message.Body, send.To)
 		recipientCount += len(send.To)
 	}
 	workerCount := hosttuning.CountSendWorkers(recipientCount)

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -77,40 +78,51 @@ func (s *connectionSet) closeConnections() {
 	}
 }
 
-func (m *Mesh) runAcceptor() {
-	defer m.anonymous.closeConnections()
+// acceptConnections calls serve on a new goroutine for each connection of listener, until that is closed. A connection
+// stays in the set until serve calls removeAnonymous, and its read deadline is preambleTimeout.
+func (s *connectionSet) acceptConnections(ctx context.Context, listener net.Listener, reportError func(error), serve func(connection net.Conn, removeAnonymous func())) {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	defer s.closeConnections()
 	for {
-		connection, err := m.config.Listener.Accept()
+		connection, err := listener.Accept()
 		if err != nil {
-			if m.lifetime.Err() != nil || errors.Is(err, net.ErrClosed) {
+			if ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
 				return
 			}
-			m.logWarning("accept peer connection", "error", err)
-			waitForDelay(m.lifetime, acceptRetryDelay)
+			reportError(err)
+			waitForDelay(ctx, acceptRetryDelay)
 			continue
 		}
-		removeAnonymous := m.anonymous.addConnection(connection, maxAnonymousCount)
-		m.goroutines.Go(func() {
-			if err := m.acceptLink(connection, removeAnonymous); errors.Is(err, errQuery) {
-				_ = connection.Close()
-			} else if err != nil {
-				m.handshakesRefused.Add(1)
-				_ = connection.Close()
-				m.logWarning("refused peer connection", "address", connection.RemoteAddr(), "error", err)
-			}
-		})
+		removeAnonymous := s.addConnection(connection, maxAnonymousCount)
+		// SetReadDeadline fails only on a closed connection, which the first read reports.
+		_ = connection.SetReadDeadline(time.Now().Add(preambleTimeout))
+		goroutines.Go(func() { serve(connection, removeAnonymous) })
 	}
 }
 
+func (m *Mesh) runAcceptor() {
+	reportError := func(err error) { m.logWarning("accept peer connection", "error", err) }
+	m.anonymous.acceptConnections(m.lifetime, m.config.Listener, reportError, func(connection net.Conn, removeAnonymous func()) {
+		err := m.acceptLink(connection, removeAnonymous)
+		if err == nil {
+			return
+		}
+		if !errors.Is(err, errQuery) && !errors.Is(err, errReachabilityTest) {
+			m.handshakesRefused.Add(1)
+			m.logWarning("refused peer connection", "address", connection.RemoteAddr(), "error", err)
+		}
+		_ = connection.Close()
+	})
+}
+
 func (m *Mesh) acceptLink(connection net.Conn, removeAnonymous func()) error {
-	// SetReadDeadline fails only on a closed connection, which readPreamble reports.
-	_ = connection.SetReadDeadline(time.Now().Add(preambleTimeout))
 	peer, err := m.readPreamble(connection)
 	removeAnonymous()
 	if err != nil {
 		return err
 	}
-	if !peer.budgets.inboundHandshakes.Allow() {
+	if !m.config.Admission.AdmitHandshake(m.config.ReadClock(), peer.getMemberID()) {
 		return fmt.Errorf("peer=%d exceeded its handshake rate", peer.id)
 	}
 	defer peer.inboundHandshakes.addConnection(connection, maxPeerHandshakeCount)()

@@ -17,39 +17,52 @@ func (h signalingHandler) HandleFrame(PeerID, Lane, []byte) { h <- struct{}{} }
 func (signalingHandler) HandleLinkPath(PeerID, wire.Path)   {}
 func (signalingHandler) HandleLinkState(PeerID, int)        {}
 
-// startStar links member 0 with each of the other members, which do not list each other.
-func startStar(b *testing.B, handler Handler) (center *testNode, peerIDs []PeerID) {
-	for _, config := range createConfigs(b, benchmarkPeerCount+1) {
-		config.Handler, config.Period = handler, time.Microsecond
-		if config.Self == 0 {
-			config.Dial = dialUnreachable
-			center = startNode(b, config)
-			continue
-		}
-		config.Peers = config.Peers[:1]
-		startNode(b, config)
-		peerIDs = append(peerIDs, config.Self)
-	}
-	waitUntil(b, func() bool { return center.GetStatistics().LinkedPeerCount == benchmarkPeerCount })
-	return center, peerIDs
+func runForEachDelivery(b *testing.B, run func(b *testing.B, delivery wire.Delivery)) {
+	b.Run("stream", func(b *testing.B) { run(b, wire.DeliveryStream) })
+	b.Run("datagram", func(b *testing.B) { run(b, wire.DeliveryDatagram) })
 }
 
 // BenchmarkFanOut sends a certificate-sized payload to 299 peers. ns/op includes all receivers.
 func BenchmarkFanOut(b *testing.B) {
 	received := make(signalingHandler, benchmarkPeerCount)
-	center, peerIDs := startStar(b, received)
-	payload := createPayload(640)
-	var sendDuration time.Duration
-	b.ReportAllocs()
-	for b.Loop() {
-		startTime := time.Now()
-		center.Send(peerIDs, Frame{Lane: LaneVoting, Payload: payload})
-		sendDuration += time.Since(startTime)
-		for range peerIDs {
-			<-received
+	center, _, peerIDs := startStar(b, benchmarkPeerCount, received)
+	runForEachDelivery(b, func(b *testing.B, delivery wire.Delivery) {
+		frame := Frame{Payload: createPayload(640), Delivery: delivery}
+		var sendDuration time.Duration
+		b.ReportAllocs()
+		for b.Loop() {
+			startTime := time.Now()
+			center.Send(peerIDs, frame)
+			sendDuration += time.Since(startTime)
+			for range peerIDs {
+				<-received
+			}
 		}
-	}
-	b.ReportMetric(float64(sendDuration.Microseconds())/float64(b.N), "send-µs/op")
+		b.ReportMetric(float64(sendDuration.Microseconds())/float64(b.N), "send-µs/op")
+	})
+}
+
+// BenchmarkFanIn receives a vote-sized payload from each of 299 peers. Run it with -cpu 1, so that receive-µs/op
+// covers all the work of the receiver.
+func BenchmarkFanIn(b *testing.B) {
+	received := make(signalingHandler, benchmarkPeerCount)
+	_, leaves, _ := startStar(b, benchmarkPeerCount, received)
+	runForEachDelivery(b, func(b *testing.B, delivery wire.Delivery) {
+		frame := Frame{Payload: createPayload(200), Delivery: delivery}
+		var receiveDuration time.Duration
+		b.ReportAllocs()
+		for b.Loop() {
+			for _, leaf := range leaves {
+				leaf.Send([]PeerID{0}, frame)
+			}
+			startTime := time.Now()
+			for range leaves {
+				<-received
+			}
+			receiveDuration += time.Since(startTime)
+		}
+		b.ReportMetric(float64(receiveDuration.Microseconds())/float64(b.N), "receive-µs/op")
+	})
 }
 
 // BenchmarkMemoryPerLink reports heap and stack per link end. It includes the fixed size of the 300 meshes.
@@ -64,7 +77,7 @@ func BenchmarkMemoryPerLink(b *testing.B) {
 	}
 	initialSize, linkEndCount := measureMemory(), 0
 	for b.Loop() {
-		startStar(b, signalingHandler(nil))
+		startStar(b, benchmarkPeerCount, signalingHandler(nil))
 		linkEndCount += 2 * benchmarkPeerCount
 	}
 	b.ReportMetric((measureMemory()-initialSize)/float64(linkEndCount), "bytes/link-end")
@@ -76,7 +89,7 @@ func BenchmarkHandshake(b *testing.B) {
 	configs[0].Period = time.Microsecond
 	dialer := startLinkedNodes(b, configs)[1]
 	for b.Loop() {
-		if dialer.dialPeer(b.Context(), (*dialer.peers.Load())[0], configs[1].Peers[0], dialTimeout) {
+		if dialer.dialPeer(b.Context(), (*dialer.peers.Load())[0], configs[1].Peers[0], dialTimeout) != nil {
 			b.Fatal("handshake was refused")
 		}
 	}

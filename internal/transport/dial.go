@@ -5,52 +5,89 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
-	"os"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 )
 
 const (
-	// The kernel retransmits a SYN after 1 s, so consecutive attempts of dialTimeout send one SYN per second.
-	dialTimeout = 2 * time.Second
-	// Nothing announces the end of a partition, so attempts that fail because of the network have no backoff. Their
-	// interval grows with the number of unlinked peers instead. A heal then restores some links at once, which is
-	// enough to catch up, and spreads the other handshakes over seconds.
-	minUnreachableInterval     = time.Second
-	maxUnreachableInterval     = 10 * time.Second
-	unreachableIntervalPerPeer = 100 * time.Millisecond
-	// probeDialTimeout ends an attempt before its SYN is retransmitted.
-	probeDialTimeout = 950 * time.Millisecond
-	// minRequestedDialInterval limits the attempts that RequestLink adds for one peer.
-	minRequestedDialInterval = 200 * time.Millisecond
-	// A peer that refuses connections dials by itself when it starts or learns a key, so the backoff can be long.
-	minRedialBackoff = 100 * time.Millisecond
-	maxRedialBackoff = 20 * time.Second
+	// Nothing announces the end of a partition, and a refusal may come from a firewall or a proxy. So attempts begin at
+	// most redialInterval apart, whatever made them fail. During dialTimeout the kernel repeats the SYN.
+	redialInterval = time.Second
+	dialTimeout    = 3 * time.Second
+	// firstRedialDelay follows the loss of a link.
+	firstRedialDelay = 100 * time.Millisecond
+	// resolveTimeout lets the resolver fail over to further name servers, which takes 5 s for each by default.
+	resolveTimeout     = 30 * time.Second
+	resolutionLifetime = 15 * time.Second
 
-	// renewalPeriodCount spreads the handshakes that follow a key rotation, so that they do not delay a round.
+	// maxRenewalDelay and renewalPeriodCount spread the handshakes after a key rotation, so that they delay no round.
+	maxRenewalDelay    = 8 * time.Second
 	renewalPeriodCount = 16
+	// secondDialerDelay lets the other end of a pair connect first, which saves a redundant handshake.
+	secondDialerDelay = 100 * time.Millisecond
+	// A dial waits for a handshake that the peer has begun, but only a few times: its preamble may be a replay.
+	maxDeferralCount = 4
 
-	// maxConcurrentDials bounds the handshakes in progress. An attempt counts for at most maxDialPermitDuration, so
+	// maxConcurrentDials bounds the first attempts of a dialPacer. One counts for at most maxDialPermitDuration, so
 	// unresponsive peers cannot delay the others for long.
 	maxConcurrentDials    = 16
 	maxDialPermitDuration = 250 * time.Millisecond
-	// secondDialerDelay queues a dial behind those for which this member is the first dialer.
-	secondDialerDelay = 10 * time.Millisecond
-	// A dial waits for a handshake that the peer has begun, but only a few times: its preamble may be a replay.
-	inboundHandshakeDelay = time.Second
-	maxDeferralCount      = 4
+	// pacedDialTimeout ends an attempt before its SYN is repeated, which would evade the pacing.
+	pacedDialTimeout = 950 * time.Millisecond
+	// refusedDialCost slows the attempts after a refusal, which on one host means that the process has stopped.
+	refusedDialCost = 4
 )
+
+// dialPacer spreads the handshakes of many nodes that share a host. A nil dialPacer delays nothing.
+type dialPacer struct {
+	permits *semaphore.Weighted
+	redials *rate.Limiter
+}
+
+func newDialPacer(redialsPerSecond int) *dialPacer {
+	if redialsPerSecond <= 0 {
+		return nil
+	}
+	return &dialPacer{semaphore.NewWeighted(maxConcurrentDials), rate.NewLimiter(rate.Limit(redialsPerSecond), maxConcurrentDials)}
+}
+
+// waitForTurn blocks until an attempt may follow one that ended with previousErr, or until ctx is canceled. It returns
+// the attempt's timeout, and a function to call when it has ended.
+func (pacer *dialPacer) waitForTurn(ctx context.Context, previousErr error) (timeout time.Duration, release func()) {
+	timeout, release = dialTimeout, func() {}
+	switch {
+	case pacer == nil:
+	case previousErr != nil:
+		cost := 1
+		if errors.Is(previousErr, syscall.ECONNREFUSED) {
+			cost = refusedDialCost
+		}
+		if !pacer.redials.AllowN(time.Now(), cost) && pacer.redials.WaitN(ctx, cost) == nil {
+			timeout = pacedDialTimeout
+		}
+	case pacer.permits.Acquire(ctx, 1) == nil:
+		releaseOnce := sync.OnceFunc(func() { pacer.permits.Release(1) })
+		timer := time.AfterFunc(maxDialPermitDuration, releaseOnce)
+		release = func() {
+			timer.Stop()
+			releaseOnce()
+		}
+	}
+	return timeout, release
+}
 
 func dialTCP(ctx context.Context, peer Peer) (net.Conn, error) {
 	dialer := net.Dialer{KeepAlive: -1} // newSocket configures keep-alive.
 	return dialer.DialContext(ctx, "tcp", peer.Address)
 }
 
-// restartDialerLocked stops the dialer of peer, and starts one after delay if peer is listed and has no link
-// under the current identity. A handshake in progress continues,
-// because the other end may already have added that link.
+// restartDialerLocked stops the dialer of peer, and starts one after delay if peer is listed and has no link under the
+// current identity. A handshake in progress continues, because the other end may already have added that link.
 func (m *Mesh) restartDialerLocked(peer *peerState, delay time.Duration) {
 	if peer.stopDialer != nil {
 		peer.stopDialer()
@@ -62,7 +99,7 @@ func (m *Mesh) restartDialerLocked(peer *peerState, delay time.Duration) {
 		return
 	}
 	if len(links) > 0 {
-		delay = rand.N(renewalPeriodCount * min(m.config.Period, maxBudgetPeriod))
+		delay = rand.N(min(renewalPeriodCount*m.config.Period, maxRenewalDelay))
 	}
 	// Each member is the first dialer for half of its peers, so members that start together rarely dial each other at once.
 	if isFirstDialer := m.isSequencerFor(peer) == ((m.config.Self+peer.id)%2 == 0); !isFirstDialer {
@@ -75,81 +112,78 @@ func (m *Mesh) restartDialerLocked(peer *peerState, delay time.Duration) {
 
 // runDialer dials the addresses of entries in turn until ctx is canceled, which adding a link does.
 func (m *Mesh) runDialer(ctx context.Context, peer *peerState, entries []Peer, delay time.Duration) {
-	m.dialerCount.Add(1)
-	defer m.dialerCount.Add(-1)
-	refusalCount, deferralCount, needsPermit := 0, 0, true
-	for attempt := 0; waitForDelay(ctx, delay); attempt++ {
-		releasePermit := func() {}
-		if needsPermit {
-			releasePermit = m.acquireDialPermit(ctx)
-		}
-		if ctx.Err() != nil {
-			releasePermit()
-			return
-		}
-		if deferralCount < maxDeferralCount && peer.inboundHandshakes.countConnections() > 0 {
-			releasePermit()
-			deferralCount, delay = deferralCount+1, inboundHandshakeDelay
-			continue
-		}
+	var err error
+	for attemptCount, deferralCount := 0, 0; waitForDelay(ctx, max(delay, time.Duration(peer.nextDialAt.Load())-m.config.ReadClock())); {
+		timeout, release := m.dialPacer.waitForTurn(ctx, err)
 		startTime := time.Now()
-		interval := min(max(time.Duration(m.dialerCount.Load())*unreachableIntervalPerPeer, minUnreachableInterval), maxUnreachableInterval)
-		timeout := dialTimeout
-		if !needsPermit && interval > dialTimeout {
-			timeout = probeDialTimeout
+		switch {
+		case ctx.Err() != nil || m.expelOffender(m.config.ReadClock(), peer):
+		case deferralCount < maxDeferralCount && peer.inboundHandshakes.countConnections() > 0:
+			deferralCount++
+		default:
+			err = m.dialPeer(ctx, peer, entries[attemptCount%len(entries)], timeout)
+			attemptCount++
 		}
-		isRefused := m.dialPeer(ctx, peer, entries[attempt%len(entries)], timeout)
-		releasePermit()
-		// Unreachable peers need no permit: they would occupy all of them for the duration of a partition.
-		needsPermit = isRefused
-		if isRefused {
-			refusalCount++
-			delay = computeBackoff(refusalCount)
-		} else {
-			delay = addJitter(interval) - time.Since(startTime)
-		}
+		release()
+		delay = addJitter(redialInterval) - time.Since(startTime)
 	}
 }
 
-// acquireDialPermit blocks until a permit is free or ctx is canceled, and returns the function that releases it.
-func (m *Mesh) acquireDialPermit(ctx context.Context) (release func()) {
-	if m.dialPermits.Acquire(ctx, 1) != nil {
-		return func() {}
-	}
-	releaseOnce := sync.OnceFunc(func() { m.dialPermits.Release(1) })
-	timer := time.AfterFunc(maxDialPermitDuration, releaseOnce)
-	return func() {
-		timer.Stop()
-		releaseOnce()
-	}
-}
-
-// dialPeer makes one attempt to link with peer. It reports whether the remote host responded with a refusal.
-func (m *Mesh) dialPeer(ctx context.Context, peer *peerState, entry Peer, timeout time.Duration) (isRefused bool) {
+// dialPeer makes one attempt to link with peer.
+func (m *Mesh) dialPeer(ctx context.Context, peer *peerState, entry Peer, timeout time.Duration) error {
 	m.dialsStarted.Add(1)
-	dialContext, cancel := context.WithTimeout(ctx, timeout-rand.N(timeout/10))
-	defer cancel()
-	connection, err := m.config.Dial(dialContext, entry)
+	connection, err := m.connectPeer(ctx, peer, entry, timeout-rand.N(timeout/10))
 	if err != nil {
 		m.config.Logger.Debug("dial peer", "peer", peer.id, "address", entry.Address, "error", err)
-		dnsError, isDNSError := errors.AsType[*net.DNSError](err)
-		isRefused = errors.Is(err, syscall.ECONNREFUSED) || (isDNSError && dnsError.IsNotFound)
-		peer.isUnreachable.Store(!isRefused && len(peer.links.load()) == 0)
-		return isRefused
+		return err
 	}
-	peer.isUnreachable.Store(false)
-	peer.outboundHandshakeCount.Add(1)
-	defer peer.outboundHandshakeCount.Add(-1)
 	if err = m.establishLink(connection, peer, true); err != nil {
 		_ = connection.Close()
 		m.logWarning("handshake with peer failed", "peer", peer.id, "address", entry.Address, "error", err)
 	}
-	return err != nil && !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, syscall.ETIMEDOUT)
+	return err
 }
 
-// computeBackoff returns the delay after failureCount consecutive failures.
-func computeBackoff(failureCount int) time.Duration {
-	return addJitter(min(minRedialBackoff<<min(failureCount, 16), maxRedialBackoff))
+// connectPeer opens a connection to entry. timeout applies to each address of its host, and not to name resolution.
+func (m *Mesh) connectPeer(ctx context.Context, peer *peerState, entry Peer, timeout time.Duration) (connection net.Conn, err error) {
+	host, port, err := net.SplitHostPort(entry.Address)
+	if err != nil {
+		return nil, err
+	}
+	addresses, err := peer.resolveHost(ctx, m.config.Resolver, host)
+	for _, address := range addresses {
+		dialContext, cancel := context.WithTimeout(ctx, timeout)
+		entry.Address = net.JoinHostPort(address, port)
+		connection, err = m.config.Dial(dialContext, entry)
+		if cancel(); err == nil {
+			break
+		}
+	}
+	return connection, err
+}
+
+// resolution is the result of a name lookup.
+type resolution struct {
+	host      string
+	addresses []string
+	expiresAt time.Time
+}
+
+// resolveHost returns the IP addresses of host. It keeps them briefly, so that redials do not load the name server.
+func (p *peerState) resolveHost(ctx context.Context, resolver *net.Resolver, host string) ([]string, error) {
+	if net.ParseIP(host) != nil {
+		return []string{host}, nil
+	}
+	if cached := p.resolution.Load(); cached != nil && cached.host == host && time.Now().Before(cached.expiresAt) {
+		return cached.addresses, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	addresses, err := resolver.LookupHost(ctx, host)
+	if err == nil {
+		p.resolution.Store(&resolution{host, addresses, time.Now().Add(resolutionLifetime)})
+	}
+	return addresses, err
 }
 
 // addJitter returns a random duration between half of duration and duration.
@@ -157,9 +191,11 @@ func addJitter(duration time.Duration) time.Duration { return duration - rand.N(
 
 // waitForDelay returns true after delay, or false as soon as ctx is canceled.
 func waitForDelay(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(delay):
+	if delay > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay):
+		}
 	}
 	return ctx.Err() == nil
 }

@@ -52,14 +52,19 @@ func encodeFrame(lane Lane, payload []byte) []byte {
 type frameDecoder struct {
 	reader      io.Reader
 	reassembler *reassembler
-	header      [chunkHeaderSize]byte
-	partials    [len(maxFrameSizes)]*partialFrame
+	// admitChunk, if set, is called for each chunk that has been read. It may block, and its error ends decoding.
+	admitChunk func(lane Lane, byteCount int, isFinal bool) error
+	header     [chunkHeaderSize]byte
+	partials   [len(maxFrameSizes)]*partialFrame
 }
 
 // readFrame returns the next complete frame, skipping those that the reassembler evicted.
 func (d *frameDecoder) readFrame() (Lane, []byte, error) {
 	for {
 		lane, data, isFinal, err := d.readChunk()
+		if err == nil && d.admitChunk != nil {
+			err = d.admitChunk(lane, len(data), isFinal)
+		}
 		if err != nil {
 			return 0, nil, err
 		}

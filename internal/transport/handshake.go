@@ -1,32 +1,43 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/subtle"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"slices"
+	"syscall"
 	"time"
+
+	"laketon.example/laketon/internal/wire"
 )
 
 // A connection becomes a link in three steps:
 //
 //  1. The dialer sends a plaintext preamble: its ID and a signature over the network ID and both member IDs. This is
 //     admission control, not authentication. It keeps strangers out of TLS, and charges the handshake to a member.
-//  2. TLS 1.3 authenticates both identity keys, and the network ID through ALPN.
+//  2. TLS 1.3 authenticates both identity keys, and the network ID and the version through ALPN.
 //  3. The end with the higher ID sends its hello. The other end, the sequencer, adds the link and replies.
 const (
-	preambleSize = 4 + ed25519.SignatureSize
+	preambleDomain = "laketon-link/1/preamble\x00"
+	preambleSize   = 4 + ed25519.SignatureSize
 	// handshakeTimeout is long, so that a paused or overloaded peer completes the attempt instead of causing more.
 	handshakeTimeout = 20 * time.Second
 )
 
-// hello is the first message of each end inside TLS, as two big-endian integers.
+// errReachabilityTest ends a connection on which nothing was sent, as from a load balancer or a peer's link monitor.
+var errReachabilityTest = errors.New("connection is a reachability test")
+
+// hello is the first message of each end inside TLS, as two big-endian integers. In wire.Version2 the
+// token for the receiver's datagrams follows.
 type hello struct {
 	// InstanceID is random and identifies the sending process.
 	InstanceID uint64
@@ -35,7 +46,7 @@ type hello struct {
 }
 
 func (m *Mesh) encodePreambleMessage(from, to PeerID) []byte {
-	message := append([]byte(protocolName+"/preamble\x00"), m.config.NetworkID[:]...)
+	message := append([]byte(preambleDomain), m.config.NetworkID[:]...)
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(message, from), to)
 }
 
@@ -51,30 +62,38 @@ func (m *Mesh) writePreamble(connection net.Conn, local *identity, to PeerID) er
 // readPreamble returns the peer whose key signed the preamble of connection, or answers a query and returns errQuery.
 func (m *Mesh) readPreamble(connection net.Conn) (*peerState, error) {
 	var preamble [preambleSize]byte
-	if _, err := io.ReadFull(connection, preamble[:]); err != nil {
+	if byteCount, err := io.ReadFull(connection, preamble[:]); byteCount == 0 && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)) {
+		return nil, errReachabilityTest
+	} else if err != nil {
 		return nil, fmt.Errorf("read preamble: %w", err)
 	}
 	from := binary.BigEndian.Uint32(preamble[:])
 	if from == querySender {
-		return nil, m.answerQuery(connection, preamble[4:])
+		return nil, m.queries.answerQuery(connection, preamble[4:])
 	}
 	peer := (*m.peers.Load())[from]
+	if peer != nil {
+		if m.expelOffender(m.config.ReadClock(), peer) {
+			return nil, errOffender
+		}
+		if verified := peer.verifiedPreamble.Load(); verified != nil && subtle.ConstantTimeCompare(verified[:], preamble[:]) == 1 {
+			return peer, nil
+		}
+	}
 	message := m.encodePreambleMessage(from, m.config.Self)
 	if peer == nil || !slices.ContainsFunc(peer.entries.load(), func(entry Peer) bool {
 		return ed25519.Verify(entry.IdentityKey[:], message, preamble[4:])
 	}) {
 		return nil, fmt.Errorf("preamble is not signed for this member and network by a key of peer=%d", from)
 	}
+	peer.verifiedPreamble.Store(&preamble)
 	return peer, nil
 }
 
 // establishLink runs the rest of the handshake on connection and adds the link. The caller closes connection on error.
 func (m *Mesh) establishLink(connection net.Conn, peer *peerState, isDialer bool) error {
 	defer context.AfterFunc(m.lifetime, func() { _ = connection.Close() })()
-	linkSocket, err := newSocket(connection)
-	if err != nil {
-		return fmt.Errorf("set socket options: %w", err)
-	}
+	linkSocket, startTime := newSocket(connection), time.Now()
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
@@ -88,8 +107,18 @@ func (m *Mesh) establishLink(connection net.Conn, peer *peerState, isDialer bool
 	} else {
 		l.connection = tls.Server(linkSocket, config)
 	}
-	if err := l.connection.Handshake(); err != nil {
+	err := l.connection.Handshake()
+	state := l.connection.ConnectionState()
+	if isDialer && state.CipherSuite != 0 { // A connection that ends before the key exchange costs little.
+		now := m.config.ReadClock()
+		peer.nextDialAt.Store(int64(now + m.config.Admission.ChargeDial(now, peer.getMemberID())))
+	}
+	if err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)
+	}
+	l.version = wire.Version1
+	if state.NegotiatedProtocol == formatProtocolName(wire.Version2, m.config.NetworkID) {
+		l.version = wire.Version2
 	}
 	if !m.isSequencerFor(peer) {
 		if err := l.writeHello(); err != nil {
@@ -99,6 +128,18 @@ func (m *Mesh) establishLink(connection net.Conn, peer *peerState, isDialer bool
 	if err := binary.Read(l.connection, binary.BigEndian, &l.hello); err != nil {
 		return fmt.Errorf("read hello: %w", err)
 	}
+	if l.version >= wire.Version2 {
+		var token uint32
+		if err := binary.Read(l.connection, binary.BigEndian, &token); err != nil {
+			return fmt.Errorf("read datagram token: %w", err)
+		}
+		if l.session, err = deriveDatagramSession(state, isDialer, m.config.Self, token); err != nil {
+			return fmt.Errorf("derive datagram keys: %w", err)
+		}
+	}
+	tcpRoundTrip := linkSocket.readTCPState().minRoundTrip
+	l.path = newPathState(l.findListedAddress(isDialer), cmp.Or(tcpRoundTrip, time.Since(startTime)))
+	l.path.setTCPRoundTrip(tcpRoundTrip)
 	if err := connection.SetDeadline(time.Time{}); err != nil {
 		return err
 	}
@@ -109,5 +150,10 @@ func (m *Mesh) establishLink(connection net.Conn, peer *peerState, isDialer bool
 func (m *Mesh) isSequencerFor(peer *peerState) bool { return m.config.Self < peer.id }
 
 func (l *link) writeHello() error {
-	return binary.Write(l.connection, binary.BigEndian, hello{InstanceID: l.mesh.instanceID, Sequence: l.Sequence})
+	encoded := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.mesh.instanceID), l.Sequence)
+	if l.version >= wire.Version2 {
+		encoded = binary.BigEndian.AppendUint32(encoded, l.peer.token)
+	}
+	_, err := l.connection.Write(encoded)
+	return err
 }

@@ -1,11 +1,8 @@
 package transport
 
 import (
-	"context"
 	"io"
 	"net"
-	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -82,19 +79,4 @@ func TestAdmitMemberWhileUnauthenticatedConnectionsAreAtLimit(t *testing.T) {
 	node.anonymous.mutex.Lock()
 	defer node.anonymous.mutex.Unlock()
 	require.LessOrEqual(t, len(node.anonymous.connections), maxAnonymousCount)
-}
-
-func TestBackOffAfterRefusedDials(t *testing.T) {
-	const attemptCount = 5
-	config := createConfigs(t, 2)[0]
-	var dialCount atomic.Int32
-	config.Dial = func(context.Context, Peer) (net.Conn, error) {
-		dialCount.Add(1)
-		return nil, syscall.ECONNREFUSED
-	}
-	startTime := time.Now()
-	startNode(t, config)
-	waitUntil(t, func() bool { return dialCount.Load() >= attemptCount })
-	require.GreaterOrEqual(t, time.Since(startTime), minRedialBackoff*(1+2+4+8))
-	require.GreaterOrEqual(t, computeBackoff(1000), maxRedialBackoff/2)
 }

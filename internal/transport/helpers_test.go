@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -35,6 +36,13 @@ type testNode struct {
 	mutex    sync.Mutex
 	frames   []receivedFrame
 	states   map[PeerID][]int
+	paths    map[PeerID][]reportedPath
+}
+
+type reportedPath struct {
+	wire.Path
+	// stateCount is the number of link states that were reported earlier.
+	stateCount int
 }
 
 func (n *testNode) HandleFrame(from PeerID, lane Lane, payload []byte) {
@@ -45,7 +53,23 @@ func (n *testNode) HandleFrame(from PeerID, lane Lane, payload []byte) {
 	n.frames = append(n.frames, receivedFrame{from, lane, payload})
 }
 
-func (*testNode) HandleLinkPath(PeerID, wire.Path) {}
+func (n *testNode) HandleLinkPath(peer PeerID, path wire.Path) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.paths[peer] = append(n.paths[peer], reportedPath{path, len(n.states[peer])})
+}
+
+// waitForDatagrams returns all reports for peer once the latest has HasDatagrams equal to expected.
+func (n *testNode) waitForDatagrams(t testing.TB, peer PeerID, expected bool) (paths []reportedPath) {
+	t.Helper()
+	waitUntil(t, func() bool {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		paths = slices.Clone(n.paths[peer])
+		return len(paths) > 0 && paths[len(paths)-1].HasDatagrams == expected
+	})
+	return paths
+}
 
 func (n *testNode) HandleLinkState(peer PeerID, processCount int) {
 	n.mutex.Lock()
@@ -104,10 +128,17 @@ func deriveKey(label any) ed25519.PrivateKey {
 
 func getPublicKey(key ed25519.PrivateKey) [32]byte { return [32]byte(key[ed25519.SeedSize:]) }
 
+// listenOnLoopback listens on a port that is free for UDP too.
 func listenOnLoopback(t testing.TB) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
+	udp, err := net.ListenPacket("udp", listener.Addr().String())
+	if err != nil {
+		require.ErrorIs(t, err, syscall.EADDRINUSE)
+		return listenOnLoopback(t)
+	}
+	require.NoError(t, udp.Close())
 	return listener
 }
 
@@ -124,7 +155,7 @@ func createConfigs(t testing.TB, memberCount int) []Config {
 }
 
 func startNode(t testing.TB, config Config) *testNode {
-	node := &testNode{states: map[PeerID][]int{}}
+	node := &testNode{states: map[PeerID][]int{}, paths: map[PeerID][]reportedPath{}}
 	if config.Handler == nil {
 		config.Handler = node
 	}
@@ -165,6 +196,26 @@ func startLinkedNodes(t testing.TB, configs []Config) []*testNode {
 		}
 	}
 	return nodes
+}
+
+// startStar links member 0 with leafCount others, which do not list each other. It returns when datagrams pass. The
+// period is so short that no budget applies.
+func startStar(t testing.TB, leafCount int, handler Handler) (center *testNode, leaves []*testNode, leafIDs []PeerID) {
+	for _, config := range createConfigs(t, leafCount+1) {
+		config.Handler, config.Period = handler, time.Microsecond
+		if config.Self == 0 {
+			config.Dial = dialUnreachable
+			center = startNode(t, config)
+			continue
+		}
+		config.Peers = config.Peers[:1]
+		leaves, leafIDs = append(leaves, startNode(t, config)), append(leafIDs, config.Self)
+	}
+	waitUntil(t, func() bool {
+		return center.GetStatistics().DatagramPeerCount == leafCount &&
+			!slices.ContainsFunc(leaves, func(leaf *testNode) bool { return leaf.GetStatistics().DatagramPeerCount == 0 })
+	})
+	return center, leaves, leafIDs
 }
 
 // dialUnreachable behaves like a network that drops every packet.

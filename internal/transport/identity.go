@@ -6,14 +6,18 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
+
+	"laketon.example/laketon/internal/wire"
 )
 
-// protocolName contains the version of the handshake and the framing.
-const protocolName = "laketon-link/1"
+// formatProtocolName returns the ALPN name of a version of the peer protocol on one network.
+func formatProtocolName(version int, networkID [32]byte) string {
+	return fmt.Sprintf("laketon-link/%d/%x", version, networkID)
+}
 
 // identity is the local key with the TLS configuration that presents it, in either role.
 type identity struct {
@@ -40,7 +44,7 @@ func newIdentity(signer crypto.Signer, networkID [32]byte) (*identity, error) {
 		ClientAuth:   tls.RequireAnyClientCert,
 		// configureTLS replaces chain verification with a comparison to the pinned keys.
 		InsecureSkipVerify: true, //nolint:gosec
-		NextProtos:         []string{protocolName + "/" + hex.EncodeToString(networkID[:])},
+		NextProtos:         []string{formatProtocolName(wire.Version2, networkID), formatProtocolName(wire.Version1, networkID)},
 		// The cheapest key exchange in this TLS library; see journal/peer-links.md.
 		CurvePreferences:            []tls.CurveID{tls.CurveP256},
 		SessionTicketsDisabled:      true,
@@ -53,8 +57,8 @@ func newIdentity(signer crypto.Signer, networkID [32]byte) (*identity, error) {
 func (i *identity) configureTLS(peer *peerState, identityKey *[32]byte) *tls.Config {
 	config := i.tlsConfig.Clone()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if state.NegotiatedProtocol != config.NextProtos[0] {
-			return fmt.Errorf("protocol=%q, expected %q", state.NegotiatedProtocol, config.NextProtos[0])
+		if !slices.Contains(config.NextProtos, state.NegotiatedProtocol) {
+			return fmt.Errorf("protocol=%q, expected one of %q", state.NegotiatedProtocol, config.NextProtos)
 		}
 		if count := len(state.PeerCertificates); count != 1 {
 			return fmt.Errorf("certificateCount=%d, expected 1", count)

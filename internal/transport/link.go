@@ -2,11 +2,14 @@ package transport
 
 import (
 	"crypto/tls"
+	"errors"
+	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"laketon.example/laketon/internal/admission"
 )
 
 const (
@@ -14,10 +17,24 @@ const (
 	maxInlineChunkCount = MaxVotingFrameSize/maxChunkDataSize + 1
 	// queueEntryOverhead counts against the queue limit for each frame, which bounds a queue of empty frames.
 	queueEntryOverhead = 64
+	// maxPacingDelay is the longest wait of a bulk chunk for the next check of its send rate.
+	maxPacingDelay = 125 * time.Millisecond
+
+	// Budgets count chunks, so they miss empty TLS records, key updates and bytes that arrive one by one. A socket read
+	// costs at least minReadCost, and a chunk pays for its size and two more reads. Above maxReadOverhead, each read
+	// pauses the link and repays one chunk.
+	minReadCost       = 512
+	maxReadOverhead   = 128 << 10
+	readOverheadPause = 500 * time.Millisecond
 )
 
 var (
 	maxQueueSizes = [LaneCount]int{4 * MaxVotingFrameSize, MaxSyncFrameSize * 5 / 4, 2 * MaxEvidenceFrameSize}
+
+	// laneClasses includes laneControl.
+	laneClasses = [...]admission.Class{admission.ClassVoting, admission.ClassSync, admission.ClassEvidence, admission.ClassVoting}
+
+	errOffender = errors.New("peer is on the offender list")
 
 	probeRequest  = queuedFrame{chunks: encodeFrame(laneControl, nil), isControl: true}
 	probeResponse = queuedFrame{chunks: encodeFrame(laneControl, []byte{0}), isControl: true}
@@ -45,7 +62,13 @@ type link struct {
 	// local is the identity that this end presented.
 	local *identity
 	hello
-	startTime time.Time
+	version int
+	// session is nil in wire.Version1.
+	session  *datagramSession
+	path     *pathState
+	activity linkActivity
+	// readOverhead is the cost of the socket reads that chunks do not account for. The reader owns it.
+	readOverhead int
 	// isUnconfirmed is true from the arrival of another process under the same key until a probe response.
 	isUnconfirmed atomic.Bool
 	closeOnce     sync.Once
@@ -55,6 +78,7 @@ type link struct {
 	mutex      sync.Mutex
 	queues     [LaneCount]sendQueue
 	isFlushing bool
+	flushCount uint64
 	isPaced    bool
 	isStopped  bool
 }
@@ -74,6 +98,7 @@ func (l *link) sendFrame(lane Lane, frame queuedFrame) {
 }
 
 func (l *link) resumeWritingLocked() {
+	defer l.mesh.monitor.watchLink(l)
 	if !l.isFlushing && l.writeChunksLocked(maxInlineChunkCount) {
 		l.isFlushing = true
 		l.mesh.goroutines.Go(l.runFlusher)
@@ -90,6 +115,7 @@ func (l *link) runFlusher() {
 		}
 		isFlushing = l.writeChunksLocked(1)
 		l.isFlushing = isFlushing
+		l.flushCount++
 		l.mutex.Unlock()
 		if err != nil {
 			l.closeConnection()
@@ -104,20 +130,11 @@ func (l *link) writeChunksLocked(maxChunkCount int) bool {
 		if len(l.socket.getUnsent()) > 0 {
 			return true
 		}
-		lane := LaneVoting
-		for lane < LaneCount && len(l.queues[lane].frames) == 0 {
-			lane++
-		}
-		if lane == LaneCount {
-			return false
-		}
 		if chunkCount == maxChunkCount {
-			return true
+			return slices.ContainsFunc(l.queues[:], func(queue sendQueue) bool { return queue.size > 0 })
 		}
-		queue := &l.queues[lane]
-		chunk := queue.frames[0].chunks
-		chunk = chunk[:min(len(chunk), maxChunkSize)]
-		if lane != LaneVoting && !l.chargeBulkChunkLocked(len(chunk)) {
+		queue, chunk := l.selectChunkLocked()
+		if queue == nil {
 			return false
 		}
 		if _, err := l.connection.Write(chunk); err != nil {
@@ -150,22 +167,31 @@ func (q *sendQueue) removeChunk(chunkSize int) (frame queuedFrame, isComplete bo
 	return frame, true
 }
 
-// chargeBulkChunkLocked reports whether the bulk budget covers chunkSize. If not, it schedules another attempt.
-func (l *link) chargeBulkChunkLocked(chunkSize int) bool {
-	if l.isPaced {
-		return false
+// selectChunkLocked returns the next chunk of the first lane whose send rate allows one, or a nil queue. It schedules
+// another attempt for a lane that has to wait.
+func (l *link) selectChunkLocked() (*sendQueue, []byte) {
+	config := &l.mesh.config
+	for lane := range LaneCount {
+		queue := &l.queues[lane]
+		if len(queue.frames) == 0 {
+			continue
+		}
+		chunk := queue.frames[0].chunks
+		chunk = chunk[:min(len(chunk), maxChunkSize)]
+		if lane == LaneVoting || config.Admission.AdmitSend(config.ReadClock(), l.peer.getMemberID(), laneClasses[lane], len(chunk)) {
+			return queue, chunk
+		}
+		if !l.isPaced {
+			l.isPaced = true
+			time.AfterFunc(min(config.Period/4, maxPacingDelay), func() {
+				l.mutex.Lock()
+				defer l.mutex.Unlock()
+				l.isPaced = false
+				l.resumeWritingLocked()
+			})
+		}
 	}
-	if l.peer.budgets.sentBulkBytes.AllowN(time.Now(), max(chunkSize, minBulkChunkCost)) {
-		return true
-	}
-	l.isPaced = true
-	time.AfterFunc(l.peer.budgets.minPause, func() {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.isPaced = false
-		l.resumeWritingLocked()
-	})
-	return false
+	return nil, nil
 }
 
 // stopWritingLocked drops the queued frames and all later ones.
@@ -187,10 +213,29 @@ func (l *link) closeConnection() {
 	})
 }
 
+// abortConnection also discards what the kernel has not sent, which it would otherwise retransmit for minutes.
+func (l *link) abortConnection() {
+	l.socket.discardUnsentOnClose()
+	l.closeConnection()
+}
+
+func (l *link) isClosed() bool {
+	select {
+	case <-l.closed:
+		return true
+	default:
+		return false
+	}
+}
+
 // runReader delivers the frames of the link until it closes.
 func (l *link) runReader() {
 	l.mesh.reportLinkState(l.peer)
-	decoder := frameDecoder{reader: l.connection, reassembler: l.mesh.reassembler}
+	if !l.mesh.isSequencerFor(l.peer) { // Only this end knows that the other has added the link.
+		l.probePath(false)
+	}
+	l.mesh.monitor.watchLink(l)
+	decoder := frameDecoder{reader: l.connection, reassembler: l.mesh.reassembler, admitChunk: l.admitChunk}
 	var err error
 	for err == nil {
 		err = l.receiveFrame(&decoder)
@@ -218,26 +263,40 @@ func (l *link) receiveFrame(decoder *frameDecoder) error {
 	case l.isUnconfirmed.Swap(false):
 		l.mesh.reportLinkState(l.peer)
 	}
-	if lane == LaneVoting {
-		l.chargeBudget(l.peer.budgets.receivedVotingFrames, 1)
-	}
-	l.chargeBudget(l.peer.budgets.receivedFrames, 1)
 	return nil
 }
 
-func (l *link) chargeRead(byteCount int) {
-	l.chargeBudget(l.peer.budgets.receivedBytes, max(byteCount, minReadCost))
+// admitChunk blocks the reader while its peer is over budget.
+func (l *link) admitChunk(lane Lane, byteCount int, isFinal bool) error {
+	l.readOverhead = max(0, l.readOverhead-byteCount-2*minReadCost)
+	controller, now := l.mesh.config.Admission, l.mesh.config.ReadClock()
+	switch {
+	case l.mesh.expelOffender(now, l.peer):
+		return errOffender
+	case isFinal:
+		return l.pauseReading(controller.ChargeFrame(now, l.peer.getMemberID(), laneClasses[lane], byteCount))
+	default:
+		return l.pauseReading(controller.ChargeBytes(now, l.peer.getMemberID(), laneClasses[lane], byteCount))
+	}
 }
 
-// chargeBudget takes cost from budget, and blocks the reader while budget is overdrawn.
-func (l *link) chargeBudget(budget *rate.Limiter, cost int) {
-	now := time.Now()
-	if budget.AllowN(now, cost) {
-		return
+func (l *link) chargeRead(byteCount int) {
+	if l.readOverhead += max(byteCount, minReadCost); l.readOverhead > maxReadOverhead {
+		l.readOverhead = maxReadOverhead - maxChunkSize
+		_ = l.pauseReading(readOverheadPause) // The next read reports a closed link.
+	}
+}
+
+// pauseReading blocks for duration, and returns an error if the link closes first.
+func (l *link) pauseReading(duration time.Duration) error {
+	if duration == 0 {
+		return nil
 	}
 	l.mesh.readsThrottled.Add(1)
 	select {
-	case <-time.After(max(budget.ReserveN(now, cost).DelayFrom(now), l.peer.budgets.minPause)):
+	case <-time.After(duration):
+		return nil
 	case <-l.closed:
+		return net.ErrClosed
 	}
 }

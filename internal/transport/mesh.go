@@ -13,10 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"laketon.example/laketon/internal/fairshare"
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -32,12 +31,12 @@ type Mesh struct {
 	goroutines  sync.WaitGroup
 	identity    atomic.Pointer[identity]
 	anonymous   connectionSet
-	dialPermits *semaphore.Weighted
-	// dialerCount is the number of peers that are being dialed.
-	dialerCount atomic.Int64
+	dialPacer   *dialPacer
+	datagrams   datagramPort
+	monitor     linkMonitor
 	reassembler *reassembler
 	warnings    rate.Sometimes
-	queries     *fairshare.RateLimiter
+	queries     *queryServer
 
 	// mutex guards changes to peers, to their links and to lastSequence. Send does not take it.
 	mutex        sync.Mutex
@@ -52,10 +51,12 @@ var _ Network = (*Mesh)(nil)
 
 type frameCounter struct{ frameCount, byteCount atomic.Uint64 }
 
-func (c *frameCounter) countFrame(payloadSize int) {
-	c.frameCount.Add(1)
-	c.byteCount.Add(uint64(payloadSize))
+func (c *frameCounter) countFrames(frameCount, payloadSize int) {
+	c.frameCount.Add(uint64(frameCount))
+	c.byteCount.Add(uint64(frameCount * payloadSize))
 }
+
+func (c *frameCounter) countFrame(payloadSize int) { c.countFrames(1, payloadSize) }
 
 func (c *frameCounter) countQueuedFrame(frame queuedFrame) {
 	if !frame.isControl {
@@ -81,48 +82,73 @@ func NewMesh(config Config) (*Mesh, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	if config.Admission == nil {
+		config.Admission = admission.NewController(config.Period)
+	}
+	if config.ReadClock == nil {
+		startTime := time.Now()
+		config.ReadClock = func() time.Duration { return time.Since(startTime) }
+	}
 	m := &Mesh{
 		config:      config,
 		instanceID:  rand.Uint64(),
-		dialPermits: semaphore.NewWeighted(maxConcurrentDials),
+		dialPacer:   newDialPacer(config.RedialsPerSecond),
 		reassembler: newReassembler(maxReassemblySize),
-		queries:     fairshare.NewRateLimiter(queriesPerSecond, queriesPerSecond),
+		queries:     newQueryServer(config.NetworkID, config.AnswerQuery),
 		warnings:    rate.Sometimes{Interval: warningInterval},
 	}
 	m.lifetime, m.cancel = context.WithCancel(context.Background())
 	m.identity.Store(local)
 	m.peers.Store(&map[PeerID]*peerState{})
+	m.datagrams.mesh = m
+	if err := m.datagrams.openSockets(); err != nil {
+		config.Logger.Error("datagrams are unavailable, so all messages use TLS", "error", err)
+	}
 	m.SetPeers(config.Peers)
+	m.goroutines.Go(m.runMonitor)
 	m.goroutines.Go(m.runAcceptor)
 	return m, nil
 }
 
 // Send implements Network.
-func (m *Mesh) Send(to []PeerID, sent Frame) {
-	if sent.Delivery == wire.DeliveryRetransmission || sent.MinVersion > wire.Version1 {
-		return
-	}
-	lane, payload := sent.Lane, sent.Payload
-	isValid := lane < LaneCount && len(payload) <= maxFrameSizes[lane]
+func (m *Mesh) Send(to []PeerID, frame Frame) {
+	payloadSize := len(frame.Payload)
+	isValid := frame.Lane < LaneCount && payloadSize <= maxFrameSizes[frame.Lane]
 	if !isValid {
-		m.logWarning("dropped frame with invalid lane or size", "lane", lane, "size", len(payload))
+		m.logWarning("dropped frame with invalid lane or size", "lane", frame.Lane, "size", payloadSize)
 	}
+	prefersDatagram := frame.Delivery != wire.DeliveryStream && frame.Lane == LaneVoting && payloadSize <= wire.MaxDatagramSize
 	peers := *m.peers.Load()
-	frame := queuedFrame{payloadSize: len(payload)}
+	queued := queuedFrame{payloadSize: payloadSize}
+	sender, datagramCount := datagramSender{sockets: &m.datagrams.sockets}, 0
 	for _, id := range to {
 		var links []*link
 		if peer := peers[id]; peer != nil && isValid {
 			links = peer.links.load()
 		}
-		if len(links) == 0 {
-			m.dropped.countFrame(len(payload))
-		} else if frame.chunks == nil {
-			frame.chunks = encodeFrame(lane, payload)
+		if len(links) == 0 && frame.Delivery != wire.DeliveryRetransmission {
+			m.dropped.countFrame(payloadSize)
 		}
 		for _, l := range links {
-			l.sendFrame(lane, frame)
+			switch destination := l.path.destination.Load(); {
+			case l.version < frame.MinVersion:
+			case prefersDatagram && destination != nil:
+				sender.addDatagram(l.session, *destination, kindFrame, frame.Payload)
+				datagramCount++
+				l.activity.hasSentDatagram.Store(true)
+				m.monitor.watchLink(l)
+			case frame.Delivery != wire.DeliveryRetransmission:
+				if queued.chunks == nil {
+					queued.chunks = encodeFrame(frame.Lane, frame.Payload)
+				}
+				sender.flushDatagrams()
+				l.sendFrame(frame.Lane, queued)
+			}
 		}
 	}
+	sender.flushDatagrams()
+	m.datagrams.sentCount.Add(uint64(datagramCount))
+	m.sent.countFrames(datagramCount, payloadSize)
 }
 
 // SetPeers implements Network.
@@ -137,7 +163,7 @@ func (m *Mesh) SetPeers(peers []Peer) {
 		}
 		entries[entry.ID] = append(entries[entry.ID], entry)
 		if states[entry.ID] == nil {
-			states[entry.ID] = &peerState{id: entry.ID, budgets: newBudgets(m.config.Period, len(peers))}
+			states[entry.ID] = &peerState{id: entry.ID, token: generateToken(states)}
 		}
 	}
 	m.peers.Store(&states)
@@ -146,6 +172,7 @@ func (m *Mesh) SetPeers(peers []Peer) {
 			continue
 		}
 		peer.entries.store(entries[id])
+		peer.verifiedPreamble.Store(nil)
 		for _, l := range peer.getAllLinksLocked() {
 			if !peer.hasKey(l.identityKey) {
 				l.closeConnection()
@@ -153,6 +180,7 @@ func (m *Mesh) SetPeers(peers []Peer) {
 		}
 		m.restartDialerLocked(peer, 0)
 	}
+	m.datagrams.updateTokens()
 }
 
 // SetIdentity implements Network. It logs an error and keeps the previous key if signer is not an Ed25519 key.
@@ -183,10 +211,20 @@ func (m *Mesh) GetStatistics() Statistics {
 		HandshakesCompleted: m.handshakesCompleted.Load(),
 		HandshakesRefused:   m.handshakesRefused.Load(),
 		ReadsThrottled:      m.readsThrottled.Load(),
+		DatagramsSent:       m.datagrams.sentCount.Load(),
+		DatagramsReceived:   m.datagrams.receivedCount.Load(),
+		DatagramsRejected:   m.datagrams.rejectedCount.Load(),
 	}
 	for _, peer := range *m.peers.Load() {
-		if len(peer.links.load()) > 0 {
-			statistics.LinkedPeerCount++
+		links := peer.links.load()
+		if len(links) == 0 {
+			continue
+		}
+		statistics.LinkedPeerCount++
+		if path, isBlocked := describePath(links); path.HasDatagrams {
+			statistics.DatagramPeerCount++
+		} else if isBlocked {
+			statistics.DatagramBlockedPeerCount++
 		}
 	}
 	return statistics
@@ -195,10 +233,12 @@ func (m *Mesh) GetStatistics() Statistics {
 // Close implements Network. Further calls return nil.
 func (m *Mesh) Close() error {
 	var err error
+	closeSockets := func() error { return nil }
 	m.mutex.Lock()
 	if m.lifetime.Err() == nil {
 		m.cancel()
 		err = m.config.Listener.Close()
+		closeSockets = m.datagrams.sockets.closeSockets
 		for _, peer := range *m.peers.Load() {
 			for _, l := range peer.getAllLinksLocked() {
 				l.closeConnection()
@@ -206,6 +246,7 @@ func (m *Mesh) Close() error {
 		}
 	}
 	m.mutex.Unlock()
+	err = errors.Join(err, closeSockets()) // It waits for the readers, whose Handler calls may take mutex.
 	m.goroutines.Wait()
 	return err
 }

@@ -64,7 +64,7 @@ func TestKeepOneLinkAfterSimultaneousDials(t *testing.T) {
 		for peer := range PeerID(memberCount) {
 			if peer != node.config.Self {
 				waitUntil(t, func() bool { return len(node.getLinks(peer)) == 1 })
-				require.Equal(t, []int{1}, node.getStates(peer))
+				require.Equal(t, []int{1}, slices.Compact(node.getStates(peer)))
 			}
 		}
 		require.Len(t, node.waitForFrames(t, memberCount-1), memberCount-1)
@@ -144,7 +144,7 @@ func TestReplaceLinkThatOnlyOneEndLost(t *testing.T) {
 	waitUntil(t, func() bool { return nodes[0].GetStatistics().HandshakesCompleted == 2 })
 	nodes[0].Send([]PeerID{1}, Frame{Lane: LaneVoting, Payload: []byte("vote")})
 	nodes[1].waitForFrames(t, 1)
-	require.Equal(t, []int{1}, nodes[0].getStates(1))
+	waitUntil(t, func() bool { return slices.Equal(nodes[0].getStates(1), []int{1, 1}) })
 }
 
 func TestRotateKeyAndRemovePeer(t *testing.T) {
@@ -156,7 +156,7 @@ func TestRotateKeyAndRemovePeer(t *testing.T) {
 	nodes[1].SetIdentity(newKey)
 	nodes[1].Send([]PeerID{0}, Frame{Lane: LaneVoting, Payload: []byte("vote")})
 	nodes[0].waitForFrames(t, 1)
-	require.Equal(t, []int{1}, nodes[0].getStates(1))
+	require.Equal(t, []int{1}, slices.Compact(nodes[0].getStates(1)))
 
 	nodes[0].SetPeers([]Peer{newEntry})
 	waitUntil(t, func() bool {
@@ -181,9 +181,7 @@ func TestDialMovedAddress(t *testing.T) {
 }
 
 func TestDropForSlowPeerOnly(t *testing.T) {
-	configs := createConfigs(t, 3)
-	configs[2].Dial = dialWrapped // Without the TCP user timeout, the link to the slow peer stays open.
-	nodes := startLinkedNodes(t, configs)
+	nodes := startLinkedNodes(t, createConfigs(t, 3))
 	nodes[0].pauseReading(t)
 	payload := createPayload(MaxVotingFrameSize)
 	for range 1000 {
@@ -224,8 +222,8 @@ func TestThrottleFloodingPeer(t *testing.T) {
 			})
 			actual := nodes[0].GetStatistics()
 			periodCount := uint64(time.Since(startTime)/testPeriod) + 1
-			require.LessOrEqual(t, actual.FramesReceived, receiveFrameBurst+periodCount*receiveFramesPerPeriod)
-			require.LessOrEqual(t, actual.BytesReceived, receiveByteBurst+periodCount*receiveBytesPerPeriod)
+			require.LessOrEqual(t, actual.FramesReceived, 9000+periodCount*550)
+			require.LessOrEqual(t, actual.BytesReceived, 9<<20+periodCount*(550<<10))
 		})
 	}
 }
@@ -251,6 +249,7 @@ func TestCloseLinkOnOversizedFrame(t *testing.T) {
 
 func TestLinkDespiteUnreachablePeers(t *testing.T) {
 	configs := createConfigs(t, 3*maxConcurrentDials)
+	configs[0].RedialsPerSecond = 40
 	var isHealed atomic.Bool
 	configs[0].Dial = func(ctx context.Context, peer Peer) (net.Conn, error) {
 		if peer.ID == 1 && isHealed.Load() {
@@ -277,14 +276,5 @@ func TestRejectInvalidConfig(t *testing.T) {
 		modify(&config)
 		_, err := NewMesh(config)
 		require.ErrorContains(t, err, expected)
-	}
-}
-
-func TestPeersDivideTheVotingBudget(t *testing.T) {
-	now := time.Now()
-	for peerCount, expectedBurst := range map[int]int{4: 2048, 300: 32, 1000: 32} {
-		budget := newBudgets(testPeriod, peerCount).receivedVotingFrames
-		require.True(t, budget.AllowN(now, expectedBurst), "peerCount=%d", peerCount)
-		require.False(t, budget.AllowN(now, 1), "peerCount=%d", peerCount)
 	}
 }

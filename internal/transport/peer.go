@@ -7,6 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
 )
 
 const (
@@ -16,8 +19,6 @@ const (
 	retiredLinkTimeout          = time.Second
 	sequencerRetiredLinkTimeout = handshakeTimeout
 	maxRetiredLinkCount         = 2
-	// minStableLinkDuration is the lifetime below which a closed link increases the redial backoff.
-	minStableLinkDuration = 2 * time.Second
 )
 
 // atomicSlice is an immutable slice that is replaced atomically.
@@ -39,48 +40,85 @@ func deleteElement[T comparable](elements []T, deleted T) []T {
 // peerState is the state of one member ID. It stays, without entries, after the member is removed, so that the
 // Handler calls for an ID are always serialized.
 type peerState struct {
-	id                PeerID
-	budgets           budgets
+	id PeerID
+	// token admits the peer's datagrams. Only the peer is told it.
+	token             uint32
+	isFlooding        atomic.Bool
 	inboundHandshakes connectionSet
-	// outboundHandshakeCount counts the dialed connections that are not yet links.
-	outboundHandshakeCount atomic.Int32
-	// isUnreachable is set from an attempt without a response until a refusal or a link.
-	isUnreachable atomic.Bool
+	// verifiedPreamble is the latest valid one. A peer always sends the same, so a redial needs no signature check.
+	verifiedPreamble atomic.Pointer[[preambleSize]byte]
+	// nextDialAt is the reading of Config.ReadClock at which the budget for outbound handshakes allows another.
+	nextDialAt atomic.Int64
+	resolution atomic.Pointer[resolution]
 
 	// Mesh.mutex guards changes to the fields of this group.
-	entries           atomicSlice[Peer]
-	links             atomicSlice[*link] // One per process.
-	retiredLinks      []*link
-	stopDialer        context.CancelFunc
-	unstableLinkCount int
+	entries      atomicSlice[Peer]
+	links        atomicSlice[*link] // One per process.
+	retiredLinks []*link
+	stopDialer   context.CancelFunc
 
 	reportMutex   sync.Mutex
 	reportedState linkState
+	reportedPath  wire.Path
 }
 
-// linkState is what the Handler is told of a peer. instanceID is that of the process that was linked first.
+// linkState is what the Handler is told of a peer. hello identifies the link of the process that was linked first.
 type linkState struct {
 	processCount int
-	instanceID   uint64
+	hello        hello
+}
+
+func (p *peerState) getMemberID() protocol.MemberID { return protocol.MemberID(p.id) }
+
+func (p *peerState) findEntry(identityKey [32]byte) (Peer, bool) {
+	for _, entry := range p.entries.load() {
+		if entry.IdentityKey == identityKey {
+			return entry, true
+		}
+	}
+	return Peer{}, false
 }
 
 func (p *peerState) hasKey(identityKey [32]byte) bool {
-	return slices.ContainsFunc(p.entries.load(), func(entry Peer) bool { return entry.IdentityKey == identityKey })
+	_, isListed := p.findEntry(identityKey)
+	return isListed
+}
+
+// describePath returns what holds for all of links, which are those of one peer, and whether datagrams fail on any.
+func describePath(links []*link) (path wire.Path, isBlocked bool) {
+	path = wire.Path{Version: wire.Version2, HasDatagrams: true}
+	for _, l := range links {
+		roundTrip, isLinkBlocked := l.path.getMeasurements()
+		path.Version, path.RoundTrip = min(path.Version, l.version), max(path.RoundTrip, roundTrip)
+		path.HasDatagrams = path.HasDatagrams && l.path.destination.Load() != nil
+		isBlocked = isBlocked || isLinkBlocked
+	}
+	return path, isBlocked
+}
+
+// expelOffender reports whether peer is on the offender list, and if so closes its links.
+func (m *Mesh) expelOffender(now time.Duration, peer *peerState) bool {
+	if !m.config.Admission.Offenders.ContainsMember(now, peer.getMemberID()) {
+		return false
+	}
+	for _, l := range peer.links.load() {
+		l.abortConnection()
+	}
+	return true
 }
 
 func (p *peerState) getAllLinksLocked() []*link { return slices.Concat(p.links.load(), p.retiredLinks) }
 
-// getLinkState does not count a second process until the first has responded to a probe, because the link of a
+// describeLinkState does not count a second process until the first has responded to a probe, because the link of a
 // process that lost power looks alive until something is sent on it.
-func (p *peerState) getLinkState() linkState {
-	links := p.links.load()
+func describeLinkState(links []*link) linkState {
 	if len(links) == 0 {
 		return linkState{}
 	}
 	if slices.ContainsFunc(links, func(l *link) bool { return l.isUnconfirmed.Load() }) {
-		return linkState{1, links[0].InstanceID}
+		return linkState{1, links[0].hello}
 	}
-	return linkState{len(links), links[0].InstanceID}
+	return linkState{len(links), links[0].hello}
 }
 
 // addLink adds an authenticated link to its peer and starts its reader.
@@ -97,7 +135,7 @@ func (m *Mesh) addLink(added *link) error {
 	links := slices.Clone(peer.links.load())
 	index := slices.IndexFunc(links, func(l *link) bool { return l.InstanceID == added.InstanceID })
 	if index < 0 {
-		// The probe of a dead process ends in a reset or in the TCP user timeout, which closes its link.
+		// The probe of a dead process ends in a reset or stays unacknowledged, which closes its link.
 		for _, existing := range links {
 			if len(links) < maxProcessCount {
 				existing.isUnconfirmed.Store(true)
@@ -111,14 +149,7 @@ func (m *Mesh) addLink(added *link) error {
 	if m.isSequencerFor(peer) {
 		m.lastSequence++
 		added.Sequence = m.lastSequence
-		if err := added.writeHello(); err != nil {
-			return err
-		}
-		added.mutex.Lock()
-		added.resumeWritingLocked()
-		added.mutex.Unlock()
 	}
-	added.startTime = time.Now()
 	switch {
 	case index < 0:
 		links = append(links, added)
@@ -128,8 +159,16 @@ func (m *Mesh) addLink(added *link) error {
 	default:
 		m.retireLinkLocked(added)
 	}
+	// The hello lets the peer send datagrams, so the link is stored first. Its mutex keeps frames behind the hello.
+	added.mutex.Lock()
 	peer.links.store(links)
-	peer.isUnreachable.Store(false)
+	if m.isSequencerFor(peer) {
+		if added.writeHello() != nil {
+			added.closeConnection()
+		}
+		added.resumeWritingLocked()
+	}
+	added.mutex.Unlock()
 	m.restartDialerLocked(peer, 0)
 	m.handshakesCompleted.Add(1)
 	// The reader is a new goroutine because the handshake has grown the stack of this one.
@@ -163,22 +202,28 @@ func (m *Mesh) removeLink(removed *link, cause error) {
 		return
 	}
 	peer.links.store(deleteElement(slices.Clone(links), removed))
-	peer.unstableLinkCount++
-	if time.Since(removed.startTime) >= minStableLinkDuration {
-		peer.unstableLinkCount = 0
-	}
-	delay := computeBackoff(peer.unstableLinkCount)
-	if !m.isSequencerFor(peer) {
-		delay += minRedialBackoff // The sequencer usually connects first, which saves a redundant handshake.
-	}
-	m.restartDialerLocked(peer, delay)
+	m.restartDialerLocked(peer, addJitter(firstRedialDelay))
 }
 
-// reportLinkState calls the Handler if the process count of peer has changed, or one process has replaced another.
+// reportLinkState tells the Handler what has changed of the path to peer and of its linked processes.
 func (m *Mesh) reportLinkState(peer *peerState) {
 	peer.reportMutex.Lock()
 	defer peer.reportMutex.Unlock()
-	if state := peer.getLinkState(); state != peer.reportedState && m.lifetime.Err() == nil {
+	if m.lifetime.Err() != nil {
+		return
+	}
+	links := peer.links.load()
+	state := describeLinkState(links)
+	isNewState := state != peer.reportedState
+	path, _ := describePath(links)
+	if !isNewState && !isMaterialChange(peer.reportedPath.RoundTrip, path.RoundTrip) {
+		path.RoundTrip = peer.reportedPath.RoundTrip
+	}
+	if len(links) > 0 && (isNewState || path != peer.reportedPath) {
+		peer.reportedPath = path
+		m.config.Handler.HandleLinkPath(peer.id, path)
+	}
+	if isNewState {
 		peer.reportedState = state
 		m.config.Handler.HandleLinkState(peer.id, state.processCount)
 	}

@@ -3,11 +3,13 @@ package transport
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"net"
+	"sync"
 	"time"
 
 	"laketon.example/laketon/internal/fairshare"
@@ -54,14 +56,46 @@ func SendQuery(ctx context.Context, address string, networkID [32]byte, request 
 	return io.ReadAll(io.LimitReader(connection, MaxSyncFrameSize))
 }
 
-func (m *Mesh) answerQuery(connection net.Conn, body []byte) error {
-	request, isSameNetwork := bytes.CutPrefix(body, m.config.NetworkID[:queryNetworkIDSize])
+// ServeQueries answers the queries that arrive on listener, for a node that has no Mesh yet, and closes all other
+// connections. It returns after ctx has ended, with listener closed.
+func ServeQueries(ctx context.Context, listener net.Listener, networkID [32]byte, answer func(request []byte) []byte) {
+	var anonymous connectionSet
+	var acceptor sync.WaitGroup
+	server := newQueryServer(networkID, answer)
+	acceptor.Go(func() {
+		anonymous.acceptConnections(ctx, listener, func(error) {}, func(connection net.Conn, removeAnonymous func()) {
+			defer removeAnonymous()
+			var preamble [preambleSize]byte
+			if _, err := io.ReadFull(connection, preamble[:]); err == nil && binary.BigEndian.Uint32(preamble[:]) == querySender {
+				_ = server.answerQuery(connection, preamble[4:]) // The caller sees an empty response.
+			}
+			_ = connection.Close()
+		})
+	})
+	<-ctx.Done()
+	_ = listener.Close()
+	acceptor.Wait()
+}
+
+// queryServer answers queries at a bounded rate. answer may be nil.
+type queryServer struct {
+	networkID [32]byte
+	answer    func(request []byte) []byte
+	limiter   *fairshare.RateLimiter
+}
+
+func newQueryServer(networkID [32]byte, answer func(request []byte) []byte) *queryServer {
+	return &queryServer{networkID, answer, fairshare.NewRateLimiter(queriesPerSecond, queriesPerSecond)}
+}
+
+func (s *queryServer) answerQuery(connection net.Conn, body []byte) error {
+	request, isSameNetwork := bytes.CutPrefix(body, s.networkID[:queryNetworkIDSize])
 	if !isSameNetwork || int(request[0]) > queryRequestMaxSize {
 		return errors.New("query is malformed or for another network")
 	}
 	caller := fairshare.ParseCaller(connection.RemoteAddr().String())
-	if m.config.AnswerQuery != nil && m.queries.AdmitRequest(caller) && connection.SetWriteDeadline(time.Now().Add(queryTimeout)) == nil {
-		_, _ = connection.Write(m.config.AnswerQuery(request[1 : 1+request[0]])) // The caller asks again.
+	if s.answer != nil && s.limiter.AdmitRequest(caller) && connection.SetWriteDeadline(time.Now().Add(queryTimeout)) == nil {
+		_, _ = connection.Write(s.answer(request[1 : 1+request[0]])) // The caller asks again.
 	}
 	return errQuery
 }

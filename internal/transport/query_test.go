@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"context"
 	"io"
 	"net"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,8 +37,8 @@ func TestRenewLinkUnderNewKeyWithoutOutage(t *testing.T) {
 	nodes[0].SetPeers([]Peer{newEntry})
 	nodes[1].Send([]PeerID{0}, Frame{Lane: LaneVoting, Payload: []byte("vote")})
 	nodes[0].waitForFrames(t, 1)
-	require.Equal(t, []int{1}, nodes[0].getStates(1))
-	require.Equal(t, []int{1}, nodes[1].getStates(0))
+	require.Equal(t, []int{1}, slices.Compact(nodes[0].getStates(1)))
+	require.Equal(t, []int{1}, slices.Compact(nodes[1].getStates(0)))
 }
 
 // dialFromSecondAddress connects from 127.0.0.2.
@@ -71,4 +73,20 @@ func TestOneCallerCannotCrowdOutQueries(t *testing.T) {
 	actual, err := io.ReadAll(other)
 	require.NoError(t, err)
 	require.Equal(t, "response", string(actual))
+}
+
+func TestServeQueriesWithoutMesh(t *testing.T) {
+	listener, stopped := listenOnLoopback(t), make(chan struct{})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() {
+		ServeQueries(ctx, listener, [32]byte{}, func(request []byte) []byte { return append([]byte("answer to "), request...) })
+		close(stopped)
+	}()
+	actual, err := SendQuery(ctx, listener.Addr().String(), [32]byte{}, []byte("query"))
+	require.NoError(t, err)
+	require.Equal(t, "answer to query", string(actual))
+	cancel()
+	<-stopped
+	require.ErrorIs(t, listener.Close(), net.ErrClosed)
 }

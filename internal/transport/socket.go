@@ -15,8 +15,9 @@ const (
 	receiveBufferSize = 192 << 10
 	// Keep-alive probes only detect a dead host behind an idle link. The idle time is drawn from
 	// [minKeepAliveIdle, 2*minKeepAliveIdle) so that the probes of links that started together do not coincide.
-	minKeepAliveIdle  = time.Minute
-	keepAliveInterval = 5 * time.Second
+	minKeepAliveIdle    = time.Minute
+	keepAliveInterval   = 5 * time.Second
+	keepAliveProbeCount = 5
 	// maxUnsentSize is reached only by a peer that requests TLS key updates and does not read the responses.
 	maxUnsentSize = 4 * maxChunkSize
 )
@@ -44,24 +45,49 @@ type socket struct {
 	rawErr    error
 }
 
-// newSocket sets the TCP options of connection.
-func newSocket(connection net.Conn) (*socket, error) {
+// newSocket sets the TCP options of connection. A link works without them, and an MPTCP socket refuses some.
+func newSocket(connection net.Conn) *socket {
 	s := &socket{Conn: connection}
 	tcp, isTCP := connection.(*net.TCPConn)
 	if !isTCP {
-		return s, nil
+		return s
 	}
-	var err error
-	if s.raw, err = tcp.SyscallConn(); err != nil {
-		return nil, err
-	}
+	s.raw, _ = tcp.SyscallConn() // It fails only for a nil connection.
 	s.rawWriter, s.rawReader = s.writeRawInput, s.readRawOutput
-	var optionErr error
-	err = s.raw.Control(func(descriptor uintptr) { optionErr = setPlatformOptions(descriptor) })
 	keepAlive := net.KeepAliveConfig{
-		Enable: true, Idle: minKeepAliveIdle + rand.N(minKeepAliveIdle), Interval: keepAliveInterval, Count: 3,
+		Enable: true, Idle: minKeepAliveIdle + rand.N(minKeepAliveIdle), Interval: keepAliveInterval, Count: keepAliveProbeCount,
 	}
-	return s, errors.Join(err, optionErr, tcp.SetReadBuffer(receiveBufferSize), tcp.SetKeepAliveConfig(keepAlive))
+	_ = errors.Join(controlSocket(s.raw, setPlatformOptions), tcp.SetReadBuffer(receiveBufferSize), tcp.SetKeepAliveConfig(keepAlive))
+	return s
+}
+
+func controlSocket(raw syscall.RawConn, control func(descriptor int) error) error {
+	var controlErr error
+	err := raw.Control(func(descriptor uintptr) { controlErr = control(int(descriptor)) })
+	return errors.Join(err, controlErr)
+}
+
+// tcpState is the kernel's view of a connection. It is zero where that is unavailable.
+type tcpState struct {
+	minRoundTrip time.Duration
+	// silence is the time since any segment arrived.
+	silence        time.Duration
+	hasPendingData bool
+	// isRetransmitting is set after two timeouts in a row.
+	isRetransmitting bool
+}
+
+func (s *socket) readTCPState() (state tcpState) {
+	if s.raw != nil {
+		_ = s.raw.Control(func(descriptor uintptr) { state = readPlatformTCPState(int(descriptor)) }) // It fails after Close.
+	}
+	return state
+}
+
+func (s *socket) discardUnsentOnClose() {
+	if tcp, isTCP := s.Conn.(*net.TCPConn); isTCP {
+		_ = tcp.SetLinger(0) // It fails after Close.
+	}
 }
 
 // enableLinkMode must be called after the handshake and before the socket is shared between goroutines.

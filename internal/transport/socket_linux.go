@@ -2,28 +2,36 @@ package transport
 
 import (
 	"errors"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// userTimeoutMillis closes a connection whose data stays unacknowledged, before the retransmission backoff
-	// exceeds about a second. The kernel of a paused process still acknowledges, so a pause does not trigger it.
-	userTimeoutMillis = 2500
-	// notSentLowWaterMark keeps bulk data in the lane queues, where a vote can pass it, instead of in the kernel.
-	notSentLowWaterMark = 16 << 10
-)
+// notSentLowWaterMark keeps bulk data in the lane queues, where a vote can pass it, instead of in the kernel.
+const notSentLowWaterMark = 16 << 10
 
-func setPlatformOptions(descriptor uintptr) error {
-	setOption := func(option, value int) error {
-		return unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value)
-	}
+// setPlatformOptions leaves TCP_USER_TIMEOUT unset, because it also closes a connection on one lost keep-alive probe and
+// on a zero window. The link monitor decides instead.
+func setPlatformOptions(descriptor int) error {
 	return errors.Join(
-		setOption(unix.TCP_USER_TIMEOUT, userTimeoutMillis),
-		setOption(unix.TCP_NOTSENT_LOWAT, notSentLowWaterMark),
-		setOption(unix.TCP_THIN_LINEAR_TIMEOUTS, 1),
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, notSentLowWaterMark),
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1),
 	)
+}
+
+func readPlatformTCPState(descriptor int) tcpState {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return tcpState{}
+	}
+	return tcpState{
+		minRoundTrip:   min(time.Duration(info.Min_rtt)*time.Microsecond, maxRoundTrip),
+		silence:        time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond,
+		hasPendingData: info.Unacked > 0 || info.Notsent_bytes > 0,
+		// Probes counts the unanswered probes of a zero window, and of an idle connection, which keep-alive handles.
+		isRetransmitting: info.Retransmits >= 2 || (info.Probes >= 2 && info.Notsent_bytes > 0),
+	}
 }
 
 // writeNonBlocking returns the number of bytes of data that the non-blocking socket accepted, which is 0 on error.

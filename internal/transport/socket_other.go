@@ -8,7 +8,9 @@ import (
 )
 
 // setPlatformOptions sets nothing outside Linux, so recovery from a partition follows the system's TCP timeouts.
-func setPlatformOptions(uintptr) error { return nil }
+func setPlatformOptions(int) error { return nil }
+
+func readPlatformTCPState(int) tcpState { return tcpState{} }
 
 // writeNonBlocking returns the number of bytes of data that the non-blocking socket accepted, which is 0 on error.
 func writeNonBlocking(descriptor uintptr, data []byte) int {

@@ -1,8 +1,10 @@
 // Package transport links the members of a network in a full mesh of TLS 1.3 connections, each pinned to the
-// Ed25519 identity keys of both ends.
+// Ed25519 identity keys of both ends. Small voting frames can also travel as UDP datagrams, on the same port number and
+// under keys that are exported from the link.
 //
 // Delivery is best effort. Frames of one lane on one link arrive in order, but frames are dropped while a peer is
-// down, when a send queue is full, and when a link closes. A link authenticates its peer and nothing more: the peer
+// down, when a send queue is full, and when a link closes. Datagrams may be lost or reordered, and arrive at
+// most once; the caller retransmits them. A link authenticates its peer and nothing more: the peer
 // may be Byzantine, so every size, queue and rate that it can influence is bounded.
 package transport
 
@@ -56,7 +58,8 @@ type Handler interface {
 	// of datagrams or, materially, the round trip changes. It is serialized with HandleLinkState.
 	HandleLinkPath(peer PeerID, path wire.Path)
 	// HandleLinkState reports the number of distinct live processes linked under the key of peer: 0 (down), 1 or 2.
-	// Calls for one peer are serialized. A call repeats processCount if a new process has replaced the previous one.
+	// Calls for one peer are serialized. A call repeats processCount if a new link, of the same process or another,
+	// has replaced the previous one, on which frames may have been lost.
 	HandleLinkState(peer PeerID, processCount int)
 }
 
@@ -127,10 +130,12 @@ type Config struct {
 	NetworkID [32]byte
 	// Listener accepts the connections of peers. The mesh closes it.
 	Listener net.Listener
-	// Dial opens a connection to peer. If nil, the mesh dials peer.Address over TCP.
-	Dial    func(ctx context.Context, peer Peer) (net.Conn, error)
-	Peers   []Peer
-	Handler Handler
+	// Dial opens a connection to peer, whose host is resolved. If nil, the mesh dials peer.Address over TCP.
+	Dial func(ctx context.Context, peer Peer) (net.Conn, error)
+	// Resolver looks up the hosts of Peers. It may be nil.
+	Resolver *net.Resolver
+	Peers    []Peer
+	Handler  Handler
 	// AnswerQuery, if set, returns the response to a [SendQuery] of an unauthenticated caller. It is called concurrently,
 	// at a bounded rate.
 	AnswerQuery func(request []byte) []byte
