@@ -1,3 +1,6 @@
+// A listener with Multipath TCP accepts no socket filter.
+//go:debug multipathtcp=0
+
 // Command laketon-lab measures and tests clusters. None of its own code links into the laketon command.
 package main
 

@@ -27,7 +27,7 @@ type socketTable struct {
 	attachBase, attachCut func(syscall.RawConn) error
 
 	mutex           sync.Mutex
-	dialed          map[protocol.MemberID]*dialedSocket
+	dialed          map[protocol.MemberID][]*dialedSocket
 	datagramSockets []syscall.RawConn
 	attachDatagram  func(syscall.RawConn) error
 }
@@ -37,8 +37,10 @@ type dialedSocket struct {
 	isCut bool
 }
 
+func (socket *dialedSocket) isClosed() bool { return socket.Control(func(uintptr) {}) != nil }
+
 func newSocketTable(m *member, baseFilter wan.Filter) (table *socketTable, err error) {
-	table = &socketTable{member: m, baseFilter: baseFilter, dialed: make(map[protocol.MemberID]*dialedSocket)}
+	table = &socketTable{member: m, baseFilter: baseFilter, dialed: make(map[protocol.MemberID][]*dialedSocket)}
 	if table.attachBase, err = baseFilter.CompileProgram(); err != nil {
 		return nil, err
 	}
@@ -91,9 +93,10 @@ func (table *socketTable) dialPeer(ctx context.Context, peer transport.Peer) (ne
 	}
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	table.dialed[id] = &dialedSocket{RawConn: socket}
+	dialed := &dialedSocket{RawConn: socket}
+	table.dialed[id] = append(slices.DeleteFunc(table.dialed[id], (*dialedSocket).isClosed), dialed)
 	// A partition may have begun during the handshake.
-	if err := table.setCut(table.dialed[id], table.member.conditions.Load().links[id].isCut()); err != nil {
+	if err := table.setCut(dialed, table.member.conditions.Load().links[id].isCut()); err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
 	return connection, nil
@@ -121,8 +124,10 @@ func (table *socketTable) applyConditions(current *conditions) (err error) {
 	for _, socket := range table.datagramSockets {
 		failures = append(failures, table.attachDatagram(socket))
 	}
-	for id, socket := range table.dialed {
-		failures = append(failures, table.setCut(socket, current.links[id].isCut()))
+	for id, sockets := range table.dialed {
+		for _, socket := range sockets {
+			failures = append(failures, table.setCut(socket, current.links[id].isCut()))
+		}
 	}
 	return errors.Join(slices.DeleteFunc(failures, func(err error) bool { return errors.Is(err, net.ErrClosed) })...)
 }
