@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gofrs/flock"
 
@@ -87,6 +88,8 @@ type Archive struct {
 	files   *fileStore
 	batches *table
 	rounds  *table
+	// headRound is the round of the latest stored batch.
+	headRound atomic.Uint64
 
 	// checkpointMutex serializes checkpoints. It is the only lock that is held
 	// during a sync. The lock order is the order of the fields.
@@ -137,7 +140,16 @@ func (a *Archive) loadDirectory(directory string) error {
 	if a.rounds, err = openTable(a.files, roundDirectory, stored.networkID, roundSegmentHeight); err != nil {
 		return err
 	}
-	return a.recoverState()
+	if err := a.recoverState(); err != nil {
+		return err
+	}
+	if batch := a.GetLatestBatch(); batch > 0 {
+		run, _ := a.batches.readRun(leaderSeries, batch-1, 1) // Without it, all rounds are retained until the next batch.
+		if head := decodeCertificate(run, batch); head != nil {
+			a.headRound.Store(head.Header.Round)
+		}
+	}
+	return nil
 }
 
 // GetNetworkID returns the id of the network that the archive belongs to.

@@ -227,6 +227,13 @@ func TestRoundCertificatesKeepOrderAndWindow(t *testing.T) {
 
 	require.NoError(t, a.PutRoundCertificate(2, buildRoundCertificate(protocol.TypeSkip, 4096+RetainedRoundCount)))
 	require.NoError(t, a.SaveCheckpoint(nil))
+	require.Equal(t, expected, listRoundCertificates(t, a, 1, 0, 5000), "expected all rounds after the latest batch")
+	head := buildChain(1, 1)[1]
+	head.Header.Round, head.VoteRound = 4097+RetainedRoundCount, 4097+RetainedRoundCount
+	require.NoError(t, a.PutCertificate(head))
+	require.NoError(t, a.Close())
+	a = openArchive(t, directory, getTestOptions())
+	require.NoError(t, a.SaveCheckpoint(nil))
 	require.NoError(t, a.PutRoundCertificate(1, expected[0]))
 	require.Equal(t, expected[2:], listRoundCertificates(t, a, 1, 0, math.MaxUint64))
 	expiredPaths, err := filepath.Glob(filepath.Join(directory, roundDirectory, "0000000000.*"))

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"fmt"
 
 	"laketon.example/laketon/protocol"
@@ -22,7 +23,7 @@ func (e *ForkError) Error() string {
 }
 
 // PutCertificate stores a verified certificate of any batch. It is readable at once, and
-// durable after the next SaveCheckpoint. PutCertificate does nothing if the header is
+// durable after the next SaveCheckpoint. PutCertificate changes nothing if the header is
 // already stored or is older than the retained batches. It returns a *ForkError
 // if the header contradicts the stored one of the same or an adjacent batch.
 func (a *Archive) PutCertificate(certificate *protocol.LeaderCertificate) error {
@@ -53,18 +54,14 @@ func (a *Archive) storeCertificate(certificate *protocol.LeaderCertificate) erro
 	}
 
 	stored, err := a.checkForFork(certificate)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case stored == nil:
-		if err := a.batches.writeRecord(leaderSeries, batch-1, codec.Encode(certificate)); err != nil {
-			return err
-		}
-	case a.countStored(batch) > 0:
-		return nil
-	default: // A killed process wrote the record, and recovery did not find it.
-		a.batches.markDirty(leaderSeries, batch-1, len(codec.Encode(stored)), 1)
 	}
+	// A readable record may be only in the page cache, after a failed sync or a killed process, so it is written again.
+	if err := a.batches.writeRecord(leaderSeries, batch-1, codec.Encode(cmp.Or(stored, certificate))); err != nil {
+		return err
+	}
+	a.headRound.Store(max(a.headRound.Load(), certificate.Header.Round))
 	a.addStored(batch, batch)
 	a.updateHistory(batch)
 	return nil
@@ -211,11 +208,7 @@ func (a *Archive) addStored(first, last uint64) {
 }
 
 // GetLatestBatch returns the highest stored batch, or 0 if there is none.
-func (a *Archive) GetLatestBatch() uint64 {
-	a.stateMutex.RLock()
-	defer a.stateMutex.RUnlock()
-	return a.state.stored.findPrevious(MaxBatch)
-}
+func (a *Archive) GetLatestBatch() uint64 { return a.FindStoredBatch(MaxBatch) }
 
 // GetOldestBatch returns the start of retention. A read-only archive does not
 // know that setting, and returns its lowest stored batch instead.
@@ -232,22 +225,6 @@ func (a *Archive) getRetentionStart() uint64 {
 	a.stateMutex.RLock()
 	defer a.stateMutex.RUnlock()
 	return a.computeRetentionStart()
-}
-
-// FindNewestGap returns the newest run of missing batches, from and to
-// inclusive, between the start of retention and the highest batch ever stored.
-func (a *Archive) FindNewestGap() (from, to uint64, found bool) {
-	a.stateMutex.RLock()
-	defer a.stateMutex.RUnlock()
-	to = a.state.highestBatch
-	if newest, isStored := a.state.stored.findInterval(to); isStored {
-		to = newest.first - 1
-	}
-	from = max(a.state.stored.findPrevious(to)+1, a.computeRetentionStart())
-	if from > to {
-		return 0, 0, false
-	}
-	return from, to, true
 }
 
 // computeRetentionStart returns the first batch of the oldest retained segment.

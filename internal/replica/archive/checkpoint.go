@@ -78,6 +78,9 @@ func buildSlotRecord(networkID protocol.Hash, encoded []byte) []byte {
 // durable, and then durably replaces the snapshot. After an error or a power
 // loss during the call, the next Open finds either snapshot. It also deletes the
 // segments that are no longer retained.
+//
+// The kernel may drop the pages of a failed sync. After an error, the caller therefore
+// stores again what it has stored since the last successful call, before it retries.
 func (a *Archive) SaveCheckpoint(snapshot []byte) error {
 	if len(snapshot) > MaxSnapshotSize {
 		return fmt.Errorf("save checkpoint: snapshotSize=%d, expected at most %d", len(snapshot), MaxSnapshotSize)

@@ -174,7 +174,7 @@ func TestSyncLoadedSlotBeforeOverwritingTheOther(t *testing.T) {
 		return nil
 	}
 	require.NoError(t, openArchive(t, directory, options).SaveCheckpoint(nil))
-	require.Equal(t, []string{"sync checkpoint-0", "write checkpoint-1", "sync checkpoint-1"}, accesses)
+	require.Equal(t, []string{"write checkpoint-0", "sync checkpoint-0", "write checkpoint-1", "sync checkpoint-1"}, accesses)
 }
 
 func TestOnlyMediaErrorsBecomeGaps(t *testing.T) {
@@ -347,4 +347,23 @@ func requireRepairIsComplete(t *testing.T, directory string, certificates chain)
 	}
 	require.Len(t, certificates.listStored(t, a), 36)
 	certificates.requirePath(t, a, 3, 36)
+}
+
+// A new process cannot tell which pages of the cache a failed sync has left clean but unwritten.
+func TestRewriteRecoveredRecordsBeforeTheirFirstSync(t *testing.T) {
+	directory, options, certificates := t.TempDir(), getTestOptions(), buildChain(1, 2)
+	a := openArchive(t, directory, options)
+	certificates.putRange(t, a, 1, 1)
+	require.NoError(t, a.SaveCheckpoint(nil))
+	certificates.putRange(t, a, 2, 2)
+	abandonArchive(t, a)
+	var operations []Operation
+	options.FaultHook = func(operation Operation, path string) error {
+		if strings.Contains(filepath.Base(path), leaderSeries) && operation != OperationRead {
+			operations = append(operations, operation)
+		}
+		return nil
+	}
+	require.NoError(t, openArchive(t, directory, options).SaveCheckpoint(nil))
+	require.Equal(t, []Operation{OperationWrite, OperationSync}, operations)
 }

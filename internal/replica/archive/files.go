@@ -48,9 +48,10 @@ type openFile struct {
 // dirtyRange covers the bytes of a file that were written since its last successful sync.
 type dirtyRange struct {
 	begin, end int64
-	// hasFailedSync means that the kernel may have marked the pages clean without
-	// storing them, so a further sync proves nothing until they are written again.
-	hasFailedSync bool
+	// needsRewrite means that the kernel may have marked the pages clean without
+	// storing them, so a further sync proves nothing until they are written again. That
+	// follows a failed sync, also one that an earlier process or a closed descriptor saw.
+	needsRewrite bool
 }
 
 func newFileStore(directory string, options Options) *fileStore {
@@ -125,6 +126,10 @@ func (store *fileStore) acquireFile(name string, shouldCreate bool) (*openFile, 
 	for evictedName := range store.openFiles {
 		if len(store.openFiles) < maxOpenFileCount {
 			break
+		}
+		if dirty, isDirty := store.dirtyFiles[evictedName]; isDirty {
+			dirty.needsRewrite = true
+			store.dirtyFiles[evictedName] = dirty
 		}
 		_ = store.evictFile(evictedName) // The next sync of the file reports a failed write.
 	}
@@ -204,7 +209,7 @@ func (store *fileStore) markDirty(name string, dirty dirtyRange) {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	if previous, isDirty := store.dirtyFiles[name]; isDirty {
-		dirty = dirtyRange{min(dirty.begin, previous.begin), max(dirty.end, previous.end), dirty.hasFailedSync || previous.hasFailedSync}
+		dirty = dirtyRange{min(dirty.begin, previous.begin), max(dirty.end, previous.end), dirty.needsRewrite || previous.needsRewrite}
 	}
 	store.dirtyFiles[name] = dirty
 }
@@ -221,7 +226,7 @@ func (store *fileStore) syncFiles() error {
 	var failures []error
 	for name, dirty := range files {
 		if err := store.syncFile(name, dirty); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			dirty.hasFailedSync = true
+			dirty.needsRewrite = true
 			store.markDirty(name, dirty)
 			failures = append(failures, err)
 		}
@@ -242,7 +247,7 @@ func (store *fileStore) syncFiles() error {
 }
 
 func (store *fileStore) syncFile(name string, dirty dirtyRange) error {
-	for offset := dirty.begin; dirty.hasFailedSync && offset < dirty.end; offset += rewriteBufferSize {
+	for offset := dirty.begin; dirty.needsRewrite && offset < dirty.end; offset += rewriteBufferSize {
 		if err := store.rewriteRange(name, offset, min(rewriteBufferSize, dirty.end-offset)); err != nil {
 			return err
 		}

@@ -139,7 +139,7 @@ func (a *Archive) preserveFrontier(leafCount uint64) error {
 			return fmt.Errorf("cannot write history node: level=%d index=%d", id.Level, id.Index)
 		}
 		offset, _ := a.locateNode(id)
-		a.files.markDirty(historyName, dirtyRange{begin: offset, end: offset + int64(nodeRecordSize)})
+		a.files.markDirty(historyName, dirtyRange{begin: offset, end: offset + int64(nodeRecordSize), needsRewrite: true})
 	}
 	return nil
 }

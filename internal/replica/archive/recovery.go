@@ -17,9 +17,9 @@ func (a *Archive) recoverState() error {
 	if a.state.sequence == 0 {
 		return a.scanSegments()
 	}
-	// A killed process may have written this slot without syncing it. It must be
-	// durable before the other slot is overwritten.
-	a.files.markDirty(buildSlotName(a.state.sequence), dirtyRange{end: int64(a.state.encodedSize + checksumSize)})
+	// A killed process may have written this slot without syncing it, or its sync may have failed.
+	// It must be durable before the other slot is overwritten.
+	a.files.markDirty(buildSlotName(a.state.sequence), dirtyRange{end: int64(a.state.encodedSize + checksumSize), needsRewrite: true})
 	a.discardMissingSegments()
 	if err := a.recoverLatestBatch(); err != nil {
 		return err
@@ -109,7 +109,9 @@ func (a *Archive) recoverRun(batch, maxCount uint64) (count uint64, err error) {
 	run, err := a.batches.readRun(leaderSeries, batch-1, maxCount)
 	if len(run) > 0 {
 		a.addStored(batch, batch+uint64(len(run))-1)
-		a.batches.markDirty(leaderSeries, batch-1, len(run[0]), len(run))
+		// A scan of all segments rewrites only the newest, or the first checkpoint would rewrite the whole history.
+		needsRewrite := a.state.sequence > 0 || (batch-1)>>a.batches.height == a.batches.findHighestIndex()
+		a.batches.markDirty(leaderSeries, batch-1, len(run[0]), len(run), needsRewrite)
 	}
 	return uint64(len(run)), err
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"fmt"
 
 	"laketon.example/laketon/protocol"
@@ -30,9 +31,10 @@ func buildRoundSeries(setNumber uint32, voteType protocol.StatementType) string 
 }
 
 // computeFirstRoundSegment returns the index of the oldest retained segment of round certificates.
+// The rounds after the latest batch are all retained, because the next header needs their skip certificates.
 func (a *Archive) computeFirstRoundSegment() uint64 {
 	const olderSegmentCount = RetainedRoundCount >> roundSegmentHeight
-	return max(a.rounds.findHighestIndex(), olderSegmentCount) - olderSegmentCount
+	return min(max(a.rounds.findHighestIndex(), olderSegmentCount)-olderSegmentCount, a.headRound.Load()>>roundSegmentHeight)
 }
 
 // PutRoundCertificate stores a verified prepare, commit or skip certificate of
@@ -53,12 +55,10 @@ func (a *Archive) PutRoundCertificate(setNumber uint32, certificate *protocol.Si
 	stored, err := a.readRoundCertificate(series, round)
 	switch {
 	case err != nil:
-	case stored == nil:
-		err = a.rounds.writeRecord(series, round, codec.Encode(certificate))
-	case stored.ConflictsWith(&certificate.Statement):
+	case stored != nil && stored.ConflictsWith(&certificate.Statement):
 		err = &RoundConflictError{Stored: stored, Received: certificate}
-	default: // A killed process may have written the record without syncing it.
-		a.rounds.markDirty(series, round, len(codec.Encode(stored)), 1)
+	default: // A readable record may be only in the page cache.
+		err = a.rounds.writeRecord(series, round, codec.Encode(cmp.Or(stored, certificate)))
 	}
 	if err != nil {
 		return fmt.Errorf("store %s certificate of round %d: %w", certificate.Type, round, err)

@@ -132,15 +132,15 @@ func (t *table) writeRecord(series string, position uint64, payload []byte) erro
 	if err := t.files.writeAt(t.buildFileName(id, len(payload)), record, recordIndex*recordSize, recordSize<<t.height); err != nil {
 		return err
 	}
-	t.markDirty(series, position, len(payload), 1)
+	t.markDirty(series, position, len(payload), 1, false)
 	return nil
 }
 
 // markDirty includes count records of one file in the next sync.
-func (t *table) markDirty(series string, position uint64, payloadSize, count int) {
+func (t *table) markDirty(series string, position uint64, payloadSize, count int, needsRewrite bool) {
 	id, recordIndex := t.locateRecord(series, position)
 	recordSize := int64(payloadSize + checksumSize)
-	t.files.markDirty(t.buildFileName(id, payloadSize), dirtyRange{begin: recordIndex * recordSize, end: (recordIndex + int64(count)) * recordSize})
+	t.files.markDirty(t.buildFileName(id, payloadSize), dirtyRange{begin: recordIndex * recordSize, end: (recordIndex + int64(count)) * recordSize, needsRewrite: needsRewrite})
 }
 
 // findSegmentEnd returns the position after the last record that the files of a segment have space for.

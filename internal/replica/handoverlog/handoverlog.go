@@ -98,23 +98,26 @@ func OpenWithGenesis(configuration *config.Config, genesis *document.Genesis) (*
 		return nil, nil, fmt.Errorf("%s: %w", configuration.GenesisFile, err)
 	}
 	log := newLog(directory, trust, handovers, len(trust.ListHandovers()))
-	if log.validationKey = key; !isRecorded || log.recordCount > len(validated) {
+	if log.validationKey = key; !isRecorded {
 		log.saveValidationRecord()
 	}
+	_ = log.Sync() // It extends the validation record. The caller's next Sync reports an error that lasts.
 	return log, trust, nil
 }
 
-// newLog adds the stored handovers to trust, which holds the first trustedCount of them.
-func newLog(directory string, trust *protocol.TrustStore, handovers []*protocol.Handover, trustedCount int) *Log {
-	log := &Log{directory: directory, trust: trust}
+// newLog adds the stored handovers to trust, which holds the first durableCount of them. The
+// others may be only in the page cache, after a failed sync, so the next Sync writes them again.
+func newLog(directory string, trust *protocol.TrustStore, handovers []*protocol.Handover, durableCount int) *Log {
+	log := &Log{directory: directory, trust: trust, recordCount: durableCount}
 	for index, handover := range handovers {
-		if index >= trustedCount {
-			// An invalid or repeated handover adds nothing, and ends the usable part of the file.
-			if _, _ = trust.AddHandover(handover); len(trust.ListHandovers()) == index {
-				break
-			}
+		if index < durableCount {
+			log.size += int64(len(appendRecord(nil, handover)))
+			continue
 		}
-		log.recordCount, log.size = index+1, log.size+int64(len(appendRecord(nil, handover)))
+		// An invalid or repeated handover adds nothing, and ends the usable part of the file.
+		if _, _ = trust.AddHandover(handover); len(trust.ListHandovers()) == index {
+			break
+		}
 	}
 	return log
 }

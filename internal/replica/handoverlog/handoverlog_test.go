@@ -49,3 +49,16 @@ func TestRepairTornOrDamagedRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestSyncWritesAgainWhatMayBeOnlyInThePageCache(t *testing.T) {
+	directory := t.TempDir()
+	network, path := writeLog(t, directory, 4, 2), filepath.Join(directory, FileName)
+	log, err := Open(directory, protocol.NewTrustStoreWithVerifier(network.Genesis, network.Verifier))
+	require.NoError(t, err)
+	// The kernel drops the pages whose sync failed in the earlier process.
+	require.NoError(t, os.Truncate(path, 0))
+	require.NoError(t, log.Sync())
+	handovers, err := ReadHandovers(directory)
+	require.NoError(t, err)
+	require.Len(t, handovers, 2)
+}
