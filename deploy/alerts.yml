@@ -19,8 +19,14 @@ groups:
         labels: {severity: warning}
         annotations: {summary: The node has been recovering for a minute.}
 
+      - alert: LaketonNodeCannotVote
+        expr: laketon_state{reason=~"vote_log_full|vote_log_slow|clock_offset|keys_missing"}
+        for: 10s
+        labels: {severity: critical}
+        annotations: {summary: "The node cannot vote: {{ $labels.reason }}."}
+
       - alert: LaketonRoundsStalled
-        expr: changes(laketon_batch[30s]) == 0 and laketon_batch offset 30s and laketon_period_seconds < 10
+        expr: laketon_certificate_age_seconds >= 30 and laketon_certificate_age_seconds > 3 * laketon_period_seconds
         labels: {severity: critical}
         annotations: {summary: The node has seen no new batch for 30 s.}
 
@@ -28,7 +34,7 @@ groups:
         expr: laketon_quorum_margin < 0
         for: 10s
         labels: {severity: critical}
-        annotations: {summary: "The node is linked to less than a quorum: the margin is {{ $value }}."}
+        annotations: {summary: "Fewer members than a quorum can vote: the margin is {{ $value }}."}
 
       - alert: LaketonQuorumMarginLow
         expr: laketon_quorum_margin >= 0 and laketon_quorum_margin < (laketon_members - laketon_quorum_size) / 3
@@ -88,3 +94,28 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The file system of {{ $labels.setting }} has {{ $value | humanize1024 }}B free."}
+
+      - alert: LaketonArchiveWriteFailing
+        expr: laketon_archive_write_failing == 1
+        labels: {severity: critical}
+        annotations: {summary: "The archive cannot be written, so the node will stop voting."}
+
+      # A repair that makes progress does not alert.
+      - alert: LaketonHistoryMissing
+        expr: laketon_archive_missing_batches > 0 and laketon_archive_missing_batches >= (laketon_archive_missing_batches offset 5m > 0)
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "The archive lacks {{ $value }} batches, and no peer supplies them."}
+
+      # Up to laketon_fault_limit members can report a complete archive falsely.
+      - alert: LaketonFewCompleteArchives
+        expr: sum without (history) (laketon_archive_members) <= laketon_fault_limit and laketon_quorum_margin >= 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "At most {{ $value }} members hold the whole history."}
+
+      - alert: LaketonDatagramsBlocked
+        expr: laketon_datagram_blocked_peers > laketon_fault_limit
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Datagrams do not reach {{ $value }} linked peers."}

@@ -34,9 +34,11 @@ tests:
   - name: stalled and leaderless rounds
     interval: 5s
     input_series:
-      - {series: 'laketon_batch{instance="bad"}', values: 0+10x5 50x20}
-      - {series: 'laketon_batch{instance="good"}', values: 0+10x26}
-      - {series: 'laketon_batch{instance="first_scrape"}', values: _x12 70}
+      - {series: 'laketon_certificate_age_seconds{instance="bad"}', values: 0x5 5+5x20}
+      - {series: 'laketon_certificate_age_seconds{instance="good"}', values: 29x26}
+      - {series: 'laketon_certificate_age_seconds{instance="first_scrape"}', values: _x12 0.4}
+      - {series: 'laketon_certificate_age_seconds{instance="long_period"}', values: 59x26}
+      - {series: 'laketon_period_seconds{instance="long_period"}', values: 60x26}
       - {series: 'laketon_period_seconds{instance="bad"}', values: 0.5x26}
       - {series: 'laketon_period_seconds{instance="good"}', values: 0.5x26}
       - {series: 'laketon_period_seconds{instance="first_scrape"}', values: _x12 0.5}
@@ -71,7 +73,7 @@ tests:
         eval_time: 10s
         exp_alerts:
           - exp_labels: {severity: critical, instance: lost}
-            exp_annotations: {summary: "The node is linked to less than a quorum: the margin is -1."}
+            exp_annotations: {summary: "Fewer members than a quorum can vote: the margin is -1."}
       - alertname: LaketonQuorumMarginLow
         eval_time: 1m
         exp_alerts:
@@ -187,3 +189,57 @@ tests:
             exp_annotations: {summary: The file system of data_dir has 512MiB free.}
           - exp_labels: {severity: warning, instance: large, setting: data_dir}
             exp_annotations: {summary: The file system of data_dir has 4GiB free.}
+
+  - name: reasons not to vote, at one scrape a minute
+    interval: 1m
+    input_series:
+      - {series: 'laketon_state{instance="bad",state="recovering",reason="vote_log_full"}', values: 1x2}
+      - {series: 'laketon_state{instance="good",state="recovering",reason="catching_up"}', values: 1x2}
+      - {series: 'laketon_archive_write_failing{instance="bad"}', values: 1x2}
+      - {series: 'laketon_archive_write_failing{instance="good"}', values: 0x2}
+      - {series: 'laketon_batch{instance="good"}', values: 120+120x10}
+      - {series: 'laketon_certificate_age_seconds{instance="good"}', values: 0.4x10}
+      - {series: 'laketon_period_seconds{instance="good"}', values: 0.5x10}
+    alert_rule_test:
+      - {alertname: LaketonRoundsStalled, eval_time: 5m, exp_alerts: []}
+      - alertname: LaketonNodeCannotVote
+        eval_time: 10s
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: bad, state: recovering, reason: vote_log_full}
+            exp_annotations: {summary: "The node cannot vote: vote_log_full."}
+      - alertname: LaketonArchiveWriteFailing
+        eval_time: 0s
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: bad}
+            exp_annotations: {summary: "The archive cannot be written, so the node will stop voting."}
+
+  - name: history and datagrams
+    interval: 1m
+    input_series:
+      - {series: 'laketon_archive_missing_batches{instance="bad"}', values: 2x12}
+      - {series: 'laketon_archive_missing_batches{instance="good"}', values: 9000-10x12}
+      - {series: 'laketon_archive_members{instance="bad",history="complete"}', values: 99x12}
+      - {series: 'laketon_archive_members{instance="good",history="complete"}', values: 99x12}
+      - {series: 'laketon_archive_members{instance="good",history="unknown"}', values: 1x12}
+      - {series: 'laketon_datagram_blocked_peers{instance="bad"}', values: 100x12}
+      - {series: 'laketon_datagram_blocked_peers{instance="good"}', values: 99x12}
+      - {series: 'laketon_fault_limit{instance="bad"}', values: 99x12}
+      - {series: 'laketon_fault_limit{instance="good"}', values: 99x12}
+      - {series: 'laketon_quorum_margin{instance="bad"}', values: 100x12}
+      - {series: 'laketon_quorum_margin{instance="good"}', values: 100x12}
+    alert_rule_test:
+      - alertname: LaketonHistoryMissing
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: bad}
+            exp_annotations: {summary: "The archive lacks 2 batches, and no peer supplies them."}
+      - alertname: LaketonFewCompleteArchives
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: bad}
+            exp_annotations: {summary: At most 99 members hold the whole history.}
+      - alertname: LaketonDatagramsBlocked
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: bad}
+            exp_annotations: {summary: Datagrams do not reach 100 linked peers.}

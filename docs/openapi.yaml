@@ -388,6 +388,9 @@ components:
         coordinator: {$ref: "#/components/schemas/MemberID"}
         peer_count: {$ref: "#/components/schemas/Number"}
         clock_offset_ms: {type: integer, format: int64, description: How far the node's clock is ahead of its peers' median.}
+        datagram_peer_count: {$ref: "#/components/schemas/Number"}
+        datagram_blocked_peer_count: {$ref: "#/components/schemas/Number"}
+        missing_batch_count: {$ref: "#/components/schemas/Number"}
         network_id: {$ref: "#/components/schemas/Hash"}
 
     Overview:

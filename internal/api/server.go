@@ -37,6 +37,9 @@ type NodeStatus struct {
 	Coordinator       protocol.MemberID
 	PeerCount         int
 	ClockOffsetMillis int64
+	// These three fields are those of document.Status.
+	DatagramPeerCount, DatagramBlockedPeerCount int
+	MissingBatchCount                           uint64
 	// IsCatchingUp means that batches after the node's latest may already exist.
 	IsCatchingUp bool
 	// IsIsolated means that a quorum can form without this node and the members that it hears from.

@@ -153,7 +153,7 @@ func TestAnswersFollowNodeStatus(t *testing.T) {
 	node.PublishLeaderless(4, "clock_spread")
 	node.SetStatus(api.NodeStatus{State: document.StateStalled, Reason: "no quorum", Member: 2, Round: 5, Batch: 2, Coordinator: 3, PeerCount: 1, ClockOffsetMillis: -4, LeaderlessReason: "timeout"})
 	assertAnswers(t, node, map[string]string{
-		"/v1/status":   `{"state":"stalled","reason":"no quorum","member":2,"round":5,"batch":2,"coordinator":3,"peer_count":1,"clock_offset_ms":-4,"network_id":"` + network.Verifier.NetworkID.String() + `"}`,
+		"/v1/status":   `{"state":"stalled","reason":"no quorum","member":2,"round":5,"batch":2,"coordinator":3,"peer_count":1,"clock_offset_ms":-4,"network_id":"` + network.Verifier.NetworkID.String() + `","datagram_peer_count":0,"datagram_blocked_peer_count":0,"missing_batch_count":0}`,
 		"/readyz":      "503 not-voting",
 		"/healthz":     `{"status":"ok"}`,
 		"/v1/rounds/3": "round 3 leaderless final=false no_quorum",

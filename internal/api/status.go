@@ -25,6 +25,10 @@ func (server *Server) handleStatus(response http.ResponseWriter, _ *http.Request
 		PeerCount:         status.PeerCount,
 		ClockOffsetMillis: status.ClockOffsetMillis,
 		NetworkID:         server.config.Trust.GetLatestVerifier().NetworkID,
+
+		DatagramPeerCount:        status.DatagramPeerCount,
+		DatagramBlockedPeerCount: status.DatagramBlockedPeerCount,
+		MissingBatchCount:        status.MissingBatchCount,
 	}))
 	return nil
 }

@@ -2,10 +2,14 @@ package cli
 
 import (
 	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/logqueue"
 	"laketon.example/laketon/internal/node"
 )
 
@@ -13,7 +17,7 @@ func newRunCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "run --config FILE",
 		Short:   "Run one member's node",
-		Long:    "Run starts one member's node, and stops it on SIGINT or SIGTERM. It logs key=value lines to standard error.",
+		Long:    "Run starts one member's node, and stops it on SIGINT or SIGTERM. SIGHUP reloads its token and TLS certificate.\nIt logs key=value lines to standard error.",
 		Example: "  laketon run --config acme/config.toml",
 		Args:    cobra.NoArgs,
 	}
@@ -24,8 +28,14 @@ func newRunCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: configuration.LogLevel}))
-		return node.Run(command.Context(), configuration, node.Environment{Logger: logger})
+		// By default, Go ends a process that writes to a standard error without a reader.
+		signal.Ignore(syscall.SIGPIPE)
+		reloadRequests := make(chan os.Signal, 1)
+		signal.Notify(reloadRequests, syscall.SIGHUP)
+		log := logqueue.NewWriter(command.ErrOrStderr())
+		defer log.Close()
+		logger := slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: configuration.LogLevel}))
+		return node.Run(command.Context(), configuration, node.Environment{Logger: logger, ReloadRequests: reloadRequests})
 	}
 	return command
 }

@@ -20,7 +20,7 @@ type WakeTimer struct {
 
 // NewWakeTimer returns a timer that signals wake, a channel of capacity 1.
 func NewWakeTimer(wake chan<- struct{}) (*WakeTimer, error) {
-	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	descriptor, err := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("create timer: %w", err)
 	}

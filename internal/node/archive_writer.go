@@ -5,6 +5,8 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
@@ -18,13 +20,15 @@ import (
 
 const (
 	// archiveQueueLength outlasts the vote log, so a node stops voting before it
-	// drops a write. Back-fill repairs the gap that a dropped write leaves.
+	// drops a batch. Back-fill repairs the gap that a dropped batch leaves.
 	archiveQueueLength = 512
 	// checkpointInterval is the number of certificates between checkpoints: 16 healthy batches.
 	checkpointInterval = 32
-	// scrubBatchCount is how many stored batches are checked after each checkpoint.
-	scrubBatchCount      = 256
-	archiveRetryInterval = time.Second
+	// After each checkpoint, at least minScrubBatchCount stored batches are checked. A pass
+	// takes at most maxScrubCheckpointCount checkpoints: two weeks at the default period.
+	maxScrubCheckpointCount = 150_000
+	minScrubBatchCount      = 256
+	archiveRetryInterval    = time.Second
 )
 
 // archiveJob is written as a unit, and may be retried.
@@ -44,9 +48,11 @@ type archiveWriter struct {
 	archive          *archive.Archive
 	handovers        *handoverlog.Log
 	signer           *signer.Signer
+	status           *statusBoard
 	backfill         *replica.Backfill
 	syncTimer        *syncTimer
 	storeCertificate func(*protocol.LeaderCertificate) error
+	scrubWake        chan struct{}
 	queue            chan archiveJob
 
 	pending      archiveJob
@@ -56,12 +62,18 @@ type archiveWriter struct {
 	isStarted       bool
 	// isInterrupted is set if shutdown abandoned a job, which a later checkpoint must not cover.
 	isInterrupted bool
+
+	// unsynced holds the jobs that were written since the last checkpoint. It belongs to the writing goroutine.
+	unsynced []archiveJob
+	// isFailing is set from a failed write until one succeeds.
+	isFailing atomic.Bool
 }
 
 func (n *node) newArchiveWriter(replicaConfig replica.Config) *archiveWriter {
 	writer := &archiveWriter{
 		logger: n.logger, trust: n.trust, archive: n.archive, handovers: n.handovers, signer: n.signer, storeCertificate: replicaConfig.StoreCertificate,
-		backfill: n.services.backfill, syncTimer: n.services.metrics.archiveSync, queue: make(chan archiveJob, archiveQueueLength),
+		status: n.status, backfill: n.services.backfill, syncTimer: n.services.metrics.archiveSync,
+		scrubWake: make(chan struct{}, 1), queue: make(chan archiveJob, archiveQueueLength),
 	}
 	n.closers = append(n.closers, func() error { return writer.writeRemainder(n.engine.engine) })
 	return writer
@@ -96,8 +108,18 @@ func (writer *archiveWriter) followActions(engine *consensus.Engine, now consens
 			writer.untilCheckpoint = rand.IntN(checkpointInterval)
 		}
 	}
-	trySend(writer.queue, *pending)
-	*pending, writer.isStarted = archiveJob{}, true
+	if writer.isStarted = true; trySend(writer.queue, *pending) {
+		*pending = archiveJob{}
+		return
+	}
+	// A later checkpoint relies on the round certificates after the latest batch, so those are never dropped.
+	if count := len(pending.commits); count > 0 {
+		pending.commits = pending.commits[count-1:]
+		pending.certificates = slices.DeleteFunc(pending.certificates, func(certificate consensus.RoundCertificate) bool {
+			return certificate.Round < pending.commits[0].VoteRound
+		})
+	}
+	writer.pendingSince = now.Monotonic
 }
 
 func (writer *archiveWriter) addCheckpoint(engine *consensus.Engine) {
@@ -113,7 +135,7 @@ func (writer *archiveWriter) runWrites(ctx context.Context) {
 		case job := <-writer.queue:
 			for attempt := 0; ; attempt++ {
 				err := writer.writeJob(job)
-				if err == nil {
+				if writer.isFailing.Store(err != nil); err == nil {
 					break
 				}
 				if attempt == 0 {
@@ -142,7 +164,7 @@ func (writer *archiveWriter) writeRemainder(engine *consensus.Engine) error {
 	return writer.writeJob(writer.pending)
 }
 
-func (writer *archiveWriter) writeJob(job archiveJob) error {
+func (writer *archiveWriter) storeCertificates(job archiveJob) error {
 	// A stored certificate or checkpoint is useless without its member set.
 	if err := writer.handovers.Sync(); err != nil {
 		return err
@@ -159,19 +181,53 @@ func (writer *archiveWriter) writeJob(job archiveJob) error {
 			return err
 		}
 	}
-	// Back-fill need not wait for the sync. It learns of a gap that ScrubBatches finds with the next job.
-	writer.backfill.CheckGaps()
-	if job.checkpoint != nil {
-		writer.syncTimer.startWrite()
-		err := writer.archive.SaveCheckpoint(job.checkpoint)
-		writer.syncTimer.finishWrite(err)
-		if err != nil {
-			return err
-		}
-		writer.signer.Release(job.voteLogSequence)
-		if _, err := writer.archive.ScrubBatches(scrubBatchCount); err != nil {
-			writer.logger.Warn("archive check failed", "error", err)
+	return nil
+}
+
+func (writer *archiveWriter) writeJob(job archiveJob) error {
+	if writer.isFailing.Load() {
+		// The kernel may have dropped the pages of a failed sync.
+		for _, earlier := range writer.unsynced {
+			if err := writer.storeCertificates(earlier); err != nil {
+				return err
+			}
 		}
 	}
+	if err := writer.storeCertificates(job); err != nil {
+		return err
+	}
+	// Back-fill need not wait for the sync.
+	writer.backfill.CheckGaps()
+	if job.checkpoint == nil {
+		writer.unsynced = append(writer.unsynced, job)
+		return nil
+	}
+	writer.syncTimer.startWrite()
+	err := writer.archive.SaveCheckpoint(job.checkpoint)
+	writer.syncTimer.finishWrite(err)
+	if err != nil {
+		return err
+	}
+	writer.unsynced = nil
+	writer.signer.Release(job.voteLogSequence)
+	writer.status.isVoteLogFull.Store(false)
+	signalChannel(writer.scrubWake)
 	return nil
+}
+
+// runScrubs has its own goroutine, because a read of a failing sector must not delay the checkpoint that frees the vote log.
+func (writer *archiveWriter) runScrubs(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-writer.scrubWake:
+		}
+		latestBatch := writer.archive.GetLatestBatch()
+		retainedCount := latestBatch - min(latestBatch, writer.archive.GetOldestBatch())
+		if _, err := writer.archive.ScrubBatches(max(minScrubBatchCount, retainedCount/maxScrubCheckpointCount)); err != nil {
+			writer.logger.Warn("archive check failed", "error", err)
+		}
+		writer.backfill.CheckGaps()
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
@@ -25,8 +26,8 @@ const (
 
 type clockSample struct {
 	// originUnixNanos is what the peer's wall clock read at this node's monotonic time 0.
-	originUnixNanos int64
-	takenAt         time.Duration
+	originUnixNanos    int64
+	takenAt, roundTrip time.Duration
 }
 
 // clockMonitor estimates the offset of this node's wall clock from the median of
@@ -35,31 +36,36 @@ type clockSample struct {
 // wrong that clock is (journal/operations.md). Samples refer to the monotonic
 // clock, so a step of the wall clock shows at once.
 type clockMonitor struct {
-	trust             *protocol.TrustStore
-	clock             *clock
-	links             *peerLinks
-	isRequestAdmitted func(protocol.MemberID) bool
+	trust        *protocol.TrustStore
+	clock        *clock
+	links        *peerLinks
+	requestQuota *admission.Quota
 	// medianOriginUnixNanos is nil until a peer has replied.
 	medianOriginUnixNanos atomic.Pointer[int64]
+	// isOutvoted is set while so many clocks differ from this one by more than the time bound that the rest are no quorum.
+	isOutvoted atomic.Bool
 	// nextRequestAt belongs to the voting loop.
 	nextRequestAt time.Duration
 
-	mutex       sync.Mutex
-	nonce       uint64
-	requestedAt time.Duration
+	mutex sync.Mutex
+	// suspectSince is when the offset passed the time bound, or 0 while it is within. Only the voting loop writes it.
+	suspectSince time.Duration
+	nonce        uint64
+	requestedAt  time.Duration
 	// awaited holds the peers that were asked, so that no peer can select itself for the sample.
 	awaited []protocol.MemberID
 	samples map[protocol.MemberID]clockSample
 }
 
 func newClockMonitor(trust *protocol.TrustStore, clock *clock, links *peerLinks) *clockMonitor {
-	return &clockMonitor{trust: trust, clock: clock, links: links, isRequestAdmitted: newPeerLimiter(4), samples: make(map[protocol.MemberID]clockSample)}
+	requestQuota := admission.NewQuota(admission.Rate{PerSecond: 4, Burst: 4}, admission.Rate{})
+	return &clockMonitor{trust: trust, clock: clock, links: links, requestQuota: requestQuota, samples: make(map[protocol.MemberID]clockSample)}
 }
 
 func (monitor *clockMonitor) handleMessage(from protocol.MemberID, body wire.Body) {
 	switch body := body.(type) {
 	case *wire.ClockRequest:
-		if monitor.isRequestAdmitted(from) {
+		if monitor.requestQuota.AdmitCost(monitor.clock.readMonotonic(), from, 1) {
 			monitor.links.SendMessage(&wire.Message{Body: &wire.ClockReply{Nonce: body.Nonce, UnixNanos: monitor.clock.readInstant().UnixNanos}}, from)
 		}
 	case *wire.ClockReply:
@@ -76,8 +82,28 @@ func (monitor *clockMonitor) getOffset(now consensus.Instant) time.Duration {
 	return time.Duration(now.UnixNanos-*origin) - now.Monotonic
 }
 
+func (monitor *clockMonitor) getTimeBound() time.Duration {
+	return time.Duration(monitor.trust.GetLatestVerifier().MemberSet.Parameters.MaxTimeErrorMillis) * time.Millisecond
+}
+
+// checkClock returns the offset, and whether it keeps this member from voting. Byzantine
+// peers can dominate a small sample, so the median alone does not decide that.
+func (monitor *clockMonitor) checkClock(now consensus.Instant) (offset time.Duration, isWrong bool) {
+	offset = monitor.getOffset(now)
+	return offset, monitor.isOutvoted.Load() && offset.Abs() > monitor.getTimeBound()
+}
+
 // followActions requests samples in a wake-up that the voting loop has in any case, outside a round if it can.
 func (monitor *clockMonitor) followActions(now consensus.Instant, actions *consensus.Actions) {
+	isSuspect := monitor.getOffset(now).Abs() > monitor.getTimeBound()
+	if isSuspect != (monitor.suspectSince != 0) {
+		monitor.mutex.Lock()
+		if monitor.suspectSince = 0; isSuspect {
+			monitor.suspectSince, monitor.nextRequestAt = now.Monotonic, min(monitor.nextRequestAt, monitor.requestedAt+getPeriod(monitor.trust))
+		}
+		monitor.isOutvoted.Store(false)
+		monitor.mutex.Unlock()
+	}
 	if now.Monotonic < monitor.nextRequestAt && len(actions.Commits) == 0 {
 		return
 	}
@@ -94,30 +120,43 @@ func (monitor *clockMonitor) followActions(now consensus.Instant, actions *conse
 		return now.Monotonic-sample.takenAt > clockSampleLifetime*period
 	})
 	requestCount := 1
-	if len(monitor.samples) < min(clockBurstSize, monitor.links.countPeers()) || monitor.getOffset(now).Abs().Milliseconds() > int64(parameters.MaxTimeErrorMillis/4) {
+	if isSuspect && !monitor.isOutvoted.Load() {
+		requestCount = protocol.MaxMemberCount
+	} else if len(monitor.samples) < min(clockBurstSize, monitor.links.countPeers()) || monitor.getOffset(now).Abs().Milliseconds() > int64(parameters.MaxTimeErrorMillis/4) {
 		requestCount = clockBurstSize
 	}
-	receivers := monitor.links.SamplePeers(requestCount)
+	recipients := monitor.links.SamplePeers(requestCount)
+	if len(recipients) == 0 {
+		// A node whose clock is wrong at its start must learn that about when it has a quorum of links.
+		monitor.nextRequestAt = now.Monotonic + period
+	}
 	request := &wire.ClockRequest{Nonce: rand.Uint64()}
-	monitor.nonce, monitor.awaited, monitor.requestedAt = request.Nonce, slices.Clone(receivers), monitor.clock.readMonotonic()
+	monitor.nonce, monitor.awaited, monitor.requestedAt = request.Nonce, slices.Clone(recipients), monitor.clock.readMonotonic()
 	monitor.mutex.Unlock()
-	monitor.links.SendMessage(&wire.Message{Body: request}, receivers...)
+	monitor.links.SendMessage(&wire.Message{Body: request}, recipients...)
 }
 
 func (monitor *clockMonitor) recordSample(from protocol.MemberID, reply *wire.ClockReply) {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	now := monitor.clock.readMonotonic()
+	instant := monitor.clock.readInstant()
+	now := instant.Monotonic
 	index, roundTrip := slices.Index(monitor.awaited, from), now-monitor.requestedAt
 	if index < 0 || reply.Nonce != monitor.nonce || roundTrip > maxClockRoundTrip {
 		return
 	}
 	monitor.awaited = slices.Delete(monitor.awaited, index, index+1)
-	monitor.samples[from] = clockSample{originUnixNanos: reply.UnixNanos - int64(now-roundTrip/2), takenAt: now}
+	monitor.samples[from] = clockSample{originUnixNanos: reply.UnixNanos - int64(now-roundTrip/2), takenAt: now, roundTrip: roundTrip}
 	origins := make([]int64, 0, len(monitor.samples))
+	ownOrigin, verifier, distantCount := time.Unix(0, instant.UnixNanos-int64(now)), monitor.trust.GetLatestVerifier(), 0
 	for _, sample := range monitor.samples {
 		origins = append(origins, sample.originUnixNanos)
+		// An older sample may precede a step that all clocks took together.
+		if sample.takenAt >= monitor.suspectSince && ownOrigin.Sub(time.Unix(0, sample.originUnixNanos)).Abs() > monitor.getTimeBound()+sample.roundTrip/2 {
+			distantCount++
+		}
 	}
+	monitor.isOutvoted.Store(monitor.suspectSince != 0 && distantCount > verifier.GetMemberCount()-verifier.QuorumSize)
 	slices.Sort(origins)
 	monitor.medianOriginUnixNanos.Store(new(origins[len(origins)/2]))
 }

@@ -1,13 +1,18 @@
 package node_test
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math/bits"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,8 +26,10 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/node/route"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
@@ -177,4 +184,65 @@ func TestAnswerGoneForPrunedBatches(t *testing.T) {
 		assert.Equal(t, expected, getStatusCode("batches?at="+document.FormatTime(header.TimeUnixMillis)))
 	}
 	assert.Equal(t, http.StatusOK, getStatusCode("export"))
+}
+
+func TestBatchLostOnEveryNodeIsReportedAndOlderOnesAreRepaired(t *testing.T) {
+	t.Parallel()
+	const batchCount, lostBatch = 50, 40
+	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	chain := seedHistory(t, cluster, batchCount, batchCount)
+	for _, member := range cluster.Members {
+		paths, err := filepath.Glob(filepath.Join(getArchiveDirectory(member), "batches", "*"))
+		require.NoError(t, err)
+		content, err := os.ReadFile(paths[0])
+		require.NoError(t, err)
+		content[bytes.Index(content, codec.Encode(&chain[lostBatch-1]))]++
+		require.NoError(t, os.WriteFile(paths[0], content, 0o600))
+	}
+	require.NoError(t, os.RemoveAll(filepath.Join(getArchiveDirectory(cluster.Members[0]), "batches")))
+	cluster.StartAll()
+	cluster.WaitForBatch(0, 1)
+	for index, member := range cluster.Members {
+		waitForSample(t, member, "laketon_archive_missing_batches", 1, 1)
+		cluster.WaitForStatus(index, func(status *document.Status) bool { return status.MissingBatchCount == 1 })
+	}
+	waitForSample(t, cluster.Members[0], `laketon_archive_members{history="complete"}`, 0, 0)
+}
+
+func TestCheckpointAfterFailedSyncCoversNoLostRecord(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	member := cluster.Members[0]
+	var hasFailed atomic.Bool
+	var syncedContent []byte
+	member.Environment.OpenArchive = func(directory string, options archive.Options) (*archive.Archive, error) {
+		options.FaultHook = func(operation archive.Operation, path string) (err error) {
+			if operation != archive.OperationSync || !strings.Contains(path, ".leader.") {
+				return nil
+			}
+			// One sync of batches fails, and the kernel drops its pages.
+			if syncedContent != nil && !hasFailed.Swap(true) {
+				return errors.Join(syscall.EIO, os.WriteFile(path, syncedContent, 0o600))
+			}
+			syncedContent, err = os.ReadFile(path)
+			return err
+		}
+		return archive.Open(directory, options)
+	}
+	// The node must repair the loss without its peers.
+	member.Environment.OpenNetwork = func(networkConfig transport.Config) (transport.Network, error) {
+		networkConfig.Handler = filteringHandler{networkConfig.Handler, func(frame []byte) bool {
+			message, err := wire.Decode(frame)
+			return hasFailed.Load() && err == nil && route.ClassifyMessage(message.Body) == route.ServiceHistory
+		}}
+		return transport.NewMesh(networkConfig)
+	}
+	cluster.StartAll()
+	require.Eventually(t, hasFailed.Load, nodetest.Timeout, 20*time.Millisecond)
+	const series = `laketon_sync_duration_seconds_count{file="archive"}`
+	waitForSample(t, member, series, scrapeMetrics(t, member)[series]+1, unbounded)
+	stored, err := archive.Open(getArchiveDirectory(member), archive.Options{ReadOnly: true})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, stored.Close()) }()
+	require.NoError(t, stored.ReadRange(1, stored.GetLatestBatch(), func([]byte) error { return nil }))
 }

@@ -132,11 +132,7 @@ func (n *node) awaitAdmission(ctx context.Context) error {
 	var group errgroup.Group
 	group.Go(func() error {
 		defer stop()
-		tlsConfig, err := n.loadAPITLS()
-		if err != nil {
-			return errors.Join(err, listener.Close())
-		}
-		return api.NewStatusOnlyServer(api.Config{Trust: n.trust, TLS: tlsConfig, Logger: n.logger, GetStatus: func() api.NodeStatus {
+		return api.NewStatusOnlyServer(api.Config{Trust: n.trust, Logger: n.logger, TLS: n.credentials.buildTLSConfig(), GetStatus: func() api.NodeStatus {
 			return api.NodeStatus{State: document.StateRecovering, Reason: string(consensus.ReasonNotMember), Member: membership.NoMember, IsCatchingUp: true}
 		}}).Serve(waiting, listener)
 	})

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus"
@@ -24,9 +25,30 @@ type peerLinks struct {
 
 	mutex  sync.Mutex
 	linked map[protocol.MemberID]struct{}
+	paths  map[protocol.MemberID]wire.Path
 }
 
-func newPeerLinks() *peerLinks { return &peerLinks{linked: make(map[protocol.MemberID]struct{})} }
+func newPeerLinks() *peerLinks {
+	return &peerLinks{linked: make(map[protocol.MemberID]struct{}), paths: make(map[protocol.MemberID]wire.Path)}
+}
+
+func (links *peerLinks) setPath(id protocol.MemberID, path wire.Path) {
+	links.mutex.Lock()
+	defer links.mutex.Unlock()
+	links.paths[id] = path
+}
+
+// getPath returns the latest path to id, or the zero value if it has never been linked.
+func (links *peerLinks) getPath(id protocol.MemberID) wire.Path {
+	links.mutex.Lock()
+	defer links.mutex.Unlock()
+	return links.paths[id]
+}
+
+// GetRoundTrip implements replica.Peers.
+func (links *peerLinks) GetRoundTrip(id protocol.MemberID) time.Duration {
+	return links.getPath(id).RoundTrip
+}
 
 func (links *peerLinks) setLinked(id protocol.MemberID, isLinked bool) {
 	links.mutex.Lock()
@@ -111,16 +133,18 @@ func (links *peerLinks) sendFrame(frame transport.Frame, recipients ...protocol.
 }
 
 // performSends divides a large fan-out among the cores by recipient, which keeps each recipient's messages in order.
+// Each core follows the order of Send.To.
 func (links *peerLinks) performSends(sends []consensus.Send) {
-	recipientCount := 0
-	for _, send := range sends {
+	frames, recipientCount := make([]transport.Frame, len(sends)), 0
+	for index, send := range sends {
 		links.admission.RecordSend(send.Message.Body, send.To)
+		frames[index] = encodeMessage(send.Message, send.Delivery)
 		recipientCount += len(send.To)
 	}
 	workerCount := hosttuning.CountSendWorkers(recipientCount)
 	if workerCount == 1 {
-		for _, send := range sends {
-			links.sendFrame(encodeMessage(send.Message, send.Delivery), send.To...)
+		for index, send := range sends {
+			links.sendFrame(frames[index], send.To...)
 		}
 		return
 	}
@@ -128,9 +152,9 @@ func (links *peerLinks) performSends(sends []consensus.Send) {
 	for worker := range workerCount {
 		workers.Go(func() {
 			isForOtherWorker := func(id protocol.MemberID) bool { return int(id)%workerCount != worker }
-			for _, send := range sends {
+			for index, send := range sends {
 				if recipients := slices.DeleteFunc(slices.Clone(send.To), isForOtherWorker); len(recipients) > 0 {
-					links.sendFrame(encodeMessage(send.Message, send.Delivery), recipients...)
+					links.sendFrame(frames[index], recipients...)
 				}
 			}
 		})

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"crypto/tls"
 	"fmt"
 	"net"
 )
@@ -35,7 +34,7 @@ func (n *node) openAPISocket() (net.Listener, error) {
 	return net.FileListener(n.apiSocket)
 }
 
-// listenForClients returns the API's listener and its URL.
+// listenForClients returns the API's TCP listener and its URL.
 func (n *node) listenForClients() (net.Listener, string, error) {
 	listener, err := n.openAPISocket()
 	if err != nil {
@@ -45,13 +44,4 @@ func (n *node) listenForClients() (net.Listener, string, error) {
 		return listener, "http://" + listener.Addr().String(), nil
 	}
 	return listener, "https://" + listener.Addr().String(), nil
-}
-
-// loadAPITLS returns nil if the API is served in clear text.
-func (n *node) loadAPITLS() (*tls.Config, error) {
-	if n.config.APICertificateFile == "" {
-		return nil, nil
-	}
-	certificate, err := n.config.LoadAPICertificate()
-	return &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}, err
 }

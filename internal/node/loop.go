@@ -6,9 +6,9 @@ import (
 	"log/slog"
 	"time"
 
-	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/hosttuning"
+	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/protocol"
@@ -52,11 +52,14 @@ type votingLoop struct {
 	signer       *signer.Signer
 	verification *verify.Pool
 	links        *peerLinks
-	server       *api.Server
+	feed         *feed.Feed
 	status       *statusBoard
 	services     *services
 
 	stateLog stateLog
+	trace    *roundTrace
+	// events is the storage of the previous pass.
+	events []event
 	// stopNode is set once the node has been asked to stop.
 	stopNode context.CancelFunc
 }
@@ -64,7 +67,7 @@ type votingLoop struct {
 func (n *node) newVotingLoop() *votingLoop {
 	return &votingLoop{
 		engineHandle: n.engine, logger: n.logger, trust: n.trust, clock: n.clock, signer: n.signer, links: n.links,
-		server: n.server, status: n.status, services: &n.services, stateLog: stateLog{logger: n.logger},
+		feed: n.feed, status: n.status, services: &n.services, stateLog: stateLog{logger: n.logger}, trace: newRoundTrace(n.logger, n.trust),
 		verification: verify.NewPool(func(job verify.Job) {
 			n.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleVerified(now, job) })
 		}),
@@ -85,7 +88,6 @@ func (loop *votingLoop) delayCancellation(ctx context.Context) (context.Context,
 }
 
 func (loop *votingLoop) runPasses(ctx context.Context, timer *hosttuning.WakeTimer) {
-	var events []event
 	// armedDeadline is the timer's expiry. Setting it is a system call, so a change within timerTolerance is ignored.
 	var armedDeadline time.Duration
 	for loop.wakeLoop(); ; {
@@ -94,19 +96,10 @@ func (loop *votingLoop) runPasses(ctx context.Context, timer *hosttuning.WakeTim
 			return
 		case <-loop.inbox.wake:
 		}
-		events = loop.inbox.takeEvents(events)
-		now := loop.clock.readInstant()
-		for _, next := range events {
-			if next.call != nil {
-				next.call(now)
-			} else {
-				loop.engine.HandleMessage(now, next.from, next.message)
-			}
+		now, actions := loop.runPass()
+		for loop.signUnlogged(actions.UnloggedRequests) {
+			now, actions = loop.runPass()
 		}
-		now = loop.clock.readInstant()
-		actions := loop.engine.AdvanceState(now)
-		actions.Fork, loop.reportedFork = cmp.Or(actions.Fork, loop.reportedFork), nil
-		loop.performActions(now, &actions)
 		if armedDeadline <= now.Monotonic || (actions.Deadline-armedDeadline).Abs() > timerTolerance {
 			armedDeadline = actions.Deadline
 			timer.SetDelay(armedDeadline - loop.clock.readMonotonic())
@@ -117,15 +110,43 @@ func (loop *votingLoop) runPasses(ctx context.Context, timer *hosttuning.WakeTim
 	}
 }
 
+// runPass passes the queued events to the engine, and performs its actions except for UnloggedRequests.
+func (loop *votingLoop) runPass() (consensus.Instant, consensus.Actions) {
+	loop.events = loop.inbox.takeEvents(loop.events)
+	start := loop.clock.readInstant()
+	for _, next := range loop.events {
+		if next.call != nil {
+			next.call(start)
+		} else {
+			loop.trace.recordMessage(start.Monotonic, next.from, next.message)
+			loop.engine.HandleMessage(start, next.from, next.message)
+		}
+	}
+	now := loop.clock.readInstant()
+	actions := loop.engine.AdvanceState(now)
+	actions.Fork, loop.reportedFork = cmp.Or(actions.Fork, loop.reportedFork), nil
+	loop.performActions(now, &actions)
+	if loop.trace != nil {
+		loop.trace.recordPass(now, loop.clock.readMonotonic()-start.Monotonic, &actions, &loop.status.getSnapshot().Status)
+	}
+	return now, actions
+}
+
+// signUnlogged gives the engine the results of requests, which need no disk, and reports whether there was one.
+func (loop *votingLoop) signUnlogged(requests []signer.UnloggedRequest) (hasResult bool) {
+	for _, request := range requests {
+		if result, err := loop.signer.SignUnlogged(request); err == nil {
+			loop.engine.HandleUnlogged(loop.clock.readInstant(), result)
+			hasResult = true
+		}
+	}
+	return hasResult
+}
+
 // performActions may lower actions.Deadline. It blocks only to store a fork, on which the node has halted.
 func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus.Actions) {
 	services := loop.services
 	services.signing.requestSignatures(actions)
-	for _, request := range actions.UnloggedRequests {
-		if result, err := loop.signer.SignUnlogged(request); err == nil {
-			loop.submitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleUnlogged(now, result) })
-		}
-	}
 	for _, job := range actions.Jobs {
 		loop.verification.SubmitJob(job)
 	}
@@ -135,6 +156,7 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 		loop.logger.Error("two certified headers contradict each other, so more than a third of the members are faulty; this node stops serving",
 			"received_batch", fork.Received.Header.Batch, "received_header", fork.Received.Header.ComputeHash())
 	}
+	services.sealWriter.followActions(actions)
 	loop.publishActions(now, actions)
 	services.metrics.followActions(now, actions)
 	services.clockMonitor.followActions(now, actions)
@@ -147,22 +169,23 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 }
 
 func (loop *votingLoop) publishActions(now consensus.Instant, actions *consensus.Actions) {
+	isIsolated := loop.services.survey.followActions(now.Monotonic, actions)
 	// A client that holds a certificate must see its batch in the status. But the status
 	// may end a catch-up only after the certificates, or the API would deny their batches.
 	wasCatchingUp := loop.status.getSnapshot().IsCatchingUp
 	if !wasCatchingUp {
-		loop.publishStatus(now)
+		loop.publishStatus(now, isIsolated)
 	}
 	for _, commit := range actions.Commits {
-		loop.server.PublishCertificate(commit.Certificate)
+		loop.feed.PublishCertificate(commit.Certificate)
 	}
 	if wasCatchingUp {
-		loop.publishStatus(now)
+		loop.publishStatus(now, isIsolated)
 	}
 	for _, leaderless := range actions.Leaderless {
-		loop.server.PublishLeaderless(leaderless.Round, string(leaderless.Reason))
+		loop.feed.PublishLeaderless(leaderless.Round, string(leaderless.Reason))
 	}
 	for _, seal := range actions.Seals {
-		loop.server.PublishSeal(seal.Header.Batch, seal.Claim)
+		loop.feed.PublishSeal(seal.Header.Batch, seal.Claim)
 	}
 }

@@ -10,9 +10,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/version"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
@@ -30,7 +30,7 @@ type nodeMetrics struct {
 	clock    *clock
 	links    *peerLinks
 	status   *statusBoard
-	server   *api.Server
+	feed     *feed.Feed
 	services *services
 
 	voteLogSync, archiveSync *syncTimer
@@ -57,7 +57,7 @@ func (n *node) newMetrics() *nodeMetrics {
 		Buckets: []float64{.0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 5},
 	}, []string{"file"})
 	metrics := &nodeMetrics{
-		self: n.identity.id, config: n.config, trust: n.trust, clock: n.clock, links: n.links, status: n.status, server: n.server, services: &n.services,
+		self: n.identity.id, config: n.config, trust: n.trust, clock: n.clock, links: n.links, status: n.status, feed: n.feed, services: &n.services,
 
 		voteLogSync:      &syncTimer{origin: time.Now(), durations: syncDurations.WithLabelValues("vote_log")},
 		archiveSync:      &syncTimer{origin: time.Now(), durations: syncDurations.WithLabelValues("archive")},
@@ -109,7 +109,7 @@ func (metrics *nodeMetrics) recordHeader(now consensus.Instant, header *protocol
 		slotStart := verifier.ComputeSlotStart(header.TimeUnixMillis)
 		wait := max(0, time.Unix(0, now.UnixNanos).Sub(time.UnixMilli(slotStart)))
 		metrics.certificateWait.Observe(wait.Seconds())
-		metrics.server.RecordWait(header.Batch, slotStart, wait)
+		metrics.feed.RecordWait(header.Batch, slotStart, wait)
 	}
 	isVoid := header.SealDigest == nil && header.Batch > sealLag
 	if isVoid {

@@ -41,6 +41,7 @@ func (*nodeMetrics) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements [prometheus.Collector]. It does not involve the voting loop.
 func (metrics *nodeMetrics) Collect(samples chan<- prometheus.Metric) {
+	metrics.collectMembers(samples)
 	metrics.collectStatus(samples)
 	metrics.collectConvictions(samples)
 	metrics.services.evidence.collectMetrics(samples)
@@ -54,6 +55,7 @@ func (metrics *nodeMetrics) collectStatus(samples scrape) {
 	samples.addGauge("laketon_state", "Always 1. The labels are the state and reason of /v1/status.", 1, "state", string(status.State), "reason", status.Reason)
 	samples.addGauge("laketon_round", "The current round.", float64(status.Round))
 	samples.addGauge("laketon_batch", "The latest certified batch.", float64(status.Batch))
+	samples.addGauge("laketon_certificate_age_seconds", "Time since this node verified a new certificate, or since it started.", metrics.services.survey.getCertificateAge().Seconds())
 	samples.addGauge("laketon_coordinating", "1 while this member coordinates the current round.", convertFlag(status.Coordinator == status.Member))
 	samples.addGauge("laketon_members", "Members in the current set.", float64(verifier.GetMemberCount()))
 	samples.addGauge("laketon_quorum_size", "Votes that a certificate needs.", float64(verifier.QuorumSize))
@@ -78,6 +80,9 @@ func (metrics *nodeMetrics) collectConvictions(samples scrape) {
 }
 
 func (metrics *nodeMetrics) collectStorage(samples scrape) {
+	writer := metrics.services.archive
+	samples.addGauge("laketon_archive_missing_batches", "Retained batches that the archive lacks.", float64(writer.archive.CountMissingBatches()))
+	samples.addGauge("laketon_archive_write_failing", "1 from a failed write of the archive until one succeeds.", convertFlag(writer.isFailing.Load()))
 	for file, timer := range map[string]*syncTimer{"vote_log": metrics.voteLogSync, "archive": metrics.archiveSync} {
 		samples.addGauge("laketon_sync_pending_seconds", "The age of the durable write in progress, or 0.", timer.getPendingDuration().Seconds(), "file", file)
 	}
@@ -90,18 +95,23 @@ func (metrics *nodeMetrics) collectStorage(samples scrape) {
 	}
 }
 
-func (metrics *nodeMetrics) collectLinks(samples scrape) {
-	verifier := metrics.trust.GetLatestVerifier()
-	linkedCount := 0
-	for _, id := range append(metrics.links.SamplePeers(2*protocol.MaxMemberCount), metrics.self) {
-		if _, isMember := verifier.MemberSet.FindIndex(id); isMember {
-			linkedCount++
-		}
-	}
-	// A healthy coordinator asks exactly a quorum to vote, so a certificate's signer count shows no margin.
-	samples.addGauge("laketon_quorum_margin", "Members that this node is linked to, itself included, minus the quorum size.", float64(linkedCount-verifier.QuorumSize))
+func (metrics *nodeMetrics) collectMembers(samples scrape) {
+	health := metrics.services.survey.surveyMembers()
+	margin := health.voterCount - metrics.trust.GetLatestVerifier().QuorumSize
+	samples.addGauge("laketon_quorum_margin", "Members that have just shown that they can vote, this one included, minus the quorum size.", float64(margin))
+	const help = "Members that report an archive with every batch, and members whose release does not report that."
+	samples.addGauge("laketon_archive_members", help, float64(health.completeHistoryCount), "history", "complete")
+	samples.addGauge("laketon_archive_members", help, float64(health.unknownHistoryCount), "history", "unknown")
+}
 
+func (metrics *nodeMetrics) collectLinks(samples scrape) {
 	statistics := metrics.links.network.GetStatistics()
+	samples.addGauge("laketon_linked_peers", "Peers with a link.", float64(statistics.LinkedPeerCount))
+	samples.addGauge("laketon_datagram_peers", "Linked peers with which datagrams pass in both directions.", float64(statistics.DatagramPeerCount))
+	samples.addGauge("laketon_datagram_blocked_peers", "Linked peers that support datagrams and answer none.", float64(statistics.DatagramBlockedPeerCount))
+	samples.addCounter("laketon_peer_sent_datagrams_total", "Frames sent as datagrams.", statistics.DatagramsSent)
+	samples.addCounter("laketon_peer_received_datagrams_total", "Frames received as datagrams.", statistics.DatagramsReceived)
+	samples.addCounter("laketon_peer_rejected_datagrams_total", "Datagrams that were unauthentic, replayed or over budget.", statistics.DatagramsRejected)
 	samples.addCounter("laketon_peer_sent_bytes_total", "Payload bytes sent to peers.", statistics.BytesSent)
 	samples.addCounter("laketon_peer_received_bytes_total", "Payload bytes received from peers.", statistics.BytesReceived)
 	samples.addCounter("laketon_peer_dropped_frames_total", "Frames dropped because a peer was down or its queue was full.", statistics.FramesDropped)

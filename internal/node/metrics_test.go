@@ -52,6 +52,7 @@ func TestMetricsFollowQuorumAndLeaderlessRounds(t *testing.T) {
 	cluster := nodetest.StartCluster(t, 4, nodetest.GetParameters())
 	observer := cluster.Members[0]
 	waitForSample(t, observer, "laketon_quorum_margin", 1, 1)
+	waitForSample(t, observer, `laketon_archive_members{history="complete"}`, 4, 4)
 	waitForSample(t, observer, `laketon_disk_available_bytes{setting="data_dir"}`, 1, unbounded)
 	waitForSample(t, observer, `laketon_sync_duration_seconds_count{file="archive"}`, 1, unbounded)
 	// No application seals, so each batch that the member leads is void.
@@ -111,6 +112,7 @@ func TestMetricsShowSyncThatDoesNotReturn(t *testing.T) {
 	defer close(*gate.Load())
 	cluster.StopMember(1)
 	waitForSample(t, cluster.Members[0], `laketon_sync_pending_seconds{file="vote_log"}`, 0.5, unbounded)
+	requireNotReady(t, cluster, 0, "vote_log_slow")
 }
 
 func TestMetricsOfBothProcessesShowSecondProcess(t *testing.T) {

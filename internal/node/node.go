@@ -42,9 +42,13 @@ type Environment struct {
 	Logger *slog.Logger
 	// ReadWallClock returns the time that anchors report. Timeouts do not use it.
 	ReadWallClock func() time.Time
-	OpenVoteLog   func(path string) (signer.File, error)
-	OpenArchive   func(directory string, options archive.Options) (*archive.Archive, error)
-	OpenNetwork   func(transport.Config) (transport.Network, error)
+	// ReadBootClock returns the time since any fixed origin, including suspended time.
+	ReadBootClock func() time.Duration
+	// ReloadRequests makes the node read its token and TLS certificate again at once.
+	ReloadRequests <-chan os.Signal
+	OpenVoteLog    func(path string) (signer.File, error)
+	OpenArchive    func(directory string, options archive.Options) (*archive.Archive, error)
+	OpenNetwork    func(transport.Config) (transport.Network, error)
 }
 
 func (environment Environment) applyDefaults() Environment {
@@ -53,6 +57,9 @@ func (environment Environment) applyDefaults() Environment {
 	}
 	if environment.ReadWallClock == nil {
 		environment.ReadWallClock = time.Now
+	}
+	if environment.ReadBootClock == nil {
+		environment.ReadBootClock = readBootClock
 	}
 	if environment.OpenVoteLog == nil {
 		environment.OpenVoteLog = signer.OpenLogFile
@@ -75,6 +82,7 @@ type node struct {
 	environment Environment
 	logger      *slog.Logger
 	clock       *clock
+	credentials credentials
 
 	genesis   *document.Genesis
 	trust     *protocol.TrustStore
@@ -101,11 +109,11 @@ func Run(ctx context.Context, configuration *config.Config, environment Environm
 	hosttuning.ResetTimerSlack()
 	environment = environment.applyDefaults()
 	n := &node{
-		config: configuration, environment: environment, logger: environment.Logger, clock: newClock(environment.ReadWallClock),
-		engine: &engineHandle{inbox: newInbox()}, links: newPeerLinks(),
+		config: configuration, environment: environment, logger: environment.Logger, clock: newClock(environment.ReadWallClock, environment.ReadBootClock),
+		engine: &engineHandle{inbox: newInbox()}, links: newPeerLinks(), credentials: credentials{config: configuration},
 	}
 	return n.runSteps(
-		n.lockDirectories, func() error { return n.loadOrAwaitIdentity(ctx) },
+		n.lockDirectories, n.credentials.loadFiles, func() error { return n.loadOrAwaitIdentity(ctx) },
 		n.openSigner, n.openArchive, n.createEngine, n.createServices, n.restoreEngine, n.openNetwork,
 		func() error { return n.runServices(ctx) },
 	)
@@ -149,7 +157,10 @@ func (n *node) runServices(ctx context.Context) error {
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.server.Serve(ctx, listener) })
-	for _, task := range append(n.services.listTasks(), func(ctx context.Context) { loop.runPasses(ctx, timer) }) {
+	runReloads := func(ctx context.Context) {
+		n.credentials.runReloads(ctx, n.environment.ReloadRequests, n.logger)
+	}
+	for _, task := range append(n.services.listTasks(), runReloads, func(ctx context.Context) { loop.runPasses(ctx, timer) }) {
 		group.Go(func() error {
 			task(ctx)
 			return nil
@@ -163,10 +174,6 @@ func (n *node) createEngine() error {
 	if _, err := cryptorand.Read(seed[:]); err != nil {
 		return fmt.Errorf("seed random generator: %w", err)
 	}
-	token, err := config.LoadToken(n.config.TokenFile)
-	if err != nil {
-		return err
-	}
 	n.stamps, n.admission = n.newStampPool(), admission.NewController(getPeriod(n.trust))
 	n.engine.engine = consensus.New(consensus.Config{
 		Genesis: n.trust.GetVerifier(0), Trust: n.trust, SelectKeys: n.selectKeys, Offenders: &n.admission.Offenders,
@@ -174,15 +181,11 @@ func (n *node) createEngine() error {
 	}, n.clock.readInstant())
 	n.status = newStatusBoard(n.identity.id, n.clock, n.engine.engine)
 	n.services.seals = newSealService(n.engine)
-	tlsConfig, err := n.loadAPITLS()
-	if err != nil {
-		return err
-	}
 	n.feed = feed.New(n.trust, n.archive)
 	n.accused = accused.NewTable(n.trust, n.feed)
 	n.server = api.NewServer(api.Config{
-		Trust: n.trust, GenesisDocument: n.genesis, Feed: n.feed, Accused: n.accused, TLS: tlsConfig, GetStatus: n.status.getStatus, Logger: n.logger,
-		Stamps: n.stamps, SignSeal: n.services.seals.signSeal, GetToken: func() string { return token }, AllowsCleartextToken: n.config.AllowsCleartextToken,
+		Trust: n.trust, GenesisDocument: n.genesis, Feed: n.feed, Accused: n.accused, TLS: n.credentials.buildTLSConfig(), GetStatus: n.status.getStatus, Logger: n.logger,
+		Stamps: n.stamps, SignSeal: n.services.seals.signSeal, GetToken: n.credentials.getToken, AllowsCleartextToken: n.config.AllowsCleartextToken,
 	})
 	return nil
 }

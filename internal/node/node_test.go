@@ -131,11 +131,10 @@ func TestHaltSigningAfterFailedSyncAndKeepServing(t *testing.T) {
 	cluster.WaitForProgress(3, 3)
 }
 
-func TestCompleteArchiveAfterFullDisk(t *testing.T) {
-	t.Parallel()
-	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
-	var isFull atomic.Bool
-	cluster.Members[3].Environment.OpenArchive = func(directory string, options archive.Options) (*archive.Archive, error) {
+// injectFullDisk makes the archive writes of member fail while isFull is set.
+func injectFullDisk(member *nodetest.Member) (isFull *atomic.Bool) {
+	isFull = new(atomic.Bool)
+	member.Environment.OpenArchive = func(directory string, options archive.Options) (*archive.Archive, error) {
 		options.FaultHook = func(operation archive.Operation, _ string) error {
 			if isFull.Load() && operation == archive.OperationWrite {
 				return syscall.ENOSPC
@@ -144,6 +143,13 @@ func TestCompleteArchiveAfterFullDisk(t *testing.T) {
 		}
 		return archive.Open(directory, options)
 	}
+	return isFull
+}
+
+func TestCompleteArchiveAfterFullDisk(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	isFull := injectFullDisk(cluster.Members[3])
 	cluster.StartAll()
 	isFull.Store(true)
 	lastBatch := cluster.WaitForProgress(3, 10).Batch

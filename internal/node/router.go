@@ -40,8 +40,9 @@ func (r *router) HandleFrame(peer transport.PeerID, lane transport.Lane, frame [
 	case route.ServiceHistory:
 		r.services.history.HandleMessage(from, message.Body)
 		r.services.backfill.HandleMessage(from, message.Body)
-	case route.ServiceClock:
+	case route.ServiceMonitoring:
 		r.services.clockMonitor.handleMessage(from, message.Body)
+		r.services.survey.handleMessage(from, message.Body)
 	case route.ServiceStamps:
 		r.services.stamps.handleMessage(from, message.Body)
 	}
@@ -49,6 +50,7 @@ func (r *router) HandleFrame(peer transport.PeerID, lane transport.Lane, frame [
 
 // HandleLinkPath implements [transport.Handler].
 func (r *router) HandleLinkPath(peer transport.PeerID, path wire.Path) {
+	r.links.setPath(protocol.MemberID(peer), path)
 	r.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) {
 		engine.HandleLinkPath(now, protocol.MemberID(peer), path)
 	})
@@ -58,6 +60,7 @@ func (r *router) HandleLinkPath(peer transport.PeerID, path wire.Path) {
 func (r *router) HandleLinkState(peer transport.PeerID, processCount int) {
 	id, isLinked := protocol.MemberID(peer), processCount > 0
 	r.links.setLinked(id, isLinked)
+	r.services.survey.handleLinkState(id, isLinked)
 	r.services.membership.handleLinkState(id, isLinked)
 	r.services.evidence.handleLinkState(id, isLinked)
 	r.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleLinkState(now, id, processCount) })

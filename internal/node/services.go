@@ -16,6 +16,8 @@ import (
 type services struct {
 	metrics      *nodeMetrics
 	clockMonitor *clockMonitor
+	survey       *healthSurvey
+	sealWriter   *sealWriter
 	seals        *sealService
 	signing      *signingService
 	archive      *archiveWriter
@@ -33,13 +35,17 @@ func (n *node) createServices() (err error) {
 	s := &n.services
 	s.metrics = n.newMetrics()
 	s.clockMonitor = newClockMonitor(n.trust, n.clock, n.links)
+	s.survey = n.newHealthSurvey()
 	s.signing = n.newSigningService()
 	replicaConfig := replica.Config{
 		Trust: n.trust, Archive: n.archive, Peers: n.links,
-		IsAccused: n.server.IsAccused, ReportFork: n.engine.reportFork, NotifyArchiveChanged: n.server.NotifyArchiveChanged,
+		IsAccused: n.accused.IsAccused, ReportFork: n.engine.reportFork, NotifyArchiveChanged: n.feed.NotifyArchiveChanged,
 	}
 	s.history, s.backfill = replica.NewHistoryServer(replicaConfig), replica.NewBackfill(replicaConfig)
 	s.archive = n.newArchiveWriter(replicaConfig)
+	if s.sealWriter, err = n.openSealWriter(); err != nil {
+		return err
+	}
 	if s.membership, err = n.startMembership(); err != nil {
 		return err
 	}
@@ -61,6 +67,8 @@ func (s *services) listTasks() []func(context.Context) {
 	return []func(context.Context){
 		s.signing.runSigner,
 		s.archive.runWrites,
+		s.archive.runScrubs,
+		s.sealWriter.runWrites,
 		s.history.ServeRequests,
 		s.backfill.RepairGaps,
 		s.membership.runManager,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/signer"
@@ -13,6 +14,9 @@ import (
 // signingQueueLength bounds the requests that wait for a slow disk. Further ones
 // are dropped, which costs this member's vote and nothing else.
 const signingQueueLength = 64
+
+// minSlowWriteDuration keeps the readiness of a node from flapping at short periods.
+const minSlowWriteDuration = 500 * time.Millisecond
 
 type signingJob struct {
 	// Exactly one field is set.
@@ -26,6 +30,8 @@ type signingService struct {
 	trust     *protocol.TrustStore
 	signer    *signer.Signer
 	engine    *engineHandle
+	clock     *clock
+	status    *statusBoard
 	seals     *sealService
 	syncTimer *syncTimer
 	queue     chan signingJob
@@ -35,7 +41,7 @@ type signingService struct {
 
 func (n *node) newSigningService() *signingService {
 	return &signingService{
-		logger: n.logger, trust: n.trust, signer: n.signer, engine: n.engine, seals: n.services.seals,
+		logger: n.logger, trust: n.trust, signer: n.signer, engine: n.engine, clock: n.clock, status: n.status, seals: n.services.seals,
 		syncTimer: n.services.metrics.voteLogSync, queue: make(chan signingJob, signingQueueLength),
 	}
 }
@@ -57,7 +63,6 @@ func (service *signingService) requestSignatures(actions *consensus.Actions) {
 }
 
 func (service *signingService) runSigner(ctx context.Context) {
-	isLogFull := false
 	for {
 		var job signingJob
 		select {
@@ -65,22 +70,41 @@ func (service *signingService) runSigner(ctx context.Context) {
 			return
 		case job = <-service.queue:
 		}
+		sequence := service.signer.GetSequence()
 		err := service.performSigningJob(job)
+		// A logged statement is signed again without a write, so only a new record shows that the log has room.
+		if service.signer.GetSequence() > sequence {
+			service.status.isVoteLogFull.Store(false)
+		}
 		switch {
 		case errors.Is(err, signer.ErrLogFailed):
 			service.logger.Error("this node stops signing", "error", err)
 			service.engine.submitCall(func(engine *consensus.Engine, _ consensus.Instant) { engine.HaltSigning(consensus.ReasonDiskFailure) })
 			return
-		case errors.Is(err, signer.ErrLogFull) && !isLogFull:
+		case errors.Is(err, signer.ErrLogFull) && !service.status.isVoteLogFull.Swap(true):
 			service.logger.Error("this node does not vote until its archive is writable", "error", err)
 		case err != nil:
 			service.logger.Debug("signer refused a request", "error", err)
 		}
-		isLogFull = errors.Is(err, signer.ErrLogFull)
+	}
+}
+
+// watchWrite reports the vote log as slow once a write has taken a period, which no round waits for,
+// and for two periods after it. The caller calls finish when the write has returned.
+func (service *signingService) watchWrite() (finish func()) {
+	limit := max(getPeriod(service.trust), minSlowWriteDuration)
+	deadline := service.clock.readMonotonic() + limit
+	service.status.voteLogSlowFrom.Store(int64(deadline))
+	return func() {
+		if now := service.clock.readMonotonic(); now > deadline {
+			service.status.voteLogSlowUntil.Store(int64(now + 2*limit))
+		}
+		service.status.voteLogSlowFrom.Store(0)
 	}
 }
 
 func (service *signingService) performSigningJob(job signingJob) error {
+	defer service.watchWrite()()
 	if job.horizon != nil {
 		return service.signer.RecordHorizon(*job.horizon)
 	}

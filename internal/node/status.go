@@ -10,20 +10,41 @@ import (
 	"laketon.example/laketon/protocol/document"
 )
 
+// The reasons for the state recovering that lie outside the engine.
+const (
+	reasonVoteLogFull consensus.Reason = "vote_log_full"
+	reasonVoteLogSlow consensus.Reason = "vote_log_slow"
+	reasonClockOffset consensus.Reason = "clock_offset"
+)
+
 type statusSnapshot struct {
 	consensus.Status
-	peerCount   int
-	clockOffset time.Duration
+	peerCount                int
+	clockOffset              time.Duration
+	isClockWrong, isIsolated bool
+	statusCounts
 	// takenAt is a monotonic time. A snapshot that is older than pauseLimit
 	// dates from before a pause that the engine has not yet noticed.
 	takenAt, pauseLimit time.Duration
 }
 
-// statusBoard holds the voting loop's latest snapshot for the other goroutines.
+// statusCounts holds what takes a walk over all links or gaps. It is refreshed twice in a period at most.
+type statusCounts struct {
+	missingBatchCount                           uint64
+	datagramPeerCount, datagramBlockedPeerCount int
+	refreshAt                                   time.Duration
+}
+
+// statusBoard holds the voting loop's latest snapshot, and the state of the vote log, for the other goroutines.
 type statusBoard struct {
 	self     protocol.MemberID
 	clock    *clock
 	snapshot atomic.Pointer[statusSnapshot]
+
+	// isVoteLogFull lasts from the signer's refusal until it signs again or the archive releases records.
+	isVoteLogFull atomic.Bool
+	// The vote log is slow after voteLogSlowFrom, the deadline of a pending write, and before voteLogSlowUntil. Both are monotonic times, or 0.
+	voteLogSlowFrom, voteLogSlowUntil atomic.Int64
 }
 
 func newStatusBoard(self protocol.MemberID, clock *clock, engine *consensus.Engine) *statusBoard {
@@ -34,36 +55,71 @@ func newStatusBoard(self protocol.MemberID, clock *clock, engine *consensus.Engi
 
 func (board *statusBoard) getSnapshot() *statusSnapshot { return board.snapshot.Load() }
 
-func (loop *votingLoop) publishStatus(now consensus.Instant) {
+func (loop *votingLoop) publishStatus(now consensus.Instant, isIsolated bool) {
+	previous, verifier := loop.status.getSnapshot(), loop.trust.GetLatestVerifier()
 	current := &statusSnapshot{
-		Status: loop.engine.GetStatus(), peerCount: loop.links.countPeers(), clockOffset: loop.services.clockMonitor.getOffset(now),
-		takenAt: now.Monotonic, pauseLimit: loop.engine.GetPauseLimit(),
+		Status: loop.engine.GetStatus(), peerCount: loop.links.countPeers(), isIsolated: isIsolated,
+		statusCounts: previous.statusCounts, takenAt: now.Monotonic, pauseLimit: loop.engine.GetPauseLimit(),
 	}
-	previous := loop.status.snapshot.Swap(current)
-	if current.State != previous.State || current.IsCatchingUp != previous.IsCatchingUp || current.Reason != previous.Reason {
-		loop.server.NotifyArchiveChanged()
-		loop.logger.Debug("state changed", "state", current.State, "reason", current.Reason, "round", current.Round, "batch", current.Batch)
+	current.clockOffset, current.isClockWrong = loop.services.clockMonitor.checkClock(now)
+	if now.Monotonic >= current.refreshAt {
+		links := loop.links.network.GetStatistics()
+		current.statusCounts = statusCounts{
+			missingBatchCount: loop.services.archive.archive.CountMissingBatches(), datagramPeerCount: links.DatagramPeerCount,
+			datagramBlockedPeerCount: links.DatagramBlockedPeerCount, refreshAt: now.Monotonic + getPeriod(loop.trust)/2,
+		}
 	}
-	loop.stateLog.recordStatus(current, loop.trust.GetLatestVerifier())
+	loop.status.snapshot.Store(current)
+	if current.State != previous.State || current.IsCatchingUp != previous.IsCatchingUp || current.Reason != previous.Reason || isIsolated != previous.isIsolated {
+		loop.feed.NotifyArchiveChanged()
+		loop.logger.Debug("state changed", "state", current.State, "reason", current.Reason, "round", current.Round, "batch", current.Batch, "is_isolated", isIsolated)
+	}
+	logged := *current
+	logged.Status = loop.status.combineStatus(current, now.Monotonic)
+	loop.stateLog.recordStatus(&logged, verifier)
+}
+
+// combineStatus adds the reasons not to sign that the engine does not know.
+func (board *statusBoard) combineStatus(snapshot *statusSnapshot, now time.Duration) consensus.Status {
+	status, slowFrom := snapshot.Status, time.Duration(board.voteLogSlowFrom.Load())
+	switch {
+	case status.State == consensus.StateHalted:
+		return status
+	case now-snapshot.takenAt > snapshot.pauseLimit:
+		status.Reason, status.IsCatchingUp = consensus.ReasonCatchingUp, true
+	case status.Reason == consensus.ReasonNotMember:
+		return status
+	case board.isVoteLogFull.Load():
+		status.Reason = reasonVoteLogFull
+	case slowFrom != 0 && now > slowFrom || now < time.Duration(board.voteLogSlowUntil.Load()):
+		status.Reason = reasonVoteLogSlow
+	case snapshot.isClockWrong && status.State != consensus.StateRecovering:
+		status.Reason = reasonClockOffset
+	default:
+		return status
+	}
+	status.State = consensus.StateRecovering
+	return status
 }
 
 func (board *statusBoard) getStatus() api.NodeStatus {
 	snapshot := board.getSnapshot()
-	status := snapshot.Status
-	if board.clock.readMonotonic()-snapshot.takenAt > snapshot.pauseLimit && status.State != consensus.StateHalted {
-		status.State, status.Reason, status.IsCatchingUp = consensus.StateRecovering, consensus.ReasonCatchingUp, true
-	}
+	status := board.combineStatus(snapshot, board.clock.readMonotonic())
 	return api.NodeStatus{
-		State:             document.State(status.State),
-		Reason:            string(status.Reason),
-		Member:            board.self,
-		Round:             status.Round,
-		Batch:             status.Batch,
-		Coordinator:       status.Coordinator,
-		PeerCount:         snapshot.peerCount,
-		ClockOffsetMillis: snapshot.clockOffset.Milliseconds(),
-		IsCatchingUp:      status.IsCatchingUp,
-		IsForked:          status.Reason == consensus.ReasonFork,
-		LeaderlessReason:  string(status.LeaderlessReason),
+		State:                    document.State(status.State),
+		Reason:                   string(status.Reason),
+		Member:                   board.self,
+		Round:                    status.Round,
+		Batch:                    status.Batch,
+		Coordinator:              status.Coordinator,
+		PeerCount:                snapshot.peerCount,
+		DatagramPeerCount:        snapshot.datagramPeerCount,
+		DatagramBlockedPeerCount: snapshot.datagramBlockedPeerCount,
+		MissingBatchCount:        snapshot.missingBatchCount,
+		ClockOffsetMillis:        snapshot.clockOffset.Milliseconds(),
+		IsCatchingUp:             status.IsCatchingUp,
+		IsIsolated:               snapshot.isIsolated,
+		IsForked:                 status.Reason == consensus.ReasonFork,
+		LeaderlessReason:         string(status.LeaderlessReason),
 	}
 }

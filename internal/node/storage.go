@@ -3,15 +3,19 @@ package node
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 
 	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
 )
 
@@ -98,7 +102,26 @@ func (n *node) restoreEngine() error {
 		n.engine.engine.RestoreChain(&chain)
 		n.engine.engine.RestoreVote(request)
 	}
-	return nil
+	n.services.sealWriter.restoreSeals(n.engine.engine)
+	return restoreRounds(n.engine.engine, n.archive)
+}
+
+// restoreRounds supplies the archived round certificates after the latest batch. The next header needs
+// all of them, and a checkpoint holds only the last wire.MaxChainCertificateCount.
+func restoreRounds(engine *consensus.Engine, stored *archive.Archive) error {
+	firstRound := uint64(1)
+	if commits := engine.BuildCheckpoint().Commits; len(commits) > 0 {
+		firstRound = commits[len(commits)-1].VoteRound + 1
+	}
+	var certificates []wire.Certificate
+	err := stored.ReadRoundCertificates(engine.GetStatus().SetNumber, firstRound, math.MaxUint64, func(certificate *protocol.SignedStatement) error {
+		certificates = append(certificates, wire.Certificate{SignedStatement: *certificate})
+		return nil
+	})
+	for chunk := range slices.Chunk(certificates, wire.MaxChainCertificateCount) {
+		engine.RestoreChain(&wire.Chain{Certificates: chunk})
+	}
+	return err
 }
 
 // AcceptRisk makes a stopped node trust what is left of its vote log, so that it

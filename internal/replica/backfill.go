@@ -1,115 +1,106 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )
 
 const (
-	historyQueueLength = 256
-	// urgentGapSize is the largest gap that subscribers are likely to wait for.
-	// It is requested from urgentPeerCount peers at once.
-	urgentGapSize   = 16
+	// urgentPeerCount peers are asked at once for a gap whose copies all fit in the window.
 	urgentPeerCount = 3
-	// maxFetchSize is the most batches that are requested at once and verified
-	// together, which shares a fixed cost of one Miller loop per member.
-	maxFetchSize = 4 * wire.MaxHistoryBatchCount
-	// maxAskedCount bounds the unanswered requests whose responses are still admitted.
-	maxAskedCount = 4 * urgentPeerCount
+	// requestLifetime is how long a response is accepted. Its peer gets no other request until then.
+	requestLifetime = 10 * time.Second
 	// longGapSize is the gap from which a back-fill takes at most half of one core from voting.
 	longGapSize = 2048
-	// servedBatchRate is how many certificates a node serves each second, divided
-	// evenly among the members. One that back-fills asks a different peer each time.
-	servedBatchRate = 1024
-	// totalBatchRate is the rate and burst of the budget that all peers share, about
-	// 2% of a core. It bounds the work when many spend their own bursts at once.
-	totalBatchRate = 4 * maxFetchSize
+	// The pause between passes over the peers starts at a quarter of a period, and doubles up to 256 periods.
+	maxPassDoublingCount = 10
+	// newPeerCheckInterval is the number of periods within which a newly linked peer is asked during that pause.
+	newPeerCheckInterval = 4
 )
 
-// HistoryServer answers other members' requests for stored certificates.
-type HistoryServer struct {
-	config   Config
-	requests chan peerMessage[*wire.HistoryRequest]
-	budgets  sync.Map
-}
-
-// NewHistoryServer returns a server. The caller runs [HistoryServer.ServeRequests].
-func NewHistoryServer(config Config) *HistoryServer {
-	return &HistoryServer{config: config, requests: make(chan peerMessage[*wire.HistoryRequest], historyQueueLength)}
-}
-
-func (server *HistoryServer) getBudget(id protocol.MemberID) *rate.Limiter {
-	budget, _ := server.budgets.LoadOrStore(id, rate.NewLimiter(servedBatchRate/rate.Limit(server.config.Trust.GetLatestVerifier().GetMemberCount()), maxFetchSize))
-	return budget.(*rate.Limiter)
-}
-
-// HandleMessage queues body if it is a request. It never blocks.
-func (server *HistoryServer) HandleMessage(from protocol.MemberID, body wire.Body) {
-	if request, isRequest := body.(*wire.HistoryRequest); isRequest && server.getBudget(from).AllowN(time.Now(), urgentGapSize) {
-		trySend(server.requests, peerMessage[*wire.HistoryRequest]{from, request})
-	}
-}
-
-// ServeRequests returns when ctx ends.
-func (server *HistoryServer) ServeRequests(ctx context.Context) {
-	totalBudget := rate.NewLimiter(totalBatchRate, totalBatchRate)
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case request := <-server.requests:
-			isAccused, budget := server.config.IsAccused(request.from), server.getBudget(request.from)
-			chargeBudgets := func() bool { return !isAccused && budget.Allow() && totalBudget.Allow() }
-			server.config.Peers.SendMessage(&wire.Message{Body: server.readHistory(request.body, chargeBudgets)}, request.from)
-		}
-	}
-}
-
-// readHistory returns up to the urgentGapSize certificates that admission paid
-// for, and then one more each time that chargeBudgets succeeds.
-func (server *HistoryServer) readHistory(request *wire.HistoryRequest, chargeBudgets func() bool) *wire.HistoryResponse {
-	response := new(wire.HistoryResponse)
-	for batch := request.To; batch >= max(request.From, 1) && len(response.Certificates) < wire.MaxHistoryBatchCount; batch-- {
-		certificate, err := server.config.Archive.ReadCertificate(batch)
-		if err != nil || len(response.Certificates) >= urgentGapSize && !chargeBudgets() {
-			break
-		}
-		response.Certificates = append(response.Certificates, *certificate)
-	}
-	return response
-}
-
-// Backfill fetches the batches that the archive lacks, newest first, so that
-// each is authenticated by the parent hash of one that is already stored.
+// Backfill fetches the batches that the archive lacks. Each gap is repaired by itself, newest batch
+// first, so that each is authenticated by the parent hash of one that is already stored.
+//
+// A pass asks the linked peers in turn for a gap's newest batches. If none has them, it asks where
+// their archives continue, and stores that batch, which splits the gap in two.
 type Backfill struct {
-	config    Config
-	wake      chan struct{}
-	responses chan peerMessage[*wire.HistoryResponse]
+	config Config
+	wake   chan struct{}
 
-	// fetchSize is maxFetchSize, or one response after a timeout, so that repeated requests do not congest a slow link.
-	fetchSize uint64
+	// gaps and window belong to the goroutine of RepairGaps. The key of a gap is its oldest batch.
+	gaps   map[uint64]*gapRepair
+	window transferWindow
 
 	mutex sync.Mutex
-	// asked has the receiver of each unanswered request, newest first.
-	asked []protocol.MemberID
+	// requests holds at most one unanswered request for each peer, so that a faulty peer can
+	// neither displace the responses of others nor cause repeated signature checks.
+	requests map[protocol.MemberID]*fetch
+	answered []*fetch
+}
+
+// fetch is one request and, once that has arrived, its response.
+type fetch struct {
+	peer protocol.MemberID
+	gap  *gapRepair
+	// newestBatch is the request's To. isProbe accepts a response that starts below it.
+	newestBatch        uint64
+	isProbe            bool
+	sentAt, answeredAt time.Time
+	certificates       []protocol.LeaderCertificate
+}
+
+// gapRepair is the state of the current pass for one gap.
+type gapRepair struct {
+	archive.Gap
+	// dueAt is the time of the next request. awaited holds the requests for which it is a timeout.
+	dueAt   time.Time
+	awaited []*fetch
+	// asked holds the peers that have had a request in this pass and not delivered.
+	asked map[protocol.MemberID]bool
+	// unprobed holds those of them that have answered without the newest batch.
+	unprobed []protocol.MemberID
+	// witnesses holds the peers that answered a probe with each header of a retired member set.
+	witnesses       map[protocol.Hash][]protocol.MemberID
+	hasProgress     bool
+	failedPassCount int
+	// nextPassAt is zero until the pass has failed.
+	nextPassAt time.Time
+}
+
+func (gap *gapRepair) beginPass() {
+	gap.asked, gap.witnesses = make(map[protocol.MemberID]bool), make(map[protocol.Hash][]protocol.MemberID)
+	gap.unprobed, gap.hasProgress, gap.nextPassAt = nil, false, time.Time{}
 }
 
 // NewBackfill returns a back-fill. The caller runs [Backfill.RepairGaps].
 func NewBackfill(config Config) *Backfill {
-	return &Backfill{config: config, fetchSize: maxFetchSize, wake: make(chan struct{}, 1), responses: make(chan peerMessage[*wire.HistoryResponse], maxAskedCount)}
+	return &Backfill{
+		config: config, wake: make(chan struct{}, 1), window: transferWindow{size: urgentBatchCount},
+		requests: make(map[protocol.MemberID]*fetch),
+	}
 }
 
 // HandleMessage queues body if it is a response to a request. It never blocks.
 func (service *Backfill) HandleMessage(from protocol.MemberID, body wire.Body) {
-	if response, isResponse := body.(*wire.HistoryResponse); isResponse && service.admitResponse(from) {
-		trySend(service.responses, peerMessage[*wire.HistoryResponse]{from, response})
+	response, isResponse := body.(*wire.HistoryResponse)
+	if !isResponse {
+		return
+	}
+	service.mutex.Lock()
+	defer service.mutex.Unlock()
+	if request := service.requests[from]; request != nil {
+		delete(service.requests, from)
+		request.answeredAt, request.certificates = time.Now(), response.Certificates
+		service.answered = append(service.answered, request)
+		trySend(service.wake, struct{}{})
 	}
 }
 
@@ -120,180 +111,170 @@ func (service *Backfill) CheckGaps() {
 	}
 }
 
-// admitResponse admits one response for each request, so that a faulty peer can
-// neither displace the responses of others nor cause repeated signature checks.
-func (service *Backfill) admitResponse(from protocol.MemberID) bool {
-	service.mutex.Lock()
-	defer service.mutex.Unlock()
-	index := slices.Index(service.asked, from)
-	if index >= 0 {
-		service.asked = slices.Delete(service.asked, index, index+1)
-	}
-	return index >= 0
-}
-
-// recordRequests keeps earlier requests, because a slow peer's response is still useful.
-func (service *Backfill) recordRequests(peers []protocol.MemberID) {
-	service.mutex.Lock()
-	defer service.mutex.Unlock()
-	service.asked = slices.Concat(peers, service.asked[:min(len(service.asked), maxAskedCount-len(peers))])
-}
-
 // RepairGaps returns when ctx ends.
 func (service *Backfill) RepairGaps(ctx context.Context) {
-	for failureCount := 0; ctx.Err() == nil; {
-		if from, to, hasGap := service.config.Archive.FindNewestGap(); hasGap {
-			// The linked signers may all be faulty or have lost the batches, so every other attempt ignores them.
-			peers := service.choosePeers(from, to, failureCount%2 == 0)
-			if failureCount++; service.fetchRange(ctx, peers, from, to) {
-				failureCount = 0
-			}
-			continue
+	for ctx.Err() == nil {
+		service.refreshGaps()
+		for _, answered := range service.takeAnswered() {
+			service.handleResponse(answered)
+			service.refreshGaps()
 		}
-		service.mutex.Lock()
-		service.asked = nil
-		service.mutex.Unlock()
+		var due <-chan time.Time
+		if gap := service.selectNextGap(); gap != nil {
+			if !gap.dueAt.After(time.Now()) {
+				service.advanceRepair(gap)
+				continue
+			}
+			due = time.After(time.Until(gap.dueAt))
+		}
 		select {
 		case <-ctx.Done():
 		case <-service.wake:
+		case <-due:
 		}
 	}
 }
 
-// choosePeers returns random linked peers to ask for batches from to to. If prefersSigners
-// is set, those that signed the next batch come first: after a partition most other linked
-// peers have the same gap.
-func (service *Backfill) choosePeers(from, to uint64, prefersSigners bool) []protocol.MemberID {
-	peerCount := urgentPeerCount
-	if to-from >= wire.MaxHistoryBatchCount {
-		peerCount = 1
+func (service *Backfill) takeAnswered() (answered []*fetch) {
+	service.mutex.Lock()
+	defer service.mutex.Unlock()
+	maps.DeleteFunc(service.requests, func(_ protocol.MemberID, request *fetch) bool { return time.Since(request.sentAt) > requestLifetime })
+	answered, service.answered = service.answered, nil
+	return answered
+}
+
+func (service *Backfill) refreshGaps() {
+	previous := service.gaps
+	service.gaps = make(map[uint64]*gapRepair, len(previous))
+	for _, current := range service.config.Archive.ListGaps() {
+		gap := previous[current.From]
+		if gap == nil || current.To > gap.To {
+			gap = &gapRepair{dueAt: time.Now()}
+			gap.beginPass()
+		}
+		gap.Gap, service.gaps[current.From] = current, gap
 	}
-	peers := service.config.Peers.SamplePeers(protocol.MaxMemberCount)
-	if child, err := service.config.Archive.ReadCertificate(to + 1); err == nil && prefersSigners {
+}
+
+// selectNextGap returns the gap that is due first, or nil. The older gaps take turns
+// with one request in flight. The newest, for which subscribers may wait, has its own.
+func (service *Backfill) selectNextGap() *gapRepair {
+	if len(service.gaps) == 0 {
+		return nil
+	}
+	candidates := slices.Collect(maps.Values(service.gaps))
+	newest := slices.MaxFunc(candidates, func(a, b *gapRepair) int { return cmp.Compare(a.From, b.From) })
+	if index := slices.IndexFunc(candidates, func(gap *gapRepair) bool { return gap != newest && len(gap.awaited) > 0 }); index >= 0 {
+		candidates = []*gapRepair{newest, candidates[index]}
+	}
+	return slices.MinFunc(candidates, func(a, b *gapRepair) int { return a.dueAt.Compare(b.dueAt) })
+}
+
+// advanceRepair takes the next step for a gap that is due.
+func (service *Backfill) advanceRepair(gap *gapRepair) {
+	if len(gap.awaited) > 0 {
+		service.window.timeoutCount++
+		gap.awaited = nil
+	}
+	now, period := time.Now(), service.config.getPeriod()
+	switch peers := service.selectPeers(gap); {
+	case len(peers) > 0:
+		for _, peer := range peers {
+			service.sendRequest(gap, peer, false)
+		}
+	case gap.hasProgress || !gap.nextPassAt.IsZero() && !now.Before(gap.nextPassAt):
+		gap.beginPass()
+	case len(gap.unprobed) > 0 && gap.From < gap.To:
+		service.sendRequest(gap, gap.unprobed[0], true)
+		gap.unprobed = gap.unprobed[1:]
+	default:
+		if gap.nextPassAt.IsZero() {
+			gap.nextPassAt = now.Add(period / 4 << min(gap.failedPassCount, maxPassDoublingCount))
+			gap.failedPassCount += min(1, len(gap.asked))
+		}
+		gap.dueAt = now.Add(min(gap.nextPassAt.Sub(now), newPeerCheckInterval*period))
+	}
+}
+
+// selectPeers returns random linked peers that have not failed in this pass. Those that signed the
+// batch after the gap come first: after a partition, most other linked peers have the same gap.
+func (service *Backfill) selectPeers(gap *gapRepair) []protocol.MemberID {
+	isSigner := func(protocol.MemberID) bool { return false }
+	if child, err := service.config.Archive.ReadCertificate(gap.To + 1); err == nil {
 		if verifier, err := service.config.Trust.FindVerifier(child.Header.MemberSetHash); err == nil {
-			var signers, others []protocol.MemberID
-			for _, id := range peers {
-				if index, isMember := verifier.MemberSet.FindIndex(id); isMember && child.Signers.Contains(index) {
-					signers = append(signers, id)
-				} else {
-					others = append(others, id)
-				}
+			isSigner = func(id protocol.MemberID) bool {
+				index, isMember := verifier.MemberSet.FindIndex(id)
+				return isMember && child.Signers.Contains(index)
 			}
-			peers = append(signers, others...)
 		}
 	}
-	return peers[:min(peerCount, len(peers))]
+	linked := service.config.Peers.SamplePeers(protocol.MaxMemberCount)
+	service.mutex.Lock()
+	defer service.mutex.Unlock()
+	var signers, others []protocol.MemberID
+	for _, id := range linked {
+		switch {
+		case gap.asked[id] || service.requests[id] != nil:
+		case isSigner(id):
+			signers = append(signers, id)
+		default:
+			others = append(others, id)
+		}
+	}
+	peers := append(signers, others...)
+	copyCount := max(1, uint64(service.window.size)/gap.CountBatches())
+	return peers[:min(int(copyCount), urgentPeerCount, len(peers))]
 }
 
-// fetchRange requests the newest batches of from to to from peers, and reports
-// whether it stored some of them before the timeout.
-func (service *Backfill) fetchRange(ctx context.Context, peers []protocol.MemberID, from, to uint64) bool {
-	timeout := service.config.getPeriod() / 4
-	if to-from >= urgentGapSize {
-		timeout = service.config.getPeriod()
+// sendRequest does nothing if peer has an unanswered request.
+func (service *Backfill) sendRequest(gap *gapRepair, peer protocol.MemberID, isProbe bool) {
+	request := &fetch{peer: peer, gap: gap, newestBatch: gap.To, isProbe: isProbe, sentAt: time.Now()}
+	service.mutex.Lock()
+	isBusy := service.requests[peer] != nil
+	if !isBusy {
+		service.requests[peer] = request
 	}
-	batchCount, awaitedCount := min(to-from+1, service.fetchSize), 0
-	for offset := uint64(0); offset < batchCount; offset += wire.MaxHistoryBatchCount {
-		service.recordRequests(peers)
-		service.config.Peers.SendMessage(&wire.Message{Body: &wire.HistoryRequest{From: from, To: to - offset}}, peers...)
-		awaitedCount += len(peers)
+	service.mutex.Unlock()
+	if isBusy {
+		return
 	}
-	// incomplete holds, for each peer, the full responses that its next one continues.
-	incomplete := make(map[protocol.MemberID][]protocol.LeaderCertificate)
-	timer := time.NewTimer(timeout)
-	defer timer.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return false
-		case <-timer.C:
-			if awaitedCount > 0 {
-				service.fetchSize = wire.MaxHistoryBatchCount
-			}
-			for _, certificates := range incomplete {
-				if service.storeCertificates(ctx, certificates, from, to) {
-					return true
-				}
-			}
-			return false
-		case response := <-service.responses:
-			certificates, received := incomplete[response.from], response.body.Certificates
-			if slices.Contains(peers, response.from) {
-				awaitedCount--
-			}
-			if len(received) > 0 && received[0].Header.Batch == to-uint64(len(certificates)) {
-				certificates = append(certificates, received...)
-				if len(received) == wire.MaxHistoryBatchCount && uint64(len(certificates)) < batchCount {
-					incomplete[response.from] = certificates
-					continue
-				}
-			}
-			delete(incomplete, response.from)
-			if service.storeCertificates(ctx, certificates, from, to) {
-				service.fetchSize = maxFetchSize
-				return true
-			}
-			// A peer that lacks the batches says so at once. Waiting after other responses limits the cost of forged ones.
-			if awaitedCount == 0 && len(certificates) == 0 {
-				timer.Reset(service.config.getPeriod() / 50)
-			}
-		}
+	gap.asked[peer], gap.awaited = true, append(gap.awaited, request)
+	period := service.config.getPeriod()
+	// A Byzantine peer can inflate its round trip.
+	gap.dueAt = request.sentAt.Add(min(service.config.Peers.GetRoundTrip(peer), period) + service.window.computeTimeout(period))
+	body := &wire.HistoryRequest{From: gap.From, To: gap.To}
+	if !isProbe {
+		body.From = gap.To + 1 - min(gap.CountBatches(), uint64(service.window.size))
 	}
+	service.config.Peers.SendMessage(&wire.Message{Body: body}, peer)
 }
 
-// storeCertificates stores the valid certificates of one member set that descend
-// from batch to, and reports whether there was one.
-func (service *Backfill) storeCertificates(ctx context.Context, certificates []protocol.LeaderCertificate, from, to uint64) bool {
-	startTime := time.Now()
-	var verifier *protocol.Verifier
-	for index := range certificates {
-		header := &certificates[index].Header
-		signingSet, err := service.config.Trust.CheckHeader(header)
-		if batch := to - uint64(index); batch < from || header.Batch != batch || err != nil || index > 0 && signingSet != verifier {
-			certificates = certificates[:index]
-			break
+func (service *Backfill) handleResponse(response *fetch) {
+	gap, certificates, period, startTime := response.gap, response.certificates, service.config.getPeriod(), time.Now()
+	hasNewestBatch := len(certificates) > 0 && certificates[0].Header.Batch == response.newestBatch
+	if hasNewestBatch {
+		transferTime := response.answeredAt.Sub(response.sentAt) - service.config.Peers.GetRoundTrip(response.peer)
+		service.window.recordResponse(period, transferTime, len(certificates))
+	}
+	switch {
+	case service.gaps[gap.From] != gap || response.newestBatch != gap.To:
+		// Another peer's response came first.
+	case hasNewestBatch && service.storeChain(certificates[:min(uint64(len(certificates)), gap.CountBatches())]):
+		delete(gap.asked, response.peer)
+		gap.hasProgress, gap.failedPassCount, gap.awaited, gap.dueAt = true, 0, nil, time.Now()
+		if gap.CountBatches() >= longGapSize {
+			gap.dueAt = gap.dueAt.Add(time.Since(startTime))
 		}
-		verifier = signingSet
-	}
-	// The first is checked alone, so that a forged response costs one check.
-	if len(certificates) == 0 || !service.verifyAndStore(verifier, &certificates[0]) {
-		return false
-	}
-	ancestors := certificates[1:]
-	validCount, err := verifier.VerifyAncestors(&certificates[0].Header, ancestors)
-	if err == nil {
-		validCount = len(ancestors)
-	}
-	for index := range validCount {
-		if service.config.StoreCertificate(&ancestors[index]) != nil {
-			break
+	case response.isProbe && len(certificates) > 0 && service.splitGap(gap, response.peer, &certificates[0]):
+		delete(service.gaps, gap.From)
+	default:
+		if !response.isProbe {
+			gap.unprobed = append(gap.unprobed, response.peer)
+		}
+		if index := slices.Index(gap.awaited, response); index >= 0 {
+			if gap.awaited = slices.Delete(gap.awaited, index, index+1); len(gap.awaited) == 0 {
+				gap.dueAt = time.Now().Add(period / 50)
+			}
 		}
 	}
-	if err != nil {
-		// If only its link to the child is wrong, it proves a fork.
-		service.verifyAndStore(verifier, &ancestors[validCount])
-	}
-	service.config.NotifyArchiveChanged()
-	if to-from >= longGapSize {
-		sleepContext(ctx, time.Since(startTime))
-	}
-	return true
-}
-
-// verifyAndStore reports whether it stored certificate.
-func (service *Backfill) verifyAndStore(verifier *protocol.Verifier, certificate *protocol.LeaderCertificate) bool {
-	if verifier.VerifyCertificate(certificate) != nil {
-		return false
-	}
-	child, err := service.config.Archive.ReadCertificate(certificate.Header.Batch + 1)
-	isLinked := err == nil && child.Header.ParentHash == certificate.Header.ComputeHash()
-	// The keys of a retired member set may have leaked, so its signatures alone prove nothing.
-	if !isLinked && verifier != service.config.Trust.GetLatestVerifier() {
-		return false
-	}
-	if !isLinked && err == nil {
-		service.config.ReportFork(child, certificate)
-		return false
-	}
-	return service.config.StoreCertificate(certificate) == nil
 }

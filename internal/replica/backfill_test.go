@@ -1,10 +1,10 @@
 package replica
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +15,8 @@ import (
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
 )
+
+// The tests of this file run on the fake clock of package synctest.
 
 // fakePeers passes each message, encoded and decoded, to send.
 type fakePeers struct {
@@ -34,123 +36,219 @@ func (peers *fakePeers) SamplePeers(count int) []protocol.MemberID {
 	return slices.Clone(peers.linked[:min(count, len(peers.linked))])
 }
 
-// getBackfillChain returns a network with a long period, so that no fetch times out, and 601 of its batches.
-var getBackfillChain = sync.OnceValues(func() (*testnet.Network, []*protocol.LeaderCertificate) {
-	parameters := protocol.GetDefaultParameters()
-	parameters.PeriodMillis = 60_000
-	network := testnet.New(4, 1, parameters)
+func (*fakePeers) GetRoundTrip(protocol.MemberID) time.Duration { return testRoundTrip }
+
+const testRoundTrip = 10 * time.Millisecond
+
+// getTestChain returns a network and 601 of its batches.
+var getTestChain = sync.OnceValues(func() (*testnet.Network, []*protocol.LeaderCertificate) {
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
 	return network, network.BuildChain(601, nil)
 })
 
-func newArchiveConfig(t testing.TB, certificates []*protocol.LeaderCertificate) Config {
-	network, _ := getBackfillChain()
-	stored, err := archive.Open(t.TempDir(), archive.Options{NetworkID: network.Verifier.NetworkID})
+// newTestConfig returns a replica that holds certificates, except those of missingBatches.
+func newTestConfig(t testing.TB, trust *protocol.TrustStore, certificates []*protocol.LeaderCertificate, missingBatches ...uint64) Config {
+	stored, err := archive.Open(t.TempDir(), archive.Options{NetworkID: trust.GetVerifier(0).NetworkID})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, stored.Close()) })
 	for _, certificate := range certificates {
-		require.NoError(t, stored.PutCertificate(certificate))
+		if !slices.Contains(missingBatches, certificate.Header.Batch) {
+			require.NoError(t, stored.PutCertificate(certificate))
+		}
 	}
-	return Config{Trust: network.Trust, Archive: stored, Peers: new(fakePeers), IsAccused: func(protocol.MemberID) bool { return false }, NotifyArchiveChanged: func() {}}
+	return Config{Trust: trust, Archive: stored, Peers: new(fakePeers), IsAccused: func(protocol.MemberID) bool { return false }, NotifyArchiveChanged: func() {}}
 }
 
-// newGapBackfill returns the service of a node that holds only batch 601. Every peer answers from the archive of source.
-func newGapBackfill(t testing.TB, source Config) *Backfill {
-	_, chain := getBackfillChain()
-	service := NewBackfill(newArchiveConfig(t, chain[600:]))
-	service.config.Peers = &fakePeers{send: func(peer protocol.MemberID, body wire.Body) {
-		service.HandleMessage(peer, NewHistoryServer(source).readHistory(body.(*wire.HistoryRequest), func() bool { return true }))
-	}}
-	return service
+// downlink is the requester's link. A bitRate of 0 is unlimited.
+type downlink struct {
+	bitRate int
+
+	mutex        sync.Mutex
+	idleAt       time.Time
+	byteCount    int
+	longestQueue time.Duration
+}
+
+// reserveTransfer returns the time until byteCount further bytes have arrived.
+func (link *downlink) reserveTransfer(byteCount int) time.Duration {
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	delay := max(0, time.Until(link.idleAt))
+	if link.bitRate > 0 {
+		delay += time.Duration(8*byteCount) * time.Second / time.Duration(link.bitRate)
+	}
+	link.idleAt, link.byteCount, link.longestQueue = time.Now().Add(delay), link.byteCount+byteCount, max(link.longestQueue, delay)
+	return delay
+}
+
+// repairGaps runs the back-fill of requester for duration, and returns the remaining gaps. Peer i+1 serves sources[i], or is silent if that is empty.
+func repairGaps(t *testing.T, requester Config, link *downlink, duration time.Duration, sources ...Config) []archive.Gap {
+	synctest.Test(t, func(t *testing.T) {
+		servers := make(map[protocol.MemberID]*HistoryServer)
+		peers := &fakePeers{send: func(to protocol.MemberID, body wire.Body) {
+			if server := servers[to]; server != nil {
+				server.HandleMessage(0, body)
+			}
+		}}
+		requester.Peers = peers
+		service := NewBackfill(requester)
+		for index, source := range sources {
+			id := protocol.MemberID(index + 1)
+			if peers.linked = append(peers.linked, id); source.Archive == nil {
+				continue
+			}
+			source.Peers = &fakePeers{send: func(_ protocol.MemberID, body wire.Body) {
+				time.AfterFunc(testRoundTrip+link.reserveTransfer(len(codec.Encode(body))), func() { service.HandleMessage(id, body) })
+			}}
+			servers[id] = NewHistoryServer(source)
+			go servers[id].ServeRequests(t.Context())
+		}
+		go service.RepairGaps(t.Context())
+		time.Sleep(duration)
+	})
+	return requester.Archive.ListGaps()
 }
 
 func TestBackfillAdmitsOneResponsePerRequest(t *testing.T) {
-	service := NewBackfill(newArchiveConfig(t, nil))
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	service.fetchRange(ctx, []protocol.MemberID{1, 2}, 1, 1)
-
+	network, chain := getTestChain()
+	config := newTestConfig(t, network.Trust, chain[1:2])
+	config.Peers = &fakePeers{linked: []protocol.MemberID{1, 2}}
+	service := NewBackfill(config)
+	service.refreshGaps()
+	service.advanceRepair(service.selectNextGap())
 	for _, from := range []protocol.MemberID{3, 1, 1, 1, 1, 2} {
 		service.HandleMessage(from, new(wire.HistoryResponse))
 	}
 	var senders []protocol.MemberID
-	for len(service.responses) > 0 {
-		senders = append(senders, (<-service.responses).from)
+	for _, response := range service.takeAnswered() {
+		senders = append(senders, response.peer)
 	}
 	require.Equal(t, []protocol.MemberID{1, 2}, senders)
 }
 
-func TestBackfillStoresValidCertificatesInOneFetch(t *testing.T) {
-	network, chain := getBackfillChain()
-	// Batch 0 stands for no invalid certificate. 345 and 344 are in different responses.
-	for _, invalidBatch := range []uint64{0, 1, 344, 345, 599} {
-		served := slices.Clone(chain)
-		if invalidBatch > 0 {
-			served[invalidBatch-1] = new(*chain[invalidBatch-1])
-			served[invalidBatch-1].Signature = chain[600].Signature
-		}
-		service := newGapBackfill(t, newArchiveConfig(t, served))
-		require.True(t, service.fetchRange(t.Context(), []protocol.MemberID{1}, 1, 600))
-		_, newestMissingBatch, _ := service.config.Archive.FindNewestGap()
-		require.Equal(t, invalidBatch, newestMissingBatch)
+func TestBackfillStoresNoInvalidCertificate(t *testing.T) {
+	network, chain := getTestChain()
+	// The first response holds batches 60 to 45.
+	for _, invalidBatch := range []uint64{1, 44, 45, 59, 60} {
+		served := slices.Clone(chain[:60])
+		served[invalidBatch-1] = new(*chain[invalidBatch-1])
+		served[invalidBatch-1].Signature = chain[600].Signature
+		requester, forger := newTestConfig(t, network.Trust, chain[60:61]), newTestConfig(t, network.Trust, served)
+		require.Equal(t, []archive.Gap{{From: 1, To: invalidBatch}}, repairGaps(t, requester, new(downlink), time.Second, forger))
+		require.Empty(t, repairGaps(t, requester, new(downlink), time.Second, forger, Config{}, newTestConfig(t, network.Trust, chain[:60])))
 	}
+}
 
-	t.Run("fork", func(t *testing.T) {
-		header := chain[594].Header
-		header.TimeUnixMillis++
-		var response []protocol.LeaderCertificate
-		for _, certificate := range slices.Backward(chain[595:600]) {
-			response = append(response, *certificate)
-		}
-		service, forkCount := newGapBackfill(t, Config{}), 0
-		service.config.ReportFork = func(_, _ *protocol.LeaderCertificate) { forkCount++ }
-		require.True(t, service.storeCertificates(t.Context(), append(response, *network.CertifyHeader(&header, 0, 1, 2)), 1, 600))
-		_, newestMissingBatch, _ := service.config.Archive.FindNewestGap()
-		require.EqualValues(t, 595, newestMissingBatch)
-		require.Equal(t, 1, forkCount)
-	})
+func TestBackfillReportsFork(t *testing.T) {
+	network, chain := getTestChain()
+	header := chain[594].Header
+	header.TimeUnixMillis++
+	var response []protocol.LeaderCertificate
+	for _, certificate := range slices.Backward(chain[595:600]) {
+		response = append(response, *certificate)
+	}
+	config, forkCount := newTestConfig(t, network.Trust, chain[600:]), 0
+	config.ReportFork = func(_, _ *protocol.LeaderCertificate) { forkCount++ }
+	require.True(t, NewBackfill(config).storeChain(append(response, *network.CertifyHeader(&header, 0, 1, 2))))
+	require.Equal(t, []archive.Gap{{From: 1, To: 595}}, config.Archive.ListGaps())
+	require.Equal(t, 1, forkCount)
 }
 
 func TestBackfillPrefersSignersOfNextBatch(t *testing.T) {
-	network, chain := getBackfillChain()
-	service := NewBackfill(newArchiveConfig(t, []*protocol.LeaderCertificate{network.CertifyHeader(&chain[600].Header, 0, 2, 3)}))
-	service.config.Peers = &fakePeers{linked: []protocol.MemberID{1}}
-	require.Equal(t, []protocol.MemberID{1}, service.choosePeers(1, 600, true))
-	service.config.Peers = &fakePeers{linked: []protocol.MemberID{1, 2}}
-	for range 30 {
-		require.Equal(t, []protocol.MemberID{2}, service.choosePeers(1, 600, true))
+	network, chain := getTestChain()
+	config := newTestConfig(t, network.Trust, []*protocol.LeaderCertificate{network.CertifyHeader(&chain[600].Header, 0, 2, 3)})
+	for expected, linked := range map[protocol.MemberID][]protocol.MemberID{1: {1}, 2: {1, 2}} {
+		config.Peers = &fakePeers{linked: linked}
+		require.Equal(t, []protocol.MemberID{expected}, NewBackfill(config).selectPeers(&gapRepair{Gap: archive.Gap{From: 1, To: 600}}))
 	}
+}
+
+func TestBatchThatIsLostEverywhereBlocksNoOtherRepair(t *testing.T) {
+	network, chain := getTestChain()
+	source := newTestConfig(t, network.Trust, slices.Concat(chain[:300], chain[400:]), 500)
+	expected := []archive.Gap{{From: 500, To: 500}, {From: 301, To: 400}}
+	for name, requester := range map[string]Config{
+		"older gap":     newTestConfig(t, network.Trust, slices.Concat(chain[:300], chain[400:]), 100, 500),
+		"empty archive": newTestConfig(t, network.Trust, chain[600:]),
+	} {
+		require.Equal(t, expected, repairGaps(t, requester, new(downlink), 3*time.Second, Config{}, source), name)
+	}
+}
+
+func TestRetiredSetNeedsHandoverOrEnoughWitnessesBelowLostBatch(t *testing.T) {
+	network := testnet.New(7, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 8, SealLag: 2})
+	var chain, epoch []*protocol.LeaderCertificate
+	// The handovers follow batches 8, 16 and 24.
+	for range 3 {
+		epoch, network = network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
+		chain = append(chain, epoch...)
+	}
+	faultLimit := protocol.ComputeFaultLimit(network.Trust.GetLatestVerifier().GetMemberCount())
+	requester := newTestConfig(t, network.Trust, chain[23:])
+	sources := slices.Repeat([]Config{newTestConfig(t, network.Trust, chain, 13)}, faultLimit+1)
+	require.Equal(t, []archive.Gap{{From: 9, To: 13}}, repairGaps(t, requester, new(downlink), 3*time.Second, sources[:faultLimit]...))
+	require.Equal(t, []archive.Gap{{From: 13, To: 13}}, repairGaps(t, requester, new(downlink), 3*time.Second, sources...))
+}
+
+func TestBackfillLeavesSlowLinkFreeForRounds(t *testing.T) {
+	network, chain := getTestChain()
+	source, historySize := newTestConfig(t, network.Trust, chain), 600*len(codec.Encode(chain[0]))
+	for _, bitRate := range []int{1e6, 10e6} {
+		link, lineTime := &downlink{bitRate: bitRate}, time.Duration(8*historySize)*time.Second/time.Duration(bitRate)
+		require.Empty(t, repairGaps(t, newTestConfig(t, network.Trust, chain[600:]), link, lineTime*3/2, source, source, source))
+		t.Logf("bitRate=%d historySize=%d byteCount=%d longestQueue=%s", bitRate, historySize, link.byteCount, link.longestQueue)
+		require.Less(t, link.byteCount, historySize*21/20)
+		require.Less(t, link.longestQueue, source.getPeriod()/5)
+	}
+}
+
+// countServedBatches returns what each of requesterCount peers gets in duration, if each repeats the largest request every 10 ms.
+func countServedBatches(t *testing.T, source Config, requesterCount int, duration time.Duration) []int {
+	counts := make([]int, requesterCount)
+	source.Peers = &fakePeers{send: func(to protocol.MemberID, body wire.Body) {
+		counts[to] += len(body.(*wire.HistoryResponse).Certificates)
+	}}
+	synctest.Test(t, func(t *testing.T) {
+		server := NewHistoryServer(source)
+		go server.ServeRequests(t.Context())
+		for startTime := time.Now(); time.Since(startTime) < duration; time.Sleep(10 * time.Millisecond) {
+			for peer := range protocol.MemberID(requesterCount) {
+				server.HandleMessage(peer, &wire.HistoryRequest{From: 1, To: 600})
+			}
+		}
+	})
+	return counts
+}
+
+func TestHistoryServerGivesIdleBudgetToLoneRequester(t *testing.T) {
+	_, chain := getTestChain()
+	source := newTestConfig(t, testnet.New(300, 1, protocol.GetDefaultParameters()).Trust, chain)
+	require.GreaterOrEqual(t, countServedBatches(t, source, 1, 4*time.Second)[0], 5*sharedBatchRate)
+	source.IsAccused = func(protocol.MemberID) bool { return true }
+	require.Equal(t, urgentRequestBurst*urgentBatchCount, countServedBatches(t, source, 1, 4*time.Second)[0])
 }
 
 func TestHistoryServerBoundsTotalOfAllPeers(t *testing.T) {
-	const peerCount = 99
-	_, chain := getBackfillChain()
-	source, responseSizes := newArchiveConfig(t, chain), make(chan int, peerCount)
-	source.Peers = &fakePeers{send: func(_ protocol.MemberID, body wire.Body) {
-		responseSizes <- len(body.(*wire.HistoryResponse).Certificates)
-	}}
-	server := NewHistoryServer(source)
-	for peer := range protocol.MemberID(peerCount) {
-		server.HandleMessage(peer, &wire.HistoryRequest{From: 1, To: 600})
+	_, chain := getTestChain()
+	source, sharedCount := newTestConfig(t, testnet.New(300, 1, protocol.GetDefaultParameters()).Trust, chain), 0
+	for _, count := range countServedBatches(t, source, 99, time.Second) {
+		require.GreaterOrEqual(t, count, urgentRequestBurst*urgentBatchCount)
+		sharedCount += count - urgentRequestBurst*urgentBatchCount
 	}
-	startTime, totalCount := time.Now(), 0
-	go server.ServeRequests(t.Context())
-	for range peerCount {
-		size := <-responseSizes
-		require.GreaterOrEqual(t, size, urgentGapSize)
-		totalCount += size - urgentGapSize
-	}
-	require.GreaterOrEqual(t, totalCount, totalBatchRate)
-	require.LessOrEqual(t, float64(totalCount), totalBatchRate*(1+time.Since(startTime).Seconds()))
+	require.InDelta(t, 2*sharedBatchRate, sharedCount, wire.MaxHistoryBatchCount)
 }
 
-// BenchmarkBackfill serves, decodes, verifies and stores 600 certificates with equal signers.
+// BenchmarkBackfill verifies and stores one full response with equal signers.
 func BenchmarkBackfill(b *testing.B) {
-	_, chain := getBackfillChain()
-	source := newArchiveConfig(b, chain)
+	network, chain := getTestChain()
+	var response []protocol.LeaderCertificate
+	for _, certificate := range slices.Backward(chain[600-wire.MaxHistoryBatchCount : 600]) {
+		response = append(response, *certificate)
+	}
 	for b.Loop() {
 		b.StopTimer()
-		service := newGapBackfill(b, source)
+		service := NewBackfill(newTestConfig(b, network.Trust, chain[600:]))
 		b.StartTimer()
-		require.True(b, service.fetchRange(b.Context(), []protocol.MemberID{1}, 1, 600))
+		require.True(b, service.storeChain(response))
 	}
 }

@@ -4,7 +4,6 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"time"
 
@@ -18,6 +17,8 @@ type Peers interface {
 	SendMessage(message *wire.Message, recipients ...protocol.MemberID)
 	// SamplePeers returns up to count linked members, in random order.
 	SamplePeers(count int) []protocol.MemberID
+	// GetRoundTrip returns the lowest recent round trip to id, or 0 if it is unknown.
+	GetRoundTrip(id protocol.MemberID) time.Duration
 }
 
 // Config holds the dependencies of a [HistoryServer] and a [Backfill]. Its functions are called concurrently and must not block.
@@ -58,15 +59,5 @@ func trySend[T any](queue chan<- T, value T) bool {
 		return true
 	default:
 		return false
-	}
-}
-
-// sleepContext waits for duration and reports whether ctx is still alive.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }

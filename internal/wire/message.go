@@ -59,6 +59,8 @@ var bodyTypes = []bodyType{
 	{Type: reflect.TypeFor[Subscription](), isVersion2: true},
 	{Type: reflect.TypeFor[ProposalRequest](), isVersion2: true},
 	{Type: reflect.TypeFor[SetReadiness](), isBulk: true, isVersion2: true},
+	{Type: reflect.TypeFor[HealthRequest](), isVersion2: true},
+	{Type: reflect.TypeFor[HealthReport](), isVersion2: true},
 }
 
 var bodyKinds = func() map[reflect.Type]uint8 {

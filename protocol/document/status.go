@@ -28,4 +28,9 @@ type Status struct {
 	PeerCount         int               `json:"peer_count"`
 	ClockOffsetMillis int64             `json:"clock_offset_ms"`
 	NetworkID         protocol.Hash     `json:"network_id"`
+	// DatagramPeerCount counts the peers that datagrams reach, and DatagramBlockedPeerCount those that support datagrams and answer none.
+	DatagramPeerCount        int `json:"datagram_peer_count"`
+	DatagramBlockedPeerCount int `json:"datagram_blocked_peer_count"`
+	// MissingBatchCount counts the retained batches that the node's archive lacks.
+	MissingBatchCount uint64 `json:"missing_batch_count"`
 }

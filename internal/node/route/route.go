@@ -12,7 +12,7 @@ const (
 	ServiceEngine Service = iota
 	ServiceMembership
 	ServiceHistory
-	ServiceClock
+	ServiceMonitoring
 	ServiceStamps
 )
 
@@ -23,8 +23,8 @@ func ClassifyMessage(body wire.Body) Service {
 		return ServiceMembership
 	case *wire.HistoryRequest, *wire.HistoryResponse:
 		return ServiceHistory
-	case *wire.ClockRequest, *wire.ClockReply:
-		return ServiceClock
+	case *wire.ClockRequest, *wire.ClockReply, *wire.HealthRequest, *wire.HealthReport:
+		return ServiceMonitoring
 	case *wire.CarryRequest, *wire.CarryProof:
 		return ServiceStamps
 	default:

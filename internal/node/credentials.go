@@ -1,0 +1,72 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"laketon.example/laketon/internal/config"
+)
+
+// credentialReloadInterval serves files that are renewed without a signal, such as mounted secrets.
+const credentialReloadInterval = time.Minute
+
+// credentials holds the API's token and TLS certificate, and reads their files again while the node runs.
+type credentials struct {
+	config      *config.Config
+	token       atomic.Pointer[string]
+	certificate atomic.Pointer[tls.Certificate]
+}
+
+// loadFiles keeps the previous value of a credential whose files are invalid.
+func (c *credentials) loadFiles() error {
+	token, tokenErr := config.LoadToken(c.config.TokenFile)
+	if tokenErr == nil {
+		c.token.Store(&token)
+	}
+	if c.config.APICertificateFile == "" {
+		return tokenErr
+	}
+	certificate, err := c.config.LoadAPICertificate()
+	if err == nil {
+		c.certificate.Store(&certificate)
+	}
+	return errors.Join(tokenErr, err)
+}
+
+func (c *credentials) getToken() string { return *c.token.Load() }
+
+// buildTLSConfig returns nil if the API uses clear text.
+func (c *credentials) buildTLSConfig() *tls.Config {
+	if c.config.APICertificateFile == "" {
+		return nil
+	}
+	return &tls.Config{
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil },
+		NextProtos:     []string{"h2", "http/1.1"},
+	}
+}
+
+func (c *credentials) runReloads(ctx context.Context, requests <-chan os.Signal, logger *slog.Logger) {
+	for isFailing := false; ; {
+		isRequested := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-requests:
+			isRequested = true
+		case <-time.After(credentialReloadInterval):
+		}
+		err := c.loadFiles()
+		if err != nil && (isRequested || !isFailing) {
+			logger.Error("could not reload a credential; its previous value stays in use", "error", err)
+		} else if err == nil && (isRequested || isFailing) {
+			logger.Info("credentials reloaded")
+		}
+		isFailing = err != nil
+	}
+}

@@ -1,0 +1,221 @@
+package node
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/protocol/document"
+)
+
+const (
+	// surveyTimeout is how long a peer may take to answer before it counts as unresponsive.
+	surveyTimeout = time.Second
+	// surveyInterval is the shortest time between two requests to one peer, and surveyRetryInterval that after an unanswered one.
+	surveyInterval      = time.Second
+	surveyRetryInterval = 10 * time.Second
+	// surveyRefreshCount is the number of signers that a survey asks too, for their archives.
+	surveyRefreshCount = 16
+	// A node surveys its peers after these numbers of periods without a certificate, doubling in between.
+	firstStallSurveyDelay  = 2
+	maxStallSurveyInterval = 64
+)
+
+// healthSurvey learns which members can vote. A signature in the latest certificate shows that for a
+// quorum. The other members are asked, but only for a scrape of the metrics or during a stall,
+// so a healthy node that nobody monitors sends nothing (journal/node-health.md).
+type healthSurvey struct {
+	self  protocol.MemberID
+	trust *protocol.TrustStore
+	clock *clock
+	links *peerLinks
+	// buildReport returns this member's own report.
+	buildReport func() wire.HealthReport
+
+	// stallSurveyAt belongs to the voting loop.
+	stallSurveyAt time.Duration
+
+	mutex sync.Mutex
+	// peers holds the linked peers.
+	peers    map[protocol.MemberID]*peerHealth
+	latest   *protocol.LeaderCertificate
+	latestAt time.Duration
+}
+
+type peerHealth struct {
+	// askedAt is the time of the latest request, and awaitedSince that of the oldest unanswered one.
+	askedAt, awaitedSince time.Duration
+	isAwaited             bool
+	// report is nil until the peer has answered on its present link.
+	report *wire.HealthReport
+	// isHistoryKnown is not set for a peer of wire.Version1, which sends no report.
+	isHistoryKnown bool
+}
+
+func (peer *peerHealth) isResponsive(now time.Duration) bool {
+	return !peer.isAwaited || now-peer.awaitedSince < surveyTimeout
+}
+
+func (peer *peerHealth) markAsked(now time.Duration) {
+	if peer.askedAt = now; !peer.isAwaited {
+		peer.isAwaited, peer.awaitedSince = true, now
+	}
+}
+
+// memberHealth counts members of the current set, this one included.
+type memberHealth struct{ voterCount, completeHistoryCount, unknownHistoryCount int }
+
+func (n *node) newHealthSurvey() *healthSurvey {
+	status, stored := n.status, n.archive
+	return &healthSurvey{
+		self: n.identity.id, trust: n.trust, clock: n.clock, links: n.links, peers: make(map[protocol.MemberID]*peerHealth),
+		buildReport: func() wire.HealthReport {
+			current := status.getStatus()
+			return wire.HealthReport{
+				CanVote:            current.State == document.StateVoting || current.State == document.StateStalled,
+				HasCompleteHistory: !current.IsCatchingUp && stored.FindStoredBatch(1) == min(1, current.Batch) && stored.CountMissingBatches() == 0,
+			}
+		},
+	}
+}
+
+func (survey *healthSurvey) handleLinkState(id protocol.MemberID, isLinked bool) {
+	survey.mutex.Lock()
+	defer survey.mutex.Unlock()
+	if delete(survey.peers, id); isLinked {
+		survey.peers[id] = &peerHealth{askedAt: -surveyInterval}
+	}
+}
+
+func (survey *healthSurvey) handleMessage(from protocol.MemberID, body wire.Body) {
+	switch body := body.(type) {
+	case *wire.HealthRequest:
+		// Admission bounds the rate of requests, and a report is about as small.
+		survey.links.SendMessage(&wire.Message{Body: new(survey.buildReport())}, from)
+	case *wire.HealthReport:
+		survey.recordReport(from, body, true)
+	case *wire.ClockReply:
+		if survey.links.getPath(from).Version < wire.Version2 {
+			survey.recordReport(from, &wire.HealthReport{CanVote: true}, false)
+		}
+	}
+}
+
+func (survey *healthSurvey) recordReport(from protocol.MemberID, report *wire.HealthReport, isHistoryKnown bool) {
+	survey.mutex.Lock()
+	defer survey.mutex.Unlock()
+	if peer := survey.peers[from]; peer != nil {
+		peer.report, peer.isHistoryKnown, peer.isAwaited = report, isHistoryKnown, false
+	}
+}
+
+// followActions runs on the voting loop. It reports whether the node is isolated: a quorum
+// could certify batches without it and the members that answer it.
+func (survey *healthSurvey) followActions(now time.Duration, actions *consensus.Actions) (isIsolated bool) {
+	verifier := survey.trust.GetLatestVerifier()
+	period := verifier.MemberSet.Parameters.GetPeriod()
+	survey.mutex.Lock()
+	defer survey.mutex.Unlock()
+	if count := len(actions.Commits); count > 0 {
+		survey.latest, survey.latestAt, survey.stallSurveyAt = actions.Commits[count-1].Certificate, now, now+firstStallSurveyDelay*period
+	}
+	stallDuration := now - survey.latestAt
+	if survey.latest != nil && stallDuration < firstStallSurveyDelay*period {
+		return false
+	}
+	if survey.latest != nil && now >= survey.stallSurveyAt {
+		survey.stallSurveyAt = now + min(stallDuration, maxStallSurveyInterval*period)
+		survey.sendRequestsLocked(now)
+	}
+	unheardCount := verifier.GetMemberCount() - 1
+	for id, peer := range survey.peers {
+		if unheardCount < verifier.QuorumSize {
+			break
+		}
+		if peer.isResponsive(now) && verifier.MemberSet.FindMember(id) != nil {
+			unheardCount--
+		}
+	}
+	return unheardCount >= verifier.QuorumSize
+}
+
+func (survey *healthSurvey) getCertificateAge() time.Duration {
+	survey.mutex.Lock()
+	defer survey.mutex.Unlock()
+	return survey.clock.readMonotonic() - survey.latestAt
+}
+
+// isRecentSignerLocked reports whether id signed a certificate that arrived within the last two periods.
+func (survey *healthSurvey) isRecentSignerLocked(now time.Duration, id protocol.MemberID) bool {
+	verifier := survey.trust.GetLatestVerifier()
+	index, isMember := verifier.MemberSet.FindIndex(id)
+	return isMember && survey.latest != nil && survey.latest.Header.MemberSetHash == verifier.MemberSetHash &&
+		now-survey.latestAt < firstStallSurveyDelay*verifier.MemberSet.Parameters.GetPeriod() && survey.latest.Signers.Contains(index)
+}
+
+func (survey *healthSurvey) sendRequestsLocked(now time.Duration) {
+	var recipients, version1Recipients []protocol.MemberID
+	refreshCount := 0
+	for _, id := range slices.SortedFunc(maps.Keys(survey.peers), func(a, b protocol.MemberID) int {
+		return cmp.Compare(survey.peers[a].askedAt, survey.peers[b].askedAt)
+	}) {
+		peer := survey.peers[id]
+		if age := now - peer.askedAt; age < surveyInterval || peer.isAwaited && age < surveyRetryInterval {
+			continue
+		}
+		// A signer whose last report was good has nothing urgent to add.
+		if peer.report != nil && peer.report.CanVote && survey.isRecentSignerLocked(now, id) {
+			if refreshCount++; refreshCount > surveyRefreshCount {
+				continue
+			}
+		}
+		peer.markAsked(now)
+		if survey.links.getPath(id).Version < wire.Version2 {
+			version1Recipients = append(version1Recipients, id)
+		} else {
+			recipients = append(recipients, id)
+		}
+	}
+	survey.links.SendMessage(&wire.Message{Body: new(wire.HealthRequest)}, recipients...)
+	survey.links.SendMessage(&wire.Message{Body: new(wire.ClockRequest)}, version1Recipients...)
+}
+
+// surveyMembers asks the peers, and waits at most surveyTimeout for their answers.
+func (survey *healthSurvey) surveyMembers() (health memberHealth) {
+	const pollInterval = 10 * time.Millisecond
+	own := &peerHealth{report: new(survey.buildReport()), isHistoryKnown: true}
+	survey.mutex.Lock()
+	defer survey.mutex.Unlock()
+	startedAt := survey.clock.readMonotonic()
+	survey.sendRequestsLocked(startedAt)
+	now := startedAt
+	isPending := func(peer *peerHealth) bool { return peer.isAwaited && peer.isResponsive(now) }
+	for ; now < startedAt+surveyTimeout && slices.ContainsFunc(slices.Collect(maps.Values(survey.peers)), isPending); now = survey.clock.readMonotonic() {
+		survey.mutex.Unlock()
+		time.Sleep(pollInterval)
+		survey.mutex.Lock()
+	}
+	for _, member := range survey.trust.GetLatestVerifier().MemberSet.Members {
+		peer := survey.peers[member.ID]
+		if member.ID == survey.self {
+			peer = own
+		}
+		if peer == nil || peer.report == nil || !peer.isResponsive(now) {
+			continue
+		}
+		if peer.report.CanVote {
+			health.voterCount++
+		}
+		if !peer.isHistoryKnown {
+			health.unknownHistoryCount++
+		} else if peer.report.HasCompleteHistory {
+			health.completeHistoryCount++
+		}
+	}
+	return health
+}

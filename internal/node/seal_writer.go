@@ -1,0 +1,71 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/replica/seallog"
+)
+
+// sealQueueLength bounds the seals that wait for a slow disk. Further ones stay only in memory.
+const sealQueueLength = 256
+
+// sealWriter stores the seals that the engine has verified, on a goroutine of its own.
+type sealWriter struct {
+	logger    *slog.Logger
+	log       *seallog.Log
+	queue     chan consensus.VerifiedSeal
+	isFailing bool
+}
+
+func (n *node) openSealWriter() (*sealWriter, error) {
+	log, err := seallog.Open(n.config.DataDirectory, n.trust)
+	if err != nil {
+		return nil, err
+	}
+	writer := &sealWriter{logger: n.logger, log: log, queue: make(chan consensus.VerifiedSeal, sealQueueLength)}
+	n.closers = append(n.closers, writer.writeRemainder)
+	return writer, nil
+}
+
+// restoreSeals runs before the voting loop, after the chain is restored.
+func (writer *sealWriter) restoreSeals(engine *consensus.Engine) {
+	for _, seal := range writer.log.ListSeals() {
+		engine.RestoreSeal(consensus.VerifiedSeal(seal))
+	}
+}
+
+// followActions runs on the voting loop.
+func (writer *sealWriter) followActions(actions *consensus.Actions) {
+	for _, seal := range actions.Seals {
+		trySend(writer.queue, seal)
+	}
+}
+
+func (writer *sealWriter) runWrites(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case seal := <-writer.queue:
+			writer.writeSeal(seal)
+		}
+	}
+}
+
+func (writer *sealWriter) writeSeal(seal consensus.VerifiedSeal) {
+	err := writer.log.PutSeal(seallog.Seal(seal))
+	if err != nil && !writer.isFailing {
+		writer.logger.Error("seal write failed; this node keeps the seal in memory", "error", err)
+	}
+	writer.isFailing = err != nil
+}
+
+// writeRemainder runs after all goroutines have ended.
+func (writer *sealWriter) writeRemainder() error {
+	for len(writer.queue) > 0 {
+		writer.writeSeal(<-writer.queue)
+	}
+	return writer.log.Close()
+}

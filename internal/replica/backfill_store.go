@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"slices"
+
+	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/protocol"
+)
+
+// maxSplitGapCount is the number of gaps from which none is split, so that Byzantine peers cannot fragment the archive up to its limit.
+const maxSplitGapCount = archive.MaxGapCount / 16
+
+// storeChain stores the longest valid prefix of certificates that has one member set, and reports
+// whether there was one. certificates descend from the newest batch of a gap.
+func (service *Backfill) storeChain(certificates []protocol.LeaderCertificate) bool {
+	var verifier *protocol.Verifier
+	for index := range certificates {
+		header := &certificates[index].Header
+		signingSet, err := service.config.Trust.CheckHeader(header)
+		if header.Batch != certificates[0].Header.Batch-uint64(index) || err != nil || index > 0 && signingSet.MemberSetHash != verifier.MemberSetHash {
+			certificates = certificates[:index]
+			break
+		}
+		verifier = signingSet
+	}
+	// The first is checked alone, so that a forged response costs one check.
+	if len(certificates) == 0 || !service.verifyAndStore(verifier, &certificates[0]) {
+		return false
+	}
+	defer service.config.NotifyArchiveChanged()
+	ancestors := certificates[1:]
+	validCount, err := verifier.VerifyAncestors(&certificates[0].Header, ancestors)
+	if err == nil {
+		validCount = len(ancestors)
+	}
+	for index := range validCount {
+		if service.config.StoreCertificate(&ancestors[index]) != nil {
+			return true
+		}
+	}
+	if err != nil {
+		// If only its link to the child is wrong, it proves a fork.
+		service.verifyAndStore(verifier, &ancestors[validCount])
+	}
+	return true
+}
+
+// verifyAndStore reports whether it stored certificate.
+func (service *Backfill) verifyAndStore(verifier *protocol.Verifier, certificate *protocol.LeaderCertificate) bool {
+	if verifier.VerifyCertificate(certificate) != nil {
+		return false
+	}
+	child, err := service.config.Archive.ReadCertificate(certificate.Header.Batch + 1)
+	isLinked := err == nil && child.Header.ParentHash == certificate.Header.ComputeHash()
+	// The keys of a retired member set may have leaked, so its signatures alone prove nothing.
+	if !isLinked && verifier != service.config.Trust.GetLatestVerifier() {
+		return false
+	}
+	if !isLinked && err == nil {
+		service.config.ReportFork(child, certificate)
+		return false
+	}
+	return service.storeAuthenticated(certificate)
+}
+
+// storeAuthenticated reports whether the archive holds the batch of certificate afterwards.
+func (service *Backfill) storeAuthenticated(certificate *protocol.LeaderCertificate) bool {
+	batch := certificate.Header.Batch
+	return service.config.StoreCertificate(certificate) == nil && service.config.Archive.FindStoredBatch(batch) == batch
+}
+
+// splitGap reports whether the answer of peer to a probe led to a stored batch inside gap.
+//
+// No stored child authenticates certificate. If its member set has retired, it is stored only once more current
+// members than can be faulty have sent its header. A trusted handover inside the gap is used first.
+func (service *Backfill) splitGap(gap *gapRepair, peer protocol.MemberID, certificate *protocol.LeaderCertificate) bool {
+	if !gap.ContainsBatch(certificate.Header.Batch) || len(service.gaps) >= maxSplitGapCount {
+		return false
+	}
+	verifier, err := service.config.Trust.VerifyCertificate(certificate)
+	if err != nil {
+		return false
+	}
+	defer service.config.NotifyArchiveChanged()
+	latest := service.config.Trust.GetLatestVerifier()
+	if verifier == latest {
+		return service.storeAuthenticated(certificate)
+	}
+	for _, handover := range slices.Backward(service.config.Trust.ListHandovers()[:verifier.MemberSet.Number+1]) {
+		if gap.ContainsBatch(handover.Certificate.Header.Batch) {
+			return service.storeAuthenticated(&handover.Certificate)
+		}
+	}
+	hash := certificate.Header.ComputeHash()
+	if latest.MemberSet.FindMember(peer) != nil && !slices.Contains(gap.witnesses[hash], peer) {
+		gap.witnesses[hash] = append(gap.witnesses[hash], peer)
+	}
+	return len(gap.witnesses[hash]) > protocol.ComputeFaultLimit(latest.GetMemberCount()) && service.storeAuthenticated(certificate)
+}

@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+const (
+	// urgentBatchCount is the largest gap that subscribers are likely to wait for. A response that a peer's own budget pays for has this size.
+	urgentBatchCount = 16
+	// urgentRequestRate is the number of such responses a second, divided evenly among the members. Each may ask for urgentRequestBurst at once.
+	urgentRequestRate  = 64
+	urgentRequestBurst = 64
+	// sharedBatchRate is the rate and burst, in certificates, of the budget that all requesters share: about 2% of a core, and 20 Mbit/s.
+	sharedBatchRate = 4096
+	// maxWaitingRequestCount bounds the requests of one peer that wait for the shared budget.
+	maxWaitingRequestCount = 4
+	urgentQueueLength      = 256
+)
+
+type historyRequest = peerMessage[*wire.HistoryRequest]
+
+// HistoryServer answers other members' requests for stored certificates. A request within its sender's own
+// budget is answered at once. Others wait in order for the shared budget, so a lone requester gets all of that.
+type HistoryServer struct {
+	config      Config
+	createdAt   time.Time
+	urgentQuota *admission.Quota
+	urgent      chan historyRequest
+	wake        chan struct{}
+
+	mutex         sync.Mutex
+	waitingCounts map[protocol.MemberID]int
+	waiting       []historyRequest
+}
+
+// NewHistoryServer returns a server. The caller runs [HistoryServer.ServeRequests].
+func NewHistoryServer(config Config) *HistoryServer {
+	perPeer := admission.Rate{PerSecond: urgentRequestRate / float64(config.Trust.GetLatestVerifier().GetMemberCount()), Burst: urgentRequestBurst}
+	return &HistoryServer{
+		config: config, urgent: make(chan historyRequest, urgentQueueLength), wake: make(chan struct{}, 1),
+		waitingCounts: make(map[protocol.MemberID]int),
+		createdAt:     time.Now(), urgentQuota: admission.NewQuota(perPeer, admission.Rate{}),
+	}
+}
+
+// HandleMessage queues body if it is a request. It never blocks.
+func (server *HistoryServer) HandleMessage(from protocol.MemberID, body wire.Body) {
+	request, isRequest := body.(*wire.HistoryRequest)
+	if !isRequest {
+		return
+	}
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	// A sender's responses stay in the order of its requests.
+	if server.waitingCounts[from] == 0 && server.urgentQuota.AdmitCost(time.Since(server.createdAt), from, 1) && trySend(server.urgent, historyRequest{from, request}) {
+		return
+	}
+	if server.waitingCounts[from] < maxWaitingRequestCount && !server.config.IsAccused(from) {
+		server.waitingCounts[from]++
+		server.waiting = append(server.waiting, historyRequest{from, request})
+		trySend(server.wake, struct{}{})
+	}
+}
+
+func (server *HistoryServer) takeWaitingRequest() (request historyRequest, isFound bool) {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	if len(server.waiting) == 0 || len(server.urgent) > 0 {
+		return request, false
+	}
+	request, server.waiting = server.waiting[0], server.waiting[1:]
+	server.waitingCounts[request.from]--
+	return request, true
+}
+
+// ServeRequests returns when ctx ends.
+func (server *HistoryServer) ServeRequests(ctx context.Context) {
+	sharedBudget := rate.NewLimiter(sharedBatchRate, sharedBatchRate)
+	for ctx.Err() == nil {
+		var refilled <-chan time.Time
+		if delay := sharedBudget.ReserveN(time.Now(), 0).Delay(); delay > 0 {
+			refilled = time.After(delay)
+		} else if request, isFound := server.takeWaitingRequest(); isFound {
+			// An empty response has a cost too.
+			sharedBudget.ReserveN(time.Now(), max(1, server.sendResponse(request, wire.MaxHistoryBatchCount)))
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-refilled:
+		case <-server.wake:
+		case request := <-server.urgent:
+			maxCount := urgentBatchCount
+			if !server.config.IsAccused(request.from) {
+				maxCount = min(maxCount+max(0, int(sharedBudget.Tokens())), wire.MaxHistoryBatchCount)
+			}
+			sharedBudget.ReserveN(time.Now(), max(0, server.sendResponse(request, maxCount)-urgentBatchCount))
+		}
+	}
+}
+
+// sendResponse returns the number of certificates that it sent.
+func (server *HistoryServer) sendResponse(request historyRequest, maxCount int) int {
+	response := new(wire.HistoryResponse)
+	batch := server.config.Archive.FindStoredBatch(request.body.To)
+	if batch != request.body.To {
+		// One certificate tells the requester where this archive continues.
+		maxCount = 1
+	}
+	for ; batch >= max(request.body.From, 1) && len(response.Certificates) < maxCount; batch-- {
+		certificate, err := server.config.Archive.ReadCertificate(batch)
+		if err != nil {
+			break
+		}
+		response.Certificates = append(response.Certificates, *certificate)
+	}
+	server.config.Peers.SendMessage(&wire.Message{Body: response}, request.from)
+	return len(response.Certificates)
+}

@@ -1,0 +1,23 @@
+package wire
+
+import "laketon.example/laketon/protocol/codec"
+
+// HealthRequest asks a peer for a [HealthReport]. The exchange serves monitoring; no voting rule uses it.
+type HealthRequest struct{}
+
+// Transcode implements [codec.Value].
+func (*HealthRequest) Transcode(*codec.Codec) {}
+
+// HealthReport is a member's claim about itself.
+type HealthReport struct {
+	// CanVote is set if the member would sign a valid proposal.
+	CanVote bool
+	// HasCompleteHistory is set if its archive holds every batch from the first.
+	HasCompleteHistory bool
+}
+
+// Transcode implements [codec.Value].
+func (m *HealthReport) Transcode(c *codec.Codec) {
+	c.Bool(&m.CanVote)
+	c.Bool(&m.HasCompleteHistory)
+}
