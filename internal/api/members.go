@@ -20,17 +20,24 @@ func init() {
 	problemTemplates[document.ProblemInvalidChange] = document.Problem{Status: http.StatusConflict, Title: "Request does not apply to the member set"}
 }
 
+// ErrNotMember is the error of a [Membership] whose member has left. Nobody tells that node of later member sets.
+var ErrNotMember = errors.New("this node's member has left: use the node of a current member")
+
 // Membership is the node's view of the requests for a new member set. It is called concurrently.
 type Membership interface {
 	// SubmitRequests returns nil once requests are verified, stored and on their way to the other members.
 	SubmitRequests(requests *wire.SetRequests) error
-	BuildReport() *document.Membership
+	BuildReport() (*document.Membership, error)
 }
 
-// AddMembershipRoutes serves membership. It must be called before Serve.
-func (server *Server) AddMembershipRoutes(membership Membership) {
+// AddMembershipRoutes serves view. It must be called before Serve.
+func (server *Server) AddMembershipRoutes(view Membership) {
 	handleReport := func(response http.ResponseWriter, _ *http.Request) error {
-		server.writeJSON(response, encodeLine(membership.BuildReport()))
+		report, err := view.BuildReport()
+		if err != nil {
+			return convertMembershipError(err)
+		}
+		server.writeJSON(response, encodeLine(report))
 		return nil
 	}
 	newSubmitHandler := func(maxSize int64, parse func([]byte) (*wire.SetRequests, error)) handler {
@@ -40,12 +47,10 @@ func (server *Server) AddMembershipRoutes(membership Membership) {
 			}
 			requests, err := parseBody(request, maxSize, parse)
 			if err == nil {
-				err = membership.SubmitRequests(requests)
+				err = view.SubmitRequests(requests)
 			}
-			if errors.Is(err, protocol.ErrInvalidChange) || errors.Is(err, protocol.ErrInvalidMemberSet) || errors.Is(err, protocol.ErrNoQuorum) {
-				return newProblem(document.ProblemInvalidChange, "%v", err)
-			} else if err != nil {
-				return err
+			if err != nil {
+				return convertMembershipError(err)
 			}
 			return handleReport(response, request)
 		}
@@ -53,6 +58,16 @@ func (server *Server) AddMembershipRoutes(membership Membership) {
 	server.addRoutes("/v1/members", routes{http.MethodGet: handleReport})
 	server.addRoutes("/v1/members/changes", routes{http.MethodPost: newSubmitHandler(maxChangeBodySize, parseChange)})
 	server.addRoutes("/v1/members/rotations", routes{http.MethodPost: newSubmitHandler(maxRotationBodySize, parseRotation)})
+}
+
+func convertMembershipError(err error) error {
+	switch {
+	case errors.Is(err, ErrNotMember):
+		return newProblem(document.ProblemNotVoting, "%v", err)
+	case errors.Is(err, protocol.ErrInvalidChange), errors.Is(err, protocol.ErrInvalidMemberSet), errors.Is(err, protocol.ErrNoQuorum):
+		return newProblem(document.ProblemInvalidChange, "%v", err)
+	}
+	return err
 }
 
 func parseChange(data []byte) (*wire.SetRequests, error) {

@@ -29,7 +29,7 @@ func TestDirectoryCostsAtMostOneSignatureCheckPerMember(t *testing.T) {
 	m.askPeers(func(*peer) bool { return true })
 	m.HandleMessage(1, directory)
 	require.Equal(t, 1, checker.addressCount)
-	require.True(t, m.isOffender(m.getPeer(1)))
+	require.True(t, m.isOffender(m.peers.getPeer(1)))
 }
 
 func TestQueuedAddressRecordsAreBounded(t *testing.T) {
@@ -38,5 +38,5 @@ func TestQueuedAddressRecordsAreBounded(t *testing.T) {
 	for range 30_000 {
 		m.HandleMessage(1, address)
 	}
-	require.LessOrEqual(t, len(m.getPeer(1).jobs), 2*wire.MaxRotationCount)
+	require.LessOrEqual(t, len(m.peers.getPeer(1).jobs), 2*wire.MaxRotationCount)
 }

@@ -114,15 +114,11 @@ func (m *Manager) addAddress(address *wire.MemberAddress) error {
 	return nil
 }
 
-func (m *Manager) handleAddress(sender *peer, address *wire.MemberAddress) {
-	m.queueBackgroundJob(sender, []step{{signatureCost, func() error { return m.addAddress(address) }}})
-}
-
 // sendAddresses tells a new link this member's record, and its own, which it lacks after losing its disk.
 func (m *Manager) sendAddresses(receiver protocol.MemberID) {
 	for _, id := range []protocol.MemberID{m.config.Self, receiver} {
 		if held, isHeld := m.addresses.records[id]; isHeld {
-			m.sendMessage(&held.MemberAddress, receiver)
+			m.actions.sendMessage(&held.MemberAddress, receiver)
 		}
 	}
 }
@@ -137,7 +133,7 @@ func (m *Manager) RefreshOwnAddress() {
 	// The clock keeps the sequence ahead of records that a lost disk held.
 	record, hasKey := m.config.SignAddress(member.IdentityKey, max(held.Record.Sequence+1, uint64(max(0, m.now.GetUnixMillis()))))
 	if address := (&wire.MemberAddress{Member: member.ID, Record: record}); hasKey && m.addAddress(address) == nil && m.addresses.records[member.ID].Record == record {
-		m.sendMessage(address, m.listLinked(nil)...)
+		m.actions.sendMessage(address, m.peers.listLinked(nil)...)
 	}
 }
 
@@ -167,17 +163,11 @@ func (m *Manager) startGracePeriod() {
 	}
 }
 
-func (m *Manager) advanceGracePeriod() {
-	if m.addresses.graceEnd != 0 && m.hasReached(m.addresses.graceEnd) {
-		m.addresses.graceEnd, m.actions.ArePeersChanged = 0, true
-	}
-}
-
 // ListPeers returns the keys of the current member set, of the named one, and for
 // a short time those of the previous one. A member that has left gets only the last.
 func (m *Manager) ListPeers() (peers []Peer) {
 	var verifiers []*protocol.Verifier
-	if !m.hasLeft() {
+	if !m.HasLeft() {
 		verifiers = append(verifiers, m.verifier, m.GetNamedSet())
 	}
 	if m.addresses.graceEnd != 0 {

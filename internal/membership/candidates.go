@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -17,36 +16,34 @@ type candidate struct {
 	requests wire.SetRequests
 	// windowStart is the first batch of the epoch for which it was offered.
 	windowStart uint64
+	// readiness is that of this epoch, if the set has other members.
+	readiness *wire.SetReadiness
 }
 
-// selection is a set of verified requests, with the rotations in ascending order of member id.
-type selection struct {
-	change    *verifiedChange
-	rotations []*verifiedRotation
-}
+type candidateList []*candidate
 
-// selectRequests returns the pooled requests that fit in one member set. A change
-// takes precedence, so no rotation can block it.
-func (m *Manager) selectRequests() (selected selection) {
-	claimed := keySet{}
-	var leaving []protocol.MemberID
-	if len(m.pool.changes) > 0 {
-		selected.change, leaving = m.pool.changes[0], m.pool.changes[0].Leaving
-		for index := range selected.change.Joining {
-			claimed.addRecord(&selected.change.Joining[index].MemberRecord)
-		}
+// getExpiry returns the time from which no header may name held. That is 0 for a set without
+// its readiness, which is held only because a certified header names it or may already do so.
+func (held *candidate) getExpiry() int64 {
+	switch change := held.requests.Change; {
+	case change == nil:
+		return math.MaxInt64
+	case needsReadiness(change) && held.readiness == nil:
+		return 0
+	default:
+		return change.ExpiryUnixMillis
 	}
-	for _, rotation := range m.pool.listRotations() {
-		if len(selected.rotations) < wire.MaxRotationCount && !slices.Contains(leaving, rotation.Member) && claimed.areKeysUnused(&rotation.Record) {
-			claimed.addRecord(&rotation.Record)
-			selected.rotations = append(selected.rotations, rotation)
-		}
-	}
-	slices.SortFunc(selected.rotations, func(a, b *verifiedRotation) int { return cmp.Compare(a.Member, b.Member) })
-	return selected
 }
 
-func (m *Manager) buildNextSet(requests *wire.SetRequests) (*protocol.MemberSet, error) {
+// attachReadiness returns held. table must suffice for its change.
+func (held *candidate) attachReadiness(table *readinessTable) *candidate {
+	if needsReadiness(held.requests.Change) {
+		held.readiness = table.buildProof()
+	}
+	return held
+}
+
+func buildNextSet(verifier *protocol.Verifier, requests *wire.SetRequests) (*protocol.MemberSet, error) {
 	var change *protocol.Change
 	if requests.Change != nil {
 		change = &requests.Change.Change
@@ -55,29 +52,35 @@ func (m *Manager) buildNextSet(requests *wire.SetRequests) (*protocol.MemberSet,
 	for index := range rotations {
 		rotations[index] = &requests.Rotations[index]
 	}
-	return m.verifier.BuildNextSet(change, rotations)
+	return verifier.BuildNextSet(change, rotations)
 }
 
-func (m *Manager) buildCandidate(selected selection, windowStart uint64) (*candidate, error) {
-	built := &candidate{windowStart: windowStart}
-	var validated []*protocol.ValidatedRecord
-	if selected.change != nil {
-		built.requests.Change, validated = selected.change.ApprovedChange, slices.Clone(selected.change.validated)
-	}
-	for _, rotation := range selected.rotations {
-		built.requests.Rotations, validated = append(built.requests.Rotations, *rotation.Rotation), append(validated, rotation.validated...)
-	}
-	set, err := m.buildNextSet(&built.requests)
+func buildCandidate(verifier *protocol.Verifier, selected selection, windowStart uint64) (*candidate, error) {
+	requests, validated := selected.buildRequests()
+	built := &candidate{requests: requests, windowStart: windowStart}
+	set, err := buildNextSet(verifier, &requests)
 	if err == nil {
-		built.Verifier, err = m.verifier.NewSuccessor(set, validated...)
+		built.Verifier, err = verifier.NewSuccessor(set, validated...)
 	}
 	return built, err
+}
+
+// storePooledCandidate returns the stored candidate of the pooled requests, or nil.
+func (m *Manager) storePooledCandidate() *candidate {
+	selected := m.pool.selectRequests(&m.readiness, nil, 0)
+	if selected.isEmpty() || selected.change == nil && m.isAwaitingReadiness() {
+		return nil
+	}
+	if built, err := buildCandidate(m.verifier, selected, m.window.start); err == nil && m.storeCandidate(built.attachReadiness(&m.readiness)) {
+		return built
+	}
+	return nil
 }
 
 // planCandidate returns the steps that verify requests and pass their candidate to
 // accept. It fails at once, before any signature, unless they produce the set with the given hash.
 func (m *Manager) planCandidate(requests *wire.SetRequests, hash protocol.Hash, windowStart uint64, accept func(*candidate)) (steps []step, err error) {
-	set, err := m.buildNextSet(requests)
+	set, err := buildNextSet(m.verifier, requests)
 	if err != nil {
 		return nil, err
 	}
@@ -98,12 +101,12 @@ func (m *Manager) planCandidate(requests *wire.SetRequests, hash protocol.Hash, 
 			continue
 		}
 		steps = append(steps, step{recordCost, func() (err error) {
-			selected.rotations[index], err = m.verifyRotation(rotation)
+			selected.rotations[index], err = m.pool.verifyRotation(rotation)
 			return err
 		}})
 	}
 	return append(steps, step{buildCost, func() error {
-		built, err := m.buildCandidate(selected, windowStart)
+		built, err := buildCandidate(m.verifier, selected, windowStart)
 		if err == nil {
 			accept(built)
 		}
@@ -111,9 +114,9 @@ func (m *Manager) planCandidate(requests *wire.SetRequests, hash protocol.Hash, 
 	}}), nil
 }
 
-func (m *Manager) findCandidate(hash protocol.Hash) *candidate {
-	if index := slices.IndexFunc(m.candidates, func(held *candidate) bool { return held.MemberSetHash == hash }); index >= 0 {
-		return m.candidates[index]
+func (candidates candidateList) findCandidate(hash protocol.Hash) *candidate {
+	if index := slices.IndexFunc(candidates, func(held *candidate) bool { return held.MemberSetHash == hash }); index >= 0 {
+		return candidates[index]
 	}
 	return nil
 }
@@ -140,10 +143,7 @@ func (m *Manager) storeCandidate(added *candidate) bool {
 func (m *Manager) ListCandidates() []consensus.Candidate {
 	candidates := make([]consensus.Candidate, len(m.candidates))
 	for index, held := range m.candidates {
-		candidates[index] = consensus.Candidate{Verifier: held.Verifier, ExpiryUnixMillis: math.MaxInt64}
-		if change := held.requests.Change; change != nil {
-			candidates[index].ExpiryUnixMillis = change.ExpiryUnixMillis
-		}
+		candidates[index] = consensus.Candidate{Verifier: held.Verifier, ExpiryUnixMillis: held.getExpiry()}
 		candidates[index].IsDisseminated = m.ownOffer != nil && m.ownOffer.isDisseminated && m.ownOffer.MemberSetHash == held.MemberSetHash
 	}
 	return candidates

@@ -37,14 +37,17 @@ type directoryState struct {
 	hasClaims bool
 	nextAskAt time.Duration
 	// repairInterval is 0 while every member is linked.
-	repairInterval   float64
-	nextRepairAt     time.Duration
+	repairInterval           float64
+	repairedAt, nextRepairAt time.Duration
+	// queried lists the addresses of the latest queries. isPaging repeats them, because one had more handovers.
+	queried          []string
+	isPaging         bool
 	isVerifyingNamed bool
 }
 
 // HandleClaim notes that a message of member from carried the member set number setNumber.
 func (m *Manager) HandleClaim(from protocol.MemberID, setNumber uint32) {
-	if m.getPeer(from).claimedSet = setNumber; !m.directory.hasClaims {
+	if m.peers.getPeer(from).claimedSet = setNumber; !m.directory.hasClaims {
 		m.directory.hasClaims = true
 		m.directory.nextAskAt = max(m.directory.nextAskAt, m.now.Monotonic+m.scalePeriod(claimDelay))
 	}
@@ -56,7 +59,7 @@ func (m *Manager) isAwaitingSet() bool {
 }
 
 func (m *Manager) advanceDirectory() {
-	if m.hasLeft() {
+	if m.HasLeft() {
 		return
 	}
 	state := &m.directory
@@ -92,16 +95,19 @@ func (m *Manager) advanceRepair() {
 	if state.repairInterval = min(2*state.repairInterval, maxRepairInterval); m.config.Self == NoMember {
 		state.repairInterval = min(state.repairInterval, maxJoinInterval)
 	}
-	state.nextRepairAt = m.scheduleAfter(state.repairInterval)
+	state.repairedAt, state.nextRepairAt = m.now.Monotonic, m.scheduleAfter(state.repairInterval)
 	m.askPeers(func(*peer) bool { return true })
 	if len(members)-len(unlinked) >= m.verifier.QuorumSize {
 		return
 	}
-	addresses := drawSample(m.config.Random, slices.Clone(m.config.BootstrapAddresses), 1)
-	for _, id := range drawSample(m.config.Random, unlinked, askedPeerCount) {
-		addresses = append(addresses, m.GetAddress(id))
+	if !state.isPaging {
+		state.queried = drawSample(m.config.Random, slices.Clone(m.config.BootstrapAddresses), 1)
+		for _, id := range drawSample(m.config.Random, unlinked, askedPeerCount) {
+			state.queried = append(state.queried, m.GetAddress(id))
+		}
 	}
-	for _, address := range addresses {
+	state.isPaging = false
+	for _, address := range state.queried {
 		if address != "" {
 			m.actions.Queries = append(m.actions.Queries, Query{Address: address, Request: m.buildRequest()})
 		}
@@ -113,11 +119,11 @@ func (m *Manager) buildRequest() *wire.DirectoryRequest {
 }
 
 func (m *Manager) askPeers(isEligible func(*peer) bool) {
-	asked := drawSample(m.config.Random, m.listLinked(func(entry *peer) bool { return !m.isOffender(entry) && isEligible(entry) }), askedPeerCount)
+	asked := drawSample(m.config.Random, m.peers.listLinked(func(entry *peer) bool { return !m.isOffender(entry) && isEligible(entry) }), askedPeerCount)
 	for _, id := range asked {
 		m.peers[id].isAsked, m.peers[id].claimedSet = true, 0
 	}
-	m.sendMessage(m.buildRequest(), asked...)
+	m.actions.sendMessage(m.buildRequest(), asked...)
 }
 
 // BuildDirectory returns what the sender of request lacks.
@@ -145,12 +151,12 @@ func (m *Manager) HandleQueryResponse(directory *wire.Directory) {
 
 func (m *Manager) applyDirectory(sender *peer, directory *wire.Directory) {
 	previous := m.verifier
-	err := m.applyHandovers(directory.Handovers)
+	err := applyHandovers(m.config.Trust, directory.Handovers)
 	if m.followTrustStore(); m.verifier != previous {
 		// The new keys may admit links, or lead to further handovers.
 		m.directory.repairInterval = 0
 		if directory.HasMore {
-			m.directory.repairInterval, m.directory.nextRepairAt = minRepairInterval, 0
+			m.directory.repairInterval, m.directory.nextRepairAt, m.directory.isPaging = minRepairInterval, 0, sender.id == NoMember
 			m.HandleClaim(sender.id, m.verifier.MemberSet.Number+1)
 			m.directory.nextAskAt = 0
 		}
@@ -181,10 +187,10 @@ func (m *Manager) applyAddresses(addresses []wire.MemberAddress) error {
 	return nil
 }
 
-func (m *Manager) applyHandovers(handovers []protocol.Handover) error {
+func applyHandovers(trust *protocol.TrustStore, handovers []protocol.Handover) error {
 	for index := range handovers {
-		if handover := &handovers[index]; handover.Update.Number == m.config.Trust.GetLatestVerifier().MemberSet.Number+1 {
-			if _, err := m.config.Trust.AddHandover(handover); err != nil {
+		if handover := &handovers[index]; handover.Update.Number == trust.GetLatestVerifier().MemberSet.Number+1 {
+			if _, err := trust.AddHandover(handover); err != nil {
 				return err
 			}
 		}

@@ -22,9 +22,10 @@ func FuzzMessageAndState(f *testing.F) {
 	requests := wire.SetRequests{Change: succession.Change, Rotations: []protocol.Rotation{*succession.Rotations[0]}}
 	offer := wire.SetOffer{MemberSetHash: succession.MemberSet.ComputeHash()}
 	address := wire.MemberAddress{Member: 2, Record: network.Keys[2].SignAddress(movedAddress, 1)}
+	readiness := template.signReadiness(succession.Keys[2:]...)
 	chain, _ := network.HandOver(edit, nil)
 	for _, body := range []wire.Body{
-		&requests, &address, &wire.DirectoryRequest{},
+		&requests, &address, readiness, &wire.DirectoryRequest{},
 		&wire.SetOffer{Step: wire.StepSupply, MemberSetHash: offer.MemberSetHash, Requests: requests},
 		&wire.Directory{Named: &wire.NamedSet{Certificate: *chain[0], Requests: requests}, Addresses: []wire.MemberAddress{address}},
 		&wire.Directory{Handovers: []protocol.Handover{*network.Trust.ListHandovers()[0]}, HasMore: true},
@@ -34,6 +35,7 @@ func FuzzMessageAndState(f *testing.F) {
 	f.Add(codec.Encode(&storedState{
 		candidates: []storedCandidate{{hash: offer.MemberSetHash, requests: requests}}, named: chain[0],
 		submitted: []wire.SetRequests{requests}, addresses: []wire.MemberAddress{address},
+		readiness: []storedReadiness{{offer.MemberSetHash, *readiness}},
 	}))
 	changed, changeErr := network.Verifier.BuildNextSet(&requests.Change.Change, nil)
 	rotated, rotationErr := network.Verifier.BuildNextSet(nil, succession.Rotations)
@@ -49,7 +51,7 @@ func FuzzMessageAndState(f *testing.F) {
 			m.HandleLinkState(sender, true)
 			m.HandleMessage(sender, &offer)
 			m.advanceSlot()
-			m.getPeer(sender).isAsked = true
+			m.peers.getPeer(sender).isAsked = true
 			m.HandleMessage(sender, message.Body)
 		}
 		for range 3 {

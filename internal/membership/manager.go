@@ -5,9 +5,13 @@
 // A request, an approved change or a rotation, is sent to everyone by the node
 // that accepted it. Members may hold different requests, so the coordinator that
 // will be able to name a set builds one from its own, offers it, and names it
-// once the voters have acknowledged that they verified and stored it. Requests
-// that arrive later wait for the next epoch, so no member can keep an offer from
-// settling. Verification runs in the middle of a slot, within a budget.
+// once the voters have acknowledged that they verified and stored it. A voter
+// acknowledges a set only if both of these hold:
+//
+//   - If it has other members, every joiner and a quorum of the set have signed their readiness for this epoch.
+//   - It omits no request that the voter held when the window opened.
+//
+// Verification runs within a budget for each period.
 package membership
 
 import (
@@ -17,10 +21,12 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
+	"laketon.example/laketon/protocol/document"
 )
 
 // NoMember is Config.Self of a node that does not know its id yet, and the sender of a query's response.
@@ -29,12 +35,8 @@ const NoMember protocol.MemberID = math.MaxUint32
 // NoDeadline is Actions.Deadline of an idle manager.
 const NoDeadline = time.Duration(math.MaxInt64)
 
-const (
-	// offenderPenalty is the number of periods for which the sender of an invalid signature is ignored.
-	offenderPenalty = 1200
-	// servedBytesPerPeriod bounds the responses to one peer.
-	servedBytesPerPeriod = 64 << 10
-)
+// servedBytesPerPeriod bounds the responses to one peer.
+const servedBytesPerPeriod = 64 << 10
 
 // Config holds what a manager needs for its whole life.
 type Config struct {
@@ -47,6 +49,12 @@ type Config struct {
 	AdvertisedAddress  string
 	// SignAddress signs AdvertisedAddress with the given identity key, if the node has it.
 	SignAddress func(identityKey protocol.PublicKey, sequence uint64) (protocol.AddressRecord, bool)
+	// SignReadiness signs statement with the given identity key, if the node has it and is able to vote.
+	SignReadiness func(identityKey protocol.PublicKey, statement protocol.Readiness) (protocol.Signature, bool)
+	// ApplicantKey is the identity key of a node that waits to be admitted, or nil.
+	ApplicantKey *protocol.PublicKey
+	// Offenders defaults to a list of the manager's own.
+	Offenders *admission.Offenders
 	// SaveState makes the handovers in Trust durable, and then state.
 	SaveState func(state []byte) error
 	// Checker defaults to the real curves.
@@ -59,6 +67,10 @@ type Actions struct {
 	Sends []consensus.Send
 	// Queries go to peer ports without authentication. A response returns through [Manager.HandleQueryResponse].
 	Queries []Query
+	// ReadinessQueries do too. A response returns through [Manager.HandleReadinessResponse].
+	ReadinessQueries []ReadinessQuery
+	// Notices are for the operator's log.
+	Notices []document.RequestNotice
 	// AreSetsChanged asks the caller to give ListCandidates to the engine.
 	AreSetsChanged bool
 	// ArePeersChanged asks the caller to give ListPeers to the transport.
@@ -68,9 +80,8 @@ type Actions struct {
 }
 
 type peer struct {
-	id            protocol.MemberID
-	isLinked      bool
-	offenderUntil time.Duration
+	id       protocol.MemberID
+	isLinked bool
 	// servedUntil advances with each byte that the peer is sent on request.
 	servedUntil time.Duration
 	// claimedSet is the peer's latest claim of a member set number that has not been followed up.
@@ -81,12 +92,17 @@ type peer struct {
 	jobs    []*job
 	jobCost time.Duration
 	offers  receivedOffers
+	// readiness holds the signatures from the peer that cannot be verified yet.
+	readiness *wire.SetReadiness
 }
+
+type peerTable map[protocol.MemberID]*peer
 
 // Manager is one node's state machine. It is not safe for concurrent use.
 type Manager struct {
-	config Config
-	now    consensus.Instant
+	config    Config
+	now       consensus.Instant
+	startedAt time.Duration
 	// verifier is that of the latest trusted member set.
 	verifier *protocol.Verifier
 	// head is the engine's latest certificate, or the genesis header.
@@ -94,14 +110,16 @@ type Manager struct {
 	// named is a certificate of verifier's set that names the next set, or nil.
 	named *protocol.LeaderCertificate
 
-	peers      map[protocol.MemberID]*peer
+	peers      peerTable
 	pool       pool
-	candidates []*candidate
+	candidates candidateList
+	readiness  readinessTable
+	notices    noticeList
 	window     window
 	ownOffer   *ownOffer
 	addresses  addressBook
 	directory  directoryState
-	work       workState
+	work       workQueue
 
 	isStateDirty bool
 	actions      Actions
@@ -113,11 +131,15 @@ func New(config Config, now consensus.Instant, state []byte) *Manager {
 	if config.Checker == nil {
 		config.Checker = curveChecker{}
 	}
+	if config.Offenders == nil {
+		config.Offenders = new(admission.Offenders)
+	}
 	m := &Manager{
-		config: config, now: now, peers: make(map[protocol.MemberID]*peer), pool: newPool(), addresses: newAddressBook(),
+		config: config, now: now, startedAt: now.Monotonic, peers: make(peerTable), pool: newPool(config.Checker), addresses: newAddressBook(),
 		head:    &protocol.LeaderCertificate{Header: *config.Trust.GetVerifier(0).BuildGenesisHeader()},
 		actions: Actions{Deadline: NoDeadline},
 	}
+	m.work.onInvalid = m.markOffender
 	m.followTrustStore()
 	m.restoreState(state)
 	m.RefreshOwnAddress()
@@ -145,14 +167,16 @@ func (m *Manager) followTrustStore() {
 	}
 	m.isStateDirty = m.verifier != nil
 	m.verifier, m.named, m.candidates, m.ownOffer, m.window, m.work.urgent = latest, nil, nil, nil, window{}, nil
-	m.directory.isVerifyingNamed, m.pool.usedKeys = false, nil
+	m.directory.isVerifyingNamed, m.readiness = false, readinessTable{}
+	m.pool.setVerifier(latest)
 	m.prunePool()
 	m.startGracePeriod()
 	m.actions.AreSetsChanged, m.actions.ArePeersChanged = true, true
 }
 
 func (m *Manager) setNamed(certificate *protocol.LeaderCertificate) {
-	m.named, m.ownOffer, m.isStateDirty = certificate, nil, true
+	m.named, m.isStateDirty = certificate, true
+	m.closeWindow()
 	m.candidates = slices.DeleteFunc(m.candidates, func(held *candidate) bool { return held.MemberSetHash != certificate.Header.NextMemberSetHash })
 	m.adoptNamedSet()
 }
@@ -162,7 +186,7 @@ func (m *Manager) getNamedCandidate() *candidate {
 	if m.named == nil {
 		return nil
 	}
-	return m.findCandidate(m.named.Header.NextMemberSetHash)
+	return m.candidates.findCandidate(m.named.Header.NextMemberSetHash)
 }
 
 // GetNamedSet returns the verifier of the set that takes office at the end of this epoch, or nil.
@@ -175,7 +199,7 @@ func (m *Manager) GetNamedSet() *protocol.Verifier {
 
 // HandleMessage processes a membership message that the link has authenticated as sent by from.
 func (m *Manager) HandleMessage(from protocol.MemberID, body wire.Body) {
-	sender := m.getPeer(from)
+	sender := m.peers.getPeer(from)
 	if m.isOffender(sender) {
 		return
 	}
@@ -185,9 +209,14 @@ func (m *Manager) HandleMessage(from protocol.MemberID, body wire.Body) {
 	case *wire.SetOffer:
 		m.handleOffer(sender, body)
 	case *wire.MemberAddress:
-		m.handleAddress(sender, body)
+		m.work.queueBackgroundJob(&job{sender: sender, steps: []step{{signatureCost, func() error { return m.addAddress(body) }}}})
+	case *wire.SetReadiness:
+		sender.readiness = mergeReadiness(sender.readiness, body)
+		m.updateWindow()
+		m.applyReadiness(sender)
+		m.reviewOffer(sender)
 	case *wire.DirectoryRequest:
-		m.serveResponse(sender, func() wire.Body { return m.BuildDirectory(body) })
+		m.serveResponse(sender, func() []wire.Body { return []wire.Body{m.BuildDirectory(body)} })
 	case *wire.Directory:
 		if sender.isAsked {
 			sender.isAsked = false
@@ -196,20 +225,14 @@ func (m *Manager) HandleMessage(from protocol.MemberID, body wire.Body) {
 	}
 }
 
-// IsMembershipMessage reports whether body is for [Manager.HandleMessage].
-func IsMembershipMessage(body wire.Body) bool {
-	switch body.(type) {
-	case *wire.SetRequests, *wire.SetOffer, *wire.MemberAddress, *wire.DirectoryRequest, *wire.Directory:
-		return true
-	}
-	return false
-}
-
 // HandleLinkState records whether member id is linked.
 func (m *Manager) HandleLinkState(id protocol.MemberID, isLinked bool) {
-	entry := m.getPeer(id)
+	entry := m.peers.getPeer(id)
 	if isLinked && !entry.isLinked {
 		m.sendAddresses(id)
+		if m.readiness.own != nil {
+			m.actions.sendMessage(m.readiness.own, id)
+		}
 		m.window.isForwarded = m.window.isForwarded && id != m.window.namer
 	}
 	entry.isLinked = isLinked
@@ -218,67 +241,93 @@ func (m *Manager) HandleLinkState(id protocol.MemberID, isLinked bool) {
 // AdvanceState does the work that is due, and returns the actions since the previous
 // call. Each call follows a SetHead, which supplies the time.
 func (m *Manager) AdvanceState() Actions {
-	m.runImmediateJobs()
-	if m.hasBackgroundWork() && m.beginSlotWork() {
-		m.runPacedJobs()
-		m.advanceWindow()
-		m.RefreshOwnAddress()
-		if m.isStateDirty {
-			_ = m.saveState() // It stays dirty after a failure.
-		}
-		if m.hasBackgroundWork() {
-			m.scheduleNextSlotWork()
-		}
+	if m.hasBackgroundWork() {
+		m.runBackgroundWork()
 	}
 	m.advanceDirectory()
-	m.advanceGracePeriod()
+	if m.addresses.graceEnd != 0 && m.hasReached(m.addresses.graceEnd) {
+		m.addresses.graceEnd, m.actions.ArePeersChanged = 0, true
+	}
 	actions := m.actions
-	m.actions = Actions{Deadline: NoDeadline}
+	actions.Notices, m.notices.unlogged, m.actions = m.notices.unlogged, nil, Actions{Deadline: NoDeadline}
 	return actions
 }
 
-func (m *Manager) hasBackgroundWork() bool {
-	hasRequests := len(m.pool.rotations)+len(m.pool.changes)+len(m.candidates) > 0
-	return m.isStateDirty || len(m.work.urgent)+len(m.work.senders) > 0 || hasRequests && m.named == nil && !m.hasLeft()
+func (m *Manager) runBackgroundWork() {
+	isNewPeriod := m.now.Monotonic >= m.work.periodEnd
+	if isNewPeriod {
+		m.work.cost, m.work.periodEnd = 0, m.now.Monotonic+m.scalePeriod(1)
+	}
+	// A named change takes effect even if it expires before its handover.
+	if m.named == nil && len(m.pool.changes) > 0 && m.pool.changes[0].ExpiryUnixMillis <= m.head.Header.TimeUnixMillis {
+		m.prunePool()
+	}
+	if m.config.Self == NoMember || m.isAwaitingSet() {
+		m.work.runUrgentJobs(math.MaxInt64)
+	}
+	m.work.runUrgentJobs(m.scalePeriod(urgentBudget))
+	if m.updateWindow(); m.window.start != 0 && m.window.namer == m.config.Self {
+		m.work.runBackgroundJobs(m.scalePeriod(namerBudget))
+	}
+	m.work.runBackgroundJobs(m.scalePeriod(backgroundBudget))
+	m.advanceWindow()
+	m.RefreshOwnAddress()
+	if m.isStateDirty && isNewPeriod {
+		_ = m.saveState() // It stays dirty after a failure.
+	}
+	if m.hasBackgroundWork() {
+		m.hasReached(m.work.periodEnd)
+	}
 }
 
-// hasLeft reports whether this node's member was removed.
-func (m *Manager) hasLeft() bool {
+func (m *Manager) hasBackgroundWork() bool {
+	hasRequests := len(m.pool.rotations)+len(m.pool.changes)+len(m.candidates) > 0 || m.readiness.isRequested
+	return m.isStateDirty || len(m.work.urgent)+len(m.work.senders) > 0 || hasRequests && m.named == nil && !m.HasLeft()
+}
+
+// HasLeft reports whether this node's member was removed.
+func (m *Manager) HasLeft() bool {
 	return m.config.Self < m.verifier.MemberSet.NextMemberID && m.verifier.MemberSet.FindMember(m.config.Self) == nil
 }
 
-func (m *Manager) getPeer(id protocol.MemberID) *peer {
-	if m.peers[id] == nil {
-		m.peers[id] = &peer{id: id}
+func (peers peerTable) getPeer(id protocol.MemberID) *peer {
+	if peers[id] == nil {
+		peers[id] = &peer{id: id}
 	}
-	return m.peers[id]
+	return peers[id]
 }
 
 // listLinked returns the linked peers that satisfy isIncluded, in ascending order.
-func (m *Manager) listLinked(isIncluded func(*peer) bool) []protocol.MemberID {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.peers)), func(id protocol.MemberID) bool {
-		return !m.peers[id].isLinked || isIncluded != nil && !isIncluded(m.peers[id])
+func (peers peerTable) listLinked(isIncluded func(*peer) bool) []protocol.MemberID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(peers)), func(id protocol.MemberID) bool {
+		return !peers[id].isLinked || isIncluded != nil && !isIncluded(peers[id])
 	})
 }
 
-func (m *Manager) isOffender(entry *peer) bool { return m.now.Monotonic < entry.offenderUntil }
-
-func (m *Manager) markOffender(entry *peer) {
-	entry.offenderUntil, entry.jobs, entry.jobCost = m.now.Monotonic+m.scalePeriod(offenderPenalty), nil, 0
+func (m *Manager) isOffender(entry *peer) bool {
+	return m.config.Offenders.ContainsMember(m.now.Monotonic, entry.id)
 }
 
-func (m *Manager) sendMessage(body wire.Body, receivers ...protocol.MemberID) {
-	if len(receivers) > 0 {
-		m.actions.Sends = append(m.actions.Sends, consensus.Send{To: receivers, Message: &wire.Message{Body: body}})
+func (m *Manager) markOffender(entry *peer) {
+	if entry.jobs, entry.jobCost = nil, 0; entry.id != NoMember {
+		m.config.Offenders.AddMember(m.now.Monotonic, entry.id)
 	}
 }
 
-// serveResponse sends the result of buildBody unless receiver has used up its budget.
-func (m *Manager) serveResponse(receiver *peer, buildBody func() wire.Body) {
-	if m.now.Monotonic >= receiver.servedUntil {
-		body := buildBody()
-		receiver.servedUntil = m.now.Monotonic + m.scalePeriod(float64(len(codec.Encode(body)))/servedBytesPerPeriod)
-		m.sendMessage(body, receiver.id)
+func (actions *Actions) sendMessage(body wire.Body, recipients ...protocol.MemberID) {
+	if len(recipients) > 0 {
+		actions.Sends = append(actions.Sends, consensus.Send{To: recipients, Message: &wire.Message{Body: body}})
+	}
+}
+
+// serveResponse sends the result of buildBodies unless recipient is over a period ahead of its budget.
+func (m *Manager) serveResponse(recipient *peer, buildBodies func() []wire.Body) {
+	if m.now.Monotonic+m.scalePeriod(1) < recipient.servedUntil {
+		return
+	}
+	for _, body := range buildBodies() {
+		recipient.servedUntil = max(recipient.servedUntil, m.now.Monotonic) + m.scalePeriod(float64(len(codec.Encode(body)))/servedBytesPerPeriod)
+		m.actions.sendMessage(body, recipient.id)
 	}
 }
 

@@ -2,7 +2,9 @@ package membership
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )
@@ -24,12 +27,17 @@ type testManager struct {
 	saveErr error
 }
 
-func newTestManager(self protocol.MemberID) *testManager {
-	m := &testManager{network: testnet.New(7, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 8, SealLag: 2})}
+func newTestManager(self protocol.MemberID) *testManager { return newTestManagerWithEpoch(self, 8) }
+
+func newTestManagerWithEpoch(self protocol.MemberID, epochLength uint32) *testManager {
+	m := &testManager{network: testnet.New(7, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: epochLength, SealLag: 2})}
 	config := Config{
 		Trust: m.network.Trust, Self: self, Random: rand.New(rand.NewPCG(1, 1)), AdvertisedAddress: "127.0.0.1:1",
 		SignAddress: func(protocol.PublicKey, uint64) (protocol.AddressRecord, bool) {
 			return protocol.AddressRecord{}, false
+		},
+		SignReadiness: func(_ protocol.PublicKey, statement protocol.Readiness) (protocol.Signature, bool) {
+			return m.network.Keys[self].SignReadiness(m.network.Verifier.NetworkID, statement), true
 		},
 		SaveState: func(state []byte) error {
 			m.state = state
@@ -43,15 +51,29 @@ func newTestManager(self protocol.MemberID) *testManager {
 	return m
 }
 
-// advanceSlot runs the manager in the middle of the next slot, and returns the offer steps that it sends.
+func (m *testManager) advanceClock(head *protocol.LeaderCertificate) {
+	m.SetHead(consensus.Instant{Monotonic: m.now.Monotonic + m.scalePeriod(1), UnixNanos: m.now.UnixNanos + int64(m.scalePeriod(1))}, head)
+}
+
+// advanceSlot runs the manager one period later, and returns the offer steps that it sends.
 func (m *testManager) advanceSlot() (steps []wire.OfferStep) {
-	m.SetHead(consensus.Instant{Monotonic: m.now.Monotonic + m.scalePeriod(1), UnixNanos: m.now.UnixNanos + int64(m.scalePeriod(1))}, nil)
+	m.advanceClock(nil)
 	for _, send := range m.AdvanceState().Sends {
 		if offer, isOffer := send.Message.Body.(*wire.SetOffer); isOffer {
 			steps = append(steps, offer.Step)
 		}
 	}
 	return steps
+}
+
+func (m *testManager) signReadiness(signers ...*signer.OnlineKeys) *wire.SetReadiness {
+	m.updateWindow()
+	readiness := &wire.SetReadiness{Readiness: m.readiness.Readiness}
+	for _, keys := range signers {
+		readiness.Signatures = append(readiness.Signatures,
+			wire.ReadinessSignature{IdentityKey: keys.GetIdentityKey(), Signature: keys.SignReadiness(m.verifier.NetworkID, readiness.Readiness)})
+	}
+	return readiness
 }
 
 func TestIdleManagerSchedulesNothing(t *testing.T) {
@@ -65,7 +87,7 @@ func TestIdleManagerSchedulesNothing(t *testing.T) {
 }
 
 func TestAcknowledgeOfferOnlyOnceVerifiedAndStored(t *testing.T) {
-	for name, isAccepted := range map[string]bool{"valid": true, "forged approval": false, "forged rotation": false, "other set": false, "full disk": false} {
+	for name, isAccepted := range map[string]bool{"valid": true, "forged approval": false, "forged rotation": false, "other set": false, "full disk": false, "no readiness": false} {
 		m := newTestManager(NoMember - 1)
 		succession := m.network.BuildSuccession(testnet.Edit{JoinCount: 1, Rotating: idList{1}})
 		offer := wire.SetOffer{MemberSetHash: succession.MemberSet.ComputeHash()}
@@ -80,13 +102,15 @@ func TestAcknowledgeOfferOnlyOnceVerifiedAndStored(t *testing.T) {
 		case "full disk":
 			m.saveErr = errors.New(name)
 		}
-		m.updateWindow()
+		if m.updateWindow(); name != "no readiness" {
+			m.HandleMessage(0, m.signReadiness(succession.Keys[7], m.network.Keys[2], m.network.Keys[3], m.network.Keys[4], m.network.Keys[5], m.network.Keys[6]))
+		}
 		m.HandleMessage((m.window.namer+1)%7, &offer)
 		require.Empty(t, m.advanceSlot(), "only the coordinator may offer")
 		m.HandleMessage(m.window.namer, &offer)
 		require.Equal(t, []wire.OfferStep{wire.StepFetch}, m.advanceSlot())
 		m.HandleMessage(m.window.namer, &wire.SetOffer{Step: wire.StepSupply, MemberSetHash: offer.MemberSetHash, Requests: requests})
-		require.Equal(t, isAccepted, len(m.advanceSlot()) == 1, name)
+		require.Equal(t, isAccepted, slices.Contains(m.advanceSlot(), wire.StepAcknowledge), name)
 		require.Equal(t, isAccepted, len(m.ListCandidates()) == 1, name)
 		if isAccepted {
 			require.Equal(t, offer.MemberSetHash, New(m.config, m.now, m.state).ListCandidates()[0].Verifier.MemberSetHash)
@@ -120,4 +144,22 @@ func TestAcceptRetiredKeysOnlyDuringGracePeriod(t *testing.T) {
 	}
 	m.advanceSlot()
 	require.Len(t, m.ListPeers(), 6)
+}
+
+func TestJoiningNodeRepeatsQueriesThatHadMoreHandovers(t *testing.T) {
+	responder, joining := newTestManager(0), newTestManager(NoMember)
+	responder.network.HandOver(testnet.Edit{Rotating: idList{1}}, nil)
+	for index := range joining.config.GenesisAddresses {
+		joining.config.GenesisAddresses[index].Address = fmt.Sprintf("member-%d.invalid:1", index)
+	}
+	joining.advanceClock(nil)
+	joining.AdvanceState()
+	joining.advanceClock(nil)
+	expected := joining.AdvanceState().Queries
+	page := responder.BuildDirectory(expected[0].Request)
+	page.HasMore = true
+	joining.HandleQueryResponse(page)
+	actual := joining.AdvanceState().Queries
+	require.Equal(t, []string{expected[0].Address, expected[1].Address}, []string{actual[0].Address, actual[1].Address})
+	require.EqualValues(t, 1, actual[0].Request.SetNumber)
 }

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
@@ -10,33 +9,19 @@ import (
 )
 
 const (
-	// maxOfferLead is how many periods voters have to verify an offer: enough for
-	// wire.MaxRotationCount rotations within urgentBudget at a period of 500 ms.
-	maxOfferLead = 24
 	// maxOfferCount bounds the sets that one coordinator can make this node verify and store for one epoch.
-	maxOfferCount = 3
+	maxOfferCount = 4
 	// offerInterval is the number of periods between offers to a member that has not acknowledged.
-	offerInterval = 2
+	offerInterval = 1.5
 )
-
-// window is the next run of batches whose headers may name a member set.
-type window struct {
-	// start is the first batch of its epoch, or 0 while that epoch's seed is unknown or a set is named.
-	start uint64
-	// namer coordinates its next batch, unless a round fails.
-	namer protocol.MemberID
-	// order is the coordinator order of orderHeader's epoch.
-	order       protocol.CoordinatorOrder
-	orderHeader *protocol.Header
-	// isForwarded is set once this node has sent its requests to namer.
-	isForwarded bool
-}
 
 type ownOffer struct {
 	*candidate
-	madeAt, nextSendAt time.Duration
-	acknowledged       map[protocol.MemberID]bool
-	isDisseminated     bool
+	// count and firstMadeAt include the earlier offers for this window.
+	count                           int
+	firstMadeAt, madeAt, nextSendAt time.Duration
+	acknowledged                    map[protocol.MemberID]bool
+	isDisseminated                  bool
 }
 
 // receivedOffers is the state of one coordinator's offers for the window at windowStart.
@@ -47,87 +32,58 @@ type receivedOffers struct {
 	hash       protocol.Hash
 	isFetching bool
 	job        *job
+	// verified is that offer from its verification until it is acknowledged.
+	verified *candidate
 	// isProposed is set once a proposal names hash, so that the round waits for it.
 	isProposed bool
 }
 
-// updateWindow follows the head, and discards the candidates that can no longer be named.
-func (m *Manager) updateWindow() {
-	head, previous := &m.head.Header, m.window
-	m.window.start = 0
-	if m.named != nil || head.NextMemberSetHash != m.verifier.MemberSetHash {
-		return
+// replaceOwnOffer offers the pooled requests, if there are any.
+func (m *Manager) replaceOwnOffer() {
+	offer := &ownOffer{count: 1, firstMadeAt: m.now.Monotonic, madeAt: m.now.Monotonic, acknowledged: make(map[protocol.MemberID]bool)}
+	if previous := m.ownOffer; previous != nil {
+		offer.count, offer.firstMadeAt = previous.count+1, previous.firstMadeAt
 	}
-	headVerifier, lastRound := m.verifier, m.head.VoteRound
-	if head.MemberSetHash != m.verifier.MemberSetHash {
-		headVerifier, lastRound = m.config.Trust.GetVerifier(m.verifier.MemberSet.Number-1), head.Round
-	}
-	next, epochLength := m.verifier.DeriveChild(head, headVerifier), uint64(m.verifier.MemberSet.Parameters.EpochLength)
-	if !m.verifier.CanNameNextSet(next) {
-		m.discardCandidates(next.EpochStart)
-		if next.Batch-next.EpochStart < epochLength/2 {
-			return
+	if offer.count <= maxOfferCount {
+		if offer.candidate = m.storePooledCandidate(); offer.candidate != nil {
+			m.ownOffer = offer
 		}
-		next.Batch = next.EpochStart + epochLength - 1
-		next = m.verifier.DeriveChild(next, m.verifier)
-	}
-	if held := previous.orderHeader; held == nil || held.Seed != next.Seed || !held.Excluded.Equal(next.Excluded) {
-		m.window.order, m.window.orderHeader = m.verifier.ComputeCoordinatorOrder(next), next
-		clear(m.pool.rotationCounts)
-	}
-	m.window.start, m.window.namer = next.EpochStart, m.window.order.GetCoordinator(head.Batch, lastRound)
-	m.window.isForwarded = previous.isForwarded && m.window.start == previous.start && m.window.namer == previous.namer
-}
-
-func (m *Manager) discardCandidates(lastWindowStart uint64) {
-	count := len(m.candidates)
-	if m.candidates = slices.DeleteFunc(m.candidates, func(held *candidate) bool { return held.windowStart <= lastWindowStart }); len(m.candidates) < count {
-		m.isStateDirty, m.actions.AreSetsChanged = true, true
-	}
-}
-
-// advanceWindow gets the pending requests to the coordinator, and from it to the voters.
-func (m *Manager) advanceWindow() {
-	m.pool.changes = slices.DeleteFunc(m.pool.changes, func(held *verifiedChange) bool { return !m.isChangeCurrent(&held.Change) })
-	if m.updateWindow(); m.window.start == 0 {
-		return
-	}
-	if m.window.namer != m.config.Self {
-		if !m.window.isForwarded {
-			m.window.isForwarded = true
-			m.forwardRequests(m.window.namer)
-		}
-		return
-	}
-	lead := min(maxOfferLead, m.verifier.MemberSet.Parameters.EpochLength/2)
-	if m.ownOffer != nil && m.ownOffer.windowStart != m.window.start {
-		m.ownOffer, m.actions.AreSetsChanged = nil, true
-	}
-	if m.ownOffer == nil && m.head.Header.Batch+1+uint64(lead) >= m.window.start && len(m.pool.changes)+len(m.pool.rotations) > 0 {
-		if built, err := m.buildCandidate(m.selectRequests(), m.window.start); err == nil && m.storeCandidate(built) {
-			m.ownOffer = &ownOffer{candidate: built, madeAt: m.now.Monotonic, acknowledged: make(map[protocol.MemberID]bool)}
-		}
-	}
-	if m.ownOffer != nil {
-		m.advanceOwnOffer(float64(lead) - 0.5)
 	}
 }
 
 // advanceOwnOffer releases the offer to the engine once every linked member has
 // acknowledged it. A quorum of acknowledgements is not enough by itself, because
-// faulty members may acknowledge and then not vote: it counts only after
-// waitPeriodCount periods, by when the honest members have verified the set too.
-func (m *Manager) advanceOwnOffer(waitPeriodCount float64) {
-	offer := m.ownOffer
-	awaited := m.listLinked(func(entry *peer) bool {
-		return !offer.acknowledged[entry.id] && m.verifier.MemberSet.FindMember(entry.id) != nil
-	})
-	if m.now.Monotonic >= offer.nextSendAt {
-		offer.nextSendAt = m.now.Monotonic + m.scalePeriod(offerInterval-0.5)
-		m.sendMessage(&wire.SetOffer{Step: wire.StepOffer, MemberSetHash: offer.MemberSetHash}, awaited...)
+// Byzantine members may acknowledge and then not vote: it counts only after the
+// lead, by when the honest members have verified the set too. Until then, an offer
+// that some member withholds its acknowledgement from is extended by the requests that it omits.
+func (m *Manager) advanceOwnOffer() {
+	if m.head.Header.Batch+1+m.window.lead < m.window.start {
+		return
 	}
-	hasWaited := len(awaited) == 0 || m.now.Monotonic >= offer.madeAt+m.scalePeriod(waitPeriodCount)
-	if !offer.isDisseminated && hasWaited && len(offer.acknowledged)+1 >= m.verifier.QuorumSize {
+	if m.ownOffer == nil || m.ownOffer.getExpiry() <= m.head.Header.TimeUnixMillis {
+		if m.replaceOwnOffer(); m.ownOffer == nil {
+			return
+		}
+	}
+	listAwaited := func() []protocol.MemberID {
+		return m.peers.listLinked(func(entry *peer) bool {
+			return !m.ownOffer.acknowledged[entry.id] && m.verifier.MemberSet.FindMember(entry.id) != nil
+		})
+	}
+	hasQuorum := func() bool { return len(m.ownOffer.acknowledged)+1 >= m.verifier.QuorumSize }
+	offer, lead := m.ownOffer, m.scalePeriod(float64(m.window.lead))
+	if !offer.isDisseminated && (m.now.Monotonic < offer.firstMadeAt+lead*3/4 || !hasQuorum()) && m.hasReached(offer.madeAt+lead/3) &&
+		len(listAwaited()) > 0 && !m.pool.selectOmitted(&m.readiness, &offer.requests, 0).isEmpty() {
+		m.replaceOwnOffer()
+		offer = m.ownOffer
+	}
+	awaited := listAwaited()
+	if m.hasReached(offer.nextSendAt) {
+		offer.nextSendAt = m.scheduleAfter(offerInterval)
+		m.actions.sendMessage(&wire.SetOffer{Step: wire.StepOffer, MemberSetHash: offer.MemberSetHash}, awaited...)
+	}
+	releaseAt := max(offer.firstMadeAt+lead-m.scalePeriod(0.5), offer.madeAt+lead/4)
+	if !offer.isDisseminated && hasQuorum() && (len(awaited) == 0 || m.hasReached(releaseAt)) {
 		offer.isDisseminated, m.actions.AreSetsChanged = true, true
 	}
 }
@@ -141,8 +97,8 @@ func (m *Manager) handleOffer(sender *peer, message *wire.SetOffer) {
 			m.receiveOffer(sender, hash)
 		}
 	case message.Step == wire.StepFetch && isOwn:
-		m.serveResponse(sender, func() wire.Body {
-			return &wire.SetOffer{Step: wire.StepSupply, MemberSetHash: hash, Requests: own.requests}
+		m.serveResponse(sender, func() []wire.Body {
+			return appendReadiness(&wire.SetOffer{Step: wire.StepSupply, MemberSetHash: hash, Requests: own.requests}, own.readiness)
 		})
 	case message.Step == wire.StepAcknowledge && isOwn:
 		own.acknowledged[sender.id] = true
@@ -151,17 +107,15 @@ func (m *Manager) handleOffer(sender *peer, message *wire.SetOffer) {
 			return
 		}
 		received.isFetching = false
-		if steps, err := m.planCandidate(&message.Requests, hash, received.windowStart, func(built *candidate) { m.acceptOffer(sender, built) }); err == nil {
-			m.queueOfferJob(sender, steps)
-		} else {
-			m.markOffender(sender)
+		if steps, err := m.planCandidate(&message.Requests, hash, received.windowStart, func(built *candidate) { m.answerOffer(sender, built) }); err == nil {
+			m.work.queueOfferJob(sender, steps)
 		}
 	}
 }
 
 // HandleMissingSet treats a set that a proposal names as an offer, and verifies it without delay.
 func (m *Manager) HandleMissingSet(missing consensus.MissingSet) {
-	if sender := m.getPeer(missing.Coordinator); !m.isOffender(sender) {
+	if sender := m.peers.getPeer(missing.Coordinator); !m.isOffender(sender) {
 		m.updateWindow()
 		m.receiveOffer(sender, missing.Hash)
 		if sender.offers.isProposed = true; sender.offers.job != nil {
@@ -181,19 +135,21 @@ func (m *Manager) receiveOffer(sender *peer, hash protocol.Hash) {
 	}
 	fetchRequests := func() {
 		received.isFetching = true
-		m.sendMessage(&wire.SetOffer{Step: wire.StepFetch, MemberSetHash: hash}, sender.id)
+		m.actions.sendMessage(&wire.SetOffer{Step: wire.StepFetch, MemberSetHash: hash}, sender.id)
 	}
-	switch held := m.findCandidate(hash); {
-	case held != nil && held.windowStart == windowStart:
-		m.sendMessage(&wire.SetOffer{Step: wire.StepAcknowledge, MemberSetHash: hash}, sender.id)
+	switch held := m.candidates.findCandidate(hash); {
+	case held != nil && held.windowStart == windowStart && held.getExpiry() > m.head.Header.TimeUnixMillis:
+		m.actions.sendMessage(&wire.SetOffer{Step: wire.StepAcknowledge, MemberSetHash: hash}, sender.id)
 	case received.job != nil:
 	case received.hash == hash && received.isFetching:
 		fetchRequests()
+	case received.hash == hash && received.verified != nil:
+		m.answerOffer(sender, received.verified)
 	case received.count < maxOfferCount:
-		received.count, received.hash, received.isFetching, received.isProposed = received.count+1, hash, false, false
-		m.queueOfferJob(sender, []step{{buildCost, func() error {
-			if built, err := m.buildCandidate(m.selectRequests(), windowStart); err == nil && built.MemberSetHash == hash {
-				m.acceptOffer(sender, built)
+		*received = receivedOffers{windowStart: windowStart, count: received.count + 1, hash: hash}
+		m.work.queueOfferJob(sender, []step{{buildCost, func() error {
+			if built, err := buildCandidate(m.verifier, m.pool.selectRequests(&m.readiness, nil, 0), windowStart); err == nil && built.MemberSetHash == hash {
+				m.answerOffer(sender, built)
 			} else {
 				fetchRequests()
 			}
@@ -202,13 +158,54 @@ func (m *Manager) receiveOffer(sender *peer, hash protocol.Hash) {
 	}
 }
 
-func (m *Manager) queueOfferJob(sender *peer, steps []step) {
-	sender.offers.job = &job{sender: sender, steps: steps, isImmediate: sender.offers.isProposed, onEnd: func() { sender.offers.job = nil }}
-	m.work.urgent = append(m.work.urgent, sender.offers.job)
+// answerOffer acknowledges offered, or else asks for the readiness that it lacks, or sends the requests that it omits.
+func (m *Manager) answerOffer(sender *peer, offered *candidate) {
+	sender.offers.verified = offered
+	if m.updateWindow(); offered.windowStart != m.window.start {
+		return
+	}
+	if m.reviewOffer(sender); sender.offers.verified == nil {
+		return
+	}
+	if offered.requests.Change != nil {
+		m.actions.sendMessage(&wire.SetOffer{Step: wire.StepFetch, MemberSetHash: offered.MemberSetHash}, sender.id)
+	} else if omitted := m.pool.selectOmitted(&m.readiness, &offered.requests, dueWindowCount); !omitted.isEmpty() {
+		m.serveResponse(sender, func() []wire.Body {
+			requests, _ := omitted.buildRequests()
+			if needsReadiness(requests.Change) {
+				return appendReadiness(&requests, m.readiness.buildProof())
+			}
+			return []wire.Body{&requests}
+		})
+	}
 }
 
-func (m *Manager) acceptOffer(sender *peer, built *candidate) {
-	if m.storeCandidate(built) {
-		m.sendMessage(&wire.SetOffer{Step: wire.StepAcknowledge, MemberSetHash: built.MemberSetHash}, sender.id)
+// reviewOffer stores and acknowledges sender's verified offer once it has its readiness and omits no due request.
+func (m *Manager) reviewOffer(sender *peer) {
+	offered := sender.offers.verified
+	if offered == nil || offered.windowStart != m.window.start || offered.requests.Change == nil && m.isAwaitingReadiness() ||
+		m.readiness.checkChange(m.verifier.MemberSet, offered.requests.Change) != nil ||
+		!m.pool.selectOmitted(&m.readiness, &offered.requests, dueWindowCount).isEmpty() {
+		return
 	}
+	if sender.offers.verified = nil; m.storeCandidate(offered.attachReadiness(&m.readiness)) {
+		m.actions.sendMessage(&wire.SetOffer{Step: wire.StepAcknowledge, MemberSetHash: offered.MemberSetHash}, sender.id)
+	}
+}
+
+// HandleOmittedSet sends a coordinator that has not named a candidate all that it needs to build one.
+func (m *Manager) HandleOmittedSet(omitted consensus.MissingSet) {
+	if held := m.candidates.findCandidate(omitted.Hash); held != nil && omitted.Coordinator != m.config.Self {
+		for _, body := range appendReadiness(&held.requests, held.readiness) {
+			m.actions.sendMessage(body, omitted.Coordinator)
+		}
+	}
+}
+
+// appendReadiness returns body, followed by readiness unless that is nil.
+func appendReadiness(body wire.Body, readiness *wire.SetReadiness) []wire.Body {
+	if readiness == nil {
+		return []wire.Body{body}
+	}
+	return []wire.Body{body, readiness}
 }

@@ -12,12 +12,10 @@ import (
 )
 
 const (
-	// maxChangeCount bounds the changes held for one ChangeCounter. Each needed a quorum of owners.
-	maxChangeCount = 4
 	// maxRotationsPerEpoch bounds the unsolicited rotations that are verified for one member.
 	maxRotationsPerEpoch = 2
-	// forwarderCount is the expected number of members that forward other nodes' requests to the next coordinator.
-	forwarderCount = 4
+	// dueWindowCount is the windowCount from which this member acknowledges no set that omits a request.
+	dueWindowCount = 1
 )
 
 // requestState is what a verified request carries besides its content.
@@ -25,12 +23,18 @@ type requestState struct {
 	validated []*protocol.ValidatedRecord
 	// isLocal marks a request that was submitted to this node, which stores it and keeps forwarding it.
 	isLocal bool
+	// windowCount is the number of windows that have opened since the request was pooled.
+	windowCount int
 }
 
 type verifiedChange struct {
 	*protocol.ApprovedChange
 	requestState
 	hash protocol.Hash
+	// hasMissedWindow is set once it has lacked readiness throughout a window.
+	hasMissedWindow bool
+	// joiningKeys holds the identity keys of Joining.
+	joiningKeys map[protocol.PublicKey]bool
 }
 
 type verifiedRotation struct {
@@ -42,18 +46,22 @@ type verifiedRotation struct {
 
 // pool holds the verified requests that are not yet in effect.
 type pool struct {
-	// changes is in ascending order of expiry and hash.
+	checker  Checker
+	verifier *protocol.Verifier
+	// changes is in ascending order of expiry and hash. It has no limit, so that replayed changes
+	// cannot displace one. Each needed a quorum of owners.
 	changes []*verifiedChange
-	// rotations holds each member's latest.
+	// rotations holds each member's latest. No two share a key, so all fit in one set.
 	rotations      map[protocol.MemberID]*verifiedRotation
 	rotationCounts map[protocol.MemberID]int
 	arrivalCount   uint64
-	// usedKeys holds the keys of the current member set, once they are needed.
-	usedKeys keySet
+	// usedKeys holds all keys of verifier's set, and identityKeys its identity keys.
+	usedKeys     keySet
+	identityKeys map[protocol.PublicKey]bool
 }
 
-func newPool() pool {
-	return pool{rotations: make(map[protocol.MemberID]*verifiedRotation), rotationCounts: make(map[protocol.MemberID]int)}
+func newPool(checker Checker) pool {
+	return pool{checker: checker, rotations: make(map[protocol.MemberID]*verifiedRotation), rotationCounts: make(map[protocol.MemberID]int)}
 }
 
 func (requests *pool) findChange(hash protocol.Hash) *verifiedChange {
@@ -85,82 +93,119 @@ func (keys keySet) areKeysUnused(record *protocol.MemberRecord) bool {
 	return record.IdentityKey != record.TicketKey && !slices.ContainsFunc(listOnlineKeys(record), func(key string) bool { return keys[key] })
 }
 
+func (requests *pool) setVerifier(verifier *protocol.Verifier) {
+	requests.verifier, requests.usedKeys, requests.identityKeys = verifier, keySet{}, make(map[protocol.PublicKey]bool)
+	for index := range verifier.MemberSet.Members {
+		record := &verifier.MemberSet.Members[index].MemberRecord
+		requests.usedKeys.addRecord(record)
+		requests.identityKeys[record.IdentityKey] = true
+	}
+}
+
+func (requests *pool) countWindow() {
+	clear(requests.rotationCounts)
+	for _, held := range requests.changes {
+		held.windowCount++
+	}
+	for _, held := range requests.rotations {
+		held.windowCount++
+	}
+}
+
+// isReadinessSigner reports whether identityKey is that of a member, or of a firm that a pooled change admits.
+func (requests *pool) isReadinessSigner(identityKey protocol.PublicKey) bool {
+	return requests.identityKeys[identityKey] || slices.ContainsFunc(requests.changes, func(held *verifiedChange) bool { return held.joiningKeys[identityKey] })
+}
+
 // checkRotation applies the checks that need no signature.
-func (m *Manager) checkRotation(rotation *protocol.Rotation) error {
-	if err := m.verifier.CheckRotation(rotation); err != nil {
+func (requests *pool) checkRotation(rotation *protocol.Rotation) error {
+	if err := requests.verifier.CheckRotation(rotation); err != nil {
 		return err
 	}
-	if m.pool.usedKeys == nil {
-		m.pool.usedKeys = keySet{}
-		for index := range m.verifier.MemberSet.Members {
-			m.pool.usedKeys.addRecord(&m.verifier.MemberSet.Members[index].MemberRecord)
-		}
-	}
-	if !m.pool.usedKeys.areKeysUnused(&rotation.Record) {
+	if !requests.usedKeys.areKeysUnused(&rotation.Record) {
 		return fmt.Errorf("%w: rotation of member=%d repeats a key, expected three new ones", protocol.ErrInvalidChange, rotation.Member)
 	}
 	return nil
 }
 
-// isChangeCurrent reports whether change is unexpired and for the current member set.
-func (m *Manager) isChangeCurrent(change *protocol.Change) bool {
-	return change.ChangeCounter == m.verifier.MemberSet.ChangeCounter && change.ExpiryUnixMillis > m.head.Header.TimeUnixMillis
+// checkRotationIsNew returns nil if rotation can join the pool, or replace its member's pooled one.
+func (requests *pool) checkRotationIsNew(rotation *protocol.Rotation) error {
+	record := &rotation.Record
+	if held := requests.rotations[rotation.Member]; held != nil && held.Record.KeySequence >= record.KeySequence {
+		return fmt.Errorf("%w: key_sequence=%d, expected more than the pending %d", protocol.ErrInvalidChange, record.KeySequence, held.Record.KeySequence)
+	}
+	for id, held := range requests.rotations {
+		keys := []protocol.PublicKey{held.Record.IdentityKey, held.Record.TicketKey}
+		if id != rotation.Member && (held.Record.VoteKey == record.VoteKey || slices.Contains(keys, record.IdentityKey) || slices.Contains(keys, record.TicketKey)) {
+			return fmt.Errorf("%w: the pending rotation of member=%d uses one of its keys", protocol.ErrInvalidChange, id)
+		}
+	}
+	return requests.checkRotation(rotation)
 }
 
 // checkChange applies the checks that need no signature.
-func (m *Manager) checkChange(change *protocol.ApprovedChange) error {
-	if _, err := m.verifier.BuildNextSet(&change.Change, nil); err != nil {
+func (requests *pool) checkChange(change *protocol.ApprovedChange, headTimeUnixMillis int64) error {
+	if _, err := requests.verifier.BuildNextSet(&change.Change, nil); err != nil {
 		return err
 	}
-	if !m.isChangeCurrent(&change.Change) {
-		return fmt.Errorf("%w: it expired at time=%d, and the latest certified time is %d", protocol.ErrInvalidChange, change.ExpiryUnixMillis, m.head.Header.TimeUnixMillis)
+	if change.ExpiryUnixMillis <= headTimeUnixMillis {
+		return fmt.Errorf("%w: it expired at time=%d, and the latest certified time is %d", protocol.ErrInvalidChange, change.ExpiryUnixMillis, headTimeUnixMillis)
 	}
-	return m.verifier.CheckApprovers(change.Approvals)
+	return requests.verifier.CheckApprovers(change.Approvals)
 }
 
-func (m *Manager) prunePool() {
-	maps.DeleteFunc(m.pool.rotations, func(_ protocol.MemberID, held *verifiedRotation) bool { return m.checkRotation(held.Rotation) != nil })
-	m.pool.changes = slices.DeleteFunc(m.pool.changes, func(held *verifiedChange) bool { return m.checkChange(held.ApprovedChange) != nil })
-}
-
-func (m *Manager) verifyRecord(record *protocol.MemberRecord, result *requestState) error {
-	validated, err := m.config.Checker.VerifyRecord(record)
+func (requests *pool) verifyRecord(record *protocol.MemberRecord, result *requestState) error {
+	validated, err := requests.checker.VerifyRecord(record)
 	if validated != nil {
 		result.validated = append(result.validated, validated)
 	}
 	return err
 }
 
-// verifyRotation returns rotation as verified, and pools it if it is its member's latest.
-func (m *Manager) verifyRotation(rotation *protocol.Rotation) (*verifiedRotation, error) {
-	held := m.pool.rotations[rotation.Member]
+// verifyRotation returns rotation as verified, and pools it if it is new.
+func (requests *pool) verifyRotation(rotation *protocol.Rotation) (*verifiedRotation, error) {
+	held := requests.rotations[rotation.Member]
 	if held != nil && *held.Rotation == *rotation {
 		return held, nil
 	}
-	m.pool.arrivalCount++
-	verified := &verifiedRotation{Rotation: new(*rotation), arrival: m.pool.arrivalCount}
-	if err := m.config.Checker.VerifyRotation(rotation); err != nil {
+	requests.arrivalCount++
+	verified := &verifiedRotation{Rotation: new(*rotation), arrival: requests.arrivalCount}
+	if err := requests.checker.VerifyRotation(rotation); err != nil {
 		return nil, err
 	}
-	if err := m.verifyRecord(&rotation.Record, &verified.requestState); err != nil {
+	if err := requests.verifyRecord(&rotation.Record, &verified.requestState); err != nil {
 		return nil, err
 	}
-	if m.isRotationNew(rotation) {
-		m.pool.rotations[rotation.Member] = verified
+	if requests.checkRotationIsNew(rotation) == nil {
+		requests.rotations[rotation.Member] = verified
 	}
 	return verified, nil
 }
 
-func (m *Manager) isRotationNew(rotation *protocol.Rotation) bool {
-	held := m.pool.rotations[rotation.Member]
-	return (held == nil || held.Record.KeySequence < rotation.Record.KeySequence) && m.checkRotation(rotation) == nil
+// listRequests returns the requests that satisfy isIncluded, as messages.
+func (requests *pool) listRequests(isIncluded func(*requestState) bool) (pending []wire.SetRequests) {
+	for _, change := range requests.changes {
+		if isIncluded(&change.requestState) {
+			pending = append(pending, wire.SetRequests{Change: change.ApprovedChange})
+		}
+	}
+	var rotations []protocol.Rotation
+	for _, rotation := range requests.listRotations() {
+		if isIncluded(&rotation.requestState) {
+			rotations = append(rotations, *rotation.Rotation)
+		}
+	}
+	for chunk := range slices.Chunk(rotations, wire.MaxRotationCount) {
+		pending = append(pending, wire.SetRequests{Rotations: chunk})
+	}
+	return pending
 }
 
 // planChange returns the steps that verify change, whose approvers are checked, and
 // pool it. The result is valid once they have passed. Approvals come first, so a
 // change that no quorum approved costs little.
 func (m *Manager) planChange(change *protocol.ApprovedChange) (*verifiedChange, []step) {
-	verified := &verifiedChange{ApprovedChange: change, hash: change.ComputeHash()}
+	verified := &verifiedChange{ApprovedChange: change, hash: change.ComputeHash(), joiningKeys: make(map[protocol.PublicKey]bool)}
 	if held := m.pool.findChange(verified.hash); held != nil {
 		return held, nil
 	}
@@ -172,16 +217,17 @@ func (m *Manager) planChange(change *protocol.ApprovedChange) (*verifiedChange, 
 	for index := range change.Joining {
 		steps = append(steps, step{recordCost, func() error {
 			applicant := &change.Joining[index]
-			return cmp.Or(m.config.Checker.VerifyAddress(&applicant.AddressRecord), m.verifyRecord(&applicant.MemberRecord, &verified.requestState))
+			verified.joiningKeys[applicant.IdentityKey] = true
+			return cmp.Or(m.config.Checker.VerifyAddress(&applicant.AddressRecord), m.pool.verifyRecord(&applicant.MemberRecord, &verified.requestState))
 		}})
 	}
 	return verified, append(steps, step{buildCost, func() error {
-		if m.pool.findChange(verified.hash) == nil && m.checkChange(change) == nil {
+		if m.pool.findChange(verified.hash) == nil && m.pool.checkChange(change, m.head.Header.TimeUnixMillis) == nil {
 			m.pool.changes = append(m.pool.changes, verified)
 			slices.SortFunc(m.pool.changes, func(a, b *verifiedChange) int {
 				return cmp.Or(cmp.Compare(a.ExpiryUnixMillis, b.ExpiryUnixMillis), bytes.Compare(a.hash[:], b.hash[:]))
 			})
-			m.pool.changes = m.pool.changes[:min(len(m.pool.changes), maxChangeCount)]
+			m.applyWaitingReadiness()
 		}
 		return nil
 	}})
@@ -189,93 +235,27 @@ func (m *Manager) planChange(change *protocol.ApprovedChange) (*verifiedChange, 
 
 // handleRequests queues the verification of the requests that are new to this node.
 func (m *Manager) handleRequests(sender *peer, requests *wire.SetRequests) {
-	if change := requests.Change; change != nil && m.isChangeCurrent(&change.Change) && m.verifier.CheckApprovers(change.Approvals) == nil {
-		if _, steps := m.planChange(change); len(steps) > 0 {
-			m.queueBackgroundJob(sender, steps)
-		}
-	}
-	isNeeded := func(rotation *protocol.Rotation) bool {
-		return m.isRotationNew(rotation) && m.pool.rotationCounts[rotation.Member] < maxRotationsPerEpoch
-	}
-	for index := range requests.Rotations {
-		if rotation := &requests.Rotations[index]; isNeeded(rotation) {
-			m.queueBackgroundJob(sender, []step{{recordCost, func() (err error) {
-				if isNeeded(rotation) {
-					if _, err = m.verifyRotation(rotation); err == nil {
-						m.pool.rotationCounts[rotation.Member]++
-					}
-				}
-				return err
-			}}})
-		}
-	}
-}
-
-// SubmitRequests verifies requests at once, stores them and sends them to everyone.
-// Submitting a request again is harmless.
-func (m *Manager) SubmitRequests(requests *wire.SetRequests) error {
-	if err := m.addLocalRequests(requests); err != nil {
-		return err
-	}
-	if err := m.saveState(); err != nil {
-		return err
-	}
-	m.sendMessage(requests, m.listLinked(nil)...)
-	return nil
-}
-
-func (m *Manager) addLocalRequests(requests *wire.SetRequests) error {
-	if change := requests.Change; change != nil {
-		verified, steps := m.planChange(change)
-		if err := m.checkChange(change); err != nil {
-			return err
-		}
-		if err := runSteps(steps); err != nil {
-			return fmt.Errorf("%w: %w", protocol.ErrInvalidChange, err)
-		}
-		if verified.isLocal = true; m.pool.findChange(verified.hash) == nil {
-			return fmt.Errorf("%w: %d changes that expire earlier are pending, and the first to take effect voids this one", protocol.ErrInvalidChange, maxChangeCount)
+	if change := requests.Change; change != nil && change.ChangeCounter == m.verifier.MemberSet.ChangeCounter && change.NetworkID == m.verifier.NetworkID &&
+		change.ExpiryUnixMillis > m.head.Header.TimeUnixMillis && m.verifier.CheckApprovers(change.Approvals) == nil {
+		if verified, steps := m.planChange(change); len(steps) > 0 {
+			m.work.queueBackgroundJob(&job{sender: sender, steps: steps, isObsolete: func() bool { return m.pool.findChange(verified.hash) != nil }})
 		}
 	}
 	for index := range requests.Rotations {
 		rotation := &requests.Rotations[index]
-		if err := m.checkRotation(rotation); err != nil {
-			return err
+		// A member's first rotation is always admitted. During an offer no other is, so that each new offer extends the last.
+		isObsolete := func() bool {
+			isFinal := m.pool.rotations[rotation.Member] != nil && (m.ownOffer != nil || m.pool.rotationCounts[rotation.Member] >= maxRotationsPerEpoch)
+			return isFinal || m.pool.checkRotationIsNew(rotation) != nil
 		}
-		verified, err := m.verifyRotation(rotation)
-		if err != nil {
-			return fmt.Errorf("%w: %w", protocol.ErrInvalidChange, err)
+		if !isObsolete() {
+			m.work.queueBackgroundJob(&job{sender: sender, isObsolete: isObsolete, steps: []step{{recordCost, func() error {
+				_, err := m.pool.verifyRotation(rotation)
+				if err == nil {
+					m.pool.rotationCounts[rotation.Member]++
+				}
+				return err
+			}}}})
 		}
-		if held := m.pool.rotations[rotation.Member]; held != verified {
-			return fmt.Errorf("%w: key_sequence=%d, expected more than the pending %d", protocol.ErrInvalidChange, rotation.Record.KeySequence, held.Record.KeySequence)
-		}
-		verified.isLocal = true
-	}
-	return nil
-}
-
-// ListPending returns the requests that are not yet in effect, or only those submitted to this node.
-func (m *Manager) ListPending(isLocalOnly bool) (pending []wire.SetRequests) {
-	for _, change := range m.pool.changes {
-		if change.isLocal || !isLocalOnly {
-			pending = append(pending, wire.SetRequests{Change: change.ApprovedChange})
-		}
-	}
-	var rotations []protocol.Rotation
-	for _, rotation := range m.pool.listRotations() {
-		if rotation.isLocal || !isLocalOnly {
-			rotations = append(rotations, *rotation.Rotation)
-		}
-	}
-	for chunk := range slices.Chunk(rotations, wire.MaxRotationCount) {
-		pending = append(pending, wire.SetRequests{Rotations: chunk})
-	}
-	return pending
-}
-
-// forwardRequests repairs what receiver missed of the first broadcast.
-func (m *Manager) forwardRequests(receiver protocol.MemberID) {
-	for _, requests := range m.ListPending(m.config.Random.IntN(m.verifier.GetMemberCount()) >= forwarderCount) {
-		m.sendMessage(&requests, receiver)
 	}
 }

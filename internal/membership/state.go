@@ -20,26 +20,47 @@ func (stored *storedCandidate) Transcode(c *codec.Codec) {
 	stored.requests.Transcode(c)
 }
 
+type storedReadiness struct {
+	candidateHash protocol.Hash
+	proof         wire.SetReadiness
+}
+
+func (stored *storedReadiness) Transcode(c *codec.Codec) {
+	stored.candidateHash.Transcode(c)
+	stored.proof.Transcode(c)
+}
+
 // storedState is everything but the handovers that a manager keeps across a restart.
 type storedState struct {
 	candidates []storedCandidate
 	named      *protocol.LeaderCertificate
 	submitted  []wire.SetRequests
 	addresses  []wire.MemberAddress
+	// readiness holds that of each candidate that has any. Version 1 lacks it.
+	readiness []storedReadiness
 }
 
 func (state *storedState) Transcode(c *codec.Codec) {
-	c.Constant("version", protocol.Version)
+	version := uint8(1 + min(1, len(state.readiness)))
+	if c.Uint8(&version); version != 1 && version != 2 {
+		c.Fail("version=%d, expected 1 or 2", version)
+	}
 	codec.Slice(c, &state.candidates, math.MaxUint16)
 	codec.Optional(c, &state.named)
 	codec.Slice(c, &state.submitted, math.MaxUint16)
 	codec.Slice(c, &state.addresses, math.MaxUint16)
+	if version == 2 {
+		codec.Slice(c, &state.readiness, math.MaxUint16)
+	}
 }
 
 func (m *Manager) saveState() error {
-	state := storedState{named: m.named, submitted: m.ListPending(true), addresses: m.addresses.listRecords()}
+	state := storedState{named: m.named, submitted: m.pool.listRequests(func(held *requestState) bool { return held.isLocal }), addresses: m.addresses.listRecords()}
 	for _, held := range m.candidates {
 		state.candidates = append(state.candidates, storedCandidate{held.MemberSetHash, held.windowStart, held.requests})
+		if held.readiness != nil {
+			state.readiness = append(state.readiness, storedReadiness{held.MemberSetHash, *held.readiness})
+		}
 	}
 	err := m.config.SaveState(codec.Encode(&state))
 	m.isStateDirty = err != nil
@@ -57,13 +78,29 @@ func (m *Manager) restoreState(encoded []byte) {
 			_ = runSteps(steps)
 		}
 	}
+	for _, stored := range state.readiness {
+		held, table := m.candidates.findCandidate(stored.candidateHash), newReadinessTable(stored.proof.Readiness)
+		if held == nil {
+			continue
+		}
+		_, err := table.addSignatures(m.config.Checker, m.verifier.NetworkID, stored.proof.Signatures, m.pool.isReadinessSigner)
+		if err == nil && table.checkChange(m.verifier.MemberSet, held.requests.Change) == nil {
+			held.attachReadiness(&table)
+		}
+	}
 	if state.named != nil {
 		_ = m.applyNamedCertificate(state.named)
 	}
 	for _, requests := range state.submitted {
-		_ = m.addLocalRequests(&wire.SetRequests{Change: requests.Change})
-		for index := range requests.Rotations {
-			_ = m.addLocalRequests(&wire.SetRequests{Rotations: requests.Rotations[index : index+1]})
+		if change := requests.Change; change != nil {
+			if _, err := m.addLocalChange(change); err != nil {
+				m.notices.recordChangeEnd(m.config.Trust, &change.Change, err)
+			}
+		}
+		for _, rotation := range requests.Rotations {
+			if err := m.pool.addLocalRotation(&rotation); err != nil {
+				m.notices.recordRotationEnd(m.verifier.MemberSet, &rotation, err)
+			}
 		}
 	}
 	for index := range state.addresses {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )
 
@@ -14,6 +15,7 @@ type Checker interface {
 	VerifyRotation(rotation *protocol.Rotation) error
 	VerifyApproval(approval *protocol.Approval, message []byte) error
 	VerifyAddress(record *protocol.AddressRecord) error
+	VerifyReadiness(signature *wire.ReadinessSignature, message []byte) error
 }
 
 type curveChecker struct{}
@@ -29,6 +31,13 @@ func (curveChecker) VerifyApproval(approval *protocol.Approval, message []byte) 
 	return approval.Verify(message)
 }
 
+func (curveChecker) VerifyReadiness(signature *wire.ReadinessSignature, message []byte) error {
+	if !protocol.VerifySignature(signature.IdentityKey, message, signature.Signature) {
+		return protocol.ErrInvalidSignature
+	}
+	return nil
+}
+
 // Nominal CPU times of the steps. They make the budget independent of a clock.
 const (
 	signatureCost = 50 * time.Microsecond
@@ -40,12 +49,13 @@ const (
 	maxQueuedJobCount = 1024
 )
 
-// Fractions of a period.
+// The fractions of a period that verification may take.
 const (
-	// Paced work starts between these phases of a slot, when a healthy round is over.
-	workPhaseStart, workPhaseEnd = 0.3, 0.75
-	// backgroundBudget is each slot's time for unsolicited messages, and urgentBudget that for offers.
+	// backgroundBudget is for unsolicited messages, and urgentBudget for offers.
 	backgroundBudget, urgentBudget = 0.02, 0.08
+	// namerBudget replaces backgroundBudget at the coordinator of an open window. At 300 members and
+	// 500 ms, it works off in 7 periods all that Byzantine members can queue ahead of an honest request.
+	namerBudget = 0.3
 )
 
 // step is one piece of verification. An error proves that the job's sender is faulty.
@@ -58,20 +68,25 @@ type step struct {
 type job struct {
 	sender *peer
 	steps  []step
-	// isImmediate exempts a job that the engine waits for from phase and budget.
+	// cost is the total of a background job's steps.
+	cost time.Duration
+	// isImmediate exempts a job that the engine waits for from the budget.
 	isImmediate bool
+	// isObsolete, if set, reports that the job's request has arrived by other means, so that the job costs nothing.
+	isObsolete func() bool
 	// onEnd, if set, is called after the last step or the failed one.
 	onEnd func()
 }
 
-type workState struct {
+type workQueue struct {
+	// onInvalid receives the sender of a job that has failed.
+	onInvalid func(*peer)
 	// urgent holds the jobs for offers and named sets, whose number the offer rules bound.
 	urgent []*job
 	// senders lists the peers with queued jobs, in the order of their turns.
 	senders []*peer
-	// spent is the cost of the paced steps in the slot that starts at slotStart.
-	slotStart int64
-	spent     time.Duration
+	// cost is that of the steps in the period that ends at periodEnd.
+	cost, periodEnd time.Duration
 }
 
 func runSteps(steps []step) error {
@@ -83,91 +98,61 @@ func runSteps(steps []step) error {
 	return nil
 }
 
-// queueBackgroundJob drops steps if sender has too much waiting.
-func (m *Manager) queueBackgroundJob(sender *peer, steps []step) {
+// queueBackgroundJob drops added if its sender has too much waiting.
+func (work *workQueue) queueBackgroundJob(added *job) {
+	sender := added.sender
 	if sender.jobCost >= maxQueuedCost || len(sender.jobs) >= maxQueuedJobCount {
 		return
 	}
-	sender.jobs = append(sender.jobs, &job{sender: sender, steps: steps})
-	for _, next := range steps {
-		sender.jobCost += next.cost
+	sender.jobs = append(sender.jobs, added)
+	for _, next := range added.steps {
+		added.cost += next.cost
 	}
-	if !slices.Contains(m.work.senders, sender) {
-		m.work.senders = append(m.work.senders, sender)
+	if sender.jobCost += added.cost; !slices.Contains(work.senders, sender) {
+		work.senders = append(work.senders, sender)
 	}
 }
 
-// runStep runs the next step of current and returns its cost.
-func (m *Manager) runStep(current *job) time.Duration {
+func (work *workQueue) queueOfferJob(sender *peer, steps []step) {
+	sender.offers.job = &job{sender: sender, steps: steps, isImmediate: sender.offers.isProposed, onEnd: func() { sender.offers.job = nil }}
+	work.urgent = append(work.urgent, sender.offers.job)
+}
+
+func (work *workQueue) runStep(current *job) {
 	next := current.steps[0]
+	work.cost += next.cost
 	if current.steps = current.steps[1:]; next.run() != nil {
 		current.steps = nil
-		m.markOffender(current.sender)
+		work.onInvalid(current.sender)
 	}
 	if len(current.steps) == 0 && current.onEnd != nil {
 		current.onEnd()
 	}
-	return next.cost
 }
 
-func (m *Manager) runUrgentJobs(isAllowed func(*job) bool) {
-	for _, current := range m.work.urgent {
-		for len(current.steps) > 0 && isAllowed(current) {
-			m.work.spent += m.runStep(current)
+func (work *workQueue) runUrgentJobs(budget time.Duration) {
+	for _, current := range work.urgent {
+		for len(current.steps) > 0 && (current.isImmediate || work.cost < budget) {
+			work.runStep(current)
 		}
 	}
-	m.work.urgent = slices.DeleteFunc(m.work.urgent, func(current *job) bool { return len(current.steps) == 0 })
+	work.urgent = slices.DeleteFunc(work.urgent, func(current *job) bool { return len(current.steps) == 0 })
 }
 
-func (m *Manager) runImmediateJobs() {
-	isWaiting := m.config.Self == NoMember || m.isAwaitingSet()
-	m.runUrgentJobs(func(current *job) bool { return current.isImmediate || isWaiting })
-}
-
-// runPacedJobs gives each sender one step in turn, so that none can delay another's messages for long.
-func (m *Manager) runPacedJobs() {
-	work := &m.work
-	m.runUrgentJobs(func(*job) bool { return work.spent < m.scalePeriod(urgentBudget) })
-	for len(work.senders) > 0 && work.spent < m.scalePeriod(backgroundBudget) {
+// runBackgroundJobs gives each sender one job in turn, so that none can delay another's messages for
+// long. A job runs to its end before the next starts, so a request that many send is verified once.
+func (work *workQueue) runBackgroundJobs(budget time.Duration) {
+	for len(work.senders) > 0 && work.cost < budget {
 		sender := work.senders[0]
-		if work.senders = work.senders[1:]; len(sender.jobs) == 0 {
+		if len(sender.jobs) == 0 {
+			work.senders = work.senders[1:]
 			continue
 		}
 		current := sender.jobs[0]
-		sender.jobCost -= current.steps[0].cost
-		if len(current.steps) == 1 {
-			sender.jobs = sender.jobs[1:]
+		if len(current.steps) > 0 && (current.isObsolete == nil || !current.isObsolete()) {
+			work.runStep(current)
+			continue
 		}
-		if work.spent += m.runStep(current); len(sender.jobs) > 0 {
-			work.senders = append(work.senders, sender)
-		}
-	}
-}
-
-// getPhase returns the start of the current slot and the fraction of it that has elapsed.
-func (m *Manager) getPhase() (slotStart int64, phase float64) {
-	slotStart = m.verifier.ComputeSlotStart(m.now.GetUnixMillis())
-	return slotStart, float64(m.now.UnixNanos-slotStart*int64(time.Millisecond)) / float64(m.scalePeriod(1))
-}
-
-// beginSlotWork reports whether paced work may run now, and otherwise schedules a call for when it may.
-func (m *Manager) beginSlotWork() bool {
-	slotStart, phase := m.getPhase()
-	if phase < workPhaseStart || phase >= workPhaseEnd {
-		m.scheduleNextSlotWork()
-		return false
-	}
-	if slotStart != m.work.slotStart {
-		m.work.slotStart, m.work.spent = slotStart, 0
-	}
-	return true
-}
-
-func (m *Manager) scheduleNextSlotWork() {
-	const margin = 0.01 // It keeps rounding from ending a wait before the phase.
-	if _, phase := m.getPhase(); phase < workPhaseStart {
-		m.scheduleAfter(workPhaseStart + margin - phase)
-	} else {
-		m.scheduleAfter(1 + workPhaseStart + margin - phase)
+		sender.jobs, sender.jobCost, work.senders = sender.jobs[1:], sender.jobCost-current.cost, append(work.senders[1:], sender)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )
@@ -101,19 +102,26 @@ func (n *node) loadOrAwaitIdentity(ctx context.Context) error {
 		return err
 	}
 	// Keys from a rotation are in no genesis, so their absence is no mistake.
-	if generations, _ := config.LoadOnlineKeys(n.config.KeyFile); !n.config.IsJoining && (len(generations) == 0 || generations[len(generations)-1].KeySequence == 0) {
+	generations, _ := config.LoadOnlineKeys(n.config.KeyFile)
+	if len(generations) == 0 || !n.config.IsJoining && generations[len(generations)-1].KeySequence == 0 {
 		return err
 	}
-	return n.awaitAdmission(ctx)
+	return n.awaitAdmission(ctx, signer.NewOnlineKeys(generations[len(generations)-1].Seeds).GetIdentityKey())
 }
 
 // awaitAdmission queries the members until a member set, current or named, holds this node's keys.
-func (n *node) awaitAdmission(ctx context.Context) error {
+// Meanwhile it answers their queries for the readiness of identityKey.
+func (n *node) awaitAdmission(ctx context.Context, identityKey protocol.PublicKey) error {
 	n.identity.id = membership.NoMember
-	service, err := n.newMembershipService()
+	service, err := n.newMembershipService(&identityKey, nil, func() bool { return true })
 	if err != nil {
 		return err
 	}
+	peerListener, err := listenTCP("peer_listen_address", n.config.PeerListenAddress)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = peerListener.Close() }()
 	listener, apiURL, err := n.listenForClients()
 	if err != nil {
 		return err
@@ -135,6 +143,10 @@ func (n *node) awaitAdmission(ctx context.Context) error {
 		return api.NewStatusOnlyServer(api.Config{Trust: n.trust, Logger: n.logger, TLS: n.credentials.buildTLSConfig(), GetStatus: func() api.NodeStatus {
 			return api.NodeStatus{State: document.StateRecovering, Reason: string(consensus.ReasonNotMember), Member: membership.NoMember, IsCatchingUp: true}
 		}}).Serve(waiting, listener)
+	})
+	group.Go(func() error {
+		transport.ServeQueries(waiting, peerListener, n.getVerifier().NetworkID, service.answerQuery)
+		return nil
 	})
 	service.runManager(waiting)
 	if err := errors.Join(group.Wait(), n.handovers.Sync()); err != nil || n.identity.keys != nil {

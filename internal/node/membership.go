@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
@@ -31,7 +33,8 @@ const (
 	claimRate = 2
 	// keyFileInterval is the number of periods between reads of a key file that lacks the member's keys.
 	keyFileInterval = 2
-	maxQueryCount   = 8
+	// maxQueryCount bounds the addresses with a query in progress.
+	maxQueryCount = 64
 )
 
 // membershipService drives the membership manager on a goroutine of its own.
@@ -50,11 +53,11 @@ type membershipService struct {
 	head   atomic.Pointer[protocol.LeaderCertificate]
 	// setNumber is that of the latest member set that the manager has seen.
 	setNumber atomic.Uint32
-	queries   chan struct{}
 
 	// mutex guards the fields below. The voting loop never takes it.
-	mutex   sync.Mutex
-	manager *membership.Manager
+	mutex            sync.Mutex
+	manager          *membership.Manager
+	queriedAddresses map[string]bool
 	// linkKeys are those that the transport presents.
 	linkKeys        *signer.OnlineKeys
 	areKeysMissing  bool
@@ -62,7 +65,8 @@ type membershipService struct {
 	afterAdvance    func()
 }
 
-func (n *node) newMembershipService() (*membershipService, error) {
+// newMembershipService signs readiness only while canVote, which it calls concurrently, returns true.
+func (n *node) newMembershipService(applicantKey *protocol.PublicKey, offenders *admission.Offenders, canVote func() bool) (*membershipService, error) {
 	path := filepath.Join(n.config.DataDirectory, membershipFileName)
 	state, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -70,7 +74,7 @@ func (n *node) newMembershipService() (*membershipService, error) {
 	}
 	service := &membershipService{
 		config: n.config, logger: n.logger, trust: n.trust, clock: n.clock, identity: &n.identity, links: n.links, engine: n.engine,
-		isClaimAdmitted: newPeerLimiter(claimRate), events: newInbox(), queries: make(chan struct{}, maxQueryCount),
+		isClaimAdmitted: newPeerLimiter(claimRate), events: newInbox(), queriedAddresses: make(map[string]bool),
 	}
 	hasFailed := false
 	service.manager = membership.New(membership.Config{
@@ -81,6 +85,13 @@ func (n *node) newMembershipService() (*membershipService, error) {
 				return keys.SignAddress(n.config.AdvertisedAddress, sequence), true
 			}
 			return protocol.AddressRecord{}, false
+		},
+		ApplicantKey: applicantKey, Offenders: offenders,
+		SignReadiness: func(identityKey protocol.PublicKey, statement protocol.Readiness) (protocol.Signature, bool) {
+			if keys := n.identity.findKeys(identityKey); keys != nil && canVote() {
+				return keys.SignReadiness(n.getVerifier().NetworkID, statement), true
+			}
+			return protocol.Signature{}, false
 		},
 		SaveState: func(state []byte) error {
 			err := n.handovers.Sync()
@@ -99,7 +110,10 @@ func (n *node) newMembershipService() (*membershipService, error) {
 }
 
 func (n *node) startMembership() (*membershipService, error) {
-	service, err := n.newMembershipService()
+	service, err := n.newMembershipService(nil, &n.admission.Offenders, func() bool {
+		state := n.status.getStatus().State
+		return state == document.StateVoting || state == document.StateStalled
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -138,6 +152,9 @@ func (service *membershipService) followActions(_ consensus.Instant, actions *co
 	}
 	if missing := actions.MissingSet; missing != nil {
 		service.events.pushCall(func(consensus.Instant) { service.manager.HandleMissingSet(*missing) })
+	}
+	if omitted := actions.OmittedSet; omitted != nil {
+		service.events.pushCall(func(consensus.Instant) { service.manager.HandleOmittedSet(*omitted) })
 	}
 }
 
@@ -182,9 +199,13 @@ func (service *membershipService) advanceManager(ctx context.Context, events []e
 		signalChannel(service.events.wake) // The engine may have added the set after SetHead.
 	}
 	for _, query := range actions.Queries {
-		if trySend(service.queries, struct{}{}) {
-			go service.runQuery(ctx, query)
-		}
+		startQuery(ctx, service, query.Address, query.Request, service.manager.HandleQueryResponse)
+	}
+	for _, query := range actions.ReadinessQueries {
+		startQuery(ctx, service, query.Address, query.Request, service.manager.HandleReadinessResponse)
+	}
+	for _, notice := range actions.Notices {
+		service.logger.Warn("member set request has not taken effect", "request", notice.DescribeRequest(), "outcome", notice.Outcome, "reason", notice.Reason)
 	}
 	if service.links.network != nil {
 		service.links.performSends(actions.Sends)
@@ -261,49 +282,57 @@ func (service *membershipService) watchKeyFile() {
 	}
 }
 
-func (service *membershipService) runQuery(ctx context.Context, query membership.Query) {
-	defer func() { <-service.queries }()
-	response, err := transport.SendQuery(ctx, query.Address, service.trust.GetLatestVerifier().NetworkID, codec.Encode(query.Request))
-	if directory := new(wire.Directory); err == nil && codec.Decode(response, directory) == nil {
-		service.events.pushCall(func(consensus.Instant) { service.manager.HandleQueryResponse(directory) })
+// startQuery passes the response to request to handleResponse, on the service's goroutine. It does
+// nothing while address has a query in progress; the manager asks again. The caller holds the mutex.
+func startQuery[T any, Response interface {
+	*T
+	codec.Value
+}](ctx context.Context, service *membershipService, address string, request codec.Value, handleResponse func(Response)) {
+	if service.queriedAddresses[address] || len(service.queriedAddresses) == maxQueryCount {
+		return
 	}
+	service.queriedAddresses[address] = true
+	go func() {
+		encoded, err := transport.SendQuery(ctx, address, service.trust.GetLatestVerifier().NetworkID, codec.Encode(request))
+		service.events.pushCall(func(consensus.Instant) {
+			delete(service.queriedAddresses, address)
+			if response := Response(new(T)); err == nil && codec.Decode(encoded, response) == nil {
+				handleResponse(response)
+			}
+		})
+	}()
 }
 
 // answerQuery implements transport.Config.AnswerQuery.
 func (service *membershipService) answerQuery(encoded []byte) []byte {
-	var request wire.DirectoryRequest
-	if codec.Decode(encoded, &request) != nil {
-		return nil
-	}
 	defer service.lockManager()()
-	return codec.Encode(service.manager.BuildDirectory(&request))
+	if request := new(wire.DirectoryRequest); codec.Decode(encoded, request) == nil {
+		return codec.Encode(service.manager.BuildDirectory(request))
+	}
+	if request := new(wire.ReadinessRequest); codec.Decode(encoded, request) == nil {
+		if readiness := service.manager.AnswerReadinessRequest(request); readiness != nil {
+			return codec.Encode(readiness)
+		}
+		signalChannel(service.events.wake)
+	}
+	return nil
 }
 
 // SubmitRequests implements api.Membership.
 func (service *membershipService) SubmitRequests(requests *wire.SetRequests) error {
 	defer signalChannel(service.events.wake)
 	defer service.lockManager()()
+	if service.manager.HasLeft() {
+		return api.ErrNotMember
+	}
 	return service.manager.SubmitRequests(requests)
 }
 
 // BuildReport implements api.Membership.
-func (service *membershipService) BuildReport() *document.Membership {
+func (service *membershipService) BuildReport() (*document.Membership, error) {
 	defer service.lockManager()()
-	set := service.trust.GetLatestVerifier().MemberSet
-	report := &document.Membership{MemberSetNumber: set.Number, PendingChanges: []protocol.Hash{}, PendingRotations: []protocol.MemberID{}}
-	if named := service.manager.GetNamedSet(); named != nil {
-		report.NextMemberSetHash = &named.MemberSetHash
+	if service.manager.HasLeft() {
+		return nil, api.ErrNotMember
 	}
-	for _, requests := range service.manager.ListPending(false) {
-		if requests.Change != nil {
-			report.PendingChanges = append(report.PendingChanges, requests.Change.ComputeHash())
-		}
-		for _, rotation := range requests.Rotations {
-			report.PendingRotations = append(report.PendingRotations, rotation.Member)
-		}
-	}
-	for _, member := range set.Members {
-		report.Addresses = append(report.Addresses, document.MemberAddress{Member: member.ID, Address: service.manager.GetAddress(member.ID)})
-	}
-	return report
+	return service.manager.BuildReport(), nil
 }

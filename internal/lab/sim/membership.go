@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"crypto/sha512"
 	"fmt"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/sim/model"
 	"laketon.example/laketon/internal/membership"
+	"laketon.example/laketon/internal/node/route"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
@@ -38,6 +40,10 @@ func (modelChecker) VerifyApproval(approval *protocol.Approval, message []byte) 
 	return nil
 }
 
+func (checker modelChecker) VerifyReadiness(signature *wire.ReadinessSignature, message []byte) error {
+	return checker.VerifyApproval(&protocol.Approval{OwnerKey: signature.IdentityKey, Signature: signature.Signature}, message)
+}
+
 // owners holds what the firms have signed. It is empty unless the scenario changes members.
 type owners struct {
 	keys       map[protocol.PublicKey]signer.Keys
@@ -45,11 +51,18 @@ type owners struct {
 	// changes holds the changes that a quorum approved.
 	changes      []*protocol.Change
 	keySequences map[protocol.MemberID]uint32
+	readiness    map[signedReadiness]bool
+}
+
+type signedReadiness struct {
+	signer    protocol.MemberID
+	statement protocol.Readiness
 }
 
 // addApplicants creates the members that may join. They follow the chain from the start.
 func (s *Simulation) addApplicants() {
 	s.owners = owners{keys: make(map[protocol.PublicKey]signer.Keys), authorized: make(map[protocol.MemberRecord]bool), keySequences: make(map[protocol.MemberID]uint32)}
+	s.owners.readiness = make(map[signedReadiness]bool)
 	for range s.scenario.ApplicantCount {
 		id, keys := protocol.MemberID(len(s.members)), model.GenerateKeys(s.random)
 		s.members = append(s.members, s.newMember(id, keys, keys.BuildRecord(fmt.Sprintf("member-%04d", id))))
@@ -79,13 +92,24 @@ func (s *Simulation) signRotation(m *member) *wire.SetRequests {
 
 // buildReplacement returns the change that replaces leaving with the next applicant, approved by everyone for whom isSigner holds and forged for the rest.
 func (s *Simulation) buildReplacement(leaving protocol.MemberID, isSigner func(*member) bool) *wire.SetRequests {
+	return s.buildChange(s.newReplacementEdit(leaving), isSigner)
+}
+
+func (s *Simulation) newReplacementEdit(leaving protocol.MemberID) func(*protocol.Change) {
+	return func(change *protocol.Change) {
+		record := s.members[s.oracle.getCurrentVerifier().MemberSet.NextMemberID].record
+		change.Leaving = []protocol.MemberID{leaving}
+		change.Joining = []protocol.Applicant{{MemberRecord: record, AddressRecord: protocol.AddressRecord{IdentityKey: record.IdentityKey, Address: record.Name}}}
+	}
+}
+
+func (s *Simulation) buildChange(edit func(*protocol.Change), isSigner func(*member) bool) *wire.SetRequests {
 	verifier := s.oracle.getCurrentVerifier()
 	change := &protocol.ApprovedChange{Change: protocol.Change{
-		NetworkID: verifier.NetworkID, ChangeCounter: verifier.MemberSet.ChangeCounter, Leaving: []protocol.MemberID{leaving},
+		NetworkID: verifier.NetworkID, ChangeCounter: verifier.MemberSet.ChangeCounter,
 		ExpiryUnixMillis: verifier.StartTimeUnixMillis + (s.now + pickDuration(s.random, time.Second, 3, 1000, 1000)).Milliseconds(),
 	}}
-	record := s.members[verifier.MemberSet.NextMemberID].record
-	change.Joining = []protocol.Applicant{{MemberRecord: record, AddressRecord: protocol.AddressRecord{IdentityKey: record.IdentityKey}}}
+	edit(&change.Change)
 	for _, owner := range verifier.MemberSet.Members {
 		approval := protocol.Approval{OwnerKey: owner.OwnerKey}
 		if isSigner(s.members[owner.ID]) {
@@ -97,7 +121,12 @@ func (s *Simulation) buildReplacement(leaving protocol.MemberID, isSigner func(*
 }
 
 func (s *Simulation) approveReplacement(leaving protocol.MemberID) *wire.SetRequests {
-	requests := s.buildReplacement(leaving, func(*member) bool { return true })
+	return s.approveChange(s.newReplacementEdit(leaving))
+}
+
+// approveChange returns the change of the current member set that edit describes, approved by everyone.
+func (s *Simulation) approveChange(edit func(*protocol.Change)) *wire.SetRequests {
+	requests := s.buildChange(edit, func(*member) bool { return true })
 	s.owners.changes = append(s.owners.changes, &requests.Change.Change)
 	return requests
 }
@@ -170,6 +199,11 @@ func (p *process) connectMembership(config *consensus.Config) *membershipService
 		SignAddress: func(protocol.PublicKey, uint64) (protocol.AddressRecord, bool) {
 			return protocol.AddressRecord{}, false
 		},
+		ApplicantKey: &p.record.IdentityKey, Offenders: config.Offenders,
+		SignReadiness: func(identityKey protocol.PublicKey, statement protocol.Readiness) (protocol.Signature, bool) {
+			s.owners.readiness[signedReadiness{p.id, statement}] = true
+			return signAsOwner(identityKey, statement.BuildMessage(s.verifier.NetworkID)), true
+		},
 		SaveState: func(state []byte) error {
 			service.saveHandovers()
 			p.storage.membershipState = state
@@ -208,6 +242,9 @@ func (service *membershipService) postCall(call func()) {
 			}
 			service.sendMessages([]consensus.Send{send})
 		}
+		for _, query := range actions.ReadinessQueries {
+			service.queryApplicant(query)
+		}
 		if actions.AreSetsChanged {
 			service.supplyCandidates(now)
 		}
@@ -220,6 +257,19 @@ func (service *membershipService) postCall(call func()) {
 			})
 		}
 	})
+}
+
+// queryApplicant reaches each process of the applicant whose name is the query's address.
+func (service *membershipService) queryApplicant(query membership.ReadinessQuery) {
+	for _, applicant := range service.simulation.listMembers(func(m *member) bool { return m.record.Name == query.Address }) {
+		for _, p := range applicant.processes {
+			p.membership.postCall(func() {
+				if response := p.membership.manager.AnswerReadinessRequest(query.Request); response != nil {
+					service.postCall(func() { service.manager.HandleReadinessResponse(response) })
+				}
+			})
+		}
+	}
 }
 
 func (service *membershipService) handleLinkState(id protocol.MemberID, processCount int) {
@@ -241,7 +291,7 @@ func (service *membershipService) consumeMessage(from protocol.MemberID, message
 		service.sendMessages([]consensus.Send{{To: []protocol.MemberID{from}, Message: &wire.Message{Body: acknowledgement}}})
 		return true
 	}
-	isConsumed := membership.IsMembershipMessage(message.Body)
+	isConsumed := route.ClassifyMessage(message.Body) == route.ServiceMembership
 	if isConsumed {
 		service.postCall(func() { service.manager.HandleMessage(from, message.Body) })
 	}
@@ -259,6 +309,9 @@ func (service *membershipService) followActions(actions *consensus.Actions) {
 	if missing := actions.MissingSet; missing != nil {
 		service.simulation.counts["missing set"]++
 		service.postCall(func() { service.manager.HandleMissingSet(*missing) })
+	}
+	if omitted := actions.OmittedSet; omitted != nil {
+		service.postCall(func() { service.manager.HandleOmittedSet(*omitted) })
 	}
 	for number := uint32(1); service.liar != nil && number <= service.trust.GetLatestVerifier().MemberSet.Number; number++ {
 		service.liar.AddMemberSet(service.trust.GetVerifier(number))
@@ -292,7 +345,7 @@ func (o *oracle) countLiars(memberSetHash protocol.Hash) int {
 }
 
 // checkNextSet requires that header, whose parent names no set, names one only
-// in the first quarter of its epoch, and only as the owners have signed.
+// in the first quarter of its epoch, only as the owners have signed, and with other members only if they are ready.
 func (o *oracle) checkNextSet(header *protocol.Header) {
 	signed, current, named := &o.simulation.owners, o.verifiers[header.MemberSetHash].MemberSet, o.verifiers[header.NextMemberSetHash]
 	if named == nil || named.MemberSet.PreviousHash != header.MemberSetHash || 4*(header.Batch-header.EpochStart+1) > uint64(current.Parameters.EpochLength) {
@@ -306,9 +359,17 @@ func (o *oracle) checkNextSet(header *protocol.Header) {
 		}
 	}
 	isApproved := slices.ContainsFunc(signed.changes, func(change *protocol.Change) bool {
-		return change.ChangeCounter == current.ChangeCounter && slices.Equal(change.Leaving, leaving) && header.TimeUnixMillis < change.ExpiryUnixMillis
+		return change.ChangeCounter == current.ChangeCounter && slices.Equal(change.Leaving, leaving) && header.TimeUnixMillis < change.ExpiryUnixMillis &&
+			slices.Equal(change.Reinstated, named.MemberSet.Reinstated) && *cmp.Or(change.Parameters, &current.Parameters) == named.MemberSet.Parameters
 	})
-	if len(leaving) > 0 && !isApproved || slices.ContainsFunc(named.MemberSet.Members, func(member protocol.Member) bool { return !signed.authorized[member.MemberRecord] }) {
+	if named.MemberSet.ChangeCounter != current.ChangeCounter && !isApproved || slices.ContainsFunc(named.MemberSet.Members, func(member protocol.Member) bool { return !signed.authorized[member.MemberRecord] }) {
 		o.reportViolation(PropertyChain, "batch=%d names a member set with leaving=%v that its owners have not signed", header.Batch, leaving)
+	}
+	unready := slices.DeleteFunc(slices.Clone(named.MemberSet.Members), func(member protocol.Member) bool {
+		return signed.readiness[signedReadiness{member.ID, protocol.Readiness{MemberSetHash: header.MemberSetHash, Seed: header.Seed}}]
+	})
+	hasOtherMembers := len(leaving) > 0 || named.MemberSet.NextMemberID > current.NextMemberID
+	if hasOtherMembers && len(unready) > 0 && (named.GetMemberCount()-len(unready) < named.QuorumSize || unready[len(unready)-1].ID >= current.NextMemberID) {
+		o.reportViolation(PropertyChain, "batch=%d names a member set with unreadyCount=%d, expected a ready quorum and ready joiners", header.Batch, len(unready))
 	}
 }

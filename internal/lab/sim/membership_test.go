@@ -158,3 +158,16 @@ func TestIgnoreCertificateForgedWithRetiredKeys(t *testing.T) {
 	s.checkProgress()
 	requireNoViolation(t, s)
 }
+
+func TestChangeWaitsUntilItsJoinerRuns(t *testing.T) {
+	s := startChangingCluster(t, 1, 0)
+	joiner := s.members[10]
+	storage := joiner.processes[0].storage
+	joiner.killProcesses(false)
+	s.members[1].submitRequests(s.approveLastingReplacement(0))
+	s.runFor(48 * s.getPeriod())
+	requireNoViolation(t, s)
+	require.Zero(t, s.oracle.getCurrentVerifier().MemberSet.Number)
+	joiner.startProcess(storage)
+	waitUntilChanged(t, s, 3)
+}

@@ -1,0 +1,192 @@
+package membership
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+// ReadinessQuery is a request for the peer port of a firm that a pending change admits.
+type ReadinessQuery struct {
+	Address string
+	Request *wire.ReadinessRequest
+}
+
+// readinessTable holds the verified signatures of one [protocol.Readiness].
+type readinessTable struct {
+	protocol.Readiness
+	signatures map[protocol.PublicKey]protocol.Signature
+	// isRequested is set once this node or a peer holds a change that needs readiness.
+	isRequested bool
+	// own is this member's announcement, once it is signed.
+	own           *wire.SetReadiness
+	nextRequestAt time.Duration
+}
+
+func newReadinessTable(statement protocol.Readiness) readinessTable {
+	return readinessTable{Readiness: statement, signatures: make(map[protocol.PublicKey]protocol.Signature)}
+}
+
+// needsReadiness reports whether change, which may be nil, gives the next set other members.
+func needsReadiness(change *protocol.ApprovedChange) bool {
+	return change != nil && len(change.Joining)+len(change.Leaving) > 0
+}
+
+// checkChange returns nil if change needs no readiness, or has that of every joiner and of a quorum of its set.
+func (table *readinessTable) checkChange(current *protocol.MemberSet, change *protocol.ApprovedChange) error {
+	if !needsReadiness(change) {
+		return nil
+	}
+	for _, applicant := range change.Joining {
+		if !table.hasSigner(applicant.IdentityKey) {
+			return fmt.Errorf("the node of joining member %q at %s has not signed its readiness", applicant.Name, applicant.AddressRecord.Address)
+		}
+	}
+	return checkNextQuorum(current, &change.Change, "readyCount", func(member *protocol.Member) bool { return table.hasSigner(member.IdentityKey) })
+}
+
+// checkNextQuorum returns nil if the joiners of change, with the staying members that satisfy isCounted, are a quorum of its set.
+func checkNextQuorum(current *protocol.MemberSet, change *protocol.Change, countName string, isCounted func(*protocol.Member) bool) error {
+	count := len(change.Joining)
+	for index := range current.Members {
+		if _, isLeaving := slices.BinarySearch(change.Leaving, current.Members[index].ID); !isLeaving && isCounted(&current.Members[index]) {
+			count++
+		}
+	}
+	memberCount := len(current.Members) + len(change.Joining) - len(change.Leaving)
+	if quorumSize := protocol.ComputeQuorumSize(memberCount); count < quorumSize {
+		return fmt.Errorf("%s=%d in a set of %d members, expected a quorum of %d", countName, count, memberCount, quorumSize)
+	}
+	return nil
+}
+
+func (table *readinessTable) hasSigner(identityKey protocol.PublicKey) bool {
+	_, isHeld := table.signatures[identityKey]
+	return isHeld
+}
+
+// addSignatures verifies and keeps the new signatures whose key satisfies isSigner, and returns those of other keys.
+func (table *readinessTable) addSignatures(checker Checker, networkID protocol.Hash, signatures []wire.ReadinessSignature, isSigner func(protocol.PublicKey) bool) (unknown []wire.ReadinessSignature, err error) {
+	message := table.BuildMessage(networkID)
+	for _, entry := range signatures {
+		switch {
+		case table.hasSigner(entry.IdentityKey):
+		case !isSigner(entry.IdentityKey):
+			unknown = append(unknown, entry)
+		default:
+			if err := checker.VerifyReadiness(&entry, message); err != nil {
+				return nil, err
+			}
+			table.signatures[entry.IdentityKey] = entry.Signature
+		}
+	}
+	return unknown, nil
+}
+
+// buildProof returns all signatures of table.
+func (table *readinessTable) buildProof() *wire.SetReadiness {
+	proof := &wire.SetReadiness{Readiness: table.Readiness}
+	for _, key := range slices.SortedFunc(maps.Keys(table.signatures), func(a, b protocol.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
+		proof.Signatures = append(proof.Signatures, wire.ReadinessSignature{IdentityKey: key, Signature: table.signatures[key]})
+	}
+	return proof
+}
+
+// mergeReadiness returns latest, with the signatures of waiting if that is for the same window and both fit in one message.
+func mergeReadiness(waiting, latest *wire.SetReadiness) *wire.SetReadiness {
+	if waiting == nil || waiting.Readiness != latest.Readiness || len(waiting.Signatures)+len(latest.Signatures) > wire.MaxReadinessSignatureCount {
+		return latest
+	}
+	return &wire.SetReadiness{Readiness: latest.Readiness, Signatures: slices.Concat(waiting.Signatures, latest.Signatures)}
+}
+
+// applyReadiness verifies what it can of sender's announcements. The rest waits for this node to
+// reach that window, or to pool the change that admits the signer. It needs no work budget: each
+// signer costs one check in a window, and each sender one more, which makes it an offender.
+func (m *Manager) applyReadiness(sender *peer) {
+	if sender.readiness == nil || m.window.start == 0 || sender.readiness.Readiness != m.readiness.Readiness {
+		return
+	}
+	m.readiness.isRequested = true
+	unknown, err := m.readiness.addSignatures(m.config.Checker, m.verifier.NetworkID, sender.readiness.Signatures, m.pool.isReadinessSigner)
+	if sender.readiness = nil; err != nil {
+		m.markOffender(sender)
+	} else if len(unknown) > 0 {
+		sender.readiness = &wire.SetReadiness{Readiness: m.readiness.Readiness, Signatures: unknown}
+	}
+}
+
+func (m *Manager) applyWaitingReadiness() {
+	for _, id := range slices.Sorted(maps.Keys(m.peers)) {
+		m.applyReadiness(m.peers[id])
+	}
+}
+
+// advanceReadiness announces this member's readiness to everyone, so that no coordinator can withhold it.
+// Joiners have no link yet, so a few members query them and announce their answers.
+func (m *Manager) advanceReadiness() {
+	table, set := &m.readiness, m.verifier.MemberSet
+	unready := slices.DeleteFunc(slices.Clone(m.pool.changes), func(held *verifiedChange) bool { return table.checkChange(set, held.ApprovedChange) == nil })
+	table.isRequested = table.isRequested || len(unready) > 0
+	if self := set.FindMember(m.config.Self); self != nil && table.isRequested && table.own == nil {
+		if signature, isReady := m.config.SignReadiness(self.IdentityKey, table.Readiness); isReady {
+			table.signatures[self.IdentityKey] = signature
+			table.own = &wire.SetReadiness{Readiness: table.Readiness, Signatures: []wire.ReadinessSignature{{IdentityKey: self.IdentityKey, Signature: signature}}}
+			m.actions.sendMessage(table.own, m.peers.listLinked(nil)...)
+		}
+	}
+	if len(unready) == 0 || !m.hasReached(table.nextRequestAt) {
+		return
+	}
+	isNamer := m.window.namer == m.config.Self
+	if isNamer && table.own != nil && table.nextRequestAt != 0 {
+		m.actions.sendMessage(table.own, m.peers.listLinked(func(entry *peer) bool {
+			member := set.FindMember(entry.id)
+			return member != nil && !table.hasSigner(member.IdentityKey)
+		})...)
+	}
+	table.nextRequestAt = m.scheduleAfter(1)
+	isForwarder := isNamer || m.config.Random.IntN(len(set.Members)) < forwarderCount
+	for _, change := range unready {
+		for _, index := range m.config.Random.Perm(len(change.Joining)) {
+			if applicant := &change.Joining[index]; (isForwarder || change.isLocal) && !table.hasSigner(applicant.IdentityKey) {
+				m.actions.ReadinessQueries = append(m.actions.ReadinessQueries,
+					ReadinessQuery{applicant.AddressRecord.Address, &wire.ReadinessRequest{SetNumber: set.Number, Seed: table.Seed}})
+			}
+		}
+	}
+}
+
+// AnswerReadinessRequest returns the readiness of a node that waits to be admitted, or nil.
+// A node that lacks handovers is not ready, and fetches them.
+func (m *Manager) AnswerReadinessRequest(request *wire.ReadinessRequest) *wire.SetReadiness {
+	if m.config.ApplicantKey == nil {
+		return nil
+	}
+	if request.SetNumber != m.verifier.MemberSet.Number {
+		m.directory.nextRepairAt = min(m.directory.nextRepairAt, m.directory.repairedAt+m.scalePeriod(minRepairInterval))
+		return nil
+	}
+	statement := protocol.Readiness{MemberSetHash: m.verifier.MemberSetHash, Seed: request.Seed}
+	signature, isReady := m.config.SignReadiness(*m.config.ApplicantKey, statement)
+	if !isReady {
+		return nil
+	}
+	return &wire.SetReadiness{Readiness: statement, Signatures: []wire.ReadinessSignature{{IdentityKey: *m.config.ApplicantKey, Signature: signature}}}
+}
+
+// HandleReadinessResponse processes the response to one of Actions.ReadinessQueries.
+func (m *Manager) HandleReadinessResponse(response *wire.SetReadiness) {
+	if m.updateWindow(); len(response.Signatures) != 1 {
+		return
+	}
+	previousCount := len(m.readiness.signatures)
+	if m.applyReadiness(&peer{id: NoMember, readiness: response}); len(m.readiness.signatures) > previousCount {
+		m.actions.sendMessage(response, m.peers.listLinked(nil)...)
+	}
+}
