@@ -99,7 +99,7 @@ func (run *devnetRun) validateFlags() (protocol.Parameters, error) {
 	if run.duration < 0 {
 		return protocol.Parameters{}, fmt.Errorf("--duration=%s, expected a positive duration such as 10s", run.duration)
 	}
-	return run.parameterValues.buildParameters()
+	return run.parameterValues.BuildParameters()
 }
 
 func (run *devnetRun) executeCluster(ctx context.Context, parameters protocol.Parameters) error {

@@ -16,35 +16,35 @@ import (
 )
 
 type genesisResult struct {
-	File        string        `json:"file"`
-	Fingerprint protocol.Hash `json:"fingerprint"`
-	MemberCount int           `json:"member_count"`
-	QuorumSize  int           `json:"quorum_size"`
+	File        string              `json:"file"`
+	Fingerprint protocol.Hash       `json:"fingerprint"`
+	MemberCount int                 `json:"member_count"`
+	QuorumSize  int                 `json:"quorum_size"`
+	StartTime   string              `json:"start_time"`
+	Parameters  protocol.Parameters `json:"parameters"`
 }
 
 // parameterFlags are the flags that genesis and devnet share.
-type parameterFlags struct {
-	period, maxTimeError time.Duration
-	epochLength          uint32
-}
+type parameterFlags struct{ config.ParameterOptions }
 
 func addParameterFlags(command *cobra.Command) *parameterFlags {
 	values, defaults, flags := &parameterFlags{}, protocol.GetDefaultParameters(), command.Flags()
-	flags.DurationVar(&values.period, "period", defaults.GetPeriod(), "length of a slot, which has at most one batch")
-	flags.DurationVar(&values.maxTimeError, "max-time-error", 0, "bound on the error of a certified time (default: half the period)")
-	flags.Uint32Var(&values.epochLength, "epoch-length", defaults.EpochLength, "`number` of batches with one seed and coordinator order")
+	values.SealLag = defaults.SealLag
+	flags.DurationVar(&values.Period, "period", defaults.GetPeriod(), "length of a slot, which has at most one batch")
+	flags.DurationVar(&values.MaxTimeError, "max-time-error", 0, "bound on the error of a certified time (default: half the period)")
+	flags.Uint32Var(&values.EpochLength, "epoch-length", defaults.EpochLength, "`number` of batches with one seed and coordinator order")
 	return values
 }
 
-func (values *parameterFlags) buildParameters() (protocol.Parameters, error) {
-	return config.BuildParameters(values.period, values.maxTimeError, values.epochLength)
+func addRoundTripFlag(command *cobra.Command, value *time.Duration, effect string) {
+	command.Flags().DurationVar(value, "max-round-trip", 0, "longest round trip between two members, which the parameters must support"+effect)
 }
 
 func newGenesisCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "genesis --out FILE MEMBER.json...",
 		Short: "Build a network's genesis from its members' files",
-		Long: `Genesis validates the members and parameters, writes the genesis and prints its fingerprint.
+		Long: `Genesis validates the members and parameters, writes the genesis, and prints them with its fingerprint.
 The same members and flags give the same bytes in any order and on any machine, so each firm
 builds its own copy and compares fingerprints. It never replaces a different file.`,
 		Example: "  laketon genesis --out acme/genesis.json members/*.json",
@@ -58,6 +58,8 @@ builds its own copy and compares fingerprints. It never replaces a different fil
 	outputFile := command.Flags().String("out", "", "genesis `file` to write")
 	startTime := command.Flags().String("start-time", "1970-01-01T00:00:00Z", "RFC 3339 `time`, with a zone, at which the first slot starts")
 	parameterValues := addParameterFlags(command)
+	addRoundTripFlag(command, &parameterValues.MaxRoundTrip, "; sizes the default of --max-time-error")
+	command.Flags().Uint32Var(&parameterValues.SealLag, "seal-lag", parameterValues.SealLag, "`number` of batches that a leader has to seal its batch; it never changes")
 	RequireFlags(command, "out")
 	output := AddOutputFlag(command)
 	command.RunE = func(_ *cobra.Command, memberFiles []string) error {
@@ -65,7 +67,7 @@ builds its own copy and compares fingerprints. It never replaces a different fil
 		if err != nil {
 			return err
 		}
-		parameters, err := parameterValues.buildParameters()
+		parameters, err := parameterValues.BuildParameters()
 		if err != nil {
 			return err
 		}
@@ -74,14 +76,23 @@ builds its own copy and compares fingerprints. It never replaces a different fil
 			return err
 		}
 		genesis := document.NewGenesis(startTimeUnixMillis, parameters, members)
-		if _, err := genesis.NewTrustStore(); err != nil {
+		trust, err := genesis.NewTrustStore()
+		if err != nil {
+			return MarkRefusal(err)
+		}
+		participants := make([]participant, len(genesis.Members))
+		for index, address := range genesis.ListAddresses() {
+			participants[index] = participant{trust.GetGenesis().MemberSet.Members[index], address.Address}
+		}
+		if err := checkParticipants(nil, participants); err != nil {
 			return MarkRefusal(err)
 		}
 		if err := writeGenesisFile(*outputFile, document.EncodeIndented(genesis)); err != nil {
 			return err
 		}
-		result := genesisResult{*outputFile, genesis.NetworkID, len(members), protocol.ComputeQuorumSize(len(members))}
-		return output.PrintResult(result, "genesis of %d members, with a quorum of %d\nfingerprint %s", result.MemberCount, result.QuorumSize, result.Fingerprint)
+		result := genesisResult{*outputFile, genesis.NetworkID, len(members), protocol.ComputeQuorumSize(len(members)), document.FormatTime(startTimeUnixMillis), parameters}
+		return output.PrintResult(result, "genesis of %d members, with a quorum of %d, starting at %s\n\n%s\n\n%s\n\nfingerprint %s", result.MemberCount, result.QuorumSize,
+			result.StartTime, formatParticipants(participants), formatValues(&trust.GetGenesis().MemberSet), result.Fingerprint)
 	}
 	return command
 }

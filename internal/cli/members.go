@@ -1,16 +1,15 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"text/tabwriter"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"laketon.example/laketon/client"
-	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )
@@ -32,17 +31,28 @@ Either takes effect at the end of the first epoch whose first quarter it reaches
 	return command
 }
 
-// followHandovers returns a client that holds the latest member set of its node.
-func (flags *clientFlags) followHandovers(command *cobra.Command) (*client.Client, error) {
+// fetchMemberSet returns the latest member set and the report of a current member's node.
+func (flags *clientFlags) fetchMemberSet(command *cobra.Command) (*protocol.Verifier, *document.Membership, error) {
 	nodeClient, err := flags.newClient()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	// The status names the node's network, which an empty list of handovers does not.
-	if _, err = nodeClient.GetStatus(command.Context()); err == nil {
-		err = nodeClient.FollowHandovers(command.Context())
+	if _, err = nodeClient.GetStatus(command.Context()); err != nil {
+		return nil, nil, classifyClientError(err)
 	}
-	return nodeClient, classifyClientError(err)
+	report, err := fetchMembership(command.Context(), nodeClient)
+	return nodeClient.GetTrustStore().GetLatestVerifier(), report, err
+}
+
+// fetchMembership asks for the report before the handovers: the node of a member that
+// has left refuses it, and nodeClient then stays with a node that has answered.
+func fetchMembership(ctx context.Context, nodeClient *client.Client) (*document.Membership, error) {
+	report, err := nodeClient.GetMembership(ctx)
+	if err == nil {
+		err = nodeClient.FollowHandovers(ctx)
+	}
+	return report, classifyClientError(err)
 }
 
 // memberList is a verified member set with a node's report.
@@ -67,30 +77,22 @@ Addresses and pending requests are the node's own report.`,
 	}
 	flags, output := addClientFlags(command), AddOutputFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		nodeClient, err := flags.followHandovers(command)
+		verifier, report, err := flags.fetchMemberSet(command)
 		if err != nil {
 			return err
 		}
-		report, err := nodeClient.GetMembership(command.Context())
-		if err != nil {
-			return classifyClientError(err)
-		}
-		verifier := nodeClient.GetTrustStore().GetLatestVerifier()
 		set := verifier.MemberSet
-		var text strings.Builder
-		table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-		_, _ = fmt.Fprintln(table, "id\tname\tkey sequence\taddress\towner key")
+		rows := [][]string{{"id", "name", "key sequence", "address", "owner key"}}
 		for _, member := range set.Members {
 			address := ""
 			if index := slices.IndexFunc(report.Addresses, func(entry document.MemberAddress) bool { return entry.Member == member.ID }); index >= 0 {
 				address = report.Addresses[index].Address
 			}
-			_, _ = fmt.Fprintf(table, "%d\t%q\t%d\t%q\t%x\n", member.ID, member.Name, member.KeySequence, address, member.OwnerKey[:])
+			rows = append(rows, []string{fmt.Sprint(member.ID), strconv.Quote(member.Name), fmt.Sprint(member.KeySequence), strconv.Quote(address), fmt.Sprintf("%x", member.OwnerKey[:])})
 		}
-		_ = table.Flush() // A strings.Builder does not fail.
 		return output.PrintResult(memberList{set.Number, verifier.MemberSetHash, set.ChangeCounter, verifier.QuorumSize, set.Parameters, set.Members, report},
-			"member set %d (%s): %d members, quorum %d, %s\n%s%s",
-			set.Number, verifier.MemberSetHash, len(set.Members), verifier.QuorumSize, formatParameters(set.Parameters), &text, formatPending(report))
+			"member set %d (%s): %d members, quorum %d, %s\n%s\n%s",
+			set.Number, verifier.MemberSetHash, len(set.Members), verifier.QuorumSize, formatParameters(set.Parameters), formatTable(rows), formatPending(report))
 	}
 	return command
 }
@@ -104,65 +106,13 @@ func formatPending(report *document.Membership) string {
 	if report.NextMemberSetHash != nil {
 		text += fmt.Sprintf("\nmember set %s takes office at the end of this epoch", report.NextMemberSetHash)
 	}
+	for _, notice := range report.Notices {
+		text += "\n" + formatNotice(notice)
+	}
 	return text
 }
 
-func newSubmitCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "submit --node URL --genesis FILE --token-file FILE (ROTATION | CHANGE APPROVAL...)",
-		Short: "Hand a rotation, or a change with its approvals, to a node",
-		Long: `Hand a request to a member's node, which verifies it, stores it and sends it to the other members.
-Any member's node will do. Submitting a request twice is harmless.`,
-		Example: `  laketon members submit --node http://127.0.0.1:7001 --genesis genesis.json --token-file acme/api-token rotation.json
-  laketon members submit --node http://127.0.0.1:7001 --genesis genesis.json --token-file acme/api-token change.json approvals/*.json`,
-		Args: cobra.MinimumNArgs(1),
-	}
-	flags, output := addClientFlags(command), AddOutputFlag(command)
-	tokenPath := command.Flags().String("token-file", "", "`FILE` with the node's bearer token")
-	allowsCleartext := command.Flags().Bool("allow-cleartext-token", false, "send the token over http to a host other than loopback")
-	RequireFlags(command, "token-file")
-	command.RunE = func(command *cobra.Command, paths []string) error {
-		nodeClient, err := flags.newClient()
-		if err != nil {
-			return err
-		}
-		nodeClient.AllowsCleartextToken = *allowsCleartext
-		if nodeClient.Token, err = config.LoadToken(*tokenPath); err != nil {
-			return err
-		}
-		report, err := submitFiles(command, nodeClient, paths)
-		if err != nil {
-			return classifyClientError(err)
-		}
-		return output.PrintResult(report, "submitted %s\n%s", paths[0], formatPending(report))
-	}
-	return command
-}
-
-func submitFiles(command *cobra.Command, nodeClient *client.Client, paths []string) (*document.Membership, error) {
-	documentType, err := loadDocument(paths[0], document.ParseType)
-	if err != nil {
-		return nil, err
-	}
-	if documentType == document.TypeRotation && len(paths) == 1 {
-		rotation, err := loadDocument(paths[0], document.ParseRotation)
-		if err != nil {
-			return nil, err
-		}
-		return nodeClient.SubmitRotation(command.Context(), rotation)
-	}
-	change, err := loadDocument(paths[0], document.ParseChange)
-	if err != nil {
-		return nil, err
-	}
-	for _, path := range paths[1:] {
-		approval, err := loadDocument(path, func(data []byte) (*protocol.Approval, error) { return document.VerifyApproval(&change.Change, data) })
-		if err != nil {
-			return nil, err
-		}
-		if !slices.ContainsFunc(change.Approvals, func(held protocol.Approval) bool { return held.OwnerKey == approval.OwnerKey }) {
-			change.Approvals = append(change.Approvals, *approval)
-		}
-	}
-	return nodeClient.SubmitChange(command.Context(), change)
+// formatNotice quotes the parts that a node is free to choose.
+func formatNotice(notice document.RequestNotice) string {
+	return fmt.Sprintf("%s: outcome=%q reason=%q", notice.DescribeRequest(), notice.Outcome, notice.Reason)
 }

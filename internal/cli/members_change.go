@@ -16,11 +16,11 @@ import (
 )
 
 type proposeFlags struct {
-	joiningPaths         []string
-	leaving, reinstated  []uint
-	period, maxTimeError time.Duration
-	epochLength          uint32
-	lifetime             time.Duration
+	joiningPaths                       []string
+	leaving, reinstated                []uint
+	period, maxTimeError, maxRoundTrip time.Duration
+	epochLength                        uint32
+	lifetime                           time.Duration
 }
 
 func newProposeCommand() *cobra.Command {
@@ -42,21 +42,27 @@ firms rotate their keys, and ends when it expires or another change takes effect
 	flags.DurationVar(&options.maxTimeError, "max-time-error", 0, "new bound on certified time")
 	flags.Uint32Var(&options.epochLength, "epoch-length", 0, "new number of batches in an epoch")
 	flags.DurationVar(&options.lifetime, "expires-in", 14*24*time.Hour, "time that owners have to approve and submit")
+	addRoundTripFlag(command, &options.maxRoundTrip, "; raises the time bound to fit, unless --max-time-error is set")
 	RequireFlags(command, "out")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		nodeClient, err := nodeFlags.followHandovers(command)
+		for _, name := range []string{"period", "max-time-error", "epoch-length"} {
+			if flag := flags.Lookup(name); flag.Changed && strings.TrimSuffix(flag.Value.String(), "s") == "0" {
+				return fmt.Errorf("--%s=%s, expected a positive value", name, flag.Value)
+			}
+		}
+		verifier, report, err := nodeFlags.fetchMemberSet(command)
 		if err != nil {
 			return err
 		}
-		verifier := nodeClient.GetTrustStore().GetLatestVerifier()
 		change, err := options.buildChange(verifier)
 		if err != nil {
 			return err
 		}
-		description, err := describeChange(verifier, change)
+		description, err := describeChange(verifier, change, options.maxRoundTrip)
 		if err != nil {
 			return err
 		}
+		description += describeSharedAddresses(report, change)
 		result := document.NewChange(&protocol.ApprovedChange{Change: *change})
 		if err := atomicfile.CreateFile(*outputPath, document.EncodeIndented(result), 0o644); err != nil {
 			return err
@@ -71,13 +77,12 @@ func (options *proposeFlags) buildChange(verifier *protocol.Verifier) (*protocol
 		return nil, fmt.Errorf("--expires-in=%s, expected a positive duration, such as 72h", options.lifetime)
 	}
 	current := verifier.MemberSet.Parameters
-	parameters, err := config.BuildParameters(cmp.Or(options.period, current.GetPeriod()),
-		cmp.Or(options.maxTimeError, time.Duration(current.MaxTimeErrorMillis)*time.Millisecond), cmp.Or(options.epochLength, current.EpochLength))
+	parameters, err := options.buildParameters(current)
 	if err != nil {
 		return nil, err
 	}
 	change := &protocol.Change{NetworkID: verifier.NetworkID, ChangeCounter: verifier.MemberSet.ChangeCounter, ExpiryUnixMillis: time.Now().Add(options.lifetime).UnixMilli()}
-	if parameters.SealLag = current.SealLag; parameters != current {
+	if parameters != current {
 		change.Parameters = &parameters
 	}
 	if change.Leaving, err = convertMemberIDs(verifier.MemberSet, "--leave", options.leaving); err != nil {
@@ -96,6 +101,18 @@ func (options *proposeFlags) buildChange(verifier *protocol.Verifier) (*protocol
 	return change, nil
 }
 
+// buildParameters leaves current unchecked unless a flag concerns it.
+func (options *proposeFlags) buildParameters(current protocol.Parameters) (protocol.Parameters, error) {
+	if options.period == 0 && options.maxTimeError == 0 && options.epochLength == 0 && options.maxRoundTrip == 0 {
+		return current, nil
+	}
+	bound := max(time.Duration(current.MaxTimeErrorMillis)*time.Millisecond, config.ComputeTimeBound(options.maxRoundTrip))
+	return config.ParameterOptions{
+		Period: cmp.Or(options.period, current.GetPeriod()), MaxTimeError: cmp.Or(options.maxTimeError, bound), MaxRoundTrip: options.maxRoundTrip,
+		EpochLength: cmp.Or(options.epochLength, current.EpochLength), SealLag: current.SealLag,
+	}.BuildParameters()
+}
+
 func convertMemberIDs(set *protocol.MemberSet, flagName string, values []uint) (ids []protocol.MemberID, err error) {
 	for _, value := range slices.Compact(slices.Sorted(slices.Values(values))) {
 		if value >= uint(set.NextMemberID) || set.FindMember(protocol.MemberID(value)) == nil {
@@ -107,10 +124,13 @@ func convertMemberIDs(set *protocol.MemberSet, flagName string, values []uint) (
 }
 
 // describeChange validates change against verifier's member set, and states all that it does.
-func describeChange(verifier *protocol.Verifier, change *protocol.Change) (string, error) {
+func describeChange(verifier *protocol.Verifier, change *protocol.Change, maxRoundTrip time.Duration) (string, error) {
 	next, err := verifier.BuildNextSet(change, nil)
 	if err == nil {
 		_, err = verifier.NewSuccessor(next)
+	}
+	if err == nil {
+		err = checkChangeCanWork(verifier.MemberSet, next, change, maxRoundTrip)
 	}
 	if err != nil {
 		return "", MarkRefusal(err)
@@ -129,6 +149,38 @@ func describeChange(verifier *protocol.Verifier, change *protocol.Change) (strin
 	for _, id := range change.Reinstated {
 		lines = append(lines, fmt.Sprintf("  reinstates %d %q", id, set.FindMember(id).Name))
 	}
-	lines = append(lines, fmt.Sprintf("  result     %d members, quorum %d, %s", len(next.Members), protocol.ComputeQuorumSize(len(next.Members)), formatParameters(next.Parameters)))
-	return strings.Join(lines, "\n"), nil
+	return strings.Join(append(lines, "", formatValueChanges(set, next), ""), "\n"), nil
+}
+
+// checkChangeCanWork refuses what is valid in the protocol, but what no owner should sign.
+func checkChangeCanWork(current, next *protocol.MemberSet, change *protocol.Change, maxRoundTrip time.Duration) error {
+	if change.ExpiryUnixMillis <= time.Now().UnixMilli() {
+		return fmt.Errorf("the change expired at %s by this machine's clock", document.FormatTime(change.ExpiryUnixMillis))
+	}
+	if change.Parameters != nil || maxRoundTrip != 0 {
+		if err := config.CheckParameters(next.Parameters, maxRoundTrip); err != nil {
+			return err
+		}
+	}
+	var staying, joining []participant
+	for _, member := range next.Members {
+		if member.ID < current.NextMemberID {
+			staying = append(staying, participant{Member: member})
+		} else {
+			joining = append(joining, participant{member, change.Joining[len(joining)].AddressRecord.Address})
+		}
+	}
+	return checkParticipants(staying, joining)
+}
+
+// describeSharedAddresses only warns, because a member could announce a joiner's address in order to block its admission.
+func describeSharedAddresses(report *document.Membership, change *protocol.Change) (text string) {
+	for _, applicant := range change.Joining {
+		for _, held := range report.Addresses {
+			if normalizeAddress(held.Address) == normalizeAddress(applicant.AddressRecord.Address) && !slices.Contains(change.Leaving, held.Member) {
+				text += fmt.Sprintf("\nwarning: member %d also announces the address of %q; the change waits until that firm's own node answers there", held.Member, applicant.Name)
+			}
+		}
+	}
+	return text
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -70,6 +71,8 @@ Read the output before you send the approval to whoever submits the change: it c
 		Args:    cobra.ExactArgs(1),
 	}
 	flags, output := addOwnerFlags(command), AddOutputFlag(command)
+	var maxRoundTrip time.Duration
+	addRoundTripFlag(command, &maxRoundTrip, "")
 	command.RunE = func(_ *cobra.Command, paths []string) error {
 		owner, err := flags.loadOwner()
 		if err != nil {
@@ -82,13 +85,16 @@ Read the output before you send the approval to whoever submits the change: it c
 		if known := owner.verifier.MemberSet.ChangeCounter; change.ChangeCounter > known {
 			return MarkRefusal(fmt.Errorf("%s has change_counter=%d, expected %d: pass the current handovers with --handovers", paths[0], change.ChangeCounter, known))
 		}
-		description, err := describeChange(owner.verifier, &change.Change)
+		description, err := describeChange(owner.verifier, &change.Change, maxRoundTrip)
 		if err != nil {
 			return fmt.Errorf("%s: %w", paths[0], err)
 		}
 		approval := document.NewApproval(&change.Change, owner.key.SignApproval(&change.Change))
 		if err := atomicfile.CreateFile(flags.outputPath, document.EncodeIndented(approval), 0o644); err != nil {
 			return err
+		}
+		if output.isJSON {
+			command.PrintErrln(description)
 		}
 		return output.PrintResult(approval, "%s\nwrote %s, the approval of member %d %q", description, flags.outputPath, owner.member.ID, owner.member.Name)
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -206,4 +207,52 @@ func TestMoveTwoNodesAtOnce(t *testing.T) {
 	for index, member := range o.Members {
 		require.Equal(t, member.Config.AdvertisedAddress, report.Addresses[index].Address)
 	}
+}
+
+func TestAdmissionWaitsForJoinerAndSubmitReportsOutcome(t *testing.T) {
+	o := newMemberOperator(t, 4)
+	admission, periodChange := o.approveChange(3, "--join", o.startApplicant()), o.approveChange(3, "--period", "120ms")
+	o.StopMember(4)
+	o.StopMember(3)
+	o.submitFiles(0, admission...)
+	require.Contains(t, o.submitFiles(1, periodChange...), "only one of the two can take effect")
+	o.WaitForStatus(0, func(*document.Status) bool {
+		return strings.Contains(o.runCommand(0, "members", "list", "--node", o.Members[0].APIURL), "has not signed its readiness")
+	})
+	o.WaitForProgress(0, 2*uint64(nodetest.GetParameters().EpochLength))
+
+	o.StartMember(4)
+	for range 2 {
+		require.Contains(t, o.submitFiles(0, append(admission, "--wait")...), "is in effect in member set 1")
+	}
+	require.Contains(t, o.submitFiles(1, append(periodChange, "--wait")...), "another change took effect with member set 1")
+	o.WaitForProgress(0, 4)
+}
+
+func TestNodeOfRemovedMemberRefusesRequests(t *testing.T) {
+	o := newMemberOperator(t, 5)
+	rotation := o.signRotation(1)
+	o.submitFiles(0, append(o.approveChange(4, "--leave", "0"), "--wait")...)
+	require.Contains(t, o.submitFiles(1, rotation), "this node's member has left")
+	require.Contains(t, o.runCommand(1, "members", "list", "--node", o.Members[0].APIURL), "this node's member has left")
+	o.WaitForProgress(1, 2)
+	require.Contains(t, o.runCommand(0, "members", "list", "--node", o.Members[0].APIURL, "--node", o.Members[1].APIURL), "member set 1")
+}
+
+func TestProposeAndApproveShowValuesAndRefuseUnworkableOnes(t *testing.T) {
+	o := newMemberOperator(t, 4)
+	path, unworkablePath := o.newPath(), o.newPath()
+	propose := []string{"members", "propose", "--node", o.Members[0].APIURL, "--out", path}
+	approve := []string{"members", "approve", "--out", o.newPath(), "--owner-key", filepath.Join(filepath.Dir(o.Members[0].Config.KeyFile), config.OwnerKeyFileName)}
+	require.Contains(t, o.runCommand(2, append(propose, "--max-time-error", "1ms")...), "max time error is 1ms, expected at least 10ms")
+	require.Contains(t, o.runCommand(2, append(propose, "--max-round-trip", "220ms")...), "expected at least 472ms")
+	require.Regexp(t, `period +100ms +500ms +changed`, o.runCommand(0, append(propose, "--period", "500ms")...))
+
+	change, err := loadDocument(path, document.ParseChange)
+	require.NoError(t, err)
+	change.Parameters.MaxTimeErrorMillis = 1
+	require.NoError(t, os.WriteFile(unworkablePath, document.EncodeIndented(document.NewChange(change)), 0o600))
+	require.Contains(t, o.runCommand(1, append(approve, unworkablePath)...), "max time error is 1ms")
+	require.Contains(t, o.runCommand(1, append(approve, path, "--max-round-trip", "300ms")...), "period is 500ms")
+	require.Regexp(t, `period +100ms +500ms +changed`, o.runCommand(0, append(approve, path)...))
 }

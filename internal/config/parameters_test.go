@@ -1,0 +1,36 @@
+package config
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/protocol"
+)
+
+func TestRoundTripSizesTimeBound(t *testing.T) {
+	for roundTripMillis, expected := range map[int]uint32{0: 250, 80: 250, 140: 285, 220: 400} {
+		actual, err := ParameterOptions{Period: 500 * time.Millisecond, MaxRoundTrip: time.Duration(roundTripMillis) * time.Millisecond, EpochLength: 8, SealLag: 2}.BuildParameters()
+		require.NoError(t, err)
+		require.Equal(t, expected, actual.MaxTimeErrorMillis)
+	}
+}
+
+func TestCheckParametersAtEachLimit(t *testing.T) {
+	for _, test := range []struct {
+		boundMillis, epochLength uint32
+		roundTripMillis          int
+		expected                 bool
+	}{
+		{10, 8, 0, true}, {9, 8, 0, false},
+		{80, 8, 80, true}, {79, 8, 80, false},
+		{400, 8, 233, true}, {400, 8, 234, false},
+		{250, 1_209_600, 0, true}, {250, 1_209_601, 0, false},
+		{250, 8, -1, false},
+	} {
+		parameters := protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: test.boundMillis, EpochLength: test.epochLength, SealLag: 2}
+		require.NoError(t, parameters.Validate())
+		require.Equal(t, test.expected, CheckParameters(parameters, time.Duration(test.roundTripMillis)*time.Millisecond) == nil, "%+v", test)
+	}
+}
