@@ -51,7 +51,9 @@ func (encodingMembership) SubmitRequests(requests *wire.SetRequests) error {
 	return fmt.Errorf("%w: size=%d", protocol.ErrInvalidChange, len(codec.Encode(requests)))
 }
 
-func (encodingMembership) BuildReport() *document.Membership { return &document.Membership{} }
+func (encodingMembership) BuildReport() (*document.Membership, error) {
+	return &document.Membership{}, nil
+}
 
 // certifyStamps covers the pending requests of pool with a new version of the last header.
 func certifyStamps(pool *stamp.Pool) {
