@@ -9,7 +9,9 @@ import (
 
 // OverviewSource supplies the parts of the overview that the server does not hold. Its functions are called concurrently.
 type OverviewSource struct {
-	IsLinked      func(protocol.MemberID) bool
+	IsLinked func(protocol.MemberID) bool
+	// ListNonvoters returns the members that are unlinked, do not answer or report that they cannot vote. It may be nil.
+	ListNonvoters func() []protocol.MemberID
 	ReadWallClock func() time.Time
 }
 
@@ -26,6 +28,7 @@ type overviewMember struct {
 	ID          protocol.MemberID `json:"id"`
 	Name        string            `json:"name"`
 	IsLinked    bool              `json:"linked"`
+	CanVote     bool              `json:"can_vote"`
 	HasSigned   bool              `json:"signed"`
 	IsAccused   bool              `json:"accused"`
 	IsConvicted bool              `json:"convicted"`
@@ -40,7 +43,7 @@ func (server *Server) buildOverview(source OverviewSource) *overview {
 	}
 	for index := range set.Members {
 		member := &set.Members[index]
-		result.Members[index] = overviewMember{ID: member.ID, Name: member.Name, IsLinked: member.ID == self || source.IsLinked(member.ID)}
+		result.Members[index] = overviewMember{ID: member.ID, Name: member.Name, IsLinked: member.ID == self || source.IsLinked(member.ID), CanVote: true}
 	}
 	markMembers := func(ids []protocol.MemberID, mark func(*overviewMember)) {
 		for _, id := range ids {
@@ -50,6 +53,9 @@ func (server *Server) buildOverview(source OverviewSource) *overview {
 		}
 	}
 	markMembers(server.ListAccused(), func(member *overviewMember) { member.IsAccused = true })
+	if source.ListNonvoters != nil {
+		markMembers(source.ListNonvoters(), func(member *overviewMember) { member.CanVote = false })
+	}
 	signers, convicted := server.listLatestMembers()
 	markMembers(signers, func(member *overviewMember) { member.HasSigned = true })
 	markMembers(convicted, func(member *overviewMember) { member.IsConvicted = true })

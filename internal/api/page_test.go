@@ -18,7 +18,10 @@ import (
 // startPageNode starts member 0 of network, which is linked to all members but the one with id 3.
 func startPageNode(t *testing.T, network *testnet.Network) *apitest.Node {
 	node := apitest.StartNode(t, network, api.Limits{})
-	node.AddPageRoutes(api.OverviewSource{IsLinked: func(id protocol.MemberID) bool { return id != 0 && id != 3 }, ReadWallClock: time.Now})
+	node.AddPageRoutes(api.OverviewSource{
+		IsLinked: func(id protocol.MemberID) bool { return id != 0 && id != 3 }, ReadWallClock: time.Now,
+		ListNonvoters: func() []protocol.MemberID { return []protocol.MemberID{3, 6} },
+	})
 	return node
 }
 
@@ -50,13 +53,13 @@ func TestOverviewReadsBitmapsInTheirOwnMemberSet(t *testing.T) {
 	network := testnet.New(7, 1, parameters)
 	node := startPageNode(t, network)
 	idsByFlag, _ := getOverview(t, node)
-	assert.Equal(t, map[string][]int{"linked": {0, 1, 2, 4, 5, 6}}, idsByFlag)
+	assert.Equal(t, map[string][]int{"linked": {0, 1, 2, 4, 5, 6}, "can_vote": {0, 1, 2, 4, 5}}, idsByFlag)
 
 	epoch, _ := network.HandOver(testnet.Edit{Leaving: []protocol.MemberID{1}}, func(header *protocol.Header) { header.Convicted = protocol.NewBitmap(7, 5) })
 	node.PublishCertificates(epoch...)
 	node.PublishEvidence(&protocol.Evidence{}, []protocol.MemberID{1, 6})
 	idsByFlag, _ = getOverview(t, node)
-	assert.Equal(t, map[string][]int{"linked": {0, 2, 4, 5, 6}, "signed": {0, 2, 3, 4}, "convicted": {5}, "accused": {6}}, idsByFlag)
+	assert.Equal(t, map[string][]int{"linked": {0, 2, 4, 5, 6}, "can_vote": {0, 2, 4, 5}, "signed": {0, 2, 3, 4}, "convicted": {5}, "accused": {6}}, idsByFlag)
 }
 
 func TestOverviewListsRecordedWaitsOfLatestBatches(t *testing.T) {

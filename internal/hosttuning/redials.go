@@ -1,7 +1,5 @@
 package hosttuning
 
-import "os"
-
 // sharedHostRedialsPerSecond spreads the 22,500 handshakes that heal two halves of 150 over about two seconds.
 const sharedHostRedialsPerSecond = 40
 
@@ -9,7 +7,7 @@ const sharedHostRedialsPerSecond = 40
 // peer each second. On a host with more nodes than cores, which sets [CollectorProcsVariable], those attempts and their
 // handshakes would take the cores from voting (journal/peer-links.md).
 func GetRedialsPerSecond() int {
-	if os.Getenv(CollectorProcsVariable) == "" {
+	if !IsSharedHost() {
 		return 0
 	}
 	return sharedHostRedialsPerSecond

@@ -16,7 +16,7 @@ import (
 const (
 	// surveyTimeout is how long a peer may take to answer before it counts as unresponsive.
 	surveyTimeout = time.Second
-	// surveyInterval is the shortest time between two requests to one peer, and surveyRetryInterval that after an unanswered one.
+	// surveyInterval is the shortest time between two surveys, and surveyRetryInterval that before an unanswered request is repeated.
 	surveyInterval      = time.Second
 	surveyRetryInterval = 10 * time.Second
 	// surveyRefreshCount is the number of signers that a survey asks too, for their archives.
@@ -27,7 +27,7 @@ const (
 )
 
 // healthSurvey learns which members can vote. A signature in the latest certificate shows that for a
-// quorum. The other members are asked, but only for a scrape of the metrics or during a stall,
+// quorum. The other members are asked, but only for the metrics, for the status page or during a stall,
 // so a healthy node that nobody monitors sends nothing (journal/node-health.md).
 type healthSurvey struct {
 	self  protocol.MemberID
@@ -42,9 +42,9 @@ type healthSurvey struct {
 
 	mutex sync.Mutex
 	// peers holds the linked peers.
-	peers    map[protocol.MemberID]*peerHealth
-	latest   *protocol.LeaderCertificate
-	latestAt time.Duration
+	peers                  map[protocol.MemberID]*peerHealth
+	latest                 *protocol.LeaderCertificate
+	latestAt, nextSurveyAt time.Duration
 }
 
 type peerHealth struct {
@@ -88,7 +88,7 @@ func (survey *healthSurvey) handleLinkState(id protocol.MemberID, isLinked bool)
 	survey.mutex.Lock()
 	defer survey.mutex.Unlock()
 	if delete(survey.peers, id); isLinked {
-		survey.peers[id] = &peerHealth{askedAt: -surveyInterval}
+		survey.peers[id] = new(peerHealth)
 	}
 }
 
@@ -159,13 +159,18 @@ func (survey *healthSurvey) isRecentSignerLocked(now time.Duration, id protocol.
 }
 
 func (survey *healthSurvey) sendRequestsLocked(now time.Duration) {
+	// Any client can ask for a survey.
+	if now < survey.nextSurveyAt {
+		return
+	}
+	survey.nextSurveyAt = now + surveyInterval
 	var recipients, version1Recipients []protocol.MemberID
 	refreshCount := 0
 	for _, id := range slices.SortedFunc(maps.Keys(survey.peers), func(a, b protocol.MemberID) int {
 		return cmp.Compare(survey.peers[a].askedAt, survey.peers[b].askedAt)
 	}) {
 		peer := survey.peers[id]
-		if age := now - peer.askedAt; age < surveyInterval || peer.isAwaited && age < surveyRetryInterval {
+		if peer.isAwaited && now-peer.askedAt < surveyRetryInterval {
 			continue
 		}
 		// A signer whose last report was good has nothing urgent to add.
@@ -181,8 +186,28 @@ func (survey *healthSurvey) sendRequestsLocked(now time.Duration) {
 			recipients = append(recipients, id)
 		}
 	}
-	survey.links.SendMessage(&wire.Message{Body: new(wire.HealthRequest)}, recipients...)
-	survey.links.SendMessage(&wire.Message{Body: new(wire.ClockRequest)}, version1Recipients...)
+	// The fan-out takes milliseconds, and the voting loop needs the mutex.
+	go func() {
+		survey.links.SendMessage(&wire.Message{Body: new(wire.HealthRequest)}, recipients...)
+		survey.links.SendMessage(&wire.Message{Body: new(wire.ClockRequest)}, version1Recipients...)
+	}()
+}
+
+// listNonvoters implements api.OverviewSource. It does not wait: the answers to its requests serve the next call.
+func (survey *healthSurvey) listNonvoters() (ids []protocol.MemberID) {
+	if !survey.buildReport().CanVote {
+		ids = append(ids, survey.self)
+	}
+	survey.mutex.Lock()
+	defer survey.mutex.Unlock()
+	now := survey.clock.readMonotonic()
+	survey.sendRequestsLocked(now)
+	for _, member := range survey.trust.GetLatestVerifier().MemberSet.Members {
+		if peer := survey.peers[member.ID]; member.ID != survey.self && (peer == nil || !peer.isResponsive(now) || peer.report != nil && !peer.report.CanVote) {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
 }
 
 // surveyMembers asks the peers, and waits at most surveyTimeout for their answers.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net/http"
@@ -62,6 +63,7 @@ func TestQuorumMarginOmitsFrozenMembers(t *testing.T) {
 		// A scrape reuses the answers of the last second. The very next one must be right, however long the links last.
 		time.Sleep(1100 * time.Millisecond)
 		require.LessOrEqual(t, scrapeMetrics(t, observer)["laketon_quorum_margin"], float64(2-frozenCount))
+		require.GreaterOrEqual(t, bytes.Count(fetchBody(t, observer.APIURL+"/v1/overview"), []byte(`"can_vote":false`)), frozenCount)
 	}
 	sendSignal(t, syscall.SIGCONT, commands...)
 	waitForSample(t, observer, "laketon_quorum_margin", 2, 2)

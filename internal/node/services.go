@@ -58,7 +58,7 @@ func (n *node) createServices() (err error) {
 	}
 	s.garbage = hosttuning.NewGarbageScheduler()
 	n.server.SetOverloadHandler(s.threads.ReportOverload)
-	n.server.AddPageRoutes(api.OverviewSource{IsLinked: n.links.isLinked, ReadWallClock: n.environment.ReadWallClock})
+	n.server.AddPageRoutes(api.OverviewSource{IsLinked: n.links.isLinked, ListNonvoters: s.survey.listNonvoters, ReadWallClock: n.environment.ReadWallClock})
 	return nil
 }
 

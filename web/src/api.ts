@@ -15,6 +15,7 @@ export interface Member {
   id: number;
   name: string;
   linked: boolean;
+  can_vote: boolean;
   signed: boolean;
   accused: boolean;
   convicted: boolean;

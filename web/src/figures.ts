@@ -8,6 +8,10 @@ const REASON_DESCRIPTIONS: Record<string, string> = {
   awaiting_horizon: "The node waits out the rounds in which it may have voted before a restart or pause.",
   vote_log_lost: "The vote log is missing, damaged or out of date, so the node needs a quorum of other voting members.",
   not_a_member: "The node's keys are not in the current member set.",
+  keys_missing: "The member has rotated its keys, and the node's key file lacks the new ones.",
+  vote_log_full: "The archive cannot be written, so the vote log has no room for another vote.",
+  vote_log_slow: "A write of the vote log takes longer than a slot.",
+  clock_offset: "The node's clock differs from the other members' by more than the time bound.",
   no_quorum: "Too few members are linked or voting. No batch is certified until a quorum returns.",
   clock_disagreement: "No quorum of clocks agrees within the time bound.",
   coordinator_down: "The round's coordinator is not linked.",
@@ -51,10 +55,10 @@ export function renderFigures(status: Status, overview: Overview, slots: SlotWai
   if (medianMs === undefined || tailMs === undefined) renderFigure("wait", "–", false, "no slot timed");
   else renderFigure("wait", formatDuration(medianMs), medianMs > periodMs, `p99 ${formatDuration(tailMs)} · period ${formatDuration(periodMs)}`);
 
-  const linkedCount = overview.members.filter((member) => member.linked).length;
-  const margin = linkedCount - overview.quorum_size;
+  const voterCount = overview.members.filter((member) => member.can_vote).length;
+  const margin = voterCount - overview.quorum_size;
   renderFigure("margin", formatSign(margin) + Math.abs(margin), margin <= 0,
-    `${linkedCount} of ${overview.members.length} linked · ${overview.quorum_size} needed`);
+    `${voterCount} of ${overview.members.length} can vote · ${overview.quorum_size} needed`);
 
   const offsetMs = Math.abs(status.clock_offset_ms);
   const relation = offsetMs === 0 ? "from" : status.clock_offset_ms > 0 ? "ahead of" : "behind";

@@ -4,14 +4,14 @@ import { createElement, createName, getElement, joinNames, setContent } from "./
 const STATE_LABELS = { signing: "Signing", reserve: "In reserve", absent: "Absent", accused: "Accused", convicted: "Convicted" };
 type MemberState = keyof typeof STATE_LABELS;
 const EXPLANATION =
-  "A coordinator asks only a quorum to sign; the other linked members are in reserve. An absent member has no link to this node. This node is outlined.";
+  "A coordinator asks only a quorum to sign; the others are in reserve. An absent member has no link to this node, does not answer or cannot vote. This node is outlined.";
 /** The grid shows names while it has at most this many cells. */
 const MAX_NAMED_COUNT = 32;
 
 function classifyMember(member: Member): MemberState {
   if (member.convicted) return "convicted";
   if (member.accused) return "accused";
-  if (!member.linked) return "absent";
+  if (!member.can_vote) return "absent";
   return member.signed ? "signing" : "reserve";
 }
 
