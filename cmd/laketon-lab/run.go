@@ -127,7 +127,7 @@ func setPlanAction(command *cobra.Command, execute func(*scenario.Plan) error) {
 			return err
 		}
 		if *isPromisesOnly {
-			plan.Expectations = nil
+			plan.Expectations, plan.HasDefaultLimits = nil, false
 		}
 		return execute(plan)
 	}

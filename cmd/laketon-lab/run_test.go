@@ -42,7 +42,7 @@ func runScenario(t *testing.T, path string) (directory string, err error) {
 	root := newRootCommand()
 	root.SetOut(t.Output())
 	root.SetErr(io.Discard)
-	root.SetArgs([]string{"run", path, "--out", directory})
+	root.SetArgs([]string{"run", path, "--promises-only", "--out", directory})
 	return directory, root.ExecuteContext(t.Context())
 }
 
@@ -100,7 +100,7 @@ func TestKilledHostResumesItsRun(t *testing.T) {
 	startHost := func(index int) *devnet.Process {
 		prefix := filepath.Join(directory, "host-"+strconv.Itoa(index))
 		process, err := devnet.StartProcess([]string{
-			os.Args[0], "host", path, "--hosts", "127.0.0.1,127.0.0.1", "--index", strconv.Itoa(index), "--start-at", startAt,
+			os.Args[0], "host", path, "--promises-only", "--hosts", "127.0.0.1,127.0.0.1", "--index", strconv.Itoa(index), "--start-at", startAt,
 			"--base-port", basePort, "--data", prefix + "-data", "--out", prefix + "-out",
 		}, nil, prefix+".log")
 		require.NoError(t, err)

@@ -188,3 +188,8 @@ func (c *checker) getVerifier(header *certifiedHeader) *protocol.Verifier {
 func (c *checker) listConvicted(header *certifiedHeader) []protocol.MemberID {
 	return c.getVerifier(header).MemberSet.ListIDs(header.Convicted)
 }
+
+// buildStatement returns the proposal or vote for header in its own round, as a history file keeps it.
+func (header *certifiedHeader) buildStatement(statementType protocol.StatementType) history.Statement {
+	return history.Statement{Type: statementType, MemberSetHash: header.MemberSetHash, Round: header.Round, HeaderHash: header.hash}.Truncate()
+}

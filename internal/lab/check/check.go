@@ -28,7 +28,8 @@ var promises = []promise{
 	{"certificates_persist", "A member never denies a batch or round that it has delivered.", false, (*checker).checkPersistence},
 	{"gapless_streams", "A stream has every batch once and in order, also when resumed, and the leaderless rounds between them.", false, (*checker).checkStreams},
 	{"no_leader_without_quorum", "No batch is certified while no quorum is connected.", true, (*checker).checkQuorumNeeded},
-	{"stall_reported", "A member without a quorum says so.", false, (*checker).checkStallReports},
+	{"progress", "Batches go on while a quorum of honest members is connected and able to vote.", true, (*checker).checkProgress},
+	{"stall_reported", "A member that gets no certificates says why.", false, (*checker).checkStallReports},
 	{"leaderless_consistent", "A round reported as finally leaderless has no leader, and an open report is for an undecided round.", true, (*checker).checkLeaderless},
 	{"time_increases", "Each batch has a time in a later slot than its predecessor.", true, (*checker).checkTimeOrder},
 	{"time_bound", "Each certified time was within the bound of the honest median between its proposal and its certificate.", true, (*checker).checkTimeBound},
@@ -39,15 +40,36 @@ var promises = []promise{
 	{"evidence_complete", "Within 10 s of a heal, every honest member serves a proof against each member whose conflict was delivered.", false, (*checker).checkEvidenceComplete},
 	{"no_honest_accused", "No list, proof or header accuses an honest member.", false, (*checker).checkAccusations},
 	{"convicted_never_lead", "A member that a header convicts leads no later batch.", true, (*checker).checkConvictedLeaders},
+	{"proved_convicted", "A header convicts each member within 60 s of the first proof against it.", true, (*checker).checkConvictions},
+	{"lowest_ticket", "No timely ticket of an honest member loses to a higher one.", true, (*checker).checkTickets},
+	{"unbiased_leaders", "Liars lead no more batches than chance explains.", true, (*checker).checkLeaderBias},
+	{"member_changes", "Each requested member change takes effect, and no other does.", true, (*checker).checkMemberChanges},
+	{"audit_bundles", "An exported bundle is current, holds the chain that clients saw, and proves each conviction.", true, (*checker).checkBundles},
+	{"lying_node_masked", "A client that asks a lying node first still gets an honest node's answer.", true, (*checker).checkFailover},
 	{"one_seal", "Each batch ends as one digest or void at all members, and an honest leader's digest is its application's.", true, (*checker).checkSealAgreement},
 	{"timely_seals", "A connected honest leader's timely seal is accepted and never voided.", true, (*checker).checkTimelySeals},
+}
+
+// ValidatePromiseNames returns an error unless each of names is the name of a promise.
+func ValidatePromiseNames(names []string) error {
+	var known []string
+	for _, entry := range promises {
+		known = append(known, entry.name)
+	}
+	for _, name := range names {
+		if !slices.Contains(known, name) {
+			return fmt.Errorf("promise=%q, expected one of %s", name, known)
+		}
+	}
+	return nil
 }
 
 // checker holds a history with its indexes.
 type checker struct {
 	*history.History
-	run        *history.Run
-	trust      *protocol.TrustStore
+	run   *history.Run
+	trust *protocol.TrustStore
+	// parameters and period are those of the genesis.
 	parameters protocol.Parameters
 	period     time.Duration
 	isLiar     map[protocol.MemberID]bool
@@ -60,9 +82,13 @@ type checker struct {
 	chain
 	faults      *faultTimeline
 	clock       medianClock
+	clockSteps  []history.Record
 	statuses    map[protocol.MemberID][]statusSpan
 	proofs      map[proofKey]spans
 	proofDelays []proofDelay
+	terms       []setTerm
+	// viable is when a quorum of honest members was connected and able to vote.
+	viable spans
 }
 
 // CheckDirectories loads the history files below paths and checks them. A violation is not an error.
@@ -81,7 +107,7 @@ func CheckHistory(recorded *history.History) (*Report, error) {
 		return nil, fmt.Errorf("check history: %w", err)
 	}
 	memberCount := len(c.trust.GetGenesis().MemberSet.Members)
-	report := &Report{Name: c.run.Name, Seed: c.run.Seed, MemberCount: memberCount, ByzantineMemberCount: len(c.isLiar)}
+	report := &Report{Name: c.run.Name, Seed: c.run.Seed, MemberCount: memberCount, ByzantineMemberCount: len(c.isLiar), ShippedMemberCount: len(c.run.Shipped)}
 	for _, entry := range promises {
 		result := &Result{Name: entry.name, Text: entry.text}
 		entry.check(c, result)
@@ -94,6 +120,7 @@ func CheckHistory(recorded *history.History) (*Report, error) {
 	for index := range c.run.Expectations {
 		report.Expectations = append(report.Expectations, c.checkExpectation(&c.run.Expectations[index])...)
 	}
+	report.Expectations = slices.Concat(report.Expectations, c.checkDefaultLimits(), checkExercised(c.run.Exercises, report.Promises))
 	report.Figures = c.computeFigures()
 	return report, nil
 }
@@ -116,8 +143,10 @@ func newChecker(recorded *history.History) (*checker, error) {
 	c.verifyDocuments()
 	c.clock = c.buildMedianClock()
 	c.buildChain()
+	c.terms = c.listSetTerms()
 	c.faults = c.buildFaultTimeline()
 	c.statuses = c.buildStatusSpans()
+	c.viable = c.listViableSpans()
 	c.proofs = c.buildProofSpans()
 	c.proofDelays = c.listProofDelays()
 	return c, nil

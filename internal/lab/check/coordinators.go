@@ -43,8 +43,9 @@ type Attribution struct {
 	// MaxTermCostMillis is the highest Term.CostMillis.
 	MaxTermCostMillis float64 `json:"max_coordinator_cost_ms"`
 	// HonestPairCount pairs lie outside ByzantineTerms.
-	HonestPairCount   int     `json:"pair_count_under_honest"`
-	HonestServedShare float64 `json:"served_share_under_honest"`
+	HonestPairCount       int     `json:"pair_count_under_honest"`
+	HonestServedPairCount int     `json:"served_pair_count_under_honest"`
+	HonestServedShare     float64 `json:"served_share_under_honest"`
 }
 
 // LateSlot is a slot that some member was not served in.
@@ -98,7 +99,7 @@ func (c *checker) findAwaitedRounds(start history.Instant) (batch uint64, rounds
 }
 
 func (c *checker) attributeSlots(window measure.Window, histories []measure.History) (result Attribution) {
-	servedCount, isInTerm := 0, false
+	isInTerm := false
 	for index, slot := range summarizeSlots(window, histories) {
 		start := window.GetSlotStart(index)
 		slot.Offset = c.formatInstant(history.NewInstant(start))
@@ -108,7 +109,9 @@ func (c *checker) attributeSlots(window measure.Window, histories []measure.Hist
 		}
 		first := slices.IndexFunc(slot.Rounds, func(round Round) bool { return round.IsByzantine })
 		if first < 0 {
-			result.HonestPairCount, servedCount, isInTerm = result.HonestPairCount+slot.PairCount, servedCount+slot.ServedPairCount, false
+			result.HonestPairCount += slot.PairCount
+			result.HonestServedPairCount += slot.ServedPairCount
+			isInTerm = false
 			continue
 		}
 		if !isInTerm || !slices.Contains(result.ByzantineTerms[len(result.ByzantineTerms)-1].Coordinators, slot.Rounds[first].Coordinator) {
@@ -119,7 +122,7 @@ func (c *checker) attributeSlots(window measure.Window, histories []measure.Hist
 	for _, term := range result.ByzantineTerms {
 		result.MaxTermCostMillis = max(result.MaxTermCostMillis, term.CostMillis)
 	}
-	result.HonestServedShare = computeShare(servedCount, result.HonestPairCount)
+	result.HonestServedShare = computeShare(result.HonestServedPairCount, result.HonestPairCount)
 	return result
 }
 

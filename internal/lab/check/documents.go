@@ -125,7 +125,7 @@ func validateAnswer(answer *history.Answer, verified *verifiedDocument) (err err
 	}
 	isRequested := true
 	switch answer.Kind {
-	case history.RequestTime:
+	case history.RequestTime, history.RequestDelivery:
 		err = verified.requireType(document.TypeCertificate)
 	case history.RequestBatch:
 		err = verified.requireType(document.TypeCertificate)

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -57,29 +58,69 @@ type conflict struct {
 	holders  [2]protocol.MemberID
 }
 
-// listConflicts returns the earliest delivered conflicts of each signer, with distinct pairs of holders.
-func (c *checker) listConflicts() map[protocol.MemberID][]conflict {
-	conflicts, earlier := make(map[protocol.MemberID][]conflict), make(map[positionKey][]*history.Record)
-	for index := range c.Records {
-		record := &c.Records[index]
-		if record.Received == nil || c.isLiar[record.Received.Member] {
-			continue
+// listReceipts returns the liars' statements that honest members recorded, showed to a client as an open seal, or voted into a header.
+func (c *checker) listReceipts() (receipts []history.Record) {
+	// sealsToPrepare maps a prepare vote to the header that it is for, until one honest member has sent it.
+	sealsToPrepare := make(map[history.Statement]*certifiedHeader)
+	for _, header := range c.batches {
+		sealsToPrepare[header.buildStatement(protocol.TypePrepare)] = header
+	}
+	for _, record := range c.Records {
+		addSeal := func(holder protocol.MemberID, batch uint64, digest *protocol.Hash) {
+			if sealed := c.byBatch[batch]; sealed != nil && digest != nil && c.isLiar[sealed.Leader] && len(c.headers) == len(c.batches) {
+				statement := history.Statement(sealed.BuildSealStatement(*digest)).Truncate()
+				receipts = append(receipts, history.Record{At: record.At, Received: &history.Received{Member: holder, Signers: []protocol.MemberID{sealed.Leader}, Statement: statement}})
+			}
 		}
+		switch seal := c.getDocument(&record).seal; {
+		case record.Received != nil && !c.isLiar[record.Received.Member]:
+			receipts = append(receipts, record)
+		case seal != nil && !seal.IsFinal && record.Answer != nil:
+			addSeal(record.Answer.Member, seal.Batch, seal.Digest)
+		case record.Sent != nil && sealsToPrepare[record.Sent.Statement] != nil:
+			header := sealsToPrepare[record.Sent.Statement]
+			delete(sealsToPrepare, record.Sent.Statement)
+			addSeal(record.Sent.Member, header.Batch-uint64(c.parameters.SealLag), header.SealDigest)
+		}
+	}
+	return receipts
+}
+
+// accusationKey names a member until its next removal or reinstatement, at end.
+type accusationKey struct {
+	accused protocol.MemberID
+	end     history.Instant
+}
+
+// listConflicts returns the earliest delivered conflicts of each signer, with distinct pairs of holders. A proof that one member served is one too.
+func (c *checker) listConflicts() map[accusationKey][]conflict {
+	conflicts, earlier := make(map[accusationKey][]conflict), make(map[positionKey][]history.Record)
+	addConflict := func(signer protocol.MemberID, term setTerm, found conflict) {
+		key := accusationKey{signer, c.findAccusationEnd(signer, term.start)}
+		if len(conflicts[key]) < maxConflictCount && !slices.ContainsFunc(conflicts[key], func(known conflict) bool { return known.holders == found.holders }) {
+			conflicts[key] = append(conflicts[key], found)
+		}
+	}
+	for _, record := range c.listReceipts() {
 		statement := record.Received.Statement
+		termIndex := slices.IndexFunc(c.terms, func(term setTerm) bool {
+			return history.Statement{MemberSetHash: term.MemberSetHash}.Truncate().MemberSetHash == statement.MemberSetHash
+		})
 		for _, signer := range record.Received.Signers {
-			if len(conflicts[signer]) == maxConflictCount {
-				continue
-			}
 			key := newPositionKey(signer, statement)
-			if position := slices.IndexFunc(earlier[key], func(other *history.Record) bool { return other.Received.Statement.ConflictsWith(statement) }); position >= 0 {
+			if position := slices.IndexFunc(earlier[key], func(other history.Record) bool { return other.Received.Statement.ConflictsWith(statement) }); min(position, termIndex) >= 0 {
 				other := earlier[key][position]
-				found := conflict{span{other.At, record.At}, [2]protocol.MemberID{other.Received.Member, record.Received.Member}}
-				if !slices.ContainsFunc(conflicts[signer], func(known conflict) bool { return known.holders == found.holders }) {
-					conflicts[signer] = append(conflicts[signer], found)
-				}
+				addConflict(signer, c.terms[termIndex], conflict{span{other.At, record.At}, [2]protocol.MemberID{other.Received.Member, record.Received.Member}})
 			}
-			if !slices.ContainsFunc(earlier[key], func(other *history.Record) bool { return other.Received.Statement == statement }) {
+			if !slices.ContainsFunc(earlier[key], func(other history.Record) bool { return other.Received.Statement == statement }) {
 				earlier[key] = append(earlier[key], record)
+			}
+		}
+	}
+	for _, record := range c.Records {
+		if evidence := c.getDocument(&record).evidence; evidence != nil && record.Answer != nil {
+			for _, accused := range evidence.Accused {
+				addConflict(accused, c.terms[evidence.MemberSetNumber], conflict{span{record.At, record.At}, [2]protocol.MemberID{record.Answer.Member, record.Answer.Member}})
 			}
 		}
 	}
@@ -124,10 +165,13 @@ type proofDelay struct {
 // listProofDelays has an entry for each polled member, each delivered conflict's signer, and each heal from the first that follows it.
 func (c *checker) listProofDelays() (delays []proofDelay) {
 	conflicts := c.listConflicts()
+	accusations := slices.SortedFunc(maps.Keys(conflicts), func(a, b accusationKey) int {
+		return cmp.Or(cmp.Compare(a.accused, b.accused), cmp.Compare(a.end, b.end))
+	})
 	for _, member := range c.listPolledMembers() {
-		for _, accused := range slices.Sorted(maps.Keys(conflicts)) {
-			key := proofKey{member, accused}
-			unjudged := uniteSpans(spans{{0, c.findFirstHeal(member, conflicts[accused])}}, c.listDisconnections(member), c.observed[member].invertSpans())
+		for _, accusation := range accusations {
+			key := proofKey{member, accusation.accused}
+			unjudged := uniteSpans(spans{{0, c.findFirstHeal(member, conflicts[accusation])}, {accusation.end, maxInstant}}, c.listDisconnections(member), c.observed[member].invertSpans())
 			for _, connected := range unjudged.invertSpans() {
 				if connected.end.Sub(connected.start) < proofDeadline {
 					continue
@@ -190,4 +234,46 @@ func (c *checker) countProofs(member protocol.MemberID, instant history.Instant)
 		}
 	}
 	return count
+}
+
+// convictionDeadline is the promised time from a proof until a header convicts its member.
+const convictionDeadline = time.Minute
+
+func (c *checker) checkConvictions(result *Result) {
+	type accusation struct {
+		member    protocol.MemberID
+		setNumber uint32
+	}
+	isJudged := make(map[accusation]bool)
+	for _, record := range c.Records {
+		evidence := c.getDocument(&record).evidence
+		if evidence == nil {
+			continue
+		}
+		for _, member := range evidence.Accused {
+			if key := (accusation{member, evidence.MemberSetNumber}); !isJudged[key] {
+				isJudged[key] = true
+				c.judgeConviction(result, member, c.terms[key.setNumber].start, record.At)
+			}
+		}
+	}
+}
+
+// judgeConviction counts only the time in which an honest quorum could certify batches. The conflict lies in the term from termStart.
+func (c *checker) judgeConviction(result *Result, member protocol.MemberID, termStart, provedAt history.Instant) {
+	pending := span{provedAt, c.findAccusationEnd(member, termStart)}
+	index := slices.IndexFunc(c.batches, func(header *certifiedHeader) bool {
+		return header.firstSeen > termStart && header.firstSeen <= pending.end && slices.Contains(c.listConvicted(header), member)
+	})
+	if index >= 0 {
+		pending.end = c.batches[index].firstSeen
+	}
+	var delay time.Duration
+	for _, viable := range c.viable {
+		part := viable.intersectSpan(pending)
+		delay += max(part.end.Sub(part.start), 0)
+	}
+	if index >= 0 || delay > convictionDeadline {
+		result.judgeCase(delay <= convictionDeadline, "member=%d was proved at %s, and no header convicted it for %s", member, c.formatInstant(provedAt), delay)
+	}
 }

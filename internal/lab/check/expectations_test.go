@@ -25,6 +25,7 @@ func TestJudgeEachExpectationAtItsLimit(t *testing.T) {
 	f.addTally(2, history.OutcomeOverloaded, 5*time.Millisecond, 25)
 	f.addRecord(getInstant(11), history.Record{Refusals: &history.Refusals{Member: 3, Start: getInstant(3), Count: 9, Outcome: "no-quorum"}})
 	f.addAnswer(getInstant(18), history.Answer{Kind: history.RequestStatus, Member: 4, State: "halted", Reason: "fork"})
+	f.addRecord(getInstant(2), history.Record{Usage: &history.Usage{Start: getInstant(0), Members: []protocol.MemberID{0, 1}, CPUMillis: []int64{100, 400}, ResidentMegabytes: []int{150, 90}}})
 	tests := []struct {
 		expectation string
 		expected    check.Status
@@ -64,6 +65,19 @@ func TestJudgeEachExpectationAtItsLimit(t *testing.T) {
 		{`{"max_refusal_count": 8}`, check.StatusFailed},
 		{`{"members": [4], "max_refusal_count": 0}`, check.StatusPassed},
 		{`{"to": "2900ms", "max_refusal_count": 0}`, check.StatusPassed},
+		{`{"from": "14.5s", "min_batch_share": 0.95}`, check.StatusPassed},
+		{`{"from": "14.5s", "min_batch_share": 0.951}`, check.StatusFailed},
+		{`{"max_gap": "1460ms"}`, check.StatusPassed},
+		{`{"max_gap": "1459ms"}`, check.StatusFailed},
+		{`{"max_refusal_p99": "5ms"}`, check.StatusPassed},
+		{`{"max_refusal_p99": "4ms"}`, check.StatusFailed},
+		{`{"max_core_share": 0.2}`, check.StatusPassed},
+		{`{"max_core_share": 0.19}`, check.StatusFailed},
+		{`{"from": "2s", "max_core_share": 0.2}`, check.StatusNotExercised},
+		{`{"max_rss_mb": 150}`, check.StatusPassed},
+		{`{"max_rss_mb": 149}`, check.StatusFailed},
+		{`{"min_convicted_count": 1}`, check.StatusPassed},
+		{`{"to": "16s", "min_convicted_count": 1}`, check.StatusFailed},
 		{`{"min_accused_count": 1}`, check.StatusPassed},
 		{`{"min_accused_count": 2}`, check.StatusFailed},
 		{`{"to": "13s", "min_accused_count": 1}`, check.StatusFailed},
@@ -145,4 +159,56 @@ func TestCountRolesOfLiars(t *testing.T) {
 		BatchCount: batchCount, LiarLeaderCount: expectedLeaderCount, LiarLeaderShare: float64(expectedLeaderCount) / batchCount,
 		RoundCount: batchCount + 1, LeaderlessRoundCount: 1, LiarCoordinatorRoundCount: 11,
 	}, roles)
+}
+
+func TestAttributeLateSlotsToTheirCoordinators(t *testing.T) {
+	t.Parallel()
+	// The first coordinator lies. One member is late in two of its slots, and in one of its successor's.
+	f := newFixture(t, nil)
+	order := f.network.Verifier.ComputeCoordinatorOrder(&f.certificates[1].GetDecoded().Header)
+	f.run.Byzantine = []protocol.MemberID{order[0]}
+	late := (order[0] + 1) % 5
+	f.delayEvents(late, 1, 2)
+	f.delayEvents(late, 15, 15.5)
+	f.run.Expectations = []history.Expectation{
+		{MaxCoordinatorCost: convertSeconds(1)},
+		{MaxCoordinatorCost: convertSeconds(0.999)},
+		{Members: []protocol.MemberID{late}, MinHonestServedShare: 22.0 / 23},
+		{Members: []protocol.MemberID{late}, MinHonestServedShare: 0.96},
+	}
+	report := f.checkHistory()
+	for index, expected := range []check.Status{check.StatusPassed, check.StatusFailed, check.StatusPassed, check.StatusFailed} {
+		assert.Equal(t, expected, report.Expectations[index].Status, report.Expectations[index])
+	}
+	slots := report.Figures.LateSlots
+	require.Len(t, slots, 3)
+	assert.Equal(t, []check.Round{{Round: 3, Coordinator: order[0], IsByzantine: true}}, slots[0].Rounds)
+	assert.Equal(t, []check.Round{{Round: 18, Coordinator: order[1]}}, slots[2].Rounds)
+}
+
+func TestDefaultLimitsApplyWhereNoExpectationDoes(t *testing.T) {
+	t.Parallel()
+	listViolations := func(isLimping bool, expectations ...history.Expectation) []string {
+		f := newFixture(t, nil)
+		f.run.HasDefaultLimits, f.run.Expectations = true, expectations
+		for _, member := range honestMembers {
+			if isLimping {
+				f.delayEvents(member, 19, 21.5)
+			}
+		}
+		return f.checkHistory().ListViolations()
+	}
+	assert.Empty(t, listViolations(false))
+	assert.Contains(t, listViolations(true), "default_served_share")
+	assert.Empty(t, listViolations(true, history.Expectation{From: convertSeconds(19), To: convertSeconds(22), MaxMissedSlots: new(0)}))
+}
+
+func TestUnexercisedPromiseOfAScenarioIsAViolation(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.run.Exercises = []string{"one_leader", "saved_before_sent"}
+	f.removeRecords(func(record history.Record) bool { return record.LogCheck != nil })
+	report := f.checkHistory()
+	assert.Equal(t, []string{"exercises"}, report.ListViolations())
+	assert.Contains(t, report.FormatText(), "NOT EXERCISED  exercises saved_before_sent")
 }

@@ -14,9 +14,11 @@ type faultTimeline struct {
 	stopped map[protocol.MemberID]spans
 	// isolated is when the running members that a member could reach, itself included, were no quorum.
 	isolated map[protocol.MemberID]spans
+	// outnumbered is when a member was on a side of a partition other than the one with the most honest members.
+	outnumbered map[protocol.MemberID]spans
 	// partitioned is when any partition was in force.
 	partitioned spans
-	// noQuorum is when no running member could reach a quorum, even counting one-way links.
+	// noQuorum is when no running member could reach a quorum of members that can sign.
 	noQuorum spans
 	// signingDelayed is when some member could take long between reading its clock and sending its vote.
 	signingDelayed spans
@@ -32,10 +34,14 @@ type faultKey struct {
 func (c *checker) buildFaultTimeline() *faultTimeline {
 	timeline := &faultTimeline{
 		byKind: make(map[faultKey]spans), stopped: make(map[protocol.MemberID]spans),
-		isolated: make(map[protocol.MemberID]spans), dataLosses: make(map[protocol.MemberID][]history.Instant),
+		outnumbered: make(map[protocol.MemberID]spans),
+		isolated:    make(map[protocol.MemberID]spans), dataLosses: make(map[protocol.MemberID][]history.Instant),
 	}
-	partition := &history.Partition{}
+	partition, laterTerms := &history.Partition{}, c.terms[1:]
 	for _, record := range c.Records {
+		for ; len(laterTerms) > 0 && laterTerms[0].start <= record.At; laterTerms = laterTerms[1:] {
+			timeline.updateReach(laterTerms[0].start, laterTerms[0].Verifier, partition)
+		}
 		switch {
 		case record.Fault != nil:
 			timeline.setFault(record.At, record.Fault, true)
@@ -44,20 +50,44 @@ func (c *checker) buildFaultTimeline() *faultTimeline {
 		case record.Partition != nil:
 			partition = record.Partition
 			timeline.partitioned = timeline.partitioned.setMembership(record.At, len(partition.Sides) > 0)
+			c.updateOutnumbered(timeline, record.At, partition)
 		default:
 			continue
 		}
-		timeline.updateReach(record.At, c.listGenesisMembers(), partition)
+		timeline.updateReach(record.At, c.findTerm(record.At).Verifier, partition)
 	}
-	for key, list := range timeline.byKind {
-		if slices.Contains([]history.FaultKind{history.FaultDown, history.FaultPaused, history.FaultImpaired}, key.kind) {
-			timeline.stopped[key.member] = uniteSpans(timeline.stopped[key.member], list)
-		}
-		if slices.Contains([]history.FaultKind{history.FaultSlowDisk, history.FaultPaused, history.FaultImpaired}, key.kind) {
-			timeline.signingDelayed = uniteSpans(timeline.signingDelayed, list)
-		}
+	for _, member := range c.listGenesisMembers() {
+		timeline.stopped[member] = uniteSpans(timeline.listFaults(member, history.FaultDown, history.FaultPaused, history.FaultImpaired), spans{{c.findRemoval(member), maxInstant}})
+		timeline.signingDelayed = uniteSpans(timeline.signingDelayed, timeline.listFaults(member, history.FaultSlowDisk, history.FaultCPULimit, history.FaultPaused, history.FaultImpaired))
 	}
 	return timeline
+}
+
+var (
+	// linkFaults make a member's messages late or keep them from its peers, and slowingFaults also its signatures.
+	linkFaults    = []history.FaultKind{history.FaultCutOff, history.FaultCPULimit, history.FaultLinkDelay, history.FaultBandwidthLimit}
+	slowingFaults = append([]history.FaultKind{history.FaultSlowDisk}, linkFaults...)
+)
+
+// listFaults returns when member had a fault of one of kinds.
+func (timeline *faultTimeline) listFaults(member protocol.MemberID, kinds ...history.FaultKind) (list spans) {
+	for _, kind := range kinds {
+		list = append(list, timeline.byKind[faultKey{kind, member}]...)
+	}
+	return list.mergeSpans()
+}
+
+func (c *checker) updateOutnumbered(timeline *faultTimeline, at history.Instant, partition *history.Partition) {
+	var largest, all []protocol.MemberID
+	for _, side := range partition.Sides {
+		honest := slices.DeleteFunc(slices.Clone(side), func(member protocol.MemberID) bool { return c.isLiar[member] })
+		if all = append(all, honest...); len(honest) > len(largest) {
+			largest = honest
+		}
+	}
+	for _, member := range c.listGenesisMembers() {
+		timeline.outnumbered[member] = timeline.outnumbered[member].setMembership(at, slices.Contains(all, member) && !slices.Contains(largest, member))
+	}
 }
 
 func (timeline *faultTimeline) setFault(at history.Instant, fault *history.Fault, isActive bool) {
@@ -70,35 +100,39 @@ func (timeline *faultTimeline) setFault(at history.Instant, fault *history.Fault
 	}
 }
 
-// updateReach extends isolated and noQuorum by the state that begins at the instant at.
-func (timeline *faultTimeline) updateReach(at history.Instant, members []protocol.MemberID, partition *history.Partition) {
-	isLinked := func(member protocol.MemberID) bool {
-		return !slices.ContainsFunc([]history.FaultKind{history.FaultDown, history.FaultPaused, history.FaultCutOff}, func(kind history.FaultKind) bool {
+// updateReach extends isolated and noQuorum by the state that begins at the instant at. Votes
+// need messages both ways, so a one-way partition of two sides counts as a full one.
+func (timeline *faultTimeline) updateReach(at history.Instant, verifier *protocol.Verifier, partition *history.Partition) {
+	hasFault := func(member protocol.MemberID, kinds ...history.FaultKind) bool {
+		return slices.ContainsFunc(kinds, func(kind history.FaultKind) bool {
 			return timeline.byKind[faultKey{kind, member}].covers(span{at, maxInstant})
 		})
 	}
+	isLinked := func(member protocol.MemberID) bool {
+		return !hasFault(member, history.FaultDown, history.FaultPaused, history.FaultCutOff)
+	}
 	// Side 0 holds the members that reach all.
-	sideOf, linkedCounts, totalCount := make(map[protocol.MemberID]int), make([]int, len(partition.Sides)+1), 0
+	sideOf, voterCounts, totalCount := make(map[protocol.MemberID]int), make([]int, len(partition.Sides)+1), 0
 	for index, side := range partition.Sides {
 		for _, member := range side {
 			sideOf[member] = index + 1
 		}
 	}
-	for _, member := range members {
-		if isLinked(member) {
-			linkedCounts[sideOf[member]]++
+	for _, member := range verifier.MemberSet.Members {
+		if isLinked(member.ID) && !hasFault(member.ID, history.FaultBlockedDisk, history.FaultFailingFsync, history.FaultFullDisk) {
+			voterCounts[sideOf[member.ID]]++
 			totalCount++
 		}
 	}
-	quorumSize := protocol.ComputeQuorumSize(len(members))
-	hasAnyQuorum := partition.IsOneWay && totalCount >= quorumSize
-	for _, member := range members {
+	// With more sides, a middle one can collect the votes of the later sides and pass them on to the earlier ones.
+	hasAnyQuorum := partition.IsOneWay && len(partition.Sides) > 2 && totalCount >= verifier.QuorumSize
+	for _, member := range verifier.MemberSet.Members {
 		reachableCount := totalCount
-		if side := sideOf[member]; side > 0 {
-			reachableCount = linkedCounts[0] + linkedCounts[side]
+		if side := sideOf[member.ID]; side > 0 {
+			reachableCount = voterCounts[0] + voterCounts[side]
 		}
-		hasQuorum := isLinked(member) && reachableCount >= quorumSize
-		timeline.isolated[member] = timeline.isolated[member].setMembership(at, !hasQuorum)
+		hasQuorum := isLinked(member.ID) && reachableCount >= verifier.QuorumSize
+		timeline.isolated[member.ID] = timeline.isolated[member.ID].setMembership(at, !hasQuorum)
 		hasAnyQuorum = hasAnyQuorum || hasQuorum
 	}
 	timeline.noQuorum = timeline.noQuorum.setMembership(at, !hasAnyQuorum)

@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"testing"
@@ -11,7 +12,9 @@ import (
 	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/lab/check"
 	"laketon.example/laketon/internal/lab/history"
+	"laketon.example/laketon/internal/lab/runkeys"
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )
@@ -22,14 +25,19 @@ const (
 	batchCount      = 34
 	cheater         = 6
 	convictionBatch = 20
+	ticketBatch     = 28
 	period          = 500 * time.Millisecond
 	deliveryDelay   = 40 * time.Millisecond
 )
 
 var (
 	honestMembers = []protocol.MemberID{0, 1, 2, 3, 4}
-	getNetwork    = sync.OnceValue(func() *testnet.Network { return testnet.New(7, 1, protocol.GetDefaultParameters()) })
+	getNetwork    = sync.OnceValue(func() *testnet.Network { return testnet.NewWithKeys(7, protocol.GetDefaultParameters(), deriveKeys) })
 )
+
+func deriveKeys(id protocol.MemberID) (*signer.OwnerKey, signer.OnlineSeeds) {
+	return runkeys.DeriveOwnerKey(0, id), runkeys.DeriveOnlineSeeds(0, id, 0)
+}
 
 func getInstant(seconds float64) history.Instant {
 	return history.Instant(testnet.StartTimeUnixMillis*1000 + int64(seconds*1e6))
@@ -68,17 +76,21 @@ type fixture struct {
 	certificates []*document.Certificate
 }
 
-// newFixture returns the valid run, after editHeader, which may be nil, has changed its headers.
-func newFixture(t *testing.T, editHeader func(*protocol.Header)) *fixture {
-	f := &fixture{t: t, network: getNetwork(), directory: t.TempDir(), certificates: []*document.Certificate{nil}}
+// newEmptyFixture returns a history that only describes a run on network.
+func newEmptyFixture(t *testing.T, network *testnet.Network) *fixture {
+	f := &fixture{t: t, network: network, directory: t.TempDir(), certificates: []*document.Certificate{nil}}
 	var err error
 	f.writer, err = history.CreateWriter(f.directory, "test")
 	require.NoError(t, err)
-	f.run = &history.Run{
-		Name: "test", Genesis: document.Encode(apitest.BuildGenesis(f.network)), Byzantine: []protocol.MemberID{5, cheater},
-		Start: getInstant(0), Duration: convertSeconds(24),
-	}
+	f.run = &history.Run{Name: "test", Genesis: document.Encode(apitest.BuildGenesis(f.network)), Start: getInstant(0)}
 	f.addRecord(getInstant(-1), history.Record{Run: f.run})
+	return f
+}
+
+// newFixture returns the valid run, after editHeader, which may be nil, has changed its headers.
+func newFixture(t *testing.T, editHeader func(*protocol.Header)) *fixture {
+	f := newEmptyFixture(t, getNetwork())
+	f.run.Byzantine, f.run.Duration = []protocol.MemberID{5, cheater}, convertSeconds(24)
 	f.addRecord(getInstant(25), history.Record{Observed: &history.Observed{Members: honestMembers, Start: getInstant(-1)}})
 	f.addRecord(getInstant(5), history.Record{Partition: &history.Partition{Sides: [][]protocol.MemberID{{0, 1, 2}, {3, 4, 5, 6}}}})
 	f.addRecord(getInstant(12), history.Record{Partition: &history.Partition{}})
@@ -105,6 +117,11 @@ func newFixture(t *testing.T, editHeader func(*protocol.Header)) *fixture {
 		f.addBatch(f.certificates[batch])
 	}
 	f.addOutage()
+	// Only the leader of ticketBatch is known to vote, and only in time for that batch.
+	f.addStatus(getSlotStart(ticketBatch-2), getLeader(ticketBatch), document.StateVoting)
+	f.addStatus(getSlotStart(ticketBatch+1), getLeader(ticketBatch), document.StateStalled)
+	f.addBundle(23.9, history.Bundle{LatestBatch: batchCount})
+	f.addAnswer(getInstant(23), history.Answer{Kind: history.RequestFailover})
 	return f
 }
 
@@ -145,6 +162,24 @@ func (f *fixture) addAnswer(at history.Instant, answer history.Answer) {
 		answer.Outcome = history.OutcomeOK
 	}
 	f.addRecord(at, history.Record{Answer: &answer})
+}
+
+func (f *fixture) addStatus(at history.Instant, member protocol.MemberID, state document.State) {
+	f.addAnswer(at, history.Answer{Kind: history.RequestStatus, Member: member, State: string(state)})
+}
+
+// addBundle adds an export of member 0. The header hash defaults to the true one.
+func (f *fixture) addBundle(seconds float64, bundle history.Bundle) {
+	bundle.LatestHeaderHash = cmp.Or(bundle.LatestHeaderHash, f.certificates[bundle.LatestBatch].HeaderHash)
+	f.addAnswer(getInstant(seconds), history.Answer{Kind: history.RequestExport, Bundle: &bundle})
+}
+
+// extendRun observes the honest members until seconds. From the last batch on, they report a stall.
+func (f *fixture) extendRun(seconds float64) {
+	f.addRecord(getInstant(seconds), history.Record{Observed: &history.Observed{Members: honestMembers, Start: getInstant(-1)}})
+	for _, member := range honestMembers {
+		f.addEvent(getInstant(25), member, document.EventLeaderless, document.NewOpenRound(batchCount+2, document.RoundLeaderless, "timeout"))
+	}
 }
 
 func (f *fixture) addFault(kind history.FaultKind, fromSeconds, toSeconds float64, members ...protocol.MemberID) {

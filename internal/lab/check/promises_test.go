@@ -54,6 +54,38 @@ func delayProof(seconds float64) func(*fixture) {
 
 func removeProof(f *fixture) { f.removeRecords(selectAnswers(2, history.RequestProof)) }
 
+func removeAllProofs(f *fixture) {
+	for _, member := range honestMembers {
+		f.removeRecords(selectAnswers(member, history.RequestProof))
+	}
+}
+
+// showOpenSeal makes member 1 show digest as the seal of batch 5, which a liar leads.
+func showOpenSeal(digest protocol.Hash) func(*fixture) {
+	return func(f *fixture) {
+		signed := f.network.SignStatement(f.certificates[5].GetDecoded().Header.BuildSealStatement(digest), 5)
+		seal := document.NewOpenSeal(f.certificates[5], &protocol.SealClaim{Digest: digest, Signature: signed.Signature})
+		f.addAnswer(getSlotStart(6), history.Answer{Kind: history.RequestGetSeal, Member: 1, Key: 5, Document: f.storeDocument(seal)})
+	}
+}
+
+func clearConvictions(header *protocol.Header) { header.Convicted = protocol.NewBitmap(7) }
+
+func reportVoting(f *fixture) {
+	for _, member := range honestMembers {
+		f.addStatus(getInstant(12), member, document.StateVoting)
+	}
+}
+
+func electLowestTicket(header *protocol.Header) {
+	network := getNetwork()
+	computeTicket := func(member protocol.MemberID) []byte {
+		ticket, _ := network.Verifier.Scheme.ReadTicket(network.Keys[member].ProveTicket(network.Verifier.BuildTicketInput(header.Seed, header.Batch)))
+		return ticket[:]
+	}
+	header.Leader = slices.MinFunc(honestMembers, func(a, b protocol.MemberID) int { return slices.Compare(computeTicket(a), computeTicket(b)) })
+}
+
 func reportDecidedRound(f *fixture) {
 	f.addEvent(getInstant(3.4), 1, document.EventLeaderless, document.NewOpenRound(3, document.RoundLeaderless, "timeout"))
 }
@@ -166,9 +198,54 @@ var mutations = []mutation{
 		f.addFault(history.FaultDown, 13, 20, 2)
 	}},
 	{name: "no proof after a holder lost its disk", editRun: func(f *fixture) {
-		removeProof(f)
+		removeAllProofs(f)
 		f.addFault(history.FaultEmptyDisk, 8, 9, 3)
 	}},
+	{name: "proof that only some members hold", expected: []string{"evidence_complete"}, editRun: func(f *fixture) {
+		removeProof(f)
+		f.removeRecords(func(record history.Record) bool { return record.Received != nil })
+	}},
+	{name: "conflict that nobody proves", expected: []string{"evidence_complete"}, editRun: removeAllProofs},
+	{name: "open seal that conflicts with the certified one", expected: []string{"evidence_complete"}, editRun: showOpenSeal(protocol.Hash{99})},
+	{name: "open seal that is certified later", editRun: showOpenSeal(getDigest(5))},
+	{name: "stall with a quorum", expected: []string{"progress"}, editRun: func(f *fixture) { f.extendRun(38.6) }},
+	{name: "stall at the limit", editRun: func(f *fixture) { f.extendRun(38.5) }},
+	{name: "stall while a needed clock is wrong", editRun: func(f *fixture) {
+		f.extendRun(60)
+		f.addClockStep(24, time.Hour, 1)
+	}},
+	{name: "endless recovery", expected: []string{"progress"}, editRun: func(f *fixture) {
+		f.extendRun(110)
+		f.addFault(history.FaultDown, 24, 24.5, 1)
+		f.addStatus(getInstant(25), 1, document.StateRecovering)
+	}},
+	{name: "unreported stall without a partition", expected: []string{"stall_reported"}, editRun: func(f *fixture) { f.delayEvents(1, 14, 18) }},
+	{name: "batches during a one-way partition", expected: []string{"no_leader_without_quorum"}, editRun: func(f *fixture) {
+		f.addRecord(getInstant(1), history.Record{Partition: &history.Partition{Sides: [][]protocol.MemberID{{0, 1, 2}, {3, 4, 5, 6}}, IsOneWay: true}})
+	}},
+	{name: "batches while three cannot sync", expected: []string{"no_leader_without_quorum"}, editRun: func(f *fixture) { f.addFault(history.FaultBlockedDisk, 1, 4, 2, 3, 4) }},
+	{name: "proved member never convicted", expected: []string{"progress", "proved_convicted"}, editHeader: clearConvictions, editRun: func(f *fixture) { f.extendRun(73.6) }},
+	{name: "conviction not yet due", expected: []string{"progress"}, editHeader: clearConvictions, editRun: func(f *fixture) { f.extendRun(73.5) }},
+	{name: "leaders chosen without regard to tickets", expected: []string{"lowest_ticket"}, editRun: reportVoting},
+	{name: "lowest honest ticket leads", editHeader: electLowestTicket, editRun: reportVoting},
+	{name: "liar leads most batches", expected: []string{"unbiased_leaders"}, editHeader: func(header *protocol.Header) {
+		if header.Batch != ticketBatch {
+			header.Leader = 5
+		}
+	}},
+	{name: "bundle of another chain", expected: []string{"audit_bundles"}, editRun: func(f *fixture) {
+		f.addBundle(23.9, history.Bundle{LatestBatch: batchCount, LatestHeaderHash: protocol.Hash{1}})
+	}},
+	{name: "outdated bundle", expected: []string{"audit_bundles"}, editRun: func(f *fixture) { f.addBundle(23.9, history.Bundle{LatestBatch: 10}) }},
+	{name: "bundle without a recent proof", editRun: func(f *fixture) {
+		f.addBundle(23.9, history.Bundle{LatestBatch: batchCount, Unproved: []protocol.MemberID{cheater}})
+	}},
+	{name: "bundle without an old proof", expected: []string{"audit_bundles"}, editRun: func(f *fixture) {
+		f.addBundle(27, history.Bundle{LatestBatch: batchCount, Unproved: []protocol.MemberID{cheater}})
+	}},
+	{name: "lying node hides an answer", expected: []string{"lying_node_masked"}, editRun: addLateAnswer(func(*fixture) history.Answer {
+		return history.Answer{Kind: history.RequestFailover, Outcome: history.OutcomeWithheld}
+	})},
 	{name: "honest member listed", expected: []string{"no_honest_accused"}, editRun: addLateAnswer(func(*fixture) history.Answer {
 		return history.Answer{Kind: history.RequestAccused, Accused: []protocol.MemberID{1, cheater}}
 	})},
@@ -221,6 +298,9 @@ func TestValidRunPassesEveryPromiseAndEachHasAMutation(t *testing.T) {
 	report := newFixture(t, nil).checkHistory()
 	require.NotEmpty(t, report.Promises)
 	for _, result := range report.Promises {
+		if result.Name == "member_changes" {
+			continue // TestJudgeMemberChanges has a run with a handover.
+		}
 		assert.Equal(t, check.StatusPassed, result.Status, "%s: %v", result.Name, result.Examples)
 		assert.True(t, slices.ContainsFunc(mutations, func(test mutation) bool { return slices.Contains(test.expected, result.Name) }), result.Name)
 	}

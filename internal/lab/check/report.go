@@ -49,6 +49,7 @@ func (result *Result) judgeCase(isValid bool, format string, arguments ...any) {
 
 func (result *Result) setStatus() {
 	switch {
+	case result.Status == StatusNotApplicable:
 	case result.ViolationCount > 0:
 		result.Status = StatusFailed
 	case result.CaseCount > 0:
@@ -60,13 +61,15 @@ func (result *Result) setStatus() {
 
 // Report is the result of checking one history.
 type Report struct {
-	Name                 string    `json:"name"`
-	Seed                 uint64    `json:"seed"`
-	MemberCount          int       `json:"member_count"`
-	ByzantineMemberCount int       `json:"byzantine_member_count"`
-	Promises             []*Result `json:"promises"`
-	Expectations         []*Result `json:"expectations"`
-	Figures              Figures   `json:"figures"`
+	Name                 string `json:"name"`
+	Seed                 uint64 `json:"seed"`
+	MemberCount          int    `json:"member_count"`
+	ByzantineMemberCount int    `json:"byzantine_member_count"`
+	// ShippedMemberCount honest members ran the laketon binary itself.
+	ShippedMemberCount int       `json:"shipped_member_count"`
+	Promises           []*Result `json:"promises"`
+	Expectations       []*Result `json:"expectations"`
+	Figures            Figures   `json:"figures"`
 }
 
 // HasViolation reports whether a check failed, an expectation had no data, or no promise had any.
@@ -92,7 +95,7 @@ func (report *Report) ListViolations() (names []string) {
 
 // FormatText returns a short summary without a final newline.
 func (report *Report) FormatText() string {
-	lines := []string{fmt.Sprintf("%s: %d members, %d Byzantine, seed %d", report.Name, report.MemberCount, report.ByzantineMemberCount, report.Seed)}
+	lines := []string{fmt.Sprintf("%s: %d members, %d Byzantine, %d on the laketon binary, seed %d", report.Name, report.MemberCount, report.ByzantineMemberCount, report.ShippedMemberCount, report.Seed)}
 	lines = append(lines, report.Figures.formatLines()...)
 	for _, status := range []Status{StatusPassed, StatusNotExercised, StatusNotApplicable} {
 		var names []string
@@ -111,6 +114,9 @@ func (report *Report) FormatText() string {
 		if result.Status == StatusFailed {
 			lines = append(lines, formatLine("FAILED", "%s, in %d of %d cases: %s", result.Name, result.ViolationCount, result.CaseCount, result.Text))
 			lines = append(lines, result.formatExamples()...)
+		}
+		if result.Note != "" && result.Status != StatusNotApplicable {
+			lines = append(lines, formatLine("note", "%s: %s", result.Name, result.Note))
 		}
 	}
 	for _, result := range report.Expectations {

@@ -59,8 +59,9 @@ func (c *checker) checkTimelySeals(result *Result) {
 		if header == nil || recording == nil || header.Leader != answer.Member {
 			continue
 		}
-		deadline := convertMillis(header.certificate.SlotStartUnixMillis).Add(time.Duration(c.parameters.SealLag)*c.period - c.period/2 - c.clock.getOffset(record.At))
-		if record.At > deadline || uniteSpans(c.listExclusions(answer.Member), c.faults.partitioned).overlaps(span{answer.Start, recording.firstSeen.Add(faultDelay)}) {
+		period := min(c.getParameters(header.Header).GetPeriod(), c.getParameters(recording.Header).GetPeriod())
+		deadline := convertMillis(header.certificate.SlotStartUnixMillis).Add(time.Duration(c.parameters.SealLag)*period - period/2 - c.clock.getOffset(record.At))
+		if record.At > deadline || uniteSpans(c.listExclusions(answer.Member), c.faults.listFaults(answer.Member, linkFaults...), c.faults.partitioned).overlaps(span{answer.Start, recording.firstSeen.Add(faultDelay)}) {
 			continue
 		}
 		switch answer.Outcome {

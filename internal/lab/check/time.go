@@ -31,6 +31,7 @@ func (c *checker) buildMedianClock() medianClock {
 		if record.Clock == nil || len(honest) == 0 {
 			continue
 		}
+		c.clockSteps = append(c.clockSteps, record)
 		for _, member := range record.Clock.Members {
 			offsets[member] = time.Duration(record.Clock.Offset)
 		}
@@ -58,16 +59,31 @@ func (clock medianClock) listMatches(timeUnixMillis int64, window span, bound ti
 	return matches.mergeSpans()
 }
 
-func (c *checker) getTimeBound() time.Duration {
-	return time.Duration(c.parameters.MaxTimeErrorMillis)*time.Millisecond + clockTolerance
+// listClockErrors returns when the clock of member was more than limit from the real one.
+func (c *checker) listClockErrors(member protocol.MemberID, limit time.Duration) (errors spans) {
+	for _, record := range c.clockSteps {
+		if slices.Contains(record.Clock.Members, member) {
+			errors = errors.setMembership(record.At, time.Duration(record.Clock.Offset).Abs() > limit)
+		}
+	}
+	return errors
+}
+
+func (c *checker) getParameters(header *protocol.Header) protocol.Parameters {
+	verifier, _ := c.trust.FindVerifier(header.MemberSetHash) // The header's certificate has passed verification.
+	return verifier.MemberSet.Parameters
+}
+
+func (c *checker) getTimeBound(header *protocol.Header) time.Duration {
+	return time.Duration(c.getParameters(header).MaxTimeErrorMillis)*time.Millisecond + clockTolerance
 }
 
 // judgeTime requires that the honest median was within the bound of the time of header at some instant of window.
 func (c *checker) judgeTime(result *Result, header *protocol.Header, window span) {
-	result.judgeCase(len(c.clock.listMatches(header.TimeUnixMillis, window, c.getTimeBound())) > 0,
+	result.judgeCase(len(c.clock.listMatches(header.TimeUnixMillis, window, c.getTimeBound(header))) > 0,
 		"batch=%d has a time %s from the honest median at %s, and was never within %d ms in the %s before",
 		header.Batch, convertMillis(header.TimeUnixMillis).Sub(window.end.Add(c.clock.getOffset(window.end))),
-		c.formatInstant(window.end), c.parameters.MaxTimeErrorMillis, window.end.Sub(window.start))
+		c.formatInstant(window.end), c.getParameters(header).MaxTimeErrorMillis, window.end.Sub(window.start))
 }
 
 func (c *checker) checkTimeOrder(result *Result) {
@@ -91,7 +107,7 @@ func (c *checker) checkTimeBound(result *Result) {
 	unboundedCount := 0
 	for _, header := range c.headers {
 		findFirstSent := func(statementType protocol.StatementType) history.Instant {
-			return firstSent[history.Statement{Type: statementType, MemberSetHash: header.MemberSetHash, Round: header.Round, HeaderHash: header.hash}.Truncate()]
+			return firstSent[header.buildStatement(statementType)]
 		}
 		// An honest member reads its clock after entering the round, which takes honest votes of the round before, and after the proposal.
 		previousRound := history.Statement{MemberSetHash: header.MemberSetHash, Round: header.Round - 1}.Truncate()

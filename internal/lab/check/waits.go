@@ -1,8 +1,8 @@
 package check
 
 import (
-	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"laketon.example/laketon/internal/lab/history"
@@ -43,7 +43,7 @@ func (c *checker) getGridTime(header *certifiedHeader) history.Instant {
 
 func (c *checker) findClockOffset(header *certifiedHeader) time.Duration {
 	for _, segment := range slices.Backward(c.clock) {
-		if len((medianClock{segment}).listMatches(header.TimeUnixMillis, span{0, header.firstSeen}, c.getTimeBound())) > 0 {
+		if len((medianClock{segment}).listMatches(header.TimeUnixMillis, span{0, header.firstSeen}, c.getTimeBound(header.Header))) > 0 {
 			return segment.offset
 		}
 	}
@@ -53,7 +53,7 @@ func (c *checker) findClockOffset(header *certifiedHeader) time.Duration {
 // findRecovery returns when member first held a certificate of the slot that contains instant, or of a later one.
 func (c *checker) findRecovery(member protocol.MemberID, instant history.Instant) history.Instant {
 	for _, d := range c.deliveries[member] {
-		if d.heldAt >= instant && convertMillis(d.certificate.SlotStartUnixMillis).Add(c.period-d.clockOffset) > instant {
+		if d.heldAt >= instant && convertMillis(d.certificate.SlotStartUnixMillis).Add(c.getParameters(d.Header).GetPeriod()-d.clockOffset) > instant {
 			return d.heldAt
 		}
 	}
@@ -83,16 +83,29 @@ func (c *checker) buildDeliveries(member protocol.MemberID) (deliveries []measur
 	return deliveries
 }
 
+// findNextSlotStart returns the start of the slot after the one that holds timeUnixMillis.
+func (c *checker) findNextSlotStart(timeUnixMillis int64) int64 {
+	current := c.terms[0]
+	for _, term := range c.terms[1:] {
+		if current.ComputeSlotStart(term.handover.TimeUnixMillis) <= timeUnixMillis {
+			current, timeUnixMillis = term, max(timeUnixMillis, term.handover.TimeUnixMillis)
+		}
+	}
+	return current.ComputeNextSlotStart(&protocol.Header{TimeUnixMillis: timeUnixMillis})
+}
+
+// listSlots returns the slots that start in window.
+func (c *checker) listSlots(window span) (slots measure.Window) {
+	for start := c.findNextSlotStart(int64(window.start-1) / 1000); ; start = c.findNextSlotStart(start) {
+		if slots.Boundaries = append(slots.Boundaries, time.UnixMilli(start)); convertMillis(start) >= window.end {
+			slots.Start, slots.SlotCount = slots.Boundaries[0], len(slots.Boundaries)-1
+			return slots
+		}
+	}
+}
+
 func (c *checker) computeWaits(window span, members []protocol.MemberID) Waits {
-	// The window's slots are those that start in it.
-	origin := convertMillis(c.trust.GetGenesis().StartTimeUnixMillis)
-	countSlotsBefore := func(instant history.Instant) int {
-		return int(math.Ceil(float64(instant-origin) / float64(c.period.Microseconds())))
-	}
-	slots := measure.Window{
-		Start: origin.Add(time.Duration(countSlotsBefore(window.start)) * c.period).GetTime(), Period: c.period,
-		SlotCount: countSlotsBefore(window.end) - countSlotsBefore(window.start),
-	}
+	slots := c.listSlots(window)
 	getSlot := func(index int) span {
 		return span{history.NewInstant(slots.GetSlotStart(index)), history.NewInstant(slots.GetSlotStart(index + 1))}
 	}
@@ -106,7 +119,7 @@ func (c *checker) computeWaits(window span, members []protocol.MemberID) Waits {
 			entry.Excluded = append(entry.Excluded, measure.Interval{Start: excluded.start.GetTime(), End: excluded.end.GetTime()})
 		}
 		for _, d := range entry.Deliveries {
-			hasBatch[countSlotsBefore(history.NewInstant(d.CertifiedTime)+1)-1-countSlotsBefore(window.start)] = true
+			hasBatch[sort.Search(len(slots.Boundaries), func(index int) bool { return slots.Boundaries[index].After(d.CertifiedTime) })-1] = true
 		}
 		histories = append(histories, entry)
 		for index := range slots.SlotCount {

@@ -81,6 +81,13 @@ func (expectation *Expectation) Validate(runDuration Duration) error {
 	return nil
 }
 
+// HasProgressLimit reports whether the expectation limits the waits or slots of all honest members.
+func (expectation *Expectation) HasProgressLimit() bool {
+	return len(expectation.Members) == 0 && (expectation.MaxMissedSlots != nil ||
+		max(expectation.MinServedShare, expectation.MinHonestServedShare, expectation.MinBatchShare) > 0 ||
+		max(expectation.MaxWaitP99, expectation.MaxWait, expectation.MaxGap) > 0)
+}
+
 // GetEnd returns the offset at which the window ends in a run of runDuration.
 func (expectation *Expectation) GetEnd(runDuration Duration) Duration {
 	if expectation.To == 0 {

@@ -6,6 +6,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/json"
 
 	"laketon.example/laketon/protocol"
@@ -25,6 +26,7 @@ type Record struct {
 	Partition *Partition   `json:"partition,omitempty"`
 	Clock     *ClockOffset `json:"clock,omitempty"`
 	Usage     *Usage       `json:"usage,omitempty"`
+	Change    *Change      `json:"change,omitempty"`
 
 	// Honest members write these.
 	Sent     *MemberStatement `json:"sent,omitempty"`
@@ -57,6 +59,13 @@ type Run struct {
 	Start        Instant       `json:"start"`
 	Duration     Duration      `json:"duration"`
 	Expectations []Expectation `json:"expectations"`
+	// HasDefaultLimits requires progress in the slots that no expectation covers.
+	HasDefaultLimits bool `json:"default_limits,omitempty"`
+	// Exercises names the promises for which the run must have a case.
+	Exercises []string `json:"exercises,omitempty"`
+	// RoundTrip and LossShare describe the worst path between members.
+	RoundTrip Duration `json:"round_trip,omitempty"`
+	LossShare float64  `json:"loss_share,omitempty"`
 }
 
 // FaultKind names a fault. The checker ignores a kind that is none of the constants below.
@@ -80,6 +89,23 @@ const (
 	FaultOldDisk   FaultKind = "old_disk"
 )
 
+// The faults during which a member can sign no vote.
+const (
+	FaultBlockedDisk  FaultKind = "blocked_disk"
+	FaultFailingFsync FaultKind = "failing_fsync"
+	FaultFullDisk     FaultKind = "full_disk"
+)
+
+// The faults that make a member's messages late.
+const (
+	FaultCPULimit       FaultKind = "cpu_limit"
+	FaultLinkDelay      FaultKind = "link_delay"
+	FaultBandwidthLimit FaultKind = "bandwidth_limit"
+)
+
+// FaultSecondProcess is another process with the member's keys, which may halt both.
+const FaultSecondProcess FaultKind = "second_process"
+
 // FaultSlowDisk delays a member's statements after it has read its clock.
 const FaultSlowDisk FaultKind = "slow_disk"
 
@@ -99,6 +125,23 @@ type Partition struct {
 type ClockOffset struct {
 	Members []protocol.MemberID `json:"members"`
 	Offset  Duration            `json:"offset"`
+}
+
+// Change is a request for a new member set, which is submitted from Record.At on.
+type Change struct {
+	Rotating   []protocol.MemberID `json:"rotating,omitempty"`
+	Leaving    []protocol.MemberID `json:"leaving,omitempty"`
+	Reinstated []protocol.MemberID `json:"reinstated,omitempty"`
+	// Parameters has 0 for each value that stays.
+	Parameters protocol.Parameters `json:"parameters,omitzero"`
+}
+
+// MergeParameters returns current with the values that change replaces.
+func (change *Change) MergeParameters(current protocol.Parameters) protocol.Parameters {
+	current.PeriodMillis = cmp.Or(change.Parameters.PeriodMillis, current.PeriodMillis)
+	current.MaxTimeErrorMillis = cmp.Or(change.Parameters.MaxTimeErrorMillis, current.MaxTimeErrorMillis)
+	current.EpochLength = cmp.Or(change.Parameters.EpochLength, current.EpochLength)
+	return current
 }
 
 // Usage is the resource use of honest members from Start until Record.At. Its slices are parallel.
@@ -177,8 +220,13 @@ const (
 	RequestPutSeal   RequestKind = "put_seal"
 	RequestGetSeal   RequestKind = "get_seal"
 	RequestHandovers RequestKind = "handovers"
-	// RequestSubscribe is one of the additional subscriptions, whose events are only tallied.
+	// RequestSubscribe is one of the additional subscriptions, and RequestDelivery a certificate on one, which is due at its slot's start.
 	RequestSubscribe RequestKind = "subscribe"
+	RequestDelivery  RequestKind = "delivery"
+	// RequestExport downloads an audit bundle of all batches.
+	RequestExport RequestKind = "export"
+	// RequestFailover is a call of the client package with a lying node listed before Member.
+	RequestFailover RequestKind = "failover"
 )
 
 // Answer is one request to Member, sent at Start and answered at Record.At.
@@ -200,6 +248,16 @@ type Answer struct {
 	Reason  string              `json:"reason,omitempty"`
 	Accused []protocol.MemberID `json:"accused,omitempty"`
 	Digest  protocol.Hash       `json:"digest,omitzero"`
+	// Bundle belongs to RequestExport.
+	Bundle *Bundle `json:"bundle,omitempty"`
+}
+
+// Bundle is what a verified audit bundle shows.
+type Bundle struct {
+	LatestBatch      uint64        `json:"latest_batch"`
+	LatestHeaderHash protocol.Hash `json:"latest_header_hash"`
+	// Unproved lists the members with a conviction whose proof the bundle lacks.
+	Unproved []protocol.MemberID `json:"unproved,omitempty"`
 }
 
 // The outcomes other than a refusal with a cause.
@@ -209,6 +267,8 @@ const (
 	OutcomeInvalid = "invalid"
 	// OutcomeNoAnswer is a failed connection or a timeout.
 	OutcomeNoAnswer = "no-answer"
+	// OutcomeWithheld is a RequestFailover that lacks what the honest member answers when it is asked alone.
+	OutcomeWithheld = "withheld"
 	// OutcomeNotSent is a request that the generator dropped at its own connection limit.
 	OutcomeNotSent = "not-sent"
 )

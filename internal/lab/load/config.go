@@ -19,6 +19,10 @@ type Config struct {
 	StatusInterval history.Duration `json:"status_interval,omitempty"`
 	// EvidenceInterval, if set, is the time between requests for each member's accused. Each served proof is fetched.
 	EvidenceInterval history.Duration `json:"evidence_interval,omitempty"`
+	// ExportInterval, if set, is the time between audits of a random member's bundle.
+	ExportInterval history.Duration `json:"export_interval,omitempty"`
+	// FailoverInterval, if set, is the time between calls of a client whose first node lies.
+	FailoverInterval history.Duration `json:"failover_interval,omitempty"`
 	// Seals, if set, makes the honest leaders seal their batches.
 	Seals *SealMix `json:"seals,omitempty"`
 }
@@ -51,9 +55,8 @@ type SealMix struct {
 
 // Validate returns nil if no value of config is out of range.
 func (config *Config) Validate() error {
-	if config.ZipfExponent < 0 || config.StatusInterval < 0 || config.EvidenceInterval < 0 {
-		return fmt.Errorf("load zipf_exponent=%g status_interval=%s evidence_interval=%s, expected no negative value",
-			config.ZipfExponent, config.StatusInterval, config.EvidenceInterval)
+	if interval := min(config.StatusInterval, config.EvidenceInterval, config.ExportInterval, config.FailoverInterval); config.ZipfExponent < 0 || interval < 0 {
+		return fmt.Errorf("load has zipf_exponent=%g and an interval of %s, expected no negative value", config.ZipfExponent, interval)
 	}
 	if mix := config.Seals; mix != nil && (min(mix.LateShare, mix.NeverShare) < 0 || mix.LateShare+mix.NeverShare > 1) {
 		return fmt.Errorf("load late_share=%g never_share=%g, expected shares with a sum of at most 1", mix.LateShare, mix.NeverShare)

@@ -44,7 +44,6 @@ type Options struct {
 type generator struct {
 	Options
 	trust    *protocol.TrustStore
-	period   time.Duration
 	writer   *history.Writer
 	members  []*member
 	zipf     zipfSampler
@@ -72,7 +71,7 @@ func RecordClients(ctx context.Context, options Options) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	workerCount := countWorkers(&g.Config, g.period)
+	workerCount := countWorkers(&g.Config, g.getPeriod())
 	workerErrors := make([]error, workerCount)
 	for index := range workerCount {
 		g.group.Go(func() {
@@ -102,6 +101,13 @@ func (g *generator) observeMembers(ctx context.Context) error {
 			g.group.Go(func() { g.pollEvidence(ctx, m) })
 		}
 	}
+	if interval := time.Duration(g.Config.ExportInterval); interval > 0 {
+		g.group.Go(func() { repeatEvery(ctx, interval, func() { g.auditBundle(ctx, g.drawMember()) }) })
+	}
+	if interval := time.Duration(g.Config.FailoverInterval); interval > 0 {
+		liar := &lyingTransport{earlierBodies: make(map[string][]byte)}
+		g.group.Go(func() { repeatEvery(ctx, interval, func() { g.sendFailoverCall(ctx, g.drawMember(), liar) }) })
+	}
 	g.startPhases(ctx, true)
 	return g.flushUntilDone(ctx, func() { g.writer.BufferRecord(history.Record{Observed: observed}) })
 }
@@ -130,11 +136,11 @@ func newGenerator(options Options, source string) (*generator, error) {
 	if err := options.Config.Validate(); err != nil {
 		return nil, err
 	}
-	genesis, trust, err := config.LoadTrustStore(options.Manifest.GenesisFile)
+	_, trust, err := config.LoadTrustStore(options.Manifest.GenesisFile)
 	if err != nil {
 		return nil, err
 	}
-	g := &generator{Options: options, trust: trust, period: genesis.Parameters.GetPeriod(), receipts: document.NewReceiptVerifier(trust)}
+	g := &generator{Options: options, trust: trust, receipts: document.NewReceiptVerifier(trust)}
 	limit := newConnectionLimit()
 	for _, entry := range options.Manifest.Members {
 		if !entry.IsByzantine {
@@ -177,6 +183,13 @@ func (g *generator) rankMembers() {
 		}
 	}
 	g.members, g.Config = ranked, g.Config.ScalePhases(ownWeight/totalWeight, ownWeight/totalWeight)
+}
+
+func (g *generator) drawMember() *member { return g.members[rand.N(len(g.members))] }
+
+// getPeriod returns the period of the latest known member set.
+func (g *generator) getPeriod() time.Duration {
+	return g.trust.GetLatestVerifier().MemberSet.Parameters.GetPeriod()
 }
 
 // newRandom returns the generator that the run's seed and stream determine.

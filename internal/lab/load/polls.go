@@ -15,7 +15,10 @@ import (
 	"laketon.example/laketon/protocol/document"
 )
 
-const defaultStatusInterval = 2 * time.Second
+const (
+	defaultStatusInterval = 2 * time.Second
+	stalledStatusInterval = 700 * time.Millisecond
+)
 
 // recordReply writes r with its body, if it has one.
 func (g *generator) recordReply(r *reply) {
@@ -50,10 +53,16 @@ func (m *member) requestStatus(ctx context.Context) *reply {
 	return r
 }
 
-// pollStatus records each change of the state of m.
+// pollStatus records each change of the state of m. It asks every stalledStatusInterval while m delivers nothing or is not voting.
 func (g *generator) pollStatus(ctx context.Context, m *member) {
 	previous := &reply{}
-	repeatEvery(ctx, cmp.Or(time.Duration(g.Config.StatusInterval), defaultStatusInterval), func() {
+	interval := cmp.Or(time.Duration(g.Config.StatusInterval), defaultStatusInterval)
+	var latest *document.Certificate
+	repeatEvery(ctx, min(interval, stalledStatusInterval), func() {
+		isProgressing := m.latest.Load() != latest && previous.State == string(document.StateVoting)
+		if latest = m.latest.Load(); isProgressing && history.ReadClock().Sub(previous.Start) < interval {
+			return
+		}
 		r := m.requestStatus(ctx)
 		if ctx.Err() == nil && (r.Outcome != previous.Outcome || r.State != previous.State || r.Reason != previous.Reason) {
 			g.recordReply(r)
@@ -62,15 +71,21 @@ func (g *generator) pollStatus(ctx context.Context, m *member) {
 	})
 }
 
+func (m *member) requestAccused(ctx context.Context) *reply {
+	r := m.sendGet(ctx, history.RequestAccused, "/v1/evidence?proofs=false")
+	var list document.EvidenceList
+	r.decodeBody(&list)
+	r.Accused = list.Accused
+	return r
+}
+
 // pollEvidence records each change of the members that m accuses, and a proof against each. The checker verifies the proofs.
 func (g *generator) pollEvidence(ctx context.Context, m *member) {
 	previous := &reply{}
 	hasProof := make(map[protocol.MemberID]bool)
 	repeatEvery(ctx, time.Duration(g.Config.EvidenceInterval), func() {
-		r := m.sendGet(ctx, history.RequestAccused, "/v1/evidence?proofs=false")
-		var list document.EvidenceList
-		r.decodeBody(&list)
-		if r.Accused = list.Accused; ctx.Err() == nil && (r.Outcome != previous.Outcome || !slices.Equal(r.Accused, previous.Accused)) {
+		r := m.requestAccused(ctx)
+		if ctx.Err() == nil && (r.Outcome != previous.Outcome || !slices.Equal(r.Accused, previous.Accused)) {
 			g.recordReply(r)
 			maps.DeleteFunc(hasProof, func(id protocol.MemberID, _ bool) bool { return !slices.Contains(r.Accused, id) })
 		}

@@ -2,10 +2,11 @@ package load
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,28 +18,45 @@ import (
 // handleSeals acts as the application of m, which has just delivered certificate. It does not block.
 func (g *generator) handleSeals(ctx context.Context, m *member, certificate *document.Certificate) {
 	mix := g.Config.Seals
-	if mix == nil || certificate.Leader != m.ID {
+	if mix == nil {
+		return
+	}
+	period := g.getPeriod()
+	if certificate.Leader != m.ID {
+		if len(g.Population) > 0 && !slices.Contains(g.Population, certificate.Leader) {
+			g.group.Go(func() { g.recordOpenSeal(ctx, m, certificate) })
+		}
 		return
 	}
 	g.group.Go(func() {
-		sealLag := time.Duration(g.trust.GetLatestVerifier().MemberSet.Parameters.SealLag) * g.period
+		sealLag := time.Duration(g.trust.GetLatestVerifier().MemberSet.Parameters.SealLag) * period
 		random := g.newRandom(1<<63 | certificate.Batch)
 		switch choice := random.Float64(); {
 		case choice < mix.NeverShare:
 		case choice < mix.NeverShare+mix.LateShare:
 			// The delays lie on both sides of the deadline, where the outcome is a race.
-			if devnet.SleepFor(ctx, sealLag-g.period/2+time.Duration(random.Int64N(int64(g.period)))) == nil {
+			if devnet.SleepFor(ctx, sealLag-period/2+time.Duration(random.Int64N(int64(period)))) == nil {
 				g.putSeal(ctx, m, certificate.Batch)
 			}
 		default:
 			g.putSeal(ctx, m, certificate.Batch)
 		}
 		// Every member's outcome also arrives on its event stream.
-		reader := g.members[rand.N(len(g.members))]
-		if r := reader.requestNumbered(ctx, history.RequestGetSeal, "/v1/batches/%d/seal?wait=4s", certificate.Batch); ctx.Err() == nil {
+		if r := g.drawMember().requestNumbered(ctx, history.RequestGetSeal, "/v1/batches/%d/seal?wait=4s", certificate.Batch); ctx.Err() == nil {
 			g.recordReply(r)
 		}
 	})
+}
+
+// recordOpenSeal records the seal that m shows for the batch of a Byzantine leader, shortly before the outcome is final.
+func (g *generator) recordOpenSeal(ctx context.Context, m *member, certificate *document.Certificate) {
+	if devnet.SleepFor(ctx, g.getPeriod()*5/4) != nil {
+		return
+	}
+	var seal document.Seal
+	if r := m.requestNumbered(ctx, history.RequestGetSeal, "/v1/batches/%d/seal", certificate.Batch); json.Unmarshal(r.body, &seal) == nil && !seal.IsFinal && seal.Digest != nil {
+		g.recordReply(r)
+	}
 }
 
 // putSeal records even a request that the end of ctx interrupts, because its digest may still be certified.

@@ -125,11 +125,56 @@ func (g *generator) recordEvents(ctx context.Context, m *member) {
 	}
 }
 
-// runSubscriber holds one additional subscription to m until ctx ends. Only its attempts are recorded.
-func (g *generator) runSubscriber(ctx context.Context, m *member, isSlow bool) {
-	path, buffer := "/v1/events", make([]byte, 4096)
+// slowReader reads slowReadSize bytes per slowReadInterval until ctx ends.
+type slowReader struct {
+	io.Reader
+	ctx context.Context
+}
+
+func (reader slowReader) Read(buffer []byte) (int, error) {
+	if err := devnet.SleepFor(reader.ctx, slowReadInterval); err != nil {
+		return 0, err
+	}
+	return reader.Reader.Read(buffer[:min(len(buffer), slowReadSize)])
+}
+
+// checkStream tallies the certificates of an additional subscription, and records the first that is invalid or out of order.
+func (g *generator) checkStream(ctx context.Context, m *member, body io.Reader, isSlow bool) {
 	if isSlow {
-		path, buffer = path+"?from_batch=1", buffer[:slowReadSize]
+		body = slowReader{body, ctx}
+	}
+	var previous *document.Certificate
+	// A node may end a stream at any time.
+	_ = sse.ReadEvents(body, func(name string, data []byte) (err error) {
+		if name != document.EventCertificate {
+			return nil
+		}
+		id := g.writer.StoreDocument(data)
+		answer := &history.Answer{Kind: history.RequestDelivery, Member: m.ID, Start: history.ReadClock(), Outcome: history.OutcomeOK, Document: id}
+		switch certificate := g.verifyCertificate(ctx, m, id, data).certificate; {
+		case certificate == nil: // The checker tells an invalid one from one whose handover m did not supply.
+		case previous != nil && certificate.Batch != previous.Batch+1:
+			answer.Outcome, answer.Detail = history.OutcomeInvalid, fmt.Sprintf("batch=%d, expected %d", certificate.Batch, previous.Batch+1)
+		default:
+			if previous != nil && !isSlow {
+				g.totals.addRequest(answer.Kind, answer.Outcome, history.NewInstant(time.UnixMilli(certificate.SlotStartUnixMillis)), answer.Start)
+			}
+			if _, isRecorded := g.recordedReads.LoadOrStore(readKey{answer.Kind, 0, id}, nil); !isRecorded {
+				g.writer.BufferRecord(history.Record{Answer: answer})
+			}
+			previous = certificate
+			return nil
+		}
+		g.writer.BufferRecord(history.Record{Answer: answer})
+		return io.EOF
+	})
+}
+
+// runSubscriber holds one additional subscription to m until ctx ends.
+func (g *generator) runSubscriber(ctx context.Context, m *member, isSlow bool) {
+	path := "/v1/events"
+	if isSlow {
+		path += "?from_batch=1"
 	}
 	for {
 		start := history.ReadClock()
@@ -138,11 +183,7 @@ func (g *generator) runSubscriber(ctx context.Context, m *member, isSlow bool) {
 		}
 		outcome := m.openStream(ctx, path, "", net.KeepAliveConfig{}, func(body io.Reader) {
 			countAttempt(history.OutcomeOK)
-			for ctx.Err() == nil {
-				if _, err := body.Read(buffer); err != nil || isSlow && devnet.SleepFor(ctx, slowReadInterval) != nil {
-					return
-				}
-			}
+			g.checkStream(ctx, m, body, isSlow)
 		})
 		if outcome != history.OutcomeOK && ctx.Err() == nil {
 			countAttempt(outcome)

@@ -54,6 +54,8 @@ type Window struct {
 	Start     time.Time
 	Period    time.Duration
 	SlotCount int
+	// Boundaries, if set, holds the start of each slot and the end of the last, in place of Period.
+	Boundaries []time.Time
 }
 
 // NewWindow returns the slots of genesis that cover duration, from the first that starts after earliest.
@@ -71,6 +73,9 @@ func NewWindow(genesis *protocol.Genesis, earliest time.Time, duration time.Dura
 
 // GetSlotStart returns the start of the slot at index. Index SlotCount gives the window's end.
 func (window Window) GetSlotStart(index int) time.Time {
+	if window.Boundaries != nil {
+		return window.Boundaries[index]
+	}
 	return window.Start.Add(time.Duration(index) * window.Period)
 }
 

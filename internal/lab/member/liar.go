@@ -8,6 +8,7 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/adversary"
+	"laketon.example/laketon/internal/lab/runkeys"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
@@ -45,7 +46,7 @@ func newLiar(m *member, handler transport.Handler) (*liar, error) {
 	}
 	coalition, voteKeys := make(map[protocol.MemberID]signer.Keys), make(voteKeyTable)
 	for _, id := range m.settings.Liars {
-		_, seeds := DeriveKeySeeds(m.settings.Seed, id)
+		seeds := runkeys.DeriveOnlineSeeds(m.settings.Seed, id, 0)
 		coalition[id], voteKeys[id] = signer.NewOnlineKeys(seeds), blst.KeyGen(seeds.Vote[:])
 	}
 	l := &liar{Handler: handler, member: m, startTime: time.Now(), calls: make(chan func(consensus.Instant), liarQueueLength), applied: new(conditions)}

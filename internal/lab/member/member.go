@@ -3,7 +3,6 @@ package member
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,7 +20,6 @@ import (
 	"laketon.example/laketon/internal/lab/scenario"
 	"laketon.example/laketon/internal/lab/wan"
 	"laketon.example/laketon/internal/node"
-	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/protocol"
 )
 
@@ -57,14 +55,6 @@ func loadSettings(path string) (*Settings, error) {
 		return nil, fmt.Errorf("decode settings %s: %w", path, err)
 	}
 	return settings, nil
-}
-
-// DeriveKeySeeds returns the keys of member id in a run with the given seed. They are not secret.
-func DeriveKeySeeds(seed uint64, id protocol.MemberID) (owner signer.Seed, online signer.OnlineSeeds) {
-	deriveSeed := func(purpose string) signer.Seed {
-		return sha256.Sum256(fmt.Appendf(nil, "laketon-lab %d %d %s", seed, id, purpose))
-	}
-	return deriveSeed("owner"), signer.OnlineSeeds{Vote: deriveSeed("vote"), Ticket: deriveSeed("ticket"), Identity: deriveSeed("identity")}
 }
 
 // Options holds the arguments of [Run].

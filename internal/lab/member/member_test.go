@@ -16,7 +16,9 @@ import (
 	blst "github.com/supranational/blst/bindings/go"
 
 	"laketon.example/laketon/internal/lab/history"
+	"laketon.example/laketon/internal/lab/runkeys"
 	"laketon.example/laketon/internal/lab/scenario"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/lab/wan"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
@@ -183,10 +185,45 @@ func TestJointVoteEqualsTheAggregateOfShares(t *testing.T) {
 	ids, message, keys := []protocol.MemberID{2, 5, 9}, []byte("message"), make(voteKeyTable)
 	var expected blst.P1Aggregate
 	for _, id := range ids {
-		_, seeds := DeriveKeySeeds(1, id)
+		seeds := runkeys.DeriveOnlineSeeds(1, id, 0)
 		keys[id] = blst.KeyGen(seeds.Vote[:])
 		share := signer.NewOnlineKeys(seeds).SignVote(message)
 		require.True(t, expected.Add(new(blst.P1Affine).Deserialize(share[:]), true))
 	}
 	require.Equal(t, protocol.VoteShare(expected.ToAffine().Serialize()), keys.signJointVote(ids, message))
+}
+
+// discardingNetwork sends nothing.
+type discardingNetwork struct{ transport.Network }
+
+func (discardingNetwork) Send([]transport.PeerID, transport.Frame) {}
+
+func TestRecordARetransmittedVoteOnceWithTheProposalOfItsLiar(t *testing.T) {
+	network, directory := testnet.New(4, 1, protocol.GetDefaultParameters()), t.TempDir()
+	m := newTestMember(t, scenario.Setup{Liars: []protocol.MemberID{1, 2}})
+	m.genesis, m.networkID = network.Genesis, network.Verifier.NetworkID
+	var err error
+	m.history, err = history.CreateWriter(directory, "member")
+	require.NoError(t, err)
+	r := newRecorder(m, make(frameQueue, 8))
+	r.connectMesh(discardingNetwork{})
+
+	proposal := wire.Proposal{Statement: protocol.Statement{Type: protocol.TypeProposal, Round: 5}, Header: network.BuildChain(1, nil)[0].Header}
+	proposal.Signature = network.SignStatement(proposal.Statement, 1).Signature
+	for _, coordinator := range []protocol.MemberID{1, 2} {
+		r.HandleFrame(3, transport.LaneVoting, codec.Encode(&wire.Message{Body: &wire.ForwardedProposal{Coordinator: coordinator, Proposal: proposal}}))
+	}
+	m.setMeasuring(true)
+	for range 3 {
+		vote := &wire.Vote{Statement: protocol.Statement{Type: protocol.TypePrepare, Round: 5}}
+		r.Send([]transport.PeerID{1, 3}, transport.Frame{Payload: codec.Encode(&wire.Message{Body: vote}), Delivery: wire.DeliveryRetransmission})
+	}
+	m.setMeasuring(false)
+	require.NoError(t, m.history.Close())
+	recorded, err := history.Load(directory)
+	require.NoError(t, err)
+	require.Len(t, recorded.Records, 3)
+	require.NotNil(t, recorded.Records[0].Sent)
+	require.Equal(t, &history.Received{Signers: []protocol.MemberID{1}, Statement: history.Statement(proposal.Statement)}, recorded.Records[1].Received)
+	require.Equal(t, map[string]uint64{"Vote": 6}, recorded.Records[2].Frames.Sent)
 }

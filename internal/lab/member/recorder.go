@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"fmt"
 	"hash/maphash"
 	"slices"
 	"sync"
@@ -25,19 +26,21 @@ func encodeNotice(statement *protocol.Statement) []byte {
 // retainedFrameCount is how many recent statements a recorder holds for each liar, and of its own.
 const retainedFrameCount = 32
 
-// statementKinds holds the first bytes of the messages that carry a statement.
-var statementKinds = func() (kinds []byte) {
-	vote := protocol.Statement{Type: protocol.TypeSkip}
-	for _, body := range []wire.Body{
-		&wire.Vote{Statement: vote},
-		&wire.Certificate{SignedStatement: protocol.SignedStatement{Statement: vote, Signers: protocol.NewBitmap(protocol.MinMemberCount)}},
-		&wire.Proposal{Statement: protocol.Statement{Type: protocol.TypeProposal}, Header: protocol.Header{Convicted: protocol.NewBitmap(protocol.MinMemberCount)}},
-		&wire.Seal{},
-	} {
-		kinds = append(kinds, codec.Encode(&wire.Message{Body: body})[0])
+// findKinds returns the first bytes of the messages with the given names.
+func findKinds(names ...string) (kinds []byte) {
+	for kind := range evidenceIndex {
+		if slices.Contains(names, formatKind(kind)) {
+			kinds = append(kinds, byte(kind))
+		}
+	}
+	if len(kinds) != len(names) {
+		panic(fmt.Sprintf("names=%q match kinds=%v, expected one each", names, kinds))
 	}
 	return kinds
-}()
+}
+
+// statementKinds are the messages that can carry a statement of their sender.
+var statementKinds = findKinds("Vote", "Certificate", "Proposal", "Seal")
 
 // recorder is the endpoint of an honest member. It records the statements that the
 // member sends, and the conflicting statements that reach it.
@@ -52,6 +55,8 @@ type recorder struct {
 	recentHashes []uint64
 	// recentFrames holds, by liar, the latest frames with a statement.
 	recentFrames map[protocol.MemberID][][]byte
+	// recentProposals holds the latest frames with a proposal, of any sender, in a run with liars.
+	recentProposals []proposalFrame
 }
 
 func newRecorder(m *member, handler transport.Handler) *recorder {
@@ -85,8 +90,8 @@ func appendRecent[T any](recent []T, latest T) []T {
 func (r *recorder) Send(to []transport.PeerID, frame transport.Frame) {
 	r.member.frames.sent.addFrames(frame.Lane, frame.Payload, len(to))
 	if hasStatement(frame.Lane, frame.Payload) && r.addSentFrame(frame.Payload) {
-		if statement, isSigned := r.findSignedStatement(frame.Payload, r.member.id); isSigned {
-			r.recordSent(statement)
+		if statement, isSigned := r.findSignedStatement(frame.Payload, r.member.id); isSigned && r.recordSent(statement) && statement.Type == protocol.TypePrepare {
+			defer r.recordPreparedProposal(statement)
 		}
 	}
 	r.Network.Send(to, frame)
@@ -106,18 +111,22 @@ func (r *recorder) addSentFrame(payload []byte) bool {
 	return true
 }
 
-func (r *recorder) recordSent(statement protocol.Statement) {
+// recordSent returns false if statement was recorded recently.
+func (r *recorder) recordSent(statement protocol.Statement) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !slices.Contains(r.recentSent, statement) {
-		r.recentSent = appendRecent(r.recentSent, statement)
-		r.member.history.WriteRecord(history.Record{Sent: &history.MemberStatement{Member: r.member.id, Statement: history.Statement(statement)}})
+	if slices.Contains(r.recentSent, statement) {
+		return false
 	}
+	r.recentSent = appendRecent(r.recentSent, statement)
+	r.member.history.WriteRecord(history.Record{Sent: &history.MemberStatement{Member: r.member.id, Statement: history.Statement(statement)}})
+	return true
 }
 
 // HandleFrame implements [transport.Handler].
 func (r *recorder) HandleFrame(from transport.PeerID, lane transport.Lane, payload []byte) {
 	r.member.frames.received.addFrames(lane, payload, 1)
+	r.retainProposal(protocol.MemberID(from), lane, payload)
 	if sender := protocol.MemberID(from); r.member.isLiar(sender) {
 		var noticed protocol.Statement
 		switch {
@@ -141,9 +150,7 @@ func (r *recorder) recordConflict(sender protocol.MemberID, noticed protocol.Sta
 	defer r.mutex.Unlock()
 	for _, payload := range slices.Backward(r.recentFrames[sender]) {
 		if statement, isSigned := r.findSignedStatement(payload, sender); isSigned && statement == noticed {
-			r.member.history.WriteRecord(history.Record{Received: &history.Received{
-				Member: r.member.id, Signers: []protocol.MemberID{sender}, Statement: history.Statement(statement),
-			}})
+			r.recordReceived(sender, statement)
 			return
 		}
 	}

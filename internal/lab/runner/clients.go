@@ -6,19 +6,13 @@ import (
 
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/load"
-	"laketon.example/laketon/protocol"
 )
 
 // recordClients drives this machine's share of the load until ctx ends. manifest holds this machine's members.
 func (r *runner) recordClients(ctx context.Context, manifest *devnet.Manifest) error {
 	options := load.Options{
 		Manifest: manifest, Config: r.Plan.Load, Directory: r.getHistoryDirectory(), Start: r.Start,
-		Seed: r.Plan.Seed, HostIndex: r.HostIndex, IsRemote: r.HostIndex >= r.HostCount,
-	}
-	for id := range protocol.MemberID(r.Plan.MemberCount) {
-		if !r.isLiar(id) {
-			options.Population = append(options.Population, id)
-		}
+		Seed: r.Plan.Seed, HostIndex: r.HostIndex, IsRemote: r.HostIndex >= r.HostCount, Population: r.listHonestMembers(),
 	}
 	switch {
 	case options.IsRemote:

@@ -15,7 +15,7 @@ import (
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
-	"laketon.example/laketon/internal/lab/member"
+	"laketon.example/laketon/internal/lab/runkeys"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
@@ -54,9 +54,9 @@ func (r *runner) describeMember(id protocol.MemberID, isSecondProcess bool) devn
 func (r *runner) deriveGenesis() *document.Genesis {
 	members := make([]*document.Member, r.Plan.MemberCount)
 	for index := range members {
-		ownerSeed, seeds := member.DeriveKeySeeds(r.Plan.Seed, protocol.MemberID(index))
-		keys := signer.NewOnlineKeys(seeds)
-		record := signer.NewOwnerKey(ownerSeed).SignMemberRecord(devnet.FormatMemberName(index, len(members)), 0, keys)
+		id := protocol.MemberID(index)
+		keys := signer.NewOnlineKeys(runkeys.DeriveOnlineSeeds(r.Plan.Seed, id, 0))
+		record := runkeys.DeriveOwnerKey(r.Plan.Seed, id).SignMemberRecord(devnet.FormatMemberName(index, len(members)), 0, keys)
 		members[index] = document.NewMember(record, keys.SignAddress(r.Addresses[index].Peer, 0))
 	}
 	return document.NewGenesis(0, r.Plan.Parameters, members)
@@ -100,7 +100,7 @@ func (r *runner) createMemberDirectory(entry devnet.Member) error {
 	if err := errors.Join(atomicfile.MakeDirectory(directory, 0o700), atomicfile.MakeDirectory(entry.DataDirectory, 0o700)); err != nil {
 		return err
 	}
-	_, seeds := member.DeriveKeySeeds(r.Plan.Seed, entry.ID)
+	seeds := runkeys.DeriveOnlineSeeds(r.Plan.Seed, entry.ID, 0)
 	addresses := r.Addresses[entry.ID]
 	configContent := fmt.Appendf(nil, "genesis_file = %q\nadvertised_address = %q\npeer_listen_address = %q\napi_listen_address = %q\napi_allow_cleartext_token = %t\n",
 		filepath.Join("..", config.GenesisFileName), addresses.Peer, addresses.PeerListen, addresses.APIListen, addresses.API != addresses.APIListen)

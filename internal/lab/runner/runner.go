@@ -58,6 +58,8 @@ type runner struct {
 	abort       context.CancelCauseFunc
 	supervisors []*supervisor
 	assignment  binaryAssignment
+	// clients holds the goroutines that run until the end of the recording.
+	clients sync.WaitGroup
 	// network is nil unless HasRouter is set.
 	network *routedNetwork
 	// active holds the faults in force that the lab applies, oldest first. It and the next two fields belong to the timeline.
@@ -135,6 +137,15 @@ func (r *runner) isLocal(id protocol.MemberID) bool {
 }
 
 func (r *runner) isLiar(id protocol.MemberID) bool { return slices.Contains(r.Plan.Liars, id) }
+
+func (r *runner) listHonestMembers() (ids []protocol.MemberID) {
+	for id := range protocol.MemberID(r.Plan.MemberCount) {
+		if !r.isLiar(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
 
 func (r *runner) createSupervisors() {
 	r.cluster = &devnet.Cluster{Manifest: &devnet.Manifest{GenesisFile: r.getGenesisFile()}}
@@ -238,19 +249,18 @@ func (r *runner) runCluster(ctx context.Context, lastWriteAt time.Time) error {
 		r.Plan.Name, len(r.supervisors), r.Plan.MemberCount, len(r.Plan.Liars), r.Plan.Duration, r.Start.Format(time.RFC3339Nano))
 
 	clientContext, stopClients := context.WithCancel(ctx)
-	var clients sync.WaitGroup
-	clients.Go(func() {
+	r.clients.Go(func() {
 		if err := r.recordClients(clientContext, manifest); err != nil {
 			r.abort(fmt.Errorf("record clients: %w", err))
 		}
 	})
-	clients.Go(func() { r.recordUsage(clientContext) })
-	err := r.runTimeline(ctx, steps)
+	r.clients.Go(func() { r.recordUsage(clientContext) })
+	err := r.runTimeline(clientContext, steps)
 	if err == nil {
 		err = devnet.SleepFor(ctx, time.Until(r.Start.Add(r.Plan.Duration+drainDuration)))
 	}
 	stopClients()
-	clients.Wait()
+	r.clients.Wait()
 	if err != nil {
 		return err
 	}
@@ -287,9 +297,11 @@ func (r *runner) recordRun() error {
 	if err != nil {
 		return err
 	}
+	roundTrip, lossShare := r.Plan.FindWorstPath()
 	r.history.WriteRecord(history.Record{Run: &history.Run{
 		Name: r.Plan.Name, Seed: r.Plan.Seed, Genesis: genesis, Byzantine: r.Plan.Liars, Shipped: r.assignment.shipped,
 		Start: history.NewInstant(r.Start), Duration: history.Duration(r.Plan.Duration), Expectations: r.Plan.Expectations,
+		HasDefaultLimits: r.Plan.HasDefaultLimits, Exercises: r.Plan.Exercises, RoundTrip: roundTrip, LossShare: lossShare,
 	}})
 	return nil
 }

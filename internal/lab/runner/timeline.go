@@ -94,6 +94,10 @@ func (r *runner) performStep(ctx context.Context, next step) error {
 		r.queueBackups(fault)
 		return nil
 	}
+	if fault.Action.IsMemberChange() {
+		r.startMemberChange(ctx, fault)
+		return nil
+	}
 	if isBegin && fault.Role != "" {
 		id, err := r.findRole(ctx, fault.Role)
 		if err != nil {

@@ -51,8 +51,20 @@ const (
 	ActionBandwidthLimit Action = "bandwidth_limit"
 )
 
+// The actions that request a new member set. They have no duration.
+const (
+	ActionRotateKeys    Action = "rotate_keys"
+	ActionRemove        Action = "remove"
+	ActionReinstate     Action = "reinstate"
+	ActionSetParameters Action = "set_parameters"
+)
+
 // actionKeys lists the keys that each action accepts, besides those of its timing.
 var actionKeys = map[Action][]string{
+	ActionRotateKeys:     {"target"},
+	ActionRemove:         {"target"},
+	ActionReinstate:      {"target"},
+	ActionSetParameters:  {"parameters"},
 	ActionKill:           {"target"},
 	ActionPause:          {"target", "external"},
 	ActionRestart:        {"target"},
@@ -94,6 +106,11 @@ func (action Action) IsInProcess() bool {
 	return action.IsDiskFault() || action == ActionClockStep || action == ActionSetBehaviours
 }
 
+// IsMemberChange reports whether action requests a new member set.
+func (action Action) IsMemberChange() bool {
+	return slices.Contains([]Action{ActionRotateKeys, ActionRemove, ActionReinstate, ActionSetParameters}, action)
+}
+
 // Effect holds what a fault does to its members.
 type Effect struct {
 	Action Action `json:"action"`
@@ -118,6 +135,8 @@ type Effect struct {
 	CPUShare float64 `json:"cpu_share,omitempty"`
 	// MegabitsPerSecond limits a member's peer traffic, each way.
 	MegabitsPerSecond float64 `json:"megabits_per_second,omitempty"`
+	// Parameters has 0 for each value that stays.
+	Parameters protocol.Parameters `json:"parameters,omitzero"`
 }
 
 // NeedsRouter reports whether the lab can apply the effect only on one machine.
@@ -186,7 +205,7 @@ func (fault *Fault) validateKeys() error {
 		"target": !fault.Target.isEmpty(), "sides": fault.Sides != nil, "external": fault.IsExternal, "one_way": fault.IsOneWay,
 		"offset": fault.Offset != 0, "spread": fault.Spread != 0, "delay": fault.Delay != 0, "behaviours": fault.Behaviours != nil,
 		"both_vote_logs": fault.HasBothVoteLogs, "backup_at": fault.BackupAt != 0, "side": fault.Side != 0,
-		"cpu_share": fault.CPUShare != 0, "megabits_per_second": fault.MegabitsPerSecond != 0,
+		"cpu_share": fault.CPUShare != 0, "megabits_per_second": fault.MegabitsPerSecond != 0, "parameters": fault.Parameters != protocol.Parameters{},
 	} {
 		if isSet && !slices.Contains(allowed, key) {
 			return fmt.Errorf("action %s does not use %s, expected only %s", fault.Action, key, allowed)
@@ -195,6 +214,10 @@ func (fault *Fault) validateKeys() error {
 	switch {
 	case fault.Action == ActionPartition && len(fault.Sides) < 2:
 		return fmt.Errorf("sides has %d entries, expected at least 2", len(fault.Sides))
+	case fault.Action.IsMemberChange() && fault.Duration != 0:
+		return fmt.Errorf("action %s does not use duration", fault.Action)
+	case fault.Action == ActionSetParameters && (fault.Parameters == protocol.Parameters{} || fault.Parameters.SealLag != 0):
+		return fmt.Errorf("parameters=%+v, expected some of period_ms, max_time_error_ms and epoch_length", fault.Parameters)
 	case fault.Side < 0:
 		return fmt.Errorf("side=%d, expected at least 1", fault.Side)
 	case fault.Action == ActionCPULimit && (fault.CPUShare <= 0 || fault.CPUShare >= 1):
@@ -269,10 +292,16 @@ func (r *resolver) resolveFault(fault Fault) (occurrence Occurrence, err error) 
 	switch {
 	case fault.Action == ActionPartition:
 		occurrence.Sides, err = r.resolveSides(fault.Sides)
+	case fault.Action == ActionSetParameters:
+	case isRole(fault.Target.Group) && (fault.Action.IsMemberChange() || fault.Action == ActionUpgrade):
+		err = fmt.Errorf("target=%s, expected definite members for %s", fault.Target.Group, fault.Action)
 	case isRole(fault.Target.Group) && fault.Target.RandomCount == 0:
 		occurrence.Role = fault.Target.Group
 	default:
 		occurrence.Members, err = r.resolveSelector(fault.Target)
+	}
+	if fault.Action == ActionRotateKeys && slices.ContainsFunc(r.groups[GroupLiars], occurrence.HasMember) {
+		return occurrence, errors.New("target has liars, expected only honest members")
 	}
 	if fault.Action == ActionSetBehaviours && (occurrence.Role != "" || slices.ContainsFunc(r.groups[GroupHonest], occurrence.HasMember)) {
 		return occurrence, errors.New("target has honest members, expected only liars")

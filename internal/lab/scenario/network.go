@@ -97,6 +97,14 @@ func (plan *Plan) NeedsRouter() bool {
 	return len(plan.Routes) > 0 || plan.Bursts.Share > 0 || slices.ContainsFunc(plan.Occurrences, Occurrence.NeedsRouter)
 }
 
+// FindWorstPath returns the longest round trip and the highest loss between two members.
+func (plan *Plan) FindWorstPath() (roundTrip Duration, lossShare float64) {
+	for _, route := range plan.Routes {
+		roundTrip, lossShare = max(roundTrip, Duration(2*(route.Delay+route.Jitter))), max(lossShare, route.LossShare)
+	}
+	return roundTrip, lossShare + 2*plan.Bursts.Share
+}
+
 // BuildPaths returns the paths of a [wan.Model] whose host i runs a process of member hostMembers[i].
 func (plan *Plan) BuildPaths(hostMembers []protocol.MemberID) [][]wan.Path {
 	paths, memberHosts := make([][]wan.Path, len(hostMembers)), make([][]int, plan.MemberCount)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/lab/adversary"
+	"laketon.example/laketon/internal/lab/check"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/load"
 	"laketon.example/laketon/internal/lab/wan"
@@ -21,7 +22,10 @@ const (
 	Never       = time.Duration(math.MaxInt64)
 )
 
-const maxDuration = Duration(24 * time.Hour)
+const (
+	maxDuration             = Duration(24 * time.Hour)
+	defaultEvidenceInterval = Duration(time.Second)
+)
 
 // Overrides replaces values of a scenario. A zero field replaces nothing.
 type Overrides struct {
@@ -45,6 +49,9 @@ type Plan struct {
 	Occurrences  []Occurrence
 	Load         load.Config
 	Expectations []history.Expectation
+	// HasDefaultLimits and Exercises are as in [history.Run].
+	HasDefaultLimits bool
+	Exercises        []string
 }
 
 // Setup is the part of a plan that a member needs when it starts. Its lists of ids are in ascending order.
@@ -66,7 +73,7 @@ func FindHost(id protocol.MemberID, hostCount int) int { return int(id) % hostCo
 // BuildPlan validates the scenario and resolves it.
 func (scenario *Scenario) BuildPlan(overrides Overrides) (*Plan, error) {
 	plan := &Plan{
-		Name: scenario.Name, HostCount: scenario.HostCount, Parameters: scenario.Parameters,
+		Name: scenario.Name, HostCount: scenario.HostCount, Parameters: scenario.Parameters, HasDefaultLimits: true, Exercises: scenario.Exercises,
 		MemberCount: cmp.Or(overrides.MemberCount, scenario.MemberCount),
 		Duration:    cmp.Or(overrides.Duration, time.Duration(scenario.Duration)),
 		Setup:       Setup{Seed: cmp.Or(overrides.Seed, scenario.Seed), Behaviours: scenario.Liars.Behaviours, FloodRate: scenario.Liars.FloodRate},
@@ -117,7 +124,7 @@ func (b *planBuilder) validateSettings() error {
 	case scenario.Liars.FloodRate < 0:
 		return fmt.Errorf("liars.flood_rate=%d, expected at least 0", scenario.Liars.FloodRate)
 	}
-	return errors.Join(scenario.Parameters.Validate(), adversary.ValidateBehaviours(scenario.Liars.Behaviours), scenario.Load.Validate())
+	return errors.Join(scenario.Parameters.Validate(), adversary.ValidateBehaviours(scenario.Liars.Behaviours), scenario.Load.Validate(), check.ValidatePromiseNames(scenario.Exercises))
 }
 
 func (b *planBuilder) resolveGroups() error {
@@ -201,6 +208,9 @@ func (b *planBuilder) scaleTimes(times ...*Duration) {
 func (b *planBuilder) resolveClients() error {
 	share := float64(b.memberCount) / float64(b.statedCount)
 	b.plan.Load = b.scenario.Load.ScalePhases(share, share)
+	if len(b.plan.Liars) > 0 && !b.scenario.Liars.IsDead {
+		b.plan.Load.EvidenceInterval = cmp.Or(b.plan.Load.EvidenceInterval, defaultEvidenceInterval)
+	}
 	for index := range b.plan.Load.Phases {
 		b.scaleTimes(&b.plan.Load.Phases[index].From, &b.plan.Load.Phases[index].To)
 	}

@@ -40,6 +40,8 @@ type Scenario struct {
 	Load         load.Config   `json:"load"`
 	Faults       []Fault       `json:"faults"`
 	Expectations []Expectation `json:"expect"`
+	// Exercises names the promises for which a run must have a case.
+	Exercises []string `json:"exercises"`
 }
 
 // Liars describes the coalition, whose members are drawn at random.

@@ -29,11 +29,18 @@ type Network struct {
 // New returns the network that memberCount, seed and parameters determine.
 func New(memberCount int, seed byte, parameters protocol.Parameters) *Network {
 	random := rand.NewChaCha8([32]byte{seed})
+	return NewWithKeys(memberCount, parameters, func(protocol.MemberID) (*signer.OwnerKey, signer.OnlineSeeds) {
+		return signer.NewOwnerKey(requireValue(signer.GenerateSeed(random))), requireValue(signer.GenerateOnlineSeeds(random))
+	})
+}
+
+// NewWithKeys is like [New], with the keys that getKeys returns for each member in turn.
+func NewWithKeys(memberCount int, parameters protocol.Parameters, getKeys func(protocol.MemberID) (*signer.OwnerKey, signer.OnlineSeeds)) *Network {
 	network := &Network{}
 	records := make([]protocol.MemberRecord, memberCount)
 	for index := range records {
-		owner := signer.NewOwnerKey(requireValue(signer.GenerateSeed(random)))
-		keys := signer.NewOnlineKeys(requireValue(signer.GenerateOnlineSeeds(random)))
+		owner, seeds := getKeys(protocol.MemberID(index))
+		keys := signer.NewOnlineKeys(seeds)
 		network.Owners, network.Keys = append(network.Owners, owner), append(network.Keys, keys)
 		records[index] = owner.SignMemberRecord(fmt.Sprintf("member-%04d", index), 0, keys)
 	}
