@@ -25,7 +25,7 @@ const (
 	batchCount      = 34
 	cheater         = 6
 	convictionBatch = 20
-	ticketBatch     = 28
+	ticketBatch     = 27
 	period          = 500 * time.Millisecond
 	deliveryDelay   = 40 * time.Millisecond
 )
