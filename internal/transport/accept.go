@@ -126,5 +126,8 @@ func (m *Mesh) acceptLink(connection net.Conn, removeAnonymous func()) error {
 		return fmt.Errorf("peer=%d exceeded its handshake rate", peer.id)
 	}
 	defer peer.inboundHandshakes.addConnection(connection, maxPeerHandshakeCount)()
+	if m.waitForOwnDial(peer) {
+		return connection.Close()
+	}
 	return m.establishLink(connection, peer, false)
 }

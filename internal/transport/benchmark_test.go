@@ -89,7 +89,7 @@ func BenchmarkHandshake(b *testing.B) {
 	configs[0].Period = time.Microsecond
 	dialer := startLinkedNodes(b, configs)[1]
 	for b.Loop() {
-		if dialer.dialPeer(b.Context(), (*dialer.peers.Load())[0], configs[1].Peers[0], dialTimeout) != nil {
+		if dialer.dialPeer(b.Context(), (*dialer.peers.Load())[0], configs[1].Peers[0], dialTimeout, func() bool { return false }) != nil {
 			b.Fatal("handshake was refused")
 		}
 	}

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -32,6 +33,7 @@ const (
 	secondDialerDelay = 100 * time.Millisecond
 	// A dial waits for a handshake that the peer has begun, but only a few times: its preamble may be a replay.
 	maxDeferralCount = 4
+	ownDialTimeout   = 4 * time.Second
 
 	// maxConcurrentDials bounds the first attempts of a dialPacer. One counts for at most maxDialPermitDuration, so
 	// unresponsive peers cannot delay the others for long.
@@ -42,6 +44,8 @@ const (
 	// refusedDialCost slows the attempts after a refusal, which on one host means that the process has stopped.
 	refusedDialCost = 4
 )
+
+var errHandshake = errors.New("establish link")
 
 // dialPacer spreads the handshakes of many nodes that share a host. A nil dialPacer delays nothing.
 type dialPacer struct {
@@ -101,8 +105,7 @@ func (m *Mesh) restartDialerLocked(peer *peerState, delay time.Duration) {
 	if len(links) > 0 {
 		delay = rand.N(min(renewalPeriodCount*m.config.Period, maxRenewalDelay))
 	}
-	// Each member is the first dialer for half of its peers, so members that start together rarely dial each other at once.
-	if isFirstDialer := m.isSequencerFor(peer) == ((m.config.Self+peer.id)%2 == 0); !isFirstDialer {
+	if !m.isFirstDialerFor(peer) {
 		delay += secondDialerDelay
 	}
 	ctx, cancel := context.WithCancel(m.lifetime)
@@ -110,38 +113,80 @@ func (m *Mesh) restartDialerLocked(peer *peerState, delay time.Duration) {
 	m.goroutines.Go(func() { m.runDialer(ctx, peer, entries, delay) })
 }
 
+// isFirstDialerFor reports whether this member's dial has precedence over that of peer, as it has for half of the peers.
+func (m *Mesh) isFirstDialerFor(peer *peerState) bool {
+	return m.isSequencerFor(peer) == ((m.config.Self+peer.id)%2 == 0)
+}
+
 // runDialer dials the addresses of entries in turn until ctx is canceled, which adding a link does.
 func (m *Mesh) runDialer(ctx context.Context, peer *peerState, entries []Peer, delay time.Duration) {
 	var err error
-	for attemptCount, deferralCount := 0, 0; waitForDelay(ctx, max(delay, time.Duration(peer.nextDialAt.Load())-m.config.ReadClock())); {
+	deferralCount := 0
+	isSuperseded := func() bool {
+		if deferralCount < maxDeferralCount && peer.inboundHandshakes.countConnections() > 0 {
+			deferralCount++
+			return true
+		}
+		return ctx.Err() != nil
+	}
+	for attemptCount := 0; waitForDelay(ctx, max(delay, time.Duration(peer.nextDialAt.Load())-m.config.ReadClock())); {
 		timeout, release := m.dialPacer.waitForTurn(ctx, err)
 		startTime := time.Now()
-		switch {
-		case ctx.Err() != nil || m.expelOffender(m.config.ReadClock(), peer):
-		case deferralCount < maxDeferralCount && peer.inboundHandshakes.countConnections() > 0:
-			deferralCount++
-		default:
-			err = m.dialPeer(ctx, peer, entries[attemptCount%len(entries)], timeout)
+		if !isSuperseded() && !m.expelOffender(m.config.ReadClock(), peer) {
+			entry, previousErr := entries[attemptCount%len(entries)], err
 			attemptCount++
+			// One failed handshake is routine: the peer closes a connection that its own dial has superseded.
+			if err = m.dialPeer(ctx, peer, entry, timeout, isSuperseded); errors.Is(err, errHandshake) && errors.Is(previousErr, errHandshake) {
+				m.logWarning("handshake with peer failed", "peer", peer.id, "address", entry.Address, "error", err)
+			} else if err != nil {
+				m.config.Logger.Debug("dial peer", "peer", peer.id, "address", entry.Address, "error", err)
+			}
 		}
 		release()
 		delay = addJitter(redialInterval) - time.Since(startTime)
 	}
 }
 
-// dialPeer makes one attempt to link with peer.
-func (m *Mesh) dialPeer(ctx context.Context, peer *peerState, entry Peer, timeout time.Duration) error {
+// dialPeer makes one attempt to link with peer. It omits the handshake if isSuperseded returns true once connected.
+func (m *Mesh) dialPeer(ctx context.Context, peer *peerState, entry Peer, timeout time.Duration, isSuperseded func() bool) error {
 	m.dialsStarted.Add(1)
 	connection, err := m.connectPeer(ctx, peer, entry, timeout-rand.N(timeout/10))
 	if err != nil {
-		m.config.Logger.Debug("dial peer", "peer", peer.id, "address", entry.Address, "error", err)
 		return err
 	}
-	if err = m.establishLink(connection, peer, true); err != nil {
-		_ = connection.Close()
-		m.logWarning("handshake with peer failed", "peer", peer.id, "address", entry.Address, "error", err)
+	if isSuperseded() {
+		return connection.Close()
 	}
-	return err
+	handshake := &outboundHandshake{ended: make(chan struct{})}
+	peer.outboundHandshake.Store(handshake)
+	defer close(handshake.ended)
+	defer peer.outboundHandshake.CompareAndSwap(handshake, nil)
+	if handshake.err = m.establishLink(connection, peer, true); handshake.err != nil {
+		_ = connection.Close()
+		return fmt.Errorf("%w: %w", errHandshake, handshake.err)
+	}
+	return nil
+}
+
+// outboundHandshake is a handshake that this member began. err is set before ended is closed.
+type outboundHandshake struct {
+	ended chan struct{}
+	err   error
+}
+
+// waitForOwnDial reports whether a handshake that has precedence over an inbound one from peer is in progress, and
+// yields a link within ownDialTimeout.
+func (m *Mesh) waitForOwnDial(peer *peerState) bool {
+	handshake := peer.outboundHandshake.Load()
+	if handshake == nil || !m.isFirstDialerFor(peer) {
+		return false
+	}
+	select {
+	case <-handshake.ended:
+		return handshake.err == nil
+	case <-time.After(ownDialTimeout):
+		return false
+	}
 }
 
 // connectPeer opens a connection to entry. timeout applies to each address of its host, and not to name resolution.

@@ -110,6 +110,47 @@ func TestInboundHandshakeThatNeverEndsDefersDialOnlyBriefly(t *testing.T) {
 	})
 }
 
+// gatedConnection calls wait before each write, with the number of earlier writes.
+type gatedConnection struct {
+	net.Conn
+	wait       func(writeCount int)
+	writeCount int
+}
+
+func (c *gatedConnection) Write(data []byte) (int, error) {
+	c.wait(c.writeCount)
+	c.writeCount++
+	return c.Conn.Write(data)
+}
+
+func TestSimultaneousDialsCostOneHandshake(t *testing.T) {
+	var nodes []*testNode
+	var connected sync.WaitGroup
+	connected.Add(3)
+	countInbound := func(self PeerID) int { return (*nodes[self].peers.Load())[1-self].inboundHandshakes.countConnections() }
+	arePreamblesRead := make(chan struct{})
+	for _, config := range createConfigs(t, 2) {
+		config.Dial = func(ctx context.Context, peer Peer) (net.Conn, error) {
+			connection, err := dialTCP(ctx, peer)
+			return &gatedConnection{Conn: connection, wait: func(writeCount int) {
+				if writeCount > 0 {
+					<-arePreamblesRead
+					return
+				}
+				connected.Done()
+				connected.Wait()
+			}}, err
+		}
+		nodes = append(nodes, startNode(t, config))
+	}
+	connected.Done()
+	waitUntil(t, func() bool { return countInbound(0)+countInbound(1) == 2 })
+	close(arePreamblesRead)
+	waitUntil(t, func() bool { return countInbound(0)+countInbound(1) == 0 })
+	require.EqualValues(t, 1, nodes[0].GetStatistics().HandshakesCompleted)
+	require.Zero(t, nodes[0].GetStatistics().HandshakesRefused+nodes[1].GetStatistics().HandshakesRefused)
+}
+
 // newSlowResolver answers each query for an IPv4 address after delay, with 127.0.0.2 and 127.0.0.1. It opens no socket.
 func newSlowResolver(delay time.Duration) *net.Resolver {
 	return &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
@@ -158,7 +199,7 @@ func TestPeerThatClosesEachLinkExhaustsItsHandshakes(t *testing.T) {
 	peer := (*dialer.peers.Load())[0]
 	require.LessOrEqual(t, time.Duration(peer.nextDialAt.Load()), dialer.config.ReadClock())
 	for range 50 {
-		require.NoError(t, dialer.dialPeer(t.Context(), peer, configs[1].Peers[0], testTimeout))
+		require.NoError(t, dialer.dialPeer(t.Context(), peer, configs[1].Peers[0], testTimeout, func() bool { return false }))
 	}
 	expected := dialer.GetStatistics().DialsStarted
 	dialer.getLinks(0)[0].closeConnection()

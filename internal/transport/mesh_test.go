@@ -6,13 +6,13 @@ import (
 	"net"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 )
 
 func TestDeliverFramesUpToLaneLimits(t *testing.T) {
@@ -45,17 +45,20 @@ func TestDeliverFramesUpToLaneLimits(t *testing.T) {
 
 func TestKeepOneLinkAfterSimultaneousDials(t *testing.T) {
 	const memberCount = 6
-	var connected sync.WaitGroup
-	connected.Add(memberCount * (memberCount - 1))
 	var nodes []*testNode
 	for _, config := range createConfigs(t, memberCount) {
-		config.Dial = func(_ context.Context, peer Peer) (net.Conn, error) {
-			connected.Done()
-			connected.Wait()
-			return dialTCP(t.Context(), peer)
-		}
+		config.Dial = dialUnreachable
 		nodes = append(nodes, startNode(t, config))
 	}
+	var handshakes errgroup.Group
+	for _, node := range nodes {
+		for id, peer := range *node.peers.Load() {
+			connection, err := dialTCP(t.Context(), node.config.Peers[id])
+			require.NoError(t, err)
+			handshakes.Go(func() error { return node.establishLink(connection, peer, true) })
+		}
+	}
+	require.NoError(t, handshakes.Wait())
 	for _, node := range nodes {
 		waitUntil(t, func() bool { return node.GetStatistics().HandshakesCompleted == 2*(memberCount-1) })
 		node.Send([]PeerID{0, 1, 2, 3, 4, 5}, Frame{Lane: LaneVoting, Payload: []byte("vote")})

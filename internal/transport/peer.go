@@ -45,6 +45,7 @@ type peerState struct {
 	token             uint32
 	isFlooding        atomic.Bool
 	inboundHandshakes connectionSet
+	outboundHandshake atomic.Pointer[outboundHandshake]
 	// verifiedPreamble is the latest valid one. A peer always sends the same, so a redial needs no signature check.
 	verifiedPreamble atomic.Pointer[[preambleSize]byte]
 	// nextDialAt is the reading of Config.ReadClock at which the budget for outbound handshakes allows another.
