@@ -56,6 +56,9 @@ func (l *link) sendProbes(probes []candidate) {
 }
 
 func (l *link) sendDatagram(destination netip.AddrPort, kind datagramKind, body []byte) {
+	if !l.session.isReady.Load() {
+		return
+	}
 	sender := datagramSender{sockets: &l.mesh.datagrams.sockets}
 	sender.addDatagram(l.session, destination, kind, body)
 	sender.flushDatagrams()
