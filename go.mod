@@ -19,13 +19,9 @@ require (
 	golang.org/x/time v0.16.0
 )
 
-require (
-	github.com/mtibben/confusables v0.0.0-20210201002637-9d1b0723b659
-	github.com/pion/dtls/v3 v3.1.16
-	github.com/pion/transport/v5 v5.0.0
-)
+require golang.zx2c4.com/wireguard v0.0.0-20261024220952-b3bc704ef0ee
 
-require github.com/pion/logging v0.2.4 // indirect
+require github.com/mtibben/confusables v0.0.0-20210201002637-9d1b0723b659
 
 require (
 	github.com/getkin/kin-openapi v0.153.0

@@ -1,29 +1,32 @@
 package transport
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/tls"
 	"encoding/binary"
-	"net"
+	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/pion/dtls/v3"
-	"github.com/pion/transport/v5/packetio"
+	"golang.zx2c4.com/wireguard/replay"
 
 	"laketon.example/laketon/internal/wire"
 )
 
-// A datagram is a big-endian header (4 bytes sender ID, 4 bytes token) and a DTLS 1.2 record, whose data is a kind and a body.
+// A datagram is a big-endian header (4 bytes sender ID, 4 bytes token, 1 byte kind, 7 bytes counter) and a body sealed
+// with AES-128-GCM. The header is the associated data, and its last 12 bytes are the nonce.
 const (
-	tokenOffset          = 4
-	datagramHeaderSize   = 8
-	dtlsOverhead         = 13 + 8 + 16
-	maxPacketSize        = datagramHeaderSize + dtlsOverhead + 1 + wire.MaxDatagramSize
-	applicationDataType  = 23
-	maxQueuedRecordCount = 512
+	tokenOffset        = 4
+	counterOffset      = 8
+	datagramHeaderSize = 16
+	datagramOverhead   = datagramHeaderSize + 16
+	// maxPacketSize is the UDP payload of a packet of IPv6's minimum MTU.
+	maxPacketSize   = wire.MaxDatagramSize + datagramOverhead
+	counterBitCount = 56
 
-	// exporterLabel derives the pre-shared key from a link's TLS session (RFC 8446, section 7.5).
+	datagramKeySize = 16
+	// exporterLabel derives the dialer's key and then the acceptor's from a link's TLS session (RFC 8446, section 7.5).
 	exporterLabel = "EXPORTER-laketon-datagram"
 )
 
@@ -35,96 +38,64 @@ const (
 	kindProbeResponse
 )
 
-// datagramSession is the DTLS connection of one link, and the net.PacketConn under it.
+// datagramSession seals and opens the datagrams of one link. It is safe for concurrent use.
 type datagramSession struct {
-	link       *link
-	connection *dtls.Conn
-	header     []byte
-	isReady    atomic.Bool
-	records    *packetio.Buffer
-	// latest has the source and the arrival time of the latest record.
-	latest atomic.Pointer[receivedPacket]
+	sealer, opener cipher.AEAD
+	self           PeerID
+	// token is the one that the peer has issued to this member.
+	token       uint32
+	lastCounter atomic.Uint64
 
-	// mutex guards sealed, through which WriteTo passes an application record to sealDatagram.
-	mutex  sync.Mutex
-	sealed []byte
+	mutex        sync.Mutex
+	replayWindow replay.Filter
 }
 
-func deriveDatagramSession(l *link, state tls.ConnectionState, isDialer bool, token uint32) (*datagramSession, error) {
-	key, err := state.ExportKeyingMaterial(exporterLabel, nil, 32)
+func deriveDatagramSession(state tls.ConnectionState, isDialer bool, self PeerID, token uint32) (*datagramSession, error) {
+	keys, err := state.ExportKeyingMaterial(exporterLabel, nil, 2*datagramKeySize)
 	if err != nil {
 		return nil, err
 	}
-	s := &datagramSession{link: l, records: packetio.NewBuffer()}
-	s.records.SetLimitCount(maxQueuedRecordCount)
-	s.header = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, l.mesh.config.Self), token)
-	keyOption := dtls.WithPSK(func([]byte) ([]byte, error) { return key, nil })
-	suiteOption := dtls.WithCipherSuites(dtls.TLS_PSK_WITH_AES_128_GCM_SHA256)
-	if isDialer {
-		s.connection, err = dtls.ClientWithOptions(s, s.LocalAddr(), keyOption, suiteOption, dtls.WithPSKIdentityHint([]byte{0}))
-	} else {
-		s.connection, err = dtls.ServerWithOptions(s, s.LocalAddr(), keyOption, suiteOption, dtls.WithInsecureSkipVerifyHello(true))
+	sendKey, receiveKey := keys[:datagramKeySize], keys[datagramKeySize:]
+	if !isDialer {
+		sendKey, receiveKey = receiveKey, sendKey
 	}
-	return s, err
+	return newDatagramSession(sendKey, receiveKey, self, token)
 }
 
-// runReader completes the DTLS handshake, and delivers datagrams until records is closed.
-func (s *datagramSession) runReader() {
-	defer func() { _ = s.connection.Close() }()
-	if s.connection.HandshakeContext(s.link.mesh.lifetime) != nil {
-		return
-	}
-	s.isReady.Store(true)
-	s.link.probePath(false)
-	for buffer := make([]byte, maxPacketSize); ; {
-		byteCount, err := s.connection.Read(buffer)
-		if err != nil {
-			return
-		}
-		if byteCount > 0 {
-			s.link.deliverDatagram(datagramKind(buffer[0]), append([]byte{}, buffer[1:byteCount]...), *s.latest.Load())
-		}
-	}
+func newDatagramSession(sendKey, receiveKey []byte, self PeerID, token uint32) (*datagramSession, error) {
+	sealer, sealerErr := newAEAD(sendKey)
+	opener, openerErr := newAEAD(receiveKey)
+	return &datagramSession{sealer: sealer, opener: opener, self: self, token: token}, errors.Join(sealerErr, openerErr)
 }
 
-// sealDatagram returns the packet that carries body, in the storage of buffer. isReady must be set.
+func newAEAD(key []byte) (cipher.AEAD, error) {
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCM(block)
+}
+
+// sealDatagram returns the packet that carries body, in the storage of buffer.
 func (s *datagramSession) sealDatagram(buffer []byte, kind datagramKind, body []byte) []byte {
+	header := binary.BigEndian.AppendUint32(buffer[:0], s.self)
+	header = binary.BigEndian.AppendUint32(header, s.token)
+	header = binary.BigEndian.AppendUint64(header, uint64(kind)<<counterBitCount|s.lastCounter.Add(1))
+	return s.sealer.Seal(header, header[tokenOffset:], body, header)
+}
+
+// openDatagram returns a copy of the body of packet, unless packet is unauthentic or was opened before.
+func (s *datagramSession) openDatagram(packet []byte) (kind datagramKind, body []byte, isValid bool) {
+	if len(packet) < datagramOverhead {
+		return 0, nil, false
+	}
+	header := packet[:datagramHeaderSize]
+	body, err := s.opener.Open(nil, header[tokenOffset:], packet[datagramHeaderSize:], header)
+	if err != nil {
+		return 0, nil, false
+	}
+	counter := binary.BigEndian.Uint64(header[counterOffset:]) % (1 << counterBitCount)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.sealed = append(buffer[:0], s.header...)
-	_, _ = s.connection.Write(append([]byte{byte(kind)}, body...)) // A failure is a lost packet.
-	return s.sealed
+	return datagramKind(header[counterOffset]), body, s.replayWindow.ValidateCounter(counter, 1<<counterBitCount)
 }
-
-func (s *datagramSession) pushPacket(packet receivedPacket) {
-	s.latest.Store(&receivedPacket{source: packet.source, arrivalTime: packet.arrivalTime})
-	_, _ = s.records.Write(packet.data[datagramHeaderSize:], nil) // A failure is a lost packet.
-}
-
-func (s *datagramSession) WriteTo(record []byte, _ net.Addr) (int, error) {
-	if record[0] == applicationDataType {
-		s.sealed = append(s.sealed, record...)
-		return len(record), nil
-	}
-	batch := datagramBatches.Get().(*datagramBatch)
-	batch.packets[0], batch.packetCount = append(append(batch.buffers[0][:0], s.header...), record...), 1
-	batch.destinations[0] = s.link.findListedAddress(false)
-	if latest := s.latest.Load(); latest != nil {
-		batch.destinations[0] = latest.source
-	}
-	(&datagramSender{&s.link.mesh.datagrams.sockets, batch}).flushDatagrams()
-	return len(record), nil
-}
-
-func (s *datagramSession) ReadFrom(buffer []byte) (int, net.Addr, error) {
-	byteCount, _, err := s.records.Read(buffer, nil)
-	return byteCount, s.LocalAddr(), err
-}
-
-func (s *datagramSession) Close() error                         { return s.records.Close() }
-func (s *datagramSession) LocalAddr() net.Addr                  { return s.link.socket.LocalAddr() }
-func (s *datagramSession) SetDeadline(deadline time.Time) error { return s.SetReadDeadline(deadline) }
-func (s *datagramSession) SetReadDeadline(deadline time.Time) error {
-	return s.records.SetReadDeadline(deadline)
-}
-func (*datagramSession) SetWriteDeadline(time.Time) error { return nil }

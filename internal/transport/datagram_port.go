@@ -133,7 +133,7 @@ func (p *datagramPort) suspendToken(peer *peerState) {
 
 // receivePacket reports whether packet was within its sender's budget, authentic and new.
 func (p *datagramPort) receivePacket(packet receivedPacket) bool {
-	if len(packet.data) < datagramHeaderSize {
+	if len(packet.data) < counterOffset {
 		return false
 	}
 	peer := (*p.admitted.Load())[binary.BigEndian.Uint32(packet.data[tokenOffset:])]
@@ -149,21 +149,22 @@ func (p *datagramPort) receivePacket(packet receivedPacket) bool {
 		return false
 	}
 	for _, l := range peer.links.load() {
-		if l.session != nil {
-			l.session.pushPacket(packet)
+		if l.session == nil {
+			continue
 		}
+		kind, body, isValid := l.session.openDatagram(packet.data)
+		if !isValid {
+			continue
+		}
+		if kind != kindFrame {
+			return l.receiveProbe(kind, body, packet)
+		}
+		p.receivedCount.Add(1)
+		p.mesh.received.countFrame(len(body))
+		p.mesh.config.Handler.HandleFrame(peer.id, LaneVoting, body)
+		return true
 	}
-	return true
-}
-
-func (l *link) deliverDatagram(kind datagramKind, body []byte, packet receivedPacket) {
-	if kind != kindFrame {
-		l.receiveProbe(kind, body, packet)
-		return
-	}
-	l.mesh.datagrams.receivedCount.Add(1)
-	l.mesh.received.countFrame(len(body))
-	l.mesh.config.Handler.HandleFrame(l.peer.id, LaneVoting, body)
+	return false
 }
 
 // datagramBatch gathers packets for one system call. Batches are pooled, so that sending allocates nothing.

@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"bytes"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +11,20 @@ import (
 
 	"laketon.example/laketon/internal/wire"
 )
+
+func createSessionPair(t testing.TB) (sender, receiver *datagramSession) {
+	first, second := bytes.Repeat([]byte{1}, datagramKeySize), bytes.Repeat([]byte{2}, datagramKeySize)
+	sender, err := newDatagramSession(first, second, 7, 0x01020304)
+	require.NoError(t, err)
+	receiver, err = newDatagramSession(second, first, 8, 5)
+	require.NoError(t, err)
+	return sender, receiver
+}
+
+func isOpened(session *datagramSession, packet []byte) bool {
+	_, _, isValid := session.openDatagram(packet)
+	return isValid
+}
 
 // startDatagramNodes returns when datagrams pass between each pair of nodes.
 func startDatagramNodes(t testing.TB, configs []Config) []*testNode {
@@ -34,6 +50,34 @@ func dialDatagramPort(t testing.TB, node *testNode) net.Conn {
 func writePacket(t testing.TB, connection net.Conn, packet []byte) {
 	_, err := connection.Write(packet)
 	require.NoError(t, err)
+}
+
+func TestOpenOnlyAuthenticDatagramsAndEachOnce(t *testing.T) {
+	sender, receiver := createSessionPair(t)
+	first, second := sender.sealDatagram(nil, kindProbe, []byte("first")), sender.sealDatagram(nil, kindFrame, nil)
+	require.Equal(t, []byte{0, 0, 0, 7, 1, 2, 3, 4, 1, 0, 0, 0, 0, 0, 0, 1}, first[:datagramHeaderSize])
+	for index := range first {
+		corrupted := slices.Clone(first)
+		corrupted[index] ^= 0x40
+		require.False(t, isOpened(receiver, corrupted), "corrupted index=%d", index)
+		require.False(t, isOpened(receiver, first[:index]), "size=%d", index)
+	}
+	require.False(t, isOpened(sender, first), "reflected")
+	for _, packet := range [][]byte{second, first} {
+		require.True(t, isOpened(receiver, packet))
+		require.False(t, isOpened(receiver, packet), "replayed")
+	}
+}
+
+func FuzzOpenDatagram(f *testing.F) {
+	f.Add(createPayload(datagramOverhead))
+	f.Add(createPayload(datagramHeaderSize - 1))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		sender, receiver := createSessionPair(t)
+		require.False(t, isOpened(receiver, data))
+		kind, body, isValid := receiver.openDatagram(sender.sealDatagram(nil, kindProbeResponse, data))
+		require.True(t, isValid && kind == kindProbeResponse && bytes.Equal(data, body))
+	})
 }
 
 func TestSelectDatagramOrStreamByDelivery(t *testing.T) {
@@ -99,6 +143,26 @@ func TestSendNothingNewToVersion1Peer(t *testing.T) {
 		require.Equal(t, []byte("vote"), previous.waitForFrames(t, 1)[0].payload)
 		require.Zero(t, upgraded.GetStatistics().DatagramsSent)
 	}
+}
+
+func TestRejectDatagramOfEarlierLinkOrOtherPeer(t *testing.T) {
+	nodes := startDatagramNodes(t, createConfigs(t, 3))
+	earlier := nodes[1].getLinks(0)[0]
+	earlier.closeConnection()
+	waitUntil(t, func() bool { return len(nodes[1].getStates(0)) > 1 && nodes[1].GetStatistics().DatagramPeerCount == 2 })
+	current := nodes[1].getLinks(0)[0].session
+	impostor := &datagramSession{sealer: nodes[2].getLinks(0)[0].session.sealer, self: 1, token: current.token}
+	connection := dialDatagramPort(t, nodes[0])
+	for _, session := range []*datagramSession{earlier.session, impostor} {
+		session.lastCounter.Add(1000)
+		writePacket(t, connection, session.sealDatagram(nil, kindFrame, []byte("invalid")))
+	}
+	writePacket(t, connection, current.sealDatagram(nil, kindProbe, make([]byte, probeSize-1)))
+	writePacket(t, connection, current.sealDatagram(nil, kindFrame, make([]byte, wire.MaxDatagramSize+1)))
+	writePacket(t, connection, current.sealDatagram(nil, kindFrame, []byte("vote")))
+	require.Equal(t, []receivedFrame{{1, LaneVoting, []byte("vote")}}, nodes[0].waitForFrames(t, 1))
+	require.GreaterOrEqual(t, nodes[0].GetStatistics().DatagramsRejected, uint64(4))
+	require.False(t, nodes[0].config.Admission.Offenders.ContainsMember(0, 1), "an unauthentic datagram blames nobody")
 }
 
 func TestSendDatagramsToPeerAtUnlistedAddress(t *testing.T) {

@@ -63,6 +63,35 @@ func TestFollowFirewallThatBlocksUDPLater(t *testing.T) {
 	}
 }
 
+func TestFloodDoesNotFillSocketOfOtherPeers(t *testing.T) {
+	nodes := startDatagramNodes(t, createConfigs(t, 3))
+	flooder, connection := nodes[1].getLinks(0)[0].session, dialDatagramPort(t, nodes[0])
+	waitUntil(t, func() bool {
+		for range 100 {
+			writePacket(t, connection, flooder.sealDatagram(nil, kindFrame, nil))
+		}
+		return nodes[0].GetStatistics().ReadsThrottled > 0
+	})
+	sendVote := func() {
+		nodes[2].Send([]PeerID{0}, Frame{Payload: createPayload(1000), Delivery: wire.DeliveryRetransmission})
+	}
+	frameCount := len(nodes[0].waitForFrames(t, 1))
+	resumeReading := nodes[0].pauseReading(t)
+	sendVote() // It blocks the reader.
+	// Each kind of packet would fill the socket twice, and names the honest peer as its sender.
+	for _, token := range []uint32{flooder.token, flooder.token ^ 1} {
+		packet := append(binary.BigEndian.AppendUint32([]byte{0, 0, 0, 2}, token), createPayload(1000)...)
+		for range 4 * socketBufferSize / len(packet) {
+			writePacket(t, connection, packet)
+			writePacket(t, connection, packet[:counterOffset-1])
+		}
+	}
+	sendVote()
+	resumeReading()
+	expected := receivedFrame{2, LaneVoting, createPayload(1000)}
+	require.Equal(t, []receivedFrame{expected, expected}, nodes[0].waitForFrames(t, frameCount+2)[frameCount:])
+}
+
 func TestSteerDatagramsByToken(t *testing.T) {
 	// The second count exceeds the kernel's limit of 4,096 instructions.
 	for tokenCount, isFiltered := range map[uint32]bool{1500: true, 5000: false} {

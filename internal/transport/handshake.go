@@ -133,7 +133,7 @@ func (m *Mesh) establishLink(connection net.Conn, peer *peerState, isDialer bool
 		if err := binary.Read(l.connection, binary.BigEndian, &token); err != nil {
 			return fmt.Errorf("read datagram token: %w", err)
 		}
-		if l.session, err = deriveDatagramSession(l, state, isDialer, token); err != nil {
+		if l.session, err = deriveDatagramSession(state, isDialer, m.config.Self, token); err != nil {
 			return fmt.Errorf("derive datagram keys: %w", err)
 		}
 	}

@@ -231,9 +231,8 @@ func (l *link) isClosed() bool {
 // runReader delivers the frames of the link until it closes.
 func (l *link) runReader() {
 	l.mesh.reportLinkState(l.peer)
-	if l.session != nil {
-		l.mesh.goroutines.Go(l.session.runReader)
-		defer func() { _ = l.session.Close() }()
+	if !l.mesh.isSequencerFor(l.peer) { // Only this end knows that the other has added the link.
+		l.probePath(false)
 	}
 	l.mesh.monitor.watchLink(l)
 	decoder := frameDecoder{reader: l.connection, reassembler: l.mesh.reassembler, admitChunk: l.admitChunk}

@@ -56,9 +56,6 @@ func (l *link) sendProbes(probes []candidate) {
 }
 
 func (l *link) sendDatagram(destination netip.AddrPort, kind datagramKind, body []byte) {
-	if !l.session.isReady.Load() {
-		return
-	}
 	sender := datagramSender{sockets: &l.mesh.datagrams.sockets}
 	sender.addDatagram(l.session, destination, kind, body)
 	sender.flushDatagrams()
