@@ -50,6 +50,7 @@ func (client *Client) raiseLatestBatch(batch uint64) uint64 {
 
 // GetBatchAt returns the last batch whose certified time is at most instant.
 // Unless instant lies in that batch's slot, the next batch is fetched as proof.
+// For an instant in an outage it is the last batch before the outage, whose leader led no later slot.
 func (client *Client) GetBatchAt(ctx context.Context, instant time.Time) (*document.Certificate, error) {
 	timeUnixMillis := instant.UnixMilli()
 	path := "/v1/batches?at=" + url.QueryEscape(document.FormatTime(timeUnixMillis))
@@ -58,6 +59,7 @@ func (client *Client) GetBatchAt(ctx context.Context, instant time.Time) (*docum
 		if err != nil {
 			return nil, err
 		}
+		client.prefetchHandover(ctx, nodeURL, certificate)
 		isLast, err := certificate.IsLastAt(timeUnixMillis, func() (*document.Certificate, error) {
 			return client.fetchBatch(ctx, nodeURL, certificate.Batch+1)
 		})
@@ -70,13 +72,13 @@ func (client *Client) GetBatchAt(ctx context.Context, instant time.Time) (*docum
 }
 
 // GetRound returns the outcome of round. If IsFinal is set, it is verified;
-// otherwise it is one node's claim and names no leader.
+// otherwise no node presented a final one, and it is one node's claim and names no leader.
 func (client *Client) GetRound(ctx context.Context, round uint64) (*document.Round, error) {
-	return askNodes(ctx, client, func(nodeURL string) (*document.Round, error) {
+	return askForFinal(ctx, client, func(nodeURL string) (*document.Round, bool, error) {
 		answer, err := fetchDocument(ctx, client, nodeURL+"/v1/rounds/"+strconv.FormatUint(round, 10), document.ParseRound)
 		if err == nil && answer.Round != round {
-			return nil, fmt.Errorf("%w: round=%d, expected %d", ErrInvalidAnswer, answer.Round, round)
+			return nil, false, fmt.Errorf("%w: round=%d, expected %d", ErrInvalidAnswer, answer.Round, round)
 		}
-		return answer, err
+		return answer, err == nil && answer.IsFinal, err
 	})
 }

@@ -33,17 +33,20 @@ var ErrInvalidAnswer = errors.New("invalid answer")
 type Client struct {
 	// HTTPClient sends the requests. The default follows no redirect.
 	HTTPClient *http.Client
-	// RequestTimeout limits one request to one node. The default is 5 s,
-	// or more if the period is so long that a time request can take more than 3 s.
+	// RequestTimeout limits one request to one node. 0, the default, means 5 s,
+	// or more if the current period is so long that a time request can take more than 3 s.
 	RequestTimeout time.Duration
 	// Token is the bearer token of the first node. Only SealBatch, SubmitChange and SubmitRotation need it.
+	// It may be the unmodified content of a token file.
 	Token string
 	// AllowsCleartextToken lets those calls use http with a host other than loopback.
 	AllowsCleartextToken bool
 
 	trust    *protocol.TrustStore
 	receipts *document.ReceiptVerifier
-	nodeURLs []string
+	// nodeURLs have no user information, so errors may contain them. credentials holds it by URL.
+	nodeURLs    []string
+	credentials map[string]*url.Userinfo
 	// preferredIndex is the index of the node that gave the last valid answer.
 	preferredIndex atomic.Int64
 
@@ -58,35 +61,41 @@ type Client struct {
 }
 
 // New returns a client that asks nodeURLs, such as "http://127.0.0.1:7001", in
-// order until one gives an answer that verifies against trust.
+// order until one gives an answer that verifies against trust. A URL's user name and
+// password are sent as basic authentication, and appear in no error.
 func New(trust *protocol.TrustStore, nodeURLs ...string) (*Client, error) {
 	if len(nodeURLs) == 0 {
 		return nil, errors.New("nodeURLCount=0, expected at least 1")
 	}
 	client := &Client{
-		HTTPClient:     &http.Client{CheckRedirect: refuseRedirect},
-		RequestTimeout: max(5*time.Second, trust.GetLatestVerifier().MemberSet.Parameters.GetStampTimeout()+2*time.Second),
-		receipts:       document.NewReceiptVerifier(trust),
-		trust:          trust,
+		HTTPClient: &http.Client{CheckRedirect: refuseRedirect},
+		receipts:   document.NewReceiptVerifier(trust),
+		trust:      trust,
 	}
-	for _, nodeURL := range nodeURLs {
-		normalized, err := normalizeNodeURL(nodeURL)
-		if err != nil {
-			return nil, err
+	for index, nodeURL := range nodeURLs {
+		if err := client.addNode(nodeURL); err != nil {
+			return nil, fmt.Errorf("URL %d of %d: %w", index+1, len(nodeURLs), err)
 		}
-		client.nodeURLs = append(client.nodeURLs, normalized)
 	}
 	return client, nil
 }
 
 func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 
-func normalizeNodeURL(nodeURL string) (string, error) {
-	parsed, err := url.Parse(nodeURL)
-	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || strings.ContainsAny(nodeURL, "?#") {
-		return "", fmt.Errorf("nodeURL=%q, expected an http or https URL without a query, such as http://127.0.0.1:7001", nodeURL)
+// addNode appends nodeURL to client.nodeURLs. Its error omits nodeURL, any part of which could be a password.
+func (client *Client) addNode(nodeURL string) error {
+	parsed, err := url.Parse(strings.TrimSpace(nodeURL))
+	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || strings.ContainsAny(nodeURL, "?#") || strings.Contains(parsed.Path, "@") {
+		return errors.New("expected an http or https URL without a query, such as http://127.0.0.1:7001, with any password percent-encoded")
 	}
-	return strings.TrimRight(nodeURL, "/"), nil
+	user := parsed.User
+	parsed.User = nil
+	nodeURL = strings.TrimRight(parsed.String(), "/")
+	if client.credentials == nil {
+		client.credentials = map[string]*url.Userinfo{}
+	}
+	client.nodeURLs, client.credentials[nodeURL] = append(client.nodeURLs, nodeURL), user
+	return nil
 }
 
 // GetStatus returns a node's report about itself. It is unsigned; only its network id and form are checked.

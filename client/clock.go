@@ -72,7 +72,7 @@ func (client *Client) recordSeenBatch(answer any) {
 // GetInterval returns bounds on the present time without a request, from the
 // latest answer of GetTime. Earliest never decreases from one call to the next.
 func (client *Client) GetInterval() (Interval, error) {
-	maxAge := maxAnswerAgeFactor * client.trust.GetLatestVerifier().MemberSet.Parameters.GetStampTimeout()
+	maxAge := maxAnswerAgeFactor * client.getParameters().GetStampTimeout()
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	now := time.Now()
@@ -102,7 +102,7 @@ func (client *Client) RefreshTime(ctx context.Context, onError func(error)) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(client.trust.GetLatestVerifier().MemberSet.Parameters.GetPeriod() / 2):
+		case <-time.After(client.getParameters().GetPeriod() / 2):
 		}
 	}
 }
@@ -121,9 +121,9 @@ func (client *Client) ConfirmCurrent(ctx context.Context, certificate *document.
 	if err != nil {
 		return false, err
 	}
-	parameters := client.trust.GetLatestVerifier().MemberSet.Parameters
-	recordingSlot := time.UnixMilli(certificate.SlotStartUnixMillis).Add(time.Duration(parameters.SealLag) * parameters.GetPeriod())
+	parameters := client.getParameters()
+	recordingSlotUnixMillis, _ := client.trust.ComputeEarliestTime(&certificate.GetDecoded().Header, uint64(parameters.SealLag))
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
-	return max(client.latestBatch, client.seenBatch) < certificate.Batch+uint64(parameters.SealLag) && interval.Earliest.Before(recordingSlot), nil
+	return max(client.latestBatch, client.seenBatch) < certificate.Batch+uint64(parameters.SealLag) && interval.Earliest.UnixMilli() < recordingSlotUnixMillis, nil
 }

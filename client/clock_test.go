@@ -46,3 +46,20 @@ func TestWinIsStaleOnceItsRecordingBatchIsSeen(t *testing.T) {
 		}
 	}
 }
+
+func TestWinStaysCurrentUntilRecordingSlotAcrossPeriodChange(t *testing.T) {
+	parameters := protocol.Parameters{PeriodMillis: 3_600_000, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2}
+	network := testnet.New(4, 1, parameters)
+	parameters.PeriodMillis = 600_000
+	chain, _ := network.HandOver(testnet.Edit{Parameters: &parameters}, nil)
+	win, err := document.NewCertificate(network.Trust, chain[2])
+	require.NoError(t, err)
+	// Batch 4 has the old period, and batch 5 records the seal 70 minutes after batch 3.
+	for age, expected := range map[time.Duration]bool{65 * time.Minute: true, 75 * time.Minute: false} {
+		client := &Client{trust: network.Trust}
+		client.recordTime(&TimeAnswer{Receipt: &document.Receipt{Batch: 4, TimeUnixMillis: win.TimeUnixMillis + age.Milliseconds()}, RequestedAt: time.Now(), ReceivedAt: time.Now()})
+		actual, err := client.ConfirmCurrent(t.Context(), win)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, "age=%s", age)
+	}
+}

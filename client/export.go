@@ -19,10 +19,11 @@ const bundleIdleTimeout = 30 * time.Second
 // stream. It needs no genesis and verifies nothing; `laketon audit` does.
 // transport may be nil for the default.
 func DownloadBundle(ctx context.Context, transport http.RoundTripper, nodeURL string, request document.ExportRequest, consume func(io.Reader) error) error {
-	nodeURL, err := normalizeNodeURL(nodeURL)
-	if err != nil {
-		return err
+	client := &Client{HTTPClient: &http.Client{Transport: transport, CheckRedirect: refuseRedirect}}
+	if err := client.addNode(nodeURL); err != nil {
+		return fmt.Errorf("node URL: %w", err)
 	}
+	nodeURL = client.nodeURLs[0]
 	query := url.Values{}
 	for name, batch := range map[string]uint64{"from": request.FromBatch, "to": request.ToBatch, "checkpoint_batch": request.CheckpointBatch} {
 		if batch != 0 {
@@ -36,7 +37,6 @@ func DownloadBundle(ctx context.Context, transport http.RoundTripper, nodeURL st
 	defer cancel(nil)
 	timer := time.AfterFunc(bundleIdleTimeout, func() { cancel(fmt.Errorf("the node sent nothing for %s", bundleIdleTimeout)) })
 	defer timer.Stop()
-	client := &Client{HTTPClient: &http.Client{Transport: transport, CheckRedirect: refuseRedirect}}
 	body, err := client.sendCall(ctx, newGetCall(nodeURL+"/v1/export?"+query.Encode()))
 	if err == nil {
 		defer func() { _ = body.Close() }()

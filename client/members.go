@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
@@ -14,18 +16,24 @@ import (
 // GetTrustStore returns the store that the client verifies against and adds handovers to.
 func (client *Client) GetTrustStore() *protocol.TrustStore { return client.trust }
 
-// FollowHandovers adds one node's handovers to the trust store. Other calls do so
+// FollowHandovers adds the handovers of all nodes that answer, and fails if none does. Other calls fetch them
 // by themselves when an answer needs it. Calling it first also makes the client
 // refuse certificates that are forged with the keys that those handovers retire.
 func (client *Client) FollowHandovers(ctx context.Context) error {
-	_, err := askNodes(ctx, client, func(nodeURL string) (*struct{}, error) { return nil, client.fetchHandovers(ctx, nodeURL) })
+	_, err := askNodes(ctx, client, func(nodeURL string) (*struct{}, error) { return nil, client.fetchHandovers(ctx, nodeURL, 0) })
+	if err == nil && len(client.nodeURLs) > 1 {
+		// That node may have withheld later ones. Asking it first spares verifying the others' copies.
+		client.askAllNodes(func(_ int, nodeURL string) error { return client.fetchHandovers(ctx, nodeURL, 0) })
+	}
 	return err
 }
 
-func (client *Client) fetchHandovers(ctx context.Context, nodeURL string) error {
+// fetchHandovers adds a node's handovers to the trust store. A pageTimeout of 0 means the client's request timeout.
+func (client *Client) fetchHandovers(ctx context.Context, nodeURL string, pageTimeout time.Duration) error {
 	for {
 		previous := client.trust.GetLatestVerifier()
-		call := apiCall{method: http.MethodGet, url: fmt.Sprintf("%s/v1/handovers?after=%d", nodeURL, previous.MemberSet.Number), maxResponseSize: document.MaxSize}
+		call := newGetCall(fmt.Sprintf("%s/v1/handovers?after=%d", nodeURL, previous.MemberSet.Number))
+		call.maxResponseSize, call.timeout = document.MaxSize, client.computeTimeout(timeoutRule{cmp.Or(pageTimeout, client.RequestTimeout), computeRequestTimeout})
 		data, err := client.readResponse(ctx, call)
 		if err != nil {
 			return err
@@ -43,13 +51,14 @@ func (client *Client) fetchHandovers(ctx context.Context, nodeURL string) error 
 // verifyAnswer verifies data, and does so again after fetching the handovers of
 // the node at nodeURL if data is of an unknown member set.
 func verifyAnswer[T any](ctx context.Context, client *Client, nodeURL string, data []byte, verify func(*protocol.TrustStore, []byte) (*T, error)) (*T, error) {
-	previous := client.trust.GetLatestVerifier()
+	return verifyWithHandovers(client, data, verify, func() error { return client.fetchHandovers(ctx, nodeURL, 0) })
+}
+
+func verifyWithHandovers[T any](client *Client, data []byte, verify func(*protocol.TrustStore, []byte) (*T, error), fetchHandovers func() error) (*T, error) {
 	answer, err := verify(client.trust, data)
 	if errors.Is(err, protocol.ErrUnknownMemberSet) {
-		followErr := client.fetchHandovers(ctx, nodeURL)
-		if client.trust.GetLatestVerifier() != previous {
-			answer, err = verify(client.trust, data)
-		} else if followErr != nil && !errors.Is(followErr, ErrInvalidAnswer) && !errors.As(followErr, new(*document.Problem)) {
+		followErr := fetchHandovers()
+		if answer, err = verify(client.trust, data); errors.Is(err, protocol.ErrUnknownMemberSet) && followErr != nil {
 			return nil, fmt.Errorf("fetch handovers: %w", followErr)
 		}
 	}
@@ -65,7 +74,7 @@ func verifyAnswer[T any](ctx context.Context, client *Client, nodeURL string, da
 func (client *Client) prefetchHandover(ctx context.Context, nodeURL string, certificate *document.Certificate) {
 	latest, header := client.trust.GetLatestVerifier(), &certificate.GetDecoded().Header
 	if header.MemberSetHash == latest.MemberSetHash && latest.IsHandover(header) {
-		_ = client.fetchHandovers(ctx, nodeURL)
+		_ = client.fetchHandovers(ctx, nodeURL, 0)
 	}
 }
 
@@ -105,7 +114,16 @@ func (client *Client) submitRequest(ctx context.Context, path string, request an
 }
 
 // VerifyCertificate verifies data, a certificate that the caller obtained by other
-// means. If that needs later handovers, it fetches them from the first node.
+// means. It sends a request only if that needs later handovers.
 func (client *Client) VerifyCertificate(ctx context.Context, data []byte) (*document.Certificate, error) {
-	return verifyAnswer(ctx, client, client.nodeURLs[0], data, document.VerifyCertificate)
+	return verifySaved(ctx, client, data, document.VerifyCertificate)
+}
+
+// VerifySeal is like VerifyCertificate for a final seal.
+func (client *Client) VerifySeal(ctx context.Context, data []byte) (*document.Seal, error) {
+	return verifySaved(ctx, client, data, document.VerifySeal)
+}
+
+func verifySaved[T any](ctx context.Context, client *Client, data []byte, verify func(*protocol.TrustStore, []byte) (*T, error)) (*T, error) {
+	return verifyWithHandovers(client, data, verify, func() error { return client.FollowHandovers(ctx) })
 }

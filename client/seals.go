@@ -25,12 +25,12 @@ func (client *Client) SealBatch(ctx context.Context, batch uint64, digest protoc
 		method: http.MethodPut, url: buildSealURL(nodeURL, batch), token: client.Token,
 		body: document.Encode(&document.SealRequest{Digest: digest}), maxResponseSize: MaxResponseSize,
 	}
-	seal, err := exchangeDocument(ctx, client, call, document.VerifySeal)
+	seal, err := exchangeDocument(ctx, client, call, document.ParseSeal)
 	if hasProblemType(err, document.ProblemBatchNotFound) && batch > 0 {
 		// The certificate may have reached the caller through another node first.
-		period := client.trust.GetLatestVerifier().MemberSet.Parameters.GetPeriod()
+		period := client.getParameters().GetPeriod()
 		if _, waitErr := fetchDocument(ctx, client, fmt.Sprintf("%s/v1/batches/%d%s", nodeURL, batch, formatWait(period)), document.VerifyCertificate); waitErr == nil {
-			seal, err = exchangeDocument(ctx, client, call, document.VerifySeal)
+			seal, err = exchangeDocument(ctx, client, call, document.ParseSeal)
 		}
 	}
 	if err == nil && (seal.Batch != batch || !seal.CoversDigest(digest)) {
@@ -57,18 +57,16 @@ func isConfidential(nodeURL string) bool {
 	return parsed.Scheme == "https" || address.IsLoopback() || parsed.Hostname() == "localhost"
 }
 
-func hasProblemType(err error, expected document.ProblemType) bool {
-	var problem *document.Problem
-	return errors.As(err, &problem) && problem.Type == expected
-}
-
 func buildSealURL(nodeURL string, batch uint64) string {
 	return fmt.Sprintf("%s/v1/batches/%d/seal", nodeURL, batch)
 }
 
-// GetSeal returns the seal of batch. A final one is verified; that a batch is still open is one node's claim.
+// GetSeal returns the seal of batch. A final one is verified; an open one means only that no node presented a final one.
 func (client *Client) GetSeal(ctx context.Context, batch uint64) (*document.Seal, error) {
-	return askNodes(ctx, client, func(nodeURL string) (*document.Seal, error) { return client.fetchSeal(ctx, nodeURL, batch, 0) })
+	return askForFinal(ctx, client, func(nodeURL string) (*document.Seal, bool, error) {
+		seal, err := client.fetchSeal(ctx, nodeURL, batch, 0)
+		return seal, err == nil && seal.IsFinal, err
+	})
 }
 
 func (client *Client) fetchSeal(ctx context.Context, nodeURL string, batch uint64, wait time.Duration) (*document.Seal, error) {
@@ -84,24 +82,28 @@ func formatWait(wait time.Duration) string {
 	return fmt.Sprintf("?wait=%dms", min(wait, time.Minute).Milliseconds())
 }
 
-// WaitForSeal returns the verified, final seal of batch. It asks the nodes in
-// turn until ctx ends, and then also returns their last errors.
+// WaitForSeal returns the verified, final seal of batch. It asks the nodes in turn until
+// ctx ends or each has failed permanently, as for a pruned batch, and then returns their last errors.
 func (client *Client) WaitForSeal(ctx context.Context, batch uint64) (*document.Seal, error) {
+	if batch == 0 {
+		return nil, errors.New("batch=0, expected at least 1, the first batch")
+	}
 	for {
+		permanentCount := 0
 		seal, err := askNodes(ctx, client, func(nodeURL string) (*document.Seal, error) {
-			seal, err := client.fetchSeal(ctx, nodeURL, batch, client.RequestTimeout/2)
-			if err == nil && !seal.IsFinal {
+			seal, err := client.fetchSeal(ctx, nodeURL, batch, client.computeTimeout(timeoutRule{client.RequestTimeout, computeRequestTimeout})/2)
+			if isPermanent(err) {
+				permanentCount++
+			} else if err == nil && !seal.IsFinal {
 				return nil, fmt.Errorf("batch=%d is still open", batch)
 			}
 			return seal, err
 		})
-		if err == nil {
-			return seal, nil
+		if err == nil || permanentCount == len(client.nodeURLs) {
+			return seal, err
 		}
-		select {
-		case <-ctx.Done():
+		if sleepUntil(ctx, time.Now().Add(minRetryDelay)) != nil {
 			return nil, errors.Join(ctx.Err(), err)
-		case <-time.After(minRetryDelay):
 		}
 	}
 }

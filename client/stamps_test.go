@@ -111,6 +111,6 @@ func TestWaitForSealFailsOver(t *testing.T) {
 	for batch := range uint64(2) {
 		seal, err := nodeClient.WaitForSeal(t.Context(), batch+1)
 		require.NoError(t, err)
-		require.Equal(t, fmt.Sprintf("batch %d is void, recorded in batch %d", batch+1, batch+3), seal.FormatSummary())
+		require.Equal(t, fmt.Sprintf("batch %d is void, recorded in batch %d at %s", batch+1, batch+3, document.FormatTime(chain[batch+2].Header.TimeUnixMillis)), seal.FormatSummary())
 	}
 }

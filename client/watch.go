@@ -60,7 +60,7 @@ type WatchOptions struct {
 	FromBatch uint64
 	// StallTimeout is how far a stream may fall behind the rate of certified
 	// time before the next node is tried. That covers a silent node and one that
-	// delivers slowly. The default is four periods, and at least 2 s.
+	// delivers slowly. The default is four periods of the current member set, and at least 2 s.
 	StallTimeout time.Duration
 	// OnRetry, if set, receives the cause of each reconnection.
 	OnRetry func(error)
@@ -70,13 +70,13 @@ type WatchOptions struct {
 // exactly once and without gaps. When a stream fails it resumes on the next node.
 //
 // Watch never returns nil. It returns the error of ctx or of handleEvent,
-// ErrInconsistentHistory, or ErrInvalidAnswer once all nodes in succession gave one.
+// ErrInconsistentHistory, or the errors of all nodes once each in succession has failed
+// permanently: with ErrInvalidAnswer, or with a *document.Problem such as a pruned batch.
 func (client *Client) Watch(ctx context.Context, options WatchOptions, handleEvent func(Event) error) error {
-	period := client.trust.GetLatestVerifier().MemberSet.Parameters.GetPeriod()
 	state := &watchState{
 		client:       client,
 		handleEvent:  handleEvent,
-		stallTimeout: cmp.Or(options.StallTimeout, max(4*period, 2*time.Second)),
+		stallTimeout: timeoutRule{options.StallTimeout, computeStallTimeout},
 		nextBatch:    options.FromBatch,
 		decoders:     map[string]eventDecoder{},
 	}
@@ -84,7 +84,8 @@ func (client *Client) Watch(ctx context.Context, options WatchOptions, handleEve
 		state.decoders[name] = newDecoder()
 	}
 	nodeCount := len(client.nodeURLs)
-	retryDelay, failureCount, invalidCount := minRetryDelay, 0, 0
+	retryDelay, failureCount := minRetryDelay, 0
+	var permanentFailures []error
 	for index := int(client.preferredIndex.Load()); ; index = (index + 1) % nodeCount {
 		previousBatch := state.nextBatch
 		err := client.wrapNodeError(index, state.readStream(ctx, client.nodeURLs[index]))
@@ -92,21 +93,19 @@ func (client *Client) Watch(ctx context.Context, options WatchOptions, handleEve
 			return fatalErr
 		}
 		if state.nextBatch != previousBatch {
-			retryDelay, failureCount, invalidCount = minRetryDelay, 0, 0
+			retryDelay, failureCount, permanentFailures = minRetryDelay, 0, nil
 		}
-		if !errors.Is(err, ErrInvalidAnswer) {
-			invalidCount = 0
-		} else if invalidCount++; invalidCount == nodeCount {
-			return err
+		if !isPermanent(err) {
+			permanentFailures = nil
+		} else if permanentFailures = append(permanentFailures, err); len(permanentFailures) == nodeCount {
+			return errors.Join(permanentFailures...)
 		}
 		if options.OnRetry != nil {
 			options.OnRetry(err)
 		}
 		if failureCount++; failureCount%nodeCount == 0 {
-			select {
-			case <-ctx.Done():
-				return ctx.Err()
-			case <-time.After(retryDelay/2 + rand.N(retryDelay)):
+			if err := sleepUntil(ctx, time.Now().Add(retryDelay/2+rand.N(retryDelay))); err != nil {
+				return err
 			}
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 		}
@@ -117,7 +116,7 @@ func (client *Client) Watch(ctx context.Context, options WatchOptions, handleEve
 type watchState struct {
 	client       *Client
 	handleEvent  func(Event) error
-	stallTimeout time.Duration
+	stallTimeout timeoutRule
 	decoders     map[string]eventDecoder
 
 	// nextBatch is 0 while any batch is acceptable.
@@ -136,9 +135,13 @@ type watchState struct {
 func (state *watchState) readStream(ctx context.Context, nodeURL string) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	deadline := time.Now().Add(state.stallTimeout)
-	timer := time.AfterFunc(state.stallTimeout, func() { cancel(fmt.Errorf("%w: stallTimeout=%s", ErrStalled, state.stallTimeout)) })
-	defer timer.Stop()
+	timer := &lagTimer{startTimer: func(startedAt time.Time) func() {
+		return state.client.startTimer(ctx, nodeURL, state.stallTimeout, startedAt, func(timeout time.Duration) {
+			cancel(fmt.Errorf("%w: stallTimeout=%s", ErrStalled, timeout))
+		})
+	}}
+	timer.resumeTimer()
+	defer timer.pauseTimer()
 
 	streamURL := nodeURL + "/v1/events"
 	if state.nextBatch > 0 {
@@ -157,21 +160,20 @@ func (state *watchState) readStream(ctx context.Context, nodeURL string) error {
 		case document.EventLeaderless:
 			return state.deliverClaim(data, receivedAt)
 		case document.EventCertificate:
-			timer.Stop()
+			timer.pauseTimer()
 			parent := state.parent
 			if err := state.deliverCertificate(ctx, nodeURL, data, receivedAt); err != nil {
 				return err
 			}
 			state.client.prefetchHandover(ctx, nodeURL, state.parent)
-			// A certificate extends the deadline by the certified time that it
+			// A certificate reduces the lag by the certified time that it
 			// adds. The time spent here and in handleEvent does not count.
-			remaining := state.stallTimeout
-			if parent != nil {
-				certifiedInterval := time.Duration(state.parent.TimeUnixMillis-parent.TimeUnixMillis) * time.Millisecond
-				remaining = min(remaining, deadline.Sub(receivedAt)+certifiedInterval)
+			if parent == nil {
+				timer.lag = 0
+			} else {
+				timer.lag = max(0, timer.lag-time.Duration(state.parent.TimeUnixMillis-parent.TimeUnixMillis)*time.Millisecond)
 			}
-			deadline = time.Now().Add(remaining)
-			timer.Reset(remaining)
+			timer.resumeTimer()
 		default:
 			if decode := state.decoders[name]; decode != nil {
 				return state.deliverDecoded(ctx, nodeURL, decode, data, receivedAt)
@@ -181,11 +183,9 @@ func (state *watchState) readStream(ctx context.Context, nodeURL string) error {
 	}
 	err = sse.ReadEventGroups(body, func(events []sse.Event) error {
 		// The time that verification takes does not count.
-		startedAt := time.Now()
-		timer.Stop()
+		timer.pauseTimer()
 		state.verifyBacklog(events)
-		deadline = deadline.Add(time.Since(startedAt))
-		timer.Reset(time.Until(deadline))
+		timer.resumeTimer()
 		for _, event := range events {
 			if err := handleEvent(event.Name, event.Data); err != nil {
 				return err

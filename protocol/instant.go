@@ -10,7 +10,7 @@ func (store *TrustStore) ComputeEarliestTime(header *Header, distance uint64) (t
 		return header.TimeUnixMillis, false
 	}
 	end := store.GetTerm(verifier).End
-	timeUnixMillis, isKnown = header.TimeUnixMillis, end != nil || !verifier.IsHandover(header)
+	timeUnixMillis, isKnown = header.TimeUnixMillis, !verifier.IsHandover(header) || end != nil && end.Certificate.Header.Batch == header.Batch
 	for offset := range distance {
 		if end != nil && end.Certificate.Header.Batch == header.Batch+offset {
 			verifier = store.GetVerifier(end.Update.Number)

@@ -5,7 +5,6 @@ import (
 	"net"
 	"strconv"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"laketon.example/laketon/protocol/codec"
@@ -69,13 +68,13 @@ func (record *MemberRecord) Validate() error {
 }
 
 // ValidateName returns nil if name is 1 to MaxNameLength bytes of printable
-// UTF-8 without surrounding spaces.
+// UTF-8 (as of Unicode 15.0) without surrounding spaces.
 func ValidateName(name string) error {
 	if len(name) == 0 || len(name) > MaxNameLength {
 		return fmt.Errorf("nameLength=%d, expected 1 to %d bytes", len(name), MaxNameLength)
 	}
-	isUnprintable := func(character rune) bool { return !unicode.IsPrint(character) }
-	if !utf8.ValidString(name) || strings.ContainsFunc(name, isUnprintable) || strings.TrimSpace(name) != name {
+	isUnprintable := func(character rune) bool { return !isNameCharacter(character) }
+	if !utf8.ValidString(name) || strings.ContainsFunc(name, isUnprintable) || strings.Trim(name, " ") != name {
 		return fmt.Errorf("name=%q, expected printable UTF-8 without leading or trailing spaces", name)
 	}
 	return nil

@@ -1,8 +1,11 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 )
 
@@ -104,7 +107,27 @@ func (store *TrustStore) CheckHeader(header *Header) (*Verifier, error) {
 	if err != nil {
 		return nil, err
 	}
-	return verifier, store.GetTerm(verifier).CheckHeader(header)
+	return verifier, cmp.Or(checkTimeRange(header), store.GetTerm(verifier).CheckHeader(header))
+}
+
+// checkTimeRange returns nil if RFC 3339 can express the time of header in UTC.
+func checkTimeRange(header *Header) error {
+	const minTimeUnixMillis, maxTimeUnixMillis = -62_167_219_200_000, 253_402_300_799_999
+	if header.TimeUnixMillis < minTimeUnixMillis || header.TimeUnixMillis > maxTimeUnixMillis {
+		return fmt.Errorf("%w: timeUnixMillis=%d, expected a time in the years 0000 to 9999", ErrMalformed, header.TimeUnixMillis)
+	}
+	return nil
+}
+
+// FindReinstatement returns the number of the first member set after setNumber that
+// reinstates member, or 0. From that set on, conflicts in set setNumber no longer count against it.
+func (store *TrustStore) FindReinstatement(member MemberID, setNumber uint32) uint32 {
+	for _, handover := range store.ListHandovers() {
+		if update := &handover.Update; update.Number > setNumber && slices.Contains(update.Reinstated, member) {
+			return update.Number
+		}
+	}
+	return 0
 }
 
 // VerifyCertificate checks certificate against its member set, whose verifier it
@@ -128,6 +151,26 @@ func (store *TrustStore) AddHandover(handover *Handover) (*Verifier, error) {
 	return next, nil
 }
 
+// AddAtomically passes a copy of store to addHandovers. If that returns nil, store
+// trusts every handover that it added to the copy, and otherwise none of them.
+func (store *TrustStore) AddAtomically(addHandovers func(staged *TrustStore) error) error {
+	store.addMutex.Lock()
+	defer store.addMutex.Unlock()
+	store.mutex.RLock()
+	staged := &TrustStore{genesis: store.genesis, verifiers: slices.Clip(store.verifiers), handovers: slices.Clip(store.handovers), byHash: maps.Clone(store.byHash)}
+	store.mutex.RUnlock()
+	knownCount := len(staged.handovers)
+	if err := addHandovers(staged); err != nil {
+		return err
+	}
+	for _, handover := range staged.handovers[knownCount:] {
+		if _, err := store.appendHandover(handover, staged.verifiers[handover.Update.Number]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // AddVerifiedHandover is AddHandover for a caller that has verified certificate, a
 // handover, and obtained next, the set that it names, from NewSuccessor. It has
 // no effect if the store already holds a handover of that member set.
@@ -144,7 +187,7 @@ func (store *TrustStore) verifyAndAppend(handover *Handover) (*Verifier, error) 
 	}
 	term := store.GetTerm(previous)
 	term.End = nil
-	if err := term.CheckHeader(header); err != nil {
+	if err := cmp.Or(checkTimeRange(header), term.CheckHeader(header)); err != nil {
 		return nil, err
 	}
 	if !previous.IsHandover(header) {

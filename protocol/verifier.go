@@ -159,15 +159,24 @@ func (v *Verifier) VerifyCertificate(certificate *LeaderCertificate) error {
 
 // VerifySeal returns nil if claim is the signature of the leader of header, a header of v's member set.
 func (v *Verifier) VerifySeal(header *Header, claim *SealClaim) error {
+	signed, err := v.BuildSignedSeal(header, claim)
+	if err != nil {
+		return err
+	}
+	return v.VerifyStatement(signed)
+}
+
+// BuildSignedSeal returns claim as a statement by the leader of header, a header of v's member set. It verifies no signature.
+func (v *Verifier) BuildSignedSeal(header *Header, claim *SealClaim) (*SignedStatement, error) {
 	index, isMember := v.MemberSet.FindIndex(header.Leader)
 	if !isMember {
-		return fmt.Errorf("%w: leader=%d is not in the member set", ErrUnknownMemberSet, header.Leader)
+		return nil, fmt.Errorf("%w: leader=%d is not in the member set", ErrUnknownMemberSet, header.Leader)
 	}
-	return v.VerifyStatement(&SignedStatement{
+	return &SignedStatement{
 		Statement: header.BuildSealStatement(claim.Digest),
 		Signers:   NewBitmap(v.GetMemberCount(), index),
 		Signature: claim.Signature,
-	})
+	}, nil
 }
 
 // VerifyEvidence returns the ids of the members that evidence proves faulty, in ascending order.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"laketon.example/laketon/client"
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
@@ -50,7 +52,8 @@ type ledger struct {
 }
 
 // openLedger locks directory and derives the state from its files.
-func openLedger(directory string, trust *protocol.TrustStore) (*ledger, error) {
+// nodes verifies the stored seals, and fetches the handovers that they need.
+func openLedger(ctx context.Context, directory string, nodes *client.Client) (*ledger, error) {
 	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -62,7 +65,7 @@ func openLedger(directory string, trust *protocol.TrustStore) (*ledger, error) {
 	files, err := os.ReadDir(directory)
 	for _, file := range files {
 		if isBatch, _ := filepath.Match("batch-*[0-9].json", file.Name()); isBatch && err == nil {
-			err = l.loadBatch(filepath.Join(directory, file.Name()), trust)
+			err = l.loadBatch(ctx, filepath.Join(directory, file.Name()), nodes)
 		}
 	}
 	if err != nil {
@@ -71,7 +74,7 @@ func openLedger(directory string, trust *protocol.TrustStore) (*ledger, error) {
 	return l, nil
 }
 
-func (l *ledger) loadBatch(path string, trust *protocol.TrustStore) error {
+func (l *ledger) loadBatch(ctx context.Context, path string, nodes *client.Client) error {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -87,9 +90,12 @@ func (l *ledger) loadBatch(path string, trust *protocol.TrustStore) error {
 	} else if err != nil {
 		return err
 	}
-	seal, err := document.VerifySeal(trust, content)
-	if err != nil || !seal.IsFinal || seal.Batch != cut.Batch {
-		return errors.Join(fmt.Errorf("%s: expected the final seal of batch %d", sealPath, cut.Batch), err)
+	seal, err := nodes.VerifySeal(ctx, content)
+	if err != nil {
+		return fmt.Errorf("%s: %w", sealPath, err)
+	}
+	if seal.Batch != cut.Batch {
+		return fmt.Errorf("%s: batch=%d, expected %d", sealPath, seal.Batch, cut.Batch)
 	}
 	return l.applySeal(seal)
 }

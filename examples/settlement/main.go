@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -24,6 +25,9 @@ import (
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )
+
+// configurationProblems would make every batch of the member void.
+var configurationProblems = []document.ProblemType{document.ProblemUnauthorized, document.ProblemCleartextToken, document.ProblemNotLeader}
 
 // application settles the entries of one member.
 type application struct {
@@ -80,7 +84,10 @@ func (app *application) leadBatch(ctx context.Context, certificate *document.Cer
 	// The batch may also have been cut before a restart. Sealing it again is harmless.
 	if cut, isCut := app.ledger.open[certificate.Batch]; isCut {
 		// A failure proves nothing, because the node may have signed. Only the final seal releases the entries.
-		if _, err := app.client.SealBatch(ctx, certificate.Batch, cut.digest); err != nil {
+		_, err := app.client.SealBatch(ctx, certificate.Batch, cut.digest)
+		if problem, isProblem := errors.AsType[*document.Problem](err); isProblem && slices.Contains(configurationProblems, problem.Type) {
+			return fmt.Errorf("seal batch %d: %w", certificate.Batch, err)
+		} else if err != nil {
 			app.logger.Warn("seal request failed", "batch", certificate.Batch, "error", err)
 		}
 	}
@@ -101,13 +108,15 @@ func loadTrustStore(genesisPath string) (*protocol.TrustStore, error) {
 
 func runCommand(ctx context.Context) error {
 	genesisPath := flag.String("genesis", "genesis.json", "genesis `file`")
-	member := flag.Int("member", -1, "this firm's member `id`")
+	memberText := flag.String("member", "", "this firm's member `id`")
 	nodeURLs := flag.String("node", "http://127.0.0.1:7001", "comma-separated node `URLs`, the firm's own first")
 	tokenPath := flag.String("token-file", "api-token", "`file` with the bearer token of the firm's node")
 	entriesPath := flag.String("entries", "entries.csv", "append-only `file` with one entry per line")
 	ledgerDirectory := flag.String("ledger", "ledger", "`directory` for the batches and their seals")
-	if flag.Parse(); *member < 0 {
-		return errors.New("-member is required, such as -member 0")
+	flag.Parse()
+	member, err := strconv.ParseUint(*memberText, 10, 32) // flag.Uint would read 010 as 8.
+	if err != nil {
+		return fmt.Errorf("-member=%q, expected a decimal member id, such as 0", *memberText)
 	}
 	trust, err := loadTrustStore(*genesisPath)
 	if err != nil {
@@ -117,12 +126,12 @@ func runCommand(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	app := &application{member: protocol.MemberID(*member), entriesPath: *entriesPath, logger: slog.Default()}
+	app := &application{member: protocol.MemberID(member), entriesPath: *entriesPath, logger: slog.Default()}
 	if app.client, err = client.New(trust, strings.Split(*nodeURLs, ",")...); err != nil {
 		return err
 	}
-	app.client.Token = strings.TrimSpace(string(token))
-	if app.ledger, err = openLedger(*ledgerDirectory, trust); err != nil {
+	app.client.Token = string(token)
+	if app.ledger, err = openLedger(ctx, *ledgerDirectory, app.client); err != nil {
 		return err
 	}
 	return errors.Join(app.settleEntries(ctx), app.ledger.lock.Close())

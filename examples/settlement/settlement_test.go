@@ -15,8 +15,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/client"
+	"laketon.example/laketon/internal/api"
+	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/devnet"
+	"laketon.example/laketon/internal/lab/samples"
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )
 
@@ -69,7 +74,7 @@ func TestEachEntrySettlesOnceDespiteCrashes(t *testing.T) {
 		if err := os.WriteFile(entriesPath, []byte(entries+"firm-a,unfinished"), 0o600); err != nil {
 			return err
 		}
-		ledger, err := openLedger(directory, cluster.Trust)
+		ledger, err := openLedger(ctx, directory, cluster.Members[0].Client)
 		if err != nil {
 			return err
 		}
@@ -102,7 +107,7 @@ func TestEachEntrySettlesOnceDespiteCrashes(t *testing.T) {
 		actual, _ := readOutcomes(t, cluster, directory)
 		return len(actual) == 3
 	}))
-	_, err := openLedger(directory, cluster.Trust)
+	_, err := openLedger(ctx, directory, cluster.Members[0].Client)
 	require.ErrorContains(t, err, "no other process")
 	cluster.WaitForProgress(0, 20)
 	cancel()
@@ -111,4 +116,45 @@ func TestEachEntrySettlesOnceDespiteCrashes(t *testing.T) {
 	actual, voidCount := readOutcomes(t, cluster, directory)
 	require.Equal(t, expected, actual)
 	require.NotZero(t, voidCount)
+}
+
+func writeEntries(t *testing.T) (path string) {
+	path = filepath.Join(t.TempDir(), "entries.csv")
+	require.NoError(t, os.WriteFile(path, []byte("firm-a,firm-b,1.00\n"), 0o600))
+	return path
+}
+
+func TestLedgerReopensAfterHandover(t *testing.T) {
+	history, directory := samples.BuildHistory(32), t.TempDir()
+	node := apitest.StartNode(t, history.Networks[0], api.Limits{})
+	nodes, err := client.New(protocol.NewTrustStoreWithVerifier(history.Trust.GetGenesis(), history.Trust.GetVerifier(0)), node.URL)
+	require.NoError(t, err)
+	led, err := document.NewCertificate(history.Trust, history.Chain[26])
+	require.NoError(t, err)
+	recording, err := document.NewCertificate(history.Trust, history.Chain[28])
+	require.NoError(t, err)
+
+	ledger, err := openLedger(t.Context(), directory, nodes)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(ledger.cutBatch(led, writeEntries(t)), ledger.recordSeal(document.NewFinalSeal(recording)), ledger.lock.Close()))
+	ledger, err = openLedger(t.Context(), directory, nodes)
+	require.NoError(t, err)
+	require.NoError(t, ledger.lock.Close())
+	require.Equal(t, led.Batch, ledger.latestBatch)
+	require.Empty(t, ledger.open)
+}
+
+func TestWrongTokenStopsApplication(t *testing.T) {
+	parameters := nodetest.GetParameters()
+	parameters.SealLag = 4
+	cluster := nodetest.StartCluster(t, 4, parameters)
+	ctx, cancel := context.WithTimeout(t.Context(), nodetest.Timeout)
+	defer cancel()
+	nodes := cluster.NewSealingClient(0)
+	nodes.Token = "the-token-of-another-node"
+	ledger, err := openLedger(ctx, t.TempDir(), nodes)
+	require.NoError(t, err)
+	app := &application{client: nodes, entriesPath: writeEntries(t), ledger: ledger, logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	require.ErrorContains(t, app.settleEntries(ctx), string(document.ProblemUnauthorized))
+	require.NoError(t, ledger.lock.Close())
 }

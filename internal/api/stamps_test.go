@@ -78,7 +78,7 @@ func putSeal(t *testing.T, node *apitest.Node, batch int, digest protocol.Hash, 
 	request.Header.Set("Authorization", authorization)
 	response := httptest.NewRecorder()
 	node.ServeHTTP(response, request)
-	if seal, err := document.VerifySeal(network.Trust, response.Body.Bytes()); err == nil {
+	if seal, err := document.ParseSeal(network.Trust, response.Body.Bytes()); err == nil {
 		require.True(t, seal.CoversDigest(digest))
 		return string(seal.Status)
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -42,15 +43,20 @@ func (report *Report) WriteText(output io.Writer, listBatches BatchLister) (err 
 	printLine := func(format string, arguments ...any) { _, err = fmt.Fprintf(output, format+"\n", arguments...) }
 	printLine("valid bundle of network %s", report.NetworkID)
 	printLine("batches            %d to %d, from %s to %s", report.FirstBatch, report.LastBatch, report.FirstTime, report.LastTime)
-	if instant := report.InstantUnixMillis; instant != nil {
-		printLine("instant            batch %d was the latest at %s", report.FirstBatch, document.FormatTime(*instant))
+	if report.Instant != nil {
+		printLine("instant            %s", report.Instant.describeSlot())
 	}
+	printLine("parameters         period_ms %d, max_time_error_ms %d, epoch_length %d, seal_lag %d at batch %d",
+		report.Parameters.PeriodMillis, report.Parameters.MaxTimeErrorMillis, report.Parameters.EpochLength, report.Parameters.SealLag, report.FirstBatch)
 	printLine("authenticated by   %s", report.describeTrust())
 	printLine("signatures checked %d", report.VerifiedSignatureCount)
 	printLine("latest header      %s of batch %d", report.LatestHeaderHash, report.LatestBatch)
 	printLine("leaderless rounds  %d", report.LeaderlessRoundCount)
 	printLine("seals              %d sealed, %d void, %d open",
 		report.SealCounts[document.SealSealed], report.SealCounts[document.SealVoid], report.SealCounts[document.SealOpen])
+	if delay := report.LongestSealDelay; delay != nil {
+		printLine("longest seal delay %d ms, for batch %d", delay.DelayMillis, delay.Batch)
+	}
 	printLine("member changes     %d", len(report.MemberChanges))
 	for _, change := range report.MemberChanges {
 		printLine("  %s", change.FormatSummary())
@@ -71,17 +77,16 @@ func (report *Report) WriteText(output io.Writer, listBatches BatchLister) (err 
 	}
 	return listBatches(func(batch *Batch) error {
 		if batch.LeaderlessRoundCount > 0 {
-			printLine("  %s", batch.describeLeaderlessRounds())
+			printLine("  %s", describeLeaderlessRounds(batch.Round, batch.LeaderlessRoundCount))
 		}
-		printLine("  batch %d  round %d  %s  member %d (%q)  %s", batch.Batch, batch.Round, batch.Time, batch.Leader, batch.LeaderName,
-			strings.TrimSpace(string(batch.SealStatus)+" "+formatDigest(batch.SealDigest)))
+		printLine("  batch %d  round %d  %s  member %d (%q)  %s", batch.Batch, batch.Round, batch.Time, batch.Leader, batch.LeaderName, batch.describeSeal())
 		return err
 	})
 }
 
 func (report *Report) describeTrust() string {
 	// The report's last seals come from the headers after LastBatch.
-	lastUsedBatch := min(report.LatestBatch, report.LastBatch+uint64(report.trust.GetVerifier(0).MemberSet.Parameters.SealLag))
+	lastUsedBatch := min(report.LatestBatch, report.LastBatch+uint64(report.Parameters.SealLag))
 	switch {
 	case report.CheckpointBatch == 0:
 		return "signatures alone; pin a checkpoint to rule out leaked retired keys"
@@ -91,17 +96,32 @@ func (report *Report) describeTrust() string {
 	return fmt.Sprintf("the checkpoint at batch %d", report.CheckpointBatch)
 }
 
-func (batch *Batch) describeLeaderlessRounds() string {
-	if batch.LeaderlessRoundCount == 1 {
-		return fmt.Sprintf("round %d is leaderless", batch.Round-1)
+// describeLeaderlessRounds describes the roundCount rounds before nextRound.
+func describeLeaderlessRounds(nextRound, roundCount uint64) string {
+	if roundCount == 1 {
+		return fmt.Sprintf("round %d is leaderless", nextRound-1)
 	}
-	return fmt.Sprintf("rounds %d to %d are leaderless", batch.Round-batch.LeaderlessRoundCount, batch.Round-1)
+	return fmt.Sprintf("rounds %d to %d are leaderless", nextRound-roundCount, nextRound-1)
+}
+
+func (batch *Batch) describeSeal() string {
+	outcome := strings.TrimSpace(string(batch.SealStatus) + " " + formatDigest(batch.SealDigest))
+	if batch.SealBatch == 0 {
+		return outcome
+	}
+	return fmt.Sprintf("%s  recorded in batch %d at %s", outcome, batch.SealBatch, batch.SealTime)
 }
 
 func (conviction *Conviction) describeCause() string {
 	text := fmt.Sprintf("convicted in batch %d at %s", conviction.Batch, conviction.Time)
 	if !conviction.IsExact {
 		text += " or earlier"
+	}
+	if conviction.IsFromHandover {
+		text += ", according to the signatures of a handover"
+	}
+	if conviction.ReinstatedBySet != 0 {
+		text += fmt.Sprintf(", and reinstated by member set %d", conviction.ReinstatedBySet)
 	}
 	if conviction.Evidence == nil {
 		return text + "; the bundle has no proof"
@@ -110,9 +130,12 @@ func (conviction *Conviction) describeCause() string {
 }
 
 func (accusation *Accusation) describeCause() string {
-	text := "not convicted by a header in the bundle; " + describeEvidence(accusation.Evidence)
+	text := "not convicted for this conflict by a header in the bundle; " + describeEvidence(accusation.Evidence)
 	if accusation.RetiredAt != "" {
 		text += fmt.Sprintf(", but in member set %d, which was retired at %s and whose keys may have leaked", accusation.Evidence.MemberSetNumber, accusation.RetiredAt)
+	}
+	if accusation.ReinstatedBySet != 0 {
+		text += fmt.Sprintf("; member set %d has reinstated it since", accusation.ReinstatedBySet)
 	}
 	return text
 }
@@ -129,19 +152,30 @@ func formatDigest(digest *protocol.Hash) string {
 	return digest.String()
 }
 
-// WriteCSV writes one row for each member change, conviction, accusation, run of leaderless rounds and batch.
+// WriteCSV writes one row for the instant and for each member change, conviction, accusation, run of leaderless rounds and batch.
 func (report *Report) WriteCSV(output io.Writer, listBatches BatchLister) (err error) {
 	writer := csv.NewWriter(output)
-	columns := []string{"record", "batch", "round", "time", "member", "name", "header_hash", "seal_status", "seal_digest", "detail"}
-	// writeRow fills the columns from the left, and the last one with detail.
+	columns := []string{"record", "batch", "round", "time", "member", "name", "header_hash", "seal_status", "seal_digest", "detail", "seal_recorded_batch", "seal_recorded_time"}
+	detailIndex := slices.Index(columns, "detail")
+	// writeRow fills the columns from the left, and then the column "detail".
 	writeRow := func(detail string, cells ...string) error {
 		row := make([]string, len(columns))
-		row[len(row)-1] = detail
 		copy(row, cells)
+		row[detailIndex] = detail
 		return writer.Write(row)
 	}
 	formatNumber := func(number uint64) string { return strconv.FormatUint(number, 10) }
 	_ = writer.Write(columns) // writer.Error returns the first error.
+	if instant := report.Instant; instant != nil {
+		slotBatch := ""
+		if instant.SlotBatch != nil {
+			slotBatch = formatNumber(*instant.SlotBatch)
+		}
+		_ = writeRow(instant.describeSlot(), "instant", slotBatch, "", instant.Time)
+		if gap := instant.Gap; gap != nil && gap.LeaderlessRoundCount > 0 {
+			_ = writeRow(describeLeaderlessRounds(gap.NextRound, gap.LeaderlessRoundCount), "leaderless", formatNumber(gap.NextBatch), formatNumber(gap.NextRound-gap.LeaderlessRoundCount))
+		}
+	}
 	for _, change := range report.MemberChanges {
 		_ = writeRow(change.FormatSummary(), "member_change", formatNumber(change.LastBatch), "", change.Time)
 	}
@@ -154,10 +188,14 @@ func (report *Report) WriteCSV(output io.Writer, listBatches BatchLister) (err e
 	if listBatches != nil {
 		err = listBatches(func(b *Batch) error {
 			if b.LeaderlessRoundCount > 0 {
-				_ = writeRow(b.describeLeaderlessRounds(), "leaderless", formatNumber(b.Batch), formatNumber(b.Round-b.LeaderlessRoundCount))
+				_ = writeRow(describeLeaderlessRounds(b.Round, b.LeaderlessRoundCount), "leaderless", formatNumber(b.Batch), formatNumber(b.Round-b.LeaderlessRoundCount))
+			}
+			sealBatch := ""
+			if b.SealBatch != 0 {
+				sealBatch = formatNumber(b.SealBatch)
 			}
 			return writeRow("", "batch", formatNumber(b.Batch), formatNumber(b.Round), b.Time, formatNumber(uint64(b.Leader)), escapeFormula(b.LeaderName),
-				b.HeaderHash.String(), string(b.SealStatus), formatDigest(b.SealDigest))
+				b.HeaderHash.String(), string(b.SealStatus), formatDigest(b.SealDigest), "", sealBatch, b.SealTime)
 		})
 	}
 	writer.Flush()

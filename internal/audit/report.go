@@ -8,12 +8,16 @@ import (
 	"laketon.example/laketon/protocol/document"
 )
 
-// Report is what a valid bundle proves. The counts, Leaders and MemberChanges
+// Report is what a valid bundle proves. The counts, Leaders and the changes
 // cover FirstBatch to LastBatch; Convictions and Accusations cover the whole bundle.
 type Report struct {
 	Manifest
 	FirstTime string `json:"first_time"`
 	LastTime  string `json:"last_time"`
+	// Instant is nil unless the manifest has one.
+	Instant *Instant `json:"instant,omitempty"`
+	// Parameters are those of FirstBatch.
+	Parameters protocol.Parameters `json:"parameters"`
 	// LatestBatch is the bundle's last certificate.
 	LatestBatch      uint64        `json:"latest_batch"`
 	LatestHeaderHash protocol.Hash `json:"latest_header_hash"`
@@ -23,11 +27,14 @@ type Report struct {
 	VerifiedSignatureCount uint64 `json:"verified_signature_count"`
 	LeaderlessRoundCount   uint64 `json:"leaderless_round_count"`
 	// SealCounts counts a batch as open if the header that records its seal is not in the bundle.
-	SealCounts    map[document.SealStatus]uint64 `json:"seal_counts"`
-	Leaders       []*Leader                      `json:"leaders"`
-	MemberChanges []*document.Handover           `json:"member_changes"`
-	Convictions   []*Conviction                  `json:"convictions"`
-	Accusations   []*Accusation                  `json:"accusations"`
+	SealCounts map[document.SealStatus]uint64 `json:"seal_counts"`
+	// LongestSealDelay is nil if no batch is sealed.
+	LongestSealDelay *SealDelay                 `json:"longest_seal_delay"`
+	Leaders          []*Leader                  `json:"leaders"`
+	MemberChanges    []*document.Handover       `json:"member_changes"`
+	ParameterChanges []document.ParameterChange `json:"parameter_changes"`
+	Convictions      []*Conviction              `json:"convictions"`
+	Accusations      []*Accusation              `json:"accusations"`
 
 	trust *protocol.TrustStore
 }
@@ -44,25 +51,10 @@ type Leader struct {
 	BatchCount uint64 `json:"batch_count"`
 }
 
-// Conviction is a member that a certified header lists as convicted.
-type Conviction struct {
-	Member
-	// Batch and Time are those of the first header in the bundle that lists the member.
-	Batch uint64 `json:"batch"`
-	Time  string `json:"time"`
-	// IsExact is false if the bundle lacks that header's parent, so the conviction may be older.
-	IsExact bool `json:"exact"`
-	// Evidence is nil if the bundle has no proof against the member.
-	Evidence *document.Evidence `json:"evidence"`
-}
-
-// Accusation is a valid proof against a member that no header in the bundle convicts.
-type Accusation struct {
-	Member
-	// RetiredAt is the time at which the proof's member set was retired, if it was.
-	// Whoever has obtained its keys since then could have made the proof.
-	RetiredAt string             `json:"retired_at,omitempty"`
-	Evidence  *document.Evidence `json:"evidence"`
+// SealDelay is the certified time from a batch to the header that records its digest.
+type SealDelay struct {
+	Batch       uint64 `json:"batch"`
+	DelayMillis int64  `json:"delay_ms"`
 }
 
 // Batch is one certified batch.
@@ -78,18 +70,21 @@ type Batch struct {
 	LeaderlessRoundCount uint64              `json:"leaderless_round_count"`
 	SealStatus           document.SealStatus `json:"seal_status"`
 	SealDigest           *protocol.Hash      `json:"seal_digest"`
+	// SealBatch and SealTime are those of the header that records the seal, if the bundle has it.
+	// The sealed content existed at SealTime, but not necessarily at Time.
+	SealBatch uint64 `json:"seal_recorded_batch,omitempty"`
+	SealTime  string `json:"seal_recorded_time,omitempty"`
 }
 
 // reportBuilder accumulates a report from the records of a bundle, in order.
 type reportBuilder struct {
-	report  *Report
-	leaders map[protocol.MemberID]*Leader
-	// convicted is the bitmap of the last header, and convictedSet that header's member set.
-	convicted    protocol.Bitmap
-	convictedSet *protocol.MemberSet
-	// convictions holds each member's latest conviction.
-	convictions map[protocol.MemberID]*Conviction
-	accusations map[protocol.MemberID]*Accusation
+	report      *Report
+	leaders     map[protocol.MemberID]*Leader
+	convictions *convictionTracker
+	// recentTimes holds the times of the last headers, indexed by batch modulo its length.
+	recentTimes [protocol.MaxSealLag]int64
+	// visitHeader, if not nil, receives each header of the bundle's certificates.
+	visitHeader func(*protocol.Header)
 
 	// visit, if not nil, receives each reported batch until it returns visitErr.
 	visit    func(*Batch) error
@@ -102,12 +97,11 @@ func newReportBuilder(trust *protocol.TrustStore, visit func(*Batch) error) *rep
 	return &reportBuilder{
 		report: &Report{
 			SealCounts: map[document.SealStatus]uint64{document.SealSealed: 0, document.SealVoid: 0},
-			Leaders:    []*Leader{}, MemberChanges: []*document.Handover{}, Convictions: []*Conviction{}, Accusations: []*Accusation{},
+			Leaders:    []*Leader{}, MemberChanges: []*document.Handover{}, ParameterChanges: []document.ParameterChange{},
 			trust: trust,
 		},
 		leaders:     map[protocol.MemberID]*Leader{},
-		convictions: map[protocol.MemberID]*Conviction{},
-		accusations: map[protocol.MemberID]*Accusation{},
+		convictions: newConvictionTracker(trust),
 		visit:       visit,
 	}
 }
@@ -117,23 +111,29 @@ func (manifest *Manifest) containsBatch(batch uint64) bool {
 }
 
 func (builder *reportBuilder) addHandover(handover *protocol.Handover) {
+	builder.convictions.addHandover(handover)
 	if report := builder.report; report.containsBatch(handover.Certificate.Header.Batch) {
-		report.MemberChanges = append(report.MemberChanges, document.NewHandover(report.trust, handover))
+		change := document.NewHandover(report.trust, handover)
+		report.MemberChanges, report.ParameterChanges = append(report.MemberChanges, change), append(report.ParameterChanges, change.ListParameterChanges()...)
 	}
 }
 
 func (builder *reportBuilder) addHeader(verifier *protocol.Verifier, header *protocol.Header, headerHash protocol.Hash, leader *protocol.Member) {
 	report := builder.report
-	builder.addConvictions(verifier.MemberSet, header)
+	if builder.visitHeader != nil {
+		builder.visitHeader(header)
+	}
+	builder.convictions.addHeader(verifier.MemberSet, header)
 	report.LatestBatch, report.LatestHeaderHash = header.Batch, headerHash
 	if batch, exists := verifier.FindRecordedBatch(header); exists && report.containsBatch(batch) {
-		builder.addSeal(batch, header.SealDigest)
+		builder.addSeal(batch, header)
 	}
+	builder.recentTimes[header.Batch%protocol.MaxSealLag] = header.TimeUnixMillis
 	if !report.containsBatch(header.Batch) {
 		return
 	}
 	if header.Batch == report.FirstBatch {
-		report.FirstTime = document.FormatTime(header.TimeUnixMillis)
+		report.FirstTime, report.Parameters = document.FormatTime(header.TimeUnixMillis), verifier.MemberSet.Parameters
 	}
 	if header.Batch == report.LastBatch {
 		report.LastTime = document.FormatTime(header.TimeUnixMillis)
@@ -154,15 +154,21 @@ func (builder *reportBuilder) addHeader(verifier *protocol.Verifier, header *pro
 	}
 }
 
-func (builder *reportBuilder) addSeal(batch uint64, digest *protocol.Hash) {
-	status := document.SealSealed
-	if digest == nil {
-		status = document.SealVoid
+// addSeal adds the outcome of batch, which header records.
+func (builder *reportBuilder) addSeal(batch uint64, header *protocol.Header) {
+	report, status := builder.report, document.SealVoid
+	if header.SealDigest != nil {
+		status = document.SealSealed
+		delayMillis := header.TimeUnixMillis - builder.recentTimes[batch%protocol.MaxSealLag]
+		if report.LongestSealDelay == nil || delayMillis > report.LongestSealDelay.DelayMillis {
+			report.LongestSealDelay = &SealDelay{batch, delayMillis}
+		}
 	}
-	builder.report.SealCounts[status]++
+	report.SealCounts[status]++
 	for _, entry := range builder.unsealed {
 		if entry.Batch == batch {
-			entry.SealStatus, entry.SealDigest = status, digest
+			entry.SealStatus, entry.SealDigest = status, header.SealDigest
+			entry.SealBatch, entry.SealTime = header.Batch, document.FormatTime(header.TimeUnixMillis)
 		}
 	}
 	builder.releaseBatches(batch)
@@ -177,51 +183,10 @@ func (builder *reportBuilder) releaseBatches(lastBatch uint64) {
 	}
 }
 
-// addConvictions records the members that header lists and the header before it does not.
-func (builder *reportBuilder) addConvictions(set *protocol.MemberSet, header *protocol.Header) {
-	if set == builder.convictedSet && header.Convicted.Equal(builder.convicted) {
-		return
-	}
-	var earlier []protocol.MemberID
-	if builder.convictedSet != nil {
-		earlier = builder.convictedSet.ListIDs(builder.convicted)
-	}
-	for _, id := range set.ListIDs(header.Convicted) {
-		if _, isEarlier := slices.BinarySearch(earlier, id); !isEarlier {
-			builder.convictions[id] = &Conviction{
-				Member: Member{id, set.FindMember(id).Name}, Batch: header.Batch, Time: document.FormatTime(header.TimeUnixMillis),
-				IsExact: header.Batch == builder.report.LatestBatch+1,
-			}
-			builder.report.Convictions = append(builder.report.Convictions, builder.convictions[id])
-		}
-	}
-	builder.convicted, builder.convictedSet = header.Convicted, set
-}
-
-// addEvidence keeps the first verified proof against each member. It follows all headers.
-func (builder *reportBuilder) addEvidence(verifier *protocol.Verifier, evidence *protocol.Evidence) error {
-	report := builder.report
-	proof, err := document.NewEvidence(report.trust, evidence)
-	if err != nil {
-		return err
-	}
-	for position, id := range proof.Accused {
-		if conviction := builder.convictions[id]; conviction != nil {
-			conviction.Evidence = cmp.Or(conviction.Evidence, proof)
-		} else if builder.accusations[id] == nil {
-			accusation := &Accusation{Member: Member{id, proof.AccusedNames[position]}, Evidence: proof}
-			if timeUnixMillis, isRetired := report.trust.GetTerm(verifier).GetRetirementTime(); isRetired {
-				accusation.RetiredAt = document.FormatTime(timeUnixMillis)
-			}
-			builder.accusations[id], report.Accusations = accusation, append(report.Accusations, accusation)
-		}
-	}
-	return nil
-}
-
 func (builder *reportBuilder) finishReport() (*Report, error) {
 	report := builder.report
 	builder.releaseBatches(report.LastBatch)
+	report.Convictions, report.Accusations = builder.convictions.convictions, builder.convictions.accusations
 	report.SealCounts[document.SealOpen] = report.CountBatches() - report.SealCounts[document.SealSealed] - report.SealCounts[document.SealVoid]
 	slices.SortFunc(report.Leaders, func(a, b *Leader) int { return cmp.Compare(a.ID, b.ID) })
 	return report, builder.visitErr

@@ -9,7 +9,6 @@ import (
 
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
-	"laketon.example/laketon/protocol/document"
 )
 
 // Options configures [VerifyBundle].
@@ -37,13 +36,13 @@ type auditor struct {
 	previousHash protocol.Hash
 	// path links previous to the next header, if that is not its child.
 	path *protocol.Path
-	// atInstant is the first certificate, until the next shows that it was the latest at the manifest's instant.
-	atInstant *document.Certificate
+	// lastHandoverBatch is the batch of the bundle's last handover, or 0.
+	lastHandoverBatch uint64
 }
 
-// VerifyBundle checks the bundle in input against trust, which must hold only a
-// genesis, and adds the bundle's handovers to trust. An error that wraps
-// ErrInvalidBundle names the first invalid record; any other is one of I/O.
+// VerifyBundle checks the bundle in input against trust, and adds the bundle's
+// handovers to trust. An error that wraps ErrInvalidBundle names the first
+// invalid record; any other is one of I/O. After an error, trust must be discarded.
 func VerifyBundle(ctx context.Context, trust *protocol.TrustStore, input io.Reader, options Options) (*Report, error) {
 	return runAudit(ctx, input, options, newReportBuilder(trust, nil))
 }
@@ -200,6 +199,7 @@ func (a *auditor) checkHandover(payload []byte, recordIndex uint64) error {
 		return err
 	}
 	a.addHandover(handover)
+	a.lastHandoverBatch = handover.Certificate.Header.Batch
 	return nil
 }
 
@@ -214,12 +214,17 @@ func (a *auditor) checkCertificate(certificate *protocol.LeaderCertificate, head
 	if err != nil {
 		return nil, err
 	}
+	if end := a.trust.GetTerm(verifier).End; end != nil && verifier.IsHandover(header) && end.Certificate.Header.Batch != header.Batch {
+		return nil, fmt.Errorf("%w: batch %d retires member set %d, but its handover is at batch %d",
+			protocol.ErrConflictingHandover, header.Batch, verifier.MemberSet.Number, end.Certificate.Header.Batch)
+	}
 	// The report indexes the member set by these, possibly before the signature is checked.
 	leader := verifier.MemberSet.FindMember(header.Leader)
-	if leader == nil || header.Convicted.GetSize() != verifier.GetMemberCount() {
-		return nil, fmt.Errorf("leader=%d or bitmapSize=%d does not fit member set %d", header.Leader, header.Convicted.GetSize(), verifier.MemberSet.Number)
+	if leader == nil || header.Convicted.GetSize() != verifier.GetMemberCount() || header.Excluded.GetSize() != verifier.GetMemberCount() {
+		return nil, fmt.Errorf("leader=%d or the bitmap sizes %d and %d do not fit member set %d",
+			header.Leader, header.Convicted.GetSize(), header.Excluded.GetSize(), verifier.MemberSet.Number)
 	}
-	if err := a.checkInstant(certificate); err != nil {
+	if err := a.checkInstant(header); err != nil {
 		return nil, err
 	}
 	if a.options.Checkpoint != nil && headerHash == *a.options.Checkpoint {
@@ -252,29 +257,6 @@ func (a *auditor) checkLink(header *protocol.Header) error {
 	return nil
 }
 
-// checkInstant receives each certificate in order, and then nil.
-func (a *auditor) checkInstant(certificate *protocol.LeaderCertificate) (err error) {
-	instant, candidate := a.report.InstantUnixMillis, a.atInstant
-	if instant != nil && a.report.LatestBatch == 0 {
-		a.atInstant, err = document.NewCertificate(a.trust, certificate)
-		return err
-	}
-	if candidate == nil {
-		return nil
-	}
-	a.atInstant = nil
-	isLast, err := candidate.IsLastAt(*instant, func() (*document.Certificate, error) {
-		if certificate == nil || certificate.Header.Batch != candidate.Batch+1 {
-			return nil, fmt.Errorf("batch %d is missing, so it could be the latest batch at %s", candidate.Batch+1, document.FormatTime(*instant))
-		}
-		return document.NewCertificate(a.trust, certificate)
-	})
-	if err == nil && !isLast {
-		err = fmt.Errorf("batch %d with time %s was not the latest batch at %s", candidate.Batch, candidate.Time, document.FormatTime(*instant))
-	}
-	return err
-}
-
 func (a *auditor) checkEvidence(payload []byte) error {
 	evidence := new(protocol.Evidence)
 	if err := codec.Decode(payload, evidence); err != nil {
@@ -287,7 +269,7 @@ func (a *auditor) checkEvidence(payload []byte) error {
 	if err != nil {
 		return err
 	}
-	return a.addEvidence(verifier, evidence)
+	return a.convictions.addEvidence(verifier, evidence)
 }
 
 func (a *auditor) checkEnd(payload []byte) error {
@@ -295,8 +277,8 @@ func (a *auditor) checkEnd(payload []byte) error {
 		return errors.New("the end record is not empty")
 	}
 	// A later handover is in no header's history, so a checkpoint would not authenticate it.
-	if start := a.trust.GetTerm(a.trust.GetLatestVerifier()).FirstBatch; start > a.report.LatestBatch+1 {
-		return fmt.Errorf("a handover is at batch %d, expected at most the last certificate's", start-1)
+	if a.lastHandoverBatch > a.report.LatestBatch {
+		return fmt.Errorf("a handover is at batch %d, expected at most the last certificate's", a.lastHandoverBatch)
 	}
 	return a.checkInstant(nil)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -37,17 +38,17 @@ That hash authenticates all earlier batches without their signatures.`,
   laketon audit --genesis genesis.json --checkpoint "$HEADER_HASH" --format csv history.bundle > report.csv`,
 		Args: cobra.ExactArgs(1),
 	}
-	var genesisPath, checkpoint, format string
+	var genesisPath, format string
 	var options audit.Options
 	var listsBatches bool
 	addGenesisFlag(command, &genesisPath)
-	command.Flags().StringVar(&checkpoint, "checkpoint", "", "header `HASH` of a recent batch, which the bundle must lead to")
+	parseCheckpoint := addCheckpointFlag(command)
 	command.Flags().BoolVar(&options.ChecksAllSignatures, "all-signatures", false, "check the signatures that --checkpoint makes unnecessary as well")
 	command.Flags().StringVar(&format, "format", "text", "`FORMAT` of the report: text, json or csv")
 	command.Flags().BoolVar(&listsBatches, "batches", true, fmt.Sprintf("list every batch; in text, the default is false above %d batches", maxListedBatchCount))
 	output := AddOutputFlag(command)
 	command.MarkFlagsMutuallyExclusive("json", "format")
-	command.RunE = func(command *cobra.Command, paths []string) error {
+	command.RunE = func(command *cobra.Command, paths []string) (err error) {
 		if output.isJSON {
 			format = "json"
 		}
@@ -55,11 +56,8 @@ That hash authenticates all earlier batches without their signatures.`,
 		if writeReport == nil {
 			return fmt.Errorf("--format=%q, expected text, json or csv", format)
 		}
-		if command.Flags().Changed("checkpoint") {
-			options.Checkpoint = new(protocol.Hash)
-			if err := options.Checkpoint.UnmarshalText([]byte(checkpoint)); err != nil {
-				return fmt.Errorf("--checkpoint: expected a header_hash: %w", err)
-			}
+		if options.Checkpoint, err = parseCheckpoint(); err != nil {
+			return err
 		}
 		_, trust, err := config.LoadTrustStore(genesisPath)
 		if err != nil {
@@ -90,6 +88,20 @@ That hash authenticates all earlier batches without their signatures.`,
 		return cmp.Or(writeReport(report, buffer, listBatches), buffer.Flush())
 	}
 	return command
+}
+
+// addCheckpointFlag defines --checkpoint and returns its parser, whose result is nil if the flag is absent.
+func addCheckpointFlag(command *cobra.Command) (parseCheckpoint func() (*protocol.Hash, error)) {
+	text := command.Flags().String("checkpoint", "", "header `HASH` of a recent batch, from a source that you trust")
+	return func() (checkpoint *protocol.Hash, err error) {
+		if command.Flags().Changed("checkpoint") {
+			checkpoint = new(protocol.Hash)
+			if err := checkpoint.UnmarshalText([]byte(strings.TrimSpace(*text))); err != nil {
+				return nil, fmt.Errorf("--checkpoint: expected a header_hash: %w", err)
+			}
+		}
+		return checkpoint, nil
+	}
 }
 
 func verifyBundleFile(ctx context.Context, trust *protocol.TrustStore, file *os.File, options audit.Options) (*audit.Report, error) {

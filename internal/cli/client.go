@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +20,8 @@ type clientFlags struct {
 
 func addClientFlags(command *cobra.Command) *clientFlags {
 	flags := &clientFlags{}
-	command.Flags().StringSliceVar(&flags.nodeURLs, "node", nil, "`URL` of a node's API; repeat it to fail over")
+	// StringSliceVar would quote a URL, with its password, in a CSV syntax error.
+	command.Flags().StringArrayVar(&flags.nodeURLs, "node", nil, "`URL` of a node's API; repeat it to fail over")
 	addTrustFlags(command, &flags.trustFlags)
 	addCAFlag(command, &flags.caFile)
 	RequireFlags(command, "node")
@@ -31,7 +33,7 @@ func (flags *clientFlags) newClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	nodeClient, err := client.New(trust, flags.nodeURLs...)
+	nodeClient, err := client.New(trust, strings.Split(strings.Join(flags.nodeURLs, ","), ",")...)
 	if err != nil {
 		return nil, fmt.Errorf("--node: %w", err)
 	}

@@ -1,8 +1,15 @@
 package cli
 
 import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
 	"github.com/spf13/cobra"
 
+	"laketon.example/laketon/client"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )
@@ -11,8 +18,11 @@ func newEvidenceCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "evidence --node URL --genesis FILE [--member ID]",
 		Short: "Show and verify the proofs against members that signed conflicting statements",
-		Long: `Fetch a node's proofs, verify each, and say who signed which two statements. With --json the output is
-a document that laketon verify checks offline. With --member the exit status is 1 if no node has a proof against it.`,
+		Long: `Fetch the proofs of every --node, verify each, and say who signed which two statements. With --json the output is
+a document that laketon verify checks offline. Nodes can withhold proofs, so no answer shows that a member is honest.
+
+The exit status is 1 if the latest header convicts a member against which no node presents a proof.
+With --member it is 1 if no node presents a proof against that member.`,
 		Example: `  laketon evidence --node http://127.0.0.1:7001 --genesis genesis.json
   laketon evidence --node http://127.0.0.1:7001 --genesis genesis.json --member 17 --json > proof.json`,
 		Args: cobra.NoArgs,
@@ -24,16 +34,42 @@ a document that laketon verify checks offline. With --member the exit status is 
 		if err != nil {
 			return err
 		}
-		var proof document.Proof
-		if command.Flags().Changed("member") {
-			proof, err = nodeClient.GetEvidence(command.Context(), protocol.MemberID(*member))
-		} else {
-			proof, err = nodeClient.ListEvidence(command.Context())
+		if !command.Flags().Changed("member") {
+			return printEvidenceSurvey(command, output, nodeClient)
 		}
+		proof, err := nodeClient.GetEvidence(command.Context(), protocol.MemberID(*member))
 		if err != nil {
-			return classifyClientError(err)
+			return classifyClientError(explainMissingProof(command.Context(), nodeClient, protocol.MemberID(*member), err))
 		}
 		return output.PrintResult(proof, "%s", proof.FormatSummary())
 	}
 	return command
+}
+
+// explainMissingProof adds to cause, the failure to get a proof against member, what a refusal does and does not show.
+func explainMissingProof(ctx context.Context, nodeClient *client.Client, member protocol.MemberID, cause error) error {
+	if !errors.As(cause, new(*document.Problem)) {
+		return cause
+	}
+	if survey, err := nodeClient.SurveyEvidence(ctx); err == nil && slices.Contains(survey.Unproved, member) {
+		return errors.Join(survey.CheckConvictions(), cause)
+	}
+	return errors.Join(fmt.Errorf("no node presented a proof against member %d, which does not prove that none exists", member), cause)
+}
+
+func printEvidenceSurvey(command *cobra.Command, output *Output, nodeClient *client.Client) error {
+	survey, err := nodeClient.SurveyEvidence(command.Context())
+	if err != nil {
+		return classifyClientError(err)
+	}
+	for _, failure := range survey.Failures {
+		command.PrintErrf("%s: no list from %v\n", command.CommandPath(), failure)
+	}
+	comparison := "no node presented a header to compare it with"
+	if survey.Latest != nil {
+		comparison = fmt.Sprintf("compared with the convictions in batch %d at %s", survey.Latest.Batch, survey.Latest.Time)
+	}
+	return cmp.Or(
+		output.PrintResult(survey.List, "%s\nfrom %d of %d nodes; %s", survey.List.FormatSummary(), survey.AnswerCount, survey.AnswerCount+len(survey.Failures), comparison),
+		MarkRefusal(survey.CheckConvictions()))
 }

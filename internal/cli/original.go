@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -47,14 +48,21 @@ func (original *originalFile) readDigest(command *cobra.Command) (err error) {
 	return err
 }
 
-// checkResult returns nil if result is about the original, and says so in its summary.
-func (original *originalFile) checkResult(result *document.Result) error {
+// checkResults marks those of results, the documents of one file, that are about the original. If none is, it refuses all.
+func (original *originalFile) checkResults(results []*verifyResult) {
 	if original.path == "" {
-		return nil
+		return
 	}
-	if proof, hasDigest := result.Proof.(document.DigestProof); !hasDigest || !proof.CoversDigest(original.digest) {
-		return fmt.Errorf("the document is not for %s, which has digest %s: it proves that %s", original.path, original.digest, result.Summary)
+	isMatch := func(result *verifyResult) bool {
+		proof, hasDigest := result.Document.(document.DigestProof)
+		return hasDigest && proof.CoversDigest(original.digest)
 	}
-	result.Summary += "; matches " + original.path
-	return nil
+	hasMatch := slices.ContainsFunc(results, isMatch)
+	for _, result := range results {
+		if isMatch(result) {
+			result.Summary += "; matches " + original.path
+		} else if result.IsValid && !hasMatch {
+			result.setRefusal(fmt.Errorf("the document is not for %s, which has digest %s: it proves that %s", original.path, original.digest, result.Summary))
+		}
+	}
 }

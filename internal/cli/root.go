@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"regexp"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -46,6 +47,7 @@ Exit status: 0 success, 1 invalid proof or refusal, 2 usage or I/O error.`,
 		newEvidenceCommand(),
 		newMembersCommand(),
 		newVerifyCommand(),
+		newProveCommand(),
 		newExportCommand(),
 		newAuditCommand(),
 		newVersionCommand(),
@@ -68,6 +70,9 @@ func MarkRefusal(err error) error {
 	return refusalError{err}
 }
 
+// urlCredentials matches the user information of a URL that an error quotes because it was passed as another argument.
+var urlCredentials = regexp.MustCompile(`://\S*@`)
+
 // ExecuteCommand runs root on the process's arguments, prints any error to
 // standard error and returns the exit status. SIGINT or SIGTERM cancels the
 // command's context; a second signal terminates the process.
@@ -85,7 +90,7 @@ func ExecuteCommand(root *cobra.Command) int {
 	if err == nil {
 		return exitSuccess
 	}
-	command.PrintErrf("%s: %v\n", command.CommandPath(), err)
+	command.PrintErrf("%s: %s\n", command.CommandPath(), urlCredentials.ReplaceAllString(err.Error(), "://***@"))
 	if errors.As(err, new(refusalError)) {
 		return exitRefused
 	}

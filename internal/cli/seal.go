@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,19 +21,23 @@ func newSealCommand() *cobra.Command {
 		Long: `Seal batch N with the SHA-256 digest of FILE ("-" is standard input). The first --node must be the leader's
 own, and it is the only one that receives the token. Without FILE, show the batch's seal.
 
-A signed seal is not final: the batch is void unless a later header records it. With --wait the command
-prints the final seal, and after sealing it has exit status 1 if that is void.`,
+A signed seal is not final: the batch is void unless a later header records it. The command waits for that header.
+The exit status is 0 only if the printed seal is final and, after sealing, has the digest of FILE.`,
 		Example: `  laketon seal --node http://127.0.0.1:7001 --genesis genesis.json --token-file api-token --batch 8412 --wait 5s batch.csv
   laketon seal --node http://127.0.0.1:7001 --genesis genesis.json --batch 8412 --json > seal.json`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	flags, output := addClientFlags(command), AddOutputFlag(command)
+	printHandovers := addWithHandoversFlag(command, output)
 	batch := command.Flags().Uint64("batch", 0, "batch number `N`")
 	tokenPath := command.Flags().String("token-file", "", "`FILE` with the node's bearer token")
 	allowsCleartext := command.Flags().Bool("allow-cleartext-token", false, "send the token over http to a host other than loopback")
-	wait := command.Flags().Duration("wait", 0, "wait up to `DURATION` for the final seal")
+	wait := command.Flags().Duration("wait", 0, "wait up to `DURATION` for the final seal (default: 20 periods, and at least 10s)")
 	RequireFlags(command, "batch")
 	command.RunE = func(command *cobra.Command, paths []string) error {
+		if *wait < 0 {
+			return fmt.Errorf("--wait=%s, expected at least 0s", *wait)
+		}
 		nodeClient, err := flags.newClient()
 		if err != nil {
 			return err
@@ -45,15 +50,25 @@ prints the final seal, and after sealing it has exit status 1 if that is void.`,
 			}
 		}
 		seal := signed
-		if seal == nil || *wait > 0 {
-			if seal, err = fetchSeal(command.Context(), nodeClient, *batch, *wait); err != nil {
+		if seal == nil && *wait == 0 {
+			if seal, err = nodeClient.GetSeal(command.Context(), *batch); err != nil {
 				return classifyClientError(err)
 			}
 		}
-		if err := output.PrintResult(seal, "%s", seal.FormatSummary()); err != nil || signed == nil || seal.CoversDigest(*signed.Digest) {
-			return err
+		if !command.Flags().Changed("wait") {
+			*wait = max(20*nodeClient.GetTrustStore().GetLatestVerifier().MemberSet.Parameters.GetPeriod(), 10*time.Second)
 		}
-		return MarkRefusal(fmt.Errorf("batch=%d ended with status=%s, without digest %s", seal.Batch, seal.Status, signed.Digest))
+		if seal == nil || !seal.IsFinal {
+			var final *document.Seal
+			final, err = waitForSeal(command.Context(), nodeClient, *batch, *wait)
+			if seal = cmp.Or(final, seal); seal == nil {
+				return err
+			}
+		}
+		if err == nil && signed != nil && !seal.CoversDigest(*signed.Digest) {
+			err = MarkRefusal(fmt.Errorf("batch=%d ended with status=%s, without digest %s", seal.Batch, seal.Status, signed.Digest))
+		}
+		return cmp.Or(printHandovers(nodeClient.GetTrustStore()), output.PrintResult(seal, "%s", seal.FormatSummary()), err)
 	}
 	return command
 }
@@ -72,9 +87,9 @@ func sealFile(command *cobra.Command, nodeClient *client.Client, tokenPath strin
 	return nodeClient.SealBatch(command.Context(), batch, digest)
 }
 
-func fetchSeal(ctx context.Context, nodeClient *client.Client, batch uint64, wait time.Duration) (*document.Seal, error) {
-	if wait <= 0 {
-		return nodeClient.GetSeal(ctx, batch)
+func waitForSeal(ctx context.Context, nodeClient *client.Client, batch uint64, wait time.Duration) (*document.Seal, error) {
+	if wait == 0 {
+		return nil, MarkRefusal(fmt.Errorf("batch=%d is not final, and --wait=0s", batch))
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
@@ -82,5 +97,5 @@ func fetchSeal(ctx context.Context, nodeClient *client.Client, batch uint64, wai
 	if errors.Is(err, context.DeadlineExceeded) {
 		return nil, MarkRefusal(fmt.Errorf("batch=%d is not final after --wait=%s: %w", batch, wait, err))
 	}
-	return seal, err
+	return seal, classifyClientError(err)
 }

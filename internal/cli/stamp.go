@@ -20,6 +20,7 @@ With --json it prints each receipt on one line. Keep it: nodes do not store rece
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags, output := addClientFlags(command), AddOutputFlag(command)
+	printHandovers := addWithHandoversFlag(command, output)
 	command.RunE = func(command *cobra.Command, allPaths []string) error {
 		nodeClient, err := flags.newClient()
 		if err != nil {
@@ -35,6 +36,9 @@ With --json it prints each receipt on one line. Keep it: nodes do not store rece
 			receipts, err := nodeClient.StampDigests(command.Context(), digests...)
 			if err != nil {
 				return classifyClientError(err)
+			}
+			if err := printHandovers(nodeClient.GetTrustStore()); err != nil {
+				return err
 			}
 			for index, receipt := range receipts {
 				if err := output.PrintResult(receipt, "%s: %s", paths[index], receipt.FormatSummary()); err != nil {

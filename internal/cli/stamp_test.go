@@ -2,9 +2,11 @@ package cli
 
 import (
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
+	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/node/nodetest"
 )
@@ -31,4 +33,15 @@ func TestStampScripts(t *testing.T) {
 		env.Setenv("GENESIS", cluster.GenesisFile)
 		return nil
 	}})
+}
+
+func TestReceiptCarriesItsHandovers(t *testing.T) {
+	t.Parallel()
+	o := newMemberOperator(t, 4)
+	o.submitFiles(0, o.signRotation(3))
+	o.waitForKeySequence(1, 3)
+	o.WaitForProgress(0, 2)
+	path := o.newPath()
+	require.NoError(t, os.WriteFile(path, []byte(o.runCommand(0, "stamp", "--node", o.Members[0].APIURL, "--with-handovers", o.GenesisFile)), 0o600))
+	require.Regexp(t, "document 1: valid handovers.*\n.*document 2: valid receipt.* matches", o.runCommand(0, "verify", "--file", o.GenesisFile, path))
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -22,7 +23,7 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status --node URL --genesis FILE",
 		Short: "Show a node's state and verify its latest batch",
 		Long: `Show a node's state and verify the certificate of its latest batch.
-The state is the node's own report and carries no signature.`,
+The state is the node's own report and carries no signature. The exit status is 1 unless it is voting.`,
 		Example: "  laketon status --node http://127.0.0.1:7001 --genesis genesis.json",
 		Args:    cobra.NoArgs,
 	}
@@ -53,14 +54,18 @@ The state is the node's own report and carries no signature.`,
 		if status.Reason != "" {
 			state += fmt.Sprintf(" (%q)", status.Reason)
 		}
-		return output.PrintResult(result, `member        %d
+		var refusal error
+		if status.State != document.StateVoting {
+			refusal = MarkRefusal(fmt.Errorf("state=%s, expected voting", state))
+		}
+		return cmp.Or(output.PrintResult(result, `member        %d
 state         %s
 round         %d
 batch         %d
 coordinator   %d
 peer count    %d
 clock offset  %d ms
-verified      %s`, status.Member, state, status.Round, status.Batch, status.Coordinator, status.PeerCount, status.ClockOffsetMillis, latest)
+verified      %s`, status.Member, state, status.Round, status.Batch, status.Coordinator, status.PeerCount, status.ClockOffsetMillis, latest), refusal)
 	}
 	return command
 }

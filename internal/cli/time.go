@@ -18,6 +18,7 @@ members' median clock now. With --json it prints the receipt, which laketon veri
 		Args:    cobra.NoArgs,
 	}
 	flags, output := addClientFlags(command), AddOutputFlag(command)
+	printHandovers := addWithHandoversFlag(command, output)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		nodeClient, err := flags.newClient()
 		if err != nil {
@@ -26,6 +27,9 @@ members' median clock now. With --json it prints the receipt, which laketon veri
 		answer, err := nodeClient.GetTime(command.Context())
 		if err != nil {
 			return classifyClientError(err)
+		}
+		if err := printHandovers(nodeClient.GetTrustStore()); err != nil {
+			return err
 		}
 		interval := answer.ComputeInterval(time.Now())
 		return output.PrintResult(answer.Receipt, `time      %s (within %d ms)

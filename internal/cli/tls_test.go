@@ -44,8 +44,8 @@ func TestClientTrustsPrivateAuthorityOnlyWithCAFile(t *testing.T) {
 		return string(output), err
 	}
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		output, err := runStatus("https", "--ca-file", configuration.APICertificateFile)
-		assert.NoError(t, err, output)
+		output, _ := runStatus("https", "--ca-file", configuration.APICertificateFile)
+		assert.Regexp(t, `(?m)^state +recovering`, output)
 	}, nodetest.Timeout, 50*time.Millisecond)
 
 	transport, err := newTransport(configuration.APICertificateFile)

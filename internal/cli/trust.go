@@ -27,11 +27,19 @@ func (flags *trustFlags) loadTrustStore() (*protocol.TrustStore, error) {
 		return nil, err
 	}
 	for _, path := range flags.handoversPaths {
-		if _, err := loadDocument(path, func(data []byte) (*document.Handovers, error) { return document.VerifyHandovers(trust, data) }); err != nil {
+		if _, err := loadDocument(path, func(data []byte) (*document.Result, error) { return verifyHandovers(trust, data) }); err != nil {
 			return nil, fmt.Errorf("--handovers: %w", err)
 		}
 	}
 	return trust, nil
+}
+
+func verifyHandovers(trust *protocol.TrustStore, data []byte) (*document.Result, error) {
+	result, err := document.Verify(trust, data)
+	if err == nil && result.Type != document.TypeHandovers && result.Type != document.TypeHandover {
+		return nil, fmt.Errorf("type=%q, expected %q or %q", result.Type, document.TypeHandovers, document.TypeHandover)
+	}
+	return result, err
 }
 
 // loadDocument parses the file at path, and marks an invalid one as a refusal.
@@ -49,4 +57,21 @@ func loadDocument[T any](path string, parse func([]byte) (T, error)) (parsed T, 
 func addGenesisFlag(command *cobra.Command, path *string) {
 	command.Flags().StringVar(path, "genesis", "", "genesis `FILE` to verify against")
 	RequireFlags(command, "genesis")
+}
+
+// addWithHandoversFlag defines --with-handovers. With that flag, printHandovers prints
+// the handovers of trust that it has not printed before, as one page on each line.
+func addWithHandoversFlag(command *cobra.Command, output *Output) (printHandovers func(trust *protocol.TrustStore) error) {
+	isEnabled := command.Flags().Bool("with-handovers", false, "like --json, but print the handovers first, so that the output verifies from the genesis alone")
+	printedCount := 0
+	return func(trust *protocol.TrustStore) error {
+		for output.isJSON = output.isJSON || *isEnabled; *isEnabled && printedCount < len(trust.ListHandovers()); {
+			page := document.NewHandovers(trust, uint32(printedCount))
+			if err := output.PrintResult(page, ""); err != nil {
+				return err
+			}
+			printedCount += len(page.Handovers)
+		}
+		return nil
+	}
 }

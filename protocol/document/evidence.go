@@ -64,6 +64,8 @@ type Evidence struct {
 	decoded *protocol.Evidence
 	// retiredAt is the time at which the member set was retired, or empty.
 	retiredAt string
+	// reinstated lists the accused that a later member set has reinstated.
+	reinstated []protocol.MemberID
 }
 
 // NewEvidence returns the document for evidence, which the caller has verified.
@@ -91,6 +93,9 @@ func NewEvidence(trust *protocol.TrustStore, evidence *protocol.Evidence) (*Evid
 	for index := range accused.IterateIndexes() {
 		member := &verifier.MemberSet.Members[index]
 		result.Accused, result.AccusedNames = append(result.Accused, member.ID), append(result.AccusedNames, member.Name)
+		if trust.FindReinstatement(member.ID, result.MemberSetNumber) != 0 {
+			result.reinstated = append(result.reinstated, member.ID)
+		}
 	}
 	return result, nil
 }
@@ -146,6 +151,9 @@ func (evidence *Evidence) FormatSummary() string {
 	if evidence.retiredAt != "" {
 		summary += fmt.Sprintf("; member set %d was retired at %s, and this proof does not show that it is older than that", evidence.MemberSetNumber, evidence.retiredAt)
 	}
+	if len(evidence.reinstated) > 0 {
+		summary += fmt.Sprintf("; reinstated since: %v", evidence.reinstated)
+	}
 	return summary
 }
 
@@ -159,9 +167,18 @@ type EvidenceList struct {
 	Proofs []*Evidence `json:"proofs"`
 }
 
-// VerifyEvidenceList decodes data and returns the list if every proof is valid
-// and every accused member has one.
+// VerifyEvidenceList is like [ParseEvidenceList], but refuses a list that accuses nobody, because anyone can write one.
 func VerifyEvidenceList(trust *protocol.TrustStore, data []byte) (*EvidenceList, error) {
+	list, err := ParseEvidenceList(trust, data)
+	if err == nil && len(list.Accused) == 0 {
+		return nil, fmt.Errorf("%w: accused=[], which does not prove that no evidence exists", ErrNoProof)
+	}
+	return list, err
+}
+
+// ParseEvidenceList decodes data and returns the list if every proof is valid
+// and every accused member has one.
+func ParseEvidenceList(trust *protocol.TrustStore, data []byte) (*EvidenceList, error) {
 	var list EvidenceList
 	if err := decodeStrictly(data, TypeEvidenceList, &list); err != nil {
 		return nil, err
@@ -204,9 +221,9 @@ func (list *EvidenceList) FindProof(member protocol.MemberID) *Evidence {
 // FormatSummary implements [Proof]. It has one further line for each proof.
 func (list *EvidenceList) FormatSummary() string {
 	if len(list.Accused) == 0 {
-		return "no member is accused"
+		return "the list is empty, which does not prove that no evidence exists"
 	}
-	lines := []string{fmt.Sprintf("accused members: %d", len(list.Accused))}
+	lines := []string{fmt.Sprintf("accused members: %d; this does not prove that no other evidence exists", len(list.Accused))}
 	for _, proof := range list.Proofs {
 		lines = append(lines, proof.FormatSummary())
 	}

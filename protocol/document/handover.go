@@ -2,6 +2,7 @@ package document
 
 import (
 	"fmt"
+	"slices"
 
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
@@ -40,6 +41,9 @@ type Handover struct {
 	Reinstated  []protocol.MemberID `json:"reinstated"`
 	// Encoded is the canonical encoding of a protocol.Handover.
 	Encoded HexBytes `json:"encoded"`
+
+	certificate        *protocol.LeaderCertificate
+	previousParameters protocol.Parameters
 }
 
 // NewHandover returns the document for handover, which trust must have accepted.
@@ -59,6 +63,9 @@ func NewHandover(trust *protocol.TrustStore, handover *protocol.Handover) *Hando
 		Rotated:         []protocol.MemberID{},
 		Reinstated:      append([]protocol.MemberID{}, update.Reinstated...),
 		Encoded:         codec.Encode(handover),
+
+		certificate:        &handover.Certificate,
+		previousParameters: previous.Parameters,
 	}
 	for _, member := range update.Updated {
 		if member.ID >= previous.NextMemberID {
@@ -76,7 +83,7 @@ func VerifyHandover(trust *protocol.TrustStore, data []byte) (*Handover, error) 
 	if err := decodeStrictly(data, TypeHandover, &handover); err != nil {
 		return nil, err
 	}
-	if err := handover.addToTrustStore(trust); err != nil {
+	if err := trust.AddAtomically(handover.addToTrustStore); err != nil {
 		return nil, err
 	}
 	return &handover, nil
@@ -90,16 +97,41 @@ func (handover *Handover) addToTrustStore(trust *protocol.TrustStore) error {
 	if _, err := trust.AddHandover(&decoded); err != nil {
 		return err
 	}
-	if err := compareFields(handover, NewHandover(trust, &decoded)); err != nil {
+	expected := NewHandover(trust, &decoded)
+	if err := compareFields(handover, expected); err != nil {
 		return fmt.Errorf("verify handover to member set %d: %w", decoded.Update.Number, err)
 	}
+	*handover = *expected
 	return nil
 }
 
 // FormatSummary implements [Proof].
 func (handover *Handover) FormatSummary() string {
-	return fmt.Sprintf("member set %d with %d members takes office after batch %d at %s: joined %v, left %v, rotated %v, reinstated %v",
+	summary := fmt.Sprintf("member set %d with %d members takes office after batch %d at %s: joined %v, left %v, rotated %v, reinstated %v",
 		handover.MemberSetNumber, handover.MemberCount, handover.LastBatch, handover.Time, handover.Joined, handover.Left, handover.Rotated, handover.Reinstated)
+	for _, change := range handover.ListParameterChanges() {
+		summary += fmt.Sprintf(", %s from %d to %d", change.Name, change.OldValue, change.NewValue)
+	}
+	return summary
+}
+
+// ParameterChange is a parameter that has a new value after LastBatch.
+type ParameterChange struct {
+	LastBatch uint64 `json:"last_batch"`
+	// Name is the parameter's JSON key.
+	Name     string `json:"name"`
+	OldValue uint32 `json:"old_value"`
+	NewValue uint32 `json:"new_value"`
+}
+
+// ListParameterChanges returns the parameters that differ from those of the previous member set.
+func (handover *Handover) ListParameterChanges() []ParameterChange {
+	previous, next := handover.previousParameters, handover.Parameters
+	return slices.DeleteFunc([]ParameterChange{
+		{handover.LastBatch, "period_ms", previous.PeriodMillis, next.PeriodMillis},
+		{handover.LastBatch, "max_time_error_ms", previous.MaxTimeErrorMillis, next.MaxTimeErrorMillis},
+		{handover.LastBatch, "epoch_length", previous.EpochLength, next.EpochLength},
+	}, func(change ParameterChange) bool { return change.OldValue == change.NewValue })
 }
 
 // Handovers is one page of consecutive handovers.
@@ -127,15 +159,21 @@ func NewHandovers(trust *protocol.TrustStore, afterNumber uint32) *Handovers {
 }
 
 // VerifyHandovers decodes data, verifies each handover in order and adds its member set to trust.
+// If one is invalid, it adds none.
 func VerifyHandovers(trust *protocol.TrustStore, data []byte) (*Handovers, error) {
 	var page Handovers
 	if err := decodeStrictly(data, TypeHandovers, &page); err != nil {
 		return nil, err
 	}
-	for index := range page.Handovers {
-		if err := page.Handovers[index].addToTrustStore(trust); err != nil {
-			return nil, fmt.Errorf("handovers[%d]: %w", index, err)
+	if err := trust.AddAtomically(func(staged *protocol.TrustStore) error {
+		for index := range page.Handovers {
+			if err := page.Handovers[index].addToTrustStore(staged); err != nil {
+				return fmt.Errorf("handovers[%d]: %w", index, err)
+			}
 		}
+		return nil
+	}); err != nil {
+		return nil, err
 	}
 	return &page, nil
 }
@@ -143,7 +181,7 @@ func VerifyHandovers(trust *protocol.TrustStore, data []byte) (*Handovers, error
 // FormatSummary implements [Proof].
 func (page *Handovers) FormatSummary() string {
 	if len(page.Handovers) == 0 {
-		return "no handover"
+		return "the list is empty, which does not prove that no handover exists"
 	}
 	return fmt.Sprintf("%d handovers; in the last, %s", len(page.Handovers), page.Handovers[len(page.Handovers)-1].FormatSummary())
 }

@@ -2,6 +2,7 @@ package document
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -106,7 +107,7 @@ func (list *ReceiptList) FormatSummary() string {
 	if len(list.Receipts) == 1 {
 		return list.Receipts[0].FormatSummary()
 	}
-	latest := slices.MaxFunc(list.Receipts, func(a, b *Receipt) int { return int(a.TimeUnixMillis - b.TimeUnixMillis) })
+	latest := slices.MaxFunc(list.Receipts, func(a, b *Receipt) int { return cmp.Compare(a.TimeUnixMillis, b.TimeUnixMillis) })
 	return fmt.Sprintf("%d values existed at %s (within %d ms), certified in batch %d", len(list.Receipts), latest.Time, latest.MaxTimeErrorMillis, latest.Batch)
 }
 

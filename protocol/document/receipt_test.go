@@ -98,7 +98,7 @@ func TestRefuseAlteredReceiptAndSealFields(t *testing.T) {
 	receipt := document.Encode(buildReceipt(t, protocol.NewDigestLeaf(sampleDigest)))
 	list := fmt.Appendf(nil, `{"type":"receipts","receipts":[%s]}`, receipt)
 	unsigned, signed, sealed, void := buildSeals(t)
-	for _, data := range [][]byte{receipt, list, document.Encode(signed), document.Encode(sealed), document.Encode(void)} {
+	for _, data := range [][]byte{receipt, list, document.Encode(sealed), document.Encode(void)} {
 		_, err := document.Verify(network.Trust, data)
 		require.NoError(t, err)
 		_, err = document.Verify(network.Trust, replaceOnce(t, data, `"batch":`, `"batch":1`))
@@ -107,10 +107,11 @@ func TestRefuseAlteredReceiptAndSealFields(t *testing.T) {
 	for expected, documents := range map[error][][]byte{
 		document.ErrFieldMismatch: {
 			replaceOnce(t, receipt, sampleDigest.String(), protocol.Hash{}.String()), replaceOnce(t, receipt, `"digest"`, `"nonce"`),
+			replaceOnce(t, document.Encode(signed), `"batch":`, `"batch":1`),
 			replaceOnce(t, document.Encode(signed), `"open"`, `"sealed"`), replaceOnce(t, document.Encode(sealed), `"sealed"`, `"void"`),
 		},
 		document.ErrInvalidDocument: {[]byte(`{"type":"receipts","receipts":[]}`), []byte(`{"type":"receipts","receipts":[null]}`)},
-		document.ErrNoProof:         {document.Encode(unsigned)},
+		document.ErrNoProof:         {document.Encode(unsigned), document.Encode(signed)},
 	} {
 		for _, data := range documents {
 			_, err := document.Verify(network.Trust, data)

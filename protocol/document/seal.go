@@ -1,6 +1,7 @@
 package document
 
 import (
+	"errors"
 	"fmt"
 
 	"laketon.example/laketon/protocol"
@@ -121,11 +122,13 @@ func deriveSeal(trust *protocol.TrustStore, encoded []byte) (*Seal, error) {
 	return NewOpenSeal(certificate, proof.Claim), nil
 }
 
-// VerifySeal is like [ParseSeal], but refuses an open seal without the leader's signature.
+var errOpenSeal = errors.New("the seal is not final")
+
+// VerifySeal is like [ParseSeal], but refuses a seal that is not final, because its batch may have ended void.
 func VerifySeal(trust *protocol.TrustStore, data []byte) (*Seal, error) {
 	seal, err := ParseSeal(trust, data)
-	if err == nil && !seal.IsFinal && seal.Digest == nil {
-		return nil, fmt.Errorf("%w: batch=%d is open and has no signed digest; request its seal again once it is final", ErrNoProof, seal.Batch)
+	if err == nil && !seal.IsFinal {
+		return nil, fmt.Errorf("%w: %w: batch=%d was open and may have ended void; request its seal again", ErrNoProof, errOpenSeal, seal.Batch)
 	}
 	return seal, err
 }
@@ -145,9 +148,10 @@ func (seal *Seal) CoversDigest(digest protocol.Hash) bool {
 func (seal *Seal) FormatSummary() string {
 	switch {
 	case seal.Status == SealSealed:
-		return fmt.Sprintf("batch %d is sealed with digest %s, recorded in batch %d", seal.Batch, seal.Digest, seal.CertificateBatch)
+		return fmt.Sprintf("batch %d is sealed with digest %s, recorded in batch %d at %s (within %d ms)",
+			seal.Batch, seal.Digest, seal.CertificateBatch, seal.certificate.Time, seal.certificate.MaxTimeErrorMillis)
 	case seal.Status == SealVoid:
-		return fmt.Sprintf("batch %d is void, recorded in batch %d", seal.Batch, seal.CertificateBatch)
+		return fmt.Sprintf("batch %d is void, recorded in batch %d at %s", seal.Batch, seal.CertificateBatch, seal.certificate.Time)
 	case seal.Digest != nil:
 		return fmt.Sprintf("member %d (%q), the leader of batch %d, signed digest %s; this is not final, and the batch can still become void",
 			seal.certificate.Leader, seal.certificate.LeaderName, seal.Batch, seal.Digest)

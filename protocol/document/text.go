@@ -29,3 +29,22 @@ func DecodeText(content []byte) []byte {
 	}
 	return []byte(string(utf16.Decode(units)))
 }
+
+// SplitDocuments returns the documents in the content of a file. If it has several
+// non-blank lines, each from "{" to "}", each line is one; otherwise the whole file is.
+func SplitDocuments(content []byte) [][]byte {
+	var documents [][]byte
+	for line := range bytes.Lines(DecodeText(content)) {
+		if line = bytes.Trim(line, " \t\r\n"); len(line) == 0 {
+			continue
+		}
+		if line[0] != '{' || line[len(line)-1] != '}' {
+			return [][]byte{content}
+		}
+		documents = append(documents, line)
+	}
+	if len(documents) < 2 {
+		return [][]byte{content}
+	}
+	return documents
+}

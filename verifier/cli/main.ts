@@ -1,62 +1,107 @@
 import { createReadStream } from 'node:fs';
 import { buffer } from 'node:stream/consumers';
 import { parseArgs } from 'node:util';
-import { computeFileDigest, MAX_DOCUMENT_SIZE, type Verdict, verifyDocument, verifyGenesis } from '../src/index.js';
+import {
+  computeFileDigest, type HistoryOptions, matchFileDigest, MAX_BUNDLE_SIZE, MAX_DOCUMENT_SIZE, splitDocuments,
+  type TrustStore, type Verdict, verifyBundle, verifyDocument, verifyGenesis, verifySameHistory,
+} from '../src/index.js';
 
-const USAGE = `Usage: node dist/cli/main.js --genesis FILE [--handovers FILE]... [--file ORIGINAL] [DOCUMENT]...
+const USAGE = `Usage: node dist/cli/main.js --genesis FILE [--handovers FILE]... [--checkpoint HASH] [--bundle FILE] [--file ORIGINAL] [DOCUMENT]...
 
-Verifies each DOCUMENT against the genesis and the handovers, or only those if there is no DOCUMENT.
-With --file, each DOCUMENT must be a receipt or seal of the SHA-256 of ORIGINAL.
+Verifies each DOCUMENT against the genesis, the handovers and the audit bundle, or only those if there is no DOCUMENT.
+Documents that cannot belong to one history are refused. With --checkpoint, each must be in the history of that header.
+With --file, each DOCUMENT must hold a receipt or final seal of the SHA-256 of ORIGINAL.
 The exit status is 0 if all are valid, 1 if one is refused, and 2 after a usage or read error.`;
 
-/** Reads at most one byte beyond the size limit, which suffices for a refusal. */
-async function readDocument(path: string): Promise<Uint8Array> {
+/** Reads at most one byte beyond maxSize, which suffices for a refusal. */
+async function readContent(path: string, maxSize = MAX_DOCUMENT_SIZE): Promise<Uint8Array> {
   try {
-    return await buffer(createReadStream(path, { end: MAX_DOCUMENT_SIZE }));
+    return await buffer(createReadStream(path, { end: maxSize }));
   } catch (error) {
     throw new Error(`read ${path}: ${(error as Error).message}`);
   }
 }
 
-function printVerdict(path: string, verdict: Verdict): void {
-  console.log(verdict.isValid ? `${path}: valid ${verdict.type}\n${verdict.summary.replace(/^/gm, '  ')}` : `${path}: REFUSED: ${verdict.reason}`);
+function printVerdict(location: string, verdict: Verdict): Verdict {
+  console.log(verdict.isValid ? `${location}: valid ${verdict.type}\n${verdict.summary.replace(/^/gm, '  ')}` : `${location}: REFUSED: ${verdict.reason}`);
+  return verdict;
 }
 
-/** Returns the exit status. */
-async function runCommand(): Promise<number> {
+function parseCheckpoint(text: string): Uint8Array {
+  if (!/^[0-9a-f]{64}$/i.test(text)) throw new Error('--checkpoint: expected a header_hash of 64 hex digits');
+  return Buffer.from(text, 'hex');
+}
+
+function verifyHandovers(store: TrustStore, content: Uint8Array): Verdict {
+  const verdict = verifyDocument(store, content);
+  return !verdict.isValid || verdict.type.startsWith('handover') ? verdict : { isValid: false, reason: `type="${verdict.type}", expected "handovers" or "handover"` };
+}
+
+interface Entry {
+  readonly location: string;
+  readonly content: Uint8Array;
+  readonly verdict: Verdict;
+}
+
+/** The line that `laketon watch --json` prints for a round that is leaderless so far. */
+const CLAIM_PATTERN = /^[ \t\r]*\{"type":"round","round":(\d{1,19}),"status":"leaderless","final":false,"leader":null,"reason":"\w*","certificate":null\}[ \t\r]*$/;
+
+/** Returns the entries of one file, without the claims about rounds that a valid entry decides. */
+function omitSupersededClaims(entries: readonly Entry[]): Entry[] {
+  const headers = entries.flatMap(({ verdict }) => (verdict.isValid && verdict.headers) || []);
+  return entries.filter(({ content }) => {
+    const round = CLAIM_PATTERN.exec(new TextDecoder().decode(content))?.[1];
+    return round === undefined || !headers.some((header) => header.parentRound < BigInt(round) && BigInt(round) <= header.round);
+  });
+}
+
+/** Prints the verdict on each document in the files at paths, and returns whether all are valid. */
+async function verifyFiles(initialStore: TrustStore, paths: readonly string[], options: HistoryOptions, fileDigest: Uint8Array | undefined): Promise<boolean> {
+  let store = initialStore;
+  const files: Entry[][] = [];
+  for (const path of paths) {
+    const documents = splitDocuments(await readContent(path));
+    files.push(omitSupersededClaims(documents.map((content, index) => {
+      const verdict = verifyDocument(store, content);
+      if (verdict.isValid) store = verdict.store;
+      return { location: documents.length > 1 ? `${path}, document ${index + 1}` : path, content, verdict };
+    })));
+  }
+  const remainingVerdicts = verifySameHistory(store, files.flat().map(({ verdict }) => verdict), options);
+  return files.flatMap((entries) => {
+    const verdicts = remainingVerdicts.splice(0, entries.length);
+    return (fileDigest ? matchFileDigest(verdicts, fileDigest) : verdicts).map((verdict, index) => printVerdict((entries[index] as Entry).location, verdict));
+  }).every(({ isValid }) => isValid);
+}
+
+/** Returns whether every file is valid. */
+async function runCommand(): Promise<boolean> {
+  const text = { type: 'string' } as const;
   const { values, positionals } = parseArgs({
     allowPositionals: true,
-    options: { genesis: { type: 'string' }, handovers: { type: 'string', multiple: true }, file: { type: 'string' }, help: { type: 'boolean' } },
+    options: { genesis: text, handovers: { ...text, multiple: true }, checkpoint: text, bundle: text, file: text, help: { type: 'boolean' } },
   });
   if (values.help) {
     console.log(USAGE);
-    return 0;
+    return true;
   }
   if (values.genesis === undefined) throw new Error(`--genesis is required\n${USAGE}`);
   if (values.file !== undefined && positionals.length === 0) throw new Error('--file requires a DOCUMENT');
+  if (values.checkpoint !== undefined && values.bundle === undefined && positionals.length === 0) throw new Error('--checkpoint requires --bundle or a DOCUMENT');
+  const checkpoint = values.checkpoint === undefined ? undefined : parseCheckpoint(values.checkpoint.trim());
   const fileDigest = values.file === undefined ? undefined : await computeFileDigest(createReadStream(values.file));
 
-  let trust = verifyGenesis(await readDocument(values.genesis));
-  printVerdict(values.genesis, trust);
+  let trust = printVerdict(values.genesis, verifyGenesis(await readContent(values.genesis)));
   for (const path of values.handovers ?? []) {
-    if (!trust.isValid) break;
-    trust = verifyDocument(trust.store, await readDocument(path));
-    printVerdict(path, trust);
+    if (trust.isValid) trust = printVerdict(path, verifyHandovers(trust.store, await readContent(path)));
   }
-  if (!trust.isValid) return 1;
-
-  let { store } = trust;
-  let exitStatus = 0;
-  for (const path of positionals) {
-    const verdict = verifyDocument(store, await readDocument(path), { fileDigest });
-    printVerdict(path, verdict);
-    if (verdict.isValid) store = verdict.store;
-    else exitStatus = 1;
+  if (trust.isValid && values.bundle !== undefined) {
+    trust = printVerdict(values.bundle, verifyBundle(trust.store, await readContent(values.bundle, MAX_BUNDLE_SIZE), checkpoint));
   }
-  return exitStatus;
+  return trust.isValid && verifyFiles(trust.store, positionals, { checkpoint, bundle: trust.type === 'bundle' ? trust : undefined }, fileDigest);
 }
 
-process.exitCode = await runCommand().catch((error: Error) => {
+process.exitCode = await runCommand().then((isValid) => (isValid ? 0 : 1), (error: Error) => {
   console.error(error.message);
   return 2;
 });

@@ -3,8 +3,11 @@
 import { equalBytes } from '@noble/curves/utils.js';
 import { sha256 } from '@noble/hashes/sha2.js';
 import { bytesToHex } from '@noble/hashes/utils.js';
+import { verifyBundleContent } from './bundle/bundle.js';
+import { isBundle } from './bundle/records.js';
 import { verifyCertificateDocument, verifyRoundDocument } from './document/certificate.js';
 import type { Conclusion } from './document/conclusion.js';
+import { createDocumentCheck } from './document/document-set.js';
 import { verifyEvidenceDocument, verifyEvidenceList } from './document/evidence.js';
 import { convertObject, type Fields } from './document/fields.js';
 import { verifyGenesisDocument } from './document/genesis.js';
@@ -16,10 +19,11 @@ import { decodeText } from './document/text.js';
 import type { TrustStore } from './protocol/trust-store.js';
 import { quoteText, RefusalError, requireCondition } from './refusal.js';
 
-export { MAX_DOCUMENT_SIZE } from './document/text.js';
+export { MAX_BUNDLE_SIZE } from './bundle/records.js';
+export { MAX_DOCUMENT_SIZE, splitDocuments } from './document/text.js';
 export type { TrustStore };
 
-export interface Acceptance {
+export interface Acceptance extends Conclusion {
   readonly isValid: true;
   /** The document's `type`. */
   readonly type: string;
@@ -42,6 +46,13 @@ export interface VerifyOptions {
   readonly fileDigest?: Uint8Array | undefined;
 }
 
+export interface HistoryOptions {
+  /** The hash of a header from a trusted source. */
+  readonly checkpoint?: Uint8Array | undefined;
+  /** A verdict of verifyBundle for the same checkpoint. */
+  readonly bundle?: Acceptance | undefined;
+}
+
 const VERIFIERS = new Map<string, (fields: Fields, store: TrustStore) => Conclusion>([
   ['certificate', verifyCertificateDocument],
   ['round', verifyRoundDocument],
@@ -56,19 +67,41 @@ const VERIFIERS = new Map<string, (fields: Fields, store: TrustStore) => Conclus
 
 /** Verifies the bytes of a genesis.json. Its cost grows with the member count, so keep the verdict's store. */
 export function verifyGenesis(content: Uint8Array): Verdict {
-  return computeVerdict(content, (fields) => ({ type: 'genesis', ...verifyGenesisDocument(fields) }));
+  return verifyJson(content, (fields) => ({ type: 'genesis', ...verifyGenesisDocument(fields) }));
 }
 
 /** Verifies the bytes of a document against store, which it never modifies. */
 export function verifyDocument(store: TrustStore, content: Uint8Array, { fileDigest }: VerifyOptions = {}): Verdict {
-  return computeVerdict(content, (fields) => {
+  return verifyJson(content, (fields) => {
     const type = fields.readText('type');
     const verifyFields = VERIFIERS.get(type);
     requireCondition(verifyFields, `type=${quoteText(type)}, expected one of ${[...VERIFIERS.keys()].join(', ')}`);
     const conclusion = verifyFields(fields, store);
-    const summary = fileDigest ? `${conclusion.summary}\n${requireFileDigest(conclusion, fileDigest)}` : conclusion.summary;
-    return { type, summary, store: conclusion.store ?? store };
+    return { ...(fileDigest ? requireFileDigest(conclusion, fileDigest) : conclusion), type, store: conclusion.store ?? store };
   });
+}
+
+/** Verifies the bytes of an audit bundle. Only the signatures after checkpoint, a header hash, are checked. */
+export function verifyBundle(store: TrustStore, content: Uint8Array, checkpoint?: Uint8Array): Verdict {
+  return computeVerdict(() => ({ type: 'bundle', ...verifyBundleContent(store, content, checkpoint) }));
+}
+
+/**
+ * Returns verdicts, which come from verifyDocument, with a refusal for each document that conflicts with another or,
+ * if there is a checkpoint, that is not linked to it. store must have accepted all their handovers.
+ */
+export function verifySameHistory(store: TrustStore, verdicts: readonly Verdict[], { checkpoint, bundle }: HistoryOptions = {}): Verdict[] {
+  const checkDocument = createDocumentCheck(store, verdicts.filter((verdict) => verdict.isValid), bundle?.headers ?? [], checkpoint);
+  return verdicts.map((verdict) => !verdict.isValid ? verdict : computeVerdict(() => {
+    checkDocument(verdict);
+    return checkpoint ? { ...verdict, summary: `${verdict.summary}\nIt is linked to the checkpoint.` } : verdict;
+  }));
+}
+
+/** Returns verdicts, those on the documents of one file, with a note on each that stamps or seals fileDigest. If none does, all are refused. */
+export function matchFileDigest(verdicts: readonly Verdict[], fileDigest: Uint8Array): Verdict[] {
+  const matched = verdicts.map((verdict) => verdict.isValid ? computeVerdict(() => requireFileDigest(verdict, fileDigest)) : verdict);
+  return matched.some(({ isValid }) => isValid) ? verdicts.map((verdict, index) => matched[index]?.isValid ? matched[index] : verdict) : matched;
 }
 
 /** Computes VerifyOptions.fileDigest from the chunks of a file of any size. */
@@ -78,16 +111,24 @@ export async function computeFileDigest(chunks: AsyncIterable<Uint8Array> | Iter
   return hash.digest();
 }
 
-/** Returns the line that reports the match. */
-function requireFileDigest({ digests = [] }: Conclusion, fileDigest: Uint8Array): string {
+/** Returns conclusion with a line that reports the match. */
+function requireFileDigest<T extends Conclusion>(conclusion: T, fileDigest: Uint8Array): T {
+  const { digests = [], summary } = conclusion;
   requireCondition(digests.length > 0, 'the document holds no digest to compare with the file');
   requireCondition(digests.some((digest) => equalBytes(digest, fileDigest)), `the file's SHA-256 ${bytesToHex(fileDigest)} is not a digest of the document`);
-  return `The file matches the digest ${bytesToHex(fileDigest)}.`;
+  return { ...conclusion, summary: `${summary}\nThe file matches the digest ${bytesToHex(fileDigest)}.` };
 }
 
-function computeVerdict(content: Uint8Array, verifyFields: (fields: Fields) => Omit<Acceptance, 'isValid'>): Verdict {
+function verifyJson(content: Uint8Array, verifyFields: (fields: Fields) => Omit<Acceptance, 'isValid'>): Verdict {
+  return computeVerdict(() => {
+    requireCondition(!isBundle(content), 'the file is an audit bundle, expected a JSON document: check it with laketon audit');
+    return convertObject(parseJson(decodeText(content)), verifyFields);
+  });
+}
+
+function computeVerdict(verifyContent: () => Omit<Acceptance, 'isValid'>): Verdict {
   try {
-    return { isValid: true, ...convertObject(parseJson(decodeText(content)), verifyFields) };
+    return { ...verifyContent(), isValid: true };
   } catch (error) {
     if (error instanceof RefusalError) return { isValid: false, reason: error.message };
     throw error;

@@ -1,12 +1,12 @@
 import assert from 'node:assert/strict';
 import { spawnSync } from 'node:child_process';
-import { readdirSync } from 'node:fs';
-import { basename } from 'node:path';
+import { readdirSync, readFileSync } from 'node:fs';
+import { basename, join } from 'node:path';
 import { test } from 'node:test';
 import { fileURLToPath } from 'node:url';
 import { hexToBytes } from '@noble/hashes/utils.js';
-import { computeFileDigest, MAX_DOCUMENT_SIZE, verifyDocument } from '../src/index.js';
-import { loadStores, readSample, requireRefused, requireValid, SAMPLE_DIRECTORY } from './support.js';
+import { computeFileDigest, MAX_DOCUMENT_SIZE, verifyBundle, verifyDocument } from '../src/index.js';
+import { loadStores, readSample, REPOSITORY_DIRECTORY, requireRefused, requireValid, SAMPLE_DIRECTORY } from './support.js';
 
 const { genesis, handovers } = loadStores(SAMPLE_DIRECTORY);
 
@@ -19,25 +19,46 @@ function runCommand(...commandArguments: string[]) {
   return spawnSync(process.execPath, [script, ...commandArguments], { cwd: SAMPLE_DIRECTORY, encoding: 'utf8' });
 }
 
-test('accepts every frozen sample', () => {
+test('accepts every frozen sample that is final', () => {
   const names = readdirSync(SAMPLE_DIRECTORY).map((name) => basename(name, '.json')).filter((name) => name !== 'genesis');
   assert.ok(names.length >= 17);
-  for (const name of names) requireValid(verifyText(readSample(name)));
+  for (const name of names.filter((name) => name !== 'seal-open')) requireValid(verifyText(readSample(name)));
 });
 
 test('accepting handovers leaves the previous store unchanged', () => {
   requireRefused(verifyDocument(genesis, Buffer.from(readSample('certificate-later-set'))), /handovers are missing/);
 });
 
+test('refuses an open seal, also of the original file', () => {
+  requireRefused(verifyText(readSample('seal-open')), /not final/);
+  requireRefused(verifyText(readSample('seal-open'), hexToBytes('d102'.padEnd(64, '0'))), /not final/);
+});
+
+test('accepts the frozen bundle, and refuses it when cut off or changed', () => {
+  const bundle = readFileSync(join(SAMPLE_DIRECTORY, '../instant.bundle'));
+  assert.equal(requireValid(verifyBundle(genesis, bundle)).store.sets.length, handovers.sets.length);
+  requireRefused(verifyDocument(genesis, bundle), /is an audit bundle/);
+  for (let offset = 0; offset < bundle.length; offset += 1 + (offset >> 5)) {
+    requireRefused(verifyBundle(genesis, bundle.subarray(0, offset)), /truncated|does not start/);
+    requireRefused(verifyBundle(genesis, bundle.map((byte, index) => (index === offset ? byte ^ 1 : byte))), /checksum|truncated|version|does not start/);
+  }
+});
+
+test('the example in docs/second-verifier.md runs', () => {
+  const [, example] = /```ts\n(.*?)```/s.exec(readFileSync(join(REPOSITORY_DIRECTORY, 'docs/second-verifier.md'), 'utf8')) ?? [];
+  const inputs = `const [genesisBytes, receiptBytes, contractBytes] = ${JSON.stringify([readSample('genesis'), readSample('receipt-digest'), 'abc'])}.map((text) => Buffer.from(text));`;
+  const { stdout, stderr } = spawnSync(process.execPath, ['--input-type=module'], { input: inputs + example, cwd: join(REPOSITORY_DIRECTORY, 'verifier'), encoding: 'utf8' });
+  assert.match(stdout, /the file's SHA-256 ba7816bf/, stderr);
+});
+
 test('summaries state what is not proven', () => {
-  assert.match(requireValid(verifyText(readSample('seal-open'))).summary, /not final/);
   assert.match(requireValid(verifyText(readSample('evidence-votes'))).summary, /set 0 is retired/);
 });
 
 test('compares receipts and seals with the digest of a file', async () => {
   const otherDigest = await computeFileDigest([Buffer.from('a'), Buffer.from('bc')]);
   assert.deepEqual(otherDigest, hexToBytes('ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad'));
-  for (const [name, prefix] of [['receipt-digest', 'a1'], ['receipts', 'a3'], ['seal-sealed', 'd107'], ['seal-open', 'd102']] as const) {
+  for (const [name, prefix] of [['receipt-digest', 'a1'], ['receipts', 'a3'], ['seal-sealed', 'd107']] as const) {
     assert.match(requireValid(verifyText(readSample(name), hexToBytes(prefix.padEnd(64, '0')))).summary, /The file matches/);
     requireRefused(verifyText(readSample(name), otherDigest), /is not a digest of the document/);
   }
@@ -65,7 +86,7 @@ test('the command reports each document and sets the exit status', () => {
   const valid = runCommand('--genesis', 'genesis.json', '--handovers', 'handovers.json', 'certificate-later-set.json');
   assert.equal(valid.status, 0);
   assert.match(valid.stdout, /Batch 27 \(round 29\) was led by member 3/);
-  const refused = runCommand('--genesis', 'genesis.json', '--file', 'genesis.json', 'receipt-digest.json', 'seal-open.json');
+  const refused = runCommand('--genesis', 'genesis.json', '--handovers', 'handovers.json', '--file', 'genesis.json', 'receipt-digest.json', 'seal-sealed.json');
   assert.equal(refused.status, 1);
   assert.equal(refused.stdout.match(/REFUSED: the file's SHA-256/g)?.length, 2);
   assert.equal(runCommand('--genesis', 'certificate.json').status, 1);

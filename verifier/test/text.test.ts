@@ -39,10 +39,11 @@ test('the parser accepts the same token sequences as JSON.parse', () => {
   }
 });
 
-test('times follow RFC 3339 and round down', () => {
+test('times need a zone and round down', () => {
   assert.equal(parseTime('1969-12-31T23:59:59.9999Z'), -1n);
   assert.equal(parseTime('1970-01-01T05:30:00.5+05:30'), 500n);
-  for (const clock of ['00:00:00', '0:00:00Z', '24:00:00Z', '23:59:60Z', '00:00:00,0Z', '00:00:00+24:00', '00:00:00+00:60', '00:00:00z']) {
+  assert.equal(parseTime('1970-01-01 05:30:00,5 +0530'), 500n);
+  for (const clock of ['00:00:00', '0:00:00Z', '24:00:00Z', '23:59:60Z', '00:00:00+24:00', '00:00:00+00:60']) {
     assert.throws(() => parseTime(`2027-01-01T${clock}`), RefusalError, clock);
   }
   assert.throws(() => parseTime('2027-02-29T00:00:00Z'), RefusalError);

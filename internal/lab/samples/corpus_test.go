@@ -27,19 +27,23 @@ func TestCorpusIsDeterministicAndHasExpectedVerdicts(t *testing.T) {
 		}
 	}
 	for name := range BuildHistory(32).BuildDocuments() {
-		assert.True(t, verdicts[name] && verdicts[name+": UTF-16BE"], name)
+		assert.Equal(t, name != "seal-open", verdicts[name] && verdicts[name+": UTF-16BE"], name)
 	}
 	for name, expected := range map[string]bool{
-		"certificate: 5 signers in member set 0": true,
-		"certificate: 4 signers in member set 0": false,
-		"receipt: 8 nested trees":                true,
-		"receipt: 9 nested trees":                false,
-		"handover: four members remain":          true,
-		"handover: three members remain":         false,
-		"genesis: surrogates [dc00 dc00]":        true,
-		"genesis: surrogates [dc00 dc00 dc00]":   false,
-		"genesis: parameters [20 1 4 4]":         true,
-		"genesis: parameters [19 1 4 4]":         false,
+		"certificate: 5 signers in member set 0":           true,
+		"certificate: 4 signers in member set 0":           false,
+		"certificate: batch 27 with the last time of 9999": true,
+		"certificate: batch 27 with the year 10000":        false,
+		"seal: final in the year 10000":                    false,
+		"genesis: start time 2027-01-01 01:00 +01":         true,
+		"receipt: 8 nested trees":                          true,
+		"receipt: 9 nested trees":                          false,
+		"handover: four members remain":                    true,
+		"handover: three members remain":                   false,
+		"genesis: surrogates [dc00 dc00]":                  true,
+		"genesis: surrogates [dc00 dc00 dc00]":             false,
+		"genesis: parameters [20 1 4 4]":                   true,
+		"genesis: parameters [19 1 4 4]":                   false,
 	} {
 		require.Contains(t, verdicts, name)
 		assert.Equal(t, expected, verdicts[name], name)

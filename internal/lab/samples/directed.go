@@ -13,6 +13,8 @@ import (
 	"laketon.example/laketon/protocol/document"
 )
 
+const year10000UnixMillis = 253_402_300_800_000
+
 // The directed cases are correctly signed, so that each isolates one rule that no random mutant reaches.
 func (b *corpusBuilder) addDirectedCases() {
 	b.addCertificateCases()
@@ -48,6 +50,9 @@ func (b *corpusBuilder) addCertificateCases() {
 		"round 1":                     func(h *protocol.Header) { h.Round = 1 },
 		"time before the start":       func(h *protocol.Header) { h.TimeUnixMillis = -1234 },
 		"time a day later":            func(h *protocol.Header) { h.TimeUnixMillis += 86_400_000 },
+		"the last time of 9999":       func(h *protocol.Header) { h.TimeUnixMillis = year10000UnixMillis - 1 },
+		"the year 10000":              func(h *protocol.Header) { h.TimeUnixMillis = year10000UnixMillis },
+		"the lowest time":             func(h *protocol.Header) { h.TimeUnixMillis = math.MinInt64 },
 		"another anchors root":        func(h *protocol.Header) { h.AnchorsRoot[0]++ },
 		"coordinator is not a member": func(h *protocol.Header) { h.Coordinator = 99 },
 	}
@@ -110,6 +115,8 @@ func (b *corpusBuilder) addAnswerCases() {
 	for batch := 1; batch <= 3; batch++ {
 		b.addValue(fmt.Sprintf("seal: final from batch %d", batch), TrustHandovers, &protocol.SealProof{IsFinal: true, Certificate: *b.Chain[batch-1]})
 	}
+	late := b.certifyEdited(27, func(h *protocol.Header) { h.TimeUnixMillis = year10000UnixMillis })
+	b.addValue("seal: final in the year 10000", TrustHandovers, &protocol.SealProof{IsFinal: true, Certificate: *late})
 	sealed := b.Chain[9]
 	b.addValue("seal: open without a digest", TrustHandovers, &protocol.SealProof{Certificate: *sealed})
 	for signerIndex := range b.Networks[1].Keys {
@@ -255,7 +262,7 @@ func (b *corpusBuilder) addGenesisCases() {
 		parameters := protocol.Parameters{PeriodMillis: p[0], MaxTimeErrorMillis: p[1], EpochLength: p[2], SealLag: p[3]}
 		addGenesis(fmt.Sprintf("parameters %v", p), parameters, 4, func(*document.Member) {})
 	}
-	for _, name := range []string{"", " a", "a ", "a b", "a\tb", "a\u00a0b", "a\u202eb", "e\u0301", "\ue000", memberNames[1], strings.Repeat("é", 64), strings.Repeat("é", 64) + "a"} {
+	for _, name := range []string{"", " a", "a ", "a b", "a\tb", "a\u00a0b", "a\u202eb", "e\u0301", "\ue000", "\U0002EBE0", "\U0002EBF0", memberNames[1], strings.Repeat("é", 64), strings.Repeat("é", 64) + "a"} {
 		addEdit(fmt.Sprintf("name %+.20q of %d bytes", name, len(name)), func(m *document.Member) { m.Name = name })
 	}
 	for _, address := range []string{"[::1]:7000", "::1:7000", "[a]:007", "[a]b:1", "a]:1", "[]:1", ":1", "a", "a:", "a:0", "a:65535", "a:65536", "a:+1", "a b:1", "é:1"} {
@@ -289,7 +296,11 @@ func (b *corpusBuilder) addGenesisCases() {
 	for _, name := range listSortedKeys(b.points.VoteSignatures) {
 		addEdit("possession "+name, func(m *document.Member) { m.Possession = b.points.VoteSignatures[name] })
 	}
-	for _, startTime := range []string{"2027-01-01T01:30:00+01:30", "2027-01-01T00:00:00.0009Z", "2027-01-01T00:00:00", "2027-01-01 00:00:00Z", "2026-12-32T00:00:00Z"} {
+	for _, startTime := range []string{
+		"2027-01-01T01:30:00+01:30", "2027-01-01T00:00:00.0009Z", "2027-01-01T00:00:00", "2027-01-01 00:00:00Z", "2026-12-32T00:00:00Z",
+		"2027-01-01 01:00 +01", "2026-12-31t18:30:00,0009-0530", " 2027-01-01 00:00:00 UTC\n", "2027-01-01T00:00z", "2027-01-01T00:00.0Z", "2026-12-31T24:00Z",
+		"2027-01-01 00:00 GMT", "2027-01-01T00:00Z\u00a0", "2027-01-01T00:00+00:",
+	} {
 		genesis := *b.Genesis
 		genesis.StartTime = startTime
 		b.addCase("genesis: start time "+startTime, TrustNone, document.Encode(&genesis))

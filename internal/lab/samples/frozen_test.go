@@ -67,6 +67,12 @@ func TestVerifyFrozenDocuments(t *testing.T) {
 			continue
 		}
 		result, err := document.Verify(trust, readSample(t, "documents/"+entry.Name()))
+		if entry.Name() == "seal-open.json" {
+			require.ErrorIs(t, err, document.ErrNoProof)
+			_, err = document.ParseSeal(trust, readSample(t, "documents/seal-open.json"))
+			require.NoError(t, err)
+			continue
+		}
 		require.NoError(t, err, entry.Name())
 		require.True(t, strings.HasPrefix(entry.Name(), strings.ReplaceAll(string(result.Type), "_", "-")), "%s has type %s", entry.Name(), result.Type)
 	}

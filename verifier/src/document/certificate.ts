@@ -1,4 +1,5 @@
 import { decodeCertificate, type VerifiedCertificate, verifyCertificate } from '../protocol/certificate.js';
+import { computeSlotStart } from '../protocol/history.js';
 import type { TrustStore } from '../protocol/trust-store.js';
 import { requireCondition, requireRange } from '../refusal.js';
 import { type Conclusion, describeMember } from './conclusion.js';
@@ -24,14 +25,12 @@ function verifyCertificateFields(fields: Fields, store: TrustStore): VerifiedCer
   fields.requireValues({ type: 'certificate' });
   const certificate = verifyCertificate(store, decodeCertificate(fields.readHex('encoded')));
   const { header, set, leader, signerCount } = certificate;
-  const period = BigInt(set.parameters.periodMillis);
-  const slotOffset = (((header.time - store.startTime) % period) + period) % period;
   fields.requireValues({
     ...deriveBatchFields(certificate),
     round: header.round,
     leader: leader.id,
     leader_name: leader.name,
-    slot_start_unix_ms: header.time - slotOffset,
+    slot_start_unix_ms: computeSlotStart(store, set, header.time),
     signer_count: signerCount,
   });
   return certificate;
@@ -44,7 +43,8 @@ function describeCertificate(certificate: VerifiedCertificate): string {
 }
 
 export function verifyCertificateDocument(fields: Fields, store: TrustStore): Conclusion {
-  return { summary: describeCertificate(verifyCertificateFields(fields, store)) };
+  const certificate = verifyCertificateFields(fields, store);
+  return { headers: [certificate.header], summary: describeCertificate(certificate) };
 }
 
 export function verifyRoundDocument(fields: Fields, store: TrustStore): Conclusion {
@@ -55,8 +55,8 @@ export function verifyRoundDocument(fields: Fields, store: TrustStore): Conclusi
   requireRange('round', round, header.parentRound + 1n, header.round);
   if (round === header.round) {
     fields.requireValues({ status: 'certified', leader: header.leader, reason: '' });
-    return { summary: `Round ${round} is certified. ${describeCertificate(certificate)}` };
+    return { headers: [header], summary: `Round ${round} is certified. ${describeCertificate(certificate)}` };
   }
   fields.requireValues({ status: 'leaderless', leader: null, reason: 'superseded' });
-  return { summary: `Round ${round} is leaderless: batch ${header.batch} of round ${header.round} directly follows round ${header.parentRound}.` };
+  return { headers: [header], summary: `Round ${round} is leaderless: batch ${header.batch} of round ${header.round} directly follows round ${header.parentRound}.` };
 }

@@ -1,3 +1,5 @@
+import type { VerifiedEvidence } from '../protocol/evidence.js';
+import type { Header } from '../protocol/header.js';
 import type { TrustStore } from '../protocol/trust-store.js';
 
 /** What a valid document proves. */
@@ -6,6 +8,10 @@ export interface Conclusion {
   readonly summary: string;
   /** The digests that the document stamps or seals. */
   readonly digests?: readonly Uint8Array[];
+  /** The certified headers inside the document. */
+  readonly headers?: readonly Header[];
+  /** The evidence inside the document. */
+  readonly proofs?: readonly VerifiedEvidence[];
   /** The store that has accepted the document's handovers. */
   readonly store?: TrustStore;
 }

@@ -1,4 +1,5 @@
 import { type VerifiedEvidence, verifyEvidence } from '../protocol/evidence.js';
+import { findReinstatement } from '../protocol/history.js';
 import type { SignedStatement } from '../protocol/statement.js';
 import type { TrustStore } from '../protocol/trust-store.js';
 import { requireAscending, requireCondition } from '../refusal.js';
@@ -25,14 +26,17 @@ function verifyEvidenceFields(fields: Fields, store: TrustStore): VerifiedEviden
   return evidence;
 }
 
-function describeEvidence({ first, second, set, accused }: VerifiedEvidence): string {
+function describeEvidence(store: TrustStore, { first, second, set, accused }: VerifiedEvidence): string {
   const retirement = set.retiredBy ? ` Member set ${set.number} is retired, and whoever obtained its keys since could have signed both.` : '';
+  const reinstatedIds = accused.map(({ id }) => id).filter((id) => findReinstatement(store, id, set.number) !== undefined);
+  const reinstatement = reinstatedIds.length > 0 ? ` Reinstated since: ${reinstatedIds.join(', ')}.` : '';
   return `Conflicting ${first.type} and ${second.type} statements for ${first.type === 'seal' ? 'batch' : 'round'} ${first.position} `
-    + `are both signed by ${accused.map(describeMember).join(', ')}.${retirement}`;
+    + `are both signed by ${accused.map(describeMember).join(', ')}.${retirement}${reinstatement}`;
 }
 
 export function verifyEvidenceDocument(fields: Fields, store: TrustStore): Conclusion {
-  return { summary: `${describeEvidence(verifyEvidenceFields(fields, store))}\n${CONVICTION_NOTE}` };
+  const proof = verifyEvidenceFields(fields, store);
+  return { proofs: [proof], summary: `${describeEvidence(store, proof)}\n${CONVICTION_NOTE}` };
 }
 
 export function verifyEvidenceList(fields: Fields, store: TrustStore): Conclusion {
@@ -41,6 +45,6 @@ export function verifyEvidenceList(fields: Fields, store: TrustStore): Conclusio
   const proofs = fields.readList('proofs', (value) => convertObject(value, (nested) => verifyEvidenceFields(nested, store)));
   const provenIds = new Set(proofs.flatMap(({ accused }) => accused.map(({ id }) => id)));
   for (const id of listedIds) requireCondition(provenIds.has(id), `accused: no proof accuses member ${id}`);
-  if (proofs.length === 0) return { summary: 'The list is empty. This does not prove that no evidence exists.' };
-  return { summary: [...proofs.map(describeEvidence), CONVICTION_NOTE].join('\n') };
+  requireCondition(listedIds.length > 0, 'accused=[], which does not prove that no evidence exists');
+  return { proofs, summary: [...proofs.map((proof) => describeEvidence(store, proof)), CONVICTION_NOTE, 'The list does not prove that no other evidence exists.'].join('\n') };
 }

@@ -1,26 +1,35 @@
 import { verifyHandover } from '../protocol/handover.js';
-import type { TrustStore } from '../protocol/trust-store.js';
+import type { Parameters } from '../protocol/member-set.js';
+import { getTrustedSet, type TrustStore } from '../protocol/trust-store.js';
 import type { Conclusion } from './conclusion.js';
 import { convertObject, type Fields } from './fields.js';
 import { formatTime } from './time.js';
 
+function deriveParameterFields({ periodMillis, maxTimeErrorMillis, epochLength, sealLag }: Parameters): Record<string, number> {
+  return { period_ms: periodMillis, max_time_error_ms: maxTimeErrorMillis, epoch_length: epochLength, seal_lag: sealLag };
+}
+
 export function verifyHandoverDocument(fields: Fields, previousStore: TrustStore): Conclusion & { store: TrustStore } {
   fields.requireValues({ type: 'handover' });
   const { store, header, set, joined, left, rotated } = verifyHandover(previousStore, fields.readHex('encoded'));
-  const { periodMillis, maxTimeErrorMillis, epochLength, sealLag } = set.parameters;
+  const parameters = deriveParameterFields(set.parameters);
   const changes = { joined, left, rotated, reinstated: set.reinstated };
   fields.requireValues({
     ...changes,
     member_set_number: set.number,
     member_set_hash: set.hash,
     member_count: set.members.length,
-    parameters: { period_ms: periodMillis, max_time_error_ms: maxTimeErrorMillis, epoch_length: epochLength, seal_lag: sealLag },
+    parameters,
     last_batch: header.batch,
     time: formatTime(header.time),
   });
   const details = Object.entries(changes).filter(([, ids]) => ids.length > 0).map(([change, ids]) => `; ${change}: ${ids.join(', ')}`);
+  for (const [name, oldValue] of Object.entries(deriveParameterFields(getTrustedSet(store, header.memberSetHash).parameters))) {
+    if (oldValue !== parameters[name]) details.push(`; ${name} from ${oldValue} to ${parameters[name]}`);
+  }
   return {
     store,
+    headers: [header],
     summary: `Member set ${set.number} takes over after batch ${header.batch} (${formatTime(header.time)}) with ${set.members.length} members${details.join('')}.`,
   };
 }
@@ -28,12 +37,13 @@ export function verifyHandoverDocument(fields: Fields, previousStore: TrustStore
 export function verifyHandoverList(fields: Fields, previousStore: TrustStore): Conclusion {
   const hasMore = fields.readBool('has_more');
   let store = previousStore;
-  const lines = fields.readList('handovers', (value) => {
+  const conclusions = fields.readList('handovers', (value) => {
     const conclusion = convertObject(value, (nested) => verifyHandoverDocument(nested, store));
     store = conclusion.store;
-    return conclusion.summary;
+    return conclusion;
   });
+  const lines = conclusions.map(({ summary }) => summary);
   if (lines.length === 0) lines.push('The list is empty. This does not prove that no handover exists.');
   if (hasMore) lines.push('The sender claims to have more handovers.');
-  return { store, summary: lines.join('\n') };
+  return { store, headers: conclusions.flatMap(({ headers }) => headers ?? []), summary: lines.join('\n') };
 }

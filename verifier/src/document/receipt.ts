@@ -27,6 +27,7 @@ function verifyReceiptFields(fields: Fields, verifyEncodedCertificate: Certifica
   return {
     summary: `The ${kind} ${bytesToHex(value)} existed before batch ${certificate.header.batch} was certified, with the time ${describeTime(certificate)}.`,
     digests: kind === 'digest' ? [value] : [],
+    headers: [certificate.header],
   };
 }
 
@@ -38,5 +39,9 @@ export function verifyReceiptList(fields: Fields, store: TrustStore): Conclusion
   const verifyEncodedCertificate = createCertificateVerifier(store);
   requireRange('receipt count', fields.readList('receipts', (value) => value).length, 1, MAX_RECEIPT_COUNT);
   const conclusions = fields.readList('receipts', (value) => convertObject(value, (nested) => verifyReceiptFields(nested, verifyEncodedCertificate)));
-  return { summary: conclusions.map(({ summary }) => summary).join('\n'), digests: conclusions.flatMap(({ digests }) => digests ?? []) };
+  return {
+    summary: conclusions.map(({ summary }) => summary).join('\n'),
+    digests: conclusions.flatMap(({ digests }) => digests ?? []),
+    headers: conclusions.flatMap(({ headers }) => headers ?? []),
+  };
 }

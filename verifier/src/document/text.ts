@@ -11,6 +11,14 @@ export function decodeText(content: Uint8Array): string {
   return new TextDecoder('utf-8').decode(invalidateTruncatedSequences(content));
 }
 
+/** Returns the documents in a file. If it has several non-blank lines, each from "{" to "}", each line is one; otherwise the whole file is. */
+export function splitDocuments(content: Uint8Array): Uint8Array[] {
+  if (content.length > MAX_DOCUMENT_SIZE) return [content];
+  const lines = decodeText(content).split('\n').filter((line) => /[^ \t\r]/.test(line));
+  const hasDocumentPerLine = lines.length > 1 && lines.every((line) => /^[ \t\r]*\{/.test(line) && /\}[ \t\r]*$/.test(line));
+  return hasDocumentPerLine ? lines.map((line) => new TextEncoder().encode(line)) : [content];
+}
+
 /**
  * Overwrites the first byte of each truncated UTF-8 sequence with 0xff, in a copy. TextDecoder would replace such a
  * sequence with one U+FFFD, whereas the format requires one for each byte.

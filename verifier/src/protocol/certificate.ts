@@ -1,8 +1,8 @@
 import { equalBytes } from '@noble/curves/utils.js';
 import { verifyTicketProof } from '../crypto/vrf.js';
-import { requireCondition, requireEqual } from '../refusal.js';
+import { requireCondition, requireEqual, requireRange } from '../refusal.js';
 import { buildMessage, encodeInteger64 } from './encoding.js';
-import { type Header, readHeader } from './header.js';
+import { type Header, MAX_TIME, MIN_TIME, readHeader } from './header.js';
 import { computeQuorum } from './member-set.js';
 import type { VerifiedMember } from './member.js';
 import { type Bitmap, decodeExactly, type Reader } from './reader.js';
@@ -43,17 +43,24 @@ function requireTerm(header: Header, { number, namedBy, retiredBy }: TrustedSet)
   requireCondition(!retiredBy || isBefore(header, retiredBy) || equalBytes(header.hash, retiredBy.hash), `${reason}, which ends with batch ${retiredBy?.batch}`);
 }
 
-export function verifyCertificate(store: TrustStore, { header, voteRound, signers, signature }: Certificate): VerifiedCertificate {
+/** Checks the rules about header that need no curve arithmetic, and returns its set and leader. */
+export function checkHeader(store: TrustStore, header: Header): { set: TrustedSet; leader: VerifiedMember } {
   const set = getTrustedSet(store, header.memberSetHash);
+  requireEqual('size of convicted', header.convicted.size, set.members.length);
+  requireEqual('size of excluded', header.excluded.size, set.members.length);
+  requireRange('time', header.time, MIN_TIME, MAX_TIME);
+  requireTerm(header, set);
+  const leader = set.members.find(({ id }) => id === header.leader);
+  requireCondition(leader, `leader=${header.leader} is not in member set ${set.number}`);
+  return { set, leader };
+}
+
+export function verifyCertificate(store: TrustStore, { header, voteRound, signers, signature }: Certificate): VerifiedCertificate {
+  const { set, leader } = checkHeader(store, header);
   const signerCount = signers.indexes.length;
   const quorum = computeQuorum(set.members.length);
   requireCondition(signerCount >= quorum, `signer_count=${signerCount}, expected at least ${quorum}`);
-  requireEqual('size of convicted', header.convicted.size, set.members.length);
-  requireEqual('size of excluded', header.excluded.size, set.members.length);
-  requireTerm(header, set);
 
-  const leader = set.members.find(({ id }) => id === header.leader);
-  requireCondition(leader, `leader=${header.leader} is not in member set ${set.number}`);
   const ticketInput = buildMessage('round-seed', store.networkId, header.seed, encodeInteger64(header.batch));
   requireCondition(verifyTicketProof(leader.ticketKey, ticketInput, header.ticketProof), `the ticket_proof of leader=${leader.id} does not verify`);
 

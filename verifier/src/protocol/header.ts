@@ -1,6 +1,12 @@
+import { concatBytes } from '@noble/hashes/utils.js';
 import { requireCondition } from '../refusal.js';
-import { computeDigest } from './encoding.js';
-import type { Reader } from './reader.js';
+import { computeDigest, encodeInteger64 } from './encoding.js';
+import { decodeExactly, type Reader } from './reader.js';
+import type { TrustedSet, TrustStore } from './trust-store.js';
+
+/** The range of a certified time, in Unix milliseconds. */
+export const MIN_TIME = Date.parse('0000-01-01T00:00:00.000Z');
+export const MAX_TIME = Date.parse('9999-12-31T23:59:59.999Z');
 
 export type Header = Readonly<ReturnType<typeof readHeader>>;
 
@@ -32,4 +38,15 @@ export function readHeader(reader: Reader) {
   });
   requireCondition(fields.hasSeal || fields.sealDigest.every((byte) => byte === 0), 'seal_digest is not zero although has_seal=0');
   return { ...fields, hash: computeDigest('header', encoded) };
+}
+
+/** Returns the parent of batch 1. */
+export function buildGenesisHeader({ networkId, startTime, sets }: TrustStore): Header {
+  const { hash, members: { length: memberCount } } = sets[0] as TrustedSet;
+  const createZeros = (length: number) => new Uint8Array(length);
+  const emptyBitmap = concatBytes(Uint8Array.of(memberCount >> 8, memberCount), createZeros(Math.ceil(memberCount / 8)));
+  return decodeExactly(concatBytes(
+    Uint8Array.of(1), createZeros(3 * 8), networkId, encodeInteger64(startTime - 1n), createZeros(4 + 80 + 4), encodeInteger64(1n),
+    networkId, createZeros(32), hash, hash, createZeros(3 * 32), emptyBitmap, emptyBitmap, createZeros(1 + 32),
+  ), readHeader);
 }

@@ -1,4 +1,5 @@
 import { bytesToNumberBE } from '@noble/curves/utils.js';
+import type { MerklePath } from '../crypto/merkle.js';
 import { requireCondition, requireEqual, requireRange } from '../refusal.js';
 
 export const MAX_MEMBER_COUNT = 4096;
@@ -67,6 +68,10 @@ export class Reader {
 
   readList<T>(maxCount: number, readElement: () => T): T[] {
     return Array.from({ length: this.readCount(maxCount) }, readElement);
+  }
+
+  readPath(): MerklePath {
+    return { leafIndex: this.readU64(), treeSize: this.readU64(), hashes: this.readList(64, () => this.readHash()) };
   }
 
   readBitmap(): Bitmap {

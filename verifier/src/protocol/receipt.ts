@@ -21,7 +21,7 @@ export function verifyReceipt(encoded: Uint8Array, verifyEncodedCertificate: Cer
     return {
       leafKind: reader.readU8(),
       value: reader.readString(64),
-      paths: reader.readList(8, () => ({ leafIndex: reader.readU64(), treeSize: reader.readU64(), hashes: reader.readList(64, () => reader.readHash()) })),
+      paths: reader.readList(8, () => reader.readPath()),
       certificate: reader.captureBytes(() => readCertificate(reader)),
     };
   });
