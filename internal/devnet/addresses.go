@@ -62,11 +62,11 @@ func findFreeAddresses(memberCount int) (addresses []Addresses, err error) {
 	return nil, fmt.Errorf("find %d consecutive free ports: %w", 2*memberCount, err)
 }
 
-// reservePortBlocks binds the first UDP port of each block as a lock between processes. The TCP ports
+// reservePortBlocks binds the second UDP port of each block, which no node uses, as a lock between processes. The TCP ports
 // alone are no lock: they are free before a node starts and while it is stopped. The caller owns sockets, also after an error.
 func reservePortBlocks(firstBlock, blockCount int) (sockets []net.PacketConn, err error) {
 	for index := range blockCount {
-		socket, err := net.ListenPacket("udp", formatLoopbackAddress((firstBlock+index)*portBlockSize))
+		socket, err := net.ListenPacket("udp", formatLoopbackAddress((firstBlock+index)*portBlockSize+1))
 		if err != nil {
 			return sockets, err
 		}
@@ -82,6 +82,11 @@ func formatLoopbackAddress(port int) string {
 // CheckAddressesFree returns an error unless this process can listen on each of addresses.
 func CheckAddressesFree(addresses []Addresses) error {
 	for index, member := range addresses {
+		socket, err := net.ListenPacket("udp", member.Peer)
+		if err != nil {
+			return fmt.Errorf("port of member %d is unavailable: %w", index, err)
+		}
+		_ = socket.Close() // nothing was written
 		for _, address := range []string{member.Peer, member.API} {
 			listener, err := net.Listen("tcp", address)
 			if err != nil {

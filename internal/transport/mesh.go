@@ -231,22 +231,20 @@ func (m *Mesh) GetStatistics() Statistics {
 }
 
 // Close implements Network. Further calls return nil.
-func (m *Mesh) Close() error {
-	var err error
-	closeSockets := func() error { return nil }
+func (m *Mesh) Close() (err error) {
 	m.mutex.Lock()
-	if m.lifetime.Err() == nil {
-		m.cancel()
-		err = m.config.Listener.Close()
-		closeSockets = m.datagrams.sockets.closeSockets
-		for _, peer := range *m.peers.Load() {
-			for _, l := range peer.getAllLinksLocked() {
-				l.closeConnection()
-			}
+	wasOpen := m.lifetime.Err() == nil
+	m.cancel()
+	for _, peer := range *m.peers.Load() {
+		for _, l := range peer.getAllLinksLocked() {
+			l.closeConnection()
 		}
 	}
 	m.mutex.Unlock()
-	err = errors.Join(err, closeSockets()) // It waits for the readers, whose Handler calls may take mutex.
+	if wasOpen {
+		// A successor that finds the TCP port free must find the UDP port free too.
+		err = errors.Join(m.datagrams.sockets.closeSockets(), m.config.Listener.Close())
+	}
 	m.goroutines.Wait()
 	return err
 }

@@ -15,6 +15,9 @@ var loadToken = unix.SockFilter{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K
 // steerTokens makes the kernel discard every packet whose token is not in sortedTokens. If the program is too large for
 // net.core.optmem_max, it returns an error and discards none.
 func (g *socketGroup) steerTokens(sortedTokens []uint32) error {
+	if len(g.raws) == 0 {
+		return nil
+	}
 	if !g.isSteered {
 		return errors.ErrUnsupported
 	}
