@@ -29,6 +29,7 @@ func TestAuditScripts(t *testing.T) {
 	node.StoreCertificates(history.Chain[:98]...)
 	node.PublishCertificate(history.Chain[98])
 	node.PublishCertificate(history.Chain[99])
+	node.SetRetainedProofs([]*protocol.Evidence{history.Evidence})
 	node.PublishEvidence(history.Evidence, []protocol.MemberID{samples.ConvictedMember})
 	truncatingNode := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		complete := httptest.NewRecorder()

@@ -1,6 +1,7 @@
 package evidence_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,22 +9,13 @@ import (
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
 )
 
-// serveProof makes liar offer a proof against accused to node, and answer the request with proof.
-func (c *cluster) serveProof(liar protocol.MemberID, node *testNode, accused protocol.MemberID, proof *protocol.Evidence) {
-	isRequested := false
-	c.onLiarFrame = func(_ protocol.MemberID, from *testNode, frame *evidence.Frame) {
-		if len(frame.RequestedMembers) > 0 {
-			isRequested = true
-			from.receiveFrame(liar, &evidence.Frame{Proofs: []protocol.Evidence{*proof}})
-		}
-	}
-	node.receiveFrame(liar, &evidence.Frame{Accused: []protocol.MemberID{accused}})
-	c.runFor(3 * time.Second)
-	require.True(c.t, isRequested)
+func (c *cluster) serveProof(liar protocol.MemberID, node *testNode, proof *protocol.Evidence) {
+	c.servePage(liar, node, evidence.Page{Log: evidence.LogProofs, Proofs: []protocol.Evidence{*proof}})
 }
 
 func TestForgeriesFromRealVotesAccuseNobody(t *testing.T) {
@@ -64,25 +56,36 @@ func TestForgeriesFromRealVotesAccuseNobody(t *testing.T) {
 			_, err := c.verifier.VerifyEvidence(forged)
 			require.Error(t, err, name)
 			c.restartNode(c.nodes[0])
-			c.serveProof(0, c.nodes[0], victim, forged)
+			c.serveProof(0, c.nodes[0], forged)
 			require.Empty(t, c.nodes[0].listAccused(), name)
 		}
 	}
 	c.restartNode(c.nodes[0])
-	c.serveProof(0, c.nodes[0], 1, protocol.NewEvidence(sign(protocol.TypeCommit, 9, 0, 1), sign(protocol.TypeSkip, 9, 0, 1)))
+	c.serveProof(0, c.nodes[0], protocol.NewEvidence(sign(protocol.TypeCommit, 9, 0, 1), sign(protocol.TypeSkip, 9, 0, 1)))
 	c.requireProofs([]int{1})
 }
 
-func TestForgedStatementBehindAClaimAccusesNobody(t *testing.T) {
-	c, _ := newCurveCluster(t, 7, 2)
-	node, forged := c.nodes[0], c.signVotes(c.buildStatement(protocol.TypeSkip, 1, 0), 0)
-	forged.Signers = protocol.NewBitmap(7, 6)
-	c.onLiarFrame = func(liar protocol.MemberID, from *testNode, frame *evidence.Frame) {
-		from.receiveFrame(liar, &evidence.Frame{AnswerNumber: frame.RequestNumber, Statements: []protocol.SignedStatement{*forged}})
+func TestForgedStatementAccusesNobody(t *testing.T) {
+	for log, statementType := range map[evidence.Log]protocol.StatementType{evidence.LogConflicts: protocol.TypeSkip, evidence.LogStatements: protocol.TypeProposal} {
+		c, _ := newCurveCluster(t, 7, 2)
+		node, forged := c.nodes[0], c.signStatement(0, c.buildStatement(statementType, 1, 1))
+		if statementType.IsVote() {
+			forged = c.signVotes(forged.Statement, 0)
+		}
+		forged.Signers = protocol.NewBitmap(7, 6)
+		c.servePage(0, node, evidence.Page{Log: log, Statements: []protocol.SignedStatement{*forged}})
+		require.True(t, node.isOffender(0))
+		require.False(t, node.isOffender(6))
+		c.requireProofs(nil)
 	}
-	node.receiveFrame(0, &evidence.Frame{ToSequence: 1, Claims: []evidence.Claim{{Type: protocol.TypeSkip, Number: 1, Signers: forged.Signers}}})
-	c.runFor(3 * time.Second)
-	require.True(t, node.IsOffender(0))
+}
+
+func TestForgedForwardedProposalDoesNotBlameItsCoordinator(t *testing.T) {
+	c := newModelCluster(t, 7, 2)
+	forged := c.buildMessage(0, c.buildStatement(protocol.TypeProposal, 1, 1)).(*wire.Proposal)
+	deliverMessage(0, &wire.ForwardedProposal{Coordinator: 6, Proposal: *forged}, c.nodes[0])
+	c.runFor(proofTimeout)
+	require.False(t, c.nodes[0].isOffender(6))
 	c.requireProofs(nil)
 }
 
@@ -92,54 +95,57 @@ func TestForgedForkHaltsNobody(t *testing.T) {
 	sibling := chain[0].Header
 	sibling.TimeUnixMillis++
 	for liar, second := range []*protocol.LeaderCertificate{chain[1], network.CertifyHeader(&sibling, 0, 1)} {
-		c.nodes[0].receiveFrame(protocol.MemberID(liar), &evidence.Frame{Fork: &evidence.Fork{First: *chain[0], Second: *second}})
-		c.runFor(time.Second)
+		c.servePage(protocol.MemberID(liar), c.nodes[0], evidence.Page{Log: evidence.LogProofs, Fork: &evidence.Fork{First: *chain[0], Second: *second}})
 	}
-	require.True(t, c.nodes[0].IsOffender(1))
+	require.True(t, c.nodes[0].isOffender(1))
 	require.Nil(t, c.nodes[0].stored.Fork)
 }
 
-func TestUnrequestedProofsCostNoCheck(t *testing.T) {
+func TestProofFloodCostsOneProofForEachSender(t *testing.T) {
 	c := newModelCluster(t, 7, 2)
-	proof := protocol.NewEvidence(c.signVotes(c.buildStatement(protocol.TypeCommit, 1, 0), 1), c.signVotes(c.buildStatement(protocol.TypeSkip, 1, 0), 1))
-	for range 1000 {
-		c.nodes[0].receiveFrame(0, &evidence.Frame{Proofs: []protocol.Evidence{*proof}})
+	forged := c.buildProof(0)
+	forged.First.Signers, forged.Second.Signers = protocol.NewBitmap(7, 6), protocol.NewBitmap(7, 6)
+	flood := func(buildFrame func(proofs []protocol.Evidence) codec.Value) int {
+		for range 100 {
+			c.nodes[0].receiveFrame(0, buildFrame(slices.Repeat([]protocol.Evidence{*forged}, 10)))
+			c.nodes[0].receiveFrame(1, buildFrame(slices.Repeat([]protocol.Evidence{*c.buildProof(0)}, 10)))
+			c.runStep()
+		}
+		return c.nodes[0].GetStatistics().CheckCount
 	}
-	c.runFor(time.Second)
-	require.Zero(t, c.sumStatistics().CheckCount)
+	require.Zero(t, flood(func(proofs []protocol.Evidence) codec.Value {
+		return &evidence.Frame{Pages: []evidence.Page{{Log: evidence.LogProofs, PollNumber: 1, Proofs: proofs}}}
+	}), "pages that answer no poll")
+	require.Equal(t, 3, flood(func(proofs []protocol.Evidence) codec.Value { return &evidence.FrameV1{Proofs: proofs} }))
 }
 
-// The liars offer every proof and claim every conflict, and then stay silent, answer nothing or forge.
-func TestFalseOffersDelayNoProofBeyondTheTimeout(t *testing.T) {
-	checkFalseOffers(t, 100)
+// The liars claim every conflict without end, so that honest nodes exhaust their shared quotas before and after the heal.
+func TestFalseClaimsDelayNoProofBeyondTheTimeout(t *testing.T) {
+	checkFalseClaims(t, 100)
 }
 
-func checkFalseOffers(t *testing.T, memberCount int) {
+func checkFalseClaims(t *testing.T, memberCount int) {
 	c := newModelCluster(t, memberCount, protocol.ComputeFaultLimit(memberCount))
 	west, east := c.splitHalves()
 	sendPair(protocol.TypeCommit, protocol.TypeSkip)(c, west, east)
-	c.runFor(3 * time.Second)
 	everyone := protocol.NewBitmap(memberCount, append(c.listQuorum(true), c.listQuorum(false)...)...)
-	claims := []evidence.Claim{{Type: protocol.TypeCommit, Number: c.round, Signers: everyone}}
-	offer := func() *evidence.Frame {
-		return &evidence.Frame{ToSequence: 1, Claims: claims, Accused: c.verifier.MemberSet.ListIDs(everyone)}
-	}
-	forged := protocol.NewEvidence(c.signVotes(c.buildStatement(protocol.TypeCommit, 1, 0), 0), c.signVotes(c.buildStatement(protocol.TypeSkip, 1, 0), 0))
+	forged := c.buildProof(0)
 	forged.First.Signers, forged.Second.Signers = everyone, everyone
+	backlog := evidence.Cursor{Gaps: []evidence.Gap{{End: 1}}}
+	pages := []evidence.Page{
+		{Log: evidence.LogClaims, Cursor: backlog, Claims: slices.Repeat([]evidence.Claim{{Type: protocol.TypeCommit, Number: c.round, Signers: everyone}}, 8)},
+		{Log: evidence.LogProofs, Proofs: []protocol.Evidence{*forged}},
+	}
 	c.onLiarFrame = func(liar protocol.MemberID, from *testNode, frame *evidence.Frame) {
-		answer := offer()
-		if answer.AnswerNumber = frame.RequestNumber; liar%3 == 2 {
-			answer.Proofs = []protocol.Evidence{*forged}
-		}
-		if liar%3 > 0 {
-			from.receiveFrame(liar, answer)
-		}
+		from.receiveFrame(liar, answerPolls(frame, pages[:liar%3]...))
 	}
 	for _, node := range c.nodes {
 		for _, liar := range c.liars {
-			node.receiveFrame(protocol.MemberID(liar), offer())
+			node.setLinked(protocol.MemberID(liar), true)
+			node.receiveFrame(protocol.MemberID(liar), new(evidence.Frame))
 		}
 	}
+	c.runFor(3 * time.Second)
 	t.Log(c.healAndRequireProofs(c.liars))
 }
 
@@ -159,79 +165,62 @@ func TestFarFutureVotesAreCappedAndDisplaceNoTimelyVote(t *testing.T) {
 	c.healAndRequireProofs(c.liars)
 }
 
-func TestStatementsExpire(t *testing.T) {
+func TestStatementsExpireByRoundsAndNotByTime(t *testing.T) {
 	c := newModelCluster(t, 4, 1)
 	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, c.round, 0), c.nodes...)
 	c.runFor(3 * time.Second)
-	require.NotZero(t, c.sumStatistics().RecordCount)
-	c.now += evidence.RetentionTime
-	c.runFor(time.Second)
+	expected := c.sumStatistics().RecordCount
+	c.now, c.round = c.now+2*evidence.RetentionTime, c.round+100
+	c.commitRound(c.listQuorum(false), c.nodes)
+	require.Equal(t, expected, c.sumStatistics().RecordCount)
+	c.round += dayRoundCount
+	c.commitRound(c.listQuorum(false), c.nodes)
 	require.Zero(t, c.sumStatistics().RecordCount)
-}
-
-func TestProofsFollowMemberSets(t *testing.T) {
-	c, network := newCurveCluster(t, 10, 3)
-	buildProof := func(liar int) *protocol.Evidence {
-		return protocol.NewEvidence(c.signVotes(c.buildStatement(protocol.TypeCommit, 1, 0), liar), c.signVotes(c.buildStatement(protocol.TypeSkip, 1, 0), liar))
-	}
-	node := c.nodes[0]
-	c.serveProof(0, node, 0, buildProof(0))
-	c.requireProofs([]int{0})
-	chain, next := network.HandOver(testnet.Edit{Reinstated: []protocol.MemberID{0}}, nil)
-	c.splitNodes(1)
-	head := next.BuildChain(1, nil)[0].Header
-	node.HandleCommit(&head)
-	c.runFor(time.Second)
-	require.Equal(t, []protocol.MemberID{0}, node.stored.Released)
-
-	c.serveProof(0, node, 0, buildProof(0))
-	c.serveProof(1, node, 1, buildProof(1))
-	require.Equal(t, []int{0, 1}, node.listAccused(), "expected no second proof against the reinstated member, and one on keys just retired")
-
-	late := head
-	late.TimeUnixMillis = chain[len(chain)-1].Header.TimeUnixMillis + evidence.RetentionTime.Milliseconds() + 1
-	node.HandleCommit(&late)
-	c.serveProof(2, node, 2, buildProof(2))
-	require.Equal(t, []int{0, 1}, node.listAccused(), "expected no proof on keys retired more than a day ago")
-
-	late.Convicted = protocol.NewBitmap(10, 2)
-	c.restartNode(node)
-	node.HandleCommit(&late)
-	c.serveProof(2, node, 2, buildProof(2))
-	require.Equal(t, []int{0, 1, 2}, node.listAccused(), "expected the proof of a conviction that a header records")
 }
 
 func FuzzFrame(f *testing.F) {
 	c := newModelCluster(f, 4, 1)
-	skip := c.signVotes(c.buildStatement(protocol.TypeSkip, 1, 0), 1)
-	claims := []evidence.Claim{{Type: protocol.TypeSkip, Number: 1, Signers: skip.Signers}}
+	skip := c.signVotes(c.buildStatement(protocol.TypeSkip, 1, 0), 0)
+	proofs := []protocol.Evidence{{First: *skip, Second: *skip}}
+	f.Add(codec.Encode(&evidence.FrameV1{Session: 1, ToSequence: 1, Accused: []protocol.MemberID{2}, RequestedMembers: []protocol.MemberID{0}, Proofs: proofs}))
 	f.Add(codec.Encode(&evidence.Frame{
-		Session: 1, ToSequence: 1, Claims: claims, Accused: []protocol.MemberID{2}, RequestNumber: 1, RequestedClaims: claims, AnswerNumber: 1,
-		Statements: []protocol.SignedStatement{*c.signVotes(skip.Statement, 0)}, RequestedMembers: []protocol.MemberID{0}, Proofs: []protocol.Evidence{{First: *skip, Second: *skip}},
+		Polls: []evidence.Poll{{Log: evidence.LogConflicts, Cursor: evidence.Cursor{End: 9, Gaps: []evidence.Gap{{Start: 1, End: 5}}}}, {Log: evidence.LogProofs}},
+		Pages: []evidence.Page{
+			{Log: evidence.LogProofs, Proofs: proofs},
+			{Log: evidence.LogConflicts, Statements: []protocol.SignedStatement{*skip}},
+			{Log: evidence.LogStatements, Statements: []protocol.SignedStatement{*c.signStatement(0, c.buildStatement(protocol.TypeSeal, 1, 0))}},
+			{Log: evidence.LogClaims, Claims: []evidence.Claim{{Type: protocol.TypeSkip, Number: 1, SignerIndex: 3}, {Type: protocol.TypeSkip, Number: 2, Signers: protocol.NewBitmap(4, 2, 3)}}},
+		},
 	}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		c := newModelCluster(t, 4, 1)
-		// The second copy can answer the request that the first causes.
-		for range 2 {
-			c.nodes[0].inbox = append(c.nodes[0].inbox, delivery{0, encoded})
-			c.runFor(time.Second)
+		if frame := new(evidence.Frame); codec.Decode(encoded, frame) == nil {
+			require.Equal(t, encoded, codec.Encode(frame))
+			c.onLiarFrame = func(_ protocol.MemberID, from *testNode, request *evidence.Frame) {
+				from.receiveFrame(0, answerPolls(request, frame.Pages...))
+			}
 		}
+		c.nodes[0].setLinked(0, true)
+		c.nodes[1].HandleLinkState(0, wire.Version1)
+		for _, node := range c.nodes {
+			node.inbox = append(node.inbox, delivery{0, encoded})
+		}
+		c.runFor(2 * time.Second)
 		c.requireProofs(nil)
 	})
 }
 
-// BenchmarkFlood measures one input that wakes the machine of a node of 300, with 99 members accused.
+// BenchmarkFlood measures one input of the machine of a node of 300, with 99 members accused.
 func BenchmarkFlood(b *testing.B) {
 	c := newModelCluster(b, 300, 99)
-	node := c.nodes[0]
-	first, second := c.buildStatement(protocol.TypePrepare, c.round, 1), c.buildStatement(protocol.TypePrepare, c.round, 2)
-	proof := protocol.NewEvidence(c.signVotes(first, c.liars...), c.signVotes(second, c.liars...))
-	c.serveProof(0, node, 0, proof)
-	everyone := c.verifier.MemberSet.ListIDs(protocol.NewBitmap(300, append(c.listQuorum(true), c.listQuorum(false)...)...))
-	frame, vote := codec.Encode(&evidence.Frame{Session: 1, Accused: everyone, Proofs: []protocol.Evidence{*proof}}), c.buildMessage(0, first)
+	node, proof := c.nodes[0], c.buildProof(c.liars...)
+	node.HandleProof(proof)
+	node.AdvanceState(c.now)
+	frame := codec.Encode(&evidence.Frame{Pages: []evidence.Page{{Proofs: []protocol.Evidence{*proof}}}})
+	vote := c.buildMessage(0, proof.First.Statement)
 	for name, handle := range map[string]func(){
-		"frame":   func() { node.HandleFrame(0, frame) },
-		"vote":    func() { node.HandleMessage(0, vote) },
+		"frame":   func() { node.HandleFrame(c.now, 0, frame) },
+		"vote":    func() { node.HandleMessage(c.now, 0, vote) },
 		"advance": func() { node.AdvanceState(c.now) },
 	} {
 		b.Run(name, func(b *testing.B) {

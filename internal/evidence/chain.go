@@ -2,104 +2,54 @@ package evidence
 
 import (
 	"maps"
+	"math"
 	"slices"
+	"time"
 
 	"laketon.example/laketon/protocol"
 )
 
+// Distances from the node's own round or batch.
 const (
-	// recentRoundCount is how many rounds' certificates always stay in memory.
-	recentRoundCount    = 64
-	maxCachedRoundCount = 4096
-	recentHeaderCount   = 4 * protocol.MaxSealLag
-	// timelyLead is how many rounds or batches ahead of the node a statement may be and count as timely.
-	timelyLead = 2
+	// Only a statement that arrives within timelyDistance can go unannounced.
+	timelyDistance = 32
+	// Within recentDistance a node retains claims, and gossips proposals and seals.
+	// It exceeds timelyDistance by the lag that two connected nodes may have.
+	recentDistance = 64
 )
 
-// subject is what a statement is about: a round, or the seal of a batch. Only
-// statements with one subject can conflict.
+const maxCachedSubjectCount = 4096
+
+// subject is what a statement is about. Only statements with one subject can conflict.
 type subject struct {
 	setNumber uint32
-	isSeal    bool
-	number    uint64
+	// kind is TypeProposal, TypeSeal, or TypePrepare for all votes.
+	kind protocol.StatementType
+	// number is the round, or the batch of a seal.
+	number uint64
 }
 
 func getSubject(verifier *protocol.Verifier, statement *protocol.Statement) subject {
-	claim := buildClaim(verifier.MemberSet.Number, statement, protocol.Bitmap{})
-	return claim.getSubject()
-}
-
-// position is how far the certificates reach.
-type position struct {
-	setNumber uint32
-	// round is the highest round with a certificate.
-	round uint64
-	// batch is the highest batch whose seal a header records.
-	batch uint64
-}
-
-func (p position) hasPassed(s subject) bool {
-	if s.isSeal {
-		return s.number <= p.batch
+	s := subject{setNumber: verifier.MemberSet.Number, kind: statement.Type, number: statement.Round + statement.Batch}
+	if s.kind.IsVote() {
+		s.kind = protocol.TypePrepare
 	}
-	return s.setNumber < p.setNumber || s.setNumber == p.setNumber && s.number <= p.round
+	return s
 }
 
 // chainView holds the certified facts that decide what is expected.
 type chainView struct {
-	// previous is the position at the start of this turn, and settled that of one turn earlier.
-	position, previous, settled position
-	// committedTurn is the turn of the latest commit certificate.
-	committedTurn uint64
-	// certificates caches Config.ReadCertificates, and is ahead of it for recent rounds.
-	certificates map[subject][]*protocol.SignedStatement
+	// round is the highest round with a certificate or header.
+	round, reviewedRound uint64
+	// needsReview is set from a change of round or headers until the next tick.
+	needsReview bool
+	// changedAt is the last time at which the head became datedHead, or the node had links to at most f members.
+	changedAt time.Duration
+	datedHead *protocol.Header
+	// stored caches Config.ReadCertificates and Config.ReadAccepted, and is ahead of the first for recent rounds.
+	stored map[subject][]*record
 	// headers holds the latest certified headers in ascending order.
 	headers []*protocol.Header
-}
-
-// HandleCertificate takes a verified prepare, commit or skip certificate.
-func (m *Machine) HandleCertificate(certificate *protocol.SignedStatement) {
-	verifier, err := m.config.Trust.FindVerifier(certificate.MemberSetHash)
-	if err != nil {
-		return
-	}
-	s, chain := getSubject(verifier, &certificate.Statement), &m.chain
-	held := m.getCertificates(s)
-	if slices.ContainsFunc(held, func(other *protocol.SignedStatement) bool {
-		return other.Statement == certificate.Statement && other.Signers.Equal(certificate.Signers)
-	}) && chain.settled.hasPassed(s) {
-		return
-	}
-	m.raiseSuspicions(verifier, &certificate.Statement, certificate.Signers)
-	chain.certificates[s] = append(held, certificate)
-	if certificate.Type == protocol.TypeCommit {
-		chain.committedTurn = m.turn.number
-	}
-	if !chain.position.hasPassed(s) {
-		chain.position.setNumber, chain.position.round = s.setNumber, s.number
-		delete(chain.certificates, subject{setNumber: s.setNumber, number: s.number - recentRoundCount})
-	} else if chain.settled.hasPassed(s) {
-		m.announceRecord(m.addAggregate(verifier, certificate))
-	}
-}
-
-// HandleCommit takes a certified header. Headers come in ascending order, possibly with gaps.
-func (m *Machine) HandleCommit(header *protocol.Header) {
-	chain := &m.chain
-	chain.headers = append(chain.headers[max(0, len(chain.headers)+1-recentHeaderCount):], header)
-	if batch, isRecorded := m.findRecordedBatch(header); isRecorded {
-		chain.position.batch = max(chain.position.batch, batch)
-	}
-}
-
-// findRecordedBatch returns the batch whose seal header records.
-func (m *Machine) findRecordedBatch(header *protocol.Header) (batch uint64, isRecorded bool) {
-	verifier, err := m.config.Trust.FindVerifier(header.MemberSetHash)
-	if err != nil {
-		return 0, false
-	}
-	lag := uint64(verifier.MemberSet.Parameters.SealLag)
-	return header.Batch - lag, header.Batch > lag
 }
 
 // getHead returns the latest certified header, or nil.
@@ -110,70 +60,96 @@ func (chain *chainView) getHead() *protocol.Header {
 	return chain.headers[len(chain.headers)-1]
 }
 
-// needsRead reports whether getCertificates would read the archive.
-func (chain *chainView) needsRead(s subject) bool {
-	_, isCached := chain.certificates[s]
-	return !isCached && !s.isSeal && chain.position.hasPassed(s)
+// findHeader returns the recent certified header of batch, or nil.
+func (chain *chainView) findHeader(batch uint64) *protocol.Header {
+	for _, header := range slices.Backward(chain.headers) {
+		if header.Batch == batch {
+			return header
+		}
+	}
+	return nil
 }
 
-func (m *Machine) getCertificates(s subject) []*protocol.SignedStatement {
+func (chain *chainView) addHeader(header *protocol.Header) {
+	if head := chain.getHead(); head == nil || header.Batch > head.Batch {
+		chain.headers = append(chain.headers[max(0, len(chain.headers)+1-2*recentDistance):], header)
+		chain.round, chain.needsReview = max(chain.round, header.Round), true
+	}
+}
+
+// computeDistance returns how many rounds or batches s is ahead of the node.
+func (chain *chainView) computeDistance(s subject) int64 {
+	current := chain.round
+	if head := chain.getHead(); s.kind == protocol.TypeSeal && head != nil {
+		current = head.Batch
+	}
+	return int64(min(s.number, math.MaxInt64)) - int64(min(current, math.MaxInt64))
+}
+
+func (chain *chainView) isWithin(s subject, maxDistance int64) bool {
+	distance := chain.computeDistance(s)
+	return -maxDistance <= distance && distance <= maxDistance
+}
+
+// HandleCommit takes a certified header. It ignores one that is not the latest.
+func (m *Machine) HandleCommit(header *protocol.Header) {
+	m.chain.addHeader(header)
+	m.followMemberSet()
+}
+
+// HandleCertificate takes a verified prepare, commit or skip certificate. The archive
+// stores the first of each type and round, and the machine any that has further signers.
+func (m *Machine) HandleCertificate(certificate *protocol.SignedStatement) {
+	verifier, err := m.config.Trust.FindVerifier(certificate.MemberSetHash)
+	if err != nil {
+		return
+	}
+	chain, added := &m.chain, newVerifiedRecord(verifier, certificate, ClassAccepted)
+	s := added.getSubject()
+	if m.store.findVerified(s, certificate) != nil || slices.ContainsFunc(chain.stored[s], func(r *record) bool { return r.includesSigned(certificate) }) {
+		return
+	}
+	if s.number > chain.round {
+		chain.stored[s] = m.readStored(s)
+		chain.round, chain.needsReview = s.number, true
+		delete(chain.stored, subject{s.setNumber, s.kind, s.number - recentDistance - 1})
+	}
+	stored := m.readStored(s)
+	position := slices.IndexFunc(stored, func(r *record) bool { return r.statement.Type == certificate.Type })
+	if position < 0 {
+		chain.stored[s] = append(stored, newVerifiedRecord(verifier, certificate, ClassAccepted))
+	}
+	m.compareRecord(added)
+	if isLate := m.mayHaveMissedClaim(s); isLate || position >= 0 && !stored[position].includesSigned(certificate) {
+		m.store.addRecord(added)
+		m.storeRecord(added, isLate)
+	}
+}
+
+// readStored returns the certificates, or the accepted proposal or seal, that are on disk for s.
+func (m *Machine) readStored(s subject) []*record {
 	chain := &m.chain
-	if !chain.needsRead(s) {
-		return chain.certificates[s]
+	records, isCached := chain.stored[s]
+	// Recent accepted statements are in memory. The stored rounds of a process without a certificate are unknown.
+	if distance := chain.computeDistance(s); isCached || chain.round > 0 && (distance > 0 || !s.kind.IsVote() && distance > -recentDistance) {
+		return records
 	}
-	if len(chain.certificates) >= maxCachedRoundCount {
-		maps.DeleteFunc(chain.certificates, func(cached subject, _ []*protocol.SignedStatement) bool {
-			return cached.setNumber != chain.position.setNumber || cached.number+recentRoundCount <= chain.position.round
-		})
+	if len(chain.stored) >= maxCachedSubjectCount {
+		maps.DeleteFunc(chain.stored, func(cached subject, _ []*record) bool { return !chain.isWithin(cached, recentDistance) })
 	}
-	certificates := m.config.ReadCertificates(s.setNumber, s.number)
-	chain.certificates[s] = certificates
-	return certificates
-}
-
-// isDistant reports whether s is too far ahead to affect the node's voting.
-func (m *Machine) isDistant(s subject) bool {
-	limit := m.chain.position
-	limit.round += 1 + timelyLead
-	limit.batch += protocol.MaxSealLag + timelyLead
-	if s.setNumber > limit.setNumber && s.setNumber == m.verifier.MemberSet.Number && m.chain.getHead() != nil {
-		limit.setNumber, limit.round = s.setNumber, m.chain.getHead().Round+1+timelyLead
+	m.scheduler.cost += readCost
+	verifier := m.config.Trust.GetVerifier(s.setNumber)
+	if s.kind.IsVote() {
+		for _, certificate := range m.config.ReadCertificates(s.setNumber, s.number) {
+			records = append(records, newVerifiedRecord(verifier, certificate, ClassAccepted))
+		}
+	} else if accepted := m.config.ReadAccepted(s.kind, s.number); accepted != nil {
+		if r := accepted.buildRecord(verifier); r != nil {
+			records = append(records, r)
+		}
 	}
-	return !limit.hasPassed(s)
-}
-
-// isTimely reports whether a statement about s could affect the node's voting.
-func (m *Machine) isTimely(s subject) bool { return !m.isDistant(s) && !m.chain.settled.hasPassed(s) }
-
-// isRecent reports whether s is timely, or among the last recentRoundCount rounds or batches.
-func (m *Machine) isRecent(s subject) bool {
-	later := s
-	later.number += recentRoundCount
-	return !m.isDistant(s) && !m.chain.position.hasPassed(later)
-}
-
-// isRetained reports whether s is at most RetentionTime behind the node, at one round or batch in each period.
-func (m *Machine) isRetained(s subject) bool {
-	return !m.chain.isBehind(s, uint64(RetentionTime/m.verifier.MemberSet.Parameters.GetPeriod()))
-}
-
-// isBehind reports whether s is at least count rounds or batches behind the node, in any member set.
-func (chain *chainView) isBehind(s subject, count uint64) bool {
-	current := chain.position.round
-	if s.isSeal {
-		current = chain.position.batch
-	}
-	return current >= count && s.number <= current-count
-}
-
-// isFarAhead reports whether s is more than recentRoundCount rounds or batches ahead of a node that has a certificate.
-func (chain *chainView) isFarAhead(s subject) bool {
-	current := chain.position.round
-	if head := chain.getHead(); s.isSeal && head != nil {
-		// A node that is catching up has the certificates of the latest rounds before their headers.
-		current = head.Batch + current - min(current, head.Round)
-	}
-	return chain.position.round > 0 && s.number > current+recentRoundCount
+	chain.stored[s] = records
+	return records
 }
 
 // subsumesStatement reports whether whatever conflicts with the vote or proposal statement
@@ -182,44 +158,29 @@ func subsumesStatement(certified, statement *protocol.Statement) bool {
 	if certified.Type == protocol.TypeSkip || statement.Type == protocol.TypeSkip {
 		return certified.Type == statement.Type
 	}
-	// Only a commit certificate makes a proposal expected.
-	return certified.HeaderHash == statement.HeaderHash && (statement.Type == protocol.TypePrepare || certified.Type == protocol.TypeCommit)
+	return certified.HeaderHash == statement.HeaderHash && (statement.Type != protocol.TypeCommit || certified.Type == protocol.TypeCommit)
 }
 
-// isExpected reports whether a certificate or a certified header agrees with statement.
+// isExpected reports whether a certificate or a recent certified header agrees with statement.
 func (m *Machine) isExpected(s subject, statement *protocol.Statement) bool {
-	if !s.isSeal {
-		return slices.ContainsFunc(m.getCertificates(s), func(certificate *protocol.SignedStatement) bool {
-			return subsumesStatement(&certificate.Statement, statement)
-		})
+	if s.kind == protocol.TypeSeal {
+		header := m.chain.findHeader(s.number + uint64(m.proofs.latest.MemberSet.Parameters.SealLag))
+		return header != nil && header.SealDigest != nil && *header.SealDigest == statement.Digest
 	}
-	digest := m.findRecordedDigest(s.number)
-	return digest != nil && *digest == statement.Digest
+	s.kind = protocol.TypePrepare
+	return slices.ContainsFunc(m.readStored(s), func(certificate *record) bool { return subsumesStatement(certificate.statement, statement) })
 }
 
-// findRecordedDigest returns the digest that a recent header records for batch, or nil.
-func (m *Machine) findRecordedDigest(batch uint64) *protocol.Hash {
-	for _, header := range m.chain.headers {
-		if header.SealDigest != nil && header.Batch > batch {
-			if recorded, isRecorded := m.findRecordedBatch(header); isRecorded && recorded == batch {
-				return header.SealDigest
-			}
-		}
-	}
-	return nil
-}
-
-// findHeader returns the recent certified header of batch, or nil.
-func (chain *chainView) findHeader(batch uint64) *protocol.Header {
-	if position := slices.IndexFunc(chain.headers, func(header *protocol.Header) bool { return header.Batch == batch }); position >= 0 {
-		return chain.headers[position]
-	}
-	return nil
-}
-
-// isCovered reports whether a certificate can stand in for the vote of the member at signerIndex in any proof.
+// isCovered reports whether a certificate or a sum of late votes can stand in for the vote of the member at signerIndex in any proof.
 func (m *Machine) isCovered(s subject, statement *protocol.Statement, signerIndex int) bool {
-	return statement.Type.IsVote() && slices.ContainsFunc(m.getCertificates(s), func(certificate *protocol.SignedStatement) bool {
-		return certificate.Signers.Contains(signerIndex) && subsumesStatement(&certificate.Statement, statement)
-	})
+	coversVote := func(sum *record) bool {
+		return sum.verified.Signers.Contains(signerIndex) && subsumesStatement(sum.statement, statement)
+	}
+	return s.kind.IsVote() && (slices.ContainsFunc(m.readStored(s), coversVote) || slices.ContainsFunc(m.store.subjects[s].selectSigner(noSigner), coversVote))
+}
+
+// isExpired reports whether r is a day's count of rounds behind the node, or can no longer convict its signer.
+func (m *Machine) isExpired(r *record) bool {
+	return m.chain.computeDistance(r.getSubject()) < -countRetainedBatches(m.proofs.latest.MemberSet.Parameters) ||
+		r.signerIndex != noSigner && !m.proofs.canAccuse(r.verifier, r.signerIndex)
 }

@@ -1,6 +1,8 @@
 package evidence_test
 
 import (
+	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/lab/sim/model"
 	"laketon.example/laketon/internal/lab/testnet"
@@ -19,21 +22,29 @@ import (
 
 const (
 	period = 500 * time.Millisecond
-	// stepLength is the delay of each frame. Nodes work in steps workSteps[0] to workSteps[1] of a slot.
+	// stepLength is the delay of each frame.
 	stepLength   = period / 20
 	proofTimeout = 10 * time.Second
 )
 
-var workSteps = [2]int{6, 16}
-
 type testNode struct {
 	*evidence.Machine
-	id           protocol.MemberID
-	side         int
+	id   protocol.MemberID
+	side int
+	now  *time.Duration
+	// trust, if set, replaces that of the cluster.
+	trust        *protocol.TrustStore
+	accepted     map[[2]uint64]*evidence.Record
 	certificates map[uint64][]*protocol.SignedStatement
-	stored       evidence.Output
-	inbox        []delivery
-	deadline     time.Duration
+	// stored accumulates the outputs, and proofs is the stored result of ListProofs.
+	stored    evidence.Output
+	proofs    []evidence.Proof
+	accused   map[int]bool
+	offenders *admission.Offenders
+	// readCount counts the reads of the archive.
+	readCount int
+	inbox     []delivery
+	deadline  time.Duration
 }
 
 type delivery struct {
@@ -53,9 +64,13 @@ type cluster struct {
 	random   *rand.Rand
 	now      time.Duration
 	round    uint64
+	// clockOffset is added to every wall clock.
+	clockOffset time.Duration
 	// coordinator is named in every header, and headers holds them by hash.
 	coordinator int
 	headers     map[protocol.Hash]protocol.Header
+	// framesV1 holds the frames of version 1 that were sent.
+	framesV1 []evidence.FrameV1
 	// onStep, if set, is called before each step.
 	onStep func()
 	// onLiarFrame, if set, sees the frames that a liar receives.
@@ -81,10 +96,11 @@ func newCluster[K signer.Keys](t testing.TB, trust *protocol.TrustStore, keys []
 		if c.keys = append(c.keys, memberKeys); index < liarCount {
 			c.liars = append(c.liars, index)
 		} else {
-			c.nodes = append(c.nodes, &testNode{id: protocol.MemberID(index), certificates: map[uint64][]*protocol.SignedStatement{}})
+			c.nodes = append(c.nodes, &testNode{id: protocol.MemberID(index), now: &c.now})
 		}
 	}
 	for _, node := range c.nodes {
+		node.emptyDisk()
 		c.createMachine(node)
 	}
 	for _, node := range c.nodes {
@@ -102,25 +118,52 @@ func (c *cluster) getNode(id protocol.MemberID) *testNode {
 }
 
 func (c *cluster) createMachine(node *testNode) {
+	node.offenders, node.accused = new(admission.Offenders), map[int]bool{}
 	node.Machine = evidence.New(evidence.Config{
-		Trust: c.trust, Self: node.id, Session: c.random.Uint64() | 1, Secret: buildHash(c.random.Uint64()),
-		ReadCertificates: func(_ uint32, round uint64) []*protocol.SignedStatement { return slices.Clip(node.certificates[round]) },
+		Trust: cmp.Or(node.trust, c.trust), Offenders: node.offenders, Self: node.id, Session: c.random.Uint64() | 1, Secret: buildHash(c.random.Uint64()),
+		ReadCertificates: func(setNumber uint32, round uint64) []*protocol.SignedStatement {
+			node.readCount++
+			return slices.DeleteFunc(slices.Clone(node.certificates[round]), func(certificate *protocol.SignedStatement) bool {
+				return certificate.MemberSetHash != c.trust.GetVerifier(setNumber).MemberSetHash
+			})
+		},
+		ReadAccepted: func(statementType protocol.StatementType, number uint64) *evidence.Record {
+			return node.accepted[[2]uint64{uint64(statementType), number}]
+		},
+		ReadUnixMillis: func() int64 { return c.verifier.StartTimeUnixMillis + (c.now + c.clockOffset).Milliseconds() },
 	})
+}
+
+func (node *testNode) setLinked(peer protocol.MemberID, isLinked bool) {
+	if node.deadline = 0; isLinked {
+		node.HandleLinkState(peer, wire.Version2)
+	} else {
+		node.HandleLinkState(peer, 0)
+	}
+}
+
+func (node *testNode) isOffender(id protocol.MemberID) bool {
+	return node.offenders.ContainsMember(*node.now, id)
+}
+
+// emptyDisk makes the next restartNode of node start without data.
+func (node *testNode) emptyDisk() {
+	node.stored, node.proofs = evidence.Output{}, nil
+	node.certificates, node.accepted = map[uint64][]*protocol.SignedStatement{}, map[[2]uint64]*evidence.Record{}
 }
 
 func (c *cluster) reportLinks(node *testNode) {
 	for index := range c.keys {
 		peer := c.getNode(protocol.MemberID(index))
-		node.HandleLinkState(protocol.MemberID(index), peer == nil || peer.side == node.side)
+		node.setLinked(protocol.MemberID(index), peer == nil || peer.side == node.side)
 	}
-	node.deadline = 0
 }
 
 // restartNode passes what node has stored through its encoding to a new machine.
 func (c *cluster) restartNode(node *testNode) {
 	c.createMachine(node)
 	node.inbox = nil
-	for _, proof := range node.stored.Proofs {
+	for _, proof := range node.proofs {
 		node.RestoreProof(proof)
 	}
 	for _, stored := range node.stored.Records {
@@ -136,8 +179,7 @@ func (c *cluster) restartNode(node *testNode) {
 	}
 	c.reportLinks(node)
 	for _, peer := range c.nodes {
-		peer.HandleLinkState(node.id, peer.side == node.side)
-		peer.deadline = 0
+		peer.setLinked(node.id, peer.side == node.side)
 	}
 }
 
@@ -146,7 +188,7 @@ func (c *cluster) splitNodes(count int) (first, second []*testNode) {
 	for index, node := range c.nodes {
 		for otherIndex, other := range c.nodes {
 			if isLinked := index < count == (otherIndex < count); isLinked != (node.side == other.side) {
-				node.HandleLinkState(other.id, isLinked)
+				node.setLinked(other.id, isLinked)
 			}
 		}
 	}
@@ -164,16 +206,13 @@ func (c *cluster) runStep() {
 	if c.now += stepLength; c.onStep != nil {
 		c.onStep()
 	}
-	if step := int(c.now % period / stepLength); step < workSteps[0] || step > workSteps[1] {
-		return
-	}
 	inboxes := make([][]delivery, len(c.nodes))
 	for index, node := range c.nodes {
 		inboxes[index], node.inbox = node.inbox, nil
 	}
 	for index, node := range c.nodes {
 		for _, received := range inboxes[index] {
-			node.HandleFrame(received.from, received.frame)
+			node.HandleFrame(c.now, received.from, received.frame)
 			node.deadline = 0
 		}
 		// A piece takes about 2 ms.
@@ -188,12 +227,33 @@ func (c *cluster) performOutput(node *testNode, output evidence.Output) {
 	node.deadline = output.Deadline
 	stored.Proofs, stored.Records = append(stored.Proofs, output.Proofs...), append(stored.Records, output.Records...)
 	stored.Released = append(stored.Released, output.Released...)
+	for _, id := range output.Released {
+		delete(node.accused, int(id))
+	}
+	for _, proof := range output.Proofs {
+		for _, id := range proof.Accused {
+			require.False(c.t, node.accused[int(id)], "second accusation of member=%d", id)
+			node.accused[int(id)] = true
+		}
+	}
+	for index, record := range output.Records {
+		if statement := &record.Statement; record.Class == evidence.ClassAccepted {
+			node.accepted[[2]uint64{uint64(statement.Type), statement.Round + statement.Batch}] = &output.Records[index]
+		}
+	}
+	if output.HasProofChange {
+		node.proofs = node.ListProofs()
+	}
 	if output.Fork != nil {
 		stored.Fork = output.Fork
 	}
 	for _, send := range output.Sends {
 		if receiver := c.getNode(send.To); receiver != nil && receiver.side == node.side {
 			receiver.inbox = append(receiver.inbox, delivery{node.id, send.Frame})
+		} else if receiver == nil && send.Frame[0] == wire.Version1 {
+			var frame evidence.FrameV1
+			require.NoError(c.t, codec.Decode(send.Frame, &frame))
+			c.framesV1 = append(c.framesV1, frame)
 		} else if receiver == nil && c.onLiarFrame != nil {
 			var frame evidence.Frame
 			require.NoError(c.t, codec.Decode(send.Frame, &frame))
@@ -208,8 +268,7 @@ func (c *cluster) runFor(duration time.Duration) {
 	}
 }
 
-func (node *testNode) receiveFrame(liar protocol.MemberID, frame *evidence.Frame) {
-	frame.Session = 1
+func (node *testNode) receiveFrame(liar protocol.MemberID, frame codec.Value) {
 	node.inbox = append(node.inbox, delivery{liar, codec.Encode(frame)})
 }
 
@@ -262,13 +321,59 @@ func (c *cluster) buildMessage(index int, statement protocol.Statement) wire.Bod
 
 func deliverMessage(from int, body wire.Body, receivers ...*testNode) {
 	for _, node := range receivers {
-		node.HandleMessage(protocol.MemberID(from), body)
+		node.HandleMessage(*node.now, protocol.MemberID(from), body)
 		node.deadline = 0
 	}
 }
 
 func (c *cluster) sendStatement(from int, statement protocol.Statement, receivers ...*testNode) {
 	deliverMessage(from, c.buildMessage(from, statement), receivers...)
+}
+
+func (c *cluster) signStatement(index int, statement protocol.Statement) *protocol.SignedStatement {
+	signature := c.keys[index].SignIdentity(statement.BuildMessage(c.verifier.NetworkID))
+	return &protocol.SignedStatement{Statement: statement, Signers: protocol.NewBitmap(len(c.keys), index), Signature: signature}
+}
+
+// acceptStatement reports a proposal or seal as the engines of receivers do when they act on it.
+func (c *cluster) acceptStatement(index int, statement protocol.Statement, receivers ...*testNode) {
+	signed := c.signStatement(index, statement)
+	for _, node := range receivers {
+		node.HandleStatement(signed)
+		node.deadline = 0
+	}
+}
+
+// buildProof returns a valid proof against the members at indexes.
+func (c *cluster) buildProof(indexes ...int) *protocol.Evidence {
+	return protocol.NewEvidence(c.signVotes(c.buildStatement(protocol.TypeCommit, 1, 0), indexes...), c.signVotes(c.buildStatement(protocol.TypeSkip, 1, 0), indexes...))
+}
+
+// answerPolls returns the frame that answers each poll in request with the page for its log.
+func answerPolls(request *evidence.Frame, pages ...evidence.Page) *evidence.Frame {
+	answer := new(evidence.Frame)
+	for _, poll := range request.Polls {
+		for _, page := range pages {
+			if page.PollNumber = poll.Number; page.Log == poll.Log {
+				answer.Pages = append(answer.Pages, page)
+			}
+		}
+	}
+	return answer
+}
+
+// servePage makes liar answer one poll of node with page.
+func (c *cluster) servePage(liar protocol.MemberID, node *testNode, page evidence.Page) {
+	isServed := false
+	c.onLiarFrame = func(to protocol.MemberID, from *testNode, frame *evidence.Frame) {
+		if answer := answerPolls(frame, page); to == liar && from == node && !isServed && len(answer.Pages) > 0 {
+			isServed = true
+			from.receiveFrame(liar, answer)
+		}
+	}
+	node.setLinked(liar, true)
+	c.runFor(time.Second)
+	require.True(c.t, isServed)
 }
 
 func deliverCertificate(certificate *protocol.SignedStatement, receivers ...*testNode) {
@@ -298,20 +403,14 @@ func (c *cluster) commitRound(signers []int, receivers []*testNode) {
 
 func (c *cluster) runHealthyRounds(count int, receivers []*testNode) {
 	for range count {
+		c.acceptStatement(c.coordinator, c.buildStatement(protocol.TypeProposal, c.round, 0), receivers...)
 		c.sendStatement(c.coordinator, c.buildStatement(protocol.TypeProposal, c.round, 0), receivers...)
 		c.commitRound(c.listQuorum(false), receivers)
 	}
 }
 
 func (node *testNode) listAccused() []int {
-	accused := []int{}
-	for _, proof := range node.stored.Proofs {
-		for _, id := range proof.Accused {
-			accused = append(accused, int(id))
-		}
-	}
-	slices.Sort(accused)
-	return accused
+	return append([]int{}, slices.Sorted(maps.Keys(node.accused))...)
 }
 
 // requireProofs returns the time until every node holds one valid proof against each of expected, and no other.

@@ -214,7 +214,7 @@ func TestNodeWithAnEmptyDiskGetsAllProofsBack(t *testing.T) {
 	sendPair(protocol.TypeCommit, protocol.TypeSkip)(c, c.nodes[:5], c.nodes[5:])
 	c.requireProofs(c.liars)
 	c.runFor(time.Minute)
-	c.nodes[3].stored = evidence.Output{}
+	c.nodes[3].emptyDisk()
 	c.restartNode(c.nodes[3])
 	c.requireProofs(c.liars)
 }
@@ -235,6 +235,8 @@ func TestLostFramesAreRepeated(t *testing.T) {
 func TestHealthyClusterSendsNothing(t *testing.T) {
 	t.Parallel()
 	c := newModelCluster(t, 300, 99)
+	startCount := c.sumStatistics().FrameCount
+	require.LessOrEqual(t, startCount, 2*sampleSize*len(c.nodes), "the first polls")
 	for range 50 {
 		// Everyone votes, so a third of the votes are late, and each batch is sealed.
 		for index := range c.keys {
@@ -242,13 +244,14 @@ func TestHealthyClusterSendsNothing(t *testing.T) {
 				c.sendStatement(index, c.buildStatement(voteType, c.round, 0), c.nodes[0])
 			}
 		}
+		header := &protocol.Header{Batch: c.round, Leader: 120, MemberSetHash: c.verifier.MemberSetHash, SealDigest: new(buildHash(c.round - 2))}
 		for _, node := range c.nodes {
-			node.HandleCommit(&protocol.Header{Batch: c.round, Leader: 120, MemberSetHash: c.verifier.MemberSetHash, SealDigest: new(buildHash(c.round - 2))})
+			node.HandleCommit(header)
 		}
-		c.sendStatement(120, c.buildStatement(protocol.TypeSeal, c.round, c.round), c.nodes...)
+		c.sendStatement(120, header.BuildSealStatement(buildHash(c.round)), c.nodes...)
 		c.runHealthyRounds(1, c.nodes)
 	}
-	require.Zero(t, c.sumStatistics().FrameCount)
+	require.Equal(t, startCount, c.sumStatistics().FrameCount)
 	require.Zero(t, c.nodes[1].GetStatistics().CheckCount)
 	require.LessOrEqual(t, c.nodes[0].GetStatistics().RecordCount, 4*54, "late votes are not folded")
 }

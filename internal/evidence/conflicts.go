@@ -1,234 +1,237 @@
 package evidence
 
 import (
-	"iter"
+	"maps"
+	"math/big"
 	"slices"
+	"time"
 
 	"laketon.example/laketon/protocol"
 )
 
-// maxSuspicionCount limits the subjects that wait to be checked for one member.
-// The first with valid signatures convicts it.
-const maxSuspicionCount = 256
+const (
+	// maxUnverifiedCount limits the records that wait for a check at one member's expense. The oldest gives way.
+	maxUnverifiedCount = 1024
+	// maxRetainedClaimCount limits the claims that are retained about one round. A failed round has a few from each collector.
+	maxRetainedClaimCount = 256
+)
 
-// holding is a statement with all the signers that the node has for it. Exactly
-// one of certificate and group is set.
-type holding struct {
-	statement   *protocol.Statement
-	signers     protocol.Bitmap
-	certificate *protocol.SignedStatement
-	group       *group
+// conflict is a held record with the signers that it has in common with a conflicting statement.
+type conflict struct {
+	*record
+	signerIndexes []int
 }
 
-// iterateHoldings yields the certificates about s, which need no check, and then the groups.
-func (m *Machine) iterateHoldings(s subject, includesCertificates bool) iter.Seq[holding] {
-	return func(yield func(holding) bool) {
-		var certificates []*protocol.SignedStatement
-		if includesCertificates {
-			certificates = m.getCertificates(s)
+// findConflicts returns the records that conflict with claim for a member against which a proof is needed.
+func (m *Machine) findConflicts(verifier *protocol.Verifier, claim *Claim) (conflicts []conflict) {
+	statement := claim.buildStatement(verifier)
+	s := getSubject(verifier, &statement)
+	held := m.store.subjects[s]
+	candidates := [3][]*record{held}
+	if claim.Signers.GetSize() == 0 {
+		if !m.proofs.canAccuse(verifier, int(claim.SignerIndex)) {
+			return nil
 		}
-		for _, certificate := range certificates {
-			if !yield(holding{statement: &certificate.Statement, signers: certificate.Signers, certificate: certificate}) {
-				return
+		candidates = [3][]*record{held.selectSigner(noSigner), held.selectSigner(int(claim.SignerIndex))}
+	}
+	candidates[2] = m.readStored(s)
+	for _, records := range slices.Backward(candidates[:]) {
+		m.scheduler.cost += time.Duration(len(records)) * signerCost
+		for _, r := range records {
+			if indexes := m.listEquivocators(r, claim, &statement); len(indexes) > 0 {
+				conflicts = append(conflicts, conflict{r, indexes})
 			}
 		}
-		for _, g := range m.store.groups[s] {
-			if !yield(holding{statement: &g.statement, signers: g.signers, group: g}) {
-				return
+	}
+	return conflicts
+}
+
+// listEquivocators returns the members that r and claim, which is about statement, would newly prove faulty.
+func (m *Machine) listEquivocators(r *record, claim *Claim, statement *protocol.Statement) (indexes []int) {
+	isSingle, claimed := claim.Signers.GetSize() == 0, int(claim.SignerIndex)
+	switch {
+	case !r.statement.ConflictsWith(statement):
+	case r.signerIndex != noSigner:
+		if isSingle && r.signerIndex == claimed || claim.Signers.Contains(r.signerIndex) {
+			indexes = []int{r.signerIndex}
+		}
+	case !isSingle:
+		indexes = slices.Collect(r.verified.Signers.Intersect(claim.Signers).IterateIndexes())
+	case r.verified.Signers.Contains(claimed):
+		indexes = []int{claimed}
+	}
+	m.scheduler.cost += time.Duration(len(indexes)) * 4 * signerCost
+	return slices.DeleteFunc(indexes, func(index int) bool { return !m.proofs.canAccuse(r.verifier, index) })
+}
+
+// compareRecord builds the proofs of which r is a half, or queues the checks that they need, and answers the retained claims.
+func (m *Machine) compareRecord(r *record) {
+	s := r.getSubject()
+	for _, other := range m.findConflicts(r.verifier, buildClaim(r)) {
+		if r.verified != nil && other.verified != nil {
+			m.proofs.addProof(r.verifier, protocol.NewEvidence(r.verified, other.verified))
+		}
+		for _, half := range []*record{r, other.record} {
+			if half.verified == nil && !half.isSuspect {
+				half.isSuspect, m.suspects = true, append(m.suspects, half)
+				m.scheduler.addJob(&m.suspectJob)
 			}
+		}
+	}
+	for _, retained := range m.claims[s] {
+		if indexes := m.listEquivocators(r, &retained.Claim, new(retained.buildStatement(r.verifier))); len(indexes) > 0 {
+			m.answerClaim(retained.peer, conflict{r, indexes})
 		}
 	}
 }
 
-// findConflictingSigners returns the unaccused among signers for which a held
-// statement conflicts with statement, and whether there is one.
-func (m *Machine) findConflictingSigners(verifier *protocol.Verifier, statement *protocol.Statement, signers protocol.Bitmap) (protocol.Bitmap, bool) {
-	var conflicting protocol.Bitmap
-	// Liars can give a subject a holding each, so the bitmap is read only once.
-	indexes := slices.Collect(signers.IterateIndexes())
-	for held := range m.iterateHoldings(getSubject(verifier, statement), statement.Type.IsVote()) {
-		if len(indexes) == 1 && !held.signers.Contains(indexes[0]) || !held.statement.ConflictsWith(statement) {
-			continue
-		}
-		for _, index := range indexes {
-			if held.signers.Contains(index) && m.canAccuse(verifier, verifier.MemberSet.Members[index].ID) {
-				if conflicting.GetSize() == 0 {
-					conflicting = protocol.NewBitmap(verifier.GetMemberCount())
-				}
-				conflicting.Add(index)
-			}
-		}
+// verifySuspect leaves the record of an offender to that member's own quota, because its check may prove nothing.
+func (m *Machine) verifySuspect() (hasMore bool) {
+	if r := takeFirst(&m.suspects); m.isOffender(r.getSignerID()) {
+		m.queueVerification(m.getMember(r.getSignerID()), r)
+	} else {
+		m.verifyRecord(r)
 	}
-	return conflicting, conflicting.GetSize() > 0
+	return len(m.suspects) > 0
 }
 
-func (m *Machine) raiseSuspicions(verifier *protocol.Verifier, statement *protocol.Statement, signers protocol.Bitmap) {
-	conflicting, _ := m.findConflictingSigners(verifier, statement, signers)
-	for index := range conflicting.IterateIndexes() {
-		suspect := m.members.getSigner(verifier, index)
-		suspect.suspicions = appendBounded(suspect.suspicions, getSubject(verifier, statement), maxSuspicionCount)
-		m.members.busy.addMember(suspect)
-	}
+func (m *Machine) queueVerification(payer *member, r *record) {
+	payer.unverified = append(payer.unverified[max(0, len(payer.unverified)+1-maxUnverifiedCount):], r)
+	m.scheduler.addJob(&payer.verificationJob)
 }
 
-func (m *Machine) proveConflict(suspect *member) bool {
-	return !suspect.isOffender && m.resolveSuspicion(suspect)
+// verifyQueued checks the newest record that waits at payer's expense.
+func (m *Machine) verifyQueued(payer *member) (hasMore bool) {
+	last := len(payer.unverified) - 1
+	newest := payer.unverified[last]
+	payer.unverified = slices.Delete(payer.unverified, last, last+1)
+	m.verifyRecord(newest)
+	return len(payer.unverified) > 0
 }
 
-// checkOffender spends the offenders' budget on a conflict of offender, or on a statement that a peer has requested.
-func (m *Machine) checkOffender(offender *member) bool {
-	before := m.turn.checkCount
-	hasWorked := offender.isOffender && (m.resolveSuspicion(offender) || m.verifyDeferred(offender))
-	m.turn.offenderCheckCount += m.turn.checkCount - before
-	return hasWorked
-}
-
-// resolveSuspicion takes one step towards a proof against suspect, and returns
-// false if it has no conflict. The proof includes every accomplice that signed the same two statements.
-func (m *Machine) resolveSuspicion(suspect *member) bool {
-	for ; len(suspect.suspicions) > 0; suspect.suspicions = suspect.suspicions[1:] {
-		s := suspect.suspicions[0]
-		verifier := m.config.Trust.GetVerifier(s.setNumber)
-		index, _ := verifier.MemberSet.FindIndex(suspect.id)
-		if !m.canAccuse(verifier, suspect.id) {
-			continue
-		}
-		pair, common := m.findWidestConflict(verifier, s, index)
-		if common.GetSize() == 0 {
-			continue
-		}
-		var halves [2]*protocol.SignedStatement
-		for position, held := range pair {
-			if halves[position] = held.findVerified(index, common); halves[position] == nil {
-				m.verifySignatures(held.group, index, common)
-				return true
-			}
-		}
-		m.acceptProof(verifier, protocol.NewEvidence(halves[0], halves[1]))
-		return true
-	}
-	suspect.suspicions = nil
-	return false
-}
-
-// findWidestConflict returns the two conflicting holdings of the member at index that have the most unaccused signers in common.
-func (m *Machine) findWidestConflict(verifier *protocol.Verifier, s subject, index int) (pair [2]holding, common protocol.Bitmap) {
-	var signed []holding
-	for held := range m.iterateHoldings(s, true) {
-		if !held.signers.Contains(index) {
-			continue
-		}
-		for _, earlier := range signed {
-			if !held.statement.ConflictsWith(earlier.statement) {
-				continue
-			}
-			if both := m.selectUnaccused(verifier, held.signers.Intersect(earlier.signers)); both.CountMembers() > common.CountMembers() {
-				pair, common = [2]holding{earlier, held}, both
-			}
-		}
-		signed = append(signed, held)
-	}
-	return pair, common
-}
-
-// findVerified returns the verified signature that includes the member at index and the most of preferred, or nil.
-func (held holding) findVerified(index int, preferred protocol.Bitmap) *protocol.SignedStatement {
-	if held.group == nil {
-		return held.certificate
-	}
-	var best *protocol.SignedStatement
-	bestCount := -1
-	for _, r := range held.group.records {
-		if r.aggregate != nil && r.hasSigner(index) {
-			if count := r.aggregate.Signers.Intersect(preferred).CountMembers(); count > bestCount {
-				best, bestCount = r.aggregate, count
-			}
-		}
-	}
-	return best
-}
-
-// verifySignatures makes one check in g, which has an unverified signature of
-// the member at index: of the sum over signers if that may be valid, and otherwise of that signature alone.
-func (m *Machine) verifySignatures(g *group, index int, signers protocol.Bitmap) {
-	isOffender := m.members.getSigner(g.verifier, index).isOffender
-	if g.statement.Type.IsVote() && !g.isSumInvalid && !isOffender && signers.CountMembers() > 1 {
-		m.sumShares(g, signers)
+// verifyRecord checks r if that is still of use. It checks a vote in one sum with the others for its statement, offenders excepted.
+func (m *Machine) verifyRecord(r *record) {
+	if r.isRemoved || r.verified != nil || !m.proofs.canAccuse(r.verifier, r.signerIndex) {
 		return
 	}
-	for _, r := range g.records {
-		if r.signerIndex == index {
-			m.verifyRecord(r)
+	records := []*record{r}
+	if r.statement.Type.IsVote() && !m.isOffender(r.getSignerID()) {
+		for _, other := range m.store.subjects[r.getSubject()] {
+			isNewSigner := other.signerIndex != r.signerIndex && other.signerIndex != records[len(records)-1].signerIndex
+			if other.verified == nil && isNewSigner && *other.statement == *r.statement && !m.isOffender(other.getSignerID()) {
+				records = append(records, other)
+			}
+		}
+	}
+	m.verifySum(records)
+}
+
+// verifySum marks records as verified if their sum is valid, which does not make
+// any one share valid. Otherwise it bisects them, and removes the invalid ones.
+func (m *Machine) verifySum(records []*record) {
+	signed, isWellFormed := sumSignatures(records)
+	switch {
+	case isWellFormed && m.verifySignature(records[0].verifier, signed):
+		for _, r := range records {
+			r.verified = signed
+			m.handleVerified(r)
+		}
+	case len(records) == 1:
+		m.addOffender(records[0].getSignerID())
+		m.store.removeRecord(records[0])
+	default:
+		m.verifySum(records[:len(records)/2])
+		m.verifySum(records[len(records)/2:])
+	}
+}
+
+func (m *Machine) verifySignature(verifier *protocol.Verifier, signed *protocol.SignedStatement) bool {
+	if signed.Type.IsVote() {
+		m.scheduler.cost += pairingCost
+		m.statistics.CheckCount++
+	} else {
+		m.scheduler.cost += ed25519Cost
+	}
+	return verifier.VerifyStatement(signed) == nil
+}
+
+func (m *Machine) handleVerified(r *record) {
+	m.compareRecord(r)
+	if r.isAnnouncementDue {
+		m.announceRecord(r)
+	}
+	for position := 0; r.claimants != nil && position < r.claimants.BitLen(); position++ {
+		if r.claimants.Bit(position) == 1 {
+			m.answerClaim(m.members[position], conflict{r, []int{r.signerIndex}})
+		}
+	}
+	r.claimants = nil
+}
+
+// answerClaim gives peer the half that conflicts with its claim, once that is verified. Both peer and
+// the signer may pay for the check, so that neither can delay it by exhausting its own quota.
+func (m *Machine) answerClaim(peer *member, half conflict) {
+	r, log := half.record, &peer.conflicts
+	if r.verified == nil {
+		if r.claimants == nil {
+			r.claimants = new(big.Int)
+			m.queueVerification(m.getMember(r.getSignerID()), r)
+		}
+		if r.claimants.Bit(peer.position) == 0 {
+			r.claimants.SetBit(r.claimants, peer.position, 1)
+			m.queueVerification(peer, r)
+		}
+		return
+	}
+	isObsolete := func(e *entry) bool { return m.proofs.isObsolete(LogConflicts, e) }
+	if last := len(log.entries) - 1; last >= 0 && log.entries[last].records[0].verified == r.verified && !isObsolete(&log.entries[last]) {
+		// The records of one sum share an entry.
+		if indexes := &log.entries[last].signerIndexes; len(*indexes) < r.verifier.GetMemberCount() {
+			*indexes = append(*indexes, half.signerIndexes...)
 			return
 		}
 	}
+	if len(log.entries) < maxConflictCount {
+		log.appendEntry(entry{records: []*record{r}, signerIndexes: half.signerIndexes}, isObsolete)
+		m.scheduler.addJob(&peer.exchangeJob)
+	}
 }
 
-// sumShares holds and returns the sum of the shares that g has of signers,
-// offenders excepted, if it is valid. That does not make any one share valid.
-func (m *Machine) sumShares(g *group, signers protocol.Bitmap) *record {
-	var shares []protocol.MemberShare
-	remaining := signers.Clone()
-	for _, r := range g.records {
-		if remaining.Contains(r.signerIndex) && !m.members.getSigner(g.verifier, r.signerIndex).isOffender {
-			remaining.Remove(r.signerIndex)
-			shares = append(shares, protocol.MemberShare{SignerIndex: r.signerIndex, Share: r.signature})
-		}
-	}
-	m.chargeChecks(1)
-	sum, isValid := g.verifier.AggregateVotes(g.statement, shares)
-	if g.isSumInvalid = !isValid; !isValid {
-		return nil
-	}
-	return m.addAggregate(g.verifier, sum)
+// retainedClaim is a peer's claim about a recent round, for which a conflicting vote or certificate may yet arrive.
+type retainedClaim struct {
+	Claim
+	peer *member
 }
 
-// verifyRecord reports whether one member's signature is valid, and otherwise removes it.
-func (m *Machine) verifyRecord(r *record) bool {
-	g := r.group
-	signed := &protocol.SignedStatement{Statement: g.statement, Signers: protocol.NewBitmap(g.verifier.GetMemberCount(), r.signerIndex)}
-	isPoint := true
-	if g.statement.Type.IsVote() {
-		signed.VoteSignature, isPoint = g.verifier.Scheme.AggregateShares([]protocol.VoteShare{r.signature})
-	} else {
-		copy(signed.Signature[:], r.signature[:])
-	}
-	if isPoint && m.verifyStatement(g.verifier, signed) {
-		r.aggregate = signed
-		return true
-	}
-	m.markOffender(m.members.getSigner(g.verifier, r.signerIndex))
-	m.removeRecord(r)
-	g.isSumInvalid = false
-	return false
-}
+type claimTable map[subject][]*retainedClaim
 
-// verifyDeferred announces a requested statement of offender again if it is valid.
-func (m *Machine) verifyDeferred(offender *member) bool {
-	if len(offender.deferred) == 0 {
-		return false
+// addClaim merges the claims of one peer about one statement.
+func (table claimTable) addClaim(s subject, peer *member, claim *Claim, memberCount int) {
+	if len(table[s]) == maxRetainedClaimCount {
+		return
 	}
-	r := offender.deferred[0]
-	offender.deferred = offender.deferred[1:]
-	if r.group != nil && m.proofs[offender.id] == nil && (r.aggregate != nil || m.verifyRecord(r)) {
-		m.announceRecord(r)
+	position := slices.IndexFunc(table[s], func(other *retainedClaim) bool {
+		return other.peer == peer && other.Type == claim.Type && other.Content == claim.Content
+	})
+	if position < 0 {
+		position, table[s] = len(table[s]), append(table[s], &retainedClaim{*claim, peer})
+		table[s][position].Signers = protocol.NewBitmap(memberCount)
 	}
-	return true
-}
-
-// selectNeededSigners returns those of claim.Signers whose signature the node should fetch, and whether one of them is in conflict.
-func (m *Machine) selectNeededSigners(verifier *protocol.Verifier, claim *Claim) (needed protocol.Bitmap, isConflicting bool) {
-	statement := claim.buildStatement(verifier)
-	if needed, isConflicting = m.findConflictingSigners(verifier, &statement, claim.Signers); claim.Type.IsVote() {
-		return needed, isConflicting
-	}
-	if !isConflicting {
-		needed = protocol.NewBitmap(verifier.GetMemberCount())
+	signers := table[s][position].Signers
+	if claim.Signers.GetSize() == 0 {
+		signers.Add(int(claim.SignerIndex))
 	}
 	for index := range claim.Signers.IterateIndexes() {
-		if m.needsCustody(verifier, &statement, index) {
-			needed.Add(index)
-		}
+		signers.Add(index)
 	}
-	return needed, isConflicting
+}
+
+func (table claimTable) removeOld(chain *chainView) {
+	maps.DeleteFunc(table, func(s subject, _ []*retainedClaim) bool { return !chain.isWithin(s, recentDistance) })
+}
+
+// mayHaveMissedClaim reports whether the node may have read a claim about s and not retained it.
+// A statement that arrives then is announced even if it is expected.
+func (m *Machine) mayHaveMissedClaim(s subject) bool {
+	return !m.chain.isWithin(s, timelyDistance) || len(m.claims[s]) == maxRetainedClaimCount
 }

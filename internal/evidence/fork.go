@@ -2,9 +2,21 @@ package evidence
 
 import (
 	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/protocol/codec"
 )
 
-// scanRoundCount is how many rounds' certificates a node announces in each turn after a fork.
+// Fork is a pair of leader certificates that cannot be in one chain.
+type Fork struct {
+	First, Second protocol.LeaderCertificate
+}
+
+// Transcode implements [codec.Value].
+func (fork *Fork) Transcode(c *codec.Codec) {
+	fork.First.Transcode(c)
+	fork.Second.Transcode(c)
+}
+
+// scanRoundCount is how many rounds' certificates a node announces in each tick after a fork.
 const scanRoundCount = 256
 
 // maxScanRoundCount is about a day of rounds, beyond which no certificates are stored.
@@ -44,41 +56,52 @@ func (m *Machine) HandleFork(fork *Fork) {
 	round := max(fork.First.VoteRound, fork.Second.VoteRound)
 	m.fork = forkState{proof: fork, verifier: verifier, nextRound: round, lastRound: round - min(round-1, maxScanRoundCount)}
 	m.output.Fork = fork
-	m.announceStatus()
+	m.appendEntry(LogProofs, entry{fork: fork})
+	m.wakeReaders()
 	for _, certificate := range []*protocol.LeaderCertificate{&fork.First, &fork.Second} {
 		if certificate.Header.MemberSetHash == verifier.MemberSetHash {
-			m.addAggregate(verifier, certificate.BuildCommit())
+			m.announceCertificate(certificate.BuildCommit())
 		}
 	}
 }
 
-// verifyFork accepts a fork from a peer only in the latest member set, because retired keys may have leaked.
-func (m *Machine) verifyFork(peer *member) {
-	fork := peer.receivedFork
-	peer.receivedFork = nil
-	isCurrent := fork.First.Header.MemberSetHash == m.verifier.MemberSetHash && fork.Second.Header.MemberSetHash == m.verifier.MemberSetHash
+// readFork accepts a fork from a peer only in the latest member set, because retired keys may have leaked.
+func (m *Machine) readFork(peer *member, fork *Fork) {
+	verifier := m.proofs.latest
+	isCurrent := fork.First.Header.MemberSetHash == verifier.MemberSetHash && fork.Second.Header.MemberSetHash == verifier.MemberSetHash
+	if !isCurrent {
+		m.requestRewind(peer, LogProofs)
+	}
 	if m.fork.proof != nil || !isCurrent || !fork.isContradiction() {
 		return
 	}
-	m.chargeChecks(2)
-	if m.verifier.VerifyCertificate(&fork.First) == nil && m.verifier.VerifyCertificate(&fork.Second) == nil {
+	m.scheduler.cost += 2 * pairingCost
+	m.statistics.CheckCount += 2
+	if verifier.VerifyCertificate(&fork.First) == nil && verifier.VerifyCertificate(&fork.Second) == nil {
 		m.HandleFork(fork)
 	} else {
-		m.markOffender(peer)
+		m.addOffender(peer.id)
 	}
 }
 
 func (m *Machine) isForkScanActive() bool {
 	state := &m.fork
-	return state.proof != nil && state.nextRound >= max(1, state.lastRound) && len(m.accused) <= protocol.ComputeFaultLimit(state.verifier.GetMemberCount())
+	return state.proof != nil && state.nextRound >= max(1, state.lastRound) && len(m.proofs.accusations) <= protocol.ComputeFaultLimit(state.verifier.GetMemberCount())
 }
 
 func (m *Machine) scanFork() {
 	state := &m.fork
 	for count := 0; count < scanRoundCount && m.isForkScanActive(); count++ {
-		for _, certificate := range m.getCertificates(subject{setNumber: state.verifier.MemberSet.Number, number: state.nextRound}) {
-			m.announceRecord(m.addAggregate(state.verifier, certificate))
+		for _, certificate := range m.readStored(subject{state.verifier.MemberSet.Number, protocol.TypePrepare, state.nextRound}) {
+			m.announceCertificate(certificate.verified)
 		}
 		state.nextRound--
 	}
+}
+
+func (m *Machine) announceCertificate(certificate *protocol.SignedStatement) {
+	added := newVerifiedRecord(m.fork.verifier, certificate, ClassShared)
+	m.store.addRecord(added)
+	m.compareRecord(added)
+	m.announceRecord(added)
 }

@@ -1,19 +1,131 @@
 package evidence
 
 import (
-	"slices"
-
+	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
 )
 
-// Limits on the lists of a [Frame].
+// Log names one of the append-only logs of a process.
+type Log uint8
+
+// The logs, in order of decreasing priority.
 const (
-	maxFrameClaimCount     = 1024
-	maxRequestClaimCount   = 16
-	maxFrameStatementCount = 64
-	MaxFrameProofCount     = 32
+	// LogProofs holds proofs and the fork.
+	LogProofs Log = iota
+	// LogConflicts exists once for each reader. It holds the verified statements that conflict with that reader's claims.
+	LogConflicts
+	// LogStatements holds verified unexpected proposals and seals of recent rounds.
+	LogStatements
+	// LogClaims holds the claims of all other unexpected statements, except those of LogDistantClaims.
+	LogClaims
+	// LogDistantClaims holds claims about rounds far ahead, of which a Byzantine member can cause any number.
+	LogDistantClaims
+	logCount
 )
+
+// maxPageLengths limits the entries of one [Page] of each log.
+var maxPageLengths = [logCount]int{LogProofs: 32, LogConflicts: 32, LogStatements: 128, LogClaims: 512, LogDistantClaims: 64}
+
+// maxGapCount limits [Cursor.Gaps]. Beyond it the two oldest merge, so that some entries are read again.
+const maxGapCount = 16
+
+// Frame is the message of the evidence lane. It carries all that is due for one peer.
+type Frame struct {
+	// IsPollRequested means that the sender has entries for the receiver, but not its poll.
+	IsPollRequested bool
+	Polls           []Poll
+	Pages           []Page
+}
+
+// Transcode implements [codec.Value].
+func (frame *Frame) Transcode(c *codec.Codec) {
+	c.Constant("version", wire.Version2)
+	c.Bool(&frame.IsPollRequested)
+	codec.Slice(c, &frame.Polls, int(logCount))
+	codec.Slice(c, &frame.Pages, int(logCount))
+}
+
+// Poll asks for one page of a log, as soon as there is an unread entry. It replaces the sender's earlier poll of that log.
+type Poll struct {
+	Log Log
+	// Number is nonzero, and distinguishes the polls of all processes of the sender.
+	Number uint64
+	Cursor Cursor
+	// Proved, in a poll of LogProofs, holds the members of set SetNumber against which the sender has a proof in that set.
+	SetNumber uint32
+	Proved    protocol.Bitmap
+}
+
+// Transcode implements [codec.Value].
+func (poll *Poll) Transcode(c *codec.Codec) {
+	transcodePosition(c, &poll.Log, &poll.Number, &poll.Cursor)
+	if poll.Log == LogProofs {
+		c.Uint32(&poll.SetNumber)
+		poll.Proved.Transcode(c)
+	}
+}
+
+// Page answers a poll with the newest unread entries, in the one list that its log uses.
+type Page struct {
+	Log        Log
+	PollNumber uint64
+	// Cursor is for the next poll.
+	Cursor     Cursor
+	Proofs     []protocol.Evidence
+	Fork       *Fork
+	Statements []protocol.SignedStatement
+	Claims     []Claim
+}
+
+// Transcode implements [codec.Value].
+func (page *Page) Transcode(c *codec.Codec) {
+	transcodePosition(c, &page.Log, &page.PollNumber, &page.Cursor)
+	switch maxLength := maxPageLengths[page.Log]; page.Log {
+	case LogProofs:
+		codec.Slice(c, &page.Proofs, maxLength)
+		codec.Optional(c, &page.Fork)
+	case LogConflicts, LogStatements:
+		codec.Slice(c, &page.Statements, maxLength)
+	default:
+		codec.Slice(c, &page.Claims, maxLength)
+	}
+}
+
+func (page *Page) countEntries() int {
+	count := len(page.Proofs) + len(page.Statements) + len(page.Claims)
+	if page.Fork != nil {
+		count++
+	}
+	return count
+}
+
+func transcodePosition(c *codec.Codec, log *Log, pollNumber *uint64, cursor *Cursor) {
+	if c.Uint8((*uint8)(log)); *log >= logCount {
+		c.Fail("log=%d, expected less than %d", *log, logCount)
+		*log = 0
+	}
+	c.Uint64(pollNumber)
+	c.Uint64(&cursor.Session)
+	c.Uint64(&cursor.End)
+	codec.Slice(c, &cursor.Gaps, maxGapCount)
+}
+
+// Cursor is a reader's progress in the log of the process Session. The unread entries
+// are those in Gaps, which ascend, and those from End on. Only the log's owner interprets it.
+type Cursor struct {
+	Session, End uint64
+	Gaps         []Gap
+}
+
+// Gap holds the sequence numbers from Start up to, but excluding, End.
+type Gap struct{ Start, End uint64 }
+
+// Transcode implements [codec.Value].
+func (gap *Gap) Transcode(c *codec.Codec) {
+	c.Uint64(&gap.Start)
+	c.Uint64(&gap.End)
+}
 
 // Claim says that its sender holds a statement with the signatures of some members.
 type Claim struct {
@@ -24,32 +136,16 @@ type Claim struct {
 	// Content is the header hash, or the digest of a seal. It is not shortened,
 	// because an equivocator chooses both values and could search for a collision.
 	Content protocol.Hash
-	Signers protocol.Bitmap
+	// Signers has size 0 if SignerIndex is the only signer.
+	Signers     protocol.Bitmap
+	SignerIndex uint16
 }
 
 // Transcode implements [codec.Value].
 func (claim *Claim) Transcode(c *codec.Codec) {
-	c.Uint32(&claim.SetNumber)
-	c.Uint8((*uint8)(&claim.Type))
-	if claim.Type < protocol.TypePrepare || claim.Type > protocol.TypeSeal {
-		c.Fail("statementType=%d, expected %d to %d", claim.Type, protocol.TypePrepare, protocol.TypeSeal)
+	if (*claimV1)(claim).Transcode(c); claim.Signers.GetSize() == 0 {
+		c.Uint16(&claim.SignerIndex)
 	}
-	c.Uint64(&claim.Number)
-	if claim.Type != protocol.TypeSkip {
-		claim.Content.Transcode(c)
-	}
-	claim.Signers.Transcode(c)
-}
-
-func buildClaim(setNumber uint32, statement *protocol.Statement, signers protocol.Bitmap) Claim {
-	if statement.Type == protocol.TypeSeal {
-		return Claim{SetNumber: setNumber, Type: statement.Type, Number: statement.Batch, Content: statement.Digest, Signers: signers}
-	}
-	return Claim{SetNumber: setNumber, Type: statement.Type, Number: statement.Round, Content: statement.HeaderHash, Signers: signers}
-}
-
-func (claim *Claim) getSubject() subject {
-	return subject{setNumber: claim.SetNumber, isSeal: claim.Type == protocol.TypeSeal, number: claim.Number}
 }
 
 // buildStatement omits the header hash of a seal, on which no conflict depends.
@@ -60,107 +156,10 @@ func (claim *Claim) buildStatement(verifier *protocol.Verifier) protocol.Stateme
 	return protocol.Statement{Type: claim.Type, MemberSetHash: verifier.MemberSetHash, Round: claim.Number, HeaderHash: claim.Content}
 }
 
-// matchesStatement reports whether claim is about statement, which is of claim's member set.
-func (claim *Claim) matchesStatement(statement *protocol.Statement) bool {
-	other := buildClaim(claim.SetNumber, statement, claim.Signers)
-	return other.Type == claim.Type && other.Number == claim.Number && other.Content == claim.Content
-}
-
-// Fork is a pair of leader certificates that cannot be in one chain.
-type Fork struct {
-	First, Second protocol.LeaderCertificate
-}
-
-// Transcode implements [codec.Value].
-func (fork *Fork) Transcode(c *codec.Codec) {
-	fork.First.Transcode(c)
-	fork.Second.Transcode(c)
-}
-
-// Frame is the only message of the evidence lane. It carries everything that is due for one peer.
-//
-// Each process numbers its announcements: claims, and changes of Accused and
-// Fork. A frame covers those after FromSequence up to ToSequence.
-type Frame struct {
-	// Session identifies the sending process.
-	Session                  uint64
-	FromSequence, ToSequence uint64
-	Claims                   []Claim
-	// Accused lists the members against which the sender holds a proof.
-	Accused []protocol.MemberID
-	Fork    *Fork
-
-	// AcknowledgedSequence is how far the sender has processed the announcements of AcknowledgedSession.
-	AcknowledgedSession, AcknowledgedSequence uint64
-	// IsRewindRequested asks for the announcements after AcknowledgedSequence again.
-	IsRewindRequested bool
-
-	// RequestNumber is 0 unless RequestedClaims asks for signatures. The frame that
-	// answers repeats it as AnswerNumber, with those that are valid as Statements.
-	RequestNumber   uint64
-	RequestedClaims []Claim
-	AnswerNumber    uint64
-	Statements      []protocol.SignedStatement
-
-	// RequestedMembers asks for Proofs against them.
-	RequestedMembers []protocol.MemberID
-	Proofs           []protocol.Evidence
-}
-
-// Transcode implements [codec.Value].
-func (frame *Frame) Transcode(c *codec.Codec) {
-	c.Constant("version", protocol.Version)
-	for _, field := range []*uint64{
-		&frame.Session, &frame.FromSequence, &frame.ToSequence,
-		&frame.AcknowledgedSession, &frame.AcknowledgedSequence, &frame.RequestNumber, &frame.AnswerNumber,
-	} {
-		c.Uint64(field)
+// getContent returns the value of [Claim.Content] for statement.
+func getContent(statement *protocol.Statement) protocol.Hash {
+	if statement.Type == protocol.TypeSeal {
+		return statement.Digest
 	}
-	c.Bool(&frame.IsRewindRequested)
-	codec.Slice(c, &frame.Claims, maxFrameClaimCount)
-	codec.Slice(c, &frame.Accused, protocol.MaxMemberCount)
-	codec.Optional(c, &frame.Fork)
-	codec.Slice(c, &frame.RequestedClaims, maxRequestClaimCount)
-	codec.Slice(c, &frame.Statements, maxFrameStatementCount)
-	codec.Slice(c, &frame.RequestedMembers, MaxFrameProofCount)
-	codec.Slice(c, &frame.Proofs, MaxFrameProofCount)
-	if c.IsDecoding() && (frame.FromSequence > frame.ToSequence || !slices.IsSorted(frame.Accused)) {
-		c.Fail("fromSequence=%d toSequence=%d, expected both and the accused ids in ascending order", frame.FromSequence, frame.ToSequence)
-	}
-}
-
-// Record is a statement that a node keeps across a restart.
-type Record struct {
-	Statement protocol.Statement
-	// Aggregate is set for a verified signature. Otherwise the record holds the
-	// unverified signature of the member at SignerIndex.
-	Aggregate   *protocol.SignedStatement
-	SignerIndex uint16
-	// Signature is a vote share, or an Ed25519 signature followed by zeros.
-	Signature protocol.VoteShare
-	Class     Class
-	// IsUnexpected marks a statement that the node announces.
-	IsUnexpected bool
-}
-
-// Transcode implements [codec.Value].
-func (r *Record) Transcode(c *codec.Codec) {
-	c.Uint8((*uint8)(&r.Class))
-	if r.Class >= classCount {
-		c.Fail("class=%d, expected less than %d", r.Class, classCount)
-	}
-	c.Bool(&r.IsUnexpected)
-	codec.Optional(c, &r.Aggregate)
-	if r.Aggregate != nil {
-		if c.IsDecoding() {
-			r.Statement = r.Aggregate.Statement
-		}
-		if r.Class != ClassShared {
-			c.Fail("class=%d with an aggregate, expected %d", r.Class, ClassShared)
-		}
-		return
-	}
-	r.Statement.Transcode(c)
-	c.Uint16(&r.SignerIndex)
-	c.Fixed(r.Signature[:])
+	return statement.HeaderHash
 }

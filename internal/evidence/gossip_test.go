@@ -11,7 +11,6 @@ import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
 )
 
 const (
@@ -34,14 +33,15 @@ func (c *cluster) countNewHolders(run func()) (holderCount int) {
 	return holderCount
 }
 
-func TestProposalIsForwardedToEveryNodeUnlessFarAheadOrADayOld(t *testing.T) {
+func TestProposalIsForwardedToEveryNodeOnlyNearItsRound(t *testing.T) {
 	t.Parallel()
 	const currentRound, nodeCount = 3 * dayRoundCount, 67
 	for round, expected := range map[uint64]int{
 		currentRound:                      nodeCount,
-		currentRound - dayRoundCount + 10: nodeCount,
-		currentRound + 60:                 nodeCount,
-		currentRound - dayRoundCount - 10: 1,
+		currentRound - 60:                 nodeCount,
+		currentRound + 30:                 nodeCount,
+		currentRound - 70:                 1,
+		currentRound - dayRoundCount - 10: 0,
 		currentRound + 70:                 1,
 		1<<64 - 1:                         1,
 	} {
@@ -77,7 +77,7 @@ func TestProposalsAtTwoIsolatedNodesMeetAfterALongPartition(t *testing.T) {
 	t.Parallel()
 	for _, conflictOffset := range []uint64{60, 400} {
 		c := newModelCluster(t, 300, 99)
-		c.acknowledgeAll()
+		c.readAllLogs()
 		c.splitNodes(2)
 		west, east := c.nodes[0], c.nodes[1]
 		east.side = 2
@@ -100,20 +100,13 @@ func TestProposalsAtTwoIsolatedNodesMeetAfterALongPartition(t *testing.T) {
 	}
 }
 
-func TestReplayedCertifiedProposalIsNotFetched(t *testing.T) {
+func TestReplayedCertifiedProposalIsNotForwarded(t *testing.T) {
 	c := newModelCluster(t, 10, 3)
-	statement := c.buildStatement(protocol.TypeProposal, c.round, 0)
-	signed := protocol.SignedStatement{
-		Statement: statement, Signers: protocol.NewBitmap(10, c.coordinator), Signature: c.buildMessage(c.coordinator, statement).(*wire.Proposal).Signature,
-	}
+	signed := c.signStatement(c.coordinator, c.buildStatement(protocol.TypeProposal, c.round, 0))
 	c.commitRound(c.listQuorum(false), c.nodes)
 	c.runHealthyRounds(100, c.nodes)
-	c.onLiarFrame = func(liar protocol.MemberID, from *testNode, frame *evidence.Frame) {
-		from.receiveFrame(liar, &evidence.Frame{AnswerNumber: frame.RequestNumber, Statements: []protocol.SignedStatement{signed}})
-	}
 	require.Zero(t, c.countNewHolders(func() {
-		claim := evidence.Claim{Type: statement.Type, Number: statement.Round, Content: statement.HeaderHash, Signers: signed.Signers}
-		c.nodes[0].receiveFrame(0, &evidence.Frame{ToSequence: 1, Claims: []evidence.Claim{claim}})
+		c.servePage(0, c.nodes[0], evidence.Page{Log: evidence.LogStatements, Statements: []protocol.SignedStatement{*signed}})
 		c.runFor(proofTimeout)
 	}))
 }
@@ -164,13 +157,21 @@ func TestMissingProposalsDoNotDelayTheRequestForAConflictingVote(t *testing.T) {
 	c.healAndRequireProofs(c.liars)
 }
 
-// recordReceivers makes the liars acknowledge every frame, and returns the set to which those that get a claim of claimType are added.
-func (c *cluster) recordReceivers(claimType protocol.StatementType) map[protocol.MemberID]bool {
-	c.acknowledgeAll()
-	receivers, acknowledgeFrame := map[protocol.MemberID]bool{}, c.onLiarFrame
+// recordReceivers makes the liars read all claims, and sampleSize of them the statements of the first node. It returns
+// the set to which those that get either of statementType are added. After a restart of that node it must be called again.
+func (c *cluster) recordReceivers(statementType protocol.StatementType) map[protocol.MemberID]bool {
+	c.readAllLogs()
+	for liar := range protocol.MemberID(sampleSize) {
+		c.nodes[0].receiveFrame(liar, &evidence.Frame{Polls: []evidence.Poll{{Log: evidence.LogStatements}}})
+	}
+	receivers, readFrame := map[protocol.MemberID]bool{}, c.onLiarFrame
 	c.onLiarFrame = func(liar protocol.MemberID, from *testNode, frame *evidence.Frame) {
-		if acknowledgeFrame(liar, from, frame); slices.ContainsFunc(frame.Claims, func(claim evidence.Claim) bool { return claim.Type == claimType }) {
-			receivers[liar] = true
+		readFrame(liar, from, frame)
+		for _, page := range frame.Pages {
+			if slices.ContainsFunc(page.Claims, func(claim evidence.Claim) bool { return claim.Type == statementType }) ||
+				slices.ContainsFunc(page.Statements, func(signed protocol.SignedStatement) bool { return signed.Type == statementType }) {
+				receivers[liar] = true
+			}
 		}
 	}
 	return receivers
@@ -178,51 +179,42 @@ func (c *cluster) recordReceivers(claimType protocol.StatementType) map[protocol
 
 func TestSampleFollowsLinksAndDropsFaultyMembers(t *testing.T) {
 	c := newModelCluster(t, 100, 99)
-	node, receivers := c.nodes[0], c.recordReceivers(protocol.TypeProposal)
-	listReceivers := func() []protocol.MemberID {
-		clear(receivers)
-		node.deadline = 0
-		c.runFor(30 * time.Second)
-		return slices.Sorted(maps.Keys(receivers))
+	node, polled := c.nodes[0], map[protocol.MemberID]bool{}
+	c.onLiarFrame = func(liar protocol.MemberID, _ *testNode, frame *evidence.Frame) {
+		if answer := answerPolls(frame, evidence.Page{Log: evidence.LogStatements}); len(answer.Pages) > 0 {
+			polled[liar] = true
+			node.receiveFrame(liar, answer)
+		}
 	}
-	failRound := func() []protocol.MemberID {
-		c.sendStatement(c.coordinator, c.buildStatement(protocol.TypeProposal, c.round, 0), node)
-		c.skipRound(node)
-		return listReceivers()
+	listSample := func() []protocol.MemberID {
+		c.runFor(proofTimeout)
+		clear(polled)
+		c.runFor(proofTimeout)
+		require.Len(t, polled, sampleSize)
+		return slices.Sorted(maps.Keys(polled))
 	}
-	sample := failRound()
-	require.Len(t, sample, sampleSize)
-	require.Equal(t, sample, failRound())
-	// Every peer acknowledges this later vote. One that then enters the sample must still get the proposals.
-	c.sendStatement(c.coordinator, c.buildStatement(protocol.TypeSkip, c.round+1, 0), node)
-	require.Empty(t, listReceivers())
+	c.restartNode(node)
+	sample := listSample()
+	node.setLinked(sample[0], false)
+	require.NotContains(t, listSample(), sample[0])
+	node.setLinked(sample[0], true)
+	require.Equal(t, sample, listSample())
 
-	node.HandleLinkState(sample[0], false)
-	replacements := listReceivers()
-	require.Len(t, replacements, 1)
-	require.NotContains(t, sample, replacements[0])
-	require.ElementsMatch(t, append(replacements, sample[1:]...), failRound())
-	node.HandleLinkState(sample[0], true)
-	require.Equal(t, sample, failRound())
-
-	accused, offender := sample[0], sample[1]
-	for variant := range uint64(2) {
-		c.sendStatement(int(accused), c.buildStatement(protocol.TypePrepare, c.round, variant), node)
+	node.HandleProof(c.buildProof(int(sample[0])))
+	node.HandleFrame(c.now, sample[1], []byte{wire.Version2})
+	node.HandleLinkState(sample[2], wire.Version1)
+	actual := listSample()
+	require.Subset(t, actual, sample[3:])
+	for _, dropped := range sample[:3] {
+		require.NotContains(t, actual, dropped)
 	}
-	node.HandleFrame(offender, codec.Encode(&evidence.Frame{FromSequence: 1}))
-	c.requireProofs([]int{int(accused)})
-	actual := failRound()
-	require.Len(t, actual, sampleSize)
-	require.Subset(t, actual, sample[2:])
-	require.NotContains(t, actual, accused)
-	require.NotContains(t, actual, offender)
 }
 
 // The votes of other liars fill the claims that peers keep for the holder, and the coordinator never sends it the certified proposal.
 func TestEarlyProposalMeetsTheCertifiedOneAlthoughItsClaimWasDropped(t *testing.T) {
 	t.Parallel()
 	c := newModelCluster(t, 10, 3)
-	c.acknowledgeAll()
+	c.readAllLogs()
 	holder, others, conflictRound := c.nodes[0], c.nodes[1:], c.round+400
 	for offset := range uint64(300) {
 		c.sendStatement(1+int(offset%2), c.buildStatement(protocol.TypeSkip, c.round+99+offset, 0), holder)

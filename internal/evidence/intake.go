@@ -2,7 +2,9 @@ package evidence
 
 import (
 	"slices"
+	"time"
 
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )
@@ -11,28 +13,40 @@ const (
 	// maxSubjectRecordCount limits one member's statements about one subject. An
 	// honest member has three; any more conflict or have an invalid signature.
 	maxSubjectRecordCount = 8
-	// One member's statements of ClassUntimely are admitted at untimelyRate in each turn, after a burst.
-	untimelyRate  = 8
-	untimelyBurst = 256
-	// pendingTurnCount is how many turns a statement waits for a certificate that makes it expected.
-	pendingTurnCount = 2
-	// minFoldCount is the number of late votes from which one aggregate replaces them.
-	minFoldCount = 8
+	// pendingTickCount is how many ticks a statement waits for a certificate that makes it expected.
+	pendingTickCount = 3
+	// From minFoldCount late votes, their sum replaces them, unless their round has maxSumCount sums.
+	minFoldCount = 4
+	maxSumCount  = 4
+	// maxUnclassifiedCount exceeds the accepted statements that can be pending when a process ends.
+	maxUnclassifiedCount = 4 * (protocol.MaxSealLag + pendingTickCount)
 )
 
+// untimelyRate admits one member's statements of ClassUntimely.
+var untimelyRate = admission.Rate{PerSecond: 16, Burst: 256}
+
+// pendingRecord is not yet known to be expected or unexpected.
 type pendingRecord struct {
 	*record
-	dueTurn uint64
-	// isNeverExpected is set if the subject had settled when the record arrived, and
-	// for a proposal that a certificate would not show to have many holders.
-	isNeverExpected bool
-	isStored        bool
+	dueTick uint64
+	// isLate makes the record unexpected whatever is certified.
+	isLate, isStored bool
+}
+
+// intake holds the records on their way into a log.
+type intake struct {
+	untimelyQuota *admission.Quota
+	pending       []pendingRecord
+	// restored holds the latest accepted records of the previous process, which may not have classified them.
+	restored []*record
+	// announced holds the records for the next entries, and open those whose log may change with the node's round.
+	announced, open []*record
 }
 
 // CarriesStatement reports whether [Machine.HandleMessage] has a use for body.
 func CarriesStatement(body wire.Body) bool {
 	switch body := body.(type) {
-	case *wire.Vote, *wire.Proposal, *wire.Seal:
+	case *wire.Vote, *wire.Proposal, *wire.ForwardedProposal, *wire.Seal:
 		return true
 	case *wire.Anchor:
 		return body.Seal != nil
@@ -41,197 +55,239 @@ func CarriesStatement(body wire.Body) bool {
 	}
 }
 
-// HandleMessage takes a message that the link has authenticated as sent by from.
-// It verifies no vote, and is cheapest after the certificates of the message's round.
-func (m *Machine) HandleMessage(from protocol.MemberID, body wire.Body) {
+// HandleMessage takes a message that the link has authenticated as sent by from, and retains body.
+// It is cheapest after the certificates and the accepted statements of the message's round.
+func (m *Machine) HandleMessage(now time.Duration, from protocol.MemberID, body wire.Body) {
+	m.now = now
 	switch body := body.(type) {
 	case *wire.Vote:
-		m.addStatement(from, &body.Statement, &body.Share, false)
+		m.addStatement(from, from, &body.Statement, body.Share)
 	case *wire.Proposal:
-		header := &body.Header
-		isOriginal := header.Coordinator == from && header.Round == body.Statement.Round && header.ComputeHash() == body.Statement.HeaderHash
-		m.addStatement(from, &body.Statement, padSignature(body.Signature), !isOriginal)
-		if body.Header.SealDigest != nil && body.SealSignature != nil {
-			m.addCitedSeal(from, body.Header.Batch, &protocol.SealClaim{Digest: *body.Header.SealDigest, Signature: *body.SealSignature})
-		}
+		m.addProposal(from, from, body)
+	case *wire.ForwardedProposal:
+		m.addProposal(from, body.Coordinator, &body.Proposal)
 	case *wire.Seal:
-		m.addStatement(from, &protocol.Statement{
+		m.addCitedSeal(from, body.Batch, &body.Claim)
+		m.addStatement(from, from, &protocol.Statement{
 			Type: protocol.TypeSeal, MemberSetHash: body.MemberSetHash, Batch: body.Batch, HeaderHash: body.HeaderHash, Digest: body.Claim.Digest,
-		}, padSignature(body.Claim.Signature), false)
+		}, padSignature(body.Claim.Signature))
 	case *wire.Anchor:
 		if body.Seal != nil {
-			m.addCitedSeal(from, body.Batch, body.Seal)
+			m.addCitedSeal(from, body.Batch-uint64(m.proofs.latest.MemberSet.Parameters.SealLag), body.Seal)
 		}
 	}
 }
 
-func padSignature(signature protocol.Signature) *protocol.VoteShare {
-	var padded protocol.VoteShare
-	copy(padded[:], signature[:])
-	return &padded
+func (m *Machine) addProposal(from, signer protocol.MemberID, proposal *wire.Proposal) {
+	m.addStatement(from, signer, new(proposal.Statement), padSignature(proposal.Signature))
+	if header := &proposal.Header; header.SealDigest != nil && proposal.SealSignature != nil {
+		sealedBatch := header.Batch - uint64(m.proofs.latest.MemberSet.Parameters.SealLag)
+		m.addCitedSeal(from, sealedBatch, &protocol.SealClaim{Digest: *header.SealDigest, Signature: *proposal.SealSignature})
+	}
 }
 
-func (m *Machine) addStatement(id protocol.MemberID, statement *protocol.Statement, signature *protocol.VoteShare, isNeverExpected bool) {
+// addCitedSeal takes claim as a seal of the certified header of batch, as the voting rules do.
+func (m *Machine) addCitedSeal(from protocol.MemberID, batch uint64, claim *protocol.SealClaim) {
+	if header := m.chain.findHeader(batch); header != nil {
+		m.addStatement(from, header.Leader, new(header.BuildSealStatement(claim.Digest)), padSignature(claim.Signature))
+	}
+}
+
+// addStatement holds a statement that from has attributed to signer. If those differ
+// it verifies the signature first, so that an invalid record always blames its signer.
+func (m *Machine) addStatement(from, signer protocol.MemberID, statement *protocol.Statement, signature protocol.VoteShare) {
 	verifier, err := m.config.Trust.FindVerifier(statement.MemberSetHash)
-	if err != nil || !m.canAccuse(verifier, id) {
+	if err != nil {
 		return
 	}
 	s := getSubject(verifier, statement)
-	index, isMember := verifier.MemberSet.FindIndex(id)
-	if !isMember || m.isCovered(s, statement, index) || !m.hasRoom(s, statement, index, signature) {
+	index, isMember := verifier.MemberSet.FindIndex(signer)
+	isHeld := func(r *record) bool {
+		return r.verified != nil && r.hasContent(statement) || r.signature == signature && *r.statement == *statement
+	}
+	if !isMember || !m.proofs.canAccuse(verifier, index) || slices.ContainsFunc(m.store.subjects[s].selectSigner(index), isHeld) {
 		return
 	}
-	class := ClassTimely
-	if !m.isTimely(s) {
-		if class = ClassUntimely; !m.admitUntimely(m.members.getMember(id)) {
+	isTimely := m.chain.isWithin(s, timelyDistance)
+	if (!isTimely || from != signer) && !m.intake.untimelyQuota.AdmitCost(m.now, from, 1) || m.isCovered(s, statement, index) {
+		return
+	}
+	added := &record{verifier: verifier, statement: statement, signerIndex: index, signature: signature}
+	if !isTimely {
+		added.class = ClassUntimely
+	}
+	if from != signer {
+		if added.verified, _ = sumSignatures([]*record{added}); !m.verifySignature(verifier, added.verified) {
 			return
 		}
 	}
-	added := pendingRecord{
-		record:          m.addRecord(verifier, statement, &record{signerIndex: index, signature: *signature, class: class}),
-		dueTurn:         m.turn.number + 1 + pendingTurnCount,
-		isNeverExpected: isNeverExpected || m.chain.settled.hasPassed(s),
-	}
-	if s.isSeal {
-		added.dueTurn += uint64(verifier.MemberSet.Parameters.SealLag)
-	} else if statement.Type.IsVote() && m.isDistant(s) && m.chain.position.round > 0 {
-		// No certificate is near, and the slower sweep needs the time.
-		added.dueTurn = m.turn.number + 1
-	}
-	m.store.pending = append(m.store.pending, added)
+	m.makeRoom(s, index)
+	m.addPending(added, m.mayHaveMissedClaim(s))
 }
 
-// hasRoom reports whether signature is new, and the member at index is within its limit for s.
-func (m *Machine) hasRoom(s subject, statement *protocol.Statement, index int, signature *protocol.VoteShare) bool {
-	count := 0
-	for _, g := range m.store.groups[s] {
-		if !g.signers.Contains(index) {
-			continue
-		}
-		for _, r := range g.records {
-			if !r.hasSigner(index) {
-				continue
-			}
-			if g.statement == *statement && (r.aggregate != nil || r.signature == *signature) {
-				return false
-			}
-			count++
-		}
-	}
-	return count < maxSubjectRecordCount
-}
-
-func (m *Machine) hasUntimelyBudget(sender *member) bool {
-	sender.untimelyDebt -= min(sender.untimelyDebt, (m.turn.number-sender.debtTurn)*untimelyRate)
-	sender.debtTurn = m.turn.number
-	return sender.untimelyDebt < untimelyBurst
-}
-
-func (m *Machine) admitUntimely(sender *member) bool {
-	if !m.hasUntimelyBudget(sender) {
-		return false
-	}
-	sender.untimelyDebt++
-	return true
-}
-
-// addCitedSeal takes the seal that an anchor or proposal for batch cites. Unless
-// it is already held it is verified at once, because its sender is not its signer.
-func (m *Machine) addCitedSeal(from protocol.MemberID, batch uint64, claim *protocol.SealClaim) {
-	sealedBatch := batch - uint64(m.verifier.MemberSet.Parameters.SealLag)
-	header := m.chain.findHeader(sealedBatch)
-	if header == nil {
-		return
-	}
-	signature, sender := padSignature(claim.Signature), m.members.getMember(from)
-	verifier, err := m.config.Trust.FindVerifier(header.MemberSetHash)
-	if err != nil || sender.isOffender || !m.canAccuse(verifier, header.Leader) {
-		return
-	}
-	for _, g := range m.store.groups[subject{setNumber: verifier.MemberSet.Number, isSeal: true, number: sealedBatch}] {
-		if g.statement.Digest == claim.Digest && slices.ContainsFunc(g.records, func(r *record) bool { return r.signature == *signature }) {
+// makeRoom verifies a member's statements about s once they reach their limit. That convicts
+// it or makes it an offender, whose oldest unverified statement then gives way without a check.
+func (m *Machine) makeRoom(s subject, signerIndex int) {
+	for held := m.store.subjects[s].selectSigner(signerIndex); len(held) >= maxSubjectRecordCount; held = m.store.subjects[s].selectSigner(signerIndex) {
+		position := slices.IndexFunc(held, func(r *record) bool { return r.verified == nil })
+		if position < 0 {
 			return
 		}
-	}
-	if m.admitUntimely(sender) && verifier.VerifySeal(header, claim) == nil {
-		m.addStatement(header.Leader, new(header.BuildSealStatement(claim.Digest)), signature, false)
+		if oldest := held[position]; m.isOffender(oldest.getSignerID()) || !m.proofs.canAccuse(oldest.verifier, signerIndex) {
+			m.store.removeRecord(oldest)
+		} else {
+			m.verifySum([]*record{oldest})
+		}
 	}
 }
 
-// classifyPending drops, keeps or announces each statement whose subject is decided or overdue.
+func (m *Machine) addPending(added *record, isLate bool) {
+	m.store.addRecord(added)
+	m.compareRecord(added)
+	dueTick := m.tickCount + pendingTickCount
+	if parameters := added.verifier.MemberSet.Parameters; added.statement.Type == protocol.TypeSeal {
+		dueTick += uint64(time.Duration(parameters.SealLag) * parameters.GetPeriod() / minTickInterval)
+	}
+	if added.class == ClassUntimely {
+		dueTick = 0
+	}
+	m.intake.pending = append(m.intake.pending, pendingRecord{record: added, dueTick: dueTick, isLate: isLate})
+}
+
+// HandleStatement takes a verified proposal or seal that the node acts on. No quota applies to it, and the next output stores it.
+func (m *Machine) HandleStatement(signed *protocol.SignedStatement) {
+	verifier, err := m.config.Trust.FindVerifier(signed.MemberSetHash)
+	if err != nil {
+		return
+	}
+	added := newVerifiedRecord(verifier, signed, ClassAccepted)
+	held := m.store.findVerified(added.getSubject(), signed)
+	if held != nil && held.class == ClassAccepted || !m.proofs.canAccuse(verifier, findFirst(signed.Signers)) {
+		return
+	}
+	if held != nil {
+		m.store.removeRecord(held)
+	}
+	m.addPending(added, m.mayHaveMissedClaim(added.getSubject()))
+	m.storeRecord(added, false)
+}
+
+// classifyPending drops, stores or announces each statement that is expected, or whose wait has ended.
 func (m *Machine) classifyPending() {
-	var covered []*group
-	for _, pending := range takeSlice(&m.store.pending) {
-		g := pending.group
-		if g == nil || !m.canAccuse(g.verifier, g.verifier.MemberSet.Members[pending.signerIndex].ID) {
-			continue
-		}
-		s := g.getSubject()
-		isExpected := !pending.isNeverExpected && m.isExpected(s, &g.statement)
-		if isExpected && s.isSeal {
-			header := m.chain.findHeader(s.number)
-			isExpected = header != nil && header.Leader == g.verifier.MemberSet.Members[pending.signerIndex].ID
-		}
+	for _, r := range takeSlice(&m.intake.restored) {
+		m.intake.pending = append(m.intake.pending, pendingRecord{record: r})
+	}
+	var lateVotes []*record
+	for _, pending := range takeSlice(&m.intake.pending) {
+		r, s := pending.record, pending.getSubject()
 		switch {
-		case m.isCovered(s, &g.statement, pending.signerIndex):
-			covered = appendBounded(covered, g, maxCachedRoundCount)
-		case isExpected && g.statement.Type.IsVote():
-			m.store.unfolded = appendBounded(m.store.unfolded, g, maxCachedRoundCount)
-		case isExpected:
-			if len(g.records) == 1 {
-				m.moveToShared(pending.record)
-			}
-			m.storeRecord(pending.record, false)
-		default:
-			isDue := m.turn.number >= pending.dueTurn
-			// Every seal waits for several turns, so only an overdue one is stored as unexpected.
-			if !pending.isStored && (isDue || !s.isSeal) {
-				m.storeRecord(pending.record, true)
-				pending.isStored = true
-			}
-			if isDue {
-				m.announceRecord(pending.record)
-			} else {
-				m.store.pending = append(m.store.pending, pending)
-			}
-		}
-	}
-	for _, g := range covered {
-		s := g.getSubject()
-		m.removeRecords(g, func(r *record) bool { return r.signerIndex >= 0 && m.isCovered(s, &g.statement, r.signerIndex) })
-	}
-}
-
-// foldLateVotes stores the expected votes of one group, as their sum if there are many and it is valid.
-func (m *Machine) foldLateVotes() bool {
-	if len(m.store.unfolded) == 0 {
-		return false
-	}
-	g := m.store.unfolded[0]
-	m.store.unfolded = m.store.unfolded[1:]
-	isLateVote := func(r *record) bool { return r.signerIndex >= 0 && !r.isAnnounced }
-	signers := protocol.NewBitmap(g.verifier.GetMemberCount())
-	for _, r := range g.records {
-		if isLateVote(r) {
-			signers.Add(r.signerIndex)
-		}
-	}
-	if signers.CountMembers() >= minFoldCount {
-		if sum := m.sumShares(g, signers); sum != nil {
-			m.storeRecord(sum, false)
-			m.removeRecords(g, func(r *record) bool { return isLateVote(r) && sum.hasSigner(r.signerIndex) })
-		}
-	}
-	for _, r := range g.records {
-		if isLateVote(r) {
+		case r.isRemoved || r.log != 0:
+		case m.isExpired(r) || m.isCovered(s, r.statement, r.signerIndex):
+			m.store.removeRecord(r)
+		case m.tickCount < pending.dueTick && !m.isExpected(s, r.statement):
+			m.intake.pending = append(m.intake.pending, pending)
+		case pending.isStored:
+			m.announceRecord(r)
+		case pending.isLate || !m.isExpected(s, r.statement):
+			m.storeRecord(r, true)
+		case s.kind.IsVote() && r.signerIndex != noSigner && !m.isOffender(r.getSignerID()):
+			lateVotes = append(lateVotes, r)
+		case r.class != ClassAccepted:
 			m.storeRecord(r, false)
 		}
 	}
-	return true
+	for _, votes := range groupByStatement(lateVotes) {
+		m.foldVotes(votes)
+	}
 }
 
-func takeSlice[T any](queue *[]T) []T {
-	taken := *queue
-	*queue = nil
-	return taken
+// foldVotes stores expected votes for one statement that its certificate lacks, as their sum if there are several.
+func (m *Machine) foldVotes(votes []*record) {
+	first := votes[0]
+	if len(votes) >= minFoldCount && len(m.store.subjects[first.getSubject()].selectSigner(noSigner)) < maxSumCount {
+		if m.verifyRecord(first); first.verified != nil {
+			sum := newVerifiedRecord(first.verifier, first.verified, ClassShared)
+			m.store.addRecord(sum)
+			m.storeRecord(sum, false)
+			for _, r := range votes {
+				if sum.verified.Signers.Contains(r.signerIndex) {
+					m.store.removeRecord(r)
+				}
+			}
+		}
+	}
+	for _, r := range votes {
+		if !r.isRemoved {
+			m.storeRecord(r, false)
+		}
+	}
+}
+
+// groupByStatement keeps the order of first occurrence. A sum of votes is a group by itself.
+func groupByStatement(records []*record) (groups [][]*record) {
+	positions := make(map[protocol.Statement]int)
+	for _, r := range records {
+		position, isKnown := positions[*r.statement]
+		if !isKnown || r.signerIndex == noSigner {
+			position, groups = len(groups), append(groups, nil)
+		}
+		if r.signerIndex != noSigner {
+			positions[*r.statement] = position
+		}
+		groups[position] = append(groups[position], r)
+	}
+	return groups
+}
+
+// storeRecord asks the caller to keep r on disk, and announces r if isUnexpected is set.
+func (m *Machine) storeRecord(r *record, isUnexpected bool) {
+	stored := Record{Statement: *r.statement, Class: r.class, IsUnexpected: isUnexpected}
+	if r.signerIndex == noSigner {
+		stored.Aggregate = r.verified
+	} else {
+		stored.SignerIndex, stored.Signature = uint16(r.signerIndex), r.signature
+	}
+	if m.output.Records = append(m.output.Records, stored); isUnexpected {
+		m.announceRecord(r)
+	}
+}
+
+// TakeUnstoredRecords is for the end of the process. It ends every wait for a certificate, and returns the records that no output has had.
+func (m *Machine) TakeUnstoredRecords() []Record {
+	for index := range m.intake.pending {
+		m.intake.pending[index].dueTick = 0
+	}
+	m.classifyPending()
+	return takeSlice(&m.output.Records)
+}
+
+// RestoreRecord takes a record that an earlier process stored.
+func (m *Machine) RestoreRecord(stored *Record) {
+	verifier, err := m.config.Trust.FindVerifier(stored.Statement.MemberSetHash)
+	if err != nil {
+		return
+	}
+	r, intake := stored.buildRecord(verifier), &m.intake
+	if r == nil || m.isExpired(r) {
+		return
+	}
+	held := m.store.subjects[r.getSubject()].selectSigner(r.signerIndex)
+	if position := slices.IndexFunc(held, func(other *record) bool {
+		return r.signerIndex != noSigner && other.class == r.class && other.signature == r.signature && *other.statement == *r.statement
+	}); position >= 0 {
+		r = held[position]
+	} else {
+		m.makeRoom(r.getSubject(), r.signerIndex)
+		m.store.addRecord(r)
+		m.compareRecord(r)
+	}
+	if stored.IsUnexpected {
+		intake.pending = append(intake.pending, pendingRecord{record: r, isStored: true})
+		// A log on disk can hold many more records than the store.
+		if len(intake.pending) > 4*MaxClassRecordCount {
+			intake.pending = slices.DeleteFunc(intake.pending, func(pending pendingRecord) bool { return pending.isRemoved })
+		}
+	} else if r.class == ClassAccepted {
+		intake.restored = append(intake.restored[max(0, len(intake.restored)+1-maxUnclassifiedCount):], r)
+	}
 }

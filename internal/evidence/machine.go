@@ -4,122 +4,104 @@ import (
 	"math"
 	"time"
 
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
 )
 
 // NoDeadline is the [Output.Deadline] of a machine that waits only for input.
 const NoDeadline = time.Duration(math.MaxInt64)
 
-// minPeriod stands in for a shorter period, which leaves a node less time for evidence, not more.
-const minPeriod = 500 * time.Millisecond
-
-// Intervals, as multiples of the period.
 const (
-	// minTurnLength is below 1, so that a caller that works once in each slot starts a turn each time.
-	minTurnLength = 0.75
-	// idleTurnLength is above 1, so that such a caller needs no timer.
-	idleTurnLength = 1.5
-)
-
-// baseMemberCount is the size for which the budgets are stated.
-const baseMemberCount = 300
-
-// The budgets of one turn, before [Machine.scaleBudget].
-const (
-	// MaxTurnCheckCount limits the signature checks, of about 1 ms each.
-	MaxTurnCheckCount = 40
-	// maxOffenderCheckCount is the part that all offenders together may use.
-	maxOffenderCheckCount = 2
-	maxTurnClaimCount     = 16 * maxFrameClaimCount
+	// A tick is the periodic work. minTickInterval is below the default period and idleTickInterval
+	// above it, so a caller that works once in each slot starts a tick each time and needs no timer.
+	minTickInterval  = 375 * time.Millisecond
+	idleTickInterval = 625 * time.Millisecond
+	// scanInterval is the resolution of the peers' timers, and the interval at which throttled jobs are resumed.
+	scanInterval = 50 * time.Millisecond
 )
 
 // Config holds what a machine needs for its whole life.
 type Config struct {
-	Trust *protocol.TrustStore
-	Self  protocol.MemberID
+	Trust     *protocol.TrustStore
+	Offenders *admission.Offenders
+	Self      protocol.MemberID
 	// Session is random, nonzero and new for each process.
 	Session uint64
 	// Secret is random. It determines the node's sample of peers.
 	Secret [32]byte
 	// ReadCertificates returns the stored prepare, commit and skip certificates
-	// of a round. They may lag HandleCertificate by recentRoundCount rounds.
+	// of a round. They may lag HandleCertificate by recentDistance rounds.
 	ReadCertificates func(setNumber uint32, round uint64) []*protocol.SignedStatement
+	// ReadAccepted returns the stored record of ClassAccepted with the proposal of a round or the seal of a batch, or nil.
+	ReadAccepted func(statementType protocol.StatementType, number uint64) *Record
+	// ReadUnixMillis returns the wall clock. A wrong value loses nothing.
+	ReadUnixMillis func() int64
 }
 
-// Send is an encoded [Frame] for one peer. Delivery is not required.
+// Send is an encoded frame for one peer. It should arrive unless the link changes.
 type Send struct {
 	To    protocol.MemberID
 	Frame []byte
 }
 
-// Proof is verified evidence.
-type Proof struct {
-	Evidence *protocol.Evidence
-	// Accused holds the members for which it is the machine's one proof.
-	Accused []protocol.MemberID
-}
-
-// Transcode implements [codec.Value].
-func (proof *Proof) Transcode(c *codec.Codec) {
-	if c.IsDecoding() {
-		proof.Evidence = new(protocol.Evidence)
-	}
-	proof.Evidence.Transcode(c)
-	codec.Slice(c, &proof.Accused, protocol.MaxMemberCount)
-}
-
 // Output is the work that the caller of [Machine.AdvanceState] must perform.
 type Output struct {
 	Sends []Send
-	// Proofs, Records and Fork are new, to be stored and passed to the Restore methods of the next process.
-	Proofs  []Proof
+	// Released holds the members that the node no longer accuses. Proofs, which applies after it, holds the new accusations.
+	Released []protocol.MemberID
+	Proofs   []Proof
+	// HasProofChange means that the result of [Machine.ListProofs] is to be stored again.
+	HasProofChange bool
+	// Records and Fork are new, to be stored and passed to the next process.
 	Records []Record
 	Fork    *Fork
-	// Released holds accused members that a new member set has reinstated.
-	Released []protocol.MemberID
 	// Deadline is the time of the next call, unless input comes first.
 	Deadline time.Duration
 }
 
 // Statistics holds a machine's counters and sizes.
 type Statistics struct {
+	// CheckCount is the number of pairing checks.
 	CheckCount, FrameCount, ByteCount int
 	// RecordCount is the number of statements in memory.
 	RecordCount int
 }
 
-type turn struct {
-	number                            uint64
-	startedAt                         time.Duration
-	checkCount, offenderCheckCount    int
-	visitCount, claimCount, readCount int
-	reasonCounts                      [reasonCount]int
-}
-
-// Machine is one node's state. It is not safe for concurrent use. Its time is
-// monotonic, and input counts as received at the latest AdvanceState.
+// Machine is one node's state. It is not safe for concurrent use. Its time is monotonic, with the origin of Config.Offenders.
 type Machine struct {
-	config Config
-	now    time.Duration
-	turn   turn
-	// verifier is that of the latest member set.
-	verifier *protocol.Verifier
+	config             Config
+	now, tickStartedAt time.Duration
+	tickCount          uint64
 
-	chain         chainView
-	store         store
-	members       memberTable
-	announcements announcementLog
-	requests      requestState
-	// sampleOrder is a secret permutation of the member indexes.
-	sampleOrder []int
-	sample      []*member
-	// isSampleCurrent is cleared by a change of a link, the member set, or who is known to be faulty.
+	chain     chainView
+	store     store
+	intake    intake
+	claims    claimTable
+	proofs    proofTable
+	fork      forkState
+	scheduler scheduler
+	// logs[LogConflicts] is unused.
+	logs [logCount]entryLog
+	// announcedV1 is how far the peers of version 1 have been told of LogProofs.
+	announcedV1 uint64
+
+	// members makes iteration over membersByID deterministic.
+	members                          []*member
+	membersByID                      map[protocol.MemberID]*member
+	exchangeQuota, verificationQuota *admission.Quota
+	// sampleOrder is a secret permutation of the indexes of the latest member set.
+	sampleOrder     []int
+	sample          []*member
 	isSampleCurrent bool
-	proofs          map[protocol.MemberID]*protocol.Evidence
-	// accused holds the keys of proofs in ascending order.
-	accused []protocol.MemberID
-	fork    forkState
+	linkCount       int
+	nextScanAt      time.Duration
+	pollCount       uint64
+	// peersAhead holds the peers with a reader that needs a rewind.
+	peersAhead []*member
+
+	// suspects holds the unverified records that conflict with another, for suspectJob.
+	suspects   []*record
+	suspectJob job
 
 	statistics Statistics
 	output     Output
@@ -128,113 +110,117 @@ type Machine struct {
 // New returns an empty machine.
 func New(config Config) *Machine {
 	m := &Machine{
-		config:   config,
-		verifier: config.Trust.GetLatestVerifier(),
-		chain:    chainView{certificates: make(map[subject][]*protocol.SignedStatement)},
-		store:    store{groups: make(map[subject][]*group)},
-		members:  memberTable{byID: make(map[protocol.MemberID]*member)},
-		proofs:   make(map[protocol.MemberID]*protocol.Evidence),
+		config: config, tickStartedAt: -minTickInterval, nextScanAt: NoDeadline,
+		chain:       chainView{stored: make(map[subject][]*record)},
+		store:       store{subjects: make(map[subject]subjectRecords)},
+		claims:      make(claimTable),
+		intake:      intake{untimelyQuota: admission.NewQuota(untimelyRate, admission.Rate{})},
+		membersByID: make(map[protocol.MemberID]*member),
 	}
-	m.members.busy.table, m.members.parking.table, m.members.visitable.table = &m.members, &m.members, &m.members
-	for reason := range m.members.visitCursors {
-		// Nodes start their rotations at different peers.
-		m.members.visitCursors[reason] = int(config.Session >> 1 % protocol.MaxMemberCount)
-	}
-	m.drawSampleOrder()
-	m.turn.startedAt = -m.scalePeriod(1)
+	m.proofs = newProofTable(config.Trust, &m.chain)
+	m.suspectJob.performStep = m.verifySuspect
+	m.followMemberSet()
 	return m
 }
 
-// AdvanceState does one piece of work: at most one signature check and a few frames.
-// The returned deadline is now while more can be done at once.
+// AdvanceState does a few milliseconds of work. The returned deadline is now while more can be done at once.
 func (m *Machine) AdvanceState(now time.Duration) Output {
-	m.now, m.output.Deadline = now, NoDeadline
-	if now >= m.turn.startedAt+m.scalePeriod(minTurnLength) {
-		m.startTurn()
+	m.now = now
+	m.followMemberSet()
+	if now >= m.tickStartedAt+minTickInterval {
+		m.startTick()
 	}
-	m.members.busy.retainMembers((*member).hasJob)
-	if m.performCheck() {
-		m.scheduleAt(now)
+	m.selectSample()
+	m.scanPeers()
+	deadline := m.scheduler.runJobs(now, len(m.sampleOrder))
+	m.publishProofs()
+	m.appendAnnouncements()
+	if deadline == NoDeadline && len(m.scheduler.metered) > 0 || !m.isSampleCurrent {
+		deadline = now
 	}
-	m.compareUnreadClaims()
-	m.sendRequests()
-	m.visitPeers()
-	if len(m.store.pending) > 0 || len(m.store.unfolded) > 0 || m.chain.settled != m.chain.position || m.isForkScanActive() {
-		m.scheduleAt(m.turn.startedAt + m.scalePeriod(idleTurnLength))
+	if len(m.scheduler.throttled) > 0 {
+		m.nextScanAt = min(m.nextScanAt, now+scanInterval)
+	}
+	if len(m.intake.pending) > 0 || m.chain.needsReview || m.proofs.hasWithheld || m.announcedV1 < m.logs[LogProofs].end || m.isForkScanActive() {
+		deadline = min(deadline, m.tickStartedAt+idleTickInterval)
 	}
 	output := m.output
-	m.output = Output{}
+	output.Deadline, m.output = min(deadline, m.nextScanAt), Output{}
 	return output
 }
 
 // GetStatistics returns the current figures.
-func (m *Machine) GetStatistics() Statistics { return m.statistics }
+func (m *Machine) GetStatistics() Statistics {
+	statistics := m.statistics
+	for _, count := range m.store.counts {
+		statistics.RecordCount += count
+	}
+	return statistics
+}
 
-func (m *Machine) startTurn() {
-	m.turn = turn{number: m.turn.number + 1, startedAt: m.now}
-	m.followMemberSet()
-	m.chain.settled, m.chain.previous = m.chain.previous, m.chain.position
+func (m *Machine) startTick() {
+	m.tickCount, m.tickStartedAt = m.tickCount+1, m.now
 	m.classifyPending()
-	m.reviewOpenRecords()
-	m.reviewEarlyRecords()
-	m.compareParkedClaims()
-	m.expireRecords()
+	if chain := &m.chain; chain.needsReview {
+		m.reviewAnnouncements()
+		m.claims.removeOld(chain)
+		if chain.round > chain.reviewedRound+timelyDistance/2 {
+			chain.reviewedRound = chain.round
+			m.store.expireRecords(m.isExpired)
+			m.rewindReaders()
+		}
+		chain.needsReview = false
+	}
+	m.proofs.needsReview = true
+	m.announceProofsV1()
 	m.scanFork()
 }
 
-// performCheck does the most urgent job that needs a signature check, and
-// reports whether there was one. Each pairing of the first two kinds ends in a
-// conviction or exposes an offender, so they cannot starve the others for long.
-func (m *Machine) performCheck() bool {
-	if m.turn.checkCount >= m.scaleBudget(MaxTurnCheckCount) {
-		m.scheduleNextTurn()
-		return false
+func (m *Machine) followMemberSet() {
+	latest := m.config.Trust.GetLatestVerifier()
+	if latest == m.proofs.latest {
+		return
 	}
-	if m.members.busy.serveNext(&m.members.receivedCursor, m.verifyReceived) ||
-		m.members.busy.serveNext(&m.members.suspectCursor, m.proveConflict) ||
-		m.members.busy.serveNext(&m.members.answerCursor, m.prepareAnswer) ||
-		m.foldLateVotes() {
-		return true
+	m.proofs.followMemberSet(latest)
+	if start := m.config.Trust.GetTerm(latest).Start; start != nil {
+		m.chain.addHeader(&start.Certificate.Header)
 	}
-	if m.turn.offenderCheckCount >= maxOffenderCheckCount {
-		m.scheduleNextTurn()
-		return false
+	m.drawSampleOrder()
+	m.exchangeQuota, m.verificationQuota = newQuota(latest.GetMemberCount()), newQuota(latest.GetMemberCount())
+	for _, peer := range m.members {
+		peer.exchangeJob.quota, peer.verificationJob.quota = m.exchangeQuota, m.verificationQuota
 	}
-	return m.members.busy.serveNext(&m.members.offenderCursor, m.checkOffender)
+	m.rewindReaders()
 }
 
-// verifyStatement charges the turn's budget for a vote. Ed25519 checks are 25 times cheaper, and the waves of requests bound them.
-func (m *Machine) verifyStatement(verifier *protocol.Verifier, signed *protocol.SignedStatement) bool {
-	if signed.Type.IsVote() {
-		m.chargeChecks(1)
+func (m *Machine) isOffender(id protocol.MemberID) bool {
+	return m.config.Offenders.ContainsMember(m.now, id)
+}
+
+func (m *Machine) addOffender(id protocol.MemberID) {
+	m.config.Offenders.AddMember(m.now, id)
+	m.isSampleCurrent = false
+}
+
+func takeSlice[T any](queue *[]T) []T {
+	taken := *queue
+	*queue = nil
+	return taken
+}
+
+// takeFirst removes the first element of queue, which is not empty, and releases the array after the last.
+func takeFirst[T any](queue *[]T) T {
+	first := (*queue)[0]
+	if *queue = (*queue)[1:]; len(*queue) == 0 {
+		*queue = nil
 	}
-	return verifier.VerifyStatement(signed) == nil
+	return first
 }
 
-func (m *Machine) chargeChecks(count int) {
-	m.turn.checkCount += count
-	m.statistics.CheckCount += count
-}
-
-func (m *Machine) scalePeriod(factor float64) time.Duration {
-	return time.Duration(factor * float64(max(minPeriod, m.verifier.MemberSet.Parameters.GetPeriod())))
-}
-
-// scaleBudget raises count in proportion to the members beyond baseMemberCount, so that proofs take no longer there.
-func (m *Machine) scaleBudget(count int) int {
-	return count * max(baseMemberCount, m.verifier.GetMemberCount()) / baseMemberCount
-}
-
-func (m *Machine) scheduleAt(deadline time.Duration) {
-	m.output.Deadline = min(m.output.Deadline, deadline)
-}
-
-func (m *Machine) scheduleNextTurn() { m.scheduleAt(m.turn.startedAt + m.scalePeriod(minTurnLength)) }
-
-// hasReached reports whether deadline has come, and otherwise schedules a call for it.
-func (m *Machine) hasReached(deadline time.Duration) bool {
-	if m.now < deadline {
-		m.scheduleAt(deadline)
+// findFirst returns the lowest index in bitmap, or -1.
+func findFirst(bitmap protocol.Bitmap) int {
+	for index := range bitmap.IterateIndexes() {
+		return index
 	}
-	return m.now >= deadline
+	return -1
 }

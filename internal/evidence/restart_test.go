@@ -40,18 +40,18 @@ func TestStatementsOfRetiredSetSurviveRestart(t *testing.T) {
 	}
 }
 
-// Peers may have dropped the first claim, so the holder repeats it once the round has settled.
-func TestDistantProposalBeforeFirstCertificateIsAnnouncedAgainAfterItsRound(t *testing.T) {
-	for _, leadRoundCount := range []uint64{4, 30, 63} {
+// Peers do not retain a claim about a distant round, so the holder gossips the statement once the round is near.
+func TestDistantProposalBeforeFirstCertificateIsAnnouncedAgain(t *testing.T) {
+	for _, leadRoundCount := range []uint64{40, 63, 200} {
 		t.Run(fmt.Sprintf("lead=%d", leadRoundCount), func(t *testing.T) {
 			c := newModelCluster(t, 50, 49)
-			receivers := c.recordReceivers(protocol.TypeProposal)
 			node, proposalRound := c.nodes[0], c.round+leadRoundCount
 			clear(node.certificates)
 			c.restartNode(node)
+			receivers := c.recordReceivers(protocol.TypeProposal)
 			c.sendStatement(0, c.buildStatement(protocol.TypeProposal, proposalRound, 1), node)
 			c.runFor(proofTimeout)
-			require.Len(t, receivers, sampleSize, "before the first certificate")
+			require.Len(t, receivers, 49, "before the first certificate")
 			c.commitRound(c.listQuorum(false), c.nodes)
 			c.runFor(proofTimeout)
 			clear(receivers)

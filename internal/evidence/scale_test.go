@@ -20,7 +20,7 @@ func TestTwoProposalsMeetAmongAThousandMembers(t *testing.T) {
 func checkHiddenConflict(t *testing.T, memberCount int, play func(c *cluster, holder *testNode, others []*testNode)) {
 	liarCount := (memberCount - 1) / 3
 	c := newModelCluster(t, memberCount, liarCount)
-	c.acknowledgeAll()
+	c.readAllLogs()
 	c.coordinator = 0
 	play(c, c.nodes[1], c.nodes[len(c.nodes)-liarCount-2:])
 	t.Log(c.requireProofs([]int{0}))
@@ -37,7 +37,7 @@ func TestThousandMembers(t *testing.T) {
 		})
 	}
 	runCase("failed rounds", func(t *testing.T) { checkFailedRoundCost(t, largeMemberCount) })
-	runCase("false offers", func(t *testing.T) { checkFalseOffers(t, largeMemberCount) })
+	runCase("false claims", func(t *testing.T) { checkFalseClaims(t, largeMemberCount) })
 	for name, play := range hiddenConflicts {
 		runCase("hidden/"+name, func(t *testing.T) { checkHiddenConflict(t, largeMemberCount, play) })
 	}
@@ -59,7 +59,7 @@ func TestThousandMembers(t *testing.T) {
 	for _, statementType := range []protocol.StatementType{protocol.TypePrepare, protocol.TypeProposal} {
 		runCase("stall without a link change/"+statementType.String(), func(t *testing.T) {
 			c := newModelCluster(t, largeMemberCount, largeLiarCount)
-			c.acknowledgeAll()
+			c.readAllLogs()
 			sendPair(statementType, statementType)(c, c.nodes[:largeLiarCount], c.nodes[largeLiarCount:])
 			t.Log(c.requireProofs(c.liars))
 		})

@@ -2,131 +2,60 @@ package node
 
 import (
 	"sync"
-	"sync/atomic"
 
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )
 
-// A peer's input beyond these limits in one slot is dropped.
-const (
-	maxQueuedStatementCount = 256
-	maxQueuedFrameCount     = 16
-	maxQueuedFrameByteCount = transport.MaxEvidenceFrameSize
-	// maxAccusedFrameCount leaves an accused member enough to request the proofs.
-	maxAccusedFrameCount = 2
-)
+// maxEvidenceInboxSize bounds the peers' input while the service reads its disk. The
+// transport's budgets keep it far below that otherwise. The engine's input is never dropped.
+const maxEvidenceInboxSize = 16 << 20
 
-// evidenceInput holds what has arrived for the evidence machine.
-type evidenceInput struct {
-	links        map[protocol.MemberID]bool
-	headers      []*protocol.Header
-	certificates []*protocol.SignedStatement
-	fork         *evidence.Fork
-	messages     []peerMessage[wire.Body]
-	frames       []peerMessage[[]byte]
+// receivedEvidence is a message that carries a statement or, if body is nil, a frame of the evidence lane.
+type receivedEvidence struct {
+	from  protocol.MemberID
+	body  wire.Body
+	frame []byte
 }
 
-type evidenceUsage struct {
-	statementCount, frameCount, byteCount int
-	isIgnored, isAccused                  bool
-}
-
-// evidenceInbox gathers input without waking the service, which works only in the middle of a slot.
+// evidenceInbox gathers the input of the evidence machine without waking its goroutine.
 type evidenceInbox struct {
-	hasInput atomic.Bool
-
-	mutex sync.Mutex
-	input evidenceInput
-	usage map[protocol.MemberID]*evidenceUsage
+	mutex        sync.Mutex
+	calls        []func(*evidence.Machine)
+	received     []receivedEvidence
+	receivedSize int
 }
 
-func (inbox *evidenceInbox) getUsageLocked(id protocol.MemberID) *evidenceUsage {
-	if inbox.usage[id] == nil {
-		inbox.usage[id] = new(evidenceUsage)
-	}
-	return inbox.usage[id]
-}
-
-func (inbox *evidenceInbox) updateInput(update func(*evidenceInput)) {
+func (inbox *evidenceInbox) pushCall(call func(*evidence.Machine)) {
 	inbox.mutex.Lock()
 	defer inbox.mutex.Unlock()
-	update(&inbox.input)
-	inbox.hasInput.Store(true)
+	inbox.calls = append(inbox.calls, call)
 }
 
-func (inbox *evidenceInbox) pushLinkState(id protocol.MemberID, isLinked bool) {
-	inbox.updateInput(func(input *evidenceInput) {
-		if input.links == nil {
-			input.links = make(map[protocol.MemberID]bool)
-		}
-		input.links[id] = isLinked
-	})
-}
-
-// pushMessage never consumes message.
-func (inbox *evidenceInbox) pushMessage(from protocol.MemberID, message *wire.Message) bool {
-	if !evidence.CarriesStatement(message.Body) {
-		return false
-	}
-	_, isVote := message.Body.(*wire.Vote)
+func (inbox *evidenceInbox) pushReceived(received receivedEvidence, size int) {
 	inbox.mutex.Lock()
 	defer inbox.mutex.Unlock()
-	// Other messages of an accused member may cite another member's seal.
-	if usage := inbox.getUsageLocked(from); usage.statementCount < maxQueuedStatementCount && (!isVote || !usage.isAccused) {
-		usage.statementCount++
-		inbox.input.messages = append(inbox.input.messages, peerMessage[wire.Body]{from, message.Body})
-		inbox.hasInput.Store(true)
-	}
-	return false
-}
-
-// pushFrame reports whether the service should wake for frame. That of an accused member waits for the next pass.
-func (inbox *evidenceInbox) pushFrame(from protocol.MemberID, frame []byte) bool {
-	inbox.mutex.Lock()
-	defer inbox.mutex.Unlock()
-	usage := inbox.getUsageLocked(from)
-	maxFrameCount := maxQueuedFrameCount
-	if usage.isAccused {
-		maxFrameCount = maxAccusedFrameCount
-	}
-	if usage.isIgnored || usage.frameCount >= maxFrameCount || usage.byteCount+len(frame) > maxQueuedFrameByteCount {
-		return false
-	}
-	usage.frameCount, usage.byteCount = usage.frameCount+1, usage.byteCount+len(frame)
-	inbox.input.frames = append(inbox.input.frames, peerMessage[[]byte]{from, frame})
-	inbox.hasInput.Store(true)
-	return !usage.isAccused
-}
-
-func (inbox *evidenceInbox) setAccused(ids []protocol.MemberID, isAccused bool) {
-	inbox.mutex.Lock()
-	defer inbox.mutex.Unlock()
-	for _, id := range ids {
-		inbox.getUsageLocked(id).isAccused = isAccused
+	if inbox.receivedSize < maxEvidenceInboxSize {
+		inbox.received, inbox.receivedSize = append(inbox.received, received), inbox.receivedSize+size+messageOverhead
 	}
 }
 
-// ignoreFrames drops all further frames of id on arrival.
-func (inbox *evidenceInbox) ignoreFrames(id protocol.MemberID) {
+// passInput passes the calls first, so that machine does not hold the votes that a certificate contains.
+func (inbox *evidenceInbox) passInput(machine *evidence.Machine, clock *clock) {
 	inbox.mutex.Lock()
-	defer inbox.mutex.Unlock()
-	inbox.getUsageLocked(id).isIgnored = true
-}
-
-// takeInput returns the queued input. It renews the peers' limits if isNewSlot is set.
-func (inbox *evidenceInbox) takeInput(isNewSlot bool) evidenceInput {
-	inbox.mutex.Lock()
-	defer inbox.mutex.Unlock()
-	input := inbox.input
-	inbox.input = evidenceInput{}
-	inbox.hasInput.Store(false)
-	if isNewSlot {
-		for _, usage := range inbox.usage {
-			*usage = evidenceUsage{isIgnored: usage.isIgnored, isAccused: usage.isAccused}
+	calls, received := inbox.calls, inbox.received
+	inbox.calls, inbox.received, inbox.receivedSize = nil, nil, 0
+	inbox.mutex.Unlock()
+	for _, call := range calls {
+		call(machine)
+	}
+	now := clock.readMonotonic()
+	for _, next := range received {
+		if next.body != nil {
+			machine.HandleMessage(now, next.from, next.body)
+		} else {
+			machine.HandleFrame(now, next.from, next.frame)
 		}
 	}
-	return input
 }

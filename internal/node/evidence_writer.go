@@ -5,22 +5,19 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math"
 	"sync"
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/evidence/evidencelog"
-	"laketon.example/laketon/protocol"
 )
 
 const (
-	// evidenceSyncInterval is the least time between two syncs, in periods. They share a disk with the vote log.
-	evidenceSyncInterval = 4
-	// A sync starts between evidenceWindowStart and this fraction of a slot, so that the disk is idle again for the next round.
-	latestEvidenceSyncPhase = 0.5
-	// maxUnwrittenRecordCount bounds the statements that wait for a slow disk. Further ones stay only in memory.
+	// evidenceSyncDelay lets one sync cover many writes. They share a disk with the vote log.
+	evidenceSyncDelay = 2 * time.Second
+	// maxUnwrittenRecordCount bounds the statements that wait for a slow disk. Further ones stay
+	// only in memory. As many again are reserved for those that the node acted on.
 	maxUnwrittenRecordCount = 1 << 16
 )
 
@@ -28,9 +25,6 @@ const (
 type evidenceWriter struct {
 	dataDirectory string
 	logger        *slog.Logger
-	trust         *protocol.TrustStore
-	clock         *clock
-	pace          *pacer
 	statements    *evidencelog.Statements
 	wake          chan struct{}
 	// saveMutex orders the replacements of the findings file.
@@ -42,17 +36,22 @@ type evidenceWriter struct {
 	hasUnsavedProof bool
 }
 
-func (writer *evidenceWriter) queueOutput(output *evidence.Output) {
-	if len(output.Proofs) == 0 && len(output.Records) == 0 {
-		return
-	}
+func (writer *evidenceWriter) queueRecords(records []evidence.Record) {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
-	if len(writer.records) < maxUnwrittenRecordCount {
-		writer.records = append(writer.records, output.Records...)
+	for _, record := range records {
+		if len(writer.records) < maxUnwrittenRecordCount || record.Class == evidence.ClassAccepted && len(writer.records) < 2*maxUnwrittenRecordCount {
+			writer.records = append(writer.records, record)
+			signalChannel(writer.wake)
+		}
 	}
-	writer.findings.Proofs = append(writer.findings.Proofs, output.Proofs...)
-	writer.hasUnsavedProof = writer.hasUnsavedProof || len(output.Proofs) > 0
+}
+
+// queueProofs replaces the stored proofs.
+func (writer *evidenceWriter) queueProofs(proofs []evidence.Proof) {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	writer.findings.Proofs, writer.hasUnsavedProof = proofs, true
 	signalChannel(writer.wake)
 }
 
@@ -75,7 +74,6 @@ func (writer *evidenceWriter) saveFork(fork *consensus.Fork) {
 }
 
 func (writer *evidenceWriter) runWrites(ctx context.Context) {
-	var syncedAt time.Time
 	var syncDue <-chan time.Time
 	for isFailing := false; ; {
 		maySync := false
@@ -86,33 +84,14 @@ func (writer *evidenceWriter) runWrites(ctx context.Context) {
 		case <-syncDue:
 			syncDue, maySync = nil, true
 		}
-		if maySync {
-			writer.pace.yieldToVoting(ctx)
-		}
 		needsSync, err := writer.writeQueued(maySync)
 		if err != nil && !isFailing {
 			writer.logger.Error("evidence write failed; this node keeps it in memory", "error", err)
 		}
-		if isFailing = err != nil; maySync || isFailing && syncDue == nil {
-			syncedAt = time.Now()
-		}
-		if syncDue == nil && (isFailing || needsSync && !maySync) {
-			syncDue = time.After(writer.computeSyncDelay(syncedAt))
+		if isFailing = err != nil; syncDue == nil && (isFailing || needsSync && !maySync) {
+			syncDue = time.After(evidenceSyncDelay)
 		}
 	}
-}
-
-// computeSyncDelay returns the time until a sync may follow the one at syncedAt.
-func (writer *evidenceWriter) computeSyncDelay(syncedAt time.Time) time.Duration {
-	period := float64(getPeriod(writer.trust))
-	phase, _ := getPhase(writer.trust, writer.clock.readInstant())
-	earliest := phase + max(0, evidenceSyncInterval-float64(time.Since(syncedAt))/period)
-	if slotCount, earliestPhase := math.Modf(earliest); earliestPhase > latestEvidenceSyncPhase {
-		earliest = slotCount + 1 + evidenceWindowStart
-	} else {
-		earliest = max(earliest, slotCount+evidenceWindowStart)
-	}
-	return time.Duration((earliest - phase) * period)
 }
 
 // writeQueued reports whether there was something to sync, which it does only if maySync is set.

@@ -30,7 +30,7 @@ func (r *router) HandleFrame(peer transport.PeerID, lane transport.Lane, frame [
 		r.logger.Debug("dropped a malformed message", "from", from, "error", err)
 		return
 	}
-	r.services.evidence.observeMessage(from, message)
+	r.services.evidence.observeMessage(from, message, len(frame))
 	r.services.membership.observeProgress(from, message.Progress)
 	switch route.ClassifyMessage(message.Body) {
 	case route.ServiceEngine:
@@ -50,6 +50,7 @@ func (r *router) HandleFrame(peer transport.PeerID, lane transport.Lane, frame [
 
 // HandleLinkPath implements [transport.Handler].
 func (r *router) HandleLinkPath(peer transport.PeerID, path wire.Path) {
+	r.services.evidence.handleLinkPath(protocol.MemberID(peer), path)
 	r.links.setPath(protocol.MemberID(peer), path)
 	r.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) {
 		engine.HandleLinkPath(now, protocol.MemberID(peer), path)

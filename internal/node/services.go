@@ -80,11 +80,6 @@ func (s *services) listTasks() []func(context.Context) {
 	}
 }
 
-type peerMessage[T any] struct {
-	from protocol.MemberID
-	body T
-}
-
 // newPeerLimiter returns a function that admits each peer at most perSecond times a second.
 func newPeerLimiter(perSecond int) func(protocol.MemberID) bool {
 	var limiters sync.Map

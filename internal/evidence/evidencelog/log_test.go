@@ -48,7 +48,7 @@ func TestTornEntryLosesOnlyItself(t *testing.T) {
 	}
 }
 
-func TestSeriesStaysWithinItsSizeAndAge(t *testing.T) {
+func TestSeriesStaysWithinItsSizeWhateverTheClockSays(t *testing.T) {
 	directory := t.TempDir()
 	log := OpenStatements(directory)
 	require.NoError(t, log.Append(buildRecords(evidence.ClassTimely, 0, 1)))
@@ -64,7 +64,26 @@ func TestSeriesStaysWithinItsSizeAndAge(t *testing.T) {
 
 	expiredAt := time.Now().Add(-evidence.RetentionTime)
 	require.NoError(t, os.Chtimes(log.unexpected.buildPath(1), expiredAt, expiredAt))
-	require.Equal(t, actual[:len(actual)-1], loadRecords(t, directory))
+	require.Len(t, loadRecords(t, directory), len(actual))
+}
+
+func TestAcceptedStatementsOutliveTheirSegments(t *testing.T) {
+	directory := t.TempDir()
+	require.Nil(t, OpenStatements(directory).ReadAccepted(protocol.TypeProposal, 7))
+	expected := []evidence.Record{
+		{Statement: protocol.Statement{Type: protocol.TypeProposal, Round: 7}, Class: evidence.ClassAccepted},
+		{Statement: protocol.Statement{Type: protocol.TypeSeal, Batch: 7}, Class: evidence.ClassAccepted},
+		{Statement: protocol.Statement{Type: protocol.TypeSeal, Batch: 8}, Class: evidence.ClassAccepted},
+	}
+	appendRecords(t, directory, expected)
+	log := OpenStatements(directory)
+	require.NoError(t, os.Remove(log.expected.buildPath(1)))
+	for _, record := range expected {
+		number := record.Statement.Round + record.Statement.Batch
+		require.Equal(t, &record, log.ReadAccepted(record.Statement.Type, number))
+		require.Nil(t, log.ReadAccepted(record.Statement.Type, number+acceptedSlotCount))
+	}
+	require.NoError(t, log.Close())
 }
 
 func TestFindingsSurviveAndDamageIsReported(t *testing.T) {

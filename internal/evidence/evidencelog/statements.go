@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/evidence"
@@ -37,23 +36,28 @@ type series struct {
 // Statements is the log of a node's statements. It is not safe for concurrent use.
 type Statements struct {
 	expected, unexpected series
+	accepted             acceptedTable
 	needsSync            bool
 }
 
 // OpenStatements returns the log in dataDirectory. It creates no file before the first Append.
 func OpenStatements(dataDirectory string) *Statements {
 	directory := filepath.Join(dataDirectory, DirectoryName)
-	return &Statements{
+	log := &Statements{
+		accepted:   acceptedTable{directory: directory},
 		expected:   series{directory: directory, name: "expected", maxSize: MaxExpectedSize},
 		unexpected: series{directory: directory, name: "unexpected", maxSize: MaxUnexpectedSize},
 	}
+	_ = log.accepted.openFile(0) // Append creates the file, and reports any error.
+	return log
 }
 
 func (s *series) buildPath(number uint64) string {
 	return filepath.Join(s.directory, fmt.Sprintf("%s-%010d", s.name, number))
 }
 
-// pruneSegments deletes the segments that are too old or beyond the size limit, and returns the numbers of the others in ascending order.
+// pruneSegments deletes the segments beyond the size limit, and returns the numbers of the others in ascending order.
+// It ignores their age, which a wrong clock would misjudge.
 func (s *series) pruneSegments() ([]uint64, error) {
 	entries, err := os.ReadDir(s.directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -71,7 +75,7 @@ func (s *series) pruneSegments() ([]uint64, error) {
 		if err != nil {
 			return nil, err
 		}
-		if size += info.Size(); size <= s.maxSize && time.Since(info.ModTime()) < evidence.RetentionTime {
+		if size += info.Size(); size <= s.maxSize {
 			numbers = append(numbers, number)
 		} else if err := os.Remove(s.buildPath(number)); err != nil {
 			return nil, err
@@ -146,13 +150,19 @@ func (log *Statements) Load(visit func(*evidence.Record)) error {
 func (log *Statements) Append(records []evidence.Record) error {
 	var expected, unexpected []byte
 	for index := range records {
-		if record := &records[index]; record.Class == evidence.ClassShared {
+		if record := &records[index]; record.Class >= evidence.ClassShared && !record.IsUnexpected {
 			expected = appendEntry(expected, record)
 		} else {
 			unexpected, log.needsSync = appendEntry(unexpected, record), true
 		}
 	}
-	if err := errors.Join(log.expected.appendEntries(expected), log.unexpected.appendEntries(unexpected)); err != nil {
+	err := errors.Join(log.expected.appendEntries(expected), log.unexpected.appendEntries(unexpected))
+	for index := 0; index < len(records) && err == nil; index++ {
+		if record := &records[index]; record.Class == evidence.ClassAccepted && !record.Statement.Type.IsVote() {
+			err = log.accepted.writeRecord(record)
+		}
+	}
+	if err != nil {
 		return fmt.Errorf("store statements: %w", err)
 	}
 	return nil
@@ -173,6 +183,9 @@ func (log *Statements) Sync() (err error) {
 }
 
 // Close syncs and closes the files.
-func (log *Statements) Close() error {
-	return errors.Join(log.expected.closeSegment(), log.unexpected.closeSegment())
+func (log *Statements) Close() (err error) {
+	if file := log.accepted.file.Swap(nil); file != nil {
+		err = errors.Join(file.Sync(), file.Close())
+	}
+	return errors.Join(err, log.expected.closeSegment(), log.unexpected.closeSegment())
 }

@@ -107,7 +107,8 @@ func (voter *consistentVoter) sendFrame(l *Liar, to protocol.MemberID) {
 	l.enqueuePackets(l.buildVote(protocol.TypePrepare, round, l.drawOwnVariant(round), []protocol.MemberID{to}))
 }
 
-// proofFlooder sends one proof in each frame, and offers proofs against everyone
+// proofFlooder sends frames of version 1, whose proofs a node reads without having polled.
+// It puts one proof in each frame, and offers proofs against everyone
 // so that it is asked for more. A third of the coalition sends only valid
 // proofs, against itself, and so is never ignored.
 type proofFlooder struct {
@@ -118,7 +119,7 @@ type proofFlooder struct {
 func (flooder *proofFlooder) sendFrame(l *Liar, to protocol.MemberID) {
 	index := l.random.IntN(proofPoolSize)
 	if batch := l.view.progress.Batch; flooder.pool[index] == nil || batch != flooder.latestBatch {
-		frame := &evidence.Frame{Session: 1, Proofs: []protocol.Evidence{*l.buildProof(index)}}
+		frame := &evidence.FrameV1{Session: 1, Proofs: []protocol.Evidence{*l.buildProof(index)}}
 		frame.Accused = slices.Sorted(slices.Values(slices.Concat(l.view.liars, l.view.honest)))
 		flooder.pool[index], flooder.latestBatch = codec.Encode(frame), batch
 	}

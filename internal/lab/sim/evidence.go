@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/wire"
@@ -14,9 +15,14 @@ import (
 // evidencePieceDuration is the time that one call of the evidence machine takes.
 const evidencePieceDuration = 2 * time.Millisecond
 
+type roundKey struct {
+	setNumber uint32
+	round     uint64
+}
+
 // evidenceDisk is the part of the data directory that the evidence machine uses.
 type evidenceDisk struct {
-	certificates map[uint64][]*protocol.SignedStatement
+	certificates map[roundKey][]*protocol.SignedStatement
 	proofs       []evidence.Proof
 	records      []evidence.Record
 }
@@ -35,20 +41,26 @@ type evidenceService struct {
 }
 
 // startEvidence returns nil for a liar, which withholds all evidence, and in a scenario without proofs.
-func (p *process) startEvidence() *evidenceService {
+func (p *process) startEvidence(offenders *admission.Offenders) *evidenceService {
 	s, stored := p.simulation, &p.storage.evidence
 	if p.isLiar || !s.scenario.AreProofsShared {
 		return nil
 	}
 	service := &evidenceService{process: p, accused: make(map[protocol.MemberID]bool), wakeAt: evidence.NoDeadline}
+	trust := s.trust
+	if p.membership != nil {
+		trust = p.membership.trust
+	}
 	service.machine = evidence.New(evidence.Config{
-		Trust: s.trust, Self: p.id, Session: s.random.Uint64() | 1, Secret: s.drawHash(),
-		ReadCertificates: func(_ uint32, round uint64) []*protocol.SignedStatement {
-			return slices.Clip(stored.certificates[round])
+		Trust: trust, Offenders: offenders, Self: p.id, Session: s.random.Uint64() | 1, Secret: s.drawHash(),
+		ReadCertificates: func(setNumber uint32, round uint64) []*protocol.SignedStatement {
+			return stored.certificates[roundKey{setNumber, round}]
 		},
+		ReadAccepted:   stored.findAccepted,
+		ReadUnixMillis: func() int64 { return p.readClocks().GetUnixMillis() },
 	})
 	for _, proof := range stored.proofs {
-		service.publishProof(proof.Evidence, service.machine.RestoreProof(proof))
+		service.machine.RestoreProof(proof)
 	}
 	for index := range stored.records {
 		service.machine.RestoreRecord(&stored.records[index])
@@ -64,15 +76,18 @@ func (service *evidenceService) passInput(handle func(*evidence.Machine)) {
 	}
 }
 
+// handleLinkState reports version 2 for every link, because no simulated member runs the claim exchange of version 1.
 func (service *evidenceService) handleLinkState(peer protocol.MemberID, processCount int) {
-	service.passInput(func(machine *evidence.Machine) { machine.HandleLinkState(peer, processCount > 0) })
+	service.passInput(func(machine *evidence.Machine) {
+		machine.HandleLinkState(peer, min(processCount, 1)*wire.Version2)
+	})
 }
 
 func (service *evidenceService) handleMessage(from protocol.MemberID, body wire.Body) {
 	if evidence.CarriesStatement(body) {
 		service.passInput(func(machine *evidence.Machine) {
 			service.simulation.recordFirstHand(service.process, from, body)
-			machine.HandleMessage(from, body)
+			machine.HandleMessage(service.readClocks().Monotonic, from, body)
 		})
 	}
 }
@@ -85,20 +100,46 @@ func (service *evidenceService) handleActions(actions *consensus.Actions) {
 		service.passInput(func(machine *evidence.Machine) {
 			service.simulation.recordHeld(service.process, certificate.SignedStatement)
 			machine.HandleCertificate(certificate.SignedStatement)
-			service.storage.evidence.archiveCertificate(certificate.SignedStatement)
+			service.storage.evidence.archiveCertificate(certificate)
 		})
+	}
+	for _, statement := range actions.Statements {
+		service.passInput(func(machine *evidence.Machine) { machine.HandleStatement(statement) })
+	}
+	for _, proof := range actions.Proofs {
+		service.passInput(func(machine *evidence.Machine) { machine.HandleProof(proof) })
+	}
+	if service != nil && len(actions.Statements)+len(actions.Proofs) > 0 {
+		service.scheduleAt(service.simulation.now)
 	}
 }
 
 // archiveCertificate keeps the first certificate of each type and round, as the archive does.
-func (d *evidenceDisk) archiveCertificate(certificate *protocol.SignedStatement) {
+func (d *evidenceDisk) archiveCertificate(certificate consensus.RoundCertificate) {
 	if d.certificates == nil {
-		d.certificates = make(map[uint64][]*protocol.SignedStatement)
+		d.certificates = make(map[roundKey][]*protocol.SignedStatement)
 	}
-	stored := d.certificates[certificate.Round]
-	if !slices.ContainsFunc(stored, func(other *protocol.SignedStatement) bool { return other.Type == certificate.Type }) {
-		d.certificates[certificate.Round] = append(slices.Clip(stored), certificate)
+	key := roundKey{certificate.SetNumber, certificate.Round}
+	if stored := d.certificates[key]; !slices.ContainsFunc(stored, func(other *protocol.SignedStatement) bool { return other.Type == certificate.Type }) {
+		d.certificates[key] = append(slices.Clip(stored), certificate.SignedStatement)
 	}
+}
+
+func (d *evidenceDisk) findAccepted(statementType protocol.StatementType, number uint64) *evidence.Record {
+	for index := range d.records {
+		if r := &d.records[index]; r.Class == evidence.ClassAccepted && r.Statement.Type == statementType && r.Statement.Round+r.Statement.Batch == number {
+			return r
+		}
+	}
+	return nil
+}
+
+// listProofs returns the proofs that an export of the node would hold.
+func (service *evidenceService) listProofs() (proofs []*protocol.Evidence) {
+	for _, proof := range service.machine.ListProofs() {
+		proofs = append(proofs, proof.Evidence)
+	}
+	return proofs
 }
 
 func (service *evidenceService) scheduleAt(wakeAt time.Duration) {
@@ -122,7 +163,12 @@ func (service *evidenceService) advanceMachine() {
 	for _, send := range output.Sends {
 		service.transmitEvidence(send.To, send.Frame)
 	}
-	stored.proofs, stored.records = append(stored.proofs, output.Proofs...), append(stored.records, output.Records...)
+	if stored.records = append(stored.records, output.Records...); output.HasProofChange {
+		stored.proofs = service.machine.ListProofs()
+	}
+	for _, id := range output.Released {
+		delete(service.accused, id)
+	}
 	for _, proof := range output.Proofs {
 		s.checkProof(service.process, proof)
 		service.publishProof(proof.Evidence, proof.Accused)
@@ -147,6 +193,6 @@ func (p *process) transmitEvidence(to protocol.MemberID, frame []byte) {
 		s.counts["evidence byte"] += len(frame)
 	}
 	p.transmitOpaque(to, len(frame), func(receiver *process) {
-		receiver.evidence.passInput(func(machine *evidence.Machine) { machine.HandleFrame(p.id, frame) })
+		receiver.evidence.passInput(func(machine *evidence.Machine) { machine.HandleFrame(receiver.readClocks().Monotonic, p.id, frame) })
 	})
 }

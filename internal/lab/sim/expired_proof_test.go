@@ -2,7 +2,6 @@ package sim
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,16 +13,17 @@ import (
 // A proof that reaches some members just before its member set expires is refused by the others forever.
 func TestExpiredProofFailsNoRound(t *testing.T) {
 	t.Parallel()
-	s := startChangingCluster(t, 1, 0)
-	runUntilBeforeHandover(t, s)
+	// A day has 720 batches.
+	scenario := NewHealthyScenario(1, 10)
+	scenario.HasMemberChanges, scenario.Parameters.EpochLength, scenario.Parameters.PeriodMillis = true, 16, 120_000
+	s := New(scenario)
 	s.runFor(8 * s.getPeriod())
-	for _, m := range s.members[:4] {
+	s.members[1].submitRequests(s.signRotation(s.members[1]))
+	require.True(t, s.runUntil(48*s.getPeriod(), func() bool { return s.oracle.getCurrentVerifier() != s.verifier }), s.describeMembers())
+	for _, m := range s.members[:3] {
 		m.killProcesses(false)
 	}
-	for _, m := range s.members {
-		m.setClockOffset(evidence.RetentionTime + time.Minute)
-	}
-	s.runFor(8 * s.getPeriod())
+	s.runFor(evidence.RetentionTime + 8*s.getPeriod() + s.getPeriod()/2)
 	signed := protocol.SignedStatement{Statement: protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: s.verifier.MemberSetHash}, Signers: protocol.NewBitmap(10)}
 	signed.Signers.Add(1)
 	accused, proof := s.members[1], &protocol.Evidence{First: signed, Second: signed}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/signer"
@@ -79,7 +80,7 @@ func (m *member) startProcess(storage *disk) *process {
 	p.stamps = p.startStampClients()
 	config := consensus.Config{
 		Genesis: s.verifier, Self: m.id, Signer: observedSigner{p.signer, p}, Stamps: p.stamps,
-		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
+		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Offenders: new(admission.Offenders),
 	}
 	p.membership = p.connectMembership(&config)
 	p.engine = consensus.New(config, p.readClocks())
@@ -87,7 +88,7 @@ func (m *member) startProcess(storage *disk) *process {
 	if m.isLiar {
 		p.liar = s.newLiar(m.id)
 	}
-	p.evidence = p.startEvidence()
+	p.evidence = p.startEvidence(config.Offenders)
 	p.restoreChain(storage.checkpoint)
 	for _, request := range p.signer.TakeLoggedRequests() {
 		p.restoreChain(request.Attachment)

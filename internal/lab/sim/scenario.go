@@ -23,7 +23,7 @@ type Scenario struct {
 	Parameters      protocol.Parameters
 	// AreStampsGuaranteed makes it a violation if an honest member that votes refuses a time request.
 	AreStampsGuaranteed bool
-	// HasMemberChanges runs the membership manager. It needs the model, and excludes AreProofsShared.
+	// HasMemberChanges runs the membership manager. It needs the model.
 	HasMemberChanges bool
 	// ApplicantCount further members may each replace one, so the member count stays the same.
 	ApplicantCount int

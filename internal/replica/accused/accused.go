@@ -29,13 +29,13 @@ type Table struct {
 	events      *feed.Feed
 	current     atomic.Pointer[snapshot]
 	writerMutex sync.Mutex
-	// published only grows.
-	published []*protocol.Evidence
+	retained    atomic.Pointer[[]*protocol.Evidence]
 }
 
 // NewTable returns an empty table that announces each proof in events.
 func NewTable(trust *protocol.TrustStore, events *feed.Feed) *Table {
 	table := &Table{trust: trust, events: events}
+	table.SetRetainedProofs(nil)
 	table.current.Store(newSnapshot(map[protocol.MemberID]*heldProof{}))
 	return table
 }
@@ -46,17 +46,8 @@ func newSnapshot(proofs map[protocol.MemberID]*heldProof) *snapshot {
 	return s
 }
 
-// PublishEvidence makes evidence, which is verified, the proof against each of accused, and sends one event.
-// A proof without accused is kept only for ListProofs. It never blocks.
+// PublishEvidence makes evidence, which is verified, the proof against each of accused, and sends one event. It never blocks.
 func (table *Table) PublishEvidence(evidence *protocol.Evidence, accused []protocol.MemberID) {
-	table.writerMutex.Lock()
-	if !slices.Contains(table.published, evidence) {
-		table.published = append(table.published, evidence)
-	}
-	table.writerMutex.Unlock()
-	if len(accused) == 0 {
-		return
-	}
 	proof := &heldProof{sync.OnceValues(func() (*document.Evidence, error) { return document.NewEvidence(table.trust, evidence) })}
 	table.updateProofs(accused, proof)
 	table.events.PublishRetainedEvent(document.EventEvidence, func() any {
@@ -65,9 +56,9 @@ func (table *Table) PublishEvidence(evidence *protocol.Evidence, accused []proto
 	})
 }
 
-// WithdrawEvidence ends the accusations of members that a new member set has reinstated.
-func (table *Table) WithdrawEvidence(reinstated []protocol.MemberID) {
-	table.updateProofs(reinstated, nil)
+// WithdrawEvidence ends the accusations of members that are reinstated, or whose proof has expired without a conviction.
+func (table *Table) WithdrawEvidence(released []protocol.MemberID) {
+	table.updateProofs(released, nil)
 }
 
 // updateProofs sets the proof of each of ids, or removes it if proof is nil.
@@ -102,13 +93,12 @@ func (table *Table) FindProof(id protocol.MemberID) (*document.Evidence, error) 
 	return nil, nil
 }
 
-// ListProofs returns every published proof, oldest first. It includes the
-// withdrawn and replaced ones, because an audit matches them to past convictions.
-func (table *Table) ListProofs() []*protocol.Evidence {
-	table.writerMutex.Lock()
-	defer table.writerMutex.Unlock()
-	return slices.Clip(table.published)
-}
+// SetRetainedProofs replaces the result of ListProofs.
+func (table *Table) SetRetainedProofs(proofs []*protocol.Evidence) { table.retained.Store(&proofs) }
+
+// ListProofs returns every proof that the replica keeps. It includes
+// withdrawn ones, because an audit matches them to past convictions.
+func (table *Table) ListProofs() []*protocol.Evidence { return slices.Clip(*table.retained.Load()) }
 
 // GetListJSON returns a [document.EvidenceList] with its proofs on one line. Callers share the result.
 func (table *Table) GetListJSON() ([]byte, error) { return table.current.Load().getListJSON() }

@@ -11,10 +11,19 @@ import (
 	"laketon.example/laketon/protocol"
 )
 
-// acknowledgeAll makes the liars confirm every announcement, and do nothing about it.
-func (c *cluster) acknowledgeAll() {
+// readAllLogs makes the liars read each log of the nodes that contact them, and do nothing about it.
+func (c *cluster) readAllLogs() {
 	c.onLiarFrame = func(liar protocol.MemberID, from *testNode, frame *evidence.Frame) {
-		from.receiveFrame(liar, &evidence.Frame{AcknowledgedSession: frame.Session, AcknowledgedSequence: frame.ToSequence})
+		answer := new(evidence.Frame)
+		for _, page := range frame.Pages {
+			answer.Polls = append(answer.Polls, evidence.Poll{Log: page.Log, Number: 1, Cursor: page.Cursor})
+		}
+		if frame.IsPollRequested {
+			answer.Polls = append([]evidence.Poll{{Log: evidence.LogConflicts}, {Log: evidence.LogClaims}, {Log: evidence.LogDistantClaims}}, answer.Polls...)
+		}
+		if len(answer.Polls) > 0 {
+			from.receiveFrame(liar, answer)
+		}
 	}
 }
 
@@ -103,7 +112,7 @@ func TestProposalsAndSealsMeetAlthoughLiarsForwardNothing(t *testing.T) {
 func TestProposalsOfAllLiarsMeetDuringAStall(t *testing.T) {
 	t.Parallel()
 	c := newModelCluster(t, 300, 99)
-	c.acknowledgeAll()
+	c.readAllLogs()
 	c.sendStatement(c.coordinator, c.buildStatement(protocol.TypeProposal, c.round, 0), c.nodes...)
 	sendPair(protocol.TypeProposal, protocol.TypeProposal)(c, c.nodes[1:101], c.nodes[101:])
 	t.Log(c.requireProofs(c.liars))
@@ -111,7 +120,7 @@ func TestProposalsOfAllLiarsMeetDuringAStall(t *testing.T) {
 
 func TestProposalsMeetWhileAnHonestMemberIsUnreachable(t *testing.T) {
 	c := newModelCluster(t, 31, 10)
-	c.acknowledgeAll()
+	c.readAllLogs()
 	unreachable, _ := c.splitNodes(1)
 	hiddenConflicts["two proposals in a skipped round"](c, c.nodes[10], c.nodes[11:])
 	c.runFor(proofTimeout)
@@ -159,7 +168,7 @@ func checkFailedRoundCost(t *testing.T, memberCount int) {
 func TestVotesForDistantRoundsCostFewFramesAndStillMeet(t *testing.T) {
 	t.Parallel()
 	c := newModelCluster(t, 300, 99)
-	c.acknowledgeAll()
+	c.readAllLogs()
 	var round uint64 = 1 << 40
 	sendVotes := func(slotCount int) {
 		for range slotCount {

@@ -1,0 +1,193 @@
+package evidence_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+// sendInvalid sends count statements of liar about number, each with another member's signature.
+func (c *cluster) sendInvalid(liar int, statementType protocol.StatementType, number uint64, count int, receivers ...*testNode) {
+	for range count {
+		deliverMessage(liar, c.buildMessage(len(c.keys)-1, c.buildStatement(statementType, number, c.random.Uint64())), receivers...)
+	}
+}
+
+func TestAcceptedStatementsAreProvedWhateverElseTheirSignerSent(t *testing.T) {
+	for _, statementType := range []protocol.StatementType{protocol.TypeProposal, protocol.TypeSeal} {
+		c := newModelCluster(t, 4, 1)
+		west, east := c.splitHalves()
+		fillQuotas := func() {
+			for offset := range uint64(400) {
+				c.sendInvalid(0, protocol.TypePrepare, c.round+offset, 10, c.nodes...)
+				c.sendInvalid(0, statementType, c.round+offset, 10, c.nodes...)
+			}
+		}
+		fillQuotas()
+		c.acceptStatement(0, c.buildStatement(statementType, c.round, 1), west[0])
+		c.acceptStatement(0, c.buildStatement(statementType, c.round, 2), east[0])
+		fillQuotas()
+		c.runFor(3 * time.Second)
+		c.healAndRequireProofs(c.liars)
+	}
+}
+
+func TestInvalidStatementsGiveWayAtTheLimitOfARound(t *testing.T) {
+	c := newModelCluster(t, 4, 1)
+	for index, node := range c.nodes[:2] {
+		c.sendInvalid(0, protocol.TypePrepare, c.round, 1000, node)
+		require.Less(t, node.GetStatistics().RecordCount, 20)
+		c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round, uint64(index)), node)
+	}
+	c.requireProofs(c.liars)
+	require.Less(t, c.sumStatistics().CheckCount, 30)
+}
+
+func TestOffendersAreProvedWithinTheTimeout(t *testing.T) {
+	t.Parallel()
+	checkOffenders(t, 300)
+}
+
+func checkOffenders(t *testing.T, memberCount int) {
+	c := newModelCluster(t, memberCount, protocol.ComputeFaultLimit(memberCount))
+	for _, liar := range c.liars {
+		c.sendInvalid(liar, protocol.TypePrepare, c.round, 2, c.nodes[:2]...)
+	}
+	c.runHealthyRounds(6, c.nodes)
+	require.True(t, c.nodes[0].isOffender(0))
+	sendPair(protocol.TypePrepare, protocol.TypePrepare)(c, c.nodes[:1], c.nodes[1:2])
+	t.Log(c.requireProofs(c.liars))
+}
+
+func TestInvalidVotesOfAnOffenderAreNotAnnounced(t *testing.T) {
+	c := newModelCluster(t, 4, 1)
+	c.nodes[0].offenders.AddMember(c.now, 0)
+	c.runFor(time.Second)
+	require.Zero(t, c.countFrames(func() {
+		c.sendInvalid(0, protocol.TypePrepare, c.round, 1, c.nodes[0])
+		c.runFor(proofTimeout)
+	}))
+}
+
+func TestConflictSurvivesTheImmediateRestartOfOneHolder(t *testing.T) {
+	for name, hold := range map[string]func(c *cluster, node *testNode, variant uint64){
+		"accepted seal and a crash": func(c *cluster, node *testNode, variant uint64) {
+			c.acceptStatement(0, c.buildStatement(protocol.TypeSeal, c.round, variant), node)
+			c.runStep()
+		},
+		"vote and a shutdown": func(c *cluster, node *testNode, variant uint64) {
+			c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round, variant), node)
+			node.stored.Records = append(node.stored.Records, node.TakeUnstoredRecords()...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newModelCluster(t, 4, 1)
+			for index, node := range c.nodes[:2] {
+				hold(c, node, uint64(index))
+				c.restartNode(node)
+			}
+			c.requireProofs(c.liars)
+		})
+	}
+}
+
+func TestAcceptedProposalIsProvedAfterItHasLeftMemory(t *testing.T) {
+	t.Parallel()
+	c := newModelCluster(t, 4, 1)
+	west, east := c.splitHalves()
+	c.coordinator = 0
+	c.acceptStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 1), east...)
+	c.runHealthyRounds(evidence.MaxRecordCounts[evidence.ClassAccepted]+10, west)
+	c.healAndRequireProofs(c.liars)
+}
+
+// Collectors form different certificates for one statement, and the archive stores only the first.
+func TestSecondCertificateOfAStatementIsKept(t *testing.T) {
+	c := newModelCluster(t, 10, 3)
+	west, east := c.splitHalves()
+	sendOtherPrepares(c, east)
+	second := c.signVotes(c.buildStatement(protocol.TypeCommit, c.round, 0), c.listQuorum(true)...)
+	c.commitRound(c.listQuorum(false), west)
+	west[0].HandleCertificate(second)
+	c.runHealthyRounds(10, west)
+	c.restartNode(west[0])
+	c.healAndRequireProofs(c.liars)
+}
+
+// The claims are read before the certificate arrives at one node.
+func TestClaimsMeetALateCertificate(t *testing.T) {
+	for name, test := range map[string]struct {
+		lateRoundCount, falseClaimCount int
+	}{"retained": {10, 0}, "displaced": {10, 300}, "forgotten": {100, 0}} {
+		t.Run(name, func(t *testing.T) {
+			c := newModelCluster(t, 10, 3)
+			page, holder := evidence.Page{Log: evidence.LogClaims}, c.nodes[6]
+			for index := range uint64(test.falseClaimCount) {
+				page.Claims = append(page.Claims, evidence.Claim{Type: protocol.TypePrepare, Number: c.round, Content: buildHash(index), SignerIndex: 9})
+			}
+			c.servePage(0, holder, page)
+			sendOtherPrepares(c, c.nodes[:3])
+			late := c.signVotes(c.buildStatement(protocol.TypeCommit, c.round, 0), c.listQuorum(true)...)
+			c.runHealthyRounds(test.lateRoundCount, c.nodes)
+			holder.HandleCertificate(late)
+			holder.deadline = 0
+			c.requireProofs(c.liars)
+		})
+	}
+}
+
+func TestNodeThatHasCaughtUpReadsTheClaimsAgain(t *testing.T) {
+	c := newModelCluster(t, 4, 1)
+	lagging := c.nodes[0]
+	c.runHealthyRounds(100, c.nodes[1:])
+	expected := c.buildStatement(protocol.TypePrepare, c.round, 0)
+	sendOtherPrepares(c, c.nodes[1:])
+	c.runFor(proofTimeout)
+	c.commitRound(c.listQuorum(false), c.nodes)
+	c.sendStatement(0, expected, lagging)
+	c.requireProofs(c.liars)
+}
+
+func TestRetransmittedVotesCostACollectorOneCheckForEachStatement(t *testing.T) {
+	c := newModelCluster(t, 31, 10)
+	collector := c.nodes[0]
+	require.Zero(t, c.countFrames(func() {
+		for range 10 {
+			statement := c.buildStatement(protocol.TypeCommit, c.round, 0)
+			c.onStep = func() {
+				for index := range c.keys {
+					c.sendStatement(index, statement, collector)
+				}
+			}
+			c.runHealthyRounds(4, c.nodes)
+		}
+	}))
+	require.Equal(t, 10, collector.GetStatistics().CheckCount)
+}
+
+func TestProofsPassToAndFromAPeerOfVersion1(t *testing.T) {
+	c := newModelCluster(t, 10, 3)
+	const peer, session = 2, 77
+	node := c.nodes[0]
+	exchange := func(frame *evidence.FrameV1) []evidence.FrameV1 {
+		c.framesV1, frame.Session, frame.Accused = nil, session, []protocol.MemberID{0, 9}
+		node.receiveFrame(peer, frame)
+		c.runFor(2 * time.Second)
+		return c.framesV1
+	}
+	node.HandleLinkState(peer, wire.Version1)
+	request := exchange(&evidence.FrameV1{ToSequence: 5})[0]
+	require.Equal(t, []protocol.MemberID{0, 9}, request.RequestedMembers)
+	require.Equal(t, []uint64{session, 5}, []uint64{request.AcknowledgedSession, request.AcknowledgedSequence})
+
+	announcements := exchange(&evidence.FrameV1{Proofs: []protocol.Evidence{*c.buildProof(0)}})
+	c.requireProofs([]int{0})
+	require.Equal(t, []protocol.MemberID{0}, announcements[len(announcements)-1].Accused)
+	require.Empty(t, exchange(&evidence.FrameV1{Proofs: []protocol.Evidence{*c.buildProof(0)}}), "a useless answer must not cause another request")
+	require.Equal(t, []protocol.Evidence{*c.buildProof(0)}, exchange(&evidence.FrameV1{RequestedMembers: []protocol.MemberID{0}})[0].Proofs)
+}

@@ -1,0 +1,272 @@
+package evidence
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/protocol/codec"
+)
+
+// A node reads LogProofs and LogStatements from its sample: the first sampleSize peers, in a secret
+// order, that are linked and not known to be faulty. All of them are faulty with probability 3^-32.
+const sampleSize = 32
+
+const (
+	// A node that has entries for a peer and lacks its poll requests it at once on a new link. It does so again after
+	// pollTimeout, which exceeds every poll interval and doubles up to maxBackoffCount times.
+	pollTimeout     = 8 * time.Second
+	maxBackoffCount = 6
+	// A peer's claims are not read while maxUnreadConflictCount entries of its LogConflicts are unread.
+	// maxConflictCount leaves room for the answers to one more claim, and to those that wait for a check.
+	maxUnreadConflictCount = 128
+	maxConflictCount       = 1024
+)
+
+// exchangeIntervals spaces the pages and polls of a log that keeps growing. A backlog is read without a pause.
+var exchangeIntervals = [logCount]time.Duration{
+	LogProofs: time.Second, LogConflicts: time.Second / 2, LogStatements: 4 * time.Second, LogClaims: 3 * time.Second, LogDistantClaims: 6 * time.Second,
+}
+
+// computeNextExchange gives each peer its own phase. That spreads the frames over the interval, and lets a page and a poll share one.
+func (m *Machine) computeNextExchange(peer *member, log Log) time.Duration {
+	phase := time.Duration((uint64(peer.id)+m.config.Session)*0x9e3779b97f4a7c15>>40) * scanInterval
+	return m.now + exchangeIntervals[log] - (m.now+phase)%exchangeIntervals[log]
+}
+
+// member holds what the machine knows of one member, as a signer and as a peer.
+type member struct {
+	id protocol.MemberID
+	// position is the index in [Machine.members].
+	position int
+	// version is that of the link, or 0.
+	version  int
+	linkedAt time.Duration
+	// hasSpoken is set once the peer has sent a frame on this link. The node polls no other peer outside its sample.
+	isSampled, hasSpoken bool
+	// dueAt, unless 0, is when exchangeJob has to run again.
+	dueAt time.Duration
+
+	readers [logCount]reader
+	// polls holds the peer's unanswered polls, and pageAt the earliest time of each answer.
+	pageAt           [logCount]time.Duration
+	polls            [logCount]*Poll
+	conflicts        entryLog
+	pollRequestAt    time.Duration
+	pollRequestCount int
+	needsPollRequest bool
+	exchangeV1       exchangeV1
+
+	// unverified holds the records that verificationJob checks.
+	unverified                             []*record
+	proofJob, exchangeJob, verificationJob job
+}
+
+func (m *Machine) getMember(id protocol.MemberID) *member {
+	if known := m.membersByID[id]; known != nil {
+		return known
+	}
+	added := &member{id: id, position: len(m.members)}
+	added.proofJob = job{performStep: func() bool { return m.readUnmetered(added) }}
+	added.exchangeJob = job{owner: id, quota: m.exchangeQuota, performStep: func() bool { return m.exchangeFrames(added) }}
+	added.verificationJob = job{owner: id, quota: m.verificationQuota, performStep: func() bool { return m.verifyQueued(added) }}
+	m.membersByID[id], m.members = added, append(m.members, added)
+	return added
+}
+
+// HandleLinkState reports each new link to a peer with its version of the peer protocol, and the loss of the last one with version 0.
+func (m *Machine) HandleLinkState(id protocol.MemberID, version int) {
+	if id == m.config.Self {
+		return
+	}
+	peer := m.getMember(id)
+	m.linkCount += min(version, 1) - min(peer.version, 1)
+	peer.version, peer.pollRequestAt, peer.pollRequestCount, m.isSampleCurrent = version, 0, 0, false
+	if version == 0 {
+		peer.hasSpoken, peer.polls = false, [logCount]*Poll{}
+	}
+	peer.exchangeV1.isFrameDue, peer.exchangeV1.isRequestDue = m.logs[LogProofs].end > 0, true
+	for log := range peer.readers {
+		peer.readers[log].isPolling, peer.readers[log].pollAt = false, 0
+	}
+	// A poll of a process that has ended must not pass for that of its successor, which polls only if it is spoken to.
+	peer.needsPollRequest, peer.linkedAt, peer.pageAt = true, m.now, [logCount]time.Duration{}
+	m.scheduler.addJob(&peer.exchangeJob)
+}
+
+func (m *Machine) drawSampleOrder() {
+	m.sampleOrder, m.isSampleCurrent = rand.New(rand.NewChaCha8(m.config.Secret)).Perm(m.proofs.latest.GetMemberCount()), false
+}
+
+func (m *Machine) selectSample() {
+	if m.isSampleCurrent {
+		return
+	}
+	previous := takeSlice(&m.sample)
+	for _, index := range m.sampleOrder {
+		peer := m.membersByID[m.proofs.latest.MemberSet.Members[index].ID]
+		if peer == nil || peer.version < wire.Version2 || m.proofs.isAccused(peer.id) || m.isOffender(peer.id) {
+			continue
+		}
+		if !peer.isSampled {
+			m.scheduler.addJob(&peer.exchangeJob)
+		}
+		if m.sample = append(m.sample, peer); len(m.sample) == sampleSize {
+			break
+		}
+	}
+	for _, peer := range previous {
+		peer.isSampled = false
+	}
+	for _, peer := range m.sample {
+		peer.isSampled = true
+	}
+	m.isSampleCurrent = true
+}
+
+// hasReached reports whether deadline has come, and otherwise schedules peer's exchangeJob for it.
+func (m *Machine) hasReached(peer *member, deadline time.Duration) bool {
+	if m.now < deadline && (peer.dueAt == 0 || deadline < peer.dueAt) {
+		peer.dueAt, m.nextScanAt = deadline, min(m.nextScanAt, max(deadline, m.now+scanInterval))
+	}
+	return m.now >= deadline
+}
+
+func (m *Machine) scanPeers() {
+	if m.now < m.nextScanAt {
+		return
+	}
+	m.nextScanAt = NoDeadline
+	m.scheduler.resumeJobs(m.now)
+	for _, peer := range m.members {
+		dueAt := peer.dueAt
+		if peer.dueAt = 0; dueAt != 0 && m.hasReached(peer, dueAt) {
+			m.scheduler.addJob(&peer.exchangeJob)
+		}
+	}
+}
+
+// wakeReaders follows an append to a shared log. Nodes start at different peers, to spread the replies.
+func (m *Machine) wakeReaders() {
+	for offset := range m.members {
+		peer := m.members[(offset+int(m.config.Session>>33))%len(m.members)]
+		for log, poll := range peer.polls {
+			if poll != nil && poll.Cursor.End < m.logs[log].end || poll == nil && Log(log) >= LogClaims && len(m.logs[log].entries) > 0 && peer.dueAt == 0 {
+				m.scheduler.addJob(&peer.exchangeJob)
+			}
+		}
+	}
+}
+
+// HandleFrame takes a frame that the link has authenticated as sent by from. It verifies no signature.
+func (m *Machine) HandleFrame(now time.Duration, from protocol.MemberID, encoded []byte) {
+	// A later format version is no offence.
+	if m.now = now; from == m.config.Self || m.isOffender(from) || len(encoded) > 0 && encoded[0] > wire.Version2 {
+		return
+	}
+	peer := m.getMember(from)
+	var frame Frame
+	var frameV1 FrameV1
+	switch isV1 := len(encoded) > 0 && encoded[0] == wire.Version1; {
+	case isV1 && codec.Decode(encoded, &frameV1) == nil:
+		m.handleFrameV1(peer, &frameV1)
+	case !isV1 && codec.Decode(encoded, &frame) == nil:
+		peer.hasSpoken = true
+		m.handlePolls(peer, frame.Polls)
+		m.handlePages(peer, &frame)
+	default:
+		m.addOffender(from)
+	}
+	m.scheduler.addJob(&peer.exchangeJob)
+}
+
+func (m *Machine) handlePolls(peer *member, polls []Poll) {
+	for _, poll := range polls {
+		if poll.Cursor.Session != m.config.Session {
+			poll.Cursor = Cursor{Session: m.config.Session}
+		}
+		if peer.polls[poll.Log], peer.pollRequestCount = &poll, 0; poll.Log == LogConflicts {
+			peer.conflicts.removeRead(&poll.Cursor)
+		}
+	}
+}
+
+// exchangeFrames reads a part of peer's pages, and then sends the pages and polls that are due.
+func (m *Machine) exchangeFrames(peer *member) (hasMore bool) {
+	if m.isOffender(peer.id) {
+		peer.readers, peer.conflicts.entries = [logCount]reader{}, nil
+		return false
+	}
+	if hasMore = m.readMetered(peer); peer.version == wire.Version1 {
+		m.sendFrameV1(peer)
+	}
+	if peer.version < wire.Version2 {
+		return hasMore
+	}
+	frame := Frame{}
+	lacksPoll, hasEntries := false, false
+	for log := range logCount {
+		source := &m.logs[log]
+		if log == LogConflicts {
+			source = &peer.conflicts
+		}
+		// An accused peer is one of the f, and needs only the proofs.
+		if len(source.entries) == 0 || log != LogProofs && m.proofs.isAccused(peer.id) {
+			continue
+		}
+		if poll := peer.polls[log]; poll != nil && (poll.Cursor.End < source.end || len(poll.Cursor.Gaps) > 0) && m.hasReached(peer, peer.pageAt[log]) {
+			m.answerPoll(peer, source, poll, &frame)
+		}
+		if !log.isSampled() {
+			hasEntries, lacksPoll = true, lacksPoll || peer.polls[log] == nil
+		}
+	}
+	if frame.IsPollRequested = hasEntries && peer.needsPollRequest || lacksPoll && m.hasReached(peer, peer.pollRequestAt); frame.IsPollRequested {
+		peer.pollRequestAt = m.now + pollTimeout<<min(peer.pollRequestCount, maxBackoffCount)
+		peer.pollRequestCount, peer.needsPollRequest = peer.pollRequestCount+1, false
+		m.hasReached(peer, peer.pollRequestAt)
+	}
+	if m.addPolls(peer, &frame); frame.IsPollRequested || len(frame.Polls)+len(frame.Pages) > 0 {
+		m.sendFrame(peer, &frame)
+	}
+	return hasMore
+}
+
+// answerPoll adds the newest unread entries of source to frame. If all are obsolete, it only advances the cursor of poll.
+func (m *Machine) answerPoll(peer *member, source *entryLog, poll *Poll, frame *Frame) {
+	page := Page{Log: poll.Log, PollNumber: poll.Number}
+	source.readEntries(&poll.Cursor, func(e *entry) bool {
+		m.scheduler.cost += entryCost
+		switch {
+		case m.proofs.isObsolete(poll.Log, e):
+		case e.fork != nil:
+			page.Fork = e.fork
+		case e.claim != nil:
+			page.Claims = append(page.Claims, *e.claim)
+		case e.proof == nil:
+			page.Statements = append(page.Statements, *e.records[0].verified)
+		case e.proof.verifier.MemberSet.Number != poll.SetNumber || findFirst(e.proof.accused.Subtract(poll.Proved)) >= 0:
+			page.Proofs = append(page.Proofs, *e.proof.evidence)
+		}
+		return page.countEntries() < maxPageLengths[poll.Log]
+	})
+	if page.Cursor = poll.Cursor; page.countEntries() == 0 {
+		return
+	}
+	if frame.Pages, peer.polls[poll.Log] = append(frame.Pages, page), nil; !poll.Log.isSampled() {
+		peer.pollRequestAt = m.now + pollTimeout
+	}
+	// Except on a new link, a backlog of distant claims comes from a flood.
+	if poll.Log >= LogClaims && len(page.Cursor.Gaps) == 0 || poll.Log == LogDistantClaims && m.now > peer.linkedAt+pollTimeout {
+		peer.pageAt[poll.Log] = m.computeNextExchange(peer, poll.Log)
+	}
+}
+
+func (m *Machine) sendFrame(peer *member, frame codec.Value) {
+	encoded := codec.Encode(frame)
+	m.scheduler.cost += frameCost + time.Duration(len(encoded))*byteCost
+	m.statistics.FrameCount++
+	m.statistics.ByteCount += len(encoded)
+	m.output.Sends = append(m.output.Sends, Send{To: peer.id, Frame: encoded})
+}

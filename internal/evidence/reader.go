@@ -1,0 +1,246 @@
+package evidence
+
+import (
+	"slices"
+	"time"
+
+	"laketon.example/laketon/protocol"
+)
+
+// minRepollInterval exceeds a round trip, so that a request which has crossed a poll does not repeat it.
+const minRepollInterval = 2 * time.Second
+
+// isSampled reports whether a node reads log only from its sample.
+func (log Log) isSampled() bool { return log == LogProofs || log == LogStatements }
+
+// reader is the node's progress in one log of one peer. It polls only once it has
+// processed the last page, so a peer can never send more than the node has room for.
+type reader struct {
+	// page holds the unprocessed entries, and the cursor after them.
+	page Page
+	// pollNumber is that of the unanswered poll, or 0. A repeat keeps it, because the answer may be on its way.
+	pollNumber uint64
+	isPolling  bool
+	// pollAt is the time of the poll while isPolling is set, and otherwise the earliest time of the next.
+	pollAt time.Duration
+	// needsRewind is set if an entry was too far ahead of the node to be used.
+	needsRewind bool
+}
+
+// handlePages drops the pages that answer no poll of this process.
+func (m *Machine) handlePages(peer *member, frame *Frame) {
+	for _, page := range frame.Pages {
+		r := &peer.readers[page.Log]
+		isAnswer := page.PollNumber == r.pollNumber && r.pollNumber != 0
+		// The poll of another process of this member may have replaced that of this one.
+		if isAnswer || page.PollNumber-m.config.Session > m.pollCount {
+			r.isPolling, r.pollAt = false, m.computeNextExchange(peer, page.Log)
+		}
+		if !isAnswer {
+			continue
+		}
+		if r.page, r.pollNumber = page, 0; len(page.Cursor.Gaps) > 0 {
+			r.pollAt = 0
+		}
+		if page.Log <= LogConflicts {
+			m.scheduler.addJob(&peer.proofJob)
+		}
+	}
+	for log := range peer.readers {
+		if r := &peer.readers[log]; frame.IsPollRequested && m.now >= r.pollAt+minRepollInterval {
+			r.isPolling = false
+		}
+	}
+}
+
+// addPolls adds the polls that are due for peer to frame. Those of claims join any page, because their writer keeps the interval.
+func (m *Machine) addPolls(peer *member, frame *Frame) {
+	for log := range logCount {
+		r := &peer.readers[log]
+		isRead := peer.isSampled || !log.isSampled() && (peer.hasSpoken || frame.IsPollRequested) && !m.proofs.isAccused(peer.id)
+		if !isRead || r.isPolling || r.page.countEntries() > 0 || (log < LogClaims || len(frame.Pages) == 0) && !m.hasReached(peer, r.pollAt) {
+			continue
+		}
+		if r.isPolling, r.pollAt = true, m.now; r.pollNumber == 0 {
+			m.pollCount++
+			r.pollNumber = m.config.Session + m.pollCount
+		}
+		poll := Poll{Log: log, Number: r.pollNumber, Cursor: r.page.Cursor}
+		if log == LogProofs {
+			poll.SetNumber = m.proofs.latest.MemberSet.Number
+			poll.Proved = m.proofs.proved[poll.SetNumber]
+		}
+		frame.Polls = append(frame.Polls, poll)
+	}
+}
+
+// rewindReaders reads the logs again that had entries of a member set or round that the node had not reached.
+func (m *Machine) rewindReaders() {
+	for _, peer := range takeSlice(&m.peersAhead) {
+		for log := range peer.readers {
+			if peer.readers[log].needsRewind {
+				peer.readers[log], peer.exchangeV1.isRequestDue = reader{}, true
+				m.scheduler.addJob(&peer.exchangeJob)
+			}
+		}
+	}
+}
+
+func (m *Machine) requestRewind(peer *member, log Log) {
+	if r := &peer.readers[log]; !r.needsRewind {
+		r.needsRewind, m.peersAhead = true, append(m.peersAhead, peer)
+	}
+}
+
+// findVerifier returns nil if the member set of signed, an entry of peer's log, is unknown, or its signers do not fit that set.
+func (m *Machine) findVerifier(peer *member, log Log, signed *protocol.SignedStatement) *protocol.Verifier {
+	verifier, err := m.config.Trust.FindVerifier(signed.MemberSetHash)
+	if err != nil {
+		m.requestRewind(peer, log)
+		return nil
+	}
+	if signed.Signers.GetSize() != verifier.GetMemberCount() || findFirst(signed.Signers) < 0 {
+		m.addOffender(peer.id)
+		return nil
+	}
+	return verifier
+}
+
+// readUnmetered processes one entry of peer's LogProofs or LogConflicts.
+func (m *Machine) readUnmetered(peer *member) (hasMore bool) {
+	proofs, conflicts := &peer.readers[LogProofs].page, &peer.readers[LogConflicts].page
+	m.scheduler.cost += entryCost
+	switch {
+	case m.isOffender(peer.id):
+		peer.readers = [logCount]reader{}
+	case proofs.Fork != nil:
+		m.readFork(peer, proofs.Fork)
+		proofs.Fork = nil
+	case len(proofs.Proofs) > 0:
+		m.readProof(peer, new(takeFirst(&proofs.Proofs)))
+	case len(conflicts.Statements) > 0:
+		m.readConflict(peer, new(takeFirst(&conflicts.Statements)))
+	}
+	if hasMore = proofs.countEntries()+conflicts.countEntries() > 0; !hasMore {
+		m.scheduler.addJob(&peer.exchangeJob)
+	}
+	return hasMore
+}
+
+func (m *Machine) readProof(peer *member, proof *protocol.Evidence) {
+	verifier := m.findVerifier(peer, LogProofs, &proof.First)
+	if verifier == nil || findFirst(m.proofs.selectAccusable(verifier, proof)) < 0 {
+		return
+	}
+	isValid := proof.First.ConflictsWith(&proof.Second.Statement)
+	for _, half := range []*protocol.SignedStatement{&proof.First, &proof.Second} {
+		// A node that returned a half gets it back in the proof.
+		held := m.store.findVerified(getSubject(verifier, &half.Statement), half)
+		isValid = isValid && (held != nil && isSameSignature(held.verified, half) || m.verifySignature(verifier, half))
+	}
+	if isValid {
+		m.proofs.addProof(verifier, proof)
+	} else {
+		m.addOffender(peer.id)
+	}
+}
+
+func isSameSignature(a, b *protocol.SignedStatement) bool {
+	return a.Statement == b.Statement && a.Signers.Equal(b.Signers) && a.VoteSignature == b.VoteSignature && a.Signature == b.Signature
+}
+
+// readConflict builds the proofs of which signed, peer's answer to a claim, is a half.
+func (m *Machine) readConflict(peer *member, signed *protocol.SignedStatement) {
+	verifier := m.findVerifier(peer, LogConflicts, signed)
+	if verifier == nil {
+		return
+	}
+	isVerified := false
+	for _, half := range m.findConflicts(verifier, buildClaim(newVerifiedRecord(verifier, signed, ClassShared))) {
+		if half.verified == nil && m.isOffender(half.getSignerID()) {
+			// If the half is valid, peer answers its next claim.
+			m.announceRecord(half.record)
+			continue
+		}
+		if isVerified = isVerified || m.verifySignature(verifier, signed); !isVerified {
+			m.addOffender(peer.id)
+			return
+		}
+		if m.verifyRecord(half.record); half.verified != nil {
+			m.proofs.addProof(verifier, protocol.NewEvidence(half.verified, signed))
+		}
+	}
+}
+
+// readMetered processes peer's statements and claims for one step.
+func (m *Machine) readMetered(peer *member) (hasMore bool) {
+	for log := LogStatements; log < logCount; log++ {
+		for page := &peer.readers[log].page; page.countEntries() > 0 && (log == LogStatements || len(peer.conflicts.entries) < maxUnreadConflictCount); {
+			switch m.scheduler.cost += entryCost; {
+			case m.scheduler.cost > stepCost:
+				return true
+			case m.proofs.isAccused(peer.id):
+				*page = Page{}
+			case log == LogStatements:
+				m.readStatement(peer, new(takeFirst(&page.Statements)))
+			default:
+				m.readClaim(peer, log, new(takeFirst(&page.Claims)))
+			}
+		}
+	}
+	return false
+}
+
+// readStatement holds and forwards a proposal or seal. It is not stored, because its holders offer it to a new process again.
+// A signer has one for each recent subject unless it is convicted, so those need no rate limit, which it could exhaust to hide one.
+func (m *Machine) readStatement(peer *member, signed *protocol.SignedStatement) {
+	verifier := m.findVerifier(peer, LogStatements, signed)
+	if verifier == nil || signed.Type.IsVote() || m.store.findVerified(getSubject(verifier, &signed.Statement), signed) != nil {
+		return
+	}
+	r := newVerifiedRecord(verifier, signed, ClassTimely)
+	s := r.getSubject()
+	if m.isExpired(r) || m.isOffender(peer.id) || slices.ContainsFunc(m.readStored(s), func(stored *record) bool { return stored.includesSigned(signed) }) {
+		return
+	}
+	// An expected statement needs no forwarding, because a conflicting one is forwarded to its holders.
+	isNeeded := !m.isExpected(s, r.statement)
+	if distance := m.chain.computeDistance(s); distance > recentDistance {
+		isNeeded = false
+		m.requestRewind(peer, LogStatements)
+	} else if distance < -recentDistance {
+		r.class, isNeeded = ClassUntimely, isNeeded && m.intake.untimelyQuota.AdmitCost(m.now, r.getSignerID(), 1)
+	}
+	if !isNeeded && len(m.findConflicts(verifier, buildClaim(r))) == 0 {
+		return
+	}
+	if !m.verifySignature(verifier, signed) {
+		m.addOffender(peer.id)
+		return
+	}
+	m.store.addRecord(r)
+	m.compareRecord(r)
+	m.announceRecord(r)
+}
+
+func (m *Machine) readClaim(peer *member, log Log, claim *Claim) {
+	verifier := m.config.Trust.GetVerifier(claim.SetNumber)
+	if verifier == nil {
+		m.requestRewind(peer, log)
+		return
+	}
+	if size := claim.Signers.GetSize(); size != verifier.GetMemberCount() && (size > 0 || int(claim.SignerIndex) >= verifier.GetMemberCount()) {
+		m.addOffender(peer.id)
+		return
+	}
+	for _, half := range m.findConflicts(verifier, claim) {
+		m.answerClaim(peer, half)
+	}
+	switch s := getSubject(verifier, new(claim.buildStatement(verifier))); {
+	case m.chain.isWithin(s, recentDistance):
+		m.scheduler.cost += time.Duration(claim.Signers.CountMembers()) * signerCost
+		m.claims.addClaim(s, peer, claim, verifier.GetMemberCount())
+	case log == LogClaims && m.chain.computeDistance(s) > 0:
+		m.requestRewind(peer, log)
+	}
+}

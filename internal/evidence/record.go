@@ -1,0 +1,151 @@
+package evidence
+
+import (
+	"math/big"
+
+	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/protocol/codec"
+)
+
+// Record is a statement that a node keeps across a restart.
+type Record struct {
+	Statement protocol.Statement
+	// Aggregate is set for a verified sum of votes. Otherwise the record holds the signature
+	// of the member at SignerIndex, which is known to be valid only in ClassAccepted.
+	Aggregate   *protocol.SignedStatement
+	SignerIndex uint16
+	// Signature is a vote share, or an Ed25519 signature followed by zeros.
+	Signature protocol.VoteShare
+	Class     Class
+	// IsUnexpected marks a statement that the node announces.
+	IsUnexpected bool
+}
+
+// Transcode implements [codec.Value].
+func (r *Record) Transcode(c *codec.Codec) {
+	c.Uint8((*uint8)(&r.Class))
+	if r.Class >= classCount {
+		c.Fail("class=%d, expected less than %d", r.Class, classCount)
+	}
+	c.Bool(&r.IsUnexpected)
+	codec.Optional(c, &r.Aggregate)
+	if r.Aggregate != nil {
+		if c.IsDecoding() {
+			r.Statement = r.Aggregate.Statement
+		}
+		if r.Class < ClassShared {
+			c.Fail("class=%d with an aggregate, expected at least %d", r.Class, ClassShared)
+		}
+		return
+	}
+	r.Statement.Transcode(c)
+	c.Uint16(&r.SignerIndex)
+	c.Fixed(r.Signature[:])
+}
+
+// buildRecord returns nil if r does not fit the member set of verifier.
+func (r *Record) buildRecord(verifier *protocol.Verifier) *record {
+	switch index := int(r.SignerIndex); {
+	case r.Statement.MemberSetHash != verifier.MemberSetHash:
+	case r.Aggregate != nil && r.Aggregate.Signers.GetSize() == verifier.GetMemberCount():
+		return newVerifiedRecord(verifier, r.Aggregate, r.Class)
+	case r.Aggregate == nil && index < verifier.GetMemberCount():
+		built := &record{verifier: verifier, statement: new(r.Statement), signerIndex: index, signature: r.Signature, class: r.Class}
+		if r.Class == ClassAccepted {
+			built.verified, _ = sumSignatures([]*record{built})
+		}
+		return built
+	}
+	return nil
+}
+
+// noSigner is the signerIndex of a record that came as a sum of votes.
+const noSigner = -1
+
+// record is one signature in memory.
+type record struct {
+	verifier  *protocol.Verifier
+	statement *protocol.Statement
+	// signature is that of the member at signerIndex, as in [Record].
+	signerIndex int
+	signature   protocol.VoteShare
+	// verified, once set, is a valid signature of statement that includes the signer. Records that were verified as a sum share it.
+	verified *protocol.SignedStatement
+	// claimants has a bit for the position of each peer whose claim conflicts with the record while it is unverified.
+	claimants *big.Int
+	class     Class
+	// log is where the record was last announced, or 0.
+	log Log
+	// isAnnouncementDue is set while the record must be verified before it is announced.
+	isAnnouncementDue bool
+	// isSuspect is set once the record has been queued because it conflicts with another.
+	isSuspect, isRemoved bool
+}
+
+func newVerifiedRecord(verifier *protocol.Verifier, signed *protocol.SignedStatement, class Class) *record {
+	r := &record{verifier: verifier, statement: &signed.Statement, signerIndex: noSigner, verified: signed, class: class}
+	if !signed.Type.IsVote() {
+		r.signerIndex, r.signature = findFirst(signed.Signers), padSignature(signed.Signature)
+	}
+	return r
+}
+
+func padSignature(signature protocol.Signature) (padded protocol.VoteShare) {
+	copy(padded[:], signature[:])
+	return padded
+}
+
+func (r *record) getSubject() subject { return getSubject(r.verifier, r.statement) }
+
+func (r *record) getSignerID() protocol.MemberID {
+	return r.verifier.MemberSet.Members[r.signerIndex].ID
+}
+
+// hasContent reports whether r conflicts with exactly what statement, which has r's subject, conflicts with.
+func (r *record) hasContent(statement *protocol.Statement) bool {
+	return r.statement.Type == statement.Type && getContent(r.statement) == getContent(statement)
+}
+
+// includesSigned reports whether r can replace signed, which has r's subject, in any proof.
+func (r *record) includesSigned(signed *protocol.SignedStatement) bool {
+	return r.verified != nil && r.hasContent(&signed.Statement) && findFirst(signed.Signers.Subtract(r.verified.Signers)) < 0
+}
+
+// buildClaim describes one sum, or the signatures of single members for one statement.
+func buildClaim(records ...*record) *Claim {
+	first, s := records[0], records[0].getSubject()
+	claim := &Claim{SetNumber: s.setNumber, Type: first.statement.Type, Number: s.number, Content: getContent(first.statement)}
+	switch {
+	case first.signerIndex == noSigner:
+		claim.Signers = first.verified.Signers
+	case len(records) == 1:
+		claim.SignerIndex = uint16(first.signerIndex)
+	default:
+		claim.Signers = listSigners(records)
+	}
+	return claim
+}
+
+func listSigners(records []*record) protocol.Bitmap {
+	signers := protocol.NewBitmap(records[0].verifier.GetMemberCount())
+	for _, r := range records {
+		signers.Add(r.signerIndex)
+	}
+	return signers
+}
+
+// sumSignatures combines one proposal or seal, or the votes of distinct members for one statement. It verifies nothing.
+func sumSignatures(records []*record) (signed *protocol.SignedStatement, isWellFormed bool) {
+	first := records[0]
+	signed = &protocol.SignedStatement{Statement: *first.statement, Signers: listSigners(records)}
+	if !signed.Type.IsVote() {
+		copy(signed.Signature[:], first.signature[:])
+		return signed, true
+	}
+	shares := make([]protocol.VoteShare, len(records))
+	for position, r := range records {
+		shares[position] = r.signature
+	}
+	signed.VoteSignature, isWellFormed = first.verifier.Scheme.AggregateShares(shares)
+	return signed, isWellFormed
+}

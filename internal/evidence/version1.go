@@ -1,0 +1,139 @@
+package evidence
+
+import (
+	"maps"
+	"slices"
+
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/protocol/codec"
+)
+
+// Limits on the lists of a [FrameV1].
+const (
+	maxV1ClaimCount     = 1024
+	maxV1StatementCount = 64
+	maxV1ProofCount     = 32
+)
+
+// FrameV1 is the message of the evidence lane on a link of [wire.Version1]. A machine
+// exchanges finished proofs and the fork in it, and discards its claims and statements.
+type FrameV1 struct {
+	// The frame covers the announcements of the process Session after FromSequence up to ToSequence.
+	Session, FromSequence, ToSequence uint64
+	// The receiver repeats its announcements until they are acknowledged.
+	AcknowledgedSession, AcknowledgedSequence uint64
+	// Accused lists, in ascending order, the members against which the sender holds a proof.
+	Accused []protocol.MemberID
+	Fork    *Fork
+	// RequestedMembers asks for Proofs against them.
+	RequestedMembers []protocol.MemberID
+	Proofs           []protocol.Evidence
+}
+
+// Transcode implements [codec.Value].
+func (frame *FrameV1) Transcode(c *codec.Codec) {
+	var unused struct {
+		requestNumber, answerNumber uint64
+		isRewindRequested           bool
+		claims, requestedClaims     []claimV1
+		statements                  []protocol.SignedStatement
+	}
+	c.Constant("version", wire.Version1)
+	for _, field := range []*uint64{
+		&frame.Session, &frame.FromSequence, &frame.ToSequence,
+		&frame.AcknowledgedSession, &frame.AcknowledgedSequence, &unused.requestNumber, &unused.answerNumber,
+	} {
+		c.Uint64(field)
+	}
+	c.Bool(&unused.isRewindRequested)
+	codec.Slice(c, &unused.claims, maxV1ClaimCount)
+	codec.Slice(c, &frame.Accused, protocol.MaxMemberCount)
+	codec.Optional(c, &frame.Fork)
+	codec.Slice(c, &unused.requestedClaims, maxV1ClaimCount)
+	codec.Slice(c, &unused.statements, maxV1StatementCount)
+	codec.Slice(c, &frame.RequestedMembers, maxV1ProofCount)
+	codec.Slice(c, &frame.Proofs, maxV1ProofCount)
+}
+
+// claimV1 is a claim without SignerIndex.
+type claimV1 Claim
+
+// Transcode implements [codec.Value].
+func (claim *claimV1) Transcode(c *codec.Codec) {
+	c.Uint32(&claim.SetNumber)
+	c.Uint8((*uint8)(&claim.Type))
+	if claim.Type < protocol.TypePrepare || claim.Type > protocol.TypeSeal {
+		c.Fail("statementType=%d, expected %d to %d", claim.Type, protocol.TypePrepare, protocol.TypeSeal)
+	}
+	c.Uint64(&claim.Number)
+	if claim.Type != protocol.TypeSkip {
+		claim.Content.Transcode(c)
+	}
+	claim.Signers.Transcode(c)
+}
+
+// exchangeV1 is the state of the exchange with a peer of [wire.Version1].
+type exchangeV1 struct {
+	// session and sequence are those of the peer's latest announcement.
+	session, sequence uint64
+	// offered and requested are from the peer's latest frames.
+	offered, requested []protocol.MemberID
+	// isRequestDue is set by an announcement or a new proof, and not by any
+	// answer, so that a proof that this node refuses is not requested without end.
+	isFrameDue, isRequestDue bool
+}
+
+func (m *Machine) handleFrameV1(peer *member, frame *FrameV1) {
+	exchange := &peer.exchangeV1
+	if len(frame.RequestedMembers) > 0 {
+		exchange.requested, exchange.isFrameDue = frame.RequestedMembers, true
+	}
+	if m.proofs.isAccused(peer.id) {
+		return
+	}
+	if exchange.offered = frame.Accused; frame.ToSequence > 0 && (frame.FromSequence < frame.ToSequence || frame.Session != exchange.session) {
+		exchange.session, exchange.sequence, exchange.isFrameDue, exchange.isRequestDue = frame.Session, frame.ToSequence, true, true
+	}
+	if page := &peer.readers[LogProofs].page; page.countEntries() == 0 || len(frame.Proofs) > 0 {
+		page.Proofs, page.Fork = frame.Proofs, frame.Fork
+		m.scheduler.addJob(&peer.proofJob)
+	}
+}
+
+func (m *Machine) sendFrameV1(peer *member) {
+	exchange := &peer.exchangeV1
+	frame := FrameV1{
+		Session: m.config.Session, ToSequence: m.logs[LogProofs].end, Fork: m.fork.proof,
+		AcknowledgedSession: exchange.session, AcknowledgedSequence: exchange.sequence,
+	}
+	if exchange.isRequestDue && peer.readers[LogProofs].page.countEntries() == 0 {
+		missing := slices.DeleteFunc(slices.Clone(exchange.offered), m.proofs.isAccused)
+		frame.RequestedMembers, exchange.isRequestDue = missing[:min(len(missing), maxV1ProofCount)], false
+	}
+	if !exchange.isFrameDue && len(frame.RequestedMembers) == 0 {
+		return
+	}
+	isListed := make(map[*heldProof]bool)
+	for _, id := range takeSlice(&exchange.requested) {
+		if proof := m.proofs.accusations[id]; proof != nil && !isListed[proof] {
+			isListed[proof], frame.Proofs = true, append(frame.Proofs, *proof.evidence)
+		}
+	}
+	frame.Accused, exchange.isFrameDue = slices.Sorted(maps.Keys(m.proofs.accusations)), false
+	m.sendFrame(peer, &frame)
+}
+
+// announceProofsV1 tells the peers of [wire.Version1] of the proofs since the last tick.
+func (m *Machine) announceProofsV1() {
+	if m.announcedV1 == m.logs[LogProofs].end {
+		return
+	}
+	m.announcedV1 = m.logs[LogProofs].end
+	for _, peer := range m.members {
+		if peer.version == wire.Version1 {
+			peer.exchangeV1.isFrameDue, peer.exchangeV1.isRequestDue = true, true
+			m.scheduler.addJob(&peer.exchangeJob)
+		}
+	}
+}
