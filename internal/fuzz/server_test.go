@@ -62,8 +62,8 @@ func certifyStamps(pool *stamp.Pool) {
 	root, _ := pool.CutTree(header.Batch)
 	tree := protocol.NewStampsTree([]protocol.Hash{*root})
 	header.StampsRoot = tree.GetRoot()
-	commit := consensus.Commit{Certificate: network.CertifyHeader(&header, network.ListQuorum()...), StampPath: new(tree.BuildPath(0))}
-	for _, group := range pool.HandleCommits([]consensus.Commit{commit}).Covered {
+	commit := stamp.Commit{Certificate: network.CertifyHeader(&header, network.ListQuorum()...), StampPath: new(tree.BuildPath(0))}
+	for _, group := range pool.HandleCommits([]stamp.Commit{commit}).Covered {
 		group.PublishInclusion()
 	}
 }

@@ -6,8 +6,9 @@ import (
 	"runtime"
 	"time"
 
-	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/node/route"
+	"laketon.example/laketon/internal/replica/accused"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
@@ -43,14 +44,13 @@ type stampService struct {
 	trust           *protocol.TrustStore
 	pool            *stamp.Pool
 	links           *peerLinks
-	server          *api.Server
-	pace            *pacer
+	accused         *accused.Table
 	outputs, proofs chan delayedStampOutput
 }
 
 func (n *node) newStampService() *stampService {
 	return &stampService{
-		trust: n.trust, pool: n.stamps, links: n.links, server: n.server, pace: n.newPacer(),
+		trust: n.trust, pool: n.stamps, links: n.links, accused: n.accused,
 		outputs: make(chan delayedStampOutput, stampQueueLength), proofs: make(chan delayedStampOutput, stampQueueLength),
 	}
 }
@@ -60,7 +60,7 @@ func (service *stampService) followActions(actions *consensus.Actions) {
 	if len(actions.Commits) == 0 {
 		return
 	}
-	output := service.pool.HandleCommits(actions.Commits)
+	output := service.pool.HandleCommits(route.ListStampCommits(actions.Commits))
 	if len(output.Covered)+len(output.Sends)+len(output.Proofs) > 0 && !trySend(service.outputs, delayedStampOutput{output, time.Now().Add(getPeriod(service.trust) / receiptDelayDivisor)}) {
 		service.performOutput(output)
 	}
@@ -68,7 +68,7 @@ func (service *stampService) followActions(actions *consensus.Actions) {
 
 func (service *stampService) handleMessage(from protocol.MemberID, body wire.Body) {
 	// An accused member's claim to have been left out would cost every node a reply in each batch.
-	if _, isRequest := body.(*wire.CarryRequest); isRequest && service.server.IsAccused(from) {
+	if _, isRequest := body.(*wire.CarryRequest); isRequest && service.accused.IsAccused(from) {
 		return
 	}
 	output, _ := service.pool.HandleMessage(from, body)
@@ -98,7 +98,6 @@ func (service *stampService) runProofs(ctx context.Context) {
 		case output := <-service.proofs:
 			sleepContext(ctx, time.Until(output.dueAt))
 			for _, send := range output.Sends {
-				service.pace.yieldToVoting(ctx)
 				service.links.SendMessage(&wire.Message{Body: send.Body}, send.To)
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )
@@ -25,8 +24,10 @@ import (
 // in time. That member asks everyone once several consecutive headers were on schedule
 // and neither they nor a sample covered it, which a late cluster cannot cause either.
 //
-// Nobody can check a claim of having been left out. Instead its cost is bounded:
-// for each peer and batch, one leaf in the tree and one reply.
+// Nobody can check a claim of having been left out, so a claim alone never causes an audit.
+// A carrier audits only after a coordinator has left its own root out too. Until then each
+// path that it gets answers the request, so this delays a censored member by one batch.
+// A false claim costs, for each peer and batch, one leaf in the tree and one reply.
 
 const (
 	// missLimit is how many consecutive headers leave a member out before it asks
@@ -68,8 +69,11 @@ type requestedTree struct {
 
 type carryState struct {
 	// roots holds the latest request of each peer.
-	roots     map[protocol.MemberID]*carriedRoot
-	missCount int
+	roots map[protocol.MemberID]*carriedRoot
+	// wasLeftOut means that a coordinator gave this member no path for a root, although the cluster was
+	// not late, and that the member has cut a tree for each header since and got no path either.
+	wasLeftOut bool
+	missCount  int
 	// onScheduleMissCount is reset by a covered group, and by a header that is not on schedule.
 	onScheduleMissCount int
 	// requested and certificates each hold the last retainedBatchCount.
@@ -92,8 +96,15 @@ func (state *carryState) listRoots() (carried []*carriedRoot) {
 	return carried
 }
 
+// recordOutcome updates wasLeftOut. A late cluster misses roots by itself, and audits would keep it late.
+func (pool *Pool) recordOutcome(commit Commit) {
+	wasCut := slices.ContainsFunc(pool.cuts, func(cut *rootTree) bool { return cut.batch == commit.Certificate.Header.Batch })
+	state := &pool.carrying
+	state.wasLeftOut = wasCut && commit.StampPath == nil && (state.wasLeftOut || commit.IsStampRootIgnored || commit.IsOnSchedule)
+}
+
 // returnProofs answers the owners of the roots that cut carries and commit covers.
-func (state *carryState) returnProofs(cut *rootTree, commit consensus.Commit, output *Output) {
+func (state *carryState) returnProofs(cut *rootTree, commit Commit, output *Output) {
 	for index, entry := range cut.carried {
 		if entry.isAnswered {
 			continue
@@ -110,7 +121,7 @@ func (state *carryState) returnProofs(cut *rootTree, commit consensus.Commit, ou
 }
 
 // requestCarrying follows each commit. If that left out a due group, it may request carrying for all pending groups.
-func (pool *Pool) requestCarrying(commit consensus.Commit, output *Output) {
+func (pool *Pool) requestCarrying(commit Commit, output *Output) {
 	state, batch, isRootIgnored := &pool.carrying, commit.Certificate.Header.Batch, commit.IsStampRootIgnored
 	if !commit.IsOnSchedule {
 		state.onScheduleMissCount = 0

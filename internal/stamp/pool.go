@@ -19,7 +19,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/protocol"
 )
 
@@ -27,6 +26,8 @@ const (
 	// MaxPendingLeafCount limits the digests and nonces in the pool, including
 	// those of cancelled requests that share a group with a waiting one.
 	MaxPendingLeafCount = 32768
+	// MaxCutCount is the number of latest cuts of one batch to which [Commit.StampPath] may belong.
+	MaxCutCount = 8
 	// groupLeafCount is the size at which a group takes no further request.
 	groupLeafCount = 128
 )
@@ -76,6 +77,17 @@ func (request Request) BuildPath(leafIndex int) protocol.Path {
 	return request.group.tree.BuildPath(request.firstIndex + leafIndex)
 }
 
+// Commit is a certified batch with the outcome of this member's root.
+type Commit struct {
+	Certificate *protocol.LeaderCertificate
+	// StampPath links the root of a cut to the header, or is nil.
+	StampPath *protocol.Path
+	// IsStampRootIgnored means that there is no path, although the root went to the header's coordinator before the slot.
+	IsStampRootIgnored bool
+	// IsOnSchedule means that the header is recent, and was certified in its first round, in the slot after its parent's.
+	IsOnSchedule bool
+}
+
 // Output is the work that the caller of a [Pool] must perform.
 type Output struct {
 	// Covered holds the groups to publish, oldest first.
@@ -93,7 +105,7 @@ type Config struct {
 	WakeEngine func()
 }
 
-// Pool implements [consensus.StampSource]. It is safe for concurrent use.
+// Pool is the engine's source of stamp roots. It is safe for concurrent use.
 type Pool struct {
 	config     Config
 	hasPending atomic.Bool
@@ -169,11 +181,12 @@ func (pool *Pool) releaseMutex() {
 	}
 }
 
-// HasPending implements [consensus.StampSource].
+// HasPending reports whether a tree cut now would have leaves.
 func (pool *Pool) HasPending() bool { return pool.hasPending.Load() }
 
-// CutTree implements [consensus.StampSource].
-func (pool *Pool) CutTree(batch uint64) (root *protocol.Hash, isCarrying bool) {
+// CutTree fixes a tree for batch and returns its root, or nil if it is empty. If requiresAudit is set, the
+// member must not prepare a header without a path from root, unless an audit shows that its anchor was not selected.
+func (pool *Pool) CutTree(batch uint64) (root *protocol.Hash, requiresAudit bool) {
 	pool.mutex.Lock()
 	defer pool.releaseMutex()
 	if batch != pool.cutBatch {
@@ -185,8 +198,8 @@ func (pool *Pool) CutTree(batch uint64) (root *protocol.Hash, isCarrying bool) {
 		return nil, false
 	}
 	cut := pool.buildRootTree(batch, carried)
-	pool.cuts = appendRetained(pool.cuts, cut, consensus.MaxStampCutCount+1)
-	return new(cut.GetRoot()), slices.ContainsFunc(carried, func(entry *carriedRoot) bool { return entry.requiresAudit })
+	pool.cuts = appendRetained(pool.cuts, cut, MaxCutCount+1)
+	return new(cut.GetRoot()), pool.carrying.wasLeftOut && slices.ContainsFunc(carried, func(entry *carriedRoot) bool { return entry.requiresAudit })
 }
 
 // rootTree has as leaves the roots of groups, then those of carried, then a salt.
@@ -224,10 +237,11 @@ func (pool *Pool) coverGroups(tree *rootTree, certificate *protocol.LeaderCertif
 }
 
 // HandleCommits takes the commits of one call of the engine, of which there must be at least one.
-func (pool *Pool) HandleCommits(commits []consensus.Commit) (output Output) {
+func (pool *Pool) HandleCommits(commits []Commit) (output Output) {
 	pool.mutex.Lock()
 	defer pool.releaseMutex()
 	for _, commit := range commits {
+		pool.recordOutcome(commit)
 		for _, cut := range pool.cuts {
 			if commit.StampPath != nil && commit.StampPath.LinksStampRoot(cut.GetRoot(), &commit.Certificate.Header) {
 				pool.coverGroups(cut, commit.Certificate, &output, *commit.StampPath)

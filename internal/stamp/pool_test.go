@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/protocol/codec"
 )
 
 type testPool struct {
@@ -43,8 +43,8 @@ func (pool *testPool) addRequest(t testing.TB, leafCount int) stamp.Request {
 }
 
 // buildCommit returns a commit of batch whose header covers root, or nothing if that is nil.
-func buildCommit(batch uint64, root *protocol.Hash) consensus.Commit {
-	commit := consensus.Commit{Certificate: &protocol.LeaderCertificate{Header: protocol.Header{Batch: batch}}}
+func buildCommit(batch uint64, root *protocol.Hash) stamp.Commit {
+	commit := stamp.Commit{Certificate: &protocol.LeaderCertificate{Header: protocol.Header{Batch: batch}}}
 	if root != nil {
 		tree := protocol.NewStampsTree([]protocol.Hash{{1}, *root, {2}})
 		commit.Certificate.Header.StampsRoot, commit.StampPath = tree.GetRoot(), new(tree.BuildPath(1))
@@ -58,7 +58,15 @@ func (pool *testPool) runBatch(batch uint64, isIncluded bool) stamp.Output {
 	if !isIncluded {
 		root = nil
 	}
-	return pool.HandleCommits([]consensus.Commit{buildCommit(batch, root)})
+	return pool.HandleCommits([]stamp.Commit{buildCommit(batch, root)})
+}
+
+// ignoreRoot cuts the tree in time and commits a header without it.
+func (pool *testPool) ignoreRoot(batch uint64) {
+	pool.CutTree(batch)
+	commit := buildCommit(batch, nil)
+	commit.IsStampRootIgnored = true
+	pool.HandleCommits([]stamp.Commit{commit})
 }
 
 func requireReceipts(t *testing.T, request stamp.Request, leafCount int, expectedBatch uint64) {
@@ -81,7 +89,7 @@ func TestHeaderCoversOnlyEarlierRequests(t *testing.T) {
 	root, isCarrying := pool.CutTree(1)
 	require.False(t, isCarrying)
 	late := pool.addRequest(t, 1)
-	require.Len(t, pool.HandleCommits([]consensus.Commit{buildCommit(1, root)}).Covered, 3)
+	require.Len(t, pool.HandleCommits([]stamp.Commit{buildCommit(1, root)}).Covered, 3)
 	for index, request := range requests {
 		requireReceipts(t, request, leafCounts[index], 1)
 	}
@@ -104,7 +112,7 @@ func TestEitherCutOfRetriedBatchMayBeCertified(t *testing.T) {
 		if isRepeated {
 			root = firstRoot
 		}
-		pool.HandleCommits([]consensus.Commit{buildCommit(1, root)})
+		pool.HandleCommits([]stamp.Commit{buildCommit(1, root)})
 		requireReceipts(t, early, 1, 1)
 		require.Equal(t, isRepeated, late.GetInclusion() == nil)
 	}
@@ -118,16 +126,16 @@ func TestNextCutMayPrecedeCommit(t *testing.T) {
 	firstRoot, _ := pool.CutTree(1)
 	late := pool.addRequest(t, 2)
 	secondRoot, _ := pool.CutTree(2)
-	require.Len(t, pool.HandleCommits([]consensus.Commit{buildCommit(1, firstRoot)}).Proofs, 1)
+	require.Len(t, pool.HandleCommits([]stamp.Commit{buildCommit(1, firstRoot)}).Proofs, 1)
 	requireReceipts(t, early, 1, 1)
-	require.Empty(t, pool.HandleCommits([]consensus.Commit{buildCommit(2, secondRoot)}).Proofs)
+	require.Empty(t, pool.HandleCommits([]stamp.Commit{buildCommit(2, secondRoot)}).Proofs)
 	requireReceipts(t, late, 2, 2)
 
 	pool.addRequest(t, 1)
 	pool.CutTree(4)
 	commit := buildCommit(3, nil)
 	commit.IsStampRootIgnored = true
-	require.Empty(t, pool.HandleCommits([]consensus.Commit{commit}).Sends, "the request is not due before batch=4")
+	require.Empty(t, pool.HandleCommits([]stamp.Commit{commit}).Sends, "the request is not due before batch=4")
 }
 
 func TestRepeatedNonceGivesNewRoot(t *testing.T) {
@@ -171,7 +179,7 @@ func TestCarrierReturnsProof(t *testing.T) {
 		root, isCarrying := carrier.CutTree(3)
 		require.False(t, isCarrying)
 		commit := buildCommit(3, root)
-		sends = carrier.HandleCommits([]consensus.Commit{commit}).Proofs
+		sends = carrier.HandleCommits([]stamp.Commit{commit}).Proofs
 		require.Len(t, sends, 1)
 		require.Equal(t, protocol.MemberID(7), sends[0].To)
 		require.False(t, carrier.HasPending())
@@ -182,7 +190,7 @@ func TestCarrierReturnsProof(t *testing.T) {
 		if isProofFirst {
 			owner.HandleMessage(2, sends[0].Body)
 		}
-		owner.HandleCommits([]consensus.Commit{{Certificate: commit.Certificate}})
+		owner.HandleCommits([]stamp.Commit{{Certificate: commit.Certificate}})
 		if !isProofFirst {
 			owner.HandleMessage(1, sends[0].Body)
 			require.Nil(t, request.GetInclusion(), "a peer has one attempt")
@@ -200,12 +208,13 @@ func TestOnlyIgnoredRootGoesToEveryone(t *testing.T) {
 			owner.CutTree(batch + 1)
 			commit := buildCommit(batch+1, nil)
 			commit.IsStampRootIgnored = isIgnored
-			for _, send := range owner.HandleCommits([]consensus.Commit{commit}).Sends {
+			for _, send := range owner.HandleCommits([]stamp.Commit{commit}).Sends {
 				require.Equal(t, isIgnored && batch > 0, send.SampleSize == protocol.MaxMemberCount)
 				carrier.HandleMessage(1, send.Body)
 			}
 		}
-		root, isCarrying := carrier.CutTree(6)
+		carrier.ignoreRoot(6)
+		root, isCarrying := carrier.CutTree(7)
 		require.NotNil(t, root)
 		require.Equal(t, isIgnored, isCarrying)
 	}
@@ -219,7 +228,7 @@ func TestLateRootGoesToEveryoneOnlyWhileHeadersAreOnSchedule(t *testing.T) {
 		pool.CutTree(batch)
 		commit := buildCommit(batch, nil)
 		commit.IsOnSchedule = batch != 5 && batch != 12
-		for _, send := range pool.HandleCommits([]consensus.Commit{commit}).Sends {
+		for _, send := range pool.HandleCommits([]stamp.Commit{commit}).Sends {
 			if send.SampleSize == protocol.MaxMemberCount {
 				broadcastBatches = append(broadcastBatches, batch)
 			}
@@ -240,6 +249,39 @@ func TestCarryRequestsCostOneReplyPerPeerAndExpire(t *testing.T) {
 		require.Empty(t, pool.runBatch(2+batch, false).Proofs)
 	}
 	require.False(t, pool.HasPending())
+}
+
+func TestCarrierAuditsOnlyAfterItsOwnRootWasIgnored(t *testing.T) {
+	pool := newTestPool()
+	requestAudit := func(batch uint64) (requiresAudit bool) {
+		pool.HandleMessage(1, &wire.CarryRequest{Root: protocol.Hash{byte(batch)}, RequiresAudit: true})
+		_, requiresAudit = pool.CutTree(batch)
+		return requiresAudit
+	}
+	require.False(t, requestAudit(1))
+	pool.runBatch(1, true)
+	require.False(t, requestAudit(2))
+	pool.runBatch(2, false)
+	require.False(t, requestAudit(3), "batch=2 was late")
+	pool.ignoreRoot(3)
+	require.True(t, requestAudit(4))
+	pool.runBatch(4, false)
+	require.True(t, requestAudit(5), "a late batch does not lift the audit")
+	pool.runBatch(5, true)
+	require.False(t, requestAudit(6))
+}
+
+// BenchmarkFalseCarryRequests measures one batch in which 333 members each request carrying.
+func BenchmarkFalseCarryRequests(b *testing.B) {
+	pool := newTestPool()
+	for batch := uint64(1); b.Loop(); batch++ {
+		for owner := range protocol.MemberID(333) {
+			pool.HandleMessage(owner, &wire.CarryRequest{RequiresAudit: true})
+		}
+		for _, proof := range pool.runBatch(batch, true).Proofs {
+			codec.Encode(&wire.Message{Body: proof.Body})
+		}
+	}
 }
 
 // BenchmarkCutTree measures the voting loop's work for one cut.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/node/route"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
@@ -74,7 +75,7 @@ func (clients *stampClients) expireRequest(request *stampRequest, timeout time.D
 
 func (clients *stampClients) handleCommits(commits []consensus.Commit) {
 	if len(commits) > 0 {
-		clients.performOutput(clients.HandleCommits(commits))
+		clients.performOutput(clients.HandleCommits(route.ListStampCommits(commits)))
 	}
 }
 
