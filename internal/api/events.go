@@ -108,16 +108,22 @@ func (server *Server) handleEvents(response http.ResponseWriter, request *http.R
 func (s *subscriber) streamEvents(ctx context.Context) error {
 	heartbeats := time.NewTicker(heartbeatInterval)
 	defer heartbeats.Stop()
-	err := s.writeEvents(nil) // This sends the response header.
+	err := s.writeEvents(nil, 0) // This sends the response header.
 	for err == nil && ctx.Err() == nil {
 		current := s.server.GetSnapshot()
 		status := s.server.getView()
 		if status.IsForked {
 			return nil
 		}
+		firstBatch := s.nextBatch
 		var events []byte
 		if events, err = s.coalesceEvents(current, status); err != nil {
 			return err
+		}
+		// All subscribers share the events of one recent batch, and each retained event.
+		ownedSize := len(events)
+		if s.nextBatch == firstBatch+1 && s.server.GetRecentRecord(firstBatch) != nil {
+			ownedSize = 0
 		}
 		if events == nil && s.retainedIndex < len(current.RetainedEvents) {
 			events = current.RetainedEvents[s.retainedIndex]()
@@ -125,7 +131,7 @@ func (s *subscriber) streamEvents(ctx context.Context) error {
 		}
 		if events != nil {
 			heartbeats.Reset(heartbeatInterval)
-			err = s.writeEvents(events)
+			err = s.writeEvents(events, ownedSize)
 			continue
 		}
 		if status.isStale {
@@ -136,7 +142,7 @@ func (s *subscriber) streamEvents(ctx context.Context) error {
 		case <-status.watchStaleness():
 		case <-ctx.Done():
 		case <-heartbeats.C:
-			err = s.writeEvents(heartbeatComment)
+			err = s.writeEvents(heartbeatComment, 0)
 		}
 	}
 	return err
@@ -192,12 +198,13 @@ func (s *subscriber) takeEvents(current *feed.Snapshot, status nodeView) ([]byte
 	return events, nil
 }
 
-func (s *subscriber) writeEvents(events []byte) error {
+// writeEvents sends events, of which only this stream holds ownedSize bytes.
+func (s *subscriber) writeEvents(events []byte, ownedSize int) error {
 	connection := getConnection(s.response)
-	if !connection.ReserveOutput(len(events)) {
+	if !connection.ReserveOutput(ownedSize) {
 		return errDisconnected
 	}
-	defer connection.ReleaseOutput(len(events))
+	defer connection.ReleaseOutput(ownedSize)
 	s.server.resetWriteDeadline(s.response)
 	if _, err := s.response.Write(events); err != nil || http.NewResponseController(s.response).Flush() != nil {
 		return errDisconnected

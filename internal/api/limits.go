@@ -24,19 +24,21 @@ const (
 // Limits bounds the resources that clients can hold together. Package
 // fairshare divides each among the clients' addresses. A zero field has its default.
 type Limits struct {
-	// MaxMemorySize limits the live bytes of all connections, requests and responses of Serve, socket
-	// buffers included. Garbage adds up to a quarter. The default is 256 MiB, which the other defaults fit.
-	MaxMemorySize int64
+	// MaxHeapSize limits the live bytes of the connections, requests and responses of Serve.
+	// Garbage adds up to a quarter. The default is 192 MiB, which the default counts fit.
+	MaxHeapSize int64
+	// MaxSocketBufferSize limits what the kernel holds for Serve beyond 12 KiB for each connection. The default is 32 MiB.
+	MaxSocketBufferSize int64
 	// MaxConnections limits the open connections of Serve; a further one is
 	// closed at once. The default is 3/4 of the process's open file limit, which
 	// leaves descriptors for peer links and the disk, and at most 8,192.
 	MaxConnections int64
-	// MaxSubscribers limits the open event streams. The default is 3/4 of MaxConnections.
+	// MaxSubscribers limits the open event streams. The default is 5/8 of MaxConnections.
 	MaxSubscribers int64
 	// MaxWaitingRequests limits the requests that are blocked by ?wait=. The default is 1/2 of MaxConnections.
 	MaxWaitingRequests int64
 	// MaxStampRequests limits the time and stamp requests that wait for a header.
-	// The default is 3/4 of MaxConnections, which leaves connections on which to refuse.
+	// The default is 5/8 of MaxConnections, which leaves connections on which to refuse.
 	MaxStampRequests int64
 	// MaxStampRate limits the time and stamp requests per second. Half as many may arrive at once.
 	// The default is 5,000 for each thread, and at most 20,000, which leaves time to refuse the rest.
@@ -50,13 +52,14 @@ func (limits Limits) applyDefaults() Limits {
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit) // It fails only for invalid arguments.
 	maxConnections := cmp.Or(limits.MaxConnections, int64(min(fileLimit.Cur/4*3, 8192)))
 	return Limits{
-		MaxMemorySize:      cmp.Or(limits.MaxMemorySize, 256<<20),
-		MaxConnections:     maxConnections,
-		MaxSubscribers:     cmp.Or(limits.MaxSubscribers, maxConnections*3/4),
-		MaxWaitingRequests: cmp.Or(limits.MaxWaitingRequests, maxConnections/2),
-		MaxStampRequests:   cmp.Or(limits.MaxStampRequests, maxConnections*3/4),
-		MaxStampRate:       cmp.Or(limits.MaxStampRate, 5000*int64(min(runtime.GOMAXPROCS(0), 4))),
-		WriteTimeout:       cmp.Or(limits.WriteTimeout, 10*time.Second),
+		MaxHeapSize:         cmp.Or(limits.MaxHeapSize, 192<<20),
+		MaxSocketBufferSize: cmp.Or(limits.MaxSocketBufferSize, 32<<20),
+		MaxConnections:      maxConnections,
+		MaxSubscribers:      cmp.Or(limits.MaxSubscribers, maxConnections*5/8),
+		MaxWaitingRequests:  cmp.Or(limits.MaxWaitingRequests, maxConnections/2),
+		MaxStampRequests:    cmp.Or(limits.MaxStampRequests, maxConnections*5/8),
+		MaxStampRate:        cmp.Or(limits.MaxStampRate, 5000*int64(min(runtime.GOMAXPROCS(0), 4))),
+		WriteTimeout:        cmp.Or(limits.WriteTimeout, 10*time.Second),
 	}
 }
 

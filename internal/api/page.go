@@ -4,6 +4,7 @@ import (
 	"embed"
 	"net/http"
 	"path"
+	"sync"
 
 	"laketon.example/laketon/protocol/document"
 )
@@ -12,6 +13,16 @@ import (
 //
 //go:embed page
 var pageFiles embed.FS
+
+// getPageContents lets all requests share one copy of each file.
+var getPageContents = sync.OnceValue(func() map[string][]byte {
+	contents := make(map[string][]byte)
+	entries, _ := pageFiles.ReadDir("page") // Embedded files are always readable.
+	for _, entry := range entries {
+		contents[entry.Name()], _ = pageFiles.ReadFile("page/" + entry.Name())
+	}
+	return contents
+})
 
 // pagePolicy admits only this node's files, and makes the browser refuse to parse a string as markup.
 const pagePolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; worker-src 'self'; " +
@@ -44,8 +55,8 @@ func (server *Server) AddPageRoutes(source OverviewSource) {
 }
 
 func (server *Server) writePageFile(response http.ResponseWriter, name string) error {
-	content, err := pageFiles.ReadFile("page/" + name)
-	if err != nil {
+	content, exists := getPageContents()[name]
+	if !exists {
 		return newProblem(document.ProblemUnknownRoute, "file=%.200q is not part of the status page", name)
 	}
 	response.Header().Set("Content-Security-Policy", pagePolicy)

@@ -21,8 +21,6 @@ const (
 	// Parsing bodySizePerCost bytes, or encoding receiptCountPerCost receipts, costs about one unit.
 	bodySizePerCost     = 2 << 10
 	receiptCountPerCost = 8
-	// inputSizePerCost bytes of HTTP/2 frames can hold several requests.
-	inputSizePerCost = 128
 	// overloadWaitingCount goroutines in one queue are reported as an overload.
 	overloadWaitingCount = 1024
 )

@@ -200,9 +200,10 @@ func (server *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer func() { _ = listener.Close() }()
 	limits, acceptQueue, inputQueue := server.config.Limits, server.newWorkQueue(), server.newWorkQueue()
 	budgeted, err := budget.NewListener(listener, budget.Config{
-		MaxSize: limits.MaxMemorySize, MaxConnections: limits.MaxConnections, TLS: server.config.TLS, ReadTimeout: readTimeout, WriteTimeout: limits.WriteTimeout,
+		MaxHeapSize: limits.MaxHeapSize, MaxSocketBufferSize: limits.MaxSocketBufferSize, MaxConnections: limits.MaxConnections,
+		TLS: server.config.TLS, ReadTimeout: readTimeout, WriteTimeout: limits.WriteTimeout,
 		WaitToAccept: func() { acceptQueue.waitForTurn(1) },
-		WaitToParse:  func(inputSize int) { inputQueue.waitForTurn(int64(inputSize / inputSizePerCost)) },
+		WaitToParse:  func(requestCount int) { inputQueue.waitForTurn(int64(requestCount)) },
 	})
 	if err != nil {
 		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)

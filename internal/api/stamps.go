@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -55,7 +56,17 @@ type admittedRequest struct {
 	*http.Request
 	caller fairshare.Caller
 	// revoked signals that another caller has taken one of the request's leases.
-	revoked chan struct{}
+	revoked revocation
+}
+
+// revocation is apart from its request, which a lease must not keep in memory after it has ended.
+type revocation chan struct{}
+
+func (revoked revocation) sendSignal() {
+	select {
+	case revoked <- struct{}{}:
+	default:
+	}
 }
 
 // admitStampRequests applies the limits before handle reads or parses anything.
@@ -73,7 +84,7 @@ func (server *Server) admitStampRequests(handle func(http.ResponseWriter, admitt
 			return admission.rateRefusal
 		}
 		admitted := admittedRequest{request, caller, make(chan struct{}, 1)}
-		lease := admission.requests.TryAcquireWithSignal(admitted.revoked, caller, 1)
+		lease := admission.requests.TryAcquireWithCallback(admitted.revoked.sendSignal, caller, 1)
 		if lease == nil {
 			server.scheduler.notifyOverload()
 			return admission.requests.refusal
@@ -131,6 +142,14 @@ func (server *Server) serveReceipts(response http.ResponseWriter, request admitt
 	buffer, _ := receiptBuffers.Get().(*[]byte)
 	body := append((*buffer)[:0], prefix...)
 	for index, leaf := range leaves {
+		if index == 1 {
+			// No leaf has a longer path than the first, so this is the only allocation.
+			size := len(body) * len(leaves)
+			if !getConnection(response).HasHeadroom(int64(size)) {
+				return errMemoryExhausted
+			}
+			body = slices.Grow(body, size-len(body))
+		}
 		if index > 0 {
 			body = append(body, ',')
 		}
@@ -167,7 +186,7 @@ func (server *Server) waitForInclusion(request admittedRequest, leaves []protoco
 	if status.State != document.StateVoting && time.Since(server.GetSnapshot().AdvancedAt) > timeout {
 		return stamp.Request{}, explainMissingReceipt(status, timeout)
 	}
-	lease := server.stampAdmission.leaves.TryAcquireWithSignal(request.revoked, request.caller, int64(len(leaves)))
+	lease := server.stampAdmission.leaves.TryAcquireWithCallback(request.revoked.sendSignal, request.caller, int64(len(leaves)))
 	if lease == nil {
 		return stamp.Request{}, server.stampAdmission.leaves.refusal
 	}

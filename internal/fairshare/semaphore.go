@@ -34,11 +34,11 @@ type Lease struct {
 	// Context ends with its parent, with Release, or with the cause [ErrRevoked]. Only TryAcquire sets it.
 	Context context.Context
 
-	// Exactly one of cancel and revoked is set.
-	cancel    context.CancelCauseFunc
-	revoked   chan<- struct{}
-	semaphore *Semaphore
-	unitCount int64
+	// Exactly one of cancel and notifyRevoked is set.
+	cancel        context.CancelCauseFunc
+	notifyRevoked func()
+	semaphore     *Semaphore
+	unitCount     int64
 	// holder is nil once the units are returned.
 	holder  *holder
 	element *list.Element
@@ -98,14 +98,14 @@ func (s *Semaphore) TryAcquire(ctx context.Context, caller Caller, unitCount int
 	return lease
 }
 
-// TryAcquireWithSignal is like TryAcquire without the cost of a context. A revocation
-// signals revoked, which must have a capacity of 1 and may serve several leases.
-func (s *Semaphore) TryAcquireWithSignal(revoked chan<- struct{}, caller Caller, unitCount int64) *Lease {
+// TryAcquireWithCallback is like TryAcquire without the cost of a context.
+// A revocation calls notifyRevoked, which must neither block nor use s.
+func (s *Semaphore) TryAcquireWithCallback(notifyRevoked func(), caller Caller, unitCount int64) *Lease {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	lease := s.grantLease(caller, unitCount)
 	if lease != nil {
-		lease.revoked = revoked
+		lease.notifyRevoked = notifyRevoked
 	}
 	return lease
 }
@@ -156,10 +156,7 @@ func (lease *Lease) returnUnits(cause error) {
 	if lease.cancel != nil {
 		lease.cancel(cause)
 	} else if cause != nil {
-		select {
-		case lease.revoked <- struct{}{}:
-		default:
-		}
+		lease.notifyRevoked()
 	}
 	own.leases.Remove(lease.element)
 	lease.holder, own.unitCount, s.freeCount = nil, own.unitCount-lease.unitCount, s.freeCount+lease.unitCount

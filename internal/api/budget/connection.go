@@ -11,26 +11,23 @@ import (
 	"laketon.example/laketon/internal/fairshare"
 )
 
-// turnInputSize is the input after which a connection waits for its next turn.
-const turnInputSize = 2 << 10
+const (
+	// inputSizePerRequest bytes of input count as one request, as does each HTTP/2 stream.
+	inputSizePerRequest = 128
+	// turnRequestCount is the input after which a connection waits for its next turn.
+	turnRequestCount = 16
+)
 
 var errExhausted = errors.New("the memory budget of HTTP clients is exhausted")
 
 // Connection is the plaintext of one client connection.
 type Connection struct {
 	net.Conn
-	socket   *net.TCPConn
-	listener *Listener
-	caller   fairshare.Caller
+	socket *socket
 	// ciphertext is nil without TLS.
-	ciphertext              *ciphertextReader
-	countLease, memoryLease *fairshare.Lease
-	closeOnce               sync.Once
-
-	// writeMutex is held throughout Write, and precedes mutex.
-	writeMutex sync.Mutex
-	// sendQueueSize is at least the size of the output that the kernel holds.
-	sendQueueSize int64
+	ciphertext            *ciphertextReader
+	countLease, heapLease *fairshare.Lease
+	closeOnce             sync.Once
 
 	mutex sync.Mutex
 	// leasedSize is size, rounded up, or 0 once the lease is released.
@@ -40,33 +37,10 @@ type Connection struct {
 	unqueuedSize int
 	// prefaceSize counts the initial bytes that match the HTTP/2 preface, or is -1 after a mismatch.
 	prefaceSize int
-	http1       http1Usage
+	// parsedSize is for the current HTTP/1 request, and bufferedSize for the input that may belong to the next.
+	parsedSize, bufferedSize int64
 	// http2 is nil until the preface is complete.
 	http2 *http2Usage
-}
-
-// http1Usage is the memory for the input of an HTTP/1 connection.
-type http1Usage struct {
-	// parsedSize is for the current request, and bufferedSize for the input that may belong to the next.
-	parsedSize, bufferedSize int64
-	// unreadSize is receiveBufferSize while input may accumulate in the kernel, and otherwise 0.
-	unreadSize int64
-}
-
-// addInput returns the growth for input, which was read into a buffer of bufferSize bytes.
-func (usage *http1Usage) addInput(input []byte, bufferSize int) int64 {
-	previousSize := usage.parsedSize + usage.unreadSize
-	usage.parsedSize += computeParsedSize(input)
-	// While a handler runs, net/http reads one byte to detect a disconnection, and then stops reading.
-	if bufferSize == 1 {
-		usage.unreadSize = receiveBufferSize
-	} else {
-		usage.bufferedSize = computeParsedSize(input[max(0, len(input)-readBufferSize):])
-		if len(input) < bufferSize {
-			usage.unreadSize = 0
-		}
-	}
-	return usage.parsedSize + usage.unreadSize - previousSize
 }
 
 // Read implements [net.Conn]. It returns input only once the lease covers what that can become.
@@ -75,7 +49,7 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 	if count == 0 {
 		if recordErr, isRecordErr := errors.AsType[tls.RecordHeaderError](err); isRecordErr && recordErr.Conn != nil {
 			_, _ = io.WriteString(c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
-			_ = c.socket.CloseWrite()
+			_ = c.socket.tcp.CloseWrite()
 		}
 		return 0, err
 	}
@@ -83,52 +57,47 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 		c.ciphertext.pendingSize = 0
 	}
 	c.mutex.Lock()
-	if c.unqueuedSize += count; c.unqueuedSize >= turnInputSize {
-		inputSize := c.unqueuedSize
+	isCovered := c.resizeLocked(c.addInput(buffer[:count]))
+	requestCount := c.unqueuedSize / inputSizePerRequest
+	if requestCount >= turnRequestCount {
 		c.unqueuedSize = 0
-		c.mutex.Unlock()
-		// A client that does not read is not read either, so replies to its HTTP/2 control frames cannot accumulate.
-		c.writeMutex.Lock()
-		c.writeMutex.Unlock() //nolint:staticcheck // It only waits for a blocked Write.
-		c.listener.config.WaitToParse(inputSize)
-		c.mutex.Lock()
 	}
-	isCovered := c.resizeLocked(c.addInput(buffer[:count], len(buffer)))
 	c.mutex.Unlock()
 	if !isCovered {
-		c.resetSocket()
+		c.socket.resetSocket()
 		return 0, errExhausted
+	}
+	if requestCount >= turnRequestCount {
+		c.socket.enlargeReceiveBuffer()
+		// A client that does not read is not read either, so replies to its HTTP/2 control frames cannot accumulate.
+		c.socket.waitForWrite()
+		c.socket.listener.config.WaitToParse(requestCount)
 	}
 	return count, err
 }
 
-func (c *Connection) addInput(input []byte, bufferSize int) (growth int64) {
+func (c *Connection) addInput(input []byte) (growth int64) {
 	if c.http2 == nil && c.prefaceSize >= 0 {
 		count := min(len(input), len(http2Preface)-c.prefaceSize)
 		if string(input[:count]) != http2Preface[c.prefaceSize:][:count] {
 			c.prefaceSize = -1
 		} else if c.prefaceSize += count; c.prefaceSize == len(http2Preface) {
-			c.http2, input, growth = &http2Usage{streamSizes: make(map[uint32]int64)}, input[count:], http2Size+receiveBufferSize
+			c.http2, input, growth = &http2Usage{streamSizes: make(map[uint32]int64)}, input[count:], http2Size
 		}
 	}
+	c.unqueuedSize += len(input)
 	if c.http2 == nil {
-		return c.http1.addInput(input, bufferSize)
+		growth = computeParsedSize(input)
+		c.parsedSize, c.bufferedSize = c.parsedSize+growth, computeParsedSize(input[max(0, len(input)-readBufferSize):])
+		return growth
 	}
-	return growth + c.http2.addInput(input, c.handlerCount >= MaxStreamCount)
+	streamGrowth, streamCount := c.http2.addInput(input, c.handlerCount >= MaxStreamCount)
+	c.unqueuedSize += streamCount * inputSizePerRequest
+	return growth + streamGrowth
 }
 
-// Write implements [net.Conn]. The lease covers output until the client has acknowledged it.
+// Write implements [net.Conn].
 func (c *Connection) Write(output []byte) (int, error) {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	queueSize := c.sendQueueSize + int64(len(output))
-	if queueSize > leaseUnitSize {
-		queueSize = c.readSendQueueSize() + int64(len(output))
-	}
-	if !c.resizeOrReset(queueSize - c.sendQueueSize) {
-		return 0, errExhausted
-	}
-	c.sendQueueSize = queueSize
 	count, err := c.Conn.Write(output)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -136,15 +105,6 @@ func (c *Connection) Write(output []byte) (int, error) {
 		c.resizeLocked(c.http2.addOutput(output[:count]))
 	}
 	return count, err
-}
-
-// readSendQueueSize returns 0 for a socket that has failed.
-func (c *Connection) readSendQueueSize() (size int64) {
-	_ = controlSocket(c.socket, func(descriptor int) (err error) {
-		size, err = readUnacknowledgedSize(descriptor)
-		return err
-	})
-	return size
 }
 
 // CloseWrite lets net/http deliver a response before it closes a connection with unread input.
@@ -157,34 +117,23 @@ func (c *Connection) Close() error {
 }
 
 func (c *Connection) closeAfterOutput() {
-	timeout := time.AfterFunc(c.listener.config.WriteTimeout, c.resetSocket)
+	timeout := time.AfterFunc(c.socket.listener.config.WriteTimeout, c.socket.resetSocket)
 	defer timeout.Stop()
-	// These end the calls of Read and Write that are in progress.
-	_, _, _ = c.socket.SetDeadline(time.Now()), c.CloseWrite(), c.socket.CloseWrite()
-	for interval := time.Millisecond; c.readSendQueueSize() > 0; interval = min(2*interval, time.Second) {
-		time.Sleep(interval)
-	}
-	_ = c.socket.Close()
+	// The deadline ends the calls of Read and Write that are in progress.
+	_, _ = c.socket.SetDeadline(time.Now()), c.CloseWrite()
+	c.socket.closeAfterOutput()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	collector.addSize(-c.leasedSize)
 	c.leasedSize = 0
-	c.memoryLease.Release()
+	c.heapLease.Release()
 	c.countLease.Release()
-}
-
-// resetSocket frees the kernel's buffers at once. net/http then calls Close.
-func (c *Connection) resetSocket() {
-	if c.readSendQueueSize() > 0 {
-		_ = c.socket.SetLinger(0)
-	}
-	_ = c.socket.Close()
 }
 
 // resizeLocked reports whether the lease now covers growth more bytes.
 func (c *Connection) resizeLocked(growth int64) bool {
 	if leasedSize := roundSize(c.size + growth); leasedSize != c.leasedSize {
-		if !c.memoryLease.TryResize(leasedSize) {
+		if !c.heapLease.TryResize(leasedSize) {
 			return false
 		}
 		collector.addSize(leasedSize - c.leasedSize)
@@ -203,7 +152,7 @@ func (c *Connection) resizeLease(growth int64) bool {
 func (c *Connection) resizeOrReset(growth int64) bool {
 	isCovered := c.resizeLease(growth)
 	if !isCovered {
-		c.resetSocket()
+		c.socket.resetSocket()
 	}
 	return isCovered
 }

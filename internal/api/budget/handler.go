@@ -41,8 +41,8 @@ func (c *Connection) EndHandler() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.handlerCount--
-	c.resizeLocked(c.http1.bufferedSize - c.http1.parsedSize - handlerSize)
-	c.http1.parsedSize = c.http1.bufferedSize
+	c.resizeLocked(c.bufferedSize - c.parsedSize - handlerSize)
+	c.parsedSize = c.bufferedSize
 	if c.http2 == nil {
 		c.unqueuedSize = 0 // The request has waited for a turn of its own.
 	}
@@ -50,7 +50,7 @@ func (c *Connection) EndHandler() {
 
 // HasHeadroom reports whether a request may hold size more bytes for a long time. If not, it should be refused.
 func (c *Connection) HasHeadroom(size int64) bool {
-	return c == nil || c.listener.memory.HasHeadroom(c.caller, size, c.listener.config.MaxSize/requestReserveDivisor)
+	return c == nil || c.socket.listener.heap.HasHeadroom(c.socket.caller, size, c.socket.listener.config.MaxHeapSize/requestReserveDivisor)
 }
 
 // HasHeadroomForBody is HasHeadroom for reading a request body of size bytes. It admits every small one.
@@ -61,12 +61,12 @@ func (c *Connection) HasHeadroomForBody(size int64) bool {
 // ReserveOutput reports whether a handler may hold size bytes until the client
 // has accepted them, and then call ReleaseOutput. It admits every small response.
 func (c *Connection) ReserveOutput(size int) bool {
-	return c == nil || size <= leaseUnitSize || (size <= MaxFrameSize || c.HasHeadroom(int64(size))) && c.resizeLease(int64(size))
+	return c == nil || size <= freeOutputSize || (size <= MaxFrameSize || c.HasHeadroom(int64(size))) && c.resizeLease(int64(size))
 }
 
 // ReleaseOutput undoes a successful ReserveOutput of size bytes.
 func (c *Connection) ReleaseOutput(size int) {
-	if c != nil && size > leaseUnitSize {
+	if c != nil && size > freeOutputSize {
 		c.resizeLease(-int64(size))
 	}
 }

@@ -58,15 +58,16 @@ type http2Usage struct {
 	maxStreamCount int
 }
 
-// addInput returns the growth for the frames in input. While isSaturated,
+// addInput returns the growth for the frames in input, and how many streams they open. While isSaturated,
 // net/http queues the requests of even those streams that the client has reset.
-func (usage *http2Usage) addInput(input []byte, isSaturated bool) (growth int64) {
+func (usage *http2Usage) addInput(input []byte, isSaturated bool) (growth int64, streamCount int) {
 	for frame := range usage.input.scanFrames(input) {
 		var size int64
 		_, isOpen := usage.streamSizes[frame.streamID]
 		switch {
 		case frame.frameType == frameHeaders:
 			size = streamSize + computeHeaderBlockSize(frame)
+			streamCount++
 		case frame.frameType == frameContinuation && isOpen:
 			size = computeHeaderBlockSize(frame)
 		case frame.frameType == frameData && isOpen:
@@ -83,12 +84,12 @@ func (usage *http2Usage) addInput(input []byte, isSaturated bool) (growth int64)
 			growth += streamSlotSize
 		}
 	}
-	return growth
+	return growth, streamCount
 }
 
-// computeHeaderBlockSize assumes that each byte is the HPACK index of a field.
+// computeHeaderBlockSize assumes that each byte is the HPACK index of a field, which net/http holds twice.
 func computeHeaderBlockSize(frame frameHeader) int64 {
-	return min(headerFieldSize*int64(frame.payloadSize), maxHeaderBlockSize)
+	return min(2*headerFieldSize*int64(frame.payloadSize), maxHeaderBlockSize)
 }
 
 // addOutput returns the growth, at most 0, for the frames in output.

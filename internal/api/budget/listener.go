@@ -1,5 +1,5 @@
 // Package budget keeps the memory that HTTP clients make a process hold, in the Go
-// runtime and in the kernel's socket buffers, within one limit.
+// runtime and in the kernel's socket buffers, within fixed limits.
 //
 // net/http has limits for each connection and each stream, whose product is many gigabytes,
 // and it allocates before and after a handler runs. So the accounting is below it: each
@@ -8,8 +8,8 @@
 package budget
 
 import (
-	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"syscall"
@@ -27,26 +27,27 @@ const (
 
 // Config describes a [Listener].
 type Config struct {
-	// MaxSize limits the live bytes of all connections together.
-	MaxSize        int64
-	MaxConnections int64
+	// MaxHeapSize limits the live bytes of all connections in the Go runtime, stacks included. MaxSocketBufferSize limits the
+	// kernel's buffers beyond a few KiB for each socket. They are apart because the runtime is slow to return freed pages.
+	MaxHeapSize, MaxSocketBufferSize int64
+	MaxConnections                   int64
 	// TLS is nil for clear text. The accounting needs the plaintext, so net/http sees no TLS,
 	// and recognizes HTTP/2 by its preface.
 	TLS *tls.Config
 	// ReadTimeout limits the time until the first request, and WriteTimeout
 	// that for the client to accept the remaining output of a closed connection.
 	ReadTimeout, WriteTimeout time.Duration
-	// WaitToAccept precedes each new connection, and WaitToParse the parsing of inputSize bytes. They must
+	// WaitToAccept precedes each new connection, and WaitToParse input that costs as much as requestCount requests. They must
 	// return only once the runnable goroutines have run, so that a flood of input cannot occupy a thread.
 	WaitToAccept func()
-	WaitToParse  func(inputSize int)
+	WaitToParse  func(requestCount int)
 }
 
 // Listener returns each accepted connection as a [*Connection], and resets those beyond its limits.
 type Listener struct {
 	net.Listener
-	config              Config
-	memory, connections *fairshare.Semaphore
+	config                           Config
+	heap, socketBuffers, connections *fairshare.Semaphore
 }
 
 // NewListener takes ownership of listener, which must be a [*net.TCPListener].
@@ -55,68 +56,59 @@ func NewListener(listener net.Listener, config Config) (*Listener, error) {
 	if !isTCP {
 		return nil, fmt.Errorf("listener has type %T, expected *net.TCPListener", listener)
 	}
-	// Accepted sockets inherit the size, before their handshake announces a window. Linux doubles it.
+	// Accepted sockets inherit the size, before their handshake announces a window.
 	err := controlSocket(tcpListener, func(descriptor int) error {
-		return syscall.SetsockoptInt(descriptor, syscall.SOL_SOCKET, syscall.SO_RCVBUF, receiveBufferSize/2)
+		return errors.Join(setReceiveBufferSize(descriptor, smallReceiveBufferSize), syscall.Listen(descriptor, acceptBacklog))
 	})
 	if err != nil {
-		return nil, fmt.Errorf("set SO_RCVBUF: %w", err)
+		return nil, fmt.Errorf("limit the listener's receive buffer and backlog: %w", err)
 	}
-	return &Listener{listener, config, fairshare.NewSemaphore(config.MaxSize), fairshare.NewSemaphore(config.MaxConnections)}, nil
+	return &Listener{
+		Listener: listener, config: config, heap: fairshare.NewSemaphore(config.MaxHeapSize),
+		socketBuffers: fairshare.NewSemaphore(config.MaxSocketBufferSize), connections: fairshare.NewSemaphore(config.MaxConnections),
+	}, nil
 }
 
 // Accept implements [net.Listener].
 func (listener *Listener) Accept() (net.Conn, error) {
 	for {
 		listener.config.WaitToAccept()
-		socket, err := listener.Listener.Accept()
+		accepted, err := listener.Listener.Accept()
 		if err != nil {
 			return nil, err
 		}
-		c := &Connection{Conn: socket, socket: socket.(*net.TCPConn), listener: listener, caller: fairshare.ParseCaller(socket.RemoteAddr().String())}
-		if listener.admitConnection(c) {
+		s := &socket{Conn: accepted, tcp: accepted.(*net.TCPConn), listener: listener, caller: fairshare.ParseCaller(accepted.RemoteAddr().String())}
+		if c := listener.admitSocket(s); c != nil {
 			return c, nil
 		}
-		c.resetSocket()
+		_ = accepted.Close()
 	}
 }
 
-func (listener *Listener) admitConnection(c *Connection) bool {
-	c.size = connectionSize
+// admitSocket returns nil if s is beyond a limit.
+func (listener *Listener) admitSocket(s *socket) *Connection {
+	c := &Connection{Conn: s, socket: s, size: connectionSize}
 	if listener.config.TLS != nil {
 		c.size += tlsSize
 	}
 	c.leasedSize = roundSize(c.size)
-	if !listener.memory.HasHeadroom(c.caller, c.leasedSize, listener.config.MaxSize/connectionReserveDivisor) {
-		return false
+	if !listener.heap.HasHeadroom(s.caller, c.leasedSize, listener.config.MaxHeapSize/connectionReserveDivisor) {
+		return nil
 	}
-	if c.countLease = listener.connections.TryAcquire(context.Background(), c.caller, 1); c.countLease == nil {
-		return false
+	if c.countLease = s.acquireLease(listener.connections, 1); c.countLease == nil {
+		return nil
 	}
-	if c.memoryLease = listener.memory.TryAcquire(c.countLease.Context, c.caller, c.leasedSize); c.memoryLease == nil {
+	if c.heapLease = s.acquireLease(listener.heap, c.leasedSize); c.heapLease == nil {
 		c.countLease.Release()
-		return false
+		return nil
 	}
 	collector.addSize(c.leasedSize)
-	context.AfterFunc(c.memoryLease.Context, c.resetSocket)
 	if listener.config.TLS != nil {
-		c.ciphertext = &ciphertextReader{Conn: c.socket, owner: c}
+		c.ciphertext = &ciphertextReader{Conn: s, owner: c}
 		c.Conn = tls.Server(c.ciphertext, listener.config.TLS)
 	}
 	// If the socket has failed, the first read reports it.
-	_ = c.socket.SetDeadline(time.Now().Add(listener.config.ReadTimeout))
-	_ = controlSocket(c.socket, limitUnsentSize)
-	return true
-}
-
-func controlSocket(socket syscall.Conn, control func(descriptor int) error) error {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var controlErr error
-	if err := raw.Control(func(descriptor uintptr) { controlErr = control(int(descriptor)) }); err != nil {
-		return err
-	}
-	return controlErr
+	_ = s.SetDeadline(time.Now().Add(listener.config.ReadTimeout))
+	_ = controlSocket(s.tcp, limitUnsentSize)
+	return c
 }

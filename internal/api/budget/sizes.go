@@ -2,17 +2,15 @@ package budget
 
 import "bytes"
 
-// Upper bounds on live bytes, goroutine stacks and kernel structures included.
+// Upper bounds on live bytes, goroutine stacks included.
 // TestLeasesCoverLiveMemory compares them with the runtime's figures.
 const (
-	connectionSize = 21 << 10
+	connectionSize = 19 << 10
 	// tlsSize and http2Size are in addition to connectionSize.
 	tlsSize   = 16 << 10
 	http2Size = 80 << 10
-	// receiveBufferSize is the kernel's limit for the unread input of one socket.
-	receiveBufferSize = 64 << 10
 	// handlerSize is that of a request inside its handler, and streamSize that of an open HTTP/2 stream.
-	handlerSize = 8 << 10
+	handlerSize = 9 << 10
 	streamSize  = 10 << 10
 	// streamSlotSize is that of a stream's entries in the maps and pools of its connection, which never shrink.
 	streamSlotSize = 384
@@ -24,7 +22,9 @@ const (
 	maxHeaderBlockSize = 48 << 10
 
 	// leaseUnitSize spares most small changes the lock of the shared semaphore.
-	leaseUnitSize = 2 << 10
+	leaseUnitSize = 1 << 10
+	// freeOutputSize is the response that handlerSize covers.
+	freeOutputSize = 2 << 10
 	// readBufferSize is that of the buffer in which net/http holds HTTP/1 input.
 	readBufferSize = 4 << 10
 )

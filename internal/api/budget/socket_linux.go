@@ -20,3 +20,10 @@ func readUnacknowledgedSize(descriptor int) (int64, error) {
 	}
 	return int64(size), nil
 }
+
+// setReceiveBufferSize also sets the window's limit, which otherwise stays at that of the handshake. Linux doubles SO_RCVBUF.
+func setReceiveBufferSize(descriptor, size int) error {
+	// A Multipath TCP socket lacks the option.
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, size/2)
+	return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, size/2)
+}

@@ -13,8 +13,8 @@ import (
 // One member claims in every second batch that it was left out, each time at another point of
 // the slot. Some of its requests are too late for the others to send their roots ahead of their anchors.
 func TestFalseCarryRequestsCauseNoAudit(t *testing.T) {
-	scenario := NewRegionalScenario(1, 31)
-	scenario.AreStampsGuaranteed = true
+	scenario := NewRegionalScenario(1, 30)
+	scenario.AreStampsGuaranteed, scenario.MaxClockSkew = true, 10*time.Millisecond
 	s := New(scenario)
 	s.runFor(10 * time.Second)
 	auditCount, proofCount := 0, 0

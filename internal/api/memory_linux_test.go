@@ -1,0 +1,114 @@
+package api_test
+
+import (
+	"crypto/tls"
+	"fmt"
+	"os/exec"
+	"regexp"
+	"runtime"
+	"runtime/metrics"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/api"
+	"laketon.example/laketon/internal/api/apitest"
+)
+
+func runWithAndWithoutTLS(t *testing.T, test func(t *testing.T, serverTLS, clientTLS *tls.Config)) {
+	serverTLS, clientTLS := createTLSConfigs()
+	t.Run("clear text", func(t *testing.T) { test(t, nil, nil) })
+	t.Run("TLS", func(t *testing.T) { test(t, serverTLS, clientTLS) })
+}
+
+func measureLiveSize() int64 {
+	// The second cycle empties each sync.Pool.
+	runtime.GC()
+	runtime.GC()
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
+}
+
+func TestLeasesCoverLiveMemory(t *testing.T) {
+	const maxSize, maxConnectionCount = 16 << 20, 800
+	runWithAndWithoutTLS(t, func(t *testing.T, serverTLS, clientTLS *tls.Config) {
+		for _, pattern := range listClientPatterns() {
+			t.Run(pattern.name, func(t *testing.T) {
+				goroutineCount := runtime.NumGoroutine()
+				t.Cleanup(func() {
+					require.Eventually(t, func() bool { return runtime.NumGoroutine() < goroutineCount+5 }, testTimeout, pollInterval, "connections outlive the server")
+				})
+				config := apitest.StartNode(t, network, api.Limits{MaxHeapSize: maxSize}).Config
+				config.TLS = serverTLS
+				server := api.NewServer(config)
+				server.AddPageRoutes(api.OverviewSource{})
+				clients := &clientSet{address: serveUntilCleanup(t, server), tlsConfig: clientTLS, sourceCount: 1}
+				defer clients.closeSockets()
+				initialSize := measureLiveSize()
+				clients.sendPatterns(t.Context(), min(pattern.connectionCount/25, maxConnectionCount), pattern)
+				var growth int64
+				for range 3 {
+					clients.countOpen()
+					growth = max(growth, measureLiveSize()-initialSize)
+				}
+				t.Logf("openCount=%d growth=%d KiB", clients.countOpen(), growth>>10)
+				assert.LessOrEqual(t, growth, int64(maxSize))
+			})
+		}
+	})
+}
+
+var socketMemoryPattern = regexp.MustCompile(`skmem:\(r(\d+),rb\d+,t\d+,tb\d+,f(\d+),w(\d+)`)
+
+// measureMemory returns the resident size of the process, and what the kernel holds for the sockets of its API.
+func (process *loadedProcess) measureMemory(t *testing.T) (residentSize, socketSize int) {
+	const socketStructureSize = 4 << 10
+	output, err := exec.Command("ss", "--tcp", "--memory", "--numeric", "src", process.address).Output()
+	assert.NoError(t, err)
+	for _, match := range socketMemoryPattern.FindAllSubmatch(output, -1) {
+		socketSize += socketStructureSize
+		for _, text := range match[1:] {
+			// The forward allocation is signed.
+			size, _ := strconv.ParseUint(string(text), 10, 32)
+			socketSize += int(int32(size))
+		}
+	}
+	return process.readStat().ResidentMemory(), socketSize
+}
+
+// RLIMIT_DATA needs no privilege and covers even untouched pages, but not socket buffers, which the test adds.
+func TestNodeVotesUnderMemoryLimit(t *testing.T) {
+	const processLimit, statedBudget = 512 << 20, 384 << 20
+	runWithAndWithoutTLS(t, func(t *testing.T, serverTLS, clientTLS *tls.Config) {
+		process := startLoadedProcess(t, serverTLS, "prlimit", fmt.Sprintf("--data=%d", processLimit), "--stack=1048576", "--core=0")
+		idleSize, _ := process.measureMemory(t)
+		applyPatterns := func(name string, connectionCount int, patterns ...clientPattern) {
+			clients := &clientSet{address: process.address, tlsConfig: clientTLS, sourceCount: 16}
+			var openedCount, keptCount, maxSize, maxSocketSize int
+			missedSlotCount, longestWait := process.measureVoting(t, func() {
+				defer clients.closeSockets()
+				result := make(chan int, 1)
+				go func() { result <- clients.sendPatterns(t.Context(), connectionCount, patterns...) }()
+				for remainingCount, ticks := 5, time.Tick(100*time.Millisecond); remainingCount > 0; remainingCount -= len(result) {
+					<-ticks
+					residentSize, socketSize := process.measureMemory(t)
+					maxSize, maxSocketSize = max(maxSize, residentSize+socketSize), max(maxSocketSize, socketSize)
+				}
+				openedCount, keptCount = <-result, clients.countOpen()
+			})
+			t.Logf("%s: opened=%d kept=%d growth=%d MiB sockets=%d MiB missedSlots=%d longestWait=%s",
+				name, openedCount, keptCount, (maxSize-idleSize)>>20, maxSocketSize>>20, missedSlotCount, longestWait.Round(time.Millisecond))
+			assert.Greater(t, openedCount, connectionCount*9/10, name)
+			assert.LessOrEqual(t, maxSize-idleSize, statedBudget, name)
+			assert.Less(t, longestWait, 2*time.Second, name)
+		}
+		for _, pattern := range listClientPatterns() {
+			applyPatterns(pattern.name, pattern.connectionCount, pattern)
+		}
+		applyPatterns("all", 5000, listClientPatterns()...)
+	})
+}
