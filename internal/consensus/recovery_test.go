@@ -75,6 +75,16 @@ func (m *testMember) runFor(duration time.Duration) {
 				m.engine.HandleSigned(m.now, signed)
 			}
 		}
+		for _, request := range actions.UnloggedRequests {
+			result, err := m.signer.SignUnlogged(request)
+			require.NoError(m.t, err)
+			m.engine.HandleUnlogged(m.now, result)
+		}
+		for _, job := range actions.Jobs {
+			job.Run()
+			m.engine.HandleVerified(m.now, job)
+			end = max(end, m.now.Monotonic+step)
+		}
 		for _, send := range actions.Sends {
 			switch body := send.Message.Body.(type) {
 			case *wire.RecoveryRequest:

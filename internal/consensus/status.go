@@ -1,6 +1,11 @@
 package consensus
 
-import "laketon.example/laketon/protocol"
+import (
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/consensus/safety"
+	"laketon.example/laketon/internal/consensus/voter"
+	"laketon.example/laketon/protocol"
+)
 
 // State summarizes whether a member takes part in rounds.
 type State string
@@ -13,16 +18,17 @@ const (
 	StateHalted     State = "halted"
 )
 
-// Reason explains a state other than voting, or a leaderless round.
-type Reason string
-
 // Reasons for a leaderless round.
 const (
 	ReasonNoQuorum          Reason = "no_quorum"
-	ReasonClockDisagreement Reason = "clock_disagreement"
+	ReasonClockDisagreement        = voter.ReasonClockDisagreement
+	ReasonNetworkDelay             = voter.ReasonNetworkDelay
 	ReasonCoordinatorDown   Reason = "coordinator_down"
-	ReasonInvalidProposal   Reason = "invalid_proposal"
+	ReasonInvalidProposal          = voter.ReasonInvalidProposal
 	ReasonTimeout           Reason = "timeout"
+	// ReasonNotStarted and ReasonFutureTime mean that this member's clock has not reached the genesis time, or the latest certified time.
+	ReasonNotStarted Reason = "not_started"
+	ReasonFutureTime Reason = "future_time"
 )
 
 // Reasons for recovering.
@@ -32,12 +38,13 @@ const (
 	ReasonVoteLogLost     Reason = "vote_log_lost"
 	ReasonNotMember       Reason = "not_a_member"
 	ReasonKeysMissing     Reason = "keys_missing"
+	ReasonClockStep       Reason = "clock_step"
 )
 
 // Reasons for halting.
 const (
 	ReasonFork          Reason = "fork"
-	ReasonSecondProcess Reason = "second_process"
+	ReasonSecondProcess        = local.ReasonSecondProcess
 	ReasonDiskFailure   Reason = "disk_failure"
 )
 
@@ -55,46 +62,46 @@ type Status struct {
 	IsCatchingUp bool
 	// LeaderlessReason is set while the current round has outlasted its slot.
 	LeaderlessReason Reason
-	// IsRoundActive is set while votes are being exchanged, except in a stall of more than activeRoundLimit periods.
+	// IsRoundActive is set while votes are being exchanged, except in a stall.
 	IsRoundActive bool
-	// IsCoordinating is set while prepare or commit votes may be due at this member.
-	IsCoordinating bool
 }
 
-const activeRoundLimit = 2
+// noQuorumSkipCount skip votes have reached every collector that will get one, and none has found a quorum.
+const noQuorumSkipCount = 4
 
 // GetStatus returns the state after the latest AdvanceState.
 func (e *Engine) GetStatus() Status {
-	isBehind := !e.recovery.hasQuorum || e.chain.isAwaitingSet
+	m, slot := e.member, &e.pacemaker.Slot
+	isBehind, latest := !e.recovery.HasQuorum || m.IsAwaitingSet, m.Trust.GetLatestVerifier().MemberSet
 	status := Status{
-		State:        StateVoting,
-		SetNumber:    e.verifier.MemberSet.Number,
-		Round:        e.round.number,
-		Batch:        e.chain.head.header.Batch,
-		Coordinator:  e.getCoordinator(e.round.number),
-		IsCatchingUp: isBehind || e.isPendingRoundOpen(),
+		State: StateVoting, SetNumber: m.Verifier.MemberSet.Number, Round: m.Round, Batch: m.Head.Header.Batch,
+		Coordinator: m.GetCoordinator(m.Round), IsCatchingUp: isBehind || e.recovery.IsPendingRoundOpen(),
+		IsRoundActive: slot.IsOpen && m.Now.Monotonic < slot.OpensAt+m.ScalePeriod(2),
 	}
-	status.IsCoordinating = status.Coordinator == e.config.Self || e.fanOut.current != nil
-	if e.batch.isSlotOpen || e.round.timers.isSkipDue {
-		status.IsRoundActive = e.now.Monotonic < e.batch.slotStart+e.scalePeriod(activeRoundLimit)
-	}
-	if e.round.timers.isReported {
+	if e.reportedAt == e.progress {
 		status.LeaderlessReason = e.findLeaderlessReason()
 	}
 	switch {
-	case e.haltReason != "":
-		status.State, status.Reason = StateHalted, e.haltReason
-	case e.hasLeft():
+	case m.HaltReason != "":
+		status.State, status.Reason = StateHalted, m.HaltReason
+	case m.Self.ID < latest.NextMemberID && latest.FindMember(m.Self.ID) == nil:
+		// The member was removed, so nobody sends it certificates.
 		status.State, status.Reason, status.IsCatchingUp = StateRecovering, ReasonNotMember, true
 	case isBehind:
 		status.State, status.Reason = StateRecovering, ReasonCatchingUp
-	case e.selfIndex < 0:
-		status.State, status.Reason = StateRecovering, e.getAbsenceReason()
-	case e.recovery.horizon == nil && !e.isLogTrusted():
+	case !m.Self.IsMember():
+		status.State, status.Reason = StateRecovering, ReasonNotMember
+	case !m.HasKeys:
+		status.State, status.Reason = StateRecovering, ReasonKeysMissing
+	case e.voter.Clock.HasStepped():
+		status.State, status.Reason = StateRecovering, ReasonClockStep
+	case e.recovery.IsLogLost():
 		status.State, status.Reason = StateRecovering, ReasonVoteLogLost
-	case !e.recovery.isPast:
+	case !e.recovery.IsPast:
 		status.State, status.Reason = StateRecovering, ReasonAwaitingHorizon
-	case e.batch.isSlotOpen && e.now.Monotonic >= e.batch.slotStart+e.scalePeriod(1):
+	case m.Head.Certificate == nil && slot.DueAt > m.Now.Monotonic+m.ScalePeriod(1):
+		status.State, status.Reason = StateStalled, ReasonNotStarted
+	case slot.IsOpen && m.Now.Monotonic >= slot.OpensAt+m.ScalePeriod(1):
 		status.State, status.Reason = StateStalled, e.findLeaderlessReason()
 	case status.IsCatchingUp:
 		status.State, status.Reason = StateRecovering, ReasonCatchingUp
@@ -102,27 +109,42 @@ func (e *Engine) GetStatus() Status {
 	return status
 }
 
+// IsCollecting reports whether this member coordinates, or holds more skip votes than the faulty members alone can send.
+func (e *Engine) IsCollecting() bool {
+	m := e.member
+	// While the head's child awaits its commit certificate, the next coordinator is only on standby.
+	round := m.Round
+	if missingRound := m.FindJustification().MissingRound; missingRound != 0 && !e.coordinator.IsProposing() {
+		round = missingRound
+	}
+	return m.GetCoordinator(round) == m.Self.ID || e.collector.CountSkipVotes() > protocol.ComputeFaultLimit(len(m.Members))
+}
+
+// findLeaderlessReason explains the attempt e.progress, which the member may just have left.
 func (e *Engine) findLeaderlessReason() Reason {
-	switch {
-	case e.countLinkedMembers() < e.verifier.QuorumSize:
+	switch m := e.member; {
+	case !m.HasLinkedQuorum:
 		return ReasonNoQuorum
-	case e.batch.isClockDisagreement:
-		return ReasonClockDisagreement
-	case e.round.isProposalInvalid:
-		return ReasonInvalidProposal
-	case !e.isUp(e.peers.getPeer(e.getCoordinator(e.round.number))):
+	case m.Head.Certificate == nil && m.Now.GetUnixMillis() < m.Verifier.StartTimeUnixMillis:
+		return ReasonNotStarted
+	case !safety.IsAtMostAfter(m.Head.Header.TimeUnixMillis, m.Now.GetUnixMillis(), m.GetTimeRule().GetMaxSpan()):
+		return ReasonFutureTime
+	case e.pacemaker.GetSkipCount() >= noQuorumSkipCount && m.Now.Monotonic > e.pacemaker.GetFirstSkipTime()+2*m.GetPeer(m.GetCoordinator(e.progress.Round)).RoundTrip:
+		return ReasonNoQuorum
+	case e.voter.TimeFailure != "":
+		return e.voter.TimeFailure
+	case e.voter.GetRefusal() != "":
+		return e.voter.GetRefusal()
+	case !m.GetPeer(m.GetCoordinator(e.progress.Round)).IsLinked():
 		return ReasonCoordinatorDown
-	case e.round.timers.skipRetryCount >= 3:
-		// Skip votes have reached maxSkipFanOut collectors, and none has a quorum.
-		return ReasonNoQuorum
 	default:
 		return ReasonTimeout
 	}
 }
 
 func (e *Engine) reportLeaderless() {
-	if !e.round.timers.isReported {
-		e.round.timers.isReported = true
-		e.actions.Leaderless = append(e.actions.Leaderless, LeaderlessRound{Round: e.round.number, Reason: e.findLeaderlessReason()})
+	if actions := &e.member.Actions; e.reportedAt != e.progress {
+		e.reportedAt = e.progress
+		actions.Leaderless = append(actions.Leaderless, local.LeaderlessRound{Round: e.progress.Round, Reason: e.findLeaderlessReason()})
 	}
 }

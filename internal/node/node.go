@@ -177,7 +177,7 @@ func (n *node) createEngine() error {
 	n.stamps, n.admission = n.newStampPool(), admission.NewController(getPeriod(n.trust))
 	n.engine.engine = consensus.New(consensus.Config{
 		Genesis: n.trust.GetVerifier(0), Trust: n.trust, SelectKeys: n.selectKeys, Offenders: &n.admission.Offenders,
-		Self: n.identity.id, Signer: n.signer, Stamps: n.stamps, Random: rand.New(rand.NewChaCha8(seed)),
+		Self: n.identity.id, Signer: n.signer, Stamps: n.stamps, Random: rand.New(rand.NewChaCha8(seed)), AsksQuorumFirst: hosttuning.IsSharedHost(),
 	}, n.clock.readInstant())
 	n.status = newStatusBoard(n.identity.id, n.clock, n.engine.engine)
 	n.services.seals = newSealService(n.engine)

@@ -25,16 +25,15 @@ func newDirectedMutation(name, test string, substitutions ...substitution) mutat
 }
 
 const (
-	auditPath       = "internal/consensus/audit.go"
-	chainPath       = "internal/consensus/chain.go"
-	convictionsPath = "internal/consensus/convictions.go"
-	headerCheckPath = "internal/consensus/header_check.go"
-	recoveryPath    = "internal/consensus/recovery.go"
-	roundsPath      = "internal/consensus/rounds.go"
-	votingPath      = "internal/consensus/voting.go"
-	logPath         = "internal/signer/log.go"
-	rulesPath       = "internal/signer/rules.go"
-	statementPath   = "protocol/statement.go"
+	auditPath        = "internal/consensus/payload/audit.go"
+	payloadPath      = "internal/consensus/payload/payload.go"
+	recoveryPath     = "internal/consensus/recovery/recovery.go"
+	votesPath        = "internal/consensus/safety/votes.go"
+	proposalsPath    = "internal/consensus/voter/proposals.go"
+	certificatesPath = "internal/verify/certificates.go"
+	logPath          = "internal/signer/log.go"
+	rulesPath        = "internal/signer/rules.go"
+	statementPath    = "protocol/statement.go"
 )
 
 var mutations = []mutation{
@@ -54,55 +53,56 @@ var mutations = []mutation{
 		substitution{"protocol/memberset.go", "ComputeFaultLimit(memberCount))/2 + 1", "ComputeFaultLimit(memberCount)) / 2"}),
 	newMutation("signer_count", "subquorum_certificates", "none", disableCondition("protocol/verifier.go", "signerCount < v.QuorumSize")),
 	newMutation("certificate_signature", "forged_certificates", "none",
-		disableCondition(roundsPath, "e.verifier.VerifyQuorum(&certificate.SignedStatement) != nil")),
-	newMutation("certificate_header", "swapped_headers", "selective_loss", disableCondition(roundsPath, "header.ComputeHash() != certificate.HeaderHash")),
+		disableCondition(certificatesPath, "job.Verifier.VerifyQuorum(&certificate.SignedStatement) != nil")),
+	newMutation("certificate_header", "swapped_headers", "selective_loss", disableCondition(certificatesPath, "certificate.Header.ComputeHash() != certificate.HeaderHash")),
 	newMutation("collected_aggregate", "invalid_shares", "none",
-		substitution{"internal/consensus/collector.go", "votes.shares); isValid {", "votes.shares); isValid || true {"}),
-	newMutation("catch_up_certificate", "forged_chains", "partition,crash", disableCondition(chainPath, "verifier.VerifyCertificate(certificate) != nil")),
+		disableCondition("internal/verify/shares.go", "!isValid")),
+	newMutation("catch_up_certificate", "forged_chains", "partition,crash", substitution{certificatesPath, "return commit.Verifier.Verify", "return job.Frontier != nil && commit.Verifier.Verify"}),
 	newMutation("jump_certificate", "forged_chains", "pause,crash,disk_replacement",
-		disableCondition(chainPath, "verifiers[index].VerifyCertificate(&commits[index]) != nil")),
-	newMutation("jump_frontier", "forged_frontiers", "pause,crash", disableCondition(chainPath, "history.ComputeRoot() != first.HistoryRoot")),
+		substitution{certificatesPath, "return commit.Verifier.Verify", "return job.Frontier == nil && commit.Verifier.Verify"}),
+	newMutation("jump_frontier", "forged_frontiers", "pause,crash", disableCondition("internal/consensus/safety/exchange.go", "history.ComputeRoot() != first.HistoryRoot")),
 
 	newMutation("skip_certificates_justify_header", "sibling_header,hidden_commit", "selective_loss",
-		substitution{roundsPath, "result.missingRound = round\n", "result.missingRound, result.canExtend = round, true\n"}),
-	newMutation("repeat_needs_certificate", "unjustified_repeat", "none", disableCondition(votingPath, "!slices.ContainsFunc(allowed.repeatable, isProposed)")),
+		substitution{"internal/consensus/safety/rounds.go", "result.MissingRound = round\n", "result.MissingRound, result.CanExtend = round, true\n"}),
+	newMutation("repeat_needs_certificate", "unjustified_repeat", "none", substitution{votesPath, "return slices.ContainsFunc(allowed.Repeatable", "return true || slices.ContainsFunc(allowed.Repeatable"}),
 	expectStall(newMutation("commit_needs_prepare_certificate", "", "selective_loss",
-		substitution{votingPath, "\t\te.batch.prepared = &proposal.Header\n",
-			"\t\te.batch.prepared = &proposal.Header\n\t\tdefer e.requestSignature(e.buildStatement(protocol.TypeCommit, proposal.Statement.HeaderHash), new(wire.Chain))\n"})),
-	newMutation("derived_fields", "wrong_derived_fields", "none", disableCondition(headerCheckPath, "!e.hasDerivedFields(proposal, winner)")),
-	newMutation("next_set_approval", "unapproved_member_set", "none", substitution{headerCheckPath, "e.checkNextSet(header); result != verdictValid", "e.checkNextSet(header); false"}),
-	newMutation("conviction_proof", "unproven_conviction", "none", disableCondition(convictionsPath, "!slices.ContainsFunc(proposal.Evidence, isProof)")),
-	enlargeCluster(newMutation("convictions_persist", "cleared_convictions,conflicting_votes", "none", disableCondition(convictionsPath, "inherited.Subtract(proposed).CountMembers() > 0"))),
-	newMutation("seal_signature", "forged_seal", "none", disableCondition(headerCheckPath, "!e.hasValidSeal(proposal)")),
+		substitution{proposalsPath, "\t\tv.votes.preparedIn = current\n",
+			"v.votes.preparedIn = current\ncommit := m.BuildPrepareRequest(current.Proposal)\ncommit.Statement.Type = protocol.TypeCommit\ndefer m.RequestSignature(commit)\n"})),
+	newMutation("derived_fields", "wrong_derived_fields", "none", substitution{votesPath, "return expected.ComputeHash()", "return true || expected.ComputeHash()"}),
+	newMutation("next_set_approval", "unapproved_member_set", "none", substitution{payloadPath, "p.Successors.checkHeader(header)", "VerdictValid"}),
+	newMutation("conviction_proof", "unproven_conviction", "none", substitution{payloadPath, "p.Convictions.checkHeader(header, hasOwnCopy)", "VerdictValid"}),
+	enlargeCluster(newMutation("convictions_persist", "cleared_convictions,conflicting_votes", "none", disableCondition(votesPath, "inherited.Subtract(proposed).CountMembers() > 0"))),
+	newMutation("seal_signature", "forged_seal", "none", disableCondition(payloadPath, "!review.HasValidSeal")),
 
 	newMutation("later_slot", "parent_slot_time", "none",
-		disableCondition(headerCheckPath, "header.TimeUnixMillis < e.verifier.ComputeNextSlotStart(e.chain.head.header)")),
-	newMutation("own_anchor", "future_proposal", "clock_step", disableCondition(headerCheckPath, "!isWithin(timeUnixMillis, e.round.anchor.TimeUnixMillis, maxError)")),
-	newMutation("own_clock", "stale_proposal", "clock_step", disableCondition(headerCheckPath, "!isWithin(timeUnixMillis, e.now.GetUnixMillis(), maxError)")),
+		disableCondition(votesPath, "actual.TimeUnixMillis < view.Verifier.ComputeNextSlotStart(view.Head.Header)")),
+	newMutation("own_anchor", "future_proposal", "clock_step", substitution{proposalsPath, "rule.FitsAnchor(proposed, anchor) && ", ""}),
+	newMutation("own_clock", "stale_proposal", "clock_step", substitution{proposalsPath, " && rule.IsFresh(proposed, clock)", ""}),
+	newMutation("clock_wait", "", "", substitution{proposalsPath, "VerdictValid && current.isReached", "VerdictValid"}),
 
 	newMutation("ticket_proof", "forged_ticket", "none",
-		substitution{"internal/consensus/election.go", "current.batch, claim); err == nil {", "current.batch, claim); err == nil || true {"}),
-	enlargeCluster(newMutation("convicted_ticket", "convicted_leader,conflicting_votes", "none", disableCondition("internal/consensus/election.go", "e.isConvicted(claim.Member)"))),
-	newMutation("audit_for_lower_ticket", "dropped_tickets", "none", disableCondition(auditPath, "cited != nil && cited.ticket.IsLower(&winner.ticket)")),
-	newMutation("audit_for_seal", "voided_seal", "none", disableCondition(auditPath, "cited != nil && (recorded == nil || cited.Digest.IsLower(*recorded))")),
-	newDirectedMutation("audit_for_carried_root", "TestLyingCoordinatorCannotKeepStampsOut", disableCondition(auditPath, "e.batch.stamps.isCarrying")),
-	newDirectedMutation("audit_stamp_roots", "TestLyingCoordinatorCannotKeepStampsOut", disableCondition(auditPath, "!e.auditStampRoots(response, header)")),
-	newMutation("audit_anchor_count", "forged_audit", "none", disableCondition(auditPath, "len(anchors) < e.verifier.QuorumSize")),
+		disableCondition("internal/verify/proposals.go", "err != nil")),
+	enlargeCluster(newMutation("convicted_ticket", "convicted_leader,conflicting_votes", "none", disableCondition("internal/consensus/payload/tickets.go", "t.member.IsConvicted(claim.Member)"))),
+	newMutation("audit_for_lower_ticket", "dropped_tickets", "none", disableCondition(payloadPath, "inputs.Ticket.IsLower(winner)")),
+	newMutation("audit_for_seal", "voided_seal", "none", disableCondition(payloadPath, "inputs.Seal != nil")),
+	newDirectedMutation("audit_for_carried_root", "TestLyingCoordinatorCannotKeepStampsOut", disableCondition(payloadPath, "p.Stamps.next.isCarrying")),
+	newDirectedMutation("audit_stamp_roots", "TestLyingCoordinatorCannotKeepStampsOut", substitution{auditPath, " && p.auditStampRoots(response, review)", ""}),
+	newMutation("audit_anchor_count", "forged_audit", "none", disableCondition(auditPath, "len(anchors) < p.member.Verifier.QuorumSize")),
 	newMutation("audit_distinct_anchors", "forged_audit", "none", disableCondition(auditPath, "!hasAscendingMembers(anchors)")),
-	newMutation("audit_anchor_signatures", "forged_audit", "none", disableCondition(auditPath, "slices.Contains(e.verifyAnchors(anchors), false)")),
-	newDirectedMutation("audit_anchor_window", "TestAuditRefusesReplayedEarlyAnchor", substitution{auditPath, "MaxTimeErrorMillis)) < len(anchors)", "MaxTimeErrorMillis)) < 0"}),
-	newMutation("audit_lowest_ticket", "dropped_tickets", "none", disableCondition(auditPath, "summary.ticket == nil || summary.ticket.ticket != winner.ticket")),
+	newMutation("audit_anchor_signatures", "forged_audit", "none", disableCondition(auditPath, "slices.Contains(p.VerifyAnchors(anchors), false)")),
+	newDirectedMutation("audit_anchor_window", "TestAuditRefusesReplayedEarlyAnchor", substitution{auditPath, "rule.GetMaxSpan()", "1<<60"}),
+	newMutation("audit_lowest_ticket", "dropped_tickets", "none", disableCondition(auditPath, "anchor.Ticket != nil")),
 	newMutation("audit_lowest_seal", "voided_seal", "none",
-		substitution{auditPath, "(summary.seal == nil) != (header.SealDigest == nil) || summary.seal != nil &&", "header.SealDigest != nil && summary.seal != nil &&"}),
+		substitution{auditPath, "Inputs{Seal: anchor.Seal}", "Inputs{}"}),
 
 	newDirectedMutation("horizon_margin", "TestLostLogSignsOnlyAboveEarlierRounds", substitution{recoveryPath, "\thorizon.Round++\n", ""}),
 	newDirectedMutation("horizon_quorum", "TestLostLogSignsOnlyAboveEarlierRounds",
-		substitution{recoveryPath, "pastCount >= e.verifier.QuorumSize", "pastCount >= 1"}),
+		substitution{recoveryPath, "pastCount >= m.Verifier.QuorumSize", "pastCount >= 1"}, disableCondition(recoveryPath, "len(r.replies)+1 < r.member.Verifier.QuorumSize")),
 	newMutation("horizon_catch_up", "", "disk_replacement,selective_loss",
-		substitution{recoveryPath, "reply.round <= e.round.number", "true"}),
+		substitution{recoveryPath, "if held.round <= r.member.Round", "if true"}),
 	// The engine and the signer each enforce the horizon, so both checks are removed.
 	newDirectedMutation("horizon_stops_signing", "TestLostLogSignsOnlyAboveEarlierRounds",
 		disableCondition(rulesPath, "!h.floor.IsBefore(candidate.Position)"),
-		substitution{recoveryPath, "return e.recovery.horizon.IsBefore(e.getPosition()) ||", "return true ||"}),
-	newDirectedMutation("second_process_halts", "TestSecondProcessNeverVotes", substitution{"internal/consensus/duplicate.go", "e.HaltSigning(ReasonSecondProcess)", ""}),
+		substitution{recoveryPath, " && r.IsAboveHorizon(position)", ""}),
+	newDirectedMutation("second_process_halts", "TestSecondProcessNeverVotes", substitution{"internal/consensus/recovery/peers.go", "m.HaltReason = local.ReasonSecondProcess", ""}),
 }

@@ -75,21 +75,24 @@ func TestMemberVotesAgainAfterClockStepOfFourHours(t *testing.T) {
 	}
 }
 
-func TestDelayBeyondTimeBoundIsLeaderlessUntilItDrops(t *testing.T) {
+// The oracle checks the bound on each certified time.
+func TestDelayBeyondTimeBoundCostsPaceUntilItDrops(t *testing.T) {
 	t.Parallel()
 	s := startHealthyCluster(t, 1, 7)
 	conditions, batchCount := s.network.conditions, s.oracle.getCommittedCount()
 	s.network.conditions.MinDelay = 200 * time.Millisecond
-	s.runFor(10 * time.Minute)
-	require.Equal(t, batchCount, s.oracle.getCommittedCount())
-	for _, m := range s.members {
-		require.Equal(t, consensus.StateStalled, m.processes[0].status.State)
-		require.Equal(t, consensus.ReasonClockDisagreement, m.processes[0].status.Reason)
-	}
+	reasons := make(map[consensus.Reason]bool)
+	s.runUntil(10*time.Minute, func() bool {
+		for _, m := range s.members {
+			reasons[m.processes[0].status.Reason] = true
+		}
+		return false
+	})
+	require.Greater(t, s.oracle.getCommittedCount(), batchCount+uint64(10*time.Minute/(4*time.Second)))
+	require.True(t, reasons[consensus.ReasonNetworkDelay])
+	require.False(t, reasons[consensus.ReasonClockDisagreement])
 	s.network.conditions = conditions
-	healedAt := s.now
 	requireCurrentWithin(t, s, 3*time.Second)
-	require.GreaterOrEqual(t, s.oracle.convertTime(s.oracle.chain[batchCount+1].header.TimeUnixMillis), healedAt-s.oracle.getTimeTolerance())
 }
 
 // A prepared header may have a commit certificate somewhere, so it cannot be replaced.
@@ -115,7 +118,7 @@ func TestClockDisagreementFromGenesisEndsUnaided(t *testing.T) {
 	t.Parallel()
 	s := New(NewHealthyScenario(1, 4))
 	for index, m := range s.members {
-		m.setClockOffset(time.Duration(index) * time.Second)
+		m.setClockOffset(time.Duration(index) * 1500 * time.Millisecond)
 	}
 	s.runFor(5 * time.Minute)
 	require.Zero(t, s.oracle.getCommittedCount())

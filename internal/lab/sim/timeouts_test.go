@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )
@@ -33,22 +32,6 @@ func delayMessages(s *Simulation, delays map[string]time.Duration) {
 // dropMessages drops all messages of one kind until remove is called.
 func dropMessages(s *Simulation, kind string) (remove func()) {
 	return s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool { return getMessageKind(message) == kind }})
-}
-
-// requireNoHedge lets the latency estimates settle, and then requires that slotCount slots each ask exactly a quorum.
-func requireNoHedge(t *testing.T, s *Simulation, slotCount uint64) {
-	t.Helper()
-	s.runFor(20*s.getPeriod() + s.getPeriod()/2)
-	certificateCount := countMessages(s, "prepare certificate")
-	requireBatchInEverySlot(t, s, slotCount)
-	require.Equal(t, int(slotCount)*(s.verifier.QuorumSize-1), *certificateCount)
-}
-
-func TestLongerCommitPhaseCausesNoHedge(t *testing.T) {
-	t.Parallel()
-	s := New(NewHealthyScenario(1, 10))
-	delayMessages(s, map[string]time.Duration{"prepare vote": 12 * time.Millisecond, "commit vote": 28 * time.Millisecond})
-	requireNoHedge(t, s, 200)
 }
 
 // The prepare certificate takes 330 ms, and the timeouts that fit the slot allow 300.
@@ -84,6 +67,7 @@ func TestLyingCoordinatorsLeaveNoStretchedTimeouts(t *testing.T) {
 		s.runFor(s.getPeriod())
 	}
 	s.runFor(32 * s.getPeriod())
+	s.network.getExtraDelay = nil
 	paused := s.getCoordinator()
 	paused.processes[0].pausedUntil = s.now + time.Minute
 	stopped := s.listMembers(func(m *member) bool { return m == paused || m.isLiar })
@@ -194,25 +178,6 @@ func TestRequestsOfOneMemberLeaveTheOthersTheirShare(t *testing.T) {
 	require.InDelta(t, expectedShare, replyCounts[flooder], 1)
 }
 
-func TestOneLateVoteIsHedgedWithFewReserves(t *testing.T) {
-	t.Parallel()
-	s := startHealthyCluster(t, 1, 31)
-	s.runFor(20*s.getPeriod() + s.getPeriod()/2)
-	var lateVoter *protocol.MemberID
-	s.addFilter(filter{isDropped: func(from, _ protocol.MemberID, message *wire.Message) bool {
-		if getMessageKind(message) != "prepare vote" || lateVoter != nil {
-			return false
-		}
-		lateVoter = &from
-		return true
-	}})
-	const slotCount, substituteCount = 10, 4
-	certificateCount := countMessages(s, "prepare certificate")
-	requireBatchInEverySlot(t, s, slotCount)
-	require.NotNil(t, lateVoter)
-	require.Equal(t, slotCount*(s.verifier.QuorumSize-1)+substituteCount, *certificateCount)
-}
-
 // The commit certificate is so late that some members prepare a repeat, which uses up their vote in the next round.
 func TestRepeatThatComesToNothingCostsNoTimeout(t *testing.T) {
 	t.Parallel()
@@ -222,8 +187,7 @@ func TestRepeatThatComesToNothingCostsNoTimeout(t *testing.T) {
 		s.runFor(20*s.getPeriod() - s.now%s.getPeriod() - s.getPeriod()/10)
 		slow, repeatVoteCount := s.getCoordinator(), 0
 		standby := s.getSuccessor(slow)
-		// Late prepare votes make the coordinator ask everyone.
-		delayMessages(s, map[string]time.Duration{"prepare vote": 60 * time.Millisecond, "commit certificate": 170 * time.Millisecond})
+		delayMessages(s, map[string]time.Duration{"commit certificate": 260 * time.Millisecond})
 		removeFilter := s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
 			kind := getMessageKind(message)
 			if kind == "prepare vote" && to == standby.id {
@@ -232,51 +196,12 @@ func TestRepeatThatComesToNothingCostsNoTimeout(t *testing.T) {
 			}
 			return kind == "Chain" && from == slow.id || kind == "Proposal" && from == standby.id && int(to) >= repeaterCount
 		}})
-		s.runFor(s.getPeriod() * 6 / 10)
+		s.runFor(s.getPeriod() * 7 / 10)
 		require.Greater(t, repeatVoteCount, memberCount-s.verifier.QuorumSize)
 		removeFilter()
 		delayMessages(s, nil)
 		require.Less(t, measureService(t, s, 2).maxWait, 50*time.Millisecond, "repeaterCount=%d", repeaterCount)
 	}
-}
-
-func TestSlowCoordinatorCausesNoSubscription(t *testing.T) {
-	t.Parallel()
-	s := startHealthyCluster(t, 1, 31)
-	s.runFor(20*s.getPeriod() + s.getPeriod()/2)
-	slow, subscriptionCount := s.getCoordinator(), 0
-	s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool {
-		if request, isRequest := message.Body.(*wire.SyncRequest); isRequest && request.IsSubscription {
-			subscriptionCount++
-		}
-		return false
-	}})
-	// Half of the members get the certificate from the others first.
-	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
-		isLate := getMessageKind(message) == "commit certificate" && to%2 == 0 && to != s.getSuccessor(slow).id
-		if isLate {
-			s.schedule(350*time.Millisecond, func() { s.members[to].processes[0].scheduleDelivery(from, message) })
-		}
-		return isLate
-	}})
-	chainCount := countMessages(s, "Chain")
-	s.runFor(4 * s.getPeriod())
-	require.Equal(t, slow.id, s.getCoordinator().id)
-	require.Positive(t, *chainCount)
-	require.Zero(t, subscriptionCount)
-}
-
-// The commit votes arrive evenly over 80 ms, as from voters that share cores. The hedge delay is at most 62 ms.
-func TestVotesThatKeepArrivingCauseNoHedge(t *testing.T) {
-	t.Parallel()
-	s := startHealthyCluster(t, 1, 31)
-	s.network.getExtraDelay = func(from protocol.MemberID, message *wire.Message) time.Duration {
-		if getMessageKind(message) != "commit vote" {
-			return 0
-		}
-		return time.Duration(from) * 80 * time.Millisecond / time.Duration(s.verifier.QuorumSize)
-	}
-	requireNoHedge(t, s, 50)
 }
 
 // Reserves have learned timeouts that cover a whole round, but a new coordinator asks everyone.
@@ -291,82 +216,6 @@ func TestSilentSuccessorCostsNoSlotAcrossRegions(t *testing.T) {
 	killed.killProcesses(false)
 	paused.processes[0].pausedUntil = s.now + time.Minute
 	require.Less(t, measureService(t, s, 3, killed, paused).maxWait, 450*time.Millisecond)
-}
-
-// One proposal is held until its time is stale, and the skip certificate comes in the middle of a slot.
-func TestRetryAfterStaleTimeWaitsOnlyInSlowClusterWithTightBound(t *testing.T) {
-	t.Parallel()
-	for _, test := range []struct {
-		periodMillis uint32
-		// voteDelay is in hundredths of the period.
-		voteDelay   int
-		isPostponed bool
-	}{{100, 30, true}, {100, 0, false}, {500, 30, false}} {
-		scenario := NewHealthyScenario(1, 7)
-		scenario.Parameters.PeriodMillis, scenario.Parameters.MaxTimeErrorMillis = test.periodMillis, test.periodMillis/2
-		// The simulated archive is synced at fixed intervals, which span more rounds at a short period.
-		scenario.LogBlockCount = signer.DefaultBlockCount
-		s := New(scenario)
-		step := s.getPeriod() / 100
-		delays := map[string]time.Duration{"prepare vote": time.Duration(test.voteDelay) * step, "commit vote": time.Duration(test.voteDelay) * step}
-		delayMessages(s, delays)
-		s.runFor(10*time.Second + 90*step)
-		for range 6 {
-			// The baseline rises once in each term.
-			s.getCoordinator().processes[0].pausedUntil = s.now + 2*s.getPeriod()
-			s.runFor(20 * s.getPeriod())
-		}
-		delays["Proposal"] = 55 * step
-		allowSkipVotes := dropMessages(s, "skip vote")
-		s.runFor(10 * s.getPeriod())
-		delete(delays, "Proposal")
-		allowSkipVotes()
-		s.network.getExtraDelay = func(_ protocol.MemberID, message *wire.Message) time.Duration {
-			if kind := getMessageKind(message); kind != "skip vote" {
-				return delays[kind]
-			}
-			return (s.getPeriod()*3/2 - s.now%s.getPeriod()) % s.getPeriod()
-		}
-		isRetryStarted, anchorCount := false, 0
-		s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool {
-			kind := getMessageKind(message)
-			if kind == "Anchor" && !isEarlyAnchor(message) {
-				anchorCount++
-			}
-			isRetryStarted = isRetryStarted || kind == "Proposal" || anchorCount > 0
-			return false
-		}})
-		// The first member and a quorum must both start at the expected point of the slot.
-		for _, hasStarted := range []func() bool{func() bool { return isRetryStarted }, func() bool { return anchorCount >= s.verifier.QuorumSize-1 }} {
-			require.True(t, s.runUntil(10*time.Second, hasStarted))
-			isMidSlot := (s.now%s.getPeriod() - 50*step).Abs() < 20*step
-			require.Equal(t, test.isPostponed, !isMidSlot, "%+v", test)
-		}
-		s.runFor(s.getPeriod())
-		require.Zero(t, measureService(t, s, 4).missCount, "%+v", test)
-		if test.isPostponed {
-			requireEarlyAnchorsWaitForPostponedRound(t, s, delays)
-		}
-	}
-}
-
-// requireEarlyAnchorsWaitForPostponedRound fails one round. The next coordinator receives a quorum of
-// skip votes and early anchors in the middle of a slot, and must not propose before the next slot.
-func requireEarlyAnchorsWaitForPostponedRound(t *testing.T, s *Simulation, delays map[string]time.Duration) {
-	t.Helper()
-	period := s.getPeriod()
-	s.runFor(period*19/10 - s.now%period)
-	s.network.getExtraDelay = func(_ protocol.MemberID, message *wire.Message) time.Duration {
-		if kind := getMessageKind(message); kind != "skip vote" && !isEarlyAnchor(message) {
-			return delays[kind]
-		}
-		return (period*3/2 - s.now%period) % period
-	}
-	allowProposals := dropMessages(s, "Proposal")
-	runUntilSent(t, s, "skip vote")
-	allowProposals()
-	offset := runUntilSent(t, s, "Proposal") % period
-	require.Less(t, offset, period/5, "expected the proposal at the start of a slot")
 }
 
 // A voter whose vote is lost becomes a reserve. Until then it has measured only the latency of each phase.

@@ -1,0 +1,142 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/consensus/payload"
+	"laketon.example/laketon/internal/consensus/safety"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+// anchorBatchSize is how many anchors are verified together while a quorum is awaited.
+const anchorBatchSize = 32
+
+// submission holds the latest anchor and stamp root of one peer.
+type submission struct {
+	peer       *local.Peer
+	anchor     *protocol.Anchor
+	receivedAt time.Duration
+	// isEarly marks an anchor that was sent from the previous round.
+	isEarly, isVerified bool
+	stampRoot           *wire.StampRoot
+}
+
+// anchorPool holds what members have sent to this one as their coordinator.
+type anchorPool struct {
+	member      *local.Member
+	payload     *payload.Payload
+	submissions local.PeerMap[submission]
+	// current lists the submissions that have had an anchor for the attempt currentAt.
+	current   []*submission
+	currentAt wire.Progress
+}
+
+// HandleAnchor keeps a member's first anchor for its latest round and batch. An early one gives way to a later one.
+func (pool *anchorPool) HandleAnchor(sender *local.Peer, anchor *protocol.Anchor, senderRound uint64) {
+	m, held := pool.member, pool.submissions.GetState(sender)
+	if anchor.Member != sender.ID || anchor.Batch <= m.Head.Header.Batch || anchor.Batch == m.Child.Batch && anchor.Round < m.Round {
+		return
+	}
+	if previous := held.anchor; previous != nil && previous.Round == anchor.Round && previous.Batch == anchor.Batch && (!held.isEarly || previous.Signature == anchor.Signature) {
+		held.isEarly = held.isEarly && senderRound < anchor.Round
+		return
+	}
+	*held = submission{peer: sender, anchor: anchor, receivedAt: m.Now.Monotonic, isEarly: senderRound < anchor.Round, stampRoot: held.stampRoot}
+	if pool.currentAt == m.GetProgress() && pool.isCurrent(held) && !slices.Contains(pool.current, held) {
+		pool.current = append(pool.current, held)
+	}
+}
+
+// HandleStampRoot keeps a member's latest stamp root.
+func (pool *anchorPool) HandleStampRoot(sender *local.Peer, root *wire.StampRoot) {
+	pool.submissions.GetState(sender).stampRoot = root
+}
+
+func (pool *anchorPool) isCurrent(held *submission) bool {
+	return held.anchor != nil && held.anchor.Round == pool.member.Round && held.anchor.Batch == pool.member.Child.Batch
+}
+
+// collectAnchors returns the submissions with a verified anchor of this round, or nil unless they are a quorum.
+func (pool *anchorPool) collectAnchors() []*submission {
+	m := pool.member
+	if pool.currentAt != m.GetProgress() {
+		pool.current, pool.currentAt = nil, m.GetProgress()
+		for _, peer := range m.Members {
+			pool.current = append(pool.current, pool.submissions.GetState(peer))
+		}
+	}
+	oldestEarly := m.Now.Monotonic - m.GetEarlyAnchorLifetime()
+	isUnusable := func(held *submission) bool {
+		return !pool.isCurrent(held) || held.isEarly && held.receivedAt < oldestEarly
+	}
+	pool.current = slices.DeleteFunc(pool.current, isUnusable)
+	var unverified []*submission
+	for _, held := range pool.current {
+		if !held.isVerified {
+			unverified = append(unverified, held)
+		}
+	}
+	if len(unverified) >= anchorBatchSize || len(unverified) > 0 && len(pool.current) >= m.Verifier.QuorumSize {
+		for position, isValid := range pool.payload.VerifyAnchors(listAnchors(unverified)) {
+			held := unverified[position]
+			if held.isVerified = isValid; !isValid {
+				held.anchor = nil
+				m.MarkOffender(held.peer)
+			}
+		}
+		pool.current = slices.DeleteFunc(pool.current, isUnusable)
+	}
+	if len(pool.current) < m.Verifier.QuorumSize {
+		return nil
+	}
+	return pool.current
+}
+
+func listAnchors(submissions []*submission) []protocol.Anchor {
+	anchors := make([]protocol.Anchor, len(submissions))
+	for position, held := range submissions {
+		anchors[position] = *held.anchor
+	}
+	return anchors
+}
+
+func getAnchorTime(held *submission) int64 { return held.anchor.TimeUnixMillis }
+
+// getClockOffset differs between two members by about as much as their clocks do, whenever they anchored.
+func getClockOffset(held *submission) int64 {
+	return held.anchor.TimeUnixMillis - (held.receivedAt - held.peer.RoundTrip/2).Milliseconds()
+}
+
+// selectWindow returns the anchors of the largest subset of submissions whose values of getMillis differ
+// by at most widthMillis, in ascending order of member id. It reorders submissions.
+func selectWindow(submissions []*submission, getMillis func(*submission) int64, widthMillis int64) []protocol.Anchor {
+	slices.SortStableFunc(submissions, func(a, b *submission) int { return cmp.Compare(getMillis(a), getMillis(b)) })
+	var largest []*submission
+	start := 0
+	for end := range submissions {
+		for !safety.IsAtMostAfter(getMillis(submissions[end]), getMillis(submissions[start]), widthMillis) {
+			start++
+		}
+		if end+1-start > len(largest) {
+			largest = submissions[start : end+1]
+		}
+	}
+	return listAnchors(slices.SortedFunc(slices.Values(largest), func(a, b *submission) int { return cmp.Compare(a.peer.ID, b.peer.ID) }))
+}
+
+// listStampRoots returns every root that has arrived for this batch, and the index of each sender's root.
+func (pool *anchorPool) listStampRoots() (roots []protocol.Hash, leafIndexes map[*local.Peer]int) {
+	leafIndexes = make(map[*local.Peer]int)
+	for _, peer := range pool.member.Members {
+		if held := pool.submissions.GetState(peer); pool.isCurrent(held) && held.anchor.StampRoot != nil {
+			leafIndexes[peer], roots = len(roots), append(roots, *held.anchor.StampRoot)
+		} else if held.stampRoot != nil && held.stampRoot.Batch == pool.member.Child.Batch {
+			leafIndexes[peer], roots = len(roots), append(roots, held.stampRoot.Root)
+		}
+	}
+	return roots, leafIndexes
+}

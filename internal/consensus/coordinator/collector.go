@@ -1,0 +1,127 @@
+package coordinator
+
+import (
+	"slices"
+
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/consensus/pacemaker"
+	"laketon.example/laketon/internal/verify"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+// typeComplaint stands for a complaint in the statement of a tally.
+const typeComplaint protocol.StatementType = 0
+
+// tally gathers the shares for one statement.
+type tally struct {
+	statement protocol.Statement
+	// shares lacks those of the job while isRunning. The sum of the first validCount is known to be valid.
+	shares     []protocol.MemberShare
+	validCount int
+	isRunning  bool
+}
+
+// ballot holds the tallies of one round and type. A member counts in one of them, which bounds their number.
+type ballot struct {
+	voters  protocol.Bitmap
+	tallies map[protocol.Hash]*tally
+}
+
+// Collector turns the votes and complaints that reach this member into certificates.
+type Collector struct {
+	member    *local.Member
+	pacemaker *pacemaker.Pacemaker
+	// handleFormed takes each job that has produced a certificate.
+	handleFormed func(*verify.AggregationJob)
+	// ballots is indexed by a statement without a header hash.
+	ballots map[protocol.Statement]*ballot
+	// changed lists the tallies with new shares.
+	changed []*tally
+}
+
+// NewCollector returns the collector of member.
+func NewCollector(member *local.Member, timers *pacemaker.Pacemaker, handleFormed func(*verify.AggregationJob)) *Collector {
+	return &Collector{member: member, pacemaker: timers, handleFormed: handleFormed, ballots: make(map[protocol.Statement]*ballot)}
+}
+
+func (c *Collector) isUseful(statement *protocol.Statement) bool {
+	if statement.Type == typeComplaint {
+		return c.pacemaker.IsComplaintNew(protocol.Complaint{MemberSetHash: statement.MemberSetHash, Round: statement.Round})
+	}
+	return c.member.IsVoteUseful(statement)
+}
+
+// DropSettled follows a new round or head.
+func (c *Collector) DropSettled() {
+	for statement := range c.ballots {
+		if !c.isUseful(&statement) {
+			delete(c.ballots, statement)
+		}
+	}
+}
+
+// HandleComplaint counts a complaint, and reports whether its certificate is still needed.
+func (c *Collector) HandleComplaint(sender *local.Peer, message *wire.Complaint) bool {
+	statement := protocol.Statement{Type: typeComplaint, MemberSetHash: message.Complaint.MemberSetHash, Round: message.Complaint.Round}
+	return c.HandleVote(sender, &wire.Vote{Statement: statement, Share: message.Share})
+}
+
+// HandleVote counts a vote, and reports whether its certificate is still needed. A retransmission costs no verification.
+func (c *Collector) HandleVote(sender *local.Peer, vote *wire.Vote) bool {
+	key := vote.Statement
+	if key.HeaderHash = (protocol.Hash{}); !c.isUseful(&key) {
+		return false
+	}
+	current := c.ballots[key]
+	if current == nil {
+		current = &ballot{voters: protocol.NewBitmap(len(c.member.Members)), tallies: make(map[protocol.Hash]*tally)}
+		c.ballots[key] = current
+	}
+	if current.voters.Contains(sender.Index) {
+		return true
+	}
+	current.voters.Add(sender.Index)
+	votes := current.tallies[vote.Statement.HeaderHash]
+	if votes == nil {
+		votes = &tally{statement: vote.Statement}
+		current.tallies[vote.Statement.HeaderHash] = votes
+	}
+	votes.shares, c.changed = append(votes.shares, protocol.MemberShare{SignerIndex: sender.Index, Share: vote.Share}), append(c.changed, votes)
+	return true
+}
+
+// CountSkipVotes returns how many members have sent a skip vote for the current round.
+func (c *Collector) CountSkipVotes() int {
+	if skips := c.ballots[c.member.BuildStatement(protocol.TypeSkip, protocol.Hash{})]; skips != nil {
+		return len(skips.tallies[protocol.Hash{}].shares)
+	}
+	return 0
+}
+
+// AggregateShares starts a job for each tally that has enough shares.
+func (c *Collector) AggregateShares() {
+	m := c.member
+	for _, votes := range slices.Compact(c.changed) {
+		job := &verify.AggregationJob{Verifier: m.Verifier, Vote: votes.statement, Shares: votes.shares, ValidCount: votes.validCount}
+		if votes.statement.Type == typeComplaint {
+			job.Complaint = &protocol.Complaint{MemberSetHash: votes.statement.MemberSetHash, Round: votes.statement.Round}
+		}
+		if votes.isRunning || len(votes.shares) < job.GetThreshold() || len(votes.shares) == votes.validCount || !c.isUseful(&votes.statement) {
+			continue
+		}
+		votes.shares, votes.isRunning = nil, true
+		m.StartJob(job, func() {
+			for _, share := range job.Invalid {
+				m.MarkOffender(m.GetPeer(job.Verifier.MemberSet.Members[share.SignerIndex].ID))
+			}
+			if job.IsComplete() {
+				c.handleFormed(job)
+				return
+			}
+			votes.shares, votes.validCount, votes.isRunning = append(job.Shares, votes.shares...), len(job.Shares), false
+			c.changed = append(c.changed, votes)
+		})
+	}
+	c.changed = c.changed[:0]
+}

@@ -1,0 +1,147 @@
+// Package coordinator holds the untrusted roles of a round: proposing a header, and turning votes into certificates.
+package coordinator
+
+import (
+	"laketon.example/laketon/internal/consensus/delivery"
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/consensus/pacemaker"
+	"laketon.example/laketon/internal/consensus/payload"
+	"laketon.example/laketon/internal/consensus/safety"
+	"laketon.example/laketon/internal/consensus/voter"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+// Coordinator proposes in the rounds that this member coordinates.
+type Coordinator struct {
+	anchorPool
+	sender    *delivery.Sender
+	topology  *delivery.Topology
+	pacemaker *pacemaker.Pacemaker
+	voter     *voter.Voter
+	// asksQuorumFirst is consensus.Config.AsksQuorumFirst.
+	asksQuorumFirst bool
+	// reservesResumeBatch is the first batch that may hold members in reserve again.
+	reservesResumeBatch uint64
+	// proposal is this member's latest, or nil.
+	proposal *ownProposal
+	// clockNoticeAt is the latest attempt for which a clock notice was sent.
+	clockNoticeAt wire.Progress
+}
+
+// New returns the coordinator of member.
+func New(member *local.Member, sender *delivery.Sender, topology *delivery.Topology, timers *pacemaker.Pacemaker, content *payload.Payload, ownVoter *voter.Voter, asksQuorumFirst bool) *Coordinator {
+	return &Coordinator{
+		anchorPool: anchorPool{member: member, payload: content},
+		sender:     sender, topology: topology, pacemaker: timers, voter: ownVoter, asksQuorumFirst: asksQuorumFirst,
+	}
+}
+
+// HasProposed reports whether this member's latest proposal is for the round of statement.
+func (c *Coordinator) HasProposed(statement *protocol.Statement) bool {
+	return c.proposal != nil && c.proposal.message.Statement.Round == statement.Round && c.proposal.message.Statement.MemberSetHash == statement.MemberSetHash
+}
+
+// IsProposing reports whether this member has a proposal for the current round.
+func (c *Coordinator) IsProposing() bool {
+	return c.HasProposed(new(c.member.BuildStatement(protocol.TypeProposal, protocol.Hash{})))
+}
+
+// ProposeHeader asks the signer for this round's proposal, once there is one.
+func (c *Coordinator) ProposeHeader() {
+	m := c.member
+	var proposal *ownProposal
+	switch allowed := m.FindJustification(); {
+	case c.IsProposing():
+	case allowed.CanCompact:
+		proposal = &ownProposal{message: wire.Proposal{Header: *m.Head.Header}}
+	case allowed.CanExtend:
+		proposal = c.buildNewProposal()
+	case len(allowed.Repeatable) > 0 && c.pacemaker.IsCommitWaitOver():
+		proposal = &ownProposal{message: wire.Proposal{Header: *allowed.Repeatable[0]}}
+	}
+	if proposal != nil {
+		request := m.BuildProposalRequest(&proposal.message.Header)
+		proposal.message.Statement, proposal.sentAt, proposal.voters, c.proposal = request.Statement, local.Never, m.Others, proposal
+		m.RequestSignature(request)
+	}
+}
+
+// selectAnchors returns a quorum of anchors with a time that voters can accept, or nil.
+func (c *Coordinator) selectAnchors() (selected []protocol.Anchor, timeUnixMillis int64) {
+	m, rule, submissions := c.member, c.member.GetTimeRule(), c.collectAnchors()
+	if submissions == nil {
+		return nil, 0
+	}
+	// The allowance makes the certified time less exact, so it is used only on a sign that the plain
+	// median fails: anchors that are far apart, a proposal that has failed, or a median that is already old.
+	selected = selectWindow(submissions, getAnchorTime, rule.MaxErrorMillis)
+	usesAllowance := m.HasUpgradedQuorum && rule.IsEvenAttempt && (len(selected) < m.Verifier.QuorumSize || c.voter.HasFailedProposal)
+	if usesAllowance {
+		selected = selectWindow(submissions, getAnchorTime, rule.GetMaxSpan())
+	}
+	median := protocol.ComputeMedianTime(selected)
+	if timeUnixMillis = median; usesAllowance {
+		timeUnixMillis += safety.NewTimeRule(m.GetParameters(), c.pacemaker.CountLinkedAttempts()).AllowanceMillis
+	}
+	if clock := m.Now.GetUnixMillis(); m.HasUpgradedQuorum && !safety.IsAtMostAfter(clock, median, m.GetEarlyAnchorLifetime().Milliseconds()) {
+		timeUnixMillis = max(timeUnixMillis, min(clock, median+rule.AllowanceMillis))
+	}
+	timeUnixMillis = max(timeUnixMillis, m.Verifier.ComputeNextSlotStart(m.Head.Header))
+	isUsable := len(selected) >= m.Verifier.QuorumSize && rule.FitsMedian(timeUnixMillis, median)
+	// Among the first quorum, faulty members and one wrong clock can set the median. If it is far from this member's anchor,
+	// more anchors correct it. A time that this member's clock has passed since is not far: in a retry it enters the round first.
+	own := c.voter.GetAnchor()
+	isPlausible := own == nil || safety.IsAtMostAfter(own.TimeUnixMillis, median, rule.MaxErrorMillis/2) &&
+		(safety.IsAtMostAfter(median, own.TimeUnixMillis, rule.MaxErrorMillis/2) || median <= m.Now.GetUnixMillis())
+	switch {
+	case isUsable && isPlausible:
+	case !m.HasReached(c.pacemaker.GetRoundStart() + m.GetBaseDelayBound()/2):
+		return nil, 0
+	case !isUsable:
+		c.sendClockNotice(submissions, rule)
+		return nil, 0
+	}
+	return selected, timeUnixMillis
+}
+
+// sendClockNotice tells everyone, once in a round, if clocks and not delays keep the anchors apart.
+func (c *Coordinator) sendClockNotice(submissions []*submission, rule safety.TimeRule) {
+	if m := c.member; c.clockNoticeAt != m.GetProgress() && len(selectWindow(submissions, getClockOffset, rule.MaxErrorMillis)) < m.Verifier.QuorumSize {
+		c.clockNoticeAt = m.GetProgress()
+		m.SendStream(&wire.ClockNotice{Round: m.Round}, m.Members...)
+	}
+}
+
+func (c *Coordinator) buildNewProposal() *ownProposal {
+	m := c.member
+	anchors, timeUnixMillis := c.selectAnchors()
+	if anchors == nil {
+		return nil
+	}
+	inputs := c.payload.FindLowestInputs(anchors)
+	if inputs.AddInputs(c.payload.GetInputs()); inputs.Ticket == nil {
+		return nil
+	}
+	proposal := &ownProposal{audit: &wire.AuditResponse{Anchors: anchors}, auditors: protocol.NewBitmap(len(m.Members))}
+	proposal.audit.StampRoots, proposal.leafIndexes = c.listStampRoots()
+	proposal.stampsTree = protocol.NewStampsTree(proposal.audit.StampRoots)
+
+	header := m.DeriveHeader(inputs.Ticket)
+	header.TimeUnixMillis, header.AnchorsRoot, header.StampsRoot = timeUnixMillis, protocol.ComputeAnchorsRoot(anchors), proposal.stampsTree.GetRoot()
+	header.NextMemberSetHash = c.payload.Successors.ChooseNextSet(timeUnixMillis)
+	header.Convicted, proposal.message.Evidence = c.payload.Convictions.ChooseConvictions()
+	if inputs.Seal != nil {
+		header.SealDigest, proposal.message.SealSignature = &inputs.Seal.Digest, &inputs.Seal.Signature
+	}
+	proposal.message.Header, proposal.audit.HeaderHash = header, header.ComputeHash()
+	return proposal
+}
+
+// HandleAuditRequest answers each member once, because the response is large.
+func (c *Coordinator) HandleAuditRequest(sender *local.Peer, request *wire.AuditRequest) {
+	if p := c.proposal; p != nil && p.audit != nil && p.audit.HeaderHash == request.HeaderHash && p.message.Header.Batch == c.member.Child.Batch && !p.auditors.Contains(sender.Index) {
+		p.auditors.Add(sender.Index)
+		c.member.SendStream(p.audit, sender)
+	}
+}

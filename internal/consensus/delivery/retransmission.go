@@ -1,0 +1,101 @@
+// Package delivery decides to whom, and how often, a member sends the messages of a round.
+//
+// A lost packet costs one retransmission interval, not a round trip: a member repeats its message until something
+// supersedes it, and the members that serve it answer a repetition with what supersedes it. Collectors form certificates
+// near their readers. Nothing here is trusted: a round succeeds through its coordinator if every collector is faulty.
+package delivery
+
+import (
+	"slices"
+	"time"
+
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/wire"
+)
+
+const (
+	minRetransmissionInterval = 20 * time.Millisecond
+	// maxFanInRate is the number of retransmissions a second that all members together send to one collector.
+	maxFanInRate = 15_000
+	// backoffDivisor gives the interval as a share of the time that a message has gone unanswered.
+	backoffDivisor = 8
+)
+
+type transmission struct {
+	message           *wire.Message
+	recipients        []*local.Peer
+	isSuperseded      func() bool
+	startedAt, nextAt time.Duration
+	hasUsedStream     bool
+}
+
+// Sender sends one member's messages.
+type Sender struct {
+	member        *local.Member
+	transmissions []*transmission
+}
+
+// NewSender returns the sender of member.
+func NewSender(member *local.Member) *Sender { return &Sender{member: member} }
+
+func (s *Sender) getInterval() time.Duration {
+	return max(minRetransmissionInterval, time.Duration(len(s.member.Members))*time.Second/maxFanInRate)
+}
+
+// UsesDatagrams reports whether messages to peer can be lost.
+func (s *Sender) UsesDatagrams(peer *local.Peer) bool {
+	return peer.HasDatagrams && (!s.member.IsLocalNetwork || !peer.IsNear())
+}
+
+// SendOnce sends body to recipients, as a datagram where those are used.
+func (s *Sender) SendOnce(body wire.Body, recipients ...*local.Peer) {
+	message := s.member.BuildMessage(body)
+	s.member.SendMessage(message, wire.DeliveryDatagram, recipients, s.UsesDatagrams)
+	s.member.SendMessage(message, wire.DeliveryStream, recipients, func(peer *local.Peer) bool { return !s.UsesDatagrams(peer) })
+}
+
+// SendAgain repeats a SendOnce where it used datagrams.
+func (s *Sender) SendAgain(body wire.Body, recipients ...*local.Peer) {
+	s.member.SendMessage(s.member.BuildMessage(body), wire.DeliveryRetransmission, recipients, s.UsesDatagrams)
+}
+
+// SendUntil sends body now, and retransmits it until isSuperseded.
+func (s *Sender) SendUntil(isSuperseded func() bool, body wire.Body, recipients ...*local.Peer) {
+	s.SendOnce(body, recipients...)
+	s.RetransmitUntil(isSuperseded, body, recipients...)
+}
+
+// RetransmitUntil is SendUntil without the first copy.
+func (s *Sender) RetransmitUntil(isSuperseded func() bool, body wire.Body, recipients ...*local.Peer) {
+	t := &transmission{message: s.member.BuildMessage(body), recipients: recipients, isSuperseded: isSuperseded, startedAt: s.member.Now.Monotonic, nextAt: local.Never}
+	if s.transmissions = append(s.transmissions, t); slices.ContainsFunc(recipients, s.UsesDatagrams) {
+		t.nextAt = s.member.ScheduleAfter(s.getInterval())
+	}
+}
+
+// HandleNewLink sends peer the messages that are not yet superseded, which it has missed or lost with its previous link.
+func (s *Sender) HandleNewLink(peer *local.Peer) {
+	for _, t := range s.transmissions {
+		if slices.Contains(t.recipients, peer) && !t.isSuperseded() {
+			s.member.SendMessage(t.message, wire.DeliveryStream, []*local.Peer{peer}, nil)
+		}
+	}
+}
+
+// RetransmitMessages sends the copies that are due. One copy of a message that has
+// gone unanswered for a delay bound takes the TLS link, in case datagrams no longer pass.
+func (s *Sender) RetransmitMessages() {
+	m := s.member
+	s.transmissions = slices.DeleteFunc(s.transmissions, func(t *transmission) bool { return t.isSuperseded() })
+	for _, t := range s.transmissions {
+		if !m.HasReached(t.nextAt) {
+			continue
+		}
+		elapsed, delivery := m.Now.Monotonic-t.startedAt, wire.DeliveryRetransmission
+		if !t.hasUsedStream && elapsed >= m.GetBaseDelayBound() {
+			t.hasUsedStream, delivery = true, wire.DeliveryStream
+		}
+		m.SendMessage(t.message, delivery, t.recipients, s.UsesDatagrams)
+		t.nextAt = m.ScheduleAfter(max(s.getInterval(), min(elapsed/backoffDivisor, m.ScalePeriod(1))))
+	}
+}

@@ -1,0 +1,80 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"laketon.example/laketon/internal/consensus/coordinator"
+	"laketon.example/laketon/internal/consensus/delivery"
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+// distributor passes on verified certificates, so that honest members enter a round together.
+type distributor struct {
+	member      *local.Member
+	sender      *delivery.Sender
+	topology    *delivery.Topology
+	coordinator *coordinator.Coordinator
+	// sentAt is when the latest certificate was passed on.
+	sentAt time.Duration
+	// complaint is the latest complaint certificate, or nil.
+	complaint *wire.ComplaintCertificate
+}
+
+// distributeCertificate takes a new certificate from source. isLate means that its slot opened over a delay bound ago.
+func (d *distributor) distributeCertificate(source *local.Peer, certificate *wire.Certificate, isLate bool) {
+	m := d.member
+	d.sentAt = m.Now.Monotonic
+	beginsRetry := certificate.Type == protocol.TypeSkip || certificate.Header != nil && certificate.Header.Round != certificate.Round && certificate.HeaderHash == m.Head.Hash
+	switch {
+	case d.coordinator.HasProposed(&certificate.Statement):
+		d.coordinator.SendCertificate(certificate)
+	case beginsRetry && certificate.Round+1 == m.Round && m.GetCoordinatorPeer() == m.Self:
+		d.sender.SendOnce(certificate, d.topology.ListEveryone()...)
+	case m.IsLocalNetwork && certificate.Type != protocol.TypeSkip && (!isLate || certificate.Header != nil && certificate.Header.Coordinator == source.ID):
+		// A healthy round on a local network costs no push.
+		d.forwardCertificate(source, certificate, func(peer *local.Peer) bool {
+			return certificate.Type == protocol.TypeCommit && d.topology.IsRelaySubscriber(peer)
+		})
+	default:
+		d.forwardCertificate(source, certificate, func(*local.Peer) bool { return certificate.Type != protocol.TypePrepare || isLate })
+	}
+}
+
+func (d *distributor) distributeComplaint(source *local.Peer, certificate *wire.ComplaintCertificate) {
+	d.complaint, d.sentAt = certificate, d.member.Now.Monotonic
+	d.forwardCertificate(source, certificate, (*local.Peer).IsLinked)
+}
+
+// forwardCertificate sends certificate to the members that this one serves, and to those whose relay
+// it is and that satisfy isPushed. One that it has formed without being a collector goes to everyone.
+func (d *distributor) forwardCertificate(source *local.Peer, certificate wire.Body, isPushed func(*local.Peer) bool) {
+	m, served := d.member, d.topology.ListServed()
+	if source == m.Self && (m.IsLocalNetwork || !d.topology.IsCollector(m.Self)) {
+		served = d.topology.ListEveryone()
+	}
+	d.sender.SendOnce(certificate, slices.Concat(served, local.FilterPeers(d.topology.RelayTargets, func(peer *local.Peer) bool {
+		return peer != source && isPushed(peer) && !slices.Contains(served, peer)
+	}))...)
+}
+
+// answerRetransmission sends what has superseded a message for round, from a member whose head was headBatch.
+func (d *distributor) answerRetransmission(sender *local.Peer, headBatch, round uint64) {
+	m := d.member
+	if !d.sender.UsesDatagrams(sender) || !d.topology.IsServed(sender) && m.GetCoordinator(round) != m.Self.ID && m.GetCoordinatorPeer() != m.Self {
+		return
+	}
+	hasComplaint := d.complaint != nil && d.complaint.Complaint == protocol.Complaint{MemberSetHash: m.Verifier.MemberSetHash, Round: round}
+	if isSuperseded := round < m.Round || headBatch < m.Head.Header.Batch || hasComplaint; !isSuperseded || !d.topology.AdmitAnswer(sender, delivery.AnswerCertificate, d.sentAt) {
+		return
+	}
+	if next := m.FindBatch(headBatch + 1); next != nil {
+		d.sender.SendAgain(next.BuildCertificate(), sender)
+	} else if certificate := m.FindCertificate(round); certificate != nil {
+		d.sender.SendAgain(certificate, sender)
+	} else if hasComplaint {
+		d.sender.SendAgain(d.complaint, sender)
+	}
+}

@@ -1,0 +1,243 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+
+	"laketon.example/laketon/internal/consensus/catchup"
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/verify"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+// HandleMessage processes a message that the link has authenticated as sent by from.
+func (e *Engine) HandleMessage(now Instant, from protocol.MemberID, message *wire.Message) {
+	e.setTime(now)
+	if sender := e.member.GetPeer(from); sender != e.member.Self && e.member.HaltReason != ReasonFork {
+		e.requester.NoteClaim(sender, message.Progress)
+		e.routeMessage(sender, message)
+	}
+}
+
+func (e *Engine) routeMessage(sender *local.Peer, message *wire.Message) {
+	switch body := message.Body.(type) {
+	case *wire.Status:
+		e.recovery.ReturnProbe(sender, body.Probe)
+		e.server.HandleStatus(sender, message.Progress, body, e.recovery.Probe)
+	case *wire.SyncRequest:
+		if e.server.HandleRequest(sender, message.Progress, body); body.IsSubscription {
+			e.topology.HandleRelaySubscription(sender)
+		}
+	case *wire.Certificate, *wire.ComplaintCertificate, *wire.Chain:
+		e.intake.HandleMessage(catchup.Received{Sender: sender, Body: body})
+	case *wire.RecoveryRequest:
+		e.recovery.HandleRequest(sender, body, e.server.AdmitRequest(sender))
+	case *wire.Probe:
+		e.recovery.HandleProbe(sender, body)
+	case *wire.ProbeReply:
+		e.recovery.HandleProbeReply(sender, body)
+	case *wire.Seal:
+		e.payload.Seals.HandleSeal(sender, body)
+	case *wire.Ticket:
+		e.payload.Tickets.HandleTicket(sender, message.Progress.SetNumber, body)
+	case *wire.Resignation:
+		*e.resignation.positions.GetState(sender) = message.Progress
+	case *wire.Subscription:
+		e.topology.HandleSubscription(sender, body)
+	default:
+		if sender.IsMember() && !e.member.IsOffender(sender) {
+			e.routeMemberMessage(sender, message)
+		}
+	}
+	// A header that arrives after its certificate can move the head.
+	e.followChanges(sender)
+}
+
+// routeMemberMessage takes the messages that only a current member may send.
+func (e *Engine) routeMemberMessage(sender *local.Peer, message *wire.Message) {
+	m := e.member
+	switch body := message.Body.(type) {
+	case *wire.Vote:
+		if e.recovery.NoteVote(sender, body); !e.collector.HandleVote(sender, body) {
+			e.distributor.answerRetransmission(sender, message.Progress.Batch, body.Statement.Round)
+		}
+	case *wire.Complaint:
+		if !e.collector.HandleComplaint(sender, body) {
+			e.distributor.answerRetransmission(sender, message.Progress.Batch, body.Complaint.Round)
+		}
+	case *wire.Anchor:
+		if e.coordinator.HandleAnchor(sender, &body.Anchor, message.Progress.Round); !e.coordinator.AnswerAnchor(sender, &body.Anchor) {
+			e.distributor.answerRetransmission(sender, message.Progress.Batch, message.Progress.Round)
+		}
+	case *wire.ProposalRequest:
+		if !e.voter.AnswerRequest(sender, body) {
+			e.distributor.answerRetransmission(sender, message.Progress.Batch, body.Round)
+		}
+	case *wire.Proposal:
+		e.handleProposal(sender, body)
+	case *wire.ForwardedProposal:
+		e.voter.HandleForwarded(sender, body)
+	case *wire.StampRoot:
+		e.coordinator.HandleStampRoot(sender, body)
+	case *wire.Citation:
+		e.payload.HandleCitation(sender, body)
+	case *wire.ProofOffer:
+		e.payload.Convictions.HandleProof(sender, &body.Evidence)
+	case *wire.AuditRequest:
+		e.coordinator.HandleAuditRequest(sender, body)
+	case *wire.AuditResponse:
+		e.payload.HandleAuditResponse(sender, body)
+	case *wire.RecoveryReply:
+		e.recovery.HandleReply(sender, message.Progress, body)
+	case *wire.ClockNotice:
+		if body.Round == m.Round && sender == m.GetCoordinatorPeer() {
+			e.voter.TimeFailure = ReasonClockDisagreement
+		}
+	}
+}
+
+func (e *Engine) handleProposal(sender *local.Peer, proposal *wire.Proposal) {
+	if !e.voter.HandleProposal(sender, proposal) {
+		return
+	}
+	e.recovery.NoteProposal(sender, proposal)
+	if m, batch, round := e.member, proposal.Header.Batch, proposal.Statement.Round; batch <= m.Head.Header.Batch && round >= m.Round && sender.ID != m.GetCoordinator(round) {
+		// The sender repeats a header for lack of its commit certificate.
+		e.server.HandleRequest(sender, m.GetProgress(), &wire.SyncRequest{AfterBatch: batch - 1})
+	}
+}
+
+// HandleSigned sends a statement that is durable in the vote log.
+func (e *Engine) HandleSigned(now Instant, signed signer.Signed) {
+	switch e.setTime(now); {
+	case e.member.HaltReason != "":
+	case signed.Statement.Type == protocol.TypeSeal:
+		e.payload.Seals.SendSeal(signed)
+	case signed.Statement.MemberSetHash != e.member.Verifier.MemberSetHash:
+	case signed.Statement.Type == protocol.TypeProposal:
+		e.coordinator.SendProposal(signed)
+	default:
+		e.voter.SendVote(&wire.Vote{Statement: signed.Statement, Share: signed.Share})
+	}
+}
+
+// HandleUnlogged takes the result of one of Actions.UnloggedRequests.
+func (e *Engine) HandleUnlogged(now Instant, result signer.UnloggedResult) {
+	switch e.setTime(now); {
+	case e.member.HaltReason != "":
+	case result.ProbeAnswer != nil:
+		e.recovery.SendProbeReply(result)
+	case result.MemberSetHash != e.member.Verifier.MemberSetHash || e.member.IsAwaitingSet:
+	case result.Anchor != nil:
+		e.voter.SendAnchor(result)
+	case result.Ticket != nil:
+		e.payload.Tickets.HandleProof(result)
+	case result.Complaint != nil:
+		e.voter.SendComplaint(result)
+	}
+}
+
+// HandleVerified takes one of Actions.Jobs after it has run.
+func (e *Engine) HandleVerified(now Instant, job verify.Job) {
+	continuation := e.member.Continuations[job]
+	delete(e.member.Continuations, job)
+	if e.setTime(now); e.member.HaltReason != ReasonFork {
+		continuation()
+		e.followChanges(nil)
+	}
+}
+
+// HandleLinkPath records the path to a member: before the HandleLinkState of each new link, and when it changes.
+func (e *Engine) HandleLinkPath(now Instant, id protocol.MemberID, path wire.Path) {
+	if e.setTime(now); id != e.member.Self.ID {
+		e.member.EditPeer(id).Path = path
+	}
+}
+
+// HandleLinkState records how many processes are linked under the key of member id.
+func (e *Engine) HandleLinkState(now Instant, id protocol.MemberID, processCount int) {
+	if e.setTime(now); id == e.member.Self.ID {
+		return
+	}
+	peer := e.member.EditPeer(id)
+	isNewLink := processCount > 0 && processCount >= peer.ProcessCount
+	if peer.ProcessCount, peer.LinkChangedAt = processCount, now.Monotonic; isNewLink {
+		e.recovery.HandleNewLink(peer)
+		e.topology.HandleNewLink(peer)
+		e.sender.HandleNewLink(peer)
+		e.coordinator.HandleNewLink(peer)
+	}
+}
+
+// SetCandidates replaces the candidates. The caller also uses it after it has
+// added a handover to Config.Trust, and when Config.SelectKeys may have a new result.
+func (e *Engine) SetCandidates(now Instant, candidates []Candidate) {
+	e.setTime(now)
+	if e.payload.Successors.Candidates = candidates; !e.member.HasKeys {
+		e.refreshKeys()
+	}
+	e.member.RefreshSets()
+	e.followChanges(nil)
+}
+
+// AddConviction supplies a verified proof against accused.
+func (e *Engine) AddConviction(now Instant, accused protocol.MemberID, evidence *protocol.Evidence) {
+	e.setTime(now)
+	e.payload.Convictions.AddProof(accused, evidence)
+}
+
+// HaltSigning stops all signing for good. Unless reason is ReasonFork, the engine keeps following certificates.
+func (e *Engine) HaltSigning(reason Reason) {
+	if e.member.HaltReason != ReasonFork {
+		e.member.HaltReason = reason
+	}
+}
+
+// RestoreChain applies a stored chain without verifying it. The caller passes the archive's checkpoint, the vote log's
+// attachments, oldest first, and then the archived certificates of the rounds after the head, of which a checkpoint holds only the latest.
+func (e *Engine) RestoreChain(chain *wire.Chain) {
+	e.member.RestoreChain(chain)
+	e.followChanges(nil)
+}
+
+// RestoreVote supplies a logged statement, oldest first.
+func (e *Engine) RestoreVote(request signer.Request) { e.recovery.RestoreStatement(request) }
+
+// RestoreSeal supplies one of the Actions.Seals of an earlier process, after RestoreChain.
+func (e *Engine) RestoreSeal(seal VerifiedSeal) {
+	e.payload.Seals.HandleSeal(e.member.GetPeer(seal.Header.Leader), &wire.Seal{Batch: seal.Header.Batch, Claim: seal.Claim})
+}
+
+// BuildCheckpoint returns the state that RestoreChain needs. Once it is durable, the vote log's earlier attachments are not needed.
+func (e *Engine) BuildCheckpoint() *wire.Chain { return e.member.BuildCheckpoint() }
+
+// Refusals of [Engine.RequestSeal].
+var (
+	ErrBatchUncertified = errors.New("batch has no certificate yet")
+	ErrNotLeader        = errors.New("this member is not the batch's leader")
+	ErrSealTooLate      = errors.New("the header that records the batch's seal is already certified")
+	ErrCannotSign       = errors.New("this node may not sign")
+)
+
+// RequestSeal asks the signer to seal batch with digest. The signer refuses a second digest; a signed seal goes to everyone.
+func (e *Engine) RequestSeal(now Instant, batch uint64, digest protocol.Hash) error {
+	e.setTime(now)
+	headBatch, committed := e.member.Head.Header.Batch, e.payload.Seals.FindOpenBatch(batch)
+	var refusal error
+	switch {
+	case batch > headBatch:
+		refusal = ErrBatchUncertified
+	case committed == nil:
+		refusal = ErrSealTooLate
+	case committed.Header.Leader != e.member.Self.ID:
+		refusal = ErrNotLeader
+	case !e.recovery.MaySignAt(committed.GetPosition()):
+		refusal = ErrCannotSign
+	default:
+		e.member.RequestSignature(signer.Request{Position: committed.GetPosition(), Statement: committed.Header.BuildSealStatement(digest)})
+		return nil
+	}
+	return fmt.Errorf("seal batch %d: latestBatch=%d: %w", batch, headBatch, refusal)
+}

@@ -1,0 +1,112 @@
+package local
+
+import (
+	"time"
+
+	"laketon.example/laketon/internal/consensus/safety"
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/verify"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+// Instant is one reading of a member's two clocks.
+type Instant struct {
+	// Monotonic drives all timeouts. Its origin is arbitrary.
+	Monotonic time.Duration
+	// UnixNanos is the wall clock, which may be wrong and may step.
+	UnixNanos int64
+}
+
+// GetUnixMillis returns the wall clock in the unit of anchors and headers.
+func (instant Instant) GetUnixMillis() int64 { return instant.UnixNanos / int64(time.Millisecond) }
+
+// Actions is the work that the caller of Engine.AdvanceState must perform.
+type Actions struct {
+	// Horizon, if set, goes to Signer.RecordHorizon before SignRequests.
+	Horizon *signer.Position
+	// SignRequests go to Signer.Sign in order. Each result returns through
+	// Engine.HandleSigned; a refusal needs no event.
+	SignRequests []signer.Request
+	// UnloggedRequests go to Signer.SignUnlogged. Each result returns through
+	// Engine.HandleUnlogged; a failure needs no event.
+	UnloggedRequests []signer.UnloggedRequest
+	// Jobs run away from the engine's goroutine. Each returns through Engine.HandleVerified, in any order.
+	Jobs  []verify.Job
+	Sends []Send
+	// LinkRequests is always empty.
+	LinkRequests []protocol.MemberID
+	// Commits is in ascending order of batch, with a gap after a catch-up.
+	Commits []Commit
+	// StampResults repeats each of Commits with the outcome of this member's stamp root. That
+	// is later than Commits while a lost stamp path is fetched, but before the next tree is cut.
+	StampResults []Commit
+	// Certificates holds newly verified prepare, commit and skip certificates.
+	Certificates []RoundCertificate
+	// Statements holds the verified proposals and seals that the member acts on, to be kept as evidence.
+	Statements []*protocol.SignedStatement
+	// Proofs holds verified proofs that came with a proposal or an offer, to be kept as evidence.
+	Proofs []*protocol.Evidence
+	// Seals holds newly verified seals of batches that are still open.
+	Seals []VerifiedSeal
+	// Leaderless holds rounds that failed or have no quorum so far.
+	Leaderless []LeaderlessRound
+	// MissingSet, if set, is to be fetched and supplied through Engine.SetCandidates.
+	MissingSet *MissingSet
+	// OmittedSet, if set, is a candidate that its coordinator has not named. The caller
+	// sends that coordinator everything that it needs to hold the candidate too.
+	OmittedSet *MissingSet
+	// Fork, if set, proves that more than f members are faulty.
+	Fork *safety.Fork
+	// Deadline is the monotonic time of the next call, unless an event comes first.
+	Deadline time.Duration
+}
+
+// Send is a message for other members. Delivery is not required.
+type Send struct {
+	To       []protocol.MemberID
+	Message  *wire.Message
+	Delivery wire.Delivery
+}
+
+// Commit is a verified leader certificate. The other fields are set in [Actions.StampResults].
+type Commit struct {
+	Certificate *protocol.LeaderCertificate
+	// StampPath, if set, leads from this member's stamp root for the batch to
+	// the header's stamps root.
+	StampPath *protocol.Path
+	// IsStampRootIgnored means that there is no path, although the root was sent
+	// before the slot to the coordinator that then certified the batch.
+	IsStampRootIgnored bool
+	// IsOnSchedule means that the header is recent, and was certified in its
+	// first round for the slot after its parent's, however late it arrived here.
+	IsOnSchedule bool
+}
+
+// RoundCertificate is a verified quorum vote of the member set SetNumber.
+type RoundCertificate struct {
+	SetNumber uint32
+	*protocol.SignedStatement
+}
+
+// VerifiedSeal is a valid seal by the leader of Header.
+type VerifiedSeal struct {
+	Header *protocol.Header
+	Claim  protocol.SealClaim
+}
+
+// LeaderlessRound is a report that is not final: a header that was prepared in
+// the round may still be committed by a repeat.
+type LeaderlessRound struct {
+	Round  uint64
+	Reason Reason
+}
+
+// Reason explains a state other than voting, or a leaderless round.
+type Reason string
+
+// MissingSet is a member set that either this member or Coordinator lacks.
+type MissingSet struct {
+	Hash        protocol.Hash
+	Coordinator protocol.MemberID
+}

@@ -1,0 +1,113 @@
+package payload
+
+import (
+	"cmp"
+	"slices"
+
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/consensus/safety"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+type auditState struct {
+	// headerHash names the proposal whose anchors were requested.
+	headerHash protocol.Hash
+	response   *wire.AuditResponse
+	verdict    Verdict
+}
+
+// VerifyAnchors reports for each anchor whether a member signed it for the current round, and whether what it cites is valid.
+func (p *Payload) VerifyAnchors(anchors []protocol.Anchor) []bool {
+	m, checks := p.member, make([]protocol.SignatureCheck, len(anchors))
+	for position := range anchors {
+		anchor := &anchors[position]
+		index, isMember := m.Verifier.MemberSet.FindIndex(anchor.Member)
+		if !isMember {
+			return make([]bool, len(anchors))
+		}
+		checks[position] = protocol.SignatureCheck{SignerIndex: index, Message: anchor.BuildMessage(m.Verifier.NetworkID, m.Verifier.MemberSetHash), Signature: anchor.Signature}
+	}
+	results := m.Verifier.Scheme.VerifySignatures(checks)
+	for position, anchor := range anchors {
+		if results[position] = results[position] && anchor.Round == m.Round && anchor.Batch == m.Child.Batch; results[position] {
+			_, results[position] = p.verifyInputs(anchor.Ticket, anchor.Seal)
+		}
+	}
+	return results
+}
+
+// FindLowestInputs returns the lowest ticket and seal that verified anchors cite.
+func (p *Payload) FindLowestInputs(anchors []protocol.Anchor) (lowest Inputs) {
+	for _, anchor := range anchors {
+		cited := Inputs{Seal: anchor.Seal}
+		if anchor.Ticket != nil {
+			cited.Ticket = p.Tickets.VerifyEligible(*anchor.Ticket)
+		}
+		lowest.AddInputs(cited)
+	}
+	return lowest
+}
+
+// HandleAuditResponse takes the anchors that auditHeader has requested.
+func (p *Payload) HandleAuditResponse(sender *local.Peer, response *wire.AuditResponse) {
+	if sender == p.member.GetCoordinatorPeer() && response.HeaderHash == p.audit.headerHash && p.audit.verdict == VerdictPending {
+		p.audit.response = response
+	}
+}
+
+// auditHeader fetches the selected anchors. They must show that a quorum cited nothing that the header omits.
+func (p *Payload) auditHeader(review *Review) Verdict {
+	audit := &p.audit
+	if hash := review.Proposal.GetStatement().HeaderHash; audit.headerHash != hash {
+		*audit = auditState{headerHash: hash, verdict: VerdictPending}
+		p.member.SendStream(&wire.AuditRequest{HeaderHash: hash}, p.member.GetCoordinatorPeer())
+	}
+	if response := audit.response; response != nil {
+		if audit.response, audit.verdict = nil, VerdictInvalid; p.auditAnchors(response.Anchors, review) && p.auditStampRoots(response, review) {
+			audit.verdict = VerdictValid
+		}
+	}
+	return audit.verdict
+}
+
+func (p *Payload) auditAnchors(anchors []protocol.Anchor, review *Review) bool {
+	header, rule := review.Proposal.GetHeader(), p.member.GetTimeRule()
+	if len(anchors) < p.member.Verifier.QuorumSize || !hasAscendingMembers(anchors) || slices.Contains(p.VerifyAnchors(anchors), false) {
+		return false
+	}
+	// A member signs early anchors throughout a stall. An old one would hide what reached the member since.
+	compareTimes := func(a, b protocol.Anchor) int { return cmp.Compare(a.TimeUnixMillis, b.TimeUnixMillis) }
+	if !safety.IsAtMostAfter(slices.MaxFunc(anchors, compareTimes).TimeUnixMillis, slices.MinFunc(anchors, compareTimes).TimeUnixMillis, rule.GetMaxSpan()) {
+		return false
+	}
+	return protocol.ComputeAnchorsRoot(anchors) == header.AnchorsRoot && rule.FitsMedian(header.TimeUnixMillis, protocol.ComputeMedianTime(anchors)) &&
+		!p.FindLowestInputs(anchors).areOmitted(header, review.Winner)
+}
+
+func hasAscendingMembers(anchors []protocol.Anchor) bool {
+	for position := 1; position < len(anchors); position++ {
+		if anchors[position].Member <= anchors[position-1].Member {
+			return false
+		}
+	}
+	return true
+}
+
+// auditStampRoots checks that the header covers the root of every selected
+// anchor, and keeps this member's own path if its root is among the leaves.
+func (p *Payload) auditStampRoots(response *wire.AuditResponse, review *Review) bool {
+	header, tree := review.Proposal.GetHeader(), protocol.NewStampsTree(response.StampRoots)
+	isOmitted := func(anchor protocol.Anchor) bool {
+		return anchor.StampRoot != nil && !slices.Contains(response.StampRoots, *anchor.StampRoot)
+	}
+	if tree.GetRoot() != header.StampsRoot || slices.ContainsFunc(response.Anchors, isOmitted) {
+		return false
+	}
+	if own := review.Anchor.StampRoot; own != nil {
+		if leafIndex := slices.Index(response.StampRoots, *own); leafIndex >= 0 {
+			p.Stamps.KeepPath(new(tree.BuildPath(leafIndex)), header, response.HeaderHash)
+		}
+	}
+	return true
+}

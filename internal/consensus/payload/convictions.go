@@ -1,0 +1,175 @@
+package payload
+
+import (
+	"slices"
+	"time"
+
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/verify"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+const (
+	// disseminationDelay, in periods, is the time allowed for a proof to reach everyone.
+	disseminationDelay = 6
+	// A coordinator has offerPeriodCount periods, and at least minOfferAge, to act on an offer.
+	offerPeriodCount = 20
+	minOfferAge      = 10 * time.Second
+)
+
+// offer records that this member has given a coordinator something that its headers left out.
+type offer struct {
+	coordinator *local.Peer
+	sentAt      time.Duration
+}
+
+// isDelivered reports whether the offer went to the current coordinator, on a link that has stayed up.
+func (o offer) isDelivered(m *local.Member) bool {
+	return o.coordinator == m.GetCoordinatorPeer() && o.coordinator.IsLinked() && o.coordinator.LinkChangedAt < o.sentAt
+}
+
+// isOverdue reports whether an honest coordinator would have acted on the offer.
+func (o offer) isOverdue(m *local.Member) bool {
+	return o.isDelivered(m) && m.Now.Monotonic > o.sentAt+max(minOfferAge, m.ScalePeriod(offerPeriodCount))
+}
+
+// findIncumbent returns the coordinator of the current round if it proposed the head and can take offers, or nil.
+func findIncumbent(m *local.Member) *local.Peer {
+	if peer := m.GetCoordinatorPeer(); peer.ID == m.Head.Header.Coordinator && peer != m.Self && peer.IsLinked() && !peer.IsLegacy() {
+		return peer
+	}
+	return nil
+}
+
+type heldProof struct {
+	evidence   *protocol.Evidence
+	receivedAt time.Duration
+	offer      offer
+}
+
+// Convictions gets the members that are proved faulty convicted.
+type Convictions struct {
+	member *local.Member
+	proofs map[protocol.MemberID]*heldProof
+	// jobCounts holds the number of each peer's proofs that are being verified.
+	jobCounts local.PeerMap[int]
+}
+
+// AddProof takes a verified proof against accused.
+func (c *Convictions) AddProof(accused protocol.MemberID, proof *protocol.Evidence) {
+	if held := c.proofs[accused]; held == nil || held.evidence.First.MemberSetHash != proof.First.MemberSetHash {
+		c.proofs[accused] = &heldProof{evidence: proof, receivedAt: c.member.Now.Monotonic}
+	}
+}
+
+// isPardoned reports whether a later member set than that of proof has reinstated id, or the proof's set is not yet in office.
+func (c *Convictions) isPardoned(id protocol.MemberID, proof *protocol.Evidence) bool {
+	set := c.member.Verifier
+	for set != nil && set.MemberSetHash != proof.First.MemberSetHash && !slices.Contains(set.MemberSet.Reinstated, id) {
+		set = c.member.Trust.GetVerifier(set.MemberSet.Number - 1)
+	}
+	return set == nil || set.MemberSetHash != proof.First.MemberSetHash
+}
+
+// HasProof reports whether this member holds a proof against id that no reinstatement has answered.
+func (c *Convictions) HasProof(id protocol.MemberID) bool {
+	return c.proofs[id] != nil && !c.isPardoned(id, c.proofs[id].evidence)
+}
+
+// IsProvedFaulty reports whether id is convicted or can be. It is false for everyone if more than f members are, or no round could succeed.
+func (c *Convictions) IsProvedFaulty(id protocol.MemberID) bool {
+	m := c.member
+	return (m.IsConvicted(id) || c.HasProof(id) && c.findCurrentVerifier(c.proofs[id].evidence) != nil) &&
+		m.Child.Convicted.CountMembers()+len(c.listConvictable(0)) <= protocol.ComputeFaultLimit(len(m.Members))
+}
+
+// findCurrentVerifier returns nil if members that lack proof now refuse it, and with it a header that convicts on it.
+func (c *Convictions) findCurrentVerifier(proof *protocol.Evidence) *protocol.Verifier {
+	verifier, err := c.member.Trust.FindVerifier(proof.First.MemberSetHash)
+	if err != nil || evidence.IsTermExpired(c.member.Trust.GetTerm(verifier), c.member.Head.Header) {
+		return nil
+	}
+	return verifier
+}
+
+// listConvictable returns the members that the next header could convict on a proof of at least minAge periods.
+func (c *Convictions) listConvictable(minAge float64) []*local.Peer {
+	m := c.member
+	if len(c.proofs) == 0 {
+		return nil
+	}
+	return local.FilterPeers(m.Members, func(peer *local.Peer) bool {
+		return !m.Child.Convicted.Contains(peer.Index) && c.HasProof(peer.ID) &&
+			m.Now.Monotonic >= c.proofs[peer.ID].receivedAt+m.ScalePeriod(minAge) && c.findCurrentVerifier(c.proofs[peer.ID].evidence) != nil
+	})
+}
+
+// ChooseConvictions returns the next header's convicted bitmap and the proofs for its new members. It waits
+// until the others have had time to obtain a proof too, so that they need no pairing check during the round.
+func (c *Convictions) ChooseConvictions() (convicted protocol.Bitmap, proofs []protocol.Evidence) {
+	convicted, accused := c.member.Child.Convicted.Clone(), c.listConvictable(disseminationDelay)
+	for _, peer := range accused[:min(len(accused), wire.MaxNewConvictionCount)] {
+		convicted.Add(peer.Index)
+		proofs = append(proofs, *c.proofs[peer.ID].evidence)
+	}
+	return convicted, proofs
+}
+
+// offerProofs follows a head that left a conviction out. It offers as many further proofs as one header can use.
+func (c *Convictions) offerProofs(coordinator *local.Peer) {
+	m, parent := c.member, c.member.FindBatch(c.member.Head.Header.Batch-1)
+	if parent == nil || m.Head.Header.Convicted.CountMembers()-parent.Header.Convicted.CountMembers() >= wire.MaxNewConvictionCount {
+		return
+	}
+	unoffered := slices.DeleteFunc(c.listConvictable(disseminationDelay+2), func(peer *local.Peer) bool { return c.proofs[peer.ID].offer.isDelivered(m) })
+	for _, peer := range unoffered[:min(len(unoffered), wire.MaxNewConvictionCount)] {
+		c.proofs[peer.ID].offer = offer{coordinator, m.Now.Monotonic}
+		m.SendStream(&wire.ProofOffer{Evidence: *c.proofs[peer.ID].evidence}, coordinator)
+	}
+}
+
+// HandleProof verifies a proof from an offer or a proposal, if it names a member against which none is held.
+func (c *Convictions) HandleProof(sender *local.Peer, proof *protocol.Evidence) {
+	m, verifier, jobCount := c.member, c.findCurrentVerifier(proof), c.jobCounts.GetState(sender)
+	if verifier == nil || *jobCount >= wire.MaxNewConvictionCount || m.IsOffender(sender) || proof.First.Signers.GetSize() != verifier.GetMemberCount() {
+		return
+	}
+	isNew := func(id protocol.MemberID) bool {
+		return !c.isPardoned(id, proof) && (!c.HasProof(id) || c.findCurrentVerifier(c.proofs[id].evidence) == nil)
+	}
+	if !slices.ContainsFunc(verifier.MemberSet.ListIDs(proof.ComputeAccused()), isNew) {
+		return
+	}
+	job := &verify.ProofJob{Verifier: verifier, Evidence: proof}
+	*jobCount++
+	m.StartJob(job, func() {
+		if *jobCount--; len(job.Accused) == 0 {
+			m.MarkOffender(sender)
+		} else if slices.ContainsFunc(job.Accused, isNew) {
+			m.Actions.Proofs = append(m.Actions.Proofs, proof)
+		}
+		for _, id := range job.Accused {
+			if isNew(id) {
+				c.AddProof(id, proof)
+			}
+		}
+	})
+}
+
+// checkHeader requires a proof for each new conviction, and no room for one that is overdue.
+func (c *Convictions) checkHeader(header *protocol.Header, hasOwnCopy bool) Verdict {
+	m := c.member
+	added := m.Verifier.MemberSet.ListIDs(header.Convicted.Subtract(m.Child.Convicted))
+	if slices.ContainsFunc(added, func(id protocol.MemberID) bool { return !c.HasProof(id) }) {
+		return refuseIfFinal(hasOwnCopy && *c.jobCounts.GetState(m.GetCoordinatorPeer()) == 0)
+	}
+	isCensored := func(peer *local.Peer) bool {
+		return !slices.Contains(added, peer.ID) && c.proofs[peer.ID].offer.isOverdue(m)
+	}
+	if len(added) < wire.MaxNewConvictionCount && slices.ContainsFunc(c.listConvictable(offerPeriodCount), isCensored) {
+		return VerdictInvalid
+	}
+	return VerdictValid
+}

@@ -1,0 +1,91 @@
+package payload
+
+import (
+	"slices"
+
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/protocol"
+)
+
+// Candidate is a valid successor of the current member set. The caller has
+// stored it durably, so that a set that is named survives a power loss everywhere.
+type Candidate struct {
+	Verifier *protocol.Verifier
+	// ExpiryUnixMillis is the time from which its approvals no longer count.
+	ExpiryUnixMillis int64
+	// IsDisseminated lets this member name the set as coordinator: the others hold it too.
+	IsDisseminated bool
+}
+
+// Successors gets an approved member set named.
+type Successors struct {
+	member     *local.Member
+	Candidates []Candidate
+	// missing is the last set that was reported as missing.
+	missing local.MissingSet
+	// offer concerns the candidate offeredHash.
+	offer       offer
+	offeredHash protocol.Hash
+}
+
+func (s *Successors) findCandidate(isSelected func(Candidate) bool) *Candidate {
+	if index := slices.IndexFunc(s.Candidates, isSelected); index >= 0 {
+		return &s.Candidates[index]
+	}
+	return nil
+}
+
+// FindByHash returns the candidate whose member set has hash, or nil.
+func (s *Successors) FindByHash(hash protocol.Hash) *Candidate {
+	return s.findCandidate(func(candidate Candidate) bool { return candidate.Verifier.MemberSetHash == hash })
+}
+
+func (s *Successors) isNamingAllowed() bool {
+	child := s.member.Child
+	return child.NextMemberSetHash == child.MemberSetHash && s.member.Verifier.CanNameNextSet(child)
+}
+
+// mayName reports whether the next header, with the given time, may name candidate, which may be nil.
+func (s *Successors) mayName(candidate *Candidate, timeUnixMillis int64) bool {
+	return candidate != nil && candidate.Verifier.MemberSet.PreviousHash == s.member.Child.MemberSetHash && s.isNamingAllowed() && timeUnixMillis < candidate.ExpiryUnixMillis
+}
+
+// ChooseNextSet returns the NextMemberSetHash for a next header with the given time.
+func (s *Successors) ChooseNextSet(timeUnixMillis int64) protocol.Hash {
+	if chosen := s.findCandidate(func(candidate Candidate) bool {
+		return candidate.IsDisseminated && s.mayName(&candidate, timeUnixMillis)
+	}); chosen != nil {
+		return chosen.Verifier.MemberSetHash
+	}
+	return s.member.Child.NextMemberSetHash
+}
+
+// offerCandidate follows a head that named no set. coordinator is its proposer if that stays, or nil.
+func (s *Successors) offerCandidate(coordinator *local.Peer) {
+	m, headTime := s.member, s.member.Head.Header.TimeUnixMillis
+	if s.offer.isDelivered(m) && s.mayName(s.FindByHash(s.offeredHash), headTime) {
+		return
+	}
+	s.offer = offer{}
+	if hash := s.ChooseNextSet(headTime); coordinator != nil && hash != m.Child.NextMemberSetHash {
+		s.offer, s.offeredHash = offer{coordinator, m.Now.Monotonic}, hash
+		m.Actions.OmittedSet = &local.MissingSet{Hash: hash, Coordinator: coordinator.ID}
+	}
+}
+
+// checkHeader decides on the set that a new header names or leaves out, and asks for one that this member lacks.
+func (s *Successors) checkHeader(header *protocol.Header) Verdict {
+	m, candidate := s.member, s.FindByHash(header.NextMemberSetHash)
+	switch isUnchanged := header.NextMemberSetHash == m.Child.NextMemberSetHash; {
+	case isUnchanged && s.offer.isOverdue(m) && s.mayName(s.FindByHash(s.offeredHash), header.TimeUnixMillis):
+		return VerdictInvalid
+	case isUnchanged || s.mayName(candidate, header.TimeUnixMillis):
+		return VerdictValid
+	case candidate != nil || !s.isNamingAllowed():
+		return VerdictInvalid
+	}
+	if missing := (local.MissingSet{Hash: header.NextMemberSetHash, Coordinator: header.Coordinator}); missing != s.missing {
+		s.missing, m.Actions.MissingSet = missing, &missing
+	}
+	return VerdictPending
+}

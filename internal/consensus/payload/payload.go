@@ -1,0 +1,181 @@
+// Package payload handles what a coordinator puts into a header: the ticket, the seal, stamp roots,
+// convictions and the next member set. It lets a coordinator delay each of those, but not choose or censor it.
+package payload
+
+import (
+	"slices"
+
+	"laketon.example/laketon/internal/consensus/delivery"
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/consensus/pacemaker"
+	"laketon.example/laketon/internal/verify"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+// citationLead is how many periods before the slot a member sends its citation.
+const citationLead = 0.1
+
+// Verdict is the result of checking a proposal. A higher one overrides a lower.
+type Verdict uint8
+
+const (
+	// VerdictValid allows a prepare vote.
+	VerdictValid Verdict = iota
+	// VerdictPending waits for an event.
+	VerdictPending
+	// VerdictInvalid refuses a proposal for good.
+	VerdictInvalid
+)
+
+func refuseIfFinal(isFinal bool) Verdict {
+	if isFinal {
+		return VerdictInvalid
+	}
+	return VerdictPending
+}
+
+// Inputs holds a ticket and a seal, either of which may be nil.
+type Inputs struct {
+	Ticket *verify.Ticket
+	Seal   *protocol.SealClaim
+}
+
+// AddInputs keeps the lower ticket and the lower seal.
+func (inputs *Inputs) AddInputs(other Inputs) {
+	if other.Ticket.IsLower(inputs.Ticket) {
+		inputs.Ticket = other.Ticket
+	}
+	if other.Seal != nil && (inputs.Seal == nil || other.Seal.Digest.IsLower(inputs.Seal.Digest)) {
+		inputs.Seal = other.Seal
+	}
+}
+
+// areOmitted reports whether header, whose ticket is winner, passes over one of inputs.
+func (inputs Inputs) areOmitted(header *protocol.Header, winner *verify.Ticket) bool {
+	return inputs.Ticket.IsLower(winner) || inputs.Seal != nil && (header.SealDigest == nil || inputs.Seal.Digest.IsLower(*header.SealDigest))
+}
+
+// Payload holds one member's knowledge of the next header's content.
+type Payload struct {
+	member      *local.Member
+	sender      *delivery.Sender
+	Tickets     Tickets
+	Seals       Seals
+	Stamps      Stamps
+	Convictions Convictions
+	Successors  Successors
+
+	// required is what this member holds against the proposal of requiredAt.
+	required   Inputs
+	requiredAt wire.Progress
+	// citedAt holds the round of each peer's latest citation.
+	citedAt local.PeerMap[wire.Progress]
+	audit   auditState
+}
+
+// New returns the payload of member. source may be nil.
+func New(member *local.Member, sender *delivery.Sender, source StampSource) *Payload {
+	return &Payload{
+		member: member, sender: sender,
+		Tickets:     Tickets{member: member, sender: sender, elections: make(map[uint64]*election)},
+		Seals:       Seals{member: member, verified: make(map[uint64][]protocol.SealClaim)},
+		Stamps:      Stamps{member: member, sender: sender, source: source},
+		Convictions: Convictions{member: member, proofs: make(map[protocol.MemberID]*heldProof)},
+		Successors:  Successors{member: member},
+	}
+}
+
+// OfferOmitted follows a new head. If its coordinator stays, it is offered what the head had room for.
+func (p *Payload) OfferOmitted() {
+	coordinator := findIncumbent(p.member)
+	if p.Successors.offerCandidate(coordinator); coordinator != nil {
+		p.Convictions.offerProofs(coordinator)
+	}
+}
+
+// GetInputs returns the lowest ticket and seal that this member knows for the next header.
+func (p *Payload) GetInputs() Inputs {
+	lowest, _ := p.Tickets.GetLowest()
+	return Inputs{lowest, p.Seals.GetLowestDue()}
+}
+
+// SendCitation gives a distant coordinator this member's inputs ahead of the slot, and requires no later ones in this round.
+// Otherwise a faulty member could show its ticket or seal only to those whose anchors arrive after the proposal, and they would all audit.
+func (p *Payload) SendCitation(slot *pacemaker.Slot) {
+	m, coordinator := p.member, p.member.GetCoordinatorPeer()
+	if slot.IsOpen || p.requiredAt == m.GetProgress() || coordinator.IsNear() || coordinator.IsLegacy() {
+		return
+	}
+	if _, isDrawn := p.Tickets.GetLowest(); isDrawn && m.HasReached(max(slot.HoldEndsAt, slot.OpensAt-m.ScalePeriod(citationLead))) {
+		p.required, p.requiredAt = p.GetInputs(), m.GetProgress()
+		p.sender.SendOnce(&wire.Citation{Batch: m.Child.Batch, Ticket: p.required.Ticket.GetClaim(), Seal: p.required.Seal}, coordinator)
+	}
+}
+
+// HandleCitation takes one citation from each member in a round that this member coordinates.
+func (p *Payload) HandleCitation(sender *local.Peer, citation *wire.Citation) {
+	m, citedAt := p.member, p.citedAt.GetState(sender)
+	if m.IsAwaitingSet || citation.Batch != m.Child.Batch || m.GetCoordinatorPeer() != m.Self || *citedAt == m.GetProgress() {
+		return
+	}
+	*citedAt = m.GetProgress()
+	if inputs, isValid := p.verifyInputs(citation.Ticket, citation.Seal); isValid {
+		p.Tickets.findElection(citation.Batch).addTicket(inputs.Ticket)
+	} else {
+		m.MarkOffender(sender)
+	}
+}
+
+func (p *Payload) verifyInputs(ticket *protocol.TicketClaim, seal *protocol.SealClaim) (inputs Inputs, isValid bool) {
+	if inputs.Seal = seal; ticket != nil {
+		inputs.Ticket = p.Tickets.VerifyEligible(*ticket)
+	}
+	return inputs, (ticket == nil || inputs.Ticket != nil) && (seal == nil || p.Seals.VerifyDue(*seal))
+}
+
+// BuildAnchor returns this member's unsigned anchor for round, which is the current one or the next.
+func (p *Payload) BuildAnchor(round uint64) *protocol.Anchor {
+	m, inputs := p.member, p.GetInputs()
+	if round == m.Round && p.requiredAt != m.GetProgress() {
+		p.required, p.requiredAt = inputs, m.GetProgress()
+	}
+	return &protocol.Anchor{
+		Member: m.Self.ID, Round: round, Batch: m.Child.Batch, TimeUnixMillis: m.Now.GetUnixMillis(),
+		Ticket: inputs.Ticket.GetClaim(), Seal: inputs.Seal, StampRoot: p.Stamps.GetRoot(round),
+	}
+}
+
+// Review is a new header of the current round, with what this member has received beside it.
+type Review struct {
+	Proposal verify.Proposal
+	Winner   *verify.Ticket
+	// Anchor is this member's.
+	Anchor *protocol.Anchor
+	// HasValidSeal means that a copy of the proposal had the leader's signature of the recorded digest.
+	HasValidSeal bool
+	// OwnCopy is the coordinator's message to this member, if it has arrived. A collector may have removed
+	// the unsigned parts of another copy, so only their absence from this one counts against the coordinator.
+	OwnCopy *wire.Proposal
+}
+
+// CheckHeader decides on the fields that the coordinator has chosen, other than the time.
+func (p *Payload) CheckHeader(review *Review) Verdict {
+	header, hasOwnCopy := review.Proposal.GetHeader(), review.OwnCopy != nil
+	verdict := max(p.Successors.checkHeader(header), p.Convictions.checkHeader(header, hasOwnCopy))
+	if header.SealDigest != nil && !review.HasValidSeal {
+		verdict = max(verdict, refuseIfFinal(hasOwnCopy))
+	}
+	isOwnPath := func(path *protocol.Path) bool {
+		return review.Anchor.StampRoot != nil && path.LinksStampRoot(*review.Anchor.StampRoot, header)
+	}
+	lacksPath := p.Stamps.next.isCarrying && !slices.ContainsFunc(p.Stamps.next.paths, isOwnPath)
+	switch {
+	case verdict == VerdictInvalid:
+	case p.required.areOmitted(header, review.Winner) || lacksPath && hasOwnCopy:
+		return max(verdict, p.auditHeader(review))
+	case lacksPath:
+		return VerdictPending
+	}
+	return verdict
+}

@@ -1,0 +1,185 @@
+package payload
+
+import (
+	"slices"
+	"time"
+
+	"laketon.example/laketon/internal/consensus/delivery"
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/consensus/pacemaker"
+	"laketon.example/laketon/internal/consensus/safety"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+// StampSource holds the digests and nonces that this member's clients want stamped.
+type StampSource interface {
+	// HasPending reports whether a tree cut now would have leaves. While it is
+	// false the engine sets no timer for a cut, so the source wakes its caller on a change.
+	HasPending() bool
+	// CutTree fixes the member's tree for batch and returns its root, or nil if
+	// it is empty. isCarrying is true if the tree holds a root whose owner
+	// requires an audit; this member then does not prepare a header that
+	// drops its own root, unless an audit shows that its anchor was not selected.
+	// It is called shortly before the slot and again for each retry,
+	// so a batch that takes many rounds covers the requests that are still waiting.
+	CutTree(batch uint64) (root *protocol.Hash, isCarrying bool)
+}
+
+// MaxStampCutCount is the number of latest cuts of one batch to which a stamp path may belong.
+const MaxStampCutCount = 8
+
+// A member cuts its tree minStampLead periods before the slot. Each time that
+// its root misses a proposal, as with a slow clock or a distant coordinator, the
+// lead grows by that much; stampLeadDecayCount timely roots undo one such step.
+const (
+	minStampLead        = 0.1
+	maxStampLead        = 0.6
+	stampLeadDecayCount = 256
+)
+
+// maxRecentHeaderAge, in periods, tells a late certificate from those of a member that is catching up.
+const maxRecentHeaderAge = 3
+
+// batchStamps holds this member's stamp roots for one batch.
+type batchStamps struct {
+	// root was cut at cutAt, for the anchor of round.
+	root       *protocol.Hash
+	round      uint64
+	cutAt      time.Duration
+	isCarrying bool
+	// earlyRound is the round for which root was sent ahead of the slot, or 0.
+	earlyRound uint64
+	// hadFullLead means that it was sent when the lead required, not later.
+	hadFullLead bool
+	// roots holds the roots of the latest cuts, and paths lead from those to the stamps roots of the latest proposals.
+	roots []protocol.Hash
+	paths []*protocol.Path
+	// answeredHash names the latest proposal whose coordinator has sent this member its own copy.
+	answeredHash protocol.Hash
+}
+
+func (stamps *batchStamps) coversAnyCut(path *protocol.Path, header *protocol.Header) bool {
+	return path != nil && slices.ContainsFunc(stamps.roots, func(root protocol.Hash) bool { return path.LinksStampRoot(root, header) })
+}
+
+func (stamps *batchStamps) findPath(header *protocol.Header) *protocol.Path {
+	if index := slices.IndexFunc(stamps.paths, func(path *protocol.Path) bool { return stamps.coversAnyCut(path, header) }); index >= 0 {
+		return stamps.paths[index]
+	}
+	return nil
+}
+
+// certifiedStamps is a batch whose outcome waits for the coordinator's own copy of the proposal.
+type certifiedStamps struct {
+	batchStamps
+	batch     *safety.Batch
+	result    local.Commit
+	expiresAt time.Duration
+}
+
+// Stamps gets this member's stamp roots into headers.
+type Stamps struct {
+	member *local.Member
+	sender *delivery.Sender
+	// source may be nil.
+	source StampSource
+	// extraLead is added to minStampLead.
+	extraLead float64
+	next      batchStamps
+	certified *certifiedStamps
+}
+
+// SendRoot sends the stamp root ahead of the anchor: before the slot, and to the next coordinator when a round is being
+// skipped. A third of the anchors arrive after the proposal, and their stamps would otherwise wait another slot.
+func (s *Stamps) SendRoot(slot *pacemaker.Slot, isSkipping bool) {
+	m, stamps, round := s.member, &s.next, s.member.Round
+	if slot.IsOpen {
+		round++
+	}
+	if stamps.round >= round || slot.IsOpen && !isSkipping || !s.hasPending() {
+		return
+	}
+	if !slot.IsOpen {
+		dueAt := slot.OpensAt - m.ScalePeriod(minStampLead+s.extraLead)
+		// A member whose clock is slow can hold the prepare certificate before its slot opens.
+		if !m.HasReached(dueAt) || stamps.earlyRound != 0 && !m.FindJustification().CanExtend {
+			return
+		}
+		stamps.earlyRound, stamps.hadFullLead = round, m.Now.Monotonic < dueAt+m.ScalePeriod(minStampLead/2)
+	}
+	if s.cutTree(round); stamps.root != nil {
+		s.sender.SendOnce(&wire.StampRoot{Batch: m.Child.Batch, Root: *stamps.root}, m.GetPeer(m.GetCoordinator(round)))
+	}
+}
+
+func (s *Stamps) hasPending() bool { return s.source != nil && s.source.HasPending() }
+
+func (s *Stamps) cutTree(round uint64) {
+	s.reportResult()
+	stamps := &s.next
+	stamps.round, stamps.cutAt = round, s.member.Now.Monotonic
+	if stamps.root, stamps.isCarrying = s.source.CutTree(s.member.Child.Batch); stamps.root != nil {
+		stamps.roots = local.AppendBounded(stamps.roots, *stamps.root, MaxStampCutCount)
+	}
+}
+
+// GetRoot returns the root for the anchor of round, or nil. It cuts the tree unless a recent one exists.
+func (s *Stamps) GetRoot(round uint64) *protocol.Hash {
+	if (s.next.round < round || s.member.Now.Monotonic > s.next.cutAt+s.member.ScalePeriod(1)) && s.hasPending() {
+		s.cutTree(round)
+	}
+	return s.next.root
+}
+
+// KeepPath takes the path, which may be nil, that the coordinator of a proposal has for this member.
+// A valid one outlasts the round, because a repeat of the header carries no path.
+func (s *Stamps) KeepPath(path *protocol.Path, header *protocol.Header, headerHash protocol.Hash) {
+	stamps := &s.next
+	if s.certified != nil && s.certified.batch.Hash == headerHash {
+		stamps = &s.certified.batchStamps
+		defer s.reportResult()
+	}
+	if stamps.answeredHash = headerHash; stamps.coversAnyCut(path, header) {
+		stamps.paths = local.AppendBounded(stamps.paths, path, MaxStampCutCount)
+	}
+}
+
+// HandleBatch reports the outcome of a new batch. Collectors can certify it although the datagram with
+// this member's path was lost, and the outcome then waits up to a delay bound for another copy.
+func (s *Stamps) HandleBatch(batch *safety.Batch) {
+	s.reportResult()
+	m, header, parent := s.member, batch.Header, s.member.FindBatch(batch.Header.Batch-1)
+	isOnSchedule := parent != nil && batch.Certificate.VoteRound == header.ParentRound+1 &&
+		batch.Verifier.ComputeSlotStart(header.TimeUnixMillis) == batch.Verifier.ComputeNextSlotStart(parent.Header) &&
+		m.Now.GetUnixMillis() < header.TimeUnixMillis+m.ScalePeriod(maxRecentHeaderAge).Milliseconds()
+	stamps := &certifiedStamps{s.next, batch, local.Commit{Certificate: batch.Certificate, IsOnSchedule: isOnSchedule}, m.Now.Monotonic + m.GetBaseDelayBound()}
+	s.next, s.certified = batchStamps{}, stamps
+	if len(stamps.roots) == 0 || stamps.answeredHash == batch.Hash || !s.sender.UsesDatagrams(m.GetPeer(header.Coordinator)) {
+		s.reportResult()
+	}
+}
+
+// ExpireResult ends the wait that HandleBatch began.
+func (s *Stamps) ExpireResult() {
+	if s.certified != nil && s.member.HasReached(s.certified.expiresAt) {
+		s.reportResult()
+	}
+}
+
+// reportResult also adapts the lead of the next cut.
+func (s *Stamps) reportResult() {
+	stamps := s.certified
+	if stamps == nil {
+		return
+	}
+	result, header := stamps.result, stamps.batch.Header
+	result.StampPath = stamps.findPath(header)
+	result.IsStampRootIgnored = result.StampPath == nil && stamps.earlyRound == header.Round && result.Certificate.VoteRound == header.Round
+	if result.StampPath != nil {
+		s.extraLead = max(0, s.extraLead-minStampLead/stampLeadDecayCount)
+	} else if stamps.earlyRound >= header.Round && result.Certificate.VoteRound == header.Round && stamps.hadFullLead {
+		s.extraLead = min(s.extraLead+minStampLead, maxStampLead-minStampLead)
+	}
+	s.certified, s.member.Actions.StampResults = nil, append(s.member.Actions.StampResults, result)
+}

@@ -1,0 +1,102 @@
+package recovery
+
+import (
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+// peerRecord holds what helps a peer to recover.
+type peerRecord struct {
+	// probe is from the peer's latest request.
+	probe    *wire.Probe
+	vote     *wire.Vote
+	proposal *wire.Proposal
+}
+
+// isLatest reports whether received is of the current member set, and held is not of a later round in it.
+func (r *Recovery) isLatest(received, held *protocol.Statement) bool {
+	return received.MemberSetHash == r.member.Verifier.MemberSetHash && (held.MemberSetHash != received.MemberSetHash || received.Round >= held.Round)
+}
+
+// NoteVote keeps the sender's latest vote, to show it after a restart.
+func (r *Recovery) NoteVote(sender *local.Peer, vote *wire.Vote) {
+	if record := r.peers.GetState(sender); record.vote == nil || r.isLatest(&vote.Statement, &record.vote.Statement) {
+		record.vote = vote
+	}
+}
+
+// NoteProposal is NoteVote for the sender's latest proposal.
+func (r *Recovery) NoteProposal(sender *local.Peer, proposal *wire.Proposal) {
+	r.peers.GetState(sender).proposal = proposal
+}
+
+// HandleRequest returns the probe of a recovering peer, and replies if isAdmitted.
+func (r *Recovery) HandleRequest(sender *local.Peer, request *wire.RecoveryRequest, isAdmitted bool) {
+	m, record := r.member, r.peers.GetState(sender)
+	record.probe = &request.Probe
+	if r.ReturnProbe(sender, request.Probe); !isAdmitted {
+		return
+	}
+	// The other process under this key may have voted in later rounds than this one has reached.
+	message := &wire.RecoveryReply{Nonce: request.Nonce, IsPastHorizon: r.IsPast && m.HaltReason != local.ReasonSecondProcess}
+	if vote := record.vote; vote != nil && vote.Statement.MemberSetHash == m.Verifier.MemberSetHash && sender.IsMember() {
+		message.LatestStatement = vote.BuildSigned(m.Verifier, sender.Index)
+	}
+	if proposal := record.proposal; proposal != nil && proposal.Statement.MemberSetHash == m.Verifier.MemberSetHash &&
+		(message.LatestStatement == nil || proposal.Statement.Round > message.LatestStatement.Round) {
+		message.LatestStatement = proposal.BuildSigned(m.Verifier, sender.Index)
+	}
+	m.SendStream(message, sender)
+}
+
+// Two processes with one key do not link to each other, so a peer that is linked to both relays a probe from
+// one and the signed answer from the other. The peer is not trusted: only this member's key can answer a fresh nonce.
+
+// ReturnProbe sends a member's probe to all its processes, if it has more than one.
+func (r *Recovery) ReturnProbe(sender *local.Peer, probe wire.Probe) {
+	if sender.ProcessCount > 1 {
+		r.member.SendStream(&probe, sender)
+	}
+}
+
+// routedAnswer is signed as its ProbeAnswer.
+type routedAnswer struct {
+	wire.ProbeAnswer
+	relay *local.Peer
+}
+
+// HandleProbe requests the answer to the probe of another process.
+func (r *Recovery) HandleProbe(sender *local.Peer, probe *wire.Probe) {
+	if m := r.member; probe.ProcessID != r.Probe.ProcessID && m.HaltReason == "" && !m.IsOffender(sender) {
+		m.RequestUnlogged(signer.UnloggedRequest{ProbeAnswer: &routedAnswer{wire.ProbeAnswer{Nonce: probe.Nonce, ProcessID: r.Probe.ProcessID, IsVoting: r.IsPast}, sender}})
+	}
+}
+
+// SendProbeReply sends the signed answer.
+func (r *Recovery) SendProbeReply(result signer.UnloggedResult) {
+	if answer, isAnswer := result.ProbeAnswer.(*routedAnswer); isAnswer {
+		r.member.SendStream(&wire.ProbeReply{Member: r.member.Self.ID, Answer: answer.ProbeAnswer, Signature: result.Signature}, answer.relay)
+	}
+}
+
+// HandleProbeReply halts this process unless it has precedence: a voting process over a recovering one, and among equals the lower process id.
+func (r *Recovery) HandleProbeReply(sender *local.Peer, message *wire.ProbeReply) {
+	m, answer := r.member, &message.Answer
+	hasPrecedence := r.Probe.ProcessID < answer.ProcessID
+	if answer.IsVoting != r.IsPast {
+		hasPrecedence = r.IsPast
+	}
+	switch {
+	case message.Member == sender.ID:
+		if sender.ProcessCount > 1 {
+			m.SendStream(message, sender)
+		}
+	case answer.Nonce != r.Probe.Nonce || answer.ProcessID == r.Probe.ProcessID || !m.HasKeys || m.HaltReason != "" || m.IsOffender(sender) || hasPrecedence:
+	case m.Verifier.VerifyIdentitySignature(m.Self.Index, protocol.DomainProbe.BuildMessage(&m.Verifier.NetworkID, answer), message.Signature):
+		m.HaltReason = local.ReasonSecondProcess
+	default:
+		m.MarkOffender(sender)
+	}
+}

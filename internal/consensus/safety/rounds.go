@@ -1,0 +1,150 @@
+package safety
+
+import (
+	"maps"
+	"slices"
+
+	"laketon.example/laketon/internal/verify"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+// CompactionThreshold is the number of consecutive skipped rounds from which the head may be repeated.
+// The repeat needs no clock, and its prepare certificate replaces the skip certificates.
+const CompactionThreshold = 64
+
+// Justification says which headers rule 2 allows in the current round.
+type Justification struct {
+	// CanExtend allows a new child of the head.
+	CanExtend bool
+	// Repeatable lists the prepared children of the head that may be repeated, the latest first.
+	Repeatable []*protocol.Header
+	// CanCompact allows a repeat of the head.
+	CanCompact bool
+	// MissingRound is the round whose lacking skip certificate rules out a new header.
+	MissingRound uint64
+}
+
+// FindJustification follows the skip certificates back from the current round.
+func (s *State) FindJustification() *Justification {
+	if s.justification != nil {
+		return s.justification
+	}
+	result := new(Justification)
+	s.justification = result
+	for round := s.Round - 1; round > s.BaseRound; round-- {
+		if quorum := s.quorums[round].GetMessage(); quorum != nil && quorum.Header != nil && quorum.Header.Batch == s.Child.Batch {
+			result.Repeatable = append(result.Repeatable, quorum.Header)
+		}
+		if s.skips[round].GetMessage() == nil {
+			result.MissingRound = round
+			return result
+		}
+	}
+	result.CanExtend, result.CanCompact = true, s.Round-1-s.BaseRound >= CompactionThreshold
+	return result
+}
+
+// IsNew reports whether a certificate for vote would add to the state.
+func (s *State) IsNew(vote *protocol.Statement) bool {
+	if vote.MemberSetHash != s.Verifier.MemberSetHash || vote.Round <= s.BaseRound || s.IsAwaitingSet || s.End != nil || s.isForked {
+		return false
+	}
+	if vote.Type == protocol.TypeSkip {
+		return s.skips[vote.Round].GetMessage() == nil
+	}
+	held := s.quorums[vote.Round].GetMessage()
+	return held == nil || held.Type < vote.Type
+}
+
+// acceptCertificate applies rules 1 and 3.
+func (s *State) acceptCertificate(verified verify.Certificate) {
+	if !s.IsNew(&verified.GetMessage().Statement) {
+		return
+	}
+	verified = verified.AttachHeader(s.prepared)
+	for _, held := range s.quorums {
+		if other := held.GetMessage(); other.HeaderHash == verified.GetMessage().HeaderHash {
+			verified = verified.AttachHeader(other.Header)
+		}
+	}
+	certificate := AcceptedCertificate{verified.GetMessage(), s.Verifier}
+	s.changes.Certificates, s.justification = append(s.changes.Certificates, certificate), nil
+	if certificate.Type == protocol.TypePrepare && certificate.Round == s.Round {
+		s.changes.Prepared = &certificate
+	}
+	s.Round = max(s.Round, certificate.Round+1)
+	if certificate.Type == protocol.TypeSkip {
+		s.skips[certificate.Round] = verified
+		return
+	}
+	s.quorums[certificate.Round] = verified
+	if certificate.HeaderHash == s.Head.Hash {
+		s.setBaseRound(certificate.Round)
+	}
+	s.applyStoredCommits()
+}
+
+func (s *State) setBaseRound(baseRound uint64) {
+	s.BaseRound, s.Round, s.justification = baseRound, max(s.Round, baseRound+1), nil
+	isEarlier := func(round uint64, _ verify.Certificate) bool { return round < baseRound }
+	maps.DeleteFunc(s.quorums, isEarlier)
+	maps.DeleteFunc(s.skips, isEarlier)
+}
+
+// AttachHeader completes the certificates for header that arrived without it. header need not be verified.
+func (s *State) AttachHeader(header *protocol.Header) {
+	isChanged := false
+	for round, held := range s.quorums {
+		if completed := held.AttachHeader(header); completed != held {
+			s.quorums[round], s.justification, isChanged = completed, nil, true
+		}
+	}
+	if isChanged {
+		s.applyStoredCommits()
+	}
+}
+
+// applyStoredCommits moves the head over the commit certificates that continue it.
+func (s *State) applyStoredCommits() {
+	for _, round := range slices.Sorted(maps.Keys(s.quorums)) {
+		held := s.quorums[round]
+		if commit, isCommit := held.BuildCommit(s.Verifier); isCommit && held.GetMessage().Header.Batch == s.Child.Batch && !s.IsAwaitingSet && !s.isForked {
+			s.appendCommit(commit)
+		}
+	}
+}
+
+// FindCertificate returns the certificate that best ends round: one of round, or the head's if round is settled. It may return nil.
+func (s *State) FindCertificate(round uint64) *wire.Certificate {
+	quorum, skip := s.quorums[round].GetMessage(), s.skips[round].GetMessage()
+	switch head := s.Head; {
+	case round <= s.BaseRound && head.Certificate != nil:
+		return head.BuildCertificate()
+	case skip != nil:
+		return skip
+	default:
+		return quorum
+	}
+}
+
+// ListCertificates returns the certificates of rounds fromRound to toRound in ascending order, or the last
+// maxCount of them. It leaves out the head's own, unless that is from a repeat: another member may
+// hold the head with the certificate of an earlier round, and has no other way past the repeat's round.
+func (s *State) ListCertificates(fromRound, toRound uint64, maxCount int) (certificates []wire.Certificate) {
+	head := s.Head.Certificate
+	for round := min(toRound, s.Round); round >= max(fromRound, s.BaseRound, 1) && len(certificates) < maxCount; round-- {
+		if head == nil || s.Head.Verifier != s.Verifier || round != head.VoteRound {
+			for _, held := range []*wire.Certificate{s.skips[round].GetMessage(), s.quorums[round].GetMessage()} {
+				if held != nil {
+					certificates = append(certificates, *held)
+				}
+			}
+		} else if round > head.Header.Round {
+			certificates = append(certificates, wire.Certificate{SignedStatement: *head.BuildCommit()})
+		}
+	}
+	certificates = certificates[:min(len(certificates), maxCount)]
+	slices.Reverse(certificates)
+	return certificates
+}

@@ -1,0 +1,72 @@
+package safety
+
+import "laketon.example/laketon/protocol"
+
+// The bound on certified time rests on one check. A member that prepares a new header with time T has read its
+// wall clock as at most T+MaxErrorMillis after the proposal arrived, and as at least T-MaxErrorMillis before it
+// signed. The honest signers of a prepare certificate are a majority of the honest members, so their median
+// clock was within the bound of T at some instant between the proposal and the certificate.
+
+const (
+	// baseAttemptCount attempts at a batch have the base allowance. Each further one doubles it, up to maxAllowancePeriodCount periods.
+	baseAttemptCount        = 4
+	maxAllowancePeriodCount = 4
+)
+
+// TimeRule holds the limits on the time of a new header in one attempt. All times are Unix milliseconds.
+type TimeRule struct {
+	MaxErrorMillis int64
+	// AllowanceMillis is how far the time may lie after the median of its anchors.
+	// It makes progress independent of the network's delay, and has no effect on the bound.
+	AllowanceMillis int64
+	// IsEvenAttempt marks the attempts in which an honest coordinator may use the allowance.
+	IsEvenAttempt bool
+}
+
+// NewTimeRule returns the rule of a batch's attempt, counted from 1.
+func NewTimeRule(parameters protocol.Parameters, attempt uint64) TimeRule {
+	maxError, period := int64(parameters.MaxTimeErrorMillis), int64(parameters.PeriodMillis)
+	base, doublingCount := max(maxError, period/2)/2, min(max(attempt, baseAttemptCount)-baseAttemptCount, 8)
+	return TimeRule{
+		MaxErrorMillis: maxError, IsEvenAttempt: attempt%2 == 0,
+		AllowanceMillis: min(base<<doublingCount, max(base, maxAllowancePeriodCount*period)),
+	}
+}
+
+// GetAttempt returns the number of the current attempt at the next batch, on which all members in a round agree.
+func (view *View) GetAttempt() uint64 { return view.Round - view.Head.Header.Round }
+
+// GetTimeRule returns the rule of the current attempt.
+func (view *View) GetTimeRule() TimeRule { return NewTimeRule(view.GetParameters(), view.GetAttempt()) }
+
+// IsFresh reports whether proposed passes against clock, which was read after the proposal arrived.
+func (rule TimeRule) IsFresh(proposed, clock int64) bool {
+	return IsAtMostAfter(clock, proposed, rule.MaxErrorMillis)
+}
+
+// IsReached reports whether proposed passes against clock, which was read before the vote is signed.
+func (rule TimeRule) IsReached(proposed, clock int64) bool {
+	return IsAtMostAfter(proposed, clock, rule.MaxErrorMillis)
+}
+
+// FitsAnchor holds proposed against this member's anchor of the round, which limits the wait for IsReached.
+func (rule TimeRule) FitsAnchor(proposed, anchor int64) bool {
+	lead := rule.AllowanceMillis
+	if rule.IsEvenAttempt {
+		lead *= 2
+	}
+	return IsAtMostAfter(anchor, proposed, rule.MaxErrorMillis) && IsAtMostAfter(proposed, anchor, rule.MaxErrorMillis+lead)
+}
+
+// FitsMedian holds proposed against the median of the selected anchors.
+func (rule TimeRule) FitsMedian(proposed, median int64) bool {
+	return median <= proposed && IsAtMostAfter(proposed, median, rule.AllowanceMillis)
+}
+
+// GetMaxSpan returns how far apart the selected anchors may be.
+func (rule TimeRule) GetMaxSpan() int64 { return rule.MaxErrorMillis + rule.AllowanceMillis }
+
+// IsAtMostAfter reports whether value <= reference+limit, for a limit of at least 0. It cannot overflow.
+func IsAtMostAfter(value, reference, limit int64) bool {
+	return value <= reference || uint64(value)-uint64(reference) <= uint64(limit)
+}

@@ -1,0 +1,82 @@
+package safety
+
+import (
+	"slices"
+
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/verify"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/protocol/codec"
+)
+
+// IsJustified reports whether rule 2 allows proposal in the current round. A repeat needs no
+// further check, because its prepare certificate vouches for the header.
+func (s *State) IsJustified(proposal verify.Proposal) bool {
+	header, hash, allowed := proposal.GetHeader(), proposal.GetStatement().HeaderHash, s.FindJustification()
+	if header.Round == s.Round {
+		return allowed.CanExtend && header.Batch <= s.Child.Batch
+	}
+	isProposed := func(repeatable *protocol.Header) bool { return repeatable.ComputeHash() == hash }
+	return slices.ContainsFunc(allowed.Repeatable, isProposed) || allowed.CanCompact && hash == s.Head.Hash
+}
+
+// DeriveHeader returns the fields of a new header that the head, the round and the winning ticket determine.
+func (view *View) DeriveHeader(winner *verify.Ticket) protocol.Header {
+	header := *view.Child
+	header.Round, header.Coordinator = view.Round, view.GetCoordinator(view.Round)
+	header.Leader, header.TicketProof = winner.GetClaim().Member, winner.GetClaim().Proof
+	header.SeedMix = view.Verifier.ComputeSeedMix(view.Child, winner.GetOutput())
+	return header
+}
+
+// IsChild reports whether proposal can be the head's child, with winner as its ticket. The caller
+// checks what the coordinator chooses: the time, the seal, the next member set and the new convictions.
+func (view *View) IsChild(proposal verify.Proposal, winner *verify.Ticket) bool {
+	actual, expected := proposal.GetHeader(), view.DeriveHeader(winner)
+	if actual.TimeUnixMillis < view.Verifier.ComputeNextSlotStart(view.Head.Header) {
+		return false
+	}
+	if inherited, proposed := expected.Convicted, actual.Convicted; proposed.GetSize() != inherited.GetSize() ||
+		inherited.Subtract(proposed).CountMembers() > 0 || proposed.Subtract(inherited).CountMembers() > wire.MaxNewConvictionCount {
+		return false
+	}
+	expected.TimeUnixMillis, expected.AnchorsRoot, expected.StampsRoot = actual.TimeUnixMillis, actual.AnchorsRoot, actual.StampsRoot
+	expected.NextMemberSetHash, expected.Convicted, expected.SealDigest = actual.NextMemberSetHash, actual.Convicted, actual.SealDigest
+	return expected.ComputeHash() == proposal.GetStatement().HeaderHash
+}
+
+// Each request's attachment is logged with it, so that the cluster can resume after a power loss everywhere.
+
+// BuildPrepareRequest returns the prepare vote for proposal, which has passed every check.
+func (s *State) BuildPrepareRequest(proposal verify.Proposal) signer.Request {
+	s.prepared = proposal.GetHeader()
+	return s.buildRequest(s.BuildStatement(protocol.TypePrepare, proposal.GetStatement().HeaderHash), s.prepared)
+}
+
+// BuildSkipRequest returns the skip vote of the current round.
+func (s *State) BuildSkipRequest() signer.Request {
+	return s.buildRequest(s.BuildStatement(protocol.TypeSkip, protocol.Hash{}), nil)
+}
+
+// BuildProposalRequest returns the proposal of header in the current round.
+func (s *State) BuildProposalRequest(header *protocol.Header) signer.Request {
+	return s.buildRequest(s.BuildStatement(protocol.TypeProposal, header.ComputeHash()), nil)
+}
+
+// buildRequest attaches the head and the certificates on which this member entered its round.
+func (s *State) buildRequest(statement protocol.Statement, prepared *protocol.Header) signer.Request {
+	chain := s.BuildCommits(0)
+	chain.Certificates, chain.Prepared = s.ListCertificates(s.Round-1, s.Round-1, 2), prepared
+	return signer.Request{Position: s.GetPosition(), Statement: statement, Attachment: codec.Encode(chain)}
+}
+
+// BuildCommitRequest returns the commit vote for [Changes.Prepared].
+func BuildCommitRequest(prepared *AcceptedCertificate) signer.Request {
+	statement := prepared.Statement
+	statement.Type = protocol.TypeCommit
+	return signer.Request{
+		Position:  signer.Position{SetNumber: prepared.Verifier.MemberSet.Number, Round: prepared.Round},
+		Statement: statement, Attachment: codec.Encode(&wire.Chain{Certificates: []wire.Certificate{*prepared.Certificate}}),
+	}
+}

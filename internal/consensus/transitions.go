@@ -1,0 +1,125 @@
+package consensus
+
+import (
+	"laketon.example/laketon/internal/consensus/catchup"
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/verify"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+// reannouncementAttempt is the first attempt at a batch for which the lowest ticket is announced again.
+const reannouncementAttempt = 4
+
+func (e *Engine) acceptFormed(job *verify.AggregationJob) {
+	if job.Complaint != nil {
+		e.acceptComplaint(e.member.Self, job.GetComplaintCertificate())
+	} else {
+		e.acceptChain(e.member.Self, verify.Chain{Certificates: []verify.Certificate{job.GetCertificate()}})
+	}
+}
+
+func (e *Engine) acceptReceived(received catchup.Received, chain verify.Chain) {
+	defer e.requester.NoteProgress(received.Sender, e.progress.Batch)
+	if certificate, isComplaint := received.Body.(*wire.ComplaintCertificate); isComplaint {
+		e.acceptComplaint(received.Sender, certificate)
+	} else {
+		e.acceptChain(received.Sender, chain)
+	}
+}
+
+func (e *Engine) acceptComplaint(source *local.Peer, certificate *wire.ComplaintCertificate) {
+	if e.pacemaker.IsComplaintNew(certificate.Complaint) {
+		e.pacemaker.AcceptComplaint(certificate.Complaint)
+		e.distributor.distributeComplaint(source, certificate)
+	}
+}
+
+func (e *Engine) acceptChain(source *local.Peer, chain verify.Chain) {
+	for index, certificate := range chain.Certificates {
+		chain.Certificates[index] = certificate.AttachHeader(e.voter.FindHeader(source, certificate.GetMessage().HeaderHash))
+	}
+	e.member.ApplyChain(chain)
+	e.followChanges(source)
+}
+
+// followChanges moves every part to where the certificates from source have taken the member. source is nil for stored ones.
+func (e *Engine) followChanges(source *local.Peer) {
+	m := e.member
+	if !m.HasChanges() {
+		return
+	}
+	changes := m.TakeChanges()
+	isLate := m.Now.Monotonic > e.pacemaker.Slot.OpensAt+m.GetBaseDelayBound()
+	for index, certificate := range changes.Certificates {
+		m.Actions.Certificates = append(m.Actions.Certificates, RoundCertificate{SetNumber: certificate.Verifier.MemberSet.Number, SignedStatement: &certificate.SignedStatement})
+		e.recovery.CheckStatement(certificate.Verifier, &certificate.SignedStatement)
+		if certificate.Type == protocol.TypeSkip && certificate.Round == e.progress.Round && len(changes.Batches) == 0 {
+			e.reportLeaderless()
+		}
+		// Of the certificates of a catch-up, only the last can be news to anyone.
+		if source != nil && index == len(changes.Certificates)-1 {
+			e.distributor.distributeCertificate(source, certificate.Certificate, isLate)
+		}
+	}
+	for _, head := range changes.SetEntries {
+		// After a jump the head is in the new set, and so above every horizon of an earlier one.
+		if e.startSet(); !head.Verifier.IsHandover(head.Header) || head.Verifier.MemberSet.Number != e.progress.SetNumber || !e.recovery.IsAboveHorizon(head.GetPosition()) {
+			e.recovery.StartRecovery()
+		}
+	}
+	if changes.Fork != nil {
+		m.Actions.Fork, m.HaltReason = changes.Fork, ReasonFork
+	}
+	if changes.Prepared != nil {
+		e.voter.RequestCommit(changes.Prepared)
+	}
+	for _, batch := range changes.Batches {
+		m.Actions.Commits = append(m.Actions.Commits, Commit{Certificate: batch.Certificate})
+		e.payload.Stamps.HandleBatch(batch)
+		if results := m.Actions.StampResults; len(results) > 0 && results[len(results)-1].Certificate == batch.Certificate {
+			m.Actions.Commits[len(m.Actions.Commits)-1] = results[len(results)-1]
+		}
+		e.payload.Seals.HandleBatch(batch.Header)
+	}
+	wasSlow := len(changes.Batches) == 1 && !m.IsAwaitingSet && e.pacemaker.WasHeadSlow()
+	isNewSet := len(changes.SetEntries) > 0
+	if m.GetProgress() != e.progress {
+		e.startAttempt(isNewSet || m.Round != e.progress.Round, isNewSet || len(changes.Batches) > 0)
+	}
+	if wasSlow {
+		e.voter.RequestComplaint()
+	}
+}
+
+func (e *Engine) startSet() {
+	e.member.SetMembers(e.member.Verifier.MemberSet)
+	e.member.RefreshSummary()
+	e.topology.StartSet()
+	e.refreshKeys()
+}
+
+func (e *Engine) refreshKeys() {
+	m := e.member
+	m.HasKeys = m.Self.IsMember() && (e.selectKeys == nil || e.selectKeys(m.Verifier))
+}
+
+func (e *Engine) startAttempt(isNewRound, isNewBatch bool) {
+	m := e.member
+	e.progress = m.GetProgress()
+	e.voter.StartAttempt(isNewRound, isNewBatch)
+	e.collector.DropSettled()
+	if isNewRound {
+		e.pacemaker.StartRound()
+	}
+	switch {
+	case m.IsAwaitingSet:
+	case isNewBatch:
+		e.pacemaker.StartBatch(e.payload.Tickets.StartBatch())
+		e.topology.SelectCollectors()
+		e.payload.OfferOmitted()
+	case m.GetAttempt() >= reannouncementAttempt:
+		e.payload.Tickets.RepeatAnnouncement()
+		e.topology.SelectCollectors()
+	}
+}

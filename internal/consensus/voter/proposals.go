@@ -1,0 +1,200 @@
+package voter
+
+import (
+	"slices"
+	"time"
+
+	"laketon.example/laketon/internal/consensus/delivery"
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/consensus/payload"
+	"laketon.example/laketon/internal/consensus/safety"
+	"laketon.example/laketon/internal/verify"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+// The reasons for which a member refuses a proposal.
+const (
+	ReasonInvalidProposal   local.Reason = "invalid_proposal"
+	ReasonClockDisagreement local.Reason = "clock_disagreement"
+	ReasonNetworkDelay      local.Reason = "network_delay"
+)
+
+type forwardedCopy struct {
+	collector *local.Peer
+	*wire.ForwardedProposal
+}
+
+func (v *Voter) hasOwnCopy(coordinator *local.Peer, round uint64) bool {
+	held := *v.ownCopies.GetState(coordinator)
+	return held != nil && held.Statement.MemberSetHash == v.member.Verifier.MemberSetHash && held.Statement.Round >= round
+}
+
+// HandleProposal keeps the sender's first proposal for its latest round, and reports whether proposal is that.
+func (v *Voter) HandleProposal(sender *local.Peer, proposal *wire.Proposal) bool {
+	m, statement, header := v.member, &proposal.Statement, &proposal.Header
+	if statement.MemberSetHash != m.Verifier.MemberSetHash || v.hasOwnCopy(sender, statement.Round) {
+		return false
+	}
+	if statement.HeaderHash != header.ComputeHash() {
+		m.MarkOffender(sender)
+		return false
+	}
+	*v.ownCopies.GetState(sender) = proposal
+	if sender.ID == m.GetCoordinator(statement.Round) || statement.HeaderHash == m.Head.Hash && sender.ID == header.Coordinator {
+		v.payload.Stamps.KeepPath(proposal.StampPath, header, statement.HeaderHash)
+		v.HasFailedProposal = v.HasFailedProposal || header.Batch == m.Child.Batch && statement.Round < m.Round
+	}
+	m.AttachHeader(header)
+	return true
+}
+
+// HandleForwarded keeps each collector's latest copy until the member is in its round.
+func (v *Voter) HandleForwarded(sender *local.Peer, message *wire.ForwardedProposal) {
+	if statement := &message.Proposal.Statement; statement.Round >= v.member.Round && (v.topology.IsCollector(sender) || sender.ID == v.member.GetCoordinator(statement.Round)) {
+		v.forwarded = append(slices.DeleteFunc(v.forwarded, func(held forwardedCopy) bool { return held.collector == sender }), forwardedCopy{sender, message})
+	}
+}
+
+// FindHeader returns the proposed header with hash that sender is likely to mean, or nil.
+func (v *Voter) FindHeader(sender *local.Peer, hash protocol.Hash) *protocol.Header {
+	if held := *v.ownCopies.GetState(sender); held != nil && held.Statement.HeaderHash == hash {
+		return &held.Header
+	}
+	if proposal := v.attempt.Proposal; proposal.GetHeader() != nil && proposal.GetStatement().HeaderHash == hash {
+		return proposal.GetHeader()
+	}
+	return nil
+}
+
+// ReadProposals verifies the copies of the current round's proposal that have arrived. A collector forwards the first complete one.
+func (v *Voter) ReadProposals() {
+	m, current, coordinator := v.member, v.attempt, v.member.GetCoordinatorPeer()
+	if own := *v.ownCopies.GetState(coordinator); own != nil && current.OwnCopy == nil && own.Statement.Round == m.Round && v.hasOwnCopy(coordinator, m.Round) {
+		if current.OwnCopy = own; !v.readCopy(coordinator, own) {
+			current.refusal = ReasonInvalidProposal
+		}
+		for index := range own.Evidence {
+			v.payload.Convictions.HandleProof(coordinator, &own.Evidence[index])
+		}
+	}
+	v.forwarded = slices.DeleteFunc(v.forwarded, func(held forwardedCopy) bool {
+		statement := &held.Proposal.Statement
+		if statement.Round != m.Round || held.Coordinator != coordinator.ID || statement.MemberSetHash != m.Verifier.MemberSetHash {
+			return statement.Round < m.Round
+		}
+		if current.refusal == "" && !m.IsOffender(held.collector) && !v.readCopy(coordinator, &held.Proposal) {
+			m.MarkOffender(held.collector)
+		}
+		return true
+	})
+}
+
+// readCopy fails if the coordinator has not signed message.
+func (v *Voter) readCopy(coordinator *local.Peer, message *wire.Proposal) bool {
+	m, current := v.member, v.attempt
+	if held := current.Proposal.GetStatement(); held == nil || held.HeaderHash != message.Statement.HeaderHash {
+		proposal, isValid := verify.CheckProposal(m.Verifier, coordinator.Index, message)
+		if !isValid {
+			return false
+		}
+		if m.Actions.Statements = append(m.Actions.Statements, proposal.GetStatement()); held != nil {
+			current.refusal = ReasonInvalidProposal
+			return true
+		}
+		current.Proposal = proposal
+	}
+	header, signed := current.Proposal.GetHeader(), current.Proposal.GetStatement()
+	needsSeal := header.SealDigest != nil && header.Round == m.Round
+	if needsSeal && !current.HasValidSeal && message.SealSignature != nil {
+		current.HasValidSeal = v.payload.Seals.VerifyDue(protocol.SealClaim{Digest: *header.SealDigest, Signature: *message.SealSignature})
+	}
+	if v.forwarding.attempt != m.GetProgress() && (!needsSeal || current.HasValidSeal) && coordinator != m.Self && v.topology.IsCollector(m.Self) {
+		v.forwarding = forwarding{m.GetProgress(), m.Now.Monotonic, &wire.ForwardedProposal{
+			Coordinator: coordinator.ID, Proposal: wire.Proposal{Statement: signed.Statement, Signature: signed.Signature, Header: *header},
+		}}
+		if needsSeal {
+			v.forwarding.message.Proposal.SealSignature = message.SealSignature
+		}
+		v.sender.SendOnce(v.forwarding.message, v.topology.ListServed()...)
+	}
+	return true
+}
+
+// forwarding is a proposal that this member forwarded as a collector.
+type forwarding struct {
+	attempt wire.Progress
+	sentAt  time.Duration
+	message *wire.ForwardedProposal
+}
+
+// AnswerRequest sends the forwarded proposal again, and reports whether this member has one for the request.
+func (v *Voter) AnswerRequest(sender *local.Peer, request *wire.ProposalRequest) bool {
+	isHeld := v.forwarding.attempt == v.member.GetProgress() && request.Round == v.member.Round
+	if isHeld && v.topology.AdmitAnswer(sender, delivery.AnswerProposal, v.forwarding.sentAt) {
+		v.sender.SendAgain(v.forwarding.message, sender)
+	}
+	return isHeld
+}
+
+// PrepareProposal votes for the proposal once every condition holds. It reports whether this member lacks certificates to justify it.
+func (v *Voter) PrepareProposal() (isUnjustified bool) {
+	m, current := v.member, v.attempt
+	header := current.Proposal.GetHeader()
+	if header == nil || current.refusal != "" || v.votes.preparedIn != nil || !v.recovery.MaySign(protocol.TypePrepare) {
+		return false
+	}
+	if !m.IsJustified(current.Proposal) {
+		return true
+	}
+	if header.Round == m.Round && v.checkNewHeader(current) || header.Round != m.Round && v.pacemaker.IsCommitWaitOver() {
+		v.votes.preparedIn = current
+		m.RequestSignature(m.BuildPrepareRequest(current.Proposal))
+	}
+	return false
+}
+
+// checkNewHeader reports whether the member may now prepare a header that is proposed for the first time.
+func (v *Voter) checkNewHeader(current *attempt) bool {
+	m, header := v.member, current.Proposal.GetHeader()
+	if current.Anchor == nil || v.Clock.HasStepped() {
+		return false
+	}
+	if current.Winner == nil {
+		current.Winner = v.payload.Tickets.VerifyEligible(protocol.TicketClaim{Member: header.Leader, Proof: header.TicketProof})
+		if current.Winner == nil || !m.IsChild(current.Proposal, current.Winner) {
+			current.refusal = ReasonInvalidProposal
+			return false
+		}
+	}
+	if current.refusal = v.checkTime(current, header.TimeUnixMillis); current.refusal != "" {
+		v.TimeFailure = current.refusal
+		return false
+	}
+	verdict := v.payload.CheckHeader(&current.Review)
+	if verdict == payload.VerdictInvalid {
+		current.refusal = ReasonInvalidProposal
+	}
+	return verdict == payload.VerdictValid && current.isReached
+}
+
+// checkTime takes the readings of the wall clock that are still due, and returns the reason if one refuses proposed.
+func (v *Voter) checkTime(current *attempt, proposed int64) local.Reason {
+	m, rule, clock := v.member, v.member.GetTimeRule(), v.member.Now.GetUnixMillis()
+	remaining := time.UnixMilli(proposed - rule.MaxErrorMillis).Sub(time.Unix(0, m.Now.UnixNanos))
+	if !current.isFresh {
+		switch anchor := current.Anchor.TimeUnixMillis; {
+		case rule.FitsAnchor(proposed, anchor) && rule.IsFresh(proposed, clock):
+		case !safety.IsAtMostAfter(proposed, clock, rule.GetMaxSpan()):
+			// No delay explains a time from the future.
+			return ReasonClockDisagreement
+		default:
+			return ReasonNetworkDelay
+		}
+		current.isFresh, current.clockWait = true, max(0, remaining)
+	}
+	if current.isReached = current.isReached || rule.IsReached(proposed, clock); !current.isReached {
+		m.ScheduleAfter(min(remaining, m.ScalePeriod(1)))
+	}
+	return ""
+}

@@ -1,0 +1,197 @@
+// Package voter is every member's part in a round: it anchors, reviews the proposal, and sends its votes and complaints.
+package voter
+
+import (
+	"time"
+
+	"laketon.example/laketon/internal/consensus/delivery"
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/consensus/pacemaker"
+	"laketon.example/laketon/internal/consensus/payload"
+	"laketon.example/laketon/internal/consensus/recovery"
+	"laketon.example/laketon/internal/consensus/safety"
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+// attempt is the member's work in one round on one batch.
+type attempt struct {
+	payload.Review
+	isAnchorRequested bool
+	// isFresh and isReached record the two readings of the wall clock, neither of which is repeated.
+	isFresh, isReached bool
+	clockWait          time.Duration
+	// refusal is set when the member will not prepare this coordinator's proposal.
+	refusal local.Reason
+	endedAt time.Duration
+}
+
+// roundVotes outlasts a change of the head within a round.
+type roundVotes struct {
+	// preparedIn is the attempt in which the member asked for its prepare vote.
+	preparedIn *attempt
+	skip       *wire.Vote
+}
+
+// Voter holds one member's progress in its current round.
+type Voter struct {
+	member    *local.Member
+	sender    *delivery.Sender
+	topology  *delivery.Topology
+	pacemaker *pacemaker.Pacemaker
+	payload   *payload.Payload
+	recovery  *recovery.Recovery
+	Clock     ClockGuard
+	// TimeFailure is the latest cause for which an attempt at this batch failed on time, or empty.
+	TimeFailure local.Reason
+	// HasFailedProposal is set once a new header for this batch has been seen from a round that has ended.
+	HasFailedProposal bool
+
+	attempt *attempt
+	votes   roundVotes
+	// ownCopies holds each peer's first proposal for its latest round, and forwarded the unread copies from collectors.
+	ownCopies  local.PeerMap[*wire.Proposal]
+	forwarded  []forwardedCopy
+	forwarding forwarding
+}
+
+// New returns the voter of member.
+func New(member *local.Member, sender *delivery.Sender, topology *delivery.Topology, timers *pacemaker.Pacemaker, content *payload.Payload, horizon *recovery.Recovery) *Voter {
+	return &Voter{
+		member: member, sender: sender, topology: topology, pacemaker: timers, payload: content, recovery: horizon,
+		Clock: ClockGuard{trustedOrigin: computeOrigin(member.Now)}, attempt: new(attempt),
+	}
+}
+
+// StartAttempt follows a new round, a new head, or both.
+func (v *Voter) StartAttempt(isNewRound, isNewBatch bool) {
+	v.HasFailedProposal = v.HasFailedProposal || v.attempt.Proposal.GetHeader() != nil
+	v.attempt.endedAt, v.attempt = v.member.Now.Monotonic, &attempt{endedAt: local.Never}
+	if isNewRound {
+		v.votes = roundVotes{}
+	}
+	if isNewBatch {
+		v.TimeFailure, v.HasFailedProposal = "", false
+		v.Clock.ConfirmClock(v.member.Now, v.member.Head.Header.TimeUnixMillis)
+	}
+}
+
+// GetAnchor returns this member's anchor for the current round, or nil.
+func (v *Voter) GetAnchor() *protocol.Anchor { return v.attempt.Anchor }
+
+// GetRefusal returns why the member refused the current round's proposal, or "".
+func (v *Voter) GetRefusal() local.Reason { return v.attempt.refusal }
+
+// TakeAnchor requests this member's anchor, once in each round that allows a new header.
+func (v *Voter) TakeAnchor() {
+	if v.attempt.isAnchorRequested || !v.pacemaker.Slot.IsOpen || !v.member.FindJustification().CanExtend || !v.mayAnchor() {
+		return
+	}
+	if _, isDrawn := v.payload.Tickets.GetLowest(); isDrawn {
+		v.attempt.isAnchorRequested = true
+		v.member.RequestUnlogged(signer.UnloggedRequest{Anchor: v.payload.BuildAnchor(v.member.Round)})
+	}
+}
+
+func (v *Voter) mayAnchor() bool {
+	return v.recovery.MaySign(protocol.TypePrepare) && !v.Clock.HasStepped()
+}
+
+// SendAnchor sends a signed anchor of the current round, or an early one of the next.
+func (v *Voter) SendAnchor(result signer.UnloggedResult) {
+	m, current, message := v.member, v.attempt, &wire.Anchor{Anchor: *result.Anchor}
+	message.Signature = result.Signature
+	coordinator := m.GetPeer(m.GetCoordinator(message.Round))
+	switch {
+	case message.Batch != m.Child.Batch:
+	case message.Round == m.Round+1:
+		expiresAt := m.Now.Monotonic + m.GetEarlyAnchorLifetime()
+		v.sender.SendUntil(func() bool { return v.attempt != current || m.Now.Monotonic > expiresAt }, message, coordinator)
+	case message.Round == m.Round && current.Anchor == nil && v.mayAnchor():
+		current.Anchor = &message.Anchor
+		hasProposal := func() bool { return v.attempt != current || current.Proposal.GetHeader() != nil }
+		// Only the coordinator's own copy has this member's stamp path, which is of use until shortly after the round.
+		v.sender.SendUntil(func() bool {
+			isDecided := v.attempt != current || v.votes.preparedIn != nil || current.refusal != ""
+			return v.hasOwnCopy(coordinator, message.Round) || isDecided && message.StampRoot == nil || m.Now.Monotonic > current.endedAt+m.GetBaseDelayBound()
+		}, message, coordinator)
+		v.sender.RetransmitUntil(hasProposal, &wire.ProposalRequest{Round: message.Round}, v.topology.ListNearestCollectors()...)
+	}
+}
+
+// RequestCommit asks for the commit vote as the member leaves a round on its prepare certificate.
+func (v *Voter) RequestCommit(prepared *safety.AcceptedCertificate) {
+	if m := v.member; prepared.Round > m.BaseRound && !m.IsAwaitingSet {
+		if request := safety.BuildCommitRequest(prepared); v.recovery.MaySignAt(request.Position) && m.HasKeys {
+			m.RequestSignature(request)
+		}
+	}
+}
+
+// SendVote sends a logged vote until a certificate supersedes it.
+func (v *Voter) SendVote(vote *wire.Vote) {
+	m, round := v.member, vote.Statement.Round
+	isSuperseded := func() bool { return !m.IsVoteUseful(&vote.Statement) }
+	switch {
+	case isSuperseded():
+	case vote.Statement.Type != protocol.TypeSkip:
+		v.sender.SendUntil(isSuperseded, vote, v.topology.ListVoteRecipients(round)...)
+	case round == m.Round:
+		v.votes.skip = vote
+		skipCount := v.pacemaker.GetSkipCount()
+		v.sender.SendUntil(func() bool {
+			return isSuperseded() || v.pacemaker.GetSkipCount() != skipCount || skipCount > maxRetransmittedSkipCount
+		},
+			vote, v.topology.ListSkipRecipients(max(0, skipCount-1))...)
+	}
+}
+
+// maxRetransmittedSkipCount is how many retries of a skip vote are retransmitted. After those no quorum is connected, and the retries suffice.
+const maxRetransmittedSkipCount = 4
+
+// SkipRound requests or repeats the skip vote. An early anchor goes with it, so that the next
+// coordinator can propose as soon as it has the skip certificate, which saves the retry a round trip.
+func (v *Voter) SkipRound() {
+	m := v.member
+	if !v.recovery.MaySign(protocol.TypeSkip) {
+		return
+	}
+	if v.votes.skip == nil {
+		// The request is repeated while it is unanswered, because a full vote log refuses it.
+		m.RequestSignature(m.BuildSkipRequest())
+	} else {
+		v.SendVote(v.votes.skip)
+	}
+	if next := m.GetPeer(m.GetCoordinator(m.Round + 1)); v.attempt.Anchor != nil && v.mayAnchor() && next.IsLinked() && !m.IsConvicted(next.ID) {
+		m.RequestUnlogged(signer.UnloggedRequest{Anchor: v.payload.BuildAnchor(m.Round + 1)})
+	}
+}
+
+// RequestComplaint complains of the current round.
+func (v *Voter) RequestComplaint() {
+	if m := v.member; v.recovery.MaySign(protocol.TypePrepare) {
+		m.RequestUnlogged(signer.UnloggedRequest{Complaint: &protocol.Complaint{MemberSetHash: m.Verifier.MemberSetHash, Round: m.Round}})
+	}
+}
+
+// SendComplaint sends a signed complaint until the member skips, prepares or leaves the round, or a delay bound has passed.
+func (v *Voter) SendComplaint(result signer.UnloggedResult) {
+	if m, current := v.member, v.attempt; result.Complaint.Round == m.Round {
+		expiresAt := m.Now.Monotonic + m.GetBaseDelayBound()
+		v.sender.SendUntil(func() bool {
+			return v.attempt != current || v.votes != roundVotes{} || m.Now.Monotonic > expiresAt
+		}, &wire.Complaint{Complaint: *result.Complaint, Share: result.Share}, v.topology.ListSkipRecipients(0)...)
+	}
+}
+
+// BuildObservation returns what the pacemaker needs to know about the proposal and this member's votes.
+func (v *Voter) BuildObservation() pacemaker.Observation {
+	// A member that has prepared a repeat, whose batch has been certified since, can vote for no new header in that round.
+	hasUsedVote := v.votes.preparedIn != nil && v.votes.preparedIn != v.attempt
+	mayOnlySkip := v.recovery.MaySign(protocol.TypeSkip) && !v.recovery.MaySign(protocol.TypePrepare)
+	return pacemaker.Observation{
+		HasProposal: v.attempt.Proposal.GetHeader() != nil, ClockWait: v.attempt.clockWait,
+		HasFailed: v.attempt.refusal != "" || hasUsedVote || mayOnlySkip,
+	}
+}
