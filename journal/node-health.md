@@ -32,7 +32,8 @@ A scrape asks the members outside the latest certificate, those whose last answe
 It waits up to 1 s, so the value that an operator reads before a restart is about a second old at most. At one scrape in 15 s on every node, that is 15 messages a slot.
 A Byzantine member can claim that it votes; nothing short of needing its vote shows otherwise.
 
-The same survey runs after two periods without a certificate, with doubling intervals. A node is isolated if the members that it does not hear from are a quorum.
+After two periods without a certificate, and then at doubling intervals, a node asks 8 peers, and everyone if most of those are silent. The first version always
+asked everyone, which puts 180,000 messages into the retry that would end the stall. A node is isolated if the members that it does not hear from are a quorum.
 Counting links alone misses a link that is up and delivers nothing.
 
 ## The log

@@ -24,6 +24,7 @@ const (
 	// A node surveys its peers after these numbers of periods without a certificate, doubling in between.
 	firstStallSurveyDelay  = 2
 	maxStallSurveyInterval = 64
+	stallSampleSize        = 8
 )
 
 // healthSurvey learns which members can vote. A signature in the latest certificate shows that for a
@@ -130,7 +131,7 @@ func (survey *healthSurvey) followActions(now time.Duration, actions *consensus.
 	}
 	if survey.latest != nil && now >= survey.stallSurveyAt {
 		survey.stallSurveyAt = now + min(stallDuration, maxStallSurveyInterval*period)
-		survey.sendRequestsLocked(now)
+		survey.sendRequestsLocked(now, survey.sizeStallSurveyLocked(now))
 	}
 	unheardCount := verifier.GetMemberCount() - 1
 	for id, peer := range survey.peers {
@@ -158,17 +159,42 @@ func (survey *healthSurvey) isRecentSignerLocked(now time.Duration, id protocol.
 		now-survey.latestAt < firstStallSurveyDelay*verifier.MemberSet.Parameters.GetPeriod() && survey.latest.Signers.Contains(index)
 }
 
-func (survey *healthSurvey) sendRequestsLocked(now time.Duration) {
+// sizeStallSurveyLocked returns how many peers to ask. All nodes stall together, and requests from all to all would
+// delay the retry. So a node asks everyone only if most of its samples in this stall have not answered.
+func (survey *healthSurvey) sizeStallSurveyLocked(now time.Duration) int {
+	askedCount, silentCount := 0, 0
+	for _, peer := range survey.peers {
+		if peer.askedAt > survey.latestAt {
+			if askedCount++; !peer.isResponsive(now) {
+				silentCount++
+			}
+		}
+	}
+	if 2*silentCount > askedCount {
+		return len(survey.peers)
+	}
+	return stallSampleSize
+}
+
+func (survey *healthSurvey) surveyAllLocked(now time.Duration) {
 	// Any client can ask for a survey.
 	if now < survey.nextSurveyAt {
 		return
 	}
 	survey.nextSurveyAt = now + surveyInterval
+	survey.sendRequestsLocked(now, len(survey.peers))
+}
+
+// sendRequestsLocked asks up to maxCount peers, starting with those asked least recently.
+func (survey *healthSurvey) sendRequestsLocked(now time.Duration, maxCount int) {
 	var recipients, version1Recipients []protocol.MemberID
 	refreshCount := 0
 	for _, id := range slices.SortedFunc(maps.Keys(survey.peers), func(a, b protocol.MemberID) int {
 		return cmp.Compare(survey.peers[a].askedAt, survey.peers[b].askedAt)
 	}) {
+		if len(recipients)+len(version1Recipients) == maxCount {
+			break
+		}
 		peer := survey.peers[id]
 		if peer.isAwaited && now-peer.askedAt < surveyRetryInterval {
 			continue
@@ -201,7 +227,7 @@ func (survey *healthSurvey) listNonvoters() (ids []protocol.MemberID) {
 	survey.mutex.Lock()
 	defer survey.mutex.Unlock()
 	now := survey.clock.readMonotonic()
-	survey.sendRequestsLocked(now)
+	survey.surveyAllLocked(now)
 	for _, member := range survey.trust.GetLatestVerifier().MemberSet.Members {
 		if peer := survey.peers[member.ID]; member.ID != survey.self && (peer == nil || !peer.isResponsive(now) || peer.report != nil && !peer.report.CanVote) {
 			ids = append(ids, member.ID)
@@ -217,7 +243,7 @@ func (survey *healthSurvey) surveyMembers() (health memberHealth) {
 	survey.mutex.Lock()
 	defer survey.mutex.Unlock()
 	startedAt := survey.clock.readMonotonic()
-	survey.sendRequestsLocked(startedAt)
+	survey.surveyAllLocked(startedAt)
 	now := startedAt
 	isPending := func(peer *peerHealth) bool { return peer.isAwaited && peer.isResponsive(now) }
 	for ; now < startedAt+surveyTimeout && slices.ContainsFunc(slices.Collect(maps.Values(survey.peers)), isPending); now = survey.clock.readMonotonic() {

@@ -47,7 +47,7 @@ type membershipService struct {
 	links    *peerLinks
 	engine   *engineHandle
 
-	isClaimAdmitted func(protocol.MemberID) bool
+	claimQuota *admission.Quota
 	// events bounds each peer's messages. Its calls run on the service's goroutine.
 	events *inbox
 	head   atomic.Pointer[protocol.LeaderCertificate]
@@ -74,7 +74,8 @@ func (n *node) newMembershipService(applicantKey *protocol.PublicKey, offenders 
 	}
 	service := &membershipService{
 		config: n.config, logger: n.logger, trust: n.trust, clock: n.clock, identity: &n.identity, links: n.links, engine: n.engine,
-		isClaimAdmitted: newPeerLimiter(claimRate), events: newInbox(), queriedAddresses: make(map[string]bool),
+		claimQuota: admission.NewQuota(admission.Rate{PerSecond: claimRate, Burst: claimRate}, admission.Rate{}),
+		events:     newInbox(), queriedAddresses: make(map[string]bool),
 	}
 	hasFailed := false
 	service.manager = membership.New(membership.Config{
@@ -127,7 +128,7 @@ func (n *node) startMembership() (*membershipService, error) {
 
 // observeProgress sees the claim in each message, on the goroutine that read it.
 func (service *membershipService) observeProgress(from protocol.MemberID, progress wire.Progress) {
-	if number := progress.SetNumber; number > service.setNumber.Load() && service.isClaimAdmitted(from) {
+	if number := progress.SetNumber; number > service.setNumber.Load() && service.claimQuota.AdmitCost(service.clock.readMonotonic(), from, 1) {
 		service.events.pushCall(func(consensus.Instant) { service.manager.HandleClaim(from, number) })
 	}
 }

@@ -2,14 +2,10 @@ package node
 
 import (
 	"context"
-	"sync"
-
-	"golang.org/x/time/rate"
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/replica"
-	"laketon.example/laketon/protocol"
 )
 
 // services holds what runs beside the engine. The router passes them messages, and the voting loop the engine's actions.
@@ -77,17 +73,5 @@ func (s *services) listTasks() []func(context.Context) {
 		s.stamps.runReceipts,
 		s.stamps.runProofs,
 		s.garbage.RunCollections,
-	}
-}
-
-// newPeerLimiter returns a function that admits each peer at most perSecond times a second.
-func newPeerLimiter(perSecond int) func(protocol.MemberID) bool {
-	var limiters sync.Map
-	return func(id protocol.MemberID) bool {
-		limiter, isKnown := limiters.Load(id)
-		if !isKnown {
-			limiter, _ = limiters.LoadOrStore(id, rate.NewLimiter(rate.Limit(perSecond), perSecond))
-		}
-		return limiter.(*rate.Limiter).Allow()
 	}
 }
