@@ -19,7 +19,6 @@ import (
 	"laketon.example/laketon/client"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
-	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )
@@ -164,7 +163,7 @@ func (run *devnetRun) prepareDirectory(ctx context.Context, parameters protocol.
 		err = run.checkReuse(genesis, manifest)
 	}
 	if err == nil {
-		err = handoverlog.RecordValidatedGenesis(genesis, manifest.ListConfigFiles())
+		err = devnet.RecordValidatedGenesis(genesis, manifest.ListConfigFiles())
 	}
 	return manifest, trust, err
 }

@@ -85,8 +85,12 @@ func (n *node) loadIdentity() (err error) {
 	if n.genesis, err = config.LoadGenesis(n.config.GenesisFile); err != nil {
 		return err
 	}
-	if n.handovers, n.trust, err = handoverlog.OpenWithGenesis(n.config, n.genesis); err != nil {
+	secret, err := config.LoadValidationSecret(n.config.KeyFile)
+	if err != nil {
 		return err
+	}
+	if n.handovers, n.trust, err = handoverlog.OpenWithGenesis(n.config.DataDirectory, secret, n.genesis); err != nil {
+		return fmt.Errorf("%s: %w", n.config.GenesisFile, err)
 	}
 	if err := n.identity.loadKeyFile(n.config.KeyFile); err != nil || n.findSelfInTrustStore(0) {
 		return err

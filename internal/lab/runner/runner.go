@@ -17,7 +17,6 @@ import (
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/scenario"
-	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/protocol"
 )
 
@@ -109,7 +108,7 @@ func RunPlan(ctx context.Context, options Options) (err error) {
 	}
 	// After a power loss, the members validate for themselves whatever their disks have lost.
 	if r.trust = trust; lastWriteAt.IsZero() {
-		if err := handoverlog.RecordValidatedGenesis(genesis, r.cluster.Manifest.ListConfigFiles()); err != nil {
+		if err := devnet.RecordValidatedGenesis(genesis, r.cluster.Manifest.ListConfigFiles()); err != nil {
 			return err
 		}
 	}

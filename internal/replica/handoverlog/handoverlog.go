@@ -17,7 +17,6 @@ import (
 	"sync"
 
 	"laketon.example/laketon/internal/atomicfile"
-	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
 	"laketon.example/laketon/protocol/document"
@@ -75,14 +74,10 @@ func Open(dataDirectory string, trust *protocol.TrustStore) (*Log, error) {
 	return newLog(dataDirectory, trust, handovers, 0), nil
 }
 
-// OpenWithGenesis returns the log of the member that configuration describes, with a trust store that holds genesis
-// and the stored handovers. It validates those of them that the member's validation record does not cover.
-func OpenWithGenesis(configuration *config.Config, genesis *document.Genesis) (*Log, *protocol.TrustStore, error) {
-	directory := configuration.DataDirectory
-	key, err := loadValidationKey(configuration.KeyFile, computeGenesisDigest(genesis))
-	if err != nil {
-		return nil, nil, err
-	}
+// OpenWithGenesis returns the log in directory, with a trust store that holds genesis and the stored
+// handovers. It validates those of them that the validation record under secret does not cover.
+func OpenWithGenesis(directory string, secret []byte, genesis *document.Genesis) (*Log, *protocol.TrustStore, error) {
+	key := newValidationKey(secret, genesis)
 	handovers, err := ReadHandovers(directory)
 	if err != nil {
 		return nil, nil, err
@@ -95,7 +90,7 @@ func OpenWithGenesis(configuration *config.Config, genesis *document.Genesis) (*
 		trust, err = genesis.NewTrustStore()
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", configuration.GenesisFile, err)
+		return nil, nil, err
 	}
 	log := newLog(directory, trust, handovers, len(trust.ListHandovers()))
 	if log.validationKey = key; !isRecorded {

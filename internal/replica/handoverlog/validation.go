@@ -5,14 +5,11 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 
-	"golang.org/x/sync/errgroup"
-
-	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/codec"
 	"laketon.example/laketon/protocol/document"
@@ -21,9 +18,9 @@ import (
 // ValidationFileName is the name of the validation record inside the data directory. The record
 // states that this member has validated a genesis and the first handovers of its log:
 //
-//	version u8 || handoverCount u32 || HMAC-SHA256(identity seed, tag || version || genesis digest || those records of the log)
+//	version u8 || handoverCount u32 || HMAC-SHA256(secret, tag || version || genesis digest || those records of the log)
 //
-// Only a holder of the key file can write a valid one. Without one, a start validates everything,
+// Only a holder of the secret can write a valid one. Without one, a start validates everything,
 // so the file is never synced. See journal/start-up-validation.md.
 const ValidationFileName = "validated.mac"
 
@@ -50,12 +47,8 @@ func computeGenesisDigest(genesis *document.Genesis) []byte {
 	return digest.Sum(nil)
 }
 
-func loadValidationKey(keyFile string, genesisDigest []byte) (*validationKey, error) {
-	generations, err := config.LoadOnlineKeys(keyFile)
-	if err != nil {
-		return nil, err
-	}
-	return &validationKey{secret: generations[0].Seeds.Identity[:], genesisDigest: genesisDigest}, nil
+func newValidationKey(secret []byte, genesis *document.Genesis) *validationKey {
+	return &validationKey{secret: secret, genesisDigest: computeGenesisDigest(genesis)}
 }
 
 func (key *validationKey) buildRecord(handovers []*protocol.Handover) []byte {
@@ -69,7 +62,12 @@ func (key *validationKey) buildRecord(handovers []*protocol.Handover) []byte {
 
 // findValidated returns the prefix of handovers that the record in directory covers. It reports false unless there is a valid record.
 func (key *validationKey) findValidated(directory string, handovers []*protocol.Handover) ([]*protocol.Handover, bool) {
-	record, err := config.ReadDocumentFile(filepath.Join(directory, ValidationFileName))
+	file, err := os.Open(filepath.Join(directory, ValidationFileName))
+	if err != nil {
+		return nil, false
+	}
+	defer func() { _ = file.Close() }()
+	record, err := io.ReadAll(io.LimitReader(file, validationHeaderSize+sha256.Size+1))
 	if err != nil || len(record) < validationHeaderSize {
 		return nil, false
 	}
@@ -81,30 +79,14 @@ func (key *validationKey) saveRecord(directory string, handovers []*protocol.Han
 	return os.WriteFile(filepath.Join(directory, ValidationFileName), key.buildRecord(handovers), 0o600)
 }
 
-// RecordValidatedGenesis saves the members with the given configuration files from validating genesis at
-// their first start. genesis must have passed [document.Genesis.NewTrustStore]. It skips a member
-// that has a validation record or no data directory.
-func RecordValidatedGenesis(genesis *document.Genesis, configFiles []string) error {
-	genesisDigest := computeGenesisDigest(genesis)
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, configFile := range configFiles {
-		group.Go(func() error {
-			configuration, err := config.Load(configFile)
-			if err != nil {
-				return err
-			}
-			if _, err := os.Stat(filepath.Join(configuration.DataDirectory, ValidationFileName)); err == nil {
-				return nil
-			}
-			key, err := loadValidationKey(configuration.KeyFile, genesisDigest)
-			if err == nil {
-				if err = key.saveRecord(configuration.DataDirectory, nil); errors.Is(err, fs.ErrNotExist) {
-					return nil
-				}
-			}
-			return err
-		})
+// RecordValidatedGenesis saves a node from validating genesis at its first start. genesis must have passed
+// [document.Genesis.NewTrustStore]. It does nothing if dataDirectory is missing or has a validation record.
+func RecordValidatedGenesis(dataDirectory string, secret []byte, genesis *document.Genesis) error {
+	if _, err := os.Stat(filepath.Join(dataDirectory, ValidationFileName)); err == nil {
+		return nil
 	}
-	return group.Wait()
+	if err := newValidationKey(secret, genesis).saveRecord(dataDirectory, nil); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }

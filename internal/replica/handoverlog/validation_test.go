@@ -9,53 +9,50 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/api/apitest"
-	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )
 
-func createMember(t testing.TB) (configuration *config.Config, configFile string) {
-	directory := t.TempDir()
-	_, err := config.CreateMemberDirectory(directory, config.MemberOptions{Name: "firm", AdvertisedAddress: "127.0.0.1:7000"})
-	require.NoError(t, err)
-	configFile = filepath.Join(directory, config.ConfigFileName)
-	configuration, err = config.Load(configFile)
-	require.NoError(t, err)
-	return configuration, configFile
+type testMember struct {
+	directory string
+	secret    []byte
 }
 
-// countValidated returns the number of handovers that the member's validation record covers, or -1 without a valid record.
-func countValidated(t *testing.T, configuration *config.Config, genesis *document.Genesis) int {
-	key, err := loadValidationKey(configuration.KeyFile, computeGenesisDigest(genesis))
+func createMember(t testing.TB) *testMember {
+	directory := t.TempDir()
+	return &testMember{directory: directory, secret: []byte(directory)}
+}
+
+func countValidated(t *testing.T, owner *testMember, genesis *document.Genesis) int {
+	key := newValidationKey(owner.secret, genesis)
+	handovers, err := ReadHandovers(owner.directory)
 	require.NoError(t, err)
-	handovers, err := ReadHandovers(configuration.DataDirectory)
-	require.NoError(t, err)
-	if validated, isRecorded := key.findValidated(configuration.DataDirectory, handovers); isRecorded {
+	if validated, isRecorded := key.findValidated(owner.directory, handovers); isRecorded {
 		return len(validated)
 	}
 	return -1
 }
 
 func TestRestoredTrustStoreEqualsValidatedOne(t *testing.T) {
-	configuration, _ := createMember(t)
-	first := writeLog(t, configuration.DataDirectory, 7, 0)
+	owner := createMember(t)
+	first := writeLog(t, owner.directory, 7, 0)
 	genesis, network := apitest.BuildGenesis(first), first
 	var certificates []*protocol.LeaderCertificate
 	for index, edit := range []testnet.Edit{
 		{Rotating: []protocol.MemberID{2}}, {Leaving: []protocol.MemberID{1}, JoinCount: 4}, {Leaving: []protocol.MemberID{0, 8}, Rotating: []protocol.MemberID{7}},
 	} {
-		log, trust, err := OpenWithGenesis(configuration, genesis)
+		log, trust, err := OpenWithGenesis(owner.directory, owner.secret, genesis)
 		require.NoError(t, err)
-		require.Equal(t, index, countValidated(t, configuration, genesis))
+		require.Equal(t, index, countValidated(t, owner, genesis))
 		chain, next := network.HandOver(edit, nil)
 		certificates, network = append(certificates, chain...), next
 		_, err = trust.AddHandover(first.Trust.ListHandovers()[index])
 		require.NoError(t, err)
 		require.NoError(t, log.Sync())
-		require.Equal(t, index+1, countValidated(t, configuration, genesis))
+		require.Equal(t, index+1, countValidated(t, owner, genesis))
 	}
-	_, trust, err := OpenWithGenesis(configuration, genesis)
+	_, trust, err := OpenWithGenesis(owner.directory, owner.secret, genesis)
 	require.NoError(t, err)
 	for number := range uint32(4) {
 		expected, actual := *first.Trust.GetVerifier(number), *trust.GetVerifier(number)
@@ -71,11 +68,11 @@ func TestRestoredTrustStoreEqualsValidatedOne(t *testing.T) {
 }
 
 func TestValidationRecordHidesNoDamage(t *testing.T) {
-	configuration, _ := createMember(t)
-	genesis := apitest.BuildGenesis(writeLog(t, configuration.DataDirectory, 4, 3))
-	logPath, recordPath := filepath.Join(configuration.DataDirectory, FileName), filepath.Join(configuration.DataDirectory, ValidationFileName)
+	owner := createMember(t)
+	genesis := apitest.BuildGenesis(writeLog(t, owner.directory, 4, 3))
+	logPath, recordPath := filepath.Join(owner.directory, FileName), filepath.Join(owner.directory, ValidationFileName)
 	countTrusted := func() int {
-		_, trust, err := OpenWithGenesis(configuration, genesis)
+		_, trust, err := OpenWithGenesis(owner.directory, owner.secret, genesis)
 		require.NoError(t, err)
 		return len(trust.ListHandovers())
 	}
@@ -100,11 +97,11 @@ func TestValidationRecordHidesNoDamage(t *testing.T) {
 	for offset := range record {
 		for _, content := range listDamagedForms(record, offset) {
 			require.NoError(t, os.WriteFile(recordPath, content, 0o600))
-			require.Equal(t, -1, countValidated(t, configuration, genesis))
+			require.Equal(t, -1, countValidated(t, owner, genesis))
 		}
 	}
 	require.Equal(t, 3, countTrusted())
-	require.Equal(t, 3, countValidated(t, configuration, genesis))
+	require.Equal(t, 3, countValidated(t, owner, genesis))
 }
 
 func TestValidationRecordCoversOneGenesisAndOneKeyFile(t *testing.T) {
@@ -121,19 +118,19 @@ func TestValidationRecordCoversOneGenesisAndOneKeyFile(t *testing.T) {
 		editMember(members[2])
 		invalid := document.NewGenesis(testnet.StartTimeUnixMillis, valid.Parameters, members)
 
-		configuration, configFile := createMember(t)
-		require.NoError(t, RecordValidatedGenesis(valid, []string{configFile}))
-		require.Equal(t, 0, countValidated(t, configuration, valid))
-		_, _, err := OpenWithGenesis(configuration, invalid)
+		owner := createMember(t)
+		require.NoError(t, RecordValidatedGenesis(owner.directory, owner.secret, valid))
+		require.Equal(t, 0, countValidated(t, owner, valid))
+		_, _, err := OpenWithGenesis(owner.directory, owner.secret, invalid)
 		require.ErrorContains(t, err, name)
 
-		// A false record shows that a start with a record validates nothing, and that it needs its writer's key file.
-		other, otherConfigFile := createMember(t)
-		require.NoError(t, RecordValidatedGenesis(invalid, []string{otherConfigFile}))
-		_, _, err = OpenWithGenesis(other, invalid)
+		// A false record shows that a start with a record validates nothing, and that it needs its writer's secret.
+		other := createMember(t)
+		require.NoError(t, RecordValidatedGenesis(other.directory, other.secret, invalid))
+		_, _, err = OpenWithGenesis(other.directory, other.secret, invalid)
 		require.NoError(t, err)
-		other.KeyFile = configuration.KeyFile
-		_, _, err = OpenWithGenesis(other, invalid)
+		other.secret = owner.secret
+		_, _, err = OpenWithGenesis(other.directory, other.secret, invalid)
 		require.ErrorContains(t, err, name)
 	}
 }
@@ -145,17 +142,17 @@ func BenchmarkLoadIdentity(b *testing.B) {
 		memberCount, handoverCount int
 	}{{"members=1000", 1000, 0}, {"members=300", 300, 0}, {"members=300,handovers=100", 300, 100}} {
 		b.Run(size.name, func(b *testing.B) {
-			configuration, _ := createMember(b)
-			content := document.EncodeIndented(apitest.BuildGenesis(writeLog(b, configuration.DataDirectory, size.memberCount, size.handoverCount)))
+			owner := createMember(b)
+			content := document.EncodeIndented(apitest.BuildGenesis(writeLog(b, owner.directory, size.memberCount, size.handoverCount)))
 			for _, state := range []string{"first", "recorded"} {
 				b.Run(state, func(b *testing.B) {
 					for b.Loop() {
 						if state == "first" {
-							require.NoError(b, os.RemoveAll(filepath.Join(configuration.DataDirectory, ValidationFileName)))
+							require.NoError(b, os.RemoveAll(filepath.Join(owner.directory, ValidationFileName)))
 						}
 						genesis, err := document.ParseGenesis(content)
 						require.NoError(b, err)
-						_, _, err = OpenWithGenesis(configuration, genesis)
+						_, _, err = OpenWithGenesis(owner.directory, owner.secret, genesis)
 						require.NoError(b, err)
 					}
 				})
