@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/node/nodetest"
+)
+
+// listShellExamples returns the sh blocks of a page in docs/, from the line heading on.
+func listShellExamples(t *testing.T, page, heading string) (examples []string) {
+	content, err := os.ReadFile(filepath.Join("../../docs", page))
+	require.NoError(t, err)
+	_, text, _ := strings.Cut(string(content), heading+"\n")
+	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(text, -1) {
+		examples = append(examples, match[1])
+	}
+	require.NotEmpty(t, examples)
+	return examples
+}
+
+func runShell(t *testing.T, directory, script string) string {
+	command := exec.CommandContext(t.Context(), "sh", "-euc", script)
+	command.Dir = directory
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s\n%s", script, output)
+	return string(output)
+}
+
+func TestDocumentedClientCommandsSucceed(t *testing.T) {
+	t.Parallel()
+	parameters := nodetest.GetParameters()
+	parameters.PeriodMillis, parameters.SealLag = 500, 8
+	cluster, directory := nodetest.StartCluster(t, 4, parameters), t.TempDir()
+	led := cluster.WaitForProgress(0, 2)
+	leader := cluster.Members[led.Leader]
+	runShell(t, directory, fmt.Sprintf("cp %q genesis.json; cp %q api-token; echo payment | tee batch.csv contract.pdf", cluster.GenesisFile, leader.Config.TokenFile))
+	variables := fmt.Sprintf("NODE=%s BATCH=%d\n", leader.APIURL, led.Batch)
+	runShell(t, directory, variables+strings.Join(listShellExamples(t, "integrating.md", ""), ""))
+
+	var receipt struct{ Batch uint64 }
+	require.NoError(t, json.Unmarshal([]byte(runShell(t, directory, "cat receipt.json")), &receipt))
+	checkpoint := cluster.WaitForProgress(int(led.Leader), 1)
+	variables += fmt.Sprintf("TIME=%s RECEIPT_BATCH=%d CHECKPOINT_BATCH=%d HEADER_HASH=%s\n", led.Time, receipt.Batch, checkpoint.Batch, checkpoint.HeaderHash)
+	require.Contains(t, runShell(t, directory, variables+strings.Join(listShellExamples(t, "auditing.md", ""), "")), "linked to the checkpoint; matches contract.pdf")
+}
+
+func TestDocumentedBackupOmitsOwnerKey(t *testing.T) {
+	directory := t.TempDir()
+	runShell(t, directory, "laketon keygen --dir member --name Acme --address 127.0.0.1:7000; cp member/owner-key.json member/copy.json; touch member/genesis.json member/api.pem member/api-key.pem")
+	runShell(t, directory, strings.NewReplacer("/var/lib/laketon", directory+"/member", "/var/backups", directory).Replace(listShellExamples(t, "operating.md", "## Back up")[0]))
+	actual := strings.Fields(runShell(t, directory, "mkdir restored; tar -xzf laketon.tar.gz -C restored; ls restored"))
+	require.ElementsMatch(t, []string{"api-key.pem", "api-token", "api.pem", "config.toml", "genesis.json", "member.json", "online-keys.json"}, actual)
+}
