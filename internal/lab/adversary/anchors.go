@@ -24,9 +24,18 @@ func skewAnchorWithinBound(l *Liar, p packet, anchor *wire.Anchor) ([]packet, bo
 	return l.skewAnchor(p, anchor.Anchor, l.view.scaleBoundMillis(0.8+0.01*float64(l.drawIndex("skew", anchor.Round, 20))))
 }
 
+// skewAnchorsBy returns a behaviour that moves every anchor by the same multiple of the time bound.
+func skewAnchorsBy(factor float64) rewriteBody[*wire.Anchor] {
+	return func(l *Liar, p packet, anchor *wire.Anchor) ([]packet, bool) {
+		skewed := anchor.Anchor
+		skewed.TimeUnixMillis += l.view.scaleBoundMillis(factor)
+		return l.replaceAnchor(p, skewed)
+	}
+}
+
 // anchorReplayer sends its previous anchor, or that anchor's time for the current round.
 type anchorReplayer struct {
-	previous *wire.Anchor
+	previous, latest *wire.Anchor
 }
 
 func (replayer *anchorReplayer) rewritePacket(l *Liar, p packet) ([]packet, bool) {
@@ -34,8 +43,11 @@ func (replayer *anchorReplayer) rewritePacket(l *Liar, p packet) ([]packet, bool
 	if !isAnchor {
 		return nil, false
 	}
+	if replayer.latest == nil || replayer.latest.Round != anchor.Round {
+		replayer.previous, replayer.latest = replayer.latest, anchor
+	}
 	previous := replayer.previous
-	if replayer.previous = anchor; previous == nil {
+	if previous == nil {
 		return nil, false
 	}
 	if l.drawIndex("replay", anchor.Round, 2) == 0 {
@@ -71,22 +83,6 @@ func (l *Liar) omitCitation(p packet, anchor *wire.Anchor) ([]packet, bool) {
 	return l.replaceAnchor(p, stripped)
 }
 
-// selectiveAnnouncer shows its ticket to at most half of the honest members and
-// cites no ticket of the coalition, so that those members may have to audit.
-type selectiveAnnouncer struct{}
-
-func (selectiveAnnouncer) rewritePacket(l *Liar, p packet) ([]packet, bool) {
-	switch body := p.message.Body.(type) {
-	case *wire.Ticket:
-		count := 1 + l.drawIndex("audience size", body.Batch, (len(p.to)+1)/2)
-		return []packet{p.replaceReceivers(l.drawMembers("audience", body.Batch, p.to, count)...)}, true
-	case *wire.Anchor:
-		return l.omitCitation(p, body)
-	default:
-		return nil, false
-	}
-}
-
 // seedGrinder withholds a ticket that would enter the seed mix, unless the seed
 // that results from it makes a liar the next epoch's first coordinator.
 type seedGrinder struct{}
@@ -95,6 +91,8 @@ func (seedGrinder) rewritePacket(l *Liar, p packet) ([]packet, bool) {
 	switch body := p.message.Body.(type) {
 	case *wire.Ticket:
 		return nil, l.isTicketUnfavourable(body.Batch, protocol.TicketClaim{Member: l.config.Self, Proof: body.Proof})
+	case *wire.Citation:
+		return nil, body.Ticket != nil && l.view.isLiar(body.Ticket.Member) && l.isTicketUnfavourable(body.Batch, *body.Ticket)
 	case *wire.Anchor:
 		if body.Ticket != nil && l.view.isLiar(body.Ticket.Member) && l.isTicketUnfavourable(body.Batch, *body.Ticket) {
 			return l.omitCitation(p, body)

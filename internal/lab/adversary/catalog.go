@@ -1,21 +1,27 @@
 package adversary
 
-import "laketon.example/laketon/internal/wire"
+import (
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
 
 // manyVariantCount is the number of conflicting statements per round of the many_* behaviours.
 const manyVariantCount = 8
 
 // buildCatalog returns every behaviour in its initial state.
 func buildCatalog() []entry {
-	return []entry{
+	return append([]entry{
 		{"silence", groupTiming, covert, silentMember{}},
 		{"delayed_messages", groupTiming, covert, slowMember{}},
 
 		{"selective_tickets", groupTickets, covert, selectiveAnnouncer{}},
+		{"late_tickets", groupTickets, covert, selectiveAnnouncer{isLate: true}},
 		{"withheld_tickets", groupTickets, covert, seedGrinder{}},
 
 		{"skewed_anchors", groupAnchors, covert, rewriteBody[*wire.Anchor](skewAnchorBySeconds)},
 		{"near_bound_anchors", groupAnchors, covert, rewriteBody[*wire.Anchor](skewAnchorWithinBound)},
+		{"anchors_ahead", groupAnchors, covert, skewAnchorsBy(0.95)},
+		{"anchors_behind", groupAnchors, covert, skewAnchorsBy(-0.95)},
 		{"invalid_anchors", groupAnchors, forging, rewriteBody[*wire.Anchor](invalidateAnchor)},
 		{"replayed_anchors", groupAnchors, covert, new(anchorReplayer)},
 
@@ -29,13 +35,28 @@ func buildCatalog() []entry {
 		{"conflict_with_late_vote", groupVotes, provable, &oneTimeCheat{cheat: contradictLatePrepare}},
 		{"single_commit_and_skip", groupVotes, provable, &oneTimeCheat{cheat: commitAndSkipOnce}},
 		{"single_double_proposal", groupVotes, provable, &oneTimeCheat{cheat: proposeTwiceOnce}},
+		{"conflict_after_forgery", groupVotes, forging, &oneTimeCheat{cheat: new(forgingEquivocator).equivocateAfterForgery}},
+		{"partitioned_conflict", groupVotes, provable, new(partitionedEquivocator)},
+		{"withheld_votes", groupVotes, covert, withholdVotes(protocol.TypePrepare, protocol.TypeCommit)},
+		{"withheld_commit_votes", groupVotes, covert, withholdVotes(protocol.TypeCommit)},
+		{"alternating_votes", groupVotes, covert, rewriteBody[*wire.Vote](alternateVotes)},
 
 		{"conflicting_seals", groupSeals, provable, rewriteBody[*wire.Seal](sealTwice)},
-		{"unrequested_seals", groupSeals, provable, rewriteBody[*wire.Anchor](sealTwiceUnrequested)},
+		{"unrequested_seals", groupSeals, provable, &oncePerRound{rewrite: sealTwiceUnrequested}},
+		{"mislabelled_seals", groupSeals, forging, rewriteBody[*wire.Seal](mislabelSeal)},
+		{"selective_seals", groupSeals, covert, selectiveSealer{}},
 
 		{"censored_stamps", groupStamps, covert, stampCensor{}},
 		{"withheld_stamp_paths", groupStamps, covert, rewriteBody[*wire.Proposal](withholdStampPath)},
-		{"false_carry_requests", groupStamps, covert, rewriteBody[*wire.Anchor](claimOmission)},
+		{"false_carry_requests", groupStamps, covert, &oncePerRound{rewrite: claimOmission}},
+
+		{"silent_collector", groupCollector, covert, silentCollector{}},
+		{"selective_collector", groupCollector, covert, selectiveCollector{}},
+		{"forged_forwarding", groupCollector, forging, rewriteBody[*wire.ForwardedProposal](forgeForwardedProposal)},
+		{"altered_forwarding", groupCollector, covert, rewriteBody[*wire.ForwardedProposal](alterUnsignedParts)},
+
+		{"forged_complaints", groupComplaints, forging, &oncePerRound{rewrite: forgeComplaintCertificate}},
+		{"false_complaints", groupComplaints, covert, &oncePerRound{rewrite: complainFalsely}},
 
 		{"forged_chains", groupCatchUp, forging, new(chainForger)},
 		{"forged_frontiers", groupCatchUp, forging, frontierForger{}},
@@ -48,13 +69,13 @@ func buildCatalog() []entry {
 
 		{"malformed_flood", groupFlood, forging, new(malformedFlooder)},
 		{"valid_flood", groupFlood, covert, new(validFlooder)},
+		{"datagram_flood", groupFlood, covert, new(datagramFlooder)},
 		// Listed as provable, because a covert behaviour in the mix would keep a third of the coalition from cheating.
 		{"consistent_votes", groupFlood, provable, new(consistentVoter)},
 		{"proof_flood", groupFlood, provable, new(proofFlooder)},
 
 		{"silent_coordinator", groupCoordinator, covert, rewriteBody[*wire.Proposal](dropProposal)},
 		{"conflicting_proposals", groupCoordinator, provable, equivocatingCoordinator{variantCount: 2}},
-		{"delayed_certificates", groupCoordinator, covert, new(slowCoordinator)},
 		{"many_conflicting_proposals", groupCoordinator, provable, equivocatingCoordinator{variantCount: manyVariantCount}},
 		{"withheld_certificates", groupCoordinator, covert, certificateWithholder{}},
 		{"subquorum_certificates", groupCoordinator, forging, equivocatingCoordinator{variantCount: 2, missingVoteCount: 1}},
@@ -80,5 +101,8 @@ func buildCatalog() []entry {
 		{"voided_seal", groupCoordinator, covert, editFunc(voidSeal)},
 		{"forged_seal", groupCoordinator, covert, editFunc(forgeSeal)},
 		{"omitted_stamps", groupCoordinator, covert, editFunc(omitStampRoots)},
-	}
+		{"postdated_proposal", groupCoordinator, covert, editFunc(postdateProposal)},
+		{"masked_proposals", groupCoordinator, forging, planFunc(maskProposals)},
+		{"censored_changes", groupCoordinator, covert, censoringCoordinator{omitChanges}},
+	}, listTimingPlans()...)
 }

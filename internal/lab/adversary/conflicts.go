@@ -51,7 +51,10 @@ func (log *statementLog) recordPacket(p packet) []SentStatement {
 	if _, isCertificate := p.message.Body.(*wire.Certificate); !isStatement || isCertificate || p.isForged {
 		return nil
 	}
-	index := slices.IndexFunc(log.entries, func(logged loggedStatement) bool { return logged.Statement == statement })
+	index := len(log.entries) - 1
+	for index >= 0 && log.entries[index].Statement != statement {
+		index--
+	}
 	if index < 0 {
 		log.entries = append(log.entries[max(0, len(log.entries)+1-retainedStatementCount):], loggedStatement{SentStatement: SentStatement{Statement: statement}})
 		index = len(log.entries) - 1

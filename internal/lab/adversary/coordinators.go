@@ -5,16 +5,6 @@ import (
 	"laketon.example/laketon/protocol"
 )
 
-// The limits of the engine's adaptive timeouts, as multiples of the period.
-const (
-	minPrepareTimeout = 0.25
-	maxPrepareTimeout = 0.6
-	minCommitTimeout  = 0.125
-	maxCommitTimeout  = 0.25
-	// timeoutFraction is the part of a timeout that a delay uses. The rest is for the network.
-	timeoutFraction = 0.85
-)
-
 // planFunc is a planner without state.
 type planFunc func(l *Liar, template *wire.Proposal) []*ballot
 
@@ -33,31 +23,6 @@ func invalidateProposal(_ *Liar, p packet, proposal *wire.Proposal) ([]packet, b
 	forged.Signature[0] ^= 1
 	p.isForged = true
 	return []packet{p.replaceBody(&forged)}, true
-}
-
-// slowCoordinator holds each certificate until just before the timeout for it.
-// Members double the latency that they observe, so the delay grows over a term.
-// It takes the round over, because its engine would serve a held certificate to peers.
-type slowCoordinator struct {
-	latestRound                   uint64
-	prepareTimeout, commitTimeout float64
-}
-
-func (slow *slowCoordinator) planBallots(l *Liar, template *wire.Proposal) []*ballot {
-	round, startedAt := template.Statement.Round, l.now.Monotonic
-	if round == l.view.anchoredRound {
-		startedAt = l.view.anchoredAt
-	}
-	if round != slow.latestRound+1 {
-		*slow = slowCoordinator{}
-	}
-	slow.latestRound = round
-	slow.prepareTimeout = max(minPrepareTimeout, min(2*timeoutFraction*slow.prepareTimeout, maxPrepareTimeout))
-	slow.commitTimeout = max(minCommitTimeout, min(2*timeoutFraction*slow.commitTimeout, maxCommitTimeout))
-	b := l.newBallot(template, l.view.honest)
-	b.prepareAt = startedAt + l.view.scalePeriod(timeoutFraction*slow.prepareTimeout)
-	b.commitAt = b.prepareAt + l.view.scalePeriod(timeoutFraction*slow.commitTimeout)
-	return []*ballot{b}
 }
 
 // certificateWithholder keeps certificates, also those for catching up, from
@@ -97,7 +62,7 @@ func (coordinator equivocatingCoordinator) planBallots(l *Liar, template *wire.P
 	for index := range ballots {
 		b := l.newBallot(template, l.view.halves[index%2])
 		if index > 0 || coordinator.missingVoteCount > 0 {
-			b.setAudience(l.view.halves[index%2])
+			b.setRecipients(l.view.halves[index%2])
 		}
 		b.proposal.Header.TimeUnixMillis += int64(index)
 		b.threshold -= coordinator.missingVoteCount
@@ -110,7 +75,7 @@ func (coordinator equivocatingCoordinator) planBallots(l *Liar, template *wire.P
 // hideCommit sends the commit certificate to one honest member only.
 func hideCommit(l *Liar, template *wire.Proposal) []*ballot {
 	b := l.newBallot(template, l.view.honest)
-	b.commitAudience = l.drawMembers("witness", template.Statement.Round, l.view.honest, 1)
+	b.commitRecipients = l.drawMembers("witness", template.Statement.Round, l.view.honest, 1)
 	return []*ballot{b}
 }
 
@@ -118,7 +83,7 @@ func hideCommit(l *Liar, template *wire.Proposal) []*ballot {
 // their skip votes, to obtain a commit and a skip certificate for one round.
 func delayPastTimeout(l *Liar, template *wire.Proposal) []*ballot {
 	ballots := hideCommit(l, template)
-	ballots[0].prepareAt = l.now.Monotonic + l.view.scalePeriod(maxPrepareTimeout)
+	ballots[0].prepareAt = l.now.Monotonic + 2*l.view.getDelayBound()
 	return ballots
 }
 
@@ -127,7 +92,7 @@ func delayPastTimeout(l *Liar, template *wire.Proposal) []*ballot {
 func forgeCommit(l *Liar, p packet, proposal *wire.Proposal) ([]packet, bool) {
 	header, round := proposal.Header, proposal.Statement.Round
 	target, _ := intersectMembers(p.to, l.drawMembers("target", round, l.view.honest, 1))
-	if len(target) == 0 {
+	if len(target) == 0 || p.delivery == wire.DeliveryRetransmission {
 		return nil, false
 	}
 	header.TimeUnixMillis++

@@ -83,6 +83,23 @@ func (source *validFlooder) sendFrame(l *Liar, to protocol.MemberID) {
 	l.enqueuePackets(packet{to: []protocol.MemberID{to}, message: source.drawMessage(l)})
 }
 
+// datagramFlooder aims its whole rate at the coordinator or at one collector. It sends what prompts an answer: stale retransmissions and requests.
+type datagramFlooder struct{ messageSource }
+
+func (source *datagramFlooder) sendFrame(l *Liar, to protocol.MemberID) {
+	progress, order := l.view.progress, l.view.getOrder()
+	for _, target := range []protocol.MemberID{order[progress.Batch%uint64(min(len(order), collectorCount))], order.GetCoordinator(progress.Batch+1, progress.Round)} {
+		if !l.view.isLiar(target) {
+			to = target
+		}
+	}
+	flood := l.buildPacket(&wire.ProposalRequest{Round: progress.Round}, to)
+	if flood.delivery = wire.DeliveryDatagram; l.random.IntN(4) > 0 {
+		flood.message = source.drawMessage(l)
+	}
+	l.enqueuePackets(flood)
+}
+
 // malformedFlooder truncates, extends or corrupts messages. Some corrupted ones still decode.
 type malformedFlooder struct{ messageSource }
 
@@ -98,5 +115,5 @@ func (source *malformedFlooder) sendFrame(l *Liar, to protocol.MemberID) {
 	default:
 		data[l.random.IntN(len(data))] ^= 1 << l.random.IntN(8)
 	}
-	l.output.Frames = append(l.output.Frames, Frame{To: to, Data: data})
+	l.output.Frames = append(l.output.Frames, Frame{To: to, Data: data, Delivery: wire.Delivery(l.random.IntN(2))})
 }

@@ -71,9 +71,10 @@ type Delivery struct {
 
 // Frame holds bytes that are usually not the encoding of any message.
 type Frame struct {
-	To   protocol.MemberID
-	Lane transport.Lane
-	Data []byte
+	To       protocol.MemberID
+	Lane     transport.Lane
+	Data     []byte
+	Delivery wire.Delivery
 }
 
 // packet is a message on its way to the network.
@@ -153,6 +154,12 @@ func (l *Liar) SetSides(side []protocol.MemberID) {
 	l.view.splitHonest()
 }
 
+// HandleLinkPath takes the path to a member, by which the liar times its messages.
+func (l *Liar) HandleLinkPath(id protocol.MemberID, path wire.Path) {
+	l.view.delays[id] = (path.RoundTrip / 2).Round(delayResolution)
+	l.view.maxDelay = max(l.view.maxDelay, l.view.delays[id])
+}
+
 // GetCounts returns how often each behaviour has changed, dropped or added a message.
 func (l *Liar) GetCounts() map[string]int { return maps.Clone(l.counts) }
 
@@ -168,6 +175,9 @@ func (l *Liar) HandleOutgoing(now consensus.Instant, send consensus.Send) {
 	for _, whole := range l.applyGroup(groupCoordinator, []packet{original}) {
 		accomplices, honest := splitMembers(whole.to, l.view.isLiar)
 		l.enqueuePackets(whole.replaceReceivers(accomplices...))
+		if l.isRevealingTakeover(whole) {
+			honest = nil
+		}
 		packets := []packet{whole.replaceReceivers(honest...)}
 		for current := groupCoordinator + 1; current < groupCount; current++ {
 			packets = l.applyGroup(current, packets)
@@ -209,28 +219,23 @@ func (l *Liar) AdvanceState(now consensus.Instant) Output {
 	return output
 }
 
+// applyGroup passes packets through the behaviour of group current, and reuses their slice.
 func (l *Liar) applyGroup(current group, packets []packet) []packet {
-	var results []packet
-	for _, p := range packets {
+	for index := 0; index < len(packets) && len(l.schedule.groups[current]) > 0; index++ {
+		p := packets[index]
 		chosen := l.chooseBehaviour(current, p.message.Body)
+		hook, isHook := chosen.behaviour.(rewriter)
 		// An equivocator chooses its own receivers, so a vote for an accomplice triggers it too.
-		if len(p.to) == 0 && (current > groupVotes || current == groupVotes && chosen.exposure != provable) {
+		if !isHook || len(p.to) == 0 && (current != groupVotes || chosen.exposure != provable) {
 			continue
 		}
-		if len(p.to) == 0 && current < groupVotes {
-			results = append(results, p)
-			continue
+		if replacement, isRewritten := hook.rewritePacket(l, p); isRewritten {
+			l.counts[chosen.name]++
+			packets = slices.Replace(packets, index, index+1, replacement...)
+			index += len(replacement) - 1
 		}
-		if hook, isHook := chosen.behaviour.(rewriter); isHook {
-			if replacement, isRewritten := hook.rewritePacket(l, p); isRewritten {
-				l.counts[chosen.name]++
-				results = append(results, replacement...)
-				continue
-			}
-		}
-		results = append(results, p)
 	}
-	return results
+	return packets
 }
 
 func (l *Liar) enqueuePackets(packets ...packet) {

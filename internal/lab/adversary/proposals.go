@@ -47,6 +47,13 @@ func setParentSlotTime(l *Liar, d draft) bool {
 	return true
 }
 
+// postdateProposal chooses nearly the latest time that the anchors allow, for which the voters have to wait.
+func postdateProposal(l *Liar, d draft) bool {
+	allowanceMillis := l.view.getDelayBound().Milliseconds() * 10 / 14
+	d.header.TimeUnixMillis += l.view.scaleBoundMillis(0.95) + allowanceMillis*int64(2-(d.header.Round-d.header.ParentRound)%2)
+	return true
+}
+
 // holdUntil holds the proposal until the liar's wall clock shows unixMillis.
 func (d draft) holdUntil(l *Liar, unixMillis int64) {
 	delayMillis := min(unixMillis-l.now.GetUnixMillis(), l.view.scaleBoundMillis(3))
@@ -76,18 +83,47 @@ func (d draft) setLeader(l *Liar, claim protocol.TicketClaim, ticket protocol.Ti
 
 // electLiar names the first liar whose conviction equals isConvicted as the leader, with its valid ticket.
 func (d draft) electLiar(l *Liar, isConvicted bool) bool {
-	verifier := l.view.verifier
 	index := slices.IndexFunc(l.view.liars, func(id protocol.MemberID) bool {
 		return id != d.header.Leader && d.child.Convicted.Contains(l.view.getIndex(id)) == isConvicted
 	})
 	if index < 0 {
 		return false
 	}
-	claim := protocol.TicketClaim{Member: l.view.liars[index]}
-	claim.Proof = l.view.keys[claim.Member].ProveTicket(verifier.BuildTicketInput(d.child.Seed, d.child.Batch))
-	ticket, err := verifier.VerifyTicket(d.child.Seed, d.child.Batch, claim)
+	claim, ticket := d.drawTicket(l, l.view.liars[index])
 	d.setLeader(l, claim, ticket)
-	return err == nil
+	return true
+}
+
+func (d draft) drawTicket(l *Liar, id protocol.MemberID) (protocol.TicketClaim, protocol.Ticket) {
+	claim := protocol.TicketClaim{Member: id, Proof: l.view.keys[id].ProveTicket(l.view.verifier.BuildTicketInput(d.child.Seed, d.child.Batch))}
+	ticket, _ := l.view.verifier.Scheme.ReadTicket(claim.Proof)
+	return claim, ticket
+}
+
+// chooseLeader names the liar with the lowest ticket if most honest anchors precede the winner's announcement.
+// The members that cited no lower ticket then prepare without an audit.
+func chooseLeader(l *Liar, d draft) bool {
+	uninformedExcess := 0
+	for _, anchor := range l.view.anchors {
+		switch {
+		case anchor.Round != d.header.Round:
+		case anchor.Ticket == nil || anchor.Ticket.Member != d.header.Leader:
+			uninformedExcess++
+		default:
+			uninformedExcess--
+		}
+	}
+	if uninformedExcess <= 0 || l.view.isLiar(d.header.Leader) {
+		return false
+	}
+	var lowest *protocol.Ticket
+	for _, id := range l.view.liars {
+		if claim, ticket := d.drawTicket(l, id); !d.child.Convicted.Contains(l.view.getIndex(id)) && (lowest == nil || ticket.IsLower(lowest)) {
+			lowest = &ticket
+			d.setLeader(l, claim, ticket)
+		}
+	}
+	return lowest != nil
 }
 
 func dropHonestTicket(l *Liar, d draft) bool {
@@ -142,12 +178,31 @@ func convictHonestMember(l *Liar, d draft) bool {
 	accused := l.drawMembers("accused", round, l.view.honest, 1)[0]
 	d.header.Convicted, d.proposal.Evidence = toggleMember(d.child.Convicted, l.view.getIndex(accused)), nil
 	if variant := l.drawIndex("proof", round, 3); variant > 0 {
-		forge := func(index int) *protocol.SignedStatement {
-			return new(l.view.forgeCertificate(l.view.buildStatement(protocol.TypePrepare, round, l.drawVariant(round, index)), variant == 1))
-		}
-		d.proposal.Evidence = []protocol.Evidence{*protocol.NewEvidence(forge(0), forge(1))}
+		d.proposal.Evidence = []protocol.Evidence{*l.buildCoalitionProof(round, variant == 1)}
 	}
 	return true
+}
+
+// buildCoalitionProof returns a valid proof against the coalition, or with isPadded a forged one against everyone.
+func (l *Liar) buildCoalitionProof(round uint64, isPadded bool) *protocol.Evidence {
+	forgeVote := func(index int) *protocol.SignedStatement {
+		return new(l.view.forgeCertificate(l.view.buildStatement(protocol.TypePrepare, round, l.drawVariant(round, index)), isPadded))
+	}
+	return protocol.NewEvidence(forgeVote(0), forgeVote(1))
+}
+
+// censoringCoordinator keeps offered proofs from its engine, and leaves out a next member set. It is otherwise prompt.
+type censoringCoordinator struct{ editFunc }
+
+func (censoringCoordinator) interceptMessage(_ *Liar, _ protocol.MemberID, message *wire.Message) bool {
+	_, isOffer := message.Body.(*wire.ProofOffer)
+	return isOffer
+}
+
+func omitChanges(_ *Liar, d draft) bool {
+	hasChange := !d.header.Convicted.Equal(d.child.Convicted) || d.header.NextMemberSetHash != d.child.NextMemberSetHash
+	d.header.Convicted, d.header.NextMemberSetHash, d.proposal.Evidence = d.child.Convicted, d.child.NextMemberSetHash, nil
+	return hasChange
 }
 
 func clearConvictions(l *Liar, d draft) bool {

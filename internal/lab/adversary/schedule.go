@@ -49,6 +49,8 @@ const (
 	groupVotes
 	groupSeals
 	groupStamps
+	groupCollector
+	groupComplaints
 	groupCatchUp
 	groupRecovery
 	groupFlood
@@ -165,13 +167,15 @@ func (l *Liar) chooseBehaviour(current group, body wire.Body) entry {
 
 func (l *Liar) findDrawKey(current group, body wire.Body) uint64 {
 	if current == groupCoordinator {
-		if statement, isStatement := FindStatement(body); isStatement {
-			return statement.Round
+		if round, hasRound := findRound(body); hasRound {
+			return round
 		}
 		return l.view.progress.Round
 	}
 	switch body := body.(type) {
 	case *wire.Ticket:
+		return body.Batch
+	case *wire.Citation:
 		return body.Batch
 	case *wire.RecoveryRequest:
 		return body.Nonce
@@ -210,8 +214,10 @@ func (l *Liar) drawMembers(purpose string, key uint64, ids []protocol.MemberID, 
 	if len(ids) == 0 {
 		return nil
 	}
-	offset := l.drawIndex(purpose, key, len(ids))
-	drawn := slices.Concat(ids[offset:], ids[:offset])[:min(count, len(ids))]
+	offset, drawn := l.drawIndex(purpose, key, len(ids)), make([]protocol.MemberID, min(count, len(ids)))
+	for index := range drawn {
+		drawn[index] = ids[(offset+index)%len(ids)]
+	}
 	slices.Sort(drawn)
 	return drawn
 }

@@ -23,15 +23,15 @@ type takeover struct {
 	ballots  []*ballot
 }
 
-// ballot is one header for one audience. The liar completes it whenever the
+// ballot is one header for one group of recipients. The liar completes it whenever the
 // honest votes and the coalition's keys reach its threshold.
 type ballot struct {
 	proposal wire.Proposal
-	// audience receives the proposal and the prepare certificate, and
-	// commitAudience the commit certificate. Both are in ascending order.
-	audience, commitAudience []protocol.MemberID
-	threshold                int
-	proposeAt                time.Duration
+	// recipients receive the proposal and the prepare certificate, and
+	// commitRecipients the commit certificate. Both are in ascending order.
+	recipients, commitRecipients []protocol.MemberID
+	threshold                    int
+	proposeAt                    time.Duration
 	// prepareAt and commitAt are the times before which the certificates are held.
 	// A sign that an honest member has timed out releases the prepare certificate.
 	prepareAt, commitAt time.Duration
@@ -47,17 +47,17 @@ type tally struct {
 	isCertified bool
 }
 
-// newBallot returns a ballot for a copy of template, with the liars and honest as its audience.
+// newBallot returns a ballot for a copy of template, with the liars and honest as its recipients.
 func (l *Liar) newBallot(template *wire.Proposal, honest []protocol.MemberID) *ballot {
 	accomplices, _ := splitMembers(l.view.liars, func(id protocol.MemberID) bool { return id != l.config.Self })
 	created := &ballot{proposal: *template, threshold: l.view.verifier.QuorumSize}
-	created.setAudience(slices.Concat(honest, accomplices))
+	created.setRecipients(slices.Concat(honest, accomplices))
 	return created
 }
 
-func (b *ballot) setAudience(ids []protocol.MemberID) {
-	b.audience = slices.Sorted(slices.Values(ids))
-	b.commitAudience = b.audience
+func (b *ballot) setRecipients(ids []protocol.MemberID) {
+	b.recipients = slices.Sorted(slices.Values(ids))
+	b.commitRecipients = b.recipients
 }
 
 func (l *Liar) findTakeover(statement protocol.Statement) *takeover {
@@ -114,15 +114,27 @@ func (l *Liar) interceptOutgoing(p packet) bool {
 	return false
 }
 
+// isRevealingTakeover reports whether p would give honest members a vote, proposal or certificate of a round that an accomplice has taken over.
+func (l *Liar) isRevealingTakeover(p packet) bool {
+	number, hasRound := findRound(p.message.Body)
+	if statement, _ := FindStatement(p.message.Body); !hasRound || statement.Type == protocol.TypeSkip {
+		return false
+	}
+	round, chosen := l.view.getRound(number), l.chooseBehaviour(groupCoordinator, p.message.Body).behaviour
+	_, isPlanner := chosen.(planner)
+	_, isRewriter := chosen.(rewriter)
+	return isPlanner && !isRewriter && round.isLying && round.coordinator != l.config.Self
+}
+
 // sendBallots replaces one of the engine's proposal messages, which differ in their stamp path.
 func (l *Liar) sendBallots(current *takeover, p packet, stampPath *protocol.Path) {
 	for _, b := range current.ballots {
 		proposal := b.proposal
 		proposal.StampPath = stampPath
 		replacement := p.replaceBody(&proposal)
-		replacement.to, _ = intersectMembers(p.to, b.audience)
+		replacement.to, _ = intersectMembers(p.to, b.recipients)
 		replacement.sendAt = b.proposeAt
-		l.enqueuePackets(l.applyGroup(groupStamps, []packet{replacement})...)
+		l.enqueuePackets(l.applyGroup(groupStamps, l.applyGroup(groupCoordinator, []packet{replacement}))...)
 	}
 }
 
@@ -130,7 +142,7 @@ func (l *Liar) relayAudit(current *takeover, p packet, response wire.AuditRespon
 	for _, b := range current.ballots {
 		relayed := response
 		relayed.HeaderHash = b.proposal.Statement.HeaderHash
-		receivers, _ := intersectMembers(p.to, b.audience)
+		receivers, _ := intersectMembers(p.to, b.recipients)
 		l.enqueuePackets(l.buildPacket(&relayed, receivers...))
 	}
 }
@@ -143,6 +155,9 @@ func (l *Liar) interceptIncoming(from protocol.MemberID, message *wire.Message) 
 		if current != nil && body.Statement.Type != protocol.TypeSkip {
 			l.countVote(current, from, body)
 			return true
+		}
+		if current != nil && !l.view.isLiar(from) {
+			current.ballots[0].prepareAt = 0
 		}
 	case *wire.SyncRequest:
 		for _, current := range l.takeovers {
@@ -158,12 +173,13 @@ func (l *Liar) interceptIncoming(from protocol.MemberID, message *wire.Message) 
 
 func (l *Liar) countVote(current *takeover, from protocol.MemberID, vote *wire.Vote) {
 	share := protocol.MemberShare{SignerIndex: l.view.getIndex(from), Share: vote.Share}
+	isFromSender := func(other protocol.MemberShare) bool { return other.SignerIndex == share.SignerIndex }
 	for _, b := range current.ballots {
 		votes := &b.prepare
 		if vote.Statement.Type == protocol.TypeCommit {
 			votes = &b.commit
 		}
-		if b.proposal.Statement.HeaderHash == vote.Statement.HeaderHash && !l.view.isLiar(from) && !slices.Contains(votes.shares, share) {
+		if b.proposal.Statement.HeaderHash == vote.Statement.HeaderHash && !l.view.isLiar(from) && !slices.ContainsFunc(votes.shares, isFromSender) {
 			votes.shares = append(votes.shares, share)
 		}
 	}
@@ -194,10 +210,10 @@ func (l *Liar) advanceTakeovers() {
 		}
 		for _, b := range current.ballots {
 			if l.isComplete(b, &b.prepare) && l.hasReached(b.prepareAt) {
-				l.sendCertificate(b, protocol.TypePrepare, &b.prepare, b.audience)
+				l.sendCertificate(b, protocol.TypePrepare, &b.prepare, b.recipients)
 			}
 			if l.isComplete(b, &b.commit) && l.hasReached(b.commitAt) {
-				l.sendCertificate(b, protocol.TypeCommit, &b.commit, b.commitAudience)
+				l.sendCertificate(b, protocol.TypeCommit, &b.commit, b.commitRecipients)
 			}
 		}
 	}
@@ -219,7 +235,7 @@ func (l *Liar) sendCertificate(b *ballot, voteType protocol.StatementType, votes
 	} else if b.isSentAsChain {
 		body = &wire.Chain{Certificates: []wire.Certificate{*certificate}}
 	}
-	l.enqueuePackets(l.buildPacket(body, receivers...))
+	l.enqueuePackets(l.applyGroup(groupCoordinator, []packet{l.buildPacket(body, receivers...)})...)
 }
 
 func buildLeaderCertificate(header *protocol.Header, commit protocol.SignedStatement) protocol.LeaderCertificate {

@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,7 +11,11 @@ import (
 	"laketon.example/laketon/protocol"
 )
 
-const retainedHeaderCount = 32
+const (
+	retainedHeaderCount = 32
+	// retainedSignatureCount bounds the caches that make a retransmission cost no signature.
+	retainedSignatureCount = 32
+)
 
 type knownHeader struct {
 	*protocol.Header
@@ -36,9 +41,34 @@ type view struct {
 	headers []knownHeader
 	// anchors holds each honest member's latest anchor.
 	anchors map[protocol.MemberID]*protocol.Anchor
-	// anchoredAt is when the first honest anchor for anchoredRound arrived.
-	anchoredRound uint64
-	anchoredAt    time.Duration
+	rounds  [retainedRoundCount]roundView
+	// order caches getOrder for the epoch of orderSeed.
+	order     protocol.CoordinatorOrder
+	orderSeed protocol.Hash
+	// delays holds the one-way delay to each member, and maxDelay the longest so far.
+	delays   map[protocol.MemberID]time.Duration
+	maxDelay time.Duration
+
+	shares           map[signedMessage]protocol.VoteShare
+	anchorSignatures map[signedMessage]protocol.Signature
+}
+
+type signedMessage struct {
+	signer  protocol.MemberID
+	message string
+}
+
+func signOnce[Signature any](cache map[signedMessage]Signature, id protocol.MemberID, message []byte, sign func([]byte) Signature) Signature {
+	key := signedMessage{id, string(message)}
+	signature, isCached := cache[key]
+	if !isCached {
+		if len(cache) == retainedSignatureCount {
+			clear(cache)
+		}
+		signature = sign(message)
+		cache[key] = signature
+	}
+	return signature
 }
 
 func newView(genesis *protocol.Verifier, keys map[protocol.MemberID]signer.Keys) view {
@@ -47,9 +77,13 @@ func newView(genesis *protocol.Verifier, keys map[protocol.MemberID]signer.Keys)
 		verifiersByNumber: make(map[uint32]*protocol.Verifier),
 		keys:              keys,
 		anchors:           make(map[protocol.MemberID]*protocol.Anchor),
+		delays:            make(map[protocol.MemberID]time.Duration),
+		shares:            make(map[signedMessage]protocol.VoteShare),
+		anchorSignatures:  make(map[signedMessage]protocol.Signature),
 	}
 	v.enterMemberSet(genesis)
 	v.noteHeader(genesis.BuildGenesisHeader())
+	v.getOrder()
 	return v
 }
 
@@ -67,7 +101,7 @@ func (v *view) enterMemberSet(verifier *protocol.Verifier) {
 	for index, member := range verifier.MemberSet.Members {
 		ids[index] = member.ID
 	}
-	v.verifier = verifier
+	v.verifier, v.rounds = verifier, [retainedRoundCount]roundView{}
 	v.liars, v.honest = splitMembers(ids, v.isLiar)
 	v.splitHonest()
 }
@@ -84,17 +118,21 @@ func (v *view) splitHonest() {
 func (v *view) noteMessage(now consensus.Instant, from protocol.MemberID, message *wire.Message) {
 	switch body := message.Body.(type) {
 	case *wire.Anchor:
-		if v.isLiar(from) {
-			return
+		if !v.isLiar(from) {
+			v.anchors[from] = &body.Anchor
 		}
-		v.anchors[from] = &body.Anchor
-		if body.Round != v.anchoredRound && body.Round == message.Progress.Round {
-			v.anchoredRound, v.anchoredAt = body.Round, now.Monotonic
+		if round := v.getRound(body.Round); round.anchoredAt == 0 && body.Round == message.Progress.Round {
+			round.anchoredAt = now.Monotonic - v.delays[from]
 		}
 	case *wire.Proposal:
-		v.noteHeader(&body.Header)
+		if round := v.getRound(body.Statement.Round); v.isLiar(from) {
+			round.isLying, round.coordinator, round.anchoredAt = true, from, cmp.Or(round.anchoredAt, now.Monotonic)
+		}
+		v.noteNamedHeader(body.Statement.HeaderHash, &body.Header)
+	case *wire.ForwardedProposal:
+		v.noteMessage(now, body.Coordinator, &wire.Message{Body: &body.Proposal})
 	case *wire.Certificate:
-		v.noteHeader(body.Header)
+		v.noteNamedHeader(body.HeaderHash, body.Header)
 	case *wire.Chain:
 		for index := range body.Commits {
 			v.noteHeader(&body.Commits[index].Header)
@@ -102,17 +140,20 @@ func (v *view) noteMessage(now consensus.Instant, from protocol.MemberID, messag
 	}
 }
 
-func (v *view) noteHeader(header *protocol.Header) {
-	if header == nil {
-		return
+func (v *view) noteNamedHeader(hash protocol.Hash, header *protocol.Header) {
+	if header != nil && v.findHeader(hash) == nil {
+		v.noteHeader(header)
 	}
+}
+
+func (v *view) noteHeader(header *protocol.Header) {
 	if hash := header.ComputeHash(); v.findHeader(hash) == nil {
 		v.headers = append(v.headers[max(0, len(v.headers)+1-retainedHeaderCount):], knownHeader{header, hash})
 	}
 }
 
 func (v *view) findHeader(hash protocol.Hash) *protocol.Header {
-	for _, known := range v.headers {
+	for _, known := range slices.Backward(v.headers) {
 		if known.hash == hash {
 			return known.Header
 		}
@@ -153,7 +194,7 @@ func (v *view) scaleBoundMillis(factor float64) int64 {
 }
 
 func (v *view) signVote(id protocol.MemberID, statement protocol.Statement) protocol.VoteShare {
-	return v.keys[id].SignVote(statement.BuildMessage(v.verifier.NetworkID))
+	return signOnce(v.shares, id, statement.BuildMessage(v.verifier.NetworkID), v.keys[id].SignVote)
 }
 
 func (v *view) signIdentity(id protocol.MemberID, statement protocol.Statement) protocol.Signature {
@@ -162,7 +203,8 @@ func (v *view) signIdentity(id protocol.MemberID, statement protocol.Statement) 
 
 // signAnchor returns anchor with the signature of anchor.Member, which must be a liar.
 func (v *view) signAnchor(anchor protocol.Anchor) protocol.Anchor {
-	anchor.Signature = v.keys[anchor.Member].SignIdentity(anchor.BuildMessage(v.verifier.NetworkID, v.verifier.MemberSetHash))
+	message := anchor.BuildMessage(v.verifier.NetworkID, v.verifier.MemberSetHash)
+	anchor.Signature = signOnce(v.anchorSignatures, anchor.Member, message, v.keys[anchor.Member].SignIdentity)
 	return anchor
 }
 
@@ -197,9 +239,13 @@ func (v *view) aggregateVotes(statement protocol.Statement, honestShares []proto
 func (v *view) forgeCertificate(statement protocol.Statement, isPadded bool) protocol.SignedStatement {
 	forged := v.aggregateVotes(statement, nil, min(len(v.liars), v.verifier.QuorumSize-1))
 	if isPadded {
-		for index := range v.verifier.GetMemberCount() {
-			forged.Signers.Add(index)
-		}
+		fillBitmap(forged.Signers)
 	}
 	return forged
+}
+
+func fillBitmap(bitmap protocol.Bitmap) {
+	for index := range bitmap.GetSize() {
+		bitmap.Add(index)
+	}
 }

@@ -12,16 +12,24 @@ type silentMember struct{}
 
 func (silentMember) rewritePacket(*Liar, packet) ([]packet, bool) { return nil, true }
 
-// slowMember delays every message to just under the shortest timeout for its step.
+// slowMember delays every message by nine tenths of the pacemaker's delay bound.
 type slowMember struct{}
 
 func (slowMember) rewritePacket(l *Liar, p packet) ([]packet, bool) {
-	timeout := minPrepareTimeout
-	if statement, _ := FindStatement(p.message.Body); statement.Type == protocol.TypeCommit {
-		timeout = minCommitTimeout
-	}
-	p.sendAt = max(p.sendAt, l.now.Monotonic+l.view.scalePeriod(timeout*timeoutFraction))
+	p.sendAt = max(p.sendAt, l.now.Monotonic+l.view.getDelayBound()*9/10)
 	return []packet{p}, true
+}
+
+// withholdVotes returns a behaviour that sends honest members no vote of voteTypes.
+func withholdVotes(voteTypes ...protocol.StatementType) rewriteBody[*wire.Vote] {
+	return func(_ *Liar, _ packet, vote *wire.Vote) ([]packet, bool) {
+		return nil, slices.Contains(voteTypes, vote.Statement.Type)
+	}
+}
+
+// alternateVotes votes only in even rounds, so that a coordinator cannot learn whom to ask.
+func alternateVotes(_ *Liar, _ packet, vote *wire.Vote) ([]packet, bool) {
+	return nil, vote.Statement.Round%2 == 1
 }
 
 func replaceShare(p packet, vote *wire.Vote, share protocol.VoteShare) ([]packet, bool) {
@@ -72,7 +80,7 @@ type roundTrigger struct {
 
 func (trigger *roundTrigger) findFirstVote(p packet) *wire.Vote {
 	vote, isVote := p.message.Body.(*wire.Vote)
-	if !isVote || vote.Statement.Round == trigger.latest.Round && vote.Statement.MemberSetHash == trigger.latest.MemberSetHash {
+	if !isVote || vote.Statement.Round <= trigger.latest.Round && vote.Statement.MemberSetHash == trigger.latest.MemberSetHash {
 		return nil
 	}
 	trigger.latest = vote.Statement
@@ -139,12 +147,16 @@ func (voter *oneTimeEquivocator) rewritePacket(l *Liar, p packet) ([]packet, boo
 	return packets, true
 }
 
-// sealTwice sends the second half a seal of another digest.
-func sealTwice(l *Liar, p packet, seal *wire.Seal) ([]packet, bool) {
+func (l *Liar) buildOtherSeal(seal *wire.Seal) *wire.Seal {
 	other := *seal
 	other.Claim.Digest = l.drawHash("seal", seal.Batch)
 	statement, _ := FindStatement(&other)
 	other.Claim.Signature = l.view.signIdentity(l.config.Self, statement)
+	return &other
+}
+
+// sealTwice sends the second half a seal of another digest.
+func sealTwice(l *Liar, p packet, seal *wire.Seal) ([]packet, bool) {
 	first, second := intersectMembers(p.to, l.view.halves[0])
-	return []packet{p.replaceReceivers(first...), p.replaceBody(&other).replaceReceivers(second...)}, true
+	return []packet{p.replaceReceivers(first...), p.replaceBody(l.buildOtherSeal(seal)).replaceReceivers(second...)}, true
 }

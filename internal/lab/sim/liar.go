@@ -8,7 +8,6 @@ import (
 	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/transport"
-	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
 )
 
@@ -69,7 +68,7 @@ func (p *process) advanceLiar(now consensus.Instant, sends []consensus.Send) tim
 		if frame.Lane == transport.LaneEvidence {
 			p.transmitEvidence(frame.To, frame.Data)
 		} else {
-			p.transmitFrame([]protocol.MemberID{frame.To}, frame.Data, wire.DeliveryStream)
+			p.transmitFrame([]protocol.MemberID{frame.To}, frame.Data, frame.Delivery)
 		}
 	}
 	return output.Deadline

@@ -113,7 +113,9 @@ func (p *process) refreshLink(other *member) {
 	}
 	isChanged := state != p.linkStates[other.id]
 	if path := p.simulation.getPath(p.id, other.id); count > 0 && (isChanged || path.RoundTrip != p.roundTrips[other.id]) {
-		p.roundTrips[other.id] = path.RoundTrip
+		if p.roundTrips[other.id] = path.RoundTrip; p.liar != nil {
+			p.liar.HandleLinkPath(other.id, path)
+		}
 		p.postEvent(func(now consensus.Instant) { p.engine.HandleLinkPath(now, other.id, path) })
 	}
 	if isChanged {

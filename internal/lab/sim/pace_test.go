@@ -37,8 +37,10 @@ type paceCase struct {
 	injectFault func(*Simulation, *member)
 }
 
-func setRoundTrips(scenario *Scenario, first, second, third time.Duration) {
-	scenario.Network.RoundTrips = [regionCount]time.Duration{first * time.Millisecond, second * time.Millisecond, third * time.Millisecond}
+func setRoundTrips(scenario *Scenario, roundTripMillis ...int) {
+	for index, millis := range roundTripMillis {
+		scenario.Network.RoundTrips[index] = time.Duration(millis) * time.Millisecond
+	}
 }
 
 var paceCases = []paceCase{

@@ -209,14 +209,15 @@ func (p *process) advanceEngine() {
 			p.routeMessage(now, next.from, next.message)
 		}
 	}
-	actions := p.engine.AdvanceState(now)
+	actions := &s.actions
+	*actions = p.engine.AdvanceState(now)
 	p.chargeLoop(s.takeVerificationCost() + time.Duration(len(actions.UnloggedRequests))*signUnloggedCost)
 	p.status = p.engine.GetStatus()
-	s.oracle.checkActions(p, &actions)
-	p.membership.followActions(&actions)
-	p.evidence.handleActions(&actions)
-	if actions.Horizon != nil {
-		p.queueLogWrite(func() { p.handleLogError(p.signer.RecordHorizon(*actions.Horizon)) })
+	s.oracle.checkActions(p, actions)
+	p.membership.followActions(actions)
+	p.evidence.handleActions(actions)
+	if horizon := actions.Horizon; horizon != nil {
+		p.queueLogWrite(func() { p.handleLogError(p.signer.RecordHorizon(*horizon)) })
 	}
 	for _, request := range actions.SignRequests {
 		p.queueLogWrite(func() { p.signRequest(request) })

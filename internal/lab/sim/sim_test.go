@@ -29,6 +29,13 @@ var (
 	isTraced     = flag.Bool("trace-events", false, "print every message and fault of TestSeeds")
 )
 
+// TestMain sets a lower limit on the heap's size. Small runs would otherwise spend half their time in garbage collection and page faults.
+func TestMain(m *testing.M) {
+	untouched := make([]byte, 256<<20)
+	m.Run()
+	runtime.KeepAlive(untouched)
+}
+
 // selection narrows the generated scenarios. Each field has a flag.
 type selection struct {
 	memberCount        int

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/sim/model"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/signer"
@@ -58,6 +59,8 @@ type Simulation struct {
 	digest    hash.Hash
 	counts    map[string]int
 	violation *Violation
+	// actions holds the latest result of any engine, which saves an allocation.
+	actions consensus.Actions
 	// verificationNanos accumulates the costs of a meteredScheme.
 	verificationNanos atomic.Int64
 
