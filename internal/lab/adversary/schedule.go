@@ -101,9 +101,19 @@ type choice struct {
 }
 
 // ListBehaviours returns the name of every behaviour.
-func ListBehaviours() []string {
+func ListBehaviours() []string { return listNames(buildCatalog()) }
+
+// ListCovertBehaviours returns the behaviours that leave no proof.
+func ListCovertBehaviours() []string {
+	return listNames(slices.DeleteFunc(buildCatalog(), func(listed entry) bool { return listed.exposure != covert }))
+}
+
+// ListTimedBehaviours returns the behaviours in which a coordinator times its messages against the pacemaker.
+func ListTimedBehaviours() []string { return listNames(listTimingPlans()) }
+
+func listNames(entries []entry) []string {
 	var names []string
-	for _, listed := range buildCatalog() {
+	for _, listed := range entries {
 		names = append(names, listed.name)
 	}
 	return names

@@ -139,7 +139,7 @@ func listTimingPlans() []entry {
 	)
 	buildEntry := func(name string, plan timingPlan) entry { return entry{name, groupCoordinator, covert, plan} }
 	return []entry{
-		buildEntry("delayed_certificates", timingPlan{proposal: toMost, prepare: latePrepare, commit: lateCommit}),
+		buildEntry("delayed_certificates", timingPlan{proposal: releaseToAll(immediately), prepare: releaseToAll(beforeSlowLimit), commit: releaseToAll(beforeSlowLimit)}),
 		buildEntry("late_proposal", timingPlan{proposal: lateProposal, prepare: releaseToAll(immediately), commit: releaseToAll(beforeSlowLimit)}),
 		buildEntry("late_steps", timingPlan{proposal: lateProposal, prepare: latePrepare, commit: lateCommit, headers: postdated}),
 		buildEntry("alternating_delay", timingPlan{proposal: dueProposal, prepare: latePrepare, commit: lateCommit, isAlternating: true}),
@@ -158,7 +158,7 @@ func listTimingPlans() []entry {
 			proposal: release{134, immediately, never}, prepare: release{2, beforeSkip, never},
 			commit: release{101, beforeRepeat, beforeSlowLimit}, skip: release{199, afterSkip, atSlotStart},
 		}),
-		buildEntry("chosen_leader", timingPlan{proposal: toMost, prepare: latePrepare, commit: releaseToAll(atSlotStart), headers: editFunc(chooseLeader)}),
+		buildEntry("commit_at_slot_start", timingPlan{proposal: toMost, prepare: latePrepare, commit: releaseToAll(atSlotStart), headers: editFunc(chooseLeader)}),
 		{"timed_conflicting_proposals", groupCoordinator, provable, timingPlan{
 			proposal: release{100, immediately, beforeSkip}, prepare: release{10, beforeSkip, never},
 			commit: release{67, beforeSlowLimit, never}, skip: release{1, never, atSlotStart}, headers: equivocatingCoordinator{variantCount: 2},

@@ -38,11 +38,10 @@ func (file *logFile) isDurable(data []byte) bool {
 }
 
 // disk is what survives a process. The data directory holds logs[0] and
-// checkpoint; logs[1] is beside the keys.
+// the archive; logs[1] is beside the keys.
 type disk struct {
 	logs [2]*logFile
-	// checkpoint is the archive's encoded wire.Chain, or nil.
-	checkpoint      []byte
+	archive
 	handovers       []*protocol.Handover
 	membershipState []byte
 	evidence        evidenceDisk
@@ -52,7 +51,7 @@ func newEmptyDisk() *disk { return &disk{logs: [2]*logFile{newLogFile(nil), newL
 
 func (d *disk) cloneContent() *disk {
 	return &disk{
-		logs: [2]*logFile{newLogFile(d.logs[0].GetContent()), newLogFile(d.logs[1].GetContent())}, checkpoint: d.checkpoint, evidence: d.evidence.cloneContent(),
+		logs: [2]*logFile{newLogFile(d.logs[0].GetContent()), newLogFile(d.logs[1].GetContent())}, archive: d.archive.cloneContent(), evidence: d.evidence.cloneContent(),
 		handovers: d.handovers, membershipState: d.membershipState,
 	}
 }

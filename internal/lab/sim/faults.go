@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/wire"
@@ -31,6 +32,10 @@ var allFaults = []Fault{
 	{"pause", 3, (*Simulation).injectPause},
 	{"clock_step", 4, (*Simulation).injectClockStep},
 	{"second_process", 1, (*Simulation).injectSecondProcess},
+}
+
+func listFaults(names ...string) []Fault {
+	return slices.DeleteFunc(slices.Clone(allFaults), func(fault Fault) bool { return !slices.Contains(names, fault.Name) })
 }
 
 func (s *Simulation) scheduleFault() {

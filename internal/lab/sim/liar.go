@@ -19,15 +19,10 @@ const (
 
 type coalition struct {
 	keys map[protocol.MemberID]signer.Keys
-	// held holds the liars' statements that honest members have received.
-	held map[heldKey][]heldStatement
 }
 
 func (s *Simulation) appointLiars() {
-	s.coalition = coalition{
-		keys: make(map[protocol.MemberID]signer.Keys),
-		held: make(map[heldKey][]heldStatement),
-	}
+	s.coalition = coalition{keys: make(map[protocol.MemberID]signer.Keys)}
 	candidates := s.random.Perm(len(s.members))
 	if runLength := s.scenario.LyingCoordinatorCount; runLength != nil {
 		order := s.verifier.ComputeCoordinatorOrder(s.verifier.BuildGenesisHeader())[genesisSkipCount:]

@@ -54,9 +54,14 @@ func (s *Simulation) addFilter(added filter) (remove func()) {
 	}
 }
 
+func (s *Simulation) isPartitioned(from, to protocol.MemberID) bool {
+	return slices.ContainsFunc(s.network.filters, func(active *filter) bool { return active.isPartition && active.isDropped(from, to, nil) })
+}
+
 // setConditions changes the network, and reports the new round trips to the engines.
 func (s *Simulation) setConditions(conditions Conditions) {
 	s.network.conditions = conditions
+	s.recordDisturbance(0)
 	s.refreshAllLinks(maxLinkDelay)
 }
 
@@ -99,10 +104,8 @@ type linkState struct {
 
 func (p *process) refreshLink(other *member) {
 	count := len(other.processes)
-	for _, active := range p.simulation.network.filters {
-		if active.isPartition && (active.isDropped(p.id, other.id, nil) || active.isDropped(other.id, p.id, nil)) {
-			count = 0
-		}
+	if s := p.simulation; s.isPartitioned(p.id, other.id) || s.isPartitioned(other.id, p.id) || p.listsOffender(other.id) || count > 0 && other.processes[0].listsOffender(p.id) {
+		count = 0
 	}
 	state := linkState{processCount: count}
 	if count > 0 {
@@ -119,6 +122,7 @@ func (p *process) refreshLink(other *member) {
 		p.postEvent(func(now consensus.Instant) { p.engine.HandleLinkPath(now, other.id, path) })
 	}
 	if isChanged {
+		p.simulation.recordPathDisturbance(p.id, other.id, 0)
 		p.linkStates[other.id] = state
 		p.postEvent(func(now consensus.Instant) {
 			p.engine.HandleLinkState(now, other.id, count)
@@ -157,7 +161,8 @@ func (p *process) transmitFrame(receivers []protocol.MemberID, frame []byte, del
 		s.writeTrace(p.id, "to=%v delivery=%d %+v %s", receivers, delivery, decoded.Progress, describeBody(decoded.Body))
 	}
 	s.oracle.checkMessage(p, decoded)
-	conditions, sent, minVersion, recipientCount := &s.network.conditions, &transmission{p.id, decoded}, decoded.GetMinVersion(), 0
+	conditions, minVersion, recipientCount := &s.network.conditions, decoded.GetMinVersion(), 0
+	var sent *transmission
 	for _, id := range receivers {
 		path := s.getPath(p.id, id)
 		isDatagram := delivery != wire.DeliveryStream && path.HasDatagrams && len(frame) <= wire.MaxDatagramSize
@@ -167,14 +172,20 @@ func (p *process) transmitFrame(receivers []protocol.MemberID, frame []byte, del
 		recipientCount++
 		p.chargeLoop(sendCost)
 		if slices.ContainsFunc(s.network.filters, func(active *filter) bool { return active.isDropped(p.id, id, decoded) }) {
+			s.recordPathDisturbance(p.id, id, 0)
 			continue
 		}
+		if sent == nil || sent.isDatagram != isDatagram {
+			sent = &transmission{p.id, decoded, len(frame), isDatagram}
+		}
 		for _, receiver := range s.members[id].processes {
-			if !s.drawChance(conditions.LossRate) {
-				p.sendCopy(receiver, sent, len(frame), isDatagram)
+			if s.drawChance(conditions.LossRate) {
+				s.recordPathDisturbance(p.id, id, 0)
+			} else {
+				p.sendCopy(receiver, sent)
 			}
 			if s.drawChance(conditions.DuplicateRate) {
-				p.sendCopy(receiver, sent, len(frame), isDatagram)
+				p.sendCopy(receiver, sent)
 			}
 		}
 	}
@@ -183,12 +194,12 @@ func (p *process) transmitFrame(receivers []protocol.MemberID, frame []byte, del
 	}
 }
 
-func (p *process) sendCopy(receiver *process, sent *transmission, size int, isDatagram bool) {
+func (p *process) sendCopy(receiver *process, sent *transmission) {
 	s := p.simulation
 	arrival, delay := event{receiver: receiver, transmission: sent}, s.drawMessageDelay(sent, receiver.id)
-	if !isDatagram {
-		p.sendOnStream(receiver.id, size, delay, arrival)
-	} else if departure := p.occupyUplink(size); !s.isPacketLost(p.id, receiver.id, departure) {
+	if !sent.isDatagram {
+		p.sendOnStream(receiver.id, sent.size, delay, arrival)
+	} else if departure := p.occupyUplink(sent.size); !s.isPacketLost(p.id, receiver.id, departure) {
 		arrival.time = departure + delay
 		s.queue.pushEvent(arrival)
 	}
@@ -198,12 +209,17 @@ func (p *process) sendCopy(receiver *process, sent *transmission, size int, isDa
 // handleArrival with each process that reads them. Only partitions filter them.
 func (p *process) transmitOpaque(to protocol.MemberID, size int, handleArrival func(receiver *process)) {
 	s := p.simulation
-	if slices.ContainsFunc(s.network.filters, func(active *filter) bool { return active.isPartition && active.isDropped(p.id, to, nil) }) {
+	if s.isPartitioned(p.id, to) {
 		return
 	}
 	for _, receiver := range s.members[to].processes {
 		if !s.drawChance(s.network.conditions.LossRate) {
-			p.sendOnStream(to, size, s.drawDelay(p.id, to), event{run: func() { receiver.runAfter(0, func() { handleArrival(receiver) }) }})
+			readFrame := func() {
+				if !receiver.expelOffender(p.id) {
+					handleArrival(receiver)
+				}
+			}
+			p.sendOnStream(to, size, s.drawDelay(p.id, to), event{run: func() { receiver.runAfter(0, readFrame) }})
 		}
 	}
 }
@@ -214,24 +230,28 @@ func (s *Simulation) drawDelay(from, to protocol.MemberID) time.Duration {
 }
 
 func (s *Simulation) drawMessageDelay(sent *transmission, to protocol.MemberID) time.Duration {
-	delay := s.drawDelay(sent.from, to)
+	var extraDelay time.Duration
 	if s.drawChance(s.network.conditions.LateRate) {
-		delay += s.drawDuration(maxLateDelay)
+		extraDelay = s.drawDuration(maxLateDelay)
 	}
 	if s.network.getExtraDelay != nil {
-		delay += s.network.getExtraDelay(sent.from, sent.message)
+		extraDelay += s.network.getExtraDelay(sent.from, sent.message)
 	}
-	return max(0, delay)
+	if extraDelay > 0 {
+		s.recordPathDisturbance(sent.from, to, extraDelay)
+	}
+	return max(0, s.drawDelay(sent.from, to)+extraDelay)
 }
 
 // scheduleDelivery delivers message after the network's delay, past all filters and without loss.
 func (p *process) scheduleDelivery(from protocol.MemberID, message *wire.Message) {
-	s, sent := p.simulation, &transmission{from, message}
+	s, sent := p.simulation, &transmission{from: from, message: message}
 	s.queue.pushEvent(event{time: s.now + s.drawMessageDelay(sent, p.id), receiver: p, transmission: sent})
 }
 
-func (p *process) routeMessage(now consensus.Instant, from protocol.MemberID, message *wire.Message) {
-	if p.membership.consumeMessage(from, message) {
+func (p *process) routeMessage(now consensus.Instant, received *transmission) {
+	from, message := received.from, received.message
+	if !p.admitMessage(received) || p.membership.consumeMessage(from, message) {
 		return
 	}
 	if p.liar != nil {

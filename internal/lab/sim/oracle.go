@@ -64,7 +64,14 @@ type oracle struct {
 	// medianOffsets holds each change of the honest members' median clock offset.
 	medianOffsets []clockChange
 	// seals holds every seal statement that a leader released.
-	seals map[protocol.Statement]bool
+	seals   map[protocol.Statement]bool
+	tickets map[ticketKey]ticketHistory
+	// sets holds the member sets that have taken office, by number.
+	sets        []*protocol.MemberSet
+	convictions []conviction
+	// held holds the statements that honest members have received.
+	held           map[heldKey][]heldVersion
+	lyingProposers map[protocol.Statement]protocol.MemberID
 }
 
 // history is what one member has released. Its rounds, and the oracle's vote rounds, are results of getRound.
@@ -90,6 +97,8 @@ type committedHeader struct {
 	voteRound uint64
 	// history is the tree of the headers up to this one.
 	history protocol.Frontier
+	// lastInstantUnixMillis is the latest instant for which an honest member has named this header.
+	lastInstantUnixMillis int64
 }
 
 func newOracle(s *Simulation) *oracle {
@@ -106,6 +115,10 @@ func newOracle(s *Simulation) *oracle {
 		validAggregates: make(map[string]bool),
 		anchors:         make(map[anchorKey][]takenAnchor),
 		seals:           make(map[protocol.Statement]bool),
+		tickets:         make(map[ticketKey]ticketHistory),
+		sets:            []*protocol.MemberSet{s.verifier.MemberSet},
+		held:            make(map[heldKey][]heldVersion),
+		lyingProposers:  make(map[protocol.Statement]protocol.MemberID),
 	}
 	// Two quorums must share more members than can be faulty.
 	for 2*o.quorumSize-memberCount <= (memberCount-1)/3 {
@@ -222,9 +235,12 @@ func (o *oracle) commitHeader(header *protocol.Header, hash protocol.Hash, voteR
 	if header.Batch > o.getCommittedCount() {
 		o.simulation.counts["batch"]++
 		maps.DeleteFunc(o.anchors, func(key anchorKey, _ []takenAnchor) bool { return key.batch+retainedBatchCount < header.Batch })
-		o.chain = append(o.chain, committedHeader{header, hash, voteRound, o.chain[header.Batch-1].history.AppendHeader(hash)})
-		if o.getCurrentVerifier().MemberSetHash != header.MemberSetHash {
-			o.simulation.counts["handover"]++
+		o.chain = append(o.chain, committedHeader{header: header, hash: hash, voteRound: voteRound, history: o.chain[header.Batch-1].history.AppendHeader(hash)})
+		o.recordConvictions(header)
+		o.checkAnswers(header.Batch - 1)
+		if next := o.getCurrentVerifier(); next.MemberSetHash != header.MemberSetHash {
+			o.simulation.countHandover(o.sets[len(o.sets)-1], next.MemberSet)
+			o.sets = append(o.sets, next.MemberSet)
 			o.recordClocks()
 		}
 	} else if other := o.chain[header.Batch].hash; other != hash {
@@ -241,6 +257,9 @@ func (o *oracle) checkMessage(p *process, message *wire.Message) {
 		statement = body.Statement
 	case *wire.Proposal:
 		statement = body.Statement
+		if o.verifyLyingStatement(p.id, body) != nil {
+			o.lyingProposers[statement] = p.id
+		}
 		if hash := body.Header.ComputeHash(); o.proposals[hash] == nil {
 			o.proposals[hash] = &proposedHeader{header: &body.Header, proposedAt: o.simulation.now}
 		}
@@ -249,6 +268,9 @@ func (o *oracle) checkMessage(p *process, message *wire.Message) {
 		}
 	case *wire.Seal:
 		statement = body.BuildSigned(o.verifier, 0).Statement
+	case *wire.Ticket:
+		o.tickets[ticketKey{p.id, body.Batch}] = ticketHistory{isAnnounced: true}
+		return
 	case *wire.AuditRequest:
 		o.simulation.counts["audit"]++
 		return
@@ -282,6 +304,17 @@ func (o *oracle) checkActions(p *process, actions *consensus.Actions) {
 			o.checkVoterClock(p, request.Statement)
 		}
 	}
+	for _, send := range actions.Sends {
+		if citation, isCitation := send.Message.Body.(*wire.Citation); isCitation {
+			o.recordCitation(p, send.Message.Progress.Round, citation)
+		}
+	}
+	if o.simulation.scenario.AreProofsShared {
+		o.recordActedOn(p, actions)
+	}
+	if p.pausedUntil > o.simulation.disturbedUntil || !p.canVote() && p.isInOffice() {
+		o.simulation.recordDisturbance(0)
+	}
 	if p.isLogIncomplete {
 		o.trackRecovery(p)
 	}
@@ -299,7 +332,7 @@ func (o *oracle) trackRecovery(p *process) {
 	case p.status.State == consensus.StateVoting && past.highestRound > past.lostRound:
 		// A later recovery does not excuse a conflict, even while the member still counts among the f.
 		p.isLogIncomplete, past.isRolledBack = !o.isHeadAboveFloor(p), false
-	case past.isRolledBack && !p.isAtRisk && p.status.State == consensus.StateRecovering && s.now-p.startedAt >= rollbackGracePeriod*s.getPeriod():
+	case past.isRolledBack && !p.isAtRisk && p.status.State == consensus.StateRecovering && s.now-p.startedAt >= rollbackGracePeriod*o.sets[p.status.SetNumber].Parameters.GetPeriod():
 		s.recordEvent("rollback at risk", p.id, nil)
 		p.isAtRisk = true
 	}
@@ -326,6 +359,9 @@ func (o *oracle) checkCommit(p *process, commit consensus.Commit) {
 	}
 	if header.Batch <= p.observed.batch {
 		o.reportViolation(PropertyAgreement, "member=%d delivered batch=%d, expected above %d", p.id, header.Batch, p.observed.batch)
+	}
+	if p.membership != nil && o.simulation.violation == nil {
+		o.recordAnswers(p, header)
 	}
 	if o.simulation.Trace != nil {
 		o.simulation.writeTrace(p.id, "delivered batch=%d round=%d", header.Batch, header.Round)

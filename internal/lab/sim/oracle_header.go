@@ -20,6 +20,9 @@ type observations struct {
 	anchors [2]protocol.Anchor
 	// proposals holds the first arrival of each proposal.
 	proposals []proposalArrival
+	// citation holds what had reached the member when it sent its citation for citedAt. Only that binds a proposal of that round.
+	citation takenAnchor
+	citedAt  anchorKey
 	// restored holds the statements that the vote log held at the start.
 	restored []protocol.Statement
 }
@@ -77,8 +80,11 @@ func (o *oracle) recordDelivery(p *process, from protocol.MemberID, message *wir
 	case *wire.ForwardedProposal:
 		p.observed.recordProposal(o.simulation.now, &body.Proposal)
 	case *wire.Ticket:
-		if o.simulation.members[from].isHonest() && body.Batch <= p.observed.batch+2 {
-			p.observed.tickets = append(p.observed.tickets, announcedTicket{body.Batch, protocol.TicketClaim{Member: from, Proof: body.Proof}})
+		announced := announcedTicket{body.Batch, protocol.TicketClaim{Member: from, Proof: body.Proof}}
+		if key := (ticketKey{p.id, body.Batch}); o.simulation.members[from].isLiar {
+			o.tickets[key] = ticketHistory{o.tickets[key].isAnnounced, append(o.tickets[key].rivalPrefixes, body.Prefix)}
+		} else if body.Batch <= p.observed.batch+2 && !slices.Contains(p.observed.tickets, announced) {
+			p.observed.tickets = append(p.observed.tickets, announced)
 		}
 	case *wire.Seal:
 		if o.simulation.members[from].isHonest() && body.Batch <= p.observed.batch {
@@ -87,24 +93,35 @@ func (o *oracle) recordDelivery(p *process, from protocol.MemberID, message *wir
 	}
 }
 
+// listInputs returns what has reached p for batch, with the ticket and seal that it cites.
+func (o *oracle) listInputs(p *process, batch uint64, ticket *protocol.TicketClaim, seal *protocol.SealClaim) takenAnchor {
+	isDue := func(seal *wire.Seal) bool { return seal.Batch+uint64(o.verifier.MemberSet.Parameters.SealLag) == batch }
+	taken := takenAnchor{member: p.id, hasSeal: seal != nil || slices.ContainsFunc(p.observed.seals, isDue)}
+	if ticket != nil {
+		taken.tickets = append(taken.tickets, *ticket)
+	}
+	for _, announced := range p.observed.tickets {
+		if announced.batch == batch {
+			taken.tickets = append(taken.tickets, announced.claim)
+		}
+	}
+	return taken
+}
+
+func (o *oracle) recordCitation(p *process, round uint64, citation *wire.Citation) {
+	p.observed.citation, p.observed.citedAt = o.listInputs(p, citation.Batch, citation.Ticket, citation.Seal), anchorKey{round, citation.Batch}
+}
+
 func (o *oracle) recordAnchor(p *process, anchor *protocol.Anchor) {
 	if !p.isHonest() {
 		return
 	}
 	p.observed.anchors[anchor.Round%2] = *anchor
-	isDue := func(seal *wire.Seal) bool {
-		return seal.Batch+uint64(o.verifier.MemberSet.Parameters.SealLag) == anchor.Batch
+	key, taken := anchorKey{anchor.Round, anchor.Batch}, p.observed.citation
+	if key != p.observed.citedAt {
+		taken = o.listInputs(p, anchor.Batch, anchor.Ticket, anchor.Seal)
 	}
-	taken := takenAnchor{member: p.id, timeUnixMillis: anchor.TimeUnixMillis, hasSeal: anchor.Seal != nil || slices.ContainsFunc(p.observed.seals, isDue)}
-	if anchor.Ticket != nil {
-		taken.tickets = append(taken.tickets, *anchor.Ticket)
-	}
-	for _, ticket := range p.observed.tickets {
-		if ticket.batch == anchor.Batch {
-			taken.tickets = append(taken.tickets, ticket.claim)
-		}
-	}
-	key := anchorKey{anchor.Round, anchor.Batch}
+	taken.timeUnixMillis = anchor.TimeUnixMillis
 	o.anchors[key] = append(o.anchors[key], taken)
 }
 
@@ -113,7 +130,7 @@ func (o *oracle) recordAnchor(p *process, anchor *protocol.Anchor) {
 func (o *oracle) isBlockingSet(header *protocol.Header, isCounted func(takenAnchor) bool) bool {
 	counted, avoidable := protocol.NewBitmap(len(o.histories)), protocol.NewBitmap(len(o.histories))
 	allowanceMillis := o.computeAllowance(header).Milliseconds()
-	spanMillis := int64(o.verifier.MemberSet.Parameters.MaxTimeErrorMillis) + allowanceMillis
+	spanMillis := int64(o.getParameters(header).MaxTimeErrorMillis) + allowanceMillis
 	for _, anchor := range o.anchors[anchorKey{header.Round, header.Batch}] {
 		if !o.simulation.members[anchor.member].isAtRisk && isCounted(anchor) {
 			counted.Add(int(anchor.member))
@@ -159,6 +176,7 @@ func (o *oracle) checkHeader(proposed *proposedHeader, vote protocol.Statement) 
 	}
 	o.checkTime(proposed, parent.header)
 	o.checkElection(header, ticket)
+	o.checkLowestTicket(header, inherited, ticket)
 	o.checkSeal(header)
 	o.checkConvictions(header, inherited)
 }

@@ -32,9 +32,13 @@ func (o *oracle) recordClocks() {
 	o.medianOffsets = append(o.medianOffsets, clockChange{o.simulation.now, offsets[(len(offsets)-1)/2]})
 }
 
+func (o *oracle) getParameters(header *protocol.Header) protocol.Parameters {
+	return o.verifiers[header.MemberSetHash].MemberSet.Parameters
+}
+
 // getTimeTolerance returns the bound on certified time, plus the truncation of a clock reading to milliseconds.
-func (o *oracle) getTimeTolerance() time.Duration {
-	return time.Duration(o.verifier.MemberSet.Parameters.MaxTimeErrorMillis+1) * time.Millisecond
+func (o *oracle) getTimeTolerance(header *protocol.Header) time.Duration {
+	return time.Duration(o.getParameters(header).MaxTimeErrorMillis+1) * time.Millisecond
 }
 
 func (o *oracle) convertTime(unixMillis int64) time.Duration {
@@ -44,8 +48,8 @@ func (o *oracle) convertTime(unixMillis int64) time.Duration {
 // checkTime requires a later slot than the parent's, and an instant between the
 // proposal and now at which the honest median clock was within the bound.
 func (o *oracle) checkTime(proposed *proposedHeader, parent *protocol.Header) {
-	header, period := proposed.header, o.simulation.getPeriod()
-	certified, tolerance := o.convertTime(header.TimeUnixMillis), o.getTimeTolerance()
+	header, period := proposed.header, o.getParameters(proposed.header).GetPeriod()
+	certified, tolerance := o.convertTime(header.TimeUnixMillis), o.getTimeTolerance(header)
 	if (certified+period)/period <= (o.convertTime(parent.TimeUnixMillis)+period)/period {
 		o.reportViolation(PropertyTime, "batch=%d has time=%d, expected a later slot than parentTime=%d", header.Batch, header.TimeUnixMillis, parent.TimeUnixMillis)
 	}
@@ -61,8 +65,8 @@ func (o *oracle) checkTime(proposed *proposedHeader, parent *protocol.Header) {
 // computeAllowance returns how far the time of header may be after the median of its anchors.
 func (o *oracle) computeAllowance(header *protocol.Header) time.Duration {
 	const constantAttemptCount, maxPeriodCount = 4, 4
-	period := o.simulation.getPeriod()
-	allowance := max(o.getTimeTolerance()-time.Millisecond, period/2) / 2
+	period := o.getParameters(header).GetPeriod()
+	allowance := max(o.getTimeTolerance(header)-time.Millisecond, period/2) / 2
 	for attempt := uint64(constantAttemptCount); attempt < header.Round-header.ParentRound && allowance < maxPeriodCount*period; attempt++ {
 		allowance = min(2*allowance, maxPeriodCount*period)
 	}
@@ -73,11 +77,11 @@ func (o *oracle) computeAllowance(header *protocol.Header) time.Duration {
 // have shown at most T+ε and at least T-ε since the proposal arrived, and T must fit the voter's anchor.
 func (o *oracle) checkVoterClock(p *process, vote protocol.Statement) {
 	proposed := o.proposals[vote.HeaderHash]
-	if proposed == nil || proposed.header.Round != vote.Round || slices.Contains(p.observed.restored, vote) {
+	if proposed == nil || proposed.header.Round != vote.Round || proposed.header.MemberSetHash != vote.MemberSetHash || slices.Contains(p.observed.restored, vote) {
 		return
 	}
 	header, arrivedAt := proposed.header, proposed.proposedAt
-	certified, tolerance := o.convertTime(header.TimeUnixMillis), o.getTimeTolerance()
+	certified, tolerance := o.convertTime(header.TimeUnixMillis), o.getTimeTolerance(header)
 	maxLead := o.computeAllowance(header) * time.Duration(2-(header.Round-header.ParentRound)%2)
 	if anchored := o.convertTime(p.observed.anchors[vote.Round%2].TimeUnixMillis); certified < anchored-tolerance || certified > anchored+tolerance+maxLead {
 		o.reportViolation(PropertyTime, "member=%d prepared time=%s with anchorTime=%s and maxLead=%s", p.id, certified, anchored, maxLead)

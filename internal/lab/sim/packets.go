@@ -56,8 +56,10 @@ func (s *Simulation) isPacketLost(from, to protocol.MemberID, departure time.Dur
 	topology := &s.network.conditions.Topology
 	isLost := from%regionCount != to%regionCount && s.drawChance(topology.PacketLossRate) ||
 		topology.BurstRate > 0 && (s.isInBurst(from, 0, departure) || s.isInBurst(to, 1, departure+topology.getDelay(from, to)))
-	if isLost && s.Trace != nil {
-		s.writeTrace(from, "lost a packet to=%d", to)
+	if isLost {
+		if s.recordPathDisturbance(from, to, 0); s.Trace != nil {
+			s.writeTrace(from, "lost a packet to=%d", to)
+		}
 	}
 	return isLost
 }

@@ -10,17 +10,11 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/internal/wire"
 	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
 )
 
-const (
-	// maxWakeDelay lets several events reach one call of AdvanceState.
-	maxWakeDelay       = 300 * time.Microsecond
-	checkpointInterval = time.Second
-	maxCheckpointDelay = 100 * time.Millisecond
-)
+// maxWakeDelay lets several events reach one call of AdvanceState.
+const maxWakeDelay = 300 * time.Microsecond
 
 // input is a call of the engine or, if handle is nil, a received message.
 type input struct {
@@ -35,6 +29,11 @@ type process struct {
 	engine  *consensus.Engine
 	signer  *signer.Signer
 	stamps  *stampClients
+	// unsynced is the archive as the next checkpoint writes it.
+	unsynced  archive
+	admission *admission.Controller
+	// suspensions is indexed by member id.
+	suspensions []suspension
 	// membership is nil unless the scenario changes members.
 	membership *membershipService
 	// liar is nil for an honest member.
@@ -73,6 +72,7 @@ func (m *member) startProcess(storage *disk) *process {
 	s.recordEvent("start", m.id, nil)
 	p := &process{member: m, storage: storage, startedAt: s.now, linkStates: make([]linkState, len(s.members))}
 	p.roundTrips, p.wake = make([]time.Duration, len(s.members)), p.handleWake
+	p.admission, p.suspensions = admission.NewController(s.getPeriod()), make([]suspension, len(s.members))
 	p.signer = m.openSigner(storage)
 	if p.signer.IsLost() && !m.isFaulty() {
 		s.reportViolation(PropertyDurability, "member=%d lost its vote log on an intact disk", m.id)
@@ -80,7 +80,7 @@ func (m *member) startProcess(storage *disk) *process {
 	p.stamps = p.startStampClients()
 	config := consensus.Config{
 		Genesis: s.verifier, Self: m.id, Signer: observedSigner{p.signer, p}, Stamps: p.stamps,
-		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Offenders: new(admission.Offenders),
+		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Offenders: &p.admission.Offenders,
 	}
 	p.membership = p.connectMembership(&config)
 	p.engine = consensus.New(config, p.readClocks())
@@ -89,26 +89,13 @@ func (m *member) startProcess(storage *disk) *process {
 		p.liar = s.newLiar(m.id)
 	}
 	p.evidence = p.startEvidence(config.Offenders)
-	p.restoreChain(storage.checkpoint)
-	for _, request := range p.signer.TakeLoggedRequests() {
-		p.restoreChain(request.Attachment)
-		p.engine.RestoreVote(request)
-		p.observed.restored = append(p.observed.restored, request.Statement)
-	}
+	p.restoreState()
 	m.processes = append(m.processes, p)
 	s.announceProcessChange(m)
 	p.refreshLinks()
 	p.scheduleWake()
 	p.scheduleCheckpoints()
 	return p
-}
-
-func (p *process) restoreChain(encoded []byte) {
-	if len(encoded) > 0 {
-		chain := new(wire.Chain)
-		requireSuccess(codec.Decode(encoded, chain))
-		p.engine.RestoreChain(chain)
-	}
 }
 
 // killProcess ends the process, possibly between the write and the sync of a record.
@@ -206,7 +193,7 @@ func (p *process) advanceEngine() {
 		if next.handle != nil {
 			next.handle(now)
 		} else {
-			p.routeMessage(now, next.from, next.message)
+			p.routeMessage(now, next.transmission)
 		}
 	}
 	actions := &s.actions
@@ -214,6 +201,7 @@ func (p *process) advanceEngine() {
 	p.chargeLoop(s.takeVerificationCost() + time.Duration(len(actions.UnloggedRequests))*signUnloggedCost)
 	p.status = p.engine.GetStatus()
 	s.oracle.checkActions(p, actions)
+	p.unsynced.addActions(actions)
 	p.membership.followActions(actions)
 	p.evidence.handleActions(actions)
 	if horizon := actions.Horizon; horizon != nil {
@@ -292,27 +280,6 @@ func (p *process) handleLogError(err error) {
 	case !errors.Is(err, signer.ErrStale) && !errors.Is(err, signer.ErrLogLost):
 		panic(err)
 	}
-}
-
-func (p *process) scheduleCheckpoints() {
-	p.runAfter(checkpointInterval, func() {
-		p.writeCheckpoint()
-		p.scheduleCheckpoints()
-	})
-}
-
-// writeCheckpoint releases the vote log's records once the engine's state is durable.
-func (p *process) writeCheckpoint() {
-	if p.isCheckpointPending {
-		return
-	}
-	p.isCheckpointPending = true
-	sequence, checkpoint := p.signer.GetSequence(), codec.Encode(p.engine.BuildCheckpoint())
-	p.runAfter(p.simulation.drawDuration(maxCheckpointDelay), func() {
-		p.membership.saveHandovers()
-		p.storage.checkpoint, p.isCheckpointPending = checkpoint, false
-		p.signer.Release(sequence)
-	})
 }
 
 // scheduleSeal acts as the leader's application, which may be late, absent or submit two digests.

@@ -22,6 +22,15 @@ const (
 	maxFaultyRoundCount = 10
 )
 
+// scaleTimeout lengthens timeout in proportion if a member set has lengthened the period.
+func (s *Simulation) scaleTimeout(timeout time.Duration) time.Duration {
+	return time.Duration(float64(timeout) * max(1, float64(s.oracle.getCurrentVerifier().MemberSet.Parameters.GetPeriod())/float64(s.getPeriod())))
+}
+
+func (s *Simulation) computeProgressTimeout(faultyCount int) time.Duration {
+	return s.scaleTimeout(baseProgressTimeout + time.Duration(min(2*faultyCount, maxFaultyRoundCount))*faultyRoundTimeout)
+}
+
 // healCluster ends all faults except lying. Messages in flight may still be late.
 func (s *Simulation) healCluster() {
 	s.recordEvent("heal", 0, nil)
@@ -60,7 +69,7 @@ func (s *Simulation) checkProgress() time.Duration {
 	}
 	s.runFor(remainingPause)
 	healedAt, expectedBatch := s.now, s.oracle.getCommittedCount()+progressBatchCount
-	timeout := baseProgressTimeout + time.Duration(min(2*s.scenario.LiarCount, maxFaultyRoundCount))*faultyRoundTimeout
+	timeout := s.computeProgressTimeout(s.scenario.LiarCount)
 	waiting := s.listMembers((*member).isHonest)
 	isDone := s.runUntil(timeout, func() bool {
 		for len(waiting) > 0 && (waiting[0].isVotingAt(expectedBatch) || !waiting[0].isInOffice()) {

@@ -20,6 +20,9 @@ type event struct {
 type transmission struct {
 	from    protocol.MemberID
 	message *wire.Message
+	// size is 0 for a message that a test injects.
+	size       int
+	isDatagram bool
 }
 
 // eventQueue is a radix heap: no event may be earlier than the last one removed. Simultaneous events keep their order.

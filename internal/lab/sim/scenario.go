@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -29,6 +30,8 @@ type Scenario struct {
 	ApplicantCount int
 	// MeanChangeInterval, if set, is the time between random rotations and replacements.
 	MeanChangeInterval time.Duration
+	// MeanAmendmentInterval, if set, is the time between random reinstatements and changes of the period.
+	MeanAmendmentInterval time.Duration
 	// IsRealCryptography selects BLS, Ed25519 and ECVRF instead of the model.
 	IsRealCryptography bool
 	// HasCancellingKeys gives members 0 and 1 of the model vote keys whose sum is zero.
@@ -51,6 +54,8 @@ type Scenario struct {
 	FaultDuration     time.Duration
 	MeanFaultInterval time.Duration
 	Faults            []Fault
+	// LongShutdownCount is how often the whole cluster stops for over a day.
+	LongShutdownCount int
 }
 
 // Conditions describes the delivery of each message between connected processes.
@@ -128,6 +133,26 @@ func GenerateScenario(seed uint64, memberCount int) Scenario {
 	scenario.BlockedUDPCount = pickOne(random, 0, 0, 0, random.IntN(memberCount+1))
 	scenario.Version1Count = pickOne(random, 0, 0, 0, 0, 0, random.IntN(memberCount+1))
 	scenario.CoreCount, scenario.MaxJobDelay = pickOne(random, 0, 1, 4), pickDuration(random, time.Millisecond, 0, 1, 10)
+	return scenario
+}
+
+// GenerateCombinedScenario draws a scenario in which seals, evidence, restarts, long shutdowns, clock
+// steps, disk replacements, rotations, removals, reinstatements and changes of the period all meet.
+func GenerateCombinedScenario(seed uint64, memberCount int) Scenario {
+	random := rand.New(rand.NewPCG(seed, 2))
+	scenario := GenerateScenario(seed, cmp.Or(memberCount, 4+random.IntN(9)))
+	scenario.LiarCount = 1 + random.IntN(protocol.ComputeFaultLimit(scenario.MemberCount))
+	scenario.Behaviours = pickOne(random, []string{adversary.All}, []string{
+		pickOne(random, "conflicting_seals", "unrequested_seals", "mislabelled_seals"),
+		pickOne(random, "conflicting_proposals", "masked_proposals", "conflicting_votes", "single_conflict"),
+	})
+	scenario.AreProofsShared, scenario.HasMemberChanges, scenario.ApplicantCount, scenario.Version1Count = true, true, 2, 0
+	scenario.Network.LossRate, scenario.Network.LateRate = 0, min(scenario.Network.LateRate, maxTolerableLossRate)
+	scenario.Parameters.EpochLength = min(scenario.Parameters.EpochLength, 8)
+	scenario.MeanChangeInterval, scenario.MeanAmendmentInterval = 3*time.Second, 5*time.Second
+	scenario.FaultDuration, scenario.MeanFaultInterval = time.Minute, pickDuration(random, time.Second, 1, 2, 4)
+	scenario.Faults = listFaults("crash", "power_loss", "clock_step", "disk_replacement", pickOne(random, "partition", "pause"))
+	scenario.LongShutdownCount = random.IntN(3)
 	return scenario
 }
 

@@ -42,6 +42,7 @@ type selection struct {
 	isReal             bool
 	behaviours, faults string
 	hasMemberChanges   bool
+	isCombined         bool
 }
 
 func (selected selection) formatFlags() []string {
@@ -53,14 +54,16 @@ func (selected selection) formatFlags() []string {
 
 func (selected selection) generateScenario(seed uint64) Scenario {
 	scenario := GenerateScenario(seed, selected.memberCount)
+	if selected.isCombined {
+		scenario = GenerateCombinedScenario(seed, selected.memberCount)
+	}
 	scenario.IsRealCryptography = selected.isReal
 	if selected.behaviours != "" {
 		scenario.Behaviours = strings.Split(selected.behaviours, ",")
 		scenario.LiarCount, scenario.Parameters.EpochLength = protocol.ComputeFaultLimit(scenario.MemberCount), protocol.MinEpochLength
 	}
 	if selected.faults != "" {
-		names := strings.Split(selected.faults, ",")
-		scenario.Faults = slices.DeleteFunc(slices.Clone(allFaults), func(fault Fault) bool { return !slices.Contains(names, fault.Name) })
+		scenario.Faults = listFaults(strings.Split(selected.faults, ",")...)
 	}
 	if selected.hasMemberChanges {
 		scenario.HasMemberChanges, scenario.AreProofsShared, scenario.ApplicantCount = true, false, 3
@@ -113,4 +116,9 @@ func runSeeds(t *testing.T, firstSeed, seedCount uint64, selected selection) {
 
 func TestSeeds(t *testing.T) {
 	runSeeds(t, *firstSeed, *seedCount, selection{memberCount: *memberCount, isReal: *isReal, behaviours: *behaviours, faults: *faults})
+}
+
+// TestCombinedSeeds takes the flags of TestSeeds, and runs a fifth as many seeds.
+func TestCombinedSeeds(t *testing.T) {
+	runSeeds(t, *firstSeed, (*seedCount+4)/5, selection{memberCount: *memberCount, behaviours: *behaviours, faults: *faults, isCombined: true})
 }

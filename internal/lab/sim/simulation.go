@@ -73,6 +73,8 @@ type Simulation struct {
 	coalition coalition
 	owners    owners
 	isHealed  bool
+	// disturbedUntil is the end of the latest fault at or between honest members.
+	disturbedUntil time.Duration
 	// onDelivery, if set, is called for each certificate that an honest member delivers.
 	onDelivery func(*member, *protocol.Header)
 }
@@ -128,9 +130,22 @@ func (s *Simulation) generateKeys() (keys []signer.Keys) {
 func (s *Simulation) Run() (Result, error) {
 	s.scheduleFault()
 	s.scheduleMemberChanges()
-	s.runFor(s.scenario.FaultDuration - s.now)
+	s.scheduleAmendments()
+	s.monitorStalls(stallMonitor{})
+	remaining := s.scenario.FaultDuration - s.now
+	for range s.scenario.LongShutdownCount {
+		part := s.drawDuration(remaining)
+		s.runFor(part)
+		s.runUntil(0, func() bool { s.shutDownCluster(longShutdownDuration); return true })
+		remaining -= part
+	}
+	s.runFor(remaining)
 	recoveryTime := s.checkProgress()
-	s.checkEvidence()
+	if s.scenario.AreProofsShared {
+		s.checkEvidence()
+		s.checkNoCensorship()
+		s.checkRetention()
+	}
 	for _, m := range s.members {
 		for _, p := range m.processes {
 			p.countLies()

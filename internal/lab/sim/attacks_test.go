@@ -1,0 +1,245 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/lab/adversary"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+)
+
+func (s *Simulation) getHead() *protocol.Header {
+	return s.oracle.chain[s.oracle.getCommittedCount()].header
+}
+
+func isAnyMember(*member) bool { return true }
+
+// startAttackedCluster is startWithLyingCoordinators for a scenario that edit completes.
+func startAttackedCluster(t *testing.T, runLength int, edit func(*Scenario)) *Simulation {
+	for seed := uint64(1); ; seed++ {
+		scenario := newLyingScenario(seed, getClusterSize())
+		scenario.LyingCoordinatorCount = &runLength
+		edit(&scenario)
+		if s := startCluster(t, scenario); s.counts["skip quorum"] == genesisSkipCount {
+			return s
+		}
+		require.Less(t, seed, uint64(50), "no seed starts with skipCount=%d", genesisSkipCount)
+	}
+}
+
+// holdMessage delivers message at the time deliveryTime, plus the network's delay.
+func holdMessage(s *Simulation, deliveryTime time.Duration, from, to protocol.MemberID, message *wire.Message) {
+	s.schedule(deliveryTime-s.now, func() { s.members[to].processes[0].scheduleDelivery(from, message) })
+}
+
+// Two lying coordinators postpone reading their votes, so that batch n ends 720 ms after its slot starts, and n+1
+// as the slot of n+2 starts. Anchors for n+2 that preceded the tickets would let the coordinator choose the leader.
+func TestLateBatchesDoNotLetCoordinatorChooseLeader(t *testing.T) {
+	type step struct {
+		roundOffset uint64
+		voteType    protocol.StatementType
+	}
+	readMillis := map[step]int{
+		{0, protocol.TypePrepare}: 150, {1, protocol.TypePrepare}: 782, {1, protocol.TypeCommit}: 60_000,
+		{2, protocol.TypePrepare}: 1100, {2, protocol.TypeCommit}: 1218, {3, protocol.TypePrepare}: 1390, {3, protocol.TypeCommit}: 1490,
+	}
+	for trial := range uint64(6) {
+		t.Run(fmt.Sprint(trial), func(t *testing.T) {
+			t.Parallel()
+			s := startWithLyingCoordinators(t, getClusterSize(), 2, Conditions{MinDelay: 5 * time.Millisecond, Jitter: time.Millisecond})
+			// A round trip under 10 ms leaves the coordinator as the only collector.
+			s.setConditions(Conditions{MinDelay: 4900 * time.Microsecond, Jitter: time.Millisecond})
+			s.runFor(time.Duration(4+trial) * s.getPeriod())
+			head, firstSlotStart := s.getHead(), (s.now + s.getPeriod()).Truncate(s.getPeriod())
+			targetBatch, isChoosing := head.Batch+4, false
+			s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+				switch body := message.Body.(type) {
+				case *wire.Resignation:
+					return s.members[from].isLiar
+				case *wire.Vote:
+					if millis, isPostponed := readMillis[step{body.Statement.Round - head.Round - 1, body.Statement.Type}]; isPostponed && s.members[to].isLiar {
+						holdMessage(s, firstSlotStart+time.Duration(millis)*time.Millisecond, from, to, message)
+						return true
+					}
+				case *wire.Anchor:
+					if body.Batch == targetBatch && !isChoosing {
+						isChoosing = true
+						setBehaviours(t, s, "chosen_leader")
+					}
+				}
+				return false
+			}})
+			checkedCount := s.counts["undisturbed election"]
+			s.runUntil(10*time.Second, func() bool { return s.getHead().Batch == targetBatch-1 })
+			require.InDelta(t, (firstSlotStart + 3*s.getPeriod()).Seconds(), s.now.Seconds(), 0.15, "the time of the commit quorum of batch n+1")
+			s.runUntil(10*time.Second, func() bool { return s.getHead().Batch == targetBatch })
+			requireNoViolation(t, s)
+			require.GreaterOrEqual(t, s.counts["undisturbed election"], checkedCount+4)
+		})
+	}
+}
+
+func TestProvedLiarsAreConvictedUnderLyingCoordinators(t *testing.T) {
+	for name, isCoordinatorProved := range map[string]bool{"proved_coordinator": true, "covert_coordinator": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startAttackedCluster(t, 1, func(scenario *Scenario) { scenario.AreProofsShared = true })
+			coordinator, expectedCount := s.members[s.getHead().Coordinator], s.scenario.LiarCount
+			if setBehaviours(t, s, "single_commit_and_skip"); !isCoordinatorProved {
+				require.NoError(t, coordinator.processes[0].liar.SetBehaviours(nil))
+				expectedCount--
+			}
+			s.runFor(2 * s.getPeriod())
+			setBehaviours(t, s, "censored_changes")
+			proofTime, convictionTime := s.checkEvidence(), s.checkNoCensorship()
+			requireNoViolation(t, s)
+			t.Logf("proofTime=%s convictionTime=%s", proofTime, proofTime+convictionTime)
+			require.Equal(t, expectedCount, s.getHead().Convicted.CountMembers())
+		})
+	}
+}
+
+func TestChangesPassUnderCensoringCoordinator(t *testing.T) {
+	for name, buildRequests := range map[string]func(*Simulation, *member) *wire.SetRequests{
+		"rotation": (*Simulation).signRotation,
+		"removal": func(s *Simulation, _ *member) *wire.SetRequests {
+			return s.approveLastingReplacement(s.getHead().Coordinator)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startAttackedCluster(t, 1, func(scenario *Scenario) { scenario.HasMemberChanges, scenario.ApplicantCount = true, 1 })
+			setBehaviours(t, s, "censored_changes")
+			submitter := s.listMembers((*member).isHonest)[0]
+			submitter.submitRequests(buildRequests(s, submitter))
+			isNamed := s.runUntil(30*time.Second, func() bool { return s.getHead().NextMemberSetHash != s.verifier.MemberSetHash })
+			requireNoViolation(t, s)
+			require.True(t, isNamed)
+		})
+	}
+}
+
+// Every honest vote is needed, every member has to audit, and the proposals of one period are lost.
+func TestForcedAuditsDoNotStallBatches(t *testing.T) {
+	for _, roundTripMillis := range []int{80, 110, 140} {
+		t.Run(fmt.Sprint(roundTripMillis), func(t *testing.T) {
+			t.Parallel()
+			s := startAttackedCluster(t, 0, func(*Scenario) {})
+			s.setConditions(Conditions{MinDelay: time.Duration(roundTripMillis/2-4) * time.Millisecond, Jitter: 4 * time.Millisecond})
+			s.runFor(5 * time.Second)
+			setBehaviours(t, s, "withheld_votes", "false_carry_requests", "silent_coordinator", "late_tickets", "selective_seals")
+			s.runFor(2 * time.Second)
+			s.schedule(s.getPeriod(), s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool { return getMessageKind(message) == "Proposal" }}))
+			s.runFor(s.getPeriod())
+			report := measurePace(s, selectScale(60, 600), isAnyMember)
+			requireNoViolation(t, s)
+			require.Greater(t, report.batchCount, report.slotCount*9/10, "%s", report)
+		})
+	}
+}
+
+// The coordinator becomes slow for one third of the honest members after another, by more than twice the delay bound.
+func TestCoordinatorThatIsSlowForOneGroupAfterAnotherLosesItsRole(t *testing.T) {
+	t.Parallel()
+	s := startWithLyingCoordinators(t, getClusterSize(), 1, localArea)
+	coordinator, firstRound, honest := s.getHead().Coordinator, s.getHead().Round+1, s.listMembers((*member).isHonest)
+	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+		if s.members[from].isHonest() || s.members[to].isLiar {
+			return false
+		}
+		certificate, isCertificate := message.Body.(*wire.Certificate)
+		if !isCertificate || certificate.Type == protocol.TypeSkip {
+			return getMessageKind(message) == "Chain"
+		}
+		step := int(certificate.Round - firstRound)
+		offsetMillis := min(90+50*step, 240)
+		if certificate.Type == protocol.TypeCommit && step >= 4+slices.Index(honest, s.members[to])%3 {
+			offsetMillis = min(270+20*(step-4), 355)
+		}
+		holdMessage(s, s.now.Truncate(s.getPeriod())+time.Duration(offsetMillis)*time.Millisecond, from, to, message)
+		return true
+	}})
+	s.runFor(40 * s.getPeriod())
+	requireNoViolation(t, s)
+	require.NotEqual(t, coordinator, s.getHead().Coordinator)
+}
+
+func TestInvalidSharesDoNotOccupyTheVotingLoop(t *testing.T) {
+	t.Parallel()
+	s := startAttackedCluster(t, 0, func(scenario *Scenario) { scenario.CoreCount = 4 })
+	setBehaviours(t, s, "invalid_shares")
+	coordinator, maxBusyTime := s.members[s.getHead().Coordinator].processes[0], time.Duration(0)
+	s.runUntil(4*s.getPeriod(), func() bool {
+		maxBusyTime = max(maxBusyTime, coordinator.busyUntil-s.now)
+		return false
+	})
+	requireNoViolation(t, s)
+	require.Less(t, maxBusyTime, 2*pairingCost+time.Duration(2*len(s.members))*sendCost)
+	require.NotZero(t, s.counts["expelled offender"])
+}
+
+func TestCovertLiarsLeadNoMoreThanTheirShare(t *testing.T) {
+	t.Parallel()
+	const epochCount, maxLeaderShare, maxCoordinatorShare = 200, 0.35, 0.5
+	scenario := newLyingScenario(*firstSeed, selectScale(10, 100))
+	scenario.Behaviours, scenario.Parameters.EpochLength = adversary.ListCovertBehaviours(), selectScale[uint32](8, 32)
+	// A silent liar cannot lead, and one that fails its round ends its own term.
+	for name, behaviours := range map[string][]string{"every_covert_behaviour": scenario.Behaviours, "seed_grinding": {"withheld_tickets", "delayed_certificates"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			scenario := scenario
+			scenario.Behaviours = behaviours
+			s, batchCount := New(scenario), epochCount*uint64(scenario.Parameters.EpochLength)
+			s.runUntil(24*time.Hour, func() bool { return s.oracle.getCommittedCount() == batchCount })
+			requireNoViolation(t, s)
+			computeShare := func(getMember func(*protocol.Header) protocol.MemberID) float64 {
+				lying := slices.DeleteFunc(slices.Clone(s.oracle.chain[1:]), func(committed committedHeader) bool { return s.members[getMember(committed.header)].isHonest() })
+				return float64(len(lying)) / float64(batchCount)
+			}
+			leaderShare := computeShare(func(header *protocol.Header) protocol.MemberID { return header.Leader })
+			coordinatorShare := computeShare(func(header *protocol.Header) protocol.MemberID { return header.Coordinator })
+			t.Logf("batchCount=%d leaderShare=%.3f coordinatorShare=%.3f checkedElectionCount=%d", batchCount, leaderShare, coordinatorShare, s.counts["undisturbed election"])
+			require.LessOrEqual(t, leaderShare, maxLeaderShare)
+			require.LessOrEqual(t, coordinatorShare, maxCoordinatorShare)
+		})
+	}
+}
+
+// Each attack costs at most a second for each lying coordinator, on a network with both kinds of loss.
+func TestLyingCoordinatorCostsAtMostOneSecond(t *testing.T) {
+	for _, behaviour := range adversary.ListTimedBehaviours() {
+		t.Run(behaviour, func(t *testing.T) {
+			t.Parallel()
+			s := startAttackedCluster(t, 1, func(scenario *Scenario) { scenario.Network = NewRegionalScenario(0, 0).Network })
+			s.network.conditions.PacketLossRate, s.network.conditions.BurstRate = 0.01, 0.005
+			setBehaviours(t, s, behaviour, "withheld_votes", "false_complaints")
+			report := measurePace(s, selectScale(8, 40), isAnyMember)
+			requireNoViolation(t, s)
+			t.Logf("served=%.3f p99=%s maxGap=%s lyingBatchCount=%d", report.getServedShare(), report.computeWait(0.99), report.maxGap, report.lyingBatchCount)
+			require.LessOrEqual(t, report.maxGap, s.getPeriod()+time.Second, "%s", report)
+			require.LessOrEqual(t, len(report.lateSlots), 3, "%s", report)
+		})
+	}
+}
+
+func TestPartitionedConflictIsProvedOnlyAfterHeal(t *testing.T) {
+	t.Parallel()
+	s := startAttackedCluster(t, 0, func(scenario *Scenario) { scenario.AreProofsShared = true })
+	honest := s.listMembers((*member).isHonest)
+	lastWest := honest[len(honest)/2].id
+	s.addFilter(filter{isPartition: true, isDropped: func(from, to protocol.MemberID, _ *wire.Message) bool {
+		return s.members[from].isHonest() && s.members[to].isHonest() && from <= lastWest != (to <= lastWest)
+	}})
+	setBehaviours(t, s, "partitioned_conflict")
+	s.runFor(10 * time.Second)
+	require.Zero(t, s.counts["proof"])
+	s.healCluster()
+	t.Logf("proofTime=%s", s.checkEvidence())
+	requireNoViolation(t, s)
+	require.Equal(t, s.scenario.LiarCount, s.counts["exposed liar"])
+}

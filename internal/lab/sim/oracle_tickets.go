@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/protocol"
+)
+
+// PropertyLowestTicket is that, in an undisturbed cluster, no honest member's announced ticket loses to a higher one.
+const PropertyLowestTicket Property = "lowest ticket"
+
+// announcerCount is the expected number of tickets that are low enough to be announced.
+const announcerCount = 10
+
+type ticketKey struct {
+	member protocol.MemberID
+	batch  uint64
+}
+
+// ticketHistory is what decides whether one honest member's ticket must win.
+type ticketHistory struct {
+	isAnnounced bool
+	// rivalPrefixes holds the tickets that liars showed the member. It need not announce a higher one.
+	rivalPrefixes []uint64
+}
+
+// recordDisturbance notes a fault, of the given duration, at or between honest members. Nothing that a liar does is one.
+func (s *Simulation) recordDisturbance(duration time.Duration) {
+	s.disturbedUntil = max(s.disturbedUntil, s.now+duration)
+}
+
+func (s *Simulation) recordPathDisturbance(from, to protocol.MemberID, duration time.Duration) {
+	if s.members[from].isHonest() && s.members[to].isHonest() {
+		s.recordDisturbance(duration)
+	}
+}
+
+// canVote reports whether the member runs, is past its horizon and has a correct clock.
+func (m *member) canVote() bool {
+	if len(m.processes) != 1 || m.clockOffset.Abs() > m.simulation.scenario.MaxClockSkew {
+		return false
+	}
+	p := m.processes[0]
+	return p.pausedUntil <= m.simulation.now && (p.status.State == consensus.StateVoting || p.status.State == consensus.StateStalled)
+}
+
+// isElectionUndisturbed reports whether the network has met the stated assumptions since before the election for header began.
+func (o *oracle) isElectionUndisturbed(header *protocol.Header) bool {
+	const precedingBatchCount = 3
+	s, conditions := o.simulation, &o.simulation.network.conditions
+	roundTrip, period := 2*(conditions.MinDelay+conditions.Jitter)+slices.Max(conditions.RoundTrips[:]), o.getParameters(header).GetPeriod()
+	return header.Batch > precedingBatchCount && s.disturbedUntil < o.proposals[o.chain[header.Batch-precedingBatchCount].hash].proposedAt &&
+		roundTrip*3/2 <= period*7/10 && roundTrip/2+2*s.scenario.MaxClockSkew <= period*3/10 &&
+		!slices.ContainsFunc(s.members, func(m *member) bool { return m.isHonest() && !m.canVote() && m.isInOffice() })
+}
+
+// checkLowestTicket computes every honest ticket from the keys. The lowest must not lose, unless a
+// liar's lower one silenced it, and nor must any that was announced. Whether it came before the anchors is the engine's concern.
+func (o *oracle) checkLowestTicket(header *protocol.Header, convicted protocol.Bitmap, winner protocol.Ticket) {
+	s, verifier := o.simulation, o.verifiers[header.MemberSetHash]
+	input, limit := verifier.BuildTicketInput(header.Seed, header.Batch), math.MaxUint64/uint64(max(verifier.GetMemberCount(), announcerCount))*announcerCount
+	lowest, lowerCount, isLowestSilenced, isAnyAnnounced := winner, 0, false, false
+	for index, holder := range verifier.MemberSet.Members {
+		if s.members[holder.ID].isLiar || convicted.Contains(index) {
+			continue
+		}
+		ticket, _ := verifier.Scheme.ReadTicket(s.owners.keys[holder.IdentityKey].ProveTicket(input))
+		prefix := binary.BigEndian.Uint64(ticket[:])
+		if prefix > limit || !ticket.IsLower(&winner) {
+			continue
+		}
+		history := o.tickets[ticketKey{holder.ID, header.Batch}]
+		lowerCount, isAnyAnnounced = lowerCount+1, isAnyAnnounced || history.isAnnounced
+		if ticket.IsLower(&lowest) {
+			lowest, isLowestSilenced = ticket, slices.ContainsFunc(history.rivalPrefixes, func(rival uint64) bool { return rival <= prefix })
+		}
+	}
+	isPassedOver := lowerCount > 0 && (isAnyAnnounced || !isLowestSilenced)
+	if isPassedOver {
+		s.counts["passed-over ticket"]++
+	}
+	if !o.isElectionUndisturbed(header) {
+		return
+	}
+	if s.counts["undisturbed election"]++; isPassedOver {
+		o.reportViolation(PropertyLowestTicket, "batch=%d of coordinator=%d has leader=%d, although lowerTicketCount=%d honest tickets are lower",
+			header.Batch, header.Coordinator, header.Leader, lowerCount)
+	}
+}
