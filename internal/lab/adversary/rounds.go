@@ -27,7 +27,8 @@ type roundView struct {
 	// arrivalTimes holds the planned arrival of the proposal and of each certificate, by statement type and trigger.
 	arrivalTimes [protocol.TypeSeal + 1][atSlotStart + 1]time.Duration
 	// ranks caches rankHonest.
-	ranks map[protocol.MemberID]int
+	ranks             map[protocol.MemberID]int
+	nonForwarderCount int
 }
 
 // getRound returns the record of round number, which replaces that of an older round.
@@ -87,7 +88,7 @@ func (v *view) rankHonest(round *roundView, offset uint64) map[protocol.MemberID
 		return id == successor || slices.Contains(order[:min(len(order), collectorCount)], id)
 	})
 	offset %= uint64(max(1, len(others)))
-	round.ranks = make(map[protocol.MemberID]int, len(v.honest))
+	round.ranks, round.nonForwarderCount = make(map[protocol.MemberID]int, len(v.honest)), len(others)
 	for rank, id := range slices.Concat(others[offset:], others[:offset], forwarders) {
 		round.ranks[id] = rank
 	}

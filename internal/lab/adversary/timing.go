@@ -84,6 +84,9 @@ func (plan timingPlan) rewritePacket(l *Liar, p packet) ([]packet, bool) {
 	}
 	ranks := l.view.rankHonest(round, offset)
 	groupSize := max(min(1, planned.groupSize), (planned.groupSize*len(ranks)+referenceHonestCount/2)/referenceHonestCount)
+	if planned.others == never && round.nonForwarderCount > len(ranks)/2 {
+		groupSize = min(groupSize, round.nonForwarderCount)
+	}
 	group, others := splitMembers(honest, func(id protocol.MemberID) bool { return ranks[id] < groupSize })
 	packets = append(packets, l.holdUntilTrigger(p.replaceReceivers(group...), planned.group, round, statement.Type)...)
 	return append(packets, l.holdUntilTrigger(p.replaceReceivers(others...), planned.others, round, statement.Type)...), true
@@ -140,6 +143,7 @@ func listTimingPlans() []entry {
 	buildEntry := func(name string, plan timingPlan) entry { return entry{name, groupCoordinator, covert, plan} }
 	return []entry{
 		buildEntry("delayed_certificates", timingPlan{proposal: releaseToAll(immediately), prepare: releaseToAll(beforeSlowLimit), commit: releaseToAll(beforeSlowLimit)}),
+		buildEntry("overdue_certificates", timingPlan{proposal: releaseToAll(immediately), prepare: releaseToAll(beforeSlowLimit), commit: releaseToAll(afterSkip)}),
 		buildEntry("late_proposal", timingPlan{proposal: lateProposal, prepare: releaseToAll(immediately), commit: releaseToAll(beforeSlowLimit)}),
 		buildEntry("late_steps", timingPlan{proposal: lateProposal, prepare: latePrepare, commit: lateCommit, headers: postdated}),
 		buildEntry("alternating_delay", timingPlan{proposal: dueProposal, prepare: latePrepare, commit: lateCommit, isAlternating: true}),

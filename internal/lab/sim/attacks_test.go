@@ -90,7 +90,7 @@ func TestProvedLiarsAreConvictedUnderLyingCoordinators(t *testing.T) {
 			t.Parallel()
 			s := startAttackedCluster(t, 1, func(scenario *Scenario) { scenario.AreProofsShared = true })
 			coordinator, expectedCount := s.members[s.getHead().Coordinator], s.scenario.LiarCount
-			if setBehaviours(t, s, "single_commit_and_skip"); !isCoordinatorProved {
+			if setBehaviours(t, s, "single_commit_and_skip", "conflicting_proposals"); !isCoordinatorProved {
 				require.NoError(t, coordinator.processes[0].liar.SetBehaviours(nil))
 				expectedCount--
 			}
@@ -215,7 +215,10 @@ func TestLyingCoordinatorCostsAtMostOneSecond(t *testing.T) {
 	for _, behaviour := range adversary.ListTimedBehaviours() {
 		t.Run(behaviour, func(t *testing.T) {
 			t.Parallel()
-			s := startAttackedCluster(t, 1, func(scenario *Scenario) { scenario.Network = NewRegionalScenario(0, 0).Network })
+			s := startAttackedCluster(t, 1, func(scenario *Scenario) {
+				// Among 30 members, no quorum can avoid the honest collectors.
+				scenario.MemberCount, scenario.LiarCount, scenario.Network = selectScale(48, 300), selectScale(15, 99), NewRegionalScenario(0, 0).Network
+			})
 			s.network.conditions.PacketLossRate, s.network.conditions.BurstRate = 0.01, 0.005
 			setBehaviours(t, s, behaviour, "withheld_votes", "false_complaints")
 			report := measurePace(s, selectScale(8, 40), isAnyMember)

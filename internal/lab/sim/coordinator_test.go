@@ -42,7 +42,7 @@ func TestCoordinatorThatMissesSlotsLosesItsRole(t *testing.T) {
 func TestSlowCoordinatorLosesItsRoleAtNoCost(t *testing.T) {
 	t.Parallel()
 	s := startWithLyingCoordinators(t, getClusterSize(), 2, localArea)
-	setBehaviours(t, s, "delayed_certificates")
+	setBehaviours(t, s, "overdue_certificates")
 	require.Zero(t, measureService(t, s, 40).missCount)
 	require.Less(t, measureService(t, s, 10).medianWait, 50*time.Millisecond)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -19,6 +20,9 @@ func startHealthyCluster(t *testing.T, seed uint64, memberCount int) *Simulation
 
 func startCluster(t *testing.T, scenario Scenario) *Simulation {
 	s := New(scenario)
+	if *isTraced {
+		s.Trace = os.Stdout
+	}
 	s.runFor(4*time.Second + s.getPeriod()/2)
 	requireNoViolation(t, s)
 	require.NotZero(t, s.oracle.getCommittedCount())

@@ -134,14 +134,6 @@ func (d *evidenceDisk) findAccepted(statementType protocol.StatementType, number
 	return nil
 }
 
-// listProofs returns the proofs that an export of the node would hold.
-func (service *evidenceService) listProofs() (proofs []*protocol.Evidence) {
-	for _, proof := range service.machine.ListProofs() {
-		proofs = append(proofs, proof.Evidence)
-	}
-	return proofs
-}
-
 func (service *evidenceService) scheduleAt(wakeAt time.Duration) {
 	if wakeAt >= service.wakeAt {
 		return

@@ -80,6 +80,9 @@ func (m *member) killProcesses(isPowerLoss bool) {
 func (m *member) setClockOffset(offset time.Duration) {
 	m.clockOffset, m.clockHistory = offset, append(m.clockHistory, clockChange{m.simulation.now, offset})
 	m.simulation.oracle.recordClocks()
+	if m.simulation.Trace != nil {
+		m.simulation.writeTrace(m.id, "clockOffset=%s", offset)
+	}
 }
 
 func (s *Simulation) listMembers(isIncluded func(*member) bool) []*member {

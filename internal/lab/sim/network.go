@@ -36,8 +36,6 @@ type network struct {
 	getExtraDelay func(from protocol.MemberID, message *wire.Message) time.Duration
 	// onSend, if set, is called for each message with the number of members that it was sent to.
 	onSend func(sender *process, message *wire.Message, size, recipientCount int)
-	// onLinkRequest, if set, is called for each link that an engine requests.
-	onLinkRequest func(from, to *member)
 }
 
 // addFilter applies added until remove is called or the network heals.
@@ -129,14 +127,6 @@ func (p *process) refreshLink(other *member) {
 			p.evidence.handleLinkState(other.id, count)
 			p.membership.handleLinkState(other.id, count)
 		})
-	}
-}
-
-func (p *process) requestLinks(ids []protocol.MemberID) {
-	if s := p.simulation; s.network.onLinkRequest != nil {
-		for _, id := range ids {
-			s.network.onLinkRequest(p.member, s.members[id])
-		}
 	}
 }
 

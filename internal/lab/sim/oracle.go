@@ -299,6 +299,9 @@ func (o *oracle) checkActions(p *process, actions *consensus.Actions) {
 	for _, commit := range actions.Commits {
 		o.checkCommit(p, commit)
 	}
+	for _, result := range actions.StampResults {
+		o.checkStampPath(p, result)
+	}
 	for _, request := range actions.SignRequests {
 		if request.Statement.Type == protocol.TypePrepare {
 			o.checkVoterClock(p, request.Statement)
@@ -369,6 +372,5 @@ func (o *oracle) checkCommit(p *process, commit consensus.Commit) {
 	if o.simulation.onDelivery != nil {
 		o.simulation.onDelivery(p.member, header)
 	}
-	o.checkStampPath(p, commit)
 	p.observed.advanceToBatch(header.Batch)
 }

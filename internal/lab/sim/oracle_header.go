@@ -58,7 +58,6 @@ func (observed *observations) advanceToBatch(batch uint64) {
 	observed.proposals = slices.DeleteFunc(observed.proposals, func(arrival proposalArrival) bool { return arrival.batch < batch })
 	observed.tickets = slices.DeleteFunc(observed.tickets, func(ticket announcedTicket) bool { return ticket.batch <= batch })
 	observed.seals = slices.DeleteFunc(observed.seals, func(seal *wire.Seal) bool { return seal.Batch+protocol.MaxSealLag <= batch })
-	observed.stampRoots = slices.DeleteFunc(observed.stampRoots, func(stamp stampRoot) bool { return stamp.batch <= batch })
 }
 
 func (observed *observations) findArrival(headerHash protocol.Hash) int {
@@ -230,11 +229,12 @@ func (o *oracle) checkConvictions(header *protocol.Header, inherited protocol.Bi
 }
 
 func (o *oracle) checkStampPath(p *process, commit consensus.Commit) {
+	header := &commit.Certificate.Header
+	p.observed.stampRoots = slices.DeleteFunc(p.observed.stampRoots, func(stamp stampRoot) bool { return stamp.batch < header.Batch })
 	if commit.StampPath == nil {
 		return
 	}
 	o.simulation.counts["stamp path"]++
-	header := &commit.Certificate.Header
 	isCovered := func(stamp stampRoot) bool {
 		root, err := commit.StampPath.ComputeRoot(protocol.LeafRoot.HashLeaf(stamp.root))
 		return stamp.batch == header.Batch && err == nil && root == header.StampsRoot

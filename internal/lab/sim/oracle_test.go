@@ -58,7 +58,9 @@ var plantedViolations = []struct {
 	}},
 	{"proof_is_deleted", PropertyRetention, func(t *testing.T, s *Simulation) {
 		convictLiars(t, s)
-		s.listMembers((*member).isHonest)[0].disk.evidence.proofs = nil
+		holder := s.listMembers((*member).isHonest)[0]
+		s.runFor(10 * time.Second)
+		holder.processes[0].evidence, holder.disk.evidence.proofs = nil, nil
 		s.checkRetention()
 	}},
 	{"honest_member_is_accused", PropertyConviction, func(t *testing.T, s *Simulation) {

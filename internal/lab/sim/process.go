@@ -79,7 +79,7 @@ func (m *member) startProcess(storage *disk) *process {
 	}
 	p.stamps = p.startStampClients()
 	config := consensus.Config{
-		Genesis: s.verifier, Self: m.id, Signer: observedSigner{p.signer, p}, Stamps: p.stamps,
+		Genesis: s.verifier, Self: m.id, Signer: p.signer, Stamps: p.stamps, AsksQuorumFirst: s.scenario.AsksQuorumFirst,
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Offenders: &p.admission.Offenders,
 	}
 	p.membership = p.connectMembership(&config)
@@ -228,8 +228,7 @@ func (p *process) advanceEngine() {
 	} else {
 		p.sendMessages(actions.Sends)
 	}
-	p.requestLinks(actions.LinkRequests)
-	p.stamps.handleCommits(actions.Commits)
+	p.stamps.handleCommits(actions.StampResults)
 	for _, commit := range actions.Commits {
 		p.scheduleSeal(&commit.Certificate.Header)
 	}
@@ -298,16 +297,4 @@ func (p *process) scheduleSeal(header *protocol.Header) {
 			})
 		})
 	}
-}
-
-// observedSigner shows the oracle each anchor, also a coordinator's own, which is never sent.
-type observedSigner struct {
-	*signer.Signer
-	process *process
-}
-
-// SignAnchor implements [consensus.Signer].
-func (observed observedSigner) SignAnchor(anchor *protocol.Anchor, memberSetHash protocol.Hash) {
-	observed.Signer.SignAnchor(anchor, memberSetHash)
-	observed.process.simulation.oracle.recordAnchor(observed.process, anchor)
 }

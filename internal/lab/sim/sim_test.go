@@ -26,7 +26,7 @@ var (
 	behaviours   = flag.String("behaviours", "", "comma-separated behaviours of f liars in TestSeeds, with short epochs; empty draws them from each seed")
 	faults       = flag.String("faults", "", "comma-separated faults of TestSeeds, or none; empty draws them from each seed")
 	isSafetyOnly = flag.Bool("safety-only", false, "do not fail TestSeeds on a lack of progress")
-	isTraced     = flag.Bool("trace-events", false, "print every message and fault of TestSeeds")
+	isTraced     = flag.Bool("trace-events", false, "print every message and fault")
 )
 
 // TestMain sets a lower limit on the heap's size. Small runs would otherwise spend half their time in garbage collection and page faults.

@@ -35,8 +35,8 @@ func startInRegions(t *testing.T, seed uint64, edit func(*Scenario), roundTripMi
 	if scenario.CoreCount = 4; edit != nil {
 		edit(&scenario)
 	}
-	s := New(scenario)
-	s.runFor(10 * time.Second)
+	s := startCluster(t, scenario)
+	s.runFor(10*time.Second - s.now)
 	requireNoViolation(t, s)
 	return s
 }

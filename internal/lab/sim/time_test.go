@@ -30,7 +30,8 @@ func TestInvalidAnchorsDoNotMoveTime(t *testing.T) {
 				sender, anchor := m.id, protocol.Anchor{
 					Member: m.id, Round: coordinator.status.Round, Batch: batch, TimeUnixMillis: s.verifier.StartTimeUnixMillis + slotStart.Milliseconds() + 100,
 				}
-				if edit != nil {
+				// A member that sends an unsigned anchor is faulty.
+				if m.isAtRisk = edit == nil; edit != nil {
 					edit(&anchor, &sender)
 					s.members[anchor.Member].processes[0].signer.SignAnchor(&anchor, s.verifier.MemberSetHash)
 				}
@@ -38,6 +39,11 @@ func TestInvalidAnchorsDoNotMoveTime(t *testing.T) {
 			}
 			require.True(t, s.runUntil(5*time.Second, func() bool { return s.oracle.getCommittedCount() == batch }))
 			header := s.oracle.chain[batch].header
+			if edit == nil {
+				// The coordinator has closed every link, so the anchors of a header of its own would be the unsigned ones.
+				require.NotEqual(t, coordinator.id, header.Coordinator)
+				return
+			}
 			require.InDelta(t, s.oracle.proposals[header.ComputeHash()].proposedAt, s.oracle.convertTime(header.TimeUnixMillis), float64(20*time.Millisecond))
 		})
 	}
