@@ -64,3 +64,16 @@ The layout is in `internal/signer/format.go`. These choices were reasoned and te
 - **Diverged copies.** A backup from before the log was recreated has higher sequences than the live copy. Taking the highest would forget votes, so
   a record that is neither retained nor covered makes the log lost and raises the floor.
 - **Not detectable from the files:** both copies rolled back, or the last record damaged in both. The horizon that a node takes from its peers at every start covers these.
+
+## Failed syncs and unreadable sectors
+
+On ext4 over a loop device that refused writes, a restart read a record whose sync had failed, and signed on it. After a
+remount the record was gone, and the signer signed a conflicting vote. The sync at the start had stored nothing, because
+Linux marks such pages clean. The in-memory test file kept them pending, which hid this.
+
+Dropping the page cache was rejected, because `posix_fadvise` is only advice. Rewriting both copies costs 2 MiB at every
+start. A start now rewrites only what can have been written last: the superblocks and the last record, or the whole ring
+after an interrupted repair. That is three more syncs for each copy.
+
+An unreadable block counts as zeros and is rewritten. If it lies where the next record would, the log is also lost,
+because the other copy may be a backup.

@@ -68,7 +68,7 @@ func buildCandidate(verifier *protocol.Verifier, selected selection, windowStart
 // storePooledCandidate returns the stored candidate of the pooled requests, or nil.
 func (m *Manager) storePooledCandidate() *candidate {
 	selected := m.pool.selectRequests(&m.readiness, nil, 0)
-	if selected.isEmpty() || selected.change == nil && m.isAwaitingReadiness() {
+	if m.hasSaveFailed || selected.isEmpty() || selected.change == nil && m.isAwaitingReadiness() {
 		return nil
 	}
 	if built, err := buildCandidate(m.verifier, selected, m.window.start); err == nil && m.storeCandidate(built.attachReadiness(&m.readiness)) {

@@ -257,3 +257,15 @@ func TestReportRequestsThatAHandoverVoids(t *testing.T) {
 		require.ElementsMatch(t, m.BuildReport().Notices, restarted.BuildReport().Notices)
 	}
 }
+
+func TestMemberBuildsCandidateWithoutOfferDuringAddressFlood(t *testing.T) {
+	c := newTestCluster(t, 0)
+	byzantine, voter := c.running[0].config.Self, c.running[1]
+	require.NoError(t, voter.SubmitRequests(c.signRotation(voter.config.Self, 1, 1)))
+	for index := range uint64(2) {
+		voter.advanceClock(c.chain[index])
+		voter.HandleMessage(byzantine, &wire.MemberAddress{Member: byzantine, Record: c.Keys[byzantine].SignAddress("moved.example:1", index+1)})
+		voter.AdvanceState()
+	}
+	require.Len(t, voter.ListCandidates(), 1)
+}

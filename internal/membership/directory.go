@@ -165,7 +165,7 @@ func (m *Manager) applyDirectory(sender *peer, directory *wire.Directory) {
 		err = m.applyNamedSet(sender, directory.Named)
 	}
 	if err == nil {
-		err = m.applyAddresses(directory.Addresses)
+		err = applyAddresses(directory.Addresses, m.addAddress)
 	}
 	if err != nil {
 		m.markOffender(sender)
@@ -174,13 +174,13 @@ func (m *Manager) applyDirectory(sender *peer, directory *wire.Directory) {
 
 // applyAddresses runs outside the work budget. It admits one record for each
 // member, because a faulty member can sign any number of ever later ones.
-func (m *Manager) applyAddresses(addresses []wire.MemberAddress) error {
+func applyAddresses(addresses []wire.MemberAddress, addAddress func(*wire.MemberAddress) error) error {
 	for index := range addresses {
 		address := &addresses[index]
 		if index > 0 && address.Member <= addresses[index-1].Member {
 			return fmt.Errorf("%w: address record of member=%d, expected ascending ids", protocol.ErrMalformed, address.Member)
 		}
-		if err := m.addAddress(address); err != nil {
+		if err := addAddress(address); err != nil {
 			return err
 		}
 	}

@@ -121,8 +121,8 @@ type Manager struct {
 	directory  directoryState
 	work       workQueue
 
-	isStateDirty bool
-	actions      Actions
+	isStateDirty, hasSaveFailed bool
+	actions                     Actions
 }
 
 // New returns a manager that continues from state, a value of Config.SaveState, or nil.
@@ -211,10 +211,7 @@ func (m *Manager) HandleMessage(from protocol.MemberID, body wire.Body) {
 	case *wire.MemberAddress:
 		m.work.queueBackgroundJob(&job{sender: sender, steps: []step{{signatureCost, func() error { return m.addAddress(body) }}}})
 	case *wire.SetReadiness:
-		sender.readiness = mergeReadiness(sender.readiness, body)
-		m.updateWindow()
-		m.applyReadiness(sender)
-		m.reviewOffer(sender)
+		m.handleReadiness(sender, body)
 	case *wire.DirectoryRequest:
 		m.serveResponse(sender, func() []wire.Body { return []wire.Body{m.BuildDirectory(body)} })
 	case *wire.Directory:

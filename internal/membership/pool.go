@@ -235,10 +235,16 @@ func (m *Manager) planChange(change *protocol.ApprovedChange) (*verifiedChange, 
 
 // handleRequests queues the verification of the requests that are new to this node.
 func (m *Manager) handleRequests(sender *peer, requests *wire.SetRequests) {
-	if change := requests.Change; change != nil && change.ChangeCounter == m.verifier.MemberSet.ChangeCounter && change.NetworkID == m.verifier.NetworkID &&
-		change.ExpiryUnixMillis > m.head.Header.TimeUnixMillis && m.verifier.CheckApprovers(change.Approvals) == nil {
+	if change := requests.Change; change != nil && change.ChangeCounter == m.verifier.MemberSet.ChangeCounter {
 		if verified, steps := m.planChange(change); len(steps) > 0 {
-			m.work.queueBackgroundJob(&job{sender: sender, steps: steps, isObsolete: func() bool { return m.pool.findChange(verified.hash) != nil }})
+			// A change that does not apply is no fault of its sender, whose head may differ.
+			var checkErr error
+			check := step{buildCost, func() error {
+				checkErr = m.pool.checkChange(change, m.head.Header.TimeUnixMillis)
+				return nil
+			}}
+			isObsolete := func() bool { return checkErr != nil || m.pool.findChange(verified.hash) != nil }
+			m.work.queueBackgroundJob(&job{sender: sender, steps: append([]step{check}, steps...), isObsolete: isObsolete})
 		}
 	}
 	for index := range requests.Rotations {

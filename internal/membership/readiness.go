@@ -97,12 +97,18 @@ func (table *readinessTable) buildProof() *wire.SetReadiness {
 	return proof
 }
 
-// mergeReadiness returns latest, with the signatures of waiting if that is for the same window and both fit in one message.
-func mergeReadiness(waiting, latest *wire.SetReadiness) *wire.SetReadiness {
-	if waiting == nil || waiting.Readiness != latest.Readiness || len(waiting.Signatures)+len(latest.Signatures) > wire.MaxReadinessSignatureCount {
-		return latest
+// handleReadiness applies latest by itself, so that a message costs work only for its own size.
+func (m *Manager) handleReadiness(sender *peer, latest *wire.SetReadiness) {
+	m.updateWindow()
+	waiting := sender.readiness
+	sender.readiness = &wire.SetReadiness{Readiness: latest.Readiness, Signatures: slices.Clip(latest.Signatures)}
+	if m.applyReadiness(sender); waiting != nil && waiting.Readiness == latest.Readiness {
+		if sender.readiness != nil && len(waiting.Signatures)+len(sender.readiness.Signatures) <= wire.MaxReadinessSignatureCount {
+			waiting.Signatures = append(waiting.Signatures, sender.readiness.Signatures...)
+		}
+		sender.readiness = waiting
 	}
-	return &wire.SetReadiness{Readiness: latest.Readiness, Signatures: slices.Concat(waiting.Signatures, latest.Signatures)}
+	m.reviewOffer(sender)
 }
 
 // applyReadiness verifies what it can of sender's announcements. The rest waits for this node to

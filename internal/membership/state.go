@@ -63,7 +63,7 @@ func (m *Manager) saveState() error {
 		}
 	}
 	err := m.config.SaveState(codec.Encode(&state))
-	m.isStateDirty = err != nil
+	m.isStateDirty, m.hasSaveFailed = err != nil, err != nil
 	return err
 }
 

@@ -124,7 +124,7 @@ func (m *Manager) advanceWindow() {
 	}
 	m.reviewOffer(m.peers.getPeer(m.window.namer))
 	// The engine holds a coordinator to a candidate, so a member needs one even without an offer.
-	if m.head.Header.Batch >= m.window.start && !m.isStateDirty &&
+	if m.head.Header.Batch >= m.window.start &&
 		!slices.ContainsFunc(m.candidates, func(held *candidate) bool { return held.getExpiry() > m.head.Header.TimeUnixMillis }) {
 		m.storePooledCandidate()
 	}
