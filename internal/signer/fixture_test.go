@@ -104,6 +104,13 @@ func (f *fixture) requireSigned(request Request) Signed {
 	return signed
 }
 
+func (f *fixture) requireUnlogged(request UnloggedRequest) UnloggedResult {
+	f.t.Helper()
+	result, err := f.SignUnlogged(request)
+	require.NoError(f.t, err)
+	return result
+}
+
 func (f *fixture) requireRefused(request Request, expected error) {
 	f.t.Helper()
 	signed, err := f.Sign(request)

@@ -22,12 +22,6 @@ type keyring struct {
 	bindings []keyBinding // oldest first
 }
 
-func (ring *keyring) getCurrentKeys() Keys {
-	ring.mutex.Lock()
-	defer ring.mutex.Unlock()
-	return ring.current
-}
-
 // selectKeys binds an unknown memberSetHash to the current keys, so that a
 // later rotation does not change its signatures.
 func (ring *keyring) selectKeys(memberSetHash protocol.Hash) Keys {

@@ -277,22 +277,6 @@ func (s *Signer) Release(sequence uint64) {
 	s.releasedSequence = max(s.releasedSequence, sequence)
 }
 
-// SignAnchor sets anchor.Signature. Anchors never conflict and are not logged.
-func (s *Signer) SignAnchor(anchor *protocol.Anchor, memberSetHash protocol.Hash) {
-	anchor.Signature = s.keyring.selectKeys(memberSetHash).SignIdentity(anchor.BuildMessage(s.networkID, memberSetHash))
-}
-
-// ProveTicket returns the VRF proof for input under the current keys.
-func (s *Signer) ProveTicket(input []byte) protocol.TicketProof {
-	return s.keyring.getCurrentKeys().ProveTicket(input)
-}
-
-// SignProbe signs body in protocol.DomainProbe with the current keys. It is not logged.
-func (s *Signer) SignProbe(body codec.Value) protocol.Signature {
-	networkID := s.networkID
-	return s.keyring.getCurrentKeys().SignIdentity(protocol.DomainProbe.BuildMessage(&networkID, body))
-}
-
 // AddKeys selects keys for the statements and anchors of memberSetHash, and makes
 // them the current keys. Any other set uses the keys that were current when it
 // was first signed for; after a restart, add the sets in ascending order.

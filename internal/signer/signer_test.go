@@ -169,7 +169,7 @@ func TestBlockedSyncDelaysOnlyTheSignature(t *testing.T) {
 	resumed <- struct{}{}
 	f.Release(0)
 	f.AddKeys(protocol.Hash{1}, hashKeys(2))
-	f.SignAnchor(&protocol.Anchor{}, testSetHash)
+	f.requireUnlogged(UnloggedRequest{MemberSetHash: testSetHash, Anchor: &protocol.Anchor{}})
 	require.False(t, f.IsLost() || f.IsRiskAccepted() || f.Contains(Position{Round: 1}, buildPrepare(1).Statement))
 	require.Zero(t, f.GetSequence())
 	require.Empty(t, result)
@@ -190,11 +190,12 @@ func TestRotationKeepsTheKeysOfEarlierSets(t *testing.T) {
 	signed := f.requireSigned(proposal)
 	require.True(t, ed25519.Verify(publicKey[:], proposal.Statement.BuildMessage(testNetworkID), signed.Signature[:]))
 	anchor := protocol.Anchor{Round: 2}
-	f.SignAnchor(&anchor, nextSetHash)
+	anchor.Signature = f.requireUnlogged(UnloggedRequest{MemberSetHash: nextSetHash, Anchor: &anchor}).Signature
 	require.True(t, ed25519.Verify(publicKey[:], anchor.BuildMessage(testNetworkID, nextSetHash), anchor.Signature[:]))
-	probe := f.SignProbe(&nextSetHash)
+	probe := f.requireUnlogged(UnloggedRequest{MemberSetHash: nextSetHash, ProbeAnswer: &nextSetHash}).Signature
 	require.True(t, ed25519.Verify(publicKey[:], protocol.DomainProbe.BuildMessage(&testNetworkID, &nextSetHash), probe[:]))
-	require.Equal(t, keys.ProveTicket([]byte("input")), f.ProveTicket([]byte("input")))
+	ticket := f.requireUnlogged(UnloggedRequest{MemberSetHash: nextSetHash, Ticket: &TicketInput{Batch: 3}})
+	require.Equal(t, keys.ProveTicket(protocol.BuildTicketInput(testNetworkID, protocol.Hash{}, 3)), ticket.Proof)
 }
 
 // countingKeys counts the shares that it computes.

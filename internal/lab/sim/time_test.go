@@ -33,7 +33,7 @@ func TestInvalidAnchorsDoNotMoveTime(t *testing.T) {
 				// A member that sends an unsigned anchor is faulty.
 				if m.isAtRisk = edit == nil; edit != nil {
 					edit(&anchor, &sender)
-					s.members[anchor.Member].processes[0].signer.SignAnchor(&anchor, s.verifier.MemberSetHash)
+					anchor.Signature = s.members[anchor.Member].keys.SignIdentity(anchor.BuildMessage(s.verifier.NetworkID, s.verifier.MemberSetHash))
 				}
 				coordinator.scheduleDelivery(sender, &wire.Message{Body: &wire.Anchor{Anchor: anchor}})
 			}
