@@ -1,7 +1,6 @@
 package load
 
 import (
-	"bytes"
 	"context"
 
 	"laketon.example/laketon/internal/audit"
@@ -14,7 +13,8 @@ func (g *generator) auditBundle(ctx context.Context, m *member) {
 	r := m.sendGet(ctx, history.RequestExport, "/v1/export")
 	if r.Outcome == history.OutcomeOK {
 		trust := protocol.NewTrustStoreWithVerifier(g.trust.GetGenesis(), g.trust.GetVerifier(0))
-		report, err := audit.VerifyBundle(ctx, trust, bytes.NewReader(r.body), audit.Options{})
+		// r.body is trimmed as text, which can cut a bundle short.
+		report, err := audit.VerifyBundle(ctx, trust, r.buffer, audit.Options{})
 		if err != nil {
 			r.markInvalid(err)
 		} else {

@@ -88,11 +88,21 @@ func (l *liar) submitMessage(lane transport.Lane, payload []byte, handle func(co
 		return
 	}
 	if message, err := wire.Decode(payload); err == nil {
-		select {
-		case l.calls <- func(now consensus.Instant) { handle(now, message) }:
-		default:
-		}
+		l.submitCall(func(now consensus.Instant) { handle(now, message) })
 	}
+}
+
+func (l *liar) submitCall(call func(consensus.Instant)) {
+	select {
+	case l.calls <- call:
+	default:
+	}
+}
+
+// HandleLinkPath implements [transport.Handler].
+func (l *liar) HandleLinkPath(peer transport.PeerID, path wire.Path) {
+	l.submitCall(func(consensus.Instant) { l.adversary.HandleLinkPath(protocol.MemberID(peer), path) })
+	l.Handler.HandleLinkPath(peer, path)
 }
 
 // Send implements [transport.Network].
@@ -161,7 +171,7 @@ func (l *liar) performOutput(output *adversary.Output) {
 		})
 	}
 	for _, frame := range output.Frames {
-		l.Network.Send([]transport.PeerID{transport.PeerID(frame.To)}, transport.Frame{Lane: frame.Lane, Payload: frame.Data})
+		l.Network.Send([]transport.PeerID{transport.PeerID(frame.To)}, transport.Frame{Lane: frame.Lane, Payload: frame.Data, Delivery: frame.Delivery})
 	}
 	for _, delivery := range output.Deliveries {
 		l.Handler.HandleFrame(transport.PeerID(delivery.From), selectLane(delivery.Message), codec.Encode(delivery.Message))
