@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
@@ -59,6 +60,9 @@ func TestReinstatedMemberLeadsAgain(t *testing.T) {
 				list, err := member.Client.ListEvidence(t.Context())
 				return err == nil && len(list.Accused) == 0
 			})
+			bundlePath := o.newPath()
+			getCommandOutput(t, "export", "--node", member.APIURL, "--from", fmt.Sprint(o.WaitForProgress(index, 1).Batch), "--out", bundlePath)
+			require.Regexp(t, `member 3 .* is convicted .* reinstated by member set 1; its key signed both`, o.runCommand(0, "audit", bundlePath))
 		}
 	}
 	requireReinstated()
