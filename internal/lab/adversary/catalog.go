@@ -102,7 +102,6 @@ func buildCatalog() []entry {
 		{"forged_seal", groupCoordinator, covert, editFunc(forgeSeal)},
 		{"omitted_stamps", groupCoordinator, covert, editFunc(omitStampRoots)},
 		{"postdated_proposal", groupCoordinator, covert, editFunc(postdateProposal)},
-		{"chosen_leader", groupCoordinator, covert, editFunc(chooseLeader)},
 		{"masked_proposals", groupCoordinator, forging, planFunc(maskProposals)},
 		{"censored_changes", groupCoordinator, covert, censoringCoordinator{omitChanges}},
 	}, listTimingPlans()...)

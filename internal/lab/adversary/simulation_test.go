@@ -14,11 +14,14 @@ import (
 const maxSeedCount = 200
 
 // buildScenario returns a run with random faults, the most liars that the
-// protocol tolerates, and epochs so short that they often coordinate.
+// protocol tolerates, and epochs so short that they often coordinate. With an even seed, members rotate their keys.
 func buildScenario(seed uint64, behaviours ...string) sim.Scenario {
 	scenario := sim.GenerateScenario(seed, memberCount)
 	scenario.LiarCount, scenario.Behaviours, scenario.AreProofsShared = 3, behaviours, true
 	scenario.Parameters.EpochLength = 4
+	if seed%2 == 0 {
+		scenario.HasMemberChanges, scenario.MeanChangeInterval = true, 2*time.Second
+	}
 	return scenario
 }
 

@@ -162,7 +162,7 @@ func listTimingPlans() []entry {
 			proposal: release{134, immediately, never}, prepare: release{2, beforeSkip, never},
 			commit: release{101, beforeRepeat, beforeSlowLimit}, skip: release{199, afterSkip, atSlotStart},
 		}),
-		buildEntry("commit_at_slot_start", timingPlan{proposal: toMost, prepare: latePrepare, commit: releaseToAll(atSlotStart), headers: editFunc(chooseLeader)}),
+		buildEntry("chosen_leader", timingPlan{proposal: toMost, prepare: latePrepare, commit: releaseToAll(atSlotStart), headers: editFunc(chooseLeader)}),
 		{"timed_conflicting_proposals", groupCoordinator, provable, timingPlan{
 			proposal: release{100, immediately, beforeSkip}, prepare: release{10, beforeSkip, never},
 			commit: release{67, beforeSlowLimit, never}, skip: release{1, never, atSlotStart}, headers: equivocatingCoordinator{variantCount: 2},

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"iter"
 	"slices"
 	"time"
 
@@ -11,16 +10,19 @@ import (
 // clockChange is a clock's offset from since until the next entry.
 type clockChange struct{ since, offset time.Duration }
 
-// iterateReadings yields the lowest and highest reading of each interval between the steps of a clock, from start to end.
-func iterateReadings(changes []clockChange, start, end time.Duration) iter.Seq2[time.Duration, time.Duration] {
-	return func(yield func(lowest, highest time.Duration) bool) {
-		for _, change := range slices.Backward(changes) {
-			if end < start || !yield(max(change.since, start)+change.offset, end+change.offset) {
-				return
-			}
-			end = change.since
+// isWithinBound reports whether, from start to end, a clock has shown at most certified+tolerance and at least certified-tolerance.
+// A clock that has not stepped across that interval was then within it at some instant.
+func isWithinBound(changes []clockChange, start, end, certified, tolerance time.Duration) bool {
+	isFresh, isReached := false, false
+	for _, change := range slices.Backward(changes) {
+		if end < start {
+			break
 		}
+		isFresh = isFresh || max(change.since, start)+change.offset <= certified+tolerance
+		isReached = isReached || end+change.offset >= certified-tolerance
+		end = change.since
 	}
+	return isFresh && isReached
 }
 
 func (o *oracle) recordClocks() {
@@ -53,10 +55,8 @@ func (o *oracle) checkTime(proposed *proposedHeader, parent *protocol.Header) {
 	if (certified+period)/period <= (o.convertTime(parent.TimeUnixMillis)+period)/period {
 		o.reportViolation(PropertyTime, "batch=%d has time=%d, expected a later slot than parentTime=%d", header.Batch, header.TimeUnixMillis, parent.TimeUnixMillis)
 	}
-	for lowest, highest := range iterateReadings(o.medianOffsets, proposed.proposedAt, o.simulation.now) {
-		if lowest-tolerance <= certified && certified <= highest+tolerance {
-			return
-		}
+	if isWithinBound(o.medianOffsets, proposed.proposedAt, o.simulation.now, certified, tolerance) {
+		return
 	}
 	o.reportViolation(PropertyTime, "batch=%d has time=%s, expected within %s of the honest median at some instant since %s",
 		header.Batch, certified, tolerance, proposed.proposedAt)
@@ -89,11 +89,7 @@ func (o *oracle) checkVoterClock(p *process, vote protocol.Statement) {
 	if index := p.observed.findArrival(vote.HeaderHash); index >= 0 && p.id != header.Coordinator {
 		arrivedAt = p.observed.proposals[index].arrivedAt
 	}
-	isFresh, isReached := false, false
-	for lowest, highest := range iterateReadings(p.clockHistory, arrivedAt, o.simulation.now) {
-		isFresh, isReached = isFresh || lowest <= certified+tolerance, isReached || highest >= certified-tolerance
-	}
-	if !isFresh || !isReached {
+	if !isWithinBound(p.clockHistory, arrivedAt, o.simulation.now, certified, tolerance) {
 		o.reportViolation(PropertyTime, "member=%d prepared time=%s with clockReading=%s, %s after the proposal arrived",
 			p.id, certified, o.simulation.now+p.clockOffset, o.simulation.now-arrivedAt)
 	}

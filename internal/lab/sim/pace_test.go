@@ -49,6 +49,7 @@ var paceCases = []paceCase{
 	{name: "silent_both_losses", behaviour: "silence", packetLossRate: 0.01, burstRate: 0.005},
 	{name: "silent_clocks", behaviour: "silence", editScenario: func(scenario *Scenario) { scenario.MaxClockSkew = 80 * time.Millisecond }},
 	{name: "liars_both_losses", behaviour: adversary.All, packetLossRate: 0.01, burstRate: 0.005},
+	{name: "covert_both_losses", behaviour: strings.Join(adversary.ListCovertBehaviours(), ","), packetLossRate: 0.01, burstRate: 0.005},
 	{name: "coordinator_killed", injectFault: func(s *Simulation, coordinator *member) {
 		coordinator.killProcesses(false)
 		s.schedule(2*time.Second, coordinator.ensureProcess)
