@@ -102,7 +102,7 @@ func buildCatalog() []entry {
 		{"forged_seal", groupCoordinator, covert, editFunc(forgeSeal)},
 		{"omitted_stamps", groupCoordinator, covert, editFunc(omitStampRoots)},
 		{"postdated_proposal", groupCoordinator, covert, editFunc(postdateProposal)},
-		{"masked_proposals", groupCoordinator, forging, planFunc(maskProposals)},
+		{"masked_proposals", groupCoordinator, forging, maskingCoordinator{equivocatingCoordinator{variantCount: 2}}},
 		{"censored_changes", groupCoordinator, covert, censoringCoordinator{omitChanges}},
 	}, listTimingPlans()...)
 }

@@ -12,55 +12,60 @@ const (
 	forgeryLeadRoundCount = 4
 )
 
-// buildInvalidVotes returns count prepare votes for different headers, with one share that is valid for none.
+// buildInvalidVotes returns count prepare votes for different headers, each with the share of another round.
 func (l *Liar) buildInvalidVotes(round uint64, count int, to []protocol.MemberID) []packet {
-	share := l.view.signVote(l.config.Self, l.view.buildStatement(protocol.TypeSkip, 0, protocol.Hash{}))
 	packets := make([]packet, count)
 	for index := range packets {
 		statement := l.view.buildStatement(protocol.TypePrepare, round, l.drawHash("invalid vote", uint64(index)))
+		share := l.view.signVote(l.config.Self, l.view.buildStatement(protocol.TypePrepare, 0, statement.HeaderHash))
 		packets[index] = l.buildPacket(&wire.Vote{Statement: statement, Share: share}, to...)
 		packets[index].isForged = true
 	}
 	return packets
 }
 
-// maskProposals sends invalid votes ahead of two proposals.
-func maskProposals(l *Liar, template *wire.Proposal) []*ballot {
-	l.enqueuePackets(l.buildInvalidVotes(template.Statement.Round, maskingVoteCount, l.view.honest)...)
-	ballots := equivocatingCoordinator{variantCount: 2}.planBallots(l, template)
-	for _, b := range ballots {
-		b.proposeAt = l.now.Monotonic + delayResolution
+// maskingCoordinator sends invalid votes right ahead of each of its conflicting proposals.
+type maskingCoordinator struct{ equivocatingCoordinator }
+
+func (maskingCoordinator) rewritePacket(l *Liar, p packet) ([]packet, bool) {
+	proposal, isProposal := p.message.Body.(*wire.Proposal)
+	if !isProposal || p.delivery == wire.DeliveryRetransmission {
+		return nil, false
 	}
-	return ballots
+	_, honest := splitMembers(p.to, l.view.isLiar)
+	p.delivery = wire.DeliveryStream
+	return append(l.buildInvalidVotes(proposal.Statement.Round, maskingVoteCount, honest), p), true
 }
 
-// mislabelSeal precedes a seal with one of another digest, whose message names a wrong member set.
+// mislabelSeal precedes a seal with one of a higher digest, which no anchor then cites, and whose message names a wrong member set.
 func mislabelSeal(l *Liar, p packet, seal *wire.Seal) ([]packet, bool) {
-	other := l.buildOtherSeal(seal)
+	other := l.buildOtherSeal(seal, protocol.Hash{0xff, 0xff, 0xff, 0xff})
 	other.MemberSetHash[0] ^= 1
 	mislabelled := p.replaceBody(other)
 	mislabelled.isForged = true
 	return []packet{mislabelled, p}, true
 }
 
-// forgingEquivocator sends two members invalid votes, and a few rounds later one conflicting vote each.
+// forgingEquivocator sends two members invalid votes, and then one conflicting vote each. Half of the coalition does so at once.
 type forgingEquivocator struct {
 	forgedRound uint64
 }
 
 func (voter *forgingEquivocator) equivocateAfterForgery(l *Liar, p packet, vote *wire.Vote) ([]packet, bool) {
 	round := vote.Statement.Round
+	// The whole coalition uses the same two members, whose budgets for offenders it then shares.
+	first, second := l.drawMembers("holder", 0, l.view.halves[0], 1), l.drawMembers("holder", 0, l.view.halves[1], 1)
 	if voter.forgedRound == 0 {
 		voter.forgedRound = round
-		l.enqueuePackets(l.buildInvalidVotes(round, 2, append(l.drawWitness(0), l.drawWitness(1)...))...)
+		l.enqueuePackets(l.buildInvalidVotes(round, 2, append(first, second...))...)
 	}
-	if round < voter.forgedRound+forgeryLeadRoundCount {
+	if round < voter.forgedRound+forgeryLeadRoundCount && l.config.Self%2 == 0 {
 		return nil, false
 	}
 	return []packet{
 		p,
-		l.buildVote(protocol.TypePrepare, round, l.drawVariant(round, 0), l.drawWitness(0)),
-		l.buildVote(protocol.TypePrepare, round, l.drawOwnVariant(round), l.drawWitness(1)),
+		l.buildVote(protocol.TypePrepare, round, l.drawVariant(round, 0), first),
+		l.buildVote(protocol.TypePrepare, round, l.drawOwnVariant(round), second),
 	}, true
 }
 

@@ -147,9 +147,9 @@ func (voter *oneTimeEquivocator) rewritePacket(l *Liar, p packet) ([]packet, boo
 	return packets, true
 }
 
-func (l *Liar) buildOtherSeal(seal *wire.Seal) *wire.Seal {
+func (l *Liar) buildOtherSeal(seal *wire.Seal, digest protocol.Hash) *wire.Seal {
 	other := *seal
-	other.Claim.Digest = l.drawHash("seal", seal.Batch)
+	other.Claim.Digest = digest
 	statement, _ := FindStatement(&other)
 	other.Claim.Signature = l.view.signIdentity(l.config.Self, statement)
 	return &other
@@ -158,5 +158,5 @@ func (l *Liar) buildOtherSeal(seal *wire.Seal) *wire.Seal {
 // sealTwice sends the second half a seal of another digest.
 func sealTwice(l *Liar, p packet, seal *wire.Seal) ([]packet, bool) {
 	first, second := intersectMembers(p.to, l.view.halves[0])
-	return []packet{p.replaceReceivers(first...), p.replaceBody(l.buildOtherSeal(seal)).replaceReceivers(second...)}, true
+	return []packet{p.replaceReceivers(first...), p.replaceBody(l.buildOtherSeal(seal, l.drawHash("seal", seal.Batch))).replaceReceivers(second...)}, true
 }

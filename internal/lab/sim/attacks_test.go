@@ -246,3 +246,47 @@ func TestPartitionedConflictIsProvedOnlyAfterHeal(t *testing.T) {
 	requireNoViolation(t, s)
 	require.Equal(t, s.scenario.LiarCount, s.counts["exposed liar"])
 }
+
+func TestMaskedEquivocationIsProved(t *testing.T) {
+	for behaviour, lyingCoordinatorCount := range map[string]int{"masked_proposals": 1, "mislabelled_seals": 0} {
+		t.Run(behaviour, func(t *testing.T) {
+			t.Parallel()
+			s := startAttackedCluster(t, lyingCoordinatorCount, func(scenario *Scenario) {
+				scenario.AreProofsShared, scenario.Network.UplinkBytesPerSecond = true, 125_000_000
+			})
+			setBehaviours(t, s, behaviour)
+			require.True(t, s.runUntil(time.Minute, func() bool {
+				return slices.ContainsFunc(s.members, func(m *member) bool { return m.isLiar && len(m.processes[0].liar.GetCounts()) > 0 })
+			}))
+			s.runFor(s.getPeriod() / 2)
+			setBehaviours(t, s)
+			s.checkEvidence()
+			requireNoViolation(t, s)
+			require.NotZero(t, s.counts["exposed liar"])
+		})
+	}
+}
+
+// Each liar sends two members two invalid votes, and later one conflicting vote each.
+func TestOffendersAreProvedWithinTenSeconds(t *testing.T) {
+	t.Parallel()
+	s := startAttackedCluster(t, 0, func(scenario *Scenario) {
+		scenario.MemberCount, scenario.LiarCount, scenario.AreProofsShared = selectScale(181, 300), selectScale(60, 99), true
+	})
+	sendVotes := func(count int, suffix ...byte) {
+		for _, liar := range s.listMembers(func(m *member) bool { return m.isLiar }) {
+			for _, holder := range slices.Repeat(s.listMembers((*member).isHonest)[:2], count) {
+				statement := protocol.Statement{Type: protocol.TypePrepare, MemberSetHash: s.verifier.MemberSetHash, Round: s.getHead().Round + 1, HeaderHash: s.drawHash()}
+				share := liar.keys.SignVote(append(statement.BuildMessage(s.verifier.NetworkID), suffix...))
+				holder.processes[0].scheduleDelivery(liar.id, &wire.Message{Body: &wire.Vote{Statement: statement, Share: share}})
+			}
+		}
+	}
+	sendVotes(2, 0)
+	s.runFor(10 * time.Second)
+	sendVotes(1)
+	s.runFor(10 * time.Millisecond)
+	t.Logf("proofTime=%s", s.checkEvidence())
+	requireNoViolation(t, s)
+	require.Equal(t, s.scenario.LiarCount, s.counts["exposed liar"])
+}

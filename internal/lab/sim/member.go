@@ -79,7 +79,6 @@ func (m *member) killProcesses(isPowerLoss bool) {
 
 func (m *member) setClockOffset(offset time.Duration) {
 	m.clockOffset, m.clockHistory = offset, append(m.clockHistory, clockChange{m.simulation.now, offset})
-	m.simulation.oracle.recordClocks()
 	if m.simulation.Trace != nil {
 		m.simulation.writeTrace(m.id, "clockOffset=%s", offset)
 	}

@@ -61,8 +61,6 @@ type oracle struct {
 	// validAggregates caches the signatures that have been verified.
 	validAggregates map[string]bool
 	anchors         map[anchorKey][]takenAnchor
-	// medianOffsets holds each change of the honest members' median clock offset.
-	medianOffsets []clockChange
 	// seals holds every seal statement that a leader released.
 	seals   map[protocol.Statement]bool
 	tickets map[ticketKey]ticketHistory
@@ -129,7 +127,6 @@ func newOracle(s *Simulation) *oracle {
 	}
 	// The genesis header is repeated like any committed header.
 	o.proposals[genesis.ComputeHash()] = &proposedHeader{header: genesis, isPrepared: true}
-	o.recordClocks()
 	return o
 }
 
@@ -241,7 +238,6 @@ func (o *oracle) commitHeader(header *protocol.Header, hash protocol.Hash, voteR
 		if next := o.getCurrentVerifier(); next.MemberSetHash != header.MemberSetHash {
 			o.simulation.countHandover(o.sets[len(o.sets)-1], next.MemberSet)
 			o.sets = append(o.sets, next.MemberSet)
-			o.recordClocks()
 		}
 	} else if other := o.chain[header.Batch].hash; other != hash {
 		o.reportViolation(PropertyAgreement, "batch=%d has commit quorums for headers %s and %s", header.Batch, other, hash)

@@ -25,15 +25,6 @@ func isWithinBound(changes []clockChange, start, end, certified, tolerance time.
 	return isFresh && isReached
 }
 
-func (o *oracle) recordClocks() {
-	var offsets []time.Duration
-	for _, m := range o.simulation.listMembers(func(m *member) bool { return m.isHonest() && o.getCurrentVerifier().MemberSet.FindMember(m.id) != nil }) {
-		offsets = append(offsets, m.clockOffset)
-	}
-	slices.Sort(offsets)
-	o.medianOffsets = append(o.medianOffsets, clockChange{o.simulation.now, offsets[(len(offsets)-1)/2]})
-}
-
 func (o *oracle) getParameters(header *protocol.Header) protocol.Parameters {
 	return o.verifiers[header.MemberSetHash].MemberSet.Parameters
 }
@@ -47,19 +38,24 @@ func (o *oracle) convertTime(unixMillis int64) time.Duration {
 	return time.UnixMilli(unixMillis).Sub(time.UnixMilli(o.verifier.StartTimeUnixMillis))
 }
 
-// checkTime requires a later slot than the parent's, and an instant between the
-// proposal and now at which the honest median clock was within the bound.
+// checkTime requires a later slot than the parent's, and a majority of honest members whose clocks were within the bound
+// between the proposal and now. Unless clocks stepped meanwhile, the honest median was then within it at some instant.
 func (o *oracle) checkTime(proposed *proposedHeader, parent *protocol.Header) {
 	header, period := proposed.header, o.getParameters(proposed.header).GetPeriod()
 	certified, tolerance := o.convertTime(header.TimeUnixMillis), o.getTimeTolerance(header)
 	if (certified+period)/period <= (o.convertTime(parent.TimeUnixMillis)+period)/period {
 		o.reportViolation(PropertyTime, "batch=%d has time=%d, expected a later slot than parentTime=%d", header.Batch, header.TimeUnixMillis, parent.TimeUnixMillis)
 	}
-	if isWithinBound(o.medianOffsets, proposed.proposedAt, o.simulation.now, certified, tolerance) {
-		return
+	honest := o.simulation.listMembers(func(m *member) bool {
+		return m.isHonest() && o.verifiers[header.MemberSetHash].MemberSet.FindMember(m.id) != nil
+	})
+	agreeing := slices.DeleteFunc(slices.Clone(honest), func(m *member) bool {
+		return !isWithinBound(m.clockHistory, proposed.proposedAt, o.simulation.now, certified, tolerance)
+	})
+	if 2*len(agreeing) <= len(honest) {
+		o.reportViolation(PropertyTime, "batch=%d has time=%s, expected within %s of most honest clocks at some instant since %s",
+			header.Batch, certified, tolerance, proposed.proposedAt)
 	}
-	o.reportViolation(PropertyTime, "batch=%d has time=%s, expected within %s of the honest median at some instant since %s",
-		header.Batch, certified, tolerance, proposed.proposedAt)
 }
 
 // computeAllowance returns how far the time of header may be after the median of its anchors.

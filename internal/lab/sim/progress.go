@@ -20,6 +20,9 @@ const (
 	// maxFaultyRoundCount bounds the rounds that faulty members coordinate
 	// meanwhile. Each has a probability below 1/3.
 	maxFaultyRoundCount = 10
+	// A process whose wall clock gains over maxClockGain prepares no new header for clockStepHold.
+	maxClockGain  = 5 * time.Second
+	clockStepHold = time.Minute
 )
 
 // scaleTimeout lengthens timeout in proportion if a member set has lengthened the period.
@@ -29,6 +32,22 @@ func (s *Simulation) scaleTimeout(timeout time.Duration) time.Duration {
 
 func (s *Simulation) computeProgressTimeout(faultyCount int) time.Duration {
 	return s.scaleTimeout(baseProgressTimeout + time.Duration(min(2*faultyCount, maxFaultyRoundCount))*faultyRoundTimeout)
+}
+
+// computeRemainingHold returns how long an honest process that started with a slow clock must still distrust the correct one.
+func (s *Simulation) computeRemainingHold() (remaining time.Duration) {
+	for _, m := range s.listMembers((*member).isHonest) {
+		index := len(m.clockHistory) - 1
+		for m.clockHistory[index].since > m.processes[0].startedAt {
+			index--
+		}
+		for startOffset := m.clockHistory[index].offset; index+1 < len(m.clockHistory); index++ {
+			if step := m.clockHistory[index+1]; step.offset-m.clockHistory[index].offset > maxClockGain && m.clockOffset-startOffset > maxClockGain {
+				remaining = max(remaining, step.since+clockStepHold-s.now)
+			}
+		}
+	}
+	return remaining
 }
 
 // healCluster ends all faults except lying. Messages in flight may still be late.
@@ -69,7 +88,7 @@ func (s *Simulation) checkProgress() time.Duration {
 	}
 	s.runFor(remainingPause)
 	healedAt, expectedBatch := s.now, s.oracle.getCommittedCount()+progressBatchCount
-	timeout := s.computeProgressTimeout(s.scenario.LiarCount)
+	timeout := s.computeProgressTimeout(s.scenario.LiarCount) + s.computeRemainingHold()
 	waiting := s.listMembers((*member).isHonest)
 	isDone := s.runUntil(timeout, func() bool {
 		for len(waiting) > 0 && (waiting[0].isVotingAt(expectedBatch) || !waiting[0].isInOffice()) {

@@ -60,6 +60,23 @@ func TestBatchesResumeAfterQuorumOfClocksWasAYearAhead(t *testing.T) {
 	require.Greater(t, s.oracle.getCommittedCount(), startBatch+10)
 }
 
+// The clocks are three hours behind as the proposal arrives, and correct again once its votes are lost.
+func TestRoundEndsAfterClocksSteppedBackDuringIt(t *testing.T) {
+	t.Parallel()
+	s := startHealthyCluster(t, 1, 4)
+	round, hasStepped := s.getHead().Round+1, false
+	s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool {
+		if getMessageKind(message) == "Proposal" && !hasStepped {
+			hasStepped = true
+			setClockOffsets(s.members, -3*time.Hour)
+			s.schedule(s.getPeriod(), func() { setClockOffsets(s.members, 0) })
+		}
+		return getMessageKind(message) == "prepare vote" && message.Progress.Round == round
+	}})
+	s.runFor(2 * s.getPeriod())
+	requireCurrentWithin(t, s, 3*time.Second)
+}
+
 // No proposal arrives, so no repeat shortens the run of skip certificates.
 func TestBatchesResumeAfterRestartInLongStall(t *testing.T) {
 	t.Parallel()
