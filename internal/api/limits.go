@@ -71,7 +71,7 @@ var errMemoryExhausted = newRefusal("the memory budget of HTTP clients is used u
 // requestLimit limits what the requests in progress hold together.
 type requestLimit struct {
 	*fairshare.Semaphore
-	refusal error
+	refusal *refusalError
 }
 
 func newRequestLimit(limit int64, unitName string) requestLimit {

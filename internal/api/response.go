@@ -44,11 +44,15 @@ func newProblem(problemType document.ProblemType, format string, arguments ...an
 type refusalError struct {
 	*document.Problem
 	line []byte
+	// message is the whole HTTP/1.1 response.
+	message []byte
 }
 
-func newRefusal(format string, arguments ...any) error {
+func newRefusal(format string, arguments ...any) *refusalError {
 	problem := newProblem(document.ProblemOverloaded, format, arguments...)
-	return &refusalError{problem, encodeLine(problem)}
+	line := encodeLine(problem)
+	return &refusalError{problem, line, fmt.Appendf(nil, "HTTP/1.1 503 Service Unavailable\r\nCache-Control: no-store\r\nRetry-After: 1\r\n"+
+		"X-Content-Type-Options: nosniff\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n%s", document.ProblemMediaType, len(line), line)}
 }
 
 func (refusal *refusalError) Unwrap() error { return refusal.Problem }

@@ -183,7 +183,7 @@ func (server *Server) ServeHTTP(response http.ResponseWriter, request *http.Requ
 	if !connection.BeginHandler() {
 		return
 	}
-	defer connection.EndHandler()
+	defer connection.EndHandler(request.ContentLength)
 	response = &budgetedResponse{response, connection}
 	response.Header().Set("X-Content-Type-Options", "nosniff")
 	response.Header().Set("Cache-Control", "no-store")
@@ -201,7 +201,8 @@ func (server *Server) Serve(ctx context.Context, listener net.Listener) error {
 	limits, acceptQueue, inputQueue := server.config.Limits, server.newWorkQueue(), server.newWorkQueue()
 	budgeted, err := budget.NewListener(listener, budget.Config{
 		MaxHeapSize: limits.MaxHeapSize, MaxSocketBufferSize: limits.MaxSocketBufferSize, MaxConnections: limits.MaxConnections,
-		TLS: server.config.TLS, ReadTimeout: readTimeout, WriteTimeout: limits.WriteTimeout,
+		TLS: server.config.TLS, ReadTimeout: readTimeout, WriteTimeout: limits.WriteTimeout, IdleTimeout: idleTimeout,
+		FindRefusal:  server.findEarlyRefusal,
 		WaitToAccept: func() { acceptQueue.waitForTurn(1) },
 		WaitToParse:  func(requestCount int) { inputQueue.waitForTurn(int64(requestCount)) },
 	})

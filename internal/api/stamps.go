@@ -32,10 +32,10 @@ var receiptBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // stampAdmission enforces the limits that time and stamp requests share.
 type stampAdmission struct {
 	rate             *fairshare.RateLimiter
-	rateRefusal      error
+	rateRefusal      *refusalError
 	requests, leaves requestLimit
-	// receiptQueue is apart from the routes' queues, so that a refusal does not wait for the receipts of a batch.
-	receiptQueue *workQueue
+	// These are apart from the routes' queues, so that a refusal does not wait for the receipts of a batch.
+	receiptQueue, refusalQueue *workQueue
 }
 
 func (server *Server) addStampRoutes() {
@@ -46,9 +46,28 @@ func (server *Server) addStampRoutes() {
 		requests:     newRequestLimit(limits.MaxStampRequests, "waiting time and stamp requests"),
 		leaves:       newRequestLimit(maxWaitingLeafCount, "waiting digests and nonces"),
 		receiptQueue: server.newWorkQueue(),
+		refusalQueue: server.newWorkQueue(),
 	}
 	server.addRoutes("/v1/time", routes{http.MethodGet: server.admitStampRequests(server.handleTime)})
 	server.addRoutes("/v1/stamps", routes{http.MethodPost: server.admitStampRequests(server.handleStamps)})
+}
+
+// findEarlyRefusal returns the response with which admitStampRequests would refuse a request for route, or nil.
+func (server *Server) findEarlyRefusal(caller fairshare.Caller, route []byte) (message []byte) {
+	admission := &server.stampAdmission
+	switch {
+	case string(route) != "GET /v1/time" && string(route) != "POST /v1/stamps":
+		return nil
+	case !admission.requests.CanAcquire(caller, 1):
+		message = admission.requests.refusal.message
+	case !admission.rate.CanAdmitRequest(caller):
+		message = admission.rateRefusal.message
+	default:
+		return nil
+	}
+	server.scheduler.notifyOverload()
+	admission.refusalQueue.waitForTurn(1)
+	return message
 }
 
 // admittedRequest is a time or stamp request that holds a lease.

@@ -39,13 +39,14 @@ type Connection struct {
 	prefaceSize int
 	// parsedSize is for the current HTTP/1 request, and bufferedSize for the input that may belong to the next.
 	parsedSize, bufferedSize int64
+	boundary                 requestBoundary
 	// http2 is nil until the preface is complete.
 	http2 *http2Usage
 }
 
 // Read implements [net.Conn]. It returns input only once the lease covers what that can become.
 func (c *Connection) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
+	count, err := c.readUnrefused(buffer)
 	if count == 0 {
 		if recordErr, isRecordErr := errors.AsType[tls.RecordHeaderError](err); isRecordErr && recordErr.Conn != nil {
 			_, _ = io.WriteString(c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
@@ -53,9 +54,7 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 		}
 		return 0, err
 	}
-	if c.ciphertext != nil {
-		c.ciphertext.pendingSize = 0
-	}
+	c.ciphertext.endRecord()
 	c.mutex.Lock()
 	isCovered := c.resizeLocked(c.addInput(buffer[:count]))
 	requestCount := c.unqueuedSize / inputSizePerRequest
@@ -83,10 +82,12 @@ func (c *Connection) addInput(input []byte) (growth int64) {
 			c.prefaceSize = -1
 		} else if c.prefaceSize += count; c.prefaceSize == len(http2Preface) {
 			c.http2, input, growth = &http2Usage{streamSizes: make(map[uint32]int64)}, input[count:], http2Size
+			c.boundary.isLost = true
 		}
 	}
 	c.unqueuedSize += len(input)
 	if c.http2 == nil {
+		c.boundary.addInput(input)
 		growth = computeParsedSize(input)
 		c.parsedSize, c.bufferedSize = c.parsedSize+growth, computeParsedSize(input[max(0, len(input)-readBufferSize):])
 		return growth
@@ -163,6 +164,13 @@ type ciphertextReader struct {
 	owner *Connection
 	// pendingSize counts the bytes since the last plaintext, and maxPendingSize is its maximum.
 	pendingSize, maxPendingSize int64
+}
+
+// endRecord follows each plaintext. reader may be nil.
+func (reader *ciphertextReader) endRecord() {
+	if reader != nil {
+		reader.pendingSize = 0
+	}
 }
 
 func (reader *ciphertextReader) Read(buffer []byte) (int, error) {

@@ -33,8 +33,8 @@ func (c *Connection) BeginHandler() bool {
 	return true
 }
 
-// EndHandler releases the memory of a request.
-func (c *Connection) EndHandler() {
+// EndHandler releases the memory of a request with contentLength.
+func (c *Connection) EndHandler(contentLength int64) {
 	if c == nil {
 		return
 	}
@@ -44,6 +44,7 @@ func (c *Connection) EndHandler() {
 	c.resizeLocked(c.bufferedSize - c.parsedSize - handlerSize)
 	c.parsedSize = c.bufferedSize
 	if c.http2 == nil {
+		c.boundary.endRequest(contentLength)
 		c.unqueuedSize = 0 // The request has waited for a turn of its own.
 	}
 }

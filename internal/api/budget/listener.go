@@ -37,6 +37,10 @@ type Config struct {
 	// ReadTimeout limits the time until the first request, and WriteTimeout
 	// that for the client to accept the remaining output of a closed connection.
 	ReadTimeout, WriteTimeout time.Duration
+	// IdleTimeout limits the time from a refusal until the next request.
+	IdleTimeout time.Duration
+	// FindRefusal returns a whole HTTP/1.1 response, or nil to pass the request on. route is like "GET /v1/time", or nil.
+	FindRefusal func(caller fairshare.Caller, route []byte) []byte
 	// WaitToAccept precedes each new connection, and WaitToParse input that costs as much as requestCount requests. They must
 	// return only once the runnable goroutines have run, so that a flood of input cannot occupy a thread.
 	WaitToAccept func()

@@ -17,7 +17,7 @@ const (
 	largeReceiveBufferSize = 128 << 10
 	freeSendQueueSize      = 4 << 10
 	// acceptBacklog limits the sockets that the kernel holds before Accept.
-	acceptBacklog = 1024
+	acceptBacklog = 2048
 	// maxDrainPollInterval bounds the backoff with which a send queue is polled.
 	maxDrainPollInterval = 256 * time.Millisecond
 )

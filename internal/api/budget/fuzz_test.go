@@ -1,0 +1,71 @@
+package budget
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// If the two disagreed on the end of a request, a proxy's clients could receive each other's responses.
+func FuzzPlainRequestAgreesWithNetHTTP(f *testing.F) {
+	const post = "POST /v1/stamps HTTP/1.1\r\nHost: h\r\n"
+	for input, expected := range map[string]string{
+		"GET /v1/time?nonce=00 HTTP/1.1\r\nHost: h\r\nConnection: Keep-Alive\r\n\r\n": "GET /v1/time",
+		post + "content-length: 2\r\n\r\n{}":                                          "POST /v1/stamps",
+		post + "Content-Length: 3\r\n\r\n{}":                                          "",
+		post + "Content-Length: 1\r\n\r\n{}":                                          "",
+		post + "Content-Length: 2\r\n\r\n":                                            "",
+		post + "\r\n" + post + "\r\n":                                                 "",
+		post + "X: a\nContent-Length: 2\r\n\r\n":                                      "",
+		post + "X: a\r\n Content-Length: 2\r\n\r\n{}":                                 "",
+		post + "Transfer-Encoding: chunked\r\n\r\n":                                   "",
+		post + "Connection: close\r\n\r\n":                                            "",
+		"GET /v1/time HTTP/1.0\r\nHost: h\r\n\r\n":                                    "",
+		post: "",
+	} {
+		require.Equal(f, expected, string(parsePlainRequest([]byte(input))), "%q", input)
+		f.Add([]byte(input))
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		route, reader := parsePlainRequest(input), bufio.NewReader(bytes.NewReader(input))
+		request, err := http.ReadRequest(reader)
+		if err != nil {
+			return
+		}
+		_, bodyErr := io.ReadAll(request.Body)
+		rest, _ := io.ReadAll(reader)
+		isExact := bodyErr == nil && len(rest) == 0 && request.ContentLength >= 0
+		var boundary requestBoundary
+		for part := range slices.Chunk(input, 3) {
+			boundary.addInput(part)
+		}
+		boundary.endRequest(request.ContentLength)
+		require.Equal(t, isExact, boundary.isNext())
+		require.True(t, route == nil || isExact && !request.Close)
+	})
+}
+
+func FuzzHTTP2UsageIgnoresSegmentation(f *testing.F) {
+	const open, data, reset = "\x00\x00\x01\x01\x04\x00\x00\x00\x01\x82", "\x00\x00\x02\x00\x01\x00\x00\x00\x01{}", "\x00\x00\x04\x03\x00\x80\x00\x00\x01\x00\x00\x00\x08"
+	measureInput := func(input []byte, segmentSize int) (size int64) {
+		usage := http2Usage{streamSizes: make(map[uint32]int64)}
+		for segment := range slices.Chunk(input, segmentSize) {
+			growth, _ := usage.addInput(segment, false)
+			size += growth
+		}
+		return size
+	}
+	require.Greater(f, measureInput([]byte(open+data), 1), measureInput([]byte(open), 1))
+	require.EqualValues(f, streamSlotSize, measureInput([]byte(open+data+reset+reset), 1))
+	f.Add([]byte(open+data+reset+open), uint8(4))
+	f.Fuzz(func(t *testing.T, input []byte, segmentSize uint8) {
+		expected := measureInput(input, len(input)+1)
+		require.GreaterOrEqual(t, expected, int64(0))
+		require.Equal(t, expected, measureInput(input, int(segmentSize)+1))
+	})
+}
