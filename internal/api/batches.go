@@ -38,14 +38,14 @@ func (server *Server) handleBatch(response http.ResponseWriter, request *http.Re
 		return err
 	}
 	return server.serveLookup(response, request, nil, func(status nodeView, _ url.Values) answer {
-		r, err := server.GetRecord(batch)
+		r, err := server.config.Feed.GetRecord(batch)
 		return server.buildCertificateAnswer(r, err, status, fmt.Sprintf("batch=%d", batch))
 	})
 }
 
 func (server *Server) handleLatestBatch(response http.ResponseWriter, request *http.Request) error {
 	return server.serveLookup(response, request, nil, func(status nodeView, _ url.Values) answer {
-		r, err := server.GetLatestRecord()
+		r, err := server.config.Feed.GetLatestRecord()
 		if !status.isCurrent() {
 			err = feed.ErrNotFetched
 		}
@@ -67,7 +67,7 @@ func (server *Server) handleBatchAt(response http.ResponseWriter, request *http.
 		if err != nil {
 			return answer{err: err}
 		}
-		r, err := server.FindByTime(timeUnixMillis)
+		r, err := server.config.Feed.FindByTime(timeUnixMillis)
 		return server.buildCertificateAnswer(r, err, status, "at="+document.FormatTime(timeUnixMillis))
 	})
 }
@@ -78,8 +78,8 @@ func (server *Server) handleRound(response http.ResponseWriter, request *http.Re
 		return err
 	}
 	return server.serveLookup(response, request, nil, func(status nodeView, _ url.Values) answer {
-		claims := server.GetSnapshot().Claims
-		r, err := server.FindByRound(round)
+		claims := server.config.Feed.GetSnapshot().Claims
+		r, err := server.config.Feed.FindByRound(round)
 		if errors.Is(err, feed.ErrNotCertified) && status.isCurrent() {
 			return answer{body: encodeLine(buildOpenRound(round, status, claims)), isProvisional: true}
 		}
@@ -125,7 +125,7 @@ func (server *Server) buildCertificateAnswer(r *feed.Record, lookupErr error, st
 func (server *Server) buildErrorAnswer(err error, status nodeView, subject string) answer {
 	switch isNotCertified := errors.Is(err, feed.ErrNotCertified); {
 	case isNotCertified && status.isCurrent():
-		err = newProblem(document.ProblemBatchNotFound, "%s is not certified yet: the latest batch is %d", subject, server.GetLatestBatch())
+		err = newProblem(document.ProblemBatchNotFound, "%s is not certified yet: the latest batch is %d", subject, server.config.Feed.GetLatestBatch())
 	case isNotCertified || errors.Is(err, feed.ErrNotFetched):
 		err = status.explainUnavailable(subject)
 	case errors.Is(err, feed.ErrBeforeFirstBatch):
@@ -152,7 +152,7 @@ func (server *Server) serveLookup(response http.ResponseWriter, request *http.Re
 	ctx, cancel := context.WithTimeout(request.Context(), wait)
 	defer cancel()
 	for isWaiting := false; ; isWaiting = true {
-		changed := server.GetSnapshot().Changed
+		changed := server.config.Feed.GetSnapshot().Changed
 		status := server.getView()
 		if err := checkFork(status.NodeStatus); err != nil {
 			return err

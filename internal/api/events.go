@@ -75,11 +75,11 @@ func (server *Server) handleEvents(response http.ResponseWriter, request *http.R
 		return err
 	}
 	// A stale node still replays the batches that it holds.
-	if status.isStale && (firstBatch == 0 || firstBatch > server.GetLatestBatch()) {
+	if status.isStale && (firstBatch == 0 || firstBatch > server.config.Feed.GetLatestBatch()) {
 		return status.explainUnavailable("the next batch")
 	}
-	if status.isStale || firstBatch > 0 && firstBatch < server.GetOldestBatch() {
-		if _, err := server.GetRecord(firstBatch); err != nil {
+	if status.isStale || firstBatch > 0 && firstBatch < server.config.Feed.GetOldestBatch() {
+		if _, err := server.config.Feed.GetRecord(firstBatch); err != nil {
 			return server.buildErrorAnswer(err, status, fmt.Sprintf("batch=%d", firstBatch)).err
 		}
 	}
@@ -91,8 +91,8 @@ func (server *Server) handleEvents(response http.ResponseWriter, request *http.R
 
 	s := &subscriber{server: server, response: response, nextBatch: firstBatch, omitsSeals: hasPreference(request, document.PreferOmitSeals)}
 	if firstBatch == 0 {
-		s.nextBatch, s.isAwaitingCatchUp = server.GetLatestBatch()+1, status.IsCatchingUp
-		s.retainedIndex = len(server.GetSnapshot().RetainedEvents)
+		s.nextBatch, s.isAwaitingCatchUp = server.config.Feed.GetLatestBatch()+1, status.IsCatchingUp
+		s.retainedIndex = len(server.config.Feed.GetSnapshot().RetainedEvents)
 	}
 	setStreamHeaders(response, "text/event-stream")
 	if request.Method == http.MethodHead {
@@ -110,7 +110,7 @@ func (s *subscriber) streamEvents(ctx context.Context) error {
 	defer heartbeats.Stop()
 	err := s.writeEvents(nil, 0) // This sends the response header.
 	for err == nil && ctx.Err() == nil {
-		current := s.server.GetSnapshot()
+		current := s.server.config.Feed.GetSnapshot()
 		status := s.server.getView()
 		if status.IsForked {
 			return nil
@@ -122,7 +122,7 @@ func (s *subscriber) streamEvents(ctx context.Context) error {
 		}
 		// All subscribers share the events of one recent batch, and each retained event.
 		ownedSize := len(events)
-		if s.nextBatch == firstBatch+1 && s.server.GetRecentRecord(firstBatch) != nil {
+		if s.nextBatch == firstBatch+1 && s.server.config.Feed.GetRecentRecord(firstBatch) != nil {
 			ownedSize = 0
 		}
 		if events == nil && s.retainedIndex < len(current.RetainedEvents) {
@@ -152,7 +152,7 @@ func (s *subscriber) streamEvents(ctx context.Context) error {
 func (s *subscriber) coalesceEvents(current *feed.Snapshot, status nodeView) ([]byte, error) {
 	events, err := s.takeEvents(current, status)
 	events = slices.Clip(events) // Other subscribers share the array.
-	for err == nil && events != nil && len(events) < coalescedSize && s.nextBatch <= s.server.GetLatestBatch() {
+	for err == nil && events != nil && len(events) < coalescedSize && s.nextBatch <= s.server.config.Feed.GetLatestBatch() {
 		batch := s.nextBatch
 		next, err := s.takeEvents(current, status)
 		if err != nil || next == nil {
@@ -173,9 +173,9 @@ func (s *subscriber) takeEvents(current *feed.Snapshot, status nodeView) ([]byte
 			}
 			return nil, nil
 		}
-		s.nextBatch, s.isAwaitingCatchUp = max(s.nextBatch, s.server.GetLatestBatch()), false
+		s.nextBatch, s.isAwaitingCatchUp = max(s.nextBatch, s.server.config.Feed.GetLatestBatch()), false
 	}
-	r, err := s.server.GetRecord(s.nextBatch)
+	r, err := s.server.config.Feed.GetRecord(s.nextBatch)
 	switch {
 	case err == nil:
 		s.nextBatch++

@@ -17,7 +17,7 @@ func (server *Server) handleEvidenceList(response http.ResponseWriter, request *
 		return err
 	}
 	var body []byte
-	view, accused := server.getView(), server.ListAccused()
+	view, accused := server.getView(), server.config.Accused.ListAccused()
 	switch value := query.Get("proofs"); {
 	case value != "true" && value != "false" && query.Has("proofs"):
 		err = newProblem(document.ProblemInvalidParameter, "proofs=%.80q, expected true or false", value)
@@ -26,7 +26,7 @@ func (server *Server) handleEvidenceList(response http.ResponseWriter, request *
 	case value == "false":
 		body = encodeLine(document.EvidenceList{Type: document.TypeEvidenceList, Accused: accused})
 	default:
-		body, err = server.GetListJSON()
+		body, err = server.config.Accused.GetListJSON()
 	}
 	if err == nil {
 		server.writeJSON(response, body)
@@ -42,7 +42,7 @@ func (server *Server) handleEvidence(response http.ResponseWriter, request *http
 	if err != nil {
 		return err
 	}
-	proof, err := server.FindProof(protocol.MemberID(id))
+	proof, err := server.config.Accused.FindProof(protocol.MemberID(id))
 	if err == nil && proof == nil || id > math.MaxUint32 {
 		if view := server.getView(); !view.isCurrent() || server.isConvicted(id) {
 			return view.explainUnavailable(fmt.Sprintf("evidence against member=%d", id))
@@ -63,7 +63,7 @@ func (server *Server) isConvicted(id uint64) bool {
 
 // listLatestMembers returns the members in the bitmaps of the latest certificate, or nothing if none is readable.
 func (server *Server) listLatestMembers() (signers, convicted []protocol.MemberID) {
-	latest, err := server.GetLatestRecord()
+	latest, err := server.config.Feed.GetLatestRecord()
 	if err != nil {
 		return nil, nil
 	}

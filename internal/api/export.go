@@ -71,8 +71,8 @@ func (server *Server) handleExport(response http.ResponseWriter, request *http.R
 	}
 	defer lease.Release()
 	// The latest batch is fixed first, so the handovers and evidence are at least as recent.
-	source := audit.Source{History: server.GetExportHistory()}
-	source.Handovers, source.Evidence = server.config.Trust.ListHandovers(), server.ListProofs()
+	source := audit.Source{History: server.config.Feed.GetExportHistory()}
+	source.Handovers, source.Evidence = server.config.Trust.ListHandovers(), server.config.Accused.ListProofs()
 	export, err := audit.PrepareExport(source, parsed)
 	switch {
 	case errors.Is(err, audit.ErrInvalidRange) && status.isCurrent():

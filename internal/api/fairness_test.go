@@ -59,9 +59,9 @@ func TestOneCallerCannotUseUpSharedLimit(t *testing.T) {
 		{api.Limits{MaxSubscribers: 4}, "/v1/events", "", 4, "event streams", "ended"},
 	} {
 		t.Run(test.refusal, func(t *testing.T) {
-			config := apitest.StartNode(t, network, test.limits).Config
+			node := apitest.StartNode(t, network, test.limits)
 			synctest.Test(t, func(t *testing.T) {
-				server := api.NewServer(config)
+				server := api.NewServer(node.BuildConfig(node.Archive))
 				var getNewest func() string
 				for range test.admittedCount {
 					getNewest = startRequest(t.Context(), server, "192.0.2.1:1", test.target, test.body)
@@ -77,9 +77,9 @@ func TestOneCallerCannotUseUpSharedLimit(t *testing.T) {
 
 // The digests of an abandoned request stay in the pool while it shares a group with a waiting one.
 func TestAbandonedDigestsCountAgainstTheirCaller(t *testing.T) {
-	config := apitest.StartNode(t, network, api.Limits{}).Config
+	node := apitest.StartNode(t, network, api.Limits{})
 	synctest.Test(t, func(t *testing.T) {
-		server := api.NewServer(config)
+		server := api.NewServer(node.BuildConfig(node.Archive))
 		for range 64 {
 			startRequest(t.Context(), server, "192.0.2.1:1", "/v1/time", "")
 			ctx, cancel := context.WithCancel(t.Context())

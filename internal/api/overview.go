@@ -39,7 +39,7 @@ func (server *Server) buildOverview(source OverviewSource) *overview {
 	set := verifier.MemberSet
 	result := &overview{
 		NowUnixMillis: source.ReadWallClock().UnixMilli(), Parameters: set.Parameters, QuorumSize: verifier.QuorumSize,
-		Members: make([]overviewMember, len(set.Members)), Waits: server.ListWaits(),
+		Members: make([]overviewMember, len(set.Members)), Waits: server.config.Feed.ListWaits(),
 	}
 	for index := range set.Members {
 		member := &set.Members[index]
@@ -52,7 +52,7 @@ func (server *Server) buildOverview(source OverviewSource) *overview {
 			}
 		}
 	}
-	markMembers(server.ListAccused(), func(member *overviewMember) { member.IsAccused = true })
+	markMembers(server.config.Accused.ListAccused(), func(member *overviewMember) { member.IsAccused = true })
 	if source.ListNonvoters != nil {
 		markMembers(source.ListNonvoters(), func(member *overviewMember) { member.CanVote = false })
 	}

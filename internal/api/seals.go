@@ -29,7 +29,7 @@ func (server *Server) handleGetSeal(response http.ResponseWriter, request *http.
 		return err
 	}
 	return server.serveLookup(response, request, nil, func(status nodeView, _ url.Values) answer {
-		seal, err := server.FindSeal(batch)
+		seal, err := server.config.Feed.FindSeal(batch)
 		if err == nil && !seal.IsFinal && !status.isCurrent() {
 			err = feed.ErrNotFetched
 		}
@@ -85,9 +85,9 @@ func (server *Server) sealBatch(ctx context.Context, batch uint64, digest protoc
 		return nil, err
 	}
 	var seal *document.Seal
-	r, err := server.GetRecord(batch)
+	r, err := server.config.Feed.GetRecord(batch)
 	if err == nil {
-		seal, err = server.FindSeal(batch)
+		seal, err = server.config.Feed.FindSeal(batch)
 	}
 	switch {
 	case err != nil:
@@ -112,6 +112,6 @@ func (server *Server) sealBatch(ctx context.Context, batch uint64, digest protoc
 	case err != nil:
 		return nil, newProblem(document.ProblemNotVoting, "state=%s reason=%q: %v", status.State, status.Reason, err)
 	}
-	server.PublishSeal(batch, claim)
+	server.config.Feed.PublishSeal(batch, claim)
 	return document.NewOpenSeal(seal.GetCertificate(), &claim), nil
 }

@@ -1,7 +1,7 @@
 // Package api serves a node's HTTP API.
 //
-// The voting goroutine only stores a pointer here. Encoding, archive reads and
-// socket writes happen on the goroutines of requests. A subscriber has no queue:
+// It reads a replica and holds no key. Encoding, archive reads and socket
+// writes happen on the goroutines of requests. A subscriber has no queue:
 // it holds a batch number and reads shared state, so one that does not read
 // costs a blocked goroutine until its write timeout, and nothing else.
 package api
@@ -54,10 +54,8 @@ type NodeStatus struct {
 type Config struct {
 	Trust           *protocol.TrustStore
 	GenesisDocument *document.Genesis
-	Archive         feed.Archive
-	// Feed and Accused default to empty ones over Archive.
-	Feed    *feed.Feed
-	Accused *accused.Table
+	Feed            *feed.Feed
+	Accused         *accused.Table
 	// GetStatus is called concurrently, for every request and by every
 	// subscriber for every event. It must be as cheap as an atomic load.
 	GetStatus func() NodeStatus
@@ -79,9 +77,6 @@ type Config struct {
 
 // Server is the http.Handler of one node. All its methods are safe for concurrent use.
 type Server struct {
-	*feed.Feed
-	*accused.Table
-
 	config          Config
 	mux             *http.ServeMux
 	getGenesisJSON  func() []byte
@@ -95,15 +90,9 @@ type Server struct {
 func NewServer(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Limits = config.Limits.applyDefaults()
-	if config.Feed == nil {
-		config.Feed = feed.New(config.Trust, config.Archive)
-		config.Accused = accused.NewTable(config.Trust, config.Feed)
-	}
 	server := &Server{
 		config:          config,
 		mux:             http.NewServeMux(),
-		Feed:            config.Feed,
-		Table:           config.Accused,
 		getGenesisJSON:  sync.OnceValue(func() []byte { return document.EncodeIndented(config.GenesisDocument) }),
 		subscribers:     newRequestLimit(config.Limits.MaxSubscribers, "event streams"),
 		waitingRequests: newRequestLimit(config.Limits.MaxWaitingRequests, "waiting requests"),

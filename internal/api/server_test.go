@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -224,4 +226,40 @@ func dialNode(t testing.TB, node *apitest.Node) net.Conn {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	return connection
+}
+
+func TestNumbersAndTimesHaveTheSpellingsOfFlags(t *testing.T) {
+	node := apitest.StartNode(t, network, api.Limits{})
+	node.PublishCertificates(chain[:100]...)
+	assertAnswers(t, node, map[string]string{
+		"/v1/batches/0100":                           "batch 100",
+		"/v1/batches/1_0?wait=1%20s":                 "batch 10",
+		"/v1/batches/0x10":                           "400 invalid-parameter",
+		"/v1/rounds/+02":                             "round 2 certified final=true",
+		"/v1/batches?at=2027-01-01%2000:00:00.6z":    "batch 2",
+		"/v1/batches?at=2027-01-01+01:00:00.6+01:00": "batch 2",
+	})
+	requireEvents(t, subscribeEvents(t, node, "", "0_99"), listEvents(100, 100)...)
+}
+
+func TestInstantHasOneAnswerAfterPeriodIsShortened(t *testing.T) {
+	slow := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 2000, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
+	epoch, fast := slow.HandOver(testnet.Edit{Parameters: &protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2}}, nil)
+	later, last := fast.BuildChain(3, nil), &epoch[len(epoch)-1].Header
+	instant := later[1].Header.TimeUnixMillis
+	require.Equal(t, slow.Verifier.ComputeSlotStart(last.TimeUnixMillis), slow.Verifier.ComputeSlotStart(instant))
+	node, query := apitest.StartNode(t, slow, api.Limits{}), "?at="+document.FormatTime(instant)
+	node.PublishCertificates(epoch...)
+	assertAnswers(t, node, map[string]string{"/v1/batches" + query: "404 batch-not-found", "/v1/export" + query: "404 batch-not-found"})
+	node.PublishCertificates(later[2])
+	assertAnswers(t, node, map[string]string{"/v1/batches" + query: "503 catching-up", "/v1/export" + query: "503 catching-up"})
+	node.StoreCertificates(later[:2]...)
+	assert.Regexp(t, fmt.Sprintf(`batch\W+%d\b`, later[1].Header.Batch), getAnswer(t, node, "/v1/batches"+query))
+}
+
+func TestServerAndReplicaNeedNoKeys(t *testing.T) {
+	dependencies, err := exec.Command("go", "list", "-deps", ".", "../replica/...").Output()
+	require.NoError(t, err)
+	require.Contains(t, string(dependencies), "internal/stamp\n")
+	require.Empty(t, regexp.MustCompile(`internal/(consensus|signer)\b`).FindAllString(string(dependencies), -1))
 }

@@ -21,7 +21,7 @@ type nodeView struct {
 func (server *Server) getView() nodeView {
 	view := nodeView{NodeStatus: server.config.GetStatus()}
 	if view.IsIsolated || view.IsCatchingUp || view.State == document.StateHalted {
-		view.staleAt = server.GetSnapshot().AdvancedAt.Add(stalePeriodCount * server.getParameters().GetPeriod())
+		view.staleAt = server.config.Feed.GetSnapshot().AdvancedAt.Add(stalePeriodCount * server.getParameters().GetPeriod())
 		view.isStale = !time.Now().Before(view.staleAt)
 	}
 	return view

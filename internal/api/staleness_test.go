@@ -10,6 +10,7 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )
@@ -17,14 +18,15 @@ import (
 var isolatedStatus = api.NodeStatus{State: document.StateStalled, Reason: "no_quorum", Round: 3, Batch: 2, LeaderlessReason: "no_quorum", IsIsolated: true}
 
 // runWithStatus gives test a server on a simulated clock, which has just learned batch 2.
-func runWithStatus(t *testing.T, status api.NodeStatus, test func(t *testing.T, server *api.Server, startGet func(target string) func() string)) {
-	config := apitest.StartNode(t, network, api.Limits{}).Config
-	config.GetStatus = func() api.NodeStatus { return status }
+func runWithStatus(t *testing.T, status api.NodeStatus, test func(t *testing.T, events *feed.Feed, startGet func(target string) func() string)) {
+	node := apitest.StartNode(t, network, api.Limits{})
+	node.SetStatus(status)
 	synctest.Test(t, func(t *testing.T) {
-		server := api.NewServer(config)
-		server.PublishCertificate(chain[0])
-		server.PublishCertificate(chain[1])
-		test(t, server, func(target string) func() string { return startRequest(t.Context(), server, "192.0.2.1:1", target, "") })
+		config := node.BuildConfig(node.Archive)
+		server, events := api.NewServer(config), config.Feed
+		events.PublishCertificate(chain[0])
+		events.PublishCertificate(chain[1])
+		test(t, events, func(target string) func() string { return startRequest(t.Context(), server, "192.0.2.1:1", target, "") })
 	})
 }
 
@@ -35,9 +37,9 @@ func advanceClock(duration time.Duration) {
 
 func TestStaleNodeRefusesAndEndsStreams(t *testing.T) {
 	for _, status := range []api.NodeStatus{isolatedStatus, {State: document.StateHalted, Reason: "disk_failure"}} {
-		runWithStatus(t, status, func(t *testing.T, server *api.Server, startGet func(string) func() string) {
+		runWithStatus(t, status, func(t *testing.T, events *feed.Feed, startGet func(string) func() string) {
 			getStream, getWaiting := startGet("/v1/events"), startGet("/v1/batches/3?wait=1m")
-			server.PublishLeaderless(3, "no_quorum")
+			events.PublishLeaderless(3, "no_quorum")
 			advanceClock(2*time.Second - time.Millisecond)
 			require.Contains(t, startGet("/v1/batches/latest")(), `"batch":2`)
 			require.Equal(t, "blocked", getStream())
@@ -54,14 +56,14 @@ func TestStaleNodeRefusesAndEndsStreams(t *testing.T) {
 			assert.Contains(t, startGet("/v1/batches/2")(), `"batch":2`)
 			assert.Regexp(t, "^ended id: 2", startGet("/v1/events?from_batch=2")())
 
-			server.PublishCertificate(chain[2])
+			events.PublishCertificate(chain[2])
 			assert.Contains(t, startGet("/v1/batches/latest")(), `"batch":3`)
 		})
 	}
 }
 
 func TestRemovedMemberEndsStreams(t *testing.T) {
-	runWithStatus(t, api.NodeStatus{State: document.StateRecovering, Reason: "not_a_member", IsCatchingUp: true}, func(t *testing.T, _ *api.Server, startGet func(string) func() string) {
+	runWithStatus(t, api.NodeStatus{State: document.StateRecovering, Reason: "not_a_member", IsCatchingUp: true}, func(t *testing.T, _ *feed.Feed, startGet func(string) func() string) {
 		getStream := startGet("/v1/events")
 		advanceClock(2 * time.Second)
 		assert.Equal(t, "ended ", getStream())
@@ -71,7 +73,7 @@ func TestRemovedMemberEndsStreams(t *testing.T) {
 func TestConnectedNodeWithoutQuorumReportsLeaderlessRounds(t *testing.T) {
 	status := isolatedStatus
 	status.IsIsolated = false
-	runWithStatus(t, status, func(t *testing.T, _ *api.Server, startGet func(string) func() string) {
+	runWithStatus(t, status, func(t *testing.T, _ *feed.Feed, startGet func(string) func() string) {
 		getStream := startGet("/v1/events")
 		advanceClock(time.Hour)
 		assert.Equal(t, "blocked", getStream())
@@ -85,11 +87,11 @@ func TestTimeRequestIsRefusedAtOnceInLongStall(t *testing.T) {
 		"no-quorum.*clock_disagreement": {State: document.StateStalled, Reason: "clock_disagreement"},
 		"not-voting.*awaiting_horizon":  {State: document.StateRecovering, Reason: "awaiting_horizon"},
 	} {
-		runWithStatus(t, status, func(t *testing.T, server *api.Server, startGet func(string) func() string) {
+		runWithStatus(t, status, func(t *testing.T, events *feed.Feed, startGet func(string) func() string) {
 			require.Equal(t, "blocked", startGet("/v1/time")())
 			advanceClock(3 * time.Second)
 			assert.Regexp(t, expected, startGet("/v1/time")())
-			server.PublishCertificate(chain[2])
+			events.PublishCertificate(chain[2])
 			assert.Equal(t, "blocked", startGet("/v1/time")())
 		})
 	}

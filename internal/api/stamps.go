@@ -202,7 +202,7 @@ func (server *Server) waitForInclusion(request admittedRequest, leaves []protoco
 		return stamp.Request{}, err
 	}
 	// The requests of the last timeout got no receipt, and nothing suggests that this one would.
-	if status.State != document.StateVoting && time.Since(server.GetSnapshot().AdvancedAt) > timeout {
+	if status.State != document.StateVoting && time.Since(server.config.Feed.GetSnapshot().AdvancedAt) > timeout {
 		return stamp.Request{}, explainMissingReceipt(status, timeout)
 	}
 	lease := server.stampAdmission.leaves.TryAcquireWithCallback(request.revoked.sendSignal, request.caller, int64(len(leaves)))

@@ -65,8 +65,7 @@ func TestFailedExportIsAnHTTPError(t *testing.T) {
 	node.StoreCertificates(chain[:4]...)
 	runWithEachHTTPVersion(t, func(t *testing.T, client *http.Client) {
 		for readableSize, expectedStatus := range map[int]int{0: http.StatusInternalServerError, 4 << 20: http.StatusOK} {
-			config := node.Config
-			config.Archive = unreadableArchive{node.Archive, readableSize}
+			config := node.BuildConfig(unreadableArchive{node.Archive, readableSize})
 			status, _, err := fetchBody(client, "http://"+serveUntilCleanup(t, api.NewServer(config))+"/v1/export")
 			assert.Equal(t, expectedStatus, status)
 			assert.Equal(t, status == http.StatusOK, err != nil, "error=%v", err)

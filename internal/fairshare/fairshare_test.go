@@ -133,3 +133,21 @@ func BenchmarkRefusal(b *testing.B) {
 		}
 	})
 }
+
+func TestLeaseGrowsOnlyAtTheExpenseOfLargerHolder(t *testing.T) {
+	semaphore, large, small := NewSemaphore(100), Caller{1}, Caller{2}
+	largeLease, smallLease := semaphore.TryAcquire(t.Context(), large, 1), semaphore.TryAcquire(t.Context(), small, 10)
+	require.True(t, semaphore.HasHeadroom(large, 79, 10))
+	require.False(t, semaphore.HasHeadroom(large, 80, 10))
+	require.False(t, largeLease.TryResize(91))
+	require.True(t, largeLease.TryResize(90))
+	require.True(t, semaphore.HasHeadroom(small, 35, 10))
+	require.False(t, semaphore.HasHeadroom(small, 36, 10))
+
+	require.True(t, smallLease.TryResize(20))
+	require.True(t, IsRevoked(largeLease.Context))
+	require.False(t, largeLease.TryResize(1))
+	require.True(t, smallLease.TryResize(5))
+	require.True(t, semaphore.CanAcquire(large, 95))
+	require.False(t, semaphore.CanAcquire(large, 96))
+}

@@ -22,7 +22,9 @@ import (
 	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/samples"
+	"laketon.example/laketon/internal/replica/accused"
 	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/sse"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/internal/wire"
@@ -85,8 +87,10 @@ func newServer(store *archive.Archive, status api.NodeStatus) *api.Server {
 	status.Member, status.Batch, status.Round = last.Leader, last.Batch, last.Round+1
 	var pool *stamp.Pool
 	pool = stamp.NewPool(stamp.Config{DrawSalt: func() protocol.Hash { return protocol.Hash{} }, WakeEngine: func() { certifyStamps(pool) }})
+	events := feed.New(history.Trust, store)
+	proofs := accused.NewTable(history.Trust, events)
 	server := api.NewServer(api.Config{
-		Trust: history.Trust, GenesisDocument: history.Genesis, Archive: store, Stamps: pool, GetToken: func() string { return apitest.Token },
+		Trust: history.Trust, GenesisDocument: history.Genesis, Feed: events, Accused: proofs, Stamps: pool, GetToken: func() string { return apitest.Token },
 		GetStatus: func() api.NodeStatus { return status }, Logger: slog.New(slog.DiscardHandler),
 		SignSeal: func(_ context.Context, batch uint64, digest protocol.Hash) (protocol.SealClaim, error) {
 			leaderIndex, _ := network.Verifier.MemberSet.FindIndex(last.Leader)
@@ -98,9 +102,9 @@ func newServer(store *archive.Archive, status api.NodeStatus) *api.Server {
 	server.AddMetricsRoute(prometheus.NewRegistry())
 	server.AddPageRoutes(api.OverviewSource{IsLinked: func(protocol.MemberID) bool { return true }, ReadWallClock: time.Now})
 	for _, certificate := range history.Chain[firstPublishedBatch-1:] {
-		server.PublishCertificate(certificate)
+		events.PublishCertificate(certificate)
 	}
-	server.PublishEvidence(history.Evidence, []protocol.MemberID{samples.ConvictedMember})
+	proofs.PublishEvidence(history.Evidence, []protocol.MemberID{samples.ConvictedMember})
 	return server
 }
 

@@ -57,10 +57,10 @@ func (n *node) newStampService() *stampService {
 
 // followActions runs on the voting loop.
 func (service *stampService) followActions(actions *consensus.Actions) {
-	if len(actions.Commits) == 0 {
+	if len(actions.StampResults) == 0 {
 		return
 	}
-	output := service.pool.HandleCommits(route.ListStampCommits(actions.Commits))
+	output := service.pool.HandleCommits(route.ListStampCommits(actions.StampResults))
 	if len(output.Covered)+len(output.Sends)+len(output.Proofs) > 0 && !trySend(service.outputs, delayedStampOutput{output, time.Now().Add(getPeriod(service.trust) / receiptDelayDivisor)}) {
 		service.performOutput(output)
 	}

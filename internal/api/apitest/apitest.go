@@ -15,7 +15,9 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/replica/accused"
 	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
@@ -37,6 +39,8 @@ const Token = "token-of-a-test-node"
 // Node is a running server. It starts in state voting, without certificates.
 type Node struct {
 	*api.Server
+	*feed.Feed
+	*accused.Table
 	Config  api.Config
 	URL     string
 	Archive *archive.Archive
@@ -63,7 +67,6 @@ func StartNode(t testing.TB, network *testnet.Network, limits api.Limits) *Node 
 	node.Config = api.Config{
 		Trust:           network.Trust,
 		GenesisDocument: BuildGenesis(network),
-		Archive:         store,
 		GetStatus:       func() api.NodeStatus { return *node.status.Load() },
 		Logger:          slog.New(slog.NewTextHandler(t.Output(), nil)),
 		Stamps:          node.Stamps,
@@ -73,6 +76,8 @@ func StartNode(t testing.TB, network *testnet.Network, limits api.Limits) *Node 
 		},
 		Limits: limits,
 	}
+	node.Config = node.BuildConfig(store)
+	node.Feed, node.Table = node.Config.Feed, node.Config.Accused
 	node.Server = api.NewServer(node.Config)
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
@@ -84,6 +89,14 @@ func StartNode(t testing.TB, network *testnet.Network, limits api.Limits) *Node 
 	})
 	t.Cleanup(node.Stop)
 	return node
+}
+
+// BuildConfig returns the configuration for another server like this node's, which has published nothing and reads store.
+func (node *Node) BuildConfig(store feed.Archive) api.Config {
+	config := node.Config
+	config.Feed = feed.New(config.Trust, store)
+	config.Accused = accused.NewTable(config.Trust, config.Feed)
+	return config
 }
 
 // SetStatus replaces the node's status and wakes the waiting clients.
