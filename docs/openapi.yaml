@@ -36,7 +36,7 @@ paths:
   /v1/batches/latest:
     get:
       operationId: getLatestBatch
-      summary: The node's latest certificate
+      summary: The node's latest certificate; 503 while the node may be behind the cluster
       parameters:
         - $ref: "#/components/parameters/Wait"
       responses:
@@ -113,7 +113,7 @@ paths:
         - {name: Prefer, in: header, description: With omit-seals the stream has no seal events., schema: {type: string}}
       responses:
         "200":
-          description: Server-sent events. x-events gives the schema of each event's data.
+          description: Server-sent events. x-events gives the schema of each event's data. The stream ends if the node loses the cluster.
           content:
             text/event-stream:
               schema: {type: string}
@@ -166,7 +166,7 @@ paths:
         - {name: proofs, in: query, description: Whether to include the proofs., schema: {type: boolean, default: true}}
       responses:
         "200":
-          description: The accused, in ascending order.
+          description: The accused, in ascending order. A node that has lost the cluster answers 503 instead of an empty list.
           content: {application/json: {schema: {$ref: "#/components/schemas/EvidenceList"}}}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -181,7 +181,7 @@ paths:
           description: The proof, which may accuse further members.
           content: {application/json: {schema: {$ref: "#/components/schemas/Evidence"}}}
         "404":
-          description: The node holds no proof against the member.
+          description: The node is current and holds no proof against the member, whom the latest header does not convict. One may still exist.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -196,7 +196,7 @@ paths:
         - {name: checkpoint_batch, in: query, description: The batch whose header hash the auditor pins., schema: {type: integer, format: int64, minimum: 1}}
       responses:
         "200":
-          description: The bundle, which `laketon audit` reads. A truncated one lacks its end record.
+          description: The bundle, which `laketon audit` reads. If the export fails later, the transfer is aborted.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         "404": {$ref: "#/components/responses/BatchNotFound"}
         default: {$ref: "#/components/responses/Problem"}
