@@ -77,9 +77,6 @@ func (e *Engine) followChanges(source *local.Peer) {
 	for _, batch := range changes.Batches {
 		m.Actions.Commits = append(m.Actions.Commits, Commit{Certificate: batch.Certificate})
 		e.payload.Stamps.HandleBatch(batch)
-		if results := m.Actions.StampResults; len(results) > 0 && results[len(results)-1].Certificate == batch.Certificate {
-			m.Actions.Commits[len(m.Actions.Commits)-1] = results[len(results)-1]
-		}
 		e.payload.Seals.HandleBatch(batch.Header)
 	}
 	wasSlow := len(changes.Batches) == 1 && !m.IsAwaitingSet && e.pacemaker.WasHeadSlow()

@@ -82,7 +82,8 @@ func (c *Coordinator) selectAnchors() (selected []protocol.Anchor, timeUnixMilli
 	}
 	median := protocol.ComputeMedianTime(selected)
 	if timeUnixMillis = median; usesAllowance {
-		timeUnixMillis += safety.NewTimeRule(m.GetParameters(), c.pacemaker.CountLinkedAttempts()).AllowanceMillis
+		_, latest := payload.FindTimeRange(selected)
+		timeUnixMillis = min(median+rule.AllowanceMillis, latest+c.pacemaker.GetProposalBound().Milliseconds())
 	}
 	if clock := m.Now.GetUnixMillis(); m.HasUpgradedQuorum && !safety.IsAtMostAfter(clock, median, m.GetEarlyAnchorLifetime().Milliseconds()) {
 		timeUnixMillis = max(timeUnixMillis, min(clock, median+rule.AllowanceMillis))

@@ -34,8 +34,6 @@ type Actions struct {
 	// Jobs run away from the engine's goroutine. Each returns through Engine.HandleVerified, in any order.
 	Jobs  []verify.Job
 	Sends []Send
-	// LinkRequests is always empty.
-	LinkRequests []protocol.MemberID
 	// Commits is in ascending order of batch, with a gap after a catch-up.
 	Commits []Commit
 	// StampResults repeats each of Commits with the outcome of this member's stamp root. That

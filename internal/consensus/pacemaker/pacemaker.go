@@ -78,8 +78,8 @@ type Pacemaker struct {
 	timeouts
 	// complaint is that of the latest complaint certificate.
 	complaint protocol.Complaint
-	// outageAttempt is the latest attempt at this batch in which this member had no links to a quorum.
-	outageAttempt uint64
+	// skipLatency is how long the previous attempt's skip certificate took after this member's vote, while a quorum was linked.
+	skipLatency time.Duration
 }
 
 // New returns the pacemaker of member.
@@ -87,6 +87,7 @@ func New(member *local.Member) *Pacemaker { return &Pacemaker{member: member} }
 
 // StartRound follows the entry of a round.
 func (p *Pacemaker) StartRound() {
+	p.skipLatency = p.member.Now.Monotonic - cmp.Or(p.skips.firstAt, p.member.Now.Monotonic)
 	p.enteredAt, p.skips, p.timeouts = p.member.Now.Monotonic, retrySchedule{}, timeouts{}
 	p.commitWaitEndsAt = p.enteredAt + p.member.GetBaseDelayBound()*5/4
 }
@@ -104,12 +105,18 @@ func (p *Pacemaker) isAwaitingCommit() bool {
 	return missingRound != 0 && missingRound == p.member.Round-1
 }
 
-// GetRoundStart returns the start of the current round, which may lie ahead.
-func (p *Pacemaker) GetRoundStart() time.Duration { return max(p.Slot.OpensAt, p.commitWaitEndsAt) }
+// GetRoundStart returns the start of the current round, which may lie ahead. The coordinator can
+// learn the head up to one trip later than this member, which matters if the slot had begun by then.
+func (p *Pacemaker) GetRoundStart() time.Duration {
+	trip := min(p.member.GetCoordinatorPeer().RoundTrip, p.member.GetBaseDelayBound()) / 2
+	return max(p.Slot.OpensAt, p.Slot.HeadAt+trip, p.commitWaitEndsAt)
+}
 
-// CountLinkedAttempts returns the number of attempts at this batch since the latest outage. Those before
-// it say nothing about the network after it, so they delay no complaint and add no allowance.
-func (p *Pacemaker) CountLinkedAttempts() uint64 { return p.member.GetAttempt() - p.outageAttempt }
+// GetProposalBound returns the delay bound, or less if the previous attempt was skipped so quickly that no delay explains the
+// failed attempts. After a long stall, each silent coordinator would otherwise cost the largest bound. It is never below the base bound.
+func (p *Pacemaker) GetProposalBound() time.Duration {
+	return min(p.member.GetDelayBound(p.member.GetAttempt()), p.member.GetBaseDelayBound()+3*p.skipLatency)
+}
 
 // GetSkipCount returns how often the skip vote of this round has been due.
 func (p *Pacemaker) GetSkipCount() int { return p.skips.count }
@@ -139,7 +146,7 @@ func (p *Pacemaker) ApplyRules(observed Observation) (decision Decision) {
 	m := p.member
 	isWaitOver, delayBound := p.IsCommitWaitOver(), m.GetDelayBound(m.GetAttempt())
 	if !m.HasLinkedQuorum {
-		p.outageAttempt = m.GetAttempt()
+		p.skips.firstAt = 0
 	}
 	if observed.IsVerifying {
 		return decision
@@ -147,7 +154,7 @@ func (p *Pacemaker) ApplyRules(observed Observation) (decision Decision) {
 	isLate := p.isAwaitingCommit() && m.HasReached(p.enteredAt+m.GetBaseDelayBound())
 	if isWaitOver {
 		start := p.GetRoundStart()
-		isProposalLate := !observed.HasProposal && m.HasReached(start+m.GetDelayBound(p.CountLinkedAttempts()))
+		isProposalLate := !observed.HasProposal && m.HasReached(start+p.GetProposalBound())
 		decision.Complain, p.hasComplained = isProposalLate && !p.hasComplained, isProposalLate || p.hasComplained
 		isExpired := p.hasTimedOut(start + 2*delayBound + observed.ClockWait)
 		isLate = isLate || isProposalLate || isExpired

@@ -32,7 +32,7 @@ func (p *Pacemaker) StartBatch(areTicketsKnown bool) {
 		electionStart = p.Slot.HeadAt
 	}
 	p.Slot = Slot{HeadAt: now, HoldEndsAt: electionStart + p.member.ScalePeriod(ticketHold), OpensAt: local.Never}
-	p.timeouts, p.outageAttempt = timeouts{}, 0
+	p.timeouts = timeouts{}
 	p.AdvanceSlot()
 }
 

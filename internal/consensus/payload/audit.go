@@ -77,12 +77,17 @@ func (p *Payload) auditAnchors(anchors []protocol.Anchor, review *Review) bool {
 		return false
 	}
 	// A member signs early anchors throughout a stall. An old one would hide what reached the member since.
-	compareTimes := func(a, b protocol.Anchor) int { return cmp.Compare(a.TimeUnixMillis, b.TimeUnixMillis) }
-	if !safety.IsAtMostAfter(slices.MaxFunc(anchors, compareTimes).TimeUnixMillis, slices.MinFunc(anchors, compareTimes).TimeUnixMillis, rule.GetMaxSpan()) {
+	if earliest, latest := FindTimeRange(anchors); !safety.IsAtMostAfter(latest, earliest, rule.GetMaxSpan()) {
 		return false
 	}
 	return protocol.ComputeAnchorsRoot(anchors) == header.AnchorsRoot && rule.FitsMedian(header.TimeUnixMillis, protocol.ComputeMedianTime(anchors)) &&
 		!p.FindLowestInputs(anchors).areOmitted(header, review.Winner)
+}
+
+// FindTimeRange returns the lowest and the highest time of anchors, which must not be empty.
+func FindTimeRange(anchors []protocol.Anchor) (earliest, latest int64) {
+	compareTimes := func(a, b protocol.Anchor) int { return cmp.Compare(a.TimeUnixMillis, b.TimeUnixMillis) }
+	return slices.MinFunc(anchors, compareTimes).TimeUnixMillis, slices.MaxFunc(anchors, compareTimes).TimeUnixMillis
 }
 
 func hasAscendingMembers(anchors []protocol.Anchor) bool {

@@ -14,6 +14,8 @@ import (
 const (
 	// disseminationDelay, in periods, is the time allowed for a proof to reach everyone.
 	disseminationDelay = 6
+	// offerDelay, in periods, is how long an honest coordinator needs without an offer.
+	offerDelay = disseminationDelay + 2
 	// A coordinator has offerPeriodCount periods, and at least minOfferAge, to act on an offer.
 	offerPeriodCount = 20
 	minOfferAge      = 10 * time.Second
@@ -123,7 +125,7 @@ func (c *Convictions) offerProofs(coordinator *local.Peer) {
 	if parent == nil || m.Head.Header.Convicted.CountMembers()-parent.Header.Convicted.CountMembers() >= wire.MaxNewConvictionCount {
 		return
 	}
-	unoffered := slices.DeleteFunc(c.listConvictable(disseminationDelay+2), func(peer *local.Peer) bool { return c.proofs[peer.ID].offer.isDelivered(m) })
+	unoffered := slices.DeleteFunc(c.listConvictable(offerDelay), func(peer *local.Peer) bool { return c.proofs[peer.ID].offer.isDelivered(m) })
 	for _, peer := range unoffered[:min(len(unoffered), wire.MaxNewConvictionCount)] {
 		c.proofs[peer.ID].offer = offer{coordinator, m.Now.Monotonic}
 		m.SendStream(&wire.ProofOffer{Evidence: *c.proofs[peer.ID].evidence}, coordinator)

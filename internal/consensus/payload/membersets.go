@@ -26,6 +26,8 @@ type Successors struct {
 	// offer concerns the candidate offeredHash.
 	offer       offer
 	offeredHash protocol.Hash
+	// omissionCount is the number of consecutive heads that have left a candidate unnamed.
+	omissionCount int
 }
 
 func (s *Successors) findCandidate(isSelected func(Candidate) bool) *Candidate {
@@ -67,9 +69,12 @@ func (s *Successors) offerCandidate(coordinator *local.Peer) {
 		return
 	}
 	s.offer = offer{}
-	if hash := s.ChooseNextSet(headTime); coordinator != nil && hash != m.Child.NextMemberSetHash {
-		s.offer, s.offeredHash = offer{coordinator, m.Now.Monotonic}, hash
-		m.Actions.OmittedSet = &local.MissingSet{Hash: hash, Coordinator: coordinator.ID}
+	omitted := s.findCandidate(func(candidate Candidate) bool { return s.mayName(&candidate, headTime) })
+	if s.omissionCount++; omitted == nil {
+		s.omissionCount = 0
+	} else if coordinator != nil && s.omissionCount > offerDelay {
+		s.offer, s.offeredHash = offer{coordinator, m.Now.Monotonic}, omitted.Verifier.MemberSetHash
+		m.Actions.OmittedSet = &local.MissingSet{Hash: s.offeredHash, Coordinator: coordinator.ID}
 	}
 }
 

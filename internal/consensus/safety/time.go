@@ -4,8 +4,8 @@ import "laketon.example/laketon/protocol"
 
 // The bound on certified time rests on one check. A member that prepares a new header with time T has read its
 // wall clock as at most T+MaxErrorMillis after the proposal arrived, and as at least T-MaxErrorMillis before it
-// signed. The honest signers of a prepare certificate are a majority of the honest members, so their median
-// clock was within the bound of T at some instant between the proposal and the certificate.
+// signed. The honest signers of a prepare certificate are a majority of the honest members. So, unless their
+// clocks stepped meanwhile, the honest median clock was within the bound of T at some instant between the proposal and the certificate.
 
 const (
 	// baseAttemptCount attempts at a batch have the base allowance. Each further one doubles it, up to maxAllowancePeriodCount periods.

@@ -109,7 +109,7 @@ func (v *Voter) readCopy(coordinator *local.Peer, message *wire.Proposal) bool {
 	if needsSeal && !current.HasValidSeal && message.SealSignature != nil {
 		current.HasValidSeal = v.payload.Seals.VerifyDue(protocol.SealClaim{Digest: *header.SealDigest, Signature: *message.SealSignature})
 	}
-	if v.forwarding.attempt != m.GetProgress() && (!needsSeal || current.HasValidSeal) && coordinator != m.Self && v.topology.IsCollector(m.Self) {
+	if v.forwarding.attempt != m.GetProgress() && (!needsSeal || current.HasValidSeal) && header.Batch-m.Head.Header.Batch <= 1 && coordinator != m.Self && v.topology.IsCollector(m.Self) {
 		v.forwarding = forwarding{m.GetProgress(), m.Now.Monotonic, &wire.ForwardedProposal{
 			Coordinator: coordinator.ID, Proposal: wire.Proposal{Statement: signed.Statement, Signature: signed.Signature, Header: *header},
 		}}
@@ -184,7 +184,7 @@ func (v *Voter) checkTime(current *attempt, proposed int64) local.Reason {
 	remaining := time.UnixMilli(proposed - rule.MaxErrorMillis).Sub(time.Unix(0, m.Now.UnixNanos))
 	if !current.isFresh {
 		switch anchor := current.Anchor.TimeUnixMillis; {
-		case rule.FitsAnchor(proposed, anchor) && rule.IsFresh(proposed, clock):
+		case rule.FitsAnchor(proposed, min(anchor, clock)) && rule.IsFresh(proposed, max(anchor, clock)):
 		case !safety.IsAtMostAfter(proposed, clock, rule.GetMaxSpan()):
 			// No delay explains a time from the future.
 			return ReasonClockDisagreement

@@ -76,8 +76,8 @@ var mutations = []mutation{
 
 	newMutation("later_slot", "parent_slot_time", "none",
 		disableCondition(votesPath, "actual.TimeUnixMillis < view.Verifier.ComputeNextSlotStart(view.Head.Header)")),
-	newMutation("own_anchor", "future_proposal", "clock_step", substitution{proposalsPath, "rule.FitsAnchor(proposed, anchor) && ", ""}),
-	newMutation("own_clock", "stale_proposal", "clock_step", substitution{proposalsPath, " && rule.IsFresh(proposed, clock)", ""}),
+	newMutation("own_anchor", "future_proposal", "clock_step", substitution{proposalsPath, "rule.FitsAnchor(proposed, min(anchor, clock)) && ", ""}),
+	newMutation("own_clock", "stale_proposal", "clock_step", substitution{proposalsPath, " && rule.IsFresh(proposed, max(anchor, clock))", ""}),
 	newMutation("clock_wait", "", "", substitution{proposalsPath, "VerdictValid && current.isReached", "VerdictValid"}),
 
 	newMutation("ticket_proof", "forged_ticket", "none",
