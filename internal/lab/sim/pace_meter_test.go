@@ -24,10 +24,12 @@ type paceReport struct {
 	messageCounts map[string]int
 	byteCount     int
 	lateSlots     []string
+	// eventCounts holds the simulation's counts.
+	eventCounts map[string]int
 }
 
 func newPaceReport() *paceReport {
-	return &paceReport{waitCounts: make(map[int64]int), messageCounts: make(map[string]int)}
+	return &paceReport{waitCounts: make(map[int64]int), messageCounts: make(map[string]int), eventCounts: make(map[string]int)}
 }
 
 // measurePace runs slotCount slots, from the next one on, and measures the honest members for which isCounted holds.
@@ -70,7 +72,7 @@ func measurePace(s *Simulation, slotCount int, isCounted func(*member) bool) *pa
 	s.runFor(time.Duration(endSlot)*period - s.now)
 	s.network.onSend = nil
 	s.runUntil(baseProgressTimeout, func() bool { return pendingCount == 0 })
-	s.onDelivery, report.slotCount = nil, slotCount
+	s.onDelivery, report.slotCount, report.eventCounts = nil, slotCount, s.counts
 	for _, m := range counted {
 		recordDelivery(m, endSlot)
 	}
@@ -95,6 +97,9 @@ func (report *paceReport) addReport(other *paceReport) {
 	}
 	for kind, count := range other.messageCounts {
 		report.messageCounts[kind] += count
+	}
+	for name, count := range other.eventCounts {
+		report.eventCounts[name] += count
 	}
 	report.pairCount += other.pairCount
 	report.servedCount += other.servedCount
@@ -123,7 +128,7 @@ func (report *paceReport) computeWait(quantile float64) time.Duration {
 func (report *paceReport) String() string {
 	const maxListedSlotCount = 30
 	var kinds []string
-	messageCount := 0
+	messageCount, counts := 0, report.eventCounts
 	for _, kind := range slices.Sorted(maps.Keys(report.messageCounts)) {
 		count := report.messageCounts[kind]
 		if messageCount += count; count >= report.slotCount {
@@ -131,9 +136,11 @@ func (report *paceReport) String() string {
 		}
 	}
 	return fmt.Sprintf("served=%.3f%% p50=%s p99=%s maxWait=%s maxGap=%s batches=%d/%d lyingBatches=%d failedRounds=%d\n"+
+		"in all: audits=%d passedOverTickets=%d convictions=%d refusedTimeRequests=%d honestMessagesOverBudget=%d\n"+
 		"per slot: messages=%d kB=%d (%s)\nlateSlots=%d, as seed/slot:members: %s",
 		100*report.getServedShare(), report.computeWait(0.5), report.computeWait(0.99), report.computeWait(1), report.maxGap.Round(time.Millisecond),
 		report.batchCount, report.slotCount, report.lyingBatchCount, report.failedRoundCount,
+		counts["audit"], counts["passed-over ticket"], counts["conviction"], counts["refused time request"], counts["honest message over budget"],
 		messageCount/report.slotCount, report.byteCount/report.slotCount/1000, strings.Join(kinds, ", "),
 		len(report.lateSlots), strings.Join(report.lateSlots[:min(len(report.lateSlots), maxListedSlotCount)], " "))
 }

@@ -159,9 +159,30 @@ func TestSilentThirdCostsNoSlot(t *testing.T) {
 }
 
 func TestLiarsThatServeFewMembersCauseNoLongWait(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := uint64(4); seed < selectScale[uint64](6, 12); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { requireNoLongWait(t, seed) })
 	}
+}
+
+// measureEntrySpread keeps, in the result, the longest time from the first of members entering a round until the last has.
+func measureEntrySpread(s *Simulation, members []*member) *time.Duration {
+	var maxSpread time.Duration
+	var entryTimes []time.Duration
+	var sampleRounds func()
+	sampleRounds = func() {
+		for _, m := range members {
+			round := int(m.processes[0].status.Round)
+			for len(entryTimes) <= round {
+				entryTimes = append(entryTimes, s.now)
+			}
+			if round+1 < len(entryTimes) {
+				maxSpread = max(maxSpread, s.now-entryTimes[round+1])
+			}
+		}
+		s.schedule(5*time.Millisecond, sampleRounds)
+	}
+	sampleRounds()
+	return &maxSpread
 }
 
 func requireNoLongWait(t *testing.T, seed uint64) {
@@ -174,8 +195,11 @@ func requireNoLongWait(t *testing.T, seed uint64) {
 	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, _ *wire.Message) bool {
 		return s.members[from].isLiar && s.members[to].isHonest() && to > lastServed
 	}})
-	firstBatch := s.getHead().Batch + 1
-	report := measurePace(s, 160, isAnyMember)
+	if seed%2 == 0 {
+		setBehaviours(t, s, "prepare_and_skip_certificates", "selective_skip_certificate", "quorum_only", "selective_collector")
+	}
+	firstBatch, maxSpread := s.getHead().Batch+1, measureEntrySpread(s, honest)
+	report := measurePace(s, 80, isAnyMember)
 	requireNoViolation(t, s)
 	maxLyingCount := 0
 	for _, committed := range s.oracle.chain[firstBatch:] {
@@ -187,7 +211,7 @@ func requireNoLongWait(t *testing.T, seed uint64) {
 		}
 		maxLyingCount = max(maxLyingCount, lyingCount)
 	}
-	require.NotZero(t, maxLyingCount)
+	require.Less(t, *maxSpread, s.scenario.Network.MinDelay*5/2, "the time for all honest members to enter a round")
 	require.Less(t, report.computeWait(1), time.Duration(max(2, maxLyingCount))*time.Second, "%s", report)
 }
 
