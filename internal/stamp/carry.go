@@ -71,7 +71,7 @@ type carryState struct {
 	// roots holds the latest request of each peer.
 	roots map[protocol.MemberID]*carriedRoot
 	// wasLeftOut means that a coordinator gave this member no path for a root, although the cluster was
-	// not late, and that the member has cut a tree for each header since and got no path either.
+	// not late, and that no proposal has come with a path since.
 	wasLeftOut bool
 	missCount  int
 	// onScheduleMissCount is reset by a covered group, and by a header that is not on schedule.
@@ -99,8 +99,12 @@ func (state *carryState) listRoots() (carried []*carriedRoot) {
 // recordOutcome updates wasLeftOut. A late cluster misses roots by itself, and audits would keep it late.
 func (pool *Pool) recordOutcome(commit Commit) {
 	wasCut := slices.ContainsFunc(pool.cuts, func(cut *rootTree) bool { return cut.batch == commit.Certificate.Header.Batch })
-	state := &pool.carrying
-	state.wasLeftOut = wasCut && commit.StampPath == nil && (state.wasLeftOut || commit.IsStampRootIgnored || commit.IsOnSchedule)
+	switch {
+	case commit.StampPath != nil && !commit.IsPathFromAudit:
+		pool.carrying.wasLeftOut = false
+	case commit.StampPath == nil && wasCut && (commit.IsStampRootIgnored || commit.IsOnSchedule):
+		pool.carrying.wasLeftOut = true
+	}
 }
 
 // returnProofs answers the owners of the roots that cut carries and commit covers.

@@ -82,6 +82,8 @@ type Commit struct {
 	Certificate *protocol.LeaderCertificate
 	// StampPath links the root of a cut to the header, or is nil.
 	StampPath *protocol.Path
+	// IsPathFromAudit means that StampPath did not come with the coordinator's proposal.
+	IsPathFromAudit bool
 	// IsStampRootIgnored means that there is no path, although the root went to the header's coordinator before the slot.
 	IsStampRootIgnored bool
 	// IsOnSchedule means that the header is recent, and was certified in its first round, in the slot after its parent's.

@@ -267,8 +267,13 @@ func TestCarrierAuditsOnlyAfterItsOwnRootWasIgnored(t *testing.T) {
 	require.True(t, requestAudit(4))
 	pool.runBatch(4, false)
 	require.True(t, requestAudit(5), "a late batch does not lift the audit")
-	pool.runBatch(5, true)
-	require.False(t, requestAudit(6))
+	root, _ := pool.CutTree(5)
+	audited := buildCommit(5, root)
+	audited.IsPathFromAudit = true
+	pool.HandleCommits([]stamp.Commit{audited, buildCommit(6, nil)})
+	require.True(t, requestAudit(7), "the coordinator has still sent no path")
+	pool.runBatch(7, true)
+	require.False(t, requestAudit(8))
 }
 
 // BenchmarkFalseCarryRequests measures one batch in which 333 members each request carrying.

@@ -73,6 +73,8 @@ type Commit struct {
 	// StampPath, if set, leads from this member's stamp root for the batch to
 	// the header's stamps root.
 	StampPath *protocol.Path
+	// IsPathFromAudit means that StampPath did not come with the coordinator's proposal.
+	IsPathFromAudit bool
 	// IsStampRootIgnored means that there is no path, although the root was sent
 	// before the slot to the coordinator that then certified the batch.
 	IsStampRootIgnored bool

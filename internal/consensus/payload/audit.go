@@ -111,7 +111,8 @@ func (p *Payload) auditStampRoots(response *wire.AuditResponse, review *Review) 
 	}
 	if own := review.Anchor.StampRoot; own != nil {
 		if leafIndex := slices.Index(response.StampRoots, *own); leafIndex >= 0 {
-			p.Stamps.KeepPath(new(tree.BuildPath(leafIndex)), header, response.HeaderHash)
+			p.Stamps.next.auditedPath = new(tree.BuildPath(leafIndex))
+			p.Stamps.KeepPath(p.Stamps.next.auditedPath, header, response.HeaderHash)
 		}
 	}
 	return true

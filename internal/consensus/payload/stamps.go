@@ -55,6 +55,8 @@ type batchStamps struct {
 	// roots holds the roots of the latest cuts, and paths lead from those to the stamps roots of the latest proposals.
 	roots []protocol.Hash
 	paths []*protocol.Path
+	// auditedPath is the latest of paths that came from an audit.
+	auditedPath *protocol.Path
 	// answeredHash names the latest proposal whose coordinator has sent this member its own copy.
 	answeredHash protocol.Hash
 }
@@ -175,6 +177,7 @@ func (s *Stamps) reportResult() {
 	}
 	result, header := stamps.result, stamps.batch.Header
 	result.StampPath = stamps.findPath(header)
+	result.IsPathFromAudit = result.StampPath != nil && result.StampPath == stamps.auditedPath
 	result.IsStampRootIgnored = result.StampPath == nil && stamps.earlyRound == header.Round && result.Certificate.VoteRound == header.Round
 	if result.StampPath != nil {
 		s.extraLead = max(0, s.extraLead-minStampLead/stampLeadDecayCount)

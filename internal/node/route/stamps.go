@@ -12,7 +12,8 @@ const _ = uint(stamp.MaxCutCount - consensus.MaxStampCutCount)
 func ListStampCommits(commits []consensus.Commit) (converted []stamp.Commit) {
 	for _, commit := range commits {
 		converted = append(converted, stamp.Commit{
-			Certificate: commit.Certificate, StampPath: commit.StampPath, IsStampRootIgnored: commit.IsStampRootIgnored, IsOnSchedule: commit.IsOnSchedule,
+			Certificate: commit.Certificate, StampPath: commit.StampPath, IsPathFromAudit: commit.IsPathFromAudit,
+			IsStampRootIgnored: commit.IsStampRootIgnored, IsOnSchedule: commit.IsOnSchedule,
 		})
 	}
 	return converted
