@@ -36,7 +36,7 @@ func (s *Simulation) computeProgressTimeout(faultyCount int) time.Duration {
 
 // computeRemainingHold returns how long an honest process that started with a slow clock must still distrust the correct one.
 func (s *Simulation) computeRemainingHold() (remaining time.Duration) {
-	for _, m := range s.listMembers((*member).isHonest) {
+	for _, m := range s.listMembers(func(m *member) bool { return m.isHonest() && len(m.processes) > 0 }) {
 		index := len(m.clockHistory) - 1
 		for m.clockHistory[index].since > m.processes[0].startedAt {
 			index--
