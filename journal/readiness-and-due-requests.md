@@ -50,14 +50,14 @@ epochs that it coordinates and delay other rotations. Changes still get in.
 
 ## Mixed releases
 
-Seven processes, 200 ms periods, epochs of 16 batches, one run each. Cells are slots from submission to handover. No
+Seven processes, 200 ms periods, epochs of 16 batches, the worse of two runs each. Cells are slots from submission to handover. No
 run had fewer batches than slots.
 
 | Nodes of 0fbfac0 | Rotation | Parameters | Admission | Rotation after it |
 | --- | --- | --- | --- | --- |
-| 2 | 13 | 15 | 14 | 16 |
-| 3 | 28 | 14 | pending | 42 |
-| 4 | 28 | 14 | pending | 58 |
+| 2 | 13 | 15 | 15 | 16 |
+| 3 | 28 | 15 | pending | 42 |
+| 4 | 28 | 15 | pending | 58 |
 | 6 | 13 | 15 | 31, without readiness | 15 |
 
 While an admission is pending, an old coordinator puts it in each offer, so rotations wait for an upgraded one.

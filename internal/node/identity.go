@@ -51,13 +51,21 @@ func (own *identity) findKeys(identityKey protocol.PublicKey) *signer.OnlineKeys
 	return (*own.generations.Load())[identityKey]
 }
 
+// findSetKeys implements signer.Options.FindKeys.
+func (n *node) findSetKeys(memberSetHash protocol.Hash) signer.Keys {
+	if verifier, err := n.trust.FindVerifier(memberSetHash); err == nil {
+		if member := verifier.MemberSet.FindMember(n.identity.id); member != nil {
+			if keys := n.identity.findKeys(member.IdentityKey); keys != nil {
+				return keys
+			}
+		}
+	}
+	return nil
+}
+
 // selectKeys implements consensus.Config.SelectKeys.
 func (n *node) selectKeys(verifier *protocol.Verifier) bool {
-	keys := n.identity.findKeys(verifier.MemberSet.FindMember(n.identity.id).IdentityKey)
-	if keys != nil {
-		n.signer.AddKeys(verifier.MemberSetHash, keys)
-	}
-	return keys != nil
+	return n.findSetKeys(verifier.MemberSetHash) != nil
 }
 
 // findSelf reports whether set holds keys of the key file, and then runs the node as that member.

@@ -56,7 +56,7 @@ func (n *node) openSigner() error {
 	if err != nil {
 		return err
 	}
-	if n.signer, err = signer.Open(n.getVerifier().NetworkID, n.identity.keys, copies, signer.Options{OwnerKey: n.identity.ownerKey}); err != nil {
+	if n.signer, err = signer.Open(n.getVerifier().NetworkID, n.identity.keys, copies, signer.Options{OwnerKey: n.identity.ownerKey, FindKeys: n.findSetKeys}); err != nil {
 		return n.describeLogError(err)
 	}
 	if n.signer.IsLost() {

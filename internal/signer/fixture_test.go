@@ -104,6 +104,10 @@ func (f *fixture) requireSigned(request Request) Signed {
 	return signed
 }
 
+func (f *fixture) setKeys(keysBySet map[protocol.Hash]Keys) {
+	f.findKeys = func(memberSetHash protocol.Hash) Keys { return keysBySet[memberSetHash] }
+}
+
 func (f *fixture) requireUnlogged(request UnloggedRequest) UnloggedResult {
 	f.t.Helper()
 	result, err := f.SignUnlogged(request)

@@ -37,6 +37,9 @@ type Options struct {
 	// OwnerKey identifies the member across key rotations. The first Open binds
 	// the log to it and to the network id.
 	OwnerKey protocol.PublicKey
+	// FindKeys returns the member's keys in the given member set, or nil. It is called concurrently.
+	// If it is not set, the keys passed to Open sign for every set.
+	FindKeys func(memberSetHash protocol.Hash) Keys
 	// BlockCount is the size of a copy in 4 KiB blocks, or 0 for
 	// DefaultBlockCount, which is the size that CreateLog and OpenLogFile use.
 	BlockCount uint32

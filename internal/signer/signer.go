@@ -31,6 +31,9 @@ var (
 	ErrLogFailed = errors.New("vote log has failed")
 )
 
+// ErrKeysMissing reports a request of a member set for which Options.FindKeys has no keys.
+var ErrKeysMissing = errors.New("this node lacks its keys of that member set")
+
 // Request asks for the signature of a vote, proposal or seal.
 type Request struct {
 	// Position is the statement's round. For a seal it is the sealed header's.
@@ -68,7 +71,9 @@ type Signed struct {
 // Signer is safe for concurrent use. Only Sign, PrecomputeVote and RecordHorizon wait for the disk.
 type Signer struct {
 	networkID protocol.Hash
-	keyring   keyring
+	findKeys  func(memberSetHash protocol.Hash) Keys
+	// initialKeys answer a probe while the node catches up through sets in which it has no keys.
+	initialKeys Keys
 
 	// writeMutex serializes Sign and RecordHorizon, and guards the next two fields.
 	writeMutex  sync.Mutex
@@ -91,11 +96,15 @@ func Open(networkID protocol.Hash, keys Keys, copies [2]File, options Options) (
 	if err != nil {
 		return nil, err
 	}
+	if options.FindKeys == nil {
+		options.FindKeys = func(protocol.Hash) Keys { return keys }
+	}
 	s := &Signer{
-		networkID: networkID,
-		keyring:   keyring{current: keys},
-		log:       log,
-		history:   history{isLost: log.state.isLost, floor: log.state.floor, recycled: log.getLastRecord().recycled},
+		networkID:   networkID,
+		findKeys:    options.FindKeys,
+		initialKeys: keys,
+		log:         log,
+		history:     history{isLost: log.state.isLost, floor: log.state.floor, recycled: log.getLastRecord().recycled},
 	}
 	for _, logged := range log.records {
 		s.history.addEntry(logged.entry)
@@ -135,13 +144,17 @@ func (s *Signer) logAndSign(request *Request, duringSync func()) (signed Signed,
 	if s.failure != nil {
 		return Signed{}, s.failure
 	}
+	keys := s.findKeys(request.Statement.MemberSetHash)
+	if keys == nil {
+		return Signed{}, ErrKeysMissing
+	}
 	candidate := entry{request.Position, request.Statement}
 	isLogged, err := s.history.checkEntry(&candidate)
 	if err != nil {
 		return Signed{}, err
 	}
 	if isLogged {
-		return s.computeSignature(&candidate), nil
+		return s.computeSignature(keys, &candidate), nil
 	}
 	s.mutex.Lock()
 	releasedSequence := s.releasedSequence
@@ -150,7 +163,7 @@ func (s *Signer) logAndSign(request *Request, duringSync func()) (signed Signed,
 	if err != nil {
 		return Signed{}, err
 	}
-	if err := s.log.writeRecord(next, duringSync, func() { signed = s.computeSignature(&candidate) }); err != nil {
+	if err := s.log.writeRecord(next, duringSync, func() { signed = s.computeSignature(keys, &candidate) }); err != nil {
 		return Signed{}, s.stopSigning(err)
 	}
 	s.mutex.Lock()
@@ -161,9 +174,9 @@ func (s *Signer) logAndSign(request *Request, duringSync func()) (signed Signed,
 	return signed, nil
 }
 
-func (s *Signer) computeSignature(logged *entry) Signed {
+func (s *Signer) computeSignature(keys Keys, logged *entry) Signed {
 	signed := Signed{Position: logged.Position, Statement: logged.Statement}
-	keys, message := s.keyring.selectKeys(logged.Statement.MemberSetHash), logged.Statement.BuildMessage(s.networkID)
+	message := logged.Statement.BuildMessage(s.networkID)
 	switch {
 	case !logged.Statement.Type.IsVote():
 		signed.Signature = keys.SignIdentity(message)
@@ -191,8 +204,9 @@ func (s *Signer) PrecomputeVote(statement protocol.Statement) {
 }
 
 func (s *Signer) precomputeShare(statement protocol.Statement) {
-	keys := s.keyring.selectKeys(statement.MemberSetHash)
-	s.precomputed = precomputedShare{statement, keys, keys.SignVote(statement.BuildMessage(s.networkID))}
+	if keys := s.findKeys(statement.MemberSetHash); keys != nil {
+		s.precomputed = precomputedShare{statement, keys, keys.SignVote(statement.BuildMessage(s.networkID))}
+	}
 }
 
 // stopSigning makes cause permanent, because a sync that is retried can report
@@ -275,11 +289,4 @@ func (s *Signer) Release(sequence uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.releasedSequence = max(s.releasedSequence, sequence)
-}
-
-// AddKeys selects keys for the statements and anchors of memberSetHash, and makes
-// them the current keys. Any other set uses the keys that were current when it
-// was first signed for; after a restart, add the sets in ascending order.
-func (s *Signer) AddKeys(memberSetHash protocol.Hash, keys Keys) {
-	s.keyring.addKeys(memberSetHash, keys)
 }

@@ -168,7 +168,6 @@ func TestBlockedSyncDelaysOnlyTheSignature(t *testing.T) {
 	<-entered
 	resumed <- struct{}{}
 	f.Release(0)
-	f.AddKeys(protocol.Hash{1}, hashKeys(2))
 	f.requireUnlogged(UnloggedRequest{MemberSetHash: testSetHash, Anchor: &protocol.Anchor{}})
 	require.False(t, f.IsLost() || f.IsRiskAccepted() || f.Contains(Position{Round: 1}, buildPrepare(1).Statement))
 	require.Zero(t, f.GetSequence())
@@ -182,7 +181,7 @@ func TestRotationKeepsTheKeysOfEarlierSets(t *testing.T) {
 	expected := f.requireSigned(buildPrepare(1))
 	keys := NewOnlineKeys(OnlineSeeds{Identity: Seed{1}})
 	publicKey, nextSetHash := keys.GetIdentityKey(), protocol.Hash{1}
-	f.AddKeys(nextSetHash, keys)
+	f.restartSigner().setKeys(map[protocol.Hash]Keys{testSetHash: hashKeys(1), nextSetHash: keys})
 	require.Equal(t, expected, f.requireSigned(buildPrepare(1)))
 
 	proposal := buildRequest(protocol.TypeProposal, 2, 1)
@@ -196,6 +195,12 @@ func TestRotationKeepsTheKeysOfEarlierSets(t *testing.T) {
 	require.True(t, ed25519.Verify(publicKey[:], protocol.DomainProbe.BuildMessage(&testNetworkID, &nextSetHash), probe[:]))
 	ticket := f.requireUnlogged(UnloggedRequest{MemberSetHash: nextSetHash, Ticket: &TicketInput{Batch: 3}})
 	require.Equal(t, keys.ProveTicket(protocol.BuildTicketInput(testNetworkID, protocol.Hash{}, 3)), ticket.Proof)
+
+	f.setKeys(map[protocol.Hash]Keys{nextSetHash: keys})
+	f.requireRefused(buildPrepare(1), ErrKeysMissing)
+	_, err := f.SignUnlogged(UnloggedRequest{MemberSetHash: testSetHash, Anchor: &anchor})
+	require.ErrorIs(t, err, ErrKeysMissing)
+	f.requireUnlogged(UnloggedRequest{MemberSetHash: testSetHash, ProbeAnswer: &nextSetHash})
 }
 
 // countingKeys counts the shares that it computes.
@@ -211,7 +216,7 @@ func (keys *countingKeys) SignVote(message []byte) protocol.VoteShare {
 
 func TestPrecomputedShareServesOnlyItsLoggedStatement(t *testing.T) {
 	f, keys := newFixture(t), &countingKeys{hashKeys: 2}
-	f.AddKeys(testSetHash, keys)
+	f.setKeys(map[protocol.Hash]Keys{testSetHash: keys})
 	requireShare := func(request Request, signingKeys hashKeys) {
 		require.Equal(t, signingKeys.SignVote(request.Statement.BuildMessage(testNetworkID)), f.requireSigned(request).Share)
 	}
@@ -230,7 +235,7 @@ func TestPrecomputedShareServesOnlyItsLoggedStatement(t *testing.T) {
 
 	rotated := buildRequest(protocol.TypeCommit, 3, 1)
 	f.PrecomputeVote(rotated.Statement)
-	f.AddKeys(testSetHash, hashKeys(3))
+	f.setKeys(map[protocol.Hash]Keys{testSetHash: hashKeys(3)})
 	requireShare(rotated, 3)
 }
 

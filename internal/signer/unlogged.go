@@ -36,8 +36,13 @@ type UnloggedResult struct {
 
 // SignUnlogged performs request without I/O.
 func (s *Signer) SignUnlogged(request UnloggedRequest) (UnloggedResult, error) {
-	result, keys, networkID := UnloggedResult{UnloggedRequest: request}, s.keyring.selectKeys(request.MemberSetHash), s.networkID
+	result, keys, networkID := UnloggedResult{UnloggedRequest: request}, s.findKeys(request.MemberSetHash), s.networkID
+	if keys == nil && request.ProbeAnswer != nil {
+		keys = s.initialKeys
+	}
 	switch {
+	case keys == nil:
+		return UnloggedResult{}, ErrKeysMissing
 	case request.Anchor != nil:
 		result.Signature = keys.SignIdentity(request.Anchor.BuildMessage(networkID, request.MemberSetHash))
 	case request.Ticket != nil:

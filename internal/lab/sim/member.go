@@ -53,7 +53,9 @@ func (m *member) getSignerOptions() signer.Options {
 }
 
 func (m *member) openSigner(storage *disk) *signer.Signer {
-	opened, err := signer.Open(m.simulation.verifier.NetworkID, m.keys, [2]signer.File{storage.logs[0], storage.logs[1]}, m.getSignerOptions())
+	options := m.getSignerOptions()
+	options.FindKeys = m.findKeys
+	opened, err := signer.Open(m.simulation.verifier.NetworkID, m.keys, [2]signer.File{storage.logs[0], storage.logs[1]}, options)
 	requireSuccess(err)
 	return opened
 }

@@ -72,6 +72,17 @@ func (s *Simulation) addApplicants() {
 	}
 }
 
+// findKeys implements signer.Options.FindKeys.
+func (m *member) findKeys(memberSetHash protocol.Hash) signer.Keys {
+	if s := m.simulation; memberSetHash != s.verifier.MemberSetHash {
+		if member := s.oracle.verifiers[memberSetHash].MemberSet.FindMember(m.id); member != nil {
+			return s.owners.keys[member.IdentityKey]
+		}
+		return nil
+	}
+	return m.keys
+}
+
 // signRotation gives an honest member new keys. A liar gets new encodings of the keys that its coalition holds.
 func (s *Simulation) signRotation(m *member) *wire.SetRequests {
 	s.owners.keySequences[m.id]++
@@ -190,10 +201,7 @@ func (p *process) connectMembership(config *consensus.Config) *membershipService
 		_, err := service.trust.AddHandover(handover)
 		requireSuccess(err)
 	}
-	config.Trust, config.SelectKeys = service.trust, func(verifier *protocol.Verifier) bool {
-		p.signer.AddKeys(verifier.MemberSetHash, s.owners.keys[verifier.MemberSet.FindMember(p.id).IdentityKey])
-		return true
-	}
+	config.Trust = service.trust
 	service.manager = membership.New(membership.Config{
 		Trust: service.trust, Self: p.id, Checker: modelChecker{}, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 		SignAddress: func(protocol.PublicKey, uint64) (protocol.AddressRecord, bool) {

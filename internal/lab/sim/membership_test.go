@@ -171,3 +171,30 @@ func TestChangeWaitsUntilItsJoinerRuns(t *testing.T) {
 	joiner.startProcess(storage)
 	waitUntilChanged(t, s, 3)
 }
+
+func TestCoordinatorCannotKeepRequestOutOfItsEpoch(t *testing.T) {
+	const epochLength = 160
+	for name, isRotating := range map[string]bool{"names no set": false, "names its own rotation": true} {
+		t.Run(name, func(t *testing.T) {
+			scenario := NewHealthyScenario(1, 7)
+			scenario.HasMemberChanges, scenario.ApplicantCount, scenario.Parameters.EpochLength = true, 1, epochLength
+			s := startCluster(t, scenario)
+			require.True(t, s.runUntil(epochLength*s.getPeriod(), func() bool { return s.oracle.getCommittedCount() > epochLength*2/3 }))
+			last := *s.oracle.chain[len(s.oracle.chain)-1].header
+			last.Batch = epochLength
+			coordinator := s.members[s.verifier.ComputeCoordinatorOrder(s.verifier.DeriveChild(&last, s.verifier)).GetCoordinator(uint64(len(s.oracle.chain)-1), last.Round)]
+			s.addFilter(filter{isDropped: func(_, to protocol.MemberID, message *wire.Message) bool {
+				_, isRequests := message.Body.(*wire.SetRequests)
+				return isRequests && to == coordinator.id
+			}})
+			if isRotating {
+				coordinator.submitRequests(s.signRotation(coordinator))
+			}
+			s.members[(coordinator.id+1)%7].submitRequests(s.approveLastingReplacement(coordinator.id))
+			s.runFor(2 * epochLength * s.getPeriod())
+			requireNoViolation(t, s)
+			require.Equal(t, coordinator.id, s.oracle.chain[epochLength+1].header.Coordinator)
+			require.EqualValues(t, 1, s.oracle.verifiers[s.oracle.chain[2*epochLength].header.NextMemberSetHash].MemberSet.ChangeCounter)
+		})
+	}
+}

@@ -45,7 +45,7 @@ var mutations = []mutation{
 	newMutation("sync_before_send", "", "none",
 		substitution{logPath, "\t\t\treturn err\n\t\t}\n\t\treturn file.Sync()", "\t\t\treturn err\n\t\t}\n\t\treturn nil"}),
 	newMutation("failed_write_stops_signing", "", "disk_failure",
-		substitution{"internal/signer/signer.go", "s.computeSignature(&candidate) }); err != nil", "s.computeSignature(&candidate) }); false && err != nil"}),
+		substitution{"internal/signer/signer.go", "s.computeSignature(keys, &candidate) }); err != nil", "s.computeSignature(keys, &candidate) }); false && err != nil"}),
 	expectStall(newMutation("log_is_read_at_start", "", "crash,power_loss",
 		substitution{"internal/signer/signer.go", "s.history.addEntry(logged.entry)", ""})),
 
