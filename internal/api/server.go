@@ -37,9 +37,6 @@ type NodeStatus struct {
 	Coordinator       protocol.MemberID
 	PeerCount         int
 	ClockOffsetMillis int64
-	// These three fields are those of document.Status.
-	DatagramPeerCount, DatagramBlockedPeerCount int
-	MissingBatchCount                           uint64
 	// IsCatchingUp means that batches after the node's latest may already exist.
 	IsCatchingUp bool
 	// IsIsolated means that a quorum can form without this node and the members that it hears from.
@@ -59,6 +56,8 @@ type Config struct {
 	// GetStatus is called concurrently, for every request and by every
 	// subscriber for every event. It must be as cheap as an atomic load.
 	GetStatus func() NodeStatus
+	// AddStatusCounts, if set, fills the fields of /v1/status that are too expensive for GetStatus. It is called concurrently.
+	AddStatusCounts func(*document.Status)
 	// TLS is nil for clear text.
 	TLS *tls.Config
 	// AllowsCleartextToken admits an Authorization header without TLS from beyond loopback.

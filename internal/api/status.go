@@ -15,7 +15,7 @@ const (
 
 func (server *Server) handleStatus(response http.ResponseWriter, _ *http.Request) error {
 	status := server.config.GetStatus()
-	server.writeJSON(response, encodeLine(&document.Status{
+	report := &document.Status{
 		State:             status.State,
 		Reason:            status.Reason,
 		Member:            status.Member,
@@ -25,11 +25,11 @@ func (server *Server) handleStatus(response http.ResponseWriter, _ *http.Request
 		PeerCount:         status.PeerCount,
 		ClockOffsetMillis: status.ClockOffsetMillis,
 		NetworkID:         server.config.Trust.GetLatestVerifier().NetworkID,
-
-		DatagramPeerCount:        status.DatagramPeerCount,
-		DatagramBlockedPeerCount: status.DatagramBlockedPeerCount,
-		MissingBatchCount:        status.MissingBatchCount,
-	}))
+	}
+	if server.config.AddStatusCounts != nil {
+		server.config.AddStatusCounts(report)
+	}
+	server.writeJSON(response, encodeLine(report))
 	return nil
 }
 

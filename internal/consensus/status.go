@@ -62,8 +62,6 @@ type Status struct {
 	IsCatchingUp bool
 	// LeaderlessReason is set while the current round has outlasted its slot.
 	LeaderlessReason Reason
-	// IsRoundActive is set while votes are being exchanged, except in a stall.
-	IsRoundActive bool
 }
 
 // noQuorumSkipCount skip votes have reached every collector that will get one, and none has found a quorum.
@@ -76,7 +74,6 @@ func (e *Engine) GetStatus() Status {
 	status := Status{
 		State: StateVoting, SetNumber: m.Verifier.MemberSet.Number, Round: m.Round, Batch: m.Head.Header.Batch,
 		Coordinator: m.GetCoordinator(m.Round), IsCatchingUp: isBehind || e.recovery.IsPendingRoundOpen(),
-		IsRoundActive: slot.IsOpen && m.Now.Monotonic < slot.OpensAt+m.ScalePeriod(2),
 	}
 	if e.reportedAt == e.progress {
 		status.LeaderlessReason = e.findLeaderlessReason()

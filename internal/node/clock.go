@@ -1,7 +1,11 @@
 package node
 
 import (
+	"fmt"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"laketon.example/laketon/internal/consensus"
 )
@@ -23,4 +27,51 @@ func (c *clock) readMonotonic() time.Duration { return c.readBootClock() - c.ori
 
 func (c *clock) readInstant() consensus.Instant {
 	return consensus.Instant{Monotonic: c.readMonotonic(), UnixNanos: c.readWallClock().UnixNano()}
+}
+
+func readBootClock() time.Duration {
+	var reading unix.Timespec
+	if err := unix.ClockGettime(bootClockID, &reading); err != nil {
+		panic(fmt.Sprintf("read boot clock: clockID=%d: %v", bootClockID, err))
+	}
+	return time.Duration(reading.Nano())
+}
+
+// cachedBootClock reads the boot clock without a system call, of which a slot would have 45. That clock differs from the
+// process's monotonic clock by an offset that grows only in a suspend, when the wall clock's offset grows too.
+type cachedBootClock struct {
+	readProcessClocks func() (wall, monotonic time.Duration)
+	readBootClock     func() time.Duration
+
+	offsets atomic.Pointer[clockOffsets]
+}
+
+type clockOffsets struct{ boot, wall, expiresAt time.Duration }
+
+func newCachedBootClock() *cachedBootClock {
+	origin := time.Now()
+	return &cachedBootClock{readBootClock: readBootClock, readProcessClocks: func() (wall, monotonic time.Duration) {
+		now := time.Now()
+		return time.Duration(now.UnixNano()), now.Sub(origin)
+	}}
+}
+
+func (c *cachedBootClock) readTime() time.Duration {
+	for {
+		wall, monotonic := c.readProcessClocks()
+		cached := c.offsets.Load()
+		// The expiry covers a step of the wall clock that cancels a suspend.
+		if cached != nil && (wall-monotonic-cached.wall).Abs() <= time.Millisecond && monotonic < cached.expiresAt {
+			return monotonic + cached.boot
+		}
+		next := &clockOffsets{boot: c.readBootClock(), wall: wall - monotonic, expiresAt: monotonic + time.Second}
+		_, monotonic = c.readProcessClocks()
+		// A delay between the two readings only lowers their difference, so the largest is the most exact.
+		if next.boot -= monotonic; cached != nil {
+			next.boot = max(next.boot, cached.boot)
+		}
+		if c.offsets.CompareAndSwap(cached, next) {
+			return monotonic + next.boot
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
@@ -97,7 +98,7 @@ func (loop *votingLoop) runPasses(ctx context.Context, timer *hosttuning.WakeTim
 		case <-loop.inbox.wake:
 		}
 		now, actions := loop.runPass()
-		for loop.signUnlogged(actions.UnloggedRequests) {
+		for loop.computeResults(&actions) {
 			now, actions = loop.runPass()
 		}
 		if armedDeadline <= now.Monotonic || (actions.Deadline-armedDeadline).Abs() > timerTolerance {
@@ -110,7 +111,7 @@ func (loop *votingLoop) runPasses(ctx context.Context, timer *hosttuning.WakeTim
 	}
 }
 
-// runPass passes the queued events to the engine, and performs its actions except for UnloggedRequests.
+// runPass passes the queued events to the engine, and performs its actions except for UnloggedRequests and the Jobs that it returns.
 func (loop *votingLoop) runPass() (consensus.Instant, consensus.Actions) {
 	loop.events = loop.inbox.takeEvents(loop.events)
 	start := loop.clock.readInstant()
@@ -132,9 +133,14 @@ func (loop *votingLoop) runPass() (consensus.Instant, consensus.Actions) {
 	return now, actions
 }
 
-// signUnlogged gives the engine the results of requests, which need no disk, and reports whether there was one.
-func (loop *votingLoop) signUnlogged(requests []signer.UnloggedRequest) (hasResult bool) {
-	for _, request := range requests {
+// computeResults gives the engine the results of the requests and jobs that runPass has left, and reports whether there was one.
+func (loop *votingLoop) computeResults(actions *consensus.Actions) (hasResult bool) {
+	for _, job := range actions.Jobs {
+		job.Run()
+		loop.engine.HandleVerified(loop.clock.readInstant(), job)
+		hasResult = true
+	}
+	for _, request := range actions.UnloggedRequests {
 		if result, err := loop.signer.SignUnlogged(request); err == nil {
 			loop.engine.HandleUnlogged(loop.clock.readInstant(), result)
 			hasResult = true
@@ -147,9 +153,13 @@ func (loop *votingLoop) signUnlogged(requests []signer.UnloggedRequest) (hasResu
 func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus.Actions) {
 	services := loop.services
 	services.signing.requestSignatures(actions)
-	for _, job := range actions.Jobs {
+	actions.Jobs = slices.DeleteFunc(actions.Jobs, func(job verify.Job) (isSubmitted bool) {
+		if chain, isChain := job.(*verify.ChainJob); isChain && len(chain.Commits)+len(chain.Certificates) == 1 && services.threads.IsSingleThreaded() {
+			return false
+		}
 		loop.verification.SubmitJob(job)
-	}
+		return true
+	})
 	loop.links.performSends(actions.Sends)
 	if fork := actions.Fork; fork != nil {
 		services.evidence.writer.saveFork(fork)

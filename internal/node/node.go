@@ -59,7 +59,7 @@ func (environment Environment) applyDefaults() Environment {
 		environment.ReadWallClock = time.Now
 	}
 	if environment.ReadBootClock == nil {
-		environment.ReadBootClock = readBootClock
+		environment.ReadBootClock = newCachedBootClock().readTime
 	}
 	if environment.OpenVoteLog == nil {
 		environment.OpenVoteLog = signer.OpenLogFile
@@ -186,6 +186,7 @@ func (n *node) createEngine() error {
 	n.server = api.NewServer(api.Config{
 		Trust: n.trust, GenesisDocument: n.genesis, Feed: n.feed, Accused: n.accused, TLS: n.credentials.buildTLSConfig(), GetStatus: n.status.getStatus, Logger: n.logger,
 		Stamps: n.stamps, SignSeal: n.services.seals.signSeal, GetToken: n.credentials.getToken, AllowsCleartextToken: n.config.AllowsCleartextToken,
+		AddStatusCounts: newStatusCounter(n.links, n.archive),
 	})
 	return nil
 }

@@ -4,8 +4,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )
@@ -22,17 +26,9 @@ type statusSnapshot struct {
 	peerCount                int
 	clockOffset              time.Duration
 	isClockWrong, isIsolated bool
-	statusCounts
 	// takenAt is a monotonic time. A snapshot that is older than pauseLimit
 	// dates from before a pause that the engine has not yet noticed.
 	takenAt, pauseLimit time.Duration
-}
-
-// statusCounts holds what takes a walk over all links or gaps. It is refreshed twice in a period at most.
-type statusCounts struct {
-	missingBatchCount                           uint64
-	datagramPeerCount, datagramBlockedPeerCount int
-	refreshAt                                   time.Duration
 }
 
 // statusBoard holds the voting loop's latest snapshot, and the state of the vote log, for the other goroutines.
@@ -59,16 +55,9 @@ func (loop *votingLoop) publishStatus(now consensus.Instant, isIsolated bool) {
 	previous, verifier := loop.status.getSnapshot(), loop.trust.GetLatestVerifier()
 	current := &statusSnapshot{
 		Status: loop.engine.GetStatus(), peerCount: loop.links.countPeers(), isIsolated: isIsolated,
-		statusCounts: previous.statusCounts, takenAt: now.Monotonic, pauseLimit: loop.engine.GetPauseLimit(),
+		takenAt: now.Monotonic, pauseLimit: loop.engine.GetPauseLimit(),
 	}
 	current.clockOffset, current.isClockWrong = loop.services.clockMonitor.checkClock(now)
-	if now.Monotonic >= current.refreshAt {
-		links := loop.links.network.GetStatistics()
-		current.statusCounts = statusCounts{
-			missingBatchCount: loop.services.archive.archive.CountMissingBatches(), datagramPeerCount: links.DatagramPeerCount,
-			datagramBlockedPeerCount: links.DatagramBlockedPeerCount, refreshAt: now.Monotonic + getPeriod(loop.trust)/2,
-		}
-	}
 	loop.status.snapshot.Store(current)
 	if current.State != previous.State || current.IsCatchingUp != previous.IsCatchingUp || current.Reason != previous.Reason || isIsolated != previous.isIsolated {
 		loop.feed.NotifyArchiveChanged()
@@ -106,20 +95,33 @@ func (board *statusBoard) getStatus() api.NodeStatus {
 	snapshot := board.getSnapshot()
 	status := board.combineStatus(snapshot, board.clock.readMonotonic())
 	return api.NodeStatus{
-		State:                    document.State(status.State),
-		Reason:                   string(status.Reason),
-		Member:                   board.self,
-		Round:                    status.Round,
-		Batch:                    status.Batch,
-		Coordinator:              status.Coordinator,
-		PeerCount:                snapshot.peerCount,
-		DatagramPeerCount:        snapshot.datagramPeerCount,
-		DatagramBlockedPeerCount: snapshot.datagramBlockedPeerCount,
-		MissingBatchCount:        snapshot.missingBatchCount,
-		ClockOffsetMillis:        snapshot.clockOffset.Milliseconds(),
-		IsCatchingUp:             status.IsCatchingUp,
-		IsIsolated:               snapshot.isIsolated,
-		IsForked:                 status.Reason == consensus.ReasonFork,
-		LeaderlessReason:         string(status.LeaderlessReason),
+		State:             document.State(status.State),
+		Reason:            string(status.Reason),
+		Member:            board.self,
+		Round:             status.Round,
+		Batch:             status.Batch,
+		Coordinator:       status.Coordinator,
+		PeerCount:         snapshot.peerCount,
+		ClockOffsetMillis: snapshot.clockOffset.Milliseconds(),
+		IsCatchingUp:      status.IsCatchingUp,
+		IsIsolated:        snapshot.isIsolated,
+		IsForked:          status.Reason == consensus.ReasonFork,
+		LeaderlessReason:  string(status.LeaderlessReason),
+	}
+}
+
+// newStatusCounter implements api.Config.AddStatusCounts. A count visits every link or gap, so it is reused for a second.
+func newStatusCounter(links *peerLinks, stored *archive.Archive) func(*document.Status) {
+	refresh := rate.Sometimes{Interval: time.Second}
+	var linkStatistics atomic.Pointer[transport.Statistics]
+	var missingBatchCount atomic.Uint64
+	return func(status *document.Status) {
+		refresh.Do(func() {
+			linkStatistics.Store(new(links.network.GetStatistics()))
+			missingBatchCount.Store(stored.CountMissingBatches())
+		})
+		statistics := linkStatistics.Load()
+		status.DatagramPeerCount, status.DatagramBlockedPeerCount = statistics.DatagramPeerCount, statistics.DatagramBlockedPeerCount
+		status.MissingBatchCount = missingBatchCount.Load()
 	}
 }

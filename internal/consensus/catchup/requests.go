@@ -76,7 +76,8 @@ func (r *Requester) NoteProgress(sender *local.Peer, previousBatch uint64) {
 // FollowClaims asks the peers that claim to be ahead, at a bounded rate, unless this member has moved meanwhile.
 func (r *Requester) FollowClaims() {
 	m, own := r.member, r.member.GetProgress()
-	if r.nextClaimAt == 0 || !m.HasReached(r.nextClaimAt) {
+	// A certificate claims itself, so a healthy round would otherwise leave a needless wake-up.
+	if r.nextClaimAt == 0 || r.claimedAt == own && !m.HasReached(r.nextClaimAt) {
 		return
 	}
 	ahead := m.SamplePeers(sampleSize, func(peer *local.Peer) bool { return r.claims.GetState(peer).progress.IsAhead(own) })
