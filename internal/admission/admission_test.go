@@ -53,7 +53,7 @@ func TestQuotaCreditsNoIntervalTwice(t *testing.T) {
 
 func TestNeverPauseHonestSenderWhileOthersFlood(t *testing.T) {
 	for _, class := range []Class{ClassSync, ClassEvidence} {
-		for _, frameSize := range []int{1, minSendCost, 4096} {
+		for _, frameSize := range []int{1, minSendCosts[class], 4096} {
 			sender, receiver, frameCount := NewController(testPeriod), NewController(testPeriod), 0
 			for now := time.Duration(0); now < time.Minute; now += 100 * time.Millisecond {
 				drainPools(receiver, now, class)
@@ -62,7 +62,7 @@ func TestNeverPauseHonestSenderWhileOthersFlood(t *testing.T) {
 					receiver.RecordSend(&wire.HistoryRequest{}, []protocol.MemberID{honestID})
 					require.Zero(t, receiver.ChargeFrame(now, honestID, class, frameSize), "class=%d now=%s", class, now)
 				}
-				for range 6 {
+				for range 3 {
 					require.Zero(t, receiver.ChargeFrame(now, honestID, ClassVoting, 1000))
 				}
 			}
@@ -106,17 +106,14 @@ func TestOneRequestAllowsOneLargeResponse(t *testing.T) {
 }
 
 func TestOnlyFloodLosesDatagrams(t *testing.T) {
-	for messageCount, expected := range map[int]struct{ isAdmitted, isFlooding bool }{3: {true, false}, 4: {false, false}, 5: {false, true}} {
-		controller := NewController(testPeriod)
-		areAllAdmitted, isAnyFlooding := true, false
+	for messageCount, expected := range map[int]DatagramVerdict{1: DatagramOrdinary, 3: DatagramFrequent, 4: DatagramExcess, 5: DatagramFlood} {
+		controller, actual := NewController(testPeriod), DatagramOrdinary
 		for now := time.Duration(0); now < time.Minute; now += 20 * time.Millisecond {
 			for range messageCount {
-				isAdmitted, isFlooding := controller.AdmitDatagram(now, honestID)
-				areAllAdmitted, isAnyFlooding = areAllAdmitted && isAdmitted, isAnyFlooding || isFlooding
+				actual = max(actual, controller.ChargeDatagram(now, honestID))
 			}
 		}
-		require.Equal(t, expected.isAdmitted, areAllAdmitted, "messageCount=%d", messageCount)
-		require.Equal(t, expected.isFlooding, isAnyFlooding, "messageCount=%d", messageCount)
+		require.Equal(t, expected, actual, "messageCount=%d", messageCount)
 	}
 }
 

@@ -30,16 +30,14 @@ const (
 	maxOpenRequestCount = 16
 	// DatagramPenalty is how long the datagrams of a peer are not read after it has flooded.
 	DatagramPenalty = time.Minute
-	// minSendCost is the least that a chunk counts against a send rate, which keeps the sender within the frame budget too.
-	minSendCost = 2 << 10
 )
 
 // A share covers what an honest member sends in any role. A pool covers small networks, where one peer does the work
 // of many, and the backlog after a pause.
 var receiveBudgets = [classCount]struct{ frames, pooledFrames, bytes, pooledBytes Rate }{
-	ClassVoting:   {Rate{64, 512}, Rate{1024, 8192}, Rate{64 << 10, 256 << 10}, Rate{1 << 20, 8 << 20}},
+	ClassVoting:   {Rate{32, 256}, Rate{1024, 8192}, Rate{64 << 10, 256 << 10}, Rate{1 << 20, 8 << 20}},
 	ClassSync:     {Rate{8, 64}, Rate{256, 4096}, Rate{32 << 10, 256 << 10}, Rate{1 << 20, 8 << 20}},
-	ClassEvidence: {Rate{32, 256}, Rate{256, 1024}, Rate{64 << 10, 512 << 10}, Rate{1 << 20, 8 << 20}},
+	ClassEvidence: {Rate{16, 128}, Rate{256, 1024}, Rate{64 << 10, 512 << 10}, Rate{1 << 20, 8 << 20}},
 	classResponse: {frames: Rate{256, 4096}, bytes: Rate{512 << 10, 6 << 20}},
 }
 
@@ -47,12 +45,28 @@ var receiveBudgets = [classCount]struct{ frames, pooledFrames, bytes, pooledByte
 // peer, whose votes are on the same stream. A peer of [wire.Version1] has one budget for both, that of classResponse.
 var sendRates = [classCount]Rate{ClassSync: {336 << 10, 4224 << 10}, ClassEvidence: {48 << 10, 384 << 10}}
 
-var (
-	// datagramRate covers four messages every 20 ms for 400 ms of each period. A peer that also exhausts
-	// excessDatagramRate is flooding.
-	datagramRate       = Rate{160, 512}
-	excessDatagramRate = Rate{60, 256}
+// minSendCosts is the least that a chunk counts against a send rate, which keeps the sender within the frame budget too.
+var minSendCosts = [classCount]int{ClassSync: 2 << 10, ClassEvidence: 4 << 10}
 
+// DatagramVerdict classifies a datagram by its sender's rate. The values are in ascending order of that rate.
+type DatagramVerdict uint8
+
+const (
+	// DatagramOrdinary is to be delivered.
+	DatagramOrdinary DatagramVerdict = iota
+	// DatagramFrequent is to be delivered too, but its sender is not worth a wake-up for each.
+	DatagramFrequent
+	// DatagramExcess is to be dropped.
+	DatagramExcess
+	// DatagramFlood is to be dropped, and no datagram of its sender read for DatagramPenalty.
+	DatagramFlood
+)
+
+// datagramRates holds the rate that each verdict adds to the previous. The first covers one message every 20 ms, and
+// with the second four such messages for 400 ms of each period.
+var datagramRates = [DatagramFlood]Rate{{50, 128}, {110, 384}, {60, 256}}
+
+var (
 	inboundHandshakeRate  = Rate{0.5, 16}
 	outboundHandshakeRate = Rate{0.25, 16}
 )
@@ -64,7 +78,7 @@ type Controller struct {
 	Offenders Offenders
 
 	receivedFrames, receivedBytes, sentBytes [classCount]*Quota
-	datagrams, excessDatagrams               *Quota
+	datagrams                                [DatagramFlood]*Quota
 	// The directions are separate, so that replayed preambles cannot prevent a dial.
 	inboundHandshakes, outboundHandshakes *Quota
 	minPause                              time.Duration
@@ -81,7 +95,6 @@ func NewController(period time.Duration) *Controller {
 		return NewQuota(Rate{share.PerSecond * factor, share.Burst}, Rate{pool.PerSecond * factor, pool.Burst})
 	}
 	c := &Controller{
-		datagrams: newQuota(datagramRate, Rate{}), excessDatagrams: newQuota(excessDatagramRate, Rate{}),
 		inboundHandshakes: newQuota(inboundHandshakeRate, Rate{}), outboundHandshakes: newQuota(outboundHandshakeRate, Rate{}),
 		minPause: period, openRequestCounts: make(map[protocol.MemberID]int),
 	}
@@ -89,6 +102,9 @@ func NewController(period time.Duration) *Controller {
 		c.receivedFrames[class] = newQuota(budget.frames, budget.pooledFrames)
 		c.receivedBytes[class] = newQuota(budget.bytes, budget.pooledBytes)
 		c.sentBytes[class] = newQuota(sendRates[class], Rate{})
+	}
+	for verdict, share := range datagramRates {
+		c.datagrams[verdict] = newQuota(share, Rate{})
 	}
 	return c
 }
@@ -142,16 +158,17 @@ func (c *Controller) RecordSend(body wire.Body, recipients []protocol.MemberID) 
 
 // AdmitSend reports whether a chunk of byteCount bytes may be sent to a peer now, and if so charges for it.
 func (c *Controller) AdmitSend(now time.Duration, to protocol.MemberID, class Class, byteCount int) bool {
-	return class == ClassVoting || c.sentBytes[class].AdmitCost(now, to, max(byteCount, minSendCost))
+	return class == ClassVoting || c.sentBytes[class].AdmitCost(now, to, max(byteCount, minSendCosts[class]))
 }
 
-// AdmitDatagram charges from for a datagram. If isFlooding is set, the caller must read none of that peer's datagrams
-// for DatagramPenalty.
-func (c *Controller) AdmitDatagram(now time.Duration, from protocol.MemberID) (isAdmitted, isFlooding bool) {
-	if c.datagrams.AdmitCost(now, from, 1) {
-		return true, false
+// ChargeDatagram charges from for a datagram, whether or not it is authentic.
+func (c *Controller) ChargeDatagram(now time.Duration, from protocol.MemberID) DatagramVerdict {
+	for verdict := range DatagramFlood {
+		if c.datagrams[verdict].AdmitCost(now, from, 1) {
+			return verdict
+		}
 	}
-	return false, !c.excessDatagrams.AdmitCost(now, from, 1)
+	return DatagramFlood
 }
 
 // AdmitHandshake reports whether from may begin a handshake, and if so charges for it.

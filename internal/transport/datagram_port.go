@@ -25,6 +25,8 @@ const (
 	peersPerSocket   = 128
 	maxSocketCount   = 16
 	socketBufferSize = 1 << 20
+	// coalescingPause gathers the packets of frequent senders into batches, because a wake-up costs as much as five packets.
+	coalescingPause = 2 * time.Millisecond
 )
 
 // receivedPacket is valid only during the call that it is passed to.
@@ -76,11 +78,7 @@ func (p *datagramPort) openSockets() error {
 		return fmt.Errorf("open UDP port: %w", err)
 	}
 	p.sockets = sockets
-	p.sockets.startReaders(&p.mesh.goroutines, func(packet receivedPacket) {
-		if !p.receivePacket(packet) {
-			p.rejectedCount.Add(1)
-		}
-	})
+	p.sockets.startReaders(&p.mesh.goroutines, p.receivePacket)
 	return nil
 }
 
@@ -131,23 +129,32 @@ func (p *datagramPort) suspendToken(peer *peerState) {
 	})
 }
 
-// receivePacket reports whether packet was within its sender's budget, authentic and new.
-func (p *datagramPort) receivePacket(packet receivedPacket) bool {
-	if len(packet.data) < counterOffset {
-		return false
+// receivePacket returns the time for which the socket is to be left unread once it is empty.
+func (p *datagramPort) receivePacket(packet receivedPacket) (pause time.Duration) {
+	var peer *peerState
+	if len(packet.data) >= counterOffset {
+		peer = (*p.admitted.Load())[binary.BigEndian.Uint32(packet.data[tokenOffset:])]
 	}
-	peer := (*p.admitted.Load())[binary.BigEndian.Uint32(packet.data[tokenOffset:])]
 	if peer == nil {
-		return false
+		p.rejectedCount.Add(1)
+		return 0
 	}
 	now := p.mesh.config.ReadClock()
-	isAdmitted, isFlooding := p.mesh.config.Admission.AdmitDatagram(now, peer.getMemberID())
-	if isFlooding {
+	verdict := p.mesh.config.Admission.ChargeDatagram(now, peer.getMemberID())
+	if verdict >= admission.DatagramExcess || p.mesh.expelOffender(now, peer) || !p.deliverPacket(peer, packet) {
+		p.rejectedCount.Add(1)
+	}
+	switch verdict {
+	case admission.DatagramFrequent, admission.DatagramExcess:
+		return coalescingPause
+	case admission.DatagramFlood:
 		p.suspendToken(peer)
 	}
-	if !isAdmitted || p.mesh.expelOffender(now, peer) {
-		return false
-	}
+	return 0
+}
+
+// deliverPacket reports whether packet was authentic, new and well formed.
+func (p *datagramPort) deliverPacket(peer *peerState, packet receivedPacket) bool {
 	for _, l := range peer.links.load() {
 		if l.session == nil {
 			continue

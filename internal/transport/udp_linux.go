@@ -145,13 +145,14 @@ func (g *socketGroup) writeBatch(batch *datagramBatch) {
 }
 
 // startReaders passes each packet to handle, from one goroutine for each socket, until the sockets are closed.
-func (g *socketGroup) startReaders(goroutines *sync.WaitGroup, handle func(receivedPacket)) {
+func (g *socketGroup) startReaders(goroutines *sync.WaitGroup, handle func(receivedPacket) time.Duration) {
 	for index, raw := range g.raws {
 		if index == 0 && g.isSteered {
 			continue
 		}
 		goroutines.Go(func() {
-			reader := &batchReader{handle: handle}
+			reader := new(batchReader)
+			reader.handle = handle
 			for index := range datagramBatchSize {
 				reader.resetMessage(index)
 			}
@@ -163,7 +164,7 @@ func (g *socketGroup) startReaders(goroutines *sync.WaitGroup, handle func(recei
 
 type batchReader struct {
 	messageVector
-	handle     func(receivedPacket)
+	handle     func(receivedPacket) time.Duration
 	timestamps [datagramBatchSize]struct {
 		header unix.Cmsghdr
 		time   unix.Timespec
@@ -182,9 +183,15 @@ func (r *batchReader) resetMessage(index int) {
 // would return EAGAIN.
 func (r *batchReader) readMessages(descriptor uintptr) bool {
 	count, _ := r.transferMessages(unix.SYS_RECVMMSG, descriptor, 0, datagramBatchSize)
+	var pause time.Duration
 	for index := range count {
-		r.handle(receivedPacket{r.buffers[index][:r.headers[index].byteCount], r.getAddress(index), time.Unix(r.timestamps[index].time.Unix())})
+		packet := receivedPacket{r.buffers[index][:r.headers[index].byteCount], r.getAddress(index), time.Unix(r.timestamps[index].time.Unix())}
+		pause = max(pause, r.handle(packet))
 		r.resetMessage(index)
 	}
-	return count == datagramBatchSize
+	if count == datagramBatchSize {
+		return true
+	}
+	time.Sleep(pause)
+	return pause > 0
 }

@@ -36,7 +36,7 @@ func (g *socketGroup) writeBatch(batch *datagramBatch) {
 	}
 }
 
-func (g *socketGroup) startReaders(goroutines *sync.WaitGroup, handle func(receivedPacket)) {
+func (g *socketGroup) startReaders(goroutines *sync.WaitGroup, handle func(receivedPacket) time.Duration) {
 	goroutines.Go(func() {
 		for buffer := make([]byte, maxPacketSize); ; {
 			byteCount, source, err := g.connection.ReadFromUDPAddrPort(buffer)
