@@ -48,11 +48,11 @@ func (p *process) admitMessage(received *transmission) bool {
 		return false
 	case received.isDatagram:
 		if s.now >= suspended.datagramsEndAt {
-			isAdmitted, isFlooding := p.admission.AdmitDatagram(now, from)
-			if isAdmitted {
+			verdict := p.admission.ChargeDatagram(now, from)
+			if verdict < admission.DatagramExcess {
 				return true
 			}
-			if isFlooding {
+			if verdict == admission.DatagramFlood {
 				suspended.datagramsEndAt = s.now + admission.DatagramPenalty
 			}
 		}
