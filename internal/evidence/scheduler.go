@@ -56,8 +56,11 @@ type scheduler struct {
 	// cost is that of the current step so far.
 	cost time.Duration
 	// idleAt is when the work so far would end at the peak rate.
-	idleAt time.Duration
+	idleAt, pausedUntil time.Duration
 }
+
+// PauseJobs postpones signature checks and frames until the given time. Input is still stored.
+func (m *Machine) PauseJobs(until time.Duration) { m.scheduler.pausedUntil = until }
 
 func newQuota(memberCount int) *admission.Quota {
 	return admission.NewQuota(
@@ -100,14 +103,14 @@ func (s *scheduler) resumeJobs(now time.Duration) {
 func (s *scheduler) runJobs(now time.Duration, memberCount int) (deadline time.Duration) {
 	share := peakShare * float64(max(baseMemberCount, memberCount)) / baseMemberCount
 	lead := time.Duration(float64(peakBurst) / share)
-	if s.idleAt-lead <= now {
+	if max(s.pausedUntil, s.idleAt-lead) <= now {
 		cost := s.runQueue(now, &s.unmetered) + s.runQueue(now, &s.metered)
 		s.idleAt = max(s.idleAt, now) + time.Duration(float64(cost)/share)
 	}
 	if len(s.unmetered)+len(s.metered) == 0 {
 		return NoDeadline
 	}
-	return max(now, s.idleAt-lead)
+	return max(now, s.pausedUntil, s.idleAt-lead)
 }
 
 func (s *scheduler) runQueue(now time.Duration, queue *[]*job) (cost time.Duration) {

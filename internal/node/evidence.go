@@ -35,6 +35,7 @@ const (
 type evidenceService struct {
 	self    protocol.MemberID
 	logger  *slog.Logger
+	trust   *protocol.TrustStore
 	clock   *clock
 	archive *archive.Archive
 	links   *peerLinks
@@ -43,9 +44,10 @@ type evidenceService struct {
 	accused *accused.Table
 
 	statistics atomic.Pointer[evidence.Statistics]
-	// machine and linkVersions belong to runMachine.
+	// machine, linkVersions and committedAt belong to runMachine.
 	machine      *evidence.Machine
 	linkVersions map[protocol.MemberID]int
+	committedAt  time.Duration
 	inbox        evidenceInbox
 	writer       *evidenceWriter
 	wake         chan struct{}
@@ -58,7 +60,7 @@ type evidenceService struct {
 func (n *node) newEvidenceService() (*evidenceService, error) {
 	statements := evidencelog.OpenStatements(n.config.DataDirectory)
 	service := &evidenceService{
-		self: n.identity.id, logger: n.logger, clock: n.clock, archive: n.archive, links: n.links, engine: n.engine, status: n.status, accused: n.accused,
+		self: n.identity.id, logger: n.logger, trust: n.trust, clock: n.clock, archive: n.archive, links: n.links, engine: n.engine, status: n.status, accused: n.accused,
 		linkVersions: make(map[protocol.MemberID]int),
 		writer:       &evidenceWriter{dataDirectory: n.config.DataDirectory, logger: n.logger, statements: statements, wake: make(chan struct{}, 1)},
 		wake:         make(chan struct{}, 1), expiry: make(chan struct{}, 1),
@@ -142,7 +144,7 @@ func (service *evidenceService) restoreFindings() error {
 }
 
 // followActions runs on the voting loop.
-func (service *evidenceService) followActions(actions *consensus.Actions) {
+func (service *evidenceService) followActions(now consensus.Instant, actions *consensus.Actions) {
 	commits, certificates, statements, proofs, fork := actions.Commits, actions.Certificates, actions.Statements, actions.Proofs, actions.Fork
 	isUrgent := len(statements)+len(proofs) > 0 || fork != nil
 	if !isUrgent && len(commits)+len(certificates) == 0 {
@@ -151,6 +153,7 @@ func (service *evidenceService) followActions(actions *consensus.Actions) {
 	service.inbox.pushCall(func(machine *evidence.Machine) {
 		for _, commit := range commits {
 			machine.HandleCommit(&commit.Certificate.Header)
+			service.committedAt = now.Monotonic
 		}
 		for _, certificate := range certificates {
 			machine.HandleCertificate(certificate.SignedStatement)
@@ -197,7 +200,13 @@ func (service *evidenceService) runMachine(ctx context.Context) {
 // advanceMachine returns the machine's next deadline.
 func (service *evidenceService) advanceMachine() time.Duration {
 	service.inbox.passInput(service.machine, service.clock)
-	output := service.machine.AdvanceState(service.clock.readMonotonic())
+	now := service.clock.readInstant()
+	// A longer period leaves room for the work anyway.
+	if period := getPeriod(service.trust); period <= time.Second && hosttuning.IsSharedHost() {
+		slotAge := time.Duration(now.GetUnixMillis()-service.trust.GetLatestVerifier().ComputeSlotStart(now.GetUnixMillis())) * time.Millisecond
+		service.machine.PauseJobs(now.Monotonic + hosttuning.ComputeRoundDelay(period, slotAge, now.Monotonic-service.committedAt))
+	}
+	output := service.machine.AdvanceState(now.Monotonic)
 	service.writer.queueRecords(output.Records)
 	for _, send := range output.Sends {
 		service.links.sendFrame(transport.Frame{Lane: transport.LaneEvidence, Payload: send.Frame}, send.To)

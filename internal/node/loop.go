@@ -172,7 +172,7 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 	services.clockMonitor.followActions(now, actions)
 	services.archive.followActions(loop.engine, now, actions)
 	services.membership.followActions(now, actions)
-	services.evidence.followActions(actions)
+	services.evidence.followActions(now, actions)
 	services.stamps.followActions(actions)
 	services.threads.AdjustThreads(now.Monotonic, loop.engine.IsCollecting())
 	services.garbage.RecordPass(now.Monotonic, getPeriod(loop.trust), len(actions.Commits) > 0)

@@ -1,0 +1,23 @@
+package hosttuning
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestBackgroundWorkAvoidsRoundsAndContinuesInAStall(t *testing.T) {
+	const period = 500 * time.Millisecond
+	for committedAt, expected := range map[time.Duration]int{80 * time.Millisecond: 326, 200 * time.Millisecond: 206, -time.Minute: 188} {
+		actual := 0
+		for slotAge := time.Duration(0); slotAge < period; slotAge += time.Millisecond {
+			if slotAge < committedAt {
+				require.Positive(t, ComputeRoundDelay(period, slotAge, period+slotAge-committedAt))
+			} else if ComputeRoundDelay(period, slotAge, slotAge-committedAt) == 0 {
+				actual++
+			}
+		}
+		require.Equal(t, expected, actual, "free milliseconds with committedAt=%s", committedAt)
+	}
+}
