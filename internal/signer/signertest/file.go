@@ -27,6 +27,8 @@ type File struct {
 	mutex   sync.Mutex
 	durable []byte
 	pending []pendingWrite
+	// pendingData holds the data of pending, and is reused after a sync.
+	pendingData []byte
 	// remainingOperationCount applies while isLimited is set.
 	isLimited               bool
 	remainingOperationCount int
@@ -36,6 +38,9 @@ type File struct {
 func NewFile(content []byte) *File { return &File{durable: slices.Clone(content)} }
 
 func applyWrite(content []byte, offset int64, data []byte) []byte {
+	if end := int(offset) + len(data); end > cap(content) {
+		content = slices.Grow(content, 2*end-len(content))
+	}
 	content = append(content, make([]byte, max(0, int(offset)+len(data)-len(content)))...)
 	copy(content[offset:], data)
 	return content
@@ -69,7 +74,8 @@ func (file *File) WriteAt(data []byte, offset int64) (int, error) {
 	if err := file.countOperation(); err != nil {
 		return 0, err
 	}
-	file.pending = append(file.pending, pendingWrite{offset, slices.Clone(data)})
+	file.pendingData = append(file.pendingData, data...)
+	file.pending = append(file.pending, pendingWrite{offset, file.pendingData[len(file.pendingData)-len(data):]})
 	return len(data), nil
 }
 
@@ -83,7 +89,7 @@ func (file *File) Sync() error {
 	for _, write := range file.pending {
 		file.durable = applyWrite(file.durable, write.offset, write.data)
 	}
-	file.pending = nil
+	file.pending, file.pendingData = file.pending[:0], file.pendingData[:0]
 	return nil
 }
 
