@@ -44,14 +44,15 @@ func buildHTTP2Input(streamCount int, appendStream func(input []byte, streamID i
 	return input
 }
 
-func listClientPatterns() []clientPattern {
+// listClientPatterns takes the number of concurrent requests of each HTTP/2 connection.
+func listClientPatterns(streamCount int) []clientPattern {
 	const data, headers, resetStream, ping, endStream, endHeaders = 0, 1, 3, 6, 1, 4
 	const methodGet, methodPost = "\x82", "\x83"
 	encodeFields := func(method, path string) string {
 		return fmt.Sprintf("%s\x86\x01\x01h\x04%c%s", method, len(path), path)
 	}
 	openStreams := func(path, extraFields string) []byte {
-		return buildHTTP2Input(4096, func(input []byte, streamID int) []byte {
+		return buildHTTP2Input(streamCount, func(input []byte, streamID int) []byte {
 			return appendFrame(input, headers, endStream|endHeaders, streamID, encodeFields(methodGet, path)+extraFields)
 		})
 	}
@@ -66,6 +67,7 @@ func listClientPatterns() []clientPattern {
 		{"many header fields", []byte(subscribe + manyFields + "\r\n"), 20000},
 		{"incomplete header", []byte(subscribe + manyFields), 20000},
 		{"input behind a stream", []byte(subscribe + "\r\n" + strings.Repeat("x", 128<<10)), 20000},
+		{"input behind a wait", []byte("GET /v1/batches/99999?wait=1m HTTP/1.1\r\nHost: h\r\n" + manyFields + "\r\n" + strings.Repeat("x", 5<<10)), 20000},
 		{"unread responses", []byte(strings.Repeat("GET /page/worker.js HTTP/1.1\r\nHost: h\r\n\r\n", 40)), 10000},
 		{"incomplete body", fmt.Appendf(nil, post, 256<<10, strings.Repeat(" ", 255<<10)), 10240},
 		{"unread receipts", fmt.Appendf(nil, post, len(stampBody), stampBody), 10000},
@@ -80,11 +82,11 @@ func listClientPatterns() []clientPattern {
 			input = appendFrame(input, headers, endHeaders, streamID, encodeFields(methodPost, "/v1/stamps"))
 			return appendFrame(input, data, 0, streamID, strings.Repeat(" ", 16<<10))
 		}), 3000},
-		{"HTTP2 cancelled requests", buildHTTP2Input(20000, func(input []byte, streamID int) []byte {
+		{"HTTP2 cancelled requests", buildHTTP2Input(5*streamCount, func(input []byte, streamID int) []byte {
 			input = appendFrame(input, headers, endStream|endHeaders, streamID, encodeFields(methodGet, "/v1/time"))
 			return appendFrame(input, resetStream, 0, streamID, "\x00\x00\x00\x08")
 		}), 50},
-		{"HTTP2 unread pings", buildHTTP2Input(20000, func(input []byte, _ int) []byte { return appendFrame(input, ping, 0, 0, "12345678") }), 200},
+		{"HTTP2 unread pings", buildHTTP2Input(5*streamCount, func(input []byte, _ int) []byte { return appendFrame(input, ping, 0, 0, "12345678") }), 200},
 	}
 }
 

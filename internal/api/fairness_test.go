@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime/pprof"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -91,18 +92,37 @@ func TestAbandonedDigestsCountAgainstTheirCaller(t *testing.T) {
 	})
 }
 
+func TestRevokedConnectionEndsItsWaitingRequest(t *testing.T) {
+	node := apitest.StartNode(t, network, api.Limits{MaxConnections: 2})
+	oldest, newest := dialNode(t, node), dialNode(t, node)
+	isWaiting := func() bool {
+		var stacks strings.Builder
+		return pprof.Lookup("goroutine").WriteTo(&stacks, 1) == nil && strings.Contains(stacks.String(), "serveLookup")
+	}
+	// Behind further input, net/http does not notice that the socket is closed.
+	_, err := io.WriteString(newest, "GET /v1/batches/9?wait=1m HTTP/1.1\r\nHost: h\r\n\r\n"+strings.Repeat("x", 5<<10))
+	require.NoError(t, err)
+	require.Eventually(t, isWaiting, testTimeout, pollInterval)
+	require.True(t, isServed(dialFromSecondAddress(t, oldest.RemoteAddr())))
+	require.Eventually(t, func() bool { return !isWaiting() }, testTimeout/2, pollInterval)
+}
+
+func dialFromSecondAddress(t *testing.T, address net.Addr) net.Conn {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	connection, err := dialer.Dial("tcp", address.String())
+	if err != nil {
+		t.Skipf("this host has no second loopback address: %v", err)
+	}
+	t.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
 func TestOneCallerCannotHoldAllConnections(t *testing.T) {
 	node := apitest.StartNode(t, network, api.Limits{MaxConnections: 2})
 	oldest, newest := dialNode(t, node), dialNode(t, node)
 	require.True(t, isServed(oldest) && isServed(newest))
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
-	other, err := dialer.Dial("tcp", oldest.RemoteAddr().String())
-	if err != nil {
-		t.Skipf("this host has no second loopback address: %v", err)
-	}
-	defer func() { _ = other.Close() }()
-	require.True(t, isServed(other))
-	_, err = io.ReadAll(newest)
+	require.True(t, isServed(dialFromSecondAddress(t, oldest.RemoteAddr())))
+	_, err := io.ReadAll(newest)
 	require.NoError(t, err)
 	require.True(t, isServed(oldest))
 }

@@ -16,6 +16,7 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/api/budget"
 )
 
 func runWithAndWithoutTLS(t *testing.T, test func(t *testing.T, serverTLS, clientTLS *tls.Config)) {
@@ -24,19 +25,23 @@ func runWithAndWithoutTLS(t *testing.T, test func(t *testing.T, serverTLS, clien
 	t.Run("TLS", func(t *testing.T) { test(t, serverTLS, clientTLS) })
 }
 
+// measureLiveSize waits until the process is idle, because a collection counts all that is allocated meanwhile as live.
 func measureLiveSize() int64 {
-	// The second cycle empties each sync.Pool.
-	runtime.GC()
-	runtime.GC()
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
-	metrics.Read(samples)
-	return int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	for allocatedSize := uint64(0); ; allocatedSize = samples[0].Value.Uint64() {
+		// The second cycle empties each sync.Pool.
+		runtime.GC()
+		runtime.GC()
+		if metrics.Read(samples); samples[0].Value.Uint64() < allocatedSize+64<<10 {
+			return int64(samples[1].Value.Uint64() + samples[2].Value.Uint64())
+		}
+	}
 }
 
 func TestLeasesCoverLiveMemory(t *testing.T) {
 	const maxSize, maxConnectionCount = 16 << 20, 800
 	runWithAndWithoutTLS(t, func(t *testing.T, serverTLS, clientTLS *tls.Config) {
-		for _, pattern := range listClientPatterns() {
+		for _, pattern := range listClientPatterns(32) {
 			t.Run(pattern.name, func(t *testing.T) {
 				goroutineCount := runtime.NumGoroutine()
 				t.Cleanup(func() {
@@ -49,12 +54,9 @@ func TestLeasesCoverLiveMemory(t *testing.T) {
 				clients := &clientSet{address: serveUntilCleanup(t, server), tlsConfig: clientTLS, sourceCount: 1}
 				defer clients.closeSockets()
 				initialSize := measureLiveSize()
-				clients.sendPatterns(t.Context(), min(pattern.connectionCount/25, maxConnectionCount), pattern)
-				var growth int64
-				for range 3 {
-					clients.countOpen()
-					growth = max(growth, measureLiveSize()-initialSize)
-				}
+				clients.sendPatterns(t.Context(), min(max(pattern.connectionCount/25, 60), maxConnectionCount), pattern)
+				clients.countOpen()
+				growth := measureLiveSize() - initialSize
 				t.Logf("openCount=%d growth=%d KiB", clients.countOpen(), growth>>10)
 				assert.LessOrEqual(t, growth, int64(maxSize))
 			})
@@ -106,9 +108,9 @@ func TestNodeVotesUnderMemoryLimit(t *testing.T) {
 			assert.LessOrEqual(t, maxSize-idleSize, statedBudget, name)
 			assert.Less(t, longestWait, 2*time.Second, name)
 		}
-		for _, pattern := range listClientPatterns() {
+		for _, pattern := range listClientPatterns(budget.MaxStreamCount) {
 			applyPatterns(pattern.name, pattern.connectionCount, pattern)
 		}
-		applyPatterns("all", 5000, listClientPatterns()...)
+		applyPatterns("all", 5000, listClientPatterns(budget.MaxStreamCount)...)
 	})
 }

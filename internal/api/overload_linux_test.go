@@ -23,8 +23,9 @@ var overloadPrefix = flag.String("overload-prefix", "", "command under which Ben
 // timeRequester sends one time request and returns its status, or 0 after a transport error.
 type timeRequester func() int
 
-// newHTTP1Requester opens a connection whenever none is idle, as the pools of many clients do.
-func newHTTP1Requester(b *testing.B, address string) timeRequester {
+// newHTTP1Requester queues requests for poolSize connections that it opens first. If
+// poolSize is 0, it opens one whenever none is idle, as independent clients do.
+func newHTTP1Requester(b *testing.B, address string, poolSize int) timeRequester {
 	type pooledConnection struct {
 		net.Conn
 		reader *bufio.Reader
@@ -35,18 +36,31 @@ func newHTTP1Requester(b *testing.B, address string) timeRequester {
 			_ = (<-idle).Close()
 		}
 	})
+	dialServer := func() pooledConnection {
+		dialer := net.Dialer{Timeout: 5 * time.Second, LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1+rand.N[byte](64))}}
+		socket, err := dialer.Dial("tcp", address)
+		if err != nil {
+			return pooledConnection{}
+		}
+		_ = socket.(*net.TCPConn).SetLinger(0)
+		return pooledConnection{socket, bufio.NewReader(socket)}
+	}
+	for index := range poolSize {
+		connection := dialServer()
+		// The reply shows that the accept backlog is empty.
+		require.True(b, connection.Conn != nil && (index%500 != 0 || isServed(connection)))
+		idle <- connection
+	}
 	return func() int {
 		var connection pooledConnection
 		select {
 		case connection = <-idle:
 		default:
-			dialer := net.Dialer{Timeout: 5 * time.Second, LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1+rand.N[byte](64))}}
-			socket, err := dialer.Dial("tcp", address)
-			if err != nil {
+			if poolSize > 0 {
+				connection = <-idle
+			} else if connection = dialServer(); connection.Conn == nil {
 				return 0
 			}
-			_ = socket.(*net.TCPConn).SetLinger(0)
-			connection = pooledConnection{socket, bufio.NewReader(socket)}
 		}
 		_ = connection.SetDeadline(time.Now().Add(5 * time.Second))
 		_, _ = io.WriteString(connection, "GET /v1/time HTTP/1.1\r\nHost: h\r\n\r\n")
@@ -116,12 +130,19 @@ func sendOpenLoop(sendRequest timeRequester, perSecond int, duration time.Durati
 func BenchmarkOverload(b *testing.B) {
 	const duration = 8 * time.Second
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
-	for version, newRequester := range []func(*testing.B, string) timeRequester{newHTTP1Requester, newHTTP2Requester} {
+	for _, client := range []struct {
+		name         string
+		newRequester func(*testing.B, string) timeRequester
+	}{
+		{"http1-pool", func(b *testing.B, address string) timeRequester { return newHTTP1Requester(b, address, 6000) }},
+		{"http1-dial", func(b *testing.B, address string) timeRequester { return newHTTP1Requester(b, address, 0) }},
+		{"http2", newHTTP2Requester},
+	} {
 		for _, perSecond := range []int{16000, 48000} {
-			b.Run(fmt.Sprintf("http=%d/rate=%d", version+1, perSecond), func(b *testing.B) {
+			b.Run(fmt.Sprintf("%s/rate=%d", client.name, perSecond), func(b *testing.B) {
 				process := startLoadedProcess(b, nil, strings.Fields(*overloadPrefix)...)
 				var latencies map[int][]time.Duration
-				missedSlotCount, longestWait := process.measureVoting(b, func() { latencies = sendOpenLoop(newRequester(b, process.address), perSecond, duration) })
+				missedSlotCount, longestWait := process.measureVoting(b, func() { latencies = sendOpenLoop(client.newRequester(b, process.address), perSecond, duration) })
 				for status, name := range map[int]string{http.StatusOK: "receipts", http.StatusServiceUnavailable: "refusals", 0: "closed"} {
 					if values := latencies[status]; len(values) > 0 {
 						b.ReportMetric(float64(len(values))/duration.Seconds(), name+"/s")

@@ -33,6 +33,7 @@ type Connection struct {
 	// leasedSize is size, rounded up, or 0 once the lease is released.
 	size, leasedSize int64
 	handlerCount     int
+	isClosed         bool
 	// unqueuedSize counts the input since the last turn.
 	unqueuedSize int
 	// prefaceSize counts the initial bytes that match the HTTP/2 preface, or is -1 after a mismatch.
@@ -125,7 +126,15 @@ func (c *Connection) closeAfterOutput() {
 	c.socket.closeAfterOutput()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	collector.addSize(-c.leasedSize)
+	c.isClosed = true
+	c.releaseIfUnused()
+}
+
+func (c *Connection) releaseIfUnused() {
+	if !c.isClosed || c.handlerCount > 0 {
+		return
+	}
+	c.socket.listener.addSize(-c.leasedSize)
 	c.leasedSize = 0
 	c.heapLease.Release()
 	c.countLease.Release()
@@ -134,10 +143,10 @@ func (c *Connection) closeAfterOutput() {
 // resizeLocked reports whether the lease now covers growth more bytes.
 func (c *Connection) resizeLocked(growth int64) bool {
 	if leasedSize := roundSize(c.size + growth); leasedSize != c.leasedSize {
-		if !c.heapLease.TryResize(leasedSize) {
+		if !c.socket.listener.canGrow(leasedSize-c.leasedSize) || !c.heapLease.TryResize(leasedSize) {
 			return false
 		}
-		collector.addSize(leasedSize - c.leasedSize)
+		c.socket.listener.addSize(leasedSize - c.leasedSize)
 		c.leasedSize = leasedSize
 	}
 	c.size += growth

@@ -9,6 +9,8 @@ type connectionKey struct{}
 
 // AttachConnection is the http.Server.ConnContext of a server on a [Listener].
 func AttachConnection(ctx context.Context, connection net.Conn) context.Context {
+	ctx, cancel := context.WithCancel(ctx)
+	connection.(*Connection).socket.cancelRequests.Store(&cancel)
 	return context.WithValue(ctx, connectionKey{}, connection)
 }
 
@@ -41,6 +43,7 @@ func (c *Connection) EndHandler(contentLength int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.handlerCount--
+	defer c.releaseIfUnused()
 	c.resizeLocked(c.bufferedSize - c.parsedSize - handlerSize)
 	c.parsedSize = c.bufferedSize
 	if c.http2 == nil {

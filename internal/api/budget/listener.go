@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,9 +22,13 @@ import (
 // The callers that hold the most leave these fractions of the limit free. So new connections are refused
 // first, then new waits and large bodies, and the rest suffices to send those refusals.
 const (
-	connectionReserveDivisor = 8
-	requestReserveDivisor    = 16
+	connectionReserveDivisor = 16
+	requestReserveDivisor    = 32
 )
+
+// revokedShareDivisor gives the share of the limit that is never leased. It is for
+// the connections that have lost their lease, until their goroutines have ended.
+const revokedShareDivisor = 16
 
 // Config describes a [Listener].
 type Config struct {
@@ -52,6 +57,8 @@ type Listener struct {
 	net.Listener
 	config                           Config
 	heap, socketBuffers, connections *fairshare.Semaphore
+	// heapSize counts revoked leases too.
+	heapSize atomic.Int64
 }
 
 // NewListener takes ownership of listener, which must be a [*net.TCPListener].
@@ -68,7 +75,7 @@ func NewListener(listener net.Listener, config Config) (*Listener, error) {
 		return nil, fmt.Errorf("limit the listener's receive buffer and backlog: %w", err)
 	}
 	return &Listener{
-		Listener: listener, config: config, heap: fairshare.NewSemaphore(config.MaxHeapSize),
+		Listener: listener, config: config, heap: fairshare.NewSemaphore(config.MaxHeapSize - config.MaxHeapSize/revokedShareDivisor),
 		socketBuffers: fairshare.NewSemaphore(config.MaxSocketBufferSize), connections: fairshare.NewSemaphore(config.MaxConnections),
 	}, nil
 }
@@ -89,6 +96,15 @@ func (listener *Listener) Accept() (net.Conn, error) {
 	}
 }
 
+func (listener *Listener) canGrow(growth int64) bool {
+	return growth <= 0 || listener.heapSize.Load()+growth <= listener.config.MaxHeapSize
+}
+
+func (listener *Listener) addSize(growth int64) {
+	listener.heapSize.Add(growth)
+	collector.addSize(growth)
+}
+
 // admitSocket returns nil if s is beyond a limit.
 func (listener *Listener) admitSocket(s *socket) *Connection {
 	c := &Connection{Conn: s, socket: s, size: connectionSize}
@@ -96,7 +112,7 @@ func (listener *Listener) admitSocket(s *socket) *Connection {
 		c.size += tlsSize
 	}
 	c.leasedSize = roundSize(c.size)
-	if !listener.heap.HasHeadroom(s.caller, c.leasedSize, listener.config.MaxHeapSize/connectionReserveDivisor) {
+	if !listener.canGrow(c.leasedSize) || !listener.heap.HasHeadroom(s.caller, c.leasedSize, listener.config.MaxHeapSize/connectionReserveDivisor) {
 		return nil
 	}
 	if c.countLease = s.acquireLease(listener.connections, 1); c.countLease == nil {
@@ -106,7 +122,7 @@ func (listener *Listener) admitSocket(s *socket) *Connection {
 		c.countLease.Release()
 		return nil
 	}
-	collector.addSize(c.leasedSize)
+	listener.addSize(c.leasedSize)
 	if listener.config.TLS != nil {
 		c.ciphertext = &ciphertextReader{Conn: s, owner: c}
 		c.Conn = tls.Server(c.ciphertext, listener.config.TLS)

@@ -1,9 +1,11 @@
 package budget
 
 import (
+	"context"
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -28,6 +30,8 @@ type socket struct {
 	tcp      *net.TCPConn
 	listener *Listener
 	caller   fairshare.Caller
+	// cancelRequests is needed because net/http stops watching a socket once it has input for a further request.
+	cancelRequests atomic.Pointer[context.CancelFunc]
 
 	// writeMutex is held throughout Write.
 	writeMutex sync.Mutex
@@ -147,7 +151,7 @@ func (s *socket) CloseWrite() error { return s.tcp.CloseWrite() }
 func (s *socket) closeAfterOutput() {
 	_ = s.tcp.CloseWrite()
 	s.waitUntilDrained()
-	_ = s.tcp.Close()
+	s.resetSocket()
 	s.receiveMutex.Lock()
 	defer s.receiveMutex.Unlock()
 	if s.receiveLease != nil {
@@ -161,6 +165,9 @@ func (s *socket) resetSocket() {
 		_ = s.tcp.SetLinger(0)
 	}
 	_ = s.tcp.Close()
+	if cancel := s.cancelRequests.Load(); cancel != nil {
+		(*cancel)()
+	}
 }
 
 func controlSocket(socket syscall.Conn, control func(descriptor int) error) error {
