@@ -176,6 +176,20 @@ func TestSendDatagramsToPeerAtUnlistedAddress(t *testing.T) {
 	}
 }
 
+func TestSendDatagramsOverIPv6(t *testing.T) {
+	configs := createConfigs(t, 2)
+	for index := range configs {
+		listener, err := net.Listen("tcp", "[::1]:0")
+		if err != nil {
+			t.Skipf("this machine has no IPv6 loopback: %v", err)
+		}
+		configs[index].Listener, configs[index].Peers[index].Address = listener, listener.Addr().String()
+	}
+	nodes := startDatagramNodes(t, configs)
+	nodes[1].Send([]PeerID{0}, Frame{Payload: []byte("vote"), Delivery: wire.DeliveryRetransmission})
+	require.Equal(t, []byte("vote"), nodes[0].waitForFrames(t, 1)[0].payload)
+}
+
 func TestUseStreamsIfUDPPortIsTaken(t *testing.T) {
 	t.Parallel()
 	configs := createConfigs(t, 2)

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"crypto"
 	"crypto/ed25519"
@@ -137,9 +136,7 @@ func (m *Mesh) establishLink(connection net.Conn, peer *peerState, isDialer bool
 			return fmt.Errorf("derive datagram keys: %w", err)
 		}
 	}
-	tcpRoundTrip := linkSocket.readTCPState().minRoundTrip
-	l.path = newPathState(l.findListedAddress(isDialer), cmp.Or(tcpRoundTrip, time.Since(startTime)))
-	l.path.setTCPRoundTrip(tcpRoundTrip)
+	l.path = newPathState(l.findListedAddress(isDialer), linkSocket.readTCPState().minRoundTrip, time.Since(startTime))
 	if err := connection.SetDeadline(time.Time{}); err != nil {
 		return err
 	}

@@ -56,10 +56,13 @@ type pathState struct {
 	samples      [roundTripSampleCount]time.Duration
 }
 
-func newPathState(listedAddress netip.AddrPort, roundTrip time.Duration) *pathState {
-	p := &pathState{listed: newCandidate(listedAddress)}
-	for index := range p.samples {
-		p.samples[index] = roundTrip
+// newPathState uses handshakeDuration as the round trip until a probe returns, if tcpRoundTrip is 0 for unknown.
+func newPathState(listedAddress netip.AddrPort, tcpRoundTrip, handshakeDuration time.Duration) *pathState {
+	p := &pathState{listed: newCandidate(listedAddress), tcpRoundTrip: tcpRoundTrip}
+	if tcpRoundTrip == 0 {
+		for index := range p.samples {
+			p.samples[index] = handshakeDuration
+		}
 	}
 	return p
 }

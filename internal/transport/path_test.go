@@ -20,7 +20,7 @@ type pathDriver struct {
 }
 
 func newPathDriver(respondingAddress netip.AddrPort) *pathDriver {
-	return &pathDriver{newPathState(listedAddress, time.Millisecond), time.Unix(0, 0), respondingAddress, time.Millisecond, false}
+	return &pathDriver{newPathState(listedAddress, time.Millisecond, time.Second), time.Unix(0, 0), respondingAddress, time.Millisecond, false}
 }
 
 // advanceClock returns the number of probes sent within duration.
@@ -81,11 +81,20 @@ func TestRefreshNATMappingOfIdlePath(t *testing.T) {
 	require.False(t, isSettled)
 }
 
+func TestRoundTripWithoutDatagramsFollowsTheKernel(t *testing.T) {
+	path := newPathState(listedAddress, 80*time.Millisecond, time.Second)
+	for _, expected := range []time.Duration{time.Millisecond, 200 * time.Millisecond} {
+		path.setTCPRoundTrip(expected)
+		actual, _ := path.getMeasurements()
+		require.Equal(t, expected, actual)
+	}
+}
+
 func TestRoundTripFollowsRouteChangeButNotOutlier(t *testing.T) {
 	driver := newPathDriver(listedAddress)
 	driver.setTCPRoundTrip(100 * time.Microsecond) // A local proxy ends the TCP connection.
 	for _, step := range []struct{ sample, duration, expected time.Duration }{
-		{300 * time.Millisecond, 3 * monitorInterval, time.Millisecond},
+		{300 * time.Millisecond, 3 * monitorInterval, 100 * time.Microsecond},
 		{time.Millisecond, time.Minute, time.Millisecond},
 		{80 * time.Millisecond, confirmationLifetime + 3*monitorInterval, 80 * time.Millisecond},
 		{-time.Hour, confirmationLifetime, 100 * time.Microsecond},
