@@ -80,12 +80,16 @@ func TestForgedStatementAccusesNobody(t *testing.T) {
 	}
 }
 
-func TestForgedForwardedProposalDoesNotBlameItsCoordinator(t *testing.T) {
+func TestInvalidCitedSignaturesBlameNobody(t *testing.T) {
+	const collector, coordinator = 5, 6
 	c := newModelCluster(t, 7, 2)
+	c.nodes[0].HandleCommit(&protocol.Header{Batch: 5, Leader: collector, MemberSetHash: c.verifier.MemberSetHash})
 	forged := c.buildMessage(0, c.buildStatement(protocol.TypeProposal, 1, 1)).(*wire.Proposal)
-	deliverMessage(0, &wire.ForwardedProposal{Coordinator: 6, Proposal: *forged}, c.nodes[0])
+	forged.Header.Batch, forged.Header.SealDigest, forged.SealSignature = 7, new(buildHash(1)), &forged.Signature
+	deliverMessage(collector, &wire.ForwardedProposal{Coordinator: coordinator, Proposal: *forged}, c.nodes[0])
 	c.runFor(proofTimeout)
-	require.False(t, c.nodes[0].isOffender(6))
+	require.False(t, c.nodes[0].isOffender(collector))
+	require.False(t, c.nodes[0].isOffender(coordinator))
 	c.requireProofs(nil)
 }
 

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -61,16 +62,16 @@ func (m *Machine) HandleMessage(now time.Duration, from protocol.MemberID, body 
 	m.now = now
 	switch body := body.(type) {
 	case *wire.Vote:
-		m.addStatement(from, from, &body.Statement, body.Share)
+		m.addStatement(from, nil, &body.Statement, body.Share)
 	case *wire.Proposal:
-		m.addProposal(from, from, body)
+		m.addProposal(from, nil, body)
 	case *wire.ForwardedProposal:
-		m.addProposal(from, body.Coordinator, &body.Proposal)
+		m.addProposal(from, &body.Coordinator, &body.Proposal)
 	case *wire.Seal:
-		m.addCitedSeal(from, body.Batch, &body.Claim)
-		m.addStatement(from, from, &protocol.Statement{
+		m.addStatement(from, nil, &protocol.Statement{
 			Type: protocol.TypeSeal, MemberSetHash: body.MemberSetHash, Batch: body.Batch, HeaderHash: body.HeaderHash, Digest: body.Claim.Digest,
 		}, padSignature(body.Claim.Signature))
+		m.addCitedSeal(from, body.Batch, &body.Claim)
 	case *wire.Anchor:
 		if body.Seal != nil {
 			m.addCitedSeal(from, body.Batch-uint64(m.proofs.latest.MemberSet.Parameters.SealLag), body.Seal)
@@ -78,8 +79,8 @@ func (m *Machine) HandleMessage(now time.Duration, from protocol.MemberID, body 
 	}
 }
 
-func (m *Machine) addProposal(from, signer protocol.MemberID, proposal *wire.Proposal) {
-	m.addStatement(from, signer, new(proposal.Statement), padSignature(proposal.Signature))
+func (m *Machine) addProposal(from protocol.MemberID, citedSigner *protocol.MemberID, proposal *wire.Proposal) {
+	m.addStatement(from, citedSigner, new(proposal.Statement), padSignature(proposal.Signature))
 	if header := &proposal.Header; header.SealDigest != nil && proposal.SealSignature != nil {
 		sealedBatch := header.Batch - uint64(m.proofs.latest.MemberSet.Parameters.SealLag)
 		m.addCitedSeal(from, sealedBatch, &protocol.SealClaim{Digest: *header.SealDigest, Signature: *proposal.SealSignature})
@@ -89,19 +90,19 @@ func (m *Machine) addProposal(from, signer protocol.MemberID, proposal *wire.Pro
 // addCitedSeal takes claim as a seal of the certified header of batch, as the voting rules do.
 func (m *Machine) addCitedSeal(from protocol.MemberID, batch uint64, claim *protocol.SealClaim) {
 	if header := m.chain.findHeader(batch); header != nil {
-		m.addStatement(from, header.Leader, new(header.BuildSealStatement(claim.Digest)), padSignature(claim.Signature))
+		m.addStatement(from, &header.Leader, new(header.BuildSealStatement(claim.Digest)), padSignature(claim.Signature))
 	}
 }
 
-// addStatement holds a statement that from has attributed to signer. If those differ
-// it verifies the signature first, so that an invalid record always blames its signer.
-func (m *Machine) addStatement(from, signer protocol.MemberID, statement *protocol.Statement, signature protocol.VoteShare) {
+// addStatement holds a statement of from or, if set, of citedSigner. It verifies a cited
+// signature first and blames nobody for it, because an honest member may have forwarded it.
+func (m *Machine) addStatement(from protocol.MemberID, citedSigner *protocol.MemberID, statement *protocol.Statement, signature protocol.VoteShare) {
 	verifier, err := m.config.Trust.FindVerifier(statement.MemberSetHash)
 	if err != nil {
 		return
 	}
 	s := getSubject(verifier, statement)
-	index, isMember := verifier.MemberSet.FindIndex(signer)
+	index, isMember := verifier.MemberSet.FindIndex(*cmp.Or(citedSigner, &from))
 	isHeld := func(r *record) bool {
 		return r.verified != nil && r.hasContent(statement) || r.signature == signature && *r.statement == *statement
 	}
@@ -109,14 +110,14 @@ func (m *Machine) addStatement(from, signer protocol.MemberID, statement *protoc
 		return
 	}
 	isTimely := m.chain.isWithin(s, timelyDistance)
-	if (!isTimely || from != signer) && !m.intake.untimelyQuota.AdmitCost(m.now, from, 1) || m.isCovered(s, statement, index) {
+	if (!isTimely || citedSigner != nil) && !m.intake.untimelyQuota.AdmitCost(m.now, from, 1) || m.isCovered(s, statement, index) {
 		return
 	}
 	added := &record{verifier: verifier, statement: statement, signerIndex: index, signature: signature}
 	if !isTimely {
 		added.class = ClassUntimely
 	}
-	if from != signer {
+	if citedSigner != nil {
 		if added.verified, _ = sumSignatures([]*record{added}); !m.verifySignature(verifier, added.verified) {
 			return
 		}

@@ -37,6 +37,7 @@ func TestThousandMembers(t *testing.T) {
 		})
 	}
 	runCase("failed rounds", func(t *testing.T) { checkFailedRoundCost(t, largeMemberCount) })
+	runCase("offenders", func(t *testing.T) { checkOffenders(t, largeMemberCount) })
 	runCase("false claims", func(t *testing.T) { checkFalseClaims(t, largeMemberCount) })
 	for name, play := range hiddenConflicts {
 		runCase("hidden/"+name, func(t *testing.T) { checkHiddenConflict(t, largeMemberCount, play) })

@@ -2,6 +2,7 @@ package evidence_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,4 +46,87 @@ func TestClaimsCostBoundedArchiveReads(t *testing.T) {
 	node.readCount = 0
 	c.runFor(20 * period)
 	require.InDelta(t, 1000, node.readCount/20, 200, "reads in a slot for the endless claims of 32 peers")
+}
+
+// The liar's endless distant votes outgrow what a peer reads.
+func TestNewClaimOvertakesABacklog(t *testing.T) {
+	c := newModelCluster(t, 7, 2)
+	c.runFor(proofTimeout)
+	for round := uint64(1 << 40); round < 1<<40+2000; round++ {
+		if c.sendStatement(1, c.buildStatement(protocol.TypeSkip, round, 0), c.nodes[:2]...); round%8 == 0 {
+			c.runFor(period)
+		}
+	}
+	c.round, c.liars = 1<<50, c.liars[:1]
+	sendPair(protocol.TypeCommit, protocol.TypeSkip)(c, c.nodes[:1], c.nodes[1:2])
+	c.liars = c.liars[:2]
+	c.requireProofs([]int{0})
+}
+
+func TestFloodOfAllLiarsIsCappedAndDisplacesOnlyTheLongestQueues(t *testing.T) {
+	t.Parallel()
+	c := newModelCluster(t, 300, 298)
+	west, east := c.splitHalves()
+	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, 1000, 0), west...)
+	for round := range uint64(256) {
+		statement := c.buildStatement(protocol.TypeSkip, 1<<40+round, 0)
+		for _, liar := range c.liars[1:] {
+			c.sendStatement(liar, statement, west...)
+		}
+	}
+	require.InDelta(t, evidence.MaxClassRecordCount, west[0].GetStatistics().RecordCount, 10)
+	c.sendStatement(0, c.buildStatement(protocol.TypeCommit, 1000, 0), east...)
+	c.splitNodes(0)
+	c.runFor(proofTimeout)
+	require.True(t, west[0].accused[0] || east[0].accused[0])
+}
+
+// An accomplice's false claims queue the checks of many valid votes of the equivocator, faster than that member's quota pays for them.
+func TestFalseClaimsAboutAMemberDoNotHideItsConflict(t *testing.T) {
+	t.Parallel()
+	c := newModelCluster(t, 300, 298)
+	c.splitHalves()
+	page := evidence.Page{Log: evidence.LogClaims}
+	for round := c.round; round < c.round+250; round++ {
+		for side, node := range c.nodes {
+			for liar := range 3 {
+				variant := uint64(liar + 1)
+				if liar == 0 && round == c.round {
+					variant += uint64(10 * side)
+				}
+				c.sendStatement(liar, c.buildStatement(protocol.TypePrepare, round, variant), node)
+			}
+		}
+		page.Claims = append(page.Claims, evidence.Claim{Type: protocol.TypePrepare, Number: round, Signers: protocol.NewBitmap(300, 0, 1, 2)})
+	}
+	c.onLiarFrame = func(liar protocol.MemberID, from *testNode, frame *evidence.Frame) {
+		if liar == 3 {
+			from.receiveFrame(liar, answerPolls(frame, page))
+		}
+	}
+	for _, node := range c.nodes {
+		node.setLinked(3, true)
+	}
+	c.runFor(2 * time.Second)
+	require.Less(t, c.healAndRequireProofs([]int{0}), time.Second)
+}
+
+func TestChecksStayWithinThePeakRateAndObeyAPause(t *testing.T) {
+	c := newModelCluster(t, 300, 299)
+	node := c.nodes[0]
+	sendPair(protocol.TypeCommit, protocol.TypeSkip)(c, c.nodes, c.nodes)
+	node.PauseJobs(c.now + time.Second + 1)
+	c.runFor(time.Second)
+	require.Zero(t, node.GetStatistics().CheckCount)
+	c.runFor(time.Second)
+	require.InDelta(t, 170, node.GetStatistics().CheckCount, 20)
+}
+
+func TestTwoProcessesOfOneMemberBothReadALog(t *testing.T) {
+	c := newModelCluster(t, 4, 3)
+	pollCount := 0
+	c.onLiarFrame = func(_ protocol.MemberID, _ *testNode, frame *evidence.Frame) { pollCount += len(frame.Polls) }
+	c.nodes[0].receiveFrame(0, &evidence.Frame{Pages: []evidence.Page{{Log: evidence.LogProofs, PollNumber: 1}}})
+	c.runFor(proofTimeout)
+	require.Equal(t, 1, pollCount, "polls after a page that answered the poll of another process")
 }

@@ -38,10 +38,19 @@ func sendToWitnesses(c *cluster, send func(int, protocol.Statement, []*testNode)
 	}
 }
 
+// sendToHalves gives each liar's own two votes of the first round to all nodes of each half.
+func sendToHalves(c *cluster, send func(int, protocol.Statement, []*testNode), halves [2][]*testNode) {
+	for _, liar := range c.liars {
+		for side, half := range halves {
+			send(liar, c.buildStatement(protocol.TypePrepare, 5, uint64(2*liar+side+1)), half)
+		}
+	}
+}
+
 var storms = []struct {
 	name string
 	play storm
-}{{"eight variants", sendVariants(8)}, {"two variants", sendVariants(2)}, {"one witness", sendToWitnesses}}
+}{{"eight variants", sendVariants(8)}, {"two variants", sendVariants(2)}, {"one witness", sendToWitnesses}, {"own variants", sendToHalves}}
 
 // runStorm returns the time from the heal until all proofs are everywhere, and the cost until the cluster is quiet again.
 func runStorm(t testing.TB, memberCount int, play storm) (time.Duration, evidence.Statistics) {
@@ -63,7 +72,8 @@ func TestStormCostsEachNodeAboutOneProofPerLiarAtMost(t *testing.T) {
 	for _, current := range storms {
 		t.Run(current.name, func(t *testing.T) {
 			t.Parallel()
-			_, cost := runStorm(t, 300, current.play)
+			elapsed, cost := runStorm(t, 300, current.play)
+			require.LessOrEqual(t, elapsed, 3*time.Second)
 			require.LessOrEqual(t, cost.CheckCount, 201*(2*99+10))
 		})
 	}

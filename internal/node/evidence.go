@@ -51,6 +51,8 @@ type evidenceService struct {
 	inbox        evidenceInbox
 	writer       *evidenceWriter
 	wake         chan struct{}
+	// hasWoken is set if the voting loop, which owns it, has signalled wake since the last commit.
+	hasWoken bool
 	// timer signals expiry at the machine's deadline, which a healthy slot postpones. A runtime
 	// timer would still wake the process at the earlier deadline, in the next round.
 	timer  *hosttuning.WakeTimer
@@ -168,9 +170,11 @@ func (service *evidenceService) followActions(now consensus.Instant, actions *co
 			machine.HandleFork(&evidence.Fork{First: *fork.Held, Second: *fork.Received})
 		}
 	})
-	if isUrgent {
+	// A member that gets no proposal runs the machine at the commit, while its process is awake.
+	if isUrgent || len(commits) > 0 && !service.hasWoken {
 		signalChannel(service.wake)
 	}
+	service.hasWoken = len(commits) == 0 && (isUrgent || service.hasWoken)
 }
 
 func (service *evidenceService) runMachine(ctx context.Context) {
