@@ -246,3 +246,24 @@ func TestCheckpointAfterFailedSyncCoversNoLostRecord(t *testing.T) {
 	defer func() { require.NoError(t, stored.Close()) }()
 	require.NoError(t, stored.ReadRange(1, stored.GetLatestBatch(), func([]byte) error { return nil }))
 }
+
+func TestRestartRestoresMoreSkippedRoundsThanACheckpointHolds(t *testing.T) {
+	t.Parallel()
+	const batchCount = 10
+	const lastSkippedRound = batchCount + wire.MaxChainCertificateCount + 100
+	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	seedHistory(t, cluster, batchCount, batchCount)
+	verifier := cluster.Trust.GetLatestVerifier()
+	for _, member := range cluster.Members {
+		stored, err := archive.Open(getArchiveDirectory(member), archive.Options{NetworkID: verifier.NetworkID})
+		require.NoError(t, err)
+		for round := uint64(batchCount + 1); round <= lastSkippedRound; round++ {
+			// A node does not verify its own archive again, so these need no signature.
+			skip := protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: verifier.MemberSetHash, Round: round}
+			require.NoError(t, stored.PutRoundCertificate(0, &protocol.SignedStatement{Statement: skip, Signers: protocol.NewBitmap(4)}))
+		}
+		require.NoError(t, stored.Close())
+	}
+	cluster.StartAll()
+	require.Greater(t, cluster.WaitForBatch(0, batchCount+1).GetDecoded().Header.Round, uint64(lastSkippedRound))
+}

@@ -104,14 +104,18 @@ type node struct {
 	closers  []func() error
 }
 
-// Run runs the member that configuration describes until ctx ends.
-func Run(ctx context.Context, configuration *config.Config, environment Environment) error {
-	hosttuning.ResetTimerSlack()
+func newNode(configuration *config.Config, environment Environment) *node {
 	environment = environment.applyDefaults()
-	n := &node{
+	return &node{
 		config: configuration, environment: environment, logger: environment.Logger, clock: newClock(environment.ReadWallClock, environment.ReadBootClock),
 		engine: &engineHandle{inbox: newInbox()}, links: newPeerLinks(), credentials: credentials{config: configuration},
 	}
+}
+
+// Run runs the member that configuration describes until ctx ends.
+func Run(ctx context.Context, configuration *config.Config, environment Environment) error {
+	hosttuning.ResetTimerSlack()
+	n := newNode(configuration, environment)
 	return n.runSteps(
 		n.lockDirectories, n.credentials.loadFiles, func() error { return n.loadOrAwaitIdentity(ctx) },
 		n.openSigner, n.openArchive, n.createEngine, n.createServices, n.restoreEngine, n.openNetwork,

@@ -128,7 +128,7 @@ func restoreRounds(engine *consensus.Engine, stored *archive.Archive) error {
 // can help a stalled cluster to advance. The member may then contradict a vote
 // that the log has lost, and so counts among the faulty members.
 func AcceptRisk(configuration *config.Config) error {
-	n := &node{config: configuration, environment: Environment{}.applyDefaults()}
+	n := newNode(configuration, Environment{})
 	return n.runSteps(n.lockDirectories, n.loadIdentity, func() error {
 		copies, err := n.openVoteLogs()
 		if err != nil {

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/devnet"
+	"laketon.example/laketon/internal/transport"
+	"laketon.example/laketon/internal/wire"
+	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/protocol/codec"
+)
+
+// discardingNetwork sends nothing.
+type discardingNetwork struct{ transport.Network }
+
+func (discardingNetwork) Send([]transport.PeerID, transport.Frame) {}
+
+// BenchmarkRetransmittedVote measures a vote's way from the transport to the end of its pass, at one of 300 members.
+// Each vote has a pass of its own, which is the worst case.
+func BenchmarkRetransmittedVote(b *testing.B) {
+	const memberCount, senderCount = 300, 150
+	addresses, directory := make([]devnet.Addresses, memberCount), b.TempDir()
+	for index := range addresses {
+		addresses[index] = devnet.Addresses{Peer: fmt.Sprint("127.0.0.1:", 1000+index), API: fmt.Sprint("127.0.0.1:", 2000+index)}
+	}
+	require.NoError(b, devnet.CreateDirectory(b.Context(), directory, addresses, protocol.GetDefaultParameters()))
+	configuration, err := config.Load(filepath.Join(directory, devnet.FormatMemberName(0, memberCount), config.ConfigFileName))
+	require.NoError(b, err)
+	n := newNode(configuration, Environment{Logger: slog.New(slog.DiscardHandler)})
+	n.links.network = discardingNetwork{}
+	require.NoError(b, n.runSteps(n.lockDirectories, n.loadIdentity, n.openSigner, n.openArchive, n.createEngine, n.createServices, func() error {
+		n.links.admission = n.admission
+		loop, handler := n.newVotingLoop(), &router{logger: n.logger, links: n.links, engine: n.engine, services: &n.services}
+		vote := &wire.Vote{Statement: protocol.Statement{Type: protocol.TypePrepare, MemberSetHash: n.getVerifier().MemberSetHash, Round: 1}}
+		frame := codec.Encode(&wire.Message{Progress: wire.Progress{Round: 1}, Body: vote})
+		for index := 0; b.Loop(); index++ {
+			handler.HandleFrame(transport.PeerID(1+index%senderCount), transport.LaneVoting, frame)
+			if loop.runPass(); index%1000 == 0 {
+				n.services.evidence.advanceMachine()
+			}
+		}
+		return nil
+	}))
+}
