@@ -20,7 +20,7 @@ groups:
         annotations: {summary: The node has been recovering for a minute.}
 
       - alert: LaketonNodeCannotVote
-        expr: laketon_state{reason=~"vote_log_full|vote_log_slow|clock_offset|keys_missing"}
+        expr: laketon_state{reason=~"vote_log_full|vote_log_slow|clock_offset|clock_step|keys_missing"}
         for: 10s
         labels: {severity: critical}
         annotations: {summary: "The node cannot vote: {{ $labels.reason }}."}

@@ -16,8 +16,8 @@ because clients of 0fbfac0 refuse an unknown state.
 - `clock_offset` cannot rest on the median of 31 sampled peers: with 99 of 299 skewed one way, about 2% of samples have a Byzantine majority (computed).
   A node whose median is beyond the bound asks every peer, and is not ready once more than `n - q` of the fresh answers are too.
 
-The monotonic clock is `CLOCK_BOOTTIME`. Go's own stops during a suspend. Inferring a suspend from a jump of the wall clock needs no system call,
-but cannot tell it from a step of the time source, which the engine treats differently.
+The monotonic clock is `CLOCK_BOOTTIME`. Go's own stops during a suspend. A jump of the wall clock alone cannot tell a suspend
+from a step of the time source, which the engine treats differently. So a jump only prompts the system call, as does each new second.
 
 ## The other members
 
