@@ -25,9 +25,9 @@ const (
 // fairshare divides each among the clients' addresses. A zero field has its default.
 type Limits struct {
 	// MaxHeapSize limits the live bytes of the connections, requests and responses of Serve.
-	// Garbage adds up to a quarter. The default is 192 MiB, which the default counts fit.
+	// Garbage adds up to a quarter. The default is 208 MiB, which the default counts fit.
 	MaxHeapSize int64
-	// MaxSocketBufferSize limits what the kernel holds for Serve beyond 12 KiB for each connection. The default is 32 MiB.
+	// MaxSocketBufferSize limits what the kernel holds for Serve beyond 12 KiB for each connection. The default is 28 MiB.
 	MaxSocketBufferSize int64
 	// MaxConnections limits the open connections of Serve; a further one is
 	// closed at once. The default is 3/4 of the process's open file limit, which
@@ -52,8 +52,8 @@ func (limits Limits) applyDefaults() Limits {
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit) // It fails only for invalid arguments.
 	maxConnections := cmp.Or(limits.MaxConnections, int64(min(fileLimit.Cur/4*3, 8192)))
 	return Limits{
-		MaxHeapSize:         cmp.Or(limits.MaxHeapSize, 192<<20),
-		MaxSocketBufferSize: cmp.Or(limits.MaxSocketBufferSize, 32<<20),
+		MaxHeapSize:         cmp.Or(limits.MaxHeapSize, 208<<20),
+		MaxSocketBufferSize: cmp.Or(limits.MaxSocketBufferSize, 28<<20),
 		MaxConnections:      maxConnections,
 		MaxSubscribers:      cmp.Or(limits.MaxSubscribers, maxConnections*5/8),
 		MaxWaitingRequests:  cmp.Or(limits.MaxWaitingRequests, maxConnections/2),

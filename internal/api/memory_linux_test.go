@@ -84,7 +84,7 @@ func (process *loadedProcess) measureMemory(t *testing.T) (residentSize, socketS
 
 // RLIMIT_DATA needs no privilege and covers even untouched pages, but not socket buffers, which the test adds.
 func TestNodeVotesUnderMemoryLimit(t *testing.T) {
-	const processLimit, statedBudget = 512 << 20, 384 << 20
+	const processLimit, statedBudget = 512 << 20, 400 << 20
 	runWithAndWithoutTLS(t, func(t *testing.T, serverTLS, clientTLS *tls.Config) {
 		process := startLoadedProcess(t, serverTLS, "prlimit", fmt.Sprintf("--data=%d", processLimit), "--stack=1048576", "--core=0")
 		idleSize, _ := process.measureMemory(t)

@@ -10,7 +10,7 @@ const (
 	tlsSize   = 16 << 10
 	http2Size = 80 << 10
 	// handlerSize is that of a request inside its handler, and streamSize that of an open HTTP/2 stream.
-	handlerSize = 9 << 10
+	handlerSize = 12 << 10
 	streamSize  = 10 << 10
 	// streamSlotSize is that of a stream's entries in the maps and pools of its connection, which never shrink.
 	streamSlotSize = 384
