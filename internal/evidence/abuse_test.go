@@ -120,7 +120,7 @@ func TestProofFloodCostsOneProofForEachSender(t *testing.T) {
 	require.Zero(t, flood(func(proofs []protocol.Evidence) codec.Value {
 		return &evidence.Frame{Pages: []evidence.Page{{Log: evidence.LogProofs, PollNumber: 1, Proofs: proofs}}}
 	}), "pages that answer no poll")
-	require.Equal(t, 3, flood(func(proofs []protocol.Evidence) codec.Value { return &evidence.FrameV1{Proofs: proofs} }))
+	require.Equal(t, 4, flood(func(proofs []protocol.Evidence) codec.Value { return &evidence.FrameV1{Proofs: proofs} }))
 }
 
 // The liars claim every conflict without end, so that honest nodes exhaust their shared quotas before and after the heal.

@@ -39,6 +39,8 @@ func getSubject(verifier *protocol.Verifier, statement *protocol.Statement) subj
 
 // chainView holds the certified facts that decide what is expected.
 type chainView struct {
+	config *Config
+	cost   *time.Duration
 	// round is the highest round with a certificate or header.
 	round, reviewedRound uint64
 	// needsReview is set from a change of round or headers until the next tick.
@@ -110,11 +112,11 @@ func (m *Machine) HandleCertificate(certificate *protocol.SignedStatement) {
 		return
 	}
 	if s.number > chain.round {
-		chain.stored[s] = m.readStored(s)
+		chain.stored[s] = chain.readStored(s)
 		chain.round, chain.needsReview = s.number, true
 		delete(chain.stored, subject{s.setNumber, s.kind, s.number - recentDistance - 1})
 	}
-	stored := m.readStored(s)
+	stored := chain.readStored(s)
 	position := slices.IndexFunc(stored, func(r *record) bool { return r.statement.Type == certificate.Type })
 	if position < 0 {
 		chain.stored[s] = append(stored, newVerifiedRecord(verifier, certificate, ClassAccepted))
@@ -127,8 +129,7 @@ func (m *Machine) HandleCertificate(certificate *protocol.SignedStatement) {
 }
 
 // readStored returns the certificates, or the accepted proposal or seal, that are on disk for s.
-func (m *Machine) readStored(s subject) []*record {
-	chain := &m.chain
+func (chain *chainView) readStored(s subject) []*record {
 	records, isCached := chain.stored[s]
 	// Recent accepted statements are in memory. The stored rounds of a process without a certificate are unknown.
 	if distance := chain.computeDistance(s); isCached || chain.round > 0 && (distance > 0 || !s.kind.IsVote() && distance > -recentDistance) {
@@ -137,13 +138,13 @@ func (m *Machine) readStored(s subject) []*record {
 	if len(chain.stored) >= maxCachedSubjectCount {
 		maps.DeleteFunc(chain.stored, func(cached subject, _ []*record) bool { return !chain.isWithin(cached, recentDistance) })
 	}
-	m.scheduler.cost += readCost
-	verifier := m.config.Trust.GetVerifier(s.setNumber)
+	*chain.cost += readCost
+	verifier := chain.config.Trust.GetVerifier(s.setNumber)
 	if s.kind.IsVote() {
-		for _, certificate := range m.config.ReadCertificates(s.setNumber, s.number) {
+		for _, certificate := range chain.config.ReadCertificates(s.setNumber, s.number) {
 			records = append(records, newVerifiedRecord(verifier, certificate, ClassAccepted))
 		}
-	} else if accepted := m.config.ReadAccepted(s.kind, s.number); accepted != nil {
+	} else if accepted := chain.config.ReadAccepted(s.kind, s.number); accepted != nil {
 		if r := accepted.buildRecord(verifier); r != nil {
 			records = append(records, r)
 		}
@@ -162,13 +163,13 @@ func subsumesStatement(certified, statement *protocol.Statement) bool {
 }
 
 // isExpected reports whether a certificate or a recent certified header agrees with statement.
-func (m *Machine) isExpected(s subject, statement *protocol.Statement) bool {
+func (chain *chainView) isExpected(s subject, statement *protocol.Statement) bool {
 	if s.kind == protocol.TypeSeal {
-		header := m.chain.findHeader(s.number + uint64(m.proofs.latest.MemberSet.Parameters.SealLag))
+		header := chain.findHeader(s.number + uint64(chain.config.Trust.GetGenesis().MemberSet.Parameters.SealLag))
 		return header != nil && header.SealDigest != nil && *header.SealDigest == statement.Digest
 	}
 	s.kind = protocol.TypePrepare
-	return slices.ContainsFunc(m.readStored(s), func(certificate *record) bool { return subsumesStatement(certificate.statement, statement) })
+	return slices.ContainsFunc(chain.readStored(s), func(certificate *record) bool { return subsumesStatement(certificate.statement, statement) })
 }
 
 // isCovered reports whether a certificate or a sum of late votes can stand in for the vote of the member at signerIndex in any proof.
@@ -176,7 +177,7 @@ func (m *Machine) isCovered(s subject, statement *protocol.Statement, signerInde
 	coversVote := func(sum *record) bool {
 		return sum.verified.Signers.Contains(signerIndex) && subsumesStatement(sum.statement, statement)
 	}
-	return s.kind.IsVote() && (slices.ContainsFunc(m.readStored(s), coversVote) || slices.ContainsFunc(m.store.subjects[s].selectSigner(noSigner), coversVote))
+	return s.kind.IsVote() && (slices.ContainsFunc(m.chain.readStored(s), coversVote) || slices.ContainsFunc(m.store.subjects[s].selectSigner(noSigner), coversVote))
 }
 
 // isExpired reports whether r is a day's count of rounds behind the node, or can no longer convict its signer.

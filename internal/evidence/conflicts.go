@@ -34,11 +34,11 @@ func (m *Machine) findConflicts(verifier *protocol.Verifier, claim *Claim) (conf
 		}
 		candidates = [3][]*record{held.selectSigner(noSigner), held.selectSigner(int(claim.SignerIndex))}
 	}
-	candidates[2] = m.readStored(s)
+	candidates[2] = m.chain.readStored(s)
 	for _, records := range slices.Backward(candidates[:]) {
 		m.scheduler.cost += time.Duration(len(records)) * signerCost
 		for _, r := range records {
-			if indexes := m.listEquivocators(r, claim, &statement); len(indexes) > 0 {
+			if indexes := m.proofs.listEquivocators(r, claim, &statement); len(indexes) > 0 {
 				conflicts = append(conflicts, conflict{r, indexes})
 			}
 		}
@@ -47,7 +47,7 @@ func (m *Machine) findConflicts(verifier *protocol.Verifier, claim *Claim) (conf
 }
 
 // listEquivocators returns the members that r and claim, which is about statement, would newly prove faulty.
-func (m *Machine) listEquivocators(r *record, claim *Claim, statement *protocol.Statement) (indexes []int) {
+func (table *proofTable) listEquivocators(r *record, claim *Claim, statement *protocol.Statement) (indexes []int) {
 	isSingle, claimed := claim.Signers.GetSize() == 0, int(claim.SignerIndex)
 	switch {
 	case !r.statement.ConflictsWith(statement):
@@ -60,8 +60,8 @@ func (m *Machine) listEquivocators(r *record, claim *Claim, statement *protocol.
 	case r.verified.Signers.Contains(claimed):
 		indexes = []int{claimed}
 	}
-	m.scheduler.cost += time.Duration(len(indexes)) * 4 * signerCost
-	return slices.DeleteFunc(indexes, func(index int) bool { return !m.proofs.canAccuse(r.verifier, index) })
+	*table.chain.cost += time.Duration(len(indexes)) * 4 * signerCost
+	return slices.DeleteFunc(indexes, func(index int) bool { return !table.canAccuse(r.verifier, index) })
 }
 
 // compareRecord builds the proofs of which r is a half, or queues the checks that they need, and answers the retained claims.
@@ -79,7 +79,7 @@ func (m *Machine) compareRecord(r *record) {
 		}
 	}
 	for _, retained := range m.claims[s] {
-		if indexes := m.listEquivocators(r, &retained.Claim, new(retained.buildStatement(r.verifier))); len(indexes) > 0 {
+		if indexes := m.proofs.listEquivocators(r, &retained.Claim, new(retained.buildStatement(r.verifier))); len(indexes) > 0 {
 			m.answerClaim(retained.peer, conflict{r, indexes})
 		}
 	}
@@ -145,10 +145,14 @@ func (m *Machine) verifySum(records []*record) {
 	}
 }
 
+func (m *Machine) countChecks(count int) {
+	m.scheduler.cost += time.Duration(count) * pairingCost
+	m.statistics.CheckCount += count
+}
+
 func (m *Machine) verifySignature(verifier *protocol.Verifier, signed *protocol.SignedStatement) bool {
 	if signed.Type.IsVote() {
-		m.scheduler.cost += pairingCost
-		m.statistics.CheckCount++
+		m.countChecks(1)
 	} else {
 		m.scheduler.cost += ed25519Cost
 	}

@@ -70,13 +70,12 @@ func (m *Machine) readFork(peer *member, fork *Fork) {
 	verifier := m.proofs.latest
 	isCurrent := fork.First.Header.MemberSetHash == verifier.MemberSetHash && fork.Second.Header.MemberSetHash == verifier.MemberSetHash
 	if !isCurrent {
-		m.requestRewind(peer, LogProofs)
+		peer.readers[LogProofs].needsRewind = true
 	}
 	if m.fork.proof != nil || !isCurrent || !fork.isContradiction() {
 		return
 	}
-	m.scheduler.cost += 2 * pairingCost
-	m.statistics.CheckCount += 2
+	m.countChecks(2)
 	if verifier.VerifyCertificate(&fork.First) == nil && verifier.VerifyCertificate(&fork.Second) == nil {
 		m.HandleFork(fork)
 	} else {
@@ -84,15 +83,14 @@ func (m *Machine) readFork(peer *member, fork *Fork) {
 	}
 }
 
-func (m *Machine) isForkScanActive() bool {
-	state := &m.fork
-	return state.proof != nil && state.nextRound >= max(1, state.lastRound) && len(m.proofs.accusations) <= protocol.ComputeFaultLimit(state.verifier.GetMemberCount())
+func (state *forkState) isScanActive(proofs *proofTable) bool {
+	return state.proof != nil && state.nextRound >= max(1, state.lastRound) && len(proofs.accusations) <= protocol.ComputeFaultLimit(state.verifier.GetMemberCount())
 }
 
 func (m *Machine) scanFork() {
 	state := &m.fork
-	for count := 0; count < scanRoundCount && m.isForkScanActive(); count++ {
-		for _, certificate := range m.readStored(subject{state.verifier.MemberSet.Number, protocol.TypePrepare, state.nextRound}) {
+	for count := 0; count < scanRoundCount && m.fork.isScanActive(&m.proofs); count++ {
+		for _, certificate := range m.chain.readStored(subject{state.verifier.MemberSet.Number, protocol.TypePrepare, state.nextRound}) {
 			m.announceCertificate(certificate.verified)
 		}
 		state.nextRound--

@@ -185,11 +185,11 @@ func (m *Machine) classifyPending() {
 		case r.isRemoved || r.log != 0:
 		case m.isExpired(r) || m.isCovered(s, r.statement, r.signerIndex):
 			m.store.removeRecord(r)
-		case m.tickCount < pending.dueTick && !m.isExpected(s, r.statement):
+		case m.tickCount < pending.dueTick && !m.chain.isExpected(s, r.statement):
 			m.intake.pending = append(m.intake.pending, pending)
 		case pending.isStored:
 			m.announceRecord(r)
-		case pending.isLate || !m.isExpected(s, r.statement):
+		case pending.isLate || !m.chain.isExpected(s, r.statement):
 			m.storeRecord(r, true)
 		case s.kind.IsVote() && r.signerIndex != noSigner && !m.isOffender(r.getSignerID()):
 			lateVotes = append(lateVotes, r)
@@ -228,14 +228,11 @@ func (m *Machine) foldVotes(votes []*record) {
 func groupByStatement(records []*record) (groups [][]*record) {
 	positions := make(map[protocol.Statement]int)
 	for _, r := range records {
-		position, isKnown := positions[*r.statement]
-		if !isKnown || r.signerIndex == noSigner {
-			position, groups = len(groups), append(groups, nil)
+		if position, isKnown := positions[*r.statement]; isKnown && r.signerIndex != noSigner {
+			groups[position] = append(groups[position], r)
+		} else if groups = append(groups, []*record{r}); r.signerIndex != noSigner {
+			positions[*r.statement] = len(groups) - 1
 		}
-		if r.signerIndex != noSigner {
-			positions[*r.statement] = position
-		}
-		groups[position] = append(groups[position], r)
 	}
 	return groups
 }

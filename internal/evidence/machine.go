@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"laketon.example/laketon/internal/admission"
@@ -82,8 +83,6 @@ type Machine struct {
 	scheduler scheduler
 	// logs[LogConflicts] is unused.
 	logs [logCount]entryLog
-	// announcedV1 is how far the peers of version 1 have been told of LogProofs.
-	announcedV1 uint64
 
 	// members makes iteration over membersByID deterministic.
 	members                          []*member
@@ -96,8 +95,6 @@ type Machine struct {
 	linkCount       int
 	nextScanAt      time.Duration
 	pollCount       uint64
-	// peersAhead holds the peers with a reader that needs a rewind.
-	peersAhead []*member
 
 	// suspects holds the unverified records that conflict with another, for suspectJob.
 	suspects   []*record
@@ -111,13 +108,17 @@ type Machine struct {
 func New(config Config) *Machine {
 	m := &Machine{
 		config: config, tickStartedAt: -minTickInterval, nextScanAt: NoDeadline,
-		chain:       chainView{stored: make(map[subject][]*record)},
 		store:       store{subjects: make(map[subject]subjectRecords)},
 		claims:      make(claimTable),
 		intake:      intake{untimelyQuota: admission.NewQuota(untimelyRate, admission.Rate{})},
 		membersByID: make(map[protocol.MemberID]*member),
 	}
-	m.proofs = newProofTable(config.Trust, &m.chain)
+	m.chain = chainView{config: &m.config, cost: &m.scheduler.cost, stored: make(map[subject][]*record)}
+	m.proofs = proofTable{
+		trust: config.Trust, chain: &m.chain, reinstatements: make(map[protocol.MemberID]uint32),
+		proved: make(map[uint32]protocol.Bitmap), accusations: make(map[protocol.MemberID]*heldProof),
+	}
+	m.exchangeQuota, m.verificationQuota = newQuota(config.Trust), newQuota(config.Trust)
 	m.suspectJob.performStep = m.verifySuspect
 	m.followMemberSet()
 	return m
@@ -141,7 +142,7 @@ func (m *Machine) AdvanceState(now time.Duration) Output {
 	if len(m.scheduler.throttled) > 0 {
 		m.nextScanAt = min(m.nextScanAt, now+scanInterval)
 	}
-	if len(m.intake.pending) > 0 || m.chain.needsReview || m.proofs.hasWithheld || m.announcedV1 < m.logs[LogProofs].end || m.isForkScanActive() {
+	if len(m.intake.pending) > 0 || m.chain.needsReview || m.proofs.hasWithheld || m.fork.isScanActive(&m.proofs) {
 		deadline = min(deadline, m.tickStartedAt+idleTickInterval)
 	}
 	output := m.output
@@ -172,7 +173,6 @@ func (m *Machine) startTick() {
 		chain.needsReview = false
 	}
 	m.proofs.needsReview = true
-	m.announceProofsV1()
 	m.scanFork()
 }
 
@@ -185,11 +185,7 @@ func (m *Machine) followMemberSet() {
 	if start := m.config.Trust.GetTerm(latest).Start; start != nil {
 		m.chain.addHeader(&start.Certificate.Header)
 	}
-	m.drawSampleOrder()
-	m.exchangeQuota, m.verificationQuota = newQuota(latest.GetMemberCount()), newQuota(latest.GetMemberCount())
-	for _, peer := range m.members {
-		peer.exchangeJob.quota, peer.verificationJob.quota = m.exchangeQuota, m.verificationQuota
-	}
+	m.sampleOrder, m.isSampleCurrent = rand.New(rand.NewChaCha8(m.config.Secret)).Perm(latest.GetMemberCount()), false
 	m.rewindReaders()
 }
 

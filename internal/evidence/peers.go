@@ -1,7 +1,6 @@
 package evidence
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"laketon.example/laketon/internal/wire"
@@ -29,12 +28,6 @@ var exchangeIntervals = [logCount]time.Duration{
 	LogProofs: time.Second, LogConflicts: time.Second / 2, LogStatements: 4 * time.Second, LogClaims: 3 * time.Second, LogDistantClaims: 6 * time.Second,
 }
 
-// computeNextExchange gives each peer its own phase. That spreads the frames over the interval, and lets a page and a poll share one.
-func (m *Machine) computeNextExchange(peer *member, log Log) time.Duration {
-	phase := time.Duration((uint64(peer.id)+m.config.Session)*0x9e3779b97f4a7c15>>40) * scanInterval
-	return m.now + exchangeIntervals[log] - (m.now+phase)%exchangeIntervals[log]
-}
-
 // member holds what the machine knows of one member, as a signer and as a peer.
 type member struct {
 	id protocol.MemberID
@@ -47,6 +40,8 @@ type member struct {
 	isSampled, hasSpoken bool
 	// dueAt, unless 0, is when exchangeJob has to run again.
 	dueAt time.Duration
+	// phase is random. It spreads the peers over each interval, and lets a page and a poll share a frame.
+	phase time.Duration
 
 	readers [logCount]reader
 	// polls holds the peer's unanswered polls, and pageAt the earliest time of each answer.
@@ -63,11 +58,15 @@ type member struct {
 	proofJob, exchangeJob, verificationJob job
 }
 
+func (peer *member) computeNextExchange(now time.Duration, log Log) time.Duration {
+	return now + exchangeIntervals[log] - (now+peer.phase)%exchangeIntervals[log]
+}
+
 func (m *Machine) getMember(id protocol.MemberID) *member {
 	if known := m.membersByID[id]; known != nil {
 		return known
 	}
-	added := &member{id: id, position: len(m.members)}
+	added := &member{id: id, position: len(m.members), phase: time.Duration((uint64(id)+m.config.Session)*0x9e3779b97f4a7c15>>40) * scanInterval}
 	added.proofJob = job{performStep: func() bool { return m.readUnmetered(added) }}
 	added.exchangeJob = job{owner: id, quota: m.exchangeQuota, performStep: func() bool { return m.exchangeFrames(added) }}
 	added.verificationJob = job{owner: id, quota: m.verificationQuota, performStep: func() bool { return m.verifyQueued(added) }}
@@ -86,17 +85,13 @@ func (m *Machine) HandleLinkState(id protocol.MemberID, version int) {
 	if version == 0 {
 		peer.hasSpoken, peer.polls = false, [logCount]*Poll{}
 	}
-	peer.exchangeV1.isFrameDue, peer.exchangeV1.isRequestDue = m.logs[LogProofs].end > 0, true
+	peer.exchangeV1.sentSequence = 0
 	for log := range peer.readers {
 		peer.readers[log].isPolling, peer.readers[log].pollAt = false, 0
 	}
 	// A poll of a process that has ended must not pass for that of its successor, which polls only if it is spoken to.
 	peer.needsPollRequest, peer.linkedAt, peer.pageAt = true, m.now, [logCount]time.Duration{}
 	m.scheduler.addJob(&peer.exchangeJob)
-}
-
-func (m *Machine) drawSampleOrder() {
-	m.sampleOrder, m.isSampleCurrent = rand.New(rand.NewChaCha8(m.config.Secret)).Perm(m.proofs.latest.GetMemberCount()), false
 }
 
 func (m *Machine) selectSample() {
@@ -147,12 +142,12 @@ func (m *Machine) scanPeers() {
 	}
 }
 
-// wakeReaders follows an append to a shared log. Nodes start at different peers, to spread the replies.
+// wakeReaders follows an append to a shared log.
 func (m *Machine) wakeReaders() {
-	for offset := range m.members {
-		peer := m.members[(offset+int(m.config.Session>>33))%len(m.members)]
+	for _, peer := range m.members {
 		for log, poll := range peer.polls {
-			if poll != nil && poll.Cursor.End < m.logs[log].end || poll == nil && Log(log) >= LogClaims && len(m.logs[log].entries) > 0 && peer.dueAt == 0 {
+			needsPoll := poll == nil && Log(log) >= LogClaims && len(m.logs[log].entries) > 0 && peer.dueAt == 0
+			if needsPoll || poll != nil && poll.Cursor.End < m.logs[log].end || peer.version == wire.Version1 {
 				m.scheduler.addJob(&peer.exchangeJob)
 			}
 		}
@@ -173,7 +168,7 @@ func (m *Machine) HandleFrame(now time.Duration, from protocol.MemberID, encoded
 		m.handleFrameV1(peer, &frameV1)
 	case !isV1 && codec.Decode(encoded, &frame) == nil:
 		peer.hasSpoken = true
-		m.handlePolls(peer, frame.Polls)
+		peer.storePolls(frame.Polls, m.config.Session)
 		m.handlePages(peer, &frame)
 	default:
 		m.addOffender(from)
@@ -181,10 +176,10 @@ func (m *Machine) HandleFrame(now time.Duration, from protocol.MemberID, encoded
 	m.scheduler.addJob(&peer.exchangeJob)
 }
 
-func (m *Machine) handlePolls(peer *member, polls []Poll) {
+func (peer *member) storePolls(polls []Poll, session uint64) {
 	for _, poll := range polls {
-		if poll.Cursor.Session != m.config.Session {
-			poll.Cursor = Cursor{Session: m.config.Session}
+		if poll.Cursor.Session != session {
+			poll.Cursor = Cursor{Session: session}
 		}
 		if peer.polls[poll.Log], peer.pollRequestCount = &poll, 0; poll.Log == LogConflicts {
 			peer.conflicts.removeRead(&poll.Cursor)
@@ -259,7 +254,7 @@ func (m *Machine) answerPoll(peer *member, source *entryLog, poll *Poll, frame *
 	}
 	// Except on a new link, a backlog of distant claims comes from a flood.
 	if poll.Log >= LogClaims && len(page.Cursor.Gaps) == 0 || poll.Log == LogDistantClaims && m.now > peer.linkedAt+pollTimeout {
-		peer.pageAt[poll.Log] = m.computeNextExchange(peer, poll.Log)
+		peer.pageAt[poll.Log] = peer.computeNextExchange(m.now, poll.Log)
 	}
 }
 

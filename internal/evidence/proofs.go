@@ -73,13 +73,6 @@ type proofTable struct {
 	needsReview, hasWithheld, hasChanged bool
 }
 
-func newProofTable(trust *protocol.TrustStore, chain *chainView) proofTable {
-	return proofTable{
-		trust: trust, chain: chain, reinstatements: make(map[protocol.MemberID]uint32),
-		proved: make(map[uint32]protocol.Bitmap), accusations: make(map[protocol.MemberID]*heldProof),
-	}
-}
-
 func (table *proofTable) followMemberSet(latest *protocol.Verifier) {
 	var knownNumber uint32
 	if table.latest != nil {

@@ -34,7 +34,7 @@ func (m *Machine) handlePages(peer *member, frame *Frame) {
 		isAnswer := page.PollNumber == r.pollNumber && r.pollNumber != 0
 		// The poll of another process of this member may have replaced that of this one.
 		if isAnswer || page.PollNumber-m.config.Session > m.pollCount {
-			r.isPolling, r.pollAt = false, m.computeNextExchange(peer, page.Log)
+			r.isPolling, r.pollAt = false, peer.computeNextExchange(m.now, page.Log)
 		}
 		if !isAnswer {
 			continue
@@ -76,7 +76,7 @@ func (m *Machine) addPolls(peer *member, frame *Frame) {
 
 // rewindReaders reads the logs again that had entries of a member set or round that the node had not reached.
 func (m *Machine) rewindReaders() {
-	for _, peer := range takeSlice(&m.peersAhead) {
+	for _, peer := range m.members {
 		for log := range peer.readers {
 			if peer.readers[log].needsRewind {
 				peer.readers[log], peer.exchangeV1.isRequestDue = reader{}, true
@@ -86,17 +86,11 @@ func (m *Machine) rewindReaders() {
 	}
 }
 
-func (m *Machine) requestRewind(peer *member, log Log) {
-	if r := &peer.readers[log]; !r.needsRewind {
-		r.needsRewind, m.peersAhead = true, append(m.peersAhead, peer)
-	}
-}
-
 // findVerifier returns nil if the member set of signed, an entry of peer's log, is unknown, or its signers do not fit that set.
 func (m *Machine) findVerifier(peer *member, log Log, signed *protocol.SignedStatement) *protocol.Verifier {
 	verifier, err := m.config.Trust.FindVerifier(signed.MemberSetHash)
 	if err != nil {
-		m.requestRewind(peer, log)
+		peer.readers[log].needsRewind = true
 		return nil
 	}
 	if signed.Signers.GetSize() != verifier.GetMemberCount() || findFirst(signed.Signers) < 0 {
@@ -132,21 +126,12 @@ func (m *Machine) readProof(peer *member, proof *protocol.Evidence) {
 	if verifier == nil || findFirst(m.proofs.selectAccusable(verifier, proof)) < 0 {
 		return
 	}
-	isValid := proof.First.ConflictsWith(&proof.Second.Statement)
-	for _, half := range []*protocol.SignedStatement{&proof.First, &proof.Second} {
-		// A node that returned a half gets it back in the proof.
-		held := m.store.findVerified(getSubject(verifier, &half.Statement), half)
-		isValid = isValid && (held != nil && isSameSignature(held.verified, half) || m.verifySignature(verifier, half))
-	}
-	if isValid {
+	m.countChecks(2)
+	if _, err := verifier.VerifyEvidence(proof); err == nil {
 		m.proofs.addProof(verifier, proof)
 	} else {
 		m.addOffender(peer.id)
 	}
-}
-
-func isSameSignature(a, b *protocol.SignedStatement) bool {
-	return a.Statement == b.Statement && a.Signers.Equal(b.Signers) && a.VoteSignature == b.VoteSignature && a.Signature == b.Signature
 }
 
 // readConflict builds the proofs of which signed, peer's answer to a claim, is a half.
@@ -200,14 +185,14 @@ func (m *Machine) readStatement(peer *member, signed *protocol.SignedStatement) 
 	}
 	r := newVerifiedRecord(verifier, signed, ClassTimely)
 	s := r.getSubject()
-	if m.isExpired(r) || m.isOffender(peer.id) || slices.ContainsFunc(m.readStored(s), func(stored *record) bool { return stored.includesSigned(signed) }) {
+	if m.isExpired(r) || m.isOffender(peer.id) || slices.ContainsFunc(m.chain.readStored(s), func(stored *record) bool { return stored.includesSigned(signed) }) {
 		return
 	}
 	// An expected statement needs no forwarding, because a conflicting one is forwarded to its holders.
-	isNeeded := !m.isExpected(s, r.statement)
+	isNeeded := !m.chain.isExpected(s, r.statement)
 	if distance := m.chain.computeDistance(s); distance > recentDistance {
 		isNeeded = false
-		m.requestRewind(peer, LogStatements)
+		peer.readers[LogStatements].needsRewind = true
 	} else if distance < -recentDistance {
 		r.class, isNeeded = ClassUntimely, isNeeded && m.intake.untimelyQuota.AdmitCost(m.now, r.getSignerID(), 1)
 	}
@@ -226,7 +211,7 @@ func (m *Machine) readStatement(peer *member, signed *protocol.SignedStatement) 
 func (m *Machine) readClaim(peer *member, log Log, claim *Claim) {
 	verifier := m.config.Trust.GetVerifier(claim.SetNumber)
 	if verifier == nil {
-		m.requestRewind(peer, log)
+		peer.readers[log].needsRewind = true
 		return
 	}
 	if size := claim.Signers.GetSize(); size != verifier.GetMemberCount() && (size > 0 || int(claim.SignerIndex) >= verifier.GetMemberCount()) {
@@ -241,6 +226,6 @@ func (m *Machine) readClaim(peer *member, log Log, claim *Claim) {
 		m.scheduler.cost += time.Duration(claim.Signers.CountMembers()) * signerCost
 		m.claims.addClaim(s, peer, claim, verifier.GetMemberCount())
 	case log == LogClaims && m.chain.computeDistance(s) > 0:
-		m.requestRewind(peer, log)
+		peer.readers[log].needsRewind = true
 	}
 }

@@ -62,9 +62,9 @@ type scheduler struct {
 // PauseJobs postpones signature checks and frames until the given time. Input is still stored.
 func (m *Machine) PauseJobs(until time.Duration) { m.scheduler.pausedUntil = until }
 
-func newQuota(memberCount int) *admission.Quota {
+func newQuota(trust *protocol.TrustStore) *admission.Quota {
 	return admission.NewQuota(
-		admission.Rate{PerSecond: guaranteedShare * float64(time.Second) / float64(memberCount), Burst: int(guaranteedBurst)},
+		admission.Rate{PerSecond: guaranteedShare * float64(time.Second) / float64(max(baseMemberCount, trust.GetLatestVerifier().GetMemberCount())), Burst: int(guaranteedBurst)},
 		admission.Rate{PerSecond: poolShare * float64(time.Second), Burst: int(poolBurst)},
 	)
 }

@@ -57,6 +57,7 @@ func TestNewClaimOvertakesABacklog(t *testing.T) {
 			c.runFor(period)
 		}
 	}
+	require.Less(t, c.nodes[0].GetStatistics().ByteCount, 4*2000*17, "4 peers must not read all 2,000 claims of 17 bytes")
 	c.round, c.liars = 1<<50, c.liars[:1]
 	sendPair(protocol.TypeCommit, protocol.TypeSkip)(c, c.nodes[:1], c.nodes[1:2])
 	c.liars = c.liars[:2]
@@ -129,4 +130,39 @@ func TestTwoProcessesOfOneMemberBothReadALog(t *testing.T) {
 	c.nodes[0].receiveFrame(0, &evidence.Frame{Pages: []evidence.Page{{Log: evidence.LogProofs, PollNumber: 1}}})
 	c.runFor(proofTimeout)
 	require.Equal(t, 1, pollCount, "polls after a page that answered the poll of another process")
+}
+
+// The link stays up, so the holder still has the polls of the old process.
+func TestReplacedProcessIsAskedForItsPoll(t *testing.T) {
+	c := newModelCluster(t, 4, 3)
+	c.readAllLogs()
+	c.sendStatement(1, c.buildStatement(protocol.TypeSkip, c.round, 0), c.nodes...)
+	c.runFor(proofTimeout)
+	isRequested := false
+	c.onLiarFrame = func(_ protocol.MemberID, _ *testNode, frame *evidence.Frame) {
+		isRequested = isRequested || frame.IsPollRequested
+	}
+	c.nodes[0].setLinked(0, true)
+	c.runFor(period)
+	require.True(t, isRequested)
+}
+
+// The accomplices give one node invalid votes and the other valid ones, whose checks the first node's claims then queue.
+func TestConflictIsNotDelayedBehindInvalidVotesOfAccomplices(t *testing.T) {
+	t.Parallel()
+	c := newModelCluster(t, 31, 10)
+	west, east := c.splitHalves()
+	for round := c.round; round < c.round+30; round++ {
+		for _, accomplice := range c.liars[1:] {
+			c.sendInvalid(accomplice, protocol.TypePrepare, round, 1, west[0])
+			for _, voteType := range []protocol.StatementType{protocol.TypePrepare, protocol.TypeCommit} {
+				c.sendStatement(accomplice, c.buildStatement(voteType, round, uint64(accomplice)), east[0])
+			}
+		}
+	}
+	c.runFor(3 * time.Second)
+	c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round-1, 1), west[0])
+	c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round-1, 0), east[0])
+	c.runFor(3 * time.Second)
+	require.Less(t, c.healAndRequireProofs([]int{0}), time.Second)
 }

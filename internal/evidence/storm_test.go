@@ -48,9 +48,15 @@ func sendToHalves(c *cluster, send func(int, protocol.Statement, []*testNode), h
 }
 
 var storms = []struct {
-	name string
-	play storm
-}{{"eight variants", sendVariants(8)}, {"two variants", sendVariants(2)}, {"one witness", sendToWitnesses}, {"own variants", sendToHalves}}
+	name         string
+	play         storm
+	maxByteCount int
+}{
+	{"eight variants", sendVariants(8), 500_000},
+	{"two variants", sendVariants(2), 500_000},
+	{"one witness", sendToWitnesses, 500_000},
+	{"own variants", sendToHalves, 3_000_000},
+}
 
 // runStorm returns the time from the heal until all proofs are everywhere, and the cost until the cluster is quiet again.
 func runStorm(t testing.TB, memberCount int, play storm) (time.Duration, evidence.Statistics) {
@@ -75,6 +81,7 @@ func TestStormCostsEachNodeAboutOneProofPerLiarAtMost(t *testing.T) {
 			elapsed, cost := runStorm(t, 300, current.play)
 			require.LessOrEqual(t, elapsed, 3*time.Second)
 			require.LessOrEqual(t, cost.CheckCount, 201*(2*99+10))
+			require.LessOrEqual(t, cost.ByteCount, 201*current.maxByteCount)
 		})
 	}
 }

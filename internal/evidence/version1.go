@@ -75,8 +75,8 @@ func (claim *claimV1) Transcode(c *codec.Codec) {
 
 // exchangeV1 is the state of the exchange with a peer of [wire.Version1].
 type exchangeV1 struct {
-	// session and sequence are those of the peer's latest announcement.
-	session, sequence uint64
+	// session and sequence are those of the peer's latest announcement, and sentSequence that of this node's.
+	session, sequence, sentSequence uint64
 	// offered and requested are from the peer's latest frames.
 	offered, requested []protocol.MemberID
 	// isRequestDue is set by an announcement or a new proof, and not by any
@@ -107,6 +107,9 @@ func (m *Machine) sendFrameV1(peer *member) {
 		Session: m.config.Session, ToSequence: m.logs[LogProofs].end, Fork: m.fork.proof,
 		AcknowledgedSession: exchange.session, AcknowledgedSequence: exchange.sequence,
 	}
+	if exchange.sentSequence < frame.ToSequence && m.hasReached(peer, peer.pageAt[LogProofs]) {
+		exchange.sentSequence, exchange.isFrameDue, exchange.isRequestDue, peer.pageAt[LogProofs] = frame.ToSequence, true, true, m.now+idleTickInterval
+	}
 	if exchange.isRequestDue && peer.readers[LogProofs].page.countEntries() == 0 {
 		missing := slices.DeleteFunc(slices.Clone(exchange.offered), m.proofs.isAccused)
 		frame.RequestedMembers, exchange.isRequestDue = missing[:min(len(missing), maxV1ProofCount)], false
@@ -122,18 +125,4 @@ func (m *Machine) sendFrameV1(peer *member) {
 	}
 	frame.Accused, exchange.isFrameDue = slices.Sorted(maps.Keys(m.proofs.accusations)), false
 	m.sendFrame(peer, &frame)
-}
-
-// announceProofsV1 tells the peers of [wire.Version1] of the proofs since the last tick.
-func (m *Machine) announceProofsV1() {
-	if m.announcedV1 == m.logs[LogProofs].end {
-		return
-	}
-	m.announcedV1 = m.logs[LogProofs].end
-	for _, peer := range m.members {
-		if peer.version == wire.Version1 {
-			peer.exchangeV1.isFrameDue, peer.exchangeV1.isRequestDue = true, true
-			m.scheduler.addJob(&peer.exchangeJob)
-		}
-	}
 }
