@@ -94,6 +94,7 @@ func (chain *chainView) isWithin(s subject, maxDistance int64) bool {
 }
 
 // HandleCommit takes a certified header. It ignores one that is not the latest.
+// The certificates of a catch-up go first, because they would otherwise count as late.
 func (m *Machine) HandleCommit(header *protocol.Header) {
 	m.chain.addHeader(header)
 	m.followMemberSet()

@@ -230,3 +230,17 @@ func TestEarlyProposalMeetsTheCertifiedOneAlthoughItsClaimWasDropped(t *testing.
 	c.commitRound(c.listQuorum(false), c.nodes)
 	c.requireProofs([]int{0})
 }
+
+// The liars pass the certificates to two isolated nodes, which therefore gossip their proposals in time, to nobody.
+func TestOldProposalsOfTwoNodesThatFollowedTheChainInIsolationMeet(t *testing.T) {
+	t.Parallel()
+	c := newModelCluster(t, 300, 99)
+	isolated, _ := c.splitNodes(2)
+	isolated[1].side = 2
+	for index, node := range isolated {
+		c.reportLinks(node)
+		c.acceptStatement(0, c.buildStatement(protocol.TypeProposal, c.round, uint64(index+1)), node)
+	}
+	c.runHealthyRounds(80, c.nodes)
+	c.healAndRequireProofs([]int{0})
+}

@@ -100,10 +100,11 @@ func (m *Machine) findVerifier(peer *member, log Log, signed *protocol.SignedSta
 	return verifier
 }
 
-// readUnmetered processes one entry of peer's LogProofs or LogConflicts.
+// readUnmetered processes one entry of peer's LogProofs or LogConflicts. One that proves nothing delays the next poll.
 func (m *Machine) readUnmetered(peer *member) (hasMore bool) {
 	proofs, conflicts := &peer.readers[LogProofs].page, &peer.readers[LogConflicts].page
 	m.scheduler.cost += entryCost
+	proofCount := len(m.proofs.held)
 	switch {
 	case m.isOffender(peer.id):
 		peer.readers = [logCount]reader{}
@@ -114,6 +115,9 @@ func (m *Machine) readUnmetered(peer *member) (hasMore bool) {
 		m.readProof(peer, new(takeFirst(&proofs.Proofs)))
 	case len(conflicts.Statements) > 0:
 		m.readConflict(peer, new(takeFirst(&conflicts.Statements)))
+	}
+	if len(m.proofs.held) == proofCount {
+		peer.exchangeJob.debt = min(peer.exchangeJob.debt+m.scheduler.cost, maxDebt)
 	}
 	if hasMore = proofs.countEntries()+conflicts.countEntries() > 0; !hasMore {
 		m.scheduler.addJob(&peer.exchangeJob)

@@ -119,7 +119,7 @@ func (s *scheduler) runQueue(now time.Duration, queue *[]*job) (cost time.Durati
 		*queue, s.cost = (*queue)[1:], 0
 		hasMore := current.performStep()
 		if current.quota != nil {
-			current.debt = min(s.cost, maxDebt)
+			current.debt = min(current.debt+s.cost, maxDebt)
 			current.repayDebt(now)
 		}
 		if current.isQueued = false; hasMore {

@@ -29,23 +29,25 @@ func TestAccomplicesCannotDisplaceAClaimThatPrecedesItsExpectedVote(t *testing.T
 	c.requireProofs([]int{cheater})
 }
 
-func TestClaimsCostBoundedArchiveReads(t *testing.T) {
-	c := newModelCluster(t, 300, 299)
-	node, round := c.nodes[0], uint64(0)
-	c.restartNode(node)
-	deliverCertificate(c.signVotes(c.buildStatement(protocol.TypeCommit, 1<<20, 0), c.listQuorum(false)...), node)
-	c.onLiarFrame = func(liar protocol.MemberID, _ *testNode, frame *evidence.Frame) {
-		page := evidence.Page{Log: evidence.LogClaims, Cursor: evidence.Cursor{Gaps: []evidence.Gap{{End: 1}}}}
-		for range 128 {
-			round++
-			page.Claims = append(page.Claims, evidence.Claim{Type: protocol.TypeSkip, Number: round, SignerIndex: 3})
+func TestUselessEntriesCostBoundedArchiveReads(t *testing.T) {
+	for _, log := range []evidence.Log{evidence.LogClaims, evidence.LogConflicts} {
+		c := newModelCluster(t, 300, 299)
+		node, skip := c.nodes[0], c.signVotes(c.buildStatement(protocol.TypeSkip, 1, 0), 3)
+		c.restartNode(node)
+		deliverCertificate(c.signVotes(c.buildStatement(protocol.TypeCommit, 1<<20, 0), c.listQuorum(false)...), node)
+		c.onLiarFrame = func(liar protocol.MemberID, _ *testNode, frame *evidence.Frame) {
+			page := evidence.Page{Log: log, Cursor: evidence.Cursor{Gaps: []evidence.Gap{{End: 1}}}}
+			for range 32 {
+				skip.Round += 10
+				page.Claims, page.Statements = append(page.Claims, evidence.Claim{Type: skip.Type, Number: skip.Round, SignerIndex: 3}), append(page.Statements, *skip)
+			}
+			node.receiveFrame(liar, answerPolls(frame, page))
 		}
-		node.receiveFrame(liar, answerPolls(frame, page))
+		c.runFor(proofTimeout)
+		node.readCount = 0
+		c.runFor(20 * period)
+		require.InDelta(t, 1000, node.readCount/20, 200, "reads in a slot for the endless log=%d of 32 peers", log)
 	}
-	c.runFor(proofTimeout)
-	node.readCount = 0
-	c.runFor(20 * period)
-	require.InDelta(t, 1000, node.readCount/20, 200, "reads in a slot for the endless claims of 32 peers")
 }
 
 // The liar's endless distant votes outgrow what a peer reads.

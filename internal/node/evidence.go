@@ -153,12 +153,12 @@ func (service *evidenceService) followActions(now consensus.Instant, actions *co
 		return
 	}
 	service.inbox.pushCall(func(machine *evidence.Machine) {
+		for _, certificate := range certificates {
+			machine.HandleCertificate(certificate.SignedStatement)
+		}
 		for _, commit := range commits {
 			machine.HandleCommit(&commit.Certificate.Header)
 			service.committedAt = now.Monotonic
-		}
-		for _, certificate := range certificates {
-			machine.HandleCertificate(certificate.SignedStatement)
 		}
 		for _, statement := range statements {
 			machine.HandleStatement(statement)

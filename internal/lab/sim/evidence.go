@@ -93,15 +93,15 @@ func (service *evidenceService) handleMessage(from protocol.MemberID, body wire.
 }
 
 func (service *evidenceService) handleActions(actions *consensus.Actions) {
-	for _, commit := range actions.Commits {
-		service.passInput(func(machine *evidence.Machine) { machine.HandleCommit(&commit.Certificate.Header) })
-	}
 	for _, certificate := range actions.Certificates {
 		service.passInput(func(machine *evidence.Machine) {
 			service.simulation.recordHeld(service.process, certificate.SignedStatement)
 			machine.HandleCertificate(certificate.SignedStatement)
 			service.storage.evidence.archiveCertificate(certificate)
 		})
+	}
+	for _, commit := range actions.Commits {
+		service.passInput(func(machine *evidence.Machine) { machine.HandleCommit(&commit.Certificate.Header) })
 	}
 	for _, statement := range actions.Statements {
 		service.passInput(func(machine *evidence.Machine) { machine.HandleStatement(statement) })
