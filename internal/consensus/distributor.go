@@ -23,6 +23,12 @@ type distributor struct {
 	complaint *wire.ComplaintCertificate
 }
 
+// isDistributing reports whether peer is a collector, or the coordinator of the current or an adjacent round.
+func (d *distributor) isDistributing(peer *local.Peer) bool {
+	m := d.member
+	return peer.ID == m.GetCoordinator(m.Round-1) || peer.ID == m.GetCoordinator(m.Round) || peer.ID == m.GetCoordinator(m.Round+1) || d.topology.IsCollector(peer)
+}
+
 // distributeCertificate takes a new certificate from source. isLate means that its slot opened over a delay bound ago.
 func (d *distributor) distributeCertificate(source *local.Peer, certificate *wire.Certificate, isLate bool) {
 	m := d.member

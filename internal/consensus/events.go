@@ -31,11 +31,13 @@ func (e *Engine) routeMessage(sender *local.Peer, message *wire.Message) {
 			e.topology.HandleRelaySubscription(sender)
 		}
 	case *wire.Certificate, *wire.ComplaintCertificate, *wire.Chain:
-		e.intake.HandleMessage(catchup.Received{Sender: sender, Body: body})
+		e.intake.HandleMessage(catchup.Received{Sender: sender, Body: body, IsExpected: e.distributor.isDistributing(sender)})
 	case *wire.RecoveryRequest:
 		e.recovery.HandleRequest(sender, body, e.server.AdmitRequest(sender))
 	case *wire.Probe:
-		e.recovery.HandleProbe(sender, body)
+		if body.ProcessID != e.recovery.Probe.ProcessID && e.server.AdmitRequest(sender) {
+			e.recovery.HandleProbe(sender, body)
+		}
 	case *wire.ProbeReply:
 		e.recovery.HandleProbeReply(sender, body)
 	case *wire.Seal:

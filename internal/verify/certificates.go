@@ -114,12 +114,14 @@ func (job *ComplaintJob) Run() {
 type ProofJob struct {
 	Verifier *protocol.Verifier
 	Evidence *protocol.Evidence
-	// Accused is the result, which is empty for invalid evidence.
-	Accused []protocol.MemberID
+	IsValid  bool
 }
 
 // Run implements [Job].
-func (job *ProofJob) Run() { job.Accused, _ = job.Verifier.VerifyEvidence(job.Evidence) }
+func (job *ProofJob) Run() {
+	_, err := job.Verifier.VerifyEvidence(job.Evidence)
+	job.IsValid = err == nil
+}
 
 // StatementJob verifies one signed statement.
 type StatementJob struct {

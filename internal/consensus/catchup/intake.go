@@ -17,12 +17,27 @@ const maxQueuedCount = 4
 type Received struct {
 	Sender *local.Peer
 	Body   wire.Body
+	// IsExpected is set if Sender is a collector, or the coordinator of this or an adjacent round.
+	IsExpected bool
+}
+
+// getPriority puts expected senders first, because every faulty member can cause one failed check before it is an offender.
+// Then come commit certificates: a member that is late needs neither the prepare certificate nor its own commit vote.
+func (received Received) getPriority() (priority int) {
+	if certificate, isCertificate := received.Body.(*wire.Certificate); isCertificate && certificate.Type == protocol.TypeCommit {
+		priority = 1
+	}
+	if received.IsExpected {
+		priority += 2
+	}
+	return priority
 }
 
 // lane verifies one message at a time, so the further copies of a certificate cost nothing.
 type lane struct {
-	queue     []Received
-	isRunning bool
+	queue []Received
+	// running is nil while the lane is idle.
+	running *Received
 }
 
 // Intake verifies the certificates that peers send. Each check either moves this member or exposes an offender, so anyone may send them.
@@ -40,8 +55,10 @@ func NewIntake(member *local.Member, timers *pacemaker.Pacemaker, handleVerified
 	return &Intake{member: member, pacemaker: timers, handleVerified: handleVerified}
 }
 
-// IsVerifying reports whether a single certificate is being verified.
-func (intake *Intake) IsVerifying() bool { return intake.certificates.isRunning }
+// IsVerifying reports whether a single certificate from an expected sender is being verified.
+func (intake *Intake) IsVerifying() bool {
+	return intake.certificates.running != nil && intake.certificates.running.IsExpected
+}
 
 // HandleMessage queues received if it holds something new.
 func (intake *Intake) HandleMessage(received Received) {
@@ -60,12 +77,15 @@ func (intake *Intake) HandleMessage(received Received) {
 	if intake.buildJob(received) == nil {
 		return
 	}
-	isFromSender := func(queued Received) bool { return queued.Sender == received.Sender }
-	if len(target.queue)-len(slices.DeleteFunc(slices.Clone(target.queue), isFromSender)) >= maxQueuedCount {
-		oldest := slices.IndexFunc(target.queue, isFromSender)
-		target.queue = slices.Delete(target.queue, oldest, oldest+1)
+	var indexes []int
+	for index, held := range target.queue {
+		if held.Sender == received.Sender {
+			indexes = append(indexes, index)
+		}
 	}
-	target.queue = append(target.queue, received)
+	if target.queue = append(target.queue, received); len(indexes) >= maxQueuedCount {
+		target.queue = slices.Delete(target.queue, indexes[0], indexes[0]+1)
+	}
 }
 
 // buildJob returns nil unless received holds something new.
@@ -91,20 +111,21 @@ func (intake *Intake) buildJob(received Received) verify.Job {
 	return nil
 }
 
-// StartJobs gives each idle lane its next job. Commit certificates go first: a member that
-// is late then needs neither the prepare certificate nor its own commit vote.
+// StartJobs gives each idle lane its next job.
 func (intake *Intake) StartJobs() {
 	for _, current := range []*lane{&intake.certificates, &intake.chains} {
-		for !current.isRunning && len(current.queue) > 0 {
-			index := max(0, slices.IndexFunc(current.queue, func(queued Received) bool {
-				certificate, isCertificate := queued.Body.(*wire.Certificate)
-				return isCertificate && certificate.Type == protocol.TypeCommit
-			}))
-			received := current.queue[index]
+		for current.running == nil && len(current.queue) > 0 {
+			index := 0
+			for other, queued := range current.queue {
+				if queued.getPriority() > current.queue[index].getPriority() {
+					index = other
+				}
+			}
+			next := current.queue[index]
 			current.queue = slices.Delete(current.queue, index, index+1)
-			if job := intake.buildJob(received); job != nil {
-				current.isRunning = true
-				intake.member.StartJob(job, func() { intake.finishJob(current, received, job) })
+			if job := intake.buildJob(next); job != nil {
+				current.running = &next
+				intake.member.StartJob(job, func() { intake.finishJob(current, next, job) })
 			}
 		}
 	}
@@ -119,7 +140,7 @@ func (intake *Intake) finishJob(current *lane, received Received, job verify.Job
 	case *verify.ComplaintJob:
 		isValid = job.IsValid
 	}
-	if current.isRunning = false; !isValid {
+	if current.running = nil; !isValid {
 		intake.member.MarkOffender(received.Sender)
 		return
 	}

@@ -35,17 +35,24 @@ type anchorPool struct {
 	currentAt wire.Progress
 }
 
-// HandleAnchor keeps a member's first anchor for its latest round and batch. An early one gives way to a later one.
+// HandleAnchor keeps a member's first anchor for its latest round and batch. An early one gives way to another,
+// but once verified only to one from the round itself. So a member causes at most two checks in an attempt.
 func (pool *anchorPool) HandleAnchor(sender *local.Peer, anchor *protocol.Anchor, senderRound uint64) {
-	m, held := pool.member, pool.submissions.GetState(sender)
+	m, held, isEarly := pool.member, pool.submissions.GetState(sender), senderRound < anchor.Round
 	if anchor.Member != sender.ID || anchor.Batch <= m.Head.Header.Batch || anchor.Batch == m.Child.Batch && anchor.Round < m.Round {
 		return
 	}
-	if previous := held.anchor; previous != nil && previous.Round == anchor.Round && previous.Batch == anchor.Batch && (!held.isEarly || previous.Signature == anchor.Signature) {
-		held.isEarly = held.isEarly && senderRound < anchor.Round
-		return
+	if previous := held.anchor; previous != nil {
+		order := cmp.Or(cmp.Compare(anchor.Batch, previous.Batch), cmp.Compare(anchor.Round, previous.Round))
+		if order == 0 && previous.Signature == anchor.Signature {
+			held.isEarly = held.isEarly && isEarly
+			return
+		}
+		if order < 0 || order == 0 && (!held.isEarly || held.isVerified && isEarly) {
+			return
+		}
 	}
-	*held = submission{peer: sender, anchor: anchor, receivedAt: m.Now.Monotonic, isEarly: senderRound < anchor.Round, stampRoot: held.stampRoot}
+	*held = submission{peer: sender, anchor: anchor, receivedAt: m.Now.Monotonic, isEarly: isEarly, stampRoot: held.stampRoot}
 	if pool.currentAt == m.GetProgress() && pool.isCurrent(held) && !slices.Contains(pool.current, held) {
 		pool.current = append(pool.current, held)
 	}

@@ -19,27 +19,37 @@ const (
 	// A coordinator has offerPeriodCount periods, and at least minOfferAge, to act on an offer.
 	offerPeriodCount = 20
 	minOfferAge      = 10 * time.Second
+	// maxPendingProofCount bounds one peer's unverified proofs. It covers all offers until the first is overdue.
+	maxPendingProofCount = offerPeriodCount * wire.MaxNewConvictionCount
 )
 
 // offer records that this member has given a coordinator something that its headers left out.
 type offer struct {
 	coordinator *local.Peer
-	sentAt      time.Duration
+	// An offer is sent again on each new link. Its age counts from firstSentAt, or renewing links would postpone it forever.
+	firstSentAt, sentAt time.Duration
+}
+
+func (o *offer) recordSend(coordinator *local.Peer, now time.Duration) {
+	if o.sentAt = now; o.coordinator != coordinator {
+		o.coordinator, o.firstSentAt = coordinator, now
+	}
 }
 
 // isDelivered reports whether the offer went to the current coordinator, on a link that has stayed up.
-func (o offer) isDelivered(m *local.Member) bool {
+func (o *offer) isDelivered(m *local.Member) bool {
 	return o.coordinator == m.GetCoordinatorPeer() && o.coordinator.IsLinked() && o.coordinator.LinkChangedAt < o.sentAt
 }
 
 // isOverdue reports whether an honest coordinator would have acted on the offer.
-func (o offer) isOverdue(m *local.Member) bool {
-	return o.isDelivered(m) && m.Now.Monotonic > o.sentAt+max(minOfferAge, m.ScalePeriod(offerPeriodCount))
+func (o *offer) isOverdue(m *local.Member) bool {
+	return o.coordinator == m.GetCoordinatorPeer() && m.Now.Monotonic > o.firstSentAt+max(minOfferAge, m.ScalePeriod(offerPeriodCount))
 }
 
-// findIncumbent returns the coordinator of the current round if it proposed the head and can take offers, or nil.
+// findIncumbent returns the coordinator of the current round if it proposed the head and is linked, or nil. One of
+// wire.Version1 decodes no offer and gets proofs only as evidence. It is not exempt, because a peer chooses its version.
 func findIncumbent(m *local.Member) *local.Peer {
-	if peer := m.GetCoordinatorPeer(); peer.ID == m.Head.Header.Coordinator && peer != m.Self && peer.IsLinked() && !peer.IsLegacy() {
+	if peer := m.GetCoordinatorPeer(); peer.ID == m.Head.Header.Coordinator && peer != m.Self && peer.IsLinked() {
 		return peer
 	}
 	return nil
@@ -55,8 +65,14 @@ type heldProof struct {
 type Convictions struct {
 	member *local.Member
 	proofs map[protocol.MemberID]*heldProof
-	// jobCounts holds the number of each peer's proofs that are being verified.
-	jobCounts local.PeerMap[int]
+	// pending holds the unverified proofs. Only the first is being verified, so its further copies cost nothing.
+	pending       []pendingProof
+	pendingCounts local.PeerMap[int]
+}
+
+type pendingProof struct {
+	sender *local.Peer
+	job    *verify.ProofJob
 }
 
 // AddProof takes a verified proof against accused.
@@ -80,10 +96,14 @@ func (c *Convictions) HasProof(id protocol.MemberID) bool {
 	return c.proofs[id] != nil && !c.isPardoned(id, c.proofs[id].evidence)
 }
 
+func (c *Convictions) hasCurrentProof(id protocol.MemberID) bool {
+	return c.HasProof(id) && c.findCurrentVerifier(c.proofs[id].evidence) != nil
+}
+
 // IsProvedFaulty reports whether id is convicted or can be. It is false for everyone if more than f members are, or no round could succeed.
 func (c *Convictions) IsProvedFaulty(id protocol.MemberID) bool {
 	m := c.member
-	return (m.IsConvicted(id) || c.HasProof(id) && c.findCurrentVerifier(c.proofs[id].evidence) != nil) &&
+	return (m.IsConvicted(id) || c.hasCurrentProof(id)) &&
 		m.Child.Convicted.CountMembers()+len(c.listConvictable(0)) <= protocol.ComputeFaultLimit(len(m.Members))
 }
 
@@ -103,8 +123,7 @@ func (c *Convictions) listConvictable(minAge float64) []*local.Peer {
 		return nil
 	}
 	return local.FilterPeers(m.Members, func(peer *local.Peer) bool {
-		return !m.Child.Convicted.Contains(peer.Index) && c.HasProof(peer.ID) &&
-			m.Now.Monotonic >= c.proofs[peer.ID].receivedAt+m.ScalePeriod(minAge) && c.findCurrentVerifier(c.proofs[peer.ID].evidence) != nil
+		return !m.Child.Convicted.Contains(peer.Index) && c.hasCurrentProof(peer.ID) && m.Now.Monotonic >= c.proofs[peer.ID].receivedAt+m.ScalePeriod(minAge)
 	})
 }
 
@@ -127,36 +146,57 @@ func (c *Convictions) offerProofs(coordinator *local.Peer) {
 	}
 	unoffered := slices.DeleteFunc(c.listConvictable(offerDelay), func(peer *local.Peer) bool { return c.proofs[peer.ID].offer.isDelivered(m) })
 	for _, peer := range unoffered[:min(len(unoffered), wire.MaxNewConvictionCount)] {
-		c.proofs[peer.ID].offer = offer{coordinator, m.Now.Monotonic}
+		c.proofs[peer.ID].offer.recordSend(coordinator, m.Now.Monotonic)
 		m.SendStream(&wire.ProofOffer{Evidence: *c.proofs[peer.ID].evidence}, coordinator)
 	}
 }
 
 // HandleProof verifies a proof from an offer or a proposal, if it names a member against which none is held.
 func (c *Convictions) HandleProof(sender *local.Peer, proof *protocol.Evidence) {
-	m, verifier, jobCount := c.member, c.findCurrentVerifier(proof), c.jobCounts.GetState(sender)
-	if verifier == nil || *jobCount >= wire.MaxNewConvictionCount || m.IsOffender(sender) || proof.First.Signers.GetSize() != verifier.GetMemberCount() {
+	verifier, count := c.findCurrentVerifier(proof), c.pendingCounts.GetState(sender)
+	if verifier == nil || *count >= maxPendingProofCount || proof.First.Signers.GetSize() != verifier.GetMemberCount() {
 		return
 	}
-	isNew := func(id protocol.MemberID) bool {
-		return !c.isPardoned(id, proof) && (!c.HasProof(id) || c.findCurrentVerifier(c.proofs[id].evidence) == nil)
+	index := len(c.pending)
+	if *count++; sender == c.member.GetCoordinatorPeer() {
+		index = min(index, 1)
 	}
-	if !slices.ContainsFunc(verifier.MemberSet.ListIDs(proof.ComputeAccused()), isNew) {
-		return
+	if c.pending = slices.Insert(c.pending, index, pendingProof{sender, &verify.ProofJob{Verifier: verifier, Evidence: proof}}); index == 0 {
+		c.verifyPending()
 	}
-	job := &verify.ProofJob{Verifier: verifier, Evidence: proof}
-	*jobCount++
-	m.StartJob(job, func() {
-		if *jobCount--; len(job.Accused) == 0 {
-			m.MarkOffender(sender)
-		} else if slices.ContainsFunc(job.Accused, isNew) {
-			m.Actions.Proofs = append(m.Actions.Proofs, proof)
+}
+
+func (c *Convictions) verifyPending() {
+	for m := c.member; len(c.pending) > 0; c.dropFirstPending() {
+		sender, job := c.pending[0].sender, c.pending[0].job
+		if m.IsOffender(sender) || len(c.listNewlyAccused(job)) == 0 {
+			continue
 		}
-		for _, id := range job.Accused {
-			if isNew(id) {
-				c.AddProof(id, proof)
+		m.StartJob(job, func() {
+			if accused := c.listNewlyAccused(job); !job.IsValid {
+				m.MarkOffender(sender)
+			} else if len(accused) > 0 {
+				m.Actions.Proofs = append(m.Actions.Proofs, job.Evidence)
+				for _, id := range accused {
+					c.AddProof(id, job.Evidence)
+				}
 			}
-		}
+			c.dropFirstPending()
+			c.verifyPending()
+		})
+		return
+	}
+}
+
+func (c *Convictions) dropFirstPending() {
+	*c.pendingCounts.GetState(c.pending[0].sender)--
+	c.pending = c.pending[1:]
+}
+
+// listNewlyAccused returns the members that the proof of job names, and against which no current proof is held.
+func (c *Convictions) listNewlyAccused(job *verify.ProofJob) []protocol.MemberID {
+	return slices.DeleteFunc(job.Verifier.MemberSet.ListIDs(job.Evidence.ComputeAccused()), func(id protocol.MemberID) bool {
+		return c.isPardoned(id, job.Evidence) || c.hasCurrentProof(id)
 	})
 }
 
@@ -165,7 +205,7 @@ func (c *Convictions) checkHeader(header *protocol.Header, hasOwnCopy bool) Verd
 	m := c.member
 	added := m.Verifier.MemberSet.ListIDs(header.Convicted.Subtract(m.Child.Convicted))
 	if slices.ContainsFunc(added, func(id protocol.MemberID) bool { return !c.HasProof(id) }) {
-		return refuseIfFinal(hasOwnCopy && *c.jobCounts.GetState(m.GetCoordinatorPeer()) == 0)
+		return refuseIfFinal(hasOwnCopy && *c.pendingCounts.GetState(m.GetCoordinatorPeer()) == 0)
 	}
 	isCensored := func(peer *local.Peer) bool {
 		return !slices.Contains(added, peer.ID) && c.proofs[peer.ID].offer.isOverdue(m)

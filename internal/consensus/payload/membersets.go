@@ -65,15 +65,17 @@ func (s *Successors) ChooseNextSet(timeUnixMillis int64) protocol.Hash {
 // offerCandidate follows a head that named no set. coordinator is its proposer if that stays, or nil.
 func (s *Successors) offerCandidate(coordinator *local.Peer) {
 	m, headTime := s.member, s.member.Head.Header.TimeUnixMillis
-	if s.offer.isDelivered(m) && s.mayName(s.FindByHash(s.offeredHash), headTime) {
+	if !s.mayName(s.FindByHash(s.offeredHash), headTime) {
+		s.offer = offer{}
+	} else if s.offer.isDelivered(m) {
 		return
 	}
-	s.offer = offer{}
 	omitted := s.findCandidate(func(candidate Candidate) bool { return s.mayName(&candidate, headTime) })
 	if s.omissionCount++; omitted == nil {
 		s.omissionCount = 0
 	} else if coordinator != nil && s.omissionCount > offerDelay {
-		s.offer, s.offeredHash = offer{coordinator, m.Now.Monotonic}, omitted.Verifier.MemberSetHash
+		s.offer.recordSend(coordinator, m.Now.Monotonic)
+		s.offeredHash = omitted.Verifier.MemberSetHash
 		m.Actions.OmittedSet = &local.MissingSet{Hash: s.offeredHash, Coordinator: coordinator.ID}
 	}
 }

@@ -69,7 +69,7 @@ type routedAnswer struct {
 
 // HandleProbe requests the answer to the probe of another process.
 func (r *Recovery) HandleProbe(sender *local.Peer, probe *wire.Probe) {
-	if m := r.member; probe.ProcessID != r.Probe.ProcessID && m.HaltReason == "" && !m.IsOffender(sender) {
+	if m := r.member; m.HaltReason == "" {
 		m.RequestUnlogged(signer.UnloggedRequest{ProbeAnswer: &routedAnswer{wire.ProbeAnswer{Nonce: probe.Nonce, ProcessID: r.Probe.ProcessID, IsVoting: r.IsPast}, sender}})
 	}
 }

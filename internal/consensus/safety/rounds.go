@@ -132,10 +132,13 @@ func (s *State) FindCertificate(round uint64) *wire.Certificate {
 // maxCount of them. It leaves out the head's own, unless that is from a repeat: another member may
 // hold the head with the certificate of an earlier round, and has no other way past the repeat's round.
 func (s *State) ListCertificates(fromRound, toRound uint64, maxCount int) (certificates []wire.Certificate) {
-	head := s.Head.Certificate
-	for round := min(toRound, s.Round); round >= max(fromRound, s.BaseRound, 1) && len(certificates) < maxCount; round-- {
+	// A member that is catching up can hold certificates whose rounds are years apart.
+	head, rounds := s.Head.Certificate, slices.AppendSeq(slices.AppendSeq([]uint64{s.BaseRound}, maps.Keys(s.quorums)), maps.Keys(s.skips))
+	rounds = slices.DeleteFunc(rounds, func(round uint64) bool { return round < fromRound || round > toRound })
+	slices.Sort(rounds)
+	for _, round := range slices.Compact(rounds) {
 		if head == nil || s.Head.Verifier != s.Verifier || round != head.VoteRound {
-			for _, held := range []*wire.Certificate{s.skips[round].GetMessage(), s.quorums[round].GetMessage()} {
+			for _, held := range []*wire.Certificate{s.quorums[round].GetMessage(), s.skips[round].GetMessage()} {
 				if held != nil {
 					certificates = append(certificates, *held)
 				}
@@ -144,7 +147,5 @@ func (s *State) ListCertificates(fromRound, toRound uint64, maxCount int) (certi
 			certificates = append(certificates, wire.Certificate{SignedStatement: *head.BuildCommit()})
 		}
 	}
-	certificates = certificates[:min(len(certificates), maxCount)]
-	slices.Reverse(certificates)
-	return certificates
+	return certificates[max(0, len(certificates)-maxCount):]
 }

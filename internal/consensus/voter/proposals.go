@@ -41,7 +41,9 @@ func (v *Voter) HandleProposal(sender *local.Peer, proposal *wire.Proposal) bool
 		return false
 	}
 	*v.ownCopies.GetState(sender) = proposal
-	if sender.ID == m.GetCoordinator(statement.Round) || statement.HeaderHash == m.Head.Hash && sender.ID == header.Coordinator {
+	// Every member coordinates some round, so only the attempts at the next batch count.
+	isAttempt := m.Head.Header.Round < statement.Round && statement.Round <= m.Round+1
+	if isAttempt && sender.ID == m.GetCoordinator(statement.Round) || statement.HeaderHash == m.Head.Hash && sender.ID == header.Coordinator {
 		v.payload.Stamps.KeepPath(proposal.StampPath, header, statement.HeaderHash)
 		v.HasFailedProposal = v.HasFailedProposal || header.Batch == m.Child.Batch && statement.Round < m.Round
 	}

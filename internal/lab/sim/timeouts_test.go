@@ -34,14 +34,13 @@ func dropMessages(s *Simulation, kind string) (remove func()) {
 	return s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool { return getMessageKind(message) == kind }})
 }
 
-// The prepare certificate takes 330 ms, and the timeouts that fit the slot allow 300.
+// The prepare certificate takes 330 ms, just under the skip timeout.
 func TestClusterTooSlowForItsTimeoutsSettles(t *testing.T) {
 	t.Parallel()
 	s := startHealthyCluster(t, 1, 7)
 	delayMessages(s, map[string]time.Duration{"prepare vote": 330 * time.Millisecond})
 	s.runFor(400 * s.getPeriod())
 	skipVoteCount := countMessages(s, "skip vote")
-	// The measurement outlasts the 256 batches for which one assessment stretches the timeouts.
 	require.Zero(t, measureService(t, s, 300).missCount)
 	require.Zero(t, *skipVoteCount)
 }
@@ -204,7 +203,6 @@ func TestRepeatThatComesToNothingCostsNoTimeout(t *testing.T) {
 	}
 }
 
-// Reserves have learned timeouts that cover a whole round, but a new coordinator asks everyone.
 func TestSilentSuccessorCostsNoSlotAcrossRegions(t *testing.T) {
 	t.Parallel()
 	scenario := NewHealthyScenario(1, 31)
@@ -218,10 +216,12 @@ func TestSilentSuccessorCostsNoSlotAcrossRegions(t *testing.T) {
 	require.Less(t, measureService(t, s, 3, killed, paused).maxWait, 450*time.Millisecond)
 }
 
-// A voter whose vote is lost becomes a reserve. Until then it has measured only the latency of each phase.
+// A reserve hears nothing until the commit certificate.
 func TestNewReserveOutwaitsTheCommitPhase(t *testing.T) {
 	t.Parallel()
-	s := New(NewHealthyScenario(1, 10))
+	scenario := NewHealthyScenario(1, 10)
+	scenario.AsksQuorumFirst = true
+	s := New(scenario)
 	delayMessages(s, map[string]time.Duration{"Anchor": 40 * time.Millisecond, "commit certificate": 100 * time.Millisecond})
 	s.runFor(80*s.getPeriod() + s.getPeriod()*9/10)
 	isLost := false
