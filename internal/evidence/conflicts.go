@@ -96,7 +96,7 @@ func (m *Machine) verifySuspect() (hasMore bool) {
 }
 
 func (m *Machine) queueVerification(payer *member, r *record) {
-	payer.unverified = append(payer.unverified[max(0, len(payer.unverified)+1-maxUnverifiedCount):], r)
+	payer.unverified = appendBounded(payer.unverified, r, maxUnverifiedCount)
 	m.scheduler.addJob(&payer.verificationJob)
 }
 

@@ -137,7 +137,7 @@ func (c *cluster) countFrames(run func()) int {
 	return (c.sumStatistics().FrameCount - startCount) / len(c.nodes)
 }
 
-func TestFailedRoundsCostEachNodeAFewFramesATurn(t *testing.T) {
+func TestFailedRoundsCostEachNodeAFewFramesASlot(t *testing.T) {
 	t.Parallel()
 	checkFailedRoundCost(t, 300)
 }
@@ -156,11 +156,11 @@ func checkFailedRoundCost(t *testing.T, memberCount int) {
 		t.Logf("roundCount=%d framesPerNode=%d", count, frameCount)
 		return frameCount
 	}
-	// Each of the 32 members of a sample gets one claim, and acknowledges it.
+	// Each of the 32 peers that sample a node gets one page, and polls again.
 	require.LessOrEqual(t, failRounds(1, 30*time.Second), 80)
 	require.Zero(t, failRounds(0, 30*time.Second))
 	failRounds(20, 0)
-	// A turn has 4 frames of gossip, and at most as many acknowledgements.
+	// A slot has 4 pages of gossip, and as many polls.
 	require.LessOrEqual(t, failRounds(40, 0), 40*2*4)
 	require.Zero(t, c.sumStatistics().CheckCount)
 }

@@ -19,6 +19,8 @@ const (
 	// From minFoldCount late votes, their sum replaces them, unless their round has maxSumCount sums.
 	minFoldCount = 4
 	maxSumCount  = 4
+	// maxRetryCount limits one member's statements of member sets that the node has yet to learn.
+	maxRetryCount = 32
 	// maxUnclassifiedCount exceeds the accepted statements that can be pending when a process ends.
 	maxUnclassifiedCount = 4 * (protocol.MaxSealLag + pendingTickCount)
 )
@@ -66,7 +68,7 @@ func (m *Machine) HandleMessage(now time.Duration, from protocol.MemberID, body 
 	case *wire.Proposal:
 		m.addProposal(from, nil, body)
 	case *wire.ForwardedProposal:
-		m.addProposal(from, &body.Coordinator, &body.Proposal)
+		m.addProposal(from, new(body.Coordinator), &body.Proposal)
 	case *wire.Seal:
 		m.addStatement(from, nil, &protocol.Statement{
 			Type: protocol.TypeSeal, MemberSetHash: body.MemberSetHash, Batch: body.Batch, HeaderHash: body.HeaderHash, Digest: body.Claim.Digest,
@@ -99,6 +101,8 @@ func (m *Machine) addCitedSeal(from protocol.MemberID, batch uint64, claim *prot
 func (m *Machine) addStatement(from protocol.MemberID, citedSigner *protocol.MemberID, statement *protocol.Statement, signature protocol.VoteShare) {
 	verifier, err := m.config.Trust.FindVerifier(statement.MemberSetHash)
 	if err != nil {
+		sender := m.getMember(from)
+		sender.retries = appendBounded(sender.retries, func() { m.addStatement(from, citedSigner, statement, signature) }, maxRetryCount)
 		return
 	}
 	s := getSubject(verifier, statement)
@@ -286,6 +290,6 @@ func (m *Machine) RestoreRecord(stored *Record) {
 			intake.pending = slices.DeleteFunc(intake.pending, func(pending pendingRecord) bool { return pending.isRemoved })
 		}
 	} else if r.class == ClassAccepted {
-		intake.restored = append(intake.restored[max(0, len(intake.restored)+1-maxUnclassifiedCount):], r)
+		intake.restored = appendBounded(intake.restored, r, maxUnclassifiedCount)
 	}
 }

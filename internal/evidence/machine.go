@@ -186,6 +186,11 @@ func (m *Machine) followMemberSet() {
 		m.chain.addHeader(&start.Certificate.Header)
 	}
 	m.sampleOrder, m.isSampleCurrent = rand.New(rand.NewChaCha8(m.config.Secret)).Perm(latest.GetMemberCount()), false
+	for _, sender := range m.members {
+		for _, retry := range takeSlice(&sender.retries) {
+			retry()
+		}
+	}
 	m.rewindReaders()
 }
 
@@ -196,6 +201,11 @@ func (m *Machine) isOffender(id protocol.MemberID) bool {
 func (m *Machine) addOffender(id protocol.MemberID) {
 	m.config.Offenders.AddMember(m.now, id)
 	m.isSampleCurrent = false
+}
+
+// appendBounded drops the oldest element of queue beyond maxLength.
+func appendBounded[T any](queue []T, added T, maxLength int) []T {
+	return append(queue[max(0, len(queue)+1-maxLength):], added)
 }
 
 func takeSlice[T any](queue *[]T) []T {

@@ -160,3 +160,15 @@ func TestConflictIsProvedAfterAStallOfTwoDays(t *testing.T) {
 	sendPair(protocol.TypeCommit, protocol.TypeSkip)(c, c.nodes[:1], c.nodes[1:])
 	c.requireProofs(c.liars)
 }
+
+func TestVoteThatArrivesBeforeItsMemberSetIsKept(t *testing.T) {
+	c, network := newCurveCluster(t, 4, 1)
+	_, next := network.HandOver(testnet.Edit{Reinstated: []protocol.MemberID{2}}, nil)
+	head := c.advanceHead(next, 0, 0)
+	c.restartWithoutHandovers(c.nodes[0])
+	c.verifier = next.Verifier
+	sendPair(protocol.TypeCommit, protocol.TypeSkip)(c, c.nodes[:1], c.nodes[1:])
+	c.runFor(proofTimeout)
+	c.supplyHandovers(c.nodes[0], head)
+	c.requireProofs(c.liars)
+}

@@ -53,6 +53,8 @@ type member struct {
 	needsPollRequest bool
 	exchangeV1       exchangeV1
 
+	// retries adds the member's statements of unknown member sets again.
+	retries []func()
 	// unverified holds the records that verificationJob checks.
 	unverified                             []*record
 	proofJob, exchangeJob, verificationJob job
