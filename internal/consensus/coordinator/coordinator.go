@@ -2,6 +2,8 @@
 package coordinator
 
 import (
+	"slices"
+
 	"laketon.example/laketon/internal/consensus/delivery"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/consensus/pacemaker"
@@ -139,10 +141,16 @@ func (c *Coordinator) buildNewProposal() *ownProposal {
 	return proposal
 }
 
-// HandleAuditRequest answers each member once, because the response is large.
+// HandleAuditRequest answers each member once, and the requests of one step with one message, because the response is large.
 func (c *Coordinator) HandleAuditRequest(sender *local.Peer, request *wire.AuditRequest) {
-	if p := c.proposal; p != nil && p.audit != nil && p.audit.HeaderHash == request.HeaderHash && p.message.Header.Batch == c.member.Child.Batch && !p.auditors.Contains(sender.Index) {
-		p.auditors.Add(sender.Index)
-		c.member.SendStream(p.audit, sender)
+	m, p := c.member, c.proposal
+	if p == nil || p.audit == nil || p.audit.HeaderHash != request.HeaderHash || p.message.Header.Batch != m.Child.Batch || p.auditors.Contains(sender.Index) {
+		return
+	}
+	p.auditors.Add(sender.Index)
+	if index := slices.IndexFunc(m.Actions.Sends, func(send local.Send) bool { return send.Message.Body == p.audit }); index >= 0 && sender != m.Self {
+		m.Actions.Sends[index].To = append(m.Actions.Sends[index].To, sender.ID)
+	} else {
+		m.SendStream(p.audit, sender)
 	}
 }

@@ -44,15 +44,19 @@ func (s *Seals) GetLowestDue() *protocol.SealClaim {
 }
 
 // VerifyDue reports whether the next header can record claim.
-func (s *Seals) VerifyDue(claim protocol.SealClaim) bool { return s.AddSeal(s.getDueBatch(), claim) }
+func (s *Seals) VerifyDue(claim protocol.SealClaim) bool { return s.addSeal(s.getDueBatch(), claim) }
 
-// AddSeal reports whether claim is a valid seal of an open batch, and keeps it if it is among the first.
-func (s *Seals) AddSeal(batch uint64, claim protocol.SealClaim) bool {
+// addSeal reports whether claim is a valid seal of an open batch, and keeps it if it is among the first.
+func (s *Seals) addSeal(batch uint64, claim protocol.SealClaim) bool {
 	m, sealed, held := s.member, s.FindOpenBatch(batch), s.verified[batch]
 	if slices.Contains(held, claim) {
 		return true
 	}
-	if sealed == nil || sealed.Verifier.VerifySeal(sealed.Header, &claim) != nil {
+	if sealed == nil {
+		return false
+	}
+	signed, err := sealed.Verifier.BuildSignedSeal(sealed.Header, &claim)
+	if err != nil || sealed.Verifier.VerifyStatement(signed) != nil {
 		return false
 	}
 	if len(held) < maxSealCount && (len(held) == 0 || held[0].Digest != claim.Digest) {
@@ -60,24 +64,19 @@ func (s *Seals) AddSeal(batch uint64, claim protocol.SealClaim) bool {
 			slices.Reverse(held)
 		}
 		s.verified[batch] = held
-		leaderIndex, _ := sealed.Verifier.MemberSet.FindIndex(sealed.Header.Leader)
-		m.Actions.Statements = append(m.Actions.Statements, buildSealMessage(sealed.Header.BuildSealStatement(claim.Digest), claim.Signature).BuildSigned(sealed.Verifier, leaderIndex))
+		m.Actions.Statements = append(m.Actions.Statements, signed)
 		m.Actions.Seals = append(m.Actions.Seals, local.VerifiedSeal{Header: sealed.Header, Claim: claim})
 	}
 	return true
 }
 
-func buildSealMessage(statement protocol.Statement, signature protocol.Signature) *wire.Seal {
-	return &wire.Seal{
-		Batch: statement.Batch, MemberSetHash: statement.MemberSetHash, HeaderHash: statement.HeaderHash,
-		Claim: protocol.SealClaim{Digest: statement.Digest, Signature: signature},
-	}
-}
-
 // SendSeal sends this member's logged seal to every member.
 func (s *Seals) SendSeal(signed signer.Signed) {
-	if m := s.member; signed.Statement.Batch > m.Head.Header.Batch || s.FindOpenBatch(signed.Statement.Batch) != nil {
-		seal := buildSealMessage(signed.Statement, signed.Signature)
+	if m, statement := s.member, &signed.Statement; statement.Batch > m.Head.Header.Batch || s.FindOpenBatch(statement.Batch) != nil {
+		seal := &wire.Seal{
+			Batch: statement.Batch, MemberSetHash: statement.MemberSetHash, HeaderHash: statement.HeaderHash,
+			Claim: protocol.SealClaim{Digest: statement.Digest, Signature: signed.Signature},
+		}
 		m.SendStream(seal, m.Others...)
 		s.HandleSeal(m.Self, seal)
 	}
@@ -91,7 +90,7 @@ func (s *Seals) HandleSeal(sender *local.Peer, seal *wire.Seal) {
 		*s.early.GetState(sender) = seal
 	case sealed == nil || sealed.Header.Leader != sender.ID || m.IsOffender(sender):
 	case len(held) >= maxSealCount || len(held) > 0 && held[0].Digest == seal.Claim.Digest:
-	case !s.AddSeal(seal.Batch, seal.Claim):
+	case !s.addSeal(seal.Batch, seal.Claim):
 		m.MarkOffender(sender)
 	}
 }

@@ -148,3 +148,31 @@ func TestStoppingCoordinatorCostsNoTimeout(t *testing.T) {
 		require.Zero(t, s.counts["repeat"], "offset=%s", offset)
 	}
 }
+
+// A response holds a quorum's anchors, and the voting loop encodes each message.
+func TestSimultaneousAuditRequestsShareOneMessage(t *testing.T) {
+	t.Parallel()
+	s := startHealthyCluster(t, 1, 31)
+	coordinator := s.getCoordinator().processes[0]
+	var request *wire.AuditRequest
+	s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool {
+		if proposal, isProposal := message.Body.(*wire.Proposal); isProposal {
+			request = &wire.AuditRequest{HeaderHash: proposal.Statement.HeaderHash}
+		}
+		return false
+	}})
+	runUntilSent(t, s, "Proposal")
+	messageCount, recipientCount := 0, countMessages(s, "AuditResponse")
+	s.network.onSend = func(_ *process, message *wire.Message, _, _ int) {
+		if getMessageKind(message) == "AuditResponse" {
+			messageCount++
+		}
+	}
+	coordinator.postEvent(func(now consensus.Instant) {
+		for _, m := range s.members {
+			coordinator.engine.HandleMessage(now, m.id, &wire.Message{Body: request})
+		}
+	})
+	s.runFor(s.getPeriod() / 2)
+	require.Equal(t, []int{1, len(s.members) - 1}, []int{messageCount, *recipientCount})
+}

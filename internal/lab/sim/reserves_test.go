@@ -70,3 +70,20 @@ func TestLostVoteCostsOneHedge(t *testing.T) {
 		})
 	}
 }
+
+// The first quorum stays while it is timely, so its members can delay each phase until just before the hedge.
+func TestSlowVotersOfTheFirstQuorumCostAtMostADelayBound(t *testing.T) {
+	t.Parallel()
+	s := startWithReserves(t)
+	coordinator, startTime := s.getCoordinator(), s.now
+	s.network.getExtraDelay = func(from protocol.MemberID, message *wire.Message) time.Duration {
+		if _, isVote := message.Body.(*wire.Vote); isVote && from != coordinator.id && int(from) < protocol.ComputeFaultLimit(len(s.members)) {
+			return (s.now - startTime) / 250
+		}
+		return 0
+	}
+	summary := measureService(t, s, 100)
+	t.Logf("%+v", summary)
+	require.Less(t, summary.maxWait, 185*time.Millisecond)
+	require.Less(t, measureService(t, s, 10).medianWait, 40*time.Millisecond)
+}

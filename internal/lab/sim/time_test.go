@@ -42,7 +42,6 @@ func TestInvalidAnchorsDoNotMoveTime(t *testing.T) {
 			if edit == nil {
 				// The coordinator has closed every link, so the anchors of a header of its own would be the unsigned ones.
 				require.NotEqual(t, coordinator.id, header.Coordinator)
-				return
 			}
 			require.InDelta(t, s.oracle.proposals[header.ComputeHash()].proposedAt, s.oracle.convertTime(header.TimeUnixMillis), float64(20*time.Millisecond))
 		})

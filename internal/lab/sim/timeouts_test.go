@@ -203,6 +203,31 @@ func TestRepeatThatComesToNothingCostsNoTimeout(t *testing.T) {
 	}
 }
 
+func TestPushesEndAfterTheCoordinatorServesEveryoneAgain(t *testing.T) {
+	t.Parallel()
+	const subscriptionPeriodCount, slotCount = 64, 10
+	s := startHealthyCluster(t, 1, 31)
+	coordinator := s.getCoordinator()
+	successor, pushCount := s.getSuccessor(coordinator), 0
+	s.addFilter(filter{isDropped: func(from, _ protocol.MemberID, message *wire.Message) bool {
+		if from != coordinator.id && getMessageKind(message) == "commit certificate" {
+			pushCount++
+		}
+		return false
+	}})
+	removeFilter := s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+		return from == coordinator.id && to%2 == 0 && to != successor.id && getMessageKind(message) == "commit certificate"
+	}})
+	s.runFor(4 * s.getPeriod())
+	require.Positive(t, pushCount)
+	removeFilter()
+	s.runFor((subscriptionPeriodCount + 1) * s.getPeriod())
+	pushCount = 0
+	requireBatchInEverySlot(t, s, slotCount)
+	require.Same(t, coordinator, s.getCoordinator())
+	require.Zero(t, pushCount)
+}
+
 func TestSilentSuccessorCostsNoSlotAcrossRegions(t *testing.T) {
 	t.Parallel()
 	scenario := NewHealthyScenario(1, 31)
