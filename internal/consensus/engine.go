@@ -200,7 +200,7 @@ func (e *Engine) advanceRound() {
 		e.requester.RequestLate(decision.RequestNumber)
 	}
 	if decision.SkipNumber > 0 {
-		e.voter.SkipRound()
+		e.voter.SkipRound(decision.SkipNumber)
 	}
 	if slot.IsOpen && m.HasReached(max(slot.OpensAt+m.ScalePeriod(1), e.pacemaker.GetRoundStart()+2*m.GetBaseDelayBound())) {
 		e.reportLeaderless()

@@ -132,16 +132,37 @@ func (links *peerLinks) sendFrame(frame transport.Frame, recipients ...protocol.
 	links.network.Send(peers, frame)
 }
 
-// performSends divides a large fan-out among the cores by recipient, which keeps each recipient's messages in order.
-// Each core follows the order of Send.To.
+// maxInlineDatagramCount exceeds the recipients of a vote.
+const maxInlineDatagramCount = 40
+
+// performSends leaves a large fan-out of datagrams, which have no order, to another goroutine. A collector's
+// own vote and its own clients would otherwise wait for it (journal/wide-area-round.md).
 func (links *peerLinks) performSends(sends []consensus.Send) {
-	frames, recipientCount := make([]transport.Frame, len(sends)), 0
+	isStream := func(send consensus.Send) bool { return send.Delivery == wire.DeliveryStream }
+	if countRecipients(sends) > maxInlineDatagramCount {
+		if datagrams := slices.DeleteFunc(slices.Clone(sends), isStream); countRecipients(datagrams) > maxInlineDatagramCount {
+			go links.transmitSends(datagrams, 1)
+			sends = slices.DeleteFunc(slices.Clone(sends), func(send consensus.Send) bool { return !isStream(send) })
+		}
+	}
+	links.transmitSends(sends, hosttuning.CountSendWorkers(countRecipients(sends)))
+}
+
+func countRecipients(sends []consensus.Send) (count int) {
+	for _, send := range sends {
+		count += len(send.To)
+	}
+	return count
+}
+
+// transmitSends divides a large fan-out among the cores by recipient, which keeps each recipient's messages in order.
+// Each core follows the order of Send.To.
+func (links *peerLinks) transmitSends(sends []consensus.Send, workerCount int) {
+	frames := make([]transport.Frame, len(sends))
 	for index, send := range sends {
 		links.admission.RecordSend(send.Message.Body, send.To)
 		frames[index] = encodeMessage(send.Message, send.Delivery)
-		recipientCount += len(send.To)
 	}
-	workerCount := hosttuning.CountSendWorkers(recipientCount)
 	if workerCount == 1 {
 		for index, send := range sends {
 			links.sendFrame(frames[index], send.To...)

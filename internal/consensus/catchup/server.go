@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// A member answers about requestRate requests in a period, divided evenly among the
-	// members, but at least minRequestRate of each. Replies are what makes a flood expensive.
-	requestRate    = 512
-	minRequestRate = 4
+	// A member answers requestRate requests in a period, divided evenly among the members,
+	// after a burst of at least minRequestBurst from each. Replies are what makes a flood expensive.
+	requestRate     = 512
+	minRequestBurst = 8
 	// servedCertificateRate is how many certificates one peer may request in a period.
 	servedCertificateRate = 64
 	// maxSyncCertificateCount bounds each of the two ranges in a response.
@@ -38,10 +38,11 @@ func NewServer(member *local.Member) *Server { return &Server{member: member} }
 // AdmitRequest reports whether a request of sender is within its share.
 func (s *Server) AdmitRequest(sender *local.Peer) bool {
 	m, used := s.member, s.usages.GetState(sender)
-	if m.IsOffender(sender) || used.requestedUntil >= m.Now.Monotonic+m.ScalePeriod(1) {
+	cost := m.ScalePeriod(float64(len(m.Members)) / requestRate)
+	if used.requestedUntil >= m.Now.Monotonic+max(m.ScalePeriod(1), minRequestBurst*cost) || m.IsOffender(sender) {
 		return false
 	}
-	used.requestedUntil = max(used.requestedUntil, m.Now.Monotonic) + m.ScalePeriod(1/float64(max(minRequestRate, requestRate/len(m.Members))))
+	used.requestedUntil = max(used.requestedUntil, m.Now.Monotonic) + cost
 	return true
 }
 
@@ -76,7 +77,7 @@ func (s *Server) SendStatus(probe wire.Probe, isAwake bool) {
 // HandleStatus fetches a header that differs from this member's, and tells a peer that it is behind.
 func (s *Server) HandleStatus(sender *local.Peer, progress wire.Progress, status *wire.Status, probe wire.Probe) {
 	m, own := s.member, s.member.GetProgress()
-	if held := m.FindBatch(progress.Batch); held != nil && held.Hash != status.HeaderHash && !m.IsOffender(sender) {
+	if held := m.FindBatch(progress.Batch); held != nil && held.Hash != status.HeaderHash && s.AdmitRequest(sender) {
 		m.SendStream(&wire.SyncRequest{AfterBatch: progress.Batch - 1}, sender)
 	} else if own.IsAhead(progress) && !progress.IsAhead(own) && s.AdmitRequest(sender) {
 		m.SendStream(&wire.Status{HeaderHash: m.Head.Hash, Probe: probe}, sender)

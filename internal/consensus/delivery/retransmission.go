@@ -15,10 +15,10 @@ import (
 
 const (
 	minRetransmissionInterval = 20 * time.Millisecond
+	// secondCopyLead sends a distant recipient its second copy that much sooner. That repairs a single loss, and the later copies a burst.
+	secondCopyLead = 15 * time.Millisecond
 	// maxFanInRate is the number of retransmissions a second that all members together send to one collector.
 	maxFanInRate = 15_000
-	// backoffDivisor gives the interval as a share of the time that a message has gone unanswered.
-	backoffDivisor = 8
 )
 
 type transmission struct {
@@ -62,14 +62,18 @@ func (s *Sender) SendAgain(body wire.Body, recipients ...*local.Peer) {
 // SendUntil sends body now, and retransmits it until isSuperseded.
 func (s *Sender) SendUntil(isSuperseded func() bool, body wire.Body, recipients ...*local.Peer) {
 	s.SendOnce(body, recipients...)
-	s.RetransmitUntil(isSuperseded, body, recipients...)
+	s.addTransmission(s.getInterval()-secondCopyLead, isSuperseded, body, recipients)
 }
 
-// RetransmitUntil is SendUntil without the first copy.
-func (s *Sender) RetransmitUntil(isSuperseded func() bool, body wire.Body, recipients ...*local.Peer) {
+// RetransmitUntil is SendUntil without the first copy, and without any before minDelay.
+func (s *Sender) RetransmitUntil(minDelay time.Duration, isSuperseded func() bool, body wire.Body, recipients ...*local.Peer) {
+	s.addTransmission(max(minDelay, s.getInterval()), isSuperseded, body, recipients)
+}
+
+func (s *Sender) addTransmission(firstDelay time.Duration, isSuperseded func() bool, body wire.Body, recipients []*local.Peer) {
 	t := &transmission{message: s.member.BuildMessage(body), recipients: recipients, isSuperseded: isSuperseded, startedAt: s.member.Now.Monotonic, nextAt: local.Never}
 	if s.transmissions = append(s.transmissions, t); slices.ContainsFunc(recipients, s.UsesDatagrams) {
-		t.nextAt = s.member.ScheduleAfter(s.getInterval())
+		t.nextAt = s.member.ScheduleAfter(firstDelay)
 	}
 }
 
@@ -83,7 +87,7 @@ func (s *Sender) HandleNewLink(peer *local.Peer) {
 }
 
 // RetransmitMessages sends the copies that are due. One copy of a message that has
-// gone unanswered for a delay bound takes the TLS link, in case datagrams no longer pass.
+// gone unanswered for a delay bound takes the TLS link, in case datagrams no longer pass, and from then on the interval grows with its age.
 func (s *Sender) RetransmitMessages() {
 	m := s.member
 	s.transmissions = slices.DeleteFunc(s.transmissions, func(t *transmission) bool { return t.isSuperseded() })
@@ -95,7 +99,10 @@ func (s *Sender) RetransmitMessages() {
 		if !t.hasUsedStream && elapsed >= m.GetBaseDelayBound() {
 			t.hasUsedStream, delivery = true, wire.DeliveryStream
 		}
-		m.SendMessage(t.message, delivery, t.recipients, s.UsesDatagrams)
-		t.nextAt = m.ScheduleAfter(max(s.getInterval(), min(elapsed/backoffDivisor, m.ScalePeriod(1))))
+		m.SendMessage(t.message, delivery, t.recipients, func(peer *local.Peer) bool {
+			return s.UsesDatagrams(peer) && (!peer.IsNear() || elapsed >= s.getInterval())
+		})
+		backoff := time.Duration(float64(s.getInterval()) * float64(elapsed) / float64(m.GetBaseDelayBound()))
+		t.nextAt = m.ScheduleAfter(max(s.getInterval(), min(backoff, m.ScalePeriod(1))))
 	}
 }

@@ -169,7 +169,10 @@ func (t *Topology) ListServed() []*local.Peer {
 	if !t.IsCollector(t.member.Self) {
 		return nil
 	}
-	return local.FilterPeers(t.ListEveryone(), t.isInReach)
+	// Each collector of a region begins with other members, so together they reach all in a fraction of one fan-out.
+	served := local.FilterPeers(t.member.Others, t.isInReach)
+	t.member.Random.Shuffle(len(served), func(a, b int) { served[a], served[b] = served[b], served[a] })
+	return served
 }
 
 // IsServed reports whether ListServed holds peer.

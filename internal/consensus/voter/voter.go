@@ -2,6 +2,7 @@
 package voter
 
 import (
+	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/consensus/delivery"
@@ -110,13 +111,13 @@ func (v *Voter) SendAnchor(result signer.UnloggedResult) {
 		v.sender.SendUntil(func() bool { return v.attempt != current || m.Now.Monotonic > expiresAt }, message, coordinator)
 	case message.Round == m.Round && current.Anchor == nil && v.mayAnchor():
 		current.Anchor = &message.Anchor
-		hasProposal := func() bool { return v.attempt != current || current.Proposal.GetHeader() != nil }
+		isRequestOver := func() bool { return v.attempt != current || v.votes.skip != nil || current.Proposal.GetHeader() != nil }
 		// Only the coordinator's own copy has this member's stamp path, which is of use until shortly after the round.
 		v.sender.SendUntil(func() bool {
 			isDecided := v.attempt != current || v.votes.preparedIn != nil || current.refusal != ""
-			return v.hasOwnCopy(coordinator, message.Round) || isDecided && message.StampRoot == nil || m.Now.Monotonic > current.endedAt+m.GetBaseDelayBound()
+			return v.hasOwnCopy(coordinator, message.Round) || v.votes.skip != nil || isDecided && message.StampRoot == nil || m.Now.Monotonic > current.endedAt+m.GetBaseDelayBound()
 		}, message, coordinator)
-		v.sender.RetransmitUntil(hasProposal, &wire.ProposalRequest{Round: message.Round}, v.topology.ListNearestCollectors()...)
+		v.sender.RetransmitUntil(min(coordinator.RoundTrip, m.GetBaseDelayBound()/2), isRequestOver, &wire.ProposalRequest{Round: message.Round}, v.topology.ListNearestCollectors()...)
 	}
 }
 
@@ -139,20 +140,16 @@ func (v *Voter) SendVote(vote *wire.Vote) {
 		v.sender.SendUntil(isSuperseded, vote, v.topology.ListVoteRecipients(round)...)
 	case round == m.Round:
 		v.votes.skip = vote
-		skipCount := v.pacemaker.GetSkipCount()
-		v.sender.SendUntil(func() bool {
-			return isSuperseded() || v.pacemaker.GetSkipCount() != skipCount || skipCount > maxRetransmittedSkipCount
-		},
-			vote, v.topology.ListSkipRecipients(max(0, skipCount-1))...)
+		v.sender.SendUntil(isSuperseded, vote, v.topology.ListSkipRecipients(0)...)
 	}
 }
 
-// maxRetransmittedSkipCount is how many retries of a skip vote are retransmitted. After those no quorum is connected, and the retries suffice.
-const maxRetransmittedSkipCount = 4
+// maxRetransmittedSkipNumber is the last retry of a skip vote that assumes the same links as its first copy.
+const maxRetransmittedSkipNumber = 4
 
 // SkipRound requests or repeats the skip vote. An early anchor goes with it, so that the next
 // coordinator can propose as soon as it has the skip certificate, which saves the retry a round trip.
-func (v *Voter) SkipRound() {
+func (v *Voter) SkipRound(skipNumber int) {
 	m := v.member
 	if !v.recovery.MaySign(protocol.TypeSkip) {
 		return
@@ -161,7 +158,12 @@ func (v *Voter) SkipRound() {
 		// The request is repeated while it is unanswered, because a full vote log refuses it.
 		m.RequestSignature(m.BuildSkipRequest())
 	} else {
-		v.SendVote(v.votes.skip)
+		// The first recipients get retransmissions anyway.
+		first := local.FilterPeers(v.topology.ListSkipRecipients(0), v.sender.UsesDatagrams)
+		isUncovered := func(peer *local.Peer) bool {
+			return !slices.Contains(first, peer) || skipNumber > maxRetransmittedSkipNumber
+		}
+		v.sender.SendOnce(v.votes.skip, local.FilterPeers(v.topology.ListSkipRecipients(skipNumber-2), isUncovered)...)
 	}
 	if next := m.GetPeer(m.GetCoordinator(m.Round + 1)); v.attempt.Anchor != nil && v.mayAnchor() && next.IsLinked() && !m.IsConvicted(next.ID) {
 		m.RequestUnlogged(signer.UnloggedRequest{Anchor: v.payload.BuildAnchor(m.Round + 1)})
@@ -175,13 +177,10 @@ func (v *Voter) RequestComplaint() {
 	}
 }
 
-// SendComplaint sends a signed complaint until the member skips, prepares or leaves the round, or a delay bound has passed.
+// SendComplaint sends a signed complaint once. Its certificate needs far fewer members than are honest, so loss does not delay it.
 func (v *Voter) SendComplaint(result signer.UnloggedResult) {
-	if m, current := v.member, v.attempt; result.Complaint.Round == m.Round {
-		expiresAt := m.Now.Monotonic + m.GetBaseDelayBound()
-		v.sender.SendUntil(func() bool {
-			return v.attempt != current || v.votes != roundVotes{} || m.Now.Monotonic > expiresAt
-		}, &wire.Complaint{Complaint: *result.Complaint, Share: result.Share}, v.topology.ListSkipRecipients(0)...)
+	if result.Complaint.Round == v.member.Round {
+		v.sender.SendOnce(&wire.Complaint{Complaint: *result.Complaint, Share: result.Share}, v.topology.ListSkipRecipients(0)...)
 	}
 }
 
