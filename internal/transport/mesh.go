@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -78,6 +79,9 @@ func NewMesh(config Config) (*Mesh, error) {
 	}
 	if config.Dial == nil {
 		config.Dial = dialTCP
+	}
+	if config.Resolver == nil {
+		config.Resolver = net.DefaultResolver
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)

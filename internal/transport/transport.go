@@ -132,7 +132,7 @@ type Config struct {
 	Listener net.Listener
 	// Dial opens a connection to peer, whose host is resolved. If nil, the mesh dials peer.Address over TCP.
 	Dial func(ctx context.Context, peer Peer) (net.Conn, error)
-	// Resolver looks up the hosts of Peers. It may be nil.
+	// Resolver looks up the hosts of Peers. If nil, the mesh uses net.DefaultResolver.
 	Resolver *net.Resolver
 	Peers    []Peer
 	Handler  Handler
