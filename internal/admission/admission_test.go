@@ -25,9 +25,9 @@ func countAdmitted(quota *Quota, now time.Duration, id protocol.MemberID) (count
 
 // drainPools makes a flooder take all that the pools of class hold at now.
 func drainPools(controller *Controller, now time.Duration, class Class) {
-	countAdmitted(controller.receivedFrames[class], now, flooderID)
+	countAdmitted(controller.budgets.Load().receivedFrames[class], now, flooderID)
 	for cost := 1 << 24; cost > 0; cost /= 2 {
-		for controller.receivedBytes[class].AdmitCost(now, flooderID, cost) {
+		for controller.budgets.Load().receivedBytes[class].AdmitCost(now, flooderID, cost) {
 		}
 	}
 }
@@ -54,7 +54,7 @@ func TestQuotaCreditsNoIntervalTwice(t *testing.T) {
 func TestNeverPauseHonestSenderWhileOthersFlood(t *testing.T) {
 	for _, class := range []Class{ClassSync, ClassEvidence} {
 		for _, frameSize := range []int{1, minSendCosts[class], 4096} {
-			sender, receiver, frameCount := NewController(testPeriod), NewController(testPeriod), 0
+			sender, receiver, frameCount := NewController(testPeriod, 300), NewController(testPeriod, 300), 0
 			for now := time.Duration(0); now < time.Minute; now += 100 * time.Millisecond {
 				drainPools(receiver, now, class)
 				drainPools(receiver, now, ClassVoting)
@@ -78,7 +78,7 @@ func TestSendRatesFitBudgetOfVersion1(t *testing.T) {
 
 func TestPausesHoldFlooderToItsShare(t *testing.T) {
 	for class := range classResponse {
-		controller, frameCount := NewController(testPeriod), 0
+		controller, frameCount := NewController(testPeriod, 300), 0
 		for now := time.Duration(0); now < time.Minute; frameCount++ {
 			drainPools(controller, now, class)
 			pause := controller.ChargeFrame(now, flooderID+1, class, 1)
@@ -91,7 +91,7 @@ func TestPausesHoldFlooderToItsShare(t *testing.T) {
 }
 
 func TestOneRequestAllowsOneLargeResponse(t *testing.T) {
-	controller := NewController(testPeriod)
+	controller := NewController(testPeriod, 300)
 	drainPools(controller, 0, ClassSync)
 	chargeLargeFrame := func() (pause time.Duration) {
 		for range 255 {
@@ -105,20 +105,32 @@ func TestOneRequestAllowsOneLargeResponse(t *testing.T) {
 	require.Positive(t, chargeLargeFrame())
 }
 
-func TestOnlyFloodLosesDatagrams(t *testing.T) {
-	for messageCount, expected := range map[int]DatagramVerdict{1: DatagramOrdinary, 3: DatagramFrequent, 4: DatagramExcess, 5: DatagramFlood} {
-		controller, actual := NewController(testPeriod), DatagramOrdinary
-		for now := time.Duration(0); now < time.Minute; now += 20 * time.Millisecond {
-			for range messageCount {
+func TestJudgeDatagramRateByMemberCount(t *testing.T) {
+	for memberCount, rates := range map[int][]time.Duration{300: {49, 74, 99, 120}, 1000: {14, 22, 29, 36}} {
+		for expected, perSecond := range rates {
+			controller, actual := NewController(testPeriod, 4), DatagramOrdinary
+			for now := time.Duration(0); now < time.Minute; now += time.Second / perSecond {
+				controller.ResizeBudgets(testPeriod, memberCount)
 				actual = max(actual, controller.ChargeDatagram(now, honestID))
 			}
+			require.EqualValues(t, expected, actual, "memberCount=%d perSecond=%d", memberCount, perSecond)
+			require.Equal(t, actual == DatagramFlood, controller.IsExpelled(time.Minute, honestID))
 		}
-		require.Equal(t, expected, actual, "messageCount=%d", messageCount)
 	}
 }
 
+func TestExpelVotingFlooderWithinAboutOneSecond(t *testing.T) {
+	controller, now := NewController(testPeriod, 1000), time.Duration(0)
+	for ; now < time.Minute && !controller.IsExpelled(now, flooderID); now += 5 * time.Millisecond {
+		controller.DetectVotingFlood(now, flooderID)
+	}
+	require.InDelta(t, 1.1, now.Seconds(), 0.05)
+	require.False(t, controller.Offenders.ContainsMember(now, flooderID))
+	require.False(t, controller.IsExpelled(now+FloodPenalty, flooderID))
+}
+
 func TestReplayedPreamblesDoNotDelayDials(t *testing.T) {
-	controller := NewController(testPeriod)
+	controller := NewController(testPeriod, 300)
 	for range inboundHandshakeRate.Burst {
 		require.True(t, controller.AdmitHandshake(0, honestID))
 	}

@@ -4,6 +4,7 @@ package admission
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"laketon.example/laketon/internal/wire"
@@ -24,51 +25,10 @@ const (
 )
 
 const (
-	// referencePeriod is the period for which the rates are stated. A shorter period raises them in proportion.
-	referencePeriod = 500 * time.Millisecond
 	// maxOpenRequestCount bounds the responses that one peer can save up.
 	maxOpenRequestCount = 16
-	// DatagramPenalty is how long the datagrams of a peer are not read after it has flooded.
-	DatagramPenalty = time.Minute
-)
-
-// A share covers what an honest member sends in any role. A pool covers small networks, where one peer does the work
-// of many, and the backlog after a pause.
-var receiveBudgets = [classCount]struct{ frames, pooledFrames, bytes, pooledBytes Rate }{
-	ClassVoting:   {Rate{32, 256}, Rate{1024, 8192}, Rate{64 << 10, 256 << 10}, Rate{1 << 20, 8 << 20}},
-	ClassSync:     {Rate{8, 64}, Rate{256, 4096}, Rate{32 << 10, 256 << 10}, Rate{1 << 20, 8 << 20}},
-	ClassEvidence: {Rate{16, 128}, Rate{256, 1024}, Rate{64 << 10, 512 << 10}, Rate{1 << 20, 8 << 20}},
-	classResponse: {frames: Rate{256, 4096}, bytes: Rate{512 << 10, 6 << 20}},
-}
-
-// sendRates keep the bulk lanes below three quarters of the receiver's budget, so that it never stops reading an honest
-// peer, whose votes are on the same stream. A peer of [wire.Version1] has one budget for both, that of classResponse.
-var sendRates = [classCount]Rate{ClassSync: {336 << 10, 4224 << 10}, ClassEvidence: {48 << 10, 384 << 10}}
-
-// minSendCosts is the least that a chunk counts against a send rate, which keeps the sender within the frame budget too.
-var minSendCosts = [classCount]int{ClassSync: 2 << 10, ClassEvidence: 4 << 10}
-
-// DatagramVerdict classifies a datagram by its sender's rate. The values are in ascending order of that rate.
-type DatagramVerdict uint8
-
-const (
-	// DatagramOrdinary is to be delivered.
-	DatagramOrdinary DatagramVerdict = iota
-	// DatagramFrequent is to be delivered too, but its sender is not worth a wake-up for each.
-	DatagramFrequent
-	// DatagramExcess is to be dropped.
-	DatagramExcess
-	// DatagramFlood is to be dropped, and no datagram of its sender read for DatagramPenalty.
-	DatagramFlood
-)
-
-// datagramRates holds the rate that each verdict adds to the previous. The first covers one message every 20 ms, and
-// with the second four such messages for 400 ms of each period.
-var datagramRates = [DatagramFlood]Rate{{50, 128}, {110, 384}, {60, 256}}
-
-var (
-	inboundHandshakeRate  = Rate{0.5, 16}
-	outboundHandshakeRate = Rate{0.25, 16}
+	// FloodPenalty is how long a peer is expelled after it has sent far more than an honest member can.
+	FloodPenalty = time.Minute
 )
 
 // Controller holds a node's budgets for its peers. They outlive links, so reconnecting refills nothing. It is safe
@@ -77,48 +37,52 @@ type Controller struct {
 	// Offenders is the node's one offender list.
 	Offenders Offenders
 
-	receivedFrames, receivedBytes, sentBytes [classCount]*Quota
-	datagrams                                [DatagramFlood]*Quota
-	// The directions are separate, so that replayed preambles cannot prevent a dial.
-	inboundHandshakes, outboundHandshakes *Quota
-	minPause                              time.Duration
+	// flooders is separate, because their signatures are still worth verifying when others relay them.
+	flooders Offenders
+	budgets  atomic.Pointer[budgets]
 
 	mutex             sync.Mutex
 	openRequestCounts map[protocol.MemberID]int
 }
 
-// NewController returns full budgets for a network whose slot length is period, which must be positive.
-func NewController(period time.Duration) *Controller {
-	period = min(period, referencePeriod)
-	factor := float64(referencePeriod) / float64(period)
-	newQuota := func(share, pool Rate) *Quota {
-		return NewQuota(Rate{share.PerSecond * factor, share.Burst}, Rate{pool.PerSecond * factor, pool.Burst})
-	}
-	c := &Controller{
-		inboundHandshakes: newQuota(inboundHandshakeRate, Rate{}), outboundHandshakes: newQuota(outboundHandshakeRate, Rate{}),
-		minPause: period, openRequestCounts: make(map[protocol.MemberID]int),
-	}
-	for class, budget := range receiveBudgets {
-		c.receivedFrames[class] = newQuota(budget.frames, budget.pooledFrames)
-		c.receivedBytes[class] = newQuota(budget.bytes, budget.pooledBytes)
-		c.sentBytes[class] = newQuota(sendRates[class], Rate{})
-	}
-	for verdict, share := range datagramRates {
-		c.datagrams[verdict] = newQuota(share, Rate{})
-	}
+// NewController returns full budgets for a network of memberCount members. period must be positive.
+func NewController(period time.Duration, memberCount int) *Controller {
+	c := &Controller{openRequestCounts: make(map[protocol.MemberID]int)}
+	c.budgets.Store(newBudgets(period, memberCount))
 	return c
+}
+
+// ResizeBudgets replaces the budgets by full ones if period or memberCount has changed.
+func (c *Controller) ResizeBudgets(period time.Duration, memberCount int) {
+	if current := c.budgets.Load(); current.period != period || current.memberCount != memberCount {
+		c.budgets.Store(newBudgets(period, memberCount))
+	}
+}
+
+// IsExpelled reports whether id is an offender or has flooded. The caller closes its links, and opens none.
+func (c *Controller) IsExpelled(now time.Duration, id protocol.MemberID) bool {
+	return c.Offenders.ContainsMember(now, id) || c.flooders.ContainsMember(now, id)
+}
+
+// DetectVotingFlood counts a frame of ClassVoting, and expels from if it floods. The caller omits the frames that have
+// accumulated during a pause of its own.
+func (c *Controller) DetectVotingFlood(now time.Duration, from protocol.MemberID) {
+	if !c.budgets.Load().votingFlood.AdmitCost(now, from, 1) {
+		c.flooders.addMemberUntil(now+FloodPenalty, from)
+	}
 }
 
 // ChargeFrame charges from for a received frame, of which ChargeBytes has counted all but byteCount bytes. It returns
 // how long the caller must leave the link unread, which is 0 within the budget.
 func (c *Controller) ChargeFrame(now time.Duration, from protocol.MemberID, class Class, byteCount int) time.Duration {
 	class = c.resolveClass(from, class, 1)
-	return c.computePause(max(c.receivedFrames[class].ChargeCost(now, from, 1), c.receivedBytes[class].ChargeCost(now, from, byteCount)))
+	b := c.budgets.Load()
+	return c.computePause(max(b.receivedFrames[class].ChargeCost(now, from, 1), b.receivedBytes[class].ChargeCost(now, from, byteCount)))
 }
 
 // ChargeBytes is ChargeFrame for a part of a frame other than its last.
 func (c *Controller) ChargeBytes(now time.Duration, from protocol.MemberID, class Class, byteCount int) time.Duration {
-	return c.computePause(c.receivedBytes[c.resolveClass(from, class, 0)].ChargeCost(now, from, byteCount))
+	return c.computePause(c.budgets.Load().receivedBytes[c.resolveClass(from, class, 0)].ChargeCost(now, from, byteCount))
 }
 
 // computePause lengthens a short delay, so that a flood is read in batches and causes few wake-ups.
@@ -126,7 +90,7 @@ func (c *Controller) computePause(delay time.Duration) time.Duration {
 	if delay == 0 {
 		return 0
 	}
-	return max(delay, c.minPause)
+	return max(delay, min(c.budgets.Load().period, referencePeriod))
 }
 
 // resolveClass returns the class whose budget applies, and counts responseCount requests as answered.
@@ -158,25 +122,26 @@ func (c *Controller) RecordSend(body wire.Body, recipients []protocol.MemberID) 
 
 // AdmitSend reports whether a chunk of byteCount bytes may be sent to a peer now, and if so charges for it.
 func (c *Controller) AdmitSend(now time.Duration, to protocol.MemberID, class Class, byteCount int) bool {
-	return class == ClassVoting || c.sentBytes[class].AdmitCost(now, to, max(byteCount, minSendCosts[class]))
+	return class == ClassVoting || c.budgets.Load().sentBytes[class].AdmitCost(now, to, max(byteCount, minSendCosts[class]))
 }
 
 // ChargeDatagram charges from for a datagram, whether or not it is authentic.
 func (c *Controller) ChargeDatagram(now time.Duration, from protocol.MemberID) DatagramVerdict {
 	for verdict := range DatagramFlood {
-		if c.datagrams[verdict].AdmitCost(now, from, 1) {
+		if c.budgets.Load().datagrams[verdict].AdmitCost(now, from, 1) {
 			return verdict
 		}
 	}
+	c.flooders.addMemberUntil(now+FloodPenalty, from)
 	return DatagramFlood
 }
 
 // AdmitHandshake reports whether from may begin a handshake, and if so charges for it.
 func (c *Controller) AdmitHandshake(now time.Duration, from protocol.MemberID) bool {
-	return c.inboundHandshakes.AdmitCost(now, from, 1)
+	return c.budgets.Load().inboundHandshakes.AdmitCost(now, from, 1)
 }
 
 // ChargeDial charges for a handshake that this node began, and returns the least delay before it begins another.
 func (c *Controller) ChargeDial(now time.Duration, to protocol.MemberID) time.Duration {
-	return c.outboundHandshakes.ChargeCost(now, to, 1)
+	return c.budgets.Load().outboundHandshakes.ChargeCost(now, to, 1)
 }

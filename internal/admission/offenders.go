@@ -19,12 +19,16 @@ type Offenders struct {
 
 // AddMember lists id until OffenderPenalty after now.
 func (offenders *Offenders) AddMember(now time.Duration, id protocol.MemberID) {
+	offenders.addMemberUntil(now+OffenderPenalty, id)
+}
+
+func (offenders *Offenders) addMemberUntil(expiry time.Duration, id protocol.MemberID) {
 	offenders.mutex.Lock()
 	defer offenders.mutex.Unlock()
 	if offenders.expiries == nil {
 		offenders.expiries = make(map[protocol.MemberID]time.Duration)
 	}
-	offenders.expiries[id] = now + OffenderPenalty
+	offenders.expiries[id] = expiry
 }
 
 // ContainsMember reports whether id is listed at now.

@@ -15,22 +15,38 @@ type Rate struct {
 	Burst     int
 }
 
-func (r Rate) newLimiter() *rate.Limiter { return rate.NewLimiter(rate.Limit(r.PerSecond), r.Burst) }
+// bucket is a limiter whose time never goes back. Callers arrive out of order, and it would credit an interval twice.
+type bucket struct {
+	limiter *rate.Limiter
+	latest  time.Duration
+}
+
+func newBucket(r Rate) *bucket {
+	return &bucket{limiter: rate.NewLimiter(rate.Limit(r.PerSecond), r.Burst)}
+}
+
+func (b *bucket) advanceTime(now time.Duration) time.Time {
+	b.latest = max(b.latest, now)
+	return time.Unix(0, int64(b.latest))
+}
+
+func (b *bucket) takeTokens(now time.Duration, count int) bool {
+	return b.limiter.AllowN(b.advanceTime(now), count)
+}
 
 // Quota divides one resource among peers. Each peer has a share that no other can take, and beyond it draws on a
 // pool that all share. It is safe for concurrent use, and times are monotonic.
 type Quota struct {
 	perPeer Rate
-	pool    *rate.Limiter
+	pool    *bucket
 
 	mutex  sync.Mutex
-	latest time.Duration
-	shares map[protocol.MemberID]*rate.Limiter
+	shares map[protocol.MemberID]*bucket
 }
 
 // NewQuota returns a quota with a share of perPeer for each peer and a pool of shared.
 func NewQuota(perPeer, shared Rate) *Quota {
-	return &Quota{perPeer: perPeer, pool: shared.newLimiter(), shares: make(map[protocol.MemberID]*rate.Limiter)}
+	return &Quota{perPeer: perPeer, pool: newBucket(shared), shares: make(map[protocol.MemberID]*bucket)}
 }
 
 // AdmitCost takes cost from the share of from, or else from the pool. It takes nothing and returns false if neither
@@ -38,8 +54,8 @@ func NewQuota(perPeer, shared Rate) *Quota {
 func (quota *Quota) AdmitCost(now time.Duration, from protocol.MemberID, cost int) bool {
 	quota.mutex.Lock()
 	defer quota.mutex.Unlock()
-	share, instant := quota.getShareLocked(now, from)
-	return share.AllowN(instant, cost) || quota.pool.AllowN(instant, cost)
+	share := quota.getShareLocked(from)
+	return share.takeTokens(now, cost) || quota.pool.takeTokens(now, cost)
 }
 
 // ChargeCost is for a cost that is already incurred. It returns 0 if AdmitCost would admit it. Otherwise it overdraws
@@ -47,20 +63,19 @@ func (quota *Quota) AdmitCost(now time.Duration, from protocol.MemberID, cost in
 func (quota *Quota) ChargeCost(now time.Duration, from protocol.MemberID, cost int) time.Duration {
 	quota.mutex.Lock()
 	defer quota.mutex.Unlock()
-	share, instant := quota.getShareLocked(now, from)
-	if share.AllowN(instant, cost) || quota.pool.AllowN(instant, cost) {
+	share := quota.getShareLocked(from)
+	if share.takeTokens(now, cost) || quota.pool.takeTokens(now, cost) {
 		return 0
 	}
-	return share.ReserveN(instant, min(cost, quota.perPeer.Burst)).DelayFrom(instant)
+	instant := share.advanceTime(now)
+	return share.limiter.ReserveN(instant, min(cost, quota.perPeer.Burst)).DelayFrom(instant)
 }
 
-func (quota *Quota) getShareLocked(now time.Duration, id protocol.MemberID) (*rate.Limiter, time.Time) {
+func (quota *Quota) getShareLocked(id protocol.MemberID) *bucket {
 	share := quota.shares[id]
 	if share == nil {
-		share = quota.perPeer.newLimiter()
+		share = newBucket(quota.perPeer)
 		quota.shares[id] = share
 	}
-	// Concurrent callers arrive out of order, and a limiter credits an interval again after its time has gone back.
-	quota.latest = max(quota.latest, now)
-	return share, time.Unix(0, int64(quota.latest))
+	return share
 }

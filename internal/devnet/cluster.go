@@ -68,7 +68,10 @@ func buildEnvironment(memberCount, coreCount int) []string {
 	if memberCount <= coreCount || os.Getenv("GOMAXPROCS") != "" {
 		return nil
 	}
-	return []string{"GOMAXPROCS=1", hosttuning.CollectorProcsVariable + "=" + strconv.Itoa(min(coreCount, maxCollectorProcs))}
+	return []string{
+		"GOMAXPROCS=1", hosttuning.CollectorProcsVariable + "=" + strconv.Itoa(min(coreCount, maxCollectorProcs)),
+		hosttuning.RedialRateVariable + "=" + strconv.Itoa(hosttuning.ComputeRedialRate(memberCount, coreCount)),
+	}
 }
 
 // WaitUntilReady returns nil once each member that is not Byzantine has answered /readyz with 200.

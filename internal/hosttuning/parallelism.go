@@ -1,10 +1,7 @@
 package hosttuning
 
 import (
-	"fmt"
-	"os"
 	"runtime"
-	"strconv"
 	"sync/atomic"
 	"time"
 )
@@ -35,11 +32,9 @@ type ThreadScaler struct {
 // NewThreadScaler returns a scaler that signals wake when it needs a call of [ThreadScaler.AdjustThreads].
 func NewThreadScaler(wake chan<- struct{}) (*ThreadScaler, error) {
 	scaler := &ThreadScaler{baseProcs: runtime.GOMAXPROCS(0), wake: wake}
-	if value := os.Getenv(CollectorProcsVariable); value != "" {
-		var err error
-		if scaler.collectorProcs, err = strconv.Atoi(value); err != nil || scaler.collectorProcs < 1 {
-			return nil, fmt.Errorf("%s=%q, expected a positive integer", CollectorProcsVariable, value)
-		}
+	var err error
+	if scaler.collectorProcs, err = readPositiveVariable(CollectorProcsVariable); err != nil {
+		return nil, err
 	}
 	return scaler, nil
 }

@@ -1,14 +1,35 @@
 package hosttuning
 
-// sharedHostRedialsPerSecond spreads the 22,500 handshakes that heal two halves of 150 over about two seconds.
-const sharedHostRedialsPerSecond = 40
+import (
+	"fmt"
+	"os"
+	"strconv"
+)
 
-// GetRedialsPerSecond returns the limit on a node's redials, or 0 for none. A node with its own machine redials every
-// peer each second. On a host with more nodes than cores, which sets [CollectorProcsVariable], those attempts and their
-// handshakes would take the cores from voting (journal/peer-links.md).
-func GetRedialsPerSecond() int {
-	if !IsSharedHost() {
-		return 0
+// RedialRateVariable names the environment variable that limits a node's redials per second. It is unset by default,
+// because a node with its own machine can redial every peer each second. On a host with more nodes than cores, the
+// attempts and their handshakes would take the cores from voting. A start fell from 133 to 103 s of CPU (journal/peer-links.md).
+const RedialRateVariable = "LAKETON_REDIALS_PER_SECOND"
+
+// ComputeRedialRate returns the value of [RedialRateVariable] for nodeCount nodes on coreCount cores. The handshakes of
+// a heal then take about half of the cores, unless two halves would need over 10 s to heal.
+func ComputeRedialRate(nodeCount, coreCount int) int {
+	const handshakesPerCoreSecond, maxHealSeconds = 250, 10
+	return max(handshakesPerCoreSecond*coreCount/nodeCount, nodeCount/2/maxHealSeconds)
+}
+
+// ReadRedialRate returns the value of [RedialRateVariable], or 0 for no limit.
+func ReadRedialRate() (int, error) { return readPositiveVariable(RedialRateVariable) }
+
+// readPositiveVariable returns 0 if the environment variable name is unset.
+func readPositiveVariable(name string) (int, error) {
+	text := os.Getenv(name)
+	if text == "" {
+		return 0, nil
 	}
-	return sharedHostRedialsPerSecond
+	value, err := strconv.Atoi(text)
+	if err != nil || value < 1 {
+		return 0, fmt.Errorf("%s=%q, expected a positive integer", name, text)
+	}
+	return value, nil
 }

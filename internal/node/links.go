@@ -83,6 +83,10 @@ func (links *peerLinks) SamplePeers(count int) []protocol.MemberID {
 }
 
 func (n *node) openNetwork() error {
+	redialRate, err := hosttuning.ReadRedialRate()
+	if err != nil {
+		return err
+	}
 	listener, err := listenTCP("peer_listen_address", n.config.PeerListenAddress)
 	if err != nil {
 		return err
@@ -101,7 +105,7 @@ func (n *node) openNetwork() error {
 		Admission:   n.admission,
 		ReadClock:   n.clock.readMonotonic,
 
-		RedialsPerSecond: hosttuning.GetRedialsPerSecond(),
+		RedialsPerSecond: redialRate,
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())

@@ -161,6 +161,9 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 		return true
 	})
 	loop.links.performSends(actions.Sends)
+	if len(actions.Commits) > 0 {
+		loop.links.admission.ResizeBudgets(getPeriod(loop.trust), loop.trust.GetLatestVerifier().GetMemberCount())
+	}
 	if fork := actions.Fork; fork != nil {
 		services.evidence.writer.saveFork(fork)
 		loop.logger.Error("two certified headers contradict each other, so more than a third of the members are faulty; this node stops serving",

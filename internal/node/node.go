@@ -178,7 +178,7 @@ func (n *node) createEngine() error {
 	if _, err := cryptorand.Read(seed[:]); err != nil {
 		return fmt.Errorf("seed random generator: %w", err)
 	}
-	n.stamps, n.admission = n.newStampPool(), admission.NewController(getPeriod(n.trust))
+	n.stamps, n.admission = n.newStampPool(), admission.NewController(getPeriod(n.trust), n.getVerifier().GetMemberCount())
 	n.engine.engine = consensus.New(consensus.Config{
 		Genesis: n.trust.GetVerifier(0), Trust: n.trust, SelectKeys: n.selectKeys, Offenders: &n.admission.Offenders,
 		Self: n.identity.id, Signer: n.signer, Stamps: n.stamps, Random: rand.New(rand.NewChaCha8(seed)), AsksQuorumFirst: hosttuning.IsSharedHost(),

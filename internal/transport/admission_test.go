@@ -22,8 +22,10 @@ func TestKeepOffenderOutUntilItsPenaltyEnds(t *testing.T) {
 		node.config.Admission.Offenders.AddMember(0, 1)
 		offender.Send([]PeerID{0}, Frame{Payload: []byte("vote"), Delivery: delivery})
 		waitUntil(t, func() bool { return node.GetStatistics().HandshakesRefused >= 1 })
+		waitUntil(t, func() bool { return time.Duration((*offender.peers.Load())[0].deniedUntil.Load()) >= time.Minute })
 		expected := node.GetStatistics()
-		waitUntil(t, func() bool { return node.GetStatistics().HandshakesRefused >= expected.HandshakesRefused+2 })
+		dialCount := offender.GetStatistics().DialsStarted
+		require.Never(t, func() bool { return offender.GetStatistics().DialsStarted > dialCount }, 2*redialInterval, 10*time.Millisecond)
 		actual := node.GetStatistics()
 		require.Zero(t, actual.FramesReceived)
 		require.Zero(t, actual.LinkedPeerCount)
@@ -32,6 +34,39 @@ func TestKeepOffenderOutUntilItsPenaltyEnds(t *testing.T) {
 		now.Store(int64(admission.OffenderPenalty))
 		node.waitForProcessCount(t, 1, 1)
 	}
+}
+
+func TestBurstOfVotingFramesExpelsItsSenderUnlessReceiverWasPaused(t *testing.T) {
+	const frameCount = 250
+	for _, pauseDuration := range []time.Duration{0, 30 * time.Second} {
+		var now atomic.Int64
+		configs := createConfigs(t, 2)
+		configs[0].Admission = admission.NewController(testPeriod, 1000)
+		configs[0].ReadClock = func() time.Duration { return time.Duration(now.Load()) }
+		nodes := startLinkedNodes(t, configs)
+		now.Store(int64(pauseDuration))
+		for range frameCount {
+			nodes[1].Send([]PeerID{0}, Frame{Payload: []byte("vote")})
+		}
+		if pauseDuration == 0 {
+			nodes[1].waitForProcessCount(t, 0, 0)
+		} else {
+			nodes[0].waitForFrames(t, frameCount)
+		}
+	}
+}
+
+func TestBacklogOfDatagramsIsNoFlood(t *testing.T) {
+	configs := createConfigs(t, 2)
+	var now atomic.Int64
+	configs[0].ReadClock = func() time.Duration { return time.Duration(now.Load()) }
+	nodes := startDatagramNodes(t, configs)
+	now.Store(int64(time.Minute))
+	session := nodes[1].getLinks(0)[0].session
+	for age := 30 * time.Second; age > 0; age -= 20 * time.Millisecond {
+		nodes[0].datagrams.receivePacket(receivedPacket{data: session.sealDatagram(nil, kindFrame, nil), arrivalTime: time.Now().Add(-age)})
+	}
+	require.EqualValues(t, 1500, nodes[0].GetStatistics().DatagramsReceived)
 }
 
 func TestPauseLinkWhoseReadsYieldNoChunks(t *testing.T) {

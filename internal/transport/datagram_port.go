@@ -113,16 +113,16 @@ func (p *datagramPort) updateTokens() {
 	}
 }
 
-// suspendToken discards the datagrams of a flooding peer in the kernel. Its probes then fail, and it falls back to TLS.
+// suspendToken discards the datagrams of a flooding peer in the kernel, in case it goes on without a link.
 func (p *datagramPort) suspendToken(peer *peerState) {
 	if peer.isFlooding.Swap(true) {
 		return
 	}
 	p.updateTokens()
 	p.mesh.readsThrottled.Add(1)
-	p.mesh.logWarning("discarding the datagrams of a flooding peer", "peer", peer.id, "duration", admission.DatagramPenalty)
+	p.mesh.logWarning("discarding the datagrams of a flooding peer", "peer", peer.id, "duration", admission.FloodPenalty)
 	p.mesh.goroutines.Go(func() {
-		if waitForDelay(p.mesh.lifetime, admission.DatagramPenalty) {
+		if waitForDelay(p.mesh.lifetime, admission.FloodPenalty) {
 			peer.isFlooding.Store(false)
 			p.updateTokens()
 		}
@@ -140,8 +140,9 @@ func (p *datagramPort) receivePacket(packet receivedPacket) (pause time.Duration
 		return 0
 	}
 	now := p.mesh.config.ReadClock()
-	verdict := p.mesh.config.Admission.ChargeDatagram(now, peer.getMemberID())
-	if verdict >= admission.DatagramExcess || p.mesh.expelOffender(now, peer) || !p.deliverPacket(peer, packet) {
+	// A packet is charged as of its arrival, so that the backlog after a pause of this process is no flood.
+	verdict := p.mesh.config.Admission.ChargeDatagram(now-max(0, time.Since(packet.arrivalTime)), peer.getMemberID())
+	if p.mesh.enforceExpulsion(now, peer) || verdict >= admission.DatagramExcess || !p.deliverPacket(peer, packet) {
 		p.rejectedCount.Add(1)
 	}
 	switch verdict {

@@ -41,8 +41,8 @@ const (
 	maxDialPermitDuration = 250 * time.Millisecond
 	// pacedDialTimeout ends an attempt before its SYN is repeated, which would evade the pacing.
 	pacedDialTimeout = 950 * time.Millisecond
-	// refusedDialCost slows the attempts after a refusal, which on one host means that the process has stopped.
-	refusedDialCost = 4
+	// localRefusalCost slows the attempts after a refusal on loopback. That process has stopped, and dials when it starts.
+	localRefusalCost = maxConcurrentDials
 )
 
 var errHandshake = errors.New("establish link")
@@ -68,8 +68,8 @@ func (pacer *dialPacer) waitForTurn(ctx context.Context, previousErr error) (tim
 	case pacer == nil:
 	case previousErr != nil:
 		cost := 1
-		if errors.Is(previousErr, syscall.ECONNREFUSED) {
-			cost = refusedDialCost
+		if isLocalRefusal(previousErr) {
+			cost = localRefusalCost
 		}
 		if !pacer.redials.AllowN(time.Now(), cost) && pacer.redials.WaitN(ctx, cost) == nil {
 			timeout = pacedDialTimeout
@@ -83,6 +83,15 @@ func (pacer *dialPacer) waitForTurn(ctx context.Context, previousErr error) (tim
 		}
 	}
 	return timeout, release
+}
+
+func isLocalRefusal(err error) bool {
+	operationErr, isOperationErr := errors.AsType[*net.OpError](err)
+	if !isOperationErr || !errors.Is(err, syscall.ECONNREFUSED) {
+		return false
+	}
+	address, isTCP := operationErr.Addr.(*net.TCPAddr)
+	return isTCP && address.IP.IsLoopback()
 }
 
 func dialTCP(ctx context.Context, peer Peer) (net.Conn, error) {
@@ -129,10 +138,14 @@ func (m *Mesh) runDialer(ctx context.Context, peer *peerState, entries []Peer, d
 		}
 		return ctx.Err() != nil
 	}
-	for attemptCount := 0; waitForDelay(ctx, max(delay, time.Duration(peer.nextDialAt.Load())-m.config.ReadClock())); {
+	for attemptCount := 0; waitForDelay(ctx, max(delay, time.Duration(max(peer.nextDialAt.Load(), peer.deniedUntil.Load()))-m.config.ReadClock())); {
+		if m.enforceExpulsion(m.config.ReadClock(), peer) {
+			delay = redialInterval
+			continue
+		}
 		timeout, release := m.dialPacer.waitForTurn(ctx, err)
 		startTime := time.Now()
-		if !isSuperseded() && !m.expelOffender(m.config.ReadClock(), peer) {
+		if !isSuperseded() {
 			entry, previousErr := entries[attemptCount%len(entries)], err
 			attemptCount++
 			// One failed handshake is routine: the peer closes a connection that its own dial has superseded.

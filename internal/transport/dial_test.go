@@ -60,7 +60,9 @@ func (recorder *dialRecorder) collectDialTimes(t *testing.T, duration time.Durat
 	return recorder.dialTimes
 }
 
-func refuseDial(context.Context, Peer) (net.Conn, error) { return nil, syscall.ECONNREFUSED }
+func refuseDial(context.Context, Peer) (net.Conn, error) {
+	return nil, &net.OpError{Op: "dial", Addr: &net.TCPAddr{IP: net.IPv6loopback}, Err: syscall.ECONNREFUSED}
+}
 
 func TestRedialEveryPeerPromptlyWhateverTheFailure(t *testing.T) {
 	for name, dial := range map[string]func(context.Context, Peer) (net.Conn, error){
@@ -87,11 +89,11 @@ func TestRedialEveryPeerPromptlyWhateverTheFailure(t *testing.T) {
 }
 
 func TestPaceRedialsOnSharedHost(t *testing.T) {
-	for expected, dial := range map[int]func(context.Context, Peer) (net.Conn, error){40: dialUnreachable, 10: refuseDial} {
+	for expected, dial := range map[int]func(context.Context, Peer) (net.Conn, error){48: dialUnreachable, 3: refuseDial} {
 		synctest.Test(t, func(t *testing.T) {
 			redialCount := 0
-			for _, times := range startDialRecorder(t, 150, Config{Dial: dial, RedialsPerSecond: 40}).collectDialTimes(t, 100*time.Second) {
-				require.Greater(t, len(times), 100*expected/150-1, "expected an equal share for each peer")
+			for _, times := range startDialRecorder(t, 150, Config{Dial: dial, RedialsPerSecond: 48}).collectDialTimes(t, 100*time.Second) {
+				require.InDelta(t, 100*expected/150, len(times)-1, 2, "expected an equal share for each peer")
 				redialCount += len(times) - 1
 			}
 			require.InEpsilon(t, 100*expected, redialCount, 0.05)

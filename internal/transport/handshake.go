@@ -30,10 +30,23 @@ const (
 	preambleSize   = 4 + ed25519.SignatureSize
 	// handshakeTimeout is long, so that a paused or overloaded peer completes the attempt instead of causing more.
 	handshakeTimeout = 20 * time.Second
+
+	alertAccessDenied tls.AlertError = 49
+	// deniedRedialInterval can be long, because a peer dials by itself when its penalty for this member ends.
+	deniedRedialInterval = 2 * time.Minute
 )
 
 // errReachabilityTest ends a connection on which nothing was sent, as from a load balancer or a peer's link monitor.
 var errReachabilityTest = errors.New("connection is a reachability test")
+
+// accessDeniedRecord is a fatal TLS alert (RFC 8446, section 6). It answers the preamble of an expelled peer.
+var accessDeniedRecord = []byte{21, 3, 3, 0, 2, 2, byte(alertAccessDenied)}
+
+func isAccessDenied(err error) bool {
+	// Outside QUIC, crypto/tls reports an alert in an unexported type.
+	operationErr, isOperationErr := errors.AsType[*net.OpError](err)
+	return isOperationErr && operationErr.Err.Error() == alertAccessDenied.Error()
+}
 
 // hello is the first message of each end inside TLS, as two big-endian integers. In wire.Version2 the
 // token for the receiver's datagrams follows.
@@ -72,8 +85,9 @@ func (m *Mesh) readPreamble(connection net.Conn) (*peerState, error) {
 	}
 	peer := (*m.peers.Load())[from]
 	if peer != nil {
-		if m.expelOffender(m.config.ReadClock(), peer) {
-			return nil, errOffender
+		if m.enforceExpulsion(m.config.ReadClock(), peer) {
+			_, _ = connection.Write(accessDeniedRecord) // Without it, the peer only redials sooner.
+			return nil, errExpelled
 		}
 		if verified := peer.verifiedPreamble.Load(); verified != nil && subtle.ConstantTimeCompare(verified[:], preamble[:]) == 1 {
 			return peer, nil
@@ -108,7 +122,9 @@ func (m *Mesh) establishLink(connection net.Conn, peer *peerState, isDialer bool
 	}
 	err := l.connection.Handshake()
 	state := l.connection.ConnectionState()
-	if isDialer && state.CipherSuite != 0 { // A connection that ends before the key exchange costs little.
+	if isAccessDenied(err) {
+		peer.deniedUntil.Store(int64(m.config.ReadClock() + addJitter(deniedRedialInterval)))
+	} else if isDialer && state.CipherSuite != 0 { // A connection that ends before the key exchange costs little.
 		now := m.config.ReadClock()
 		peer.nextDialAt.Store(int64(now + m.config.Admission.ChargeDial(now, peer.getMemberID())))
 	}

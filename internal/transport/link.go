@@ -34,7 +34,7 @@ var (
 	// laneClasses includes laneControl.
 	laneClasses = [...]admission.Class{admission.ClassVoting, admission.ClassSync, admission.ClassEvidence, admission.ClassVoting}
 
-	errOffender = errors.New("peer is on the offender list")
+	errExpelled = errors.New("peer is expelled")
 
 	probeRequest  = queuedFrame{chunks: encodeFrame(laneControl, nil), isControl: true}
 	probeResponse = queuedFrame{chunks: encodeFrame(laneControl, []byte{0}), isControl: true}
@@ -270,9 +270,12 @@ func (l *link) receiveFrame(decoder *frameDecoder) error {
 func (l *link) admitChunk(lane Lane, byteCount int, isFinal bool) error {
 	l.readOverhead = max(0, l.readOverhead-byteCount-2*minReadCost)
 	controller, now := l.mesh.config.Admission, l.mesh.config.ReadClock()
+	if laneClasses[lane] == admission.ClassVoting && isFinal && !l.mesh.monitor.mayHaveBacklog(now) {
+		controller.DetectVotingFlood(now, l.peer.getMemberID())
+	}
 	switch {
-	case l.mesh.expelOffender(now, l.peer):
-		return errOffender
+	case l.mesh.enforceExpulsion(now, l.peer):
+		return errExpelled
 	case isFinal:
 		return l.pauseReading(controller.ChargeFrame(now, l.peer.getMemberID(), laneClasses[lane], byteCount))
 	default:

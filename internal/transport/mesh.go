@@ -87,7 +87,7 @@ func NewMesh(config Config) (*Mesh, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	if config.Admission == nil {
-		config.Admission = admission.NewController(config.Period)
+		config.Admission = admission.NewController(config.Period, len(config.Peers))
 	}
 	if config.ReadClock == nil {
 		startTime := time.Now()
@@ -104,6 +104,7 @@ func NewMesh(config Config) (*Mesh, error) {
 	m.lifetime, m.cancel = context.WithCancel(context.Background())
 	m.identity.Store(local)
 	m.peers.Store(&map[PeerID]*peerState{})
+	m.monitor.inspectedAt.Store(int64(config.ReadClock()))
 	m.datagrams.mesh = m
 	if err := m.datagrams.openSockets(); err != nil {
 		config.Logger.Error("datagrams are unavailable, so all messages use TLS", "error", err)

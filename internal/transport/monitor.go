@@ -20,6 +20,9 @@ const (
 	unreadTimeout     = 2 * time.Minute
 	minUnreadDuration = 2 * time.Second
 	maxUnreadSize     = 32 << 20
+	// After the monitor has not run for minPauseDuration, no frame counts as a flood for backlogDuration.
+	minPauseDuration = 2 * time.Second
+	backlogDuration  = 10 * time.Second
 	// streamProbeDivisor is the mean number of busy intervals between the probes of a link that sends no datagrams.
 	streamProbeDivisor = 64
 )
@@ -35,8 +38,27 @@ type linkActivity struct {
 
 // linkMonitor inspects the links that have sent lately, or wait for something. An idle link costs nothing.
 type linkMonitor struct {
+	// inspectedAt and backlogEndsAt are readings of Config.ReadClock.
+	inspectedAt, backlogEndsAt atomic.Int64
+
 	mutex   sync.Mutex
 	watched []*link
+}
+
+func (monitor *linkMonitor) isOverdue(now time.Duration) bool {
+	return now-time.Duration(monitor.inspectedAt.Load()) >= minPauseDuration
+}
+
+func (monitor *linkMonitor) recordInspection(now time.Duration) {
+	if monitor.isOverdue(now) {
+		monitor.backlogEndsAt.Store(int64(now + backlogDuration))
+	}
+	monitor.inspectedAt.Store(int64(now))
+}
+
+// mayHaveBacklog reports whether this process was lately paused, so that honest peers' frames arrive in a burst.
+func (monitor *linkMonitor) mayHaveBacklog(now time.Duration) bool {
+	return monitor.isOverdue(now) || now < time.Duration(monitor.backlogEndsAt.Load())
 }
 
 // watchLink schedules one inspection of l.
@@ -61,11 +83,12 @@ func (monitor *linkMonitor) takeLinks(spare []*link) []*link {
 func (m *Mesh) runMonitor() {
 	var links []*link
 	for waitForDelay(m.lifetime, monitorInterval) {
+		m.monitor.recordInspection(m.config.ReadClock())
 		links = m.monitor.takeLinks(links)
 		unreadAllowance := maxUnreadSize
 		for _, l := range links {
 			l.activity.isWatched.Store(false)
-			if l.isClosed() || m.expelOffender(m.config.ReadClock(), l.peer) {
+			if l.isClosed() || m.enforceExpulsion(m.config.ReadClock(), l.peer) {
 				continue
 			}
 			isAcknowledged, isFlushed := l.inspectTCP(), l.inspectBacklog(&unreadAllowance)

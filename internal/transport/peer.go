@@ -50,7 +50,9 @@ type peerState struct {
 	verifiedPreamble atomic.Pointer[[preambleSize]byte]
 	// nextDialAt is the reading of Config.ReadClock at which the budget for outbound handshakes allows another.
 	nextDialAt atomic.Int64
-	resolution atomic.Pointer[resolution]
+	// deniedUntil delays the next dial likewise, after the peer has said that this member is expelled.
+	deniedUntil atomic.Int64
+	resolution  atomic.Pointer[resolution]
 
 	// Mesh.mutex guards changes to the fields of this group.
 	entries      atomicSlice[Peer]
@@ -97,9 +99,9 @@ func describePath(links []*link) (path wire.Path, isBlocked bool) {
 	return path, isBlocked
 }
 
-// expelOffender reports whether peer is on the offender list, and if so closes its links.
-func (m *Mesh) expelOffender(now time.Duration, peer *peerState) bool {
-	if !m.config.Admission.Offenders.ContainsMember(now, peer.getMemberID()) {
+// enforceExpulsion reports whether peer is expelled, and if so closes its links.
+func (m *Mesh) enforceExpulsion(now time.Duration, peer *peerState) bool {
+	if !m.config.Admission.IsExpelled(now, peer.getMemberID()) {
 		return false
 	}
 	for _, l := range peer.links.load() {
@@ -171,6 +173,7 @@ func (m *Mesh) addLink(added *link) error {
 	}
 	added.mutex.Unlock()
 	m.restartDialerLocked(peer, 0)
+	peer.deniedUntil.Store(0)
 	m.handshakesCompleted.Add(1)
 	// The reader is a new goroutine because the handshake has grown the stack of this one.
 	m.goroutines.Go(added.runReader)

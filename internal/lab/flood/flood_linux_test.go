@@ -56,7 +56,7 @@ var (
 		{"sync_lane", []traffic{{malformedBulk, 50}}},
 		{"requests", []traffic{{syncRequest, 500}, {historyRequest, 500}}},
 		{"datagrams", []traffic{{datagramVote, 2000}}},
-		{"within_budgets", []traffic{{streamVote, 32}, {datagramVote, 160}}},
+		{"within_budgets", []traffic{{streamVote, 32}, {datagramVote, 75}}},
 		{"never_coalesced", []traffic{{streamVote, 32}, {datagramVote, 50}}},
 	}
 )

@@ -53,7 +53,7 @@ func (p *process) admitMessage(received *transmission) bool {
 				return true
 			}
 			if verdict == admission.DatagramFlood {
-				suspended.datagramsEndAt = s.now + admission.DatagramPenalty
+				suspended.datagramsEndAt = s.now + admission.FloodPenalty
 			}
 		}
 	case s.now < suspended.streamEndsAt:

@@ -72,7 +72,7 @@ func (m *member) startProcess(storage *disk) *process {
 	s.recordEvent("start", m.id, nil)
 	p := &process{member: m, storage: storage, startedAt: s.now, linkStates: make([]linkState, len(s.members))}
 	p.roundTrips, p.wake = make([]time.Duration, len(s.members)), p.handleWake
-	p.admission, p.suspensions = admission.NewController(s.getPeriod()), make([]suspension, len(s.members))
+	p.admission, p.suspensions = admission.NewController(s.getPeriod(), len(s.members)), make([]suspension, len(s.members))
 	p.signer = m.openSigner(storage)
 	if p.signer.IsLost() && !m.isFaulty() {
 		s.reportViolation(PropertyDurability, "member=%d lost its vote log on an intact disk", m.id)

@@ -1,0 +1,95 @@
+package admission
+
+import "time"
+
+const (
+	// referencePeriod is the period for which the rates are stated. A shorter period raises them in proportion.
+	referencePeriod = 500 * time.Millisecond
+
+	// The engine retransmits a message maxRetransmissionRate times a second, or less if all members together would exceed
+	// totalRetransmissionRate. The floor leaves room for probes.
+	maxRetransmissionRate   = 50
+	minRetransmissionRate   = 10
+	totalRetransmissionRate = 15_000
+
+	// A peer floods the voting lane above totalVotingFloodRate frames a second divided by the member count, and at least
+	// minVotingFloodRate, which is twice a coordinator's rate. The burst covers the backlog of a link that TCP repairs.
+	totalVotingFloodRate    = 16_384
+	minVotingFloodRate      = 24
+	votingFloodBurstSeconds = 8
+)
+
+// A share covers what an honest member sends in any role. A pool covers small networks, where one peer does the work
+// of many, and the backlog after a pause.
+var receiveBudgets = [classCount]struct{ frames, pooledFrames, bytes, pooledBytes Rate }{
+	ClassVoting:   {Rate{32, 256}, Rate{1024, 8192}, Rate{64 << 10, 256 << 10}, Rate{1 << 20, 8 << 20}},
+	ClassSync:     {Rate{8, 64}, Rate{256, 4096}, Rate{32 << 10, 256 << 10}, Rate{1 << 20, 8 << 20}},
+	ClassEvidence: {Rate{16, 128}, Rate{256, 1024}, Rate{64 << 10, 512 << 10}, Rate{1 << 20, 8 << 20}},
+	classResponse: {frames: Rate{256, 4096}, bytes: Rate{512 << 10, 6 << 20}},
+}
+
+// sendRates keep the bulk lanes below three quarters of the receiver's budget, so that it never stops reading an honest
+// peer, whose votes are on the same stream. A peer of [wire.Version1] has one budget for both, that of classResponse.
+var sendRates = [classCount]Rate{ClassSync: {336 << 10, 4224 << 10}, ClassEvidence: {48 << 10, 384 << 10}}
+
+// minSendCosts is the least that a chunk counts against a send rate, which keeps the sender within the frame budget too.
+var minSendCosts = [classCount]int{ClassSync: 2 << 10, ClassEvidence: 4 << 10}
+
+// DatagramVerdict classifies a datagram by its sender's rate. The values are in ascending order of that rate.
+type DatagramVerdict uint8
+
+const (
+	// DatagramOrdinary is to be delivered.
+	DatagramOrdinary DatagramVerdict = iota
+	// DatagramFrequent is to be delivered too, but its sender is not worth a wake-up for each.
+	DatagramFrequent
+	// DatagramExcess is to be dropped.
+	DatagramExcess
+	// DatagramFlood is to be dropped, and has expelled its sender for FloodPenalty.
+	DatagramFlood
+)
+
+// datagramRates holds what each verdict adds to the previous, in multiples of the retransmission rate. An honest member
+// stays below 1 on average, and reaches 3 for a part of a round.
+var datagramRates = [DatagramFlood]Rate{{1, 4}, {0.5, 4}, {0.5, 4}}
+
+var (
+	inboundHandshakeRate  = Rate{0.5, 16}
+	outboundHandshakeRate = Rate{0.25, 16}
+)
+
+// budgets holds the quotas for one period and member count.
+type budgets struct {
+	period      time.Duration
+	memberCount int
+
+	receivedFrames, receivedBytes, sentBytes [classCount]*Quota
+	datagrams                                [DatagramFlood]*Quota
+	votingFlood                              *Quota
+	// The directions are separate, so that replayed preambles cannot prevent a dial.
+	inboundHandshakes, outboundHandshakes *Quota
+}
+
+func newBudgets(period time.Duration, memberCount int) *budgets {
+	factor := max(1, float64(referencePeriod)/float64(period))
+	newQuota := func(share, pool Rate) *Quota {
+		return NewQuota(Rate{share.PerSecond * factor, share.Burst}, Rate{pool.PerSecond * factor, pool.Burst})
+	}
+	newShare := func(perSecond, burst float64) *Quota { return newQuota(Rate{perSecond, int(burst * factor)}, Rate{}) }
+	divisor := float64(max(1, memberCount))
+	floodRate := max(minVotingFloodRate, totalVotingFloodRate/divisor)
+	b := &budgets{
+		period: period, memberCount: memberCount, votingFlood: newShare(floodRate, votingFloodBurstSeconds*floodRate),
+		inboundHandshakes: newQuota(inboundHandshakeRate, Rate{}), outboundHandshakes: newQuota(outboundHandshakeRate, Rate{}),
+	}
+	for class, budget := range receiveBudgets {
+		b.receivedFrames[class] = newQuota(budget.frames, budget.pooledFrames)
+		b.receivedBytes[class] = newQuota(budget.bytes, budget.pooledBytes)
+		b.sentBytes[class] = newQuota(sendRates[class], Rate{})
+	}
+	retransmissionRate := min(max(totalRetransmissionRate/divisor, minRetransmissionRate), maxRetransmissionRate)
+	for verdict, multiple := range datagramRates {
+		b.datagrams[verdict] = newShare(multiple.PerSecond*retransmissionRate, float64(multiple.Burst)*retransmissionRate)
+	}
+	return b
+}
