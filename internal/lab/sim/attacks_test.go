@@ -223,7 +223,7 @@ func TestLyingCoordinatorCostsAtMostOneSecond(t *testing.T) {
 			setBehaviours(t, s, behaviour, "withheld_votes", "false_complaints")
 			report := measurePace(s, selectScale(8, 40), isAnyMember)
 			requireNoViolation(t, s)
-			t.Logf("served=%.3f p99=%s maxGap=%s lyingBatchCount=%d", report.getServedShare(), report.computeWait(0.99), report.maxGap, report.lyingBatchCount)
+			t.Logf("%s: served=%.3f p99=%s maxGap=%s lyingBatchCount=%d", behaviour, report.getServedShare(), report.computeWait(0.99), report.maxGap, report.lyingBatchCount)
 			require.LessOrEqual(t, report.maxGap, s.getPeriod()+time.Second, "%s", report)
 			require.LessOrEqual(t, len(report.lateSlots), 3, "%s", report)
 		})
