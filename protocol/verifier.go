@@ -188,6 +188,9 @@ func (v *Verifier) VerifyEvidence(evidence *Evidence) ([]MemberID, error) {
 	if accused.CountMembers() == 0 {
 		return nil, fmt.Errorf("verify evidence: %w: no member signed both", ErrNoConflict)
 	}
+	if v.verifyVotePair(&evidence.First, &evidence.Second) {
+		return v.MemberSet.ListIDs(accused), nil
+	}
 	for _, statement := range []*SignedStatement{&evidence.First, &evidence.Second} {
 		if err := v.VerifyStatement(statement); err != nil {
 			return nil, fmt.Errorf("verify evidence: %w", err)

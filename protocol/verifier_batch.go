@@ -88,3 +88,12 @@ func (v *Verifier) verifyCertificateBatch(curves *curveScheme, certificates []Le
 	_, err := v.replaceScheme(deferred).findInvalidCertificate(nil, certificates)
 	return err == nil && curves.verifyAggregateBatch(deferred.checks)
 }
+
+// verifyVotePair reports whether one batch check accepts both votes. After false, the caller checks them singly.
+func (v *Verifier) verifyVotePair(first, second *SignedStatement) bool {
+	curves, isCurveScheme := v.Scheme.(*curveScheme)
+	deferred := &deferringScheme{Scheme: v.Scheme}
+	recorder := v.replaceScheme(deferred)
+	return isCurveScheme && first.Type.IsVote() && recorder.VerifyStatement(first) == nil && recorder.VerifyStatement(second) == nil &&
+		curves.verifyAggregateBatch(deferred.checks)
+}

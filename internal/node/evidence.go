@@ -135,6 +135,10 @@ func (service *evidenceService) restoreFindings() error {
 	for _, stored := range findings.Proofs {
 		service.machine.RestoreProof(stored)
 	}
+	// Without a header the machine would withhold the restored accusations.
+	if head, _ := service.archive.ReadCertificate(service.archive.GetLatestBatch()); head != nil {
+		service.machine.HandleCommit(&head.Header)
+	}
 	service.publishRetained(findings.Proofs)
 	service.advanceMachine()
 	if findings.Fork != nil {
