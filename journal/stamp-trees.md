@@ -86,3 +86,23 @@ The defect needed no liar. Any member whose certificate was that late lost the b
 The simulator runs the real pool under eight combinations of censoring, delaying and withholding coordinators at 4, 7 and 31 members,
 and no request of a voting member reaches its 2.8 s timeout. Without the carrier's audit, or without the audit's check of the stamp roots,
 the first seed fails. With the first version, on 25 processes with 8 liars (`time-requests-censored`, 64 s), all 5,521 requests were answered, with p99 1.41 s.
+
+## False requests
+
+One member could claim in every batch that it was left out, and require an audit. Waiting for the coordinator's own copy of the proposal does not close that: a request
+that arrives just before the slot makes an idle member cut its root late, an honest coordinator proposes without it, and the member audits.
+
+| Option | Verdict |
+| --- | --- |
+| A quota for each requester | Not built. One request in a batch suffices, and 333 members can take turns. |
+| Keep cutting on time for a while after any request | Not built. A lost root would still cause an audit. |
+| Audit only after a coordinator has left out the carrier's own root | Chosen. A carrier that gets a path answers the request anyway. |
+
+`TestFalseCarryRequestsCauseNoAudit` sweeps 40 requests across the slot, for 30 members in three regions without loss: 2 audits without the rule, none with it.
+A member whose root misses two proposals in a row still audits an honest coordinator. A censored member waits one batch longer, within its timeout in every simulated combination.
+
+The first version forgot that it had been left out after any path, or a batch without a cut. A coordinator that withheld all paths and delayed certificates then
+made a request time out, because the path from an audit reset the rule. Only a path that comes with a proposal does so now.
+
+With 333 false requests in a batch, the pool's tree and encoded replies take 2.2 to 2.4 ms (`BenchmarkFalseCarryRequests`, three runs on a busy host), which is 0.5% of a core.
+The 1,332 frames a second that carry them were not measured on real processes; at 16 µs each they would be 2%.

@@ -67,7 +67,6 @@ func listClientPatterns(streamCount int) []clientPattern {
 		{"many header fields", []byte(subscribe + manyFields + "\r\n"), 20000},
 		{"incomplete header", []byte(subscribe + manyFields), 20000},
 		{"input behind a stream", []byte(subscribe + "\r\n" + strings.Repeat("x", 128<<10)), 20000},
-		{"input behind a wait", []byte("GET /v1/batches/99999?wait=1m HTTP/1.1\r\nHost: h\r\n" + manyFields + "\r\n" + strings.Repeat("x", 5<<10)), 20000},
 		{"unread responses", []byte(strings.Repeat("GET /page/worker.js HTTP/1.1\r\nHost: h\r\n\r\n", 40)), 10000},
 		{"incomplete body", fmt.Appendf(nil, post, 256<<10, strings.Repeat(" ", 255<<10)), 10240},
 		{"unread receipts", fmt.Appendf(nil, post, len(stampBody), stampBody), 10000},
@@ -87,6 +86,8 @@ func listClientPatterns(streamCount int) []clientPattern {
 			return appendFrame(input, resetStream, 0, streamID, "\x00\x00\x00\x08")
 		}), 50},
 		{"HTTP2 unread pings", buildHTTP2Input(5*streamCount, func(input []byte, _ int) []byte { return appendFrame(input, ping, 0, 0, "12345678") }), 200},
+		// These requests outlast their connections, so they come last.
+		{"input behind a wait", []byte("GET /v1/batches/99999?wait=8s HTTP/1.1\r\nHost: h\r\n" + manyFields + "\r\n" + strings.Repeat("x", 5<<10)), 20000},
 	}
 }
 

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -74,6 +75,17 @@ func TestOneCallerCannotUseUpSharedLimit(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSimilarCallersDoNotDisplaceEachOthersTimeRequests(t *testing.T) {
+	node := apitest.StartNode(t, network, api.Limits{MaxStampRequests: 8})
+	synctest.Test(t, func(t *testing.T) {
+		server := api.NewServer(node.BuildConfig(node.Archive))
+		for index := range 8 {
+			require.Equal(t, "blocked", startRequest(t.Context(), server, fmt.Sprintf("192.0.2.%d:1", 1+index/5), "/v1/time", "")())
+		}
+		require.Contains(t, startRequest(t.Context(), server, "192.0.2.2:1", "/v1/time", "")(), "overloaded")
+	})
 }
 
 // The digests of an abandoned request stay in the pool while it shares a group with a waiting one.

@@ -3,6 +3,7 @@ package api_test
 import (
 	"crypto/tls"
 	"fmt"
+	"net"
 	"os/exec"
 	"regexp"
 	"runtime"
@@ -82,6 +83,16 @@ func (process *loadedProcess) measureMemory(t *testing.T) (residentSize, socketS
 	return process.readStat().ResidentMemory(), socketSize
 }
 
+func (process *loadedProcess) servesOtherAddress() bool {
+	dialer := net.Dialer{Timeout: 500 * time.Millisecond, LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 200)}}
+	connection, err := dialer.Dial("tcp", process.address)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = connection.Close() }()
+	return connection.SetDeadline(time.Now().Add(dialer.Timeout)) == nil && isServed(connection)
+}
+
 // RLIMIT_DATA needs no privilege and covers even untouched pages, but not socket buffers, which the test adds.
 func TestNodeVotesUnderMemoryLimit(t *testing.T) {
 	const processLimit, statedBudget = 512 << 20, 400 << 20
@@ -90,27 +101,31 @@ func TestNodeVotesUnderMemoryLimit(t *testing.T) {
 		idleSize, _ := process.measureMemory(t)
 		applyPatterns := func(name string, connectionCount int, patterns ...clientPattern) {
 			clients := &clientSet{address: process.address, tlsConfig: clientTLS, sourceCount: 16}
-			var openedCount, keptCount, maxSize, maxSocketSize int
+			var openedCount, keptCount, maxSize, maxSocketSize, probeCount, servedCount int
 			missedSlotCount, longestWait := process.measureVoting(t, func() {
 				defer clients.closeSockets()
 				result := make(chan int, 1)
 				go func() { result <- clients.sendPatterns(t.Context(), connectionCount, patterns...) }()
 				for remainingCount, ticks := 5, time.Tick(100*time.Millisecond); remainingCount > 0; remainingCount -= len(result) {
 					<-ticks
+					if probeCount++; process.servesOtherAddress() {
+						servedCount++
+					}
 					residentSize, socketSize := process.measureMemory(t)
 					maxSize, maxSocketSize = max(maxSize, residentSize+socketSize), max(maxSocketSize, socketSize)
 				}
 				openedCount, keptCount = <-result, clients.countOpen()
 			})
-			t.Logf("%s: opened=%d kept=%d growth=%d MiB sockets=%d MiB missedSlots=%d longestWait=%s",
-				name, openedCount, keptCount, (maxSize-idleSize)>>20, maxSocketSize>>20, missedSlotCount, longestWait.Round(time.Millisecond))
+			t.Logf("%s: opened=%d kept=%d growth=%d MiB sockets=%d MiB missedSlots=%d longestWait=%s otherAddressServed=%d/%d",
+				name, openedCount, keptCount, (maxSize-idleSize)>>20, maxSocketSize>>20, missedSlotCount, longestWait.Round(time.Millisecond), servedCount, probeCount)
 			assert.Greater(t, openedCount, connectionCount*9/10, name)
 			assert.LessOrEqual(t, maxSize-idleSize, statedBudget, name)
+			assert.Positive(t, servedCount, name)
 			assert.Less(t, longestWait, 2*time.Second, name)
 		}
+		applyPatterns("all", 5000, listClientPatterns(budget.MaxStreamCount)...)
 		for _, pattern := range listClientPatterns(budget.MaxStreamCount) {
 			applyPatterns(pattern.name, pattern.connectionCount, pattern)
 		}
-		applyPatterns("all", 5000, listClientPatterns(budget.MaxStreamCount)...)
 	})
 }

@@ -60,7 +60,10 @@ func startLoadedProcess(t testing.TB, serverTLS *tls.Config, commandPrefix ...st
 	cluster, err := devnet.StartCluster(t.Context(), manifest)
 	require.NoError(t, err)
 	t.Cleanup(cluster.Terminate)
-	require.NoError(t, cluster.WaitUntilReady(t.Context()))
+	require.Eventually(t, func() bool {
+		status, _, _ := fetchBody(http.DefaultClient, manifest.Members[1].APIURL+"/v1/batches/2")
+		return status == http.StatusOK
+	}, testTimeout, 50*time.Millisecond)
 	require.NoError(t, manifest.Members[3].SendSignal(syscall.SIGTERM))
 
 	process := &loadedProcess{address: addresses[0].API, processID: loaded.ProcessID}

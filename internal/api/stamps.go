@@ -52,13 +52,19 @@ func (server *Server) addStampRoutes() {
 	server.addRoutes("/v1/stamps", routes{http.MethodPost: server.admitStampRequests(server.handleStamps)})
 }
 
+// mayWait lets caller displace a waiting request only if another holds twice as many.
+// Similar callers would otherwise displace each other, and learn of those refusals late.
+func (admission *stampAdmission) mayWait(caller fairshare.Caller) bool {
+	return admission.requests.HasHeadroom(caller, 1, 0)
+}
+
 // findEarlyRefusal returns the response with which admitStampRequests would refuse a request for route, or nil.
 func (server *Server) findEarlyRefusal(caller fairshare.Caller, route []byte) (message []byte) {
 	admission := &server.stampAdmission
 	switch {
 	case string(route) != "GET /v1/time" && string(route) != "POST /v1/stamps":
 		return nil
-	case !admission.requests.CanAcquire(caller, 1):
+	case !admission.mayWait(caller):
 		message = admission.requests.refusal.message
 	case !admission.rate.CanAdmitRequest(caller):
 		message = admission.rateRefusal.message
@@ -98,7 +104,11 @@ func (server *Server) admitStampRequests(handle func(http.ResponseWriter, admitt
 		}
 		// A request that is refused for one limit takes nothing from another.
 		caller := fairshare.ParseCaller(request.RemoteAddr)
-		if admission.requests.CanAcquire(caller, 1) && !admission.rate.AdmitRequest(caller) {
+		if !admission.mayWait(caller) {
+			server.scheduler.notifyOverload()
+			return admission.requests.refusal
+		}
+		if !admission.rate.AdmitRequest(caller) {
 			server.scheduler.notifyOverload()
 			return admission.rateRefusal
 		}
