@@ -151,7 +151,7 @@ func (client *Client) sendCall(ctx context.Context, call apiCall) (io.ReadCloser
 	if call.preference != "" {
 		request.Header.Set("Prefer", call.preference)
 	}
-	response, err := client.HTTPClient.Do(request)
+	response, err := client.getHTTPClient().Do(request)
 	if err != nil {
 		return nil, err
 	}

@@ -31,7 +31,8 @@ var ErrInvalidAnswer = errors.New("invalid answer")
 
 // Client is safe for concurrent use. Its exported fields may be changed only before the first call.
 type Client struct {
-	// HTTPClient sends the requests. The default follows no redirect.
+	// HTTPClient sends the requests. The default follows no redirect. If its transport is an
+	// *http.Transport without HTTP2.SendPingTimeout, the client uses a copy that detects dead connections.
 	HTTPClient *http.Client
 	// RequestTimeout limits one request to one node. 0, the default, means 5 s,
 	// or more if the current period is so long that a time request can take more than 3 s.
@@ -41,6 +42,9 @@ type Client struct {
 	Token string
 	// AllowsCleartextToken lets those calls use http with a host other than loopback.
 	AllowsCleartextToken bool
+
+	checkedHTTPClient *http.Client
+	prepareHTTPClient sync.Once
 
 	trust    *protocol.TrustStore
 	receipts *document.ReceiptVerifier
