@@ -5,12 +5,12 @@ import (
 	"sync/atomic"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
-	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
-	blst "github.com/supranational/blst/bindings/go"
+
+	"laketon.example/laketon/internal/curve"
 )
 
-// blst decodes, validates, hashes and adds points. gnark-crypto, which is faster
-// but not constant-time, computes the pairing of single checks and sees only
+// Package curve decodes, validates, hashes and adds points. gnark-crypto, which is
+// fast but not constant-time, computes the pairing of single checks and sees only
 // validated public points. See journal/pairing-check.md.
 
 // The BLS ciphersuites: minimal signature size, with proofs of possession.
@@ -19,14 +19,11 @@ const (
 	PossessionCiphersuite = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 )
 
-// pointFlagMask selects the compression, identity and sign flags in the first byte of a point.
-const pointFlagMask = 0xe0
-
 // millerLines holds the part of a Miller loop that depends only on its G2 point.
 type millerLines = [2][len(bls.LoopCounter) - 1]bls.LineEvaluationAff
 
 var getNegatedGeneratorLines = sync.OnceValue(func() *millerLines {
-	return computeLines(new(blst.P2).SubAssign(blst.P2Generator()).ToAffine())
+	return computeLines(new(curve.GetNegatedGenerator()))
 })
 
 // aggregateKey is the sum of the keys of signers, prepared for pairing.
@@ -41,38 +38,35 @@ type aggregateKey struct {
 
 // voteKeys holds a member set's validated BLS public keys.
 type voteKeys struct {
-	keys []*blst.P2Affine
+	keys []*curve.G2
 	// getSum adds all keys at its first call, which most retired member sets never get.
-	getSum func() *blst.P2
+	getSum func() *curve.G2
 	// lastVerified is the key of the latest valid signature by a majority. The
 	// next certificate reuses it if it has the same signers.
 	lastVerified atomic.Pointer[aggregateKey]
 }
 
-func newVoteKeys(keys []*blst.P2Affine) *voteKeys {
-	return &voteKeys{keys: keys, getSum: sync.OnceValue(func() *blst.P2 { return blst.P2AffinesAdd(keys) })}
+func newVoteKeys(keys []*curve.G2) *voteKeys {
+	return &voteKeys{keys: keys, getSum: sync.OnceValue(func() *curve.G2 { return new(curve.SumG2(keys)) })}
 }
 
 func (v *voteKeys) isMajority(signers Bitmap) bool { return signers.CountMembers() > len(v.keys)/2 }
 
 // sumKeys adds the keys of signers, or subtracts the absent keys from the sum
 // of all if those are fewer.
-func (v *voteKeys) sumKeys(signers Bitmap) *blst.P2Affine {
+func (v *voteKeys) sumKeys(signers Bitmap) *curve.G2 {
 	isMajority := v.isMajority(signers)
-	selected := make([]*blst.P2Affine, 0, len(v.keys)/2)
+	selected := make([]*curve.G2, 0, len(v.keys)/2)
 	for index, key := range v.keys {
 		if signers.Contains(index) != isMajority {
 			selected = append(selected, key)
 		}
 	}
-	sum := new(blst.P2)
-	if len(selected) > 0 {
-		sum = blst.P2AffinesAdd(selected)
-	}
+	sum := curve.SumG2(selected)
 	if isMajority {
-		sum = v.getSum().Sub(sum)
+		sum.Sub(v.getSum(), &sum)
 	}
-	return sum.ToAffine()
+	return &sum
 }
 
 func (v *voteKeys) VerifyAggregate(message []byte, signers Bitmap, signature VoteSignature) bool {
@@ -92,54 +86,41 @@ func (*voteKeys) AggregateShares(shares []VoteShare) (VoteSignature, bool) {
 	if len(shares) == 0 {
 		return VoteSignature{}, false
 	}
-	points := make(blst.P1Affines, len(shares))
+	points := make([]curve.G1, len(shares))
 	for index := range shares {
-		// Deserialize also accepts the identity, and a compressed point followed by any 48 bytes.
-		if shares[index][0]&pointFlagMask != 0 || points[index].Deserialize(shares[index][:]) == nil {
+		if !curve.DecodeShare((*[96]byte)(&shares[index]), &points[index]) {
 			return VoteSignature{}, false
 		}
 	}
-	return VoteSignature(points.Add().Compress()), true
+	return new(curve.SumG1(points)).Bytes(), true
 }
 
 // computeLines prepares key, a point of G2, for verifyPairing. It returns nil
 // for the identity, which valid keys can sum to.
-func computeLines(key *blst.P2Affine) *millerLines {
-	if key.Equals(new(blst.P2Affine)) {
+func computeLines(key *curve.G2) *millerLines {
+	if key.IsInfinity() {
 		return nil
 	}
-	var point bls.G2Affine
-	setCoordinates(key.Serialize(), &point.X.A1, &point.X.A0, &point.Y.A1, &point.Y.A0)
-	lines := bls.PrecomputeLines(point)
-	return &lines
+	return new(bls.PrecomputeLines(*key))
 }
 
 // verifyPairing checks e(signature, -g2) * e(H(message), key) = 1 with one
 // shared Miller loop. It refuses nil keyLines, and a signature that is the
 // identity or outside the prime-order subgroup.
 func verifyPairing(keyLines *millerLines, message []byte, ciphersuite string, signature VoteSignature) bool {
-	point, isValid := decodeSignature(signature)
+	points, isValid := curve.DecodeSignatures(signature)
 	if keyLines == nil || !isValid {
 		return false
 	}
-	loop := computeMillerLoop([]bls.G1Affine{point, convertPoint(hashToCurve(message, ciphersuite))}, getNegatedGeneratorLines(), keyLines)
+	loop := computeMillerLoop(append(points, curve.HashToG1(ciphersuite, message)...), getNegatedGeneratorLines(), keyLines)
 	return isPairingOne(&loop)
-}
-
-// decodeSignature fails if signature is malformed, the identity or outside the prime-order subgroup.
-func decodeSignature(signature VoteSignature) (bls.G1Affine, bool) {
-	point := new(blst.P1Affine).Uncompress(signature[:])
-	if point == nil || !point.SigValidate(true) {
-		return bls.G1Affine{}, false
-	}
-	return convertPoint(point.Serialize()), true
 }
 
 // lineBuffers holds the copies that MillerLoopFixedQ overwrites, 24 kB for each pair.
 var lineBuffers = sync.Pool{New: func() any { return new([2]millerLines) }}
 
 // computeMillerLoop returns the product of the Miller loops of one or two points with the lines at the same index.
-func computeMillerLoop(points []bls.G1Affine, lines ...*millerLines) bls.GT {
+func computeMillerLoop(points []curve.G1, lines ...*millerLines) bls.GT {
 	buffer, _ := lineBuffers.Get().(*[2]millerLines)
 	defer lineBuffers.Put(buffer)
 	for index := range lines {
@@ -154,22 +135,4 @@ func computeMillerLoop(points []bls.G1Affine, lines ...*millerLines) bls.GT {
 func isPairingOne(loop *bls.GT) bool {
 	pairing := bls.FinalExponentiation(loop)
 	return pairing.IsOne()
-}
-
-// hashToCurve returns the uncompressed G1 point of message (RFC 9380).
-func hashToCurve(message []byte, ciphersuite string) []byte {
-	return blst.HashToG1(message, []byte(ciphersuite)).Serialize()
-}
-
-// convertPoint converts an uncompressed G1 point other than the identity.
-func convertPoint(serialized []byte) (point bls.G1Affine) {
-	setCoordinates(serialized, &point.X, &point.Y)
-	return point
-}
-
-// setCoordinates fills coordinates from an uncompressed point other than the identity.
-func setCoordinates(serialized []byte, coordinates ...*fp.Element) {
-	for index, coordinate := range coordinates {
-		coordinate.SetBytes(serialized[index*fp.Bytes:][:fp.Bytes])
-	}
 }

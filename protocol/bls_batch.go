@@ -4,14 +4,8 @@ import (
 	"crypto/rand"
 	"slices"
 
-	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
-	blst "github.com/supranational/blst/bindings/go"
+	"laketon.example/laketon/internal/curve"
 )
-
-// aggregateCoefficientSize is the size in bytes of the random coefficients of
-// verifyLinearCombination. They are drawn after the batch is fixed, so an invalid
-// batch passes with probability 2^-64, which is also that of the subgroup check.
-const aggregateCoefficientSize = 8
 
 // aggregateCheck is one aggregate signature of a batch.
 type aggregateCheck struct {
@@ -23,83 +17,70 @@ type aggregateCheck struct {
 // signerGroup holds the hashed messages and the coefficients of the checks with equal signers.
 type signerGroup struct {
 	signers      Bitmap
-	points       blst.P1Affines
+	points       []curve.G1
 	coefficients []byte
 }
 
 // pairBuilder returns pairs whose product of pairings is the right side of verifyLinearCombination.
-type pairBuilder func(points blst.P1Affines, coefficients []byte) (keys []blst.P2Affine, sums []blst.P1Affine)
+type pairBuilder func(points []curve.G1, coefficients []byte) (keys []curve.G2, sums []curve.G1)
 
 // verifyLinearCombination reports whether the signature of every check is valid. With
 // a random coefficient r[i] for each check, it tests
 //
 //	e(sum of r[i] * signature[i], g2) = product of e(r[i] * H(message[i]), key[i])
 //
+// The coefficients are drawn after the batch is fixed, so an invalid batch passes
+// with probability 2^-64, which is also that of the subgroup check.
 // See journal/audit-batch-verification.md.
 func verifyLinearCombination(checks []aggregateCheck, ciphersuite string, buildPairs pairBuilder) bool {
-	signatures, isValid := decodeSignatures(checks)
+	encoded, messages := make([][48]byte, len(checks)), make([][]byte, len(checks))
+	for index, check := range checks {
+		encoded[index], messages[index] = check.signature, check.message
+	}
+	signatures, isValid := curve.DecodeSignatures(encoded...)
 	if !isValid {
 		return false
 	}
-	hashes := make(blst.P1s, len(checks))
-	for index := range checks {
-		hashes[index] = *blst.HashToG1(checks[index].message, []byte(ciphersuite))
-	}
-	coefficients := make([]byte, len(checks)*aggregateCoefficientSize)
+	coefficients := make([]byte, len(checks)*curve.CoefficientSize)
 	_, _ = rand.Read(coefficients) // It never returns an error.
-	keys, sums := buildPairs(hashes.ToAffine(), coefficients)
-	signatureSum := signatures.Mult(coefficients, 8*aggregateCoefficientSize).ToAffine()
+	keys, sums := buildPairs(curve.HashToG1(ciphersuite, messages...), coefficients)
 	return len(keys) > 0 &&
-		blst.Fp12FinalVerify(blst.Fp12MillerLoop(blst.P2Generator().ToAffine(), signatureSum), blst.Fp12MillerLoopN(keys, sums))
+		curve.IsPairingProductOne(append(sums, curve.CombineG1(signatures, coefficients)), append(keys, curve.GetNegatedGenerator()))
 }
 
 // verifyAggregateBatch reports whether VerifyAggregate accepts every check.
 func (v *voteKeys) verifyAggregateBatch(checks []aggregateCheck) bool {
-	return verifyLinearCombination(checks, VoteCiphersuite, func(points blst.P1Affines, coefficients []byte) ([]blst.P2Affine, []blst.P1Affine) {
+	return verifyLinearCombination(checks, VoteCiphersuite, func(points []curve.G1, coefficients []byte) ([]curve.G2, []curve.G1) {
 		groups := groupBySigners(checks, points, coefficients)
-		groupSums := make(blst.P1s, len(groups))
+		groupSums := make([]curve.G1, len(groups))
 		for index, group := range groups {
-			groupSums[index] = *group.points.Mult(group.coefficients, 8*aggregateCoefficientSize)
+			groupSums[index] = curve.CombineG1(group.points, group.coefficients)
 		}
 		// Each pair costs a Miller loop, and a group's pair also a sum of keys.
 		buildPairs := v.buildGroupPairs
 		if len(groups) > len(v.keys)*2/3 {
 			buildPairs = v.buildMemberPairs
 		}
-		return buildPairs(groups, groupSums.ToAffine())
+		return buildPairs(groups, groupSums)
 	})
 }
 
 // verifyPossessionBatch reports whether every record's possession proof is valid for the validated key at the same index.
-func verifyPossessionBatch(records []*MemberRecord, voteKeys []*blst.P2Affine) bool {
-	checks, keys := make([]aggregateCheck, len(records)), make([]blst.P2Affine, len(records))
+func verifyPossessionBatch(records []*MemberRecord, voteKeys []*curve.G2) bool {
+	checks, keys := make([]aggregateCheck, len(records)), make([]curve.G2, len(records))
 	for index, record := range records {
 		checks[index], keys[index] = aggregateCheck{message: record.BuildPossessionMessage(), signature: record.Possession}, *voteKeys[index]
 	}
-	return verifyLinearCombination(checks, PossessionCiphersuite, func(points blst.P1Affines, coefficients []byte) ([]blst.P2Affine, []blst.P1Affine) {
-		scaled := make(blst.P1s, len(points))
+	return verifyLinearCombination(checks, PossessionCiphersuite, func(points []curve.G1, coefficients []byte) ([]curve.G2, []curve.G1) {
+		scaled := make([]curve.G1, len(points))
 		for index := range points {
-			scaled[index] = *points[index:index+1].Mult(coefficients[index*aggregateCoefficientSize:][:aggregateCoefficientSize], 8*aggregateCoefficientSize)
+			scaled[index] = curve.CombineG1(points[index:index+1], coefficients[index*curve.CoefficientSize:])
 		}
-		return keys, scaled.ToAffine()
+		return keys, scaled
 	})
 }
 
-// decodeSignatures fails if a signature is malformed, the identity or outside the prime-order subgroup.
-func decodeSignatures(checks []aggregateCheck) (blst.P1Affines, bool) {
-	signatures, points := make(blst.P1Affines, len(checks)), make([]bls.G1Affine, len(checks))
-	for index := range checks {
-		signature := signatures[index].Uncompress(checks[index].signature[:])
-		if signature == nil || signature.Equals(new(blst.P1Affine)) {
-			return nil, false
-		}
-		points[index] = convertPoint(signature.Serialize())
-	}
-	// Checking only the weighted sum would miss a component of order 3 in one batch of three.
-	return signatures, bls.IsInSubGroupBatchG1(points)
-}
-
-func groupBySigners(checks []aggregateCheck, points blst.P1Affines, coefficients []byte) []*signerGroup {
+func groupBySigners(checks []aggregateCheck, points []curve.G1, coefficients []byte) []*signerGroup {
 	var groups []*signerGroup
 	groupsBySigners := make(map[string]*signerGroup)
 	for index, check := range checks {
@@ -109,18 +90,18 @@ func groupBySigners(checks []aggregateCheck, points blst.P1Affines, coefficients
 			groups, groupsBySigners[string(check.signers.bits)] = append(groups, group), group
 		}
 		group.points = append(group.points, points[index])
-		group.coefficients = append(group.coefficients, coefficients[index*aggregateCoefficientSize:][:aggregateCoefficientSize]...)
+		group.coefficients = append(group.coefficients, coefficients[index*curve.CoefficientSize:][:curve.CoefficientSize]...)
 	}
 	return groups
 }
 
 // buildGroupPairs pairs each of groupSums with the sum of its signers' keys.
 // It returns no pair if one such sum is the identity.
-func (v *voteKeys) buildGroupPairs(groups []*signerGroup, groupSums blst.P1Affines) (keys []blst.P2Affine, sums []blst.P1Affine) {
+func (v *voteKeys) buildGroupPairs(groups []*signerGroup, groupSums []curve.G1) (keys []curve.G2, sums []curve.G1) {
 	for _, group := range groups {
 		keys = append(keys, *v.sumKeys(group.signers))
 	}
-	if slices.Contains(keys, blst.P2Affine{}) {
+	if slices.Contains(keys, curve.G2{}) {
 		return nil, nil
 	}
 	return keys, groupSums
@@ -128,10 +109,10 @@ func (v *voteKeys) buildGroupPairs(groups []*signerGroup, groupSums blst.P1Affin
 
 // buildMemberPairs pairs each member's key with the sum of the groupSums that it
 // signed, so the number of pairs does not depend on the number of groups.
-func (v *voteKeys) buildMemberPairs(groups []*signerGroup, groupSums blst.P1Affines) (keys []blst.P2Affine, sums []blst.P1Affine) {
-	total := groupSums.Add()
-	var memberSums blst.P1s
-	var present, absent blst.P1Affines
+func (v *voteKeys) buildMemberPairs(groups []*signerGroup, groupSums []curve.G1) (keys []curve.G2, sums []curve.G1) {
+	total := curve.SumG1(groupSums)
+	var memberSums []curve.G1
+	var present, absent []curve.G1
 	for memberIndex, key := range v.keys {
 		present, absent = present[:0], absent[:0]
 		for index, group := range groups {
@@ -146,11 +127,11 @@ func (v *voteKeys) buildMemberPairs(groups []*signerGroup, groupSums blst.P1Affi
 		case len(present) == 0:
 			continue
 		case len(present) < len(absent):
-			sum = present.Add()
+			sum = curve.SumG1(present)
 		case len(absent) > 0:
-			sum = total.Sub(absent.Add())
+			sum.Sub(&total, new(curve.SumG1(absent)))
 		}
-		keys, memberSums = append(keys, *key), append(memberSums, *sum)
+		keys, memberSums = append(keys, *key), append(memberSums, sum)
 	}
-	return keys, memberSums.ToAffine()
+	return keys, memberSums
 }

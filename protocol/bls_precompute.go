@@ -5,7 +5,8 @@ import (
 	"sync/atomic"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
-	blst "github.com/supranational/blst/bindings/go"
+
+	"laketon.example/laketon/internal/curve"
 )
 
 // This file does the part of a pairing check that needs no signature, before the
@@ -19,21 +20,21 @@ type precomputedLoop struct {
 
 type hashedVote struct {
 	message []byte
-	point   blst.P1
+	point   curve.G1
 }
 
 // lastHashedVote lets the signature and the precomputation for one message share its hash.
 var lastHashedVote atomic.Pointer[hashedVote]
 
-// HashVote returns a new copy of the G1 point of message under VoteCiphersuite.
+// HashVote returns the G1 point of message under VoteCiphersuite.
 // It remembers the latest result, and is safe for concurrent use.
-func HashVote(message []byte) *blst.P1 {
+func HashVote(message []byte) curve.G1 {
 	hashed := lastHashedVote.Load()
 	if hashed == nil || !bytes.Equal(hashed.message, message) {
-		hashed = &hashedVote{message: bytes.Clone(message), point: *blst.HashToG1(message, []byte(VoteCiphersuite))}
+		hashed = &hashedVote{message: bytes.Clone(message), point: curve.HashToG1(VoteCiphersuite, message)[0]}
 		lastHashedVote.Store(hashed)
 	}
-	return new(hashed.point)
+	return hashed.point
 }
 
 // PrecomputeVotes speeds up the verification of certificates for statements, if
@@ -51,7 +52,7 @@ func (v *Verifier) PrecomputeVotes(statements ...Statement) {
 	loops := make([]precomputedLoop, len(statements))
 	for index := range statements {
 		message := statements[index].BuildMessage(v.NetworkID)
-		loops[index] = precomputedLoop{message, computeMillerLoop([]bls.G1Affine{convertPoint(HashVote(message).Serialize())}, key.lines)}
+		loops[index] = precomputedLoop{message, computeMillerLoop([]curve.G1{HashVote(message)}, key.lines)}
 	}
 	key.precomputed.Store(&loops)
 }
@@ -74,10 +75,10 @@ func (key *aggregateKey) verifyVote(message []byte, signature VoteSignature) boo
 	if keyLoop == nil {
 		return verifyPairing(key.lines, message, VoteCiphersuite, signature)
 	}
-	point, isValid := decodeSignature(signature)
+	points, isValid := curve.DecodeSignatures(signature)
 	if !isValid {
 		return false
 	}
-	loop := computeMillerLoop([]bls.G1Affine{point}, getNegatedGeneratorLines())
+	loop := computeMillerLoop(points, getNegatedGeneratorLines())
 	return isPairingOne(loop.Mul(&loop, keyLoop))
 }

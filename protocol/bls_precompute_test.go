@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	blst "github.com/supranational/blst/bindings/go"
 
 	"laketon.example/laketon/protocol"
 )
@@ -49,8 +48,8 @@ func TestHashVoteIgnoresChangesByCaller(t *testing.T) {
 	for range 3 {
 		for range 2 {
 			actual := protocol.HashVote(message)
-			require.Equal(t, protocol.HashToCurve(message, protocol.VoteCiphersuite), actual.Serialize())
-			actual.AddAssign(blst.P1Generator())
+			require.Equal(t, protocol.HashToCurve(message, protocol.VoteCiphersuite), new(actual.RawBytes())[:])
+			actual.Double(&actual)
 		}
 		message[0]++
 	}

@@ -1,25 +1,25 @@
 package protocol
 
 import (
-	blst "github.com/supranational/blst/bindings/go"
+	"laketon.example/laketon/internal/curve"
 )
 
 // VerifyWithCiphersuite runs the pairing check of votes under another ciphersuite.
 func VerifyWithCiphersuite(key VoteKey, message []byte, ciphersuite string, signature VoteSignature) bool {
-	return verifyPairing(computeLines(new(blst.P2Affine).Uncompress(key[:])), message, ciphersuite, signature)
+	return verifyPairing(computeLines(curve.DecodeTrustedKey(key)), message, ciphersuite, signature)
 }
 
 // HashToCurve returns the uncompressed G1 point that verification derives from message.
 func HashToCurve(message []byte, ciphersuite string) []byte {
-	return hashToCurve(message, ciphersuite)
+	return new(curve.HashToG1(ciphersuite, message)[0].RawBytes())[:]
 }
 
 // VerifyPossessionBatch runs the batch check of records without the fallback to single checks.
 func VerifyPossessionBatch(members []Member) bool {
 	var records []*MemberRecord
-	var keys []*blst.P2Affine
+	var keys []*curve.G2
 	for _, member := range members {
-		records, keys = append(records, &member.MemberRecord), append(keys, new(blst.P2Affine).Uncompress(member.VoteKey[:]))
+		records, keys = append(records, &member.MemberRecord), append(keys, curve.DecodeTrustedKey(member.VoteKey))
 	}
 	return verifyPossessionBatch(records, keys)
 }

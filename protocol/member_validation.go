@@ -6,16 +6,17 @@ import (
 	"runtime"
 	"slices"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
+	edwards "github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	blst "github.com/supranational/blst/bindings/go"
 	"golang.org/x/sync/errgroup"
+
+	"laketon.example/laketon/internal/curve"
 )
 
 // ValidatedRecord is a member record that has passed [MemberRecord.Validate].
 type ValidatedRecord struct {
 	record  MemberRecord
-	voteKey *blst.P2Affine
+	voteKey *curve.G2
 }
 
 // NewValidatedRecord validates record, which takes about one pairing check.
@@ -28,7 +29,7 @@ func NewValidatedRecord(record *MemberRecord) (*ValidatedRecord, error) {
 }
 
 // decodeMemberKeys validates record and returns its decoded vote key.
-func decodeMemberKeys(record *MemberRecord) (*blst.P2Affine, error) {
+func decodeMemberKeys(record *MemberRecord) (*curve.G2, error) {
 	keys, err := validateRecords([]*MemberRecord{record})
 	return keys[0], err
 }
@@ -38,8 +39,8 @@ const maxRecordBatchSize = 256
 
 // validateRecords returns the decoded vote keys of records if all are valid.
 // It checks signatures in batches, and singly only to name an invalid one.
-func validateRecords(records []*MemberRecord) ([]*blst.P2Affine, error) {
-	keys := make([]*blst.P2Affine, len(records))
+func validateRecords(records []*MemberRecord) ([]*curve.G2, error) {
+	keys := make([]*curve.G2, len(records))
 	err := runInParallel(len(records), func(index int) (err error) {
 		keys[index], err = decodePublicKeys(records[index])
 		return err
@@ -52,7 +53,7 @@ func validateRecords(records []*MemberRecord) ([]*blst.P2Affine, error) {
 	return keys, runInParallel(len(batches), func(index int) error { return verifyRecordBatch(batches[index], keys[index*batchSize:]) })
 }
 
-func verifyRecordBatch(records []*MemberRecord, voteKeys []*blst.P2Affine) error {
+func verifyRecordBatch(records []*MemberRecord, voteKeys []*curve.G2) error {
 	if len(records) > 1 && verifyOwnerSignatureBatch(records) && verifyPossessionBatch(records, voteKeys) {
 		return nil
 	}
@@ -79,11 +80,11 @@ func runInParallel(taskCount int, task func(index int) error) error {
 }
 
 // decodePublicKeys validates the name and keys of record and returns its vote key.
-func decodePublicKeys(record *MemberRecord) (*blst.P2Affine, error) {
+func decodePublicKeys(record *MemberRecord) (*curve.G2, error) {
 	if err := ValidateName(record.Name); err != nil {
 		return nil, err
 	}
-	voteKey := new(blst.P2Affine).Uncompress(record.VoteKey[:])
+	voteKey := curve.DecodeKey(record.VoteKey)
 	var invalidField string
 	switch {
 	case !isPrimeOrderKey(record.OwnerKey):
@@ -92,7 +93,7 @@ func decodePublicKeys(record *MemberRecord) (*blst.P2Affine, error) {
 		invalidField = "identity_key"
 	case !isPrimeOrderKey(record.TicketKey):
 		invalidField = "ticket_key"
-	case voteKey == nil || !voteKey.KeyValidate():
+	case voteKey == nil:
 		invalidField = "vote_key"
 	default:
 		return voteKey, nil
@@ -100,7 +101,7 @@ func decodePublicKeys(record *MemberRecord) (*blst.P2Affine, error) {
 	return nil, fmt.Errorf("member %q: %s is not a canonical, non-identity point of the prime-order subgroup", record.Name, invalidField)
 }
 
-func verifyRecordSignatures(record *MemberRecord, voteKey *blst.P2Affine) error {
+func verifyRecordSignatures(record *MemberRecord, voteKey *curve.G2) error {
 	if !verifyPairing(computeLines(voteKey), record.BuildPossessionMessage(), PossessionCiphersuite, record.Possession) {
 		return fmt.Errorf("member %q: possession: %w", record.Name, ErrInvalidSignature)
 	}
@@ -119,7 +120,7 @@ func verifyOwnerSignatureBatch(records []*MemberRecord) bool {
 }
 
 func isPrimeOrderKey(key PublicKey) bool {
-	compressed := curve.CompressedEdwardsY(key)
-	point, err := curve.NewEdwardsPoint().SetCompressedY(&compressed)
+	compressed := edwards.CompressedEdwardsY(key)
+	point, err := edwards.NewEdwardsPoint().SetCompressedY(&compressed)
 	return err == nil && compressed.IsCanonicalVartime() && !point.IsSmallOrder() && point.IsTorsionFree()
 }

@@ -3,7 +3,7 @@ package protocol
 import (
 	"fmt"
 
-	blst "github.com/supranational/blst/bindings/go"
+	"laketon.example/laketon/internal/curve"
 )
 
 // RestoreTrustStore returns the store that [NewTrustStore] and [TrustStore.AddHandover]
@@ -36,12 +36,12 @@ func RestoreTrustStore(genesis *Genesis, handovers []*Handover) (*TrustStore, er
 
 // restoreScheme decodes the vote keys of set, except those that it shares with previousSet, whose scheme is previous.
 func restoreScheme(set, previousSet *MemberSet, previous *curveScheme) (*curveScheme, error) {
-	keys := make([]*blst.P2Affine, len(set.Members))
+	keys := make([]*curve.G2, len(set.Members))
 	for index := range set.Members {
 		member := &set.Members[index]
 		if previousIndex, isMember := previousSet.FindIndex(member.ID); isMember && previousSet.Members[previousIndex].VoteKey == member.VoteKey {
 			keys[index] = previous.keys[previousIndex]
-		} else if keys[index] = new(blst.P2Affine).Uncompress(member.VoteKey[:]); keys[index] == nil {
+		} else if keys[index] = curve.DecodeTrustedKey(member.VoteKey); keys[index] == nil {
 			return nil, fmt.Errorf("%w: member %q: vote_key is not a curve point", ErrInvalidMemberSet, member.Name)
 		}
 	}

@@ -8,7 +8,8 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/ecvrf"
-	blst "github.com/supranational/blst/bindings/go"
+
+	"laketon.example/laketon/internal/curve"
 )
 
 // SignatureCheck is one Ed25519 signature by a member's identity key.
@@ -58,7 +59,7 @@ type curveScheme struct {
 }
 
 func (scheme *curveScheme) NewSuccessor(members []Member, known []*ValidatedRecord) (Scheme, error) {
-	validated := make(map[MemberRecord]*blst.P2Affine, len(members))
+	validated := make(map[MemberRecord]*curve.G2, len(members))
 	for index, member := range scheme.members {
 		validated[member.MemberRecord] = scheme.keys[index]
 	}
@@ -78,7 +79,7 @@ func (scheme *curveScheme) NewSuccessor(members []Member, known []*ValidatedReco
 	for index, record := range newRecords {
 		validated[*record] = newKeys[index]
 	}
-	keys := make([]*blst.P2Affine, len(members))
+	keys := make([]*curve.G2, len(members))
 	for index, member := range members {
 		keys[index] = validated[member.MemberRecord]
 	}

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
 // WriteFile durably creates or replaces path. A concurrent reader, or a reader
@@ -92,6 +93,9 @@ func MakeDirectory(path string, mode fs.FileMode) error {
 
 // SyncDirectory makes the creations, renames and removals in directory durable.
 func SyncDirectory(directory string) error {
+	if runtime.GOOS == "windows" {
+		return nil // FlushFileBuffers needs write access, which os.Open does not request.
+	}
 	file, err := os.Open(directory)
 	if err != nil {
 		return err

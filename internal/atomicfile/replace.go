@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 )
 
 // ResolvePath returns path without symbolic links. Unlike [filepath.EvalSymlinks], it accepts a path
@@ -19,7 +18,7 @@ func ResolvePath(path string) (string, error) {
 		return resolved, err
 	}
 	// filepath.Dir and filepath.Join would remove "link/.." lexically.
-	directory, name := filepath.Split(strings.TrimRight(path, "/"))
+	directory, name := filepath.Split(strings.TrimRight(path, "/"+string(filepath.Separator)))
 	if name == "" || name == ".." {
 		return "", err
 	}
@@ -50,17 +49,19 @@ func writeSpecialFile(path string, write func(io.Writer) error) error {
 	return errors.Join(write(file), file.Close())
 }
 
+// Owner is the user and group of a file. It is zero on Windows.
+type Owner struct{ UserID, GroupID uint32 }
+
 // copyPermissions gives file the owner, group, mode and access control list of the file at previousPath.
 func copyPermissions(file *os.File, previousPath string, previous fs.FileInfo) error {
 	created, err := file.Stat()
 	if err != nil {
 		return err
 	}
-	expected, actual := previous.Sys().(*syscall.Stat_t), created.Sys().(*syscall.Stat_t)
-	if expected.Uid != actual.Uid || expected.Gid != actual.Gid {
+	if expected := GetOwner(previous); expected != GetOwner(created) {
 		// Another owner locks no reader out of a file that everyone may read.
-		if err := file.Chown(int(expected.Uid), int(expected.Gid)); err != nil && previous.Mode()&0o004 == 0 {
-			return fmt.Errorf("keep uid=%d and gid=%d, which needs that user or root: %w", expected.Uid, expected.Gid, err)
+		if err := file.Chown(int(expected.UserID), int(expected.GroupID)); err != nil && previous.Mode()&0o004 == 0 {
+			return fmt.Errorf("keep uid=%d and gid=%d, which needs that user or root: %w", expected.UserID, expected.GroupID, err)
 		}
 	}
 	return errors.Join(file.Chmod(previous.Mode().Perm()), copyAccessList(file, previousPath))

@@ -5,17 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"laketon.example/laketon/client"
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/audit"
-	"laketon.example/laketon/internal/evidence/evidencelog"
-	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/protocol/document"
 )
 
@@ -106,29 +102,5 @@ func (flags *exportFlags) streamBundle(ctx context.Context, consume func(io.Read
 		}
 		return client.DownloadBundle(ctx, transport, flags.nodeURL, flags.request, consume)
 	}
-	history, err := archive.Open(filepath.Join(flags.dataDirectory, node.ArchiveDirectoryName), archive.Options{ReadOnly: true})
-	if err != nil {
-		return fmt.Errorf("--data-dir: expected a node's data_dir: %w", err)
-	}
-	defer func() { _ = history.Close() }()
-	source := audit.Source{History: history}
-	if source.Handovers, err = handoverlog.ReadHandovers(flags.dataDirectory); err != nil {
-		return err
-	}
-	findings, err := evidencelog.LoadFindings(flags.dataDirectory)
-	if err != nil {
-		return err
-	}
-	for _, proof := range findings.Proofs {
-		source.Evidence = append(source.Evidence, proof.Evidence)
-	}
-	export, err := audit.PrepareExport(source, flags.request)
-	if err != nil {
-		return err
-	}
-	reader, writer := io.Pipe()
-	defer func() { _ = reader.Close() }()
-	defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
-	go func() { writer.CloseWithError(export.WriteBundle(writer)) }()
-	return consume(reader)
+	return streamStoredBundle(ctx, flags.dataDirectory, flags.request, consume)
 }

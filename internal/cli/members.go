@@ -27,7 +27,8 @@ Either takes effect at the end of the first epoch whose first quarter it reaches
 			return errors.New("expected a subcommand: list, propose, approve, rotate or submit")
 		},
 	}
-	command.AddCommand(newMembersListCommand(), newProposeCommand(), newApproveCommand(), newRotateCommand(), newSubmitCommand())
+	command.AddCommand(newMembersListCommand(), newProposeCommand(), newApproveCommand())
+	command.AddCommand(newNodeMembersCommands()...)
 	return command
 }
 

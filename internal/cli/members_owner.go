@@ -1,10 +1,7 @@
 package cli
 
 import (
-	"crypto/rand"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"slices"
 	"time"
@@ -99,61 +96,4 @@ Read the output before you send the approval to whoever submits the change: it c
 		return output.PrintResult(approval, "%s\nwrote %s, the approval of member %d %q", description, flags.outputPath, owner.member.ID, owner.member.Name)
 	}
 	return command
-}
-
-func newRotateCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "rotate --genesis FILE [--handovers FILE] --owner-key FILE --key-file FILE --out FILE",
-		Short: "Replace a firm's online keys with its owner key alone, offline",
-		Long: `Add new online keys to --key-file, which is created if it was lost, and write the signed rotation. No node is contacted.
-Put the key file in place on the node, then submit the rotation. A running node reads the file again by itself and
-switches keys at the handover. Keys that --handovers shows as retired are removed from the file.`,
-		Example: "  laketon members rotate --genesis genesis.json --handovers handovers.json --owner-key owner-key.json --key-file acme/online-keys.json --out rotation.json",
-		Args:    cobra.NoArgs,
-	}
-	flags, output := addOwnerFlags(command), AddOutputFlag(command)
-	keyPath := command.Flags().String("key-file", "", "the node's online key `FILE`")
-	RequireFlags(command, "key-file")
-	command.RunE = func(*cobra.Command, []string) error {
-		owner, err := flags.loadOwner()
-		if err != nil {
-			return err
-		}
-		generation, err := addKeyGeneration(*keyPath, owner.member)
-		if err != nil {
-			return err
-		}
-		rotation := document.NewRotation(owner.key.SignRotation(owner.verifier.NetworkID, owner.member, generation.KeySequence, signer.NewOnlineKeys(generation.Seeds)))
-		if err := atomicfile.CreateFile(flags.outputPath, document.EncodeIndented(rotation), 0o644); err != nil {
-			return err
-		}
-		return output.PrintResult(rotation, `added key sequence %d of member %d %q to %s
-  1. Make sure that the node's key_file is that file.
-  2. Run: laketon members submit --node URL --genesis %s --token-file FILE %s`,
-			generation.KeySequence, owner.member.ID, owner.member.Name, *keyPath, flags.genesisPath, flags.outputPath)
-	}
-	return command
-}
-
-// addKeyGeneration makes new keys durable in the key file at path before any rotation names them.
-func addKeyGeneration(path string, member *protocol.Member) (added config.KeyGeneration, err error) {
-	generations, err := config.LoadOnlineKeys(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return added, err
-	}
-	added.KeySequence = member.KeySequence + 1
-	for _, held := range generations {
-		if held.KeySequence == member.KeySequence && signer.NewOnlineKeys(held.Seeds).GetIdentityKey() != member.IdentityKey {
-			return added, MarkRefusal(fmt.Errorf("%s has other keys for key_sequence=%d than member %d %q: expected that member's key file", path, held.KeySequence, member.ID, member.Name))
-		}
-		added.KeySequence = max(added.KeySequence, held.KeySequence+1)
-	}
-	if added.Seeds, err = signer.GenerateOnlineSeeds(rand.Reader); err != nil {
-		return added, err
-	}
-	// Keys are removed only from a file that is known to be this member's.
-	if index := slices.IndexFunc(generations, func(held config.KeyGeneration) bool { return held.KeySequence == member.KeySequence }); index >= 0 {
-		generations = generations[index:]
-	}
-	return added, atomicfile.WriteFile(path, config.EncodeOnlineKeys(append(generations, added)), 0o600)
 }

@@ -33,12 +33,9 @@ of whom fewer than a third may be faulty. Certificates verify from public keys a
 Exit status: 0 success, 1 invalid proof or refusal, 2 usage or I/O error.`,
 		Example: "  laketon devnet --duration 10s",
 	}
+	root.AddCommand(newNodeCommands()...)
 	root.AddCommand(
-		newDevnetCommand(),
-		newKeygenCommand(),
 		newGenesisCommand(),
-		newRunCommand(),
-		newRecoverCommand(),
 		newStatusCommand(),
 		newWatchCommand(),
 		newTimeCommand(),

@@ -5,10 +5,11 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
-	"syscall"
 
+	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/protocol/document"
 )
@@ -156,7 +157,8 @@ func readSecretFile(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if mode := information.Mode().Perm(); !isSecretProtected(mode, information.Sys().(*syscall.Stat_t).Uid) {
+	// Windows has access control lists instead of modes.
+	if mode := information.Mode().Perm(); runtime.GOOS != "windows" && !isSecretProtected(mode, atomicfile.GetOwner(information).UserID) {
 		return nil, fmt.Errorf("%s: mode=%04o gives other users access to a secret, expected 0600, or 0440 with owner root: run chmod 600 on it", path, mode)
 	}
 	content, err := ReadDocumentFile(path)

@@ -1,14 +1,10 @@
 package signer
 
 import (
-	"crypto"
-	standard "crypto/ed25519"
 	"fmt"
 	"io"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/ecvrf"
-	blst "github.com/supranational/blst/bindings/go"
 
 	"laketon.example/laketon/protocol"
 )
@@ -49,51 +45,6 @@ func GenerateOnlineSeeds(random io.Reader) (seeds OnlineSeeds, err error) {
 	return seeds, nil
 }
 
-// OnlineKeys implements Keys with BLS12-381, Ed25519 and ECVRF.
-type OnlineKeys struct {
-	vote             *blst.SecretKey
-	ticket, identity ed25519.PrivateKey
-}
-
-// NewOnlineKeys derives the keys from seeds.
-func NewOnlineKeys(seeds OnlineSeeds) *OnlineKeys {
-	return &OnlineKeys{
-		vote:     blst.KeyGen(seeds.Vote[:]),
-		ticket:   ed25519.NewKeyFromSeed(seeds.Ticket[:]),
-		identity: ed25519.NewKeyFromSeed(seeds.Identity[:]),
-	}
-}
-
-// SignVote implements Keys. blst multiplies and converts the result to affine
-// coordinates in constant time. Its Sign would hash message again.
-func (keys *OnlineKeys) SignVote(message []byte) protocol.VoteShare {
-	return protocol.VoteShare(protocol.HashVote(message).MultAssign(keys.vote).Serialize())
-}
-
-// SignIdentity implements Keys.
-func (keys *OnlineKeys) SignIdentity(message []byte) protocol.Signature {
-	return protocol.Signature(ed25519.Sign(keys.identity, message))
-}
-
-// ProveTicket implements Keys.
-func (keys *OnlineKeys) ProveTicket(input []byte) protocol.TicketProof {
-	return protocol.TicketProof(ecvrf.Prove(keys.ticket, input))
-}
-
-// GetIdentityKey returns the public identity key.
-func (keys *OnlineKeys) GetIdentityKey() protocol.PublicKey { return getPublicKey(keys.identity) }
-
-// GetLinkSigner returns the identity key for TLS handshakes. TLS 1.3 prefixes
-// what it signs with 64 spaces, which no domain tag starts with.
-func (keys *OnlineKeys) GetLinkSigner() crypto.Signer { return standard.PrivateKey(keys.identity) }
-
-// SignAddress returns the record that announces address.
-func (keys *OnlineKeys) SignAddress(address string, sequence uint64) protocol.AddressRecord {
-	record := protocol.AddressRecord{IdentityKey: keys.GetIdentityKey(), Sequence: sequence, Address: address}
-	record.Signature = keys.SignIdentity(record.BuildMessage())
-	return record
-}
-
 // OwnerKey is a firm's offline key. A running node never needs it.
 type OwnerKey struct {
 	key ed25519.PrivateKey
@@ -110,20 +61,9 @@ func (owner *OwnerKey) SignMessage(message []byte) protocol.Signature {
 	return protocol.Signature(ed25519.Sign(owner.key, message))
 }
 
-// SignMemberRecord returns the record that binds name and keys to owner.
-func (owner *OwnerKey) SignMemberRecord(name string, keySequence uint32, keys *OnlineKeys) protocol.MemberRecord {
-	record := protocol.MemberRecord{
-		Name:        name,
-		OwnerKey:    owner.GetPublicKey(),
-		KeySequence: keySequence,
-		IdentityKey: keys.GetIdentityKey(),
-		TicketKey:   getPublicKey(keys.ticket),
-		VoteKey:     protocol.VoteKey(new(blst.P2Affine).From(keys.vote).Compress()),
-	}
-	possession := new(blst.P1Affine).Sign(keys.vote, record.BuildPossessionMessage(), []byte(protocol.PossessionCiphersuite))
-	record.Possession = protocol.VoteSignature(possession.Compress())
-	record.OwnerSignature = owner.SignMessage(record.BuildMessage())
-	return record
+// SignApproval returns the owner's approval of change.
+func (owner *OwnerKey) SignApproval(change *protocol.Change) protocol.Approval {
+	return protocol.Approval{OwnerKey: owner.GetPublicKey(), Signature: owner.SignMessage(change.BuildApprovalMessage())}
 }
 
 func getPublicKey(key ed25519.PrivateKey) protocol.PublicKey {

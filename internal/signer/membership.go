@@ -1,11 +1,8 @@
+//go:build cgo
+
 package signer
 
 import "laketon.example/laketon/protocol"
-
-// SignApproval returns the owner's approval of change.
-func (owner *OwnerKey) SignApproval(change *protocol.Change) protocol.Approval {
-	return protocol.Approval{OwnerKey: owner.GetPublicKey(), Signature: owner.SignMessage(change.BuildApprovalMessage())}
-}
 
 // SignRotation returns the request that replaces the online keys of member with keys.
 func (owner *OwnerKey) SignRotation(networkID protocol.Hash, member *protocol.Member, keySequence uint32, keys *OnlineKeys) *protocol.Rotation {

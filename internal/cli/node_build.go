@@ -1,0 +1,56 @@
+//go:build cgo && unix
+
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"laketon.example/laketon/internal/audit"
+	"laketon.example/laketon/internal/evidence/evidencelog"
+	"laketon.example/laketon/internal/node"
+	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/protocol/document"
+)
+
+func newNodeCommands() []*cobra.Command {
+	return []*cobra.Command{newDevnetCommand(), newKeygenCommand(), newRunCommand(), newRecoverCommand()}
+}
+
+func newNodeMembersCommands() []*cobra.Command {
+	return []*cobra.Command{newRotateCommand(), newSubmitCommand()}
+}
+
+// streamStoredBundle passes the bundle of a stopped node's dataDirectory to consume.
+func streamStoredBundle(ctx context.Context, dataDirectory string, request document.ExportRequest, consume func(io.Reader) error) error {
+	history, err := archive.Open(filepath.Join(dataDirectory, node.ArchiveDirectoryName), archive.Options{ReadOnly: true})
+	if err != nil {
+		return fmt.Errorf("--data-dir: expected a node's data_dir: %w", err)
+	}
+	defer func() { _ = history.Close() }()
+	source := audit.Source{History: history}
+	if source.Handovers, err = handoverlog.ReadHandovers(dataDirectory); err != nil {
+		return err
+	}
+	findings, err := evidencelog.LoadFindings(dataDirectory)
+	if err != nil {
+		return err
+	}
+	for _, proof := range findings.Proofs {
+		source.Evidence = append(source.Evidence, proof.Evidence)
+	}
+	export, err := audit.PrepareExport(source, request)
+	if err != nil {
+		return err
+	}
+	reader, writer := io.Pipe()
+	defer func() { _ = reader.Close() }()
+	defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
+	go func() { writer.CloseWithError(export.WriteBundle(writer)) }()
+	return consume(reader)
+}

@@ -1,0 +1,5 @@
+//go:build !cgo
+
+package curve
+
+var backend arithmetic = portableArithmetic{}
