@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -23,6 +24,7 @@ import (
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/sse"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )
@@ -99,6 +101,7 @@ func TestRecordEveryKindOfClientAcrossARestart(t *testing.T) {
 	cluster, manifest := startCluster(t)
 	r := startRecording(t, manifest, Config{
 		EvidenceInterval: history.Duration(100 * time.Millisecond), Seals: &SealMix{LateShare: 0.2, NeverShare: 0.2},
+		ExportInterval: history.Duration(time.Second), FailoverInterval: history.Duration(20 * time.Millisecond),
 		Phases: []Phase{{ReadRate: 60, TimeRate: 20, StampRate: 20, SubscriberCount: 3, SlowSubscriberCount: 1, TimeClientCount: 2}},
 	})
 	r.waitForEvent(3)
@@ -106,10 +109,10 @@ func TestRecordEveryKindOfClientAcrossARestart(t *testing.T) {
 	cluster.WaitForProgress(0, 3)
 	cluster.StartMember(3)
 	r.waitForEvent(3)
-	for _, kind := range []history.RequestKind{history.RequestBatch, history.RequestRound, history.RequestStatus, history.RequestTime, history.RequestStamp, history.RequestSubscribe} {
+	for _, kind := range []history.RequestKind{history.RequestBatch, history.RequestRound, history.RequestStatus, history.RequestTime, history.RequestStamp, history.RequestSubscribe, history.RequestDelivery} {
 		r.waitForTally(kind)
 	}
-	for _, kind := range []history.RequestKind{history.RequestTime, history.RequestAccused, history.RequestPutSeal, history.RequestGetSeal} {
+	for _, kind := range []history.RequestKind{history.RequestTime, history.RequestAccused, history.RequestPutSeal, history.RequestGetSeal, history.RequestExport, history.RequestFailover} {
 		r.waitForRecord(string(kind), func(record history.Record) bool {
 			return record.Answer != nil && record.Answer.Kind == kind && record.Answer.Outcome == history.OutcomeOK
 		})
@@ -223,6 +226,26 @@ func TestClassifyWrongTimeAnswers(t *testing.T) {
 		m.closeConnections()
 		server.Close()
 	}
+}
+
+func TestRecordAGapInAnAdditionalStream(t *testing.T) {
+	network, directory := testnet.New(4, 1, protocol.GetDefaultParameters()), t.TempDir()
+	var stream []byte
+	for _, certificate := range slices.Delete(network.BuildChain(4, nil), 2, 3) {
+		encoded, err := document.NewCertificate(network.Trust, certificate)
+		require.NoError(t, err)
+		stream = sse.AppendEvent(stream, document.EventCertificate, document.Encode(encoded))
+	}
+	writer, err := history.CreateWriter(directory, "test")
+	require.NoError(t, err)
+	g := &generator{trust: network.Trust, writer: writer, totals: newTotals(writer)}
+	g.checkStream(t.Context(), new(member), bytes.NewReader(stream), false)
+	require.NoError(t, writer.Close())
+	recorded, err := history.Load(directory)
+	require.NoError(t, err)
+	require.Len(t, recorded.Records, 3)
+	actual := recorded.Records[2].Answer
+	assert.Equal(t, []string{history.OutcomeInvalid, "batch=4, expected 3"}, []string{actual.Outcome, actual.Detail})
 }
 
 func TestLimitConnectionsToOneMember(t *testing.T) {
