@@ -1,72 +1,80 @@
 package sim
 
 import (
-	"time"
-
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/protocol"
 )
 
-// PropertyAdmission is that no honest member is listed as an offender.
+// PropertyAdmission is that no honest member is expelled, as an offender or for flooding.
 const PropertyAdmission Property = "admission"
 
-// suspension holds the times until which a process reads nothing from one peer.
-type suspension struct{ streamEndsAt, datagramsEndAt time.Duration }
-
-func (p *process) listsOffender(id protocol.MemberID) bool {
-	return p.isHonest() && p.admission.Offenders.ContainsMember(p.simulation.now-p.startedAt, id)
+func (p *process) hasExpelled(id protocol.MemberID) bool {
+	return p.isHonest() && p.admission.IsExpelled(p.simulation.now-p.startedAt, id)
 }
 
-// expelOffender reports whether member id is an offender, and if so closes its link.
-func (p *process) expelOffender(id protocol.MemberID) bool {
-	if !p.listsOffender(id) {
+// enforceExpulsion reports whether member id is expelled, and if so closes its link.
+func (p *process) enforceExpulsion(id protocol.MemberID) bool {
+	if !p.hasExpelled(id) {
 		return false
 	}
-	s, offender := p.simulation, p.simulation.members[id]
-	if offender.isHonest() && !offender.isAtRisk {
-		s.reportViolation(PropertyAdmission, "member=%d lists honest member=%d as an offender", p.id, id)
+	s, expelled := p.simulation, p.simulation.members[id]
+	if expelled.isHonest() && !expelled.isAtRisk {
+		s.reportViolation(PropertyAdmission, "member=%d has expelled honest member=%d", p.id, id)
 	}
-	if p.linkStates[id].processCount > 0 {
-		s.counts["expelled offender"]++
-		p.refreshLink(offender)
-		for _, other := range offender.processes {
+	refreshLinks := func() {
+		p.refreshLink(expelled)
+		for _, other := range expelled.processes {
 			other.refreshLink(p.member)
 		}
+	}
+	if p.linkStates[id].processCount > 0 {
+		s.counts["expulsion"]++
+		refreshLinks()
+		p.runAfter(admission.FloodPenalty, refreshLinks)
+		p.runAfter(admission.OffenderPenalty, refreshLinks)
 	}
 	return true
 }
 
-// admitMessage applies the budgets for votes and datagrams as the transport does. A stream
-// message that is not admitted arrives again later. Senders pace bulk messages, so those are not charged.
+// receiveMessage applies the limits that the transport counts by time of arrival.
+func (p *process) receiveMessage(received *transmission) {
+	now := p.simulation.now - p.startedAt
+	switch {
+	case p.isKilled || p.isLiar || received.size == 0:
+	case !received.isDatagram:
+		if !received.message.IsBulk() {
+			p.admission.DetectVotingFlood(now, received.from)
+		}
+	case p.admission.ChargeDatagram(now, received.from) >= admission.DatagramExcess:
+		p.enforceExpulsion(received.from)
+		p.recordRefusal(received.from)
+		return
+	}
+	p.postInput(input{transmission: received})
+}
+
+// admitMessage reports whether p reads a received message now. One that is over its stream's
+// budget is read later. Senders pace bulk messages, so those are not charged.
 func (p *process) admitMessage(received *transmission) bool {
 	s, from := p.simulation, received.from
-	now, suspended := s.now-p.startedAt, &p.suspensions[from]
 	switch {
 	case p.isLiar || received.size == 0:
-		return true
-	case p.expelOffender(from):
+	case p.enforceExpulsion(from):
 		return false
 	case received.isDatagram:
-		if s.now >= suspended.datagramsEndAt {
-			verdict := p.admission.ChargeDatagram(now, from)
-			if verdict < admission.DatagramExcess {
-				return true
-			}
-			if verdict == admission.DatagramFlood {
-				suspended.datagramsEndAt = s.now + admission.FloodPenalty
-			}
-		}
-	case s.now < suspended.streamEndsAt:
-		s.queue.pushEvent(event{time: suspended.streamEndsAt, receiver: p, transmission: received})
-	default:
-		if !received.message.IsBulk() {
-			suspended.streamEndsAt = s.now + p.admission.ChargeFrame(now, from, admission.ClassVoting, received.size)
-		}
-		return true
+	case s.now < p.unreadUntil[from]:
+		s.schedule(p.unreadUntil[from]-s.now, func() { p.postInput(input{transmission: received}) })
+		p.recordRefusal(from)
+		return false
+	case !received.message.IsBulk():
+		p.unreadUntil[from] = s.now + p.admission.ChargeFrame(s.now-p.startedAt, from, admission.ClassVoting, received.size)
 	}
-	if s.members[from].isHonest() {
+	return true
+}
+
+func (p *process) recordRefusal(from protocol.MemberID) {
+	if s := p.simulation; s.members[from].isHonest() {
 		s.counts["honest message over budget"]++
 		s.recordDisturbance(0)
 	}
-	return false
 }

@@ -180,7 +180,7 @@ func TestInvalidSharesDoNotOccupyTheVotingLoop(t *testing.T) {
 	})
 	requireNoViolation(t, s)
 	require.Less(t, maxBusyTime, 2*pairingCost+time.Duration(2*len(s.members))*sendCost)
-	require.NotZero(t, s.counts["expelled offender"])
+	require.NotZero(t, s.counts["expulsion"])
 }
 
 func TestCovertLiarsLeadNoMoreThanTheirShare(t *testing.T) {

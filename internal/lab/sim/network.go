@@ -102,7 +102,7 @@ type linkState struct {
 
 func (p *process) refreshLink(other *member) {
 	count := len(other.processes)
-	if s := p.simulation; s.isPartitioned(p.id, other.id) || s.isPartitioned(other.id, p.id) || p.listsOffender(other.id) || count > 0 && other.processes[0].listsOffender(p.id) {
+	if s := p.simulation; s.isPartitioned(p.id, other.id) || s.isPartitioned(other.id, p.id) || p.hasExpelled(other.id) || count > 0 && other.processes[0].hasExpelled(p.id) {
 		count = 0
 	}
 	state := linkState{processCount: count}
@@ -205,7 +205,7 @@ func (p *process) transmitOpaque(to protocol.MemberID, size int, handleArrival f
 	for _, receiver := range s.members[to].processes {
 		if !s.drawChance(s.network.conditions.LossRate) {
 			readFrame := func() {
-				if !receiver.expelOffender(p.id) {
+				if !receiver.enforceExpulsion(p.id) {
 					handleArrival(receiver)
 				}
 			}

@@ -39,7 +39,8 @@ func measureDelays(scenario Scenario, body wire.Body, delivery wire.Delivery, in
 	s := New(scenario)
 	s.queue = eventQueue{}
 	sender, receiver := &process{member: s.members[0]}, &process{member: s.members[1], isWakeScheduled: true}
-	receiver.processes = []*process{receiver}
+	// A liar applies no budget.
+	receiver.processes, receiver.isLiar = []*process{receiver}, true
 	for index := range uint64(sendCount) {
 		s.schedule(time.Duration(index)*interval, func() {
 			sender.transmitFrame([]protocol.MemberID{1}, codec.Encode(&wire.Message{Progress: wire.Progress{Round: index}, Body: body}), delivery)

@@ -32,8 +32,8 @@ type process struct {
 	// unsynced is the archive as the next checkpoint writes it.
 	unsynced  archive
 	admission *admission.Controller
-	// suspensions is indexed by member id.
-	suspensions []suspension
+	// unreadUntil holds, by member id, the end of the pause of a stream that is over budget.
+	unreadUntil []time.Duration
 	// membership is nil unless the scenario changes members.
 	membership *membershipService
 	// liar is nil for an honest member.
@@ -72,7 +72,7 @@ func (m *member) startProcess(storage *disk) *process {
 	s.recordEvent("start", m.id, nil)
 	p := &process{member: m, storage: storage, startedAt: s.now, linkStates: make([]linkState, len(s.members))}
 	p.roundTrips, p.wake = make([]time.Duration, len(s.members)), p.handleWake
-	p.admission, p.suspensions = admission.NewController(s.getPeriod(), len(s.members)), make([]suspension, len(s.members))
+	p.admission, p.unreadUntil = admission.NewController(s.getPeriod(), len(s.members)), make([]time.Duration, len(s.members))
 	p.signer = m.openSigner(storage)
 	if p.signer.IsLost() && !m.isFaulty() {
 		s.reportViolation(PropertyDurability, "member=%d lost its vote log on an intact disk", m.id)
@@ -201,6 +201,9 @@ func (p *process) advanceEngine() {
 	p.chargeLoop(s.takeVerificationCost() + time.Duration(len(actions.UnloggedRequests))*signUnloggedCost)
 	p.status = p.engine.GetStatus()
 	s.oracle.checkActions(p, actions)
+	if len(actions.Commits) > 0 && p.membership != nil {
+		p.admission.ResizeBudgets(p.membership.trust.GetLatestVerifier().MemberSet.Parameters.GetPeriod(), s.scenario.MemberCount)
+	}
 	p.unsynced.addActions(actions)
 	p.membership.followActions(actions)
 	p.evidence.handleActions(actions)

@@ -182,7 +182,7 @@ func (s *Simulation) runUntil(timeout time.Duration, isDone func() bool) bool {
 		if s.now = next.time; next.run != nil {
 			next.run()
 		} else {
-			next.receiver.postInput(input{transmission: next.transmission})
+			next.receiver.receiveMessage(next.transmission)
 		}
 	}
 	return false
