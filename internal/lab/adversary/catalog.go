@@ -50,6 +50,8 @@ func buildCatalog() []entry {
 		{"withheld_stamp_paths", groupStamps, covert, rewriteBody[*wire.Proposal](withholdStampPath)},
 		{"false_carry_requests", groupStamps, covert, &oncePerRound{rewrite: claimOmission}},
 
+		{"censored_changes", groupChanges, covert, censoringCoordinator{omitChanges}},
+
 		{"silent_collector", groupCollector, covert, silentCollector{}},
 		{"selective_collector", groupCollector, covert, selectiveCollector{}},
 		{"forged_forwarding", groupCollector, forging, rewriteBody[*wire.ForwardedProposal](forgeForwardedProposal)},
@@ -103,6 +105,5 @@ func buildCatalog() []entry {
 		{"omitted_stamps", groupCoordinator, covert, editFunc(omitStampRoots)},
 		{"postdated_proposal", groupCoordinator, covert, editFunc(postdateProposal)},
 		{"masked_proposals", groupCoordinator, forging, maskingCoordinator{equivocatingCoordinator{variantCount: 2}}},
-		{"censored_changes", groupCoordinator, covert, censoringCoordinator{omitChanges}},
 	}, listTimingPlans()...)
 }

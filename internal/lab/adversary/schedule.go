@@ -49,6 +49,7 @@ const (
 	groupVotes
 	groupSeals
 	groupStamps
+	groupChanges
 	groupCollector
 	groupComplaints
 	groupCatchUp
@@ -89,6 +90,7 @@ type schedule struct {
 	// minExposure is the lowest exposure among the active behaviours.
 	minExposure exposure
 	activeCount int
+	isComplete  bool
 	flood       floodState
 	// latestChoices caches the draw of each group.
 	latestChoices [groupCount]choice
@@ -136,7 +138,7 @@ func (l *Liar) SetBehaviours(names []string) error {
 	if err := ValidateBehaviours(names); err != nil {
 		return err
 	}
-	l.schedule = schedule{minExposure: forging}
+	l.schedule = schedule{minExposure: forging, isComplete: slices.Contains(names, All)}
 	for _, listed := range buildCatalog() {
 		if slices.Contains(names, All) || slices.Contains(names, listed.name) {
 			l.schedule.groups[listed.group] = append(l.schedule.groups[listed.group], listed)
@@ -167,7 +169,7 @@ func (l *Liar) chooseBehaviour(current group, body wire.Body) entry {
 	index := l.drawIndex("behaviour", key*uint64(groupCount)+uint64(current), drawCount)
 	// A liar that may not take the drawn behaviour takes the next one that it may.
 	for offset := 0; index < len(active) && offset < len(active); offset++ {
-		if candidate := active[(index+offset)%len(active)]; candidate.exposure <= l.getExposureLimit() {
+		if candidate := active[(index+offset)%len(active)]; candidate.exposure <= l.getExposureLimit(current) {
 			cached.entry = candidate
 			break
 		}
@@ -196,11 +198,12 @@ func (l *Liar) findDrawKey(current group, body wire.Body) uint64 {
 	}
 }
 
-// getExposureLimit divides the coalition into three runs, so that neighbours can form pairs.
-func (l *Liar) getExposureLimit() exposure {
+// getExposureLimit divides the coalition into three runs, so that neighbours can form pairs. An exposed liar
+// never coordinates again, so with every behaviour active, a third of the liars expose themselves only as coordinators.
+func (l *Liar) getExposureLimit(current group) exposure {
 	liarCount := len(l.view.liars)
 	position, isMember := slices.BinarySearch(l.view.liars, l.config.Self)
-	if !isMember {
+	if !isMember || l.schedule.isComplete && current != groupCoordinator && l.drawIndex("coordinator only", uint64(position/2), 3) == 0 {
 		return covert
 	}
 	offset := l.drawIndex("exposure", 0, int(exposureCount))

@@ -69,8 +69,8 @@ func (l *Liar) findTakeover(statement protocol.Statement) *takeover {
 	return nil
 }
 
-func (l *Liar) startTakeover(template *wire.Proposal) *takeover {
-	chosen := l.chooseBehaviour(groupCoordinator, template)
+func (l *Liar) startTakeover(planning group, template *wire.Proposal) *takeover {
+	chosen := l.chooseBehaviour(planning, template)
 	hook, isHook := chosen.behaviour.(planner)
 	if !isHook || template.Statement.MemberSetHash != l.view.verifier.MemberSetHash || len(l.view.honest) == 0 {
 		return nil
@@ -94,8 +94,10 @@ func (l *Liar) interceptOutgoing(p packet) bool {
 	switch body := p.message.Body.(type) {
 	case *wire.Proposal:
 		current := l.findTakeover(body.Statement)
-		if current == nil {
-			current = l.startTakeover(body)
+		for _, planning := range []group{groupCoordinator, groupChanges} {
+			if current == nil {
+				current = l.startTakeover(planning, body)
+			}
 		}
 		if current != nil {
 			l.sendBallots(current, p, body.StampPath)
