@@ -36,13 +36,9 @@ func (m *Machine) appendAnnouncements() {
 	for _, records := range groupByStatement(takeSlice(&m.intake.announced)) {
 		log := m.chain.chooseLog(records[0])
 		for _, r := range records {
-			if r.log = log; log == LogStatements {
-				m.appendEntry(log, entry{records: []*record{r}})
-			}
+			r.log = log
 		}
-		if log != LogStatements {
-			m.appendEntry(log, entry{records: records, claim: buildClaim(records...)})
-		}
+		m.appendEntry(log, entry{records: records, claim: buildClaim(records...)})
 		if log != LogClaims {
 			m.intake.open, m.chain.needsReview = append(m.intake.open, records...), true
 		}

@@ -74,7 +74,7 @@ func (chain *chainView) findHeader(batch uint64) *protocol.Header {
 
 func (chain *chainView) addHeader(header *protocol.Header) {
 	if head := chain.getHead(); head == nil || header.Batch > head.Batch {
-		chain.headers = append(chain.headers[max(0, len(chain.headers)+1-2*recentDistance):], header)
+		chain.headers = appendBounded(chain.headers, header, 2*recentDistance)
 		chain.round, chain.needsReview = max(chain.round, header.Round), true
 	}
 }

@@ -1,7 +1,6 @@
 package evidence
 
 import (
-	"maps"
 	"math/big"
 	"slices"
 	"time"
@@ -221,17 +220,9 @@ func (table claimTable) addClaim(s subject, peer *member, claim *Claim, memberCo
 		position, table[s] = len(table[s]), append(table[s], &retainedClaim{*claim, peer})
 		table[s][position].Signers = protocol.NewBitmap(memberCount)
 	}
-	signers := table[s][position].Signers
-	if claim.Signers.GetSize() == 0 {
+	if signers := addAll(table[s][position].Signers, claim.Signers); claim.Signers.GetSize() == 0 {
 		signers.Add(int(claim.SignerIndex))
 	}
-	for index := range claim.Signers.IterateIndexes() {
-		signers.Add(index)
-	}
-}
-
-func (table claimTable) removeOld(chain *chainView) {
-	maps.DeleteFunc(table, func(s subject, _ []*retainedClaim) bool { return !chain.isWithin(s, recentDistance) })
 }
 
 // mayHaveMissedClaim reports whether the node may have read a claim about s and not retained it.

@@ -228,13 +228,13 @@ func (m *Machine) foldVotes(votes []*record) {
 	}
 }
 
-// groupByStatement keeps the order of first occurrence. A sum of votes is a group by itself.
+// groupByStatement keeps the order of first occurrence. A proposal, seal or sum of votes is a group by itself.
 func groupByStatement(records []*record) (groups [][]*record) {
 	positions := make(map[protocol.Statement]int)
 	for _, r := range records {
 		if position, isKnown := positions[*r.statement]; isKnown && r.signerIndex != noSigner {
 			groups[position] = append(groups[position], r)
-		} else if groups = append(groups, []*record{r}); r.signerIndex != noSigner {
+		} else if groups = append(groups, []*record{r}); r.signerIndex != noSigner && r.statement.Type.IsVote() {
 			positions[*r.statement] = len(groups) - 1
 		}
 	}

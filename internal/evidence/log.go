@@ -11,8 +11,7 @@ type entry struct {
 	proof    *heldProof
 	fork     *Fork
 	records  []*record
-	// claim is set in the two logs of claims.
-	claim *Claim
+	claim    *Claim
 	// signerIndexes, in LogConflicts, holds the signers that are in conflict.
 	signerIndexes []int
 }

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"maps"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -164,7 +165,7 @@ func (m *Machine) startTick() {
 	m.classifyPending()
 	if chain := &m.chain; chain.needsReview {
 		m.reviewAnnouncements()
-		m.claims.removeOld(chain)
+		maps.DeleteFunc(m.claims, func(s subject, _ []*retainedClaim) bool { return !chain.isWithin(s, recentDistance) })
 		if chain.round > chain.reviewedRound+timelyDistance/2 {
 			chain.reviewedRound = chain.round
 			m.store.expireRecords(m.isExpired)
@@ -221,6 +222,13 @@ func takeFirst[T any](queue *[]T) T {
 		*queue = nil
 	}
 	return first
+}
+
+func addAll(destination, source protocol.Bitmap) protocol.Bitmap {
+	for index := range source.IterateIndexes() {
+		destination.Add(index)
+	}
+	return destination
 }
 
 // findFirst returns the lowest index in bitmap, or -1.

@@ -239,7 +239,7 @@ func (m *Machine) answerPoll(peer *member, source *entryLog, poll *Poll, frame *
 		case m.proofs.isObsolete(poll.Log, e):
 		case e.fork != nil:
 			page.Fork = e.fork
-		case e.claim != nil:
+		case poll.Log >= LogClaims:
 			page.Claims = append(page.Claims, *e.claim)
 		case e.proof == nil:
 			page.Statements = append(page.Statements, *e.records[0].verified)

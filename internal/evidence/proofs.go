@@ -74,11 +74,7 @@ type proofTable struct {
 }
 
 func (table *proofTable) followMemberSet(latest *protocol.Verifier) {
-	var knownNumber uint32
-	if table.latest != nil {
-		knownNumber = table.latest.MemberSet.Number
-	}
-	for _, handover := range table.trust.ListHandovers()[knownNumber:latest.MemberSet.Number] {
+	for _, handover := range table.trust.ListHandovers()[:latest.MemberSet.Number] {
 		for _, id := range handover.Update.Reinstated {
 			table.reinstatements[id] = handover.Update.Number
 		}
@@ -147,22 +143,16 @@ func (table *proofTable) selectAccusable(verifier *protocol.Verifier, evidence *
 
 // addProof holds evidence, which is verified, against the members that need one.
 func (table *proofTable) addProof(verifier *protocol.Verifier, evidence *protocol.Evidence) {
-	table.hasChanged = table.holdProof(verifier, evidence, table.selectAccusable(verifier, evidence)) || table.hasChanged
+	table.holdProof(verifier, evidence, table.selectAccusable(verifier, evidence))
 }
 
-func (table *proofTable) holdProof(verifier *protocol.Verifier, evidence *protocol.Evidence, accused protocol.Bitmap) (isNew bool) {
+func (table *proofTable) holdProof(verifier *protocol.Verifier, evidence *protocol.Evidence, accused protocol.Bitmap) {
 	number := verifier.MemberSet.Number
 	if accused = accused.Subtract(table.proved[number]); findFirst(accused) < 0 {
-		return false
+		return
 	}
-	if table.proved[number].GetSize() == 0 {
-		table.proved[number] = protocol.NewBitmap(verifier.GetMemberCount())
-	}
-	for index := range accused.IterateIndexes() {
-		table.proved[number].Add(index)
-	}
+	table.proved[number], table.hasChanged = addAll(accused.Clone(), table.proved[number]), true
 	table.held = append(table.held, &heldProof{evidence: evidence, verifier: verifier, accused: accused})
-	return true
 }
 
 func (table *proofTable) restoreProof(stored Proof) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,8 +26,10 @@ const (
 	// maxEvidenceSleep is the longest that input waits which does not wake the service. It exceeds
 	// the default period, so a healthy node runs the machine only when it accepts a proposal or seal.
 	maxEvidenceSleep = 625 * time.Millisecond
-	// minEvidenceSleep separates two pieces of work, so that a node with one thread polls its sockets.
-	minEvidenceSleep = 200 * time.Microsecond
+	// After maxEvidencePieceCount pieces of work the service sleeps for minEvidenceSleep, so that a node with
+	// one thread polls its sockets. A sleep after each piece would cost a scheduling delay each on a busy host.
+	maxEvidencePieceCount = 4
+	minEvidenceSleep      = 200 * time.Microsecond
 	// Frames that arrive within evidencePassInterval of the last pass share the next.
 	evidencePassInterval = 20 * time.Millisecond
 )
@@ -139,7 +142,6 @@ func (service *evidenceService) restoreFindings() error {
 	if head, _ := service.archive.ReadCertificate(service.archive.GetLatestBatch()); head != nil {
 		service.machine.HandleCommit(&head.Header)
 	}
-	service.publishRetained(findings.Proofs)
 	service.advanceMachine()
 	if findings.Fork != nil {
 		// The API may answer before the voting loop has run.
@@ -199,6 +201,10 @@ func (service *evidenceService) runMachine(ctx context.Context) {
 		case <-service.expiry:
 		}
 		deadline := service.advanceMachine()
+		for count := 1; count < maxEvidencePieceCount && deadline <= service.clock.readMonotonic(); count++ {
+			runtime.Gosched()
+			deadline = service.advanceMachine()
+		}
 		wake, passedAt = service.wake, service.clock.readMonotonic()
 		dueAt = min(max(deadline, passedAt+minEvidenceSleep), passedAt+maxEvidenceSleep)
 		service.timer.SetDelay(dueAt - passedAt)

@@ -3,6 +3,7 @@ package evidencelog
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,8 +76,10 @@ func TestAcceptedStatementsOutliveTheirSegments(t *testing.T) {
 		{Statement: protocol.Statement{Type: protocol.TypeSeal, Batch: 7}, Class: evidence.ClassAccepted},
 		{Statement: protocol.Statement{Type: protocol.TypeSeal, Batch: 8}, Class: evidence.ClassAccepted},
 	}
-	appendRecords(t, directory, expected)
+	appendRecords(t, directory, expected[:2])
 	log := OpenStatements(directory)
+	require.NoError(t, log.Load(func(*evidence.Record) {}))
+	require.NoError(t, log.Append(slices.Repeat(expected[2:], maxUnindexedCount)))
 	require.NoError(t, os.Remove(log.expected.buildPath(1)))
 	for _, record := range expected {
 		number := record.Statement.Round + record.Statement.Batch

@@ -36,20 +36,19 @@ type series struct {
 // Statements is the log of a node's statements. It is not safe for concurrent use.
 type Statements struct {
 	expected, unexpected series
-	accepted             acceptedTable
+	acceptedPath         string
+	unindexed            []*evidence.Record
 	needsSync            bool
 }
 
 // OpenStatements returns the log in dataDirectory. It creates no file before the first Append.
 func OpenStatements(dataDirectory string) *Statements {
 	directory := filepath.Join(dataDirectory, DirectoryName)
-	log := &Statements{
-		accepted:   acceptedTable{directory: directory},
-		expected:   series{directory: directory, name: "expected", maxSize: MaxExpectedSize},
-		unexpected: series{directory: directory, name: "unexpected", maxSize: MaxUnexpectedSize},
+	return &Statements{
+		acceptedPath: filepath.Join(directory, "accepted"),
+		expected:     series{directory: directory, name: "expected", maxSize: MaxExpectedSize},
+		unexpected:   series{directory: directory, name: "unexpected", maxSize: MaxUnexpectedSize},
 	}
-	_ = log.accepted.openFile(0) // Append creates the file, and reports any error.
-	return log
 }
 
 func (s *series) buildPath(number uint64) string {
@@ -136,6 +135,7 @@ func (log *Statements) Load(visit func(*evidence.Record)) error {
 				rest, damage := decodeEntry(data, &record)
 				if data = rest; damage == nil {
 					visit(&record)
+					log.addUnindexed(&record)
 				}
 			}
 		}
@@ -143,6 +143,7 @@ func (log *Statements) Load(visit func(*evidence.Record)) error {
 			return fmt.Errorf("read statements: %w", err)
 		}
 	}
+	log.unindexed = slices.Clone(log.unindexed[max(0, len(log.unindexed)-maxUnindexedCount):])
 	return nil
 }
 
@@ -152,15 +153,14 @@ func (log *Statements) Append(records []evidence.Record) error {
 	for index := range records {
 		if record := &records[index]; record.Class >= evidence.ClassShared && !record.IsUnexpected {
 			expected = appendEntry(expected, record)
+			log.addUnindexed(record)
 		} else {
 			unexpected, log.needsSync = appendEntry(unexpected, record), true
 		}
 	}
 	err := errors.Join(log.expected.appendEntries(expected), log.unexpected.appendEntries(unexpected))
-	for index := 0; index < len(records) && err == nil; index++ {
-		if record := &records[index]; record.Class == evidence.ClassAccepted && !record.Statement.Type.IsVote() {
-			err = log.accepted.writeRecord(record)
-		}
+	if len(log.unindexed) >= maxUnindexedCount {
+		err = errors.Join(err, log.writeUnindexed())
 	}
 	if err != nil {
 		return fmt.Errorf("store statements: %w", err)
@@ -183,9 +183,6 @@ func (log *Statements) Sync() (err error) {
 }
 
 // Close syncs and closes the files.
-func (log *Statements) Close() (err error) {
-	if file := log.accepted.file.Swap(nil); file != nil {
-		err = errors.Join(file.Sync(), file.Close())
-	}
-	return errors.Join(err, log.expected.closeSegment(), log.unexpected.closeSegment())
+func (log *Statements) Close() error {
+	return errors.Join(log.expected.closeSegment(), log.unexpected.closeSegment())
 }
