@@ -7,9 +7,6 @@ import (
 	"laketon.example/laketon/protocol"
 )
 
-// minRepollInterval exceeds a round trip, so that a request which has crossed a poll does not repeat it.
-const minRepollInterval = 2 * time.Second
-
 // isSampled reports whether a node reads log only from its sample.
 func (log Log) isSampled() bool { return log == LogProofs || log == LogStatements }
 
@@ -21,7 +18,7 @@ type reader struct {
 	// pollNumber is that of the unanswered poll, or 0. A repeat keeps it, because the answer may be on its way.
 	pollNumber uint64
 	isPolling  bool
-	// pollAt is the time of the poll while isPolling is set, and otherwise the earliest time of the next.
+	// pollAt is the earliest time of the next poll.
 	pollAt time.Duration
 	// needsRewind is set if an entry was too far ahead of the node to be used.
 	needsRewind bool
@@ -47,9 +44,7 @@ func (m *Machine) handlePages(peer *member, frame *Frame) {
 		}
 	}
 	for log := range peer.readers {
-		if r := &peer.readers[log]; frame.IsPollRequested && m.now >= r.pollAt+minRepollInterval {
-			r.isPolling = false
-		}
+		peer.readers[log].isPolling = peer.readers[log].isPolling && !frame.IsPollRequested
 	}
 }
 
@@ -61,7 +56,7 @@ func (m *Machine) addPolls(peer *member, frame *Frame) {
 		if !isRead || r.isPolling || r.page.countEntries() > 0 || (log < LogClaims || len(frame.Pages) == 0) && !m.hasReached(peer, r.pollAt) {
 			continue
 		}
-		if r.isPolling, r.pollAt = true, m.now; r.pollNumber == 0 {
+		if r.isPolling = true; r.pollNumber == 0 {
 			m.pollCount++
 			r.pollNumber = m.config.Session + m.pollCount
 		}
