@@ -17,8 +17,9 @@ const (
 	// surveyTimeout is how long a peer may take to answer before it counts as unresponsive.
 	surveyTimeout = time.Second
 	// surveyInterval is the shortest time between two surveys, and surveyRetryInterval that before an unanswered request is repeated.
-	surveyInterval      = time.Second
-	surveyRetryInterval = 10 * time.Second
+	surveyInterval         = time.Second
+	surveyRetryInterval    = 10 * time.Second
+	isolationCheckInterval = 100 * time.Millisecond
 	// surveyRefreshCount is the number of signers that a survey asks too, for their archives.
 	surveyRefreshCount = 16
 	// A node surveys its peers after these numbers of periods without a certificate, doubling in between.
@@ -38,8 +39,9 @@ type healthSurvey struct {
 	// buildReport returns this member's own report.
 	buildReport func() wire.HealthReport
 
-	// stallSurveyAt belongs to the voting loop.
-	stallSurveyAt time.Duration
+	// These three fields belong to the voting loop.
+	stallSurveyAt, nextCheckAt time.Duration
+	isIsolated                 bool
 
 	mutex sync.Mutex
 	// peers holds the linked peers.
@@ -117,7 +119,15 @@ func (survey *healthSurvey) recordReport(from protocol.MemberID, report *wire.He
 
 // followActions runs on the voting loop. It reports whether the node is isolated: a quorum
 // could certify batches without it and the members that answer it.
-func (survey *healthSurvey) followActions(now time.Duration, actions *consensus.Actions) (isIsolated bool) {
+func (survey *healthSurvey) followActions(now time.Duration, actions *consensus.Actions) bool {
+	// A check visits every peer, and a collector has thousands of passes a second.
+	if len(actions.Commits) > 0 || now >= survey.nextCheckAt {
+		survey.isIsolated, survey.nextCheckAt = survey.checkIsolation(now, actions), now+isolationCheckInterval
+	}
+	return survey.isIsolated
+}
+
+func (survey *healthSurvey) checkIsolation(now time.Duration, actions *consensus.Actions) bool {
 	verifier := survey.trust.GetLatestVerifier()
 	period := verifier.MemberSet.Parameters.GetPeriod()
 	survey.mutex.Lock()

@@ -106,6 +106,7 @@ func (n *node) openNetwork() error {
 		ReadClock:   n.clock.readMonotonic,
 
 		RedialsPerSecond: redialRate,
+		MonitorTicks:     n.services.monitorTicker.GetTicks(),
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())

@@ -178,6 +178,7 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 	services.evidence.followActions(now, actions)
 	services.stamps.followActions(actions)
 	services.threads.AdjustThreads(now.Monotonic, loop.engine.IsCollecting())
+	actions.Deadline = services.monitorTicker.RecordPass(now.Monotonic, actions.Deadline)
 	services.garbage.RecordPass(now.Monotonic, getPeriod(loop.trust), len(actions.Commits) > 0)
 }
 

@@ -6,6 +6,7 @@ import (
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/replica"
+	"laketon.example/laketon/internal/transport"
 )
 
 // services holds what runs beside the engine. The router passes them messages, and the voting loop the engine's actions.
@@ -24,6 +25,8 @@ type services struct {
 	stamps       *stampService
 	threads      *hosttuning.ThreadScaler
 	garbage      *hosttuning.GarbageScheduler
+
+	monitorTicker *hosttuning.PassTicker
 }
 
 // createServices starts no goroutine.
@@ -53,6 +56,7 @@ func (n *node) createServices() (err error) {
 		return err
 	}
 	s.garbage = hosttuning.NewGarbageScheduler()
+	s.monitorTicker = hosttuning.NewPassTicker(transport.MonitorInterval)
 	n.server.SetOverloadHandler(s.threads.ReportOverload)
 	n.server.AddPageRoutes(api.OverviewSource{IsLinked: n.links.isLinked, ListNonvoters: s.survey.listNonvoters, ReadWallClock: n.environment.ReadWallClock})
 	return nil

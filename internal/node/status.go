@@ -51,12 +51,15 @@ func newStatusBoard(self protocol.MemberID, clock *clock, engine *consensus.Engi
 
 func (board *statusBoard) getSnapshot() *statusSnapshot { return board.snapshot.Load() }
 
+// snapshotLifetime is how long a snapshot is kept while the engine's status is unchanged.
+const snapshotLifetime = 50 * time.Millisecond
+
 func (loop *votingLoop) publishStatus(now consensus.Instant, isIsolated bool) {
-	previous, verifier := loop.status.getSnapshot(), loop.trust.GetLatestVerifier()
-	current := &statusSnapshot{
-		Status: loop.engine.GetStatus(), peerCount: loop.links.countPeers(), isIsolated: isIsolated,
-		takenAt: now.Monotonic, pauseLimit: loop.engine.GetPauseLimit(),
+	previous, status := loop.status.getSnapshot(), loop.engine.GetStatus()
+	if status == previous.Status && isIsolated == previous.isIsolated && now.Monotonic < previous.takenAt+snapshotLifetime {
+		return
 	}
+	current := &statusSnapshot{Status: status, peerCount: loop.links.countPeers(), isIsolated: isIsolated, takenAt: now.Monotonic, pauseLimit: loop.engine.GetPauseLimit()}
 	current.clockOffset, current.isClockWrong = loop.services.clockMonitor.checkClock(now)
 	loop.status.snapshot.Store(current)
 	if current.State != previous.State || current.IsCatchingUp != previous.IsCatchingUp || current.Reason != previous.Reason || isIsolated != previous.isIsolated {
@@ -65,7 +68,7 @@ func (loop *votingLoop) publishStatus(now consensus.Instant, isIsolated bool) {
 	}
 	logged := *current
 	logged.Status = loop.status.combineStatus(current, now.Monotonic)
-	loop.stateLog.recordStatus(&logged, verifier)
+	loop.stateLog.recordStatus(&logged, loop.trust.GetLatestVerifier())
 }
 
 // combineStatus adds the reasons not to sign that the engine does not know.

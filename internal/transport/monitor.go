@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// MonitorInterval is the time between two inspections of a link.
+const MonitorInterval = monitorInterval
+
 const (
 	monitorInterval = 500 * time.Millisecond
 	// A link that has retransmitted twice, and received nothing for minSilence, is closed if its peer also accepts no new
@@ -80,9 +83,22 @@ func (monitor *linkMonitor) takeLinks(spare []*link) []*link {
 	return links
 }
 
+// waitForTick reports whether the mesh is still open.
+func (m *Mesh) waitForTick() bool {
+	if m.config.MonitorTicks == nil {
+		return waitForDelay(m.lifetime, monitorInterval)
+	}
+	select {
+	case <-m.lifetime.Done():
+		return false
+	case <-m.config.MonitorTicks:
+		return true
+	}
+}
+
 func (m *Mesh) runMonitor() {
 	var links []*link
-	for waitForDelay(m.lifetime, monitorInterval) {
+	for m.waitForTick() {
 		m.monitor.recordInspection(m.config.ReadClock())
 		links = m.monitor.takeLinks(links)
 		unreadAllowance := maxUnreadSize
