@@ -41,8 +41,8 @@ const (
 	maxDialPermitDuration = 250 * time.Millisecond
 	// pacedDialTimeout ends an attempt before its SYN is repeated, which would evade the pacing.
 	pacedDialTimeout = 950 * time.Millisecond
-	// localRefusalCost slows the attempts after a refusal on loopback. That process has stopped, and dials when it starts.
-	localRefusalCost = maxConcurrentDials
+	// localRefusalDelay follows a refusal on loopback. That process has stopped, and dials when it starts.
+	localRefusalDelay = 20 * time.Second
 )
 
 var errHandshake = errors.New("establish link")
@@ -50,6 +50,8 @@ var errHandshake = errors.New("establish link")
 // dialPacer spreads the handshakes of many nodes that share a host. A nil dialPacer delays nothing.
 type dialPacer struct {
 	permits *semaphore.Weighted
+	// queue lets one redial at a time wait for redials, which does not refund a reservation that others have followed.
+	queue   *semaphore.Weighted
 	redials *rate.Limiter
 }
 
@@ -57,7 +59,7 @@ func newDialPacer(redialsPerSecond int) *dialPacer {
 	if redialsPerSecond <= 0 {
 		return nil
 	}
-	return &dialPacer{semaphore.NewWeighted(maxConcurrentDials), rate.NewLimiter(rate.Limit(redialsPerSecond), maxConcurrentDials)}
+	return &dialPacer{semaphore.NewWeighted(maxConcurrentDials), semaphore.NewWeighted(1), rate.NewLimiter(rate.Limit(redialsPerSecond), maxConcurrentDials)}
 }
 
 // waitForTurn blocks until an attempt may follow one that ended with previousErr, or until ctx is canceled. It returns
@@ -66,12 +68,12 @@ func (pacer *dialPacer) waitForTurn(ctx context.Context, previousErr error) (tim
 	timeout, release = dialTimeout, func() {}
 	switch {
 	case pacer == nil:
+	case isLocalRefusal(previousErr):
+		waitForDelay(ctx, addJitter(localRefusalDelay))
 	case previousErr != nil:
-		cost := 1
-		if isLocalRefusal(previousErr) {
-			cost = localRefusalCost
-		}
-		if !pacer.redials.AllowN(time.Now(), cost) && pacer.redials.WaitN(ctx, cost) == nil {
+		if !pacer.redials.Allow() && pacer.queue.Acquire(ctx, 1) == nil {
+			defer pacer.queue.Release(1)
+			_ = pacer.redials.Wait(ctx) // The caller checks ctx.
 			timeout = pacedDialTimeout
 		}
 	case pacer.permits.Acquire(ctx, 1) == nil:

@@ -89,16 +89,26 @@ func TestRedialEveryPeerPromptlyWhateverTheFailure(t *testing.T) {
 }
 
 func TestPaceRedialsOnSharedHost(t *testing.T) {
-	for expected, dial := range map[int]func(context.Context, Peer) (net.Conn, error){48: dialUnreachable, 3: refuseDial} {
-		synctest.Test(t, func(t *testing.T) {
-			redialCount := 0
-			for _, times := range startDialRecorder(t, 150, Config{Dial: dial, RedialsPerSecond: 48}).collectDialTimes(t, 100*time.Second) {
-				require.InDelta(t, 100*expected/150, len(times)-1, 2, "expected an equal share for each peer")
-				redialCount += len(times) - 1
-			}
-			require.InEpsilon(t, 100*expected, redialCount, 0.05)
+	synctest.Test(t, func(t *testing.T) {
+		const unreachableCount, stoppedCount, removedCount = 100, 100, 800
+		recorder := startDialRecorder(t, unreachableCount+stoppedCount+removedCount, Config{
+			RedialsPerSecond: 20,
+			Dial: func(ctx context.Context, peer Peer) (net.Conn, error) {
+				if peer.ID > unreachableCount && peer.ID <= unreachableCount+stoppedCount {
+					return refuseDial(ctx, peer)
+				}
+				return nil, syscall.EHOSTUNREACH
+			},
 		})
-	}
+		// Neither the stopped peers nor the dialers that end while they wait may take turns from the others.
+		time.Sleep(2 * redialInterval)
+		recorder.SetPeers(recorder.config.Peers[:unreachableCount+stoppedCount])
+		dialTimes := recorder.collectDialTimes(t, time.Minute)
+		for index := range PeerID(unreachableCount) {
+			require.InDelta(t, 12, len(dialTimes[1+index])-1, 1)
+			require.InDelta(t, 4, len(dialTimes[1+unreachableCount+index])-1, 2)
+		}
+	})
 }
 
 func TestInboundHandshakeThatNeverEndsDefersDialOnlyBriefly(t *testing.T) {
