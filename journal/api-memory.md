@@ -30,15 +30,18 @@ Every stated limit held. They were limits on counts, and their product was not l
 ## Result
 
 A node on four threads under `RLIMIT_DATA` of 512 MiB, whose vote every batch needed, got 16 kinds of input and their mix from 16 addresses: up to 81,920 connections or 819,200 streams of a kind.
-One run each, on a shared host. A control group was not used.
+The host was shared and overloaded. A control group was not used.
 
 | | Largest growth, sockets included | Missed slots | Longest wait |
 | --- | --- | --- | --- |
 | `0fbfac0` | | stopped voting during the first kind | |
 | clear text | 313 MiB | 0 | 153 ms; 326 ms in the run before |
-| TLS | 241 MiB | 0 | 192 ms |
+| TLS, three runs | 241, 338, 350 MiB | 0, 9, 0 | 192, 5,033, 116 ms |
 
 In clear text, another address got 357 of 367 new connections answered within 500 ms.
+
+The gap of 5 s is unexplained. The node answered all 108 probes of that phase, and builds shared its disk, so a slow sync is a guess. A failing run now prints the sync times and the node's log.
+The largest growth came from large headers after all other kinds. Its resident part, 341 MiB, exceeds the heap's share of 260, probably by fragmentation; the sockets then used 9 of their 140.
 
 ## Cost
 

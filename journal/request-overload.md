@@ -91,3 +91,34 @@ A second series gave 0, 0 and 4 missed slots on `5e0eb07`, and none on `1031be4`
 So the priority makes a collapse rarer, and does not exclude it. The generator shares the 32 vCPUs, so a refusal's time includes the generator's own backlog.
 
 A limit of the queues: beside a goroutine that never blocks, on one thread, each releases only about 400 requests a second, and 48 if their bodies are large.
+
+## One node on four cores
+
+`BenchmarkOverload` offers time requests at a fixed rate for 8 s to a real process on four cores, whose vote every batch needs. Latency counts from when a request was due.
+The host had 32 vCPUs and a load average of 50 to 1,000, and most runs had a raised priority. So CPU figures are usable, and latencies are rough. Cells are single runs.
+
+```sh
+go test ./internal/api -run '^$' -bench Overload -benchtime 1x -node-binary "$PWD/laketon" -overload-prefix 'taskset -c 0-3'
+```
+
+At 48,000 a second, system calls were 28% of the profile, garbage collection 21%, and parsing 13%. Deciding to refuse was under 4%.
+
+**Refusing before `net/http`.** A connection now answers a plain HTTP/1.1 time or stamp request over the limit with stored bytes. At 48,000 a second on 6,000 connections:
+
+| | Cores | Refusal p99, ms | Receipt p99, ms | Longest wait, ms |
+| --- | --- | --- | --- | --- |
+| `0fbfac0` | | none, because every connection waited | 23,989 | 24 |
+| Refusals in the handler | saturated | 1,692 | 2,189 | 58 |
+| Refusals in the connection | 3.1 | 446 | 854 | 43 |
+| The same without the queues | 2.4 | 317 | 749 | 70 |
+
+**The queues stay.** They may cost a fifth of the CPU. But when clients opened a connection whenever none was idle, the longest wait at 48,000 a second was 99 and 84 ms with them,
+and 201 and 908 ms without; that last run alone missed slots, 3. They also keep HTTP/2 input from outrunning [the memory budget](api-memory.md).
+
+**Late refusals.** At 16,000 a second the node used 2 cores, yet refusals over HTTP/1.1 took 200 to 250 ms at p99 in every version, against 43 and 47 ms over HTTP/2.
+The protocol was not the cause. The HTTP/1.1 clients had 64 addresses, which displaced each other's waiting requests at the limit. Displacing now needs a factor of two.
+Alternating runs gave 211 and 217 ms before, and 128, 563 and 127 ms after.
+
+The target of 100 ms is therefore missed over HTTP/1.1 on this host. The 563 ms run shows what breaks next. Only about 1,100 connections are left for refusals, which is 70 ms of arrivals.
+After a longer pause, clients open more, the node closes those at once, and the storm sustains itself: 18% of that run's requests lost their connection, and 40% at 48,000 a second (4 and 25% with `0fbfac0`). Voting was not affected.
+Untried: admitting fewer waiting requests while connections are being closed.

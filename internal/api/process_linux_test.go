@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"syscall"
@@ -59,7 +60,16 @@ func startLoadedProcess(t testing.TB, serverTLS *tls.Config, commandPrefix ...st
 	}
 	cluster, err := devnet.StartCluster(t.Context(), manifest)
 	require.NoError(t, err)
-	t.Cleanup(cluster.Terminate)
+	t.Cleanup(func() {
+		defer cluster.Terminate()
+		if !t.Failed() {
+			return
+		}
+		// These tell a slow shared disk from a fault of the loaded node.
+		_, exposition, _ := fetchBody(http.DefaultClient, manifest.Members[1].APIURL+"/metrics")
+		log, _ := os.ReadFile(loaded.LogFile)
+		t.Logf("member 1: %s\nmember 0: %.8000s", regexp.MustCompile(`laketon_sync_duration.*vote_log.*\n`).FindAll(exposition, -1), log)
+	})
 	require.Eventually(t, func() bool {
 		status, _, _ := fetchBody(http.DefaultClient, manifest.Members[1].APIURL+"/v1/batches/2")
 		return status == http.StatusOK
