@@ -1,12 +1,13 @@
+#!/usr/bin/env node
 import { createReadStream } from 'node:fs';
 import { buffer } from 'node:stream/consumers';
 import { parseArgs } from 'node:util';
 import {
-  computeFileDigest, type HistoryOptions, matchFileDigest, MAX_BUNDLE_SIZE, MAX_DOCUMENT_SIZE, splitDocuments,
-  type TrustStore, type Verdict, verifyBundle, verifyDocument, verifyGenesis, verifySameHistory,
+  computeFileDigest, type HistoryOptions, matchFileDigest, MAX_BUNDLE_SIZE, MAX_DOCUMENT_SIZE,
+  type TrustStore, type Verdict, verifyBundle, verifyDocument, verifyDocuments, verifyGenesis, verifySameHistory,
 } from '../src/index.js';
 
-const USAGE = `Usage: node dist/cli/main.js --genesis FILE [--handovers FILE]... [--checkpoint HASH] [--bundle FILE] [--file ORIGINAL] [DOCUMENT]...
+const USAGE = `Usage: laketon-verifier --genesis FILE [--handovers FILE]... [--checkpoint HASH] [--bundle FILE] [--file ORIGINAL] [DOCUMENT]...
 
 Verifies each DOCUMENT against the genesis, the handovers and the audit bundle, or only those if there is no DOCUMENT.
 Documents that cannot belong to one history are refused. With --checkpoint, each must be in the history of that header.
@@ -39,20 +40,7 @@ function verifyHandovers(store: TrustStore, content: Uint8Array): Verdict {
 
 interface Entry {
   readonly location: string;
-  readonly content: Uint8Array;
   readonly verdict: Verdict;
-}
-
-/** The line that `laketon watch --json` prints for a round that is leaderless so far. */
-const CLAIM_PATTERN = /^[ \t\r]*\{"type":"round","round":(\d{1,19}),"status":"leaderless","final":false,"leader":null,"reason":"\w*","certificate":null\}[ \t\r]*$/;
-
-/** Returns the entries of one file, without the claims about rounds that a valid entry decides. */
-function omitSupersededClaims(entries: readonly Entry[]): Entry[] {
-  const headers = entries.flatMap(({ verdict }) => (verdict.isValid && verdict.headers) || []);
-  return entries.filter(({ content }) => {
-    const round = CLAIM_PATTERN.exec(new TextDecoder().decode(content))?.[1];
-    return round === undefined || !headers.some((header) => header.parentRound < BigInt(round) && BigInt(round) <= header.round);
-  });
 }
 
 /** Prints the verdict on each document in the files at paths, and returns whether all are valid. */
@@ -60,12 +48,10 @@ async function verifyFiles(initialStore: TrustStore, paths: readonly string[], o
   let store = initialStore;
   const files: Entry[][] = [];
   for (const path of paths) {
-    const documents = splitDocuments(await readContent(path));
-    files.push(omitSupersededClaims(documents.map((content, index) => {
-      const verdict = verifyDocument(store, content);
+    files.push(verifyDocuments(store, await readContent(path)).map(({ number, verdict }) => {
       if (verdict.isValid) store = verdict.store;
-      return { location: documents.length > 1 ? `${path}, document ${index + 1}` : path, content, verdict };
-    })));
+      return { location: number === undefined ? path : `${path}, document ${number}`, verdict };
+    }));
   }
   const remainingVerdicts = verifySameHistory(store, files.flat().map(({ verdict }) => verdict), options);
   return files.flatMap((entries) => {

@@ -15,8 +15,8 @@ import { verifyHandoverDocument, verifyHandoverList } from './document/handover.
 import { parseJson } from './document/json.js';
 import { verifyReceiptDocument, verifyReceiptList } from './document/receipt.js';
 import { verifySealDocument } from './document/seal.js';
-import { decodeText } from './document/text.js';
-import type { TrustStore } from './protocol/trust-store.js';
+import { decodeText, splitDocuments } from './document/text.js';
+import { type TrustStore, UNKNOWN_SET_REASON } from './protocol/trust-store.js';
 import { quoteText, RefusalError, requireCondition } from './refusal.js';
 
 export { MAX_BUNDLE_SIZE } from './bundle/records.js';
@@ -79,6 +79,29 @@ export function verifyDocument(store: TrustStore, content: Uint8Array, { fileDig
     const conclusion = verifyFields(fields, store);
     return { ...(fileDigest ? requireFileDigest(conclusion, fileDigest) : conclusion), type, store: conclusion.store ?? store };
   });
+}
+
+/** The line that `laketon watch --json` prints for a round that is leaderless so far. */
+const CLAIM_PATTERN = /^[ \t\r]*\{"type":"round","round":(\d{1,19}),"status":"leaderless","final":false,"leader":null,"reason":"\w*","certificate":null\}[ \t\r]*$/;
+
+/**
+ * Verifies each document of a file, with the handovers of those before it. number counts from 1 if there are several.
+ * It omits a claim about a round that a valid document decides.
+ */
+export function verifyDocuments(initialStore: TrustStore, file: Uint8Array): { number: number | undefined; verdict: Verdict }[] {
+  let store = initialStore;
+  const entries = splitDocuments(file).map((content, index, { length }) => {
+    const verdict = verifyDocument(store, content);
+    if (verdict.isValid) store = verdict.store;
+    return { number: length > 1 ? index + 1 : undefined, verdict, round: CLAIM_PATTERN.exec(new TextDecoder().decode(content))?.[1] };
+  });
+  const headers = entries.flatMap(({ verdict }) => (verdict.isValid && verdict.headers) || []);
+  return entries.filter(({ round }) => round === undefined || !headers.some((header) => header.parentRound < BigInt(round) && BigInt(round) <= header.round));
+}
+
+/** Returns whether verdict is a refusal that later handovers could reverse. */
+export function lacksMemberSet(verdict: Verdict): boolean {
+  return !verdict.isValid && verdict.reason.includes(UNKNOWN_SET_REASON);
 }
 
 /** Verifies the bytes of an audit bundle. Only the signatures after checkpoint, a header hash, are checked. */

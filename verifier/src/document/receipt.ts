@@ -7,7 +7,7 @@ import { deriveBatchFields, describeTime } from './certificate.js';
 import type { Conclusion } from './conclusion.js';
 import { convertObject, type Fields } from './fields.js';
 
-const MAX_RECEIPT_COUNT = 1024;
+export const MAX_RECEIPT_COUNT = 1024;
 
 /** The result caches certificates for the duration of one document. */
 function createCertificateVerifier(store: TrustStore): CertificateVerifier {

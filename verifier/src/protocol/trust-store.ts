@@ -28,9 +28,11 @@ export interface Genesis {
   readonly members: readonly Member[];
 }
 
+export const UNKNOWN_SET_REASON = 'the document belongs to another network, or handovers are missing';
+
 export function getTrustedSet(store: TrustStore, hash: Uint8Array): TrustedSet {
   const set = store.sets.find((candidate) => candidate.hash.every((byte, index) => byte === hash[index]));
-  requireCondition(set, `member_set_hash=${bytesToHex(hash)} names no trusted set: the document belongs to another network, or handovers are missing`);
+  requireCondition(set, `${UNKNOWN_SET_REASON}: member_set_hash=${bytesToHex(hash)} names no trusted set`);
   return set;
 }
 

@@ -1,0 +1,91 @@
+import { createHash } from 'node:crypto';
+import { link, mkdir, open, readdir, readFile, rm, writeFile } from 'node:fs/promises';
+import { dirname, join } from 'node:path';
+import type { Certificate, Client, Seal } from 'laketon-verifier/client';
+import { lock } from 'proper-lockfile';
+
+/** One line of the firm's append-only entries file. */
+interface Entry {
+  line_number: number;
+  text: string;
+}
+
+async function syncDirectory(path: string): Promise<void> {
+  const directory = await open(path);
+  await directory.sync().finally(() => directory.close());
+}
+
+/** Durably creates path with the JSON of value, and returns its bytes. It fails if path exists. */
+async function createFile(path: string, value: object): Promise<Buffer> {
+  const [content, temporaryPath] = [Buffer.from(`${JSON.stringify(value, null, 2)}\n`), `${path}.tmp`];
+  await rm(temporaryPath, { force: true });
+  await writeFile(temporaryPath, content, { mode: 0o600, flush: true });
+  await link(temporaryPath, path).finally(() => rm(temporaryPath));
+  await syncDirectory(dirname(path));
+  return content;
+}
+
+/**
+ * Keeps batch-N.json from before its digest is sealed, and batch-N.seal.json once the outcome is final. An entry is in
+ * at most one batch that is open or sealed, so a crash at any point settles none twice and loses none.
+ */
+export class Ledger {
+  /** The batches that are cut and have no final seal, in ascending order. */
+  readonly openBatches = new Map<number, { entries: Entry[]; digest: Buffer }>();
+  readonly #takenLineNumbers = new Set<number>();
+  #latestBatch = 0;
+
+  private constructor(private readonly directory: string) {}
+
+  /** Locks directory until the process exits, and derives the state from its files. nodes verifies the stored seals. */
+  static async openDirectory(directory: string, nodes: Client): Promise<Ledger> {
+    await mkdir(directory, { recursive: true, mode: 0o700 });
+    await syncDirectory(dirname(directory));
+    // The retries outlast the lock of a process that has crashed.
+    await lock(directory, { stale: 5000, retries: 3 });
+    const ledger = new Ledger(directory);
+    // The names sort by batch, so a void batch releases its entries before a later one takes them.
+    for (const name of (await readdir(directory)).sort()) {
+      if (/^batch-\d+\.json$/.test(name)) ledger.#takeEntries(await readFile(join(directory, name)));
+      if (/^batch-\d+\.seal\.json$/.test(name)) ledger.#applySeal(await nodes.verifySeal(await readFile(join(directory, name))));
+    }
+    return ledger;
+  }
+
+  /** Durably assigns the unsettled entries at entriesPath to the batch of certificate, unless there are none or it is not the newest. */
+  async cutBatch({ batch, header_hash }: Certificate, entriesPath: string): Promise<void> {
+    // A line without its line feed is still being written.
+    const entries = (await readFile(entriesPath, 'utf8')).split('\n').slice(0, -1)
+      .map((line, index) => ({ line_number: index + 1, text: line.trim() }))
+      .filter((entry) => entry.text !== '' && !this.#takenLineNumbers.has(entry.line_number));
+    if (entries.length > 0 && batch > this.#latestBatch) this.#takeEntries(await createFile(this.#buildPath(batch, '.json'), { batch, header_hash, entries }));
+  }
+
+  /** Stores seal, the final one of an open batch, and applies it. */
+  async recordSeal(seal: Seal): Promise<void> {
+    await createFile(this.#buildPath(seal.batch, '.seal.json'), seal);
+    this.#applySeal(seal);
+  }
+
+  #buildPath(batch: number, suffix: string): string {
+    return join(this.directory, `batch-${String(batch).padStart(12, '0')}${suffix}`);
+  }
+
+  #takeEntries(content: Buffer): void {
+    const { batch, entries }: { batch: number; entries: Entry[] } = JSON.parse(content.toString());
+    this.openBatches.set(batch, { entries, digest: createHash('sha256').update(content).digest() });
+    this.#latestBatch = batch;
+    for (const entry of entries) this.#takenLineNumbers.add(entry.line_number);
+  }
+
+  /** Releases the entries of a void batch for the next cut. */
+  #applySeal(seal: Seal): void {
+    const cut = this.openBatches.get(seal.batch);
+    if (!cut) throw new Error(`batch=${seal.batch} has a seal file, expected a batch file too`);
+    if (seal.status === 'sealed' && seal.digest !== cut.digest.toString('hex')) {
+      throw new Error(`batch=${seal.batch} is sealed with digest=${seal.digest}, expected ${cut.digest.toString('hex')}: the batch file is altered, or another application holds the token`);
+    }
+    this.openBatches.delete(seal.batch);
+    if (seal.status === 'void') for (const entry of cut.entries) this.#takenLineNumbers.delete(entry.line_number);
+  }
+}

@@ -1,0 +1,49 @@
+// Verified answers, with the keys of docs/http-api.md. JSON.stringify gives a file that `laketon verify` accepts.
+
+interface BatchFields {
+  readonly batch: number;
+  readonly time: string;
+  readonly time_unix_ms: number;
+  readonly max_time_error_ms: number;
+  readonly header_hash: string;
+  readonly encoded: string;
+}
+
+export interface Certificate extends BatchFields {
+  readonly type: 'certificate';
+  readonly round: number;
+  readonly leader: number;
+  readonly leader_name: string;
+  readonly slot_start_unix_ms: number;
+  readonly signer_count: number;
+}
+
+export interface Receipt extends BatchFields {
+  readonly type: 'receipt';
+  readonly digest?: string;
+  readonly nonce?: string;
+}
+
+/** The final outcome of a batch. */
+export type Outcome = { readonly batch: number } & ({ readonly status: 'sealed'; readonly digest: string } | { readonly status: 'void'; readonly digest: null });
+
+export type Seal = Outcome & { readonly type: 'seal'; readonly final: true; readonly certificate_batch: number; readonly encoded: string };
+
+export interface Round {
+  readonly type: 'round';
+  readonly round: number;
+  readonly status: 'certified' | 'leaderless';
+  readonly final: true;
+  readonly leader: number | null;
+  /** The round's own certificate, or the next one. */
+  readonly certificate: Certificate;
+}
+
+export interface Documents {
+  certificate: Certificate;
+  receipt: Receipt;
+  receipts: { readonly receipts: readonly Receipt[] };
+  seal: Seal;
+  round: Round;
+  handovers: { readonly handovers: readonly { readonly member_set_number: number }[] | null; readonly has_more: boolean };
+}

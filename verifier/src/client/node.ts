@@ -1,0 +1,110 @@
+import { concatBytes, utf8ToBytes } from '@noble/hashes/utils.js';
+import { InvalidAnswerError, ProblemError, TimeoutError } from './errors.js';
+
+export const MAX_RESPONSE_SIZE = 64 << 10;
+
+export interface ApiRequest {
+  readonly method?: 'GET' | 'PUT' | 'POST';
+  readonly body?: object;
+  readonly token?: string;
+  readonly maxResponseSize?: number;
+}
+
+/** An abort signal that follows parent, and a timeout that can be restarted. */
+export class Deadline {
+  readonly #controller = new AbortController();
+  readonly signal: AbortSignal = this.#controller.signal;
+  #timer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(parent: AbortSignal | undefined) {
+    parent?.throwIfAborted();
+    parent?.addEventListener('abort', () => this.#controller.abort(parent.reason), { signal: this.signal });
+  }
+
+  startTimer(timeoutMillis: number, message = `no answer within ${timeoutMillis} ms`): void {
+    this.#timer = setTimeout(() => this.#controller.abort(new TimeoutError(message)), timeoutMillis);
+  }
+
+  stopTimer(): void {
+    clearTimeout(this.#timer);
+  }
+
+  /** Ends the request that uses signal, if it is still in progress. */
+  releaseResources(): void {
+    this.stopTimer();
+    this.#controller.abort();
+  }
+}
+
+export async function sleepFor(durationMillis: number, signal: AbortSignal | undefined): Promise<void> {
+  const deadline = new Deadline(signal);
+  deadline.startTimer(durationMillis);
+  await new Promise((resolve) => deadline.signal.addEventListener('abort', resolve));
+  deadline.releaseResources();
+  signal?.throwIfAborted();
+}
+
+export async function* readChunks(response: Response): AsyncGenerator<Uint8Array> {
+  const reader = response.body?.getReader();
+  for (let chunk; (chunk = (await reader?.read())?.value);) yield chunk;
+}
+
+async function readLimited(response: Response, maxSize: number): Promise<Uint8Array> {
+  const chunks: Uint8Array[] = [];
+  let size = 0;
+  for await (const chunk of readChunks(response)) {
+    if ((size += chunk.length) > maxSize) throw new InvalidAnswerError(`the response exceeds the limit of ${maxSize} bytes`);
+    if (chunks.push(chunk) === 1024) chunks.push(concatBytes(...chunks.splice(0)));
+  }
+  return concatBytes(...chunks);
+}
+
+/** Returns the keys of an unverified JSON object, or none if content is not one. */
+export function parseUnverified(content: Uint8Array): Record<string, unknown> {
+  try {
+    return Object(JSON.parse(new TextDecoder().decode(content)));
+  } catch {
+    return {};
+  }
+}
+
+/** The HTTP API of one node. It verifies nothing. */
+export class RemoteNode {
+  /** It has no user name or password, so errors may contain it. */
+  readonly url: string;
+  /** Whether a request is encrypted or stays on this machine. */
+  readonly isConfidential: boolean;
+  readonly #basicAuthorization: string | undefined;
+
+  constructor(text: string) {
+    const url = URL.canParse(text) ? new URL(text) : undefined;
+    if (!url || !/^https?:$/.test(url.protocol) || /[?#]/.test(text) || url.pathname.includes('@')) {
+      throw new TypeError('node URL: expected an http or https URL without a query, such as http://127.0.0.1:7001, with any password percent-encoded');
+    }
+    this.url = url.origin + url.pathname.replace(/\/+$/, '');
+    this.isConfidential = url.protocol === 'https:' || /^(localhost|127(\.\d+){3}|\[::1\])$/.test(url.hostname);
+    const credentials = utf8ToBytes(decodeURIComponent(`${url.username}:${url.password}`));
+    this.#basicAuthorization = credentials.length > 1 ? `Basic ${btoa(String.fromCharCode(...credentials))}` : undefined;
+  }
+
+  /** Returns a response with status 200. */
+  async sendRequest(path: string, { method = 'GET', body, token }: ApiRequest, signal: AbortSignal): Promise<Response> {
+    const authorization = token ? `Bearer ${token}` : this.#basicAuthorization;
+    const headers = { prefer: 'omit-seals', ...(authorization && { authorization }), ...(body && { 'content-type': 'application/json' }) };
+    const response = await fetch(this.url + path, { method, headers, body: body ? JSON.stringify(body) : null, redirect: 'manual', signal });
+    if (response.status === 200) return response;
+    const { type, detail } = parseUnverified(await readLimited(response, MAX_RESPONSE_SIZE).catch(() => new Uint8Array()));
+    if (typeof type !== 'string') throw new Error(`HTTP status=${response.status} without a problem document, expected a Laketon API`);
+    throw new ProblemError(response.status, type.replace('urn:laketon:problem:', ''), typeof detail === 'string' ? detail : '');
+  }
+
+  async readResponse(path: string, request: ApiRequest, timeoutMillis: number, signal: AbortSignal | undefined): Promise<Uint8Array> {
+    const deadline = new Deadline(signal);
+    deadline.startTimer(timeoutMillis);
+    try {
+      return await readLimited(await this.sendRequest(path, request, deadline.signal), request.maxResponseSize ?? MAX_RESPONSE_SIZE);
+    } finally {
+      deadline.releaseResources();
+    }
+  }
+}

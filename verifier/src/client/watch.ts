@@ -1,0 +1,118 @@
+import { bytesToHex, utf8ToBytes } from '@noble/hashes/utils.js';
+import { createParser } from 'eventsource-parser';
+import type { Header } from '../protocol/header.js';
+import { areConsistent } from '../protocol/history.js';
+import { getTrustedSet, type TrustStore } from '../protocol/trust-store.js';
+import type { Certificate, Seal } from './documents.js';
+import { InconsistentHistoryError, InvalidAnswerError, isPermanent, NodesError } from './errors.js';
+import { type NodePool, requireAnswer, type Verified } from './node-pool.js';
+import { Deadline, MAX_RESPONSE_SIZE, readChunks, type RemoteNode, sleepFor } from './node.js';
+
+export interface WatchOptions {
+  /** The first batch. Without it, the first node that delivers a certificate chooses it. */
+  readonly fromBatch?: number | undefined;
+  /** How far a stream may fall behind the rate of certified time. The default is four periods, and at least 2 s. */
+  readonly stallTimeoutMillis?: number | undefined;
+  /** Receives the cause of each reconnection. */
+  readonly onRetry?: ((error: NodesError) => void) | undefined;
+}
+
+export interface BatchEvent {
+  /** It extends the previous one. */
+  readonly certificate: Certificate;
+  /** The final seal of the earlier batch that certificate records. It comes from that header, so a node cannot omit it. */
+  readonly seal: Seal | undefined;
+  /** The number of leaderless rounds directly before the certificate's. */
+  readonly leaderlessRoundCount: number;
+}
+
+export const MIN_RETRY_DELAY_MILLIS = 50;
+const MAX_RETRY_DELAY_MILLIS = 1000;
+/** It admits an evidence event that names thousands of members. */
+const MAX_EVENT_SIZE = 64 * MAX_RESPONSE_SIZE;
+/** The document kind, the version and is_final, which the certificate follows. */
+const FINAL_SEAL_PREFIX = '040101';
+
+function deriveSeal(store: TrustStore, { header, document }: Verified<'certificate'>): Seal | undefined {
+  const batch = document.batch - getTrustedSet(store, header.memberSetHash).parameters.sealLag;
+  const outcome = header.hasSeal ? { status: 'sealed' as const, digest: bytesToHex(header.sealDigest) } : { status: 'void' as const, digest: null };
+  return batch < 1 ? undefined : { type: 'seal', batch, ...outcome, final: true, certificate_batch: document.batch, encoded: FINAL_SEAL_PREFIX + document.encoded };
+}
+
+async function* readCertificateEvents(response: Response): AsyncGenerator<Uint8Array> {
+  const events: Uint8Array[] = [];
+  const decoder = new TextDecoder();
+  const parser = createParser({
+    maxBufferSize: MAX_EVENT_SIZE,
+    onEvent: ({ event, data }) => event === 'certificate' && events.push(utf8ToBytes(data)),
+    onError: ({ type }) => {
+      if (type === 'max-buffer-size-exceeded') throw new InvalidAnswerError(`an event exceeds the limit of ${MAX_EVENT_SIZE} characters`);
+    },
+  });
+  for await (const chunk of readChunks(response)) {
+    parser.feed(decoder.decode(chunk, { stream: true }));
+    yield* events.splice(0);
+  }
+}
+
+/** The part of a watch that outlives a connection. */
+interface Position {
+  nextBatch: number | undefined;
+  parent?: Header;
+}
+
+/** Yields the batches of one node's stream, and throws when it ends. */
+async function* readStream(pool: NodePool, node: RemoteNode, position: Position, options: WatchOptions): AsyncGenerator<BatchEvent> {
+  const deadline = new Deadline(pool.options.signal);
+  let lagMillis = 0;
+  const resumeTimer = () => {
+    const timeoutMillis = options.stallTimeoutMillis ?? Math.max(4 * pool.getParameters().periodMillis, 2000);
+    deadline.startTimer(Math.max(0, timeoutMillis - lagMillis), `no timely certificate: stallTimeoutMillis=${timeoutMillis}`);
+    return performance.now();
+  };
+  try {
+    let resumedAt = resumeTimer();
+    const query = position.nextBatch === undefined ? '' : `?from_batch=${position.nextBatch}`;
+    for await (const content of readCertificateEvents(await node.sendRequest(`/v1/events${query}`, {}, deadline.signal))) {
+      // The time that verification and the consumer take is no lag.
+      deadline.stopTimer();
+      deadline.signal.throwIfAborted();
+      lagMillis += performance.now() - resumedAt;
+      const verified = await pool.verifyAnswer('certificate', content, node);
+      const { header, document: certificate } = verified;
+      const { parent, nextBatch = certificate.batch } = position;
+      requireAnswer('batch', certificate.batch, nextBatch);
+      if (parent && !areConsistent(parent, header)) throw new InconsistentHistoryError(`batch ${header.batch} does not extend batch ${parent.batch}`);
+      lagMillis = parent ? Math.max(0, lagMillis - Number(header.time - parent.time)) : 0;
+      [position.parent, position.nextBatch] = [header, nextBatch + 1];
+      yield { certificate, seal: deriveSeal(pool.store, verified), leaderlessRoundCount: Number(header.round - header.parentRound) - 1 };
+      resumedAt = resumeTimer();
+    }
+    throw new Error('the event stream ended');
+  } finally {
+    deadline.releaseResources();
+  }
+}
+
+export async function* watchBatches(pool: NodePool, options: WatchOptions): AsyncGenerator<BatchEvent, never> {
+  const position: Position = { nextBatch: options.fromBatch };
+  const permanentFailures = new Map<RemoteNode, unknown>();
+  for (let delayMillis = MIN_RETRY_DELAY_MILLIS; ; delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
+    for (const node of pool.listNodes()) {
+      try {
+        for await (const event of readStream(pool, node, position, options)) {
+          permanentFailures.clear();
+          delayMillis = MIN_RETRY_DELAY_MILLIS;
+          yield event;
+        }
+      } catch (error) {
+        pool.options.signal?.throwIfAborted();
+        if (error instanceof InconsistentHistoryError) throw error;
+        if (!isPermanent(error)) permanentFailures.clear();
+        else if (permanentFailures.set(node, error).size === pool.nodes.length) throw new NodesError(permanentFailures);
+        options.onRetry?.(new NodesError(new Map([[node, error]])));
+      }
+    }
+    await sleepFor(delayMillis * (0.5 + Math.random()), pool.options.signal);
+  }
+}

@@ -1,0 +1,106 @@
+import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import { readFileSync } from 'node:fs';
+import { createServer, type RequestListener } from 'node:http';
+import type { AddressInfo } from 'node:net';
+import { join } from 'node:path';
+import { test, type TestContext } from 'node:test';
+import { Client, type NodesError, ProblemError } from '../src/client/index.js';
+import { splitDocuments, verifyDocument } from '../src/index.js';
+import { loadStores, readSample, requireValid, SAMPLE_DIRECTORY } from './support.js';
+
+const stores = loadStores(SAMPLE_DIRECTORY);
+const parseSample = (name: string) => JSON.parse(readSample(name));
+
+async function startNode(context: TestContext, listener: RequestListener): Promise<string> {
+  const server = createServer(listener).listen(0, '127.0.0.1');
+  context.after(() => server.close().closeAllConnections());
+  await once(server, 'listening');
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+/** Serves the sample handovers, and document on every other route. A stream stays open. */
+function serveDocument(document: object): RequestListener {
+  return ({ url = '' }, response) => {
+    if (url.startsWith('/v1/events')) response.write(`: comment\n\nevent: other\ndata: x\n\nevent: certificate\r\ndata: ${JSON.stringify(document)}\r\n\r\n`);
+    else response.end(url.startsWith('/v1/handovers') ? readSample('handovers') : JSON.stringify(document));
+  };
+}
+
+function serveProblem(status: number, code: string): RequestListener {
+  return (_, response) => response.writeHead(status).end(JSON.stringify({ type: `urn:laketon:problem:${code}`, detail: 'test' }));
+}
+
+test('a call fails over from each kind of faulty node, and follows handovers', async (context) => {
+  const expected = parseSample('certificate-later-set');
+  const faultyListeners: [RequestListener, RegExp][] = [
+    [serveDocument({ ...expected, leader: expected.leader + 1 }), /leader/],
+    [serveDocument(parseSample('certificate')), /batch=1, expected 27/],
+    [serveDocument(parseSample('seal-void')), /type=seal, expected certificate/],
+    [serveProblem(503, 'catching-up'), /catching-up/],
+    [(_, response) => response.writeHead(502).end('<html>'), /status=502/],
+    [(_, response) => response.end(' '.repeat(1 << 17)), /exceeds the limit/],
+  ];
+  const honestUrl = await startNode(context, serveDocument(expected));
+  for (const [listener, expectedError] of faultyListeners) {
+    const url = await startNode(context, listener);
+    await assert.rejects(new Client(stores.handovers, [url]).getBatch(27), expectedError);
+    assert.deepEqual(await new Client(stores.handovers, [url, honestUrl]).getBatch(27), expected);
+  }
+  await assert.rejects(new Client(stores.genesis, [await startNode(context, () => {})], { requestTimeoutMillis: 20 }).getBatch(1), /no answer within 20 ms/);
+  assert.deepEqual(await new Client(readFileSync(join(SAMPLE_DIRECTORY, 'genesis.json')), [honestUrl]).getBatch(27), expected);
+});
+
+test('an answer to another request is refused, and a provisional one is no result', async (context) => {
+  const createClient = async (name: string) => new Client(stores.handovers, [await startNode(context, serveDocument(parseSample(name)))]);
+  await assert.rejects((await createClient('receipt-nonce')).getTime(), /nonce=ff, expected/);
+  await assert.rejects((await createClient('seal-sealed')).waitForSeal(99), /expected 99/);
+  await assert.rejects((await createClient('round-certified')).getRound(99), /expected 99/);
+  await assert.rejects((await createClient('certificate-handover')).getBatchAt(new Date(parseSample('certificate').time)), /was not the latest/);
+  const digests = parseSample('receipts').receipts.map(() => new Uint8Array(32).fill(7));
+  await assert.rejects((await createClient('receipts')).stampDigests(digests), /receipts\[0\]\.digest/);
+  assert.equal(await (await createClient('seal-open')).getSeal(2), undefined);
+});
+
+test('a watch leaves a silent node, refuses a gap, and ends when every node fails permanently', async (context) => {
+  const urls = await Promise.all(['certificate', 'certificate-handover'].map((name) => startNode(context, serveDocument(parseSample(name)))));
+  const [batches, causes]: [number[], string[]] = [[], []];
+  await assert.rejects(async () => {
+    const client = new Client(stores.genesis, [...urls, await startNode(context, serveProblem(410, 'batch-pruned'))]);
+    for await (const { certificate } of client.watchBatches({ fromBatch: 1, onRetry: ({ message }) => causes.push(message) })) batches.push(certificate.batch);
+  }, /batch=8, expected 2\n.*batch-pruned.*\n.*batch=1, expected 2/);
+  assert.deepEqual(batches, [1]);
+  assert.match(causes[0] ?? '', /no timely certificate/);
+});
+
+test('the seal of an event, saved with its handovers, verifies from the genesis alone', async (context) => {
+  const client = new Client(stores.handovers, [await startNode(context, serveDocument(parseSample('certificate-later-set')))]);
+  for await (const { seal } of client.watchBatches()) {
+    assert.ok(seal);
+    const documents = splitDocuments(Buffer.from(await client.encodeWithHandovers([seal])));
+    assert.equal(documents.length, stores.handovers.sets.length);
+    documents.reduce((store, content) => requireValid(verifyDocument(store, content)).store, stores.genesis);
+    break;
+  }
+});
+
+test('the signal ends a watch and the refreshes', async (context) => {
+  const controller = new AbortController();
+  const client = new Client(stores.genesis, [await startNode(context, () => controller.abort(new Error('stopped')))], { signal: controller.signal });
+  await Promise.all([client.refreshTime(() => assert.fail('onError was called')), assert.rejects(client.watchBatches().next(), /^Error: stopped$/)]);
+});
+
+test('only the first node gets the token, and no error has a secret', async (context) => {
+  const authorizations: unknown[] = [];
+  const url = await startNode(context, (request, response) => {
+    authorizations.push(request.headers.authorization);
+    serveProblem(403, 'not-leader')(request, response);
+  });
+  const digest = new Uint8Array(32);
+  await assert.rejects(new Client(stores.genesis, [url, url], { token: '\ufeffsecret\r\n' }).sealBatch(1, digest), ProblemError);
+  await assert.rejects(new Client(stores.genesis, [url.replace('//', '//user:secret@')]).getBatch(1), ({ message }: NodesError) => !message.includes('secret'));
+  await assert.rejects(new Client(stores.genesis, [url], { token: 'secret\nsecret' }).sealBatch(1, digest), /^RangeError: options.token/);
+  // The client does not count this spelling of the test's own address as loopback.
+  await assert.rejects(new Client(stores.genesis, [url.replace('127.0.0.1', '[::ffff:127.0.0.1]')], { token: 'secret' }).sealBatch(1, digest), /clear text/);
+  assert.deepEqual(authorizations, ['Bearer secret', `Basic ${btoa('user:secret')}`]);
+});
