@@ -5,10 +5,10 @@ import (
 	"context"
 	"net/http"
 	"runtime"
-	"syscall"
 	"time"
 
 	"laketon.example/laketon/internal/api/budget"
+	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/fairshare"
 )
 
@@ -30,8 +30,7 @@ type Limits struct {
 	// MaxSocketBufferSize limits what the kernel holds for Serve beyond 12 KiB for each connection. The default is 28 MiB.
 	MaxSocketBufferSize int64
 	// MaxConnections limits the open connections of Serve; a further one is
-	// closed at once. The default is 3/4 of the process's open file limit, which
-	// leaves descriptors for peer links and the disk, and at most 8,192.
+	// closed at once. The default is 8,192.
 	MaxConnections int64
 	// MaxSubscribers limits the open event streams. The default is 5/8 of MaxConnections.
 	MaxSubscribers int64
@@ -48,9 +47,7 @@ type Limits struct {
 }
 
 func (limits Limits) applyDefaults() Limits {
-	var fileLimit syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit) // It fails only for invalid arguments.
-	maxConnections := cmp.Or(limits.MaxConnections, int64(min(fileLimit.Cur/4*3, 8192)))
+	maxConnections := cmp.Or(limits.MaxConnections, descriptors.MaxClientCount)
 	return Limits{
 		MaxHeapSize:         cmp.Or(limits.MaxHeapSize, 208<<20),
 		MaxSocketBufferSize: cmp.Or(limits.MaxSocketBufferSize, 28<<20),

@@ -14,7 +14,9 @@ import (
 // checkTokenTransport refuses credentials that crossed a network in clear text,
 // whether or not they are valid.
 func (server *Server) checkTokenTransport(request *http.Request) error {
-	if request.Header.Get("Authorization") == "" || server.config.TLS != nil || server.config.AllowsCleartextToken {
+	// A proxy forwards the basic authentication that it has checked itself.
+	_, _, isBasic := request.BasicAuth()
+	if request.Header.Get("Authorization") == "" || isBasic || server.config.TLS != nil || server.config.AllowsCleartextToken {
 		return nil
 	}
 	if remote, _ := netip.ParseAddrPort(request.RemoteAddr); remote.Addr().IsLoopback() {

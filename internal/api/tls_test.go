@@ -23,6 +23,7 @@ func TestRefuseTokenInClearTextFromBeyondLoopback(t *testing.T) {
 		{"192.0.2.1:5", "", false, false, http.StatusOK},
 		{"192.0.2.1:5", "Bearer x", true, false, http.StatusOK},
 		{"192.0.2.1:5", "Bearer x", false, true, http.StatusOK},
+		{"192.0.2.1:5", "Basic dXNlcjpwYXNzd29yZA==", false, false, http.StatusOK},
 		{"127.0.0.2:5", "Bearer x", false, false, http.StatusOK},
 		{"[::1]:5", "Bearer x", false, false, http.StatusOK},
 	} {

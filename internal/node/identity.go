@@ -12,6 +12,7 @@ import (
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/internal/signer"
@@ -100,6 +101,9 @@ func (n *node) loadIdentity() (err error) {
 	if n.handovers, n.trust, err = handoverlog.OpenWithGenesis(n.config.DataDirectory, secret, n.genesis); err != nil {
 		return fmt.Errorf("%s: %w", n.config.GenesisFile, err)
 	}
+	if n.descriptors, err = descriptors.ComputeBudget(descriptors.ReadLimit(), n.getVerifier().GetMemberCount()); err != nil {
+		return err
+	}
 	if err := n.identity.loadKeyFile(n.config.KeyFile); err != nil || n.findSelfInTrustStore(0) {
 		return err
 	}
@@ -152,12 +156,12 @@ func (n *node) awaitAdmission(ctx context.Context, identityKey protocol.PublicKe
 	var group errgroup.Group
 	group.Go(func() error {
 		defer stop()
-		return api.NewStatusOnlyServer(api.Config{Trust: n.trust, Logger: n.logger, TLS: n.credentials.buildTLSConfig(), GetStatus: func() api.NodeStatus {
+		return api.NewStatusOnlyServer(api.Config{Trust: n.trust, Logger: n.logger, Limits: n.getAPILimits(), TLS: n.credentials.buildTLSConfig(), GetStatus: func() api.NodeStatus {
 			return api.NodeStatus{State: document.StateRecovering, Reason: string(consensus.ReasonNotMember), Member: membership.NoMember, IsCatchingUp: true}
 		}}).Serve(waiting, listener)
 	})
 	group.Go(func() error {
-		transport.ServeQueries(waiting, peerListener, n.getVerifier().NetworkID, service.answerQuery)
+		transport.ServeQueries(waiting, peerListener, n.descriptors.AnonymousCount, n.getVerifier().NetworkID, service.answerQuery)
 		return nil
 	})
 	service.runManager(waiting)

@@ -105,8 +105,9 @@ func (n *node) openNetwork() error {
 		Admission:   n.admission,
 		ReadClock:   n.clock.readMonotonic,
 
-		RedialsPerSecond: redialRate,
-		MonitorTicks:     n.services.monitorTicker.GetTicks(),
+		MonitorTicks:      n.services.monitorTicker.GetTicks(),
+		RedialsPerSecond:  redialRate,
+		MaxAnonymousCount: n.descriptors.AnonymousCount,
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())

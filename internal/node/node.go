@@ -23,6 +23,7 @@ import (
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/replica/accused"
 	"laketon.example/laketon/internal/replica/archive"
@@ -84,18 +85,19 @@ type node struct {
 	clock       *clock
 	credentials credentials
 
-	genesis   *document.Genesis
-	trust     *protocol.TrustStore
-	identity  identity
-	handovers *handoverlog.Log
-	signer    *signer.Signer
-	archive   *archive.Archive
-	feed      *feed.Feed
-	accused   *accused.Table
-	server    *api.Server
-	apiSocket *os.File
-	stamps    *stamp.Pool
-	admission *admission.Controller
+	genesis     *document.Genesis
+	trust       *protocol.TrustStore
+	identity    identity
+	handovers   *handoverlog.Log
+	signer      *signer.Signer
+	archive     *archive.Archive
+	feed        *feed.Feed
+	accused     *accused.Table
+	server      *api.Server
+	apiSocket   *os.File
+	descriptors descriptors.Budget
+	stamps      *stamp.Pool
+	admission   *admission.Controller
 
 	engine   *engineHandle
 	links    *peerLinks
@@ -190,9 +192,13 @@ func (n *node) createEngine() error {
 	n.server = api.NewServer(api.Config{
 		Trust: n.trust, GenesisDocument: n.genesis, Feed: n.feed, Accused: n.accused, TLS: n.credentials.buildTLSConfig(), GetStatus: n.status.getStatus, Logger: n.logger,
 		Stamps: n.stamps, SignSeal: n.services.seals.signSeal, GetToken: n.credentials.getToken, AllowsCleartextToken: n.config.AllowsCleartextToken,
-		AddStatusCounts: newStatusCounter(n.links, n.archive),
+		AddStatusCounts: newStatusCounter(n.links, n.archive), Limits: n.getAPILimits(),
 	})
 	return nil
+}
+
+func (n *node) getAPILimits() api.Limits {
+	return api.Limits{MaxConnections: int64(n.descriptors.ClientCount)}
 }
 
 // getVerifier returns the verifier of the newest authenticated member set.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,14 +10,12 @@ import (
 	"sync"
 	"time"
 
+	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/fairshare"
 )
 
 const (
-	// maxAnonymousCount bounds the inbound connections without a verified preamble. A member sends its preamble as
-	// soon as it connects, so evicting it takes connections from this many addresses within that interval.
-	maxAnonymousCount = 1024
-	preambleTimeout   = 10 * time.Second
+	preambleTimeout = 10 * time.Second
 	// maxPeerHandshakeCount bounds the concurrent inbound handshakes of one peer.
 	maxPeerHandshakeCount = 3
 	acceptRetryDelay      = 100 * time.Millisecond
@@ -80,7 +79,7 @@ func (s *connectionSet) closeConnections() {
 
 // acceptConnections calls serve on a new goroutine for each connection of listener, until that is closed. A connection
 // stays in the set until serve calls removeAnonymous, and its read deadline is preambleTimeout.
-func (s *connectionSet) acceptConnections(ctx context.Context, listener net.Listener, reportError func(error), serve func(connection net.Conn, removeAnonymous func())) {
+func (s *connectionSet) acceptConnections(ctx context.Context, listener net.Listener, maxCount int, reportError func(error), serve func(connection net.Conn, removeAnonymous func())) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	defer s.closeConnections()
@@ -94,7 +93,7 @@ func (s *connectionSet) acceptConnections(ctx context.Context, listener net.List
 			waitForDelay(ctx, acceptRetryDelay)
 			continue
 		}
-		removeAnonymous := s.addConnection(connection, maxAnonymousCount)
+		removeAnonymous := s.addConnection(connection, maxCount)
 		// SetReadDeadline fails only on a closed connection, which the first read reports.
 		_ = connection.SetReadDeadline(time.Now().Add(preambleTimeout))
 		goroutines.Go(func() { serve(connection, removeAnonymous) })
@@ -103,7 +102,7 @@ func (s *connectionSet) acceptConnections(ctx context.Context, listener net.List
 
 func (m *Mesh) runAcceptor() {
 	reportError := func(err error) { m.logWarning("accept peer connection", "error", err) }
-	m.anonymous.acceptConnections(m.lifetime, m.config.Listener, reportError, func(connection net.Conn, removeAnonymous func()) {
+	m.anonymous.acceptConnections(m.lifetime, m.config.Listener, cmp.Or(m.config.MaxAnonymousCount, descriptors.MaxAnonymousCount), reportError, func(connection net.Conn, removeAnonymous func()) {
 		err := m.acceptLink(connection, removeAnonymous)
 		if err == nil {
 			return

@@ -165,7 +165,7 @@ func (m *Mesh) runDialer(ctx context.Context, peer *peerState, entries []Peer, d
 // dialPeer makes one attempt to link with peer. It omits the handshake if isSuperseded returns true once connected.
 func (m *Mesh) dialPeer(ctx context.Context, peer *peerState, entry Peer, timeout time.Duration, isSuperseded func() bool) error {
 	m.dialsStarted.Add(1)
-	connection, err := m.connectPeer(ctx, peer, entry, timeout-rand.N(timeout/10))
+	connection, err := peer.openConnection(ctx, &m.config, entry, timeout-rand.N(timeout/10))
 	if err != nil {
 		return err
 	}
@@ -204,17 +204,17 @@ func (m *Mesh) waitForOwnDial(peer *peerState) bool {
 	}
 }
 
-// connectPeer opens a connection to entry. timeout applies to each address of its host, and not to name resolution.
-func (m *Mesh) connectPeer(ctx context.Context, peer *peerState, entry Peer, timeout time.Duration) (connection net.Conn, err error) {
+// openConnection opens a connection to entry. timeout applies to each address of its host, and not to name resolution.
+func (p *peerState) openConnection(ctx context.Context, config *Config, entry Peer, timeout time.Duration) (connection net.Conn, err error) {
 	host, port, err := net.SplitHostPort(entry.Address)
 	if err != nil {
 		return nil, err
 	}
-	addresses, err := peer.resolveHost(ctx, m.config.Resolver, host)
+	addresses, err := p.resolveHost(ctx, config.Resolver, host)
 	for _, address := range addresses {
 		dialContext, cancel := context.WithTimeout(ctx, timeout)
 		entry.Address = net.JoinHostPort(address, port)
-		connection, err = m.config.Dial(dialContext, entry)
+		connection, err = config.Dial(dialContext, entry)
 		if cancel(); err == nil {
 			break
 		}

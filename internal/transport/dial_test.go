@@ -198,7 +198,7 @@ func TestDialTimeoutAppliesToEachAddressAndNotToNameResolution(t *testing.T) {
 		}
 		return dialUnreachable(ctx, peer)
 	}
-	_, err := startNode(t, config).connectPeer(t.Context(), new(peerState), Peer{Address: "member.test.:7000"}, timeout)
+	_, err := new(peerState).openConnection(t.Context(), &config, Peer{Address: "member.test.:7000"}, timeout)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.ElementsMatch(t, []string{"127.0.0.1:7000", "127.0.0.2:7000"}, actual)
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/descriptors"
 )
 
 func TestRefuseStranger(t *testing.T) {
@@ -70,7 +72,7 @@ func TestAdmitMemberWhileUnauthenticatedConnectionsAreAtLimit(t *testing.T) {
 	waitUntil(t, func() bool { return node.GetStatistics().HandshakesRefused >= 1 })
 	oldest := openConnection()
 	require.NoError(t, oldest.SetDeadline(time.Now().Add(testTimeout)))
-	for range maxAnonymousCount {
+	for range descriptors.MaxAnonymousCount {
 		openConnection()
 	}
 	_, err := oldest.Read(make([]byte, 1))
@@ -78,5 +80,5 @@ func TestAdmitMemberWhileUnauthenticatedConnectionsAreAtLimit(t *testing.T) {
 	startNode(t, configs[1]).waitForProcessCount(t, 0, 1)
 	node.anonymous.mutex.Lock()
 	defer node.anonymous.mutex.Unlock()
-	require.LessOrEqual(t, len(node.anonymous.connections), maxAnonymousCount)
+	require.LessOrEqual(t, len(node.anonymous.connections), descriptors.MaxAnonymousCount)
 }

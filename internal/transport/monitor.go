@@ -138,7 +138,7 @@ func (l *link) testReachability(timeout time.Duration) {
 	defer l.activity.isTestingReachability.Store(false)
 	entry, _ := l.peer.findEntry(l.identityKey)
 	deadline := time.Now().Add(timeout)
-	connection, err := l.mesh.connectPeer(l.mesh.lifetime, l.peer, entry, timeout)
+	connection, err := l.peer.openConnection(l.mesh.lifetime, &l.mesh.config, entry, timeout)
 	if err == nil {
 		_ = connection.Close()
 	}

@@ -40,12 +40,12 @@ func SendQuery(ctx context.Context, address string, networkID [32]byte, request 
 	if len(request) > queryRequestMaxSize {
 		return nil, fmt.Errorf("query %s: requestSize=%d, expected at most %d", address, len(request), queryRequestMaxSize)
 	}
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	connection, err := dialTCP(ctx, Peer{Address: address})
+	connection, err := new(peerState).openConnection(ctx, &Config{Dial: dialTCP, Resolver: net.DefaultResolver}, Peer{Address: address}, dialTimeout)
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
 	// The deferred cancel closes the connection at the latest.
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	var preamble [preambleSize]byte
@@ -58,12 +58,12 @@ func SendQuery(ctx context.Context, address string, networkID [32]byte, request 
 
 // ServeQueries answers the queries that arrive on listener, for a node that has no Mesh yet, and closes all other
 // connections. It returns after ctx has ended, with listener closed.
-func ServeQueries(ctx context.Context, listener net.Listener, networkID [32]byte, answer func(request []byte) []byte) {
+func ServeQueries(ctx context.Context, listener net.Listener, maxAnonymousCount int, networkID [32]byte, answer func(request []byte) []byte) {
 	var anonymous connectionSet
 	var acceptor sync.WaitGroup
 	server := newQueryServer(networkID, answer)
 	acceptor.Go(func() {
-		anonymous.acceptConnections(ctx, listener, func(error) {}, func(connection net.Conn, removeAnonymous func()) {
+		anonymous.acceptConnections(ctx, listener, maxAnonymousCount, func(error) {}, func(connection net.Conn, removeAnonymous func()) {
 			defer removeAnonymous()
 			var preamble [preambleSize]byte
 			if _, err := io.ReadFull(connection, preamble[:]); err == nil && binary.BigEndian.Uint32(preamble[:]) == querySender {

@@ -2,12 +2,17 @@ package transport
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/descriptors"
 )
 
 func TestAnswerQueryOfOwnNetworkOnly(t *testing.T) {
@@ -58,7 +63,7 @@ func TestOneCallerCannotCrowdOutQueries(t *testing.T) {
 	node := startNode(t, config)
 	address := config.Listener.Addr().String()
 	other := dialFromSecondAddress(t, address)
-	for range maxAnonymousCount {
+	for range descriptors.MaxAnonymousCount {
 		idle, err := net.Dial("tcp", address)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = idle.Close() })
@@ -80,7 +85,7 @@ func TestServeQueriesWithoutMesh(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	go func() {
-		ServeQueries(ctx, listener, [32]byte{}, func(request []byte) []byte { return append([]byte("answer to "), request...) })
+		ServeQueries(ctx, listener, descriptors.MaxAnonymousCount, [32]byte{}, func(request []byte) []byte { return append([]byte("answer to "), request...) })
 		close(stopped)
 	}()
 	actual, err := SendQuery(ctx, listener.Addr().String(), [32]byte{}, []byte("query"))
@@ -89,4 +94,21 @@ func TestServeQueriesWithoutMesh(t *testing.T) {
 	cancel()
 	<-stopped
 	require.ErrorIs(t, listener.Close(), net.ErrClosed)
+}
+
+func TestQueryTimeoutExcludesNameResolution(t *testing.T) {
+	original := net.DefaultResolver
+	t.Cleanup(func() { net.DefaultResolver = original })
+	// The resolver takes this long to give up on its first name server.
+	slow := newSlowResolver(0)
+	waitForFailover := sync.OnceFunc(func() { time.Sleep(queryTimeout) })
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		waitForFailover()
+		return slow.Dial(ctx, network, address)
+	}}
+	listener := listenOnLoopback(t)
+	go ServeQueries(t.Context(), listener, 1, [32]byte{}, func(request []byte) []byte { return request })
+	actual, err := SendQuery(t.Context(), fmt.Sprintf("member.test.:%d", listener.Addr().(*net.TCPAddr).Port), [32]byte{}, []byte("query"))
+	require.NoError(t, err)
+	require.Equal(t, "query", string(actual))
 }

@@ -130,6 +130,9 @@ type Config struct {
 	NetworkID [32]byte
 	// Listener accepts the connections of peers. The mesh closes it.
 	Listener net.Listener
+	// MaxAnonymousCount bounds the inbound connections without a verified preamble; the default is 1,024. A member sends
+	// its preamble as soon as it connects, so evicting it takes connections from this many addresses within that interval.
+	MaxAnonymousCount int
 	// Dial opens a connection to peer, whose host is resolved. If nil, the mesh dials peer.Address over TCP.
 	Dial func(ctx context.Context, peer Peer) (net.Conn, error)
 	// Resolver looks up the hosts of Peers. If nil, the mesh uses net.DefaultResolver.
