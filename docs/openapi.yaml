@@ -395,9 +395,10 @@ components:
 
     Overview:
       type: object
-      required: [now_unix_ms, parameters, quorum_size, members, waits]
+      required: [now_unix_ms, parameters, quorum_size, isolated, members, waits]
       properties:
         now_unix_ms: {type: integer, format: int64, description: The node's clock.}
+        isolated: {type: boolean, description: A quorum can form without this node and the members that it hears from.}
         parameters: {$ref: "#/components/schemas/Parameters"}
         quorum_size: {$ref: "#/components/schemas/Number"}
         members:

@@ -102,6 +102,7 @@ func NewStatusOnlyServer(config Config) *Server {
 	server.mux = http.NewServeMux()
 	server.mux.Handle("/v1/status", allRoutes)
 	server.mux.Handle("/healthz", allRoutes)
+	server.addPageFileRoutes()
 	server.mux.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {
 		server.writeError(response, server.handleReadiness(response, request))
 	})

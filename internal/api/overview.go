@@ -20,6 +20,7 @@ type overview struct {
 	NowUnixMillis int64               `json:"now_unix_ms"`
 	Parameters    protocol.Parameters `json:"parameters"`
 	QuorumSize    int                 `json:"quorum_size"`
+	IsIsolated    bool                `json:"isolated"`
 	Members       []overviewMember    `json:"members"`
 	Waits         []*feed.BatchWait   `json:"waits"`
 }
@@ -35,15 +36,15 @@ type overviewMember struct {
 }
 
 func (server *Server) buildOverview(source OverviewSource) *overview {
-	verifier, self := server.config.Trust.GetLatestVerifier(), server.config.GetStatus().Member
+	verifier, status := server.config.Trust.GetLatestVerifier(), server.config.GetStatus()
 	set := verifier.MemberSet
 	result := &overview{
 		NowUnixMillis: source.ReadWallClock().UnixMilli(), Parameters: set.Parameters, QuorumSize: verifier.QuorumSize,
-		Members: make([]overviewMember, len(set.Members)), Waits: server.config.Feed.ListWaits(),
+		Members: make([]overviewMember, len(set.Members)), Waits: server.config.Feed.ListWaits(), IsIsolated: status.IsIsolated,
 	}
 	for index := range set.Members {
 		member := &set.Members[index]
-		result.Members[index] = overviewMember{ID: member.ID, Name: member.Name, IsLinked: member.ID == self || source.IsLinked(member.ID), CanVote: true}
+		result.Members[index] = overviewMember{ID: member.ID, Name: member.Name, IsLinked: member.ID == status.Member || source.IsLinked(member.ID), CanVote: true}
 	}
 	markMembers := func(ids []protocol.MemberID, mark func(*overviewMember)) {
 		for _, id := range ids {

@@ -39,18 +39,22 @@ var pageMediaTypes = map[string]string{
 
 // AddPageRoutes serves the status page and the overview that it displays. It must be called before Serve.
 func (server *Server) AddPageRoutes(source OverviewSource) {
-	server.addRoutes("/{$}", routes{http.MethodGet: func(response http.ResponseWriter, _ *http.Request) error {
-		return server.writePageFile(response, "index.html")
-	}})
-	server.addRoutes("/page/{file}", routes{http.MethodGet: func(response http.ResponseWriter, request *http.Request) error {
-		return server.writePageFile(response, request.PathValue("file"))
-	}})
+	server.addPageFileRoutes()
 	server.addRoutes("/v1/overview", routes{http.MethodGet: func(response http.ResponseWriter, request *http.Request) error {
 		_, err := parseQuery(request)
 		if err == nil {
 			server.writeJSON(response, encodeLine(server.buildOverview(source)))
 		}
 		return err
+	}})
+}
+
+func (server *Server) addPageFileRoutes() {
+	server.addRoutes("/{$}", routes{http.MethodGet: func(response http.ResponseWriter, _ *http.Request) error {
+		return server.writePageFile(response, "index.html")
+	}})
+	server.addRoutes("/page/{file}", routes{http.MethodGet: func(response http.ResponseWriter, request *http.Request) error {
+		return server.writePageFile(response, request.PathValue("file"))
 	}})
 }
 

@@ -1,5 +1,7 @@
 // The parts of the node's answers that the page reads; docs/http-api.md describes them.
 
+export type { Certificate, Seal } from "../../verifier/src/client/documents.ts";
+
 export interface Status {
   state: "voting" | "recovering" | "stalled" | "halted";
   reason: string;
@@ -7,7 +9,10 @@ export interface Status {
   round: number;
   batch: number;
   coordinator: number;
+  peer_count: number;
   clock_offset_ms: number;
+  datagram_blocked_peer_count: number;
+  missing_batch_count: number;
   network_id: string;
 }
 
@@ -31,28 +36,15 @@ export interface Overview {
   now_unix_ms: number;
   parameters: { period_ms: number; max_time_error_ms: number };
   quorum_size: number;
+  isolated: boolean;
   members: Member[];
   waits: BatchWait[];
-}
-
-export interface Certificate {
-  batch: number;
-  round: number;
-  leader_name: string;
-  time: string;
-  max_time_error_ms: number;
-  signer_count: number;
 }
 
 export interface LeaderlessRound {
   round: number;
   final: boolean;
   reason: string;
-}
-
-export interface Seal {
-  batch: number;
-  status: string;
 }
 
 export interface Statement {
@@ -71,12 +63,12 @@ export interface Evidence {
 const REQUEST_TIMEOUT_MS = 10_000;
 
 /** Returns the body of a successful answer. A relative url also works behind a proxy that adds a path prefix. */
-export async function fetchBody(url: string): Promise<Blob> {
-  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+export async function fetchBody(url: string, timeoutMs = REQUEST_TIMEOUT_MS): Promise<Blob> {
+  const response = await fetch(url, { signal: AbortSignal.timeout(timeoutMs) });
   if (!response.ok) throw new Error(`GET ${url}: status ${response.status}, expected 200`);
   return response.blob();
 }
 
-export async function fetchJSON<Answer>(url: string): Promise<Answer> {
-  return JSON.parse(await (await fetchBody(url)).text());
+export async function fetchJSON<Answer>(url: string, timeoutMs = REQUEST_TIMEOUT_MS): Promise<Answer> {
+  return JSON.parse(await (await fetchBody(url, timeoutMs)).text());
 }

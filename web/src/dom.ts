@@ -1,6 +1,6 @@
 // Every string enters the document as a text node or an attribute value, never as markup.
 
-type Child = Node | string;
+export type Child = Node | string;
 type Attributes = Record<string, string | number>;
 
 export function getElement<Result extends Element = HTMLElement>(id: string): Result {
@@ -26,13 +26,27 @@ export function createName(name: string): HTMLElement {
   return createElement("bdi", {}, name);
 }
 
+/** The number of words at the end of a name that stay visible. Long names tend to share their beginning. */
+const KEPT_WORD_COUNT = 2;
+
+/** Returns a label of one line, so that a long name moves nothing. It shortens the middle of name, and never id. */
+export function createMemberLabel(name: string, id: number): HTMLElement {
+  const words = name.split(/(?= )/);
+  const parts = [words.slice(0, -KEPT_WORD_COUNT), words.slice(-KEPT_WORD_COUNT)].map((part) => createElement("span", {}, part.join("")));
+  return createElement("span", { class: "member-label", title: name }, createElement("bdi", {}, ...parts), createElement("span", { class: "note" }, ` #${id}`));
+}
+
+export function createDownloadLink(fileName: string, content: string): HTMLElement {
+  return createElement("a", { href: `data:application/json,${encodeURIComponent(content)}`, download: fileName }, "Download");
+}
+
 export function joinNames(names: string[]): Child[] {
   return names.flatMap((name) => [", ", createName(name)]).slice(1);
 }
 
 /** Leaves equal content in place, which preserves a selection and does not repeat a screen reader's announcement. */
-export function setContent(id: string, ...children: Child[]): void {
-  const element = getElement(id);
-  const updated = fillElement(element.cloneNode() as Element, {}, children);
+export function setContent(target: Element | string, ...children: Child[]): void {
+  const element = typeof target === "string" ? getElement(target) : target;
+  const updated = fillElement(element.cloneNode() as Element, {}, children.filter((child) => child !== ""));
   if (!updated.isEqualNode(element)) element.replaceChildren(...updated.childNodes);
 }

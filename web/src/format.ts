@@ -8,6 +8,12 @@ export function formatDuration(durationMs: number): string {
   return durationMs < 10_000 ? `${formatInteger(durationMs)} ms` : `${formatInteger(durationMs / 1000)} s`;
 }
 
+export function formatAge(ageMs: number): string {
+  const seconds = Math.floor(ageMs / 1000);
+  const minutes = Math.floor(seconds / 60);
+  return minutes < 2 ? `${seconds} s` : minutes < 120 ? `${minutes} min` : `${formatInteger(Math.floor(minutes / 60))} h`;
+}
+
 export function formatSign(value: number): string {
   return value > 0 ? "+" : value < 0 ? "−" : "";
 }

@@ -4,7 +4,7 @@ import { createElement, createName, getElement, joinNames, setContent } from "./
 const STATE_LABELS = { signing: "Signing", reserve: "In reserve", absent: "Absent", accused: "Accused", convicted: "Convicted" };
 type MemberState = keyof typeof STATE_LABELS;
 const EXPLANATION =
-  "A coordinator asks only a quorum to sign; the others are in reserve. An absent member has no link to this node, does not answer or cannot vote. This node is outlined.";
+  "A certificate needs only a quorum's votes; the other members are in reserve. An absent member has no link to this node, does not answer or cannot vote. This node is outlined.";
 /** The grid shows names while it has at most this many cells. */
 const MAX_NAMED_COUNT = 32;
 
@@ -19,6 +19,7 @@ function describeMember(member: Member, status: Status): string {
   const facts = [
     STATE_LABELS[classifyMember(member)],
     member.id === status.member ? "this node" : member.linked ? "linked to this node" : "no link to this node",
+    ...(member.can_vote ? [] : ["cannot vote"]),
     member.signed ? "signed the latest certificate" : "not in the latest certificate",
     ...(member.id === status.coordinator ? ["coordinator"] : []),
   ];
@@ -58,7 +59,8 @@ export class MemberGrid {
     const groups = Object.entries(STATE_LABELS).map(([state, label]) => ({
       state,
       label,
-      names: members.filter((member) => classifyMember(member) === state).map((member) => member.name),
+      // An accused or convicted member still votes, so it can be absent too.
+      names: members.filter((member) => (state === "absent" ? !member.can_vote : classifyMember(member) === state)).map((member) => member.name),
     }));
     setContent("legend", ...groups.map(({ state, label, names }) =>
       createElement("li", { "data-state": state }, createSymbol(), label, createElement("strong", {}, String(names.length)))));

@@ -1,48 +1,21 @@
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
-import { join } from "node:path";
-import { test } from "node:test";
-import type { Page } from "playwright-core";
-import { Cluster, openBrowserPage, retryUntilSuccess } from "./harness.ts";
+import { Cluster, readDownload, retryUntilSuccess, startFaultProxy, testInBrowsers } from "./harness.ts";
+import { fetchText, listClippedTexts, waitForNewBatch, waitForText } from "./support.ts";
 
-const MARKUP_NAMES = ["<script>", "<img src=x>"];
-const NAMES = [...MARKUP_NAMES, "=1+1", "Acme Clearing", "Banque Générale", "D & E", "Firm F"];
-const SAMPLE_DIRECTORY = "../testdata/version-1/documents";
+const LONG_NAMES = ["London", "Paris"].map((city) => `The International Commercial Banking and Securities Clearing Corporation of the Consortium ${city}`);
+const NAMES = ["<script>", "<img src=x>", "=1+1", "Acme Clearing", "Banque Générale", ...LONG_NAMES];
 
-/** Chooses files by name and content, and returns each one's verdict and text. */
-async function verifyFiles(page: Page, files: Record<string, string | Buffer>) {
-  await page.setInputFiles("#files", Object.entries(files).map(([name, content]) => ({ name, mimeType: "", buffer: Buffer.from(content) })));
-  return Promise.all(Object.keys(files).map((name) => readVerdict(page, name)));
-}
-
-async function readVerdict(page: Page, fileName: string) {
-  const item = page.locator("#verdicts [data-verdict]").filter({ has: page.getByText(fileName, { exact: true }) });
-  return { outcome: await item.getAttribute("data-verdict"), text: await item.innerText() };
-}
-
-async function waitForNewBatch(page: Page): Promise<void> {
-  const readBatch = async () => Number(await page.locator("#rounds a").first().innerText());
-  const previousBatch = await readBatch();
-  await retryUntilSuccess(async () => assert.ok((await readBatch()) > previousBatch + 1));
-}
-
-test("the page of an honest cluster", async (context) => {
-  const page = await openBrowserPage(context);
+testInBrowsers("the page of an honest cluster", async (context, page) => {
   const cluster = new Cluster(context);
-  const url = await cluster.startMembers(NAMES);
-  const certificate = await retryUntilSuccess(async () => {
-    const response = await fetch(`${url}/v1/batches/2`);
-    assert.equal(response.status, 200);
-    return response.text();
-  });
-  const genesis = readFileSync(join(cluster.directory, NAMES[0]!, "genesis.json"), "utf8");
+  const url = cluster.startMembers(NAMES);
+  await fetchText(`${url}/v1/batches/2`);
+  const proxy = await startFaultProxy(context, url);
   const errors: string[] = [];
-  const requests: string[] = [];
-  page.on("pageerror", (error) => errors.push(error.message));
+  const origins = new Set<string>();
   page.on("console", (message) => message.type() === "error" && errors.push(message.text()));
-  page.context().on("request", (request) => requests.push(`${request.method()} ${new URL(request.url()).origin}`));
+  page.context().on("request", (request) => origins.add(new URL(request.url()).origin));
   await page.clock.setSystemTime(new Date("2001-01-01T00:00:00Z"));
-  await page.goto(url);
+  await page.goto(proxy.url);
   const findCells = (state: string) => page.locator(`#members [data-state=${state}]`);
 
   await context.test("rounds appear live, with the node's waits although the browser's clock is wrong", async () => {
@@ -51,7 +24,8 @@ test("the page of an honest cluster", async (context) => {
     const cells = await page.locator("#rounds tr", { hasText: / ms/ }).first().locator("td").allTextContents();
     const [, batch, leaderName, , , wait] = cells;
     const { waits } = await (await fetch(`${url}/v1/overview`)).json();
-    assert.equal(leaderName, (await (await fetch(`${url}/v1/batches/${batch}`)).json()).leader_name);
+    const certificate = JSON.parse(await fetchText(`${url}/v1/batches/${batch}`));
+    assert.equal(leaderName, `${certificate.leader_name} #${certificate.leader}`);
     assert.equal(wait?.replace(",", ""), `${waits.find((entry: { batch: number }) => String(entry.batch) === batch).wait_ms} ms`);
   });
 
@@ -62,42 +36,6 @@ test("the page of an honest cluster", async (context) => {
     assert.deepEqual(await page.locator("#members li").allTextContents(), [...NAMES].sort());
     assert.match(await page.locator("h1").innerText(), /<script>/);
     assert.equal(await page.locator("body script, main img").count(), 0);
-  });
-
-  await context.test("a dropped certificate is valid under the node's genesis", async () => {
-    const dataTransfer = await page.evaluateHandle((content) => {
-      const transfer = new DataTransfer();
-      transfer.items.add(new File([content], "dropped.json"));
-      return transfer;
-    }, certificate);
-    await page.dispatchEvent("h1", "drop", { dataTransfer });
-    const { outcome, text } = await readVerdict(page, "dropped.json");
-    assert.equal(outcome, "valid", text);
-    assert.match(await page.locator("#genesis-source").innerText(), /comes from this node/);
-    assert.equal(await page.locator("#fingerprint").innerText(), JSON.parse(genesis).network_id);
-  });
-
-  await context.test("altered and malformed documents are refused, and a reformatted one is not", async () => {
-    const fields = JSON.parse(certificate);
-    const otherSignature = (await (await fetch(`${url}/v1/batches/1`)).json()).encoded.slice(-96);
-    const verdicts = await verifyFiles(page, {
-      "leader.json": JSON.stringify({ ...fields, leader: (fields.leader + 1) % NAMES.length }),
-      "signature.json": JSON.stringify({ ...fields, encoded: fields.encoded.slice(0, -96) + otherSignature }),
-      "empty.json": "",
-      "large.json": certificate.padEnd(17 << 20),
-      "utf-16.json": Buffer.from(`\ufeff${JSON.stringify(fields, null, 2).replaceAll("\n", "\r\n")}`, "utf16le"),
-    });
-    assert.deepEqual(verdicts.map(({ outcome }) => outcome), ["refused", "refused", "refused", "refused", "valid"]);
-  });
-
-  await context.test("the user's genesis replaces the node's, also for files that precede it", async () => {
-    const readSample = (name: string) => readFileSync(join(SAMPLE_DIRECTORY, name));
-    const foreign = await verifyFiles(page, { "ours.json": certificate, "handovers.json": readSample("handovers.json"), "foreign.json": readSample("genesis.json") });
-    assert.deepEqual(foreign.map(({ outcome }) => outcome), ["refused", "valid", "loaded"]);
-    assert.match(await page.locator("#genesis-source").innerText(), /foreign\.json.*different network/);
-    const own = await verifyFiles(page, { "again.json": certificate, "genesis.json": genesis });
-    assert.deepEqual(own.map(({ outcome }) => outcome), ["valid", "loaded"]);
-    assert.doesNotMatch(await page.locator("#genesis-source").innerText(), /different network/);
   });
 
   await context.test("the search finds a member by a part of its name", async () => {
@@ -117,6 +55,50 @@ test("the page of an honest cluster", async (context) => {
     await waitForNewBatch(page);
   });
 
+  await context.test("long names differ when shortened, and move nothing", async () => {
+    const geometries = new Set<string>();
+    for (const name of [...LONG_NAMES, "Acme Clearing"]) {
+      await retryUntilSuccess(async () => {
+        const { title, isEndVisible, geometry } = await page.evaluate(() => {
+          const label = document.querySelector<HTMLElement>("#batch-note .member-label")!;
+          const end = label.querySelector("bdi :last-child")!;
+          return { title: label.title, isEndVisible: end.scrollWidth <= end.clientWidth, geometry: JSON.stringify(document.querySelector("#figures")!.getBoundingClientRect()) };
+        });
+        assert.deepEqual({ title, isEndVisible }, { title: name, isEndVisible: true });
+        geometries.add(geometry);
+      });
+    }
+    assert.equal(geometries.size, 1);
+  });
+
+  await context.test("a link under the pointer or in focus stays in place, and Tab leaves the table", async () => {
+    const link = page.locator("#rounds a").first();
+    const requireHeldRows = async () => {
+      await waitForText(page, "#round-note", "Held");
+      const expected = await page.locator("#rounds").innerText();
+      await waitForNewBatch(page, "#batch");
+      assert.equal(await page.locator("#rounds").innerText(), expected);
+    };
+    await page.locator("#rounds").hover({ force: true });
+    await requireHeldRows();
+    assert.equal(String(JSON.parse(await readDownload(link)).batch), await link.innerText());
+    await page.mouse.move(0, 0);
+    await page.keyboard.press("Tab");
+    await requireHeldRows();
+    assert.equal(await page.locator("#rounds a:focus").count(), 1);
+    for (let count = await page.locator("#rounds a").count(); count > 1; count--) await page.keyboard.press("Tab");
+    assert.equal(await page.locator("footer a:focus").innerText(), "Status");
+    await waitForNewBatch(page);
+  });
+
+  await context.test("a frozen member is named as the one to call", async () => {
+    await cluster.freezeProcess("Acme Clearing", async () => {
+      await waitForText(page, "#attention", /Whom to call\s*Acme Clearing cannot vote.*survive 1 more failure/);
+      await waitForText(page, "#margin", "+1");
+    });
+    await waitForText(page, "#margin", "+2");
+  });
+
   await context.test("a killed member is absent", async () => {
     await cluster.stopProcess("<img src=x>", "SIGKILL");
     await findCells("absent").filter({ hasText: "<img src=x>" }).waitFor();
@@ -126,16 +108,52 @@ test("the page of an honest cluster", async (context) => {
 
   await context.test("the page has caused no error, and has sent only GET requests to its node", () => {
     assert.deepEqual(errors, []);
-    assert.deepEqual([...new Set(requests)], [`GET ${url}`]);
+    assert.deepEqual([...proxy.methods, ...origins], ["GET", new URL(proxy.url).origin]);
+  });
+
+  for (const fault of ["silent", "unavailable"] as const) {
+    await context.test(`the latest batch advances while the stream is ${fault}, and the table says that it does not`, async () => {
+      proxy.faults.set("/v1/events", fault);
+      await waitForText(page, "#round-note", /Out of date: no event for \d+ s/);
+      await waitForNewBatch(page, "#batch");
+      proxy.faults.clear();
+      await waitForText(page, "#round-note", "coordinator");
+      await waitForNewBatch(page);
+    });
+  }
+
+  await context.test("a failure of the evidence route affects only its section", async () => {
+    proxy.faults.set("/v1/evidence", "unavailable");
+    await page.reload();
+    await waitForText(page, "#evidence-summary", "Out of date");
+    await waitForNewBatch(page, "body:not(.stale) #batch");
+    proxy.faults.clear();
+    await waitForText(page, "#evidence-summary", "no proof");
+  });
+
+  await context.test("a frozen node is unreachable, with a duration, in the title too, and also during a pause", async () => {
+    await cluster.freezeProcess("<script>", async () => {
+      await waitForText(page, ".stale #state-badge", /^Unreachable for \d+ s$/);
+      await page.click("#pause");
+      await waitForText(page, "#pause-note", /paused for [1-9]/);
+      assert.match(await page.title(), /^Unreachable for \d+ s · <script>/);
+      assert.match(await page.locator("#notice").innerText(), /does not answer/);
+    });
+    await waitForText(page, ".stale #node-state", "Voting");
+    await page.click("#pause");
+    await waitForNewBatch(page);
   });
 
   await context.test("a lost quorum shows as a stall with leaderless rounds", async () => {
-    for (const name of ["D & E", "Firm F"]) await cluster.stopProcess(name, "SIGKILL");
+    for (const name of LONG_NAMES) await cluster.stopProcess(name, "SIGKILL");
     await page.locator("#notice", { hasText: "no_quorum" }).waitFor();
     await page.locator("#margin", { hasText: "−1" }).waitFor();
     await page.locator("#rounds", { hasText: "No leader so far" }).waitFor();
     await page.locator("#plot .late").first().waitFor();
-    for (const name of ["D & E", "Firm F", "<img src=x>"]) cluster.startMember(name);
+    await waitForText(page, "#state-badge", /^Stalled for \d+ s$/);
+    await page.setViewportSize({ width: 390, height: 844 });
+    assert.deepEqual(await listClippedTexts(page), []);
+    for (const name of [...LONG_NAMES, "<img src=x>"]) cluster.startMember(name);
     await page.locator("#node-state", { hasText: "Voting" }).waitFor();
     await waitForNewBatch(page);
   });
@@ -147,15 +165,26 @@ test("the page of an honest cluster", async (context) => {
     await page.locator("#node-state", { hasText: "Voting" }).waitFor();
     await waitForNewBatch(page);
   });
+
+  await context.test("a node without peers says that it is isolated, and shows no clock offset", async () => {
+    for (const name of NAMES.slice(1)) await cluster.stopProcess(name, "SIGKILL");
+    await waitForText(page, "#notice", "Check this node's network first");
+    await waitForText(page, "#offset", "–");
+  });
+
+  await context.test("a joining node serves the page", async () => {
+    const applicantURL = cluster.startApplicant("<script>");
+    await fetchText(`${applicantURL}/healthz`);
+    await page.goto(applicantURL);
+    await waitForText(page, "#notice", "A joining node waits");
+  });
 });
 
-test("a member that equivocates is convicted, and its proof verifies", async (context) => {
-  const page = await openBrowserPage(context);
+testInBrowsers("a member that equivocates is convicted, and its proof verifies", async (context, page) => {
   const urls = await new Cluster(context).startScenario("test/one-liar.json");
   await page.goto(urls[0]!);
   const convictedName = await page.locator("#members [data-state=convicted] bdi").innerText();
   await page.locator("#evidence li", { hasText: convictedName }).getByRole("button", { name: "Verify" }).click();
   assert.equal(await page.locator("#verdicts [data-verdict]").getAttribute("data-verdict"), "valid");
-  const [download] = await Promise.all([page.waitForEvent("download"), page.locator("#evidence a").click()]);
-  assert.deepEqual(JSON.parse(readFileSync(await download.path(), "utf8")).accused_names, [convictedName]);
+  assert.deepEqual(JSON.parse(await readDownload(page.locator("#evidence a"))).accused_names, [convictedName]);
 });

@@ -1,0 +1,97 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import type { Page } from "playwright-core";
+import { Cluster, testInBrowsers } from "./harness.ts";
+import { fetchText, waitForNewBatch, waitForText } from "./support.ts";
+
+function readSample(name: string): Buffer {
+  return readFileSync(join("../testdata/version-1/documents", name));
+}
+
+/** Chooses files by name and content, and returns each one's verdict and text. */
+async function verifyFiles(page: Page, files: Record<string, string | Buffer>) {
+  await page.setInputFiles("#files", Object.entries(files).map(([name, content]) => ({ name, mimeType: "", buffer: Buffer.from(content) })));
+  return Promise.all(Object.keys(files).map((name) => readVerdict(page, name)));
+}
+
+async function readVerdict(page: Page, fileName: string) {
+  const item = page.locator("#verdicts [data-verdict]").filter({ has: page.getByText(fileName, { exact: true }) });
+  return { outcome: await item.getAttribute("data-verdict"), text: await item.innerText() };
+}
+
+testInBrowsers("verifying files", async (context, page) => {
+  const cluster = new Cluster(context);
+  const url = cluster.startMembers(["Acme", "Birch", "Cedar", "Delta"]);
+  const [certificate, genesis] = await Promise.all([fetchText(`${url}/v1/batches/2`), fetchText(`${url}/v1/genesis`)]);
+  await page.goto(url);
+  await waitForText(page, "#node-state", "Voting");
+  const listOutcomes = async (files: Record<string, string | Buffer>) => (await verifyFiles(page, files)).map(({ outcome }) => outcome);
+
+  await context.test("a dropped certificate is valid under the node's genesis", async () => {
+    const dataTransfer = await page.evaluateHandle((content) => {
+      const transfer = new DataTransfer();
+      transfer.items.add(new File([content], "dropped.json"));
+      return transfer;
+    }, certificate);
+    await page.dispatchEvent("h1", "drop", { dataTransfer });
+    const { outcome, text } = await readVerdict(page, "dropped.json");
+    assert.equal(outcome, "valid", text);
+    assert.match(await page.locator("#genesis-source").innerText(), /comes from this node/);
+    assert.equal(await page.locator("#fingerprint").innerText(), JSON.parse(genesis).network_id);
+  });
+
+  await context.test("altered and malformed documents are refused, and a reformatted one is not", async () => {
+    const fields = JSON.parse(certificate);
+    const otherSignature = (await (await fetch(`${url}/v1/batches/1`)).json()).encoded.slice(-96);
+    const verdicts = await verifyFiles(page, {
+      "leader.json": JSON.stringify({ ...fields, leader: (fields.leader + 1) % 4 }),
+      "signature.json": JSON.stringify({ ...fields, encoded: fields.encoded.slice(0, -96) + otherSignature }),
+      "empty.json": "",
+      "large.json": certificate.padEnd(17 << 20),
+      "utf-16.json": Buffer.from(`\ufeff${JSON.stringify(fields, null, 2).replaceAll("\n", "\r\n")}`, "utf16le"),
+    });
+    assert.deepEqual(verdicts.map(({ outcome }) => outcome), ["refused", "refused", "refused", "refused", "valid"]);
+  });
+
+  await context.test("the user's genesis replaces the node's, also for files that precede it", async () => {
+    const foreign = await verifyFiles(page, { "ours.json": certificate, "handovers.json": readSample("handovers.json"), "foreign.json": readSample("genesis.json") });
+    assert.deepEqual(foreign.map(({ outcome }) => outcome), ["refused", "valid", "loaded"]);
+    assert.match(foreign[0]!.text, /ours\.json\s+the document belongs to another network/);
+    assert.match(await page.locator("#genesis-source").innerText(), /foreign\.json.*different network/);
+    const own = await verifyFiles(page, { "again.json": certificate, "genesis.json": genesis });
+    assert.deepEqual(own.map(({ outcome }) => outcome), ["valid", "loaded"]);
+    assert.doesNotMatch(await page.locator("#genesis-source").innerText(), /different network/);
+  });
+
+  await context.test("one refusal among 20 files is counted and listed first", async () => {
+    await verifyFiles(page, Object.fromEntries(Array.from({ length: 20 }, (_, index) => [`${index}.json`, index === 10 ? "{}" : certificate])));
+    assert.match(await page.locator("#verdict-summary").innerText(), /20 files: ✗ Refused 1 · ✓ Valid 19/);
+    assert.match(await page.locator("#verdicts li").first().innerText(), /Refused 10\.json/);
+  });
+
+  await context.test("nothing is valid after the user's genesis was refused", async () => {
+    assert.deepEqual(await listOutcomes({ "beside.json": certificate, "ours.json": genesis.replace("Acme", "Acne") }), ["failed", "refused"]);
+    assert.equal(await page.locator("[data-verdict=valid]").count(), 0);
+    assert.deepEqual(await listOutcomes({ "later.json": certificate }), ["failed"]);
+  });
+
+  const offlineFiles = Object.fromEntries(["certificate-later-set.json", "handovers.json", "../instant.bundle", "genesis.json"].map((name) => [name.replace("../", ""), readSample(name)]));
+  await context.test("the user's genesis needs no answer from a frozen node", () => cluster.freezeProcess("Acme", async () => {
+    assert.deepEqual(await listOutcomes(offlineFiles), ["valid", "valid", "valid", "loaded"]);
+    assert.match(await page.locator("#verdict-summary").innerText(), /supplied no handovers/);
+  }));
+
+  await context.test("the first check works after the node has stopped, with single handovers in any order", async () => {
+    await page.reload();
+    await waitForNewBatch(page);
+    await cluster.stopProcess("Acme", "SIGKILL");
+    const handovers: object[] = JSON.parse(readSample("handovers.json").toString()).handovers;
+    const outcomes = await listOutcomes({
+      "genesis.json": readSample("genesis.json"),
+      "certificate.json": readSample("certificate-later-set.json"),
+      ...Object.fromEntries(handovers.reverse().map((handover, index) => [`handover-${index}.json`, JSON.stringify(handover)])),
+    });
+    assert.deepEqual(outcomes, ["loaded", "valid", ...handovers.map(() => "valid")]);
+  });
+});
