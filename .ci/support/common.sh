@@ -41,12 +41,12 @@ wait_until() {
   done
 }
 
-# extract_commands FILE HEADING prints the sh blocks between that Markdown heading and the next.
+# extract_commands FILE HEADING [LANGUAGE] prints the code blocks, by default those in sh, between that Markdown heading and the next.
 extract_commands() {
-  awk -v heading="$2" '
-    /^```/ { is_in_block = !is_in_block; is_shell = $0 == "```sh"; next }
+  awk -v heading="$2" -v language="${3:-sh}" '
+    /^```/ { is_in_block = !is_in_block; has_language = $0 == "```" language; next }
     !is_in_block && sub(/^#+ /, "") { is_selected = $0 == heading }
-    is_in_block && is_shell && is_selected { print; line_count++ }
-    END { if (!line_count) { print FILENAME ": no sh block under heading " heading > "/dev/stderr"; exit 1 } }
+    is_in_block && has_language && is_selected { print; line_count++ }
+    END { if (!line_count) { print FILENAME ": no " language " block under heading " heading > "/dev/stderr"; exit 1 } }
   ' "$repository/$1"
 }

@@ -13,15 +13,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/protocol"
 )
 
-// listShellExamples returns the sh blocks of a page in docs/, from the line heading on.
+// listShellExamples returns the sh blocks of a page in docs/, from the line heading on. It omits those
+// that build or test the checkout.
 func listShellExamples(t *testing.T, page, heading string) (examples []string) {
 	content, err := os.ReadFile(filepath.Join("../../docs", page))
 	require.NoError(t, err)
 	_, text, _ := strings.Cut(string(content), heading+"\n")
 	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(text, -1) {
-		examples = append(examples, match[1])
+		if strings.Contains(match[1], "laketon ") {
+			examples = append(examples, match[1])
+		}
 	}
 	require.NotEmpty(t, examples)
 	return examples
@@ -51,6 +55,39 @@ func TestDocumentedClientCommandsSucceed(t *testing.T) {
 	checkpoint := cluster.WaitForProgress(int(led.Leader), 1)
 	variables += fmt.Sprintf("TIME=%s RECEIPT_BATCH=%d CHECKPOINT_BATCH=%d HEADER_HASH=%s\n", led.Time, receipt.Batch, checkpoint.Batch, checkpoint.HeaderHash)
 	require.Contains(t, runShell(t, directory, variables+strings.Join(listShellExamples(t, "auditing.md", ""), "")), "linked to the checkpoint; matches contract.pdf")
+}
+
+func TestDocumentedMemberChangesSucceed(t *testing.T) {
+	t.Parallel()
+	o := newMemberOperator(t, 4)
+	addresses := o.drawAddresses()
+	examples := listShellExamples(t, "member-changes.md", "")
+	require.Len(t, examples, 6)
+	list, join, propose, approve, submit, rotate := examples[0], examples[1], examples[2], examples[3], examples[4], examples[5]
+	keygen, run, _ := strings.Cut(join, "\n")
+	runExample := func(script string) string {
+		return runShell(t, o.directory, strings.NewReplacer("http://127.0.0.1:7001", o.Members[0].APIURL, "127.0.0.1:7100", addresses.Peer).Replace(script))
+	}
+	names := []string{"acme", "birch", "cedar"}
+	for index, name := range names {
+		require.NoError(t, os.Symlink(filepath.Dir(o.Members[index].ConfigFile), filepath.Join(o.directory, name)))
+	}
+	runExample(fmt.Sprintf("cp %q .\n%s%s\ncp genesis.json zenith/", o.GenesisFile, list, keygen))
+	joiner := exec.CommandContext(t.Context(), "sh", "-c", "exec "+run)
+	joiner.Dir = o.directory
+	require.NoError(t, joiner.Start())
+	t.Cleanup(func() { _ = joiner.Wait() })
+
+	runExample(rotate + propose)
+	for _, name := range names {
+		runExample(strings.ReplaceAll(approve, "acme", name))
+	}
+	runExample(submit)
+	o.waitForSet(func(set *protocol.MemberSet) bool {
+		return set.FindMember(0).KeySequence == 1 && set.FindMember(3) == nil && set.FindMember(4) != nil
+	})
+	o.WaitForProgress(0, 2)
+	require.Contains(t, runExample(listShellExamples(t, "http-api.md", "## Verifying saved answers")[0]), "valid certificate")
 }
 
 func TestDocumentedBackupOmitsOwnerKey(t *testing.T) {

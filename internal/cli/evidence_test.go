@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,6 +59,19 @@ func waitForProof(t *testing.T, member *nodetest.Member) {
 	}))
 }
 
+// runDocumentedSession returns the output of the console commands in docs/evidence.md.
+func runDocumentedSession(t *testing.T, genesisFile, nodeURL string) string {
+	page, err := os.ReadFile("../../docs/evidence.md")
+	require.NoError(t, err)
+	script := strings.Join(regexp.MustCompile(`(?m)^\$ .*`).FindAllString(string(page), -1), "\n")
+	script = strings.NewReplacer("$ ", "", "http://127.0.0.1:7001", nodeURL, "genesis.json", genesisFile, "--member 17", "--member 3").Replace(script)
+	command := exec.CommandContext(t.Context(), "sh", "-euc", script)
+	command.Dir = t.TempDir()
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return string(output)
+}
+
 func TestEquivocatorIsProvedConvictedAndRemembered(t *testing.T) {
 	cluster := startEquivocatingCluster(t)
 	witness := cluster.Members[2]
@@ -78,6 +94,7 @@ func TestEquivocatorIsProvedConvictedAndRemembered(t *testing.T) {
 		require.NoError(t, err)
 		require.Regexp(t, `member 3 \(".+"\) signed both a prepare vote for header 00.* and a prepare vote for header 01`, verdict)
 	}
+	require.Contains(t, runDocumentedSession(t, cluster.GenesisFile, witness.APIURL), "proof.json: valid evidence: member 3 (")
 	_, err := executeCommand("evidence", "--node", witness.APIURL, "--member", "0")
 	require.ErrorContains(t, err, string(document.ProblemEvidenceNotFound))
 

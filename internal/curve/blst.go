@@ -8,8 +8,6 @@ import (
 	blst "github.com/supranational/blst/bindings/go"
 )
 
-var backend arithmetic = blstArithmetic{}
-
 // blstArithmetic converts no point: both libraries store x and y as six
 // little-endian limbs in Montgomery form with R = 2^384, and the identity as zeros.
 type blstArithmetic struct{}

@@ -1,0 +1,5 @@
+//go:build cgo && !portable_curve
+
+package curve
+
+var backend arithmetic = blstArithmetic{}
