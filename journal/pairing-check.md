@@ -147,3 +147,25 @@ run only to name an offender. With equal coefficients two proofs with opposite e
 | 1,000 | 1,568, 1,650, 1,674 | 674, 875, 928 |
 
 The rest is per-key work that batching does not remove. [Validation at start-up](start-up-validation.md) has the later changes.
+
+## Verification without cgo
+
+Importing `client` needed a C compiler, because blst decoded, hashed and added every point. That kept auditors on Windows and macOS out.
+
+| Option | Outcome |
+| --- | --- |
+| gnark-crypto for everything | Not built: it would give up blst's faster steps, measured above, on the voting path. |
+| A second verifier behind a build tag | Not built: every rule about flags, the identity and subgroups would exist twice. |
+| The rules once, over ten primitives with two backends | Chosen: `internal/curve`. |
+
+Both libraries store affine points as Montgomery limbs with the same radix, so the blst backend casts pointers. That removed the serialization between the two.
+A fuzzer compares their decoders, and the tag `portable_curve` runs the verifiers' tests on the portable backend.
+
+One thread, three alternating runs, on a machine with ten runnable threads for each core. No difference exceeds that noise.
+
+| Benchmark | Before, µs | After, µs |
+| --- | --- | --- |
+| check with precomputation | 639, 733, 755 | 613, 659, 733 |
+| aggregate, repeated signers | 724, 804, 915 | 772, 805, 972 |
+| aggregate, changing signers | 1,152, 1,227, 1,263 | 1,063, 1,215, 1,246 |
+| certificate | 1,000, 1,050, 1,111 | 786, 977, 1,032 |

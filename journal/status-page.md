@@ -39,3 +39,17 @@ genesis that was dropped and refused leaves the previous one in use.
 
 `go install` cannot run a generator, so the alternatives were Node.js as a build requirement or untyped source without the verifier.
 The cost is that each change to `verifier/` needs a rebuild. CI rebuilds the bundle and fails on any difference.
+
+## Stale data, moving rows and a second browser
+
+The page took its latest batch from the event stream and its badge from polling, so a silent stream froze the batch under Voting. A timeout on the stream
+cannot tell that from a stall, and `EventSource` hides keep-alive comments. The polled status now decides: the page fetches the certificate that the status names,
+and marks the table when the stream lacks that batch for 1.5 s.
+
+The table was rebuilt on each update, and 24 of 30 clicks missed. Keeping each row's element preserves the focus, but a row still moves every 500 ms.
+So the table also holds while the pointer or the keyboard focus is in it.
+
+Lookups use the TypeScript client in the page's worker, so the page has no rule of its own about instants or seals.
+
+Playwright drives Debian's unmodified Firefox over WebDriver BiDi. Version 1.66 sends a command that Firefox ESR 153 lacks; 1.60 works, so both browsers share one suite.
+At 300 members the tests use the real API server with a signed, generated history, because 300 processes need 16 cores.

@@ -168,7 +168,8 @@ export function testInBrowsers(name: string, checkPage: (context: TestContext, p
         const page = await browser.newPage({ viewport: { width: 1280, height: 1100 } });
         page.setDefaultTimeout(TIMEOUT_MS);
         const errors: string[] = [];
-        page.on("pageerror", (error) => errors.push(error.message));
+        // Firefox reports a failed event stream in this way too.
+        page.on("pageerror", ({ message }) => message.includes("/v1/events") || errors.push(message));
         await checkPage(context, page);
         assert.deepEqual(errors, []);
       });
