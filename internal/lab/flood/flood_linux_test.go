@@ -154,7 +154,7 @@ func BenchmarkFlood(b *testing.B) {
 				require.NoError(b, err)
 				status, err := targetClient.GetStatus(b.Context())
 				require.NoError(b, err)
-				return usage.CPUTime(), uint64(status.Batch)
+				return usage.CPUTime(), status.Batch
 			}
 			meshes := linkFlooders(b, trust.GetVerifier(0).NetworkID, flooders, target)
 			initialCPUSeconds, initialBatch := readProgress()
