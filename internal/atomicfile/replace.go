@@ -18,7 +18,7 @@ func ResolvePath(path string) (string, error) {
 		return resolved, err
 	}
 	// filepath.Dir and filepath.Join would remove "link/.." lexically.
-	directory, name := filepath.Split(strings.TrimRight(path, "/"+string(filepath.Separator)))
+	directory, name := filepath.Split(strings.TrimRight(filepath.ToSlash(path), "/"))
 	if name == "" || name == ".." {
 		return "", err
 	}
