@@ -145,8 +145,8 @@ const BROWSER_LAUNCHERS = {
   Firefox: () => firefox.launch({
     channel: "moz-firefox",
     executablePath: findCommand("firefox-esr", "firefox"),
-    // Without DNS, its background services reach no server.
-    firefoxUserPrefs: { "network.dns.disabled": true },
+    // Without DNS, its background services reach no server. The download panel would take the focus.
+    firefoxUserPrefs: { "network.dns.disabled": true, "browser.download.alwaysOpenPanel": false },
   }),
 };
 
