@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"laketon.example/laketon/internal/lab/scenario"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // externalFault is an occurrence in terms of host indexes. Its times count from the start of the run.

@@ -10,7 +10,7 @@ import (
 	"laketon.example/laketon/internal/cli"
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/measure"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 func newMeasureCommand() *cobra.Command {

@@ -21,6 +21,8 @@ import (
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/samples"
 	"laketon.example/laketon/internal/node/nodetest"
+	internalprotocol "laketon.example/laketon/internal/protocol"
+	internaldocument "laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )
@@ -33,6 +35,10 @@ func (intercept sealInterceptor) RoundTrip(request *http.Request) (*http.Respons
 		return http.DefaultTransport.RoundTrip(request)
 	}
 	return nil, intercept(request)
+}
+
+func newClient(cluster *nodetest.Cluster) *client.Client {
+	return (*client.Client)(cluster.NewSealingClient(0))
 }
 
 // readOutcomes returns how often each entry is in a sealed batch, and the number of void batches.
@@ -74,11 +80,11 @@ func TestEachEntrySettlesOnceDespiteCrashes(t *testing.T) {
 		if err := os.WriteFile(entriesPath, []byte(entries+"firm-a,unfinished"), 0o600); err != nil {
 			return err
 		}
-		ledger, err := openLedger(ctx, directory, cluster.Members[0].Client)
+		ledger, err := openLedger(ctx, directory, newClient(cluster))
 		if err != nil {
 			return err
 		}
-		app := &application{client: cluster.NewSealingClient(0), entriesPath: entriesPath, ledger: ledger, logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
+		app := &application{client: newClient(cluster), entriesPath: entriesPath, ledger: ledger, logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
 		app.client.HTTPClient.Transport = transport
 		return errors.Join(app.settleEntries(ctx), ledger.lock.Close())
 	}
@@ -107,7 +113,7 @@ func TestEachEntrySettlesOnceDespiteCrashes(t *testing.T) {
 		actual, _ := readOutcomes(t, cluster, directory)
 		return len(actual) == 3
 	}))
-	_, err := openLedger(ctx, directory, cluster.Members[0].Client)
+	_, err := openLedger(ctx, directory, newClient(cluster))
 	require.ErrorContains(t, err, "no other process")
 	cluster.WaitForProgress(0, 20)
 	cancel()
@@ -127,16 +133,18 @@ func writeEntries(t *testing.T) (path string) {
 func TestLedgerReopensAfterHandover(t *testing.T) {
 	history, directory := samples.BuildHistory(32), t.TempDir()
 	node := apitest.StartNode(t, history.Networks[0], api.Limits{})
-	nodes, err := client.New(protocol.NewTrustStoreWithVerifier(history.Trust.GetGenesis(), history.Trust.GetVerifier(0)), node.URL)
+	trust, err := internalprotocol.NewTrustStore(history.Trust.GetGenesis())
 	require.NoError(t, err)
-	led, err := document.NewCertificate(history.Trust, history.Chain[26])
+	nodes, err := client.New((*protocol.TrustStore)(trust), node.URL)
 	require.NoError(t, err)
-	recording, err := document.NewCertificate(history.Trust, history.Chain[28])
+	led, err := internaldocument.NewCertificate(history.Trust, history.Chain[26])
+	require.NoError(t, err)
+	recording, err := internaldocument.NewCertificate(history.Trust, history.Chain[28])
 	require.NoError(t, err)
 
 	ledger, err := openLedger(t.Context(), directory, nodes)
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(ledger.cutBatch(led, writeEntries(t)), ledger.recordSeal(document.NewFinalSeal(recording)), ledger.lock.Close()))
+	require.NoError(t, errors.Join(ledger.cutBatch(led, writeEntries(t)), ledger.recordSeal(internaldocument.NewFinalSeal(recording)), ledger.lock.Close()))
 	ledger, err = openLedger(t.Context(), directory, nodes)
 	require.NoError(t, err)
 	require.NoError(t, ledger.lock.Close())
@@ -150,7 +158,7 @@ func TestWrongTokenStopsApplication(t *testing.T) {
 	cluster := nodetest.StartCluster(t, 4, parameters)
 	ctx, cancel := context.WithTimeout(t.Context(), nodetest.Timeout)
 	defer cancel()
-	nodes := cluster.NewSealingClient(0)
+	nodes := newClient(cluster)
 	nodes.Token = "the-token-of-another-node"
 	ledger, err := openLedger(ctx, t.TempDir(), nodes)
 	require.NoError(t, err)

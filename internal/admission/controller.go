@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // Class is a kind of traffic with its own budget.

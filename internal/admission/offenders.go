@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // OffenderPenalty is how long nothing from a member is verified after it has sent an invalid signature.

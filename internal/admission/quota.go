@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // Rate describes a token bucket, which starts full. The zero value admits nothing.

@@ -10,9 +10,9 @@ import (
 
 	"laketon.example/laketon/internal/fairshare"
 	"laketon.example/laketon/internal/literal"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/replica/feed"
-	"laketon.example/laketon/protocol/document"
 )
 
 // answer is a response body, or the error to send instead.

@@ -19,7 +19,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // clientPattern is the whole input of a connection whose client never reads.

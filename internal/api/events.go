@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/sse"
-	"laketon.example/laketon/protocol/document"
 )
 
 // heartbeatInterval is the period of the comment that an idle stream carries,

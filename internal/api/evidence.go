@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"slices"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // handleEvidenceList answers also on a node that has detected a fork, as does handleEvidence.

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"laketon.example/laketon/internal/audit"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/feed"
-	"laketon.example/laketon/protocol/document"
 )
 
 const (

@@ -28,9 +28,9 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 var pathParameter = regexp.MustCompile(`\{(\w+)\}`)

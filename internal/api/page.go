@@ -6,7 +6,7 @@ import (
 	"path"
 	"sync"
 
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // pageFiles is the output of "npm run build" in web/.

@@ -12,7 +12,7 @@ import (
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/lab/testnet"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // startPageNode starts member 0 of network, which is linked to all members but the one with id 3.

@@ -11,7 +11,7 @@ import (
 
 	"laketon.example/laketon/internal/api/budget"
 	"laketon.example/laketon/internal/literal"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // parseQuery refuses a parameter that is repeated or not in allowedNames, so

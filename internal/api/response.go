@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/api/budget"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 var problemTemplates = map[document.ProblemType]document.Problem{

@@ -10,9 +10,9 @@ import (
 	"net/url"
 	"strings"
 
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/feed"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 const maxSealBodySize = 4 << 10

@@ -20,11 +20,11 @@ import (
 	"sync"
 
 	"laketon.example/laketon/internal/api/budget"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/accused"
 	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/stamp"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 // NodeStatus is a node's report about itself.

@@ -3,7 +3,7 @@ package api
 import (
 	"time"
 
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // stalePeriodCount periods without a certificate tell a node that has lost the cluster from one that is reconnecting.

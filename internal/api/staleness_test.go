@@ -10,9 +10,9 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/feed"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 var isolatedStatus = api.NodeStatus{State: document.StateStalled, Reason: "no_quorum", Round: 3, Batch: 2, LeaderlessReason: "no_quorum", IsIsolated: true}

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/fairshare"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/stamp"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 const (

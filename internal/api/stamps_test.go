@@ -13,8 +13,8 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 func TestRefuseInvalidStampRequests(t *testing.T) {

@@ -3,7 +3,7 @@ package api
 import (
 	"net/http"
 
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // The values of NodeStatus.Reason that change an answer.

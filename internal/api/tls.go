@@ -8,7 +8,7 @@ import (
 	"net/netip"
 	"strings"
 
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // checkTokenTransport refuses credentials that crossed a network in clear text,

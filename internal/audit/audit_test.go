@@ -17,10 +17,10 @@ import (
 	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/lab/samples"
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
-	"laketon.example/laketon/protocol/document"
 )
 
 const batchCount = 100

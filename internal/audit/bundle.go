@@ -18,9 +18,9 @@ import (
 	"io"
 	"slices"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 const (

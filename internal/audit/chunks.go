@@ -5,7 +5,7 @@ import (
 	"iter"
 	"sync"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 const (

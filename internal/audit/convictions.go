@@ -3,8 +3,8 @@ package audit
 import (
 	"slices"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // Conviction is a member that a certified header lists as convicted.

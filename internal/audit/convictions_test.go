@@ -13,8 +13,8 @@ import (
 	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/lab/samples"
 	"laketon.example/laketon/internal/lab/testnet"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // Member 4 is convicted in batch 2, reinstated after batch 4, convicted again in batch 6 and removed after batch 8.

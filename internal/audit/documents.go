@@ -10,8 +10,8 @@ import (
 	"maps"
 	"slices"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // ErrNotLinked reports a document that the checkpoint does not authenticate.

@@ -3,8 +3,8 @@ package audit
 import (
 	"fmt"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // Instant is what a bundle proves about one point in time.

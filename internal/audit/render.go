@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"strings"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // BatchLister passes a report's batches to visit in order, such as through [Report.ListBatches].

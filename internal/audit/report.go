@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // Report is what a valid bundle proves. The counts, Leaders and the changes

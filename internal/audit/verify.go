@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"io"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 // Options configures [VerifyBundle].

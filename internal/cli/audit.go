@@ -14,7 +14,7 @@ import (
 
 	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/config"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // maxListedBatchCount is the size up to which a text report lists every batch by default.

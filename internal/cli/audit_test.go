@@ -15,8 +15,8 @@ import (
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/lab/samples"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // TestAuditScripts runs testdata/audit/*.txtar against a node and a data directory with the sample history.

@@ -16,8 +16,8 @@ import (
 	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/node/nodetest"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // measureCommands times each line of scripts, in order. A line is a name, a colon and a shell command.

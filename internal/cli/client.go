@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"laketon.example/laketon/client"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // clientFlags are the flags of every command that calls a node.

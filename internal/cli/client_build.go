@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // errClientBuild is the result of each command that needs a member's online keys or a node's storage.

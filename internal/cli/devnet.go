@@ -18,11 +18,11 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
-	"laketon.example/laketon/client"
+	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // devnetRun is one invocation of the devnet command.

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/node/nodetest"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // listShellExamples returns the sh blocks of a page in docs/, from the line heading on. It omits those

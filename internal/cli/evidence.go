@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"laketon.example/laketon/client"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 func newEvidenceCommand() *cobra.Command {

@@ -13,13 +13,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/client"
 	"laketon.example/laketon/internal/cli"
+	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/transport"
-	"laketon.example/laketon/protocol/document"
 )
 
 const equivocator = 3

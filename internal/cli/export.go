@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"laketon.example/laketon/client"
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/audit"
+	"laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/protocol/document"
 )
 
 type exportFlags struct {

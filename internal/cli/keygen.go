@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"laketon.example/laketon/internal/config"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 type keygenResult struct {

@@ -11,8 +11,8 @@ import (
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/config"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 type proposeFlags struct {

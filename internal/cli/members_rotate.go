@@ -13,9 +13,9 @@ import (
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 func newRotateCommand() *cobra.Command {

@@ -13,9 +13,9 @@ import (
 	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/node"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/replica/handoverlog"
-	"laketon.example/laketon/protocol/document"
 )
 
 func newNodeCommands() []*cobra.Command {

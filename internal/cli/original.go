@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // computeFileDigest returns the SHA-256 digest of the file at path, or of standard input for "-".

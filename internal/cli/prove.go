@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"laketon.example/laketon/internal/config"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 func newProveCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 func newStampCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 func newTimeCommand() *cobra.Command {

@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"laketon.example/laketon/internal/config"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // trustFlags name the files that a command verifies against.

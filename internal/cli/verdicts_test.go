@@ -21,9 +21,9 @@ import (
 	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/lab/samples"
 	"laketon.example/laketon/internal/lab/testnet"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 var secondVerifierPath = flag.String("second-verifier", "", "absolute `path` of verifier/dist/cli/main.js, which must then give the same verdicts")

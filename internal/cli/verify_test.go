@@ -15,8 +15,8 @@ import (
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/lab/testnet"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // TestClientScripts runs testdata/client/*.txtar against a node of a 300-member

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"laketon.example/laketon/client"
+	"laketon.example/laketon/internal/client"
 )
 
 var errCountReached = errors.New("the requested number of batches is printed")

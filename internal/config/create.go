@@ -18,9 +18,9 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 // MemberOptions describes a new member. Name and AdvertisedAddress are required.

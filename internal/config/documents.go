@@ -5,8 +5,8 @@ import (
 	"io"
 	"os"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // ReadDocumentFile returns the content of the file at path, which may have at most [document.MaxSize] bytes.

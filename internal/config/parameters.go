@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // These limits apply to new parameters only. The protocol's are wider, so that every stored member set stays valid.

@@ -10,8 +10,8 @@ import (
 	"strings"
 
 	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/protocol/document"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // ReadPEMFile returns the content of the file at path without a byte order mark.

@@ -7,8 +7,8 @@ import (
 	"laketon.example/laketon/internal/consensus/coordinator"
 	"laketon.example/laketon/internal/consensus/delivery"
 	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // distributor passes on verified certificates, so that honest members enter a round together.

@@ -20,9 +20,9 @@ import (
 	"laketon.example/laketon/internal/consensus/recovery"
 	"laketon.example/laketon/internal/consensus/safety"
 	"laketon.example/laketon/internal/consensus/voter"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // The types in which the engine and its caller communicate.

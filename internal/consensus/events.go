@@ -6,10 +6,10 @@ import (
 
 	"laketon.example/laketon/internal/consensus/catchup"
 	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // HandleMessage processes a message that the link has authenticated as sent by from.

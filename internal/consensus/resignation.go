@@ -2,8 +2,8 @@ package consensus
 
 import (
 	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // resignation ends a coordinator's term without a timeout.

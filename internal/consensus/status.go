@@ -4,7 +4,7 @@ import (
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/consensus/safety"
 	"laketon.example/laketon/internal/consensus/voter"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // State summarizes whether a member takes part in rounds.

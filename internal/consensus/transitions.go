@@ -3,9 +3,9 @@ package consensus
 import (
 	"laketon.example/laketon/internal/consensus/catchup"
 	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // reannouncementAttempt is the first attempt at a batch for which the lowest ticket is announced again.

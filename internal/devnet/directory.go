@@ -15,9 +15,9 @@ import (
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 // logFileName is the name of a node's log in its member directory.

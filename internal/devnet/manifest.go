@@ -13,7 +13,7 @@ import (
 	"syscall"
 
 	"laketon.example/laketon/internal/atomicfile"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // ManifestFileName is the name of the manifest in a cluster's directory.

@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/handoverlog"
-	"laketon.example/laketon/protocol/document"
 )
 
 // RecordValidatedGenesis calls [handoverlog.RecordValidatedGenesis] for the members with the given configuration files.

@@ -9,9 +9,9 @@ import (
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
 )
 
 func (c *cluster) serveProof(liar protocol.MemberID, node *testNode, proof *protocol.Evidence) {

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // sendInvalid sends count statements of liar about number, each with another member's signature.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // Distances from the node's own round or batch.

@@ -14,10 +14,10 @@ import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/lab/sim/model"
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
 )
 
 const (

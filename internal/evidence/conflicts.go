@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 const (

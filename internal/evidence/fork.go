@@ -1,8 +1,8 @@
 package evidence
 
 import (
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 // Fork is a pair of leader certificates that cannot be in one chain.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 const (

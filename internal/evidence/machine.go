@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/admission"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // NoDeadline is the [Output.Deadline] of a machine that waits only for input.

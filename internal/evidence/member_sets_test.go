@@ -8,7 +8,7 @@ import (
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/lab/testnet"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 func convictFirstMember(header *protocol.Header) { header.Convicted.Add(0) }

@@ -3,9 +3,9 @@ package evidence
 import (
 	"time"
 
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
 )
 
 // A node reads LogProofs and LogStatements from its sample: the first sampleSize peers, in a secret

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 // RetentionTime is how long a statement is kept, and how long retired keys can convict, while batches are certified.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // isSampled reports whether a node reads log only from its sample.

@@ -3,8 +3,8 @@ package evidence
 import (
 	"math/big"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 // Record is a statement that a node keeps across a restart.

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/lab/testnet"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 func TestFarAheadProposalOfRetiredSetIsAnnouncedToEveryPeerAfterRestart(t *testing.T) {

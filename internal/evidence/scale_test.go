@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 var isFullScale = flag.Bool("full-scale", false, "run the slow tests with 1,000 members")

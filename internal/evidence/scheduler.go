@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/admission"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // Work is counted in nominal CPU time, so that a simulated machine is paced like a real one.

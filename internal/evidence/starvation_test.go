@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // The accomplices sign no conflict and stay within their limits. Their claims only precede that of the cheater's vote.

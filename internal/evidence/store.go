@@ -3,7 +3,7 @@ package evidence
 import (
 	"slices"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // Class names the queue that holds a statement. A full queue drops its oldest.

@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
 )
 
 // Limits on the lists of a [FrameV1].

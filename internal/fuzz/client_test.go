@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/client"
+	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/lab/samples"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // constantNode answers a request for handovers correctly, and every other with body.

@@ -22,15 +22,15 @@ import (
 	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/samples"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/accused"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/sse"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
-	"laketon.example/laketon/protocol/document"
 )
 
 // requestTimeout ends streams and waits. A response that it cuts short must be well-formed too.

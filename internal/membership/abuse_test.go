@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 type countingChecker struct {

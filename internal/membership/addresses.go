@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // gracePeriodCount is how long after a handover the previous set's identity keys

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // candidate is a next member set with the verified requests that produce it.

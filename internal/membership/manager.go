@@ -23,10 +23,10 @@ import (
 
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
-	"laketon.example/laketon/protocol/document"
 )
 
 // NoMember is Config.Self of a node that does not know its id yet, and the sender of a query's response.

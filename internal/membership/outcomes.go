@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sort"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // maxNoticeCount bounds the notices in a report.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // ReadinessQuery is a request for the peer port of a firm that a pending change admits.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // selection is a set of verified requests, with the rotations in ascending order of member id.

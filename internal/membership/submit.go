@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 // A network counts as stalled once its latest batch is older than both of these.

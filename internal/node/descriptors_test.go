@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/node/nodetest"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 func TestIdleCallersLeaveDescriptorsForPeers(t *testing.T) {

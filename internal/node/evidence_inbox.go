@@ -4,8 +4,8 @@ import (
 	"sync"
 
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // maxEvidenceInboxSize bounds the peers' input while the service reads its disk. The

@@ -11,9 +11,9 @@ import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/transport"
-	"laketon.example/laketon/protocol/codec"
-	"laketon.example/laketon/protocol/document"
 )
 
 // forkLogWriter notes whether the fork is on disk at the moment the node logs it, which precedes every other report.

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 const (

@@ -14,11 +14,11 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/membership"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/transport"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 // errNotMember reports online keys that no known member set holds.

@@ -4,8 +4,8 @@ import (
 	"sync"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // Admission limits each peer's rate, so only a consumer that has stalled reaches maxQueuedByteCount.

@@ -11,10 +11,10 @@ import (
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/hosttuning"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
 )
 
 // peerLinks sends to the other members and knows which are linked. It is safe for concurrent use.

@@ -10,10 +10,10 @@ import (
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
 )
 
 // discardingNetwork sends nothing.

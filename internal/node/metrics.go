@@ -12,10 +12,10 @@ import (
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/version"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // secondProcessWindow is how long a peer's report of a second process counts.

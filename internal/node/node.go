@@ -25,6 +25,8 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/hosttuning"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/accused"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/replica/feed"
@@ -33,8 +35,6 @@ import (
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/version"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 // Environment is how a node reaches the outside world. A nil field selects the

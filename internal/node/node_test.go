@@ -11,9 +11,9 @@ import (
 
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/protocol/document"
 )
 
 func hasReason(expected string) func(*document.Status) bool {

@@ -18,12 +18,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/client"
 	"laketon.example/laketon/internal/cli"
+	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/node/nodetest"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // The tests of this file run each node as a process of `laketon run`.

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/transport"
-	"laketon.example/laketon/protocol/document"
 )
 
 func isVoting(status *document.Status) bool { return status.State == document.StateVoting }

@@ -10,8 +10,8 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 func TestRoundTraceNamesTimesAndSenders(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/node/route"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // router is the node's [transport.Handler]. It passes each frame to its service, on the goroutine that read it.

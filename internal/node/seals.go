@@ -8,8 +8,8 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/protocol"
 )
 
 // sealService passes the application's digests to the engine, one at a time, so

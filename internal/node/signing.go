@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/protocol"
 )
 
 // signingQueueLength bounds the requests that wait for a slow disk. Further ones

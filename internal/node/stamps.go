@@ -8,10 +8,10 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/node/route"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica/accused"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 const (

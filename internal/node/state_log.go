@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // logStates returns the log of a node whose state at each multiple of 100 ms up to duration is getState.

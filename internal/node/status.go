@@ -8,10 +8,10 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/transport"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 // The reasons for the state recovering that lie outside the engine.

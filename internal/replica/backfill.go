@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 const (

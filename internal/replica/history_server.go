@@ -8,8 +8,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"errors"
 	"time"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // Peers reaches the linked members. Its methods are safe for concurrent use and never block.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer/signertest"
-	"laketon.example/laketon/protocol"
 )
 
 var (

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 // A copy of the vote log is an array of blocks. The first two hold the same

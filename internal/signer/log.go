@@ -7,7 +7,7 @@ import (
 	"io"
 	"sync"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // Limits on Options.BlockCount.

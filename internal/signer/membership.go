@@ -2,7 +2,7 @@
 
 package signer
 
-import "laketon.example/laketon/protocol"
+import "laketon.example/laketon/internal/protocol"
 
 // SignRotation returns the request that replaces the online keys of member with keys.
 func (owner *OwnerKey) SignRotation(networkID protocol.Hash, member *protocol.Member, keySequence uint32, keys *OnlineKeys) *protocol.Rotation {

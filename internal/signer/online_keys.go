@@ -11,7 +11,7 @@ import (
 	blst "github.com/supranational/blst/bindings/go"
 
 	"laketon.example/laketon/internal/curve"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // OnlineKeys implements Keys with BLS12-381, Ed25519 and ECVRF.

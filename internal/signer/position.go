@@ -3,7 +3,7 @@ package signer
 import (
 	"fmt"
 
-	"laketon.example/laketon/protocol/codec"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 // Position is a round of one member set. Rounds start at 1, so the zero

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer/signertest"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
 )
 
 func TestRecordTornAtEveryByteStartsUnaided(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // Refusals by the signing rules. Neither changes the signer's state.

@@ -17,8 +17,8 @@ import (
 	"fmt"
 	"sync"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 // Errors of the vote log.

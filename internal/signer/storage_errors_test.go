@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer/signertest"
-	"laketon.example/laketon/protocol"
 )
 
 // unreadableBlockFile fails reads of the block at offset until it is rewritten, as a disk does.

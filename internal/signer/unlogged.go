@@ -3,8 +3,8 @@ package signer
 import (
 	"fmt"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 // UnloggedRequest asks for a signature that cannot conflict with another, and so is not logged.

@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // A coordinator can leave out the roots of the members whose anchors it does not

@@ -19,7 +19,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 const (

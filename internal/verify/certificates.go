@@ -3,8 +3,8 @@ package verify
 import (
 	"slices"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // Certificate is a valid prepare, commit or skip certificate. Its header, if present, is the one voted for.

@@ -3,8 +3,8 @@ package verify
 import (
 	"encoding/binary"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // An Ed25519 or VRF check takes less time than waking a worker, so the checks in this file are not jobs.

@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // signShares returns the shares of the first signerCount members. Those of invalidIndexes sign another message.

@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // Build identifies a binary.

@@ -1,6 +1,6 @@
 package wire
 
-import "laketon.example/laketon/protocol/codec"
+import "laketon.example/laketon/internal/protocol/codec"
 
 // ClockRequest asks a peer for its wall clock. The exchange serves monitoring; no voting rule uses it.
 type ClockRequest struct {

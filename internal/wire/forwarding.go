@@ -1,8 +1,8 @@
 package wire
 
 import (
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 // ForwardedProposal is a collector's copy of the proposal of Coordinator. It has no stamp path.

@@ -1,6 +1,6 @@
 package wire
 
-import "laketon.example/laketon/protocol/codec"
+import "laketon.example/laketon/internal/protocol/codec"
 
 // HealthRequest asks a peer for a [HealthReport]. The exchange serves monitoring; no voting rule uses it.
 type HealthRequest struct{}

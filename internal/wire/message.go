@@ -6,7 +6,7 @@ package wire
 import (
 	"reflect"
 
-	"laketon.example/laketon/protocol/codec"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 // Body is the content of a message: a pointer to one of the types in bodyTypes.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 func listSampleMessages() []*Message {

@@ -1,8 +1,8 @@
 package wire
 
 import (
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 // Limits on the lists in catch-up messages.

@@ -1,98 +1,89 @@
-// Package document defines the JSON documents that nodes serve and users save,
-// and verifies them. It performs no I/O.
+// Package document has the JSON documents that nodes serve and users save, and verifies them offline.
 //
-// A verifier trusts only the genesis and a document's canonical bytes in the
-// field "encoded". The other fields are derived from those for human readers,
-// and a document in which they differ is refused. So is one with a duplicated,
-// unknown or missing key, which another JSON parser could read differently. A
-// field added by a later release must therefore be optional.
-//
-// Key order, white space, the case of hex digits and a byte order mark (UTF-8
-// or UTF-16) do not affect the result.
+// A verifier trusts only the genesis and a document's canonical bytes. It refuses a document whose
+// other fields differ from those. docs/http-api.md describes the fields.
 package document
 
 import (
-	"errors"
-	"fmt"
-	"maps"
-	"slices"
-	"time"
-
-	"laketon.example/laketon/internal/literal"
+	internalprotocol "laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/protocol"
 )
 
-// Errors that callers can test with [errors.Is], in addition to those of package protocol.
-var (
-	// ErrInvalidDocument reports JSON that does not have the expected structure.
-	ErrInvalidDocument = errors.New("invalid document")
-	// ErrFieldMismatch reports a readable field that the signed bytes contradict.
-	ErrFieldMismatch = errors.New("field disagrees with the signed content")
-	// ErrNoProof reports a well-formed answer that is only a node's claim.
-	ErrNoProof = errors.New("document contains no proof")
+type (
+	// Certificate proves one batch's leader and time.
+	Certificate = document.Certificate
+	// Round is the outcome of a round. Only a final one is a proof.
+	Round = document.Round
+	// Seal is the outcome of a batch. Only a final one is a proof.
+	Seal = document.Seal
+	// Receipt proves that a digest or nonce existed at a certified time.
+	Receipt = document.Receipt
+	// ReceiptList is the answer to one stamp request.
+	ReceiptList = document.ReceiptList
+	// Evidence proves that members signed conflicting statements.
+	Evidence = document.Evidence
+	// EvidenceList holds proofs. It does not show that no others exist.
+	EvidenceList = document.EvidenceList
+	// Status is a node's unsigned report about itself.
+	Status = document.Status
+	// Result is the outcome of [Verify]. Its Proof is the document, such as a *Certificate.
+	Result = document.Result
 )
 
-// Type is the value of a document's "type" field.
-type Type string
-
-// The names of the server-sent events, whose data is a [Certificate] and a [Round].
+// The values of Seal.Status, Round.Status and Status.State.
 const (
-	EventCertificate = "certificate"
-	EventLeaderless  = "leaderless"
+	SealOpen   = document.SealOpen
+	SealSealed = document.SealSealed
+	SealVoid   = document.SealVoid
+
+	RoundCertified  = document.RoundCertified
+	RoundLeaderless = document.RoundLeaderless
+	RoundPending    = document.RoundPending
+
+	StateVoting     = document.StateVoting
+	StateRecovering = document.StateRecovering
+	StateStalled    = document.StateStalled
+	StateHalted     = document.StateHalted
 )
 
-// Proof is a document that has passed verification.
-type Proof interface {
-	// FormatSummary states in one sentence what the document proves.
-	FormatSummary() string
+// Genesis is a network's first member set. Compare its NetworkID with a copy that you trust.
+type Genesis document.Genesis
+
+// ParseGenesis checks the structure of data, the content of a genesis.json.
+func ParseGenesis(data []byte) (*Genesis, error) {
+	genesis, err := document.ParseGenesis(data)
+	return (*Genesis)(genesis), err
 }
 
-// Result is the outcome of a successful [Verify].
-type Result struct {
-	Type    Type
-	Summary string
-	// Proof is the parsed document, such as a *Certificate or a *Round.
-	Proof Proof
+// NewTrustStore verifies every key and signature of genesis, and returns a store that trusts its members.
+func (genesis *Genesis) NewTrustStore() (*protocol.TrustStore, error) {
+	trust, err := (*document.Genesis)(genesis).NewTrustStore()
+	return (*protocol.TrustStore)(trust), err
 }
 
-type verifyFunc func(trust *protocol.TrustStore, data []byte) (Proof, error)
-
-// verifiers is filled during initialization, by the file of each document type.
-var verifiers = map[Type]verifyFunc{}
-
-func registerType[P Proof](documentType Type, verify func(*protocol.TrustStore, []byte) (P, error)) {
-	verifiers[documentType] = func(trust *protocol.TrustStore, data []byte) (Proof, error) { return verify(trust, data) }
-}
-
-// Verify checks data, a saved document of any verifiable type, against trust.
+// Verify checks data, one saved document of any verifiable type. It adds valid handovers to trust.
 func Verify(trust *protocol.TrustStore, data []byte) (*Result, error) {
-	_, object, err := parseObject(data)
-	if err != nil {
-		return nil, err
-	}
-	documentType, _ := object["type"].(string)
-	verify, isKnown := verifiers[Type(documentType)]
-	if !isKnown {
-		return nil, fmt.Errorf("%w: type=%.80q, expected one of %q", ErrInvalidDocument, documentType, slices.Sorted(maps.Keys(verifiers)))
-	}
-	proof, err := verify(trust, data)
-	if err != nil {
-		return nil, err
-	}
-	return &Result{Type: Type(documentType), Summary: proof.FormatSummary(), Proof: proof}, nil
+	return document.Verify((*internalprotocol.TrustStore)(trust), data)
 }
 
-// FormatTime returns timeUnixMillis in RFC 3339 form, in UTC, with three fractional digits.
-func FormatTime(timeUnixMillis int64) string {
-	return time.UnixMilli(timeUnixMillis).UTC().Format("2006-01-02T15:04:05.000Z07:00")
+// VerifyCertificate is [Verify] for a certificate.
+func VerifyCertificate(trust *protocol.TrustStore, data []byte) (*Certificate, error) {
+	return document.VerifyCertificate((*internalprotocol.TrustStore)(trust), data)
 }
 
-// ParseTime returns the Unix milliseconds of text, rounded down. text is an RFC 3339
-// time or another unambiguous spelling with a zone, such as "2027-01-01 09:30 UTC".
-func ParseTime(text string) (int64, error) {
-	parsed, err := literal.ParseTime(text)
-	if err != nil {
-		return 0, fmt.Errorf("time=%.80q, %w", text, err)
-	}
-	return parsed.UnixMilli(), nil
+// VerifySeal is [Verify] for a final seal.
+func VerifySeal(trust *protocol.TrustStore, data []byte) (*Seal, error) {
+	return document.VerifySeal((*internalprotocol.TrustStore)(trust), data)
 }
+
+// VerifyReceipt is [Verify] for a receipt. Its method CoversDigest compares it with the original.
+func VerifyReceipt(trust *protocol.TrustStore, data []byte) (*Receipt, error) {
+	return document.VerifyReceipt((*internalprotocol.TrustStore)(trust), data)
+}
+
+// SplitDocuments returns the documents of a file that may have one on each line, such as a receipt after its handovers.
+func SplitDocuments(content []byte) [][]byte { return document.SplitDocuments(content) }
+
+// EncodeIndented returns the content of a JSON file for value.
+func EncodeIndented(value any) []byte { return document.EncodeIndented(value) }

@@ -1,43 +1,34 @@
 package document
 
-import "fmt"
+import "laketon.example/laketon/internal/protocol/document"
 
-// ProblemType is the URI that identifies the cause of a refusal.
-type ProblemType string
-
-// The causes of a refusal.
-const (
-	ProblemInvalidParameter ProblemType = "urn:laketon:problem:invalid-parameter"
-	ProblemUnknownRoute     ProblemType = "urn:laketon:problem:unknown-route"
-	ProblemMethodNotAllowed ProblemType = "urn:laketon:problem:method-not-allowed"
-	ProblemRequestTooLarge  ProblemType = "urn:laketon:problem:request-too-large"
-	ProblemBatchNotFound    ProblemType = "urn:laketon:problem:batch-not-found"
-	ProblemCatchingUp       ProblemType = "urn:laketon:problem:catching-up"
-	ProblemNotVoting        ProblemType = "urn:laketon:problem:not-voting"
-	ProblemForked           ProblemType = "urn:laketon:problem:forked"
-	ProblemOverloaded       ProblemType = "urn:laketon:problem:overloaded"
-	ProblemNoQuorum         ProblemType = "urn:laketon:problem:no-quorum"
-	ProblemNotIncluded      ProblemType = "urn:laketon:problem:not-included"
-	ProblemUnauthorized     ProblemType = "urn:laketon:problem:unauthorized"
-	ProblemCleartextToken   ProblemType = "urn:laketon:problem:cleartext-token"
-	ProblemNotLeader        ProblemType = "urn:laketon:problem:not-leader"
-	ProblemSealConflict     ProblemType = "urn:laketon:problem:seal-conflict"
-	ProblemSealTooLate      ProblemType = "urn:laketon:problem:seal-too-late"
-	ProblemInternal         ProblemType = "urn:laketon:problem:internal-error"
+type (
+	// Problem is a node's refusal. *Problem is an error.
+	Problem = document.Problem
+	// ProblemType is the cause of a refusal.
+	ProblemType = document.ProblemType
 )
 
-// ProblemMediaType is the Content-Type of a [Problem].
-const ProblemMediaType = "application/problem+json"
-
-// Problem is an RFC 9457 error response. Readers ignore unknown fields.
-type Problem struct {
-	Type   ProblemType `json:"type"`
-	Title  string      `json:"title"`
-	Status int         `json:"status"`
-	Detail string      `json:"detail"`
-}
-
-// Error quotes the fields, because an untrusted node chose them.
-func (problem *Problem) Error() string {
-	return fmt.Sprintf("HTTP %d %.100q: %.400q", problem.Status, problem.Type, problem.Detail)
-}
+// The causes of refusals, which docs/http-api.md explains.
+const (
+	ProblemBatchNotFound    = document.ProblemBatchNotFound
+	ProblemBatchPruned      = document.ProblemBatchPruned
+	ProblemCatchingUp       = document.ProblemCatchingUp
+	ProblemCleartextToken   = document.ProblemCleartextToken
+	ProblemEvidenceNotFound = document.ProblemEvidenceNotFound
+	ProblemForked           = document.ProblemForked
+	ProblemInternal         = document.ProblemInternal
+	ProblemInvalidChange    = document.ProblemInvalidChange
+	ProblemInvalidParameter = document.ProblemInvalidParameter
+	ProblemMethodNotAllowed = document.ProblemMethodNotAllowed
+	ProblemNoQuorum         = document.ProblemNoQuorum
+	ProblemNotIncluded      = document.ProblemNotIncluded
+	ProblemNotLeader        = document.ProblemNotLeader
+	ProblemNotVoting        = document.ProblemNotVoting
+	ProblemOverloaded       = document.ProblemOverloaded
+	ProblemRequestTooLarge  = document.ProblemRequestTooLarge
+	ProblemSealConflict     = document.ProblemSealConflict
+	ProblemSealTooLate      = document.ProblemSealTooLate
+	ProblemUnauthorized     = document.ProblemUnauthorized
+	ProblemUnknownRoute     = document.ProblemUnknownRoute
+)

@@ -11,7 +11,7 @@ import { REPOSITORY_DIRECTORY } from './support.js';
 
 type InvalidPoints = Record<'message' | 'valid_key' | 'valid_signature', string> & Record<'edwards_keys' | 'vote_keys' | 'vote_signatures', Record<string, string>>;
 
-const points = JSON.parse(readFileSync(join(REPOSITORY_DIRECTORY, 'protocol/testdata/invalid-points.json'), 'utf8')) as InvalidPoints;
+const points = JSON.parse(readFileSync(join(REPOSITORY_DIRECTORY, 'internal/protocol/testdata/invalid-points.json'), 'utf8')) as InvalidPoints;
 
 for (const [group, isAccepted] of [['edwards_keys', isValidEdwardsKey], ['vote_keys', decodeBlsKey], ['vote_signatures', decodeBlsSignature]] as const) {
   test(`refuses the invalid ${group}`, () => {

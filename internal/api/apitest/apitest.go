@@ -15,12 +15,12 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/accused"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/stamp"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 // BuildGenesis returns the genesis document of network, with addresses that nothing listens on.

@@ -8,8 +8,8 @@ import (
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/consensus/payload"
 	"laketon.example/laketon/internal/consensus/safety"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // anchorBatchSize is how many anchors are verified together while a quorum is awaited.

@@ -5,9 +5,9 @@ import (
 
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/consensus/pacemaker"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // typeComplaint stands for a complaint in the statement of a tally.

@@ -10,8 +10,8 @@ import (
 	"laketon.example/laketon/internal/consensus/payload"
 	"laketon.example/laketon/internal/consensus/safety"
 	"laketon.example/laketon/internal/consensus/voter"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // Coordinator proposes in the rounds that this member coordinates.

@@ -6,10 +6,10 @@ import (
 
 	"laketon.example/laketon/internal/consensus/delivery"
 	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
 )
 
 // ownProposal is a proposal of this member. It outlasts its round, which ends with the prepare certificate.

@@ -4,10 +4,10 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus/safety"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // Instant is one reading of a member's two clocks.

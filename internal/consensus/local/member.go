@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus/safety"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // Never is a monotonic time that no deadline reaches, and to which a timeout can be added.

@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus/local"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // drainDelay is the time that a process needs to read its sockets after a suspension.

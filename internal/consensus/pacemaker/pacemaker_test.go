@@ -11,8 +11,8 @@ import (
 	"laketon.example/laketon/internal/consensus/pacemaker"
 	"laketon.example/laketon/internal/consensus/safety"
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 const (

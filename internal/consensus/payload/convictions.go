@@ -6,9 +6,9 @@ import (
 
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"laketon.example/laketon/internal/consensus/local"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // Candidate is a valid successor of the current member set. The caller has

@@ -8,9 +8,9 @@ import (
 	"laketon.example/laketon/internal/consensus/delivery"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/consensus/pacemaker"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // citationLead is how many periods before the slot a member sends its citation.

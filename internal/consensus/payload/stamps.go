@@ -8,8 +8,8 @@ import (
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/consensus/pacemaker"
 	"laketon.example/laketon/internal/consensus/safety"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // StampSource holds the digests and nonces that this member's clients want stamped.

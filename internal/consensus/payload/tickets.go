@@ -8,10 +8,10 @@ import (
 	"laketon.example/laketon/internal/consensus/delivery"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/consensus/pacemaker"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // announcerCount is the expected number of tickets that are low enough to be

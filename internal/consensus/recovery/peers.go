@@ -2,9 +2,9 @@ package recovery
 
 import (
 	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // peerRecord holds what helps a peer to recover.

@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 const (

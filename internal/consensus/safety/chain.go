@@ -1,9 +1,9 @@
 package safety
 
 import (
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // ApplyChain accepts what is new in chain, the result of a job from [State.SelectNew] or of an aggregation.

@@ -3,9 +3,9 @@ package safety
 import (
 	"slices"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // SelectNew returns a job for the certificates of a peer's chain that would change the state if they are valid, or nil.

@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // CompactionThreshold is the number of consecutive skipped rounds from which the head may be repeated.

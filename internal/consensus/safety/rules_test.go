@@ -8,11 +8,11 @@ import (
 
 	"laketon.example/laketon/internal/consensus/safety"
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
 )
 
 const (

@@ -16,10 +16,10 @@
 package safety
 
 import (
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // Batch is a header with a commit certificate, or the genesis header.

@@ -1,6 +1,6 @@
 package safety
 
-import "laketon.example/laketon/protocol"
+import "laketon.example/laketon/internal/protocol"
 
 // The bound on certified time rests on one check. A member that prepares a new header with time T has read its
 // wall clock as at most T+MaxErrorMillis after the proposal arrived, and as at least T-MaxErrorMillis before it

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/consensus/safety"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 func TestAllowanceDoublesAfterFourAttemptsUpToFourPeriods(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 	"laketon.example/laketon/internal/consensus/payload"
 	"laketon.example/laketon/internal/consensus/recovery"
 	"laketon.example/laketon/internal/consensus/safety"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // attempt is the member's work in one round on one batch.

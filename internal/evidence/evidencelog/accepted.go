@@ -5,7 +5,7 @@ import (
 	"os"
 
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // The file of accepted statements is a ring of fixed slots for the proposals of rounds, and another

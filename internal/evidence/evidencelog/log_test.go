@@ -11,7 +11,7 @@ import (
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/lab/testnet"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 func buildRecords(class evidence.Class, firstRound, count uint64) (records []evidence.Record) {

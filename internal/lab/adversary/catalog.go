@@ -1,8 +1,8 @@
 package adversary
 
 import (
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // manyVariantCount is the number of conflicting statements per round of the many_* behaviours.

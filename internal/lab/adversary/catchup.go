@@ -1,9 +1,9 @@
 package adversary
 
 import (
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
 )
 
 // overstatement is how many rounds and batches a liar adds to its progress.

@@ -3,8 +3,8 @@ package adversary
 import (
 	"slices"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // retainedStatementCount covers several rounds of the behaviour with the most variants.

@@ -11,9 +11,9 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 const memberCount = 10

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // All selects every behaviour.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // selectRecipients returns at most half of the recipients of p.

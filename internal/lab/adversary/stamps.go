@@ -3,8 +3,8 @@ package adversary
 import (
 	"slices"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // stampCensor ignores the anchors and stamp roots of the n-q honest members

@@ -1,8 +1,8 @@
 package adversary
 
 import (
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // trigger is the moment, in the recipient's round, at which a held message arrives.

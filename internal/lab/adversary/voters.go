@@ -3,8 +3,8 @@ package adversary
 import (
 	"slices"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // silentMember sends nothing to honest members, but keeps its links up.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"laketon.example/laketon/internal/lab/history"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // checkBundles gives a member proofDeadline to fetch the proofs and batches that it lacks after a fault or a conviction.

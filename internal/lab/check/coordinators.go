@@ -8,7 +8,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/measure"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // maxRoundCount bounds the work for a forged header.

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laketon.example/laketon/internal/lab/history"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // verifiedDocument has either err or the field of its type. A round or seal also has its certificate, if any.

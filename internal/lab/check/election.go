@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laketon.example/laketon/internal/lab/runkeys"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/measure"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // expectationCheck produces one result for each limit of an expectation.

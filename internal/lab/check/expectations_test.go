@@ -10,7 +10,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/check"
 	"laketon.example/laketon/internal/lab/history"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 func TestJudgeEachExpectationAtItsLimit(t *testing.T) {

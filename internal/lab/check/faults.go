@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"laketon.example/laketon/internal/lab/history"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // faultTimeline says when the scenario itself kept members from working.

@@ -9,7 +9,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/measure"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // Figures describes the whole run.

@@ -14,9 +14,9 @@ import (
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/runkeys"
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 // The valid run has 7 members, of which 5 and 6 lie. Batches 1 to 10 fill the first 5 s. A partition without a quorum

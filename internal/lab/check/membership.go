@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"laketon.example/laketon/internal/lab/history"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // setTerm is a member set, from when a client first saw its predecessor's last batch.

@@ -8,8 +8,8 @@ import (
 	"laketon.example/laketon/internal/lab/check"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/testnet"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // checkHandoverRun has 4 batches of 500 ms. Then member 1 rotates, member 4 leaves, and 80 batches of 1 s follow.

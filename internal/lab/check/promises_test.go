@@ -10,8 +10,8 @@ import (
 
 	"laketon.example/laketon/internal/lab/check"
 	"laketon.example/laketon/internal/lab/history"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // mutation changes the valid run. expected lists exactly the promises that must then fail.

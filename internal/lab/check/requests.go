@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/lab/history"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // outcomeLatencies holds the latencies of requests by outcome.

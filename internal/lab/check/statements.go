@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"laketon.example/laketon/internal/lab/history"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // positionKey groups the statements of one signer that can conflict.

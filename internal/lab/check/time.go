@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/lab/history"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/measure"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // Usage is the resource use of honest members in a window.

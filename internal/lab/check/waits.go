@@ -7,7 +7,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/measure"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // maxRecoveryDuration is the most time after an outage that is left out of the waits. Catching up has its own figure.

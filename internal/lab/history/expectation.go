@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // Expectation holds a scenario's limits for one window of the run. A field that is absent is not checked.

@@ -9,7 +9,7 @@ import (
 	"cmp"
 	"encoding/json"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // Record is one line of a history file. Exactly one of its pointer fields is set.

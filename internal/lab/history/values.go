@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // Instant is a time in Unix microseconds.

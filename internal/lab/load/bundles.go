@@ -5,7 +5,7 @@ import (
 
 	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/lab/history"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // auditBundle downloads the bundle of all batches of m, audits it from the genesis alone, and records the result.

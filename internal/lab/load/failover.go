@@ -11,10 +11,10 @@ import (
 	"strings"
 	"sync"
 
-	"laketon.example/laketon/client"
+	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/lab/history"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // lyingHost names the lying node. Its requests never leave [lyingTransport].

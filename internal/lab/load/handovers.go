@@ -5,8 +5,8 @@ import (
 	"errors"
 
 	"laketon.example/laketon/internal/lab/history"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // verifyAcrossHandovers calls verify, and while that lacks a member set, fetches and records the handovers of m.

@@ -24,9 +24,9 @@ import (
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/sse"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 // TestMain lets the test binary serve as a worker.

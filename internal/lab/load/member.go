@@ -20,10 +20,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"laketon.example/laketon/client"
+	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/history"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 const (

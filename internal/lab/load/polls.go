@@ -11,8 +11,8 @@ import (
 
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/history"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/history"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // generateHash returns a value that no earlier request has used, so that a valid receipt for it is fresh.

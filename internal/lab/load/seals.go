@@ -12,7 +12,7 @@ import (
 
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/history"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // handleSeals acts as the application of m, which has just delivered certificate. It does not block.

@@ -10,8 +10,8 @@ import (
 
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/history"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/sse"
-	"laketon.example/laketon/protocol/document"
 )
 
 // A slow subscriber reads slowReadSize bytes per slowReadInterval, which is less than a stream produces.

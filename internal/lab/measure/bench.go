@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/devnet"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // devnetTerminationTimeout exceeds the time that the devnet command gives its nodes to exit.

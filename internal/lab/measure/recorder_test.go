@@ -13,8 +13,8 @@ import (
 
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/testnet"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // startMockMember serves chain after Last-Event-ID. It closes each connection after one certificate, except the last.

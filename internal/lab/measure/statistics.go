@@ -14,7 +14,7 @@ import (
 	"slices"
 	"time"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // ErrViolation means that a member delivered an invalid certificate, or that the deliveries are inconsistent.

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 var testWindow = Window{Start: time.UnixMilli(1000), Period: 500 * time.Millisecond, SlotCount: 4}

@@ -9,9 +9,9 @@ import (
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/lab/history"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/signertest"
-	"laketon.example/laketon/protocol"
 )
 
 // resetFileName is in a member's directory. It holds the time at which a scenario last replaced both vote logs.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/lab/scenario"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // conditions is the immutable effect of the faults in force on one member.

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 
 	"laketon.example/laketon/internal/lab/history"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol/codec"
 )
 
 // evidenceIndex follows the indexes that a message's first byte gives.

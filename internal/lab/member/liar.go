@@ -9,11 +9,11 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/lab/runkeys"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
 )
 
 const (

@@ -20,7 +20,7 @@ import (
 	"laketon.example/laketon/internal/lab/scenario"
 	"laketon.example/laketon/internal/lab/wan"
 	"laketon.example/laketon/internal/node"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // ReloadSignal makes a member read its settings file again. A process that has not yet installed

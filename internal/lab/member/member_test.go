@@ -20,12 +20,12 @@ import (
 	"laketon.example/laketon/internal/lab/scenario"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/lab/wan"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
 )
 
 // newTestMember returns member 0.

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/transport"
-	"laketon.example/laketon/protocol"
 )
 
 // maxHeldFrameCount stands for the buffers of one link. Further frames are dropped, as by a full send queue.

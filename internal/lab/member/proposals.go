@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"laketon.example/laketon/internal/lab/history"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 var proposalKinds = findKinds("Proposal", "ForwardedProposal")

@@ -9,10 +9,10 @@ import (
 
 	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/lab/history"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
 )
 
 // conflictNoticeKind starts a frame that only the lab knows. With it a liar tells a receiver that a statement

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"laketon.example/laketon/client"
+	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/history"

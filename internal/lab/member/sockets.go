@@ -11,8 +11,8 @@ import (
 
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/wan"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/transport"
-	"laketon.example/laketon/protocol"
 )
 
 // synInterval is how often the kernel sends a SYN that gets no answer.

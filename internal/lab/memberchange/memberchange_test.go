@@ -13,15 +13,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/client"
 	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/load"
 	"laketon.example/laketon/internal/lab/measure"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 var (

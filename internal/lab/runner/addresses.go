@@ -8,7 +8,7 @@ import (
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/scenario"
 	"laketon.example/laketon/internal/lab/wan"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // Addresses are a member's endpoints, and where it listens for those who dial them.

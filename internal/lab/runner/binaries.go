@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"laketon.example/laketon/internal/lab/scenario"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // Binaries are the paths of the executables of a run.

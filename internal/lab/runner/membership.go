@@ -7,15 +7,15 @@ import (
 	"slices"
 	"time"
 
-	"laketon.example/laketon/client"
 	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/runkeys"
 	"laketon.example/laketon/internal/lab/scenario"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/protocol"
 )
 
 const (

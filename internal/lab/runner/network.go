@@ -6,7 +6,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/scenario"
 	"laketon.example/laketon/internal/lab/wan"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // routedNetwork applies a plan's network on one machine. Member i is host i, and the second processes follow.

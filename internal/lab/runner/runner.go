@@ -17,7 +17,7 @@ import (
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/scenario"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 const (

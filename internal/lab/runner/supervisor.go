@@ -17,8 +17,8 @@ import (
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/member"
 	"laketon.example/laketon/internal/lab/scenario"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/protocol"
 )
 
 // terminationTimeout is how long a member may take to exit after SIGTERM.

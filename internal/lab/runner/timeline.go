@@ -9,13 +9,13 @@ import (
 	"slices"
 	"time"
 
-	"laketon.example/laketon/client"
 	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/member"
 	"laketon.example/laketon/internal/lab/scenario"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 const (

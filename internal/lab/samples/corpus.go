@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // TrustLevel is what a verifier has accepted before a [Case].
@@ -30,7 +30,7 @@ type Case struct {
 	Error   string     `json:"error,omitempty"`
 }
 
-// InvalidPoints is the part of protocol/testdata/invalid-points.json that documents can contain.
+// InvalidPoints is the part of internal/protocol/testdata/invalid-points.json that documents can contain.
 type InvalidPoints struct {
 	EdwardsKeys    map[string]protocol.PublicKey     `json:"edwards_keys"`
 	VoteKeys       map[string]protocol.VoteKey       `json:"vote_keys"`

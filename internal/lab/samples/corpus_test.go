@@ -11,7 +11,7 @@ import (
 )
 
 func TestCorpusIsDeterministicAndHasExpectedVerdicts(t *testing.T) {
-	content, err := os.ReadFile("../../../protocol/testdata/invalid-points.json")
+	content, err := os.ReadFile("../../protocol/testdata/invalid-points.json")
 	require.NoError(t, err)
 	var points InvalidPoints
 	require.NoError(t, json.Unmarshal(content, &points))

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"unicode/utf16"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 const year10000UnixMillis = 253_402_300_800_000

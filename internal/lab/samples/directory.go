@@ -7,11 +7,11 @@ import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/node"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
 )
 
 // WriteDataDirectory stores the archive, handovers and evidence of h in the existing directory, as a node does.

@@ -1,9 +1,9 @@
 package samples
 
 import (
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // BuildDocuments returns valid documents of every type, by file name without extension.

@@ -14,8 +14,8 @@ import (
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/lab/testnet"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // FuzzVerifyEncoded changes the canonical bytes of a document and derives its

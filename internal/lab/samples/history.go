@@ -8,9 +8,9 @@ import (
 
 	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/lab/testnet"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // memberNames is in ascending order of bytes. The last two are in the opposite order in UTF-16.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/lab/adversary"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // Action is a kind of fault.

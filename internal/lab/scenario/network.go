@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/lab/wan"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/load"
 	"laketon.example/laketon/internal/lab/wan"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // The times of occurrences that lie outside the run.

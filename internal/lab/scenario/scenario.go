@@ -13,8 +13,8 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/load"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // Duration is a string such as "1.5s" in JSON.

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/lab/scenario"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 func buildPlan(keys string, overrides scenario.Overrides) (*scenario.Plan, error) {

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // The groups that every scenario has.

@@ -2,7 +2,7 @@ package sim
 
 import (
 	"laketon.example/laketon/internal/admission"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // PropertyAdmission is that no honest member is expelled, as an offender or for flooding.

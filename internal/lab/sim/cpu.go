@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/verify"
-	"laketon.example/laketon/protocol"
 )
 
 // The CPU time of each operation, on one core of an AMD EPYC (Zen 5).

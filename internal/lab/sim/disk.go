@@ -3,8 +3,8 @@ package sim
 import (
 	"bytes"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer/signertest"
-	"laketon.example/laketon/protocol"
 )
 
 // logFile is a copy of the vote log that can tell what is durable.

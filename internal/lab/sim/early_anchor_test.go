@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // The lowest ticket reaches all members but one during a stall, seconds before the retry. The retry's

@@ -8,8 +8,8 @@ import (
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // evidencePieceDuration is the time that one call of the evidence machine takes.

@@ -7,7 +7,7 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // A proof that reaches some members just before its member set expires is refused by the others forever.

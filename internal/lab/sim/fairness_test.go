@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laketon.example/laketon/internal/lab/sim/model"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 const maxLiarShare = 0.34

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // Fault is a kind of failure that a scenario may inject any number of times.

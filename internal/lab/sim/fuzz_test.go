@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
 )
 
 // signAgain replaces the signature in body with m's signature of its content.

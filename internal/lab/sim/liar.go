@@ -6,9 +6,9 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/adversary"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/transport"
-	"laketon.example/laketon/protocol"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/protocol"
 )
 
 // member is one firm's keys, clock and disk, which outlast its processes.

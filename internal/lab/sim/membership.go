@@ -12,9 +12,9 @@ import (
 	"laketon.example/laketon/internal/lab/sim/model"
 	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/node/route"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // modelChecker accepts only the results of signAsOwner. Records and addresses carry no signature.

@@ -15,7 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 var isMutationEnabled = flag.Bool("mutate", false, "run TestMutationsAreDetected, which builds one test binary for each mutation")

@@ -33,7 +33,7 @@ const (
 	certificatesPath = "internal/verify/certificates.go"
 	logPath          = "internal/signer/log.go"
 	rulesPath        = "internal/signer/rules.go"
-	statementPath    = "protocol/statement.go"
+	statementPath    = "internal/protocol/statement.go"
 )
 
 var mutations = []mutation{
@@ -50,8 +50,8 @@ var mutations = []mutation{
 		substitution{"internal/signer/signer.go", "s.history.addEntry(logged.entry)", ""})),
 
 	newMutation("quorum_size", "", "",
-		substitution{"protocol/memberset.go", "ComputeFaultLimit(memberCount))/2 + 1", "ComputeFaultLimit(memberCount)) / 2"}),
-	newMutation("signer_count", "subquorum_certificates", "none", disableCondition("protocol/verifier.go", "signerCount < v.QuorumSize")),
+		substitution{"internal/protocol/memberset.go", "ComputeFaultLimit(memberCount))/2 + 1", "ComputeFaultLimit(memberCount)) / 2"}),
+	newMutation("signer_count", "subquorum_certificates", "none", disableCondition("internal/protocol/verifier.go", "signerCount < v.QuorumSize")),
 	newMutation("certificate_signature", "forged_certificates", "none",
 		disableCondition(certificatesPath, "job.Verifier.VerifyQuorum(&certificate.SignedStatement) != nil")),
 	newMutation("certificate_header", "swapped_headers", "selective_loss", disableCondition(certificatesPath, "certificate.Header.ComputeHash() != certificate.HeaderHash")),

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // longShutdownDuration exceeds the day for which statements and retired keys count.

@@ -8,8 +8,8 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/lab/adversary"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 const (

@@ -3,7 +3,7 @@ package sim
 import (
 	"errors"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // PropertyInstant is that the batch that an honest member names for an instant is final.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // PropertyLowestTicket is that, in an undisturbed cluster, no honest member's announced ticket loses to a higher one.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // clockChange is a clock's offset from since until the next entry.

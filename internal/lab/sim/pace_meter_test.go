@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // paceReport holds the measurements of one or more runs.

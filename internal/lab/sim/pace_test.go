@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laketon.example/laketon/internal/lab/adversary"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 var (

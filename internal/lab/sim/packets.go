@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/adversary"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/protocol"
 )
 
 // maxWakeDelay lets several events reach one call of AdvanceState.

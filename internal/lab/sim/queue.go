@@ -4,8 +4,8 @@ import (
 	"math/bits"
 	"time"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // event is a call of run or, if run is nil, the arrival of a message at receiver.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/lab/adversary"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/protocol"
 )
 
 // Scenario determines a run completely.

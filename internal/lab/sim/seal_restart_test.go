@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // The leader has lost both vote logs, so its signer cannot refuse a second digest.

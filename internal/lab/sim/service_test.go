@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 var isFullScale = flag.Bool("full-scale", false, "run the liveness and fairness tests with 300 members and more slots")

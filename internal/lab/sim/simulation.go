@@ -21,8 +21,8 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/sim/model"
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/protocol"
 )
 
 // Result summarizes a run.

@@ -6,9 +6,9 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/node/route"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // maxStampIntervalPeriods bounds the time between two requests to one member.

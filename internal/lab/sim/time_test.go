@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
 )
 
 // Each kind of anchor reaches the coordinator before the slot, from enough

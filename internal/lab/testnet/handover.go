@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/protocol"
 )
 
 // Edit describes the next member set of a [Network].

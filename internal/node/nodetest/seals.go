@@ -3,7 +3,7 @@ package nodetest
 import (
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/client"
+	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/config"
 )
 

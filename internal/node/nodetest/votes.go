@@ -4,10 +4,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
 )
 
 // BuildConflictingVotes returns the frames of two prepare votes by the genesis member at index, for different headers in one round.

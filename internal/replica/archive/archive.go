@@ -22,7 +22,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"laketon.example/laketon/internal/atomicfile"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 const (

@@ -15,8 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 // certificateSize is the size of a certificate of 300 members.

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"syscall"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 // MaxSnapshotSize bounds the argument of SaveCheckpoint, in bytes.

@@ -7,7 +7,7 @@ import (
 	"github.com/transparency-dev/merkle/compact"
 	"github.com/transparency-dev/merkle/rfc6962"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // The history file caches the nodes of the history tree from minStoredLevel up.

@@ -11,8 +11,8 @@ import (
 	"slices"
 
 	"laketon.example/laketon/internal/atomicfile"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // FindByRound returns the certificate with ParentRound < round <= Round, which

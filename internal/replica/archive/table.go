@@ -11,7 +11,7 @@ import (
 	"sync"
 	"syscall"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 const (

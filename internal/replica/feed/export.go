@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"laketon.example/laketon/internal/audit"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 // GetExportHistory returns the history up to the batch that is now the latest.

@@ -5,9 +5,9 @@ import (
 	"fmt"
 
 	"laketon.example/laketon/internal/audit"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 // maxArchiveReaders limits concurrent archive reads, so that replaying clients

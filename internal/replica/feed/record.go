@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/sse"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
 )
 
 // Record is a certificate with its encodings. The first reader that needs an

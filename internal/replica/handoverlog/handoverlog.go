@@ -17,9 +17,9 @@ import (
 	"sync"
 
 	"laketon.example/laketon/internal/atomicfile"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // FileName is the log's name inside the data directory.

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/lab/testnet"
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // writeLog stores handoverCount rotations of one member, and returns the genesis network.

@@ -10,9 +10,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // ValidationFileName is the name of the validation record inside the data directory. The record

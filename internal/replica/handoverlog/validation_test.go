@@ -10,8 +10,8 @@ import (
 
 	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/lab/testnet"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 type testMember struct {

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/lab/testnet"
-	"laketon.example/laketon/protocol"
-	"laketon.example/laketon/protocol/codec"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 func buildSeal(network *testnet.Network, certificate *protocol.LeaderCertificate, digest protocol.Hash) Seal {

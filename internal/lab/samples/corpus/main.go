@@ -11,12 +11,12 @@ import (
 	"path/filepath"
 
 	"laketon.example/laketon/internal/lab/samples"
-	"laketon.example/laketon/protocol/document"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 func main() {
 	outputDirectory := flag.String("out", "", "`directory` to write to")
-	pointsPath := flag.String("points", "protocol/testdata/invalid-points.json", "`file` of invalid curve points")
+	pointsPath := flag.String("points", "internal/protocol/testdata/invalid-points.json", "`file` of invalid curve points")
 	seed := flag.Uint64("seed", 1, "seed of the random mutants")
 	mutantCount := flag.Int("count", 4000, "number of random mutants")
 	flag.Parse()

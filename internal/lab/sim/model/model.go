@@ -13,7 +13,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"laketon.example/laketon/protocol"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // Keys implements signer.Keys.

@@ -1,0 +1,176 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+// askNodes returns the first successful result of askNode, starting at the
+// preferred node. If every node fails, it returns all the errors.
+func askNodes[T any](ctx context.Context, client *Client, askNode func(nodeURL string) (*T, error)) (*T, error) {
+	var failures []error
+	firstIndex := int(client.preferredIndex.Load())
+	for offset := range client.nodeURLs {
+		index := (firstIndex + offset) % len(client.nodeURLs)
+		answer, err := askNode(client.nodeURLs[index])
+		if err == nil {
+			client.preferredIndex.Store(int64(index))
+			return answer, nil
+		}
+		failures = append(failures, client.wrapNodeError(index, err))
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	return nil, errors.Join(failures...)
+}
+
+// askAllNodes calls askNode for every node concurrently, and returns the errors of those that fail.
+func (client *Client) askAllNodes(askNode func(index int, nodeURL string) error) []error {
+	failures := make([]error, len(client.nodeURLs))
+	var requests sync.WaitGroup
+	for index, nodeURL := range client.nodeURLs {
+		requests.Go(func() {
+			if err := askNode(index, nodeURL); err != nil {
+				failures[index] = client.wrapNodeError(index, err)
+			}
+		})
+	}
+	requests.Wait()
+	return slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+}
+
+// askForFinal is like askNodes, but returns a provisional answer only if no node has a final one.
+func askForFinal[T any](ctx context.Context, client *Client, askNode func(nodeURL string) (answer *T, isFinal bool, err error)) (*T, error) {
+	var provisional *T
+	answer, err := askNodes(ctx, client, func(nodeURL string) (*T, error) {
+		answer, isFinal, err := askNode(nodeURL)
+		if err == nil && !isFinal {
+			provisional = cmp.Or(provisional, answer)
+			return nil, document.ErrNoProof
+		}
+		return answer, err
+	})
+	if err != nil && provisional != nil {
+		answer, err = provisional, nil
+	}
+	return answer, err
+}
+
+// isPermanent reports whether err, the failure of one node, would recur if the request were repeated.
+func isPermanent(err error) bool {
+	return errors.Is(err, ErrInvalidAnswer) || hasProblemType(err, document.ProblemBatchPruned, document.ProblemInvalidParameter, document.ProblemUnknownRoute)
+}
+
+func hasProblemType(err error, expected ...document.ProblemType) bool {
+	var problem *document.Problem
+	return errors.As(err, &problem) && slices.Contains(expected, problem.Type)
+}
+
+func (client *Client) wrapNodeError(index int, err error) error {
+	return fmt.Errorf("node %s: %w", client.nodeURLs[index], err)
+}
+
+// apiCall is one HTTP request. body and token may be empty.
+type apiCall struct {
+	// preference is the value of the Prefer header, if any.
+	preference         string
+	method, url, token string
+	body               []byte
+	maxResponseSize    int
+	// timeout, if not 0, replaces the client's.
+	timeout time.Duration
+}
+
+// getNodeURL relies on every path of the API starting with /v1/, and on no query containing a slash.
+func (call apiCall) getNodeURL() string { return call.url[:strings.LastIndex(call.url, "/v1/")] }
+
+func newGetCall(requestURL string) apiCall {
+	return apiCall{method: http.MethodGet, url: requestURL, maxResponseSize: MaxResponseSize}
+}
+
+func fetchDocument[T any](ctx context.Context, client *Client, documentURL string, verify func(*protocol.TrustStore, []byte) (*T, error)) (*T, error) {
+	return exchangeDocument(ctx, client, newGetCall(documentURL), verify)
+}
+
+func exchangeDocument[T any](ctx context.Context, client *Client, call apiCall, verify func(*protocol.TrustStore, []byte) (*T, error)) (*T, error) {
+	data, err := client.readResponse(ctx, call)
+	if err != nil {
+		return nil, err
+	}
+	return verifyAnswer(ctx, client, call.getNodeURL(), data, verify)
+}
+
+func (client *Client) readResponse(ctx context.Context, call apiCall) ([]byte, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	rule := timeoutRule{cmp.Or(call.timeout, client.RequestTimeout), computeRequestTimeout}
+	defer client.startTimer(ctx, call.getNodeURL(), rule, time.Now(), func(timeout time.Duration) {
+		cancel(fmt.Errorf("%w: timeout=%s", context.DeadlineExceeded, timeout))
+	})()
+	var data []byte
+	body, err := client.sendCall(ctx, call)
+	if err == nil {
+		defer func() { _ = body.Close() }()
+		data, err = readLimited(body, call.maxResponseSize)
+	}
+	if errors.Is(err, context.Canceled) {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return data, err
+}
+
+// sendCall returns the body of a response with status 200.
+func (client *Client) sendCall(ctx context.Context, call apiCall) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, call.method, call.url, bytes.NewReader(call.body))
+	if err != nil {
+		return nil, err
+	}
+	if call.body != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	if call.token != "" {
+		request.Header.Set("Authorization", "Bearer "+string(bytes.TrimSpace(document.DecodeText([]byte(call.token)))))
+	} else if user := client.credentials[call.getNodeURL()]; user != nil {
+		password, _ := user.Password()
+		request.SetBasicAuth(user.Username(), password)
+	}
+	if call.preference != "" {
+		request.Header.Set("Prefer", call.preference)
+	}
+	response, err := client.getHTTPClient().Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer func() { _ = response.Body.Close() }()
+	var problem document.Problem
+	if data, err := readLimited(response.Body, MaxResponseSize); err != nil || json.Unmarshal(data, &problem) != nil || problem.Type == "" {
+		return nil, fmt.Errorf("HTTP status=%d without a problem document, expected a Laketon API", response.StatusCode)
+	}
+	problem.Status = response.StatusCode
+	return nil, &problem
+}
+
+func readLimited(body io.Reader, maxSize int) ([]byte, error) {
+	data, err := io.ReadAll(io.LimitReader(body, int64(maxSize)+1))
+	if len(data) > maxSize {
+		return nil, fmt.Errorf("%w: size exceeds the limit of %d bytes", ErrInvalidAnswer, maxSize)
+	}
+	return data, err
+}

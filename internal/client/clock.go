@@ -1,0 +1,129 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+const (
+	// driftDivisor allows the local clock and the members' to differ in rate by 0.1%.
+	driftDivisor = 1000
+	// maxAnswerAgeFactor times the stamp timeout is the age at which a time answer expires: 10.4 s by default.
+	maxAnswerAgeFactor = 4
+)
+
+// ErrNoRecentTime reports that the client holds no time answer, or only an expired one.
+var ErrNoRecentTime = errors.New("no recent time answer")
+
+// Interval contains the honest members' median clock.
+type Interval struct {
+	Earliest, Latest time.Time
+}
+
+// ComputeInterval returns the bounds that answer gives at now, a later reading of time.Now.
+func (answer *TimeAnswer) ComputeInterval(now time.Time) Interval {
+	certified, maxError := time.UnixMilli(answer.TimeUnixMillis).UTC(), time.Duration(answer.MaxTimeErrorMillis)*time.Millisecond
+	minElapsed, maxElapsed := now.Sub(answer.ReceivedAt), answer.computeMaxAge(now)
+	return Interval{
+		Earliest: certified.Add(-maxError + minElapsed - minElapsed/driftDivisor),
+		// Members round their clocks down to a millisecond.
+		Latest: certified.Add(maxError + time.Millisecond + maxElapsed + maxElapsed/driftDivisor),
+	}
+}
+
+// computeMaxAge also consults the wall clock, because the monotonic one stops while the machine is suspended.
+func (answer *TimeAnswer) computeMaxAge(now time.Time) time.Duration {
+	return max(now.Sub(answer.RequestedAt), now.Round(0).Sub(answer.RequestedAt.Round(0)))
+}
+
+func (client *Client) getLatestTime() *TimeAnswer {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	return client.latestTime
+}
+
+func (client *Client) recordTime(answer *TimeAnswer) {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	client.latestBatch = max(client.latestBatch, answer.Batch)
+	if client.latestTime == nil || answer.Batch > client.latestTime.Batch {
+		client.latestTime = answer
+	}
+}
+
+// recordSeenBatch notes the batch of the certificate in answer, a verified document.
+func (client *Client) recordSeenBatch(answer any) {
+	var batch uint64
+	switch answer := answer.(type) {
+	case *document.Certificate:
+		batch = answer.Batch
+	case *document.Seal:
+		batch = answer.CertificateBatch
+	}
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	client.seenBatch = max(client.seenBatch, batch)
+}
+
+// GetInterval returns bounds on the present time without a request, from the
+// latest answer of GetTime. Earliest never decreases from one call to the next.
+func (client *Client) GetInterval() (Interval, error) {
+	maxAge := maxAnswerAgeFactor * client.getParameters().GetStampTimeout()
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	now := time.Now()
+	if client.latestTime == nil || client.latestTime.computeMaxAge(now) > maxAge {
+		return Interval{}, fmt.Errorf("%w: expected GetTime to have succeeded within %s", ErrNoRecentTime, maxAge)
+	}
+	interval := client.latestTime.ComputeInterval(now)
+	// A bound that held earlier still holds, unless the new answer contradicts it.
+	if client.earliest.After(interval.Earliest) {
+		interval.Earliest = client.earliest
+		if interval.Latest.Before(interval.Earliest) {
+			interval.Latest = interval.Earliest
+		}
+	}
+	client.earliest = interval.Earliest
+	return interval, nil
+}
+
+// RefreshTime calls GetTime for about every second batch until ctx ends, which
+// keeps GetInterval and ConfirmCurrent from needing a request. onError may be nil.
+func (client *Client) RefreshTime(ctx context.Context, onError func(error)) {
+	for {
+		if _, err := client.GetTime(ctx); err != nil && ctx.Err() == nil && onError != nil {
+			onError(err)
+		}
+		// A request that waits less for its slot gives a narrower interval.
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(client.getParameters().GetPeriod() / 2):
+		}
+	}
+}
+
+// ConfirmCurrent tells a current certificate from a replayed one, which verifies
+// just as well. It returns false if the client has seen the batch that records
+// the certificate's seal, or if that batch's slot has certainly begun. Unless it
+// holds a recent time answer it requests one, which takes about a period.
+func (client *Client) ConfirmCurrent(ctx context.Context, certificate *document.Certificate) (bool, error) {
+	interval, err := client.GetInterval()
+	if err != nil {
+		if _, err = client.GetTime(ctx); err == nil {
+			interval, err = client.GetInterval()
+		}
+	}
+	if err != nil {
+		return false, err
+	}
+	parameters := client.getParameters()
+	recordingSlotUnixMillis, _ := client.trust.ComputeEarliestTime(&certificate.GetDecoded().Header, uint64(parameters.SealLag))
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	return max(client.latestBatch, client.seenBatch) < certificate.Batch+uint64(parameters.SealLag) && interval.Earliest.UnixMilli() < recordingSlotUnixMillis, nil
+}

@@ -1,0 +1,153 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+func init() { eventKinds[document.EventEvidence] = newEvidenceDecoder }
+
+// newEvidenceDecoder delivers a proof only if it accuses a member that no earlier one of its member set did.
+func newEvidenceDecoder() eventDecoder {
+	type accusation struct {
+		setNumber uint32
+		member    protocol.MemberID
+	}
+	delivered := make(map[accusation]bool)
+	return func(trust *protocol.TrustStore, data []byte) (*Event, error) {
+		proof, err := document.VerifyEvidence(trust, data)
+		if err != nil {
+			return nil, err
+		}
+		previousCount := len(delivered)
+		for _, id := range proof.Accused {
+			delivered[accusation{proof.MemberSetNumber, id}] = true
+		}
+		if len(delivered) == previousCount {
+			return nil, nil
+		}
+		return &Event{Evidence: proof}, nil
+	}
+}
+
+// ErrMissingProof reports a member that a certified header convicts, but against which no node presented a proof.
+var ErrMissingProof = errors.New("missing proof")
+
+// EvidenceSurvey is what all nodes together presented. It never proves that no other evidence exists.
+type EvidenceSurvey struct {
+	// List is the union of the nodes' lists, without the members that were reinstated after their conflict.
+	List *document.EvidenceList
+	// Latest is the highest certificate that a node presented, or nil.
+	Latest *document.Certificate
+	// Unproved lists the members that Latest convicts and List lacks.
+	Unproved []protocol.MemberID
+	// AnswerCount is the number of nodes that presented a valid list, and Failures has the errors of the others.
+	AnswerCount int
+	Failures    []error
+}
+
+// CheckConvictions returns an error that wraps ErrMissingProof if survey.Unproved is not empty.
+func (survey *EvidenceSurvey) CheckConvictions() error {
+	if len(survey.Unproved) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: batch %d convicts members %v, but no node presented a proof against them; ask other nodes", ErrMissingProof, survey.Latest.Batch, survey.Unproved)
+}
+
+// ListEvidence returns the list of [Client.SurveyEvidence]. If that omits a convicted member, it returns ErrMissingProof as well.
+func (client *Client) ListEvidence(ctx context.Context) (*document.EvidenceList, error) {
+	survey, err := client.SurveyEvidence(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return survey.List, survey.CheckConvictions()
+}
+
+// SurveyEvidence asks every node for its proofs, because any one can withhold some. It fails if no node presents a valid list.
+func (client *Client) SurveyEvidence(ctx context.Context) (*EvidenceSurvey, error) {
+	certificates, lists := make([]*document.Certificate, len(client.nodeURLs)), make([]*document.EvidenceList, len(client.nodeURLs))
+	failures := client.askAllNodes(func(index int, nodeURL string) (err error) {
+		// The certificate comes first, so that the list is at least as recent.
+		if certificates[index], err = client.fetchLastHeldBatch(ctx, nodeURL); err != nil {
+			return err
+		}
+		call := newGetCall(nodeURL + "/v1/evidence")
+		call.maxResponseSize = document.MaxSize
+		lists[index], err = exchangeDocument(ctx, client, call, document.ParseEvidenceList)
+		return err
+	})
+	if len(failures) == len(client.nodeURLs) {
+		return nil, errors.Join(failures...)
+	}
+	survey := &EvidenceSurvey{List: mergeEvidenceLists(client.trust, lists), AnswerCount: len(client.nodeURLs) - len(failures), Failures: failures}
+	for _, certificate := range certificates {
+		if certificate != nil && (survey.Latest == nil || certificate.Batch > survey.Latest.Batch) {
+			survey.Latest = certificate
+		}
+	}
+	if survey.Latest == nil {
+		return survey, nil
+	}
+	header := &survey.Latest.GetDecoded().Header
+	verifier, err := client.trust.FindVerifier(header.MemberSetHash)
+	if err != nil {
+		return nil, err
+	}
+	survey.Unproved = slices.DeleteFunc(verifier.MemberSet.ListIDs(header.Convicted), func(id protocol.MemberID) bool {
+		return slices.Contains(survey.List.Accused, id) || client.trust.FindReinstatement(id, verifier.MemberSet.Number) != 0
+	})
+	return survey, nil
+}
+
+// fetchLastHeldBatch returns the certificate that a node's status names, which even a stalled node serves.
+// It is nil before batch 1 and if the node does not present it, as after a fork, when its evidence still counts.
+func (client *Client) fetchLastHeldBatch(ctx context.Context, nodeURL string) (*document.Certificate, error) {
+	status, err := fetchDocument(ctx, client, nodeURL+"/v1/status", parseStatus)
+	if err != nil || status.Batch == 0 {
+		return nil, err
+	}
+	certificate, _ := client.fetchBatch(ctx, nodeURL, status.Batch)
+	return certificate, nil
+}
+
+// mergeEvidenceLists returns one proof for each member that one of lists accuses. It ignores nil lists.
+func mergeEvidenceLists(trust *protocol.TrustStore, lists []*document.EvidenceList) *document.EvidenceList {
+	merged := &document.EvidenceList{Type: document.TypeEvidenceList, Accused: []protocol.MemberID{}, Proofs: []*document.Evidence{}}
+	for _, list := range lists {
+		if list == nil {
+			continue
+		}
+		for _, proof := range list.Proofs {
+			previousCount := len(merged.Accused)
+			for _, id := range proof.Accused {
+				if slices.Contains(list.Accused, id) && !slices.Contains(merged.Accused, id) && trust.FindReinstatement(id, proof.MemberSetNumber) == 0 {
+					merged.Accused = append(merged.Accused, id)
+				}
+			}
+			if len(merged.Accused) > previousCount {
+				merged.Proofs = append(merged.Proofs, proof)
+			}
+		}
+	}
+	slices.Sort(merged.Accused)
+	return merged
+}
+
+// GetEvidence returns a verified proof against member. If no node has one, the
+// error holds a *document.Problem of type document.ProblemEvidenceNotFound.
+func (client *Client) GetEvidence(ctx context.Context, member protocol.MemberID) (*document.Evidence, error) {
+	return askNodes(ctx, client, func(nodeURL string) (*document.Evidence, error) {
+		call := newGetCall(fmt.Sprintf("%s/v1/evidence/%d", nodeURL, member))
+		call.maxResponseSize = document.MaxSize
+		proof, err := exchangeDocument(ctx, client, call, document.VerifyEvidence)
+		if err == nil && !slices.Contains(proof.Accused, member) {
+			return nil, fmt.Errorf("%w: accused=%v, expected to include %d", ErrInvalidAnswer, proof.Accused, member)
+		}
+		return proof, err
+	})
+}

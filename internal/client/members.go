@@ -1,0 +1,129 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+// GetTrustStore returns the store that the client verifies against and adds handovers to.
+func (client *Client) GetTrustStore() *protocol.TrustStore { return client.trust }
+
+// FollowHandovers adds the handovers of all nodes that answer, and fails if none does. Other calls fetch them
+// by themselves when an answer needs it. Calling it first also makes the client
+// refuse certificates that are forged with the keys that those handovers retire.
+func (client *Client) FollowHandovers(ctx context.Context) error {
+	_, err := askNodes(ctx, client, func(nodeURL string) (*struct{}, error) { return nil, client.fetchHandovers(ctx, nodeURL, 0) })
+	if err == nil && len(client.nodeURLs) > 1 {
+		// That node may have withheld later ones. Asking it first spares verifying the others' copies.
+		client.askAllNodes(func(_ int, nodeURL string) error { return client.fetchHandovers(ctx, nodeURL, 0) })
+	}
+	return err
+}
+
+// fetchHandovers adds a node's handovers to the trust store. A pageTimeout of 0 means the client's request timeout.
+func (client *Client) fetchHandovers(ctx context.Context, nodeURL string, pageTimeout time.Duration) error {
+	for {
+		previous := client.trust.GetLatestVerifier()
+		call := newGetCall(fmt.Sprintf("%s/v1/handovers?after=%d", nodeURL, previous.MemberSet.Number))
+		call.maxResponseSize, call.timeout = document.MaxSize, client.computeTimeout(timeoutRule{cmp.Or(pageTimeout, client.RequestTimeout), computeRequestTimeout})
+		data, err := client.readResponse(ctx, call)
+		if err != nil {
+			return err
+		}
+		page, err := document.VerifyHandovers(client.trust, data)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalidAnswer, err)
+		}
+		if !page.HasMore || client.trust.GetLatestVerifier() == previous {
+			return nil
+		}
+	}
+}
+
+// verifyAnswer verifies data, and does so again after fetching the handovers of
+// the node at nodeURL if data is of an unknown member set.
+func verifyAnswer[T any](ctx context.Context, client *Client, nodeURL string, data []byte, verify func(*protocol.TrustStore, []byte) (*T, error)) (*T, error) {
+	return verifyWithHandovers(client, data, verify, func() error { return client.fetchHandovers(ctx, nodeURL, 0) })
+}
+
+func verifyWithHandovers[T any](client *Client, data []byte, verify func(*protocol.TrustStore, []byte) (*T, error), fetchHandovers func() error) (*T, error) {
+	answer, err := verify(client.trust, data)
+	if errors.Is(err, protocol.ErrUnknownMemberSet) {
+		followErr := fetchHandovers()
+		if answer, err = verify(client.trust, data); errors.Is(err, protocol.ErrUnknownMemberSet) && followErr != nil {
+			return nil, fmt.Errorf("fetch handovers: %w", followErr)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidAnswer, err)
+	}
+	client.recordSeenBatch(answer)
+	return answer, nil
+}
+
+// prefetchHandover verifies the member set that certificate hands over to, if
+// any, before the next certificate needs it. After a failure that one fetches it again.
+func (client *Client) prefetchHandover(ctx context.Context, nodeURL string, certificate *document.Certificate) {
+	latest, header := client.trust.GetLatestVerifier(), &certificate.GetDecoded().Header
+	if header.MemberSetHash == latest.MemberSetHash && latest.IsHandover(header) {
+		_ = client.fetchHandovers(ctx, nodeURL, 0)
+	}
+}
+
+// GetMembership returns a node's unsigned report of addresses and pending requests.
+func (client *Client) GetMembership(ctx context.Context) (*document.Membership, error) {
+	return askNodes(ctx, client, func(nodeURL string) (*document.Membership, error) {
+		return exchangeDocument(ctx, client, apiCall{method: http.MethodGet, url: nodeURL + "/v1/members", maxResponseSize: document.MaxSize}, parseMembership)
+	})
+}
+
+func parseMembership(_ *protocol.TrustStore, data []byte) (*document.Membership, error) {
+	report := new(document.Membership)
+	return report, json.Unmarshal(data, report)
+}
+
+// SubmitChange hands change to the first of the client's nodes. It takes effect at a later handover.
+func (client *Client) SubmitChange(ctx context.Context, change *protocol.ApprovedChange) (*document.Membership, error) {
+	return client.submitRequest(ctx, "/v1/members/changes", document.NewChange(change))
+}
+
+// SubmitRotation is like SubmitChange for a rotation.
+func (client *Client) SubmitRotation(ctx context.Context, rotation *protocol.Rotation) (*document.Membership, error) {
+	return client.submitRequest(ctx, "/v1/members/rotations", document.NewRotation(rotation))
+}
+
+func (client *Client) submitRequest(ctx context.Context, path string, request any) (*document.Membership, error) {
+	nodeURL, err := client.getTokenNodeURL()
+	if err != nil {
+		return nil, err
+	}
+	call := apiCall{method: http.MethodPost, url: nodeURL + path, token: client.Token, body: document.Encode(request), maxResponseSize: document.MaxSize}
+	report, err := exchangeDocument(ctx, client, call, parseMembership)
+	if err != nil {
+		return nil, client.wrapNodeError(0, err)
+	}
+	return report, nil
+}
+
+// VerifyCertificate verifies data, a certificate that the caller obtained by other
+// means. It sends a request only if that needs later handovers.
+func (client *Client) VerifyCertificate(ctx context.Context, data []byte) (*document.Certificate, error) {
+	return verifySaved(ctx, client, data, document.VerifyCertificate)
+}
+
+// VerifySeal is like VerifyCertificate for a final seal.
+func (client *Client) VerifySeal(ctx context.Context, data []byte) (*document.Seal, error) {
+	return verifySaved(ctx, client, data, document.VerifySeal)
+}
+
+func verifySaved[T any](ctx context.Context, client *Client, data []byte, verify func(*protocol.TrustStore, []byte) (*T, error)) (*T, error) {
+	return verifyWithHandovers(client, data, verify, func() error { return client.FollowHandovers(ctx) })
+}

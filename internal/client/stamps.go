@@ -1,0 +1,85 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"time"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+const nonceSize = 16
+
+// TimeAnswer is a verified receipt of a nonce that the client made at
+// RequestedAt. At some instant between RequestedAt and ReceivedAt, the honest
+// members' median clock was within the maximum time error of the receipt's time.
+type TimeAnswer struct {
+	*document.Receipt
+	// RequestedAt and ReceivedAt are readings of the local clock, of which only differences are used.
+	RequestedAt, ReceivedAt time.Time
+}
+
+// GetTime returns a time that was certified after the call began. It is later
+// than that of every call that returned before this one began.
+func (client *Client) GetTime(ctx context.Context) (*TimeAnswer, error) {
+	previous := client.getLatestTime()
+	answer, err := askNodes(ctx, client, func(nodeURL string) (*TimeAnswer, error) {
+		requestedAt, nonce := time.Now(), make([]byte, nonceSize)
+		_, _ = rand.Read(nonce) // It never fails.
+		receipt, err := fetchDocument(ctx, client, nodeURL+"/v1/time?nonce="+hex.EncodeToString(nonce), func(_ *protocol.TrustStore, data []byte) (*document.Receipt, error) {
+			return client.receipts.VerifyReceipt(data)
+		})
+		if err != nil {
+			return nil, err
+		}
+		if !bytes.Equal(receipt.Nonce, nonce) {
+			return nil, fmt.Errorf("%w: nonce=%x, expected %x", ErrInvalidAnswer, receipt.Nonce, nonce)
+		}
+		return &TimeAnswer{Receipt: receipt, RequestedAt: requestedAt, ReceivedAt: time.Now()}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The nonce is younger than the previous header, so only a fork can fail this.
+	if previous != nil && answer.TimeUnixMillis <= previous.TimeUnixMillis {
+		return nil, fmt.Errorf("%w: batch=%d has time=%s, expected later than %s of batch %d", ErrInconsistentHistory, answer.Batch, answer.Time, previous.Time, previous.Batch)
+	}
+	client.recordTime(answer)
+	return answer, nil
+}
+
+// StampDigests returns a verified receipt for each of 1 to document.MaxDigestCount SHA-256 digests, in their order.
+func (client *Client) StampDigests(ctx context.Context, digests ...protocol.Hash) ([]*document.Receipt, error) {
+	if len(digests) == 0 || len(digests) > document.MaxDigestCount {
+		return nil, fmt.Errorf("digestCount=%d, expected 1 to %d", len(digests), document.MaxDigestCount)
+	}
+	body := document.Encode(&document.StampRequest{Digests: digests})
+	verify := func(_ *protocol.TrustStore, data []byte) (*document.ReceiptList, error) {
+		list, err := client.receipts.VerifyReceiptList(data)
+		if err != nil {
+			return nil, err
+		}
+		if len(list.Receipts) != len(digests) {
+			return nil, fmt.Errorf("receiptCount=%d, expected %d", len(list.Receipts), len(digests))
+		}
+		for index, receipt := range list.Receipts {
+			if !receipt.CoversDigest(digests[index]) {
+				return nil, fmt.Errorf("receipts[%d] is not for digest=%s", index, digests[index])
+			}
+		}
+		return list, nil
+	}
+	list, err := askNodes(ctx, client, func(nodeURL string) (*document.ReceiptList, error) {
+		call := apiCall{method: http.MethodPost, url: nodeURL + "/v1/stamps", body: body, maxResponseSize: min(len(digests)*MaxResponseSize, document.MaxSize)}
+		return exchangeDocument(ctx, client, call, verify)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return list.Receipts, nil
+}

@@ -1,0 +1,87 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"laketon.example/laketon/internal/protocol"
+)
+
+// maxProbeTimeout is the last part of a default timeout, in which the client asks for handovers.
+const maxProbeTimeout = 2 * time.Second
+
+// timeoutRule is a fixed timeout or, if that is 0, a function of the current parameters.
+type timeoutRule struct {
+	fixed          time.Duration
+	computeDefault func(protocol.Parameters) time.Duration
+}
+
+func computeRequestTimeout(parameters protocol.Parameters) time.Duration {
+	return max(5*time.Second, parameters.GetStampTimeout()+maxProbeTimeout)
+}
+
+func computeStallTimeout(parameters protocol.Parameters) time.Duration {
+	return max(4*parameters.GetPeriod(), 2*time.Second)
+}
+
+func (client *Client) getParameters() protocol.Parameters {
+	return client.trust.GetLatestVerifier().MemberSet.Parameters
+}
+
+func (client *Client) computeTimeout(rule timeoutRule) time.Duration {
+	return cmp.Or(rule.fixed, rule.computeDefault(client.getParameters()))
+}
+
+// startTimer calls onTimeout once the timeout of rule has passed since startedAt, unless
+// stopTimer is called first. A node may be silent because the period has grown, so a
+// default timeout is computed again after fetching the handovers of the node at nodeURL.
+func (client *Client) startTimer(ctx context.Context, nodeURL string, rule timeoutRule, startedAt time.Time, onTimeout func(time.Duration)) (stopTimer func()) {
+	timeout, probeTimeout := client.computeTimeout(rule), time.Duration(0)
+	if rule.fixed == 0 {
+		probeTimeout = min(timeout/2, maxProbeTimeout)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(time.Until(startedAt.Add(timeout-probeTimeout)), func() {
+		if probeTimeout > 0 {
+			_ = client.fetchHandovers(ctx, nodeURL, probeTimeout) // After a failure, the timeout stands.
+			timeout = client.computeTimeout(rule)
+		}
+		if sleepUntil(ctx, startedAt.Add(timeout)) == nil {
+			onTimeout(timeout)
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+// sleepUntil returns the error of ctx at deadline, or as soon as there is one.
+func sleepUntil(ctx context.Context, deadline time.Time) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Until(deadline)):
+	}
+	return ctx.Err()
+}
+
+// lagTimer measures how far a stream has fallen behind. Its timeout runs only between resumeTimer and pauseTimer.
+type lagTimer struct {
+	startTimer func(startedAt time.Time) (stopTimer func())
+	// lag may be changed while the timer is paused.
+	lag time.Duration
+
+	startedAt time.Time
+	stopTimer func()
+}
+
+func (timer *lagTimer) resumeTimer() {
+	timer.startedAt = time.Now().Add(-timer.lag)
+	timer.stopTimer = timer.startTimer(timer.startedAt)
+}
+
+func (timer *lagTimer) pauseTimer() {
+	timer.stopTimer()
+	timer.lag = time.Since(timer.startedAt)
+}

@@ -1,0 +1,86 @@
+package client_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/lab/samples"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+// Member 2 equivocated in member set 0 and is reinstated. Member 3 is convicted in batch 5.
+func TestEvidenceIsUnionCheckedAgainstConvictions(t *testing.T) {
+	first := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
+	_, second := first.HandOver(testnet.Edit{Reinstated: []protocol.MemberID{2}}, nil)
+	latest := renderCertificate(t, second, second.BuildChain(1, func(header *protocol.Header) { header.Convicted.Add(3) })[0])
+	lists := map[string]document.EvidenceList{"empty.invalid": {Type: document.TypeEvidenceList}}
+	for host, evidence := range map[string]*protocol.Evidence{
+		"honest.invalid": samples.BuildEquivocation(second, 3), "witness.invalid": samples.BuildEquivocation(second, 1), "outdated.invalid": samples.BuildEquivocation(first, 2),
+	} {
+		proof, err := document.NewEvidence(first.Trust, evidence)
+		require.NoError(t, err)
+		lists[host] = document.EvidenceList{Type: document.TypeEvidenceList, Accused: proof.Accused, Proofs: []*document.Evidence{proof}}
+	}
+	transport := func(request *http.Request) (int, []byte) {
+		if request.Host == "down.invalid" {
+			return 0, nil
+		}
+		return http.StatusOK, document.Encode(map[string]any{
+			"/v1/status":    document.Status{State: document.StateStalled, Batch: 5, NetworkID: first.Verifier.NetworkID},
+			"/v1/batches/5": latest, "/v1/handovers": document.NewHandovers(first.Trust, 0), "/v1/evidence": lists[request.Host],
+		}[request.URL.Path])
+	}
+	list, err := newMemoryClient(t, first, transport, "empty.invalid", "down.invalid", "outdated.invalid", "honest.invalid", "honest.invalid", "witness.invalid").ListEvidence(t.Context())
+	require.NoError(t, err)
+	assert.Equal(t, []protocol.MemberID{1, 3}, list.Accused)
+	assert.Len(t, list.Proofs, 2)
+	_, err = document.Verify(first.Trust, document.Encode(list))
+	assert.NoError(t, err)
+
+	_, err = newMemoryClient(t, first, transport, "empty.invalid").ListEvidence(t.Context())
+	assert.ErrorContains(t, err, "missing proof: batch 5 convicts members [3]")
+}
+
+func TestFirstNodeCannotWithholdFinalAnswer(t *testing.T) {
+	behind, current := startHonestNode(t, chain[0]), startHonestNode(t, chain...)
+	seal, err := newClient(t, behind.URL, current.URL).GetSeal(t.Context(), 1)
+	require.NoError(t, err)
+	assert.True(t, seal.IsFinal)
+	round, err := newClient(t, behind.URL, current.URL).GetRound(t.Context(), 2)
+	require.NoError(t, err)
+	assert.True(t, round.IsFinal)
+}
+
+func TestFirstNodeCannotWithholdHandovers(t *testing.T) {
+	slowed := buildSlowedNetwork()
+	createClient := func() *client.Client {
+		return newMemoryClient(t, slowed, func(request *http.Request) (int, []byte) {
+			return http.StatusOK, document.Encode(document.NewHandovers(slowed.Trust, map[string]uint32{"empty.invalid": 2}[request.Host]))
+		}, "empty.invalid", "honest.invalid")
+	}
+	nodes := createClient()
+	require.NoError(t, nodes.FollowHandovers(t.Context()))
+	assert.Len(t, nodes.GetTrustStore().ListHandovers(), 2)
+	_, err := createClient().VerifyCertificate(t.Context(), document.Encode(renderCertificate(t, slowed, slowed.BuildChain(1, nil)[0])))
+	assert.NoError(t, err)
+}
+
+func TestCredentialsReachOnlyTheirNodeAndNoError(t *testing.T) {
+	var actual []string
+	nodes := newMemoryClient(t, network, func(request *http.Request) (int, []byte) {
+		actual = append(actual, request.Header.Get("Authorization"))
+		return 0, nil
+	}, "user:s3cret@a.invalid", "b.invalid")
+	nodes.Token = "\ufeff" + strings.Repeat("t", 16) + "\r\n"
+	_, statusErr := nodes.GetStatus(t.Context())
+	_, sealErr := nodes.SealBatch(t.Context(), 1, protocol.Hash{})
+	assert.Equal(t, []string{"Basic dXNlcjpzM2NyZXQ=", "", "Bearer tttttttttttttttt"}, actual)
+	assert.NotRegexp(t, "s3cret|tttt", statusErr.Error()+sealErr.Error())
+}

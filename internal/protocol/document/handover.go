@@ -1,0 +1,187 @@
+package document
+
+import (
+	"fmt"
+	"slices"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+)
+
+// The types of a [Handover] and of [Handovers].
+const (
+	TypeHandover  Type = "handover"
+	TypeHandovers Type = "handovers"
+)
+
+// Limits on one [Handovers] page, which keep it within those of a document.
+const (
+	maxPageHandoverCount = 512
+	maxPageByteCount     = 1 << 20
+)
+
+func init() {
+	registerType(TypeHandover, VerifyHandover)
+	registerType(TypeHandovers, VerifyHandovers)
+}
+
+// Handover proves which member set took office after a batch.
+type Handover struct {
+	Type            Type          `json:"type"`
+	MemberSetNumber uint32        `json:"member_set_number"`
+	MemberSetHash   protocol.Hash `json:"member_set_hash"`
+	// LastBatch and Time are those of the previous set's last header.
+	LastBatch   uint64              `json:"last_batch"`
+	Time        string              `json:"time"`
+	MemberCount int                 `json:"member_count"`
+	Parameters  protocol.Parameters `json:"parameters"`
+	Joined      []protocol.MemberID `json:"joined"`
+	Left        []protocol.MemberID `json:"left"`
+	Rotated     []protocol.MemberID `json:"rotated"`
+	Reinstated  []protocol.MemberID `json:"reinstated"`
+	// Encoded is the canonical encoding of a protocol.Handover.
+	Encoded HexBytes `json:"encoded"`
+
+	certificate        *protocol.LeaderCertificate
+	previousParameters protocol.Parameters
+}
+
+// NewHandover returns the document for handover, which trust must have accepted.
+func NewHandover(trust *protocol.TrustStore, handover *protocol.Handover) *Handover {
+	update, header := &handover.Update, &handover.Certificate.Header
+	previous := trust.GetVerifier(update.Number - 1).MemberSet
+	result := &Handover{
+		Type:            TypeHandover,
+		MemberSetNumber: update.Number,
+		MemberSetHash:   header.NextMemberSetHash,
+		LastBatch:       header.Batch,
+		Time:            FormatTime(header.TimeUnixMillis),
+		MemberCount:     trust.GetVerifier(update.Number).GetMemberCount(),
+		Parameters:      update.Parameters,
+		Joined:          []protocol.MemberID{},
+		Left:            append([]protocol.MemberID{}, update.Removed...),
+		Rotated:         []protocol.MemberID{},
+		Reinstated:      append([]protocol.MemberID{}, update.Reinstated...),
+		Encoded:         codec.Encode(handover),
+
+		certificate:        &handover.Certificate,
+		previousParameters: previous.Parameters,
+	}
+	for _, member := range update.Updated {
+		if member.ID >= previous.NextMemberID {
+			result.Joined = append(result.Joined, member.ID)
+		} else {
+			result.Rotated = append(result.Rotated, member.ID)
+		}
+	}
+	return result
+}
+
+// VerifyHandover decodes data, verifies it and adds its member set to trust.
+func VerifyHandover(trust *protocol.TrustStore, data []byte) (*Handover, error) {
+	var handover Handover
+	if err := decodeStrictly(data, TypeHandover, &handover); err != nil {
+		return nil, err
+	}
+	if err := trust.AddAtomically(handover.addToTrustStore); err != nil {
+		return nil, err
+	}
+	return &handover, nil
+}
+
+func (handover *Handover) addToTrustStore(trust *protocol.TrustStore) error {
+	var decoded protocol.Handover
+	if err := codec.Decode(handover.Encoded, &decoded); err != nil {
+		return fmt.Errorf("decode the handover in field \"encoded\": %w", err)
+	}
+	if _, err := trust.AddHandover(&decoded); err != nil {
+		return err
+	}
+	expected := NewHandover(trust, &decoded)
+	if err := compareFields(handover, expected); err != nil {
+		return fmt.Errorf("verify handover to member set %d: %w", decoded.Update.Number, err)
+	}
+	*handover = *expected
+	return nil
+}
+
+// FormatSummary implements [Proof].
+func (handover *Handover) FormatSummary() string {
+	summary := fmt.Sprintf("member set %d with %d members takes office after batch %d at %s: joined %v, left %v, rotated %v, reinstated %v",
+		handover.MemberSetNumber, handover.MemberCount, handover.LastBatch, handover.Time, handover.Joined, handover.Left, handover.Rotated, handover.Reinstated)
+	for _, change := range handover.ListParameterChanges() {
+		summary += fmt.Sprintf(", %s from %d to %d", change.Name, change.OldValue, change.NewValue)
+	}
+	return summary
+}
+
+// ParameterChange is a parameter that has a new value after LastBatch.
+type ParameterChange struct {
+	LastBatch uint64 `json:"last_batch"`
+	// Name is the parameter's JSON key.
+	Name     string `json:"name"`
+	OldValue uint32 `json:"old_value"`
+	NewValue uint32 `json:"new_value"`
+}
+
+// ListParameterChanges returns the parameters that differ from those of the previous member set.
+func (handover *Handover) ListParameterChanges() []ParameterChange {
+	previous, next := handover.previousParameters, handover.Parameters
+	return slices.DeleteFunc([]ParameterChange{
+		{handover.LastBatch, "period_ms", previous.PeriodMillis, next.PeriodMillis},
+		{handover.LastBatch, "max_time_error_ms", previous.MaxTimeErrorMillis, next.MaxTimeErrorMillis},
+		{handover.LastBatch, "epoch_length", previous.EpochLength, next.EpochLength},
+	}, func(change ParameterChange) bool { return change.OldValue == change.NewValue })
+}
+
+// Handovers is one page of consecutive handovers.
+type Handovers struct {
+	Type      Type       `json:"type"`
+	Handovers []Handover `json:"handovers"`
+	// HasMore is the sender's unproven claim that later handovers exist.
+	HasMore bool `json:"has_more"`
+}
+
+// NewHandovers returns the page of trust's handovers to the member sets after afterNumber.
+func NewHandovers(trust *protocol.TrustStore, afterNumber uint32) *Handovers {
+	page := &Handovers{Type: TypeHandovers, Handovers: []Handover{}}
+	all := trust.ListHandovers()
+	byteCount := 0
+	for _, handover := range all[min(int64(afterNumber), int64(len(all))):] {
+		if page.HasMore = len(page.Handovers) == maxPageHandoverCount || byteCount > maxPageByteCount; page.HasMore {
+			break
+		}
+		entry := NewHandover(trust, handover)
+		page.Handovers = append(page.Handovers, *entry)
+		byteCount += len(entry.Encoded) + 32*(len(entry.Left)+len(entry.Reinstated))
+	}
+	return page
+}
+
+// VerifyHandovers decodes data, verifies each handover in order and adds its member set to trust.
+// If one is invalid, it adds none.
+func VerifyHandovers(trust *protocol.TrustStore, data []byte) (*Handovers, error) {
+	var page Handovers
+	if err := decodeStrictly(data, TypeHandovers, &page); err != nil {
+		return nil, err
+	}
+	if err := trust.AddAtomically(func(staged *protocol.TrustStore) error {
+		for index := range page.Handovers {
+			if err := page.Handovers[index].addToTrustStore(staged); err != nil {
+				return fmt.Errorf("handovers[%d]: %w", index, err)
+			}
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	return &page, nil
+}
+
+// FormatSummary implements [Proof].
+func (page *Handovers) FormatSummary() string {
+	if len(page.Handovers) == 0 {
+		return "the list is empty, which does not prove that no handover exists"
+	}
+	return fmt.Sprintf("%d handovers; in the last, %s", len(page.Handovers), page.Handovers[len(page.Handovers)-1].FormatSummary())
+}

@@ -1,0 +1,197 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"laketon.example/laketon/internal/protocol/codec"
+)
+
+// Handover is the certificate of a member set's last header, with the set that it names.
+type Handover struct {
+	Certificate LeaderCertificate
+	Update      SetUpdate
+}
+
+// Transcode implements [codec.Value].
+func (handover *Handover) Transcode(c *codec.Codec) {
+	KindHandover.TranscodePrefix(c)
+	handover.Certificate.Transcode(c)
+	handover.Update.Transcode(c)
+}
+
+// SetUpdate is a member set, encoded as its difference from its predecessor. One
+// rotation then takes about 400 bytes instead of 100 kB at 300 members.
+type SetUpdate struct {
+	// These fields are those of the new [MemberSet].
+	Number        uint32
+	ChangeCounter uint32
+	NextMemberID  MemberID
+	Parameters    Parameters
+	// Removed lists the members that leave, in ascending order.
+	Removed []MemberID
+	// Updated lists the members that join or have a new record, in ascending order of id.
+	Updated    []Member
+	Reinstated []MemberID
+}
+
+// Transcode implements [codec.Value].
+func (update *SetUpdate) Transcode(c *codec.Codec) {
+	c.Uint32(&update.Number)
+	c.Uint32(&update.ChangeCounter)
+	update.NextMemberID.Transcode(c)
+	update.Parameters.Transcode(c)
+	codec.Slice(c, &update.Removed, MaxMemberCount)
+	codec.Slice(c, &update.Updated, MaxMemberCount)
+	codec.Slice(c, &update.Reinstated, MaxMemberCount)
+}
+
+// FindMember returns the member with the given id, or nil.
+func (set *MemberSet) FindMember(id MemberID) *Member {
+	if index, isMember := set.FindIndex(id); isMember {
+		return &set.Members[index]
+	}
+	return nil
+}
+
+// ComputeUpdate returns the only valid encoding of next as a difference from set.
+func (set *MemberSet) ComputeUpdate(next *MemberSet) SetUpdate {
+	update := SetUpdate{
+		Number: next.Number, ChangeCounter: next.ChangeCounter, NextMemberID: next.NextMemberID,
+		Parameters: next.Parameters, Reinstated: next.Reinstated,
+	}
+	for _, member := range set.Members {
+		if next.FindMember(member.ID) == nil {
+			update.Removed = append(update.Removed, member.ID)
+		}
+	}
+	for _, member := range next.Members {
+		if previous := set.FindMember(member.ID); previous == nil || *previous != member {
+			update.Updated = append(update.Updated, member)
+		}
+	}
+	return update
+}
+
+// ApplyUpdate returns the successor of v's member set that update describes. It
+// refuses an update that is not canonical, and leaves validation to NewSuccessor.
+func (v *Verifier) ApplyUpdate(update *SetUpdate) (*MemberSet, error) {
+	next := v.buildUpdatedSet(update)
+	canonical := v.MemberSet.ComputeUpdate(next)
+	if !slices.Equal(canonical.Removed, update.Removed) || !slices.Equal(canonical.Updated, update.Updated) {
+		return nil, fmt.Errorf("%w: update of member set %d lists members out of order, twice or without changing them", ErrMalformed, update.Number)
+	}
+	return next, nil
+}
+
+func (v *Verifier) buildUpdatedSet(update *SetUpdate) *MemberSet {
+	members := make(map[MemberID]*Member, v.GetMemberCount())
+	for index, member := range v.MemberSet.Members {
+		members[member.ID] = &v.MemberSet.Members[index]
+	}
+	for _, id := range update.Removed {
+		delete(members, id)
+	}
+	for index, member := range update.Updated {
+		members[member.ID] = &update.Updated[index]
+	}
+	next := &MemberSet{
+		Number: update.Number, PreviousHash: v.MemberSetHash, ChangeCounter: update.ChangeCounter, NextMemberID: update.NextMemberID,
+		Parameters: update.Parameters, Reinstated: update.Reinstated, Members: make([]Member, 0, len(members)),
+	}
+	for _, id := range slices.Sorted(maps.Keys(members)) {
+		next.Members = append(next.Members, *members[id])
+	}
+	return next
+}
+
+// validateSuccessor checks the rules that relate next, whose structure is valid, to set.
+func (set *MemberSet) validateSuccessor(next *MemberSet) error {
+	if next.Parameters.SealLag != set.Parameters.SealLag {
+		return fmt.Errorf("seal_lag=%d, expected %d: it is fixed at genesis", next.Parameters.SealLag, set.Parameters.SealLag)
+	}
+	nextID := set.NextMemberID
+	for _, member := range next.Members {
+		switch previous := set.FindMember(member.ID); {
+		case previous == nil && member.ID != nextID:
+			return fmt.Errorf("joining member %q has id=%d, expected %d: ids are consecutive and never reused", member.Name, member.ID, nextID)
+		case previous == nil:
+			nextID++
+		case *previous != member:
+			if err := previous.validateReplacement(&member.MemberRecord); err != nil {
+				return err
+			}
+		}
+	}
+	if next.NextMemberID != nextID {
+		return fmt.Errorf("nextMemberID=%d, expected %d", next.NextMemberID, nextID)
+	}
+	for position, id := range next.Reinstated {
+		if set.FindMember(id) == nil || next.FindMember(id) == nil || position > 0 && id <= next.Reinstated[position-1] {
+			return fmt.Errorf("reinstated id=%d, expected ascending ids of members of both sets", id)
+		}
+	}
+	expectedCounter := set.ChangeCounter
+	if nextID != set.NextMemberID || len(next.Members) != len(set.Members) || len(next.Reinstated) > 0 || next.Parameters != set.Parameters {
+		expectedCounter++
+	} else if slices.Equal(next.Members, set.Members) {
+		return errors.New("the set equals its predecessor, expected a change or a rotation")
+	}
+	if next.ChangeCounter != expectedCounter {
+		return fmt.Errorf("changeCounter=%d, expected %d", next.ChangeCounter, expectedCounter)
+	}
+	return nil
+}
+
+// validateReplacement returns nil if record is a later record of member's firm.
+func (member *Member) validateReplacement(record *MemberRecord) error {
+	if record.Name != member.Name || record.OwnerKey != member.OwnerKey {
+		return fmt.Errorf("new record of member %d has name=%q owner_key=%x, expected %q and %x", member.ID, record.Name, record.OwnerKey[:], member.Name, member.OwnerKey[:])
+	}
+	if record.KeySequence <= member.KeySequence {
+		return fmt.Errorf("new record of member %d has key_sequence=%d, expected more than %d", member.ID, record.KeySequence, member.KeySequence)
+	}
+	return nil
+}
+
+// Term is the range of batches that one member set certifies.
+type Term struct {
+	FirstBatch uint64
+	// Start is the handover that named the set, or nil for the genesis set.
+	Start *Handover
+	// End is the handover that retired the set, or nil if none is known.
+	End *Handover
+}
+
+// GetRetirementTime returns the certified time of the set's last batch, if it is retired.
+func (term Term) GetRetirementTime() (timeUnixMillis int64, isRetired bool) {
+	if term.End == nil {
+		return 0, false
+	}
+	return term.End.Certificate.Header.TimeUnixMillis, true
+}
+
+// CheckHeader returns nil if header can lie in term: its batch, round and time
+// follow those of Start and precede those of End, or it is the header of End.
+func (term Term) CheckHeader(header *Header) error {
+	if header.Batch < term.FirstBatch {
+		return fmt.Errorf("%w: batch=%d, expected at least %d", ErrOutsideTerm, header.Batch, term.FirstBatch)
+	}
+	if term.Start != nil && !isEarlier(&term.Start.Certificate.Header, header) {
+		return fmt.Errorf("%w: round=%d time=%d precede the handover that named the set", ErrOutsideTerm, header.Round, header.TimeUnixMillis)
+	}
+	if term.End == nil {
+		return nil
+	}
+	if last := &term.End.Certificate.Header; !isEarlier(header, last) && header.ComputeHash() != last.ComputeHash() {
+		return fmt.Errorf("%w: batch=%d round=%d time=%d, but its keys were retired with batch=%d round=%d time=%d",
+			ErrOutsideTerm, header.Batch, header.Round, header.TimeUnixMillis, last.Batch, last.Round, last.TimeUnixMillis)
+	}
+	return nil
+}
+
+func isEarlier(a, b *Header) bool {
+	return a.Batch < b.Batch && a.Round < b.Round && a.TimeUnixMillis < b.TimeUnixMillis
+}

@@ -1,0 +1,191 @@
+package protocol
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"laketon.example/laketon/internal/protocol/codec"
+)
+
+// Limits on [Parameters].
+const (
+	MinPeriodMillis = 20
+	MaxPeriodMillis = 3_600_000
+	MinEpochLength  = 4
+	MaxSealLag      = 8
+)
+
+// Parameters are the constants that a member set agrees on.
+type Parameters struct {
+	// PeriodMillis is the length of a slot. A slot has at most one batch.
+	PeriodMillis uint32 `json:"period_ms"`
+	// MaxTimeErrorMillis bounds the distance between a certified time and the
+	// median clock of the honest members.
+	MaxTimeErrorMillis uint32 `json:"max_time_error_ms"`
+	// EpochLength is the number of batches with one seed and coordinator order.
+	EpochLength uint32 `json:"epoch_length"`
+	// SealLag is the distance from a batch to the header that records its seal.
+	SealLag uint32 `json:"seal_lag"`
+}
+
+// GetDefaultParameters returns a 500 ms period, a 250 ms time bound, epochs of
+// 1,024 batches and a seal lag of 2.
+func GetDefaultParameters() Parameters {
+	return Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 1024, SealLag: 2}
+}
+
+// Transcode implements [codec.Value].
+func (p *Parameters) Transcode(c *codec.Codec) {
+	c.Uint32(&p.PeriodMillis)
+	c.Uint32(&p.MaxTimeErrorMillis)
+	c.Uint32(&p.EpochLength)
+	c.Uint32(&p.SealLag)
+}
+
+// GetPeriod returns PeriodMillis as a duration.
+func (p Parameters) GetPeriod() time.Duration {
+	return time.Duration(p.PeriodMillis) * time.Millisecond
+}
+
+// Validate returns nil if every parameter is within its limits.
+func (p Parameters) Validate() error {
+	switch {
+	case p.PeriodMillis < MinPeriodMillis || p.PeriodMillis > MaxPeriodMillis:
+		return fmt.Errorf("period_ms=%d, expected %d to %d", p.PeriodMillis, MinPeriodMillis, MaxPeriodMillis)
+	case p.MaxTimeErrorMillis < 1 || p.MaxTimeErrorMillis > MaxPeriodMillis:
+		return fmt.Errorf("max_time_error_ms=%d, expected 1 to %d", p.MaxTimeErrorMillis, MaxPeriodMillis)
+	case p.EpochLength < MinEpochLength:
+		return fmt.Errorf("epoch_length=%d, expected at least %d", p.EpochLength, MinEpochLength)
+	case p.SealLag < 1 || p.SealLag > min(MaxSealLag, p.EpochLength):
+		return fmt.Errorf("seal_lag=%d, expected 1 to %d", p.SealLag, min(MaxSealLag, p.EpochLength))
+	}
+	return nil
+}
+
+// Member is a record with its permanent id.
+type Member struct {
+	ID MemberID `json:"id"`
+	MemberRecord
+}
+
+// Transcode implements [codec.Value].
+func (member *Member) Transcode(c *codec.Codec) {
+	member.ID.Transcode(c)
+	member.MemberRecord.Transcode(c)
+}
+
+// MemberSet lists the members that vote in a run of epochs.
+type MemberSet struct {
+	// Number is 0 at genesis and grows by one with each handover.
+	Number       uint32
+	PreviousHash Hash
+	// ChangeCounter counts the changes that a quorum approved. Key rotations do
+	// not advance it, so a rotation cannot void approvals.
+	ChangeCounter uint32
+	// NextMemberID is higher than every id ever assigned.
+	NextMemberID MemberID
+	Parameters   Parameters
+	// Members is in ascending order of ID. A position in it is a member index.
+	Members []Member
+	// Reinstated lists the members whose convictions end with this set.
+	Reinstated []MemberID
+}
+
+// Transcode implements [codec.Value].
+func (set *MemberSet) Transcode(c *codec.Codec) {
+	c.Constant("version", Version)
+	c.Uint32(&set.Number)
+	set.PreviousHash.Transcode(c)
+	c.Uint32(&set.ChangeCounter)
+	set.NextMemberID.Transcode(c)
+	set.Parameters.Transcode(c)
+	codec.Slice(c, &set.Members, MaxMemberCount)
+	codec.Slice(c, &set.Reinstated, MaxMemberCount)
+}
+
+// ComputeHash returns the hash by which headers and statements name set.
+func (set *MemberSet) ComputeHash() Hash { return DomainMemberSet.ComputeHash(set) }
+
+// FindIndex returns the index of the member with the given id.
+func (set *MemberSet) FindIndex(id MemberID) (index int, isMember bool) {
+	if int64(id) < int64(len(set.Members)) && set.Members[id].ID == id {
+		return int(id), true
+	}
+	return slices.BinarySearchFunc(set.Members, id, func(member Member, id MemberID) int {
+		return cmp.Compare(member.ID, id)
+	})
+}
+
+// ListIDs returns the ids of the members in bitmap, in ascending order.
+func (set *MemberSet) ListIDs(bitmap Bitmap) []MemberID {
+	ids := make([]MemberID, 0, bitmap.CountMembers())
+	for index := range bitmap.IterateIndexes() {
+		ids = append(ids, set.Members[index].ID)
+	}
+	return ids
+}
+
+// ComputeFaultLimit returns how many of memberCount members may be faulty.
+func ComputeFaultLimit(memberCount int) int { return (memberCount - 1) / 3 }
+
+// ComputeQuorumSize returns the smallest size at which any two quorums share an
+// honest member. At 300 members it is 200; 2f+1 = 199 would be unsafe.
+func ComputeQuorumSize(memberCount int) int {
+	return (memberCount+ComputeFaultLimit(memberCount))/2 + 1
+}
+
+// validateStructure checks everything about set that needs no curve arithmetic.
+func (set *MemberSet) validateStructure() error {
+	if count := len(set.Members); count < MinMemberCount || count > MaxMemberCount {
+		return fmt.Errorf("memberCount=%d, expected %d to %d", count, MinMemberCount, MaxMemberCount)
+	}
+	if err := set.Parameters.Validate(); err != nil {
+		return err
+	}
+	names := make(map[string]bool)
+	keyHolders := make(map[string]string)
+	for index, member := range set.Members {
+		if member.ID >= set.NextMemberID || index > 0 && member.ID <= set.Members[index-1].ID {
+			return fmt.Errorf("member %q has id=%d, expected ascending ids below %d", member.Name, member.ID, set.NextMemberID)
+		}
+		if names[member.Name] {
+			return fmt.Errorf("name %q is duplicated", member.Name)
+		}
+		names[member.Name] = true
+		for _, key := range [][]byte{member.OwnerKey[:], member.IdentityKey[:], member.TicketKey[:], member.VoteKey[:]} {
+			if holder, isUsed := keyHolders[string(key)]; isUsed {
+				return fmt.Errorf("key %x of member %q is duplicated: member %q already uses it", key, member.Name, holder)
+			}
+			keyHolders[string(key)] = member.Name
+		}
+	}
+	return nil
+}
+
+// Genesis is a network's first member set and the origin of its slot grid.
+type Genesis struct {
+	StartTimeUnixMillis int64
+	MemberSet           MemberSet
+}
+
+// NewGenesis numbers records from 0 in name order, so the result does not
+// depend on their order. It does not validate them; [NewTrustStore] does.
+func NewGenesis(startTimeUnixMillis int64, parameters Parameters, records []MemberRecord) *Genesis {
+	set := MemberSet{NextMemberID: MemberID(len(records)), Parameters: parameters}
+	compareNames := func(a, b MemberRecord) int { return cmp.Compare(a.Name, b.Name) }
+	for index, record := range slices.SortedFunc(slices.Values(records), compareNames) {
+		set.Members = append(set.Members, Member{ID: MemberID(index), MemberRecord: record})
+	}
+	return &Genesis{StartTimeUnixMillis: startTimeUnixMillis, MemberSet: set}
+}
+
+// Transcode implements [codec.Value].
+func (genesis *Genesis) Transcode(c *codec.Codec) {
+	c.Int64(&genesis.StartTimeUnixMillis)
+	genesis.MemberSet.Transcode(c)
+}
+
+// ComputeNetworkID returns the genesis fingerprint, to which all signatures are bound.
+func (genesis *Genesis) ComputeNetworkID() Hash { return DomainGenesis.ComputeHash(genesis) }
