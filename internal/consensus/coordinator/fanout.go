@@ -50,16 +50,19 @@ func (c *Coordinator) SendProposal(signed signer.Signed) {
 	proposal.message.Signature, proposal.sentAt = signed.Signature, m.Now.Monotonic
 	proposal.voters, proposal.reserves = c.chooseVoters(proposal)
 	proposal.reservesDueAt = m.Now.Monotonic + m.GetBaseDelayBound()/2
-	largest := proposal.message
+	compact := &wire.ForwardedProposal{Coordinator: m.Self.ID, Proposal: proposal.message}
+	compact.Proposal.Evidence = nil
+	collectors, largest := local.FilterPeers(proposal.voters, c.topology.IsCollector), proposal.message
 	if len(proposal.leafIndexes) > 0 {
 		largest.StampPath = new(proposal.stampsTree.BuildPath(0))
 	}
 	if !m.IsLocalNetwork && len(codec.Encode(m.BuildMessage(&largest))) > wire.MaxDatagramSize {
-		largest.StampPath, largest.Evidence = nil, nil
-		proposal.compact = &wire.ForwardedProposal{Coordinator: m.Self.ID, Proposal: largest}
-		c.sender.SendOnce(proposal.compact, slices.Concat(local.FilterPeers(proposal.voters, c.topology.IsCollector), c.topology.ListServed())...)
+		proposal.compact = compact
+		c.sender.SendOnce(compact, slices.Concat(collectors, c.topology.ListServed())...)
 	}
 	c.sendCopies(append([]*local.Peer{m.Self}, proposal.voters...))
+	// One burst on this member's uplink can take every copy, and retransmitted anchors would show that only a round trip later.
+	c.sender.RetransmitUntil(0, func() bool { return m.Now.Monotonic > proposal.sentAt+m.GetBaseDelayBound()/2 }, compact, local.FilterPeers(collectors, c.sender.UsesDatagrams)...)
 }
 
 // sendCopies keeps the order of recipients, and sends one message to neighbours without a stamp path.

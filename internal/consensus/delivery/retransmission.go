@@ -22,11 +22,13 @@ const (
 )
 
 type transmission struct {
-	message           *wire.Message
-	recipients        []*local.Peer
-	isSuperseded      func() bool
-	startedAt, nextAt time.Duration
-	hasUsedStream     bool
+	message      *wire.Message
+	recipients   []*local.Peer
+	isSuperseded func() bool
+	startedAt    time.Duration
+	// nextNearAt and nextDistantAt are when those recipients get their next copy.
+	nextNearAt, nextDistantAt time.Duration
+	hasUsedStream             bool
 }
 
 // Sender sends one member's messages.
@@ -71,9 +73,9 @@ func (s *Sender) RetransmitUntil(minDelay time.Duration, isSuperseded func() boo
 }
 
 func (s *Sender) addTransmission(firstDelay time.Duration, isSuperseded func() bool, body wire.Body, recipients []*local.Peer) {
-	t := &transmission{message: s.member.BuildMessage(body), recipients: recipients, isSuperseded: isSuperseded, startedAt: s.member.Now.Monotonic, nextAt: local.Never}
+	t := &transmission{message: s.member.BuildMessage(body), recipients: recipients, isSuperseded: isSuperseded, startedAt: s.member.Now.Monotonic, nextNearAt: local.Never, nextDistantAt: local.Never}
 	if s.transmissions = append(s.transmissions, t); slices.ContainsFunc(recipients, s.UsesDatagrams) {
-		t.nextAt = s.member.ScheduleAfter(firstDelay)
+		t.nextNearAt, t.nextDistantAt = s.member.ScheduleAfter(max(firstDelay, s.getInterval())), s.member.ScheduleAfter(firstDelay)
 	}
 }
 
@@ -86,23 +88,32 @@ func (s *Sender) HandleNewLink(peer *local.Peer) {
 	}
 }
 
-// RetransmitMessages sends the copies that are due. One copy of a message that has
-// gone unanswered for a delay bound takes the TLS link, in case datagrams no longer pass, and from then on the interval grows with its age.
+// RetransmitMessages sends the copies that are due. Near recipients answer at once, so they get one in each interval,
+// which grows after a delay bound. Copies to distant ones only repair loss, so their interval doubles. One copy
+// of a message that has gone unanswered for a delay bound takes the TLS link, in case datagrams no longer pass.
 func (s *Sender) RetransmitMessages() {
-	m := s.member
+	m, interval := s.member, s.getInterval()
 	s.transmissions = slices.DeleteFunc(s.transmissions, func(t *transmission) bool { return t.isSuperseded() })
 	for _, t := range s.transmissions {
-		if !m.HasReached(t.nextAt) {
+		isNearDue, isDistantDue := m.HasReached(t.nextNearAt), m.HasReached(t.nextDistantAt)
+		if !isNearDue && !isDistantDue {
 			continue
 		}
-		elapsed, delivery := m.Now.Monotonic-t.startedAt, wire.DeliveryRetransmission
-		if !t.hasUsedStream && elapsed >= m.GetBaseDelayBound() {
-			t.hasUsedStream, delivery = true, wire.DeliveryStream
+		age, delivery := m.Now.Monotonic-t.startedAt, wire.DeliveryRetransmission
+		if !t.hasUsedStream && isDistantDue && age >= m.GetBaseDelayBound() {
+			t.hasUsedStream, isNearDue, delivery = true, true, wire.DeliveryStream
 		}
 		m.SendMessage(t.message, delivery, t.recipients, func(peer *local.Peer) bool {
-			return s.UsesDatagrams(peer) && (!peer.IsNear() || elapsed >= s.getInterval())
+			return s.UsesDatagrams(peer) && (peer.IsNear() && isNearDue || !peer.IsNear() && isDistantDue)
 		})
-		backoff := time.Duration(float64(s.getInterval()) * float64(elapsed) / float64(m.GetBaseDelayBound()))
-		t.nextAt = m.ScheduleAfter(max(s.getInterval(), min(backoff, m.ScalePeriod(1))))
+		scheduleCopy := func(delay time.Duration) time.Duration {
+			return m.ScheduleAfter(max(interval, min(delay, m.ScalePeriod(1))))
+		}
+		if isNearDue {
+			t.nextNearAt = scheduleCopy(time.Duration(float64(interval) * float64(age) / float64(m.GetBaseDelayBound())))
+		}
+		if isDistantDue {
+			t.nextDistantAt = scheduleCopy(age)
+		}
 	}
 }

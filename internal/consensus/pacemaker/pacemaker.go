@@ -78,8 +78,8 @@ type Pacemaker struct {
 	timeouts
 	// complaint is that of the latest complaint certificate.
 	complaint protocol.Complaint
-	// skipLatency is how long the previous attempt's skip certificate took after this member's vote, while a quorum was linked.
-	skipLatency time.Duration
+	// skipLatencies holds how long the last two rounds lasted after this member's skip vote, while a quorum was linked.
+	skipLatencies [2]time.Duration
 }
 
 // New returns the pacemaker of member.
@@ -87,7 +87,7 @@ func New(member *local.Member) *Pacemaker { return &Pacemaker{member: member} }
 
 // StartRound follows the entry of a round.
 func (p *Pacemaker) StartRound() {
-	p.skipLatency = p.member.Now.Monotonic - cmp.Or(p.skips.firstAt, p.member.Now.Monotonic)
+	p.skipLatencies = [2]time.Duration{p.skipLatencies[1], p.member.Now.Monotonic - cmp.Or(p.skips.firstAt, p.member.Now.Monotonic)}
 	p.enteredAt, p.skips, p.timeouts = p.member.Now.Monotonic, retrySchedule{}, timeouts{}
 	p.commitWaitEndsAt = p.enteredAt + p.member.GetBaseDelayBound()*5/4
 }
@@ -112,10 +112,17 @@ func (p *Pacemaker) GetRoundStart() time.Duration {
 	return max(p.Slot.OpensAt, p.Slot.HeadAt+trip, p.commitWaitEndsAt)
 }
 
-// GetProposalBound returns the delay bound, or less if the previous attempt was skipped so quickly that no delay explains the
-// failed attempts. After a long stall, each silent coordinator would otherwise cost the largest bound. It is never below the base bound.
+// GetProposalBound returns the delay bound, or less if rounds are skipped so quickly that no delay explains the failed
+// attempts. After a long stall, each silent coordinator would otherwise cost the largest bound. Faulty members can hasten
+// skip certificates, so in a lasting stall one attempt in eight keeps the whole bound.
+// Those follow no cycle, which could match that of the coordinators.
 func (p *Pacemaker) GetProposalBound() time.Duration {
-	return min(p.member.GetDelayBound(p.member.GetAttempt()), p.member.GetBaseDelayBound()+3*p.skipLatency)
+	const stallAttemptCount, goldenRatioFraction = 64, 0x9e3779b97f4a7c15
+	m, attempt := p.member, p.member.GetAttempt()
+	if attempt > stallAttemptCount && attempt*goldenRatioFraction>>61 == 0 {
+		return m.GetDelayBound(attempt)
+	}
+	return min(m.GetDelayBound(attempt), m.GetBaseDelayBound()+3*min(p.skipLatencies[0], p.skipLatencies[1]))
 }
 
 // GetSkipCount returns how often the skip vote of this round has been due.

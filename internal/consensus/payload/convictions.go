@@ -65,6 +65,9 @@ type heldProof struct {
 type Convictions struct {
 	member *local.Member
 	proofs map[protocol.MemberID]*heldProof
+	// faultyCount caches the number of convicted and convictable members for the attempt countedAt.
+	faultyCount int
+	countedAt   wire.Progress
 	// pending holds the unverified proofs. Only the first is being verified, so its further copies cost nothing.
 	pending       []pendingProof
 	pendingCounts local.PeerMap[int]
@@ -103,8 +106,13 @@ func (c *Convictions) hasCurrentProof(id protocol.MemberID) bool {
 // IsProvedFaulty reports whether id is convicted or can be. It is false for everyone if more than f members are, or no round could succeed.
 func (c *Convictions) IsProvedFaulty(id protocol.MemberID) bool {
 	m := c.member
-	return (m.IsConvicted(id) || c.hasCurrentProof(id)) &&
-		m.Child.Convicted.CountMembers()+len(c.listConvictable(0)) <= protocol.ComputeFaultLimit(len(m.Members))
+	if !m.IsConvicted(id) && (!c.HasProof(id) || c.findCurrentVerifier(c.proofs[id].evidence) == nil) {
+		return false
+	}
+	if c.countedAt != m.GetProgress() {
+		c.faultyCount, c.countedAt = m.Child.Convicted.CountMembers()+len(c.listConvictable(0)), m.GetProgress()
+	}
+	return c.faultyCount <= protocol.ComputeFaultLimit(len(m.Members))
 }
 
 // findCurrentVerifier returns nil if members that lack proof now refuse it, and with it a header that convicts on it.

@@ -117,7 +117,7 @@ func (v *Voter) SendAnchor(result signer.UnloggedResult) {
 			isDecided := v.attempt != current || v.votes.preparedIn != nil || current.refusal != ""
 			return v.hasOwnCopy(coordinator, message.Round) || v.votes.skip != nil || isDecided && message.StampRoot == nil || m.Now.Monotonic > current.endedAt+m.GetBaseDelayBound()
 		}, message, coordinator)
-		v.sender.RetransmitUntil(min(coordinator.RoundTrip, m.GetBaseDelayBound()/2), isRequestOver, &wire.ProposalRequest{Round: message.Round}, v.topology.ListNearestCollectors()...)
+		v.sender.RetransmitUntil(min(coordinator.RoundTrip, m.GetBaseDelayBound()/2), isRequestOver, &wire.ProposalRequest{Round: message.Round}, local.FilterPeers(v.topology.ListNearestCollectors(), func(peer *local.Peer) bool { return peer != coordinator })...)
 	}
 }
 
