@@ -230,6 +230,25 @@ func TestLyingCoordinatorCostsAtMostOneSecond(t *testing.T) {
 	}
 }
 
+// If the proposal took another round trip, the far region's complaints and the liars' would fail the round.
+func TestBurstThatTakesTheProposalCostsNoRoundTrip(t *testing.T) {
+	t.Parallel()
+	const retransmissionInterval = 20 * time.Millisecond
+	for seed := range uint64(3) {
+		s := startInRegions(t, seed, func(scenario *Scenario) { scenario.Behaviours = []string{"silence"} }, 40, 60, 80)
+		quietWait, coordinator, burstEnd := measurePace(s, 2, isAnyMember).computeWait(1), s.getHead().Coordinator, time.Duration(0)
+		s.addFilter(filter{isDropped: func(from, _ protocol.MemberID, message *wire.Message) bool {
+			if burstEnd == 0 && s.network.onSend != nil && getMessageKind(message) == "Proposal" {
+				burstEnd = s.now + burstDuration
+			}
+			return from == coordinator && s.now < burstEnd
+		}})
+		report := measurePace(s, 2, isAnyMember)
+		requireNoViolation(t, s)
+		require.Less(t, report.computeWait(1), quietWait+burstDuration+retransmissionInterval, "seed=%d", seed)
+	}
+}
+
 func TestPartitionedConflictIsProvedOnlyAfterHeal(t *testing.T) {
 	t.Parallel()
 	s := startAttackedCluster(t, 0, func(scenario *Scenario) { scenario.AreProofsShared = true })
