@@ -103,6 +103,9 @@ func (l *Liar) interceptOutgoing(p packet) bool {
 			l.sendBallots(current, p, body.StampPath)
 		}
 		return current != nil
+	case *wire.ForwardedProposal:
+		// The coordinator's copy for the collectors would reveal the engine's header.
+		return body.Coordinator == l.config.Self && len(l.schedule.groups[groupCoordinator])+len(l.schedule.groups[groupChanges]) > 0
 	case *wire.Vote:
 		return l.findTakeover(body.Statement) != nil
 	case *wire.AuditResponse:

@@ -253,17 +253,17 @@ func (o *oracle) checkMessage(p *process, message *wire.Message) {
 		statement = body.Statement
 	case *wire.Proposal:
 		statement = body.Statement
-		if o.verifyLyingStatement(p.id, body) != nil {
-			o.lyingProposers[statement] = p.id
-		}
-		if hash := body.Header.ComputeHash(); o.proposals[hash] == nil {
-			o.proposals[hash] = &proposedHeader{header: &body.Header, proposedAt: o.simulation.now}
-		}
+		o.recordProposal(p.id, body)
 		if parent := body.Header.Batch - 1; p.isHonest() && parent <= o.getCommittedCount() && body.Header.HistoryRoot != o.chain[parent].history.ComputeRoot() {
 			o.reportViolation(PropertyChain, "member=%d proposed a false history root for batch=%d", p.id, body.Header.Batch)
 		}
 	case *wire.Seal:
 		statement = body.BuildSigned(o.verifier, 0).Statement
+	case *wire.ForwardedProposal:
+		if body.Coordinator == p.id {
+			o.checkMessage(p, &wire.Message{Body: &body.Proposal})
+		}
+		return
 	case *wire.Ticket:
 		o.tickets[ticketKey{p.id, body.Batch}] = ticketHistory{isAnnounced: true}
 		return
@@ -275,6 +275,15 @@ func (o *oracle) checkMessage(p *process, message *wire.Message) {
 	}
 	if p.isHonest() && !slices.Contains(o.histories[p.id].statements[o.getRound(statement)], statement) {
 		o.reportViolation(PropertyDurability, "member=%d sent a %s that its signer did not return", p.id, statement)
+	}
+}
+
+func (o *oracle) recordProposal(proposer protocol.MemberID, proposal *wire.Proposal) {
+	if o.verifyLyingStatement(proposer, proposal) != nil {
+		o.lyingProposers[proposal.Statement] = proposer
+	}
+	if hash := proposal.Header.ComputeHash(); o.proposals[hash] == nil {
+		o.proposals[hash] = &proposedHeader{header: &proposal.Header, proposedAt: o.simulation.now}
 	}
 }
 
