@@ -166,6 +166,8 @@ func (m *Machine) HandleFrame(now time.Duration, from protocol.MemberID, encoded
 	var frame Frame
 	var frameV1 FrameV1
 	switch isV1 := len(encoded) > 0 && encoded[0] == wire.Version1; {
+	case isV1 && peer.version > wire.Version1 && m.proofs.isAccused(from):
+		return
 	case isV1 && codec.Decode(encoded, &frameV1) == nil:
 		m.handleFrameV1(peer, &frameV1)
 	case !isV1 && codec.Decode(encoded, &frame) == nil:
@@ -257,6 +259,8 @@ func (m *Machine) answerPoll(peer *member, source *entryLog, poll *Poll, frame *
 	// Except on a new link, a backlog of distant claims comes from a flood.
 	if poll.Log >= LogClaims && len(page.Cursor.Gaps) == 0 || poll.Log == LogDistantClaims && m.now > peer.linkedAt+pollTimeout {
 		peer.pageAt[poll.Log] = peer.computeNextExchange(m.now, poll.Log)
+	} else if m.proofs.isAccused(peer.id) {
+		peer.pageAt[poll.Log] = m.now + pollTimeout
 	}
 }
 

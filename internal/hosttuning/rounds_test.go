@@ -9,7 +9,7 @@ import (
 
 func TestBackgroundWorkAvoidsRoundsAndContinuesInAStall(t *testing.T) {
 	const period = 500 * time.Millisecond
-	for committedAt, expected := range map[time.Duration]int{80 * time.Millisecond: 326, 200 * time.Millisecond: 206, -time.Minute: 188} {
+	for committedAt, expected := range map[time.Duration]int{80 * time.Millisecond: 326, 200 * time.Millisecond: 206, -period: 125, -time.Minute: 500} {
 		actual := 0
 		for slotAge := time.Duration(0); slotAge < period; slotAge += time.Millisecond {
 			if slotAge < committedAt {
