@@ -109,11 +109,10 @@ func attachBundle(ctx context.Context, set *audit.DocumentSet, file *os.File) (e
 
 // verifyFiles returns the verdicts on the documents in each of paths, each by itself and then as part of set.
 func verifyFiles(ctx context.Context, set *audit.DocumentSet, paths []string) ([][]*verifyResult, error) {
-	results := make([][]*verifyResult, len(paths))
+	results := verifyDocuments(set.Trust, paths)
 	var accepted []*verifyResult
-	for index, path := range paths {
-		results[index] = verifyFile(set.Trust, path)
-		for _, result := range results[index] {
+	for _, fileResults := range results {
+		for _, result := range fileResults {
 			if result.IsValid {
 				accepted, set.Proofs = append(accepted, result), append(set.Proofs, result.Document)
 			}
@@ -130,25 +129,34 @@ func verifyFiles(ctx context.Context, set *audit.DocumentSet, paths []string) ([
 	return results, err
 }
 
-func verifyFile(trust *protocol.TrustStore, path string) (results []*verifyResult) {
-	content, err := config.ReadDocumentFile(path)
-	if err != nil {
-		return []*verifyResult{{File: path, Error: err.Error(), isUnreadable: true}}
-	}
-	documents := document.SplitDocuments(content)
-	for index, data := range documents {
-		result := &verifyResult{File: path}
-		if len(documents) > 1 {
-			result.Number = index + 1
-		}
-		if verified, err := document.Verify(trust, data); err != nil {
-			result.setRefusal(err)
+// verifyDocuments returns the verdict on each document in each of paths, by itself.
+func verifyDocuments(trust *protocol.TrustStore, paths []string) [][]*verifyResult {
+	results, documents := make([][]*verifyResult, len(paths)), make([][][]byte, len(paths))
+	for fileIndex, path := range paths {
+		if content, err := config.ReadDocumentFile(path); err != nil {
+			results[fileIndex] = []*verifyResult{{File: path, Error: err.Error(), isUnreadable: true}}
 		} else {
-			result.IsValid, result.Type, result.Summary, result.Document = true, verified.Type, verified.Summary, verified.Proof
+			documents[fileIndex] = document.SplitDocuments(content)
 		}
-		results = append(results, result)
 	}
-	return omitSupersededClaims(results, documents)
+	verified, failures := document.VerifySequence(trust, slices.Concat(documents...))
+	for fileIndex, path := range paths {
+		var fileResults []*verifyResult
+		for index := range documents[fileIndex] {
+			result := &verifyResult{File: path}
+			if len(documents[fileIndex]) > 1 {
+				result.Number = index + 1
+			}
+			if failures[0] != nil {
+				result.setRefusal(failures[0])
+			} else {
+				result.IsValid, result.Type, result.Summary, result.Document = true, verified[0].Type, verified[0].Summary, verified[0].Proof
+			}
+			fileResults, verified, failures = append(fileResults, result), verified[1:], failures[1:]
+		}
+		results[fileIndex] = append(results[fileIndex], omitSupersededClaims(fileResults, documents[fileIndex])...)
+	}
+	return results
 }
 
 // claimPattern matches the line that watch --json prints for a round that is leaderless so far.

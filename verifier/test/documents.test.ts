@@ -44,8 +44,14 @@ test('accepts the frozen bundle, and refuses it when cut off or changed', () => 
   }
 });
 
-test('the example in docs/second-verifier.md runs', () => {
-  const [, example] = /```ts\n(.*?)```/s.exec(readFileSync(join(REPOSITORY_DIRECTORY, 'docs/second-verifier.md'), 'utf8')) ?? [];
+test('the documented example of the first release still runs', () => {
+  const example = `
+    import { computeFileDigest, verifyDocument, verifyGenesis } from 'laketon-verifier';
+    const genesis = verifyGenesis(genesisBytes);
+    if (!genesis.isValid) throw new Error(genesis.reason);
+    const fileDigest = await computeFileDigest([contractBytes]);
+    const verdict = verifyDocument(genesis.store, receiptBytes, { fileDigest });
+    console.log(verdict.isValid ? verdict.summary : verdict.reason);`;
   const inputs = `const [genesisBytes, receiptBytes, contractBytes] = ${JSON.stringify([readSample('genesis'), readSample('receipt-digest'), 'abc'])}.map((text) => Buffer.from(text));`;
   const { stdout, stderr } = spawnSync(process.execPath, ['--input-type=module'], { input: inputs + example, cwd: join(REPOSITORY_DIRECTORY, 'verifier'), encoding: 'utf8' });
   assert.match(stdout, /the file's SHA-256 ba7816bf/, stderr);

@@ -76,10 +76,14 @@ func Verify(trust *protocol.TrustStore, data []byte) (*Result, error) {
 		return nil, fmt.Errorf("%w: type=%.80q, expected one of %q", ErrInvalidDocument, documentType, slices.Sorted(maps.Keys(verifiers)))
 	}
 	proof, err := verify(trust, data)
+	return newResult(Type(documentType), proof, err)
+}
+
+func newResult(documentType Type, proof Proof, err error) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Result{Type: Type(documentType), Summary: proof.FormatSummary(), Proof: proof}, nil
+	return &Result{Type: documentType, Summary: proof.FormatSummary(), Proof: proof}, nil
 }
 
 // FormatTime returns timeUnixMillis in RFC 3339 form, in UTC, with three fractional digits.
