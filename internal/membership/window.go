@@ -123,8 +123,8 @@ func (m *Manager) advanceWindow() {
 		return
 	}
 	m.reviewOffer(m.peers.getPeer(m.window.namer))
-	// The engine holds a coordinator to a candidate, so a member needs one even without an offer.
-	if m.head.Header.Batch >= m.window.start &&
+	// The engine holds a coordinator to a candidate, so a member needs one even without an offer. So does the coordinator of a retry.
+	if head := &m.head.Header; (head.Batch >= m.window.start || head.Batch+1 == m.window.start && head.Round > head.ParentRound+1) &&
 		!slices.ContainsFunc(m.candidates, func(held *candidate) bool { return held.getExpiry() > m.head.Header.TimeUnixMillis }) {
 		m.storePooledCandidate()
 	}

@@ -52,10 +52,15 @@ func (s *Successors) mayName(candidate *Candidate, timeUnixMillis int64) bool {
 	return candidate != nil && candidate.Verifier.MemberSet.PreviousHash == s.member.Child.MemberSetHash && s.isNamingAllowed() && timeUnixMillis < candidate.ExpiryUnixMillis
 }
 
-// ChooseNextSet returns the NextMemberSetHash for a next header with the given time.
+// ChooseNextSet returns the NextMemberSetHash for a next header with the given time. While every batch needs retries, the
+// coordinator that has disseminated a set never certifies one, so the later ones name the set that their requests produce. The change
+// that would end the retries can then pass. After maxUnofferedAttempt they do not, so that the set cannot stall the batch.
 func (s *Successors) ChooseNextSet(timeUnixMillis int64) protocol.Hash {
+	const maxUnofferedAttempt = 16
+	head, attempt := s.member.Head.Header, s.member.GetAttempt()
+	areRetriesUsual := head.Round > head.ParentRound+1 && attempt > 1 && attempt <= maxUnofferedAttempt
 	if chosen := s.findCandidate(func(candidate Candidate) bool {
-		return candidate.IsDisseminated && s.mayName(&candidate, timeUnixMillis)
+		return (candidate.IsDisseminated || areRetriesUsual) && s.mayName(&candidate, timeUnixMillis)
 	}); chosen != nil {
 		return chosen.Verifier.MemberSetHash
 	}
