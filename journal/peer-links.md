@@ -112,3 +112,33 @@ The alternatives below were not built, so they have no numbers.
   `Send` does not hasten a redial: periodic messages to all peers would cancel the backoff. Only [`RequestLink`](#which-links-return-first) does.
 - **Keep-alive after 60 to 120 s.** It only has to find a dead host behind an idle link. With `TCP_USER_TIMEOUT` set, one
   lost probe is expected to close an idle link, which costs a brief down report and one handshake.
+
+## Prompt redials and the link monitor
+
+This replaces the two redial schedules, `RequestLink` and `TCP_USER_TIMEOUT` above. [peer-datagrams.md](peer-datagrams.md) and [admission.md](admission.md) cover datagrams and the present budgets.
+
+**A refusal does not mean that the process has stopped.** A firewall's reject rule and a proxy without a backend refuse too. Every failure now leads to another attempt within a second.
+
+**The user timeout did more than assumed.** It closed a link on one lost keep-alive probe, on a paused peer's zero window, and before TCP could find an MTU black hole. A longer timeout would leave a healed
+partition to TCP's backoff. Replacing a stalled link by a new one would never get through the black hole. So a monitor reads `TCP_INFO` of the links that have sent, and tests a silent peer with a new connection.
+
+| Real nodes in network namespaces, one run each | Before | After |
+| --- | --- | --- |
+| 10 nodes, 25 s behind a reject rule: all links back after | 13.8 s | 0.9 s |
+| The same with a drop rule | 0.6 s | 0.6 s |
+| Catching up through an MTU black hole | not in 45 s | 3.3 s |
+
+**Handshakes.** The figures below are from a program that contains only the mesh, on a 32-core host where other jobs took about half of the cores. A handshake cost over 2 ms of CPU there. Its profile is flat: 46% in the TLS
+handshake, 7% each for the preamble and the datagram probes, 6% for connecting. So the gain was in making fewer. A dialer now checks again for an inbound handshake once it has connected, and the first dialer of a pair
+holds an inbound handshake back until its own has ended.
+
+| 300 processes, 44,850 links, one run each | Start: handshakes | CPU s | s | Heal of two halves: handshakes | s |
+| --- | --- | --- | --- | --- | --- |
+| before | 52,387 | 109 | 8.8 | 23,680 | 9.2 |
+| prompt redials, unpaced | 78,552 | 180 | 9.8 | 41,778 | 7.9 |
+| the same, with one handshake for simultaneous dials (the default) | 52,812 | 133 | 11.8 | 23,533 | 5.1 |
+| 40 redials a second | 51,414 | 126 | 10.7 | 23,994 | 4.0 |
+| the same, with one handshake (a shared host) | 44,926 | 103 | 7.5 | | |
+
+Two mistakes in the pacing showed only at scale. A flat 40 redials a second also applied to five nodes on four cores, so the rate now follows the nodes for each core. And each dialer reserved its turn in the limiter, which does not refund
+a reservation that others have followed. A start left minutes of debt: 13 links of 600 members were still missing after 70 s, and `split-partition` took 4.3 and 3.2 s of its 3. With that fault, 1,000 meshes reached 337,625 links in 83 s, against 439,257 in 78 s before.
