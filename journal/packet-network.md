@@ -22,6 +22,10 @@ ARP, because all namespaces share one neighbour table of 1,024 entries.
 
 With the old rounds, 30 members of which 9 were dead served 78% under both losses in 30 slots, at a p99 of 680 ms. That run takes 27 s.
 
+The lab's process took 41 µs of CPU for each packet at 14,000 packets a second (45 members, all 60 ms apart), the receivers' network stacks included. At 300 such
+members, on 32 cores with a load average of 100 to 200 from other work, the mesh stayed at about 70% of its links for two minutes. Whether the router or the
+handshakes were starved was not established.
+
 ## Bursts on separate machines
 
 A socket filter sees only arriving packets, so each receiver must know when a sender's uplink is down. All filters hash the number of the 30 ms
