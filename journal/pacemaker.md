@@ -53,6 +53,6 @@ Tickets are announced 100 ms earlier than before, so an honest one has more time
 
 ## The size of the code
 
-`consensus.Engine` had 223 methods. The voting rules are now 720 lines in `safety`, on verified types, and the pacemaker is 260. But the whole grew from 4,100 to about 5,500 lines, against the aim of making it smaller.
+`consensus.Engine` had 223 methods. The voting rules are now 750 lines in `safety`, on verified types, and the pacemaker is 250. But the whole grew from 4,100 to about 5,500 lines, against the aim of making it smaller.
 About 650 lines of estimators and hedging went. Retransmission, collectors and complaints added about 700, asynchronous verification and signing 300, and the rules against censorship, stepped clocks and forced audits 350.
 The rest is the imports, constructors and exported names' comments of nine packages. A second reader found no dead code.

@@ -18,7 +18,7 @@ These come from a sketch of only the message exchange, with real BLS and fsync, 
 | every 20 ms, no collectors | | | 266 / 358 | |
 | votes from all to all | 152 / 183 | | | |
 
-A second connection shares its bursts with the first. Lowering TCP's minimum timeout to 20 ms gave 240 / 428 against 229 / 283 for datagrams. [datagrams.md](datagrams.md) compares the datagram transports.
+A second connection shares its bursts with the first. Lowering TCP's minimum timeout to 20 ms gave 240 / 428 against 229 / 283 for datagrams. [peer-datagrams.md](peer-datagrams.md) compares the datagram transports.
 
 ## Roofline
 
