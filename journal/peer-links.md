@@ -142,3 +142,7 @@ holds an inbound handshake back until its own has ended.
 
 Two mistakes in the pacing showed only at scale. A flat 40 redials a second also applied to five nodes on four cores, so the rate now follows the nodes for each core. And each dialer reserved its turn in the limiter, which does not refund
 a reservation that others have followed. A start left minutes of debt: 13 links of 600 members were still missing after 70 s, and `split-partition` took 4.3 and 3.2 s of its 3. With that fault, 1,000 meshes reached 337,625 links in 83 s, against 439,257 in 78 s before.
+Without it, 600 meshes linked in 23.9 s with 371 s of CPU, against 27.2 s and 327 s before. 300 started in 6.4 s, and two halves healed in 3.1 s at 42 redials a second.
+
+At that rate `split-partition` took 6.0 s, on a host so busy that slots were late before the partition too. One rate cannot serve both needs: a low one delays the coordinator's links, and a high one takes
+the cores from the first rounds. So a node that collects votes is not paced, and the others redial 16 times a second at 300 nodes on 32 cores.

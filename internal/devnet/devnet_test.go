@@ -79,7 +79,7 @@ func TestReportInsufficientLimits(t *testing.T) {
 func TestLimitSchedulerOnlyWhenMembersOutnumberCores(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "")
 	assert.Empty(t, buildEnvironment(8, 8))
-	assert.Equal(t, []string{"GOMAXPROCS=1", "LAKETON_COLLECTOR_PROCS=8", "LAKETON_REDIALS_PER_SECOND=355"}, buildEnvironment(9, 8))
+	assert.Equal(t, []string{"GOMAXPROCS=1", "LAKETON_COLLECTOR_PROCS=8", "LAKETON_REDIALS_PER_SECOND=133"}, buildEnvironment(9, 8))
 	t.Setenv("GOMAXPROCS", "5")
 	assert.Empty(t, buildEnvironment(9, 8))
 }

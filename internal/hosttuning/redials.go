@@ -12,9 +12,9 @@ import (
 const RedialRateVariable = "LAKETON_REDIALS_PER_SECOND"
 
 // ComputeRedialRate returns the value of [RedialRateVariable] for nodeCount nodes on coreCount cores. The handshakes of
-// a heal then take about half of the cores, unless two halves would need over 10 s to heal.
+// a heal then take about a quarter of the cores, unless two halves would need over 10 s to heal.
 func ComputeRedialRate(nodeCount, coreCount int) int {
-	const handshakesPerCoreSecond, maxHealSeconds = 400, 10
+	const handshakesPerCoreSecond, maxHealSeconds = 150, 10
 	return max(handshakesPerCoreSecond*coreCount/nodeCount, nodeCount/2/maxHealSeconds)
 }
 

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"laketon.example/laketon/internal/admission"
@@ -22,6 +23,8 @@ type peerLinks struct {
 	// network and admission are set before any service runs.
 	network   transport.Network
 	admission *admission.Controller
+	// isCollecting is set while the engine collects votes, for which it needs a link to every member.
+	isCollecting atomic.Bool
 
 	mutex  sync.Mutex
 	linked map[protocol.MemberID]struct{}
@@ -107,6 +110,7 @@ func (n *node) openNetwork() error {
 
 		MonitorTicks:      n.services.monitorTicker.GetTicks(),
 		RedialsPerSecond:  redialRate,
+		NeedsAllLinks:     n.links.isCollecting.Load,
 		MaxAnonymousCount: n.descriptors.AnonymousCount,
 	})
 	if err != nil {

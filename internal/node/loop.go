@@ -177,7 +177,9 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 	services.membership.followActions(now, actions)
 	services.evidence.followActions(now, actions)
 	services.stamps.followActions(actions)
-	services.threads.AdjustThreads(now.Monotonic, loop.engine.IsCollecting())
+	isCollecting := loop.engine.IsCollecting()
+	loop.links.isCollecting.Store(isCollecting)
+	services.threads.AdjustThreads(now.Monotonic, isCollecting)
 	actions.Deadline = services.monitorTicker.RecordPass(now.Monotonic, actions.Deadline)
 	services.garbage.RecordPass(now.Monotonic, getPeriod(loop.trust), len(actions.Commits) > 0)
 }

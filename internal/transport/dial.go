@@ -51,15 +51,18 @@ var errHandshake = errors.New("establish link")
 type dialPacer struct {
 	permits *semaphore.Weighted
 	// queue lets one redial at a time wait for redials, which does not refund a reservation that others have followed.
-	queue   *semaphore.Weighted
-	redials *rate.Limiter
+	queue    *semaphore.Weighted
+	redials  *rate.Limiter
+	isLifted func() bool
 }
 
-func newDialPacer(redialsPerSecond int) *dialPacer {
+func newDialPacer(redialsPerSecond int, isLifted func() bool) *dialPacer {
 	if redialsPerSecond <= 0 {
 		return nil
 	}
-	return &dialPacer{semaphore.NewWeighted(maxConcurrentDials), semaphore.NewWeighted(1), rate.NewLimiter(rate.Limit(redialsPerSecond), maxConcurrentDials)}
+	return &dialPacer{
+		semaphore.NewWeighted(maxConcurrentDials), semaphore.NewWeighted(1), rate.NewLimiter(rate.Limit(redialsPerSecond), maxConcurrentDials), isLifted,
+	}
 }
 
 // waitForTurn blocks until an attempt may follow one that ended with previousErr, or until ctx is canceled. It returns
@@ -73,7 +76,9 @@ func (pacer *dialPacer) waitForTurn(ctx context.Context, previousErr error) (tim
 	case previousErr != nil:
 		if !pacer.redials.Allow() && pacer.queue.Acquire(ctx, 1) == nil {
 			defer pacer.queue.Release(1)
-			_ = pacer.redials.Wait(ctx) // The caller checks ctx.
+			if pacer.isLifted == nil || !pacer.isLifted() {
+				_ = pacer.redials.Wait(ctx) // The caller checks ctx.
+			}
 			timeout = pacedDialTimeout
 		}
 	case pacer.permits.Acquire(ctx, 1) == nil:

@@ -111,6 +111,16 @@ func TestPaceRedialsOnSharedHost(t *testing.T) {
 	})
 }
 
+func TestDoNotPaceNodeThatNeedsAllLinks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := Config{Dial: dialUnreachable, RedialsPerSecond: 1, NeedsAllLinks: func() bool { return true }}
+		dialTimes := startDialRecorder(t, 150, config).collectDialTimes(t, time.Minute)
+		for index := range PeerID(150) {
+			require.Greater(t, len(dialTimes[1+index]), 40)
+		}
+	})
+}
+
 func TestInboundHandshakeThatNeverEndsDefersDialOnlyBriefly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recorder := startDialRecorder(t, 3, Config{Dial: refuseDial})
