@@ -202,7 +202,7 @@ func TestFloodKeepsConfiguredRate(t *testing.T) {
 func TestProductLinksNoFaultInjectionOrTestCode(t *testing.T) {
 	dependencies, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "../../../cmd/laketon").Output()
 	require.NoError(t, err)
-	require.Contains(t, string(dependencies), "laketon/protocol\n")
+	require.Contains(t, string(dependencies), "laketon/internal/protocol\n")
 	for _, name := range []string{"adversary", "lab", "sim", "testnet", "samples"} {
 		require.NotContains(t, string(dependencies), "laketon/internal/"+name)
 	}
