@@ -68,3 +68,32 @@ The recorder spends 15% of its time in its own monitor thread and 18% in the sch
 
 From frame sizes and 132 bytes of headers and acknowledgement each, a slot of 300 members should now move about 0.8 MB between peers and 0.5 MB to clients. That estimate
 misses the goal of 1 MB if event streams count.
+
+## After the redesign for real networks
+
+At 300 processes, the first build with the new engine, transport and services used 5.19 ms of CPU time for each member and slot, against 4.47 for 0fbfac0
+(6.53 against 4.75 in an earlier pair). `perf`, `strace` and the round trace gave the causes. Other jobs kept the host's load average between 40 and 400,
+so the single changes were measured with small clusters that ran side by side, each node on one thread.
+
+| Change | Measured on | Before | After |
+| --- | --- | --- | --- |
+| Count datagram peers when `/v1/status` is read, not twice in each period | share of a member's profile, 300 members | 8% | not on the voting loop |
+| Read `CLOCK_BOOTTIME` once a second; leave no timer for a certificate's own claim | system calls a slot, 11 members | 196, 199 | 139, 137 |
+| Those three together | CPU ms, 11 members | 5.90, 5.99 | 5.86, 5.78 |
+| Check a single certificate on the voting loop while the node has one thread | CPU ms, 11 members | 5.86, 5.78 | 5.80, 5.70 |
+| No link monitor at all, which bounds the gain of running it in passes that happen anyway | CPU ms, 12 members, one run | 5.57 | 5.28 |
+| No write of accepted proposals (not kept) | the same | 5.57 | 5.55 |
+
+With all of them, 12 members use 6.49, 5.98 and 6.05 ms, against 6.20, 5.77 and 5.89 for 0fbfac0. A retransmitted vote with a pass of its own costs 3 µs
+after the transport (`BenchmarkRetransmittedVote`). The background pacer and the slot-phase windows were deleted with their last users, and not timed by themselves.
+
+Alternating runs of `laketon-lab bench --members 300` for 12 s on that loaded host:
+
+| Build | p50 / p99, ms | CPU, ms | Served | 0fbfac0 just before |
+| --- | --- | --- | --- | --- |
+| `4ec2c14` | 133 / 191 | 5.68 | 100% | 171 / 281; 5.52 |
+| `e04e562` | 445 / 2,873 | 10.02 | **53%** | 127 / 199; 5.16 |
+| `1bd11c3` | 112 / 155 | 6.55 | 100% | 99 / 164; 4.79 |
+
+The second run is unexplained; 48 other nodes were started during that pair. The guess was that load inflates the measured round trips, so that members stop treating the network as local. But 48 members on
+one core sent no vote as a datagram. In the third run, both sampled members voted in nearly every round. That suggests that the reserves were paused: one phase over 87 ms pauses them for 16 batches.

@@ -3,7 +3,7 @@ package hosttuning
 import "time"
 
 // PassTicker ticks in passes that the voting loop makes in any case, so that periodic work needs no wake-up of its own. For the
-// link monitor it saves 0.3 ms of CPU time for each member and slot (12 members, journal/wake-ups.md).
+// link monitor it saves up to 0.3 ms of CPU time for each member and slot (12 members, journal/wake-ups.md).
 type PassTicker struct {
 	interval time.Duration
 	ticks    chan struct{}
