@@ -1,5 +1,7 @@
 # Finding conflicts that no single node sees
 
+[A later entry](evidence-delivery.md) replaces the delivery that is described here.
+
 ## Problem
 
 A vote goes to one coordinator and disappears into an aggregate. Two conflicting votes can each rest at one honest node, in a round that
