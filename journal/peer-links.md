@@ -146,3 +146,4 @@ Without it, 600 meshes linked in 23.9 s with 371 s of CPU, against 27.2 s and 32
 
 At that rate `split-partition` took 6.0 s, on a host so busy that slots were late before the partition too. One rate cannot serve both needs: a low one delays the coordinator's links, and a high one takes
 the cores from the first rounds. So a node that collects votes is not paced, and the others redial 16 times a second at 300 nodes on 32 cores.
+With that, `split-partition` passed in 2.98 s (one run, at a load average of 160). That leaves no margin, and `RequestLink` had taken 0.62 s. Where the rest goes was not measured.
