@@ -169,3 +169,13 @@ One thread, three alternating runs, on a machine with ten runnable threads for e
 | aggregate, repeated signers | 724, 804, 915 | 772, 805, 972 |
 | aggregate, changing signers | 1,152, 1,227, 1,263 | 1,063, 1,215, 1,246 |
 | certificate | 1,000, 1,050, 1,111 | 786, 977, 1,032 |
+
+An audit, in certificates a second on one thread, with the three builds running side by side three times:
+
+| Signers | Before | After | Without cgo |
+| --- | --- | --- | --- |
+| repeated | 4,190 to 4,633 | 3,915 to 4,563 | 3,647 to 4,345 |
+| different in each certificate | 3,160 to 3,463 | 2,947 to 3,089 | 2,135 to 2,343 |
+
+The last row is 10% slower after the change. A profile attributes 2% to it, 6 µs a certificate: each sum now returns to affine coordinates by itself,
+where one inversion used to serve all. Batch verification is not on the voting path, so the simpler interface stayed.
