@@ -19,7 +19,7 @@ import (
 )
 
 func newNodeCommands() []*cobra.Command {
-	return []*cobra.Command{newDevnetCommand(), newKeygenCommand(), newRunCommand(), newRecoverCommand()}
+	return []*cobra.Command{newDevnetCommand(), newKeygenCommand(), newRunCommand(), newSignerCommand(), newRecoverCommand()}
 }
 
 func newNodeMembersCommands() []*cobra.Command {

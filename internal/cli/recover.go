@@ -9,6 +9,7 @@ import (
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/node"
+	"laketon.example/laketon/internal/signer/remote"
 )
 
 const recoverRisk = "The member may contradict a vote that its log has lost. It then counts among the faulty members, and can be convicted."
@@ -25,22 +26,34 @@ and cannot reach a quorum without this member.
 		Example: "  laketon recover --config acme/config.toml --accept-risk",
 		Args:    cobra.NoArgs,
 	}
-	configFile := command.Flags().String("config", "", "configuration `file` of the stopped node")
+	configFile := command.Flags().String("config", "", "configuration `file` of the stopped node, or of its stopped signer")
 	isRiskAccepted := command.Flags().Bool("accept-risk", false, "confirm that the member may be convicted")
 	RequireFlags(command, "config")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if !*isRiskAccepted {
 			return fmt.Errorf("--accept-risk is required. %s", recoverRisk)
 		}
-		configuration, err := config.Load(*configFile)
+		processName, err := acceptRisk(*configFile)
 		if err != nil {
 			return err
 		}
-		if err := node.AcceptRisk(configuration); err != nil {
-			return err
-		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "The vote log is usable again; start the node. %s\n", recoverRisk)
+		_, err = fmt.Fprintf(command.OutOrStdout(), "The vote log is usable again; start the %s. %s\n", processName, recoverRisk)
 		return err
 	}
 	return command
+}
+
+func acceptRisk(configFile string) (processName string, err error) {
+	if config.IsSignerFile(configFile) {
+		configuration, err := config.LoadSigner(configFile)
+		if err != nil {
+			return "", err
+		}
+		return "signer", remote.AcceptRisk(configuration)
+	}
+	configuration, err := config.Load(configFile)
+	if err != nil {
+		return "", err
+	}
+	return "node", node.AcceptRisk(configuration)
 }

@@ -30,14 +30,19 @@ func newRunCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		// By default, Go ends a process that writes to a standard error without a reader.
-		signal.Ignore(syscall.SIGPIPE)
 		reloadRequests := make(chan os.Signal, 1)
 		signal.Notify(reloadRequests, syscall.SIGHUP)
-		log := logqueue.NewWriter(command.ErrOrStderr())
-		defer log.Close()
-		logger := slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: configuration.LogLevel}))
+		logger, closeLog := openServiceLog(command, configuration.LogLevel)
+		defer closeLog()
 		return node.Run(command.Context(), configuration, node.Environment{Logger: logger, ReloadRequests: reloadRequests})
 	}
 	return command
+}
+
+// openServiceLog returns a logger that never blocks on the standard error of command.
+func openServiceLog(command *cobra.Command, level slog.Level) (logger *slog.Logger, closeLog func()) {
+	// By default, Go ends a process that writes to a standard error without a reader.
+	signal.Ignore(syscall.SIGPIPE)
+	log := logqueue.NewWriter(command.ErrOrStderr())
+	return slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: level})), log.Close
 }

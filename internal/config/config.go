@@ -63,6 +63,8 @@ type Config struct {
 	// AllowsCleartextToken makes the API accept its bearer token without TLS from beyond loopback.
 	AllowsCleartextToken bool
 	LogLevel             slog.Level
+	// Signer is nil unless another process holds the online keys and the vote log. KeyFile and VoteLogFile are then unused.
+	Signer *SignerClient
 }
 
 // GetVoteLogPaths returns the copy of the vote log in the data directory, then the copy beside the keys.
@@ -87,6 +89,11 @@ type configFile struct {
 	APIKeyFile           string   `toml:"api_tls_key_file" comment:"That certificate's PEM private key. Other users may have no access to it."`
 	AllowsCleartextToken bool     `toml:"api_allow_cleartext_token" comment:"Accept the bearer token without TLS from other machines. Anyone who can read that traffic can then\nseal this member's batches: set it only behind a TLS proxy on a private link."`
 	LogLevel             string   `toml:"log_level" comment:"One of debug, info, warn and error. The log goes to standard error."`
+
+	SignerAddress         string `toml:"signer_address,omitempty"`
+	SignerTrustedFile     string `toml:"signer_certificate_file,omitempty"`
+	SignerCertificateFile string `toml:"signer_client_certificate_file,omitempty"`
+	SignerKeyFile         string `toml:"signer_client_key_file,omitempty"`
 }
 
 func newDefaultFile() configFile {
@@ -111,9 +118,14 @@ func Load(path string) (*Config, error) {
 }
 
 func parseConfig(path string, content []byte) (*Config, error) {
-	content = document.DecodeText(content)
 	file := newDefaultFile()
-	if err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(&file); err != nil {
+	return decodeFile(path, content, &file, file.buildConfig)
+}
+
+// decodeFile fills file from content, and returns the result of buildConfig for the directory of path.
+func decodeFile[T any](path string, content []byte, file any, buildConfig func(directory string) (config *T, invalidKey string, err error)) (*T, error) {
+	content = document.DecodeText(content)
+	if err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(file); err != nil {
 		return nil, describeDecodeError(path, err)
 	}
 	keyLines, err := findKeyLines(content)
@@ -124,7 +136,7 @@ func parseConfig(path string, content []byte) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	config, invalidKey, err := file.buildConfig(directory)
+	config, invalidKey, err := buildConfig(directory)
 	if err == nil {
 		return config, nil
 	}
@@ -144,31 +156,18 @@ func (file *configFile) buildConfig(directory string) (config *Config, invalidKe
 		AllowsCleartextToken: file.AllowsCleartextToken,
 		IsJoining:            file.IsJoining,
 	}
-	resolvePath := func(resolved *string, path string) error {
-		if path == "" {
-			return errors.New("path is empty")
-		}
-		if *resolved = filepath.Clean(path); !filepath.IsAbs(path) {
-			*resolved = filepath.Join(directory, path)
-		}
-		return nil
-	}
-	for _, result := range []struct {
-		key string
-		err error
-	}{
-		{"genesis_file", resolvePath(&config.GenesisFile, file.GenesisFile)},
-		{"data_dir", resolvePath(&config.DataDirectory, file.DataDirectory)},
-		{"key_file", resolvePath(&config.KeyFile, file.KeyFile)},
-		{"vote_log_file", resolvePath(&config.VoteLogFile, file.VoteLogFile)},
-		{"token_file", resolvePath(&config.TokenFile, file.TokenFile)},
+	if invalidKey, err := findInvalidKey([]keyResult{
+		{"genesis_file", resolvePath(directory, &config.GenesisFile, file.GenesisFile)},
+		{"data_dir", resolvePath(directory, &config.DataDirectory, file.DataDirectory)},
+		{"key_file", resolvePath(directory, &config.KeyFile, file.KeyFile)},
+		{"vote_log_file", resolvePath(directory, &config.VoteLogFile, file.VoteLogFile)},
+		{"token_file", resolvePath(directory, &config.TokenFile, file.TokenFile)},
 		{"advertised_address", protocol.ValidateAddress(file.AdvertisedAddress)},
 		{"peer_listen_address", validateListenAddress(file.PeerListenAddress)},
 		{"api_listen_address", validateListenAddress(file.APIListenAddress)},
-	} {
-		if result.err != nil {
-			return nil, result.key, result.err
-		}
+		{"log_level", parseLogLevel(&config.LogLevel, file.LogLevel)},
+	}); err != nil {
+		return nil, invalidKey, err
 	}
 	for _, address := range file.BootstrapAddresses {
 		if err := protocol.ValidateAddress(address); err != nil {
@@ -177,20 +176,52 @@ func (file *configFile) buildConfig(directory string) (config *Config, invalidKe
 		config.BootstrapAddresses = append(config.BootstrapAddresses, address)
 	}
 	if file.APICertificateFile != "" || file.APIKeyFile != "" {
-		if resolvePath(&config.APICertificateFile, file.APICertificateFile) != nil {
+		if resolvePath(directory, &config.APICertificateFile, file.APICertificateFile) != nil {
 			return nil, "api_tls_certificate_file", errors.New("path is empty, expected the certificate of api_tls_key_file")
 		}
-		if resolvePath(&config.APIKeyFile, file.APIKeyFile) != nil {
+		if resolvePath(directory, &config.APIKeyFile, file.APIKeyFile) != nil {
 			return nil, "api_tls_key_file", errors.New("path is empty, expected the private key of api_tls_certificate_file")
 		}
 	}
-	if config.LogLevel.UnmarshalText([]byte(file.LogLevel)) != nil {
-		return nil, "log_level", fmt.Errorf("level=%q, expected debug, info, warn or error", file.LogLevel)
+	if config.Signer, invalidKey, err = file.buildSignerClient(directory); err != nil {
+		return nil, invalidKey, err
 	}
-	if err := config.checkVoteLogPaths(); err != nil {
+	if err := checkVoteLogPaths(config.GetVoteLogPaths(), config.GenesisFile, config.KeyFile, config.TokenFile, config.APICertificateFile, config.APIKeyFile); err != nil {
 		return nil, "vote_log_file", err
 	}
 	return config, "", nil
+}
+
+// keyResult is the outcome of validating one key.
+type keyResult struct {
+	key string
+	err error
+}
+
+func findInvalidKey(results []keyResult) (invalidKey string, err error) {
+	for _, result := range results {
+		if result.err != nil {
+			return result.key, result.err
+		}
+	}
+	return "", nil
+}
+
+func resolvePath(directory string, resolved *string, path string) error {
+	if path == "" {
+		return errors.New("path is empty")
+	}
+	if *resolved = filepath.Clean(path); !filepath.IsAbs(path) {
+		*resolved = filepath.Join(directory, path)
+	}
+	return nil
+}
+
+func parseLogLevel(level *slog.Level, text string) error {
+	if level.UnmarshalText([]byte(text)) != nil {
+		return fmt.Errorf("level=%q, expected debug, info, warn or error", text)
+	}
+	return nil
 }
 
 func validateListenAddress(address string) error {

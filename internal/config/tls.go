@@ -15,17 +15,22 @@ func ReadPEMFile(path string) ([]byte, error) {
 
 // LoadAPICertificate reads the API's certificate chain and private key.
 func (config *Config) LoadAPICertificate() (tls.Certificate, error) {
-	chain, err := ReadPEMFile(config.APICertificateFile)
+	return loadKeyPair("api_tls_certificate_file", config.APICertificateFile, "api_tls_key_file", config.APIKeyFile)
+}
+
+// loadKeyPair begins an error about one of the files with its label.
+func loadKeyPair(certificateLabel, certificateFile, keyLabel, keyFile string) (tls.Certificate, error) {
+	chain, err := ReadPEMFile(certificateFile)
 	if err != nil {
-		return tls.Certificate{}, fmt.Errorf("api_tls_certificate_file: %w", err)
+		return tls.Certificate{}, fmt.Errorf("%s: %w", certificateLabel, err)
 	}
-	key, err := readSecretFile(config.APIKeyFile)
+	key, err := readSecretFile(keyFile)
 	if err != nil {
-		return tls.Certificate{}, fmt.Errorf("api_tls_key_file: %w", err)
+		return tls.Certificate{}, fmt.Errorf("%s: %w", keyLabel, err)
 	}
 	certificate, err := tls.X509KeyPair(chain, key)
 	if err != nil {
-		return tls.Certificate{}, fmt.Errorf("%s and %s: %w", config.APICertificateFile, config.APIKeyFile, err)
+		return tls.Certificate{}, fmt.Errorf("%s and %s: %w", certificateFile, keyFile, err)
 	}
 	return certificate, nil
 }

@@ -8,3 +8,11 @@ func LoadValidationSecret(keyFile string) ([]byte, error) {
 	}
 	return generations[0].Seeds.Identity[:], nil
 }
+
+// LoadValidationSecret returns the key of the node's validation record. A node without online keys uses its key for the signer's channel.
+func (config *Config) LoadValidationSecret() ([]byte, error) {
+	if config.Signer != nil {
+		return readSecretFile(config.Signer.Channel.KeyFile)
+	}
+	return LoadValidationSecret(config.KeyFile)
+}

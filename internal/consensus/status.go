@@ -70,7 +70,7 @@ const noQuorumSkipCount = 4
 // GetStatus returns the state after the latest AdvanceState.
 func (e *Engine) GetStatus() Status {
 	m, slot := e.member, &e.pacemaker.Slot
-	isBehind, latest := !e.recovery.HasQuorum || m.IsAwaitingSet, m.Trust.GetLatestVerifier().MemberSet
+	isBehind, latest := !e.recovery.IsCurrent() || m.IsAwaitingSet, m.Trust.GetLatestVerifier().MemberSet
 	status := Status{
 		State: StateVoting, SetNumber: m.Verifier.MemberSet.Number, Round: m.Round, Batch: m.Head.Header.Batch,
 		Coordinator: m.GetCoordinator(m.Round), IsCatchingUp: isBehind || e.recovery.IsPendingRoundOpen(),
@@ -84,6 +84,8 @@ func (e *Engine) GetStatus() Status {
 	case m.Self.ID < latest.NextMemberID && latest.FindMember(m.Self.ID) == nil:
 		// The member was removed, so nobody sends it certificates.
 		status.State, status.Reason, status.IsCatchingUp = StateRecovering, ReasonNotMember, true
+	case e.recovery.Suspension != "":
+		status.State, status.Reason = StateRecovering, e.recovery.Suspension
 	case isBehind:
 		status.State, status.Reason = StateRecovering, ReasonCatchingUp
 	case !m.Self.IsMember():

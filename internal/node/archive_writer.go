@@ -123,7 +123,9 @@ func (writer *archiveWriter) followActions(engine *consensus.Engine, now consens
 }
 
 func (writer *archiveWriter) addCheckpoint(engine *consensus.Engine) {
-	writer.pending.voteLogSequence = writer.signer.GetSequence()
+	if writer.signer != nil {
+		writer.pending.voteLogSequence = writer.signer.GetSequence()
+	}
 	writer.pending.checkpoint = codec.Encode(engine.BuildCheckpoint())
 }
 
@@ -209,8 +211,11 @@ func (writer *archiveWriter) writeJob(job archiveJob) error {
 		return err
 	}
 	writer.unsynced = nil
-	writer.signer.Release(job.voteLogSequence)
-	writer.status.isVoteLogFull.Store(false)
+	// A remote signer keeps its own checkpoint.
+	if writer.signer != nil {
+		writer.signer.Release(job.voteLogSequence)
+		writer.status.isVoteLogFull.Store(false)
+	}
 	signalChannel(writer.scrubWake)
 	return nil
 }

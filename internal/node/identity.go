@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,41 +25,84 @@ import (
 // errNotMember reports online keys that no known member set holds.
 var errNotMember = errors.New("no member has the keys")
 
+// identitySigner is one generation's identity key, in this process or in a remote signer.
+type identitySigner interface {
+	GetIdentityKey() protocol.PublicKey
+	GetKeySequence() uint32
+	GetLinkSigner() crypto.Signer
+	RequestAddress(address string, minSequence uint64) (protocol.AddressRecord, error)
+	RequestReadiness(statement protocol.Readiness) (protocol.Signature, error)
+}
+
+// localKeys is a generation from the node's own key file.
+type localKeys struct {
+	*signer.OnlineKeys
+	networkID   protocol.Hash
+	keySequence uint32
+}
+
+func (keys localKeys) GetKeySequence() uint32 { return keys.keySequence }
+
+func (keys localKeys) RequestAddress(address string, minSequence uint64) (protocol.AddressRecord, error) {
+	return keys.SignAddress(address, minSequence), nil
+}
+
+func (keys localKeys) RequestReadiness(statement protocol.Readiness) (protocol.Signature, error) {
+	return keys.SignReadiness(keys.networkID, statement), nil
+}
+
 // identity is the member that this node runs as.
 type identity struct {
 	id       protocol.MemberID
 	ownerKey protocol.PublicKey
 	// keys are those of the latest member set at the start that holds any of generations.
-	keys *signer.OnlineKeys
-	// generations holds the content of the key file, by identity key.
-	generations atomic.Pointer[map[protocol.PublicKey]*signer.OnlineKeys]
+	keys identitySigner
+	// readKeys returns the content of the key file, oldest first, and source names that file.
+	readKeys func() ([]identitySigner, error)
+	source   string
+	// generations is the latest result of readKeys.
+	generations atomic.Pointer[[]identitySigner]
 }
 
-func (own *identity) loadKeyFile(path string) error {
-	generations, err := config.LoadOnlineKeys(path)
-	if err != nil {
-		return err
-	}
-	byIdentityKey := make(map[protocol.PublicKey]*signer.OnlineKeys)
+func (n *node) readKeyFile() (keys []identitySigner, err error) {
+	generations, err := config.LoadOnlineKeys(n.config.KeyFile)
 	for _, generation := range generations {
-		keys := signer.NewOnlineKeys(generation.Seeds)
-		byIdentityKey[keys.GetIdentityKey()] = keys
+		keys = append(keys, localKeys{signer.NewOnlineKeys(generation.Seeds), n.getVerifier().NetworkID, generation.KeySequence})
 	}
-	own.generations.Store(&byIdentityKey)
+	return keys, err
+}
+
+func (own *identity) loadKeys() error {
+	generations, err := own.readKeys()
+	if err == nil {
+		own.generations.Store(&generations)
+	}
+	return err
+}
+
+// findKeys returns nil if the key file lacks identityKey.
+func (own *identity) findKeys(identityKey protocol.PublicKey) identitySigner {
+	for _, keys := range *own.generations.Load() {
+		if keys.GetIdentityKey() == identityKey {
+			return keys
+		}
+	}
 	return nil
 }
 
-func (own *identity) findKeys(identityKey protocol.PublicKey) *signer.OnlineKeys {
-	return (*own.generations.Load())[identityKey]
+// findMemberKeys returns nil unless the key file holds this member's keys in set.
+func (own *identity) findMemberKeys(set *protocol.MemberSet) identitySigner {
+	if member := set.FindMember(own.id); member != nil {
+		return own.findKeys(member.IdentityKey)
+	}
+	return nil
 }
 
 // findSetKeys implements signer.Options.FindKeys.
 func (n *node) findSetKeys(memberSetHash protocol.Hash) signer.Keys {
 	if verifier, err := n.trust.FindVerifier(memberSetHash); err == nil {
-		if member := verifier.MemberSet.FindMember(n.identity.id); member != nil {
-			if keys := n.identity.findKeys(member.IdentityKey); keys != nil {
-				return keys
-			}
+		if keys, isLocal := n.identity.findMemberKeys(verifier.MemberSet).(localKeys); isLocal {
+			return keys.OnlineKeys
 		}
 	}
 	return nil
@@ -66,7 +110,7 @@ func (n *node) findSetKeys(memberSetHash protocol.Hash) signer.Keys {
 
 // selectKeys implements consensus.Config.SelectKeys.
 func (n *node) selectKeys(verifier *protocol.Verifier) bool {
-	return n.findSetKeys(verifier.MemberSetHash) != nil
+	return n.identity.findMemberKeys(verifier.MemberSet) != nil
 }
 
 // findSelf reports whether set holds keys of the key file, and then runs the node as that member.
@@ -89,26 +133,35 @@ func (n *node) findSelfInTrustStore(lowestNumber uint32) bool {
 	return false
 }
 
-// loadIdentity reads the genesis and the stored handovers, and finds the member whose keys are in the key file.
-func (n *node) loadIdentity() (err error) {
+// loadTrustStore reads the genesis and the stored handovers.
+func (n *node) loadTrustStore() (err error) {
 	if n.genesis, err = config.LoadGenesis(n.config.GenesisFile); err != nil {
 		return err
 	}
-	secret, err := config.LoadValidationSecret(n.config.KeyFile)
+	secret, err := n.config.LoadValidationSecret()
 	if err != nil {
 		return err
 	}
 	if n.handovers, n.trust, err = handoverlog.OpenWithGenesis(n.config.DataDirectory, secret, n.genesis); err != nil {
 		return fmt.Errorf("%s: %w", n.config.GenesisFile, err)
 	}
-	if n.descriptors, err = descriptors.ComputeBudget(descriptors.ReadLimit(), n.getVerifier().GetMemberCount()); err != nil {
-		return err
+	n.descriptors, err = descriptors.ComputeBudget(descriptors.ReadLimit(), n.getVerifier().GetMemberCount())
+	return err
+}
+
+// loadIdentity finds the member whose keys are in the key file.
+func (n *node) loadIdentity() error {
+	if n.signerClient == nil {
+		n.identity.readKeys, n.identity.source = n.readKeyFile, n.config.KeyFile
+		if err := n.identity.loadKeys(); err != nil {
+			return err
+		}
 	}
-	if err := n.identity.loadKeyFile(n.config.KeyFile); err != nil || n.findSelfInTrustStore(0) {
-		return err
+	if n.findSelfInTrustStore(0) {
+		return nil
 	}
 	return fmt.Errorf("%w in %s: build the genesis %s with this firm's %s, or set join = true if the firm joins a running network",
-		errNotMember, n.config.KeyFile, n.config.GenesisFile, config.MemberFileName)
+		errNotMember, n.identity.source, n.config.GenesisFile, config.MemberFileName)
 }
 
 // loadOrAwaitIdentity is loadIdentity for a node that may have to learn its member set from its peers.
@@ -118,11 +171,12 @@ func (n *node) loadOrAwaitIdentity(ctx context.Context) error {
 		return err
 	}
 	// Keys from a rotation are in no genesis, so their absence is no mistake.
-	generations, _ := config.LoadOnlineKeys(n.config.KeyFile)
-	if len(generations) == 0 || !n.config.IsJoining && generations[len(generations)-1].KeySequence == 0 {
+	generations := *n.identity.generations.Load()
+	latest := generations[len(generations)-1]
+	if !n.config.IsJoining && latest.GetKeySequence() == 0 {
 		return err
 	}
-	return n.awaitAdmission(ctx, signer.NewOnlineKeys(generations[len(generations)-1].Seeds).GetIdentityKey())
+	return n.awaitAdmission(ctx, latest.GetIdentityKey())
 }
 
 // awaitAdmission queries the members until a member set, current or named, holds this node's keys.
@@ -142,7 +196,7 @@ func (n *node) awaitAdmission(ctx context.Context, identityKey protocol.PublicKe
 	if err != nil {
 		return err
 	}
-	n.logger.Warn("no known member set has this node's keys; it waits until one does", "key_file", n.config.KeyFile, "api", apiURL)
+	n.logger.Warn("no known member set has this node's keys; it waits until one does", "key_file", n.identity.source, "api", apiURL)
 	waiting, stop := context.WithCancel(ctx)
 	defer stop()
 	var searchedCount uint32

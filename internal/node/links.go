@@ -85,24 +85,46 @@ func (links *peerLinks) SamplePeers(count int) []protocol.MemberID {
 	return ids[:min(count, len(ids))]
 }
 
-func (n *node) openNetwork() error {
+func (n *node) openNetwork() (err error) {
+	n.links.admission = n.admission
+	if n.signerClient != nil {
+		n.links.network = &n.signerClient.network
+		n.closers = append(n.closers, n.links.network.Close)
+		// A standby finds a wrong address now, and not when it has to take over.
+		listener, err := listenTCP("peer_listen_address", n.config.PeerListenAddress)
+		if err != nil {
+			return err
+		}
+		return listener.Close()
+	}
+	if n.links.network, err = n.openMesh(); err == nil {
+		n.closers = append(n.closers, n.links.network.Close)
+	}
+	return err
+}
+
+func (n *node) newRouter() *router {
+	return &router{logger: n.logger, links: n.links, engine: n.engine, services: &n.services}
+}
+
+// openMesh needs the membership service's mutex once that runs.
+func (n *node) openMesh() (transport.Network, error) {
 	redialRate, err := hosttuning.ReadRedialRate()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	listener, err := listenTCP("peer_listen_address", n.config.PeerListenAddress)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	n.links.admission = n.admission
-	n.links.network, err = n.environment.OpenNetwork(transport.Config{
+	mesh, err := n.environment.OpenNetwork(transport.Config{
 		Self:        transport.PeerID(n.identity.id),
 		Identity:    n.services.membership.linkKeys.GetLinkSigner(),
 		NetworkID:   n.getVerifier().NetworkID,
 		Listener:    listener,
 		Peers:       n.services.membership.listPeers(),
 		AnswerQuery: n.services.membership.answerQuery,
-		Handler:     &router{logger: n.logger, links: n.links, engine: n.engine, services: &n.services},
+		Handler:     n.newRouter(),
 		Logger:      n.logger,
 		Period:      getPeriod(n.trust),
 		Admission:   n.admission,
@@ -114,10 +136,9 @@ func (n *node) openNetwork() error {
 		MaxAnonymousCount: n.descriptors.AnonymousCount,
 	})
 	if err != nil {
-		return errors.Join(err, listener.Close())
+		return nil, errors.Join(err, listener.Close())
 	}
-	n.closers = append(n.closers, n.links.network.Close)
-	return nil
+	return mesh, nil
 }
 
 // SendMessage may be called from any task. It never blocks.

@@ -16,13 +16,11 @@ import (
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/atomicfile"
-	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 )
@@ -39,7 +37,6 @@ const (
 
 // membershipService drives the membership manager on a goroutine of its own.
 type membershipService struct {
-	config   *config.Config
 	logger   *slog.Logger
 	trust    *protocol.TrustStore
 	clock    *clock
@@ -59,7 +56,7 @@ type membershipService struct {
 	manager          *membership.Manager
 	queriedAddresses map[string]bool
 	// linkKeys are those that the transport presents.
-	linkKeys        *signer.OnlineKeys
+	linkKeys        identitySigner
 	areKeysMissing  bool
 	nextKeyFileRead time.Duration
 	afterAdvance    func()
@@ -73,7 +70,7 @@ func (n *node) newMembershipService(applicantKey *protocol.PublicKey, offenders 
 		return nil, err
 	}
 	service := &membershipService{
-		config: n.config, logger: n.logger, trust: n.trust, clock: n.clock, identity: &n.identity, links: n.links, engine: n.engine,
+		logger: n.logger, trust: n.trust, clock: n.clock, identity: &n.identity, links: n.links, engine: n.engine,
 		claimQuota: admission.NewQuota(admission.Rate{PerSecond: claimRate, Burst: claimRate}, admission.Rate{}),
 		events:     newInbox(), queriedAddresses: make(map[string]bool),
 	}
@@ -83,14 +80,16 @@ func (n *node) newMembershipService(applicantKey *protocol.PublicKey, offenders 
 		BootstrapAddresses: n.config.BootstrapAddresses, AdvertisedAddress: n.config.AdvertisedAddress,
 		SignAddress: func(identityKey protocol.PublicKey, sequence uint64) (protocol.AddressRecord, bool) {
 			if keys := n.identity.findKeys(identityKey); keys != nil {
-				return keys.SignAddress(n.config.AdvertisedAddress, sequence), true
+				record, err := keys.RequestAddress(n.config.AdvertisedAddress, sequence)
+				return record, err == nil
 			}
 			return protocol.AddressRecord{}, false
 		},
 		ApplicantKey: applicantKey, Offenders: offenders,
 		SignReadiness: func(identityKey protocol.PublicKey, statement protocol.Readiness) (protocol.Signature, bool) {
 			if keys := n.identity.findKeys(identityKey); keys != nil && canVote() {
-				return keys.SignReadiness(n.getVerifier().NetworkID, statement), true
+				signature, err := keys.RequestReadiness(statement)
+				return signature, err == nil
 			}
 			return protocol.Signature{}, false
 		},
@@ -236,7 +235,7 @@ func (service *membershipService) listPeers() (peers []transport.Peer) {
 }
 
 // listOwnKeys returns this member's keys in the current and the named set, with nil for those that the key file lacks.
-func (service *membershipService) listOwnKeys() (keys []*signer.OnlineKeys) {
+func (service *membershipService) listOwnKeys() (keys []identitySigner) {
 	for _, verifier := range []*protocol.Verifier{service.trust.GetLatestVerifier(), service.manager.GetNamedSet()} {
 		if verifier == nil {
 			continue
@@ -249,7 +248,7 @@ func (service *membershipService) listOwnKeys() (keys []*signer.OnlineKeys) {
 }
 
 // chooseLinkKeys prefers the named set's keys, so that links are renewed before the handover.
-func (service *membershipService) chooseLinkKeys() *signer.OnlineKeys {
+func (service *membershipService) chooseLinkKeys() identitySigner {
 	chosen := service.identity.keys
 	if service.linkKeys != nil {
 		chosen = service.linkKeys
@@ -266,14 +265,14 @@ func (service *membershipService) chooseLinkKeys() *signer.OnlineKeys {
 func (service *membershipService) watchKeyFile() {
 	isMissing := func() bool { return slices.Contains(service.listOwnKeys(), nil) }
 	if now := service.clock.readMonotonic(); now >= service.nextKeyFileRead && isMissing() {
-		err := service.identity.loadKeyFile(service.config.KeyFile)
+		err := service.identity.loadKeys()
 		service.nextKeyFileRead = now + keyFileInterval*getPeriod(service.trust)
 		if !isMissing() {
 			service.supplyCandidates()
 			service.manager.RefreshOwnAddress()
 			signalChannel(service.events.wake)
 		} else if !service.areKeysMissing {
-			service.logger.Error("key_file lacks this member's rotated keys; the node cannot vote with them until it has them", "key_file", service.config.KeyFile, "error", err)
+			service.logger.Error("key_file lacks this member's rotated keys; the node cannot vote with them until it has them", "key_file", service.identity.source, "error", err)
 		}
 	}
 	service.areKeysMissing = isMissing()
@@ -306,6 +305,12 @@ func startQuery[T any, Response interface {
 
 // answerQuery implements transport.Config.AnswerQuery.
 func (service *membershipService) answerQuery(encoded []byte) []byte {
+	if request := new(wire.HeadRequest); codec.Decode(encoded, request) == nil {
+		if head := service.head.Load(); head != nil && head.Header.Batch > request.AfterBatch {
+			return codec.Encode(head)
+		}
+		return nil
+	}
 	defer service.lockManager()()
 	if request := new(wire.DirectoryRequest); codec.Decode(encoded, request) == nil {
 		return codec.Encode(service.manager.BuildDirectory(request))

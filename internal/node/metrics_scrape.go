@@ -86,7 +86,11 @@ func (metrics *nodeMetrics) collectStorage(samples scrape) {
 	for file, timer := range map[string]*syncTimer{"vote_log": metrics.voteLogSync, "archive": metrics.archiveSync} {
 		samples.addGauge("laketon_sync_pending_seconds", "The age of the durable write in progress, or 0.", timer.getPendingDuration().Seconds(), "file", file)
 	}
-	for setting, path := range map[string]string{"data_dir": metrics.config.DataDirectory, "vote_log_file": filepath.Dir(metrics.config.VoteLogFile)} {
+	paths := map[string]string{"data_dir": metrics.config.DataDirectory}
+	if metrics.config.Signer == nil {
+		paths["vote_log_file"] = filepath.Dir(metrics.config.VoteLogFile)
+	}
+	for setting, path := range paths {
 		// A file system that cannot be read reports no space.
 		var fileSystem syscall.Statfs_t
 		_ = syscall.Statfs(path, &fileSystem)

@@ -23,6 +23,7 @@ import (
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/consensus/recovery"
 	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/protocol"
@@ -85,19 +86,21 @@ type node struct {
 	clock       *clock
 	credentials credentials
 
-	genesis     *document.Genesis
-	trust       *protocol.TrustStore
-	identity    identity
-	handovers   *handoverlog.Log
-	signer      *signer.Signer
-	archive     *archive.Archive
-	feed        *feed.Feed
-	accused     *accused.Table
-	server      *api.Server
-	apiSocket   *os.File
-	descriptors descriptors.Budget
-	stamps      *stamp.Pool
-	admission   *admission.Controller
+	genesis   *document.Genesis
+	trust     *protocol.TrustStore
+	identity  identity
+	handovers *handoverlog.Log
+	// Exactly one of signer and signerClient is set.
+	signer       *signer.Signer
+	signerClient *signerClient
+	archive      *archive.Archive
+	feed         *feed.Feed
+	accused      *accused.Table
+	server       *api.Server
+	apiSocket    *os.File
+	descriptors  descriptors.Budget
+	stamps       *stamp.Pool
+	admission    *admission.Controller
 
 	engine   *engineHandle
 	links    *peerLinks
@@ -119,7 +122,8 @@ func Run(ctx context.Context, configuration *config.Config, environment Environm
 	hosttuning.ResetTimerSlack()
 	n := newNode(configuration, environment)
 	return n.runSteps(
-		n.lockDirectories, n.credentials.loadFiles, func() error { return n.loadOrAwaitIdentity(ctx) },
+		n.lockDirectories, n.credentials.loadFiles, n.loadTrustStore,
+		func() error { return n.connectSigner(ctx) }, func() error { return n.loadOrAwaitIdentity(ctx) },
 		n.openSigner, n.openArchive, n.createEngine, n.createServices, n.restoreEngine, n.openNetwork,
 		func() error { return n.runServices(ctx) },
 	)
@@ -181,10 +185,17 @@ func (n *node) createEngine() error {
 		return fmt.Errorf("seed random generator: %w", err)
 	}
 	n.stamps, n.admission = n.newStampPool(), admission.NewController(getPeriod(n.trust), n.getVerifier().GetMemberCount())
+	var voteLog recovery.VoteLog = n.signer
+	if n.signerClient != nil {
+		voteLog = &n.signerClient.voteLog
+	}
 	n.engine.engine = consensus.New(consensus.Config{
 		Genesis: n.trust.GetVerifier(0), Trust: n.trust, SelectKeys: n.selectKeys, Offenders: &n.admission.Offenders,
-		Self: n.identity.id, Signer: n.signer, Stamps: n.stamps, Random: rand.New(rand.NewChaCha8(seed)), AsksQuorumFirst: hosttuning.IsSharedHost(),
+		Self: n.identity.id, Signer: voteLog, Stamps: n.stamps, Random: rand.New(rand.NewChaCha8(seed)), AsksQuorumFirst: hosttuning.IsSharedHost(),
 	}, n.clock.readInstant())
+	if n.signerClient != nil {
+		n.engine.engine.SuspendSigning(n.clock.readInstant(), consensus.ReasonStandby)
+	}
 	n.status = newStatusBoard(n.identity.id, n.clock, n.engine.engine)
 	n.services.seals = newSealService(n.engine)
 	n.feed = feed.New(n.trust, n.archive)

@@ -16,7 +16,7 @@ type services struct {
 	survey       *healthSurvey
 	sealWriter   *sealWriter
 	seals        *sealService
-	signing      *signingService
+	signing      signingBackend
 	archive      *archiveWriter
 	history      *replica.HistoryServer
 	backfill     *replica.Backfill
@@ -35,7 +35,6 @@ func (n *node) createServices() (err error) {
 	s.metrics = n.newMetrics()
 	s.clockMonitor = newClockMonitor(n.trust, n.clock, n.links)
 	s.survey = n.newHealthSurvey()
-	s.signing = n.newSigningService()
 	replicaConfig := replica.Config{
 		Trust: n.trust, Archive: n.archive, Peers: n.links,
 		IsAccused: n.accused.IsAccused, ReportFork: n.engine.reportFork, NotifyArchiveChanged: n.feed.NotifyArchiveChanged,
@@ -52,6 +51,11 @@ func (n *node) createServices() (err error) {
 		return err
 	}
 	s.stamps = n.newStampService()
+	if n.signerClient != nil {
+		s.signing = n.newLeaseService()
+	} else {
+		s.signing = n.newSigningService()
+	}
 	if s.threads, err = hosttuning.NewThreadScaler(n.engine.inbox.wake); err != nil {
 		return err
 	}

@@ -18,6 +18,13 @@ const signingQueueLength = 64
 // minSlowWriteDuration keeps the readiness of a node from flapping at short periods.
 const minSlowWriteDuration = 500 * time.Millisecond
 
+// signingBackend performs the engine's requests for signatures, in this process or through a remote signer.
+type signingBackend interface {
+	// requestSignatures runs on the voting loop. It removes the UnloggedRequests that it takes from actions.
+	requestSignatures(actions *consensus.Actions)
+	runSigner(ctx context.Context)
+}
+
 type signingJob struct {
 	// Exactly one field is set.
 	horizon *signer.Position
@@ -91,40 +98,30 @@ func (service *signingService) runSigner(ctx context.Context) {
 
 // watchWrite reports the vote log as slow once a write has taken a period, which no round waits for,
 // and for two periods after it. The caller calls finish when the write has returned.
-func (service *signingService) watchWrite() (finish func()) {
-	limit := max(getPeriod(service.trust), minSlowWriteDuration)
-	deadline := service.clock.readMonotonic() + limit
-	service.status.voteLogSlowFrom.Store(int64(deadline))
+func (board *statusBoard) watchWrite(period time.Duration) (finish func()) {
+	limit := max(period, minSlowWriteDuration)
+	deadline := board.clock.readMonotonic() + limit
+	board.voteLogSlowFrom.Store(int64(deadline))
 	return func() {
-		if now := service.clock.readMonotonic(); now > deadline {
-			service.status.voteLogSlowUntil.Store(int64(now + 2*limit))
+		if now := board.clock.readMonotonic(); now > deadline {
+			board.voteLogSlowUntil.Store(int64(now + 2*limit))
 		}
-		service.status.voteLogSlowFrom.Store(0)
+		board.voteLogSlowFrom.Store(0)
 	}
 }
 
 func (service *signingService) performSigningJob(job signingJob) error {
-	defer service.watchWrite()()
+	defer service.status.watchWrite(getPeriod(service.trust))()
 	if job.horizon != nil {
 		return service.signer.RecordHorizon(*job.horizon)
 	}
 	service.syncTimer.startWrite()
-	signed, err := service.signRequest(*job.request)
+	verifier, _ := service.trust.FindVerifier(job.request.Statement.MemberSetHash) // It is nil after an error.
+	signed, err := service.signer.SignInRound(*job.request, verifier)
 	service.syncTimer.finishWrite(err)
 	if err == nil {
 		service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleSigned(now, signed) })
 	}
 	service.seals.handleSigned(job.request, signed, err)
 	return err
-}
-
-// signRequest uses the sync of a prepare vote for the rest of the round (journal/pairing-check.md).
-func (service *signingService) signRequest(request signer.Request) (signer.Signed, error) {
-	prepare, commit := request.Statement, request.Statement
-	commit.Type = protocol.TypeCommit
-	verifier, err := service.trust.FindVerifier(prepare.MemberSetHash)
-	if err != nil || prepare.Type != protocol.TypePrepare {
-		return service.signer.Sign(request)
-	}
-	return service.signer.SignAndPrecompute(request, commit, func() { verifier.PrecomputeVotes(prepare, commit) })
 }

@@ -39,6 +39,8 @@ type statusBoard struct {
 
 	// isVoteLogFull lasts from the signer's refusal until it signs again or the archive releases records.
 	isVoteLogFull atomic.Bool
+	// isSignerClockWrong is set while a remote signer's clock differs from this node's by more than the time bound.
+	isSignerClockWrong atomic.Bool
 	// The vote log is slow after voteLogSlowFrom, the deadline of a pending write, and before voteLogSlowUntil. Both are monotonic times, or 0.
 	voteLogSlowFrom, voteLogSlowUntil atomic.Int64
 }
@@ -79,13 +81,13 @@ func (board *statusBoard) combineStatus(snapshot *statusSnapshot, now time.Durat
 		return status
 	case now-snapshot.takenAt > snapshot.pauseLimit:
 		status.Reason, status.IsCatchingUp = consensus.ReasonCatchingUp, true
-	case status.Reason == consensus.ReasonNotMember:
+	case status.Reason == consensus.ReasonNotMember, status.Reason == consensus.ReasonStandby, status.Reason == consensus.ReasonSignerUnreachable:
 		return status
 	case board.isVoteLogFull.Load():
 		status.Reason = reasonVoteLogFull
 	case slowFrom != 0 && now > slowFrom || now < time.Duration(board.voteLogSlowUntil.Load()):
 		status.Reason = reasonVoteLogSlow
-	case snapshot.isClockWrong && status.State != consensus.StateRecovering:
+	case (snapshot.isClockWrong || board.isSignerClockWrong.Load()) && status.State != consensus.StateRecovering:
 		status.Reason = reasonClockOffset
 	default:
 		return status

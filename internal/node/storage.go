@@ -1,14 +1,11 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
-
-	"github.com/gofrs/flock"
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
@@ -27,18 +24,16 @@ func (n *node) lockDirectories() error {
 	if err := os.MkdirAll(n.config.DataDirectory, 0o700); err != nil {
 		return fmt.Errorf("create data directory: %w", err)
 	}
-	for _, path := range n.config.GetVoteLogPaths() {
-		lock := flock.New(path + ".lock")
-		isLocked, err := lock.TryLock()
-		if err != nil {
-			return fmt.Errorf("lock directory %s: %w", filepath.Dir(path), err)
-		}
-		if !isLocked {
-			return fmt.Errorf("lock directory %s: another laketon process is using it", filepath.Dir(path))
-		}
-		n.closers = append(n.closers, lock.Close)
+	paths := n.config.GetVoteLogPaths()
+	locked := paths[:]
+	if n.config.Signer != nil {
+		locked = locked[:1]
 	}
-	return nil
+	unlock, err := signer.LockDirectories(locked...)
+	if err == nil {
+		n.closers = append(n.closers, unlock)
+	}
+	return err
 }
 
 func (n *node) openVoteLogs() (copies [2]signer.File, err error) {
@@ -52,27 +47,20 @@ func (n *node) openVoteLogs() (copies [2]signer.File, err error) {
 }
 
 func (n *node) openSigner() error {
+	if n.signerClient != nil {
+		return nil
+	}
 	copies, err := n.openVoteLogs()
 	if err != nil {
 		return err
 	}
-	if n.signer, err = signer.Open(n.getVerifier().NetworkID, n.identity.keys, copies, signer.Options{OwnerKey: n.identity.ownerKey, FindKeys: n.findSetKeys}); err != nil {
-		return n.describeLogError(err)
+	if n.signer, err = signer.Open(n.getVerifier().NetworkID, n.identity.keys.(localKeys).OnlineKeys, copies, signer.Options{OwnerKey: n.identity.ownerKey, FindKeys: n.findSetKeys}); err != nil {
+		return signer.DescribeLogError(err, n.config.GetVoteLogPaths())
 	}
 	if n.signer.IsLost() {
 		n.logger.Warn("vote log is missing or damaged; this node votes again once a quorum of voting members has replied", "paths", n.config.GetVoteLogPaths())
 	}
 	return nil
-}
-
-// describeLogError names the files behind the copy numbers in an error of the signer.
-func (n *node) describeLogError(err error) error {
-	paths := n.config.GetVoteLogPaths()
-	err = fmt.Errorf("%w (copy 0 is %s, copy 1 is %s)", err, paths[0], paths[1])
-	if errors.Is(err, signer.ErrLogIncompatible) {
-		return fmt.Errorf("%w: check that genesis_file, key_file, data_dir and vote_log_file are those of one member in one network", err)
-	}
-	return err
 }
 
 func (n *node) openArchive() (err error) {
@@ -91,7 +79,11 @@ func (n *node) restoreEngine() error {
 	if err != nil {
 		return err
 	}
-	for _, request := range append([]signer.Request{{Attachment: checkpoint}}, n.signer.TakeLoggedRequests()...) {
+	stored := []signer.Request{{Attachment: checkpoint}}
+	if n.signer != nil {
+		stored = append(stored, n.signer.TakeLoggedRequests()...)
+	}
+	for _, request := range stored {
 		if len(request.Attachment) == 0 {
 			continue
 		}
@@ -128,8 +120,11 @@ func restoreRounds(engine *consensus.Engine, stored *archive.Archive) error {
 // can help a stalled cluster to advance. The member may then contradict a vote
 // that the log has lost, and so counts among the faulty members.
 func AcceptRisk(configuration *config.Config) error {
+	if configuration.Signer != nil {
+		return fmt.Errorf("the vote log is with the signer at %s: run recover there, with the signer's configuration", configuration.Signer.Address)
+	}
 	n := newNode(configuration, Environment{})
-	return n.runSteps(n.lockDirectories, n.loadIdentity, func() error {
+	return n.runSteps(n.lockDirectories, n.loadTrustStore, n.loadIdentity, func() error {
 		copies, err := n.openVoteLogs()
 		if err != nil {
 			return err

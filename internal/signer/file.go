@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/gofrs/flock"
+
 	"laketon.example/laketon/internal/atomicfile"
 )
 
@@ -34,6 +36,38 @@ func OpenLogFile(path string) (File, error) {
 		return nil, fmt.Errorf("open vote log: %w", err)
 	}
 	return enableDirectWrites(file), nil
+}
+
+// LockDirectories keeps a second process away from the directories of logPaths until unlock is called.
+func LockDirectories(logPaths ...string) (unlock func() error, err error) {
+	var locks []*flock.Flock
+	unlock = func() (err error) {
+		for _, lock := range locks {
+			err = errors.Join(err, lock.Close())
+		}
+		return err
+	}
+	for _, path := range logPaths {
+		lock := flock.New(path + ".lock")
+		isLocked, err := lock.TryLock()
+		if err == nil && !isLocked {
+			err = errors.New("another laketon process is using it")
+		}
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("lock directory %s: %w", filepath.Dir(path), err), unlock())
+		}
+		locks = append(locks, lock)
+	}
+	return unlock, nil
+}
+
+// DescribeLogError names the files behind the copy numbers in an error of [Open].
+func DescribeLogError(err error, paths [2]string) error {
+	err = fmt.Errorf("%w (copy 0 is %s, copy 1 is %s)", err, paths[0], paths[1])
+	if errors.Is(err, ErrLogIncompatible) {
+		return fmt.Errorf("%w: check that genesis_file, key_file, data_dir and vote_log_file are those of one member in one network", err)
+	}
+	return err
 }
 
 func openPreallocated(path string, flags int) (diskFile, error) {

@@ -109,7 +109,7 @@ func (s *superblock) Transcode(c *codec.Codec) {
 	s.identity.Transcode(c)
 	c.Bool(&s.isLost)
 	c.Bool(&s.isRepairing)
-	s.floor.transcodeFields(c)
+	s.floor.TranscodeFields(c)
 	c.Uint64(&s.gapSequence)
 	c.Uint64(&s.riskSequence)
 }
@@ -156,10 +156,10 @@ func (r *record) Transcode(c *codec.Codec) {
 	c.Uint64(&r.sequence)
 	c.Uint64(&r.startBlock)
 	c.Uint64(&r.tailSequence)
-	r.recycled.position.transcodeFields(c)
+	r.recycled.position.TranscodeFields(c)
 	c.Uint64(&r.recycled.sealBatch)
 	c.Uint64(&r.headerVoteSequence)
-	r.transcodeFields(c)
+	r.TranscodeFields(c)
 	r.Statement.Transcode(c)
 	c.String(&r.attachment, MaxAttachmentSize)
 }

@@ -21,7 +21,8 @@ func (p Position) IsBefore(other Position) bool {
 // String returns "SetNumber/Round".
 func (p Position) String() string { return fmt.Sprintf("%d/%d", p.SetNumber, p.Round) }
 
-func (p *Position) transcodeFields(c *codec.Codec) {
+// TranscodeFields passes both fields to c.
+func (p *Position) TranscodeFields(c *codec.Codec) {
 	c.Uint32(&p.SetNumber)
 	c.Uint64(&p.Round)
 }

@@ -81,6 +81,10 @@ func (h *history) checkEntry(candidate *entry) (isLogged bool, err error) {
 	return false, nil
 }
 
+func (h *history) accountsForEntry(candidate *entry) bool {
+	return !h.floor.IsBefore(candidate.Position) || h.recycled.coversEntry(candidate) || h.containsStatement(&candidate.Statement)
+}
+
 func (h *history) containsStatement(statement *protocol.Statement) bool {
 	for index := range h.entries {
 		if h.entries[index].Statement == *statement {

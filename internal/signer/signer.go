@@ -41,6 +41,10 @@ type Request struct {
 	Statement protocol.Statement
 	// Attachment is logged with the statement. It has at most MaxAttachmentSize bytes.
 	Attachment []byte
+	// Header is that of a proposal or a prepare vote, and HeaderSignature the coordinator's for a
+	// prepare vote. A remote signer checks them. They are not logged.
+	Header          *protocol.Header
+	HeaderSignature protocol.Signature
 }
 
 func (request *Request) validateFields() error {
@@ -108,7 +112,7 @@ func Open(networkID protocol.Hash, keys Keys, copies [2]File, options Options) (
 	}
 	for _, logged := range log.records {
 		s.history.addEntry(logged.entry)
-		s.loggedRequests = append(s.loggedRequests, Request{logged.Position, logged.Statement, []byte(logged.attachment)})
+		s.loggedRequests = append(s.loggedRequests, Request{Position: logged.Position, Statement: logged.Statement, Attachment: []byte(logged.attachment)})
 		logged.attachment = ""
 	}
 	return s, nil
@@ -125,6 +129,17 @@ func (s *Signer) SignAndPrecompute(request Request, next protocol.Statement, pre
 		precompute()
 		s.precomputeShare(next)
 	})
+}
+
+// SignInRound is Sign, and uses the sync of a prepare vote for the rest of its round (journal/pairing-check.md).
+// verifier is that of the request's member set, or nil.
+func (s *Signer) SignInRound(request Request, verifier *protocol.Verifier) (Signed, error) {
+	prepare, commit := request.Statement, request.Statement
+	commit.Type = protocol.TypeCommit
+	if verifier == nil || prepare.Type != protocol.TypePrepare {
+		return s.Sign(request)
+	}
+	return s.SignAndPrecompute(request, commit, func() { verifier.PrecomputeVotes(prepare, commit) })
 }
 
 func (s *Signer) signRequest(request Request, duringSync func()) (Signed, error) {
@@ -264,7 +279,7 @@ func (s *Signer) IsRiskAccepted() bool {
 func (s *Signer) Contains(position Position, statement protocol.Statement) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return !s.history.floor.IsBefore(position) || s.history.recycled.coversEntry(&entry{position, statement}) || s.history.containsStatement(&statement)
+	return s.history.accountsForEntry(&entry{position, statement})
 }
 
 // TakeLoggedRequests returns the records that Open found, oldest first. Later calls return nil.

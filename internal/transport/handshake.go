@@ -57,13 +57,21 @@ type hello struct {
 	Sequence uint64
 }
 
-func (m *Mesh) encodePreambleMessage(from, to PeerID) []byte {
-	message := append([]byte(preambleDomain), m.config.NetworkID[:]...)
+func encodePreambleMessage(networkID [32]byte, from, to PeerID) []byte {
+	message := append([]byte(preambleDomain), networkID[:]...)
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(message, from), to)
 }
 
+// SignPreamble returns the signature with which member from dials member to.
+func SignPreamble(signer crypto.Signer, networkID [32]byte, from, to PeerID) ([]byte, error) {
+	if restricted, isRestricted := signer.(RestrictedSigner); isRestricted {
+		return restricted.SignPreamble(from, to)
+	}
+	return signer.Sign(rand.Reader, encodePreambleMessage(networkID, from, to), crypto.Hash(0))
+}
+
 func (m *Mesh) writePreamble(connection net.Conn, local *identity, to PeerID) error {
-	signature, err := local.signer.Sign(rand.Reader, m.encodePreambleMessage(m.config.Self, to), crypto.Hash(0))
+	signature, err := SignPreamble(local.signer, m.config.NetworkID, m.config.Self, to)
 	if err != nil {
 		return fmt.Errorf("sign preamble: %w", err)
 	}
@@ -93,7 +101,7 @@ func (m *Mesh) readPreamble(connection net.Conn) (*peerState, error) {
 			return peer, nil
 		}
 	}
-	message := m.encodePreambleMessage(from, m.config.Self)
+	message := encodePreambleMessage(m.config.NetworkID, from, m.config.Self)
 	if peer == nil || !slices.ContainsFunc(peer.entries.load(), func(entry Peer) bool {
 		return ed25519.Verify(entry.IdentityKey[:], message, preamble[4:])
 	}) {

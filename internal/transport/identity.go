@@ -1,9 +1,12 @@
 package transport
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
+	"crypto/sha512"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -25,6 +28,31 @@ type identity struct {
 	tlsConfig *tls.Config
 }
 
+// RestrictedSigner is an identity key whose Sign accepts only what [IsHandshakeMessage] does.
+type RestrictedSigner interface {
+	crypto.Signer
+	// GetCertificate and SignPreamble return what the functions BuildCertificate and SignPreamble do for the key itself.
+	GetCertificate() []byte
+	SignPreamble(from, to PeerID) ([]byte, error)
+}
+
+// BuildCertificate returns the certificate that carries the key of signer. It has no names or validity period, so links do not depend on clocks.
+func BuildCertificate(signer crypto.Signer) ([]byte, error) {
+	if restricted, isRestricted := signer.(RestrictedSigner); isRestricted {
+		return restricted.GetCertificate(), nil
+	}
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	return x509.CreateCertificate(rand.Reader, template, template, signer.Public(), signer)
+}
+
+// IsHandshakeMessage reports whether message is the content of a CertificateVerify signature (RFC 8446, section 4.4.3).
+func IsHandshakeMessage(message []byte) bool {
+	return slices.ContainsFunc([]string{"client", "server"}, func(role string) bool {
+		transcriptHash, hasPrefix := bytes.CutPrefix(message, fmt.Appendf(nil, "%64sTLS 1.3, %s CertificateVerify\x00", "", role))
+		return hasPrefix && (len(transcriptHash) == sha256.Size || len(transcriptHash) == sha512.Size384)
+	})
+}
+
 func newIdentity(signer crypto.Signer, networkID [32]byte) (*identity, error) {
 	if signer == nil {
 		return nil, errors.New("identity is nil, expected an Ed25519 signer")
@@ -32,9 +60,7 @@ func newIdentity(signer crypto.Signer, networkID [32]byte) (*identity, error) {
 	if _, isEd25519 := signer.Public().(ed25519.PublicKey); !isEd25519 {
 		return nil, fmt.Errorf("identity has key type %T, expected ed25519.PublicKey", signer.Public())
 	}
-	// The certificate only carries the key. It has no names or validity period, so links do not depend on clocks.
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, signer.Public(), signer)
+	certificate, err := BuildCertificate(signer)
 	if err != nil {
 		return nil, fmt.Errorf("create identity certificate: %w", err)
 	}

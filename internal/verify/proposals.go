@@ -24,6 +24,14 @@ func CheckProposal(verifier *protocol.Verifier, signerIndex int, message *wire.P
 	return Proposal{&message.Header, signed}, true
 }
 
+// TrustOwnProposal is for a proposal that the caller is about to sign. It fails unless statement names header.
+func TrustOwnProposal(statement protocol.Statement, header *protocol.Header) (Proposal, bool) {
+	if statement.HeaderHash != header.ComputeHash() {
+		return Proposal{}, false
+	}
+	return Proposal{header, &protocol.SignedStatement{Statement: statement}}, true
+}
+
 // GetHeader returns the header, which must not be modified, or nil for the zero value.
 func (p Proposal) GetHeader() *protocol.Header { return p.header }
 

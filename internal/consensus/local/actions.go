@@ -25,6 +25,11 @@ func (instant Instant) GetUnixMillis() int64 { return instant.UnixNanos / int64(
 type Actions struct {
 	// Horizon, if set, goes to Signer.RecordHorizon before SignRequests.
 	Horizon *signer.Position
+	// SignerHorizon, if set, goes to a remote signer before SignRequests. Unlike Horizon, it is not logged.
+	SignerHorizon *signer.Position
+	// ProbeReply, if set, is a valid answer by another process with this member's key. It goes to the
+	// remote signer. A node without the lease learns from it that another node has taken over.
+	ProbeReply *wire.ProbeReply
 	// SignRequests go to Signer.Sign in order. Each result returns through
 	// Engine.HandleSigned; a refusal needs no event.
 	SignRequests []signer.Request

@@ -61,18 +61,16 @@ type Tickets struct {
 
 // findElection returns nil unless batch is one of the next two and in the current member set.
 func (t *Tickets) findElection(batch uint64) *election {
-	m, header := t.member, t.member.Child
+	m := t.member
 	if existing := t.elections[batch]; existing != nil {
 		return existing
 	}
-	if batch == header.Batch+1 && !m.Verifier.IsHandover(header) {
-		header = m.Verifier.DeriveChild(header, m.Verifier)
-	}
-	if batch != header.Batch || m.IsAwaitingSet {
+	input, isOpen := m.FindTicketInput(batch)
+	if !isOpen {
 		return nil
 	}
 	t.elections[batch] = &election{
-		input: signer.TicketInput{Seed: header.Seed, Batch: batch},
+		input: input,
 		cache: make(map[protocol.TicketClaim]*verify.Ticket), announcers: protocol.NewBitmap(len(m.Members)),
 	}
 	return t.elections[batch]

@@ -69,7 +69,7 @@ type routedAnswer struct {
 
 // HandleProbe requests the answer to the probe of another process.
 func (r *Recovery) HandleProbe(sender *local.Peer, probe *wire.Probe) {
-	if m := r.member; m.HaltReason == "" {
+	if m := r.member; m.HaltReason == "" && r.Suspension == "" {
 		m.RequestUnlogged(signer.UnloggedRequest{ProbeAnswer: &routedAnswer{wire.ProbeAnswer{Nonce: probe.Nonce, ProcessID: r.Probe.ProcessID, IsVoting: r.IsPast}, sender}})
 	}
 }
@@ -81,22 +81,31 @@ func (r *Recovery) SendProbeReply(result signer.UnloggedResult) {
 	}
 }
 
-// HandleProbeReply halts this process unless it has precedence: a voting process over a recovering one, and among equals the lower process id.
+// HasPrecedence reports whether own goes on when it meets other: a voting process before a recovering one, and among equals the lower process id.
+func HasPrecedence(own, other wire.ProbeAnswer) bool {
+	if own.IsVoting != other.IsVoting {
+		return own.IsVoting
+	}
+	return own.ProcessID < other.ProcessID
+}
+
+// HandleProbeReply halts this process unless it has precedence. A remote signer decides that for itself.
 func (r *Recovery) HandleProbeReply(sender *local.Peer, message *wire.ProbeReply) {
 	m, answer := r.member, &message.Answer
-	hasPrecedence := r.Probe.ProcessID < answer.ProcessID
-	if answer.IsVoting != r.IsPast {
-		hasPrecedence = r.IsPast
-	}
+	isRemote := r.hasLease || r.Suspension != ""
+	hasPrecedence := !isRemote && HasPrecedence(wire.ProbeAnswer{ProcessID: r.Probe.ProcessID, IsVoting: r.IsPast}, *answer)
 	switch {
 	case message.Member == sender.ID:
 		if sender.ProcessCount > 1 {
 			m.SendStream(message, sender)
 		}
 	case answer.Nonce != r.Probe.Nonce || answer.ProcessID == r.Probe.ProcessID || !m.HasKeys || m.HaltReason != "" || m.IsOffender(sender) || hasPrecedence:
-	case m.Verifier.VerifyIdentitySignature(m.Self.Index, protocol.DomainProbe.BuildMessage(&m.Verifier.NetworkID, answer), message.Signature):
-		m.HaltReason = local.ReasonSecondProcess
-	default:
+	case isRemote && m.Now.Monotonic < r.nextRelayAt:
+	case !m.Verifier.VerifyIdentitySignature(m.Self.Index, protocol.DomainProbe.BuildMessage(&m.Verifier.NetworkID, answer), message.Signature):
 		m.MarkOffender(sender)
+	case isRemote:
+		m.Actions.ProbeReply, r.nextRelayAt = message, m.Now.Monotonic+relayInterval
+	default:
+		m.HaltReason = local.ReasonSecondProcess
 	}
 }

@@ -22,9 +22,9 @@ import (
 const (
 	// fallbackDelay, in periods, is how long a member waits before it trusts its vote log.
 	fallbackDelay = 4
-	// probeDelay is how long a member signs nothing, so that a second process is found even if rounds pass the horizon at once.
-	probeDelay = 500 * time.Millisecond
-	// sampleSize is how many peers are asked again in each period, or each probeDelay if that is longer.
+	// ProbeDelay is how long a member signs nothing, so that a second process is found even if rounds pass the horizon at once.
+	ProbeDelay = 500 * time.Millisecond
+	// sampleSize is how many peers are asked again in each period, or each ProbeDelay if that is longer.
 	// While the round stays the same, as when all members start, the interval doubles up to maxBackoffCount times.
 	sampleSize      = 64
 	maxBackoffCount = 3
@@ -65,6 +65,12 @@ type progress struct {
 	IsPast bool
 	// maySkip allows skip votes up to the horizon, as far as the vote log permits them.
 	maySkip bool
+	// inherited is the horizon that a remote signer already has.
+	inherited *signer.Position
+	// takenOverAt is the round in which the member adopted inherited.
+	takenOverAt signer.Position
+	// wasCurrent is set if only the signer's absence began this recovery, so that the member has missed no certificate.
+	wasCurrent bool
 }
 
 // Recovery decides what a member may sign.
@@ -79,6 +85,11 @@ type Recovery struct {
 	// loggedVotes and loggedSeals hold the latest from before the start.
 	loggedVotes, loggedSeals []signer.Request
 	peers                    local.PeerMap[peerRecord]
+	// Suspension is set while the node lacks the lease of its remote signer, and hasLease while it holds it.
+	Suspension local.Reason
+	hasLease   bool
+	// nextRelayAt limits the probe replies that go to a remote signer.
+	nextRelayAt time.Duration
 }
 
 // New returns the recovery of member, which StartRecovery begins.
@@ -89,7 +100,9 @@ func New(member *local.Member, log VoteLog) *Recovery {
 // StartRecovery forgets the horizon, and asks every linked member.
 func (r *Recovery) StartRecovery() {
 	m := r.member
-	r.Probe.Nonce = m.Random.Uint64()
+	if !r.hasLease {
+		r.Probe.Nonce = m.Random.Uint64()
+	}
 	r.progress = progress{
 		startedAt: m.Now.Monotonic, nextAskAt: m.Now.Monotonic + r.getAskInterval(),
 		replies: make(map[*local.Peer]reply), verifying: make(map[*local.Peer]bool),
@@ -107,7 +120,7 @@ func (r *Recovery) RestoreStatement(request signer.Request) {
 }
 
 func (r *Recovery) isSigningAllowed() bool {
-	return r.member.HaltReason == "" && r.horizon != nil && r.member.Now.Monotonic >= r.startedAt+probeDelay
+	return r.member.HaltReason == "" && r.horizon != nil && r.member.Now.Monotonic >= r.startedAt+ProbeDelay
 }
 
 // IsAboveHorizon reports whether no earlier process can have signed at position.
@@ -223,16 +236,21 @@ func (r *Recovery) AdvanceRecovery() {
 	if r.IsPast || m.IsAwaitingSet {
 		return
 	}
-	if m.HasReached(r.startedAt+probeDelay) && r.isSigningAllowed() {
+	if m.HasReached(r.startedAt+ProbeDelay) && r.isSigningAllowed() {
 		m.Actions.SignRequests, r.loggedSeals = append(m.Actions.SignRequests, r.loggedSeals...), nil
 	}
-	if m.HasReached(r.startedAt+probeDelay) && r.IsAboveHorizon(m.GetPosition()) {
+	if m.HasReached(r.startedAt+ProbeDelay) && r.IsAboveHorizon(m.GetPosition()) {
 		r.IsPast, r.replies, r.maySkip, r.isLogContradicted, r.loggedVotes = true, nil, false, false, nil
 		return
 	}
 	replyCount, pastCount := r.countReplies()
 	if !r.HasQuorum && replyCount+1 >= m.Verifier.QuorumSize {
-		r.HasQuorum, r.pending = true, signer.Position{SetNumber: m.Verifier.MemberSet.Number, Round: m.FindJustification().MissingRound}
+		if r.HasQuorum = true; !r.wasCurrent {
+			r.pending = signer.Position{SetNumber: m.Verifier.MemberSet.Number, Round: m.FindJustification().MissingRound}
+		}
+	}
+	if r.followLease() {
+		return
 	}
 	if r.horizon == nil && pastCount >= m.Verifier.QuorumSize {
 		if r.takeHorizon(); !r.isLogTrusted() {
@@ -241,7 +259,7 @@ func (r *Recovery) AdvanceRecovery() {
 	}
 	// At genesis, after a power loss everywhere, or while faulty members do not reply, the cluster cannot advance without this member.
 	r.maySkip = r.maySkip && r.isLogTrusted()
-	if !r.maySkip && m.HasReached(r.startedAt+max(probeDelay, m.ScalePeriod(fallbackDelay))) && r.HasQuorum && r.isLogTrusted() && len(r.verifying) == 0 {
+	if !r.maySkip && m.HasReached(r.startedAt+max(ProbeDelay, m.ScalePeriod(fallbackDelay))) && r.HasQuorum && r.isLogTrusted() && len(r.verifying) == 0 {
 		if r.maySkip = true; r.horizon == nil {
 			r.takeHorizon()
 		}
@@ -254,7 +272,7 @@ func (r *Recovery) AdvanceRecovery() {
 	}
 }
 
-func (r *Recovery) getAskInterval() time.Duration { return max(r.member.ScalePeriod(1), probeDelay) }
+func (r *Recovery) getAskInterval() time.Duration { return max(r.member.ScalePeriod(1), ProbeDelay) }
 
 func (r *Recovery) repeatRequest() {
 	m := r.member
@@ -276,7 +294,9 @@ func (r *Recovery) IsPendingRoundOpen() bool {
 func (r *Recovery) takeHorizon() {
 	horizon := r.member.GetPosition()
 	horizon.Round++
-	r.horizon = &horizon
+	if r.horizon = &horizon; r.hasLease {
+		r.member.Actions.SignerHorizon = &horizon
+	}
 	if r.doesFloorCoverHandover() {
 		// An accepted risk lasts only until the next vote, so the floor moves to this set.
 		r.member.Actions.Horizon = &signer.Position{SetNumber: horizon.SetNumber}

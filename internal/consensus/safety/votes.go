@@ -30,6 +30,15 @@ func (view *View) DeriveHeader(winner *verify.Ticket) protocol.Header {
 	return header
 }
 
+// FindTicketInput fails unless batch is one of the next two and in the current member set.
+func (view *View) FindTicketInput(batch uint64) (input signer.TicketInput, isOpen bool) {
+	header := view.Child
+	if batch == header.Batch+1 && !view.Verifier.IsHandover(header) {
+		header = view.Verifier.DeriveChild(header, view.Verifier)
+	}
+	return signer.TicketInput{Seed: header.Seed, Batch: batch}, batch == header.Batch && !view.IsAwaitingSet
+}
+
 // IsChild reports whether proposal can be the head's child, with winner as its ticket. The caller
 // checks what the coordinator chooses: the time, the seal, the next member set and the new convictions.
 func (view *View) IsChild(proposal verify.Proposal, winner *verify.Ticket) bool {
@@ -51,7 +60,9 @@ func (view *View) IsChild(proposal verify.Proposal, winner *verify.Ticket) bool 
 // BuildPrepareRequest returns the prepare vote for proposal, which has passed every check.
 func (s *State) BuildPrepareRequest(proposal verify.Proposal) signer.Request {
 	s.prepared = proposal.GetHeader()
-	return s.buildRequest(s.BuildStatement(protocol.TypePrepare, proposal.GetStatement().HeaderHash), s.prepared)
+	request := s.buildRequest(s.BuildStatement(protocol.TypePrepare, proposal.GetStatement().HeaderHash), s.prepared)
+	request.Header, request.HeaderSignature = s.prepared, proposal.GetStatement().Signature
+	return request
 }
 
 // BuildSkipRequest returns the skip vote of the current round.
@@ -61,7 +72,9 @@ func (s *State) BuildSkipRequest() signer.Request {
 
 // BuildProposalRequest returns the proposal of header in the current round.
 func (s *State) BuildProposalRequest(header *protocol.Header) signer.Request {
-	return s.buildRequest(s.BuildStatement(protocol.TypeProposal, header.ComputeHash()), nil)
+	request := s.buildRequest(s.BuildStatement(protocol.TypeProposal, header.ComputeHash()), nil)
+	request.Header = header
+	return request
 }
 
 // buildRequest attaches the head and the certificates on which this member entered its round.

@@ -21,6 +21,11 @@ type ClockGuard struct {
 	holdEndsAt                   time.Duration
 }
 
+// NewClockGuard returns a guard that trusts the wall clock as it is at now.
+func NewClockGuard(now local.Instant) ClockGuard {
+	return ClockGuard{trustedOrigin: computeOrigin(now)}
+}
+
 func computeOrigin(now local.Instant) time.Time {
 	return time.Unix(0, now.UnixNanos).Add(-now.Monotonic)
 }

@@ -61,7 +61,7 @@ type Voter struct {
 func New(member *local.Member, sender *delivery.Sender, topology *delivery.Topology, timers *pacemaker.Pacemaker, content *payload.Payload, horizon *recovery.Recovery) *Voter {
 	return &Voter{
 		member: member, sender: sender, topology: topology, pacemaker: timers, payload: content, recovery: horizon,
-		Clock: ClockGuard{trustedOrigin: computeOrigin(member.Now)}, attempt: new(attempt),
+		Clock: NewClockGuard(member.Now), attempt: new(attempt),
 	}
 }
 
@@ -96,7 +96,7 @@ func (v *Voter) TakeAnchor() {
 }
 
 func (v *Voter) mayAnchor() bool {
-	return v.recovery.MaySign(protocol.TypePrepare) && !v.Clock.HasStepped()
+	return v.recovery.MaySign(protocol.TypePrepare) && !v.Clock.HasStepped() && !v.recovery.IsTakingOver()
 }
 
 // SendAnchor sends a signed anchor of the current round, or an early one of the next.

@@ -1,0 +1,125 @@
+package config
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/signer"
+)
+
+// Channel holds one end's credentials for the connection between a node and its signer. They are unrelated to the member's keys.
+type Channel struct {
+	CertificateFile, KeyFile string
+	// TrustedFile holds the certificates of the other end, or those of its certificate authority.
+	TrustedFile string
+}
+
+// LoadTLSConfig reads the files, and returns a configuration for mutual TLS in either role.
+func (channel Channel) LoadTLSConfig() (*tls.Config, error) {
+	certificate, err := loadKeyPair("certificate", channel.CertificateFile, "private key", channel.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	content, err := ReadPEMFile(channel.TrustedFile)
+	if err != nil {
+		return nil, err
+	}
+	trusted := x509.NewCertPool()
+	if !trusted.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("%s: expected at least one PEM certificate", channel.TrustedFile)
+	}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}, SessionTicketsDisabled: true,
+		RootCAs: trusted, ClientCAs: trusted, ClientAuth: tls.RequireAndVerifyClientCert,
+	}, nil
+}
+
+// SignerClient says how a node reaches its signer.
+type SignerClient struct {
+	Address string
+	Channel Channel
+}
+
+// buildSignerClient returns nil if file sets none of the keys for a signer.
+func (file *configFile) buildSignerClient(directory string) (client *SignerClient, invalidKey string, err error) {
+	if file.SignerAddress+file.SignerTrustedFile+file.SignerCertificateFile+file.SignerKeyFile == "" {
+		return nil, "", nil
+	}
+	client = &SignerClient{Address: file.SignerAddress}
+	invalidKey, err = findInvalidKey([]keyResult{
+		{"signer_address", protocol.ValidateAddress(file.SignerAddress)},
+		{"signer_certificate_file", resolvePath(directory, &client.Channel.TrustedFile, file.SignerTrustedFile)},
+		{"signer_client_certificate_file", resolvePath(directory, &client.Channel.CertificateFile, file.SignerCertificateFile)},
+		{"signer_client_key_file", resolvePath(directory, &client.Channel.KeyFile, file.SignerKeyFile)},
+	})
+	return client, invalidKey, err
+}
+
+// SignerConfig is a signer's validated configuration. Its paths are absolute, and its fields are as in [Config].
+type SignerConfig struct {
+	GenesisFile, DataDirectory, KeyFile, VoteLogFile string
+	ListenAddress                                    string
+	Channel                                          Channel
+	LogLevel                                         slog.Level
+}
+
+// GetVoteLogPaths is as [Config.GetVoteLogPaths].
+func (config *SignerConfig) GetVoteLogPaths() [2]string {
+	return [2]string{filepath.Join(config.DataDirectory, signer.LogFileName), config.VoteLogFile}
+}
+
+// signerFile is the TOML document.
+type signerFile struct {
+	GenesisFile     string `toml:"genesis_file"`
+	DataDirectory   string `toml:"data_dir"`
+	KeyFile         string `toml:"key_file"`
+	VoteLogFile     string `toml:"vote_log_file"`
+	ListenAddress   string `toml:"listen_address"`
+	CertificateFile string `toml:"tls_certificate_file"`
+	TLSKeyFile      string `toml:"tls_key_file"`
+	TrustedFile     string `toml:"node_certificates_file"`
+	LogLevel        string `toml:"log_level"`
+}
+
+// IsSignerFile reports whether the file at path is a signer's configuration rather than a node's.
+func IsSignerFile(path string) bool {
+	content, _ := ReadDocumentFile(path)
+	lines, _ := findKeyLines(document.DecodeText(content))
+	return lines["listen_address"] > 0
+}
+
+// LoadSigner is [Load] for a signer.
+func LoadSigner(path string) (*SignerConfig, error) {
+	content, err := ReadDocumentFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read configuration: %w", err)
+	}
+	defaults := newDefaultFile()
+	file := &signerFile{GenesisFile: defaults.GenesisFile, DataDirectory: defaults.DataDirectory, KeyFile: defaults.KeyFile, VoteLogFile: defaults.VoteLogFile, LogLevel: defaults.LogLevel}
+	return decodeFile(path, content, file, file.buildConfig)
+}
+
+func (file *signerFile) buildConfig(directory string) (config *SignerConfig, invalidKey string, err error) {
+	config = &SignerConfig{ListenAddress: file.ListenAddress}
+	channel := &config.Channel
+	invalidKey, err = findInvalidKey([]keyResult{
+		{"genesis_file", resolvePath(directory, &config.GenesisFile, file.GenesisFile)},
+		{"data_dir", resolvePath(directory, &config.DataDirectory, file.DataDirectory)},
+		{"key_file", resolvePath(directory, &config.KeyFile, file.KeyFile)},
+		{"vote_log_file", resolvePath(directory, &config.VoteLogFile, file.VoteLogFile)},
+		{"listen_address", validateListenAddress(file.ListenAddress)},
+		{"tls_certificate_file", resolvePath(directory, &channel.CertificateFile, file.CertificateFile)},
+		{"tls_key_file", resolvePath(directory, &channel.KeyFile, file.TLSKeyFile)},
+		{"node_certificates_file", resolvePath(directory, &channel.TrustedFile, file.TrustedFile)},
+		{"log_level", parseLogLevel(&config.LogLevel, file.LogLevel)},
+	})
+	if err != nil {
+		return nil, invalidKey, err
+	}
+	return config, "vote_log_file", checkVoteLogPaths(config.GetVoteLogPaths(), config.GenesisFile, config.KeyFile, channel.CertificateFile, channel.KeyFile, channel.TrustedFile)
+}

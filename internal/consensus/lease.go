@@ -1,0 +1,52 @@
+package consensus
+
+import (
+	"math"
+	"slices"
+
+	"laketon.example/laketon/internal/consensus/recovery"
+	"laketon.example/laketon/internal/wire"
+)
+
+// Lease is what a remote signer tells the node that it serves.
+type Lease = recovery.Lease
+
+// Reasons for which a node lacks the lease of its remote signer.
+const (
+	ReasonStandby                  = recovery.ReasonStandby
+	ReasonSignerUnreachable Reason = "signer_unreachable"
+)
+
+// SuspendSigning makes the engine request no signature until ResumeSigning. It follows certificates, and resigns as coordinator.
+func (e *Engine) SuspendSigning(now Instant, reason Reason) {
+	e.setTime(now)
+	e.recovery.SuspendSigning(reason)
+}
+
+// ResumeSigning follows the grant of a lease. Config.Signer must describe the signer's vote log, and FollowSigner must have had its chain.
+func (e *Engine) ResumeSigning(now Instant, lease Lease) {
+	e.setTime(now)
+	e.recovery.ResumeSigning(lease)
+}
+
+// FollowSigner applies a chain that this member's remote signer has verified. The caller has added its handovers to Config.Trust.
+func (e *Engine) FollowSigner(now Instant, chain *wire.Chain) {
+	e.setTime(now)
+	e.member.RefreshSets()
+	e.RestoreChain(chain)
+}
+
+// GetProgress returns the current position and the latest certified batch.
+func (e *Engine) GetProgress() wire.Progress { return e.progress }
+
+// ListChains returns the commit certificates after afterBatch, and then the round certificates from fromRound on.
+func (e *Engine) ListChains(afterBatch, fromRound uint64) []*wire.Chain {
+	chains := []*wire.Chain{e.member.BuildCommits(afterBatch)}
+	for chunk := range slices.Chunk(e.member.ListCertificates(fromRound, e.member.Round, math.MaxInt), wire.MaxChainCertificateCount) {
+		if chains[0].Certificates != nil {
+			chains = append(chains, new(wire.Chain))
+		}
+		chains[len(chains)-1].Certificates = chunk
+	}
+	return chains
+}

@@ -1,0 +1,83 @@
+package recovery
+
+import (
+	"time"
+
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/wire"
+)
+
+// ReasonStandby is the suspension of a node while another one holds the lease. It has no links.
+const ReasonStandby local.Reason = "standby"
+
+// relayInterval keeps a peer that replays probe replies from filling a remote signer's queue.
+const relayInterval = 100 * time.Millisecond
+
+// Lease is the part of a recovery that belongs to the process of a remote signer.
+type Lease struct {
+	Probe wire.Probe
+	// Horizon is nil if the node has to find one.
+	Horizon *signer.Position
+	// Logged holds the statements that the vote log retains, oldest first.
+	Logged []signer.Request
+}
+
+// IsCurrent reports whether the member has caught up with a quorum, and has followed it since.
+func (r *Recovery) IsCurrent() bool {
+	return (r.HasQuorum || r.wasCurrent) && r.Suspension != ReasonStandby
+}
+
+// IsTakingOver reports whether the node took the lease in the current round, and so may have missed its tickets.
+func (r *Recovery) IsTakingOver() bool { return r.takenOverAt == r.member.GetPosition() }
+
+// SuspendSigning lasts until ResumeSigning. The node takes a process id of its own, so that a new holder of the lease answers its probe.
+func (r *Recovery) SuspendSigning(reason local.Reason) {
+	if reason != r.Suspension {
+		r.hasLease, r.Probe.ProcessID = false, r.member.Random.Uint64()
+		r.restartForLease(reason)
+	}
+}
+
+// ResumeSigning begins a recovery on behalf of a remote signer.
+func (r *Recovery) ResumeSigning(lease Lease) {
+	r.hasLease, r.Probe = true, lease.Probe
+	r.restartForLease("")
+	for _, request := range lease.Logged {
+		r.RestoreStatement(request)
+	}
+	if r.inherited = lease.Horizon; r.inherited != nil {
+		r.startedAt -= ProbeDelay
+	}
+}
+
+func (r *Recovery) restartForLease(suspension local.Reason) {
+	wasCurrent, pending := r.IsCurrent(), r.pending
+	r.Suspension, r.isLogContradicted, r.loggedVotes, r.loggedSeals = suspension, false, nil, nil
+	if r.StartRecovery(); wasCurrent {
+		r.wasCurrent, r.pending = true, pending
+	}
+}
+
+// followLease reports whether the state of a remote signer keeps the member from taking a horizon of its own.
+// Once the member has caught up, it adopts an inherited one, and sends the votes that the previous holder may not have sent.
+func (r *Recovery) followLease() (isWaiting bool) {
+	m := r.member
+	// Only a receipt gives a remote signer with a lost log its floor.
+	isBlocked := r.Suspension != "" || r.hasLease && r.log.IsLost()
+	switch {
+	case !isBlocked && r.inherited == nil:
+		return false
+	case !r.HasQuorum:
+		r.repeatRequest()
+	case isBlocked:
+	case !r.isLogTrusted():
+		r.inherited = nil
+		return false
+	default:
+		r.horizon, r.inherited, r.takenOverAt = r.inherited, nil, m.GetPosition()
+		m.Actions.SignRequests, r.loggedVotes = append(m.Actions.SignRequests, r.loggedVotes...), nil
+		r.AdvanceRecovery()
+	}
+	return true
+}

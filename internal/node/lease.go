@@ -1,0 +1,218 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/signer/remote"
+	"laketon.example/laketon/internal/stamp"
+	"laketon.example/laketon/internal/transport"
+	"laketon.example/laketon/internal/wire"
+)
+
+const (
+	leaseCheckInterval = 50 * time.Millisecond
+	// listenRetryInterval follows a failure to open the peer port.
+	listenRetryInterval = time.Second
+)
+
+// leaseService makes a node with a remote signer follow its role. The holder of the lease has links and signs. A standby has no
+// links, and gets its certificates from the signer. A node that cannot reach the signer keeps its links until it learns of another holder.
+type leaseService struct {
+	logger   *slog.Logger
+	trust    *protocol.TrustStore
+	client   *signerClient
+	engine   *engineHandle
+	links    *peerLinks
+	status   *statusBoard
+	stamps   *stamp.Pool
+	services *services
+	router   *router
+	openMesh func() (transport.Network, error)
+
+	// signing belongs to the voting loop, and is nil without the lease.
+	signing *remoteSigning
+	// isReplaced is set when a peer has relayed a signature that another node obtained from the signer.
+	isReplaced atomic.Bool
+	// followed is the signer's progress when the engine last got its chain.
+	followed wire.Progress
+	watcher  headWatcher
+}
+
+func (n *node) newLeaseService() *leaseService {
+	return &leaseService{
+		logger: n.logger, trust: n.trust, client: n.signerClient, engine: n.engine, links: n.links, status: n.status, stamps: n.stamps,
+		services: &n.services, router: n.newRouter(), openMesh: n.openMesh, watcher: headWatcher{trust: n.trust, membership: n.services.membership},
+	}
+}
+
+func (service *leaseService) requestSignatures(actions *consensus.Actions) {
+	if service.signing != nil {
+		service.signing.requestSignatures(actions)
+	} else {
+		for index := range actions.SignRequests {
+			service.services.seals.handleSigned(&actions.SignRequests[index], signer.Signed{}, remote.ErrDisconnected)
+		}
+		if actions.ProbeReply != nil {
+			service.isReplaced.Store(true)
+		}
+	}
+	actions.UnloggedRequests = nil
+}
+
+func (service *leaseService) runSigner(ctx context.Context) {
+	for ctx.Err() == nil {
+		switch status := service.readSignerStatus(); status.Role {
+		case remote.RoleHolder:
+			status.Session.Close(service.holdLease(ctx, status.Session))
+			service.suspendSigning(consensus.ReasonSignerUnreachable)
+		case remote.RoleStandby:
+			service.suspendSigning(consensus.ReasonStandby)
+			service.closeLinks()
+			service.followSigner(status)
+			service.watcher.watchProgress(status)
+		case remote.RoleHaltedBySecondProcess:
+			service.haltSigning(consensus.ReasonSecondProcess)
+		case remote.RoleHaltedByFork:
+			service.haltSigning(consensus.ReasonFork)
+		default:
+			if service.suspendSigning(consensus.ReasonSignerUnreachable); service.isReplaced.Swap(false) {
+				service.suspendSigning(consensus.ReasonStandby)
+				service.closeLinks()
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-service.client.changed:
+		case <-time.After(leaseCheckInterval):
+		}
+	}
+}
+
+func (service *leaseService) readSignerStatus() remote.Status {
+	status, parameters := service.client.GetStatus(), service.trust.GetLatestVerifier().MemberSet.Parameters
+	service.status.isSignerClockWrong.Store(status.MinClockOffset.Milliseconds() > int64(parameters.MaxTimeErrorMillis))
+	return status
+}
+
+func (service *leaseService) suspendSigning(reason consensus.Reason) {
+	service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) {
+		service.signing = nil
+		engine.SuspendSigning(now, reason)
+	})
+}
+
+func (service *leaseService) haltSigning(reason consensus.Reason) {
+	service.engine.submitCall(func(engine *consensus.Engine, _ consensus.Instant) { engine.HaltSigning(reason) })
+}
+
+func (service *leaseService) followSigner(status remote.Status) {
+	if status.Progress != service.followed && service.loadChain(status.Session) == nil {
+		service.followed = status.Progress
+	}
+}
+
+// loadChain gives the engine the handovers and certificates that the signer has verified.
+func (service *leaseService) loadChain(session *remote.Session) error {
+	chain, err := session.FollowChain(service.trust, service.status.getSnapshot().Batch)
+	if err == nil {
+		service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.FollowSigner(now, chain) })
+	}
+	return err
+}
+
+// holdLease returns when the lease or ctx has ended.
+func (service *leaseService) holdLease(ctx context.Context, session *remote.Session) error {
+	grant, progress, handoverCount, err := session.BeginLease(service.trust)
+	if err == nil {
+		err = service.loadChain(session)
+	}
+	if err != nil {
+		return err
+	}
+	signing := &remoteSigning{
+		logger: service.logger, trust: service.trust, engine: service.engine, status: service.status, seals: service.services.seals, syncTimer: service.services.metrics.voteLogSync,
+		voteLog: &service.client.voteLog, session: session, probeNonce: grant.Probe.Nonce, handoverCount: handoverCount, sentProgress: progress,
+	}
+	service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) {
+		service.signing, service.client.voteLog = signing, grant.Log
+		service.isReplaced.Store(false)
+		engine.ResumeSigning(now, consensus.Lease{Probe: grant.Probe, Horizon: grant.Horizon, Logged: grant.Log.ListRequests()})
+		signing.sendCertificates(0)
+	})
+	if err := service.openLinks(); err != nil {
+		service.logger.Error("this node gives up the signer's lease", "error", err)
+		session.Close(err)
+		sleepContext(ctx, listenRetryInterval)
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer context.AfterFunc(session.Lifetime, cancel)()
+	var receipts sync.WaitGroup
+	if grant.Log.IsLost() {
+		receipts.Go(func() { service.supplyReceipt(ctx, signing, protocol.NewNonceLeaf(grant.ReceiptNonce[:])) })
+	}
+	for service.readSignerStatus().Role == remote.RoleHolder && ctx.Err() == nil {
+		sleepContext(ctx, leaseCheckInterval)
+	}
+	cancel()
+	receipts.Wait()
+	return nil
+}
+
+// supplyReceipt has the network certify leaf, which shows a signer with a lost vote log the current round.
+func (service *leaseService) supplyReceipt(ctx context.Context, signing *remoteSigning, leaf protocol.StampLeaf) {
+	pending, err := service.stamps.AddLeaves(leaf)
+	for ; err != nil; pending, err = service.stamps.AddLeaves(leaf) {
+		if !sleepContext(ctx, getPeriod(service.trust)) {
+			return
+		}
+	}
+	select {
+	case <-ctx.Done():
+		service.stamps.CancelRequest(pending)
+	case <-pending.GetPublished():
+		inclusion := pending.GetInclusion()
+		paths := slices.Concat(protocol.PathChain{pending.BuildPath(0)}, inclusion.Paths)
+		summary, err := signing.session.AddReceipt(&protocol.Receipt{Leaf: leaf, Paths: paths, Certificate: *inclusion.Certificate})
+		if signing.handleSummary(summary, err); err != nil {
+			signing.session.Close(err)
+		}
+	}
+}
+
+func (service *leaseService) openLinks() error {
+	membership := service.services.membership
+	defer signalChannel(membership.events.wake)
+	// The mutex keeps a change of peers or keys from passing the new mesh by.
+	defer membership.lockManager()()
+	if !service.client.HasLinks.Load() {
+		mesh, err := service.openMesh()
+		if err != nil {
+			return err
+		}
+		service.client.network.mesh.Store(&mesh)
+		service.client.HasLinks.Store(true)
+		service.logger.Info("this node holds the signer's lease, and opens its links")
+	}
+	membership.manager.RefreshOwnAddress()
+	return nil
+}
+
+func (service *leaseService) closeLinks() {
+	if !service.client.HasLinks.Swap(false) {
+		return
+	}
+	service.logger.Warn("another node holds the signer's lease; this one closes its links", "error", service.client.network.Close())
+	for _, id := range service.links.SamplePeers(math.MaxInt) {
+		service.router.HandleLinkState(transport.PeerID(id), 0)
+	}
+}

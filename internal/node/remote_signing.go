@@ -1,0 +1,156 @@
+package node
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/signer/guard"
+	"laketon.example/laketon/internal/signer/remote"
+	"laketon.example/laketon/internal/verify"
+	"laketon.example/laketon/internal/wire"
+)
+
+// remoteSigning passes the engine's certificates and requests to the signer during one lease. Its methods run on the voting loop.
+type remoteSigning struct {
+	logger    *slog.Logger
+	trust     *protocol.TrustStore
+	engine    *engineHandle
+	status    *statusBoard
+	seals     *sealService
+	syncTimer *syncTimer
+	voteLog   *signer.Summary
+
+	session    *remote.Session
+	probeNonce uint64
+	// handoverCount and sentProgress describe the signer once it has performed the calls so far.
+	handoverCount int
+	sentProgress  wire.Progress
+	// reportedProgress is set if the signer turned out to be behind sentProgress.
+	reportedProgress atomic.Pointer[wire.Progress]
+	isTimingWrite    atomic.Bool
+}
+
+func (r *remoteSigning) requestSignatures(actions *consensus.Actions) {
+	if len(actions.Certificates) > 0 || r.engine.engine.GetProgress() != r.sentProgress {
+		fromRound := r.sentProgress.Round
+		for _, certificate := range actions.Certificates {
+			fromRound = min(fromRound, certificate.Round)
+		}
+		r.sendCertificates(fromRound)
+	}
+	if actions.SignerHorizon != nil {
+		r.sendHorizon(*actions.SignerHorizon, actions.Horizon)
+	}
+	if actions.ProbeReply != nil {
+		r.session.AddProbeReply(actions.ProbeReply)
+	}
+	for _, statement := range actions.Statements {
+		isPrepared := func(request signer.Request) bool { return request.Statement.HeaderHash == statement.HeaderHash }
+		if statement.Type == protocol.TypeProposal && !slices.ContainsFunc(actions.SignRequests, isPrepared) {
+			r.session.NoteProposal(statement.HeaderHash)
+		}
+	}
+	// These need no disk, so they go first.
+	for _, request := range actions.UnloggedRequests {
+		r.session.SignUnlogged(request, func(result signer.UnloggedResult, err error) {
+			r.handleResult(err, func(engine *consensus.Engine, now consensus.Instant) { engine.HandleUnlogged(now, result) })
+		})
+	}
+	for _, request := range actions.SignRequests {
+		r.sendStatement(request)
+	}
+	// The signer checks a certificate while the node does. One of a later round could make it pass a prepare certificate that the node acts on.
+	for _, job := range actions.Jobs {
+		if chain, isChain := job.(*verify.ChainJob); isChain && len(chain.Commits) == 0 && len(chain.Certificates) == 1 && chain.Certificates[0].Round <= r.sentProgress.Round {
+			r.session.AddChain(&wire.Chain{Certificates: []wire.Certificate{*chain.Certificates[0]}}, nil)
+		}
+	}
+}
+
+// sendCertificates brings the signer to the engine's state, given that it holds the round certificates before fromRound.
+func (r *remoteSigning) sendCertificates(fromRound uint64) {
+	for _, handover := range r.trust.ListHandovers()[r.handoverCount:] {
+		r.session.AddHandover(handover)
+		r.handoverCount++
+	}
+	progress, known := r.engine.engine.GetProgress(), r.sentProgress
+	if reported := r.reportedProgress.Swap(nil); reported != nil {
+		known, fromRound = *reported, 0
+	}
+	if r.sentProgress = progress; known.SetNumber != progress.SetNumber {
+		fromRound = 0
+	}
+	for _, chain := range r.engine.engine.ListChains(known.Batch, fromRound) {
+		r.session.AddChain(chain, func(reported wire.Progress) {
+			if reported.Batch < progress.Batch || reported.Round < progress.Round {
+				r.reportedProgress.Store(&reported)
+			}
+		})
+	}
+}
+
+func (r *remoteSigning) sendHorizon(horizon signer.Position, floor *signer.Position) {
+	if floor == nil {
+		floor = new(signer.Position)
+	}
+	r.session.SetHorizon(r.probeNonce, horizon, *floor, r.handleSummary)
+}
+
+func (r *remoteSigning) handleSummary(summary signer.Summary, err error) {
+	r.handleResult(err, func(*consensus.Engine, consensus.Instant) { *r.voteLog = summary })
+}
+
+func (r *remoteSigning) sendStatement(request signer.Request) {
+	finishTiming := r.startTiming()
+	r.session.SignStatement(request, func(signed signer.Signed, err error) {
+		r.handleResult(err, func(engine *consensus.Engine, now consensus.Instant) {
+			r.voteLog.AddSigned(signed)
+			engine.HandleSigned(now, signed)
+		})
+		finishTiming(err)
+		if err == nil || errors.Is(err, signer.ErrLogFull) {
+			r.status.isVoteLogFull.Store(err != nil)
+		}
+		r.seals.handleSigned(&request, signed, err)
+	})
+	if prepare, commit := request.Statement, request.Statement; prepare.Type == protocol.TypePrepare {
+		commit.Type = protocol.TypeCommit
+		go r.trust.GetVerifier(request.SetNumber).PrecomputeVotes(prepare, commit)
+	}
+}
+
+// startTiming counts a call as a write of the vote log, unless an earlier call is being timed.
+func (r *remoteSigning) startTiming() (finish func(error)) {
+	if r.isTimingWrite.Swap(true) {
+		return func(error) {}
+	}
+	finishWatching := r.status.watchWrite(getPeriod(r.trust))
+	r.syncTimer.startWrite()
+	return func(err error) {
+		r.syncTimer.finishWrite(err)
+		finishWatching()
+		r.isTimingWrite.Store(false)
+	}
+}
+
+// handleResult may run on any goroutine. It schedules apply if err is nil, unless the lease ends first.
+func (r *remoteSigning) handleResult(err error, apply func(*consensus.Engine, consensus.Instant)) {
+	switch {
+	case err == nil:
+		r.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) {
+			if r.session.Lifetime.Err() == nil {
+				apply(engine, now)
+			}
+		})
+	case errors.Is(err, guard.ErrNoHorizon), errors.Is(err, signer.ErrLogLost):
+		// The signer's state is no longer that of the grant, so the node gets another.
+		r.session.Close(err)
+	default:
+		r.logger.Debug("signer refused a request", "error", err)
+	}
+}

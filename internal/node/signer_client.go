@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"crypto"
+	"sync"
+	"sync/atomic"
+
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/signer/remote"
+	"laketon.example/laketon/internal/transport"
+)
+
+// signerClient takes the place of the keys and the vote log in a node with a remote signer.
+type signerClient struct {
+	*remote.Client
+	// changed is signalled when the client's status changes.
+	changed chan struct{}
+	// voteLog belongs to the voting loop.
+	voteLog signer.Summary
+	network switchedNetwork
+}
+
+// connectSigner returns once the signer, if the node has one, has listed its keys. Without them the node can open no link.
+func (n *node) connectSigner(ctx context.Context) error {
+	if n.config.Signer == nil {
+		return nil
+	}
+	client := &signerClient{changed: make(chan struct{}, 1)}
+	client.Client = &remote.Client{
+		Config: n.config.Signer, NetworkID: n.getVerifier().NetworkID, Logger: n.logger,
+		ReadWallClock: n.environment.ReadWallClock, HandleChange: func() { signalChannel(client.changed) },
+	}
+	if _, err := n.config.Signer.Channel.LoadTLSConfig(); err != nil {
+		return err
+	}
+	// A node that is asked to stop still finishes its round.
+	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var sessions sync.WaitGroup
+	sessions.Go(func() { client.RunSessions(lifetime) })
+	n.closers = append(n.closers, func() error {
+		cancel()
+		sessions.Wait()
+		return nil
+	})
+	n.signerClient, n.identity.readKeys, n.identity.source = client, client.readKeys, "the key_file of the signer at "+n.config.Signer.Address
+	for n.identity.loadKeys() != nil {
+		select {
+		case <-ctx.Done():
+			return errStopped
+		case <-client.changed:
+		}
+	}
+	return nil
+}
+
+func (client *signerClient) readKeys() (keys []identitySigner, err error) {
+	identities, err := client.ListIdentities()
+	for _, identity := range identities {
+		keys = append(keys, identity)
+	}
+	return keys, err
+}
+
+// switchedNetwork is a [transport.Network] without peers while its mesh is closed.
+type switchedNetwork struct {
+	mesh atomic.Pointer[transport.Network]
+}
+
+func (network *switchedNetwork) Send(to []transport.PeerID, frame transport.Frame) {
+	if mesh := network.mesh.Load(); mesh != nil {
+		(*mesh).Send(to, frame)
+	}
+}
+
+func (network *switchedNetwork) SetPeers(peers []transport.Peer) {
+	if mesh := network.mesh.Load(); mesh != nil {
+		(*mesh).SetPeers(peers)
+	}
+}
+
+func (network *switchedNetwork) SetIdentity(identity crypto.Signer) {
+	if mesh := network.mesh.Load(); mesh != nil {
+		(*mesh).SetIdentity(identity)
+	}
+}
+
+func (network *switchedNetwork) GetStatistics() (statistics transport.Statistics) {
+	if mesh := network.mesh.Load(); mesh != nil {
+		statistics = (*mesh).GetStatistics()
+	}
+	return statistics
+}
+
+func (network *switchedNetwork) Close() error {
+	if mesh := network.mesh.Swap(nil); mesh != nil {
+		return (*mesh).Close()
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+package guard
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"laketon.example/laketon/internal/consensus/recovery"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/wire"
+)
+
+// pauseLimit is the interval between two calls of ReadClocks beyond which the guard assumes that its process was paused.
+const pauseLimit = 5 * time.Second
+
+// restartState keeps this process from contradicting an earlier or a second one. Package recovery explains the rules.
+type restartState struct {
+	probe     wire.Probe
+	startedAt time.Duration
+	// horizon is nil until a node has found one.
+	horizon *signer.Position
+	// receiptNonce is younger than every statement of an earlier process.
+	receiptNonce protocol.Hash
+}
+
+// Grant is what a node needs in order to take over.
+type Grant struct {
+	Probe wire.Probe
+	// Horizon is nil if the node has to find one.
+	Horizon *signer.Position
+	Log     signer.Summary
+	// ReceiptNonce is what AddReceipt needs a receipt for, if the log is lost.
+	ReceiptNonce protocol.Hash
+}
+
+func drawHash() (hash protocol.Hash) {
+	_, _ = rand.Read(hash[:]) // It never fails.
+	return hash
+}
+
+func drawUint64() uint64 { return binary.BigEndian.Uint64(new(drawHash())[:]) }
+
+// ReadClocks must be called about once a second. After a pause or a step of the wall clock, which is
+// all that a restored snapshot of a machine shows, the guard needs a new horizon.
+func (g *Guard) ReadClocks() {
+	previous := g.now
+	if g.now = g.config.ReadClocks(); g.clock.ReadClocks(g.now) || g.now.Monotonic-previous.Monotonic > pauseLimit {
+		g.forgetHorizon()
+	}
+}
+
+func (g *Guard) forgetHorizon() {
+	g.restart = restartState{probe: wire.Probe{Nonce: drawUint64(), ProcessID: g.restart.probe.ProcessID}, startedAt: g.now.Monotonic, receiptNonce: drawHash()}
+}
+
+// BeginLease returns the grant of a new holder.
+func (g *Guard) BeginLease() (Grant, error) {
+	g.ReadClocks()
+	if err := g.openLogOnceAdmitted(); err != nil {
+		return Grant{}, err
+	}
+	g.restart.probe.Nonce = drawUint64()
+	grant := Grant{Probe: g.restart.probe, Log: g.BuildSummary(), ReceiptNonce: g.restart.receiptNonce}
+	// A node that inherits the horizon does not wait for the answers to a probe.
+	if g.now.Monotonic >= g.restart.startedAt+recovery.ProbeDelay {
+		grant.Horizon = g.restart.horizon
+	}
+	return grant, nil
+}
+
+func (g *Guard) checkAboveHorizon(position signer.Position) error {
+	switch horizon := g.restart.horizon; {
+	case horizon == nil:
+		return ErrNoHorizon
+	case !horizon.IsBefore(position):
+		return fmt.Errorf("%w: position=%s, expected above horizon=%s", ErrRefused, position, horizon)
+	}
+	return nil
+}
+
+// coversHandover reports whether horizon is of an earlier member set and reaches its handover. An earlier process may then have signed in a later set.
+func (g *Guard) coversHandover(horizon signer.Position) bool {
+	s := g.state
+	return horizon.SetNumber < s.Verifier.MemberSet.Number && horizon.Round >= s.Trust.ListHandovers()[horizon.SetNumber].Certificate.Header.Round
+}
+
+// SetHorizon takes the horizon that a node has found with the probe nonce of its grant. Recovery replies are unsigned, so the guard can
+// only require that it fits its own certificates. floor, unless it is zero, is logged: the node has seen a statement that the log lacks.
+func (g *Guard) SetHorizon(nonce uint64, horizon, floor signer.Position) error {
+	g.ReadClocks()
+	current := g.state.GetPosition()
+	switch held := g.restart.horizon; {
+	case nonce != g.restart.probe.Nonce:
+		return fmt.Errorf("%w: it has been paused since the node began its recovery", ErrNoHorizon)
+	case g.log != nil && g.log.IsLost():
+		return signer.ErrLogLost
+	case horizon.IsBefore(current) || horizon.SetNumber > current.SetNumber || horizon.Round > current.Round+1 || horizon.IsBefore(floor):
+		return fmt.Errorf("%w: horizon=%s with floor=%s, expected position %s or the round after it", ErrRefused, horizon, floor, current)
+	case held != nil && horizon.IsBefore(*held):
+		horizon = *held
+	}
+	if g.log != nil {
+		if err := g.log.RecordHorizon(floor); err != nil {
+			return err
+		}
+	}
+	g.restart.horizon = &horizon
+	return nil
+}
+
+// AddReceipt ends the lost state of the log. The receipt's header is younger than the grant's nonce, so no earlier
+// process held a certificate of that header's round, or signed beyond the round after it.
+func (g *Guard) AddReceipt(receipt *protocol.Receipt) error {
+	if err := g.checkSigningAllowed(); err != nil {
+		return err
+	}
+	verifier, err := g.state.Trust.VerifyCertificate(&receipt.Certificate)
+	switch err = errors.Join(err, receipt.VerifyInclusion()); {
+	case err != nil:
+		err = fmt.Errorf("%w: %w", ErrRefused, err)
+	case receipt.Leaf != protocol.NewNonceLeaf(g.restart.receiptNonce[:]) || verifier != g.state.Trust.GetLatestVerifier():
+		err = fmt.Errorf("%w: expected a receipt of the latest member set for nonce %s", ErrRefused, g.restart.receiptNonce)
+	case g.log.IsLost():
+		err = g.log.RecordHorizon(signer.Position{SetNumber: verifier.MemberSet.Number, Round: receipt.Certificate.Header.Round + 1})
+	}
+	return err
+}
+
+// BuildSummary returns the summary of the vote log.
+func (g *Guard) BuildSummary() (summary signer.Summary) {
+	if g.log != nil {
+		summary = g.log.BuildSummary()
+	}
+	return summary
+}
+
+func (g *Guard) buildAnswer(nonce uint64) wire.ProbeAnswer {
+	isVoting := g.checkAboveHorizon(g.state.GetPosition()) == nil && g.now.Monotonic >= g.restart.startedAt+recovery.ProbeDelay
+	return wire.ProbeAnswer{Nonce: nonce, ProcessID: g.restart.probe.ProcessID, IsVoting: isVoting}
+}
+
+// AnswerProbe returns this process's answer to the probe of another one.
+func (g *Guard) AnswerProbe(nonce uint64) (*wire.ProbeReply, error) {
+	if err := g.checkSigningAllowed(); err != nil {
+		return nil, err
+	}
+	answer := g.buildAnswer(nonce)
+	result, err := g.log.SignUnlogged(signer.UnloggedRequest{MemberSetHash: g.state.Trust.GetLatestVerifier().MemberSetHash, ProbeAnswer: &answer})
+	return &wire.ProbeReply{Member: g.self, Answer: answer, Signature: result.Signature}, err
+}
+
+// AddProbeReply halts the guard if reply answers its probe and is from a process that has precedence.
+func (g *Guard) AddProbeReply(reply *wire.ProbeReply) error {
+	if err := g.checkSigningAllowed(); err != nil {
+		return err
+	}
+	own, verifier := g.buildAnswer(g.restart.probe.Nonce), g.state.Verifier
+	switch index, isMember := verifier.MemberSet.FindIndex(g.self); {
+	case !isMember || !verifier.VerifyIdentitySignature(index, protocol.DomainProbe.BuildMessage(&verifier.NetworkID, &reply.Answer), reply.Signature):
+		return fmt.Errorf("%w: the probe answer is not signed by member %d", ErrRefused, g.self)
+	case reply.Answer.Nonce == own.Nonce && reply.Answer.ProcessID != own.ProcessID && !recovery.HasPrecedence(own, reply.Answer):
+		g.haltCause = ErrSecondProcess
+	}
+	return g.haltCause
+}

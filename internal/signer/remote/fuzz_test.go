@@ -1,0 +1,27 @@
+package remote
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/wire"
+)
+
+func FuzzReadFrame(f *testing.F) {
+	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
+	f.Add(encodeFrame(&request{method: methodAddChain, chain: new(wire.Chain)}))
+	f.Add(encodeFrame(&request{method: methodSignUnlogged, unlogged: signer.UnloggedRequest{Ticket: new(signer.TicketInput)}}))
+	f.Add(encodeFrame(&response{method: methodBeginLease}))
+	f.Add(encodeFrame(&response{failure: encodeError(signer.ErrConflict)}))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		for _, message := range []codec.Value{new(request), new(response)} {
+			if reader := bytes.NewReader(frame); readFrame(reader, message) == nil {
+				require.Equal(t, frame[:len(frame)-reader.Len()], encodeFrame(message))
+			}
+		}
+	})
+}

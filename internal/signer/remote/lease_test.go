@@ -1,0 +1,88 @@
+package remote
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/wire"
+)
+
+type leaseFixture struct {
+	lease
+	now              time.Time
+	primary, standby contender
+}
+
+func startLease(t *testing.T) *leaseFixture {
+	f := &leaseFixture{now: time.Unix(1, 0)}
+	f.lease = lease{contenders: []*contender{&f.standby, &f.primary}, changedAt: f.now}
+	f.primary.hasLinks = true
+	f.runUntilPass(time.Second, &f.standby, &f.primary)
+	require.Same(t, &f.primary, f.holder, "a vacant lease goes to the node that has links")
+	require.Zero(t, f.runUntilPass(linkingDuration, &f.standby, &f.primary))
+	f.setProgress(f.now, wire.Progress{Round: 2, Batch: 1})
+	return f
+}
+
+// runUntilPass sends the heartbeats of senders, and returns the time until the lease passes, or 0 after timeout.
+func (f *leaseFixture) runUntilPass(timeout time.Duration, senders ...*contender) time.Duration {
+	for elapsed := heartbeatInterval; elapsed <= timeout; elapsed += heartbeatInterval {
+		f.now = f.now.Add(heartbeatInterval)
+		for _, sender := range senders {
+			if reason, _ := f.handleHeartbeat(f.now, sender, sender.hasLinks, 500*time.Millisecond); reason != "" {
+				return elapsed
+			}
+		}
+	}
+	return 0
+}
+
+func TestLeasePassesFromSilentOrDisconnectedHolder(t *testing.T) {
+	f := startLease(t)
+	require.Equal(t, silenceTimeout, f.runUntilPass(time.Minute, &f.standby))
+	f.removeContender(f.now, &f.standby)
+	f.primary.hasLinks = false
+	require.Equal(t, reconnectDuration, f.runUntilPass(time.Minute, &f.primary))
+}
+
+func TestLeaseStaysAfterPauseOfSigner(t *testing.T) {
+	f := startLease(t)
+	f.now = f.now.Add(2 * silenceTimeout)
+	require.Zero(t, f.runUntilPass(time.Second, &f.standby, &f.primary))
+}
+
+func TestLeasePassesOnlyWhileHolderLacksShownCertificate(t *testing.T) {
+	f := startLease(t)
+	f.noteCertificate(f.now, 2)
+	require.Zero(t, f.runUntilPass(lagTimeout-heartbeatInterval, &f.standby, &f.primary))
+	f.setProgress(f.now, wire.Progress{Round: 3, Batch: 2})
+	f.noteCertificate(f.now, 3)
+	require.Equal(t, lagTimeout, f.runUntilPass(time.Minute, &f.standby, &f.primary))
+	require.Equal(t, linkingDuration, f.runUntilPass(time.Minute, &f.standby, &f.primary))
+}
+
+func TestLeasePassesToEveryNodeDuringStall(t *testing.T) {
+	f, third := startLease(t), new(contender)
+	f.contenders = append(f.contenders, third)
+	for _, expected := range []*contender{&f.standby, third, &f.primary} {
+		previous := f.holder
+		require.Equal(t, minStallTimeout, f.runUntilPass(time.Minute, &f.primary, &f.standby, third))
+		require.Same(t, expected, f.holder)
+		// The previous holder connects again.
+		f.removeContender(f.now, previous)
+		f.contenders = append(f.contenders, previous)
+	}
+}
+
+func TestStandbyMayCallNoMethodThatSignsOrChangesState(t *testing.T) {
+	s, standby := &server{lease: lease{holder: new(contender)}}, new(serverSession)
+	var actual []method
+	for called := range methodAddProbeReply + 1 {
+		if s.checkLease(standby, &request{method: called}) == nil {
+			actual = append(actual, called)
+		}
+	}
+	require.Equal(t, []method{methodHeartbeat, methodListKeys, methodShowCertificate, methodFollowChain}, actual)
+}

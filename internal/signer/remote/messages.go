@@ -1,0 +1,316 @@
+// Package remote runs a member's signer as a process of its own, and connects nodes to it over mutual TLS.
+//
+// Package guard decides what is signed, so safety depends neither on a node nor on this package. The
+// lease only keeps a member's nodes from getting in each other's way. docs/signer.md describes both.
+package remote
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/signer/guard"
+	"laketon.example/laketon/internal/transport"
+	"laketon.example/laketon/internal/wire"
+)
+
+const (
+	maxFrameSize       = transport.MaxSyncFrameSize
+	maxTextLength      = 1024
+	maxGenerationCount = 256
+)
+
+// formatProtocolName returns the ALPN name, which makes a node of another network or protocol version fail the handshake.
+func formatProtocolName(networkID protocol.Hash) string {
+	return fmt.Sprintf("laketon-signer/1/%x", networkID[:])
+}
+
+type method uint8
+
+// The signer answers the methods before methodFollowChain at once. It performs the others in order, and they may wait for its disk.
+const (
+	methodHeartbeat method = iota
+	methodListKeys
+	methodShowCertificate
+	methodSignHandshake
+	methodSignPreamble
+	methodSignAddress
+	methodSignReadiness
+	methodFollowChain
+	methodBeginLease
+	methodAddHandover
+	methodAddChain
+	methodSetHorizon
+	methodAddReceipt
+	methodNoteProposal
+	methodSignStatement
+	methodSignUnlogged
+	methodAnswerProbe
+	methodAddProbeReply
+)
+
+func (m method) isOrdered() bool { return m >= methodFollowChain }
+
+func (m method) needsLease() bool { return m >= methodSignHandshake && m != methodFollowChain }
+
+// request is a call. Its method selects the fields that are transmitted.
+type request struct {
+	id     uint32
+	method method
+
+	hasLinks       bool
+	identityKey    protocol.PublicKey
+	text           string
+	from, to       transport.PeerID
+	minSequence    uint64
+	readiness      protocol.Readiness
+	progress       wire.Progress
+	nonce          uint64
+	horizon, floor signer.Position
+	headerHash     protocol.Hash
+	statement      signer.Request
+	unlogged       signer.UnloggedRequest
+	certificate    *protocol.LeaderCertificate
+	handover       *protocol.Handover
+	chain          *wire.Chain
+	receipt        *protocol.Receipt
+	probeReply     *wire.ProbeReply
+}
+
+func transcodeProgress(c *codec.Codec, progress *wire.Progress) {
+	c.Uint32(&progress.SetNumber)
+	c.Uint64(&progress.Round)
+	c.Uint64(&progress.Batch)
+}
+
+// transcodeRequired transcodes a value that is always present.
+func transcodeRequired[T any, P codec.Pointer[T]](c *codec.Codec, field **T) {
+	if c.IsDecoding() {
+		*field = new(T)
+	}
+	P(*field).Transcode(c)
+}
+
+// transcodeOptional is [codec.Optional] for a type without a Transcode method.
+func transcodeOptional[T any](c *codec.Codec, field **T, transcode func(*T, *codec.Codec)) {
+	isPresent := *field != nil
+	if c.Bool(&isPresent); isPresent {
+		if c.IsDecoding() {
+			*field = new(T)
+		}
+		transcode(*field, c)
+	}
+}
+
+// Transcode implements [codec.Value].
+func (r *request) Transcode(c *codec.Codec) {
+	c.Uint32(&r.id)
+	switch c.Uint8((*uint8)(&r.method)); r.method {
+	case methodListKeys, methodBeginLease:
+	case methodHeartbeat:
+		c.Bool(&r.hasLinks)
+	case methodShowCertificate:
+		transcodeRequired(c, &r.certificate)
+	case methodSignHandshake:
+		r.identityKey.Transcode(c)
+		c.String(&r.text, maxTextLength)
+	case methodSignPreamble:
+		r.identityKey.Transcode(c)
+		c.Uint32(&r.from)
+		c.Uint32(&r.to)
+	case methodSignAddress:
+		r.identityKey.Transcode(c)
+		c.String(&r.text, maxTextLength)
+		c.Uint64(&r.minSequence)
+	case methodSignReadiness:
+		r.identityKey.Transcode(c)
+		r.readiness.MemberSetHash.Transcode(c)
+		r.readiness.Seed.Transcode(c)
+	case methodFollowChain:
+		transcodeProgress(c, &r.progress)
+	case methodAddHandover:
+		transcodeRequired(c, &r.handover)
+	case methodAddChain:
+		transcodeRequired(c, &r.chain)
+	case methodSetHorizon:
+		c.Uint64(&r.nonce)
+		r.horizon.TranscodeFields(c)
+		r.floor.TranscodeFields(c)
+	case methodAddReceipt:
+		transcodeRequired(c, &r.receipt)
+	case methodNoteProposal:
+		r.headerHash.Transcode(c)
+	case methodSignStatement:
+		r.statement.Statement.Transcode(c)
+		codec.Optional(c, &r.statement.Header)
+		r.statement.HeaderSignature.Transcode(c)
+	case methodSignUnlogged:
+		r.unlogged.MemberSetHash.Transcode(c)
+		codec.Optional(c, &r.unlogged.Anchor)
+		codec.Optional(c, &r.unlogged.Complaint)
+		transcodeOptional(c, &r.unlogged.Ticket, func(input *signer.TicketInput, c *codec.Codec) {
+			input.Seed.Transcode(c)
+			c.Uint64(&input.Batch)
+		})
+	case methodAnswerProbe:
+		c.Uint64(&r.nonce)
+	case methodAddProbeReply:
+		transcodeRequired(c, &r.probeReply)
+	default:
+		c.Fail("method=%d is unknown", r.method)
+	}
+}
+
+// Role is a node's standing with its signer.
+type Role uint8
+
+// The roles. RoleUnassigned means that the signer is unreachable, or has not yet chosen a holder.
+const (
+	RoleUnassigned Role = iota
+	RoleStandby
+	RoleHolder
+	RoleHaltedBySecondProcess
+	RoleHaltedByFork
+)
+
+var errNotHolder = errors.New("this node does not hold the signer's lease")
+
+// knownErrors lists the errors that a node can test for. A response holds 0 for success, 1 for another error, or an index here plus 2.
+var knownErrors = []error{
+	signer.ErrConflict, signer.ErrStale, signer.ErrKeysMissing, signer.ErrLogLost, signer.ErrLogFull, signer.ErrLogFailed,
+	guard.ErrRefused, guard.ErrNoHorizon, guard.ErrSecondProcess, guard.ErrFork, errNotHolder,
+}
+
+// callError is an error that the signer has returned.
+type callError struct {
+	code uint8
+	text string
+}
+
+func (err *callError) Error() string { return "signer: " + err.text }
+
+func (err *callError) Is(target error) bool {
+	return err.code >= 2 && slices.Index(knownErrors, target) == int(err.code)-2
+}
+
+func encodeError(err error) callError {
+	if err == nil {
+		return callError{}
+	}
+	index, text := slices.IndexFunc(knownErrors, func(known error) bool { return errors.Is(err, known) }), err.Error()
+	return callError{uint8(index + 2), text[:min(len(text), maxTextLength)]}
+}
+
+// keyDescription is the public part of one generation of keys.
+type keyDescription struct {
+	keySequence     uint32
+	identityKey     protocol.PublicKey
+	linkCertificate string
+}
+
+// Transcode implements [codec.Value].
+func (description *keyDescription) Transcode(c *codec.Codec) {
+	c.Uint32(&description.keySequence)
+	description.identityKey.Transcode(c)
+	c.String(&description.linkCertificate, maxTextLength)
+}
+
+// response answers the request with the same id and method.
+type response struct {
+	id      uint32
+	method  method
+	failure callError
+
+	role       Role
+	progress   wire.Progress
+	unixMillis int64
+	keys       []keyDescription
+	signature  protocol.Signature
+	address    protocol.AddressRecord
+	// handover is set in place of chain while the node lacks a member set. setNumber is that of the signer's latest one.
+	handover   *protocol.Handover
+	chain      *wire.Chain
+	setNumber  uint32
+	grant      guard.Grant
+	log        signer.Summary
+	signed     signer.Signed
+	unlogged   signer.UnloggedResult
+	probeReply *wire.ProbeReply
+}
+
+// Transcode implements [codec.Value].
+func (r *response) Transcode(c *codec.Codec) {
+	c.Uint32(&r.id)
+	c.Uint8((*uint8)(&r.method))
+	if c.Uint8(&r.failure.code); r.failure.code != 0 {
+		c.String(&r.failure.text, maxTextLength)
+		return
+	}
+	switch r.method {
+	case methodHeartbeat:
+		c.Uint8((*uint8)(&r.role))
+		transcodeProgress(c, &r.progress)
+		c.Int64(&r.unixMillis)
+	case methodListKeys:
+		codec.Slice(c, &r.keys, maxGenerationCount)
+	case methodSignHandshake, methodSignPreamble, methodSignReadiness:
+		r.signature.Transcode(c)
+	case methodSignAddress:
+		r.address.Transcode(c)
+	case methodFollowChain:
+		codec.Optional(c, &r.handover)
+		if r.handover == nil {
+			transcodeRequired(c, &r.chain)
+		}
+	case methodBeginLease:
+		r.grant.Probe.Transcode(c)
+		transcodeOptional(c, &r.grant.Horizon, (*signer.Position).TranscodeFields)
+		r.grant.Log.Transcode(c)
+		r.grant.ReceiptNonce.Transcode(c)
+		transcodeProgress(c, &r.progress)
+		c.Uint32(&r.setNumber)
+	case methodAddChain:
+		transcodeProgress(c, &r.progress)
+	case methodSetHorizon, methodAddReceipt:
+		r.log.Transcode(c)
+	case methodSignStatement:
+		r.signed.TranscodeFields(c)
+		r.signed.Statement.Transcode(c)
+		c.Fixed(r.signed.Share[:])
+		r.signed.Signature.Transcode(c)
+	case methodSignUnlogged:
+		codec.Optional(c, &r.unlogged.Anchor)
+		r.unlogged.Signature.Transcode(c)
+		r.unlogged.Proof.Transcode(c)
+		c.Fixed(r.unlogged.Share[:])
+	case methodAnswerProbe:
+		transcodeRequired(c, &r.probeReply)
+	}
+}
+
+// encodeFrame returns a four-byte big-endian length and the encoding of message.
+func encodeFrame(message codec.Value) []byte {
+	frame := codec.Append(make([]byte, 4), message)
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-4))
+	return frame
+}
+
+func readFrame(reader io.Reader, message codec.Value) error {
+	var size uint32
+	if err := binary.Read(reader, binary.BigEndian, &size); err != nil {
+		return err
+	}
+	if size > maxFrameSize {
+		return fmt.Errorf("frameSize=%d, expected at most %d", size, maxFrameSize)
+	}
+	content := make([]byte, size)
+	if _, err := io.ReadFull(reader, content); err != nil {
+		return err
+	}
+	return codec.Decode(content, message)
+}

@@ -1,0 +1,171 @@
+package remote
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/signer/guard"
+)
+
+const (
+	// maxConnectionCount includes those in a handshake, and leaves descriptors for the files.
+	maxConnectionCount = 256
+	maxSessionCount    = 8
+	handshakeTimeout   = time.Second
+	// callTimeout ends a session whose peer neither sends nor receives, or in which a call gets no response.
+	callTimeout = 5 * time.Second
+	// orderedQueueLength bounds a session's calls that wait for the guard. The signer stops reading while it is full.
+	orderedQueueLength = 64
+	warningInterval    = 10 * time.Second
+)
+
+// server serves a guard to the member's nodes.
+type server struct {
+	logger        *slog.Logger
+	trust         *protocol.TrustStore
+	keyring       *guard.Keyring
+	listKeys      func() []keyDescription
+	readWallClock func() time.Time
+	// stopProcess takes an error that only a restart can repair.
+	stopProcess context.CancelCauseFunc
+
+	refusalWarnings, handshakeWarnings rate.Sometimes
+
+	// guardMutex is held during disk writes, and is taken before leaseMutex.
+	guardMutex sync.Mutex
+	guard      *guard.Guard
+
+	// leaseMutex guards the fields below.
+	leaseMutex sync.Mutex
+	lease      lease
+	sessions   map[*contender]*serverSession
+	haltCause  error
+}
+
+// serverSession is one node's connection. It ends when the node loses the lease, so no call outlives its lease.
+type serverSession struct {
+	contender
+	connection *tls.Conn
+	logger     *slog.Logger
+}
+
+// closeConnection does not wait for a TLS alert to be sent.
+func (session *serverSession) closeConnection() { _ = session.connection.NetConn().Close() }
+
+// acceptNodes returns once ctx has ended and every connection is closed.
+func (s *server) acceptNodes(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) {
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	for permits := semaphore.NewWeighted(maxConnectionCount); permits.Acquire(ctx, 1) == nil; {
+		connection, err := listener.Accept()
+		if err != nil {
+			permits.Release(1)
+			waitForDelay(ctx, heartbeatInterval)
+			continue
+		}
+		connections.Go(func() {
+			defer permits.Release(1)
+			session := &serverSession{connection: tls.Server(connection, tlsConfig), logger: s.logger.With("node_address", connection.RemoteAddr())}
+			defer session.closeConnection()
+			defer context.AfterFunc(ctx, session.closeConnection)()
+			if err := s.admitSession(session); err != nil {
+				s.handshakeWarnings.Do(func() { session.logger.Warn("refused a connection", "error", err) })
+				return
+			}
+			session.logger.Info("node disconnected", "cause", s.serveCalls(session))
+		})
+	}
+}
+
+func (s *server) admitSession(session *serverSession) error {
+	if err := errors.Join(session.connection.SetDeadline(time.Now().Add(handshakeTimeout)), session.connection.Handshake()); err != nil {
+		return err
+	}
+	session.logger = session.logger.With("subject", session.connection.ConnectionState().PeerCertificates[0].Subject.String())
+	s.leaseMutex.Lock()
+	defer s.leaseMutex.Unlock()
+	if len(s.sessions) == maxSessionCount {
+		return fmt.Errorf("%d nodes are connected already", maxSessionCount)
+	}
+	s.sessions[&session.contender], s.lease.contenders = session, append(s.lease.contenders, &session.contender)
+	session.logger.Info("node connected")
+	return nil
+}
+
+func (s *server) serveCalls(session *serverSession) error {
+	ordered := make(chan *request, orderedQueueLength)
+	var worker sync.WaitGroup
+	worker.Go(func() {
+		for call := range ordered {
+			s.answerCall(session, call, s.performOrdered)
+		}
+	})
+	defer func() {
+		s.leaseMutex.Lock()
+		s.lease.removeContender(time.Now(), &session.contender)
+		delete(s.sessions, &session.contender)
+		s.leaseMutex.Unlock()
+		session.closeConnection()
+		close(ordered)
+		worker.Wait()
+	}()
+	for reader := bufio.NewReader(session.connection); ; {
+		call := new(request)
+		if err := errors.Join(session.connection.SetDeadline(time.Now().Add(callTimeout)), readFrame(reader, call)); err != nil {
+			return err
+		}
+		if !call.method.isOrdered() {
+			s.answerCall(session, call, s.performImmediate)
+			continue
+		}
+		select {
+		case ordered <- call:
+		case <-time.After(callTimeout):
+			return fmt.Errorf("%d calls wait for the vote log", orderedQueueLength)
+		}
+	}
+}
+
+func (s *server) answerCall(session *serverSession, call *request, perform func(*serverSession, *request, *response) error) {
+	result := &response{id: call.id, method: call.method}
+	err := perform(session, call, result)
+	result.failure = encodeError(err)
+	if _, err := session.connection.Write(encodeFrame(result)); err != nil {
+		session.closeConnection()
+	}
+	switch {
+	case err == nil:
+	case errors.Is(err, signer.ErrLogFailed):
+		s.stopProcess(err)
+	case errors.Is(err, signer.ErrStale), errors.Is(err, signer.ErrConflict), errors.Is(err, errNotHolder), call.method == methodAddChain, call.method == methodShowCertificate:
+		// An honest node causes these too: it asks for a commit vote after a skip vote, and passes on certificates unverified.
+		session.logger.Debug("refused a request", "error", err)
+	default:
+		level := slog.LevelDebug
+		s.refusalWarnings.Do(func() { level = slog.LevelWarn })
+		session.logger.Log(context.Background(), level, "refused a request", "error", err)
+	}
+}
+
+// waitForDelay returns true after delay, or false as soon as ctx ends.
+func waitForDelay(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(delay):
+		return true
+	}
+}

@@ -1,0 +1,93 @@
+package signer
+
+import (
+	"slices"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+)
+
+// maxSummaryEntryCount exceeds the records of a log and its retained seals.
+const maxSummaryEntryCount = 2 * (DefaultBlockCount + retainedSealBatchCount)
+
+// Summary is a copy of what a vote log accounts for. It answers for a [Signer] in another process, and is not safe for concurrent use.
+type Summary struct {
+	history        history
+	isRiskAccepted bool
+}
+
+// BuildSummary returns the summary of the log.
+func (s *Signer) BuildSummary() Summary {
+	isRiskAccepted := s.IsRiskAccepted()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	summary := Summary{s.history, isRiskAccepted}
+	summary.history.entries = slices.Clone(s.history.entries)
+	return summary
+}
+
+// FindPosition returns the position at which the log retains statement.
+func (s *Signer) FindPosition(statement protocol.Statement) (position Position, isLogged bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := range s.history.entries {
+		if logged := &s.history.entries[index]; logged.Statement == statement {
+			return logged.Position, true
+		}
+	}
+	return Position{}, false
+}
+
+// Transcode implements [codec.Value].
+func (summary *Summary) Transcode(c *codec.Codec) {
+	h := &summary.history
+	c.Bool(&summary.isRiskAccepted)
+	c.Bool(&h.isLost)
+	h.floor.TranscodeFields(c)
+	h.recycled.position.TranscodeFields(c)
+	c.Uint64(&h.recycled.sealBatch)
+	codec.Slice(c, &h.entries, maxSummaryEntryCount)
+}
+
+// Transcode implements [codec.Value].
+func (logged *entry) Transcode(c *codec.Codec) {
+	logged.TranscodeFields(c)
+	logged.Statement.Transcode(c)
+}
+
+// AddSigned follows a statement that the signer has signed since.
+func (summary *Summary) AddSigned(signed Signed) {
+	h := &summary.history
+	if h.containsStatement(&signed.Statement) {
+		return
+	}
+	if h.addEntry(entry{signed.Position, signed.Statement}); len(h.entries) > maxSummaryEntryCount {
+		h.recycled.addEntry(&h.entries[0])
+		h.entries = h.entries[1:]
+	}
+	if signed.Statement.Type == protocol.TypePrepare || signed.Statement.Type == protocol.TypeCommit {
+		summary.isRiskAccepted = false
+	}
+}
+
+// ListRequests returns the retained statements, oldest first, without attachments.
+func (summary *Summary) ListRequests() (requests []Request) {
+	for _, logged := range summary.history.entries {
+		requests = append(requests, Request{Position: logged.Position, Statement: logged.Statement})
+	}
+	return requests
+}
+
+// IsLost is as [Signer.IsLost].
+func (summary *Summary) IsLost() bool { return summary.history.isLost }
+
+// GetFloor is as [Signer.GetFloor].
+func (summary *Summary) GetFloor() Position { return summary.history.floor }
+
+// IsRiskAccepted is as [Signer.IsRiskAccepted].
+func (summary *Summary) IsRiskAccepted() bool { return summary.isRiskAccepted }
+
+// Contains is as [Signer.Contains].
+func (summary *Summary) Contains(position Position, statement protocol.Statement) bool {
+	return summary.history.accountsForEntry(&entry{position, statement})
+}
