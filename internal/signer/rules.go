@@ -81,8 +81,8 @@ func (h *history) checkEntry(candidate *entry) (isLogged bool, err error) {
 	return false, nil
 }
 
-func (h *history) accountsForEntry(candidate *entry) bool {
-	return !h.floor.IsBefore(candidate.Position) || h.recycled.coversEntry(candidate) || h.containsStatement(&candidate.Statement)
+func (h *history) accountsForStatement(position Position, statement protocol.Statement) bool {
+	return !h.floor.IsBefore(position) || h.recycled.coversEntry(&entry{position, statement}) || h.containsStatement(&statement)
 }
 
 func (h *history) containsStatement(statement *protocol.Statement) bool {

@@ -279,7 +279,7 @@ func (s *Signer) IsRiskAccepted() bool {
 func (s *Signer) Contains(position Position, statement protocol.Statement) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.history.accountsForEntry(&entry{position, statement})
+	return s.history.accountsForStatement(position, statement)
 }
 
 // TakeLoggedRequests returns the records that Open found, oldest first. Later calls return nil.

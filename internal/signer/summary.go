@@ -89,5 +89,5 @@ func (summary *Summary) IsRiskAccepted() bool { return summary.isRiskAccepted }
 
 // Contains is as [Signer.Contains].
 func (summary *Summary) Contains(position Position, statement protocol.Statement) bool {
-	return summary.history.accountsForEntry(&entry{position, statement})
+	return summary.history.accountsForStatement(position, statement)
 }
