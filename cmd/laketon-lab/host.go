@@ -40,8 +40,8 @@ Anyone who knows the seed knows the keys, and members accept peers on all interf
 		switch plan := options.Plan; {
 		case *loadHostCount < 0 || hostCount < 1:
 			return fmt.Errorf("--load-hosts=%d, expected 0 to %d", *loadHostCount, len(*hosts)-1)
-		case slices.ContainsFunc(plan.Occurrences, scenario.Occurrence.NeedsRouter):
-			return fmt.Errorf("scenario %s has a link_delay, a bandwidth_limit or a second process with a side: start it with 'laketon-lab run'", plan.Name)
+		case len(plan.SignerMembers) > 0 || slices.ContainsFunc(plan.Occurrences, scenario.Occurrence.NeedsRouter):
+			return fmt.Errorf("scenario %s has signers, a link_delay, a bandwidth_limit or a second process with a side: start it with 'laketon-lab run'", plan.Name)
 		case *index < 0 || *index >= len(*hosts) || hostCount > plan.MemberCount:
 			return fmt.Errorf("--index=%d with %d hosts, expected an index into --hosts and at most %d hosts", *index, len(*hosts), plan.MemberCount)
 		case plan.HostCount != 0 && plan.HostCount != hostCount:

@@ -23,6 +23,8 @@ reads that file again on SIGWINCH. Each member's exact command is in devnet.json
 	flags.StringVar(&options.ConfigFile, "config", "", "the member's configuration `file`")
 	flags.Uint32Var((*uint32)(&options.ID), "id", 0, "the member's `id`")
 	flags.BoolVar(&options.IsSecondProcess, "second-process", false, "listen on ephemeral ports, beside the member's first process")
+	flags.StringVar(&options.StandbyAddress, "standby-address", "", "the peer `address` of a second process that is a standby")
+	flags.StringVar(&options.SignerConfigFile, "signer-config", "", "run the member's signer with this configuration `file`, and no node")
 	cli.RequireFlags(command, "settings", "config", "id")
 	return command
 }

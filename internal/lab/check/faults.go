@@ -57,8 +57,8 @@ func (c *checker) buildFaultTimeline() *faultTimeline {
 		timeline.updateReach(record.At, c.findTerm(record.At).Verifier, partition)
 	}
 	for _, member := range c.listGenesisMembers() {
-		timeline.stopped[member] = uniteSpans(timeline.listFaults(member, history.FaultDown, history.FaultPaused, history.FaultImpaired), spans{{c.findRemoval(member), maxInstant}})
-		timeline.signingDelayed = uniteSpans(timeline.signingDelayed, timeline.listFaults(member, history.FaultSlowDisk, history.FaultCPULimit, history.FaultPaused, history.FaultImpaired))
+		timeline.stopped[member] = uniteSpans(timeline.listFaults(member, history.FaultDown, history.FaultPaused, history.FaultImpaired, history.FaultStandby), spans{{c.findRemoval(member), maxInstant}})
+		timeline.signingDelayed = uniteSpans(timeline.signingDelayed, timeline.listFaults(member, history.FaultSlowDisk, history.FaultCPULimit, history.FaultPaused, history.FaultImpaired, history.FaultSignerDown))
 	}
 	return timeline
 }
@@ -119,8 +119,12 @@ func (timeline *faultTimeline) updateReach(at history.Instant, verifier *protoco
 		}
 	}
 	for _, member := range verifier.MemberSet.Members {
-		if isLinked(member.ID) && !hasFault(member.ID, history.FaultBlockedDisk, history.FaultFailingFsync, history.FaultFullDisk) {
-			voterCounts[sideOf[member.ID]]++
+		side, mayVote := sideOf[member.ID], isLinked(member.ID)
+		if hasFault(member.ID, history.FaultStandby) {
+			side, mayVote = 0, true
+		}
+		if mayVote && !hasFault(member.ID, history.FaultBlockedDisk, history.FaultFailingFsync, history.FaultFullDisk, history.FaultSignerDown) {
+			voterCounts[side]++
 			totalCount++
 		}
 	}

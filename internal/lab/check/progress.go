@@ -26,7 +26,8 @@ const (
 
 // listIncapacities returns when a fault of its own kept member from voting in time.
 func (c *checker) listIncapacities(member protocol.MemberID) spans {
-	lists := []spans{c.faults.stopped[member], c.faults.listFaults(member, slowingFaults...), c.listClockErrors(member, time.Duration(c.parameters.MaxTimeErrorMillis)*time.Millisecond/2)}
+	lists := []spans{c.faults.stopped[member], c.faults.listFaults(member, slowingFaults...), c.faults.listFaults(member, history.FaultSignerDown),
+		c.listClockErrors(member, time.Duration(c.parameters.MaxTimeErrorMillis)*time.Millisecond/2)}
 	var aftermath spans
 	for _, fault := range uniteSpans(append(lists, c.faults.listFaults(member, history.FaultSecondProcess))...) {
 		aftermath = append(aftermath, span{fault.start, fault.end.Add(maxRecoveringDuration)})

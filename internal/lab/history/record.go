@@ -106,6 +106,12 @@ const (
 // FaultSecondProcess is another process with the member's keys, which may halt both.
 const FaultSecondProcess FaultKind = "second_process"
 
+// FaultStandby is a second node for the member's signer. Either may hold the lease, on any side of a partition.
+const FaultStandby FaultKind = "standby"
+
+// FaultSignerDown is a stopped or paused signer. Its member signs nothing, and must still serve.
+const FaultSignerDown FaultKind = "signer_down"
+
 // FaultSlowDisk delays a member's statements after it has read its clock.
 const FaultSlowDisk FaultKind = "slow_disk"
 

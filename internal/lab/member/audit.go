@@ -53,13 +53,13 @@ func (m *member) listSentStatements(historyDirectory string) (statements []histo
 
 // auditVoteLog records each statement that earlier processes sent and that the vote log does not account for.
 // It reads the log through copies in memory, so that the node finds the files unrepaired.
-func (m *member) auditVoteLog(historyDirectory string) error {
+func (m *member) auditVoteLog(paths [2]string, historyDirectory string) error {
 	statements, err := m.listSentStatements(historyDirectory)
 	if err != nil || len(statements) == 0 {
 		return err
 	}
 	var copies [2]signer.File
-	for index, path := range m.config.GetVoteLogPaths() {
+	for index, path := range paths {
 		content, err := readIfPresent(path)
 		if err != nil {
 			return err

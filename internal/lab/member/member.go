@@ -63,6 +63,10 @@ type Options struct {
 	ID                       protocol.MemberID
 	// IsSecondProcess listens on ephemeral ports, because the member's first process has the configured ones.
 	IsSecondProcess bool
+	// StandbyAddress is the peer address of a second process that has a host of its own and shares a signer.
+	StandbyAddress string
+	// SignerConfigFile, if set, runs the member's signer in place of its node.
+	SignerConfigFile string
 }
 
 type member struct {
@@ -91,6 +95,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	m.conditions.Store(computeConditions(m.settings, m.id))
 	go m.reloadConditions(reloads, options.SettingsFile)
+	if options.SignerConfigFile != "" {
+		return m.runSigner(options.SignerConfigFile)
+	}
 
 	if !m.isLiar(m.id) {
 		source := fmt.Sprintf("member-%d", m.id)
@@ -104,8 +111,8 @@ func Run(ctx context.Context, options Options) (err error) {
 		defer func() { err = errors.Join(err, m.history.Close()) }()
 		go m.watchConditions(func(current *conditions) { m.setMeasuring(current.isMeasuring) })
 		defer m.setMeasuring(false)
-		if !options.IsSecondProcess {
-			if err := m.auditVoteLog(directory); err != nil {
+		if !options.IsSecondProcess && m.config.Signer == nil {
+			if err := m.auditVoteLog(m.config.GetVoteLogPaths(), directory); err != nil {
 				return fmt.Errorf("compare the vote log with the sent statements: %w", err)
 			}
 		}
@@ -125,7 +132,7 @@ func (m *member) loadFiles(options Options) (err error) {
 		return err
 	}
 	if options.IsSecondProcess {
-		if err := m.prepareSecondProcess(); err != nil {
+		if err := m.prepareSecondProcess(options.StandbyAddress); err != nil {
 			return err
 		}
 	}

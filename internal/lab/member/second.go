@@ -15,13 +15,18 @@ import (
 const secondStatusInterval = 500 * time.Millisecond
 
 // prepareSecondProcess moves the member to ephemeral ports, and records its status, which no client would ask for.
-func (m *member) prepareSecondProcess() error {
+// A standby, which has standbyAddress, never halts, so its status is not recorded.
+func (m *member) prepareSecondProcess(standbyAddress string) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
 	}
 	host, _, _ := net.SplitHostPort(m.config.PeerListenAddress) // The configuration is validated.
-	m.config.PeerListenAddress, m.config.APIListenAddress = net.JoinHostPort(host, "0"), listener.Addr().String()
+	if m.config.APIListenAddress = listener.Addr().String(); standbyAddress != "" {
+		m.config.AdvertisedAddress = standbyAddress
+		return listener.Close()
+	}
+	m.config.PeerListenAddress = net.JoinHostPort(host, "0")
 	_, trust, err := config.LoadTrustStore(m.config.GenesisFile)
 	if err := errors.Join(err, listener.Close()); err != nil {
 		return err

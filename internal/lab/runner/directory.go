@@ -39,6 +39,9 @@ func (r *runner) describeMember(id protocol.MemberID, isSecondProcess bool) devn
 	command := []string{r.Binaries.Lab, "member", "--settings", r.getSettingsFile(), "--id", strconv.Itoa(int(id))}
 	if isSecondProcess {
 		name, command = name+"-second", append(command, "--second-process")
+		if r.hasSigner(id) {
+			command = append(command, "--standby-address", AssignRoutedAddresses(len(r.network.hostMembers))[r.network.findHost(id, true)].Peer)
+		}
 	}
 	directory := filepath.Join(r.DataDirectory, name)
 	configFile := filepath.Join(directory, config.ConfigFileName)

@@ -121,6 +121,7 @@ func RunPlan(ctx context.Context, options Options) (err error) {
 	r.runOnAll(func(s *supervisor) error {
 		stopProcess(&s.process, terminationTimeout)
 		stopProcess(&s.secondProcess, terminationTimeout)
+		stopProcess(&s.signerProcess, terminationTimeout)
 		return nil
 	})
 	if err := errors.Join(err, r.history.Close(), r.packOutput()); err != nil {
@@ -166,7 +167,7 @@ func (r *runner) addProcess(entry devnet.Member) int {
 	return len(r.cluster.Processes) - 1
 }
 
-// listProcesses returns the cluster's manifest entries: those of the supervisors, and then the second processes.
+// listProcesses returns the cluster's manifest entries: those of the supervisors, and then the signers and second processes.
 func (r *runner) listProcesses() []devnet.Member {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -235,7 +236,7 @@ func (r *runner) runCluster(ctx context.Context, lastWriteAt time.Time) error {
 		}
 		r.Start = time.Now().Add(clientLead).Round(r.Plan.Parameters.GetPeriod())
 	}
-	manifest := &devnet.Manifest{GenesisFile: r.getGenesisFile(), Members: r.listProcesses()}
+	manifest := &devnet.Manifest{GenesisFile: r.getGenesisFile(), Members: r.listProcesses()[:len(r.supervisors)]}
 	if err := manifest.WriteFile(filepath.Join(r.OutputDirectory, devnet.ManifestFileName)); err != nil {
 		return err
 	}

@@ -40,7 +40,9 @@ type supervisor struct {
 	// lastOperation is closed once every queued operation is done. It belongs to the timeline.
 	lastOperation chan struct{}
 
-	process, secondProcess *child
+	process, secondProcess, signerProcess *child
+	// signerIndex is the position of the signer in the manifest, or 0 before its first start.
+	signerIndex int
 	// faults holds the faults in force.
 	faults []*scenario.Occurrence
 	// hasFailedWrite lasts until the next start, because a node stops signing after a failed write or sync.
@@ -84,6 +86,9 @@ func (s *supervisor) recordState(kind history.FaultKind, isActive bool) {
 
 // reconcileProcesses starts, pauses and resumes processes as the faults in force demand.
 func (s *supervisor) reconcileProcesses() (err error) {
+	if err := s.reconcileSigner(); err != nil {
+		return err
+	}
 	if s.process == nil && !s.hasFault(scenario.Action.IsStopping) {
 		s.hasFailedWrite = false
 		if s.process, err = s.runner.startProcess(s.index, s.buildCommand(false)); err != nil {
@@ -98,6 +103,7 @@ func (s *supervisor) reconcileProcesses() (err error) {
 	if !s.hasAction(scenario.ActionSecondProcess) {
 		stopProcess(&s.secondProcess, 0)
 	}
+	s.recordState(history.FaultStandby, s.secondProcess != nil && s.runner.hasSigner(s.entry.ID))
 	return nil
 }
 

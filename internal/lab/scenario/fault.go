@@ -29,6 +29,13 @@ const (
 	ActionUpgrade Action = "upgrade"
 )
 
+// The actions on a member's signer.
+const (
+	ActionSignerKill      Action = "signer_kill"
+	ActionSignerPowerLoss Action = "signer_power_loss"
+	ActionSignerPause     Action = "signer_pause"
+)
+
 // The actions that a member's process applies to itself.
 const (
 	ActionClockStep     Action = "clock_step"
@@ -61,34 +68,42 @@ const (
 
 // actionKeys lists the keys that each action accepts, besides those of its timing.
 var actionKeys = map[Action][]string{
-	ActionRotateKeys:     {"target"},
-	ActionRemove:         {"target"},
-	ActionReinstate:      {"target"},
-	ActionSetParameters:  {"parameters"},
-	ActionKill:           {"target"},
-	ActionPause:          {"target", "external"},
-	ActionRestart:        {"target"},
-	ActionEmptyDisk:      {"target", "both_vote_logs"},
-	ActionOldDisk:        {"target", "both_vote_logs", "backup_at"},
-	ActionPowerLoss:      {"target", "external"},
-	ActionSecondProcess:  {"target", "side"},
-	ActionCPULimit:       {"target", "cpu_share"},
-	ActionUpgrade:        {"target"},
-	ActionBlockedUDP:     {"target"},
-	ActionLinkDelay:      {"target", "delay", "external"},
-	ActionBandwidthLimit: {"target", "megabits_per_second", "external"},
-	ActionClockStep:      {"target", "offset", "spread"},
-	ActionPartition:      {"sides", "one_way", "external"},
-	ActionSlowDisk:       {"target", "delay"},
-	ActionBlockedDisk:    {"target"},
-	ActionFailingFsync:   {"target"},
-	ActionFullDisk:       {"target"},
-	ActionSetBehaviours:  {"target", "behaviours"},
+	ActionRotateKeys:      {"target"},
+	ActionRemove:          {"target"},
+	ActionReinstate:       {"target"},
+	ActionSetParameters:   {"parameters"},
+	ActionSignerKill:      {"target"},
+	ActionSignerPowerLoss: {"target"},
+	ActionSignerPause:     {"target"},
+	ActionKill:            {"target"},
+	ActionPause:           {"target", "external"},
+	ActionRestart:         {"target"},
+	ActionEmptyDisk:       {"target", "both_vote_logs"},
+	ActionOldDisk:         {"target", "both_vote_logs", "backup_at"},
+	ActionPowerLoss:       {"target", "external"},
+	ActionSecondProcess:   {"target", "side"},
+	ActionCPULimit:        {"target", "cpu_share"},
+	ActionUpgrade:         {"target"},
+	ActionBlockedUDP:      {"target"},
+	ActionLinkDelay:       {"target", "delay", "external"},
+	ActionBandwidthLimit:  {"target", "megabits_per_second", "external"},
+	ActionClockStep:       {"target", "offset", "spread"},
+	ActionPartition:       {"sides", "one_way", "external"},
+	ActionSlowDisk:        {"target", "delay"},
+	ActionBlockedDisk:     {"target"},
+	ActionFailingFsync:    {"target"},
+	ActionFullDisk:        {"target"},
+	ActionSetBehaviours:   {"target", "behaviours"},
 }
 
 // IsDiskFault reports whether action makes the reads and writes of a running member slow or fail.
 func (action Action) IsDiskFault() bool {
 	return slices.Contains([]Action{ActionSlowDisk, ActionBlockedDisk, ActionFailingFsync, ActionFullDisk}, action)
+}
+
+// IsSignerFault reports whether action stops or pauses the signers of its members.
+func (action Action) IsSignerFault() bool {
+	return action == ActionSignerKill || action == ActionSignerPowerLoss || action == ActionSignerPause
 }
 
 // IsStopping reports whether action ends its members' processes, which start again when the fault ends.
@@ -260,7 +275,7 @@ func (b *planBuilder) expandFault(fault Fault) ([]Occurrence, error) {
 	}
 	b.scaleTimes(&fault.At, &fault.Until, &fault.BackupAt)
 	at, until, duration := time.Duration(fault.At), time.Duration(max(fault.Until, fault.At+1)), time.Duration(fault.Duration)
-	if duration == 0 && (!fault.Action.IsStopping() || fault.Action == ActionKill) {
+	if duration == 0 && fault.Action != ActionSignerPowerLoss && (!fault.Action.IsStopping() || fault.Action == ActionKill) {
 		duration = Never
 	}
 	var occurrences []Occurrence

@@ -94,7 +94,7 @@ func (b *planBuilder) resolveRoutes() error {
 
 // NeedsRouter reports whether a run on one machine must pass the members' packets through a [wan.Router].
 func (plan *Plan) NeedsRouter() bool {
-	return len(plan.Routes) > 0 || plan.Bursts.Share > 0 || slices.ContainsFunc(plan.Occurrences, Occurrence.NeedsRouter)
+	return len(plan.Routes) > 0 || len(plan.SignerMembers) > 0 || plan.Bursts.Share > 0 || slices.ContainsFunc(plan.Occurrences, Occurrence.NeedsRouter)
 }
 
 // FindWorstPath returns the longest round trip and the highest loss between two members.

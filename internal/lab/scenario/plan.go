@@ -65,6 +65,8 @@ type Setup struct {
 	// VolatileDiskMembers have a simulated power loss at some time.
 	VolatileDiskMembers []protocol.MemberID `json:"volatile_disk_members"`
 	NoFsyncMembers      []protocol.MemberID `json:"no_fsync_members"`
+	// SignerMembers have a remote signer. Their second process is a standby.
+	SignerMembers []protocol.MemberID `json:"signer_members"`
 }
 
 // FindHost returns the index of the machine that runs member id.
@@ -79,7 +81,7 @@ func (scenario *Scenario) BuildPlan(overrides Overrides) (*Plan, error) {
 		Setup:       Setup{Seed: cmp.Or(overrides.Seed, scenario.Seed), Behaviours: scenario.Liars.Behaviours, FloodRate: scenario.Liars.FloodRate},
 	}
 	b := &planBuilder{scenario: scenario, plan: plan, timeScale: float64(plan.Duration) / float64(scenario.Duration)}
-	for _, step := range []func() error{b.validateSettings, b.resolveGroups, b.resolveNetwork, b.resolveRoutes, b.resolveTimeline, b.resolveDisks, b.resolveClients} {
+	for _, step := range []func() error{b.validateSettings, b.resolveGroups, b.resolveNetwork, b.resolveRoutes, b.resolveTimeline, b.resolveDisks, b.resolveSigners, b.resolveClients} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("scenario %s: %w", scenario.Name, err)
 		}
@@ -186,7 +188,7 @@ func (b *planBuilder) resolveDisks() (err error) {
 		for _, occurrence := range plan.Occurrences {
 			if !occurrence.IsExternal && occurrence.MayAffectMember(id) {
 				isFaulty = isFaulty || occurrence.Action.IsDiskFault()
-				isVolatile = isVolatile || occurrence.Action == ActionPowerLoss
+				isVolatile = isVolatile || occurrence.Action == ActionPowerLoss || occurrence.Action == ActionSignerPowerLoss
 			}
 		}
 		if isFaulty || isVolatile {
@@ -194,6 +196,30 @@ func (b *planBuilder) resolveDisks() (err error) {
 		}
 		if isVolatile {
 			plan.VolatileDiskMembers = append(plan.VolatileDiskMembers, id)
+		}
+	}
+	return nil
+}
+
+func (b *planBuilder) resolveSigners() (err error) {
+	plan := b.plan
+	if !b.scenario.Signers.isEmpty() {
+		if plan.SignerMembers, err = b.resolveSelector(b.scenario.Signers); err != nil {
+			return fmt.Errorf("signers: %w", err)
+		}
+	}
+	// These actions edit the files beside a node's keys, or end a signer's process.
+	localActions := []Action{ActionRotateKeys, ActionUpgrade, ActionFailingFsync, ActionFullDisk}
+	for _, id := range b.groups[GroupAll] {
+		hasSigner := slices.Contains(plan.SignerMembers, id)
+		if hasSigner && (plan.HostCount > 0 || slices.Contains(plan.Liars, id)) {
+			return fmt.Errorf("signers has member %d, expected only honest members and no key hosts", id)
+		}
+		for _, fault := range plan.Occurrences {
+			needsLocalKeys := fault.HasBothVoteLogs || slices.Contains(localActions, fault.Action)
+			if fault.MayAffectMember(id) && (hasSigner && needsLocalKeys || !hasSigner && fault.Action.IsSignerFault()) {
+				return fmt.Errorf("action %s does not apply to member %d: hasSigner=%t, expected %t", fault.Action, id, hasSigner, !hasSigner)
+			}
 		}
 	}
 	return nil

@@ -35,6 +35,8 @@ type Scenario struct {
 	Network    Network             `json:"network"`
 	Regions    []RegionPair        `json:"regions"`
 	Clocks     []Clock             `json:"clocks"`
+	// Signers selects members whose keys and vote log are in a signer process.
+	Signers Selector `json:"signers"`
 	// NoFsync selects members that never sync their vote logs.
 	NoFsync      Selector      `json:"no_fsync"`
 	Load         load.Config   `json:"load"`

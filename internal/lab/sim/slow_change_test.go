@@ -20,7 +20,9 @@ func TestMemberSetChangesWhileEveryBatchNeedsRetries(t *testing.T) {
 			s.runFor(20 * time.Second)
 			lastBatch := s.oracle.getCommittedCount() + 4*uint64(scenario.Parameters.EpochLength)
 			s.members[0].submitRequests(s.signRotation(s.members[0]))
-			s.runUntil(10*time.Minute, func() bool { return s.oracle.getCurrentVerifier() != s.verifier || s.oracle.getCommittedCount() > lastBatch })
+			s.runUntil(10*time.Minute, func() bool {
+				return s.oracle.getCurrentVerifier() != s.verifier || s.oracle.getCommittedCount() > lastBatch
+			})
 			requireNoViolation(t, s)
 			require.EqualValues(t, 1, s.oracle.getCurrentVerifier().MemberSet.Number)
 		})

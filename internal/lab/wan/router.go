@@ -20,8 +20,8 @@ import (
 const (
 	peerNetwork   = 9
 	clientNetwork = 10
-	// callerAddress is the address of the router's own namespace on each client link.
-	callerAddress = "10.11.0.1"
+	// CallerAddress is the address of the router's own namespace on each client link.
+	CallerAddress = "10.11.0.1"
 )
 
 const (
@@ -73,7 +73,7 @@ func StartRouter(model *Model) (*Router, error) {
 			router.hosts[index], err = createHost(listHostCommands(index))
 			return err
 		})
-		commands = append(commands, fmt.Sprintf("link set host%d arp off up\naddress add %s peer %s dev host%[1]d", index, callerAddress, GetClientAddress(index)))
+		commands = append(commands, fmt.Sprintf("link set host%d arp off up\naddress add %s peer %s dev host%[1]d", index, CallerAddress, GetClientAddress(index)))
 	}
 	err := group.Wait()
 	if err == nil {
@@ -103,7 +103,7 @@ func listHostCommands(host int) []string {
 		fmt.Sprintf("link set %s mtu %d txqueuelen 5000 up", tunnelName, mtu),
 		fmt.Sprintf("link add clients address 02:00:00:00:00:01 type veth peer name host%d address 02:00:00:00:00:01 netns %d", host, os.Getpid()),
 		"link set clients arp off up",
-		fmt.Sprintf("address add %s peer %s dev clients", GetClientAddress(host), callerAddress),
+		fmt.Sprintf("address add %s peer %s dev clients", GetClientAddress(host), CallerAddress),
 	}
 }
 
