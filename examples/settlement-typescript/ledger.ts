@@ -1,5 +1,5 @@
 import { createHash } from 'node:crypto';
-import { link, mkdir, open, readdir, readFile, rm, writeFile } from 'node:fs/promises';
+import { link, mkdir, open, readdir, readFile, rename, rm, writeFile } from 'node:fs/promises';
 import { dirname, join } from 'node:path';
 import type { Certificate, Client, Seal } from 'laketon-verifier/client';
 import { lock } from 'proper-lockfile';
@@ -59,6 +59,17 @@ export class Ledger {
       .map((line, index) => ({ line_number: index + 1, text: line.trim() }))
       .filter((entry) => entry.text !== '' && !this.#takenLineNumbers.has(entry.line_number));
     if (entries.length > 0 && batch > this.#latestBatch) this.#takeEntries(await createFile(this.#buildPath(batch, '.json'), { batch, header_hash, entries }));
+  }
+
+  /** Durably copies an open batch to each of directories, under the name of its digest. They stand for stores that the other firms can read. */
+  async publishBatch(batch: number, directories: readonly string[]): Promise<void> {
+    const content = await readFile(this.#buildPath(batch, '.json'));
+    await Promise.all(directories.map(async (directory) => {
+      const path = join(directory, `${createHash('sha256').update(content).digest('hex')}.json`);
+      await writeFile(`${path}.tmp`, content, { flush: true });
+      await rename(`${path}.tmp`, path);
+      await syncDirectory(directory);
+    }));
   }
 
   /** Stores seal, the final one of an open batch, and applies it. */

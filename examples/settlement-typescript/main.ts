@@ -1,5 +1,5 @@
 // One firm's settlement application, with the options and the ledger files of examples/settlement. When its member
-// leads a batch, it cuts the firm's unsettled entries into a file and seals that file's digest.
+// leads a batch, it cuts the firm's unsettled entries into a file, publishes that file and seals its digest.
 
 import { readFile } from 'node:fs/promises';
 import { parseArgs } from 'node:util';
@@ -11,14 +11,21 @@ function isConfigurationError(error: unknown): boolean {
   return error instanceof RangeError || (error instanceof ProblemError && ['unauthorized', 'cleartext-token', 'not-leader'].includes(error.code));
 }
 
-async function leadBatch(nodes: Client, ledger: Ledger, certificate: Certificate, entriesPath: string): Promise<void> {
+async function leadBatch(nodes: Client, ledger: Ledger, certificate: Certificate, entriesPath: string, publishDirectories: string[]): Promise<void> {
   const { batch } = certificate;
   if (!await nodes.confirmCurrent(certificate).catch(() => false)) return console.warn(`batch ${batch} is not known to be current`);
   await ledger.cutBatch(certificate, entriesPath);
   // The batch may also have been cut before a restart. Sealing it again is harmless.
   const cut = ledger.openBatches.get(batch);
+  if (!cut) return;
   try {
-    if (cut) await nodes.sealBatch(batch, cut.digest);
+    await ledger.publishBatch(batch, publishDirectories);
+  } catch (error) {
+    // Nobody could settle a sealed batch whose content is lost. Unsealed, it ends void and releases its entries.
+    return console.warn(`batch ${batch} is not published, so it is not sealed: ${error}`);
+  }
+  try {
+    await nodes.sealBatch(batch, cut.digest);
   } catch (error) {
     if (isConfigurationError(error)) throw error;
     // A failure proves nothing, because the node may have signed. Only the final seal releases the entries.
@@ -31,7 +38,7 @@ async function settleEntries(signal: AbortSignal): Promise<void> {
   const { values } = parseArgs({
     options: {
       genesis: defineOption('genesis.json'), member: defineOption(''), node: defineOption('http://127.0.0.1:7001'),
-      'token-file': defineOption('api-token'), entries: defineOption('entries.csv'), ledger: defineOption('ledger'),
+      'token-file': defineOption('api-token'), entries: defineOption('entries.csv'), ledger: defineOption('ledger'), publish: defineOption(''),
     },
   });
   if (!/^\d+$/.test(values.member)) throw new Error(`--member="${values.member}", expected a decimal member id, such as 0`);
@@ -46,7 +53,7 @@ async function settleEntries(signal: AbortSignal): Promise<void> {
       await ledger.recordSeal(seal);
       console.log(`batch ${seal.batch} is ${seal.status}`);
     }
-    if (certificate.leader === Number(values.member)) await leadBatch(nodes, ledger, certificate, values.entries);
+    if (certificate.leader === Number(values.member)) await leadBatch(nodes, ledger, certificate, values.entries, (values.publish || values.ledger).split(','));
   }
 }
 

@@ -1,5 +1,5 @@
 // Settlement is one firm's settlement application. When its member leads a batch,
-// it cuts the firm's unsettled entries into a file and seals that file's digest.
+// it cuts the firm's unsettled entries into a file, publishes that file and seals its digest.
 // The entries of a void batch go into the next batch that the member leads.
 //
 //	go run ./examples/settlement -genesis devnet/genesis.json -member 0 -node http://127.0.0.1:7001 \
@@ -7,6 +7,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -31,11 +32,12 @@ var configurationProblems = []document.ProblemType{document.ProblemUnauthorized,
 
 // application settles the entries of one member.
 type application struct {
-	client      *client.Client
-	member      protocol.MemberID
-	entriesPath string
-	ledger      *ledger
-	logger      *slog.Logger
+	client             *client.Client
+	member             protocol.MemberID
+	entriesPath        string
+	ledger             *ledger
+	publishDirectories []string
+	logger             *slog.Logger
 }
 
 // settleEntries runs until ctx ends or the ledger fails.
@@ -83,6 +85,11 @@ func (app *application) leadBatch(ctx context.Context, certificate *document.Cer
 	}
 	// The batch may also have been cut before a restart. Sealing it again is harmless.
 	if cut, isCut := app.ledger.open[certificate.Batch]; isCut {
+		// Nobody could settle a sealed batch whose content is lost. Unsealed, it ends void and releases its entries.
+		if err := publishBatch(app.ledger.buildPath(certificate.Batch, ".json"), app.publishDirectories); err != nil {
+			app.logger.Warn("batch is not published, so it is not sealed", "batch", certificate.Batch, "error", err)
+			return nil
+		}
 		// A failure proves nothing, because the node may have signed. Only the final seal releases the entries.
 		_, err := app.client.SealBatch(ctx, certificate.Batch, cut.digest)
 		if problem, isProblem := errors.AsType[*document.Problem](err); isProblem && slices.Contains(configurationProblems, problem.Type) {
@@ -113,6 +120,7 @@ func runCommand(ctx context.Context) error {
 	tokenPath := flag.String("token-file", "api-token", "`file` with the bearer token of the firm's node")
 	entriesPath := flag.String("entries", "entries.csv", "append-only `file` with one entry per line")
 	ledgerDirectory := flag.String("ledger", "ledger", "`directory` for the batches and their seals")
+	publishDirectories := flag.String("publish", "", "comma-separated `directories` that get each batch before it is sealed (default: the ledger)")
 	flag.Parse()
 	member, err := strconv.ParseUint(*memberText, 10, 32) // flag.Uint would read 010 as 8.
 	if err != nil {
@@ -127,6 +135,7 @@ func runCommand(ctx context.Context) error {
 		return err
 	}
 	app := &application{member: protocol.MemberID(member), entriesPath: *entriesPath, logger: slog.Default()}
+	app.publishDirectories = strings.Split(cmp.Or(*publishDirectories, *ledgerDirectory), ",")
 	if app.client, err = client.New(trust, strings.Split(*nodeURLs, ",")...); err != nil {
 		return err
 	}

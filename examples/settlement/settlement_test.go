@@ -166,3 +166,34 @@ func TestWrongTokenStopsApplication(t *testing.T) {
 	require.ErrorContains(t, app.settleEntries(ctx), string(document.ProblemUnauthorized))
 	require.NoError(t, ledger.lock.Close())
 }
+
+func TestSealOnlyPublishedBatches(t *testing.T) {
+	parameters := nodetest.GetParameters()
+	parameters.SealLag = 4
+	cluster := nodetest.StartCluster(t, 4, parameters)
+	ctx, cancel := context.WithTimeout(t.Context(), nodetest.Timeout)
+	defer cancel()
+	nodes, stores := newClient(cluster), []string{t.TempDir(), filepath.Join(t.TempDir(), "unmounted")}
+	ledger, err := openLedger(ctx, t.TempDir(), nodes)
+	require.NoError(t, err)
+	isPublished := make(chan bool, 1)
+	nodes.HTTPClient.Transport = sealInterceptor(func(request *http.Request) error {
+		defer cancel()
+		var body struct{ Digest string }
+		decodeErr := json.NewDecoder(request.Body).Decode(&body)
+		content, err := os.ReadFile(filepath.Join(stores[1], body.Digest+".json"))
+		isPublished <- decodeErr == nil && err == nil && fmt.Sprintf("%x", sha256.Sum256(content)) == body.Digest
+		return context.Canceled
+	})
+	app := &application{client: nodes, entriesPath: writeEntries(t), ledger: ledger, publishDirectories: stores, logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	result := make(chan error, 1)
+	go func() { result <- app.settleEntries(ctx) }()
+	require.NoError(t, devnet.PollUntil(ctx, func() bool {
+		_, voidCount := readOutcomes(t, cluster, ledger.directory)
+		return voidCount > 0
+	}))
+	require.NoError(t, os.Mkdir(stores[1], 0o700))
+	require.ErrorIs(t, <-result, context.Canceled)
+	require.True(t, <-isPublished)
+	require.NoError(t, ledger.lock.Close())
+}

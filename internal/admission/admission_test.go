@@ -71,6 +71,24 @@ func TestNeverPauseHonestSenderWhileOthersFlood(t *testing.T) {
 	}
 }
 
+func TestRequestedHistoryIsNeitherPacedNorPaused(t *testing.T) {
+	const chunkCount, chunkSize = 37, 4096
+	sender, receiver := NewController(testPeriod, 300), NewController(testPeriod, 300)
+	request := &wire.HistoryRequest{From: 1, To: wire.MaxHistoryBatchCount}
+	for now := time.Duration(0); now < 10*time.Second; now += 8 * time.Millisecond {
+		receiver.RecordSend(request, []protocol.MemberID{honestID, flooderID})
+		sender.ExemptHistoryResponse(0, chunkCount*chunkSize)
+		for range chunkCount {
+			require.True(t, sender.AdmitSend(now, 0, ClassSync, chunkSize))
+			require.Zero(t, receiver.ChargeBytes(now, honestID, ClassSync, chunkSize))
+		}
+		require.Zero(t, receiver.ChargeFrame(now, honestID, ClassSync, 0))
+	}
+	// Unanswered requests have left one response's credit.
+	require.Zero(t, receiver.ChargeBytes(time.Minute, flooderID, ClassSync, receiveBudgets[classResponse].bytes.Burst+computeMaxResponseSize(request)))
+	require.Positive(t, receiver.ChargeBytes(time.Minute, flooderID, ClassSync, chunkSize))
+}
+
 func TestSendRatesFitBudgetOfVersion1(t *testing.T) {
 	require.LessOrEqual(t, sendRates[ClassSync].PerSecond+sendRates[ClassEvidence].PerSecond, float64(384<<10))
 	require.LessOrEqual(t, sendRates[ClassSync].Burst+sendRates[ClassEvidence].Burst, 4608<<10)

@@ -41,6 +41,8 @@ type Controller struct {
 	flooders Offenders
 	budgets  atomic.Pointer[budgets]
 
+	receiveCredits, sendCredits creditTable
+
 	mutex             sync.Mutex
 	openRequestCounts map[protocol.MemberID]int
 }
@@ -75,6 +77,7 @@ func (c *Controller) DetectVotingFlood(now time.Duration, from protocol.MemberID
 // ChargeFrame charges from for a received frame, of which ChargeBytes has counted all but byteCount bytes. It returns
 // how long the caller must leave the link unread, which is 0 within the budget.
 func (c *Controller) ChargeFrame(now time.Duration, from protocol.MemberID, class Class, byteCount int) time.Duration {
+	byteCount = c.receiveCredits.spendCredit(from, class, byteCount)
 	class = c.resolveClass(from, class, 1)
 	b := c.budgets.Load()
 	return c.computePause(max(b.receivedFrames[class].ChargeCost(now, from, 1), b.receivedBytes[class].ChargeCost(now, from, byteCount)))
@@ -82,6 +85,7 @@ func (c *Controller) ChargeFrame(now time.Duration, from protocol.MemberID, clas
 
 // ChargeBytes is ChargeFrame for a part of a frame other than its last.
 func (c *Controller) ChargeBytes(now time.Duration, from protocol.MemberID, class Class, byteCount int) time.Duration {
+	byteCount = c.receiveCredits.spendCredit(from, class, byteCount)
 	return c.computePause(c.budgets.Load().receivedBytes[c.resolveClass(from, class, 0)].ChargeCost(now, from, byteCount))
 }
 
@@ -116,13 +120,17 @@ func (c *Controller) RecordSend(body wire.Body, recipients []protocol.MemberID) 
 		defer c.mutex.Unlock()
 		for _, id := range recipients {
 			c.openRequestCounts[id] = min(c.openRequestCounts[id]+1, maxOpenRequestCount)
+			if request, isHistory := body.(*wire.HistoryRequest); isHistory {
+				c.receiveCredits.grantCredit(id, computeMaxResponseSize(request))
+			}
 		}
 	}
 }
 
 // AdmitSend reports whether a chunk of byteCount bytes may be sent to a peer now, and if so charges for it.
 func (c *Controller) AdmitSend(now time.Duration, to protocol.MemberID, class Class, byteCount int) bool {
-	return class == ClassVoting || c.budgets.Load().sentBytes[class].AdmitCost(now, to, max(byteCount, minSendCosts[class]))
+	byteCount = c.sendCredits.spendCredit(to, class, byteCount)
+	return class == ClassVoting || byteCount == 0 || c.budgets.Load().sentBytes[class].AdmitCost(now, to, max(byteCount, minSendCosts[class]))
 }
 
 // ChargeDatagram charges from for a datagram, whether or not it is authentic.

@@ -73,8 +73,10 @@ func (server *Server) handleExport(response http.ResponseWriter, request *http.R
 	// The latest batch is fixed first, so the handovers and evidence are at least as recent.
 	source := audit.Source{History: server.config.Feed.GetExportHistory()}
 	source.Handovers, source.Evidence = server.config.Trust.ListHandovers(), server.config.Accused.ListProofs()
-	export, err := audit.PrepareExport(source, parsed)
+	export, err := audit.PrepareExport(lease.Context, source, parsed)
 	switch {
+	case lease.Context.Err() != nil:
+		panic(http.ErrAbortHandler)
 	case errors.Is(err, audit.ErrInvalidRange) && status.isCurrent():
 		return newProblem(document.ProblemBatchNotFound, "%v", err)
 	case errors.Is(err, audit.ErrInvalidRange):

@@ -269,7 +269,7 @@ func TestRefuseExportOfMissingBatches(t *testing.T) {
 		{document.ExportRequest{InstantUnixMillis: new(int64(0))}, audit.ErrInvalidRange},
 		{document.ExportRequest{InstantUnixMillis: new(history.Chain[batchCount-1].Header.TimeUnixMillis + 1000)}, audit.ErrInvalidRange},
 	} {
-		_, err := audit.PrepareExport(source, test.request)
+		_, err := audit.PrepareExport(t.Context(), source, test.request)
 		assert.ErrorIs(t, err, test.expected, "%+v", test.request)
 	}
 	report, err := verifyHistory(t, audit.ExportBundle(t, source, document.ExportRequest{FromBatch: 40, ToBatch: 41}), audit.Options{})

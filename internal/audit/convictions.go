@@ -90,6 +90,9 @@ func (tracker *convictionTracker) addHeader(set *protocol.MemberSet, header *pro
 // addEndedConvictions adds the convictions that no later header shows, because handover removes or reinstates the member.
 func (tracker *convictionTracker) addEndedConvictions(handover *protocol.Handover) {
 	header, number := &handover.Certificate.Header, handover.Update.Number
+	if len(handover.Update.Removed)+len(handover.Update.Reinstated) == 0 {
+		return
+	}
 	set, next := tracker.trust.GetVerifier(number-1).MemberSet, tracker.trust.GetVerifier(number).MemberSet
 	for _, id := range set.ListIDs(header.Convicted) {
 		if next.FindMember(id) != nil && !slices.Contains(next.Reinstated, id) {

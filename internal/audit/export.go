@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -28,7 +29,7 @@ type History interface {
 	CheckRange(from, to uint64) error
 	ReadRange(from, to uint64, visit func(encoded []byte) error) error
 	FindByTime(timeUnixMillis int64) (*protocol.LeaderCertificate, error)
-	BuildHistoryPath(batch, treeSize uint64) (protocol.Path, error)
+	BuildHistoryPath(ctx context.Context, batch, treeSize uint64) (protocol.Path, error)
 }
 
 // Source holds what a node knows. Handovers is complete and in order.
@@ -51,8 +52,8 @@ type Export struct {
 	path   *protocol.Path
 }
 
-// PrepareExport resolves request against source. It reads only a few certificates.
-func PrepareExport(source Source, request document.ExportRequest) (*Export, error) {
+// PrepareExport resolves request against source. It reads only a few certificates, unless the history tree must be recomputed.
+func PrepareExport(ctx context.Context, source Source, request document.ExportRequest) (*Export, error) {
 	history := source.History
 	latest := history.GetLatestBatch()
 	manifest := Manifest{
@@ -80,7 +81,7 @@ func PrepareExport(source Source, request document.ExportRequest) (*Export, erro
 			ErrInvalidRange, manifest.FirstBatch, manifest.LastBatch, checkpointBatch, latest)
 	}
 	export := &Export{source: source, manifest: manifest, reported: batchRange{manifest.FirstBatch, min(latest, manifest.LastBatch+protocol.MaxSealLag)}}
-	if err := export.linkCheckpoint(checkpointBatch, request.CheckpointBatch != 0); err != nil {
+	if err := export.linkCheckpoint(ctx, checkpointBatch, request.CheckpointBatch != 0); err != nil {
 		return nil, err
 	}
 	return export, history.CheckRange(export.reported.first, export.reported.last)
@@ -88,7 +89,7 @@ func PrepareExport(source Source, request document.ExportRequest) (*Export, erro
 
 // linkCheckpoint extends the bundle to checkpointBatch. Unless isRequired is
 // set, a history with gaps gives a bundle without that extension.
-func (export *Export) linkCheckpoint(checkpointBatch uint64, isRequired bool) error {
+func (export *Export) linkCheckpoint(ctx context.Context, checkpointBatch uint64, isRequired bool) error {
 	history, reported := export.source.History, &export.reported
 	if checkpointBatch <= reported.last+recentBatchCount {
 		if isRequired || history.CheckRange(reported.last, checkpointBatch) == nil {
@@ -97,7 +98,7 @@ func (export *Export) linkCheckpoint(checkpointBatch uint64, isRequired bool) er
 		return nil
 	}
 	export.recent = batchRange{checkpointBatch - recentBatchCount + 1, checkpointBatch}
-	path, err := history.BuildHistoryPath(reported.last, export.recent.first-1)
+	path, err := history.BuildHistoryPath(ctx, reported.last, export.recent.first-1)
 	if err = cmp.Or(err, history.CheckRange(export.recent.first, export.recent.last)); err == nil {
 		export.path = &path
 	} else if isRequired || !errors.Is(err, archive.ErrIncomplete) {

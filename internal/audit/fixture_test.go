@@ -56,7 +56,7 @@ func BuildSource(t testing.TB, trust *protocol.TrustStore, chain []*protocol.Lea
 
 // ExportBundle returns the bundle of request.
 func ExportBundle(t testing.TB, source Source, request document.ExportRequest) []byte {
-	export, err := PrepareExport(source, request)
+	export, err := PrepareExport(t.Context(), source, request)
 	require.NoError(t, err)
 	var bundle bytes.Buffer
 	require.NoError(t, export.WriteBundle(&bundle))

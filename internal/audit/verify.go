@@ -92,6 +92,7 @@ func (a *auditor) checkChunk(c *chunk) error {
 		runStart = certificateCount
 	}
 	defer finishRun()
+	a.addHandoverRun(c.records)
 	for _, current := range c.records {
 		err := a.checkOrder(current.kind)
 		if err == nil && current.kind == recordCertificate {
@@ -186,6 +187,20 @@ func (a *auditor) checkManifest(payload []byte) error {
 	return nil
 }
 
+// addHandoverRun verifies the handovers among records together. checkHandover then finds them trusted, or names the invalid one.
+func (a *auditor) addHandoverRun(records []record) {
+	var handovers []*protocol.Handover
+	for _, current := range records {
+		if current.kind > recordHandover || a.lastType > recordHandover {
+			break
+		}
+		if handover := new(protocol.Handover); current.kind == recordHandover && codec.Decode(current.payload, handover) == nil {
+			handovers = append(handovers, handover)
+		}
+	}
+	_, _ = a.trust.AddHandovers(handovers)
+}
+
 // checkHandover relies on the manifest being record 0, so that record N names member set N.
 func (a *auditor) checkHandover(payload []byte, recordIndex uint64) error {
 	handover := new(protocol.Handover)
@@ -195,7 +210,7 @@ func (a *auditor) checkHandover(payload []byte, recordIndex uint64) error {
 	if uint64(handover.Update.Number) != recordIndex {
 		return fmt.Errorf("a handover is dropped or reordered: memberSetNumber=%d, expected %d", handover.Update.Number, recordIndex)
 	}
-	if _, err := a.trust.AddHandover(handover); err != nil {
+	if _, err := a.trust.AddHandovers([]*protocol.Handover{handover}); err != nil {
 		return err
 	}
 	a.addHandover(handover)

@@ -44,7 +44,7 @@ func streamStoredBundle(ctx context.Context, dataDirectory string, request docum
 	for _, proof := range findings.Proofs {
 		source.Evidence = append(source.Evidence, proof.Evidence)
 	}
-	export, err := audit.PrepareExport(source, request)
+	export, err := audit.PrepareExport(ctx, source, request)
 	if err != nil {
 		return err
 	}

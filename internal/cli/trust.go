@@ -2,44 +2,79 @@ package cli
 
 import (
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/replica/handoverlog"
 )
 
 // trustFlags name the files that a command verifies against.
 type trustFlags struct {
 	genesisPath    string
+	checkpointPath string
 	handoversPaths []string
+
+	progressOutput io.Writer
+	// trust and cache, which may stay nil, are set by loadTrustStore.
+	trust *protocol.TrustStore
+	cache *handoverlog.Cache
 }
 
+// addTrustFlags also makes command save the handovers that it has verified, whatever its result.
 func addTrustFlags(command *cobra.Command, flags *trustFlags) {
 	addGenesisFlag(command, &flags.genesisPath)
-	command.Flags().StringArrayVar(&flags.handoversPaths, "handovers", nil, "`FILE` saved from /v1/handovers; repeat it for further pages, in order")
+	command.Flags().StringArrayVar(&flags.handoversPaths, "handovers", nil,
+		"`FILE` with handovers: pages from /v1/handovers, output of --with-handovers, a bundle or a node's handovers.log; repeat it in order")
+	command.Flags().StringVar(&flags.checkpointPath, "checkpoint-file", "", "trusted `FILE` from laketon checkpoint, which stands for all earlier handovers")
+	command.PreRun = func(command *cobra.Command, _ []string) {
+		runCommand := command.RunE
+		flags.progressOutput = command.ErrOrStderr()
+		command.RunE = func(command *cobra.Command, arguments []string) error {
+			defer flags.saveCache()
+			return runCommand(command, arguments)
+		}
+	}
 }
 
 func (flags *trustFlags) loadTrustStore() (*protocol.TrustStore, error) {
-	_, trust, err := config.LoadTrustStore(flags.genesisPath)
-	if err != nil {
+	if err := flags.loadRoot(); err != nil {
 		return nil, err
 	}
-	for _, path := range flags.handoversPaths {
-		if _, err := loadDocument(path, func(data []byte) (*document.Result, error) { return verifyHandovers(trust, data) }); err != nil {
-			return nil, fmt.Errorf("--handovers: %w", err)
-		}
+	flags.trust.Hooks.ReportProgress = newHandoverProgress(flags.progressOutput)
+	if err := addHandoverFiles(flags.trust, flags.cache, flags.handoversPaths); err != nil {
+		return nil, fmt.Errorf("--handovers: %w", err)
 	}
-	return trust, nil
+	return flags.trust, nil
 }
 
-func verifyHandovers(trust *protocol.TrustStore, data []byte) (*document.Result, error) {
-	result, err := document.Verify(trust, data)
-	if err == nil && result.Type != document.TypeHandovers && result.Type != document.TypeHandover {
-		return nil, fmt.Errorf("type=%q, expected %q or %q", result.Type, document.TypeHandovers, document.TypeHandover)
+func (flags *trustFlags) loadRoot() (err error) {
+	var genesis *document.Genesis
+	if flags.checkpointPath != "" {
+		if genesis, err = config.LoadGenesis(flags.genesisPath); err != nil {
+			return err
+		}
+		if flags.trust, err = loadDocument(flags.checkpointPath, genesis.LoadCheckpoint); err != nil {
+			return fmt.Errorf("--checkpoint-file: %w", err)
+		}
+		return nil
 	}
-	return result, err
+	if genesis, flags.trust, err = config.LoadTrustStore(flags.genesisPath); err != nil {
+		return err
+	}
+	if flags.cache = openHandoverCache(genesis); flags.cache != nil {
+		flags.trust.Hooks.ListVerified = flags.cache.ListVerified
+	}
+	return nil
+}
+
+func (flags *trustFlags) saveCache() {
+	if flags.cache != nil && len(flags.trust.ListHandovers()) >= minCachedHandoverCount {
+		_ = flags.cache.SaveHandovers(flags.trust.ListHandovers()) // After an error, the next command only takes longer.
+	}
 }
 
 // loadDocument parses the file at path, and marks an invalid one as a refusal.
@@ -63,6 +98,7 @@ func addGenesisFlag(command *cobra.Command, path *string) {
 // the handovers of trust that it has not printed before, as one page on each line.
 func addWithHandoversFlag(command *cobra.Command, output *Output) (printHandovers func(trust *protocol.TrustStore) error) {
 	isEnabled := command.Flags().Bool("with-handovers", false, "like --json, but print the handovers first, so that the output verifies from the genesis alone")
+	command.MarkFlagsMutuallyExclusive("with-handovers", "checkpoint-file")
 	printedCount := 0
 	return func(trust *protocol.TrustStore) error {
 		for output.isJSON = output.isJSON || *isEnabled; *isEnabled && printedCount < len(trust.ListHandovers()); {

@@ -133,10 +133,9 @@ func verifyFiles(ctx context.Context, set *audit.DocumentSet, paths []string) ([
 func verifyDocuments(trust *protocol.TrustStore, paths []string) [][]*verifyResult {
 	results, documents := make([][]*verifyResult, len(paths)), make([][][]byte, len(paths))
 	for fileIndex, path := range paths {
-		if content, err := config.ReadDocumentFile(path); err != nil {
+		var err error
+		if documents[fileIndex], err = config.ListDocuments(path); err != nil {
 			results[fileIndex] = []*verifyResult{{File: path, Error: err.Error(), isUnreadable: true}}
-		} else {
-			documents[fileIndex] = document.SplitDocuments(content)
 		}
 	}
 	verified, failures := document.VerifySequence(trust, slices.Concat(documents...))

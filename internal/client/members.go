@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
 )
 
@@ -30,22 +31,56 @@ func (client *Client) FollowHandovers(ctx context.Context) error {
 
 // fetchHandovers adds a node's handovers to the trust store. A pageTimeout of 0 means the client's request timeout.
 func (client *Client) fetchHandovers(ctx context.Context, nodeURL string, pageTimeout time.Duration) error {
-	for {
-		previous := client.trust.GetLatestVerifier()
-		call := newGetCall(fmt.Sprintf("%s/v1/handovers?after=%d", nodeURL, previous.MemberSet.Number))
+	fetchPage := func(afterNumber uint32) (*document.Handovers, error) {
+		call := newGetCall(fmt.Sprintf("%s/v1/handovers?after=%d", nodeURL, afterNumber))
 		call.maxResponseSize, call.timeout = document.MaxSize, client.computeTimeout(timeoutRule{cmp.Or(pageTimeout, client.RequestTimeout), computeRequestTimeout})
 		data, err := client.readResponse(ctx, call)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		page, err := document.VerifyHandovers(client.trust, data)
+		page, err := document.ParseHandovers(data)
 		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalidAnswer, err)
+		}
+		return page, nil
+	}
+	previous := client.trust.GetLatestVerifier()
+	page, err := client.fetchFirstPage(fetchPage)
+	for ; err == nil; page, err = fetchPage(client.trust.GetLatestVerifier().MemberSet.Number) {
+		if err := page.AddToTrustStore(client.trust); err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalidAnswer, err)
 		}
-		if !page.HasMore || client.trust.GetLatestVerifier() == previous {
+		latest := client.trust.GetLatestVerifier()
+		if !page.HasMore || latest == previous {
 			return nil
 		}
+		previous = latest
 	}
+	return err
+}
+
+// fetchFirstPage returns a node's first page with a handover that is not trusted. It skips, and trusts, the handovers that were
+// verified before and precede one that the node has too. The client so ends with the node's chain, whatever it remembers.
+func (client *Client) fetchFirstPage(fetchPage func(afterNumber uint32) (*document.Handovers, error)) (*document.Handovers, error) {
+	var verified []*protocol.Handover
+	if listVerified := client.trust.Hooks.ListVerified; listVerified != nil {
+		verified = listVerified()
+	}
+	trustedCount := client.trust.GetLatestVerifier().MemberSet.Number
+	for distance := 1; len(verified)-distance > int(trustedCount); distance *= 4 {
+		skippedCount := len(verified) - distance
+		page, err := fetchPage(uint32(skippedCount))
+		if err != nil {
+			return nil, err
+		}
+		if first := new(protocol.Handover); len(page.Handovers) > 0 && codec.Decode(page.Handovers[0].Encoded, first) == nil && first.HasSameHeader(verified[skippedCount]) {
+			if _, err := client.trust.AddHandovers(verified[trustedCount:skippedCount]); err != nil {
+				break
+			}
+			return page, nil
+		}
+	}
+	return fetchPage(client.trust.GetLatestVerifier().MemberSet.Number)
 }
 
 // verifyAnswer verifies data, and does so again after fetching the handovers of

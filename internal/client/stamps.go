@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/hex"
@@ -31,7 +32,10 @@ func (client *Client) GetTime(ctx context.Context) (*TimeAnswer, error) {
 	answer, err := askNodes(ctx, client, func(nodeURL string) (*TimeAnswer, error) {
 		requestedAt, nonce := time.Now(), make([]byte, nonceSize)
 		_, _ = rand.Read(nonce) // It never fails.
+		var receivedAt time.Time
 		receipt, err := fetchDocument(ctx, client, nodeURL+"/v1/time?nonce="+hex.EncodeToString(nonce), func(_ *protocol.TrustStore, data []byte) (*document.Receipt, error) {
+			// A second call follows the fetching of handovers, which must not widen the interval.
+			receivedAt = cmp.Or(receivedAt, time.Now())
 			return client.receipts.VerifyReceipt(data)
 		})
 		if err != nil {
@@ -40,7 +44,7 @@ func (client *Client) GetTime(ctx context.Context) (*TimeAnswer, error) {
 		if !bytes.Equal(receipt.Nonce, nonce) {
 			return nil, fmt.Errorf("%w: nonce=%x, expected %x", ErrInvalidAnswer, receipt.Nonce, nonce)
 		}
-		return &TimeAnswer{Receipt: receipt, RequestedAt: requestedAt, ReceivedAt: time.Now()}, nil
+		return &TimeAnswer{Receipt: receipt, RequestedAt: requestedAt, ReceivedAt: receivedAt}, nil
 	})
 	if err != nil {
 		return nil, err

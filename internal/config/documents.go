@@ -1,6 +1,9 @@
 package config
 
 import (
+	"bufio"
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -21,6 +24,64 @@ func ReadDocumentFile(path string) ([]byte, error) {
 		return nil, fmt.Errorf("%s is larger than %d bytes", path, document.MaxSize)
 	}
 	return content, err
+}
+
+var errTooLarge = fmt.Errorf("larger than %d bytes, without one smaller UTF-8 document on each line", document.MaxSize)
+
+// ReadDocuments passes the results of [document.SplitDocuments] on input to visit, which may retain them. Input that is larger
+// than [document.MaxSize], such as ten years of handovers, must be UTF-8 with one document on each line.
+func ReadDocuments(input io.Reader, visit func(data []byte) error) error {
+	head, err := io.ReadAll(io.LimitReader(input, document.MaxSize+1))
+	if err != nil {
+		return err
+	}
+	if len(head) <= document.MaxSize {
+		for _, data := range document.SplitDocuments(head) {
+			if err := visit(data); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	lines := bufio.NewScanner(io.MultiReader(bytes.NewReader(bytes.TrimPrefix(head, []byte("\ufeff"))), input))
+	for lines.Buffer(nil, document.MaxSize); lines.Scan(); {
+		if line := bytes.Trim(lines.Bytes(), " \t\r"); len(line) == 0 {
+			continue
+		} else if line[0] != '{' || line[len(line)-1] != '}' {
+			return errTooLarge
+		} else if err := visit(bytes.Clone(line)); err != nil {
+			return err
+		}
+	}
+	if errors.Is(lines.Err(), bufio.ErrTooLong) {
+		return errTooLarge
+	}
+	return lines.Err()
+}
+
+// maxListedByteCount admits about 100,000 handovers.
+const maxListedByteCount = 256 << 20
+
+// ListDocuments returns what [ReadDocuments] finds in the file at path.
+func ListDocuments(path string) (documents [][]byte, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	input := &io.LimitedReader{R: file, N: maxListedByteCount + 1}
+	err = ReadDocuments(input, func(data []byte) error {
+		documents = append(documents, data)
+		return nil
+	})
+	if input.N == 0 {
+		return nil, fmt.Errorf("%s is larger than %d bytes", path, maxListedByteCount)
+	} else if errors.Is(err, errTooLarge) {
+		return nil, fmt.Errorf("%s is %w", path, err)
+	} else if err != nil {
+		return nil, err
+	}
+	return documents, nil
 }
 
 // LoadGenesis reads the genesis file at path and checks its structure. It verifies no key or signature.

@@ -87,17 +87,33 @@ func (m *Manager) findMember(id protocol.MemberID) *protocol.Member {
 func (m *Manager) rankAddress(address *wire.MemberAddress) (ranked rankedAddress, isNew bool) {
 	held, isHeld := m.findAddress(address.Member)
 	member := m.findMember(address.Member)
-	for number := m.verifier.MemberSet.Number; member != nil && member.IdentityKey != address.Record.IdentityKey; number-- {
-		if number == 0 || isHeld && member.KeySequence <= held.keySequence {
-			return rankedAddress{}, false
-		}
-		member = m.config.Trust.GetVerifier(number - 1).MemberSet.FindMember(address.Member)
+	if member != nil && member.IdentityKey != address.Record.IdentityKey {
+		member = m.findPastRecord(address.Member, address.Record.IdentityKey, held.keySequence)
 	}
 	if member == nil {
 		return rankedAddress{}, false
 	}
 	ranked = rankedAddress{*address, member.KeySequence}
 	return ranked, !isHeld || ranked.isLater(held)
+}
+
+// findPastRecord returns the latest record of member id that has identityKey, or nil. It searches back to minKeySequence.
+func (m *Manager) findPastRecord(id protocol.MemberID, identityKey protocol.PublicKey, minKeySequence uint32) *protocol.Member {
+	for _, handover := range slices.Backward(m.config.Trust.ListHandovers()[:m.verifier.MemberSet.Number]) {
+		for index := range handover.Update.Updated {
+			switch member := &handover.Update.Updated[index]; {
+			case member.ID != id:
+			case member.IdentityKey == identityKey:
+				return member
+			case member.KeySequence <= minKeySequence:
+				return nil
+			}
+		}
+	}
+	if member := m.config.Trust.GetVerifier(0).MemberSet.FindMember(id); member != nil && member.IdentityKey == identityKey {
+		return member
+	}
+	return nil
 }
 
 // addAddress verifies and keeps address if it is new.

@@ -2,7 +2,6 @@ package membership
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
@@ -17,7 +16,7 @@ const (
 	askInterval = 0.5
 	// The interval between requests for the keys and addresses of unlinked members doubles between these limits.
 	minRepairInterval, maxRepairInterval = 1, 64
-	// maxJoinInterval is that limit for a node that waits to be admitted.
+	// maxJoinInterval is that limit for a node that waits to be admitted, or searches for an address that answers.
 	maxJoinInterval = 4
 )
 
@@ -39,10 +38,8 @@ type directoryState struct {
 	// repairInterval is 0 while every member is linked.
 	repairInterval           float64
 	repairedAt, nextRepairAt time.Duration
-	// queried lists the addresses of the latest queries. isPaging repeats them, because one had more handovers.
-	queried          []string
-	isPaging         bool
-	isVerifyingNamed bool
+	discovery                discovery
+	isVerifyingNamed         bool
 }
 
 // HandleClaim notes that a message of member from carried the member set number setNumber.
@@ -83,7 +80,7 @@ func (m *Manager) advanceRepair() {
 		}
 	}
 	if len(unlinked) == 0 {
-		state.repairInterval = 0
+		state.repairInterval, state.discovery = 0, discovery{}
 		return
 	}
 	if state.repairInterval == 0 {
@@ -92,26 +89,23 @@ func (m *Manager) advanceRepair() {
 	if !m.hasReached(state.nextRepairAt) {
 		return
 	}
-	if state.repairInterval = min(2*state.repairInterval, maxRepairInterval); m.config.Self == NoMember {
+	hasQuorum := len(members)-len(unlinked) >= m.verifier.QuorumSize
+	if state.repairInterval = min(2*state.repairInterval, maxRepairInterval); m.config.Self == NoMember || !hasQuorum && state.discovery.isSearching() {
 		state.repairInterval = min(state.repairInterval, maxJoinInterval)
 	}
 	state.repairedAt, state.nextRepairAt = m.now.Monotonic, m.scheduleAfter(state.repairInterval)
 	m.askPeers(func(*peer) bool { return true })
-	if len(members)-len(unlinked) >= m.verifier.QuorumSize {
+	if hasQuorum {
+		state.discovery = discovery{}
 		return
 	}
-	if !state.isPaging {
-		state.queried = drawSample(m.config.Random, slices.Clone(m.config.BootstrapAddresses), 1)
-		for _, id := range drawSample(m.config.Random, unlinked, askedPeerCount) {
-			state.queried = append(state.queried, m.GetAddress(id))
-		}
+	for _, address := range state.discovery.selectAddresses(m.config.Random, m.config.BootstrapAddresses, unlinked, m.GetAddress) {
+		m.sendQuery(address)
 	}
-	state.isPaging = false
-	for _, address := range state.queried {
-		if address != "" {
-			m.actions.Queries = append(m.actions.Queries, Query{Address: address, Request: m.buildRequest()})
-		}
-	}
+}
+
+func (m *Manager) sendQuery(address string) {
+	m.actions.Queries = append(m.actions.Queries, Query{Address: address, Request: m.buildRequest()})
 }
 
 func (m *Manager) buildRequest() *wire.DirectoryRequest {
@@ -144,9 +138,14 @@ func (m *Manager) BuildDirectory(request *wire.DirectoryRequest) *wire.Directory
 	return directory
 }
 
-// HandleQueryResponse processes the response to one of Actions.Queries.
-func (m *Manager) HandleQueryResponse(directory *wire.Directory) {
+// HandleQueryResponse processes the response of address to one of Actions.Queries.
+func (m *Manager) HandleQueryResponse(address string, directory *wire.Directory) {
+	previous := m.verifier
 	m.applyDirectory(&peer{id: NoMember}, directory)
+	hasNextPage := m.verifier != previous && directory.HasMore
+	if m.directory.discovery.recordResponse(address, hasNextPage); hasNextPage {
+		m.sendQuery(address)
+	}
 }
 
 func (m *Manager) applyDirectory(sender *peer, directory *wire.Directory) {
@@ -155,8 +154,8 @@ func (m *Manager) applyDirectory(sender *peer, directory *wire.Directory) {
 	if m.followTrustStore(); m.verifier != previous {
 		// The new keys may admit links, or lead to further handovers.
 		m.directory.repairInterval = 0
-		if directory.HasMore {
-			m.directory.repairInterval, m.directory.nextRepairAt, m.directory.isPaging = minRepairInterval, 0, sender.id == NoMember
+		if directory.HasMore && sender.id != NoMember {
+			m.directory.repairInterval, m.directory.nextRepairAt = minRepairInterval, 0
 			m.HandleClaim(sender.id, m.verifier.MemberSet.Number+1)
 			m.directory.nextAskAt = 0
 		}
@@ -188,14 +187,15 @@ func applyAddresses(addresses []wire.MemberAddress, addAddress func(*wire.Member
 }
 
 func applyHandovers(trust *protocol.TrustStore, handovers []protocol.Handover) error {
+	var added []*protocol.Handover
+	latestNumber := trust.GetLatestVerifier().MemberSet.Number
 	for index := range handovers {
-		if handover := &handovers[index]; handover.Update.Number == trust.GetLatestVerifier().MemberSet.Number+1 {
-			if _, err := trust.AddHandover(handover); err != nil {
-				return err
-			}
+		if handovers[index].Update.Number == latestNumber+uint32(len(added))+1 {
+			added = append(added, new(handovers[index])) // The copy does not retain the page.
 		}
 	}
-	return nil
+	_, err := trust.AddHandovers(added)
+	return err
 }
 
 // applyNamedCertificate verifies and keeps certificate if it is the first to name a successor of the current set.

@@ -155,11 +155,12 @@ func TestJoiningNodeRepeatsQueriesThatHadMoreHandovers(t *testing.T) {
 	joining.advanceClock(nil)
 	joining.AdvanceState()
 	joining.advanceClock(nil)
-	expected := joining.AdvanceState().Queries
-	page := responder.BuildDirectory(expected[0].Request)
+	expected := joining.AdvanceState().Queries[1]
+	page := responder.BuildDirectory(expected.Request)
 	page.HasMore = true
-	joining.HandleQueryResponse(page)
+	joining.HandleQueryResponse(expected.Address, page)
 	actual := joining.AdvanceState().Queries
-	require.Equal(t, []string{expected[0].Address, expected[1].Address}, []string{actual[0].Address, actual[1].Address})
+	require.Len(t, actual, 1)
+	require.Equal(t, expected.Address, actual[0].Address)
 	require.EqualValues(t, 1, actual[0].Request.SetNumber)
 }

@@ -18,10 +18,13 @@ const maxNoticeCount = 64
 func FindChangeOutcome(trust *protocol.TrustStore, change *protocol.Change) (isApplied bool, err error) {
 	setCount := int(trust.GetLatestVerifier().MemberSet.Number) + 1
 	number := sort.Search(setCount, func(number int) bool {
-		return trust.GetVerifier(uint32(number)).MemberSet.ChangeCounter > change.ChangeCounter
+		return uint32(number) >= trust.GetFirstSetNumber() && trust.GetVerifier(uint32(number)).MemberSet.ChangeCounter > change.ChangeCounter
 	})
 	if number == setCount {
 		return false, nil
+	}
+	if uint32(number) == trust.GetFirstSetNumber() {
+		return false, fmt.Errorf("the change was decided before the checkpoint of member set %d: ask without the checkpoint", number)
 	}
 	previous, actual := trust.GetVerifier(uint32(number-1)), trust.GetVerifier(uint32(number)).MemberSet
 	// The same handover may have rotated the keys of members that stay.

@@ -199,7 +199,7 @@ func (service *membershipService) advanceManager(ctx context.Context, events []e
 		signalChannel(service.events.wake) // The engine may have added the set after SetHead.
 	}
 	for _, query := range actions.Queries {
-		startQuery(ctx, service, query.Address, query.Request, service.manager.HandleQueryResponse)
+		startQuery(ctx, service, query.Address, query.Request, func(directory *wire.Directory) { service.manager.HandleQueryResponse(query.Address, directory) })
 	}
 	for _, query := range actions.ReadinessQueries {
 		startQuery(ctx, service, query.Address, query.Request, service.manager.HandleReadinessResponse)

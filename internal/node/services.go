@@ -36,7 +36,7 @@ func (n *node) createServices() (err error) {
 	s.clockMonitor = newClockMonitor(n.trust, n.clock, n.links)
 	s.survey = n.newHealthSurvey()
 	replicaConfig := replica.Config{
-		Trust: n.trust, Archive: n.archive, Peers: n.links,
+		Trust: n.trust, Archive: n.archive, Peers: n.links, HasSpareCapacity: n.feed.IsOnPace,
 		IsAccused: n.accused.IsAccused, ReportFork: n.engine.reportFork, NotifyArchiveChanged: n.feed.NotifyArchiveChanged,
 	}
 	s.history, s.backfill = replica.NewHistoryServer(replicaConfig), replica.NewBackfill(replicaConfig)

@@ -38,7 +38,7 @@ type aggregateKey struct {
 
 // voteKeys holds a member set's validated BLS public keys.
 type voteKeys struct {
-	keys []*curve.G2
+	getKeys func() []*curve.G2
 	// getSum adds all keys at its first call, which most retired member sets never get.
 	getSum func() *curve.G2
 	// lastVerified is the key of the latest valid signature by a majority. The
@@ -46,18 +46,21 @@ type voteKeys struct {
 	lastVerified atomic.Pointer[aggregateKey]
 }
 
-func newVoteKeys(keys []*curve.G2) *voteKeys {
-	return &voteKeys{keys: keys, getSum: sync.OnceValue(func() *curve.G2 { return new(curve.SumG2(keys)) })}
+func newVoteKeys(decodeKeys func() []*curve.G2) *voteKeys {
+	getKeys := sync.OnceValue(decodeKeys)
+	return &voteKeys{getKeys: getKeys, getSum: sync.OnceValue(func() *curve.G2 { return new(curve.SumG2(getKeys())) })}
 }
 
-func (v *voteKeys) isMajority(signers Bitmap) bool { return signers.CountMembers() > len(v.keys)/2 }
+func (v *voteKeys) isMajority(signers Bitmap) bool {
+	return signers.CountMembers() > len(v.getKeys())/2
+}
 
 // sumKeys adds the keys of signers, or subtracts the absent keys from the sum
 // of all if those are fewer.
 func (v *voteKeys) sumKeys(signers Bitmap) *curve.G2 {
 	isMajority := v.isMajority(signers)
-	selected := make([]*curve.G2, 0, len(v.keys)/2)
-	for index, key := range v.keys {
+	selected := make([]*curve.G2, 0, len(v.getKeys())/2)
+	for index, key := range v.getKeys() {
 		if signers.Contains(index) != isMajority {
 			selected = append(selected, key)
 		}

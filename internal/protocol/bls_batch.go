@@ -58,7 +58,7 @@ func (v *voteKeys) verifyAggregateBatch(checks []aggregateCheck) bool {
 		}
 		// Each pair costs a Miller loop, and a group's pair also a sum of keys.
 		buildPairs := v.buildGroupPairs
-		if len(groups) > len(v.keys)*2/3 {
+		if len(groups) > len(v.getKeys())*2/3 {
 			buildPairs = v.buildMemberPairs
 		}
 		return buildPairs(groups, groupSums)
@@ -71,7 +71,12 @@ func verifyPossessionBatch(records []*MemberRecord, voteKeys []*curve.G2) bool {
 	for index, record := range records {
 		checks[index], keys[index] = aggregateCheck{message: record.BuildPossessionMessage(), signature: record.Possession}, *voteKeys[index]
 	}
-	return verifyLinearCombination(checks, PossessionCiphersuite, func(points []curve.G1, coefficients []byte) ([]curve.G2, []curve.G1) {
+	return verifyWithSeparateKeys(checks, PossessionCiphersuite, keys)
+}
+
+// verifyWithSeparateKeys reports whether the signature of every check is valid for the key at the same index.
+func verifyWithSeparateKeys(checks []aggregateCheck, ciphersuite string, keys []curve.G2) bool {
+	return verifyLinearCombination(checks, ciphersuite, func(points []curve.G1, coefficients []byte) ([]curve.G2, []curve.G1) {
 		scaled := make([]curve.G1, len(points))
 		for index := range points {
 			scaled[index] = curve.CombineG1(points[index:index+1], coefficients[index*curve.CoefficientSize:])
@@ -113,7 +118,7 @@ func (v *voteKeys) buildMemberPairs(groups []*signerGroup, groupSums []curve.G1)
 	total := curve.SumG1(groupSums)
 	var memberSums []curve.G1
 	var present, absent []curve.G1
-	for memberIndex, key := range v.keys {
+	for memberIndex, key := range v.getKeys() {
 		present, absent = present[:0], absent[:0]
 		for index, group := range groups {
 			if group.signers.Contains(memberIndex) {

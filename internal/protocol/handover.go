@@ -1,9 +1,9 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"laketon.example/laketon/internal/protocol/codec"
@@ -20,6 +20,11 @@ func (handover *Handover) Transcode(c *codec.Codec) {
 	KindHandover.TranscodePrefix(c)
 	handover.Certificate.Transcode(c)
 	handover.Update.Transcode(c)
+}
+
+// HasSameHeader reports whether two valid handovers have the same effect. Their certificates may have different signers.
+func (handover *Handover) HasSameHeader(other *Handover) bool {
+	return handover == other || handover.Certificate.Header.ComputeHash() == other.Certificate.Header.ComputeHash()
 }
 
 // SetUpdate is a member set, encoded as its difference from its predecessor. One
@@ -87,24 +92,33 @@ func (v *Verifier) ApplyUpdate(update *SetUpdate) (*MemberSet, error) {
 }
 
 func (v *Verifier) buildUpdatedSet(update *SetUpdate) *MemberSet {
-	members := make(map[MemberID]*Member, v.GetMemberCount())
-	for index, member := range v.MemberSet.Members {
-		members[member.ID] = &v.MemberSet.Members[index]
+	members := applyMemberEdits(slices.Clone(v.MemberSet.Members), update.Removed, update.Updated, func(member Member) MemberID { return member.ID })
+	return update.buildSet(v.MemberSetHash, members)
+}
+
+func (update *SetUpdate) buildSet(previousHash Hash, members []Member) *MemberSet {
+	return &MemberSet{
+		Number: update.Number, PreviousHash: previousHash, ChangeCounter: update.ChangeCounter, NextMemberID: update.NextMemberID,
+		Parameters: update.Parameters, Reinstated: update.Reinstated, Members: members,
 	}
-	for _, id := range update.Removed {
-		delete(members, id)
+}
+
+// applyMemberEdits modifies members, which is and stays in ascending order of id.
+func applyMemberEdits[M any](members []M, removed []MemberID, updated []M, getID func(M) MemberID) []M {
+	compareID := func(member M, id MemberID) int { return cmp.Compare(getID(member), id) }
+	for _, id := range removed {
+		if index, isMember := slices.BinarySearchFunc(members, id, compareID); isMember {
+			members = slices.Delete(members, index, index+1)
+		}
 	}
-	for index, member := range update.Updated {
-		members[member.ID] = &update.Updated[index]
+	for _, member := range updated {
+		if index, isMember := slices.BinarySearchFunc(members, getID(member), compareID); isMember {
+			members[index] = member
+		} else {
+			members = slices.Insert(members, index, member)
+		}
 	}
-	next := &MemberSet{
-		Number: update.Number, PreviousHash: v.MemberSetHash, ChangeCounter: update.ChangeCounter, NextMemberID: update.NextMemberID,
-		Parameters: update.Parameters, Reinstated: update.Reinstated, Members: make([]Member, 0, len(members)),
-	}
-	for _, id := range slices.Sorted(maps.Keys(members)) {
-		next.Members = append(next.Members, *members[id])
-	}
-	return next
+	return members
 }
 
 // validateSuccessor checks the rules that relate next, whose structure is valid, to set.
@@ -163,6 +177,13 @@ type Term struct {
 	Start *Handover
 	// End is the handover that retired the set, or nil if none is known.
 	End *Handover
+}
+
+func newTerm(start, end *Handover) Term {
+	if start == nil {
+		return Term{FirstBatch: 1, End: end}
+	}
+	return Term{FirstBatch: start.Certificate.Header.Batch + 1, Start: start, End: end}
 }
 
 // GetRetirementTime returns the certified time of the set's last batch, if it is retired.

@@ -47,6 +47,7 @@ const (
 	KindReceipt
 	KindSeal
 	KindHandover
+	KindCheckpoint
 )
 
 // TranscodePrefix transcodes the kind and format version that start a document.

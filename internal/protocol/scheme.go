@@ -58,10 +58,14 @@ type curveScheme struct {
 	members []Member
 }
 
+func newCurveScheme(members []Member, keys []*curve.G2) *curveScheme {
+	return &curveScheme{voteKeys: newVoteKeys(func() []*curve.G2 { return keys }), members: members}
+}
+
 func (scheme *curveScheme) NewSuccessor(members []Member, known []*ValidatedRecord) (Scheme, error) {
 	validated := make(map[MemberRecord]*curve.G2, len(members))
 	for index, member := range scheme.members {
-		validated[member.MemberRecord] = scheme.keys[index]
+		validated[member.MemberRecord] = scheme.getKeys()[index]
 	}
 	for _, entry := range known {
 		validated[entry.record] = entry.voteKey
@@ -83,7 +87,7 @@ func (scheme *curveScheme) NewSuccessor(members []Member, known []*ValidatedReco
 	for index, member := range members {
 		keys[index] = validated[member.MemberRecord]
 	}
-	return &curveScheme{voteKeys: newVoteKeys(keys), members: members}, nil
+	return newCurveScheme(members, keys), nil
 }
 
 func (scheme *curveScheme) VerifySignatures(checks []SignatureCheck) []bool {

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // Errors about the succession of member sets.
@@ -18,19 +18,39 @@ var (
 	ErrConflictingHandover = errors.New("conflicting handover")
 )
 
-// TrustStore holds a verifier for each authenticated member set of one network.
+// TrustHooks spare a [TrustStore] repeated work and report on the rest. They change no verdict, and each may be nil.
+type TrustHooks struct {
+	// ListVerified returns the handovers to member sets 1, 2, ... that a store with the same genesis has accepted.
+	// They are not trusted until they are added, but then need no cryptographic check.
+	ListVerified func() []*Handover
+	// ReportProgress receives the last of each group of handovers that has passed those checks.
+	ReportProgress func(*Handover)
+}
+
+// TrustStore holds the authenticated member sets of one network, in about 1.5 kB for each key rotation.
 // It is safe for concurrent use.
 type TrustStore struct {
+	// Hooks may be changed only while no other goroutine uses the store.
+	Hooks TrustHooks
+
 	genesis *Genesis
+	// root is the verifier of chain[0]: the genesis set, or that of a checkpoint.
+	root *Verifier
 
 	// addMutex makes concurrent callers validate a new member set once.
 	addMutex sync.Mutex
 
 	mutex sync.RWMutex
-	// verifiers is indexed by MemberSet.Number, and handovers[i] retires verifiers[i].
-	verifiers []*Verifier
+	chain setChain
+	// handovers[i] retires chain[i].
 	handovers []*Handover
-	byHash    map[Hash]*Verifier
+	latest    *Verifier
+	numbers   map[Hash]uint32
+	// reinstating lists the updates that reinstate a member, in order.
+	reinstating []*SetUpdate
+
+	retained      [retainedVerifierCount]atomic.Pointer[Verifier]
+	retainedCount atomic.Uint32
 }
 
 // NewTrustStore validates genesis and returns a store that trusts its member set.
@@ -44,7 +64,11 @@ func NewTrustStore(genesis *Genesis) (*TrustStore, error) {
 
 // NewTrustStoreWithVerifier returns a store that trusts verifier, which is that of genesis.
 func NewTrustStoreWithVerifier(genesis *Genesis, verifier *Verifier) *TrustStore {
-	return &TrustStore{genesis: genesis, verifiers: []*Verifier{verifier}, byHash: map[Hash]*Verifier{verifier.MemberSetHash: verifier}}
+	return newTrustStore(genesis, verifier, nil)
+}
+
+func newTrustStore(genesis *Genesis, root *Verifier, start *Handover) *TrustStore {
+	return &TrustStore{genesis: genesis, root: root, latest: root, chain: newSetChain(root, start), numbers: map[Hash]uint32{root.MemberSetHash: root.MemberSet.Number}}
 }
 
 // GetGenesis returns the root of trust.
@@ -54,50 +78,96 @@ func (store *TrustStore) GetGenesis() *Genesis { return store.genesis }
 func (store *TrustStore) GetLatestVerifier() *Verifier {
 	store.mutex.RLock()
 	defer store.mutex.RUnlock()
-	return store.verifiers[len(store.verifiers)-1]
+	return store.latest
 }
 
-// GetVerifier returns the verifier of the member set with the given number, or nil.
-func (store *TrustStore) GetVerifier(number uint32) *Verifier {
+// GetFirstSetNumber returns the number of the oldest member set in store, which is 0 unless it began with a checkpoint.
+func (store *TrustStore) GetFirstSetNumber() uint32 { return store.root.MemberSet.Number }
+
+// IsCoveredByCheckpoint reports whether store began with a checkpoint that stands for the handover to the member set with the given number.
+func (store *TrustStore) IsCoveredByCheckpoint(number uint32) bool {
+	return number > 0 && number <= store.GetFirstSetNumber()
+}
+
+func (store *TrustStore) getChain() setChain {
 	store.mutex.RLock()
 	defer store.mutex.RUnlock()
-	if int64(number) >= int64(len(store.verifiers)) {
+	return slices.Clip(store.chain)
+}
+
+func (store *TrustStore) locateSet(number uint32) (chain setChain, index int, isTrusted bool) {
+	chain, offset := store.getChain(), int64(number)-int64(store.GetFirstSetNumber())
+	return chain, int(offset), offset >= 0 && offset < int64(len(chain))
+}
+
+func (store *TrustStore) retainVerifier(verifier *Verifier) {
+	store.retained[store.retainedCount.Add(1)%retainedVerifierCount].Store(verifier)
+}
+
+// GetVerifier returns the verifier of the member set with the given number, or nil. It returns the same
+// pointer for as long as any caller holds that. Otherwise it copies the set's records.
+func (store *TrustStore) GetVerifier(number uint32) *Verifier {
+	chain, index, isTrusted := store.locateSet(number)
+	if !isTrusted {
 		return nil
 	}
-	return store.verifiers[number]
+	verifier, isNew := chain.getVerifier(index)
+	if isNew {
+		store.retainVerifier(verifier)
+	}
+	return verifier
+}
+
+// GetSetSummary describes the member set with the given number, which must be in store.
+func (store *TrustStore) GetSetSummary(number uint32) SetSummary {
+	chain, index, _ := store.locateSet(number)
+	return chain[index].summary
+}
+
+// GetHandover returns the handover that named the member set with the given number, or nil.
+func (store *TrustStore) GetHandover(number uint32) *Handover {
+	if chain, index, isTrusted := store.locateSet(number); isTrusted {
+		return chain[index].start
+	}
+	return nil
+}
+
+// FindSetNumber returns the number of the member set with the given hash.
+func (store *TrustStore) FindSetNumber(memberSetHash Hash) (number uint32, isTrusted bool) {
+	store.mutex.RLock()
+	defer store.mutex.RUnlock()
+	number, isTrusted = store.numbers[memberSetHash]
+	return number, isTrusted
 }
 
 // FindVerifier returns the verifier of the member set with the given hash.
 func (store *TrustStore) FindVerifier(memberSetHash Hash) (*Verifier, error) {
-	store.mutex.RLock()
-	defer store.mutex.RUnlock()
-	if verifier := store.byHash[memberSetHash]; verifier != nil {
-		return verifier, nil
+	if latest := store.GetLatestVerifier(); latest.MemberSetHash == memberSetHash {
+		return latest, nil
 	}
-	return nil, fmt.Errorf("%w: memberSetHash=%s is not a member set of network %s: the document is altered, belongs to another network's genesis, or needs a later handover",
-		ErrUnknownMemberSet, memberSetHash, store.verifiers[0].NetworkID)
+	if number, isTrusted := store.FindSetNumber(memberSetHash); isTrusted {
+		return store.GetVerifier(number), nil
+	}
+	causes := "belongs to another network's genesis"
+	if first := store.GetFirstSetNumber(); first > 0 {
+		causes += fmt.Sprintf(", is older than the checkpoint of member set %d", first)
+	}
+	return nil, fmt.Errorf("%w: memberSetHash=%s is not a member set of network %s: the document is altered, %s, or needs a later handover",
+		ErrUnknownMemberSet, memberSetHash, store.root.NetworkID, causes)
 }
 
 // GetTerm returns the term of verifier, which must come from store.
 func (store *TrustStore) GetTerm(verifier *Verifier) Term {
-	handovers, number := store.ListHandovers(), int(verifier.MemberSet.Number)
-	term := Term{FirstBatch: 1}
-	if number > 0 {
-		term.Start = handovers[number-1]
-		term.FirstBatch = term.Start.Certificate.Header.Batch + 1
-	}
-	if number < len(handovers) {
-		term.End = handovers[number]
-	}
-	return term
+	number := verifier.MemberSet.Number
+	return newTerm(store.GetHandover(number), store.GetHandover(number+1))
 }
 
 // ListHandovers returns the trusted handovers, which the caller must not modify.
-// The one at index i retires member set i and names member set i+1.
+// The one at index i retires member set GetFirstSetNumber()+i.
 func (store *TrustStore) ListHandovers() []*Handover {
 	store.mutex.RLock()
 	defer store.mutex.RUnlock()
-	return store.handovers[:len(store.handovers):len(store.handovers)]
+	return slices.Clip(store.handovers)
 }
 
 // CheckHeader returns the verifier of header's member set if that set was in
@@ -122,8 +192,10 @@ func checkTimeRange(header *Header) error {
 // FindReinstatement returns the number of the first member set after setNumber that
 // reinstates member, or 0. From that set on, conflicts in set setNumber no longer count against it.
 func (store *TrustStore) FindReinstatement(member MemberID, setNumber uint32) uint32 {
-	for _, handover := range store.ListHandovers() {
-		if update := &handover.Update; update.Number > setNumber && slices.Contains(update.Reinstated, member) {
+	store.mutex.RLock()
+	defer store.mutex.RUnlock()
+	for _, update := range store.reinstating {
+		if update.Number > setNumber && slices.Contains(update.Reinstated, member) {
 			return update.Number
 		}
 	}
@@ -138,94 +210,4 @@ func (store *TrustStore) VerifyCertificate(certificate *LeaderCertificate) (*Ver
 		return nil, fmt.Errorf("verify certificate of batch %d: %w", certificate.Header.Batch, err)
 	}
 	return verifier, verifier.VerifyCertificate(certificate)
-}
-
-// AddHandover verifies handover, trusts the member set that it names and returns
-// that set's verifier. Handovers must be added in order; one that is already
-// trusted is verified again and changes nothing. The store retains handover.
-func (store *TrustStore) AddHandover(handover *Handover) (*Verifier, error) {
-	next, err := store.verifyAndAppend(handover)
-	if err != nil {
-		return nil, fmt.Errorf("verify handover to member set %d: %w", handover.Update.Number, err)
-	}
-	return next, nil
-}
-
-// AddAtomically passes a copy of store to addHandovers. If that returns nil, store
-// trusts every handover that it added to the copy, and otherwise none of them.
-func (store *TrustStore) AddAtomically(addHandovers func(staged *TrustStore) error) error {
-	store.addMutex.Lock()
-	defer store.addMutex.Unlock()
-	store.mutex.RLock()
-	staged := &TrustStore{genesis: store.genesis, verifiers: slices.Clip(store.verifiers), handovers: slices.Clip(store.handovers), byHash: maps.Clone(store.byHash)}
-	store.mutex.RUnlock()
-	knownCount := len(staged.handovers)
-	if err := addHandovers(staged); err != nil {
-		return err
-	}
-	for _, handover := range staged.handovers[knownCount:] {
-		if _, err := store.appendHandover(handover, staged.verifiers[handover.Update.Number]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// AddVerifiedHandover is AddHandover for a caller that has verified certificate, a
-// handover, and obtained next, the set that it names, from NewSuccessor. It has
-// no effect if the store already holds a handover of that member set.
-func (store *TrustStore) AddVerifiedHandover(certificate *LeaderCertificate, next *Verifier) {
-	previous := store.GetVerifier(next.MemberSet.Number - 1)
-	_, _ = store.appendHandover(&Handover{Certificate: *certificate, Update: previous.MemberSet.ComputeUpdate(next.MemberSet)}, next)
-}
-
-func (store *TrustStore) verifyAndAppend(handover *Handover) (*Verifier, error) {
-	header := &handover.Certificate.Header
-	previous, err := store.FindVerifier(header.MemberSetHash)
-	if err != nil {
-		return nil, err
-	}
-	term := store.GetTerm(previous)
-	term.End = nil
-	if err := cmp.Or(checkTimeRange(header), term.CheckHeader(header)); err != nil {
-		return nil, err
-	}
-	if !previous.IsHandover(header) {
-		return nil, fmt.Errorf("%w: batch=%d does not end an epoch or names no new member set", ErrInvalidMemberSet, header.Batch)
-	}
-	if err := previous.VerifyCertificate(&handover.Certificate); err != nil {
-		return nil, err
-	}
-	set, err := previous.ApplyUpdate(&handover.Update)
-	if err != nil {
-		return nil, err
-	}
-	if hash := set.ComputeHash(); hash != header.NextMemberSetHash {
-		return nil, fmt.Errorf("%w: memberSetHash=%s, but the header names %s", ErrInvalidMemberSet, hash, header.NextMemberSetHash)
-	}
-	store.addMutex.Lock()
-	defer store.addMutex.Unlock()
-	next, err := store.FindVerifier(header.NextMemberSetHash)
-	if err != nil {
-		if next, err = previous.NewSuccessor(set); err != nil {
-			return nil, err
-		}
-	}
-	return store.appendHandover(handover, next)
-}
-
-func (store *TrustStore) appendHandover(handover *Handover, next *Verifier) (*Verifier, error) {
-	store.mutex.Lock()
-	defer store.mutex.Unlock()
-	number := int(next.MemberSet.Number)
-	if number == len(store.verifiers) {
-		store.verifiers, store.handovers = append(store.verifiers, next), append(store.handovers, handover)
-		store.byHash[next.MemberSetHash] = next
-	}
-	actual, expected := &handover.Certificate.Header, &store.handovers[number-1].Certificate.Header
-	if actual.ComputeHash() != expected.ComputeHash() {
-		return nil, fmt.Errorf("%w: header %s of batch %d, but header %s of batch %d is already trusted",
-			ErrConflictingHandover, actual.ComputeHash(), actual.Batch, expected.ComputeHash(), expected.Batch)
-	}
-	return store.verifiers[number], nil
 }

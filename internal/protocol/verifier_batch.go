@@ -58,6 +58,27 @@ func (v *Verifier) VerifyAncestors(child *Header, certificates []LeaderCertifica
 	return invalidIndex, err
 }
 
+// VerifySignatures checks the votes in certificates, whose headers are authenticated, like [Verifier.VerifyAncestors].
+// It returns the number of leading valid ones, and the error of the next.
+func (store *TrustStore) VerifySignatures(certificates []LeaderCertificate) (validCount int, err error) {
+	for validCount < len(certificates) {
+		verifier, err := store.FindVerifier(certificates[validCount].Header.MemberSetHash)
+		if err != nil {
+			return validCount, err
+		}
+		end := validCount + 1
+		for end < len(certificates) && certificates[end].Header.MemberSetHash == verifier.MemberSetHash {
+			end++
+		}
+		curves, _ := verifier.Scheme.(*curveScheme)
+		if index, err := verifier.replaceScheme(ticketTrustingScheme{verifier.Scheme}).findInvalidCertificate(curves, certificates[validCount:end]); err != nil {
+			return validCount + index, err
+		}
+		validCount = end
+	}
+	return validCount, nil
+}
+
 // findInvalidCertificate bisects certificates with batch checks on curves, or checks them singly if curves is nil.
 func (v *Verifier) findInvalidCertificate(curves *curveScheme, certificates []LeaderCertificate) (invalidIndex int, err error) {
 	const minBatchSize = 4

@@ -18,8 +18,10 @@ const (
 	urgentPeerCount = 3
 	// requestLifetime is how long a response is accepted. Its peer gets no other request until then.
 	requestLifetime = 10 * time.Second
-	// longGapSize is the gap from which a back-fill takes at most half of one core from voting.
+	// longGapSize is the gap from which a back-fill checks only hashes, and takes at most half of one core from voting.
 	longGapSize = 2048
+	// The signatures are checked later, with pauses that are verificationPauseFactor times as long as the work.
+	verificationPauseFactor = 3
 	// The pause between passes over the peers starts at a quarter of a period, and doubles up to 256 periods.
 	maxPassDoublingCount = 10
 	// newPeerCheckInterval is the number of periods within which a newly linked peer is asked during that pause.
@@ -35,9 +37,10 @@ type Backfill struct {
 	config Config
 	wake   chan struct{}
 
-	// gaps and window belong to the goroutine of RepairGaps. The key of a gap is its oldest batch.
-	gaps   map[uint64]*gapRepair
-	window transferWindow
+	// These belong to the goroutine of RepairGaps. The key of a gap is its oldest batch.
+	gaps               map[uint64]*gapRepair
+	window             transferWindow
+	nextVerificationAt time.Time
 
 	mutex sync.Mutex
 	// requests holds at most one unanswered request for each peer, so that a faulty peer can
@@ -119,8 +122,12 @@ func (service *Backfill) RepairGaps(ctx context.Context) {
 			service.handleResponse(answered)
 			service.refreshGaps()
 		}
-		var due <-chan time.Time
-		if gap := service.selectNextGap(); gap != nil {
+		var due, verificationDue <-chan time.Time
+		gap := service.selectNextGap()
+		if (gap == nil || !gap.nextPassAt.IsZero() && !gap.hasProgress) && service.config.Archive.HasUnverified() {
+			verificationDue = time.After(time.Until(service.nextVerificationAt))
+		}
+		if gap != nil {
 			if !gap.dueAt.After(time.Now()) {
 				service.advanceRepair(gap)
 				continue
@@ -131,8 +138,20 @@ func (service *Backfill) RepairGaps(ctx context.Context) {
 		case <-ctx.Done():
 		case <-service.wake:
 		case <-due:
+		case <-verificationDue:
+			service.verifyNextRun()
 		}
 	}
+}
+
+// verifyNextRun checks stored signatures while no gap can be fetched.
+func (service *Backfill) verifyNextRun() {
+	startTime := time.Now()
+	if err := service.config.Archive.VerifyNextRun(); err != nil {
+		service.nextVerificationAt = time.Now().Add(requestLifetime) // The node's own writes report a failing disk.
+		return
+	}
+	service.nextVerificationAt = time.Now().Add(verificationPauseFactor * time.Since(startTime))
 }
 
 func (service *Backfill) takeAnswered() (answered []*fetch) {
@@ -200,7 +219,7 @@ func (service *Backfill) advanceRepair(gap *gapRepair) {
 // batch after the gap come first: after a partition, most other linked peers have the same gap.
 func (service *Backfill) selectPeers(gap *gapRepair) []protocol.MemberID {
 	isSigner := func(protocol.MemberID) bool { return false }
-	if child, err := service.config.Archive.ReadCertificate(gap.To + 1); err == nil {
+	if child, err := service.config.Archive.ReadUnverified(gap.To + 1); err == nil {
 		if verifier, err := service.config.Trust.FindVerifier(child.Header.MemberSetHash); err == nil {
 			isSigner = func(id protocol.MemberID) bool {
 				index, isMember := verifier.MemberSet.FindIndex(id)
@@ -259,7 +278,7 @@ func (service *Backfill) handleResponse(response *fetch) {
 	switch {
 	case service.gaps[gap.From] != gap || response.newestBatch != gap.To:
 		// Another peer's response came first.
-	case hasNewestBatch && service.storeChain(certificates[:min(uint64(len(certificates)), gap.CountBatches())]):
+	case hasNewestBatch && (service.storeByHash(gap.Gap, certificates) || service.storeChain(certificates[:min(uint64(len(certificates)), gap.CountBatches())])):
 		delete(gap.asked, response.peer)
 		gap.hasProgress, gap.failedPassCount, gap.awaited, gap.dueAt = true, 0, nil, time.Now()
 		if gap.CountBatches() >= longGapSize {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"laketon.example/laketon/internal/protocol"
@@ -9,6 +10,23 @@ import (
 
 // maxSplitGapCount is the number of gaps from which none is split, so that Byzantine peers cannot fragment the archive up to its limit.
 const maxSplitGapCount = archive.MaxGapCount / 16
+
+// storeByHash reports whether it stored a prefix of certificates without checking signatures, which it does only in a long gap.
+// One random signature is checked, which exposes a peer that damages many.
+func (service *Backfill) storeByHash(gap archive.Gap, certificates []protocol.LeaderCertificate) bool {
+	if gap.CountBatches() < longGapSize || !service.config.Archive.CanPutAncestors() {
+		return false
+	}
+	sampleIndex := rand.IntN(len(certificates))
+	if _, err := service.config.Trust.VerifySignatures(certificates[sampleIndex : sampleIndex+1]); err != nil {
+		return false
+	}
+	storedCount, _ := service.config.Archive.PutAncestors(gap, certificates) // After an error, storeChain tries.
+	if storedCount > 0 {
+		service.config.NotifyArchiveChanged()
+	}
+	return storedCount > 0
+}
 
 // storeChain stores the longest valid prefix of certificates that has one member set, and reports
 // whether there was one. certificates descend from the newest batch of a gap.

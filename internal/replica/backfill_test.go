@@ -228,6 +228,17 @@ func TestHistoryServerGivesIdleBudgetToLoneRequester(t *testing.T) {
 	require.Equal(t, urgentRequestBurst*urgentBatchCount, countServedBatches(t, source, 1, 4*time.Second)[0])
 }
 
+func TestHistoryServerWithSpareCapacityServesRefetchRate(t *testing.T) {
+	network, chain := getTestChain()
+	source := newTestConfig(t, network.Trust, chain)
+	source.HasSpareCapacity = func() bool { return true }
+	require.Less(t, countServedBatches(t, source, 1, 10*time.Second)[0], 13*sharedBatchRate, "repeated requests for a small archive")
+	later := *chain[0]
+	later.Header.Batch = 1_000_000
+	require.NoError(t, source.Archive.PutCertificate(&later))
+	require.GreaterOrEqual(t, countServedBatches(t, source, 1, 10*time.Second)[0], 10*25_000)
+}
+
 func TestHistoryServerBoundsTotalOfAllPeers(t *testing.T) {
 	_, chain := getTestChain()
 	source, sharedCount := newTestConfig(t, testnet.New(300, 1, protocol.GetDefaultParameters()).Trust, chain), 0

@@ -20,6 +20,13 @@ const (
 	urgentRequestBurst = 64
 	// sharedBatchRate is the rate and burst, in certificates, of the budget that all requesters share: about 2% of a core, and 20 Mbit/s.
 	sharedBatchRate = 4096
+	// spareCapacityFactor multiplies that rate while the node has spare capacity, so a slow uplink falls back after one late batch.
+	spareCapacityFactor = 8
+	// Each peer gets at most spareCopyCount times the archive in that way within spareInterval.
+	spareCopyCount = 2
+	spareInterval  = 24 * time.Hour
+	// maxBusyShare bounds the share of one core, which matters while stored signatures still need a check.
+	maxBusyShare = 0.25
 	// maxWaitingRequestCount bounds the requests of one peer that wait for the shared budget.
 	maxWaitingRequestCount = 4
 	urgentQueueLength      = 256
@@ -35,6 +42,10 @@ type HistoryServer struct {
 	urgentQuota *admission.Quota
 	urgent      chan historyRequest
 	wake        chan struct{}
+
+	// spareCounts holds the certificates that each peer has had from spare capacity since spareSince. Both belong to ServeRequests.
+	spareCounts map[protocol.MemberID]uint64
+	spareSince  time.Time
 
 	mutex         sync.Mutex
 	waitingCounts map[protocol.MemberID]int
@@ -90,7 +101,8 @@ func (server *HistoryServer) ServeRequests(ctx context.Context) {
 			refilled = time.After(delay)
 		} else if request, isFound := server.takeWaitingRequest(); isFound {
 			// An empty response has a cost too.
-			sharedBudget.ReserveN(time.Now(), max(1, server.sendResponse(request, wire.MaxHistoryBatchCount)))
+			cost := max(1, server.sendResponse(request, wire.MaxHistoryBatchCount, 0))
+			sharedBudget.ReserveN(time.Now(), cost)
 			continue
 		}
 		select {
@@ -102,26 +114,39 @@ func (server *HistoryServer) ServeRequests(ctx context.Context) {
 			if !server.config.IsAccused(request.from) {
 				maxCount = min(maxCount+max(0, int(sharedBudget.Tokens())), wire.MaxHistoryBatchCount)
 			}
-			sharedBudget.ReserveN(time.Now(), max(0, server.sendResponse(request, maxCount)-urgentBatchCount))
+			cost := server.sendResponse(request, maxCount, urgentBatchCount)
+			sharedBudget.ReserveN(time.Now(), cost)
 		}
 	}
 }
 
-// sendResponse returns the number of certificates that it sent.
-func (server *HistoryServer) sendResponse(request historyRequest, maxCount int) int {
-	response := new(wire.HistoryResponse)
-	batch := server.config.Archive.FindStoredBatch(request.body.To)
+// sendResponse returns the cost of the response to the shared budget. The first prepaidCount certificates have none.
+func (server *HistoryServer) sendResponse(request historyRequest, maxCount, prepaidCount int) (cost int) {
+	startTime, batch := time.Now(), server.config.Archive.FindStoredBatch(request.body.To)
 	if batch != request.body.To {
 		// One certificate tells the requester where this archive continues.
 		maxCount = 1
 	}
-	for ; batch >= max(request.body.From, 1) && len(response.Certificates) < maxCount; batch-- {
-		certificate, err := server.config.Archive.ReadCertificate(batch)
-		if err != nil {
-			break
-		}
-		response.Certificates = append(response.Certificates, *certificate)
+	certificates := server.config.Archive.ReadDescending(max(request.body.From, batch+1-min(batch, uint64(maxCount))), batch)
+	server.config.Peers.SendMessage(&wire.Message{Body: &wire.HistoryResponse{Certificates: certificates}}, request.from)
+	if cost = len(certificates) - prepaidCount; cost <= 0 {
+		return 0
 	}
-	server.config.Peers.SendMessage(&wire.Message{Body: response}, request.from)
-	return len(response.Certificates)
+	if server.admitSpareCapacity(request.from, cost) {
+		cost = (cost + spareCapacityFactor - 1) / spareCapacityFactor
+	}
+	return min(max(cost, int(time.Since(startTime).Seconds()*sharedBatchRate/maxBusyShare)), sharedBatchRate)
+}
+
+func (server *HistoryServer) admitSpareCapacity(peer protocol.MemberID, batchCount int) bool {
+	if time.Since(server.spareSince) > spareInterval {
+		server.spareCounts, server.spareSince = make(map[protocol.MemberID]uint64), time.Now()
+	}
+	latestBatch := server.config.Archive.GetLatestBatch()
+	retainedCount := latestBatch - min(latestBatch, server.config.Archive.GetOldestBatch())
+	if server.spareCounts[peer] >= spareCopyCount*retainedCount || server.config.HasSpareCapacity == nil || !server.config.HasSpareCapacity() {
+		return false
+	}
+	server.spareCounts[peer] += uint64(batchCount)
+	return true
 }

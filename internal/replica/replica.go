@@ -27,6 +27,8 @@ type Config struct {
 	Archive   *archive.Archive
 	Peers     Peers
 	IsAccused func(protocol.MemberID) bool
+	// HasSpareCapacity, if not nil, reports whether the latest batch reached this node early in its slot.
+	HasSpareCapacity func() bool
 	// ReportFork receives two valid certificates that cannot be in one chain.
 	ReportFork func(held, received *protocol.LeaderCertificate)
 	// NotifyArchiveChanged is called after older batches were stored.

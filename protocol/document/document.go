@@ -62,6 +62,13 @@ func (genesis *Genesis) NewTrustStore() (*protocol.TrustStore, error) {
 	return (*protocol.TrustStore)(trust), err
 }
 
+// LoadCheckpoint returns a store that trusts data, the content of a file from laketon checkpoint. That file stands for
+// all earlier handovers, and must come from a trusted source. The store refuses documents of earlier member sets.
+func (genesis *Genesis) LoadCheckpoint(data []byte) (*protocol.TrustStore, error) {
+	trust, err := (*document.Genesis)(genesis).LoadCheckpoint(data)
+	return (*protocol.TrustStore)(trust), err
+}
+
 // Verify checks data, one saved document of any verifiable type. It adds valid handovers to trust.
 func Verify(trust *protocol.TrustStore, data []byte) (*Result, error) {
 	return document.Verify((*internalprotocol.TrustStore)(trust), data)

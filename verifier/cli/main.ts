@@ -3,14 +3,15 @@ import { createReadStream } from 'node:fs';
 import { buffer } from 'node:stream/consumers';
 import { parseArgs } from 'node:util';
 import {
-  computeFileDigest, type HistoryOptions, matchFileDigest, MAX_BUNDLE_SIZE, MAX_DOCUMENT_SIZE,
+  computeFileDigest, type HistoryOptions, loadCheckpoint, matchFileDigest, MAX_BUNDLE_SIZE, MAX_DOCUMENT_SIZE,
   type TrustStore, type Verdict, verifyBundle, verifyDocument, verifyDocuments, verifyGenesis, verifySameHistory,
 } from '../src/index.js';
 
-const USAGE = `Usage: laketon-verifier --genesis FILE [--handovers FILE]... [--checkpoint HASH] [--bundle FILE] [--file ORIGINAL] [DOCUMENT]...
+const USAGE = `Usage: laketon-verifier (--genesis FILE | --checkpoint-file FILE) [--handovers FILE]... [--checkpoint HASH] [--bundle FILE] [--file ORIGINAL] [DOCUMENT]...
 
 Verifies each DOCUMENT against the genesis, the handovers and the audit bundle, or only those if there is no DOCUMENT.
 Documents that cannot belong to one history are refused. With --checkpoint, each must be in the history of that header.
+A trusted --checkpoint-file from laketon checkpoint stands for the genesis and all earlier handovers.
 With --file, each DOCUMENT must hold a receipt or final seal of the SHA-256 of ORIGINAL.
 The exit status is 0 if all are valid, 1 if one is refused, and 2 after a usage or read error.`;
 
@@ -65,19 +66,21 @@ async function runCommand(): Promise<boolean> {
   const text = { type: 'string' } as const;
   const { values, positionals } = parseArgs({
     allowPositionals: true,
-    options: { genesis: text, handovers: { ...text, multiple: true }, checkpoint: text, bundle: text, file: text, help: { type: 'boolean' } },
+    options: { genesis: text, 'checkpoint-file': text, handovers: { ...text, multiple: true }, checkpoint: text, bundle: text, file: text, help: { type: 'boolean' } },
   });
   if (values.help) {
     console.log(USAGE);
     return true;
   }
-  if (values.genesis === undefined) throw new Error(`--genesis is required\n${USAGE}`);
+  const rootPath = values.genesis ?? values['checkpoint-file'];
+  if (values.genesis !== undefined && values['checkpoint-file'] !== undefined) throw new Error('--checkpoint-file replaces --genesis, expected only one');
+  if (rootPath === undefined) throw new Error(`--genesis is required\n${USAGE}`);
   if (values.file !== undefined && positionals.length === 0) throw new Error('--file requires a DOCUMENT');
   if (values.checkpoint !== undefined && values.bundle === undefined && positionals.length === 0) throw new Error('--checkpoint requires --bundle or a DOCUMENT');
   const checkpoint = values.checkpoint === undefined ? undefined : parseCheckpoint(values.checkpoint.trim());
   const fileDigest = values.file === undefined ? undefined : await computeFileDigest(createReadStream(values.file));
 
-  let trust = printVerdict(values.genesis, verifyGenesis(await readContent(values.genesis)));
+  let trust = printVerdict(rootPath, (values.genesis === undefined ? loadCheckpoint : verifyGenesis)(await readContent(rootPath)));
   for (const path of values.handovers ?? []) {
     if (trust.isValid) trust = printVerdict(path, verifyHandovers(trust.store, await readContent(path)));
   }

@@ -6,6 +6,7 @@ import { bytesToHex } from '@noble/hashes/utils.js';
 import { verifyBundleContent } from './bundle/bundle.js';
 import { isBundle } from './bundle/records.js';
 import { verifyCertificateDocument, verifyRoundDocument } from './document/certificate.js';
+import { loadCheckpointDocument } from './document/checkpoint.js';
 import type { Conclusion } from './document/conclusion.js';
 import { createDocumentCheck } from './document/document-set.js';
 import { verifyEvidenceDocument, verifyEvidenceList } from './document/evidence.js';
@@ -68,6 +69,11 @@ const VERIFIERS = new Map<string, (fields: Fields, store: TrustStore) => Conclus
 /** Verifies the bytes of a genesis.json. Its cost grows with the member count, so keep the verdict's store. */
 export function verifyGenesis(content: Uint8Array): Verdict {
   return verifyJson(content, (fields) => ({ type: 'genesis', ...verifyGenesisDocument(fields) }));
+}
+
+/** Takes the place of verifyGenesis for a file of `laketon checkpoint` from a trusted source. The store refuses documents of earlier member sets. */
+export function loadCheckpoint(content: Uint8Array): Verdict {
+  return verifyJson(content, (fields) => ({ type: 'checkpoint', ...loadCheckpointDocument(fields) }));
 }
 
 /** Verifies the bytes of a document against store, which it never modifies. */

@@ -29,7 +29,7 @@ export class Verifier {
   }
 
   describeBasis(): string {
-    return this.genesis ? `with ${this.genesis.fileName === undefined ? "this node's" : "your"} genesis ${this.genesis.fingerprint.slice(0, 8)}` : "";
+    return this.genesis ? `with ${this.genesis.fileName === undefined ? "this node's" : "your"} ${this.genesis.firstSetNumber ? "checkpoint of network" : "genesis"} ${this.genesis.fingerprint.slice(0, 8)}` : "";
   }
 
   describeProgress(): string {
@@ -52,7 +52,7 @@ export class Verifier {
     const { fingerprint, fileName } = this.genesis ?? { fingerprint: this.#nodeFingerprint };
     const source = fileName === undefined
       ? ["The genesis comes from this node. Compare its fingerprint with a copy that you trust, or drop your own genesis.json."]
-      : ["The genesis is your file ", createName(fileName), ", until you drop another or reload the page."];
+      : [this.genesis?.firstSetNumber ? "The genesis is replaced by your checkpoint " : "The genesis is your file ", createName(fileName), ", until you drop another or reload the page."];
     const warning = createElement("strong", { class: "warning" }, fingerprint ? "This node reports a different network." : "It was refused.");
     setContent("genesis-source", ...source, " ", fingerprint === this.#nodeFingerprint ? "" : warning);
     setContent("fingerprint", fingerprint);

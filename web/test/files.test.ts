@@ -64,6 +64,18 @@ testInBrowsers("verifying files", async (context, page) => {
     assert.doesNotMatch(await page.locator("#genesis-source").innerText(), /different network/);
   });
 
+  await context.test("a checkpoint stands for the genesis and earlier handovers", async () => {
+    const [first, ...later] = JSON.parse(readSample("handovers.json").toString()).handovers;
+    assert.deepEqual(await listOutcomes({
+      "after.json": readSample("certificate-later-set.json"),
+      "first.json": JSON.stringify(first),
+      "rest.json": JSON.stringify({ type: "handovers", handovers: later, has_more: false }),
+      "checkpoint.json": readFileSync("../testdata/checkpoints/set-1.json"),
+    }), ["valid", "refused", "valid", "loaded"]);
+    assert.match(await page.locator("#genesis-source").innerText(), /your checkpoint/);
+    assert.deepEqual(await listOutcomes({ "own.json": genesis }), ["loaded"]);
+  });
+
   await context.test("one refusal among 20 files is counted and listed first", async () => {
     await verifyFiles(page, Object.fromEntries(Array.from({ length: 20 }, (_, index) => [`${index}.json`, index === 10 ? "{}" : certificate])));
     assert.match(await page.locator("#verdict-summary").innerText(), /20 files: ✗ Refused 1 · ✓ Valid 19/);

@@ -87,11 +87,10 @@ func (c *Convictions) AddProof(accused protocol.MemberID, proof *protocol.Eviden
 
 // isPardoned reports whether a later member set than that of proof has reinstated id, or the proof's set is not yet in office.
 func (c *Convictions) isPardoned(id protocol.MemberID, proof *protocol.Evidence) bool {
-	set := c.member.Verifier
-	for set != nil && set.MemberSetHash != proof.First.MemberSetHash && !slices.Contains(set.MemberSet.Reinstated, id) {
-		set = c.member.Trust.GetVerifier(set.MemberSet.Number - 1)
-	}
-	return set == nil || set.MemberSetHash != proof.First.MemberSetHash
+	current := c.member.Verifier.MemberSet.Number
+	number, isTrusted := c.member.Trust.FindSetNumber(proof.First.MemberSetHash)
+	reinstatement := c.member.Trust.FindReinstatement(id, number)
+	return !isTrusted || number > current || reinstatement != 0 && reinstatement <= current
 }
 
 // HasProof reports whether this member holds a proof against id that no reinstatement has answered.

@@ -132,7 +132,7 @@ func TestReadFrozenDataDirectory(t *testing.T) {
 	assert.ElementsMatch(t, []uint64{1, frozenVote.Round}, rounds)
 
 	source := audit.Source{History: history, Handovers: trust.ListHandovers(), Evidence: []*protocol.Evidence{findings.Proofs[0].Evidence}}
-	export, err := audit.PrepareExport(source, document.ExportRequest{InstantUnixMillis: new(trust.GetGenesis().StartTimeUnixMillis + 1700)})
+	export, err := audit.PrepareExport(t.Context(), source, document.ExportRequest{InstantUnixMillis: new(trust.GetGenesis().StartTimeUnixMillis + 1700)})
 	require.NoError(t, err)
 	var bundle bytes.Buffer
 	require.NoError(t, export.WriteBundle(&bundle))

@@ -64,19 +64,25 @@ func registerType[P Proof](documentType Type, verify func(*protocol.TrustStore, 
 	verifiers[documentType] = func(trust *protocol.TrustStore, data []byte) (Proof, error) { return verify(trust, data) }
 }
 
+// ReadType returns the field "type" of data, a JSON object, or "" if that is no string.
+func ReadType(data []byte) (Type, error) {
+	_, object, err := parseObject(data)
+	documentType, _ := object["type"].(string)
+	return Type(documentType), err
+}
+
 // Verify checks data, a saved document of any verifiable type, against trust.
 func Verify(trust *protocol.TrustStore, data []byte) (*Result, error) {
-	_, object, err := parseObject(data)
+	documentType, err := ReadType(data)
 	if err != nil {
 		return nil, err
 	}
-	documentType, _ := object["type"].(string)
-	verify, isKnown := verifiers[Type(documentType)]
+	verify, isKnown := verifiers[documentType]
 	if !isKnown {
 		return nil, fmt.Errorf("%w: type=%.80q, expected one of %q", ErrInvalidDocument, documentType, slices.Sorted(maps.Keys(verifiers)))
 	}
 	proof, err := verify(trust, data)
-	return newResult(Type(documentType), proof, err)
+	return newResult(documentType, proof, err)
 }
 
 func newResult(documentType Type, proof Proof, err error) (*Result, error) {

@@ -1,6 +1,7 @@
 package document
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -49,14 +50,14 @@ type Handover struct {
 // NewHandover returns the document for handover, which trust must have accepted.
 func NewHandover(trust *protocol.TrustStore, handover *protocol.Handover) *Handover {
 	update, header := &handover.Update, &handover.Certificate.Header
-	previous := trust.GetVerifier(update.Number - 1).MemberSet
+	previous := trust.GetSetSummary(update.Number - 1)
 	result := &Handover{
 		Type:            TypeHandover,
 		MemberSetNumber: update.Number,
 		MemberSetHash:   header.NextMemberSetHash,
 		LastBatch:       header.Batch,
 		Time:            FormatTime(header.TimeUnixMillis),
-		MemberCount:     trust.GetVerifier(update.Number).GetMemberCount(),
+		MemberCount:     trust.GetSetSummary(update.Number).MemberCount,
 		Parameters:      update.Parameters,
 		Joined:          []protocol.MemberID{},
 		Left:            append([]protocol.MemberID{}, update.Removed...),
@@ -79,30 +80,46 @@ func NewHandover(trust *protocol.TrustStore, handover *protocol.Handover) *Hando
 
 // VerifyHandover decodes data, verifies it and adds its member set to trust.
 func VerifyHandover(trust *protocol.TrustStore, data []byte) (*Handover, error) {
-	var handover Handover
-	if err := decodeStrictly(data, TypeHandover, &handover); err != nil {
+	page, err := ParseHandover(data)
+	if err == nil {
+		_, err = addHandovers(trust, page.Handovers)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if err := trust.AddAtomically(handover.addToTrustStore); err != nil {
-		return nil, err
-	}
-	return &handover, nil
+	return &page.Handovers[0], nil
 }
 
-func (handover *Handover) addToTrustStore(trust *protocol.TrustStore) error {
-	var decoded protocol.Handover
-	if err := codec.Decode(handover.Encoded, &decoded); err != nil {
-		return fmt.Errorf("decode the handover in field \"encoded\": %w", err)
+// ParseHandover returns data, a single handover, as a page. It verifies nothing.
+func ParseHandover(data []byte) (*Handovers, error) {
+	page := &Handovers{Type: TypeHandovers, Handovers: make([]Handover, 1)}
+	return page, decodeStrictly(data, TypeHandover, &page.Handovers[0])
+}
+
+// addHandovers verifies handovers and completes their unexported fields. If one is invalid, it adds none to trust and returns the first such index.
+func addHandovers(trust *protocol.TrustStore, handovers []Handover) (invalidIndex int, err error) {
+	var decoded []*protocol.Handover
+	var decodeErr error
+	for index := range handovers {
+		handover := new(protocol.Handover)
+		if err := codec.Decode(handovers[index].Encoded, handover); err != nil {
+			decodeErr = fmt.Errorf("decode the handover in field \"encoded\": %w", err)
+			break
+		}
+		decoded = append(decoded, handover)
 	}
-	if _, err := trust.AddHandover(&decoded); err != nil {
-		return err
-	}
-	expected := NewHandover(trust, &decoded)
-	if err := compareFields(handover, expected); err != nil {
-		return fmt.Errorf("verify handover to member set %d: %w", decoded.Update.Number, err)
-	}
-	*handover = *expected
-	return nil
+	err = trust.AddAtomically(func(staged *protocol.TrustStore) error {
+		validCount, addErr := staged.AddHandovers(decoded)
+		for ; invalidIndex < validCount; invalidIndex++ {
+			expected := NewHandover(staged, decoded[invalidIndex])
+			if err := compareFields(&handovers[invalidIndex], expected); err != nil {
+				return fmt.Errorf("verify handover to member set %d: %w", expected.MemberSetNumber, err)
+			}
+			handovers[invalidIndex] = *expected
+		}
+		return cmp.Or(addErr, decodeErr)
+	})
+	return invalidIndex, err
 }
 
 // FormatSummary implements [Proof].
@@ -147,7 +164,7 @@ func NewHandovers(trust *protocol.TrustStore, afterNumber uint32) *Handovers {
 	page := &Handovers{Type: TypeHandovers, Handovers: []Handover{}}
 	all := trust.ListHandovers()
 	byteCount := 0
-	for _, handover := range all[min(int64(afterNumber), int64(len(all))):] {
+	for _, handover := range all[min(max(0, int64(afterNumber)-int64(trust.GetFirstSetNumber())), int64(len(all))):] {
 		if page.HasMore = len(page.Handovers) == maxPageHandoverCount || byteCount > maxPageByteCount; page.HasMore {
 			break
 		}
@@ -161,21 +178,28 @@ func NewHandovers(trust *protocol.TrustStore, afterNumber uint32) *Handovers {
 // VerifyHandovers decodes data, verifies each handover in order and adds its member set to trust.
 // If one is invalid, it adds none.
 func VerifyHandovers(trust *protocol.TrustStore, data []byte) (*Handovers, error) {
-	var page Handovers
-	if err := decodeStrictly(data, TypeHandovers, &page); err != nil {
+	page, err := ParseHandovers(data)
+	if err == nil {
+		err = page.AddToTrustStore(trust)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if err := trust.AddAtomically(func(staged *protocol.TrustStore) error {
-		for index := range page.Handovers {
-			if err := page.Handovers[index].addToTrustStore(staged); err != nil {
-				return fmt.Errorf("handovers[%d]: %w", index, err)
-			}
-		}
-		return nil
-	}); err != nil {
-		return nil, err
+	return page, nil
+}
+
+// ParseHandovers decodes data and verifies nothing.
+func ParseHandovers(data []byte) (*Handovers, error) {
+	page := new(Handovers)
+	return page, decodeStrictly(data, TypeHandovers, page)
+}
+
+// AddToTrustStore is [VerifyHandovers] for a result of [ParseHandovers].
+func (page *Handovers) AddToTrustStore(trust *protocol.TrustStore) error {
+	if index, err := addHandovers(trust, page.Handovers); err != nil {
+		return fmt.Errorf("handovers[%d]: %w", index, err)
 	}
-	return &page, nil
+	return nil
 }
 
 // FormatSummary implements [Proof].

@@ -1,13 +1,13 @@
-// Package archive stores verified certificates and the history tree on disk. It
-// verifies no signatures. docs/archive-format.md describes every byte.
+// Package archive stores verified certificates and the history tree on disk.
+// docs/archive-format.md describes every byte.
 //
 // A record's file and offset follow from its batch, so batches may arrive in
 // any order and no index exists. The set of stored batches is only a hint:
 // every read verifies the record's checksum, and a record that fails becomes a
 // gap that the caller fills from peers.
 //
-// All methods are safe for concurrent use. Only Open, SaveCheckpoint and Close
-// wait for the disk to sync.
+// All methods are safe for concurrent use. Only Open, SaveCheckpoint, PutAncestors,
+// VerifyNextRun and Close wait for the disk to sync.
 package archive
 
 import (
@@ -70,6 +70,9 @@ type Options struct {
 	// RetainedBatchCount is the minimum number of latest batches to keep.
 	// SaveCheckpoint deletes older ones in whole segments. 0 keeps everything.
 	RetainedBatchCount uint64
+	// VerifyCertificates is [protocol.TrustStore.VerifySignatures]. If it is nil, the certificates
+	// that PutAncestors has stored are read without a signature check.
+	VerifyCertificates func([]protocol.LeaderCertificate) (validCount int, err error)
 	// Logger receives reports of damage. Nil discards them.
 	Logger *slog.Logger
 	// FaultHook, if not nil, is called before each access to a segment, history
@@ -94,6 +97,8 @@ type Archive struct {
 	// checkpointMutex serializes checkpoints. It is the only lock that is held
 	// during a sync. The lock order is the order of the fields.
 	checkpointMutex sync.Mutex
+	// unreportedSyncErr is the failure of a sync outside SaveCheckpoint, whose caller must learn of it.
+	unreportedSyncErr error
 
 	// writeMutex makes the conflict check and the write of a record atomic.
 	writeMutex sync.Mutex
@@ -101,6 +106,11 @@ type Archive struct {
 	// stateMutex guards state. It is never held during I/O.
 	stateMutex sync.RWMutex
 	state      checkpoint
+	// unverified holds the batches whose signatures may be unchecked. It is replaced, never modified.
+	unverified intervalSet
+
+	// These belong to the caller of PutAncestors and VerifyNextRun.
+	unsyncedAncestorCount, unsavedVerifiedCount int
 }
 
 // Open opens the archive in directory, and creates it unless options.ReadOnly
@@ -141,6 +151,9 @@ func (a *Archive) loadDirectory(directory string) error {
 		return err
 	}
 	if err := a.recoverState(); err != nil {
+		return err
+	}
+	if err := a.loadMarks(); err != nil {
 		return err
 	}
 	if batch := a.GetLatestBatch(); batch > 0 {

@@ -46,7 +46,7 @@ func TestQueriesMatchReference(t *testing.T) {
 				if isProvable {
 					certificates.requirePath(t, a, batch, treeSize)
 				} else {
-					_, err := a.BuildHistoryPath(batch, treeSize)
+					_, err := a.BuildHistoryPath(t.Context(), batch, treeSize)
 					require.ErrorIs(t, err, ErrIncomplete)
 				}
 			}
@@ -109,10 +109,10 @@ func TestRefuseArgumentsOutOfRange(t *testing.T) {
 	buildChain(1, 5).putRange(t, a, 1, 5)
 	for _, batch := range []uint64{0, MaxBatch + 1} {
 		require.ErrorContains(t, a.PutCertificate(&protocol.LeaderCertificate{Header: protocol.Header{Batch: batch}}), "expected a batch from 1")
-		_, err := a.BuildHistoryPath(batch, batch)
+		_, err := a.BuildHistoryPath(t.Context(), batch, batch)
 		require.ErrorIs(t, err, protocol.ErrInvalidPath)
 	}
-	_, err := a.BuildHistoryPath(1, MaxBatch)
+	_, err := a.BuildHistoryPath(t.Context(), 1, MaxBatch)
 	require.ErrorIs(t, err, ErrIncomplete)
 	_, err = a.FindByTime(math.MinInt64)
 	require.ErrorIs(t, err, ErrNotFound)

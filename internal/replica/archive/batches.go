@@ -58,7 +58,7 @@ func (a *Archive) storeCertificate(certificate *protocol.LeaderCertificate) erro
 		return err
 	}
 	// A readable record may be only in the page cache, after a failed sync or a killed process, so it is written again.
-	if err := a.batches.writeRecord(leaderSeries, batch-1, codec.Encode(cmp.Or(stored, certificate))); err != nil {
+	if err := a.batches.writeRecords(leaderSeries, batch-1, codec.Encode(cmp.Or(stored, certificate))); err != nil {
 		return err
 	}
 	a.headRound.Store(max(a.headRound.Load(), certificate.Header.Round))
@@ -111,7 +111,16 @@ func decodeCertificate(run recordRun, batch uint64) *protocol.LeaderCertificate 
 // ReadCertificate returns the certificate of batch, or ErrNotFound. A damaged record is
 // logged and becomes a gap.
 func (a *Archive) ReadCertificate(batch uint64) (*protocol.LeaderCertificate, error) {
-	run, err := a.readStoredRun(batch, 1)
+	return a.readCertificate(batch, a.readVerifiedRun)
+}
+
+// ReadUnverified is ReadCertificate without the signature check after PutAncestors. Only the header is authenticated.
+func (a *Archive) ReadUnverified(batch uint64) (*protocol.LeaderCertificate, error) {
+	return a.readCertificate(batch, a.readStoredRun)
+}
+
+func (a *Archive) readCertificate(batch uint64, readRun func(batch, maxCount uint64) (recordRun, error)) (*protocol.LeaderCertificate, error) {
+	run, err := readRun(batch, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -126,8 +135,33 @@ func (a *Archive) ReadCertificate(batch uint64) (*protocol.LeaderCertificate, er
 // and at the first error of visit that error. No lock is held during visit,
 // which may retain encoded.
 func (a *Archive) ReadRange(from, to uint64, visit func(encoded []byte) error) error {
+	return readRuns(from, to, a.readVerifiedRun, visit)
+}
+
+// ReadDescending returns the certificates from batch to down to batch from, or to the first gap or failed read.
+func (a *Archive) ReadDescending(from, to uint64) (certificates []protocol.LeaderCertificate) {
+	for failedFrom := uint64(0); ; {
+		a.stateMutex.RLock()
+		stored, isStored := a.state.stored.findInterval(to)
+		a.stateMutex.RUnlock()
+		if from = max(from, stored.first); !isStored || from > to || from == failedFrom {
+			return nil
+		}
+		certificates = make([]protocol.LeaderCertificate, to-from+1)
+		index := len(certificates)
+		if a.ReadRange(from, to, func(encoded []byte) error {
+			index--
+			return codec.Decode(encoded, &certificates[index])
+		}) == nil {
+			return certificates
+		}
+		failedFrom = from // A damaged record is now a gap, which shortens the next attempt.
+	}
+}
+
+func readRuns(from, to uint64, readRun func(batch, maxCount uint64) (recordRun, error), visit func(encoded []byte) error) error {
 	for batch := from; batch <= to; {
-		run, err := a.readStoredRun(batch, to-batch+1)
+		run, err := readRun(batch, to-batch+1)
 		if err != nil {
 			return err
 		}

@@ -128,7 +128,7 @@ func BenchmarkArchive(b *testing.B) {
 	runBenchmark("FindByTime", func() (any, error) { return a.FindByTime(5000 + random.Int64N(latest.TimeUnixMillis)) })
 	runBenchmark("BuildHistoryPath", func() (any, error) {
 		treeSize := 1 + random.Uint64N(batchCount)
-		return a.BuildHistoryPath(1+random.Uint64N(treeSize), treeSize)
+		return a.BuildHistoryPath(b.Context(), 1+random.Uint64N(treeSize), treeSize)
 	})
 	runBenchmark("ReadAll", func() (any, error) { return nil, a.ReadRange(1, batchCount, func([]byte) error { return nil }) })
 	runBenchmark("Scrub1000", func() (any, error) { return a.ScrubBatches(1000) })

@@ -90,6 +90,10 @@ func (a *Archive) SaveCheckpoint(snapshot []byte) error {
 	if err := a.files.checkWritable(); err != nil {
 		return err
 	}
+	if err := a.unreportedSyncErr; err != nil {
+		a.unreportedSyncErr = nil
+		return fmt.Errorf("save checkpoint: %w", err)
+	}
 	// Deleting first frees space on a full disk, and its failure must not prevent the checkpoint.
 	if err := errors.Join(a.removeExpired(), a.writeCheckpoint(bytes.Clone(snapshot))); err != nil {
 		return fmt.Errorf("save checkpoint: %w", err)
@@ -165,7 +169,9 @@ func (a *Archive) removeExpired() error {
 	if endIndex == 0 || !slices.ContainsFunc(a.batches.listSegments(), func(id segmentID) bool { return id.index < endIndex }) {
 		return nil
 	}
-	if err := a.preserveFrontier(expiredCount); err != nil {
+	if err := a.preserveFrontier(expiredCount); errors.Is(err, errReadBudgetExhausted) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if err := a.files.syncFiles(); err != nil {

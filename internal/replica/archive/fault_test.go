@@ -198,7 +198,7 @@ func TestOnlyMediaErrorsBecomeGaps(t *testing.T) {
 
 // requireSampleIsUsable requires that the sample serves nothing wrong, and returns its batch count.
 func requireSampleIsUsable(t *testing.T, a *Archive, certificates chain, expectedPath protocol.Path) int {
-	if actual, err := a.BuildHistoryPath(expectedPath.LeafIndex+1, expectedPath.TreeSize); err == nil {
+	if actual, err := a.BuildHistoryPath(t.Context(), expectedPath.LeafIndex+1, expectedPath.TreeSize); err == nil {
 		require.Equal(t, expectedPath, actual)
 	} else {
 		require.ErrorIs(t, err, ErrIncomplete)

@@ -111,7 +111,7 @@ func (c chain) buildExpectedPath(batch, treeSize uint64) protocol.Path {
 
 func (c chain) requirePath(t testing.TB, a *Archive, batch, treeSize uint64) {
 	t.Helper()
-	actual, err := a.BuildHistoryPath(batch, treeSize)
+	actual, err := a.BuildHistoryPath(t.Context(), batch, treeSize)
 	require.NoError(t, err)
 	require.Equal(t, c.buildExpectedPath(batch, treeSize), actual)
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -17,17 +18,33 @@ const (
 	// minStoredLevel means that subtrees of fewer than 32 leaves are hashed from their records.
 	minStoredLevel = 5
 	nodeRecordSize = len(protocol.Hash{}) + checksumSize
+	// maxRecomputedNodeCount bounds the nodes at minStoredLevel that a write recomputes, to about 20 ms.
+	// The vote log is recycled only after a checkpoint, so that must not take longer in a longer history.
+	maxRecomputedNodeCount = 256
 )
+
+var errReadBudgetExhausted = errors.New("recomputing the history tree continues in a later call")
+
+func newReadBudget() (admitRead func() error) {
+	readCount := 0
+	return func() error {
+		if readCount++; readCount > maxRecomputedNodeCount {
+			return errReadBudgetExhausted
+		}
+		return nil
+	}
+}
 
 // BuildHistoryPath returns the inclusion proof of the header of batch in the
 // history tree of headers 1 to treeSize, whose root is the HistoryRoot of header
-// treeSize+1. It returns ErrIncomplete if that needs a missing batch.
-func (a *Archive) BuildHistoryPath(batch, treeSize uint64) (protocol.Path, error) {
+// treeSize+1. It returns ErrIncomplete if that needs a missing batch. Without the history
+// file it reads the whole archive; if ctx ends, the next call continues that work.
+func (a *Archive) BuildHistoryPath(ctx context.Context, batch, treeSize uint64) (protocol.Path, error) {
 	if batch == 0 || batch > treeSize || treeSize > MaxBatch {
 		return protocol.Path{}, fmt.Errorf("build history path: %w: batch=%d treeSize=%d, expected 1 <= batch <= treeSize <= %d",
 			protocol.ErrInvalidPath, batch, treeSize, uint64(MaxBatch))
 	}
-	path, err := protocol.BuildPath(batch-1, treeSize, a.resolveNode)
+	path, err := protocol.BuildPath(batch-1, treeSize, func(id compact.NodeID) (protocol.Hash, error) { return a.resolveNode(id, ctx.Err) })
 	if err != nil {
 		return protocol.Path{}, fmt.Errorf("build history path: batch=%d treeSize=%d: %w", batch, treeSize, err)
 	}
@@ -35,7 +52,8 @@ func (a *Archive) BuildHistoryPath(batch, treeSize uint64) (protocol.Path, error
 }
 
 // resolveNode returns the root of a perfect subtree, and caches it if it had to be computed.
-func (a *Archive) resolveNode(id compact.NodeID) (protocol.Hash, error) {
+// It calls admitRead before it reads the records of a node at minStoredLevel, and stops at its error.
+func (a *Archive) resolveNode(id compact.NodeID, admitRead func() error) (protocol.Hash, error) {
 	if id.Level < minStoredLevel {
 		return a.hashRecords(id)
 	}
@@ -44,10 +62,10 @@ func (a *Archive) resolveNode(id compact.NodeID) (protocol.Hash, error) {
 		return hash, nil
 	}
 	var err error
-	if id.Level == minStoredLevel {
+	if id.Level > minStoredLevel {
+		hash, err = hashChildren(id, func(child compact.NodeID) (protocol.Hash, error) { return a.resolveNode(child, admitRead) })
+	} else if err = admitRead(); err == nil {
 		hash, err = a.hashRecords(id)
-	} else {
-		hash, err = hashChildren(id, a.resolveNode)
 	}
 	if err == nil && !a.options.ReadOnly {
 		position, seed := a.locateNode(id)
@@ -75,7 +93,7 @@ func hashChildren(id compact.NodeID, resolveChild func(compact.NodeID) (protocol
 func (a *Archive) hashRecords(id compact.NodeID) (protocol.Hash, error) {
 	begin, end := id.Coverage()
 	leafHashes := make([]protocol.Hash, 0, end-begin)
-	err := a.ReadRange(begin+1, end, func(encoded []byte) error {
+	err := readRuns(begin+1, end, a.readStoredRun, func(encoded []byte) error {
 		batch := begin + 1 + uint64(len(leafHashes))
 		certificate := decodeCertificate(recordRun{encoded}, batch)
 		if certificate == nil {
@@ -118,8 +136,9 @@ func (a *Archive) updateHistory(batch uint64) {
 	if begin, end := id.Coverage(); a.countStored(begin+1) < end-begin {
 		return
 	}
+	admitRead := newReadBudget()
 	for hasSibling := true; hasSibling; id = id.Parent() {
-		if _, err := a.resolveNode(id); err != nil {
+		if _, err := a.resolveNode(id, admitRead); err != nil {
 			return // BuildHistoryPath reports the error if it needs the node.
 		}
 		_, hasSibling = a.readNode(id.Sibling())
@@ -128,9 +147,11 @@ func (a *Archive) updateHistory(batch uint64) {
 
 // preserveFrontier makes the nodes that cover the first leafCount leaves part
 // of the next sync. Once those batches are deleted, the nodes cannot be recomputed.
+// It returns errReadBudgetExhausted if it has to be called again.
 func (a *Archive) preserveFrontier(leafCount uint64) error {
+	admitRead := newReadBudget()
 	for _, id := range compact.RangeNodes(0, leafCount, nil) {
-		if _, err := a.resolveNode(id); errors.Is(err, ErrIncomplete) {
+		if _, err := a.resolveNode(id, admitRead); errors.Is(err, ErrIncomplete) {
 			continue
 		} else if err != nil {
 			return err

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"sort"
 )
@@ -41,6 +43,14 @@ func (set intervalSet) findPrevious(batch uint64) uint64 {
 		return set[index-1].last
 	}
 	return 0
+}
+
+// measureUniformRun reports whether batch is a member, and for how many consecutive batches from it that is the same.
+func (set intervalSet) measureUniformRun(batch uint64) (isMember bool, length uint64) {
+	if found, isMember := set.findInterval(batch); isMember {
+		return true, found.last - batch + 1
+	}
+	return false, cmp.Or(set.findNext(batch), math.MaxUint64) - batch
 }
 
 // addInterval inserts the batches from first, which must be positive, to last.

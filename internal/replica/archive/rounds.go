@@ -58,7 +58,7 @@ func (a *Archive) PutRoundCertificate(setNumber uint32, certificate *protocol.Si
 	case stored != nil && stored.ConflictsWith(&certificate.Statement):
 		err = &RoundConflictError{Stored: stored, Received: certificate}
 	default: // A readable record may be only in the page cache.
-		err = a.rounds.writeRecord(series, round, codec.Encode(cmp.Or(stored, certificate)))
+		err = a.rounds.writeRecords(series, round, codec.Encode(cmp.Or(stored, certificate)))
 	}
 	if err != nil {
 		return fmt.Errorf("store %s certificate of round %d: %w", certificate.Type, round, err)

@@ -119,20 +119,28 @@ func (t *table) readRun(series string, position, maxCount uint64) (recordRun, er
 	return nil, nil
 }
 
-// writeRecord stores payload, which it may append to, without syncing it.
-func (t *table) writeRecord(series string, position uint64, payload []byte) error {
-	id, recordIndex := t.locateRecord(series, position)
-	record := appendChecksum(computeRecordSeed(computeSeriesSeed(t.networkID, series), position), payload)
-	recordSize := int64(len(record))
-	t.mutex.Lock()
-	if !slices.Contains(t.payloadSizes[id], len(payload)) {
-		t.payloadSizes[id] = append(t.payloadSizes[id], len(payload))
+// writeRecords stores payloads from position on, without syncing them. It makes one write for each file.
+func (t *table) writeRecords(series string, position uint64, payloads ...[]byte) error {
+	seriesSeed := computeSeriesSeed(t.networkID, series)
+	for len(payloads) > 0 {
+		id, recordIndex := t.locateRecord(series, position)
+		payloadSize, count := len(payloads[0]), 0
+		recordSize := int64(payloadSize + checksumSize)
+		records := make([]byte, 0, int(recordSize)*len(payloads))
+		for ; count < len(payloads) && len(payloads[count]) == payloadSize && recordIndex+int64(count) < 1<<t.height; count++ {
+			records = append(records, appendChecksum(computeRecordSeed(seriesSeed, position+uint64(count)), append(records[len(records):], payloads[count]...))...)
+		}
+		t.mutex.Lock()
+		if !slices.Contains(t.payloadSizes[id], payloadSize) {
+			t.payloadSizes[id] = append(t.payloadSizes[id], payloadSize)
+		}
+		t.mutex.Unlock()
+		if err := t.files.writeAt(t.buildFileName(id, payloadSize), records, recordIndex*recordSize, recordSize<<t.height); err != nil {
+			return err
+		}
+		t.markDirty(series, position, payloadSize, count, false)
+		position, payloads = position+uint64(count), payloads[count:]
 	}
-	t.mutex.Unlock()
-	if err := t.files.writeAt(t.buildFileName(id, len(payload)), record, recordIndex*recordSize, recordSize<<t.height); err != nil {
-		return err
-	}
-	t.markDirty(series, position, len(payload), 1, false)
 	return nil
 }
 

@@ -78,6 +78,16 @@ func (f *Feed) RecordWait(batch uint64, slotStartUnixMillis int64, wait time.Dur
 	}
 }
 
+// IsOnPace reports whether the latest batch arrived in the first half of its slot, and the next one still can.
+func (f *Feed) IsOnPace() bool {
+	latest, periodMillis := f.GetSnapshot().Latest, int64(f.trust.GetLatestVerifier().MemberSet.Parameters.PeriodMillis)
+	if latest == nil {
+		return false
+	}
+	wait := latest.wait.Load()
+	return wait != nil && wait.WaitMillis <= periodMillis/2 && time.Now().UnixMilli() <= wait.SlotStartUnixMillis+periodMillis*3/2
+}
+
 // ListWaits returns the recorded waits of the certificates in memory, in ascending batch order.
 func (f *Feed) ListWaits() []*BatchWait {
 	waits, latestBatch := []*BatchWait{}, f.GetLatestBatch()

@@ -8,12 +8,15 @@
 package handoverlog
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"laketon.example/laketon/internal/atomicfile"
@@ -25,31 +28,71 @@ import (
 // FileName is the log's name inside the data directory.
 const FileName = "handovers.log"
 
-const lengthSize = 4
+const (
+	lengthSize = 4
+	// maxRecordSize admits a handover that replaces protocol.MaxMemberCount members.
+	maxRecordSize = 4 << 20
+	ioBufferSize  = 64 << 10
+)
 
 func appendRecord(content []byte, handover *protocol.Handover) []byte {
-	encoded := codec.Encode(handover)
-	return append(binary.BigEndian.AppendUint32(content, uint32(len(encoded))), encoded...)
+	codec.UseEncoding(func(encoded []byte) {
+		content = append(binary.BigEndian.AppendUint32(content, uint32(len(encoded))), encoded...)
+	}, handover)
+	return content
+}
+
+func writeRecords(output io.Writer, handovers []*protocol.Handover) error {
+	buffer := bufio.NewWriterSize(output, ioBufferSize)
+	for _, handover := range handovers {
+		_, _ = buffer.Write(appendRecord(buffer.AvailableBuffer(), handover)) // Flush returns the error.
+	}
+	return buffer.Flush()
 }
 
 // ReadHandovers returns the well-formed handovers in dataDirectory, in order and unverified. It writes nothing.
-func ReadHandovers(dataDirectory string) ([]*protocol.Handover, error) {
-	content, err := os.ReadFile(filepath.Join(dataDirectory, FileName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func ReadHandovers(dataDirectory string) (handovers []*protocol.Handover, err error) {
+	file, err := os.Open(filepath.Join(dataDirectory, FileName))
+	if err == nil {
+		defer func() { _ = file.Close() }()
+		handovers, err = ReadRecords(bufio.NewReaderSize(file, ioBufferSize))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, codec.ErrMalformed) {
 		return nil, fmt.Errorf("read handovers: %w", err)
 	}
-	return decodeRecords(content), nil
+	return handovers, nil
 }
 
-func decodeRecords(content []byte) (handovers []*protocol.Handover) {
-	for len(content) >= lengthSize {
-		end, handover := lengthSize+int64(binary.BigEndian.Uint32(content)), new(protocol.Handover)
-		if end > int64(len(content)) || codec.Decode(content[lengthSize:end], handover) != nil {
-			break
+// IsLog reports whether input starts like a log. It consumes nothing.
+func IsLog(input *bufio.Reader) bool {
+	prefix, err := input.Peek(lengthSize + 1)
+	return err == nil && prefix[0] == 0 && protocol.DocumentKind(prefix[lengthSize]) == protocol.KindHandover
+}
+
+// ReadRecords returns the handovers in input, unverified. At a torn or malformed record it returns those before it, and [codec.ErrMalformed].
+func ReadRecords(input *bufio.Reader) (handovers []*protocol.Handover, err error) {
+	var record []byte
+	for {
+		prefix, err := input.Peek(lengthSize)
+		if len(prefix) == 0 && errors.Is(err, io.EOF) {
+			return handovers, nil
 		}
-		handovers, content = append(handovers, handover), content[end:]
+		handover := new(protocol.Handover)
+		if err == nil {
+			size := lengthSize + int(min(binary.BigEndian.Uint32(prefix), maxRecordSize))
+			record = slices.Grow(record[:0], size)[:size]
+			_, err = io.ReadFull(input, record)
+		}
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			err = fmt.Errorf("%w: the record is cut off", codec.ErrMalformed)
+		} else if err == nil {
+			err = codec.Decode(record[lengthSize:], handover)
+		}
+		if err != nil {
+			return handovers, fmt.Errorf("record %d: %w", len(handovers), err)
+		}
+		handovers = append(handovers, handover)
 	}
-	return handovers
 }
 
 // Log keeps the file equal to a trust store's handovers. It is safe for concurrent use.

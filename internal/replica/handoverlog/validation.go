@@ -54,15 +54,17 @@ func newValidationKey(secret []byte, genesis *document.Genesis) *validationKey {
 func (key *validationKey) buildRecord(handovers []*protocol.Handover) []byte {
 	mac := hmac.New(sha256.New, key.secret)
 	mac.Write(append(append([]byte(validationTag), validationVersion), key.genesisDigest...))
-	for _, handover := range handovers {
-		mac.Write(appendRecord(nil, handover))
-	}
+	_ = writeRecords(mac, handovers) // A hash returns no error.
 	return mac.Sum(binary.BigEndian.AppendUint32([]byte{validationVersion}, uint32(len(handovers))))
 }
 
 // findValidated returns the prefix of handovers that the record in directory covers. It reports false unless there is a valid record.
 func (key *validationKey) findValidated(directory string, handovers []*protocol.Handover) ([]*protocol.Handover, bool) {
-	file, err := os.Open(filepath.Join(directory, ValidationFileName))
+	return findRecordedPrefix(filepath.Join(directory, ValidationFileName), handovers, key.buildRecord)
+}
+
+func findRecordedPrefix(path string, handovers []*protocol.Handover, buildRecord func([]*protocol.Handover) []byte) ([]*protocol.Handover, bool) {
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, false
 	}
@@ -72,7 +74,7 @@ func (key *validationKey) findValidated(directory string, handovers []*protocol.
 		return nil, false
 	}
 	handovers = handovers[:min(int64(len(handovers)), int64(binary.BigEndian.Uint32(record[1:])))]
-	return handovers, hmac.Equal(record, key.buildRecord(handovers))
+	return handovers, hmac.Equal(record, buildRecord(handovers))
 }
 
 func (key *validationKey) saveRecord(directory string, handovers []*protocol.Handover) error {
@@ -80,12 +82,12 @@ func (key *validationKey) saveRecord(directory string, handovers []*protocol.Han
 }
 
 // RecordValidatedGenesis saves a node from validating genesis at its first start. genesis must have passed
-// [document.Genesis.NewTrustStore]. It does nothing if dataDirectory is missing or has a validation record.
-func RecordValidatedGenesis(dataDirectory string, secret []byte, genesis *document.Genesis) error {
+// [document.Genesis.NewTrustStore], and handovers must be in that store. It does nothing if dataDirectory is missing or has a validation record.
+func RecordValidatedGenesis(dataDirectory string, secret []byte, genesis *document.Genesis, handovers ...*protocol.Handover) error {
 	if _, err := os.Stat(filepath.Join(dataDirectory, ValidationFileName)); err == nil {
 		return nil
 	}
-	if err := newValidationKey(secret, genesis).saveRecord(dataDirectory, nil); !errors.Is(err, fs.ErrNotExist) {
+	if err := newValidationKey(secret, genesis).saveRecord(dataDirectory, handovers); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

@@ -230,7 +230,7 @@ export class Client {
     return (await this.#pool.verifyAnswer('seal', content)).document;
   }
 
-  /** Returns the text of a file that verifies from the genesis alone: the handovers and then documents, one on each line. */
+  /** Returns the text of a file that verifies from the client's genesis or checkpoint alone: the handovers and then documents, one on each line. */
   async encodeWithHandovers(documents: readonly (Certificate | Receipt | Round | Seal)[]): Promise<string> {
     const pool = this.#pool;
     const handovers = [];

@@ -113,7 +113,7 @@ export class NodePool {
     if (failures.size === this.nodes.length) throw new NodesError(failures);
   }
 
-  async fetchHandovers(node: RemoteNode, afterNumber = this.store.sets.length - 1): Promise<void> {
+  async fetchHandovers(node: RemoteNode, afterNumber = (this.store.sets.at(-1) as TrustedSet).number): Promise<void> {
     const content = await this.readResponse(node, `/v1/handovers?after=${afterNumber}`, { maxResponseSize: MAX_DOCUMENT_SIZE });
     const verdict = requireAcceptance(verifyDocument(this.store, content), 'handovers');
     this.store = verdict.store;

@@ -19,6 +19,10 @@ export interface BlsClaim {
 /** Bounds the memory of the line coefficients, and the search for the invalid claim of a failed batch. */
 const BATCH_SIZE = 32;
 
+/** Flags in the first byte of an encoded point. */
+const COMPRESSED_FLAG = 0x80;
+const SIGN_FLAG = 0x20;
+
 const { G1, G2, fields, pairingBatch } = bls12_381;
 const NEGATED_GENERATOR = G2.Point.BASE.negate();
 
@@ -34,6 +38,21 @@ function decodePoint<Field>(group: WeierstrassPointCons<Field>, encoded: Uint8Ar
 
 export function decodeBlsKey(encoded: Uint8Array): BlsKey | undefined {
   return decodePoint(G2.Point, encoded);
+}
+
+/** Decompresses a key that has passed decodeBlsKey before. It omits the subgroup check, which takes most of that time. */
+export function decodeTrustedBlsKey(encoded: Uint8Array): BlsKey | undefined {
+  const { Fp, Fp2: field } = fields;
+  const flags = (encoded[0] ?? 0) & 0xe0;
+  const x = { c1: BigInt.asUintN(381, bytesToNumberBE(encoded.subarray(0, 48))), c0: bytesToNumberBE(encoded.subarray(48)) };
+  if ((flags & ~SIGN_FLAG) !== COMPRESSED_FLAG || !Fp.isValid(x.c0) || !Fp.isValid(x.c1)) return undefined;
+  try {
+    const y = field.sqrt(field.add(field.mul(field.sqr(x), x), G2.Point.CURVE().b));
+    const isLargerRoot = 2n * (y.c1 === 0n ? y.c0 : y.c1) > Fp.ORDER;
+    return G2.Point.fromAffine({ x, y: isLargerRoot === ((flags & SIGN_FLAG) !== 0) ? y : field.neg(y) });
+  } catch {
+    return undefined;
+  }
 }
 
 export function decodeBlsSignature(encoded: Uint8Array): BlsSignature | undefined {

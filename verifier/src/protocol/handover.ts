@@ -1,12 +1,12 @@
 import { equalBytes } from '@noble/curves/utils.js';
 import { bytesToHex } from '@noble/hashes/utils.js';
 import { requireAscending, requireCondition, requireEqual } from '../refusal.js';
-import { readCertificate, verifyCertificate } from './certificate.js';
+import { type Certificate, readCertificate, verifyCertificate } from './certificate.js';
 import type { Header } from './header.js';
 import { encodeParameters, hashMemberSet, type MemberSet, readParameters, validateMemberSet } from './member-set.js';
 import { type Member, readMember, verifyMembers } from './member.js';
 import { decodeExactly, MAX_MEMBER_COUNT, type Reader } from './reader.js';
-import type { TrustedSet, TrustStore } from './trust-store.js';
+import { findTrustedSet, type TrustedSet, type TrustStore } from './trust-store.js';
 
 type SetUpdate = ReturnType<typeof readSetUpdate>;
 
@@ -75,11 +75,13 @@ function applyUpdate<M extends Member>(oldMembers: readonly M[], oldHash: Uint8A
   return { number, previousHash: oldHash, changeCounter, nextMemberId, parameters, reinstated, members: [...members.values()] };
 }
 
+export function readHandover(reader: Reader): { certificate: Certificate; update: SetUpdate } {
+  reader.readPrefix('handover');
+  return { certificate: readCertificate(reader), update: readSetUpdate(reader) };
+}
+
 export function verifyHandover(store: TrustStore, encoded: Uint8Array): VerifiedHandover {
-  const { certificate, update } = decodeExactly(encoded, (reader) => {
-    reader.readPrefix('handover');
-    return { certificate: readCertificate(reader), update: readSetUpdate(reader) };
-  });
+  const { certificate, update } = decodeExactly(encoded, readHandover);
   const { header, set: oldSet } = verifyCertificate(store, certificate);
   requireEqual('batch of a handover', header.batch, header.epochStart + BigInt(oldSet.parameters.epochLength) - 1n);
   requireCondition(
@@ -94,7 +96,7 @@ export function verifyHandover(store: TrustStore, encoded: Uint8Array): Verified
 
   const changes = { header, joined, left: update.removed, rotated };
   // A repeated handover keeps the known set, which a later handover may have retired.
-  const knownSet = store.sets[update.number];
+  const knownSet = findTrustedSet(store, update.number);
   if (knownSet) return { ...changes, store, set: knownSet };
   const set = { ...applyUpdate(oldSet.members, oldSet.hash, update, verifyMembers(update.updated)), hash, namedBy: header };
   return { ...changes, set, store: { ...store, sets: [...store.sets.slice(0, -1), { ...oldSet, retiredBy: header }, set] } };

@@ -1,6 +1,6 @@
 import { equalBytes } from '@noble/curves/utils.js';
 import type { Header } from './header.js';
-import { getTrustedSet, type TrustedSet, type TrustStore } from './trust-store.js';
+import { findTrustedSet, getTrustedSet, type TrustedSet, type TrustStore } from './trust-store.js';
 
 /** Returns false if first and second, in either order, cannot be in one history. */
 export function areConsistent(first: Header, second: Header): boolean {
@@ -22,7 +22,7 @@ export function isHandover(header: Header, set: TrustedSet): boolean {
 /** Returns the earliest time that the child of header can have, which depends on the child's member set. */
 export function computeEarliestChildTime(store: TrustStore, header: Header): bigint {
   const set = getTrustedSet(store, header.memberSetHash);
-  const childSet = isHandover(header, set) ? store.sets[set.number + 1] : set;
+  const childSet = isHandover(header, set) ? findTrustedSet(store, set.number + 1) : set;
   return childSet ? computeSlotStart(store, childSet, header.time) + BigInt(childSet.parameters.periodMillis) : header.time + 1n;
 }
 

@@ -1,7 +1,7 @@
 import { bytesToHex, concatBytes } from '@noble/hashes/utils.js';
 import { quoteText, requireAscending, requireCondition, requireRange } from '../refusal.js';
 import { computeDigest, encodeList, encodeU32 } from './encoding.js';
-import { encodeMember, type Member } from './member.js';
+import { encodeMember, type Member, readMember } from './member.js';
 import { MAX_MEMBER_COUNT, type Reader } from './reader.js';
 
 const MAX_DURATION_MILLIS = 3_600_000;
@@ -29,6 +29,19 @@ export function readParameters(reader: Reader): Parameters {
 
 export function encodeParameters({ periodMillis, maxTimeErrorMillis, epochLength, sealLag }: Parameters): Uint8Array {
   return concatBytes(...[periodMillis, maxTimeErrorMillis, epochLength, sealLag].map(encodeU32));
+}
+
+export function readMemberSet(reader: Reader): MemberSet {
+  reader.readVersion();
+  return {
+    number: reader.readU32(),
+    previousHash: reader.readHash(),
+    changeCounter: reader.readU32(),
+    nextMemberId: reader.readU32(),
+    parameters: readParameters(reader),
+    members: reader.readList(MAX_MEMBER_COUNT, () => readMember(reader)),
+    reinstated: reader.readList(MAX_MEMBER_COUNT, () => reader.readU32()),
+  };
 }
 
 export function encodeMemberSet(set: MemberSet): Uint8Array {

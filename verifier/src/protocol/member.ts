@@ -24,7 +24,7 @@ export interface Member extends MemberRecord {
   readonly id: number;
 }
 
-/** Only verifyMembers creates this type, so votePoint always has a verified possession proof. */
+/** Only verifyMembers and a trusted checkpoint create this type, so votePoint always has a verified possession proof. */
 export interface VerifiedMember extends Member {
   readonly votePoint: BlsKey;
 }

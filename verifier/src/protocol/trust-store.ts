@@ -13,11 +13,11 @@ export interface TrustedSet extends MemberSet<VerifiedMember> {
   readonly retiredBy?: Header;
 }
 
-/** A verified genesis and the handovers accepted since. It is immutable: accepting a handover yields a new store. */
+/** A verified genesis or a checkpoint, and the handovers accepted since. It is immutable: accepting a handover yields a new store. */
 export interface TrustStore {
   readonly networkId: Uint8Array;
   readonly startTime: bigint;
-  /** Indexed by member set number. */
+  /** Consecutive, from the set of the genesis or the checkpoint. */
   readonly sets: readonly TrustedSet[];
 }
 
@@ -32,8 +32,16 @@ export const UNKNOWN_SET_REASON = 'the document belongs to another network, or h
 
 export function getTrustedSet(store: TrustStore, hash: Uint8Array): TrustedSet {
   const set = store.sets.find((candidate) => candidate.hash.every((byte, index) => byte === hash[index]));
-  requireCondition(set, `${UNKNOWN_SET_REASON}: member_set_hash=${bytesToHex(hash)} names no trusted set`);
+  requireCondition(set, `${UNKNOWN_SET_REASON}: member_set_hash=${bytesToHex(hash)} names no trusted set${store.sets[0]?.namedBy ? ' since the checkpoint' : ''}`);
   return set;
+}
+
+export function findTrustedSet({ sets }: TrustStore, number: number): TrustedSet | undefined {
+  return sets[number - (sets[0] as TrustedSet).number];
+}
+
+export function computeNetworkId(startTime: bigint, genesisSet: MemberSet): Uint8Array {
+  return computeDigest('genesis', encodeInteger64(startTime), encodeMemberSet(genesisSet));
 }
 
 export function createTrustStore({ networkId, startTime, parameters, members }: Genesis): TrustStore {
@@ -43,6 +51,6 @@ export function createTrustStore({ networkId, startTime, parameters, members }: 
   // Hex strings sort as their bytes do. The names themselves would sort by UTF-16 code units.
   const hexNames = members.map(({ name }) => bytesToHex(utf8ToBytes(name)));
   requireCondition(hexNames.every((name, index) => name >= (hexNames[index - 1] ?? '')), "members are not in ascending order of their names' bytes");
-  requireEqual('network_id', bytesToHex(networkId), bytesToHex(computeDigest('genesis', encodeInteger64(startTime), encodeMemberSet(set))));
+  requireEqual('network_id', bytesToHex(networkId), bytesToHex(computeNetworkId(startTime, set)));
   return { networkId, startTime, sets: [{ ...set, members: verifyMembers(members), hash: hashMemberSet(set) }] };
 }

@@ -6,7 +6,7 @@ import { readContent, type Trust } from "./trust.ts";
 
 export interface FileVerdict {
   fileName: string;
-  /** "loaded" is a genesis that is now in use. "failed" says nothing about the document. */
+  /** "loaded" is a genesis or checkpoint that is now in use. "failed" says nothing about the document. */
   outcome: "valid" | "refused" | "loaded" | "failed";
   text: string;
 }
@@ -15,12 +15,14 @@ export interface FileVerdict {
 const MAX_BUNDLE_SIZE = 1 << 20;
 const HANDOVERS_TIMEOUT_MS = 2000;
 const MAX_LINE_COUNT = 20;
-const GENESIS_RANK = -1;
+const GENESIS_RANK = -2;
+const CHECKPOINT_RANK = -1;
 
 /** Only selects the order and the function of verification; the verifier parses the file again, strictly. */
 async function computeRank(file: File): Promise<number> {
   const text = decodeText((await readContent(file).catch(() => new Uint8Array())).subarray(0, MAX_DOCUMENT_SIZE));
   const type = /"type"\s*:\s*"(\w+)"/.exec(text)?.[1];
+  if (type === "checkpoint") return CHECKPOINT_RANK;
   if (type === "genesis" || (!text.includes('"encoded"') && /genesis/i.test(file.name))) return GENESIS_RANK;
   return Number(/"member_set_number"\s*:\s*(\d{1,10})/.exec(text)?.[1] ?? Number.MAX_SAFE_INTEGER);
 }
@@ -40,14 +42,14 @@ function summarizeFile(fileName: string, verdicts: Verdict[], success: FileVerdi
   return { fileName, outcome: reasons.length > 0 ? "refused" : success, text: lines.join("\n") + (omitted.length > 0 ? `\n… and ${omitted.length} more` : "") };
 }
 
-/** Verifies the files of one drop: a genesis first, then handovers in their order, then the rest, and last that all fit one history. */
+/** Verifies the files of one drop: a genesis first, then a checkpoint, then handovers in their order, then the rest, and last that all fit one history. */
 export async function verifyFiles(trust: Trust, files: File[], isNodeReachable: boolean): Promise<{ verdicts: FileVerdict[]; caveat: string }> {
   const verdicts: FileVerdict[] = [];
   const ranks = new Map<File, number>();
-  for (const file of files) {
-    const rank = await computeRank(file);
-    if (rank !== GENESIS_RANK) ranks.set(file, rank);
-    else verdicts.push(summarizeFile(file.name, [trust.replaceGenesis(file.name, await readContent(file))], "loaded"));
+  for (const file of files) ranks.set(file, await computeRank(file));
+  for (const [file, rank] of [...ranks].filter(([, rank]) => rank < 0).sort(([, first], [, second]) => first - second)) {
+    verdicts.push(summarizeFile(file.name, [trust.replaceGenesis(file.name, await readContent(file), rank === CHECKPOINT_RANK)], "loaded"));
+    ranks.delete(file);
   }
   const reportFailure = (file: File, error: unknown) => verdicts.push({ fileName: file.name, outcome: "failed", text: formatError(error) });
   await trust.loadStore().catch((error) => ranks.forEach((_, file) => reportFailure(file, error)));

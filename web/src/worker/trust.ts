@@ -1,5 +1,5 @@
 import { Client, type ClientOptions } from "../../../verifier/src/client/index.ts";
-import { MAX_DOCUMENT_SIZE, type TrustStore, type Verdict, verifyGenesis } from "../../../verifier/src/index.ts";
+import { loadCheckpoint, MAX_DOCUMENT_SIZE, type TrustStore, type Verdict, verifyGenesis } from "../../../verifier/src/index.ts";
 import { fetchBody } from "../api.ts";
 
 export interface GenesisInUse {
@@ -7,6 +7,8 @@ export interface GenesisInUse {
   fingerprint: string;
   /** It is absent if the genesis came from the node. */
   fileName?: string;
+  /** The member set of the checkpoint that stands for the genesis, or 0. */
+  firstSetNumber?: number;
 }
 
 /** Reads one byte past the limit, so that the verifier refuses a larger file and memory stays bounded. */
@@ -20,8 +22,8 @@ export class Trust {
   #fileName?: string;
 
   /** After a refusal no genesis is in use, because the user has asked not to rely on the node's. */
-  replaceGenesis(fileName: string, content: Uint8Array): Verdict {
-    const verdict = verifyGenesis(content);
+  replaceGenesis(fileName: string, content: Uint8Array, isCheckpoint: boolean): Verdict {
+    const verdict = (isCheckpoint ? loadCheckpoint : verifyGenesis)(content);
     [this.store, this.#fileName] = [verdict.isValid ? verdict.store : undefined, fileName];
     return verdict;
   }
@@ -42,6 +44,6 @@ export class Trust {
 
   describeGenesis(): GenesisInUse | undefined {
     const fingerprint = Array.from(this.store?.networkId ?? [], (byte) => byte.toString(16).padStart(2, "0")).join("");
-    return this.store || this.#fileName !== undefined ? { fingerprint, fileName: this.#fileName } : undefined;
+    return this.store || this.#fileName !== undefined ? { fingerprint, fileName: this.#fileName, firstSetNumber: this.store?.sets[0]?.number } : undefined;
   }
 }

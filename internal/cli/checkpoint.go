@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+func newCheckpointCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "checkpoint --node URL --genesis FILE --out FILE",
+		Short: "Write a file that stands for all handovers so far",
+		Long: `Verify the nodes' handovers, and write the latest member set with the handover that named it. Commands that get this
+file as --checkpoint-file, the status page and the client libraries then verify only later handovers.
+
+The file is trusted like the genesis. Make it yourself, or compare its header hash with that of a source that you trust.`,
+		Example: `  laketon checkpoint --node http://127.0.0.1:7001 --genesis genesis.json --out checkpoint.json
+  laketon time --node http://127.0.0.1:7001 --genesis genesis.json --checkpoint-file checkpoint.json`,
+		Args: cobra.NoArgs,
+	}
+	flags, output := addClientFlags(command), AddOutputFlag(command)
+	outputPath := command.Flags().String("out", "", "`FILE` to create or replace")
+	RequireFlags(command, "out")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		nodeClient, err := flags.newClient()
+		if err != nil {
+			return err
+		}
+		// The status names the node's network, which an empty list of handovers does not.
+		if _, err = nodeClient.GetStatus(command.Context()); err == nil {
+			err = nodeClient.FollowHandovers(command.Context())
+		}
+		if err != nil {
+			return classifyClientError(err)
+		}
+		checkpoint := document.NewCheckpoint(nodeClient.GetTrustStore())
+		if err := atomicfile.WriteFile(*outputPath, document.EncodeIndented(checkpoint), 0o644); err != nil {
+			return err
+		}
+		return output.PrintResult(checkpoint, "wrote member set %d to %s; it took office after batch %d, header hash %s",
+			checkpoint.MemberSetNumber, *outputPath, checkpoint.LastBatch, checkpoint.HeaderHash)
+	}
+	return command
+}
