@@ -63,6 +63,9 @@ The oracle now requires a majority of honest members whose clocks were each with
 | A leader that rotated its keys and restarted signed its last seal again with the new keys, and was expelled. | about 1 in 18 combined seeds |
 | A conflicting vote that arrived before its member set was dropped. | 2 of 1,000 combined seeds |
 | A burst on the coordinator's uplink took every copy of the proposal. With false complaints, that failed 0.3% of the rounds. | 5,150 slots at 300 members; runs of 100 slots had met every target |
+| During a long run of repeats, a member retransmitted the commit vote of each, and was expelled for flooding. | 1 of 10,000 seeds |
+
+Sending the proposal to the collectors again, unasked, took the late slots away from epoch starts from 16 in 5,150 to 4 in 5,376. Other changes landed between those two runs.
 
 ## Speed
 
