@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"laketon.example/laketon/internal/protocol"
+)
 
 const (
 	// referencePeriod is the period for which the rates are stated. A shorter period raises them in proportion.
@@ -53,6 +57,15 @@ const (
 // stays below 1 on average, and reaches 3 for a part of a round.
 var datagramRates = [DatagramFlood]Rate{{1, 4}, {0.5, 4}, {0.5, 4}}
 
+// invalidDatagramRate is in the same unit. Its burst covers what an honest member sends on a link that only this end has closed.
+var invalidDatagramRate = Rate{0.25, 12}
+
+// AdmitInvalidDatagram counts a datagram that has the token of from, but is unauthentic or replayed, and reports whether
+// the token may stay in use. It expels nobody, because anyone who has seen one packet knows the token.
+func (c *Controller) AdmitInvalidDatagram(now time.Duration, from protocol.MemberID) bool {
+	return c.budgets.Load().invalidDatagrams.AdmitCost(now, from, 1)
+}
+
 var (
 	inboundHandshakeRate  = Rate{0.5, 16}
 	outboundHandshakeRate = Rate{0.25, 16}
@@ -65,7 +78,7 @@ type budgets struct {
 
 	receivedFrames, receivedBytes, sentBytes [classCount]*Quota
 	datagrams                                [DatagramFlood]*Quota
-	votingFlood                              *Quota
+	invalidDatagrams, votingFlood            *Quota
 	// The directions are separate, so that replayed preambles cannot prevent a dial.
 	inboundHandshakes, outboundHandshakes *Quota
 }
@@ -88,8 +101,12 @@ func newBudgets(period time.Duration, memberCount int) *budgets {
 		b.sentBytes[class] = newQuota(sendRates[class], Rate{})
 	}
 	retransmissionRate := min(max(totalRetransmissionRate/divisor, minRetransmissionRate), maxRetransmissionRate)
-	for verdict, multiple := range datagramRates {
-		b.datagrams[verdict] = newShare(multiple.PerSecond*retransmissionRate, float64(multiple.Burst)*retransmissionRate)
+	newDatagramShare := func(multiple Rate) *Quota {
+		return newShare(multiple.PerSecond*retransmissionRate, float64(multiple.Burst)*retransmissionRate)
 	}
+	for verdict, multiple := range datagramRates {
+		b.datagrams[verdict] = newDatagramShare(multiple)
+	}
+	b.invalidDatagrams = newDatagramShare(invalidDatagramRate)
 	return b
 }

@@ -85,3 +85,22 @@ func TestPauseLinkWhoseReadsYieldNoChunks(t *testing.T) {
 	}
 	require.EqualValues(t, 1, mesh.GetStatistics().ReadsThrottled)
 }
+
+// The token is in clear text, so whoever has seen one packet of a peer can send more in its name.
+func TestOnlyAuthenticDatagramsExpelTheirSender(t *testing.T) {
+	for _, isAuthentic := range []bool{false, true} {
+		configs := createConfigs(t, 2)
+		configs[0].ReadClock = func() time.Duration { return 0 }
+		nodes := startDatagramNodes(t, configs)
+		session := nodes[1].getLinks(0)[0].session
+		packet := session.sealDatagram(nil, kindFrame, nil)
+		for range 100_000 {
+			if isAuthentic {
+				packet = session.sealDatagram(packet, kindFrame, nil)
+			}
+			nodes[0].datagrams.receivePacket(receivedPacket{data: packet, arrivalTime: time.Now()})
+		}
+		require.Empty(t, *nodes[0].datagrams.admitted.Load(), "isAuthentic=%t", isAuthentic)
+		require.Equal(t, isAuthentic, nodes[0].config.Admission.IsExpelled(0, 1))
+	}
+}

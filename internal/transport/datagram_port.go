@@ -141,8 +141,15 @@ func (p *datagramPort) receivePacket(packet receivedPacket) (pause time.Duration
 	}
 	now := p.mesh.config.ReadClock()
 	// A packet is charged as of its arrival, so that the backlog after a pause of this process is no flood.
-	verdict := p.mesh.config.Admission.ChargeDatagram(now-max(0, time.Since(packet.arrivalTime)), peer.getMemberID())
-	if p.mesh.enforceExpulsion(now, peer) || verdict >= admission.DatagramExcess || !p.deliverPacket(peer, packet) {
+	arrivedAt := now - max(0, time.Since(packet.arrivalTime))
+	l, kind, body := peer.openPacket(packet.data)
+	verdict := admission.DatagramFlood
+	if l != nil {
+		verdict = p.mesh.config.Admission.ChargeDatagram(arrivedAt, peer.getMemberID())
+	} else if p.mesh.config.Admission.AdmitInvalidDatagram(arrivedAt, peer.getMemberID()) {
+		verdict = admission.DatagramExcess
+	}
+	if p.mesh.enforceExpulsion(now, peer) || verdict >= admission.DatagramExcess || !p.deliverDatagram(l, kind, body, packet) {
 		p.rejectedCount.Add(1)
 	}
 	switch verdict {
@@ -154,25 +161,28 @@ func (p *datagramPort) receivePacket(packet receivedPacket) (pause time.Duration
 	return 0
 }
 
-// deliverPacket reports whether packet was authentic, new and well formed.
-func (p *datagramPort) deliverPacket(peer *peerState, packet receivedPacket) bool {
-	for _, l := range peer.links.load() {
+// openPacket returns the link for which packet is authentic and new, or nil.
+func (p *peerState) openPacket(packet []byte) (*link, datagramKind, []byte) {
+	for _, l := range p.links.load() {
 		if l.session == nil {
 			continue
 		}
-		kind, body, isValid := l.session.openDatagram(packet.data)
-		if !isValid {
-			continue
+		if kind, body, isValid := l.session.openDatagram(packet); isValid {
+			return l, kind, body
 		}
-		if kind != kindFrame {
-			return l.receiveProbe(kind, body, packet)
-		}
-		p.receivedCount.Add(1)
-		p.mesh.received.countFrame(len(body))
-		p.mesh.config.Handler.HandleFrame(peer.id, LaneVoting, body)
-		return true
 	}
-	return false
+	return nil, 0, nil
+}
+
+// deliverDatagram reports whether body was well formed.
+func (p *datagramPort) deliverDatagram(l *link, kind datagramKind, body []byte, packet receivedPacket) bool {
+	if kind != kindFrame {
+		return l.receiveProbe(kind, body, packet)
+	}
+	p.receivedCount.Add(1)
+	p.mesh.received.countFrame(len(body))
+	p.mesh.config.Handler.HandleFrame(l.peer.id, LaneVoting, body)
+	return true
 }
 
 // datagramBatch gathers packets for one system call. Batches are pooled, so that sending allocates nothing.
