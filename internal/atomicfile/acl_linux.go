@@ -13,7 +13,12 @@ func copyAccessList(file *os.File, previousPath string) error {
 	const attributeName, maxAttributeSize = "system.posix_acl_access", 64 << 10
 	value := make([]byte, maxAttributeSize)
 	size, err := unix.Getxattr(previousPath, attributeName, value)
-	if errors.Is(err, unix.ENODATA) || errors.Is(err, unix.ENOTSUP) {
+	isAbsent := func(err error) bool { return errors.Is(err, unix.ENODATA) || errors.Is(err, unix.ENOTSUP) }
+	if isAbsent(err) {
+		// A new file inherits the default ACL of its directory.
+		if err := unix.Fremovexattr(int(file.Fd()), attributeName); !isAbsent(err) {
+			return os.NewSyscallError("fremovexattr", err)
+		}
 		return nil
 	} else if err != nil {
 		return os.NewSyscallError("getxattr", err)

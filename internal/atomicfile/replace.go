@@ -64,5 +64,6 @@ func copyPermissions(file *os.File, previousPath string, previous fs.FileInfo) e
 			return fmt.Errorf("keep uid=%d and gid=%d, which needs that user or root: %w", expected.UserID, expected.GroupID, err)
 		}
 	}
-	return errors.Join(file.Chmod(previous.Mode().Perm()), copyAccessList(file, previousPath))
+	// In the other order, the whole group could open the file in between.
+	return errors.Join(copyAccessList(file, previousPath), file.Chmod(previous.Mode().Perm()))
 }
