@@ -89,6 +89,39 @@ func TestAcceptedStatementsOutliveTheirSegments(t *testing.T) {
 	require.NoError(t, log.Close())
 }
 
+// The ring is never synced, so a power loss can keep a segment and lose the slots that were written from it.
+func TestLoadRestoresLostSlotsFromSegments(t *testing.T) {
+	directory, expected := t.TempDir(), buildRecords(evidence.ClassAccepted, 1, 3*maxUnindexedCount)
+	for index := range expected {
+		expected[index].Statement.Type = protocol.TypeProposal
+		expected[index].Signature = protocol.VoteShare{}
+	}
+	appendRecords(t, directory, expected)
+	log := OpenStatements(directory)
+	require.NoError(t, os.Remove(log.acceptedPath))
+	require.NoError(t, log.Load(func(*evidence.Record) {}))
+	require.NoError(t, log.Append(nil))
+	for _, record := range expected {
+		require.Equal(t, &record, log.ReadAccepted(protocol.TypeProposal, record.Statement.Round))
+	}
+}
+
+// Linux marks the pages of a failed fsync as clean. Entries after that gap would be unreadable, although synced.
+func TestFailedSyncStartsNewSegment(t *testing.T) {
+	directory, expected := t.TempDir(), buildRecords(evidence.ClassTimely, 1, 2)
+	log := OpenStatements(directory)
+	require.NoError(t, log.Append(expected[:1]))
+	require.NoError(t, log.unexpected.file.Close())
+	reader, writer, err := os.Pipe() // A pipe accepts writes and refuses fsync.
+	require.NoError(t, err)
+	defer func() { _ = reader.Close() }()
+	log.unexpected.file = writer
+	require.Error(t, log.Sync())
+	require.NoError(t, log.Append(expected[1:]))
+	require.Equal(t, expected, loadRecords(t, directory))
+	require.NoError(t, log.Close())
+}
+
 func TestFindingsSurviveAndDamageIsReported(t *testing.T) {
 	directory, network := t.TempDir(), testnet.New(4, 1, protocol.GetDefaultParameters())
 	actual, err := LoadFindings(directory)

@@ -126,6 +126,8 @@ func (s *series) appendEntries(entries []byte) error {
 // Load passes the stored records to visit, oldest first within each series. It
 // omits the rest of a segment after a damaged entry.
 func (log *Statements) Load(visit func(*evidence.Record)) error {
+	ring, _ := os.Open(log.acceptedPath)
+	defer func() { _ = ring.Close() }()
 	for _, s := range []*series{&log.expected, &log.unexpected} {
 		numbers, err := s.pruneSegments()
 		for index := 0; index < len(numbers) && err == nil; index++ {
@@ -135,7 +137,9 @@ func (log *Statements) Load(visit func(*evidence.Record)) error {
 				rest, damage := decodeEntry(data, &record)
 				if data = rest; damage == nil {
 					visit(&record)
-					log.addUnindexed(&record)
+					if hasSlot(&record) && isMissingFromRing(ring, &record) {
+						log.unindexed = append(log.unindexed, &record)
+					}
 				}
 			}
 		}
@@ -143,7 +147,6 @@ func (log *Statements) Load(visit func(*evidence.Record)) error {
 			return fmt.Errorf("read statements: %w", err)
 		}
 	}
-	log.unindexed = slices.Clone(log.unindexed[max(0, len(log.unindexed)-maxUnindexedCount):])
 	return nil
 }
 
@@ -153,7 +156,9 @@ func (log *Statements) Append(records []evidence.Record) error {
 	for index := range records {
 		if record := &records[index]; record.Class >= evidence.ClassShared && !record.IsUnexpected {
 			expected = appendEntry(expected, record)
-			log.addUnindexed(record)
+			if hasSlot(record) {
+				log.unindexed = append(log.unindexed, record)
+			}
 		} else {
 			unexpected, log.needsSync = appendEntry(unexpected, record), true
 		}
@@ -175,8 +180,12 @@ func (log *Statements) NeedsSync() bool { return log.needsSync }
 func (log *Statements) Sync() (err error) {
 	log.needsSync = false
 	for _, s := range []*series{&log.expected, &log.unexpected} {
-		if s.file != nil {
-			err = errors.Join(err, s.file.Sync())
+		if s.file == nil {
+			continue
+		}
+		// A failed sync may leave a gap, after which Load reads nothing.
+		if syncErr := s.file.Sync(); syncErr != nil {
+			err = errors.Join(err, syncErr, s.closeSegment())
 		}
 	}
 	return err
