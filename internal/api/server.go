@@ -223,9 +223,6 @@ func (server *Server) Serve(ctx context.Context, listener net.Listener) error {
 		DisableGeneralOptionsHandler: true,
 	}
 	defer func() { _ = httpServer.Close() }()
-	if server.config.TLS != nil {
-		listener = tls.NewListener(listener, server.config.TLS)
-	}
 	result := make(chan error, 1)
 	go func() { result <- httpServer.Serve(budgeted) }()
 	select {
