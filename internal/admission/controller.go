@@ -133,7 +133,7 @@ func (c *Controller) AdmitSend(now time.Duration, to protocol.MemberID, class Cl
 	return class == ClassVoting || byteCount == 0 || c.budgets.Load().sentBytes[class].AdmitCost(now, to, max(byteCount, minSendCosts[class]))
 }
 
-// ChargeDatagram charges from for a datagram, whether or not it is authentic.
+// ChargeDatagram charges from for an authentic datagram.
 func (c *Controller) ChargeDatagram(now time.Duration, from protocol.MemberID) DatagramVerdict {
 	for verdict := range DatagramFlood {
 		if c.budgets.Load().datagrams[verdict].AdmitCost(now, from, 1) {

@@ -34,3 +34,18 @@ func FuzzLoadSecrets(f *testing.F) {
 		require.Equal(t, expected, actual)
 	})
 }
+
+func FuzzLoadSigner(f *testing.F) {
+	f.Add([]byte("listen_address = '127.0.0.1:7300'\ntls_certificate_file = 'a'\ntls_key_file = 'b'\nnode_certificates_file = 'c'\nvote_log_file = 'd'\n"))
+	path := filepath.Join(f.TempDir(), "signer.toml")
+	f.Fuzz(func(t *testing.T, content []byte) {
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		isSignerFile := IsSignerFile(path)
+		if config, err := LoadSigner(path); err == nil {
+			paths := config.GetVoteLogPaths()
+			require.True(t, isSignerFile)
+			require.NotEqual(t, paths[0], paths[1])
+			require.NotContains(t, paths, config.KeyFile)
+		}
+	})
+}

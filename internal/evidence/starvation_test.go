@@ -31,23 +31,29 @@ func TestAccomplicesCannotDisplaceAClaimThatPrecedesItsExpectedVote(t *testing.T
 
 func TestUselessEntriesCostBoundedArchiveReads(t *testing.T) {
 	for _, log := range []evidence.Log{evidence.LogClaims, evidence.LogConflicts} {
-		c := newModelCluster(t, 300, 299)
-		node, skip := c.nodes[0], c.signVotes(c.buildStatement(protocol.TypeSkip, 1, 0), 3)
-		c.restartNode(node)
-		deliverCertificate(c.signVotes(c.buildStatement(protocol.TypeCommit, 1<<20, 0), c.listQuorum(false)...), node)
-		c.onLiarFrame = func(liar protocol.MemberID, _ *testNode, frame *evidence.Frame) {
-			page := evidence.Page{Log: log, Cursor: evidence.Cursor{Gaps: []evidence.Gap{{End: 1}}}}
-			for range 32 {
-				skip.Round += 10
-				page.Claims, page.Statements = append(page.Claims, evidence.Claim{Type: skip.Type, Number: skip.Round, SignerIndex: 3}), append(page.Statements, *skip)
-			}
-			node.receiveFrame(liar, answerPolls(frame, page))
-		}
-		c.runFor(proofTimeout)
-		node.readCount = 0
-		c.runFor(20 * period)
-		require.InDelta(t, 1000, node.readCount/20, 200, "reads in a slot for the endless log=%d of 32 peers", log)
+		// The shared pool pays for 1,000 reads in a slot, and a lone peer may draw on it.
+		require.Less(t, countArchiveReads(newModelCluster(t, 4, 1), log), 1000, "reads in a slot for the endless log=%d of one peer", log)
+		require.InDelta(t, 1000, countArchiveReads(newModelCluster(t, 300, 299), log), 200, "reads in a slot for the endless log=%d of 32 peers", log)
 	}
+}
+
+// countArchiveReads returns a node's reads in one slot while each faulty peer serves an endless log of old votes.
+func countArchiveReads(c *cluster, log evidence.Log) int {
+	node, skip := c.nodes[0], c.signVotes(c.buildStatement(protocol.TypeSkip, 1, 0), 3)
+	c.restartNode(node)
+	deliverCertificate(c.signVotes(c.buildStatement(protocol.TypeCommit, 1<<20, 0), c.listQuorum(false)...), node)
+	c.onLiarFrame = func(liar protocol.MemberID, _ *testNode, frame *evidence.Frame) {
+		page := evidence.Page{Log: log, Cursor: evidence.Cursor{Gaps: []evidence.Gap{{End: 1}}}}
+		for range 32 {
+			skip.Round += 10
+			page.Claims, page.Statements = append(page.Claims, evidence.Claim{Type: skip.Type, Number: skip.Round, SignerIndex: 3}), append(page.Statements, *skip)
+		}
+		node.receiveFrame(liar, answerPolls(frame, page))
+	}
+	c.runFor(proofTimeout)
+	node.readCount = 0
+	c.runFor(20 * period)
+	return node.readCount / 20
 }
 
 // The liar's endless distant votes outgrow what a peer reads.

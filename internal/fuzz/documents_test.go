@@ -85,6 +85,49 @@ func FuzzVerifyDocument(f *testing.F) {
 	})
 }
 
+// FuzzDocumentSequence checks that a file of several documents gets the verdicts that they get one by one.
+func FuzzDocumentSequence(f *testing.F) {
+	handovers := document.Encode(document.NewHandovers(getHistory().Trust, 0))
+	for _, content := range listDocuments() {
+		f.Add(bytes.Join([][]byte{content, []byte("{}"), content}, []byte("\r\n")))
+	}
+	f.Add(bytes.Join([][]byte{handovers, listDocuments()[0]}, []byte("\n")))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		documents, trust := document.SplitDocuments(content), newGenesisTrust()
+		results, failures := document.VerifySequence(newGenesisTrust(), documents)
+		for index, data := range documents {
+			expected, err := document.Verify(trust, data)
+			require.Equal(t, err == nil, failures[index] == nil)
+			if err == nil {
+				require.Equal(t, expected.Summary, results[index].Summary)
+			}
+		}
+	})
+}
+
+// FuzzEvidenceList checks that an accepted list accuses nobody without a valid proof.
+func FuzzEvidenceList(f *testing.F) {
+	for _, content := range listDocuments() {
+		if documentType, _ := document.ParseType(content); documentType == document.TypeEvidenceList {
+			f.Add(content)
+		}
+	}
+	f.Add(document.Encode(document.EvidenceList{Type: document.TypeEvidenceList, Accused: []protocol.MemberID{}, Proofs: []*document.Evidence{}}))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		list, err := document.ParseEvidenceList(getHistory().Trust, content)
+		if err != nil {
+			return
+		}
+		var proved []protocol.MemberID
+		for _, proof := range list.Proofs {
+			verified, err := document.VerifyEvidence(getHistory().Trust, document.Encode(proof))
+			require.NoError(t, err)
+			proved = append(proved, verified.Accused...)
+		}
+		require.Subset(t, proved, list.Accused)
+	})
+}
+
 // checkRoundTrip requires that what parse accepts is parsed to the same value after render.
 func checkRoundTrip[T, D any](t *testing.T, content []byte, parse func([]byte) (*T, error), render func(*T) D) {
 	parsed, err := parse(content)

@@ -81,3 +81,12 @@ func FuzzDecodeMessage(f *testing.F) {
 		}
 	})
 }
+
+func FuzzDecodeHeadRequest(f *testing.F) {
+	f.Add(codec.Encode(&HeadRequest{AfterBatch: 7}))
+	f.Fuzz(func(t *testing.T, query []byte) {
+		if request := new(HeadRequest); codec.Decode(query, request) == nil {
+			require.Equal(t, query, codec.Encode(request))
+		}
+	})
+}
