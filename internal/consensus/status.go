@@ -108,7 +108,7 @@ func (e *Engine) GetStatus() Status {
 	return status
 }
 
-// IsCollecting reports whether this member coordinates, or holds more skip votes than the faulty members alone can send.
+// IsCollecting reports whether this member coordinates, searches for invalid shares, or holds more skip votes than the faulty members alone can send.
 func (e *Engine) IsCollecting() bool {
 	m := e.member
 	// While the head's child awaits its commit certificate, the next coordinator is only on standby.
@@ -116,7 +116,7 @@ func (e *Engine) IsCollecting() bool {
 	if missingRound := m.FindJustification().MissingRound; missingRound != 0 && !e.coordinator.IsProposing() {
 		round = missingRound
 	}
-	return m.GetCoordinator(round) == m.Self.ID || e.collector.CountSkipVotes() > protocol.ComputeFaultLimit(len(m.Members))
+	return m.GetCoordinator(round) == m.Self.ID || e.collector.IsSearching() || e.collector.CountSkipVotes() > protocol.ComputeFaultLimit(len(m.Members))
 }
 
 // findLeaderlessReason explains the attempt e.progress, which the member may just have left.

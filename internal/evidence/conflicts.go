@@ -125,9 +125,9 @@ func (m *Machine) verifyRecord(r *record) {
 	m.verifySum(records)
 }
 
-// verifySum marks records as verified if their sum is valid, which does not make
-// any one share valid. Otherwise it bisects them, and removes the invalid ones.
-func (m *Machine) verifySum(records []*record) {
+// verifySum marks records as verified if their sum is valid, which does not make any one share valid. Otherwise it
+// bisects them up to the first invalid one, and removes that. A search for all would stop all other work for seconds.
+func (m *Machine) verifySum(records []*record) (isValid bool) {
 	signed, isWellFormed := sumSignatures(records)
 	switch {
 	case isWellFormed && m.verifySignature(records[0].verifier, signed):
@@ -135,12 +135,13 @@ func (m *Machine) verifySum(records []*record) {
 			r.verified = signed
 			m.handleVerified(r)
 		}
+		return true
 	case len(records) == 1:
 		m.addOffender(records[0].getSignerID())
 		m.store.removeRecord(records[0])
+		return false
 	default:
-		m.verifySum(records[:len(records)/2])
-		m.verifySum(records[len(records)/2:])
+		return m.verifySum(records[:len(records)/2]) && m.verifySum(records[len(records)/2:])
 	}
 }
 

@@ -10,18 +10,19 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-// shareGroupCount is the number of sums that a search for invalid shares checks first. One
-// invalid share among 200 then costs 29 checks and 99 cost 216, in two parallel
-// steps; bisection would take 368 checks in eight steps for the latter.
-const shareGroupCount = 16
+// A search for invalid shares checks sums of shareBlockSize, within the first invalid one sums of shareGroupSize, and then single shares.
+const (
+	shareBlockSize = 64
+	shareGroupSize = 4
+)
 
 // AggregationJob adds the shares of distinct members for Vote, or for Complaint if that is set.
-// It verifies only their sum, unless that is invalid.
+// It verifies only their sum. If that is invalid, it removes the invalid shares of one block.
 type AggregationJob struct {
 	Verifier  *protocol.Verifier
 	Vote      protocol.Statement
 	Complaint *protocol.Complaint
-	// Shares loses the invalid ones in Run. The sum of the first ValidCount is known to be valid.
+	// Shares loses the invalid ones in Run. The sum of the first ValidCount, which Run raises, is known to be valid.
 	Shares     []protocol.MemberShare
 	ValidCount int
 	// Invalid holds the removed shares. Shares whose errors cancel may remain, so those are valid only together.
@@ -45,15 +46,21 @@ func (job *AggregationJob) GetThreshold() int {
 // Run implements [Job].
 func (job *AggregationJob) Run() {
 	if job.result = job.addShares(job.Shares); job.result != nil {
+		job.ValidCount = len(job.Shares)
 		return
 	}
-	suspects := job.Shares[job.ValidCount:]
-	if len(suspects) > shareGroupCount {
-		suspects = job.selectInvalidGroups(suspects, (len(suspects)+shareGroupCount-1)/shareGroupCount)
+	// In this order, the members that a search for another statement has cleared fill whole blocks.
+	slices.SortFunc(job.Shares[job.ValidCount:], func(a, b protocol.MemberShare) int { return a.SignerIndex - b.SignerIndex })
+	for len(job.Invalid) == 0 && job.ValidCount < len(job.Shares) {
+		block := job.Shares[job.ValidCount:min(job.ValidCount+shareBlockSize, len(job.Shares))]
+		if job.addShares(block) == nil {
+			job.Invalid = job.selectInvalidGroups(job.selectInvalidGroups(block, shareGroupSize), 1)
+		}
+		job.ValidCount += len(block) - len(job.Invalid)
 	}
-	job.Invalid = job.selectInvalidGroups(suspects, 1)
 	job.Shares = slices.DeleteFunc(job.Shares, func(share protocol.MemberShare) bool { return slices.Contains(job.Invalid, share) })
-	if len(job.Shares) >= job.GetThreshold() {
+	if job.ValidCount >= job.GetThreshold() {
+		job.Shares = job.Shares[:job.ValidCount]
 		job.result = job.addShares(job.Shares)
 	}
 }
@@ -74,7 +81,7 @@ func (job *AggregationJob) addShares(shares []protocol.MemberShare) *aggregate {
 func (job *AggregationJob) selectInvalidGroups(shares []protocol.MemberShare, groupSize int) []protocol.MemberShare {
 	groups := slices.Collect(slices.Chunk(shares, groupSize))
 	var workers errgroup.Group
-	workers.SetLimit(runtime.NumCPU())
+	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for index, group := range groups {
 		workers.Go(func() error {
 			if job.addShares(group) != nil {

@@ -16,10 +16,11 @@ const typeComplaint protocol.StatementType = 0
 // tally gathers the shares for one statement.
 type tally struct {
 	statement protocol.Statement
-	// shares lacks those of the job while isRunning. The sum of the first validCount is known to be valid.
+	// shares lacks those of a running job. The sum of the first validCount is known to be valid.
 	shares     []protocol.MemberShare
 	validCount int
-	isRunning  bool
+	// isSearching is set while the others may include an invalid one that has already spoiled a sum.
+	isSearching bool
 }
 
 // ballot holds the tallies of one round and type. A member counts in one of them, which bounds their number.
@@ -36,8 +37,9 @@ type Collector struct {
 	handleFormed func(*verify.AggregationJob)
 	// ballots is indexed by a statement without a header hash.
 	ballots map[protocol.Statement]*ballot
-	// changed lists the tallies with new shares.
+	// changed lists the tallies with unverified shares, and running is that of the one job, or nil.
 	changed []*tally
+	running *tally
 }
 
 // NewCollector returns the collector of member.
@@ -99,29 +101,43 @@ func (c *Collector) CountSkipVotes() int {
 	return 0
 }
 
-// AggregateShares starts a job for each tally that has enough shares.
+// IsSearching reports whether a search for invalid shares is under way.
+func (c *Collector) IsSearching() bool { return c.running != nil && c.running.isSearching }
+
+// AggregateShares starts a job for the next tally that has enough shares. Jobs run one at a time, so
+// that an offender is searched for only once, and a search ends when its certificate is no longer needed.
 func (c *Collector) AggregateShares() {
-	m := c.member
-	for _, votes := range slices.Compact(c.changed) {
-		job := &verify.AggregationJob{Verifier: m.Verifier, Vote: votes.statement, Shares: votes.shares, ValidCount: votes.validCount}
+	for m := c.member; c.running == nil && len(c.changed) > 0; {
+		votes := c.changed[0]
+		c.changed = slices.DeleteFunc(c.changed, func(other *tally) bool { return other == votes })
+		job := &verify.AggregationJob{Verifier: m.Verifier, Vote: votes.statement, ValidCount: votes.validCount}
 		if votes.statement.Type == typeComplaint {
 			job.Complaint = &protocol.Complaint{MemberSetHash: votes.statement.MemberSetHash, Round: votes.statement.Round}
 		}
-		if votes.isRunning || len(votes.shares) < job.GetThreshold() || len(votes.shares) == votes.validCount || !c.isUseful(&votes.statement) {
+		isDue := func() bool {
+			return len(votes.shares) > votes.validCount && (votes.isSearching || len(votes.shares) >= job.GetThreshold())
+		}
+		if !isDue() || !c.isUseful(&votes.statement) {
 			continue
 		}
-		votes.shares, votes.isRunning = nil, true
-		m.StartJob(job, func() {
-			for _, share := range job.Invalid {
-				m.MarkOffender(m.GetPeer(job.Verifier.MemberSet.Members[share.SignerIndex].ID))
-			}
-			if job.IsComplete() {
-				c.handleFormed(job)
-				return
-			}
-			votes.shares, votes.validCount, votes.isRunning = append(job.Shares, votes.shares...), len(job.Shares), false
-			c.changed = append(c.changed, votes)
-		})
+		unverified := slices.DeleteFunc(votes.shares[votes.validCount:], func(share protocol.MemberShare) bool { return m.IsOffender(m.Members[share.SignerIndex]) })
+		if votes.shares = votes.shares[:votes.validCount+len(unverified)]; isDue() {
+			job.Shares, votes.shares, c.running = votes.shares, nil, votes
+			m.StartJob(job, func() { c.finishJob(job) })
+		}
 	}
-	c.changed = c.changed[:0]
+}
+
+func (c *Collector) finishJob(job *verify.AggregationJob) {
+	m, votes := c.member, c.running
+	for _, share := range job.Invalid {
+		m.MarkOffender(m.GetPeer(job.Verifier.MemberSet.Members[share.SignerIndex].ID))
+	}
+	if c.running = nil; job.IsComplete() {
+		c.handleFormed(job)
+		votes.validCount, votes.isSearching = 0, false
+		return
+	}
+	votes.shares, votes.validCount, votes.isSearching = append(job.Shares, votes.shares...), job.ValidCount, job.ValidCount < len(job.Shares)
+	c.changed = append(c.changed, votes)
 }
