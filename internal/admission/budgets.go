@@ -55,7 +55,7 @@ const (
 
 // datagramRates holds what each verdict adds to the previous, in multiples of the retransmission rate. An honest member
 // stays below 1 on average, and reaches 3 for a part of a round.
-var datagramRates = [DatagramFlood]Rate{{1, 4}, {0.5, 4}, {0.5, 4}}
+var datagramRates = [DatagramFlood]Rate{{1, 1}, {0.5, 1}, {0.5, 3}}
 
 // invalidDatagramRate is in the same unit. Its burst covers what an honest member sends on a link that only this end has closed.
 var invalidDatagramRate = Rate{0.25, 12}

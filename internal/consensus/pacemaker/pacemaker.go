@@ -112,14 +112,14 @@ func (p *Pacemaker) GetRoundStart() time.Duration {
 	return max(p.Slot.OpensAt, p.Slot.HeadAt+trip, p.commitWaitEndsAt)
 }
 
-// GetProposalBound returns the delay bound, or less if rounds are skipped so quickly that no delay explains the failed
-// attempts. After a long stall, each silent coordinator would otherwise cost the largest bound. Faulty members can hasten
-// skip certificates, so in a lasting stall one attempt in eight keeps the whole bound.
+// GetProposalBound returns the delay bound, or less in a stall whose rounds are skipped so quickly that no delay explains it.
+// After a long stall, each silent coordinator would otherwise cost the largest bound. Faulty members can hasten skip
+// certificates, or delay each coordinator in turn by a flood, so one attempt in eight keeps the whole bound.
 // Those follow no cycle, which could match that of the coordinators.
 func (p *Pacemaker) GetProposalBound() time.Duration {
-	const stallAttemptCount, goldenRatioFraction = 64, 0x9e3779b97f4a7c15
+	const stallAttempt, goldenRatioFraction = 8, 0x9e3779b97f4a7c15
 	m, attempt := p.member, p.member.GetAttempt()
-	if attempt > stallAttemptCount && attempt*goldenRatioFraction>>61 == 0 {
+	if attempt < stallAttempt || attempt*goldenRatioFraction>>61 == 0 {
 		return m.GetDelayBound(attempt)
 	}
 	return min(m.GetDelayBound(attempt), m.GetBaseDelayBound()+3*min(p.skipLatencies[0], p.skipLatencies[1]))
