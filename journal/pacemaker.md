@@ -32,7 +32,7 @@ Each came from a failing test.
 | `MemberSetChangesWhileEveryBatchNeedsRetries` | on machines at 1 s one way, 21 batches and no change in 240 s | | The coordinator of a retry names the set that its own requests produce. |
 
 The cap in the first row is an estimate, and liars can lower it by hastening skip certificates. On a network slower than the base bound they could then fail every round. So from the 64th attempt on, one in eight has the whole bound.
-That escape comes from reading, not from a test.
+That escape came too late against [a flood of each coordinator in turn](scale-under-attack.md), so the cap and the escape now both begin with the eighth attempt.
 
 The coordinator adds the allowance only on a sign that the plain median fails, and only as much as the latest anchor and the wait for a proposal need. Adding all of it in every even attempt
 dated headers up to 2 s ahead after dead coordinators had been skipped, and members then waited for that time.

@@ -147,6 +147,19 @@ func TestExpelVotingFlooderWithinAboutOneSecond(t *testing.T) {
 	require.False(t, controller.IsExpelled(now+FloodPenalty, flooderID))
 }
 
+func TestExpelDatagramFlooderWithinHalfASecond(t *testing.T) {
+	controller := NewController(testPeriod, 1000)
+	for now := time.Duration(0); now < 500*time.Millisecond; now += 5 * time.Millisecond {
+		controller.ChargeDatagram(now, flooderID)
+	}
+	require.True(t, controller.IsExpelled(time.Second, flooderID))
+
+	// An honest member retransmits at most three messages at a time, for a part of a slot.
+	for now := time.Duration(0); now < testPeriod; now += time.Second / 45 {
+		require.LessOrEqual(t, controller.ChargeDatagram(now, honestID), DatagramFrequent)
+	}
+}
+
 func TestReplayedPreamblesDoNotDelayDials(t *testing.T) {
 	controller := NewController(testPeriod, 300)
 	for range inboundHandshakeRate.Burst {

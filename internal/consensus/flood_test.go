@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -99,4 +100,51 @@ func TestEachOfferedProofIsVerifiedOnce(t *testing.T) {
 		}
 		require.Equal(t, accusedCount, m.runJobs(func() bool { return false }), "senderCount=%d", senderCount)
 	}
+}
+
+// sumCountingScheme counts the sums of vote shares that are verified.
+type sumCountingScheme struct {
+	protocol.Scheme
+	sumCount atomic.Int64
+}
+
+func (scheme *sumCountingScheme) AggregateShares(shares []protocol.VoteShare) (protocol.VoteSignature, bool) {
+	scheme.sumCount.Add(1)
+	return scheme.Scheme.AggregateShares(shares)
+}
+
+// startShareSearch gives a member the first round's votes of 199 others, of which one in four are invalid.
+func startShareSearch(t *testing.T, voteTypes ...protocol.StatementType) (*testMember, *atomic.Int64) {
+	network := testnet.New(200, 1, parameters)
+	verifier, scheme := network.Verifier, &sumCountingScheme{Scheme: network.Verifier.Scheme}
+	verifier.Scheme = scheme
+	m := startWithLostLog(t, network)
+	for _, voteType := range voteTypes {
+		for id := protocol.MemberID(1); id < 200; id++ {
+			vote := &wire.Vote{Statement: protocol.Statement{Type: voteType, MemberSetHash: verifier.MemberSetHash, Round: 1}}
+			if id%4 != 0 {
+				vote.Share = network.Keys[id].SignVote(vote.Statement.BuildMessage(verifier.NetworkID))
+			}
+			m.deliverBody(id, vote)
+		}
+	}
+	return m, &scheme.sumCount
+}
+
+func TestInvalidSharesOfSeveralStatementsCostOneSearch(t *testing.T) {
+	single, singleCount := startShareSearch(t, protocol.TypeSkip)
+	triple, tripleCount := startShareSearch(t, protocol.TypeSkip, protocol.TypePrepare, protocol.TypeCommit)
+	for _, m := range []*testMember{single, triple} {
+		m.runJobs(func() bool { return false })
+		require.EqualValues(t, 2, m.engine.GetStatus().Round)
+	}
+	require.Less(t, tripleCount.Load(), singleCount.Load()*3/2)
+}
+
+func TestSearchForInvalidSharesEndsWithItsRound(t *testing.T) {
+	m, sumCount := startShareSearch(t, protocol.TypeSkip)
+	skip := protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: m.network.Verifier.MemberSetHash, Round: 1}
+	m.deliverBody(1, &wire.Certificate{SignedStatement: *m.network.SignStatement(skip, m.network.ListQuorum()...)})
+	m.runJobs(func() bool { return false })
+	require.Less(t, sumCount.Load(), int64(100))
 }

@@ -8,6 +8,7 @@ import (
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
 )
 
 // The accomplices sign no conflict and stay within their limits. Their claims only precede that of the cheater's vote.
@@ -173,4 +174,17 @@ func TestConflictIsNotDelayedBehindInvalidVotesOfAccomplices(t *testing.T) {
 	c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round-1, 0), east[0])
 	c.runFor(3 * time.Second)
 	require.Less(t, c.healAndRequireProofs([]int{0}), time.Second)
+}
+
+func TestInvalidLateVotesDoNotStopOtherWork(t *testing.T) {
+	c := newModelCluster(t, 100, 33)
+	collector, round := c.nodes[0], c.round
+	c.skipRound(c.nodes...)
+	for _, liar := range c.liars {
+		deliverMessage(liar, &wire.Vote{Statement: c.buildStatement(protocol.TypeSkip, round, 0), Share: c.signShare(liar, c.buildStatement(protocol.TypeSkip, round+1, 0))}, collector)
+	}
+	c.now += period
+	c.performOutput(collector, collector.AdvanceState(c.now))
+	require.True(t, collector.isOffender(0))
+	require.Less(t, collector.GetStatistics().CheckCount, 16)
 }

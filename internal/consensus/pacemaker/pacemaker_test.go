@@ -115,8 +115,13 @@ func TestRulesFireAtTheirDeadlines(t *testing.T) {
 		"2: no proposal":                      {func(*fixture) {}, silent},
 		"2: fourth attempt":                   {func(f *fixture) { f.failAttempts(3, time.Second) }, silent},
 		"2: fifth attempt":                    {func(f *fixture) { f.failAttempts(4, time.Second) }, timeline{2 * delayBound, 2 * delayBound, 4 * delayBound}},
-		"2: fifth attempt after a quick skip": {func(f *fixture) { f.failAttempts(4, 2*delayBound+step) }, timeline{delayBound + 3*step, delayBound + 3*step, 4 * delayBound}},
-		"3: no prepare certificate":           {func(f *fixture) { f.observed.HasProposal = true }, timeline{2 * delayBound, never, 2 * delayBound}},
+		"2: fifth attempt after a quick skip": {func(f *fixture) { f.failAttempts(4, 2*delayBound+step) }, timeline{2 * delayBound, 2 * delayBound, 4 * delayBound}},
+		"2: eighth attempt after a quick skip": {func(f *fixture) {
+			f.observed.HasFailed = true
+			f.failAttempts(7, step)
+			f.observed.HasFailed = false
+		}, timeline{delayBound + 3*step, delayBound + 3*step, never}},
+		"3: no prepare certificate": {func(f *fixture) { f.observed.HasProposal = true }, timeline{2 * delayBound, never, 2 * delayBound}},
 		"3: waits for the clock": {
 			func(f *fixture) { f.observed = pacemaker.Observation{HasProposal: true, ClockWait: delayBound} }, timeline{3 * delayBound, never, 3 * delayBound},
 		},
