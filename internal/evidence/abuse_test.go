@@ -19,7 +19,7 @@ func (c *cluster) serveProof(liar protocol.MemberID, node *testNode, proof *prot
 }
 
 func TestForgeriesFromRealVotesAccuseNobody(t *testing.T) {
-	const victim = 6
+	const target = 6
 	c, _ := newCurveCluster(t, 7, 2)
 	otherNetwork := testnet.New(7, 2, protocol.GetDefaultParameters())
 	sign := func(statementType protocol.StatementType, round, variant uint64, signers ...int) *protocol.SignedStatement {
@@ -32,25 +32,25 @@ func TestForgeriesFromRealVotesAccuseNobody(t *testing.T) {
 	signElsewhere := func(networkID, memberSetHash protocol.Hash) *protocol.SignedStatement {
 		statement := c.buildStatement(protocol.TypeSkip, 9, 0)
 		statement.MemberSetHash = memberSetHash
-		signed := &protocol.SignedStatement{Statement: statement, Signers: protocol.NewBitmap(7, victim)}
-		signed.VoteSignature, _ = c.verifier.Scheme.AggregateShares([]protocol.VoteShare{c.keys[victim].SignVote(statement.BuildMessage(networkID))})
+		signed := &protocol.SignedStatement{Statement: statement, Signers: protocol.NewBitmap(7, target)}
+		signed.VoteSignature, _ = c.verifier.Scheme.AggregateShares([]protocol.VoteShare{c.keys[target].SignVote(statement.BuildMessage(networkID))})
 		return signed
 	}
-	commit, prepare := sign(protocol.TypeCommit, 9, 0, victim), sign(protocol.TypePrepare, 9, 0, victim)
+	commit, prepare := sign(protocol.TypeCommit, 9, 0, target), sign(protocol.TypePrepare, 9, 0, target)
 	otherSetHash := otherNetwork.Verifier.MemberSetHash
 	for name, pair := range map[string][2]*protocol.SignedStatement{
 		"same vote twice":      {commit, commit},
 		"prepare and commit":   {prepare, commit},
-		"prepare and skip":     {prepare, sign(protocol.TypeSkip, 9, 0, victim)},
-		"other round":          {commit, sign(protocol.TypeSkip, 10, 0, victim)},
-		"relabelled round":     {commit, alter(sign(protocol.TypeSkip, 10, 0, victim), func(s *protocol.SignedStatement) { s.Round = 9 })},
-		"relabelled type":      {sign(protocol.TypeSkip, 9, 0, victim), alter(sign(protocol.TypePrepare, 9, 0, victim), func(s *protocol.SignedStatement) { s.Type = protocol.TypeCommit })},
+		"prepare and skip":     {prepare, sign(protocol.TypeSkip, 9, 0, target)},
+		"other round":          {commit, sign(protocol.TypeSkip, 10, 0, target)},
+		"relabelled round":     {commit, alter(sign(protocol.TypeSkip, 10, 0, target), func(s *protocol.SignedStatement) { s.Round = 9 })},
+		"relabelled type":      {sign(protocol.TypeSkip, 9, 0, target), alter(sign(protocol.TypePrepare, 9, 0, target), func(s *protocol.SignedStatement) { s.Type = protocol.TypeCommit })},
 		"other set":            {commit, signElsewhere(c.verifier.NetworkID, otherSetHash)},
 		"relabelled set":       {commit, alter(signElsewhere(c.verifier.NetworkID, otherSetHash), func(s *protocol.SignedStatement) { s.MemberSetHash = commit.MemberSetHash })},
 		"other network":        {commit, signElsewhere(otherNetwork.Verifier.NetworkID, commit.MemberSetHash)},
-		"added signer":         {commit, alter(sign(protocol.TypeSkip, 9, 0, 0, 1), func(s *protocol.SignedStatement) { s.Signers.Add(victim) })},
+		"added signer":         {commit, alter(sign(protocol.TypeSkip, 9, 0, 0, 1), func(s *protocol.SignedStatement) { s.Signers.Add(target) })},
 		"replaced signer":      {commit, alter(sign(protocol.TypeSkip, 9, 0, 0), func(s *protocol.SignedStatement) { s.Signers = commit.Signers })},
-		"bitmap of other size": {commit, alter(sign(protocol.TypeSkip, 9, 0, 0), func(s *protocol.SignedStatement) { s.Signers = protocol.NewBitmap(64, victim, 63) })},
+		"bitmap of other size": {commit, alter(sign(protocol.TypeSkip, 9, 0, 0), func(s *protocol.SignedStatement) { s.Signers = protocol.NewBitmap(64, target, 63) })},
 	} {
 		for _, forged := range []*protocol.Evidence{{First: *pair[0], Second: *pair[1]}, {First: *pair[1], Second: *pair[0]}} {
 			_, err := c.verifier.VerifyEvidence(forged)

@@ -12,13 +12,13 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-// cheat makes each liar sign one conflict in the current round, with a half on each side. It may end the round.
-type cheat func(c *cluster, west, east []*testNode)
+// equivocation makes each liar sign one conflict in the current round, with a half on each side. It may end the round.
+type equivocation func(c *cluster, west, east []*testNode)
 
 func pickWitness(side []*testNode, liar int) *testNode { return side[liar%len(side)] }
 
-// sendPair returns a cheat in which each liar sends its own two statements to one node of each side.
-func sendPair(first, second protocol.StatementType) cheat {
+// sendPair returns an equivocation in which each liar sends its own two statements to one node of each side.
+func sendPair(first, second protocol.StatementType) equivocation {
 	return func(c *cluster, west, east []*testNode) {
 		for _, liar := range c.liars {
 			c.sendStatement(liar, c.buildStatement(first, c.round, uint64(2*liar+1)), pickWitness(west, liar))
@@ -33,8 +33,8 @@ func sendOtherPrepares(c *cluster, side []*testNode) {
 	}
 }
 
-// sendLateVotes returns a cheat in which the coordinator alone receives the expected votes, lateRoundCount rounds after their certificate.
-func sendLateVotes(lateRoundCount int) cheat {
+// sendLateVotes returns an equivocation in which the coordinator alone receives the expected votes, lateRoundCount rounds after their certificate.
+func sendLateVotes(lateRoundCount int) equivocation {
 	return func(c *cluster, west, east []*testNode) {
 		sendOtherPrepares(c, east)
 		expected := c.buildStatement(protocol.TypeCommit, c.round, 0)
@@ -47,7 +47,7 @@ func sendLateVotes(lateRoundCount int) cheat {
 	}
 }
 
-var cheats = map[string]cheat{
+var equivocations = map[string]equivocation{
 	"two prepares":       sendPair(protocol.TypePrepare, protocol.TypePrepare),
 	"prepare and commit": sendPair(protocol.TypePrepare, protocol.TypeCommit),
 	"commit and skip":    sendPair(protocol.TypeCommit, protocol.TypeSkip),
@@ -77,7 +77,7 @@ var cheats = map[string]cheat{
 }
 
 func TestOneConflictIsProvedAfterThePartition(t *testing.T) {
-	for name, play := range cheats {
+	for name, play := range equivocations {
 		for _, roundCount := range []int{0, 100} {
 			for _, isRestarted := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s/roundCount=%d/isRestarted=%t", name, roundCount, isRestarted), func(t *testing.T) {
@@ -100,7 +100,7 @@ func TestOneConflictIsProvedAfterThePartition(t *testing.T) {
 }
 
 func TestConflictsAreProvedOnRealKeys(t *testing.T) {
-	for name, play := range cheats {
+	for name, play := range equivocations {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, _ := newCurveCluster(t, 7, 2)
@@ -292,7 +292,7 @@ func TestProposalsAndSealsOfAllLiarsMeetAfterThePartition(t *testing.T) {
 			t.Parallel()
 			c := newModelCluster(t, 300, 99)
 			west, east := c.splitHalves()
-			cheats[name](c, west, east)
+			equivocations[name](c, west, east)
 			c.runFor(5 * time.Second)
 			t.Log(c.healAndRequireProofs(c.liars))
 		})

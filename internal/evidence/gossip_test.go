@@ -72,7 +72,7 @@ func TestProposalFarFromItsRoundIsAnnouncedToEveryPeer(t *testing.T) {
 	}
 }
 
-// The cheater sends one proposal a round, which is within its limits. After the heal no node takes custody of them all.
+// The equivocator sends one proposal a round, which is within its limits. After the heal no node forwards them all.
 func TestProposalsAtTwoIsolatedNodesMeetAfterALongPartition(t *testing.T) {
 	t.Parallel()
 	for _, conflictOffset := range []uint64{60, 400} {

@@ -133,14 +133,14 @@ func (c *cluster) supplyHandovers(node *testNode, head *protocol.Header) {
 
 // The keys of the genesis set have expired and leaked. A node without its handovers takes that set for the current one.
 func TestNodeThatIsCatchingUpAccusesNobodyOnExpiredKeys(t *testing.T) {
-	const victim = 3
+	const target = 3
 	c, network := newCurveCluster(t, 4, 1)
 	_, next := network.HandOver(testnet.Edit{Reinstated: []protocol.MemberID{2}}, nil)
 	head, restored := c.advanceHead(next, 2*evidence.RetentionTime, 2*dayRoundCount), c.nodes[0]
 	c.splitNodes(1)
 	c.restartWithoutHandovers(restored)
 	for variant := range uint64(2) {
-		c.sendStatement(victim, c.buildStatement(protocol.TypePrepare, 1, variant), restored)
+		c.sendStatement(target, c.buildStatement(protocol.TypePrepare, 1, variant), restored)
 	}
 	c.runFor(time.Minute)
 	require.Len(t, restored.proofs, 1)

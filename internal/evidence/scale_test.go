@@ -48,7 +48,7 @@ func TestThousandMembers(t *testing.T) {
 			t.Logf("%s %+v", elapsed, cost)
 		})
 	}
-	for name, play := range cheats {
+	for name, play := range equivocations {
 		runCase("partition/"+name, func(t *testing.T) {
 			c := newModelCluster(t, largeMemberCount, largeLiarCount)
 			west, east := c.splitHalves()

@@ -29,7 +29,7 @@ func TestQuorumSizeMatchesReference(t *testing.T) {
 func TestRefuseInvalidRecords(t *testing.T) {
 	network := getSmallNetwork()
 	other := network.Genesis.MemberSet.Members[0]
-	stranger := newNetwork(4, 2).Genesis.MemberSet.Members[0]
+	nonMember := newNetwork(4, 2).Genesis.MemberSet.Members[0]
 	type record = protocol.MemberRecord
 	for _, test := range []struct {
 		name, expectedText string
@@ -37,7 +37,7 @@ func TestRefuseInvalidRecords(t *testing.T) {
 	}{
 		{"missing possession", "possession", func(r *record) { r.Possession = protocol.VoteSignature{} }},
 		{"possession of another member", "possession", func(r *record) { r.Possession = other.Possession }},
-		{"key and possession of another owner", "possession", func(r *record) { r.VoteKey, r.Possession = stranger.VoteKey, stranger.Possession }},
+		{"key and possession of another owner", "possession", func(r *record) { r.VoteKey, r.Possession = nonMember.VoteKey, nonMember.Possession }},
 		{"vote signature as possession", "possession", func(r *record) {
 			r.Possession = aggregateShares(t, network.Verifier.Scheme, network.Keys[3].SignVote(r.BuildPossessionMessage()))
 		}},

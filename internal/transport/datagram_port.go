@@ -38,7 +38,7 @@ type receivedPacket struct {
 }
 
 // datagramPort is the UDP side of a mesh. Each peer is issued a secret token, and only packets with an admitted token
-// reach a socket that is read. So a stranger cannot fill one, and a member that floods loses its token for a while.
+// reach a socket that is read. So a non-member cannot fill one, and a member that floods loses its token for a while.
 type datagramPort struct {
 	mesh *Mesh
 	// sockets is empty if the port could not be opened.

@@ -151,9 +151,9 @@ func TestRejectDatagramOfEarlierLinkOrOtherPeer(t *testing.T) {
 	earlier.closeConnection()
 	waitUntil(t, func() bool { return len(nodes[1].getStates(0)) > 1 && nodes[1].GetStatistics().DatagramPeerCount == 2 })
 	current := nodes[1].getLinks(0)[0].session
-	impostor := &datagramSession{sealer: nodes[2].getLinks(0)[0].session.sealer, self: 1, token: current.token}
+	forger := &datagramSession{sealer: nodes[2].getLinks(0)[0].session.sealer, self: 1, token: current.token}
 	connection := dialDatagramPort(t, nodes[0])
-	for _, session := range []*datagramSession{earlier.session, impostor} {
+	for _, session := range []*datagramSession{earlier.session, forger} {
 		session.lastCounter.Add(1000)
 		writePacket(t, connection, session.sealDatagram(nil, kindFrame, []byte("invalid")))
 	}

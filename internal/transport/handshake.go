@@ -22,7 +22,7 @@ import (
 // A connection becomes a link in three steps:
 //
 //  1. The dialer sends a plaintext preamble: its ID and a signature over the network ID and both member IDs. This is
-//     admission control, not authentication. It keeps strangers out of TLS, and charges the handshake to a member.
+//     admission control, not authentication. It keeps non-members out of TLS, and charges the handshake to a member.
 //  2. TLS 1.3 authenticates both identity keys, and the network ID and the version through ALPN.
 //  3. The end with the higher ID sends its hello. The other end, the sequencer, adds the link and replies.
 const (

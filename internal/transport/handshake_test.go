@@ -11,7 +11,7 @@ import (
 	"laketon.example/laketon/internal/descriptors"
 )
 
-func TestRefuseStranger(t *testing.T) {
+func TestRefuseNonMember(t *testing.T) {
 	setTLSIdentity := func(t *testing.T, node *testNode, keyLabel any, networkID [32]byte) {
 		other, err := newIdentity(deriveKey(keyLabel), networkID)
 		require.NoError(t, err)
@@ -40,17 +40,17 @@ func TestRefuseStranger(t *testing.T) {
 				testCase.modifyConfig(&configs[1])
 			}
 			configs[1].Peers = nil
-			stranger := startNode(t, configs[1])
+			nonMember := startNode(t, configs[1])
 			if testCase.modifyNode != nil {
-				testCase.modifyNode(t, stranger)
+				testCase.modifyNode(t, nonMember)
 			}
-			stranger.SetPeers(configs[0].Peers[:1])
+			nonMember.SetPeers(configs[0].Peers[:1])
 			member := startNode(t, configs[0])
-			for _, node := range []*testNode{member, stranger} {
+			for _, node := range []*testNode{member, nonMember} {
 				waitUntil(t, func() bool { return node.GetStatistics().HandshakesRefused >= 2 })
 			}
 			require.Zero(t, member.GetStatistics().HandshakesCompleted)
-			require.Zero(t, stranger.GetStatistics().HandshakesCompleted)
+			require.Zero(t, nonMember.GetStatistics().HandshakesCompleted)
 		})
 	}
 }

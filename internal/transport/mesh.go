@@ -20,7 +20,7 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-// warningInterval is the shortest interval between two warnings, whose causes strangers can trigger.
+// warningInterval is the shortest interval between two warnings, whose causes non-members can trigger.
 const warningInterval = 10 * time.Second
 
 // Mesh is the Network that keeps one TLS connection to each process of each peer.

@@ -114,7 +114,7 @@ type batchWriter struct {
 	write               func(descriptor uintptr)
 }
 
-// writeMessages sends until the socket is full. It skips a packet that the kernel refuses, as for want of a route.
+// writeMessages sends until the socket is full. It skips a packet that the kernel refuses, such as one without a route.
 func (w *batchWriter) writeMessages(descriptor uintptr) {
 	for w.nextIndex < w.endIndex {
 		count, errno := w.transferMessages(unix.SYS_SENDMMSG, descriptor, w.nextIndex, w.endIndex)

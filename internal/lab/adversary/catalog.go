@@ -31,11 +31,11 @@ func buildCatalog() []entry {
 		{"commit_and_skip", groupVotes, provable, new(commitAndSkipVoter)},
 		{"many_conflicting_votes", groupVotes, provable, &equivocatingVoter{variantCount: manyVariantCount}},
 		{"single_conflict", groupVotes, provable, new(oneTimeEquivocator)},
-		{"conflict_with_aggregate", groupVotes, provable, &oneTimeCheat{cheat: contradictPrepare}},
-		{"conflict_with_late_vote", groupVotes, provable, &oneTimeCheat{cheat: contradictLatePrepare}},
-		{"single_commit_and_skip", groupVotes, provable, &oneTimeCheat{cheat: commitAndSkipOnce}},
-		{"single_double_proposal", groupVotes, provable, &oneTimeCheat{cheat: proposeTwiceOnce}},
-		{"conflict_after_forgery", groupVotes, forging, &oneTimeCheat{cheat: new(forgingEquivocator).equivocateAfterForgery}},
+		{"conflict_with_aggregate", groupVotes, provable, &oneTimeRewriter{rewrite: contradictPrepare}},
+		{"conflict_with_late_vote", groupVotes, provable, &oneTimeRewriter{rewrite: contradictLatePrepare}},
+		{"single_commit_and_skip", groupVotes, provable, &oneTimeRewriter{rewrite: commitAndSkipOnce}},
+		{"single_double_proposal", groupVotes, provable, &oneTimeRewriter{rewrite: proposeTwiceOnce}},
+		{"conflict_after_forgery", groupVotes, forging, &oneTimeRewriter{rewrite: new(forgingEquivocator).equivocateAfterForgery}},
 		{"partitioned_conflict", groupVotes, provable, new(partitionedEquivocator)},
 		{"withheld_votes", groupVotes, covert, withholdVotes(protocol.TypePrepare, protocol.TypeCommit)},
 		{"withheld_commit_votes", groupVotes, covert, withholdVotes(protocol.TypeCommit)},
@@ -72,7 +72,7 @@ func buildCatalog() []entry {
 		{"malformed_flood", groupFlood, forging, new(malformedFlooder)},
 		{"valid_flood", groupFlood, covert, new(validFlooder)},
 		{"datagram_flood", groupFlood, covert, new(datagramFlooder)},
-		// Listed as provable, because a covert behaviour in the mix would keep a third of the coalition from cheating.
+		// Listed as provable, because a covert behaviour in the mix would keep a third of the coalition from equivocating.
 		{"consistent_votes", groupFlood, provable, new(consistentVoter)},
 		{"proof_flood", groupFlood, provable, new(proofFlooder)},
 

@@ -20,15 +20,15 @@ const (
 	proofPoolSize = 12
 )
 
-// oneTimeCheat calls cheat for the engine's votes until it returns true, and is honest from then on.
-type oneTimeCheat struct {
-	cheat  rewriteBody[*wire.Vote]
-	isDone bool
+// oneTimeRewriter calls rewrite for the engine's votes until it returns true, and is honest from then on.
+type oneTimeRewriter struct {
+	rewrite rewriteBody[*wire.Vote]
+	isDone  bool
 }
 
-func (once *oneTimeCheat) rewritePacket(l *Liar, p packet) (replacement []packet, isRewritten bool) {
+func (once *oneTimeRewriter) rewritePacket(l *Liar, p packet) (replacement []packet, isRewritten bool) {
 	if !once.isDone {
-		replacement, isRewritten = once.cheat.rewritePacket(l, p)
+		replacement, isRewritten = once.rewrite.rewritePacket(l, p)
 		once.isDone = isRewritten
 	}
 	return replacement, isRewritten
@@ -39,7 +39,7 @@ func (l *Liar) drawWitness(halfIndex int) []protocol.MemberID {
 	return l.drawMembers("witness", uint64(l.config.Self), l.view.halves[halfIndex], 1)
 }
 
-// drawOwnVariant returns a header hash that no accomplice uses, so that each liar needs a proof of its own.
+// drawOwnVariant returns a header hash that no colluder uses, so that each liar needs a proof of its own.
 func (l *Liar) drawOwnVariant(round uint64) protocol.Hash {
 	return l.drawHash("own variant", round<<16^uint64(l.config.Self))
 }
@@ -137,12 +137,12 @@ func (l *Liar) buildProof(index int) *protocol.Evidence {
 		halves[position] = vote.BuildSigned(l.view.verifier, l.view.getIndex(l.config.Self))
 	}
 	if position, _ := slices.BinarySearch(l.view.liars, l.config.Self); position%3 != 0 && index%3 != 0 {
-		victim := l.view.getIndex(l.view.honest[l.random.IntN(len(l.view.honest))])
+		target := l.view.getIndex(l.view.honest[l.random.IntN(len(l.view.honest))])
 		for _, half := range halves {
 			if index%3 == 1 {
 				half.Signers = protocol.NewBitmap(half.Signers.GetSize())
 			}
-			half.Signers.Add(victim)
+			half.Signers.Add(target)
 		}
 	}
 	return protocol.NewEvidence(halves[0], halves[1])

@@ -173,8 +173,8 @@ func (l *Liar) HandleOutgoing(now consensus.Instant, send consensus.Send) {
 		return
 	}
 	for _, whole := range l.applyGroup(groupCoordinator, []packet{original}) {
-		accomplices, honest := splitMembers(whole.to, l.view.isLiar)
-		l.enqueuePackets(whole.replaceReceivers(accomplices...))
+		colluders, honest := splitMembers(whole.to, l.view.isLiar)
+		l.enqueuePackets(whole.replaceReceivers(colluders...))
 		if l.isRevealingTakeover(whole) {
 			honest = nil
 		}
@@ -225,7 +225,7 @@ func (l *Liar) applyGroup(current group, packets []packet) []packet {
 		p := packets[index]
 		chosen := l.chooseBehaviour(current, p.message.Body)
 		hook, isHook := chosen.behaviour.(rewriter)
-		// An equivocator chooses its own receivers, so a vote for an accomplice triggers it too.
+		// An equivocator chooses its own receivers, so a vote for a colluder triggers it too.
 		if !isHook || len(p.to) == 0 && (current != groupVotes || chosen.exposure != provable) {
 			continue
 		}

@@ -49,9 +49,9 @@ type tally struct {
 
 // newBallot returns a ballot for a copy of template, with the liars and honest as its recipients.
 func (l *Liar) newBallot(template *wire.Proposal, honest []protocol.MemberID) *ballot {
-	accomplices, _ := splitMembers(l.view.liars, func(id protocol.MemberID) bool { return id != l.config.Self })
+	colluders, _ := splitMembers(l.view.liars, func(id protocol.MemberID) bool { return id != l.config.Self })
 	created := &ballot{proposal: *template, threshold: l.view.verifier.QuorumSize}
-	created.setRecipients(slices.Concat(honest, accomplices))
+	created.setRecipients(slices.Concat(honest, colluders))
 	return created
 }
 
@@ -119,7 +119,7 @@ func (l *Liar) interceptOutgoing(p packet) bool {
 	return false
 }
 
-// isRevealingTakeover reports whether p would give honest members a vote, proposal or certificate of a round that an accomplice has taken over.
+// isRevealingTakeover reports whether p would give honest members a vote, proposal or certificate of a round that a colluder has taken over.
 func (l *Liar) isRevealingTakeover(p packet) bool {
 	number, hasRound := findRound(p.message.Body)
 	if statement, _ := FindStatement(p.message.Body); !hasRound || statement.Type == protocol.TypeSkip {

@@ -73,8 +73,8 @@ func (plan timingPlan) rewritePacket(l *Liar, p packet) ([]packet, bool) {
 	default:
 		return nil, false
 	}
-	accomplices, honest := splitMembers(p.to, l.view.isLiar)
-	packets := []packet{p.replaceReceivers(accomplices...)}
+	colluders, honest := splitMembers(p.to, l.view.isLiar)
+	packets := []packet{p.replaceReceivers(colluders...)}
 	if planned == (release{}) || round.coordinator != l.config.Self && statement.Type != protocol.TypeSkip {
 		return packets, true
 	}

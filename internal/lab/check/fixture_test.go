@@ -23,7 +23,7 @@ import (
 // lasts from 5 s to 12 s, in which round 11 fails and member 6 sends conflicting votes. Batches 11 to 34 fill 12 s to 24 s.
 const (
 	batchCount      = 34
-	cheater         = 6
+	equivocator     = 6
 	convictionBatch = 20
 	ticketBatch     = 27
 	period          = 500 * time.Millisecond
@@ -56,9 +56,9 @@ func getSlotStart(batch uint64) history.Instant {
 
 func getDigest(batch uint64) protocol.Hash { return protocol.Hash{byte(batch)} }
 
-// getLeader gives batch 6 to the cheater, batch 5 to the other liar and the rest to honest members.
+// getLeader gives batch 6 to the equivocator, batch 5 to the other liar and the rest to honest members.
 func getLeader(batch uint64) protocol.MemberID {
-	if batch <= cheater {
+	if batch <= equivocator {
 		return protocol.MemberID(batch)
 	}
 	return protocol.MemberID(batch % 5)
@@ -90,7 +90,7 @@ func newEmptyFixture(t *testing.T, network *testnet.Network) *fixture {
 // newFixture returns the valid run, after editHeader, which may be nil, has changed its headers.
 func newFixture(t *testing.T, editHeader func(*protocol.Header)) *fixture {
 	f := newEmptyFixture(t, getNetwork())
-	f.run.Byzantine, f.run.Duration = []protocol.MemberID{5, cheater}, convertSeconds(24)
+	f.run.Byzantine, f.run.Duration = []protocol.MemberID{5, equivocator}, convertSeconds(24)
 	f.addRecord(getInstant(25), history.Record{Observed: &history.Observed{Members: honestMembers, Start: getInstant(-1)}})
 	f.addRecord(getInstant(5), history.Record{Partition: &history.Partition{Sides: [][]protocol.MemberID{{0, 1, 2}, {3, 4, 5, 6}}}})
 	f.addRecord(getInstant(12), history.Record{Partition: &history.Partition{}})
@@ -104,7 +104,7 @@ func newFixture(t *testing.T, editHeader func(*protocol.Header)) *fixture {
 			header.SealDigest = new(getDigest(header.Batch - 2))
 		}
 		if header.Batch == convictionBatch {
-			header.Convicted = protocol.NewBitmap(7, cheater)
+			header.Convicted = protocol.NewBitmap(7, equivocator)
 		}
 		if editHeader != nil {
 			editHeader(header)
@@ -243,14 +243,14 @@ func (f *fixture) addBatch(certificate *document.Certificate) {
 func (f *fixture) addOutage() {
 	for index, holder := range []protocol.MemberID{0, 3} {
 		vote := f.buildVote(protocol.TypePrepare, 11, protocol.Hash{byte(index + 1)})
-		f.addRecord(getInstant(6), history.Record{Received: &history.Received{Member: holder, Signers: []protocol.MemberID{cheater}, Statement: history.Statement(vote)}})
+		f.addRecord(getInstant(6), history.Record{Received: &history.Received{Member: holder, Signers: []protocol.MemberID{equivocator}, Statement: history.Statement(vote)}})
 	}
-	proof := f.storeDocument(f.buildEvidence(cheater))
+	proof := f.storeDocument(f.buildEvidence(equivocator))
 	for _, member := range honestMembers {
 		f.addEvent(getInstant(5.6), member, document.EventLeaderless, document.NewOpenRound(11, document.RoundLeaderless, "no_quorum"))
 		f.addAnswer(getInstant(0), history.Answer{Kind: history.RequestAccused, Member: member})
-		f.addAnswer(getInstant(13), history.Answer{Kind: history.RequestAccused, Member: member, Accused: []protocol.MemberID{cheater}})
-		f.addAnswer(getInstant(13.5), history.Answer{Kind: history.RequestProof, Member: member, Key: cheater, Document: proof})
+		f.addAnswer(getInstant(13), history.Answer{Kind: history.RequestAccused, Member: member, Accused: []protocol.MemberID{equivocator}})
+		f.addAnswer(getInstant(13.5), history.Answer{Kind: history.RequestProof, Member: member, Key: equivocator, Document: proof})
 	}
 }
 

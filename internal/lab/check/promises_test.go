@@ -190,7 +190,7 @@ var mutations = []mutation{
 	}},
 	{name: "forged proof", expected: []string{"valid_answers", "evidence_complete"}, editRun: func(f *fixture) {
 		forged := f.buildEvidence(5)
-		forged.Accused = []protocol.MemberID{cheater}
+		forged.Accused = []protocol.MemberID{equivocator}
 		f.editRecords(selectAnswers(2, history.RequestProof), func(record *history.Record) { record.Answer.Document = f.storeDocument(forged) })
 	}},
 	{name: "no proof at a member that is down", editRun: func(f *fixture) {
@@ -238,25 +238,25 @@ var mutations = []mutation{
 	}},
 	{name: "outdated bundle", expected: []string{"audit_bundles"}, editRun: func(f *fixture) { f.addBundle(23.9, history.Bundle{LatestBatch: 10}) }},
 	{name: "bundle without a recent proof", editRun: func(f *fixture) {
-		f.addBundle(23.9, history.Bundle{LatestBatch: batchCount, Unproved: []protocol.MemberID{cheater}})
+		f.addBundle(23.9, history.Bundle{LatestBatch: batchCount, Unproved: []protocol.MemberID{equivocator}})
 	}},
 	{name: "bundle without an old proof", expected: []string{"audit_bundles"}, editRun: func(f *fixture) {
-		f.addBundle(27, history.Bundle{LatestBatch: batchCount, Unproved: []protocol.MemberID{cheater}})
+		f.addBundle(27, history.Bundle{LatestBatch: batchCount, Unproved: []protocol.MemberID{equivocator}})
 	}},
 	{name: "lying node hides an answer", expected: []string{"lying_node_masked"}, editRun: addLateAnswer(func(*fixture) history.Answer {
 		return history.Answer{Kind: history.RequestFailover, Outcome: history.OutcomeWithheld}
 	})},
 	{name: "honest member listed", expected: []string{"no_honest_accused"}, editRun: addLateAnswer(func(*fixture) history.Answer {
-		return history.Answer{Kind: history.RequestAccused, Accused: []protocol.MemberID{1, cheater}}
+		return history.Answer{Kind: history.RequestAccused, Accused: []protocol.MemberID{1, equivocator}}
 	})},
 	{name: "proof against an honest member", expected: []string{"no_honest_accused"}, editRun: func(f *fixture) {
 		f.addEvent(getInstant(20), 0, document.EventEvidence, f.buildEvidence(1))
 	}},
 	{name: "honest member convicted", expected: []string{"no_honest_accused"}, editHeader: editBatch(batchCount, func(header *protocol.Header) {
-		header.Convicted = protocol.NewBitmap(7, 1, cheater)
+		header.Convicted = protocol.NewBitmap(7, 1, equivocator)
 	})},
-	{name: "convicted leader", expected: []string{"convicted_never_lead"}, editHeader: editBatch(convictionBatch+1, func(header *protocol.Header) { header.Leader = cheater })},
-	{name: "leader convicted by its own header", editHeader: editBatch(convictionBatch, func(header *protocol.Header) { header.Leader = cheater })},
+	{name: "convicted leader", expected: []string{"convicted_never_lead"}, editHeader: editBatch(convictionBatch+1, func(header *protocol.Header) { header.Leader = equivocator })},
+	{name: "leader convicted by its own header", editHeader: editBatch(convictionBatch, func(header *protocol.Header) { header.Leader = equivocator })},
 	{name: "conviction dropped", expected: []string{"convicted_never_lead"}, editHeader: editBatch(batchCount, func(header *protocol.Header) {
 		header.Convicted = protocol.NewBitmap(7)
 	})},

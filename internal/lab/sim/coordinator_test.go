@@ -14,7 +14,7 @@ import (
 // delayCertificates makes slow hold its certificates for a time that grows with each
 // slot, so that timeouts adapt. No peer can fetch them earlier, and its successor repeats no header.
 func delayCertificates(s *Simulation, slow *member, maxPrepareDelay, maxCommitDelay time.Duration) {
-	startTime, accomplice := s.now, s.getSuccessor(slow).id
+	startTime, colluder := s.now, s.getSuccessor(slow).id
 	s.network.getExtraDelay = func(from protocol.MemberID, message *wire.Message) time.Duration {
 		if from != slow.id {
 			return 0
@@ -24,11 +24,11 @@ func delayCertificates(s *Simulation, slow *member, maxPrepareDelay, maxCommitDe
 	}
 	s.addFilter(filter{isDropped: func(from, _ protocol.MemberID, message *wire.Message) bool {
 		proposal, isProposal := message.Body.(*wire.Proposal)
-		return from == accomplice && isProposal && proposal.Header.Round != proposal.Statement.Round || from == slow.id && getMessageKind(message) == "Chain"
+		return from == colluder && isProposal && proposal.Header.Round != proposal.Statement.Round || from == slow.id && getMessageKind(message) == "Chain"
 	}})
 }
 
-// The successor is an accomplice and does not repeat the header, so no timeout ends the term.
+// The successor is a colluder and does not repeat the header, so no timeout ends the term.
 func TestCoordinatorThatMissesSlotsLosesItsRole(t *testing.T) {
 	t.Parallel()
 	s := startHealthyCluster(t, 1, getClusterSize())

@@ -10,7 +10,7 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-func TestEveryCheatInAPartitionIsProvedAndConvicted(t *testing.T) {
+func TestEveryEquivocationInAPartitionIsProvedAndConvicted(t *testing.T) {
 	for _, behaviour := range []string{
 		"many_conflicting_votes", "single_conflict", "conflict_with_aggregate", "conflict_with_late_vote", "single_commit_and_skip", "single_double_proposal",
 	} {

@@ -91,9 +91,9 @@ func TestLateCommitCertificateIsFetchedBeforeTheStandbyIsSkipped(t *testing.T) {
 	coordinator := s.getCoordinator()
 	s.getSuccessor(coordinator).killProcesses(false)
 	s.runFor(20 * s.getPeriod())
-	victims := s.listMembers(func(m *member) bool { return m != coordinator && len(m.processes) > 0 })[:2]
+	targets := s.listMembers(func(m *member) bool { return m != coordinator && len(m.processes) > 0 })[:2]
 	s.addFilter(filter{isDropped: func(_, to protocol.MemberID, message *wire.Message) bool {
-		return (to == victims[0].id || to == victims[1].id) && getMessageKind(message) == "commit certificate"
+		return (to == targets[0].id || to == targets[1].id) && getMessageKind(message) == "commit certificate"
 	}})
 	requestCount, skipVoteCount := countMessages(s, "SyncRequest"), countMessages(s, "skip vote")
 	requireBatchInEverySlot(t, s, 4)

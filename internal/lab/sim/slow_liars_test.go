@@ -50,7 +50,7 @@ func TestSpreadVotesCannotPostponeTheHedgeUntilReservesSkip(t *testing.T) {
 	}
 }
 
-// The coordinator delivers to its victims either the commit certificate after they have fetched it, or only the prepare certificate.
+// The coordinator delivers to its targets either the commit certificate after they have fetched it, or only the prepare certificate.
 func TestWithholdingCoordinatorCannotSuppressSubscriptions(t *testing.T) {
 	t.Parallel()
 	for _, hasLateCopy := range []bool{true, false} {
@@ -58,10 +58,10 @@ func TestWithholdingCoordinatorCannotSuppressSubscriptions(t *testing.T) {
 		s.runFor(20*s.getPeriod() + s.getPeriod()*9/10 - s.now%s.getPeriod())
 		coordinator := s.getCoordinator()
 		standby := s.getSuccessor(coordinator)
-		isVictim := func(m *member) bool { return m.id < 10 && m != coordinator && m != standby }
+		isTarget := func(m *member) bool { return m.id < 10 && m != coordinator && m != standby }
 		s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
 			kind := getMessageKind(message)
-			if from != coordinator.id || !isVictim(s.members[to]) {
+			if from != coordinator.id || !isTarget(s.members[to]) {
 				return false
 			}
 			if kind == "commit certificate" && hasLateCopy {
@@ -70,7 +70,7 @@ func TestWithholdingCoordinatorCannotSuppressSubscriptions(t *testing.T) {
 			return kind == "commit certificate" || kind == "Chain" || hasLateCopy && (kind == "Proposal" || kind == "prepare certificate")
 		}})
 		s.runFor(20 * s.getPeriod())
-		summary := measureService(t, s, 40, s.listMembers(func(m *member) bool { return !isVictim(m) })...)
+		summary := measureService(t, s, 40, s.listMembers(func(m *member) bool { return !isTarget(m) })...)
 		require.Equal(t, coordinator.id, s.getCoordinator().id)
 		require.Less(t, summary.medianWait, 50*time.Millisecond, "hasLateCopy=%t", hasLateCopy)
 	}
