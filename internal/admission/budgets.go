@@ -1,10 +1,6 @@
 package admission
 
-import (
-	"time"
-
-	"laketon.example/laketon/internal/protocol"
-)
+import "time"
 
 const (
 	// referencePeriod is the period for which the rates are stated. A shorter period raises them in proportion.
@@ -59,12 +55,6 @@ var datagramRates = [DatagramFlood]Rate{{1, 1}, {0.5, 1}, {0.5, 3}}
 
 // invalidDatagramRate is in the same unit. Its burst covers what an honest member sends on a link that only this end has closed.
 var invalidDatagramRate = Rate{0.25, 12}
-
-// AdmitInvalidDatagram counts a datagram that has the token of from, but is unauthentic or replayed, and reports whether
-// the token may stay in use. It expels nobody, because anyone who has seen one packet knows the token.
-func (c *Controller) AdmitInvalidDatagram(now time.Duration, from protocol.MemberID) bool {
-	return c.budgets.Load().invalidDatagrams.AdmitCost(now, from, 1)
-}
 
 var (
 	inboundHandshakeRate  = Rate{0.5, 16}

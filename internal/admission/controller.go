@@ -144,6 +144,12 @@ func (c *Controller) ChargeDatagram(now time.Duration, from protocol.MemberID) D
 	return DatagramFlood
 }
 
+// AdmitInvalidDatagram counts a datagram that has the token of from, but is unauthentic or replayed, and reports whether
+// the token may stay in use. It expels nobody, because anyone who has seen one packet knows the token.
+func (c *Controller) AdmitInvalidDatagram(now time.Duration, from protocol.MemberID) bool {
+	return c.budgets.Load().invalidDatagrams.AdmitCost(now, from, 1)
+}
+
 // AdmitHandshake reports whether from may begin a handshake, and if so charges for it.
 func (c *Controller) AdmitHandshake(now time.Duration, from protocol.MemberID) bool {
 	return c.budgets.Load().inboundHandshakes.AdmitCost(now, from, 1)

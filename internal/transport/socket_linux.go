@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"math"
 	"time"
 	"unsafe"
 
@@ -24,6 +25,9 @@ func readPlatformTCPState(descriptor int) tcpState {
 	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
 		return tcpState{}
+	}
+	if info.Min_rtt == math.MaxUint32 { // The kernel has no sample yet.
+		info.Min_rtt = 0
 	}
 	return tcpState{
 		minRoundTrip:   min(time.Duration(info.Min_rtt)*time.Microsecond, maxRoundTrip),
