@@ -11,23 +11,23 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-// The accomplices sign no conflict and stay within their limits. Their claims only precede that of the cheater's vote.
+// The colluders sign no conflict and stay within their limits. Their claims only precede that of the equivocator's vote.
 func TestAccomplicesCannotDisplaceAClaimThatPrecedesItsExpectedVote(t *testing.T) {
 	c := newModelCluster(t, 10, 3)
-	const cheater, leadRoundCount = 0, 100
+	const equivocator, leadRoundCount = 0, 100
 	round := c.round + leadRoundCount
-	for _, accomplice := range c.liars[1:] {
+	for _, colluder := range c.liars[1:] {
 		for earlier := round - 80; earlier < round; earlier++ {
 			for _, voteType := range []protocol.StatementType{protocol.TypePrepare, protocol.TypeCommit} {
-				c.sendStatement(accomplice, c.buildStatement(voteType, earlier, uint64(accomplice)), c.nodes[0])
+				c.sendStatement(colluder, c.buildStatement(voteType, earlier, uint64(colluder)), c.nodes[0])
 			}
 		}
 	}
-	c.sendStatement(cheater, c.buildStatement(protocol.TypePrepare, round, 1), c.nodes[0])
+	c.sendStatement(equivocator, c.buildStatement(protocol.TypePrepare, round, 1), c.nodes[0])
 	c.runHealthyRounds(leadRoundCount, c.nodes)
-	c.sendStatement(cheater, c.buildStatement(protocol.TypePrepare, round, 0), c.nodes[1])
+	c.sendStatement(equivocator, c.buildStatement(protocol.TypePrepare, round, 0), c.nodes[1])
 	c.runHealthyRounds(1, c.nodes)
-	c.requireProofs([]int{cheater})
+	c.requireProofs([]int{equivocator})
 }
 
 func TestUselessEntriesCostBoundedArchiveReads(t *testing.T) {
@@ -91,7 +91,7 @@ func TestFloodOfAllLiarsIsCappedAndDisplacesOnlyTheLongestQueues(t *testing.T) {
 	require.True(t, west[0].accused[0] || east[0].accused[0])
 }
 
-// An accomplice's false claims queue the checks of many valid votes of the equivocator, faster than that member's quota pays for them.
+// A colluder's false claims queue the checks of many valid votes of the equivocator, faster than that member's quota pays for them.
 func TestFalseClaimsAboutAMemberDoNotHideItsConflict(t *testing.T) {
 	t.Parallel()
 	c := newModelCluster(t, 300, 298)
@@ -156,16 +156,16 @@ func TestReplacedProcessIsAskedForItsPoll(t *testing.T) {
 	require.True(t, isRequested)
 }
 
-// The accomplices give one node invalid votes and the other valid ones, whose checks the first node's claims then queue.
+// The colluders give one node invalid votes and the other valid ones, whose checks the first node's claims then queue.
 func TestConflictIsNotDelayedBehindInvalidVotesOfAccomplices(t *testing.T) {
 	t.Parallel()
 	c := newModelCluster(t, 31, 10)
 	west, east := c.splitHalves()
 	for round := c.round; round < c.round+30; round++ {
-		for _, accomplice := range c.liars[1:] {
-			c.sendInvalid(accomplice, protocol.TypePrepare, round, 1, west[0])
+		for _, colluder := range c.liars[1:] {
+			c.sendInvalid(colluder, protocol.TypePrepare, round, 1, west[0])
 			for _, voteType := range []protocol.StatementType{protocol.TypePrepare, protocol.TypeCommit} {
-				c.sendStatement(accomplice, c.buildStatement(voteType, round, uint64(accomplice)), east[0])
+				c.sendStatement(colluder, c.buildStatement(voteType, round, uint64(colluder)), east[0])
 			}
 		}
 	}
