@@ -14,13 +14,13 @@ groups:
         annotations: {summary: "The node has stopped signing: {{ $labels.reason }}."}
 
       - alert: LaketonNodeRecovering
-        expr: max without (reason) (laketon_state{state="recovering"})
+        expr: max without (reason) (laketon_state{state="recovering",reason!="standby"})
         for: 1m
         labels: {severity: warning}
         annotations: {summary: The node has been recovering for a minute.}
 
       - alert: LaketonNodeCannotVote
-        expr: laketon_state{reason=~"vote_log_full|vote_log_slow|clock_offset|clock_step|keys_missing"}
+        expr: laketon_state{reason=~"vote_log_full|vote_log_slow|clock_offset|clock_step|keys_missing|signer_unreachable"}
         for: 10s
         labels: {severity: critical}
         annotations: {summary: "The node cannot vote: {{ $labels.reason }}."}

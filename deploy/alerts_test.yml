@@ -14,6 +14,7 @@ tests:
       - {series: 'laketon_state{instance="bad",state="recovering",reason="catching_up"}', values: 1x6 stale}
       - {series: 'laketon_state{instance="bad",state="recovering",reason="vote_log_lost"}', values: _x7 1x13}
       - {series: 'laketon_state{instance="good",state="recovering",reason="catching_up"}', values: 1x6 stale}
+      - {series: 'laketon_state{instance="standby",state="recovering",reason="standby"}', values: 1x20}
     alert_rule_test:
       - alertname: LaketonNodeDown
         eval_time: 30s

@@ -153,6 +153,9 @@ func (m *Manager) RefreshOwnAddress() {
 	}
 }
 
+// RestartRepair ends the backoff of the search for moved members. A standby that takes over needs the addresses of others that do so too.
+func (m *Manager) RestartRepair() { m.directory.repairInterval = 0 }
+
 // adoptNamedSet admits the keys and addresses of the named set ahead of its handover.
 func (m *Manager) adoptNamedSet() {
 	named := m.getNamedCandidate()

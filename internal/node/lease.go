@@ -204,6 +204,7 @@ func (service *leaseService) openLinks() error {
 		service.logger.Info("this node holds the signer's lease, and opens its links")
 	}
 	membership.manager.RefreshOwnAddress()
+	membership.manager.RestartRepair()
 	return nil
 }
 
@@ -211,7 +212,10 @@ func (service *leaseService) closeLinks() {
 	if !service.client.HasLinks.Swap(false) {
 		return
 	}
-	service.logger.Warn("another node holds the signer's lease; this one closes its links", "error", service.client.network.Close())
+	service.logger.Warn("another node holds the signer's lease; this one closes its links")
+	if err := service.client.network.Close(); err != nil {
+		service.logger.Error("could not close the peer port", "error", err)
+	}
 	for _, id := range service.links.SamplePeers(math.MaxInt) {
 		service.router.HandleLinkState(transport.PeerID(id), 0)
 	}

@@ -50,6 +50,10 @@ func (log *stateLog) recordStatus(status *statusSnapshot, verifier *protocol.Ver
 		}
 		return
 	case consensus.StateRecovering:
+		if status.Reason == consensus.ReasonStandby {
+			log.stateSince, log.isVotingLogged = now, false
+			return
+		}
 		delay = recoveringWarningDelay * period
 	}
 	if now >= log.nextWarningAt && now-log.stateSince >= delay {

@@ -4,6 +4,8 @@ const DESCRIPTIONS = new Map(Object.entries({
   vote_log_lost: "The vote log is missing, damaged or out of date, so the node needs a quorum of other voting members.",
   not_a_member: "The node's keys are not in the current member set. A joining node waits until the members admit it.",
   keys_missing: "The member has rotated its keys, and the node's key file lacks the new ones. Install the key file that the rotation wrote.",
+  standby: "Another node of this member holds the signer's lease. This one takes over by itself if that node fails.",
+  signer_unreachable: "The node cannot reach its signer, so it does not vote. Check the signer and its certificates.",
   vote_log_full: "The archive cannot be written, so the vote log has no room for another vote. Free disk space.",
   vote_log_slow: "A write of the vote log takes longer than a slot. Check the disk.",
   clock_offset: "The node's clock differs from the other members' by more than the time bound. Check its time service.",

@@ -46,6 +46,14 @@ func (r *Recovery) ResumeSigning(lease Lease) {
 	for _, request := range lease.Logged {
 		r.RestoreStatement(request)
 	}
+	// The signer may have been restored from a backup while this node kept its certificates.
+	m := r.member
+	if head := m.Head; head.Certificate != nil {
+		r.CheckStatement(head.Verifier, head.Certificate.BuildCommit())
+	}
+	for _, certificate := range m.ListCertificates(0, m.Round, wire.MaxChainCertificateCount) {
+		r.CheckStatement(m.Verifier, &certificate.SignedStatement)
+	}
 	if r.inherited = lease.Horizon; r.inherited != nil {
 		r.startedAt -= ProbeDelay
 	}

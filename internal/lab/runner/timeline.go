@@ -133,6 +133,7 @@ func (r *runner) performStep(ctx context.Context, next step) error {
 			if isAppliedByMember(fault) {
 				s.process.sendSignal(member.ReloadSignal)
 				s.secondProcess.sendSignal(member.ReloadSignal)
+				s.signerProcess.sendSignal(member.ReloadSignal)
 			}
 			return err
 		})

@@ -166,6 +166,22 @@ func TestStandbyReplacesPrimary(t *testing.T) {
 	}
 }
 
+func TestTwoStandbysFindEachOther(t *testing.T) {
+	t.Parallel()
+	f := createFixture(t, nodetest.GetParameters())
+	f.createSigner(0).startProcess()
+	f.createSigner(1).startProcess()
+	f.StartAll()
+	standbys := []int{f.addStandby(0), f.addStandby(1)}
+	for _, standby := range standbys {
+		f.StartMember(standby)
+		f.waitForReason(standby, "standby")
+	}
+	f.StopMember(0)
+	f.StopMember(1)
+	f.requireVotes(standbys[0])
+}
+
 func TestStandbyResendsLoggedCommitVote(t *testing.T) {
 	t.Parallel()
 	f := createFixture(t, nodetest.GetParameters())
@@ -251,6 +267,21 @@ func TestSignerWithLostLogVotesAfterReceipt(t *testing.T) {
 	require.NoError(t, remote.AcceptRisk(process.config))
 	process.startProcess()
 	f.requireVotes(0)
+}
+
+func TestRolledBackSignerIsNotTrustedInStall(t *testing.T) {
+	t.Parallel()
+	f := createFixture(t, nodetest.GetParameters())
+	process := f.createSigner(0).startProcess()
+	f.StartAll()
+	f.requireVotes(0)
+	process.stopProcess()
+	process.deleteVoteLog()
+	for _, path := range process.config.GetVoteLogPaths() {
+		require.NoError(t, signer.CreateLog(path))
+	}
+	process.startProcess()
+	f.waitForReason(0, "vote_log_lost")
 }
 
 func TestCopiedSignerHalts(t *testing.T) {
