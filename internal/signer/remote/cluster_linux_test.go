@@ -202,11 +202,14 @@ func TestStandbyResendsLoggedCommitVote(t *testing.T) {
 			sent.Store(vote.Statement, true)
 		}
 	})
-	f.startStandby(standby)
+	for index := range standby {
+		f.StartMember(index)
+	}
 	f.requireVotes(0)
 	isArmed.Store(true)
 	require.Eventually(t, func() bool { return lost.Load() != nil }, nodetest.Timeout, time.Millisecond)
 	f.StopMember(0)
+	f.StartMember(standby)
 	f.requireVotes(standby)
 	_, isResent := sent.Load(*lost.Load())
 	require.True(t, isResent, "statement=%s", lost.Load())
