@@ -97,3 +97,19 @@ Alternating runs of `laketon-lab bench --members 300` for 12 s on that loaded ho
 
 The second run is unexplained; 48 other nodes were started during that pair. The guess was that load inflates the measured round trips, so that members stop treating the network as local. But 48 members on
 one core sent no vote as a datagram. In the third run, both sampled members voted in nearly every round. That suggests that the reserves were paused: one phase over 87 ms pauses them for 16 batches.
+
+### On an idle host
+
+The same build was still slower than 0fbfac0 on a host that ran nothing else: a median wait of 65, 66 and 62 ms against 59, 58 and 60. The round trace showed
+199 voters in each phase, so the guess about paused reserves was wrong there. Variants of one binary, 12 s each, in the two series with little steal time:
+
+| Variant | Median wait, ms | p99, ms |
+| --- | --- | --- |
+| 0fbfac0 | 66.7, 62.6 | 88, 83 |
+| Unchanged | 66.8, 65.9 | 81, 77 |
+| An accepted proposal does not wake the evidence service (kept, on shared hosts) | 62.8, 62.6 | 74, 82 |
+| That, and no link monitor | 60.7, 63.3 | 70, 77 |
+| Those, every signature check on the voting loop, and the trace on | 62.3, 64.0 | 96, 85 |
+
+The pass between rounds now comes an eighth of a period after the commit, not a quarter. After a commit later than 75 ms, the loop's regular pass at
+200 ms had not counted, which could move a garbage collection into the next round. That change was not timed by itself.

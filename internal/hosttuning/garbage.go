@@ -4,7 +4,6 @@ import (
 	"context"
 	"runtime"
 	"runtime/metrics"
-	"time"
 )
 
 // GarbageScheduler collects between rounds, shortly before the runtime would. Most allocation
@@ -13,7 +12,6 @@ import (
 type GarbageScheduler struct {
 	wake    chan struct{}
 	samples []metrics.Sample
-	checkAt time.Duration
 }
 
 // NewGarbageScheduler returns a scheduler. The caller runs [GarbageScheduler.RunCollections].
@@ -24,18 +22,13 @@ func NewGarbageScheduler() *GarbageScheduler {
 	}
 }
 
-// RecordPass is called in each pass of the voting loop. hasCommit is set in the pass that ends a round.
-func (scheduler *GarbageScheduler) RecordPass(now, period time.Duration, hasCommit bool) {
-	if hasCommit {
-		scheduler.checkAt = now + period/4
-	} else if scheduler.checkAt != 0 && now >= scheduler.checkAt {
-		scheduler.checkAt = 0
-		samples := scheduler.samples
-		metrics.Read(samples)
-		// The runtime starts a cycle at 70% of the way from the live heap to its goal, at the earliest.
-		if used, live, goal := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64(); used > live+(goal-live)/10*6 {
-			signalChannel(scheduler.wake)
-		}
+// CheckHeap is called between rounds, on one goroutine.
+func (scheduler *GarbageScheduler) CheckHeap() {
+	samples := scheduler.samples
+	metrics.Read(samples)
+	// The runtime starts a cycle at 70% of the way from the live heap to its goal, at the earliest.
+	if used, live, goal := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64(); used > live+(goal-live)/10*6 {
+		signalChannel(scheduler.wake)
 	}
 }
 

@@ -19,3 +19,16 @@ func ComputeRoundDelay(period, slotAge, commitAge time.Duration) time.Duration {
 		return 0
 	}
 }
+
+// IdlePassDetector finds a pass of the voting loop between two rounds, in which background work delays no vote and needs no wake-up.
+type IdlePassDetector struct{ idleAt time.Duration }
+
+// RecordPass reports whether this pass is the first in which the latest commit is an eighth of a period old.
+func (detector *IdlePassDetector) RecordPass(now, period time.Duration, hasCommit bool) (isIdle bool) {
+	if hasCommit {
+		detector.idleAt = now + period/8
+	} else if isIdle = detector.idleAt != 0 && now >= detector.idleAt; isIdle {
+		detector.idleAt = 0
+	}
+	return isIdle
+}

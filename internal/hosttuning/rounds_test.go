@@ -21,3 +21,13 @@ func TestBackgroundWorkAvoidsRoundsAndContinuesInAStall(t *testing.T) {
 		require.Equal(t, expected, actual, "free milliseconds with committedAt=%s", committedAt)
 	}
 }
+
+func TestIdlePassFollowsEachCommitOnce(t *testing.T) {
+	const period = 800 * time.Millisecond
+	var detector IdlePassDetector
+	require.False(t, detector.RecordPass(time.Second, period, false))
+	require.False(t, detector.RecordPass(2*time.Second, period, true))
+	require.False(t, detector.RecordPass(2099*time.Millisecond, period, false))
+	require.True(t, detector.RecordPass(2100*time.Millisecond, period, false))
+	require.False(t, detector.RecordPass(2200*time.Millisecond, period, false))
+}

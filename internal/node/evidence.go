@@ -24,7 +24,7 @@ import (
 
 const (
 	// maxEvidenceSleep is the longest that input waits which does not wake the service. It exceeds
-	// the default period, so a healthy node runs the machine only when it accepts a proposal or seal.
+	// the default period, so a healthy node runs the machine only when the voting loop wakes it.
 	maxEvidenceSleep = 625 * time.Millisecond
 	// After maxEvidencePieceCount pieces of work the service sleeps for minEvidenceSleep, so that a node with
 	// one thread polls its sockets. A sleep after each piece would cost a scheduling delay each on a busy host.
@@ -54,8 +54,6 @@ type evidenceService struct {
 	inbox        evidenceInbox
 	writer       *evidenceWriter
 	wake         chan struct{}
-	// hasWoken is set if the voting loop, which owns it, has signalled wake since the last commit.
-	hasWoken bool
 	// timer signals expiry at the machine's deadline, which a healthy slot postpones. A runtime
 	// timer would still wake the process at the earlier deadline, in the next round.
 	timer  *hosttuning.WakeTimer
@@ -154,8 +152,7 @@ func (service *evidenceService) restoreFindings() error {
 // followActions runs on the voting loop.
 func (service *evidenceService) followActions(now consensus.Instant, actions *consensus.Actions) {
 	commits, certificates, statements, proofs, fork := actions.Commits, actions.Certificates, actions.Statements, actions.Proofs, actions.Fork
-	isUrgent := len(statements)+len(proofs) > 0 || fork != nil
-	if !isUrgent && len(commits)+len(certificates) == 0 {
+	if len(commits)+len(certificates)+len(statements)+len(proofs) == 0 && fork == nil {
 		return
 	}
 	service.inbox.pushCall(func(machine *evidence.Machine) {
@@ -176,11 +173,14 @@ func (service *evidenceService) followActions(now consensus.Instant, actions *co
 			machine.HandleFork(&evidence.Fork{First: *fork.Held, Second: *fork.Received})
 		}
 	})
-	// A member that gets no proposal runs the machine at the commit, while its process is awake.
-	if isUrgent || len(commits) > 0 && !service.hasWoken {
+	// The rest waits for the loop's pass between rounds. On a shared host so does an accepted
+	// proposal, which takes 3 ms off the median wait of 300 processes (journal/wake-ups.md).
+	isUrgent := func(statement *protocol.SignedStatement) bool {
+		return statement.Type != protocol.TypeProposal || !hosttuning.IsSharedHost()
+	}
+	if len(proofs) > 0 || fork != nil || slices.ContainsFunc(statements, isUrgent) {
 		signalChannel(service.wake)
 	}
-	service.hasWoken = len(commits) == 0 && (isUrgent || service.hasWoken)
 }
 
 func (service *evidenceService) runMachine(ctx context.Context) {

@@ -57,8 +57,9 @@ type votingLoop struct {
 	status       *statusBoard
 	services     *services
 
-	stateLog stateLog
-	trace    *roundTrace
+	stateLog   stateLog
+	trace      *roundTrace
+	idlePasses hosttuning.IdlePassDetector
 	// events is the storage of the previous pass.
 	events []event
 	// stopNode is set once the node has been asked to stop.
@@ -181,7 +182,10 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 	loop.links.isCollecting.Store(isCollecting)
 	services.threads.AdjustThreads(now.Monotonic, isCollecting)
 	actions.Deadline = services.monitorTicker.RecordPass(now.Monotonic, actions.Deadline)
-	services.garbage.RecordPass(now.Monotonic, getPeriod(loop.trust), len(actions.Commits) > 0)
+	if loop.idlePasses.RecordPass(now.Monotonic, getPeriod(loop.trust), len(actions.Commits) > 0) {
+		services.garbage.CheckHeap()
+		signalChannel(services.evidence.wake)
+	}
 }
 
 func (loop *votingLoop) publishActions(now consensus.Instant, actions *consensus.Actions) {
