@@ -139,7 +139,7 @@ func (t *Topology) ListVoteRecipients(round uint64) []*local.Peer {
 	return t.appendCollectors([]*local.Peer{t.member.GetPeer(t.member.GetCoordinator(round))})
 }
 
-// ListSkipRecipients returns the recipients of the current round's skip vote or complaint, after retryCount retries.
+// ListSkipRecipients returns the recipients of the current round's skip vote, after retryCount retries.
 func (t *Topology) ListSkipRecipients(retryCount int) []*local.Peer {
 	m := t.member
 	recipients, successorCount := []*local.Peer{m.GetCoordinatorPeer()}, min(minSuccessorCount<<min(retryCount, 8), maxSuccessorCount)
@@ -149,6 +149,15 @@ func (t *Topology) ListSkipRecipients(retryCount int) []*local.Peer {
 		}
 	}
 	return t.appendCollectors(recipients)
+}
+
+// ListComplaintRecipients adds another member in each round. A slow coordinator keeps its successors, which may all be Byzantine.
+func (t *Topology) ListComplaintRecipients() []*local.Peer {
+	m, recipients := t.member, t.ListSkipRecipients(0)
+	if added := m.GetPeer(m.Order[m.Round%uint64(len(m.Order))]); !slices.Contains(recipients, added) {
+		return append(recipients, added)
+	}
+	return recipients
 }
 
 // ListEveryone returns the other members: the collectors first, and then the most distant.

@@ -54,11 +54,12 @@ func (s *Successors) mayName(candidate *Candidate, timeUnixMillis int64) bool {
 
 // ChooseNextSet returns the NextMemberSetHash for a next header with the given time. While every batch needs retries, the
 // coordinator that has disseminated a set never certifies one, so the later ones name the set that their requests produce. The change
-// that would end the retries can then pass. After maxUnofferedAttempt they do not, so that the set cannot stall the batch.
+// that would end the retries can then pass. Byzantine members can give each coordinator requests whose set the voters refuse.
+// So it is named only in every second attempt, as in the one that certified the head, and not after maxUnofferedAttempt.
 func (s *Successors) ChooseNextSet(timeUnixMillis int64) protocol.Hash {
 	const maxUnofferedAttempt = 16
-	head, attempt := s.member.Head.Header, s.member.GetAttempt()
-	areRetriesUsual := head.Round > head.ParentRound+1 && attempt > 1 && attempt <= maxUnofferedAttempt
+	headAttempt, attempt := s.member.Head.Header.Round-s.member.Head.Header.ParentRound, s.member.GetAttempt()
+	areRetriesUsual := headAttempt > 1 && attempt > 1 && attempt%2 == headAttempt%2 && attempt <= maxUnofferedAttempt
 	if chosen := s.findCandidate(func(candidate Candidate) bool {
 		return (candidate.IsDisseminated || areRetriesUsual) && s.mayName(&candidate, timeUnixMillis)
 	}); chosen != nil {

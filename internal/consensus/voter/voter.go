@@ -180,7 +180,7 @@ func (v *Voter) RequestComplaint() {
 // SendComplaint sends a signed complaint once. Its certificate needs far fewer members than are honest, so loss does not delay it.
 func (v *Voter) SendComplaint(result signer.UnloggedResult) {
 	if result.Complaint.Round == v.member.Round {
-		v.sender.SendOnce(&wire.Complaint{Complaint: *result.Complaint, Share: result.Share}, v.topology.ListSkipRecipients(0)...)
+		v.sender.SendOnce(&wire.Complaint{Complaint: *result.Complaint, Share: result.Share}, v.topology.ListComplaintRecipients()...)
 	}
 }
 
