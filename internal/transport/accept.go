@@ -100,6 +100,12 @@ func (s *connectionSet) acceptConnections(ctx context.Context, listener net.List
 	}
 }
 
+// AcceptConnections calls serve on a new goroutine for each connection of listener, and returns once that is closed and every call has returned.
+// Beyond maxCount connections for which serve has not called removeAnonymous, it closes the oldest of the caller that has the most.
+func AcceptConnections(ctx context.Context, listener net.Listener, maxCount int, reportError func(error), serve func(connection net.Conn, removeAnonymous func())) {
+	new(connectionSet).acceptConnections(ctx, listener, maxCount, reportError, serve)
+}
+
 func (m *Mesh) runAcceptor() {
 	reportError := func(err error) { m.logWarning("accept peer connection", "error", err) }
 	m.anonymous.acceptConnections(m.lifetime, m.config.Listener, cmp.Or(m.config.MaxAnonymousCount, descriptors.MaxAnonymousCount), reportError, func(connection net.Conn, removeAnonymous func()) {

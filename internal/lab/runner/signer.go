@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 
+	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/scenario"
 	"laketon.example/laketon/internal/lab/wan"
@@ -13,11 +14,22 @@ import (
 	"laketon.example/laketon/internal/signer/remote/remotetest"
 )
 
-// signerBasePort plus a member's id is the port of its signer. Signers run in the router's namespace, which both sides of a partition reach.
+// signerBasePort plus a member's id is the port of its signer in the router's namespace, which both sides of a partition reach.
 const signerBasePort = 10_000
 
 func (r *runner) hasSigner(id protocol.MemberID) bool {
 	return slices.Contains(r.Plan.SignerMembers, id)
+}
+
+func (r *runner) assignSignerAddress(id protocol.MemberID) (string, error) {
+	if r.HasRouter {
+		return fmt.Sprintf("%s:%d", wan.CallerAddress, signerBasePort+id), nil
+	}
+	addresses, err := devnet.AssignLoopbackAddresses(1, 0)
+	if err != nil {
+		return "", err
+	}
+	return addresses[0].Peer, nil
 }
 
 // reconcileSigner starts, kills, pauses and resumes the member's signer as the faults in force demand.
@@ -28,7 +40,11 @@ func (s *supervisor) reconcileSigner() (err error) {
 	entry, directory := s.entry, s.getDirectory()+"-signer"
 	if s.signerIndex == 0 {
 		entry.Name, entry.LogFile = entry.Name+"-signer", filepath.Join(directory, "signer.log")
-		if err := remotetest.MoveToSigner(entry.ConfigFile, directory, fmt.Sprintf("%s:%d", wan.CallerAddress, signerBasePort+entry.ID)); err != nil {
+		address, err := s.runner.assignSignerAddress(entry.ID)
+		if err == nil {
+			err = remotetest.MoveToSigner(entry.ConfigFile, directory, address)
+		}
+		if err != nil {
 			return err
 		}
 		s.signerIndex = s.runner.addProcess(entry)

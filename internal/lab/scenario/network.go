@@ -94,7 +94,10 @@ func (b *planBuilder) resolveRoutes() error {
 
 // NeedsRouter reports whether a run on one machine must pass the members' packets through a [wan.Router].
 func (plan *Plan) NeedsRouter() bool {
-	return len(plan.Routes) > 0 || len(plan.SignerMembers) > 0 || plan.Bursts.Share > 0 || slices.ContainsFunc(plan.Occurrences, Occurrence.NeedsRouter)
+	hasStandby := slices.ContainsFunc(plan.Occurrences, func(fault Occurrence) bool {
+		return fault.Action == ActionSecondProcess && slices.ContainsFunc(plan.SignerMembers, fault.MayAffectMember)
+	})
+	return len(plan.Routes) > 0 || hasStandby || plan.Bursts.Share > 0 || slices.ContainsFunc(plan.Occurrences, Occurrence.NeedsRouter)
 }
 
 // FindWorstPath returns the longest round trip and the highest loss between two members.

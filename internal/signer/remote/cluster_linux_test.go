@@ -2,6 +2,7 @@ package remote_test
 
 import (
 	"crypto/tls"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -349,5 +350,27 @@ func TestSignerRefusesUnlistedCertificateAndOtherNetwork(t *testing.T) {
 			_ = connection.Close()
 		}
 		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestIdleConnectionsDoNotKeepNodeOut(t *testing.T) {
+	t.Parallel()
+	f := createFixture(t, nodetest.GetParameters())
+	address := f.createSigner(0).startProcess().config.ListenAddress
+	f.StartMember(0)
+	f.waitForReason(0, "catching_up")
+	var idle []net.Conn
+	for range 600 {
+		connection, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		idle = append(idle, connection)
+	}
+	tlsConfig, err := f.Members[0].Config.Signer.Channel.LoadTLSConfig()
+	require.NoError(t, err)
+	tlsConfig.ServerName = "127.0.0.1"
+	// The latest is served before an earlier one has timed out.
+	for _, index := range []int{599, 345} {
+		require.NoError(t, tls.Client(idle[index], tlsConfig).Handshake())
 	}
 }

@@ -11,19 +11,18 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/guard"
+	"laketon.example/laketon/internal/transport"
 )
 
 const (
-	// maxConnectionCount includes those in a handshake, and leaves descriptors for the files.
-	maxConnectionCount = 256
-	maxSessionCount    = 8
-	handshakeTimeout   = time.Second
+	// maxAnonymousCount bounds the connections in a handshake, and leaves descriptors for the files.
+	maxAnonymousCount = 256
+	maxSessionCount   = 8
 	// callTimeout ends a session whose peer neither sends nor receives, or in which a call gets no response.
 	callTimeout = 5 * time.Second
 	// orderedQueueLength bounds a session's calls that wait for the guard. The signer stops reading while it is full.
@@ -66,32 +65,25 @@ func (session *serverSession) closeConnection() { _ = session.connection.NetConn
 
 // acceptNodes returns once ctx has ended and every connection is closed.
 func (s *server) acceptNodes(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) {
-	var connections sync.WaitGroup
-	defer connections.Wait()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
-	for permits := semaphore.NewWeighted(maxConnectionCount); permits.Acquire(ctx, 1) == nil; {
-		connection, err := listener.Accept()
-		if err != nil {
-			permits.Release(1)
-			waitForDelay(ctx, heartbeatInterval)
-			continue
-		}
-		connections.Go(func() {
-			defer permits.Release(1)
-			session := &serverSession{connection: tls.Server(connection, tlsConfig), logger: s.logger.With("node_address", connection.RemoteAddr())}
-			defer session.closeConnection()
-			defer context.AfterFunc(ctx, session.closeConnection)()
-			if err := s.admitSession(session); err != nil {
-				s.handshakeWarnings.Do(func() { session.logger.Warn("refused a connection", "error", err) })
-				return
-			}
-			session.logger.Info("node disconnected", "cause", s.serveCalls(session))
-		})
+	reportError := func(err error) {
+		s.handshakeWarnings.Do(func() { s.logger.Warn("refused a connection", "error", err) })
 	}
+	transport.AcceptConnections(ctx, listener, maxAnonymousCount, reportError, func(connection net.Conn, removeAnonymous func()) {
+		session := &serverSession{connection: tls.Server(connection, tlsConfig), logger: s.logger.With("node_address", connection.RemoteAddr())}
+		defer session.closeConnection()
+		defer context.AfterFunc(ctx, session.closeConnection)()
+		err := s.admitSession(session)
+		if removeAnonymous(); err != nil {
+			reportError(fmt.Errorf("%s: %w", connection.RemoteAddr(), err))
+			return
+		}
+		session.logger.Info("node disconnected", "cause", s.serveCalls(session))
+	})
 }
 
 func (s *server) admitSession(session *serverSession) error {
-	if err := errors.Join(session.connection.SetDeadline(time.Now().Add(handshakeTimeout)), session.connection.Handshake()); err != nil {
+	if err := errors.Join(session.connection.SetDeadline(time.Now().Add(callTimeout)), session.connection.Handshake()); err != nil {
 		return err
 	}
 	session.logger = session.logger.With("subject", session.connection.ConnectionState().PeerCertificates[0].Subject.String())
