@@ -6,7 +6,8 @@
 //  1. After a prepare certificate, wait D0 for the commit certificate, ask the relays for D0/4, and then
 //     accept a repeat. The other rules apply only after this wait.
 //  2. Complain of a round that has no proposal D after its start. Complain of the next round if
-//     a first attempt was certified over 2*D0 after its slot opened, and the coordinator stays.
+//     a first attempt was certified over 2*D0 after its slot opened, or dated into a slot
+//     that began over D0 after it, and the coordinator stays.
 //  3. Skip a round that has no prepare certificate 2*D after its start.
 //  4. Skip at once on a complaint certificate, or if the coordinator is known to have failed.
 //
@@ -134,7 +135,8 @@ func (p *Pacemaker) GetFirstSkipTime() time.Duration { return p.skips.firstAt }
 // WasHeadSlow applies the second part of rule 2. It precedes the StartBatch of a head that follows the previous one.
 func (p *Pacemaker) WasHeadSlow() bool {
 	m, head := p.member, p.member.Head.Certificate
-	return p.Slot.IsOpen && m.Now.Monotonic > p.Slot.OpensAt+2*m.GetBaseDelayBound() &&
+	isPostdated := m.Head.Verifier.ComputeSlotStart(head.Header.TimeUnixMillis) > p.Slot.opensAtUnixMillis+m.GetBaseDelayBound().Milliseconds()
+	return p.Slot.IsOpen && (isPostdated || m.Now.Monotonic > p.Slot.OpensAt+2*m.GetBaseDelayBound()) &&
 		head.VoteRound == head.Header.ParentRound+1 && m.Round == head.VoteRound+1 && m.GetCoordinator(m.Round) == head.Header.Coordinator
 }
 

@@ -22,6 +22,8 @@ type Slot struct {
 	// OpensAt is the latest of those three. It follows the wall clock until IsOpen.
 	OpensAt time.Duration
 	IsOpen  bool
+	// opensAtUnixMillis is the wall clock at OpensAt, or the start of the first slot after the head's time if that is later.
+	opensAtUnixMillis int64
 }
 
 // StartBatch follows a new head. areTicketsKnown means that the election could begin with the previous head.
@@ -42,12 +44,12 @@ func (p *Pacemaker) AdvanceSlot() {
 	if slot.IsOpen {
 		return
 	}
-	period := m.ScalePeriod(1)
-	remaining := time.UnixMilli(m.Verifier.ComputeNextSlotStart(m.Head.Header)).Sub(time.Unix(0, m.Now.UnixNanos))
+	period, startUnixMillis := m.ScalePeriod(1), m.Verifier.ComputeNextSlotStart(m.Head.Header)
+	remaining := time.UnixMilli(startUnixMillis).Sub(time.Unix(0, m.Now.UnixNanos))
 	slot.DueAt = m.Now.Monotonic + max(-period, min(remaining, 2*period))
 	if m.Head.Certificate != nil {
 		slot.DueAt = min(slot.DueAt, slot.HeadAt+period)
 	}
 	slot.OpensAt = max(slot.HeadAt, slot.DueAt, slot.HoldEndsAt)
-	slot.IsOpen = m.HasReached(slot.OpensAt)
+	slot.IsOpen, slot.opensAtUnixMillis = m.HasReached(slot.OpensAt), max(startUnixMillis, m.Now.GetUnixMillis())
 }

@@ -137,7 +137,8 @@ func (v *Voter) SendVote(vote *wire.Vote) {
 	switch {
 	case isSuperseded():
 	case vote.Statement.Type != protocol.TypeSkip:
-		v.sender.SendUntil(isSuperseded, vote, v.topology.ListVoteRecipients(round)...)
+		// The commit votes of a run of repeats all stay useful. Retransmitting more than the latest would exceed the recipients' datagram budgets.
+		v.sender.SendUntil(func() bool { return isSuperseded() || m.Round > round+1 }, vote, v.topology.ListVoteRecipients(round)...)
 	case round == m.Round:
 		v.votes.skip = vote
 		v.sender.SendUntil(isSuperseded, vote, v.topology.ListSkipRecipients(0)...)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
@@ -124,4 +125,40 @@ func TestRepeatedRequestsGetBoundedAnswers(t *testing.T) {
 	for _, kind := range []string{"Proposal", "commit certificate"} {
 		require.InDelta(t, int(duration/retransmissionInterval), counts[kind], 3, kind)
 	}
+}
+
+// The time bound and the allowance together exceed the period, so a header can be dated into the slot after that
+// of its anchors. The coordinator ends each batch as that slot starts, within two delay bounds of the anchors.
+func TestCoordinatorThatPostdatesIntoNextSlotLosesItsRole(t *testing.T) {
+	t.Parallel()
+	s := startAttackedCluster(t, 1, func(scenario *Scenario) { scenario.Parameters.MaxTimeErrorMillis = 400 })
+	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+		isHeld := s.members[to].isLiar && getMessageKind(message) == "commit vote"
+		if isHeld {
+			holdMessage(s, (s.now + s.getPeriod()).Truncate(s.getPeriod()), from, to, message)
+		}
+		return isHeld
+	}})
+	setBehaviours(t, s, "postdated_proposal")
+	report := measurePace(s, 40, isAnyMember)
+	requireNoViolation(t, s)
+	require.Equal(t, []int{1, report.slotCount - 1}, []int{report.lyingBatchCount, report.batchCount}, "%s", report)
+}
+
+// No commit vote arrives, so one repeat follows another, and the commit vote of each stays useful.
+func TestRunOfRepeatsKeepsCommitVotesWithinDatagramBudget(t *testing.T) {
+	t.Parallel()
+	s := startCluster(t, NewRegionalScenario(1, 7))
+	sender, collector, budget := s.members[0].id, s.members[regionCount].id, admission.NewController(s.getPeriod(), len(s.members))
+	worstVerdict := admission.DatagramOrdinary
+	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+		if from == sender && to == collector {
+			worstVerdict = max(worstVerdict, budget.ChargeDatagram(s.now, from))
+		}
+		return getMessageKind(message) == "commit vote"
+	}})
+	s.runFor(30 * time.Second)
+	requireNoViolation(t, s)
+	require.Greater(t, s.counts["repeat"], 50)
+	require.Less(t, worstVerdict, admission.DatagramExcess)
 }
