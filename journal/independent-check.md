@@ -81,6 +81,46 @@ A run of 31 members on `bf9e221` (seed 3676221975) had no violation, and found a
 
 No rule covers a dropped ticket, the cost of a failed coordinator, or overload, and the plan never delays commit votes. Those rest on the simulator and the scenarios.
 
+## New strategies against the rebuilt round
+
+A model that wrote none of the code read it against each promise, and wrote the strategies below. The result is model-reviewed. None certified two headers, moved a time
+beyond its bound or chose a leader. Each test of a fault failed before its fix. The first six tests are in `internal/lab/sim/coalition_test.go`.
+
+| Strategy | Before | Fix | After | Test |
+| --- | --- | --- | --- | --- |
+| With a time bound of 400 ms, date each header into the next slot, and end the batch just within two delay bounds. | 20 batches in 40 slots; the coordinator kept its role | Complain of such a header too. | 39 batches | `CoordinatorThatPostdatesIntoNextSlotLosesItsRole` |
+| Show each honest member another rotation, then fail two rounds as the epoch starts. Every retry named a set that the voters refused. | a gap of 6.5 s at 13 members; by computation up to 56 s | Only every second attempt names a set that was not disseminated. | 0.86 s | `DivergentRotationsDoNotStallRetries` |
+| On a local network, a slow coordinator's four successors discard the complaints. By computation, one epoch in 270 starts that way. | it kept its role for all 40 slots | One more recipient, which differs in each round. | all five replaced after 14 batches | `ByzantineSuccessorsCannotDiscardEveryComplaint` |
+| Honest members are 1 s apart, and Byzantine ones hasten each skip certificate over fast links. | no fault: a batch in attempt 26, after 15 s. Without the one whole bound in eight, none in 1,555 rounds. | | | `HastenedSkipCertificatesDoNotStopSlowNetwork` |
+| Repeat anchors, proposal requests and audit requests every 5 ms. | no fault: one answer of a kind in 20 ms, and one audit response | | | `RepeatedRequestsGetBoundedAnswers` |
+| Resign just after each batch, so that members skip before the next tickets are announced. | no fault: all anchors cite one ticket. They do not if a skip vote takes an early anchor before the slot. | | | `ResignationBeforeTicketsDoesNotLetSuccessorChooseLeader` |
+| After a reinstatement, send a conflicting vote to a node that is cut off from that handover. | dropped as the vote of an accused member | Keep the votes of a member set that is unknown or reinstates their sender. | kept | `node.AccusationThrottlesOnlyVotesAndWakeUpsUntilItEnds` |
+
+Naming the set only in the very attempt that certified the head was tried first. It kept the change from passing at 1 s one way.
+
+Seed 3984 of `TestSeeds` showed one more fault. In a run of repeats, every commit vote stayed in retransmission, and honest members expelled each other as flooders. Ending it
+three rounds later still flooded. Now only the latest is retransmitted (`RunOfRepeatsKeepsCommitVotesWithinDatagramBudget`).
+
+The remote signer and the observer were only read, because the simulator has neither. No way was found to obtain a conflicting or arbitrary signature.
+The draft of the observer accused a member on a leaked retired key while it lacked the handovers, and let each faulty source delay the repair of a gap by 10 s.
+
+### Costs that remain
+
+Every Byzantine member can request the audit of every proposal. The coordinator cannot tell those requests from needed ones, because a withheld ticket or seal gives them a valid reason.
+These are single runs of 8 slots, with withheld votes. The simulated uplink has 1 Gbit/s and one queue, so certificates wait behind the responses.
+
+| Members | Network | Wait p50 / p99, ms | With the requests |
+| --- | --- | --- | --- |
+| 300 | three regions | 117 / 139 | 118 / 139 |
+| 300 | local | 17 / 19 | 64 / 67 |
+| 1,000 | three regions | 108 / 118 | 281 / 401; every slot served, but 4 failed rounds |
+| 1,000 | local | 27 / 29 | 2,573 / 3,622; **1 batch in 8 slots** |
+
+Two more costs are computed and untested:
+
+- After a long stall, a Byzantine coordinator can show a postdated proposal to just enough members to prevent a complaint certificate. Its round then lasts up to 9.6 s.
+- The holder of the lowest ticket can give each member another valid proof of it. The coordinator then verifies 201 of them on its voting loop, in about 15 ms.
+
 ## Fuzzing
 
 Each of the 35 Go targets ran for 10 minutes on one core, for 23,000 to 7.6 million inputs. One failed: the frame decoder accepted an empty last chunk, so a frame had two encodings. It now refuses that, and passed another 10 minutes.

@@ -24,7 +24,7 @@ An offer is now sent again on each new link, and its age counts from the first. 
 
 ## Costs that remain
 
-- Each Byzantine member can fetch one audit response in every round. By computation, that is up to 0.9 Gbit/s from a coordinator of 1,000 members, in the bulk lane.
+- Each Byzantine member can fetch one audit response in every round. [Simulated](independent-check.md#costs-that-remain), that saturates a coordinator's 1 Gbit/s at 1,000 members.
 - Each can make the coordinator verify one citation and two anchors in a round on its voting loop, each with a fresh ticket proof: about 0.1 s for 333, by computation.
 - With `AsksQuorumFirst`, slow voters of the first quorum can delay both phases until just before the hedge: a wait of 179 ms, with no slot missed. At 0fbfac0 they were replaced, and the median stayed under 40 ms.
 - A coordinator may use a ticket or seal that no selected anchor cites, or raise the time to the slot's start, before a quorum has upgraded. A member of 0fbfac0 refuses that only if it audits.

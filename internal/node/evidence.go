@@ -87,9 +87,18 @@ func (n *node) newEvidenceService() (*evidenceService, error) {
 // observeMessage sees each decoded message of size bytes, on the goroutine that read it.
 func (service *evidenceService) observeMessage(from protocol.MemberID, message *wire.Message, size int) {
 	// Other messages of an accused member may cite another member's seal.
-	if _, isVote := message.Body.(*wire.Vote); evidence.CarriesStatement(message.Body) && (!isVote || !service.accused.IsAccused(from)) {
+	if vote, isVote := message.Body.(*wire.Vote); evidence.CarriesStatement(message.Body) && (!isVote || !service.isAccusedIn(from, vote.Statement.MemberSetHash)) {
 		service.inbox.pushReceived(receivedEvidence{from: from, body: message.Body}, size)
 	}
+}
+
+// isAccusedIn is false if the member set may have reinstated id, which this node learns late during a partition.
+func (service *evidenceService) isAccusedIn(id protocol.MemberID, memberSetHash protocol.Hash) bool {
+	if !service.accused.IsAccused(id) {
+		return false
+	}
+	number, isKnown := service.trust.FindSetNumber(memberSetHash)
+	return isKnown && (number == 0 || service.trust.FindReinstatement(id, number-1) != number)
 }
 
 // handleFrame takes a frame of the evidence lane, on its link's goroutine. That of an accused member waits for the next pass.

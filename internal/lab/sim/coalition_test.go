@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -152,7 +153,7 @@ func TestRunOfRepeatsKeepsCommitVotesWithinDatagramBudget(t *testing.T) {
 	sender, collector, budget := s.members[0].id, s.members[regionCount].id, admission.NewController(s.getPeriod(), len(s.members))
 	worstVerdict := admission.DatagramOrdinary
 	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
-		if from == sender && to == collector {
+		if isStream := message.IsBulk() || getMessageKind(message) == "SyncRequest"; from == sender && to == collector && !isStream {
 			worstVerdict = max(worstVerdict, budget.ChargeDatagram(s.now, from))
 		}
 		return getMessageKind(message) == "commit vote"
@@ -161,4 +162,34 @@ func TestRunOfRepeatsKeepsCommitVotesWithinDatagramBudget(t *testing.T) {
 	requireNoViolation(t, s)
 	require.Greater(t, s.counts["repeat"], 50)
 	require.Less(t, worstVerdict, admission.DatagramExcess)
+}
+
+// Each Byzantine coordinator resigns as soon as it has certified a batch, before the next tickets are announced.
+// Early anchors that went with those skip votes would let its successor choose the leader.
+func TestResignationBeforeTicketsDoesNotLetSuccessorChooseLeader(t *testing.T) {
+	t.Parallel()
+	const resignationCount = 6
+	s := startWithLyingCoordinators(t, getClusterSize(), resignationCount+1, localArea)
+	setBehaviours(t, s, "withheld_tickets")
+	citedTickets := make(map[protocol.TicketClaim]bool)
+	s.addFilter(filter{isDropped: func(from, _ protocol.MemberID, message *wire.Message) bool {
+		if anchor, isAnchor := message.Body.(*wire.Anchor); isAnchor && s.members[from].isHonest() {
+			citedTickets[*cmp.Or(anchor.Ticket, new(protocol.TicketClaim))] = true
+		}
+		return false
+	}})
+	for range resignationCount {
+		parent := s.getHead()
+		s.runUntil(2*s.getPeriod(), func() bool { return s.getHead() != parent })
+		require.Len(t, citedTickets, 1, "batch=%d", parent.Batch+1)
+		s.runFor(s.getPeriod() / 50)
+		clear(citedTickets)
+		skipCount := s.counts["skip quorum"]
+		for _, recipient := range s.members {
+			s.members[s.getHead().Coordinator].sendBody(new(wire.Resignation), wire.DeliveryStream, recipient.id)
+		}
+		s.runFor(s.getPeriod() / 10)
+		require.Equal(t, skipCount+1, s.counts["skip quorum"])
+	}
+	requireNoViolation(t, s)
 }
