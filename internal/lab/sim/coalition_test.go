@@ -74,7 +74,6 @@ func TestByzantineSuccessorsCannotDiscardEveryComplaint(t *testing.T) {
 	require.NotEqual(t, coordinator, s.getHead().Coordinator, "%s", report)
 }
 
-
 // Honest members are a second apart, so a batch takes eight attempts. Byzantine members have fast links, over which they
 // end each round as soon as some honest members skip it. The skip latencies then suggest a fast network.
 func TestHastenedSkipCertificatesDoNotStopSlowNetwork(t *testing.T) {
@@ -97,7 +96,7 @@ func TestHastenedSkipCertificatesDoNotStopSlowNetwork(t *testing.T) {
 	t.Logf("attemptCount=%d time=%s", s.getHead().Round-parent.Round, s.now)
 }
 
-// A Byzantine member repeats three requests to the coordinator, within the burst of its datagram budget.
+// A Byzantine member repeats three requests to the coordinator, within the budget of its link.
 func TestRepeatedRequestsGetBoundedAnswers(t *testing.T) {
 	t.Parallel()
 	const requestInterval, retransmissionInterval = 5 * time.Millisecond, 20 * time.Millisecond
@@ -115,9 +114,9 @@ func TestRepeatedRequestsGetBoundedAnswers(t *testing.T) {
 	s.runUntil(s.getPeriod(), func() bool { return proposal != nil })
 	header, duration := &proposal.Header, s.getPeriod()*4/5
 	for range duration / requestInterval {
-		sender.sendBody(&wire.Anchor{Anchor: protocol.Anchor{Batch: header.Batch, Round: header.Round}}, wire.DeliveryDatagram, coordinator)
-		sender.sendBody(&wire.ProposalRequest{Round: header.Round - 1}, wire.DeliveryDatagram, coordinator)
-		sender.sendBody(&wire.AuditRequest{HeaderHash: proposal.Statement.HeaderHash}, wire.DeliveryDatagram, coordinator)
+		sender.sendBody(&wire.Anchor{Anchor: protocol.Anchor{Batch: header.Batch, Round: header.Round}}, wire.DeliveryStream, coordinator)
+		sender.sendBody(&wire.ProposalRequest{Round: header.Round - 1}, wire.DeliveryStream, coordinator)
+		sender.sendBody(&wire.AuditRequest{HeaderHash: proposal.Statement.HeaderHash}, wire.DeliveryStream, coordinator)
 		s.runFor(requestInterval)
 	}
 	requireNoViolation(t, s)
