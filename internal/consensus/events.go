@@ -184,6 +184,9 @@ func (e *Engine) SetCandidates(now Instant, candidates []Candidate) {
 	e.followChanges(nil)
 }
 
+// SetStandingOut stops or resumes the announcement of this member's tickets. It changes no validity rule.
+func (e *Engine) SetStandingOut(isStandingOut bool) { e.payload.Tickets.IsStandingOut = isStandingOut }
+
 // AddConviction supplies a verified proof against accused.
 func (e *Engine) AddConviction(now Instant, accused protocol.MemberID, evidence *protocol.Evidence) {
 	e.setTime(now)

@@ -144,7 +144,11 @@ func (n *node) openMesh() (transport.Network, error) {
 // SendMessage may be called from any task. It never blocks.
 func (links *peerLinks) SendMessage(message *wire.Message, recipients ...protocol.MemberID) {
 	links.admission.RecordSend(message.Body, recipients)
-	links.sendFrame(encodeMessage(message, wire.DeliveryStream), recipients...)
+	frame := encodeMessage(message, wire.DeliveryStream)
+	if _, isHistory := message.Body.(*wire.HistoryResponse); isHistory && links.getPath(recipients[0]).Version >= wire.Version2 {
+		links.admission.ExemptHistoryResponse(recipients[0], len(frame.Payload))
+	}
+	links.sendFrame(frame, recipients...)
 }
 
 func encodeMessage(message *wire.Message, delivery wire.Delivery) transport.Frame {

@@ -57,6 +57,7 @@ func (metrics *nodeMetrics) collectStatus(samples scrape) {
 	samples.addGauge("laketon_batch", "The latest certified batch.", float64(status.Batch))
 	samples.addGauge("laketon_certificate_age_seconds", "Time since this node verified a new certificate, or since it started.", metrics.services.survey.getCertificateAge().Seconds())
 	samples.addGauge("laketon_coordinating", "1 while this member coordinates the current round.", convertFlag(status.Coordinator == status.Member))
+	samples.addGauge("laketon_standing_out", "1 while this member stands out of the leader lottery.", convertFlag(metrics.services.lottery.IsStandingOut()))
 	samples.addGauge("laketon_members", "Members in the current set.", float64(verifier.GetMemberCount()))
 	samples.addGauge("laketon_quorum_size", "Votes that a certificate needs.", float64(verifier.QuorumSize))
 	samples.addGauge("laketon_fault_limit", "Members that may be faulty.", float64(protocol.ComputeFaultLimit(verifier.GetMemberCount())))

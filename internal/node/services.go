@@ -23,6 +23,7 @@ type services struct {
 	membership   *membershipService
 	evidence     *evidenceService
 	stamps       *stampService
+	lottery      *lotterySetting
 	threads      *hosttuning.ThreadScaler
 	garbage      *hosttuning.GarbageScheduler
 
@@ -48,6 +49,9 @@ func (n *node) createServices() (err error) {
 		return err
 	}
 	if s.evidence, err = n.newEvidenceService(); err != nil {
+		return err
+	}
+	if s.lottery, err = n.loadLotterySetting(); err != nil {
 		return err
 	}
 	s.stamps = n.newStampService()

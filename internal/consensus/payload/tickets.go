@@ -57,6 +57,8 @@ type Tickets struct {
 	early local.PeerMap[[2]earlyTicket]
 	// verifiedKeySet is the member set in which a proof by the signer has verified.
 	verifiedKeySet protocol.Hash
+	// IsStandingOut keeps the tickets that this member draws from now on out of their elections.
+	IsStandingOut bool
 }
 
 // findElection returns nil unless batch is one of the next two and in the current member set.
@@ -119,6 +121,10 @@ func (t *Tickets) VerifyEligible(claim protocol.TicketClaim) *verify.Ticket {
 // GetLowest returns the lowest known ticket for the next batch, or nil, and whether this member has drawn its own.
 func (t *Tickets) GetLowest() (lowest *verify.Ticket, isDrawn bool) {
 	current := t.findElection(t.member.Child.Batch)
+	if current.lowest == nil && !t.member.IsConvicted(t.member.Self.ID) {
+		// A member that stands out cites its own as a last resort, so that a batch always has a leader.
+		return current.own, current.isDrawn
+	}
 	return current.lowest, current.isDrawn
 }
 
@@ -169,8 +175,9 @@ func (t *Tickets) HandleProof(result signer.UnloggedResult) {
 		current.cache[claim] = verify.TrustOwnTicket(m.Verifier, claim)
 	}
 	if current.own, current.isDrawn = t.verifyClaim(current, claim), true; current.own != nil && !m.IsConvicted(m.Self.ID) {
-		t.verifiedKeySet = result.MemberSetHash
-		current.addTicket(current.own)
+		if t.verifiedKeySet = result.MemberSetHash; !t.IsStandingOut {
+			current.addTicket(current.own)
+		}
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -175,7 +176,7 @@ func (c *cluster) updateMember(index int) error {
 			return err
 		}
 	}
-	return c.useArchive(index, func(stored *archive.Archive) error {
+	err := c.useArchive(index, func(stored *archive.Archive) error {
 		for index := range c.checkpoint.Commits {
 			if err := stored.PutCertificate(&c.checkpoint.Commits[index]); err != nil {
 				return err
@@ -184,4 +185,25 @@ func (c *cluster) updateMember(index int) error {
 		return errors.Join(stored.SaveCheckpoint(codec.Encode(&c.checkpoint)),
 			handoverlog.RecordValidatedGenesis(member.DataDirectory, seeds.Identity[:], c.genesis, c.trust.ListHandovers()...))
 	})
+	configuration, loadErr := config.Load(member.ConfigFile)
+	if err = errors.Join(err, loadErr); err != nil {
+		return err
+	}
+	return c.raiseVoteLogFloor(c.firms[index], configuration)
+}
+
+// raiseVoteLogFloor accounts for the votes in the generated certificates, which would otherwise show that the log is incomplete.
+func (c *cluster) raiseVoteLogFloor(f *firm, configuration *config.Config) (err error) {
+	var copies [2]signer.File
+	for index, path := range configuration.GetVoteLogPaths() {
+		if copies[index], err = signer.OpenLogFile(path); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, copies[index].Close()) }()
+	}
+	log, err := signer.Open(c.genesis.NetworkID, f.keys, copies, signer.Options{OwnerKey: f.owner.GetPublicKey()})
+	if err != nil {
+		return err
+	}
+	return log.RecordHorizon(signer.Position{SetNumber: c.headVerifier.MemberSet.Number, Round: c.head.Round})
 }

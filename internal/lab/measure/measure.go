@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
 )
@@ -41,6 +42,9 @@ func MeasureCluster(ctx context.Context, manifest *devnet.Manifest, duration tim
 		return nil, fmt.Errorf("the network starts at %s, expected a time in the past", genesis.StartTime)
 	}
 	honest := slices.DeleteFunc(slices.Clone(manifest.Members), func(member devnet.Member) bool { return member.IsByzantine })
+	if nodes, err := client.New(trust, manifest.ListAPIURLs()...); err == nil {
+		_, _ = nodes.GetLatestBatch(ctx) // It verifies an old network's handovers ahead of the window. The recorder reports failures.
+	}
 	recorder := StartRecorder(ctx, trust, honest)
 	live := recorder.ListMembers()
 	window := NewWindow(genesis.GetDecoded(), time.Now(), duration)

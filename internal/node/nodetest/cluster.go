@@ -54,6 +54,12 @@ func CreateCluster(t testing.TB, memberCount int, parameters protocol.Parameters
 	addresses, err := devnet.AssignLoopbackAddresses(memberCount, 0)
 	require.NoError(t, err)
 	require.NoError(t, devnet.CreateDirectory(t.Context(), directory, addresses, parameters))
+	return LoadCluster(t, directory)
+}
+
+// LoadCluster returns the stopped cluster in directory.
+func LoadCluster(t testing.TB, directory string) *Cluster {
+	t.Helper()
 	manifest, err := devnet.BuildManifest(directory)
 	require.NoError(t, err)
 	cluster := &Cluster{GenesisFile: manifest.GenesisFile, t: t}
