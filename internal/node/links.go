@@ -23,6 +23,8 @@ type peerLinks struct {
 	// network and admission are set before any service runs.
 	network   transport.Network
 	admission *admission.Controller
+	// opening holds back the answers of link readers, which start before network is set.
+	opening sync.WaitGroup
 	// isCollecting is set while the engine collects votes, for which it needs a link to every member.
 	isCollecting atomic.Bool
 
@@ -97,6 +99,8 @@ func (n *node) openNetwork() (err error) {
 		}
 		return listener.Close()
 	}
+	n.links.opening.Add(1)
+	defer n.links.opening.Done()
 	if n.links.network, err = n.openMesh(); err == nil {
 		n.closers = append(n.closers, n.links.network.Close)
 	}
@@ -141,8 +145,9 @@ func (n *node) openMesh() (transport.Network, error) {
 	return mesh, nil
 }
 
-// SendMessage may be called from any task. It never blocks.
+// SendMessage may be called from any task. Once the network is open, it never blocks.
 func (links *peerLinks) SendMessage(message *wire.Message, recipients ...protocol.MemberID) {
+	links.opening.Wait()
 	links.admission.RecordSend(message.Body, recipients)
 	frame := encodeMessage(message, wire.DeliveryStream)
 	if _, isHistory := message.Body.(*wire.HistoryResponse); isHistory && links.getPath(recipients[0]).Version >= wire.Version2 {

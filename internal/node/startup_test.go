@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -12,6 +13,9 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/transport"
+	"laketon.example/laketon/internal/wire"
 )
 
 func fetchBody(t require.TestingT, url string) []byte {
@@ -48,4 +52,19 @@ func TestStartErrorsNameTheirSetting(t *testing.T) {
 		require.Error(t, err)
 		assert.Regexp(t, expected, err.Error())
 	}
+}
+
+func TestAnswerRequestThatArrivesWhileNetworkOpens(t *testing.T) {
+	t.Parallel()
+	cluster, isHandled := nodetest.CreateCluster(t, 4, nodetest.GetParameters()), make(chan struct{})
+	cluster.Members[0].Environment.OpenNetwork = func(networkConfig transport.Config) (transport.Network, error) {
+		go func() {
+			defer close(isHandled)
+			networkConfig.Handler.HandleFrame(1, transport.LaneVoting, codec.Encode(&wire.Message{Body: new(wire.ClockRequest)}))
+		}()
+		time.Sleep(100 * time.Millisecond) // It widens the race.
+		return transport.NewMesh(networkConfig)
+	}
+	cluster.StartAll()
+	<-isHandled
 }
