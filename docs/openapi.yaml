@@ -249,6 +249,25 @@ paths:
         "409": {$ref: "#/components/responses/InvalidChange"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/lottery:
+    get:
+      operationId: getLottery
+      summary: Whether the member stands out of the leader lottery
+      responses:
+        "200": {$ref: "#/components/responses/Lottery"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setLottery
+      summary: Stand out of the leader lottery, or take part again
+      security: [{token: []}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Lottery"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Lottery"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/genesis:
     get:
       operationId: getGenesis
@@ -330,6 +349,9 @@ components:
       schema: {type: string, example: 5s}
 
   responses:
+    Lottery:
+      description: The node's setting, which lasts across restarts.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Lottery"}}}
     Certificate:
       description: The leader certificate.
       content: {application/json: {schema: {$ref: "#/components/schemas/Certificate"}}}
@@ -358,6 +380,12 @@ components:
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
   schemas:
+    Lottery:
+      type: object
+      required: [standing_out]
+      additionalProperties: false
+      properties:
+        standing_out: {type: boolean}
     Hex: {type: string, pattern: "^([0-9a-fA-F]{2})+$"}
     Hash: {type: string, pattern: "^[0-9a-fA-F]{64}$"}
     NullableHash: {type: string, nullable: true, pattern: "^[0-9a-fA-F]{64}$"}

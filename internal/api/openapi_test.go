@@ -238,6 +238,13 @@ func (description *apiDescription) checkMembership(cluster *nodetest.Cluster) {
 	submitDocument := func(path string, body any) int {
 		return description.checkExchange(nodeURL, exchange{method: http.MethodPost, path: path, body: string(document.Encode(body)), token: token})
 	}
+	for call, expected := range map[exchange]int{
+		{path: "/v1/lottery"}: http.StatusOK,
+		{method: http.MethodPut, path: "/v1/lottery", body: `{"standing_out": true}`}:                http.StatusUnauthorized,
+		{method: http.MethodPut, path: "/v1/lottery", body: `{"standing_out": false}`, token: token}: http.StatusOK,
+	} {
+		assert.Equal(t, expected, description.checkExchange(nodeURL, call))
+	}
 	require.Equal(t, http.StatusOK, submitDocument("/v1/members/changes", document.NewChange(change)))
 	for range 20 * parameters.EpochLength {
 		if cluster.WaitForProgress(0, 1).GetDecoded().Header.MemberSetHash != verifier.MemberSetHash {
