@@ -15,6 +15,9 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
+// maxPendingProbeCount bounds the answers that peers can put ahead of a vote. Every linked peer repeats a real probe.
+const maxPendingProbeCount = 8
+
 // remoteSigning passes the engine's certificates and requests to the signer during one lease. Its methods run on the voting loop.
 type remoteSigning struct {
 	logger    *slog.Logger
@@ -31,8 +34,9 @@ type remoteSigning struct {
 	handoverCount int
 	sentProgress  wire.Progress
 	// reportedProgress is set if the signer turned out to be behind sentProgress.
-	reportedProgress atomic.Pointer[wire.Progress]
-	isTimingWrite    atomic.Bool
+	reportedProgress  atomic.Pointer[wire.Progress]
+	isTimingWrite     atomic.Bool
+	pendingProbeCount atomic.Int32
 }
 
 func (r *remoteSigning) requestSignatures(actions *consensus.Actions) {
@@ -57,9 +61,7 @@ func (r *remoteSigning) requestSignatures(actions *consensus.Actions) {
 	}
 	// These need no disk, so they go first.
 	for _, request := range actions.UnloggedRequests {
-		r.session.SignUnlogged(request, func(result signer.UnloggedResult, err error) {
-			r.handleResult(err, func(engine *consensus.Engine, now consensus.Instant) { engine.HandleUnlogged(now, result) })
-		})
+		r.sendUnlogged(request)
 	}
 	for _, request := range actions.SignRequests {
 		r.sendStatement(request)
@@ -103,6 +105,21 @@ func (r *remoteSigning) sendHorizon(horizon signer.Position, floor *signer.Posit
 
 func (r *remoteSigning) handleSummary(summary signer.Summary, err error) {
 	r.handleResult(err, func(*consensus.Engine, consensus.Instant) { *r.voteLog = summary })
+}
+
+func (r *remoteSigning) sendUnlogged(request signer.UnloggedRequest) {
+	if request.ProbeAnswer != nil {
+		if r.pendingProbeCount.Load() >= maxPendingProbeCount {
+			return
+		}
+		r.pendingProbeCount.Add(1)
+	}
+	r.session.SignUnlogged(request, func(result signer.UnloggedResult, err error) {
+		if request.ProbeAnswer != nil {
+			r.pendingProbeCount.Add(-1)
+		}
+		r.handleResult(err, func(engine *consensus.Engine, now consensus.Instant) { engine.HandleUnlogged(now, result) })
+	})
 }
 
 func (r *remoteSigning) sendStatement(request signer.Request) {

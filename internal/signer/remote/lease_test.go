@@ -1,6 +1,8 @@
 package remote
 
 import (
+	"crypto/x509"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -85,4 +87,16 @@ func TestStandbyMayCallNoMethodThatSignsOrChangesState(t *testing.T) {
 		}
 	}
 	require.Equal(t, []method{methodHeartbeat, methodListKeys, methodShowCertificate, methodFollowChain}, actual)
+}
+
+func TestSessionLimitAppliesToEachCertificate(t *testing.T) {
+	s := &server{sessions: make(map[*contender]*serverSession)}
+	addSession := func(certificate string) error {
+		return s.addSession(&serverSession{certificate: &x509.Certificate{Raw: []byte(certificate)}, logger: slog.New(slog.DiscardHandler)})
+	}
+	for range maxSessionCount {
+		require.NoError(t, addSession("primary"))
+	}
+	require.ErrorContains(t, addSession("primary"), "8 connections already")
+	require.NoError(t, addSession("standby"))
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -22,7 +23,8 @@ import (
 const (
 	// maxAnonymousCount bounds the connections in a handshake, and leaves descriptors for the files.
 	maxAnonymousCount = 256
-	maxSessionCount   = 8
+	// maxSessionCount applies to each certificate, so that one node cannot lock out another.
+	maxSessionCount = 8
 	// callTimeout ends a session whose peer neither sends nor receives, or in which a call gets no response.
 	callTimeout = 5 * time.Second
 	// orderedQueueLength bounds a session's calls that wait for the guard. The signer stops reading while it is full.
@@ -56,8 +58,9 @@ type server struct {
 // serverSession is one node's connection. It ends when the node loses the lease, so no call outlives its lease.
 type serverSession struct {
 	contender
-	connection *tls.Conn
-	logger     *slog.Logger
+	connection  *tls.Conn
+	certificate *x509.Certificate
+	logger      *slog.Logger
 }
 
 // closeConnection does not wait for a TLS alert to be sent.
@@ -86,11 +89,22 @@ func (s *server) admitSession(session *serverSession) error {
 	if err := errors.Join(session.connection.SetDeadline(time.Now().Add(callTimeout)), session.connection.Handshake()); err != nil {
 		return err
 	}
-	session.logger = session.logger.With("subject", session.connection.ConnectionState().PeerCertificates[0].Subject.String())
+	session.certificate = session.connection.ConnectionState().PeerCertificates[0]
+	session.logger = session.logger.With("subject", session.certificate.Subject.String())
+	return s.addSession(session)
+}
+
+func (s *server) addSession(session *serverSession) error {
 	s.leaseMutex.Lock()
 	defer s.leaseMutex.Unlock()
-	if len(s.sessions) == maxSessionCount {
-		return fmt.Errorf("%d nodes are connected already", maxSessionCount)
+	sessionCount := 0
+	for _, other := range s.sessions {
+		if other.certificate.Equal(session.certificate) {
+			sessionCount++
+		}
+	}
+	if sessionCount == maxSessionCount {
+		return fmt.Errorf("certificate %q has %d connections already", session.certificate.Subject, maxSessionCount)
 	}
 	s.sessions[&session.contender], s.lease.contenders = session, append(s.lease.contenders, &session.contender)
 	session.logger.Info("node connected")
