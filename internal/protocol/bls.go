@@ -51,6 +51,21 @@ func newVoteKeys(decodeKeys func() []*curve.G2) *voteKeys {
 	return &voteKeys{getKeys: getKeys, getSum: sync.OnceValue(func() *curve.G2 { return new(curve.SumG2(getKeys())) })}
 }
 
+// inheritSum returns a copy of v whose sum is that of previous, corrected for the keys that differ.
+func (v *voteKeys) inheritSum(previous *voteKeys) *voteKeys {
+	if previous == nil || len(previous.getKeys()) != len(v.getKeys()) {
+		return v
+	}
+	terms := []*curve.G2{previous.getSum()}
+	for index, key := range v.getKeys() {
+		if replaced := previous.getKeys()[index]; *replaced != *key {
+			terms = append(terms, key, new(curve.G2).Neg(replaced))
+		}
+	}
+	sum := curve.SumG2(terms)
+	return &voteKeys{getKeys: v.getKeys, getSum: func() *curve.G2 { return &sum }}
+}
+
 func (v *voteKeys) isMajority(signers Bitmap) bool {
 	return signers.CountMembers() > len(v.getKeys())/2
 }

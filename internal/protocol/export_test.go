@@ -34,3 +34,6 @@ func IsPrecomputed(v *Verifier, statement Statement) bool {
 	key := v.Scheme.(*curveScheme).lastVerified.Load()
 	return key != nil && key.findLoop(statement.BuildMessage(v.NetworkID)) != nil
 }
+
+// AddRun is the batch check alone, without the single checks that follow its failure.
+func (store *TrustStore) AddRun(run []*Handover) bool { return store.addRun(run) }

@@ -127,13 +127,14 @@ func (set *MemberSet) validateSuccessor(next *MemberSet) error {
 		return fmt.Errorf("seal_lag=%d, expected %d: it is fixed at genesis", next.Parameters.SealLag, set.Parameters.SealLag)
 	}
 	nextID := set.NextMemberID
-	for _, member := range next.Members {
+	for index := range next.Members {
+		member := &next.Members[index]
 		switch previous := set.FindMember(member.ID); {
 		case previous == nil && member.ID != nextID:
 			return fmt.Errorf("joining member %q has id=%d, expected %d: ids are consecutive and never reused", member.Name, member.ID, nextID)
 		case previous == nil:
 			nextID++
-		case *previous != member:
+		case *previous != *member:
 			if err := previous.validateReplacement(&member.MemberRecord); err != nil {
 				return err
 			}

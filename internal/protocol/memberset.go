@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"encoding"
 	"fmt"
 	"slices"
 	"time"
@@ -144,9 +145,10 @@ func (set *MemberSet) validateStructure() error {
 	if err := set.Parameters.Validate(); err != nil {
 		return err
 	}
-	names := make(map[string]bool)
-	keyHolders := make(map[string]string)
-	for index, member := range set.Members {
+	names := make(map[string]bool, len(set.Members))
+	edwardsHolders, voteHolders := make(map[PublicKey]uint16, 3*len(set.Members)), make(map[VoteKey]uint16, len(set.Members))
+	for index := range set.Members {
+		member := &set.Members[index]
 		if member.ID >= set.NextMemberID || index > 0 && member.ID <= set.Members[index-1].ID {
 			return fmt.Errorf("member %q has id=%d, expected ascending ids below %d", member.Name, member.ID, set.NextMemberID)
 		}
@@ -154,13 +156,26 @@ func (set *MemberSet) validateStructure() error {
 			return fmt.Errorf("name %q is duplicated", member.Name)
 		}
 		names[member.Name] = true
-		for _, key := range [][]byte{member.OwnerKey[:], member.IdentityKey[:], member.TicketKey[:], member.VoteKey[:]} {
-			if holder, isUsed := keyHolders[string(key)]; isUsed {
-				return fmt.Errorf("key %x of member %q is duplicated: member %q already uses it", key, member.Name, holder)
-			}
-			keyHolders[string(key)] = member.Name
+		if err := cmp.Or(
+			claimKey(set, edwardsHolders, member.OwnerKey, index), claimKey(set, edwardsHolders, member.IdentityKey, index),
+			claimKey(set, edwardsHolders, member.TicketKey, index), claimKey(set, voteHolders, member.VoteKey, index),
+		); err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+// claimKey records in holders that the member at index uses key, unless one already does.
+func claimKey[Key interface {
+	PublicKey | VoteKey
+	encoding.TextMarshaler
+}](set *MemberSet, holders map[Key]uint16, key Key, index int) error {
+	if holder, isUsed := holders[key]; isUsed {
+		text, _ := key.MarshalText()
+		return fmt.Errorf("key %s of member %q is duplicated: member %q already uses it", text, set.Members[index].Name, set.Members[holder].Name)
+	}
+	holders[key] = uint16(index)
 	return nil
 }
 

@@ -91,7 +91,15 @@ func (domain Domain) ComputeHash(values ...codec.Value) Hash {
 	var hash Hash
 	codec.UseEncoding(func(encoded []byte) {
 		var buffer [1024]byte // A header's message fits, and stays on the stack.
-		hash = sha256.Sum256(append(append(append(buffer[:0], domain...), 0, Version), encoded...))
+		prefix := append(append(buffer[:0], domain...), 0, Version)
+		if len(prefix)+len(encoded) <= len(buffer) {
+			hash = sha256.Sum256(append(prefix, encoded...))
+			return
+		}
+		hasher := sha256.New()
+		hasher.Write(slices.Clone(prefix))
+		hasher.Write(encoded)
+		hash = Hash(hasher.Sum(nil))
 	}, values...)
 	return hash
 }

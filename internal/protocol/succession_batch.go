@@ -65,6 +65,7 @@ func validateStoredMembers(members []*storedMember) bool {
 func (chain setChain) verifySets(begin, end int) error {
 	var checks []aggregateCheck
 	var keys []curve.G2
+	var setKeys *voteKeys
 	for index := begin; index < end; index++ {
 		previous, _ := chain.getVerifier(index - 1)
 		deferred := &deferringScheme{Scheme: previous.Scheme}
@@ -75,8 +76,9 @@ func (chain setChain) verifySets(begin, end int) error {
 		if err != nil {
 			return err
 		}
+		setKeys = previous.Scheme.(*curveScheme).inheritSum(setKeys)
 		for _, check := range deferred.checks {
-			checks, keys = append(checks, check), append(keys, *previous.Scheme.(*curveScheme).sumKeys(check.signers))
+			checks, keys = append(checks, check), append(keys, *setKeys.sumKeys(check.signers))
 		}
 	}
 	if slices.Contains(keys, curve.G2{}) || !verifyWithSeparateKeys(checks, VoteCiphersuite, keys) {

@@ -185,3 +185,8 @@ func FuzzCheckpoint(f *testing.F) {
 		}
 	})
 }
+
+func TestBatchCheckAloneAcceptsValidHandovers(t *testing.T) {
+	network := getLongSuccession()[0]
+	require.True(t, copyGenesisStore(network).AddRun(network.Trust.ListHandovers()))
+}

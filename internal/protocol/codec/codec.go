@@ -38,8 +38,8 @@ func Encode(value Value) []byte {
 	return encoded
 }
 
-// maxPooledSize keeps the buffer of a bulk message out of encoders.
-const maxPooledSize = 64 << 10
+// maxPooledSize keeps the buffer of a bulk message out of encoders. A member set of 300 and a history response fit.
+const maxPooledSize = 256 << 10
 
 var encoders = sync.Pool{New: func() any { return new(Codec) }}
 
