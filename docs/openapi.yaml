@@ -158,6 +158,34 @@ paths:
                   receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/stamps/roots:
+    post:
+      operationId: stampRoot
+      summary: Certify the root of an observer's stamp tree
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [type, root]
+              properties:
+                type: {type: string, enum: [root_request]}
+                root: {$ref: "#/components/schemas/Hash"}
+      responses:
+        "200":
+          description: The canonical encodings of the paths from the root to a header, and of that header's certificate.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [type, paths, certificate]
+                properties:
+                  type: {type: string, enum: [root_inclusion]}
+                  paths: {$ref: "#/components/schemas/Hex"}
+                  certificate: {$ref: "#/components/schemas/Hex"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/evidence:
     get:
       operationId: listEvidence
@@ -408,7 +436,7 @@ components:
       type: object
       required: [state, reason, member, round, batch, coordinator, peer_count, clock_offset_ms, network_id]
       properties:
-        state: {type: string, enum: [voting, recovering, stalled, halted]}
+        state: {type: string, enum: [voting, following, recovering, stalled, halted]}
         reason: {type: string, description: Why the node is not voting.}
         member: {$ref: "#/components/schemas/MemberID"}
         round: {$ref: "#/components/schemas/Number"}

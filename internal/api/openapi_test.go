@@ -202,6 +202,7 @@ func (description *apiDescription) checkCluster(cluster *nodetest.Cluster) {
 	}
 	for _, call := range []exchange{
 		{path: "/readyz"}, {path: "/v1/time", query: "nonce=01"}, {method: http.MethodPost, path: "/v1/stamps", body: fmt.Sprintf(`{"digests": [%q]}`, digest)},
+		{method: http.MethodPost, path: "/v1/stamps/roots", body: fmt.Sprintf(`{"type": "root_request", "root": %q}`, digest)},
 	} {
 		description.retryExchange(func() (string, exchange) {
 			cluster.WaitForProgress(0, 1)

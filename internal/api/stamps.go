@@ -17,6 +17,7 @@ import (
 const (
 	// maxStampBodySize admits document.MaxDigestCount digests, indented and in UTF-16.
 	maxStampBodySize = 256 << 10
+	maxRootBodySize  = 1 << 10
 	// maxWaitingLeafCount leaves half of the pool for the leaves of revoked requests.
 	maxWaitingLeafCount = stamp.MaxPendingLeafCount / 2
 	// minEncodedDigestSize is that of a digest in a request body: hex, two quotes and a comma.
@@ -50,6 +51,7 @@ func (server *Server) addStampRoutes() {
 	}
 	server.addRoutes("/v1/time", routes{http.MethodGet: server.admitStampRequests(server.handleTime)})
 	server.addRoutes("/v1/stamps", routes{http.MethodPost: server.admitStampRequests(server.handleStamps)})
+	server.addRoutes("/v1/stamps/roots", routes{http.MethodPost: server.admitStampRequests(server.handleRoot)})
 }
 
 // mayWait lets caller displace a waiting request only if another holds twice as many.
@@ -155,6 +157,21 @@ func (server *Server) handleStamps(response http.ResponseWriter, request admitte
 		leaves[index] = protocol.NewDigestLeaf(digest)
 	}
 	return server.serveReceipts(response, request, leaves, `{"type":"`+string(document.TypeReceiptList)+`","receipts":[`, "]}\n")
+}
+
+func (server *Server) handleRoot(response http.ResponseWriter, request admittedRequest) error {
+	body, err := parseBody(request.Request, maxRootBodySize, document.ParseRootRequest)
+	if err != nil {
+		return err
+	}
+	server.extendWriteDeadline(response, server.getRequestTimeout())
+	pending, err := server.waitForInclusion(request, []protocol.StampLeaf{{Kind: protocol.LeafRoot, Value: string(body.Root[:])}})
+	if err != nil {
+		return err
+	}
+	inclusion := pending.GetInclusion()
+	server.writeJSON(response, encodeLine(document.NewRootInclusion(inclusion.Certificate, append(protocol.PathChain{pending.BuildPath(0)}, inclusion.Paths...))))
+	return nil
 }
 
 // serveReceipts waits until a header covers leaves, and sends their receipts between prefix and suffix.

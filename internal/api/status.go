@@ -44,7 +44,7 @@ func (server *Server) handleHealth(response http.ResponseWriter, _ *http.Request
 }
 
 func (server *Server) handleReadiness(response http.ResponseWriter, request *http.Request) error {
-	if status := server.config.GetStatus(); status.State != document.StateVoting {
+	if status := server.config.GetStatus(); !status.State.IsReady() {
 		return newProblem(document.ProblemNotVoting, "state=%s reason=%q, expected state %s", status.State, status.Reason, document.StateVoting)
 	}
 	return server.handleHealth(response, request)

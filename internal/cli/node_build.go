@@ -19,7 +19,7 @@ import (
 )
 
 func newNodeCommands() []*cobra.Command {
-	return []*cobra.Command{newDevnetCommand(), newKeygenCommand(), newRunCommand(), newSignerCommand(), newRecoverCommand()}
+	return []*cobra.Command{newDevnetCommand(), newKeygenCommand(), newRunCommand(), newSignerCommand(), newRecoverCommand(), newObserveCommand(), newImportCommand()}
 }
 
 func newNodeMembersCommands() []*cobra.Command {

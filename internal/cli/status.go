@@ -23,7 +23,7 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status --node URL --genesis FILE",
 		Short: "Show a node's state and verify its latest batch",
 		Long: `Show a node's state and verify the certificate of its latest batch.
-The state is the node's own report and carries no signature. The exit status is 1 unless it is voting.`,
+The state is the node's own report and carries no signature. The exit status is 1 unless it is voting, or following for an observer.`,
 		Example: "  laketon status --node http://127.0.0.1:7001 --genesis genesis.json",
 		Args:    cobra.NoArgs,
 	}
@@ -55,7 +55,7 @@ The state is the node's own report and carries no signature. The exit status is 
 			state += fmt.Sprintf(" (%q)", status.Reason)
 		}
 		var refusal error
-		if status.State != document.StateVoting {
+		if !status.State.IsReady() {
 			refusal = MarkRefusal(fmt.Errorf("state=%s, expected voting", state))
 		}
 		return cmp.Or(output.PrintResult(result, `member        %d

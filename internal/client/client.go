@@ -118,8 +118,8 @@ func parseStatus(trust *protocol.TrustStore, data []byte) (*document.Status, err
 		return nil, fmt.Errorf("network_id=%s, expected %s: the node runs another network's genesis", status.NetworkID, expected)
 	}
 	switch status.State {
-	case document.StateVoting, document.StateRecovering, document.StateStalled, document.StateHalted:
+	case document.StateVoting, document.StateFollowing, document.StateRecovering, document.StateStalled, document.StateHalted:
 		return &status, nil
 	}
-	return nil, fmt.Errorf("state=%.80q, expected voting, recovering, stalled or halted", status.State)
+	return nil, fmt.Errorf("state=%.80q, expected voting, following, recovering, stalled or halted", status.State)
 }

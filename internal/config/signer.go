@@ -21,7 +21,7 @@ type Channel struct {
 
 // LoadTLSConfig reads the files, and returns a configuration for mutual TLS in either role.
 func (channel Channel) LoadTLSConfig() (*tls.Config, error) {
-	certificate, err := loadKeyPair("certificate", channel.CertificateFile, "private key", channel.KeyFile)
+	certificate, err := LoadKeyPair("certificate", channel.CertificateFile, "private key", channel.KeyFile)
 	if err != nil {
 		return nil, err
 	}

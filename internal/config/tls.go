@@ -15,11 +15,11 @@ func ReadPEMFile(path string) ([]byte, error) {
 
 // LoadAPICertificate reads the API's certificate chain and private key.
 func (config *Config) LoadAPICertificate() (tls.Certificate, error) {
-	return loadKeyPair("api_tls_certificate_file", config.APICertificateFile, "api_tls_key_file", config.APIKeyFile)
+	return LoadKeyPair("api_tls_certificate_file", config.APICertificateFile, "api_tls_key_file", config.APIKeyFile)
 }
 
-// loadKeyPair begins an error about one of the files with its label.
-func loadKeyPair(certificateLabel, certificateFile, keyLabel, keyFile string) (tls.Certificate, error) {
+// LoadKeyPair begins an error about one of the files with its label.
+func LoadKeyPair(certificateLabel, certificateFile, keyLabel, keyFile string) (tls.Certificate, error) {
 	chain, err := ReadPEMFile(certificateFile)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("%s: %w", certificateLabel, err)

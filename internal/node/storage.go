@@ -17,7 +17,7 @@ import (
 )
 
 // ArchiveDirectoryName is the archive's directory inside the data directory.
-const ArchiveDirectoryName = "archive"
+const ArchiveDirectoryName = archive.DirectoryName
 
 // lockDirectories keeps a second process away from both copies of the vote log.
 func (n *node) lockDirectories() error {

@@ -8,6 +8,8 @@ type State string
 // The states of a node.
 const (
 	StateVoting State = "voting"
+	// StateFollowing is that of an observer which holds a recent certificate.
+	StateFollowing State = "following"
 	// StateRecovering includes catching up.
 	StateRecovering State = "recovering"
 	// StateStalled means that the node sees no quorum.
@@ -15,6 +17,9 @@ const (
 	// StateHalted follows a fork, a second process with the node's key, or a failed disk.
 	StateHalted State = "halted"
 )
+
+// IsReady reports whether state is that of a healthy member or observer.
+func (state State) IsReady() bool { return state == StateVoting || state == StateFollowing }
 
 // Status is a node's unsigned report about itself. Readers ignore unknown fields.
 type Status struct {

@@ -15,6 +15,9 @@ import (
 	"laketon.example/laketon/internal/protocol/codec"
 )
 
+// DirectoryName is the archive's directory inside a data directory.
+const DirectoryName = "archive"
+
 const (
 	formatVersion    = 1
 	identityName     = "identity"

@@ -1,0 +1,143 @@
+//go:build cgo && unix
+
+package cli
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/observer"
+)
+
+// sourceFlags are the flags of the commands that copy history from other nodes.
+type sourceFlags struct {
+	nodeURLs []string
+	caFile   string
+}
+
+func addSourceFlags(command *cobra.Command) *sourceFlags {
+	flags := new(sourceFlags)
+	command.Flags().StringArrayVar(&flags.nodeURLs, "node", nil, "`URL` of the API of a member or an observer; repeat it for each source")
+	addCAFlag(command, &flags.caFile)
+	RequireFlags(command, "node")
+	return flags
+}
+
+// buildConfig also takes furtherURLs, the command's arguments, so that one --node may precede several URLs.
+func (flags *sourceFlags) buildConfig(genesisFile, directory string, furtherURLs []string) (built observer.Config, err error) {
+	built.Directory, built.NodeURLs = directory, strings.Split(strings.Join(append(flags.nodeURLs, furtherURLs...), ","), ",")
+	if built.Genesis, err = config.LoadGenesis(genesisFile); err != nil {
+		return built, err
+	}
+	transport, err := newTransport(flags.caFile)
+	built.Transport, _ = transport.(*http.Transport)
+	return built, err
+}
+
+func newObserveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "observe --genesis FILE --dir DIR --listen HOST:PORT --node URL...",
+		Short: "Follow the network without keys, and serve the public API",
+		Long: `Observe follows members or other observers, verifies all that they send, keeps the whole history in --dir, and serves
+the public API from it. One honest source suffices. It stops on SIGINT or SIGTERM.`,
+		Example: "  laketon observe --genesis genesis.json --dir history --listen 127.0.0.1:8001 --node https://acme.example:7001 --node https://birch.example:7001",
+	}
+	sources, flags := addSourceFlags(command), command.Flags()
+	genesisFile := flags.String("genesis", "", "the network's genesis `FILE`")
+	directory := flags.String("dir", "", "`directory` of the history, created if it is missing")
+	address := flags.String("listen", "", "`[HOST]:PORT` of the HTTP API")
+	certificateFile := flags.String("tls-certificate-file", "", "PEM `FILE` with the API's certificate chain (default: plain HTTP)")
+	keyFile := flags.String("tls-key-file", "", "PEM `FILE` with that certificate's private key")
+	command.MarkFlagsRequiredTogether("tls-certificate-file", "tls-key-file")
+	RequireFlags(command, "genesis", "dir", "listen")
+	command.RunE = func(command *cobra.Command, furtherURLs []string) error {
+		if *directory == "" || *address == "" {
+			return errors.New("--dir or --listen is empty, expected a directory and [HOST]:PORT")
+		}
+		configuration, err := sources.buildConfig(*genesisFile, *directory, furtherURLs)
+		if err != nil {
+			return err
+		}
+		var tlsConfig *tls.Config
+		if *certificateFile != "" {
+			certificate, err := config.LoadKeyPair("--tls-certificate-file", *certificateFile, "--tls-key-file", *keyFile)
+			if err != nil {
+				return err
+			}
+			tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}
+		}
+		listener, err := net.Listen("tcp", *address)
+		if err != nil {
+			return fmt.Errorf("--listen: %w", err)
+		}
+		signal.Ignore(syscall.SIGHUP)
+		logger, closeLog := openServiceLog(command, slog.LevelInfo)
+		defer closeLog()
+		configuration.Logger = logger
+		return observer.Run(command.Context(), configuration, listener, tlsConfig)
+	}
+	return command
+}
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import --config FILE --node URL...",
+		Short: "Restore a stopped node's history from observers or members",
+		Long: `Import verifies and stores the certificates, handovers and evidence that a stopped node's data_dir lacks. It reads no key
+and does not touch the vote log. Once the node runs again, the other members fetch what they lack from it.`,
+		Example: "  laketon import --config acme/config.toml --node http://127.0.0.1:8001",
+	}
+	sources, output := addSourceFlags(command), AddOutputFlag(command)
+	configFile := command.Flags().String("config", "", "the node's configuration `file`")
+	RequireFlags(command, "config")
+	command.RunE = func(command *cobra.Command, furtherURLs []string) error {
+		member, err := config.Load(*configFile)
+		if err != nil {
+			return err
+		}
+		configuration, err := sources.buildConfig(member.GenesisFile, member.DataDirectory, furtherURLs)
+		if err != nil {
+			return err
+		}
+		if err := checkDirectoryOwner(member.DataDirectory); err != nil {
+			return err
+		}
+		configuration.RetainedBatchCount, configuration.Logger = member.RetainedBatchCount, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		result, err := observer.ImportHistory(command.Context(), configuration)
+		if errors.Is(err, observer.ErrFork) || errors.Is(err, observer.ErrIncomplete) {
+			return MarkRefusal(err)
+		} else if err != nil {
+			return classifyClientError(err)
+		}
+		return output.PrintResult(result, "the archive is complete up to batch %d, with %d proofs", result.LatestBatch, result.ProofCount)
+	}
+	return command
+}
+
+// checkDirectoryOwner keeps root from creating files that the node's user cannot open. A missing directory is judged by its parent.
+func checkDirectoryOwner(directory string) error {
+	information, err := os.Stat(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return checkDirectoryOwner(filepath.Dir(directory))
+	} else if err != nil {
+		return err
+	}
+	if ownerID := atomicfile.GetOwner(information).UserID; os.Geteuid() == 0 && ownerID != 0 {
+		return fmt.Errorf("%s belongs to user id %d: run this command as that user, not as root", directory, ownerID)
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package observer
+
+import (
+	"fmt"
+	"slices"
+
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/evidence/evidencelog"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/replica/archive"
+)
+
+// addProof stores verified evidence if it accuses a member that no stored proof of its member set does.
+func (s *store) addProof(proof *protocol.Evidence) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.appendProof(proof) {
+		s.saveFindings()
+	}
+}
+
+func (s *store) appendProof(proof *protocol.Evidence) (isAppended bool) {
+	verifier, err := s.trust.FindVerifier(proof.First.MemberSetHash)
+	if err != nil {
+		return false
+	}
+	added := slices.DeleteFunc(verifier.MemberSet.ListIDs(proof.ComputeAccused()), func(id protocol.MemberID) bool {
+		return slices.ContainsFunc(s.findings.Proofs, func(held evidence.Proof) bool {
+			return held.Evidence.First.MemberSetHash == verifier.MemberSetHash && slices.Contains(held.Accused, id)
+		})
+	})
+	if len(added) > 0 {
+		s.findings.Proofs = append(s.findings.Proofs, evidence.Proof{Evidence: proof, Accused: added})
+	}
+	return len(added) > 0
+}
+
+func (s *store) recordFork(fork *archive.ForkError) {
+	s.isForked.Store(true)
+	s.logger.Error("fork detected: two valid certificates contradict each other; no further certificate is served", "error", fork)
+	s.findings.Fork = &evidence.Fork{First: *fork.Stored, Second: *fork.Received}
+	// Two commits of one round also identify the members that signed both.
+	proof := protocol.NewEvidence(fork.Stored.BuildCommit(), fork.Received.BuildCommit())
+	if verifier, err := s.trust.FindVerifier(proof.First.MemberSetHash); err == nil {
+		if _, err := verifier.VerifyEvidence(proof); err == nil {
+			s.appendProof(proof)
+		}
+	}
+	s.saveFindings()
+	s.feed.NotifyArchiveChanged()
+}
+
+func (s *store) saveFindings() {
+	err := s.handovers.Sync()
+	if err == nil {
+		err = evidencelog.SaveFindings(s.directory, s.findings)
+	}
+	if err != nil {
+		s.reportFailure(fmt.Errorf("store evidence: %w", err))
+	}
+	s.updateAccused()
+}
+
+// listConvicted returns the members that the latest header convicts.
+func (s *store) listConvicted() []protocol.MemberID {
+	if latest := s.latest.Load(); latest != nil {
+		if verifier, err := s.trust.FindVerifier(latest.Header.MemberSetHash); err == nil {
+			return verifier.MemberSet.ListIDs(latest.Header.Convicted)
+		}
+	}
+	return nil
+}
+
+// updateAccused derives the accused members from the stored proofs. A proof of a retired
+// member set accuses only members that are convicted, because retired keys may have leaked.
+func (s *store) updateAccused() {
+	latestHash, convicted := s.trust.GetLatestVerifier().MemberSetHash, s.listConvicted()
+	isAccused, retained := make(map[protocol.MemberID]bool), make([]*protocol.Evidence, 0, len(s.findings.Proofs))
+	for _, proof := range s.findings.Proofs {
+		setHash := proof.Evidence.First.MemberSetHash
+		verifier, err := s.trust.FindVerifier(setHash)
+		if err != nil {
+			continue
+		}
+		var added []protocol.MemberID
+		for _, id := range proof.Accused {
+			if setHash == latestHash || slices.Contains(convicted, id) && s.trust.FindReinstatement(id, verifier.MemberSet.Number) == 0 {
+				if isAccused[id] = true; !s.accused.IsAccused(id) {
+					added = append(added, id)
+				}
+			}
+		}
+		if retained = append(retained, proof.Evidence); len(added) > 0 {
+			s.accused.PublishEvidence(proof.Evidence, added)
+		}
+	}
+	s.accused.SetRetainedProofs(retained)
+	s.accused.WithdrawEvidence(slices.DeleteFunc(s.accused.ListAccused(), func(id protocol.MemberID) bool { return isAccused[id] }))
+}

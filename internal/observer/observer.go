@@ -1,0 +1,128 @@
+// Package observer follows a network without keys. It verifies and archives what
+// members or other observers serve, and serves the public API from that.
+//
+// Every source is followed at once, and the first valid copy of a certificate is
+// published, so a source that fails or lies delays nothing while another works.
+package observer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"laketon.example/laketon/internal/api"
+	"laketon.example/laketon/internal/descriptors"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/version"
+)
+
+const (
+	// maxLagPeriodCount is how far a source, or the latest certificate, may be behind before it is reported.
+	maxLagPeriodCount = 4
+	// noMember is the member and the coordinator in an observer's status.
+	noMember = ^protocol.MemberID(0)
+
+	reasonFork                = "fork"
+	reasonNoRecentCertificate = "no_recent_certificate"
+
+	maxClientCount = 1 << 16
+	// ownDescriptorCount is reserved for files, and for the streams from the sources.
+	ownDescriptorCount = 128
+)
+
+// Config describes a directory and the sources that fill it. Only RetainedBatchCount may be zero.
+type Config struct {
+	Genesis   *document.Genesis
+	Directory string
+	// RetainedBatchCount is the minimum number of latest batches that the archive keeps, or 0 for all.
+	RetainedBatchCount uint64
+	NodeURLs           []string
+	Transport          *http.Transport
+	Logger             *slog.Logger
+}
+
+// useStore opens the directory of config for the duration of use. A failure of the disk ends the context of use, and is returned.
+func useStore(ctx context.Context, config Config, use func(context.Context, *store, []*source) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var failure error
+	var failureOnce sync.Once
+	destination, err := openStore(config, func(err error) {
+		failureOnce.Do(func() { failure = err })
+		cancel()
+	})
+	if err != nil {
+		return err
+	}
+	sources, err := newSources(config, destination)
+	if err == nil {
+		err = use(ctx, destination, sources)
+	}
+	return errors.Join(failure, err, destination.archive.Close())
+}
+
+// Run serves the public API on listener until ctx ends or the disk fails. tlsConfig is nil for clear text.
+func Run(ctx context.Context, config Config, listener net.Listener, tlsConfig *tls.Config) error {
+	defer func() { _ = listener.Close() }()
+	return useStore(ctx, config, func(ctx context.Context, destination *store, sources []*source) error {
+		if snapshot, err := destination.archive.LoadCheckpoint(); err != nil || len(snapshot) > 0 {
+			return errors.Join(err, errors.New(config.Directory+" holds a member's checkpoint, expected an empty directory or that of an observer"))
+		}
+		stamps := newRelay(destination, sources)
+		server := api.NewServer(api.Config{
+			Trust: destination.trust, GenesisDocument: config.Genesis, Feed: destination.feed, Accused: destination.accused, GetStatus: destination.getStatus,
+			Stamps: stamps.pool, GetToken: func() string { return "" }, TLS: tlsConfig, Logger: config.Logger, Limits: computeLimits(len(sources)),
+		})
+		server.AddPageRoutes(api.OverviewSource{IsLinked: func(protocol.MemberID) bool { return false }, ReadWallClock: time.Now})
+		server.AddMetricsRoute(newRegistry(destination, sources))
+		config.Logger.Info("observer started", "network_id", config.Genesis.NetworkID, "address", listener.Addr().String(), "source_count", len(sources), "version", version.ReadBuild().Version)
+
+		var tasks sync.WaitGroup
+		defer tasks.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		tasks.Go(func() { destination.runSyncs(ctx) })
+		tasks.Go(func() {
+			fetchHandovers(ctx, sources)
+			for _, s := range sources {
+				tasks.Go(func() { s.runFollower(ctx) })
+			}
+			tasks.Go(func() { stamps.runCuts(ctx) })
+			tasks.Go(func() { runLagReports(ctx, destination, sources) })
+			for repairGaps(ctx, destination, sources) || sleepContext(ctx, destination.getParameters().GetPeriod()) {
+				continue
+			}
+		})
+		return server.Serve(ctx, listener)
+	})
+}
+
+// computeLimits gives clients more than a member does, which must leave its machine to voting.
+func computeLimits(sourceCount int) api.Limits {
+	fileLimit := descriptors.ReadLimit()
+	clientCount := max(fileLimit-ownDescriptorCount-sourceCount*maxRootRequestCount, fileLimit/4)
+	return api.Limits{MaxConnections: int64(min(clientCount, maxClientCount)), MaxHeapSize: 2 << 30, MaxSocketBufferSize: 256 << 20, MaxStampRate: 30_000}
+}
+
+// getStatus judges the latest certificate by the local clock, because a source can deliver old ones at the normal rate.
+func (s *store) getStatus() api.NodeStatus {
+	status := api.NodeStatus{State: document.StateFollowing, Member: noMember, Coordinator: noMember}
+	latest, parameters := s.latest.Load(), s.getParameters()
+	if latest != nil {
+		status.Batch, status.Round = latest.Header.Batch, latest.VoteRound+1
+	}
+	maxAge := maxLagPeriodCount*parameters.GetPeriod() + time.Duration(parameters.MaxTimeErrorMillis)*time.Millisecond
+	switch {
+	case s.isForked.Load():
+		status.State, status.Reason, status.IsForked = document.StateHalted, reasonFork, true
+	case latest == nil || time.Since(time.UnixMilli(latest.Header.TimeUnixMillis)) > maxAge:
+		status.State, status.Reason, status.IsCatchingUp = document.StateStalled, reasonNoRecentCertificate, true
+	}
+	return status
+}

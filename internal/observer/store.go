@@ -1,0 +1,151 @@
+package observer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/evidence/evidencelog"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/replica/accused"
+	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/replica/feed"
+	"laketon.example/laketon/internal/replica/handoverlog"
+)
+
+const (
+	// A power loss costs at most syncInterval of history, which the sources supply again.
+	syncInterval = 8 * time.Second
+	// scrubBatchCount stored batches are checked after each sync: a year of history in under two days.
+	scrubBatchCount = 4096
+)
+
+// store holds what the sources have proved, in the layout of a member's data directory. It is safe for concurrent use.
+type store struct {
+	directory string
+	logger    *slog.Logger
+	trust     *protocol.TrustStore
+	handovers *handoverlog.Log
+	archive   *archive.Archive
+	feed      *feed.Feed
+	accused   *accused.Table
+	// reportFailure receives an error of the disk, after which the store must be closed.
+	reportFailure func(error)
+	latest        atomic.Pointer[protocol.LeaderCertificate]
+	isForked      atomic.Bool
+
+	// mutex serializes all additions.
+	mutex    sync.Mutex
+	findings evidencelog.Findings
+}
+
+func openStore(config Config, reportFailure func(error)) (*store, error) {
+	trust, err := config.Genesis.NewTrustStore()
+	if err != nil {
+		return nil, err
+	}
+	if err := atomicfile.MakeDirectory(config.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	s := &store{directory: config.Directory, logger: config.Logger, trust: trust, reportFailure: reportFailure}
+	// The archive is first, because it locks the directory and checks its network.
+	s.archive, err = archive.Open(filepath.Join(config.Directory, archive.DirectoryName), archive.Options{
+		NetworkID: config.Genesis.NetworkID, RetainedBatchCount: config.RetainedBatchCount, Logger: config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := s.loadFiles(); err != nil {
+		return nil, errors.Join(err, s.archive.Close())
+	}
+	return s, nil
+}
+
+func (s *store) loadFiles() (err error) {
+	if s.handovers, err = handoverlog.Open(s.directory, s.trust); err != nil {
+		return err
+	}
+	if s.findings, err = evidencelog.LoadFindings(s.directory); err != nil {
+		return err
+	}
+	s.isForked.Store(s.findings.Fork != nil)
+	s.feed = feed.New(s.trust, s.archive)
+	s.accused = accused.NewTable(s.trust, s.feed)
+	// An unreadable record has become a gap.
+	if latest, err := s.archive.ReadCertificate(s.archive.GetLatestBatch()); err == nil {
+		s.latest.Store(latest)
+	}
+	s.updateAccused()
+	return nil
+}
+
+func (s *store) getParameters() protocol.Parameters {
+	return s.trust.GetLatestVerifier().MemberSet.Parameters
+}
+
+func (s *store) getLatestBatch() uint64 {
+	if latest := s.latest.Load(); latest != nil {
+		return latest.Header.Batch
+	}
+	return 0
+}
+
+// addCertificate archives a verified certificate of any batch, and publishes it unless the archive contradicts it.
+func (s *store) addCertificate(certificate *protocol.LeaderCertificate) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isForked.Load() {
+		return
+	}
+	// A stored certificate is useless without its member set.
+	err := s.handovers.Sync()
+	if err == nil {
+		err = s.archive.PutCertificate(certificate)
+	}
+	switch fork, isFork := errors.AsType[*archive.ForkError](err); {
+	case isFork:
+		s.recordFork(fork)
+	case err != nil && !errors.Is(err, archive.ErrTooManyGaps):
+		s.reportFailure(fmt.Errorf("store batch %d: %w", certificate.Header.Batch, err))
+	case certificate.Header.Batch > s.getLatestBatch():
+		s.publishCertificate(certificate)
+	}
+}
+
+func (s *store) publishCertificate(certificate *protocol.LeaderCertificate) {
+	batch := certificate.Header.Batch
+	s.feed.PublishCertificate(certificate)
+	if previous := s.latest.Swap(certificate); previous != nil && previous.Header.Batch+1 == batch {
+		if published, err := s.feed.GetRecentRecord(batch).GetDocument(); err == nil {
+			s.feed.RecordWait(batch, published.SlotStartUnixMillis, time.Since(time.UnixMilli(published.SlotStartUnixMillis)))
+		}
+	}
+	s.updateAccused()
+}
+
+// runSyncs makes the archive durable and checks it for damage until ctx ends.
+func (s *store) runSyncs(ctx context.Context) {
+	for sleepContext(ctx, syncInterval) {
+		if err := s.archive.SaveCheckpoint(nil); err != nil {
+			s.reportFailure(fmt.Errorf("sync archive: %w", err))
+		} else if _, err := s.archive.ScrubBatches(scrubBatchCount); err != nil {
+			s.logger.Warn("archive check failed", "error", err)
+		}
+	}
+}
+
+// sleepContext waits for duration and reports whether ctx is still alive.
+func sleepContext(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

@@ -1,0 +1,34 @@
+package stamp
+
+import "laketon.example/laketon/internal/protocol"
+
+// MaxRelayedPathCount leaves room in a receipt for the paths through a group and a [RelayTree].
+const MaxRelayedPathCount = protocol.MaxReceiptPathCount - 2
+
+// RelayTree is a salted tree over the pending groups of an observer, which has other nodes stamp its root.
+type RelayTree struct{ *rootTree }
+
+// CutRelayTree returns nil if no group is pending, or if an earlier tree holds each of them and isRetry is false.
+func (pool *Pool) CutRelayTree(isRetry bool) *RelayTree {
+	pool.mutex.Lock()
+	defer pool.releaseMutex()
+	if len(pool.pending) == 0 || !isRetry && pool.pending[len(pool.pending)-1].isRequested {
+		return nil
+	}
+	for _, group := range pool.pending {
+		group.isRequested = true
+	}
+	return &RelayTree{pool.buildRootTree(0, nil)}
+}
+
+// CoverRelayTree answers the requests of tree that still wait. paths are verified
+// to link its root to certificate, and number at most MaxRelayedPathCount.
+func (pool *Pool) CoverRelayTree(tree *RelayTree, certificate *protocol.LeaderCertificate, paths protocol.PathChain) {
+	var output Output
+	pool.mutex.Lock()
+	pool.coverGroups(tree.rootTree, certificate, &output, paths...)
+	pool.releaseMutex()
+	for _, group := range output.Covered {
+		group.PublishInclusion()
+	}
+}
