@@ -21,7 +21,13 @@ require (
 
 require golang.zx2c4.com/wireguard v0.0.0-20261024220952-b3bc704ef0ee
 
-require github.com/mtibben/confusables v0.0.0-20210201002637-9d1b0723b659
+require (
+	filippo.io/age v1.4.0
+	github.com/miekg/pkcs11 v1.1.2
+	github.com/mtibben/confusables v0.0.0-20210201002637-9d1b0723b659
+)
+
+require filippo.io/hpke v0.4.0 // indirect
 
 require (
 	github.com/getkin/kin-openapi v0.153.0

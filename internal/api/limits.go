@@ -17,6 +17,10 @@ const (
 	maxWait     = time.Minute
 	readTimeout = 10 * time.Second
 	idleTimeout = 2 * time.Minute
+	// These limit each listener beside the public one.
+	maxPrivateConnectionCount  = 256
+	maxPrivateHeapSize         = 32 << 20
+	maxPrivateSocketBufferSize = 4 << 20
 	// shutdownTimeout is how long Serve lets responses finish after its context ends.
 	shutdownTimeout = time.Second
 )

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/sha256"
 	"errors"
 	"math"
 	"net/http"
@@ -42,10 +43,13 @@ func (server *Server) AddMembershipRoutes(view Membership) {
 	}
 	newSubmitHandler := func(maxSize int64, parse func([]byte) (*wire.SetRequests, error)) handler {
 		return func(response http.ResponseWriter, request *http.Request) error {
-			if err := server.checkToken(response, request); err != nil {
+			if err := server.authorizeCall(PrivilegeMembers, response, request); err != nil {
 				return err
 			}
-			requests, err := parseBody(request, maxSize, parse)
+			requests, err := parseBody(request, maxSize, func(data []byte) (*wire.SetRequests, error) {
+				addLogAttributes(response, "body_sha256", protocol.Hash(sha256.Sum256(data)).String())
+				return parse(data)
+			})
 			if err == nil {
 				err = view.SubmitRequests(requests)
 			}
@@ -103,7 +107,7 @@ func NewStatusOnlyServer(config Config) *Server {
 	server.mux.Handle("/v1/status", allRoutes)
 	server.mux.Handle("/healthz", allRoutes)
 	server.addPageFileRoutes()
-	server.mux.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {
+	server.addQueuedHandler("/", func(response http.ResponseWriter, request *http.Request) {
 		server.writeError(response, server.handleReadiness(response, request))
 	})
 	return server

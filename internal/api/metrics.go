@@ -13,9 +13,10 @@ import (
 // maxScrapeCount limits concurrent scrapes, which block while a disk does not respond.
 const maxScrapeCount = 4
 
-// AddMetricsRoute serves gatherer at /metrics. It must be called before Serve.
-func (server *Server) AddMetricsRoute(gatherer prometheus.Gatherer) {
-	exposition := promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError, DisableCompression: true})
+// AddMetricsRoute adds the request metrics to registry, and serves that at /metrics. It must be called before Serve.
+func (server *Server) AddMetricsRoute(registry *prometheus.Registry) {
+	registry.MustRegister(server.recorder.counts, server.recorder.durations)
+	exposition := promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError, DisableCompression: true})
 	scrapes := semaphore.NewWeighted(maxScrapeCount)
 	server.addRoutes("/metrics", routes{http.MethodGet: func(response http.ResponseWriter, request *http.Request) error {
 		if !scrapes.TryAcquire(1) {

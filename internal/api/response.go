@@ -60,7 +60,7 @@ func (refusal *refusalError) Unwrap() error { return refusal.Problem }
 // writeError sends err if it is a problem. Any other error is logged and not disclosed.
 func (server *Server) writeError(response http.ResponseWriter, err error) {
 	if refusal, isRefusal := errors.AsType[*refusalError](err); isRefusal {
-		server.writeProblem(response, refusal.Status, refusal.line)
+		server.writeProblem(response, refusal.Problem, refusal.line)
 		return
 	}
 	problem, isProblem := errors.AsType[*document.Problem](err)
@@ -68,14 +68,15 @@ func (server *Server) writeError(response http.ResponseWriter, err error) {
 		server.config.Logger.Error("HTTP request failed", "error", err)
 		problem = newProblem(document.ProblemInternal, "the node's log has the cause")
 	}
-	server.writeProblem(response, problem.Status, encodeLine(problem))
+	server.writeProblem(response, problem, encodeLine(problem))
 }
 
-func (server *Server) writeProblem(response http.ResponseWriter, status int, line []byte) {
-	if status == http.StatusServiceUnavailable {
+func (server *Server) writeProblem(response http.ResponseWriter, problem *document.Problem, line []byte) {
+	response.(*budgetedResponse).outcome.problem = problem
+	if problem.Status == http.StatusServiceUnavailable {
 		response.Header().Set("Retry-After", "1")
 	}
-	server.writeResponse(response, status, document.ProblemMediaType, line)
+	server.writeResponse(response, problem.Status, document.ProblemMediaType, line)
 }
 
 func (server *Server) writeJSON(response http.ResponseWriter, body []byte) {
@@ -100,6 +101,7 @@ func (server *Server) writeResponse(response http.ResponseWriter, status int, co
 type budgetedResponse struct {
 	http.ResponseWriter
 	connection *budget.Connection
+	outcome    requestOutcome
 }
 
 func getConnection(response http.ResponseWriter) *budget.Connection {

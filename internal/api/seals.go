@@ -2,13 +2,10 @@ package api
 
 import (
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
-	"strings"
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
@@ -41,7 +38,7 @@ func (server *Server) handleGetSeal(response http.ResponseWriter, request *http.
 }
 
 func (server *Server) handlePutSeal(response http.ResponseWriter, request *http.Request) error {
-	if err := server.checkToken(response, request); err != nil {
+	if err := server.authorizeCall(PrivilegeSeal, response, request); err != nil {
 		return err
 	}
 	batch, err := parseBatch(request)
@@ -52,6 +49,7 @@ func (server *Server) handlePutSeal(response http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
+	addLogAttributes(response, "digest", body.Digest.String())
 	server.extendWriteDeadline(response, server.getRequestTimeout())
 	ctx, cancel := context.WithTimeout(request.Context(), server.getRequestTimeout())
 	defer cancel()
@@ -60,22 +58,6 @@ func (server *Server) handlePutSeal(response http.ResponseWriter, request *http.
 		server.writeJSON(response, encodeLine(seal))
 	}
 	return err
-}
-
-func (server *Server) checkToken(response http.ResponseWriter, request *http.Request) error {
-	if !server.isAuthorized(request) {
-		response.Header().Set("WWW-Authenticate", "Bearer")
-		return newProblem(document.ProblemUnauthorized, "expected the header \"Authorization: Bearer TOKEN\" with the content of the node's token file")
-	}
-	return nil
-}
-
-// isAuthorized compares hashes, so that its time depends on neither the content nor the length of the token.
-func (server *Server) isAuthorized(request *http.Request) bool {
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	expectedToken := server.config.GetToken()
-	actual, expected := sha256.Sum256([]byte(strings.TrimSpace(token))), sha256.Sum256([]byte(expectedToken))
-	return subtle.ConstantTimeCompare(actual[:], expected[:]) == 1 && strings.EqualFold(scheme, "Bearer") && expectedToken != ""
 }
 
 // sealBatch reaches the signer only for an open batch without a known seal.

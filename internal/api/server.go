@@ -18,6 +18,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"laketon.example/laketon/internal/api/budget"
 	"laketon.example/laketon/internal/protocol"
@@ -67,8 +70,8 @@ type Config struct {
 	// SignSeal returns this member's seal of batch once it is in the vote log. Its error is shown
 	// to the client, and wraps [ErrSealConflict] or [ErrSealTooLate] if a retry cannot succeed.
 	SignSeal func(ctx context.Context, batch uint64, digest protocol.Hash) (protocol.SealClaim, error)
-	// GetToken returns the token that authorizes sealing. If that is empty, nothing does.
-	GetToken func() string
+	// GetCredential is called concurrently. If it is nil, nobody is authorized.
+	GetCredential func(Privilege) Credential
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	Limits Limits
@@ -83,13 +86,18 @@ type Server struct {
 	waitingRequests requestLimit
 	stampAdmission  stampAdmission
 	scheduler       scheduler
+	recorder        requestRecorder
 }
 
 // NewServer returns a server for config. It starts no goroutine.
 func NewServer(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Limits = config.Limits.applyDefaults()
+	if config.GetCredential == nil {
+		config.GetCredential = func(Privilege) Credential { return Credential{} }
+	}
 	server := &Server{
+		recorder:        newRequestRecorder(config.Logger),
 		config:          config,
 		mux:             http.NewServeMux(),
 		getGenesisJSON:  sync.OnceValue(func() []byte { return document.EncodeIndented(config.GenesisDocument) }),
@@ -152,10 +160,17 @@ func (server *Server) addRoutes(pattern string, handlers routes) {
 
 // addQueuedHandler gives pattern a queue of its own, so that a flood of requests delays no other route.
 func (server *Server) addQueuedHandler(pattern string, handle http.HandlerFunc) {
-	queue := server.newWorkQueue()
+	queue, recordRequest := server.newWorkQueue(), server.recorder.newRouteRecorder(pattern)
 	server.mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
+		defer recordRequest(request, &response.(*budgetedResponse).outcome, time.Now())
 		queue.waitForTurn(1 + max(0, request.ContentLength)/bodySizePerCost)
-		handle(response, request)
+		if err := server.checkTokenTransport(request); err != nil {
+			server.writeError(response, err)
+		} else if getRouteScope(request.Context()).omitsPattern(pattern) {
+			server.writeError(response, newWrongListenerProblem(request))
+		} else {
+			handle(response, request)
+		}
 	})
 }
 
@@ -172,24 +187,57 @@ func (server *Server) ServeHTTP(response http.ResponseWriter, request *http.Requ
 		return
 	}
 	defer connection.EndHandler(request.ContentLength)
-	response = &budgetedResponse{response, connection}
+	response = &budgetedResponse{ResponseWriter: response, connection: connection}
 	response.Header().Set("X-Content-Type-Options", "nosniff")
 	response.Header().Set("Cache-Control", "no-store")
-	if err := server.checkTokenTransport(request); err != nil {
-		server.writeError(response, err)
-		return
-	}
 	server.mux.ServeHTTP(response, request)
 }
 
 // Serve answers requests on listener, which is plain TCP, until ctx ends, then closes listener and
 // all connections and returns nil.
 func (server *Server) Serve(ctx context.Context, listener net.Listener) error {
+	return server.ServeListeners(ctx, Listeners{Public: listener})
+}
+
+// ServeListeners is [Server.Serve] for several listeners. They share Limits.MaxConnections.
+func (server *Server) ServeListeners(ctx context.Context, listeners Listeners) error {
+	pipe, err := openPollerPipe()
+	if err != nil {
+		listeners.CloseAll()
+		return fmt.Errorf("serve HTTP on %s: %w", listeners.Public.Addr(), err)
+	}
+	defer pipe.closeFiles()
+	server.scheduler.pipe.Store(pipe)
+	defer server.recorder.refused.writeOmittedCount()
+	defer server.recorder.unauthorized.writeOmittedCount()
+
+	public := server.config.Limits
+	private := Limits{
+		MaxHeapSize: maxPrivateHeapSize, MaxSocketBufferSize: maxPrivateSocketBufferSize,
+		MaxConnections: min(public.MaxConnections/4, maxPrivateConnectionCount), WriteTimeout: public.WriteTimeout,
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	servePrivate := func(listener net.Listener, scope routeScope) {
+		if listener != nil {
+			public.MaxConnections -= private.MaxConnections
+			group.Go(func() error { return server.serveScope(ctx, listener, scope, private) })
+		}
+	}
+	servePrivate(listeners.Privileged, routeScope{omitsMetrics: listeners.Metrics != nil})
+	servePrivate(listeners.Metrics, routeScope{omitsPublic: true, omitsPrivileged: true})
+	group.Go(func() error {
+		return server.serveScope(ctx, listeners.Public, routeScope{omitsPrivileged: listeners.Privileged != nil, omitsMetrics: listeners.Metrics != nil}, public)
+	})
+	return group.Wait()
+}
+
+func (server *Server) serveScope(ctx context.Context, listener net.Listener, scope routeScope, limits Limits) error {
 	defer func() { _ = listener.Close() }()
-	limits, acceptQueue, inputQueue := server.config.Limits, server.newWorkQueue(), server.newWorkQueue()
+	ctx = context.WithValue(ctx, routeScopeKey{}, scope)
+	acceptQueue, inputQueue := server.newWorkQueue(), server.newWorkQueue()
 	budgeted, err := budget.NewListener(listener, budget.Config{
 		MaxHeapSize: limits.MaxHeapSize, MaxSocketBufferSize: limits.MaxSocketBufferSize, MaxConnections: limits.MaxConnections,
-		TLS: server.config.TLS, ReadTimeout: readTimeout, WriteTimeout: limits.WriteTimeout, IdleTimeout: idleTimeout,
+		TLS: server.buildTLSConfig(scope), ReadTimeout: readTimeout, WriteTimeout: limits.WriteTimeout, IdleTimeout: idleTimeout,
 		FindRefusal:  server.findEarlyRefusal,
 		WaitToAccept: func() { acceptQueue.waitForTurn(1) },
 		WaitToParse:  func(requestCount int) { inputQueue.waitForTurn(int64(requestCount)) },
@@ -197,12 +245,6 @@ func (server *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if err != nil {
 		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
 	}
-	pipe, err := openPollerPipe()
-	if err != nil {
-		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
-	}
-	defer pipe.closeFiles()
-	server.scheduler.pipe.Store(pipe)
 	// With HTTP/2, waiting requests share a connection.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)

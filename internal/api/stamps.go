@@ -61,21 +61,27 @@ func (admission *stampAdmission) mayWait(caller fairshare.Caller) bool {
 }
 
 // findEarlyRefusal returns the response with which admitStampRequests would refuse a request for route, or nil.
-func (server *Server) findEarlyRefusal(caller fairshare.Caller, route []byte) (message []byte) {
+func (server *Server) findEarlyRefusal(caller fairshare.Caller, route []byte) []byte {
 	admission := &server.stampAdmission
+	var refusal *refusalError
 	switch {
 	case string(route) != "GET /v1/time" && string(route) != "POST /v1/stamps":
 		return nil
 	case !admission.mayWait(caller):
-		message = admission.requests.refusal.message
+		refusal = admission.requests.refusal
 	case !admission.rate.CanAdmitRequest(caller):
-		message = admission.rateRefusal.message
+		refusal = admission.rateRefusal
 	default:
 		return nil
 	}
 	server.scheduler.notifyOverload()
 	admission.refusalQueue.waitForTurn(1)
-	return message
+	if route[0] == 'G' {
+		server.recorder.recordEarlyRefusal(http.MethodGet, "/v1/time", caller, refusal.Problem)
+	} else {
+		server.recorder.recordEarlyRefusal(http.MethodPost, "/v1/stamps", caller, refusal.Problem)
+	}
+	return refusal.message
 }
 
 // admittedRequest is a time or stamp request that holds a lease.

@@ -15,7 +15,7 @@ import (
 type clientFlags struct {
 	nodeURLs []string
 	trustFlags
-	caFile string
+	caFile, certificateFile, keyFile string
 }
 
 func addClientFlags(command *cobra.Command) *clientFlags {
@@ -37,7 +37,7 @@ func (flags *clientFlags) newClient() (*client.Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--node: %w", err)
 	}
-	nodeClient.HTTPClient.Transport, err = newTransport(flags.caFile)
+	nodeClient.HTTPClient.Transport, err = flags.newTransport()
 	return nodeClient, err
 }
 

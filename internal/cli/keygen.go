@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -39,11 +40,29 @@ the self-signed member.json, which is the only file to share. It never overwrite
 	flags.StringVar(&options.PeerListenAddress, "listen", "", "`[HOST]:PORT` for peer links (default: --address if it is on loopback, else its port on all interfaces)")
 	flags.StringVar(&options.APIListenAddress, "api-listen", "", "`[HOST]:PORT` of the HTTP API (default: 127.0.0.1 and the port after that of --address)")
 	flags.BoolVar(&options.IsJoining, "join", false, "the firm joins a running network: its node waits until a member set admits it")
+	encryptsKeys := flags.Bool("encrypt", false, "encrypt the new key files, each with its own passphrase")
+	ownerKeyPath := flags.String("owner-key", "", "existing owner key `FILE`, as from 'laketon keys token' (default: a new key)")
+	keyPassphrase, ownerPassphrase := addKeyPassphraseFlag(command), addOwnerPassphraseFlag(command)
 	RequireFlags(command, "dir", "name", "address")
 	output := AddOutputFlag(command)
 	command.RunE = func(*cobra.Command, []string) error {
 		if *directory == "" {
 			return errors.New("--dir is empty, expected a directory")
+		}
+		if !*encryptsKeys && (keyPassphrase.path != "" || ownerPassphrase.path != "" && *ownerKeyPath == "") {
+			return errors.New("a passphrase file is given, expected --encrypt with it")
+		}
+		var err error
+		if *ownerKeyPath != "" {
+			options.OwnerKey, err = ownerPassphrase.newUnlocker().LoadOwnerKey(*ownerKeyPath)
+		} else if *encryptsKeys {
+			options.OwnerPassphrase, err = ownerPassphrase.readNewPassphrase(config.OwnerKeyFileName)
+		}
+		if err == nil && *encryptsKeys {
+			options.KeyPassphrase, err = keyPassphrase.readNewPassphrase(config.OnlineKeysFileName)
+		}
+		if err != nil {
+			return err
 		}
 		member, err := config.CreateMemberDirectory(*directory, options)
 		if err != nil {
@@ -54,7 +73,7 @@ the self-signed member.json, which is the only file to share. It never overwrite
 			OwnerKey:     member.OwnerKey,
 			MemberFile:   filepath.Join(*directory, config.MemberFileName),
 			ConfigFile:   filepath.Join(*directory, config.ConfigFileName),
-			OwnerKeyFile: filepath.Join(*directory, config.OwnerKeyFileName),
+			OwnerKeyFile: cmp.Or(*ownerKeyPath, filepath.Join(*directory, config.OwnerKeyFileName)),
 			GenesisFile:  filepath.Join(*directory, config.GenesisFileName),
 		}
 		genesisStep := fmt.Sprintf("2. Send %s to the other members, and collect theirs.\n  3. Run: laketon genesis --out %s MEMBER.json...", result.MemberFile, result.GenesisFile)

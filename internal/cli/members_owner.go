@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"laketon.example/laketon/internal/atomicfile"
-	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
@@ -19,6 +18,7 @@ import (
 type ownerFlags struct {
 	trustFlags
 	ownerKeyPath, outputPath string
+	passphrase               *passphraseFlag
 }
 
 // ownerContext is a firm's owner key with its record in the latest known member set.
@@ -33,6 +33,7 @@ func addOwnerFlags(command *cobra.Command) *ownerFlags {
 	addTrustFlags(command, &flags.trustFlags)
 	command.Flags().StringVar(&flags.ownerKeyPath, "owner-key", "", "`FILE` with the firm's owner key")
 	command.Flags().StringVar(&flags.outputPath, "out", "", "new `FILE` for the signed result")
+	flags.passphrase = addOwnerPassphraseFlag(command)
 	RequireFlags(command, "owner-key", "out")
 	return flags
 }
@@ -45,7 +46,7 @@ func (flags *ownerFlags) loadOwner() (*ownerContext, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, err := config.LoadOwnerKey(flags.ownerKeyPath)
+	key, err := flags.passphrase.newUnlocker().LoadOwnerKey(flags.ownerKeyPath)
 	if err != nil {
 		return nil, err
 	}
@@ -87,6 +88,9 @@ Read the output before you send the approval to whoever submits the change: it c
 			return fmt.Errorf("%s: %w", paths[0], err)
 		}
 		approval := document.NewApproval(&change.Change, owner.key.SignApproval(&change.Change))
+		if err := owner.key.GetError(); err != nil {
+			return err
+		}
 		if err := atomicfile.CreateFile(flags.outputPath, document.EncodeIndented(approval), 0o644); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -24,23 +25,28 @@ func newRotateCommand() *cobra.Command {
 		Short: "Replace a firm's online keys with its owner key alone, offline",
 		Long: `Add new online keys to --key-file, which is created if it was lost, and write the signed rotation. No node is contacted.
 Put the key file in place on the node, then submit the rotation. A running node reads the file again by itself and
-switches keys at the handover. Keys that --handovers shows as retired are removed from the file.`,
+switches keys at the handover. Keys that --handovers shows as retired are removed from the file.
+An encrypted key file keeps its passphrase, and a new one is encrypted if --passphrase-file is given.`,
 		Example: "  laketon members rotate --genesis genesis.json --handovers handovers.json --owner-key owner-key.json --key-file acme/online-keys.json --out rotation.json",
 		Args:    cobra.NoArgs,
 	}
 	flags, output := addOwnerFlags(command), AddOutputFlag(command)
 	keyPath := command.Flags().String("key-file", "", "the node's online key `FILE`")
+	passphrase := addKeyPassphraseFlag(command)
 	RequireFlags(command, "key-file")
 	command.RunE = func(*cobra.Command, []string) error {
 		owner, err := flags.loadOwner()
 		if err != nil {
 			return err
 		}
-		generation, err := addKeyGeneration(*keyPath, owner.member)
+		generation, err := addKeyGeneration(*keyPath, passphrase, owner.member)
 		if err != nil {
 			return err
 		}
 		rotation := document.NewRotation(owner.key.SignRotation(owner.verifier.NetworkID, owner.member, generation.KeySequence, signer.NewOnlineKeys(generation.Seeds)))
+		if err := owner.key.GetError(); err != nil {
+			return err
+		}
 		if err := atomicfile.CreateFile(flags.outputPath, document.EncodeIndented(rotation), 0o644); err != nil {
 			return err
 		}
@@ -53,9 +59,18 @@ switches keys at the handover. Keys that --handovers shows as retired are remove
 }
 
 // addKeyGeneration makes new keys durable in the key file at path before any rotation names them.
-func addKeyGeneration(path string, member *protocol.Member) (added config.KeyGeneration, err error) {
-	generations, err := config.LoadOnlineKeys(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func addKeyGeneration(path string, flag *passphraseFlag, member *protocol.Member) (added config.KeyGeneration, err error) {
+	var generations []config.KeyGeneration
+	var passphrase string
+	if _, statErr := os.Stat(path); !errors.Is(statErr, fs.ErrNotExist) {
+		unlocker := flag.newUnlocker()
+		if _, passphrase, err = unlocker.ReadKeyFile(path); err == nil {
+			generations, err = unlocker.LoadOnlineKeys(path)
+		}
+	} else if flag.path != "" {
+		passphrase, err = flag.readNewPassphrase(path)
+	}
+	if err != nil {
 		return added, err
 	}
 	added.KeySequence = member.KeySequence + 1
@@ -72,5 +87,5 @@ func addKeyGeneration(path string, member *protocol.Member) (added config.KeyGen
 	if index := slices.IndexFunc(generations, func(held config.KeyGeneration) bool { return held.KeySequence == member.KeySequence }); index >= 0 {
 		generations = generations[index:]
 	}
-	return added, atomicfile.WriteFile(path, config.EncodeOnlineKeys(append(generations, added)), 0o600)
+	return added, writeKeyFile(path, config.EncodeOnlineKeys(append(generations, added)), passphrase)
 }

@@ -35,7 +35,7 @@ until a handover; with --wait, the command exits 0 only once that handover has v
   laketon members submit --node http://127.0.0.1:7001 --genesis genesis.json --token-file acme/api-token change.json approvals/*.json`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	flags, output := addClientFlags(command), AddOutputFlag(command)
+	flags, output := addClientFlags(command).addCertificateFlags(command), AddOutputFlag(command)
 	tokenPath := command.Flags().String("token-file", "", "`FILE` with the node's bearer token")
 	allowsCleartext := command.Flags().Bool("allow-cleartext-token", false, "send the token over http to a host other than loopback")
 	isWaiting := command.Flags().Bool("wait", false, "wait until the request has taken effect, and exit 1 if it never can")

@@ -19,7 +19,7 @@ import (
 )
 
 func newNodeCommands() []*cobra.Command {
-	return []*cobra.Command{newDevnetCommand(), newKeygenCommand(), newRunCommand(), newSignerCommand(), newRecoverCommand(), newObserveCommand(), newImportCommand()}
+	return []*cobra.Command{newDevnetCommand(), newKeygenCommand(), newRunCommand(), newSignerCommand(), newRecoverCommand(), newObserveCommand(), newImportCommand(), newCheckCommand(), newKeysCommand()}
 }
 
 func newNodeMembersCommands() []*cobra.Command {

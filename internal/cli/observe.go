@@ -62,11 +62,16 @@ the public API from it. One honest source suffices. It stops on SIGINT or SIGTER
 	address := flags.String("listen", "", "`[HOST]:PORT` of the HTTP API")
 	certificateFile := flags.String("tls-certificate-file", "", "PEM `FILE` with the API's certificate chain (default: plain HTTP)")
 	keyFile := flags.String("tls-key-file", "", "PEM `FILE` with that certificate's private key")
+	logFormat := flags.String("log-format", "text", "`format` of the log on standard error: text or json")
 	command.MarkFlagsRequiredTogether("tls-certificate-file", "tls-key-file")
 	RequireFlags(command, "genesis", "dir", "listen")
 	command.RunE = func(command *cobra.Command, furtherURLs []string) error {
 		if *directory == "" || *address == "" {
 			return errors.New("--dir or --listen is empty, expected a directory and [HOST]:PORT")
+		}
+		var logsJSON bool
+		if err := config.ParseLogFormat(&logsJSON, *logFormat); err != nil {
+			return fmt.Errorf("--log-format: %w", err)
 		}
 		configuration, err := sources.buildConfig(*genesisFile, *directory, furtherURLs)
 		if err != nil {
@@ -85,7 +90,7 @@ the public API from it. One honest source suffices. It stops on SIGINT or SIGTER
 			return fmt.Errorf("--listen: %w", err)
 		}
 		signal.Ignore(syscall.SIGHUP)
-		logger, closeLog := openServiceLog(command, slog.LevelInfo)
+		logger, closeLog := openServiceLog(command, slog.LevelInfo, logsJSON)
 		defer closeLog()
 		configuration.Logger = logger
 		return observer.Run(command.Context(), configuration, listener, tlsConfig)

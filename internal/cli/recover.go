@@ -28,12 +28,13 @@ and cannot reach a quorum without this member.
 	}
 	configFile := command.Flags().String("config", "", "configuration `file` of the stopped node, or of its stopped signer")
 	isRiskAccepted := command.Flags().Bool("accept-risk", false, "confirm that the member may be convicted")
+	passphrase := addKeyPassphraseFlag(command)
 	RequireFlags(command, "config")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if !*isRiskAccepted {
 			return fmt.Errorf("--accept-risk is required. %s", recoverRisk)
 		}
-		processName, err := acceptRisk(*configFile)
+		processName, err := acceptRisk(*configFile, passphrase.newUnlocker())
 		if err != nil {
 			return err
 		}
@@ -43,17 +44,19 @@ and cannot reach a quorum without this member.
 	return command
 }
 
-func acceptRisk(configFile string) (processName string, err error) {
+func acceptRisk(configFile string, unlocker *config.Unlocker) (processName string, err error) {
 	if config.IsSignerFile(configFile) {
 		configuration, err := config.LoadSigner(configFile)
 		if err != nil {
 			return "", err
 		}
+		configuration.Unlocker = unlocker
 		return "signer", remote.AcceptRisk(configuration)
 	}
 	configuration, err := config.Load(configFile)
 	if err != nil {
 		return "", err
 	}
+	configuration.Unlocker = unlocker
 	return "node", node.AcceptRisk(configuration)
 }

@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"io"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -19,20 +20,26 @@ func newRunCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "run --config FILE",
 		Short:   "Run one member's node",
-		Long:    "Run starts one member's node, and stops it on SIGINT or SIGTERM. SIGHUP reloads its token and TLS certificate.\nIt logs key=value lines to standard error.",
+		Long:    "Run starts one member's node, and stops it on SIGINT or SIGTERM. SIGHUP reloads its token and TLS certificate.\nIt logs key=value or JSON lines to standard error.",
 		Example: "  laketon run --config acme/config.toml",
 		Args:    cobra.NoArgs,
 	}
 	configFile := command.Flags().String("config", "", "configuration `file` that keygen created")
+	passphrase := addKeyPassphraseFlag(command)
 	RequireFlags(command, "config")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		configuration, err := config.Load(*configFile)
 		if err != nil {
 			return err
 		}
+		if configuration.Signer == nil {
+			if configuration.Unlocker, err = passphrase.unlockOnlineKeys(configuration.KeyFile); err != nil {
+				return err
+			}
+		}
 		reloadRequests := make(chan os.Signal, 1)
 		signal.Notify(reloadRequests, syscall.SIGHUP)
-		logger, closeLog := openServiceLog(command, configuration.LogLevel)
+		logger, closeLog := openServiceLog(command, configuration.LogLevel, configuration.LogsJSON)
 		defer closeLog()
 		return node.Run(command.Context(), configuration, node.Environment{Logger: logger, ReloadRequests: reloadRequests})
 	}
@@ -40,9 +47,15 @@ func newRunCommand() *cobra.Command {
 }
 
 // openServiceLog returns a logger that never blocks on the standard error of command.
-func openServiceLog(command *cobra.Command, level slog.Level) (logger *slog.Logger, closeLog func()) {
+func openServiceLog(command *cobra.Command, level slog.Level, isJSON bool) (logger *slog.Logger, closeLog func()) {
 	// By default, Go ends a process that writes to a standard error without a reader.
 	signal.Ignore(syscall.SIGPIPE)
-	log := logqueue.NewWriter(command.ErrOrStderr())
-	return slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: level})), log.Close
+	newHandler := func(output io.Writer) slog.Handler {
+		if isJSON {
+			return slog.NewJSONHandler(output, &slog.HandlerOptions{Level: level})
+		}
+		return slog.NewTextHandler(output, &slog.HandlerOptions{Level: level})
+	}
+	log := logqueue.NewWriter(command.ErrOrStderr(), newHandler(command.ErrOrStderr()))
+	return slog.New(newHandler(log)), log.Close
 }

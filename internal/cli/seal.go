@@ -27,7 +27,7 @@ The exit status is 0 only if the printed seal is final and, after sealing, has t
   laketon seal --node http://127.0.0.1:7001 --genesis genesis.json --batch 8412 --json > seal.json`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	flags, output := addClientFlags(command), AddOutputFlag(command)
+	flags, output := addClientFlags(command).addCertificateFlags(command), AddOutputFlag(command)
 	printHandovers := addWithHandoversFlag(command, output)
 	batch := command.Flags().Uint64("batch", 0, "batch number `N`")
 	tokenPath := command.Flags().String("token-file", "", "`FILE` with the node's bearer token")

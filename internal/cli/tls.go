@@ -1,8 +1,8 @@
 package cli
 
 import (
+	"cmp"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"net/http"
 
@@ -21,15 +21,34 @@ func newTransport(caFile string) (http.RoundTripper, error) {
 	if caFile == "" {
 		return http.DefaultTransport, nil
 	}
-	content, err := config.ReadPEMFile(caFile)
+	authorities, err := config.LoadCertificatePool(caFile)
 	if err != nil {
 		return nil, fmt.Errorf("--ca-file: %w", err)
 	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("--ca-file: %s holds no certificate, expected PEM text with BEGIN CERTIFICATE", caFile)
-	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig = &tls.Config{RootCAs: authorities}
+	return transport, nil
+}
+
+// addCertificateFlags serves the commands that make a privileged call.
+func (flags *clientFlags) addCertificateFlags(command *cobra.Command) *clientFlags {
+	command.Flags().StringVar(&flags.certificateFile, "client-certificate-file", "", "PEM `FILE` with a client certificate, if the node requires one")
+	command.Flags().StringVar(&flags.keyFile, "client-key-file", "", "PEM `FILE` with that certificate's private key")
+	command.MarkFlagsRequiredTogether("client-certificate-file", "client-key-file")
+	return flags
+}
+
+func (flags *clientFlags) newTransport() (http.RoundTripper, error) {
+	anonymous, err := newTransport(flags.caFile)
+	if err != nil || flags.certificateFile == "" {
+		return anonymous, err
+	}
+	certificate, err := config.LoadKeyPair("--client-certificate-file", flags.certificateFile, "--client-key-file", flags.keyFile)
+	if err != nil {
+		return nil, err
+	}
+	transport := anonymous.(*http.Transport).Clone()
+	transport.TLSClientConfig = cmp.Or(transport.TLSClientConfig, new(tls.Config))
+	transport.TLSClientConfig.Certificates = []tls.Certificate{certificate}
 	return transport, nil
 }

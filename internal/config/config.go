@@ -62,7 +62,16 @@ type Config struct {
 	APICertificateFile, APIKeyFile string
 	// AllowsCleartextToken makes the API accept its bearer token without TLS from beyond loopback.
 	AllowsCleartextToken bool
-	LogLevel             slog.Level
+	// PrivilegedListenAddress and MetricsListenAddress are empty if APIListenAddress serves their routes.
+	PrivilegedListenAddress, MetricsListenAddress string
+	// MembersTokenFile is empty if TokenFile also authorizes changes of the member set.
+	MembersTokenFile string
+	// SealClientCAFile and MembersClientCAFile are empty if those calls need no client certificate.
+	SealClientCAFile, MembersClientCAFile string
+	LogLevel                              slog.Level
+	LogsJSON                              bool
+	// Unlocker is set by the caller if KeyFile may be encrypted.
+	Unlocker *Unlocker
 	// Signer is nil unless another process holds the online keys and the vote log. KeyFile and VoteLogFile are then unused.
 	Signer *SignerClient
 }
@@ -89,6 +98,14 @@ type configFile struct {
 	APIKeyFile           string   `toml:"api_tls_key_file" comment:"That certificate's PEM private key. Other users may have no access to it."`
 	AllowsCleartextToken bool     `toml:"api_allow_cleartext_token" comment:"Accept the bearer token without TLS from other machines. Anyone who can read that traffic can then\nseal this member's batches: set it only behind a TLS proxy on a private link."`
 	LogLevel             string   `toml:"log_level" comment:"One of debug, info, warn and error. The log goes to standard error."`
+
+	// A new file omits the keys below, so that an earlier release can read it.
+	LogFormat               string `toml:"log_format,omitempty"`
+	PrivilegedListenAddress string `toml:"privileged_listen_address,omitempty"`
+	MetricsListenAddress    string `toml:"metrics_listen_address,omitempty"`
+	MembersTokenFile        string `toml:"members_token_file,omitempty"`
+	SealClientCAFile        string `toml:"seal_client_ca_file,omitempty"`
+	MembersClientCAFile     string `toml:"members_client_ca_file,omitempty"`
 
 	SignerAddress         string `toml:"signer_address,omitempty"`
 	SignerTrustedFile     string `toml:"signer_certificate_file,omitempty"`
@@ -166,6 +183,7 @@ func (file *configFile) buildConfig(directory string) (config *Config, invalidKe
 		{"peer_listen_address", validateListenAddress(file.PeerListenAddress)},
 		{"api_listen_address", validateListenAddress(file.APIListenAddress)},
 		{"log_level", parseLogLevel(&config.LogLevel, file.LogLevel)},
+		{"log_format", ParseLogFormat(&config.LogsJSON, file.LogFormat)},
 	}); err != nil {
 		return nil, invalidKey, err
 	}
@@ -183,13 +201,40 @@ func (file *configFile) buildConfig(directory string) (config *Config, invalidKe
 			return nil, "api_tls_key_file", errors.New("path is empty, expected the private key of api_tls_certificate_file")
 		}
 	}
+	if invalidKey, err := file.applyAccessKeys(directory, config); err != nil {
+		return nil, invalidKey, err
+	}
 	if config.Signer, invalidKey, err = file.buildSignerClient(directory); err != nil {
 		return nil, invalidKey, err
 	}
-	if err := checkVoteLogPaths(config.GetVoteLogPaths(), config.GenesisFile, config.KeyFile, config.TokenFile, config.APICertificateFile, config.APIKeyFile); err != nil {
+	if err := checkVoteLogPaths(config.GetVoteLogPaths(), config.GenesisFile, config.KeyFile, config.TokenFile, config.APICertificateFile, config.APIKeyFile,
+		config.MembersTokenFile, config.SealClientCAFile, config.MembersClientCAFile); err != nil {
 		return nil, "vote_log_file", err
 	}
 	return config, "", nil
+}
+
+// applyAccessKeys validates the optional keys that separate the API's listeners and credentials.
+func (file *configFile) applyAccessKeys(directory string, config *Config) (invalidKey string, err error) {
+	setAddress := func(resolved *string, address string) error {
+		if *resolved = address; address == "" {
+			return nil
+		}
+		return validateListenAddress(address)
+	}
+	setAuthorities := func(resolved *string, path string) error {
+		if resolvePath(directory, resolved, path) == nil && config.APICertificateFile == "" {
+			return errors.New("a client certificate needs TLS, expected api_tls_certificate_file to be set")
+		}
+		return nil
+	}
+	_ = resolvePath(directory, &config.MembersTokenFile, file.MembersTokenFile) // It refuses only an empty path.
+	return findInvalidKey([]keyResult{
+		{"privileged_listen_address", setAddress(&config.PrivilegedListenAddress, file.PrivilegedListenAddress)},
+		{"metrics_listen_address", setAddress(&config.MetricsListenAddress, file.MetricsListenAddress)},
+		{"seal_client_ca_file", setAuthorities(&config.SealClientCAFile, file.SealClientCAFile)},
+		{"members_client_ca_file", setAuthorities(&config.MembersClientCAFile, file.MembersClientCAFile)},
+	})
 }
 
 // keyResult is the outcome of validating one key.
@@ -220,6 +265,14 @@ func resolvePath(directory string, resolved *string, path string) error {
 func parseLogLevel(level *slog.Level, text string) error {
 	if level.UnmarshalText([]byte(text)) != nil {
 		return fmt.Errorf("level=%q, expected debug, info, warn or error", text)
+	}
+	return nil
+}
+
+// ParseLogFormat takes an empty format as text.
+func ParseLogFormat(isJSON *bool, format string) error {
+	if *isJSON = format == "json"; !*isJSON && format != "text" && format != "" {
+		return fmt.Errorf("format=%q, expected text or json", format)
 	}
 	return nil
 }

@@ -35,6 +35,10 @@ type MemberOptions struct {
 	GenesisFile string
 	// IsJoining sets the configuration key join.
 	IsJoining bool
+	// KeyPassphrase and OwnerPassphrase, unless empty, encrypt the online keys and the owner key.
+	KeyPassphrase, OwnerPassphrase string
+	// OwnerKey, if set, is used instead of a new key, and the directory gets no owner key file.
+	OwnerKey *signer.OwnerKey
 	// CreateLog creates one copy of the vote log. It defaults to [signer.CreateLog].
 	CreateLog func(path string) error
 }
@@ -64,7 +68,13 @@ func CreateMemberDirectory(directory string, options MemberOptions) (*document.M
 		return nil, err
 	}
 	keys := signer.NewOnlineKeys(seeds)
-	member := document.NewMember(signer.NewOwnerKey(ownerSeed).SignMemberRecord(options.Name, 0, keys), keys.SignAddress(options.AdvertisedAddress, 0))
+	owner := cmp.Or(options.OwnerKey, signer.NewOwnerKey(ownerSeed))
+	member := document.NewMember(owner.SignMemberRecord(options.Name, 0, keys), keys.SignAddress(options.AdvertisedAddress, 0))
+	ownerContent, ownerErr := EncryptKeyFile(encodeOwnerKey(ownerSeed), options.OwnerPassphrase)
+	onlineContent, onlineErr := EncryptKeyFile(EncodeOnlineKeys([]KeyGeneration{{Seeds: seeds}}), options.KeyPassphrase)
+	if err := errors.Join(owner.GetError(), ownerErr, onlineErr); err != nil {
+		return nil, err
+	}
 
 	// The member file is last, so that no genesis can name keys that were not saved.
 	files := []struct {
@@ -72,11 +82,14 @@ func CreateMemberDirectory(directory string, options MemberOptions) (*document.M
 		content []byte
 		mode    fs.FileMode
 	}{
-		{filepath.Join(directory, OwnerKeyFileName), encodeOwnerKey(ownerSeed), 0o600},
-		{config.KeyFile, EncodeOnlineKeys([]KeyGeneration{{Seeds: seeds}}), 0o600},
+		{filepath.Join(directory, OwnerKeyFileName), ownerContent, 0o600},
+		{config.KeyFile, onlineContent, 0o600},
 		{config.TokenFile, []byte(rand.Text() + "\n"), 0o600},
 		{filepath.Join(directory, ConfigFileName), configContent, 0o644},
 		{filepath.Join(directory, MemberFileName), document.EncodeIndented(member), 0o644},
+	}
+	if options.OwnerKey != nil {
+		files = files[1:]
 	}
 	logPaths := config.GetVoteLogPaths()
 	var paths []string

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/hsm"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
 )
@@ -47,7 +48,9 @@ type generationEntry struct {
 
 type ownerKeyFile struct {
 	keyFileHeader
-	Seed seedText `json:"seed"`
+	// Exactly one of Seed and Token is set.
+	Seed  seedText `json:"seed,omitzero"`
+	Token *hsm.Key `json:"pkcs11,omitempty"`
 }
 
 // seedText is a seed in hex. Its errors never quote the secret.
@@ -76,13 +79,26 @@ func EncodeOnlineKeys(generations []KeyGeneration) []byte {
 }
 
 func encodeOwnerKey(seed signer.Seed) []byte {
-	return document.EncodeIndented(ownerKeyFile{keyFileHeader{ownerKeyType, keyFileVersion}, seedText(seed)})
+	return document.EncodeIndented(ownerKeyFile{keyFileHeader{ownerKeyType, keyFileVersion}, seedText(seed), nil})
 }
 
-// LoadOnlineKeys reads the online key file at path. The result is not empty, and ascends by key sequence.
+// EncodeTokenReference returns the content of an owner key file that names key instead of holding a seed.
+func EncodeTokenReference(key hsm.Key) []byte {
+	return document.EncodeIndented(ownerKeyFile{keyFileHeader: keyFileHeader{ownerKeyType, keyFileVersion}, Token: &key})
+}
+
+// LoadOnlineKeys is [Unlocker.LoadOnlineKeys] for a file in clear text.
 func LoadOnlineKeys(path string) ([]KeyGeneration, error) {
+	return (*Unlocker)(nil).LoadOnlineKeys(path)
+}
+
+// LoadOwnerKey is [Unlocker.LoadOwnerKey] for a seed in clear text.
+func LoadOwnerKey(path string) (*signer.OwnerKey, error) { return (*Unlocker)(nil).LoadOwnerKey(path) }
+
+// LoadOnlineKeys reads the online key file at path. The result is not empty, and ascends by key sequence.
+func (unlocker *Unlocker) LoadOnlineKeys(path string) ([]KeyGeneration, error) {
 	var file onlineKeysFile
-	if err := loadKeyFile(path, onlineKeysType, &file); err != nil {
+	if err := unlocker.loadKeyFile(path, onlineKeysType, &file); err != nil {
 		return nil, err
 	}
 	if len(file.Generations) == 0 {
@@ -103,16 +119,50 @@ func LoadOnlineKeys(path string) ([]KeyGeneration, error) {
 	return generations, nil
 }
 
-// LoadOwnerKey reads the owner key file at path.
-func LoadOwnerKey(path string) (*signer.OwnerKey, error) {
+// LoadOwnerKey reads the owner key file at path. For a key in a token, the passphrase is the user PIN.
+func (unlocker *Unlocker) LoadOwnerKey(path string) (*signer.OwnerKey, error) {
 	var file ownerKeyFile
-	if err := loadKeyFile(path, ownerKeyType, &file); err != nil {
+	if err := unlocker.loadKeyFile(path, ownerKeyType, &file); err != nil {
 		return nil, err
 	}
-	if file.Seed == (seedText{}) {
-		return nil, fmt.Errorf("%s: seed is missing", path)
+	if file.Token == nil {
+		seed, err := file.getSeed(path)
+		if err != nil {
+			return nil, err
+		}
+		return signer.NewOwnerKey(seed), nil
 	}
-	return signer.NewOwnerKey(signer.Seed(file.Seed)), nil
+	pin, err := unlocker.getPassphrase(path)
+	if err != nil {
+		return nil, err
+	}
+	publicKey, err := file.Token.ReadPublicKey(pin)
+	if err != nil {
+		return nil, err
+	}
+	return signer.NewExternalOwnerKey(publicKey, func(message []byte) ([]byte, error) { return file.Token.SignMessage(pin, message) }), nil
+}
+
+// LoadOwnerSeed reads the seed in the owner key file at path.
+func (unlocker *Unlocker) LoadOwnerSeed(path string) (signer.Seed, error) {
+	var file ownerKeyFile
+	if err := unlocker.loadKeyFile(path, ownerKeyType, &file); err != nil {
+		return signer.Seed{}, err
+	}
+	return file.getSeed(path)
+}
+
+func (file *ownerKeyFile) getSeed(path string) (signer.Seed, error) {
+	if file.Seed == (seedText{}) {
+		return signer.Seed{}, fmt.Errorf("%s: seed is missing", path)
+	}
+	return signer.Seed(file.Seed), nil
+}
+
+// IsKeyFile reports whether content is an owner or online key file in clear text.
+func IsKeyFile(content []byte) bool {
+	var header keyFileHeader
+	return json.Unmarshal(content, &header) == nil && (header.Type == ownerKeyType || header.Type == onlineKeysType)
 }
 
 // LoadToken reads the bearer token in the file at path.
@@ -128,8 +178,8 @@ func LoadToken(path string) (string, error) {
 	return token, nil
 }
 
-func loadKeyFile(path, expectedType string, file any) error {
-	content, err := readSecretFile(path)
+func (unlocker *Unlocker) loadKeyFile(path, expectedType string, file any) error {
+	content, _, err := unlocker.ReadKeyFile(path)
 	if err != nil {
 		return err
 	}

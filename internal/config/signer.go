@@ -2,7 +2,6 @@ package config
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -25,13 +24,9 @@ func (channel Channel) LoadTLSConfig() (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	content, err := ReadPEMFile(channel.TrustedFile)
+	trusted, err := LoadCertificatePool(channel.TrustedFile)
 	if err != nil {
 		return nil, err
-	}
-	trusted := x509.NewCertPool()
-	if !trusted.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("%s: expected at least one PEM certificate", channel.TrustedFile)
 	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}, SessionTicketsDisabled: true,
@@ -66,6 +61,8 @@ type SignerConfig struct {
 	ListenAddress                                    string
 	Channel                                          Channel
 	LogLevel                                         slog.Level
+	LogsJSON                                         bool
+	Unlocker                                         *Unlocker
 }
 
 // GetVoteLogPaths is as [Config.GetVoteLogPaths].
@@ -84,6 +81,7 @@ type signerFile struct {
 	TLSKeyFile      string `toml:"tls_key_file"`
 	TrustedFile     string `toml:"node_certificates_file"`
 	LogLevel        string `toml:"log_level"`
+	LogFormat       string `toml:"log_format"`
 }
 
 // IsSignerFile reports whether the file at path is a signer's configuration rather than a node's.
@@ -117,6 +115,7 @@ func (file *signerFile) buildConfig(directory string) (config *SignerConfig, inv
 		{"tls_key_file", resolvePath(directory, &channel.KeyFile, file.TLSKeyFile)},
 		{"node_certificates_file", resolvePath(directory, &channel.TrustedFile, file.TrustedFile)},
 		{"log_level", parseLogLevel(&config.LogLevel, file.LogLevel)},
+		{"log_format", ParseLogFormat(&config.LogsJSON, file.LogFormat)},
 	})
 	if err != nil {
 		return nil, invalidKey, err

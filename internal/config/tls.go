@@ -2,6 +2,7 @@ package config
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 
 	"laketon.example/laketon/internal/protocol/document"
@@ -11,6 +12,19 @@ import (
 func ReadPEMFile(path string) ([]byte, error) {
 	content, err := ReadDocumentFile(path)
 	return document.DecodeText(content), err
+}
+
+// LoadCertificatePool reads the PEM certificates in the file at path.
+func LoadCertificatePool(path string) (*x509.CertPool, error) {
+	content, err := ReadPEMFile(path)
+	if err != nil {
+		return nil, err
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("%s holds no certificate, expected PEM text with BEGIN CERTIFICATE", path)
+	}
+	return pool, nil
 }
 
 // LoadAPICertificate reads the API's certificate chain and private key.

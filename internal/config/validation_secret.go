@@ -1,8 +1,8 @@
 package config
 
 // LoadValidationSecret returns the key of a member's validation record: the identity seed of the first generation in keyFile.
-func LoadValidationSecret(keyFile string) ([]byte, error) {
-	generations, err := LoadOnlineKeys(keyFile)
+func (unlocker *Unlocker) LoadValidationSecret(keyFile string) ([]byte, error) {
+	generations, err := unlocker.LoadOnlineKeys(keyFile)
 	if err != nil {
 		return nil, err
 	}
@@ -14,5 +14,5 @@ func (config *Config) LoadValidationSecret() ([]byte, error) {
 	if config.Signer != nil {
 		return readSecretFile(config.Signer.Channel.KeyFile)
 	}
-	return LoadValidationSecret(config.KeyFile)
+	return config.Unlocker.LoadValidationSecret(config.KeyFile)
 }

@@ -20,7 +20,7 @@ func RecordValidatedGenesis(genesis *document.Genesis, configFiles []string) err
 			if err != nil {
 				return err
 			}
-			secret, err := config.LoadValidationSecret(configuration.KeyFile)
+			secret, err := configuration.LoadValidationSecret()
 			if err != nil {
 				return err
 			}

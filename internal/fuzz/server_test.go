@@ -90,7 +90,7 @@ func newServer(store *archive.Archive, status api.NodeStatus) *api.Server {
 	events := feed.New(history.Trust, store)
 	proofs := accused.NewTable(history.Trust, events)
 	server := api.NewServer(api.Config{
-		Trust: history.Trust, GenesisDocument: history.Genesis, Feed: events, Accused: proofs, Stamps: pool, GetToken: func() string { return apitest.Token },
+		Trust: history.Trust, GenesisDocument: history.Genesis, Feed: events, Accused: proofs, Stamps: pool, GetCredential: apitest.GetCredential,
 		GetStatus: func() api.NodeStatus { return status }, Logger: slog.New(slog.DiscardHandler),
 		SignSeal: func(_ context.Context, batch uint64, digest protocol.Hash) (protocol.SealClaim, error) {
 			leaderIndex, _ := network.Verifier.MemberSet.FindIndex(last.Leader)

@@ -28,9 +28,10 @@ type Writer struct {
 }
 
 // NewWriter starts the goroutine that writes to destination until [Writer.Close].
-func NewWriter(destination io.Writer) *Writer {
+// direct must write to destination too. It receives the reports of dropped lines.
+func NewWriter(destination io.Writer, direct slog.Handler) *Writer {
 	writer := &Writer{wake: make(chan struct{}, 1), flushed: make(chan struct{})}
-	go writer.forwardLines(destination)
+	go writer.forwardLines(destination, direct)
 	return writer
 }
 
@@ -50,7 +51,7 @@ func (writer *Writer) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func (writer *Writer) forwardLines(destination io.Writer) {
+func (writer *Writer) forwardLines(destination io.Writer, direct slog.Handler) {
 	defer close(writer.flushed)
 	for range writer.wake {
 		writer.mutex.Lock()
@@ -62,7 +63,7 @@ func (writer *Writer) forwardLines(destination io.Writer) {
 			_, _ = destination.Write(line) // The log is the only place to report an error.
 		}
 		if droppedLineCount > 0 {
-			slog.New(slog.NewTextHandler(destination, nil)).Warn("log lines were dropped because their reader was too slow", "line_count", droppedLineCount)
+			slog.New(direct).Warn("log lines were dropped because their reader was too slow", "line_count", droppedLineCount)
 		}
 	}
 }

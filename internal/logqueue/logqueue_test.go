@@ -2,6 +2,7 @@ package logqueue
 
 import (
 	"io"
+	"log/slog"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -15,7 +16,7 @@ func TestBlockedReaderCostsOnlyCountedLines(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const queuedLineCount, droppedLineCount = 1024, 7
 		reader, destination := io.Pipe()
-		writer, line := NewWriter(destination), strings.Repeat("x", maxQueuedByteCount/queuedLineCount-1)+"\n"
+		writer, line := NewWriter(destination, slog.NewTextHandler(destination, nil)), strings.Repeat("x", maxQueuedByteCount/queuedLineCount-1)+"\n"
 		for range 1 + queuedLineCount + droppedLineCount {
 			_, err := io.WriteString(writer, line)
 			require.NoError(t, err)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -9,25 +10,26 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/config"
 )
 
 // credentialReloadInterval serves files that are renewed without a signal, such as mounted secrets.
 const credentialReloadInterval = time.Minute
 
-// credentials holds the API's token and TLS certificate, and reads their files again while the node runs.
+// credentials holds the API's tokens, client authorities and TLS certificate, and reads their files again while the node runs.
 type credentials struct {
 	config      *config.Config
-	token       atomic.Pointer[string]
+	privileges  [api.PrivilegeCount]atomic.Pointer[api.Credential]
 	certificate atomic.Pointer[tls.Certificate]
 }
 
 // loadFiles keeps the previous value of a credential whose files are invalid.
 func (c *credentials) loadFiles() error {
-	token, tokenErr := config.LoadToken(c.config.TokenFile)
-	if tokenErr == nil {
-		c.token.Store(&token)
-	}
+	tokenErr := cmp.Or(
+		c.loadPrivilege(api.PrivilegeSeal, c.config.TokenFile, c.config.SealClientCAFile),
+		c.loadPrivilege(api.PrivilegeMembers, cmp.Or(c.config.MembersTokenFile, c.config.TokenFile), c.config.MembersClientCAFile),
+	)
 	if c.config.APICertificateFile == "" {
 		return tokenErr
 	}
@@ -38,7 +40,20 @@ func (c *credentials) loadFiles() error {
 	return errors.Join(tokenErr, err)
 }
 
-func (c *credentials) getToken() string { return *c.token.Load() }
+func (c *credentials) loadPrivilege(privilege api.Privilege, tokenFile, authoritiesFile string) (err error) {
+	var loaded api.Credential
+	if loaded.Token, err = config.LoadToken(tokenFile); err == nil && authoritiesFile != "" {
+		loaded.ClientAuthorities, err = config.LoadCertificatePool(authoritiesFile)
+	}
+	if err == nil {
+		c.privileges[privilege].Store(&loaded)
+	}
+	return err
+}
+
+func (c *credentials) getCredential(privilege api.Privilege) api.Credential {
+	return *c.privileges[privilege].Load()
+}
 
 // buildTLSConfig returns nil if the API uses clear text.
 func (c *credentials) buildTLSConfig() *tls.Config {

@@ -65,7 +65,7 @@ type identity struct {
 }
 
 func (n *node) readKeyFile() (keys []identitySigner, err error) {
-	generations, err := config.LoadOnlineKeys(n.config.KeyFile)
+	generations, err := n.config.Unlocker.LoadOnlineKeys(n.config.KeyFile)
 	for _, generation := range generations {
 		keys = append(keys, localKeys{signer.NewOnlineKeys(generation.Seeds), n.getVerifier().NetworkID, generation.KeySequence})
 	}
@@ -167,16 +167,20 @@ func (n *node) loadIdentity() error {
 // loadOrAwaitIdentity is loadIdentity for a node that may have to learn its member set from its peers.
 func (n *node) loadOrAwaitIdentity(ctx context.Context) error {
 	err := n.loadIdentity()
-	if !errors.Is(err, errNotMember) {
+	if !errors.Is(err, errNotMember) || !n.mayAwaitAdmission() {
 		return err
 	}
-	// Keys from a rotation are in no genesis, so their absence is no mistake.
-	generations := *n.identity.generations.Load()
-	latest := generations[len(generations)-1]
-	if !n.config.IsJoining && latest.GetKeySequence() == 0 {
-		return err
-	}
-	return n.awaitAdmission(ctx, latest.GetIdentityKey())
+	return n.awaitAdmission(ctx, n.identity.getNewestKeys().GetIdentityKey())
+}
+
+func (own *identity) getNewestKeys() identitySigner {
+	generations := *own.generations.Load()
+	return generations[len(generations)-1]
+}
+
+// mayAwaitAdmission reports whether keys that are in no known member set are no mistake. Those from a rotation are in no genesis.
+func (n *node) mayAwaitAdmission() bool {
+	return n.config.IsJoining || n.identity.getNewestKeys().GetKeySequence() > 0
 }
 
 // awaitAdmission queries the members until a member set, current or named, holds this node's keys.
@@ -192,7 +196,7 @@ func (n *node) awaitAdmission(ctx context.Context, identityKey protocol.PublicKe
 		return err
 	}
 	defer func() { _ = peerListener.Close() }()
-	listener, apiURL, err := n.listenForClients()
+	listeners, apiURL, err := n.listenForClients()
 	if err != nil {
 		return err
 	}
@@ -212,7 +216,7 @@ func (n *node) awaitAdmission(ctx context.Context, identityKey protocol.PublicKe
 		defer stop()
 		return api.NewStatusOnlyServer(api.Config{Trust: n.trust, Logger: n.logger, Limits: n.getAPILimits(), TLS: n.credentials.buildTLSConfig(), GetStatus: func() api.NodeStatus {
 			return api.NodeStatus{State: document.StateRecovering, Reason: string(consensus.ReasonNotMember), Member: membership.NoMember, IsCatchingUp: true}
-		}}).Serve(waiting, listener)
+		}}).ServeListeners(waiting, listeners)
 	})
 	group.Go(func() error {
 		transport.ServeQueries(waiting, peerListener, n.descriptors.AnonymousCount, n.getVerifier().NetworkID, service.answerQuery)

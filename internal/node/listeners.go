@@ -3,6 +3,8 @@ package node
 import (
 	"fmt"
 	"net"
+
+	"laketon.example/laketon/internal/api"
 )
 
 // listenTCP listens on address, which is the value of the configuration key named setting.
@@ -34,14 +36,21 @@ func (n *node) openAPISocket() (net.Listener, error) {
 	return net.FileListener(n.apiSocket)
 }
 
-// listenForClients returns the API's TCP listener and its URL.
-func (n *node) listenForClients() (net.Listener, string, error) {
-	listener, err := n.openAPISocket()
-	if err != nil {
-		return nil, "", err
+// listenForClients returns the API's TCP listeners and the URL of the public one.
+func (n *node) listenForClients() (listeners api.Listeners, apiURL string, err error) {
+	listeners.Public, err = n.openAPISocket()
+	if address := n.config.PrivilegedListenAddress; err == nil && address != "" {
+		listeners.Privileged, err = listenTCP("privileged_listen_address", address)
 	}
-	if n.config.APICertificateFile == "" {
-		return listener, "http://" + listener.Addr().String(), nil
+	if address := n.config.MetricsListenAddress; err == nil && address != "" {
+		listeners.Metrics, err = listenTCP("metrics_listen_address", address)
 	}
-	return listener, "https://" + listener.Addr().String(), nil
+	switch {
+	case err != nil:
+		listeners.CloseAll()
+		return api.Listeners{}, "", err
+	case n.config.APICertificateFile == "":
+		return listeners, "http://" + listeners.Public.Addr().String(), nil
+	}
+	return listeners, "https://" + listeners.Public.Addr().String(), nil
 }

@@ -154,11 +154,11 @@ func (n *node) runServices(ctx context.Context) error {
 		return err
 	}
 	n.closers = append(n.closers, timer.Close)
-	listener, apiURL, err := n.listenForClients()
+	listeners, apiURL, err := n.listenForClients()
 	if err != nil {
 		return err
 	}
-	// With listener as the only descriptor, connections are refused as soon as the server stops.
+	// With the listener as the only descriptor, connections are refused as soon as the server stops.
 	_ = n.apiSocket.Close()
 	n.logger.Info("node started", "member", n.identity.id, "network_id", n.getVerifier().NetworkID, "api", apiURL, "version", version.ReadBuild().Version)
 
@@ -166,7 +166,7 @@ func (n *node) runServices(ctx context.Context) error {
 	ctx, cancel := loop.delayCancellation(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return n.server.Serve(ctx, listener) })
+	group.Go(func() error { return n.server.ServeListeners(ctx, listeners) })
 	runReloads := func(ctx context.Context) {
 		n.credentials.runReloads(ctx, n.environment.ReloadRequests, n.logger)
 	}
@@ -202,7 +202,7 @@ func (n *node) createEngine() error {
 	n.accused = accused.NewTable(n.trust, n.feed)
 	n.server = api.NewServer(api.Config{
 		Trust: n.trust, GenesisDocument: n.genesis, Feed: n.feed, Accused: n.accused, TLS: n.credentials.buildTLSConfig(), GetStatus: n.status.getStatus, Logger: n.logger,
-		Stamps: n.stamps, SignSeal: n.services.seals.signSeal, GetToken: n.credentials.getToken, AllowsCleartextToken: n.config.AllowsCleartextToken,
+		Stamps: n.stamps, SignSeal: n.services.seals.signSeal, GetCredential: n.credentials.getCredential, AllowsCleartextToken: n.config.AllowsCleartextToken,
 		AddStatusCounts: newStatusCounter(n.links, n.archive), Limits: n.getAPILimits(),
 	})
 	return nil

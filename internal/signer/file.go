@@ -14,7 +14,8 @@ import (
 // LogFileName is the name of each copy of the vote log.
 const LogFileName = "votes.log"
 
-const logFileSize = DefaultBlockCount * blockSize
+// LogFileSize is the size of each copy in bytes.
+const LogFileSize = DefaultBlockCount * blockSize
 
 // CreateLog durably creates an empty vote log at path, which must not exist.
 func CreateLog(path string) error {
@@ -86,10 +87,10 @@ func openPreallocated(path string, flags int) (diskFile, error) {
 // must not leave a truncated log that looks complete.
 func preallocateFile(file *os.File) error {
 	info, err := file.Stat()
-	if err != nil || info.Size() >= logFileSize {
+	if err != nil || info.Size() >= LogFileSize {
 		return err
 	}
-	for _, span := range [][2]int64{{0, superblockCount * blockSize}, {info.Size(), logFileSize}} {
+	for _, span := range [][2]int64{{0, superblockCount * blockSize}, {info.Size(), LogFileSize}} {
 		if _, err := file.WriteAt(make([]byte, span[1]-span[0]), span[0]); err != nil {
 			return err
 		}

@@ -47,18 +47,44 @@ func GenerateOnlineSeeds(random io.Reader) (seeds OnlineSeeds, err error) {
 
 // OwnerKey is a firm's offline key. A running node never needs it.
 type OwnerKey struct {
-	key ed25519.PrivateKey
+	publicKey protocol.PublicKey
+	sign      func(message []byte) ([]byte, error)
+	err       error
 }
 
 // NewOwnerKey derives the key from seed.
-func NewOwnerKey(seed Seed) *OwnerKey { return &OwnerKey{key: ed25519.NewKeyFromSeed(seed[:])} }
+func NewOwnerKey(seed Seed) *OwnerKey {
+	key := ed25519.NewKeyFromSeed(seed[:])
+	return &OwnerKey{publicKey: getPublicKey(key), sign: func(message []byte) ([]byte, error) { return ed25519.Sign(key, message), nil }}
+}
+
+// NewExternalOwnerKey returns a key that a device holds. Its user must call [OwnerKey.GetError] before it uses a signature.
+func NewExternalOwnerKey(publicKey protocol.PublicKey, sign func(message []byte) ([]byte, error)) *OwnerKey {
+	return &OwnerKey{publicKey: publicKey, sign: func(message []byte) ([]byte, error) {
+		signature, err := sign(message)
+		if err == nil && !ed25519.Verify(publicKey[:], message, signature) {
+			err = fmt.Errorf("the device's signature is invalid under publicKey=%x", publicKey[:])
+		}
+		return signature, err
+	}}
+}
+
+// GetError returns the first failure to sign, after which every signature is zero. A key from a seed has none.
+func (owner *OwnerKey) GetError() error { return owner.err }
 
 // GetPublicKey returns the public owner key.
-func (owner *OwnerKey) GetPublicKey() protocol.PublicKey { return getPublicKey(owner.key) }
+func (owner *OwnerKey) GetPublicKey() protocol.PublicKey { return owner.publicKey }
 
 // SignMessage signs message, which must start with a domain tag.
 func (owner *OwnerKey) SignMessage(message []byte) protocol.Signature {
-	return protocol.Signature(ed25519.Sign(owner.key, message))
+	if owner.err == nil {
+		signature, err := owner.sign(message)
+		if err == nil {
+			return protocol.Signature(signature)
+		}
+		owner.err = fmt.Errorf("sign with the owner key: %w", err)
+	}
+	return protocol.Signature{}
 }
 
 // SignApproval returns the owner's approval of change.

@@ -36,6 +36,9 @@ func BuildGenesis(network *testnet.Network) *document.Genesis {
 // Token is the bearer token of every Node.
 const Token = "token-of-a-test-node"
 
+// GetCredential requires Token for every privilege.
+func GetCredential(api.Privilege) api.Credential { return api.Credential{Token: Token} }
+
 // Node is a running server. It starts in state voting, without certificates.
 type Node struct {
 	*api.Server
@@ -70,7 +73,7 @@ func StartNode(t testing.TB, network *testnet.Network, limits api.Limits) *Node 
 		GetStatus:       func() api.NodeStatus { return *node.status.Load() },
 		Logger:          slog.New(slog.NewTextHandler(t.Output(), nil)),
 		Stamps:          node.Stamps,
-		GetToken:        func() string { return Token },
+		GetCredential:   GetCredential,
 		SignSeal: func(ctx context.Context, batch uint64, digest protocol.Hash) (protocol.SealClaim, error) {
 			return node.SignSeal(ctx, batch, digest)
 		},

@@ -2,6 +2,8 @@ package budget
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"net"
 )
 
@@ -19,6 +21,14 @@ func AttachConnection(ctx context.Context, connection net.Conn) context.Context 
 func GetConnection(ctx context.Context) *Connection {
 	c, _ := ctx.Value(connectionKey{}).(*Connection)
 	return c
+}
+
+// GetPeerCertificates returns the unverified chain that the client presented, if any.
+func (c *Connection) GetPeerCertificates() []*x509.Certificate {
+	if c == nil || c.ciphertext == nil {
+		return nil
+	}
+	return c.Conn.(*tls.Conn).ConnectionState().PeerCertificates
 }
 
 // BeginHandler reports whether a handler may run, which then calls EndHandler. Otherwise it resets the connection.

@@ -119,7 +119,7 @@ func (p *process) loadTrustStore() error {
 	if err != nil {
 		return err
 	}
-	secret, err := config.LoadValidationSecret(p.config.KeyFile)
+	secret, err := p.config.Unlocker.LoadValidationSecret(p.config.KeyFile)
 	if err != nil {
 		return err
 	}
@@ -131,7 +131,7 @@ func (p *process) loadTrustStore() error {
 }
 
 func (p *process) loadKeys() error {
-	generations, err := config.LoadOnlineKeys(p.config.KeyFile)
+	generations, err := p.config.Unlocker.LoadOnlineKeys(p.config.KeyFile)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,284 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/descriptors"
+	"laketon.example/laketon/internal/evidence/evidencelog"
+	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/signer"
+)
+
+const (
+	minAvailableByteCount  = 1 << 30
+	minCertificateLifetime = 14 * 24 * time.Hour
+)
+
+// Verdict is the outcome of one check.
+type Verdict string
+
+// The verdicts. A node starts despite a warning.
+const (
+	VerdictOK      Verdict = "ok"
+	VerdictWarning Verdict = "warning"
+	VerdictFailed  Verdict = "failed"
+)
+
+// CheckResult is one finding of [CheckSetup].
+type CheckResult struct {
+	Subject string  `json:"subject"`
+	Verdict Verdict `json:"verdict"`
+	Detail  string  `json:"detail"`
+}
+
+// warningError is the result of a check with VerdictWarning.
+type warningError struct{ error }
+
+func newWarning(format string, arguments ...any) error {
+	return warningError{fmt.Errorf(format, arguments...)}
+}
+
+// setupChecker runs the steps of a start that write nothing.
+type setupChecker struct {
+	*node
+	results []CheckResult
+	// latestTime is the certified time of the latest stored batch, or zero.
+	latestTime time.Time
+}
+
+// runCheck reports whether check did not fail.
+func (c *setupChecker) runCheck(subject string, check func() (detail string, err error)) bool {
+	detail, err := check()
+	result := CheckResult{subject, VerdictOK, detail}
+	if errors.As(err, new(warningError)) {
+		result.Verdict, result.Detail = VerdictWarning, err.Error()
+	} else if err != nil {
+		result.Verdict, result.Detail = VerdictFailed, err.Error()
+	}
+	c.results = append(c.results, result)
+	return result.Verdict != VerdictFailed
+}
+
+// CheckSetup examines what [Run] would use. It writes no file and contacts nobody, so the node may be running.
+func CheckSetup(configuration *config.Config) []CheckResult {
+	c := checkMemberFiles(configuration)
+	c.runCheck("credentials", c.checkCredentials)
+	if configuration.Signer != nil {
+		c.checkChannel(configuration.Signer.Channel)
+	}
+	c.checkListenAddress("peer_listen_address", configuration.PeerListenAddress)
+	c.checkListenAddress("api_listen_address", configuration.APIListenAddress)
+	c.checkListenAddress("privileged_listen_address", configuration.PrivilegedListenAddress)
+	c.checkListenAddress("metrics_listen_address", configuration.MetricsListenAddress)
+	if c.trust != nil {
+		c.runCheck("limits", c.checkLimits)
+	}
+	return c.results
+}
+
+// CheckSignerSetup is [CheckSetup] for a signer.
+func CheckSignerSetup(configuration *config.SignerConfig) []CheckResult {
+	c := checkMemberFiles(&config.Config{
+		GenesisFile: configuration.GenesisFile, DataDirectory: configuration.DataDirectory, KeyFile: configuration.KeyFile,
+		VoteLogFile: configuration.VoteLogFile, Unlocker: configuration.Unlocker, IsJoining: true,
+	})
+	c.checkChannel(configuration.Channel)
+	c.checkListenAddress("listen_address", configuration.ListenAddress)
+	return c.results
+}
+
+func checkMemberFiles(configuration *config.Config) *setupChecker {
+	c := &setupChecker{node: newNode(configuration, Environment{})}
+	if c.runCheck("genesis", c.checkGenesis) {
+		if configuration.Signer == nil && c.runCheck("keys", c.checkKeys) && c.identity.keys != nil {
+			c.runCheck("vote log", c.checkVoteLog)
+		}
+		c.runCheck("history", c.checkHistory)
+		c.runCheck("clock", c.checkClock)
+	}
+	c.runCheck("data_dir", func() (string, error) { return checkDirectory(configuration.DataDirectory, true) })
+	if configuration.Signer == nil {
+		c.runCheck("vote_log_file", func() (string, error) { return checkDirectory(filepath.Dir(configuration.VoteLogFile), false) })
+	}
+	return c
+}
+
+func (c *setupChecker) checkGenesis() (string, error) {
+	genesis, trust, err := config.LoadTrustStore(c.config.GenesisFile)
+	if err != nil {
+		return "", err
+	}
+	if _, err := handoverlog.Open(c.config.DataDirectory, trust); err != nil {
+		return "", err
+	}
+	c.trust = trust
+	return fmt.Sprintf("fingerprint %s; member set %d has %d members", genesis.NetworkID, c.getVerifier().MemberSet.Number, c.getVerifier().GetMemberCount()), nil
+}
+
+func (c *setupChecker) checkKeys() (string, error) {
+	err := c.loadIdentity()
+	if errors.Is(err, errNotMember) && c.mayAwaitAdmission() {
+		return "", newWarning("no known member set has the keys in %s, so the node waits until one does", c.config.KeyFile)
+	} else if err != nil {
+		return "", err
+	}
+	if set := c.getVerifier().MemberSet; c.identity.findMemberKeys(set) == nil {
+		return "", newWarning("member set %d has none of the keys in %s: member %d has left or rotated its keys", set.Number, c.config.KeyFile, c.identity.id)
+	}
+	return fmt.Sprintf("member %d", c.identity.id), nil
+}
+
+// memoryCopy is a copy of the vote log whose repairs do not reach the disk.
+type memoryCopy []byte
+
+func (content memoryCopy) ReadAt(buffer []byte, offset int64) (int, error) {
+	return bytes.NewReader(content).ReadAt(buffer, offset)
+}
+
+func (content memoryCopy) WriteAt(data []byte, offset int64) (int, error) {
+	copy(content[min(offset, int64(len(content))):], data)
+	return len(data), nil
+}
+
+func (memoryCopy) Sync() error  { return nil }
+func (memoryCopy) Close() error { return nil }
+
+func (c *setupChecker) checkVoteLog() (string, error) {
+	const consequence = "so the node votes only once a quorum of other members does"
+	var copies [2]signer.File
+	paths := c.config.GetVoteLogPaths()
+	for index, path := range paths {
+		content, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) || err == nil && len(content) < signer.LogFileSize {
+			return "", newWarning("%s is missing or truncated, %s", path, consequence)
+		} else if err = cmp.Or(err, checkWritable(path)); err != nil {
+			return "", err
+		}
+		copies[index] = memoryCopy(content)
+	}
+	log, err := signer.Open(c.getVerifier().NetworkID, nil, copies, signer.Options{OwnerKey: c.identity.ownerKey})
+	if err != nil {
+		return "", signer.DescribeLogError(err, paths)
+	}
+	if log.IsLost() {
+		return "", newWarning("unless the node is writing it, the log is damaged, %s", consequence)
+	}
+	return "it is complete, and belongs to this member and network", nil
+}
+
+func (c *setupChecker) checkHistory() (string, error) {
+	if findings, err := evidencelog.LoadFindings(c.config.DataDirectory); err != nil {
+		return "", warningError{err}
+	} else if findings.Fork != nil {
+		return "", errors.New("the node has recorded a fork, and stays halted")
+	}
+	directory := filepath.Join(c.config.DataDirectory, archive.DirectoryName)
+	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
+		return "no archive yet", nil
+	}
+	stored, err := archive.Open(directory, archive.Options{NetworkID: c.getVerifier().NetworkID, ReadOnly: true})
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = stored.Close() }()
+	if latest, err := stored.ReadCertificate(stored.GetLatestBatch()); err == nil {
+		c.latestTime = time.UnixMilli(latest.Header.TimeUnixMillis)
+	}
+	if count := stored.CountMissingBatches(); count > 0 {
+		return "", newWarning("the archive lacks %d batches, which the node requests from its peers", count)
+	}
+	return fmt.Sprintf("the latest stored batch is %d", stored.GetLatestBatch()), nil
+}
+
+func (c *setupChecker) checkClock() (string, error) {
+	maxError := time.Duration(c.getVerifier().MemberSet.Parameters.MaxTimeErrorMillis) * time.Millisecond
+	if lead := time.Until(c.latestTime); lead > 2*maxError {
+		return "", fmt.Errorf("the clock is %s behind the latest stored batch, expected at most %s", lead.Round(time.Millisecond), 2*maxError)
+	}
+	return checkClockSynchronization()
+}
+
+func checkWritable(path string) error {
+	if err := unix.Access(path, unix.W_OK); err != nil {
+		return fmt.Errorf("%s is not writable: %w", path, err)
+	}
+	return nil
+}
+
+func checkDirectory(directory string, isCreatedAtStart bool) (string, error) {
+	err := checkWritable(directory + "/.")
+	if errors.Is(err, fs.ErrNotExist) && isCreatedAtStart {
+		return checkDirectory(filepath.Dir(directory), true)
+	}
+	var usage unix.Statfs_t
+	if err = cmp.Or(err, unix.Statfs(directory, &usage)); err != nil {
+		return "", err
+	}
+	availableByteCount := usage.Bavail * uint64(usage.Bsize)
+	if availableByteCount < minAvailableByteCount {
+		return "", newWarning("%s has %d MiB available, expected at least %d", directory, availableByteCount>>20, minAvailableByteCount>>20)
+	}
+	return fmt.Sprintf("%s is writable, with %d GiB available", directory, availableByteCount>>30), nil
+}
+
+func (c *setupChecker) checkCredentials() (string, error) {
+	if err := c.credentials.loadFiles(); err != nil || c.config.APICertificateFile == "" {
+		return "the API uses plain HTTP", err
+	}
+	return checkExpiry(c.credentials.certificate.Load())
+}
+
+func (c *setupChecker) checkChannel(channel config.Channel) {
+	c.runCheck("signer channel", func() (string, error) {
+		tlsConfig, err := channel.LoadTLSConfig()
+		if err != nil {
+			return "", err
+		}
+		return checkExpiry(&tlsConfig.Certificates[0])
+	})
+}
+
+func checkExpiry(certificate *tls.Certificate) (string, error) {
+	detail := "the TLS certificate's validity ends at " + certificate.Leaf.NotAfter.Format(time.RFC3339)
+	switch lifetime := time.Until(certificate.Leaf.NotAfter); {
+	case lifetime < 0:
+		return "", errors.New(detail)
+	case lifetime < minCertificateLifetime:
+		return "", newWarning("%s", detail)
+	}
+	return detail, nil
+}
+
+func (c *setupChecker) checkListenAddress(setting, address string) {
+	if address == "" {
+		return
+	}
+	c.runCheck(setting, func() (string, error) {
+		listener, err := net.Listen("tcp", address)
+		if errors.Is(err, unix.EADDRINUSE) {
+			return "", newWarning("%s is in use, which is expected only while this configuration runs", address)
+		} else if err != nil {
+			return "", err
+		}
+		return address + " is free", listener.Close()
+	})
+}
+
+func (c *setupChecker) checkLimits() (string, error) {
+	fileLimit := descriptors.ReadLimit()
+	budget, err := descriptors.ComputeBudget(fileLimit, c.getVerifier().GetMemberCount())
+	return fmt.Sprintf("the open file limit of %d admits %d API connections", fileLimit, budget.ClientCount), err
+}
