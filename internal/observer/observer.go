@@ -77,7 +77,8 @@ func Run(ctx context.Context, config Config, listener net.Listener, tlsConfig *t
 		stamps := newRelay(destination, sources)
 		server := api.NewServer(api.Config{
 			Trust: destination.trust, GenesisDocument: config.Genesis, Feed: destination.feed, Accused: destination.accused, GetStatus: destination.getStatus,
-			Stamps: stamps.pool, TLS: tlsConfig, Logger: config.Logger, Limits: computeLimits(len(sources)),
+			AddStatusCounts: func(status *document.Status) { status.MissingBatchCount = destination.archive.CountMissingBatches() },
+			Stamps:          stamps.pool, TLS: tlsConfig, Logger: config.Logger, Limits: computeLimits(len(sources)),
 		})
 		server.AddPageRoutes(api.OverviewSource{IsLinked: func(protocol.MemberID) bool { return false }, ReadWallClock: time.Now})
 		server.AddMetricsRoute(newRegistry(destination, sources))

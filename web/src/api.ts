@@ -2,8 +2,11 @@
 
 export type { Certificate, Seal } from "../../verifier/src/client/documents.ts";
 
+/** The member and the coordinator in the status of a node that runs as no member. */
+export const NO_MEMBER = 2 ** 32 - 1;
+
 export interface Status {
-  state: "voting" | "recovering" | "stalled" | "halted";
+  state: "voting" | "following" | "recovering" | "stalled" | "halted";
   reason: string;
   member: number;
   round: number;

@@ -1,4 +1,4 @@
-import type { Certificate, Overview, Status } from "./api.ts";
+import { NO_MEMBER, type Certificate, type Overview, type Status } from "./api.ts";
 import { createMemberLabel, getElement, setContent } from "./dom.ts";
 import { formatDuration, formatInteger, formatSign, formatTimeOfDay } from "./format.ts";
 import { computePercentile, type SlotWait } from "./waits.ts";
@@ -27,7 +27,8 @@ export function renderFigures(status: Status, overview: Overview, slots: SlotWai
 
   const voterCount = overview.members.filter((member) => member.can_vote).length;
   const margin = voterCount - overview.quorum_size;
-  renderFigure("margin", formatSign(margin) + Math.abs(margin), margin <= 0,
+  if (status.member === NO_MEMBER) renderFigure("margin", "–", false, "only a member can tell");
+  else renderFigure("margin", formatSign(margin) + Math.abs(margin), margin <= 0,
     `${voterCount} can vote · ${overview.quorum_size} needed`);
 
   if (status.peer_count === 0) return renderFigure("offset", "–", false, "no peer to compare with");

@@ -1,4 +1,4 @@
-import type { Member, Status } from "./api.ts";
+import { NO_MEMBER, type Member, type Status } from "./api.ts";
 import { createElement, createName, getElement, joinNames, setContent } from "./dom.ts";
 
 const STATE_LABELS = { signing: "Signing", reserve: "In reserve", absent: "Absent", accused: "Accused", convicted: "Convicted" };
@@ -18,7 +18,7 @@ function classifyMember(member: Member): MemberState {
 function describeMember(member: Member, status: Status): string {
   const facts = [
     STATE_LABELS[classifyMember(member)],
-    member.id === status.member ? "this node" : member.linked ? "linked to this node" : "no link to this node",
+    ...(status.member === NO_MEMBER ? [] : [member.id === status.member ? "this node" : member.linked ? "linked to this node" : "no link to this node"]),
     ...(member.can_vote ? [] : ["cannot vote"]),
     member.signed ? "signed the latest certificate" : "not in the latest certificate",
     ...(member.id === status.coordinator ? ["coordinator"] : []),

@@ -18,6 +18,7 @@ const DESCRIPTIONS = new Map(Object.entries({
   coordinator_down: "The round's coordinator is not linked.",
   invalid_proposal: "The coordinator proposed an invalid header.",
   timeout: "The round is late.",
+  no_recent_certificate: "The network has stopped, no source of this observer works, or its clock is ahead.",
   second_process: "Another process runs with this member's keys. Stop one of the two.",
   disk_failure: "A write or sync of the vote log failed. Repair the disk, then restart the node.",
   fork: "Two certified headers contradict each other. The node serves no certificates. Stop settling, and tell every member.",

@@ -1,4 +1,4 @@
-import type { BatchWait, Certificate, LeaderlessRound, Overview, Seal, Status } from "./api.ts";
+import { NO_MEMBER, type BatchWait, type Certificate, type LeaderlessRound, type Overview, type Seal, type Status } from "./api.ts";
 import { createElement, createMemberLabel, getElement, setContent } from "./dom.ts";
 import { formatAge, formatDuration, formatInteger, formatTimeOfDay } from "./format.ts";
 import { describeReason } from "./reasons.ts";
@@ -41,6 +41,7 @@ export class RoundTable {
     const coordinator = members.find(({ id }) => id === status.coordinator)?.name ?? "";
     if (isBehind) setContent("round-note", `Out of date: no event for ${formatAge(lagMs)}`);
     else if (isHeld) setContent("round-note", "Held while the pointer or focus is in the table");
+    else if (status.coordinator === NO_MEMBER) setContent("round-note", `Round ${formatInteger(status.round)}`);
     else setContent("round-note", `Round ${formatInteger(status.round)}, coordinator\u00a0`, createMemberLabel(coordinator, status.coordinator));
   }
 

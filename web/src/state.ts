@@ -14,7 +14,7 @@ export interface Condition {
 
 export function describeStatus(status: Status, overview: Overview | undefined, batchAgeMs: number | undefined): Condition {
   const label = status.state.charAt(0).toUpperCase() + status.state.slice(1);
-  if (status.state === "voting") return { label, notice: "" };
+  if (status.state === "voting" || status.state === "following") return { label, notice: "" };
   const notice = describeReason(status.reason);
   if (status.state !== "stalled") return { label, notice };
   const startedAt = batchAgeMs === undefined ? undefined : performance.now() - Math.max(0, batchAgeMs);
@@ -35,12 +35,13 @@ export class StateBanner {
 
   renderState(): void {
     const { label, notice, startedAt } = this.#condition;
-    const duration = label === "Voting" ? "" : ` for ${startedAt === undefined ? "at least " : ""}${formatAge(performance.now() - (startedAt ?? this.#observedAt))}`;
+    const isReady = label === "Voting" || label === "Following";
+    const duration = isReady ? "" : ` for ${startedAt === undefined ? "at least " : ""}${formatAge(performance.now() - (startedAt ?? this.#observedAt))}`;
     setContent("node-state", label);
     // The duration is outside the live regions, so that a screen reader does not announce each second.
     setContent("state-duration", duration);
     setContent("notice", notice);
-    getElement("state-badge").className = label === "Voting" ? "voting" : "warning";
+    getElement("state-badge").className = isReady ? "voting" : "warning";
     document.title = [label + duration, this.nodeName, "Laketon"].filter(Boolean).join(" · ");
   }
 }
