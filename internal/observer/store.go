@@ -56,7 +56,7 @@ func openStore(config Config, reportFailure func(error)) (*store, error) {
 	s := &store{directory: config.Directory, logger: config.Logger, trust: trust, reportFailure: reportFailure}
 	// The archive is first, because it locks the directory and checks its network.
 	s.archive, err = archive.Open(filepath.Join(config.Directory, archive.DirectoryName), archive.Options{
-		NetworkID: config.Genesis.NetworkID, RetainedBatchCount: config.RetainedBatchCount, Logger: config.Logger,
+		NetworkID: config.Genesis.NetworkID, RetainedBatchCount: config.RetainedBatchCount, VerifyCertificates: trust.VerifySignatures, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err
