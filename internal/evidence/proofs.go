@@ -98,10 +98,10 @@ func (table *proofTable) canAccuse(verifier *protocol.Verifier, index int) bool 
 	}
 	id := set.Members[index].ID
 	// A member gets no further proof in the sets that inherit its conviction.
-	if proof := table.accusations[id]; proof != nil && proof.verifier.MemberSet.Number < set.Number && table.isConvictedIn(set.Number-1, id) {
+	if proof := table.accusations[id]; proof != nil && proof.verifier.MemberSet.Number < set.Number && isConvictedIn(table.trust, table.chain.getHead(), set.Number-1, id) {
 		return table.reinstatements[id] > proof.verifier.MemberSet.Number
 	}
-	return verifier == table.latest || table.canConvict(verifier, id) || table.hasConvicted(verifier, id)
+	return verifier == table.latest || table.canConvict(verifier, id) || HasConvicted(table.trust, table.chain.getHead(), verifier, id)
 }
 
 // canConvict reports whether a header may still convict id on a proof in verifier's member set.
@@ -111,19 +111,20 @@ func (table *proofTable) canConvict(verifier *protocol.Verifier, id protocol.Mem
 }
 
 // isConvictedIn reports whether the last known header of a member set lists id as convicted.
-func (table *proofTable) isConvictedIn(setNumber uint32, id protocol.MemberID) bool {
-	verifier, last := table.trust.GetVerifier(setNumber), table.chain.getHead()
-	if end := table.trust.GetTerm(verifier).End; end != nil {
+func isConvictedIn(trust *protocol.TrustStore, head *protocol.Header, setNumber uint32, id protocol.MemberID) bool {
+	verifier, last := trust.GetVerifier(setNumber), head
+	if end := trust.GetTerm(verifier).End; end != nil {
 		last = &end.Certificate.Header
 	}
 	index, isMember := verifier.MemberSet.FindIndex(id)
 	return isMember && last != nil && last.MemberSetHash == verifier.MemberSetHash && last.Convicted.Contains(index)
 }
 
-// hasConvicted reports whether id was convicted in a member set that began while a proof in verifier's set could convict it.
-func (table *proofTable) hasConvicted(verifier *protocol.Verifier, id protocol.MemberID) bool {
-	term, handovers := table.trust.GetTerm(verifier), table.trust.ListHandovers()
-	for number := verifier.MemberSet.Number; !table.isConvictedIn(number, id); number++ {
+// HasConvicted reports whether id was convicted in a member set that began while a proof in verifier's set could convict it.
+// head is the latest header, or nil.
+func HasConvicted(trust *protocol.TrustStore, head *protocol.Header, verifier *protocol.Verifier, id protocol.MemberID) bool {
+	term, handovers := trust.GetTerm(verifier), trust.ListHandovers()
+	for number := verifier.MemberSet.Number; !isConvictedIn(trust, head, number, id); number++ {
 		if int(number) >= len(handovers) || slices.Contains(handovers[number].Update.Reinstated, id) || IsTermExpired(term, &handovers[number].Certificate.Header) {
 			return false
 		}
@@ -176,7 +177,7 @@ func (table *proofTable) releaseAccused(proof *heldProof) (released []protocol.M
 	set := proof.verifier.MemberSet
 	for index := range proof.accused.IterateIndexes() {
 		id := set.Members[index].ID
-		isVoid := !table.canConvict(proof.verifier, id) && !table.hasConvicted(proof.verifier, id)
+		isVoid := !table.canConvict(proof.verifier, id) && !HasConvicted(table.trust, table.chain.getHead(), proof.verifier, id)
 		if isVoid {
 			proof.accused.Remove(index)
 			table.proved[set.Number].Remove(index)
@@ -205,7 +206,7 @@ func (table *proofTable) addAccusations(proof *heldProof, isCaughtUp bool, nowUn
 		if table.reinstatements[id] > set.Number {
 			continue
 		}
-		isConvicted := table.hasConvicted(proof.verifier, id)
+		isConvicted := HasConvicted(table.trust, table.chain.getHead(), proof.verifier, id)
 		switch {
 		case table.isAccused(id):
 		case isConvicted || isCaughtUp || nowUnixMillis-inOfficeAt <= RetentionTime.Milliseconds():

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
@@ -36,16 +35,22 @@ func BenchmarkObserver(b *testing.B) {
 	}
 }
 
+func startProcess(b *testing.B, program string, arguments ...string) {
+	process := exec.CommandContext(b.Context(), program, arguments...)
+	require.NoError(b, process.Start())
+	b.Cleanup(func() { _ = process.Wait() })
+}
+
 func measureLoad(b *testing.B, executable string, subscriberCount, requestRate int) {
-	cluster := nodetest.StartCluster(b, 4, protocol.GetDefaultParameters())
+	cluster := nodetest.CreateCluster(b, 4, protocol.GetDefaultParameters())
+	for _, member := range cluster.Members {
+		startProcess(b, executable, "run", "--config", member.ConfigFile)
+	}
 	addresses, err := devnet.AssignLoopbackAddresses(1, 0)
 	require.NoError(b, err)
 	address, sourceURL := addresses[0].API, cluster.Members[0].APIURL
-	process := exec.CommandContext(b.Context(), "taskset", "-c", fmt.Sprintf("%d-%d", max(0, runtime.NumCPU()-4), runtime.NumCPU()-1), executable, "observe",
+	startProcess(b, "taskset", "-c", fmt.Sprintf("%d-%d", max(0, runtime.NumCPU()-4), runtime.NumCPU()-1), executable, "observe",
 		"--genesis", cluster.GenesisFile, "--dir", b.TempDir(), "--listen", address, "--node", sourceURL, cluster.Members[1].APIURL, cluster.Members[2].APIURL)
-	process.Stderr = os.Stderr
-	require.NoError(b, process.Start())
-	b.Cleanup(func() { _ = process.Wait() })
 	require.NoError(b, devnet.PollUntil(b.Context(), func() bool {
 		_, err := newLoadClient(b, cluster, address).GetTime(b.Context())
 		return err == nil

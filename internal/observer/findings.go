@@ -3,6 +3,7 @@ package observer
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/evidence/evidencelog"
@@ -25,7 +26,7 @@ func (s *store) appendProof(proof *protocol.Evidence) (isAppended bool) {
 		return false
 	}
 	added := slices.DeleteFunc(verifier.MemberSet.ListIDs(proof.ComputeAccused()), func(id protocol.MemberID) bool {
-		return slices.ContainsFunc(s.findings.Proofs, func(held evidence.Proof) bool {
+		return !s.isAdmissible(verifier, id) || slices.ContainsFunc(s.findings.Proofs, func(held evidence.Proof) bool {
 			return held.Evidence.First.MemberSetHash == verifier.MemberSetHash && slices.Contains(held.Accused, id)
 		})
 	})
@@ -61,30 +62,30 @@ func (s *store) saveFindings() {
 	s.updateAccused()
 }
 
-// listConvicted returns the members that the latest header convicts.
-func (s *store) listConvicted() []protocol.MemberID {
-	if latest := s.latest.Load(); latest != nil {
-		if verifier, err := s.trust.FindVerifier(latest.Header.MemberSetHash); err == nil {
-			return verifier.MemberSet.ListIDs(latest.Header.Convicted)
-		}
+// isAdmissible reports whether a proof in verifier's member set counts against id. Retired keys may have leaked, and a source
+// can withhold the handover that retires them, so without a conviction a recent header must show that they have not expired.
+func (s *store) isAdmissible(verifier *protocol.Verifier, id protocol.MemberID) bool {
+	latest := s.latest.Load()
+	if latest == nil {
+		return false
 	}
-	return nil
+	head := &latest.Header
+	// No header follows a fork.
+	isRecent := s.isForked.Load() || time.Since(time.UnixMilli(head.TimeUnixMillis)) <= evidence.RetentionTime
+	return isRecent && !evidence.IsTermExpired(s.trust.GetTerm(verifier), head) || evidence.HasConvicted(s.trust, head, verifier, id)
 }
 
-// updateAccused derives the accused members from the stored proofs. A proof of a retired
-// member set accuses only members that are convicted, because retired keys may have leaked.
+// updateAccused derives the accused members from the stored proofs.
 func (s *store) updateAccused() {
-	latestHash, convicted := s.trust.GetLatestVerifier().MemberSetHash, s.listConvicted()
 	isAccused, retained := make(map[protocol.MemberID]bool), make([]*protocol.Evidence, 0, len(s.findings.Proofs))
 	for _, proof := range s.findings.Proofs {
-		setHash := proof.Evidence.First.MemberSetHash
-		verifier, err := s.trust.FindVerifier(setHash)
+		verifier, err := s.trust.FindVerifier(proof.Evidence.First.MemberSetHash)
 		if err != nil {
 			continue
 		}
 		var added []protocol.MemberID
 		for _, id := range proof.Accused {
-			if setHash == latestHash || slices.Contains(convicted, id) && s.trust.FindReinstatement(id, verifier.MemberSet.Number) == 0 {
+			if s.trust.FindReinstatement(id, verifier.MemberSet.Number) == 0 && s.isAdmissible(verifier, id) {
 				if isAccused[id] = true; !s.accused.IsAccused(id) {
 					added = append(added, id)
 				}

@@ -19,6 +19,7 @@ import (
 	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/internal/version"
 )
 
@@ -93,6 +94,7 @@ func Run(ctx context.Context, config Config, listener net.Listener, tlsConfig *t
 			fetchHandovers(ctx, sources)
 			for _, s := range sources {
 				tasks.Go(func() { s.runFollower(ctx) })
+				tasks.Go(func() { s.runShortRepairs(ctx) })
 			}
 			tasks.Go(func() { stamps.runCuts(ctx) })
 			tasks.Go(func() { runLagReports(ctx, destination, sources) })
@@ -108,7 +110,10 @@ func Run(ctx context.Context, config Config, listener net.Listener, tlsConfig *t
 func computeLimits(sourceCount int) api.Limits {
 	fileLimit := descriptors.ReadLimit()
 	clientCount := max(fileLimit-ownDescriptorCount-sourceCount*maxRootRequestCount, fileLimit/4)
-	return api.Limits{MaxConnections: int64(min(clientCount, maxClientCount)), MaxHeapSize: 2 << 30, MaxSocketBufferSize: 256 << 20, MaxStampRate: 30_000}
+	return api.Limits{
+		MaxConnections: int64(min(clientCount, maxClientCount)), MaxHeapSize: 2 << 30, MaxSocketBufferSize: 256 << 20,
+		MaxStampRate: 30_000, MaxStampRequests: stamp.MaxPendingLeafCount / 2,
+	}
 }
 
 // getStatus judges the latest certificate by the local clock, because a source can deliver old ones at the normal rate.

@@ -27,6 +27,7 @@ import (
 	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/node/nodetest"
@@ -234,7 +235,7 @@ func TestClusterRestoresLostArchivesFromObserver(t *testing.T) {
 func TestRestartedObserverFillsGapsFromSourcesWithPartialHistory(t *testing.T) {
 	t.Parallel()
 	network := testnet.New(4, 1, protocol.GetDefaultParameters())
-	chain := network.BuildChain(30, nil)
+	chain := network.BuildChain(30, backdateHeaders(time.Hour))
 	early, late := apitest.StartNode(t, network, api.Limits{}), apitest.StartNode(t, network, api.Limits{})
 	early.PublishCertificates(chain[:10]...)
 	configuration := newConfig(t, apitest.BuildGenesis(network), early.URL, late.URL)
@@ -286,23 +287,54 @@ func (running *runningObserver) waitForAccused(t *testing.T, expected ...protoco
 	})
 }
 
-func TestObserverKeepsHandoversAndIgnoresProofWithRetiredKeys(t *testing.T) {
+// backdateHeaders returns an editHeader argument for a chain that began age ago.
+func backdateHeaders(age time.Duration) func(*protocol.Header) {
+	startUnixMillis := time.Now().Add(-age).UnixMilli()
+	return func(header *protocol.Header) { header.TimeUnixMillis = startUnixMillis + 500*int64(header.Batch) }
+}
+
+func TestProofNeedsRecentHeaderAndSurvivesRestart(t *testing.T) {
 	t.Parallel()
-	network := testnet.New(4, 1, nodetest.GetParameters())
-	epoch, next := network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{1}}, nil)
-	source := apitest.StartNode(t, network, api.Limits{})
-	source.PublishCertificates(epoch...)
-	for id, signing := range map[int]*testnet.Network{1: network, 2: next} {
-		skip := protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: signing.Verifier.MemberSetHash, Round: 1}
+	for age, expectedProofCount := range map[time.Duration]int{time.Hour: 1, evidence.RetentionTime + time.Hour: 0} {
+		network := testnet.New(4, 1, nodetest.GetParameters())
+		epoch, next := network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{1}}, backdateHeaders(age))
+		source := apitest.StartNode(t, network, api.Limits{})
+		source.PublishCertificates(epoch...)
+		source.SetStatus(api.NodeStatus{State: document.StateVoting, Batch: uint64(len(epoch))})
+		skip := protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: next.Verifier.MemberSetHash, Round: 1}
 		commit := protocol.Statement{Type: protocol.TypeCommit, MemberSetHash: skip.MemberSetHash, Round: 1, HeaderHash: protocol.Hash{1}}
-		source.PublishEvidence(protocol.NewEvidence(signing.SignStatement(commit, id), signing.SignStatement(skip, id)), []protocol.MemberID{protocol.MemberID(id)})
+		source.PublishEvidence(protocol.NewEvidence(next.SignStatement(commit, 2), next.SignStatement(skip, 2)), []protocol.MemberID{2})
+
+		configuration := newConfig(t, apitest.BuildGenesis(network), source.URL)
+		result, err := observer.ImportHistory(t.Context(), configuration)
+		require.NoError(t, err)
+		require.Equal(t, expectedProofCount, result.ProofCount)
+		if expectedProofCount > 0 {
+			configuration.NodeURLs = []string{startProxy(t, source.URL, func(string, string) string { return "" })}
+			running := startObserver(t, configuration)
+			watchHistory(t, running.Client, uint64(len(epoch)))
+			running.waitForAccused(t, 2)
+		}
 	}
-	configuration := newConfig(t, apitest.BuildGenesis(network), source.URL)
-	for range 2 {
-		running := startObserver(t, configuration)
-		watchHistory(t, running.Client, uint64(len(epoch)))
-		running.waitForAccused(t, 2)
-		running.stop()
-		source.SetStatus(api.NodeStatus{})
-	}
+}
+
+func TestSourceThatStallsRepairDoesNotDelayOtherSource(t *testing.T) {
+	t.Parallel()
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	source := apitest.StartNode(t, network, api.Limits{})
+	source.PublishCertificates(network.BuildChain(30, nil)...)
+	source.SetStatus(api.NodeStatus{State: document.StateVoting, Batch: 30})
+	var hasStalled atomic.Bool
+	stallingURL := startProxy(t, source.URL, func(path, line string) string {
+		if path == "/v1/batches/1" {
+			hasStalled.Store(true)
+			<-t.Context().Done()
+		}
+		// The gap's last batch is requested only once the request for its first has timed out.
+		assert.False(t, hasStalled.Load() && path == "/v1/batches/29")
+		return line
+	})
+	running := startObserver(t, newConfig(t, apitest.BuildGenesis(network), stallingURL, source.URL))
+	watchHistory(t, running.Client, 30)
+	running.stop()
 }

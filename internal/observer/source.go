@@ -23,6 +23,8 @@ const (
 	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, time.Second
 	// maxFetchDuration is how long one source may work on a gap, so that a slow one cannot keep it from the others.
 	maxFetchDuration = 10 * time.Second
+	// maxShortGapSize is the longest gap that all sources fetch at once: an hour at the default period.
+	maxShortGapSize = 7200
 	// repeatedLogInterval separates two log lines about the same kind of failure of one source.
 	repeatedLogInterval = time.Minute
 )
@@ -173,6 +175,21 @@ func (s *source) fetchGap(ctx context.Context, gap archive.Gap) error {
 		return nil
 	}
 	return s.streamBatches(ctx, gap.From+1, gap.To)
+}
+
+// runShortRepairs fetches the newest gap, if it is short, without waiting for the source's turn: event streams wait at that gap.
+func (s *source) runShortRepairs(ctx context.Context) {
+	for sleepContext(ctx, s.store.getParameters().GetPeriod()) {
+		for err := error(nil); err == nil && !s.store.isForked.Load(); {
+			from, to, exists := s.store.archive.FindNewestGap()
+			if !exists || to-from >= maxShortGapSize || from > s.latestBatch.Load() {
+				break
+			}
+			err = s.fetchGap(ctx, archive.Gap{From: from, To: to})
+			s.reportError(ctx, err)
+			s.store.feed.NotifyArchiveChanged()
+		}
+	}
 }
 
 // repairGaps gives each source one turn at the gaps of destination, and reports whether any supplied a batch.

@@ -22,6 +22,8 @@ import (
 const (
 	// A power loss costs at most syncInterval of history, which the sources supply again.
 	syncInterval = 8 * time.Second
+	// Accusations are checked for expiry once in expiryCheckMillis of certified time, because that reads old member sets.
+	expiryCheckMillis = 600_000
 	// scrubBatchCount stored batches are checked after each sync: a year of history in under two days.
 	scrubBatchCount = 4096
 )
@@ -121,12 +123,15 @@ func (s *store) addCertificate(certificate *protocol.LeaderCertificate) {
 func (s *store) publishCertificate(certificate *protocol.LeaderCertificate) {
 	batch := certificate.Header.Batch
 	s.feed.PublishCertificate(certificate)
-	if previous := s.latest.Swap(certificate); previous != nil && previous.Header.Batch+1 == batch {
+	previous := s.latest.Swap(certificate)
+	if previous != nil && previous.Header.Batch+1 == batch {
 		if published, err := s.feed.GetRecentRecord(batch).GetDocument(); err == nil {
 			s.feed.RecordWait(batch, published.SlotStartUnixMillis, time.Since(time.UnixMilli(published.SlotStartUnixMillis)))
 		}
 	}
-	s.updateAccused()
+	if previous == nil || previous.Header.MemberSetHash != certificate.Header.MemberSetHash || previous.Header.TimeUnixMillis/expiryCheckMillis != certificate.Header.TimeUnixMillis/expiryCheckMillis {
+		s.updateAccused()
+	}
 }
 
 // runSyncs makes the archive durable and checks it for damage until ctx ends.
