@@ -22,7 +22,7 @@ func (server *Server) AddLotteryRoute(lottery Lottery) {
 		return nil
 	}
 	server.addRoutes("/v1/lottery", routes{http.MethodGet: handleGet, http.MethodPut: func(response http.ResponseWriter, request *http.Request) error {
-		if err := server.checkToken(response, request); err != nil {
+		if err := server.authorizeCall(PrivilegeSeal, response, request); err != nil {
 			return err
 		}
 		setting, err := parseBody(request, maxLotteryBodySize, document.ParseLottery)
