@@ -103,6 +103,9 @@ three rounds later still flooded. Now only the latest is retransmitted (`RunOfRe
 
 The remote signer and the observer were only read, because the simulator has neither. No way was found to obtain a conflicting or arbitrary signature.
 The draft of the observer accused a member on a leaked retired key while it lacked the handovers, and let each faulty source delay the repair of a gap by 10 s.
+The signer let one node hold every session, and peers' probes queue ahead of a vote. `016be05` and `fa1ff43` fix those four.
+
+After the last fix, `TestSeeds`, `TestCombinedSeeds` and `TestHandoverSeeds` passed with `-seed 710000 -seeds 1200`.
 
 ### Costs that remain
 
