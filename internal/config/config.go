@@ -11,6 +11,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -19,6 +20,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
@@ -143,7 +145,7 @@ func parseConfig(path string, content []byte) (*Config, error) {
 func decodeFile[T any](path string, content []byte, file any, buildConfig func(directory string) (config *T, invalidKey string, err error)) (*T, error) {
 	content = document.DecodeText(content)
 	if err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(file); err != nil {
-		return nil, describeDecodeError(path, err)
+		return nil, describeDecodeError(path, content, err)
 	}
 	keyLines, err := findKeyLines(content)
 	if err != nil {
@@ -305,15 +307,26 @@ func findKeyLines(content []byte) (map[string]int, error) {
 // typeMismatch matches the decoder's message that names a Go field instead of the key.
 var typeMismatch = regexp.MustCompile(`cannot decode TOML (.+) into struct field \S+ of type (\S+)`)
 
-func describeDecodeError(path string, err error) error {
+func describeDecodeError(path string, content []byte, err error) error {
 	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("%s: line %d: unknown key %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if invalid, isInvalid := errors.AsType[*toml.DecodeError](err); isInvalid {
-		line, _ := invalid.Position()
-		message := strings.TrimPrefix(invalid.Error(), "toml: ")
+		line, column := invalid.Position()
+		message := cmp.Or(describeNonASCIICharacter(content, line, column), strings.TrimPrefix(invalid.Error(), "toml: "))
 		return fmt.Errorf("%s: line %d: %s", path, line, typeMismatch.ReplaceAllString(message, "the value is a TOML $1, expected type $2"))
 	}
 	return fmt.Errorf("%s: %w", path, err)
+}
+
+// describeNonASCIICharacter returns "" unless there is one at line and column, which count from 1. go-toml names only its first byte.
+func describeNonASCIICharacter(content []byte, line, column int) string {
+	for range line - 1 {
+		_, content, _ = bytes.Cut(content, []byte("\n"))
+	}
+	if character, size := utf8.DecodeRune(content[min(max(0, column-1), len(content)):]); size > 1 {
+		return fmt.Sprintf("unexpected character %#U, expected ASCII outside strings and comments", character)
+	}
+	return ""
 }

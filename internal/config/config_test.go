@@ -68,6 +68,13 @@ func TestParseConfigNamesLineOfError(t *testing.T) {
 	}
 }
 
+func TestSyntaxErrorNamesNonASCIICharacter(t *testing.T) {
+	for line, expected := range map[string]string{"data_dir =\u00a0'a'": "U+00A0", "data_dir = \u201ca\u201d": "U+201C", "data_dir = 'é'\u00a0": "U+00A0", "\u00a0data_dir = 'a'": "U+00A0"} {
+		_, err := parseConfig("config.toml", []byte(minimalConfig+line+"\n"))
+		assert.ErrorContains(t, err, "line 3: unexpected character "+expected)
+	}
+}
+
 func TestParseConfigRefusesUnusableFile(t *testing.T) {
 	for content, expected := range map[string]string{
 		"":                             "advertised_address is not set",
