@@ -116,7 +116,7 @@ func serveRequest(t *testing.T, server *api.Server, request *http.Request) (resp
 	response = httptest.NewRecorder()
 	defer func() {
 		// An export that requestTimeout cuts short aborts its response.
-		if cause := recover(); cause != nil && (cause != any(http.ErrAbortHandler) || request.URL.Path != "/v1/export") {
+		if cause := recover(); cause != nil && (cause != any(http.ErrAbortHandler) || request.URL.Path != "/v1/export" || ctx.Err() == nil) {
 			panic(cause)
 		}
 	}()
