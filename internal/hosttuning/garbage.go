@@ -4,6 +4,8 @@ import (
 	"context"
 	"runtime"
 	"runtime/metrics"
+
+	"laketon.example/laketon/internal/channels"
 )
 
 // GarbageScheduler collects between rounds, shortly before the runtime would. Most allocation
@@ -28,7 +30,7 @@ func (scheduler *GarbageScheduler) CheckHeap() {
 	metrics.Read(samples)
 	// The runtime starts a cycle at 70% of the way from the live heap to its goal, at the earliest.
 	if used, live, goal := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64(); used > live+(goal-live)/10*6 {
-		signalChannel(scheduler.wake)
+		channels.SendSignal(scheduler.wake)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"laketon.example/laketon/internal/channels"
 )
 
 // CollectorProcsVariable names the environment variable that gives GOMAXPROCS
@@ -43,7 +45,7 @@ func NewThreadScaler(wake chan<- struct{}) (*ThreadScaler, error) {
 func (scaler *ThreadScaler) ReportOverload() {
 	// The next event of the voting loop may be a period away.
 	if scaler.collectorProcs > 0 && !scaler.isOverloaded.Swap(true) && !scaler.isScaled.Load() {
-		signalChannel(scaler.wake)
+		channels.SendSignal(scaler.wake)
 	}
 }
 

@@ -1,6 +1,10 @@
 package hosttuning
 
-import "time"
+import (
+	"time"
+
+	"laketon.example/laketon/internal/channels"
+)
 
 // PassTicker ticks in passes that the voting loop makes in any case, so that periodic work needs no wake-up of its own. For the
 // link monitor it saves up to 0.3 ms of CPU time for each member and slot (12 members, journal/wake-ups.md).
@@ -29,7 +33,7 @@ func (ticker *PassTicker) RecordPass(now, deadline time.Duration) time.Duration 
 	}
 	if now >= ticker.dueAt {
 		ticker.dueAt = max(ticker.dueAt+ticker.interval, now+ticker.interval/3)
-		signalChannel(ticker.ticks)
+		channels.SendSignal(ticker.ticks)
 	}
 	return min(deadline, ticker.dueAt+ticker.interval*2/3)
 }

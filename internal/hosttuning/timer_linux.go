@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"laketon.example/laketon/internal/channels"
 )
 
 // WakeTimer signals a channel once when it is created, and then at each expiry of
@@ -29,7 +31,7 @@ func NewWakeTimer(wake chan<- struct{}) (*WakeTimer, error) {
 	// The poller is edge-triggered and SetDelay resets the expiration count, so the descriptor is never read.
 	go func() {
 		_ = connection.Read(func(uintptr) bool { // returns at Close
-			signalChannel(wake)
+			channels.SendSignal(wake)
 			return false
 		})
 	}()

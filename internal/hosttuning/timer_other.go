@@ -2,14 +2,18 @@
 
 package hosttuning
 
-import "time"
+import (
+	"time"
+
+	"laketon.example/laketon/internal/channels"
+)
 
 // WakeTimer signals a channel once when it is created, and then at each expiry.
 type WakeTimer struct{ timer *time.Timer }
 
 // NewWakeTimer returns a timer that signals wake, a channel of capacity 1.
 func NewWakeTimer(wake chan<- struct{}) (*WakeTimer, error) {
-	return &WakeTimer{time.AfterFunc(0, func() { signalChannel(wake) })}, nil
+	return &WakeTimer{time.AfterFunc(0, func() { channels.SendSignal(wake) })}, nil
 }
 
 // SetDelay replaces the pending expiry.

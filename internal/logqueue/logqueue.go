@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"laketon.example/laketon/internal/channels"
 )
 
 const (
@@ -44,10 +46,7 @@ func (writer *Writer) Write(line []byte) (int, error) {
 		return len(line), nil
 	}
 	writer.queued = append(writer.queued, line...)
-	select {
-	case writer.wake <- struct{}{}:
-	default:
-	}
+	channels.SendSignal(writer.wake)
 	return len(line), nil
 }
 

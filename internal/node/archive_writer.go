@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -108,7 +109,7 @@ func (writer *archiveWriter) followActions(engine *consensus.Engine, now consens
 			writer.untilCheckpoint = rand.IntN(checkpointInterval)
 		}
 	}
-	if writer.isStarted = true; trySend(writer.queue, *pending) {
+	if writer.isStarted = true; channels.TrySend(writer.queue, *pending) {
 		*pending = archiveJob{}
 		return
 	}
@@ -143,7 +144,7 @@ func (writer *archiveWriter) runWrites(ctx context.Context) {
 				if attempt == 0 {
 					writer.logger.Error("archive write failed; retrying", "error", err)
 				}
-				if !sleepContext(ctx, archiveRetryInterval) {
+				if !channels.WaitForDelay(ctx, archiveRetryInterval) {
 					writer.isInterrupted = true
 					return
 				}
@@ -216,7 +217,7 @@ func (writer *archiveWriter) writeJob(job archiveJob) error {
 		writer.signer.Release(job.voteLogSequence)
 		writer.status.isVoteLogFull.Store(false)
 	}
-	signalChannel(writer.scrubWake)
+	channels.SendSignal(writer.scrubWake)
 	return nil
 }
 

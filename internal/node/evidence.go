@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/evidence/evidencelog"
@@ -104,7 +105,7 @@ func (service *evidenceService) isAccusedIn(id protocol.MemberID, memberSetHash 
 // handleFrame takes a frame of the evidence lane, on its link's goroutine. That of an accused member waits for the next pass.
 func (service *evidenceService) handleFrame(from protocol.MemberID, frame []byte) {
 	if service.inbox.pushReceived(receivedEvidence{from: from, frame: frame}, len(frame)); !service.accused.IsAccused(from) {
-		signalChannel(service.wake)
+		channels.SendSignal(service.wake)
 	}
 }
 
@@ -120,7 +121,7 @@ func (service *evidenceService) handleLinkState(id protocol.MemberID, isLinked b
 		}
 		machine.HandleLinkState(id, service.linkVersions[id])
 	})
-	signalChannel(service.wake)
+	channels.SendSignal(service.wake)
 }
 
 func (service *evidenceService) readRoundCertificates(setNumber uint32, round uint64) (certificates []*protocol.SignedStatement) {
@@ -188,7 +189,7 @@ func (service *evidenceService) followActions(now consensus.Instant, actions *co
 		return statement.Type != protocol.TypeProposal || !hosttuning.IsSharedHost()
 	}
 	if len(proofs) > 0 || fork != nil || slices.ContainsFunc(statements, isUrgent) {
-		signalChannel(service.wake)
+		channels.SendSignal(service.wake)
 	}
 }
 

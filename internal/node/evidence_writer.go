@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/evidence/evidencelog"
@@ -42,7 +43,7 @@ func (writer *evidenceWriter) queueRecords(records []evidence.Record) {
 	for _, record := range records {
 		if len(writer.records) < maxUnwrittenRecordCount || record.Class == evidence.ClassAccepted && len(writer.records) < 2*maxUnwrittenRecordCount {
 			writer.records = append(writer.records, record)
-			signalChannel(writer.wake)
+			channels.SendSignal(writer.wake)
 		}
 	}
 }
@@ -52,7 +53,7 @@ func (writer *evidenceWriter) queueProofs(proofs []evidence.Proof) {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	writer.findings.Proofs, writer.hasUnsavedProof = proofs, true
-	signalChannel(writer.wake)
+	channels.SendSignal(writer.wake)
 }
 
 // saveFork returns once the halt is durable. It runs on the voting loop, which has nothing else left to do.
@@ -69,7 +70,7 @@ func (writer *evidenceWriter) saveFork(fork *consensus.Fork) {
 	}
 	if err := writer.saveFindings(); err != nil {
 		writer.logger.Error("could not store the fork; a restart before a retry succeeds would end the halt", "error", err)
-		signalChannel(writer.wake)
+		channels.SendSignal(writer.wake)
 	}
 }
 

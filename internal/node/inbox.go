@@ -3,6 +3,7 @@ package node
 import (
 	"sync"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
@@ -43,14 +44,14 @@ func (queue *inbox) pushMessage(from protocol.MemberID, message *wire.Message, b
 		queue.events = append(queue.events, event{from: from, message: message})
 	}
 	queue.mutex.Unlock()
-	signalChannel(queue.wake)
+	channels.SendSignal(queue.wake)
 }
 
 func (queue *inbox) pushCall(call func(now consensus.Instant)) {
 	queue.mutex.Lock()
 	queue.events = append(queue.events, event{call: call})
 	queue.mutex.Unlock()
-	signalChannel(queue.wake)
+	channels.SendSignal(queue.wake)
 }
 
 // takeEvents returns the queued events, and reuses the storage of spare.
@@ -63,9 +64,6 @@ func (queue *inbox) takeEvents(spare []event) []event {
 	queue.byteCount = 0
 	return events
 }
-
-// signalChannel signals wake, a channel of capacity 1, without blocking.
-func signalChannel(wake chan<- struct{}) { trySend(wake, struct{}{}) }
 
 // trySend reports whether queue had room for value.
 func trySend[T any](queue chan<- T, value T) bool {

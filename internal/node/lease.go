@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
@@ -151,7 +152,7 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 	if err := service.openLinks(); err != nil {
 		service.logger.Error("this node gives up the signer's lease", "error", err)
 		session.Close(err)
-		sleepContext(ctx, listenRetryInterval)
+		channels.WaitForDelay(ctx, listenRetryInterval)
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -161,7 +162,7 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 		receipts.Go(func() { service.supplyReceipt(ctx, signing, protocol.NewNonceLeaf(grant.ReceiptNonce[:])) })
 	}
 	for service.readSignerStatus().Role == remote.RoleHolder && ctx.Err() == nil {
-		sleepContext(ctx, leaseCheckInterval)
+		channels.WaitForDelay(ctx, leaseCheckInterval)
 	}
 	cancel()
 	receipts.Wait()
@@ -172,7 +173,7 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 func (service *leaseService) supplyReceipt(ctx context.Context, signing *remoteSigning, leaf protocol.StampLeaf) {
 	pending, err := service.stamps.AddLeaves(leaf)
 	for ; err != nil; pending, err = service.stamps.AddLeaves(leaf) {
-		if !sleepContext(ctx, getPeriod(service.trust)) {
+		if !channels.WaitForDelay(ctx, getPeriod(service.trust)) {
 			return
 		}
 	}
@@ -191,7 +192,7 @@ func (service *leaseService) supplyReceipt(ctx context.Context, signing *remoteS
 
 func (service *leaseService) openLinks() error {
 	membership := service.services.membership
-	defer signalChannel(membership.events.wake)
+	defer channels.SendSignal(membership.events.wake)
 	// The mutex keeps a change of peers or keys from passing the new mesh by.
 	defer membership.lockManager()()
 	if !service.client.HasLinks.Load() {

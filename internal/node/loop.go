@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/protocol"
@@ -34,7 +35,7 @@ func (handle *engineHandle) submitCall(call func(engine *consensus.Engine, now c
 	handle.inbox.pushCall(func(now consensus.Instant) { call(handle.engine, now) })
 }
 
-func (handle *engineHandle) wakeLoop() { signalChannel(handle.inbox.wake) }
+func (handle *engineHandle) wakeLoop() { channels.SendSignal(handle.inbox.wake) }
 
 // reportFork halts the node on a fork that the engine has not seen.
 func (handle *engineHandle) reportFork(held, received *protocol.LeaderCertificate) {
@@ -184,7 +185,7 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 	actions.Deadline = services.monitorTicker.RecordPass(now.Monotonic, actions.Deadline)
 	if loop.idlePasses.RecordPass(now.Monotonic, getPeriod(loop.trust), len(actions.Commits) > 0) {
 		services.garbage.CheckHeap()
-		signalChannel(services.evidence.wake)
+		channels.SendSignal(services.evidence.wake)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/protocol"
@@ -147,7 +148,7 @@ func (service *membershipService) followActions(_ consensus.Instant, actions *co
 		previous, latest := service.head.Swap(head), service.trust.GetLatestVerifier()
 		if previous == nil || previous.Header.NextMemberSetHash != head.Header.NextMemberSetHash ||
 			latest.MemberSet.Number != service.setNumber.Load() || latest.IsHandover(&head.Header) {
-			signalChannel(service.events.wake)
+			channels.SendSignal(service.events.wake)
 		}
 	}
 	if missing := actions.MissingSet; missing != nil {
@@ -196,7 +197,7 @@ func (service *membershipService) advanceManager(ctx context.Context, events []e
 	actions := service.manager.AdvanceState()
 	if set := service.trust.GetLatestVerifier().MemberSet; service.setNumber.Swap(set.Number) != set.Number {
 		service.logger.Info("member set changed", "member_set", set.Number, "member_count", len(set.Members))
-		signalChannel(service.events.wake) // The engine may have added the set after SetHead.
+		channels.SendSignal(service.events.wake) // The engine may have added the set after SetHead.
 	}
 	for _, query := range actions.Queries {
 		startQuery(ctx, service, query.Address, query.Request, func(directory *wire.Directory) { service.manager.HandleQueryResponse(query.Address, directory) })
@@ -270,7 +271,7 @@ func (service *membershipService) watchKeyFile() {
 		if !isMissing() {
 			service.supplyCandidates()
 			service.manager.RefreshOwnAddress()
-			signalChannel(service.events.wake)
+			channels.SendSignal(service.events.wake)
 		} else if !service.areKeysMissing {
 			service.logger.Error("key_file lacks this member's rotated keys; the node cannot vote with them until it has them", "key_file", service.identity.source, "error", err)
 		}
@@ -319,14 +320,14 @@ func (service *membershipService) answerQuery(encoded []byte) []byte {
 		if readiness := service.manager.AnswerReadinessRequest(request); readiness != nil {
 			return codec.Encode(readiness)
 		}
-		signalChannel(service.events.wake)
+		channels.SendSignal(service.events.wake)
 	}
 	return nil
 }
 
 // SubmitRequests implements api.Membership.
 func (service *membershipService) SubmitRequests(requests *wire.SetRequests) error {
-	defer signalChannel(service.events.wake)
+	defer channels.SendSignal(service.events.wake)
 	defer service.lockManager()()
 	if service.manager.HasLeft() {
 		return api.ErrNotMember

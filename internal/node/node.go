@@ -219,13 +219,3 @@ func (n *node) getVerifier() *protocol.Verifier { return n.trust.GetLatestVerifi
 func getPeriod(trust *protocol.TrustStore) time.Duration {
 	return trust.GetLatestVerifier().MemberSet.Parameters.GetPeriod()
 }
-
-// sleepContext waits for duration and reports whether ctx is still alive.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}

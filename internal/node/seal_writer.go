@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/replica/seallog"
 )
@@ -39,7 +40,7 @@ func (writer *sealWriter) restoreSeals(engine *consensus.Engine) {
 // followActions runs on the voting loop.
 func (writer *sealWriter) followActions(actions *consensus.Actions) {
 	for _, seal := range actions.Seals {
-		trySend(writer.queue, seal)
+		channels.TrySend(writer.queue, seal)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"laketon.example/laketon/internal/api"
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
@@ -40,7 +41,7 @@ func newSealService(engine *engineHandle) *sealService {
 func (service *sealService) handleSigned(request *signer.Request, signed signer.Signed, err error) {
 	statement := &request.Statement
 	if job := service.current.Load(); job != nil && statement.Type == protocol.TypeSeal && statement.Batch == job.batch && statement.Digest == job.digest {
-		trySend(job.result, sealResult{signed.Signature, err})
+		channels.TrySend(job.result, sealResult{signed.Signature, err})
 	}
 }
 
@@ -56,7 +57,7 @@ func (service *sealService) signSeal(ctx context.Context, batch uint64, digest p
 	service.current.Store(job)
 	service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) {
 		if err := engine.RequestSeal(now, batch, digest); err != nil {
-			trySend(job.result, sealResult{err: err})
+			channels.TrySend(job.result, sealResult{err: err})
 		}
 	})
 	select {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/remote"
 	"laketon.example/laketon/internal/transport"
@@ -29,7 +30,7 @@ func (n *node) connectSigner(ctx context.Context) error {
 	client := &signerClient{changed: make(chan struct{}, 1)}
 	client.Client = &remote.Client{
 		Config: n.config.Signer, NetworkID: n.getVerifier().NetworkID, Logger: n.logger,
-		ReadWallClock: n.environment.ReadWallClock, HandleChange: func() { signalChannel(client.changed) },
+		ReadWallClock: n.environment.ReadWallClock, HandleChange: func() { channels.SendSignal(client.changed) },
 	}
 	if _, err := n.config.Signer.Channel.LoadTLSConfig(); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
@@ -59,12 +60,12 @@ func (service *signingService) requestSignatures(actions *consensus.Actions) {
 	if actions.Horizon != nil {
 		service.pendingHorizon = actions.Horizon
 	}
-	if service.pendingHorizon != nil && trySend(service.queue, signingJob{horizon: service.pendingHorizon}) {
+	if service.pendingHorizon != nil && channels.TrySend(service.queue, signingJob{horizon: service.pendingHorizon}) {
 		service.pendingHorizon = nil
 	}
 	for index := range actions.SignRequests {
 		if service.pendingHorizon == nil {
-			trySend(service.queue, signingJob{request: &actions.SignRequests[index]})
+			channels.TrySend(service.queue, signingJob{request: &actions.SignRequests[index]})
 		}
 	}
 }

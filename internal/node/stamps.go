@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"time"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/node/route"
 	"laketon.example/laketon/internal/protocol"
@@ -61,7 +62,7 @@ func (service *stampService) followActions(actions *consensus.Actions) {
 		return
 	}
 	output := service.pool.HandleCommits(route.ListStampCommits(actions.StampResults))
-	if len(output.Covered)+len(output.Sends)+len(output.Proofs) > 0 && !trySend(service.outputs, delayedStampOutput{output, time.Now().Add(getPeriod(service.trust) / receiptDelayDivisor)}) {
+	if len(output.Covered)+len(output.Sends)+len(output.Proofs) > 0 && !channels.TrySend(service.outputs, delayedStampOutput{output, time.Now().Add(getPeriod(service.trust) / receiptDelayDivisor)}) {
 		service.performOutput(output)
 	}
 }
@@ -81,10 +82,10 @@ func (service *stampService) runReceipts(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case output := <-service.outputs:
-			sleepContext(ctx, time.Until(output.dueAt))
+			channels.WaitForDelay(ctx, time.Until(output.dueAt))
 			service.performOutput(output.Output)
 			if len(output.Proofs) > 0 {
-				trySend(service.proofs, delayedStampOutput{stamp.Output{Sends: output.Proofs}, output.dueAt.Add(getPeriod(service.trust) / proofDelayDivisor)})
+				channels.TrySend(service.proofs, delayedStampOutput{stamp.Output{Sends: output.Proofs}, output.dueAt.Add(getPeriod(service.trust) / proofDelayDivisor)})
 			}
 		}
 	}
@@ -96,7 +97,7 @@ func (service *stampService) runProofs(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case output := <-service.proofs:
-			sleepContext(ctx, time.Until(output.dueAt))
+			channels.WaitForDelay(ctx, time.Until(output.dueAt))
 			for _, send := range output.Sends {
 				service.links.SendMessage(&wire.Message{Body: send.Body}, send.To)
 			}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"laketon.example/laketon/internal/channels"
 )
 
 // maxEmptyPassCount consecutive passes over the sources without a new batch end an import.
@@ -40,7 +42,7 @@ func ImportHistory(ctx context.Context, config Config) (result ImportResult, err
 			if repairGaps(ctx, destination, sources) {
 				emptyPassCount = 0
 				config.Logger.Info("batches imported", "missing_batch_count", destination.archive.CountMissingBatches())
-			} else if emptyPassCount++; !sleepContext(ctx, maxRetryDelay) {
+			} else if emptyPassCount++; !channels.WaitForDelay(ctx, maxRetryDelay) {
 				return ctx.Err()
 			}
 		}

@@ -6,6 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"laketon.example/laketon/internal/channels"
 )
 
 // computeLag returns the number of batches by which the source is behind the store.
@@ -17,7 +19,7 @@ func (s *source) computeLag() uint64 {
 // runLagReports logs each source that falls behind or catches up, until ctx ends.
 func runLagReports(ctx context.Context, destination *store, sources []*source) {
 	isReported := make([]bool, len(sources))
-	for sleepContext(ctx, maxLagPeriodCount*destination.getParameters().GetPeriod()) {
+	for channels.WaitForDelay(ctx, maxLagPeriodCount*destination.getParameters().GetPeriod()) {
 		for index, s := range sources {
 			switch lag := s.computeLag(); {
 			case lag > maxLagPeriodCount && !isReported[index]:

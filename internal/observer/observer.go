@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/api"
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
@@ -98,7 +99,7 @@ func Run(ctx context.Context, config Config, listener net.Listener, tlsConfig *t
 			}
 			tasks.Go(func() { stamps.runCuts(ctx) })
 			tasks.Go(func() { runLagReports(ctx, destination, sources) })
-			for repairGaps(ctx, destination, sources) || sleepContext(ctx, destination.getParameters().GetPeriod()) {
+			for repairGaps(ctx, destination, sources) || channels.WaitForDelay(ctx, destination.getParameters().GetPeriod()) {
 				continue
 			}
 		})

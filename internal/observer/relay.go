@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/stamp"
 )
@@ -38,7 +39,7 @@ func newRelay(destination *store, sources []*source) *relay {
 func (r *relay) runCuts(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	for cutAt := time.Now(); sleepContext(ctx, r.store.getParameters().GetPeriod()/cutCountPerPeriod); {
+	for cutAt := time.Now(); channels.WaitForDelay(ctx, r.store.getParameters().GetPeriod()/cutCountPerPeriod); {
 		tree := r.pool.CutRelayTree(time.Since(cutAt) >= r.store.getParameters().GetPeriod())
 		if tree == nil {
 			continue

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/replica/archive"
 )
@@ -94,7 +95,7 @@ func (s *source) reportError(ctx context.Context, err error) {
 
 // runFollower stores the source's new certificates and proofs until ctx ends.
 func (s *source) runFollower(ctx context.Context) {
-	for delay := time.Duration(0); sleepContext(ctx, delay); delay = min(max(2*delay, minRetryDelay), maxRetryDelay) {
+	for delay := time.Duration(0); channels.WaitForDelay(ctx, delay); delay = min(max(2*delay, minRetryDelay), maxRetryDelay) {
 		previousBatch := s.latestBatch.Load()
 		err := s.fetchLatest(ctx)
 		if err == nil {
@@ -179,7 +180,7 @@ func (s *source) fetchGap(ctx context.Context, gap archive.Gap) error {
 
 // runShortRepairs fetches the newest gap, if it is short, without waiting for the source's turn: event streams wait at that gap.
 func (s *source) runShortRepairs(ctx context.Context) {
-	for sleepContext(ctx, s.store.getParameters().GetPeriod()) {
+	for channels.WaitForDelay(ctx, s.store.getParameters().GetPeriod()) {
 		for err := error(nil); err == nil && !s.store.isForked.Load(); {
 			from, to, exists := s.store.archive.FindNewestGap()
 			if !exists || to-from >= maxShortGapSize || from > s.latestBatch.Load() {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica/accused"
@@ -136,21 +137,11 @@ func (s *store) publishCertificate(certificate *protocol.LeaderCertificate) {
 
 // runSyncs makes the archive durable and checks it for damage until ctx ends.
 func (s *store) runSyncs(ctx context.Context) {
-	for sleepContext(ctx, syncInterval) {
+	for channels.WaitForDelay(ctx, syncInterval) {
 		if err := s.archive.SaveCheckpoint(nil); err != nil {
 			s.reportFailure(fmt.Errorf("sync archive: %w", err))
 		} else if _, err := s.archive.ScrubBatches(scrubBatchCount); err != nil {
 			s.logger.Warn("archive check failed", "error", err)
 		}
-	}
-}
-
-// sleepContext waits for duration and reports whether ctx is still alive.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }

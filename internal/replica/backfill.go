@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/wire"
@@ -103,14 +104,14 @@ func (service *Backfill) HandleMessage(from protocol.MemberID, body wire.Body) {
 		delete(service.requests, from)
 		request.answeredAt, request.certificates = time.Now(), response.Certificates
 		service.answered = append(service.answered, request)
-		trySend(service.wake, struct{}{})
+		channels.TrySend(service.wake, struct{}{})
 	}
 }
 
 // CheckGaps starts a repair if the archive has a gap.
 func (service *Backfill) CheckGaps() {
 	if _, _, hasGap := service.config.Archive.FindNewestGap(); hasGap {
-		trySend(service.wake, struct{}{})
+		channels.TrySend(service.wake, struct{}{})
 	}
 }
 

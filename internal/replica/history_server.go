@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -71,13 +72,13 @@ func (server *HistoryServer) HandleMessage(from protocol.MemberID, body wire.Bod
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	// A sender's responses stay in the order of its requests.
-	if server.waitingCounts[from] == 0 && server.urgentQuota.AdmitCost(time.Since(server.createdAt), from, 1) && trySend(server.urgent, historyRequest{from, request}) {
+	if server.waitingCounts[from] == 0 && server.urgentQuota.AdmitCost(time.Since(server.createdAt), from, 1) && channels.TrySend(server.urgent, historyRequest{from, request}) {
 		return
 	}
 	if server.waitingCounts[from] < maxWaitingRequestCount && !server.config.IsAccused(from) {
 		server.waitingCounts[from]++
 		server.waiting = append(server.waiting, historyRequest{from, request})
-		trySend(server.wake, struct{}{})
+		channels.TrySend(server.wake, struct{}{})
 	}
 }
 

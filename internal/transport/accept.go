@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/fairshare"
 )
@@ -90,7 +91,7 @@ func (s *connectionSet) acceptConnections(ctx context.Context, listener net.List
 				return
 			}
 			reportError(err)
-			waitForDelay(ctx, acceptRetryDelay)
+			channels.WaitForDelay(ctx, acceptRetryDelay)
 			continue
 		}
 		removeAnonymous := s.addConnection(connection, maxCount)

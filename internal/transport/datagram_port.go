@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/channels"
 )
 
 const (
@@ -122,7 +123,7 @@ func (p *datagramPort) suspendToken(peer *peerState) {
 	p.mesh.readsThrottled.Add(1)
 	p.mesh.logWarning("discarding the datagrams of a flooding peer", "peer", peer.id, "duration", admission.FloodPenalty)
 	p.mesh.goroutines.Go(func() {
-		if waitForDelay(p.mesh.lifetime, admission.FloodPenalty) {
+		if channels.WaitForDelay(p.mesh.lifetime, admission.FloodPenalty) {
 			peer.isFlooding.Store(false)
 			p.updateTokens()
 		}

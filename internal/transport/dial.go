@@ -13,6 +13,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"laketon.example/laketon/internal/channels"
 )
 
 const (
@@ -72,7 +74,7 @@ func (pacer *dialPacer) waitForTurn(ctx context.Context, previousErr error) (tim
 	switch {
 	case pacer == nil:
 	case isLocalRefusal(previousErr):
-		waitForDelay(ctx, addJitter(localRefusalDelay))
+		channels.WaitForDelay(ctx, addJitter(localRefusalDelay))
 	case previousErr != nil:
 		if !pacer.redials.Allow() && pacer.queue.Acquire(ctx, 1) == nil {
 			defer pacer.queue.Release(1)
@@ -145,7 +147,7 @@ func (m *Mesh) runDialer(ctx context.Context, peer *peerState, entries []Peer, d
 		}
 		return ctx.Err() != nil
 	}
-	for attemptCount := 0; waitForDelay(ctx, max(delay, time.Duration(max(peer.nextDialAt.Load(), peer.deniedUntil.Load()))-m.config.ReadClock())); {
+	for attemptCount := 0; channels.WaitForDelay(ctx, max(delay, time.Duration(max(peer.nextDialAt.Load(), peer.deniedUntil.Load()))-m.config.ReadClock())); {
 		if m.enforceExpulsion(m.config.ReadClock(), peer) {
 			delay = redialInterval
 			continue
@@ -253,14 +255,3 @@ func (p *peerState) resolveHost(ctx context.Context, resolver *net.Resolver, hos
 
 // addJitter returns a random duration between half of duration and duration.
 func addJitter(duration time.Duration) time.Duration { return duration - rand.N(duration/2) }
-
-// waitForDelay returns true after delay, or false as soon as ctx is canceled.
-func waitForDelay(ctx context.Context, delay time.Duration) bool {
-	if delay > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
-	}
-	return ctx.Err() == nil
-}

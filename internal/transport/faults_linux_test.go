@@ -13,12 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/wire"
 )
 
 // setPacketDrop makes socket drop every packet that arrives, or ends that.
 func setPacketDrop(t *testing.T, socket syscall.RawConn, isDropping bool) {
-	require.NoError(t, controlSocket(socket, func(descriptor int) error {
+	require.NoError(t, descriptors.ControlSocket(socket, func(descriptor int) error {
 		if !isDropping {
 			return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
 		}

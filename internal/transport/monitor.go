@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"laketon.example/laketon/internal/channels"
 )
 
 // MonitorInterval is the time between two inspections of a link.
@@ -86,7 +88,7 @@ func (monitor *linkMonitor) takeLinks(spare []*link) []*link {
 // waitForTick reports whether the mesh is still open.
 func (m *Mesh) waitForTick() bool {
 	if m.config.MonitorTicks == nil {
-		return waitForDelay(m.lifetime, monitorInterval)
+		return channels.WaitForDelay(m.lifetime, monitorInterval)
 	}
 	select {
 	case <-m.lifetime.Done():
@@ -142,7 +144,7 @@ func (l *link) testReachability(timeout time.Duration) {
 	if err == nil {
 		_ = connection.Close()
 	}
-	if waitForDelay(l.mesh.lifetime, time.Until(deadline)) && err != nil && l.socket.readTCPState().silence >= timeout {
+	if channels.WaitForDelay(l.mesh.lifetime, time.Until(deadline)) && err != nil && l.socket.readTCPState().silence >= timeout {
 		l.abortConnection()
 	}
 }

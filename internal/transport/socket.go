@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"laketon.example/laketon/internal/descriptors"
 )
 
 const (
@@ -57,14 +59,8 @@ func newSocket(connection net.Conn) *socket {
 	keepAlive := net.KeepAliveConfig{
 		Enable: true, Idle: minKeepAliveIdle + rand.N(minKeepAliveIdle), Interval: keepAliveInterval, Count: keepAliveProbeCount,
 	}
-	_ = errors.Join(controlSocket(s.raw, setPlatformOptions), tcp.SetReadBuffer(receiveBufferSize), tcp.SetKeepAliveConfig(keepAlive))
+	_ = errors.Join(descriptors.ControlSocket(s.raw, setPlatformOptions), tcp.SetReadBuffer(receiveBufferSize), tcp.SetKeepAliveConfig(keepAlive))
 	return s
-}
-
-func controlSocket(raw syscall.RawConn, control func(descriptor int) error) error {
-	var controlErr error
-	err := raw.Control(func(descriptor uintptr) { controlErr = control(int(descriptor)) })
-	return errors.Join(err, controlErr)
 }
 
 // tcpState is the kernel's view of a connection. It is zero where that is unavailable.

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"laketon.example/laketon/internal/descriptors"
 )
 
 // maxLeafTokenCount is the number of tokens that the steering program compares in sequence.
@@ -30,7 +32,7 @@ func (g *socketGroup) steerTokens(sortedTokens []uint32) error {
 }
 
 func (g *socketGroup) attachProgram(program []unix.SockFilter) error {
-	return controlSocket(g.raws[0], func(descriptor int) error {
+	return descriptors.ControlSocket(g.raws[0], func(descriptor int) error {
 		return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF,
 			&unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 	})

@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"laketon.example/laketon/internal/descriptors"
 )
 
 // socketGroup is the sockets that share one UDP port through SO_REUSEPORT, in the order in which they were bound.
@@ -23,7 +25,7 @@ type socketGroup struct {
 }
 
 func setSocketFlag(raw syscall.RawConn, option int) error {
-	return controlSocket(raw, func(descriptor int) error { return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, option, 1) })
+	return descriptors.ControlSocket(raw, func(descriptor int) error { return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, option, 1) })
 }
 
 // openSocketGroup opens readerCount sockets to read, and one that receives the packets to discard. listen binds a socket

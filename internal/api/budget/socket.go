@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/fairshare"
 )
 
@@ -175,9 +176,5 @@ func controlSocket(socket syscall.Conn, control func(descriptor int) error) erro
 	if err != nil {
 		return err
 	}
-	var controlErr error
-	if err := raw.Control(func(descriptor uintptr) { controlErr = control(int(descriptor)) }); err != nil {
-		return err
-	}
-	return controlErr
+	return descriptors.ControlSocket(raw, control)
 }

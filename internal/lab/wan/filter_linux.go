@@ -1,7 +1,6 @@
 package wan
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -10,6 +9,8 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
 	"golang.org/x/sys/unix"
+
+	"laketon.example/laketon/internal/descriptors"
 )
 
 // A socket filter sees a packet from its TCP or UDP header on.
@@ -23,7 +24,7 @@ func (filter Filter) CompileProgram() (attach func(syscall.RawConn) error, err e
 	if filter.Bursts.Share == 0 || filter.IsDroppingAll {
 		instructions := filter.buildClassicProgram()
 		return func(socket syscall.RawConn) error {
-			return controlSocket(socket, func(descriptor int) error {
+			return descriptors.ControlSocket(socket, func(descriptor int) error {
 				return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(instructions)), Filter: &instructions[0]})
 			})
 		}, nil
@@ -34,7 +35,7 @@ func (filter Filter) CompileProgram() (attach func(syscall.RawConn) error, err e
 		return nil, fmt.Errorf("load the socket filter for bursts, which needs root and Linux 6.1: %w", err)
 	}
 	return func(socket syscall.RawConn) error {
-		return controlSocket(socket, func(descriptor int) error {
+		return descriptors.ControlSocket(socket, func(descriptor int) error {
 			return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_BPF, program.FD())
 		})
 	}, nil
@@ -42,14 +43,9 @@ func (filter Filter) CompileProgram() (attach func(syscall.RawConn) error, err e
 
 // AllowPortReuse lets connections to different destinations bind the same source port.
 func AllowPortReuse(socket syscall.RawConn) error {
-	return controlSocket(socket, func(descriptor int) error {
+	return descriptors.ControlSocket(socket, func(descriptor int) error {
 		return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
 	})
-}
-
-func controlSocket(socket syscall.RawConn, control func(descriptor int) error) (err error) {
-	closedErr := socket.Control(func(descriptor uintptr) { err = control(int(descriptor)) })
-	return errors.Join(closedErr, err)
 }
 
 // buildClassicProgram has no clock and so makes no bursts, but needs no privilege.

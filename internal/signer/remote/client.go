@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
@@ -50,7 +51,7 @@ func (client *Client) GetStatus() (status Status) {
 // RunSessions connects again and again until ctx ends.
 func (client *Client) RunSessions(ctx context.Context) {
 	warnings := rate.Sometimes{Interval: warningInterval}
-	for isRunning := true; isRunning; isRunning = waitForDelay(ctx, heartbeatInterval) {
+	for isRunning := true; isRunning; isRunning = channels.WaitForDelay(ctx, heartbeatInterval) {
 		session, err := client.openSession(ctx)
 		if err == nil {
 			session.Close(client.exchangeHeartbeats(session))
@@ -83,7 +84,7 @@ func (client *Client) openSession(ctx context.Context) (*Session, error) {
 func (client *Client) exchangeHeartbeats(session *Session) error {
 	timeout := time.AfterFunc(silenceTimeout, func() { session.Close(fmt.Errorf("a heartbeat has had no response for %s", silenceTimeout)) })
 	defer timeout.Stop()
-	for isOpen := true; isOpen; isOpen = waitForDelay(session.Lifetime, heartbeatInterval) {
+	for isOpen := true; isOpen; isOpen = channels.WaitForDelay(session.Lifetime, heartbeatInterval) {
 		timeout.Reset(silenceTimeout)
 		sentAt := client.ReadWallClock()
 		result, err := session.performCall(&request{method: methodHeartbeat, hasLinks: client.HasLinks.Load()})

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/protocol"
@@ -245,7 +246,7 @@ func (p *process) runMaintenance(ctx context.Context, s *server) {
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	var writing sync.Mutex
-	for waitForDelay(ctx, maintenanceInterval) {
+	for channels.WaitForDelay(ctx, maintenanceInterval) {
 		s.guardMutex.Lock()
 		if s.guard.ReadClocks(); writing.TryLock() {
 			chain, release := s.guard.TakeCheckpoint()
@@ -266,7 +267,7 @@ func (p *process) retryCheckpoint(ctx context.Context, chain []byte) bool {
 	if err != nil {
 		p.Logger.Error("checkpoint write failed; this signer stops voting when its vote log is full", "error", err)
 	}
-	for err != nil && waitForDelay(ctx, time.Second) {
+	for err != nil && channels.WaitForDelay(ctx, time.Second) {
 		err = p.saveCheckpoint(chain)
 	}
 	return err == nil

@@ -165,13 +165,3 @@ func (s *server) answerCall(session *serverSession, call *request, perform func(
 		session.logger.Log(context.Background(), level, "refused a request", "error", err)
 	}
 }
-
-// waitForDelay returns true after delay, or false as soon as ctx ends.
-func waitForDelay(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(delay):
-		return true
-	}
-}
