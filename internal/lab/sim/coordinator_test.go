@@ -47,6 +47,16 @@ func TestSlowCoordinatorLosesItsRoleAtNoCost(t *testing.T) {
 	require.Less(t, measureService(t, s, 10).medianWait, 50*time.Millisecond)
 }
 
+// It keeps its role, because the pacemaker tolerates that delay.
+func TestCoordinatorAtTheSlowLimitCostsNoSlot(t *testing.T) {
+	t.Parallel()
+	s := startWithLyingCoordinators(t, getClusterSize(), 2, localArea)
+	setBehaviours(t, s, "delayed_certificates")
+	actual := measureService(t, s, 50)
+	require.Zero(t, actual.missCount)
+	require.Less(t, actual.maxWait, s.getPeriod()*7/10)
+}
+
 func TestSlowerNetworkSettlesOnOneCoordinator(t *testing.T) {
 	t.Parallel()
 	s := startHealthyCluster(t, 1, 7)

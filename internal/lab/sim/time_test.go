@@ -130,3 +130,17 @@ func TestClockDisagreementFromGenesisEndsUnaided(t *testing.T) {
 	s.healCluster()
 	requireCurrentWithin(t, s, 3*time.Second)
 }
+
+// The allowance of a late attempt covers this disagreement, so batches are rare. The oracle checks their times.
+func TestClocksOneSecondApartKeepTheTimeBound(t *testing.T) {
+	t.Parallel()
+	s := New(NewHealthyScenario(1, 4))
+	for index, m := range s.members {
+		m.setClockOffset(time.Duration(index) * time.Second)
+	}
+	s.runFor(5 * time.Minute)
+	requireNoViolation(t, s)
+	require.Positive(t, s.oracle.getCommittedCount())
+	s.healCluster()
+	requireCurrentWithin(t, s, 3*time.Second)
+}
