@@ -128,6 +128,41 @@ func FuzzEvidenceList(f *testing.F) {
 	})
 }
 
+// FuzzCertificatePrefix checks that verification in a batch accepts what verification alone does.
+func FuzzCertificatePrefix(f *testing.F) {
+	history := getHistory()
+	var documents [][]byte
+	for _, certificate := range history.Chain[:2] {
+		rendered, err := document.NewCertificate(history.Trust, certificate)
+		require.NoError(f, err)
+		documents = append(documents, document.Encode(rendered))
+	}
+	f.Add(documents[1])
+	f.Fuzz(func(t *testing.T, content []byte) {
+		trust := newGenesisTrust()
+		_, err := document.VerifyCertificate(trust, content)
+		require.Equal(t, err == nil, len(document.VerifyCertificatePrefix(trust, [][]byte{documents[0], content})) == 2)
+	})
+}
+
+// FuzzCheckpointFile checks that a checkpoint with a true fingerprint yields the true member set.
+func FuzzCheckpointFile(f *testing.F) {
+	history, setHashes := getHistory(), map[protocol.Hash]protocol.Hash{}
+	for _, trust := range []*protocol.TrustStore{newGenesisTrust(), history.Trust} {
+		checkpoint := document.NewCheckpoint(trust)
+		setHashes[checkpoint.HeaderHash] = checkpoint.MemberSetHash
+		f.Add(document.Encode(checkpoint))
+	}
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if trust, err := history.Genesis.LoadCheckpoint(content); err == nil {
+			actual := document.NewCheckpoint(trust)
+			if expected, isTrue := setHashes[actual.HeaderHash]; isTrue {
+				require.Equal(t, expected, actual.MemberSetHash)
+			}
+		}
+	})
+}
+
 // checkRoundTrip requires that what parse accepts is parsed to the same value after render.
 func checkRoundTrip[T, D any](t *testing.T, content []byte, parse func([]byte) (*T, error), render func(*T) D) {
 	parsed, err := parse(content)
@@ -151,6 +186,7 @@ func FuzzParseRequest(f *testing.F) {
 	f.Add(document.Encode(document.NewMember(network.Verifier.MemberSet.Members[0].MemberRecord, network.Keys[0].SignAddress("node.example:7000", 0))))
 	f.Add(document.Encode(document.StampRequest{Digests: make([]protocol.Hash, 2)}))
 	f.Add(document.Encode(document.SealRequest{}))
+	f.Add(document.Encode(document.Lottery{}))
 	f.Add([]byte("2027-01-01T09:30:00.25+01:00"))
 	change, err := document.ParseChange(readFrozenFile(f, "requests/change.json"))
 	require.NoError(f, err)
@@ -160,6 +196,7 @@ func FuzzParseRequest(f *testing.F) {
 		checkRoundTrip(t, content, document.ParseMember, keepValue)
 		checkRoundTrip(t, content, document.ParseStampRequest, keepValue)
 		checkRoundTrip(t, content, document.ParseSealRequest, keepValue)
+		checkRoundTrip(t, content, document.ParseLottery, keepValue)
 		checkRoundTrip(t, content,
 			func(data []byte) (*protocol.Approval, error) { return document.VerifyApproval(&change.Change, data) },
 			func(approval *protocol.Approval) *document.Approval {

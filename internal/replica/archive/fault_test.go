@@ -367,3 +367,18 @@ func TestRewriteRecoveredRecordsBeforeTheirFirstSync(t *testing.T) {
 	require.NoError(t, openArchive(t, directory, options).SaveCheckpoint(nil))
 	require.Equal(t, []Operation{OperationWrite, OperationSync}, operations)
 }
+
+// FuzzUnverifiedMarks stores arbitrary marks under a valid checksum. They may cost signature checks, but no batch.
+func FuzzUnverifiedMarks(f *testing.F) {
+	f.Add(codec.Encode(&checkpoint{highestBatch: MaxBatch, stored: intervalSet{{1, 9}, {20, MaxBatch}}}))
+	directory := f.TempDir()
+	certificates := writeSample(f, directory)
+	expectedPath := certificates.buildExpectedPath(3, 36)
+	acceptAll := func(run []protocol.LeaderCertificate) (int, error) { return len(run), nil }
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		content := appendChecksum(computeSeriesSeed(testNetworkID, unverifiedName), bytes.Clone(encoded))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, unverifiedName), content, 0o600))
+		a := openArchive(t, directory, Options{ReadOnly: true, NetworkID: testNetworkID, VerifyCertificates: acceptAll})
+		require.Equal(t, 36, requireSampleIsUsable(t, a, certificates, expectedPath))
+	})
+}
