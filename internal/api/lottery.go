@@ -27,6 +27,7 @@ func (server *Server) AddLotteryRoute(lottery Lottery) {
 		}
 		setting, err := parseBody(request, maxLotteryBodySize, document.ParseLottery)
 		if err == nil {
+			addLogAttributes(response, "standing_out", setting.IsStandingOut)
 			err = lottery.SetStandingOut(setting.IsStandingOut)
 		}
 		if err != nil {

@@ -20,7 +20,7 @@ from the third batch after the latest. Without an argument, show it. Only the fi
 		ValidArgs: []string{"stand-out", "take-part"},
 		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
 	}
-	flags, output := addClientFlags(command), AddOutputFlag(command)
+	flags, output := addClientFlags(command).addCertificateFlags(command), AddOutputFlag(command)
 	tokenPath := command.Flags().String("token-file", "", "`FILE` with the node's bearer token")
 	allowsCleartext := command.Flags().Bool("allow-cleartext-token", false, "send the token over http to a host other than loopback")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
