@@ -12,7 +12,7 @@ import (
 )
 
 // The colluders sign no conflict and stay within their limits. Their claims only precede that of the equivocator's vote.
-func TestAccomplicesCannotDisplaceAClaimThatPrecedesItsExpectedVote(t *testing.T) {
+func TestColludersCannotDisplaceAClaimThatPrecedesItsExpectedVote(t *testing.T) {
 	c := newModelCluster(t, 10, 3)
 	const equivocator, leadRoundCount = 0, 100
 	round := c.round + leadRoundCount
@@ -157,7 +157,7 @@ func TestReplacedProcessIsAskedForItsPoll(t *testing.T) {
 }
 
 // The colluders give one node invalid votes and the other valid ones, whose checks the first node's claims then queue.
-func TestConflictIsNotDelayedBehindInvalidVotesOfAccomplices(t *testing.T) {
+func TestConflictIsNotDelayedBehindInvalidVotesOfColluders(t *testing.T) {
 	t.Parallel()
 	c := newModelCluster(t, 31, 10)
 	west, east := c.splitHalves()

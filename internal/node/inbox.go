@@ -64,13 +64,3 @@ func (queue *inbox) takeEvents(spare []event) []event {
 	queue.byteCount = 0
 	return events
 }
-
-// trySend reports whether queue had room for value.
-func trySend[T any](queue chan<- T, value T) bool {
-	select {
-	case queue <- value:
-		return true
-	default:
-		return false
-	}
-}

@@ -53,13 +53,3 @@ type peerMessage[T any] struct {
 	from protocol.MemberID
 	body T
 }
-
-// trySend reports whether queue had room for value.
-func trySend[T any](queue chan<- T, value T) bool {
-	select {
-	case queue <- value:
-		return true
-	default:
-		return false
-	}
-}
