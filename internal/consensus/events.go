@@ -193,7 +193,7 @@ func (e *Engine) AddConviction(now Instant, accused protocol.MemberID, evidence 
 	e.payload.Convictions.AddProof(accused, evidence)
 }
 
-// HaltSigning stops all signing for good. Unless reason is ReasonFork, the engine keeps following certificates.
+// HaltSigning stops all signing permanently. Unless reason is ReasonFork, the engine keeps following certificates.
 func (e *Engine) HaltSigning(reason Reason) {
 	if e.member.HaltReason != ReasonFork {
 		e.member.HaltReason = reason

@@ -182,7 +182,7 @@ func TestLogRecreatedBeforeHandoverIsLostInNewSet(t *testing.T) {
 		require.Equal(t, consensus.ReasonVoteLogLost, m.engine.GetStatus().Reason)
 	}
 
-	// Once the member has relied on an accepted risk, its log is trusted in this set for good.
+	// Once the member has relied on an accepted risk, its log is trusted in this set permanently.
 	require.NoError(t, signer.AcceptRisk(m.logs, getSignerOptions()))
 	m.restartProcess()
 	m.deliverChain(buildChain(certificates, 1, 4))

@@ -14,8 +14,8 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-func (c *cluster) serveProof(liar protocol.MemberID, node *testNode, proof *protocol.Evidence) {
-	c.servePage(liar, node, evidence.Page{Log: evidence.LogProofs, Proofs: []protocol.Evidence{*proof}})
+func (c *cluster) serveProof(faultyMember protocol.MemberID, node *testNode, proof *protocol.Evidence) {
+	c.servePage(faultyMember, node, evidence.Page{Log: evidence.LogProofs, Proofs: []protocol.Evidence{*proof}})
 }
 
 func TestForgeriesFromRealVotesAccuseNobody(t *testing.T) {
@@ -98,8 +98,8 @@ func TestForgedForkHaltsNobody(t *testing.T) {
 	chain := network.BuildChain(2, nil)
 	sibling := chain[0].Header
 	sibling.TimeUnixMillis++
-	for liar, second := range []*protocol.LeaderCertificate{chain[1], network.CertifyHeader(&sibling, 0, 1)} {
-		c.servePage(protocol.MemberID(liar), c.nodes[0], evidence.Page{Log: evidence.LogProofs, Fork: &evidence.Fork{First: *chain[0], Second: *second}})
+	for faultyMember, second := range []*protocol.LeaderCertificate{chain[1], network.CertifyHeader(&sibling, 0, 1)} {
+		c.servePage(protocol.MemberID(faultyMember), c.nodes[0], evidence.Page{Log: evidence.LogProofs, Fork: &evidence.Fork{First: *chain[0], Second: *second}})
 	}
 	require.True(t, c.nodes[0].isOffender(1))
 	require.Nil(t, c.nodes[0].stored.Fork)
@@ -123,7 +123,7 @@ func TestProofFloodCostsOneProofForEachSender(t *testing.T) {
 	require.Equal(t, 4, flood(func(proofs []protocol.Evidence) codec.Value { return &evidence.FrameV1{Proofs: proofs} }))
 }
 
-// The liars claim every conflict without end, so that honest nodes exhaust their shared quotas before and after the heal.
+// The faulty members claim every conflict without end, so that honest nodes exhaust their shared quotas before and after the heal.
 func TestFalseClaimsDelayNoProofBeyondTheTimeout(t *testing.T) {
 	checkFalseClaims(t, 100)
 }
@@ -140,17 +140,17 @@ func checkFalseClaims(t *testing.T, memberCount int) {
 		{Log: evidence.LogClaims, Cursor: backlog, Claims: slices.Repeat([]evidence.Claim{{Type: protocol.TypeCommit, Number: c.round, Signers: everyone}}, 8)},
 		{Log: evidence.LogProofs, Proofs: []protocol.Evidence{*forged}},
 	}
-	c.onLiarFrame = func(liar protocol.MemberID, from *testNode, frame *evidence.Frame) {
-		from.receiveFrame(liar, answerPolls(frame, pages[:liar%3]...))
+	c.onFaultyMemberFrame = func(faultyMember protocol.MemberID, from *testNode, frame *evidence.Frame) {
+		from.receiveFrame(faultyMember, answerPolls(frame, pages[:faultyMember%3]...))
 	}
 	for _, node := range c.nodes {
-		for _, liar := range c.liars {
-			node.setLinked(protocol.MemberID(liar), true)
-			node.receiveFrame(protocol.MemberID(liar), new(evidence.Frame))
+		for _, faultyMember := range c.faultyMembers {
+			node.setLinked(protocol.MemberID(faultyMember), true)
+			node.receiveFrame(protocol.MemberID(faultyMember), new(evidence.Frame))
 		}
 	}
 	c.runFor(3 * time.Second)
-	t.Log(c.healAndRequireProofs(c.liars))
+	t.Log(c.healAndRequireProofs(c.faultyMembers))
 }
 
 func TestFarFutureVotesAreCappedAndDisplaceNoTimelyVote(t *testing.T) {
@@ -166,7 +166,7 @@ func TestFarFutureVotesAreCappedAndDisplaceNoTimelyVote(t *testing.T) {
 	require.LessOrEqual(t, east[0].GetStatistics().RecordCount, evidence.MaxRecordCounts[evidence.ClassUntimely]+10)
 	require.Less(t, len(east[0].stored.Records), 1200*50/4, "the rate is not limited")
 	c.restartNode(east[0])
-	c.healAndRequireProofs(c.liars)
+	c.healAndRequireProofs(c.faultyMembers)
 }
 
 func TestStatementsExpireByRoundsAndNotByTime(t *testing.T) {
@@ -200,7 +200,7 @@ func FuzzFrame(f *testing.F) {
 		c := newModelCluster(t, 4, 1)
 		if frame := new(evidence.Frame); codec.Decode(encoded, frame) == nil {
 			require.Equal(t, encoded, codec.Encode(frame))
-			c.onLiarFrame = func(_ protocol.MemberID, from *testNode, request *evidence.Frame) {
+			c.onFaultyMemberFrame = func(_ protocol.MemberID, from *testNode, request *evidence.Frame) {
 				from.receiveFrame(0, answerPolls(request, frame.Pages...))
 			}
 		}
@@ -217,7 +217,7 @@ func FuzzFrame(f *testing.F) {
 // BenchmarkFlood measures one input of the machine of a node of 300, with 99 members accused.
 func BenchmarkFlood(b *testing.B) {
 	c := newModelCluster(b, 300, 99)
-	node, proof := c.nodes[0], c.buildProof(c.liars...)
+	node, proof := c.nodes[0], c.buildProof(c.faultyMembers...)
 	node.HandleProof(proof)
 	node.AdvanceState(c.now)
 	frame := codec.Encode(&evidence.Frame{Pages: []evidence.Page{{Proofs: []protocol.Evidence{*proof}}}})

@@ -11,10 +11,10 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-// sendInvalid sends count statements of liar about number, each with another member's signature.
-func (c *cluster) sendInvalid(liar int, statementType protocol.StatementType, number uint64, count int, receivers ...*testNode) {
+// sendInvalid sends count statements of faulty member about number, each with another member's signature.
+func (c *cluster) sendInvalid(faultyMember int, statementType protocol.StatementType, number uint64, count int, receivers ...*testNode) {
 	for range count {
-		deliverMessage(liar, c.buildMessage(len(c.keys)-1, c.buildStatement(statementType, number, c.random.Uint64())), receivers...)
+		deliverMessage(faultyMember, c.buildMessage(len(c.keys)-1, c.buildStatement(statementType, number, c.random.Uint64())), receivers...)
 	}
 }
 
@@ -33,7 +33,7 @@ func TestAcceptedStatementsAreProvedWhateverElseTheirSignerSent(t *testing.T) {
 		c.acceptStatement(0, c.buildStatement(statementType, c.round, 2), east[0])
 		fillQuotas()
 		c.runFor(3 * time.Second)
-		c.healAndRequireProofs(c.liars)
+		c.healAndRequireProofs(c.faultyMembers)
 	}
 }
 
@@ -44,7 +44,7 @@ func TestInvalidStatementsGiveWayAtTheLimitOfARound(t *testing.T) {
 		require.Less(t, node.GetStatistics().RecordCount, 20)
 		c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round, uint64(index)), node)
 	}
-	c.requireProofs(c.liars)
+	c.requireProofs(c.faultyMembers)
 	require.Less(t, c.sumStatistics().CheckCount, 30)
 }
 
@@ -55,13 +55,13 @@ func TestOffendersAreProvedWithinTheTimeout(t *testing.T) {
 
 func checkOffenders(t *testing.T, memberCount int) {
 	c := newModelCluster(t, memberCount, protocol.ComputeFaultLimit(memberCount))
-	for _, liar := range c.liars {
-		c.sendInvalid(liar, protocol.TypePrepare, c.round, 2, c.nodes[:2]...)
+	for _, faultyMember := range c.faultyMembers {
+		c.sendInvalid(faultyMember, protocol.TypePrepare, c.round, 2, c.nodes[:2]...)
 	}
 	c.runHealthyRounds(6, c.nodes)
 	require.True(t, c.nodes[0].isOffender(0))
 	sendPair(protocol.TypePrepare, protocol.TypePrepare)(c, c.nodes[:1], c.nodes[1:2])
-	t.Log(c.requireProofs(c.liars))
+	t.Log(c.requireProofs(c.faultyMembers))
 }
 
 func TestInvalidVotesOfAnOffenderAreNotAnnounced(t *testing.T) {
@@ -91,7 +91,7 @@ func TestConflictSurvivesTheImmediateRestartOfOneHolder(t *testing.T) {
 				hold(c, node, uint64(index))
 				c.restartNode(node)
 			}
-			c.requireProofs(c.liars)
+			c.requireProofs(c.faultyMembers)
 		})
 	}
 }
@@ -103,7 +103,7 @@ func TestAcceptedProposalIsProvedAfterItHasLeftMemory(t *testing.T) {
 	c.coordinator = 0
 	c.acceptStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 1), east...)
 	c.runHealthyRounds(evidence.MaxRecordCounts[evidence.ClassAccepted]+10, west)
-	c.healAndRequireProofs(c.liars)
+	c.healAndRequireProofs(c.faultyMembers)
 }
 
 // Collectors form different certificates for one statement, and the archive stores only the first.
@@ -116,7 +116,7 @@ func TestSecondCertificateOfAStatementIsKept(t *testing.T) {
 	west[0].HandleCertificate(second)
 	c.runHealthyRounds(10, west)
 	c.restartNode(west[0])
-	c.healAndRequireProofs(c.liars)
+	c.healAndRequireProofs(c.faultyMembers)
 }
 
 // The claims are read before the certificate arrives at one node.
@@ -136,7 +136,7 @@ func TestClaimsMeetALateCertificate(t *testing.T) {
 			c.runHealthyRounds(test.lateRoundCount, c.nodes)
 			holder.HandleCertificate(late)
 			holder.deadline = 0
-			c.requireProofs(c.liars)
+			c.requireProofs(c.faultyMembers)
 		})
 	}
 }
@@ -150,7 +150,7 @@ func TestNodeThatHasCaughtUpReadsTheClaimsAgain(t *testing.T) {
 	c.runFor(proofTimeout)
 	c.commitRound(c.listQuorum(false), c.nodes)
 	c.sendStatement(0, expected, lagging)
-	c.requireProofs(c.liars)
+	c.requireProofs(c.faultyMembers)
 }
 
 func TestRetransmittedVotesCostACollectorOneCheckForEachStatement(t *testing.T) {

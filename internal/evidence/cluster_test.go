@@ -53,17 +53,17 @@ type delivery struct {
 }
 
 // cluster drives the machines of the honest members, which have the highest ids.
-// The liars are linked to all of them and send only what a test makes them.
+// The faulty members are linked to all of them and send only what a test makes them.
 type cluster struct {
-	t        testing.TB
-	trust    *protocol.TrustStore
-	verifier *protocol.Verifier
-	keys     []signer.Keys
-	liars    []int
-	nodes    []*testNode
-	random   *rand.Rand
-	now      time.Duration
-	round    uint64
+	t             testing.TB
+	trust         *protocol.TrustStore
+	verifier      *protocol.Verifier
+	keys          []signer.Keys
+	faultyMembers []int
+	nodes         []*testNode
+	random        *rand.Rand
+	now           time.Duration
+	round         uint64
 	// clockOffset is added to every wall clock.
 	clockOffset time.Duration
 	// coordinator is named in every header, and headers holds them by hash.
@@ -73,28 +73,28 @@ type cluster struct {
 	framesV1 []evidence.FrameV1
 	// onStep, if set, is called before each step.
 	onStep func()
-	// onLiarFrame, if set, sees the frames that a liar receives.
-	onLiarFrame func(liar protocol.MemberID, from *testNode, frame *evidence.Frame)
+	// onFaultyMemberFrame, if set, sees the frames that a faulty member receives.
+	onFaultyMemberFrame func(faultyMember protocol.MemberID, from *testNode, frame *evidence.Frame)
 }
 
-func newModelCluster(t testing.TB, memberCount, liarCount int) *cluster {
+func newModelCluster(t testing.TB, memberCount, faultyCount int) *cluster {
 	genesis, verifier, keys := model.NewNetwork(rand.New(rand.NewPCG(1, 1)), memberCount, 0, protocol.GetDefaultParameters())
-	return newCluster(t, protocol.NewTrustStoreWithVerifier(genesis, verifier), keys, liarCount)
+	return newCluster(t, protocol.NewTrustStoreWithVerifier(genesis, verifier), keys, faultyCount)
 }
 
-func newCurveCluster(t testing.TB, memberCount, liarCount int) (*cluster, *testnet.Network) {
+func newCurveCluster(t testing.TB, memberCount, faultyCount int) (*cluster, *testnet.Network) {
 	parameters := protocol.GetDefaultParameters()
 	parameters.EpochLength = 4
 	network := testnet.New(memberCount, 1, parameters)
-	return newCluster(t, network.Trust, network.Keys, liarCount), network
+	return newCluster(t, network.Trust, network.Keys, faultyCount), network
 }
 
-func newCluster[K signer.Keys](t testing.TB, trust *protocol.TrustStore, keys []K, liarCount int) *cluster {
+func newCluster[K signer.Keys](t testing.TB, trust *protocol.TrustStore, keys []K, faultyCount int) *cluster {
 	c := &cluster{t: t, trust: trust, verifier: trust.GetLatestVerifier(), random: rand.New(rand.NewPCG(2, 2)), round: 1}
 	c.coordinator, c.headers = len(keys)-1, map[protocol.Hash]protocol.Header{}
 	for index, memberKeys := range keys {
-		if c.keys = append(c.keys, memberKeys); index < liarCount {
-			c.liars = append(c.liars, index)
+		if c.keys = append(c.keys, memberKeys); index < faultyCount {
+			c.faultyMembers = append(c.faultyMembers, index)
 		} else {
 			c.nodes = append(c.nodes, &testNode{id: protocol.MemberID(index), now: &c.now})
 		}
@@ -111,7 +111,7 @@ func newCluster[K signer.Keys](t testing.TB, trust *protocol.TrustStore, keys []
 }
 
 func (c *cluster) getNode(id protocol.MemberID) *testNode {
-	if index := int(id) - len(c.liars); index >= 0 {
+	if index := int(id) - len(c.faultyMembers); index >= 0 {
 		return c.nodes[index]
 	}
 	return nil
@@ -254,10 +254,10 @@ func (c *cluster) performOutput(node *testNode, output evidence.Output) {
 			var frame evidence.FrameV1
 			require.NoError(c.t, codec.Decode(send.Frame, &frame))
 			c.framesV1 = append(c.framesV1, frame)
-		} else if receiver == nil && c.onLiarFrame != nil {
+		} else if receiver == nil && c.onFaultyMemberFrame != nil {
 			var frame evidence.Frame
 			require.NoError(c.t, codec.Decode(send.Frame, &frame))
-			c.onLiarFrame(send.To, node, &frame)
+			c.onFaultyMemberFrame(send.To, node, &frame)
 		}
 	}
 }
@@ -268,8 +268,8 @@ func (c *cluster) runFor(duration time.Duration) {
 	}
 }
 
-func (node *testNode) receiveFrame(liar protocol.MemberID, frame codec.Value) {
-	node.inbox = append(node.inbox, delivery{liar, codec.Encode(frame)})
+func (node *testNode) receiveFrame(faultyMember protocol.MemberID, frame codec.Value) {
+	node.inbox = append(node.inbox, delivery{faultyMember, codec.Encode(frame)})
 }
 
 func buildHash(value uint64) protocol.Hash {
@@ -362,16 +362,16 @@ func answerPolls(request *evidence.Frame, pages ...evidence.Page) *evidence.Fram
 	return answer
 }
 
-// servePage makes liar answer one poll of node with page.
-func (c *cluster) servePage(liar protocol.MemberID, node *testNode, page evidence.Page) {
+// servePage makes faulty member answer one poll of node with page.
+func (c *cluster) servePage(faultyMember protocol.MemberID, node *testNode, page evidence.Page) {
 	isServed := false
-	c.onLiarFrame = func(to protocol.MemberID, from *testNode, frame *evidence.Frame) {
-		if answer := answerPolls(frame, page); to == liar && from == node && !isServed && len(answer.Pages) > 0 {
+	c.onFaultyMemberFrame = func(to protocol.MemberID, from *testNode, frame *evidence.Frame) {
+		if answer := answerPolls(frame, page); to == faultyMember && from == node && !isServed && len(answer.Pages) > 0 {
 			isServed = true
-			from.receiveFrame(liar, answer)
+			from.receiveFrame(faultyMember, answer)
 		}
 	}
-	node.setLinked(liar, true)
+	node.setLinked(faultyMember, true)
 	c.runFor(time.Second)
 	require.True(c.t, isServed)
 }
@@ -383,11 +383,11 @@ func deliverCertificate(certificate *protocol.SignedStatement, receivers ...*tes
 	}
 }
 
-// listQuorum returns the lowest indexes, which include the liars, or the highest.
-func (c *cluster) listQuorum(includesLiars bool) []int {
+// listQuorum returns the lowest indexes, which include the faulty members, or the highest.
+func (c *cluster) listQuorum(includesFaultyMembers bool) []int {
 	indexes := make([]int, c.verifier.QuorumSize)
 	for position := range indexes {
-		if indexes[position] = position; !includesLiars {
+		if indexes[position] = position; !includesFaultyMembers {
 			indexes[position] = len(c.keys) - 1 - position
 		}
 	}

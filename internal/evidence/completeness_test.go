@@ -12,24 +12,24 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-// equivocation makes each liar sign one conflict in the current round, with a half on each side. It may end the round.
+// equivocation makes each faulty member sign one conflict in the current round, with a half on each side. It may end the round.
 type equivocation func(c *cluster, west, east []*testNode)
 
-func pickWitness(side []*testNode, liar int) *testNode { return side[liar%len(side)] }
+func pickWitness(side []*testNode, faultyMember int) *testNode { return side[faultyMember%len(side)] }
 
-// sendPair returns an equivocation in which each liar sends its own two statements to one node of each side.
+// sendPair returns an equivocation in which each faulty member sends its own two statements to one node of each side.
 func sendPair(first, second protocol.StatementType) equivocation {
 	return func(c *cluster, west, east []*testNode) {
-		for _, liar := range c.liars {
-			c.sendStatement(liar, c.buildStatement(first, c.round, uint64(2*liar+1)), pickWitness(west, liar))
-			c.sendStatement(liar, c.buildStatement(second, c.round, uint64(2*liar+2)), pickWitness(east, liar))
+		for _, faultyMember := range c.faultyMembers {
+			c.sendStatement(faultyMember, c.buildStatement(first, c.round, uint64(2*faultyMember+1)), pickWitness(west, faultyMember))
+			c.sendStatement(faultyMember, c.buildStatement(second, c.round, uint64(2*faultyMember+2)), pickWitness(east, faultyMember))
 		}
 	}
 }
 
 func sendOtherPrepares(c *cluster, side []*testNode) {
-	for _, liar := range c.liars {
-		c.sendStatement(liar, c.buildStatement(protocol.TypePrepare, c.round, uint64(liar+1)), pickWitness(side, liar))
+	for _, faultyMember := range c.faultyMembers {
+		c.sendStatement(faultyMember, c.buildStatement(protocol.TypePrepare, c.round, uint64(faultyMember+1)), pickWitness(side, faultyMember))
 	}
 }
 
@@ -41,8 +41,8 @@ func sendLateVotes(lateRoundCount int) equivocation {
 		deliverCertificate(c.signVotes(expected, c.listQuorum(false)...), west...)
 		c.round++
 		c.runHealthyRounds(lateRoundCount, west)
-		for _, liar := range c.liars {
-			c.sendStatement(liar, expected, west[0])
+		for _, faultyMember := range c.faultyMembers {
+			c.sendStatement(faultyMember, expected, west[0])
 		}
 	}
 }
@@ -61,16 +61,16 @@ var equivocations = map[string]equivocation{
 		c.commitRound(c.listQuorum(false), west[1:])
 	},
 	"commit against a skip certificate": func(c *cluster, west, east []*testNode) {
-		for _, liar := range c.liars {
-			c.sendStatement(liar, c.buildStatement(protocol.TypeCommit, c.round, 0), pickWitness(east, liar))
+		for _, faultyMember := range c.faultyMembers {
+			c.sendStatement(faultyMember, c.buildStatement(protocol.TypeCommit, c.round, 0), pickWitness(east, faultyMember))
 		}
 		deliverCertificate(c.signVotes(c.buildStatement(protocol.TypeSkip, c.round, 0), c.listQuorum(true)...), west...)
 		c.round++
 	},
 	"proposal against the certified one": func(c *cluster, west, east []*testNode) {
-		for _, liar := range c.liars {
-			c.sendStatement(liar, c.buildStatement(protocol.TypeProposal, c.round, 0), pickWitness(west, liar))
-			c.sendStatement(liar, c.buildStatement(protocol.TypeProposal, c.round, 1), pickWitness(east, liar))
+		for _, faultyMember := range c.faultyMembers {
+			c.sendStatement(faultyMember, c.buildStatement(protocol.TypeProposal, c.round, 0), pickWitness(west, faultyMember))
+			c.sendStatement(faultyMember, c.buildStatement(protocol.TypeProposal, c.round, 1), pickWitness(east, faultyMember))
 		}
 		c.commitRound(c.listQuorum(false), west)
 	},
@@ -92,7 +92,7 @@ func TestOneConflictIsProvedAfterThePartition(t *testing.T) {
 							c.restartNode(node)
 						}
 					}
-					c.healAndRequireProofs(c.liars)
+					c.healAndRequireProofs(c.faultyMembers)
 				})
 			}
 		}
@@ -107,18 +107,18 @@ func TestConflictsAreProvedOnRealKeys(t *testing.T) {
 			west, east := c.splitHalves()
 			play(c, west, east)
 			c.runFor(3 * time.Second)
-			c.healAndRequireProofs(c.liars)
+			c.healAndRequireProofs(c.faultyMembers)
 		})
 	}
 }
 
-// sendConsistentVotes makes each liar send two votes in each of roundCount rounds to each side, none in conflict.
+// sendConsistentVotes makes each faulty member send two votes in each of roundCount rounds to each side, none in conflict.
 func sendConsistentVotes(c *cluster, roundCount int, west, east []*testNode) {
 	for range roundCount {
 		c.runHealthyRounds(1, west)
-		for _, liar := range c.liars {
+		for _, faultyMember := range c.faultyMembers {
 			for _, voteType := range []protocol.StatementType{protocol.TypePrepare, protocol.TypeCommit} {
-				c.sendStatement(liar, c.buildStatement(voteType, c.round, uint64(liar+1)), pickWitness(west, liar), pickWitness(east, liar))
+				c.sendStatement(faultyMember, c.buildStatement(voteType, c.round, uint64(faultyMember+1)), pickWitness(west, faultyMember), pickWitness(east, faultyMember))
 			}
 		}
 	}
@@ -127,11 +127,11 @@ func sendConsistentVotes(c *cluster, roundCount int, west, east []*testNode) {
 func TestConflictsAtBothEndsOfAFiveMinutePartitionAreProved(t *testing.T) {
 	c := newModelCluster(t, 31, 10)
 	west, east := c.splitHalves()
-	all := c.liars
+	all := c.faultyMembers
 	for index, active := range [][]int{all[:5], all[5:]} {
-		for _, liar := range active {
-			c.sendStatement(liar, c.buildStatement(protocol.TypeCommit, c.round+uint64(index), 1000), pickWitness(west, liar))
-			c.sendStatement(liar, c.buildStatement(protocol.TypeSkip, c.round+uint64(index), 0), pickWitness(east, liar))
+		for _, faultyMember := range active {
+			c.sendStatement(faultyMember, c.buildStatement(protocol.TypeCommit, c.round+uint64(index), 1000), pickWitness(west, faultyMember))
+			c.sendStatement(faultyMember, c.buildStatement(protocol.TypeSkip, c.round+uint64(index), 0), pickWitness(east, faultyMember))
 		}
 		sendConsistentVotes(c, 600*(1-index), west, east)
 	}
@@ -141,16 +141,16 @@ func TestConflictsAtBothEndsOfAFiveMinutePartitionAreProved(t *testing.T) {
 func TestClaimMeetsAnExpectedVoteThatArrivesAfterIt(t *testing.T) {
 	c := newModelCluster(t, 10, 3)
 	round := c.round + 20
-	for _, liar := range c.liars {
-		c.sendStatement(liar, c.buildStatement(protocol.TypePrepare, round, 1), c.nodes[0])
+	for _, faultyMember := range c.faultyMembers {
+		c.sendStatement(faultyMember, c.buildStatement(protocol.TypePrepare, round, 1), c.nodes[0])
 	}
 	c.runHealthyRounds(20, c.nodes)
 	c.requireProofs(nil)
-	for _, liar := range c.liars {
-		c.sendStatement(liar, c.buildStatement(protocol.TypePrepare, round, 0), c.nodes[1])
+	for _, faultyMember := range c.faultyMembers {
+		c.sendStatement(faultyMember, c.buildStatement(protocol.TypePrepare, round, 0), c.nodes[1])
 	}
 	c.runHealthyRounds(1, c.nodes)
-	c.requireProofs(c.liars)
+	c.requireProofs(c.faultyMembers)
 }
 
 func TestCancellingSharesAreProvedThroughTheirSum(t *testing.T) {
@@ -158,34 +158,34 @@ func TestCancellingSharesAreProvedThroughTheirSum(t *testing.T) {
 		c, _ := newCurveCluster(t, 7, 2)
 		west, east := c.splitHalves()
 		statement := c.buildStatement(protocol.TypeCommit, c.round, 0)
-		for _, liar := range c.liars {
-			deliverMessage(liar, &wire.Vote{Statement: statement, Share: c.signShare(liar^1, statement)}, west[0])
-			c.sendStatement(liar, c.buildStatement(protocol.TypeSkip, c.round, 0), east[0])
+		for _, faultyMember := range c.faultyMembers {
+			deliverMessage(faultyMember, &wire.Vote{Statement: statement, Share: c.signShare(faultyMember^1, statement)}, west[0])
+			c.sendStatement(faultyMember, c.buildStatement(protocol.TypeSkip, c.round, 0), east[0])
 		}
 		if isCertified {
 			c.commitRound(c.listQuorum(true), west)
 		}
 		c.runFor(3 * time.Second)
-		c.healAndRequireProofs(c.liars)
+		c.healAndRequireProofs(c.faultyMembers)
 	}
 }
 
 func TestInvalidSignaturesDoNotHideAValidOne(t *testing.T) {
 	c := newModelCluster(t, 31, 10)
 	west, east := c.splitHalves()
-	for _, liar := range c.liars {
+	for _, faultyMember := range c.faultyMembers {
 		for side, witness := range []*testNode{west[0], east[0]} {
 			statement := c.buildStatement(protocol.TypePrepare, c.round, uint64(side))
-			if liar < 3 {
-				deliverMessage(liar, &wire.Vote{Statement: statement, Share: c.signShare(liar+10, statement)}, witness)
+			if faultyMember < 3 {
+				deliverMessage(faultyMember, &wire.Vote{Statement: statement, Share: c.signShare(faultyMember+10, statement)}, witness)
 			}
-			if liar > 0 {
-				c.sendStatement(liar, statement, witness)
+			if faultyMember > 0 {
+				c.sendStatement(faultyMember, statement, witness)
 			}
 		}
 	}
 	c.runFor(3 * time.Second)
-	c.healAndRequireProofs(c.liars[1:])
+	c.healAndRequireProofs(c.faultyMembers[1:])
 }
 
 func TestSealCitedInAnAnchorOrProposalIsAStatement(t *testing.T) {
@@ -212,11 +212,11 @@ func TestSealCitedInAnAnchorOrProposalIsAStatement(t *testing.T) {
 func TestNodeWithAnEmptyDiskGetsAllProofsBack(t *testing.T) {
 	c := newModelCluster(t, 31, 10)
 	sendPair(protocol.TypeCommit, protocol.TypeSkip)(c, c.nodes[:5], c.nodes[5:])
-	c.requireProofs(c.liars)
+	c.requireProofs(c.faultyMembers)
 	c.runFor(time.Minute)
 	c.nodes[3].emptyDisk()
 	c.restartNode(c.nodes[3])
-	c.requireProofs(c.liars)
+	c.requireProofs(c.faultyMembers)
 }
 
 func TestLostFramesAreRepeated(t *testing.T) {
@@ -229,7 +229,7 @@ func TestLostFramesAreRepeated(t *testing.T) {
 		}
 	}
 	c.requireProofs(nil)
-	c.requireProofs(c.liars)
+	c.requireProofs(c.faultyMembers)
 }
 
 func TestHealthyClusterSendsNothing(t *testing.T) {
@@ -257,11 +257,11 @@ func TestHealthyClusterSendsNothing(t *testing.T) {
 }
 
 func TestForkConvictsMoreThanAThirdAtEveryNode(t *testing.T) {
-	for _, liarCount := range []int{4, 6} {
-		c, network := newCurveCluster(t, 10, liarCount)
+	for _, faultyCount := range []int{4, 6} {
+		c, network := newCurveCluster(t, 10, faultyCount)
 		west, east := c.splitHalves()
 		listSigners := func(side []*testNode) []int {
-			signers := append([]int{}, c.liars...)
+			signers := append([]int{}, c.faultyMembers...)
 			for _, node := range side {
 				signers = append(signers, int(node.id))
 			}
@@ -279,14 +279,14 @@ func TestForkConvictsMoreThanAThirdAtEveryNode(t *testing.T) {
 		c.runFor(3 * time.Second)
 		west[1].HandleFork(&fork)
 		west[1].deadline = 0
-		c.healAndRequireProofs(c.liars)
+		c.healAndRequireProofs(c.faultyMembers)
 		for _, node := range c.nodes {
 			require.NotNil(t, node.stored.Fork)
 		}
 	}
 }
 
-func TestProposalsAndSealsOfAllLiarsMeetAfterThePartition(t *testing.T) {
+func TestProposalsAndSealsOfAllFaultyMembersMeetAfterThePartition(t *testing.T) {
 	for _, name := range []string{"two proposals", "two seals", "proposal against the certified one"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -294,7 +294,7 @@ func TestProposalsAndSealsOfAllLiarsMeetAfterThePartition(t *testing.T) {
 			west, east := c.splitHalves()
 			equivocations[name](c, west, east)
 			c.runFor(5 * time.Second)
-			t.Log(c.healAndRequireProofs(c.liars))
+			t.Log(c.healAndRequireProofs(c.faultyMembers))
 		})
 	}
 }

@@ -128,13 +128,13 @@ func TestOldProposalsDoNotDelayTheClaimOfAVote(t *testing.T) {
 	require.Len(t, receivers, 299)
 }
 
-func TestProposalsOfAllLiarsInEveryRoundBuildNoBacklog(t *testing.T) {
+func TestProposalsOfAllFaultyMembersInEveryRoundBuildNoBacklog(t *testing.T) {
 	t.Parallel()
 	c := newModelCluster(t, 300, 299)
 	receivers := c.recordReceivers(protocol.TypeSeal)
 	for roundCount := range 60 {
-		for _, liar := range c.liars {
-			c.sendStatement(liar, c.buildStatement(protocol.TypeProposal, c.round, uint64(liar+1)), c.nodes...)
+		for _, faultyMember := range c.faultyMembers {
+			c.sendStatement(faultyMember, c.buildStatement(protocol.TypeProposal, c.round, uint64(faultyMember+1)), c.nodes...)
 		}
 		if roundCount == 45 {
 			c.sendStatement(0, c.buildStatement(protocol.TypeSeal, 1, 1), c.nodes...)
@@ -154,23 +154,23 @@ func TestMissingProposalsDoNotDelayTheRequestForAConflictingVote(t *testing.T) {
 	c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round, 1), west...)
 	c.commitRound(c.listQuorum(true), east)
 	c.runFor(3 * time.Second)
-	c.healAndRequireProofs(c.liars)
+	c.healAndRequireProofs(c.faultyMembers)
 }
 
-// recordReceivers makes the liars read all claims, and sampleSize of them the statements of the first node. It returns
+// recordReceivers makes the faulty members read all claims, and sampleSize of them the statements of the first node. It returns
 // the set to which those that get either of statementType are added. After a restart of that node it must be called again.
 func (c *cluster) recordReceivers(statementType protocol.StatementType) map[protocol.MemberID]bool {
 	c.readAllLogs()
-	for liar := range protocol.MemberID(sampleSize) {
-		c.nodes[0].receiveFrame(liar, &evidence.Frame{Polls: []evidence.Poll{{Log: evidence.LogStatements}}})
+	for faultyMember := range protocol.MemberID(sampleSize) {
+		c.nodes[0].receiveFrame(faultyMember, &evidence.Frame{Polls: []evidence.Poll{{Log: evidence.LogStatements}}})
 	}
-	receivers, readFrame := map[protocol.MemberID]bool{}, c.onLiarFrame
-	c.onLiarFrame = func(liar protocol.MemberID, from *testNode, frame *evidence.Frame) {
-		readFrame(liar, from, frame)
+	receivers, readFrame := map[protocol.MemberID]bool{}, c.onFaultyMemberFrame
+	c.onFaultyMemberFrame = func(faultyMember protocol.MemberID, from *testNode, frame *evidence.Frame) {
+		readFrame(faultyMember, from, frame)
 		for _, page := range frame.Pages {
 			if slices.ContainsFunc(page.Claims, func(claim evidence.Claim) bool { return claim.Type == statementType }) ||
 				slices.ContainsFunc(page.Statements, func(signed protocol.SignedStatement) bool { return signed.Type == statementType }) {
-				receivers[liar] = true
+				receivers[faultyMember] = true
 			}
 		}
 	}
@@ -180,10 +180,10 @@ func (c *cluster) recordReceivers(statementType protocol.StatementType) map[prot
 func TestSampleFollowsLinksAndDropsFaultyMembers(t *testing.T) {
 	c := newModelCluster(t, 100, 99)
 	node, polled := c.nodes[0], map[protocol.MemberID]bool{}
-	c.onLiarFrame = func(liar protocol.MemberID, _ *testNode, frame *evidence.Frame) {
+	c.onFaultyMemberFrame = func(faultyMember protocol.MemberID, _ *testNode, frame *evidence.Frame) {
 		if answer := answerPolls(frame, evidence.Page{Log: evidence.LogStatements}); len(answer.Pages) > 0 {
-			polled[liar] = true
-			node.receiveFrame(liar, answer)
+			polled[faultyMember] = true
+			node.receiveFrame(faultyMember, answer)
 		}
 	}
 	listSample := func() []protocol.MemberID {
@@ -210,7 +210,7 @@ func TestSampleFollowsLinksAndDropsFaultyMembers(t *testing.T) {
 	}
 }
 
-// The votes of other liars fill the claims that peers keep for the holder, and the coordinator never sends it the certified proposal.
+// The votes of other faulty members fill the claims that peers keep for the holder, and the coordinator never sends it the certified proposal.
 func TestEarlyProposalMeetsTheCertifiedOneAlthoughItsClaimWasDropped(t *testing.T) {
 	t.Parallel()
 	c := newModelCluster(t, 10, 3)
@@ -231,7 +231,7 @@ func TestEarlyProposalMeetsTheCertifiedOneAlthoughItsClaimWasDropped(t *testing.
 	c.requireProofs([]int{0})
 }
 
-// The liars pass the certificates to two isolated nodes, which therefore gossip their proposals in time, to nobody.
+// The faulty members pass the certificates to two isolated nodes, which therefore gossip their proposals in time, to nobody.
 func TestOldProposalsOfTwoNodesThatFollowedTheChainInIsolationMeet(t *testing.T) {
 	t.Parallel()
 	c := newModelCluster(t, 300, 99)

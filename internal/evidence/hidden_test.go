@@ -11,9 +11,9 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-// readAllLogs makes the liars read each log of the nodes that contact them, and do nothing about it.
+// readAllLogs makes the faulty members read each log of the nodes that contact them, and do nothing about it.
 func (c *cluster) readAllLogs() {
-	c.onLiarFrame = func(liar protocol.MemberID, from *testNode, frame *evidence.Frame) {
+	c.onFaultyMemberFrame = func(faultyMember protocol.MemberID, from *testNode, frame *evidence.Frame) {
 		answer := new(evidence.Frame)
 		for _, page := range frame.Pages {
 			answer.Polls = append(answer.Polls, evidence.Poll{Log: page.Log, Number: 1, Cursor: page.Cursor})
@@ -22,7 +22,7 @@ func (c *cluster) readAllLogs() {
 			answer.Polls = append([]evidence.Poll{{Log: evidence.LogConflicts}, {Log: evidence.LogClaims}, {Log: evidence.LogDistantClaims}}, answer.Polls...)
 		}
 		if len(answer.Polls) > 0 {
-			from.receiveFrame(liar, answer)
+			from.receiveFrame(faultyMember, answer)
 		}
 	}
 }
@@ -100,7 +100,7 @@ var hiddenConflicts = map[string]func(c *cluster, holder *testNode, others []*te
 	},
 }
 
-func TestProposalsAndSealsMeetAlthoughLiarsForwardNothing(t *testing.T) {
+func TestProposalsAndSealsMeetAlthoughFaultyMembersForwardNothing(t *testing.T) {
 	for name, play := range hiddenConflicts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -109,13 +109,13 @@ func TestProposalsAndSealsMeetAlthoughLiarsForwardNothing(t *testing.T) {
 	}
 }
 
-func TestProposalsOfAllLiarsMeetDuringAStall(t *testing.T) {
+func TestProposalsOfAllFaultyMembersMeetDuringAStall(t *testing.T) {
 	t.Parallel()
 	c := newModelCluster(t, 300, 99)
 	c.readAllLogs()
 	c.sendStatement(c.coordinator, c.buildStatement(protocol.TypeProposal, c.round, 0), c.nodes...)
 	sendPair(protocol.TypeProposal, protocol.TypeProposal)(c, c.nodes[1:101], c.nodes[101:])
-	t.Log(c.requireProofs(c.liars))
+	t.Log(c.requireProofs(c.faultyMembers))
 }
 
 func TestProposalsMeetWhileAnHonestMemberIsUnreachable(t *testing.T) {

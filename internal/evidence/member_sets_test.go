@@ -158,7 +158,7 @@ func TestConflictIsProvedAfterAStallOfTwoDays(t *testing.T) {
 	c := newModelCluster(t, 4, 1)
 	c.clockOffset = 2 * evidence.RetentionTime
 	sendPair(protocol.TypeCommit, protocol.TypeSkip)(c, c.nodes[:1], c.nodes[1:])
-	c.requireProofs(c.liars)
+	c.requireProofs(c.faultyMembers)
 }
 
 func TestVoteThatArrivesBeforeItsMemberSetIsKept(t *testing.T) {
@@ -170,5 +170,5 @@ func TestVoteThatArrivesBeforeItsMemberSetIsKept(t *testing.T) {
 	sendPair(protocol.TypeCommit, protocol.TypeSkip)(c, c.nodes[:1], c.nodes[1:])
 	c.runFor(proofTimeout)
 	c.supplyHandovers(c.nodes[0], head)
-	c.requireProofs(c.liars)
+	c.requireProofs(c.faultyMembers)
 }

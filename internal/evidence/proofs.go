@@ -54,7 +54,7 @@ type heldProof struct {
 	isLogged, isFinal bool
 }
 
-// proofTable holds one proof for each member and member set. It keeps those on which a header has convicted for good.
+// proofTable holds one proof for each member and member set. It keeps those on which a header has convicted permanently.
 type proofTable struct {
 	trust  *protocol.TrustStore
 	chain  *chainView

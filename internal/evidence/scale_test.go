@@ -10,7 +10,7 @@ import (
 
 var isFullScale = flag.Bool("full-scale", false, "run the slow tests with 1,000 members")
 
-const largeMemberCount, largeLiarCount = 1000, 333
+const largeMemberCount, largeFaultyMemberCount = 1000, 333
 
 func TestTwoProposalsMeetAmongAThousandMembers(t *testing.T) {
 	t.Parallel()
@@ -18,11 +18,11 @@ func TestTwoProposalsMeetAmongAThousandMembers(t *testing.T) {
 }
 
 func checkHiddenConflict(t *testing.T, memberCount int, play func(c *cluster, holder *testNode, others []*testNode)) {
-	liarCount := (memberCount - 1) / 3
-	c := newModelCluster(t, memberCount, liarCount)
+	faultyCount := (memberCount - 1) / 3
+	c := newModelCluster(t, memberCount, faultyCount)
 	c.readAllLogs()
 	c.coordinator = 0
-	play(c, c.nodes[1], c.nodes[len(c.nodes)-liarCount-2:])
+	play(c, c.nodes[1], c.nodes[len(c.nodes)-faultyCount-2:])
 	t.Log(c.requireProofs([]int{0}))
 }
 
@@ -50,19 +50,19 @@ func TestThousandMembers(t *testing.T) {
 	}
 	for name, play := range equivocations {
 		runCase("partition/"+name, func(t *testing.T) {
-			c := newModelCluster(t, largeMemberCount, largeLiarCount)
+			c := newModelCluster(t, largeMemberCount, largeFaultyMemberCount)
 			west, east := c.splitHalves()
 			play(c, west, east)
 			c.runFor(5 * time.Second)
-			t.Log(c.healAndRequireProofs(c.liars))
+			t.Log(c.healAndRequireProofs(c.faultyMembers))
 		})
 	}
 	for _, statementType := range []protocol.StatementType{protocol.TypePrepare, protocol.TypeProposal} {
 		runCase("stall without a link change/"+statementType.String(), func(t *testing.T) {
-			c := newModelCluster(t, largeMemberCount, largeLiarCount)
+			c := newModelCluster(t, largeMemberCount, largeFaultyMemberCount)
 			c.readAllLogs()
-			sendPair(statementType, statementType)(c, c.nodes[:largeLiarCount], c.nodes[largeLiarCount:])
-			t.Log(c.requireProofs(c.liars))
+			sendPair(statementType, statementType)(c, c.nodes[:largeFaultyMemberCount], c.nodes[largeFaultyMemberCount:])
+			t.Log(c.requireProofs(c.faultyMembers))
 		})
 	}
 }

@@ -16,7 +16,7 @@ func TestColludersCannotDisplaceAClaimThatPrecedesItsExpectedVote(t *testing.T) 
 	c := newModelCluster(t, 10, 3)
 	const equivocator, leadRoundCount = 0, 100
 	round := c.round + leadRoundCount
-	for _, colluder := range c.liars[1:] {
+	for _, colluder := range c.faultyMembers[1:] {
 		for earlier := round - 80; earlier < round; earlier++ {
 			for _, voteType := range []protocol.StatementType{protocol.TypePrepare, protocol.TypeCommit} {
 				c.sendStatement(colluder, c.buildStatement(voteType, earlier, uint64(colluder)), c.nodes[0])
@@ -43,13 +43,13 @@ func countArchiveReads(c *cluster, log evidence.Log) int {
 	node, skip := c.nodes[0], c.signVotes(c.buildStatement(protocol.TypeSkip, 1, 0), 3)
 	c.restartNode(node)
 	deliverCertificate(c.signVotes(c.buildStatement(protocol.TypeCommit, 1<<20, 0), c.listQuorum(false)...), node)
-	c.onLiarFrame = func(liar protocol.MemberID, _ *testNode, frame *evidence.Frame) {
+	c.onFaultyMemberFrame = func(faultyMember protocol.MemberID, _ *testNode, frame *evidence.Frame) {
 		page := evidence.Page{Log: log, Cursor: evidence.Cursor{Gaps: []evidence.Gap{{End: 1}}}}
 		for range 32 {
 			skip.Round += 10
 			page.Claims, page.Statements = append(page.Claims, evidence.Claim{Type: skip.Type, Number: skip.Round, SignerIndex: 3}), append(page.Statements, *skip)
 		}
-		node.receiveFrame(liar, answerPolls(frame, page))
+		node.receiveFrame(faultyMember, answerPolls(frame, page))
 	}
 	c.runFor(proofTimeout)
 	node.readCount = 0
@@ -57,7 +57,7 @@ func countArchiveReads(c *cluster, log evidence.Log) int {
 	return node.readCount / 20
 }
 
-// The liar's endless distant votes outgrow what a peer reads.
+// The faulty member's endless distant votes outgrow what a peer reads.
 func TestNewClaimOvertakesABacklog(t *testing.T) {
 	c := newModelCluster(t, 7, 2)
 	c.runFor(proofTimeout)
@@ -67,21 +67,21 @@ func TestNewClaimOvertakesABacklog(t *testing.T) {
 		}
 	}
 	require.Less(t, c.nodes[0].GetStatistics().ByteCount, 4*2000*17, "4 peers must not read all 2,000 claims of 17 bytes")
-	c.round, c.liars = 1<<50, c.liars[:1]
+	c.round, c.faultyMembers = 1<<50, c.faultyMembers[:1]
 	sendPair(protocol.TypeCommit, protocol.TypeSkip)(c, c.nodes[:1], c.nodes[1:2])
-	c.liars = c.liars[:2]
+	c.faultyMembers = c.faultyMembers[:2]
 	c.requireProofs([]int{0})
 }
 
-func TestFloodOfAllLiarsIsCappedAndDisplacesOnlyTheLongestQueues(t *testing.T) {
+func TestFloodOfAllFaultyMembersIsCappedAndDisplacesOnlyTheLongestQueues(t *testing.T) {
 	t.Parallel()
 	c := newModelCluster(t, 300, 298)
 	west, east := c.splitHalves()
 	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, 1000, 0), west...)
 	for round := range uint64(256) {
 		statement := c.buildStatement(protocol.TypeSkip, 1<<40+round, 0)
-		for _, liar := range c.liars[1:] {
-			c.sendStatement(liar, statement, west...)
+		for _, faultyMember := range c.faultyMembers[1:] {
+			c.sendStatement(faultyMember, statement, west...)
 		}
 	}
 	require.InDelta(t, evidence.MaxClassRecordCount, west[0].GetStatistics().RecordCount, 10)
@@ -99,19 +99,19 @@ func TestFalseClaimsAboutAMemberDoNotHideItsConflict(t *testing.T) {
 	page := evidence.Page{Log: evidence.LogClaims}
 	for round := c.round; round < c.round+250; round++ {
 		for side, node := range c.nodes {
-			for liar := range 3 {
-				variant := uint64(liar + 1)
-				if liar == 0 && round == c.round {
+			for faultyMember := range 3 {
+				variant := uint64(faultyMember + 1)
+				if faultyMember == 0 && round == c.round {
 					variant += uint64(10 * side)
 				}
-				c.sendStatement(liar, c.buildStatement(protocol.TypePrepare, round, variant), node)
+				c.sendStatement(faultyMember, c.buildStatement(protocol.TypePrepare, round, variant), node)
 			}
 		}
 		page.Claims = append(page.Claims, evidence.Claim{Type: protocol.TypePrepare, Number: round, Signers: protocol.NewBitmap(300, 0, 1, 2)})
 	}
-	c.onLiarFrame = func(liar protocol.MemberID, from *testNode, frame *evidence.Frame) {
-		if liar == 3 {
-			from.receiveFrame(liar, answerPolls(frame, page))
+	c.onFaultyMemberFrame = func(faultyMember protocol.MemberID, from *testNode, frame *evidence.Frame) {
+		if faultyMember == 3 {
+			from.receiveFrame(faultyMember, answerPolls(frame, page))
 		}
 	}
 	for _, node := range c.nodes {
@@ -135,7 +135,7 @@ func TestChecksStayWithinThePeakRateAndObeyAPause(t *testing.T) {
 func TestTwoProcessesOfOneMemberBothReadALog(t *testing.T) {
 	c := newModelCluster(t, 4, 3)
 	pollCount := 0
-	c.onLiarFrame = func(_ protocol.MemberID, _ *testNode, frame *evidence.Frame) { pollCount += len(frame.Polls) }
+	c.onFaultyMemberFrame = func(_ protocol.MemberID, _ *testNode, frame *evidence.Frame) { pollCount += len(frame.Polls) }
 	c.nodes[0].receiveFrame(0, &evidence.Frame{Pages: []evidence.Page{{Log: evidence.LogProofs, PollNumber: 1}}})
 	c.runFor(proofTimeout)
 	require.Equal(t, 1, pollCount, "polls after a page that answered the poll of another process")
@@ -148,7 +148,7 @@ func TestReplacedProcessIsAskedForItsPoll(t *testing.T) {
 	c.sendStatement(1, c.buildStatement(protocol.TypeSkip, c.round, 0), c.nodes...)
 	c.runFor(proofTimeout)
 	isRequested := false
-	c.onLiarFrame = func(_ protocol.MemberID, _ *testNode, frame *evidence.Frame) {
+	c.onFaultyMemberFrame = func(_ protocol.MemberID, _ *testNode, frame *evidence.Frame) {
 		isRequested = isRequested || frame.IsPollRequested
 	}
 	c.nodes[0].setLinked(0, true)
@@ -162,7 +162,7 @@ func TestConflictIsNotDelayedBehindInvalidVotesOfColluders(t *testing.T) {
 	c := newModelCluster(t, 31, 10)
 	west, east := c.splitHalves()
 	for round := c.round; round < c.round+30; round++ {
-		for _, colluder := range c.liars[1:] {
+		for _, colluder := range c.faultyMembers[1:] {
 			c.sendInvalid(colluder, protocol.TypePrepare, round, 1, west[0])
 			for _, voteType := range []protocol.StatementType{protocol.TypePrepare, protocol.TypeCommit} {
 				c.sendStatement(colluder, c.buildStatement(voteType, round, uint64(colluder)), east[0])
@@ -180,8 +180,8 @@ func TestInvalidLateVotesDoNotStopOtherWork(t *testing.T) {
 	c := newModelCluster(t, 100, 33)
 	collector, round := c.nodes[0], c.round
 	c.skipRound(c.nodes...)
-	for _, liar := range c.liars {
-		deliverMessage(liar, &wire.Vote{Statement: c.buildStatement(protocol.TypeSkip, round, 0), Share: c.signShare(liar, c.buildStatement(protocol.TypeSkip, round+1, 0))}, collector)
+	for _, faultyMember := range c.faultyMembers {
+		deliverMessage(faultyMember, &wire.Vote{Statement: c.buildStatement(protocol.TypeSkip, round, 0), Share: c.signShare(faultyMember, c.buildStatement(protocol.TypeSkip, round+1, 0))}, collector)
 	}
 	c.now += period
 	c.performOutput(collector, collector.AdvanceState(c.now))

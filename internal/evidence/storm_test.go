@@ -16,33 +16,33 @@ import (
 const stormRoundCount = 10
 
 // storm calls send for each vote of one round of a partition, with the half that receives it.
-type storm func(c *cluster, send func(liar int, statement protocol.Statement, receivers []*testNode), halves [2][]*testNode)
+type storm func(c *cluster, send func(faultyMember int, statement protocol.Statement, receivers []*testNode), halves [2][]*testNode)
 
-// sendVariants returns a storm in which all liars send the same variantCount votes in every round, alternately to the two halves.
+// sendVariants returns a storm in which all faulty members send the same variantCount votes in every round, alternately to the two halves.
 func sendVariants(variantCount int) storm {
 	return func(c *cluster, send func(int, protocol.Statement, []*testNode), halves [2][]*testNode) {
-		for _, liar := range c.liars {
+		for _, faultyMember := range c.faultyMembers {
 			for variant := range variantCount {
-				send(liar, c.buildStatement(protocol.TypePrepare, c.round, uint64(variant+1)), halves[variant%2])
+				send(faultyMember, c.buildStatement(protocol.TypePrepare, c.round, uint64(variant+1)), halves[variant%2])
 			}
 		}
 	}
 }
 
-// sendToWitnesses gives each liar's own two votes to one node of each half, so that no signatures add up.
+// sendToWitnesses gives each faulty member's own two votes to one node of each half, so that no signatures add up.
 func sendToWitnesses(c *cluster, send func(int, protocol.Statement, []*testNode), halves [2][]*testNode) {
-	for _, liar := range c.liars {
+	for _, faultyMember := range c.faultyMembers {
 		for side, half := range halves {
-			send(liar, c.buildStatement(protocol.TypePrepare, c.round, uint64(2*liar+side+1)), []*testNode{pickWitness(half, liar)})
+			send(faultyMember, c.buildStatement(protocol.TypePrepare, c.round, uint64(2*faultyMember+side+1)), []*testNode{pickWitness(half, faultyMember)})
 		}
 	}
 }
 
-// sendToHalves gives each liar's own two votes of the first round to all nodes of each half.
+// sendToHalves gives each faulty member's own two votes of the first round to all nodes of each half.
 func sendToHalves(c *cluster, send func(int, protocol.Statement, []*testNode), halves [2][]*testNode) {
-	for _, liar := range c.liars {
+	for _, faultyMember := range c.faultyMembers {
 		for side, half := range halves {
-			send(liar, c.buildStatement(protocol.TypePrepare, 5, uint64(2*liar+side+1)), half)
+			send(faultyMember, c.buildStatement(protocol.TypePrepare, 5, uint64(2*faultyMember+side+1)), half)
 		}
 	}
 }
@@ -63,18 +63,18 @@ func runStorm(t testing.TB, memberCount int, play storm) (time.Duration, evidenc
 	c := newModelCluster(t, memberCount, protocol.ComputeFaultLimit(memberCount))
 	west, east := c.splitHalves()
 	for range stormRoundCount {
-		play(c, func(liar int, statement protocol.Statement, receivers []*testNode) {
-			c.sendStatement(liar, statement, receivers...)
+		play(c, func(faultyMember int, statement protocol.Statement, receivers []*testNode) {
+			c.sendStatement(faultyMember, statement, receivers...)
 		}, [2][]*testNode{west, east})
 		c.runHealthyRounds(1, west)
 	}
 	c.splitNodes(0)
-	elapsed := c.requireProofs(c.liars)
+	elapsed := c.requireProofs(c.faultyMembers)
 	c.runFor(5 * time.Second)
 	return elapsed, c.sumStatistics()
 }
 
-func TestStormCostsEachNodeAboutOneProofPerLiarAtMost(t *testing.T) {
+func TestStormCostsEachNodeAboutOneProofPerFaultyMemberAtMost(t *testing.T) {
 	for _, current := range storms {
 		t.Run(current.name, func(t *testing.T) {
 			t.Parallel()
@@ -99,7 +99,7 @@ type floodingNode struct {
 }
 
 type floodedVote struct {
-	liar int
+	faultyMember int
 	*protocol.SignedStatement
 }
 
@@ -112,26 +112,26 @@ type floodingCluster struct {
 
 func (c *floodingCluster) receiveVotes(node *floodingNode, votes []*floodedVote) {
 	for _, vote := range votes {
-		if c.dropsConvicted && node.isConvicted[vote.liar] || node.isSeen[vote] {
+		if c.dropsConvicted && node.isConvicted[vote.faultyMember] || node.isSeen[vote] {
 			continue
 		}
 		c.cost.CheckCount++
 		require.NoError(c.t, c.verifier.VerifyStatement(vote.SignedStatement))
 		node.isSeen[vote], node.held, node.fresh = true, append(node.held, vote), append(node.fresh, vote)
-		if key := [2]uint64{uint64(vote.liar), vote.Round}; node.first[key] == nil {
+		if key := [2]uint64{uint64(vote.faultyMember), vote.Round}; node.first[key] == nil {
 			node.first[key] = vote
 		} else if node.first[key].ConflictsWith(&vote.Statement) {
-			node.isConvicted[vote.liar] = true
+			node.isConvicted[vote.faultyMember] = true
 		}
 	}
 }
 
-// forwardVotes also counts the frames to liars, which a node cannot tell from honest peers.
-func (c *floodingCluster) forwardVotes(from int, votes []*floodedVote, isReceiver func(*testNode) bool, liarCount int) {
+// forwardVotes also counts the frames to faulty members, which a node cannot tell from honest peers.
+func (c *floodingCluster) forwardVotes(from int, votes []*floodedVote, isReceiver func(*testNode) bool, faultyCount int) {
 	if len(votes) == 0 {
 		return
 	}
-	frameCount := liarCount
+	frameCount := faultyCount
 	for index, node := range c.nodes {
 		if index != from && isReceiver(node) {
 			c.flooders[index].inbox = append(c.flooders[index].inbox, votes)
@@ -152,7 +152,7 @@ func (c *floodingCluster) floodUntilQuiet() {
 			node.inbox = nil
 		}
 		for index, node := range c.flooders {
-			c.forwardVotes(index, node.fresh, func(peer *testNode) bool { return peer.side == c.nodes[index].side }, len(c.liars))
+			c.forwardVotes(index, node.fresh, func(peer *testNode) bool { return peer.side == c.nodes[index].side }, len(c.faultyMembers))
 			node.fresh = nil
 		}
 	}
@@ -165,10 +165,10 @@ func runFloodedStorm(t testing.TB, memberCount int, play storm, dropsConvicted b
 	}
 	west, east := c.splitHalves()
 	for range stormRoundCount {
-		play(c.cluster, func(liar int, statement protocol.Statement, receivers []*testNode) {
-			vote := &floodedVote{liar, c.buildMessage(liar, statement).(*wire.Vote).BuildSigned(c.verifier, liar)}
+		play(c.cluster, func(faultyMember int, statement protocol.Statement, receivers []*testNode) {
+			vote := &floodedVote{faultyMember, c.buildMessage(faultyMember, statement).(*wire.Vote).BuildSigned(c.verifier, faultyMember)}
 			for _, receiver := range receivers {
-				c.receiveVotes(c.flooders[int(receiver.id)-len(c.liars)], []*floodedVote{vote})
+				c.receiveVotes(c.flooders[int(receiver.id)-len(c.faultyMembers)], []*floodedVote{vote})
 			}
 		}, [2][]*testNode{west, east})
 		c.floodUntilQuiet()
@@ -180,7 +180,7 @@ func runFloodedStorm(t testing.TB, memberCount int, play storm, dropsConvicted b
 	c.splitNodes(0)
 	c.floodUntilQuiet()
 	for _, node := range c.flooders {
-		require.Len(t, node.isConvicted, len(c.liars))
+		require.Len(t, node.isConvicted, len(c.faultyMembers))
 	}
 	return c.cost
 }

@@ -122,7 +122,7 @@ func (candidates candidateList) findCandidate(hash protocol.Hash) *candidate {
 }
 
 // storeCandidate reports whether added is durable. Only then may this member vote
-// to name it: a named set that nobody holds would stop the cluster for good.
+// to name it: a named set that nobody holds would stop the cluster permanently.
 func (m *Manager) storeCandidate(added *candidate) bool {
 	isNamed := m.named != nil && m.named.Header.NextMemberSetHash == added.MemberSetHash
 	if m.named != nil && !isNamed {

@@ -14,7 +14,7 @@ const headEnd = "\r\n\r\n"
 
 // requestBoundary tells whether the next input of an HTTP/1 connection begins a request.
 type requestBoundary struct {
-	// isLost is set for good by pipelining or a chunked body.
+	// isLost is set permanently by pipelining or a chunked body.
 	isLost bool
 	// lastBytes holds the end of the current request's head so far.
 	lastBytes                 uint32

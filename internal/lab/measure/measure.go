@@ -22,7 +22,7 @@ type Report struct {
 	// Byzantine members, and dead ones, which refused the subscription at the start, are not measured.
 	ByzantineMemberCount int `json:"byzantine_member_count"`
 	DeadMemberCount      int `json:"dead_member_count"`
-	// LostMemberCount is the number of members that disconnected for good. Their slots count until then.
+	// LostMemberCount is the number of members that disconnected permanently. Their slots count until then.
 	LostMemberCount int    `json:"lost_member_count"`
 	PeriodMillis    uint32 `json:"period_ms"`
 	// ReadyMillis is the time from launch until every node was ready. Only a benchmark sets it.

@@ -183,7 +183,7 @@ func (recorder *Recorder) HasReached(instant time.Time) bool {
 }
 
 // FinishRecording closes the streams, and returns each member's history and the number of members that had
-// disconnected for good. It returns an [ErrViolation] if a member delivered an invalid certificate.
+// disconnected permanently. It returns an [ErrViolation] if a member delivered an invalid certificate.
 func (recorder *Recorder) FinishRecording() (histories []History, lostCount int, err error) {
 	finishedAt := time.Now()
 	recorder.cancel()
