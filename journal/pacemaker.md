@@ -47,7 +47,7 @@ A liar with the lowest ticket can show it only to members whose anchors arrive l
 | it waits only after its first audit | that audit costs about one slot in an epoch, which is the whole budget of 0.1% |
 | collectors serve the audit | 40 kB still take two round trips from a cold connection |
 | prepare once `f + 1` others have | one slow honest member would let a coordinator drop a ticket |
-| **a citation 50 ms before the slot, and only cited items bind** | kept: one datagram for each distant member, outside the round |
+| **a citation 50 ms before the slot, and only cited items bind** | kept, and retransmitted until the slot: a simulated trace showed two lost citations that forced audits and cost a slot |
 
 Tickets are announced 100 ms earlier than before, so an honest one has more time than it had.
 

@@ -109,7 +109,8 @@ func (p *Payload) SendCitation(slot *pacemaker.Slot) {
 	}
 	if _, isDrawn := p.Tickets.GetLowest(); isDrawn && m.HasReached(max(slot.HoldEndsAt, slot.OpensAt-m.ScalePeriod(citationLead))) {
 		p.required, p.requiredAt = p.GetInputs(), m.GetProgress()
-		p.sender.SendOnce(&wire.Citation{Batch: m.Child.Batch, Ticket: p.required.Ticket.GetClaim(), Seal: p.required.Seal}, coordinator)
+		isSuperseded := func() bool { return slot.IsOpen || p.requiredAt != m.GetProgress() }
+		p.sender.SendUntil(isSuperseded, &wire.Citation{Batch: m.Child.Batch, Ticket: p.required.Ticket.GetClaim(), Seal: p.required.Seal}, coordinator)
 	}
 }
 

@@ -249,6 +249,36 @@ func TestBurstThatTakesTheProposalCostsNoRoundTrip(t *testing.T) {
 	}
 }
 
+// Byzantine members show their tickets only to one distant member, whose anchors and first citations are lost.
+func TestLostCitationCausesNoAudit(t *testing.T) {
+	t.Parallel()
+	s := startInRegions(t, 1, func(scenario *Scenario) { scenario.Behaviours = []string{"selective_tickets"} }, 40, 60, 80)
+	distant := s.listMembers(func(m *member) bool { return m.isHonest() && m.id%regionCount != s.getHead().Coordinator%regionCount })[0].id
+	citedBatch, lostCount, auditCount := uint64(0), 0, 0
+	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+		switch body := message.Body.(type) {
+		case *wire.Ticket:
+			return s.members[from].isLiar && to != distant
+		case *wire.Anchor:
+			return from == distant
+		case *wire.Citation:
+			if from == distant && citedBatch != body.Batch && s.members[body.Ticket.Member].isLiar {
+				citedBatch, lostCount = body.Batch, lostCount+1
+				return true
+			}
+		case *wire.AuditRequest:
+			if from == distant {
+				auditCount++
+			}
+		}
+		return false
+	}})
+	measurePace(s, 60, isAnyMember)
+	requireNoViolation(t, s)
+	require.NotZero(t, lostCount)
+	require.Zero(t, auditCount)
+}
+
 func TestPartitionedConflictIsProvedOnlyAfterHeal(t *testing.T) {
 	t.Parallel()
 	s := startAttackedCluster(t, 0, func(scenario *Scenario) { scenario.AreProofsShared = true })
