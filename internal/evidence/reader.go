@@ -95,7 +95,7 @@ func (m *Machine) findVerifier(peer *member, log Log, signed *protocol.SignedSta
 	return verifier
 }
 
-// readUnmetered processes one entry of peer's LogProofs or LogConflicts. One that proves nothing delays the next poll.
+// readUnmetered processes one batch of peer's LogProofs or one entry of its LogConflicts. One that proves nothing delays the next poll.
 func (m *Machine) readUnmetered(peer *member) (hasMore bool) {
 	proofs, conflicts := &peer.readers[LogProofs].page, &peer.readers[LogConflicts].page
 	m.scheduler.cost += entryCost
@@ -107,7 +107,7 @@ func (m *Machine) readUnmetered(peer *member) (hasMore bool) {
 		m.readFork(peer, proofs.Fork)
 		proofs.Fork = nil
 	case len(proofs.Proofs) > 0:
-		m.readProof(peer, new(takeFirst(&proofs.Proofs)))
+		m.readProofs(peer, proofs)
 	case len(conflicts.Statements) > 0:
 		m.readConflict(peer, new(takeFirst(&conflicts.Statements)))
 	}
@@ -120,16 +120,32 @@ func (m *Machine) readUnmetered(peer *member) (hasMore bool) {
 	return hasMore
 }
 
-func (m *Machine) readProof(peer *member, proof *protocol.Evidence) {
-	verifier := m.findVerifier(peer, LogProofs, &proof.First)
-	if verifier == nil || findFirst(m.proofs.selectAccusable(verifier, proof)) < 0 {
+// maxProofBatchSize bounds one step, and what an offender's one invalid batch costs.
+const maxProofBatchSize = 8
+
+// readProofs verifies together the first proofs of page that belong to one member set and each accuse another member.
+func (m *Machine) readProofs(peer *member, page *Page) {
+	var batch []*protocol.Evidence
+	var verifier *protocol.Verifier
+	var covered protocol.Bitmap
+	for len(page.Proofs) > 0 && len(batch) < maxProofBatchSize && (verifier == nil || page.Proofs[0].First.MemberSetHash == verifier.MemberSetHash) {
+		proof := takeFirst(&page.Proofs)
+		m.scheduler.cost += entryCost
+		if found := m.findVerifier(peer, LogProofs, &proof.First); found != nil {
+			if accused := m.proofs.selectAccusable(found, &proof); findFirst(accused.Subtract(covered)) >= 0 {
+				batch, verifier, covered = append(batch, &proof), found, addAll(accused, covered)
+			}
+		}
+	}
+	if verifier == nil {
 		return
 	}
-	m.countChecks(2)
-	if _, err := verifier.VerifyEvidence(proof); err == nil {
-		m.proofs.addProof(verifier, proof)
-	} else {
+	if m.countChecks(1 + len(batch)); !verifier.VerifyEvidenceBatch(batch) {
 		m.addOffender(peer.id)
+		return
+	}
+	for _, proof := range batch {
+		m.proofs.addProof(verifier, proof)
 	}
 }
 

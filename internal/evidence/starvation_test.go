@@ -188,3 +188,14 @@ func TestInvalidLateVotesDoNotStopOtherWork(t *testing.T) {
 	require.True(t, collector.isOffender(0))
 	require.Less(t, collector.GetStatistics().CheckCount, 16)
 }
+
+func TestProofsOfOnePageAreVerifiedInBatches(t *testing.T) {
+	c := newModelCluster(t, 17, 16)
+	page := evidence.Page{Log: evidence.LogProofs}
+	for _, accused := range c.faultyMembers {
+		page.Proofs = append(page.Proofs, *c.buildProof(accused), *c.buildProof(accused))
+	}
+	c.servePage(0, c.nodes[0], page)
+	require.Equal(t, c.faultyMembers, c.nodes[0].listAccused())
+	require.Equal(t, 2*(1+8), c.nodes[0].GetStatistics().CheckCount)
+}

@@ -118,3 +118,18 @@ func (v *Verifier) verifyVotePair(first, second *SignedStatement) bool {
 	return isCurveScheme && first.Type.IsVote() && recorder.VerifyStatement(first) == nil && recorder.VerifyStatement(second) == nil &&
 		curves.verifyAggregateBatch(deferred.checks)
 }
+
+// VerifyEvidenceBatch reports whether [Verifier.VerifyEvidence] accepts all proofs, with one final exponentiation.
+func (v *Verifier) VerifyEvidenceBatch(proofs []*Evidence) bool {
+	curves, isCurveScheme := v.Scheme.(*curveScheme)
+	deferred := &deferringScheme{Scheme: v.Scheme}
+	if isCurveScheme {
+		v = v.replaceScheme(deferred)
+	}
+	for _, proof := range proofs {
+		if _, err := v.VerifyEvidence(proof); err != nil {
+			return false
+		}
+	}
+	return len(deferred.checks) == 0 || curves.verifyAggregateBatch(deferred.checks)
+}
