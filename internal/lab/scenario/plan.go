@@ -133,7 +133,7 @@ func (b *planBuilder) resolveGroups() error {
 	b.resolver = newResolver(b.scenario.MemberCount, b.plan.MemberCount, b.scenario.Liars.Count, b.plan.Seed)
 	b.plan.Liars = b.groups[GroupLiars]
 	for index := range b.plan.HostCount {
-		b.setGroup(fmt.Sprintf("host-%d", index), slices.DeleteFunc(slices.Clone(b.groups[GroupAll]), func(id protocol.MemberID) bool {
+		b.setGroup(formatHostGroupName(index), slices.DeleteFunc(slices.Clone(b.groups[GroupAll]), func(id protocol.MemberID) bool {
 			return FindHost(id, b.plan.HostCount) != index
 		}))
 	}

@@ -27,7 +27,7 @@ func TestShippedScenariosResolveAtEverySize(t *testing.T) {
 	for _, path := range paths {
 		loaded, err := scenario.Load(path)
 		require.NoError(t, err)
-		for _, overrides := range []scenario.Overrides{{}, {MemberCount: 31, Duration: 20 * time.Second}, {MemberCount: 1000, Seed: 9}} {
+		for _, overrides := range []scenario.Overrides{{}, {MemberCount: max(31, loaded.HostCount), Duration: 20 * time.Second}, {MemberCount: 1000, Seed: 9}} {
 			expected, err := loaded.BuildPlan(overrides)
 			require.NoError(t, err, path)
 			actual, err := loaded.BuildPlan(overrides)
@@ -54,6 +54,12 @@ func TestGroupsFromOneGroupAreDisjoint(t *testing.T) {
 	all := slices.Concat(plan.Liars, plan.Occurrences[0].Members, plan.Occurrences[1].Members)
 	slices.Sort(all)
 	require.Len(t, slices.Compact(all), 300)
+}
+
+func TestGroupOfHostsHasAllTheirMembers(t *testing.T) {
+	plan, err := buildPlan(`"hosts": 4, "groups": [{"name": "a", "hosts": [3, 1, 3]}], "faults": [{"action": "kill", "target": "a"}]`, scenario.Overrides{MemberCount: 10})
+	require.NoError(t, err)
+	require.Equal(t, []protocol.MemberID{1, 3, 5, 7, 9}, plan.Occurrences[0].Members)
 }
 
 func TestFaultTimes(t *testing.T) {
@@ -91,6 +97,8 @@ func TestInvalidScenarioNamesTheCause(t *testing.T) {
 		`"liars": {"behaviours": ["lying"]}`: `behaviour="lying"`,
 		`"parameters": {"period_ms": 0}`:     "=0",
 		`"groups": [{"name": "a", "count": 200}, {"name": "b", "count": 101}]`:    "groups[1]: count=101",
+		`"hosts": 2, "groups": [{"name": "a", "hosts": [2]}]`:                     `group="host-2"`,
+		`"hosts": 2, "groups": [{"name": "a", "hosts": [1], "count": 1}]`:         "expected neither with hosts",
 		`"faults": [{"action": "crash"}]`:                                         `faults[0]: action="crash"`,
 		`"faults": [{"action": "kill"}]`:                                          "target is missing",
 		`"faults": [{"action": "kill", "target": "east"}]`:                        `group="east"`,

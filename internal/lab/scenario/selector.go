@@ -59,6 +59,8 @@ type Group struct {
 	From string `json:"from"`
 	// Count members are drawn at random. 0 takes all that earlier draws have left.
 	Count int `json:"count"`
+	// Hosts selects all members of the machines with these indexes, and excludes From and Count.
+	Hosts []int `json:"hosts"`
 }
 
 // resolver turns selectors into ids, for a cluster that may differ in size from the scenario's.
@@ -113,6 +115,9 @@ func (r *resolver) addGroup(group Group) error {
 	if _, isKnown := r.groups[group.Name]; isKnown || group.Name == "" || isRole(group.Name) {
 		return fmt.Errorf("name=%q, expected an unused name", group.Name)
 	}
+	if len(group.Hosts) > 0 {
+		return r.addHostGroup(group)
+	}
 	if group.From == "" {
 		group.From = GroupAll
 	}
@@ -128,6 +133,24 @@ func (r *resolver) addGroup(group Group) error {
 	}
 	r.undrawn[group.From] = undrawn[count:]
 	r.setGroup(group.Name, undrawn[:count])
+	return nil
+}
+
+func formatHostGroupName(index int) string { return fmt.Sprintf("host-%d", index) }
+
+func (r *resolver) addHostGroup(group Group) error {
+	if group.From != "" || group.Count != 0 {
+		return fmt.Errorf("from=%q and count=%d, expected neither with hosts", group.From, group.Count)
+	}
+	var ids []protocol.MemberID
+	for _, index := range slices.Compact(slices.Sorted(slices.Values(group.Hosts))) {
+		hostIDs, err := r.findGroup(formatHostGroupName(index))
+		if err != nil {
+			return err
+		}
+		ids = append(ids, hostIDs...)
+	}
+	r.setGroup(group.Name, ids)
 	return nil
 }
 
