@@ -54,6 +54,7 @@ Clocks should be set only before a run.
 - `evidence-no-quorum` at 1,000 members took 9.9 s on `746cacf` and 13.3 s with proofs in batches. In the latter, the late proofs did not exist until 10 to 13 s after the heal, and then reached everyone within 1.6 s.
   Each needs the link between its two witnesses. With 17 members on 4 cores, a node redials 35 peers a second, so one pass over its 665 dead or separated peers takes up to 19 s.
   That fits the delay, but was not tested by switching the pacing off. A node with its own machine has none.
+  The rate's floor wrongly counted only one machine's members. It now gives 50 a second there, which has not run on machines.
 - The sizes from 100 to 600, and the healthy runs, are from `746cacf`. The storm and the overload ran with the changes of `062cb7a`.
 - `pace-silent-both-losses` at 300 members is no slower: 206 / 249 ms, against 220 / 274 and 228 / 299 before. A run just before it served 48%, while one machine's clock was still 2 s behind.
 - A coordinator of 300 healthy members uses 0.22 to 0.28 cores, with a flat profile: a quarter reads datagrams, a fifth is the scheduler, and a sixth sends. Reading in batches every 2 ms gave 0.23, and was not kept.

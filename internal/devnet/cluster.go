@@ -29,6 +29,8 @@ type Cluster struct {
 	Processes []*Process
 	// OtherProcessCount is the number of members that other supervisors run on this machine's cores.
 	OtherProcessCount int
+	// RemoteMemberCount is the number of members on other machines.
+	RemoteMemberCount int
 }
 
 // StartCluster runs the command of each member of manifest and records its process id there.
@@ -50,7 +52,7 @@ func StartCluster(ctx context.Context, manifest *Manifest) (*Cluster, error) {
 // StartMember runs the command of the member at index, whose previous process must have exited.
 func (cluster *Cluster) StartMember(index int) error {
 	member := &cluster.Manifest.Members[index]
-	environment := buildEnvironment(len(cluster.Processes)+cluster.OtherProcessCount, runtime.GOMAXPROCS(0))
+	environment := buildEnvironment(len(cluster.Processes)+cluster.OtherProcessCount, cluster.RemoteMemberCount, runtime.GOMAXPROCS(0))
 	process, err := startProcess(member.Command, environment, member.LogFile, environment != nil)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", member.Name, err)
@@ -64,13 +66,13 @@ const maxCollectorProcs = 8
 
 // buildEnvironment runs each node on one thread when nodes outnumber cores, because every
 // node would otherwise wake a thread per core to look for work. An explicit GOMAXPROCS turns this off.
-func buildEnvironment(memberCount, coreCount int) []string {
-	if memberCount <= coreCount || os.Getenv("GOMAXPROCS") != "" {
+func buildEnvironment(nodeCount, remoteCount, coreCount int) []string {
+	if nodeCount <= coreCount || os.Getenv("GOMAXPROCS") != "" {
 		return nil
 	}
 	return []string{
 		"GOMAXPROCS=1", hosttuning.CollectorProcsVariable + "=" + strconv.Itoa(min(coreCount, maxCollectorProcs)),
-		hosttuning.RedialRateVariable + "=" + strconv.Itoa(hosttuning.ComputeRedialRate(memberCount, coreCount)),
+		hosttuning.RedialRateVariable + "=" + strconv.Itoa(hosttuning.ComputeRedialRate(nodeCount, nodeCount+remoteCount, coreCount)),
 	}
 }
 

@@ -78,10 +78,11 @@ func TestReportInsufficientLimits(t *testing.T) {
 
 func TestLimitSchedulerOnlyWhenMembersOutnumberCores(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "")
-	assert.Empty(t, buildEnvironment(8, 8))
-	assert.Equal(t, []string{"GOMAXPROCS=1", "LAKETON_COLLECTOR_PROCS=8", "LAKETON_REDIALS_PER_SECOND=133"}, buildEnvironment(9, 8))
+	assert.Empty(t, buildEnvironment(8, 0, 8))
+	assert.Equal(t, []string{"GOMAXPROCS=1", "LAKETON_COLLECTOR_PROCS=8", "LAKETON_REDIALS_PER_SECOND=133"}, buildEnvironment(9, 0, 8))
+	assert.Contains(t, buildEnvironment(17, 983, 4), "LAKETON_REDIALS_PER_SECOND=50")
 	t.Setenv("GOMAXPROCS", "5")
-	assert.Empty(t, buildEnvironment(9, 8))
+	assert.Empty(t, buildEnvironment(9, 0, 8))
 }
 
 // startScriptCluster runs each of scripts as a member whose API is readinessHandler.

@@ -11,11 +11,11 @@ import (
 // attempts and their handshakes would take the cores from voting. A start fell from 133 to 103 s of CPU (journal/peer-links.md).
 const RedialRateVariable = "LAKETON_REDIALS_PER_SECOND"
 
-// ComputeRedialRate returns the value of [RedialRateVariable] for nodeCount nodes on coreCount cores. The handshakes of
+// ComputeRedialRate returns the value of [RedialRateVariable] for nodeCount of memberCount members on coreCount cores. The handshakes of
 // a heal then take about a quarter of the cores, unless two halves would need over 10 s to heal.
-func ComputeRedialRate(nodeCount, coreCount int) int {
+func ComputeRedialRate(nodeCount, memberCount, coreCount int) int {
 	const handshakesPerCoreSecond, maxHealSeconds = 150, 10
-	return max(handshakesPerCoreSecond*coreCount/nodeCount, nodeCount/2/maxHealSeconds)
+	return max(handshakesPerCoreSecond*coreCount/nodeCount, memberCount/2/maxHealSeconds)
 }
 
 // ReadRedialRate returns the value of [RedialRateVariable], or 0 for no limit.

@@ -155,6 +155,8 @@ func (r *runner) createSupervisors() {
 			r.supervisors = append(r.supervisors, &supervisor{runner: r, entry: entry, index: r.addProcess(entry), recorded: make(map[history.FaultKind]bool)})
 		} else if r.IsMachineShared {
 			r.cluster.OtherProcessCount++
+		} else {
+			r.cluster.RemoteMemberCount++
 		}
 	}
 }
