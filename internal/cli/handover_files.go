@@ -19,7 +19,6 @@ import (
 // addHandoverFiles adds the handovers in paths to trust. cache, if not nil, spares it files that it has read before.
 func addHandoverFiles(trust *protocol.TrustStore, cache *handoverlog.Cache, paths []string) error {
 	if cache != nil && len(paths) > 0 {
-		go cache.ListVerified() // It loads while the files are hashed.
 		if digest, err := readHandoverFiles(paths, nil); err == nil {
 			if handovers, isKnown := cache.FindSource(digest); isKnown {
 				_, err = trust.AddHandovers(handovers)

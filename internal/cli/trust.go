@@ -51,22 +51,29 @@ func (flags *trustFlags) loadTrustStore() (*protocol.TrustStore, error) {
 	return flags.trust, nil
 }
 
-func (flags *trustFlags) loadRoot() (err error) {
-	var genesis *document.Genesis
+func (flags *trustFlags) loadRoot() error {
+	genesis, err := config.LoadGenesis(flags.genesisPath)
+	if err != nil {
+		return err
+	}
 	if flags.checkpointPath != "" {
-		if genesis, err = config.LoadGenesis(flags.genesisPath); err != nil {
-			return err
-		}
 		if flags.trust, err = loadDocument(flags.checkpointPath, genesis.LoadCheckpoint); err != nil {
 			return fmt.Errorf("--checkpoint-file: %w", err)
 		}
 		return nil
 	}
-	if genesis, flags.trust, err = config.LoadTrustStore(flags.genesisPath); err != nil {
-		return err
+	cache := openHandoverCache(genesis)
+	if cache != nil && len(cache.ListVerified()) > 0 {
+		// The cache's validation record covers the genesis too.
+		flags.trust, err = protocol.RestoreTrustStore(genesis.GetDecoded(), nil)
+	} else {
+		flags.trust, err = genesis.NewTrustStore()
 	}
-	if flags.cache = openHandoverCache(genesis); flags.cache != nil {
-		flags.trust.Hooks.ListVerified = flags.cache.ListVerified
+	if err != nil {
+		return fmt.Errorf("%s: %w", flags.genesisPath, err)
+	}
+	if flags.cache = cache; cache != nil {
+		flags.trust.Hooks.ListVerified = cache.ListVerified
 	}
 	return nil
 }
