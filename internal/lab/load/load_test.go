@@ -135,6 +135,34 @@ func TestMoveALargeLoadToAWorkerProcess(t *testing.T) {
 	}
 }
 
+func TestRecordSealRequestBeforeSendingIt(t *testing.T) {
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	certificate, err := document.NewCertificate(network.Trust, network.BuildChain(1, nil)[0])
+	require.NoError(t, err)
+	requestArrived, historyLoaded := make(chan struct{}), make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			close(requestArrived)
+			<-historyLoaded
+		} else if request.URL.Path == "/v1/events" && request.Header.Get("Last-Event-ID") != "1" {
+			_, _ = fmt.Fprintf(response, "event: certificate\ndata: %s\n\n", document.Encode(certificate))
+		}
+	}))
+	defer server.Close()
+	manifest := &devnet.Manifest{GenesisFile: filepath.Join(t.TempDir(), "genesis.json"), Members: []devnet.Member{{ID: certificate.Leader, APIURL: server.URL}}}
+	require.NoError(t, os.WriteFile(manifest.GenesisFile, document.Encode(apitest.BuildGenesis(network)), 0o644))
+
+	r := startRecording(t, manifest, Config{Seals: &SealMix{}})
+	<-requestArrived
+	recorded, err := history.Load(r.options.Directory)
+	close(historyLoaded)
+	require.NoError(t, r.stop())
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(recorded.Records, func(record history.Record) bool {
+		return record.Answer != nil && record.Answer.Kind == history.RequestPutSeal && record.Answer.Digest != protocol.Hash{}
+	}))
+}
+
 func TestFollowAHandoverAndFetchProofs(t *testing.T) {
 	parameters := protocol.GetDefaultParameters()
 	parameters.EpochLength = 4

@@ -59,11 +59,14 @@ func (g *generator) recordOpenSeal(ctx context.Context, m *member, certificate *
 	}
 }
 
-// putSeal records even a request that the end of ctx interrupts, because its digest may still be certified.
+// putSeal records the request as unanswered before it sends it, because its digest may be certified after this process is killed.
 func (g *generator) putSeal(ctx context.Context, m *member, batch uint64) {
 	// An unreadable token shows as the node's refusal, which the checker reports.
 	token, _ := os.ReadFile(m.TokenFile)
 	digest := generateHash()
+	g.writer.WriteRecord(history.Record{Answer: &history.Answer{
+		Kind: history.RequestPutSeal, Member: m.ID, Key: batch, Start: history.ReadClock(), Outcome: history.OutcomeNoAnswer, Digest: digest,
+	}})
 	r := m.sendRequest(ctx, history.RequestPutSeal, m.buildRequest(http.MethodPut, fmt.Sprintf("/v1/batches/%d/seal", batch),
 		"Authorization: Bearer "+strings.TrimSpace(string(token))+"\r\n", document.Encode(document.SealRequest{Digest: digest})))
 	r.Key, r.Digest = batch, digest
