@@ -1,4 +1,4 @@
-// Package seallog stores the seals that a node has received for open batches, so that a restart does not void them.
+// Package seallog stores the seals that a node has received for open batches, so that a restart or a power loss does not void them.
 //
 // The file is a ring of slots of 4,096 bytes. Batch b has slots 2(b mod 16) and the next, for the two seals
 // that a node keeps of an equivocating leader. A slot holds a two-byte big-endian length, and the canonical
@@ -57,6 +57,9 @@ func Open(dataDirectory string, trust *protocol.TrustStore) (*Log, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open seal log: %w", err)
 	}
+	if err := atomicfile.SyncDirectory(dataDirectory); err != nil {
+		return nil, errors.Join(fmt.Errorf("open seal log: %w", err), file.Close())
+	}
 	log, content := &Log{file: file}, make([]byte, slotSize)
 	for index := range log.slots {
 		// An unreadable slot is ignored like a damaged one: the leader's vote log holds the seal too.
@@ -87,7 +90,7 @@ func (log *Log) ListSeals() []Seal {
 	return seals
 }
 
-// PutSeal writes seal, which then survives the end of the process. It survives a power loss after [Log.Close].
+// PutSeal writes and syncs seal.
 func (log *Log) PutSeal(seal Seal) error {
 	index := seal.Header.Batch * slotsPerBatch % slotCount
 	if first := log.slots[index]; first.Header != nil && first.Header.Batch == seal.Header.Batch && first.Claim != seal.Claim {
@@ -98,10 +101,11 @@ func (log *Log) PutSeal(seal Seal) error {
 		return fmt.Errorf("store seal of batch %d: %w", seal.Header.Batch, err)
 	}
 	log.slots[index] = seal
+	if err := atomicfile.SyncData(log.file); err != nil {
+		return fmt.Errorf("sync seal of batch %d: %w", seal.Header.Batch, err)
+	}
 	return nil
 }
 
-// Close makes the stored seals durable.
-func (log *Log) Close() error {
-	return errors.Join(log.file.Sync(), log.file.Close(), atomicfile.SyncDirectory(filepath.Dir(log.file.Name())))
-}
+// Close closes the file.
+func (log *Log) Close() error { return log.file.Close() }
