@@ -21,7 +21,7 @@ The signer reads its clock when the node first names a proposal's hash. Reading 
 
 ## Figures
 
-Four members in one process, on a shared 32-core host with a load average of 200 to 900, so the tails are noise.
+Four members in one process, on a shared 32-core host with a load average of 70 to 900, so the tails are noise.
 
 `go test ./internal/signer/remote -run '^$' -bench Vote -benchtime 70x -count 3` times a member from a proposal or prepare certificate to its vote, sync included:
 
@@ -30,6 +30,8 @@ Four members in one process, on a shared 32-core host with a load average of 200
 | local | 16.1 (disturbed), 2.2, 1.8 | 17.3 (disturbed), 2.1, 1.8 |
 | signer on loopback | 2.4, 3.7, 4.1 | 2.5, 3.0, 3.1 |
 | signer at a round trip of 1 ms | 4.4, 4.2, 4.3 | 4.5, 4.1, 4.1 |
+| local, four later runs | 2.1, 2.4, 2.1, 2.0 | 2.1, 2.4, 2.1, 2.1 |
+| 1 ms, alternating with those | 4.7, 5.5, 4.5, 4.5 | 4.7, 4.5, 4.5, 4.4 |
 
 The commit vote costs no more than the prepare vote although the signer checks a pairing for it, because the node passes the certificate on before its own check.
 
@@ -40,6 +42,17 @@ The commit vote costs no more than the prepare vote although the signer checks a
 | stopped | 1.26 | 1.50 |
 | cut from the signer | 1.71 | 1.95 |
 | cut from its peers | 2.24 | 2.39 |
+
+`standby-on-both-sides` on the same host had no conflicting statement, no lost vote and no accusation in any run. Its pace varied with the host's other load:
+
+| Members (with a standby) | Statements checked | Served from 48 s, against 95% |
+| --- | --- | --- |
+| 30 (9), three runs | 1,917; 3,126; 4,714 | 0%; 8%; 100% |
+| 60 (19) | 2,647 | 0% |
+| 100 (33) | 15,478 | 62% |
+| 300 (99) | none: the members never linked through the router | |
+
+The runs with 0% also failed the check of progress; status requests took 2 to 7 s at p99 in them. `signer-outage` served all 960 pairs at 12 members, and did not become ready at 300.
 
 ## Wrong guesses
 
