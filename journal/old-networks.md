@@ -41,6 +41,7 @@ forged chain would refuse every honest node afterwards. So the cache only says w
 - From a node, the client asks for the last cached handover. If the node has the same header, the cached ones are what it would have sent. Otherwise the client steps back by powers of four.
 - For files, a keyed hash ties their digest to the headers that they gave. Parsing the 28 MB of JSON again took 2 s of CPU, even without the cryptography.
 
+The cache also covers the genesis. Skipping its validation saves about 0.25 s of CPU, more than loading 12,000 handovers costs.
 It reuses the node's log and validation record. A checkpoint file covers programs without a cache. It includes the handover, so the set's term has a start, and a header hash authenticates all of it.
 
 ## Discovery
@@ -58,6 +59,9 @@ The last showed in no test of the back-fill, because those have no transport.
 - A requested response is exempt from the link's byte budgets. The credit is replaced by each request, so it cannot be saved up.
 - The server's higher rate would let a faulty member draw 150 Mbit/s from every node for ever. It therefore applies only while the node is on pace, on at most a quarter of a core,
   and for twice the archive per peer and day.
+
+The one run at full size gave 15,160 batches a second, short of the 20,000 target, with no missed slot. It was not profiled, and nothing was tried after it. A request, its checks and an
+equally long pause follow each other, 17 ms in all, so the next step is to overlap the pause with the next request.
 
 One request is in flight at a time, so the round trip bounds the rate between sites. Larger responses would need a new message, because older nodes decode at most 256 certificates.
 
