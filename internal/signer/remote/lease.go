@@ -23,8 +23,8 @@ const (
 
 // contender is a connected node.
 type contender struct {
-	heardAt  time.Time
-	hasLinks bool
+	connectedAt, heardAt time.Time
+	hasLinks             bool
 }
 
 // lease chooses the node that the signer serves. It does no I/O and is not safe for concurrent use.
@@ -75,6 +75,11 @@ func (l *lease) findPassReason(now time.Time, candidate *contender, period time.
 		return "rounds have stalled"
 	}
 	return ""
+}
+
+// isHeldByOther reports whether the holder has been heard since sender connected. Otherwise it may be the abandoned session of sender's node.
+func (l *lease) isHeldByOther(sender *contender) bool {
+	return l.holder != nil && l.holder != sender && l.holder.heardAt.After(sender.connectedAt)
 }
 
 // handleHeartbeat returns a reason if the lease has passed to sender, and the node that has lost it, if any.

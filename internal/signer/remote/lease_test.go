@@ -100,3 +100,12 @@ func TestSessionLimitAppliesToEachCertificate(t *testing.T) {
 	require.ErrorContains(t, addSession("primary"), "8 connections already")
 	require.NoError(t, addSession("standby"))
 }
+
+func TestAbandonedSessionDoesNotMakeItsNodeAStandby(t *testing.T) {
+	now := time.Unix(1_000, 0)
+	holder, reconnected := &contender{heardAt: now}, &contender{connectedAt: now.Add(heartbeatInterval)}
+	l := lease{contenders: []*contender{holder, reconnected}, holder: holder}
+	require.False(t, l.isHeldByOther(reconnected))
+	l.handleHeartbeat(now.Add(2*heartbeatInterval), holder, true, time.Second)
+	require.True(t, l.isHeldByOther(reconnected))
+}

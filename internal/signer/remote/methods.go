@@ -63,7 +63,7 @@ func (s *server) handleHeartbeat(session *serverSession, call *request, result *
 		result.role = RoleHaltedByFork
 	case s.lease.holder == &session.contender:
 		result.role = RoleHolder
-	case s.lease.holder != nil:
+	case s.lease.isHeldByOther(&session.contender):
 		result.role = RoleStandby
 	}
 }

@@ -106,6 +106,7 @@ func (s *server) addSession(session *serverSession) error {
 	if sessionCount == maxSessionCount {
 		return fmt.Errorf("certificate %q has %d connections already", session.certificate.Subject, maxSessionCount)
 	}
+	session.connectedAt = time.Now()
 	s.sessions[&session.contender], s.lease.contenders = session, append(s.lease.contenders, &session.contender)
 	session.logger.Info("node connected")
 	return nil
