@@ -43,3 +43,56 @@ Whoever can read a link's packets can still get its token suspended. The pair th
 | `CLOCK_BOOTTIME` differs from the runtime's monotonic clock only by suspends, which the wall clock shows too. | Reasoning |
 | `net/http` reads HTTP/1 with a buffer of 4 KiB, and its memory stays within the sizes in `budget/sizes.go`. Neither is documented, so a new Go release can break them. | Test |
 | `SIOCOUTQ` keeps its value after a reset. | Reasoning |
+
+## Fuzzing
+
+Each target ran for 10 minutes with one worker at the lowest priority on a busy host, so the counts are low. The table has each target's latest run.
+No input made the product fail. `FuzzPreamble` first failed on its own outdated oracle, which did not know that an empty connection is a reachability test.
+One run of `FuzzParseRequest` ended in the fuzzing engine's "context deadline exceeded" at its time limit, without a failing input.
+Encrypted key files were not fuzzed: `age` decodes them, at a second for each input.
+
+| Target | Executions |
+| --- | ---: |
+| `archive.FuzzCheckpoint` | 67,001 |
+| `archive.FuzzUnverifiedMarks` | 274,524 |
+| `audit.FuzzRecords` | 38,665 |
+| `budget.FuzzHTTP2UsageIgnoresSegmentation` | 2,897,430 |
+| `budget.FuzzPlainRequestAgreesWithNetHTTP` | 2,800,536 |
+| `cli.FuzzHandoverFile` | 514,420 |
+| `config.FuzzLoadSecrets` | 452,083 |
+| `config.FuzzLoadSigner` | 459,482 |
+| `config.FuzzParseConfig` | 4,051,209 |
+| `curve.FuzzLibrariesDecodeAlike` | 754,377 |
+| `document.FuzzParseGenesis` | 1,136,987 |
+| `document.FuzzRootInclusionCoversOnlyItsRoot` | 1,962,834 |
+| `document.FuzzVerify` | 739,632 |
+| `evidence.FuzzFrame` | 861,880 |
+| `evidencelog.FuzzDecodeEntry` | 3,356,374 |
+| `fuzz.FuzzBundleFile` | 195,261 |
+| `fuzz.FuzzCertificatePrefix` | 125,069 |
+| `fuzz.FuzzCheckpointFile` | 1,012,518 |
+| `fuzz.FuzzClientAnswer` | 132,836 |
+| `fuzz.FuzzClientWatch` | 542,103 |
+| `fuzz.FuzzDamagedDataDirectory` | 7,868 |
+| `fuzz.FuzzDocumentSequence` | 166,116 |
+| `fuzz.FuzzEvidenceList` | 910,431 |
+| `fuzz.FuzzHistoryRoutes` | 660,354 |
+| `fuzz.FuzzParseRequest` | 1,058,986 |
+| `fuzz.FuzzSubmissionRoutes` | 1,114,957 |
+| `fuzz.FuzzVerifyDocument` | 264,083 |
+| `history.FuzzReadLines` | 1,200,342 |
+| `literal.FuzzParsedLiteralRoundTrips` | 2,581,507 |
+| `membership.FuzzMessageAndState` | 402,934 |
+| `protocol.FuzzCheckpoint` | 4,081,307 |
+| `protocol.FuzzDecode` | 1,583,207 |
+| `remote.FuzzReadFrame` | 1,686,688 |
+| `scenario.FuzzParseScenario` | 873,482 |
+| `seallog.FuzzDecodeSlot` | 3,866,186 |
+| `signer.FuzzOpenOverwrittenLog` | 311,641 |
+| `sim.FuzzEngineMessages` | 18,117 |
+| `transport.FuzzFrameDecoder` | 2,094,882 |
+| `transport.FuzzOpenDatagram` | 1,903,194 |
+| `transport.FuzzPreamble` | 3,315,596 |
+| `transport.FuzzReceiveProbe` | 3,105,287 |
+| `wire.FuzzDecodeMessage` | 2,609,766 |
+| `wire.FuzzDecodeQuery` | 5,827,424 |
