@@ -86,3 +86,9 @@ In a cluster of 13 with both releases, an upgraded node with an empty disk got t
 
 In a healthy cluster of 40, evidence was 1.6% of all CPU samples before and 1.9% after. A third of that was opening the file of accepted statements in every slot, which is now done once in 64 records.
 
+
+## The same scenarios with most of the host
+
+At `c94e67b`, with the cluster at a nice value of -15 and its disks in memory, `evidence-storm`, `evidence-flood` and `liars-convicted` met every limit, and so did the flood on the
+real disk at `ea1cb37`. The flood took about 25 cores for 5 s. The storm's 80,000 conflicting votes in a slot took 13 cores, 5 of them in the Byzantine processes, against 3 in a healthy slot.
+A host with half of its cores taken has too few for the first, and barely enough for the second. `0fbfac0` was not run under the same conditions.
