@@ -124,6 +124,46 @@ Two more costs are computed and untested:
 - After a long stall, a Byzantine coordinator can show a postdated proposal to just enough members to prevent a complaint certificate. Its round then lasts up to 9.6 s.
 - The holder of the lowest ticket can give each member another valid proof of it. The coordinator then verifies 201 of them on its voting loop, in about 15 ms.
 
+## The rebuilt round on 60 machines
+
+A model that wrote none of the product wrote `scenarios/hosts-combined.json` from the documentation. The result is model-reviewed.
+It ran once, on `992dd19` with seed 4711: 300 members in three regions, with round trips of 40, 60 and 80 ms and 1% loss. 99 lied. 189 honest members upgraded from
+`0fbfac0` to the `laketon` binary, and 12 ran the lab's wrapper to step their clocks. Both partitions and both power losses were real.
+
+**All 25 promises of the checker were exercised, and none was violated**, in 638 batches, four handovers and 387,563 receipts. Every expectation held.
+
+| Time | Faults | Result |
+| --- | --- | --- |
+| 0 to 55 s | the upgrade, and a handover between the releases | a batch in every slot |
+| 55 to 115 s | 60 active liars, pauses, clock steps, 26 empty or old disks, a handover, six machines cut off | all 22,614 pairs served; a member with a lost disk voted within 3 s |
+| 123 to 142 s | 99 active liars; the regions separated | no batch; all 201 honest members reported `no_quorum`. After the heal was due, all were current in 1.9 s and listed all 64 accused in 2.1 s. |
+| 147 to 200 s | 60 active liars, power loss of three machines, a reinstatement | all 20,833 pairs served |
+| 216 to 222 s | 99 active liars; power loss of all machines | all current 4.7 s after the first process started |
+| 245 to 300 s | 99 liars with every behaviour, a handover | every slot under an honest coordinator served; one late slot under a lying one |
+
+A separate script checked the record again, without the lab's code. Each batch had one header, in a later slot than its parent, and a certificate of 596 bytes.
+Each receipt's time lay within 250 ms of its request's interval by the machines' clocks. The eight accepted seals that ended void were all submitted after their deadline.
+The TypeScript verifier accepted the four handovers, all 160 distinct proofs, and random samples of 250 certificates, 250 final rounds and 250 final seals.
+
+These broke no promise:
+
+- During the upgrade, 690 of 73,060 time and stamp requests were refused as `not-included`, mostly by nodes of the old release. Another 178 were just after the power loss of all.
+- 69 refusals took over 3 s. They were sent during the pause of ten members, and answered as it ended.
+
+**Not exercised:** remote signers, observers, second processes, one-way partitions, burst loss, disk errors, joins, removals and parameter changes. Liars were inactive until the upgrade had ended,
+and coordinated only eight terms, so most coordinator behaviours did not occur. Only the 12 wrapped members show that votes were saved before they were sent.
+The history keeps no receipts, so the second verifier saw none. A power loss takes up to the last second of the clients' record.
+
+**Two faults appeared in the rehearsals** on virtual hosts, and were fixed before that run.
+
+| Fault | Fix | Test |
+| --- | --- | --- |
+| A power loss of all nodes voided the seals of both open batches, because the seal log was synced only at shutdown: 10 of 10 in five power losses of seven members. | Sync each seal, outside the voting loop: 0 of 10. On 60 machines, the one open batch with an honest leader kept its seal. The cost of the sync was not measured by itself. | `seallog.PutSealSyncsBeforeItReturns` |
+| A power loss took a client's buffered record of its seal request, so `one_seal` reported a digest that nobody had submitted. | Record the request before sending it. | `load.RecordSealRequestBeforeSendingIt` |
+
+Both rehearsals of the whole timeline, with 24 and 36 members, broke no promise but missed a limit on pace. The machine was overloaded: during their stalls, of up to 16 s, nodes reported `vote_log_slow`.
+Some also reported `clock_disagreement` then, although they shared one clock.
+
 ## Fuzzing
 
 Each of the 35 Go targets ran for 10 minutes on one core, for 23,000 to 7.6 million inputs. One failed: the frame decoder accepted an empty last chunk, so a frame had two encodings. It now refuses that, and passed another 10 minutes.
