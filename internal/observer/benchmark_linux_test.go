@@ -3,16 +3,21 @@ package observer_test
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"flag"
 	"fmt"
 	"net"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -24,12 +29,22 @@ import (
 	"laketon.example/laketon/internal/protocol"
 )
 
-const loadDuration = 10 * time.Second
+var (
+	loadDuration    = flag.Duration("load-duration", 10*time.Second, "duration of each load of BenchmarkObserver")
+	observerCommand = flag.String("observer-command", "", "command that replaces the observer's executable in BenchmarkObserver, such as \"perf record -g ./laketon\"")
+)
 
 // BenchmarkObserver loads an observer process on the last four cores. It follows three of four members.
 func BenchmarkObserver(b *testing.B) {
 	executable := filepath.Join(b.TempDir(), "laketon")
 	require.NoError(b, exec.Command("go", "build", "-o", executable, "../../cmd/laketon").Run())
+	// The load generator and the members stay off the observer's cores, and the generator rarely collects garbage.
+	pinProcess := func(coreCount int) {
+		require.NoError(b, exec.Command("taskset", "-acp", fmt.Sprintf("0-%d", max(0, coreCount-1)), strconv.Itoa(os.Getpid())).Run())
+	}
+	pinProcess(runtime.NumCPU() - 4)
+	defer pinProcess(runtime.NumCPU())
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	for _, load := range [][2]int{{10_000, 0}, {0, 20_000}, {10_000, 20_000}} {
 		b.Run(fmt.Sprintf("subscribers=%d,rate=%d", load[0], load[1]), func(b *testing.B) { measureLoad(b, executable, load[0], load[1]) })
 	}
@@ -37,6 +52,7 @@ func BenchmarkObserver(b *testing.B) {
 
 func startProcess(b *testing.B, program string, arguments ...string) {
 	process := exec.CommandContext(b.Context(), program, arguments...)
+	process.Cancel = func() error { return process.Process.Signal(syscall.SIGTERM) }
 	require.NoError(b, process.Start())
 	b.Cleanup(func() { _ = process.Wait() })
 }
@@ -49,8 +65,8 @@ func measureLoad(b *testing.B, executable string, subscriberCount, requestRate i
 	addresses, err := devnet.AssignLoopbackAddresses(1, 0)
 	require.NoError(b, err)
 	address, sourceURL := addresses[0].API, cluster.Members[0].APIURL
-	startProcess(b, "taskset", "-c", fmt.Sprintf("%d-%d", max(0, runtime.NumCPU()-4), runtime.NumCPU()-1), executable, "observe",
-		"--genesis", cluster.GenesisFile, "--dir", b.TempDir(), "--listen", address, "--node", sourceURL, cluster.Members[1].APIURL, cluster.Members[2].APIURL)
+	startProcess(b, "taskset", slices.Concat([]string{"-c", fmt.Sprintf("%d-%d", max(0, runtime.NumCPU()-4), runtime.NumCPU()-1)}, strings.Fields(cmp.Or(*observerCommand, executable)),
+		[]string{"observe", "--genesis", cluster.GenesisFile, "--dir", b.TempDir(), "--listen", address, "--node", sourceURL, cluster.Members[1].APIURL, cluster.Members[2].APIURL})...)
 	require.NoError(b, devnet.PollUntil(b.Context(), func() bool {
 		_, err := newLoadClient(b, cluster, address).GetTime(b.Context())
 		return err == nil
@@ -69,7 +85,11 @@ func measureLoad(b *testing.B, executable string, subscriberCount, requestRate i
 	initialRootCount, initialSeconds, startedAt := fetchMetric(b, sourceURL, rootSeries), fetchMetric(b, "http://"+address, "process_cpu_seconds_total"), time.Now()
 	sendTimeRequests(b, cluster, address, requestRate)
 	b.ReportMetric((fetchMetric(b, sourceURL, rootSeries)-initialRootCount)/loadDuration.Seconds(), "source-requests/s")
-	b.ReportMetric((fetchMetric(b, "http://"+address, "process_cpu_seconds_total")-initialSeconds)/time.Since(startedAt).Seconds(), "cores")
+	cpuSeconds := fetchMetric(b, "http://"+address, "process_cpu_seconds_total") - initialSeconds
+	b.ReportMetric(cpuSeconds/time.Since(startedAt).Seconds(), "cores")
+	if requestRate > 0 {
+		b.ReportMetric(cpuSeconds*1e6/loadDuration.Seconds()/float64(requestRate), "cpu-µs/request")
+	}
 	b.ReportMetric(fetchMetric(b, "http://"+address, "process_resident_memory_bytes")/(1<<20), "MiB")
 	lastBatch := cluster.WaitForProgress(0, 2).Batch - 2
 
@@ -132,7 +152,7 @@ func sendTimeRequests(b *testing.B, cluster *nodetest.Cluster, address string, r
 	for index := range clients {
 		clients[index] = newLoadClient(b, cluster, address)
 	}
-	delays, startedAt := make([]time.Duration, requestRate*int(loadDuration/time.Second)), time.Now()
+	delays, startedAt := make([]time.Duration, requestRate*int(*loadDuration/time.Second)), time.Now()
 	var requests sync.WaitGroup
 	for index := range delays {
 		dueAt := startedAt.Add(time.Duration(index) * time.Second / time.Duration(requestRate))
@@ -144,7 +164,7 @@ func sendTimeRequests(b *testing.B, cluster *nodetest.Cluster, address string, r
 		})
 	}
 	requests.Wait()
-	time.Sleep(time.Until(startedAt.Add(loadDuration)))
+	time.Sleep(time.Until(startedAt.Add(*loadDuration)))
 	answered := slices.DeleteFunc(delays, func(delay time.Duration) bool { return delay == 0 })
 	b.ReportMetric(float64(len(answered))/loadDuration.Seconds(), "receipts/s")
 	reportPercentiles(b, "receipt", answered)
