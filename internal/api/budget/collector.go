@@ -13,6 +13,12 @@ const (
 	frequentCollectionPercent = 25
 )
 
+// computeExemptSize returns the leased bytes of a listener that do not count towards frequentCollectionSize.
+// With their garbage they fit maxHeapSize. It is 0 for a member's limits.
+func computeExemptSize(maxHeapSize int64) int64 {
+	return max(0, maxHeapSize/2-2*frequentCollectionSize)
+}
+
 // collectorControl is shared by all listeners, as the garbage collector is.
 type collectorControl struct {
 	leasedSize atomic.Int64

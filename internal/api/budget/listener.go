@@ -101,8 +101,8 @@ func (listener *Listener) canGrow(growth int64) bool {
 }
 
 func (listener *Listener) addSize(growth int64) {
-	listener.heapSize.Add(growth)
-	collector.addSize(growth)
+	size, exemptSize := listener.heapSize.Add(growth), computeExemptSize(listener.config.MaxHeapSize)
+	collector.addSize(max(size, exemptSize) - max(size-growth, exemptSize))
 }
 
 // admitSocket returns nil if s is beyond a limit.
