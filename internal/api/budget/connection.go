@@ -28,6 +28,8 @@ type Connection struct {
 	ciphertext            *ciphertextReader
 	countLease, heapLease *fairshare.Lease
 	closeOnce             sync.Once
+	// output is used only by HTTP/2.
+	output coalescingWriter
 
 	mutex sync.Mutex
 	// leasedSize is size, rounded up, or 0 once the lease is released.
@@ -100,12 +102,17 @@ func (c *Connection) addInput(input []byte) (growth int64) {
 
 // Write implements [net.Conn].
 func (c *Connection) Write(output []byte) (int, error) {
-	count, err := c.Conn.Write(output)
+	c.mutex.Lock()
+	isHTTP2 := c.http2 != nil
+	mayDelay := isHTTP2 && len(c.http2.streamSizes) >= minCoalescingStreamCount
+	c.mutex.Unlock()
+	if !isHTTP2 {
+		return c.Conn.Write(output)
+	}
+	count, err := c.output.writeOutput(output, mayDelay)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.http2 != nil {
-		c.resizeLocked(c.http2.addOutput(output[:count]))
-	}
+	c.resizeLocked(c.http2.addOutput(output[:count]))
 	return count, err
 }
 
@@ -121,6 +128,7 @@ func (c *Connection) Close() error {
 func (c *Connection) closeAfterOutput() {
 	timeout := time.AfterFunc(c.socket.listener.config.WriteTimeout, c.socket.resetSocket)
 	defer timeout.Stop()
+	c.output.flushOutput()
 	// The deadline ends the calls of Read and Write that are in progress.
 	_, _ = c.socket.SetDeadline(time.Now()), c.CloseWrite()
 	c.socket.closeAfterOutput()

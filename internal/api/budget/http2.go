@@ -82,6 +82,9 @@ func (usage *http2Usage) addInput(input []byte, isSaturated bool) (growth int64,
 		if len(usage.streamSizes) > usage.maxStreamCount {
 			usage.maxStreamCount++
 			growth += streamSlotSize
+			if usage.maxStreamCount == minCoalescingStreamCount {
+				growth += outputBufferSize
+			}
 		}
 	}
 	return growth, streamCount

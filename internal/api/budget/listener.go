@@ -127,6 +127,7 @@ func (listener *Listener) admitSocket(s *socket) *Connection {
 		c.ciphertext = &ciphertextReader{Conn: s, owner: c}
 		c.Conn = tls.Server(c.ciphertext, listener.config.TLS)
 	}
+	c.output = coalescingWriter{destination: c.Conn, closeDestination: s.resetSocket, writeTimeout: listener.config.WriteTimeout}
 	// If the socket has failed, the first read reports it.
 	_ = s.SetDeadline(time.Now().Add(listener.config.ReadTimeout))
 	_ = controlSocket(s.tcp, limitUnsentSize)

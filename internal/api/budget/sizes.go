@@ -27,6 +27,8 @@ const (
 	freeOutputSize = 2 << 10
 	// readBufferSize is that of the buffer in which net/http holds HTTP/1 input.
 	readBufferSize = 4 << 10
+	// outputBufferSize is that of a coalescingWriter. It fills one TLS record.
+	outputBufferSize = 16 << 10
 )
 
 // The sizes above hold for a server that keeps to these limits.
