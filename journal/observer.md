@@ -35,6 +35,6 @@ Request metrics add about 150 ns to a request, and 75 to 100 ns to an early refu
 
 ## Capacity
 
-[The figures](../docs/observer.md#capacity) miss the target for subscribers. 0.57 cores for 20,000 deliveries a second is 29 µs
+[The first figures](observer-load.md) missed the target for subscribers. 0.57 cores for 20,000 deliveries a second is 29 µs
 each, or 72 ms for one batch on four cores; 50 ms needs under 20 µs. A third run, at normal priority and a load average
-of several hundred, had a p99 of 373 ms. Nothing was profiled or tuned, and no run had an idle machine.
+of several hundred, had a p99 of 373 ms. None of these runs had an idle machine.
