@@ -81,6 +81,7 @@ func formatLoopbackAddress(port int) string {
 
 // CheckAddressesFree returns an error unless this process can listen on each of addresses.
 func CheckAddressesFree(addresses []Addresses) error {
+	defer blockForks()()
 	for index, member := range addresses {
 		socket, err := net.ListenPacket("udp", member.Peer)
 		if err != nil {

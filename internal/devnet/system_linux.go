@@ -46,3 +46,9 @@ func readAvailableMemory() (uint64, error) {
 	}
 	return *memory.MemAvailableBytes, nil
 }
+
+// blockForks keeps a child process from holding a copy of a socket, and so its port, between fork and exec.
+func blockForks() (unblock func()) {
+	syscall.ForkLock.RLock()
+	return syscall.ForkLock.RUnlock
+}

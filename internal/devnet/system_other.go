@@ -14,3 +14,6 @@ func buildProcessAttributes() *syscall.SysProcAttr { return nil }
 func readAvailableMemory() (uint64, error) { return math.MaxUint64, nil }
 
 func tuneThreadForSharedCores() {}
+
+// blockForks does nothing, because package net takes the fork lock itself on some of these systems.
+func blockForks() (unblock func()) { return func() {} }
