@@ -69,3 +69,8 @@ Clocks should be set only before a run.
 3. **Traffic within the budgets.** Liars sent each honest member up to 220 false carry requests and conflicting votes a slot, more than its honest traffic. Proved liars keep their links.
 4. **Audit responses.** Each liar may fetch one in every round, by computation 0.9 Gbit/s from a coordinator. An honest member may need one in every round too, so no limit was added.
 5. **Convictions**, at two a header.
+
+## At 992dd19
+
+On 60 machines without loss, and with clocks that were set only from undelayed replies: 1,000 healthy members had a p99 of 243 ms. `evidence-no-quorum` took 5.0 s at 600 members and 8.9 s at 1,000,
+against 13.3 s before the fix of the redial rate. With liars, 600 members served 76% and had all proofs in 2.8 s; 1,000 served 7% and took 13.3 s. No check of time failed.

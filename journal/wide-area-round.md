@@ -66,3 +66,11 @@ The clocks had drifted by up to 38 ms from the reference. They are now set every
 
 - **A central coordinator** would save 20 ms. The order follows from the seed, so it could only come from outer coordinators resigning. Faulty ones would not, and their share of the terms would rise from a third to 60%.
 - **Partial aggregates between collectors** would cut the long-distance packets tenfold, but add a local hop and a pairing check to each phase, and overlapping aggregates cannot be merged.
+
+## Covert liars over full epochs
+
+84 epochs of 64 batches served 99.76%, and suggested 99.92% for default epochs. That was too optimistic: `TestPace/covert_both -slots 1100` from seed 9000 on, at 992dd19, served 99.89%.
+Most late slots are not at an epoch's start. Retransmitted citations removed the one cause that had been traced before; their gain was not measured by itself.
+
+Open: seed 9009 has a gap of 4.8 s (`-slots 146 -seed 9009 -trace-slot 159`). After a late batch, rounds 159 and 160 each got just under a quorum of prepare votes, 198 and 197, with different members missing.
+Why those members did not prepare is not yet traced.
