@@ -194,7 +194,7 @@ func (service *evidenceService) followActions(now consensus.Instant, actions *co
 }
 
 func (service *evidenceService) runMachine(ctx context.Context) {
-	if err := service.writer.statements.Load(service.machine.RestoreRecord); err != nil {
+	if err := service.writer.loadStatements(service.machine.RestoreRecord); err != nil {
 		service.logger.Warn("stored statements are unreadable", "error", err)
 	}
 	var passedAt, dueAt time.Duration

@@ -26,8 +26,10 @@ const (
 type evidenceWriter struct {
 	dataDirectory string
 	logger        *slog.Logger
-	statements    *evidencelog.Statements
 	wake          chan struct{}
+	// statementsMutex keeps writes apart from the load, which runs on the machine's goroutine.
+	statementsMutex sync.Mutex
+	statements      *evidencelog.Statements
 	// saveMutex orders the replacements of the findings file.
 	saveMutex sync.Mutex
 
@@ -35,6 +37,12 @@ type evidenceWriter struct {
 	records         []evidence.Record
 	findings        evidencelog.Findings
 	hasUnsavedProof bool
+}
+
+func (writer *evidenceWriter) loadStatements(visit func(*evidence.Record)) error {
+	writer.statementsMutex.Lock()
+	defer writer.statementsMutex.Unlock()
+	return writer.statements.Load(visit)
 }
 
 func (writer *evidenceWriter) queueRecords(records []evidence.Record) {
@@ -101,6 +109,8 @@ func (writer *evidenceWriter) writeQueued(maySync bool) (needsSync bool, err err
 	records, hasUnsavedProof := writer.records, writer.hasUnsavedProof
 	writer.records = nil
 	writer.mutex.Unlock()
+	writer.statementsMutex.Lock()
+	defer writer.statementsMutex.Unlock()
 	err = writer.statements.Append(records)
 	needsSync = hasUnsavedProof || writer.statements.NeedsSync()
 	if maySync && writer.statements.NeedsSync() {
