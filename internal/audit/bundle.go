@@ -189,6 +189,8 @@ type Extent struct {
 	FirstCheckpointBatch uint64 `json:"first_checkpoint_batch"`
 	LastCheckpointBatch  uint64 `json:"last_checkpoint_batch"`
 	ByteCount            int64  `json:"byte_count"`
+	// MissingProofs lists the convictions up to LastCheckpointBatch that no proof in the bundle covers.
+	MissingProofs []MissingProof `json:"missing_proofs,omitempty"`
 }
 
 // ReadExtent reads input to its end and checks that it is a complete bundle with
@@ -202,12 +204,17 @@ func ReadExtent(input io.Reader) (*Extent, error) {
 	var last protocol.LeaderCertificate
 	var lastPayload []byte
 	var runLength uint64
+	inventory := proofInventory{accusedBySet: map[protocol.Hash][]protocol.Bitmap{}}
 	for {
 		current, err := reader.readRecord()
 		switch {
 		case err != nil:
 		case current.index == 0:
 			err = markInvalid(codec.Decode(current.payload, &extent.Manifest))
+		case current.kind == recordHandover:
+			err = markInvalid(inventory.addHandover(current.payload))
+		case current.kind == recordEvidence:
+			err = markInvalid(inventory.addEvidence(current.payload))
 		case current.kind == recordHistoryProof:
 			runLength = 0
 		case current.kind == recordCertificate:
@@ -216,6 +223,7 @@ func ReadExtent(input io.Reader) (*Extent, error) {
 			if err = markInvalid(codec.Decode(lastPayload, &last)); err == nil {
 				extent.LastCheckpointBatch, extent.ByteCount = last.Header.Batch, reader.next.offset
 				extent.FirstCheckpointBatch = max(extent.LastBatch, last.Header.Batch+1-runLength)
+				extent.MissingProofs = inventory.listMissingProofs(&last.Header)
 				return &extent, nil
 			}
 		}

@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -51,6 +52,47 @@ func TestEachConvictionHasItsOwnProof(t *testing.T) {
 	}
 	source.Evidence = source.Evidence[:1]
 	assert.Equal(t, []string{"batch 2, set 0", "batch 6, no proof"}, describeConvictions(1))
+}
+
+// Member 0 leaves and member 6 joins, so ids differ from indexes. Member 6 is convicted in set 1, reinstated, convicted in set 2 and removed.
+func TestExtentListsEachConvictionWithoutProof(t *testing.T) {
+	const convictedID, convictedIndex = 6, 5
+	convictJoiner := func(header *protocol.Header) { header.Convicted.Add(convictedIndex) }
+	genesis := testnet.New(6, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
+	genesisEpoch, first := genesis.HandOver(testnet.Edit{Leaving: []protocol.MemberID{0}, JoinCount: 1}, nil)
+	firstEpoch, second := first.HandOver(testnet.Edit{Reinstated: []protocol.MemberID{convictedID}}, convictJoiner)
+	secondEpoch, third := second.HandOver(testnet.Edit{Leaving: []protocol.MemberID{convictedID}}, convictJoiner)
+	chain := slices.Concat(genesisEpoch, firstEpoch, secondEpoch, third.BuildChain(2, nil))
+	firstProof, secondProof := samples.BuildEquivocation(first, convictedIndex), samples.BuildEquivocation(second, convictedIndex)
+	for name, test := range map[string]struct {
+		batchCount         int
+		proofs             []*protocol.Evidence
+		expectedSetNumbers []uint32
+	}{
+		"before any conviction":     {4, nil, nil},
+		"in the last header":        {6, nil, []uint32{1}},
+		"ending with reinstatement": {8, nil, []uint32{1}},
+		"all proofs":                {14, []*protocol.Evidence{firstProof, secondProof}, nil},
+		"only the earlier proof":    {14, []*protocol.Evidence{firstProof}, []uint32{2}},
+		"only the later proof":      {14, []*protocol.Evidence{secondProof}, []uint32{1}},
+		"another member's proof":    {14, []*protocol.Evidence{samples.BuildEquivocation(first, 0)}, []uint32{1, 2}},
+	} {
+		var expected []audit.MissingProof
+		for _, number := range test.expectedSetNumbers {
+			expected = append(expected, audit.MissingProof{MemberID: convictedID, MemberSetNumber: number})
+		}
+		source := audit.BuildSource(t, genesis.Trust, chain[:test.batchCount], test.proofs...)
+		for _, fromBatch := range []uint64{1, uint64(test.batchCount)} {
+			bundle := audit.ExportBundle(t, source, document.ExportRequest{FromBatch: fromBatch})
+			extent, err := audit.ReadExtent(bytes.NewReader(bundle))
+			require.NoError(t, err, name)
+			assert.Equal(t, expected, extent.MissingProofs, name)
+			report, err := audit.VerifyFromGenesis(t, genesis.Trust, bundle, audit.Options{})
+			require.NoError(t, err, name)
+			unproved := slices.DeleteFunc(report.Convictions, func(conviction *audit.Conviction) bool { return conviction.Evidence != nil })
+			assert.Len(t, unproved, len(expected), name)
+		}
+	}
 }
 
 func TestReportStatesWhenEachSealWasRecorded(t *testing.T) {

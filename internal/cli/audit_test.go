@@ -37,10 +37,14 @@ func TestAuditScripts(t *testing.T) {
 		_, _ = response.Write(complete.Body.Next(complete.Body.Len() / 2))
 	}))
 	t.Cleanup(truncatingNode.Close)
+	nodeWithoutProof := apitest.StartNode(t, history.Networks[0], api.Limits{})
+	nodeWithoutProof.StoreCertificates(history.Chain[:99]...)
+	nodeWithoutProof.PublishCertificate(history.Chain[99])
 
 	testscript.Run(t, testscript.Params{Dir: "testdata/audit", Cmds: scriptCommands, RequireExplicitExec: true, Setup: func(env *testscript.Env) error {
 		env.Setenv("NODE", node.URL)
 		env.Setenv("TRUNCATING_NODE", truncatingNode.URL)
+		env.Setenv("NODE_WITHOUT_PROOF", nodeWithoutProof.URL)
 		env.Setenv("DATA", directory)
 		env.Setenv("GENESIS", genesisPath)
 		env.Setenv("CHECKPOINT", strings.ToUpper(history.Chain[99].Header.ComputeHash().String()))

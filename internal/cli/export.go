@@ -18,6 +18,7 @@ import (
 type exportFlags struct {
 	nodeURL, caFile, dataDirectory, instant, outputPath string
 	request                                             document.ExportRequest
+	allowsMissingProofs                                 bool
 }
 
 func newExportCommand() *cobra.Command {
@@ -26,7 +27,9 @@ func newExportCommand() *cobra.Command {
 		Short: "Write a self-contained audit bundle",
 		Long: `Write certificates, handovers and evidence to one file, for 'laketon audit' to check offline.
 Without a range or an instant, the bundle has every retained batch. It is also linked to the 32
-latest batches, so the header hash of any of those can serve as the audit's checkpoint.`,
+latest batches, so the header hash of any of those can serve as the audit's checkpoint.
+
+It exits with status 1 and writes nothing if the source lacks the proof of a conviction.`,
 		Example: `  laketon export --node http://127.0.0.1:7001 --out history.bundle
   laketon export --data-dir member-000/data --at 2027-01-01T09:30:00Z --out instant.bundle`,
 		Args: cobra.NoArgs,
@@ -40,6 +43,7 @@ latest batches, so the header hash of any of those can serve as the audit's chec
 	command.Flags().StringVar(&flags.instant, "at", "", "export the batch that was the latest at `TIME`, in RFC 3339 with a time zone")
 	command.Flags().Uint64Var(&flags.request.CheckpointBatch, "checkpoint-batch", 0, "link the bundle to batch `N`, whose header hash the auditor has (default: the latest)")
 	command.Flags().StringVar(&flags.outputPath, "out", "", "`FILE` to create or replace")
+	command.Flags().BoolVar(&flags.allowsMissingProofs, "allow-missing-proofs", false, "write the bundle even if it lacks the proof of a conviction")
 	output := AddOutputFlag(command)
 	RequireFlags(command, "out")
 	command.MarkFlagsOneRequired("node", "data-dir")
@@ -56,10 +60,10 @@ latest batches, so the header hash of any of those can serve as the audit's chec
 				if extent, err = audit.ReadExtent(io.TeeReader(bundle, file)); err != nil {
 					return err
 				}
-				return extent.CheckRequest(flags.request)
+				return flags.checkExtent(extent)
 			})
 		})
-		for _, refusal := range []error{audit.ErrInvalidBundle, audit.ErrInvalidRange, archive.ErrNotFound, archive.ErrIncomplete} {
+		for _, refusal := range []error{audit.ErrInvalidBundle, audit.ErrInvalidRange, audit.ErrMissingProof, archive.ErrNotFound, archive.ErrIncomplete} {
 			if errors.Is(err, refusal) {
 				return MarkRefusal(err)
 			}
@@ -67,8 +71,12 @@ latest batches, so the header hash of any of those can serve as the audit's chec
 		if err != nil {
 			return classifyClientError(err)
 		}
-		return output.PrintResult(extent, "wrote batches %d to %d to %s (%d bytes); the header hash of a batch from %d to %d can serve as its checkpoint",
-			extent.FirstBatch, extent.LastBatch, flags.outputPath, extent.ByteCount, extent.FirstCheckpointBatch, extent.LastCheckpointBatch)
+		suffix := ""
+		if count := len(extent.MissingProofs); count > 0 {
+			suffix = fmt.Sprintf("; convictions without a proof: %d", count)
+		}
+		return output.PrintResult(extent, "wrote batches %d to %d to %s (%d bytes); the header hash of a batch from %d to %d can serve as its checkpoint%s",
+			extent.FirstBatch, extent.LastBatch, flags.outputPath, extent.ByteCount, extent.FirstCheckpointBatch, extent.LastCheckpointBatch, suffix)
 	}
 	return command
 }
@@ -89,6 +97,16 @@ func (flags *exportFlags) completeRequest(command *cobra.Command) error {
 			return fmt.Errorf("--at: %w", err)
 		}
 		request.InstantUnixMillis = &timeUnixMillis
+	}
+	return nil
+}
+
+func (flags *exportFlags) checkExtent(extent *audit.Extent) error {
+	if err := extent.CheckRequest(flags.request); err != nil {
+		return err
+	}
+	if err := extent.CheckProofs(); err != nil && !flags.allowsMissingProofs {
+		return fmt.Errorf("%w; export from another node, or pass --allow-missing-proofs if none has it", err)
 	}
 	return nil
 }
