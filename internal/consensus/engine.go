@@ -183,7 +183,9 @@ func (e *Engine) advanceRound() {
 		e.resignIfUnable()
 	}
 	e.coordinator.AskReserves()
+	e.coordinator.Audits.SendResponses()
 	e.voter.ReadProposals()
+	e.voter.RequestRepeat()
 	// A certificate that is being verified may make the vote needless.
 	if !e.intake.IsVerifying() && e.voter.PrepareProposal() {
 		e.requester.RequestJustification()

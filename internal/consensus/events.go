@@ -70,11 +70,12 @@ func (e *Engine) routeMemberMessage(sender *local.Peer, message *wire.Message) {
 			e.distributor.answerRetransmission(sender, message.Progress.Batch, body.Complaint.Round)
 		}
 	case *wire.Anchor:
-		if e.coordinator.HandleAnchor(sender, &body.Anchor, message.Progress.Round); !e.coordinator.AnswerAnchor(sender, &body.Anchor) {
+		if e.coordinator.HandleAnchor(sender, &body.Anchor, message.Progress.Round); !e.coordinator.AnswerRequest(sender, body.Batch, body.Round) {
 			e.distributor.answerRetransmission(sender, message.Progress.Batch, message.Progress.Round)
 		}
 	case *wire.ProposalRequest:
-		if !e.voter.AnswerRequest(sender, body) {
+		isOwn := body.Round == m.Round && e.coordinator.AnswerRequest(sender, message.Progress.Batch+1, body.Round)
+		if !isOwn && !e.voter.AnswerRequest(sender, body) {
 			e.distributor.answerRetransmission(sender, message.Progress.Batch, body.Round)
 		}
 	case *wire.Proposal:
@@ -88,7 +89,7 @@ func (e *Engine) routeMemberMessage(sender *local.Peer, message *wire.Message) {
 	case *wire.ProofOffer:
 		e.payload.Convictions.HandleProof(sender, &body.Evidence)
 	case *wire.AuditRequest:
-		e.coordinator.HandleAuditRequest(sender, body)
+		e.coordinator.Audits.HandleRequest(sender, body)
 	case *wire.AuditResponse:
 		e.payload.HandleAuditResponse(sender, body)
 	case *wire.RecoveryReply:

@@ -2,8 +2,6 @@
 package coordinator
 
 import (
-	"slices"
-
 	"laketon.example/laketon/internal/consensus/delivery"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/consensus/pacemaker"
@@ -17,6 +15,7 @@ import (
 // Coordinator proposes in the rounds that this member coordinates.
 type Coordinator struct {
 	anchorPool
+	Audits    AuditServer
 	sender    *delivery.Sender
 	topology  *delivery.Topology
 	pacemaker *pacemaker.Pacemaker
@@ -34,8 +33,8 @@ type Coordinator struct {
 // New returns the coordinator of member.
 func New(member *local.Member, sender *delivery.Sender, topology *delivery.Topology, timers *pacemaker.Pacemaker, content *payload.Payload, ownVoter *voter.Voter, asksQuorumFirst bool) *Coordinator {
 	return &Coordinator{
-		anchorPool: anchorPool{member: member, payload: content},
-		sender:     sender, topology: topology, pacemaker: timers, voter: ownVoter, asksQuorumFirst: asksQuorumFirst,
+		anchorPool: anchorPool{member: member, payload: content}, Audits: AuditServer{member: member},
+		sender: sender, topology: topology, pacemaker: timers, voter: ownVoter, asksQuorumFirst: asksQuorumFirst,
 	}
 }
 
@@ -126,9 +125,8 @@ func (c *Coordinator) buildNewProposal() *ownProposal {
 	if inputs.AddInputs(c.payload.GetInputs()); inputs.Ticket == nil {
 		return nil
 	}
-	proposal := &ownProposal{audit: &wire.AuditResponse{Anchors: anchors}, auditors: protocol.NewBitmap(len(m.Members))}
-	proposal.audit.StampRoots, proposal.leafIndexes = c.listStampRoots()
-	proposal.stampsTree = protocol.NewStampsTree(proposal.audit.StampRoots)
+	stampRoots, leafIndexes := c.listStampRoots()
+	proposal := &ownProposal{stampsTree: protocol.NewStampsTree(stampRoots), leafIndexes: leafIndexes}
 
 	header := m.DeriveHeader(inputs.Ticket)
 	header.TimeUnixMillis, header.AnchorsRoot, header.StampsRoot = timeUnixMillis, protocol.ComputeAnchorsRoot(anchors), proposal.stampsTree.GetRoot()
@@ -137,20 +135,7 @@ func (c *Coordinator) buildNewProposal() *ownProposal {
 	if inputs.Seal != nil {
 		header.SealDigest, proposal.message.SealSignature = &inputs.Seal.Digest, &inputs.Seal.Signature
 	}
-	proposal.message.Header, proposal.audit.HeaderHash = header, header.ComputeHash()
+	proposal.message.Header = header
+	c.Audits.setResponse(&wire.AuditResponse{HeaderHash: header.ComputeHash(), Anchors: anchors, StampRoots: stampRoots})
 	return proposal
-}
-
-// HandleAuditRequest answers each member once, and the requests of one step with one message, because the response is large.
-func (c *Coordinator) HandleAuditRequest(sender *local.Peer, request *wire.AuditRequest) {
-	m, p := c.member, c.proposal
-	if p == nil || p.audit == nil || p.audit.HeaderHash != request.HeaderHash || p.message.Header.Batch != m.Child.Batch || p.auditors.Contains(sender.Index) {
-		return
-	}
-	p.auditors.Add(sender.Index)
-	if index := slices.IndexFunc(m.Actions.Sends, func(send local.Send) bool { return send.Message.Body == p.audit }); index >= 0 && sender != m.Self {
-		m.Actions.Sends[index].To = append(m.Actions.Sends[index].To, sender.ID)
-	} else {
-		m.SendStream(p.audit, sender)
-	}
 }

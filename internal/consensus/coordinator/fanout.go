@@ -18,9 +18,7 @@ type ownProposal struct {
 	sentAt  time.Duration
 	// compact, if set, fits a datagram although the members' own copies do not.
 	compact *wire.ForwardedProposal
-	// The next four fields are zero for a repeat.
-	audit       *wire.AuditResponse
-	auditors    protocol.Bitmap
+	// stampsTree and leafIndexes are nil for a repeat.
 	stampsTree  *protocol.Tree
 	leafIndexes map[*local.Peer]int
 
@@ -85,10 +83,10 @@ func (c *Coordinator) HandleNewLink(peer *local.Peer) {
 	}
 }
 
-// AnswerAnchor sends the proposal again to a member that retransmits its anchor, and reports whether the anchor's round has one.
-func (c *Coordinator) AnswerAnchor(sender *local.Peer, anchor *protocol.Anchor) bool {
+// AnswerRequest sends the proposal for batch in round again to a member that asks for it or retransmits its anchor. It reports whether there is one.
+func (c *Coordinator) AnswerRequest(sender *local.Peer, batch, round uint64) bool {
 	proposal := c.proposal
-	isHeld := proposal != nil && proposal.message.Statement.Round == anchor.Round && proposal.message.Header.Batch == anchor.Batch
+	isHeld := proposal != nil && proposal.message.Statement.Round == round && proposal.message.Header.Batch == batch
 	if isHeld && c.topology.AdmitAnswer(sender, delivery.AnswerProposal, proposal.sentAt) {
 		if c.sender.SendAgain(proposal.buildCopy(sender), sender); proposal.compact != nil {
 			c.sender.SendAgain(proposal.compact, sender)
@@ -125,7 +123,7 @@ func (c *Coordinator) SendCertificate(certificate *wire.Certificate) {
 // certificate did not need, which saves a third of the signatures and synced writes, and lets verifiers reuse the sum of the keys.
 func (c *Coordinator) chooseVoters(proposal *ownProposal) (voters, reserves []*local.Peer) {
 	m, head := c.member, c.member.Head
-	if !c.asksQuorumFirst || !m.IsLocalNetwork || proposal.audit == nil || head.Certificate == nil || head.Verifier != m.Verifier || head.Header.Coordinator != m.Self.ID {
+	if !c.asksQuorumFirst || !m.IsLocalNetwork || proposal.message.Header.Round != m.Round || head.Certificate == nil || head.Verifier != m.Verifier || head.Header.Coordinator != m.Self.ID {
 		return c.topology.ListEveryone(), nil
 	}
 	for _, peer := range m.Others {

@@ -110,8 +110,15 @@ func (s *Stamps) SendRoot(slot *pacemaker.Slot, isSkipping bool) {
 		}
 		stamps.earlyRound, stamps.hadFullLead = round, m.Now.Monotonic < dueAt+m.ScalePeriod(minStampLead/2)
 	}
-	if s.cutTree(round); stamps.root != nil {
-		s.sender.SendOnce(&wire.StampRoot{Batch: m.Child.Batch, Root: *stamps.root}, m.GetPeer(m.GetCoordinator(round)))
+	if s.cutTree(round); stamps.root == nil {
+		return
+	}
+	message, coordinator := &wire.StampRoot{Batch: m.Child.Batch, Root: *stamps.root}, m.GetPeer(m.GetCoordinator(round))
+	// A lost root delays its stamps by a slot. A carrier would also audit, and so delay the batch.
+	if sentAt := m.GetProgress(); stamps.isCarrying {
+		s.sender.SendUntil(func() bool { return slot.IsOpen || m.GetProgress() != sentAt }, message, coordinator)
+	} else {
+		s.sender.SendOnce(message, coordinator)
 	}
 }
 

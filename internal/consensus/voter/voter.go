@@ -19,7 +19,7 @@ import (
 // attempt is the member's work in one round on one batch.
 type attempt struct {
 	payload.Review
-	isAnchorRequested bool
+	isAnchorRequested, isRepeatRequested bool
 	// isFresh and isReached record the two readings of the wall clock, neither of which is repeated.
 	isFresh, isReached bool
 	clockWait          time.Duration
@@ -111,14 +111,30 @@ func (v *Voter) SendAnchor(result signer.UnloggedResult) {
 		v.sender.SendUntil(func() bool { return v.attempt != current || m.Now.Monotonic > expiresAt }, message, coordinator)
 	case message.Round == m.Round && current.Anchor == nil && v.mayAnchor():
 		current.Anchor = &message.Anchor
-		isRequestOver := func() bool { return v.attempt != current || v.votes.skip != nil || current.Proposal.GetHeader() != nil }
 		// Only the coordinator's own copy has this member's stamp path, which is of use until shortly after the round.
 		v.sender.SendUntil(func() bool {
 			isDecided := v.attempt != current || v.votes.preparedIn != nil || current.refusal != ""
 			return v.hasOwnCopy(coordinator, message.Round) || v.votes.skip != nil || isDecided && message.StampRoot == nil || m.Now.Monotonic > current.endedAt+m.GetBaseDelayBound()
 		}, message, coordinator)
-		v.sender.RetransmitUntil(min(coordinator.RoundTrip, m.GetBaseDelayBound()/2), isRequestOver, &wire.ProposalRequest{Round: message.Round}, local.FilterPeers(v.topology.ListNearestCollectors(), func(peer *local.Peer) bool { return peer != coordinator })...)
+		v.requestProposal()
 	}
+}
+
+// RequestRepeat asks for the proposal of a round that allows no new header. No anchor stands for that request at the coordinator.
+func (v *Voter) RequestRepeat() {
+	m := v.member
+	if allowed := m.FindJustification(); !v.attempt.isRepeatRequested && !allowed.CanExtend && len(allowed.Repeatable) > 0 && v.pacemaker.IsCommitWaitOver() {
+		v.attempt.isRepeatRequested = true
+		v.requestProposal(m.GetCoordinatorPeer())
+	}
+}
+
+// requestProposal asks recipients and the nearest collectors for the current round's proposal, from when it is due until it arrives.
+func (v *Voter) requestProposal(recipients ...*local.Peer) {
+	m, current, coordinator := v.member, v.attempt, v.member.GetCoordinatorPeer()
+	isSuperseded := func() bool { return v.attempt != current || v.votes.skip != nil || current.Proposal.GetHeader() != nil }
+	recipients = append(recipients, local.FilterPeers(v.topology.ListNearestCollectors(), func(peer *local.Peer) bool { return peer != coordinator })...)
+	v.sender.RetransmitUntil(min(coordinator.RoundTrip, m.GetBaseDelayBound()/2), isSuperseded, &wire.ProposalRequest{Round: m.Round}, recipients...)
 }
 
 // RequestCommit asks for the commit vote as the member leaves a round on its prepare certificate.

@@ -21,6 +21,7 @@ var (
 	paceRunCount  = flag.Int("runs", 1, "number of runs of each case of TestPace, from -seed on")
 	paceEpoch     = flag.Uint("epoch-length", 0, "epoch length of TestPace; 0 selects the default")
 	tracedSlot    = flag.Int("trace-slot", 0, "slot of TestPace whose events are printed, with those of the slot before")
+	tracedCount   = flag.Int("trace-count", 1, "number of slots that are printed from -trace-slot on")
 )
 
 // paceWarmUp precedes the measured slots.
@@ -88,7 +89,7 @@ func (selected *paceCase) measureRun(t *testing.T, scenario Scenario, slotCount 
 	s := New(scenario)
 	if *tracedSlot > 0 {
 		s.schedule(time.Duration(*tracedSlot-1)*s.getPeriod(), func() { s.Trace = os.Stdout })
-		s.schedule(time.Duration(*tracedSlot+1)*s.getPeriod(), func() { s.Trace = nil })
+		s.schedule(time.Duration(*tracedSlot+*tracedCount)*s.getPeriod(), func() { s.Trace = nil })
 	}
 	s.runFor(paceWarmUp)
 	for delay := time.Duration(0); selected.injectFault != nil && delay < time.Duration(slotCount)*s.getPeriod(); delay += faultInterval {
