@@ -119,6 +119,14 @@ func (e *Engine) IsCollecting() bool {
 	return m.GetCoordinator(round) == m.Self.ID || e.collector.IsSearching() || e.collector.CountSkipVotes() > protocol.ComputeFaultLimit(len(m.Members))
 }
 
+// ListCollectors returns the members that get the current round's votes, which may include this one.
+func (e *Engine) ListCollectors() (ids []protocol.MemberID) {
+	for _, peer := range e.topology.ListSkipRecipients(0) {
+		ids = append(ids, peer.ID)
+	}
+	return ids
+}
+
 // findLeaderlessReason explains the attempt e.progress, which the member may just have left.
 func (e *Engine) findLeaderlessReason() Reason {
 	switch m := e.member; {
