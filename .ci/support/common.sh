@@ -1,6 +1,8 @@
 # shellcheck shell=bash
 # Functions for the steps in .ci/steps. Sourcing it changes to the repository's root.
-set -euo pipefail
+set -Eeuo pipefail
+# Many checks, such as grep -q, fail without output.
+trap '((BASH_SUBSHELL > 0)) || echo "FAIL: ${BASH_SOURCE[0]}:$LINENO: $BASH_COMMAND" >&2' ERR
 cd "$(dirname "${BASH_SOURCE[0]}")/../.."
 repository=$PWD
 
@@ -15,21 +17,34 @@ skip_step() {
 }
 
 # install_commands COMMAND:DEBIAN_PACKAGE... installs the packages of missing commands, or skips the step without root.
+# The lock keeps a concurrent step from running apt, and from using a package that is only unpacked.
 install_commands() {
-  local entry packages=()
+  local entry packages=() lock
+  exec {lock}<"$repository/.ci/support/common.sh"
+  flock "$lock"
   for entry in "$@"; do
     command -v "${entry%:*}" >/dev/null || packages+=("${entry#*:}")
   done
-  ((${#packages[@]} > 0)) || return 0
-  ((EUID == 0)) || skip_step "install these packages, or run as root: ${packages[*]}"
-  apt-get update -qq
-  DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "${packages[@]}" >/dev/null
+  if ((${#packages[@]} > 0)); then
+    ((EUID == 0)) || skip_step "install these packages, or run as root: ${packages[*]}"
+    apt-get update -qq
+    DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "${packages[@]}" >/dev/null
+  fi
+  flock --unlock "$lock"
+  exec {lock}<&-
 }
 
 # create_work_directory sets work_directory. On exit, the shell's background jobs are stopped and the directory is removed.
 create_work_directory() {
   work_directory=$(mktemp -d)
   trap 'jobs -pr | xargs -r kill; wait; rm -rf "$work_directory"' EXIT
+}
+
+# copy_checkout DIRECTORY copies the files that Git does not ignore, with their uncommitted changes.
+copy_checkout() {
+  mkdir "$1"
+  git -C "$repository" ls-files -z --cached --others --exclude-standard |
+    tar --create -C "$repository" --null --ignore-failed-read --files-from - | tar --extract -C "$1"
 }
 
 # wait_until DESCRIPTION COMMAND... retries COMMAND for up to 120 s.
