@@ -40,6 +40,14 @@ create_work_directory() {
   trap 'jobs -pr | xargs -r kill; wait; rm -rf "$work_directory"' EXIT
 }
 
+# run_in_namespaces COMMAND... runs COMMAND as process 1 of new mount, network and PID namespaces.
+run_in_namespaces() { unshare --mount --net --pid --fork --kill-child --mount-proc "$@"; }
+
+require_namespaces() {
+  ((EUID == 0)) || skip_step "new namespaces need root"
+  run_in_namespaces true || skip_step "this machine does not allow new namespaces"
+}
+
 # copy_checkout DIRECTORY copies the files that Git does not ignore, with their uncommitted changes.
 copy_checkout() {
   mkdir "$1"
@@ -65,3 +73,6 @@ extract_commands() {
     END { if (!line_count) { print FILENAME ": no " language " block under heading " heading > "/dev/stderr"; exit 1 } }
   ' "$repository/$1"
 }
+
+# extract_example COMMAND... prints the examples in the output of COMMAND --help.
+extract_example() { "$@" --help | sed -n '/^Examples:$/,/^$/ s/^  //p' | grep .; }

@@ -23,7 +23,7 @@ func joinExamples(command *cobra.Command) string {
 	return text
 }
 
-// The lab's examples run for minutes, or on several machines, so this test only parses them, like those of --help.
+// .ci/steps/lab-examples runs the examples with smaller values. This test parses them as they are written.
 func TestExamplesMatchTheirCommands(t *testing.T) {
 	text := joinExamples(newRootCommand()) + joinExamples(cli.NewRootCommand())
 	for _, page := range []string{"lab.md", "checker.md", "performance.md", "testing.md"} {

@@ -111,11 +111,15 @@ func addOverrideFlags(flags *pflag.FlagSet) *scenario.Overrides {
 	return overrides
 }
 
+func addPromisesOnlyFlag(flags *pflag.FlagSet) *bool {
+	return flags.Bool("promises-only", false, "ignore the scenario's expectations, whose timing needs an otherwise idle machine")
+}
+
 // setPlanAction defines the argument and flags that select a plan, and makes command call execute with it.
 func setPlanAction(command *cobra.Command, execute func(*scenario.Plan) error) {
 	flags := command.Flags()
 	overrides := addOverrideFlags(flags)
-	isPromisesOnly := flags.Bool("promises-only", false, "ignore the scenario's expectations, whose timing needs an otherwise idle machine")
+	isPromisesOnly := addPromisesOnlyFlag(flags)
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		loaded, err := scenario.Load(arguments[0])

@@ -32,6 +32,7 @@ With several --laketon binaries, it alternates between them. Times are in millis
 	}
 	flags := command.Flags()
 	addOverrideFlags(flags)
+	addPromisesOnlyFlag(flags)
 	outputDirectory := flags.String("out", "", "`directory` for the results")
 	binaries := flags.StringArray("laketon", nil, "`path` of a laketon binary for the honest members; repeat it to compare releases")
 	repeatCount := flags.Int("repeats", 1, "`number` of runs of each scenario and binary")

@@ -94,6 +94,7 @@ func saveResponse(t *testing.T, url string) (path string) {
 const verifiedBatchPattern = `batch (\d+) .* leader \d "member-00\d" .* verified`
 
 func TestSavedCertificateVerifiesAfterDevnetStops(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	cluster := startDevnet(t, directory)
 	batch := cluster.waitForOutput(verifiedBatchPattern)[1]
@@ -128,6 +129,7 @@ func parseBatch(t *testing.T, text string) (batch uint64) {
 }
 
 func TestDevnetFailsOverAndReportsLeaderlessRounds(t *testing.T) {
+	t.Parallel()
 	cluster := startDevnet(t, t.TempDir())
 	cluster.waitForOutput(verifiedBatchPattern)
 	require.NoError(t, cluster.manifest.Members[0].SendSignal(syscall.SIGKILL))
@@ -137,6 +139,7 @@ func TestDevnetFailsOverAndReportsLeaderlessRounds(t *testing.T) {
 }
 
 func TestNodesStopWhenDevnetIsKilled(t *testing.T) {
+	t.Parallel()
 	if runtime.GOOS != "linux" {
 		t.Skip("the parent-death signal exists on Linux only")
 	}

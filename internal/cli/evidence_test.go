@@ -73,6 +73,7 @@ func runDocumentedSession(t *testing.T, genesisFile, nodeURL string) string {
 }
 
 func TestEquivocatorIsProvedConvictedAndRemembered(t *testing.T) {
+	t.Parallel()
 	cluster := startEquivocatingCluster(t)
 	witness := cluster.Members[2]
 	waitForProof(t, witness)

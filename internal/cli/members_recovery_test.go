@@ -34,9 +34,9 @@ func (o *memberOperator) waitForLatestBatch(index int, isExpected func(*protocol
 	})
 }
 
-func TestReinstatedMemberLeadsAgain(t *testing.T) {
-	const convicted = 3
-	o := &memberOperator{Cluster: nodetest.CreateCluster(t, 4, nodetest.GetParameters()), t: t, directory: t.TempDir()}
+// startClusterWithConviction returns four running members once a header has convicted the one at index convicted.
+func startClusterWithConviction(t *testing.T, convicted int, parameters protocol.Parameters) *memberOperator {
+	o := &memberOperator{Cluster: nodetest.CreateCluster(t, 4, parameters), t: t, directory: t.TempDir()}
 	liar, votes := o.Members[convicted], o.BuildConflictingVotes(convicted)
 	liar.Environment.OpenNetwork = func(networkConfig transport.Config) (transport.Network, error) {
 		mesh, err := transport.NewMesh(networkConfig)
@@ -44,6 +44,13 @@ func TestReinstatedMemberLeadsAgain(t *testing.T) {
 	}
 	o.StartAll()
 	o.waitForLatestBatch(0, func(header *protocol.Header) bool { return header.Convicted.Contains(convicted) })
+	return o
+}
+
+func TestReinstatedMemberLeadsAgain(t *testing.T) {
+	t.Parallel()
+	const convicted = 3
+	o := startClusterWithConviction(t, convicted, nodetest.GetParameters())
 
 	// The member keeps sending the same two votes, which must not convict it again.
 	o.submitFiles(0, o.approveChange(3, "--reinstate", "3")...)
@@ -74,6 +81,7 @@ func TestReinstatedMemberLeadsAgain(t *testing.T) {
 }
 
 func TestBootstrapAddressFindsMembersThatAllMoved(t *testing.T) {
+	t.Parallel()
 	o := newMemberOperator(t, 4)
 	moveMember := func(index int) {
 		o.StopMember(index)

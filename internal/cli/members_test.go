@@ -120,13 +120,15 @@ func (o *memberOperator) startApplicant() string {
 	member.Client, err = client.New(o.Trust, member.APIURL)
 	require.NoError(o.t, err)
 	o.Members = append(o.Members, member)
-	o.StartMember(len(o.Members) - 1)
-	o.t.Cleanup(func() { o.StopMember(len(o.Members) - 1) })
-	o.waitForReason(len(o.Members)-1, "not_a_member")
+	index := len(o.Members) - 1
+	o.StartMember(index)
+	o.t.Cleanup(func() { o.StopMember(index) })
+	o.waitForReason(index, "not_a_member")
 	return filepath.Join(directory, config.MemberFileName)
 }
 
 func TestReplaceMemberAndVerifyAcrossHandovers(t *testing.T) {
+	t.Parallel()
 	o := newMemberOperator(t, 4)
 	change := o.approveChange(3, "--join", o.startApplicant(), "--leave", "3", "--period", "120ms")
 	require.Contains(t, o.submitFiles(1, change[:3]...), "approvalCount=2, expected at least 3")
@@ -161,6 +163,7 @@ func TestReplaceMemberAndVerifyAcrossHandovers(t *testing.T) {
 }
 
 func TestReturnWithEmptyDiskAfterEveryKeyChanged(t *testing.T) {
+	t.Parallel()
 	o := newMemberOperator(t, 4)
 	o.StopMember(3)
 	for sequence := range uint32(2) {
@@ -177,6 +180,7 @@ func TestReturnWithEmptyDiskAfterEveryKeyChanged(t *testing.T) {
 }
 
 func TestRunningNodeVotesOnceItsKeyFileArrives(t *testing.T) {
+	t.Parallel()
 	o := newMemberOperator(t, 4)
 	keyFile := o.newPath()
 	o.submitFiles(0, o.signAsOwner(2, "rotate", "--key-file", keyFile))
@@ -186,6 +190,7 @@ func TestRunningNodeVotesOnceItsKeyFileArrives(t *testing.T) {
 }
 
 func TestMoveTwoNodesAtOnce(t *testing.T) {
+	t.Parallel()
 	o := newMemberOperator(t, 4)
 	for _, index := range []int{2, 3} {
 		o.StopMember(index)
@@ -210,6 +215,7 @@ func TestMoveTwoNodesAtOnce(t *testing.T) {
 }
 
 func TestAdmissionWaitsForJoinerAndSubmitReportsOutcome(t *testing.T) {
+	t.Parallel()
 	o := newMemberOperator(t, 4)
 	admission, periodChange := o.approveChange(3, "--join", o.startApplicant()), o.approveChange(3, "--period", "120ms")
 	o.StopMember(4)
@@ -230,6 +236,7 @@ func TestAdmissionWaitsForJoinerAndSubmitReportsOutcome(t *testing.T) {
 }
 
 func TestNodeOfRemovedMemberRefusesRequests(t *testing.T) {
+	t.Parallel()
 	o := newMemberOperator(t, 5)
 	rotation := o.signRotation(1)
 	o.submitFiles(0, append(o.approveChange(4, "--leave", "0"), "--wait")...)
@@ -240,6 +247,7 @@ func TestNodeOfRemovedMemberRefusesRequests(t *testing.T) {
 }
 
 func TestProposeAndApproveShowValuesAndRefuseUnworkableOnes(t *testing.T) {
+	t.Parallel()
 	o := newMemberOperator(t, 4)
 	path, unworkablePath := o.newPath(), o.newPath()
 	propose := []string{"members", "propose", "--node", o.Members[0].APIURL, "--out", path}

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
-	"github.com/stretchr/testify/assert"
 )
 
 func TestMain(m *testing.M) {
@@ -43,12 +42,5 @@ func expectExitStatus(script *testscript.TestScript, negated bool, arguments []s
 	}
 	if actual != expected {
 		script.Fatalf("exit status %d, expected %d", actual, expected)
-	}
-}
-
-func TestEveryCommandHasExample(t *testing.T) {
-	root := NewRootCommand()
-	for _, command := range append(root.Commands(), root) {
-		assert.Contains(t, command.Example, command.CommandPath())
 	}
 }
