@@ -214,6 +214,18 @@ func TestMoveTwoNodesAtOnce(t *testing.T) {
 	}
 }
 
+func TestPendingChangeBlocksAnother(t *testing.T) {
+	t.Parallel()
+	// A change blocks others only until it has missed a naming window, so the first one must outlast the test.
+	parameters := nodetest.GetParameters()
+	parameters.EpochLength = 1 << 14
+	o := &memberOperator{Cluster: nodetest.StartCluster(t, 4, parameters), t: t, directory: t.TempDir()}
+	admission, periodChange := o.approveChange(3, "--join", o.startApplicant()), o.approveChange(3, "--period", "120ms")
+	o.StopMember(4)
+	o.submitFiles(0, admission...)
+	require.Contains(t, o.submitFiles(1, periodChange...), "only one of the two can take effect")
+}
+
 func TestAdmissionWaitsForJoinerAndSubmitReportsOutcome(t *testing.T) {
 	t.Parallel()
 	o := newMemberOperator(t, 4)
@@ -221,7 +233,6 @@ func TestAdmissionWaitsForJoinerAndSubmitReportsOutcome(t *testing.T) {
 	o.StopMember(4)
 	o.StopMember(3)
 	o.submitFiles(0, admission...)
-	require.Contains(t, o.submitFiles(1, periodChange...), "only one of the two can take effect")
 	o.WaitForStatus(0, func(*document.Status) bool {
 		return strings.Contains(o.runCommand(0, "members", "list", "--node", o.Members[0].APIURL), "has not signed its readiness")
 	})
