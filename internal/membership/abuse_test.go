@@ -26,7 +26,7 @@ func TestDirectoryCostsAtMostOneSignatureCheckPerMember(t *testing.T) {
 		directory.Addresses = append(directory.Addresses, wire.MemberAddress{Member: 1, Record: m.network.Keys[1].SignAddress("moved.example:1", sequence+1)})
 	}
 	m.HandleLinkState(1, true)
-	m.askPeers(func(*peer) bool { return true })
+	m.directory.askPeers(func(*peer) bool { return true })
 	m.HandleMessage(1, directory)
 	require.Equal(t, 1, checker.addressCount)
 	require.True(t, m.isOffender(m.peers.getPeer(1)))

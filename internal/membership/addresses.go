@@ -34,15 +34,12 @@ func (address rankedAddress) isLater(other rankedAddress) bool {
 
 // addressBook holds the records that replace or extend those of the genesis.
 type addressBook struct {
+	*sharedState
 	records map[protocol.MemberID]rankedAddress
 	// digest is nil after a change.
 	digest *protocol.Hash
 	// graceEnd is 0 unless the previous member set's keys are accepted.
 	graceEnd time.Duration
-}
-
-func newAddressBook() addressBook {
-	return addressBook{records: make(map[protocol.MemberID]rankedAddress)}
 }
 
 func (book *addressBook) listRecords() []wire.MemberAddress {
@@ -60,35 +57,25 @@ func (book *addressBook) computeDigest() protocol.Hash {
 	return *book.digest
 }
 
-func (m *Manager) findAddress(id protocol.MemberID) (rankedAddress, bool) {
-	if held, isHeld := m.addresses.records[id]; isHeld || int64(id) >= int64(len(m.config.GenesisAddresses)) {
+func (book *addressBook) findAddress(id protocol.MemberID) (rankedAddress, bool) {
+	if held, isHeld := book.records[id]; isHeld || int64(id) >= int64(len(book.config.GenesisAddresses)) {
 		return held, isHeld
 	}
-	keySequence := m.config.Trust.GetGenesis().MemberSet.Members[id].KeySequence
-	return rankedAddress{wire.MemberAddress{Member: id, Record: m.config.GenesisAddresses[id]}, keySequence}, true
+	keySequence := book.config.Trust.GetGenesis().MemberSet.Members[id].KeySequence
+	return rankedAddress{wire.MemberAddress{Member: id, Record: book.config.GenesisAddresses[id]}, keySequence}, true
 }
 
-// GetAddress returns the latest known address of member id, or "".
-func (m *Manager) GetAddress(id protocol.MemberID) string {
-	held, _ := m.findAddress(id)
+func (book *addressBook) getAddress(id protocol.MemberID) string {
+	held, _ := book.findAddress(id)
 	return held.Record.Address
 }
 
-// findMember returns member id of the current set or, if it is about to join, of the named one.
-func (m *Manager) findMember(id protocol.MemberID) *protocol.Member {
-	member := m.verifier.MemberSet.FindMember(id)
-	if named := m.GetNamedSet(); member == nil && named != nil {
-		return named.MemberSet.FindMember(id)
-	}
-	return member
-}
-
 // rankAddress reports whether address is for a present or past key of a member, and later than the record held.
-func (m *Manager) rankAddress(address *wire.MemberAddress) (ranked rankedAddress, isNew bool) {
-	held, isHeld := m.findAddress(address.Member)
-	member := m.findMember(address.Member)
+func (book *addressBook) rankAddress(address *wire.MemberAddress) (ranked rankedAddress, isNew bool) {
+	held, isHeld := book.findAddress(address.Member)
+	member := book.findMember(address.Member)
 	if member != nil && member.IdentityKey != address.Record.IdentityKey {
-		member = m.findPastRecord(address.Member, address.Record.IdentityKey, held.keySequence)
+		member = book.findPastRecord(address.Member, address.Record.IdentityKey, held.keySequence)
 	}
 	if member == nil {
 		return rankedAddress{}, false
@@ -98,8 +85,8 @@ func (m *Manager) rankAddress(address *wire.MemberAddress) (ranked rankedAddress
 }
 
 // findPastRecord returns the latest record of member id that has identityKey, or nil. It searches back to minKeySequence.
-func (m *Manager) findPastRecord(id protocol.MemberID, identityKey protocol.PublicKey, minKeySequence uint32) *protocol.Member {
-	for _, handover := range slices.Backward(m.config.Trust.ListHandovers()[:m.verifier.MemberSet.Number]) {
+func (book *addressBook) findPastRecord(id protocol.MemberID, identityKey protocol.PublicKey, minKeySequence uint32) *protocol.Member {
+	for _, handover := range slices.Backward(book.config.Trust.ListHandovers()[:book.verifier.MemberSet.Number]) {
 		for index := range handover.Update.Updated {
 			switch member := &handover.Update.Updated[index]; {
 			case member.ID != id:
@@ -110,46 +97,45 @@ func (m *Manager) findPastRecord(id protocol.MemberID, identityKey protocol.Publ
 			}
 		}
 	}
-	if member := m.config.Trust.GetVerifier(0).MemberSet.FindMember(id); member != nil && member.IdentityKey == identityKey {
+	if member := book.config.Trust.GetVerifier(0).MemberSet.FindMember(id); member != nil && member.IdentityKey == identityKey {
 		return member
 	}
 	return nil
 }
 
 // addAddress verifies and keeps address if it is new.
-func (m *Manager) addAddress(address *wire.MemberAddress) error {
-	ranked, isNew := m.rankAddress(address)
+func (book *addressBook) addAddress(address *wire.MemberAddress) error {
+	ranked, isNew := book.rankAddress(address)
 	if !isNew {
 		return nil
 	}
-	if err := m.config.Checker.VerifyAddress(&address.Record); err != nil {
+	if err := book.config.Checker.VerifyAddress(&address.Record); err != nil {
 		return err
 	}
-	m.actions.ArePeersChanged = m.actions.ArePeersChanged || address.Record.Address != m.GetAddress(address.Member)
-	m.addresses.records[address.Member], m.addresses.digest, m.isStateDirty = ranked, nil, true
+	book.actions.ArePeersChanged = book.actions.ArePeersChanged || address.Record.Address != book.getAddress(address.Member)
+	book.records[address.Member], book.digest, book.isStateDirty = ranked, nil, true
 	return nil
 }
 
 // sendAddresses tells a new link this member's record, and its own, which it lacks after losing its disk.
-func (m *Manager) sendAddresses(receiver protocol.MemberID) {
-	for _, id := range []protocol.MemberID{m.config.Self, receiver} {
-		if held, isHeld := m.addresses.records[id]; isHeld {
-			m.actions.sendMessage(&held.MemberAddress, receiver)
+func (book *addressBook) sendAddresses(receiver protocol.MemberID) {
+	for _, id := range []protocol.MemberID{book.config.Self, receiver} {
+		if held, isHeld := book.records[id]; isHeld {
+			book.actions.sendMessage(&held.MemberAddress, receiver)
 		}
 	}
 }
 
-// RefreshOwnAddress signs a record if the latest has another address or a retired key.
-func (m *Manager) RefreshOwnAddress() {
-	member := m.findMember(m.config.Self)
-	held, _ := m.findAddress(m.config.Self)
-	if member == nil || held.Record.Address == m.config.AdvertisedAddress && held.keySequence == member.KeySequence {
+func (book *addressBook) refreshOwnAddress() {
+	member := book.findMember(book.config.Self)
+	held, _ := book.findAddress(book.config.Self)
+	if member == nil || held.Record.Address == book.config.AdvertisedAddress && held.keySequence == member.KeySequence {
 		return
 	}
 	// The clock keeps the sequence ahead of records that a lost disk held.
-	record, hasKey := m.config.SignAddress(member.IdentityKey, max(held.Record.Sequence+1, uint64(max(0, m.now.GetUnixMillis()))))
-	if address := (&wire.MemberAddress{Member: member.ID, Record: record}); hasKey && m.addAddress(address) == nil && m.addresses.records[member.ID].Record == record {
-		m.actions.sendMessage(address, m.peers.listLinked(nil)...)
+	record, hasKey := book.config.SignAddress(member.IdentityKey, max(held.Record.Sequence+1, uint64(max(0, book.now.GetUnixMillis()))))
+	if address := (&wire.MemberAddress{Member: member.ID, Record: record}); hasKey && book.addAddress(address) == nil && book.records[member.ID].Record == record {
+		book.actions.sendMessage(address, book.peers.listLinked(nil)...)
 	}
 }
 
@@ -157,45 +143,45 @@ func (m *Manager) RefreshOwnAddress() {
 func (m *Manager) RestartRepair() { m.directory.repairInterval = 0 }
 
 // adoptNamedSet admits the keys and addresses of the named set ahead of its handover.
-func (m *Manager) adoptNamedSet() {
-	named := m.getNamedCandidate()
+func (book *addressBook) adoptNamedSet() {
+	named := book.getNamedCandidate()
 	if named == nil {
 		return
 	}
 	if change := named.requests.Change; change != nil {
 		for index, applicant := range change.Joining {
 			// The change's verification covered the record.
-			_ = m.addAddress(&wire.MemberAddress{Member: m.verifier.MemberSet.NextMemberID + protocol.MemberID(index), Record: applicant.AddressRecord})
+			_ = book.addAddress(&wire.MemberAddress{Member: book.verifier.MemberSet.NextMemberID + protocol.MemberID(index), Record: applicant.AddressRecord})
 		}
 	}
-	m.actions.ArePeersChanged = true
+	book.actions.ArePeersChanged = true
 }
 
-func (m *Manager) startGracePeriod() {
-	m.addresses.graceEnd, m.addresses.digest = 0, nil
-	maps.DeleteFunc(m.addresses.records, func(id protocol.MemberID, _ rankedAddress) bool { return m.findMember(id) == nil })
-	if start := m.config.Trust.GetTerm(m.verifier).Start; start != nil {
-		age := time.UnixMilli(m.now.GetUnixMillis()).Sub(time.UnixMilli(start.Certificate.Header.TimeUnixMillis))
-		if remaining := m.scalePeriod(gracePeriodCount) - max(0, age); remaining > 0 {
-			m.addresses.graceEnd = m.now.Monotonic + remaining
+func (book *addressBook) startGracePeriod() {
+	book.graceEnd, book.digest = 0, nil
+	maps.DeleteFunc(book.records, func(id protocol.MemberID, _ rankedAddress) bool { return book.findMember(id) == nil })
+	if start := book.config.Trust.GetTerm(book.verifier).Start; start != nil {
+		age := time.UnixMilli(book.now.GetUnixMillis()).Sub(time.UnixMilli(start.Certificate.Header.TimeUnixMillis))
+		if remaining := book.scalePeriod(gracePeriodCount) - max(0, age); remaining > 0 {
+			book.graceEnd = book.now.Monotonic + remaining
 		}
 	}
 }
 
-// ListPeers returns the keys of the current member set, of the named one, and for
+// listPeers returns the keys of the current member set, of the named one, and for
 // a short time those of the previous one. A member that has left gets only the last.
-func (m *Manager) ListPeers() (peers []Peer) {
+func (book *addressBook) listPeers() (peers []Peer) {
 	var verifiers []*protocol.Verifier
-	if !m.HasLeft() {
-		verifiers = append(verifiers, m.verifier, m.GetNamedSet())
+	if !book.HasLeft() {
+		verifiers = append(verifiers, book.verifier, book.GetNamedSet())
 	}
-	if m.addresses.graceEnd != 0 {
-		verifiers = append(verifiers, m.config.Trust.GetVerifier(m.verifier.MemberSet.Number-1))
+	if book.graceEnd != 0 {
+		verifiers = append(verifiers, book.config.Trust.GetVerifier(book.verifier.MemberSet.Number-1))
 	}
 	isListed := make(map[Peer]bool)
 	for _, verifier := range slices.DeleteFunc(verifiers, func(verifier *protocol.Verifier) bool { return verifier == nil }) {
 		for _, member := range verifier.MemberSet.Members {
-			if entry := (Peer{member.ID, member.IdentityKey, m.GetAddress(member.ID)}); !isListed[entry] {
+			if entry := (Peer{member.ID, member.IdentityKey, book.getAddress(member.ID)}); !isListed[entry] {
 				isListed[entry], peers = true, append(peers, entry)
 			}
 		}

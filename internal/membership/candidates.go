@@ -66,12 +66,12 @@ func buildCandidate(verifier *protocol.Verifier, selected selection, windowStart
 }
 
 // storePooledCandidate returns the stored candidate of the pooled requests, or nil.
-func (m *Manager) storePooledCandidate() *candidate {
-	selected := m.pool.selectRequests(&m.readiness, nil, 0)
-	if m.hasSaveFailed || selected.isEmpty() || selected.change == nil && m.isAwaitingReadiness() {
+func (n *negotiator) storePooledCandidate() *candidate {
+	selected := n.pool.selectRequests(&n.readiness, nil, 0)
+	if n.hasSaveFailed || selected.isEmpty() || selected.change == nil && n.isAwaitingReadiness() {
 		return nil
 	}
-	if built, err := buildCandidate(m.verifier, selected, m.window.start); err == nil && m.storeCandidate(built.attachReadiness(&m.readiness)) {
+	if built, err := buildCandidate(n.verifier, selected, n.window.start); err == nil && n.storeCandidate(built.attachReadiness(&n.readiness)) {
 		return built
 	}
 	return nil
@@ -79,8 +79,8 @@ func (m *Manager) storePooledCandidate() *candidate {
 
 // planCandidate returns the steps that verify requests and pass their candidate to
 // accept. It fails at once, before any signature, unless they produce the set with the given hash.
-func (m *Manager) planCandidate(requests *wire.SetRequests, hash protocol.Hash, windowStart uint64, accept func(*candidate)) (steps []step, err error) {
-	set, err := buildNextSet(m.verifier, requests)
+func (n *negotiator) planCandidate(requests *wire.SetRequests, hash protocol.Hash, windowStart uint64, accept func(*candidate)) (steps []step, err error) {
+	set, err := buildNextSet(n.verifier, requests)
 	if err != nil {
 		return nil, err
 	}
@@ -89,24 +89,24 @@ func (m *Manager) planCandidate(requests *wire.SetRequests, hash protocol.Hash, 
 	}
 	selected := selection{rotations: make([]*verifiedRotation, len(requests.Rotations))}
 	if requests.Change != nil {
-		if err := m.verifier.CheckApprovers(requests.Change.Approvals); err != nil {
+		if err := n.verifier.CheckApprovers(requests.Change.Approvals); err != nil {
 			return nil, err
 		}
-		selected.change, steps = m.planChange(requests.Change)
+		selected.change, steps = n.planChange(requests.Change)
 	}
 	for index := range requests.Rotations {
 		rotation := &requests.Rotations[index]
-		if held := m.pool.rotations[rotation.Member]; held != nil && *held.Rotation == *rotation {
+		if held := n.pool.rotations[rotation.Member]; held != nil && *held.Rotation == *rotation {
 			selected.rotations[index] = held
 			continue
 		}
 		steps = append(steps, step{recordCost, func() (err error) {
-			selected.rotations[index], err = m.pool.verifyRotation(rotation)
+			selected.rotations[index], err = n.pool.verifyRotation(rotation)
 			return err
 		}})
 	}
 	return append(steps, step{buildCost, func() error {
-		built, err := buildCandidate(m.verifier, selected, windowStart)
+		built, err := buildCandidate(n.verifier, selected, windowStart)
 		if err == nil {
 			accept(built)
 		}
@@ -123,19 +123,19 @@ func (candidates candidateList) findCandidate(hash protocol.Hash) *candidate {
 
 // storeCandidate reports whether added is durable. Only then may this member vote
 // to name it: a named set that nobody holds would stop the cluster permanently.
-func (m *Manager) storeCandidate(added *candidate) bool {
-	isNamed := m.named != nil && m.named.Header.NextMemberSetHash == added.MemberSetHash
-	if m.named != nil && !isNamed {
+func (n *negotiator) storeCandidate(added *candidate) bool {
+	isNamed := n.named != nil && n.named.Header.NextMemberSetHash == added.MemberSetHash
+	if n.named != nil && !isNamed {
 		return false
 	}
-	previous := m.candidates
-	m.candidates = append(slices.DeleteFunc(slices.Clone(previous), func(held *candidate) bool { return held.MemberSetHash == added.MemberSetHash }), added)
-	m.adoptNamedSet()
-	if m.saveState() != nil && !isNamed {
-		m.candidates = previous
+	previous := n.candidates
+	n.candidates = append(slices.DeleteFunc(slices.Clone(previous), func(held *candidate) bool { return held.MemberSetHash == added.MemberSetHash }), added)
+	n.addresses.adoptNamedSet()
+	if n.saveState() != nil && !isNamed {
+		n.candidates = previous
 		return false
 	}
-	m.actions.AreSetsChanged = true
+	n.actions.AreSetsChanged = true
 	return true
 }
 
@@ -144,7 +144,7 @@ func (m *Manager) ListCandidates() []consensus.Candidate {
 	candidates := make([]consensus.Candidate, len(m.candidates))
 	for index, held := range m.candidates {
 		candidates[index] = consensus.Candidate{Verifier: held.Verifier, ExpiryUnixMillis: held.getExpiry()}
-		candidates[index].IsDisseminated = m.ownOffer != nil && m.ownOffer.isDisseminated && m.ownOffer.MemberSetHash == held.MemberSetHash
+		candidates[index].IsDisseminated = m.negotiator.ownOffer != nil && m.negotiator.ownOffer.isDisseminated && m.negotiator.ownOffer.MemberSetHash == held.MemberSetHash
 	}
 	return candidates
 }

@@ -30,10 +30,10 @@ type testCluster struct {
 
 func newTestCluster(t *testing.T, silentCount int) *testCluster {
 	first := newTestManagerWithEpoch(0, 160)
-	first.updateWindow()
+	first.negotiator.updateWindow()
 	c := &testCluster{Network: first.network, t: t, chain: first.network.BuildChain(41, nil)}
 	for offset := range protocol.MemberID(7) {
-		id := (first.window.namer + offset) % 7
+		id := (first.negotiator.window.namer + offset) % 7
 		if len(c.running) == 7-silentCount {
 			c.silent = append(c.silent, id)
 			continue
@@ -51,8 +51,8 @@ func (c *testCluster) deliverMessages() {
 	for isActive := true; isActive; {
 		isActive = false
 		for _, sender := range c.running {
-			sender.updateWindow()
-			sender.window.isForwarded = true // No test depends on a random forwarder.
+			sender.negotiator.updateWindow()
+			sender.negotiator.window.isForwarded = true // No test depends on a random forwarder.
 			actions := sender.AdvanceState()
 			for _, keys := range c.joiners[:min(len(c.joiners), len(actions.ReadinessQueries))] {
 				sender.HandleReadinessResponse(sender.signReadiness(keys))
@@ -166,7 +166,7 @@ func TestRefuseOfferThatOmitsDueRequest(t *testing.T) {
 		voter := c.running[0]
 		switch name {
 		case "late rotation":
-			voter.updateWindow()
+			voter.negotiator.updateWindow()
 			fallthrough
 		case "rotation":
 			require.NoError(t, voter.SubmitRequests(c.signRotation(voter.config.Self, 1, 1)))
@@ -211,7 +211,7 @@ func TestReadinessCountsOnlyIfValidAndOfThisEpoch(t *testing.T) {
 	forged.Signatures[0].Signature[0]++
 	m.HandleMessage(1, stale)
 	m.HandleMessage(2, forged)
-	require.Empty(t, m.readiness.signatures)
+	require.Empty(t, m.negotiator.readiness.signatures)
 	require.False(t, m.config.Offenders.ContainsMember(m.now.Monotonic, 1))
 	require.True(t, m.config.Offenders.ContainsMember(m.now.Monotonic, 2))
 }

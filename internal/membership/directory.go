@@ -32,7 +32,10 @@ type Query struct {
 	Request *wire.DirectoryRequest
 }
 
-type directoryState struct {
+// directoryRequester asks peers for the handovers, named set and addresses that this node lacks.
+type directoryRequester struct {
+	*sharedState
+	addresses *addressBook
 	hasClaims bool
 	nextAskAt time.Duration
 	// repairInterval is 0 while every member is linked.
@@ -50,74 +53,68 @@ func (m *Manager) HandleClaim(from protocol.MemberID, setNumber uint32) {
 	}
 }
 
-// isAwaitingSet reports whether the engine has stopped at a handover to a set that this node lacks.
-func (m *Manager) isAwaitingSet() bool {
-	return m.head.Header.MemberSetHash == m.verifier.MemberSetHash && m.verifier.IsHandover(&m.head.Header) && m.getNamedCandidate() == nil
-}
-
-func (m *Manager) advanceDirectory() {
-	if m.HasLeft() {
+func (r *directoryRequester) advanceDirectory() {
+	if r.HasLeft() {
 		return
 	}
-	state := &m.directory
-	isNamedSetMissing := m.named != nil && m.getNamedCandidate() == nil && !state.isVerifyingNamed
-	if (state.hasClaims || isNamedSetMissing) && m.hasReached(state.nextAskAt) {
-		state.hasClaims, state.nextAskAt = false, m.scheduleAfter(askInterval)
-		m.askPeers(func(entry *peer) bool { return isNamedSetMissing || entry.claimedSet > m.verifier.MemberSet.Number })
+	isNamedSetMissing := r.named != nil && r.getNamedCandidate() == nil && !r.isVerifyingNamed
+	if (r.hasClaims || isNamedSetMissing) && r.hasReached(r.nextAskAt) {
+		r.hasClaims, r.nextAskAt = false, r.scheduleAfter(askInterval)
+		r.askPeers(func(entry *peer) bool { return isNamedSetMissing || entry.claimedSet > r.verifier.MemberSet.Number })
 	}
-	m.advanceRepair()
+	r.advanceRepair()
 }
 
 // advanceRepair looks for members that have moved or have new keys. Without a
 // quorum of links this node may be the one whose keys the others refuse, so it
 // also queries without a link.
-func (m *Manager) advanceRepair() {
-	state, members := &m.directory, m.verifier.MemberSet.Members
+func (r *directoryRequester) advanceRepair() {
+	members := r.verifier.MemberSet.Members
 	var unlinked []protocol.MemberID
 	for _, member := range members {
-		if entry := m.peers[member.ID]; member.ID != m.config.Self && (entry == nil || !entry.isLinked) {
+		if entry := r.peers[member.ID]; member.ID != r.config.Self && (entry == nil || !entry.isLinked) {
 			unlinked = append(unlinked, member.ID)
 		}
 	}
 	if len(unlinked) == 0 {
-		state.repairInterval, state.discovery = 0, discovery{}
+		r.repairInterval, r.discovery = 0, discovery{}
 		return
 	}
-	if state.repairInterval == 0 {
-		state.repairInterval, state.nextRepairAt = minRepairInterval, m.now.Monotonic+m.scalePeriod(minRepairInterval)
+	if r.repairInterval == 0 {
+		r.repairInterval, r.nextRepairAt = minRepairInterval, r.now.Monotonic+r.scalePeriod(minRepairInterval)
 	}
-	if !m.hasReached(state.nextRepairAt) {
+	if !r.hasReached(r.nextRepairAt) {
 		return
 	}
-	hasQuorum := len(members)-len(unlinked) >= m.verifier.QuorumSize
-	if state.repairInterval = min(2*state.repairInterval, maxRepairInterval); m.config.Self == NoMember || !hasQuorum && state.discovery.isSearching() {
-		state.repairInterval = min(state.repairInterval, maxJoinInterval)
+	hasQuorum := len(members)-len(unlinked) >= r.verifier.QuorumSize
+	if r.repairInterval = min(2*r.repairInterval, maxRepairInterval); r.config.Self == NoMember || !hasQuorum && r.discovery.isSearching() {
+		r.repairInterval = min(r.repairInterval, maxJoinInterval)
 	}
-	state.repairedAt, state.nextRepairAt = m.now.Monotonic, m.scheduleAfter(state.repairInterval)
-	m.askPeers(func(*peer) bool { return true })
+	r.repairedAt, r.nextRepairAt = r.now.Monotonic, r.scheduleAfter(r.repairInterval)
+	r.askPeers(func(*peer) bool { return true })
 	if hasQuorum {
-		state.discovery = discovery{}
+		r.discovery = discovery{}
 		return
 	}
-	for _, address := range state.discovery.selectAddresses(m.config.Random, m.config.BootstrapAddresses, unlinked, m.GetAddress) {
-		m.sendQuery(address)
+	for _, address := range r.discovery.selectAddresses(r.config.Random, r.config.BootstrapAddresses, unlinked, r.addresses.getAddress) {
+		r.sendQuery(address)
 	}
 }
 
-func (m *Manager) sendQuery(address string) {
-	m.actions.Queries = append(m.actions.Queries, Query{Address: address, Request: m.buildRequest()})
+func (r *directoryRequester) sendQuery(address string) {
+	r.actions.Queries = append(r.actions.Queries, Query{Address: address, Request: r.buildRequest()})
 }
 
-func (m *Manager) buildRequest() *wire.DirectoryRequest {
-	return &wire.DirectoryRequest{SetNumber: m.verifier.MemberSet.Number, HasNamedSet: m.getNamedCandidate() != nil, AddressDigest: m.addresses.computeDigest()}
+func (r *directoryRequester) buildRequest() *wire.DirectoryRequest {
+	return &wire.DirectoryRequest{SetNumber: r.verifier.MemberSet.Number, HasNamedSet: r.getNamedCandidate() != nil, AddressDigest: r.addresses.computeDigest()}
 }
 
-func (m *Manager) askPeers(isEligible func(*peer) bool) {
-	asked := drawSample(m.config.Random, m.peers.listLinked(func(entry *peer) bool { return !m.isOffender(entry) && isEligible(entry) }), askedPeerCount)
+func (r *directoryRequester) askPeers(isEligible func(*peer) bool) {
+	asked := drawSample(r.config.Random, r.peers.listLinked(func(entry *peer) bool { return !r.isOffender(entry) && isEligible(entry) }), askedPeerCount)
 	for _, id := range asked {
-		m.peers[id].isAsked, m.peers[id].claimedSet = true, 0
+		r.peers[id].isAsked, r.peers[id].claimedSet = true, 0
 	}
-	m.actions.sendMessage(m.buildRequest(), asked...)
+	r.actions.sendMessage(r.buildRequest(), asked...)
 }
 
 // BuildDirectory returns what the sender of request lacks.
@@ -144,7 +141,7 @@ func (m *Manager) HandleQueryResponse(address string, directory *wire.Directory)
 	m.applyDirectory(&peer{id: NoMember}, directory)
 	hasNextPage := m.verifier != previous && directory.HasMore
 	if m.directory.discovery.recordResponse(address, hasNextPage); hasNextPage {
-		m.sendQuery(address)
+		m.directory.sendQuery(address)
 	}
 }
 
@@ -164,7 +161,7 @@ func (m *Manager) applyDirectory(sender *peer, directory *wire.Directory) {
 		err = m.applyNamedSet(sender, directory.Named)
 	}
 	if err == nil {
-		err = applyAddresses(directory.Addresses, m.addAddress)
+		err = applyAddresses(directory.Addresses, m.addresses.addAddress)
 	}
 	if err != nil {
 		m.markOffender(sender)
@@ -216,7 +213,7 @@ func (m *Manager) applyNamedSet(sender *peer, named *wire.NamedSet) error {
 	if err := m.applyNamedCertificate(&named.Certificate); err != nil || m.named == nil || m.getNamedCandidate() != nil || m.directory.isVerifyingNamed {
 		return err
 	}
-	steps, err := m.planCandidate(&named.Requests, m.named.Header.NextMemberSetHash, m.named.Header.EpochStart, func(built *candidate) { m.storeCandidate(built) })
+	steps, err := m.negotiator.planCandidate(&named.Requests, m.named.Header.NextMemberSetHash, m.named.Header.EpochStart, func(built *candidate) { m.negotiator.storeCandidate(built) })
 	if err == nil {
 		m.directory.isVerifyingNamed = true
 		m.work.urgent = append(m.work.urgent, &job{sender: sender, steps: steps, onEnd: func() { m.directory.isVerifyingNamed = false }})

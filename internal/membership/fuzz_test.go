@@ -46,8 +46,8 @@ func FuzzMessageAndState(f *testing.F) {
 		config.Trust = protocol.NewTrustStoreWithVerifier(network.Genesis, network.Verifier)
 		m := &testManager{Manager: New(config, template.now, encoded)}
 		if message, err := wire.Decode(encoded); err == nil {
-			m.updateWindow()
-			sender := m.window.namer
+			m.negotiator.updateWindow()
+			sender := m.negotiator.window.namer
 			m.HandleLinkState(sender, true)
 			m.HandleMessage(sender, &offer)
 			m.advanceSlot()

@@ -24,7 +24,6 @@ import (
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/wire"
 )
@@ -100,29 +99,11 @@ type peerTable map[protocol.MemberID]*peer
 
 // Manager is one node's state machine. It is not safe for concurrent use.
 type Manager struct {
-	config    Config
-	now       consensus.Instant
-	startedAt time.Duration
-	// verifier is that of the latest trusted member set.
-	verifier *protocol.Verifier
-	// head is the engine's latest certificate, or the genesis header.
-	head *protocol.LeaderCertificate
-	// named is a certificate of verifier's set that names the next set, or nil.
-	named *protocol.LeaderCertificate
-
-	peers      peerTable
-	pool       pool
-	candidates candidateList
-	readiness  readinessTable
-	notices    noticeList
-	window     window
-	ownOffer   *ownOffer
-	addresses  addressBook
-	directory  directoryState
-	work       workQueue
-
-	isStateDirty, hasSaveFailed bool
-	actions                     Actions
+	*sharedState
+	startedAt  time.Duration
+	addresses  *addressBook
+	directory  directoryRequester
+	negotiator negotiator
 }
 
 // New returns a manager that continues from state, a value of Config.SaveState, or nil.
@@ -134,10 +115,15 @@ func New(config Config, now consensus.Instant, state []byte) *Manager {
 	if config.Offenders == nil {
 		config.Offenders = new(admission.Offenders)
 	}
+	shared := &sharedState{
+		config: config, now: now, peers: make(peerTable), actions: Actions{Deadline: NoDeadline},
+		head: &protocol.LeaderCertificate{Header: *config.Trust.GetVerifier(0).BuildGenesisHeader()},
+	}
+	addresses := &addressBook{sharedState: shared, records: make(map[protocol.MemberID]rankedAddress)}
 	m := &Manager{
-		config: config, now: now, startedAt: now.Monotonic, peers: make(peerTable), pool: newPool(config.Checker), addresses: newAddressBook(),
-		head:    &protocol.LeaderCertificate{Header: *config.Trust.GetVerifier(0).BuildGenesisHeader()},
-		actions: Actions{Deadline: NoDeadline},
+		sharedState: shared, startedAt: now.Monotonic, addresses: addresses,
+		directory:  directoryRequester{sharedState: shared, addresses: addresses},
+		negotiator: negotiator{sharedState: shared, addresses: addresses, pool: newPool(config.Checker)},
 	}
 	m.work.onInvalid = m.markOffender
 	m.followTrustStore()
@@ -166,35 +152,19 @@ func (m *Manager) followTrustStore() {
 		return
 	}
 	m.isStateDirty = m.verifier != nil
-	m.verifier, m.named, m.candidates, m.ownOffer, m.window, m.work.urgent = latest, nil, nil, nil, window{}, nil
-	m.directory.isVerifyingNamed, m.readiness = false, readinessTable{}
-	m.pool.setVerifier(latest)
-	m.prunePool()
-	m.startGracePeriod()
+	m.verifier, m.named, m.candidates, m.negotiator.ownOffer, m.negotiator.window, m.work.urgent = latest, nil, nil, nil, window{}, nil
+	m.directory.isVerifyingNamed, m.negotiator.readiness = false, readinessTable{}
+	m.negotiator.pool.setVerifier(latest)
+	m.negotiator.prunePool()
+	m.addresses.startGracePeriod()
 	m.actions.AreSetsChanged, m.actions.ArePeersChanged = true, true
 }
 
 func (m *Manager) setNamed(certificate *protocol.LeaderCertificate) {
 	m.named, m.isStateDirty = certificate, true
-	m.closeWindow()
+	m.negotiator.closeWindow()
 	m.candidates = slices.DeleteFunc(m.candidates, func(held *candidate) bool { return held.MemberSetHash != certificate.Header.NextMemberSetHash })
-	m.adoptNamedSet()
-}
-
-// getNamedCandidate returns the set that a certified header names as the next, if this node holds it.
-func (m *Manager) getNamedCandidate() *candidate {
-	if m.named == nil {
-		return nil
-	}
-	return m.candidates.findCandidate(m.named.Header.NextMemberSetHash)
-}
-
-// GetNamedSet returns the verifier of the set that takes office at the end of this epoch, or nil.
-func (m *Manager) GetNamedSet() *protocol.Verifier {
-	if named := m.getNamedCandidate(); named != nil {
-		return named.Verifier
-	}
-	return nil
+	m.addresses.adoptNamedSet()
 }
 
 // HandleMessage processes a membership message that the link has authenticated as sent by from.
@@ -205,13 +175,13 @@ func (m *Manager) HandleMessage(from protocol.MemberID, body wire.Body) {
 	}
 	switch body := body.(type) {
 	case *wire.SetRequests:
-		m.handleRequests(sender, body)
+		m.negotiator.handleRequests(sender, body)
 	case *wire.SetOffer:
-		m.handleOffer(sender, body)
+		m.negotiator.handleOffer(sender, body)
 	case *wire.MemberAddress:
-		m.work.queueBackgroundJob(&job{sender: sender, steps: []step{{signatureCost, func() error { return m.addAddress(body) }}}})
+		m.work.queueBackgroundJob(&job{sender: sender, steps: []step{{signatureCost, func() error { return m.addresses.addAddress(body) }}}})
 	case *wire.SetReadiness:
-		m.handleReadiness(sender, body)
+		m.negotiator.handleReadiness(sender, body)
 	case *wire.DirectoryRequest:
 		m.serveResponse(sender, func() []wire.Body { return []wire.Body{m.BuildDirectory(body)} })
 	case *wire.Directory:
@@ -226,14 +196,23 @@ func (m *Manager) HandleMessage(from protocol.MemberID, body wire.Body) {
 func (m *Manager) HandleLinkState(id protocol.MemberID, isLinked bool) {
 	entry := m.peers.getPeer(id)
 	if isLinked && !entry.isLinked {
-		m.sendAddresses(id)
-		if m.readiness.own != nil {
-			m.actions.sendMessage(m.readiness.own, id)
+		m.addresses.sendAddresses(id)
+		if m.negotiator.readiness.own != nil {
+			m.actions.sendMessage(m.negotiator.readiness.own, id)
 		}
-		m.window.isForwarded = m.window.isForwarded && id != m.window.namer
+		m.negotiator.window.isForwarded = m.negotiator.window.isForwarded && id != m.negotiator.window.namer
 	}
 	entry.isLinked = isLinked
 }
+
+// GetAddress returns the latest known address of member id, or "".
+func (m *Manager) GetAddress(id protocol.MemberID) string { return m.addresses.getAddress(id) }
+
+// RefreshOwnAddress signs a record if the latest has another address or a retired key.
+func (m *Manager) RefreshOwnAddress() { m.addresses.refreshOwnAddress() }
+
+// ListPeers returns the identity keys that the transport must accept, with their members' addresses.
+func (m *Manager) ListPeers() []Peer { return m.addresses.listPeers() }
 
 // AdvanceState does the work that is due, and returns the actions since the previous
 // call. Each call follows a SetHead, which supplies the time.
@@ -241,12 +220,12 @@ func (m *Manager) AdvanceState() Actions {
 	if m.hasBackgroundWork() {
 		m.runBackgroundWork()
 	}
-	m.advanceDirectory()
+	m.directory.advanceDirectory()
 	if m.addresses.graceEnd != 0 && m.hasReached(m.addresses.graceEnd) {
 		m.addresses.graceEnd, m.actions.ArePeersChanged = 0, true
 	}
 	actions := m.actions
-	actions.Notices, m.notices.unlogged, m.actions = m.notices.unlogged, nil, Actions{Deadline: NoDeadline}
+	actions.Notices, m.negotiator.notices.unlogged, m.actions = m.negotiator.notices.unlogged, nil, Actions{Deadline: NoDeadline}
 	return actions
 }
 
@@ -256,21 +235,21 @@ func (m *Manager) runBackgroundWork() {
 		m.work.cost, m.work.periodEnd = 0, m.now.Monotonic+m.scalePeriod(1)
 	}
 	// A named change takes effect even if it expires before its handover.
-	if m.named == nil && len(m.pool.changes) > 0 && m.pool.changes[0].ExpiryUnixMillis <= m.head.Header.TimeUnixMillis {
-		m.prunePool()
+	if m.named == nil && len(m.negotiator.pool.changes) > 0 && m.negotiator.pool.changes[0].ExpiryUnixMillis <= m.head.Header.TimeUnixMillis {
+		m.negotiator.prunePool()
 	}
 	if m.config.Self == NoMember || m.isAwaitingSet() {
 		m.work.runUrgentJobs(math.MaxInt64)
 	}
 	m.work.runUrgentJobs(m.scalePeriod(urgentBudget))
-	if m.updateWindow(); m.window.start != 0 && m.window.namer == m.config.Self {
+	if m.negotiator.updateWindow(); m.negotiator.window.start != 0 && m.negotiator.window.namer == m.config.Self {
 		m.work.runBackgroundJobs(m.scalePeriod(namerBudget))
 	}
 	m.work.runBackgroundJobs(m.scalePeriod(backgroundBudget))
-	m.advanceWindow()
+	m.negotiator.advanceWindow()
 	m.RefreshOwnAddress()
 	if m.isStateDirty && isNewPeriod {
-		_ = m.saveState() // It stays dirty after a failure.
+		_ = m.negotiator.saveState() // It stays dirty after a failure.
 	}
 	if m.hasBackgroundWork() {
 		m.hasReached(m.work.periodEnd)
@@ -278,13 +257,8 @@ func (m *Manager) runBackgroundWork() {
 }
 
 func (m *Manager) hasBackgroundWork() bool {
-	hasRequests := len(m.pool.rotations)+len(m.pool.changes)+len(m.candidates) > 0 || m.readiness.isRequested
+	hasRequests := len(m.negotiator.pool.rotations)+len(m.negotiator.pool.changes)+len(m.candidates) > 0 || m.negotiator.readiness.isRequested
 	return m.isStateDirty || len(m.work.urgent)+len(m.work.senders) > 0 || hasRequests && m.named == nil && !m.HasLeft()
-}
-
-// HasLeft reports whether this node's member was removed.
-func (m *Manager) HasLeft() bool {
-	return m.config.Self < m.verifier.MemberSet.NextMemberID && m.verifier.MemberSet.FindMember(m.config.Self) == nil
 }
 
 func (peers peerTable) getPeer(id protocol.MemberID) *peer {
@@ -301,50 +275,10 @@ func (peers peerTable) listLinked(isIncluded func(*peer) bool) []protocol.Member
 	})
 }
 
-func (m *Manager) isOffender(entry *peer) bool {
-	return m.config.Offenders.ContainsMember(m.now.Monotonic, entry.id)
-}
-
-func (m *Manager) markOffender(entry *peer) {
-	if entry.jobs, entry.jobCost = nil, 0; entry.id != NoMember {
-		m.config.Offenders.AddMember(m.now.Monotonic, entry.id)
-	}
-}
-
 func (actions *Actions) sendMessage(body wire.Body, recipients ...protocol.MemberID) {
 	if len(recipients) > 0 {
 		actions.Sends = append(actions.Sends, consensus.Send{To: recipients, Message: &wire.Message{Body: body}})
 	}
-}
-
-// serveResponse sends the result of buildBodies unless recipient is over a period ahead of its budget.
-func (m *Manager) serveResponse(recipient *peer, buildBodies func() []wire.Body) {
-	if m.now.Monotonic+m.scalePeriod(1) < recipient.servedUntil {
-		return
-	}
-	for _, body := range buildBodies() {
-		recipient.servedUntil = max(recipient.servedUntil, m.now.Monotonic) + m.scalePeriod(float64(len(codec.Encode(body)))/servedBytesPerPeriod)
-		m.actions.sendMessage(body, recipient.id)
-	}
-}
-
-func (m *Manager) scalePeriod(factor float64) time.Duration {
-	return time.Duration(factor * float64(m.verifier.MemberSet.Parameters.GetPeriod()))
-}
-
-// hasReached reports whether deadline has come, and otherwise schedules a call for it.
-func (m *Manager) hasReached(deadline time.Duration) bool {
-	if m.now.Monotonic < deadline {
-		m.actions.Deadline = min(m.actions.Deadline, deadline)
-	}
-	return m.now.Monotonic >= deadline
-}
-
-// scheduleAfter returns the deadline that is periodCount periods from now, and schedules a call for it.
-func (m *Manager) scheduleAfter(periodCount float64) time.Duration {
-	deadline := m.now.Monotonic + m.scalePeriod(periodCount)
-	m.hasReached(deadline)
-	return deadline
 }
 
 // drawSample returns up to count random elements of values, which it reorders.

@@ -67,8 +67,8 @@ func (m *testManager) advanceSlot() (steps []wire.OfferStep) {
 }
 
 func (m *testManager) signReadiness(signers ...*signer.OnlineKeys) *wire.SetReadiness {
-	m.updateWindow()
-	readiness := &wire.SetReadiness{Readiness: m.readiness.Readiness}
+	m.negotiator.updateWindow()
+	readiness := &wire.SetReadiness{Readiness: m.negotiator.readiness.Readiness}
 	for _, keys := range signers {
 		readiness.Signatures = append(readiness.Signatures,
 			wire.ReadinessSignature{IdentityKey: keys.GetIdentityKey(), Signature: keys.SignReadiness(m.verifier.NetworkID, readiness.Readiness)})
@@ -102,14 +102,14 @@ func TestAcknowledgeOfferOnlyOnceVerifiedAndStored(t *testing.T) {
 		case "full disk":
 			m.saveErr = errors.New(name)
 		}
-		if m.updateWindow(); name != "no readiness" {
+		if m.negotiator.updateWindow(); name != "no readiness" {
 			m.HandleMessage(0, m.signReadiness(succession.Keys[7], m.network.Keys[2], m.network.Keys[3], m.network.Keys[4], m.network.Keys[5], m.network.Keys[6]))
 		}
-		m.HandleMessage((m.window.namer+1)%7, &offer)
+		m.HandleMessage((m.negotiator.window.namer+1)%7, &offer)
 		require.Empty(t, m.advanceSlot(), "only the coordinator may offer")
-		m.HandleMessage(m.window.namer, &offer)
+		m.HandleMessage(m.negotiator.window.namer, &offer)
 		require.Equal(t, []wire.OfferStep{wire.StepFetch}, m.advanceSlot())
-		m.HandleMessage(m.window.namer, &wire.SetOffer{Step: wire.StepSupply, MemberSetHash: offer.MemberSetHash, Requests: requests})
+		m.HandleMessage(m.negotiator.window.namer, &wire.SetOffer{Step: wire.StepSupply, MemberSetHash: offer.MemberSetHash, Requests: requests})
 		require.Equal(t, isAccepted, slices.Contains(m.advanceSlot(), wire.StepAcknowledge), name)
 		require.Equal(t, isAccepted, len(m.ListCandidates()) == 1, name)
 		if isAccepted {

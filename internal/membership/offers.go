@@ -39,14 +39,14 @@ type receivedOffers struct {
 }
 
 // replaceOwnOffer offers the pooled requests, if there are any.
-func (m *Manager) replaceOwnOffer() {
-	offer := &ownOffer{count: 1, firstMadeAt: m.now.Monotonic, madeAt: m.now.Monotonic, acknowledged: make(map[protocol.MemberID]bool)}
-	if previous := m.ownOffer; previous != nil {
+func (n *negotiator) replaceOwnOffer() {
+	offer := &ownOffer{count: 1, firstMadeAt: n.now.Monotonic, madeAt: n.now.Monotonic, acknowledged: make(map[protocol.MemberID]bool)}
+	if previous := n.ownOffer; previous != nil {
 		offer.count, offer.firstMadeAt = previous.count+1, previous.firstMadeAt
 	}
 	if offer.count <= maxOfferCount {
-		if offer.candidate = m.storePooledCandidate(); offer.candidate != nil {
-			m.ownOffer = offer
+		if offer.candidate = n.storePooledCandidate(); offer.candidate != nil {
+			n.ownOffer = offer
 		}
 	}
 }
@@ -56,59 +56,59 @@ func (m *Manager) replaceOwnOffer() {
 // Byzantine members may acknowledge and then not vote: it counts only after the
 // lead, by when the honest members have verified the set too. Until then, an offer
 // that some member withholds its acknowledgement from is extended by the requests that it omits.
-func (m *Manager) advanceOwnOffer() {
-	if m.head.Header.Batch+1+m.window.lead < m.window.start {
+func (n *negotiator) advanceOwnOffer() {
+	if n.head.Header.Batch+1+n.window.lead < n.window.start {
 		return
 	}
-	if m.ownOffer == nil || m.ownOffer.getExpiry() <= m.head.Header.TimeUnixMillis {
-		if m.replaceOwnOffer(); m.ownOffer == nil {
+	if n.ownOffer == nil || n.ownOffer.getExpiry() <= n.head.Header.TimeUnixMillis {
+		if n.replaceOwnOffer(); n.ownOffer == nil {
 			return
 		}
 	}
 	listAwaited := func() []protocol.MemberID {
-		return m.peers.listLinked(func(entry *peer) bool {
-			return !m.ownOffer.acknowledged[entry.id] && m.verifier.MemberSet.FindMember(entry.id) != nil
+		return n.peers.listLinked(func(entry *peer) bool {
+			return !n.ownOffer.acknowledged[entry.id] && n.verifier.MemberSet.FindMember(entry.id) != nil
 		})
 	}
-	hasQuorum := func() bool { return len(m.ownOffer.acknowledged)+1 >= m.verifier.QuorumSize }
-	offer, lead := m.ownOffer, m.scalePeriod(float64(m.window.lead))
-	if !offer.isDisseminated && (m.now.Monotonic < offer.firstMadeAt+lead*3/4 || !hasQuorum()) && m.hasReached(offer.madeAt+lead/3) &&
-		len(listAwaited()) > 0 && !m.pool.selectOmitted(&m.readiness, &offer.requests, 0).isEmpty() {
-		m.replaceOwnOffer()
-		offer = m.ownOffer
+	hasQuorum := func() bool { return len(n.ownOffer.acknowledged)+1 >= n.verifier.QuorumSize }
+	offer, lead := n.ownOffer, n.scalePeriod(float64(n.window.lead))
+	if !offer.isDisseminated && (n.now.Monotonic < offer.firstMadeAt+lead*3/4 || !hasQuorum()) && n.hasReached(offer.madeAt+lead/3) &&
+		len(listAwaited()) > 0 && !n.pool.selectOmitted(&n.readiness, &offer.requests, 0).isEmpty() {
+		n.replaceOwnOffer()
+		offer = n.ownOffer
 	}
 	awaited := listAwaited()
-	if m.hasReached(offer.nextSendAt) {
-		offer.nextSendAt = m.scheduleAfter(offerInterval)
-		m.actions.sendMessage(&wire.SetOffer{Step: wire.StepOffer, MemberSetHash: offer.MemberSetHash}, awaited...)
+	if n.hasReached(offer.nextSendAt) {
+		offer.nextSendAt = n.scheduleAfter(offerInterval)
+		n.actions.sendMessage(&wire.SetOffer{Step: wire.StepOffer, MemberSetHash: offer.MemberSetHash}, awaited...)
 	}
-	releaseAt := max(offer.firstMadeAt+lead-m.scalePeriod(0.5), offer.madeAt+lead/4)
-	if !offer.isDisseminated && hasQuorum() && (len(awaited) == 0 || m.hasReached(releaseAt)) {
-		offer.isDisseminated, m.actions.AreSetsChanged = true, true
+	releaseAt := max(offer.firstMadeAt+lead-n.scalePeriod(0.5), offer.madeAt+lead/4)
+	if !offer.isDisseminated && hasQuorum() && (len(awaited) == 0 || n.hasReached(releaseAt)) {
+		offer.isDisseminated, n.actions.AreSetsChanged = true, true
 	}
 }
 
-func (m *Manager) handleOffer(sender *peer, message *wire.SetOffer) {
-	own, received, hash := m.ownOffer, &sender.offers, message.MemberSetHash
-	isOwn := own != nil && own.MemberSetHash == hash && m.verifier.MemberSet.FindMember(sender.id) != nil
+func (n *negotiator) handleOffer(sender *peer, message *wire.SetOffer) {
+	own, received, hash := n.ownOffer, &sender.offers, message.MemberSetHash
+	isOwn := own != nil && own.MemberSetHash == hash && n.verifier.MemberSet.FindMember(sender.id) != nil
 	switch {
 	case message.Step == wire.StepOffer:
-		if m.updateWindow(); m.window.namer == sender.id {
-			m.receiveOffer(sender, hash)
+		if n.updateWindow(); n.window.namer == sender.id {
+			n.receiveOffer(sender, hash)
 		}
 	case message.Step == wire.StepFetch && isOwn:
-		m.serveResponse(sender, func() []wire.Body {
+		n.serveResponse(sender, func() []wire.Body {
 			return appendReadiness(&wire.SetOffer{Step: wire.StepSupply, MemberSetHash: hash, Requests: own.requests}, own.readiness)
 		})
 	case message.Step == wire.StepAcknowledge && isOwn:
 		own.acknowledged[sender.id] = true
 	case message.Step == wire.StepSupply && received.isFetching && received.hash == hash:
-		if m.updateWindow(); m.window.start != received.windowStart {
+		if n.updateWindow(); n.window.start != received.windowStart {
 			return
 		}
 		received.isFetching = false
-		if steps, err := m.planCandidate(&message.Requests, hash, received.windowStart, func(built *candidate) { m.answerOffer(sender, built) }); err == nil {
-			m.work.queueOfferJob(sender, steps)
+		if steps, err := n.planCandidate(&message.Requests, hash, received.windowStart, func(built *candidate) { n.answerOffer(sender, built) }); err == nil {
+			n.work.queueOfferJob(sender, steps)
 		}
 	}
 }
@@ -116,8 +116,8 @@ func (m *Manager) handleOffer(sender *peer, message *wire.SetOffer) {
 // HandleMissingSet treats a set that a proposal names as an offer, and verifies it without delay.
 func (m *Manager) HandleMissingSet(missing consensus.MissingSet) {
 	if sender := m.peers.getPeer(missing.Coordinator); !m.isOffender(sender) {
-		m.updateWindow()
-		m.receiveOffer(sender, missing.Hash)
+		m.negotiator.updateWindow()
+		m.negotiator.receiveOffer(sender, missing.Hash)
 		if sender.offers.isProposed = true; sender.offers.job != nil {
 			sender.offers.job.isImmediate = true
 		}
@@ -125,8 +125,8 @@ func (m *Manager) HandleMissingSet(missing consensus.MissingSet) {
 }
 
 // receiveOffer acknowledges the set with the given hash, builds it from the pool, or fetches it.
-func (m *Manager) receiveOffer(sender *peer, hash protocol.Hash) {
-	received, windowStart := &sender.offers, m.window.start
+func (n *negotiator) receiveOffer(sender *peer, hash protocol.Hash) {
+	received, windowStart := &sender.offers, n.window.start
 	if windowStart == 0 {
 		return
 	}
@@ -135,21 +135,21 @@ func (m *Manager) receiveOffer(sender *peer, hash protocol.Hash) {
 	}
 	fetchRequests := func() {
 		received.isFetching = true
-		m.actions.sendMessage(&wire.SetOffer{Step: wire.StepFetch, MemberSetHash: hash}, sender.id)
+		n.actions.sendMessage(&wire.SetOffer{Step: wire.StepFetch, MemberSetHash: hash}, sender.id)
 	}
-	switch held := m.candidates.findCandidate(hash); {
-	case held != nil && held.windowStart == windowStart && held.getExpiry() > m.head.Header.TimeUnixMillis:
-		m.actions.sendMessage(&wire.SetOffer{Step: wire.StepAcknowledge, MemberSetHash: hash}, sender.id)
+	switch held := n.candidates.findCandidate(hash); {
+	case held != nil && held.windowStart == windowStart && held.getExpiry() > n.head.Header.TimeUnixMillis:
+		n.actions.sendMessage(&wire.SetOffer{Step: wire.StepAcknowledge, MemberSetHash: hash}, sender.id)
 	case received.job != nil:
 	case received.hash == hash && received.isFetching:
 		fetchRequests()
 	case received.hash == hash && received.verified != nil:
-		m.answerOffer(sender, received.verified)
+		n.answerOffer(sender, received.verified)
 	case received.count < maxOfferCount:
 		*received = receivedOffers{windowStart: windowStart, count: received.count + 1, hash: hash}
-		m.work.queueOfferJob(sender, []step{{buildCost, func() error {
-			if built, err := buildCandidate(m.verifier, m.pool.selectRequests(&m.readiness, nil, 0), windowStart); err == nil && built.MemberSetHash == hash {
-				m.answerOffer(sender, built)
+		n.work.queueOfferJob(sender, []step{{buildCost, func() error {
+			if built, err := buildCandidate(n.verifier, n.pool.selectRequests(&n.readiness, nil, 0), windowStart); err == nil && built.MemberSetHash == hash {
+				n.answerOffer(sender, built)
 			} else {
 				fetchRequests()
 			}
@@ -159,21 +159,21 @@ func (m *Manager) receiveOffer(sender *peer, hash protocol.Hash) {
 }
 
 // answerOffer acknowledges offered, or else asks for the readiness that it lacks, or sends the requests that it omits.
-func (m *Manager) answerOffer(sender *peer, offered *candidate) {
+func (n *negotiator) answerOffer(sender *peer, offered *candidate) {
 	sender.offers.verified = offered
-	if m.updateWindow(); offered.windowStart != m.window.start {
+	if n.updateWindow(); offered.windowStart != n.window.start {
 		return
 	}
-	if m.reviewOffer(sender); sender.offers.verified == nil {
+	if n.reviewOffer(sender); sender.offers.verified == nil {
 		return
 	}
 	if offered.requests.Change != nil {
-		m.actions.sendMessage(&wire.SetOffer{Step: wire.StepFetch, MemberSetHash: offered.MemberSetHash}, sender.id)
-	} else if omitted := m.pool.selectOmitted(&m.readiness, &offered.requests, dueWindowCount); !omitted.isEmpty() {
-		m.serveResponse(sender, func() []wire.Body {
+		n.actions.sendMessage(&wire.SetOffer{Step: wire.StepFetch, MemberSetHash: offered.MemberSetHash}, sender.id)
+	} else if omitted := n.pool.selectOmitted(&n.readiness, &offered.requests, dueWindowCount); !omitted.isEmpty() {
+		n.serveResponse(sender, func() []wire.Body {
 			requests, _ := omitted.buildRequests()
 			if needsReadiness(requests.Change) {
-				return appendReadiness(&requests, m.readiness.buildProof())
+				return appendReadiness(&requests, n.readiness.buildProof())
 			}
 			return []wire.Body{&requests}
 		})
@@ -181,15 +181,15 @@ func (m *Manager) answerOffer(sender *peer, offered *candidate) {
 }
 
 // reviewOffer stores and acknowledges sender's verified offer once it has its readiness and omits no due request.
-func (m *Manager) reviewOffer(sender *peer) {
+func (n *negotiator) reviewOffer(sender *peer) {
 	offered := sender.offers.verified
-	if offered == nil || offered.windowStart != m.window.start || offered.requests.Change == nil && m.isAwaitingReadiness() ||
-		m.readiness.checkChange(m.verifier.MemberSet, offered.requests.Change) != nil ||
-		!m.pool.selectOmitted(&m.readiness, &offered.requests, dueWindowCount).isEmpty() {
+	if offered == nil || offered.windowStart != n.window.start || offered.requests.Change == nil && n.isAwaitingReadiness() ||
+		n.readiness.checkChange(n.verifier.MemberSet, offered.requests.Change) != nil ||
+		!n.pool.selectOmitted(&n.readiness, &offered.requests, dueWindowCount).isEmpty() {
 		return
 	}
-	if sender.offers.verified = nil; m.storeCandidate(offered.attachReadiness(&m.readiness)) {
-		m.actions.sendMessage(&wire.SetOffer{Step: wire.StepAcknowledge, MemberSetHash: offered.MemberSetHash}, sender.id)
+	if sender.offers.verified = nil; n.storeCandidate(offered.attachReadiness(&n.readiness)) {
+		n.actions.sendMessage(&wire.SetOffer{Step: wire.StepAcknowledge, MemberSetHash: offered.MemberSetHash}, sender.id)
 	}
 }
 

@@ -87,18 +87,18 @@ func (notices *noticeList) recordRotationEnd(set *protocol.MemberSet, rotation *
 
 // prunePool removes the requests that have taken effect or no longer can. Of the rotations, it
 // reports only those submitted to this node, because a Byzantine member can make any number fail.
-func (m *Manager) prunePool() {
-	for _, held := range m.pool.listRotations() {
-		if err := m.pool.checkRotation(held.Rotation); err != nil {
-			if delete(m.pool.rotations, held.Member); held.isLocal {
-				m.notices.recordRotationEnd(m.verifier.MemberSet, held.Rotation, err)
+func (n *negotiator) prunePool() {
+	for _, held := range n.pool.listRotations() {
+		if err := n.pool.checkRotation(held.Rotation); err != nil {
+			if delete(n.pool.rotations, held.Member); held.isLocal {
+				n.notices.recordRotationEnd(n.verifier.MemberSet, held.Rotation, err)
 			}
 		}
 	}
-	m.pool.changes = slices.DeleteFunc(m.pool.changes, func(held *verifiedChange) bool {
-		err := m.pool.checkChange(held.ApprovedChange, m.head.Header.TimeUnixMillis)
+	n.pool.changes = slices.DeleteFunc(n.pool.changes, func(held *verifiedChange) bool {
+		err := n.pool.checkChange(held.ApprovedChange, n.head.Header.TimeUnixMillis)
 		if err != nil {
-			m.notices.recordChangeEnd(m.config.Trust, &held.Change, err)
+			n.notices.recordChangeEnd(n.config.Trust, &held.Change, err)
 		}
 		return err != nil
 	})

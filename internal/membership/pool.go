@@ -204,61 +204,61 @@ func (requests *pool) listRequests(isIncluded func(*requestState) bool) (pending
 // planChange returns the steps that verify change, whose approvers are checked, and
 // pool it. The result is valid once they have passed. Approvals come first, so a
 // change that no quorum approved costs little.
-func (m *Manager) planChange(change *protocol.ApprovedChange) (*verifiedChange, []step) {
+func (n *negotiator) planChange(change *protocol.ApprovedChange) (*verifiedChange, []step) {
 	verified := &verifiedChange{ApprovedChange: change, hash: change.ComputeHash(), joiningKeys: make(map[protocol.PublicKey]bool)}
-	if held := m.pool.findChange(verified.hash); held != nil {
+	if held := n.pool.findChange(verified.hash); held != nil {
 		return held, nil
 	}
 	var steps []step
 	message := change.BuildApprovalMessage()
 	for index := range change.Approvals {
-		steps = append(steps, step{signatureCost, func() error { return m.config.Checker.VerifyApproval(&change.Approvals[index], message) }})
+		steps = append(steps, step{signatureCost, func() error { return n.config.Checker.VerifyApproval(&change.Approvals[index], message) }})
 	}
 	for index := range change.Joining {
 		steps = append(steps, step{recordCost, func() error {
 			applicant := &change.Joining[index]
 			verified.joiningKeys[applicant.IdentityKey] = true
-			return cmp.Or(m.config.Checker.VerifyAddress(&applicant.AddressRecord), m.pool.verifyRecord(&applicant.MemberRecord, &verified.requestState))
+			return cmp.Or(n.config.Checker.VerifyAddress(&applicant.AddressRecord), n.pool.verifyRecord(&applicant.MemberRecord, &verified.requestState))
 		}})
 	}
 	return verified, append(steps, step{buildCost, func() error {
-		if m.pool.findChange(verified.hash) == nil && m.pool.checkChange(change, m.head.Header.TimeUnixMillis) == nil {
-			m.pool.changes = append(m.pool.changes, verified)
-			slices.SortFunc(m.pool.changes, func(a, b *verifiedChange) int {
+		if n.pool.findChange(verified.hash) == nil && n.pool.checkChange(change, n.head.Header.TimeUnixMillis) == nil {
+			n.pool.changes = append(n.pool.changes, verified)
+			slices.SortFunc(n.pool.changes, func(a, b *verifiedChange) int {
 				return cmp.Or(cmp.Compare(a.ExpiryUnixMillis, b.ExpiryUnixMillis), bytes.Compare(a.hash[:], b.hash[:]))
 			})
-			m.applyWaitingReadiness()
+			n.applyWaitingReadiness()
 		}
 		return nil
 	}})
 }
 
 // handleRequests queues the verification of the requests that are new to this node.
-func (m *Manager) handleRequests(sender *peer, requests *wire.SetRequests) {
-	if change := requests.Change; change != nil && change.ChangeCounter == m.verifier.MemberSet.ChangeCounter {
-		if verified, steps := m.planChange(change); len(steps) > 0 {
+func (n *negotiator) handleRequests(sender *peer, requests *wire.SetRequests) {
+	if change := requests.Change; change != nil && change.ChangeCounter == n.verifier.MemberSet.ChangeCounter {
+		if verified, steps := n.planChange(change); len(steps) > 0 {
 			// A change that does not apply is no fault of its sender, whose head may differ.
 			var checkErr error
 			check := step{buildCost, func() error {
-				checkErr = m.pool.checkChange(change, m.head.Header.TimeUnixMillis)
+				checkErr = n.pool.checkChange(change, n.head.Header.TimeUnixMillis)
 				return nil
 			}}
-			isObsolete := func() bool { return checkErr != nil || m.pool.findChange(verified.hash) != nil }
-			m.work.queueBackgroundJob(&job{sender: sender, steps: append([]step{check}, steps...), isObsolete: isObsolete})
+			isObsolete := func() bool { return checkErr != nil || n.pool.findChange(verified.hash) != nil }
+			n.work.queueBackgroundJob(&job{sender: sender, steps: append([]step{check}, steps...), isObsolete: isObsolete})
 		}
 	}
 	for index := range requests.Rotations {
 		rotation := &requests.Rotations[index]
 		// A member's first rotation is always admitted. During an offer no other is, so that each new offer extends the last.
 		isObsolete := func() bool {
-			isFinal := m.pool.rotations[rotation.Member] != nil && (m.ownOffer != nil || m.pool.rotationCounts[rotation.Member] >= maxRotationsPerEpoch)
-			return isFinal || m.pool.checkRotationIsNew(rotation) != nil
+			isFinal := n.pool.rotations[rotation.Member] != nil && (n.ownOffer != nil || n.pool.rotationCounts[rotation.Member] >= maxRotationsPerEpoch)
+			return isFinal || n.pool.checkRotationIsNew(rotation) != nil
 		}
 		if !isObsolete() {
-			m.work.queueBackgroundJob(&job{sender: sender, isObsolete: isObsolete, steps: []step{{recordCost, func() error {
-				_, err := m.pool.verifyRotation(rotation)
+			n.work.queueBackgroundJob(&job{sender: sender, isObsolete: isObsolete, steps: []step{{recordCost, func() error {
+				_, err := n.pool.verifyRotation(rotation)
 				if err == nil {
-					m.pool.rotationCounts[rotation.Member]++
+					n.pool.rotationCounts[rotation.Member]++
 				}
 				return err
 			}}}})

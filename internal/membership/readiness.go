@@ -98,70 +98,70 @@ func (table *readinessTable) buildProof() *wire.SetReadiness {
 }
 
 // handleReadiness applies latest by itself, so that a message costs work only for its own size.
-func (m *Manager) handleReadiness(sender *peer, latest *wire.SetReadiness) {
-	m.updateWindow()
+func (n *negotiator) handleReadiness(sender *peer, latest *wire.SetReadiness) {
+	n.updateWindow()
 	waiting := sender.readiness
 	sender.readiness = &wire.SetReadiness{Readiness: latest.Readiness, Signatures: slices.Clip(latest.Signatures)}
-	if m.applyReadiness(sender); waiting != nil && waiting.Readiness == latest.Readiness {
+	if n.applyReadiness(sender); waiting != nil && waiting.Readiness == latest.Readiness {
 		if sender.readiness != nil && len(waiting.Signatures)+len(sender.readiness.Signatures) <= wire.MaxReadinessSignatureCount {
 			waiting.Signatures = append(waiting.Signatures, sender.readiness.Signatures...)
 		}
 		sender.readiness = waiting
 	}
-	m.reviewOffer(sender)
+	n.reviewOffer(sender)
 }
 
 // applyReadiness verifies what it can of sender's announcements. The rest waits for this node to
 // reach that window, or to pool the change that admits the signer. It needs no work budget: each
 // signer costs one check in a window, and each sender one more, which makes it an offender.
-func (m *Manager) applyReadiness(sender *peer) {
-	if sender.readiness == nil || m.window.start == 0 || sender.readiness.Readiness != m.readiness.Readiness {
+func (n *negotiator) applyReadiness(sender *peer) {
+	if sender.readiness == nil || n.window.start == 0 || sender.readiness.Readiness != n.readiness.Readiness {
 		return
 	}
-	m.readiness.isRequested = true
-	unknown, err := m.readiness.addSignatures(m.config.Checker, m.verifier.NetworkID, sender.readiness.Signatures, m.pool.isReadinessSigner)
+	n.readiness.isRequested = true
+	unknown, err := n.readiness.addSignatures(n.config.Checker, n.verifier.NetworkID, sender.readiness.Signatures, n.pool.isReadinessSigner)
 	if sender.readiness = nil; err != nil {
-		m.markOffender(sender)
+		n.markOffender(sender)
 	} else if len(unknown) > 0 {
-		sender.readiness = &wire.SetReadiness{Readiness: m.readiness.Readiness, Signatures: unknown}
+		sender.readiness = &wire.SetReadiness{Readiness: n.readiness.Readiness, Signatures: unknown}
 	}
 }
 
-func (m *Manager) applyWaitingReadiness() {
-	for _, id := range slices.Sorted(maps.Keys(m.peers)) {
-		m.applyReadiness(m.peers[id])
+func (n *negotiator) applyWaitingReadiness() {
+	for _, id := range slices.Sorted(maps.Keys(n.peers)) {
+		n.applyReadiness(n.peers[id])
 	}
 }
 
 // advanceReadiness announces this member's readiness to everyone, so that no coordinator can withhold it.
 // Joiners have no link yet, so a few members query them and announce their answers.
-func (m *Manager) advanceReadiness() {
-	table, set := &m.readiness, m.verifier.MemberSet
-	unready := slices.DeleteFunc(slices.Clone(m.pool.changes), func(held *verifiedChange) bool { return table.checkChange(set, held.ApprovedChange) == nil })
+func (n *negotiator) advanceReadiness() {
+	table, set := &n.readiness, n.verifier.MemberSet
+	unready := slices.DeleteFunc(slices.Clone(n.pool.changes), func(held *verifiedChange) bool { return table.checkChange(set, held.ApprovedChange) == nil })
 	table.isRequested = table.isRequested || len(unready) > 0
-	if self := set.FindMember(m.config.Self); self != nil && table.isRequested && table.own == nil {
-		if signature, isReady := m.config.SignReadiness(self.IdentityKey, table.Readiness); isReady {
+	if self := set.FindMember(n.config.Self); self != nil && table.isRequested && table.own == nil {
+		if signature, isReady := n.config.SignReadiness(self.IdentityKey, table.Readiness); isReady {
 			table.signatures[self.IdentityKey] = signature
 			table.own = &wire.SetReadiness{Readiness: table.Readiness, Signatures: []wire.ReadinessSignature{{IdentityKey: self.IdentityKey, Signature: signature}}}
-			m.actions.sendMessage(table.own, m.peers.listLinked(nil)...)
+			n.actions.sendMessage(table.own, n.peers.listLinked(nil)...)
 		}
 	}
-	if len(unready) == 0 || !m.hasReached(table.nextRequestAt) {
+	if len(unready) == 0 || !n.hasReached(table.nextRequestAt) {
 		return
 	}
-	isNamer := m.window.namer == m.config.Self
+	isNamer := n.window.namer == n.config.Self
 	if isNamer && table.own != nil && table.nextRequestAt != 0 {
-		m.actions.sendMessage(table.own, m.peers.listLinked(func(entry *peer) bool {
+		n.actions.sendMessage(table.own, n.peers.listLinked(func(entry *peer) bool {
 			member := set.FindMember(entry.id)
 			return member != nil && !table.hasSigner(member.IdentityKey)
 		})...)
 	}
-	table.nextRequestAt = m.scheduleAfter(1)
-	isForwarder := isNamer || m.config.Random.IntN(len(set.Members)) < forwarderCount
+	table.nextRequestAt = n.scheduleAfter(1)
+	isForwarder := isNamer || n.config.Random.IntN(len(set.Members)) < forwarderCount
 	for _, change := range unready {
-		for _, index := range m.config.Random.Perm(len(change.Joining)) {
+		for _, index := range n.config.Random.Perm(len(change.Joining)) {
 			if applicant := &change.Joining[index]; (isForwarder || change.isLocal) && !table.hasSigner(applicant.IdentityKey) {
-				m.actions.ReadinessQueries = append(m.actions.ReadinessQueries,
+				n.actions.ReadinessQueries = append(n.actions.ReadinessQueries,
 					ReadinessQuery{applicant.AddressRecord.Address, &wire.ReadinessRequest{SetNumber: set.Number, Seed: table.Seed}})
 			}
 		}
@@ -188,11 +188,11 @@ func (m *Manager) AnswerReadinessRequest(request *wire.ReadinessRequest) *wire.S
 
 // HandleReadinessResponse processes the response to one of Actions.ReadinessQueries.
 func (m *Manager) HandleReadinessResponse(response *wire.SetReadiness) {
-	if m.updateWindow(); len(response.Signatures) != 1 {
+	if m.negotiator.updateWindow(); len(response.Signatures) != 1 {
 		return
 	}
-	previousCount := len(m.readiness.signatures)
-	if m.applyReadiness(&peer{id: NoMember, readiness: response}); len(m.readiness.signatures) > previousCount {
+	previousCount := len(m.negotiator.readiness.signatures)
+	if m.negotiator.applyReadiness(&peer{id: NoMember, readiness: response}); len(m.negotiator.readiness.signatures) > previousCount {
 		m.actions.sendMessage(response, m.peers.listLinked(nil)...)
 	}
 }

@@ -54,16 +54,16 @@ func (state *storedState) Transcode(c *codec.Codec) {
 	}
 }
 
-func (m *Manager) saveState() error {
-	state := storedState{named: m.named, submitted: m.pool.listRequests(func(held *requestState) bool { return held.isLocal }), addresses: m.addresses.listRecords()}
-	for _, held := range m.candidates {
+func (n *negotiator) saveState() error {
+	state := storedState{named: n.named, submitted: n.pool.listRequests(func(held *requestState) bool { return held.isLocal }), addresses: n.addresses.listRecords()}
+	for _, held := range n.candidates {
 		state.candidates = append(state.candidates, storedCandidate{held.MemberSetHash, held.windowStart, held.requests})
 		if held.readiness != nil {
 			state.readiness = append(state.readiness, storedReadiness{held.MemberSetHash, *held.readiness})
 		}
 	}
-	err := m.config.SaveState(codec.Encode(&state))
-	m.isStateDirty, m.hasSaveFailed = err != nil, err != nil
+	err := n.config.SaveState(codec.Encode(&state))
+	n.isStateDirty, n.hasSaveFailed = err != nil, err != nil
 	return err
 }
 
@@ -74,7 +74,7 @@ func (m *Manager) restoreState(encoded []byte) {
 		return
 	}
 	for _, stored := range state.candidates {
-		if steps, err := m.planCandidate(&stored.requests, stored.hash, stored.windowStart, func(built *candidate) { m.candidates = append(m.candidates, built) }); err == nil {
+		if steps, err := m.negotiator.planCandidate(&stored.requests, stored.hash, stored.windowStart, func(built *candidate) { m.candidates = append(m.candidates, built) }); err == nil {
 			_ = runSteps(steps)
 		}
 	}
@@ -83,7 +83,7 @@ func (m *Manager) restoreState(encoded []byte) {
 		if held == nil {
 			continue
 		}
-		_, err := table.addSignatures(m.config.Checker, m.verifier.NetworkID, stored.proof.Signatures, m.pool.isReadinessSigner)
+		_, err := table.addSignatures(m.config.Checker, m.verifier.NetworkID, stored.proof.Signatures, m.negotiator.pool.isReadinessSigner)
 		if err == nil && table.checkChange(m.verifier.MemberSet, held.requests.Change) == nil {
 			held.attachReadiness(&table)
 		}
@@ -93,18 +93,18 @@ func (m *Manager) restoreState(encoded []byte) {
 	}
 	for _, requests := range state.submitted {
 		if change := requests.Change; change != nil {
-			if _, err := m.addLocalChange(change); err != nil {
-				m.notices.recordChangeEnd(m.config.Trust, &change.Change, err)
+			if _, err := m.negotiator.addLocalChange(change); err != nil {
+				m.negotiator.notices.recordChangeEnd(m.config.Trust, &change.Change, err)
 			}
 		}
 		for _, rotation := range requests.Rotations {
-			if err := m.pool.addLocalRotation(&rotation); err != nil {
-				m.notices.recordRotationEnd(m.verifier.MemberSet, &rotation, err)
+			if err := m.negotiator.pool.addLocalRotation(&rotation); err != nil {
+				m.negotiator.notices.recordRotationEnd(m.verifier.MemberSet, &rotation, err)
 			}
 		}
 	}
 	for index := range state.addresses {
-		_ = m.addAddress(&state.addresses[index])
+		_ = m.addresses.addAddress(&state.addresses[index])
 	}
 	m.isStateDirty = false
 }

@@ -22,15 +22,15 @@ const (
 func (m *Manager) SubmitRequests(requests *wire.SetRequests) error {
 	accepted := &wire.SetRequests{Rotations: requests.Rotations}
 	if change := requests.Change; change != nil {
-		if err := m.pool.checkChange(change, m.head.Header.TimeUnixMillis); err != nil {
+		if err := m.negotiator.pool.checkChange(change, m.head.Header.TimeUnixMillis); err != nil {
 			return err
 		}
 	}
-	if err := errors.Join(m.checkQuorums(requests.Change), checkCompetingChanges(requests, m.getNamedCandidate(), &m.pool)); err != nil {
+	if err := errors.Join(m.checkQuorums(requests.Change), checkCompetingChanges(requests, m.getNamedCandidate(), &m.negotiator.pool)); err != nil {
 		return fmt.Errorf("%w: %w", protocol.ErrInvalidChange, err)
 	}
 	if requests.Change != nil {
-		verified, err := m.addLocalChange(requests.Change)
+		verified, err := m.negotiator.addLocalChange(requests.Change)
 		if err != nil {
 			return err
 		}
@@ -38,11 +38,11 @@ func (m *Manager) SubmitRequests(requests *wire.SetRequests) error {
 		accepted.Change = verified.ApprovedChange
 	}
 	for index := range requests.Rotations {
-		if err := m.pool.addLocalRotation(&requests.Rotations[index]); err != nil {
+		if err := m.negotiator.pool.addLocalRotation(&requests.Rotations[index]); err != nil {
 			return err
 		}
 	}
-	if err := m.saveState(); err != nil {
+	if err := m.negotiator.saveState(); err != nil {
 		return err
 	}
 	m.actions.sendMessage(accepted, m.peers.listLinked(nil)...)
@@ -96,11 +96,11 @@ func checkCompetingChanges(requests *wire.SetRequests, named *candidate, pending
 	return nil
 }
 
-func (m *Manager) addLocalChange(change *protocol.ApprovedChange) (*verifiedChange, error) {
-	if err := m.pool.checkChange(change, m.head.Header.TimeUnixMillis); err != nil {
+func (n *negotiator) addLocalChange(change *protocol.ApprovedChange) (*verifiedChange, error) {
+	if err := n.pool.checkChange(change, n.head.Header.TimeUnixMillis); err != nil {
 		return nil, err
 	}
-	verified, steps := m.planChange(change)
+	verified, steps := n.planChange(change)
 	if err := runSteps(steps); err != nil {
 		return nil, fmt.Errorf("%w: %w", protocol.ErrInvalidChange, err)
 	}
@@ -127,15 +127,15 @@ func (requests *pool) addLocalRotation(rotation *protocol.Rotation) error {
 func (m *Manager) BuildReport() *document.Membership {
 	set := m.verifier.MemberSet
 	report := &document.Membership{
-		MemberSetNumber: set.Number, PendingChanges: []protocol.Hash{}, PendingRotations: []protocol.MemberID{}, Notices: slices.Clone(m.notices.recent),
+		MemberSetNumber: set.Number, PendingChanges: []protocol.Hash{}, PendingRotations: []protocol.MemberID{}, Notices: slices.Clone(m.negotiator.notices.recent),
 	}
 	if named := m.GetNamedSet(); named != nil {
 		report.NextMemberSetHash = &named.MemberSetHash
 	}
-	for _, change := range m.pool.changes {
+	for _, change := range m.negotiator.pool.changes {
 		report.PendingChanges = append(report.PendingChanges, change.hash)
 	}
-	for _, rotation := range m.pool.listRotations() {
+	for _, rotation := range m.negotiator.pool.listRotations() {
 		report.PendingRotations = append(report.PendingRotations, rotation.Member)
 	}
 	for _, member := range set.Members {

@@ -17,6 +17,18 @@ const (
 	forwarderCount = 4
 )
 
+// negotiator pools requests, and in each window agrees with the other members on a candidate set that applies them.
+type negotiator struct {
+	*sharedState
+	addresses     *addressBook
+	pool          pool
+	readiness     readinessTable
+	notices       noticeList
+	window        window
+	ownOffer      *ownOffer
+	hasSaveFailed bool
+}
+
 // window is the next run of batches whose headers may name a member set. It opens two leads
 // before its first batch, or as soon after that as its epoch's seed and member set are known.
 type window struct {
@@ -36,96 +48,96 @@ type window struct {
 }
 
 // updateWindow follows the head, and discards the candidates that can no longer be named.
-func (m *Manager) updateWindow() {
-	head := &m.head.Header
-	if m.named != nil || head.NextMemberSetHash != m.verifier.MemberSetHash {
-		m.closeWindow()
+func (n *negotiator) updateWindow() {
+	head := &n.head.Header
+	if n.named != nil || head.NextMemberSetHash != n.verifier.MemberSetHash {
+		n.closeWindow()
 		return
 	}
-	headVerifier, lastRound := m.verifier, m.head.VoteRound
-	if head.MemberSetHash != m.verifier.MemberSetHash {
-		headVerifier, lastRound = m.config.Trust.GetVerifier(m.verifier.MemberSet.Number-1), head.Round
+	headVerifier, lastRound := n.verifier, n.head.VoteRound
+	if head.MemberSetHash != n.verifier.MemberSetHash {
+		headVerifier, lastRound = n.config.Trust.GetVerifier(n.verifier.MemberSet.Number-1), head.Round
 	}
-	next, epochLength := m.verifier.DeriveChild(head, headVerifier), uint64(m.verifier.MemberSet.Parameters.EpochLength)
+	next, epochLength := n.verifier.DeriveChild(head, headVerifier), uint64(n.verifier.MemberSet.Parameters.EpochLength)
 	start, lead := next.EpochStart, min(maxOfferLead, epochLength/2)
-	if !m.verifier.CanNameNextSet(next) {
+	if !n.verifier.CanNameNextSet(next) {
 		start += epochLength
 	}
-	count := len(m.candidates)
-	if m.candidates = slices.DeleteFunc(m.candidates, func(held *candidate) bool { return held.windowStart < start }); len(m.candidates) < count {
-		m.isStateDirty, m.actions.AreSetsChanged = true, true
+	count := len(n.candidates)
+	if n.candidates = slices.DeleteFunc(n.candidates, func(held *candidate) bool { return held.windowStart < start }); len(n.candidates) < count {
+		n.isStateDirty, n.actions.AreSetsChanged = true, true
 	}
-	if m.window.start != start {
-		m.closeWindow()
+	if n.window.start != start {
+		n.closeWindow()
 	}
 	if next.Batch+min(2*lead, epochLength-epochLength/2) < start {
 		return
 	}
 	if next.EpochStart != start {
 		next.Batch = start - 1
-		next = m.verifier.DeriveChild(next, m.verifier)
+		next = n.verifier.DeriveChild(next, n.verifier)
 	}
-	isOpening := m.window.start == 0
-	if isOpening || !m.window.excluded.Equal(next.Excluded) {
-		m.window.order, m.window.excluded = m.verifier.ComputeCoordinatorOrder(next), next.Excluded
+	isOpening := n.window.start == 0
+	if isOpening || !n.window.excluded.Equal(next.Excluded) {
+		n.window.order, n.window.excluded = n.verifier.ComputeCoordinatorOrder(next), next.Excluded
 	}
-	if namer := m.window.order.GetCoordinator(head.Batch, lastRound); namer != m.window.namer {
-		m.window.namer, m.window.isForwarded = namer, false
+	if namer := n.window.order.GetCoordinator(head.Batch, lastRound); namer != n.window.namer {
+		n.window.namer, n.window.isForwarded = namer, false
 	}
 	if isOpening {
-		m.window.start, m.window.lead, m.window.readinessDeadline = start, lead, m.now.Monotonic+m.scalePeriod(float64(lead)/2)
-		m.pool.countWindow()
+		n.window.start, n.window.lead, n.window.readinessDeadline = start, lead, n.now.Monotonic+n.scalePeriod(float64(lead)/2)
+		n.pool.countWindow()
 		// Other nodes forget a request when they restart.
-		for _, requests := range m.pool.listRequests(func(held *requestState) bool { return held.isLocal && held.windowCount > dueWindowCount }) {
-			m.actions.sendMessage(&requests, m.peers.listLinked(nil)...)
+		for _, requests := range n.pool.listRequests(func(held *requestState) bool { return held.isLocal && held.windowCount > dueWindowCount }) {
+			n.actions.sendMessage(&requests, n.peers.listLinked(nil)...)
 		}
-		m.readiness = newReadinessTable(protocol.Readiness{MemberSetHash: m.verifier.MemberSetHash, Seed: next.Seed})
-		m.applyWaitingReadiness()
+		n.readiness = newReadinessTable(protocol.Readiness{MemberSetHash: n.verifier.MemberSetHash, Seed: next.Seed})
+		n.applyWaitingReadiness()
 	}
 }
 
 // closeWindow reports the changes that lacked readiness throughout the open window, if there is one.
-func (m *Manager) closeWindow() {
-	if m.window.start == 0 {
+func (n *negotiator) closeWindow() {
+	if n.window.start == 0 {
 		return
 	}
-	for _, held := range m.pool.changes {
-		if err := m.readiness.checkChange(m.verifier.MemberSet, held.ApprovedChange); err != nil && held.windowCount >= dueWindowCount && m.now.Monotonic >= m.window.readinessDeadline {
+	for _, held := range n.pool.changes {
+		if err := n.readiness.checkChange(n.verifier.MemberSet, held.ApprovedChange); err != nil && held.windowCount >= dueWindowCount && n.now.Monotonic >= n.window.readinessDeadline {
 			held.hasMissedWindow = true
-			m.notices.addNotice(document.RequestNotice{Change: &held.hash, Outcome: document.OutcomeDelayed, Reason: err.Error()})
+			n.notices.addNotice(document.RequestNotice{Change: &held.hash, Outcome: document.OutcomeDelayed, Reason: err.Error()})
 		}
 	}
-	m.actions.AreSetsChanged = m.actions.AreSetsChanged || m.ownOffer != nil
-	m.window, m.readiness, m.ownOffer = window{}, readinessTable{}, nil
+	n.actions.AreSetsChanged = n.actions.AreSetsChanged || n.ownOffer != nil
+	n.window, n.readiness, n.ownOffer = window{}, readinessTable{}, nil
 }
 
 // isAwaitingReadiness keeps a coordinator from naming a set without a pending change before that change can be ready.
-func (m *Manager) isAwaitingReadiness() bool {
-	return len(m.pool.changes) > 0 && !m.hasReached(m.window.readinessDeadline)
+func (n *negotiator) isAwaitingReadiness() bool {
+	return len(n.pool.changes) > 0 && !n.hasReached(n.window.readinessDeadline)
 }
 
 // advanceWindow gets the pending requests to the coordinator, and from it to the voters.
-func (m *Manager) advanceWindow() {
-	if m.updateWindow(); m.window.start == 0 || m.verifier.MemberSet.FindMember(m.config.Self) == nil {
+func (n *negotiator) advanceWindow() {
+	if n.updateWindow(); n.window.start == 0 || n.verifier.MemberSet.FindMember(n.config.Self) == nil {
 		return
 	}
-	if !m.window.isForwarded && m.window.namer != m.config.Self {
-		m.window.isForwarded = true
+	if !n.window.isForwarded && n.window.namer != n.config.Self {
+		n.window.isForwarded = true
 		// This repairs what the coordinator missed of the first broadcast.
-		isForwarder := m.config.Random.IntN(m.verifier.GetMemberCount()) < forwarderCount
-		for _, requests := range m.pool.listRequests(func(held *requestState) bool { return held.isLocal || isForwarder }) {
-			m.actions.sendMessage(&requests, m.window.namer)
+		isForwarder := n.config.Random.IntN(n.verifier.GetMemberCount()) < forwarderCount
+		for _, requests := range n.pool.listRequests(func(held *requestState) bool { return held.isLocal || isForwarder }) {
+			n.actions.sendMessage(&requests, n.window.namer)
 		}
 	}
-	m.advanceReadiness()
-	if m.window.namer == m.config.Self {
-		m.advanceOwnOffer()
+	n.advanceReadiness()
+	if n.window.namer == n.config.Self {
+		n.advanceOwnOffer()
 		return
 	}
-	m.reviewOffer(m.peers.getPeer(m.window.namer))
+	n.reviewOffer(n.peers.getPeer(n.window.namer))
 	// The engine holds a coordinator to a candidate, so a member needs one even without an offer. So does the coordinator of a retry.
-	if head := &m.head.Header; (head.Batch >= m.window.start || head.Batch+1 == m.window.start && head.Round > head.ParentRound+1) &&
-		!slices.ContainsFunc(m.candidates, func(held *candidate) bool { return held.getExpiry() > m.head.Header.TimeUnixMillis }) {
-		m.storePooledCandidate()
+	if head := &n.head.Header; (head.Batch >= n.window.start || head.Batch+1 == n.window.start && head.Round > head.ParentRound+1) &&
+		!slices.ContainsFunc(n.candidates, func(held *candidate) bool { return held.getExpiry() > n.head.Header.TimeUnixMillis }) {
+		n.storePooledCandidate()
 	}
 }
