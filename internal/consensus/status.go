@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/consensus/safety"
 	"laketon.example/laketon/internal/consensus/voter"
@@ -123,6 +125,10 @@ func (e *Engine) IsCollecting() bool {
 func (e *Engine) ListCollectors() (ids []protocol.MemberID) {
 	for _, peer := range e.topology.ListSkipRecipients(0) {
 		ids = append(ids, peer.ID)
+	}
+	// A member on a local network uses no collector, but distant members may use it.
+	if self := e.member.Self; e.topology.IsCollector(self) && !slices.Contains(ids, self.ID) {
+		ids = append(ids, self.ID)
 	}
 	return ids
 }

@@ -25,6 +25,8 @@ type AggregationJob struct {
 	// Shares loses the invalid ones in Run. The sum of the first ValidCount, which Run raises, is known to be valid.
 	Shares     []protocol.MemberShare
 	ValidCount int
+	// OmitsSearch makes Run change nothing if the sum is invalid.
+	OmitsSearch bool
 	// Invalid holds the removed shares. Shares whose errors cancel may remain, so those are valid only together.
 	Invalid []protocol.MemberShare
 	result  *aggregate
@@ -47,6 +49,9 @@ func (job *AggregationJob) GetThreshold() int {
 func (job *AggregationJob) Run() {
 	if job.result = job.addShares(job.Shares); job.result != nil {
 		job.ValidCount = len(job.Shares)
+		return
+	}
+	if job.OmitsSearch {
 		return
 	}
 	// In this order, the members that a search for another statement has cleared fill whole blocks.

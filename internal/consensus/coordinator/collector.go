@@ -2,9 +2,11 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/consensus/pacemaker"
+	"laketon.example/laketon/internal/consensus/payload"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
@@ -21,6 +23,10 @@ type tally struct {
 	validCount int
 	// isSearching is set while the others may include an invalid one that has already spoiled a sum.
 	isSearching bool
+	// After the first invalid sum, deferred holds the shares of members that are proved faulty until deferredUntil. The honest members
+	// are a quorum without them. An invalid share cannot be proved to others, so each new collector would search for the same forgers.
+	deferred      []protocol.MemberShare
+	deferredUntil time.Duration
 }
 
 // ballot holds the tallies of one round and type. A member counts in one of them, which bounds their number.
@@ -31,8 +37,9 @@ type ballot struct {
 
 // Collector turns the votes and complaints that reach this member into certificates.
 type Collector struct {
-	member    *local.Member
-	pacemaker *pacemaker.Pacemaker
+	member      *local.Member
+	pacemaker   *pacemaker.Pacemaker
+	convictions *payload.Convictions
 	// handleFormed takes each job that has produced a certificate.
 	handleFormed func(*verify.AggregationJob)
 	// ballots is indexed by a statement without a header hash.
@@ -40,11 +47,13 @@ type Collector struct {
 	// changed lists the tallies with unverified shares, and running is that of the one job, or nil.
 	changed []*tally
 	running *tally
+	// deferring lists the tallies that wait for their deferredUntil.
+	deferring []*tally
 }
 
 // NewCollector returns the collector of member.
-func NewCollector(member *local.Member, timers *pacemaker.Pacemaker, handleFormed func(*verify.AggregationJob)) *Collector {
-	return &Collector{member: member, pacemaker: timers, handleFormed: handleFormed, ballots: make(map[protocol.Statement]*ballot)}
+func NewCollector(member *local.Member, timers *pacemaker.Pacemaker, convictions *payload.Convictions, handleFormed func(*verify.AggregationJob)) *Collector {
+	return &Collector{member: member, pacemaker: timers, convictions: convictions, handleFormed: handleFormed, ballots: make(map[protocol.Statement]*ballot)}
 }
 
 func (c *Collector) isUseful(statement *protocol.Statement) bool {
@@ -104,9 +113,21 @@ func (c *Collector) CountSkipVotes() int {
 // IsSearching reports whether a search for invalid shares is under way.
 func (c *Collector) IsSearching() bool { return c.running != nil && c.running.isSearching }
 
+func (c *Collector) isFromProvedMember(share protocol.MemberShare) bool {
+	return c.convictions.IsProvedFaulty(c.member.Members[share.SignerIndex].ID)
+}
+
+func (c *Collector) releaseDeferred(votes *tally) (isReleased bool) {
+	if isReleased = c.running != votes && c.member.HasReached(votes.deferredUntil); isReleased {
+		votes.shares, votes.deferred, c.changed = append(votes.shares, votes.deferred...), nil, append(c.changed, votes)
+	}
+	return isReleased
+}
+
 // AggregateShares starts a job for the next tally that has enough shares. Jobs run one at a time, so
 // that an offender is searched for only once, and a search ends when its certificate is no longer needed.
 func (c *Collector) AggregateShares() {
+	c.deferring = slices.DeleteFunc(c.deferring, c.releaseDeferred)
 	for m := c.member; c.running == nil && len(c.changed) > 0; {
 		votes := c.changed[0]
 		c.changed = slices.DeleteFunc(c.changed, func(other *tally) bool { return other == votes })
@@ -120,8 +141,15 @@ func (c *Collector) AggregateShares() {
 		if !isDue() || !c.isUseful(&votes.statement) {
 			continue
 		}
-		unverified := slices.DeleteFunc(votes.shares[votes.validCount:], func(share protocol.MemberShare) bool { return m.IsOffender(m.Members[share.SignerIndex]) })
+		unverified := slices.DeleteFunc(votes.shares[votes.validCount:], func(share protocol.MemberShare) bool {
+			isDeferred := m.Now.Monotonic < votes.deferredUntil && c.isFromProvedMember(share)
+			if isDeferred {
+				votes.deferred = append(votes.deferred, share)
+			}
+			return isDeferred || m.IsOffender(m.Members[share.SignerIndex])
+		})
 		if votes.shares = votes.shares[:votes.validCount+len(unverified)]; isDue() {
+			job.OmitsSearch = votes.deferredUntil == 0 && slices.ContainsFunc(unverified, c.isFromProvedMember)
 			job.Shares, votes.shares, c.running = votes.shares, nil, votes
 			m.StartJob(job, func() { c.finishJob(job) })
 		}
@@ -139,5 +167,8 @@ func (c *Collector) finishJob(job *verify.AggregationJob) {
 		return
 	}
 	votes.shares, votes.validCount, votes.isSearching = append(job.Shares, votes.shares...), job.ValidCount, job.ValidCount < len(job.Shares)
+	if job.OmitsSearch && votes.isSearching {
+		votes.isSearching, votes.deferredUntil, c.deferring = false, m.Now.Monotonic+m.GetBaseDelayBound()/2, append(c.deferring, votes)
+	}
 	c.changed = append(c.changed, votes)
 }
