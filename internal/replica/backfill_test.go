@@ -228,6 +228,21 @@ func TestHistoryServerGivesIdleBudgetToLoneRequester(t *testing.T) {
 	require.Equal(t, urgentRequestBurst*urgentBatchCount, countServedBatches(t, source, 1, 4*time.Second)[0])
 }
 
+func TestHistoryServerBoundsRateOfEmptyResponses(t *testing.T) {
+	const seconds = 10
+	source, responseCount := newTestConfig(t, testnet.New(4, 1, protocol.GetDefaultParameters()).Trust, nil), 0
+	source.Peers = &fakePeers{send: func(protocol.MemberID, wire.Body) { responseCount++ }}
+	synctest.Test(t, func(t *testing.T) {
+		server := NewHistoryServer(source)
+		go server.ServeRequests(t.Context())
+		for range 1000 * seconds {
+			server.HandleMessage(1, &wire.HistoryRequest{From: 1, To: 1})
+			time.Sleep(time.Millisecond)
+		}
+	})
+	require.InDelta(t, 300, responseCount/seconds, 20)
+}
+
 func TestHistoryServerWithSpareCapacityServesRefetchRate(t *testing.T) {
 	network, chain := getTestChain()
 	source := newTestConfig(t, network.Trust, chain)

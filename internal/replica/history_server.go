@@ -21,6 +21,8 @@ const (
 	urgentRequestBurst = 64
 	// sharedBatchRate is the rate and burst, in certificates, of the budget that all requesters share: about 2% of a core, and 20 Mbit/s.
 	sharedBatchRate = 4096
+	// minResponseCost bounds the rate of short and empty responses, since no budget of the link counts the request after one.
+	minResponseCost = 16
 	// spareCapacityFactor multiplies that rate while the node has spare capacity, so a slow uplink falls back after one late batch.
 	spareCapacityFactor = 8
 	// Each peer gets at most spareCopyCount times the archive in that way within spareInterval.
@@ -101,8 +103,7 @@ func (server *HistoryServer) ServeRequests(ctx context.Context) {
 		if delay := sharedBudget.ReserveN(time.Now(), 0).Delay(); delay > 0 {
 			refilled = time.After(delay)
 		} else if request, isFound := server.takeWaitingRequest(); isFound {
-			// An empty response has a cost too.
-			cost := max(1, server.sendResponse(request, wire.MaxHistoryBatchCount, 0))
+			cost := max(minResponseCost, server.sendResponse(request, wire.MaxHistoryBatchCount, 0))
 			sharedBudget.ReserveN(time.Now(), cost)
 			continue
 		}

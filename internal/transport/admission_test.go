@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -34,6 +35,30 @@ func TestKeepOffenderOutUntilItsPenaltyEnds(t *testing.T) {
 		now.Store(int64(admission.OffenderPenalty))
 		node.waitForProcessCount(t, 1, 1)
 	}
+}
+
+// The server's clock stands still, so its budgets never refill.
+func TestAnsweredHistoryRequestsAreNoFlood(t *testing.T) {
+	const requestCount = 250
+	configs := createConfigs(t, 2)
+	configs[0].Admission = admission.NewController(testPeriod, 1000)
+	configs[0].ReadClock = func() time.Duration { return 0 }
+	nodes := startLinkedNodes(t, configs)
+	request := Frame{Payload: codec.Encode(&wire.Message{Body: &wire.HistoryRequest{From: 1, To: wire.MaxHistoryBatchCount}})}
+	for index := range requestCount {
+		nodes[1].Send([]PeerID{0}, request)
+		nodes[0].waitForFrames(t, index+1)
+		configs[0].Admission.ExemptHistoryResponse(1, 0)
+	}
+	require.False(t, configs[0].Admission.IsExpelled(0, 1))
+
+	// Exemptions do not accumulate.
+	for range requestCount {
+		configs[0].Admission.ExemptHistoryResponse(1, 0)
+	}
+	require.False(t, configs[0].Admission.SpendRequestCredit(1, len(request.Payload)+1))
+	require.True(t, configs[0].Admission.SpendRequestCredit(1, len(request.Payload)))
+	require.False(t, configs[0].Admission.SpendRequestCredit(1, len(request.Payload)))
 }
 
 func TestBurstOfVotingFramesExpelsItsSenderUnlessReceiverWasPaused(t *testing.T) {

@@ -270,12 +270,16 @@ func (l *link) receiveFrame(decoder *frameDecoder) error {
 func (l *link) admitChunk(lane Lane, byteCount int, isFinal bool) error {
 	l.readOverhead = max(0, l.readOverhead-byteCount-2*minReadCost)
 	controller, now := l.mesh.config.Admission, l.mesh.config.ReadClock()
-	if laneClasses[lane] == admission.ClassVoting && isFinal && !l.mesh.monitor.mayHaveBacklog(now) {
+	isVotingFrame := laneClasses[lane] == admission.ClassVoting && isFinal
+	isExempt := isVotingFrame && controller.SpendRequestCredit(l.peer.getMemberID(), byteCount)
+	if isVotingFrame && !isExempt && !l.mesh.monitor.mayHaveBacklog(now) {
 		controller.DetectVotingFlood(now, l.peer.getMemberID())
 	}
 	switch {
 	case l.mesh.enforceExpulsion(now, l.peer):
 		return errExpelled
+	case isExempt:
+		return nil
 	case isFinal:
 		return l.pauseReading(controller.ChargeFrame(now, l.peer.getMemberID(), laneClasses[lane], byteCount))
 	default:
