@@ -145,6 +145,7 @@ func (n *node) loadTrustStore() (err error) {
 	if n.handovers, n.trust, err = handoverlog.OpenWithGenesis(n.config.DataDirectory, secret, n.genesis); err != nil {
 		return fmt.Errorf("%s: %w", n.config.GenesisFile, err)
 	}
+	limitGarbage(len(n.trust.ListHandovers()))
 	n.descriptors, err = descriptors.ComputeBudget(descriptors.ReadLimit(), n.getVerifier().GetMemberCount())
 	return err
 }

@@ -149,7 +149,7 @@ func newLog(directory string, trust *protocol.TrustStore, handovers []*protocol.
 	log := &Log{directory: directory, trust: trust, recordCount: durableCount}
 	for index, handover := range handovers {
 		if index < durableCount {
-			log.size += int64(len(appendRecord(nil, handover)))
+			codec.UseEncoding(func(encoded []byte) { log.size += int64(lengthSize + len(encoded)) }, handover)
 			continue
 		}
 		// An invalid or repeated handover adds nothing, and ends the usable part of the file.
