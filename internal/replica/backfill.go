@@ -283,7 +283,8 @@ func (service *Backfill) handleResponse(response *fetch) {
 		delete(gap.asked, response.peer)
 		gap.hasProgress, gap.failedPassCount, gap.awaited, gap.dueAt = true, 0, nil, time.Now()
 		if gap.CountBatches() >= longGapSize {
-			gap.dueAt = gap.dueAt.Add(time.Since(startTime))
+			// The wait for the next response is part of the pause, and is about as long as the wait for this one.
+			gap.dueAt = gap.dueAt.Add(max(0, time.Since(startTime)-response.answeredAt.Sub(response.sentAt)))
 		}
 	case response.isProbe && len(certificates) > 0 && service.splitGap(gap, response.peer, &certificates[0]):
 		delete(service.gaps, gap.From)

@@ -11,15 +11,19 @@ import (
 // maxSplitGapCount is the number of gaps from which none is split, so that Byzantine peers cannot fragment the archive up to its limit.
 const maxSplitGapCount = archive.MaxGapCount / 16
 
+// sampleInterval is the mean number of batches for each signature that storeByHash checks. One check costs as much as storing 256 batches.
+const sampleInterval = 2048
+
 // storeByHash reports whether it stored a prefix of certificates without checking signatures, which it does only in a long gap.
-// One random signature is checked, which exposes a peer that damages many.
+// A random sample is checked, which exposes a peer that damages many.
 func (service *Backfill) storeByHash(gap archive.Gap, certificates []protocol.LeaderCertificate) bool {
 	if gap.CountBatches() < longGapSize || !service.config.Archive.CanPutAncestors() {
 		return false
 	}
-	sampleIndex := rand.IntN(len(certificates))
-	if _, err := service.config.Trust.VerifySignatures(certificates[sampleIndex : sampleIndex+1]); err != nil {
-		return false
+	if sampleIndex := rand.IntN(sampleInterval); sampleIndex < len(certificates) {
+		if _, err := service.config.Trust.VerifySignatures(certificates[sampleIndex : sampleIndex+1]); err != nil {
+			return false
+		}
 	}
 	storedCount, _ := service.config.Archive.PutAncestors(gap, certificates) // After an error, storeChain tries.
 	if storedCount > 0 {

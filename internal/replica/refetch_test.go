@@ -14,7 +14,7 @@ import (
 	"laketon.example/laketon/internal/replica/archive"
 )
 
-func openVerifyingArchive(t *testing.T, directory string, trust *protocol.TrustStore) *archive.Archive {
+func openVerifyingArchive(t testing.TB, directory string, trust *protocol.TrustStore) *archive.Archive {
 	stored, err := archive.Open(directory, archive.Options{NetworkID: trust.GetVerifier(0).NetworkID, VerifyCertificates: trust.VerifySignatures})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, stored.Close()) })
