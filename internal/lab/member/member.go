@@ -61,7 +61,7 @@ func loadSettings(path string) (*Settings, error) {
 type Options struct {
 	SettingsFile, ConfigFile string
 	ID                       protocol.MemberID
-	// IsSecondProcess listens on ephemeral ports, because the member's first process has the configured ones.
+	// IsSecondProcess listens on other ports, because the member's first process has the configured ones.
 	IsSecondProcess bool
 	// StandbyAddress is the peer address of a second process that has a host of its own and shares a signer.
 	StandbyAddress string
@@ -131,11 +131,6 @@ func (m *member) loadFiles(options Options) (err error) {
 	if m.config, err = config.Load(options.ConfigFile); err != nil {
 		return err
 	}
-	if options.IsSecondProcess {
-		if err := m.prepareSecondProcess(options.StandbyAddress); err != nil {
-			return err
-		}
-	}
 	m.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: m.config.LogLevel}))
 	genesis, err := config.LoadGenesis(m.config.GenesisFile)
 	if err != nil {
@@ -146,6 +141,9 @@ func (m *member) loadFiles(options Options) (err error) {
 	}
 	m.genesis = genesis.GetDecoded()
 	m.networkID, m.memberSetHash = genesis.NetworkID, m.genesis.MemberSet.ComputeHash()
+	if options.IsSecondProcess {
+		return m.prepareSecondProcess(options.StandbyAddress)
+	}
 	return nil
 }
 

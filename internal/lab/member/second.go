@@ -1,36 +1,34 @@
 package member
 
 import (
-	"errors"
 	"net"
 	"path/filepath"
 	"time"
 
 	"laketon.example/laketon/internal/client"
-	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/history"
+	"laketon.example/laketon/internal/protocol"
 )
 
 const secondStatusInterval = 500 * time.Millisecond
 
-// prepareSecondProcess moves the member to ephemeral ports, and records its status, which no client would ask for.
+// prepareSecondProcess moves the member to other ports, and records its status, which no client would ask for.
 // A standby, which has standbyAddress, never halts, so its status is not recorded.
 func (m *member) prepareSecondProcess(standbyAddress string) error {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	// Another socket could take an ephemeral port before the node listens on it.
+	addresses, err := devnet.AssignLoopbackAddresses(1, 0)
 	if err != nil {
 		return err
 	}
-	host, _, _ := net.SplitHostPort(m.config.PeerListenAddress) // The configuration is validated.
-	if m.config.APIListenAddress = listener.Addr().String(); standbyAddress != "" {
+	if m.config.APIListenAddress = addresses[0].API; standbyAddress != "" {
 		m.config.AdvertisedAddress = standbyAddress
-		return listener.Close()
+		return nil
 	}
+	host, _, _ := net.SplitHostPort(m.config.PeerListenAddress) // The configuration is validated.
 	m.config.PeerListenAddress = net.JoinHostPort(host, "0")
-	_, trust, err := config.LoadTrustStore(m.config.GenesisFile)
-	if err := errors.Join(err, listener.Close()); err != nil {
-		return err
-	}
+	// A status has no signature, so the client needs only the network id. Validating every key would delay the start.
+	trust := protocol.NewTrustStoreWithVerifier(m.genesis, protocol.NewVerifierWithScheme(m.genesis, &m.genesis.MemberSet, nil))
 	nodeClient, err := client.New(trust, "http://"+m.config.APIListenAddress)
 	if err != nil {
 		return err
