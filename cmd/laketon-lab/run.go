@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -31,7 +32,7 @@ func newRunCommand() *cobra.Command {
 		Short: "Run a fault scenario on this machine and check every promise",
 		Long: `Run starts a cluster, applies the scenario's timeline, drives clients, and checks their history and the
 members' sent statements. It writes DIR/devnet.json once the cluster is ready, and DIR/report.json at the end.
-A scenario that delays or drops packets runs in network namespaces of its own, and needs iproute2 and nsenter.`,
+A scenario that delays or drops packets runs in network namespaces of its own, and needs iproute2, nftables and nsenter.`,
 		Example: "  laketon-lab run scenarios/lying-members.json --members 31 --duration 30s --out /tmp/lying-members",
 	}
 	basePort := command.Flags().Int("base-port", 0, "first `port`; each member has two; 0 chooses a free range")
@@ -144,11 +145,13 @@ func setScenarioAction(command *cobra.Command, execute func(runner.Options) erro
 	var binaries runner.Binaries
 	command.Flags().StringVar(&binaries.Shipped, "laketon", "", "`path` of a laketon binary for the honest members that have no clock, disk or socket fault")
 	command.Flags().StringVar(&binaries.Previous, "previous-laketon", "", "`path` of the laketon binary that members run until their upgrade")
+	var logLevel slog.Level
+	command.Flags().TextVar(&logLevel, "log-level", slog.LevelInfo, "`level` of the members' logs; debug adds a trace of each round")
 	setPlanAction(command, func(plan *scenario.Plan) (err error) {
 		if binaries.Lab, err = os.Executable(); err != nil {
 			return err
 		}
-		err = execute(runner.Options{Plan: plan, Binaries: binaries, OutputDirectory: *outputDirectory, Progress: log.New(command.ErrOrStderr(), "", 0)})
+		err = execute(runner.Options{Plan: plan, Binaries: binaries, LogLevel: logLevel, OutputDirectory: *outputDirectory, Progress: log.New(command.ErrOrStderr(), "", 0)})
 		if errors.Is(err, runner.ErrUnexpectedExit) {
 			return cli.MarkRefusal(err)
 		}

@@ -26,7 +26,11 @@ func startRoutedNetwork(plan *scenario.Plan) (network *routedNetwork, err error)
 			network.hostMembers = append(network.hostMembers, id)
 		}
 	}
-	network.Router, err = wan.StartRouter(wan.NewModel(plan.BuildPaths(network.hostMembers), plan.Bursts, plan.Seed))
+	if plan.NeedsPacketModel() {
+		network.Router, err = wan.StartRouter(wan.NewModel(plan.BuildPaths(network.hostMembers), plan.Bursts, plan.Seed))
+	} else {
+		network.Router, err = wan.StartKernelRouter(len(network.hostMembers))
+	}
 	return network, err
 }
 
@@ -38,7 +42,7 @@ func (network *routedNetwork) findHost(id protocol.MemberID, isSecondProcess boo
 }
 
 // applyFaults leaves one-way partitions to the members, because their links must stay up.
-func (network *routedNetwork) applyFaults(faults []*scenario.Occurrence) {
+func (network *routedNetwork) applyFaults(faults []*scenario.Occurrence) error {
 	states := make([]wan.Access, len(network.hostMembers))
 	for host, id := range network.hostMembers {
 		access, ownSide := &states[host], 0
@@ -61,5 +65,5 @@ func (network *routedNetwork) applyFaults(faults []*scenario.Occurrence) {
 			access.Side = ownSide
 		}
 	}
-	network.SetAccess(states)
+	return network.SetAccess(states)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,6 +36,8 @@ var ErrUnexpectedExit = errors.New("a member exited by itself")
 type Options struct {
 	Plan     *scenario.Plan
 	Binaries Binaries
+	// LogLevel applies to the members.
+	LogLevel slog.Level
 	// Addresses is indexed by member id, and is the same on every machine.
 	Addresses []Addresses
 	// The first HostCount machines run members. LoadHostCount more only send load.

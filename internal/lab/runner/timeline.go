@@ -161,10 +161,10 @@ func (r *runner) publishFaults() error {
 		Setup: r.Plan.Setup, HistoryDirectory: r.getMemberHistoryDirectory(), HasRouter: r.HasRouter, IsMeasuring: r.isMeasuring,
 		ShippedMembers: slices.Sorted(slices.Values(slices.Concat(r.assignment.shipped, r.assignment.upgraded))),
 	}
-	if r.HasRouter {
-		r.network.applyFaults(r.active)
-	} else {
+	if !r.HasRouter {
 		settings.Bursts = r.Plan.Bursts
+	} else if err := r.network.applyFaults(r.active); err != nil {
+		return err
 	}
 	for _, fault := range r.active {
 		if isAppliedByMember(fault) {

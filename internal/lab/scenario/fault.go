@@ -156,7 +156,11 @@ type Effect struct {
 
 // NeedsRouter reports whether the lab can apply the effect only on one machine.
 func (effect Effect) NeedsRouter() bool {
-	return !effect.IsExternal && (effect.Action == ActionLinkDelay || effect.Action == ActionBandwidthLimit || effect.Side != 0)
+	return effect.isDelayingPackets() || !effect.IsExternal && effect.Side != 0
+}
+
+func (effect Effect) isDelayingPackets() bool {
+	return !effect.IsExternal && (effect.Action == ActionLinkDelay || effect.Action == ActionBandwidthLimit)
 }
 
 // Fault is an entry of a scenario's timeline. Its times count from the start of the run.

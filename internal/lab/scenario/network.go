@@ -97,7 +97,12 @@ func (plan *Plan) NeedsRouter() bool {
 	hasStandby := slices.ContainsFunc(plan.Occurrences, func(fault Occurrence) bool {
 		return fault.Action == ActionSecondProcess && slices.ContainsFunc(plan.SignerMembers, fault.MayAffectMember)
 	})
-	return len(plan.Routes) > 0 || hasStandby || plan.Bursts.Share > 0 || slices.ContainsFunc(plan.Occurrences, Occurrence.NeedsRouter)
+	return hasStandby || plan.NeedsPacketModel() || slices.ContainsFunc(plan.Occurrences, Occurrence.NeedsRouter)
+}
+
+// NeedsPacketModel reports whether that router must delay packets or drop them at random, as a [wan.Model] does.
+func (plan *Plan) NeedsPacketModel() bool {
+	return len(plan.Routes) > 0 || plan.Bursts.Share > 0 || slices.ContainsFunc(plan.Occurrences, Occurrence.isDelayingPackets)
 }
 
 // FindWorstPath returns the longest round trip and the highest loss between two members.

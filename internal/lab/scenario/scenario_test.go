@@ -117,3 +117,14 @@ func TestInvalidScenarioNamesTheCause(t *testing.T) {
 		require.ErrorContains(t, err, expected, keys)
 	}
 }
+
+func TestOnlyDelayAndLossNeedThePacketModel(t *testing.T) {
+	for name, expected := range map[string]bool{"key-on-both-sides": false, "standby-on-both-sides": false, "three-regions": true, "slow-members": true} {
+		loaded, err := scenario.Load("../../../scenarios/" + name + ".json")
+		require.NoError(t, err)
+		plan, err := loaded.BuildPlan(scenario.Overrides{})
+		require.NoError(t, err)
+		require.True(t, plan.NeedsRouter(), name)
+		require.Equal(t, expected, plan.NeedsPacketModel(), name)
+	}
+}

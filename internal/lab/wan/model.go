@@ -4,6 +4,9 @@ package wan
 
 import (
 	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -63,29 +66,36 @@ type Access struct {
 // maxQueueDelay is the buffer of a link with limited bandwidth. A packet that would wait longer is dropped.
 const maxQueueDelay = 200 * time.Millisecond
 
-// Model decides the fate of each packet. It is not safe for concurrent use.
+// Model decides the fate of each packet. Packets of different sources may be scheduled concurrently.
 type Model struct {
 	// paths and lastArrivals are indexed by source and destination.
 	paths        [][]Path
 	lastArrivals [][]int64
 	bursts       Bursts
-	access       []Access
-	// idleTimes holds, by link, when its queue will be empty.
-	idleTimes []time.Time
-	random    *rand.Rand
+	access       atomic.Pointer[[]Access]
+	links        []linkQueue
+	// generators is indexed by source.
+	generators []*rand.Rand
+}
+
+// linkQueue is the buffer of a link with limited bandwidth, which will be empty at idleTime.
+type linkQueue struct {
+	mutex    sync.Mutex
+	idleTime time.Time
 }
 
 // NewModel returns a model of len(paths) hosts. paths is indexed by source and destination.
 func NewModel(paths [][]Path, bursts Bursts, seed uint64) *Model {
-	model := &Model{
-		paths: paths, bursts: bursts, access: make([]Access, len(paths)),
-		idleTimes: make([]time.Time, 2*len(paths)), random: rand.New(rand.NewPCG(seed, 0)),
-	}
-	for range paths {
+	model := &Model{paths: paths, bursts: bursts, links: make([]linkQueue, 2*len(paths))}
+	model.setAccess(make([]Access, len(paths)))
+	for source := range uint64(len(paths)) {
+		model.generators = append(model.generators, rand.New(rand.NewPCG(seed, source)))
 		model.lastArrivals = append(model.lastArrivals, make([]int64, len(paths)))
 	}
 	return model
 }
+
+func (model *Model) setAccess(access []Access) { model.access.Store(new(slices.Clone(access))) }
 
 type packetHeader struct {
 	source, destination, byteCount int
@@ -94,15 +104,16 @@ type packetHeader struct {
 
 // schedulePacket returns when a packet that is sent at now arrives, or false if it is dropped.
 func (model *Model) schedulePacket(header packetHeader, now time.Time) (arrival time.Time, isDelivered bool) {
-	from, to, path := model.access[header.source], model.access[header.destination], model.paths[header.source][header.destination]
+	access, random := *model.access.Load(), model.generators[header.source]
+	from, to, path := access[header.source], access[header.destination], model.paths[header.source][header.destination]
 	if from.Side != to.Side && min(from.Side, to.Side) > 0 || header.isUDP && (from.IsUDPBlocked || to.IsUDPBlocked) {
 		return now, false
 	}
-	if now, isDelivered = model.crossLink(getUplink(header.source), from, header.byteCount, now); !isDelivered || model.random.Float64() < path.LossShare {
+	if now, isDelivered = model.crossLink(getUplink(header.source), from, header.byteCount, now); !isDelivered || random.Float64() < path.LossShare {
 		return now, false
 	}
 	// The downlink's queue comes before the propagation delay, so that it sees packets in the order of time.
-	delay := from.Delay + path.Delay + time.Duration(model.random.Int64N(int64(path.Jitter)+1))
+	delay := from.Delay + path.Delay + time.Duration(random.Int64N(int64(path.Jitter)+1))
 	arrival, isDelivered = model.queuePacket(getDownlink(header.destination), to, header.byteCount, now)
 	if arrival = arrival.Add(delay); !isDelivered || model.bursts.isLinkDown(getDownlink(header.destination), arrival) {
 		return now, false
@@ -123,10 +134,13 @@ func (model *Model) queuePacket(link int, access Access, byteCount int, now time
 	if access.BitsPerSecond == 0 {
 		return now, true
 	}
-	queueDelay := max(model.idleTimes[link].Sub(now), 0)
+	queue := &model.links[link]
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	queueDelay := max(queue.idleTime.Sub(now), 0)
 	if queueDelay > maxQueueDelay {
 		return now, false
 	}
-	model.idleTimes[link] = now.Add(queueDelay + time.Duration(float64(8*byteCount)/access.BitsPerSecond*float64(time.Second)))
-	return model.idleTimes[link], true
+	queue.idleTime = now.Add(queueDelay + time.Duration(float64(8*byteCount)/access.BitsPerSecond*float64(time.Second)))
+	return queue.idleTime, true
 }

@@ -1,6 +1,8 @@
 package wan
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -53,7 +55,7 @@ func TestJitterKeepsTheOrderOfAPath(t *testing.T) {
 func TestLimitedBandwidthQueuesAndThenDrops(t *testing.T) {
 	for host := range 2 {
 		model := newPairModel(Path{}, Bursts{})
-		model.access[host].BitsPerSecond = 1e6
+		(*model.access.Load())[host].BitsPerSecond = 1e6
 		for index := range 30 {
 			arrival, isDelivered := model.schedulePacket(packetHeader{destination: 1, byteCount: 1250}, testStart)
 			require.Equal(t, index <= 20, isDelivered)
@@ -64,31 +66,44 @@ func TestLimitedBandwidthQueuesAndThenDrops(t *testing.T) {
 	}
 }
 
+var accessTests = []struct {
+	access               []Access
+	passesTCP, passesUDP bool
+}{
+	{[]Access{{Side: 1}, {Side: 2}}, false, false},
+	{[]Access{{Side: 1}, {Side: 1}}, true, true},
+	{[]Access{{Side: 1}, {}}, true, true},
+	{[]Access{{IsUDPBlocked: true}, {}}, true, false},
+	{[]Access{{Side: 1, IsUDPBlocked: true}, {Side: 1}}, true, false},
+}
+
 func TestPartitionsAndFirewallsDropPackets(t *testing.T) {
-	for _, test := range []struct {
-		access             []Access
-		isUDP, isDelivered bool
-	}{
-		{[]Access{{Side: 1}, {Side: 2}}, false, false},
-		{[]Access{{Side: 1}, {Side: 1}}, false, true},
-		{[]Access{{Side: 1}, {}}, false, true},
-		{[]Access{{IsUDPBlocked: true}, {}}, false, true},
-		{[]Access{{IsUDPBlocked: true}, {}}, true, false},
-	} {
+	for _, test := range accessTests {
 		model := newPairModel(Path{}, Bursts{})
-		model.access = test.access
+		model.setAccess(test.access)
 		for source := range 2 {
-			_, actual := model.schedulePacket(packetHeader{source: source, destination: 1 - source, isUDP: test.isUDP}, testStart)
-			require.Equal(t, test.isDelivered, actual, "%+v", test)
+			for isUDP, expected := range map[bool]bool{false: test.passesTCP, true: test.passesUDP} {
+				_, actual := model.schedulePacket(packetHeader{source: source, destination: 1 - source, isUDP: isUDP}, testStart)
+				require.Equal(t, expected, actual, "%+v isUDP=%t", test, isUDP)
+			}
 		}
 	}
 }
 
-func TestDrawnPortsStayInTheirClass(t *testing.T) {
-	for _, class := range []PortClass{{7002, 8}, {7598, 600}, {15190, 8192}} {
-		for range 100 {
-			port := class.DrawPort()
-			require.True(t, port >= minDialPort && port < maxDialPort && (port-class.Port)%class.Modulus == 0, "port=%d class=%v", port, class)
-		}
+func TestConcurrentSourcesShareALimitedDownlink(t *testing.T) {
+	model := NewModel([][]Path{make([]Path, 3), make([]Path, 3), make([]Path, 3)}, Bursts{}, 1)
+	model.setAccess([]Access{{}, {}, {BitsPerSecond: 1e6}})
+	var deliveredCount atomic.Int32
+	var sources sync.WaitGroup
+	for source := range 2 {
+		sources.Go(func() {
+			for range 30 {
+				if _, isDelivered := model.schedulePacket(packetHeader{source: source, destination: 2, byteCount: 1250}, testStart); isDelivered {
+					deliveredCount.Add(1)
+				}
+			}
+		})
 	}
+	sources.Wait()
+	require.EqualValues(t, 21, deliveredCount.Load())
 }

@@ -44,8 +44,8 @@ func RunInPrivateNetwork(ctx context.Context, arguments []string, stdout, stderr
 	return command.Run()
 }
 
-// createHost returns a new network namespace with a tunnel, after commands of ip(8) have run in it.
-func createHost(commands []string) (host routedHost, err error) {
+// createNamespace returns a new network namespace, after configure has run in it.
+func createNamespace(configure func() error) (namespace *os.File, err error) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -53,15 +53,12 @@ func createHost(commands []string) (host routedHost, err error) {
 		if err = os.NewSyscallError("unshare", unix.Unshare(unix.CLONE_NEWNET)); err != nil {
 			return
 		}
-		if host.namespace, err = os.Open("/proc/thread-self/ns/net"); err != nil {
-			return
-		}
-		if host.tunnel, err = openTunnel(); err == nil {
-			err = configureInterfaces(commands)
+		if namespace, err = os.Open("/proc/thread-self/ns/net"); err == nil {
+			err = configure()
 		}
 	}()
 	<-done
-	return host, err
+	return namespace, err
 }
 
 func openTunnel() (*os.File, error) {

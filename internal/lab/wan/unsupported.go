@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"syscall"
 )
 
@@ -28,4 +29,6 @@ func (filter Filter) CompileProgram() (func(syscall.RawConn) error, error) {
 // AllowPortReuse returns an error.
 func AllowPortReuse(syscall.RawConn) error { return errNeedsLinux }
 
-func createHost([]string) (routedHost, error) { return routedHost{}, errNeedsLinux }
+func createNamespace(func() error) (*os.File, error) { return nil, errNeedsLinux }
+
+func openTunnel() (*os.File, error) { return nil, errNeedsLinux }
