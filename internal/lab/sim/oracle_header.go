@@ -107,8 +107,11 @@ func (o *oracle) listInputs(p *process, batch uint64, ticket *protocol.TicketCla
 	return taken
 }
 
+// recordCitation ignores a retransmission, which cannot cite what has arrived since the first copy.
 func (o *oracle) recordCitation(p *process, round uint64, citation *wire.Citation) {
-	p.observed.citation, p.observed.citedAt = o.listInputs(p, citation.Batch, citation.Ticket, citation.Seal), anchorKey{round, citation.Batch}
+	if key := (anchorKey{round, citation.Batch}); key != p.observed.citedAt {
+		p.observed.citation, p.observed.citedAt = o.listInputs(p, citation.Batch, citation.Ticket, citation.Seal), key
+	}
 }
 
 func (o *oracle) recordAnchor(p *process, anchor *protocol.Anchor) {
