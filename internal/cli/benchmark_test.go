@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,11 +15,19 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/signer/remote/remotetest"
 )
+
+var clusterSize = flag.Int("cluster-size", 4, "number of node processes in BenchmarkCluster")
+
+// serviceFunction defines "start_service CONDITION COMMAND...", which runs COMMAND until the shell command CONDITION succeeds.
+const serviceFunction = `start_service() { condition=$1; shift; "$@" & until eval "$condition"; do kill -0 $!; sleep 0.05; done; kill $!; wait $!; }
+`
 
 // measureCommands times each line of scripts, in order. A line is a name, a colon and a shell command.
 func measureCommands(b *testing.B, directory, variables, scripts string) {
@@ -26,7 +35,7 @@ func measureCommands(b *testing.B, directory, variables, scripts string) {
 		name, script, _ := strings.Cut(strings.TrimSpace(line), ": ")
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				command := exec.CommandContext(b.Context(), "sh", "-euc", variables+"\n"+script)
+				command := exec.CommandContext(b.Context(), "sh", "-euc", serviceFunction+variables+"\n"+script)
 				command.Dir = directory
 				output, err := command.CombinedOutput()
 				require.NoError(b, err, "%.500s", output)
@@ -78,6 +87,7 @@ func BenchmarkHistory(b *testing.B) {
 				status: laketon status $trust $node
 				watch: laketon watch $trust $node --from-batch 1 --count $count --json > watch.json
 				evidence: laketon evidence $trust $node --json > evidence.json
+				checkpoint: laketon checkpoint $trust $node --out checkpoint-$$.json
 				export: laketon export $node --out bundle
 				audit: laketon audit $trust --format csv bundle
 				verify-watch: laketon verify $trust --bundle bundle watch.json
@@ -122,4 +132,53 @@ func BenchmarkStamps(b *testing.B) {
 		verify-1: laketon verify $trust --file 1.txt one.json
 		verify-1024: laketon verify $trust --file 1.txt many.json
 		verify-1GiB: laketon verify $trust --file large large.json`)
+}
+
+// BenchmarkCluster times the commands that start a process or need a quorum. Each can run only once, so pass -benchtime 1x.
+func BenchmarkCluster(b *testing.B) {
+	directory := b.TempDir()
+	measureCommands(b, directory, "", fmt.Sprintf("devnet: laketon devnet --members %d --base-port 0 --dir . --duration 1ms", *clusterSize))
+	manifest, err := devnet.BuildManifest(directory, "laketon", "run")
+	require.NoError(b, err)
+	processes, err := devnet.StartCluster(b.Context(), manifest)
+	require.NoError(b, err)
+	defer processes.Terminate()
+	require.NoError(b, processes.WaitUntilReady(b.Context()))
+	cluster := nodetest.LoadCluster(b, directory)
+	spare, err := devnet.AssignLoopbackAddresses(1, 0)
+	require.NoError(b, err)
+	formatVariables := func(member *nodetest.Member) string {
+		return fmt.Sprintf("trust='--genesis genesis.json' url=%s; node=\"--node $url\" own=%s spare=%s quorum=%d\n",
+			member.APIURL, member.Name, spare[0].API, cluster.Trust.GetLatestVerifier().QuorumSize)
+	}
+	for _, size := range []string{"1K", "64M"} {
+		led := cluster.WaitForProgress(0, 4)
+		measureCommands(b, directory, formatVariables(cluster.Members[led.Leader]),
+			fmt.Sprintf("seal-%[1]s: truncate -s %[1]s content; laketon seal $trust $node --token-file $own/api-token --batch %[2]d content", size, led.Batch))
+	}
+	measureRoutes(b, cluster.Members[0].APIURL, "/readyz", "/metrics", "/v1/status", "/v1/overview", "/v1/lottery", "/v1/time")
+	variables := formatVariables(cluster.Members[0])
+	measureCommands(b, directory, variables, `
+		stamp: laketon stamp $trust $node genesis.json
+		stamp-root: curl -fsS --json "{\"type\": \"root_request\", \"root\": \"$(printf %064d 1)\"}" $url/v1/stamps/roots
+		lottery: laketon lottery $trust $node --token-file $own/api-token stand-out
+		propose: laketon members propose $trust $node --period 1s --out change.json
+		approve-by-quorum: ls -d member-* | head -n $quorum | xargs -P 4 -I % laketon members approve $trust --owner-key %/owner-key.json --out %/approval.json change.json
+		submit-change: laketon members submit $trust $node --token-file $own/api-token change.json member-*/approval.json
+		rotate: laketon members rotate $trust --owner-key $own/owner-key.json --key-file $own/online-keys.json --out rotation.json
+		submit-rotation: laketon members submit $trust $node --token-file $own/api-token rotation.json
+		observe: start_service "curl -fs http://$spare/v1/batches/latest" laketon observe $trust $node --dir observer --listen $spare`)
+
+	processes.Processes[1].Terminate(nodetest.Timeout)
+	variables += fmt.Sprintf("own=%s url=%s", cluster.Members[1].Name, cluster.Members[1].APIURL)
+	measureCommands(b, directory, variables, `
+		check: laketon check --config $own/config.toml
+		import: rm -r $own/data/archive; laketon import --config $own/config.toml $node
+		run: start_service "curl -fs $url/readyz" laketon run --config $own/config.toml
+		keys-encrypt: laketon keys encrypt --new-passphrase-file $own/api-token $own/online-keys.json
+		keys-decrypt: laketon keys decrypt --passphrase-file $own/api-token $own/online-keys.json
+		version: laketon version
+		completion: laketon completion bash`)
+	require.NoError(b, remotetest.MoveToSigner(cluster.Members[1].ConfigFile, filepath.Join(directory, "signer"), spare[0].Peer))
+	measureCommands(b, directory, variables, `signer: start_service "grep started signer.log" laketon signer --config signer/signer.toml 2>signer.log`)
 }
