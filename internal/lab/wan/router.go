@@ -122,10 +122,9 @@ func runScript(command *exec.Cmd, packageName string, lines []string) error {
 	return nil
 }
 
-// WrapCommand returns a command that executes command on host, in the same process. Its priority is below the
-// router's, because a real network does not slow down while its hosts are busy.
+// WrapCommand returns a command that executes command on host, in the same process.
 func (router *Router) WrapCommand(host int, command []string) []string {
-	return append([]string{"nice", "-n", "15", "nsenter", fmt.Sprintf("--net=/proc/%d/fd/%d", os.Getpid(), router.hosts[host].namespace.Fd())}, command...)
+	return append([]string{"nsenter", fmt.Sprintf("--net=/proc/%d/fd/%d", os.Getpid(), router.hosts[host].namespace.Fd())}, command...)
 }
 
 // SetAccess replaces the state of each host's connection. Packets in flight are not affected.
