@@ -36,7 +36,7 @@ func measureCommands(b *testing.B, directory, variables, scripts string) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				command := exec.CommandContext(b.Context(), "sh", "-euc", serviceFunction+variables+"\n"+script)
-				command.Dir = directory
+				command.Dir, command.Env = directory, append(os.Environ(), "XDG_CACHE_HOME="+directory, "XDG_CONFIG_HOME="+directory)
 				output, err := command.CombinedOutput()
 				require.NoError(b, err, "%.500s", output)
 				b.ReportMetric(float64((command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Milliseconds()), "CPU-ms")

@@ -63,13 +63,7 @@ func (flags *trustFlags) loadRoot() error {
 		return nil
 	}
 	cache := openHandoverCache(genesis)
-	if cache != nil && len(cache.ListVerified()) > 0 {
-		// The cache's validation record covers the genesis too.
-		flags.trust, err = protocol.RestoreTrustStore(genesis.GetDecoded(), nil)
-	} else {
-		flags.trust, err = genesis.NewTrustStore()
-	}
-	if err != nil {
+	if flags.trust, err = validateGenesisOnce(genesis, cache); err != nil {
 		return fmt.Errorf("%s: %w", flags.genesisPath, err)
 	}
 	if flags.cache = cache; cache != nil {

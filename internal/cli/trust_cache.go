@@ -21,8 +21,9 @@ import (
 const (
 	// cacheVariable turns the cache off if it is "off".
 	cacheVariable = "LAKETON_CACHE"
-	// minCachedHandoverCount is where verifying takes about as long as a command's other work.
+	// From these counts on, verifying takes about as long as a command's other work.
 	minCachedHandoverCount = 16
+	minCachedMemberCount   = 32
 	progressInterval       = time.Second
 )
 
@@ -46,6 +47,21 @@ func openHandoverCache(genesis *document.Genesis) *handoverlog.Cache {
 		return nil
 	}
 	return handoverlog.NewCache(filepath.Join(cacheDirectory, "laketon"), []byte(secret), saveSecret, genesis)
+}
+
+// validateGenesisOnce returns the trust store of genesis. It verifies the members' signatures unless cache, which may be nil, records that.
+func validateGenesisOnce(genesis *document.Genesis, cache *handoverlog.Cache) (*protocol.TrustStore, error) {
+	if cache == nil || len(genesis.Members) < minCachedMemberCount {
+		return genesis.NewTrustStore()
+	}
+	if cache.HasGenesis() {
+		return protocol.RestoreTrustStore(genesis.GetDecoded(), nil)
+	}
+	trust, err := genesis.NewTrustStore()
+	if err == nil {
+		_ = cache.SaveGenesis() // After an error, the next command only takes longer.
+	}
+	return trust, err
 }
 
 // newHandoverProgress returns a [protocol.TrustHooks.ReportProgress] that prints a line for each second of continuous work.

@@ -85,6 +85,32 @@ func TestCacheNeverChangesVerdict(t *testing.T) {
 	require.Contains(t, runShell(t, directory, verify+"--checkpoint-file checkpoint.json --handovers long-handovers.json long-certificate.json"), "valid certificate")
 }
 
+func TestOnlyRecordedGenesisSkipsValidation(t *testing.T) {
+	t.Parallel()
+	network, directory := testnet.New(minCachedMemberCount, 1, protocol.GetDefaultParameters()), t.TempDir()
+	valid, forged := apitest.BuildGenesis(network), apitest.BuildGenesis(network)
+	// The network id, which names the cache's directory, does not cover addresses.
+	forged.Members[1].AddressRecord.Address = "forged.example:1"
+	openCache := func(secret string, genesis *document.Genesis) *handoverlog.Cache {
+		return handoverlog.NewCache(directory, []byte(secret), func() error { return nil }, genesis)
+	}
+	for _, expected := range []bool{false, true} {
+		require.Equal(t, expected, openCache("own", valid).HasGenesis())
+		trust, err := validateGenesisOnce(valid, openCache("own", valid))
+		require.NoError(t, err)
+		require.Equal(t, network.Verifier.MemberSetHash, trust.GetLatestVerifier().MemberSetHash)
+		_, err = validateGenesisOnce(forged, openCache("own", forged))
+		require.ErrorIs(t, err, protocol.ErrInvalidSignature)
+	}
+
+	// A false record shows whether the validation runs.
+	require.NoError(t, openCache("other", forged).SaveGenesis())
+	_, err := validateGenesisOnce(forged, openCache("own", forged))
+	require.ErrorIs(t, err, protocol.ErrInvalidSignature)
+	_, err = validateGenesisOnce(forged, openCache("other", forged))
+	require.NoError(t, err)
+}
+
 func TestKnownHandoverFileIsNotVerifiedAgain(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()

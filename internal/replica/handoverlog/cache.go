@@ -16,7 +16,11 @@ import (
 	"laketon.example/laketon/internal/protocol/document"
 )
 
-const sourceTag = "laketon/handover-source\x00"
+const (
+	sourceTag = "laketon/handover-source\x00"
+	// genesisRecordFileName holds a validation record without handovers.
+	genesisRecordFileName = "genesis.mac"
+)
 
 // Cache remembers the handovers that a user's commands have verified, as a log with a validation record.
 // It reads as empty if either is damaged, or was written for another genesis or under another secret.
@@ -47,6 +51,20 @@ func (cache *Cache) prepareWrite() error {
 		return err
 	}
 	return os.MkdirAll(cache.directory, 0o700)
+}
+
+// SaveGenesis records that the cache's genesis has passed [document.Genesis.NewTrustStore].
+func (cache *Cache) SaveGenesis() error {
+	if err := cache.prepareWrite(); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(cache.directory, genesisRecordFileName), cache.key.buildRecord(nil), 0o600)
+}
+
+// HasGenesis reports whether the record of SaveGenesis is present and valid.
+func (cache *Cache) HasGenesis() bool {
+	_, isRecorded := findRecordedPrefix(filepath.Join(cache.directory, genesisRecordFileName), nil, cache.key.buildRecord)
+	return isRecorded
 }
 
 // SaveHandovers stores verified, all handovers of a trust store, unless the cache starts with the same headers.
