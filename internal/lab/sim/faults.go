@@ -15,30 +15,33 @@ type Fault struct {
 	Name string
 	// weight is the relative frequency. Faults that stop the whole cluster are rare.
 	weight int
-	inject func(*Simulation)
+	inject func(faultInjector)
 }
 
 func (fault Fault) String() string { return fault.Name }
 
+// faultInjector draws the random faults of a simulation.
+type faultInjector struct{ *Simulation }
+
 const maxFaultWeight = 8
 
 var allFaults = []Fault{
-	{"partition", 4, (*Simulation).injectPartition},
-	{"selective_loss", 8, (*Simulation).injectSelectiveLoss},
-	{"crash", 6, (*Simulation).injectCrash},
-	{"power_loss", 1, (*Simulation).injectPowerLoss},
-	{"disk_replacement", 6, (*Simulation).injectDiskReplacement},
-	{"disk_failure", 2, (*Simulation).injectDiskFailure},
-	{"pause", 3, (*Simulation).injectPause},
-	{"clock_step", 4, (*Simulation).injectClockStep},
-	{"second_process", 1, (*Simulation).injectSecondProcess},
+	{"partition", 4, faultInjector.injectPartition},
+	{"selective_loss", 8, faultInjector.injectSelectiveLoss},
+	{"crash", 6, faultInjector.injectCrash},
+	{"power_loss", 1, faultInjector.injectPowerLoss},
+	{"disk_replacement", 6, faultInjector.injectDiskReplacement},
+	{"disk_failure", 2, faultInjector.injectDiskFailure},
+	{"pause", 3, faultInjector.injectPause},
+	{"clock_step", 4, faultInjector.injectClockStep},
+	{"second_process", 1, faultInjector.injectSecondProcess},
 }
 
 func listFaults(names ...string) []Fault {
 	return slices.DeleteFunc(slices.Clone(allFaults), func(fault Fault) bool { return !slices.Contains(names, fault.Name) })
 }
 
-func (s *Simulation) scheduleFault() {
+func (s faultInjector) scheduleFault() {
 	if len(s.scenario.Faults) == 0 {
 		return
 	}
@@ -74,7 +77,7 @@ func (s *Simulation) drawOutage() time.Duration {
 }
 
 // pickTarget returns a random member, or half of the time that member's coordinator.
-func (s *Simulation) pickTarget() *member {
+func (s faultInjector) pickTarget() *member {
 	target := pickOne(s.random, s.members...)
 	if len(target.processes) > 0 && s.drawChance(0.5) {
 		return s.members[target.processes[0].status.Coordinator]
@@ -83,7 +86,7 @@ func (s *Simulation) pickTarget() *member {
 }
 
 // pickTargets returns one member, or sometimes many.
-func (s *Simulation) pickTargets() []*member {
+func (s faultInjector) pickTargets() []*member {
 	if s.drawChance(0.8) {
 		return []*member{s.pickTarget()}
 	}
@@ -92,7 +95,7 @@ func (s *Simulation) pickTargets() []*member {
 }
 
 // drawSubset returns a membership flag for each member id.
-func (s *Simulation) drawSubset() []bool {
+func (s faultInjector) drawSubset() []bool {
 	subset, share := make([]bool, len(s.members)), pickOne(s.random, 0, 0.3, 0.5, 0.7)
 	for id := range subset {
 		subset[id] = s.drawChance(share)
@@ -102,12 +105,12 @@ func (s *Simulation) drawSubset() []bool {
 }
 
 // hasFaultBudget reports whether target can become faulty without exceeding f.
-func (s *Simulation) hasFaultBudget(target *member) bool {
+func (s faultInjector) hasFaultBudget(target *member) bool {
 	return target.isFaulty() || len(s.listMembers((*member).isFaulty)) < protocol.ComputeFaultLimit(s.scenario.MemberCount)
 }
 
 // injectPartition separates two sides, in one or both directions. The lying members may reach both.
-func (s *Simulation) injectPartition() {
+func (s faultInjector) injectPartition() {
 	side, isOneWay, cutSide, areLiarsConnected := s.drawSubset(), s.drawChance(0.4), s.drawChance(0.5), s.drawChance(0.5)
 	s.schedule(s.drawOutage(), s.addFilter(filter{isPartition: true, isDropped: func(from, to protocol.MemberID, _ *wire.Message) bool {
 		isExempt := areLiarsConnected && (!s.members[from].isHonest() || !s.members[to].isHonest())
@@ -128,7 +131,7 @@ func getMessageKind(message *wire.Message) string {
 }
 
 // injectSelectiveLoss drops some kinds of messages to some members.
-func (s *Simulation) injectSelectiveLoss() {
+func (s faultInjector) injectSelectiveLoss() {
 	isLost := map[string]bool{"Chain": s.drawChance(0.6)}
 	for range 1 + s.random.IntN(2) {
 		isLost[pickOne(s.random, "prepare vote", "commit vote", "skip vote", "prepare certificate", "commit certificate",
@@ -140,14 +143,14 @@ func (s *Simulation) injectSelectiveLoss() {
 	}}))
 }
 
-func (s *Simulation) injectCrash() {
+func (s faultInjector) injectCrash() {
 	for _, m := range s.pickTargets() {
 		m.killProcesses(s.drawChance(0.5))
 		s.schedule(s.drawOutage(), m.ensureProcess)
 	}
 }
 
-func (s *Simulation) injectPowerLoss() {
+func (s faultInjector) injectPowerLoss() {
 	outage := s.drawOutage()
 	for _, m := range s.members {
 		m.killProcesses(true)
@@ -157,7 +160,7 @@ func (s *Simulation) injectPowerLoss() {
 
 // injectDiskReplacement restarts a member with one or both directories empty or
 // from its backup, and later takes a new backup.
-func (s *Simulation) injectDiskReplacement() {
+func (s faultInjector) injectDiskReplacement() {
 	m, isEmpty, isWholeMachine := s.pickTarget(), s.drawChance(0.5), s.drawChance(0.5)
 	// An old data directory alone loses nothing, because the other copy of the log
 	// is intact. One from before the log was recreated may make the copies diverge.
@@ -188,7 +191,7 @@ func (s *Simulation) injectDiskReplacement() {
 }
 
 // injectDiskFailure makes writes or syncs fail until the operator restarts the machine.
-func (s *Simulation) injectDiskFailure() {
+func (s faultInjector) injectDiskFailure() {
 	m := s.pickTarget()
 	if len(m.processes) == 0 {
 		return
@@ -201,7 +204,7 @@ func (s *Simulation) injectDiskFailure() {
 	})
 }
 
-func (s *Simulation) injectPause() {
+func (s faultInjector) injectPause() {
 	duration := pickOne(s.random, s.drawOutage(), s.drawOutage(), s.drawOutage(), 30*time.Second)
 	for _, m := range s.pickTargets() {
 		for _, p := range m.processes {
@@ -212,7 +215,7 @@ func (s *Simulation) injectPause() {
 }
 
 // injectClockStep moves clocks by independent amounts, so that no quorum agrees on a time that is hours ahead.
-func (s *Simulation) injectClockStep() {
+func (s faultInjector) injectClockStep() {
 	limit := pickOne(s.random, 300*time.Millisecond, 600*time.Millisecond, 2*time.Second, 4*time.Hour)
 	for _, m := range s.pickTargets() {
 		m.setClockOffset(s.drawDuration(2*limit) - limit)
@@ -222,7 +225,7 @@ func (s *Simulation) injectClockStep() {
 
 // injectSecondProcess runs a key twice. Other faults can hide the two processes
 // from each other, so the member is at risk; a directed test covers the healthy network.
-func (s *Simulation) injectSecondProcess() {
+func (s faultInjector) injectSecondProcess() {
 	m := s.pickTarget()
 	if len(m.processes) != 1 || !m.isHonest() || !s.hasFaultBudget(m) {
 		return

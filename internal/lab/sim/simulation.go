@@ -128,7 +128,7 @@ func (s *Simulation) generateKeys() (keys []signer.Keys) {
 
 // Run executes both phases. The error, if any, is the first [Violation].
 func (s *Simulation) Run() (Result, error) {
-	s.scheduleFault()
+	faultInjector{s}.scheduleFault()
 	s.scheduleMemberChanges()
 	s.scheduleAmendments()
 	s.monitorStalls(stallMonitor{})
