@@ -107,10 +107,10 @@ The signer let one node hold every session, and peers' probes queue ahead of a v
 
 After the last fix, `TestSeeds`, `TestCombinedSeeds` and `TestHandoverSeeds` passed with `-seed 710000 -seeds 1200`.
 
-### Costs that remain
+### Costs
 
 Every Byzantine member can request the audit of every proposal. The coordinator cannot tell those requests from needed ones, because a withheld ticket or seal gives them a valid reason.
-These are single runs of 8 slots, with withheld votes. The simulated uplink has 1 Gbit/s and one queue, so certificates wait behind the responses.
+These are single runs of 8 slots, with withheld votes, before [responses had a rate](wide-area-round.md#audit-requests-as-a-flood). The simulated uplink has 1 Gbit/s and one queue, so certificates wait behind the responses.
 
 | Members | Network | Wait p50 / p99, ms | With the requests |
 | --- | --- | --- | --- |

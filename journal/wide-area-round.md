@@ -72,5 +72,28 @@ The clocks had drifted by up to 38 ms from the reference. They are now set every
 84 epochs of 64 batches served 99.76%, and suggested 99.92% for default epochs. That was too optimistic: `TestPace/covert_both -slots 1100` from seed 9000 on, at 992dd19, served 99.89%.
 Most late slots are not at an epoch's start. Retransmitted citations removed the one cause that had been traced before; their gain was not measured by itself.
 
-Open: seed 9009 has a gap of 4.8 s (`-slots 146 -seed 9009 -trace-slot 159`). After a late batch, rounds 159 and 160 each got just under a quorum of prepare votes, 198 and 197, with different members missing.
-Why those members did not prepare is not yet traced.
+Traces of four late slots showed two messages that nothing retransmitted. The guess before the traces, that members lacked an anchor or failed the time check, was wrong.
+
+- **A repeat** (seed 9009, a gap of 4.8 s). A member asks for a lost proposal by repeating its anchor, and a repeat has no anchors. Only 8 collectors forwarded it, and three or four
+  honest members missed each repeat, where one can be spared. A member that awaits a repeat now asks the coordinator and its collectors for it.
+- **A carrier's stamp root** (seeds 9026, 9041 and 9042). False carry requests make every member a carrier. One whose root was lost got no path and audited. The audit's 34 KB take three round trips
+  from a cold congestion window, so its vote came 330 ms into the slot, and the others skipped. A carrier now retransmits its root until the slot opens. With the first copy of every root lost, 30 members audited 180 times in 20 slots before, and never after.
+
+## Audit requests as a flood
+
+Every Byzantine member can request every audit, and the coordinator cannot tell those requests from needed ones.
+
+| Option | Verdict |
+| --- | --- |
+| refuse a member that asked recently | not built: late tickets can make an honest member audit in every batch |
+| answer such a member only after a delay bound | not built: it would add 175 ms to those batches on a local network |
+| a rate of 200,000 anchors a second, the rarest requester first, until the round ends; no rate in retries | kept |
+
+In the simulator, with 333 of 1,000 members that withhold their votes and request every audit, one run of 8 slots gave a p50 / p99 of 140 / 152 ms in three regions, and 97 / 110 on a local network.
+[Before](independent-check.md), with another driver of the same attack, those were 281 / 401 and 2,573 / 3,622. The coordinator now sends 16 to 28 responses a slot in place of 333.
+
+## Shares of proved members
+
+An invalid share cannot be proved to others, so each new collector searched for the same forgers. Most of them had been proved for other faults by then.
+The first design left the shares of proved members out for half a delay bound. That costs 87 ms in each phase whenever a member that was convicted through its operator's mistake is needed.
+The kept design tries the whole sum first, and defers those shares only if it is invalid. `TestSharesOfProvedMembersAreNotSearched` shows that no search runs; the gain on machines is not measured.
