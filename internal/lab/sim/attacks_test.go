@@ -84,6 +84,48 @@ func TestLateBatchesDoNotLetCoordinatorChooseLeader(t *testing.T) {
 	}
 }
 
+// A member set's first election opens with its handover, which a run of lying coordinators can certify as the next slot starts.
+// Only the ticket hold then keeps the anchors behind the announcements.
+func TestLateHandoverDoesNotLetCoordinatorChooseLeader(t *testing.T) {
+	t.Parallel()
+	const handoverCount = 60
+	scenario := newLyingScenario(1, selectScale(16, 100))
+	scenario.HasMemberChanges, scenario.Parameters.EpochLength = true, 4
+	s := startCluster(t, scenario)
+	rotating, opportunityCount := s.listMembers((*member).isHonest)[0], 0
+	runUntilHead := func(isExpected func(*protocol.Header) bool) {
+		isReached := s.runUntil(time.Minute, func() bool { return isExpected(s.getHead()) })
+		requireNoViolation(t, s)
+		require.True(t, isReached)
+	}
+	for range handoverCount {
+		rotating.submitRequests(s.signRotation(rotating))
+		runUntilHead(func(head *protocol.Header) bool {
+			return head.NextMemberSetHash != head.MemberSetHash && head.Batch == head.EpochStart+2
+		})
+		s.runFor(s.getPeriod() / 2)
+		handoverBatch, deliveryTime := s.getHead().Batch+1, s.now.Truncate(s.getPeriod())+2*s.getPeriod()
+		removeFilter := s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+			vote, isVote := message.Body.(*wire.Vote)
+			isHeld := isVote && vote.Statement.Type == protocol.TypeCommit
+			if isHeld {
+				holdMessage(s, deliveryTime, from, to, message)
+			}
+			return isHeld
+		}})
+		s.runFor(deliveryTime - s.now)
+		removeFilter()
+		s.disturbedUntil = 0 // The filter stands for that run, so the oracle must judge the election.
+		setBehaviours(t, s, "chosen_leader")
+		runUntilHead(func(head *protocol.Header) bool { return head.Batch > handoverBatch })
+		setBehaviours(t, s)
+		if first := s.getHead(); s.members[first.Coordinator].isLiar && s.oracle.isElectionUndisturbed(first) {
+			opportunityCount++
+		}
+	}
+	require.GreaterOrEqual(t, opportunityCount, 3, "judged elections under a lying coordinator")
+}
+
 func TestProvedLiarsAreConvictedUnderLyingCoordinators(t *testing.T) {
 	for name, isCoordinatorProved := range map[string]bool{"proved_coordinator": true, "covert_coordinator": false} {
 		t.Run(name, func(t *testing.T) {

@@ -83,6 +83,7 @@ var mutations = []mutation{
 	newMutation("ticket_proof", "forged_ticket", "none",
 		disableCondition("internal/verify/proposals.go", "err != nil")),
 	enlargeCluster(newMutation("convicted_ticket", "convicted_leader,conflicting_votes", "none", disableCondition("internal/consensus/payload/tickets.go", "t.member.IsConvicted(claim.Member)"))),
+	newDirectedMutation("ticket_hold", "TestLateHandoverDoesNotLetCoordinatorChooseLeader", substitution{"internal/consensus/pacemaker/slot.go", "ScalePeriod(ticketHold)", "ScalePeriod(0)"}),
 	newMutation("audit_for_lower_ticket", "dropped_tickets", "none", disableCondition(payloadPath, "inputs.Ticket.IsLower(winner)")),
 	newMutation("audit_for_seal", "voided_seal", "none", disableCondition(payloadPath, "inputs.Seal != nil")),
 	newDirectedMutation("audit_for_carried_root", "TestLyingCoordinatorCannotKeepStampsOut", disableCondition(payloadPath, "p.Stamps.next.isCarrying")),
