@@ -50,14 +50,20 @@ var (
 	cases = []struct {
 		name  string
 		flows []traffic
+		// isAtCoordinator directs the flood at the member with the largest budgets.
+		isAtCoordinator bool
 	}{
-		{"quiet", nil},
-		{"voting_lane", []traffic{{streamVote, 1000}}},
-		{"sync_lane", []traffic{{malformedBulk, 50}}},
-		{"requests", []traffic{{syncRequest, 500}, {historyRequest, 500}}},
-		{"datagrams", []traffic{{datagramVote, 2000}}},
-		{"within_budgets", []traffic{{streamVote, 32}, {datagramVote, 75}}},
-		{"never_coalesced", []traffic{{streamVote, 32}, {datagramVote, 50}}},
+		{name: "quiet"},
+		{name: "quiet_coordinator", isAtCoordinator: true},
+		{name: "voting_lane", flows: []traffic{{streamVote, 1000}}},
+		{name: "sync_lane", flows: []traffic{{malformedBulk, 50}}},
+		{name: "requests", flows: []traffic{{syncRequest, 500}, {historyRequest, 500}}},
+		{name: "datagrams", flows: []traffic{{datagramVote, 2000}}},
+		{name: "never_expelled", flows: []traffic{{streamVote, 32}, {datagramVote, 75}}},
+		{name: "collector_rates", flows: []traffic{{streamVote, 16}, {datagramVote, 50}}},
+		{name: "ordinary_rates", flows: []traffic{{streamVote, 6}, {datagramVote, 6}}},
+		{name: "never_expelled_coordinator", flows: []traffic{{streamVote, 32}, {datagramVote, 75}}, isAtCoordinator: true},
+		{name: "collector_rates_coordinator", flows: []traffic{{streamVote, 16}, {datagramVote, 50}}, isAtCoordinator: true},
 	}
 )
 
@@ -138,6 +144,14 @@ func startFlood(b *testing.B, meshes []*transport.Mesh, target devnet.Member, fl
 	}
 }
 
+func findCoordinator(b *testing.B, trust *protocol.TrustStore, honest *devnet.Manifest) devnet.Member {
+	memberClient, err := client.New(trust, honest.Members[0].APIURL)
+	require.NoError(b, err)
+	status, err := memberClient.GetStatus(b.Context())
+	require.NoError(b, err)
+	return honest.Members[status.Coordinator]
+}
+
 func BenchmarkFlood(b *testing.B) {
 	honest, flooders := startHonestMembers(b)
 	_, trust, err := config.LoadTrustStore(honest.GenesisFile)
@@ -145,6 +159,9 @@ func BenchmarkFlood(b *testing.B) {
 	for index, test := range cases {
 		b.Run(test.name, func(b *testing.B) {
 			target := honest.Members[index]
+			if test.isAtCoordinator {
+				target = findCoordinator(b, trust, honest)
+			}
 			process, err := procfs.NewProc(target.ProcessID)
 			require.NoError(b, err)
 			targetClient, err := client.New(trust, target.APIURL)
