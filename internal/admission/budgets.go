@@ -28,6 +28,16 @@ var receiveBudgets = [classCount]struct{ frames, pooledFrames, bytes, pooledByte
 	classResponse: {frames: Rate{256, 4096}, bytes: Rate{512 << 10, 6 << 20}},
 }
 
+// Between two members that are no collectors, an honest one sends tickets, seals, requests and, as a relay, a round's last
+// certificates. The pools cover a node that does not yet know the collectors, and a peer that fetches history.
+var (
+	ordinaryRate, pooledOrdinaryRate = Rate{4, 32}, Rate{256, 2048}
+	// The pool exceeds what a few accused members send that run the honest software again.
+	restrictedRate, pooledRestrictedRate = Rate{0.25, 4}, Rate{16, 128}
+	// batchRate admits the pauses of a link above ordinaryRate. It leaves 25 ms between two, in which the backlog is read.
+	batchRate = Rate{1.9, 1}
+)
+
 // sendRates keep the bulk lanes below three quarters of the receiver's budget, so that it never stops reading an honest
 // peer, whose votes are on the same stream. A peer of [wire.Version1] has one budget for both, that of classResponse.
 var sendRates = [classCount]Rate{ClassSync: {336 << 10, 4224 << 10}, ClassEvidence: {48 << 10, 384 << 10}}
@@ -69,6 +79,8 @@ type budgets struct {
 	receivedFrames, receivedBytes, sentBytes [classCount]*Quota
 	datagrams                                [DatagramFlood]*Quota
 	invalidDatagrams, votingFlood            *Quota
+	ordinaryFrames, ordinaryDatagrams        *Quota
+	restrictedFrames, batches                *Quota
 	// The directions are separate, so that replayed preambles cannot prevent a dial.
 	inboundHandshakes, outboundHandshakes *Quota
 }
@@ -83,6 +95,8 @@ func newBudgets(period time.Duration, memberCount int) *budgets {
 	floodRate := max(minVotingFloodRate, totalVotingFloodRate/divisor)
 	b := &budgets{
 		period: period, memberCount: memberCount, votingFlood: newShare(floodRate, votingFloodBurstSeconds*floodRate),
+		ordinaryFrames: newQuota(ordinaryRate, pooledOrdinaryRate), ordinaryDatagrams: newQuota(ordinaryRate, pooledOrdinaryRate),
+		restrictedFrames: newQuota(restrictedRate, pooledRestrictedRate), batches: newQuota(batchRate, Rate{}),
 		inboundHandshakes: newQuota(inboundHandshakeRate, Rate{}), outboundHandshakes: newQuota(outboundHandshakeRate, Rate{}),
 	}
 	for class, budget := range receiveBudgets {

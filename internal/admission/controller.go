@@ -40,6 +40,7 @@ type Controller struct {
 	// flooders is separate, because their signatures are still worth verifying when others relay them.
 	flooders Offenders
 	budgets  atomic.Pointer[budgets]
+	roles    roleTable
 
 	receiveCredits, sendCredits creditTable
 
@@ -50,6 +51,7 @@ type Controller struct {
 // NewController returns full budgets for a network of memberCount members. period must be positive.
 func NewController(period time.Duration, memberCount int) *Controller {
 	c := &Controller{openRequestCounts: make(map[protocol.MemberID]int)}
+	c.roles.collectorExpiries, c.roles.restricted = make(map[protocol.MemberID]time.Duration), make(map[protocol.MemberID]time.Duration)
 	c.budgets.Store(newBudgets(period, memberCount))
 	return c
 }
@@ -61,9 +63,9 @@ func (c *Controller) ResizeBudgets(period time.Duration, memberCount int) {
 	}
 }
 
-// IsExpelled reports whether id is an offender or has flooded. The caller closes its links, and opens none.
+// IsExpelled reports whether id is an offender, has flooded or has exceeded its restriction. The caller closes its links, and opens none.
 func (c *Controller) IsExpelled(now time.Duration, id protocol.MemberID) bool {
-	return c.Offenders.ContainsMember(now, id) || c.flooders.ContainsMember(now, id)
+	return c.Offenders.ContainsMember(now, id) || c.flooders.ContainsMember(now, id) || c.roles.isExpelled(now, id)
 }
 
 // DetectVotingFlood counts a frame of ClassVoting, and expels from if it floods. The caller omits the frames that have
@@ -80,7 +82,16 @@ func (c *Controller) ChargeFrame(now time.Duration, from protocol.MemberID, clas
 	byteCount = c.receiveCredits.spendCredit(from, class, byteCount)
 	class = c.resolveClass(from, class, 1)
 	b := c.budgets.Load()
-	return c.computePause(max(b.receivedFrames[class].ChargeCost(now, from, 1), b.receivedBytes[class].ChargeCost(now, from, byteCount)))
+	delay := max(b.receivedFrames[class].ChargeCost(now, from, 1), b.receivedBytes[class].ChargeCost(now, from, byteCount))
+	role := c.roles.findRole(now, from)
+	if role == roleRestricted && class != classResponse && !b.restrictedFrames.AdmitCost(now, from, 1) {
+		c.roles.expelRestricted(now, from)
+	}
+	// A wake-up costs more than its frame. The excess is still read, because the node may be wrong about the roles.
+	if role != roleCollector && class == ClassVoting && !b.ordinaryFrames.AdmitCost(now, from, 1) && b.batches.AdmitCost(now, from, 1) {
+		delay = max(delay, 1)
+	}
+	return c.computePause(delay)
 }
 
 // ChargeBytes is ChargeFrame for a part of a frame other than its last.
@@ -135,9 +146,13 @@ func (c *Controller) AdmitSend(now time.Duration, to protocol.MemberID, class Cl
 
 // ChargeDatagram charges from for an authentic datagram.
 func (c *Controller) ChargeDatagram(now time.Duration, from protocol.MemberID) DatagramVerdict {
+	b, minVerdict := c.budgets.Load(), DatagramOrdinary
+	if c.roles.findRole(now, from) != roleCollector && !b.ordinaryDatagrams.AdmitCost(now, from, 1) {
+		minVerdict = DatagramExcess
+	}
 	for verdict := range DatagramFlood {
-		if c.budgets.Load().datagrams[verdict].AdmitCost(now, from, 1) {
-			return verdict
+		if b.datagrams[verdict].AdmitCost(now, from, 1) {
+			return max(verdict, minVerdict)
 		}
 	}
 	c.flooders.addMemberUntil(now+FloodPenalty, from)

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
@@ -37,15 +38,16 @@ const (
 
 // evidenceService drives the evidence machine on a goroutine of its own.
 type evidenceService struct {
-	self    protocol.MemberID
-	logger  *slog.Logger
-	trust   *protocol.TrustStore
-	clock   *clock
-	archive *archive.Archive
-	links   *peerLinks
-	engine  *engineHandle
-	status  *statusBoard
-	accused *accused.Table
+	self      protocol.MemberID
+	logger    *slog.Logger
+	trust     *protocol.TrustStore
+	clock     *clock
+	archive   *archive.Archive
+	links     *peerLinks
+	engine    *engineHandle
+	status    *statusBoard
+	accused   *accused.Table
+	admission *admission.Controller
 
 	statistics atomic.Pointer[evidence.Statistics]
 	// machine, linkVersions and committedAt belong to runMachine.
@@ -65,9 +67,9 @@ func (n *node) newEvidenceService() (*evidenceService, error) {
 	statements := evidencelog.OpenStatements(n.config.DataDirectory)
 	service := &evidenceService{
 		self: n.identity.id, logger: n.logger, trust: n.trust, clock: n.clock, archive: n.archive, links: n.links, engine: n.engine, status: n.status, accused: n.accused,
-		linkVersions: make(map[protocol.MemberID]int),
-		writer:       &evidenceWriter{dataDirectory: n.config.DataDirectory, logger: n.logger, statements: statements, wake: make(chan struct{}, 1)},
-		wake:         make(chan struct{}, 1), expiry: make(chan struct{}, 1),
+		admission: n.admission, linkVersions: make(map[protocol.MemberID]int),
+		writer: &evidenceWriter{dataDirectory: n.config.DataDirectory, logger: n.logger, statements: statements, wake: make(chan struct{}, 1)},
+		wake:   make(chan struct{}, 1), expiry: make(chan struct{}, 1),
 	}
 	machineConfig := evidence.Config{
 		Trust: n.trust, Offenders: &n.admission.Offenders, Self: n.identity.id, Session: rand.Uint64() | 1,
@@ -241,6 +243,9 @@ func (service *evidenceService) advanceMachine() time.Duration {
 		service.writer.queueProofs(proofs)
 	}
 	service.accused.WithdrawEvidence(output.Released)
+	for _, id := range output.Released {
+		service.admission.RemoveAccused(id)
+	}
 	for _, proof := range output.Proofs {
 		service.publishAccusation(proof)
 	}
@@ -262,6 +267,9 @@ func (service *evidenceService) publishRetained(proofs []evidence.Proof) {
 func (service *evidenceService) publishAccusation(proof evidence.Proof) {
 	service.logger.Warn("members signed conflicting statements", "accused", proof.Accused, "first", proof.Evidence.First.Statement, "second", proof.Evidence.Second.Statement)
 	service.accused.PublishEvidence(proof.Evidence, proof.Accused)
+	for _, id := range proof.Accused {
+		service.admission.AddAccused(id, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	}
 	service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) {
 		for _, id := range proof.Accused {
 			engine.AddConviction(now, id, proof.Evidence)

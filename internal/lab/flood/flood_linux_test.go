@@ -13,6 +13,7 @@ import (
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
+	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/lab/measure"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -45,6 +46,8 @@ var (
 	datagramVote   = encodeFrame(staleVote, wire.DeliveryRetransmission)
 	syncRequest    = encodeFrame(&wire.SyncRequest{}, wire.DeliveryStream)
 	historyRequest = encodeFrame(&wire.HistoryRequest{From: 1, To: 1000}, wire.DeliveryStream)
+	smallBulk      = transport.Frame{Lane: transport.LaneSync, Payload: []byte{0}}
+	emptyEvidence  = transport.Frame{Lane: transport.LaneEvidence, Payload: codec.Encode(new(evidence.Frame))}
 	malformedBulk  = transport.Frame{Lane: transport.LaneSync, Payload: make([]byte, 256<<10)}
 
 	cases = []struct {
@@ -62,6 +65,7 @@ var (
 		{name: "never_expelled", flows: []traffic{{streamVote, 32}, {datagramVote, 75}}},
 		{name: "collector_rates", flows: []traffic{{streamVote, 16}, {datagramVote, 50}}},
 		{name: "ordinary_rates", flows: []traffic{{streamVote, 6}, {datagramVote, 6}}},
+		{name: "ordinary_rates_all_lanes", flows: []traffic{{streamVote, 6}, {datagramVote, 6}, {smallBulk, 10}, {emptyEvidence, 18}}},
 		{name: "never_expelled_coordinator", flows: []traffic{{streamVote, 32}, {datagramVote, 75}}, isAtCoordinator: true},
 		{name: "collector_rates_coordinator", flows: []traffic{{streamVote, 16}, {datagramVote, 50}}, isAtCoordinator: true},
 	}

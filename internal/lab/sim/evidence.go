@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -160,6 +161,7 @@ func (service *evidenceService) advanceMachine() {
 	}
 	for _, id := range output.Released {
 		delete(service.accused, id)
+		service.admission.RemoveAccused(id)
 	}
 	for _, proof := range output.Proofs {
 		s.checkProof(service.process, proof)
@@ -173,6 +175,7 @@ func (service *evidenceService) advanceMachine() {
 func (service *evidenceService) publishProof(proof *protocol.Evidence, accused []protocol.MemberID) {
 	for _, id := range accused {
 		service.accused[id] = true
+		service.admission.AddAccused(id, rand.New(rand.NewPCG(service.simulation.scenario.Seed, uint64(service.id)<<32|uint64(id))))
 		service.postEvent(func(now consensus.Instant) { service.engine.AddConviction(now, id, proof) })
 	}
 }
@@ -185,6 +188,8 @@ func (p *process) transmitEvidence(to protocol.MemberID, frame []byte) {
 		s.counts["evidence byte"] += len(frame)
 	}
 	p.transmitOpaque(to, len(frame), func(receiver *process) {
+		// Senders pace this lane, so the charge only restricts an accused one.
+		receiver.admission.ChargeFrame(receiver.readClocks().Monotonic, p.id, admission.ClassEvidence, len(frame))
 		receiver.evidence.passInput(func(machine *evidence.Machine) { machine.HandleFrame(receiver.readClocks().Monotonic, p.id, frame) })
 	})
 }
