@@ -30,20 +30,16 @@ func (m *Machine) announceRecord(r *record) {
 
 // appendAnnouncements gives the votes for one statement one entry.
 func (m *Machine) appendAnnouncements() {
-	if len(m.intake.announced) == 0 {
-		return
-	}
 	for _, records := range groupByStatement(takeSlice(&m.intake.announced)) {
 		log := m.chain.chooseLog(records[0])
 		for _, r := range records {
 			r.log = log
 		}
-		m.appendEntry(log, entry{records: records, claim: buildClaim(records...)})
+		m.appendEntry(entry{log: log, records: records, claim: buildClaim(records)})
 		if log != LogClaims {
 			m.intake.open, m.chain.needsReview = append(m.intake.open, records...), true
 		}
 	}
-	m.wakeReaders()
 }
 
 // reviewAnnouncements announces a record again once its round is near, because peers have not retained
@@ -58,20 +54,22 @@ func (m *Machine) reviewAnnouncements() {
 	})
 }
 
-func (m *Machine) appendEntry(log Log, added entry) {
-	m.logs[log].appendEntry(added, func(e *entry) bool { return m.proofs.isObsolete(log, e) })
+// appendEntry appends to a log that all peers share.
+func (m *Machine) appendEntry(added entry) {
+	m.logs[added.log].appendEntry(added, m.proofs.isObsolete)
+	m.hasNewEntry = true
 }
 
-// isObsolete reports whether e, an entry of log, is of no more use to a reader.
-func (table *proofTable) isObsolete(log Log, e *entry) bool {
-	switch log {
+// isObsolete reports whether e is of no more use to a reader.
+func (table *proofTable) isObsolete(e *entry) bool {
+	switch e.log {
 	case LogProofs:
 		return e.proof != nil && findFirst(e.proof.accused) < 0
 	case LogConflicts:
-		return !slices.ContainsFunc(e.signerIndexes, func(index int) bool { return table.canAccuse(e.records[0].verifier, index) })
+		return !table.canAccuseAny(e.records[0].verifier, e.records[0].verified.Signers)
 	default:
 		return !slices.ContainsFunc(e.records, func(r *record) bool {
-			return !r.isRemoved && r.log == log && (r.signerIndex == noSigner || table.canAccuse(r.verifier, r.signerIndex))
+			return !r.isRemoved && r.log == e.log && (r.signerIndex == noSigner || table.canAccuse(r.verifier, r.signerIndex))
 		})
 	}
 }

@@ -15,71 +15,42 @@ const (
 	maxRetainedClaimCount = 256
 )
 
-// conflict is a held record with the signers that it has in common with a conflicting statement.
-type conflict struct {
-	*record
-	signerIndexes []int
-}
-
-// findConflicts returns the records that conflict with claim for a member against which a proof is needed.
-func (m *Machine) findConflicts(verifier *protocol.Verifier, claim *Claim) (conflicts []conflict) {
-	statement := claim.buildStatement(verifier)
-	s := getSubject(verifier, &statement)
+// findConflicts returns the records that conflict with statement for one of signers against which a proof is needed.
+func (m *Machine) findConflicts(verifier *protocol.Verifier, statement *protocol.Statement, signers protocol.Bitmap) []*record {
+	s := getSubject(verifier, statement)
 	held := m.store.subjects[s]
-	candidates := [3][]*record{held}
-	if claim.Signers.GetSize() == 0 {
-		if !m.proofs.canAccuse(verifier, int(claim.SignerIndex)) {
-			return nil
-		}
-		candidates = [3][]*record{held.selectSigner(noSigner), held.selectSigner(int(claim.SignerIndex))}
+	candidates := slices.Concat(m.chain.readStored(s), held.selectSigner(noSigner))
+	for index := range signers.IterateIndexes() {
+		m.scheduler.cost += signerCost
+		candidates = append(candidates, held.selectSigner(index)...)
 	}
-	candidates[2] = m.chain.readStored(s)
-	for _, records := range slices.Backward(candidates[:]) {
-		m.scheduler.cost += time.Duration(len(records)) * signerCost
-		for _, r := range records {
-			if indexes := m.proofs.listEquivocators(r, claim, &statement); len(indexes) > 0 {
-				conflicts = append(conflicts, conflict{r, indexes})
-			}
-		}
-	}
-	return conflicts
+	return slices.DeleteFunc(candidates, func(r *record) bool { return !m.proofs.provesConflict(r, statement, signers) })
 }
 
-// listEquivocators returns the members that r and claim, which is about statement, would newly prove faulty.
-func (table *proofTable) listEquivocators(r *record, claim *Claim, statement *protocol.Statement) (indexes []int) {
-	isSingle, claimed := claim.Signers.GetSize() == 0, int(claim.SignerIndex)
-	switch {
-	case !r.statement.ConflictsWith(statement):
-	case r.signerIndex != noSigner:
-		if isSingle && r.signerIndex == claimed || claim.Signers.Contains(r.signerIndex) {
-			indexes = []int{r.signerIndex}
-		}
-	case !isSingle:
-		indexes = slices.Collect(r.verified.Signers.Intersect(claim.Signers).IterateIndexes())
-	case r.verified.Signers.Contains(claimed):
-		indexes = []int{claimed}
+// provesConflict reports whether r and the signatures of signers for statement would newly prove a member faulty.
+func (table *proofTable) provesConflict(r *record, statement *protocol.Statement, signers protocol.Bitmap) bool {
+	if r.signerIndex != noSigner {
+		return signers.Contains(r.signerIndex) && r.statement.ConflictsWith(statement) && table.canAccuse(r.verifier, r.signerIndex)
 	}
-	*table.chain.cost += time.Duration(len(indexes)) * 4 * signerCost
-	return slices.DeleteFunc(indexes, func(index int) bool { return !table.canAccuse(r.verifier, index) })
+	return r.statement.ConflictsWith(statement) && table.canAccuseAny(r.verifier, signers.Intersect(r.verified.Signers))
 }
 
 // compareRecord builds the proofs of which r is a half, or queues the checks that they need, and answers the retained claims.
 func (m *Machine) compareRecord(r *record) {
-	s := r.getSubject()
-	for _, other := range m.findConflicts(r.verifier, buildClaim(r)) {
+	for _, other := range m.findConflicts(r.verifier, r.statement, listSigners(r)) {
 		if r.verified != nil && other.verified != nil {
 			m.proofs.addProof(r.verifier, protocol.NewEvidence(r.verified, other.verified))
 		}
-		for _, half := range []*record{r, other.record} {
+		for _, half := range []*record{r, other} {
 			if half.verified == nil && !half.isSuspect {
 				half.isSuspect, m.suspects = true, append(m.suspects, half)
 				m.scheduler.addJob(&m.suspectJob)
 			}
 		}
 	}
-	for _, retained := range m.claims[s] {
-		if indexes := m.proofs.listEquivocators(r, &retained.Claim, new(retained.buildStatement(r.verifier))); len(indexes) > 0 {
-			m.answerClaim(retained.peer, conflict{r, indexes})
+	for _, retained := range m.claims[r.getSubject()] {
+		if m.proofs.provesConflict(r, retained.statement, retained.signers) {
+			m.answerClaim(retained.peer, r)
 		}
 	}
 }
@@ -166,16 +137,15 @@ func (m *Machine) handleVerified(r *record) {
 	}
 	for position := 0; r.claimants != nil && position < r.claimants.BitLen(); position++ {
 		if r.claimants.Bit(position) == 1 {
-			m.answerClaim(m.members[position], conflict{r, []int{r.signerIndex}})
+			m.answerClaim(m.members[position], r)
 		}
 	}
 	r.claimants = nil
 }
 
-// answerClaim gives peer the half that conflicts with its claim, once that is verified. Both peer and
+// answerClaim gives peer r, which conflicts with its claim, once that is verified. Both peer and
 // the signer may pay for the check, so that neither can delay it by exhausting its own quota.
-func (m *Machine) answerClaim(peer *member, half conflict) {
-	r, log := half.record, &peer.conflicts
+func (m *Machine) answerClaim(peer *member, r *record) {
 	if r.verified == nil {
 		if r.claimants == nil {
 			r.claimants = new(big.Int)
@@ -187,43 +157,20 @@ func (m *Machine) answerClaim(peer *member, half conflict) {
 		}
 		return
 	}
-	isObsolete := func(e *entry) bool { return m.proofs.isObsolete(LogConflicts, e) }
-	if last := len(log.entries) - 1; last >= 0 && log.entries[last].records[0].verified == r.verified && !isObsolete(&log.entries[last]) {
-		// The records of one sum share an entry.
-		if indexes := &log.entries[last].signerIndexes; len(*indexes) < r.verifier.GetMemberCount() {
-			*indexes = append(*indexes, half.signerIndexes...)
-			return
-		}
-	}
-	if len(log.entries) < maxConflictCount {
-		log.appendEntry(entry{records: []*record{r}, signerIndexes: half.signerIndexes}, isObsolete)
+	// The records of one sum share an entry.
+	entries := peer.conflicts.entries
+	last := len(entries) - 1
+	if isQueued := last >= 0 && !entries[last].isSent && entries[last].records[0].verified == r.verified; !isQueued && len(entries) < maxConflictCount {
+		peer.conflicts.appendEntry(entry{log: LogConflicts, records: []*record{r}}, m.proofs.isObsolete)
 		m.scheduler.addJob(&peer.exchangeJob)
 	}
 }
 
 // retainedClaim is a peer's claim about a recent round, for which a conflicting vote or certificate may yet arrive.
 type retainedClaim struct {
-	Claim
-	peer *member
-}
-
-type claimTable map[subject][]*retainedClaim
-
-// addClaim merges the claims of one peer about one statement.
-func (table claimTable) addClaim(s subject, peer *member, claim *Claim, memberCount int) {
-	if len(table[s]) == maxRetainedClaimCount {
-		return
-	}
-	position := slices.IndexFunc(table[s], func(other *retainedClaim) bool {
-		return other.peer == peer && other.Type == claim.Type && other.Content == claim.Content
-	})
-	if position < 0 {
-		position, table[s] = len(table[s]), append(table[s], &retainedClaim{*claim, peer})
-		table[s][position].Signers = protocol.NewBitmap(memberCount)
-	}
-	if signers := addAll(table[s][position].Signers, claim.Signers); claim.Signers.GetSize() == 0 {
-		signers.Add(int(claim.SignerIndex))
-	}
+	statement *protocol.Statement
+	signers   protocol.Bitmap
+	peer      *member
 }
 
 // mayHaveMissedClaim reports whether the node may have read a claim about s and not retained it.

@@ -56,8 +56,7 @@ func (m *Machine) HandleFork(fork *Fork) {
 	round := max(fork.First.VoteRound, fork.Second.VoteRound)
 	m.fork = forkState{proof: fork, verifier: verifier, nextRound: round, lastRound: round - min(round-1, maxScanRoundCount)}
 	m.output.Fork = fork
-	m.appendEntry(LogProofs, entry{fork: fork})
-	m.wakeReaders()
+	m.appendEntry(entry{log: LogProofs, fork: fork})
 	for _, certificate := range []*protocol.LeaderCertificate{&fork.First, &fork.Second} {
 		if certificate.Header.MemberSetHash == verifier.MemberSetHash {
 			m.announceCertificate(certificate.BuildCommit())

@@ -12,8 +12,8 @@ type entry struct {
 	fork     *Fork
 	records  []*record
 	claim    *Claim
-	// signerIndexes, in LogConflicts, holds the signers that are in conflict.
-	signerIndexes []int
+	log      Log
+	isSent   bool
 }
 
 // entryLog holds entries in ascending order of sequence. Obsolete entries are skipped, and removed from time to time.

@@ -78,23 +78,22 @@ type Machine struct {
 	chain     chainView
 	store     store
 	intake    intake
-	claims    claimTable
+	claims    map[subject][]retainedClaim
 	proofs    proofTable
 	fork      forkState
 	scheduler scheduler
 	// logs[LogConflicts] is unused.
-	logs [logCount]entryLog
+	logs        [logCount]entryLog
+	hasNewEntry bool
 
 	// members makes iteration over membersByID deterministic.
 	members                          []*member
 	membersByID                      map[protocol.MemberID]*member
 	exchangeQuota, verificationQuota *admission.Quota
-	// sampleOrder is a secret permutation of the indexes of the latest member set.
-	sampleOrder     []int
-	sample          []*member
+	// sampleOrder is a secret permutation of the latest member set.
+	sampleOrder     []*member
 	isSampleCurrent bool
 	linkCount       int
-	nextScanAt      time.Duration
 	pollCount       uint64
 
 	// suspects holds the unverified records that conflict with another, for suspectJob.
@@ -108,17 +107,14 @@ type Machine struct {
 // New returns an empty machine.
 func New(config Config) *Machine {
 	m := &Machine{
-		config: config, tickStartedAt: -minTickInterval, nextScanAt: NoDeadline,
+		config: config, tickStartedAt: -minTickInterval,
 		store:       store{subjects: make(map[subject]subjectRecords)},
-		claims:      make(claimTable),
+		claims:      make(map[subject][]retainedClaim),
 		intake:      intake{untimelyQuota: admission.NewQuota(untimelyRate, admission.Rate{})},
 		membersByID: make(map[protocol.MemberID]*member),
 	}
 	m.chain = chainView{config: &m.config, cost: &m.scheduler.cost, stored: make(map[subject][]*record)}
-	m.proofs = proofTable{
-		trust: config.Trust, chain: &m.chain, reinstatements: make(map[protocol.MemberID]uint32),
-		proved: make(map[uint32]protocol.Bitmap), accusations: make(map[protocol.MemberID]*heldProof),
-	}
+	m.proofs = proofTable{trust: config.Trust, chain: &m.chain, proved: make(map[uint32]protocol.Bitmap)}
 	m.exchangeQuota, m.verificationQuota = newQuota(config.Trust), newQuota(config.Trust)
 	m.suspectJob.performStep = m.verifySuspect
 	m.followMemberSet()
@@ -132,22 +128,19 @@ func (m *Machine) AdvanceState(now time.Duration) Output {
 	if now >= m.tickStartedAt+minTickInterval {
 		m.startTick()
 	}
-	m.selectSample()
-	m.scanPeers()
-	deadline := m.scheduler.runJobs(now, len(m.sampleOrder))
+	m.scheduler.runJobs(now, len(m.sampleOrder))
 	m.publishProofs()
-	m.appendAnnouncements()
-	if deadline == NoDeadline && len(m.scheduler.metered) > 0 || !m.isSampleCurrent {
-		deadline = now
+	m.selectSample()
+	if m.appendAnnouncements(); m.hasNewEntry {
+		m.hasNewEntry = false
+		m.wakeReaders()
 	}
-	if len(m.scheduler.throttled) > 0 {
-		m.nextScanAt = min(m.nextScanAt, now+scanInterval)
-	}
+	deadline := m.scheduler.findDeadline()
 	if len(m.intake.pending) > 0 || m.chain.needsReview || m.proofs.hasWithheld || m.fork.isScanActive(&m.proofs) {
 		deadline = min(deadline, m.tickStartedAt+idleTickInterval)
 	}
 	output := m.output
-	output.Deadline, m.output = min(deadline, m.nextScanAt), Output{}
+	output.Deadline, m.output = deadline, Output{}
 	return output
 }
 
@@ -165,7 +158,7 @@ func (m *Machine) startTick() {
 	m.classifyPending()
 	if chain := &m.chain; chain.needsReview {
 		m.reviewAnnouncements()
-		maps.DeleteFunc(m.claims, func(s subject, _ []*retainedClaim) bool { return !chain.isWithin(s, recentDistance) })
+		maps.DeleteFunc(m.claims, func(s subject, _ []retainedClaim) bool { return !chain.isWithin(s, recentDistance) })
 		if chain.round > chain.reviewedRound+timelyDistance/2 {
 			chain.reviewedRound = chain.round
 			m.store.expireRecords(m.isExpired)
@@ -182,12 +175,19 @@ func (m *Machine) followMemberSet() {
 	if latest == m.proofs.latest {
 		return
 	}
-	m.proofs.followMemberSet(latest)
+	m.proofs.latest, m.proofs.needsReview = latest, true
+	for _, stored := range takeSlice(&m.proofs.unknown) {
+		m.RestoreProof(stored)
+	}
 	if start := m.config.Trust.GetTerm(latest).Start; start != nil {
 		m.chain.addHeader(&start.Certificate.Header)
 	}
-	m.sampleOrder, m.isSampleCurrent = rand.New(rand.NewChaCha8(m.config.Secret)).Perm(latest.GetMemberCount()), false
+	m.sampleOrder, m.isSampleCurrent = nil, false
+	for _, index := range rand.New(rand.NewChaCha8(m.config.Secret)).Perm(latest.GetMemberCount()) {
+		m.sampleOrder = append(m.sampleOrder, m.getMember(latest.MemberSet.Members[index].ID))
+	}
 	for _, sender := range m.members {
+		sender.isSampled = false
 		for _, retry := range takeSlice(&sender.retries) {
 			retry()
 		}

@@ -38,8 +38,6 @@ type member struct {
 	linkedAt time.Duration
 	// hasSpoken is set once the peer has sent a frame on this link. The node polls no other peer outside its sample.
 	isSampled, hasSpoken bool
-	// dueAt, unless 0, is when exchangeJob has to run again.
-	dueAt time.Duration
 	// phase is random. It spreads the peers over each interval, and lets a page and a poll share a frame.
 	phase time.Duration
 
@@ -100,55 +98,24 @@ func (m *Machine) selectSample() {
 	if m.isSampleCurrent {
 		return
 	}
-	previous := takeSlice(&m.sample)
-	for _, index := range m.sampleOrder {
-		peer := m.membersByID[m.proofs.latest.MemberSet.Members[index].ID]
-		if peer == nil || peer.version < wire.Version2 || m.proofs.isAccused(peer.id) || m.isOffender(peer.id) {
-			continue
+	sampledCount := 0
+	for _, peer := range m.sampleOrder {
+		wasSampled := peer.isSampled
+		if peer.isSampled = sampledCount < sampleSize && peer.version >= wire.Version2 && !m.proofs.isAccused(peer.id) && !m.isOffender(peer.id); peer.isSampled {
+			sampledCount++
 		}
-		if !peer.isSampled {
+		if peer.isSampled && !wasSampled {
 			m.scheduler.addJob(&peer.exchangeJob)
 		}
-		if m.sample = append(m.sample, peer); len(m.sample) == sampleSize {
-			break
-		}
-	}
-	for _, peer := range previous {
-		peer.isSampled = false
-	}
-	for _, peer := range m.sample {
-		peer.isSampled = true
 	}
 	m.isSampleCurrent = true
-}
-
-// hasReached reports whether deadline has come, and otherwise schedules peer's exchangeJob for it.
-func (m *Machine) hasReached(peer *member, deadline time.Duration) bool {
-	if m.now < deadline && (peer.dueAt == 0 || deadline < peer.dueAt) {
-		peer.dueAt, m.nextScanAt = deadline, min(m.nextScanAt, max(deadline, m.now+scanInterval))
-	}
-	return m.now >= deadline
-}
-
-func (m *Machine) scanPeers() {
-	if m.now < m.nextScanAt {
-		return
-	}
-	m.nextScanAt = NoDeadline
-	m.scheduler.resumeJobs(m.now)
-	for _, peer := range m.members {
-		dueAt := peer.dueAt
-		if peer.dueAt = 0; dueAt != 0 && m.hasReached(peer, dueAt) {
-			m.scheduler.addJob(&peer.exchangeJob)
-		}
-	}
 }
 
 // wakeReaders follows an append to a shared log.
 func (m *Machine) wakeReaders() {
 	for _, peer := range m.members {
 		for log, poll := range peer.polls {
-			needsPoll := poll == nil && Log(log) >= LogClaims && len(m.logs[log].entries) > 0 && peer.dueAt == 0
+			needsPoll := poll == nil && Log(log) >= LogClaims && len(m.logs[log].entries) > 0 && peer.exchangeJob.dueAt == 0
 			if needsPoll || poll != nil && poll.Cursor.End < m.logs[log].end || peer.version == wire.Version1 {
 				m.scheduler.addJob(&peer.exchangeJob)
 			}
@@ -214,17 +181,17 @@ func (m *Machine) exchangeFrames(peer *member) (hasMore bool) {
 		if len(source.entries) == 0 || log != LogProofs && m.proofs.isAccused(peer.id) {
 			continue
 		}
-		if poll := peer.polls[log]; poll != nil && (poll.Cursor.End < source.end || len(poll.Cursor.Gaps) > 0) && m.hasReached(peer, peer.pageAt[log]) {
+		if poll := peer.polls[log]; poll != nil && (poll.Cursor.End < source.end || len(poll.Cursor.Gaps) > 0) && m.scheduler.hasReached(&peer.exchangeJob, peer.pageAt[log]) {
 			m.answerPoll(peer, source, poll, &frame)
 		}
 		if !log.isSampled() {
 			hasEntries, lacksPoll = true, lacksPoll || peer.polls[log] == nil
 		}
 	}
-	if frame.IsPollRequested = hasEntries && peer.needsPollRequest || lacksPoll && m.hasReached(peer, peer.pollRequestAt); frame.IsPollRequested {
+	if frame.IsPollRequested = hasEntries && peer.needsPollRequest || lacksPoll && m.scheduler.hasReached(&peer.exchangeJob, peer.pollRequestAt); frame.IsPollRequested {
 		peer.pollRequestAt = m.now + pollTimeout<<min(peer.pollRequestCount, maxBackoffCount)
 		peer.pollRequestCount, peer.needsPollRequest = peer.pollRequestCount+1, false
-		m.hasReached(peer, peer.pollRequestAt)
+		m.scheduler.scheduleJob(&peer.exchangeJob, peer.pollRequestAt)
 	}
 	if m.addPolls(peer, &frame); frame.IsPollRequested || len(frame.Polls)+len(frame.Pages) > 0 {
 		m.sendFrame(peer, &frame)
@@ -237,8 +204,8 @@ func (m *Machine) answerPoll(peer *member, source *entryLog, poll *Poll, frame *
 	page := Page{Log: poll.Log, PollNumber: poll.Number}
 	source.readEntries(&poll.Cursor, func(e *entry) bool {
 		m.scheduler.cost += entryCost
-		switch {
-		case m.proofs.isObsolete(poll.Log, e):
+		switch e.isSent = true; {
+		case m.proofs.isObsolete(e):
 		case e.fork != nil:
 			page.Fork = e.fork
 		case poll.Log >= LogClaims:

@@ -49,9 +49,8 @@ type heldProof struct {
 	evidence *protocol.Evidence
 	verifier *protocol.Verifier
 	// accused holds the indexes of [Proof.Accused].
-	accused protocol.Bitmap
-	// isFinal is set while only a new member set can change what the proof means.
-	isLogged, isFinal bool
+	accused  protocol.Bitmap
+	isLogged bool
 }
 
 // proofTable holds one proof for each member and member set. It keeps those on which a header has convicted permanently.
@@ -59,33 +58,15 @@ type proofTable struct {
 	trust  *protocol.TrustStore
 	chain  *chainView
 	latest *protocol.Verifier
-	// reinstatements holds the number of the latest set that reinstated each member.
-	reinstatements map[protocol.MemberID]uint32
-	// Of held, those from reviewedCount are new. unknown holds restored proofs of member sets that the node has yet to learn again.
-	held          []*heldProof
-	reviewedCount int
-	unknown       []Proof
+	held   []*heldProof
+	// unknown holds restored proofs of member sets that the node has yet to learn again.
+	unknown []Proof
 	// proved is the union of heldProof.accused for each set number.
 	proved map[uint32]protocol.Bitmap
 	// accusations holds the proof that the node publishes against each member.
 	accusations map[protocol.MemberID]*heldProof
 	// hasWithheld is set while an accusation waits for the node to catch up.
 	needsReview, hasWithheld, hasChanged bool
-}
-
-func (table *proofTable) followMemberSet(latest *protocol.Verifier) {
-	for _, handover := range table.trust.ListHandovers()[:latest.MemberSet.Number] {
-		for _, id := range handover.Update.Reinstated {
-			table.reinstatements[id] = handover.Update.Number
-		}
-	}
-	table.latest, table.needsReview = latest, true
-	for _, proof := range table.held {
-		proof.isFinal = false
-	}
-	for _, stored := range takeSlice(&table.unknown) {
-		table.restoreProof(stored)
-	}
 }
 
 func (table *proofTable) isAccused(id protocol.MemberID) bool { return table.accusations[id] != nil }
@@ -99,15 +80,30 @@ func (table *proofTable) canAccuse(verifier *protocol.Verifier, index int) bool 
 	id := set.Members[index].ID
 	// A member gets no further proof in the sets that inherit its conviction.
 	if proof := table.accusations[id]; proof != nil && proof.verifier.MemberSet.Number < set.Number && isConvictedIn(table.trust, table.chain.getHead(), set.Number-1, id) {
-		return table.reinstatements[id] > proof.verifier.MemberSet.Number
+		return table.isReinstated(proof.verifier, id)
 	}
-	return verifier == table.latest || table.canConvict(verifier, id) || HasConvicted(table.trust, table.chain.getHead(), verifier, id)
+	return !table.isVoid(verifier, id)
 }
 
-// canConvict reports whether a header may still convict id on a proof in verifier's member set.
-func (table *proofTable) canConvict(verifier *protocol.Verifier, id protocol.MemberID) bool {
+func (table *proofTable) canAccuseAny(verifier *protocol.Verifier, indexes protocol.Bitmap) bool {
+	for index := range indexes.IterateIndexes() {
+		if table.canAccuse(verifier, index) {
+			return true
+		}
+	}
+	return false
+}
+
+// isReinstated reports whether a member set after that of verifier has reinstated id.
+func (table *proofTable) isReinstated(verifier *protocol.Verifier, id protocol.MemberID) bool {
+	return table.trust.FindReinstatement(id, verifier.MemberSet.Number) != 0
+}
+
+// isVoid reports whether a proof in verifier's member set has not convicted id, and no longer can.
+func (table *proofTable) isVoid(verifier *protocol.Verifier, id protocol.MemberID) bool {
 	head := table.chain.getHead()
-	return table.reinstatements[id] <= verifier.MemberSet.Number && (head == nil || !IsTermExpired(table.trust.GetTerm(verifier), head))
+	return verifier != table.latest && (table.isReinstated(verifier, id) || head != nil && IsTermExpired(table.trust.GetTerm(verifier), head)) &&
+		!HasConvicted(table.trust, head, verifier, id)
 }
 
 // isConvictedIn reports whether the last known header of a member set lists id as convicted.
@@ -156,10 +152,11 @@ func (table *proofTable) holdProof(verifier *protocol.Verifier, evidence *protoc
 	table.held = append(table.held, &heldProof{evidence: evidence, verifier: verifier, accused: accused})
 }
 
-func (table *proofTable) restoreProof(stored Proof) {
-	verifier, err := table.trust.FindVerifier(stored.Evidence.First.MemberSetHash)
+// RestoreProof takes a proof that an earlier process stored. It verifies nothing. The next output has its accusations.
+func (m *Machine) RestoreProof(stored Proof) {
+	verifier, err := m.config.Trust.FindVerifier(stored.Evidence.First.MemberSetHash)
 	if err != nil {
-		table.unknown = append(table.unknown, stored)
+		m.proofs.unknown = append(m.proofs.unknown, stored)
 		return
 	}
 	accused := protocol.NewBitmap(verifier.GetMemberCount())
@@ -168,89 +165,75 @@ func (table *proofTable) restoreProof(stored Proof) {
 			accused.Add(index)
 		}
 	}
-	table.holdProof(verifier, stored.Evidence, accused)
+	m.proofs.holdProof(verifier, stored.Evidence, accused)
 }
 
-// releaseAccused ends the accusations on proof of reinstated members, and
-// deletes proof for the members that it has not convicted and no longer can.
-func (table *proofTable) releaseAccused(proof *heldProof) (released []protocol.MemberID) {
-	set := proof.verifier.MemberSet
+// mayHaveExpired reports whether the node may still be catching up, and last knew verifier's member set in office over RetentionTime ago.
+func (m *Machine) mayHaveExpired(verifier *protocol.Verifier) bool {
+	computeAge := func(unixMillis int64) time.Duration {
+		return time.UnixMilli(m.config.ReadUnixMillis()).Sub(time.UnixMilli(unixMillis))
+	}
+	headTime := m.config.Trust.GetGenesis().StartTimeUnixMillis
+	if head := m.chain.getHead(); head != nil {
+		headTime = head.TimeUnixMillis
+	}
+	inOfficeAt, isRetired := m.config.Trust.GetTerm(verifier).GetRetirementTime()
+	if !isRetired {
+		inOfficeAt = headTime
+	}
+	return m.now < m.chain.changedAt+catchUpTimeout && computeAge(headTime) >= time.Minute && computeAge(inOfficeAt) > RetentionTime
+}
+
+// reviewProof deletes proof for the members for which it is void, and accuses the others on it. It publishes the accusations that previous lacks.
+func (m *Machine) reviewProof(proof *heldProof, previous map[protocol.MemberID]*heldProof) {
+	table, set := &m.proofs, proof.verifier.MemberSet
+	var added []protocol.MemberID
 	for index := range proof.accused.IterateIndexes() {
-		id := set.Members[index].ID
-		isVoid := !table.canConvict(proof.verifier, id) && !HasConvicted(table.trust, table.chain.getHead(), proof.verifier, id)
-		if isVoid {
+		switch id := set.Members[index].ID; {
+		case table.isVoid(proof.verifier, id):
 			proof.accused.Remove(index)
 			table.proved[set.Number].Remove(index)
 			table.hasChanged = true
-		}
-		if table.accusations[id] == proof && (isVoid || table.reinstatements[id] > set.Number) {
-			delete(table.accusations, id)
-			released = append(released, id)
-		}
-	}
-	return released
-}
-
-// addAccusations returns the members that the node newly accuses on proof. Unless isCaughtUp is
-// set, a member set that was last known in office over RetentionTime ago may have expired since.
-func (table *proofTable) addAccusations(proof *heldProof, isCaughtUp bool, nowUnixMillis int64) (accused []protocol.MemberID) {
-	set := proof.verifier.MemberSet
-	inOfficeAt, isRetired := table.trust.GetTerm(proof.verifier).GetRetirementTime()
-	if head := table.chain.getHead(); head == nil {
-		inOfficeAt = table.trust.GetGenesis().StartTimeUnixMillis
-	} else if isCaughtUp = isCaughtUp || nowUnixMillis-head.TimeUnixMillis < time.Minute.Milliseconds(); !isRetired {
-		inOfficeAt = head.TimeUnixMillis
-	}
-	proof.isFinal = true
-	for _, id := range set.ListIDs(proof.accused) {
-		if table.reinstatements[id] > set.Number {
-			continue
-		}
-		isConvicted := HasConvicted(table.trust, table.chain.getHead(), proof.verifier, id)
-		switch {
-		case table.isAccused(id):
-		case isConvicted || isCaughtUp || nowUnixMillis-inOfficeAt <= RetentionTime.Milliseconds():
-			table.accusations[id], accused = proof, append(accused, id)
-		default:
+		case table.isAccused(id) || table.isReinstated(proof.verifier, id):
+		case previous[id] == proof:
+			table.accusations[id] = proof
+		case m.mayHaveExpired(proof.verifier) && !HasConvicted(table.trust, m.chain.getHead(), proof.verifier, id):
 			table.hasWithheld = true
+		default:
+			table.accusations[id], added = proof, append(added, id)
 		}
-		proof.isFinal = proof.isFinal && isConvicted && table.accusations[id] == proof
 	}
-	return accused
+	if len(added) > 0 {
+		m.output.Proofs = append(m.output.Proofs, Proof{Evidence: proof.evidence, Accused: added})
+	}
+	if !proof.isLogged || len(added) > 0 {
+		proof.isLogged = true
+		m.appendEntry(entry{log: LogProofs, proof: proof})
+	}
 }
 
-// publishProofs reviews the new proofs and, once in a tick, all that the chain may still change.
+// publishProofs derives the accusations anew after each new proof, and once in a tick.
 func (m *Machine) publishProofs() {
 	table := &m.proofs
 	if head := m.chain.getHead(); head != m.chain.datedHead || m.linkCount <= protocol.ComputeFaultLimit(table.latest.GetMemberCount()) {
 		m.chain.changedAt, m.chain.datedHead = m.now, head
 	}
-	if table.needsReview {
-		table.reviewedCount, table.needsReview, table.hasWithheld = 0, false, false
+	if !table.needsReview && !table.hasChanged {
+		return
 	}
-	open := slices.DeleteFunc(slices.Clone(table.held[table.reviewedCount:]), func(proof *heldProof) bool { return proof.isFinal })
-	for _, proof := range open {
-		m.output.Released = append(m.output.Released, table.releaseAccused(proof)...)
-	}
-	end := m.logs[LogProofs].end
-	for _, proof := range open {
-		accused := table.addAccusations(proof, m.now >= m.chain.changedAt+catchUpTimeout, m.config.ReadUnixMillis())
-		if len(accused) > 0 {
-			m.output.Proofs = append(m.output.Proofs, Proof{Evidence: proof.evidence, Accused: accused})
-		}
-		if !proof.isLogged || len(accused) > 0 {
-			proof.isLogged = true
-			m.appendEntry(LogProofs, entry{proof: proof})
+	previous := table.accusations
+	table.accusations, table.needsReview, table.hasWithheld = make(map[protocol.MemberID]*heldProof, len(previous)), false, false
+	table.held = slices.DeleteFunc(table.held, func(proof *heldProof) bool {
+		m.reviewProof(proof, previous)
+		return findFirst(proof.accused) < 0
+	})
+	for id, proof := range previous {
+		if table.accusations[id] != proof {
+			m.output.Released = append(m.output.Released, id)
 		}
 	}
-	if m.logs[LogProofs].end > end || len(m.output.Released) > 0 {
-		m.isSampleCurrent = false
-		m.wakeReaders()
-	}
-	if m.output.HasProofChange, table.hasChanged = table.hasChanged, false; m.output.HasProofChange {
-		table.held = slices.DeleteFunc(table.held, func(proof *heldProof) bool { return findFirst(proof.accused) < 0 })
-	}
-	table.reviewedCount = len(table.held)
+	m.isSampleCurrent = m.isSampleCurrent && len(m.output.Proofs)+len(m.output.Released) == 0
+	m.output.HasProofChange, table.hasChanged = table.hasChanged, false
 }
 
 // HandleProof takes a verified proof that the node acts on.
@@ -259,9 +242,6 @@ func (m *Machine) HandleProof(proof *protocol.Evidence) {
 		m.proofs.addProof(verifier, proof)
 	}
 }
-
-// RestoreProof takes a proof that an earlier process stored. It verifies nothing. The next output has its accusations.
-func (m *Machine) RestoreProof(stored Proof) { m.proofs.restoreProof(stored) }
 
 // ListProofs returns all proofs that the node keeps, in order of arrival. They
 // include that of every conviction, also of members since removed or reinstated.

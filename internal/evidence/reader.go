@@ -53,7 +53,7 @@ func (m *Machine) addPolls(peer *member, frame *Frame) {
 	for log := range logCount {
 		r := &peer.readers[log]
 		isRead := peer.isSampled || !log.isSampled() && (peer.hasSpoken || frame.IsPollRequested) && !m.proofs.isAccused(peer.id)
-		if !isRead || r.isPolling || r.page.countEntries() > 0 || (log < LogClaims || len(frame.Pages) == 0) && !m.hasReached(peer, r.pollAt) {
+		if !isRead || r.isPolling || r.page.countEntries() > 0 || (log < LogClaims || len(frame.Pages) == 0) && !m.scheduler.hasReached(&peer.exchangeJob, r.pollAt) {
 			continue
 		}
 		if r.isPolling = true; r.pollNumber == 0 {
@@ -156,17 +156,17 @@ func (m *Machine) readConflict(peer *member, signed *protocol.SignedStatement) {
 		return
 	}
 	isVerified := false
-	for _, half := range m.findConflicts(verifier, buildClaim(newVerifiedRecord(verifier, signed, ClassShared))) {
+	for _, half := range m.findConflicts(verifier, &signed.Statement, signed.Signers) {
 		if half.verified == nil && m.isOffender(half.getSignerID()) {
 			// If the half is valid, peer answers its next claim.
-			m.announceRecord(half.record)
+			m.announceRecord(half)
 			continue
 		}
 		if isVerified = isVerified || m.verifySignature(verifier, signed); !isVerified {
 			m.addOffender(peer.id)
 			return
 		}
-		if m.verifyRecord(half.record); half.verified != nil {
+		if m.verifyRecord(half); half.verified != nil {
 			m.proofs.addProof(verifier, protocol.NewEvidence(half.verified, signed))
 		}
 	}
@@ -211,7 +211,7 @@ func (m *Machine) readStatement(peer *member, signed *protocol.SignedStatement) 
 	} else if distance < -recentDistance {
 		r.class, isNeeded = ClassUntimely, isNeeded && m.intake.untimelyQuota.AdmitCost(m.now, r.getSignerID(), 1)
 	}
-	if !isNeeded && len(m.findConflicts(verifier, buildClaim(r))) == 0 {
+	if !isNeeded && len(m.findConflicts(verifier, r.statement, signed.Signers)) == 0 {
 		return
 	}
 	if !m.verifySignature(verifier, signed) {
@@ -229,17 +229,21 @@ func (m *Machine) readClaim(peer *member, log Log, claim *Claim) {
 		peer.readers[log].needsRewind = true
 		return
 	}
-	if size := claim.Signers.GetSize(); size != verifier.GetMemberCount() && (size > 0 || int(claim.SignerIndex) >= verifier.GetMemberCount()) {
+	statement, signers := new(claim.buildStatement(verifier)), claim.Signers
+	if signers.GetSize() == 0 && int(claim.SignerIndex) < verifier.GetMemberCount() {
+		signers = protocol.NewBitmap(verifier.GetMemberCount(), int(claim.SignerIndex))
+	}
+	if signers.GetSize() != verifier.GetMemberCount() {
 		m.addOffender(peer.id)
 		return
 	}
-	for _, half := range m.findConflicts(verifier, claim) {
+	for _, half := range m.findConflicts(verifier, statement, signers) {
 		m.answerClaim(peer, half)
 	}
-	switch s := getSubject(verifier, new(claim.buildStatement(verifier))); {
+	switch s := getSubject(verifier, statement); {
+	case len(m.claims[s]) == maxRetainedClaimCount:
 	case m.chain.isWithin(s, recentDistance):
-		m.scheduler.cost += time.Duration(claim.Signers.CountMembers()) * signerCost
-		m.claims.addClaim(s, peer, claim, verifier.GetMemberCount())
+		m.claims[s] = append(m.claims[s], retainedClaim{statement, signers, peer})
 	case log == LogClaims && m.chain.computeDistance(s) > 0:
 		peer.readers[log].needsRewind = true
 	}

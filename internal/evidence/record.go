@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"container/list"
 	"math/big"
 
 	"laketon.example/laketon/internal/protocol"
@@ -74,6 +75,7 @@ type record struct {
 	// claimants has a bit for the position of each peer whose claim conflicts with the record while it is unverified.
 	claimants *big.Int
 	class     Class
+	element   *list.Element
 	// log is where the record was last announced, or 0.
 	log Log
 	// isAnnouncementDue is set while the record must be verified before it is announced.
@@ -112,21 +114,20 @@ func (r *record) includesSigned(signed *protocol.SignedStatement) bool {
 }
 
 // buildClaim describes one sum, or the signatures of single members for one statement.
-func buildClaim(records ...*record) *Claim {
+func buildClaim(records []*record) *Claim {
 	first, s := records[0], records[0].getSubject()
-	claim := &Claim{SetNumber: s.setNumber, Type: first.statement.Type, Number: s.number, Content: getContent(first.statement)}
-	switch {
-	case first.signerIndex == noSigner:
-		claim.Signers = first.verified.Signers
-	case len(records) == 1:
-		claim.SignerIndex = uint16(first.signerIndex)
-	default:
-		claim.Signers = listSigners(records)
+	claim := &Claim{SetNumber: s.setNumber, Type: first.statement.Type, Number: s.number, Content: getContent(first.statement), Signers: listSigners(records...)}
+	if claim.Signers.CountMembers() == 1 {
+		claim.Signers, claim.SignerIndex = protocol.Bitmap{}, uint16(findFirst(claim.Signers))
 	}
 	return claim
 }
 
-func listSigners(records []*record) protocol.Bitmap {
+// listSigners takes one sum, or the signatures of single members.
+func listSigners(records ...*record) protocol.Bitmap {
+	if records[0].signerIndex == noSigner {
+		return records[0].verified.Signers
+	}
 	signers := protocol.NewBitmap(records[0].verifier.GetMemberCount())
 	for _, r := range records {
 		signers.Add(r.signerIndex)
@@ -137,7 +138,7 @@ func listSigners(records []*record) protocol.Bitmap {
 // sumSignatures combines one proposal or seal, or the votes of distinct members for one statement. It verifies nothing.
 func sumSignatures(records []*record) (signed *protocol.SignedStatement, isWellFormed bool) {
 	first := records[0]
-	signed = &protocol.SignedStatement{Statement: *first.statement, Signers: listSigners(records)}
+	signed = &protocol.SignedStatement{Statement: *first.statement, Signers: listSigners(records...)}
 	if !signed.Type.IsVote() {
 		copy(signed.Signature[:], first.signature[:])
 		return signed, true

@@ -1,7 +1,6 @@
 package evidence
 
 import (
-	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/admission"
@@ -15,7 +14,7 @@ const (
 	frameCost   = 25 * time.Microsecond
 	readCost    = 25 * time.Microsecond
 	entryCost   = 300 * time.Nanosecond
-	signerCost  = 10 * time.Nanosecond
+	signerCost  = 50 * time.Nanosecond
 	byteCost    = 3 * time.Nanosecond
 	// stepCost is the cost at which a job's step ends, and so does AdvanceState.
 	stepCost = 500 * time.Microsecond
@@ -45,18 +44,21 @@ type job struct {
 	// performStep does a bounded part of the work, and reports whether more may remain.
 	performStep func() bool
 	// quota is nil if each signature check of the job convicts a member or exposes an offender.
-	quota    *admission.Quota
-	debt     time.Duration
+	quota *admission.Quota
+	debt  time.Duration
+	// dueAt, unless 0, is when the job is to be queued.
+	dueAt    time.Duration
 	isQueued bool
 }
 
 // scheduler runs jobs in rotation. A metered job waits until its quota has admitted the cost of its last step.
 type scheduler struct {
-	unmetered, metered, throttled []*job
+	unmetered, metered, waiting []*job
+	now, nextScanAt             time.Duration
 	// cost is that of the current step so far.
 	cost time.Duration
-	// idleAt is when the work so far would end at the peak rate.
-	idleAt, pausedUntil time.Duration
+	// readyAt is when the peak rate allows more work.
+	readyAt, pausedUntil time.Duration
 }
 
 // PauseJobs postpones signature checks and frames until the given time. Input is still stored.
@@ -73,54 +75,75 @@ func (s *scheduler) addJob(added *job) {
 	switch {
 	case added.isQueued:
 	case added.quota == nil:
-		s.unmetered = append(s.unmetered, added)
+		s.unmetered, added.isQueued = append(s.unmetered, added), true
 	case added.debt == 0:
-		s.metered = append(s.metered, added)
+		s.metered, added.isQueued = append(s.metered, added), true
 	default:
-		s.throttled = append(s.throttled, added)
+		s.scheduleJob(added, s.now+1)
 	}
-	added.isQueued = true
 }
 
-func (j *job) repayDebt(now time.Duration) (isRepaid bool) {
+func (s *scheduler) scheduleJob(waiting *job, dueAt time.Duration) {
+	if waiting.dueAt == 0 {
+		s.waiting, waiting.dueAt = append(s.waiting, waiting), dueAt
+	}
+	waiting.dueAt, s.nextScanAt = min(waiting.dueAt, dueAt), min(s.nextScanAt, max(dueAt, s.now+scanInterval))
+}
+
+// hasReached reports whether deadline has come, and otherwise schedules waiting for it.
+func (s *scheduler) hasReached(waiting *job, deadline time.Duration) bool {
+	if s.now < deadline {
+		s.scheduleJob(waiting, deadline)
+	}
+	return s.now >= deadline
+}
+
+func (j *job) repayDebt(now time.Duration) {
 	for j.debt > 0 && j.quota.AdmitCost(now, j.owner, int(min(j.debt, repaymentCost))) {
 		j.debt -= min(j.debt, repaymentCost)
 	}
-	return j.debt == 0
 }
 
-// resumeJobs lets the throttled jobs repay their debts, the longest waiting first.
-func (s *scheduler) resumeJobs(now time.Duration) {
-	s.throttled = slices.DeleteFunc(s.throttled, func(waiting *job) bool {
-		if waiting.repayDebt(now) {
-			s.metered = append(s.metered, waiting)
+// resumeJobs queues the jobs that are due and have repaid their debts. The longest waiting repays first.
+func (s *scheduler) resumeJobs() {
+	s.nextScanAt = NoDeadline
+	for _, waiting := range takeSlice(&s.waiting) {
+		dueAt := waiting.dueAt
+		if waiting.dueAt = 0; s.hasReached(waiting, dueAt) {
+			waiting.repayDebt(s.now)
+			s.addJob(waiting)
 		}
-		return waiting.debt == 0
-	})
+	}
 }
 
-// runJobs spends about stepCost on each queue, and returns when it can continue.
-func (s *scheduler) runJobs(now time.Duration, memberCount int) (deadline time.Duration) {
-	share := peakShare * float64(max(baseMemberCount, memberCount)) / baseMemberCount
-	lead := time.Duration(float64(peakBurst) / share)
-	if max(s.pausedUntil, s.idleAt-lead) <= now {
-		cost := s.runQueue(now, &s.unmetered) + s.runQueue(now, &s.metered)
-		s.idleAt = max(s.idleAt, now) + time.Duration(float64(cost)/share)
+// runJobs spends about stepCost on each queue.
+func (s *scheduler) runJobs(now time.Duration, memberCount int) {
+	if s.now = now; now >= s.nextScanAt {
+		s.resumeJobs()
 	}
+	if now >= max(s.pausedUntil, s.readyAt) {
+		share := peakShare * float64(max(baseMemberCount, memberCount)) / baseMemberCount
+		cost := s.runQueue(&s.unmetered) + s.runQueue(&s.metered)
+		s.readyAt = max(s.readyAt, now-time.Duration(float64(peakBurst)/share)) + time.Duration(float64(cost)/share)
+	}
+}
+
+// findDeadline returns when runJobs can continue.
+func (s *scheduler) findDeadline() time.Duration {
 	if len(s.unmetered)+len(s.metered) == 0 {
-		return NoDeadline
+		return s.nextScanAt
 	}
-	return max(now, s.pausedUntil, s.idleAt-lead)
+	return max(s.now, s.pausedUntil, s.readyAt)
 }
 
-func (s *scheduler) runQueue(now time.Duration, queue *[]*job) (cost time.Duration) {
+func (s *scheduler) runQueue(queue *[]*job) (cost time.Duration) {
 	for ; cost < stepCost && len(*queue) > 0; cost += s.cost {
 		current := (*queue)[0]
 		*queue, s.cost = (*queue)[1:], 0
 		hasMore := current.performStep()
 		if current.quota != nil {
 			current.debt = min(current.debt+s.cost, maxDebt)
-			current.repayDebt(now)
+			current.repayDebt(s.now)
 		}
 		if current.isQueued = false; hasMore {
 			s.addJob(current)

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"container/list"
 	"slices"
 
 	"laketon.example/laketon/internal/protocol"
@@ -29,23 +30,6 @@ var MaxRecordCounts = [classCount]int{ClassTimely: 8192, ClassUntimely: 2048, Cl
 // MaxClassRecordCount limits all queues of one class together. Beyond it the longest drops its oldest.
 const MaxClassRecordCount = 1 << 16
 
-// recordQueue is in order of arrival, and may still hold removed records.
-type recordQueue struct {
-	records   []*record
-	liveCount int
-}
-
-// findOldest returns nil if the queue is empty.
-func (queue *recordQueue) findOldest() *record {
-	for ; len(queue.records) > 0; queue.records = queue.records[1:] {
-		if !queue.records[0].isRemoved {
-			return queue.records[0]
-		}
-		queue.records[0] = nil
-	}
-	return nil
-}
-
 // subjectRecords holds the records of one subject in ascending order of signerIndex, and then of arrival.
 type subjectRecords []*record
 
@@ -67,34 +51,32 @@ func (records subjectRecords) selectSigner(signerIndex int) []*record {
 // store indexes the records in memory, and limits their number.
 type store struct {
 	subjects map[subject]subjectRecords
-	// queues is indexed by member id, which counts from 0. The classes from ClassShared use only index 0.
-	queues [classCount][]recordQueue
+	// queues holds the records in order of arrival. It is indexed by member id, which counts from 0. The classes from ClassShared use only index 0.
+	queues [classCount][]*list.List
 	counts [classCount]int
 }
 
-func (s *store) getQueue(r *record) *recordQueue {
-	index, queues := 0, &s.queues[r.class]
+func (s *store) getQueue(r *record) *list.List {
+	index := 0
 	if r.class < ClassShared {
 		index = int(r.getSignerID())
 	}
-	*queues = append(*queues, make([]recordQueue, max(0, index+1-len(*queues)))...)
-	return &(*queues)[index]
+	for len(s.queues[r.class]) <= index {
+		s.queues[r.class] = append(s.queues[r.class], list.New())
+	}
+	return s.queues[r.class][index]
 }
+
+func getOldest(queue *list.List) *record { return queue.Front().Value.(*record) }
 
 func (s *store) addRecord(added *record) {
 	key, queue := added.getSubject(), s.getQueue(added)
 	_, end := s.subjects[key].findRange(added.signerIndex)
-	s.subjects[key] = slices.Insert(s.subjects[key], end, added)
-	queue.records, queue.liveCount = append(queue.records, added), queue.liveCount+1
-	if s.counts[added.class]++; queue.liveCount > MaxRecordCounts[added.class] {
-		s.removeRecord(queue.findOldest())
+	s.subjects[key], added.element = slices.Insert(s.subjects[key], end, added), queue.PushBack(added)
+	if s.counts[added.class]++; queue.Len() > MaxRecordCounts[added.class] {
+		s.removeRecord(getOldest(queue))
 	} else if s.counts[added.class] > MaxClassRecordCount {
-		for index := range s.queues[added.class] {
-			if other := &s.queues[added.class][index]; other.liveCount > queue.liveCount {
-				queue = other
-			}
-		}
-		s.removeRecord(queue.findOldest())
+		s.removeRecord(getOldest(slices.MaxFunc(s.queues[added.class], func(a, b *list.List) int { return a.Len() - b.Len() })))
 	}
 }
 
@@ -102,27 +84,22 @@ func (s *store) removeRecord(removed *record) {
 	if removed.isRemoved {
 		return
 	}
-	key, queue := removed.getSubject(), s.getQueue(removed)
+	key := removed.getSubject()
 	records := s.subjects[key]
-	start, end := records.findRange(removed.signerIndex)
-	position := start + slices.Index(records[start:end], removed)
+	position := slices.Index(records, removed)
 	if s.subjects[key] = slices.Delete(records, position, position+1); len(records) == 1 {
 		delete(s.subjects, key)
 	}
 	removed.isRemoved = true
 	s.counts[removed.class]--
-	if queue.liveCount--; len(queue.records) > 2*queue.liveCount {
-		queue.records = slices.DeleteFunc(queue.records, func(r *record) bool { return r.isRemoved })
-	}
+	s.getQueue(removed).Remove(removed.element)
 }
 
 // expireRecords removes the oldest records of each queue while isExpired holds for them.
 func (s *store) expireRecords(isExpired func(*record) bool) {
-	for _, queues := range s.queues {
-		for index := range queues {
-			for oldest := queues[index].findOldest(); oldest != nil && isExpired(oldest); oldest = queues[index].findOldest() {
-				s.removeRecord(oldest)
-			}
+	for _, queue := range slices.Concat(s.queues[:]...) {
+		for queue.Len() > 0 && isExpired(getOldest(queue)) {
+			s.removeRecord(getOldest(queue))
 		}
 	}
 }

@@ -107,7 +107,7 @@ func (m *Machine) sendFrameV1(peer *member) {
 		Session: m.config.Session, ToSequence: m.logs[LogProofs].end, Fork: m.fork.proof,
 		AcknowledgedSession: exchange.session, AcknowledgedSequence: exchange.sequence,
 	}
-	if exchange.sentSequence < frame.ToSequence && m.hasReached(peer, peer.pageAt[LogProofs]) {
+	if exchange.sentSequence < frame.ToSequence && m.scheduler.hasReached(&peer.exchangeJob, peer.pageAt[LogProofs]) {
 		exchange.sentSequence, exchange.isFrameDue, exchange.isRequestDue, peer.pageAt[LogProofs] = frame.ToSequence, true, true, m.now+idleTickInterval
 	}
 	if exchange.isRequestDue && peer.readers[LogProofs].page.countEntries() == 0 {
@@ -117,10 +117,9 @@ func (m *Machine) sendFrameV1(peer *member) {
 	if !exchange.isFrameDue && len(frame.RequestedMembers) == 0 {
 		return
 	}
-	isListed := make(map[*heldProof]bool)
 	for _, id := range takeSlice(&exchange.requested) {
-		if proof := m.proofs.accusations[id]; proof != nil && !isListed[proof] {
-			isListed[proof], frame.Proofs = true, append(frame.Proofs, *proof.evidence)
+		if proof := m.proofs.accusations[id]; proof != nil {
+			frame.Proofs = append(frame.Proofs, *proof.evidence)
 		}
 	}
 	frame.Accused, exchange.isFrameDue = slices.Sorted(maps.Keys(m.proofs.accusations)), false
