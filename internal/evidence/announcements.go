@@ -37,7 +37,7 @@ func (m *Machine) appendAnnouncements() {
 		}
 		m.appendEntry(entry{log: log, records: records, claim: buildClaim(records)})
 		if log != LogClaims {
-			m.intake.open, m.chain.needsReview = append(m.intake.open, records...), true
+			m.intake.open = append(m.intake.open, records...)
 		}
 	}
 }

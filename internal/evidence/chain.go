@@ -43,8 +43,6 @@ type chainView struct {
 	cost   *time.Duration
 	// round is the highest round with a certificate or header.
 	round, reviewedRound uint64
-	// needsReview is set from a change of round or headers until the next tick.
-	needsReview bool
 	// changedAt is the last time at which the head became datedHead, or the node had links to at most f members.
 	changedAt time.Duration
 	datedHead *protocol.Header
@@ -75,7 +73,7 @@ func (chain *chainView) findHeader(batch uint64) *protocol.Header {
 func (chain *chainView) addHeader(header *protocol.Header) {
 	if head := chain.getHead(); head == nil || header.Batch > head.Batch {
 		chain.headers = appendBounded(chain.headers, header, 2*recentDistance)
-		chain.round, chain.needsReview = max(chain.round, header.Round), true
+		chain.round = max(chain.round, header.Round)
 	}
 }
 
@@ -114,7 +112,7 @@ func (m *Machine) HandleCertificate(certificate *protocol.SignedStatement) {
 	}
 	if s.number > chain.round {
 		chain.stored[s] = chain.readStored(s)
-		chain.round, chain.needsReview = s.number, true
+		chain.round = s.number
 		delete(chain.stored, subject{s.setNumber, s.kind, s.number - recentDistance - 1})
 	}
 	stored := chain.readStored(s)

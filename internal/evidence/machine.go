@@ -2,16 +2,12 @@ package evidence
 
 import (
 	"maps"
-	"math"
 	"math/rand/v2"
 	"time"
 
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/protocol"
 )
-
-// NoDeadline is the [Output.Deadline] of a machine that waits only for input.
-const NoDeadline = time.Duration(math.MaxInt64)
 
 const (
 	// A tick is the periodic work. minTickInterval is below the default period and idleTickInterval
@@ -135,12 +131,8 @@ func (m *Machine) AdvanceState(now time.Duration) Output {
 		m.hasNewEntry = false
 		m.wakeReaders()
 	}
-	deadline := m.scheduler.findDeadline()
-	if len(m.intake.pending) > 0 || m.chain.needsReview || m.proofs.hasWithheld || m.fork.isScanActive(&m.proofs) {
-		deadline = min(deadline, m.tickStartedAt+idleTickInterval)
-	}
 	output := m.output
-	output.Deadline, m.output = deadline, Output{}
+	output.Deadline, m.output = min(m.scheduler.findDeadline(), m.tickStartedAt+idleTickInterval), Output{}
 	return output
 }
 
@@ -156,15 +148,12 @@ func (m *Machine) GetStatistics() Statistics {
 func (m *Machine) startTick() {
 	m.tickCount, m.tickStartedAt = m.tickCount+1, m.now
 	m.classifyPending()
-	if chain := &m.chain; chain.needsReview {
-		m.reviewAnnouncements()
-		maps.DeleteFunc(m.claims, func(s subject, _ []retainedClaim) bool { return !chain.isWithin(s, recentDistance) })
-		if chain.round > chain.reviewedRound+timelyDistance/2 {
-			chain.reviewedRound = chain.round
-			m.store.expireRecords(m.isExpired)
-			m.rewindReaders()
-		}
-		chain.needsReview = false
+	m.reviewAnnouncements()
+	maps.DeleteFunc(m.claims, func(s subject, _ []retainedClaim) bool { return !m.chain.isWithin(s, recentDistance) })
+	if m.chain.round > m.chain.reviewedRound+timelyDistance/2 {
+		m.chain.reviewedRound = m.chain.round
+		m.store.expireRecords(m.isExpired)
+		m.rewindReaders()
 	}
 	m.proofs.needsReview = true
 	m.scanFork()

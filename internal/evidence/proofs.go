@@ -64,9 +64,8 @@ type proofTable struct {
 	// proved is the union of heldProof.accused for each set number.
 	proved map[uint32]protocol.Bitmap
 	// accusations holds the proof that the node publishes against each member.
-	accusations map[protocol.MemberID]*heldProof
-	// hasWithheld is set while an accusation waits for the node to catch up.
-	needsReview, hasWithheld, hasChanged bool
+	accusations             map[protocol.MemberID]*heldProof
+	needsReview, hasChanged bool
 }
 
 func (table *proofTable) isAccused(id protocol.MemberID) bool { return table.accusations[id] != nil }
@@ -197,9 +196,7 @@ func (m *Machine) reviewProof(proof *heldProof, previous map[protocol.MemberID]*
 		case table.isAccused(id) || table.isReinstated(proof.verifier, id):
 		case previous[id] == proof:
 			table.accusations[id] = proof
-		case m.mayHaveExpired(proof.verifier) && !HasConvicted(table.trust, m.chain.getHead(), proof.verifier, id):
-			table.hasWithheld = true
-		default:
+		case !m.mayHaveExpired(proof.verifier) || HasConvicted(table.trust, m.chain.getHead(), proof.verifier, id):
 			table.accusations[id], added = proof, append(added, id)
 		}
 	}
@@ -222,7 +219,7 @@ func (m *Machine) publishProofs() {
 		return
 	}
 	previous := table.accusations
-	table.accusations, table.needsReview, table.hasWithheld = make(map[protocol.MemberID]*heldProof, len(previous)), false, false
+	table.accusations, table.needsReview = make(map[protocol.MemberID]*heldProof, len(previous)), false
 	table.held = slices.DeleteFunc(table.held, func(proof *heldProof) bool {
 		m.reviewProof(proof, previous)
 		return findFirst(proof.accused) < 0

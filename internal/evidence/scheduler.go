@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"math"
 	"time"
 
 	"laketon.example/laketon/internal/admission"
@@ -106,7 +107,7 @@ func (j *job) repayDebt(now time.Duration) {
 
 // resumeJobs queues the jobs that are due and have repaid their debts. The longest waiting repays first.
 func (s *scheduler) resumeJobs() {
-	s.nextScanAt = NoDeadline
+	s.nextScanAt = math.MaxInt64
 	for _, waiting := range takeSlice(&s.waiting) {
 		dueAt := waiting.dueAt
 		if waiting.dueAt = 0; s.hasReached(waiting, dueAt) {

@@ -48,6 +48,7 @@ func (handle *engineHandle) reportFork(held, received *protocol.LeaderCertificat
 // votingLoop passes events to the engine and performs its actions, on one goroutine.
 type votingLoop struct {
 	*engineHandle
+	self         protocol.MemberID
 	logger       *slog.Logger
 	trust        *protocol.TrustStore
 	clock        *clock
@@ -69,7 +70,7 @@ type votingLoop struct {
 
 func (n *node) newVotingLoop() *votingLoop {
 	return &votingLoop{
-		engineHandle: n.engine, logger: n.logger, trust: n.trust, clock: n.clock, signer: n.signer, links: n.links,
+		engineHandle: n.engine, self: n.identity.id, logger: n.logger, trust: n.trust, clock: n.clock, signer: n.signer, links: n.links,
 		feed: n.feed, status: n.status, services: &n.services, stateLog: stateLog{logger: n.logger}, trace: newRoundTrace(n.logger, n.trust),
 		verification: verify.NewPool(func(job verify.Job) {
 			n.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleVerified(now, job) })
@@ -165,6 +166,9 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 	loop.links.performSends(actions.Sends)
 	if len(actions.Commits) > 0 {
 		loop.links.admission.ResizeBudgets(getPeriod(loop.trust), loop.trust.GetLatestVerifier().GetMemberCount())
+	}
+	if len(actions.Commits)+len(actions.Certificates) > 0 {
+		loop.links.admission.EnterRound(now.Monotonic, loop.self, loop.engine.ListCollectors())
 	}
 	if fork := actions.Fork; fork != nil {
 		services.evidence.writer.saveFork(fork)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -37,7 +38,7 @@ type evidenceService struct {
 	*process
 	machine *evidence.Machine
 	accused map[protocol.MemberID]bool
-	// wakeAt is the time of the earliest scheduled call, or evidence.NoDeadline.
+	// wakeAt is the time of the earliest scheduled call, or math.MaxInt64.
 	wakeAt time.Duration
 }
 
@@ -47,7 +48,7 @@ func (p *process) startEvidence(offenders *admission.Offenders) *evidenceService
 	if p.isLiar || !s.scenario.AreProofsShared {
 		return nil
 	}
-	service := &evidenceService{process: p, accused: make(map[protocol.MemberID]bool), wakeAt: evidence.NoDeadline}
+	service := &evidenceService{process: p, accused: make(map[protocol.MemberID]bool), wakeAt: math.MaxInt64}
 	trust := s.trust
 	if p.membership != nil {
 		trust = p.membership.trust
@@ -142,7 +143,7 @@ func (service *evidenceService) scheduleAt(wakeAt time.Duration) {
 	service.wakeAt = wakeAt
 	service.runAfter(wakeAt-service.simulation.now, func() {
 		if service.wakeAt == wakeAt {
-			service.wakeAt = evidence.NoDeadline
+			service.wakeAt = math.MaxInt64
 			service.advanceMachine()
 		}
 	})
@@ -167,9 +168,7 @@ func (service *evidenceService) advanceMachine() {
 		s.checkProof(service.process, proof)
 		service.publishProof(proof.Evidence, proof.Accused)
 	}
-	if output.Deadline != evidence.NoDeadline {
-		service.scheduleAt(max(service.startedAt+output.Deadline, s.now+evidencePieceDuration))
-	}
+	service.scheduleAt(max(service.startedAt+output.Deadline, s.now+evidencePieceDuration))
 }
 
 func (service *evidenceService) publishProof(proof *protocol.Evidence, accused []protocol.MemberID) {

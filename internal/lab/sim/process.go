@@ -204,6 +204,9 @@ func (p *process) advanceEngine() {
 	if len(actions.Commits) > 0 && p.membership != nil {
 		p.admission.ResizeBudgets(p.membership.trust.GetLatestVerifier().MemberSet.Parameters.GetPeriod(), s.scenario.MemberCount)
 	}
+	if len(actions.Commits)+len(actions.Certificates) > 0 {
+		p.admission.EnterRound(now.Monotonic, p.id, p.engine.ListCollectors())
+	}
 	p.unsynced.addActions(actions)
 	p.membership.followActions(actions)
 	p.evidence.handleActions(actions)
