@@ -32,6 +32,10 @@ var receiveBudgets = [classCount]struct{ frames, pooledFrames, bytes, pooledByte
 // certificates. The pools cover a node that does not yet know the collectors, and a peer that fetches history.
 var (
 	ordinaryRate, pooledOrdinaryRate = Rate{4, 32}, Rate{256, 2048}
+	// ordinaryBulkRate is for the other lanes together. It covers a backlog of evidence, whose pages are paced by their size.
+	ordinaryBulkRate = Rate{4, 128}
+	// excessDatagramRate is for the datagrams above ordinaryRate. Its burst is 8 s of a voter's, for a collector that has yet to catch up.
+	excessDatagramRate = Rate{8, 336}
 	// The pool exceeds what a few accused members send that run the honest software again.
 	restrictedRate, pooledRestrictedRate = Rate{0.25, 4}, Rate{16, 128}
 	// batchRate admits the pauses of a link above ordinaryRate. It leaves 25 ms between two, in which the backlog is read.
@@ -79,7 +83,8 @@ type budgets struct {
 	receivedFrames, receivedBytes, sentBytes [classCount]*Quota
 	datagrams                                [DatagramFlood]*Quota
 	invalidDatagrams, votingFlood            *Quota
-	ordinaryFrames, ordinaryDatagrams        *Quota
+	ordinaryFrames                           [classResponse]*Quota
+	ordinaryDatagrams, excessDatagrams       *Quota
 	restrictedFrames, batches                *Quota
 	// The directions are separate, so that replayed preambles cannot prevent a dial.
 	inboundHandshakes, outboundHandshakes *Quota
@@ -95,10 +100,12 @@ func newBudgets(period time.Duration, memberCount int) *budgets {
 	floodRate := max(minVotingFloodRate, totalVotingFloodRate/divisor)
 	b := &budgets{
 		period: period, memberCount: memberCount, votingFlood: newShare(floodRate, votingFloodBurstSeconds*floodRate),
-		ordinaryFrames: newQuota(ordinaryRate, pooledOrdinaryRate), ordinaryDatagrams: newQuota(ordinaryRate, pooledOrdinaryRate),
+		ordinaryDatagrams: newQuota(ordinaryRate, pooledOrdinaryRate), excessDatagrams: newShare(excessDatagramRate.PerSecond, float64(excessDatagramRate.Burst)),
 		restrictedFrames: newQuota(restrictedRate, pooledRestrictedRate), batches: newQuota(batchRate, Rate{}),
 		inboundHandshakes: newQuota(inboundHandshakeRate, Rate{}), outboundHandshakes: newQuota(outboundHandshakeRate, Rate{}),
 	}
+	ordinaryBulk := newQuota(ordinaryBulkRate, pooledOrdinaryRate)
+	b.ordinaryFrames = [...]*Quota{ClassVoting: newQuota(ordinaryRate, pooledOrdinaryRate), ClassSync: ordinaryBulk, ClassEvidence: ordinaryBulk}
 	for class, budget := range receiveBudgets {
 		b.receivedFrames[class] = newQuota(budget.frames, budget.pooledFrames)
 		b.receivedBytes[class] = newQuota(budget.bytes, budget.pooledBytes)

@@ -84,11 +84,14 @@ func (c *Controller) ChargeFrame(now time.Duration, from protocol.MemberID, clas
 	b := c.budgets.Load()
 	delay := max(b.receivedFrames[class].ChargeCost(now, from, 1), b.receivedBytes[class].ChargeCost(now, from, byteCount))
 	role := c.roles.findRole(now, from)
-	if role == roleRestricted && class != classResponse && !b.restrictedFrames.AdmitCost(now, from, 1) {
+	if role == roleCollector || class == classResponse {
+		return c.computePause(delay)
+	}
+	if role == roleRestricted && !b.restrictedFrames.AdmitCost(now, from, 1) {
 		c.roles.expelRestricted(now, from)
 	}
 	// A wake-up costs more than its frame. The excess is still read, because the node may be wrong about the roles.
-	if role != roleCollector && class == ClassVoting && !b.ordinaryFrames.AdmitCost(now, from, 1) && b.batches.AdmitCost(now, from, 1) {
+	if !b.ordinaryFrames[class].AdmitCost(now, from, 1) && b.batches.AdmitCost(now, from, 1) {
 		delay = max(delay, 1)
 	}
 	return c.computePause(delay)
@@ -146,17 +149,19 @@ func (c *Controller) AdmitSend(now time.Duration, to protocol.MemberID, class Cl
 
 // ChargeDatagram charges from for an authentic datagram.
 func (c *Controller) ChargeDatagram(now time.Duration, from protocol.MemberID) DatagramVerdict {
-	b, minVerdict := c.budgets.Load(), DatagramOrdinary
-	if c.roles.findRole(now, from) != roleCollector && !b.ordinaryDatagrams.AdmitCost(now, from, 1) {
-		minVerdict = DatagramExcess
+	b, verdict := c.budgets.Load(), DatagramOrdinary
+	for verdict < DatagramFlood && !b.datagrams[verdict].AdmitCost(now, from, 1) {
+		verdict++
 	}
-	for verdict := range DatagramFlood {
-		if b.datagrams[verdict].AdmitCost(now, from, 1) {
-			return max(verdict, minVerdict)
+	if c.roles.findRole(now, from) != roleCollector && !b.ordinaryDatagrams.AdmitCost(now, from, 1) {
+		if verdict = max(verdict, DatagramExcess); !b.excessDatagrams.AdmitCost(now, from, 1) {
+			verdict = DatagramFlood
 		}
 	}
-	c.flooders.addMemberUntil(now+FloodPenalty, from)
-	return DatagramFlood
+	if verdict == DatagramFlood {
+		c.flooders.addMemberUntil(now+FloodPenalty, from)
+	}
+	return verdict
 }
 
 // AdmitInvalidDatagram counts a datagram that has the token of from, but is unauthentic or replayed, and reports whether

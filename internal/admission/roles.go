@@ -12,8 +12,9 @@ import (
 const (
 	// roleRetention is how long a former collector keeps its budgets. It exceeds the time for which TCP repairs a link.
 	roleRetention = 15 * time.Second
-	// After stallTimeout without a new round, no quorum may exist without the accused members, so none is restricted.
-	stallTimeout = 15 * time.Second
+	// After stallTimeout without a new round, every member counts as a collector and none is restricted. The
+	// node may be behind, members send skip votes to further successors, and a quorum may need the accused.
+	stallTimeout = 8 * time.Second
 	// unrestrictedLinkCount is the mean number of nodes that do not restrict an accused member, so that it can always follow
 	// the chain. None of them is honest with probability e^-21.
 	unrestrictedLinkCount = 32
@@ -89,9 +90,9 @@ func (table *roleTable) findRole(now time.Duration, peer protocol.MemberID) link
 	table.mutex.RLock()
 	defer table.mutex.RUnlock()
 	switch _, isRestricted := table.restricted[peer]; {
-	case len(table.collectorExpiries) == 0 || now < table.collectorExpiries[table.self]:
+	case len(table.collectorExpiries) == 0 || table.isStalledLocked(now) || now < table.collectorExpiries[table.self]:
 		return roleCollector
-	case isRestricted && !table.isStalledLocked(now):
+	case isRestricted:
 		return roleRestricted
 	case now < table.collectorExpiries[peer]:
 		return roleCollector

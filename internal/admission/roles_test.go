@@ -19,49 +19,54 @@ func newOrdinaryController(memberCount int) *Controller {
 	return controller
 }
 
-// countThrottled returns the dropped datagrams and the pauses of from, which sends 30 datagrams and
-// 30 frames in each second from start to end, while other peers keep the pools of ordinary links empty.
-func countThrottled(controller *Controller, from protocol.MemberID, start, end time.Duration) (droppedCount, pauseCount int) {
-	for now := start; now < end; now += time.Second / 30 {
+// countThrottled returns the dropped datagrams and the pauses of honestID, which sends perSecond datagrams and frames
+// of class in each second from start to end. Rounds with collectors go on, and other peers keep the pools empty.
+func countThrottled(controller *Controller, collectors []protocol.MemberID, class Class, perSecond int, start, end time.Duration) (droppedCount, pauseCount int) {
+	for now := start; now < end; now += time.Second / time.Duration(perSecond) {
+		controller.EnterRound(now, selfID, collectors)
 		countAdmitted(controller.budgets.Load().ordinaryDatagrams, now, flooderID)
-		countAdmitted(controller.budgets.Load().ordinaryFrames, now, flooderID)
-		if controller.ChargeDatagram(now, from) >= DatagramExcess {
+		countAdmitted(controller.budgets.Load().ordinaryFrames[class], now, flooderID)
+		if controller.ChargeDatagram(now, honestID) >= DatagramExcess {
 			droppedCount++
 		}
-		if controller.ChargeFrame(now, from, ClassVoting, 100) > 0 {
+		if controller.ChargeFrame(now, honestID, class, 100) > 0 {
 			pauseCount++
 		}
 	}
 	return droppedCount, pauseCount
 }
 
-func TestThrottleVotingRateUnlessEitherEndCollects(t *testing.T) {
-	for name, test := range map[string]struct {
-		collectors  []protocol.MemberID
-		isThrottled bool
-	}{
-		"unknown": {nil, false}, "receiver": {[]protocol.MemberID{selfID}, false}, "sender": {[]protocol.MemberID{honestID}, false},
-		"neither": {[]protocol.MemberID{collectorID}, true},
-	} {
-		controller := NewController(testPeriod, 300)
-		controller.EnterRound(0, selfID, test.collectors)
-		droppedCount, pauseCount := countThrottled(controller, honestID, 0, time.Minute)
-		require.False(t, controller.IsExpelled(time.Minute, honestID), name)
-		if test.isThrottled {
-			require.InDelta(t, 60*(30-4)-32, droppedCount, 3)
-			require.InDelta(t, 110, pauseCount, 10, "one pause for each batch")
-		} else {
-			require.Zero(t, droppedCount+pauseCount, name)
+func TestThrottleRateOfAVoterUnlessEitherEndCollects(t *testing.T) {
+	for class := range classResponse {
+		for _, collectors := range [][]protocol.MemberID{nil, {selfID}, {honestID}} {
+			droppedCount, pauseCount := countThrottled(NewController(testPeriod, 300), collectors, class, 30, 0, time.Minute)
+			require.Zero(t, droppedCount+pauseCount, "collectors=%v", collectors)
 		}
+		controller := NewController(testPeriod, 300)
+		droppedCount, _ := countThrottled(controller, []protocol.MemberID{collectorID}, class, 10, 0, time.Minute)
+		require.InDelta(t, 60*(10-4)-32, droppedCount, 3)
+		require.False(t, controller.IsExpelled(time.Minute, honestID))
+		_, pauseCount := countThrottled(controller, []protocol.MemberID{collectorID}, class, 30, time.Minute, 2*time.Minute)
+		require.InDelta(t, 110, pauseCount, 10, "one pause for each batch")
+		require.True(t, controller.IsExpelled(2*time.Minute, honestID))
+	}
+}
+
+func TestNodeThatIsBehindExpelsNoVoter(t *testing.T) {
+	controller := newOrdinaryController(300)
+	for now := time.Duration(0); now < time.Minute; now += time.Second / maxRetransmissionRate {
+		countAdmitted(controller.budgets.Load().ordinaryDatagrams, now, flooderID)
+		verdict := controller.ChargeDatagram(now, honestID)
+		require.True(t, verdict < DatagramExcess || verdict == DatagramExcess && now < stallTimeout, "now=%s verdict=%d", now, verdict)
 	}
 }
 
 func TestFormerCollectorKeepsItsBudgetsForTheRetention(t *testing.T) {
-	controller := newOrdinaryController(300)
-	controller.EnterRound(time.Hour, selfID, []protocol.MemberID{honestID})
-	droppedCount, pauseCount := countThrottled(controller, collectorID, time.Hour, time.Hour+roleRetention)
+	controller, collectors := NewController(testPeriod, 300), []protocol.MemberID{collectorID}
+	controller.EnterRound(0, selfID, []protocol.MemberID{honestID})
+	droppedCount, pauseCount := countThrottled(controller, collectors, ClassVoting, 30, time.Hour, time.Hour+roleRetention)
 	require.Zero(t, droppedCount+pauseCount)
-	droppedCount, _ = countThrottled(controller, collectorID, time.Hour+roleRetention, time.Hour+2*roleRetention)
+	droppedCount, _ = countThrottled(controller, collectors, ClassVoting, 30, time.Hour+roleRetention, time.Hour+2*roleRetention)
 	require.Positive(t, droppedCount)
 }
 

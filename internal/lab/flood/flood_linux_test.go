@@ -62,12 +62,10 @@ var (
 		{name: "sync_lane", flows: []traffic{{malformedBulk, 50}}},
 		{name: "requests", flows: []traffic{{syncRequest, 500}, {historyRequest, 500}}},
 		{name: "datagrams", flows: []traffic{{datagramVote, 2000}}},
-		{name: "never_expelled", flows: []traffic{{streamVote, 32}, {datagramVote, 75}}},
-		{name: "collector_rates", flows: []traffic{{streamVote, 16}, {datagramVote, 50}}},
-		{name: "ordinary_rates", flows: []traffic{{streamVote, 6}, {datagramVote, 6}}},
-		{name: "ordinary_rates_all_lanes", flows: []traffic{{streamVote, 6}, {datagramVote, 6}, {smallBulk, 10}, {emptyEvidence, 18}}},
-		{name: "never_expelled_coordinator", flows: []traffic{{streamVote, 32}, {datagramVote, 75}}, isAtCoordinator: true},
-		{name: "collector_rates_coordinator", flows: []traffic{{streamVote, 16}, {datagramVote, 50}}, isAtCoordinator: true},
+		{name: "collector_budgets", flows: []traffic{{streamVote, 32}, {datagramVote, 75}}},
+		{name: "ordinary_budgets", flows: []traffic{{streamVote, 32}, {datagramVote, 14}, {smallBulk, 10}, {emptyEvidence, 18}}},
+		{name: "never_batched", flows: []traffic{{streamVote, 6}, {datagramVote, 6}, {emptyEvidence, 6}}},
+		{name: "collector_budgets_at_coordinator", flows: []traffic{{streamVote, 32}, {datagramVote, 75}}, isAtCoordinator: true},
 	}
 )
 
