@@ -34,8 +34,8 @@ var (
 	ordinaryRate, pooledOrdinaryRate = Rate{4, 32}, Rate{256, 2048}
 	// ordinaryBulkRate is for the other lanes together. It covers a backlog of evidence, whose pages are paced by their size.
 	ordinaryBulkRate = Rate{4, 128}
-	// excessDatagramRate is for the datagrams above ordinaryRate. Its burst is 8 s of a voter's, for a collector that has yet to catch up.
-	excessDatagramRate = Rate{8, 336}
+	// excessRate is for the frames above those rates, and separately for the datagrams. Its burst is 8 s of a voter's, for a collector that has yet to catch up.
+	excessRate = Rate{8, 336}
 	// The pool exceeds what a few accused members send that run the honest software again.
 	restrictedRate, pooledRestrictedRate = Rate{0.25, 4}, Rate{16, 128}
 	// batchRate admits the pauses of a link above ordinaryRate. It leaves 25 ms between two, in which the backlog is read.
@@ -85,7 +85,7 @@ type budgets struct {
 	invalidDatagrams, votingFlood            *Quota
 	ordinaryFrames                           [classResponse]*Quota
 	ordinaryDatagrams, excessDatagrams       *Quota
-	restrictedFrames, batches                *Quota
+	excessFrames, restrictedFrames, batches  *Quota
 	// The directions are separate, so that replayed preambles cannot prevent a dial.
 	inboundHandshakes, outboundHandshakes *Quota
 }
@@ -100,7 +100,8 @@ func newBudgets(period time.Duration, memberCount int) *budgets {
 	floodRate := max(minVotingFloodRate, totalVotingFloodRate/divisor)
 	b := &budgets{
 		period: period, memberCount: memberCount, votingFlood: newShare(floodRate, votingFloodBurstSeconds*floodRate),
-		ordinaryDatagrams: newQuota(ordinaryRate, pooledOrdinaryRate), excessDatagrams: newShare(excessDatagramRate.PerSecond, float64(excessDatagramRate.Burst)),
+		ordinaryDatagrams: newQuota(ordinaryRate, pooledOrdinaryRate),
+		excessFrames:      newShare(excessRate.PerSecond, float64(excessRate.Burst)), excessDatagrams: newShare(excessRate.PerSecond, float64(excessRate.Burst)),
 		restrictedFrames: newQuota(restrictedRate, pooledRestrictedRate), batches: newQuota(batchRate, Rate{}),
 		inboundHandshakes: newQuota(inboundHandshakeRate, Rate{}), outboundHandshakes: newQuota(outboundHandshakeRate, Rate{}),
 	}

@@ -90,9 +90,11 @@ func (c *Controller) ChargeFrame(now time.Duration, from protocol.MemberID, clas
 	if role == roleRestricted && !b.restrictedFrames.AdmitCost(now, from, 1) {
 		c.roles.expelRestricted(now, from)
 	}
-	// A wake-up costs more than its frame. The excess is still read, because the node may be wrong about the roles.
-	if !b.ordinaryFrames[class].AdmitCost(now, from, 1) && b.batches.AdmitCost(now, from, 1) {
-		delay = max(delay, 1)
+	// The excess is read in batches, because a wake-up costs more than its frame. It expels nobody, because it may be a refetch of history.
+	if !b.ordinaryFrames[class].AdmitCost(now, from, 1) {
+		if delay = max(delay, b.excessFrames.ChargeCost(now, from, 1)); b.batches.AdmitCost(now, from, 1) {
+			delay = max(delay, 1)
+		}
 	}
 	return c.computePause(delay)
 }

@@ -43,13 +43,23 @@ func TestThrottleRateOfAVoterUnlessEitherEndCollects(t *testing.T) {
 			require.Zero(t, droppedCount+pauseCount, "collectors=%v", collectors)
 		}
 		controller := NewController(testPeriod, 300)
-		droppedCount, _ := countThrottled(controller, []protocol.MemberID{collectorID}, class, 10, 0, time.Minute)
+		droppedCount, pauseCount := countThrottled(controller, []protocol.MemberID{collectorID}, class, 10, 0, time.Minute)
 		require.InDelta(t, 60*(10-4)-32, droppedCount, 3)
 		require.False(t, controller.IsExpelled(time.Minute, honestID))
-		_, pauseCount := countThrottled(controller, []protocol.MemberID{collectorID}, class, 30, time.Minute, 2*time.Minute)
-		require.InDelta(t, 110, pauseCount, 10, "one pause for each batch")
+		require.InDelta(t, 80, pauseCount, 25, "one pause for each batch")
+		countThrottled(controller, []protocol.MemberID{collectorID}, class, 30, time.Minute, 2*time.Minute)
 		require.True(t, controller.IsExpelled(2*time.Minute, honestID))
 	}
+}
+
+func TestPausesHoldOrdinaryLinkToItsExcessRate(t *testing.T) {
+	controller, frameCount := NewController(testPeriod, 300), 0
+	for now := time.Duration(0); now < time.Minute; frameCount++ {
+		controller.EnterRound(now, selfID, []protocol.MemberID{collectorID})
+		countAdmitted(controller.budgets.Load().ordinaryFrames[ClassVoting], now, flooderID)
+		now += controller.ChargeFrame(now, honestID, ClassVoting, 1)
+	}
+	require.InDelta(t, 32+336+60*(4+8), frameCount, 10)
 }
 
 func TestNodeThatIsBehindExpelsNoVoter(t *testing.T) {

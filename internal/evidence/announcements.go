@@ -21,7 +21,7 @@ func (chain *chainView) chooseLog(r *record) Log {
 // announceRecord verifies an offender's statement first, so that its invalid ones cost peers nothing.
 func (m *Machine) announceRecord(r *record) {
 	if r.verified != nil || r.statement.Type.IsVote() && !m.isOffender(r.getSignerID()) {
-		m.intake.announced = append(m.intake.announced, r)
+		r.log, m.intake.announced = m.chain.chooseLog(r), append(m.intake.announced, r)
 	} else if !r.isAnnouncementDue {
 		r.isAnnouncementDue = true
 		m.queueVerification(m.getMember(r.getSignerID()), r)
@@ -31,10 +31,7 @@ func (m *Machine) announceRecord(r *record) {
 // appendAnnouncements gives the votes for one statement one entry.
 func (m *Machine) appendAnnouncements() {
 	for _, records := range groupByStatement(takeSlice(&m.intake.announced)) {
-		log := m.chain.chooseLog(records[0])
-		for _, r := range records {
-			r.log = log
-		}
+		log := records[0].log
 		m.appendEntry(entry{log: log, records: records, claim: buildClaim(records)})
 		if log != LogClaims {
 			m.intake.open = append(m.intake.open, records...)

@@ -18,7 +18,7 @@ const (
 	recentDistance = 64
 )
 
-const maxCachedSubjectCount = 4096
+const maxCachedSubjectCount = 1024
 
 // subject is what a statement is about. Only statements with one subject can conflict.
 type subject struct {
@@ -70,13 +70,6 @@ func (chain *chainView) findHeader(batch uint64) *protocol.Header {
 	return nil
 }
 
-func (chain *chainView) addHeader(header *protocol.Header) {
-	if head := chain.getHead(); head == nil || header.Batch > head.Batch {
-		chain.headers = appendBounded(chain.headers, header, 2*recentDistance)
-		chain.round = max(chain.round, header.Round)
-	}
-}
-
 // computeDistance returns how many rounds or batches s is ahead of the node.
 func (chain *chainView) computeDistance(s subject) int64 {
 	current := chain.round
@@ -94,8 +87,10 @@ func (chain *chainView) isWithin(s subject, maxDistance int64) bool {
 // HandleCommit takes a certified header. It ignores one that is not the latest.
 // The certificates of a catch-up go first, because they would otherwise count as late.
 func (m *Machine) HandleCommit(header *protocol.Header) {
-	m.chain.addHeader(header)
-	m.followMemberSet()
+	if head := m.chain.getHead(); head == nil || header.Batch > head.Batch {
+		m.chain.headers = appendBounded(m.chain.headers, header, 2*recentDistance)
+		m.chain.round = max(m.chain.round, header.Round)
+	}
 }
 
 // HandleCertificate takes a verified prepare, commit or skip certificate. The archive
@@ -113,7 +108,6 @@ func (m *Machine) HandleCertificate(certificate *protocol.SignedStatement) {
 	if s.number > chain.round {
 		chain.stored[s] = chain.readStored(s)
 		chain.round = s.number
-		delete(chain.stored, subject{s.setNumber, s.kind, s.number - recentDistance - 1})
 	}
 	stored := chain.readStored(s)
 	position := slices.IndexFunc(stored, func(r *record) bool { return r.statement.Type == certificate.Type })
@@ -135,7 +129,7 @@ func (chain *chainView) readStored(s subject) []*record {
 		return records
 	}
 	if len(chain.stored) >= maxCachedSubjectCount {
-		maps.DeleteFunc(chain.stored, func(cached subject, _ []*record) bool { return !chain.isWithin(cached, recentDistance) })
+		maps.DeleteFunc(chain.stored, func(cached subject, held []*record) bool { return len(held) == 0 || !chain.isWithin(cached, recentDistance) })
 	}
 	*chain.cost += readCost
 	verifier := chain.config.Trust.GetVerifier(s.setNumber)

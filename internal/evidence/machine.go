@@ -169,7 +169,7 @@ func (m *Machine) followMemberSet() {
 		m.RestoreProof(stored)
 	}
 	if start := m.config.Trust.GetTerm(latest).Start; start != nil {
-		m.chain.addHeader(&start.Certificate.Header)
+		m.HandleCommit(&start.Certificate.Header)
 	}
 	m.sampleOrder, m.isSampleCurrent = nil, false
 	for _, index := range rand.New(rand.NewChaCha8(m.config.Secret)).Perm(latest.GetMemberCount()) {

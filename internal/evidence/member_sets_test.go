@@ -172,3 +172,39 @@ func TestVoteThatArrivesBeforeItsMemberSetIsKept(t *testing.T) {
 	c.supplyHandovers(c.nodes[0], head)
 	c.requireProofs(c.faultyMembers)
 }
+
+// The conviction that follows the reinstatement rests on another proof.
+func TestReinstatementDeletesAProofThatHasNotConvicted(t *testing.T) {
+	c, network := newCurveCluster(t, 4, 3)
+	c.serveProof(1, c.nodes[0], c.buildProof(0))
+	_, next := network.HandOver(testnet.Edit{Reinstated: []protocol.MemberID{0}}, nil)
+	c.advanceHead(next, 0, 0, 0)
+	require.Empty(t, c.nodes[0].proofs)
+}
+
+func TestUnconvictedMemberGetsAProofInEachSetAndOneAccusation(t *testing.T) {
+	c, network := newCurveCluster(t, 4, 3)
+	_, next := network.HandOver(testnet.Edit{Reinstated: []protocol.MemberID{2}}, nil)
+	c.advanceHead(next, 0, 0)
+	retired, other := c.buildProof(1), c.buildProof(3)
+	c.verifier = next.Verifier
+	c.serveProof(0, c.nodes[0], retired)
+	c.servePage(0, c.nodes[0], evidence.Page{Log: evidence.LogProofs, Proofs: []protocol.Evidence{*other, *c.buildProof(1)}})
+	require.Len(t, c.nodes[0].proofs, 3)
+	require.Len(t, c.nodes[0].stored.Proofs, 2)
+}
+
+func TestIsolatedNodeAccusesOnlyOnKeysThatCannotHaveExpired(t *testing.T) {
+	for _, test := range []struct {
+		headAge             time.Duration
+		convicted, expected []int
+	}{{time.Hour, nil, []int{0}}, {2 * evidence.RetentionTime, nil, nil}, {2 * evidence.RetentionTime, []int{0}, []int{0}}} {
+		c, network := newCurveCluster(t, 4, 1)
+		isolated, _ := c.splitNodes(1)
+		c.advanceHead(network, 10*evidence.RetentionTime, 0, test.convicted...)
+		c.clockOffset += test.headAge
+		isolated[0].HandleProof(c.buildProof(0))
+		c.runFor(proofTimeout)
+		require.ElementsMatch(t, test.expected, isolated[0].listAccused(), "%+v", test)
+	}
+}

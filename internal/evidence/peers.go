@@ -36,7 +36,7 @@ type member struct {
 	// version is that of the link, or 0.
 	version  int
 	linkedAt time.Duration
-	// hasSpoken is set once the peer has sent a frame on this link. The node polls no other peer outside its sample.
+	// hasSpoken is set once the peer has sent a frame. The node polls no other peer outside its sample.
 	isSampled, hasSpoken bool
 	// phase is random. It spreads the peers over each interval, and lets a page and a poll share a frame.
 	phase time.Duration
@@ -82,9 +82,6 @@ func (m *Machine) HandleLinkState(id protocol.MemberID, version int) {
 	peer := m.getMember(id)
 	m.linkCount += min(version, 1) - min(peer.version, 1)
 	peer.version, peer.pollRequestAt, peer.pollRequestCount, m.isSampleCurrent = version, 0, 0, false
-	if version == 0 {
-		peer.hasSpoken, peer.polls = false, [logCount]*Poll{}
-	}
 	peer.exchangeV1.sentSequence = 0
 	for log := range peer.readers {
 		peer.readers[log].isPolling, peer.readers[log].pollAt = false, 0
@@ -126,15 +123,13 @@ func (m *Machine) wakeReaders() {
 // HandleFrame takes a frame that the link has authenticated as sent by from. It verifies no signature.
 func (m *Machine) HandleFrame(now time.Duration, from protocol.MemberID, encoded []byte) {
 	// A later format version is no offence.
-	if m.now = now; from == m.config.Self || m.isOffender(from) || len(encoded) > 0 && encoded[0] > wire.Version2 {
+	if m.now = now; len(encoded) > 0 && encoded[0] > wire.Version2 {
 		return
 	}
 	peer := m.getMember(from)
 	var frame Frame
 	var frameV1 FrameV1
 	switch isV1 := len(encoded) > 0 && encoded[0] == wire.Version1; {
-	case isV1 && peer.version > wire.Version1 && m.proofs.isAccused(from):
-		return
 	case isV1 && codec.Decode(encoded, &frameV1) == nil:
 		m.handleFrameV1(peer, &frameV1)
 	case !isV1 && codec.Decode(encoded, &frame) == nil:

@@ -179,8 +179,6 @@ func (m *Machine) readMetered(peer *member) (hasMore bool) {
 			switch m.scheduler.cost += entryCost; {
 			case m.scheduler.cost > stepCost:
 				return true
-			case m.proofs.isAccused(peer.id):
-				*page = Page{}
 			case log == LogStatements:
 				m.readStatement(peer, new(takeFirst(&page.Statements)))
 			default:

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 )
@@ -62,4 +63,42 @@ func TestDistantProposalBeforeFirstCertificateIsAnnouncedAgain(t *testing.T) {
 			require.Len(t, receivers, sampleSize, "after round=%d", proposalRound)
 		})
 	}
+}
+
+func TestStoredProofAccusesAgainOnceItsMemberSetIsKnown(t *testing.T) {
+	c, network := newCurveCluster(t, 4, 3)
+	_, next := network.HandOver(testnet.Edit{Reinstated: []protocol.MemberID{2}}, nil)
+	node, head := c.nodes[0], c.advanceHead(next, 0, 0)
+	c.verifier = next.Verifier
+	c.serveProof(0, node, c.buildProof(1))
+	stored := node.proofs
+	c.restartWithoutHandovers(node)
+	node.RestoreProof(stored[0])
+	require.Equal(t, stored, node.ListProofs())
+	c.supplyHandovers(node, head)
+	c.requireProofs([]int{1})
+}
+
+func TestRestartHoldsEachStatementOnceAndStoresNoneAgain(t *testing.T) {
+	c := newModelCluster(t, 4, 3)
+	node := c.nodes[0]
+	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, c.round, 0), node)
+	c.acceptStatement(1, c.buildStatement(protocol.TypeProposal, c.round, 0), node)
+	c.runFor(proofTimeout)
+	expected := node.GetStatistics().RecordCount
+	outsider := evidence.Record{Statement: c.buildStatement(protocol.TypeSkip, c.round, 0), SignerIndex: 4}
+	node.stored.Records = append(node.stored.Records, outsider, evidence.Record{Statement: protocol.Statement{Type: protocol.TypeSkip, Round: 1}})
+	storedCount := len(node.stored.Records)
+	c.restartNode(node)
+	c.runFor(proofTimeout)
+	require.Equal(t, expected, node.GetStatistics().RecordCount)
+	require.Len(t, node.stored.Records, storedCount)
+}
+
+func TestConflictAmongStoredStatementsIsProved(t *testing.T) {
+	c := newModelCluster(t, 4, 3)
+	sendPair(protocol.TypeCommit, protocol.TypeSkip)(c, c.nodes, c.nodes)
+	c.nodes[0].stored.Records = c.nodes[0].TakeUnstoredRecords()
+	c.restartNode(c.nodes[0])
+	c.requireProofs(c.faultyMembers)
 }

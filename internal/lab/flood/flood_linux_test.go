@@ -3,6 +3,7 @@ package flood
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -75,8 +76,15 @@ func (idleHandler) HandleFrame(transport.PeerID, transport.Lane, []byte) {}
 func (idleHandler) HandleLinkPath(transport.PeerID, wire.Path)           {}
 func (idleHandler) HandleLinkState(transport.PeerID, int)                {}
 
+// listTargets returns an honest member for each case from the end of the first epoch's order, so none is a collector.
+func listTargets(trust *protocol.TrustStore) []protocol.MemberID {
+	genesis := trust.GetVerifier(0)
+	order := slices.DeleteFunc(slices.Clone(genesis.ComputeCoordinatorOrder(genesis.BuildGenesisHeader())), func(id protocol.MemberID) bool { return id >= honestCount })
+	return order[honestCount-len(cases):]
+}
+
 // startHonestMembers gives the target of each case four threads, as on its own machine.
-func startHonestMembers(b *testing.B) (honest *devnet.Manifest, flooders []devnet.Member) {
+func startHonestMembers(b *testing.B) (honest *devnet.Manifest, flooders []devnet.Member, trust *protocol.TrustStore) {
 	executable, err := measure.BuildExecutable(b.Context(), b.TempDir())
 	require.NoError(b, err)
 	addresses, err := devnet.AssignLoopbackAddresses(honestCount+flooderCount, 0)
@@ -86,8 +94,10 @@ func startHonestMembers(b *testing.B) (honest *devnet.Manifest, flooders []devne
 	honest, err = devnet.BuildManifest(directory, executable, "run")
 	require.NoError(b, err)
 	honest.Members, flooders = honest.Members[:honestCount], honest.Members[honestCount:]
-	for index := range cases {
-		honest.Members[index].Command = append([]string{"env", "GOMAXPROCS=4"}, honest.Members[index].Command...)
+	_, trust, err = config.LoadTrustStore(honest.GenesisFile)
+	require.NoError(b, err)
+	for _, id := range listTargets(trust) {
+		honest.Members[id].Command = append([]string{"env", "GOMAXPROCS=4"}, honest.Members[id].Command...)
 	}
 	cluster, err := devnet.StartCluster(b.Context(), honest)
 	require.NoError(b, err)
@@ -95,7 +105,7 @@ func startHonestMembers(b *testing.B) (honest *devnet.Manifest, flooders []devne
 	ctx, cancel := context.WithTimeout(b.Context(), readyTimeout)
 	defer cancel()
 	require.NoError(b, cluster.WaitUntilReady(ctx))
-	return honest, flooders
+	return honest, flooders, trust
 }
 
 func loadKeys(b *testing.B, member devnet.Member) *signer.OnlineKeys {
@@ -155,12 +165,10 @@ func findCoordinator(b *testing.B, trust *protocol.TrustStore, honest *devnet.Ma
 }
 
 func BenchmarkFlood(b *testing.B) {
-	honest, flooders := startHonestMembers(b)
-	_, trust, err := config.LoadTrustStore(honest.GenesisFile)
-	require.NoError(b, err)
+	honest, flooders, trust := startHonestMembers(b)
 	for index, test := range cases {
 		b.Run(test.name, func(b *testing.B) {
-			target := honest.Members[index]
+			target := honest.Members[listTargets(trust)[index]]
 			if test.isAtCoordinator {
 				target = findCoordinator(b, trust, honest)
 			}

@@ -1,0 +1,6 @@
+package evidence
+
+// CountSubjects returns the number of keys in the machine's maps by subject.
+func (m *Machine) CountSubjects() int {
+	return len(m.store.subjects) + len(m.claims) + len(m.chain.stored)
+}
