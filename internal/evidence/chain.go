@@ -129,7 +129,9 @@ func (chain *chainView) readStored(s subject) []*record {
 		return records
 	}
 	if len(chain.stored) >= maxCachedSubjectCount {
-		maps.DeleteFunc(chain.stored, func(cached subject, held []*record) bool { return len(held) == 0 || !chain.isWithin(cached, recentDistance) })
+		maps.DeleteFunc(chain.stored, func(cached subject, held []*record) bool {
+			return len(held) == 0 || !chain.isWithin(cached, recentDistance)
+		})
 	}
 	*chain.cost += readCost
 	verifier := chain.config.Trust.GetVerifier(s.setNumber)

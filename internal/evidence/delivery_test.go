@@ -201,3 +201,71 @@ func TestVoteOfANewOffenderIsVerifiedAndClaimedAgain(t *testing.T) {
 	require.Equal(t, 1, c.sumStatistics().CheckCount)
 	require.Len(t, c.readPages(evidence.Poll{Log: evidence.LogClaims, Cursor: cursor}, proofTimeout), 1)
 }
+
+func TestPageWithoutAPollIsDropped(t *testing.T) {
+	c := newModelCluster(t, 300, 299)
+	for _, faultyMember := range c.faultyMembers {
+		c.nodes[0].receiveFrame(protocol.MemberID(faultyMember), &evidence.Frame{Pages: []evidence.Page{{Proofs: []protocol.Evidence{*c.buildProof(1)}}}})
+	}
+	c.runFor(time.Second)
+	require.Zero(t, c.sumStatistics().CheckCount)
+}
+
+func TestGrowingLogOfClaimsIsSentAtItsInterval(t *testing.T) {
+	c := newModelCluster(t, 31, 30)
+	c.onStep = func() {
+		index := uint64(c.now / stepLength)
+		c.sendStatement(int(index%30), c.buildStatement(protocol.TypeSkip, c.round+index/30, 0), c.nodes...)
+	}
+	require.InDelta(t, 4, len(c.readPages(evidence.Poll{Log: evidence.LogClaims}, proofTimeout)), 1)
+}
+
+func TestDistantVoteIsClaimedOnceMoreNearItsRound(t *testing.T) {
+	c := newModelCluster(t, 4, 3)
+	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, c.round+40, 0), c.nodes...)
+	c.runHealthyRounds(20, c.nodes)
+	require.Empty(t, c.readPages(evidence.Poll{Log: evidence.LogDistantClaims}, time.Second))
+	require.Len(t, c.readPages(evidence.Poll{Log: evidence.LogClaims}, time.Second)[0].Claims, 1)
+}
+
+func TestSealsFarFromTheirBatchMeetThroughClaims(t *testing.T) {
+	c := newModelCluster(t, 4, 1)
+	c.round += 1000
+	sendPair(protocol.TypeSeal, protocol.TypeSeal)(c, c.nodes[:1], c.nodes[1:])
+	c.requireProofs(c.faultyMembers)
+}
+
+func TestClaimsReadTheArchiveOnceAndOnlyForPastRounds(t *testing.T) {
+	c := newModelCluster(t, 4, 3)
+	c.round = 1000
+	c.runHealthyRounds(1, c.nodes)
+	c.nodes[0].readCount = 0
+	claims := []evidence.Claim{{Type: protocol.TypeSkip, Number: 500}, {Type: protocol.TypeSkip, Number: 2000}, {Type: protocol.TypeProposal, Number: 990}}
+	c.servePage(0, c.nodes[0], evidence.Page{Log: evidence.LogClaims, Claims: slices.Repeat(claims, 10)})
+	require.Equal(t, 1, c.nodes[0].readCount)
+}
+
+func TestAnswerOfAnUnknownMemberSetIsNoOffence(t *testing.T) {
+	c := newModelCluster(t, 4, 3)
+	signed := c.signVotes(c.buildStatement(protocol.TypeSkip, 1, 0), 1)
+	signed.MemberSetHash = buildHash(1)
+	c.serveStatements(evidence.LogConflicts, *signed)
+	require.False(t, c.nodes[0].isOffender(0))
+}
+
+func TestPeerOfVersion1GetsOneAcknowledgementForEachAnnouncement(t *testing.T) {
+	c := newModelCluster(t, 4, 3)
+	c.nodes[0].HandleLinkState(0, wire.Version1)
+	for _, test := range []struct {
+		frame    evidence.FrameV1
+		expected int
+	}{
+		{evidence.FrameV1{Session: 1}, 0}, {evidence.FrameV1{Session: 1, FromSequence: 2, ToSequence: 2}, 1},
+		{evidence.FrameV1{Session: 1, FromSequence: 2, ToSequence: 2}, 0}, {evidence.FrameV1{Session: 1, FromSequence: 2, ToSequence: 3}, 1},
+	} {
+		c.framesV1 = nil
+		c.nodes[0].receiveFrame(0, &test.frame)
+		c.runFor(time.Second)
+		require.Len(t, c.framesV1, test.expected, "%+v", test.frame)
+	}
+}

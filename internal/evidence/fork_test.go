@@ -50,3 +50,21 @@ func TestForkWithinOneRoundConvictsOnItsOwnCertificates(t *testing.T) {
 	require.True(t, c.serveFork(first, certifySibling(network, first, 1, 2, 3)))
 	c.requireProofs([]int{1, 2})
 }
+
+func TestScanOfTheArchiveIsPacedAndEndsWithProofsAgainstAThird(t *testing.T) {
+	c, network := newCurveCluster(t, 4, 3)
+	c.round = 100_000
+	c.runHealthyRounds(1, c.nodes)
+	buildBranch := func(round uint64) protocol.LeaderCertificate {
+		return *network.BuildChain(1, func(header *protocol.Header) { header.Round = round })[0]
+	}
+	countReads := func() int {
+		c.nodes[0].readCount = 0
+		c.runFor(proofTimeout)
+		return c.nodes[0].readCount
+	}
+	c.nodes[0].HandleFork(&evidence.Fork{First: buildBranch(c.round - 2), Second: buildBranch(c.round - 3)})
+	require.InDelta(t, 5000, countReads(), 2000)
+	c.nodes[0].HandleProof(c.buildProof(0, 1))
+	require.LessOrEqual(t, countReads(), 256)
+}

@@ -178,3 +178,21 @@ func TestIndexesDoNotGrowWithRounds(t *testing.T) {
 	}
 	require.Less(t, c.nodes[0].CountSubjects(), 1200)
 }
+
+func TestInvalidCitedSealsCountAgainstTheRateOfTheirSender(t *testing.T) {
+	c := newModelCluster(t, 4, 3)
+	c.recordSeal(1, nil, c.nodes...)
+	expected := c.sumStatistics().RecordCount
+	for range 256 {
+		deliverMessage(1, &wire.Anchor{Anchor: protocol.Anchor{Batch: 3, Seal: new(protocol.SealClaim)}}, c.nodes...)
+	}
+	c.sendStatement(1, c.buildStatement(protocol.TypeSkip, 1000, 0), c.nodes...)
+	require.Equal(t, expected, c.sumStatistics().RecordCount)
+}
+
+func TestVoteOfANonMemberIsDropped(t *testing.T) {
+	c := newModelCluster(t, 4, 3)
+	expected := c.sumStatistics().RecordCount
+	deliverMessage(9, c.buildMessage(0, c.buildStatement(protocol.TypeSkip, c.round, 0)), c.nodes...)
+	require.Equal(t, expected, c.sumStatistics().RecordCount)
+}

@@ -208,3 +208,24 @@ func TestIsolatedNodeAccusesOnlyOnKeysThatCannotHaveExpired(t *testing.T) {
 		require.ElementsMatch(t, test.expected, isolated[0].listAccused(), "%+v", test)
 	}
 }
+
+func TestNodeAccusesNobodyWhileOldHeadersKeepArriving(t *testing.T) {
+	c := newModelCluster(t, 4, 3)
+	c.clockOffset = 2 * evidence.RetentionTime
+	c.restartNode(c.nodes[0])
+	c.onStep = func() { c.recordSeal(uint64(c.now), nil, c.nodes...) }
+	c.nodes[0].HandleProof(c.buildProof(0))
+	c.runFor(proofTimeout)
+	c.requireProofs(nil)
+	c.onStep = nil
+	c.requireProofs([]int{0})
+}
+
+func TestProofThatNoLongerAccusesIsServedAfterARestart(t *testing.T) {
+	c, network := newCurveCluster(t, 4, 3)
+	c.serveProof(0, c.nodes[0], c.buildProof(1))
+	network.HandOver(testnet.Edit{Reinstated: []protocol.MemberID{1}}, func(header *protocol.Header) { header.Convicted.Add(1) })
+	c.restartNode(c.nodes[0])
+	require.Len(t, c.readPages(evidence.Poll{Log: evidence.LogProofs}, time.Second), 1)
+	c.requireProofs(nil)
+}
