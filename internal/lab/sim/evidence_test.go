@@ -61,3 +61,19 @@ func TestProofsReturnToAProcessThatReplacesAnotherWithoutALinkOutage(t *testing.
 	require.True(t, s.runUntil(s.getPeriod(), func() bool { return restarted.processes[0].evidence.accused[liar.id] }))
 	requireNoViolation(t, s)
 }
+
+func TestProvedEquivocatorsLoseMostLinksAndStillFollowTheChain(t *testing.T) {
+	t.Parallel()
+	scenario := NewHealthyScenario(1, 120)
+	scenario.LiarCount, scenario.Behaviours, scenario.AreProofsShared = 12, []string{"many_conflicting_votes"}, true
+	s := New(scenario)
+	s.runFor(10 * time.Second)
+	require.Nil(t, s.violation)
+	expected := s.oracle.getCommittedCount() + 1
+	s.runFor(4 * time.Second)
+	for _, equivocator := range s.listMembers(func(m *member) bool { return m.isLiar }) {
+		linked := s.listMembers(func(m *member) bool { return !m.isLiar && !m.processes[0].hasExpelled(equivocator.id) })
+		require.Less(t, len(linked), (scenario.MemberCount-scenario.LiarCount)/2)
+		require.GreaterOrEqual(t, equivocator.processes[0].status.Batch, expected)
+	}
+}

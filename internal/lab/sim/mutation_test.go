@@ -18,7 +18,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 )
 
-var isMutationEnabled = flag.Bool("mutate", false, "run TestMutationsAreDetected, which builds one test binary for each mutation")
+var isMutationEnabled = flag.Bool("mutate", false, "run the mutation tests, which build one test binary for each mutation")
 
 const mutationSeedCount = 3000
 
@@ -60,8 +60,8 @@ func TestMutationsApply(t *testing.T) {
 	}
 }
 
-// buildMutant returns the path of this package's test binary with mutated applied.
-func buildMutant(t *testing.T, mutated mutation) string {
+// buildMutant returns the path of the test binary of packagePath with mutated applied.
+func buildMutant(t *testing.T, mutated mutation, packagePath string) string {
 	directory, replacements := t.TempDir(), make(map[string]string)
 	for path, content := range applyMutation(t, mutated) {
 		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", len(replacements)))
@@ -71,7 +71,7 @@ func buildMutant(t *testing.T, mutated mutation) string {
 	require.NoError(t, err)
 	overlayPath, binaryPath := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "mutant.exe")
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlayPath, "-o", binaryPath).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlayPath, "-o", binaryPath, packagePath).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return binaryPath
 }
@@ -90,7 +90,7 @@ func TestMutationsAreDetected(t *testing.T) {
 			if mutated.directedTest != "" {
 				arguments = []string{"-test.run=^" + mutated.directedTest + "$"}
 			}
-			command := exec.CommandContext(t.Context(), buildMutant(t, mutated), arguments...)
+			command := exec.CommandContext(t.Context(), buildMutant(t, mutated, "."), arguments...)
 			command.Env = append(os.Environ(), "GOMAXPROCS=1")
 			output, err := command.CombinedOutput()
 			require.Error(t, err, "the simulator passed without this check")
