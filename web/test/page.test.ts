@@ -184,7 +184,11 @@ testInBrowsers("a member that equivocates is convicted, and its proof verifies",
   const urls = await new Cluster(context).startScenario("test/one-liar.json");
   await page.goto(urls[0]!);
   const convictedName = await page.locator("#members [data-state=convicted] bdi").innerText();
-  await page.locator("#evidence li", { hasText: convictedName }).getByRole("button", { name: "Verify" }).click();
+  const proof = page.locator("#evidence li", { hasText: convictedName });
+  await proof.waitFor();
+  // A new network's table of rounds still grows, which can move the proof from under a click.
+  await page.locator("#pause").press("Enter");
+  await proof.getByRole("button", { name: "Verify" }).click();
   assert.equal(await page.locator("#verdicts [data-verdict]").getAttribute("data-verdict"), "valid");
   assert.deepEqual(JSON.parse(await readDownload(page.locator("#evidence a"))).accused_names, [convictedName]);
 });
