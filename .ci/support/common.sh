@@ -37,7 +37,7 @@ install_commands() {
 # create_work_directory sets work_directory. On exit, the shell's background jobs are stopped and the directory is removed.
 create_work_directory() {
   work_directory=$(mktemp -d)
-  trap 'jobs -pr | xargs -r kill; wait; rm -rf "$work_directory"' EXIT
+  trap 'jobs -pr | xargs -r kill || true; wait; rm -rf "$work_directory"' EXIT
 }
 
 # run_in_namespaces COMMAND... runs COMMAND as process 1 of new mount, network and PID namespaces.
