@@ -5,6 +5,8 @@ set -Eeuo pipefail
 trap '((BASH_SUBSHELL > 0)) || echo "FAIL: ${BASH_SOURCE[0]}:$LINENO: $BASH_COMMAND" >&2' ERR
 cd "$(dirname "${BASH_SOURCE[0]}")/../.."
 repository=$PWD
+# A step holds a lock on this file while it installs packages, or needs none to be half installed.
+package_lock_file=$repository/.ci/support/common.sh
 
 fail_step() {
   echo "FAIL: $*" >&2
@@ -17,10 +19,9 @@ skip_step() {
 }
 
 # install_commands COMMAND:DEBIAN_PACKAGE... installs the packages of missing commands, or skips the step without root.
-# The lock keeps a concurrent step from running apt, and from using a package that is only unpacked.
 install_commands() {
   local entry packages=() lock
-  exec {lock}<"$repository/.ci/support/common.sh"
+  exec {lock}<"$package_lock_file"
   flock "$lock"
   for entry in "$@"; do
     command -v "${entry%:*}" >/dev/null || packages+=("${entry#*:}")

@@ -1,0 +1,27 @@
+# Two sequences of CI steps
+
+A run of `.ci/run` took 1,164 s on 32 cores, and most steps spent that time waiting for slots of 500 ms. When the race detector once failed
+a run, its report was buried under the logs of the 24 tests that it failed with it.
+
+| Change | Gain |
+| --- | --- |
+| `keys` waited 60 s for a prompt "Enter ...", which `age` words "Confirm ...". A missing prompt now fails the step. | 71 to 12 s |
+| The cluster tests of `internal/cli` run in parallel. | 111 to 52 s for the package; none for `go test ./...`, which waits for the simulator |
+| Two fixed sequences of steps, each pinned to half of the cores. | 473 s of steps ran beside 517 s of others |
+
+A shared queue would balance the sequences by itself, but would pair other steps in each run, and so make a failure harder to repeat. Three sequences
+would leave 10 cores for the 60 processes of `fault-scenarios`. Neither was built. The sequences share the disk: a probe that synced a file ten times a second through
+both saw no sync over 150 ms.
+
+Running steps at once exposed what they shared. `status-page` deleted and rebuilt files that every Go build embeds, and now works in a copy. Two steps
+could run `apt-get` at once, or change `/etc` under the overlays of `operations`.
+
+## What repeating the tests found
+
+The tests and steps were repeated at the lowest priority, on cores that other jobs kept at load averages of 50 to 200.
+
+| Failure | Cause |
+| --- | --- |
+| A second change was accepted while the first was pending | The test assumed that a command takes under one epoch. A change that has missed its window blocks nothing, by design. |
+| Firefox missed a link | Most likely the table above it, which grows during a network's first 16 rounds. |
+| A node could not bind a port that had just been probed | A child between fork and exec holds the probe's socket. Without the fork lock, the new test fails in 10 of 10 runs. |
