@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"syscall"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -76,4 +77,21 @@ func openTunnel() (*os.File, error) {
 		return nil, errors.Join(os.NewSyscallError("TUNSETIFF", err), unix.Close(descriptor))
 	}
 	return os.NewFile(uintptr(descriptor), path), nil
+}
+
+// raisePriority lowers the nice value of every thread of this process, and returns by how much. That is 0 without the privilege.
+func raisePriority() int {
+	// The system call returns 20 minus the nice value.
+	const decrement, priorityOrigin, minNiceValue = 15, 20, -20
+	priority, priorityErr := unix.Getpriority(unix.PRIO_PROCESS, 0)
+	threads, err := procfs.AllThreads(os.Getpid())
+	previous := priorityOrigin - priority
+	niceValue := max(previous-decrement, minNiceValue)
+	if priorityErr != nil || err != nil || unix.Setpriority(unix.PRIO_PROCESS, 0, niceValue) != nil {
+		return 0
+	}
+	for _, thread := range threads {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, thread.PID, niceValue) // The thread may have ended.
+	}
+	return previous - niceValue
 }

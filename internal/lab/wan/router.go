@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -36,6 +37,8 @@ func GetClientAddress(host int) string { return formatAddress(clientNetwork, hos
 type Router struct {
 	hosts     []routedHost
 	forwarder forwarder
+	// niceIncrement returns a child to the priority that this process started with.
+	niceIncrement int
 }
 
 // routedHost has a tunnel only if a tunnelForwarder passes its packets.
@@ -54,7 +57,12 @@ type forwarder interface {
 // StartRouter creates the hosts of model, and passes their packets through it in this process.
 // The process must have been started by [RunInPrivateNetwork].
 func StartRouter(model *Model) (*Router, error) {
-	return startRouter(len(model.paths), &tunnelForwarder{model: model, closed: make(chan struct{})})
+	router, err := startRouter(len(model.paths), &tunnelForwarder{model: model, closed: make(chan struct{})})
+	if err == nil {
+		// At equal priority, busy hosts leave the router so little CPU time that some of their packets wait for seconds.
+		router.niceIncrement = raisePriority()
+	}
+	return router, err
 }
 
 // StartKernelRouter is [StartRouter] for a network without delay, loss or bandwidth limits.
@@ -124,7 +132,8 @@ func runScript(command *exec.Cmd, packageName string, lines []string) error {
 
 // WrapCommand returns a command that executes command on host, in the same process.
 func (router *Router) WrapCommand(host int, command []string) []string {
-	return append([]string{"nsenter", fmt.Sprintf("--net=/proc/%d/fd/%d", os.Getpid(), router.hosts[host].namespace.Fd())}, command...)
+	namespace := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), router.hosts[host].namespace.Fd())
+	return append([]string{"nice", "-n", strconv.Itoa(router.niceIncrement), "nsenter", "--net=" + namespace}, command...)
 }
 
 // SetAccess replaces the state of each host's connection. Packets in flight are not affected.

@@ -32,3 +32,5 @@ func AllowPortReuse(syscall.RawConn) error { return errNeedsLinux }
 func createNamespace(func() error) (*os.File, error) { return nil, errNeedsLinux }
 
 func openTunnel() (*os.File, error) { return nil, errNeedsLinux }
+
+func raisePriority() int { return 0 }
