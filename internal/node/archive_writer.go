@@ -66,6 +66,8 @@ type archiveWriter struct {
 
 	// unsynced holds the jobs that were written since the last checkpoint. It belongs to the writing goroutine.
 	unsynced []archiveJob
+	// deferred holds the jobs that left the queue during a checkpoint. It belongs to the same goroutine.
+	deferred []archiveJob
 	// isFailing is set from a failed write until one succeeds.
 	isFailing atomic.Bool
 }
@@ -132,24 +134,36 @@ func (writer *archiveWriter) addCheckpoint(engine *consensus.Engine) {
 
 func (writer *archiveWriter) runWrites(ctx context.Context) {
 	for {
-		select {
-		case <-ctx.Done():
+		job, isOpen := writer.takeJob(ctx.Done())
+		if !isOpen {
 			return
-		case job := <-writer.queue:
-			for attempt := 0; ; attempt++ {
-				err := writer.writeJob(job)
-				if writer.isFailing.Store(err != nil); err == nil {
-					break
-				}
-				if attempt == 0 {
-					writer.logger.Error("archive write failed; retrying", "error", err)
-				}
-				if !channels.WaitForDelay(ctx, archiveRetryInterval) {
-					writer.isInterrupted = true
-					return
-				}
+		}
+		for attempt := 0; ; attempt++ {
+			err := writer.writeJob(job)
+			if writer.isFailing.Store(err != nil); err == nil {
+				break
+			}
+			if attempt == 0 {
+				writer.logger.Error("archive write failed; retrying", "error", err)
+			}
+			if !channels.WaitForDelay(ctx, archiveRetryInterval) {
+				writer.isInterrupted = true
+				return
 			}
 		}
+	}
+}
+
+func (writer *archiveWriter) takeJob(done <-chan struct{}) (job archiveJob, isOpen bool) {
+	if len(writer.deferred) > 0 {
+		job, writer.deferred = writer.deferred[0], writer.deferred[1:]
+		return job, true
+	}
+	select {
+	case <-done:
+		return job, false
+	case job = <-writer.queue:
+		return job, true
 	}
 }
 
@@ -158,8 +172,9 @@ func (writer *archiveWriter) writeRemainder(engine *consensus.Engine) error {
 	if !writer.isStarted || writer.isInterrupted {
 		return nil
 	}
-	for len(writer.queue) > 0 {
-		if err := writer.writeJob(<-writer.queue); err != nil {
+	for len(writer.deferred)+len(writer.queue) > 0 {
+		job, _ := writer.takeJob(nil)
+		if err := writer.writeJob(job); err != nil {
 			return err
 		}
 	}
@@ -190,7 +205,7 @@ func (writer *archiveWriter) storeCertificates(job archiveJob) error {
 func (writer *archiveWriter) writeJob(job archiveJob) error {
 	if writer.isFailing.Load() {
 		// The kernel may have dropped the pages of a failed sync.
-		for _, earlier := range writer.unsynced {
+		for _, earlier := range slices.Concat(writer.unsynced, writer.deferred) {
 			if err := writer.storeCertificates(earlier); err != nil {
 				return err
 			}
@@ -206,7 +221,7 @@ func (writer *archiveWriter) writeJob(job archiveJob) error {
 		return nil
 	}
 	writer.syncTimer.startWrite()
-	err := writer.archive.SaveCheckpoint(job.checkpoint)
+	err := writer.saveCheckpoint(job.checkpoint)
 	writer.syncTimer.finishWrite(err)
 	if err != nil {
 		return err
@@ -219,6 +234,25 @@ func (writer *archiveWriter) writeJob(job archiveJob) error {
 	}
 	channels.SendSignal(writer.scrubWake)
 	return nil
+}
+
+// saveCheckpoint stores the certificates of later jobs while it waits for the disk. A checkpoint takes
+// several successive syncs, and back-fill and lagging subscribers wait for those certificates.
+func (writer *archiveWriter) saveCheckpoint(checkpoint []byte) error {
+	result := make(chan error)
+	go func() { result <- writer.archive.SaveCheckpoint(checkpoint) }()
+	for len(writer.deferred) < archiveQueueLength {
+		select {
+		case err := <-result:
+			return err
+		case job := <-writer.queue:
+			// The job is written again in its turn, which reports an error.
+			if writer.deferred = append(writer.deferred, job); writer.storeCertificates(job) == nil {
+				writer.backfill.CheckGaps()
+			}
+		}
+	}
+	return <-result
 }
 
 // runScrubs has its own goroutine, because a read of a failing sector must not delay the checkpoint that frees the vote log.

@@ -14,6 +14,7 @@ import (
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/wire"
 )
 
 func hasReason(expected string) func(*document.Status) bool {
@@ -144,6 +145,27 @@ func injectFullDisk(member *nodetest.Member) (isFull *atomic.Bool) {
 		return archive.Open(directory, options)
 	}
 	return isFull
+}
+
+func TestFetchMissedBatchesDuringSlowCheckpoint(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.StartCluster(t, 4, nodetest.GetParameters())
+	cluster.StopMember(3)
+	lastMissedBatch := cluster.WaitForProgress(0, wire.MaxChainCommitCount+4).Batch
+	member := cluster.Members[3]
+	member.Environment.OpenArchive = func(directory string, options archive.Options) (*archive.Archive, error) {
+		options.FaultHook = func(operation archive.Operation, _ string) error {
+			if operation == archive.OperationSync {
+				<-t.Context().Done()
+			}
+			return nil
+		}
+		return archive.Open(directory, options)
+	}
+	cluster.StartMember(3)
+	for batch := range lastMissedBatch {
+		cluster.WaitForBatch(3, batch+1)
+	}
 }
 
 func TestCompleteArchiveAfterFullDisk(t *testing.T) {

@@ -68,9 +68,8 @@ func InitializeLog(file File, options Options) error {
 // writeSuperblock replaces both superblocks of file, so that one is valid at
 // every instant. The one at currentIndex, which a reader would use, goes last.
 func writeSuperblock(file File, state superblock, currentIndex int) error {
-	block := state.encodeBlock()
 	for _, index := range []int{1 - currentIndex, currentIndex} {
-		if _, err := file.WriteAt(block, int64(index)*blockSize); err != nil {
+		if err := state.writeBlock(file, index); err != nil {
 			return err
 		}
 		if err := file.Sync(); err != nil {
@@ -78,6 +77,11 @@ func writeSuperblock(file File, state superblock, currentIndex int) error {
 		}
 	}
 	return nil
+}
+
+func (state superblock) writeBlock(file File, index int) error {
+	_, err := file.WriteAt(state.encodeBlock(), int64(index)*blockSize)
+	return err
 }
 
 func computeRingOffset(blockIndex uint64) int64 { return int64(superblockCount+blockIndex) * blockSize }
@@ -174,7 +178,7 @@ func (log *voteLog) writeRecord(next *record, duringSync, compute func()) error 
 		duringSync()
 		return errors.Join(waitForFirst(), waitForSecond())
 	}
-	return log.updateCopies(func() { compute(); duringSync() }, func(file File) error {
+	return log.updateCopies(func() { compute(); duringSync() }, func(_ int, file File) error {
 		if err := writeRingBlocks(file, blocks, next.startBlock, ringBlockCount); err != nil {
 			return err
 		}
@@ -184,18 +188,18 @@ func (log *voteLog) writeRecord(next *record, duringSync, compute func()) error 
 
 // writeState makes state durable in both copies.
 func (log *voteLog) writeState(state superblock) error {
-	return log.updateCopies(func() {}, func(file File) error { return writeSuperblock(file, state, 0) })
+	return log.updateCopies(func() {}, func(_ int, file File) error { return writeSuperblock(file, state, 0) })
 }
 
 // updateCopies runs compute, and update for each copy, in parallel.
-func (log *voteLog) updateCopies(compute func(), update func(File) error) error {
+func (log *voteLog) updateCopies(compute func(), update func(index int, file File) error) error {
 	var group sync.WaitGroup
 	var errs [2]error
 	for index, file := range log.copies {
 		if log.isSequential {
-			errs[index] = update(file)
+			errs[index] = update(index, file)
 		} else {
-			group.Go(func() { errs[index] = update(file) })
+			group.Go(func() { errs[index] = update(index, file) })
 		}
 	}
 	compute()

@@ -176,7 +176,7 @@ func (log *voteLog) mayHideNextRecord(scanned *scannedCopy) bool {
 }
 
 // listRepairs returns the ring blocks in which scanned must change, by index.
-// The others are nil.
+// The others are nil, and so is the result if there is none.
 func (log *voteLog) listRepairs(scanned *scannedCopy) [][]byte {
 	repairs := make([][]byte, log.getRingBlockCount())
 	tailSequence := max(1, log.getLastRecord().tailSequence)
@@ -195,6 +195,15 @@ func (log *voteLog) listRepairs(scanned *scannedCopy) [][]byte {
 			blockNumber++
 		}
 	}
+	if scanned.hasFailedSync || len(scanned.unreadableOffsets) > 0 || scanned.state != nil && scanned.state.isRepairing {
+		for index, block := range repairs {
+			copy(scanned.ring.getBlock(uint64(index)), block)
+		}
+		return [][]byte{scanned.ring}
+	}
+	if !slices.ContainsFunc(repairs, func(block []byte) bool { return block != nil }) {
+		return nil
+	}
 	return repairs
 }
 
@@ -207,13 +216,7 @@ func (log *voteLog) listRepairs(scanned *scannedCopy) [][]byte {
 // again: the superblocks, the last record, and the whole ring after an interrupted repair.
 func (log *voteLog) repairCopy(scanned *scannedCopy) error {
 	repairs := log.listRepairs(scanned)
-	if scanned.hasFailedSync || len(scanned.unreadableOffsets) > 0 || scanned.state != nil && scanned.state.isRepairing {
-		for index, block := range repairs {
-			copy(scanned.ring.getBlock(uint64(index)), block)
-		}
-		repairs = [][]byte{scanned.ring}
-	}
-	if !slices.ContainsFunc(repairs, func(block []byte) bool { return block != nil }) {
+	if repairs == nil {
 		if err := log.rewriteLastRecord(scanned.file); err != nil {
 			return err
 		}
@@ -244,6 +247,29 @@ func (log *voteLog) rewriteLastRecord(file File) error {
 	return file.Sync()
 }
 
+func (log *voteLog) needsRepair(scanned *scannedCopy) bool {
+	return scanned.state == nil || *scanned.state != log.state || log.listRepairs(scanned) != nil
+}
+
+// rewriteCopies does what repairCopy would for two copies that need no repair, in two successive syncs instead of six.
+// A write can destroy its block, so each step writes the last record of only one copy, and one superblock of each.
+func (log *voteLog) rewriteCopies(scans [2]*scannedCopy) error {
+	for step := range superblockCount {
+		if err := log.updateCopies(func() {}, func(index int, file File) error {
+			if err := log.state.writeBlock(file, (scans[index].stateIndex+1+step)%superblockCount); err != nil {
+				return err
+			}
+			if index == step {
+				return log.rewriteLastRecord(file)
+			}
+			return file.Sync()
+		}); err != nil {
+			return fmt.Errorf("repair vote log: %w", err)
+		}
+	}
+	return nil
+}
+
 // recoverLog reads the union of copies and repairs them, one after the other.
 // A zero identity accepts any log.
 func recoverLog(identity logIdentity, copies [2]File, options Options) (*voteLog, error) {
@@ -253,8 +279,13 @@ func recoverLog(identity logIdentity, copies [2]File, options Options) (*voteLog
 	}
 	log := &voteLog{copies: copies, isSequential: options.IsSequential, state: superblock{blockCount: blockCount, identity: identity}}
 	var scans [2]*scannedCopy
-	for index, file := range copies {
-		if scans[index], err = scanCopy(file, blockCount); err == nil {
+	var scanErrors [2]error
+	_ = log.updateCopies(func() {}, func(index int, file File) error {
+		scans[index], scanErrors[index] = scanCopy(file, blockCount)
+		return nil
+	})
+	for index, err := range scanErrors {
+		if err == nil {
 			err = log.mergeState(scans[index])
 		}
 		if err != nil {
@@ -267,6 +298,9 @@ func recoverLog(identity logIdentity, copies [2]File, options Options) (*voteLog
 	}
 	if log.state.isLost {
 		log.state.gapSequence, log.state.riskSequence = log.getLastRecord().sequence, 0
+	}
+	if !slices.ContainsFunc(scans[:], log.needsRepair) {
+		return log, log.rewriteCopies(scans)
 	}
 	for index, scanned := range scans {
 		if err := log.repairCopy(scanned); err != nil {

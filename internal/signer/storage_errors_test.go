@@ -3,6 +3,8 @@ package signer
 import (
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -96,4 +98,63 @@ func TestRestartAfterFailedSyncSignsOnlyDurableVotes(t *testing.T) {
 	restartProcess()
 	f.requireSigned(buildPrepare(6))
 	f.restartSigner().requireRefused(buildRequest(protocol.TypePrepare, 6, 2), ErrConflict)
+}
+
+// slowFile takes a second for each sync.
+type slowFile struct{ *signertest.File }
+
+func (file slowFile) Sync() error {
+	time.Sleep(time.Second)
+	return file.File.Sync()
+}
+
+func TestOpenIntactLogInThreeSuccessiveSyncs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, options, start := newFixture(t).signRounds(1, 5), testOptions, time.Now()
+		options.IsSequential = false
+		var err error
+		f.Signer, err = Open(testNetworkID, hashKeys(1), [2]File{slowFile{f.files[0]}, slowFile{f.files[1]}}, options)
+		require.NoError(t, err)
+		require.Equal(t, 3*time.Second, time.Since(start))
+		f.requireIntact(5)
+	})
+}
+
+// erasingFile is a slowFile that loses power at powerLossAt. Every block that was written since its last sync then holds zeros.
+type erasingFile struct {
+	slowFile
+	powerLossAt   time.Time
+	unsyncedSizes map[int64]int
+}
+
+func (file erasingFile) WriteAt(data []byte, offset int64) (int, error) {
+	file.unsyncedSizes[offset] = len(data)
+	return file.File.WriteAt(data, offset)
+}
+
+func (file erasingFile) Sync() error {
+	defer clear(file.unsyncedSizes)
+	if err := file.slowFile.Sync(); time.Now().Before(file.powerLossAt) {
+		return err
+	}
+	for offset, size := range file.unsyncedSizes {
+		_, _ = file.File.WriteAt(make([]byte, size), offset)
+	}
+	return syscall.EIO
+}
+
+func TestPowerLossWhileOpeningIntactLogForgetsNoVote(t *testing.T) {
+	for _, delay := range []time.Duration{2 * time.Second, 3 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			f, options := newFixture(t).signRounds(1, 5), testOptions
+			options.IsSequential = false
+			var copies [2]File
+			for index, file := range f.files {
+				copies[index] = erasingFile{slowFile{file}, time.Now().Add(delay), make(map[int64]int)}
+			}
+			_, err := Open(testNetworkID, hashKeys(1), copies, options)
+			require.ErrorIs(t, err, syscall.EIO)
+			f.restartSigner().requireIntact(5)
+		})
+	}
 }
