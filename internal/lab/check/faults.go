@@ -20,8 +20,6 @@ type faultTimeline struct {
 	partitioned spans
 	// noQuorum is when no running member could reach a quorum of members that can sign.
 	noQuorum spans
-	// signingDelayed is when some member could take long between reading its clock and sending its vote.
-	signingDelayed spans
 	// dataLosses holds the instants at which a member's stored data was removed or rolled back.
 	dataLosses map[protocol.MemberID][]history.Instant
 }
@@ -58,7 +56,6 @@ func (c *checker) buildFaultTimeline() *faultTimeline {
 	}
 	for _, member := range c.listGenesisMembers() {
 		timeline.stopped[member] = uniteSpans(timeline.listFaults(member, history.FaultDown, history.FaultPaused, history.FaultImpaired, history.FaultStandby), spans{{c.findRemoval(member), maxInstant}})
-		timeline.signingDelayed = uniteSpans(timeline.signingDelayed, timeline.listFaults(member, history.FaultSlowDisk, history.FaultCPULimit, history.FaultPaused, history.FaultImpaired, history.FaultSignerDown))
 	}
 	return timeline
 }

@@ -34,6 +34,16 @@ func shiftTime(batch uint64, millis int64) func(*protocol.Header) {
 	return editBatch(batch, func(header *protocol.Header) { header.TimeUnixMillis += millis })
 }
 
+// setProposalAge edits one prepare vote for batch 1, and removes the receipts, whose time is judged separately.
+func setProposalAge(age time.Duration) func(*fixture) {
+	return func(f *fixture) {
+		f.removeRecords(func(record history.Record) bool { return record.Receipts != nil && record.At < getSlotStart(2) })
+		f.editRecords(func(record history.Record) bool {
+			return record.Sent != nil && record.Sent.Member == 3 && record.Sent.Statement.Round == 1 && record.Sent.Statement.Type == protocol.TypePrepare
+		}, func(record *history.Record) { record.Sent.ProposalAge = history.Duration(age) })
+	}
+}
+
 func addLateAnswer(buildAnswer func(*fixture) history.Answer) func(*fixture) {
 	return func(f *fixture) { f.addAnswer(getInstant(23.9), buildAnswer(f)) }
 }
@@ -150,6 +160,16 @@ var mutations = []mutation{
 	{name: "time ahead of the bound", expected: []string{"time_bound"}, editHeader: shiftTime(3, 271)},
 	{name: "time at the bound", editHeader: shiftTime(3, 269)},
 	{name: "old time after an outage", expected: []string{"no_leader_without_quorum", "time_bound", "time_answers"}, editHeader: shiftTime(11, -3000)},
+	{name: "votes for an old proposal", expected: []string{"time_bound"}, editHeader: shiftTime(1, -1000), editRun: setProposalAge(700 * time.Millisecond)},
+	{name: "votes after an unscheduled disk stall", editHeader: shiftTime(1, -1000), editRun: setProposalAge(800 * time.Millisecond)},
+	{name: "votes for an old proposal beside a slow disk", expected: []string{"time_bound"}, editHeader: shiftTime(1, -1000), editRun: func(f *fixture) {
+		setProposalAge(0)(f)
+		f.addFault(history.FaultSlowDisk, -1, 0.5, 5)
+	}},
+	{name: "logged vote after a restart", editHeader: shiftTime(1, -1000), editRun: func(f *fixture) {
+		setProposalAge(0)(f)
+		f.addFault(history.FaultDown, -0.9, -0.1, honestMembers...)
+	}},
 	{name: "honest median stepped away", expected: []string{"time_bound", "time_answers"}, editRun: func(f *fixture) { f.addClockStep(20, time.Hour, 0, 1, 2) }},
 	{name: "honest minority and liars stepped away", editRun: func(f *fixture) { f.addClockStep(20, time.Hour, 0, 1, 5, 6) }},
 	{name: "stale receipt", expected: []string{"time_answers"}, editRun: func(f *fixture) {

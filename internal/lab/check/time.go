@@ -94,31 +94,47 @@ func (c *checker) checkTimeOrder(result *Result) {
 	}
 }
 
+// findEarliestReading returns a lower bound on when the sender of a prepare vote read its clock for it.
+// A disk or a pause can delay the vote for any time after that, but the reading follows the proposal's arrival.
+func (c *checker) findEarliestReading(prepare *history.Record) history.Instant {
+	return prepare.At.Add(-max(c.period, history.MinProposalAge, time.Duration(prepare.Sent.ProposalAge)))
+}
+
+// sentStatement summarizes the copies of one statement that honest members sent.
+type sentStatement struct {
+	firstAt     history.Instant
+	firstSender protocol.MemberID
+	// earliestReading applies to a prepare vote.
+	earliestReading history.Instant
+}
+
 // checkTimeBound narrows the interval between a header's proposal and its prepare certificate by what honest members sent.
 func (c *checker) checkTimeBound(result *Result) {
-	firstSent, firstInRound := make(map[history.Statement]history.Instant), make(map[history.Statement]history.Instant)
+	statements, firstInRound := make(map[history.Statement]sentStatement), make(map[history.Statement]history.Instant)
 	for _, record := range c.Records {
 		if record.Sent != nil && !c.isLiar[record.Sent.Member] {
 			statement := record.Sent.Statement
+			sent := cmp.Or(statements[statement], sentStatement{record.At, record.Sent.Member, maxInstant})
+			sent.earliestReading = min(sent.earliestReading, c.findEarliestReading(&record))
 			round := history.Statement{MemberSetHash: statement.MemberSetHash, Round: statement.Round}
-			firstSent[statement], firstInRound[round] = cmp.Or(firstSent[statement], record.At), cmp.Or(firstInRound[round], record.At)
+			statements[statement], firstInRound[round] = sent, cmp.Or(firstInRound[round], record.At)
 		}
 	}
 	unboundedCount := 0
 	for _, header := range c.headers {
 		findFirstSent := func(statementType protocol.StatementType) history.Instant {
-			return firstSent[header.buildStatement(statementType)]
+			return statements[header.buildStatement(statementType)].firstAt
 		}
 		// An honest member reads its clock after entering the round, which takes honest votes of the round before, and after the proposal.
 		previousRound := history.Statement{MemberSetHash: header.MemberSetHash, Round: header.Round - 1}.Truncate()
 		window := span{max(firstInRound[previousRound], findFirstSent(protocol.TypeProposal)), min(header.firstSeen, cmp.Or(findFirstSent(protocol.TypeCommit), maxInstant))}
-		if prepared := findFirstSent(protocol.TypePrepare); prepared != 0 {
-			// Unless a fault delays it, the fastest member's vote leaves within a period of the first clock reading.
-			if signing := (span{prepared.Add(-max(c.period, clockStepDelay)), prepared}); !c.faults.signingDelayed.overlaps(signing) {
-				window.start = max(window.start, signing.start)
+		if prepared, isSent := statements[header.buildStatement(protocol.TypePrepare)]; isSent {
+			// A restarted node or a standby sends a logged vote without having seen its proposal.
+			if !c.faults.listFaults(prepared.firstSender, history.FaultDown, history.FaultStandby).overlaps(span{window.start, prepared.firstAt}) {
+				window.start = max(window.start, prepared.earliestReading)
 			}
 			// A sender may record a statement just after handing it to the network.
-			window.start = min(window.start, prepared, window.end)
+			window.start = min(window.start, prepared.firstAt, window.end)
 		} else {
 			window.start = 0
 			unboundedCount++

@@ -8,6 +8,7 @@ package history
 import (
 	"cmp"
 	"encoding/json"
+	"time"
 
 	"laketon.example/laketon/internal/protocol"
 )
@@ -172,7 +173,12 @@ type Frames struct {
 type MemberStatement struct {
 	Member    protocol.MemberID `json:"member"`
 	Statement Statement         `json:"statement"`
+	// ProposalAge is the time from the arrival of a proposal until its prepare vote was sent. It is 0 if that is unknown or below [MinProposalAge].
+	ProposalAge Duration `json:"proposal_age,omitempty"`
 }
+
+// MinProposalAge keeps the records of timely votes short.
+const MinProposalAge = 250 * time.Millisecond
 
 // LogCheck says that the vote log of Member was searched for StatementCount statements.
 type LogCheck struct {

@@ -227,3 +227,30 @@ func TestRecordARetransmittedVoteOnceWithTheProposalOfItsLiar(t *testing.T) {
 	require.Equal(t, &history.Received{Signers: []protocol.MemberID{1}, Statement: history.Statement(proposal.Statement)}, recorded.Records[1].Received)
 	require.Equal(t, map[string]uint64{"Vote": 6}, recorded.Records[2].Frames.Sent)
 }
+
+func TestRecordHowLongADelayedVoteHeldItsProposal(t *testing.T) {
+	header := testnet.New(4, 1, protocol.GetDefaultParameters()).BuildChain(1, nil)[0].Header
+	m, directory := newTestMember(t, scenario.Setup{}), t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		var err error
+		m.history, err = history.CreateWriter(directory, "member")
+		require.NoError(t, err)
+		r := newRecorder(m, make(frameQueue, 8))
+		r.connectMesh(discardingNetwork{})
+		for round, delay := range []time.Duration{time.Second, time.Millisecond} {
+			statement := protocol.Statement{Type: protocol.TypeProposal, Round: uint64(1 + round), HeaderHash: header.ComputeHash()}
+			for range 2 {
+				r.HandleFrame(1, transport.LaneVoting, codec.Encode(&wire.Message{Body: &wire.Proposal{Statement: statement, Header: header}}))
+				time.Sleep(delay)
+			}
+			statement.Type = protocol.TypePrepare
+			r.Send([]transport.PeerID{1}, transport.Frame{Payload: codec.Encode(&wire.Message{Body: &wire.Vote{Statement: statement}})})
+		}
+		require.NoError(t, m.history.Close())
+	})
+	recorded, err := history.Load(directory)
+	require.NoError(t, err)
+	require.Len(t, recorded.Records, 2)
+	require.Equal(t, history.Duration(2*time.Second), recorded.Records[0].Sent.ProposalAge)
+	require.Zero(t, recorded.Records[1].Sent.ProposalAge)
+}

@@ -113,13 +113,14 @@ func (r *recorder) addSentFrame(payload []byte) bool {
 
 // recordSent returns false if statement was recorded recently.
 func (r *recorder) recordSent(statement protocol.Statement) bool {
+	sentAt, proposalAge := history.ReadClock(), r.measureProposalAge(statement)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if slices.Contains(r.recentSent, statement) {
 		return false
 	}
 	r.recentSent = appendRecent(r.recentSent, statement)
-	r.member.history.WriteRecord(history.Record{Sent: &history.MemberStatement{Member: r.member.id, Statement: history.Statement(statement)}})
+	r.member.history.WriteRecord(history.Record{At: sentAt, Sent: &history.MemberStatement{Member: r.member.id, Statement: history.Statement(statement), ProposalAge: proposalAge}})
 	return true
 }
 
