@@ -2,79 +2,17 @@ package check
 
 import (
 	"cmp"
-	"maps"
 	"slices"
-	"time"
 
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
 
-// chain indexes the valid certificates of a history.
-type chain struct {
-	// headers holds each distinct header, in the order of first receipt.
-	headers []*certifiedHeader
-	// batches holds the first header of each batch, in ascending order of batch.
-	batches []*certifiedHeader
-	byBatch map[uint64]*certifiedHeader
-	// deliveries holds each member's certificate events, in the order of receipt.
-	deliveries map[protocol.MemberID][]delivery
-}
+// chainChecker judges the certificates and streams that members served.
+type chainChecker struct{ *availability }
 
-type certifiedHeader struct {
-	*protocol.Header
-	hash        protocol.Hash
-	certificate *document.Certificate
-	// firstSeen is when any client first received the header.
-	firstSeen history.Instant
-	// rounds is set for the headers of chain.batches.
-	rounds []Round
-	// clockOffset is the offset of the honest median when the header was proposed.
-	clockOffset time.Duration
-}
-
-type delivery struct {
-	*certifiedHeader
-	// heldAt follows receivedAt by the duration of verification.
-	receivedAt, heldAt history.Instant
-}
-
-func (c *checker) buildChain() {
-	c.byBatch, c.deliveries = make(map[uint64]*certifiedHeader), make(map[protocol.MemberID][]delivery)
-	byHash := make(map[protocol.Hash]*certifiedHeader)
-	for _, record := range c.Records {
-		certificate := c.getDocument(&record).certificate
-		if certificate == nil {
-			continue
-		}
-		header := byHash[certificate.HeaderHash]
-		if header == nil {
-			header = &certifiedHeader{Header: &certificate.GetDecoded().Header, hash: certificate.HeaderHash, certificate: certificate, firstSeen: record.At}
-			header.clockOffset = c.findClockOffset(header)
-			byHash[header.hash], c.headers = header, append(c.headers, header)
-			c.byBatch[header.Batch] = cmp.Or(c.byBatch[header.Batch], header)
-		}
-		if event := record.Event; event != nil && event.Name == "" {
-			heldAt := record.At.Add(time.Duration(event.VerifyMicros) * time.Microsecond)
-			c.deliveries[event.Member] = append(c.deliveries[event.Member], delivery{header, record.At, heldAt})
-		}
-	}
-	c.batches = slices.SortedFunc(maps.Values(c.byBatch), func(a, b *certifiedHeader) int { return cmp.Compare(a.Batch, b.Batch) })
-	c.assignRounds()
-}
-
-// findLastDelivery returns the last certificate event of member before instant.
-func (c *checker) findLastDelivery(member protocol.MemberID, instant history.Instant) (last delivery, exists bool) {
-	list := c.deliveries[member]
-	count, _ := slices.BinarySearchFunc(list, instant, func(d delivery, target history.Instant) int { return cmp.Compare(d.receivedAt, target) })
-	if count == 0 {
-		return delivery{}, false
-	}
-	return list[count-1], true
-}
-
-func (c *checker) checkOneLeader(result *Result) {
+func (c *chainChecker) checkOneLeader(result *Result) {
 	byRound := make(map[uint64]*certifiedHeader)
 	for _, header := range c.headers {
 		byRound[header.Round] = cmp.Or(byRound[header.Round], header)
@@ -93,7 +31,7 @@ func (c *checker) checkOneLeader(result *Result) {
 	}
 }
 
-func (c *checker) checkPersistence(result *Result) {
+func (c *chainChecker) checkPersistence(result *Result) {
 	for _, record := range c.Records {
 		answer := record.Answer
 		if answer == nil || answer.Kind != history.RequestBatch && answer.Kind != history.RequestRound {
@@ -109,7 +47,7 @@ func (c *checker) checkPersistence(result *Result) {
 	}
 }
 
-func (c *checker) checkStreams(result *Result) {
+func (c *chainChecker) checkStreams(result *Result) {
 	type streamKey struct {
 		fileIndex int
 		member    protocol.MemberID
@@ -138,7 +76,7 @@ func (c *checker) checkStreams(result *Result) {
 	}
 }
 
-func (c *checker) checkLeaderless(result *Result) {
+func (c *chainChecker) checkLeaderless(result *Result) {
 	certifiedRounds := make(map[uint64]uint64)
 	for _, header := range c.headers {
 		certifiedRounds[header.Round] = header.Batch
@@ -162,7 +100,7 @@ func (c *checker) checkLeaderless(result *Result) {
 	}
 }
 
-func (c *checker) checkConvictedLeaders(result *Result) {
+func (c *chainChecker) checkConvictedLeaders(result *Result) {
 	for _, header := range c.batches {
 		parent := c.byBatch[header.Batch-1]
 		if parent == nil || parent.Convicted.CountMembers() == 0 {
@@ -178,15 +116,6 @@ func (c *checker) checkConvictedLeaders(result *Result) {
 			}
 		}
 	}
-}
-
-func (c *checker) getVerifier(header *certifiedHeader) *protocol.Verifier {
-	verifier, _ := c.trust.FindVerifier(header.MemberSetHash) // The header's certificate has passed verification.
-	return verifier
-}
-
-func (c *checker) listConvicted(header *certifiedHeader) []protocol.MemberID {
-	return c.getVerifier(header).MemberSet.ListIDs(header.Convicted)
 }
 
 // buildStatement returns the proposal or vote for header in its own round, as a history file keeps it.

@@ -7,8 +7,11 @@ import (
 	"laketon.example/laketon/internal/protocol"
 )
 
+// clientChecker judges the answers, bundles and failovers that clients got.
+type clientChecker struct{ *availability }
+
 // checkBundles gives a member proofDeadline to fetch the proofs and batches that it lacks after a fault or a conviction.
-func (c *checker) checkBundles(result *Result) {
+func (c *clientChecker) checkBundles(result *Result) {
 	for _, record := range c.Records {
 		if record.Answer == nil || record.Answer.Bundle == nil {
 			continue
@@ -34,7 +37,7 @@ func (c *checker) checkBundles(result *Result) {
 }
 
 // checkFailover leaves wrong answers to valid_answers and time_answers.
-func (c *checker) checkFailover(result *Result) {
+func (c *clientChecker) checkFailover(result *Result) {
 	for _, record := range c.Records {
 		answer := record.Answer
 		if answer == nil || answer.Kind != history.RequestFailover || answer.Outcome == history.OutcomeNoAnswer ||

@@ -11,29 +11,11 @@ import (
 	"laketon.example/laketon/internal/protocol"
 )
 
-// maxRoundCount bounds the work for a forged header.
-const maxRoundCount = 1 << 12
-
 // Round is one attempt at a batch.
 type Round struct {
 	Round       uint64            `json:"round"`
 	Coordinator protocol.MemberID `json:"coordinator"`
 	IsByzantine bool              `json:"byzantine,omitempty"`
-}
-
-// assignRounds gives each batch the rounds from its parent's to that of its commit votes.
-func (c *checker) assignRounds() {
-	var order protocol.CoordinatorOrder
-	for index, header := range c.batches {
-		if index == 0 || header.EpochStart != c.batches[index-1].EpochStart || header.Seed != c.batches[index-1].Seed {
-			order = c.getVerifier(header).ComputeCoordinatorOrder(header.Header)
-		}
-		for offset := range min(header.certificate.GetDecoded().VoteRound-header.ParentRound, maxRoundCount) {
-			round := header.ParentRound + 1 + offset
-			coordinator := order.GetCoordinator(header.Batch, round)
-			header.rounds = append(header.rounds, Round{round, coordinator, c.isLiar[coordinator]})
-		}
-	}
 }
 
 // Attribution relates the slots of a window to their coordinators.
@@ -87,7 +69,7 @@ func summarizeSlots(window measure.Window, histories []measure.History) []LateSl
 
 // findAwaitedRounds returns the first batch of the slot at start or a later one, and its rounds. Those of
 // its parent come first if no client had the parent at start.
-func (c *checker) findAwaitedRounds(start history.Instant) (batch uint64, rounds []Round) {
+func (c *meter) findAwaitedRounds(start history.Instant) (batch uint64, rounds []Round) {
 	index := slices.IndexFunc(c.batches, func(header *certifiedHeader) bool { return c.getGridTime(header) >= start })
 	if index < 0 {
 		return 0, nil
@@ -98,7 +80,7 @@ func (c *checker) findAwaitedRounds(start history.Instant) (batch uint64, rounds
 	return c.batches[index].Batch, slices.Concat(rounds, c.batches[index].rounds)
 }
 
-func (c *checker) attributeSlots(window measure.Window, histories []measure.History) (result Attribution) {
+func (c *meter) attributeSlots(window measure.Window, histories []measure.History) (result Attribution) {
 	isInTerm := false
 	for index, slot := range summarizeSlots(window, histories) {
 		start := window.GetSlotStart(index)

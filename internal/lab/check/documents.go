@@ -24,7 +24,7 @@ type verifiedDocument struct {
 	err          error
 }
 
-func (c *checker) verifyDocuments() {
+func (c *recording) verifyDocuments() {
 	c.documents = make([]verifiedDocument, len(c.Documents))
 	// Handovers extend the trust store, so they go first and in order. The second pass finds their errors again.
 	for _, record := range c.Records {
@@ -71,7 +71,7 @@ func verifyDocument(trust *protocol.TrustStore, data []byte) (result verifiedDoc
 }
 
 // getDocument returns the verified document that record refers to. It has no type if there is none.
-func (c *checker) getDocument(record *history.Record) *verifiedDocument {
+func (c *recording) getDocument(record *history.Record) *verifiedDocument {
 	switch {
 	case record.Event != nil:
 		return &c.documents[record.Event.Document]
@@ -97,7 +97,7 @@ var eventTypes = map[string]document.Type{
 	document.EventEvidence:   document.TypeEvidence,
 }
 
-func (c *checker) checkAnswers(result *Result) {
+func (c *clientChecker) checkAnswers(result *Result) {
 	for _, record := range c.Records {
 		verified := c.getDocument(&record)
 		switch {

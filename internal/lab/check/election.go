@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"runtime"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,8 +38,11 @@ func isPlausible(count, trialCount int, probability float64) bool {
 	return math.Exp(-float64(trialCount)*divergence) >= falseAlarmProbability
 }
 
+// electionChecker judges the choice of leaders.
+type electionChecker struct{ *availability }
+
 // listTimelySpans returns when member reported that it votes, and no fault could have made its ticket late.
-func (c *checker) listTimelySpans(member protocol.MemberID) spans {
+func (c *electionChecker) listTimelySpans(member protocol.MemberID) spans {
 	var voting spans
 	for _, status := range c.statuses[member] {
 		if status.state == document.StateVoting {
@@ -54,17 +56,9 @@ func (c *checker) listTimelySpans(member protocol.MemberID) spans {
 	return voting.mergeSpans().subtractSpans(faults)
 }
 
-// isEligible reports whether the ticket of member counts for header, whose parent must be known.
-func (c *checker) isEligible(member protocol.MemberID, header *certifiedHeader) bool {
-	parent, set := c.byBatch[header.Batch-1], c.getVerifier(header).MemberSet
-	index, _ := c.getVerifier(parent).MemberSet.FindIndex(member)
-	isReinstated := parent.MemberSetHash != header.MemberSetHash && slices.Contains(set.Reinstated, member)
-	return set.FindMember(member) != nil && (!parent.Convicted.Contains(index) || isReinstated)
-}
-
 // listTimelyTickets returns, by batch, the tickets that member had the time and the duty to announce.
 // It returns none if the member's keys do not derive from the run's seed.
-func (c *checker) listTimelyTickets(member protocol.MemberID) map[uint64]protocol.Ticket {
+func (c *electionChecker) listTimelyTickets(member protocol.MemberID) map[uint64]protocol.Ticket {
 	tickets, timely := make(map[uint64]protocol.Ticket), c.listTimelySpans(member)
 	keysBySequence := make(map[uint32]*signer.OnlineKeys)
 	// A member learns that a batch is next but one from the certificate two batches before it.
@@ -92,7 +86,7 @@ func (c *checker) listTimelyTickets(member protocol.MemberID) map[uint64]protoco
 	return tickets
 }
 
-func (c *checker) checkTickets(result *Result) {
+func (c *electionChecker) checkTickets(result *Result) {
 	if roundTrip := time.Duration(c.run.RoundTrip); 1.5*roundTrip.Seconds() > ticketHoldShare*c.period.Seconds() {
 		result.Status, result.Note = StatusNotApplicable, fmt.Sprintf("the round trip of %s is too long for the period", roundTrip)
 		return
@@ -131,7 +125,7 @@ func (c *checker) checkTickets(result *Result) {
 }
 
 // checkLeaderBias expects each batch to go to a liar with the liars' share of the eligible members that could announce a ticket.
-func (c *checker) checkLeaderBias(result *Result) {
+func (c *electionChecker) checkLeaderBias(result *Result) {
 	absences := make(map[protocol.MemberID]spans)
 	for member := range c.observed {
 		absences[member] = uniteSpans(c.listIncapacities(member), c.listExclusions(member), c.faults.outnumbered[member])

@@ -21,8 +21,22 @@ const (
 // proofKey names the proof against accused at one member.
 type proofKey struct{ member, accused protocol.MemberID }
 
+// evidenceChecker judges proofs and convictions.
+type evidenceChecker struct {
+	*availability
+	proofs      map[proofKey]spans
+	proofDelays []proofDelay
+}
+
+func newEvidenceChecker(available *availability) *evidenceChecker {
+	c := &evidenceChecker{availability: available}
+	c.proofs = c.buildProofSpans()
+	c.proofDelays = c.listProofDelays()
+	return c
+}
+
 // buildProofSpans returns when each member listed each accused and had served a valid proof against it.
-func (c *checker) buildProofSpans() map[proofKey]spans {
+func (c *evidenceChecker) buildProofSpans() map[proofKey]spans {
 	proofs, held := make(map[proofKey]spans), make(map[protocol.MemberID]map[protocol.MemberID]bool)
 	for _, record := range c.Records {
 		answer := record.Answer
@@ -59,7 +73,7 @@ type conflict struct {
 }
 
 // listReceipts returns the liars' statements that honest members recorded, showed to a client as an open seal, or voted into a header.
-func (c *checker) listReceipts() (receipts []history.Record) {
+func (c *evidenceChecker) listReceipts() (receipts []history.Record) {
 	// sealsToPrepare maps a prepare vote to the header that it is for, until one honest member has sent it.
 	sealsToPrepare := make(map[history.Statement]*certifiedHeader)
 	for _, header := range c.batches {
@@ -93,7 +107,7 @@ type accusationKey struct {
 }
 
 // listConflicts returns the earliest delivered conflicts of each signer, with distinct pairs of holders. A proof that one member served is one too.
-func (c *checker) listConflicts() map[accusationKey][]conflict {
+func (c *evidenceChecker) listConflicts() map[accusationKey][]conflict {
 	conflicts, earlier := make(map[accusationKey][]conflict), make(map[positionKey][]history.Record)
 	addConflict := func(signer protocol.MemberID, term setTerm, found conflict) {
 		key := accusationKey{signer, c.findAccusationEnd(signer, term.start)}
@@ -127,17 +141,8 @@ func (c *checker) listConflicts() map[accusationKey][]conflict {
 	return conflicts
 }
 
-// listDisconnections returns when members could not all exchange evidence, which needs no quorum.
-func (c *checker) listDisconnections(members ...protocol.MemberID) spans {
-	lists := []spans{c.faults.partitioned}
-	for _, member := range members {
-		lists = append(lists, c.faults.stopped[member], c.faults.byKind[faultKey{history.FaultCutOff, member}])
-	}
-	return uniteSpans(lists...)
-}
-
 // findFirstHeal returns the start of the first proofDeadline in which member was connected to the holders of one of conflicts.
-func (c *checker) findFirstHeal(member protocol.MemberID, conflicts []conflict) history.Instant {
+func (c *evidenceChecker) findFirstHeal(member protocol.MemberID, conflicts []conflict) history.Instant {
 	first := maxInstant
 	for _, delivered := range conflicts {
 		disconnected := uniteSpans(spans{{0, delivered.receipts.end}}, c.listDisconnections(member, delivered.holders[0], delivered.holders[1]))
@@ -163,7 +168,7 @@ type proofDelay struct {
 }
 
 // listProofDelays has an entry for each polled member, each delivered conflict's signer, and each heal from the first that follows it.
-func (c *checker) listProofDelays() (delays []proofDelay) {
+func (c *evidenceChecker) listProofDelays() (delays []proofDelay) {
 	conflicts := c.listConflicts()
 	accusations := slices.SortedFunc(maps.Keys(conflicts), func(a, b accusationKey) int {
 		return cmp.Or(cmp.Compare(a.accused, b.accused), cmp.Compare(a.end, b.end))
@@ -187,18 +192,7 @@ func (c *checker) listProofDelays() (delays []proofDelay) {
 	return delays
 }
 
-// listPolledMembers returns the honest members whose accused a client asked for.
-func (c *checker) listPolledMembers() []protocol.MemberID {
-	isPolled := make(map[protocol.MemberID]bool)
-	for _, record := range c.Records {
-		if record.Answer != nil && record.Answer.Kind == history.RequestAccused && !c.isLiar[record.Answer.Member] {
-			isPolled[record.Answer.Member] = true
-		}
-	}
-	return slices.Sorted(maps.Keys(isPolled))
-}
-
-func (c *checker) checkEvidenceComplete(result *Result) {
+func (c *evidenceChecker) checkEvidenceComplete(result *Result) {
 	for _, delay := range c.proofDelays {
 		result.judgeCase(delay.isServed && delay.duration <= proofDeadline, "member=%d served no proof against member=%d for %s after the heal or conflict at %s",
 			delay.member, delay.accused, delay.duration, c.formatInstant(delay.healedAt))
@@ -209,7 +203,7 @@ func (c *checker) checkEvidenceComplete(result *Result) {
 }
 
 // checkAccusations needs no record of deliveries: a valid proof at an honest member is itself a delivered conflict.
-func (c *checker) checkAccusations(result *Result) {
+func (c *evidenceChecker) checkAccusations(result *Result) {
 	judgeAccused := func(accused []protocol.MemberID, source string, at history.Instant) {
 		honest := slices.DeleteFunc(slices.Clone(accused), func(member protocol.MemberID) bool { return c.isLiar[member] })
 		result.judgeCase(len(honest) == 0, "%s accuses the honest members %v at %s", source, honest, c.formatInstant(at))
@@ -227,7 +221,7 @@ func (c *checker) checkAccusations(result *Result) {
 }
 
 // countProofs returns the number of members against which member served a valid proof at instant.
-func (c *checker) countProofs(member protocol.MemberID, instant history.Instant) (count int) {
+func (c *evidenceChecker) countProofs(member protocol.MemberID, instant history.Instant) (count int) {
 	for key, held := range c.proofs {
 		if key.member == member && held.overlaps(span{instant, instant + 1}) {
 			count++
@@ -239,7 +233,7 @@ func (c *checker) countProofs(member protocol.MemberID, instant history.Instant)
 // convictionDeadline is the promised time from a proof until a header convicts its member.
 const convictionDeadline = time.Minute
 
-func (c *checker) checkConvictions(result *Result) {
+func (c *evidenceChecker) checkConvictions(result *Result) {
 	type accusation struct {
 		member    protocol.MemberID
 		setNumber uint32
@@ -260,7 +254,7 @@ func (c *checker) checkConvictions(result *Result) {
 }
 
 // judgeConviction counts only the time in which an honest quorum could certify batches. The conflict lies in the term from termStart.
-func (c *checker) judgeConviction(result *Result, member protocol.MemberID, termStart, provedAt history.Instant) {
+func (c *evidenceChecker) judgeConviction(result *Result, member protocol.MemberID, termStart, provedAt history.Instant) {
 	pending := span{provedAt, c.findAccusationEnd(member, termStart)}
 	index := slices.IndexFunc(c.batches, func(header *certifiedHeader) bool {
 		return header.firstSeen > termStart && header.firstSeen <= pending.end && slices.Contains(c.listConvicted(header), member)

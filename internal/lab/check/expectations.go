@@ -13,15 +13,15 @@ import (
 
 // expectationCheck produces one result for each limit of an expectation.
 type expectationCheck struct {
-	*checker
+	*meter
 	*history.Expectation
 	window  span
 	members []protocol.MemberID
 	results []*Result
 }
 
-func (c *checker) checkExpectation(expectation *history.Expectation) []*Result {
-	e := &expectationCheck{checker: c, Expectation: expectation, members: c.listObservedMembers()}
+func (c *meter) checkExpectation(expectation *history.Expectation) []*Result {
+	e := &expectationCheck{meter: c, Expectation: expectation, members: c.listObservedMembers()}
 	e.window = c.getWindow(expectation.From, expectation.GetEnd(c.run.Duration))
 	if len(expectation.Members) > 0 {
 		e.members = expectation.Members
@@ -160,7 +160,7 @@ func (e *expectationCheck) checkAccusedCount() {
 	polled := e.listPolledMembers()
 	for _, member := range e.members {
 		if slices.Contains(polled, member) && !e.faults.stopped[member].overlaps(span{e.window.end - 1, e.window.end}) {
-			count := e.countProofs(member, e.window.end)
+			count := e.evidence.countProofs(member, e.window.end)
 			result.judgeCase(count >= e.MinAccusedCount, "member=%d held proofs against %d members", member, count)
 			fewest = min(fewest, count)
 			result.Note = fmt.Sprintf("at least %d at each of %d members", fewest, result.CaseCount)

@@ -29,7 +29,7 @@ type faultKey struct {
 	member protocol.MemberID
 }
 
-func (c *checker) buildFaultTimeline() *faultTimeline {
+func (c *availability) buildFaultTimeline() *faultTimeline {
 	timeline := &faultTimeline{
 		byKind: make(map[faultKey]spans), stopped: make(map[protocol.MemberID]spans),
 		outnumbered: make(map[protocol.MemberID]spans),
@@ -74,7 +74,7 @@ func (timeline *faultTimeline) listFaults(member protocol.MemberID, kinds ...his
 	return list.mergeSpans()
 }
 
-func (c *checker) updateOutnumbered(timeline *faultTimeline, at history.Instant, partition *history.Partition) {
+func (c *availability) updateOutnumbered(timeline *faultTimeline, at history.Instant, partition *history.Partition) {
 	var largest, all []protocol.MemberID
 	for _, side := range partition.Sides {
 		honest := slices.DeleteFunc(slices.Clone(side), func(member protocol.MemberID) bool { return c.isLiar[member] })

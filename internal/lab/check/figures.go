@@ -53,7 +53,13 @@ type RequestFigure struct {
 	RefusalMaxMillis float64        `json:"refusal_max_ms"`
 }
 
-func (c *checker) computeFigures() Figures {
+// meter computes the figures of a run, and compares them with the scenario's limits.
+type meter struct {
+	*availability
+	evidence *evidenceChecker
+}
+
+func (c *meter) computeFigures() Figures {
 	window, members := c.getWindow(0, c.run.Duration), c.listObservedMembers()
 	figures := Figures{Waits: c.computeWaits(window, members), Roles: c.countRoles(), Requests: c.computeRequestFigures()}
 	figures.Usage = c.computeUsage(window, members)
@@ -68,11 +74,11 @@ func (c *checker) computeFigures() Figures {
 	run := c.findLongestRefusalRun(window, members)
 	figures.RefusalRunMaxMillis = measure.ConvertToMillis(run.end.Sub(run.start))
 	isAccused := make(map[protocol.MemberID]bool)
-	for key := range c.proofs {
+	for key := range c.evidence.proofs {
 		isAccused[key.accused] = true
 	}
 	figures.AccusedCount = len(isAccused)
-	for _, delay := range c.proofDelays {
+	for _, delay := range c.evidence.proofDelays {
 		figures.ProofDelayMaxMillis = max(figures.ProofDelayMaxMillis, measure.ConvertToMillis(delay.duration))
 	}
 	for _, header := range c.batches {
@@ -83,7 +89,7 @@ func (c *checker) computeFigures() Figures {
 	return figures
 }
 
-func (c *checker) countRoles() (roles Roles) {
+func (c *meter) countRoles() (roles Roles) {
 	for _, header := range c.batches {
 		roles.BatchCount++
 		if c.isLiar[header.Leader] {
@@ -103,7 +109,7 @@ func (c *checker) countRoles() (roles Roles) {
 	return roles
 }
 
-func (c *checker) computeRequestFigures() map[history.RequestKind]RequestFigure {
+func (c *meter) computeRequestFigures() map[history.RequestKind]RequestFigure {
 	figures := make(map[history.RequestKind]RequestFigure)
 	for _, record := range c.Records {
 		if record.Tally == nil || figures[record.Tally.Kind].Outcomes != nil {

@@ -7,56 +7,6 @@ import (
 	"laketon.example/laketon/internal/protocol"
 )
 
-// setTerm is a member set, from when a client first saw its predecessor's last batch.
-type setTerm struct {
-	*protocol.Verifier
-	start history.Instant
-	// handover is that last batch. It is nil for the genesis set.
-	handover *protocol.Header
-}
-
-// listSetTerms returns a slice that is indexed by the number of the set.
-func (c *checker) listSetTerms() []setTerm {
-	terms := []setTerm{{Verifier: c.trust.GetVerifier(0)}}
-	for index, handover := range c.trust.ListHandovers() {
-		header := &handover.Certificate.Header
-		term := setTerm{c.trust.GetVerifier(uint32(index + 1)), convertMillis(header.TimeUnixMillis), header}
-		if seen := c.byBatch[header.Batch]; seen != nil {
-			term.start = seen.firstSeen
-		}
-		terms = append(terms, term)
-	}
-	return terms
-}
-
-func (c *checker) findTerm(instant history.Instant) (found setTerm) {
-	for _, term := range c.terms {
-		if term.start <= instant {
-			found = term
-		}
-	}
-	return found
-}
-
-// findFirstTerm returns the start of the first term after instant whose set isMatch accepts, or maxInstant.
-func (c *checker) findFirstTerm(instant history.Instant, isMatch func(*protocol.MemberSet) bool) history.Instant {
-	for _, term := range c.terms {
-		if term.start > instant && isMatch(term.MemberSet) {
-			return term.start
-		}
-	}
-	return maxInstant
-}
-
-func (c *checker) findRemoval(member protocol.MemberID) history.Instant {
-	return c.findFirstTerm(0, func(set *protocol.MemberSet) bool { return member < set.NextMemberID && set.FindMember(member) == nil })
-}
-
-// findAccusationEnd returns when member was next removed or reinstated after instant.
-func (c *checker) findAccusationEnd(member protocol.MemberID, instant history.Instant) history.Instant {
-	return min(c.findRemoval(member), c.findFirstTerm(instant, func(set *protocol.MemberSet) bool { return slices.Contains(set.Reinstated, member) }))
-}
-
 // A change must be in effect after changeEpochCount epochs and changeSlackBatchCount more batches.
 const (
 	changeEpochCount      = 3
@@ -75,7 +25,10 @@ func hasRotated(id protocol.MemberID, before, after *protocol.MemberSet) bool {
 	return earlier != nil && later != nil && later.KeySequence != earlier.KeySequence
 }
 
-func (c *checker) checkMemberChanges(result *Result) {
+// membershipChecker judges the changes of the member set.
+type membershipChecker struct{ *chainIndex }
+
+func (c *membershipChecker) checkMemberChanges(result *Result) {
 	var requests []history.Record
 	for _, record := range c.Records {
 		if record.Change == nil {
@@ -114,14 +67,4 @@ func isRequested(before *protocol.MemberSet, term setTerm, requests []history.Re
 			hasRotated(member.ID, before, after) && !slices.Contains(all.Rotating, member.ID) ||
 			slices.Contains(after.Reinstated, member.ID) && !slices.Contains(all.Reinstated, member.ID)
 	})
-}
-
-// countBatches returns the number of batches that were first seen in window.
-func (c *checker) countBatches(window span) (count int) {
-	for _, header := range c.batches {
-		if window.contains(header.firstSeen) {
-			count++
-		}
-	}
-	return count
 }

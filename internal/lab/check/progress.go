@@ -1,13 +1,10 @@
 package check
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/lab/history"
-	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/protocol/document"
 )
 
 const (
@@ -24,50 +21,10 @@ const (
 	defaultHonestServedShare = 0.95
 )
 
-// listIncapacities returns when a fault of its own kept member from voting in time.
-func (c *checker) listIncapacities(member protocol.MemberID) spans {
-	lists := []spans{c.faults.stopped[member], c.faults.listFaults(member, slowingFaults...), c.faults.listFaults(member, history.FaultSignerDown),
-		c.listClockErrors(member, time.Duration(c.parameters.MaxTimeErrorMillis)*time.Millisecond/2)}
-	var aftermath spans
-	for _, fault := range uniteSpans(append(lists, c.faults.listFaults(member, history.FaultSecondProcess))...) {
-		aftermath = append(aftermath, span{fault.start, fault.end.Add(maxRecoveringDuration)})
-	}
-	for _, status := range c.statuses[member] {
-		switch {
-		case status.state == document.StateRecovering:
-			lists = append(lists, spans{status.span}.subtractSpans(uniteSpans(aftermath).invertSpans()))
-		case status.state == document.StateHalted && aftermath.overlaps(status.span):
-			lists = append(lists, spans{status.span})
-		}
-	}
-	return uniteSpans(lists...)
-}
+// progressChecker judges when batches were and were not certified.
+type progressChecker struct{ *availability }
 
-// listViableSpans counts no Byzantine member, and within a partition only the honest members of its largest side.
-func (c *checker) listViableSpans() (viable spans) {
-	type countChange struct {
-		at    history.Instant
-		delta int
-	}
-	var changes []countChange
-	for _, term := range c.terms {
-		changes = append(changes, countChange{term.start, 0})
-	}
-	for _, member := range c.listObservedMembers() {
-		for _, able := range c.observed[member].subtractSpans(uniteSpans(c.listIncapacities(member), c.faults.isolated[member], c.faults.outnumbered[member])) {
-			changes = append(changes, countChange{able.start, 1}, countChange{able.end, -1})
-		}
-	}
-	slices.SortFunc(changes, func(a, b countChange) int { return cmp.Compare(a.at, b.at) })
-	count := 0
-	for _, change := range changes {
-		count += change.delta
-		viable = viable.setMembership(change.at, count >= c.findTerm(change.at).QuorumSize)
-	}
-	return viable.mergeSpans().subtractSpans(spans{{0, c.run.Start}})
-}
-
-func (c *checker) checkProgress(result *Result) {
+func (c *progressChecker) checkProgress(result *Result) {
 	var instants spans
 	for _, header := range c.batches {
 		instants = append(instants, span{header.firstSeen, header.firstSeen + 1})
@@ -79,7 +36,7 @@ func (c *checker) checkProgress(result *Result) {
 }
 
 // checkDefaultLimits judges the slots in which progress was possible and that no expectation limits.
-func (c *checker) checkDefaultLimits() []*Result {
+func (c *meter) checkDefaultLimits() []*Result {
 	if !c.run.HasDefaultLimits {
 		return nil
 	}
@@ -98,7 +55,7 @@ func (c *checker) checkDefaultLimits() []*Result {
 		total.PairCount, total.ServedPairCount = total.PairCount+waits.PairCount, total.ServedPairCount+waits.ServedPairCount
 		total.HonestPairCount, total.HonestServedPairCount = total.HonestPairCount+waits.HonestPairCount, total.HonestServedPairCount+waits.HonestServedPairCount
 	}
-	e := &expectationCheck{checker: c, Expectation: new(history.Expectation)}
+	e := &expectationCheck{meter: c, Expectation: new(history.Expectation)}
 	judgeShare := func(name string, limit float64, servedCount, pairCount int) {
 		if share := computeShare(servedCount, pairCount); pairCount > 0 {
 			e.judgeFigure(name, limit, pairCount, share >= limit, "%.5f (%d of %d pairs)", share, servedCount, pairCount)

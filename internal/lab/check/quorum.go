@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"laketon.example/laketon/internal/lab/history"
-	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
 
@@ -17,37 +15,8 @@ const (
 	minStallSlotCount = 7
 )
 
-// statusSpan is a status, from the poll that first showed it until the poll that showed another. A leaderless event is one without length.
-type statusSpan struct {
-	span
-	state  document.State
-	reason string
-}
-
-func (c *checker) buildStatusSpans() map[protocol.MemberID][]statusSpan {
-	type processKey struct {
-		fileIndex int
-		member    protocol.MemberID
-	}
-	statuses, openIndexes := make(map[protocol.MemberID][]statusSpan), make(map[processKey]int)
-	for _, record := range c.Records {
-		if round := c.getDocument(&record).round; record.Event != nil && round != nil && !round.IsFinal {
-			statuses[record.Event.Member] = append(statuses[record.Event.Member], statusSpan{span{record.At, record.At + 1}, document.StateStalled, round.Reason})
-		}
-		if answer := record.Answer; answer != nil && answer.Kind == history.RequestStatus {
-			key := processKey{record.FileIndex, answer.Member}
-			if index, exists := openIndexes[key]; exists {
-				statuses[key.member][index].end = record.At
-			}
-			openIndexes[key] = len(statuses[key.member])
-			statuses[key.member] = append(statuses[key.member], statusSpan{span{record.At, maxInstant}, document.State(answer.State), answer.Reason})
-		}
-	}
-	return statuses
-}
-
 // checkQuorumNeeded looks for a header that was proposed well inside an outage. One prepared before it may be delivered at any time.
-func (c *checker) checkQuorumNeeded(result *Result) {
+func (c *progressChecker) checkQuorumNeeded(result *Result) {
 	for _, outage := range c.faults.noQuorum {
 		bound := time.Duration(c.findTerm(outage.start).MemberSet.Parameters.MaxTimeErrorMillis) * time.Millisecond
 		inner := span{outage.start.Add(faultDelay + bound), min(outage.end.Add(-bound), c.end)}
@@ -66,7 +35,7 @@ func (c *checker) checkQuorumNeeded(result *Result) {
 }
 
 // checkStallReports judges each time in which a running member delivered no certificate, whatever the cause.
-func (c *checker) checkStallReports(result *Result) {
+func (c *progressChecker) checkStallReports(result *Result) {
 	for _, member := range c.listObservedMembers() {
 		excused := slices.Concat(spans{{0, c.run.Start}}, c.faults.stopped[member])
 		for _, d := range c.deliveries[member] {

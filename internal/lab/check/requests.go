@@ -14,7 +14,7 @@ type outcomeLatencies map[string]history.Histogram
 var receiptKinds = []history.RequestKind{history.RequestTime, history.RequestStamp}
 
 // sumTallies adds up the requests of kinds that were due in a second whose middle is in window.
-func (c *checker) sumTallies(window span, kinds ...history.RequestKind) outcomeLatencies {
+func (c *meter) sumTallies(window span, kinds ...history.RequestKind) outcomeLatencies {
 	sums := make(outcomeLatencies)
 	for _, record := range c.Records {
 		if tally := record.Tally; tally != nil && slices.Contains(kinds, tally.Kind) && window.contains(record.At.Add(time.Second/2)) {
@@ -46,7 +46,7 @@ func (sums outcomeLatencies) sumRefusals() history.Histogram {
 }
 
 // countRefusals sums the whole of each run of members that overlaps window.
-func (c *checker) countRefusals(window span, members []protocol.MemberID) (count int) {
+func (c *meter) countRefusals(window span, members []protocol.MemberID) (count int) {
 	for _, record := range c.Records {
 		if run := record.Refusals; run != nil && slices.Contains(members, run.Member) && window.overlaps(span{run.Start, record.At}) {
 			count += run.Count
@@ -62,7 +62,7 @@ type refusalRun struct {
 }
 
 // findLongestRefusalRun considers only the parts of runs that lie in window and outside their member's exclusions.
-func (c *checker) findLongestRefusalRun(window span, members []protocol.MemberID) (longest refusalRun) {
+func (c *meter) findLongestRefusalRun(window span, members []protocol.MemberID) (longest refusalRun) {
 	for _, record := range c.Records {
 		run := record.Refusals
 		if run == nil || record.At-run.Start <= longest.end-longest.start || !slices.Contains(members, run.Member) {

@@ -16,12 +16,15 @@ func formatSeal(digest *protocol.Hash) string {
 	return digest.String()
 }
 
+// sealChecker judges the outcome of each seal.
+type sealChecker struct{ *availability }
+
 // findRecordingHeader returns the header that records the seal of batch, or nil if no client saw it.
-func (c *checker) findRecordingHeader(batch uint64) *certifiedHeader {
+func (c *sealChecker) findRecordingHeader(batch uint64) *certifiedHeader {
 	return c.byBatch[batch+uint64(c.parameters.SealLag)]
 }
 
-func (c *checker) checkSealAgreement(result *Result) {
+func (c *sealChecker) checkSealAgreement(result *Result) {
 	outcomes, submitted := make(map[uint64]string), make(map[uint64][]protocol.Hash)
 	for _, record := range c.Records {
 		if answer := record.Answer; answer != nil && answer.Kind == history.RequestPutSeal {
@@ -49,7 +52,7 @@ func (c *checker) checkSealAgreement(result *Result) {
 }
 
 // checkTimelySeals calls a seal timely if it was answered half a period before the first slot whose anchors may cite it.
-func (c *checker) checkTimelySeals(result *Result) {
+func (c *sealChecker) checkTimelySeals(result *Result) {
 	for _, record := range c.Records {
 		answer := record.Answer
 		if answer == nil || answer.Kind != history.RequestPutSeal {

@@ -18,7 +18,10 @@ func newPositionKey(signer protocol.MemberID, statement history.Statement) posit
 	return positionKey{signer, statement.MemberSetHash, statement.Round, statement.Batch}
 }
 
-func (c *checker) checkSentStatements(result *Result) {
+// statementChecker judges what honest members signed.
+type statementChecker struct{ *recording }
+
+func (c *statementChecker) checkSentStatements(result *Result) {
 	earlier := make(map[positionKey][]*history.Record)
 	for index := range c.Records {
 		record := &c.Records[index]
@@ -40,7 +43,7 @@ func (c *checker) checkSentStatements(result *Result) {
 	}
 }
 
-func (c *checker) checkVoteLogs(result *Result) {
+func (c *statementChecker) checkVoteLogs(result *Result) {
 	searchedCount := 0
 	for _, record := range c.Records {
 		if record.LogCheck != nil && !c.isLiar[record.LogCheck.Member] {

@@ -2,91 +2,24 @@ package check
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/protocol"
 )
 
-const (
-	// clockTolerance covers the rounding of a certified time to milliseconds.
-	clockTolerance = time.Millisecond
-	// clockStepDelay bounds the distance between a step's record and its effect. Both offsets count during it.
-	clockStepDelay = 250 * time.Millisecond
-)
-
-// medianClock is the lower median of the honest members' offsets from the real clock, in consecutive segments.
-type medianClock []clockSegment
-
-type clockSegment struct {
-	span
-	offset time.Duration
-}
-
-func (c *checker) buildMedianClock() medianClock {
-	honest := slices.DeleteFunc(c.listGenesisMembers(), func(member protocol.MemberID) bool { return c.isLiar[member] })
-	clock, offsets := medianClock{{span: span{0, maxInstant}}}, make(map[protocol.MemberID]time.Duration)
-	for _, record := range c.Records {
-		if record.Clock == nil || len(honest) == 0 {
-			continue
-		}
-		c.clockSteps = append(c.clockSteps, record)
-		for _, member := range record.Clock.Members {
-			offsets[member] = time.Duration(record.Clock.Offset)
-		}
-		slices.SortFunc(honest, func(a, b protocol.MemberID) int { return cmp.Compare(offsets[a], offsets[b]) })
-		if median, last := offsets[honest[(len(honest)-1)/2]], &clock[len(clock)-1]; median != last.offset {
-			last.end = record.At
-			clock = append(clock, clockSegment{span{record.At, maxInstant}, median})
-		}
-	}
-	return clock
-}
-
-func (clock medianClock) getOffset(instant history.Instant) time.Duration {
-	return clock[max(slices.IndexFunc(clock, func(segment clockSegment) bool { return segment.contains(instant) }), 0)].offset
-}
-
-// listMatches returns the real instants of window, its end included, at which the median was within bound of timeUnixMillis.
-func (clock medianClock) listMatches(timeUnixMillis int64, window span, bound time.Duration) (matches spans) {
-	window.end++
-	for _, segment := range clock {
-		center := convertMillis(timeUnixMillis).Add(-segment.offset)
-		validity := span{segment.start.Add(-clockStepDelay), segment.end.Add(clockStepDelay)}
-		matches = append(matches, span{center.Add(-bound), center.Add(bound) + 1}.intersectSpan(validity).intersectSpan(window))
-	}
-	return matches.mergeSpans()
-}
-
-// listClockErrors returns when the clock of member was more than limit from the real one.
-func (c *checker) listClockErrors(member protocol.MemberID, limit time.Duration) (errors spans) {
-	for _, record := range c.clockSteps {
-		if slices.Contains(record.Clock.Members, member) {
-			errors = errors.setMembership(record.At, time.Duration(record.Clock.Offset).Abs() > limit)
-		}
-	}
-	return errors
-}
-
-func (c *checker) getParameters(header *protocol.Header) protocol.Parameters {
-	verifier, _ := c.trust.FindVerifier(header.MemberSetHash) // The header's certificate has passed verification.
-	return verifier.MemberSet.Parameters
-}
-
-func (c *checker) getTimeBound(header *protocol.Header) time.Duration {
-	return time.Duration(c.getParameters(header).MaxTimeErrorMillis)*time.Millisecond + clockTolerance
-}
+// timeChecker judges certified times.
+type timeChecker struct{ *availability }
 
 // judgeTime requires that the honest median was within the bound of the time of header at some instant of window.
-func (c *checker) judgeTime(result *Result, header *protocol.Header, window span) {
+func (c *timeChecker) judgeTime(result *Result, header *protocol.Header, window span) {
 	result.judgeCase(len(c.clock.listMatches(header.TimeUnixMillis, window, c.getTimeBound(header))) > 0,
 		"batch=%d has a time %s from the honest median at %s, and was never within %d ms in the %s before",
 		header.Batch, convertMillis(header.TimeUnixMillis).Sub(window.end.Add(c.clock.getOffset(window.end))),
 		c.formatInstant(window.end), c.getParameters(header).MaxTimeErrorMillis, window.end.Sub(window.start))
 }
 
-func (c *checker) checkTimeOrder(result *Result) {
+func (c *timeChecker) checkTimeOrder(result *Result) {
 	for index := 1; index < len(c.batches); index++ {
 		earlier, later := c.batches[index-1], c.batches[index]
 		result.judgeCase(later.certificate.SlotStartUnixMillis > earlier.TimeUnixMillis,
@@ -96,7 +29,7 @@ func (c *checker) checkTimeOrder(result *Result) {
 
 // findEarliestReading returns a lower bound on when the sender of a prepare vote read its clock for it.
 // A disk or a pause can delay the vote for any time after that, but the reading follows the proposal's arrival.
-func (c *checker) findEarliestReading(prepare *history.Record) history.Instant {
+func (c *timeChecker) findEarliestReading(prepare *history.Record) history.Instant {
 	return prepare.At.Add(-max(c.period, history.MinProposalAge, time.Duration(prepare.Sent.ProposalAge)))
 }
 
@@ -109,7 +42,7 @@ type sentStatement struct {
 }
 
 // checkTimeBound narrows the interval between a header's proposal and its prepare certificate by what honest members sent.
-func (c *checker) checkTimeBound(result *Result) {
+func (c *timeChecker) checkTimeBound(result *Result) {
 	statements, firstInRound := make(map[history.Statement]sentStatement), make(map[history.Statement]history.Instant)
 	for _, record := range c.Records {
 		if record.Sent != nil && !c.isLiar[record.Sent.Member] {
@@ -146,7 +79,7 @@ func (c *checker) checkTimeBound(result *Result) {
 	}
 }
 
-func (c *checker) checkTimeAnswers(result *Result) {
+func (c *timeChecker) checkTimeAnswers(result *Result) {
 	for _, record := range c.Records {
 		certificate, receipts := c.getDocument(&record).certificate, record.Receipts
 		if certificate == nil || receipts == nil {
@@ -157,7 +90,7 @@ func (c *checker) checkTimeAnswers(result *Result) {
 	}
 }
 
-func (c *checker) checkClientTimeOrder(result *Result) {
+func (c *timeChecker) checkClientTimeOrder(result *Result) {
 	type clientKey struct{ fileIndex, client int }
 	latest := make(map[clientKey]int64)
 	for _, record := range c.Records {

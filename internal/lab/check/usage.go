@@ -31,7 +31,7 @@ func computeSpread(values map[protocol.MemberID]float64, memberCount int) (sprea
 }
 
 // computeUsage counts the samples whose middle is in window.
-func (c *checker) computeUsage(window span, members []protocol.MemberID) Usage {
+func (c *meter) computeUsage(window span, members []protocol.MemberID) Usage {
 	shares, megabytes, durations := make(map[protocol.MemberID]float64), make(map[protocol.MemberID]float64), make(map[protocol.MemberID]time.Duration)
 	for _, record := range c.Records {
 		sample := record.Usage
@@ -61,7 +61,7 @@ func (c *checker) computeUsage(window span, members []protocol.MemberID) Usage {
 // FrameRates holds, by kind of message, the frames per slot of an honest member.
 type FrameRates map[string]measure.Spread
 
-func (c *checker) computeFrameRates(getCounts func(*history.Frames) map[string]uint64) FrameRates {
+func (c *meter) computeFrameRates(getCounts func(*history.Frames) map[string]uint64) FrameRates {
 	counts, durations := make(map[string]map[protocol.MemberID]float64), make(map[protocol.MemberID]time.Duration)
 	for _, record := range c.Records {
 		if frames := record.Frames; frames != nil && record.At > frames.Start {

@@ -30,52 +30,8 @@ type Waits struct {
 	Attribution
 }
 
-// getWindow returns the part of the run between two offsets.
-func (c *checker) getWindow(from, to history.Duration) span {
-	return span{c.run.Start.Add(time.Duration(from)), c.run.Start.Add(time.Duration(to))}
-}
-
-// getGridTime puts the time of header on the real slot grid. If the honest median is offset, its slots begin at
-// other instants; shifting a delivery by the rest of the offset, modulo the period, preserves its wait.
-func (c *checker) getGridTime(header *certifiedHeader) history.Instant {
-	return convertMillis(header.TimeUnixMillis).Add(-header.clockOffset.Round(c.period))
-}
-
-func (c *checker) findClockOffset(header *certifiedHeader) time.Duration {
-	for _, segment := range slices.Backward(c.clock) {
-		if len((medianClock{segment}).listMatches(header.TimeUnixMillis, span{0, header.firstSeen}, c.getTimeBound(header.Header))) > 0 {
-			return segment.offset
-		}
-	}
-	return c.clock.getOffset(header.firstSeen)
-}
-
-// findRecovery returns when member first held a certificate of the slot that contains instant, or of a later one.
-func (c *checker) findRecovery(member protocol.MemberID, instant history.Instant) history.Instant {
-	for _, d := range c.deliveries[member] {
-		if d.heldAt >= instant && convertMillis(d.certificate.SlotStartUnixMillis).Add(c.getParameters(d.Header).GetPeriod()-d.clockOffset) > instant {
-			return d.heldAt
-		}
-	}
-	return maxInstant
-}
-
-// listAbsences returns the outages of member and the times at which no client observed it.
-func (c *checker) listAbsences(member protocol.MemberID) spans {
-	return uniteSpans(c.faults.listOutages(member), c.observed[member].invertSpans())
-}
-
-// listExclusions extends each outage of member by its recovery.
-func (c *checker) listExclusions(member protocol.MemberID) spans {
-	outages := c.faults.listOutages(member)
-	for index, outage := range outages {
-		outages[index].end = min(c.findRecovery(member, outage.end), outage.end.Add(maxRecoveryDuration))
-	}
-	return uniteSpans(outages, c.observed[member].invertSpans())
-}
-
 // buildDeliveries puts the certificates of member on the real slot grid.
-func (c *checker) buildDeliveries(member protocol.MemberID) (deliveries []measure.Delivery) {
+func (c *meter) buildDeliveries(member protocol.MemberID) (deliveries []measure.Delivery) {
 	for _, d := range c.deliveries[member] {
 		heldAt := d.heldAt.Add(d.clockOffset - d.clockOffset.Round(c.period))
 		deliveries = append(deliveries, measure.Delivery{Batch: d.Batch, CertifiedTime: c.getGridTime(d.certifiedHeader).GetTime(), HeldAt: heldAt.GetTime()})
@@ -84,7 +40,7 @@ func (c *checker) buildDeliveries(member protocol.MemberID) (deliveries []measur
 }
 
 // findNextSlotStart returns the start of the slot after the one that holds timeUnixMillis.
-func (c *checker) findNextSlotStart(timeUnixMillis int64) int64 {
+func (c *meter) findNextSlotStart(timeUnixMillis int64) int64 {
 	current := c.terms[0]
 	for _, term := range c.terms[1:] {
 		if current.ComputeSlotStart(term.handover.TimeUnixMillis) <= timeUnixMillis {
@@ -95,7 +51,7 @@ func (c *checker) findNextSlotStart(timeUnixMillis int64) int64 {
 }
 
 // listSlots returns the slots that start in window.
-func (c *checker) listSlots(window span) (slots measure.Window) {
+func (c *meter) listSlots(window span) (slots measure.Window) {
 	for start := c.findNextSlotStart(int64(window.start-1) / 1000); ; start = c.findNextSlotStart(start) {
 		if slots.Boundaries = append(slots.Boundaries, time.UnixMilli(start)); convertMillis(start) >= window.end {
 			slots.Start, slots.SlotCount = slots.Boundaries[0], len(slots.Boundaries)-1
@@ -104,7 +60,7 @@ func (c *checker) listSlots(window span) (slots measure.Window) {
 	}
 }
 
-func (c *checker) computeWaits(window span, members []protocol.MemberID) Waits {
+func (c *meter) computeWaits(window span, members []protocol.MemberID) Waits {
 	slots := c.listSlots(window)
 	getSlot := func(index int) span {
 		return span{history.NewInstant(slots.GetSlotStart(index)), history.NewInstant(slots.GetSlotStart(index + 1))}
@@ -159,7 +115,7 @@ type catchUp struct {
 	isInterrupted bool
 }
 
-func (c *checker) listCatchUps(window span, members []protocol.MemberID) (catchUps []catchUp) {
+func (c *meter) listCatchUps(window span, members []protocol.MemberID) (catchUps []catchUp) {
 	for _, member := range members {
 		outages := c.faults.listOutages(member)
 		heals := slices.Concat(outages, c.faults.partitioned)
