@@ -144,7 +144,7 @@ func (s *socket) Write(data []byte) (int, error) {
 }
 
 func (s *socket) writeRawInput(descriptor uintptr) bool {
-	s.rawInput = s.rawInput[writeNonBlocking(descriptor, s.rawInput):]
+	s.rawInput = s.rawInput[descriptors.WriteNonBlocking(descriptor, s.rawInput):]
 	return true
 }
 

@@ -38,17 +38,6 @@ func readPlatformTCPState(descriptor int) tcpState {
 	}
 }
 
-// writeNonBlocking returns the number of bytes of data that the non-blocking socket accepted, which is 0 on error.
-// The raw system call keeps the scheduler from handing the processor to another thread during a fan-out.
-func writeNonBlocking(descriptor uintptr, data []byte) int {
-	byteCount, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, descriptor,
-		uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
-	if errno != 0 {
-		return 0
-	}
-	return int(byteCount)
-}
-
 // readNonBlocking reads from a non-blocking socket, which never sleeps and so is never interrupted.
 // Unlike the raw system call, an ordinary one would wake the runtime's monitor thread for every frame.
 func readNonBlocking(descriptor uintptr, buffer []byte) (int, error) {
