@@ -64,6 +64,7 @@ func listClientPatterns(streamCount int) []clientPattern {
 	stampBody := buildStampBody(document.MaxDigestCount)
 	return []clientPattern{
 		{"subscribers", []byte(subscribe + "\r\n"), 81920},
+		{"time requests", []byte("GET /v1/time HTTP/1.1\r\nHost: h\r\n\r\n"), 20000},
 		{"many header fields", []byte(subscribe + manyFields + "\r\n"), 20000},
 		{"incomplete header", []byte(subscribe + manyFields), 20000},
 		{"input behind a stream", []byte(subscribe + "\r\n" + strings.Repeat("x", 128<<10)), 20000},

@@ -1,14 +1,17 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
+	"laketon.example/laketon/internal/api/budget"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/sse"
@@ -54,8 +57,21 @@ func parseFirstBatch(request *http.Request) (uint64, error) {
 type subscriber struct {
 	server     *Server
 	response   http.ResponseWriter
-	nextBatch  uint64
+	connection *budget.Connection
 	omitsSeals bool
+	// wake is nil unless the stream belongs to the broadcaster, which guards broadcastIndex.
+	wake           chan struct{}
+	broadcastIndex int
+	// heartbeatTimer is nil if wake is not.
+	heartbeatTimer *time.Timer
+
+	// mutex guards the output and the following fields. The stream's goroutine releases it only in waitForChange.
+	mutex     sync.Mutex
+	nextBatch uint64
+	// silentTickCount counts the broadcaster's ticks since the last output.
+	silentTickCount int
+	// needsFlush is set while the connection holds the remainder of a broadcast.
+	needsFlush bool
 	// isAwaitingCatchUp is set while a stream without a start position must not
 	// present the batches of a node that is catching up as new.
 	isAwaitingCatchUp bool
@@ -89,7 +105,7 @@ func (server *Server) handleEvents(response http.ResponseWriter, request *http.R
 	}
 	defer lease.Release()
 
-	s := &subscriber{server: server, response: response, nextBatch: firstBatch, omitsSeals: hasPreference(request, document.PreferOmitSeals)}
+	s := &subscriber{server: server, response: response, connection: getConnection(response), nextBatch: firstBatch, omitsSeals: hasPreference(request, document.PreferOmitSeals)}
 	if firstBatch == 0 {
 		s.nextBatch, s.isAwaitingCatchUp = server.config.Feed.GetLatestBatch()+1, status.IsCatchingUp
 		s.retainedIndex = len(server.config.Feed.GetSnapshot().RetainedEvents)
@@ -97,6 +113,15 @@ func (server *Server) handleEvents(response http.ResponseWriter, request *http.R
 	setStreamHeaders(response, "text/event-stream")
 	if request.Method == http.MethodHead {
 		return nil
+	}
+	s.mutex.Lock() // It stays locked after the stream, so that no broadcast follows its end.
+	defer server.resetWriteDeadline(response)
+	// net/http sends exactly these responses in chunks.
+	if s.connection != nil && request.Proto == "HTTP/1.1" {
+		server.broadcaster.addSubscriber(s)
+		defer server.broadcaster.removeSubscriber(s)
+	} else {
+		s.heartbeatTimer = time.NewTimer(heartbeatInterval)
 	}
 	if err := s.streamEvents(lease.Context); err != nil && !errors.Is(err, errDisconnected) {
 		server.config.Logger.Error("event stream failed", "batch", s.nextBatch, "error", err)
@@ -106,9 +131,10 @@ func (server *Server) handleEvents(response http.ResponseWriter, request *http.R
 
 // streamEvents sends events until ctx ends, a write fails, the node is forked, or it is stale and has no further event.
 func (s *subscriber) streamEvents(ctx context.Context) error {
-	heartbeats := time.NewTicker(heartbeatInterval)
-	defer heartbeats.Stop()
-	err := s.writeEvents(nil, 0) // This sends the response header.
+	// Encoding the response header would double the stack of this goroutine to 16 KiB, for the stream's lifetime.
+	headerErr := make(chan error)
+	go func() { headerErr <- s.writeEvents(nil, 0) }()
+	err := <-headerErr
 	for err == nil && ctx.Err() == nil {
 		current := s.server.config.Feed.GetSnapshot()
 		status := s.server.getView()
@@ -130,22 +156,40 @@ func (s *subscriber) streamEvents(ctx context.Context) error {
 			s.retainedIndex++
 		}
 		if events != nil {
-			heartbeats.Reset(heartbeatInterval)
 			err = s.writeEvents(events, ownedSize)
 			continue
 		}
 		if status.isStale {
 			return nil
 		}
-		select {
-		case <-current.Changed:
-		case <-status.watchStaleness():
-		case <-ctx.Done():
-		case <-heartbeats.C:
-			err = s.writeEvents(heartbeatComment, 0)
-		}
+		err = s.waitForChange(ctx, cmp.Or(s.wake, current.Changed), status)
 	}
 	return err
+}
+
+// waitForChange lets the broadcaster use the stream meanwhile.
+func (s *subscriber) waitForChange(ctx context.Context, changed <-chan struct{}, status nodeView) error {
+	var heartbeats <-chan time.Time
+	if s.heartbeatTimer != nil {
+		heartbeats = s.heartbeatTimer.C
+	}
+	isTimedOut := false
+	s.mutex.Unlock()
+	select {
+	case <-changed:
+	case <-status.watchStaleness():
+	case <-ctx.Done():
+	case <-heartbeats:
+		isTimedOut = true
+	}
+	s.mutex.Lock()
+	switch {
+	case s.needsFlush:
+		return s.writeEvents(nil, 0)
+	case isTimedOut || s.silentTickCount >= heartbeatTickCount:
+		return s.writeEvents(heartbeatComment, 0)
+	}
+	return nil
 }
 
 // coalesceEvents joins the results of takeEvents while the stream is behind the latest batch. It copies none that is alone.
@@ -200,14 +244,23 @@ func (s *subscriber) takeEvents(current *feed.Snapshot, status nodeView) ([]byte
 
 // writeEvents sends events, of which only this stream holds ownedSize bytes.
 func (s *subscriber) writeEvents(events []byte, ownedSize int) error {
-	connection := getConnection(s.response)
-	if !connection.ReserveOutput(ownedSize) {
+	if !s.connection.ReserveOutput(ownedSize) {
 		return errDisconnected
 	}
-	defer connection.ReleaseOutput(ownedSize)
+	defer s.connection.ReleaseOutput(ownedSize)
 	s.server.resetWriteDeadline(s.response)
-	if _, err := s.response.Write(events); err != nil || http.NewResponseController(s.response).Flush() != nil {
+	if s.needsFlush && !s.connection.FlushRemainder() {
 		return errDisconnected
+	}
+	controller := http.NewResponseController(s.response)
+	if _, err := s.response.Write(events); err != nil || controller.Flush() != nil {
+		return errDisconnected
+	}
+	if s.needsFlush, s.silentTickCount = false, 0; s.heartbeatTimer != nil {
+		s.heartbeatTimer.Reset(heartbeatInterval)
+	} else {
+		// Broadcasts do not renew the deadline, after which the reply to a TLS key update would fail.
+		_ = controller.SetWriteDeadline(time.Time{})
 	}
 	return nil
 }

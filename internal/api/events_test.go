@@ -39,7 +39,10 @@ func openStream(t testing.TB, node *apitest.Node, query, lastEventID string, pre
 
 // subscribeEvents returns a description of each event. The channel is closed when the stream ends.
 func subscribeEvents(t *testing.T, node *apitest.Node, query, lastEventID string, preferences ...string) <-chan string {
-	stream := openStream(t, node, query, lastEventID, preferences...)
+	return describeEvents(openStream(t, node, query, lastEventID, preferences...))
+}
+
+func describeEvents(stream io.Reader) <-chan string {
 	events := make(chan string, 2*len(chain))
 	go func() {
 		defer close(events)

@@ -69,6 +69,8 @@ var errRevoked = newRefusal("a limit on waiting requests is reached, and this ad
 
 var errMemoryExhausted = newRefusal("the memory budget of HTTP clients is used up")
 
+var errConnectionsExhausted = newRefusal("the connection limit is nearly reached")
+
 // requestLimit limits what the requests in progress hold together.
 type requestLimit struct {
 	*fairshare.Semaphore

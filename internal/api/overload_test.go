@@ -1,15 +1,10 @@
 package api_test
 
 import (
-	"bufio"
 	"context"
-	"errors"
-	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -49,36 +44,4 @@ func TestBacklogOfRequestsIsQueuedAndReported(t *testing.T) {
 	close(start)
 	requests.Wait()
 	require.True(t, isOverloaded.Load())
-}
-
-// The first request of a connection always reaches net/http, which adds a Date.
-func TestEarlyRefusalEqualsThatOfHandler(t *testing.T) {
-	node := apitest.StartNode(t, network, api.Limits{MaxStampRequests: -1})
-	const get, post = "GET /v1/time HTTP/1.1\r\nHost: h\r\n\r\n", "POST /v1/stamps HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\n\r\n%s"
-	connection := dialNode(t, node)
-	reader := bufio.NewReader(connection)
-	exchangeMessages := func(input string) (dump string, isEarly bool) {
-		_, err := io.WriteString(connection, input)
-		require.NoError(t, err)
-		response, err := http.ReadResponse(reader, nil)
-		require.NoError(t, err)
-		isEarly = response.Header.Get("Date") == ""
-		response.Header.Del("Date")
-		message, err := httputil.DumpResponse(response, true)
-		require.NoError(t, errors.Join(err, response.Body.Close()))
-		return string(message), isEarly
-	}
-	expected, isEarly := exchangeMessages(get)
-	require.False(t, isEarly)
-	for _, input := range []string{get, fmt.Sprintf(post, len(get), get), get} {
-		// A request reaches net/http if it arrives while that still watches the previous one for a disconnection.
-		for isEarly, attemptCount := false, 0; !isEarly; attemptCount++ {
-			require.Less(t, attemptCount, 1000)
-			var actual string
-			actual, isEarly = exchangeMessages(input)
-			require.Equal(t, expected, actual)
-		}
-		actual, _ := exchangeMessages("GET /healthz HTTP/1.1\r\nHost: h\r\n\r\n")
-		require.Contains(t, actual, "200 OK")
-	}
 }

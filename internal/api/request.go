@@ -17,7 +17,11 @@ import (
 // parseQuery refuses a parameter that is repeated or not in allowedNames, so
 // that a misspelled from_batch cannot cause a gap.
 func parseQuery(request *http.Request, allowedNames ...string) (url.Values, error) {
-	query, err := url.ParseQuery(request.URL.RawQuery)
+	return parseRawQuery(request.URL.RawQuery, allowedNames...)
+}
+
+func parseRawQuery(rawQuery string, allowedNames ...string) (url.Values, error) {
+	query, err := url.ParseQuery(rawQuery)
 	if err != nil {
 		return nil, newProblem(document.ProblemInvalidParameter, "query string: %v", err)
 	}
@@ -68,17 +72,21 @@ func readBody(request *http.Request, maxSize int64) (data []byte, err error) {
 }
 
 // parseBody reads the body of a request that takes no query parameters.
-func parseBody[T any](request *http.Request, maxSize int64, parse func([]byte) (*T, error)) (*T, error) {
+func parseBody[T any](request *http.Request, maxSize int64, parse func([]byte) (T, error)) (body T, err error) {
 	if _, err := parseQuery(request); err != nil {
-		return nil, err
+		return body, err
 	}
 	data, err := readBody(request, maxSize)
-	var body *T
 	if err == nil {
 		body, err = parse(data)
 	}
+	return body, explainBodyError(err)
+}
+
+// explainBodyError turns err into a problem, unless it is one or nil.
+func explainBodyError(err error) error {
 	if err != nil && !errors.As(err, new(*document.Problem)) {
-		err = newProblem(document.ProblemInvalidParameter, "request body: %.400v", err)
+		return newProblem(document.ProblemInvalidParameter, "request body: %.400v", err)
 	}
-	return body, err
+	return err
 }

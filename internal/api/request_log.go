@@ -5,7 +5,6 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"net/netip"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -14,7 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
-	"laketon.example/laketon/internal/fairshare"
 	"laketon.example/laketon/internal/protocol/document"
 )
 
@@ -68,10 +66,13 @@ type requestRecorder struct {
 	refused, unauthorized *refusalLog
 	counts                *prometheus.CounterVec
 	durations             *prometheus.HistogramVec
+	// routes is indexed by pattern, and constant during Serve.
+	routes map[string]*routeRecorder
 }
 
 func newRequestRecorder(logger *slog.Logger) requestRecorder {
 	return requestRecorder{
+		routes: make(map[string]*routeRecorder),
 		logger: logger, refused: newRefusalLog(logger, slog.LevelInfo, "request refused"), unauthorized: newRefusalLog(logger, slog.LevelWarn, "unauthorized call"),
 		counts: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "laketon_http_requests_total", Help: "Completed HTTP requests."}, []string{"route", "code"}),
 		durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
@@ -80,38 +81,41 @@ func newRequestRecorder(logger *slog.Logger) requestRecorder {
 	}
 }
 
-// newRouteRecorder returns the function that follows each request for pattern. A route has no series before its first request.
-func (recorder *requestRecorder) newRouteRecorder(pattern string) func(*http.Request, *requestOutcome, time.Time) {
-	getSuccessSeries := sync.OnceValues(func() (prometheus.Counter, prometheus.Observer) {
-		return recorder.counts.WithLabelValues(pattern, "200"), recorder.durations.WithLabelValues(pattern)
-	})
-	return func(request *http.Request, outcome *requestOutcome, startedAt time.Time) {
-		if outcome.problem == nil {
-			count, duration := getSuccessSeries()
-			count.Inc()
-			duration.Observe(time.Since(startedAt).Seconds())
-		} else {
-			recorder.counts.WithLabelValues(pattern, strconv.Itoa(outcome.problem.Status)).Inc()
-		}
-		buildAttributes := func() []any { return outcome.buildAttributes(request.Method, request.URL.Path, request.RemoteAddr) }
-		switch {
-		case outcome.isAuthorized:
-			recorder.logger.Info("privileged call", buildAttributes()...)
-		case outcome.problem == nil:
-		case outcome.isPrivileged || outcome.problem.Type == document.ProblemCleartextToken:
-			recorder.unauthorized.writeLine(buildAttributes)
-		case outcome.problem.Type != document.ProblemBatchNotFound && outcome.problem.Type != document.ProblemEvidenceNotFound:
-			recorder.refused.writeLine(buildAttributes)
-		}
-	}
+// routeRecorder is a requestRecorder for one pattern. A route has no series before its first request.
+type routeRecorder struct {
+	*requestRecorder
+	pattern          string
+	getSuccessSeries func() (prometheus.Counter, prometheus.Observer)
 }
 
-// recordEarlyRefusal follows a refusal that reached no handler.
-func (recorder *requestRecorder) recordEarlyRefusal(method, path string, caller fairshare.Caller, problem *document.Problem) {
-	recorder.counts.WithLabelValues(path, "503").Inc()
-	recorder.refused.writeLine(func() []any {
-		return (&requestOutcome{problem: problem}).buildAttributes(method, path, netip.AddrFrom16(caller).Unmap().String())
-	})
+func (recorder *requestRecorder) addRoute(pattern string) *routeRecorder {
+	recorder.routes[pattern] = &routeRecorder{recorder, pattern, sync.OnceValues(func() (prometheus.Counter, prometheus.Observer) {
+		return recorder.counts.WithLabelValues(pattern, "200"), recorder.durations.WithLabelValues(pattern)
+	})}
+	return recorder.routes[pattern]
+}
+
+// requestSummary identifies a request in the log.
+type requestSummary struct{ method, path, remoteAddress string }
+
+func (recorder *routeRecorder) recordRequest(request requestSummary, outcome *requestOutcome, startedAt time.Time) {
+	if outcome.problem == nil {
+		count, duration := recorder.getSuccessSeries()
+		count.Inc()
+		duration.Observe(time.Since(startedAt).Seconds())
+	} else {
+		recorder.counts.WithLabelValues(recorder.pattern, strconv.Itoa(outcome.problem.Status)).Inc()
+	}
+	buildAttributes := func() []any { return outcome.buildAttributes(request.method, request.path, request.remoteAddress) }
+	switch {
+	case outcome.isAuthorized:
+		recorder.logger.Info("privileged call", buildAttributes()...)
+	case outcome.problem == nil:
+	case outcome.isPrivileged || outcome.problem.Type == document.ProblemCleartextToken:
+		recorder.unauthorized.writeLine(buildAttributes)
+	case outcome.problem.Type != document.ProblemBatchNotFound && outcome.problem.Type != document.ProblemEvidenceNotFound:
+		recorder.refused.writeLine(buildAttributes)
+	}
 }
 
 func (outcome *requestOutcome) buildAttributes(method, path, remoteAddress string) []any {

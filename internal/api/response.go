@@ -44,39 +44,35 @@ func newProblem(problemType document.ProblemType, format string, arguments ...an
 type refusalError struct {
 	*document.Problem
 	line []byte
-	// message is the whole HTTP/1.1 response.
-	message []byte
 }
 
 func newRefusal(format string, arguments ...any) *refusalError {
 	problem := newProblem(document.ProblemOverloaded, format, arguments...)
-	line := encodeLine(problem)
-	return &refusalError{problem, line, fmt.Appendf(nil, "HTTP/1.1 503 Service Unavailable\r\nCache-Control: no-store\r\nRetry-After: 1\r\n"+
-		"X-Content-Type-Options: nosniff\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n%s", document.ProblemMediaType, len(line), line)}
+	return &refusalError{problem, encodeLine(problem)}
 }
 
 func (refusal *refusalError) Unwrap() error { return refusal.Problem }
 
-// writeError sends err if it is a problem. Any other error is logged and not disclosed.
-func (server *Server) writeError(response http.ResponseWriter, err error) {
+// encodeError returns the problem that err is. Any other error is logged and not disclosed.
+func (server *Server) encodeError(err error) *refusalError {
 	if refusal, isRefusal := errors.AsType[*refusalError](err); isRefusal {
-		server.writeProblem(response, refusal.Problem, refusal.line)
-		return
+		return refusal
 	}
 	problem, isProblem := errors.AsType[*document.Problem](err)
 	if !isProblem {
 		server.config.Logger.Error("HTTP request failed", "error", err)
 		problem = newProblem(document.ProblemInternal, "the node's log has the cause")
 	}
-	server.writeProblem(response, problem, encodeLine(problem))
+	return &refusalError{problem, encodeLine(problem)}
 }
 
-func (server *Server) writeProblem(response http.ResponseWriter, problem *document.Problem, line []byte) {
-	response.(*budgetedResponse).outcome.problem = problem
+func (server *Server) writeError(response http.ResponseWriter, err error) {
+	problem := server.encodeError(err)
+	response.(*budgetedResponse).outcome.problem = problem.Problem
 	if problem.Status == http.StatusServiceUnavailable {
 		response.Header().Set("Retry-After", "1")
 	}
-	server.writeResponse(response, problem.Status, document.ProblemMediaType, line)
+	server.writeResponse(response, problem.Status, document.ProblemMediaType, problem.line)
 }
 
 func (server *Server) writeJSON(response http.ResponseWriter, body []byte) {

@@ -83,6 +83,7 @@ type Server struct {
 	mux             *http.ServeMux
 	getGenesisJSON  func() []byte
 	subscribers     requestLimit
+	broadcaster     broadcaster
 	waitingRequests requestLimit
 	stampAdmission  stampAdmission
 	scheduler       scheduler
@@ -160,9 +161,9 @@ func (server *Server) addRoutes(pattern string, handlers routes) {
 
 // addQueuedHandler gives pattern a queue of its own, so that a flood of requests delays no other route.
 func (server *Server) addQueuedHandler(pattern string, handle http.HandlerFunc) {
-	queue, recordRequest := server.newWorkQueue(), server.recorder.newRouteRecorder(pattern)
+	queue, recorder := server.newWorkQueue(), server.recorder.addRoute(pattern)
 	server.mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
-		defer recordRequest(request, &response.(*budgetedResponse).outcome, time.Now())
+		defer recorder.recordRequest(requestSummary{request.Method, request.URL.Path, request.RemoteAddr}, &response.(*budgetedResponse).outcome, time.Now())
 		queue.waitForTurn(1 + max(0, request.ContentLength)/bodySizePerCost)
 		if err := server.checkTokenTransport(request); err != nil {
 			server.writeError(response, err)
@@ -217,6 +218,10 @@ func (server *Server) ServeListeners(ctx context.Context, listeners Listeners) e
 		MaxConnections: min(public.MaxConnections/4, maxPrivateConnectionCount), WriteTimeout: public.WriteTimeout,
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		server.runBroadcasts(ctx, pipe)
+		return nil
+	})
 	servePrivate := func(listener net.Listener, scope routeScope) {
 		if listener != nil {
 			public.MaxConnections -= private.MaxConnections
@@ -234,11 +239,11 @@ func (server *Server) ServeListeners(ctx context.Context, listeners Listeners) e
 func (server *Server) serveScope(ctx context.Context, listener net.Listener, scope routeScope, limits Limits) error {
 	defer func() { _ = listener.Close() }()
 	ctx = context.WithValue(ctx, routeScopeKey{}, scope)
-	acceptQueue, inputQueue := server.newWorkQueue(), server.newWorkQueue()
-	budgeted, err := budget.NewListener(listener, budget.Config{
+	acceptQueue, inputQueue, errorLog := server.newWorkQueue(), server.newWorkQueue(), newConnectionLog(server.config.Logger)
+	budgeted, err := budget.NewListener(ctx, listener, budget.Config{
 		MaxHeapSize: limits.MaxHeapSize, MaxSocketBufferSize: limits.MaxSocketBufferSize, MaxConnections: limits.MaxConnections,
 		TLS: server.buildTLSConfig(scope), ReadTimeout: readTimeout, WriteTimeout: limits.WriteTimeout, IdleTimeout: idleTimeout,
-		FindRefusal:  server.findEarlyRefusal,
+		ServePlainRequest: server.servePlainRequest, ErrorLog: errorLog,
 		WaitToAccept: func() { acceptQueue.waitForTurn(1) },
 		WaitToParse:  func(requestCount int) { inputQueue.waitForTurn(int64(requestCount)) },
 	})
@@ -258,8 +263,7 @@ func (server *Server) serveScope(ctx context.Context, listener net.Listener, sco
 		WriteTimeout:   server.config.Limits.WriteTimeout,
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: budget.MaxHeaderSize,
-		ErrorLog:       newConnectionLog(server.config.Logger),
-		BaseContext:    func(net.Listener) context.Context { return ctx },
+		ErrorLog:       errorLog,
 		ConnContext:    budget.AttachConnection,
 		// Only ServeHTTP releases the memory of an HTTP/1 request.
 		DisableGeneralOptionsHandler: true,
@@ -275,5 +279,6 @@ func (server *Server) serveScope(ctx context.Context, listener net.Listener, sco
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
 	_ = httpServer.Shutdown(shutdownContext) // After the timeout, Close ends the remaining connections.
+	budgeted.WaitForPlainRequests(shutdownContext)
 	return nil
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/hex"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"laketon.example/laketon/internal/api/budget"
 	"laketon.example/laketon/internal/fairshare"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
@@ -24,11 +26,11 @@ const (
 	minEncodedDigestSize = 2*len(protocol.Hash{}) + 3
 	// nodeNonceSize is the size of the nonce for a time request that has none.
 	nodeNonceSize = 16
-	// maxPooledBufferSize keeps the buffers of long receipt lists out of receiptBuffers.
+	// maxPooledBufferSize keeps the buffers of long receipt lists out of responseBuffers.
 	maxPooledBufferSize = 16 << 10
 )
 
-var receiptBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var responseBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // stampAdmission enforces the limits that time and stamp requests share.
 type stampAdmission struct {
@@ -54,40 +56,11 @@ func (server *Server) addStampRoutes() {
 	server.addRoutes("/v1/stamps/roots", routes{http.MethodPost: server.admitStampRequests(server.handleRoot)})
 }
 
-// mayWait lets caller displace a waiting request only if another holds twice as many.
-// Similar callers would otherwise displace each other, and learn of those refusals late.
-func (admission *stampAdmission) mayWait(caller fairshare.Caller) bool {
-	return admission.requests.HasHeadroom(caller, 1, 0)
-}
-
-// findEarlyRefusal returns the response with which admitStampRequests would refuse a request for route, or nil.
-func (server *Server) findEarlyRefusal(caller fairshare.Caller, route []byte) []byte {
-	admission := &server.stampAdmission
-	var refusal *refusalError
-	switch {
-	case string(route) != "GET /v1/time" && string(route) != "POST /v1/stamps":
-		return nil
-	case !admission.mayWait(caller):
-		refusal = admission.requests.refusal
-	case !admission.rate.CanAdmitRequest(caller):
-		refusal = admission.rateRefusal
-	default:
-		return nil
-	}
-	server.scheduler.notifyOverload()
-	admission.refusalQueue.waitForTurn(1)
-	if route[0] == 'G' {
-		server.recorder.recordEarlyRefusal(http.MethodGet, "/v1/time", caller, refusal.Problem)
-	} else {
-		server.recorder.recordEarlyRefusal(http.MethodPost, "/v1/stamps", caller, refusal.Problem)
-	}
-	return refusal.message
-}
-
 // admittedRequest is a time or stamp request that holds a lease.
 type admittedRequest struct {
-	*http.Request
+	ctx    context.Context
 	caller fairshare.Caller
+	lease  *fairshare.Lease
 	// revoked signals that another caller has taken one of the request's leases.
 	revoked revocation
 }
@@ -102,76 +75,95 @@ func (revoked revocation) sendSignal() {
 	}
 }
 
-// admitStampRequests applies the limits before handle reads or parses anything.
-func (server *Server) admitStampRequests(handle func(http.ResponseWriter, admittedRequest) error) handler {
-	admission := &server.stampAdmission
+// admitStampRequest applies the limits before anything is read or parsed. Unless it fails, the caller releases the lease.
+func (server *Server) admitStampRequest(ctx context.Context, remoteAddress string) (admittedRequest, error) {
+	admission, request := &server.stampAdmission, admittedRequest{ctx: ctx, caller: fairshare.ParseCaller(remoteAddress)}
+	refusal := admission.requests.refusal
+	// A request that is refused for one limit takes nothing from another.
+	switch {
+	case !budget.GetConnection(ctx).HasHeadroom(0):
+		refusal = errMemoryExhausted
+	// A caller displaces a waiting request only if another holds twice as many.
+	// Similar callers would otherwise displace each other, and learn of those refusals late.
+	case !admission.requests.HasHeadroom(request.caller, 1, 0):
+	case !admission.rate.AdmitRequest(request.caller):
+		refusal = admission.rateRefusal
+	default:
+		request.revoked = make(revocation, 1)
+		if request.lease = admission.requests.TryAcquireWithCallback(request.revoked.sendSignal, request.caller, 1); request.lease != nil {
+			return request, nil
+		}
+	}
+	server.scheduler.notifyOverload()
+	return request, refusal
+}
+
+func (server *Server) admitStampRequests(handle func(http.ResponseWriter, *http.Request, admittedRequest) error) handler {
 	return func(response http.ResponseWriter, request *http.Request) error {
-		if !getConnection(response).HasHeadroom(0) {
-			server.scheduler.notifyOverload()
-			return errMemoryExhausted
+		admitted, err := server.admitStampRequest(request.Context(), request.RemoteAddr)
+		if err != nil {
+			return err
 		}
-		// A request that is refused for one limit takes nothing from another.
-		caller := fairshare.ParseCaller(request.RemoteAddr)
-		if !admission.mayWait(caller) {
-			server.scheduler.notifyOverload()
-			return admission.requests.refusal
-		}
-		if !admission.rate.AdmitRequest(caller) {
-			server.scheduler.notifyOverload()
-			return admission.rateRefusal
-		}
-		admitted := admittedRequest{request, caller, make(chan struct{}, 1)}
-		lease := admission.requests.TryAcquireWithCallback(admitted.revoked.sendSignal, caller, 1)
-		if lease == nil {
-			server.scheduler.notifyOverload()
-			return admission.requests.refusal
-		}
-		defer lease.Release()
-		return handle(response, admitted)
+		defer admitted.lease.Release()
+		return handle(response, request, admitted)
 	}
 }
 
-func (server *Server) handleTime(response http.ResponseWriter, request admittedRequest) error {
-	query, err := parseQuery(request.Request, "nonce")
+func parseTimeQuery(rawQuery string) ([]protocol.StampLeaf, error) {
+	query, err := parseRawQuery(rawQuery, "nonce")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	nonce, err := hex.DecodeString(query.Get("nonce"))
 	if !query.Has("nonce") {
 		nonce = make([]byte, nodeNonceSize)
 		_, _ = rand.Read(nonce) // It never fails.
 	} else if err != nil || len(nonce) == 0 || len(nonce) > protocol.MaxNonceSize {
-		return newProblem(document.ProblemInvalidParameter, "nonce=%.140q, expected 1 to %d bytes in hex", query.Get("nonce"), protocol.MaxNonceSize)
+		return nil, newProblem(document.ProblemInvalidParameter, "nonce=%.140q, expected 1 to %d bytes in hex", query.Get("nonce"), protocol.MaxNonceSize)
 	}
-	return server.serveReceipts(response, request, []protocol.StampLeaf{protocol.NewNonceLeaf(nonce)}, "", "\n")
+	return []protocol.StampLeaf{protocol.NewNonceLeaf(nonce)}, nil
 }
 
-func (server *Server) handleStamps(response http.ResponseWriter, request admittedRequest) error {
+func (server *Server) parseStampBody(caller fairshare.Caller, data []byte) ([]protocol.StampLeaf, error) {
+	// A refusal must not cost the parsing of a long list.
 	limit := server.stampAdmission.leaves
-	body, err := parseBody(request.Request, maxStampBodySize, func(data []byte) (*document.StampRequest, error) {
-		// A refusal must not cost the parsing of a long list.
-		if digestCount := min(len(data)/minEncodedDigestSize, document.MaxDigestCount); !limit.CanAcquire(request.caller, int64(digestCount)) {
-			return nil, limit.refusal
-		}
-		return document.ParseStampRequest(data)
-	})
+	if digestCount := min(len(data)/minEncodedDigestSize, document.MaxDigestCount); !limit.CanAcquire(caller, int64(digestCount)) {
+		return nil, limit.refusal
+	}
+	body, err := document.ParseStampRequest(data)
 	if err != nil {
-		return err
+		return nil, explainBodyError(err)
 	}
 	leaves := make([]protocol.StampLeaf, len(body.Digests))
 	for index, digest := range body.Digests {
 		leaves[index] = protocol.NewDigestLeaf(digest)
 	}
-	return server.serveReceipts(response, request, leaves, `{"type":"`+string(document.TypeReceiptList)+`","receipts":[`, "]}\n")
+	return leaves, nil
 }
 
-func (server *Server) handleRoot(response http.ResponseWriter, request admittedRequest) error {
-	body, err := parseBody(request.Request, maxRootBodySize, document.ParseRootRequest)
+func (server *Server) handleTime(response http.ResponseWriter, request *http.Request, admitted admittedRequest) error {
+	leaves, err := parseTimeQuery(request.URL.RawQuery)
+	if err != nil {
+		return err
+	}
+	return server.serveReceipts(response, admitted, leaves)
+}
+
+func (server *Server) handleStamps(response http.ResponseWriter, request *http.Request, admitted admittedRequest) error {
+	leaves, err := parseBody(request, maxStampBodySize, func(data []byte) ([]protocol.StampLeaf, error) { return server.parseStampBody(admitted.caller, data) })
+	if err != nil {
+		return err
+	}
+	return server.serveReceipts(response, admitted, leaves)
+}
+
+func (server *Server) handleRoot(response http.ResponseWriter, request *http.Request, admitted admittedRequest) error {
+	body, err := parseBody(request, maxRootBodySize, document.ParseRootRequest)
 	if err != nil {
 		return err
 	}
 	server.extendWriteDeadline(response, server.getRequestTimeout())
-	pending, err := server.waitForInclusion(request, []protocol.StampLeaf{{Kind: protocol.LeafRoot, Value: string(body.Root[:])}})
+	pending, err := server.waitForInclusion(admitted, []protocol.StampLeaf{{Kind: protocol.LeafRoot, Value: string(body.Root[:])}})
 	if err != nil {
 		return err
 	}
@@ -180,9 +172,17 @@ func (server *Server) handleRoot(response http.ResponseWriter, request admittedR
 	return nil
 }
 
-// serveReceipts waits until a header covers leaves, and sends their receipts between prefix and suffix.
-func (server *Server) serveReceipts(response http.ResponseWriter, request admittedRequest, leaves []protocol.StampLeaf, prefix, suffix string) error {
+func (server *Server) serveReceipts(response http.ResponseWriter, request admittedRequest, leaves []protocol.StampLeaf) error {
 	server.extendWriteDeadline(response, server.getRequestTimeout())
+	return server.sendReceipts(request, leaves, func(body *[]byte) error {
+		server.writeJSON(response, *body)
+		return nil
+	})
+}
+
+// sendReceipts waits until a header covers leaves. It passes the receipt of a nonce,
+// or the receipt list of digests, to sendBody, which may change but not retain it.
+func (server *Server) sendReceipts(request admittedRequest, leaves []protocol.StampLeaf, sendBody func(body *[]byte) error) error {
 	pending, err := server.waitForInclusion(request, leaves)
 	if err != nil {
 		return err
@@ -191,13 +191,17 @@ func (server *Server) serveReceipts(response http.ResponseWriter, request admitt
 	if err != nil {
 		return err
 	}
-	buffer, _ := receiptBuffers.Get().(*[]byte)
+	prefix, suffix := "", "\n"
+	if leaves[0].Kind == protocol.LeafDigest {
+		prefix, suffix = `{"type":"`+string(document.TypeReceiptList)+`","receipts":[`, "]}\n"
+	}
+	buffer, _ := responseBuffers.Get().(*[]byte)
 	body := append((*buffer)[:0], prefix...)
 	for index, leaf := range leaves {
 		if index == 1 {
 			// No leaf has a longer path than the first, so this is the only allocation.
 			size := len(body) * len(leaves)
-			if !getConnection(response).HasHeadroom(int64(size)) {
+			if !budget.GetConnection(request.ctx).HasHeadroom(int64(size)) {
 				return errMemoryExhausted
 			}
 			body = slices.Grow(body, size-len(body))
@@ -207,13 +211,12 @@ func (server *Server) serveReceipts(response http.ResponseWriter, request admitt
 		}
 		body = encoder.AppendReceipt(body, leaf, pending.BuildPath(index))
 	}
-	body = append(body, suffix...)
-	server.writeJSON(response, body)
-	if cap(body) <= maxPooledBufferSize {
-		*buffer = body
-		receiptBuffers.Put(buffer)
+	*buffer = append(body, suffix...)
+	err = sendBody(buffer)
+	if cap(*buffer) <= maxPooledBufferSize {
+		responseBuffers.Put(buffer)
 	}
-	return nil
+	return err
 }
 
 func (server *Server) getReceiptEncoder(inclusion *stamp.Inclusion) (*document.ReceiptEncoder, error) {
@@ -260,7 +263,7 @@ func (server *Server) waitForInclusion(request admittedRequest, leaves []protoco
 		return pending, explainMissingReceipt(server.config.GetStatus(), timeout)
 	case <-request.revoked:
 		err = errRevoked
-	case <-request.Context().Done():
+	case <-request.ctx.Done():
 		err = explainMissingReceipt(server.config.GetStatus(), timeout)
 	}
 	// The leaves stay in the pool until the next header if their group has another request.

@@ -44,15 +44,6 @@ func NewRateLimiter(perSecond, burst int64) *RateLimiter {
 
 // AdmitRequest reports whether caller may make a request now, and counts it if so.
 func (limiter *RateLimiter) AdmitRequest(caller Caller) bool {
-	return limiter.checkRequest(caller, true)
-}
-
-// CanAdmitRequest reports whether AdmitRequest would succeed now.
-func (limiter *RateLimiter) CanAdmitRequest(caller Caller) bool {
-	return limiter.checkRequest(caller, false)
-}
-
-func (limiter *RateLimiter) checkRequest(caller Caller, takesToken bool) bool {
 	hash := maphash.Comparable(limiter.seed, caller)
 	first, second := &limiter.usages[0][hash%counterCount], &limiter.usages[1][hash/counterCount%counterCount]
 	limiter.mutex.Lock()
@@ -64,10 +55,8 @@ func (limiter *RateLimiter) checkRequest(caller Caller, takesToken bool) bool {
 	if limiter.tokens-1 < count/2 {
 		return false
 	}
-	if takesToken {
-		limiter.tokens--
-		*first, *second = usage{max(firstCount, count+1), now}, usage{max(secondCount, count+1), now}
-	}
+	limiter.tokens--
+	*first, *second = usage{max(firstCount, count+1), now}, usage{max(secondCount, count+1), now}
 	return true
 }
 

@@ -116,7 +116,7 @@ func (s *socket) readBytes(buffer []byte) (int, error) {
 
 // readRawOutput truncates rawOutput to the bytes read. It returns false to wait for the poller.
 func (s *socket) readRawOutput(descriptor uintptr) bool {
-	byteCount, err := readNonBlocking(descriptor, s.rawOutput)
+	byteCount, err := descriptors.ReadNonBlocking(descriptor, s.rawOutput)
 	if errors.Is(err, syscall.EAGAIN) {
 		return false
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,15 +35,4 @@ func readPlatformTCPState(descriptor int) tcpState {
 		// Probes counts the unanswered probes of a zero window, and of an idle connection, which keep-alive handles.
 		isRetransmitting: info.Retransmits >= 2 || (info.Probes >= 2 && info.Notsent_bytes > 0),
 	}
-}
-
-// readNonBlocking reads from a non-blocking socket, which never sleeps and so is never interrupted.
-// Unlike the raw system call, an ordinary one would wake the runtime's monitor thread for every frame.
-func readNonBlocking(descriptor uintptr, buffer []byte) (int, error) {
-	byteCount, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, descriptor,
-		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), 0, 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(byteCount), nil
 }

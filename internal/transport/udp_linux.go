@@ -100,7 +100,7 @@ func (v *messageVector) getAddress(index int) netip.AddrPort {
 }
 
 // transferMessages makes the system call trap for the messages from startIndex to endIndex. It is raw for the reasons
-// given at descriptors.WriteNonBlocking and readNonBlocking.
+// given at descriptors.WriteNonBlocking and descriptors.ReadNonBlocking.
 func (v *messageVector) transferMessages(trap, descriptor uintptr, startIndex, endIndex int) (int, syscall.Errno) {
 	count, _, errno := unix.RawSyscall6(trap, descriptor, uintptr(unsafe.Pointer(&v.headers[startIndex])), uintptr(endIndex-startIndex), 0, 0, 0)
 	if errno != 0 {

@@ -1,20 +1,38 @@
 package budget
 
 import (
+	"math"
+	"runtime"
+	"runtime/debug"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 )
 
-func TestFrequentCollectionFollowsHeapLimit(t *testing.T) {
-	const margin = 1 << 20
-	for maxHeapSize, thresholdSize := range map[int64]int64{208 << 20: 64 << 20, 2 << 30: 960 << 20} {
-		listener := &Listener{config: Config{MaxHeapSize: maxHeapSize}}
-		listener.addSize(thresholdSize - margin)
-		assert.False(t, collector.isFrequent.Load(), maxHeapSize)
-		listener.addSize(margin)
-		assert.True(t, collector.isFrequent.Load(), maxHeapSize)
-		listener.addSize(-thresholdSize)
-		assert.False(t, collector.isFrequent.Load(), maxHeapSize)
-	}
+func TestHeapGoalStaysWithinBudgetAfterLoad(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
+	synctest.Test(t, func(t *testing.T) {
+		const maxSize = 128 << 20
+		var control collectorControl
+		control.maxSize.Store(maxSize)
+		readGoalAfter := func(liveSize int, delay time.Duration) int64 {
+			live := make([]byte, liveSize)
+			runtime.GC()
+			runtime.KeepAlive(live)
+			time.Sleep(delay)
+			return readMetrics("/gc/heap/goal:bytes")[0]
+		}
+		runtime.GC()
+		control.addSize(maxSize)
+		assert.Greater(t, readGoalAfter(maxSize/8, time.Second), int64(maxSize/2), "a light load is collected rarely")
+		assert.Greater(t, readGoalAfter(2*maxSize, time.Second), int64(2*maxSize+maxSize/8), "live memory beyond the budget leaves room for garbage")
+		control.addSize(-maxSize)
+		assert.Less(t, readGoalAfter(maxSize, time.Second), int64(maxSize*5/4), "the limit outlasts the leases")
+		assert.Less(t, readGoalAfter(maxSize, time.Minute), int64(maxSize/4))
+		assert.Equal(t, 100, readCollectionPercent())
+		assert.EqualValues(t, int64(math.MaxInt64), debug.SetMemoryLimit(-1))
+	})
 }

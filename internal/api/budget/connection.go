@@ -1,9 +1,9 @@
 package budget
 
 import (
-	"crypto/tls"
+	"container/list"
+	"context"
 	"errors"
-	"io"
 	"net"
 	"sync"
 	"time"
@@ -24,12 +24,21 @@ var errExhausted = errors.New("the memory budget of HTTP clients is exhausted")
 type Connection struct {
 	net.Conn
 	socket *socket
+	// ctx is the parent of the requests' contexts.
+	ctx context.Context
 	// ciphertext is nil without TLS.
 	ciphertext            *ciphertextReader
 	countLease, heapLease *fairshare.Lease
 	closeOnce             sync.Once
 	// output is used only by HTTP/2.
 	output coalescingWriter
+	// unreadInput was read before net/http got the connection.
+	unreadInput []byte
+	// isInReserve is set until the first request of a connection that was accepted near the connection limit.
+	isInReserve bool
+	// The mutex of the listener's idleList guards these. idleElement is nil after an eviction.
+	idleElement *list.Element
+	idleSince   time.Time
 
 	mutex sync.Mutex
 	// leasedSize is size, rounded up, or 0 once the lease is released.
@@ -49,12 +58,8 @@ type Connection struct {
 
 // Read implements [net.Conn]. It returns input only once the lease covers what that can become.
 func (c *Connection) Read(buffer []byte) (int, error) {
-	count, err := c.readUnrefused(buffer)
+	count, err := c.readUnserved(buffer)
 	if count == 0 {
-		if recordErr, isRecordErr := errors.AsType[tls.RecordHeaderError](err); isRecordErr && recordErr.Conn != nil {
-			_, _ = io.WriteString(c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
-			_ = c.socket.tcp.CloseWrite()
-		}
 		return 0, err
 	}
 	c.ciphertext.endRecord()
@@ -76,6 +81,25 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 		c.socket.listener.config.WaitToParse(requestCount)
 	}
 	return count, err
+}
+
+// readUnserved returns the next input that is for net/http.
+func (c *Connection) readUnserved(buffer []byte) (int, error) {
+	if c.unreadInput != nil {
+		count := copy(buffer, c.unreadInput)
+		if c.unreadInput = c.unreadInput[count:]; len(c.unreadInput) == 0 {
+			c.unreadInput = nil
+		}
+		return count, nil
+	}
+	c.mutex.Lock()
+	// With a smaller buffer, net/http is watching for a disconnection and may still be writing a response.
+	isBetweenRequests := c.boundary.isNext() && len(buffer) == readBufferSize
+	c.mutex.Unlock()
+	if isBetweenRequests {
+		return c.servePlainRequests(buffer)
+	}
+	return c.Conn.Read(buffer)
 }
 
 func (c *Connection) addInput(input []byte) (growth int64) {

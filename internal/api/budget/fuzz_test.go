@@ -26,18 +26,28 @@ func FuzzPlainRequestAgreesWithNetHTTP(f *testing.F) {
 		post + "Transfer-Encoding: chunked\r\n\r\n":                                   "",
 		post + "Connection: close\r\n\r\n":                                            "",
 		"GET /v1/time HTTP/1.0\r\nHost: h\r\n\r\n":                                    "",
-		post: "",
+		post:                                     "",
+		post + "Host: h\r\n\r\n":                 "",
+		post + "Authorization: Bearer t\r\n\r\n": "",
+		post + "Expect: x\r\n\r\n":               "",
+		"GET /v1/time HTTP/1.1\r\nX: a\r\n\r\n":  "",
+		"GET /v1/time?a HTTP/1.1\nContent-Length: 1 HTTP/1.1\r\nHost: h\r\n\r\n": "",
 	} {
-		require.Equal(f, expected, string(parsePlainRequest([]byte(input))), "%q", input)
+		request, isPlain := parsePlainRequest([]byte(input))
+		require.Equal(f, expected != "", isPlain, "%q", input)
+		require.True(f, !isPlain || string(request.Route) == expected, "%q", input)
 		f.Add([]byte(input))
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
-		route, reader := parsePlainRequest(input), bufio.NewReader(bytes.NewReader(input))
+		plain, isPlain := parsePlainRequest(input)
+		isPlain = isPlain && (string(plain.Route) == "GET /v1/time" || string(plain.Route) == "POST /v1/stamps")
+		reader := bufio.NewReader(bytes.NewReader(input))
 		request, err := http.ReadRequest(reader)
 		if err != nil {
+			require.False(t, isPlain, "%v", err)
 			return
 		}
-		_, bodyErr := io.ReadAll(request.Body)
+		body, bodyErr := io.ReadAll(request.Body)
 		rest, _ := io.ReadAll(reader)
 		isExact := bodyErr == nil && len(rest) == 0 && request.ContentLength >= 0
 		var boundary requestBoundary
@@ -46,7 +56,10 @@ func FuzzPlainRequestAgreesWithNetHTTP(f *testing.F) {
 		}
 		boundary.endRequest(request.ContentLength)
 		require.Equal(t, isExact, boundary.isNext())
-		require.True(t, route == nil || isExact && !request.Close)
+		if isPlain {
+			require.True(t, isExact && !request.Close)
+			require.Equal(t, []string{request.Method + " " + request.URL.Path, request.URL.RawQuery, string(body)}, []string{string(plain.Route), string(plain.Query), string(plain.Body)})
+		}
 	})
 }
 

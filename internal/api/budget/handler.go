@@ -9,11 +9,9 @@ import (
 
 type connectionKey struct{}
 
-// AttachConnection is the http.Server.ConnContext of a server on a [Listener].
-func AttachConnection(ctx context.Context, connection net.Conn) context.Context {
-	ctx, cancel := context.WithCancel(ctx)
-	connection.(*Connection).socket.cancelRequests.Store(&cancel)
-	return context.WithValue(ctx, connectionKey{}, connection)
+// AttachConnection is the http.Server.ConnContext of a server on a [Listener]. Its result derives from the context of [NewListener].
+func AttachConnection(_ context.Context, connection net.Conn) context.Context {
+	return connection.(*Connection).ctx
 }
 
 // GetConnection returns the connection of a request's ctx. For a request that

@@ -6,6 +6,8 @@ import "bytes"
 // TestLeasesCoverLiveMemory compares them with the runtime's figures.
 const (
 	connectionSize = 19 << 10
+	// plainConnectionSize replaces it until net/http gets the connection, and includes a plain request.
+	plainConnectionSize = 15 << 10
 	// tlsSize and http2Size are in addition to connectionSize.
 	tlsSize   = 16 << 10
 	http2Size = 80 << 10
@@ -18,6 +20,8 @@ const (
 	inputFactor = 3
 	// headerFieldSize is that of one entry of an http.Header, without its text.
 	headerFieldSize = 128
+	// headerLineSize is that of an HTTP/1 field, whose map can be much larger. net/textproto assumes the same.
+	headerLineSize = 200
 	// maxHeaderBlockSize is that of the largest header list that HTTP/2 decodes.
 	maxHeaderBlockSize = 48 << 10
 
@@ -27,6 +31,8 @@ const (
 	freeOutputSize = 2 << 10
 	// readBufferSize is that of the buffer in which net/http holds HTTP/1 input.
 	readBufferSize = 4 << 10
+	// plainBufferSize is that of the input buffer until net/http gets the connection.
+	plainBufferSize = 1 << 10
 	// outputBufferSize is that of a coalescingWriter. It fills one TLS record.
 	outputBufferSize = 16 << 10
 )
@@ -45,5 +51,5 @@ func roundSize(size int64) int64 { return (size + leaseUnitSize - 1) / leaseUnit
 
 // computeParsedSize bounds what net/http and a handler build from HTTP/1 input, in which each line may be a header field.
 func computeParsedSize(input []byte) int64 {
-	return int64(inputFactor*len(input) + headerFieldSize*bytes.Count(input, []byte{'\n'}))
+	return int64(inputFactor*len(input) + headerLineSize*bytes.Count(input, []byte{'\n'}))
 }

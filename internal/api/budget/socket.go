@@ -5,7 +5,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,12 +26,13 @@ const (
 
 // socket is a TCP connection that accounts for its buffers in the kernel.
 type socket struct {
-	net.Conn
-	tcp      *net.TCPConn
-	listener *Listener
-	caller   fairshare.Caller
+	*descriptors.RawConnection
+	tcp           *net.TCPConn
+	listener      *Listener
+	caller        fairshare.Caller
+	remoteAddress string
 	// cancelRequests is needed because net/http stops watching a socket once it has input for a further request.
-	cancelRequests atomic.Pointer[context.CancelFunc]
+	cancelRequests context.CancelFunc
 
 	// writeMutex is held throughout Write.
 	writeMutex sync.Mutex
@@ -40,6 +40,9 @@ type socket struct {
 	sendQueueSize int64
 	// sendLease is nil unless sendQueueSize has lately exceeded freeSendQueueSize.
 	sendLease *fairshare.Lease
+	// While isNonBlocking is set, Write appends to remainder what the kernel does not take at once.
+	isNonBlocking bool
+	remainder     []byte
 
 	receiveMutex sync.Mutex
 	receiveLease *fairshare.Lease
@@ -61,15 +64,30 @@ func (s *socket) enlargeReceiveBuffer() {
 	if s.receiveLease = s.acquireLease(buffers, largeReceiveBufferSize); s.receiveLease == nil {
 		return
 	}
-	if controlSocket(s.tcp, func(descriptor int) error { return setReceiveBufferSize(descriptor, largeReceiveBufferSize) }) != nil {
+	if s.ControlSocket(func(descriptor int) error { return setReceiveBufferSize(descriptor, largeReceiveBufferSize) }) != nil {
 		s.receiveLease.Release() // The socket is closed.
 	}
 }
 
 // Write implements [net.Conn].
-func (s *socket) Write(output []byte) (writtenSize int, err error) {
+func (s *socket) Write(output []byte) (int, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	if s.isNonBlocking {
+		s.writeOrRetainLocked(output)
+		return len(output), nil
+	}
+	if s.remainder != nil {
+		size, err := s.writeLocked(s.remainder)
+		if s.remainder = s.remainder[size:]; err != nil {
+			return 0, err
+		}
+		s.remainder = nil
+	}
+	return s.writeLocked(output)
+}
+
+func (s *socket) writeLocked(output []byte) (writtenSize int, err error) {
 	for writtenSize < len(output) && err == nil {
 		part := output[writtenSize:]
 		if !s.reserveSendQueue(int64(len(part))) {
@@ -80,7 +98,7 @@ func (s *socket) Write(output []byte) (writtenSize int, err error) {
 			s.sendQueueSize = int64(len(part))
 		}
 		var size int
-		size, err = s.tcp.Write(part)
+		size, err = s.RawConnection.Write(part)
 		writtenSize += size
 	}
 	return writtenSize, err
@@ -138,7 +156,7 @@ func (s *socket) waitUntilDrained() bool {
 
 // readSendQueueSize returns 0 for a socket that has failed.
 func (s *socket) readSendQueueSize() (size int64) {
-	_ = controlSocket(s.tcp, func(descriptor int) (err error) {
+	_ = s.ControlSocket(func(descriptor int) (err error) {
 		size, err = readUnacknowledgedSize(descriptor)
 		return err
 	})
@@ -166,9 +184,7 @@ func (s *socket) resetSocket() {
 		_ = s.tcp.SetLinger(0)
 	}
 	_ = s.tcp.Close()
-	if cancel := s.cancelRequests.Load(); cancel != nil {
-		(*cancel)()
-	}
+	s.cancelRequests()
 }
 
 func controlSocket(socket syscall.Conn, control func(descriptor int) error) error {

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/protocol/document"
@@ -93,6 +94,7 @@ func (m *member) openConnection(ctx context.Context, keepAlive net.KeepAliveConf
 		m.releaseLimits()
 		return nil, err
 	}
+	socket = descriptors.NewRawConnection(socket.(*net.TCPConn))
 	c := &connection{Conn: socket, reader: bufio.NewReader(socket)}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -16,3 +16,14 @@ func WriteNonBlocking(descriptor uintptr, data []byte) int {
 	}
 	return int(byteCount)
 }
+
+// ReadNonBlocking reads from a non-blocking socket, which never sleeps and so is never interrupted.
+// Unlike the raw system call, an ordinary one would wake the runtime's monitor thread for every message.
+func ReadNonBlocking(descriptor uintptr, buffer []byte) (int, error) {
+	byteCount, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, descriptor,
+		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), 0, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(byteCount), nil
+}

@@ -2,7 +2,10 @@
 
 package descriptors
 
-import "syscall"
+import (
+	"errors"
+	"syscall"
+)
 
 // WriteNonBlocking returns the number of bytes of data that the non-blocking socket accepted, which is 0 on error.
 func WriteNonBlocking(descriptor uintptr, data []byte) int {
@@ -11,4 +14,13 @@ func WriteNonBlocking(descriptor uintptr, data []byte) int {
 		return 0
 	}
 	return byteCount
+}
+
+// ReadNonBlocking reads from a non-blocking socket.
+func ReadNonBlocking(descriptor uintptr, buffer []byte) (int, error) {
+	for {
+		if byteCount, err := syscall.Read(int(descriptor), buffer); !errors.Is(err, syscall.EINTR) {
+			return byteCount, err
+		}
+	}
 }

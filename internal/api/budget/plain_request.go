@@ -2,13 +2,10 @@ package budget
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
-	"time"
+	"strings"
 )
-
-// An overloaded server mostly refuses, and most of the cost of an HTTP/1 refusal is net/http: its
-// allocations, and a goroutine for each request. So a connection refuses by itself a request
-// that arrives alone, whole and in the plainest form. Everything else goes to net/http.
 
 const headEnd = "\r\n\r\n"
 
@@ -45,57 +42,53 @@ func (boundary *requestBoundary) endRequest(contentLength int64) {
 	}
 }
 
-// parsePlainRequest returns the method and path, such as "GET /v1/time", if input is exactly
-// one HTTP/1.1 request after which the connection stays open. Otherwise it returns nil.
-func parsePlainRequest(input []byte) (route []byte) {
+// PlainRequest is an HTTP/1.1 request without credentials, and without a header that changes its framing or its
+// connection. Its slices are valid until the call of Config.ServePlainRequest returns.
+type PlainRequest struct {
+	// Route is the method and the undecoded path, such as "GET /v1/time".
+	Route, Query, Body []byte
+	// IsLast means that the connection is part of the reserve for refusals, and is closed after the response.
+	IsLast bool
+}
+
+// parsePlainRequest reports whether input is exactly one plain request. The caller validates Route.
+func parsePlainRequest(input []byte) (request PlainRequest, isPlain bool) {
 	head, body, isComplete := bytes.Cut(input, []byte(headEnd))
 	requestLine, fields, _ := bytes.Cut(head, []byte("\r\n"))
-	route, isHTTP11 := bytes.CutSuffix(requestLine, []byte(" HTTP/1.1"))
-	if !isComplete || !isHTTP11 || bytes.Count(head, []byte("\n")) != bytes.Count(head, []byte("\r\n")) {
-		return nil
+	target, isHTTP11 := bytes.CutSuffix(requestLine, []byte(" HTTP/1.1"))
+	route, query, _ := bytes.Cut(target, []byte("?"))
+	if !isComplete || !isHTTP11 || !isAlphanumericOr(query, "=") {
+		return request, false
 	}
-	isBodyDeclared := len(body) == 0
+	hostCount, isBodyDeclared := 0, len(body) == 0
 	for field := range bytes.SplitSeq(fields, []byte("\r\n")) {
 		name, value, hasColon := bytes.Cut(field, []byte(":"))
 		isNamed := func(expected string) bool { return bytes.EqualFold(name, []byte(expected)) }
+		isPlain = hasColon && len(name) > 0 && isAlphanumericOr(name, "-") && !slices.ContainsFunc(value, func(b byte) bool { return b < ' ' || b > '~' })
 		switch value = bytes.TrimLeft(value, " "); {
-		case !hasColon || bytes.ContainsAny(name, " \t") || isNamed("Transfer-Encoding"):
-			return nil
-		case isNamed("Connection") && !bytes.EqualFold(value, []byte("keep-alive")):
-			return nil
+		case !isPlain || isNamed("Transfer-Encoding") || isNamed("Expect") || isNamed("Authorization"):
+			isPlain = false
+		case isNamed("Connection"):
+			isPlain = bytes.EqualFold(value, []byte("keep-alive"))
 		case isNamed("Content-Length"):
-			if isBodyDeclared = string(value) == strconv.Itoa(len(body)); !isBodyDeclared {
-				return nil
-			}
+			isPlain, isBodyDeclared = string(value) == strconv.Itoa(len(body)), true
+		case isNamed("Host"):
+			isPlain, hostCount = isAlphanumericOr(value, ".:-_[]"), hostCount+1
+		}
+		if !isPlain {
+			return request, false
 		}
 	}
-	if !isBodyDeclared {
-		return nil
-	}
-	route, _, _ = bytes.Cut(route, []byte("?"))
-	return route
+	return PlainRequest{Route: route, Query: query, Body: body}, isBodyDeclared && hostCount == 1
 }
 
-// readUnrefused reads until it has input that it has not answered by itself.
-func (c *Connection) readUnrefused(buffer []byte) (int, error) {
-	c.mutex.Lock()
-	// With a smaller buffer, net/http is watching for a disconnection and may still be writing a response.
-	mayRefuse := c.boundary.isNext() && len(buffer) == readBufferSize
-	c.mutex.Unlock()
-	for config := &c.socket.listener.config; ; {
-		count, err := c.Conn.Read(buffer)
-		if err != nil || !mayRefuse {
-			return count, err
-		}
-		refusal := config.FindRefusal(c.socket.caller, parsePlainRequest(buffer[:count]))
-		if refusal == nil {
-			return count, nil
-		}
-		c.ciphertext.endRecord()
-		now := time.Now()
-		_, _ = c.SetReadDeadline(now.Add(config.IdleTimeout)), c.SetWriteDeadline(now.Add(config.WriteTimeout))
-		if _, err := c.Conn.Write(refusal); err != nil {
-			return 0, err
+// isAlphanumericOr reports whether each byte of text is an ASCII letter, a digit or part of punctuation.
+func isAlphanumericOr(text []byte, punctuation string) bool {
+	for _, b := range text {
+		isAlphanumeric := 'a' <= b && b <= 'z' || '0' <= b && b <= '9' || 'A' <= b && b <= 'Z'
+		if !isAlphanumeric && strings.IndexByte(punctuation, b) < 0 {
+			return false
 		}
 	}
+	return true
 }
