@@ -102,6 +102,7 @@ func (server *Server) handleHandovers(response http.ResponseWriter, request *htt
 // NewStatusOnlyServer returns the server of a node that waits to become a member. It needs only config.Trust and config.GetStatus.
 func NewStatusOnlyServer(config Config) *Server {
 	server := NewServer(config)
+	server.isStatusOnly = true
 	allRoutes := server.mux
 	server.mux = http.NewServeMux()
 	server.mux.Handle("/v1/status", allRoutes)

@@ -22,7 +22,7 @@ func (server *Server) servePlainRequest(ctx context.Context, request budget.Plai
 	connection := budget.GetConnection(ctx)
 	summary := requestSummary{remoteAddress: connection.GetRemoteAddress()}
 	switch {
-	case getRouteScope(ctx).omitsPublic:
+	case server.isStatusOnly || getRouteScope(ctx).omitsPublic:
 		return false
 	case string(request.Route) == "GET "+timePath && len(request.Body) == 0:
 		summary.method, summary.path = http.MethodGet, timePath

@@ -17,6 +17,7 @@ import (
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/stamp"
 )
 
@@ -88,6 +89,11 @@ func TestPlainResponseEqualsThatOfHandler(t *testing.T) {
 		}
 		require.True(t, isServed(connection))
 	}
+}
+
+func TestStatusOnlyServerRefusesPlainRequest(t *testing.T) {
+	server := api.NewStatusOnlyServer(api.Config{Trust: network.Trust, GetStatus: func() api.NodeStatus { return api.NodeStatus{State: document.StateRecovering} }})
+	require.Equal(t, "503 not-voting", sendRequest(t, http.MethodGet, "http://"+serveUntilCleanup(t, server)+"/v1/time", nil))
 }
 
 func TestShutdownAnswersWaitingPlainRequest(t *testing.T) {

@@ -88,6 +88,8 @@ type Server struct {
 	stampAdmission  stampAdmission
 	scheduler       scheduler
 	recorder        requestRecorder
+	// isStatusOnly means that there is neither a feed nor a stamp pool.
+	isStatusOnly bool
 }
 
 // NewServer returns a server for config. It starts no goroutine.
@@ -219,7 +221,9 @@ func (server *Server) ServeListeners(ctx context.Context, listeners Listeners) e
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		server.runBroadcasts(ctx, pipe)
+		if !server.isStatusOnly {
+			server.runBroadcasts(ctx, pipe)
+		}
 		return nil
 	})
 	servePrivate := func(listener net.Listener, scope routeScope) {
