@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
 	"log"
 	"log/slog"
 	"net/http"
@@ -10,6 +11,14 @@ import (
 
 	"laketon.example/laketon/internal/protocol/document"
 )
+
+// NewTLSConfig returns a value for Config.TLS that calls getCertificate for each handshake.
+func NewTLSConfig(getCertificate func() *tls.Certificate) *tls.Config {
+	return &tls.Config{
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate(), nil },
+		NextProtos:     []string{"h2", "http/1.1"},
+	}
+}
 
 // checkTokenTransport refuses credentials that crossed a network in clear text,
 // whether or not they are valid.

@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -14,10 +15,12 @@ import (
 	"os/signal"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/observer"
@@ -53,7 +56,7 @@ func newObserveCommand() *cobra.Command {
 		Use:   "observe --genesis FILE --dir DIR --listen HOST:PORT --node URL...",
 		Short: "Follow the network without keys, and serve the public API",
 		Long: `Observe follows members or other observers, verifies all that they send, keeps the whole history in --dir, and serves
-the public API from it. One honest source suffices. It stops on SIGINT or SIGTERM.`,
+the public API from it. One honest source suffices. It stops on SIGINT or SIGTERM. SIGHUP reloads its TLS certificate.`,
 		Example: "  laketon observe --genesis genesis.json --dir history --listen 127.0.0.1:8001 --node https://acme.example:7001 --node https://birch.example:7001",
 	}
 	sources, flags := addSourceFlags(command), command.Flags()
@@ -77,25 +80,41 @@ the public API from it. One honest source suffices. It stops on SIGINT or SIGTER
 		if err != nil {
 			return err
 		}
+		reloadRequests := make(chan os.Signal, 1)
+		signal.Notify(reloadRequests, syscall.SIGHUP)
+		logger, closeLog := openServiceLog(command, slog.LevelInfo, logsJSON)
+		defer closeLog()
 		var tlsConfig *tls.Config
 		if *certificateFile != "" {
-			certificate, err := config.LoadKeyPair("--tls-certificate-file", *certificateFile, "--tls-key-file", *keyFile)
-			if err != nil {
+			if tlsConfig, err = watchKeyPair(command.Context(), *certificateFile, *keyFile, reloadRequests, logger); err != nil {
 				return err
 			}
-			tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}
 		}
 		listener, err := net.Listen("tcp", *address)
 		if err != nil {
 			return fmt.Errorf("--listen: %w", err)
 		}
-		signal.Ignore(syscall.SIGHUP)
-		logger, closeLog := openServiceLog(command, slog.LevelInfo, logsJSON)
-		defer closeLog()
 		configuration.Logger = logger
 		return observer.Run(command.Context(), configuration, listener, tlsConfig)
 	}
 	return command
+}
+
+// watchKeyPair returns a configuration with the last valid content of the files, which it reloads until ctx ends.
+func watchKeyPair(ctx context.Context, certificateFile, keyFile string, reloadRequests <-chan os.Signal, logger *slog.Logger) (*tls.Config, error) {
+	var current atomic.Pointer[tls.Certificate]
+	loadFiles := func() error {
+		certificate, err := config.LoadKeyPair("--tls-certificate-file", certificateFile, "--tls-key-file", keyFile)
+		if err == nil {
+			current.Store(&certificate)
+		}
+		return err
+	}
+	if err := loadFiles(); err != nil {
+		return nil, err
+	}
+	go config.RunCredentialReloads(ctx, reloadRequests, logger, loadFiles)
+	return api.NewTLSConfig(current.Load), nil
 }
 
 func newImportCommand() *cobra.Command {

@@ -54,9 +54,20 @@ The state is the node's own report and carries no signature. The exit status is 
 		if status.Reason != "" {
 			state += fmt.Sprintf(" (%q)", status.Reason)
 		}
+		isObserver, readyState := status.Member == document.NoMember, document.StateVoting
+		if isObserver {
+			readyState = document.StateFollowing
+		}
 		var refusal error
 		if !status.State.IsReady() {
-			refusal = MarkRefusal(fmt.Errorf("state=%s, expected voting", state))
+			refusal = MarkRefusal(fmt.Errorf("state=%s, expected %s", state, readyState))
+		}
+		if isObserver {
+			return cmp.Or(output.PrintResult(result, `member        none: this is an observer
+state         %s
+round         %d
+batch         %d
+verified      %s`, state, status.Round, status.Batch, latest), refusal)
 		}
 		return cmp.Or(output.PrintResult(result, `member        %d
 state         %s

@@ -8,14 +8,10 @@ import (
 	"log/slog"
 	"os"
 	"sync/atomic"
-	"time"
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/config"
 )
-
-// credentialReloadInterval serves files that are renewed without a signal, such as mounted secrets.
-const credentialReloadInterval = time.Minute
 
 // credentials holds the API's tokens, client authorities and TLS certificate, and reads their files again while the node runs.
 type credentials struct {
@@ -60,28 +56,9 @@ func (c *credentials) buildTLSConfig() *tls.Config {
 	if c.config.APICertificateFile == "" {
 		return nil
 	}
-	return &tls.Config{
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil },
-		NextProtos:     []string{"h2", "http/1.1"},
-	}
+	return api.NewTLSConfig(c.certificate.Load)
 }
 
 func (c *credentials) runReloads(ctx context.Context, requests <-chan os.Signal, logger *slog.Logger) {
-	for isFailing := false; ; {
-		isRequested := false
-		select {
-		case <-ctx.Done():
-			return
-		case <-requests:
-			isRequested = true
-		case <-time.After(credentialReloadInterval):
-		}
-		err := c.loadFiles()
-		if err != nil && (isRequested || !isFailing) {
-			logger.Error("could not reload a credential; its previous value stays in use", "error", err)
-		} else if err == nil && (isRequested || isFailing) {
-			logger.Info("credentials reloaded")
-		}
-		isFailing = err != nil
-	}
+	config.RunCredentialReloads(ctx, requests, logger, c.loadFiles)
 }

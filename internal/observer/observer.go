@@ -27,8 +27,6 @@ import (
 const (
 	// maxLagPeriodCount is how far a source, or the latest certificate, may be behind before it is reported.
 	maxLagPeriodCount = 4
-	// noMember is the member and the coordinator in an observer's status.
-	noMember = ^protocol.MemberID(0)
 
 	reasonFork                = "fork"
 	reasonNoRecentCertificate = "no_recent_certificate"
@@ -119,7 +117,7 @@ func computeLimits(sourceCount int) api.Limits {
 
 // getStatus judges the latest certificate by the local clock, because a source can deliver old ones at the normal rate.
 func (s *store) getStatus() api.NodeStatus {
-	status := api.NodeStatus{State: document.StateFollowing, Member: noMember, Coordinator: noMember}
+	status := api.NodeStatus{State: document.StateFollowing, Member: document.NoMember, Coordinator: document.NoMember}
 	latest, parameters := s.latest.Load(), s.getParameters()
 	if latest != nil {
 		status.Batch, status.Round = latest.Header.Batch, latest.VoteRound+1

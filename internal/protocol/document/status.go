@@ -18,6 +18,9 @@ const (
 	StateHalted State = "halted"
 )
 
+// NoMember is the member and the coordinator in an observer's status.
+const NoMember = ^protocol.MemberID(0)
+
 // IsReady reports whether state is that of a healthy member or observer.
 func (state State) IsReady() bool { return state == StateVoting || state == StateFollowing }
 
