@@ -8,6 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/hosttuning"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // clock reads the two clocks of a node. It is safe for concurrent use.
@@ -27,6 +29,17 @@ func (c *clock) readMonotonic() time.Duration { return c.readBootClock() - c.ori
 
 func (c *clock) readInstant() consensus.Instant {
 	return consensus.Instant{Monotonic: c.readMonotonic(), UnixNanos: c.readWallClock().UnixNano()}
+}
+
+// computeRoundDelay applies [hosttuning.ComputeRoundDelay] to the slot that contains now.
+func computeRoundDelay(trust *protocol.TrustStore, now consensus.Instant, commitAge time.Duration) time.Duration {
+	period := getPeriod(trust)
+	// A longer period leaves room for the work anyway.
+	if period > time.Second {
+		return 0
+	}
+	slotAge := time.Duration(now.GetUnixMillis()-trust.GetLatestVerifier().ComputeSlotStart(now.GetUnixMillis())) * time.Millisecond
+	return hosttuning.ComputeRoundDelay(period, slotAge, commitAge)
 }
 
 func readBootClock() time.Duration {

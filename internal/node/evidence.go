@@ -227,10 +227,8 @@ func (service *evidenceService) runMachine(ctx context.Context) {
 func (service *evidenceService) advanceMachine() time.Duration {
 	service.inbox.passInput(service.machine, service.clock)
 	now := service.clock.readInstant()
-	// A longer period leaves room for the work anyway.
-	if period := getPeriod(service.trust); period <= time.Second && hosttuning.IsSharedHost() {
-		slotAge := time.Duration(now.GetUnixMillis()-service.trust.GetLatestVerifier().ComputeSlotStart(now.GetUnixMillis())) * time.Millisecond
-		service.machine.PauseJobs(now.Monotonic + hosttuning.ComputeRoundDelay(period, slotAge, now.Monotonic-service.committedAt))
+	if hosttuning.IsSharedHost() {
+		service.machine.PauseJobs(now.Monotonic + computeRoundDelay(service.trust, now, now.Monotonic-service.committedAt))
 	}
 	output := service.machine.AdvanceState(now.Monotonic)
 	service.writer.queueRecords(output.Records)

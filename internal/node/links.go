@@ -136,6 +136,7 @@ func (n *node) openMesh() (transport.Network, error) {
 
 		MonitorTicks:      n.services.monitorTicker.GetTicks(),
 		RedialsPerSecond:  redialRate,
+		GetDialDelay:      n.computeDialDelay,
 		NeedsAllLinks:     n.links.isCollecting.Load,
 		MaxAnonymousCount: n.descriptors.AnonymousCount,
 	})
@@ -143,6 +144,16 @@ func (n *node) openMesh() (transport.Network, error) {
 		return nil, errors.Join(err, listener.Close())
 	}
 	return mesh, nil
+}
+
+// computeDialDelay keeps the handshakes on a shared host between its rounds. While 68 of 300 members restarted
+// every 5 s, the share served under honest coordinators rose from 94% to over 99% (journal/one-host-faults.md).
+func (n *node) computeDialDelay() time.Duration {
+	snapshot := n.feed.GetSnapshot()
+	if snapshot.Latest == nil {
+		return 0
+	}
+	return computeRoundDelay(n.trust, n.clock.readInstant(), time.Since(snapshot.AdvancedAt))
 }
 
 // SendMessage may be called from any task. Once the network is open, it never blocks.

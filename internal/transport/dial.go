@@ -56,14 +56,16 @@ type dialPacer struct {
 	queue    *semaphore.Weighted
 	redials  *rate.Limiter
 	isLifted func() bool
+	getDelay func() time.Duration
 }
 
-func newDialPacer(redialsPerSecond int, isLifted func() bool) *dialPacer {
-	if redialsPerSecond <= 0 {
+func newDialPacer(config *Config) *dialPacer {
+	if config.RedialsPerSecond <= 0 {
 		return nil
 	}
 	return &dialPacer{
-		semaphore.NewWeighted(maxConcurrentDials), semaphore.NewWeighted(1), rate.NewLimiter(rate.Limit(redialsPerSecond), maxConcurrentDials), isLifted,
+		semaphore.NewWeighted(maxConcurrentDials), semaphore.NewWeighted(1), rate.NewLimiter(rate.Limit(config.RedialsPerSecond), maxConcurrentDials),
+		config.NeedsAllLinks, config.GetDialDelay,
 	}
 }
 
@@ -78,12 +80,14 @@ func (pacer *dialPacer) waitForTurn(ctx context.Context, previousErr error) (tim
 	case previousErr != nil:
 		if !pacer.redials.Allow() && pacer.queue.Acquire(ctx, 1) == nil {
 			defer pacer.queue.Release(1)
-			if pacer.isLifted == nil || !pacer.isLifted() {
+			if pacer.isInForce() {
 				_ = pacer.redials.Wait(ctx) // The caller checks ctx.
 			}
 			timeout = pacedDialTimeout
 		}
+		pacer.waitOutDelays(ctx)
 	case pacer.permits.Acquire(ctx, 1) == nil:
+		pacer.waitOutDelays(ctx)
 		releaseOnce := sync.OnceFunc(func() { pacer.permits.Release(1) })
 		timer := time.AfterFunc(maxDialPermitDuration, releaseOnce)
 		release = func() {
@@ -92,6 +96,16 @@ func (pacer *dialPacer) waitForTurn(ctx context.Context, previousErr error) (tim
 		}
 	}
 	return timeout, release
+}
+
+func (pacer *dialPacer) isInForce() bool { return pacer.isLifted == nil || !pacer.isLifted() }
+
+func (pacer *dialPacer) waitOutDelays(ctx context.Context) {
+	for pacer.getDelay != nil && pacer.isInForce() {
+		if delay := pacer.getDelay(); delay == 0 || !channels.WaitForDelay(ctx, delay) {
+			return
+		}
+	}
 }
 
 func isLocalRefusal(err error) bool {

@@ -111,9 +111,25 @@ func TestPaceRedialsOnSharedHost(t *testing.T) {
 	})
 }
 
+func TestDialOnlyBetweenRoundsOnSharedHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const period, roundDuration = 500 * time.Millisecond, 200 * time.Millisecond
+		startTime, config := time.Now(), Config{Dial: dialUnreachable, RedialsPerSecond: 20}
+		config.GetDialDelay = func() time.Duration { return max(0, roundDuration-time.Since(startTime)%period) }
+		dialTimes := startDialRecorder(t, 100, config).collectDialTimes(t, time.Minute)
+		for index := range PeerID(100) {
+			require.Greater(t, len(dialTimes[1+index]), 10)
+			for _, dialTime := range dialTimes[1+index] {
+				require.GreaterOrEqual(t, dialTime%period, roundDuration)
+			}
+		}
+	})
+}
+
 func TestDoNotPaceNodeThatNeedsAllLinks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config := Config{Dial: dialUnreachable, RedialsPerSecond: 1, NeedsAllLinks: func() bool { return true }}
+		config.GetDialDelay = func() time.Duration { return time.Hour }
 		dialTimes := startDialRecorder(t, 150, config).collectDialTimes(t, time.Minute)
 		for index := range PeerID(150) {
 			require.Greater(t, len(dialTimes[1+index]), 40)

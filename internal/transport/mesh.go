@@ -96,7 +96,7 @@ func NewMesh(config Config) (*Mesh, error) {
 	m := &Mesh{
 		config:      config,
 		instanceID:  rand.Uint64(),
-		dialPacer:   newDialPacer(config.RedialsPerSecond, config.NeedsAllLinks),
+		dialPacer:   newDialPacer(&config),
 		reassembler: newReassembler(maxReassemblySize),
 		queries:     newQueryServer(config.NetworkID, config.AnswerQuery),
 		warnings:    rate.Sometimes{Interval: warningInterval},

@@ -155,7 +155,9 @@ type Config struct {
 	// RedialsPerSecond, if positive, limits the repeated connection attempts to all peers together. It delays a heal, so
 	// set it only if many nodes share a host, whose cores their handshakes would saturate. See journal/peer-links.md.
 	RedialsPerSecond int
-	// NeedsAllLinks, if set, lifts that limit while it returns true. It is called concurrently.
+	// GetDialDelay, if set beside RedialsPerSecond, postpones each attempt until it returns 0. It is called concurrently.
+	GetDialDelay func() time.Duration
+	// NeedsAllLinks, if set, lifts both while it returns true. It is called concurrently.
 	NeedsAllLinks func() bool
 	// MonitorTicks, if set, replaces the timer of the link monitor. The caller signals it at a mean interval of MonitorInterval.
 	MonitorTicks <-chan struct{}
