@@ -41,8 +41,7 @@ func runShell(t *testing.T, directory, script string) string {
 
 func TestDocumentedClientCommandsSucceed(t *testing.T) {
 	t.Parallel()
-	parameters := nodetest.GetParameters()
-	parameters.PeriodMillis, parameters.SealLag = 500, 8
+	parameters := nodetest.GetSealingParameters()
 	cluster, directory := nodetest.StartCluster(t, 4, parameters), t.TempDir()
 	led := cluster.WaitForProgress(0, 2)
 	leader := cluster.Members[led.Leader]

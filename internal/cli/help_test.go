@@ -49,8 +49,8 @@ func (o *helpOperator) runLines(lines ...string) string {
 
 func TestHelpExamplesSucceed(t *testing.T) {
 	t.Parallel()
-	parameters := nodetest.GetParameters()
-	parameters.PeriodMillis, parameters.SealLag, parameters.EpochLength = 500, protocol.MaxSealLag, protocol.MaxSealLag
+	parameters := nodetest.GetSealingParameters()
+	parameters.EpochLength = protocol.MaxSealLag
 	o := &helpOperator{startClusterWithConviction(t, 3, parameters), map[string]string{}}
 	o.collectExamples(NewRootCommand())
 	// These need fixed ports, a token or a terminal, so .ci/steps/lab-examples and .ci/steps/keys run them.

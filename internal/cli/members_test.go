@@ -148,7 +148,12 @@ func TestReplaceMemberAndVerifyAcrossHandovers(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(o.runCommand(0, "members", "list", "--json", "--node", o.Members[4].APIURL)), &list))
 	require.EqualValues(t, 120, list.Parameters.PeriodMillis)
 	require.Equal(t, document.MemberAddress{Member: 4, Address: o.Members[4].Config.AdvertisedAddress}, list.Report.Addresses[3])
-	require.Contains(t, o.runCommand(0, "status", "--node", o.Members[1].APIURL), "leads batch")
+	// The exit status is 1 for as long as a round is late.
+	o.WaitForStatus(1, func(*document.Status) bool {
+		output, exitStatus := runLaketon(t, "status", "--genesis", o.GenesisFile, "--node", o.Members[1].APIURL)
+		require.Contains(t, output, "leads batch")
+		return exitStatus == exitSuccess
+	})
 	certificate := saveResponse(t, o.Members[0].APIURL+"/v1/batches/latest")
 	require.Contains(t, o.runCommand(1, "verify", certificate), "needs a later handover")
 	require.Contains(t, o.runCommand(0, "verify", "--handovers", o.saveHandovers(4), certificate), "valid certificate")

@@ -27,9 +27,8 @@ type oldCluster struct {
 	client    *client.Client
 }
 
-func startOldCluster(t *testing.T) *oldCluster {
-	parameters, nodesDirectory := nodetest.GetParameters(), t.TempDir()
-	parameters.SealLag = protocol.MaxSealLag
+func startOldCluster(t *testing.T, parameters protocol.Parameters) *oldCluster {
+	nodesDirectory := t.TempDir()
 	require.NoError(t, aged.CreateDirectory(t.Context(), nodesDirectory, aged.Options{MemberCount: 4, Parameters: parameters, HandoverCount: 6, BatchCount: 120, SignedBatchCount: 120}))
 	manifest, err := devnet.BuildManifest(nodesDirectory, "laketon", "run")
 	require.NoError(t, err)
@@ -106,7 +105,7 @@ func (c *oldCluster) sealNextBatch() uint64 {
 
 func TestDocumentedStandingOutOfLottery(t *testing.T) {
 	t.Parallel()
-	c := startOldCluster(t)
+	c := startOldCluster(t, nodetest.GetParameters())
 	examples := c.listExamples("Standing out of the lottery")
 	standOut, takePart := examples[0], examples[1]
 	require.Contains(t, c.runScript(0, "TOKEN_FILE=%q; ! %s", c.Manifest.Members[1].TokenFile, standOut), "unauthorized")
@@ -140,7 +139,7 @@ func TestDocumentedStandingOutOfLottery(t *testing.T) {
 
 func TestDocumentedPlannedStopRecordsLastSeal(t *testing.T) {
 	t.Parallel()
-	c := startOldCluster(t)
+	c := startOldCluster(t, nodetest.GetSealingParameters())
 	batch := c.sealNextBatch()
 	c.runScript(0, "BATCH=%d\n%s", batch, c.listExamples("A planned stop of the whole network")[0])
 	c.Terminate()
@@ -157,7 +156,7 @@ laketon verify --genesis genesis.json --file batch.csv seal.json`, batch)
 
 func TestDocumentedFilesSufficeForCompleteAudit(t *testing.T) {
 	t.Parallel()
-	c := startOldCluster(t)
+	c := startOldCluster(t, nodetest.GetSealingParameters())
 	c.runScript(0, "%s", c.listExamples("Checkpoint files")[0])
 	last := c.sealNextBatch()
 	c.runScript(0, `laketon seal --node "$NODE" --genesis genesis.json --batch %d --json > seal.json
@@ -195,7 +194,7 @@ tail -n 1 with-handovers.json > receipt.json; cp "$DATA_DIR/handovers.log" .`, l
 
 func TestDocumentedFinalExportAfterLossOfQuorum(t *testing.T) {
 	t.Parallel()
-	c := startOldCluster(t)
+	c := startOldCluster(t, nodetest.GetParameters())
 	certified := c.waitForBatch(func(*document.Certificate) bool { return true })
 	for _, process := range c.Processes[2:] {
 		process.SendSignal(os.Kill)

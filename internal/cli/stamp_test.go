@@ -13,8 +13,7 @@ import (
 
 // TestStampScripts runs testdata/stamps/*.txtar against a cluster whose batches stay open for 4 s.
 func TestStampScripts(t *testing.T) {
-	parameters := nodetest.GetParameters()
-	parameters.PeriodMillis, parameters.SealLag = 500, 8
+	parameters := nodetest.GetSealingParameters()
 	cluster := nodetest.StartCluster(t, 4, parameters)
 	commands := map[string]func(*testscript.TestScript, bool, []string){
 		"expect_exit": expectExitStatus,

@@ -27,6 +27,13 @@ func GetParameters() protocol.Parameters {
 	return protocol.Parameters{PeriodMillis: 100, MaxTimeErrorMillis: 2000, EpochLength: 16, SealLag: 2}
 }
 
+// GetSealingParameters returns the default period, at which a busy machine rarely stalls, and keeps each batch open for 4 s.
+func GetSealingParameters() protocol.Parameters {
+	parameters := GetParameters()
+	parameters.PeriodMillis, parameters.SealLag = 500, protocol.MaxSealLag
+	return parameters
+}
+
 // Member is one node of a cluster. Config and Environment take effect at the next start.
 type Member struct {
 	devnet.Member
