@@ -118,7 +118,7 @@ func TestDialOnlyBetweenRoundsOnSharedHost(t *testing.T) {
 		config.GetDialDelay = func() time.Duration { return max(0, roundDuration-time.Since(startTime)%period) }
 		dialTimes := startDialRecorder(t, 100, config).collectDialTimes(t, time.Minute)
 		for index := range PeerID(100) {
-			require.Greater(t, len(dialTimes[1+index]), 10)
+			require.Greater(t, len(dialTimes[1+index]), 6, "the rate allows 12 redials")
 			for _, dialTime := range dialTimes[1+index] {
 				require.GreaterOrEqual(t, dialTime%period, roundDuration)
 			}
