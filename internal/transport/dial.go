@@ -163,7 +163,7 @@ func (m *Mesh) runDialer(ctx context.Context, peer *peerState, entries []Peer, d
 	}
 	for attemptCount := 0; channels.WaitForDelay(ctx, max(delay, time.Duration(max(peer.nextDialAt.Load(), peer.deniedUntil.Load()))-m.config.ReadClock())); {
 		if m.enforceExpulsion(m.config.ReadClock(), peer) {
-			delay = redialInterval
+			delay = redialInterval - m.config.ReadClock()%redialInterval // The dialers of all expelled peers share one wake-up.
 			continue
 		}
 		timeout, release := m.dialPacer.waitForTurn(ctx, err)
