@@ -185,7 +185,7 @@ A second pass on `d32140f` made `document.NewEvidence` panic on an oversized bit
   rightly reports `voting` for one slot, so the rule now counts from the node's own last batch.
 - The failed connection was probably one that the client had opened and left unused until the node closed it. The driver now closes those first, and records the error.
 
-## Open: a lost ticket in `key-on-both-sides`
+## A lost ticket in `key-on-both-sides`
 
 One run at 300 members on an idle host (992dd19, seed 1, no Byzantine member) failed `lowest_ticket` in 1 of 35 cases. Batch 53, at 35.7 s, had leader 123, although member 233 had a lower ticket.
-The partition had healed at 25 s, and batches had resumed only at 33 s. Whether member 233 had its links and announced in time is not known, and neither is the cause of that gap.
+The partition had healed at 25 s, and batches had resumed only at 33 s. The cause of both was [the lab's router](one-host-faults.md#a-lost-ticket).
