@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol"
 )
@@ -31,12 +33,30 @@ func listShellExamples(t *testing.T, page, heading string) (examples []string) {
 	return examples
 }
 
-func runShell(t *testing.T, directory, script string) string {
+func executeShell(t *testing.T, directory, script string) (string, error) {
 	command := exec.CommandContext(t.Context(), "sh", "-euc", script)
 	command.Dir = directory
 	output, err := command.CombinedOutput()
+	return string(output), err
+}
+
+func runShell(t *testing.T, directory, script string) string {
+	output, err := executeShell(t, directory, script)
 	require.NoError(t, err, "%s\n%s", script, output)
-	return string(output)
+	return output
+}
+
+// waitUntilStatusSucceeds runs script, which ends with "laketon status", until the node's round is not late.
+// Every run must verify a batch, and may fail only for that reason.
+func waitUntilStatusSucceeds(t *testing.T, directory, script string) {
+	ctx, cancel := context.WithTimeout(t.Context(), nodetest.Timeout)
+	defer cancel()
+	require.NoError(t, devnet.PollUntil(ctx, func() bool {
+		output, err := executeShell(t, directory, script)
+		require.Contains(t, output, "leads batch")
+		require.True(t, err == nil || strings.Contains(output, "state=stalled"), output)
+		return err == nil
+	}))
 }
 
 func TestDocumentedClientCommandsSucceed(t *testing.T) {

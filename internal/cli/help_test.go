@@ -51,7 +51,7 @@ func TestHelpExamplesSucceed(t *testing.T) {
 	t.Parallel()
 	parameters := nodetest.GetSealingParameters()
 	parameters.EpochLength = protocol.MaxSealLag
-	o := &helpOperator{startClusterWithConviction(t, 3, parameters), map[string]string{}}
+	o := &helpOperator{newOperatorOfCluster(t, nodetest.StartCluster(t, 4, parameters)), map[string]string{}}
 	o.collectExamples(NewRootCommand())
 	// These need fixed ports, a token or a terminal, so .ci/steps/lab-examples and .ci/steps/keys run them.
 	for _, name := range []string{"devnet", "keys token", "keys encrypt", "keys decrypt"} {
@@ -59,6 +59,7 @@ func TestHelpExamplesSucceed(t *testing.T) {
 	}
 	o.runLines(fmt.Sprintf("ln -s %q acme; ln -s acme/api-token acme/owner-key.json %q .", filepath.Dir(o.Members[0].ConfigFile), o.GenesisFile))
 	o.runOfflineExamples()
+	o.runEvidenceExample()
 	o.runClientExamples()
 	o.runMemberChangeExamples()
 	o.runServiceExamples()
@@ -75,14 +76,25 @@ func (o *helpOperator) runOfflineExamples() {
 	require.Contains(o.t, runShell(o.t, createVerdictFixture(o.t).directory, script+"\nlaketon verify --genesis genesis proof.json"), "valid evidence")
 }
 
+func (o *helpOperator) runEvidenceExample() {
+	other := startClusterWithConviction(o.t, 3)
+	script := o.takeExample("evidence", "--member 17", "--member 3", "http://127.0.0.1:7001", other.Members[0].APIURL)
+	require.Contains(o.t, runShell(o.t, filepath.Dir(other.GenesisFile), script+"\nlaketon verify --genesis genesis.json proof.json"), "valid evidence")
+	for index := range other.Members {
+		other.StopMember(index)
+	}
+}
+
 func (o *helpOperator) runClientExamples() {
 	o.runLines("echo payment | tee batch.csv contract.pdf")
 	led := o.WaitForProgress(0, 2)
 	leader := o.Members[led.Leader]
 	o.WaitForBatch(int(led.Leader), led.Batch)
-	o.runLines(o.takeExample("seal", "8412", fmt.Sprint(led.Batch), "http://127.0.0.1:7001", leader.APIURL, "api-token", leader.Config.TokenFile))
-	o.runLines(o.takeExample("status"), o.takeExample("time"), o.takeExample("stamp"), o.takeExample("checkpoint"), o.takeExample("lottery"))
-	o.runLines(o.takeExample("evidence", "--member 17", "--member 3"), "laketon verify --genesis genesis.json proof.json seal.json")
+	o.runLines(o.takeExample("seal", "8412", fmt.Sprint(led.Batch), "--wait 5s", "--wait 1m",
+		"http://127.0.0.1:7001", leader.APIURL, "api-token", leader.Config.TokenFile))
+	waitUntilStatusSucceeds(o.t, o.directory, o.takeExample("status"))
+	o.runLines(o.takeExample("time"), o.takeExample("stamp"), o.takeExample("checkpoint"), o.takeExample("lottery"))
+	o.runLines("laketon verify --genesis genesis.json --file batch.csv seal.json")
 	o.runLines(o.takeExample("watch", "genesis.json\n", "genesis.json --count 1\n"))
 
 	checkpoint := o.WaitForProgress(0, 1)

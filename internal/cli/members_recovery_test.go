@@ -35,8 +35,8 @@ func (o *memberOperator) waitForLatestBatch(index int, isExpected func(*protocol
 }
 
 // startClusterWithConviction returns four running members once a header has convicted the one at index convicted.
-func startClusterWithConviction(t *testing.T, convicted int, parameters protocol.Parameters) *memberOperator {
-	o := &memberOperator{Cluster: nodetest.CreateCluster(t, 4, parameters), t: t, directory: t.TempDir()}
+func startClusterWithConviction(t *testing.T, convicted int) *memberOperator {
+	o := newOperatorOfCluster(t, nodetest.CreateCluster(t, 4, nodetest.GetParameters()))
 	liar, votes := o.Members[convicted], o.BuildConflictingVotes(convicted)
 	liar.Environment.OpenNetwork = func(networkConfig transport.Config) (transport.Network, error) {
 		mesh, err := transport.NewMesh(networkConfig)
@@ -50,7 +50,7 @@ func startClusterWithConviction(t *testing.T, convicted int, parameters protocol
 func TestReinstatedMemberLeadsAgain(t *testing.T) {
 	t.Parallel()
 	const convicted = 3
-	o := startClusterWithConviction(t, convicted, nodetest.GetParameters())
+	o := startClusterWithConviction(t, convicted)
 
 	// The member keeps sending the same two votes, which must not convict it again.
 	o.submitFiles(0, o.approveChange(3, "--reinstate", "3")...)

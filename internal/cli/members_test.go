@@ -27,7 +27,11 @@ type memberOperator struct {
 }
 
 func newMemberOperator(t *testing.T, memberCount int) *memberOperator {
-	return &memberOperator{Cluster: nodetest.StartCluster(t, memberCount, nodetest.GetParameters()), t: t, directory: t.TempDir()}
+	return newOperatorOfCluster(t, nodetest.StartCluster(t, memberCount, nodetest.GetParameters()))
+}
+
+func newOperatorOfCluster(t *testing.T, cluster *nodetest.Cluster) *memberOperator {
+	return &memberOperator{Cluster: cluster, t: t, directory: t.TempDir()}
 }
 
 func (o *memberOperator) newPath() string {
@@ -148,12 +152,7 @@ func TestReplaceMemberAndVerifyAcrossHandovers(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(o.runCommand(0, "members", "list", "--json", "--node", o.Members[4].APIURL)), &list))
 	require.EqualValues(t, 120, list.Parameters.PeriodMillis)
 	require.Equal(t, document.MemberAddress{Member: 4, Address: o.Members[4].Config.AdvertisedAddress}, list.Report.Addresses[3])
-	// The exit status is 1 for as long as a round is late.
-	o.WaitForStatus(1, func(*document.Status) bool {
-		output, exitStatus := runLaketon(t, "status", "--genesis", o.GenesisFile, "--node", o.Members[1].APIURL)
-		require.Contains(t, output, "leads batch")
-		return exitStatus == exitSuccess
-	})
+	waitUntilStatusSucceeds(t, filepath.Dir(o.GenesisFile), "laketon status --genesis genesis.json --node "+o.Members[1].APIURL)
 	certificate := saveResponse(t, o.Members[0].APIURL+"/v1/batches/latest")
 	require.Contains(t, o.runCommand(1, "verify", certificate), "needs a later handover")
 	require.Contains(t, o.runCommand(0, "verify", "--handovers", o.saveHandovers(4), certificate), "valid certificate")
@@ -224,7 +223,7 @@ func TestPendingChangeBlocksAnother(t *testing.T) {
 	// A change blocks others only until it has missed a naming window, so the first one must outlast the test.
 	parameters := nodetest.GetParameters()
 	parameters.EpochLength = 1 << 14
-	o := &memberOperator{Cluster: nodetest.StartCluster(t, 4, parameters), t: t, directory: t.TempDir()}
+	o := newOperatorOfCluster(t, nodetest.StartCluster(t, 4, parameters))
 	admission, periodChange := o.approveChange(3, "--join", o.startApplicant()), o.approveChange(3, "--period", "120ms")
 	o.StopMember(4)
 	o.submitFiles(0, admission...)

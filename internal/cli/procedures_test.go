@@ -157,7 +157,7 @@ laketon verify --genesis genesis.json --file batch.csv seal.json`, batch)
 func TestDocumentedFilesSufficeForCompleteAudit(t *testing.T) {
 	t.Parallel()
 	c := startOldCluster(t, nodetest.GetSealingParameters())
-	c.runScript(0, "%s", c.listExamples("Checkpoint files")[0])
+	waitUntilStatusSucceeds(t, c.directory, "NODE="+c.Manifest.Members[0].APIURL+"\n"+c.listExamples("Checkpoint files")[0])
 	last := c.sealNextBatch()
 	c.runScript(0, `laketon seal --node "$NODE" --genesis genesis.json --batch %d --json > seal.json
 echo terms > contract.pdf
