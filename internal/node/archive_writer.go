@@ -255,6 +255,10 @@ func (writer *archiveWriter) saveCheckpoint(checkpoint []byte) error {
 	return <-result
 }
 
+func computeScrubBatchCount(retainedCount uint64) uint64 {
+	return max(minScrubBatchCount, retainedCount/maxScrubCheckpointCount)
+}
+
 // runScrubs has its own goroutine, because a read of a failing sector must not delay the checkpoint that frees the vote log.
 func (writer *archiveWriter) runScrubs(ctx context.Context) {
 	for {
@@ -265,7 +269,7 @@ func (writer *archiveWriter) runScrubs(ctx context.Context) {
 		}
 		latestBatch := writer.archive.GetLatestBatch()
 		retainedCount := latestBatch - min(latestBatch, writer.archive.GetOldestBatch())
-		if _, err := writer.archive.ScrubBatches(max(minScrubBatchCount, retainedCount/maxScrubCheckpointCount)); err != nil {
+		if _, err := writer.archive.ScrubBatches(computeScrubBatchCount(retainedCount)); err != nil {
 			writer.logger.Warn("archive check failed", "error", err)
 		}
 		writer.backfill.CheckGaps()
