@@ -18,6 +18,20 @@ Each member set was a 100 kB array, with 24 kB of pairing lines once it had veri
 
 Rebuilding makes a loop over all sets expensive. Two such loops, one of them on the voting loop, now read the handovers instead.
 
+### Garbage
+
+The largest of 300 nodes still reached 106 MB. The guess was the full archive; the profile showed that it was the coordinator. An ordinary node had 25 MB of live heap, 17 MB of it handovers.
+The coordinator had 32 MB, the runtime doubled that for garbage, and stacks, the collector's own tables and the mapped binary added 26 MB.
+The floor is a new network's node and the 11.6 MB that the handovers take when encoded.
+
+| Option | Verdict |
+| --- | --- |
+| Keep handovers encoded | Saves 5 MB of live heap by calculation, and each of about 25 users would decode. Not built. |
+| Keep them only on disk | Independent of age, but a signature check could then fail with an I/O error or block the voting loop. Not built. |
+| Allow no garbage for them: `GOGC` is the rest's share of the live heap | Chosen. A node collects as often as in a new network, and each cycle also marks the handovers. |
+
+A refetching node fell from 87 to 70 MB. The setting is made once, at the start; a year of rotations without a restart adds 3 MB.
+
 ## First verification
 
 Handovers looked sequential, since each needs the previous set. But the sets follow from the updates alone, so a run of 256 is first built and then checked on all cores.
@@ -60,8 +74,48 @@ The last showed in no test of the back-fill, because those have no transport.
 - The server's higher rate would let a faulty member draw 150 Mbit/s from every node for ever. It therefore applies only while the node is on pace, on at most a quarter of a core,
   and for twice the archive per peer and day.
 
-The one run at full size gave 15,160 batches a second, short of the 20,000 target, with no missed slot. It was not profiled, and nothing was tried after it. A request, its checks and an
-equally long pause follow each other, 17 ms in all, so the next step is to overlap the pause with the next request.
+That gave 15,160 batches a second in a window of 12 s, short of the target of 20,000.
+
+### The profile and the roofline
+
+A response has 256 batches and 148 kB. In the running network of 300 a request, its response and its pause took 17.5 ms:
+
+| Part | Time for each response |
+| --- | --- |
+| the requester's one sample signature | 2.2 ms of CPU |
+| hashing and writing the records | 1.0 ms of CPU |
+| reading them again for the history tree | 1.2 ms of CPU |
+| the server: reading, encoding and TLS | 1.6 ms of CPU |
+| the pause that leaves half a core to voting | as long as the requester's work, with its waits for a core and for syncs |
+
+A batch needs about 12 blocks of SHA-256 and 580 bytes of link and disk. One core could hash a million a second, and 1 Gbit/s carries 210,000. The server's budget of 32,768 a second
+is therefore the real ceiling, and a deliberate one. The cause of the miss was policy too: the sample was half of the requester's work, and the pause doubled it.
+
+`BenchmarkRefetch` runs both services without sockets, within the server's burst. Three alternating runs on 4 cores:
+
+| Change, by itself | Batches a second |
+| --- | --- |
+| none | 27,000, 30,200, 32,400 |
+| the wait for a response counts towards the pause | 28,100, 34,000, 32,600 |
+| one random sample in 2,048 batches, instead of one in each response | 44,300, 45,200, 42,100 |
+| both, chosen | 54,500, 49,700, 47,100 |
+
+The sample protects no verdict. It only ends the turn of a peer that damages most signatures, now after eight responses on average instead of one.
+Passing the hashes to the history tree would save another half, but the requester is already faster than the server's budget, so it was not built.
+
+### The archive expelled its requester
+
+The same comparison in the running network stopped for a minute at a time. Requests travel on the voting lane, where over 55 frames a second are a flood at 300 members,
+after a burst of 8 s. The first version made 59 requests a second, so it would have been expelled after one or two minutes: the window of 12 s had hidden that. At 128 it takes 6 s.
+
+| Option | Verdict |
+| --- | --- |
+| Pace the requests within the voting budget | At most 8,000 batches a second. |
+| Send them on the bulk lane | No expulsion, but the share there is 8 frames a second, and the rest comes from a pool that faulty members can empty. |
+| A new message with larger responses | Each occupies the link for longer, ahead of votes. Not built. |
+| Each response exempts one further frame of a request's size | Chosen. A flooder gains nothing, since the exemption costs a request, and the server answers at most 320 a second in all. |
+
+The measuring window is now 30 s, five times as long as an expulsion would take.
 
 One request is in flight at a time, so the round trip bounds the rate between sites. Larger responses would need a new message, because older nodes decode at most 256 certificates.
 
