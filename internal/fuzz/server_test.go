@@ -109,8 +109,10 @@ func newServer(store *archive.Archive, status api.NodeStatus) *api.Server {
 }
 
 func serveRequest(t *testing.T, server *api.Server, request *http.Request) (response *httptest.ResponseRecorder) {
-	ctx, cancel := context.WithTimeout(t.Context(), requestTimeout)
+	// Like a real request's, ctx has no deadline. A rate limiter would fail ahead of one, while ctx.Err is still nil.
+	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
+	defer time.AfterFunc(requestTimeout, cancel).Stop()
 	request = request.WithContext(ctx)
 	request.RemoteAddr = "127.0.0.1:1"
 	response = httptest.NewRecorder()
