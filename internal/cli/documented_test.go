@@ -46,7 +46,7 @@ func runShell(t *testing.T, directory, script string) string {
 	return output
 }
 
-// waitUntilStatusSucceeds runs script, which ends with "laketon status", until the node's round is not late.
+// waitUntilStatusSucceeds runs script, which ends with "laketon status", until the node votes, which a late round or sync interrupts.
 // Every run must verify a batch, and may fail only for that reason.
 func waitUntilStatusSucceeds(t *testing.T, directory, script string) {
 	ctx, cancel := context.WithTimeout(t.Context(), nodetest.Timeout)
@@ -54,7 +54,7 @@ func waitUntilStatusSucceeds(t *testing.T, directory, script string) {
 	require.NoError(t, devnet.PollUntil(ctx, func() bool {
 		output, err := executeShell(t, directory, script)
 		require.Contains(t, output, "leads batch")
-		require.True(t, err == nil || strings.Contains(output, "state=stalled"), output)
+		require.True(t, err == nil || strings.Contains(output, ", expected voting"), output)
 		return err == nil
 	}))
 }

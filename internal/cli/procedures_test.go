@@ -159,7 +159,7 @@ func TestDocumentedFilesSufficeForCompleteAudit(t *testing.T) {
 	c := startOldCluster(t, nodetest.GetSealingParameters())
 	waitUntilStatusSucceeds(t, c.directory, "NODE="+c.Manifest.Members[0].APIURL+"\n"+c.listExamples("Checkpoint files")[0])
 	last := c.sealNextBatch()
-	c.runScript(0, `laketon seal --node "$NODE" --genesis genesis.json --batch %d --json > seal.json
+	c.runScript(0, `laketon seal --node "$NODE" --genesis genesis.json --batch %d --wait 1m --json > seal.json
 echo terms > contract.pdf
 for attempt in 1 2 3 4 5; do laketon stamp --node "$NODE" --genesis genesis.json --with-handovers contract.pdf > with-handovers.json && break; done
 tail -n 1 with-handovers.json > receipt.json; cp "$DATA_DIR/handovers.log" .`, last)
