@@ -27,7 +27,7 @@ that includes the initial bursts. The host was a 32-core virtual machine at a lo
 
 **The expensive flood is the slow one.** A peer over its budget is read in batches or not at all. One that stays within it costs a wake-up for each message, 25 to 45 µs on this host. A profile was flat:
 a quarter each for TLS reads, datagram reads and the scheduler, and a sixth for the voting loop. Coalescing the datagrams of frequent senders for 2 ms gained less than expected: it allows more messages at the same
-cost, but a flooder can stay below that rate. **This case misses the target.** Its rate is what an honest member may send to a collector, so lower budgets would have to follow roles.
+cost, but a flooder can stay below that rate. **This case misses the target.** Its rate is what an honest member may send to a collector, so lower budgets have to [follow roles](budgets-by-role.md).
 
 **Dropping is not enough.** With 1,000 members and 333 liars on machines that move about 20,000 packets a second, floods of 100 to 200 a second fitted the first datagram budget, and the victim fell 14 s behind.
 So the datagram budget now follows the engine's retransmission rate, and a peer at twice that rate loses its link for a minute. At 1,000 members, 200 a second are cut off in 1.1 s. The expelled peer is told by a TLS alert,

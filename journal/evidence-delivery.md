@@ -92,3 +92,26 @@ In a healthy cluster of 40, evidence was 1.6% of all CPU samples before and 1.9%
 At `c94e67b`, with the cluster at a nice value of -15 and its disks in memory, `evidence-storm`, `evidence-flood` and `liars-convicted` met every limit, and so did the flood on the
 real disk at `ea1cb37`. The flood took about 25 cores for 5 s. The storm's 80,000 conflicting votes in a slot took 13 cores, 5 of them in the Byzantine processes, against 3 in a healthy slot.
 A host with half of its cores taken has too few for the first, and barely enough for the second. `0fbfac0` was not run under the same conditions.
+
+## Smaller, and tested by mutation
+
+| Non-test lines | `0fbfac0` | First receiver-owned version | Now |
+| --- | --- | --- | --- |
+| `internal/evidence` | 2,780 | 2,719 | 2,603 |
+| with the files on disk and the node's service | 3,622 | 3,561 | 3,461 |
+
+Accusations are derived anew from the held proofs, in place of four kinds of incremental state. Peers' timers and throttled jobs share one list. The tick is unconditional, which
+removed the flags that requested it. A conflict is a record, and no longer a record with a list of signers, and retained claims are not merged.
+That exposed two faults: an answer could join an entry that had already been sent, and was then lost, and each restart stored an unexpected accepted proposal again.
+
+Larger cuts were rejected on paper:
+
+- *Signed votes in place of claims* would remove the log of answers. But the holder must then verify every unexpected vote, and a member's share pays for one check in 5 s, so it could hide a conflict behind consistent votes.
+- *One gap in a cursor* lets each burst of new claims undo the progress through a backlog.
+- *Cursors at the writer* save about 50 lines, and send whole logs again after each link change.
+
+**Switching off 30 chosen mechanisms had proved little.** A script then forced each condition and operand of the package in turn, and omitted each call. The tests that take under 0.7 s
+noticed 411 of 673 such changes. They missed, among others, restoring proofs from disk, forwarded proposals, forks across two batches, the limit on unread answers, and the checks of a peer's bitmaps.
+With the new tests they notice 552 of 664. The rest are mostly checks that a later one repeats, shortcuts that only save time, and guards against damaged input; the slower tests were not counted.
+Real gaps among them are the bound of 1,024 answers, the limits while a log is restored, a second vote of one signer in a sum, and a conviction after a proof's keys have expired.
+`internal/lab/sim/evidence_mutations_test.go` lists 63 mechanisms, each with the test that fails without it.

@@ -66,7 +66,7 @@ Clocks should be set only before a run.
 1. **Each new coordinator learns the liars anew.** Neither a flood nor an invalid share can be proved to another node. On 197 machines, a new coordinator's passes took 100 to 300 ms, it was replaced, and its successor began from nothing: 121 of 230 rounds failed.
    Untried: a coordinator that reads datagrams only from the members whose shares were in the last certificate until it has proposed.
 2. **The coordinator's network.** The lab's flooders stop when their link is closed. Real ones need not, and only a filter upstream helps then.
-3. **Traffic within the budgets.** Liars sent each honest member up to 220 false carry requests and conflicting votes a slot, more than its honest traffic. Proved liars keep their links.
+3. **Traffic within the budgets.** Liars sent each honest member up to 220 false carry requests and conflicting votes a slot, more than its honest traffic. Proved liars kept their links; [they no longer do](budgets-by-role.md).
 4. **Audit responses.** Each liar may fetch one in every round, by computation 0.9 Gbit/s from a coordinator. An honest member may need one in every round too, so no limit was added.
 5. **Convictions**, at two a header.
 
