@@ -57,7 +57,9 @@ func (server *Server) runBroadcasts(ctx context.Context, pipe *pollerPipe) {
 	for isTick, ticks := false, time.Tick(heartbeatInterval/heartbeatTickCount); ; {
 		current := server.config.Feed.GetSnapshot()
 		if subscribers = server.broadcaster.appendSubscribers(subscribers[:0]); len(subscribers) > 0 {
+			server.scheduler.broadcastMutex.Lock()
 			server.prepareBroadcast(current, isTick).updateSubscribers(subscribers, pipe)
+			server.scheduler.broadcastMutex.Unlock()
 			clear(subscribers)
 		}
 		select {

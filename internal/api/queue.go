@@ -31,6 +31,13 @@ type scheduler struct {
 	pipe atomic.Pointer[pollerPipe]
 	// notifyOverload must not block.
 	notifyOverload func()
+	// broadcastMutex is locked during each broadcast of events.
+	broadcastMutex sync.RWMutex
+}
+
+func (s *scheduler) waitForBroadcast() {
+	s.broadcastMutex.RLock()
+	defer s.broadcastMutex.RUnlock()
 }
 
 // pollerPipe lets a goroutine sleep until the network poller has reported every socket that is ready now.
@@ -74,6 +81,8 @@ func (pipe *pollerPipe) closeFiles() { _, _ = pipe.reader.Close(), pipe.writer.C
 type workQueue struct {
 	scheduler    *scheduler
 	waitingCount atomic.Int64
+	// yieldsToBroadcasts is set for bulk work, which would delay the event of each batch.
+	yieldsToBroadcasts bool
 
 	mutex sync.Mutex
 	// released is closed once the newest group may run, and remainingCost is what that group can still take.
@@ -104,6 +113,9 @@ func (queue *workQueue) waitForTurn(cost int64) {
 	queue.mutex.Unlock()
 	if previous != nil {
 		<-previous
+	}
+	if queue.yieldsToBroadcasts {
+		queue.scheduler.waitForBroadcast()
 	}
 	pipe.waitForPoll()
 	close(released)

@@ -50,3 +50,24 @@ func TestReadySocketPrecedesBacklog(t *testing.T) {
 	group.Wait()
 	require.True(t, isOverloaded.Load())
 }
+
+func TestOnlyBulkWorkWaitsForBroadcast(t *testing.T) {
+	pipe, err := openPollerPipe()
+	require.NoError(t, err)
+	defer pipe.closeFiles()
+	server := NewServer(Config{})
+	server.scheduler.pipe.Store(pipe)
+	server.scheduler.broadcastMutex.Lock()
+	var isBroadcastComplete atomic.Bool
+	var receipts sync.WaitGroup
+	receipts.Go(func() {
+		server.stampAdmission.receiptQueue.waitForTurn(1)
+		assert.True(t, isBroadcastComplete.Load())
+	})
+	for range 1000 * groupCost {
+		server.stampAdmission.refusalQueue.waitForTurn(groupCost)
+	}
+	isBroadcastComplete.Store(true)
+	server.scheduler.broadcastMutex.Unlock()
+	receipts.Wait()
+}

@@ -244,6 +244,7 @@ func (server *Server) serveScope(ctx context.Context, listener net.Listener, sco
 	defer func() { _ = listener.Close() }()
 	ctx = context.WithValue(ctx, routeScopeKey{}, scope)
 	acceptQueue, inputQueue, errorLog := server.newWorkQueue(), server.newWorkQueue(), newConnectionLog(server.config.Logger)
+	inputQueue.yieldsToBroadcasts = true
 	budgeted, err := budget.NewListener(ctx, listener, budget.Config{
 		MaxHeapSize: limits.MaxHeapSize, MaxSocketBufferSize: limits.MaxSocketBufferSize, MaxConnections: limits.MaxConnections,
 		TLS: server.buildTLSConfig(scope), ReadTimeout: readTimeout, WriteTimeout: limits.WriteTimeout, IdleTimeout: idleTimeout,

@@ -48,7 +48,7 @@ func (server *Server) addStampRoutes() {
 		rateRefusal:  newRefusal("the limit of %d time and stamp requests per second is reached", limits.MaxStampRate),
 		requests:     newRequestLimit(limits.MaxStampRequests, "waiting time and stamp requests"),
 		leaves:       newRequestLimit(maxWaitingLeafCount, "waiting digests and nonces"),
-		receiptQueue: server.newWorkQueue(),
+		receiptQueue: &workQueue{scheduler: &server.scheduler, yieldsToBroadcasts: true},
 		refusalQueue: server.newWorkQueue(),
 	}
 	server.addRoutes("/v1/time", routes{http.MethodGet: server.admitStampRequests(server.handleTime)})
