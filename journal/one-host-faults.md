@@ -1,6 +1,6 @@
 # Why fault scenarios failed at 300 members
 
-Several scenarios passed with 12 to 48 members and failed with 300, without a known cause. There were four: the lab's router, two chains of successive syncs in a restart, and handshakes during rounds.
+Several scenarios passed with 12 to 48 members and failed with 300, without a known cause. Four were found: the lab's router, two chains of successive syncs in a restart, and handshakes during rounds.
 Each figure is from one run on the 32-vCPU host. Other jobs took up to 10 cores at a lower priority and shared the disk, and up to 5 were stolen.
 
 ## A lost ticket
@@ -51,6 +51,20 @@ Evidence on a shared host already waited from just before a slot until its commi
 | dials between rounds | 99.996%; 2.5 s, in a run of 60 s | 2; 1.6 s |
 
 The last `key-on-both-sides` run also no longer validated all keys at the start of each second process, which only the lab had done.
+
+## What still fails on one host
+
+None of these runs broke a promise. No run had the host to itself.
+
+| Run | Result | What the trace shows |
+| --- | --- | --- |
+| `standby-on-both-sides`, twice | 89% and 36% served from 48 s; 100% with the disks in memory | 600 to 950 threads waited for I/O, and even the fastest vote took up to 230 ms. |
+| `seals`, full length | 33% served under honest coordinators | Every idle core waited for I/O, and a first vote took up to 550 ms. |
+| `slow-members` | 77.7% served at the other members, after 100% and 98.9% | The same wait until 2 s. From 8 to 20 s the cluster took 24 cores, and other jobs the rest. |
+| `long-partition`, scaled to 200 s | current in 1.8 s; one slot missed 2.5 s after the heal | No core was idle for 4 s. Scaling moves the scenario's limit from 4 s after the heal to 2.4 s. |
+
+In the waits for I/O the device's flushes took 1 ms or less, and their rate fell to under a third. So the votes waited in the shared file system. Whether the cluster or another job caused that is not established.
+The 3.9 s of `long-partition` on 20 machines were not reproduced, and have no proved cause.
 
 ## A false alarm of `time_bound`
 
