@@ -25,10 +25,15 @@ func TestHeapGoalStaysWithinBudgetAfterLoad(t *testing.T) {
 			time.Sleep(delay)
 			return readMetrics("/gc/heap/goal:bytes")[0]
 		}
+		// The memory limit can start a further cycle at any time, so the load stays live until the goal is read.
+		readGoalDuring := func(liveSize int) int64 {
+			defer runtime.KeepAlive(make([]byte, liveSize))
+			return readGoalAfter(0, time.Second)
+		}
 		runtime.GC()
 		control.addSize(maxSize)
-		assert.Greater(t, readGoalAfter(maxSize/8, time.Second), int64(maxSize/2), "a light load is collected rarely")
-		assert.Greater(t, readGoalAfter(2*maxSize, time.Second), int64(2*maxSize+maxSize/8), "live memory beyond the budget leaves room for garbage")
+		assert.Greater(t, readGoalDuring(maxSize/8), int64(maxSize/2), "a light load is collected rarely")
+		assert.Greater(t, readGoalDuring(2*maxSize), int64(2*maxSize+maxSize/8), "live memory beyond the budget leaves room for garbage")
 		control.addSize(-maxSize)
 		assert.Less(t, readGoalAfter(maxSize, time.Second), int64(maxSize*5/4), "the limit outlasts the leases")
 		assert.Less(t, readGoalAfter(maxSize, time.Minute), int64(maxSize/4))
