@@ -130,6 +130,14 @@ func TestTerminateKillsProcessThatIgnoresSignal(t *testing.T) {
 }
 
 func TestChosenPortRangesAreDisjointWithoutListeners(t *testing.T) {
+	// The test reserves a seventh of the machine's range, which other tests need.
+	previousCount := len(reservations.sockets)
+	t.Cleanup(func() {
+		for _, socket := range reservations.sockets[previousCount:] {
+			assert.NoError(t, socket.Close())
+		}
+		reservations.sockets = reservations.sockets[:previousCount]
+	})
 	assigned := make(map[Addresses]bool)
 	for range 50 {
 		addresses, err := AssignLoopbackAddresses(32, 0)
