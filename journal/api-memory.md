@@ -48,3 +48,25 @@ The largest growth came from large headers after all other kinds. Its resident p
 The limits on streams and on waiting time requests fell from 24,576 and 8,192 to 5,120. Offered 16,000 time requests a second, a node answers 10,240 instead of about 14,000.
 Most of a waiting request's 32 KiB is two goroutines and three buffers of `net/http`.
 With the runtime's default, garbage would double the heap, so the collector runs four times as often above 64 MiB. It is then about a fifth of an overloaded node's profile.
+
+## A soft memory limit
+
+The test came to peak at 348 MiB in clear text, and at 372 and 379 with TLS, against 400. The guess of fragmentation was only part of it. The runtime's memory classes, logged five times a second, showed three causes.
+
+1. **The end of a load.** `GOGC` went back up as soon as the leases fell, but the runtime still applied it to the live heap of the last cycle. The next, light load then grew the heap past any earlier peak.
+   A trial with four levels of `GOGC` up to 300 made that plain: a goal of 453 MiB with 6 MiB leased, and a peak of 385.
+2. **A subscriber's stack.** `net/http` encodes a response header in a frame of 2.8 kB, which took the handler's stack to 16 KiB for the whole stream. That was 40 MiB that no lease covered. A short-lived goroutine now sends the header.
+3. **Header fields** were charged 128 bytes. `net/textproto` assumes 200.
+
+From 8 MiB of leases, the runtime now has a soft limit of the node's own memory plus 9/8 of the heap's budget, and three times its `GOGC` below that. The limit also makes it return free pages.
+It never falls under 9/8 of the memory in use, which answers the objection in the table above. It ends 5 s after the load, with a collection.
+
+| Largest growth, MiB | Clear text | TLS |
+| --- | --- | --- |
+| Before | 348 | 379 |
+| The limit alone, on a starved host | 356 | |
+| Also the smaller stack and the larger charge, on a busy host | 313 | 285 |
+| The same on an idle host, with no slot missed and a longest wait of 149 ms | 315 | 282 |
+
+The runs with 356 and 285 failed the test's limit on the wait, at the lowest priority and load averages near 200.
+The price is resident memory under a moderate load: an observer at 20,000 requests a second holds 627 MiB instead of about 370.

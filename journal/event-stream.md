@@ -25,6 +25,8 @@ subscribers in the server's process, 4 cores of a shared machine, 30 events per 
 
 With one subscriber the variants were within noise (97 to 136 µs and 112 to 121 µs until it had read).
 
+Live events now reach HTTP/1.1 streams through [a broadcast](observer-load.md#a-broadcast), which advances the same positions.
+
 ## Wrong guess
 
 The connection limit began as a constant, 32,768. The benchmark was written for 10,000 subscribers, which needs more

@@ -47,10 +47,37 @@ The observer needs 26 to 29 µs. Of a subscriber's loop, `write` is 58%, and ove
 | The same with 2,500 subscribers on one core | 0.16, 0.19, 0.12 cores before; 0.18, 0.18, 0.13 after |
 | Also no write deadline and no heartbeat timer, as an upper bound on cheaper timers | 0.16, 0.20, 0.15 cores. The guess that timers matter was not confirmed. |
 
-The target remains missed. Untried: a few goroutines that write to hijacked sockets. That could approach the bare loop, but needs a second path beside `net/http`. TLS was not measured.
+### A broadcast
+
+Up to one worker for each thread now writes the latest batch to every HTTP/1.1 stream that lacks only that, as a chunk that is framed once. The write is raw and never blocks.
+What the kernel does not take stays with the socket, below TLS, and the stream's own goroutine is woken for it, as for replay, claims and heartbeats. Hijacking was not needed.
+
+10,000 subscribers on four cores that ran nothing else. The changes add up, and the unchanged version alternated with them.
+
+| Version | p50, ms | p99, ms | Cores |
+| --- | --- | --- | --- |
+| A goroutine for each subscriber, `21f36e5` | 42, 39 | 83, 73 | 0.59, 0.56 |
+| The broadcast | 24, 24 | 50, 52 | 0.53, 0.54 |
+| One heartbeat ticker for all streams | 22 | 43 | 0.34 |
+| Receipts wait for a broadcast, which is idle here | 24, 23, 22 | 52, 43, 41 | 0.37, 0.35, 0.34 |
+
+The first version gave each stream a ticker, guessed to be free. Its 4,000 scattered wake-ups a second cost half as much as the writes.
+A broadcast lasts 35 to 43 ms, or 16 µs for each subscriber, against the bare loop's 12. Four fifths of it are the kernel, which on loopback also receives the event and wakes the reader.
+A run has about twelve events, so its p99 is nearly the end of the slowest one.
+
+With 20,000 time requests a second over HTTP/2 as well, one run each. All were answered.
+
+| Version | Event p50 / p99, ms | Receipt p99, ms |
+| --- | --- | --- |
+| The broadcast | 58 / 250 | 1,041 |
+| Receipts wait for it | 52 / 91 | 840 |
+| Bulk input waits too (chosen) | 46 / 71 | 842 |
+
+Both loads together still miss 50 ms: the broadcast alone needs four cores for 40 ms, and HTTP/2 takes almost three. A busy HTTP/2 connection's refusals can now be one broadcast later; those over HTTP/1.1 do not wait.
+HTTP/2 subscribers keep a goroutine each, because `net/http` owns their flow control. Neither they nor TLS were timed.
 
 ## A member's refusals
 
 A member coalesces too. One pair of runs of `BenchmarkOverload/http2/rate=48000`, with a generator that was not pinned, gave 55 s of CPU time before and 41 s after.
 Refusals took 9.9 and 5.1 s at p99, against 100 ms, and no slot was missed. The faster run refused more, 68% against 56%, which explains part of its saving.
-At about 105 µs each, 48,000 requests a second need five cores, so the backlog grows on four. An HTTP/2 refusal still passes through `net/http`. HTTP/1.1 is [unchanged](request-overload.md).
+At about 105 µs each, 48,000 requests a second need five cores, so the backlog grows on four. An HTTP/2 refusal still passes through `net/http`. HTTP/1.1 has [its own path](request-overload.md).

@@ -122,3 +122,33 @@ Alternating runs gave 211 and 217 ms before, and 128, 563 and 127 ms after.
 The target of 100 ms is therefore missed over HTTP/1.1 on this host. The 563 ms run shows what breaks next. Only about 1,100 connections are left for refusals, which is 70 ms of arrivals.
 After a longer pause, clients open more, the node closes those at once, and the storm sustains itself: 18% of that run's requests lost their connection, and 40% at 48,000 a second (4 and 25% with `0fbfac0`). Voting was not affected.
 Untried: admitting fewer waiting requests while connections are being closed.
+
+## Where a refusal waited
+
+The busiest of 300 members gets 16,000 of 100,000 requests a second. A lab run of four members with `"zipf_exponent": 30` gives one member that rate, and `--laketon` can name a script that pins it.
+On four idle cores, `21f36e5` met the target with 35 ms. On two it failed as it had on machines: a tenth to a fifth of the requests had no answer, and the kernel counted listen overflows.
+
+Admission was not slow. Each HTTP/1.1 request needs a connection, and the memory budget held about 6,200 of those of `net/http`, of which 5,120 waited for a receipt. Any delay over 70 ms therefore made clients
+connect anew, and a collection or the receipts of one batch could take that long. The node closed those connections unanswered, or the accept queue overflowed and the client repeated its SYN after 1 s.
+In the profile of such a run, garbage collection was 23%, parsing 10%, and accepting and closing 10%.
+
+| Change | Reason |
+| --- | --- |
+| Plain time and stamp requests are served, not only refused, below `net/http`, which sees a connection only from its first other request | One goroutine and a buffer of 1 KiB, so all 8,192 connections fit. Admission, parsing and encoding are those of the handlers. The price: a client that disconnects keeps its lease until its receipt. |
+| The last 512 connections answer one request with 503 and close | An answer instead of a reset. |
+| A new connection near the limit evicts one that has been idle for 1 s; similar addresses no longer displace each other's | A client's pool keeps its peak size, and the newest connection usually carries a request. Both were reasoned, not timed. |
+| Raw system calls in the node and the generator | An ordinary one wakes the runtime's monitor thread. |
+| [Rare collections](api-memory.md#a-soft-memory-limit) while memory is free | They fell from 21% of a one-core profile to under 9%. |
+
+16,000 requests a second for 5 s from a standing start, with other jobs on other cores. No run missed a slot.
+
+| Cores | Version | Refusal p99, ms | Unanswered | CPU over the run, cores | Peak MB |
+| --- | --- | --- | --- | --- | --- |
+| 4, for 8 s | `21f36e5` | 35 | 0 | 1.57 | 276 |
+| | the first three changes | 4 | 0 | 1.12 | 121 |
+| 2, alternating | `21f36e5` | 246, 287, 295 | 10%, 21%, 16% | 1.16, 1.35, 1.23 | 281 to 308 |
+| | all | 26, 16, 26 | 0 | 0.65, 0.62, 0.60 | 181 |
+| 1 | the first three changes, under `perf` | 1,311 | 0 | 0.65 | 153 |
+| | all, the first under `perf` | 152, 213 | 0 | 0.54, 0.49 | 145 |
+
+A request now costs about 45 µs, of which the kernel's `send` and `recv` are 40%.
