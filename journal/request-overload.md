@@ -151,4 +151,20 @@ In the profile of such a run, garbage collection was 23%, parsing 10%, and accep
 | 1 | the first three changes, under `perf` | 1,311 | 0 | 0.65 | 153 |
 | | all, the first under `perf` | 152, 213 | 0 | 0.54, 0.49 | 145 |
 
-A request now costs about 45 µs, of which the kernel's `send` and `recv` are 40%.
+A request now costs about 45 µs, of which the kernel's `send` and `recv` are almost 40%.
+
+`time-requests-load` with 300 processes. A short run has 10 s of each rate. The first three rows ran at least partly under `perf`.
+
+| Version | Run and host | 20,000 a second: p99, slots missed | 100,000 a second: slots missed | p99 of `overloaded` | Unanswered or not sent |
+| --- | --- | --- | --- | --- | --- |
+| `21f36e5` | short; 400 runnable threads of other jobs | 1,212 ms, 0 | 8 of 20 | 3.5 s | 41% |
+| all but the final collector | short; the same, up to 22% steal | 786 ms, 0 | 5 of 20 | 7.3 s | 32% |
+| all | short; idle | 655 ms, 0 | 0 of 20 | 209 ms | none |
+| all | full; other jobs on 10 cores | 705 ms, 0 | 0 of 30 | 623 ms | 0.2% |
+| all | full, twice; load average over 400, up to 12% steal | 2.7 and 1.9 s, 37 and 9 of 60 | 13 and 16 of 30 | 13 and 12 s | 14 and 31% |
+
+The idle host was three quarters busy at the high rate, and the generator was almost half of the profile. So the scenario needs the whole host, and the changes show no gain on one that is already full.
+The full scenario has not run on an idle host, and `scale-request-overload` has not run on machines again.
+
+What breaks next is the jump in rate, when every request needs a new connection. From 0 to 48,000 a second on four cores, all were answered, but the accept queue of 2,048 overflowed and the refusal p99 was 1.1 s.
+A longer queue costs kernel memory that the budget does not have. The generator also ties a request to its own `connect`, where `http.Transport` would take the first connection that becomes free; that was left as it is.
