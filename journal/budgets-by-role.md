@@ -48,6 +48,8 @@ The last row saturated the host in both runs, beside other jobs and with differe
 Closing a link costs a reset, a redial and its refusal, at the time when the proofs are being verified.
 The first `evidence-flood` with it, at a load average of 90, **failed**: clients that poll every 5 s saw the last proof after 10.3 s, and the p99 tripled. Without it, it took 8.8 s and passed.
 The dialers of expelled peers each woke once a second, and now share one wake-up; that gain was not measured by itself.
+A second run, at a load average of 275, missed no slot and had every proof in 9.6 s, but **its p99 was 4.3 times the quiet one, against a limit of 2**.
+Whether the host's load or the closing of about 16,000 links caused the two failures is not established. `liars-convicted` passed, with 100% served and every proof in 1.8 s.
 
 ## Links without a collector
 
