@@ -18,10 +18,16 @@ could run `apt-get` at once, or change `/etc` under the overlays of `operations`
 
 ## What repeating the tests found
 
-The tests and steps were repeated at the lowest priority, on cores that other jobs kept at load averages of 50 to 200.
+The tests and steps were repeated at the lowest priority, on cores that other jobs kept at load averages of 50 to 430.
 
 | Failure | Cause |
 | --- | --- |
 | A second change was accepted while the first was pending | The test assumed that a command takes under one epoch. A change that has missed its window blocks nothing, by design. |
 | Firefox missed a link | Most likely the table above it, which grows during a network's first 16 rounds. |
 | A node could not bind a port that had just been probed | A child between fork and exec holds the probe's socket. Without the fork lock, the new test fails in 10 of 10 runs. |
+| `FuzzStreamRoutes` took an export's abort for a fault, in its sixth run | The test's context had a deadline, and the rate limiter fails ahead of one. With a cancellation instead, 300 runs passed. |
+| The heap goal was 12 MB under a load of 256 MB | A second collection freed the test's load before the goal was read. |
+| `status` exited with 1, and a seal ended void | At a period of 100 ms, one round is often late and a batch is open for 0.8 s. |
+| A node panicked on a negative shift | A fault of the product: the first repeat of an existing skip vote had a retry count of -1. |
+
+Above a load average of about 300, processes paused for seconds. The tests and steps that need a seal, a stamp or a timely ticket then still fail, on refusals that the product must give.
