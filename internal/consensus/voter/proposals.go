@@ -177,6 +177,12 @@ func (v *Voter) checkNewHeader(current *attempt) bool {
 	if verdict == payload.VerdictInvalid {
 		current.refusal = ReasonInvalidProposal
 	}
+	// The vote waits for the unsigned parts of a lost copy, and the anchor's retransmissions have backed off by now.
+	if verdict == payload.VerdictPending && current.OwnCopy == nil && !current.isOwnCopyRequested {
+		current.isOwnCopyRequested = true
+		isSuperseded := func() bool { return v.attempt != current || current.OwnCopy != nil || v.votes != roundVotes{} }
+		v.sender.RetransmitUntil(0, isSuperseded, &wire.ProposalRequest{Round: m.Round}, m.GetCoordinatorPeer())
+	}
 	return verdict == payload.VerdictValid && current.isReached
 }
 

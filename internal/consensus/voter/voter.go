@@ -19,7 +19,7 @@ import (
 // attempt is the member's work in one round on one batch.
 type attempt struct {
 	payload.Review
-	isAnchorRequested, isRepeatRequested bool
+	isAnchorRequested, isRepeatRequested, isOwnCopyRequested bool
 	// isFresh and isReached record the two readings of the wall clock, neither of which is repeated.
 	isFresh, isReached bool
 	clockWait          time.Duration

@@ -49,6 +49,51 @@ func TestLostRepeatIsRequested(t *testing.T) {
 	}
 }
 
+// scheduleFalseCarryRequests makes the other members carry a root of member 0 in each of the next slotCount slots.
+func scheduleFalseCarryRequests(s *Simulation, slotCount int) {
+	for index := range slotCount {
+		s.schedule(time.Duration(index)*s.getPeriod(), func() {
+			for _, recipient := range s.members[1:] {
+				recipient.processes[0].scheduleDelivery(0, &wire.Message{Body: &wire.CarryRequest{Root: protocol.Hash{byte(index)}, RequiresAudit: true}})
+			}
+		})
+	}
+}
+
+// The carrier is left out of one batch, so it prepares the next only with its stamp path. The first copy of that is lost.
+func TestCarrierRequestsLostStampPath(t *testing.T) {
+	t.Parallel()
+	scenario := NewRegionalScenario(1, 30)
+	scenario.AreStampsGuaranteed = true
+	setRoundTrips(&scenario, 80, 80, 80)
+	s := New(scenario)
+	s.runFor(10 * time.Second)
+	carrierID, omittedBatch := (s.getHead().Coordinator+1)%regionCount+regionCount, s.getHead().Batch+4
+	var copyTimes []time.Duration
+	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+		switch body := message.Body.(type) {
+		case *wire.Anchor, *wire.StampRoot:
+			return from == carrierID && message.Progress.Batch+1 == omittedBatch
+		case *wire.Proposal:
+			if to == carrierID && body.Header.Batch == omittedBatch+1 {
+				copyTimes = append(copyTimes, s.now)
+				return len(copyTimes) == 1
+			}
+		}
+		return false
+	}})
+	// Until the second copy, the round cannot end and only a request can prompt that copy.
+	s.addFilter(filter{isDropped: func(from, _ protocol.MemberID, message *wire.Message) bool {
+		kind := getMessageKind(message)
+		return len(copyTimes) == 1 && (kind == "prepare vote" || from == carrierID && kind == "Anchor")
+	}})
+	scheduleFalseCarryRequests(s, 6)
+	s.runFor(6 * s.getPeriod())
+	requireNoViolation(t, s)
+	require.Greater(t, len(copyTimes), 1)
+	require.Less(t, copyTimes[1]-copyTimes[0], 110*time.Millisecond)
+}
+
 // A Byzantine member makes a distant one carry its root. If the coordinator lacked the carrier's root, the carrier would audit, which outlasts the round.
 func TestLostStampRootOfCarrierCausesNoAudit(t *testing.T) {
 	t.Parallel()
@@ -70,12 +115,8 @@ func TestLostStampRootOfCarrierCausesNoAudit(t *testing.T) {
 		}
 		return false
 	}})
-	for index := range 20 {
-		for _, recipient := range s.members[1:] {
-			recipient.processes[0].scheduleDelivery(0, &wire.Message{Body: &wire.CarryRequest{Root: protocol.Hash{byte(index)}, RequiresAudit: true}})
-		}
-		s.runFor(s.getPeriod())
-	}
+	scheduleFalseCarryRequests(s, 20)
+	s.runFor(20 * s.getPeriod())
 	requireNoViolation(t, s)
 	require.Greater(t, lostCount, 500)
 	require.Zero(t, auditCount)
