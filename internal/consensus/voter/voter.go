@@ -180,7 +180,7 @@ func (v *Voter) SkipRound(skipNumber int) {
 		isUncovered := func(peer *local.Peer) bool {
 			return !slices.Contains(first, peer) || skipNumber > maxRetransmittedSkipNumber
 		}
-		v.sender.SendOnce(v.votes.skip, local.FilterPeers(v.topology.ListSkipRecipients(skipNumber-2), isUncovered)...)
+		v.sender.SendOnce(v.votes.skip, local.FilterPeers(v.topology.ListSkipRecipients(max(0, skipNumber-2)), isUncovered)...)
 	}
 	if next := m.GetPeer(m.GetCoordinator(m.Round + 1)); v.attempt.Anchor != nil && v.mayAnchor() && next.IsLinked() && !m.IsConvicted(next.ID) {
 		m.RequestUnlogged(signer.UnloggedRequest{Anchor: v.payload.BuildAnchor(m.Round + 1)})
