@@ -29,5 +29,6 @@ The tests and steps were repeated at the lowest priority, on cores that other jo
 | The heap goal was 12 MB under a load of 256 MB | A second collection freed the test's load before the goal was read. |
 | `status` exited with 1, and a seal ended void | At a period of 100 ms, one round is often late and a batch is open for 0.8 s. |
 | A node panicked on a negative shift | A fault of the product: the first repeat of an existing skip vote had a retry count of -1. |
+| `import` failed against an observer | A fault of the product: an observer refuses its empty list of accused members once the cluster has been down for 2 s. The test had usually been faster than that. |
 
 Above a load average of about 300, processes paused for seconds. The tests and steps that need a seal, a stamp or a timely ticket then still fail, on refusals that the product must give.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // maxEmptyPassCount consecutive passes over the sources without a new batch end an import.
@@ -31,7 +33,7 @@ func ImportHistory(ctx context.Context, config Config) (result ImportResult, err
 		fetchHandovers(ctx, sources)
 		var failures []error
 		for _, s := range sources {
-			if err := s.fetchLatest(ctx); err != nil {
+			if err := s.importLatest(ctx); err != nil {
 				failures = append(failures, err)
 			}
 		}
@@ -56,4 +58,22 @@ func ImportHistory(ctx context.Context, config Config) (result ImportResult, err
 		return nil
 	})
 	return result, err
+}
+
+// importLatest is fetchLatest for a source that may have had no new batch for long, as when the whole cluster is down.
+// Such a source refuses its list of accused members only if that is empty, and still serves the batches that it holds.
+func (s *source) importLatest(ctx context.Context) error {
+	surveyErr := s.fetchLatest(ctx)
+	if problem, isProblem := errors.AsType[*document.Problem](surveyErr); !isProblem || problem.Type != document.ProblemCatchingUp {
+		return surveyErr
+	}
+	status, err := s.client.GetStatus(ctx)
+	if err != nil || status.Batch == 0 {
+		return errors.Join(surveyErr, err)
+	}
+	latest, err := s.client.GetBatch(ctx, status.Batch)
+	if err == nil {
+		s.storeEvent(client.Event{Certificate: latest})
+	}
+	return err
 }

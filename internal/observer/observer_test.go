@@ -212,6 +212,11 @@ func TestClusterRestoresLostArchivesFromObserver(t *testing.T) {
 				cluster.StopMember(index)
 				require.NoError(t, os.RemoveAll(filepath.Join(member.Config.DataDirectory, lostPath)))
 			}
+			// By the time of a real restore, the observer has noticed that the cluster is down.
+			waitUntil(t, func(attempt *assert.CollectT) {
+				_, err := backup.ListEvidence(t.Context())
+				require.ErrorContains(attempt, err, "no_recent_certificate")
+			})
 
 			result, err := observer.ImportHistory(t.Context(), restore)
 			require.NoError(t, err)
