@@ -240,3 +240,22 @@ func TestReplyFromUnreachedRoundIsRequestedAgain(t *testing.T) {
 	m.deliverReplies(false, 1, 2, 3)
 	require.False(t, m.engine.GetStatus().IsCatchingUp)
 }
+
+// A node that takes over from another sends the logged votes again, so its skip vote can precede its own timeout.
+func TestTimeoutAfterResentSkipVote(t *testing.T) {
+	network := testnet.New(4, 1, parameters)
+	certificates, m := network.BuildChain(3, nil), startWithLostLog(t, network)
+	m.deliverReplies(true, 1, 2, 3)
+	m.runFor(time.Second)
+	m.deliverChain(buildChain(certificates, 1, 3))
+	status := m.engine.GetStatus()
+	require.Equal(t, consensus.StateVoting, status.State)
+	signed, err := m.signer.Sign(signer.Request{
+		Position:  signer.Position{Round: status.Round},
+		Statement: protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: network.Verifier.MemberSetHash, Round: status.Round},
+	})
+	require.NoError(t, err)
+	m.engine.HandleSigned(m.now, signed)
+	m.runFor(2 * time.Second)
+	require.Equal(t, status.Round+1, m.anchor.Round, "an early anchor goes with the repeated skip vote")
+}
