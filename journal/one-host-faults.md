@@ -48,7 +48,7 @@ Evidence on a shared host already waited from just before a slot until its commi
 | before | 94.7%; 26.3 s | 38; 11.9 s |
 | kernel forwarding | | 21; 4.1 s |
 | fewer syncs | 92.7%; 1.3 s | |
-| dials between rounds | 99.996%; 2.5 s, in a run of 60 s | 2; 1.6 s |
+| dials between rounds | 99.996%; 2.5 s, in a run of 60 s. At full length with the disks in memory, 99.8%; 0.7 s | 2; 1.6 s |
 
 The last `key-on-both-sides` run also no longer validated all keys at the start of each second process, which only the lab had done.
 
@@ -61,9 +61,9 @@ None of these runs broke a promise. No run had the host to itself.
 | `standby-on-both-sides`, twice | 89% and 36% served from 48 s; 100% with the disks in memory | 600 to 950 threads waited for I/O, and even the fastest vote took up to 230 ms. |
 | `seals`, full length | 33% served under honest coordinators | Every idle core waited for I/O, and a first vote took up to 550 ms. |
 | `slow-members` | 77.7% served at the other members, after 100% and 98.9% | The same wait until 2 s. From 8 to 20 s the cluster took 24 cores, and other jobs the rest. |
-| `long-partition`, scaled to 200 s | current in 1.8 s; one slot missed 2.5 s after the heal | No core was idle for 4 s. Scaling moves the scenario's limit from 4 s after the heal to 2.4 s. |
+| `long-partition`, scaled to 200 s | current in 1.8 s; one slot missed 2.5 s after the heal | No core was idle for 4 s. Scaling moves the scenario's limit from 4 s after the heal to 2.4 s. At full length with the disks in memory it passed: 2.4 s, and no slot missed. |
 
-In the waits for I/O the device's flushes took 1 ms or less, and their rate fell to under a third. So the votes waited in the shared file system. Whether the cluster or another job caused that is not established.
+In the waits for I/O the device's flushes took about 1 ms or less, their rate fell to under a third, and the device was idle over half of the time. So the votes waited above it, in the file system or the block layer. Whether the cluster or another job caused that is not established.
 The 3.9 s of `long-partition` on 20 machines were not reproduced, and have no proved cause.
 
 ## A false alarm of `time_bound`
