@@ -30,7 +30,7 @@ The floor is a new network's node and the 11.6 MB that the handovers take when e
 | Keep them only on disk | Independent of age, but a signature check could then fail with an I/O error or block the voting loop. Not built. |
 | Allow no garbage for them: `GOGC` is the rest's share of the live heap | Chosen. A node collects as often as in a new network, and each cycle also marks the handovers. |
 
-A refetching node fell from 87 to 70 MB. The setting is made once, at the start; a year of rotations without a restart adds 3 MB.
+The largest node fell from 106 to 82 MB; the profiled run before the change had 97. The setting is made once, at the start, so a node that joins with an empty disk reaches 91 MB until it restarts.
 
 ## First verification
 
@@ -57,6 +57,9 @@ forged chain would refuse every honest node afterwards. So the cache only says w
 
 The cache also covers the genesis. Skipping its validation saves about 0.25 s of CPU, more than loading 12,000 handovers costs.
 It reuses the node's log and validation record. A checkpoint file covers programs without a cache. It includes the handover, so the set's term has a start, and a header hash authenticates all of it.
+
+Small networks later got the same saving for the genesis, which lowered the baseline to 0.05 s. Against that, commands with the cache are 100 to 170 ms slower at 12,000 handovers,
+a miss that was found last and not profiled. The next thing to try is to cache the latest member set too, and to read the handovers only when a document needs an older set.
 
 ## Discovery
 
