@@ -77,3 +77,9 @@ Untried: smaller pools. The six flooders that the pools still covered account fo
   An ordinary node's limit fell from about 27,000 to 10,000, by computation.
 - **False carry requests of unproved members**, 42 to 53 a slot, each with one proof in reply. They are now most of what liars cause. A censored member sends the same.
   Replies from a sample of the carriers were not built: a coordinator can leave a single honest carrier with a path, and a liar would ask again.
+
+## On an idle host and on machines
+
+`evidence-flood` passed on an idle host with the restriction on: a p99 of 1.23 times the quiet figure, and proofs at the polling clients after 7.9 s. So its two failures above needed the other jobs' load.
+On 30 machines in three regions, one run of 120 slots each, `pace-silent-both-losses` served 100% at a p99 of 278 ms. `pace-liars-both-losses` served 100% under honest coordinators, and its busiest node used 0.11 cores and 68 MB.
+1,000 members have not run on machines with these budgets.

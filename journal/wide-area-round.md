@@ -79,6 +79,13 @@ Traces of four late slots showed two messages that nothing retransmitted. The gu
 - **A carrier's stamp root** (seeds 9026, 9041 and 9042). False carry requests make every member a carrier. One whose root was lost got no path and audited. The audit's 34 KB take three round trips
   from a cold congestion window, so its vote came 330 ms into the slot, and the others skipped. A carrier now retransmits its root until the slot opens. With the first copy of every root lost, 30 members audited 180 times in 20 slots before, and never after.
 
+With both, and the budgets by role, 80 runs of 1,040 slots from seed 9000 served **99.957%**, with a longest gap of 1.8 s. The worst run served 99.6%. Half of the 36 late slots were at an epoch's start.
+Seed 9002 showed two causes of the others. In each, an honest coordinator lost its role and Byzantine ones followed.
+
+- Two carriers lost the copy with their stamp path, and the anchor's next retransmission was 100 ms away. The batch took 361 ms, so everyone complained. A member whose vote waits for that copy now asks for it at once.
+  That change came after the 80 runs, and its gain in the share served is not measured.
+- The proposal left after 135 ms, and 67 honest complaints joined the false ones. Why the anchors were late was not traced, and nothing was changed.
+
 ## Audit requests as a flood
 
 Every Byzantine member can request every audit, and the coordinator cannot tell those requests from needed ones.
