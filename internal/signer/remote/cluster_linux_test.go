@@ -359,6 +359,8 @@ func TestIdleConnectionsDoNotKeepNodeOut(t *testing.T) {
 	address := f.createSigner(0).startProcess().config.ListenAddress
 	f.StartMember(0)
 	f.waitForReason(0, "catching_up")
+	// Each further connection of the node would evict one of these.
+	f.StopMember(0)
 	var idle []net.Conn
 	for range 600 {
 		connection, err := net.Dial("tcp", address)
