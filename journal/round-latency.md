@@ -117,3 +117,9 @@ On a slower host, in runs of 15 s, `d5724c7` had p50s of 78, 77 and 93 ms agains
 A profile by the phase of the slot bounds what is left. A round takes 1,210 ms of CPU in all, which is 38 ms of 32 vCPUs even with none idle; 630 ms of that is BLS arithmetic. Another 400 ms follows in the middle of the slot.
 So the round alone uses the 4 ms that a member may have, and a p99 of 50 ms would need every slot within a third of a perfect packing. A pairing twice as fast would save about 8 ms, and neither library has one.
 [alternatives.md](alternatives.md) has other transports and collectors, and CometBFT.
+
+## Open: a slower tail on one host
+
+Three alternating runs of 30 slots gave `2038cfa` a p99 of 98, 102 and 97 ms, against 81, 83 and 73 for `0fbfac0`, and 6% more CPU time. `082ec44` had been level with it.
+With so few slots the p99 is the slowest slot. Single runs of 20 slots on another host of that kind gave 88 ms at `21f36e5`, 78 at `0abd2bc`, 77 at `cc16de5`, 98 at `249673c`, 74 at `a44400e`, 104 and 72 at `2038cfa`, and 82 at `0fbfac0`.
+Their medians were 59 to 67 ms. So those runs name no commit. The next step is a trace of the slow slot, in runs of several minutes.
