@@ -59,7 +59,26 @@ The cache also covers the genesis. Skipping its validation saves about 0.25 s of
 It reuses the node's log and validation record. A checkpoint file covers programs without a cache. It includes the handover, so the set's term has a start, and a header hash authenticates all of it.
 
 Small networks later got the same saving for the genesis, which lowered the baseline to 0.05 s. Against that, commands with the cache are 100 to 170 ms slower at 12,000 handovers,
-a miss that was found last and not profiled. The next thing to try is to cache the latest member set too, and to read the handovers only when a document needs an older set.
+a miss that remains.
+
+### The profile
+
+A temporary benchmark ran `loadTrustStore` with a filled cache, 300 members and 12,000 handovers in a 27 MB JSON file, in a memory file system, with `GOMAXPROCS=4`.
+The handovers had valid hashes but copied signatures, which this path does not check. One run of 15 iterations averaged 128 ms and allocated 32 MB each. It excludes process start and the document's verification.
+
+| Part | CPU time for each load |
+| --- | --- |
+| loading the genesis, as in a new network | 39 ms |
+| reading and hashing the file of handovers | 31 ms |
+| reading and decoding the cached log | 24 ms |
+| encoding it again for the validation record's HMAC | 13 ms |
+| hashing the headers for the source record, by subtraction | 11 ms |
+| adding the handovers to the trust store, by subtraction | 10 ms |
+| background garbage collection, on other cores | 22 ms |
+
+No single part dominates: five sequential steps add 89 ms. No fix was tried. The genesis, the file's digest and the cached log are largely independent,
+so the first thing to try is to load them concurrently, which changes no check. Computing the digest during the cache's load would save up to 31 ms by calculation, but no CPU time.
+A larger change is to cache the latest member set too, and to read the handovers only when a document needs an older set.
 
 ## Discovery
 
