@@ -76,8 +76,9 @@ The handovers had valid hashes but copied signatures, which this path does not c
 | adding the handovers to the trust store, by subtraction | 10 ms |
 | background garbage collection, on other cores | 22 ms |
 
-No single part dominates: five sequential steps add 89 ms. No fix was tried. The genesis, the file's digest and the cached log are largely independent,
-so the first thing to try is to load them concurrently, which changes no check. Computing the digest during the cache's load would save up to 31 ms by calculation, but no CPU time.
+No single part dominates: five sequential steps add 89 ms.
+A command now reads the cached log while it loads the genesis keys and hashes its files, which changes no check. In three alternating runs of that benchmark beside other tests,
+a load took 95, 100 and 91 ms against 125, 112 and 131. The commands were not timed again, and 28 ms do not bring `verify` within its target.
 A larger change is to cache the latest member set too, and to read the handovers only when a document needs an older set.
 
 ## Discovery

@@ -63,6 +63,10 @@ func (flags *trustFlags) loadRoot() error {
 		return nil
 	}
 	cache := openHandoverCache(genesis)
+	if cache != nil {
+		// The read then overlaps the loading of the genesis keys and the hashing of files.
+		go cache.ListVerified()
+	}
 	if flags.trust, err = validateGenesisOnce(genesis, cache); err != nil {
 		return fmt.Errorf("%s: %w", flags.genesisPath, err)
 	}
