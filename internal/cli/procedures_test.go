@@ -27,8 +27,9 @@ type oldCluster struct {
 	client    *client.Client
 }
 
-func startOldCluster(t *testing.T, parameters protocol.Parameters) *oldCluster {
-	nodesDirectory := t.TempDir()
+func startOldCluster(t *testing.T) *oldCluster {
+	parameters, nodesDirectory := nodetest.GetParameters(), t.TempDir()
+	parameters.SealLag = protocol.MaxSealLag
 	require.NoError(t, aged.CreateDirectory(t.Context(), nodesDirectory, aged.Options{MemberCount: 4, Parameters: parameters, HandoverCount: 6, BatchCount: 120, SignedBatchCount: 120}))
 	manifest, err := devnet.BuildManifest(nodesDirectory, "laketon", "run")
 	require.NoError(t, err)
@@ -105,7 +106,7 @@ func (c *oldCluster) sealNextBatch() uint64 {
 
 func TestDocumentedStandingOutOfLottery(t *testing.T) {
 	t.Parallel()
-	c := startOldCluster(t, nodetest.GetParameters())
+	c := startOldCluster(t)
 	examples := c.listExamples("Standing out of the lottery")
 	standOut, takePart := examples[0], examples[1]
 	require.Contains(t, c.runScript(0, "TOKEN_FILE=%q; ! %s", c.Manifest.Members[1].TokenFile, standOut), "unauthorized")
@@ -139,7 +140,7 @@ func TestDocumentedStandingOutOfLottery(t *testing.T) {
 
 func TestDocumentedPlannedStopRecordsLastSeal(t *testing.T) {
 	t.Parallel()
-	c := startOldCluster(t, nodetest.GetSealingParameters())
+	c := startOldCluster(t)
 	batch := c.sealNextBatch()
 	c.runScript(0, "BATCH=%d\n%s", batch, c.listExamples("A planned stop of the whole network")[0])
 	c.Terminate()
@@ -156,10 +157,10 @@ laketon verify --genesis genesis.json --file batch.csv seal.json`, batch)
 
 func TestDocumentedFilesSufficeForCompleteAudit(t *testing.T) {
 	t.Parallel()
-	c := startOldCluster(t, nodetest.GetSealingParameters())
-	waitUntilStatusSucceeds(t, c.directory, "NODE="+c.Manifest.Members[0].APIURL+"\n"+c.listExamples("Checkpoint files")[0])
+	c := startOldCluster(t)
+	c.runScript(0, "%s", c.listExamples("Checkpoint files")[0])
 	last := c.sealNextBatch()
-	c.runScript(0, `laketon seal --node "$NODE" --genesis genesis.json --batch %d --wait 1m --json > seal.json
+	c.runScript(0, `laketon seal --node "$NODE" --genesis genesis.json --batch %d --json > seal.json
 echo terms > contract.pdf
 for attempt in 1 2 3 4 5; do laketon stamp --node "$NODE" --genesis genesis.json --with-handovers contract.pdf > with-handovers.json && break; done
 tail -n 1 with-handovers.json > receipt.json; cp "$DATA_DIR/handovers.log" .`, last)
@@ -194,7 +195,7 @@ tail -n 1 with-handovers.json > receipt.json; cp "$DATA_DIR/handovers.log" .`, l
 
 func TestDocumentedFinalExportAfterLossOfQuorum(t *testing.T) {
 	t.Parallel()
-	c := startOldCluster(t, nodetest.GetParameters())
+	c := startOldCluster(t)
 	certified := c.waitForBatch(func(*document.Certificate) bool { return true })
 	for _, process := range c.Processes[2:] {
 		process.SendSignal(os.Kill)

@@ -117,12 +117,15 @@ func TestDialOnlyBetweenRoundsOnSharedHost(t *testing.T) {
 		startTime, config := time.Now(), Config{Dial: dialUnreachable, RedialsPerSecond: 20}
 		config.GetDialDelay = func() time.Duration { return max(0, roundDuration-time.Since(startTime)%period) }
 		dialTimes := startDialRecorder(t, 100, config).collectDialTimes(t, time.Minute)
+		dialCount := 0
 		for index := range PeerID(100) {
+			dialCount += len(dialTimes[1+index])
 			require.Greater(t, len(dialTimes[1+index]), 6, "the rate allows 12 redials")
 			for _, dialTime := range dialTimes[1+index] {
 				require.GreaterOrEqual(t, dialTime%period, roundDuration)
 			}
 		}
+		require.GreaterOrEqual(t, dialCount, 11*100)
 	})
 }
 
