@@ -178,8 +178,11 @@ func (e *Engine) HandleLinkState(now Instant, id protocol.MemberID, processCount
 // added a handover to Config.Trust, and when Config.SelectKeys may have a new result.
 func (e *Engine) SetCandidates(now Instant, candidates []Candidate) {
 	e.setTime(now)
-	if e.payload.Successors.Candidates = candidates; !e.member.HasKeys {
-		e.refreshKeys()
+	hadKeys := e.member.HasKeys
+	e.payload.Successors.Candidates = candidates
+	if e.refreshKeys(); e.member.HasKeys && !hadKeys {
+		// Another process may be voting with these keys.
+		e.recovery.StartRecovery()
 	}
 	e.member.RefreshSets()
 	e.followChanges(nil)

@@ -98,7 +98,16 @@ func (e *Engine) startSet() {
 
 func (e *Engine) refreshKeys() {
 	m := e.member
-	m.HasKeys = m.Self.IsMember() && (e.selectKeys == nil || e.selectKeys(m.Verifier))
+	hasKeys := func(verifier *protocol.Verifier) bool { return e.selectKeys == nil || e.selectKeys(verifier) }
+	m.HasKeys, m.KeyedSets = m.Self.IsMember() && hasKeys(m.Verifier), nil
+	latest, isListed := m.Trust.GetLatestVerifier(), make(map[protocol.PublicKey]bool)
+	for _, candidate := range append([]Candidate{{Verifier: latest}}, e.payload.Successors.Candidates...) {
+		verifier := candidate.Verifier
+		isRetired := verifier != latest && verifier.MemberSet.PreviousHash != latest.MemberSetHash
+		if own := verifier.MemberSet.FindMember(m.Self.ID); own != nil && !isRetired && !isListed[own.IdentityKey] && hasKeys(verifier) {
+			isListed[own.IdentityKey], m.KeyedSets = true, append(m.KeyedSets, verifier)
+		}
+	}
 }
 
 func (e *Engine) startAttempt(isNewRound, isNewBatch bool) {

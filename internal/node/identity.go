@@ -62,6 +62,8 @@ type identity struct {
 	source   string
 	// generations is the latest result of readKeys.
 	generations atomic.Pointer[[]identitySigner]
+	// selectedSet is the latest member set for which selectKeys has found keys. It may be a candidate, which the trust store lacks.
+	selectedSet atomic.Pointer[protocol.Verifier]
 }
 
 func (n *node) readKeyFile() (keys []identitySigner, err error) {
@@ -100,7 +102,11 @@ func (own *identity) findMemberKeys(set *protocol.MemberSet) identitySigner {
 
 // findSetKeys implements signer.Options.FindKeys.
 func (n *node) findSetKeys(memberSetHash protocol.Hash) signer.Keys {
-	if verifier, err := n.trust.FindVerifier(memberSetHash); err == nil {
+	verifier, err := n.trust.FindVerifier(memberSetHash)
+	if selected := n.identity.selectedSet.Load(); selected != nil && selected.MemberSetHash == memberSetHash {
+		verifier, err = selected, nil
+	}
+	if err == nil {
 		if keys, isLocal := n.identity.findMemberKeys(verifier.MemberSet).(localKeys); isLocal {
 			return keys.OnlineKeys
 		}
@@ -110,7 +116,11 @@ func (n *node) findSetKeys(memberSetHash protocol.Hash) signer.Keys {
 
 // selectKeys implements consensus.Config.SelectKeys.
 func (n *node) selectKeys(verifier *protocol.Verifier) bool {
-	return n.identity.findMemberKeys(verifier.MemberSet) != nil
+	hasKeys := n.identity.findMemberKeys(verifier.MemberSet) != nil
+	if hasKeys {
+		n.identity.selectedSet.Store(verifier)
+	}
+	return hasKeys
 }
 
 // findSelf reports whether set holds keys of the key file, and then runs the node as that member.

@@ -54,13 +54,13 @@ type history struct {
 }
 
 // checkEntry returns nil if candidate may be signed. If isLogged is false, it
-// must be logged first.
-func (h *history) checkEntry(candidate *entry) (isLogged bool, err error) {
+// must be logged first. isRiskAccepted admits skip votes up to the floor, without which a stalled cluster cannot pass it.
+func (h *history) checkEntry(candidate *entry, isRiskAccepted bool) (isLogged bool, err error) {
 	statement := &candidate.Statement
 	if h.isLost {
 		return false, ErrLogLost
 	}
-	if !h.floor.IsBefore(candidate.Position) {
+	if isExempt := isRiskAccepted && statement.Type == protocol.TypeSkip; !isExempt && !h.floor.IsBefore(candidate.Position) {
 		return false, fmt.Errorf("%w: position=%s, expected above floor=%s", ErrStale, candidate.Position, h.floor)
 	}
 	if h.containsStatement(statement) {

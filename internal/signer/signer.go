@@ -164,7 +164,7 @@ func (s *Signer) logAndSign(request *Request, duringSync func()) (signed Signed,
 		return Signed{}, ErrKeysMissing
 	}
 	candidate := entry{request.Position, request.Statement}
-	isLogged, err := s.history.checkEntry(&candidate)
+	isLogged, err := s.history.checkEntry(&candidate, s.IsRiskAccepted())
 	if err != nil {
 		return Signed{}, err
 	}
@@ -232,7 +232,7 @@ func (s *Signer) stopSigning(cause error) error {
 }
 
 // RecordHorizon durably raises the floor to horizon and ends the lost state.
-// Nothing at or below the floor is signed again, even if it is logged.
+// Nothing at or below the floor is signed again, even if it is logged, except for skip votes after AcceptRisk.
 func (s *Signer) RecordHorizon(horizon Position) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()

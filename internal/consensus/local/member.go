@@ -25,6 +25,8 @@ type Member struct {
 	Random *rand.Rand
 	// HasKeys is set while this node has the keys that the current member set lists for it.
 	HasKeys bool
+	// KeyedSets holds, for each unretired generation of keys that this node has, the latest trusted member set or a candidate that lists it.
+	KeyedSets []*protocol.Verifier
 	// HaltReason, once set, stops all signing.
 	HaltReason Reason
 	Actions    Actions

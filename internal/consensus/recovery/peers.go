@@ -1,11 +1,17 @@
 package recovery
 
 import (
+	"slices"
+
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 )
+
+// probeCheckRate bounds the answers from one relay that are verified.
+var probeCheckRate = admission.Rate{PerSecond: 2, Burst: 16}
 
 // peerRecord holds what helps a peer to recover.
 type peerRecord struct {
@@ -67,10 +73,13 @@ type routedAnswer struct {
 	relay *local.Peer
 }
 
-// HandleProbe requests the answer to the probe of another process.
+// HandleProbe requests an answer to the probe of another process with each unretired key, because that process may hold only one of them.
 func (r *Recovery) HandleProbe(sender *local.Peer, probe *wire.Probe) {
 	if m := r.member; m.HaltReason == "" && r.Suspension == "" {
-		m.RequestUnlogged(signer.UnloggedRequest{ProbeAnswer: &routedAnswer{wire.ProbeAnswer{Nonce: probe.Nonce, ProcessID: r.Probe.ProcessID, IsVoting: r.IsPast}, sender}})
+		for _, verifier := range m.KeyedSets {
+			answer := &routedAnswer{wire.ProbeAnswer{Nonce: probe.Nonce, ProcessID: r.Probe.ProcessID, IsVoting: r.IsPast}, sender}
+			m.Actions.UnloggedRequests = append(m.Actions.UnloggedRequests, signer.UnloggedRequest{MemberSetHash: verifier.MemberSetHash, ProbeAnswer: answer})
+		}
 	}
 }
 
@@ -89,7 +98,13 @@ func HasPrecedence(own, other wire.ProbeAnswer) bool {
 	return own.ProcessID < other.ProcessID
 }
 
-// HandleProbeReply halts this process unless it has precedence. A remote signer decides that for itself.
+// VerifyProbeReply reports whether reply is signed with the key that member has in the set of verifier.
+func VerifyProbeReply(verifier *protocol.Verifier, member protocol.MemberID, reply *wire.ProbeReply) bool {
+	index, isMember := verifier.MemberSet.FindIndex(member)
+	return isMember && verifier.VerifyIdentitySignature(index, protocol.DomainProbe.BuildMessage(&verifier.NetworkID, &reply.Answer), reply.Signature)
+}
+
+// HandleProbeReply halts this process if the other one shares an unretired key with it and has precedence. A remote signer decides that for itself.
 func (r *Recovery) HandleProbeReply(sender *local.Peer, message *wire.ProbeReply) {
 	m, answer := r.member, &message.Answer
 	isRemote := r.hasLease || r.Suspension != ""
@@ -99,10 +114,11 @@ func (r *Recovery) HandleProbeReply(sender *local.Peer, message *wire.ProbeReply
 		if sender.ProcessCount > 1 {
 			m.SendStream(message, sender)
 		}
-	case answer.Nonce != r.Probe.Nonce || answer.ProcessID == r.Probe.ProcessID || !m.HasKeys || m.HaltReason != "" || m.IsOffender(sender) || hasPrecedence:
+	case answer.Nonce != r.Probe.Nonce || answer.ProcessID == r.Probe.ProcessID || m.HaltReason != "" || m.IsOffender(sender) || hasPrecedence:
 	case isRemote && m.Now.Monotonic < r.nextRelayAt:
-	case !m.Verifier.VerifyIdentitySignature(m.Self.Index, protocol.DomainProbe.BuildMessage(&m.Verifier.NetworkID, answer), message.Signature):
-		m.MarkOffender(sender)
+	case !r.probeChecks.AdmitCost(m.Now.Monotonic, sender.ID, 1):
+	case !slices.ContainsFunc(m.KeyedSets, func(verifier *protocol.Verifier) bool { return VerifyProbeReply(verifier, m.Self.ID, message) }):
+		// The other process may hold another generation of the keys, and an honest relay does not verify its answer.
 	case isRemote:
 		m.Actions.ProbeReply, r.nextRelayAt = message, m.Now.Monotonic+relayInterval
 	default:

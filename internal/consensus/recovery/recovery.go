@@ -12,6 +12,7 @@ package recovery
 import (
 	"time"
 
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
@@ -90,11 +91,12 @@ type Recovery struct {
 	hasLease   bool
 	// nextRelayAt limits the probe replies that go to a remote signer.
 	nextRelayAt time.Duration
+	probeChecks *admission.Quota
 }
 
 // New returns the recovery of member, which StartRecovery begins.
 func New(member *local.Member, log VoteLog) *Recovery {
-	return &Recovery{member: member, log: log, Probe: wire.Probe{ProcessID: member.Random.Uint64()}}
+	return &Recovery{member: member, log: log, Probe: wire.Probe{ProcessID: member.Random.Uint64()}, probeChecks: admission.NewQuota(probeCheckRate, admission.Rate{})}
 }
 
 // StartRecovery forgets the horizon, and asks every linked member.

@@ -157,10 +157,9 @@ func (g *Guard) AddProbeReply(reply *wire.ProbeReply) error {
 	if err := g.checkSigningAllowed(); err != nil {
 		return err
 	}
-	own, verifier := g.buildAnswer(g.restart.probe.Nonce), g.state.Verifier
-	switch index, isMember := verifier.MemberSet.FindIndex(g.self); {
-	case !isMember || !verifier.VerifyIdentitySignature(index, protocol.DomainProbe.BuildMessage(&verifier.NetworkID, &reply.Answer), reply.Signature):
-		return fmt.Errorf("%w: the probe answer is not signed by member %d", ErrRefused, g.self)
+	switch own, verifier := g.buildAnswer(g.restart.probe.Nonce), g.state.Trust.GetLatestVerifier(); {
+	case g.config.Keyring.findSetKeys(verifier.MemberSetHash, g.self) == nil || !recovery.VerifyProbeReply(verifier, g.self, reply):
+		return fmt.Errorf("%w: the probe answer is not signed with this signer's key of member set %d", ErrRefused, verifier.MemberSet.Number)
 	case reply.Answer.Nonce == own.Nonce && reply.Answer.ProcessID != own.ProcessID && !recovery.HasPrecedence(own, reply.Answer):
 		g.haltCause = ErrSecondProcess
 	}
