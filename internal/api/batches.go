@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"time"
 
 	"laketon.example/laketon/internal/fairshare"
 	"laketon.example/laketon/internal/literal"
@@ -14,6 +15,9 @@ import (
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/replica/feed"
 )
+
+// maxSyncWait bounds the wait of a request for a certificate that the node has not synced.
+const maxSyncWait = time.Second
 
 // answer is a response body, or the error to send instead.
 type answer struct {
@@ -138,6 +142,20 @@ func (server *Server) buildErrorAnswer(err error, status nodeView, subject strin
 	return answer{err: err, isProvisional: true}
 }
 
+// awaitView is getView once the batches that await their sync are delivered, so that no answer denies
+// a certificate that the node holds. If that times out, the view is not current.
+func (server *Server) awaitView(ctx context.Context) nodeView {
+	if view := server.getView(); view.IsCatchingUp {
+		return view
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxSyncWait)
+	defer cancel()
+	isDelivered := server.config.Feed.WaitForBatch(ctx, server.config.Feed.GetAnnouncedBatch())
+	view := server.getView()
+	view.IsCatchingUp = view.IsCatchingUp || !isDelivered
+	return view
+}
+
 // serveLookup sends the answer of lookUp. While that is provisional and the
 // request's ?wait= has not expired, it repeats the lookup after each change, unless the node has lost the cluster.
 func (server *Server) serveLookup(response http.ResponseWriter, request *http.Request, parameterNames []string, lookUp func(nodeView, url.Values) answer) error {
@@ -157,7 +175,11 @@ func (server *Server) serveLookup(response http.ResponseWriter, request *http.Re
 		if err := checkFork(status.NodeStatus); err != nil {
 			return err
 		}
+		isSyncPending := server.config.Feed.GetAnnouncedBatch() > server.config.Feed.GetLatestBatch()
 		result := lookUp(status, query)
+		if result.isProvisional && isSyncPending && ctx.Err() != nil {
+			result = lookUp(server.awaitView(request.Context()), query)
+		}
 		if result.isProvisional && fairshare.IsRevoked(ctx) {
 			return errRevoked
 		}

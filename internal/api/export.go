@@ -61,7 +61,7 @@ func (server *Server) handleExport(response http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
-	status := server.getView()
+	status := server.awaitView(request.Context())
 	if err := checkFork(status.NodeStatus); err != nil {
 		return err
 	}

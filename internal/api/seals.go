@@ -62,7 +62,7 @@ func (server *Server) handlePutSeal(response http.ResponseWriter, request *http.
 
 // sealBatch reaches the signer only for an open batch without a known seal.
 func (server *Server) sealBatch(ctx context.Context, batch uint64, digest protocol.Hash) (*document.Seal, error) {
-	status := server.getView()
+	status := server.awaitView(ctx)
 	if err := checkFork(status.NodeStatus); err != nil {
 		return nil, err
 	}

@@ -19,6 +19,15 @@ func TrySend[T any](queue chan<- T, value T) bool {
 // SendSignal signals wake, a channel of capacity 1, without blocking.
 func SendSignal(wake chan<- struct{}) { TrySend(wake, struct{}{}) }
 
+// WaitForSignal returns true after a signal on wake, or false as soon as ctx is canceled.
+func WaitForSignal(ctx context.Context, wake <-chan struct{}) bool {
+	select {
+	case <-ctx.Done():
+	case <-wake:
+	}
+	return ctx.Err() == nil
+}
+
 // WaitForDelay returns true after delay, or false as soon as ctx is canceled.
 func WaitForDelay(ctx context.Context, delay time.Duration) bool {
 	if delay > 0 {

@@ -84,6 +84,7 @@ type Engine struct {
 
 	distributor distributor
 	resignation resignation
+	restoration restoration
 	// progress is the position to which the parts have been moved.
 	progress wire.Progress
 	// reportedAt is the latest attempt that was reported as leaderless.
@@ -91,7 +92,7 @@ type Engine struct {
 }
 
 // New returns an engine at the genesis. The caller supplies stored state through
-// SetCandidates and the Restore methods before the first AdvanceState.
+// SetCandidates and RestoreState before the first AdvanceState.
 func New(config Config, now Instant) *Engine {
 	m := &local.Member{
 		Peers: local.NewPeers(config.Self, cmp.Or(config.Offenders, new(admission.Offenders))),
@@ -150,9 +151,13 @@ func (e *Engine) AdvanceState(now Instant) (actions Actions) {
 
 func (e *Engine) applyRules() {
 	m := e.member
+	e.continueRestoration()
 	e.intake.StartJobs()
 	e.collector.AggregateShares()
-	e.recovery.AdvanceRecovery()
+	// Without a recovery, the member neither signs nor is current.
+	if !e.IsRestoring() {
+		e.recovery.AdvanceRecovery()
+	}
 	e.payload.Stamps.ExpireResult()
 	if !m.IsAwaitingSet {
 		e.advanceRound()

@@ -204,8 +204,7 @@ func (e *Engine) HaltSigning(reason Reason) {
 	}
 }
 
-// RestoreChain applies a stored chain without verifying it. The caller passes the archive's checkpoint, the vote log's
-// attachments, oldest first, and then the archived certificates of the rounds after the head, of which a checkpoint holds only the latest.
+// RestoreChain applies a chain that this member has verified before, without verifying it.
 func (e *Engine) RestoreChain(chain *wire.Chain) {
 	e.member.RestoreChain(chain)
 	e.followChanges(nil)

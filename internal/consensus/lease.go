@@ -33,8 +33,12 @@ func (e *Engine) ResumeSigning(now Instant, lease Lease) {
 func (e *Engine) FollowSigner(now Instant, chain *wire.Chain) {
 	e.setTime(now)
 	e.member.RefreshSets()
+	e.continueRestoration()
 	e.RestoreChain(chain)
 }
+
+// SetMaxPreparedBatch withholds the prepare votes for later batches. The caller raises it as its archive syncs.
+func (e *Engine) SetMaxPreparedBatch(batch uint64) { e.voter.MaxPreparedBatch = batch }
 
 // GetProgress returns the current position and the latest certified batch.
 func (e *Engine) GetProgress() wire.Progress { return e.progress }

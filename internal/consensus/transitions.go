@@ -39,6 +39,7 @@ func (e *Engine) acceptChain(source *local.Peer, chain verify.Chain) {
 	for index, certificate := range chain.Certificates {
 		chain.Certificates[index] = certificate.AttachHeader(e.voter.FindHeader(source, certificate.GetMessage().HeaderHash))
 	}
+	e.continueRestoration()
 	e.member.ApplyChain(chain)
 	e.followChanges(source)
 }

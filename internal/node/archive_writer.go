@@ -20,8 +20,7 @@ import (
 )
 
 const (
-	// archiveQueueLength outlasts the vote log, so a node stops voting before it
-	// drops a batch. Back-fill repairs the gap that a dropped batch leaves.
+	// archiveQueueLength bounds the jobs that wait for the disk. Beyond it, only the round certificates after the latest batch are kept.
 	archiveQueueLength = 512
 	// checkpointInterval is the number of certificates between checkpoints: 16 healthy batches.
 	checkpointInterval = 32
@@ -34,48 +33,47 @@ const (
 
 // archiveJob is written as a unit, and may be retried.
 type archiveJob struct {
-	commits      []*protocol.LeaderCertificate
+	// headBatch is durable before the job is written.
+	headBatch    uint64
 	certificates []consensus.RoundCertificate
 	// checkpoint, if set, covers the vote log up to voteLogSequence.
 	checkpoint      []byte
 	voteLogSequence uint64
 }
 
-// archiveWriter keeps archive writes out of the voting phase: the voting loop
-// gathers them, and hands them over in the quiet middle of a slot.
+// archiveWriter keeps round certificates and checkpoints out of the voting phase: the voting
+// loop gathers them, and hands them over in the quiet middle of a slot.
 type archiveWriter struct {
-	logger           *slog.Logger
-	trust            *protocol.TrustStore
-	archive          *archive.Archive
-	handovers        *handoverlog.Log
-	signer           *signer.Signer
-	status           *statusBoard
-	backfill         *replica.Backfill
-	syncTimer        *syncTimer
-	storeCertificate func(*protocol.LeaderCertificate) error
-	scrubWake        chan struct{}
-	queue            chan archiveJob
+	logger    *slog.Logger
+	trust     *protocol.TrustStore
+	archive   *archive.Archive
+	handovers *handoverlog.Log
+	signer    *signer.Signer
+	status    *statusBoard
+	commits   *commitWriter
+	syncTimer *syncTimer
+	scrubWake chan struct{}
+	queue     chan archiveJob
 
 	pending      archiveJob
 	pendingSince time.Duration
+	// headRound is the vote round of the batch pending.headBatch.
+	headRound uint64
 	// untilCheckpoint counts down the certificates until the next checkpoint.
 	untilCheckpoint int
 	isStarted       bool
-	// isInterrupted is set if shutdown abandoned a job, which a later checkpoint must not cover.
-	isInterrupted bool
 
-	// unsynced holds the jobs that were written since the last checkpoint. It belongs to the writing goroutine.
-	unsynced []archiveJob
-	// deferred holds the jobs that left the queue during a checkpoint. It belongs to the same goroutine.
-	deferred []archiveJob
+	// unsynced holds the jobs that were written since the last checkpoint, and interrupted
+	// the one that shutdown left unwritten. Both belong to the writing goroutine.
+	unsynced, interrupted []archiveJob
 	// isFailing is set from a failed write until one succeeds.
 	isFailing atomic.Bool
 }
 
 func (n *node) newArchiveWriter(replicaConfig replica.Config) *archiveWriter {
 	writer := &archiveWriter{
-		logger: n.logger, trust: n.trust, archive: n.archive, handovers: n.handovers, signer: n.signer, storeCertificate: replicaConfig.StoreCertificate,
-		status: n.status, backfill: n.services.backfill, syncTimer: n.services.metrics.archiveSync,
+		logger: n.logger, trust: n.trust, archive: n.archive, handovers: n.handovers, signer: n.signer, commits: n.newCommitWriter(replicaConfig),
+		status: n.status, syncTimer: n.services.metrics.archiveSync,
 		scrubWake: make(chan struct{}, 1), queue: make(chan archiveJob, archiveQueueLength),
 	}
 	n.closers = append(n.closers, func() error { return writer.writeRemainder(n.engine.engine) })
@@ -89,21 +87,24 @@ func (writer *archiveWriter) followActions(engine *consensus.Engine, now consens
 		writer.pendingSince = now.Monotonic
 	}
 	for _, commit := range actions.Commits {
-		pending.commits = append(pending.commits, commit.Certificate)
+		if commit.Certificate.Header.Batch != pending.headBatch+1 {
+			// After a gap, only a checkpoint has the history tree's frontier.
+			writer.untilCheckpoint = 0
+		}
+		pending.headBatch, writer.headRound = commit.Certificate.Header.Batch, commit.Certificate.VoteRound
 	}
 	pending.certificates = append(pending.certificates, actions.Certificates...)
 	if writer.isStarted && len(pending.certificates) == 0 {
 		return
 	}
 	// The loop wakes in the middle of each slot in any case, so waiting for
-	// that costs no wake-up. Several commits at once mean a catch-up, where
-	// subscribers wait for the archive.
+	// that costs no wake-up.
 	period := getPeriod(writer.trust)
-	if writer.isStarted && len(pending.commits) < 2 && now.Monotonic < writer.pendingSince+period/4 {
+	if writer.isStarted && now.Monotonic < writer.pendingSince+period/4 {
 		actions.Deadline = min(actions.Deadline, writer.pendingSince+period*3/4)
 		return
 	}
-	if writer.untilCheckpoint -= len(pending.certificates); writer.untilCheckpoint <= 0 {
+	if writer.untilCheckpoint -= len(pending.certificates); writer.untilCheckpoint <= 0 && !engine.IsRestoring() {
 		writer.addCheckpoint(engine)
 		writer.untilCheckpoint = checkpointInterval
 		if !writer.isStarted {
@@ -112,16 +113,11 @@ func (writer *archiveWriter) followActions(engine *consensus.Engine, now consens
 		}
 	}
 	if writer.isStarted = true; channels.TrySend(writer.queue, *pending) {
-		*pending = archiveJob{}
+		*pending = archiveJob{headBatch: pending.headBatch}
 		return
 	}
 	// A later checkpoint relies on the round certificates after the latest batch, so those are never dropped.
-	if count := len(pending.commits); count > 0 {
-		pending.commits = pending.commits[count-1:]
-		pending.certificates = slices.DeleteFunc(pending.certificates, func(certificate consensus.RoundCertificate) bool {
-			return certificate.Round < pending.commits[0].VoteRound
-		})
-	}
+	pending.certificates = slices.DeleteFunc(pending.certificates, func(certificate consensus.RoundCertificate) bool { return certificate.Round < writer.headRound })
 	writer.pendingSince = now.Monotonic
 }
 
@@ -134,63 +130,73 @@ func (writer *archiveWriter) addCheckpoint(engine *consensus.Engine) {
 
 func (writer *archiveWriter) runWrites(ctx context.Context) {
 	for {
-		job, isOpen := writer.takeJob(ctx.Done())
-		if !isOpen {
+		select {
+		case <-ctx.Done():
 			return
-		}
-		for attempt := 0; ; attempt++ {
-			err := writer.writeJob(job)
-			if writer.isFailing.Store(err != nil); err == nil {
-				break
-			}
-			if attempt == 0 {
-				writer.logger.Error("archive write failed; retrying", "error", err)
-			}
-			if !channels.WaitForDelay(ctx, archiveRetryInterval) {
-				writer.isInterrupted = true
+		case job := <-writer.queue:
+			isWritten := writer.commits.waitForSync(ctx, job.headBatch) && retryArchiveWrite(ctx, writer.logger, writer.archive, func() error {
+				err := writer.writeJob(job)
+				writer.isFailing.Store(err != nil)
+				return err
+			})
+			if !isWritten {
+				writer.interrupted = []archiveJob{job}
 				return
 			}
 		}
 	}
 }
 
-func (writer *archiveWriter) takeJob(done <-chan struct{}) (job archiveJob, isOpen bool) {
-	if len(writer.deferred) > 0 {
-		job, writer.deferred = writer.deferred[0], writer.deferred[1:]
-		return job, true
-	}
-	select {
-	case <-done:
-		return job, false
-	case job = <-writer.queue:
-		return job, true
+// retryArchiveWrite repeats write until it succeeds, and returns false if ctx ends first.
+func retryArchiveWrite(ctx context.Context, logger *slog.Logger, stored *archive.Archive, write func() error) bool {
+	for attempt := 0; ; attempt++ {
+		err := write()
+		if err == nil {
+			return true
+		}
+		// On a full disk, the node reaches no checkpoint that would delete them.
+		if err = errors.Join(err, stored.RemoveExpiredSegments()); attempt == 0 {
+			logger.Error("archive write failed; retrying", "error", err)
+		}
+		if !channels.WaitForDelay(ctx, archiveRetryInterval) {
+			return false
+		}
 	}
 }
 
 // writeRemainder runs after all goroutines have ended.
 func (writer *archiveWriter) writeRemainder(engine *consensus.Engine) error {
-	if !writer.isStarted || writer.isInterrupted {
+	if !writer.isStarted {
 		return nil
 	}
-	for len(writer.deferred)+len(writer.queue) > 0 {
-		job, _ := writer.takeJob(nil)
-		if err := writer.writeJob(job); err != nil {
-			return err
+	wasFailing, jobs := writer.hasFailure(), writer.interrupted
+	for len(writer.queue) > 0 {
+		jobs = append(jobs, <-writer.queue)
+	}
+	if !engine.IsRestoring() {
+		writer.addCheckpoint(engine)
+	}
+	err := writer.commits.syncCertificates()
+	for _, job := range append(jobs, writer.pending) {
+		if err == nil {
+			err = writer.writeJob(job)
 		}
 	}
-	writer.addCheckpoint(engine)
-	return writer.writeJob(writer.pending)
+	if wasFailing {
+		return nil // The failure has been logged.
+	}
+	return err
+}
+
+// hasFailure reports whether a write of the archive is being retried.
+func (writer *archiveWriter) hasFailure() bool {
+	return writer.isFailing.Load() || writer.commits.isFailing.Load()
 }
 
 func (writer *archiveWriter) storeCertificates(job archiveJob) error {
 	// A stored certificate or checkpoint is useless without its member set.
 	if err := writer.handovers.Sync(); err != nil {
 		return err
-	}
-	for _, certificate := range job.commits {
-		if err := writer.storeCertificate(certificate); err != nil {
-			return err
-		}
 	}
 	for _, certificate := range job.certificates {
 		// Two certificates for different headers in one round reach the evidence service by themselves.
@@ -205,7 +211,7 @@ func (writer *archiveWriter) storeCertificates(job archiveJob) error {
 func (writer *archiveWriter) writeJob(job archiveJob) error {
 	if writer.isFailing.Load() {
 		// The kernel may have dropped the pages of a failed sync.
-		for _, earlier := range slices.Concat(writer.unsynced, writer.deferred) {
+		for _, earlier := range writer.unsynced {
 			if err := writer.storeCertificates(earlier); err != nil {
 				return err
 			}
@@ -214,14 +220,12 @@ func (writer *archiveWriter) writeJob(job archiveJob) error {
 	if err := writer.storeCertificates(job); err != nil {
 		return err
 	}
-	// Back-fill need not wait for the sync.
-	writer.backfill.CheckGaps()
 	if job.checkpoint == nil {
 		writer.unsynced = append(writer.unsynced, job)
 		return nil
 	}
 	writer.syncTimer.startWrite()
-	err := writer.saveCheckpoint(job.checkpoint)
+	err := writer.archive.SaveCheckpoint(job.checkpoint)
 	writer.syncTimer.finishWrite(err)
 	if err != nil {
 		return err
@@ -236,42 +240,18 @@ func (writer *archiveWriter) writeJob(job archiveJob) error {
 	return nil
 }
 
-// saveCheckpoint stores the certificates of later jobs while it waits for the disk. A checkpoint takes
-// several successive syncs, and back-fill and lagging subscribers wait for those certificates.
-func (writer *archiveWriter) saveCheckpoint(checkpoint []byte) error {
-	result := make(chan error)
-	go func() { result <- writer.archive.SaveCheckpoint(checkpoint) }()
-	for len(writer.deferred) < archiveQueueLength {
-		select {
-		case err := <-result:
-			return err
-		case job := <-writer.queue:
-			// The job is written again in its turn, which reports an error.
-			if writer.deferred = append(writer.deferred, job); writer.storeCertificates(job) == nil {
-				writer.backfill.CheckGaps()
-			}
-		}
-	}
-	return <-result
-}
-
 func computeScrubBatchCount(retainedCount uint64) uint64 {
 	return max(minScrubBatchCount, retainedCount/maxScrubCheckpointCount)
 }
 
 // runScrubs has its own goroutine, because a read of a failing sector must not delay the checkpoint that frees the vote log.
 func (writer *archiveWriter) runScrubs(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-writer.scrubWake:
-		}
+	for channels.WaitForSignal(ctx, writer.scrubWake) {
 		latestBatch := writer.archive.GetLatestBatch()
 		retainedCount := latestBatch - min(latestBatch, writer.archive.GetOldestBatch())
 		if _, err := writer.archive.ScrubBatches(computeScrubBatchCount(retainedCount)); err != nil {
 			writer.logger.Warn("archive check failed", "error", err)
 		}
-		writer.backfill.CheckGaps()
+		writer.commits.checkGaps()
 	}
 }

@@ -58,6 +58,7 @@ type votingLoop struct {
 	feed         *feed.Feed
 	status       *statusBoard
 	services     *services
+	durability   *durabilityGate
 
 	stateLog   stateLog
 	trace      *roundTrace
@@ -72,6 +73,7 @@ func (n *node) newVotingLoop() *votingLoop {
 	return &votingLoop{
 		engineHandle: n.engine, self: n.identity.id, logger: n.logger, trust: n.trust, clock: n.clock, signer: n.signer, links: n.links,
 		feed: n.feed, status: n.status, services: &n.services, stateLog: stateLog{logger: n.logger}, trace: newRoundTrace(n.logger, n.trust),
+		durability: n.newDurabilityGate(),
 		verification: verify.NewPool(func(job verify.Job) {
 			n.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleVerified(now, job) })
 		}),
@@ -127,6 +129,7 @@ func (loop *votingLoop) runPass() (consensus.Instant, consensus.Actions) {
 		}
 	}
 	now := loop.clock.readInstant()
+	loop.engine.SetMaxPreparedBatch(loop.durability.getMaxPreparedBatch())
 	actions := loop.engine.AdvanceState(now)
 	actions.Fork, loop.reportedFork = cmp.Or(actions.Fork, loop.reportedFork), nil
 	loop.performActions(now, &actions)
@@ -176,8 +179,8 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 			"received_batch", fork.Received.Header.Batch, "received_header", fork.Received.Header.ComputeHash())
 	}
 	services.sealWriter.followActions(actions)
+	services.archive.commits.followActions(actions)
 	loop.publishActions(now, actions)
-	services.metrics.followActions(now, actions)
 	services.clockMonitor.followActions(now, actions)
 	services.archive.followActions(loop.engine, now, actions)
 	services.membership.followActions(now, actions)
@@ -195,22 +198,25 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 
 func (loop *votingLoop) publishActions(now consensus.Instant, actions *consensus.Actions) {
 	isIsolated := loop.services.survey.followActions(now.Monotonic, actions)
+	released := loop.durability.releaseActions(now.Monotonic, actions)
+	loop.feed.AnnounceBatch(loop.durability.headBatch)
 	// A client that holds a certificate must see its batch in the status. But the status
 	// may end a catch-up only after the certificates, or the API would deny their batches.
 	wasCatchingUp := loop.status.getSnapshot().IsCatchingUp
 	if !wasCatchingUp {
 		loop.publishStatus(now, isIsolated)
 	}
-	for _, commit := range actions.Commits {
+	for _, commit := range released.Commits {
 		loop.feed.PublishCertificate(commit.Certificate)
 	}
 	if wasCatchingUp {
 		loop.publishStatus(now, isIsolated)
 	}
-	for _, leaderless := range actions.Leaderless {
+	for _, leaderless := range released.Leaderless {
 		loop.feed.PublishLeaderless(leaderless.Round, string(leaderless.Reason))
 	}
-	for _, seal := range actions.Seals {
+	for _, seal := range released.Seals {
 		loop.feed.PublishSeal(seal.Header.Batch, seal.Claim)
 	}
+	loop.services.metrics.followActions(now, &consensus.Actions{Commits: released.Commits, Sends: actions.Sends})
 }

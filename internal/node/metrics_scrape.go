@@ -83,7 +83,7 @@ func (metrics *nodeMetrics) collectConvictions(samples scrape) {
 func (metrics *nodeMetrics) collectStorage(samples scrape) {
 	writer := metrics.services.archive
 	samples.addGauge("laketon_archive_missing_batches", "Retained batches that the archive lacks.", float64(writer.archive.CountMissingBatches()))
-	samples.addGauge("laketon_archive_write_failing", "1 from a failed write of the archive until one succeeds.", convertFlag(writer.isFailing.Load()))
+	samples.addGauge("laketon_archive_write_failing", "1 from a failed write of the archive until one succeeds.", convertFlag(writer.hasFailure()))
 	for file, timer := range map[string]*syncTimer{"vote_log": metrics.voteLogSync, "archive": metrics.archiveSync} {
 		samples.addGauge("laketon_sync_pending_seconds", "The age of the durable write in progress, or 0.", timer.getPendingDuration().Seconds(), "file", file)
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -135,15 +134,7 @@ func TestHaltSigningAfterFailedSyncAndKeepServing(t *testing.T) {
 // injectFullDisk makes the archive writes of member fail while isFull is set.
 func injectFullDisk(member *nodetest.Member) (isFull *atomic.Bool) {
 	isFull = new(atomic.Bool)
-	member.Environment.OpenArchive = func(directory string, options archive.Options) (*archive.Archive, error) {
-		options.FaultHook = func(operation archive.Operation, _ string) error {
-			if isFull.Load() && operation == archive.OperationWrite {
-				return syscall.ENOSPC
-			}
-			return nil
-		}
-		return archive.Open(directory, options)
-	}
+	member.InjectFullDisk(isFull)
 	return isFull
 }
 

@@ -30,13 +30,6 @@ func (n *node) openSealWriter() (*sealWriter, error) {
 	return writer, nil
 }
 
-// restoreSeals runs before the voting loop, after the chain is restored.
-func (writer *sealWriter) restoreSeals(engine *consensus.Engine) {
-	for _, seal := range writer.log.ListSeals() {
-		engine.RestoreSeal(consensus.VerifiedSeal(seal))
-	}
-}
-
 // followActions runs on the voting loop.
 func (writer *sealWriter) followActions(actions *consensus.Actions) {
 	for _, seal := range actions.Seals {

@@ -74,6 +74,8 @@ func (n *node) createServices() (err error) {
 func (s *services) listTasks() []func(context.Context) {
 	return []func(context.Context){
 		s.signing.runSigner,
+		s.archive.commits.runWrites,
+		s.archive.commits.runSyncs,
 		s.archive.runWrites,
 		s.archive.runScrubs,
 		s.sealWriter.runWrites,

@@ -11,6 +11,7 @@ import (
 	"laketon.example/laketon/internal/node/route"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica/accused"
+	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/internal/wire"
 )
@@ -21,8 +22,8 @@ const (
 	receiptDelayDivisor = 32
 	// proofDelayDivisor gives the further delay of the proofs for other members, which moves them to the middle of the slot.
 	proofDelayDivisor = 8
-	// stampQueueLength bounds the outputs that wait for that delay. Past it they are performed at once, without the proofs.
-	stampQueueLength = 16
+	// stampQueueLength bounds the outputs that wait for that delay. Past it only their messages are sent.
+	stampQueueLength = 256
 )
 
 func (n *node) newStampPool() *stamp.Pool {
@@ -38,6 +39,8 @@ func (n *node) newStampPool() *stamp.Pool {
 type delayedStampOutput struct {
 	stamp.Output
 	dueAt time.Time
+	// batch is the highest whose certificate is in a receipt.
+	batch uint64
 }
 
 // stampService performs the output of the stamp pool.
@@ -45,13 +48,14 @@ type stampService struct {
 	trust           *protocol.TrustStore
 	pool            *stamp.Pool
 	links           *peerLinks
+	feed            *feed.Feed
 	accused         *accused.Table
 	outputs, proofs chan delayedStampOutput
 }
 
 func (n *node) newStampService() *stampService {
 	return &stampService{
-		trust: n.trust, pool: n.stamps, links: n.links, accused: n.accused,
+		trust: n.trust, pool: n.stamps, links: n.links, feed: n.feed, accused: n.accused,
 		outputs: make(chan delayedStampOutput, stampQueueLength), proofs: make(chan delayedStampOutput, stampQueueLength),
 	}
 }
@@ -62,7 +66,10 @@ func (service *stampService) followActions(actions *consensus.Actions) {
 		return
 	}
 	output := service.pool.HandleCommits(route.ListStampCommits(actions.StampResults))
-	if len(output.Covered)+len(output.Sends)+len(output.Proofs) > 0 && !channels.TrySend(service.outputs, delayedStampOutput{output, time.Now().Add(getPeriod(service.trust) / receiptDelayDivisor)}) {
+	delayed := delayedStampOutput{output, time.Now().Add(getPeriod(service.trust) / receiptDelayDivisor), actions.StampResults[len(actions.StampResults)-1].Certificate.Header.Batch}
+	if len(output.Covered)+len(output.Sends)+len(output.Proofs) > 0 && !channels.TrySend(service.outputs, delayed) {
+		// The certificate may not be durable, so the requests time out.
+		output.Covered = nil
 		service.performOutput(output)
 	}
 }
@@ -83,9 +90,12 @@ func (service *stampService) runReceipts(ctx context.Context) {
 			return
 		case output := <-service.outputs:
 			channels.WaitForDelay(ctx, time.Until(output.dueAt))
-			service.performOutput(output.Output)
+			service.performOutput(stamp.Output{Sends: output.Sends})
+			if len(output.Covered) > 0 && service.feed.WaitForBatch(ctx, output.batch) {
+				service.performOutput(stamp.Output{Covered: output.Covered})
+			}
 			if len(output.Proofs) > 0 {
-				channels.TrySend(service.proofs, delayedStampOutput{stamp.Output{Sends: output.Proofs}, output.dueAt.Add(getPeriod(service.trust) / proofDelayDivisor)})
+				channels.TrySend(service.proofs, delayedStampOutput{Output: stamp.Output{Sends: output.Proofs}, dueAt: output.dueAt.Add(getPeriod(service.trust) / proofDelayDivisor)})
 			}
 		}
 	}

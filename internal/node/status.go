@@ -57,7 +57,7 @@ func (board *statusBoard) getSnapshot() *statusSnapshot { return board.snapshot.
 const snapshotLifetime = 50 * time.Millisecond
 
 func (loop *votingLoop) publishStatus(now consensus.Instant, isIsolated bool) {
-	previous, status := loop.status.getSnapshot(), loop.engine.GetStatus()
+	previous, status := loop.status.getSnapshot(), loop.durability.adjustStatus(now.Monotonic, loop.engine.GetStatus())
 	if status == previous.Status && isIsolated == previous.isIsolated && now.Monotonic < previous.takenAt+snapshotLifetime {
 		return
 	}

@@ -2,18 +2,13 @@ package node
 
 import (
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/internal/wire"
 )
 
 // ArchiveDirectoryName is the archive's directory inside the data directory.
@@ -72,48 +67,21 @@ func (n *node) openArchive() (err error) {
 	return nil
 }
 
-// restoreEngine replays the archive's checkpoint and then the vote log, whose
-// attachments hold the certificates that the archive had not yet synced.
-func (n *node) restoreEngine() error {
-	checkpoint, err := n.archive.LoadCheckpoint()
-	if err != nil {
+func (n *node) restoreEngine() (err error) {
+	stored := consensus.StoredState{Archive: n.archive}
+	if stored.Checkpoint, err = n.archive.LoadCheckpoint(); err != nil {
 		return err
 	}
-	stored := []signer.Request{{Attachment: checkpoint}}
 	if n.signer != nil {
-		stored = append(stored, n.signer.TakeLoggedRequests()...)
+		stored.Logged = n.signer.TakeLoggedRequests()
 	}
-	for _, request := range stored {
-		if len(request.Attachment) == 0 {
-			continue
-		}
-		var chain wire.Chain
-		if err := codec.Decode(request.Attachment, &chain); err != nil {
-			return fmt.Errorf("decode stored certificates in %s: %w", n.config.DataDirectory, err)
-		}
-		n.engine.engine.RestoreChain(&chain)
-		n.engine.engine.RestoreVote(request)
+	for _, seal := range n.services.sealWriter.log.ListSeals() {
+		stored.Seals = append(stored.Seals, consensus.VerifiedSeal(seal))
 	}
-	n.services.sealWriter.restoreSeals(n.engine.engine)
-	return restoreRounds(n.engine.engine, n.archive)
-}
-
-// restoreRounds supplies the archived round certificates after the latest batch. The next header needs
-// all of them, and a checkpoint holds only the last wire.MaxChainCertificateCount.
-func restoreRounds(engine *consensus.Engine, stored *archive.Archive) error {
-	firstRound := uint64(1)
-	if commits := engine.BuildCheckpoint().Commits; len(commits) > 0 {
-		firstRound = commits[len(commits)-1].VoteRound + 1
+	if err := n.engine.engine.RestoreState(stored); err != nil {
+		return fmt.Errorf("restore the state in %s: %w", n.config.DataDirectory, err)
 	}
-	var certificates []wire.Certificate
-	err := stored.ReadRoundCertificates(engine.GetStatus().SetNumber, firstRound, math.MaxUint64, func(certificate *protocol.SignedStatement) error {
-		certificates = append(certificates, wire.Certificate{SignedStatement: *certificate})
-		return nil
-	})
-	for chunk := range slices.Chunk(certificates, wire.MaxChainCertificateCount) {
-		engine.RestoreChain(&wire.Chain{Certificates: chunk})
-	}
-	return err
+	return nil
 }
 
 // AcceptRisk makes a stopped node trust what is left of its vote log, so that it

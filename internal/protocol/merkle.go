@@ -165,6 +165,23 @@ func (frontier Frontier) AppendHeader(headerHash Hash) Frontier {
 	return Frontier{size: leaves.End(), hashes: convertToHashes(leaves.Hashes())}
 }
 
+// AppendSubtrees returns the frontier of size leaves, which is at least GetSize. resolveNode returns the root of a perfect subtree.
+func (frontier Frontier) AppendSubtrees(size uint64, resolveNode func(compact.NodeID) (Hash, error)) (Frontier, error) {
+	var hashes []Hash
+	for _, id := range compact.RangeNodes(frontier.size, size, nil) {
+		hash, err := resolveNode(id)
+		if err != nil {
+			return Frontier{}, err
+		}
+		hashes = append(hashes, hash)
+	}
+	leaves := frontier.buildRange()
+	appended, err := rangeFactory.NewRange(frontier.size, size, convertToSlices(hashes))
+	requireSuccess(err)
+	requireSuccess(leaves.AppendRange(appended, nil))
+	return Frontier{size: size, hashes: convertToHashes(leaves.Hashes())}, nil
+}
+
 // ComputeRoot returns the root of the history tree.
 func (frontier Frontier) ComputeRoot() Hash { return computeRangeRoot(frontier.buildRange()) }
 

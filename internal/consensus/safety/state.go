@@ -154,6 +154,9 @@ func (s *State) FindBatch(batch uint64) *Batch {
 	return nil
 }
 
+// GetFrontier returns the history tree of the headers up to Head.
+func (s *State) GetFrontier() protocol.Frontier { return s.history }
+
 // HasChanges reports whether TakeChanges would return any.
 func (s *State) HasChanges() bool {
 	return len(s.changes.Certificates)+len(s.changes.Batches)+len(s.changes.SetEntries) > 0 || s.changes.Fork != nil

@@ -149,7 +149,8 @@ func (v *Voter) PrepareProposal() (isUnjustified bool) {
 	if !m.IsJustified(current.Proposal) {
 		return true
 	}
-	if header.Round == m.Round && v.checkNewHeader(current) || header.Round != m.Round && v.pacemaker.IsCommitWaitOver() {
+	isAccepted := header.Round == m.Round && v.checkNewHeader(current) || header.Round != m.Round && v.pacemaker.IsCommitWaitOver()
+	if isAccepted && header.Batch <= v.MaxPreparedBatch {
 		v.votes.preparedIn = current
 		m.RequestSignature(m.BuildPrepareRequest(current.Proposal))
 	}

@@ -2,6 +2,7 @@
 package voter
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -48,6 +49,8 @@ type Voter struct {
 	TimeFailure local.Reason
 	// HasFailedProposal is set once a new header for this batch has been seen from a round that has ended.
 	HasFailedProposal bool
+	// MaxPreparedBatch is the highest batch for which the member may sign a prepare vote.
+	MaxPreparedBatch uint64
 
 	attempt *attempt
 	votes   roundVotes
@@ -61,7 +64,7 @@ type Voter struct {
 func New(member *local.Member, sender *delivery.Sender, topology *delivery.Topology, timers *pacemaker.Pacemaker, content *payload.Payload, horizon *recovery.Recovery) *Voter {
 	return &Voter{
 		member: member, sender: sender, topology: topology, pacemaker: timers, payload: content, recovery: horizon,
-		Clock: NewClockGuard(member.Now), attempt: new(attempt),
+		Clock: NewClockGuard(member.Now), attempt: new(attempt), MaxPreparedBatch: math.MaxUint64,
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
-	"laketon.example/laketon/internal/wire"
 )
 
 const (
@@ -20,19 +19,24 @@ const (
 type archive struct {
 	// checkpoint is an encoded wire.Chain, or nil.
 	checkpoint []byte
+	// commits is in ascending order of batch. Nothing fills its gaps.
+	commits []*protocol.LeaderCertificate
 	// rounds holds the certificates after the latest batch, and seals those of the open batches.
 	rounds []consensus.RoundCertificate
 	seals  []consensus.VerifiedSeal
 }
 
 func (a *archive) cloneContent() archive {
-	return archive{checkpoint: a.checkpoint, rounds: slices.Clone(a.rounds), seals: slices.Clone(a.seals)}
+	return archive{checkpoint: a.checkpoint, commits: slices.Clone(a.commits), rounds: slices.Clone(a.rounds), seals: slices.Clone(a.seals)}
 }
 
 func (a *archive) addActions(actions *consensus.Actions) {
 	a.rounds, a.seals = append(a.rounds, actions.Certificates...), append(a.seals, actions.Seals...)
 	for _, commit := range actions.Commits {
 		head := commit.Certificate
+		if index, isStored := a.findCommit(head.Header.Batch); !isStored {
+			a.commits = slices.Insert(a.commits, index, head)
+		}
 		a.rounds = slices.DeleteFunc(a.rounds, func(stored consensus.RoundCertificate) bool { return stored.Round <= head.Header.Round })
 		a.seals = slices.DeleteFunc(a.seals, func(seal consensus.VerifiedSeal) bool {
 			return seal.Header.Batch+protocol.MaxSealLag <= head.Header.Batch
@@ -40,37 +44,69 @@ func (a *archive) addActions(actions *consensus.Actions) {
 	}
 }
 
-// restoreState gives the engine what is on the disk, in the node's order.
-func (p *process) restoreState() {
-	p.unsynced = p.storage.archive.cloneContent()
-	p.restoreChain(p.storage.checkpoint)
-	for _, request := range p.signer.TakeLoggedRequests() {
-		p.restoreChain(request.Attachment)
-		p.engine.RestoreVote(request)
-		p.observed.restored = append(p.observed.restored, request.Statement)
-	}
-	for _, seal := range p.storage.seals {
-		p.engine.RestoreSeal(seal)
-	}
-	var certificates []wire.Certificate
-	setNumber, commits := p.engine.GetStatus().SetNumber, p.engine.BuildCheckpoint().Commits
-	for _, stored := range p.storage.rounds {
-		if stored.SetNumber == setNumber && (len(commits) == 0 || stored.Round > commits[len(commits)-1].VoteRound) {
-			certificates = append(certificates, wire.Certificate{SignedStatement: *stored.SignedStatement})
+// findCommit returns the index of the first commit from batch on, and whether that is of batch.
+func (a *archive) findCommit(batch uint64) (index int, isStored bool) {
+	return slices.BinarySearchFunc(a.commits, batch, func(commit *protocol.LeaderCertificate, batch uint64) int {
+		return cmp.Compare(commit.Header.Batch, batch)
+	})
+}
+
+// ReadLatestRun implements [consensus.Archive].
+func (a *archive) ReadLatestRun(maxBatch uint64, maxCount int) (run []protocol.LeaderCertificate, err error) {
+	for _, commit := range slices.Backward(a.commits) {
+		if batch := commit.Header.Batch; batch <= maxBatch && len(run) < maxCount && (len(run) == 0 || batch+1 == run[0].Header.Batch) {
+			run = slices.Insert(run, 0, *commit)
 		}
 	}
-	slices.SortStableFunc(certificates, func(a, b wire.Certificate) int { return cmp.Compare(a.Round, b.Round) })
-	for chunk := range slices.Chunk(certificates, wire.MaxChainCertificateCount) {
-		p.engine.RestoreChain(&wire.Chain{Certificates: chunk})
+	return run, nil
+}
+
+// FindRunEnd implements [consensus.Archive].
+func (a *archive) FindRunEnd(batch uint64) uint64 {
+	for ; ; batch++ {
+		if _, isStored := a.findCommit(batch + 1); !isStored {
+			return batch
+		}
 	}
 }
 
-func (p *process) restoreChain(encoded []byte) {
-	if len(encoded) > 0 {
-		chain := new(wire.Chain)
-		requireSuccess(codec.Decode(encoded, chain))
-		p.engine.RestoreChain(chain)
+// ExtendFrontier implements [consensus.Archive].
+func (a *archive) ExtendFrontier(frontier protocol.Frontier, size uint64) (extended protocol.Frontier, isComplete bool, err error) {
+	for frontier.GetSize() < size {
+		index, isStored := a.findCommit(frontier.GetSize() + 1)
+		if !isStored {
+			return frontier, false, nil
+		}
+		frontier = frontier.AppendHeader(a.commits[index].Header.ComputeHash())
 	}
+	return frontier, true, nil
+}
+
+// ReadRoundCertificates implements [consensus.Archive].
+func (a *archive) ReadRoundCertificates(setNumber uint32, fromRound, toRound uint64, visit func(*protocol.SignedStatement) error) error {
+	for _, stored := range slices.SortedStableFunc(slices.Values(a.rounds), func(a, b consensus.RoundCertificate) int { return cmp.Compare(a.Round, b.Round) }) {
+		if stored.SetNumber == setNumber && fromRound <= stored.Round && stored.Round <= toRound {
+			if err := visit(stored.SignedStatement); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *process) restoreState() {
+	p.unsynced = p.storage.archive.cloneContent()
+	logged := p.signer.TakeLoggedRequests()
+	for _, request := range logged {
+		p.observed.restored = append(p.observed.restored, request.Statement)
+	}
+	requireSuccess(p.engine.RestoreState(consensus.StoredState{Checkpoint: p.storage.checkpoint, Logged: logged, Archive: &p.unsynced, Seals: p.storage.seals}))
+}
+
+// flushCommits gives the disk the batches after its checkpoint, and the handovers that the node stores before them.
+func (p *process) flushCommits() {
+	p.membership.saveHandovers()
+	p.storage.commits = p.unsynced.commits
 }
 
 func (p *process) scheduleCheckpoints() {
@@ -82,7 +118,7 @@ func (p *process) scheduleCheckpoints() {
 
 // writeCheckpoint releases the vote log's records once the engine's state is durable.
 func (p *process) writeCheckpoint() {
-	if p.isCheckpointPending {
+	if p.isCheckpointPending || p.engine.IsRestoring() {
 		return
 	}
 	p.isCheckpointPending = true

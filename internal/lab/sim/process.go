@@ -113,6 +113,9 @@ func (p *process) killProcess(isPowerLoss bool) {
 			file.LosePower(s.random)
 		}
 	}
+	if !isPowerLoss {
+		p.flushCommits()
+	}
 	p.isKilled, p.killedAt = true, s.now
 	p.countLies()
 	p.processes = slices.DeleteFunc(p.processes, func(other *process) bool { return other == p })

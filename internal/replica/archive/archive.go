@@ -6,8 +6,8 @@
 // every read verifies the record's checksum, and a record that fails becomes a
 // gap that the caller fills from peers.
 //
-// All methods are safe for concurrent use. Only Open, SaveCheckpoint, PutAncestors,
-// VerifyNextRun and Close wait for the disk to sync.
+// All methods are safe for concurrent use. Only Open, SaveCheckpoint, SyncBatches,
+// RemoveExpiredSegments, PutAncestors, VerifyNextRun and Close wait for the disk to sync.
 package archive
 
 import (

@@ -101,6 +101,29 @@ func (a *Archive) SaveCheckpoint(snapshot []byte) error {
 	return nil
 }
 
+// SyncBatches makes every leader certificate that was stored before the call durable, without waiting for the other
+// syncs of a checkpoint. After an error, the caller stores again what it has stored since the last successful call.
+func (a *Archive) SyncBatches() error {
+	if err := a.files.checkWritable(); err != nil {
+		return err
+	}
+	return a.files.syncBatches()
+}
+
+// RemoveExpiredSegments deletes the segments that are no longer retained, as SaveCheckpoint does.
+func (a *Archive) RemoveExpiredSegments() error {
+	a.checkpointMutex.Lock()
+	defer a.checkpointMutex.Unlock()
+	if err := a.files.checkWritable(); err != nil {
+		return err
+	}
+	err := a.removeExpired()
+	if err != nil {
+		a.unreportedSyncErr = err
+	}
+	return err
+}
+
 // LoadCheckpoint returns the latest snapshot that is intact on disk, or nil if
 // there is none or it is empty. If the latest is damaged, that is the one before.
 func (a *Archive) LoadCheckpoint() ([]byte, error) {

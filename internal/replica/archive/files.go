@@ -1,13 +1,14 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"laketon.example/laketon/internal/atomicfile"
@@ -30,6 +31,11 @@ type fileStore struct {
 
 	// writeMutex serializes writes, so that preallocation and rewrites overwrite no record.
 	writeMutex sync.Mutex
+
+	// batchSyncMutex serializes the syncs of the batch table, because the kernel reports a failure to only one.
+	batchSyncMutex sync.Mutex
+	// unreportedBatchErr is a failure of such a sync that syncBatches has not returned yet.
+	unreportedBatchErr error
 
 	// mutex guards the remaining fields. It is never held during a read, write or sync.
 	mutex            sync.Mutex
@@ -217,10 +223,39 @@ func (store *fileStore) markDirty(name string, dirty dirtyRange) {
 // syncFiles makes everything durable that was marked dirty before the call.
 // Whatever fails stays dirty. Calls must not overlap.
 func (store *fileStore) syncFiles() error {
+	store.batchSyncMutex.Lock()
+	err := store.syncSelected(isInBatchTable)
+	store.unreportedBatchErr = cmp.Or(err, store.unreportedBatchErr)
+	store.batchSyncMutex.Unlock()
+	return errors.Join(err, store.syncSelected(func(name string) bool { return !isInBatchTable(name) }))
+}
+
+// syncBatches is syncFiles for the batch table. It may overlap any call.
+func (store *fileStore) syncBatches() error {
+	store.batchSyncMutex.Lock()
+	defer store.batchSyncMutex.Unlock()
+	err := errors.Join(store.unreportedBatchErr, store.syncSelected(isInBatchTable))
+	store.unreportedBatchErr = nil
+	return err
+}
+
+func isInBatchTable(name string) bool { return strings.HasPrefix(name, batchDirectory) }
+
+// takeSelected removes the entries with a selected name from entries, and returns them.
+func takeSelected[T any](entries map[string]T, isSelected func(name string) bool) map[string]T {
+	selected := make(map[string]T)
+	for name, value := range entries {
+		if isSelected(name) {
+			selected[name] = value
+			delete(entries, name)
+		}
+	}
+	return selected
+}
+
+func (store *fileStore) syncSelected(isSelected func(name string) bool) error {
 	store.mutex.Lock()
-	files, directories := maps.Clone(store.dirtyFiles), maps.Clone(store.dirtyDirectories)
-	clear(store.dirtyFiles)
-	clear(store.dirtyDirectories)
+	files, directories := takeSelected(store.dirtyFiles, isSelected), takeSelected(store.dirtyDirectories, isSelected)
 	store.mutex.Unlock()
 
 	var failures []error

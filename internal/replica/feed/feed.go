@@ -5,11 +5,13 @@
 package feed
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/sse"
@@ -56,6 +58,8 @@ type Feed struct {
 	current atomic.Pointer[Snapshot]
 	// recent is indexed by batch modulo recentRecordCount.
 	recent [recentRecordCount]atomic.Pointer[Record]
+	// announcedBatch is certified, but may not be published yet.
+	announcedBatch atomic.Uint64
 	// writerMutex serializes updateSnapshot.
 	writerMutex sync.Mutex
 }
@@ -95,6 +99,22 @@ func (f *Feed) PublishCertificate(certificate *protocol.LeaderCertificate) {
 		next.Latest, next.AdvancedAt = r, time.Now()
 		next.Claims = slices.DeleteFunc(slices.Clone(next.Claims), func(c Claim) bool { return c.Round <= r.Header.Round })
 	})
+}
+
+// AnnounceBatch reports that batch is certified, and is published once it is durable.
+func (f *Feed) AnnounceBatch(batch uint64) { f.announcedBatch.Store(batch) }
+
+// GetAnnouncedBatch returns the argument of the latest AnnounceBatch, or 0.
+func (f *Feed) GetAnnouncedBatch() uint64 { return f.announcedBatch.Load() }
+
+// WaitForBatch returns false if ctx ends before the latest batch is at least batch.
+func (f *Feed) WaitForBatch(ctx context.Context, batch uint64) bool {
+	for changed := f.GetSnapshot().Changed; f.GetLatestBatch() < batch; changed = f.GetSnapshot().Changed {
+		if !channels.WaitForSignal(ctx, changed) {
+			return false
+		}
+	}
+	return true
 }
 
 // PublishLeaderless reports that round has no quorum so far. reason is a snake_case code of at most 64 bytes.

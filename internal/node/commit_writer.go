@@ -1,0 +1,144 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/replica"
+	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/replica/handoverlog"
+)
+
+// maxUnsyncedCount bounds the certificates that wait for the disk, besides the latest protocol.MaxSealLag.
+// A node prepares no batch beyond them, and back-fill repairs the gap that a dropped one leaves.
+const maxUnsyncedCount = 512
+
+// commitWriter makes each leader certificate durable at once. Writes and syncs have a
+// goroutine each, because back-fill and the peers' history requests need only the write.
+type commitWriter struct {
+	logger           *slog.Logger
+	archive          *archive.Archive
+	handovers        *handoverlog.Log
+	storeCertificate func(*protocol.LeaderCertificate) error
+	checkGaps        func()
+	wakeLoop         func()
+	// The channels have capacity 1. waitForSync receives from syncDone.
+	writeWake, syncWake, syncDone chan struct{}
+
+	// syncedBatch is the highest batch that this process has made durable.
+	syncedBatch atomic.Uint64
+	// isFailing is set from a failed write or sync until a sync succeeds.
+	isFailing atomic.Bool
+
+	mutex sync.Mutex
+	// unsynced is in ascending order of batch. Its certificates up to writtenBatch have been written.
+	unsynced     []*protocol.LeaderCertificate
+	writtenBatch uint64
+}
+
+func (n *node) newCommitWriter(replicaConfig replica.Config) *commitWriter {
+	return &commitWriter{
+		logger: n.logger, archive: n.archive, handovers: n.handovers, storeCertificate: replicaConfig.StoreCertificate,
+		checkGaps: n.services.backfill.CheckGaps, wakeLoop: n.engine.wakeLoop,
+		writeWake: make(chan struct{}, 1), syncWake: make(chan struct{}, 1), syncDone: make(chan struct{}, 1),
+	}
+}
+
+// followActions runs on the voting loop.
+func (writer *commitWriter) followActions(actions *consensus.Actions) {
+	if len(actions.Commits) == 0 {
+		return
+	}
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	for _, commit := range actions.Commits {
+		writer.unsynced = append(writer.unsynced, commit.Certificate)
+	}
+	if end := len(writer.unsynced) - protocol.MaxSealLag; end > maxUnsyncedCount {
+		writer.unsynced = slices.Delete(writer.unsynced, maxUnsyncedCount, end)
+	}
+	channels.SendSignal(writer.writeWake)
+}
+
+func (writer *commitWriter) listUnsynced() (certificates []*protocol.LeaderCertificate, writtenBatch uint64) {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	return slices.Clone(writer.unsynced), writer.writtenBatch
+}
+
+// storeCertificates writes those of certificates that are after afterBatch.
+func (writer *commitWriter) storeCertificates(certificates []*protocol.LeaderCertificate, afterBatch uint64) error {
+	// A stored certificate is useless without its member set.
+	if err := writer.handovers.Sync(); err != nil {
+		return err
+	}
+	for _, certificate := range certificates {
+		if certificate.Header.Batch <= afterBatch {
+			continue
+		}
+		if err := writer.storeCertificate(certificate); err != nil {
+			return err
+		}
+		writer.mutex.Lock()
+		writer.writtenBatch = max(writer.writtenBatch, certificate.Header.Batch)
+		writer.mutex.Unlock()
+	}
+	return nil
+}
+
+func (writer *commitWriter) runWrites(ctx context.Context) {
+	for channels.WaitForSignal(ctx, writer.writeWake) {
+		// runSyncs repeats a failed write, and reports its error.
+		if writer.storeCertificates(writer.listUnsynced()) == nil {
+			writer.checkGaps()
+		}
+		channels.SendSignal(writer.syncWake)
+	}
+}
+
+func (writer *commitWriter) runSyncs(ctx context.Context) {
+	for channels.WaitForSignal(ctx, writer.syncWake) {
+		retryArchiveWrite(ctx, writer.logger, writer.archive, writer.syncCertificates)
+	}
+}
+
+func (writer *commitWriter) syncCertificates() error {
+	certificates, writtenBatch := writer.listUnsynced()
+	if len(certificates) == 0 {
+		return nil
+	}
+	defer writer.wakeLoop()
+	if writer.isFailing.Load() {
+		// The kernel may have dropped the pages of a failed sync.
+		writtenBatch = 0
+		defer writer.checkGaps()
+	}
+	err := errors.Join(writer.storeCertificates(certificates, writtenBatch), writer.archive.SyncBatches())
+	if writer.isFailing.Store(err != nil); err != nil {
+		return err
+	}
+	lastBatch := certificates[len(certificates)-1].Header.Batch
+	writer.mutex.Lock()
+	writer.unsynced = slices.DeleteFunc(writer.unsynced, func(certificate *protocol.LeaderCertificate) bool { return certificate.Header.Batch <= lastBatch })
+	writer.mutex.Unlock()
+	writer.syncedBatch.Store(lastBatch)
+	channels.SendSignal(writer.syncDone)
+	return nil
+}
+
+// waitForSync returns false if ctx ends before batch is durable. Calls must not overlap.
+func (writer *commitWriter) waitForSync(ctx context.Context, batch uint64) bool {
+	for writer.syncedBatch.Load() < batch {
+		if !channels.WaitForSignal(ctx, writer.syncDone) {
+			return false
+		}
+	}
+	return true
+}

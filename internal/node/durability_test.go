@@ -1,0 +1,98 @@
+package node_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/node"
+	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/replica/archive"
+)
+
+func fetchBatchStatusCode(t *testing.T, member *nodetest.Member, batch any) int {
+	response, err := http.Get(fmt.Sprint(member.APIURL, "/v1/batches/", batch))
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	return response.StatusCode
+}
+
+func TestRecoveredNodesContinueAfterArchiveWithoutCheckpoint(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.StartCluster(t, 4, nodetest.GetParameters())
+	expected := cluster.WaitForBatch(0, 20)
+	for index, member := range cluster.Members {
+		cluster.StopMember(index)
+		paths, err := filepath.Glob(filepath.Join(getArchiveDirectory(member), "checkpoint-*"))
+		require.NoError(t, err)
+		logPaths := member.Config.GetVoteLogPaths()
+		for _, path := range append(paths, logPaths[0], logPaths[1], filepath.Join(getArchiveDirectory(member), "rounds")) {
+			require.NoError(t, os.RemoveAll(path))
+		}
+		require.NoError(t, node.AcceptRisk(member.Config))
+	}
+	cluster.StartMember(0)
+	require.GreaterOrEqual(t, cluster.WaitForStatus(0, func(status *document.Status) bool { return status.Round > 1 }).Batch, expected.Batch)
+	cluster.StartAll()
+	requireSameHistory(t, cluster, cluster.WaitForProgress(0, 3).Batch)
+	require.Equal(t, expected.HeaderHash, cluster.WaitForBatch(1, expected.Batch).HeaderHash)
+}
+
+func TestNodeNeitherDeliversNorDeniesUnsyncedLatestBatch(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	member := cluster.Members[0]
+	var isBlocked atomic.Bool
+	unblocked := make(chan struct{})
+	unblockSyncs := sync.OnceFunc(func() { close(unblocked) })
+	defer unblockSyncs()
+	member.SetArchiveHook(func(operation archive.Operation, _ string) error {
+		if operation == archive.OperationSync && isBlocked.Load() {
+			<-unblocked
+		}
+		return nil
+	})
+	cluster.StartAll()
+	isBlocked.Store(true)
+	cluster.WaitForProgress(0, 5)
+	for index := 1; index < 4; index++ {
+		cluster.StopMember(index)
+	}
+	deliveredBatch := cluster.WaitForStatus(0, hasReason("catching_up")).Batch
+	require.Equal(t, http.StatusOK, fetchBatchStatusCode(t, member, deliveredBatch))
+	require.Equal(t, http.StatusServiceUnavailable, fetchBatchStatusCode(t, member, deliveredBatch+1))
+	require.Equal(t, http.StatusServiceUnavailable, fetchBatchStatusCode(t, member, "latest"))
+	unblockSyncs()
+	cluster.WaitForBatch(0, deliveredBatch+1)
+}
+
+func TestFullDiskDeletesExpiredSegments(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	seedHistory(t, cluster, 1<<16+20, 40)
+	member := cluster.Members[0]
+	member.Config.RetainedBatchCount = 10
+	hasExpiredSegment := func() bool {
+		paths, _ := filepath.Glob(filepath.Join(getArchiveDirectory(member), "batches", "0000000000.*"))
+		return len(paths) > 0
+	}
+	require.True(t, hasExpiredSegment())
+	member.SetArchiveHook(func(operation archive.Operation, path string) error {
+		// The other files have allocated space.
+		if operation == archive.OperationWrite && filepath.Base(filepath.Dir(path)) == "rounds" && hasExpiredSegment() {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	cluster.StartAll()
+	cluster.WaitForStatus(0, func(*document.Status) bool { return !hasExpiredSegment() })
+	waitForSample(t, member, "laketon_archive_write_failing", 0, 0)
+}

@@ -1,0 +1,26 @@
+package nodetest
+
+import (
+	"sync/atomic"
+	"syscall"
+
+	"laketon.example/laketon/internal/replica/archive"
+)
+
+// SetArchiveHook sets [archive.Options.FaultHook] from the member's next start on.
+func (member *Member) SetArchiveHook(hook func(operation archive.Operation, path string) error) {
+	member.Environment.OpenArchive = func(directory string, options archive.Options) (*archive.Archive, error) {
+		options.FaultHook = hook
+		return archive.Open(directory, options)
+	}
+}
+
+// InjectFullDisk makes the member's archive writes fail while isFull is set.
+func (member *Member) InjectFullDisk(isFull *atomic.Bool) {
+	member.SetArchiveHook(func(operation archive.Operation, _ string) error {
+		if isFull.Load() && operation == archive.OperationWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+}

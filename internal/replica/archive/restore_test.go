@@ -1,0 +1,51 @@
+package archive
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/protocol"
+)
+
+func TestExtendFrontierNeedsOnlyLaterBatches(t *testing.T) {
+	const batchCount, firstStored = 150, 21
+	c, a := buildChain(1, batchCount), openArchive(t, t.TempDir(), getTestOptions())
+	c.putRange(t, a, 1, batchCount)
+	run, err := a.ReadLatestRun(MaxBatch, batchCount)
+	require.NoError(t, err)
+	require.Len(t, run, batchCount)
+	frontiers := []protocol.Frontier{{}}
+	for index := range run {
+		frontiers = append(frontiers, frontiers[index].AppendHeader(run[index].Header.ComputeHash()))
+	}
+	a = openArchive(t, t.TempDir(), getTestOptions())
+	c.putRange(t, a, firstStored, batchCount)
+	for from := range batchCount {
+		for size := from + 1; size <= batchCount; size += 7 {
+			extended, isComplete, err := a.ExtendFrontier(frontiers[from], uint64(size))
+			require.NoError(t, err)
+			if require.Equal(t, from+1 >= firstStored, isComplete); isComplete {
+				require.Equal(t, frontiers[size], extended, "from=%d size=%d", from, size)
+			}
+		}
+	}
+}
+
+func TestSyncBatchesReportsFailureThatCheckpointSaw(t *testing.T) {
+	options, isFailing := getTestOptions(), true
+	options.FaultHook = func(operation Operation, path string) error {
+		if isFailing && operation == OperationSync && strings.Contains(path, ".leader.") {
+			return syscall.EIO
+		}
+		return nil
+	}
+	a := openArchive(t, t.TempDir(), options)
+	buildChain(1, 3).putRange(t, a, 1, 3)
+	require.ErrorIs(t, a.SaveCheckpoint(nil), syscall.EIO)
+	isFailing = false
+	require.ErrorIs(t, a.SyncBatches(), syscall.EIO)
+	require.NoError(t, a.SyncBatches())
+}

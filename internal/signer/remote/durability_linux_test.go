@@ -1,0 +1,55 @@
+package remote_test
+
+import (
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/replica/archive"
+)
+
+func TestNodesWithFullDisksStopVotingBeforeSignersDropBatches(t *testing.T) {
+	t.Parallel()
+	f := createFixture(t, nodetest.GetParameters())
+	var isFull atomic.Bool
+	var signers []*signerProcess
+	for index, member := range f.Members {
+		signers = append(signers, f.createSigner(index).startProcess())
+		member.InjectFullDisk(&isFull)
+	}
+	f.StartAll()
+	isFull.Store(true)
+	// A signer's checkpoint follows every 16 batches.
+	maxBatch := f.WaitForStatus(0, func(*document.Status) bool { return true }).Batch + 20
+	status := f.WaitForStatus(0, func(status *document.Status) bool {
+		return status.Reason == "vote_log_full" || status.Batch >= maxBatch
+	})
+	require.Less(t, status.Batch, maxBatch)
+
+	// Each node restarts with its archive of this instant, as after a kill.
+	crashImages := make([]string, len(signers))
+	for index, process := range signers {
+		process.stopProcess()
+		crashImages[index] = t.TempDir()
+		require.NoError(t, os.CopyFS(crashImages[index], os.DirFS(filepath.Join(f.Members[index].DataDirectory, archive.DirectoryName))))
+	}
+	isFull.Store(false)
+	for index, member := range f.Members {
+		f.StopMember(index)
+		directory := filepath.Join(member.DataDirectory, archive.DirectoryName)
+		require.NoError(t, os.RemoveAll(directory))
+		require.NoError(t, os.Rename(crashImages[index], directory))
+	}
+	for _, process := range signers {
+		process.startProcess()
+	}
+	f.StartAll()
+	for batch := range maxBatch {
+		f.WaitForBatch(0, batch+1)
+	}
+}
