@@ -63,7 +63,11 @@ until a handover; with --wait, the command exits 0 only once that handover has v
 		if err := request.waitForOutcome(command, nodeClient, classifyClientError(err)); err != nil {
 			return err
 		}
-		result := appliedRequest{nodeClient.GetTrustStore().GetLatestVerifier().MemberSet.Number}
+		set := nodeClient.GetTrustStore().GetLatestVerifier().MemberSet
+		result := appliedRequest{set.Number}
+		if rotation := request.rotation; rotation != nil && !slices.Contains(set.Members, protocol.Member{ID: rotation.Member, MemberRecord: rotation.Record}) {
+			return output.PrintResult(result, "%s took effect; its keys are retired in member set %d", paths[0], result.MemberSetNumber)
+		}
 		return output.PrintResult(result, "%s is in effect in member set %d", paths[0], result.MemberSetNumber)
 	}
 	return command
@@ -84,7 +88,7 @@ func (request *submission) findOutcome(trust *protocol.TrustStore) (isApplied bo
 	if request.change != nil {
 		return membership.FindChangeOutcome(trust, &request.change.Change)
 	}
-	return membership.FindRotationOutcome(trust.GetLatestVerifier().MemberSet, request.rotation)
+	return membership.FindRotationOutcome(trust, request.rotation)
 }
 
 // findInReport reports whether report lists request as pending, and returns the text of its notice, or "".

@@ -113,8 +113,12 @@ func (o *memberOperator) waitForReason(index int, expected string) {
 
 // startApplicant returns the member.json of a new firm whose node waits for its admission.
 func (o *memberOperator) startApplicant() string {
-	addresses, directory := o.drawAddresses(), filepath.Join(o.directory, "zenith")
-	output, status := runLaketon(o.t, "keygen", "--join", "--dir", directory, "--name", "Zenith", "--address", addresses.Peer, "--api-listen", addresses.API)
+	return o.startNamedApplicant("Zenith")
+}
+
+func (o *memberOperator) startNamedApplicant(name string) string {
+	addresses, directory := o.drawAddresses(), filepath.Join(o.directory, strings.ToLower(name))
+	output, status := runLaketon(o.t, "keygen", "--join", "--dir", directory, "--name", name, "--address", addresses.Peer, "--api-listen", addresses.API)
 	require.Zero(o.t, status, output)
 	member := &nodetest.Member{Member: devnet.Member{APIURL: "http://" + addresses.API}, Environment: o.Members[0].Environment}
 	var err error

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
@@ -70,10 +71,29 @@ func (book *addressBook) getAddress(id protocol.MemberID) string {
 	return held.Record.Address
 }
 
-// rankAddress reports whether address is for a present or past key of a member, and later than the record held.
+// findAddressOwner is findMember, extended by the members that the latest handover has removed. The new set may need their certificates.
+func (book *addressBook) findAddressOwner(id protocol.MemberID) *protocol.Member {
+	member := book.findMember(id)
+	if member == nil && book.previous != nil {
+		return book.previous.MemberSet.FindMember(id)
+	}
+	return member
+}
+
+// isRetiredAtHead reports whether a handover up to the head has retired the keys of member. A node
+// whose head is earlier cannot tell a record from before that handover from a later one.
+func (book *addressBook) isRetiredAtHead(member *protocol.Member) bool {
+	handovers := book.config.Trust.ListHandovers()
+	number := sort.Search(len(handovers), func(index int) bool { return handovers[index].Certificate.Header.Batch > book.head.Header.Batch })
+	set := book.config.Trust.GetVerifier(uint32(number)).MemberSet
+	current := set.FindMember(member.ID)
+	return member.ID < set.NextMemberID && (current == nil || current.KeySequence > member.KeySequence)
+}
+
+// rankAddress reports whether address is for a present or past key of a member, and may replace the record held.
 func (book *addressBook) rankAddress(address *wire.MemberAddress) (ranked rankedAddress, isNew bool) {
 	held, isHeld := book.findAddress(address.Member)
-	member := book.findMember(address.Member)
+	member := book.findAddressOwner(address.Member)
 	if member != nil && member.IdentityKey != address.Record.IdentityKey {
 		member = book.findPastRecord(address.Member, address.Record.IdentityKey, held.keySequence)
 	}
@@ -81,7 +101,7 @@ func (book *addressBook) rankAddress(address *wire.MemberAddress) (ranked ranked
 		return rankedAddress{}, false
 	}
 	ranked = rankedAddress{*address, member.KeySequence}
-	return ranked, !isHeld || ranked.isLater(held)
+	return ranked, !isHeld || ranked.isLater(held) && !book.isRetiredAtHead(member)
 }
 
 // findPastRecord returns the latest record of member id that has identityKey, or nil. It searches back to minKeySequence.
@@ -159,7 +179,7 @@ func (book *addressBook) adoptNamedSet() {
 
 func (book *addressBook) startGracePeriod() {
 	book.graceEnd, book.digest = 0, nil
-	maps.DeleteFunc(book.records, func(id protocol.MemberID, _ rankedAddress) bool { return book.findMember(id) == nil })
+	maps.DeleteFunc(book.records, func(id protocol.MemberID, _ rankedAddress) bool { return book.findAddressOwner(id) == nil })
 	if start := book.config.Trust.GetTerm(book.verifier).Start; start != nil {
 		age := time.UnixMilli(book.now.GetUnixMillis()).Sub(time.UnixMilli(start.Certificate.Header.TimeUnixMillis))
 		if remaining := book.scalePeriod(gracePeriodCount) - max(0, age); remaining > 0 {
@@ -169,14 +189,14 @@ func (book *addressBook) startGracePeriod() {
 }
 
 // listPeers returns the keys of the current member set, of the named one, and for
-// a short time those of the previous one. A member that has left gets only the last.
+// a short time those of the previous one. A member that has left has peers only for that time.
 func (book *addressBook) listPeers() (peers []Peer) {
 	var verifiers []*protocol.Verifier
 	if !book.HasLeft() {
 		verifiers = append(verifiers, book.verifier, book.GetNamedSet())
 	}
 	if book.graceEnd != 0 {
-		verifiers = append(verifiers, book.config.Trust.GetVerifier(book.verifier.MemberSet.Number-1))
+		verifiers = append(verifiers, book.verifier, book.previous)
 	}
 	isListed := make(map[Peer]bool)
 	for _, verifier := range slices.DeleteFunc(verifiers, func(verifier *protocol.Verifier) bool { return verifier == nil }) {

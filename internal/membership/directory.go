@@ -22,6 +22,8 @@ const (
 
 const (
 	askedPeerCount = 2
+	// lostSetRequestCount is the number of requests for a named set after which it is reported as lost.
+	lostSetRequestCount = 20
 	// maxDirectoryHandoverBytes ends a page of handovers.
 	maxDirectoryHandoverBytes = 256 << 10
 )
@@ -43,6 +45,8 @@ type directoryRequester struct {
 	repairedAt, nextRepairAt time.Duration
 	discovery                discovery
 	isVerifyingNamed         bool
+	// namedSetRequestCount is the number of times that peers were asked for the named set.
+	namedSetRequestCount int
 }
 
 // HandleClaim notes that a message of member from carried the member set number setNumber.
@@ -57,10 +61,15 @@ func (r *directoryRequester) advanceDirectory() {
 	if r.HasLeft() {
 		return
 	}
-	isNamedSetMissing := r.named != nil && r.getNamedCandidate() == nil && !r.isVerifyingNamed
+	isNamedSetMissing := r.isNamedSetMissing() && !r.isVerifyingNamed
 	if (r.hasClaims || isNamedSetMissing) && r.hasReached(r.nextAskAt) {
 		r.hasClaims, r.nextAskAt = false, r.scheduleAfter(askInterval)
 		r.askPeers(func(entry *peer) bool { return isNamedSetMissing || entry.claimedSet > r.verifier.MemberSet.Number })
+		if isNamedSetMissing {
+			if r.namedSetRequestCount++; r.namedSetRequestCount == lostSetRequestCount {
+				r.actions.LostSetHash = &r.named.Header.NextMemberSetHash
+			}
+		}
 	}
 	r.advanceRepair()
 }
@@ -69,13 +78,7 @@ func (r *directoryRequester) advanceDirectory() {
 // quorum of links this node may be the one whose keys the others refuse, so it
 // also queries without a link.
 func (r *directoryRequester) advanceRepair() {
-	members := r.verifier.MemberSet.Members
-	var unlinked []protocol.MemberID
-	for _, member := range members {
-		if entry := r.peers[member.ID]; member.ID != r.config.Self && (entry == nil || !entry.isLinked) {
-			unlinked = append(unlinked, member.ID)
-		}
-	}
+	members, unlinked := r.verifier.MemberSet.Members, r.listUnlinked(r.verifier)
 	if len(unlinked) == 0 {
 		r.repairInterval, r.discovery = 0, discovery{}
 		return
@@ -213,7 +216,7 @@ func (m *Manager) applyNamedSet(sender *peer, named *wire.NamedSet) error {
 	if err := m.applyNamedCertificate(&named.Certificate); err != nil || m.named == nil || m.getNamedCandidate() != nil || m.directory.isVerifyingNamed {
 		return err
 	}
-	steps, err := m.negotiator.planCandidate(&named.Requests, m.named.Header.NextMemberSetHash, m.named.Header.EpochStart, func(built *candidate) { m.negotiator.storeCandidate(built) })
+	steps, err := m.negotiator.planNamedSet(&named.Requests)
 	if err == nil {
 		m.directory.isVerifyingNamed = true
 		m.work.urgent = append(m.work.urgent, &job{sender: sender, steps: steps, onEnd: func() { m.directory.isVerifyingNamed = false }})

@@ -68,6 +68,10 @@ type Actions struct {
 	Queries []Query
 	// ReadinessQueries do too. A response returns through [Manager.HandleReadinessResponse].
 	ReadinessQueries []ReadinessQuery
+	// ChainQueries do too. A response goes to [consensus.Engine.HandleHandoverChain].
+	ChainQueries []ChainQuery
+	// LostSetHash, if set, is for the operator's log: no peer has supplied this named set.
+	LostSetHash *protocol.Hash
 	// Notices are for the operator's log.
 	Notices []document.RequestNotice
 	// AreSetsChanged asks the caller to give ListCandidates to the engine.
@@ -103,6 +107,7 @@ type Manager struct {
 	startedAt  time.Duration
 	addresses  *addressBook
 	directory  directoryRequester
+	chain      chainRequester
 	negotiator negotiator
 }
 
@@ -123,6 +128,7 @@ func New(config Config, now consensus.Instant, state []byte) *Manager {
 	m := &Manager{
 		sharedState: shared, startedAt: now.Monotonic, addresses: addresses,
 		directory:  directoryRequester{sharedState: shared, addresses: addresses},
+		chain:      chainRequester{sharedState: shared, addresses: addresses},
 		negotiator: negotiator{sharedState: shared, addresses: addresses, pool: newPool(config.Checker)},
 	}
 	m.work.onInvalid = m.markOffender
@@ -153,7 +159,9 @@ func (m *Manager) followTrustStore() {
 	}
 	m.isStateDirty = m.verifier != nil
 	m.verifier, m.named, m.candidates, m.negotiator.ownOffer, m.negotiator.window, m.work.urgent = latest, nil, nil, nil, window{}, nil
-	m.directory.isVerifyingNamed, m.negotiator.readiness = false, readinessTable{}
+	m.previous = m.config.Trust.GetVerifier(latest.MemberSet.Number - 1)
+	m.directory.isVerifyingNamed, m.directory.namedSetRequestCount = false, 0
+	m.negotiator.readiness, m.negotiator.rebuilder = readinessTable{}, setRebuilder{}
 	m.negotiator.pool.setVerifier(latest)
 	m.negotiator.prunePool()
 	m.addresses.startGracePeriod()
@@ -197,6 +205,7 @@ func (m *Manager) HandleLinkState(id protocol.MemberID, isLinked bool) {
 	entry := m.peers.getPeer(id)
 	if isLinked && !entry.isLinked {
 		m.addresses.sendAddresses(id)
+		m.negotiator.sendPendingChanges(id)
 		if m.negotiator.readiness.own != nil {
 			m.actions.sendMessage(m.negotiator.readiness.own, id)
 		}
@@ -220,7 +229,11 @@ func (m *Manager) AdvanceState() Actions {
 	if m.hasBackgroundWork() {
 		m.runBackgroundWork()
 	}
+	if m.isNamedSetMissing() && m.directory.namedSetRequestCount > 1 {
+		m.negotiator.rebuildFromPool()
+	}
 	m.directory.advanceDirectory()
+	m.chain.advanceQueries()
 	if m.addresses.graceEnd != 0 && m.hasReached(m.addresses.graceEnd) {
 		m.addresses.graceEnd, m.actions.ArePeersChanged = 0, true
 	}

@@ -16,17 +16,14 @@ const maxNoticeCount = 64
 
 // FindChangeOutcome reports whether the handovers in trust have applied change. It returns an error if another change has voided it.
 func FindChangeOutcome(trust *protocol.TrustStore, change *protocol.Change) (isApplied bool, err error) {
-	setCount := int(trust.GetLatestVerifier().MemberSet.Number) + 1
-	number := sort.Search(setCount, func(number int) bool {
-		return uint32(number) >= trust.GetFirstSetNumber() && trust.GetVerifier(uint32(number)).MemberSet.ChangeCounter > change.ChangeCounter
-	})
-	if number == setCount {
+	number, isDecided := findFirstSet(trust, func(set *protocol.MemberSet) bool { return set.ChangeCounter > change.ChangeCounter })
+	if !isDecided {
 		return false, nil
 	}
-	if uint32(number) == trust.GetFirstSetNumber() {
+	if number == trust.GetFirstSetNumber() {
 		return false, fmt.Errorf("the change was decided before the checkpoint of member set %d: ask without the checkpoint", number)
 	}
-	previous, actual := trust.GetVerifier(uint32(number-1)), trust.GetVerifier(uint32(number)).MemberSet
+	previous, actual := trust.GetVerifier(number-1), trust.GetVerifier(number).MemberSet
 	// The same handover may have rotated the keys of members that stay.
 	isSameMember := func(a, b protocol.Member) bool {
 		return a == b || a.ID == b.ID && a.ID < previous.MemberSet.NextMemberID
@@ -38,17 +35,35 @@ func FindChangeOutcome(trust *protocol.TrustStore, change *protocol.Change) (isA
 	return false, fmt.Errorf("another change took effect with member set %d and voided it: propose it again", number)
 }
 
-// FindRotationOutcome reports whether set holds the keys of rotation. It returns an error if no later set can.
-func FindRotationOutcome(set *protocol.MemberSet, rotation *protocol.Rotation) (isApplied bool, err error) {
-	switch member := set.FindMember(rotation.Member); {
-	case member == nil && rotation.Member < set.NextMemberID:
-		return false, errors.New("the member has left")
-	case member == nil || member.KeySequence < rotation.Record.KeySequence:
+// FindRotationOutcome reports whether a member set in trust has held the keys of rotation. It returns an error if no later set can.
+func FindRotationOutcome(trust *protocol.TrustStore, rotation *protocol.Rotation) (isApplied bool, err error) {
+	// A member's key sequence only increases, and its id is never used again.
+	number, isDecided := findFirstSet(trust, func(set *protocol.MemberSet) bool {
+		member := set.FindMember(rotation.Member)
+		return rotation.Member < set.NextMemberID && (member == nil || member.KeySequence >= rotation.Record.KeySequence)
+	})
+	if !isDecided {
 		return false, nil
-	case member.MemberRecord != rotation.Record:
+	}
+	switch member := trust.GetVerifier(number).MemberSet.FindMember(rotation.Member); {
+	case member != nil && member.MemberRecord == rotation.Record:
+		return true, nil
+	case trust.IsCoveredByCheckpoint(number):
+		return false, fmt.Errorf("the rotation was decided before the checkpoint of member set %d: ask without the checkpoint", number)
+	case member == nil:
+		return false, errors.New("the member has left")
+	default:
 		return false, fmt.Errorf("the member has other keys, with key_sequence=%d", member.KeySequence)
 	}
-	return true, nil
+}
+
+// findFirstSet returns the number of the first member set in trust that satisfies isReached, which all later ones must satisfy too.
+func findFirstSet(trust *protocol.TrustStore, isReached func(*protocol.MemberSet) bool) (number uint32, isFound bool) {
+	setCount := int(trust.GetLatestVerifier().MemberSet.Number) + 1
+	index := sort.Search(setCount, func(index int) bool {
+		return uint32(index) >= trust.GetFirstSetNumber() && isReached(trust.GetVerifier(uint32(index)).MemberSet)
+	})
+	return uint32(index), index < setCount
 }
 
 // noticeList holds the latest notice of each recent request.
@@ -80,8 +95,8 @@ func (notices *noticeList) recordChangeEnd(trust *protocol.TrustStore, change *p
 }
 
 // recordRotationEnd is like recordChangeEnd.
-func (notices *noticeList) recordRotationEnd(set *protocol.MemberSet, rotation *protocol.Rotation, cause error) {
-	isApplied, err := FindRotationOutcome(set, rotation)
+func (notices *noticeList) recordRotationEnd(trust *protocol.TrustStore, rotation *protocol.Rotation, cause error) {
+	isApplied, err := FindRotationOutcome(trust, rotation)
 	notices.recordEnd(document.RequestNotice{Member: new(rotation.Member), KeySequence: rotation.Record.KeySequence}, isApplied, cmp.Or(err, cause))
 }
 
@@ -91,7 +106,7 @@ func (n *negotiator) prunePool() {
 	for _, held := range n.pool.listRotations() {
 		if err := n.pool.checkRotation(held.Rotation); err != nil {
 			if delete(n.pool.rotations, held.Member); held.isLocal {
-				n.notices.recordRotationEnd(n.verifier.MemberSet, held.Rotation, err)
+				n.notices.recordRotationEnd(n.config.Trust, held.Rotation, err)
 			}
 		}
 	}

@@ -13,8 +13,8 @@ import (
 type sharedState struct {
 	config Config
 	now    consensus.Instant
-	// verifier is that of the latest trusted member set.
-	verifier *protocol.Verifier
+	// verifier is that of the latest trusted member set. previous is that of the set before it, or nil.
+	verifier, previous *protocol.Verifier
 	// head is the engine's latest certificate, or the genesis header.
 	head *protocol.LeaderCertificate
 	// named is a certificate of verifier's set that names the next set, or nil.
@@ -34,6 +34,20 @@ func (s *sharedState) findMember(id protocol.MemberID) *protocol.Member {
 	}
 	return member
 }
+
+// listUnlinked returns the other members of verifier's set that have no link.
+func (s *sharedState) listUnlinked(verifier *protocol.Verifier) (unlinked []protocol.MemberID) {
+	for index := range verifier.MemberSet.Members {
+		id := verifier.MemberSet.Members[index].ID
+		if entry := s.peers[id]; id != s.config.Self && (entry == nil || !entry.isLinked) {
+			unlinked = append(unlinked, id)
+		}
+	}
+	return unlinked
+}
+
+// isNamedSetMissing reports whether a certified header names a set whose content this node lacks.
+func (s *sharedState) isNamedSetMissing() bool { return s.named != nil && s.getNamedCandidate() == nil }
 
 // isAwaitingSet reports whether the engine has stopped at a handover to a set that this node lacks.
 func (s *sharedState) isAwaitingSet() bool {

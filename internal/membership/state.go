@@ -99,7 +99,7 @@ func (m *Manager) restoreState(encoded []byte) {
 		}
 		for _, rotation := range requests.Rotations {
 			if err := m.negotiator.pool.addLocalRotation(&rotation); err != nil {
-				m.negotiator.notices.recordRotationEnd(m.verifier.MemberSet, &rotation, err)
+				m.negotiator.notices.recordRotationEnd(m.config.Trust, &rotation, err)
 			}
 		}
 	}

@@ -20,6 +20,39 @@ const (
 // SubmitRequests verifies requests at once, stores them and sends them to everyone. It refuses
 // those that it can tell will not take effect. Submitting a pending request again is harmless.
 func (m *Manager) SubmitRequests(requests *wire.SetRequests) error {
+	// A named request takes effect even if it expires before its handover.
+	if named := m.getNamedCandidate(); named != nil && named.containsRequests(requests) {
+		return nil
+	}
+	if m.isNamedSetMissing() && m.negotiator.rebuildFromSubmission(requests) {
+		return nil
+	}
+	err := m.poolRequests(requests)
+	if err != nil && m.isNamedSetMissing() {
+		return fmt.Errorf("%w; this node lacks the named member set %s: if the request is part of it, submit the other parts to this node", err, m.named.Header.NextMemberSetHash)
+	}
+	return err
+}
+
+func (held *candidate) containsRequests(requests *wire.SetRequests) bool {
+	if change := requests.Change; change != nil && (held.requests.Change == nil || held.requests.Change.ComputeHash() != change.ComputeHash()) {
+		return false
+	}
+	return !slices.ContainsFunc(requests.Rotations, func(rotation protocol.Rotation) bool { return !slices.Contains(held.requests.Rotations, rotation) })
+}
+
+// sendPendingChanges lets a new link, whose node may have restarted, refuse a change beside a pending one.
+func (n *negotiator) sendPendingChanges(receiver protocol.MemberID) {
+	// With this many expected senders, none is honest in about one of 40,000 cases. The submitter's node always sends.
+	const senderCount = 16
+	for _, held := range n.pool.changes {
+		if held.isLocal || n.config.Random.IntN(n.verifier.GetMemberCount()) < senderCount {
+			n.actions.sendMessage(&wire.SetRequests{Change: held.ApprovedChange}, receiver)
+		}
+	}
+}
+
+func (m *Manager) poolRequests(requests *wire.SetRequests) error {
 	accepted := &wire.SetRequests{Rotations: requests.Rotations}
 	if change := requests.Change; change != nil {
 		if err := m.negotiator.pool.checkChange(change, m.head.Header.TimeUnixMillis); err != nil {
@@ -59,7 +92,8 @@ func (m *Manager) checkQuorums(change *protocol.ApprovedChange) error {
 		return fmt.Errorf("%w; %s", err, stallAdvice)
 	}
 	age := min(time.UnixMilli(m.now.GetUnixMillis()).Sub(time.UnixMilli(m.head.Header.TimeUnixMillis)), m.now.Monotonic-m.startedAt)
-	if age > max(minStallDuration, m.scalePeriod(minStallPeriodCount)) {
+	// A stall for lack of the named set ends only through submissions.
+	if age > max(minStallDuration, m.scalePeriod(minStallPeriodCount)) && !m.isAwaitingSet() {
 		return fmt.Errorf("this node has seen no batch for %s; %s", age.Truncate(time.Second), stallAdvice)
 	}
 	if change != nil {
@@ -129,8 +163,8 @@ func (m *Manager) BuildReport() *document.Membership {
 	report := &document.Membership{
 		MemberSetNumber: set.Number, PendingChanges: []protocol.Hash{}, PendingRotations: []protocol.MemberID{}, Notices: slices.Clone(m.negotiator.notices.recent),
 	}
-	if named := m.GetNamedSet(); named != nil {
-		report.NextMemberSetHash = &named.MemberSetHash
+	if m.named != nil {
+		report.NextMemberSetHash = &m.named.Header.NextMemberSetHash
 	}
 	for _, change := range m.negotiator.pool.changes {
 		report.PendingChanges = append(report.PendingChanges, change.hash)

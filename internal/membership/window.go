@@ -24,6 +24,7 @@ type negotiator struct {
 	pool          pool
 	readiness     readinessTable
 	notices       noticeList
+	rebuilder     setRebuilder
 	window        window
 	ownOffer      *ownOffer
 	hasSaveFailed bool

@@ -2,12 +2,9 @@ package node
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"log/slog"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,7 +12,6 @@ import (
 
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/api"
-	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/membership"
@@ -27,12 +23,11 @@ import (
 )
 
 const (
-	membershipFileName = "membership.state"
 	// claimRate is how often a second one peer's claim of a later member set is noted.
 	claimRate = 2
 	// keyFileInterval is the number of periods between reads of a key file that lacks the member's keys.
 	keyFileInterval = 2
-	// maxQueryCount bounds the addresses with a query in progress.
+	// maxQueryCount bounds the queries in progress of each type, so that slow answers to one type delay no other.
 	maxQueryCount = 64
 )
 
@@ -49,13 +44,16 @@ type membershipService struct {
 	// events bounds each peer's messages. Its calls run on the service's goroutine.
 	events *inbox
 	head   atomic.Pointer[protocol.LeaderCertificate]
+	// handoverChain ends with the latest handover that has been the engine's head, or is nil.
+	handoverChain atomic.Pointer[wire.Chain]
 	// setNumber is that of the latest member set that the manager has seen.
 	setNumber atomic.Uint32
 
 	// mutex guards the fields below. The voting loop never takes it.
-	mutex            sync.Mutex
-	manager          *membership.Manager
-	queriedAddresses map[string]bool
+	mutex   sync.Mutex
+	manager *membership.Manager
+	// queriedAddresses holds those with a query in progress, by the type of its response.
+	queriedAddresses map[reflect.Type]map[string]bool
 	// linkKeys are those that the transport presents.
 	linkKeys        identitySigner
 	areKeysMissing  bool
@@ -65,15 +63,14 @@ type membershipService struct {
 
 // newMembershipService signs readiness only while canVote, which it calls concurrently, returns true.
 func (n *node) newMembershipService(applicantKey *protocol.PublicKey, offenders *admission.Offenders, canVote func() bool) (*membershipService, error) {
-	path := filepath.Join(n.config.DataDirectory, membershipFileName)
-	state, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	state, err := membership.ReadState(n.config.DataDirectory)
+	if err != nil {
 		return nil, err
 	}
 	service := &membershipService{
 		logger: n.logger, trust: n.trust, clock: n.clock, identity: &n.identity, links: n.links, engine: n.engine,
 		claimQuota: admission.NewQuota(admission.Rate{PerSecond: claimRate, Burst: claimRate}, admission.Rate{}),
-		events:     newInbox(), queriedAddresses: make(map[string]bool),
+		events:     newInbox(), queriedAddresses: make(map[reflect.Type]map[string]bool),
 	}
 	hasFailed := false
 	service.manager = membership.New(membership.Config{
@@ -97,7 +94,7 @@ func (n *node) newMembershipService(applicantKey *protocol.PublicKey, offenders 
 		SaveState: func(state []byte) error {
 			err := n.handovers.Sync()
 			if err == nil {
-				err = atomicfile.WriteFile(path, state, 0o644)
+				err = membership.WriteState(n.config.DataDirectory, state)
 			}
 			if err != nil && !hasFailed {
 				n.logger.Error("this node supports no new member set until its data directory is writable", "error", err)
@@ -145,6 +142,9 @@ func (service *membershipService) handleLinkState(peer protocol.MemberID, isLink
 func (service *membershipService) followActions(_ consensus.Instant, actions *consensus.Actions) {
 	if count := len(actions.Commits); count > 0 {
 		head := actions.Commits[count-1].Certificate
+		if chain := service.engine.engine.BuildHandoverChain(); chain != nil {
+			service.handoverChain.Store(chain)
+		}
 		previous, latest := service.head.Swap(head), service.trust.GetLatestVerifier()
 		if previous == nil || previous.Header.NextMemberSetHash != head.Header.NextMemberSetHash ||
 			latest.MemberSet.Number != service.setNumber.Load() || latest.IsHandover(&head.Header) {
@@ -204,6 +204,14 @@ func (service *membershipService) advanceManager(ctx context.Context, events []e
 	}
 	for _, query := range actions.ReadinessQueries {
 		startQuery(ctx, service, query.Address, query.Request, service.manager.HandleReadinessResponse)
+	}
+	for _, query := range actions.ChainQueries {
+		startQuery(ctx, service, query.Address, query.Request, func(chain *wire.Chain) {
+			service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleHandoverChain(now, chain) })
+		})
+	}
+	if hash := actions.LostSetHash; hash != nil {
+		service.logger.Error("no peer has supplied the named member set; unless one does, submit its change and rotations again, or batches end at its handover", "member_set_hash", *hash)
 	}
 	for _, notice := range actions.Notices {
 		service.logger.Warn("member set request has not taken effect", "request", notice.DescribeRequest(), "outcome", notice.Outcome, "reason", notice.Reason)
@@ -284,19 +292,24 @@ func (service *membershipService) watchKeyFile() {
 }
 
 // startQuery passes the response to request to handleResponse, on the service's goroutine. It does
-// nothing while address has a query in progress; the manager asks again. The caller holds the mutex.
+// nothing while address has such a query in progress; the manager asks again. The caller holds the mutex.
 func startQuery[T any, Response interface {
 	*T
 	codec.Value
 }](ctx context.Context, service *membershipService, address string, request codec.Value, handleResponse func(Response)) {
-	if service.queriedAddresses[address] || len(service.queriedAddresses) == maxQueryCount {
+	queried := service.queriedAddresses[reflect.TypeFor[T]()]
+	if queried == nil {
+		queried = make(map[string]bool)
+		service.queriedAddresses[reflect.TypeFor[T]()] = queried
+	}
+	if queried[address] || len(queried) == maxQueryCount {
 		return
 	}
-	service.queriedAddresses[address] = true
+	queried[address] = true
 	go func() {
 		encoded, err := transport.SendQuery(ctx, address, service.trust.GetLatestVerifier().NetworkID, codec.Encode(request))
 		service.events.pushCall(func(consensus.Instant) {
-			delete(service.queriedAddresses, address)
+			delete(queried, address)
 			if response := Response(new(T)); err == nil && codec.Decode(encoded, response) == nil {
 				handleResponse(response)
 			}
@@ -309,6 +322,12 @@ func (service *membershipService) answerQuery(encoded []byte) []byte {
 	if request := new(wire.HeadRequest); codec.Decode(encoded, request) == nil {
 		if head := service.head.Load(); head != nil && head.Header.Batch > request.AfterBatch {
 			return codec.Encode(head)
+		}
+		return nil
+	}
+	if request := new(wire.HandoverChainRequest); codec.Decode(encoded, request) == nil {
+		if chain := service.handoverChain.Load(); chain != nil && chain.Commits[len(chain.Commits)-1].Header.Batch == request.Batch {
+			return codec.Encode(chain)
 		}
 		return nil
 	}

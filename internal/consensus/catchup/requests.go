@@ -55,6 +55,15 @@ func NewRequester(member *local.Member, topology *delivery.Topology) *Requester 
 	return &Requester{member: member, topology: topology}
 }
 
+// isCertificateSource reports whether m asks peer for certificates. Once the member set of m has retired, all its members may have left.
+func isCertificateSource(m *local.Member, peer *local.Peer) bool {
+	return peer.IsMember() || m.End != nil
+}
+
+func sampleSources(m *local.Member, count int) []*local.Peer {
+	return m.SamplePeers(count, func(peer *local.Peer) bool { return isCertificateSource(m, peer) })
+}
+
 // NoteClaim takes the progress that a message of sender claims.
 func (r *Requester) NoteClaim(sender *local.Peer, claimed wire.Progress) {
 	m, own := r.member, r.member.GetProgress()
@@ -103,7 +112,7 @@ func (r *Requester) sendRequest(recipients ...*local.Peer) {
 func (r *Requester) RequestMissing() {
 	if m, allowed := r.member, r.member.FindJustification(); !allowed.CanExtend && len(allowed.Repeatable) == 0 && m.HasReached(r.nextMissingAt) {
 		r.nextMissingAt = m.ScheduleAfter(m.ScalePeriod(missingInterval))
-		r.sendRequest(m.SamplePeers(sampleSize, (*local.Peer).IsMember)...)
+		r.sendRequest(sampleSources(m, sampleSize)...)
 	}
 }
 
@@ -120,7 +129,7 @@ func (r *Requester) RequestJustification() {
 func (r *Requester) RequestLate(requestNumber int) {
 	m, coordinator := r.member, r.member.GetCoordinatorPeer()
 	recipients := m.SamplePeers(min(requestNumber, 2)*lateSampleSize/2, func(peer *local.Peer) bool {
-		return peer.IsMember() && peer != coordinator && !m.IsConvicted(peer.ID) &&
+		return isCertificateSource(m, peer) && peer != coordinator && !m.IsConvicted(peer.ID) &&
 			(requestNumber%3 == 0 || !m.Self.IsMember() || slices.Contains(r.topology.Relays, peer))
 	})
 	if !m.FindJustification().CanExtend {

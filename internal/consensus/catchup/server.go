@@ -70,7 +70,7 @@ func (s *Server) HandleRequest(sender *local.Peer, progress wire.Progress, reque
 func (s *Server) SendStatus(probe wire.Probe, isAwake bool) {
 	if m := s.member; isAwake || m.HasReached(s.nextStatusAt) {
 		s.nextStatusAt = m.ScheduleAfter(m.ScalePeriod(StatusInterval))
-		m.SendStream(&wire.Status{HeaderHash: m.Head.Hash, Probe: probe}, m.SamplePeers(1, (*local.Peer).IsMember)...)
+		m.SendStream(&wire.Status{HeaderHash: m.Head.Hash, Probe: probe}, sampleSources(m, 1)...)
 	}
 }
 

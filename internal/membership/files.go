@@ -1,0 +1,74 @@
+package membership
+
+import (
+	"crypto/sha256"
+	"errors"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+
+	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+)
+
+// The state file has version 1, because the release of commit 0fbfac0 overwrites any other, and with it a named set.
+const (
+	stateFileName     = "membership.state"
+	readinessFileName = "membership.readiness"
+)
+
+// readinessFile holds what version 1 of storedState lacks.
+type readinessFile struct {
+	// stateHash is the SHA-256 of the state file to which readiness belongs.
+	stateHash protocol.Hash
+	readiness []storedReadiness
+}
+
+func (file *readinessFile) Transcode(c *codec.Codec) {
+	c.Constant("version", 1)
+	file.stateHash.Transcode(c)
+	codec.Slice(c, &file.readiness, math.MaxUint16)
+}
+
+func ignoreMissingFile(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// WriteState makes encoded, an argument of Config.SaveState, durable in dataDirectory.
+func WriteState(dataDirectory string, encoded []byte) error {
+	var state storedState
+	if err := codec.Decode(encoded, &state); err != nil {
+		return err
+	}
+	readiness, readinessPath := state.readiness, filepath.Join(dataDirectory, readinessFileName)
+	state.readiness = nil
+	content := codec.Encode(&state)
+	if err := atomicfile.WriteFile(filepath.Join(dataDirectory, stateFileName), content, 0o644); err != nil {
+		return err
+	}
+	if len(readiness) == 0 {
+		return ignoreMissingFile(os.Remove(readinessPath))
+	}
+	return atomicfile.WriteFile(readinessPath, codec.Encode(&readinessFile{sha256.Sum256(content), readiness}), 0o644)
+}
+
+// ReadState returns the state for [New] that dataDirectory holds, or nil.
+func ReadState(dataDirectory string) ([]byte, error) {
+	content, stateErr := os.ReadFile(filepath.Join(dataDirectory, stateFileName))
+	readinessContent, readinessErr := os.ReadFile(filepath.Join(dataDirectory, readinessFileName))
+	if err := errors.Join(ignoreMissingFile(stateErr), ignoreMissingFile(readinessErr)); err != nil {
+		return nil, err
+	}
+	var state storedState
+	var file readinessFile
+	if codec.Decode(readinessContent, &file) == nil && file.stateHash == sha256.Sum256(content) && codec.Decode(content, &state) == nil {
+		state.readiness = file.readiness
+		content = codec.Encode(&state)
+	}
+	return content, nil
+}
