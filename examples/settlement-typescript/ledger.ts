@@ -1,8 +1,10 @@
+import { isUtf8 } from 'node:buffer';
 import { createHash } from 'node:crypto';
+import { openSync } from 'node:fs';
 import { link, mkdir, open, readdir, readFile, rename, rm, writeFile } from 'node:fs/promises';
 import { dirname, join } from 'node:path';
+import { flockSync } from 'fs-ext-extra-prebuilt';
 import type { Certificate, Client, Seal } from 'laketon-verifier/client';
-import { lock } from 'proper-lockfile';
 
 /** One line of the firm's append-only entries file. */
 interface Entry {
@@ -13,6 +15,16 @@ interface Entry {
 async function syncDirectory(path: string): Promise<void> {
   const directory = await open(path);
   await directory.sync().finally(() => directory.close());
+}
+
+/** Takes the lock of the Go example. The kernel holds it until the process exits, so it does not expire during a pause. */
+function lockDirectory(directory: string): void {
+  const descriptor = openSync(join(directory, 'lock'), 'a', 0o600);
+  try {
+    flockSync(descriptor, 'exnb');
+  } catch (error) {
+    throw new Error(`lock ledger ${directory}: expected no other process to use it: ${error}`);
+  }
 }
 
 /** Durably creates path with the JSON of value, and returns its bytes. It fails if path exists. */
@@ -32,7 +44,8 @@ async function createFile(path: string, value: object): Promise<Buffer> {
 export class Ledger {
   /** The batches that are cut and have no final seal, in ascending order. */
   readonly openBatches = new Map<number, { entries: Entry[]; digest: Buffer }>();
-  readonly #takenLineNumbers = new Set<number>();
+  /** The number of open and sealed batches that hold each line. */
+  readonly #holderCounts = new Map<number, number>();
   #latestBatch = 0;
 
   private constructor(private readonly directory: string) {}
@@ -41,8 +54,7 @@ export class Ledger {
   static async openDirectory(directory: string, nodes: Client): Promise<Ledger> {
     await mkdir(directory, { recursive: true, mode: 0o700 });
     await syncDirectory(dirname(directory));
-    // The retries outlast the lock of a process that has crashed.
-    await lock(directory, { stale: 5000, retries: 3 });
+    lockDirectory(directory);
     const ledger = new Ledger(directory);
     // The names sort by batch, so a void batch releases its entries before a later one takes them.
     for (const name of (await readdir(directory)).sort()) {
@@ -54,10 +66,14 @@ export class Ledger {
 
   /** Durably assigns the unsettled entries at entriesPath to the batch of certificate, unless there are none or it is not the newest. */
   async cutBatch({ batch, header_hash }: Certificate, entriesPath: string): Promise<void> {
-    // A line without its line feed is still being written.
-    const entries = (await readFile(entriesPath, 'utf8')).split('\n').slice(0, -1)
-      .map((line, index) => ({ line_number: index + 1, text: line.trim() }))
-      .filter((entry) => entry.text !== '' && !this.#takenLineNumbers.has(entry.line_number));
+    // A line without its line feed is still being written. latin1 preserves every byte.
+    const entries = (await readFile(entriesPath, 'latin1')).split('\n').slice(0, -1).flatMap((line, index) => {
+      if (this.#holderCounts.get(index + 1)) return [];
+      const bytes = Buffer.from(line, 'latin1');
+      if (!isUtf8(bytes)) throw new Error(`${entriesPath}: line ${index + 1} is not UTF-8`);
+      const text = bytes.toString().trim();
+      return text === '' ? [] : [{ line_number: index + 1, text }];
+    });
     if (entries.length > 0 && batch > this.#latestBatch) this.#takeEntries(await createFile(this.#buildPath(batch, '.json'), { batch, header_hash, entries }));
   }
 
@@ -86,7 +102,11 @@ export class Ledger {
     const { batch, entries }: { batch: number; entries: Entry[] } = JSON.parse(content.toString());
     this.openBatches.set(batch, { entries, digest: createHash('sha256').update(content).digest() });
     this.#latestBatch = batch;
-    for (const entry of entries) this.#takenLineNumbers.add(entry.line_number);
+    this.#addHolderCounts(entries, 1);
+  }
+
+  #addHolderCounts(entries: readonly Entry[], delta: number): void {
+    for (const { line_number } of entries) this.#holderCounts.set(line_number, (this.#holderCounts.get(line_number) ?? 0) + delta);
   }
 
   /** Releases the entries of a void batch for the next cut. */
@@ -97,6 +117,6 @@ export class Ledger {
       throw new Error(`batch=${seal.batch} is sealed with digest=${seal.digest}, expected ${cut.digest.toString('hex')}: the batch file is altered, or another application holds the token`);
     }
     this.openBatches.delete(seal.batch);
-    if (seal.status === 'void') for (const entry of cut.entries) this.#takenLineNumbers.delete(entry.line_number);
+    if (seal.status === 'void') this.#addHolderCounts(cut.entries, -1);
   }
 }

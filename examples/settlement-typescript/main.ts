@@ -3,7 +3,7 @@
 
 import { readFile } from 'node:fs/promises';
 import { parseArgs } from 'node:util';
-import { type Certificate, Client, ProblemError } from 'laketon-verifier/client';
+import { type Certificate, Client, InconsistentHistoryError, ProblemError } from 'laketon-verifier/client';
 import { Ledger } from './ledger.js';
 
 /** Such an error would make every batch of the member void. */
@@ -11,9 +11,15 @@ function isConfigurationError(error: unknown): boolean {
   return error instanceof RangeError || (error instanceof ProblemError && ['unauthorized', 'cleartext-token', 'not-leader'].includes(error.code));
 }
 
+/** Ends the process if error reports certificates that contradict each other. The ledger survives an exit at any point. */
+function reportTimeError(error: unknown): void {
+  console.warn(`no certified time: ${error}`);
+  if (error instanceof InconsistentHistoryError) process.exit(1);
+}
+
 async function leadBatch(nodes: Client, ledger: Ledger, certificate: Certificate, entriesPath: string, publishDirectories: string[]): Promise<void> {
   const { batch } = certificate;
-  if (!await nodes.confirmCurrent(certificate).catch(() => false)) return console.warn(`batch ${batch} is not known to be current`);
+  if (!await nodes.confirmCurrent(certificate).catch(reportTimeError)) return console.warn(`batch ${batch} is not known to be current`);
   await ledger.cutBatch(certificate, entriesPath);
   // The batch may also have been cut before a restart. Sealing it again is harmless.
   const cut = ledger.openBatches.get(batch);
@@ -44,7 +50,7 @@ async function settleEntries(signal: AbortSignal): Promise<void> {
   if (!/^\d+$/.test(values.member)) throw new Error(`--member="${values.member}", expected a decimal member id, such as 0`);
   const nodes = new Client(await readFile(values.genesis), values.node.split(','), { token: await readFile(values['token-file'], 'utf8'), signal });
   const ledger = await Ledger.openDirectory(values.ledger, nodes);
-  void nodes.refreshTime((error) => console.warn(`no certified time: ${error}`));
+  void nodes.refreshTime(reportTimeError);
 
   // The replay delivers the outcomes that were decided while this application was down.
   const [fromBatch] = ledger.openBatches.keys();

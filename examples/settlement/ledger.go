@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/gofrs/flock"
 
@@ -45,8 +46,8 @@ type ledger struct {
 	directory string
 	lock      *flock.Flock
 	open      map[uint64]openBatch
-	// isTaken holds the line numbers of the entries in open and sealed batches.
-	isTaken map[int]bool
+	// holderCounts is the number of open and sealed batches that hold each line.
+	holderCounts map[int]int
 	// latestBatch is the highest batch that was cut.
 	latestBatch uint64
 }
@@ -57,7 +58,7 @@ func openLedger(ctx context.Context, directory string, nodes *client.Client) (*l
 	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
 		return nil, err
 	}
-	l := &ledger{directory: directory, lock: flock.New(filepath.Join(directory, "lock")), open: map[uint64]openBatch{}, isTaken: map[int]bool{}}
+	l := &ledger{directory: directory, lock: flock.New(filepath.Join(directory, "lock")), open: map[uint64]openBatch{}, holderCounts: map[int]int{}}
 	if isLocked, err := l.lock.TryLock(); !isLocked {
 		return nil, errors.Join(fmt.Errorf("lock ledger %s: expected no other process to use it", directory), err)
 	}
@@ -107,7 +108,7 @@ func (l *ledger) buildPath(batch uint64, suffix string) string {
 func (l *ledger) takeEntries(cut *batchFile, content []byte) {
 	l.open[cut.Batch], l.latestBatch = openBatch{entries: cut.Entries, digest: sha256.Sum256(content)}, cut.Batch
 	for _, taken := range cut.Entries {
-		l.isTaken[taken.LineNumber] = true
+		l.holderCounts[taken.LineNumber]++
 	}
 }
 
@@ -122,7 +123,13 @@ func (l *ledger) cutBatch(certificate *document.Certificate, entriesPath string)
 	lineNumber := 0
 	for line := range strings.Lines(strings.TrimPrefix(string(text), "\uFEFF")) {
 		// A line without its line feed is still being written.
-		if lineNumber++; strings.HasSuffix(line, "\n") && strings.TrimSpace(line) != "" && !l.isTaken[lineNumber] {
+		if lineNumber++; !strings.HasSuffix(line, "\n") || l.holderCounts[lineNumber] > 0 {
+			continue
+		}
+		if !utf8.ValidString(line) {
+			return fmt.Errorf("%s: line %d is not UTF-8", entriesPath, lineNumber)
+		}
+		if strings.TrimSpace(line) != "" {
 			cut.Entries = append(cut.Entries, entry{LineNumber: lineNumber, Text: strings.TrimSpace(line)})
 		}
 	}
@@ -153,7 +160,7 @@ func (l *ledger) applySeal(seal *document.Seal) error {
 	}
 	if delete(l.open, seal.Batch); seal.Status == document.SealVoid {
 		for _, released := range cut.entries {
-			delete(l.isTaken, released.LineNumber)
+			l.holderCounts[released.LineNumber]--
 		}
 	}
 	return nil

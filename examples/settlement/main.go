@@ -40,14 +40,18 @@ type application struct {
 	logger             *slog.Logger
 }
 
-// settleEntries runs until ctx ends or the ledger fails.
+// settleEntries runs until ctx ends, the ledger fails or certificates contradict each other.
 func (app *application) settleEntries(ctx context.Context) error {
 	var background sync.WaitGroup
 	defer background.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	background.Go(func() {
-		app.client.RefreshTime(ctx, func(err error) { app.logger.Warn("no certified time", "error", err) })
+		app.client.RefreshTime(ctx, func(err error) {
+			if app.logger.Warn("no certified time", "error", err); errors.Is(err, client.ErrInconsistentHistory) {
+				cancel(err)
+			}
+		})
 	})
 
 	options := client.WatchOptions{OnRetry: func(err error) { app.logger.Warn("reconnecting", "error", err) }}
@@ -55,12 +59,16 @@ func (app *application) settleEntries(ctx context.Context) error {
 		// The replay delivers the outcomes that were decided while this application was down.
 		options.FromBatch = slices.Min(slices.Collect(maps.Keys(app.ledger.open)))
 	}
-	return app.client.Watch(ctx, options, func(event client.Event) error {
+	err := app.client.Watch(ctx, options, func(event client.Event) error {
 		if err := app.handleSeal(event.Seal); err != nil || event.Certificate == nil || event.Certificate.Leader != app.member {
 			return err
 		}
 		return app.leadBatch(ctx, event.Certificate)
 	})
+	if cause := context.Cause(ctx); errors.Is(cause, client.ErrInconsistentHistory) {
+		return cause
+	}
+	return err
 }
 
 func (app *application) handleSeal(seal *document.Seal) error {
@@ -76,7 +84,9 @@ func (app *application) handleSeal(seal *document.Seal) error {
 }
 
 func (app *application) leadBatch(ctx context.Context, certificate *document.Certificate) error {
-	if isCurrent, err := app.client.ConfirmCurrent(ctx, certificate); !isCurrent {
+	if isCurrent, err := app.client.ConfirmCurrent(ctx, certificate); errors.Is(err, client.ErrInconsistentHistory) {
+		return err
+	} else if !isCurrent {
 		app.logger.Info("batch is not known to be current", "batch", certificate.Batch, "error", err)
 		return nil
 	}

@@ -197,3 +197,23 @@ func TestSealOnlyPublishedBatches(t *testing.T) {
 	require.True(t, <-isPublished)
 	require.NoError(t, ledger.lock.Close())
 }
+
+// inconsistentTimeTransport fails each time request as the client does when the answer contradicts an earlier one.
+type inconsistentTimeTransport struct{}
+
+func (inconsistentTimeTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == "/v1/time" {
+		return nil, client.ErrInconsistentHistory
+	}
+	return http.DefaultTransport.RoundTrip(request)
+}
+
+func TestInconsistentHistoryStopsApplication(t *testing.T) {
+	nodes := newClient(nodetest.StartCluster(t, 4, nodetest.GetParameters()))
+	nodes.HTTPClient.Transport = inconsistentTimeTransport{}
+	ctx, cancel := context.WithTimeout(t.Context(), nodetest.Timeout)
+	defer cancel()
+	app := &application{client: nodes, logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	app.ledger, app.entriesPath = createLedger(t, "a\n")
+	require.ErrorIs(t, app.settleEntries(ctx), client.ErrInconsistentHistory)
+}

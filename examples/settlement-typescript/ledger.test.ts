@@ -1,0 +1,44 @@
+import assert from 'node:assert/strict';
+import { spawnSync } from 'node:child_process';
+import { mkdtemp, rm, writeFile } from 'node:fs/promises';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { test, type TestContext } from 'node:test';
+import type { Certificate, Client, Seal } from 'laketon-verifier/client';
+import { Ledger } from './ledger.js';
+
+/** Returns a ledger with files in its directory. It has no seal file, so it needs no client. */
+async function createLedger(context: TestContext, files: Record<string, string | Buffer>) {
+  const directory = await mkdtemp(join(tmpdir(), 'ledger-'));
+  context.after(() => rm(directory, { recursive: true }));
+  for (const [name, content] of Object.entries(files)) await writeFile(join(directory, name), content);
+  const ledger = await Ledger.openDirectory(directory, {} as Client);
+  const cutTexts = async (batch: number) => {
+    await ledger.cutBatch({ batch } as Certificate, join(directory, 'entries.csv'));
+    return ledger.openBatches.get(batch)?.entries.map(({ text }) => text);
+  };
+  return { directory, ledger, cutTexts };
+}
+
+test('holds the flock(2) lock that the Go example takes', async (context) => {
+  const { directory } = await createLedger(context, {});
+  assert.equal(spawnSync('flock', ['--nonblock', join(directory, 'lock'), 'true']).status, 1);
+  await assert.rejects(Ledger.openDirectory(directory, {} as Client), /no other process/);
+});
+
+test('refuses an entry that is not UTF-8', async (context) => {
+  const { cutTexts } = await createLedger(context, { 'entries.csv': Buffer.from('a\nMüller\n', 'latin1') });
+  await assert.rejects(cutTexts(1), /line 2 is not UTF-8/);
+});
+
+test('ignores an unfinished line that ends inside a character', async (context) => {
+  const { cutTexts } = await createLedger(context, { 'entries.csv': Buffer.from('\ufeffMüller\r\nMö').subarray(0, -1) });
+  assert.deepEqual(await cutTexts(1), ['Müller']);
+});
+
+test('a void batch releases no entry that another batch holds', async (context) => {
+  const encodeBatch = (batch: number) => JSON.stringify({ batch, entries: [{ line_number: 1, text: 'a' }] });
+  const { ledger, cutTexts } = await createLedger(context, { 'entries.csv': 'a\nb\n', 'batch-000000000001.json': encodeBatch(1), 'batch-000000000002.json': encodeBatch(2) });
+  await ledger.recordSeal({ batch: 1, status: 'void' } as Seal);
+  assert.deepEqual(await cutTexts(3), ['b']);
+});

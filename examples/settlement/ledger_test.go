@@ -1,0 +1,42 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/protocol/document"
+)
+
+func createLedger(t *testing.T, entries string) (created *ledger, entriesPath string) {
+	created, err := openLedger(t.Context(), t.TempDir(), nil)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, created.lock.Close()) })
+	entriesPath = filepath.Join(created.directory, "entries.csv")
+	require.NoError(t, os.WriteFile(entriesPath, []byte(entries), 0o600))
+	return created, entriesPath
+}
+
+func TestRefuseEntryThatIsNotUTF8(t *testing.T) {
+	ledger, entriesPath := createLedger(t, "a\nM\xfcller\n")
+	require.ErrorContains(t, ledger.cutBatch(&document.Certificate{Batch: 1}, entriesPath), "line 2 is not UTF-8")
+	require.Empty(t, ledger.open)
+}
+
+func TestIgnoreUnfinishedLineThatEndsInsideCharacter(t *testing.T) {
+	ledger, entriesPath := createLedger(t, "\uFEFFMüller\r\nM\xc3")
+	require.NoError(t, ledger.cutBatch(&document.Certificate{Batch: 1}, entriesPath))
+	require.Equal(t, []entry{{1, "Müller"}}, ledger.open[1].entries)
+}
+
+func TestVoidBatchReleasesNoEntryOfAnotherBatch(t *testing.T) {
+	ledger, entriesPath := createLedger(t, "a\nb\n")
+	for batch := range uint64(2) {
+		ledger.takeEntries(&batchFile{Batch: batch + 1, Entries: []entry{{1, "a"}}}, nil)
+	}
+	require.NoError(t, ledger.applySeal(&document.Seal{Batch: 1, Status: document.SealVoid}))
+	require.NoError(t, ledger.cutBatch(&document.Certificate{Batch: 3}, entriesPath))
+	require.Equal(t, []entry{{2, "b"}}, ledger.open[3].entries)
+}
