@@ -82,7 +82,7 @@ func TestReportWholeHistory(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, rows, 1+3+1+1+batchCount)
 	assert.Equal(t, []string{"'=1+1", `Bank "Nord" <AG>`}, []string{rows[5][5], rows[6][5]})
-	assert.Equal(t, []string{"leaderless", "4", "4", "", "", "", "", "", "", "rounds 4 to 5 are leaderless", "", ""}, rows[8])
+	assert.Equal(t, []string{"leaderless", "4", "4", "", "", "", "", "", "", "rounds 4 to 5 are leaderless", "", "", "signatures"}, rows[8])
 
 	other := exportHistory(t, document.ExportRequest{ToBatch: 9, CheckpointBatch: 9})
 	assert.ErrorIs(t, report.WriteText(io.Discard, newLister(t, report, other)), audit.ErrInvalidBundle)

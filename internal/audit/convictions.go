@@ -21,9 +21,12 @@ type Conviction struct {
 	ReinstatedBySet uint32 `json:"reinstated_by_set,omitempty"`
 	// Evidence is a conflict after the member's previous reinstatement, or nil if the bundle has none.
 	Evidence *document.Evidence `json:"evidence"`
+	// AuthenticatedBy covers the conviction and its reinstatement. No checkpoint authenticates Evidence.
+	AuthenticatedBy Authenticator `json:"authenticated_by"`
 
 	// setNumber is the member set of Batch.
-	setNumber uint32
+	setNumber                   uint32
+	isReinstatedAfterCheckpoint bool
 }
 
 // Accusation is a valid proof for which no header in the bundle convicts the member.
@@ -35,6 +38,7 @@ type Accusation struct {
 	// ReinstatedBySet is the number of the first later member set that reinstated the member, or 0.
 	ReinstatedBySet uint32             `json:"reinstated_by_set,omitempty"`
 	Evidence        *document.Evidence `json:"evidence"`
+	AuthenticatedBy Authenticator      `json:"authenticated_by"`
 }
 
 // convictionKey identifies a member between two of its reinstatements, during which it is convicted at most once.
@@ -45,9 +49,10 @@ type convictionKey struct {
 
 // convictionTracker pairs convictions with their proofs. It receives all handovers, then all headers, then all evidence.
 type convictionTracker struct {
-	trust       *protocol.TrustStore
-	convictions []*Conviction
-	accusations []*Accusation
+	trust             *protocol.TrustStore
+	convictions       []*Conviction
+	accusations       []*Accusation
+	unlinkedHandovers []UnlinkedHandover
 
 	convictionByKey map[convictionKey]*Conviction
 	isAccused       map[convictionKey]bool
@@ -74,7 +79,9 @@ func (tracker *convictionTracker) addHandover(handover *protocol.Handover) {
 // addHeader adds the new convictions in header, which belongs to set.
 func (tracker *convictionTracker) addHeader(set *protocol.MemberSet, header *protocol.Header) {
 	for ; len(tracker.pendingHandovers) > 0 && tracker.pendingHandovers[0].Certificate.Header.Batch < header.Batch; tracker.pendingHandovers = tracker.pendingHandovers[1:] {
-		tracker.addEndedConvictions(tracker.pendingHandovers[0])
+		if handover := tracker.pendingHandovers[0]; handover.Certificate.Header.Batch != tracker.previous.Batch {
+			tracker.addEndedConvictions(handover)
+		}
 	}
 	previous := tracker.previous
 	if tracker.previous = header; header.MemberSetHash == previous.MemberSetHash && header.Convicted.Equal(previous.Convicted) {
@@ -88,11 +95,14 @@ func (tracker *convictionTracker) addHeader(set *protocol.MemberSet, header *pro
 }
 
 // addEndedConvictions adds the convictions that no later header shows, because handover removes or reinstates the member.
+// The header of handover is not among the bundle's certificates.
 func (tracker *convictionTracker) addEndedConvictions(handover *protocol.Handover) {
 	header, number := &handover.Certificate.Header, handover.Update.Number
-	if len(handover.Update.Removed)+len(handover.Update.Reinstated) == 0 {
+	members := slices.Concat(handover.Update.Removed, handover.Update.Reinstated)
+	if len(members) == 0 {
 		return
 	}
+	tracker.unlinkedHandovers = append(tracker.unlinkedHandovers, UnlinkedHandover{number, header.Batch, members})
 	set, next := tracker.trust.GetVerifier(number-1).MemberSet, tracker.trust.GetVerifier(number).MemberSet
 	for _, id := range set.ListIDs(header.Convicted) {
 		if next.FindMember(id) != nil && !slices.Contains(next.Reinstated, id) {

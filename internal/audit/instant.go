@@ -16,7 +16,8 @@ type Instant struct {
 	// SlotBatch is the batch of the slot that contains Time, or nil if that slot has none.
 	SlotBatch *uint64 `json:"slot_batch"`
 	// Gap is nil if SlotBatch is LatestBatch.
-	Gap *Gap `json:"gap"`
+	Gap             *Gap          `json:"gap"`
+	AuthenticatedBy Authenticator `json:"authenticated_by"`
 }
 
 // Gap is the proof that no batch lies between two times: the header of NextBatch names ParentHash as its parent.

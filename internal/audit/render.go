@@ -14,6 +14,8 @@ import (
 	"laketon.example/laketon/internal/protocol/document"
 )
 
+const signaturesMark = "[signatures alone]"
+
 // BatchLister passes a report's batches to visit in order, such as through [Report.ListBatches].
 type BatchLister func(visit func(*Batch) error) error
 
@@ -41,57 +43,67 @@ func (report *Report) WriteJSON(output io.Writer, listBatches BatchLister) error
 // WriteText writes report for a human reader. Without the batches, it lists how many each member led.
 func (report *Report) WriteText(output io.Writer, listBatches BatchLister) (err error) {
 	printLine := func(format string, arguments ...any) { _, err = fmt.Fprintf(output, format+"\n", arguments...) }
-	printLine("valid bundle of network %s", report.NetworkID)
-	printLine("batches            %d to %d, from %s to %s", report.FirstBatch, report.LastBatch, report.FirstTime, report.LastTime)
-	if report.Instant != nil {
-		printLine("instant            %s", report.Instant.describeSlot())
+	// printFact marks a line that the report's checkpoint does not authenticate.
+	printFact := func(authenticator Authenticator, format string, arguments ...any) {
+		if report.CheckpointBatch != 0 && authenticator != ByCheckpoint {
+			format += "  " + signaturesMark
+		}
+		printLine(format, arguments...)
 	}
-	printLine("parameters         period_ms %d, max_time_error_ms %d, epoch_length %d, seal_lag %d at batch %d",
+	printLine("valid bundle of network %s", report.NetworkID)
+	printFact(report.getAuthenticator(report.LastBatch), "batches            %d to %d, from %s to %s", report.FirstBatch, report.LastBatch, report.FirstTime, report.LastTime)
+	if report.Instant != nil {
+		printFact(report.Instant.AuthenticatedBy, "instant            %s", report.Instant.describeSlot())
+	}
+	printFact(report.getAuthenticator(report.FirstBatch), "parameters         period_ms %d, max_time_error_ms %d, epoch_length %d, seal_lag %d at batch %d",
 		report.Parameters.PeriodMillis, report.Parameters.MaxTimeErrorMillis, report.Parameters.EpochLength, report.Parameters.SealLag, report.FirstBatch)
 	printLine("authenticated by   %s", report.describeTrust())
 	printLine("signatures checked %d", report.VerifiedSignatureCount)
-	printLine("latest header      %s of batch %d", report.LatestHeaderHash, report.LatestBatch)
-	printLine("leaderless rounds  %d", report.LeaderlessRoundCount)
-	printLine("seals              %d sealed, %d void, %d open",
+	printFact(report.LatestHeaderAuthenticatedBy, "latest header      %s of batch %d", report.LatestHeaderHash, report.LatestBatch)
+	printFact(report.BatchesAuthenticatedBy, "leaderless rounds  %d", report.LeaderlessRoundCount)
+	printFact(report.BatchesAuthenticatedBy, "seals              %d sealed, %d void, %d open",
 		report.SealCounts[document.SealSealed], report.SealCounts[document.SealVoid], report.SealCounts[document.SealOpen])
 	if delay := report.LongestSealDelay; delay != nil {
-		printLine("longest seal delay %d ms, for batch %d", delay.DelayMillis, delay.Batch)
+		printFact(report.BatchesAuthenticatedBy, "longest seal delay %d ms, for batch %d", delay.DelayMillis, delay.Batch)
 	}
-	printLine("member changes     %d", len(report.MemberChanges))
+	printFact(report.getAuthenticator(report.LastBatch), "member changes     %d", len(report.MemberChanges))
 	for _, change := range report.MemberChanges {
-		printLine("  %s", change.FormatSummary())
+		printFact(report.getAuthenticator(change.LastBatch), "  %s", change.FormatSummary())
 	}
-	printLine("convictions        %d", len(report.Convictions))
+	printFact(report.getFindingsAuthenticator(), "convictions        %d", len(report.Convictions))
 	for _, conviction := range report.Convictions {
-		printLine("  member %d (%q) is %s", conviction.ID, conviction.Name, conviction.describeCause())
+		printFact(conviction.AuthenticatedBy, "  member %d (%q) is %s", conviction.ID, conviction.Name, conviction.describeCause())
 	}
 	for _, accusation := range report.Accusations {
-		printLine("  member %d (%q) is %s", accusation.ID, accusation.Name, accusation.describeCause())
+		printFact(accusation.AuthenticatedBy, "  member %d (%q) is %s", accusation.ID, accusation.Name, accusation.describeCause())
 	}
-	printLine("leaders            %d", len(report.Leaders))
+	for _, handover := range report.UnlinkedHandovers {
+		printFact(BySignatures, "  %s", handover.describeDependency())
+	}
+	printFact(report.getAuthenticator(report.LastBatch), "leaders            %d", len(report.Leaders))
 	if listBatches == nil {
 		for _, leader := range report.Leaders {
-			printLine("  member %d (%q) led %d of %d batches", leader.ID, leader.Name, leader.BatchCount, report.CountBatches())
+			printFact(report.getAuthenticator(report.LastBatch), "  member %d (%q) led %d of %d batches", leader.ID, leader.Name, leader.BatchCount, report.CountBatches())
 		}
 		return err
 	}
 	return listBatches(func(batch *Batch) error {
 		if batch.LeaderlessRoundCount > 0 {
-			printLine("  %s", describeLeaderlessRounds(batch.Round, batch.LeaderlessRoundCount))
+			printFact(report.getAuthenticator(batch.Batch), "  %s", describeLeaderlessRounds(batch.Round, batch.LeaderlessRoundCount))
 		}
-		printLine("  batch %d  round %d  %s  member %d (%q)  %s", batch.Batch, batch.Round, batch.Time, batch.Leader, batch.LeaderName, batch.describeSeal())
+		printFact(batch.AuthenticatedBy, "  batch %d  round %d  %s  member %d (%q)  %s", batch.Batch, batch.Round, batch.Time, batch.Leader, batch.LeaderName, batch.describeSeal())
 		return err
 	})
 }
 
 func (report *Report) describeTrust() string {
-	// The report's last seals come from the headers after LastBatch.
-	lastUsedBatch := min(report.LatestBatch, report.LastBatch+uint64(report.Parameters.SealLag))
 	switch {
 	case report.CheckpointBatch == 0:
 		return "signatures alone; pin a checkpoint to rule out leaked retired keys"
-	case report.CheckpointBatch < lastUsedBatch:
+	case report.BatchesAuthenticatedBy != ByCheckpoint:
 		return fmt.Sprintf("the checkpoint only up to batch %d, then signatures alone; pin a later checkpoint to rule out leaked retired keys", report.CheckpointBatch)
+	case report.getFindingsAuthenticator() != ByCheckpoint:
+		return fmt.Sprintf("the checkpoint at batch %d, except for the lines marked %s, which leaked retired keys could have forged", report.CheckpointBatch, signaturesMark)
 	}
 	return fmt.Sprintf("the checkpoint at batch %d", report.CheckpointBatch)
 }
@@ -123,6 +135,9 @@ func (conviction *Conviction) describeCause() string {
 	if conviction.ReinstatedBySet != 0 {
 		text += fmt.Sprintf(", and reinstated by member set %d", conviction.ReinstatedBySet)
 	}
+	if conviction.isReinstatedAfterCheckpoint {
+		text += ", which follows the checkpoint"
+	}
 	if conviction.Evidence == nil {
 		return text + "; the bundle has no proof"
 	}
@@ -140,6 +155,11 @@ func (accusation *Accusation) describeCause() string {
 	return text
 }
 
+func (handover UnlinkedHandover) describeDependency() string {
+	return fmt.Sprintf("whether members %v were convicted before member set %d removed or reinstated them depends on the handover at batch %d",
+		handover.Members, handover.MemberSetNumber, handover.LastBatch)
+}
+
 func describeEvidence(evidence *document.Evidence) string {
 	decoded := evidence.GetDecoded()
 	return fmt.Sprintf("its key signed both a %s and a %s", decoded.First.Statement, decoded.Second.Statement)
@@ -152,16 +172,16 @@ func formatDigest(digest *protocol.Hash) string {
 	return digest.String()
 }
 
-// WriteCSV writes one row for the instant and for each member change, conviction, accusation, run of leaderless rounds and batch.
+// WriteCSV writes one row for the instant and for each member change, conviction, accusation, unlinked handover, run of leaderless rounds and batch.
 func (report *Report) WriteCSV(output io.Writer, listBatches BatchLister) (err error) {
 	writer := csv.NewWriter(output)
-	columns := []string{"record", "batch", "round", "time", "member", "name", "header_hash", "seal_status", "seal_digest", "detail", "seal_recorded_batch", "seal_recorded_time"}
+	columns := []string{"record", "batch", "round", "time", "member", "name", "header_hash", "seal_status", "seal_digest", "detail", "seal_recorded_batch", "seal_recorded_time", "authenticated_by"}
 	detailIndex := slices.Index(columns, "detail")
-	// writeRow fills the columns from the left, and then the column "detail".
-	writeRow := func(detail string, cells ...string) error {
+	// writeRow fills the columns from the left, and then the columns "detail" and "authenticated_by".
+	writeRow := func(authenticator Authenticator, detail string, cells ...string) error {
 		row := make([]string, len(columns))
 		copy(row, cells)
-		row[detailIndex] = detail
+		row[detailIndex], row[len(row)-1] = detail, string(authenticator)
 		return writer.Write(row)
 	}
 	formatNumber := func(number uint64) string { return strconv.FormatUint(number, 10) }
@@ -171,30 +191,33 @@ func (report *Report) WriteCSV(output io.Writer, listBatches BatchLister) (err e
 		if instant.SlotBatch != nil {
 			slotBatch = formatNumber(*instant.SlotBatch)
 		}
-		_ = writeRow(instant.describeSlot(), "instant", slotBatch, "", instant.Time)
+		_ = writeRow(instant.AuthenticatedBy, instant.describeSlot(), "instant", slotBatch, "", instant.Time)
 		if gap := instant.Gap; gap != nil && gap.LeaderlessRoundCount > 0 {
-			_ = writeRow(describeLeaderlessRounds(gap.NextRound, gap.LeaderlessRoundCount), "leaderless", formatNumber(gap.NextBatch), formatNumber(gap.NextRound-gap.LeaderlessRoundCount))
+			_ = writeRow(instant.AuthenticatedBy, describeLeaderlessRounds(gap.NextRound, gap.LeaderlessRoundCount), "leaderless", formatNumber(gap.NextBatch), formatNumber(gap.NextRound-gap.LeaderlessRoundCount))
 		}
 	}
 	for _, change := range report.MemberChanges {
-		_ = writeRow(change.FormatSummary(), "member_change", formatNumber(change.LastBatch), "", change.Time)
+		_ = writeRow(report.getAuthenticator(change.LastBatch), change.FormatSummary(), "member_change", formatNumber(change.LastBatch), "", change.Time)
 	}
 	for _, c := range report.Convictions {
-		_ = writeRow(c.describeCause(), "conviction", formatNumber(c.Batch), "", c.Time, formatNumber(uint64(c.ID)), escapeFormula(c.Name))
+		_ = writeRow(c.AuthenticatedBy, c.describeCause(), "conviction", formatNumber(c.Batch), "", c.Time, formatNumber(uint64(c.ID)), escapeFormula(c.Name))
 	}
 	for _, a := range report.Accusations {
-		_ = writeRow(a.describeCause(), "accusation", "", "", "", formatNumber(uint64(a.ID)), escapeFormula(a.Name))
+		_ = writeRow(a.AuthenticatedBy, a.describeCause(), "accusation", "", "", "", formatNumber(uint64(a.ID)), escapeFormula(a.Name))
+	}
+	for _, handover := range report.UnlinkedHandovers {
+		_ = writeRow(BySignatures, handover.describeDependency(), "unlinked_handover", formatNumber(handover.LastBatch))
 	}
 	if listBatches != nil {
 		err = listBatches(func(b *Batch) error {
 			if b.LeaderlessRoundCount > 0 {
-				_ = writeRow(describeLeaderlessRounds(b.Round, b.LeaderlessRoundCount), "leaderless", formatNumber(b.Batch), formatNumber(b.Round-b.LeaderlessRoundCount))
+				_ = writeRow(report.getAuthenticator(b.Batch), describeLeaderlessRounds(b.Round, b.LeaderlessRoundCount), "leaderless", formatNumber(b.Batch), formatNumber(b.Round-b.LeaderlessRoundCount))
 			}
 			sealBatch := ""
 			if b.SealBatch != 0 {
 				sealBatch = formatNumber(b.SealBatch)
 			}
-			return writeRow("", "batch", formatNumber(b.Batch), formatNumber(b.Round), b.Time, formatNumber(uint64(b.Leader)), escapeFormula(b.LeaderName),
+			return writeRow(b.AuthenticatedBy, "", "batch", formatNumber(b.Batch), formatNumber(b.Round), b.Time, formatNumber(uint64(b.Leader)), escapeFormula(b.LeaderName),
 				b.HeaderHash.String(), string(b.SealStatus), formatDigest(b.SealDigest), "", sealBatch, b.SealTime)
 		})
 	}

@@ -23,9 +23,12 @@ type Report struct {
 	LatestHeaderHash protocol.Hash `json:"latest_header_hash"`
 	// CheckpointBatch is the batch of the checkpoint, or 0 without one. Only
 	// signatures authenticate the batches after it.
-	CheckpointBatch        uint64 `json:"checkpoint_batch"`
-	VerifiedSignatureCount uint64 `json:"verified_signature_count"`
-	LeaderlessRoundCount   uint64 `json:"leaderless_round_count"`
+	CheckpointBatch uint64 `json:"checkpoint_batch"`
+	// BatchesAuthenticatedBy covers the times, parameters, counts, Leaders and the changes.
+	BatchesAuthenticatedBy      Authenticator `json:"batches_authenticated_by"`
+	LatestHeaderAuthenticatedBy Authenticator `json:"latest_header_authenticated_by"`
+	VerifiedSignatureCount      uint64        `json:"verified_signature_count"`
+	LeaderlessRoundCount        uint64        `json:"leaderless_round_count"`
 	// SealCounts counts a batch as open if the header that records its seal is not in the bundle.
 	SealCounts map[document.SealStatus]uint64 `json:"seal_counts"`
 	// LongestSealDelay is nil if no batch is sealed.
@@ -35,6 +38,8 @@ type Report struct {
 	ParameterChanges []document.ParameterChange `json:"parameter_changes"`
 	Convictions      []*Conviction              `json:"convictions"`
 	Accusations      []*Accusation              `json:"accusations"`
+	// UnlinkedHandovers is empty without a checkpoint.
+	UnlinkedHandovers []UnlinkedHandover `json:"unlinked_handovers,omitempty"`
 
 	trust *protocol.TrustStore
 }
@@ -74,6 +79,8 @@ type Batch struct {
 	// The sealed content existed at SealTime, but not necessarily at Time.
 	SealBatch uint64 `json:"seal_recorded_batch,omitempty"`
 	SealTime  string `json:"seal_recorded_time,omitempty"`
+	// AuthenticatedBy covers the seal too.
+	AuthenticatedBy Authenticator `json:"authenticated_by"`
 }
 
 // reportBuilder accumulates a report from the records of a bundle, in order.
@@ -189,6 +196,10 @@ func (builder *reportBuilder) finishReport() (*Report, error) {
 	report.Convictions, report.Accusations = builder.convictions.convictions, builder.convictions.accusations
 	report.SealCounts[document.SealOpen] = report.CountBatches() - report.SealCounts[document.SealSealed] - report.SealCounts[document.SealVoid]
 	slices.SortFunc(report.Leaders, func(a, b *Leader) int { return cmp.Compare(a.ID, b.ID) })
+	if report.CheckpointBatch != 0 {
+		report.UnlinkedHandovers = builder.convictions.unlinkedHandovers
+	}
+	report.setAuthenticators()
 	return report, builder.visitErr
 }
 

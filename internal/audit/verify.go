@@ -50,7 +50,10 @@ func VerifyBundle(ctx context.Context, trust *protocol.TrustStore, input io.Read
 // ListBatches reads the bundle of report again and passes its batches from
 // FirstBatch to LastBatch to visit. It fails if input has other headers.
 func (report *Report) ListBatches(ctx context.Context, input io.Reader, visit func(*Batch) error) error {
-	_, err := runAudit(ctx, input, Options{Checkpoint: &report.LatestHeaderHash}, newReportBuilder(report.trust, visit))
+	_, err := runAudit(ctx, input, Options{Checkpoint: &report.LatestHeaderHash}, newReportBuilder(report.trust, func(batch *Batch) error {
+		batch.AuthenticatedBy = report.getAuthenticator(max(batch.Batch, batch.SealBatch))
+		return visit(batch)
+	}))
 	return err
 }
 
