@@ -1,11 +1,20 @@
 package cli
 
 import (
+	"bufio"
+	"io"
+
 	"github.com/spf13/cobra"
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol/document"
 )
+
+var checkpointOutput = atomicfile.OutputKind{Name: "checkpoint file", MatchesContent: func(content *bufio.Reader) bool {
+	data, err := io.ReadAll(io.LimitReader(content, document.MaxSize))
+	documentType, typeErr := document.ReadType(data)
+	return err == nil && typeErr == nil && documentType == document.TypeCheckpoint
+}}
 
 func newCheckpointCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -20,7 +29,7 @@ The file is trusted like the genesis. Make it yourself, or compare its header ha
 		Args: cobra.NoArgs,
 	}
 	flags, output := addClientFlags(command), AddOutputFlag(command)
-	outputPath := command.Flags().String("out", "", "`FILE` to create or replace")
+	outputPath := command.Flags().String("out", "", "`FILE` to create, or a checkpoint file to replace")
 	RequireFlags(command, "out")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		nodeClient, err := flags.newClient()
@@ -35,7 +44,7 @@ The file is trusted like the genesis. Make it yourself, or compare its header ha
 			return classifyClientError(err)
 		}
 		checkpoint := document.NewCheckpoint(nodeClient.GetTrustStore())
-		if err := atomicfile.WriteFile(*outputPath, document.EncodeIndented(checkpoint), 0o644); err != nil {
+		if err := checkpointOutput.WriteFile(*outputPath, document.EncodeIndented(checkpoint)); err != nil {
 			return err
 		}
 		return output.PrintResult(checkpoint, "wrote member set %d to %s; it took office after batch %d, header hash %s",

@@ -15,6 +15,8 @@ import (
 	"laketon.example/laketon/internal/replica/archive"
 )
 
+var bundleOutput = atomicfile.OutputKind{Name: "bundle", MatchesContent: audit.IsBundle}
+
 type exportFlags struct {
 	nodeURL, caFile, dataDirectory, instant, outputPath string
 	request                                             document.ExportRequest
@@ -42,7 +44,7 @@ It exits with status 1 and writes nothing if the source lacks the proof of a con
 	command.Flags().Uint64Var(&flags.request.ToBatch, "to", 0, "last batch `M` (default: the latest)")
 	command.Flags().StringVar(&flags.instant, "at", "", "export the batch that was the latest at `TIME`, in RFC 3339 with a time zone")
 	command.Flags().Uint64Var(&flags.request.CheckpointBatch, "checkpoint-batch", 0, "link the bundle to batch `N`, whose header hash the auditor has (default: the latest)")
-	command.Flags().StringVar(&flags.outputPath, "out", "", "`FILE` to create or replace")
+	command.Flags().StringVar(&flags.outputPath, "out", "", "`FILE` to create, or a bundle to replace")
 	command.Flags().BoolVar(&flags.allowsMissingProofs, "allow-missing-proofs", false, "write the bundle even if it lacks the proof of a conviction")
 	output := AddOutputFlag(command)
 	RequireFlags(command, "out")
@@ -55,7 +57,7 @@ It exits with status 1 and writes nothing if the source lacks the proof of a con
 			return err
 		}
 		var extent *audit.Extent
-		err := atomicfile.WriteStream(flags.outputPath, 0o644, func(file io.Writer) error {
+		err := bundleOutput.WriteStream(flags.outputPath, func(file io.Writer) error {
 			return flags.streamBundle(command.Context(), func(bundle io.Reader) (err error) {
 				if extent, err = audit.ReadExtent(io.TeeReader(bundle, file)); err != nil {
 					return err

@@ -4,11 +4,14 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
 	"laketon.example/laketon/internal/atomicfile"
@@ -40,6 +43,20 @@ func (flag *passphraseFlag) readNewPassphrase(keyPath string) (string, error) {
 		return "", cmp.Or(err, errors.New("the two passphrases differ"))
 	}
 	return passphrase, nil
+}
+
+// lockKeyFile waits until no other command is between reading and replacing the key file at path.
+// It locks the directory, because the replacement gives the file a new inode.
+func lockKeyFile(ctx context.Context, path string) (unlock func(), err error) {
+	resolved, err := atomicfile.ResolvePath(path)
+	if err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Dir(resolved), flock.SetFlag(os.O_RDONLY))
+	if _, err := lock.TryLockContext(ctx, 20*time.Millisecond); err != nil {
+		return nil, fmt.Errorf("lock the directory of %s: %w", path, err)
+	}
+	return func() { _ = lock.Close() }, nil
 }
 
 func writeKeyFile(path string, plaintext []byte, passphrase string) error {
@@ -86,6 +103,11 @@ func addRewriteAction(command *cobra.Command, outcome string, readNext func(keyP
 	current, output := addKeyPassphraseFlag(command), AddOutputFlag(command)
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(_ *cobra.Command, paths []string) error {
+		unlock, err := lockKeyFile(command.Context(), paths[0])
+		if err != nil {
+			return err
+		}
+		defer unlock()
 		plaintext, _, err := current.newUnlocker().ReadKeyFile(paths[0])
 		if err != nil {
 			return err

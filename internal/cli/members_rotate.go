@@ -39,6 +39,11 @@ An encrypted key file keeps its passphrase, and a new one is encrypted if --pass
 		if err != nil {
 			return err
 		}
+		unlock, err := lockKeyFile(command.Context(), *keyPath)
+		if err != nil {
+			return err
+		}
+		defer unlock()
 		generation, err := addKeyGeneration(*keyPath, passphrase, owner.member)
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -76,10 +77,24 @@ func openPreallocated(path string, flags int) (diskFile, error) {
 	if err != nil {
 		return diskFile{}, err
 	}
+	if isForeignFile(file) {
+		return diskFile{}, errors.Join(fmt.Errorf("%s is no vote log and is never overwritten: correct vote_log_file, or delete the file if it is a damaged log", path), file.Close())
+	}
 	if err := errors.Join(preallocateFile(file), atomicfile.SyncDirectory(filepath.Dir(path))); err != nil {
 		return diskFile{}, errors.Join(err, file.Close())
 	}
 	return diskFile{file}, nil
+}
+
+// isForeignFile reports whether file has data, but neither the size of a log nor a superblock's magic. A read error counts as damage to a log.
+func isForeignFile(file *os.File) bool {
+	info, err := file.Stat()
+	if err != nil || info.Size() == LogFileSize {
+		return false
+	}
+	head := make([]byte, min(info.Size(), superblockCount*blockSize))
+	_, err = file.ReadAt(head, 0)
+	return err == nil && len(bytes.Trim(head, "\x00")) > 0 && !bytes.Contains(head, []byte(logMagic))
 }
 
 // preallocateFile extends a short file with written zeros, so that no later sync

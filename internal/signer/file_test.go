@@ -73,3 +73,15 @@ func TestFormatIsStable(t *testing.T) {
 	actual := sha256.Sum256(newFixture(t).signRounds(1, 40).getContents()[0])
 	require.Equal(t, "9d8169660f6b2e36ea156195e25af53b3beeaae0b6661cd7429de07f9c2e3913", hex.EncodeToString(actual[:]))
 }
+
+func TestOpenLogFileKeepsFileOfAnotherKind(t *testing.T) {
+	for _, expected := range [][]byte{[]byte(`{"type": "owner_key"}`), bytes.Repeat([]byte("bundle"), LogFileSize)} {
+		path := filepath.Join(t.TempDir(), "file")
+		require.NoError(t, os.WriteFile(path, expected, 0o600))
+		_, err := OpenLogFile(path)
+		require.ErrorContains(t, err, "is no vote log")
+		actual, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}

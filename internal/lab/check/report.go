@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -147,11 +148,16 @@ func formatLine(label, format string, arguments ...any) string {
 	return fmt.Sprintf("%-15s", label) + fmt.Sprintf(format, arguments...)
 }
 
-// WriteFile replaces the file at path with report as JSON.
+var reportOutput = atomicfile.OutputKind{Name: "report", MatchesContent: func(content *bufio.Reader) bool {
+	var fields struct{ Promises json.RawMessage }
+	return json.NewDecoder(content).Decode(&fields) == nil && fields.Promises != nil
+}}
+
+// WriteFile writes report to path as JSON. It replaces only another report.
 func (report *Report) WriteFile(path string) error {
 	content, err := json.MarshalIndent(report, "", "  ")
 	if err != nil {
 		return err
 	}
-	return atomicfile.WriteFile(path, append(content, '\n'), 0o644)
+	return reportOutput.WriteFile(path, append(content, '\n'))
 }
