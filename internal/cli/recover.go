@@ -20,7 +20,8 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Let a member with a lost vote log help a stalled cluster",
 		Long: `Recover is a last resort. A node whose vote log is lost votes again by itself once a quorum
 of other members is voting. Use recover, with the node stopped, only if the cluster is stalled
-and cannot reach a quorum without this member.
+and cannot reach a quorum without this member. It also confirms a vote log after a reboot,
+which carries no risk if the disk was not restored and the keys ran nowhere else.
 
 ` + recoverRisk,
 		Example: "  laketon recover --config acme/config.toml --accept-risk",

@@ -236,9 +236,10 @@ func TestReplyFromUnreachedRoundIsRequestedAgain(t *testing.T) {
 	}
 	m.probe = wire.Probe{}
 	m.runFor(time.Second)
-	require.True(t, m.engine.GetStatus().IsCatchingUp)
+	require.Equal(t, consensus.ReasonCatchingUp, m.engine.GetStatus().Reason)
 	m.deliverReplies(false, 1, 2, 3)
-	require.False(t, m.engine.GetStatus().IsCatchingUp)
+	require.NotEqual(t, consensus.ReasonCatchingUp, m.engine.GetStatus().Reason)
+	require.True(t, m.engine.GetStatus().IsCatchingUp, "the lost log may have held a delivered batch")
 }
 
 // A node that takes over from another sends the logged votes again, so its skip vote can precede its own timeout.

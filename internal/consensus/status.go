@@ -35,12 +35,13 @@ const (
 
 // Reasons for recovering.
 const (
-	ReasonCatchingUp      Reason = "catching_up"
-	ReasonAwaitingHorizon Reason = "awaiting_horizon"
-	ReasonVoteLogLost     Reason = "vote_log_lost"
-	ReasonNotMember       Reason = "not_a_member"
-	ReasonKeysMissing     Reason = "keys_missing"
-	ReasonClockStep       Reason = "clock_step"
+	ReasonCatchingUp         Reason = "catching_up"
+	ReasonAwaitingHorizon    Reason = "awaiting_horizon"
+	ReasonVoteLogLost        Reason = "vote_log_lost"
+	ReasonVoteLogUnconfirmed Reason = "vote_log_unconfirmed"
+	ReasonNotMember          Reason = "not_a_member"
+	ReasonKeysMissing        Reason = "keys_missing"
+	ReasonClockStep          Reason = "clock_step"
 )
 
 // Reasons for halting.
@@ -75,7 +76,7 @@ func (e *Engine) GetStatus() Status {
 	isBehind, latest := !e.recovery.IsCurrent() || m.IsAwaitingSet, m.Trust.GetLatestVerifier().MemberSet
 	status := Status{
 		State: StateVoting, SetNumber: m.Verifier.MemberSet.Number, Round: m.Round, Batch: m.Head.Header.Batch,
-		Coordinator: m.GetCoordinator(m.Round), IsCatchingUp: isBehind || e.recovery.IsPendingRoundOpen(),
+		Coordinator: m.GetCoordinator(m.Round), IsCatchingUp: isBehind || e.recovery.MayLackDeliveredBatch(),
 	}
 	if e.reportedAt == e.progress {
 		status.LeaderlessReason = e.findLeaderlessReason()
@@ -98,6 +99,8 @@ func (e *Engine) GetStatus() Status {
 		status.State, status.Reason = StateRecovering, ReasonClockStep
 	case e.recovery.IsLogLost():
 		status.State, status.Reason = StateRecovering, ReasonVoteLogLost
+	case e.recovery.IsAwaitingWitnesses():
+		status.State, status.Reason = StateRecovering, ReasonVoteLogUnconfirmed
 	case !e.recovery.IsPast:
 		status.State, status.Reason = StateRecovering, ReasonAwaitingHorizon
 	case m.Head.Certificate == nil && slot.DueAt > m.Now.Monotonic+m.ScalePeriod(1):

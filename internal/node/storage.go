@@ -49,7 +49,9 @@ func (n *node) openSigner() error {
 	if err != nil {
 		return err
 	}
-	if n.signer, err = signer.Open(n.getVerifier().NetworkID, n.identity.keys.(localKeys).OnlineKeys, copies, signer.Options{OwnerKey: n.identity.ownerKey, FindKeys: n.findSetKeys}); err != nil {
+	options := signer.Options{OwnerKey: n.identity.ownerKey, FindKeys: n.findSetKeys}
+	n.closers = append(n.closers, options.AttachMarkerFile(n.logger))
+	if n.signer, err = signer.Open(n.getVerifier().NetworkID, n.identity.keys.(localKeys).OnlineKeys, copies, options); err != nil {
 		return signer.DescribeLogError(err, n.config.GetVoteLogPaths())
 	}
 	if n.signer.IsLost() {

@@ -40,6 +40,8 @@ type Options struct {
 	// FindKeys returns the member's keys in the given member set, or nil. It is called concurrently.
 	// If it is not set, the keys passed to Open sign for every set.
 	FindKeys func(memberSetHash protocol.Hash) Keys
+	// Marker tells a restart from a rollback. If it is nil, the log opens unconfirmed.
+	Marker Marker
 	// BlockCount is the size of a copy in 4 KiB blocks, or 0 for
 	// DefaultBlockCount, which is the size that CreateLog and OpenLogFile use.
 	BlockCount uint32

@@ -8,8 +8,9 @@
 // is given a horizon above all that it can have signed.
 //
 // Two faults cannot be detected from the files: the rollback of both copies, and
-// damage to the last record in both, which looks like a torn write. The caller
-// covers them by asking its peers for a horizon at every start.
+// damage to the last record in both, which looks like a torn write. A [Marker]
+// excludes them until the next reboot. The caller asks its peers for a horizon at
+// every start, and needs more replies while the log is unconfirmed.
 package signer
 
 import (
@@ -78,17 +79,19 @@ type Signer struct {
 	findKeys  func(memberSetHash protocol.Hash) Keys
 	// initialKeys answer a probe while the node catches up through sets in which it has no keys.
 	initialKeys Keys
+	marker      Marker
 
 	// writeMutex serializes Sign and RecordHorizon, and guards the next two fields.
 	writeMutex  sync.Mutex
 	failure     error
 	precomputed precomputedShare
 
-	// mutex guards the fields below and is never held during I/O. Changing log or
-	// history takes both mutexes, so either suffices for reading them.
+	// mutex guards the fields below and is never held during I/O. Changing log, history or
+	// isConfirmed takes both mutexes, so either suffices for reading them.
 	mutex            sync.Mutex
 	log              *voteLog
 	history          history
+	isConfirmed      bool
 	releasedSequence uint64
 	loggedRequests   []Request
 }
@@ -107,6 +110,7 @@ func Open(networkID protocol.Hash, keys Keys, copies [2]File, options Options) (
 		networkID:   networkID,
 		findKeys:    options.FindKeys,
 		initialKeys: keys,
+		marker:      options.Marker,
 		log:         log,
 		history:     history{isLost: log.state.isLost, floor: log.state.floor, recycled: log.getLastRecord().recycled},
 	}
@@ -114,6 +118,10 @@ func Open(networkID protocol.Hash, keys Keys, copies [2]File, options Options) (
 		s.history.addEntry(logged.entry)
 		s.loggedRequests = append(s.loggedRequests, Request{Position: logged.Position, Statement: logged.Statement, Attachment: []byte(logged.attachment)})
 		logged.attachment = ""
+	}
+	s.isConfirmed = s.IsRiskAccepted() || !log.state.isLost && s.marker != nil && log.matchesDigest(s.marker.ReadDigest())
+	if err := s.updateMarker(); err != nil {
+		return nil, err
 	}
 	return s, nil
 }
@@ -182,11 +190,11 @@ func (s *Signer) logAndSign(request *Request, duringSync func()) (signed Signed,
 		return Signed{}, s.stopSigning(err)
 	}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.log.addRecord(next)
 	s.history.addEntry(candidate)
 	s.history.recycleEntries(next.recycled)
-	return signed, nil
+	s.mutex.Unlock()
+	return signed, s.updateMarker()
 }
 
 func (s *Signer) computeSignature(keys Keys, logged *entry) Signed {
@@ -231,7 +239,7 @@ func (s *Signer) stopSigning(cause error) error {
 	return s.failure
 }
 
-// RecordHorizon durably raises the floor to horizon and ends the lost state.
+// RecordHorizon durably raises the floor to horizon, ends the lost state and confirms the log.
 // Nothing at or below the floor is signed again, even if it is logged, except for skip votes after AcceptRisk.
 func (s *Signer) RecordHorizon(horizon Position) error {
 	s.writeMutex.Lock()
@@ -241,16 +249,15 @@ func (s *Signer) RecordHorizon(horizon Position) error {
 	}
 	state := s.log.state
 	state.isLost, state.floor = false, selectLater(state.floor, horizon)
-	if state == s.log.state {
-		return nil
-	}
-	if err := s.log.writeState(state); err != nil {
-		return s.stopSigning(err)
+	if state != s.log.state {
+		if err := s.log.writeState(state); err != nil {
+			return s.stopSigning(err)
+		}
 	}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.log.state, s.history.isLost, s.history.floor = state, false, state.floor
-	return nil
+	s.log.state, s.history.isLost, s.history.floor, s.isConfirmed = state, false, state.floor, true
+	s.mutex.Unlock()
+	return s.updateMarker()
 }
 
 // IsLost reports whether the log may lack a signed statement above its floor.

@@ -87,6 +87,9 @@ func (summary *Summary) GetFloor() Position { return summary.history.floor }
 // IsRiskAccepted is as [Signer.IsRiskAccepted].
 func (summary *Summary) IsRiskAccepted() bool { return summary.isRiskAccepted }
 
+// IsConfirmed is true, because a remote signer applies the rules for an unconfirmed log itself.
+func (*Summary) IsConfirmed(uint32) bool { return true }
+
 // Contains is as [Signer.Contains].
 func (summary *Summary) Contains(position Position, statement protocol.Statement) bool {
 	return summary.history.accountsForStatement(position, statement)

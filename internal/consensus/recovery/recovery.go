@@ -7,6 +7,11 @@
 // for x-2. Any quorum of other members that are past their own horizons includes
 // an honest such signer, which is in round x-1 or later. So one more than the
 // highest round among such replies is at least x.
+//
+// If the cluster cannot advance without the member, it signs skip votes up to its horizon. With a confirmed vote log,
+// the log prevents a conflict. Otherwise the member first needs replies from a quorum of others, voting or not.
+// They include an honest signer of each certificate that it has held, whose own log has kept its round.
+// journal/bug-restored-snapshot.md has the argument and its limit.
 package recovery
 
 import (
@@ -14,6 +19,7 @@ import (
 
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/consensus/safety"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/verify"
@@ -38,6 +44,7 @@ type VoteLog interface {
 	IsLost() bool
 	GetFloor() signer.Position
 	IsRiskAccepted() bool
+	IsConfirmed(setNumber uint32) bool
 	Contains(position signer.Position, statement protocol.Statement) bool
 }
 
@@ -64,6 +71,8 @@ type progress struct {
 	horizon *signer.Position
 	// IsPast is set once the member's round is above the horizon.
 	IsPast bool
+	// recordedFloor is the latest floor by which this recovery has confirmed the vote log.
+	recordedFloor signer.Position
 	// maySkip allows skip votes up to the horizon, as far as the vote log permits them.
 	maySkip bool
 	// inherited is the horizon that a remote signer already has.
@@ -209,6 +218,37 @@ func (r *Recovery) isLogTrusted() bool {
 // IsLogLost reports whether only a quorum of voting members can give this one its horizon.
 func (r *Recovery) IsLogLost() bool { return r.horizon == nil && !r.isLogTrusted() }
 
+// IsAwaitingWitnesses reports whether the vote log may have been rolled back, and fewer than a quorum of other members have replied.
+func (r *Recovery) IsAwaitingWitnesses() bool {
+	if r.horizon != nil || r.log.IsConfirmed(r.member.Verifier.MemberSet.Number) {
+		return false
+	}
+	replyCount, _ := r.countReplies()
+	return replyCount < r.member.Verifier.QuorumSize
+}
+
+// FindConfirmingFloor returns a floor that covers all that an earlier process with horizon can have signed. It fails until every
+// batch with an open seal is above horizon: a quorum has then durably passed the floor, and no vote or seal below it is needed.
+func FindConfirmingFloor(state *safety.State, horizon signer.Position) (floor signer.Position, isFound bool) {
+	oldest := state.FindBatch(state.Child.Batch - min(state.Child.Batch, uint64(state.GetParameters().SealLag)))
+	if oldest == nil || !horizon.IsBefore(oldest.GetPosition()) {
+		return signer.Position{}, false
+	}
+	if setNumber := oldest.GetPosition().SetNumber; setNumber > horizon.SetNumber {
+		return signer.Position{SetNumber: setNumber}, true
+	}
+	return horizon, true
+}
+
+// confirmLog lets a restart on the same boot do without witnesses.
+func (r *Recovery) confirmLog() {
+	if m := r.member; !r.hasLease && m.HaltReason == "" && !r.log.IsConfirmed(m.Verifier.MemberSet.Number) {
+		if floor, isFound := FindConfirmingFloor(m.State, *r.horizon); isFound && r.recordedFloor.IsBefore(floor) {
+			m.Actions.Horizon, r.recordedFloor = new(floor), floor
+		}
+	}
+}
+
 // doesFloorCoverHandover reports whether the vote log was recreated with a horizon of an earlier
 // member set that reaches that set's handover. The lost votes may then include some of a later set.
 func (r *Recovery) doesFloorCoverHandover() bool {
@@ -235,7 +275,11 @@ func (r *Recovery) countReplies() (replyCount, pastCount int) {
 // AdvanceRecovery takes the horizon once the replies allow it, and ends the recovery above it.
 func (r *Recovery) AdvanceRecovery() {
 	m := r.member
-	if r.IsPast || m.IsAwaitingSet {
+	if m.IsAwaitingSet {
+		return
+	}
+	if r.IsPast {
+		r.confirmLog()
 		return
 	}
 	if m.HasReached(r.startedAt+ProbeDelay) && r.isSigningAllowed() {
@@ -261,7 +305,7 @@ func (r *Recovery) AdvanceRecovery() {
 	}
 	// At genesis, after a power loss everywhere, or while faulty members do not reply, the cluster cannot advance without this member.
 	r.maySkip = r.maySkip && r.isLogTrusted()
-	if !r.maySkip && m.HasReached(r.startedAt+max(ProbeDelay, m.ScalePeriod(fallbackDelay))) && r.HasQuorum && r.isLogTrusted() && len(r.verifying) == 0 {
+	if !r.maySkip && m.HasReached(r.startedAt+max(ProbeDelay, m.ScalePeriod(fallbackDelay))) && r.HasQuorum && r.isLogTrusted() && !r.IsAwaitingWitnesses() && len(r.verifying) == 0 {
 		if r.maySkip = true; r.horizon == nil {
 			r.takeHorizon()
 		}
@@ -286,6 +330,11 @@ func (r *Recovery) repeatRequest() {
 		r.askCount++
 		r.askPeers(sampleSize)
 	}
+}
+
+// MayLackDeliveredBatch reports whether an earlier process may have delivered a batch after the head, although a quorum has replied.
+func (r *Recovery) MayLackDeliveredBatch() bool {
+	return r.IsLogLost() && !r.wasCurrent || r.IsPendingRoundOpen()
 }
 
 // IsPendingRoundOpen reports whether the head is certified only in rounds before pending.

@@ -41,6 +41,8 @@ func (file *logFile) isDurable(data []byte) bool {
 // the archive; logs[1] is beside the keys.
 type disk struct {
 	logs [2]*logFile
+	// marker is in the machine's memory, so no clone includes it.
+	marker signertest.Marker
 	archive
 	handovers       []*protocol.Handover
 	membershipState []byte

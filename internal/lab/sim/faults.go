@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/signer/signertest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -200,6 +201,7 @@ func (s faultInjector) injectDiskFailure() {
 	pickOne(s.random, p.storage.logs[:]...).FailAfter(s.random.IntN(6))
 	p.runAfter(s.drawOutage(), func() {
 		p.killProcess(true)
+		p.storage.marker = signertest.Marker{}
 		m.ensureProcess()
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/signer/signertest"
 )
 
 // member is one firm's keys, clock and disk, which outlast its processes.
@@ -39,6 +40,7 @@ func (s *Simulation) newMember(id protocol.MemberID, keys signer.Keys, record pr
 	for _, file := range m.disk.logs {
 		requireSuccess(signer.InitializeLog(file, m.getSignerOptions()))
 	}
+	requireSuccess(signer.InitializeMarker(&m.disk.marker))
 	m.backup = m.disk.cloneContent()
 	return m
 }
@@ -54,7 +56,7 @@ func (m *member) getSignerOptions() signer.Options {
 
 func (m *member) openSigner(storage *disk) *signer.Signer {
 	options := m.getSignerOptions()
-	options.FindKeys = m.findKeys
+	options.FindKeys, options.Marker = m.findKeys, &storage.marker
 	opened, err := signer.Open(m.simulation.verifier.NetworkID, m.keys, [2]signer.File{storage.logs[0], storage.logs[1]}, options)
 	requireSuccess(err)
 	return opened
@@ -77,6 +79,17 @@ func (m *member) killProcesses(isPowerLoss bool) {
 	for _, p := range slices.Clone(m.processes) {
 		p.killProcess(isPowerLoss)
 	}
+	if isPowerLoss {
+		m.disk.marker = signertest.Marker{}
+	}
+}
+
+// acceptRisk does what the command recover does.
+func (m *member) acceptRisk() {
+	m.simulation.recordEvent("accepted risk", m.id, nil)
+	m.killProcesses(false)
+	requireSuccess(signer.AcceptRisk([2]signer.File{m.disk.logs[0], m.disk.logs[1]}, m.getSignerOptions()))
+	m.ensureProcess()
 }
 
 func (m *member) setClockOffset(offset time.Duration) {

@@ -31,10 +31,6 @@ const (
 	PropertyNoPanic     Property = "absence of panics"
 )
 
-// rollbackGracePeriod is how long after its start a member waits for a quorum of
-// replies before it trusts its log. A rolled-back log is safe only within it.
-const rollbackGracePeriod = 4
-
 // retainedBatchCount is how long the oracle keeps anchors. It covers the longest pause of a voter.
 const retainedBatchCount = 128
 
@@ -80,6 +76,10 @@ type history struct {
 	// lostRound is highestRound at the time when the log was lost or rolled back.
 	lostRound    uint64
 	isRolledBack bool
+	// durableRound is the round in which the vote log restarts the member.
+	durableRound uint64
+	// witnessRounds holds, by member id, durableRound at the time of the rollback.
+	witnessRounds []uint64
 }
 
 type proposedHeader struct {
@@ -139,6 +139,30 @@ func (o *oracle) getCommittedCount() uint64 { return uint64(len(o.chain) - 1) }
 func (o *oracle) recordLogLoss(m *member, isRolledBack bool) {
 	past := &o.histories[m.id]
 	m.isLogIncomplete, past.lostRound, past.isRolledBack = true, past.highestRound, isRolledBack
+	past.durableRound, past.witnessRounds = 0, make([]uint64, len(o.histories))
+	for id := range o.histories {
+		other := &o.histories[id]
+		if past.witnessRounds[id] = other.durableRound; other.witnessRounds != nil {
+			other.witnessRounds[m.id] = 0
+		}
+	}
+}
+
+// isUnwitnessedCommitSkipped reports whether statement skips a round in which a rolled-back log has lost a commit vote, and
+// a quorum of others can reply without having left that round. The member cannot tell that from a power loss before the commit vote.
+func (o *oracle) isUnwitnessedCommitSkipped(p *process, statement protocol.Statement) bool {
+	past, round := &o.histories[p.id], o.getRound(statement)
+	isCommit := func(earlier protocol.Statement) bool { return earlier.Type == protocol.TypeCommit }
+	if !past.isRolledBack || round > past.lostRound || statement.Type != protocol.TypeSkip || !slices.ContainsFunc(past.statements[round], isCommit) {
+		return false
+	}
+	unawareCount := 0
+	for _, other := range o.verifiers[statement.MemberSetHash].MemberSet.Members {
+		if other.ID != p.id && (o.simulation.members[other.ID].isFaulty() || past.witnessRounds[other.ID] <= round) {
+			unawareCount++
+		}
+	}
+	return unawareCount >= o.quorumSize
 }
 
 func (o *oracle) checkDurability(p *process, statement protocol.Statement) {
@@ -156,7 +180,13 @@ func (o *oracle) checkStatement(p *process, statement protocol.Statement) {
 	if statement.Type == protocol.TypeSeal {
 		o.seals[statement] = true
 	}
-	if p.isLogIncomplete && !p.isAtRisk && statement.Type != protocol.TypeSeal && round <= past.lostRound {
+	if o.isUnwitnessedCommitSkipped(p, statement) {
+		o.simulation.recordEvent("skip of an unwitnessed commit vote", p.id, nil)
+		p.isAtRisk = true
+	}
+	// Up to its horizon, a member with an old log repeats logged votes and skips. checkConsistency covers those.
+	isAllowed := past.isRolledBack && (statement.Type == protocol.TypeSkip || slices.Contains(past.statements[round], statement))
+	if p.isLogIncomplete && !p.isAtRisk && !isAllowed && statement.Type != protocol.TypeSeal && round <= past.lostRound {
 		o.reportViolation(PropertyHorizon, "member=%d signed a %s, expected a round above lostRound=%d", p.id, statement, past.lostRound)
 	}
 	if !p.isHonest() || slices.Contains(past.statements[round], statement) {
@@ -166,7 +196,10 @@ func (o *oracle) checkStatement(p *process, statement protocol.Statement) {
 		o.checkConsistency(p.id, statement)
 	}
 	past.statements[round] = append(past.statements[round], statement)
-	past.highestRound = max(past.highestRound, round)
+	past.highestRound, past.durableRound = max(past.highestRound, round), max(past.durableRound, round)
+	if statement.Type == protocol.TypeCommit {
+		past.durableRound = max(past.durableRound, round+1)
+	}
 	if !statement.Type.IsVote() {
 		return
 	}
@@ -335,14 +368,9 @@ func (o *oracle) isHeadAboveFloor(p *process) bool {
 }
 
 func (o *oracle) trackRecovery(p *process) {
-	s, past := o.simulation, &o.histories[p.id]
-	switch {
-	case p.status.State == consensus.StateVoting && past.highestRound > past.lostRound:
+	if past := &o.histories[p.id]; p.status.State == consensus.StateVoting && past.highestRound > past.lostRound {
 		// A later recovery does not excuse a conflict, even while the member still counts among the f.
 		p.isLogIncomplete, past.isRolledBack = !o.isHeadAboveFloor(p), false
-	case past.isRolledBack && !p.isAtRisk && p.status.State == consensus.StateRecovering && s.now-p.startedAt >= rollbackGracePeriod*o.sets[p.status.SetNumber].Parameters.GetPeriod():
-		s.recordEvent("rollback at risk", p.id, nil)
-		p.isAtRisk = true
 	}
 }
 

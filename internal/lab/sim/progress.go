@@ -23,6 +23,8 @@ const (
 	// A process whose wall clock gains over maxClockGain prepares no new header for clockStepHold.
 	maxClockGain  = 5 * time.Second
 	clockStepHold = time.Minute
+	// operatorDelay is the interval at which operators read their nodes' status.
+	operatorDelay = 3 * time.Second
 )
 
 // scaleTimeout lengthens timeout in proportion if a member set has lengthened the period.
@@ -90,6 +92,7 @@ func (s *Simulation) checkProgress() time.Duration {
 	healedAt, expectedBatch := s.now, s.oracle.getCommittedCount()+progressBatchCount
 	timeout := s.computeProgressTimeout(s.scenario.LiarCount) + s.computeRemainingHold()
 	waiting := s.listMembers((*member).isHonest)
+	s.scheduleOperators(healedAt + timeout)
 	isDone := s.runUntil(timeout, func() bool {
 		for len(waiting) > 0 && (waiting[0].isVotingAt(expectedBatch) || !waiting[0].isInOffice()) {
 			waiting = waiting[1:]
@@ -100,6 +103,22 @@ func (s *Simulation) checkProgress() time.Duration {
 		s.reportViolation(PropertyProgress, "expected batch=%d at every honest member within timeout=%s\n%s", expectedBatch, timeout, s.describeMembers())
 	}
 	return s.now - healedAt
+}
+
+// scheduleOperators has operators confirm intact vote logs until deadline, but only where the honest
+// others are no quorum. Liars that withhold their replies can then keep a rebooted member waiting.
+func (s *Simulation) scheduleOperators(deadline time.Duration) {
+	if s.scenario.MemberCount-s.scenario.LiarCount > s.oracle.quorumSize || s.now+operatorDelay > deadline {
+		return
+	}
+	s.schedule(operatorDelay, func() {
+		for _, m := range s.members {
+			if !m.isFaulty() && len(m.processes) == 1 && m.processes[0].status.Reason == consensus.ReasonVoteLogUnconfirmed {
+				m.acceptRisk()
+			}
+		}
+		s.scheduleOperators(deadline)
+	})
 }
 
 func (m *member) isVotingAt(batch uint64) bool {

@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
+)
+
+func (s *Simulation) isolateMembers(isolated ...*member) (removeFilter func()) {
+	return s.addFilter(filter{isPartition: true, isDropped: func(from, to protocol.MemberID, _ *wire.Message) bool {
+		return slices.Contains(isolated, s.members[from]) || slices.Contains(isolated, s.members[to])
+	}})
+}
+
+// takeSnapshot returns a function that reboots m on its present disk.
+func (m *member) takeSnapshot() (restore func()) {
+	snapshot := m.disk.cloneContent()
+	return func() {
+		m.killProcesses(true)
+		m.disk = snapshot
+		m.simulation.oracle.recordLogLoss(m, true)
+		m.ensureProcess()
+	}
+}
+
+// A bare quorum certifies batches. Then f of its members claim the state before them, and an honest one is restored to it.
+func TestRestoredMemberWaitsForWitnessOfLostBatches(t *testing.T) {
+	for _, memberCount := range []int{4, 6, 7, 30} {
+		t.Run(fmt.Sprintf("memberCount=%d", memberCount), func(t *testing.T) {
+			s := startHealthyCluster(t, 1, memberCount)
+			restoredCount, quorumSize := 1+protocol.ComputeFaultLimit(memberCount), s.oracle.quorumSize
+			target, witnesses, behind := s.members[0], s.members[restoredCount:quorumSize], s.members[quorumSize:]
+			removeFilter := s.isolateMembers(behind...)
+			var restores []func()
+			for _, m := range s.members[:restoredCount] {
+				restores, m.isAtRisk = append(restores, m.takeSnapshot()), m != target
+			}
+			batch := s.oracle.getCommittedCount() + 12
+			require.True(t, s.runUntil(time.Minute, func() bool { return target.isVotingAt(batch) }))
+			s.isolateMembers(witnesses...)
+			s.runFor(time.Second)
+			for _, restore := range restores {
+				restore()
+			}
+			removeFilter()
+			s.runFor(20 * time.Second)
+			requireNoViolation(t, s)
+			require.Equal(t, consensus.ReasonVoteLogUnconfirmed, target.processes[0].status.Reason)
+			s.healCluster()
+			for _, m := range s.members[1:restoredCount] {
+				m.acceptRisk()
+			}
+			s.checkProgress()
+			requireNoViolation(t, s)
+		})
+	}
+}
+
+// loseCommitVote restores the returned target to before a commit vote whose prepare certificate only it and the coordinator hold.
+func loseCommitVote(t *testing.T, s *Simulation) (target *member) {
+	coordinator := s.getCoordinator()
+	target = s.listMembers(func(m *member) bool { return m != coordinator })[0]
+	restore, round := target.takeSnapshot(), target.processes[0].status.Round
+	removeFilter := s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+		return (from == target.id || from == coordinator.id) && to != target.id && to != coordinator.id && getMessageKind(message) != "Proposal"
+	}})
+	require.True(t, s.runUntil(time.Second, func() bool { return s.oracle.histories[target.id].durableRound > round }))
+	s.isolateMembers(coordinator)
+	restore()
+	removeFilter()
+	return target
+}
+
+func TestRestoredMemberDoesNotSkipRoundOfLostCommitVote(t *testing.T) {
+	for memberCount := 4; memberCount <= 7; memberCount++ {
+		s := startHealthyCluster(t, 1, memberCount)
+		target := loseCommitVote(t, s)
+		s.runFor(20 * time.Second)
+		s.checkProgress()
+		requireNoViolation(t, s)
+		require.False(t, target.isAtRisk, "memberCount=%d", memberCount)
+	}
+}
+
+// Expected failure: this test passes while the conflict occurs. The target has the same inputs as after a
+// power loss before its commit vote, after which the cluster needs its skip vote (journal/bug-restored-snapshot.md).
+func TestKnownIssueRestoredMemberSkipsUnwitnessedCommitVote(t *testing.T) {
+	s := startHealthyCluster(t, 1, 7)
+	target := loseCommitVote(t, s)
+	s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool {
+		return getMessageKind(message) == "skip vote"
+	}})
+	s.runFor(10 * time.Second)
+	requireNoViolation(t, s)
+	require.True(t, target.isAtRisk)
+	require.Equal(t, 1, s.counts["skip of an unwitnessed commit vote"])
+}
+
+func TestOnlyRebootNeedsQuorumOfOthers(t *testing.T) {
+	for _, memberCount := range []int{4, 5, 6} {
+		s := startHealthyCluster(t, 1, memberCount)
+		target := s.members[0]
+		for _, m := range s.members[memberCount-protocol.ComputeFaultLimit(memberCount):] {
+			m.killProcesses(true)
+		}
+		hasProgress := func() bool {
+			batch := s.oracle.getCommittedCount() + progressBatchCount
+			return s.runUntil(20*time.Second, func() bool { return target.isVotingAt(batch) })
+		}
+		for _, isReboot := range []bool{false, true, false} {
+			target.killProcesses(isReboot)
+			target.ensureProcess()
+			// At 6 members, as at 300, the others are a quorum without f of them.
+			if isReboot && memberCount < 6 {
+				require.False(t, hasProgress())
+				require.Equal(t, consensus.ReasonVoteLogUnconfirmed, target.processes[0].status.Reason)
+				target.acceptRisk()
+			}
+			require.True(t, hasProgress(), "memberCount=%d isReboot=%t", memberCount, isReboot)
+		}
+		requireNoViolation(t, s)
+	}
+}
+
+func TestWitnessesConfirmLogForLaterRestarts(t *testing.T) {
+	s := startHealthyCluster(t, 1, 4)
+	target := s.members[0]
+	target.killProcesses(true)
+	s.checkProgress()
+	s.runFor(2 * time.Second)
+	s.members[1].killProcesses(false)
+	target.killProcesses(false)
+	target.ensureProcess()
+	batch := s.oracle.getCommittedCount() + progressBatchCount
+	require.True(t, s.runUntil(20*time.Second, func() bool { return target.isVotingAt(batch) }), s.describeMembers())
+	requireNoViolation(t, s)
+}

@@ -1,0 +1,28 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func openMemoryFile(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	var status unix.Stat_t
+	var fileSystem unix.Statfs_t
+	switch err = errors.Join(unix.Fstat(int(file.Fd()), &status), unix.Fstatfs(int(file.Fd()), &fileSystem)); {
+	case err != nil:
+	case fileSystem.Type != unix.TMPFS_MAGIC:
+		err = fmt.Errorf("%s: fileSystemType=%#x, expected tmpfs", path, fileSystem.Type)
+	case int(status.Uid) != os.Geteuid() || status.Mode != unix.S_IFREG|0o600:
+		err = fmt.Errorf("%s: uid=%d mode=%#o, expected a regular file of uid %d with mode 0600", path, status.Uid, status.Mode, os.Geteuid())
+	default:
+		return file, nil
+	}
+	return nil, errors.Join(err, file.Close())
+}

@@ -1,0 +1,10 @@
+//go:build !linux
+
+package signer
+
+import (
+	"errors"
+	"os"
+)
+
+func openMemoryFile(string) (*os.File, error) { return nil, errors.ErrUnsupported }

@@ -1,0 +1,64 @@
+package signer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/signer/signertest"
+)
+
+func openWithMarker(t *testing.T, contents [2][]byte, marker Marker) *fixture {
+	f, options := loadFixture(t, contents), testOptions
+	options.Marker = marker
+	var err error
+	f.Signer, err = Open(testNetworkID, hashKeys(1), f.getCopies(), options)
+	require.NoError(t, err)
+	return f
+}
+
+func TestMarkerConfirmsOnlyLatestLog(t *testing.T) {
+	marker := new(signertest.Marker)
+	require.NoError(t, InitializeMarker(marker))
+	snapshots := [][2][]byte{newFixture(t).getContents()}
+	for round := uint64(1); round < 2*MinBlockCount; round++ {
+		f := openWithMarker(t, snapshots[len(snapshots)-1], marker)
+		require.True(t, f.IsConfirmed(0), "round=%d", round)
+		if round%8 == 0 {
+			require.NoError(t, f.RecordHorizon(Position{Round: round}))
+		} else {
+			f.signRounds(round, round)
+		}
+		require.NoError(t, InitializeMarker(marker))
+		for _, snapshot := range snapshots {
+			require.False(t, openWithMarker(t, snapshot, new(*marker)).IsConfirmed(0), "round=%d", round)
+		}
+		snapshots = append(snapshots, f.getContents())
+		require.False(t, openWithMarker(t, f.getContents(), new(signertest.Marker)).IsConfirmed(0), "a reboot can hide a rollback")
+	}
+}
+
+func TestKillBeforeMarkerWriteKeepsLogConfirmed(t *testing.T) {
+	marker := new(signertest.Marker)
+	require.NoError(t, InitializeMarker(marker))
+	f := openWithMarker(t, newFixture(t).getContents(), marker).signRounds(1, 3)
+	snapshot, killed := f.getContents(), *marker
+	require.True(t, openWithMarker(t, f.signRounds(4, 4).getContents(), &killed).IsConfirmed(0))
+	require.False(t, openWithMarker(t, snapshot, &killed).IsConfirmed(0), "the restarted process can have sent the last vote")
+}
+
+func TestUnconfirmedLogNeedsFloorOrAcceptedRisk(t *testing.T) {
+	marker := new(signertest.Marker)
+	f := openWithMarker(t, newFixture(t).getContents(), marker).signRounds(1, 3)
+	f = openWithMarker(t, f.getContents(), marker)
+	require.False(t, f.IsConfirmed(0))
+	require.NoError(t, f.RecordHorizon(Position{Round: 5}))
+	f = openWithMarker(t, f.getContents(), marker)
+	require.True(t, f.IsConfirmed(0))
+	require.False(t, f.IsConfirmed(1))
+
+	marker = new(signertest.Marker)
+	require.NoError(t, AcceptRisk(f.getCopies(), testOptions))
+	f = openWithMarker(t, f.getContents(), marker).signRounds(6, 7)
+	require.True(t, openWithMarker(t, f.getContents(), marker).IsConfirmed(0))
+}
