@@ -17,3 +17,10 @@ func TestNeverDenyBatchThatAwaitsItsSync(t *testing.T) {
 	time.AfterFunc(20*time.Millisecond, func() { node.PublishCertificate(chain[2]) })
 	assertAnswers(t, node, map[string]string{"/v1/batches/3": "batch 3", "/v1/batches/4": "404 batch-not-found"})
 }
+
+func TestArchivedBatchOfUnknownSetIsUnavailable(t *testing.T) {
+	node, certificate := apitest.StartNode(t, network, api.Limits{}), *chain[0]
+	certificate.Header.MemberSetHash[0]++
+	node.StoreCertificates(&certificate)
+	assertAnswers(t, node, map[string]string{"/v1/batches/1": "503 catching-up"})
+}

@@ -94,3 +94,17 @@ func TestVoteLogOfUnknownSetKeepsMemberCatchingUp(t *testing.T) {
 	require.True(t, s.runUntil(time.Minute, func() bool { return restored.status.Batch >= batch-1 }), s.describeMembers())
 	requireNoViolation(t, s)
 }
+
+func TestStartWithoutHandoversAppliesNoRoundsOfRetiredSet(t *testing.T) {
+	s := startChangingCluster(t, 1, 0)
+	runUntilBeforeHandover(t, s)
+	s.runFor(200 * s.getPeriod())
+	m, batch := s.members[1], s.oracle.getCommittedCount()
+	m.killProcesses(false)
+	m.disk.handovers, m.disk.membershipState = nil, nil
+	m.disk.rounds = append(m.disk.rounds, consensus.RoundCertificate{SignedStatement: m.disk.commits[5].BuildCommit()})
+	m.ensureProcess()
+	require.EqualValues(t, 1, m.processes[0].engine.GetProgress().Round)
+	require.True(t, s.runUntil(time.Minute, func() bool { return m.isVotingAt(batch) }), s.describeMembers())
+	requireNoViolation(t, s)
+}

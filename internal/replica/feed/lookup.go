@@ -63,6 +63,10 @@ func (f *Feed) readArchive(read func() (*protocol.LeaderCertificate, error)) (*R
 	if err != nil {
 		return nil, TranslateArchiveError(err)
 	}
+	if _, err := f.trust.FindVerifier(certificate.Header.MemberSetHash); err != nil {
+		// The node is fetching the handovers that it has lost.
+		return nil, ErrNotFetched
+	}
 	return newRecord(f.trust, certificate), nil
 }
 
