@@ -14,6 +14,6 @@ write-back once, so the archive passes a failure that a checkpoint saw on to the
 
 **Rejected.** A longer signer checkpoint only moves the limit.
 
-**Tests.** `remote.NodesWithFullDisksStopVotingBeforeSignersDropBatches`, `archive.SyncBatchesReportsFailureThatCheckpointSaw`.
+**Tests.** `signer/remote.NodesWithFullDisksStopVotingBeforeSignersDropBatches`, `archive.SyncBatchesReportsFailureThatCheckpointSaw`.
 
 **Cost.** One sync for each batch. With a remote signer, a node whose sync takes over `seal_lag` periods misses votes.

@@ -8,6 +8,6 @@ Found by two models, testing storage and the signer. All nodes' disks were full 
 **Fix.** The [limit on prepare votes](bug-signers-lose-batches-at-power-loss.md) stops such a node, which reports `vote_log_full`.
 With local keys the limit is 512 batches, the length of the queue, so no node prepares beyond what it still holds.
 
-**Test.** `remote.NodesWithFullDisksStopVotingBeforeSignersDropBatches`.
+**Test.** `signer/remote.NodesWithFullDisksStopVotingBeforeSignersDropBatches`.
 
 **Cost.** With a remote signer, a full archive stops the member's prepare votes after `seal_lag` batches.
