@@ -42,6 +42,10 @@ func (e *Engine) routeMessage(sender *local.Peer, message *wire.Message) {
 		e.recovery.HandleProbeReply(sender, body)
 	case *wire.Seal:
 		e.payload.Seals.HandleSeal(sender, body)
+	case *wire.RelayedSeals:
+		for index := range body.Seals {
+			e.payload.Seals.HandleSeal(sender, &body.Seals[index])
+		}
 	case *wire.Ticket:
 		e.payload.Tickets.HandleTicket(sender, message.Progress.SetNumber, body)
 	case *wire.Resignation:
@@ -169,6 +173,7 @@ func (e *Engine) HandleLinkState(now Instant, id protocol.MemberID, processCount
 	if peer.ProcessCount, peer.LinkChangedAt = processCount, now.Monotonic; isNewLink {
 		e.recovery.HandleNewLink(peer)
 		e.topology.HandleNewLink(peer)
+		e.payload.Seals.OfferSeals(peer)
 		e.sender.HandleNewLink(peer)
 		e.coordinator.HandleNewLink(peer)
 	}

@@ -78,7 +78,6 @@ func (e *Engine) followChanges(source *local.Peer) {
 	for _, batch := range changes.Batches {
 		m.Actions.Commits = append(m.Actions.Commits, Commit{Certificate: batch.Certificate})
 		e.payload.Stamps.HandleBatch(batch)
-		e.payload.Seals.HandleBatch(batch.Header)
 	}
 	wasSlow := len(changes.Batches) == 1 && !m.IsAwaitingSet && e.pacemaker.WasHeadSlow()
 	isNewSet := len(changes.SetEntries) > 0
@@ -123,6 +122,7 @@ func (e *Engine) startAttempt(isNewRound, isNewBatch bool) {
 	case m.IsAwaitingSet:
 	case isNewBatch:
 		e.pacemaker.StartBatch(e.payload.Tickets.StartBatch())
+		e.payload.Seals.StartBatch()
 		e.topology.SelectCollectors()
 		e.payload.OfferOmitted()
 	case m.GetAttempt() >= reannouncementAttempt:

@@ -61,6 +61,7 @@ var bodyTypes = []bodyType{
 	{Type: reflect.TypeFor[SetReadiness](), isBulk: true, isVersion2: true},
 	{Type: reflect.TypeFor[HealthRequest](), isVersion2: true},
 	{Type: reflect.TypeFor[HealthReport](), isVersion2: true},
+	{Type: reflect.TypeFor[RelayedSeals](), isVersion2: true},
 }
 
 var bodyKinds = func() map[reflect.Type]uint8 {

@@ -146,6 +146,15 @@ func (m *Seal) BuildSigned(verifier *protocol.Verifier, signerIndex int) *protoc
 	}
 }
 
+// RelayedSeals carries the open seals of other leaders, which the sender has verified. A [Seal] counts as a statement of its sender.
+type RelayedSeals struct{ Seals []Seal }
+
+// MaxOpenSealCount is two conflicting seals for each open batch.
+const MaxOpenSealCount = 2 * protocol.MaxSealLag
+
+// Transcode implements [codec.Value].
+func (m *RelayedSeals) Transcode(c *codec.Codec) { codec.Slice(c, &m.Seals, MaxOpenSealCount) }
+
 // StampRoot gives the coordinator the sender's stamp root ahead of the slot, so
 // that the header covers it even if the sender's anchor is not selected.
 type StampRoot struct {

@@ -15,6 +15,8 @@ type auditState struct {
 	headerHash protocol.Hash
 	response   *wire.AuditResponse
 	verdict    Verdict
+	// hasAnchorBeforeSlot is set if the anchors are valid, and one is older than the header's slot.
+	hasAnchorBeforeSlot bool
 }
 
 // VerifyAnchors reports for each anchor whether a member signed it for the current round, and whether what it cites is valid.
@@ -65,7 +67,8 @@ func (p *Payload) auditHeader(review *Review) Verdict {
 	}
 	if response := audit.response; response != nil {
 		if audit.response, audit.verdict = nil, VerdictInvalid; p.auditAnchors(response.Anchors, review) && p.auditStampRoots(response, review) {
-			audit.verdict = VerdictValid
+			earliest, _ := FindTimeRange(response.Anchors)
+			audit.verdict, audit.hasAnchorBeforeSlot = VerdictValid, earliest < p.member.Verifier.ComputeSlotStart(review.Proposal.GetHeader().TimeUnixMillis)
 		}
 	}
 	return audit.verdict

@@ -16,6 +16,9 @@ import (
 // citationLead is how many periods before the slot a member sends its citation.
 const citationLead = 0.1
 
+// forwardedRoundCount is the number of following rounds whose coordinators get the inputs that a refused header has omitted.
+const forwardedRoundCount = 4
+
 // Verdict is the result of checking a proposal. A higher one overrides a lower.
 type Verdict uint8
 
@@ -110,14 +113,28 @@ func (p *Payload) SendCitation(slot *pacemaker.Slot) {
 	if _, isDrawn := p.Tickets.GetLowest(); isDrawn && m.HasReached(max(slot.HoldEndsAt, slot.OpensAt-m.ScalePeriod(citationLead))) {
 		p.required, p.requiredAt = p.GetInputs(), m.GetProgress()
 		isSuperseded := func() bool { return slot.IsOpen || p.requiredAt != m.GetProgress() }
-		p.sender.SendUntil(isSuperseded, &wire.Citation{Batch: m.Child.Batch, Ticket: p.required.Ticket.GetClaim(), Seal: p.required.Seal}, coordinator)
+		p.sender.SendUntil(isSuperseded, p.buildCitation(p.required), coordinator)
 	}
 }
 
-// HandleCitation takes one citation from each member in a round that this member coordinates.
+// listCoordinators returns the coordinators of the rounds from firstRound to forwardedRoundCount after the current one.
+func (p *Payload) listCoordinators(firstRound uint64) (coordinators []*local.Peer) {
+	for m, round := p.member, firstRound; round <= m.Round+forwardedRoundCount; round++ {
+		if coordinator := m.GetPeer(m.GetCoordinator(round)); !slices.Contains(coordinators, coordinator) {
+			coordinators = append(coordinators, coordinator)
+		}
+	}
+	return coordinators
+}
+
+func (p *Payload) buildCitation(inputs Inputs) *wire.Citation {
+	return &wire.Citation{Batch: p.member.Child.Batch, Ticket: inputs.Ticket.GetClaim(), Seal: inputs.Seal}
+}
+
+// HandleCitation takes one citation from each member in a round, if this member coordinates that round or one of the next.
 func (p *Payload) HandleCitation(sender *local.Peer, citation *wire.Citation) {
 	m, citedAt := p.member, p.citedAt.GetState(sender)
-	if m.IsAwaitingSet || citation.Batch != m.Child.Batch || m.GetCoordinatorPeer() != m.Self || *citedAt == m.GetProgress() {
+	if m.IsAwaitingSet || citation.Batch != m.Child.Batch || *citedAt == m.GetProgress() || !slices.Contains(p.listCoordinators(m.Round), m.Self) {
 		return
 	}
 	*citedAt = m.GetProgress()
@@ -171,10 +188,18 @@ func (p *Payload) CheckHeader(review *Review) Verdict {
 		return review.Anchor.StampRoot != nil && path.LinksStampRoot(*review.Anchor.StampRoot, header)
 	}
 	lacksPath := p.Stamps.next.isCarrying && !slices.ContainsFunc(p.Stamps.next.paths, isOwnPath)
-	switch {
+	m, isRetry := p.member, p.member.GetAttempt() > 1
+	if isRetry && review.Anchor.TimeUnixMillis < m.Verifier.ComputeSlotStart(header.TimeUnixMillis) {
+		p.required = p.GetInputs()
+	}
+	switch isOmitted := p.required.areOmitted(header, review.Winner); {
 	case verdict == VerdictInvalid:
-	case p.required.areOmitted(header, review.Winner) || lacksPath && hasOwnCopy:
-		return max(verdict, p.auditHeader(review))
+	case isOmitted || lacksPath && hasOwnCopy:
+		if verdict = max(verdict, p.auditHeader(review)); isOmitted && isRetry && p.audit.hasAnchorBeforeSlot {
+			// Such anchors do not show what a quorum held when the slot began. The coordinator may be honest, so its successors get the inputs.
+			m.SendStream(p.buildCitation(p.GetInputs()), p.listCoordinators(m.Round+1)...)
+			return VerdictInvalid
+		}
 	case lacksPath:
 		return VerdictPending
 	}

@@ -14,13 +14,14 @@ import (
 // maxSealCount seals of one batch are enough to prove that its leader equivocated.
 const maxSealCount = 2
 
-// Seals holds the seals that no header records yet.
+// Seals holds the seals that no header records yet, and offers them to each member that may have missed them.
 type Seals struct {
 	member *local.Member
 	// verified holds, by batch, seals of distinct digests, the lowest first.
 	verified map[uint64][]protocol.SealClaim
-	// early holds each peer's latest seal that overtook the certificate of its batch.
-	early local.PeerMap[*wire.Seal]
+	// early holds, for each of earlySenders, its latest seals that overtook the certificates of their batches.
+	early        local.PeerMap[[]wire.Seal]
+	earlySenders []*local.Peer
 }
 
 // FindOpenBatch returns a committed batch whose seal no header records yet, or nil.
@@ -66,6 +67,7 @@ func (s *Seals) addSeal(batch uint64, claim protocol.SealClaim) bool {
 		s.verified[batch] = held
 		m.Actions.Statements = append(m.Actions.Statements, signed)
 		m.Actions.Seals = append(m.Actions.Seals, local.VerifiedSeal{Header: sealed.Header, Claim: claim})
+		s.offerToJoiners(sealed)
 	}
 	return true
 }
@@ -82,24 +84,71 @@ func (s *Seals) SendSeal(signed signer.Signed) {
 	}
 }
 
-// HandleSeal takes a seal from a batch's leader.
+// OfferSeals sends the open seals to recipients.
+func (s *Seals) OfferSeals(recipients ...*local.Peer) {
+	m, relayed := s.member, new(wire.RelayedSeals)
+	for _, batch := range slices.Sorted(maps.Keys(s.verified)) {
+		sealed := s.FindOpenBatch(batch)
+		if sealed == nil {
+			continue
+		}
+		for _, claim := range s.verified[batch] {
+			seal := wire.Seal{Batch: batch, MemberSetHash: sealed.Header.MemberSetHash, HeaderHash: sealed.Hash, Claim: claim}
+			if sealed.Header.Leader == m.Self.ID {
+				m.SendStream(&seal, recipients...)
+			} else {
+				relayed.Seals = append(relayed.Seals, seal)
+			}
+		}
+	}
+	if len(relayed.Seals) > 0 {
+		m.SendStream(relayed, recipients...)
+	}
+}
+
+// offerToJoiners serves the current members that were not in the set of sealed, and to which its leader may thus not have sent.
+func (s *Seals) offerToJoiners(sealed *safety.Batch) {
+	if m := s.member; sealed.Header.MemberSetHash != m.Verifier.MemberSetHash {
+		s.OfferSeals(local.FilterPeers(m.Others, func(peer *local.Peer) bool { return sealed.Verifier.MemberSet.FindMember(peer.ID) == nil })...)
+	}
+}
+
+// HandleSeal takes a seal from a batch's leader, or one of [wire.RelayedSeals].
 func (s *Seals) HandleSeal(sender *local.Peer, seal *wire.Seal) {
 	m, sealed, held := s.member, s.FindOpenBatch(seal.Batch), s.verified[seal.Batch]
 	switch {
 	case seal.Batch > m.Head.Header.Batch:
-		*s.early.GetState(sender) = seal
-	case sealed == nil || sealed.Header.Leader != sender.ID || m.IsOffender(sender):
+		s.keepEarly(sender, seal)
+	case sealed == nil || m.IsOffender(sender):
+	case sealed.Header.Leader != sender.ID && seal.HeaderHash != sealed.Hash:
+		// An honest relay on the other side of a fork must keep its link.
 	case len(held) >= maxSealCount || len(held) > 0 && held[0].Digest == seal.Claim.Digest:
 	case !s.addSeal(seal.Batch, seal.Claim):
 		m.MarkOffender(sender)
 	}
 }
 
-// HandleBatch follows each new batch.
-func (s *Seals) HandleBatch(header *protocol.Header) {
-	maps.DeleteFunc(s.verified, func(batch uint64, _ []protocol.SealClaim) bool { return batch+protocol.MaxSealLag <= header.Batch })
-	leader := s.member.GetPeer(header.Leader)
-	if early := *s.early.GetState(leader); early != nil && early.Batch == header.Batch {
-		s.HandleSeal(leader, early)
+func (s *Seals) keepEarly(sender *local.Peer, seal *wire.Seal) {
+	held := s.early.GetState(sender)
+	if len(*held) == 0 {
+		s.earlySenders = append(s.earlySenders, sender)
+	}
+	if !slices.Contains(*held, *seal) {
+		*held = local.AppendBounded(*held, *seal, wire.MaxOpenSealCount)
+	}
+}
+
+// StartBatch follows a new head, once the member set of its child is known.
+func (s *Seals) StartBatch() {
+	head, senders := s.member.Head, s.earlySenders
+	maps.DeleteFunc(s.verified, func(batch uint64, _ []protocol.SealClaim) bool { return batch+protocol.MaxSealLag <= head.Header.Batch })
+	s.offerToJoiners(head)
+	s.earlySenders = nil
+	for _, sender := range senders {
+		held := *s.early.GetState(sender)
+		*s.early.GetState(sender) = nil
+		for index := range held {
+			s.HandleSeal(sender, &held[index])
+		}
 	}
 }
