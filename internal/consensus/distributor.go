@@ -77,10 +77,10 @@ func (d *distributor) answerRetransmission(sender *local.Peer, headBatch, round 
 		return
 	}
 	if next := m.FindBatch(headBatch + 1); next != nil {
-		d.sender.SendAgain(next.BuildCertificate(), sender)
+		d.topology.SendAnswer(sender, delivery.AnswerCertificate, d.sentAt, next.BuildCertificate())
 	} else if certificate := m.FindCertificate(round); certificate != nil {
-		d.sender.SendAgain(certificate, sender)
+		d.topology.SendAnswer(sender, delivery.AnswerCertificate, d.sentAt, certificate)
 	} else if hasComplaint {
-		d.sender.SendAgain(d.complaint, sender)
+		d.topology.SendAnswer(sender, delivery.AnswerCertificate, d.sentAt, d.complaint)
 	}
 }

@@ -2,6 +2,8 @@
 package coordinator
 
 import (
+	"slices"
+
 	"laketon.example/laketon/internal/consensus/delivery"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/consensus/pacemaker"
@@ -108,8 +110,14 @@ func (c *Coordinator) selectAnchors() (selected []protocol.Anchor, timeUnixMilli
 }
 
 // sendClockNotice tells everyone, once in a round, if clocks and not delays keep the anchors apart.
+// A delay makes an anchor's clock seem slow, but never fast.
 func (c *Coordinator) sendClockNotice(submissions []*submission, rule safety.TimeRule) {
-	if m := c.member; c.clockNoticeAt != m.GetProgress() && len(selectWindow(submissions, getClockOffset, rule.MaxErrorMillis)) < m.Verifier.QuorumSize {
+	m := c.member
+	ownOffset := m.Now.GetUnixMillis() - m.Now.Monotonic.Milliseconds()
+	isAhead := func(held *submission) bool {
+		return !safety.IsAtMostAfter(getClockOffset(held), ownOffset, rule.MaxErrorMillis/2)
+	}
+	if c.clockNoticeAt != m.GetProgress() && slices.ContainsFunc(submissions, isAhead) && len(selectWindow(submissions, getClockOffset, rule.MaxErrorMillis)) < m.Verifier.QuorumSize {
 		c.clockNoticeAt = m.GetProgress()
 		m.SendStream(&wire.ClockNotice{Round: m.Round}, m.Members...)
 	}

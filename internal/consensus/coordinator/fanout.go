@@ -60,7 +60,10 @@ func (c *Coordinator) SendProposal(signed signer.Signed) {
 	}
 	c.sendCopies(append([]*local.Peer{m.Self}, proposal.voters...))
 	// One burst on this member's uplink can take every copy, and retransmitted anchors would show that only a round trip later.
-	c.sender.RetransmitUntil(0, func() bool { return m.Now.Monotonic > proposal.sentAt+m.GetBaseDelayBound()/2 }, compact, local.FilterPeers(collectors, c.sender.UsesDatagrams)...)
+	isSuperseded := func() bool {
+		return m.Now.Monotonic > proposal.sentAt+m.GetBaseDelayBound()/2 || m.BaseRound >= signed.Round
+	}
+	c.sender.RetransmitUntil(0, isSuperseded, compact, local.FilterPeers(collectors, c.sender.UsesDatagrams)...)
 }
 
 // sendCopies keeps the order of recipients, and sends one message to neighbours without a stamp path.
@@ -88,7 +91,7 @@ func (c *Coordinator) AnswerRequest(sender *local.Peer, batch, round uint64) boo
 	proposal := c.proposal
 	isHeld := proposal != nil && proposal.message.Statement.Round == round && proposal.message.Header.Batch == batch
 	if isHeld && c.topology.AdmitAnswer(sender, delivery.AnswerProposal, proposal.sentAt) {
-		if c.sender.SendAgain(proposal.buildCopy(sender), sender); proposal.compact != nil {
+		if c.topology.SendAnswer(sender, delivery.AnswerProposal, proposal.sentAt, proposal.buildCopy(sender)); proposal.compact != nil {
 			c.sender.SendAgain(proposal.compact, sender)
 		}
 	}

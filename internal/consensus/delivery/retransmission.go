@@ -6,6 +6,7 @@
 package delivery
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -19,6 +20,9 @@ const (
 	secondCopyLead = 15 * time.Millisecond
 	// maxFanInRate is the number of retransmissions a second that all members together send to one collector.
 	maxFanInRate = 15_000
+	// A receiver delivers datagramsPerInterval of one sender's datagrams, and a burst of those of datagramBurstDuration.
+	datagramsPerInterval  = 1.5
+	datagramBurstDuration = 4 * time.Second / 3
 )
 
 type transmission struct {
@@ -35,6 +39,8 @@ type transmission struct {
 type Sender struct {
 	member        *local.Member
 	transmissions []*transmission
+	// budgetSpentUntil holds when each peer's datagram budget is full again.
+	budgetSpentUntil local.PeerMap[time.Duration]
 }
 
 // NewSender returns the sender of member.
@@ -49,19 +55,36 @@ func (s *Sender) UsesDatagrams(peer *local.Peer) bool {
 	return peer.HasDatagrams && (!s.member.IsLocalNetwork || !peer.IsNear())
 }
 
-// SendOnce sends body to recipients, as a datagram where those are used.
+// admitDatagram reports whether peer gets datagrams and has budget for another, and then charges for it.
+// Whatever the parameters and the outages, this member thus stays below the rate at which a peer expels it.
+func (s *Sender) admitDatagram(peer *local.Peer) bool {
+	now, spentUntil := s.member.Now.Monotonic, s.budgetSpentUntil.GetState(peer)
+	if !s.UsesDatagrams(peer) || *spentUntil >= now+datagramBurstDuration {
+		return false
+	}
+	*spentUntil = max(*spentUntil, now) + time.Duration(float64(s.getInterval())/datagramsPerInterval)
+	return true
+}
+
+// SendOnce sends body to recipients, as a datagram where those are used and the budget allows it.
 func (s *Sender) SendOnce(body wire.Body, recipients ...*local.Peer) {
-	message := s.member.BuildMessage(body)
-	s.member.SendMessage(message, wire.DeliveryDatagram, recipients, s.UsesDatagrams)
-	s.member.SendMessage(message, wire.DeliveryStream, recipients, func(peer *local.Peer) bool { return !s.UsesDatagrams(peer) })
+	message, others := s.member.BuildMessage(body), make([]*local.Peer, 0, len(recipients))
+	s.member.SendMessage(message, wire.DeliveryDatagram, recipients, func(peer *local.Peer) bool {
+		isAdmitted := s.admitDatagram(peer)
+		if !isAdmitted {
+			others = append(others, peer)
+		}
+		return isAdmitted
+	})
+	s.member.SendMessage(message, wire.DeliveryStream, others, nil)
 }
 
 // SendAgain repeats a SendOnce where it used datagrams.
 func (s *Sender) SendAgain(body wire.Body, recipients ...*local.Peer) {
-	s.member.SendMessage(s.member.BuildMessage(body), wire.DeliveryRetransmission, recipients, s.UsesDatagrams)
+	s.member.SendMessage(s.member.BuildMessage(body), wire.DeliveryRetransmission, recipients, s.admitDatagram)
 }
 
-// SendUntil sends body now, and retransmits it until isSuperseded.
+// SendUntil sends body now, and retransmits it until isSuperseded or the next message of its kind.
 func (s *Sender) SendUntil(isSuperseded func() bool, body wire.Body, recipients ...*local.Peer) {
 	s.SendOnce(body, recipients...)
 	s.addTransmission(s.getInterval()-secondCopyLead, isSuperseded, body, recipients)
@@ -72,7 +95,17 @@ func (s *Sender) RetransmitUntil(minDelay time.Duration, isSuperseded func() boo
 	s.addTransmission(max(minDelay, s.getInterval()), isSuperseded, body, recipients)
 }
 
+// isSameKind tells the types of votes apart.
+func isSameKind(first, second wire.Body) bool {
+	firstVote, isFirstVote := first.(*wire.Vote)
+	if secondVote, isSecondVote := second.(*wire.Vote); isFirstVote && isSecondVote {
+		return firstVote.Statement.Type == secondVote.Statement.Type
+	}
+	return reflect.TypeOf(first) == reflect.TypeOf(second)
+}
+
 func (s *Sender) addTransmission(firstDelay time.Duration, isSuperseded func() bool, body wire.Body, recipients []*local.Peer) {
+	s.transmissions = slices.DeleteFunc(s.transmissions, func(t *transmission) bool { return isSameKind(t.message.Body, body) })
 	t := &transmission{message: s.member.BuildMessage(body), recipients: recipients, isSuperseded: isSuperseded, startedAt: s.member.Now.Monotonic, nextNearAt: local.Never, nextDistantAt: local.Never}
 	if s.transmissions = append(s.transmissions, t); slices.ContainsFunc(recipients, s.UsesDatagrams) {
 		t.nextNearAt, t.nextDistantAt = s.member.ScheduleAfter(max(firstDelay, s.getInterval())), s.member.ScheduleAfter(firstDelay)
@@ -104,7 +137,8 @@ func (s *Sender) RetransmitMessages() {
 			t.hasUsedStream, isNearDue, delivery = true, true, wire.DeliveryStream
 		}
 		m.SendMessage(t.message, delivery, t.recipients, func(peer *local.Peer) bool {
-			return s.UsesDatagrams(peer) && (peer.IsNear() && isNearDue || !peer.IsNear() && isDistantDue)
+			isDue := s.UsesDatagrams(peer) && (peer.IsNear() && isNearDue || !peer.IsNear() && isDistantDue)
+			return isDue && (delivery == wire.DeliveryStream || s.admitDatagram(peer))
 		})
 		scheduleCopy := func(delay time.Duration) time.Duration {
 			return m.ScheduleAfter(max(interval, min(delay, m.ScalePeriod(1))))

@@ -41,6 +41,8 @@ type peerState struct {
 	// pushUntil ends the peer's subscription to this member as its relay.
 	pushUntil    time.Duration
 	nextAnswerAt [answerKindCount]time.Duration
+	// streamedAt holds when an answer last took the TLS link.
+	streamedAt [answerKindCount]time.Duration
 }
 
 // Topology knows who sends a round's messages to whom.
@@ -193,6 +195,16 @@ func (t *Topology) isInReach(peer *local.Peer) bool {
 	m := t.member
 	// A subscription also covers the last certificate of its epoch, with which the next epoch has begun.
 	return peer.IsLinked() && !peer.IsLegacy() && (peer.IsNear() && !m.IsLocalNetwork || t.peers.GetState(peer).servedEpoch >= m.Head.Header.EpochStart)
+}
+
+// SendAnswer follows AdmitAnswer. The first answer takes the TLS link, because a path may drop every datagram of body's size.
+func (t *Topology) SendAnswer(peer *local.Peer, kind AnswerKind, sentAt time.Duration, body wire.Body) {
+	if streamedAt := &t.peers.GetState(peer).streamedAt[kind]; *streamedAt <= sentAt {
+		*streamedAt = t.member.Now.Monotonic
+		t.member.SendStream(body, peer)
+	} else {
+		t.sender.SendAgain(body, peer)
+	}
 }
 
 // AdmitAnswer reports whether a message from peer shows that it lacks what this member sent it at sentAt.

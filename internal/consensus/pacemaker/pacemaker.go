@@ -5,7 +5,7 @@
 //
 //  1. After a prepare certificate, wait D0 for the commit certificate, ask the relays for D0/4, and then
 //     accept a repeat. The other rules apply only after this wait.
-//  2. Complain of a round that has no proposal D after its start. Complain of the next round if
+//  2. Complain of a round that has no proposal D after its start, or when its coordinator's link is lost. Complain of the next round if
 //     a first attempt was certified over 2*D0 after its slot opened, or dated into a slot
 //     that began over D0 after it, and the coordinator stays.
 //  3. Skip a round that has no prepare certificate 2*D after its start.
@@ -164,7 +164,9 @@ func (p *Pacemaker) ApplyRules(observed Observation) (decision Decision) {
 	if isWaitOver {
 		start := p.GetRoundStart()
 		isProposalLate := !observed.HasProposal && m.HasReached(start+p.GetProposalBound())
-		decision.Complain, p.hasComplained = isProposalLate && !p.hasComplained, isProposalLate || p.hasComplained
+		coordinator := m.GetCoordinatorPeer()
+		isComplaintDue := isProposalLate || !observed.HasProposal && m.HasLinkedQuorum && !coordinator.IsLinked() && coordinator.LinkChangedAt > start
+		decision.Complain, p.hasComplained = isComplaintDue && !p.hasComplained, isComplaintDue || p.hasComplained
 		isExpired := p.hasTimedOut(start + 2*delayBound + observed.ClockWait)
 		isLate = isLate || isProposalLate || isExpired
 		if p.skips.count > 0 || isExpired || observed.HasFailed || p.isCoordinatorRejected(start) {

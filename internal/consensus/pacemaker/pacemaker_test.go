@@ -132,7 +132,7 @@ func TestRulesFireAtTheirDeadlines(t *testing.T) {
 		"4: unlinked after the start": {func(f *fixture) {
 			f.runFor(step)
 			f.unlinkCoordinator()
-		}, timeline{delayBound - step, delayBound - step, 2*delayBound - step}},
+		}, timeline{delayBound - step, 0, 2*delayBound - step}},
 		"4: unlinked from a quorum": {func(f *fixture) {
 			f.unlinkCoordinator()
 			f.member.HasLinkedQuorum = false

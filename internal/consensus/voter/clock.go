@@ -9,6 +9,8 @@ import (
 const (
 	// maxClockGain is how far wall time may gain on monotonic time before that counts as a step.
 	maxClockGain = 5 * time.Second
+	// maxUndoneGain is the gain at which a step counts as undone. It is lower, so that jitter between the two readings cannot repeat a step.
+	maxUndoneGain = maxClockGain - time.Second
 	// clockStepHold is how long a step must last before it is believed.
 	clockStepHold = time.Minute
 )
@@ -33,8 +35,8 @@ func computeOrigin(now local.Instant) time.Time {
 // ReadClocks takes each reading, and reports whether it shows a new step.
 func (guard *ClockGuard) ReadClocks(now local.Instant) (isNewStep bool) {
 	origin := computeOrigin(now)
-	switch {
-	case origin.Sub(guard.trustedOrigin) <= maxClockGain:
+	switch gain := origin.Sub(guard.trustedOrigin); {
+	case gain <= maxUndoneGain || gain <= maxClockGain && !guard.HasStepped():
 		guard.holdEndsAt = 0
 	case !guard.HasStepped() || origin.Sub(guard.steppedOrigin) > maxClockGain:
 		guard.steppedOrigin, guard.holdEndsAt = origin, now.Monotonic+clockStepHold

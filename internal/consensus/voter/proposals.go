@@ -134,7 +134,7 @@ type forwarding struct {
 func (v *Voter) AnswerRequest(sender *local.Peer, request *wire.ProposalRequest) bool {
 	isHeld := v.forwarding.attempt == v.member.GetProgress() && request.Round == v.member.Round
 	if isHeld && v.topology.AdmitAnswer(sender, delivery.AnswerProposal, v.forwarding.sentAt) {
-		v.sender.SendAgain(v.forwarding.message, sender)
+		v.topology.SendAnswer(sender, delivery.AnswerProposal, v.forwarding.sentAt, v.forwarding.message)
 	}
 	return isHeld
 }

@@ -158,7 +158,7 @@ func (v *Voter) SendVote(vote *wire.Vote) {
 	case vote.Statement.Type != protocol.TypeSkip:
 		// The commit votes of a run of repeats all stay useful. Retransmitting more than the latest would exceed the recipients' datagram budgets.
 		v.sender.SendUntil(func() bool { return isSuperseded() || m.Round > round+1 }, vote, v.topology.ListVoteRecipients(round)...)
-	case round == m.Round:
+	case round == m.Round && v.votes.skip == nil:
 		v.votes.skip = vote
 		v.sender.SendUntil(isSuperseded, vote, v.topology.ListSkipRecipients(0)...)
 	}

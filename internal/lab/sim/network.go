@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -32,6 +33,8 @@ type filter struct {
 type network struct {
 	conditions Conditions
 	filters    []*filter
+	// maxDatagramSize, unless 0, is the size above which every datagram is lost.
+	maxDatagramSize int
 	// getExtraDelay, if set, slows chosen messages.
 	getExtraDelay func(from protocol.MemberID, message *wire.Message) time.Duration
 	// onSend, if set, is called for each message with the number of members that it was sent to.
@@ -169,7 +172,7 @@ func (p *process) transmitFrame(receivers []protocol.MemberID, frame []byte, del
 			sent = &transmission{p.id, decoded, len(frame), isDatagram}
 		}
 		for _, receiver := range s.members[id].processes {
-			if s.drawChance(conditions.LossRate) {
+			if s.drawChance(conditions.LossRate) || isDatagram && len(frame) > cmp.Or(s.network.maxDatagramSize, len(frame)) {
 				s.recordPathDisturbance(p.id, id, 0)
 			} else {
 				p.sendCopy(receiver, sent)
