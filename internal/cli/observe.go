@@ -69,6 +69,8 @@ the public API from it. One honest source suffices. It stops on SIGINT or SIGTER
 	command.MarkFlagsRequiredTogether("tls-certificate-file", "tls-key-file")
 	RequireFlags(command, "genesis", "dir", "listen")
 	command.RunE = func(command *cobra.Command, furtherURLs []string) error {
+		reloadRequests := make(chan os.Signal, 1)
+		signal.Notify(reloadRequests, syscall.SIGHUP)
 		if *directory == "" || *address == "" {
 			return errors.New("--dir or --listen is empty, expected a directory and [HOST]:PORT")
 		}
@@ -80,8 +82,6 @@ the public API from it. One honest source suffices. It stops on SIGINT or SIGTER
 		if err != nil {
 			return err
 		}
-		reloadRequests := make(chan os.Signal, 1)
-		signal.Notify(reloadRequests, syscall.SIGHUP)
 		logger, closeLog := openServiceLog(command, slog.LevelInfo, logsJSON)
 		defer closeLog()
 		var tlsConfig *tls.Config

@@ -28,6 +28,8 @@ func newRunCommand() *cobra.Command {
 	passphrase := addKeyPassphraseFlag(command)
 	RequireFlags(command, "config")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		reloadRequests := make(chan os.Signal, 1)
+		signal.Notify(reloadRequests, syscall.SIGHUP)
 		configuration, err := config.Load(*configFile)
 		if err != nil {
 			return err
@@ -37,8 +39,6 @@ func newRunCommand() *cobra.Command {
 				return err
 			}
 		}
-		reloadRequests := make(chan os.Signal, 1)
-		signal.Notify(reloadRequests, syscall.SIGHUP)
 		logger, closeLog := openServiceLog(command, configuration.LogLevel, configuration.LogsJSON)
 		defer closeLog()
 		return node.Run(command.Context(), configuration, node.Environment{Logger: logger, ReloadRequests: reloadRequests})

@@ -25,6 +25,8 @@ certificates and applies the voting rules itself, so no node can make it sign tw
 	passphrase := addKeyPassphraseFlag(command)
 	RequireFlags(command, "config")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		// Each connection reads the TLS files again, so there is nothing to reload.
+		signal.Ignore(syscall.SIGHUP)
 		configuration, err := config.LoadSigner(*configFile)
 		if err != nil {
 			return err
@@ -32,8 +34,6 @@ certificates and applies the voting rules itself, so no node can make it sign tw
 		if configuration.Unlocker, err = passphrase.unlockOnlineKeys(configuration.KeyFile); err != nil {
 			return err
 		}
-		// Each connection reads the TLS files again, so there is nothing to reload.
-		signal.Ignore(syscall.SIGHUP)
 		logger, closeLog := openServiceLog(command, configuration.LogLevel, configuration.LogsJSON)
 		defer closeLog()
 		return remote.Run(command.Context(), configuration, remote.Environment{Logger: logger})

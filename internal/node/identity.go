@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 
@@ -17,6 +18,7 @@ import (
 	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/transport"
@@ -148,6 +150,9 @@ func (n *node) loadTrustStore() (err error) {
 	if n.genesis, err = config.LoadGenesis(n.config.GenesisFile); err != nil {
 		return err
 	}
+	if err := n.checkStoredNetwork(); err != nil {
+		return err
+	}
 	secret, err := n.config.LoadValidationSecret()
 	if err != nil {
 		return err
@@ -158,6 +163,16 @@ func (n *node) loadTrustStore() (err error) {
 	limitGarbage(len(n.trust.ListHandovers()))
 	n.descriptors, err = descriptors.ComputeBudget(descriptors.ReadLimit(), n.getVerifier().GetMemberCount())
 	return err
+}
+
+// checkStoredNetwork precedes the first write. A node that waits for its admission would otherwise replace the handovers of another network.
+func (n *node) checkStoredNetwork() error {
+	if n.config.Signer == nil {
+		if err := signer.CheckLogNetwork(n.genesis.NetworkID, n.config.GetVoteLogPaths()); err != nil {
+			return err
+		}
+	}
+	return archive.CheckNetwork(filepath.Join(n.config.DataDirectory, ArchiveDirectoryName), n.genesis.NetworkID)
 }
 
 // loadIdentity finds the member whose keys are in the key file.
@@ -216,6 +231,13 @@ func (n *node) awaitAdmission(ctx context.Context, identityKey protocol.PublicKe
 	defer stop()
 	var searchedCount uint32
 	service.afterAdvance = func() {
+		// The owner may have rotated again. After an error the previous keys stay in use.
+		if now := n.clock.readMonotonic(); n.identity.keys == nil && now >= service.nextKeyFileRead {
+			service.nextKeyFileRead = now + keyFileInterval*getPeriod(n.trust)
+			if n.identity.loadKeys() == nil && n.identity.getNewestKeys().GetIdentityKey() != identityKey {
+				identityKey, searchedCount = n.identity.getNewestKeys().GetIdentityKey(), 0
+			}
+		}
 		named, lowestNumber := service.manager.GetNamedSet(), searchedCount
 		searchedCount = n.getVerifier().MemberSet.Number + 1
 		if n.identity.keys == nil && (n.findSelfInTrustStore(lowestNumber) || named != nil && n.identity.findSelf(named.MemberSet)) {
@@ -225,9 +247,7 @@ func (n *node) awaitAdmission(ctx context.Context, identityKey protocol.PublicKe
 	var group errgroup.Group
 	group.Go(func() error {
 		defer stop()
-		return api.NewStatusOnlyServer(api.Config{Trust: n.trust, Logger: n.logger, Limits: n.getAPILimits(), TLS: n.credentials.buildTLSConfig(), GetStatus: func() api.NodeStatus {
-			return api.NodeStatus{State: document.StateRecovering, Reason: string(consensus.ReasonNotMember), Member: membership.NoMember, IsCatchingUp: true}
-		}}).ServeListeners(waiting, listeners)
+		return n.newWaitingServer().ServeListeners(waiting, listeners)
 	})
 	group.Go(func() error {
 		transport.ServeQueries(waiting, peerListener, n.descriptors.AnonymousCount, n.getVerifier().NetworkID, service.answerQuery)
@@ -238,4 +258,10 @@ func (n *node) awaitAdmission(ctx context.Context, identityKey protocol.PublicKe
 		return err
 	}
 	return errStopped
+}
+
+func (n *node) newWaitingServer() *api.Server {
+	return api.NewStatusOnlyServer(n.buildAPIConfig(func() api.NodeStatus {
+		return api.NodeStatus{State: document.StateRecovering, Reason: string(consensus.ReasonNotMember), Member: membership.NoMember, IsCatchingUp: true}
+	}))
 }

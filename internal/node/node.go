@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -122,11 +123,24 @@ func Run(ctx context.Context, configuration *config.Config, environment Environm
 	hosttuning.ResetTimerSlack()
 	n := newNode(configuration, environment)
 	return n.runSteps(
-		n.lockDirectories, n.credentials.loadFiles, n.loadTrustStore,
+		n.lockDirectories, n.credentials.loadFiles, n.startReloads, n.loadTrustStore,
 		func() error { return n.connectSigner(ctx) }, func() error { return n.loadOrAwaitIdentity(ctx) },
 		n.openSigner, n.openArchive, n.createEngine, n.createServices, n.restoreEngine, n.openNetwork,
 		func() error { return n.runServices(ctx) },
 	)
+}
+
+// startReloads reloads the credentials until Run returns.
+func (n *node) startReloads() error {
+	ctx, cancel := context.WithCancel(context.Background())
+	var reloads sync.WaitGroup
+	reloads.Go(func() { n.credentials.runReloads(ctx, n.environment.ReloadRequests, n.logger) })
+	n.closers = append(n.closers, func() error {
+		cancel()
+		reloads.Wait()
+		return nil
+	})
+	return nil
 }
 
 // errStopped ends the steps of a node that was stopped before it had started.
@@ -167,10 +181,7 @@ func (n *node) runServices(ctx context.Context) error {
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.server.ServeListeners(ctx, listeners) })
-	runReloads := func(ctx context.Context) {
-		n.credentials.runReloads(ctx, n.environment.ReloadRequests, n.logger)
-	}
-	for _, task := range append(n.services.listTasks(), runReloads, func(ctx context.Context) { loop.runPasses(ctx, timer) }) {
+	for _, task := range append(n.services.listTasks(), func(ctx context.Context) { loop.runPasses(ctx, timer) }) {
 		group.Go(func() error {
 			task(ctx)
 			return nil
@@ -200,16 +211,19 @@ func (n *node) createEngine() error {
 	n.services.seals = newSealService(n.engine)
 	n.feed = feed.New(n.trust, n.archive)
 	n.accused = accused.NewTable(n.trust, n.feed)
-	n.server = api.NewServer(api.Config{
-		Trust: n.trust, GenesisDocument: n.genesis, Feed: n.feed, Accused: n.accused, TLS: n.credentials.buildTLSConfig(), GetStatus: n.status.getStatus, Logger: n.logger,
-		Stamps: n.stamps, SignSeal: n.services.seals.signSeal, GetCredential: n.credentials.getCredential, AllowsCleartextToken: n.config.AllowsCleartextToken,
-		AddStatusCounts: newStatusCounter(n.links, n.archive), Limits: n.getAPILimits(),
-	})
+	apiConfig := n.buildAPIConfig(n.status.getStatus)
+	apiConfig.GenesisDocument, apiConfig.Feed, apiConfig.Accused, apiConfig.Stamps = n.genesis, n.feed, n.accused, n.stamps
+	apiConfig.SignSeal, apiConfig.AddStatusCounts = n.services.seals.signSeal, newStatusCounter(n.links, n.archive)
+	n.server = api.NewServer(apiConfig)
 	return nil
 }
 
-func (n *node) getAPILimits() api.Limits {
-	return api.Limits{MaxConnections: int64(n.descriptors.ClientCount)}
+// buildAPIConfig returns the settings that hold both while the node waits for its admission and afterwards.
+func (n *node) buildAPIConfig(getStatus func() api.NodeStatus) api.Config {
+	return api.Config{
+		Trust: n.trust, Logger: n.logger, GetStatus: getStatus, Limits: api.Limits{MaxConnections: int64(n.descriptors.ClientCount)},
+		TLS: n.credentials.buildTLSConfig(), GetCredential: n.credentials.getCredential, AllowsCleartextToken: n.config.AllowsCleartextToken,
+	}
 }
 
 // getVerifier returns the verifier of the newest authenticated member set.

@@ -120,6 +120,9 @@ func (p *process) loadTrustStore() error {
 	if err != nil {
 		return err
 	}
+	if err := signer.CheckLogNetwork(genesis.NetworkID, p.config.GetVoteLogPaths()); err != nil {
+		return err
+	}
 	secret, err := p.config.Unlocker.LoadValidationSecret(p.config.KeyFile)
 	if err != nil {
 		return err

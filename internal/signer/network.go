@@ -1,0 +1,31 @@
+package signer
+
+import (
+	"os"
+	"slices"
+
+	"laketon.example/laketon/internal/protocol"
+)
+
+// CheckLogNetwork returns [ErrLogIncompatible] if a copy of the vote log belongs to another network
+// than networkID. It writes nothing, and leaves a missing, unreadable or damaged copy to [Open].
+func CheckLogNetwork(networkID protocol.Hash, paths [2]string) error {
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			continue
+		}
+		content := make([]byte, superblockCount*blockSize)
+		_, _ = readBlocks(file, content, 0)
+		_ = file.Close()
+		for block := range slices.Chunk(content, blockSize) {
+			if state, _ := decodeSuperblock(block); state != nil {
+				expected := logIdentity{networkID, state.identity.ownerKey}
+				if err := expected.bindTo(state.identity); err != nil {
+					return DescribeLogError(err, paths)
+				}
+			}
+		}
+	}
+	return nil
+}
