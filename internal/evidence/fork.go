@@ -1,6 +1,8 @@
 package evidence
 
 import (
+	"time"
+
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 )
@@ -34,14 +36,28 @@ type forkState struct {
 	// nextRound is the highest round that is not yet announced, and lastRound the lowest that will be.
 	nextRound, lastRound uint64
 	verifier             *protocol.Verifier
+	// suspected is a valid pair that leaked keys can explain so far, or nil.
+	suspected *Fork
+	// reporters holds, for each peer that has sent such a pair, the start of the link on which it did.
+	reporters map[*member]time.Duration
+}
+
+func (fork *Fork) sortHeaders() (lower, higher *protocol.Header) {
+	if fork.First.Header.Batch > fork.Second.Header.Batch {
+		return &fork.Second.Header, &fork.First.Header
+	}
+	return &fork.First.Header, &fork.Second.Header
+}
+
+// continuesAfterHandover reports whether both headers are of verifier's member set, and one follows the other's handover.
+func (fork *Fork) continuesAfterHandover(verifier *protocol.Verifier) bool {
+	lower, higher := fork.sortHeaders()
+	return lower.MemberSetHash == higher.MemberSetHash && lower.Batch < higher.Batch && verifier.IsHandover(lower)
 }
 
 // isContradiction reports whether the two headers cannot be in one chain.
 func (fork *Fork) isContradiction() bool {
-	lower, higher := &fork.First.Header, &fork.Second.Header
-	if lower.Batch > higher.Batch {
-		lower, higher = higher, lower
-	}
+	lower, higher := fork.sortHeaders()
 	return lower.Batch == higher.Batch && lower.ComputeHash() != higher.ComputeHash() ||
 		lower.Batch+1 == higher.Batch && lower.ComputeHash() != higher.ParentHash
 }
@@ -52,6 +68,10 @@ func (m *Machine) HandleFork(fork *Fork) {
 	verifier, err := m.config.Trust.FindVerifier(fork.First.Header.MemberSetHash)
 	if err != nil || m.fork.proof != nil {
 		return
+	}
+	// The branches have parted by the end of the earlier member set.
+	if other, err := m.config.Trust.FindVerifier(fork.Second.Header.MemberSetHash); err == nil && other.MemberSet.Number < verifier.MemberSet.Number {
+		verifier = other
 	}
 	round := max(fork.First.VoteRound, fork.Second.VoteRound)
 	m.fork = forkState{proof: fork, verifier: verifier, nextRound: round, lastRound: round - min(round-1, maxScanRoundCount)}
@@ -64,22 +84,39 @@ func (m *Machine) HandleFork(fork *Fork) {
 	}
 }
 
-// readFork accepts a fork from a peer only in the latest member set, because retired keys may have leaked.
+// readFork takes the fork on which peer claims to have halted.
 func (m *Machine) readFork(peer *member, fork *Fork) {
-	verifier := m.proofs.latest
-	isCurrent := fork.First.Header.MemberSetHash == verifier.MemberSetHash && fork.Second.Header.MemberSetHash == verifier.MemberSetHash
-	if !isCurrent {
+	latestHash := m.proofs.latest.MemberSetHash
+	if m.fork.proof == nil && (fork.First.Header.MemberSetHash != latestHash || fork.Second.Header.MemberSetHash != latestHash) {
 		peer.readers[LogProofs].needsRewind = true
+		m.addForkReporter(peer)
 	}
-	if m.fork.proof != nil || !isCurrent || !fork.isContradiction() {
-		return
-	}
-	m.countChecks(2)
-	if verifier.VerifyCertificate(&fork.First) == nil && verifier.VerifyCertificate(&fork.Second) == nil {
-		m.HandleFork(fork)
-	} else {
+	if !m.HandleSuspectedFork(fork) {
 		m.addOffender(peer.id)
 	}
+}
+
+// HandleSuspectedFork verifies fork, and passes it to [Machine.HandleFork] once it is
+// clear that leaked keys of a retired member set cannot explain it. It returns false if a certificate is invalid.
+func (m *Machine) HandleSuspectedFork(fork *Fork) bool {
+	first, firstErr := m.config.Trust.FindVerifier(fork.First.Header.MemberSetHash)
+	second, secondErr := m.config.Trust.FindVerifier(fork.Second.Header.MemberSetHash)
+	if m.fork.proof != nil || firstErr != nil || secondErr != nil || !fork.isContradiction() && !fork.continuesAfterHandover(first) {
+		return true
+	}
+	latest := m.config.Trust.GetLatestVerifier()
+	isConclusive := first == latest && second == latest || fork.isSignedByCurrentKeys(first, second, latest)
+	if !isConclusive && m.fork.suspected != nil {
+		return true
+	}
+	m.countChecks(2)
+	if first.VerifyCertificate(&fork.First) != nil || second.VerifyCertificate(&fork.Second) != nil {
+		return false
+	}
+	if m.fork.suspected = fork; isConclusive {
+		m.HandleFork(fork)
+	}
+	return true
 }
 
 func (state *forkState) isScanActive(proofs *proofTable) bool {
@@ -88,6 +125,9 @@ func (state *forkState) isScanActive(proofs *proofTable) bool {
 
 func (m *Machine) scanFork() {
 	state := &m.fork
+	if state.suspected != nil && m.isForkCorroborated() {
+		m.HandleFork(state.suspected)
+	}
 	for count := 0; count < scanRoundCount && m.fork.isScanActive(&m.proofs); count++ {
 		for _, certificate := range m.chain.readStored(subject{state.verifier.MemberSet.Number, protocol.TypePrepare, state.nextRound}) {
 			m.announceCertificate(certificate.verified)

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -47,6 +48,10 @@ type directoryRequester struct {
 	isVerifyingNamed         bool
 	// namedSetRequestCount is the number of times that peers were asked for the named set.
 	namedSetRequestCount int
+	// isContactPending is set by a sign that a reachable node has other handovers. The last was followed up at contactedAt.
+	isContactPending bool
+	contactedAt      time.Duration
+	offers           []addressOffer
 }
 
 // HandleClaim notes that a message of member from carried the member set number setNumber.
@@ -56,6 +61,9 @@ func (m *Manager) HandleClaim(from protocol.MemberID, setNumber uint32) {
 		m.directory.nextAskAt = max(m.directory.nextAskAt, m.now.Monotonic+m.scalePeriod(claimDelay))
 	}
 }
+
+// HandleFailedHandshake notes that a connection has yielded no link. One end may lack the handover with the other's keys.
+func (m *Manager) HandleFailedHandshake() { m.directory.isContactPending = true }
 
 func (r *directoryRequester) advanceDirectory() {
 	if r.HasLeft() {
@@ -80,27 +88,52 @@ func (r *directoryRequester) advanceDirectory() {
 func (r *directoryRequester) advanceRepair() {
 	members, unlinked := r.verifier.MemberSet.Members, r.listUnlinked(r.verifier)
 	if len(unlinked) == 0 {
-		r.repairInterval, r.discovery = 0, discovery{}
+		r.repairInterval, r.discovery, r.isContactPending, r.offers = 0, discovery{}, false, nil
 		return
 	}
 	if r.repairInterval == 0 {
 		r.repairInterval, r.nextRepairAt = minRepairInterval, r.now.Monotonic+r.scalePeriod(minRepairInterval)
 	}
+	hasQuorum := len(members)-len(unlinked) >= r.verifier.QuorumSize
+	if len(r.offers) > 0 && !hasQuorum && !r.discovery.isExhausted() {
+		r.nextRepairAt = min(r.nextRepairAt, r.repairedAt+r.scalePeriod(maxJoinInterval))
+	}
 	if !r.hasReached(r.nextRepairAt) {
+		r.followContact(unlinked, hasQuorum)
 		return
 	}
-	hasQuorum := len(members)-len(unlinked) >= r.verifier.QuorumSize
 	if r.repairInterval = min(2*r.repairInterval, maxRepairInterval); r.config.Self == NoMember || !hasQuorum && r.discovery.isSearching() {
 		r.repairInterval = min(r.repairInterval, maxJoinInterval)
 	}
 	r.repairedAt, r.nextRepairAt = r.now.Monotonic, r.scheduleAfter(r.repairInterval)
 	r.askPeers(func(*peer) bool { return true })
-	if hasQuorum {
-		r.discovery = discovery{}
+	if r.startComparison(drawSample(r.config.Random, unlinked, 1)[0]); hasQuorum {
+		r.discovery, r.offers = discovery{}, nil
 		return
 	}
 	for _, address := range r.discovery.selectAddresses(r.config.Random, r.config.BootstrapAddresses, unlinked, r.addresses.getAddress) {
 		r.sendQuery(address)
+	}
+	r.queryOffers()
+}
+
+// followContact queries without waiting for the backoff, as after the end of a partition. Anyone can cause that, so it asks few members.
+func (r *directoryRequester) followContact(unlinked []protocol.MemberID, hasQuorum bool) {
+	interval := float64(minRepairInterval)
+	if hasQuorum {
+		interval = comparisonInterval
+	}
+	if !r.isContactPending || !r.hasReached(r.contactedAt+r.scalePeriod(interval)) {
+		return
+	}
+	r.isContactPending, r.contactedAt = false, r.now.Monotonic
+	for _, id := range drawSample(r.config.Random, unlinked, askedPeerCount) {
+		if r.startComparison(id); !hasQuorum && r.addresses.getAddress(id) != "" {
+			r.sendQuery(r.addresses.getAddress(id))
+		}
+	}
+	if !hasQuorum {
+		r.queryOffers()
 	}
 }
 
@@ -159,6 +192,11 @@ func (m *Manager) applyDirectory(sender *peer, directory *wire.Directory) {
 			m.HandleClaim(sender.id, m.verifier.MemberSet.Number+1)
 			m.directory.nextAskAt = 0
 		}
+	}
+	if errors.Is(err, protocol.ErrUnknownMemberSet) {
+		// That cost no signature check, and an honest member on another branch of a fork sends it too.
+		m.HandleForeignSet(sender.id)
+		return
 	}
 	if err == nil && directory.Named != nil {
 		err = m.applyNamedSet(sender, directory.Named)

@@ -2,7 +2,9 @@ package membership
 
 import (
 	"math/rand/v2"
+	"net"
 	"slices"
+	"strconv"
 
 	"laketon.example/laketon/internal/protocol"
 )
@@ -16,6 +18,8 @@ type discovery struct {
 	// unqueried holds the rest of the current pass.
 	unqueried []protocol.MemberID
 	passCount int
+	// progressPassCount is passCount at the latest new handover.
+	progressPassCount int
 	// width is the size of the latest group of queries, and hasResponse is set once one is answered.
 	width       int
 	hasResponse bool
@@ -25,6 +29,9 @@ type discovery struct {
 
 // isSearching reports whether queries have gone unanswered while the first pass is incomplete.
 func (d *discovery) isSearching() bool { return d.passCount == 1 && d.width > askedPeerCount }
+
+// isExhausted reports whether a complete pass has brought no new handover.
+func (d *discovery) isExhausted() bool { return d.passCount >= d.progressPassCount+2 }
 
 func (d *discovery) recordResponse(address string, hasNextPage bool) {
 	if d.hasResponse = true; hasNextPage {
@@ -52,4 +59,31 @@ func (d *discovery) selectAddresses(random *rand.Rand, bootstrapAddresses []stri
 	d.unqueried = d.unqueried[count:]
 	slices.Sort(addresses)
 	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == "" })
+}
+
+// maxOfferedAddressCount bounds directoryRequester.offers.
+const maxOfferedAddressCount = 64
+
+// addressOffer is the peer port of a caller that claims later handovers. host is the caller's own, so it cannot direct a query elsewhere.
+type addressOffer struct {
+	host string
+	port uint16
+}
+
+func (r *directoryRequester) addOffer(added addressOffer) {
+	r.offers = slices.DeleteFunc(r.offers, func(held addressOffer) bool { return held.host == added.host })
+	r.offers = append(drawSample(r.config.Random, r.offers, maxOfferedAddressCount-1), added)
+	r.isContactPending = true
+}
+
+// queryOffers asks callers only after every known address has had its turn, because a quorum of retired keys
+// can forge a handover. For that reason a node without history, which may have lost its vote log too, never does.
+func (r *directoryRequester) queryOffers() {
+	if r.head.Header.Batch == 0 || !r.discovery.isExhausted() {
+		return
+	}
+	for _, offer := range drawSample(r.config.Random, r.offers, askedPeerCount) {
+		r.sendQuery(net.JoinHostPort(offer.host, strconv.Itoa(int(offer.port))))
+	}
+	r.offers = nil
 }

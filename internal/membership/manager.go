@@ -70,6 +70,10 @@ type Actions struct {
 	ReadinessQueries []ReadinessQuery
 	// ChainQueries do too. A response goes to [consensus.Engine.HandleHandoverChain].
 	ChainQueries []ChainQuery
+	// HandoverQueries do too. A response returns through [Manager.HandleHandoverResponse].
+	HandoverQueries []HandoverQuery
+	// SuspectedForks holds trusted handovers, each with an unverified certificate that contradicts it.
+	SuspectedForks []consensus.Fork
 	// LostSetHash, if set, is for the operator's log: no peer has supplied this named set.
 	LostSetHash *protocol.Hash
 	// Notices are for the operator's log.
@@ -89,6 +93,8 @@ type peer struct {
 	servedUntil time.Duration
 	// claimedSet is the peer's latest claim of a member set number that has not been followed up.
 	claimedSet uint32
+	// nextComparisonAt limits the comparisons of handovers that the peer can start.
+	nextComparisonAt time.Duration
 	// isAsked admits one Directory.
 	isAsked bool
 	// jobs holds the verification that the peer's unsolicited messages need, and jobCost its total.
@@ -109,6 +115,8 @@ type Manager struct {
 	directory  directoryRequester
 	chain      chainRequester
 	negotiator negotiator
+	// comparedHead is the latest head that was compared with the handover of its member set.
+	comparedHead *protocol.LeaderCertificate
 }
 
 // New returns a manager that continues from state, a value of Config.SaveState, or nil.
@@ -160,6 +168,7 @@ func (m *Manager) followTrustStore() {
 	m.isStateDirty = m.verifier != nil
 	m.verifier, m.named, m.candidates, m.negotiator.ownOffer, m.negotiator.window, m.work.urgent = latest, nil, nil, nil, window{}, nil
 	m.previous = m.config.Trust.GetVerifier(latest.MemberSet.Number - 1)
+	m.directory.offers, m.directory.discovery.progressPassCount = nil, m.directory.discovery.passCount
 	m.directory.isVerifyingNamed, m.directory.namedSetRequestCount = false, 0
 	m.negotiator.readiness, m.negotiator.rebuilder = readinessTable{}, setRebuilder{}
 	m.negotiator.pool.setVerifier(latest)
@@ -234,6 +243,7 @@ func (m *Manager) AdvanceState() Actions {
 	}
 	m.directory.advanceDirectory()
 	m.chain.advanceQueries()
+	m.checkHeadTerm()
 	if m.addresses.graceEnd != 0 && m.hasReached(m.addresses.graceEnd) {
 		m.addresses.graceEnd, m.actions.ArePeersChanged = 0, true
 	}

@@ -139,6 +139,8 @@ func (n *node) openMesh() (transport.Network, error) {
 		GetDialDelay:      n.computeDialDelay,
 		NeedsAllLinks:     n.links.isCollecting.Load,
 		MaxAnonymousCount: n.descriptors.AnonymousCount,
+
+		HandleFailedHandshake: n.services.membership.handleFailedHandshake,
 	})
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())

@@ -10,10 +10,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -39,6 +42,7 @@ type membershipService struct {
 	identity *identity
 	links    *peerLinks
 	engine   *engineHandle
+	services *services
 
 	claimQuota *admission.Quota
 	// events bounds each peer's messages. Its calls run on the service's goroutine.
@@ -48,6 +52,8 @@ type membershipService struct {
 	handoverChain atomic.Pointer[wire.Chain]
 	// setNumber is that of the latest member set that the manager has seen.
 	setNumber atomic.Uint32
+	// failureReports limits the wake-ups that failed handshakes cause.
+	failureReports rate.Sometimes
 
 	// mutex guards the fields below. The voting loop never takes it.
 	mutex   sync.Mutex
@@ -68,10 +74,11 @@ func (n *node) newMembershipService(applicantKey *protocol.PublicKey, offenders 
 		return nil, err
 	}
 	service := &membershipService{
-		logger: n.logger, trust: n.trust, clock: n.clock, identity: &n.identity, links: n.links, engine: n.engine,
+		logger: n.logger, trust: n.trust, clock: n.clock, identity: &n.identity, links: n.links, engine: n.engine, services: &n.services,
 		claimQuota: admission.NewQuota(admission.Rate{PerSecond: claimRate, Burst: claimRate}, admission.Rate{}),
 		events:     newInbox(), queriedAddresses: make(map[reflect.Type]map[string]bool),
 	}
+	service.failureReports.Interval = time.Second / claimRate
 	hasFailed := false
 	service.manager = membership.New(membership.Config{
 		Trust: n.trust, Self: n.identity.id, GenesisAddresses: n.genesis.ListAddresses(), Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -128,6 +135,24 @@ func (service *membershipService) observeProgress(from protocol.MemberID, progre
 	if number := progress.SetNumber; number > service.setNumber.Load() && service.claimQuota.AdmitCost(service.clock.readMonotonic(), from, 1) {
 		service.events.pushCall(func(consensus.Instant) { service.manager.HandleClaim(from, number) })
 	}
+}
+
+// observeChain looks for a certificate of an unknown member set from a peer that claims no later set.
+func (service *membershipService) observeChain(from protocol.MemberID, message *wire.Message) {
+	chain, isChain := message.Body.(*wire.Chain)
+	if !isChain || len(chain.Commits) == 0 || message.Progress.SetNumber > service.setNumber.Load() {
+		return
+	}
+	if _, isKnown := service.trust.FindSetNumber(chain.Commits[0].Header.MemberSetHash); !isKnown && service.claimQuota.AdmitCost(service.clock.readMonotonic(), from, 1) {
+		service.events.pushCall(func(consensus.Instant) { service.manager.HandleForeignSet(from) })
+	}
+}
+
+// handleFailedHandshake implements transport.Config.HandleFailedHandshake.
+func (service *membershipService) handleFailedHandshake() {
+	service.failureReports.Do(func() {
+		service.events.pushCall(func(consensus.Instant) { service.manager.HandleFailedHandshake() })
+	})
 }
 
 func (service *membershipService) handleMessage(from protocol.MemberID, message *wire.Message, byteCount int) {
@@ -208,6 +233,14 @@ func (service *membershipService) advanceManager(ctx context.Context, events []e
 	for _, query := range actions.ChainQueries {
 		startQuery(ctx, service, query.Address, query.Request, func(chain *wire.Chain) {
 			service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleHandoverChain(now, chain) })
+		})
+	}
+	for _, query := range actions.HandoverQueries {
+		startQuery(ctx, service, query.Address, query.Request, func(response *wire.HandoverResponse) { service.manager.HandleHandoverResponse(query, response) })
+	}
+	for _, fork := range actions.SuspectedForks {
+		service.services.evidence.inbox.pushCall(func(machine *evidence.Machine) {
+			machine.HandleSuspectedFork(&evidence.Fork{First: *fork.Held, Second: *fork.Received})
 		})
 	}
 	if hash := actions.LostSetHash; hash != nil {
@@ -318,7 +351,7 @@ func startQuery[T any, Response interface {
 }
 
 // answerQuery implements transport.Config.AnswerQuery.
-func (service *membershipService) answerQuery(encoded []byte) []byte {
+func (service *membershipService) answerQuery(callerHost string, encoded []byte) []byte {
 	if request := new(wire.HeadRequest); codec.Decode(encoded, request) == nil {
 		if head := service.head.Load(); head != nil && head.Header.Batch > request.AfterBatch {
 			return codec.Encode(head)
@@ -334,6 +367,12 @@ func (service *membershipService) answerQuery(encoded []byte) []byte {
 	defer service.lockManager()()
 	if request := new(wire.DirectoryRequest); codec.Decode(encoded, request) == nil {
 		return codec.Encode(service.manager.BuildDirectory(request))
+	}
+	if request := new(wire.HandoverRequest); codec.Decode(encoded, request) == nil {
+		channels.SendSignal(service.events.wake)
+		if response := service.manager.AnswerHandoverRequest(callerHost, request); response != nil {
+			return codec.Encode(response)
+		}
 	}
 	if request := new(wire.ReadinessRequest); codec.Decode(encoded, request) == nil {
 		if readiness := service.manager.AnswerReadinessRequest(request); readiness != nil {

@@ -32,6 +32,7 @@ func (r *router) HandleFrame(peer transport.PeerID, lane transport.Lane, frame [
 	}
 	r.services.evidence.observeMessage(from, message, len(frame))
 	r.services.membership.observeProgress(from, message.Progress)
+	r.services.membership.observeChain(from, message)
 	switch route.ClassifyMessage(message.Body) {
 	case route.ServiceEngine:
 		r.engine.inbox.pushMessage(from, message, len(frame))

@@ -116,6 +116,7 @@ func (m *Mesh) runAcceptor() {
 		}
 		if !errors.Is(err, errQuery) && !errors.Is(err, errReachabilityTest) {
 			m.handshakesRefused.Add(1)
+			m.config.HandleFailedHandshake()
 			m.logWarning("refused peer connection", "address", connection.RemoteAddr(), "error", err)
 		}
 		_ = connection.Close()

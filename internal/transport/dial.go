@@ -173,6 +173,7 @@ func (m *Mesh) runDialer(ctx context.Context, peer *peerState, entries []Peer, d
 			attemptCount++
 			// One failed handshake is routine: the peer closes a connection that its own dial has superseded.
 			if err = m.dialPeer(ctx, peer, entry, timeout, isSuperseded); errors.Is(err, errHandshake) && errors.Is(previousErr, errHandshake) {
+				m.config.HandleFailedHandshake()
 				m.logWarning("handshake with peer failed", "peer", peer.id, "address", entry.Address, "error", err)
 			} else if err != nil {
 				m.config.Logger.Debug("dial peer", "peer", peer.id, "address", entry.Address, "error", err)

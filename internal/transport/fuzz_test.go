@@ -27,7 +27,7 @@ func (bufferConnection) SetWriteDeadline(time.Time) error { return nil }
 func FuzzPreamble(f *testing.F) {
 	configs := createConfigs(f, 2)
 	configs[0].Dial, configs[1].Dial = dialUnreachable, dialUnreachable
-	configs[0].AnswerQuery = func(request []byte) []byte { return request }
+	configs[0].AnswerQuery = func(_ string, request []byte) []byte { return request }
 	acceptor, dialer := startNode(f, configs[0]), startNode(f, configs[1])
 	var signed bytes.Buffer
 	require.NoError(f, dialer.writePreamble(bufferConnection{buffer: &signed}, dialer.identity.Load(), 0))

@@ -83,6 +83,9 @@ func NewMesh(config Config) (*Mesh, error) {
 	if config.Resolver == nil {
 		config.Resolver = net.DefaultResolver
 	}
+	if config.HandleFailedHandshake == nil {
+		config.HandleFailedHandshake = func() {}
+	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}

@@ -27,6 +27,9 @@ const (
 	queryTimeout        = 5 * time.Second
 )
 
+// QueryHandler returns the response to request, which came from the IP address callerHost.
+type QueryHandler func(callerHost string, request []byte) []byte
+
 // errQuery ends a connection that was a query.
 var errQuery = errors.New("connection is a query")
 
@@ -58,7 +61,7 @@ func SendQuery(ctx context.Context, address string, networkID [32]byte, request 
 
 // ServeQueries answers the queries that arrive on listener, for a node that has no Mesh yet, and closes all other
 // connections. It returns after ctx has ended, with listener closed.
-func ServeQueries(ctx context.Context, listener net.Listener, maxAnonymousCount int, networkID [32]byte, answer func(request []byte) []byte) {
+func ServeQueries(ctx context.Context, listener net.Listener, maxAnonymousCount int, networkID [32]byte, answer QueryHandler) {
 	var anonymous connectionSet
 	var acceptor sync.WaitGroup
 	server := newQueryServer(networkID, answer)
@@ -80,11 +83,11 @@ func ServeQueries(ctx context.Context, listener net.Listener, maxAnonymousCount 
 // queryServer answers queries at a bounded rate. answer may be nil.
 type queryServer struct {
 	networkID [32]byte
-	answer    func(request []byte) []byte
+	answer    QueryHandler
 	limiter   *fairshare.RateLimiter
 }
 
-func newQueryServer(networkID [32]byte, answer func(request []byte) []byte) *queryServer {
+func newQueryServer(networkID [32]byte, answer QueryHandler) *queryServer {
 	return &queryServer{networkID, answer, fairshare.NewRateLimiter(queriesPerSecond, queriesPerSecond)}
 }
 
@@ -95,7 +98,8 @@ func (s *queryServer) answerQuery(connection net.Conn, body []byte) error {
 	}
 	caller := fairshare.ParseCaller(connection.RemoteAddr().String())
 	if s.answer != nil && s.limiter.AdmitRequest(caller) && connection.SetWriteDeadline(time.Now().Add(queryTimeout)) == nil {
-		_, _ = connection.Write(s.answer(request[1 : 1+request[0]])) // The caller asks again.
+		callerHost, _, _ := net.SplitHostPort(connection.RemoteAddr().String())
+		_, _ = connection.Write(s.answer(callerHost, request[1:1+request[0]])) // The caller asks again.
 	}
 	return errQuery
 }

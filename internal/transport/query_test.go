@@ -17,7 +17,7 @@ import (
 
 func TestAnswerQueryOfOwnNetworkOnly(t *testing.T) {
 	config := createConfigs(t, 1)[0]
-	config.AnswerQuery = func(request []byte) []byte { return append([]byte("response to "), request...) }
+	config.AnswerQuery = func(_ string, request []byte) []byte { return append([]byte("response to "), request...) }
 	startNode(t, config)
 	address := config.Listener.Addr().String()
 	actual, err := SendQuery(t.Context(), address, config.NetworkID, []byte("request"))
@@ -59,7 +59,7 @@ func dialFromSecondAddress(t *testing.T, address string) net.Conn {
 
 func TestOneCallerCannotCrowdOutQueries(t *testing.T) {
 	config := createConfigs(t, 1)[0]
-	config.AnswerQuery = func([]byte) []byte { return []byte("response") }
+	config.AnswerQuery = func(string, []byte) []byte { return []byte("response") }
 	node := startNode(t, config)
 	address := config.Listener.Addr().String()
 	other := dialFromSecondAddress(t, address)
@@ -85,7 +85,7 @@ func TestServeQueriesWithoutMesh(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	go func() {
-		ServeQueries(ctx, listener, descriptors.MaxAnonymousCount, [32]byte{}, func(request []byte) []byte { return append([]byte("answer to "), request...) })
+		ServeQueries(ctx, listener, descriptors.MaxAnonymousCount, [32]byte{}, func(_ string, request []byte) []byte { return append([]byte("answer to "), request...) })
 		close(stopped)
 	}()
 	actual, err := SendQuery(ctx, listener.Addr().String(), [32]byte{}, []byte("query"))
@@ -107,7 +107,7 @@ func TestQueryTimeoutExcludesNameResolution(t *testing.T) {
 		return slow.Dial(ctx, network, address)
 	}}
 	listener := listenOnLoopback(t)
-	go ServeQueries(t.Context(), listener, 1, [32]byte{}, func(request []byte) []byte { return request })
+	go ServeQueries(t.Context(), listener, 1, [32]byte{}, func(_ string, request []byte) []byte { return request })
 	actual, err := SendQuery(t.Context(), fmt.Sprintf("member.test.:%d", listener.Addr().(*net.TCPAddr).Port), [32]byte{}, []byte("query"))
 	require.NoError(t, err)
 	require.Equal(t, "query", string(actual))

@@ -141,7 +141,9 @@ type Config struct {
 	Handler  Handler
 	// AnswerQuery, if set, returns the response to a [SendQuery] of an unauthenticated caller. It is called concurrently,
 	// at a bounded rate.
-	AnswerQuery func(request []byte) []byte
+	AnswerQuery QueryHandler
+	// HandleFailedHandshake, if set, is called concurrently when a connection in either direction yields no link. It must not block.
+	HandleFailedHandshake func()
 	// Logger may be nil.
 	Logger *slog.Logger
 	// Period is the slot length. The receive budgets are per Period.

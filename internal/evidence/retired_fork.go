@@ -1,0 +1,66 @@
+package evidence
+
+import (
+	"time"
+
+	"laketon.example/laketon/internal/protocol"
+)
+
+// The keys of a retired member set may all have leaked, so its contradicting certificates alone must halt nobody.
+// A fork that a handover has followed is accepted on the word of more than f members under their current keys.
+
+// retiredLinkPeriodCount exceeds the time after a handover for which a retired key can hold a link.
+const retiredLinkPeriodCount = 48
+
+// hasCurrentKeys reports whether member, which may be nil, is in latest with the same keys.
+func hasCurrentKeys(latest *protocol.Verifier, member *protocol.Member) bool {
+	if member == nil {
+		return false
+	}
+	current := latest.MemberSet.FindMember(member.ID)
+	return current != nil && current.KeySequence == member.KeySequence
+}
+
+// isSignedByCurrentKeys reports whether the parents of the two headers cannot be in one chain, and more than f current keys
+// have signed each. An honest member may vote for a header that is then skipped, but only for a child of a committed one.
+func (fork *Fork) isSignedByCurrentKeys(first, second, latest *protocol.Verifier) bool {
+	hasHonestSigner := func(verifier *protocol.Verifier, certificate *protocol.LeaderCertificate) bool {
+		count := 0
+		for index := range verifier.MemberSet.Members {
+			if certificate.Signers.Contains(index) && hasCurrentKeys(latest, &verifier.MemberSet.Members[index]) {
+				count++
+			}
+		}
+		return count > protocol.ComputeFaultLimit(latest.GetMemberCount())
+	}
+	lower, higher := fork.sortHeaders()
+	doParentsConflict := lower.Batch == higher.Batch && lower.ParentHash != higher.ParentHash || fork.continuesAfterHandover(first)
+	return doParentsConflict && hasHonestSigner(first, &fork.First) && hasHonestSigner(second, &fork.Second)
+}
+
+// addForkReporter ignores a peer whose link may be under a retired key. Its log is read again later.
+func (m *Machine) addForkReporter(peer *member) {
+	trust, latest := m.config.Trust, m.config.Trust.GetLatestVerifier()
+	if start := trust.GetTerm(latest).Start; start != nil && !hasCurrentKeys(latest, trust.GetVerifier(latest.MemberSet.Number-1).MemberSet.FindMember(peer.id)) &&
+		m.config.ReadUnixMillis()-start.Certificate.Header.TimeUnixMillis < retiredLinkPeriodCount*int64(latest.MemberSet.Parameters.PeriodMillis) {
+		return
+	}
+	if m.fork.reporters == nil {
+		m.fork.reporters = make(map[*member]time.Duration)
+	}
+	m.fork.reporters[peer] = peer.linkedAt
+}
+
+// isForkCorroborated reports whether more than f members have reported a fork on their present link, or are proved faulty under their current keys.
+func (m *Machine) isForkCorroborated() bool {
+	latest, count := m.config.Trust.GetLatestVerifier(), 0
+	for index := range latest.MemberSet.Members {
+		peer := m.getMember(latest.MemberSet.Members[index].ID)
+		linkedAt, hasReported := m.fork.reporters[peer]
+		proof := m.proofs.accusations[peer.id]
+		if hasReported && linkedAt == peer.linkedAt || proof != nil && hasCurrentKeys(latest, proof.verifier.MemberSet.FindMember(peer.id)) {
+			count++
+		}
+	}
+	return count > protocol.ComputeFaultLimit(latest.GetMemberCount())
+}
