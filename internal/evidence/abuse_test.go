@@ -187,6 +187,8 @@ func FuzzFrame(f *testing.F) {
 	skip := c.signVotes(c.buildStatement(protocol.TypeSkip, 1, 0), 0)
 	proofs := []protocol.Evidence{{First: *skip, Second: *skip}}
 	f.Add(codec.Encode(&evidence.FrameV1{Session: 1, ToSequence: 1, Accused: []protocol.MemberID{2}, RequestedMembers: []protocol.MemberID{0}, Proofs: proofs}))
+	claims := []evidence.ClaimV1{{Type: protocol.TypeSkip, Number: 1, Signers: protocol.NewBitmap(4, 3)}, {Type: protocol.TypeSeal, SetNumber: 1, Number: 1 << 63}}
+	f.Add(codec.Encode(&evidence.FrameV1{Session: 1, ToSequence: 1, Claims: claims, RequestNumber: 1, RequestedClaims: claims}))
 	f.Add(codec.Encode(&evidence.Frame{
 		Polls: []evidence.Poll{{Log: evidence.LogConflicts, Cursor: evidence.Cursor{End: 9, Gaps: []evidence.Gap{{Start: 1, End: 5}}}}, {Log: evidence.LogProofs}},
 		Pages: []evidence.Page{

@@ -171,6 +171,11 @@ func (c *cluster) restartNode(node *testNode) {
 		require.NoError(c.t, codec.Decode(codec.Encode(&stored), &record))
 		node.RestoreRecord(&record)
 	}
+	for _, stored := range node.stored.Received {
+		var received evidence.Received
+		require.NoError(c.t, codec.Decode(codec.Encode(&stored), &received))
+		node.RestoreReceived(&received)
+	}
 	for round := c.round - 1; round > 0; round-- {
 		if certificates := node.certificates[round]; len(certificates) > 0 {
 			node.HandleCertificate(certificates[0])
@@ -226,6 +231,10 @@ func (c *cluster) performOutput(node *testNode, output evidence.Output) {
 	stored := &node.stored
 	node.deadline = output.Deadline
 	stored.Proofs, stored.Records = append(stored.Proofs, output.Proofs...), append(stored.Records, output.Records...)
+	if output.ReplacesReceived {
+		stored.Received = nil
+	}
+	stored.Received = append(stored.Received, output.Received...)
 	stored.Released = append(stored.Released, output.Released...)
 	for _, id := range output.Released {
 		delete(node.accused, int(id))

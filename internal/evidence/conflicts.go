@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxUnverifiedCount limits the records that wait for a check at one member's expense. The oldest gives way.
+	// maxUnverifiedCount limits the records that wait for a check at one member's expense. The oldest without a counterpart gives way first.
 	maxUnverifiedCount = 1024
 	// maxRetainedClaimCount limits the claims that are retained about one round. A failed round has a few from each collector.
 	maxRetainedClaimCount = 256
@@ -35,18 +35,56 @@ func (table *proofTable) provesConflict(r *record, statement *protocol.Statement
 	return r.statement.ConflictsWith(statement) && table.canAccuseAny(r.verifier, signers.Intersect(r.verified.Signers))
 }
 
+// holdRecord compares r before it joins its queue, from which it may displace the other half.
+func (m *Machine) holdRecord(r *record) {
+	m.compareRecord(r)
+	m.store.addRecord(r)
+}
+
+// compareExcess takes a statement beyond the quota of sender. It is not held, but it is checked if it conflicts with a record or a retained claim.
+func (m *Machine) compareExcess(sender *member, r *record) {
+	signers := listSigners(r)
+	conflicts := m.findConflicts(r.verifier, r.statement, signers)
+	r.isRemoved, r.isExcess = true, true
+	switch {
+	case len(conflicts) > 0 && !r.isCited:
+		m.compareRecord(r)
+	case len(conflicts) > 0:
+		r.counterpart = conflicts[0]
+		m.queueVerification(sender, r)
+	case slices.ContainsFunc(m.claims[r.getSubject()], func(claim retainedClaim) bool { return m.proofs.provesConflict(r, claim.statement, claim.signers) }):
+		m.queueVerification(sender, r)
+	}
+}
+
+// addSuspect queues the check of half, which conflicts with other.
+func (m *Machine) addSuspect(half, other *record) {
+	if half.verified != nil {
+		return
+	}
+	// An offender can send any number of invalid statements that conflict with each other.
+	isPaired := (half.counterpart == nil || half.counterpart.verified == nil) && (other.verified != nil || !half.hasCounterpart() && !m.isOffender(half.getSignerID()))
+	if isPaired {
+		half.counterpart = other
+	}
+	if !half.isSuspect || isPaired {
+		half.isSuspect, m.suspects = true, append(m.suspects, half)
+		m.scheduler.addJob(&m.suspectJob)
+	}
+}
+
 // compareRecord builds the proofs of which r is a half, or queues the checks that they need, and answers the retained claims.
 func (m *Machine) compareRecord(r *record) {
-	for _, other := range m.findConflicts(r.verifier, r.statement, listSigners(r)) {
+	conflicts := m.findConflicts(r.verifier, r.statement, listSigners(r))
+	if r.counterpart != nil {
+		conflicts, r.counterpart = append(conflicts, r.counterpart), nil
+	}
+	for _, other := range conflicts {
 		if r.verified != nil && other.verified != nil {
 			m.proofs.addProof(r.verifier, protocol.NewEvidence(r.verified, other.verified))
 		}
-		for _, half := range []*record{r, other} {
-			if half.verified == nil && !half.isSuspect {
-				half.isSuspect, m.suspects = true, append(m.suspects, half)
-				m.scheduler.addJob(&m.suspectJob)
-			}
-		}
+		m.addSuspect(r, other)
+		m.addSuspect(other, r)
 	}
 	for _, retained := range m.claims[r.getSubject()] {
 		if m.proofs.provesConflict(r, retained.statement, retained.signers) {
@@ -66,7 +104,11 @@ func (m *Machine) verifySuspect() (hasMore bool) {
 }
 
 func (m *Machine) queueVerification(payer *member, r *record) {
-	payer.unverified = appendBounded(payer.unverified, r, maxUnverifiedCount)
+	if len(payer.unverified) == maxUnverifiedCount {
+		position := max(0, slices.IndexFunc(payer.unverified, func(queued *record) bool { return !queued.hasCounterpart() }))
+		payer.unverified = slices.Delete(payer.unverified, position, position+1)
+	}
+	payer.unverified = append(payer.unverified, r)
 	m.scheduler.addJob(&payer.verificationJob)
 }
 
@@ -81,7 +123,7 @@ func (m *Machine) verifyQueued(payer *member) (hasMore bool) {
 
 // verifyRecord checks r if that is still of use. It checks a vote in one sum with the others for its statement, offenders excepted.
 func (m *Machine) verifyRecord(r *record) {
-	if r.isRemoved || r.verified != nil || !m.proofs.canAccuse(r.verifier, r.signerIndex) {
+	if r.isRemoved && !r.hasCounterpart() && !r.isExcess || r.isInvalid || r.verified != nil || !m.proofs.canAccuse(r.verifier, r.signerIndex) {
 		return
 	}
 	records := []*record{r}
@@ -108,8 +150,11 @@ func (m *Machine) verifySum(records []*record) (isValid bool) {
 		}
 		return true
 	case len(records) == 1:
-		m.addOffender(records[0].getSignerID())
-		m.store.removeRecord(records[0])
+		invalid := records[0]
+		if invalid.isInvalid, invalid.counterpart = true, nil; !invalid.isCited {
+			m.addOffender(invalid.getSignerID())
+		}
+		m.store.removeRecord(invalid)
 		return false
 	default:
 		return m.verifySum(records[:len(records)/2]) && m.verifySum(records[len(records)/2:])

@@ -143,7 +143,7 @@ type Claim struct {
 
 // Transcode implements [codec.Value].
 func (claim *Claim) Transcode(c *codec.Codec) {
-	if (*claimV1)(claim).Transcode(c); claim.Signers.GetSize() == 0 {
+	if (*ClaimV1)(claim).Transcode(c); claim.Signers.GetSize() == 0 {
 		c.Uint16(&claim.SignerIndex)
 	}
 }

@@ -44,6 +44,12 @@ type intake struct {
 	restored []*record
 	// announced holds the records for the next entries, and open those whose log may change with the node's round.
 	announced, open []*record
+	// unknown holds restored records of member sets that the node has yet to learn again.
+	unknown []restoredRecord
+	// receivedCount is the length of the log of received statements.
+	receivedCount int
+	// storedCount counts the restored and output records that are not routine, and scannedCount is its value at the last scan of rewriteRecords.
+	storedCount, scannedCount uint64
 }
 
 // CarriesStatement reports whether [Machine.HandleMessage] has a use for body.
@@ -96,38 +102,62 @@ func (m *Machine) addCitedSeal(from protocol.MemberID, batch uint64, claim *prot
 	}
 }
 
-// addStatement holds a statement of from or, if set, of citedSigner. It verifies a cited
-// signature first and blames nobody for it, because an honest member may have forwarded it.
+// addStatement holds a statement of from or, if set, of citedSigner.
 func (m *Machine) addStatement(from protocol.MemberID, citedSigner *protocol.MemberID, statement *protocol.Statement, signature protocol.VoteShare) {
-	verifier, err := m.config.Trust.FindVerifier(statement.MemberSetHash)
+	m.addReceived(&Received{From: from, CitedSigner: citedSigner, Statement: *statement, Signature: signature})
+}
+
+func (m *Machine) addReceived(received *Received) {
+	verifier, err := m.config.Trust.FindVerifier(received.Statement.MemberSetHash)
 	if err != nil {
-		sender := m.getMember(from)
-		sender.retries = appendBounded(sender.retries, func() { m.addStatement(from, citedSigner, statement, signature) }, maxRetryCount)
+		m.addRetry(received)
+		m.logReceived(received)
 		return
 	}
+	added := m.buildNewRecord(verifier, received)
+	if added == nil {
+		return
+	}
+	if isMetered := added.class == ClassUntimely || added.isCited; isMetered && !m.intake.untimelyQuota.AdmitCost(m.now, received.From, 1) {
+		m.compareExcess(m.getMember(received.From), added)
+	} else if !m.isCovered(added.getSubject(), added.statement, added.signerIndex) && m.admitRecord(added) {
+		m.logReceived(received)
+	}
+}
+
+func (m *Machine) addRetry(received *Received) {
+	sender := m.getMember(received.From)
+	sender.retries = appendBounded(sender.retries, *received, maxRetryCount)
+}
+
+// buildNewRecord returns nil if received is in memory, or can prove nothing new against its signer.
+func (m *Machine) buildNewRecord(verifier *protocol.Verifier, received *Received) *record {
+	statement := &received.Statement
 	s := getSubject(verifier, statement)
-	index, isMember := verifier.MemberSet.FindIndex(*cmp.Or(citedSigner, &from))
+	index, isMember := verifier.MemberSet.FindIndex(*cmp.Or(received.CitedSigner, &received.From))
 	isHeld := func(r *record) bool {
-		return r.verified != nil && r.hasContent(statement) || r.signature == signature && *r.statement == *statement
+		return r.verified != nil && r.hasContent(statement) || r.signature == received.Signature && *r.statement == *statement
 	}
 	if !isMember || !m.proofs.canAccuse(verifier, index) || slices.ContainsFunc(m.store.subjects[s].selectSigner(index), isHeld) {
-		return
+		return nil
 	}
-	isTimely := m.chain.isWithin(s, timelyDistance)
-	if (!isTimely || citedSigner != nil) && !m.intake.untimelyQuota.AdmitCost(m.now, from, 1) || m.isCovered(s, statement, index) {
-		return
+	built := &record{verifier: verifier, statement: statement, signerIndex: index, signature: received.Signature, isCited: received.CitedSigner != nil}
+	if !m.chain.isWithin(s, timelyDistance) {
+		built.class = ClassUntimely
 	}
-	added := &record{verifier: verifier, statement: statement, signerIndex: index, signature: signature}
-	if !isTimely {
-		added.class = ClassUntimely
-	}
-	if citedSigner != nil {
-		if added.verified, _ = sumSignatures([]*record{added}); !m.verifySignature(verifier, added.verified) {
-			return
+	return built
+}
+
+// admitRecord holds added, unless it is cited and invalid. That blames nobody, because an honest member may have forwarded it.
+func (m *Machine) admitRecord(added *record) (isHeld bool) {
+	if added.isCited {
+		if added.verified, _ = sumSignatures([]*record{added}); !m.verifySignature(added.verifier, added.verified) {
+			return false
 		}
 	}
-	m.makeRoom(s, index)
-	m.addPending(added, m.mayHaveMissedClaim(s))
+	m.makeRoom(added.getSubject(), added.signerIndex)
+	m.addPending(added, m.mayHaveMissedClaim(added.getSubject()))
+	return true
 }
 
 // makeRoom verifies a member's statements about s once they reach their limit. That convicts
@@ -147,8 +177,7 @@ func (m *Machine) makeRoom(s subject, signerIndex int) {
 }
 
 func (m *Machine) addPending(added *record, isLate bool) {
-	m.store.addRecord(added)
-	m.compareRecord(added)
+	m.holdRecord(added)
 	dueTick := m.tickCount + pendingTickCount
 	if parameters := added.verifier.MemberSet.Parameters; added.statement.Type == protocol.TypeSeal {
 		dueTick += uint64(time.Duration(parameters.SealLag) * parameters.GetPeriod() / minTickInterval)
@@ -173,6 +202,12 @@ func (m *Machine) HandleStatement(signed *protocol.SignedStatement) {
 	if held != nil {
 		m.store.removeRecord(held)
 	}
+	// The message that carried signed may have arrived first.
+	for _, r := range slices.Clone(m.store.subjects[added.getSubject()].selectSigner(added.signerIndex)) {
+		if r.claimants == nil && r.signature == added.signature && *r.statement == *added.statement {
+			m.store.removeRecord(r)
+		}
+	}
 	m.addPending(added, m.mayHaveMissedClaim(added.getSubject()))
 	m.storeRecord(added, false)
 }
@@ -186,7 +221,9 @@ func (m *Machine) classifyPending() {
 	for _, pending := range takeSlice(&m.intake.pending) {
 		r, s := pending.record, pending.getSubject()
 		switch {
-		case r.isRemoved || r.log != 0:
+		case r.isRemoved || r.log != 0 && (r.storedSequence != 0 || r.class == ClassAccepted):
+		case r.log != 0:
+			m.outputRecord(r, true)
 		case m.isExpired(r) || m.isCovered(s, r.statement, r.signerIndex):
 			m.store.removeRecord(r)
 		case m.tickCount < pending.dueTick && !m.chain.isExpected(s, r.statement):
@@ -239,57 +276,4 @@ func groupByStatement(records []*record) (groups [][]*record) {
 		}
 	}
 	return groups
-}
-
-// storeRecord asks the caller to keep r on disk, and announces r if isUnexpected is set.
-func (m *Machine) storeRecord(r *record, isUnexpected bool) {
-	stored := Record{Statement: *r.statement, Class: r.class, IsUnexpected: isUnexpected}
-	if r.signerIndex == noSigner {
-		stored.Aggregate = r.verified
-	} else {
-		stored.SignerIndex, stored.Signature = uint16(r.signerIndex), r.signature
-	}
-	if m.output.Records = append(m.output.Records, stored); isUnexpected {
-		m.announceRecord(r)
-	}
-}
-
-// TakeUnstoredRecords is for the end of the process. It ends every wait for a certificate, and returns the records that no output has had.
-func (m *Machine) TakeUnstoredRecords() []Record {
-	for index := range m.intake.pending {
-		m.intake.pending[index].dueTick = 0
-	}
-	m.classifyPending()
-	return takeSlice(&m.output.Records)
-}
-
-// RestoreRecord takes a record that an earlier process stored.
-func (m *Machine) RestoreRecord(stored *Record) {
-	verifier, err := m.config.Trust.FindVerifier(stored.Statement.MemberSetHash)
-	if err != nil {
-		return
-	}
-	r, intake := stored.buildRecord(verifier), &m.intake
-	if r == nil || m.isExpired(r) {
-		return
-	}
-	held := m.store.subjects[r.getSubject()].selectSigner(r.signerIndex)
-	if position := slices.IndexFunc(held, func(other *record) bool {
-		return r.signerIndex != noSigner && other.class == r.class && other.signature == r.signature && *other.statement == *r.statement
-	}); position >= 0 {
-		r = held[position]
-	} else {
-		m.makeRoom(r.getSubject(), r.signerIndex)
-		m.store.addRecord(r)
-		m.compareRecord(r)
-	}
-	if stored.IsUnexpected {
-		intake.pending = append(intake.pending, pendingRecord{record: r, isStored: true})
-		// A log on disk can hold many more records than the store.
-		if len(intake.pending) > 4*MaxClassRecordCount {
-			intake.pending = slices.DeleteFunc(intake.pending, func(pending pendingRecord) bool { return pending.isRemoved })
-		}
-	} else if r.class == ClassAccepted {
-		intake.restored = appendBounded(intake.restored, r, maxUnclassifiedCount)
-	}
 }

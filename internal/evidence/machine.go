@@ -53,6 +53,9 @@ type Output struct {
 	// Records and Fork are new, to be stored and passed to the next process.
 	Records []Record
 	Fork    *Fork
+	// Received is to be appended to the log of received statements, after Records are written. With ReplacesReceived it is the log's whole content.
+	Received         []Received
+	ReplacesReceived bool
 	// Deadline is the time of the next call, unless input comes first.
 	Deadline time.Duration
 }
@@ -148,6 +151,8 @@ func (m *Machine) GetStatistics() Statistics {
 func (m *Machine) startTick() {
 	m.tickCount, m.tickStartedAt = m.tickCount+1, m.now
 	m.classifyPending()
+	m.compactReceived()
+	m.rewriteRecords()
 	m.reviewAnnouncements()
 	maps.DeleteFunc(m.claims, func(s subject, _ []retainedClaim) bool { return !m.chain.isWithin(s, recentDistance) })
 	if m.chain.round > m.chain.reviewedRound+timelyDistance/2 {
@@ -171,6 +176,9 @@ func (m *Machine) followMemberSet() {
 	if start := m.config.Trust.GetTerm(latest).Start; start != nil {
 		m.HandleCommit(&start.Certificate.Header)
 	}
+	for _, stored := range takeSlice(&m.intake.unknown) {
+		m.holdRestored(stored)
+	}
 	m.sampleOrder, m.isSampleCurrent = nil, false
 	for _, index := range rand.New(rand.NewChaCha8(m.config.Secret)).Perm(latest.GetMemberCount()) {
 		m.sampleOrder = append(m.sampleOrder, m.getMember(latest.MemberSet.Members[index].ID))
@@ -178,7 +186,7 @@ func (m *Machine) followMemberSet() {
 	for _, sender := range m.members {
 		sender.isSampled = false
 		for _, retry := range takeSlice(&sender.retries) {
-			retry()
+			m.addReceived(&retry)
 		}
 	}
 	m.rewindReaders()

@@ -51,8 +51,8 @@ type member struct {
 	needsPollRequest bool
 	exchangeV1       exchangeV1
 
-	// retries adds the member's statements of unknown member sets again.
-	retries []func()
+	// retries holds the member's statements of unknown member sets.
+	retries []Received
 	// unverified holds the records that verificationJob checks.
 	unverified                             []*record
 	proofJob, exchangeJob, verificationJob job
@@ -82,7 +82,7 @@ func (m *Machine) HandleLinkState(id protocol.MemberID, version int) {
 	peer := m.getMember(id)
 	m.linkCount += min(version, 1) - min(peer.version, 1)
 	peer.version, peer.pollRequestAt, peer.pollRequestCount, m.isSampleCurrent = version, 0, 0, false
-	peer.exchangeV1.sentSequence = 0
+	peer.exchangeV1.restartExchange()
 	for log := range peer.readers {
 		peer.readers[log].isPolling, peer.readers[log].pollAt = false, 0
 	}
@@ -153,6 +153,14 @@ func (peer *member) storePolls(polls []Poll, session uint64) {
 	}
 }
 
+// getLog returns the entries of log that peer reads.
+func (m *Machine) getLog(peer *member, log Log) *entryLog {
+	if log == LogConflicts {
+		return &peer.conflicts
+	}
+	return &m.logs[log]
+}
+
 // exchangeFrames reads a part of peer's pages, and then sends the pages and polls that are due.
 func (m *Machine) exchangeFrames(peer *member) (hasMore bool) {
 	if m.isOffender(peer.id) {
@@ -160,6 +168,7 @@ func (m *Machine) exchangeFrames(peer *member) (hasMore bool) {
 		return false
 	}
 	if hasMore = m.readMetered(peer); peer.version == wire.Version1 {
+		hasMore = m.prepareAnswerV1(peer) || hasMore
 		m.sendFrameV1(peer)
 	}
 	if peer.version < wire.Version2 {
@@ -168,10 +177,7 @@ func (m *Machine) exchangeFrames(peer *member) (hasMore bool) {
 	frame := Frame{}
 	lacksPoll, hasEntries := false, false
 	for log := range logCount {
-		source := &m.logs[log]
-		if log == LogConflicts {
-			source = &peer.conflicts
-		}
+		source := m.getLog(peer, log)
 		// An accused peer is one of the f, and needs only the proofs.
 		if len(source.entries) == 0 || log != LogProofs && m.proofs.isAccused(peer.id) {
 			continue

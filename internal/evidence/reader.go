@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
 )
 
 // isSampled reports whether a node reads log only from its sample.
@@ -72,6 +73,9 @@ func (m *Machine) addPolls(peer *member, frame *Frame) {
 // rewindReaders reads the logs again that had entries of a member set or round that the node had not reached.
 func (m *Machine) rewindReaders() {
 	for _, peer := range m.members {
+		if peer.version == wire.Version1 {
+			m.rewindClaimsV1(peer)
+		}
 		for log := range peer.readers {
 			if peer.readers[log].needsRewind {
 				peer.readers[log], peer.exchangeV1.isRequestDue = reader{}, true
@@ -216,15 +220,14 @@ func (m *Machine) readStatement(peer *member, signed *protocol.SignedStatement) 
 		m.addOffender(peer.id)
 		return
 	}
-	m.store.addRecord(r)
-	m.compareRecord(r)
+	m.holdRecord(r)
 	m.announceRecord(r)
 }
 
 func (m *Machine) readClaim(peer *member, log Log, claim *Claim) {
 	verifier := m.config.Trust.GetVerifier(claim.SetNumber)
 	if verifier == nil {
-		peer.readers[log].needsRewind = true
+		m.deferClaim(peer, log, claim)
 		return
 	}
 	statement, signers := new(claim.buildStatement(verifier)), claim.Signers
@@ -243,6 +246,15 @@ func (m *Machine) readClaim(peer *member, log Log, claim *Claim) {
 	case m.chain.isWithin(s, recentDistance):
 		m.claims[s] = append(m.claims[s], retainedClaim{statement, signers, peer})
 	case log == LogClaims && m.chain.computeDistance(s) > 0:
+		m.deferClaim(peer, log, claim)
+	}
+}
+
+// deferClaim makes the node read claim again, whose member set or round it has not reached.
+func (m *Machine) deferClaim(peer *member, log Log, claim *Claim) {
+	if peer.version == wire.Version1 {
+		m.deferClaimV1(peer, claim)
+	} else {
 		peer.readers[log].needsRewind = true
 	}
 }

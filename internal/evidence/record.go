@@ -74,14 +74,23 @@ type record struct {
 	verified *protocol.SignedStatement
 	// claimants has a bit for the position of each peer whose claim conflicts with the record while it is unverified.
 	claimants *big.Int
-	class     Class
-	element   *list.Element
+	// counterpart, while the record is unverified, is one that conflicts with it. It makes the check proceed although either has left the store.
+	counterpart *record
+	// storedSequence is the record's position among those on disk that are not routine, or 0.
+	storedSequence     uint64
+	isStoredUnexpected bool
+	// isCited is set if the signer need not be the sender, so an invalid signature makes no offender.
+	isCited bool
+	class   Class
+	element *list.Element
 	// log is where the record was last announced, or 0.
 	log Log
 	// isAnnouncementDue is set while the record must be verified before it is announced.
 	isAnnouncementDue bool
 	// isSuspect is set once the record has been queued because it conflicts with another.
-	isSuspect, isRemoved bool
+	isSuspect, isRemoved, isInvalid bool
+	// isExcess marks a record that a quota has kept out of the store, but not from its check.
+	isExcess bool
 }
 
 func newVerifiedRecord(verifier *protocol.Verifier, signed *protocol.SignedStatement, class Class) *record {
@@ -98,6 +107,8 @@ func padSignature(signature protocol.Signature) (padded protocol.VoteShare) {
 }
 
 func (r *record) getSubject() subject { return getSubject(r.verifier, r.statement) }
+
+func (r *record) hasCounterpart() bool { return r.counterpart != nil && !r.counterpart.isInvalid }
 
 func (r *record) getSignerID() protocol.MemberID {
 	return r.verifier.MemberSet.Members[r.signerIndex].ID

@@ -12,20 +12,26 @@ import (
 // Limits on the lists of a [FrameV1].
 const (
 	maxV1ClaimCount     = 1024
+	maxV1RequestCount   = 16
 	maxV1StatementCount = 64
 	maxV1ProofCount     = 32
 )
 
-// FrameV1 is the message of the evidence lane on a link of [wire.Version1]. A machine
-// exchanges finished proofs and the fork in it, and discards its claims and statements.
+// FrameV1 is the message of the evidence lane on a link of [wire.Version1].
 type FrameV1 struct {
 	// The frame covers the announcements of the process Session after FromSequence up to ToSequence.
 	Session, FromSequence, ToSequence uint64
-	// The receiver repeats its announcements until they are acknowledged.
+	// The receiver repeats its announcements until they are acknowledged, and at once if IsRewindRequested is set.
 	AcknowledgedSession, AcknowledgedSequence uint64
+	IsRewindRequested                         bool
+	Claims                                    []ClaimV1
 	// Accused lists, in ascending order, the members against which the sender holds a proof.
 	Accused []protocol.MemberID
 	Fork    *Fork
+	// RequestNumber is 0 unless RequestedClaims asks for Statements. The frame with those repeats it as AnswerNumber.
+	RequestNumber, AnswerNumber uint64
+	RequestedClaims             []ClaimV1
+	Statements                  []protocol.SignedStatement
 	// RequestedMembers asks for Proofs against them.
 	RequestedMembers []protocol.MemberID
 	Proofs           []protocol.Evidence
@@ -33,34 +39,28 @@ type FrameV1 struct {
 
 // Transcode implements [codec.Value].
 func (frame *FrameV1) Transcode(c *codec.Codec) {
-	var unused struct {
-		requestNumber, answerNumber uint64
-		isRewindRequested           bool
-		claims, requestedClaims     []claimV1
-		statements                  []protocol.SignedStatement
-	}
 	c.Constant("version", wire.Version1)
 	for _, field := range []*uint64{
 		&frame.Session, &frame.FromSequence, &frame.ToSequence,
-		&frame.AcknowledgedSession, &frame.AcknowledgedSequence, &unused.requestNumber, &unused.answerNumber,
+		&frame.AcknowledgedSession, &frame.AcknowledgedSequence, &frame.RequestNumber, &frame.AnswerNumber,
 	} {
 		c.Uint64(field)
 	}
-	c.Bool(&unused.isRewindRequested)
-	codec.Slice(c, &unused.claims, maxV1ClaimCount)
+	c.Bool(&frame.IsRewindRequested)
+	codec.Slice(c, &frame.Claims, maxV1ClaimCount)
 	codec.Slice(c, &frame.Accused, protocol.MaxMemberCount)
 	codec.Optional(c, &frame.Fork)
-	codec.Slice(c, &unused.requestedClaims, maxV1ClaimCount)
-	codec.Slice(c, &unused.statements, maxV1StatementCount)
+	codec.Slice(c, &frame.RequestedClaims, maxV1RequestCount)
+	codec.Slice(c, &frame.Statements, maxV1StatementCount)
 	codec.Slice(c, &frame.RequestedMembers, maxV1ProofCount)
 	codec.Slice(c, &frame.Proofs, maxV1ProofCount)
 }
 
-// claimV1 is a claim without SignerIndex.
-type claimV1 Claim
+// ClaimV1 is a claim without SignerIndex.
+type ClaimV1 Claim
 
 // Transcode implements [codec.Value].
-func (claim *claimV1) Transcode(c *codec.Codec) {
+func (claim *ClaimV1) Transcode(c *codec.Codec) {
 	c.Uint32(&claim.SetNumber)
 	c.Uint8((*uint8)(&claim.Type))
 	if claim.Type < protocol.TypePrepare || claim.Type > protocol.TypeSeal {
@@ -75,7 +75,8 @@ func (claim *claimV1) Transcode(c *codec.Codec) {
 
 // exchangeV1 is the state of the exchange with a peer of [wire.Version1].
 type exchangeV1 struct {
-	// session and sequence are those of the peer's latest announcement, and sentSequence that of this node's.
+	claimExchangeV1
+	// The node has read the announcements of the peer's process session up to sequence. sentSequence is the end of LogProofs in its own latest.
 	session, sequence, sentSequence uint64
 	// offered and requested are from the peer's latest frames.
 	offered, requested []protocol.MemberID
@@ -93,8 +94,9 @@ func (m *Machine) handleFrameV1(peer *member, frame *FrameV1) {
 		return
 	}
 	if exchange.offered = frame.Accused; frame.ToSequence > 0 && (frame.FromSequence < frame.ToSequence || frame.Session != exchange.session) {
-		exchange.session, exchange.sequence, exchange.isFrameDue, exchange.isRequestDue = frame.Session, frame.ToSequence, true, true
+		exchange.isFrameDue, exchange.isRequestDue = true, true
 	}
+	peer.handleClaimsV1(frame)
 	if page := &peer.readers[LogProofs].page; page.countEntries() == 0 || len(frame.Proofs) > 0 {
 		page.Proofs, page.Fork = frame.Proofs, frame.Fork
 		m.scheduler.addJob(&peer.proofJob)
@@ -114,7 +116,7 @@ func (m *Machine) sendFrameV1(peer *member) {
 		missing := slices.DeleteFunc(slices.Clone(exchange.offered), m.proofs.isAccused)
 		frame.RequestedMembers, exchange.isRequestDue = missing[:min(len(missing), maxV1ProofCount)], false
 	}
-	if !exchange.isFrameDue && len(frame.RequestedMembers) == 0 {
+	if hasContent := m.addClaimsV1(peer, &frame); !hasContent && !exchange.isFrameDue && len(frame.RequestedMembers) == 0 {
 		return
 	}
 	for _, id := range takeSlice(&exchange.requested) {

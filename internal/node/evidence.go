@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	cryptorand "crypto/rand"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
@@ -15,7 +14,6 @@ import (
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica/accused"
@@ -26,14 +24,16 @@ import (
 
 const (
 	// maxEvidenceSleep is the longest that input waits which does not wake the service. It exceeds
-	// the default period, so a healthy node runs the machine only when the voting loop wakes it.
+	// the default period, so a healthy node runs the machine only when a statement or the voting loop wakes it.
 	maxEvidenceSleep = 625 * time.Millisecond
 	// After maxEvidencePieceCount pieces of work the service sleeps for minEvidenceSleep, so that a node with
 	// one thread polls its sockets. A sleep after each piece would cost a scheduling delay each on a busy host.
 	maxEvidencePieceCount = 4
 	minEvidenceSleep      = 200 * time.Microsecond
-	// Frames that arrive within evidencePassInterval of the last pass share the next.
+	// Frames and statements that arrive within evidencePassInterval of the last pass share the next.
 	evidencePassInterval = 20 * time.Millisecond
+	// sharedHostStatementDelay lets a healthy round end before hundreds of processes on one host write its statements.
+	sharedHostStatementDelay = 100 * time.Millisecond
 )
 
 // evidenceService drives the evidence machine on a goroutine of its own.
@@ -50,13 +50,17 @@ type evidenceService struct {
 	admission *admission.Controller
 
 	statistics atomic.Pointer[evidence.Statistics]
-	// machine, linkVersions and committedAt belong to runMachine.
+	// The fields from machine to hasUnsavedProof belong to runMachine.
 	machine      *evidence.Machine
 	linkVersions map[protocol.MemberID]int
 	committedAt  time.Duration
-	inbox        evidenceInbox
-	writer       *evidenceWriter
-	wake         chan struct{}
+	// unpublished holds the accusations whose proof is not yet durable.
+	unpublished     []evidence.Proof
+	hasUnsavedProof bool
+
+	inbox  evidenceInbox
+	writer *evidenceWriter
+	wake   chan struct{}
 	// timer signals expiry at the machine's deadline, which a healthy slot postpones. A runtime
 	// timer would still wake the process at the earlier deadline, in the next round.
 	timer  *hosttuning.WakeTimer
@@ -64,16 +68,15 @@ type evidenceService struct {
 }
 
 func (n *node) newEvidenceService() (*evidenceService, error) {
-	statements := evidencelog.OpenStatements(n.config.DataDirectory)
+	wake := make(chan struct{}, 1)
 	service := &evidenceService{
 		self: n.identity.id, logger: n.logger, trust: n.trust, clock: n.clock, archive: n.archive, links: n.links, engine: n.engine, status: n.status, accused: n.accused,
 		admission: n.admission, linkVersions: make(map[protocol.MemberID]int),
-		writer: &evidenceWriter{dataDirectory: n.config.DataDirectory, logger: n.logger, statements: statements, wake: make(chan struct{}, 1)},
-		wake:   make(chan struct{}, 1), expiry: make(chan struct{}, 1),
+		writer: newEvidenceWriter(n.config.DataDirectory, n.logger, wake), wake: wake, expiry: make(chan struct{}, 1),
 	}
 	machineConfig := evidence.Config{
 		Trust: n.trust, Offenders: &n.admission.Offenders, Self: n.identity.id, Session: rand.Uint64() | 1,
-		ReadCertificates: service.readRoundCertificates, ReadAccepted: statements.ReadAccepted,
+		ReadCertificates: service.readRoundCertificates, ReadAccepted: service.writer.statements.ReadAccepted,
 		ReadUnixMillis: func() int64 { return n.clock.readInstant().GetUnixMillis() },
 	}
 	_, _ = cryptorand.Read(machineConfig.Secret[:]) // It never returns an error.
@@ -91,7 +94,18 @@ func (n *node) newEvidenceService() (*evidenceService, error) {
 func (service *evidenceService) observeMessage(from protocol.MemberID, message *wire.Message, size int) {
 	// Other messages of an accused member may cite another member's seal.
 	if vote, isVote := message.Body.(*wire.Vote); evidence.CarriesStatement(message.Body) && (!isVote || !service.isAccusedIn(from, vote.Statement.MemberSetHash)) {
-		service.inbox.pushReceived(receivedEvidence{from: from, body: message.Body}, size)
+		if service.inbox.pushReceived(receivedEvidence{from: from, body: message.Body}, size) {
+			service.scheduleStatementPass()
+		}
+	}
+}
+
+// scheduleStatementPass starts the pass that writes the received statements.
+func (service *evidenceService) scheduleStatementPass() {
+	if hosttuning.IsSharedHost() {
+		time.AfterFunc(sharedHostStatementDelay, func() { channels.SendSignal(service.wake) })
+	} else {
+		channels.SendSignal(service.wake)
 	}
 }
 
@@ -138,13 +152,10 @@ func (service *evidenceService) readRoundCertificates(setNumber uint32, round ui
 }
 
 func (service *evidenceService) restoreFindings() error {
-	findings, err := evidencelog.LoadFindings(service.writer.dataDirectory)
-	if errors.Is(err, evidencelog.ErrDamaged) {
-		service.logger.Warn("stored proofs are damaged; this node fetches them from its peers", "error", err)
-	} else if err != nil {
+	findings, err := service.writer.loadFindings()
+	if err != nil {
 		return err
 	}
-	service.writer.findings = findings
 	for _, stored := range findings.Proofs {
 		service.machine.RestoreProof(stored)
 	}
@@ -196,7 +207,7 @@ func (service *evidenceService) followActions(now consensus.Instant, actions *co
 }
 
 func (service *evidenceService) runMachine(ctx context.Context) {
-	if err := service.writer.loadStatements(service.machine.RestoreRecord); err != nil {
+	if err := service.writer.loadStatements(service.machine.RestoreRecord, service.machine.RestoreReceived); err != nil {
 		service.logger.Warn("stored statements are unreadable", "error", err)
 	}
 	var passedAt, dueAt time.Duration
@@ -231,22 +242,11 @@ func (service *evidenceService) advanceMachine() time.Duration {
 		service.machine.PauseJobs(now.Monotonic + computeRoundDelay(service.trust, now, now.Monotonic-service.committedAt))
 	}
 	output := service.machine.AdvanceState(now.Monotonic)
-	service.writer.queueRecords(output.Records)
+	service.writer.queueStatements(&output)
 	for _, send := range output.Sends {
 		service.links.sendFrame(transport.Frame{Lane: transport.LaneEvidence, Payload: send.Frame}, send.To)
 	}
-	if output.HasProofChange {
-		proofs := service.machine.ListProofs()
-		service.publishRetained(proofs)
-		service.writer.queueProofs(proofs)
-	}
-	service.accused.WithdrawEvidence(output.Released)
-	for _, id := range output.Released {
-		service.admission.RemoveAccused(id)
-	}
-	for _, proof := range output.Proofs {
-		service.publishAccusation(proof)
-	}
+	service.followProofs(&output)
 	if fork := output.Fork; fork != nil && !service.status.getStatus().IsForked {
 		service.engine.reportFork(&fork.First, &fork.Second)
 	}
@@ -254,32 +254,12 @@ func (service *evidenceService) advanceMachine() time.Duration {
 	return output.Deadline
 }
 
-func (service *evidenceService) publishRetained(proofs []evidence.Proof) {
-	retained := make([]*protocol.Evidence, len(proofs))
-	for index, proof := range proofs {
-		retained[index] = proof.Evidence
-	}
-	service.accused.SetRetainedProofs(retained)
-}
-
-func (service *evidenceService) publishAccusation(proof evidence.Proof) {
-	service.logger.Warn("members signed conflicting statements", "accused", proof.Accused, "first", proof.Evidence.First.Statement, "second", proof.Evidence.Second.Statement)
-	service.accused.PublishEvidence(proof.Evidence, proof.Accused)
-	for _, id := range proof.Accused {
-		service.admission.AddAccused(id, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
-	}
-	service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) {
-		for _, id := range proof.Accused {
-			engine.AddConviction(now, id, proof.Evidence)
-		}
-	})
-}
-
 // storeRemainder runs after all goroutines have ended. It stores every statement that the node has received.
 func (service *evidenceService) storeRemainder() error {
 	service.inbox.passInput(service.machine, service.clock)
-	service.writer.queueRecords(service.machine.TakeUnstoredRecords())
-	if service.machine.AdvanceState(service.clock.readMonotonic()).HasProofChange {
+	service.writer.queueStatements(&evidence.Output{Records: service.machine.TakeUnstoredRecords()})
+	output := service.machine.AdvanceState(service.clock.readMonotonic())
+	if service.writer.queueStatements(&output); output.HasProofChange {
 		service.writer.queueProofs(service.machine.ListProofs())
 	}
 	return service.writer.writeRemainder()

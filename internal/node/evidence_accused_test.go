@@ -33,6 +33,8 @@ func TestAccusationThrottlesOnlyVotesAndWakeUpsUntilItEnds(t *testing.T) {
 				expected = append(expected, receivedEvidence{from: from, body: body})
 			}
 		}
+		require.Len(t, service.wake, 1, "a statement is written at once")
+		<-service.wake
 		service.handleFrame(from, frame)
 		require.Equal(t, append(expected, receivedEvidence{from: from, frame: frame}), service.inbox.received)
 		require.Equal(t, isThrottled, len(service.wake) == 0)

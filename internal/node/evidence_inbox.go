@@ -25,6 +25,7 @@ type evidenceInbox struct {
 	calls        []func(*evidence.Machine)
 	received     []receivedEvidence
 	receivedSize int
+	hasStatement bool
 }
 
 func (inbox *evidenceInbox) pushCall(call func(*evidence.Machine)) {
@@ -33,19 +34,24 @@ func (inbox *evidenceInbox) pushCall(call func(*evidence.Machine)) {
 	inbox.calls = append(inbox.calls, call)
 }
 
-func (inbox *evidenceInbox) pushReceived(received receivedEvidence, size int) {
+// pushReceived reports whether received is the first statement since the last pass.
+func (inbox *evidenceInbox) pushReceived(received receivedEvidence, size int) (isFirstStatement bool) {
 	inbox.mutex.Lock()
 	defer inbox.mutex.Unlock()
 	if inbox.receivedSize < maxEvidenceInboxSize {
 		inbox.received, inbox.receivedSize = append(inbox.received, received), inbox.receivedSize+size+messageOverhead
 	}
+	if isFirstStatement = received.body != nil && !inbox.hasStatement; isFirstStatement {
+		inbox.hasStatement = true
+	}
+	return isFirstStatement
 }
 
 // passInput passes the calls first, so that machine does not hold the votes that a certificate contains.
 func (inbox *evidenceInbox) passInput(machine *evidence.Machine, clock *clock) {
 	inbox.mutex.Lock()
 	calls, received := inbox.calls, inbox.received
-	inbox.calls, inbox.received, inbox.receivedSize = nil, nil, 0
+	inbox.calls, inbox.received, inbox.receivedSize, inbox.hasStatement = nil, nil, 0, false
 	inbox.mutex.Unlock()
 	for _, call := range calls {
 		call(machine)

@@ -1,21 +1,20 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
 	"laketon.example/laketon/internal/channels"
-	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/evidence/evidencelog"
 )
 
 const (
-	// evidenceSyncDelay lets one sync cover many writes. They share a disk with the vote log.
+	// evidenceSyncDelay lets one sync cover many statements that the node has not acted on. They share a disk with the vote log.
 	evidenceSyncDelay = 2 * time.Second
 	// maxUnwrittenRecordCount bounds the statements that wait for a slow disk. Further ones stay
 	// only in memory. As many again are reserved for those that the node acted on.
@@ -24,120 +23,110 @@ const (
 
 // evidenceWriter stores the evidence machine's output on a goroutine of its own.
 type evidenceWriter struct {
-	dataDirectory string
-	logger        *slog.Logger
-	wake          chan struct{}
+	*findingsWriter
+	wake chan struct{}
 	// statementsMutex keeps writes apart from the load, which runs on the machine's goroutine.
 	statementsMutex sync.Mutex
 	statements      *evidencelog.Statements
-	// saveMutex orders the replacements of the findings file.
-	saveMutex sync.Mutex
 
-	mutex           sync.Mutex
-	records         []evidence.Record
-	findings        evidencelog.Findings
-	hasUnsavedProof bool
+	mutex  sync.Mutex
+	queued statementBatch
 }
 
-func (writer *evidenceWriter) loadStatements(visit func(*evidence.Record)) error {
-	writer.statementsMutex.Lock()
-	defer writer.statementsMutex.Unlock()
-	return writer.statements.Load(visit)
+// statementBatch holds the statements of consecutive outputs. The machine bounds received, by replacing it.
+type statementBatch struct {
+	records          []evidence.Record
+	received         []evidence.Received
+	replacesReceived bool
 }
 
-func (writer *evidenceWriter) queueRecords(records []evidence.Record) {
-	writer.mutex.Lock()
-	defer writer.mutex.Unlock()
-	for _, record := range records {
-		if len(writer.records) < maxUnwrittenRecordCount || record.Class == evidence.ClassAccepted && len(writer.records) < 2*maxUnwrittenRecordCount {
-			writer.records = append(writer.records, record)
-			channels.SendSignal(writer.wake)
-		}
+// newEvidenceWriter returns a writer that signals proofsSaved whenever further proofs may have become durable.
+func newEvidenceWriter(dataDirectory string, logger *slog.Logger, proofsSaved chan<- struct{}) *evidenceWriter {
+	return &evidenceWriter{
+		findingsWriter: &findingsWriter{dataDirectory: dataDirectory, logger: logger, changed: make(chan struct{}, 1), saved: proofsSaved},
+		statements:     evidencelog.OpenStatements(dataDirectory), wake: make(chan struct{}, 1),
 	}
 }
 
-// queueProofs replaces the stored proofs.
-func (writer *evidenceWriter) queueProofs(proofs []evidence.Proof) {
+func (writer *evidenceWriter) loadStatements(visitRecord func(*evidence.Record), visitReceived func(*evidence.Received)) error {
+	writer.statementsMutex.Lock()
+	defer writer.statementsMutex.Unlock()
+	return errors.Join(writer.statements.Load(visitRecord), writer.statements.LoadReceived(visitReceived))
+}
+
+func (writer *evidenceWriter) queueStatements(output *evidence.Output) {
+	if len(output.Records)+len(output.Received) == 0 && !output.ReplacesReceived {
+		return
+	}
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
-	writer.findings.Proofs, writer.hasUnsavedProof = proofs, true
+	queued := &writer.queued
+	for _, record := range output.Records {
+		if len(queued.records) < maxUnwrittenRecordCount || record.Class == evidence.ClassAccepted && len(queued.records) < 2*maxUnwrittenRecordCount {
+			queued.records = append(queued.records, record)
+		}
+	}
+	if output.ReplacesReceived {
+		queued.received, queued.replacesReceived = nil, true
+	}
+	queued.received = append(queued.received, output.Received...)
 	channels.SendSignal(writer.wake)
 }
 
-// saveFork returns once the halt is durable. It runs on the voting loop, which has nothing else left to do.
-func (writer *evidenceWriter) saveFork(fork *consensus.Fork) {
-	writer.mutex.Lock()
-	isNew := writer.findings.Fork == nil
-	if isNew {
-		// A certificate that contradicts the genesis has no counterpart.
-		writer.findings.Fork, writer.hasUnsavedProof = &evidence.Fork{First: *cmp.Or(fork.Held, fork.Received), Second: *fork.Received}, true
-	}
-	writer.mutex.Unlock()
-	if !isNew {
-		return
-	}
-	if err := writer.saveFindings(); err != nil {
-		writer.logger.Error("could not store the fork; a restart before a retry succeeds would end the halt", "error", err)
-		channels.SendSignal(writer.wake)
-	}
-}
-
 func (writer *evidenceWriter) runWrites(ctx context.Context) {
+	var saver sync.WaitGroup
+	defer saver.Wait()
+	saver.Go(func() { writer.runSaves(ctx) })
 	var syncDue <-chan time.Time
-	for isFailing := false; ; {
-		maySync := false
+	for wake, isFailing := writer.wake, false; ; {
+		isSyncDue := false
 		select {
 		case <-ctx.Done():
 			return
-		case <-writer.wake:
+		case <-wake:
 		case <-syncDue:
-			syncDue, maySync = nil, true
+			syncDue, isSyncDue = nil, true
 		}
-		needsSync, err := writer.writeQueued(maySync)
+		needsSync, err := writer.writeQueued(isSyncDue)
 		if err != nil && !isFailing {
 			writer.logger.Error("evidence write failed; this node keeps it in memory", "error", err)
 		}
-		if isFailing = err != nil; syncDue == nil && (isFailing || needsSync && !maySync) {
+		// Each failed sync starts a segment, so only the timer repeats it.
+		if wake, isFailing = writer.wake, err != nil; isFailing {
+			wake = nil
+		}
+		if syncDue == nil && (isFailing || needsSync) {
 			syncDue = time.After(evidenceSyncDelay)
 		}
 	}
 }
 
-// writeQueued reports whether there was something to sync, which it does only if maySync is set.
-func (writer *evidenceWriter) writeQueued(maySync bool) (needsSync bool, err error) {
+// writeQueued syncs the statements that the node acted on, and with isSyncDue all records. It reports whether any remains unsynced.
+func (writer *evidenceWriter) writeQueued(isSyncDue bool) (needsSync bool, err error) {
 	writer.mutex.Lock()
-	records, hasUnsavedProof := writer.records, writer.hasUnsavedProof
-	writer.records = nil
+	batch := writer.queued
+	writer.queued = statementBatch{}
 	writer.mutex.Unlock()
 	writer.statementsMutex.Lock()
 	defer writer.statementsMutex.Unlock()
-	err = writer.statements.Append(records)
-	needsSync = hasUnsavedProof || writer.statements.NeedsSync()
-	if maySync && writer.statements.NeedsSync() {
+	err = writer.statements.Append(batch.records)
+	// The earlier entries are the only copy of records that could not be written.
+	err = errors.Join(err, writer.statements.WriteReceived(batch.received, batch.replacesReceived && err == nil))
+	hasAccepted := func(isRoutine bool) bool {
+		return slices.ContainsFunc(batch.records, func(record evidence.Record) bool {
+			return record.Class == evidence.ClassAccepted && record.IsRoutine() == isRoutine
+		})
+	}
+	if isSyncDue || hasAccepted(false) {
 		err = errors.Join(err, writer.statements.Sync())
+	} else if hasAccepted(true) {
+		err = errors.Join(err, writer.statements.SyncRoutine())
 	}
-	if maySync && hasUnsavedProof {
-		err = errors.Join(err, writer.saveFindings())
-	}
-	return needsSync, err
-}
-
-func (writer *evidenceWriter) saveFindings() error {
-	writer.saveMutex.Lock()
-	defer writer.saveMutex.Unlock()
-	writer.mutex.Lock()
-	findings := writer.findings
-	writer.hasUnsavedProof = false
-	writer.mutex.Unlock()
-	err := evidencelog.SaveFindings(writer.dataDirectory, findings)
-	writer.mutex.Lock()
-	defer writer.mutex.Unlock()
-	writer.hasUnsavedProof = writer.hasUnsavedProof || err != nil
-	return err
+	return writer.statements.NeedsSync(), err
 }
 
 // writeRemainder runs after all goroutines have ended.
 func (writer *evidenceWriter) writeRemainder() error {
 	_, err := writer.writeQueued(true)
-	return errors.Join(err, writer.statements.Close())
+	return errors.Join(err, writer.saveFindings(), writer.statements.Close())
 }

@@ -22,7 +22,7 @@ func TestEvidenceWriteWaitsForLoad(t *testing.T) {
 		}()
 		time.Sleep(50 * time.Millisecond)
 		require.Empty(t, written, "a write ran during the load")
-	}))
+	}, func(*evidence.Received) {}))
 	require.NoError(t, <-written)
 	require.NoError(t, writer.statements.Close())
 }

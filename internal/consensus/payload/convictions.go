@@ -59,6 +59,8 @@ type heldProof struct {
 	evidence   *protocol.Evidence
 	receivedAt time.Duration
 	offer      offer
+	// isDurable is set once the node has synced the proof. Until then the member neither proposes nor prepares the conviction.
+	isDurable bool
 }
 
 // Convictions gets the members that are proved faulty convicted.
@@ -78,8 +80,13 @@ type pendingProof struct {
 	job    *verify.ProofJob
 }
 
-// AddProof takes a verified proof against accused.
+// AddProof takes a verified proof against accused that survives a power loss.
 func (c *Convictions) AddProof(accused protocol.MemberID, proof *protocol.Evidence) {
+	c.holdProof(accused, proof)
+	c.proofs[accused].isDurable = true
+}
+
+func (c *Convictions) holdProof(accused protocol.MemberID, proof *protocol.Evidence) {
 	if held := c.proofs[accused]; held == nil || held.evidence.First.MemberSetHash != proof.First.MemberSetHash {
 		c.proofs[accused] = &heldProof{evidence: proof, receivedAt: c.member.Now.Monotonic}
 	}
@@ -138,6 +145,7 @@ func (c *Convictions) listConvictable(minAge float64) []*local.Peer {
 // until the others have had time to obtain a proof too, so that they need no pairing check during the round.
 func (c *Convictions) ChooseConvictions() (convicted protocol.Bitmap, proofs []protocol.Evidence) {
 	convicted, accused := c.member.Child.Convicted.Clone(), c.listConvictable(disseminationDelay)
+	accused = slices.DeleteFunc(accused, func(peer *local.Peer) bool { return !c.proofs[peer.ID].isDurable })
 	for _, peer := range accused[:min(len(accused), wire.MaxNewConvictionCount)] {
 		convicted.Add(peer.Index)
 		proofs = append(proofs, *c.proofs[peer.ID].evidence)
@@ -185,7 +193,7 @@ func (c *Convictions) verifyPending() {
 			} else if len(accused) > 0 {
 				m.Actions.Proofs = append(m.Actions.Proofs, job.Evidence)
 				for _, id := range accused {
-					c.AddProof(id, job.Evidence)
+					c.holdProof(id, job.Evidence)
 				}
 			}
 			c.dropFirstPending()
@@ -207,7 +215,7 @@ func (c *Convictions) listNewlyAccused(job *verify.ProofJob) []protocol.MemberID
 	})
 }
 
-// checkHeader requires a proof for each new conviction, and no room for one that is overdue.
+// checkHeader requires a durable proof for each new conviction, and no room for one that is overdue.
 func (c *Convictions) checkHeader(header *protocol.Header, hasOwnCopy bool) Verdict {
 	m := c.member
 	added := m.Verifier.MemberSet.ListIDs(header.Convicted.Subtract(m.Child.Convicted))
@@ -219,6 +227,9 @@ func (c *Convictions) checkHeader(header *protocol.Header, hasOwnCopy bool) Verd
 	}
 	if len(added) < wire.MaxNewConvictionCount && slices.ContainsFunc(c.listConvictable(offerPeriodCount), isCensored) {
 		return VerdictInvalid
+	}
+	if slices.ContainsFunc(added, func(id protocol.MemberID) bool { return !c.proofs[id].isDurable }) {
+		return VerdictPending
 	}
 	return VerdictValid
 }

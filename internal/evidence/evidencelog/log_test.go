@@ -12,6 +12,7 @@ import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 func buildRecords(class evidence.Class, firstRound, count uint64) (records []evidence.Record) {
@@ -156,6 +157,42 @@ func FuzzDecodeEntry(f *testing.F) {
 		var record evidence.Record
 		if rest, err := decodeEntry(data, &record); err == nil {
 			require.Equal(t, data[:len(data)-len(rest)], appendEntry(nil, &record))
+		}
+	})
+}
+
+func TestReplacementDeletesReceivedEntriesOfAllProcesses(t *testing.T) {
+	directory := t.TempDir()
+	var entries []evidence.Received
+	for id := range protocol.MemberID(4) {
+		entries = append(entries, evidence.Received{From: id, CitedSigner: new(id + 1), Statement: protocol.Statement{Type: protocol.TypeSkip, Round: 1}})
+	}
+	loadReceived := func() (loaded []evidence.Received) {
+		require.NoError(t, OpenStatements(directory).LoadReceived(func(received *evidence.Received) { loaded = append(loaded, *received) }))
+		return loaded
+	}
+	first, second := OpenStatements(directory), OpenStatements(directory)
+	require.NoError(t, first.WriteReceived(entries[:1], false))
+	require.NoError(t, second.WriteReceived(entries[1:2], false))
+	require.Equal(t, entries[:2], loadReceived())
+	require.NoError(t, first.Close())
+	require.NoError(t, second.WriteReceived(entries[2:3], true))
+	require.NoError(t, second.WriteReceived(entries[3:], false))
+	require.Equal(t, entries[2:], loadReceived())
+	require.NoError(t, second.WriteReceived(nil, true))
+	require.Empty(t, loadReceived())
+}
+
+func TestUnexpectedSeriesHoldsTheRetainedRecords(t *testing.T) {
+	largest := &evidence.Record{Statement: protocol.Statement{Type: protocol.TypeSeal, Batch: 1}}
+	require.Less(t, 2*evidence.RetainedRecordCount*len(appendEntry(nil, largest)), MaxUnexpectedSize)
+}
+
+func FuzzDecodeReceived(f *testing.F) {
+	f.Add(codec.Encode(&evidence.Received{CitedSigner: new(protocol.MemberID), Statement: protocol.Statement{Type: protocol.TypeSkip, Round: 1}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if received := new(evidence.Received); codec.Decode(data, received) == nil {
+			require.Equal(t, data, codec.Encode(received))
 		}
 	})
 }

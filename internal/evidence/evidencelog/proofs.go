@@ -11,6 +11,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/evidence"
@@ -23,11 +24,13 @@ const DirectoryName = "evidence"
 
 const (
 	proofsFileName = "proofs"
+	// forkFileName holds a second copy of the fork. Lost proofs return from peers, but a node would vote before a lost fork does.
+	forkFileName = "fork"
 	// entryOverhead is the size of an entry's length and checksum.
 	entryOverhead = 8
 )
 
-// ErrDamaged reports a file that fails its checksum.
+// ErrDamaged reports a file that fails its checksum, or has an unreadable sector.
 var ErrDamaged = errors.New("damaged entry")
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -67,18 +70,40 @@ func (findings *Findings) Transcode(c *codec.Codec) {
 	codec.Optional(c, &findings.Fork)
 }
 
-// LoadFindings reads the findings in dataDirectory, also while its node runs. They are empty if there is no file.
-func LoadFindings(dataDirectory string) (Findings, error) {
-	path := filepath.Join(dataDirectory, DirectoryName, proofsFileName)
-	var findings Findings
+// readEntryFile fills value from a file of one entry, and reports whether that exists.
+func readEntryFile(path string, value codec.Value) (exists bool, err error) {
 	data, err := os.ReadFile(path)
-	if err == nil {
-		_, err = decodeEntry(data, &findings)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return false, nil
+	case errors.Is(err, syscall.EIO):
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	case err == nil:
+		_, err = decodeEntry(data, value)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return Findings{}, fmt.Errorf("read proofs from %s: %w", path, err)
+	return true, err
+}
+
+// LoadFindings reads the findings in dataDirectory, also while its node runs. They are empty if there is no file.
+// With an error that wraps [ErrDamaged] the proofs are lost, but the result still has the fork.
+func LoadFindings(dataDirectory string) (Findings, error) {
+	proofsPath, forkPath := filepath.Join(dataDirectory, DirectoryName, proofsFileName), filepath.Join(dataDirectory, DirectoryName, forkFileName)
+	var findings Findings
+	_, err := readEntryFile(proofsPath, &findings)
+	if err != nil {
+		findings, err = Findings{}, fmt.Errorf("read proofs from %s: %w", proofsPath, err)
 	}
-	return findings, nil
+	if findings.Fork != nil {
+		return findings, nil
+	}
+	var fork evidence.Fork
+	if exists, forkErr := readEntryFile(forkPath, &fork); forkErr != nil {
+		// The error omits ErrDamaged, on which callers continue.
+		return Findings{}, fmt.Errorf("a fork was recorded in %s, and no copy of it is readable: %s", forkPath, forkErr.Error())
+	} else if exists {
+		findings.Fork = &fork
+	}
+	return findings, err
 }
 
 // SaveFindings durably replaces the findings in dataDirectory.
@@ -87,5 +112,9 @@ func SaveFindings(dataDirectory string, findings Findings) error {
 	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
 		return err
 	}
-	return atomicfile.WriteFile(filepath.Join(directory, proofsFileName), appendEntry(nil, &findings), 0o600)
+	err := atomicfile.WriteFile(filepath.Join(directory, proofsFileName), appendEntry(nil, &findings), 0o600)
+	if findings.Fork != nil {
+		err = errors.Join(err, atomicfile.WriteFile(filepath.Join(directory, forkFileName), appendEntry(nil, findings.Fork), 0o600))
+	}
+	return err
 }

@@ -49,12 +49,8 @@ func (p *process) startEvidence(offenders *admission.Offenders) *evidenceService
 		return nil
 	}
 	service := &evidenceService{process: p, accused: make(map[protocol.MemberID]bool), wakeAt: math.MaxInt64}
-	trust := s.trust
-	if p.membership != nil {
-		trust = p.membership.trust
-	}
 	service.machine = evidence.New(evidence.Config{
-		Trust: trust, Offenders: offenders, Self: p.id, Session: s.random.Uint64() | 1, Secret: s.drawHash(),
+		Trust: p.getTrustStore(), Offenders: offenders, Self: p.id, Session: s.random.Uint64() | 1, Secret: s.drawHash(),
 		ReadCertificates: func(setNumber uint32, round uint64) []*protocol.SignedStatement {
 			return stored.certificates[roundKey{setNumber, round}]
 		},
@@ -114,6 +110,26 @@ func (service *evidenceService) handleActions(actions *consensus.Actions) {
 	if service != nil && len(actions.Statements)+len(actions.Proofs) > 0 {
 		service.scheduleAt(service.simulation.now)
 	}
+}
+
+// confirmProofs reports the engine's new proofs as durable in a process that has no evidence machine to store them.
+func (p *process) confirmProofs(proofs []*protocol.Evidence) {
+	if p.evidence != nil {
+		return
+	}
+	for _, proof := range proofs {
+		verifier, _ := p.getTrustStore().FindVerifier(proof.First.MemberSetHash) // The engine has verified proof.
+		for _, id := range verifier.MemberSet.ListIDs(proof.ComputeAccused()) {
+			p.postEvent(func(now consensus.Instant) { p.engine.AddConviction(now, id, proof) })
+		}
+	}
+}
+
+func (p *process) getTrustStore() *protocol.TrustStore {
+	if p.membership != nil {
+		return p.membership.trust
+	}
+	return p.simulation.trust
 }
 
 // archiveCertificate keeps the first certificate of each type and round, as the archive does.

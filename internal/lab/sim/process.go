@@ -213,6 +213,7 @@ func (p *process) advanceEngine() {
 	p.unsynced.addActions(actions)
 	p.membership.followActions(actions)
 	p.evidence.handleActions(actions)
+	p.confirmProofs(actions.Proofs)
 	if horizon := actions.Horizon; horizon != nil {
 		p.queueLogWrite(func() { p.handleLogError(p.signer.RecordHorizon(*horizon)) })
 	}

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/protocol"
+)
+
+// followProofs passes the machine's proofs to the writer, and to clients and the engine once they are durable.
+func (service *evidenceService) followProofs(output *evidence.Output) {
+	if output.HasProofChange {
+		service.writer.queueProofs(service.machine.ListProofs())
+	}
+	service.withdrawAccusations(output.Released)
+	// A restriction ends with the process, so it need not wait.
+	for _, proof := range output.Proofs {
+		for _, id := range proof.Accused {
+			service.admission.AddAccused(id, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+		}
+	}
+	durable := service.writer.getDurableProofs()
+	if output.HasProofChange || service.hasUnsavedProof {
+		service.publishRetained(durable)
+	}
+	service.unpublished = slices.DeleteFunc(append(service.unpublished, output.Proofs...), func(proof evidence.Proof) bool {
+		if len(proof.Accused) > 0 && durable[proof.Evidence] {
+			service.publishAccusation(proof)
+		}
+		return len(proof.Accused) == 0 || durable[proof.Evidence]
+	})
+}
+
+func (service *evidenceService) withdrawAccusations(released []protocol.MemberID) {
+	service.accused.WithdrawEvidence(released)
+	for _, id := range released {
+		service.admission.RemoveAccused(id)
+	}
+	for index := range service.unpublished {
+		proof := &service.unpublished[index]
+		proof.Accused = slices.DeleteFunc(proof.Accused, func(id protocol.MemberID) bool { return slices.Contains(released, id) })
+	}
+}
+
+func (service *evidenceService) publishRetained(durable map[*protocol.Evidence]bool) {
+	var retained []*protocol.Evidence
+	proofs := service.machine.ListProofs()
+	for _, proof := range proofs {
+		if durable[proof.Evidence] {
+			retained = append(retained, proof.Evidence)
+		}
+	}
+	service.accused.SetRetainedProofs(retained)
+	service.hasUnsavedProof = len(retained) < len(proofs)
+}
+
+func (service *evidenceService) publishAccusation(proof evidence.Proof) {
+	service.logger.Warn("members signed conflicting statements", "accused", proof.Accused, "first", proof.Evidence.First.Statement, "second", proof.Evidence.Second.Statement)
+	service.accused.PublishEvidence(proof.Evidence, proof.Accused)
+	service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) {
+		for _, id := range proof.Accused {
+			engine.AddConviction(now, id, proof.Evidence)
+		}
+	})
+}

@@ -1,0 +1,110 @@
+package node
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/evidence/evidencelog"
+	"laketon.example/laketon/internal/hosttuning"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/replica/accused"
+	"laketon.example/laketon/internal/replica/feed"
+	"laketon.example/laketon/internal/wire"
+)
+
+// newIdleEvidenceService returns a service whose passes and writes the test performs.
+func newIdleEvidenceService(t *testing.T) (*evidenceService, *testnet.Network) {
+	network, logger, wake := testnet.New(4, 1, protocol.GetDefaultParameters()), slog.New(slog.DiscardHandler), make(chan struct{}, 1)
+	service := &evidenceService{
+		logger: logger, trust: network.Trust, clock: newClock(time.Now, func() time.Duration { return 0 }), engine: &engineHandle{inbox: newInbox()},
+		accused: accused.NewTable(network.Trust, feed.New(network.Trust, emptyArchive{})), admission: admission.NewController(time.Second, 4),
+		writer: newEvidenceWriter(t.TempDir(), logger, wake), wake: wake,
+	}
+	t.Cleanup(func() { require.NoError(t, service.writer.statements.Close()) })
+	service.machine = evidence.New(evidence.Config{
+		Trust: network.Trust, Offenders: &service.admission.Offenders, Session: 1, ReadAccepted: service.writer.statements.ReadAccepted,
+		ReadCertificates: func(uint32, uint64) []*protocol.SignedStatement { return nil }, ReadUnixMillis: func() int64 { return testnet.StartTimeUnixMillis },
+	})
+	return service, network
+}
+
+func signFirstRound(network *testnet.Network, statementType protocol.StatementType, signerIndex int) *protocol.SignedStatement {
+	return network.SignStatement(protocol.Statement{Type: statementType, MemberSetHash: network.Verifier.MemberSetHash, Round: 1}, signerIndex)
+}
+
+func TestProofIsDurableBeforeClientsOrTheEngineGetIt(t *testing.T) {
+	service, network := newIdleEvidenceService(t)
+	requirePublishedCount := func(expected int) {
+		t.Helper()
+		service.advanceMachine()
+		require.Len(t, service.accused.ListAccused(), expected)
+		require.Len(t, service.accused.ListProofs(), expected)
+		require.Len(t, service.engine.inbox.events, expected)
+	}
+	service.machine.HandleProof(protocol.NewEvidence(signFirstRound(network, protocol.TypeCommit, 3), signFirstRound(network, protocol.TypeSkip, 3)))
+	requirePublishedCount(0)
+
+	directory := filepath.Join(service.writer.dataDirectory, evidencelog.DirectoryName)
+	require.NoError(t, os.WriteFile(directory, nil, 0o600))
+	require.Error(t, service.writer.saveFindings())
+	requirePublishedCount(0)
+
+	require.NoError(t, os.Remove(directory))
+	require.NoError(t, service.writer.saveFindings())
+	require.Len(t, service.wake, 1)
+	requirePublishedCount(1)
+	findings, err := evidencelog.LoadFindings(service.writer.dataDirectory)
+	require.NoError(t, err)
+	require.Equal(t, service.machine.ListProofs(), findings.Proofs)
+}
+
+func TestAccusationThatEndsBeforeItsSyncIsNeverPublished(t *testing.T) {
+	service, network := newIdleEvidenceService(t)
+	service.machine.HandleProof(protocol.NewEvidence(signFirstRound(network, protocol.TypeCommit, 3), signFirstRound(network, protocol.TypeSkip, 3)))
+	service.advanceMachine()
+	service.followProofs(&evidence.Output{Released: []protocol.MemberID{3}})
+	require.NoError(t, service.writer.saveFindings())
+	service.advanceMachine()
+	require.Empty(t, service.accused.ListAccused())
+	require.Len(t, service.accused.ListProofs(), 1)
+}
+
+func TestOnlyAcceptedStatementsAreSyncedWithoutDelay(t *testing.T) {
+	service, network := newIdleEvidenceService(t)
+	service.machine.HandleStatement(signFirstRound(network, protocol.TypeProposal, 1))
+	service.advanceMachine()
+	require.NoError(t, service.writer.statements.Append(service.writer.queued.records))
+	require.True(t, service.writer.statements.NeedsSync())
+	needsSync, err := service.writer.writeQueued(false)
+	require.NoError(t, err)
+	require.False(t, needsSync)
+
+	service.writer.queueStatements(&evidence.Output{Records: []evidence.Record{{Statement: protocol.Statement{Type: protocol.TypeSkip, Round: 1}}}})
+	needsSync, err = service.writer.writeQueued(false)
+	require.NoError(t, err)
+	require.True(t, needsSync)
+}
+
+func TestReceivedVoteStartsThePassThatWritesIt(t *testing.T) {
+	for _, collectorProcs := range []string{"", "2"} {
+		t.Setenv(hosttuning.CollectorProcsVariable, collectorProcs)
+		service, network := newIdleEvidenceService(t)
+		vote := &wire.Vote{Statement: signFirstRound(network, protocol.TypeSkip, 3).Statement}
+		service.observeMessage(3, &wire.Message{Body: vote}, 1)
+		require.Eventually(t, func() bool { return len(service.wake) == 1 }, 20*time.Second, time.Millisecond)
+		service.advanceMachine()
+		_, err := service.writer.writeQueued(false)
+		require.NoError(t, err)
+		var actual []evidence.Received
+		require.NoError(t, evidencelog.OpenStatements(service.writer.dataDirectory).LoadReceived(func(received *evidence.Received) { actual = append(actual, *received) }))
+		require.Equal(t, []evidence.Received{{From: 3, Statement: vote.Statement}}, actual)
+	}
+}

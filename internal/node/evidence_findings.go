@@ -1,0 +1,132 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/evidence/evidencelog"
+	"laketon.example/laketon/internal/protocol"
+)
+
+// minFindingsInterval separates two replacements of the findings file, so that the proofs of a storm share their syncs.
+const minFindingsInterval = 250 * time.Millisecond
+
+// findingsWriter stores the proofs and the fork. It has its own goroutine, so that no flood of statements delays them.
+type findingsWriter struct {
+	dataDirectory string
+	logger        *slog.Logger
+	// changed wakes runSaves, which signals saved after each replacement of the file.
+	changed chan struct{}
+	saved   chan<- struct{}
+	// saveMutex orders the replacements of the file.
+	saveMutex sync.Mutex
+
+	mutex    sync.Mutex
+	findings evidencelog.Findings
+	isDirty  bool
+	// durable holds the proofs in the file. It is replaced, and never modified.
+	durable map[*protocol.Evidence]bool
+}
+
+// loadFindings runs before any other method. It returns what has survived any damage.
+func (writer *findingsWriter) loadFindings() (evidencelog.Findings, error) {
+	findings, err := evidencelog.LoadFindings(writer.dataDirectory)
+	if errors.Is(err, evidencelog.ErrDamaged) {
+		writer.logger.Warn("stored proofs are damaged; this node fetches them from its peers", "error", err)
+		writer.isDirty, err = true, nil
+	}
+	// Saving replaces a damaged file, and a missing or damaged copy of the fork.
+	writer.findings, writer.isDirty, writer.durable = findings, writer.isDirty || findings.Fork != nil, buildProofSet(findings.Proofs)
+	channels.SendSignal(writer.changed)
+	return findings, err
+}
+
+func buildProofSet(proofs []evidence.Proof) map[*protocol.Evidence]bool {
+	set := make(map[*protocol.Evidence]bool, len(proofs))
+	for _, proof := range proofs {
+		set[proof.Evidence] = true
+	}
+	return set
+}
+
+// getDurableProofs returns the proofs that survive a power loss.
+func (writer *findingsWriter) getDurableProofs() map[*protocol.Evidence]bool {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	return writer.durable
+}
+
+// queueProofs replaces the stored proofs.
+func (writer *findingsWriter) queueProofs(proofs []evidence.Proof) {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	writer.findings.Proofs, writer.isDirty = proofs, true
+	channels.SendSignal(writer.changed)
+}
+
+// saveFork returns once the halt is durable. It runs on the voting loop, which has nothing else left to do.
+func (writer *findingsWriter) saveFork(fork *consensus.Fork) {
+	writer.mutex.Lock()
+	isNew := writer.findings.Fork == nil
+	if isNew {
+		// A certificate that contradicts the genesis has no counterpart.
+		writer.findings.Fork, writer.isDirty = &evidence.Fork{First: *cmp.Or(fork.Held, fork.Received), Second: *fork.Received}, true
+	}
+	writer.mutex.Unlock()
+	if !isNew {
+		return
+	}
+	if err := writer.saveFindings(); err != nil {
+		writer.logger.Error("could not store the fork; a restart before a retry succeeds would end the halt", "error", err)
+		channels.SendSignal(writer.changed)
+	}
+}
+
+func (writer *findingsWriter) runSaves(ctx context.Context) {
+	for isFailing := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-writer.changed:
+		}
+		delay, err := minFindingsInterval, writer.saveFindings()
+		if err != nil && !isFailing {
+			writer.logger.Error("proof write failed; until a retry succeeds this node gives new proofs only to its peers", "error", err)
+		}
+		if isFailing = err != nil; isFailing {
+			delay = evidenceSyncDelay
+			channels.SendSignal(writer.changed)
+		}
+		channels.WaitForDelay(ctx, delay)
+	}
+}
+
+// saveFindings replaces the file if it is out of date.
+func (writer *findingsWriter) saveFindings() error {
+	writer.saveMutex.Lock()
+	defer writer.saveMutex.Unlock()
+	writer.mutex.Lock()
+	findings, isDirty := writer.findings, writer.isDirty
+	writer.isDirty = false
+	writer.mutex.Unlock()
+	if !isDirty {
+		return nil
+	}
+	err := evidencelog.SaveFindings(writer.dataDirectory, findings)
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	if err != nil {
+		writer.isDirty = true
+		return err
+	}
+	writer.durable = buildProofSet(findings.Proofs)
+	channels.SendSignal(writer.saved)
+	return nil
+}
