@@ -58,3 +58,15 @@ func TestOnlyAuthenticHandoverChainMovesEngine(t *testing.T) {
 	require.EqualValues(t, 1, m.engine.GetStatus().SetNumber)
 	require.Equal(t, expected, m.engine.BuildHandoverChain())
 }
+
+func TestTrustedHandoverAuthenticatesChainThatEndsWithItsParent(t *testing.T) {
+	network := testnet.New(5, 1, parameters)
+	m := startWithLostLog(t, network)
+	certificates, _ := network.HandOver(testnet.Edit{JoinCount: 1}, nil)
+	_, err := m.trust.AddHandovers(network.Trust.ListHandovers())
+	require.NoError(t, err)
+	m.engine.SetCandidates(m.now, nil)
+	m.engine.HandleMessage(m.now, 1, &wire.Message{Body: &wire.Chain{Commits: []protocol.LeaderCertificate{*certificates[0], *certificates[1], *certificates[2]}}})
+	m.runFor(0)
+	require.EqualValues(t, 4, m.engine.GetStatus().Batch)
+}

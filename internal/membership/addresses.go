@@ -37,6 +37,8 @@ func (address rankedAddress) isLater(other rankedAddress) bool {
 type addressBook struct {
 	*sharedState
 	records map[protocol.MemberID]rankedAddress
+	// unmatched holds stored records whose keys are in no trusted set, as after damage to the handovers, until a quorum is linked.
+	unmatched []wire.MemberAddress
 	// digest is nil after a change.
 	digest *protocol.Hash
 	// graceEnd is 0 unless the previous member set's keys are accepted.
@@ -135,6 +137,24 @@ func (book *addressBook) addAddress(address *wire.MemberAddress) error {
 	book.actions.ArePeersChanged = book.actions.ArePeersChanged || address.Record.Address != book.getAddress(address.Member)
 	book.records[address.Member], book.digest, book.isStateDirty = ranked, nil, true
 	return nil
+}
+
+// restoreAddresses adds the records of the stored state, and keeps those that lack their member set in book.unmatched.
+func (book *addressBook) restoreAddresses(stored []wire.MemberAddress) {
+	book.unmatched = slices.DeleteFunc(stored, func(address wire.MemberAddress) bool {
+		ranked, _ := book.rankAddress(&address)
+		_ = book.addAddress(&address)
+		return ranked != rankedAddress{} || book.config.Checker.VerifyAddress(&address.Record) != nil
+	})
+}
+
+// listBootstrapAddresses returns the addresses that are queried in addition to the members'.
+func (book *addressBook) listBootstrapAddresses() []string {
+	addresses := slices.Clone(book.config.BootstrapAddresses)
+	for _, address := range book.unmatched {
+		addresses = append(addresses, address.Record.Address)
+	}
+	return addresses
 }
 
 // sendAddresses tells a new link this member's record, and its own, which it lacks after losing its disk.

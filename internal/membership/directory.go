@@ -45,6 +45,7 @@ type directoryRequester struct {
 	repairInterval           float64
 	repairedAt, nextRepairAt time.Duration
 	discovery                discovery
+	stall                    stallSearch
 	isVerifyingNamed         bool
 	// namedSetRequestCount is the number of times that peers were asked for the named set.
 	namedSetRequestCount int
@@ -80,6 +81,7 @@ func (r *directoryRequester) advanceDirectory() {
 		}
 	}
 	r.advanceRepair()
+	r.advanceStallSearch()
 }
 
 // advanceRepair looks for members that have moved or have new keys. Without a
@@ -87,6 +89,10 @@ func (r *directoryRequester) advanceDirectory() {
 // also queries without a link.
 func (r *directoryRequester) advanceRepair() {
 	members, unlinked := r.verifier.MemberSet.Members, r.listUnlinked(r.verifier)
+	hasQuorum := len(members)-len(unlinked) >= r.verifier.QuorumSize
+	if hasQuorum {
+		r.addresses.unmatched = nil
+	}
 	if len(unlinked) == 0 {
 		r.repairInterval, r.discovery, r.isContactPending, r.offers = 0, discovery{}, false, nil
 		return
@@ -94,7 +100,6 @@ func (r *directoryRequester) advanceRepair() {
 	if r.repairInterval == 0 {
 		r.repairInterval, r.nextRepairAt = minRepairInterval, r.now.Monotonic+r.scalePeriod(minRepairInterval)
 	}
-	hasQuorum := len(members)-len(unlinked) >= r.verifier.QuorumSize
 	if len(r.offers) > 0 && !hasQuorum && !r.discovery.isExhausted() {
 		r.nextRepairAt = min(r.nextRepairAt, r.repairedAt+r.scalePeriod(maxJoinInterval))
 	}
@@ -111,7 +116,7 @@ func (r *directoryRequester) advanceRepair() {
 		r.discovery, r.offers = discovery{}, nil
 		return
 	}
-	for _, address := range r.discovery.selectAddresses(r.config.Random, r.config.BootstrapAddresses, unlinked, r.addresses.getAddress) {
+	for _, address := range r.discovery.selectAddresses(r.config.Random, r.addresses.listBootstrapAddresses(), unlinked, r.addresses.getAddress) {
 		r.sendQuery(address)
 	}
 	r.queryOffers()
@@ -128,12 +133,18 @@ func (r *directoryRequester) followContact(unlinked []protocol.MemberID, hasQuor
 	}
 	r.isContactPending, r.contactedAt = false, r.now.Monotonic
 	for _, id := range drawSample(r.config.Random, unlinked, askedPeerCount) {
-		if r.startComparison(id); !hasQuorum && r.addresses.getAddress(id) != "" {
-			r.sendQuery(r.addresses.getAddress(id))
+		if r.startComparison(id); !hasQuorum {
+			r.queryMember(id)
 		}
 	}
 	if !hasQuorum {
 		r.queryOffers()
+	}
+}
+
+func (r *directoryRequester) queryMember(id protocol.MemberID) {
+	if address := r.addresses.getAddress(id); address != "" {
+		r.sendQuery(address)
 	}
 }
 

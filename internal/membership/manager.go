@@ -174,6 +174,7 @@ func (m *Manager) followTrustStore() {
 	m.negotiator.pool.setVerifier(latest)
 	m.negotiator.prunePool()
 	m.addresses.startGracePeriod()
+	m.addresses.restoreAddresses(m.addresses.unmatched)
 	m.actions.AreSetsChanged, m.actions.ArePeersChanged = true, true
 }
 

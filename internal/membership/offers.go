@@ -83,9 +83,18 @@ func (n *negotiator) advanceOwnOffer() {
 		n.actions.sendMessage(&wire.SetOffer{Step: wire.StepOffer, MemberSetHash: offer.MemberSetHash}, awaited...)
 	}
 	releaseAt := max(offer.firstMadeAt+lead-n.scalePeriod(0.5), offer.madeAt+lead/4)
+	if n.isWindowEnding() && n.pool.selectOmitted(&n.readiness, &offer.requests, 0).isEmpty() {
+		releaseAt = offer.madeAt + lead/4
+	}
 	if !offer.isDisseminated && hasQuorum() && (len(awaited) == 0 || n.hasReached(releaseAt)) {
 		offer.isDisseminated, n.actions.AreSetsChanged = true, true
 	}
+}
+
+// isWindowEnding reports whether voters may now replace a coordinator that names no set within less than a lead.
+func (n *negotiator) isWindowEnding() bool {
+	batch, windowLength := n.head.Header.Batch, uint64(n.verifier.MemberSet.Parameters.EpochLength/4)
+	return windowLength > maxOfferLead && batch >= n.window.start && batch+4*maxOfferLead >= n.window.start+windowLength
 }
 
 func (n *negotiator) handleOffer(sender *peer, message *wire.SetOffer) {

@@ -55,7 +55,7 @@ func (state *storedState) Transcode(c *codec.Codec) {
 }
 
 func (n *negotiator) saveState() error {
-	state := storedState{named: n.named, submitted: n.pool.listRequests(func(held *requestState) bool { return held.isLocal }), addresses: n.addresses.listRecords()}
+	state := storedState{named: n.named, submitted: n.pool.listRequests(func(held *requestState) bool { return held.isLocal }), addresses: append(n.addresses.listRecords(), n.addresses.unmatched...)}
 	for _, held := range n.candidates {
 		state.candidates = append(state.candidates, storedCandidate{held.MemberSetHash, held.windowStart, held.requests})
 		if held.readiness != nil {
@@ -103,8 +103,6 @@ func (m *Manager) restoreState(encoded []byte) {
 			}
 		}
 	}
-	for index := range state.addresses {
-		_ = m.addresses.addAddress(&state.addresses[index])
-	}
+	m.addresses.restoreAddresses(state.addresses)
 	m.isStateDirty = false
 }

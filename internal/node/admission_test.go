@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -30,6 +31,9 @@ func TestJoinedMemberRefusesGenesisOfAnotherNetwork(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.ErrorIs(t, node.Run(ctx, member.Config, member.Environment), signer.ErrLogIncompatible)
+	require.True(t, slices.ContainsFunc(node.CheckSetup(member.Config), func(result node.CheckResult) bool {
+		return result.Subject == "vote log" && result.Verdict == node.VerdictFailed
+	}))
 
 	// A node with a remote signer has only its archive too.
 	for _, path := range member.Config.GetVoteLogPaths() {
@@ -73,4 +77,15 @@ func TestHangupSignalDuringStartEndsNoProcess(t *testing.T) {
 		require.NoError(t, pipe.Close())
 		require.EqualError(t, command.Wait(), "exit status 2", "command=%s, expected a refusal of the empty configuration", name)
 	}
+}
+
+func TestJoinerWithUnusableVoteLogDoesNotWait(t *testing.T) {
+	t.Parallel()
+	cluster, other := nodetest.CreateCluster(t, 4, nodetest.GetParameters()), nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	member := cluster.Members[0]
+	member.Config.IsJoining, member.Config.GenesisFile = true, other.GenesisFile
+	member.Environment.OpenVoteLog = func(string) (signer.File, error) { return nil, syscall.ENOSPC }
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, node.Run(ctx, member.Config, member.Environment), syscall.ENOSPC)
 }

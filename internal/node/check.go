@@ -103,8 +103,12 @@ func CheckSignerSetup(configuration *config.SignerConfig) []CheckResult {
 func checkMemberFiles(configuration *config.Config) *setupChecker {
 	c := &setupChecker{node: newNode(configuration, Environment{})}
 	if c.runCheck("genesis", c.checkGenesis) {
-		if configuration.Signer == nil && c.runCheck("keys", c.checkKeys) && c.identity.keys != nil {
-			c.runCheck("vote log", c.checkVoteLog)
+		if configuration.Signer == nil && c.runCheck("keys", c.checkKeys) {
+			if c.identity.keys != nil {
+				c.runCheck("vote log", c.checkVoteLog)
+			} else if err := signer.CheckLogNetwork(c.getVerifier().NetworkID, configuration.GetVoteLogPaths()); err != nil {
+				c.results = append(c.results, CheckResult{"vote log", VerdictFailed, err.Error()})
+			}
 		}
 		c.runCheck("history", c.checkHistory)
 		c.runCheck("clock", c.checkClock)

@@ -212,6 +212,12 @@ func (n *node) mayAwaitAdmission() bool {
 // awaitAdmission queries the members until a member set, current or named, holds this node's keys.
 // Meanwhile it answers their queries for the readiness of identityKey.
 func (n *node) awaitAdmission(ctx context.Context, identityKey protocol.PublicKey) error {
+	if n.signerClient == nil {
+		// A node that would fail to start once its set is named must not sign its readiness.
+		if _, err := n.openVoteLogs(); err != nil {
+			return err
+		}
+	}
 	n.identity.id = membership.NoMember
 	service, err := n.newMembershipService(&identityKey, nil, func() bool { return true })
 	if err != nil {

@@ -176,6 +176,9 @@ func (service *membershipService) followActions(_ consensus.Instant, actions *co
 			channels.SendSignal(service.events.wake)
 		}
 	}
+	if len(actions.Leaderless) > 0 {
+		service.events.pushCall(func(consensus.Instant) { service.manager.HandleLeaderlessRound() })
+	}
 	if missing := actions.MissingSet; missing != nil {
 		service.events.pushCall(func(consensus.Instant) { service.manager.HandleMissingSet(*missing) })
 	}

@@ -2,6 +2,7 @@ package payload
 
 import (
 	"slices"
+	"time"
 
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/protocol"
@@ -26,6 +27,8 @@ type Successors struct {
 	// offer concerns the candidate offeredHash.
 	offer       offer
 	offeredHash protocol.Hash
+	// offerTimeout is how long the coordinator has to act on offer.
+	offerTimeout time.Duration
 	// omissionCount is the number of consecutive heads that have left a candidate unnamed.
 	omissionCount int
 }
@@ -68,6 +71,23 @@ func (s *Successors) ChooseNextSet(timeUnixMillis int64) protocol.Hash {
 	return s.member.Child.NextMemberSetHash
 }
 
+// computeOfferLimits returns the number of heads that may omit a candidate before an offer, and the offer's timeout. Both shrink
+// with the batches that can still name a set, so that a replaced coordinator's successor has time to. In a quarter
+// epoch of at most one full timeout that would only replace honest coordinators.
+func (s *Successors) computeOfferLimits() (delayCount int, timeout time.Duration) {
+	m := s.member
+	windowLength, fullTimeout := uint64(m.GetParameters().EpochLength/4), max(minOfferAge, m.ScalePeriod(offerPeriodCount))
+	if m.ScalePeriod(float64(windowLength)) <= fullTimeout {
+		return offerDelay, fullTimeout
+	}
+	remaining := m.ScalePeriod(float64(m.Child.EpochStart + windowLength - m.Child.Batch))
+	return min(offerDelay, int(windowLength/16)), min(fullTimeout, max(fullTimeout/4, remaining/3))
+}
+
+func (s *Successors) isOfferOverdue() bool {
+	return s.offer.coordinator == s.member.GetCoordinatorPeer() && s.member.Now.Monotonic > s.offer.firstSentAt+s.offerTimeout
+}
+
 // offerCandidate follows a head that named no set. coordinator is its proposer if that stays, or nil.
 func (s *Successors) offerCandidate(coordinator *local.Peer) {
 	m, headTime := s.member, s.member.Head.Header.TimeUnixMillis
@@ -79,7 +99,10 @@ func (s *Successors) offerCandidate(coordinator *local.Peer) {
 	omitted := s.findCandidate(func(candidate Candidate) bool { return s.mayName(&candidate, headTime) })
 	if s.omissionCount++; omitted == nil {
 		s.omissionCount = 0
-	} else if coordinator != nil && s.omissionCount > offerDelay {
+	} else if delayCount, timeout := s.computeOfferLimits(); coordinator != nil && s.omissionCount > delayCount {
+		if s.offer.coordinator != coordinator {
+			s.offerTimeout = timeout
+		}
 		s.offer.recordSend(coordinator, m.Now.Monotonic)
 		s.offeredHash = omitted.Verifier.MemberSetHash
 		m.Actions.OmittedSet = &local.MissingSet{Hash: s.offeredHash, Coordinator: coordinator.ID}
@@ -90,7 +113,7 @@ func (s *Successors) offerCandidate(coordinator *local.Peer) {
 func (s *Successors) checkHeader(header *protocol.Header) Verdict {
 	m, candidate := s.member, s.FindByHash(header.NextMemberSetHash)
 	switch isUnchanged := header.NextMemberSetHash == m.Child.NextMemberSetHash; {
-	case isUnchanged && s.offer.isOverdue(m) && s.mayName(s.FindByHash(s.offeredHash), header.TimeUnixMillis):
+	case isUnchanged && s.isOfferOverdue() && s.mayName(s.FindByHash(s.offeredHash), header.TimeUnixMillis):
 		return VerdictInvalid
 	case isUnchanged || s.mayName(candidate, header.TimeUnixMillis):
 		return VerdictValid

@@ -73,7 +73,7 @@ func (s *State) areRetiredCommitsLinked(commits []protocol.LeaderCertificate) bo
 			continue
 		}
 		if end := s.Trust.GetTerm(verifier).End; end != nil {
-			if hash := header.ComputeHash(); hash != childParentHash && hash != end.Certificate.Header.ComputeHash() {
+			if hash := header.ComputeHash(); hash != childParentHash && hash != end.Certificate.Header.ParentHash && hash != end.Certificate.Header.ComputeHash() {
 				return false
 			}
 			childParentHash = header.ParentHash

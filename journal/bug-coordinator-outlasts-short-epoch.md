@@ -1,0 +1,13 @@
+# A faulty coordinator kept its own removal out of a short epoch
+
+**Found** by a model testing member changes with a coordinator that ignores them. A quarter epoch of 32 periods met the documented condition, and no set was named.
+
+**Cause.** The timeout of 20 periods began only after nine batches, and the successor waited 12 periods for the liar's acknowledgement.
+
+**Fix.** Members wait a sixteenth of the quarter, at most as long as before. The timeout is a third of the batches that remain, between a quarter of the old value and all of it. In the last 48 batches, a coordinator whose offer omits nothing waits three periods for missing acknowledgements.
+
+The first attempt shortened that wait for every offer. An existing test failed: the coordinator released a set without a change that it had just received.
+
+**Test.** `sim.CoordinatorCannotKeepItsRemovalOutOfShortEpoch`.
+
+**Cost.** In the last 60 batches of a quarter, a slow honest coordinator is replaced sooner, which costs a slot. Enough consecutive faulty coordinators can still fill a quarter: each gets its timeout.
