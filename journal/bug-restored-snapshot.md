@@ -14,6 +14,9 @@ A log is *unconfirmed* unless it matches a digest in tmpfs, which the signer rew
 unconfirmed log needs replies from `q` others, and must reach their rounds, before it signs anything. Once every batch with an open seal is above
 its horizon, it logs the horizon as its floor, which confirms the log. So does `recover`. `keygen` writes the marker of the empty log.
 
+The first version overwrote the marker whenever another log was opened. A mistaken start on an old disk then left the right disk unconfirmed too.
+The marker now stays until the old log signs in a round in which the right one could still sign.
+
 Suppose that the member held a certificate of round `r`. At least `q - 1` others signed it. Those and `q` repliers are drawn from `n - 1` members,
 so they share `2q - n`, which is over `f`. One of them is honest and has an intact log, which restarts it in round `r` or later.
 The member therefore reaches a round `R` of at least `r`. Its lost commit votes are in rounds up to `R`, and its other lost votes in rounds up to `R + 1`.

@@ -19,13 +19,15 @@ var parameters = protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250,
 
 // testMember runs the engine and signer of member 0. The test plays its peers.
 type testMember struct {
-	t       *testing.T
-	network *testnet.Network
-	trust   *protocol.TrustStore
-	logs    [2]signer.File
-	signer  *signer.Signer
-	engine  *consensus.Engine
-	now     consensus.Instant
+	t            *testing.T
+	network      *testnet.Network
+	trust        *protocol.TrustStore
+	logs         [2]signer.File
+	marker       signertest.Marker
+	minSetNumber uint32
+	signer       *signer.Signer
+	engine       *consensus.Engine
+	now          consensus.Instant
 	// These are the latest that the member has sent. probe is from a recovery request.
 	anchor *wire.Anchor
 	probe  wire.Probe
@@ -49,8 +51,10 @@ func getSignerOptions() signer.Options {
 }
 
 func (m *testMember) restartProcess() {
+	options := getSignerOptions()
+	options.Marker, options.MinSetNumber = &m.marker, m.minSetNumber
 	var err error
-	m.signer, err = signer.Open(m.network.Verifier.NetworkID, m.network.Keys[0], m.logs, getSignerOptions())
+	m.signer, err = signer.Open(m.network.Verifier.NetworkID, m.network.Keys[0], m.logs, options)
 	require.NoError(m.t, err)
 	m.engine = consensus.New(consensus.Config{
 		Genesis: m.network.Verifier, Trust: m.trust, Signer: m.signer, Random: rand.New(rand.NewPCG(uint64(m.now.Monotonic), 0)),

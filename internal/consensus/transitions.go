@@ -65,7 +65,7 @@ func (e *Engine) followChanges(source *local.Peer) {
 	}
 	for _, head := range changes.SetEntries {
 		// After a jump the head is in the new set, and so above every horizon of an earlier one.
-		if e.startSet(); !head.Verifier.IsHandover(head.Header) || head.Verifier.MemberSet.Number != e.progress.SetNumber || !e.recovery.IsAboveHorizon(head.GetPosition()) {
+		if e.startSet(); !head.Verifier.IsHandover(head.Header) || head.Verifier.MemberSet.Number != e.progress.SetNumber || !e.recovery.DoesHorizonOutlast(head) {
 			e.recovery.StartRecovery()
 		}
 	}

@@ -49,7 +49,7 @@ func (n *node) openSigner() error {
 	if err != nil {
 		return err
 	}
-	options := signer.Options{OwnerKey: n.identity.ownerKey, FindKeys: n.findSetKeys}
+	options := signer.Options{OwnerKey: n.identity.ownerKey, FindKeys: n.findSetKeys, MinSetNumber: n.handovers.TrackSetNumber(filepath.Dir(n.config.VoteLogFile))}
 	n.closers = append(n.closers, options.AttachMarkerFile(n.logger))
 	if n.signer, err = signer.Open(n.getVerifier().NetworkID, n.identity.keys.(localKeys).OnlineKeys, copies, options); err != nil {
 		return signer.DescribeLogError(err, n.config.GetVoteLogPaths())

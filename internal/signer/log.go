@@ -42,6 +42,8 @@ type Options struct {
 	FindKeys func(memberSetHash protocol.Hash) Keys
 	// Marker tells a restart from a rollback. If it is nil, the log opens unconfirmed.
 	Marker Marker
+	// MinSetNumber is a member set that is known to have taken office, although the trust store may lack it.
+	MinSetNumber uint32
 	// BlockCount is the size of a copy in 4 KiB blocks, or 0 for
 	// DefaultBlockCount, which is the size that CreateLog and OpenLogFile use.
 	BlockCount uint32

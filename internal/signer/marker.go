@@ -3,6 +3,7 @@ package signer
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"io"
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -11,9 +12,38 @@ import (
 // Marker holds the digest of a vote log's latest state in memory that outlasts the process, and that no disk
 // snapshot includes. A log that matches it has not been rolled back. After a reboot it matches no log.
 type Marker interface {
-	// ReadDigest returns the zero hash if the marker holds no digest.
-	ReadDigest() protocol.Hash
-	WriteDigest(digest protocol.Hash) error
+	io.ReaderAt
+	io.WriterAt
+}
+
+// markerContent describes the log that wrote a marker.
+type markerContent struct {
+	// digest is zero if that log was unconfirmed.
+	digest protocol.Hash
+	// position is the round below which that log refuses every new vote and proposal.
+	position Position
+}
+
+// Transcode implements [codec.Value].
+func (content *markerContent) Transcode(c *codec.Codec) {
+	content.digest.Transcode(c)
+	content.position.TranscodeFields(c)
+}
+
+// readMarker returns the zero content if marker is nil, empty or unreadable.
+func readMarker(marker Marker) (content markerContent) {
+	if marker != nil {
+		encoded := codec.Encode(&content)
+		if _, err := marker.ReadAt(encoded, 0); err != nil || codec.Decode(encoded, &content) != nil {
+			return markerContent{}
+		}
+	}
+	return content
+}
+
+func writeMarker(marker Marker, content markerContent) error {
+	_, err := marker.WriteAt(codec.Encode(&content), 0)
+	return err
 }
 
 // computeLogDigest identifies a log with floor whose newest record is last.
@@ -27,10 +57,10 @@ func computeLogDigest(floor Position, last *record) protocol.Hash {
 
 // InitializeMarker confirms the empty log of keys that have never signed. It keeps the digest of a log that is in use.
 func InitializeMarker(marker Marker) error {
-	if marker.ReadDigest() != (protocol.Hash{}) {
+	if readMarker(marker) != (markerContent{}) {
 		return nil
 	}
-	return marker.WriteDigest(computeLogDigest(Position{}, new(record)))
+	return writeMarker(marker, markerContent{digest: computeLogDigest(Position{}, new(record))})
 }
 
 // matchesDigest also accepts the state before the last record: a signature is returned only after the marker's write.
@@ -43,19 +73,26 @@ func (log *voteLog) matchesDigest(digest protocol.Hash) bool {
 	return digest == computeLogDigest(log.state.floor, last) || previous.sequence+1 == last.sequence && digest == computeLogDigest(log.state.floor, previous)
 }
 
-// unconfirmedDigest matches no log.
-var unconfirmedDigest = protocol.Hash{1}
+// loadMarker decides whether the log opens confirmed.
+func (s *Signer) loadMarker() error {
+	content := readMarker(s.marker)
+	if s.isConfirmed = s.IsRiskAccepted() || !s.history.isLost && s.log.matchesDigest(content.digest); !s.isConfirmed {
+		s.markerPosition = content.position
+	}
+	return s.updateMarker()
+}
 
-// updateMarker must follow each write of the log, before a signature is returned.
+// updateMarker must follow each write of the log, before a signature is returned. An older log leaves
+// the marker alone while it signs only below markerPosition, so the newer log is confirmed if it is put back.
 func (s *Signer) updateMarker() error {
-	if s.marker == nil {
+	last, content := s.log.getLastRecord(), markerContent{position: selectLater(s.history.floor, s.history.highestVote)}
+	if s.marker == nil || selectLater(content.position, last.Position).IsBefore(s.markerPosition) {
 		return nil
 	}
-	digest := unconfirmedDigest
-	if s.isConfirmed {
-		digest = computeLogDigest(s.log.state.floor, s.log.getLastRecord())
+	if s.markerPosition = (Position{}); s.isConfirmed {
+		content.digest = computeLogDigest(s.history.floor, last)
 	}
-	if err := s.marker.WriteDigest(digest); err != nil {
+	if err := writeMarker(s.marker, content); err != nil {
 		return s.stopSigning(err)
 	}
 	return nil

@@ -9,21 +9,18 @@ import (
 	"laketon.example/laketon/internal/protocol"
 )
 
-// MarkerFile is a [Marker] in a memory file system.
-type MarkerFile struct{ *os.File }
-
 // GetMarkerPath returns the path of the current user's marker for the member with ownerKey.
 func GetMarkerPath(ownerKey protocol.PublicKey) string {
 	return fmt.Sprintf("/dev/shm/laketon-%d-%x", os.Geteuid(), ownerKey[:])
 }
 
 // OpenMarkerFile opens or creates the marker at path. It refuses a file that is on a disk or that another user can write.
-func OpenMarkerFile(path string) (MarkerFile, error) {
+func OpenMarkerFile(path string) (*os.File, error) {
 	file, err := openMemoryFile(path)
 	if err != nil {
-		return MarkerFile{}, fmt.Errorf("open restart marker: %w", err)
+		return nil, fmt.Errorf("open restart marker: %w", err)
 	}
-	return MarkerFile{file}, nil
+	return file, nil
 }
 
 // CreateMarkerFile is [InitializeMarker] for the member with ownerKey.
@@ -44,18 +41,4 @@ func (options *Options) AttachMarkerFile(logger *slog.Logger) (closeMarker func(
 	}
 	options.Marker = marker
 	return marker.Close
-}
-
-// ReadDigest implements [Marker].
-func (marker MarkerFile) ReadDigest() (digest protocol.Hash) {
-	if _, err := marker.ReadAt(digest[:], 0); err != nil {
-		return protocol.Hash{}
-	}
-	return digest
-}
-
-// WriteDigest implements [Marker].
-func (marker MarkerFile) WriteDigest(digest protocol.Hash) error {
-	_, err := marker.WriteAt(digest[:], 0)
-	return err
 }

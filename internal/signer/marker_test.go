@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer/signertest"
 )
 
@@ -61,4 +62,16 @@ func TestUnconfirmedLogNeedsFloorOrAcceptedRisk(t *testing.T) {
 	require.NoError(t, AcceptRisk(f.getCopies(), testOptions))
 	f = openWithMarker(t, f.getContents(), marker).signRounds(6, 7)
 	require.True(t, openWithMarker(t, f.getContents(), marker).IsConfirmed(0))
+}
+
+func TestOlderLogInvalidatesMarkerOnlyOnceItCanConflict(t *testing.T) {
+	marker := new(signertest.Marker)
+	require.NoError(t, InitializeMarker(marker))
+	f := openWithMarker(t, newFixture(t).getContents(), marker)
+	snapshot := f.signRounds(1, 2).getContents()
+	latest := f.signRounds(3, 6).getContents()
+	restored := openWithMarker(t, snapshot, marker).signRounds(3, 5)
+	require.True(t, openWithMarker(t, latest, new(*marker)).IsConfirmed(0))
+	restored.requireSigned(buildRequest(protocol.TypeProposal, 6, 1))
+	require.False(t, openWithMarker(t, latest, marker).IsConfirmed(0))
 }

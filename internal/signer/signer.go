@@ -78,13 +78,16 @@ type Signer struct {
 	networkID protocol.Hash
 	findKeys  func(memberSetHash protocol.Hash) Keys
 	// initialKeys answer a probe while the node catches up through sets in which it has no keys.
-	initialKeys Keys
-	marker      Marker
+	initialKeys  Keys
+	marker       Marker
+	minSetNumber uint32
 
-	// writeMutex serializes Sign and RecordHorizon, and guards the next two fields.
+	// writeMutex serializes Sign and RecordHorizon, and guards the next three fields.
 	writeMutex  sync.Mutex
 	failure     error
 	precomputed precomputedShare
+	// markerPosition is that of the marker while it describes another log.
+	markerPosition Position
 
 	// mutex guards the fields below and is never held during I/O. Changing log, history or
 	// isConfirmed takes both mutexes, so either suffices for reading them.
@@ -107,20 +110,20 @@ func Open(networkID protocol.Hash, keys Keys, copies [2]File, options Options) (
 		options.FindKeys = func(protocol.Hash) Keys { return keys }
 	}
 	s := &Signer{
-		networkID:   networkID,
-		findKeys:    options.FindKeys,
-		initialKeys: keys,
-		marker:      options.Marker,
-		log:         log,
-		history:     history{isLost: log.state.isLost, floor: log.state.floor, recycled: log.getLastRecord().recycled},
+		networkID:    networkID,
+		findKeys:     options.FindKeys,
+		initialKeys:  keys,
+		marker:       options.Marker,
+		minSetNumber: options.MinSetNumber,
+		log:          log,
+		history:      history{isLost: log.state.isLost, floor: log.state.floor, recycled: log.getLastRecord().recycled},
 	}
 	for _, logged := range log.records {
 		s.history.addEntry(logged.entry)
 		s.loggedRequests = append(s.loggedRequests, Request{Position: logged.Position, Statement: logged.Statement, Attachment: []byte(logged.attachment)})
 		logged.attachment = ""
 	}
-	s.isConfirmed = s.IsRiskAccepted() || !log.state.isLost && s.marker != nil && log.matchesDigest(s.marker.ReadDigest())
-	if err := s.updateMarker(); err != nil {
+	if err := s.loadMarker(); err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -273,6 +276,9 @@ func (s *Signer) GetFloor() Position {
 	defer s.mutex.Unlock()
 	return s.history.floor
 }
+
+// GetMinSetNumber returns [Options.MinSetNumber]. No horizon may be taken in an earlier member set.
+func (s *Signer) GetMinSetNumber() uint32 { return s.minSetNumber }
 
 // IsRiskAccepted is true from AcceptRisk until the next prepare or commit vote is logged.
 func (s *Signer) IsRiskAccepted() bool {

@@ -90,6 +90,9 @@ func (summary *Summary) IsRiskAccepted() bool { return summary.isRiskAccepted }
 // IsConfirmed is true, because a remote signer applies the rules for an unconfirmed log itself.
 func (*Summary) IsConfirmed(uint32) bool { return true }
 
+// GetMinSetNumber returns 0, because a remote signer applies that limit itself.
+func (*Summary) GetMinSetNumber() uint32 { return 0 }
+
 // Contains is as [Signer.Contains].
 func (summary *Summary) Contains(position Position, statement protocol.Statement) bool {
 	return summary.history.accountsForStatement(position, statement)

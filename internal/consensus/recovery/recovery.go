@@ -43,6 +43,7 @@ const (
 type VoteLog interface {
 	IsLost() bool
 	GetFloor() signer.Position
+	GetMinSetNumber() uint32
 	IsRiskAccepted() bool
 	IsConfirmed(setNumber uint32) bool
 	Contains(position signer.Position, statement protocol.Statement) bool
@@ -240,6 +241,19 @@ func FindConfirmingFloor(state *safety.State, horizon signer.Position) (floor si
 	return horizon, true
 }
 
+// MayPrecedeStart reports whether header can have been certified before the monotonic time startedAt. If it is a handover, a horizon
+// of its set can come from holders of retired keys. The margin covers the errors of the certified time and of the local clock.
+func MayPrecedeStart(header *protocol.Header, parameters protocol.Parameters, now local.Instant, startedAt time.Duration) bool {
+	return safety.IsAtMostAfter(header.TimeUnixMillis, now.GetUnixMillis()-(now.Monotonic-startedAt).Milliseconds(), 2*int64(parameters.MaxTimeErrorMillis))
+}
+
+// DoesHorizonOutlast reports whether the horizon also holds in the member set to which handover leads.
+func (r *Recovery) DoesHorizonOutlast(handover *safety.Batch) bool {
+	retired := handover.Verifier.MemberSet
+	return r.IsAboveHorizon(handover.GetPosition()) &&
+		(r.log.IsConfirmed(retired.Number+1) || !MayPrecedeStart(handover.Header, retired.Parameters, r.member.Now, r.startedAt))
+}
+
 // confirmLog lets a restart on the same boot do without witnesses.
 func (r *Recovery) confirmLog() {
 	if m := r.member; !r.hasLease && m.HaltReason == "" && !r.log.IsConfirmed(m.Verifier.MemberSet.Number) {
@@ -259,7 +273,8 @@ func (r *Recovery) doesFloorCoverHandover() bool {
 // countReplies counts the replies whose claimed round this member has verified by reaching it, and those among
 // them from members past their own horizons. Replies of a retired member set do not count, because its keys may have leaked.
 func (r *Recovery) countReplies() (replyCount, pastCount int) {
-	if r.member.End != nil || len(r.replies)+1 < r.member.Verifier.QuorumSize {
+	isRetired := r.member.End != nil || r.member.Verifier.MemberSet.Number < r.log.GetMinSetNumber()
+	if isRetired || len(r.replies)+1 < r.member.Verifier.QuorumSize {
 		return 0, 0
 	}
 	for _, held := range r.replies {

@@ -106,6 +106,9 @@ type Log struct {
 	// The first recordCount handovers are durable, and take size bytes.
 	recordCount int
 	size        int64
+	// setNumberPath is empty until TrackSetNumber. setNumber is what that file holds.
+	setNumberPath string
+	setNumber     uint32
 }
 
 // Open verifies the handovers in dataDirectory and adds them to trust, which must have none yet.
@@ -171,6 +174,7 @@ func (log *Log) saveValidationRecord() {
 func (log *Log) Sync() error {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
+	defer log.saveSetNumber()
 	added := log.trust.ListHandovers()[log.recordCount:]
 	if len(added) == 0 {
 		return nil

@@ -67,6 +67,8 @@ func (g *Guard) buildRequest(asked signer.Request) (request signer.Request, err 
 	switch {
 	case g.log.IsLost():
 		return request, signer.ErrLogLost
+	case s.Verifier.MemberSet.Number < g.log.GetMinSetNumber():
+		return request, fmt.Errorf("%w: setNumber=%d, expected at least %d", signer.ErrStale, s.Verifier.MemberSet.Number, g.log.GetMinSetNumber())
 	case g.restart.horizon == nil:
 		return request, ErrNoHorizon
 	case statement.Type == protocol.TypeSeal:

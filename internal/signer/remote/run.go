@@ -165,6 +165,7 @@ func (p *process) listKeys() []keyDescription {
 }
 
 func (p *process) openLog(options signer.Options) (*signer.Signer, error) {
+	options.MinSetNumber = p.handovers.TrackSetNumber(filepath.Dir(p.config.VoteLogFile))
 	log, err := signer.Open(p.trust.GetLatestVerifier().NetworkID, nil, p.copies, options)
 	if err != nil {
 		return nil, signer.DescribeLogError(err, p.config.GetVoteLogPaths())

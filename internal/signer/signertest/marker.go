@@ -1,15 +1,17 @@
 package signertest
 
-import "laketon.example/laketon/internal/protocol"
+import "strings"
 
-// Marker implements signer.Marker. The zero value is the marker after a reboot.
-type Marker struct{ digest protocol.Hash }
+// Marker implements signer.Marker, and may be copied. The zero value is the marker after a reboot.
+type Marker struct{ content string }
 
-// ReadDigest implements signer.Marker.
-func (marker *Marker) ReadDigest() protocol.Hash { return marker.digest }
+// ReadAt implements [io.ReaderAt].
+func (marker *Marker) ReadAt(data []byte, offset int64) (int, error) {
+	return strings.NewReader(marker.content).ReadAt(data, offset)
+}
 
-// WriteDigest implements signer.Marker.
-func (marker *Marker) WriteDigest(digest protocol.Hash) error {
-	marker.digest = digest
-	return nil
+// WriteAt replaces the content from offset on.
+func (marker *Marker) WriteAt(data []byte, offset int64) (int, error) {
+	marker.content = marker.content[:offset] + string(data)
+	return len(data), nil
 }

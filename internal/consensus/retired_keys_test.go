@@ -1,0 +1,58 @@
+package consensus_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
+)
+
+// followRetiredKeys has members 1 to 3 of the genesis set, long after its handover, claim round 1 and then skip two rounds.
+func (m *testMember) followRetiredKeys() {
+	m.runFor(time.Minute)
+	m.restartProcess()
+	m.deliverReplies(true, 1, 2, 3)
+	for round := uint64(1); round <= 2; round++ {
+		skip := m.network.SignStatement(protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: m.network.Verifier.MemberSetHash, Round: round}, 1, 2, 3)
+		m.deliverChain(&wire.Chain{Certificates: []wire.Certificate{{SignedStatement: *skip}}})
+	}
+	m.runFor(4 * time.Second)
+	require.EqualValues(m.t, 3, m.engine.GetStatus().Round)
+}
+
+func TestStoredSetNumberExcludesRetiredSet(t *testing.T) {
+	m, _ := startBeforeHandover(t)
+	m.minSetNumber = 1
+	m.followRetiredKeys()
+	require.Empty(t, m.signed)
+	require.True(t, m.signer.IsLost())
+}
+
+// Expected failure: this test passes while the conflict occurs. A member that has kept nothing from after
+// the handover has the same inputs as in an honest network that starts late (journal/bug-retired-keys-horizon.md).
+func TestKnownIssueEmptyMachineVotesInRetiredSet(t *testing.T) {
+	m, certificates := startBeforeHandover(t)
+	m.followRetiredKeys()
+	lost := certificates[2].BuildCommit()
+	require.True(t, lost.Signers.Contains(0))
+	require.True(t, slices.ContainsFunc(m.signed, func(signed protocol.Statement) bool { return signed.ConflictsWith(&lost.Statement) }))
+}
+
+func TestHorizonFromRetiredKeysDoesNotReachNextSet(t *testing.T) {
+	m, certificates := startBeforeHandover(t)
+	m.followRetiredKeys()
+	m.signed = nil
+	m.learnHandover()
+	for range 2 {
+		m.deliverChain(buildChain(certificates, 1, 4))
+		require.EqualValues(t, 1, m.engine.GetStatus().SetNumber)
+		m.deliverReplies(false, 1, 3)
+		m.runFor(4 * time.Second)
+		require.Empty(t, m.signed, "a skip vote can contradict a lost commit vote")
+		m.restartProcess()
+	}
+}
