@@ -52,7 +52,7 @@ Skipping the validation of records, because a quorum signed them, would save abo
 Caching the latest set as trusted is the quickest design, but it changes verdicts: `verify` would accept a document whose handovers it was never given, and one
 forged chain would refuse every honest node afterwards. So the cache only says which handovers have passed the cryptographic checks. Trust still comes from the command's input:
 
-- From a node, the client asks for the last cached handover. If the node has the same header, the cached ones are what it would have sent. Otherwise the client steps back by powers of four.
+- From a node, the client fetches every handover. Comparing only the last cached one [was wrong](bug-poisoned-handover-cache.md).
 - For files, a keyed hash ties their digest to the headers that they gave. Parsing the 28 MB of JSON again took 2 s of CPU, even without the cryptography.
 
 The cache also covers the genesis. Skipping its validation saves about 0.25 s of CPU, more than loading 12,000 handovers costs.

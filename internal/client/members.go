@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
 )
 
@@ -44,43 +43,20 @@ func (client *Client) fetchHandovers(ctx context.Context, nodeURL string, pageTi
 		}
 		return page, nil
 	}
-	previous := client.trust.GetLatestVerifier()
-	page, err := client.fetchFirstPage(fetchPage)
-	for ; err == nil; page, err = fetchPage(client.trust.GetLatestVerifier().MemberSet.Number) {
+	// Remembered handovers are fetched too: a later one does not show which header named an earlier member set.
+	for {
+		previous := client.trust.GetLatestVerifier()
+		page, err := fetchPage(previous.MemberSet.Number)
+		if err != nil {
+			return err
+		}
 		if err := page.AddToTrustStore(client.trust); err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalidAnswer, err)
 		}
-		latest := client.trust.GetLatestVerifier()
-		if !page.HasMore || latest == previous {
+		if !page.HasMore || client.trust.GetLatestVerifier() == previous {
 			return nil
 		}
-		previous = latest
 	}
-	return err
-}
-
-// fetchFirstPage returns a node's first page with a handover that is not trusted. It skips, and trusts, the handovers that were
-// verified before and precede one that the node has too. The client so ends with the node's chain, whatever it remembers.
-func (client *Client) fetchFirstPage(fetchPage func(afterNumber uint32) (*document.Handovers, error)) (*document.Handovers, error) {
-	var verified []*protocol.Handover
-	if listVerified := client.trust.Hooks.ListVerified; listVerified != nil {
-		verified = listVerified()
-	}
-	trustedCount := client.trust.GetLatestVerifier().MemberSet.Number
-	for distance := 1; len(verified)-distance > int(trustedCount); distance *= 4 {
-		skippedCount := len(verified) - distance
-		page, err := fetchPage(uint32(skippedCount))
-		if err != nil {
-			return nil, err
-		}
-		if first := new(protocol.Handover); len(page.Handovers) > 0 && codec.Decode(page.Handovers[0].Encoded, first) == nil && first.HasSameHeader(verified[skippedCount]) {
-			if _, err := client.trust.AddHandovers(verified[trustedCount:skippedCount]); err != nil {
-				break
-			}
-			return page, nil
-		}
-	}
-	return fetchPage(client.trust.GetLatestVerifier().MemberSet.Number)
 }
 
 // verifyAnswer verifies data, and does so again after fetching the handovers of

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -21,33 +22,34 @@ func buildRotatedNetwork(rotating ...protocol.MemberID) *testnet.Network {
 	return network
 }
 
-func TestFetchOnlyHandoversAfterRememberedOnesThatNodeConfirms(t *testing.T) {
+func TestRememberedHandoversNeverReplaceThoseOfNode(t *testing.T) {
 	network := buildRotatedNetwork(0, 0, 0, 0, 0, 0)
 	certificate := renderCertificate(t, network, network.BuildChain(1, nil)[0])
-	for name, test := range map[string]struct {
-		remembered []protocol.MemberID
-		expected   []int
-	}{
-		"none":         {nil, []int{0}},
-		"current":      {[]protocol.MemberID{0, 0, 0, 0, 0, 0}, []int{5}},
-		"behind":       {[]protocol.MemberID{0, 0, 0}, []int{2}},
-		"ahead":        {[]protocol.MemberID{0, 0, 0, 0, 0, 0, 0, 0}, []int{7, 4}},
-		"recent fork":  {[]protocol.MemberID{0, 0, 0, 0, 1, 0}, []int{5, 2}},
-		"another fork": {[]protocol.MemberID{1, 0, 0, 0, 0, 0}, []int{5, 2, 0}},
+	// A member set's hash does not cover the header that named it, so the later handovers follow this one too.
+	_, twin := buildRotatedNetwork().HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, func(header *protocol.Header) { header.StampsRoot[0]++ })
+	for name, remembered := range map[string][]*protocol.Handover{
+		"none":                 nil,
+		"current":              network.Trust.ListHandovers(),
+		"behind":               buildRotatedNetwork(0, 0, 0).Trust.ListHandovers(),
+		"ahead":                buildRotatedNetwork(0, 0, 0, 0, 0, 0, 0, 0).Trust.ListHandovers(),
+		"recent fork":          buildRotatedNetwork(0, 0, 0, 0, 1, 0).Trust.ListHandovers(),
+		"another fork":         buildRotatedNetwork(1, 0, 0, 0, 0, 0).Trust.ListHandovers(),
+		"another first header": append(twin.Trust.ListHandovers(), network.Trust.ListHandovers()[1:]...),
 	} {
-		var actual []int
 		nodeClient := newMemoryClient(t, network, func(request *http.Request) (int, []byte) {
 			if request.URL.Path != "/v1/handovers" {
 				return http.StatusOK, document.Encode(certificate)
 			}
 			after, _ := strconv.Atoi(request.URL.Query().Get("after"))
-			actual = append(actual, after)
 			return http.StatusOK, document.Encode(document.NewHandovers(network.Trust, uint32(after)))
 		}, "node.invalid")
-		nodeClient.GetTrustStore().Hooks.ListVerified = buildRotatedNetwork(test.remembered...).Trust.ListHandovers
+		hasVerified := false
+		nodeClient.GetTrustStore().Hooks = protocol.TrustHooks{
+			ListVerified: func() []*protocol.Handover { return remembered }, ReportProgress: func(*protocol.Handover) { hasVerified = true },
+		}
 		_, err := nodeClient.GetLatestBatch(t.Context())
 		require.NoError(t, err, name)
-		require.Equal(t, test.expected, actual, name)
-		require.Equal(t, network.Verifier.MemberSetHash, nodeClient.GetTrustStore().GetLatestVerifier().MemberSetHash, name)
+		require.True(t, slices.EqualFunc(network.Trust.ListHandovers(), nodeClient.GetTrustStore().ListHandovers(), (*protocol.Handover).HasSameHeader), name)
+		require.Equal(t, name != "current" && name != "ahead", hasVerified, name)
 	}
 }
