@@ -193,46 +193,6 @@ type Extent struct {
 	MissingProofs []MissingProof `json:"missing_proofs,omitempty"`
 }
 
-// ReadExtent reads input to its end and checks that it is a complete bundle with
-// intact records. It needs no genesis and verifies no hash or signature.
-func ReadExtent(input io.Reader) (*Extent, error) {
-	reader, err := newRecordReader(input)
-	if err != nil {
-		return nil, err
-	}
-	var extent Extent
-	var last protocol.LeaderCertificate
-	var lastPayload []byte
-	var runLength uint64
-	inventory := proofInventory{accusedBySet: map[protocol.Hash][]protocol.Bitmap{}}
-	for {
-		current, err := reader.readRecord()
-		switch {
-		case err != nil:
-		case current.index == 0:
-			err = markInvalid(codec.Decode(current.payload, &extent.Manifest))
-		case current.kind == recordHandover:
-			err = markInvalid(inventory.addHandover(current.payload))
-		case current.kind == recordEvidence:
-			err = markInvalid(inventory.addEvidence(current.payload))
-		case current.kind == recordHistoryProof:
-			runLength = 0
-		case current.kind == recordCertificate:
-			lastPayload, runLength = current.payload, runLength+1
-		case current.kind == recordEnd:
-			if err = markInvalid(codec.Decode(lastPayload, &last)); err == nil {
-				extent.LastCheckpointBatch, extent.ByteCount = last.Header.Batch, reader.next.offset
-				extent.FirstCheckpointBatch = max(extent.LastBatch, last.Header.Batch+1-runLength)
-				extent.MissingProofs = inventory.listMissingProofs(&last.Header)
-				return &extent, nil
-			}
-		}
-		if err != nil {
-			return nil, fmt.Errorf("record %d at byte %d: %w", current.index, current.offset, err)
-		}
-	}
-}
-
 // CheckRequest returns nil if the bundle has the batches that request asks for.
 func (extent *Extent) CheckRequest(request document.ExportRequest) error {
 	expected := Manifest{extent.NetworkID, cmp.Or(request.FromBatch, extent.FirstBatch), cmp.Or(request.ToBatch, extent.LastBatch), request.InstantUnixMillis}

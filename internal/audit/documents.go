@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -14,28 +12,35 @@ import (
 	"laketon.example/laketon/internal/protocol/document"
 )
 
-// ErrNotLinked reports a document that the checkpoint does not authenticate.
-var ErrNotLinked = errors.New("not linked to the checkpoint")
-
-// DocumentSet checks that documents, each of which is valid by itself, belong to one history.
+// DocumentSet verifies documents, each by itself and then as parts of one history.
 type DocumentSet struct {
-	// Trust has verified Proofs and Bundle.
-	Trust  *protocol.TrustStore
-	Proofs []document.Proof
-	// Checkpoint, if not nil, is the hash of a header that must authenticate each of Proofs.
+	// Trust has verified Bundle. No document changes it.
+	Trust *protocol.TrustStore
+	// Checkpoint, if not nil, is the hash of a header that must authenticate each document.
 	Checkpoint *protocol.Hash
 	// Bundle, if not nil, is the report on the bundle in BundleInput, verified against Checkpoint.
 	Bundle      *Report
 	BundleInput io.Reader
 }
 
-// ListRefusals returns, for each of set.Proofs, nil or the reason to refuse it.
+// Verdict is the outcome for one document. Both fields are nil for handovers that only supply the member set
+// of a linked document in their file: the checkpoint neither authenticates nor contradicts them.
+type Verdict struct {
+	Result  *document.Result
+	Refusal error
+}
+
+// VerifyFiles returns the verdict on each document of each file, and the handovers whose signatures it has verified.
 // Of two conflicting documents it refuses both, unless the checkpoint authenticates one.
-func (set *DocumentSet) ListRefusals(ctx context.Context) ([]error, error) {
-	headers := headerIndex{}
-	for _, proof := range set.Proofs {
-		for _, certificate := range document.ListCertificates(proof) {
-			headers.addHeader(&certificate.Header)
+func (set *DocumentSet) VerifyFiles(ctx context.Context, files [][][]byte) ([][]Verdict, *document.Branches, error) {
+	branches := document.NewBranches(set.Trust, set.Trust.GetLatestVerifier().MemberSet.Number)
+	results, failures := branches.VerifyDocuments(slices.Concat(files...))
+	verdicts, headers := make([]Verdict, len(results)), headerIndex{}
+	for index, result := range results {
+		if verdicts[index] = (Verdict{result, failures[index]}); result != nil {
+			for _, certificate := range document.ListCertificates(result.Proof) {
+				headers.addHeader(&certificate.Header)
+			}
 		}
 	}
 	for _, handover := range set.Trust.ListHandovers() {
@@ -43,22 +48,26 @@ func (set *DocumentSet) ListRefusals(ctx context.Context) ([]error, error) {
 	}
 	bundleHeaders, err := set.readNeighbors(ctx, headers)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	maps.Copy(headers, bundleHeaders)
-	var checkProof func(document.Proof) error
+	var links *linkChecker
 	if set.Checkpoint == nil {
-		conflicting := headers.listConflicting()
-		checkProof = func(proof document.Proof) error { return set.checkConsistency(proof, conflicting) }
+		checker := &consistencyChecker{branches: branches, conflicting: headers.listConflicting()}
+		if set.Bundle != nil {
+			checker.bundleEnd = bundleHeaders[set.Bundle.LatestHeaderHash]
+		}
+		checker.refuseInconsistent(verdicts)
 	} else {
-		linked := set.selectLinked(headers, bundleHeaders)
-		checkProof = func(proof document.Proof) error { return set.checkLink(proof, linked) }
+		links = newLinkChecker(branches, set.selectLinked(headers, bundleHeaders), *set.Checkpoint)
 	}
-	refusals := make([]error, len(set.Proofs))
-	for index, proof := range set.Proofs {
-		refusals[index] = checkProof(proof)
+	fileVerdicts := make([][]Verdict, len(files))
+	for index, documents := range files {
+		if fileVerdicts[index], verdicts = verdicts[:len(documents)], verdicts[len(documents):]; links != nil {
+			links.refuseUnlinked(fileVerdicts[index], documents)
+		}
 	}
-	return refusals, nil
+	return fileVerdicts, branches, nil
 }
 
 // headerIndex holds headers by their hashes.
@@ -132,58 +141,4 @@ func (set *DocumentSet) selectLinked(headers, bundleHeaders headerIndex) headerI
 		}
 	}
 	return linked
-}
-
-func (set *DocumentSet) checkConsistency(proof document.Proof, conflicting []*protocol.Header) error {
-	for _, certificate := range document.ListCertificates(proof) {
-		// A handover in a later document may have retired the certificate's keys.
-		if _, err := set.Trust.CheckHeader(&certificate.Header); err != nil {
-			return err
-		}
-		for _, header := range conflicting {
-			if err := protocol.CheckSameHistory(&certificate.Header, header); err != nil {
-				return fmt.Errorf("%w; only a checkpoint can tell which is authentic", err)
-			}
-		}
-	}
-	return nil
-}
-
-func (set *DocumentSet) checkLink(proof document.Proof, linked headerIndex) error {
-	for _, certificate := range document.ListCertificates(proof) {
-		if header := &certificate.Header; linked[header.ComputeHash()] == nil {
-			return fmt.Errorf("header %s of batch %d is %w: it belongs to another history, or no bundle leads from that batch to the checkpoint",
-				header.ComputeHash(), header.Batch, ErrNotLinked)
-		}
-	}
-	switch proof := proof.(type) {
-	case *document.Evidence:
-		return set.checkConvicted(proof, linked)
-	case *document.EvidenceList:
-		for _, evidence := range proof.Proofs {
-			if err := set.checkConvicted(evidence, linked); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// checkConvicted returns nil if linked convicts each member that evidence accuses, with no
-// reinstatement in between. Evidence is in no history, and leaked keys can sign it at any time.
-func (set *DocumentSet) checkConvicted(evidence *document.Evidence, linked headerIndex) error {
-	tracker := newConvictionTracker(set.Trust)
-	for _, header := range linked.listSorted() {
-		verifier, err := set.Trust.FindVerifier(header.MemberSetHash)
-		if err != nil {
-			return err
-		}
-		tracker.addHeader(verifier.MemberSet, header)
-	}
-	for _, id := range evidence.Accused {
-		if tracker.convictionByKey[tracker.buildKey(id, evidence.MemberSetNumber)] == nil {
-			return fmt.Errorf("the evidence is %w: no header that the checkpoint authenticates convicts member %d", ErrNotLinked, id)
-		}
-	}
-	return nil
 }

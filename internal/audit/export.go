@@ -59,7 +59,7 @@ func PrepareExport(ctx context.Context, source Source, request document.ExportRe
 	manifest := Manifest{
 		NetworkID:         history.GetNetworkID(),
 		FirstBatch:        cmp.Or(request.FromBatch, history.GetOldestBatch()),
-		LastBatch:         cmp.Or(request.ToBatch, latest),
+		LastBatch:         cmp.Or(request.ToBatch, request.CheckpointBatch, latest),
 		InstantUnixMillis: request.InstantUnixMillis,
 	}
 	if instant := request.InstantUnixMillis; instant != nil {
@@ -84,7 +84,28 @@ func PrepareExport(ctx context.Context, source Source, request document.ExportRe
 	if err := export.linkCheckpoint(ctx, checkpointBatch, request.CheckpointBatch != 0); err != nil {
 		return nil, err
 	}
-	return export, history.CheckRange(export.reported.first, export.reported.last)
+	return export, cmp.Or(history.CheckRange(export.reported.first, export.reported.last), export.checkFirstMemberSet())
+}
+
+// checkFirstMemberSet detects a source that has lost all its handovers, which [ReadExtent] cannot tell from one of the genesis set.
+func (export *Export) checkFirstMemberSet() error {
+	if len(export.source.Handovers) > 0 {
+		return nil
+	}
+	history, isSetHash := export.source.History, map[protocol.Hash]bool{}
+	for _, batch := range []uint64{history.GetOldestBatch(), export.reported.first} {
+		// An unreadable batch shows no change of the member set.
+		_ = history.ReadRange(batch, batch, func(encoded []byte) error {
+			if certificate := new(protocol.LeaderCertificate); codec.Decode(encoded, certificate) == nil {
+				isSetHash[certificate.Header.MemberSetHash] = true
+			}
+			return nil
+		})
+	}
+	if len(isSetHash) > 1 {
+		return fmt.Errorf("%w: the source lacks the handovers before batch %d; export from another node", archive.ErrIncomplete, export.reported.first)
+	}
+	return nil
 }
 
 // linkCheckpoint extends the bundle to checkpointBatch. Unless isRequired is

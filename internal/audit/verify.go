@@ -38,6 +38,8 @@ type auditor struct {
 	path *protocol.Path
 	// lastHandoverBatch is the batch of the bundle's last handover, or 0.
 	lastHandoverBatch uint64
+	// isCoveredSet holds the hashes of the member sets before the first one of trust.
+	isCoveredSet map[protocol.Hash]bool
 }
 
 // VerifyBundle checks the bundle in input against trust, and adds the bundle's
@@ -62,7 +64,7 @@ func runAudit(ctx context.Context, input io.Reader, options Options, builder *re
 	if err != nil {
 		return nil, err
 	}
-	a := &auditor{trust: builder.report.trust, options: options, signatures: newSignatureChecker(), reportBuilder: builder}
+	a := &auditor{trust: builder.report.trust, options: options, signatures: newSignatureChecker(), reportBuilder: builder, isCoveredSet: map[protocol.Hash]bool{}}
 	for c := range iterateChunks(ctx, reader) {
 		if err = cmp.Or(a.checkChunk(c), a.visitErr, a.signatures.getFailure()); err != nil {
 			break
@@ -176,15 +178,15 @@ func (a *auditor) checkRecord(current record) error {
 }
 
 func (a *auditor) checkManifest(payload []byte) error {
-	manifest, genesis := &a.report.Manifest, a.trust.GetVerifier(0)
+	manifest, root := &a.report.Manifest, a.trust.GetVerifier(a.trust.GetFirstSetNumber())
 	if err := codec.Decode(payload, manifest); err != nil {
 		return err
 	}
-	if manifest.NetworkID != genesis.NetworkID {
-		return fmt.Errorf("networkID=%s, expected %s: the bundle belongs to another network's genesis", manifest.NetworkID, genesis.NetworkID)
+	if manifest.NetworkID != root.NetworkID {
+		return fmt.Errorf("networkID=%s, expected %s: the bundle belongs to another network's genesis", manifest.NetworkID, root.NetworkID)
 	}
-	if manifest.FirstBatch == 1 {
-		a.previous = genesis.BuildGenesisHeader()
+	if manifest.FirstBatch == 1 && root.MemberSet.Number == 0 {
+		a.previous = root.BuildGenesisHeader()
 		a.previousHash = a.previous.ComputeHash()
 	}
 	return nil
@@ -197,27 +199,46 @@ func (a *auditor) addHandoverRun(records []record) {
 		if current.kind > recordHandover || a.lastType > recordHandover {
 			break
 		}
-		if handover := new(protocol.Handover); current.kind == recordHandover && codec.Decode(current.payload, handover) == nil {
+		if handover := new(protocol.Handover); current.kind == recordHandover && codec.Decode(current.payload, handover) == nil && !a.trust.IsCoveredByCheckpoint(handover.Update.Number) {
 			handovers = append(handovers, handover)
 		}
 	}
 	_, _ = a.trust.AddHandovers(handovers)
 }
 
-// checkHandover relies on the manifest being record 0, so that record N names member set N.
-func (a *auditor) checkHandover(payload []byte, recordIndex uint64) error {
-	handover := new(protocol.Handover)
-	if err := codec.Decode(payload, handover); err != nil {
-		return err
-	}
+// checkHandoverNumber relies on the manifest being record 0, so that record N names member set N.
+func checkHandoverNumber(handover *protocol.Handover, recordIndex uint64) error {
 	if uint64(handover.Update.Number) != recordIndex {
 		return fmt.Errorf("a handover is dropped or reordered: memberSetNumber=%d, expected %d", handover.Update.Number, recordIndex)
+	}
+	return nil
+}
+
+func (a *auditor) checkHandover(payload []byte, recordIndex uint64) error {
+	handover := new(protocol.Handover)
+	if err := cmp.Or(codec.Decode(payload, handover), checkHandoverNumber(handover, recordIndex)); err != nil {
+		return err
+	}
+	header, number := &handover.Certificate.Header, handover.Update.Number
+	if a.lastHandoverBatch = header.Batch; a.trust.IsCoveredByCheckpoint(number) {
+		if start := a.trust.GetHandover(number); start != nil && !start.HasSameHeader(handover) {
+			return fmt.Errorf("%w: the checkpoint file has another handover to member set %d", protocol.ErrConflictingHandover, number)
+		}
+		a.isCoveredSet[header.MemberSetHash] = true
+		return nil
 	}
 	if _, err := a.trust.AddHandovers([]*protocol.Handover{handover}); err != nil {
 		return err
 	}
 	a.addHandover(handover)
-	a.lastHandoverBatch = handover.Certificate.Header.Batch
+	return nil
+}
+
+// checkMissingHandover takes a header that retires its member set, and has no handover record. Only a reported one would hide a member change.
+func (a *auditor) checkMissingHandover(header *protocol.Header) error {
+	if a.report.containsBatch(header.Batch) {
+		return fmt.Errorf("batch %d retires its member set, but the bundle lacks its handover: export from another node, or only up to batch %d", header.Batch, header.Batch-1)
+	}
 	return nil
 }
 
@@ -235,6 +256,11 @@ func (a *auditor) checkCertificate(certificate *protocol.LeaderCertificate, head
 	if end := a.trust.GetTerm(verifier).End; end != nil && verifier.IsHandover(header) && end.Certificate.Header.Batch != header.Batch {
 		return nil, fmt.Errorf("%w: batch %d retires member set %d, but its handover is at batch %d",
 			protocol.ErrConflictingHandover, header.Batch, verifier.MemberSet.Number, end.Certificate.Header.Batch)
+	}
+	if verifier.IsHandover(header) && header.Batch > a.lastHandoverBatch {
+		if err := a.checkMissingHandover(header); err != nil {
+			return nil, err
+		}
 	}
 	// The report indexes the member set by these, possibly before the signature is checked.
 	leader := verifier.MemberSet.FindMember(header.Leader)
@@ -281,6 +307,9 @@ func (a *auditor) checkEvidence(payload []byte) error {
 		return err
 	}
 	verifier, err := a.trust.FindVerifier(evidence.First.MemberSetHash)
+	if err != nil && a.isCoveredSet[evidence.First.MemberSetHash] {
+		return nil
+	}
 	if err == nil {
 		_, err = verifier.VerifyEvidence(evidence)
 	}

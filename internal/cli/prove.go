@@ -25,9 +25,9 @@ commit different headers in one round. With --json the output is a document that
 		if err != nil {
 			return err
 		}
-		var contents [2][]byte
+		var contents [2][][]byte
 		for index, path := range paths {
-			if contents[index], err = config.ReadDocumentFile(path); err != nil {
+			if contents[index], err = config.ListDocuments(path); err != nil {
 				return err
 			}
 		}

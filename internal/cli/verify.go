@@ -84,10 +84,11 @@ Every document is checked. The exit status is 2 if one is unreadable, and otherw
 				return fmt.Errorf("--bundle: %w", err)
 			}
 		}
-		results, err := verifyFiles(command.Context(), set, paths)
+		results, verified, err := verifyFiles(command.Context(), set, paths)
 		if err != nil {
 			return err
 		}
+		flags.trust = verified // The cache saves only signature checks, so it may hold refused handovers.
 		for _, fileResults := range results {
 			original.checkResults(fileResults)
 		}
@@ -107,30 +108,8 @@ func attachBundle(ctx context.Context, set *audit.DocumentSet, file *os.File) (e
 	return nil
 }
 
-// verifyFiles returns the verdicts on the documents in each of paths, each by itself and then as part of set.
-func verifyFiles(ctx context.Context, set *audit.DocumentSet, paths []string) ([][]*verifyResult, error) {
-	results := verifyDocuments(set.Trust, paths)
-	var accepted []*verifyResult
-	for _, fileResults := range results {
-		for _, result := range fileResults {
-			if result.IsValid {
-				accepted, set.Proofs = append(accepted, result), append(set.Proofs, result.Document)
-			}
-		}
-	}
-	refusals, err := set.ListRefusals(ctx)
-	for index, refusal := range refusals {
-		if refusal != nil {
-			accepted[index].setRefusal(refusal)
-		} else if set.Checkpoint != nil {
-			accepted[index].Summary += "; linked to the checkpoint"
-		}
-	}
-	return results, err
-}
-
-// verifyDocuments returns the verdict on each document in each of paths, by itself.
-func verifyDocuments(trust *protocol.TrustStore, paths []string) [][]*verifyResult {
+// verifyFiles returns the verdicts of set on the documents in each of paths, and a store with the handovers that are worth caching.
+func verifyFiles(ctx context.Context, set *audit.DocumentSet, paths []string) ([][]*verifyResult, *protocol.TrustStore, error) {
 	results, documents := make([][]*verifyResult, len(paths)), make([][][]byte, len(paths))
 	for fileIndex, path := range paths {
 		var err error
@@ -138,22 +117,38 @@ func verifyDocuments(trust *protocol.TrustStore, paths []string) [][]*verifyResu
 			results[fileIndex] = []*verifyResult{{File: path, Error: err.Error(), isUnreadable: true}}
 		}
 	}
-	verified, failures := document.VerifySequence(trust, slices.Concat(documents...))
+	verdicts, branches, err := set.VerifyFiles(ctx, documents)
+	if err != nil {
+		return nil, nil, err
+	}
 	for fileIndex, path := range paths {
-		var fileResults []*verifyResult
-		for index := range documents[fileIndex] {
-			result := &verifyResult{File: path}
-			if len(documents[fileIndex]) > 1 {
-				result.Number = index + 1
-			}
-			if failures[0] != nil {
-				result.setRefusal(failures[0])
-			} else {
-				result.IsValid, result.Type, result.Summary, result.Document = true, verified[0].Type, verified[0].Summary, verified[0].Proof
-			}
-			fileResults, verified, failures = append(fileResults, result), verified[1:], failures[1:]
+		results[fileIndex] = append(results[fileIndex], buildResults(path, verdicts[fileIndex], documents[fileIndex])...)
+	}
+	return results, branches.Stores[0], nil
+}
+
+// buildResults converts the verdicts on documents, the content of the file at path. It omits the documents that have none.
+func buildResults(path string, verdicts []audit.Verdict, documents [][]byte) (results []*verifyResult) {
+	var certificates []*protocol.LeaderCertificate
+	for _, verdict := range verdicts {
+		if verdict.Result != nil {
+			certificates = append(certificates, document.ListCertificates(verdict.Result.Proof)...)
 		}
-		results[fileIndex] = append(results[fileIndex], omitSupersededClaims(fileResults, documents[fileIndex])...)
+	}
+	for index, verdict := range verdicts {
+		result := &verifyResult{File: path}
+		if len(documents) > 1 {
+			result.Number = index + 1
+		}
+		switch valid := verdict.Result; {
+		case valid != nil:
+			result.IsValid, result.Type, result.Summary, result.Document = true, valid.Type, valid.Summary, valid.Proof
+		case verdict.Refusal == nil || isSupersededClaim(documents[index], certificates):
+			continue
+		default:
+			result.setRefusal(verdict.Refusal)
+		}
+		results = append(results, result)
 	}
 	return results
 }
@@ -161,24 +156,16 @@ func verifyDocuments(trust *protocol.TrustStore, paths []string) [][]*verifyResu
 // claimPattern matches the line that watch --json prints for a round that is leaderless so far.
 var claimPattern = regexp.MustCompile(`^\{"type":"round","round":(\d{1,19}),"status":"leaderless","final":false,"leader":null,"reason":"\w*","certificate":null\}$`)
 
-// omitSupersededClaims returns results, the verdicts on documents, without those on claims about rounds that a valid one of documents decides.
-func omitSupersededClaims(results []*verifyResult, documents [][]byte) (remaining []*verifyResult) {
-	var certificates []*protocol.LeaderCertificate
-	for _, result := range results {
-		certificates = append(certificates, document.ListCertificates(result.Document)...)
+// isSupersededClaim reports whether data is a claim about a round that one of certificates decides.
+func isSupersededClaim(data []byte, certificates []*protocol.LeaderCertificate) bool {
+	groups := claimPattern.FindSubmatch(data)
+	if groups == nil {
+		return false
 	}
-	for index, result := range results {
-		if groups := claimPattern.FindSubmatch(documents[index]); groups != nil {
-			round, _ := strconv.ParseUint(string(groups[1]), 10, 64) // 19 digits fit.
-			if slices.ContainsFunc(certificates, func(c *protocol.LeaderCertificate) bool {
-				return c.Header.ParentRound < round && round <= c.Header.Round
-			}) {
-				continue
-			}
-		}
-		remaining = append(remaining, result)
-	}
-	return remaining
+	round, _ := strconv.ParseUint(string(groups[1]), 10, 64) // 19 digits fit.
+	return slices.ContainsFunc(certificates, func(c *protocol.LeaderCertificate) bool {
+		return c.Header.ParentRound < round && round <= c.Header.Round
+	})
 }
 
 // printVerdicts prints results and returns the refusals among them. As text, those go only to standard error.

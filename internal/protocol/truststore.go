@@ -36,6 +36,8 @@ type TrustStore struct {
 	genesis *Genesis
 	// root is the verifier of chain[0]: the genesis set, or that of a checkpoint.
 	root *Verifier
+	// firstOpenSetNumber is nil except in a result of CopyWithOpenTerms.
+	firstOpenSetNumber *uint32
 
 	// addMutex makes concurrent callers validate a new member set once.
 	addMutex sync.Mutex
@@ -177,7 +179,11 @@ func (store *TrustStore) CheckHeader(header *Header) (*Verifier, error) {
 	if err != nil {
 		return nil, err
 	}
-	return verifier, cmp.Or(checkTimeRange(header), store.GetTerm(verifier).CheckHeader(header))
+	term := store.GetTerm(verifier)
+	if store.firstOpenSetNumber != nil && verifier.MemberSet.Number >= *store.firstOpenSetNumber {
+		term.End = nil
+	}
+	return verifier, cmp.Or(checkTimeRange(header), term.CheckHeader(header))
 }
 
 // checkTimeRange returns nil if RFC 3339 can express the time of header in UTC.

@@ -3,11 +3,11 @@ import { createReadStream } from 'node:fs';
 import { buffer } from 'node:stream/consumers';
 import { parseArgs } from 'node:util';
 import {
-  computeFileDigest, type HistoryOptions, loadCheckpoint, matchFileDigest, MAX_BUNDLE_SIZE, MAX_DOCUMENT_SIZE,
-  type TrustStore, type Verdict, verifyBundle, verifyDocument, verifyDocuments, verifyGenesis, verifySameHistory,
+  computeFileDigest, type HistoryOptions, loadCheckpoint, matchFileDigest, MAX_BUNDLE_SIZE, MAX_DOCUMENT_SIZE, MAX_FILE_SIZE,
+  type TrustStore, type Verdict, verifyBundle, verifyFiles, verifyGenesis, verifyHandoverFile,
 } from '../src/index.js';
 
-const USAGE = `Usage: laketon-verifier (--genesis FILE | --checkpoint-file FILE) [--handovers FILE]... [--checkpoint HASH] [--bundle FILE] [--file ORIGINAL] [DOCUMENT]...
+const USAGE = `Usage: laketon-verifier [--genesis FILE] [--checkpoint-file FILE] [--handovers FILE]... [--checkpoint HASH] [--bundle FILE] [--file ORIGINAL] [DOCUMENT]...
 
 Verifies each DOCUMENT against the genesis, the handovers and the audit bundle, or only those if there is no DOCUMENT.
 Documents that cannot belong to one history are refused. With --checkpoint, each must be in the history of that header.
@@ -34,31 +34,30 @@ function parseCheckpoint(text: string): Uint8Array {
   return Buffer.from(text, 'hex');
 }
 
-function verifyHandovers(store: TrustStore, content: Uint8Array): Verdict {
-  const verdict = verifyDocument(store, content);
-  return !verdict.isValid || verdict.type.startsWith('handover') ? verdict : { isValid: false, reason: `type="${verdict.type}", expected "handovers" or "handover"` };
-}
-
-interface Entry {
-  readonly location: string;
-  readonly verdict: Verdict;
-}
-
 /** Prints the verdict on each document in the files at paths, and returns whether all are valid. */
-async function verifyFiles(initialStore: TrustStore, paths: readonly string[], options: HistoryOptions, fileDigest: Uint8Array | undefined): Promise<boolean> {
-  let store = initialStore;
-  const files: Entry[][] = [];
-  for (const path of paths) {
-    files.push(verifyDocuments(store, await readContent(path)).map(({ number, verdict }) => {
-      if (verdict.isValid) store = verdict.store;
-      return { location: number === undefined ? path : `${path}, document ${number}`, verdict };
-    }));
-  }
-  const remainingVerdicts = verifySameHistory(store, files.flat().map(({ verdict }) => verdict), options);
-  return files.flatMap((entries) => {
-    const verdicts = remainingVerdicts.splice(0, entries.length);
-    return (fileDigest ? matchFileDigest(verdicts, fileDigest) : verdicts).map((verdict, index) => printVerdict((entries[index] as Entry).location, verdict));
+async function printFileVerdicts(store: TrustStore, paths: readonly string[], options: HistoryOptions, fileDigest: Uint8Array | undefined): Promise<boolean> {
+  const files: Uint8Array[] = [];
+  for (const path of paths) files.push(await readContent(path, MAX_FILE_SIZE));
+  return verifyFiles(store, files, options).flatMap((entries, fileIndex) => {
+    const verdicts = entries.map(({ verdict }) => verdict);
+    return (fileDigest ? matchFileDigest(verdicts, fileDigest) : verdicts).map((verdict, index) => {
+      const number = entries[index]?.number;
+      return printVerdict(`${paths[fileIndex]}${number === undefined ? '' : `, document ${number}`}`, verdict);
+    });
   }).every(({ isValid }) => isValid);
+}
+
+/** Prints the verdicts on the genesis and the checkpoint file, and returns the last. */
+async function loadRoot(genesisPath: string | undefined, checkpointPath: string | undefined): Promise<Verdict> {
+  const genesis = genesisPath === undefined ? undefined : printVerdict(genesisPath, verifyGenesis(await readContent(genesisPath)));
+  if (genesis && !genesis.isValid) return genesis;
+  if (checkpointPath === undefined) {
+    if (!genesis) throw new Error(`--genesis is required\n${USAGE}`);
+    return genesis;
+  }
+  const checkpoint = loadCheckpoint(await readContent(checkpointPath), genesis?.store);
+  const isForeign = genesis && checkpoint.isValid && Buffer.compare(genesis.store.networkId, checkpoint.store.networkId) !== 0;
+  return printVerdict(checkpointPath, isForeign ? { isValid: false, reason: "the checkpoint belongs to another network's genesis" } : checkpoint);
 }
 
 /** Returns whether every file is valid. */
@@ -72,22 +71,19 @@ async function runCommand(): Promise<boolean> {
     console.log(USAGE);
     return true;
   }
-  const rootPath = values.genesis ?? values['checkpoint-file'];
-  if (values.genesis !== undefined && values['checkpoint-file'] !== undefined) throw new Error('--checkpoint-file replaces --genesis, expected only one');
-  if (rootPath === undefined) throw new Error(`--genesis is required\n${USAGE}`);
   if (values.file !== undefined && positionals.length === 0) throw new Error('--file requires a DOCUMENT');
   if (values.checkpoint !== undefined && values.bundle === undefined && positionals.length === 0) throw new Error('--checkpoint requires --bundle or a DOCUMENT');
   const checkpoint = values.checkpoint === undefined ? undefined : parseCheckpoint(values.checkpoint.trim());
   const fileDigest = values.file === undefined ? undefined : await computeFileDigest(createReadStream(values.file));
 
-  let trust = printVerdict(rootPath, (values.genesis === undefined ? loadCheckpoint : verifyGenesis)(await readContent(rootPath)));
+  let trust = await loadRoot(values.genesis, values['checkpoint-file']);
   for (const path of values.handovers ?? []) {
-    if (trust.isValid) trust = printVerdict(path, verifyHandovers(trust.store, await readContent(path)));
+    if (trust.isValid) trust = printVerdict(path, verifyHandoverFile(trust.store, await readContent(path, MAX_FILE_SIZE)));
   }
   if (trust.isValid && values.bundle !== undefined) {
     trust = printVerdict(values.bundle, verifyBundle(trust.store, await readContent(values.bundle, MAX_BUNDLE_SIZE), checkpoint));
   }
-  return trust.isValid && verifyFiles(trust.store, positionals, { checkpoint, bundle: trust.type === 'bundle' ? trust : undefined }, fileDigest);
+  return trust.isValid && printFileVerdicts(trust.store, positionals, { checkpoint, bundle: trust.type === 'bundle' ? trust : undefined }, fileDigest);
 }
 
 process.exitCode = await runCommand().then((isValid) => (isValid ? 0 : 1), (error: Error) => {

@@ -5,14 +5,15 @@ import { sha256 } from '@noble/hashes/sha2.js';
 import { bytesToHex } from '@noble/hashes/utils.js';
 import { verifyBundleContent } from './bundle/bundle.js';
 import { isBundle } from './bundle/records.js';
+import { verifyInAnyOrder } from './document/branches.js';
 import { verifyCertificateDocument, verifyRoundDocument } from './document/certificate.js';
 import { loadCheckpointDocument } from './document/checkpoint.js';
 import type { Conclusion } from './document/conclusion.js';
-import { createDocumentCheck } from './document/document-set.js';
-import { verifyEvidenceDocument, verifyEvidenceList } from './document/evidence.js';
-import { convertObject, type Fields } from './document/fields.js';
+import { createConsistencyCheck, createLinkCheck, type DocumentSet } from './document/document-set.js';
+import { summarizeEvidence, verifyEvidenceDocument, verifyEvidenceList } from './document/evidence.js';
+import { convertObject, Fields } from './document/fields.js';
 import { verifyGenesisDocument } from './document/genesis.js';
-import { verifyHandoverDocument, verifyHandoverList } from './document/handover.js';
+import { verifyHandoverDocument, verifyHandoverList, verifyUncoveredHandover } from './document/handover.js';
 import { parseJson } from './document/json.js';
 import { verifyReceiptDocument, verifyReceiptList } from './document/receipt.js';
 import { verifySealDocument } from './document/seal.js';
@@ -21,7 +22,7 @@ import { type TrustStore, UNKNOWN_SET_REASON } from './protocol/trust-store.js';
 import { quoteText, RefusalError, requireCondition } from './refusal.js';
 
 export { MAX_BUNDLE_SIZE } from './bundle/records.js';
-export { MAX_DOCUMENT_SIZE, splitDocuments } from './document/text.js';
+export { MAX_DOCUMENT_SIZE, MAX_FILE_SIZE, splitDocuments } from './document/text.js';
 export type { TrustStore };
 
 export interface Acceptance extends Conclusion {
@@ -41,6 +42,12 @@ export interface Refusal {
 }
 
 export type Verdict = Acceptance | Refusal;
+
+export interface NumberedVerdict {
+  /** Counts the documents of a file that has several, from 1. */
+  readonly number: number | undefined;
+  readonly verdict: Verdict;
+}
 
 export interface VerifyOptions {
   /** The SHA-256 of an original file, which the document must stamp or seal. */
@@ -71,9 +78,12 @@ export function verifyGenesis(content: Uint8Array): Verdict {
   return verifyJson(content, (fields) => ({ type: 'genesis', ...verifyGenesisDocument(fields) }));
 }
 
-/** Takes the place of verifyGenesis for a file of `laketon checkpoint` from a trusted source. The store refuses documents of earlier member sets. */
-export function loadCheckpoint(content: Uint8Array): Verdict {
-  return verifyJson(content, (fields) => ({ type: 'checkpoint', ...loadCheckpointDocument(fields) }));
+/**
+ * Takes the place of verifyGenesis for a file of `laketon checkpoint` from a trusted source. The store refuses documents of earlier member sets.
+ * A file without "genesis_member_set" needs knownStore, any store of the same network.
+ */
+export function loadCheckpoint(content: Uint8Array, knownStore?: TrustStore): Verdict {
+  return verifyJson(content, (fields) => ({ type: 'checkpoint', ...loadCheckpointDocument(fields, knownStore) }));
 }
 
 /** Verifies the bytes of a document against store, which it never modifies. */
@@ -91,18 +101,65 @@ export function verifyDocument(store: TrustStore, content: Uint8Array, { fileDig
 const CLAIM_PATTERN = /^[ \t\r]*\{"type":"round","round":(\d{1,19}),"status":"leaderless","final":false,"leader":null,"reason":"\w*","certificate":null\}[ \t\r]*$/;
 
 /**
- * Verifies each document of a file, with the handovers of those before it. number counts from 1 if there are several.
+ * Verifies each document of a file, with the handovers of those before it.
  * It omits a claim about a round that a valid document decides.
  */
-export function verifyDocuments(initialStore: TrustStore, file: Uint8Array): { number: number | undefined; verdict: Verdict }[] {
+export function verifyDocuments(initialStore: TrustStore, file: Uint8Array): NumberedVerdict[] {
   let store = initialStore;
-  const entries = splitDocuments(file).map((content, index, { length }) => {
+  const contents = splitDocuments(file);
+  return numberVerdicts(contents, contents.map((content) => {
     const verdict = verifyDocument(store, content);
     if (verdict.isValid) store = verdict.store;
-    return { number: length > 1 ? index + 1 : undefined, verdict, round: CLAIM_PATTERN.exec(new TextDecoder().decode(content))?.[1] };
+    return verdict;
+  }));
+}
+
+/** Takes the verdicts on contents, the documents of one file, and omits those on claims that a valid one decides. */
+function numberVerdicts(contents: readonly Uint8Array[], verdicts: readonly Verdict[]): NumberedVerdict[] {
+  const headers = verdicts.flatMap((verdict) => (verdict.isValid && verdict.headers) || []);
+  return verdicts.map((verdict, index) => ({ number: verdicts.length > 1 ? index + 1 : undefined, verdict })).filter((_, index) => {
+    const round = CLAIM_PATTERN.exec(new TextDecoder().decode(contents[index]))?.[1];
+    return round === undefined || !headers.some((header) => header.parentRound < BigInt(round) && BigInt(round) <= header.round);
   });
-  const headers = entries.flatMap(({ verdict }) => (verdict.isValid && verdict.headers) || []);
-  return entries.filter(({ round }) => round === undefined || !headers.some((header) => header.parentRound < BigInt(round) && BigInt(round) <= header.round));
+}
+
+/**
+ * Verifies the documents of files, each by itself and then as parts of one history. Their order has no effect. With a checkpoint,
+ * it omits the handovers that only supply the member set of a linked document in their file, unless the checkpoint contradicts them.
+ */
+export function verifyFiles(store: TrustStore, files: readonly Uint8Array[], options: HistoryOptions = {}): NumberedVerdict[][] {
+  const contents = files.map(splitDocuments);
+  const verdicts = verifyInAnyOrder(store, contents.flat(), verifyDocument);
+  const { checkVerdict, contradictsHandover } = createHistoryCheck(store, verdicts, options);
+  return contents.map((fileContents) => {
+    const entries = numberVerdicts(fileContents, verdicts.splice(0, fileContents.length)).map(({ number, verdict }) => ({ number, original: verdict, verdict: checkVerdict(verdict) }));
+    const hasSupported = entries.some(({ verdict }) => verdict.isValid && !isHandoverType(verdict.type));
+    const isSupporting = (original: Verdict) => hasSupported && contradictsHandover && original.isValid && isHandoverType(original.type) && !original.headers?.some(contradictsHandover);
+    return entries.filter(({ original, verdict }) => verdict.isValid || !isSupporting(original)).map(({ number, verdict }) => ({ number, verdict }));
+  });
+}
+
+function isHandoverType(type: string): boolean {
+  return type === 'handover' || type === 'handovers';
+}
+
+/** Adds the handovers of a file that starts with some. It passes over other documents, and handovers that the store's checkpoint file stands for. */
+export function verifyHandoverFile(initialStore: TrustStore, file: Uint8Array): Verdict {
+  return computeVerdict(() => {
+    requireCondition(!isBundle(file), 'the file is an audit bundle, expected JSON documents');
+    let store = initialStore;
+    const summaries = splitDocuments(file).flatMap((content, index) => {
+      const fields = new Fields(parseJson(decodeText(content)));
+      const type = fields.hasKey('type') ? fields.readValue('type', (value) => (typeof value === 'string' ? value : '')) : '';
+      requireCondition(index > 0 || isHandoverType(type), `type=${quoteText(type)}, expected "handovers" or "handover"`);
+      if (!isHandoverType(type)) return [];
+      const conclusion = type === 'handover' ? verifyUncoveredHandover(fields, store) : verifyHandoverList(fields, store, verifyUncoveredHandover);
+      fields.requireEnd();
+      store = conclusion.store ?? store;
+      return conclusion.summary;
+    });
+    return { type: 'handovers', store, summary: summaries.join('\n') };
+  });
 }
 
 /** Returns whether verdict is a refusal that later handovers could reverse. */
@@ -117,14 +174,25 @@ export function verifyBundle(store: TrustStore, content: Uint8Array, checkpoint?
 
 /**
  * Returns verdicts, which come from verifyDocument, with a refusal for each document that conflicts with another or,
- * if there is a checkpoint, that is not linked to it. store must have accepted all their handovers.
+ * if there is a checkpoint, that is not linked to it. store holds the handovers that the caller trusts.
  */
-export function verifySameHistory(store: TrustStore, verdicts: readonly Verdict[], { checkpoint, bundle }: HistoryOptions = {}): Verdict[] {
-  const checkDocument = createDocumentCheck(store, verdicts.filter((verdict) => verdict.isValid), bundle?.headers ?? [], checkpoint);
-  return verdicts.map((verdict) => !verdict.isValid ? verdict : computeVerdict(() => {
+export function verifySameHistory(store: TrustStore, verdicts: readonly Verdict[], options: HistoryOptions = {}): Verdict[] {
+  return verdicts.map(createHistoryCheck(store, verdicts, options).checkVerdict);
+}
+
+/** contradictsHandover is undefined without a checkpoint. */
+function createHistoryCheck(store: TrustStore, verdicts: readonly Verdict[], { checkpoint, bundle }: HistoryOptions) {
+  const documentSet: DocumentSet = { store, documents: verdicts.filter((verdict) => verdict.isValid), bundleHeaders: bundle?.headers ?? [] };
+  const links = checkpoint && createLinkCheck(documentSet, checkpoint);
+  const checkDocument = links?.checkDocument ?? createConsistencyCheck(documentSet);
+  const checkVerdict = (verdict: Verdict) => !verdict.isValid ? verdict : computeVerdict(() => {
     checkDocument(verdict);
-    return checkpoint ? { ...verdict, summary: `${verdict.summary}\nIt is linked to the checkpoint.` } : verdict;
-  }));
+    if (!links) return verdict;
+    // Leaked keys may have signed the reinstatements after the checkpoint.
+    const summary = verdict.proofs && links.authenticatedStore ? summarizeEvidence(links.authenticatedStore, verdict.proofs, verdict.type === 'evidence_list') : verdict.summary;
+    return { ...verdict, summary: `${summary}\nIt is linked to the checkpoint.` };
+  });
+  return { checkVerdict, contradictsHandover: links?.contradictsHandover };
 }
 
 /** Returns verdicts, those on the documents of one file, with a note on each that stamps or seals fileDigest. If none does, all are refused. */

@@ -26,3 +26,15 @@ test('an altered checkpoint is refused', () => {
   requireRefused(load({ encoded: `${fields.encoded.slice(0, 400)}00000000${fields.encoded.slice(408)}` }), /hash of the member set/);
   requireRefused(load({ encoded: fields.encoded.slice(0, -2) }), /truncated/);
 });
+
+test('the network id authenticates the start time of a checkpoint', () => {
+  const shiftStartTime = (content: Buffer) => {
+    const fields = JSON.parse(content.toString()) as { encoded: string };
+    return Buffer.from(JSON.stringify({ ...fields, encoded: `${fields.encoded.slice(0, 82)}ff${fields.encoded.slice(84)}` }));
+  };
+  requireRefused(loadCheckpoint(shiftStartTime(readCheckpoint(1))), /network_id/);
+  const withoutGenesisSet = readFileSync(join(REPOSITORY_DIRECTORY, 'testdata/checkpoints/set-1-without-genesis-set.json'));
+  requireRefused(loadCheckpoint(withoutGenesisSet), /supply the genesis/);
+  requireValid(loadCheckpoint(withoutGenesisSet, expected));
+  requireRefused(loadCheckpoint(shiftStartTime(withoutGenesisSet), expected), /start_time/);
+});

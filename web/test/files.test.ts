@@ -76,6 +76,15 @@ testInBrowsers("verifying files", async (context, page) => {
     assert.deepEqual(await listOutcomes({ "own.json": genesis }), ["loaded"]);
   });
 
+  await context.test("handovers count for later drops only if their own had no refusal", async () => {
+    const [handovers, later] = [readSample("handovers.json"), readSample("certificate-later-set.json")];
+    assert.deepEqual(await listOutcomes({ "sample.json": readSample("genesis.json"), "disputed.json": handovers, "invalid.json": "{}" }), ["loaded", "valid", "refused"]);
+    assert.deepEqual(await listOutcomes({ "unsupported.json": later }), ["refused"]);
+    assert.deepEqual(await listOutcomes({ "undisputed.json": handovers }), ["valid"]);
+    assert.deepEqual(await listOutcomes({ "supported.json": later }), ["valid"]);
+    assert.deepEqual(await listOutcomes({ "restored.json": genesis }), ["loaded"]);
+  });
+
   await context.test("one refusal among 20 files is counted and listed first", async () => {
     await verifyFiles(page, Object.fromEntries(Array.from({ length: 20 }, (_, index) => [`${index}.json`, index === 10 ? "{}" : certificate])));
     assert.match(await page.locator("#verdict-summary").innerText(), /20 files: ✗ Refused 1 · ✓ Valid 19/);

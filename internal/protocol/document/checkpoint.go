@@ -22,6 +22,9 @@ type Checkpoint struct {
 	HeaderHash protocol.Hash `json:"header_hash"`
 	// Encoded is the canonical encoding of a protocol.Checkpoint.
 	Encoded HexBytes `json:"encoded"`
+	// GenesisMemberSet is the canonical encoding of the genesis set, with which NetworkID authenticates
+	// the start time for a verifier that has no genesis. The checkpoint of the genesis set omits it.
+	GenesisMemberSet HexBytes `json:"genesis_member_set,omitempty"`
 }
 
 // NewCheckpoint returns the checkpoint of the latest member set of trust.
@@ -34,6 +37,7 @@ func NewCheckpoint(trust *protocol.TrustStore) *Checkpoint {
 	}
 	if start := decoded.Start; start != nil {
 		result.LastBatch, result.HeaderHash = start.Certificate.Header.Batch, start.Certificate.Header.ComputeHash()
+		result.GenesisMemberSet = codec.Encode(&trust.GetGenesis().MemberSet)
 	}
 	return result
 }
@@ -52,7 +56,11 @@ func (genesis *Genesis) LoadCheckpoint(data []byte) (*protocol.TrustStore, error
 	if err != nil {
 		return nil, err
 	}
-	if err := compareFields(&actual, NewCheckpoint(trust)); err != nil {
+	expected := NewCheckpoint(trust)
+	if actual.GenesisMemberSet == nil {
+		expected.GenesisMemberSet = nil // genesis has authenticated the start time.
+	}
+	if err := compareFields(&actual, expected); err != nil {
 		return nil, fmt.Errorf("checkpoint is altered: %w", err)
 	}
 	return trust, nil

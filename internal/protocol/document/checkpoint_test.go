@@ -36,4 +36,7 @@ func TestStoredCheckpointsMatchSampleHistory(t *testing.T) {
 		_, err = genesis.LoadCheckpoint(bytes.Replace(expected, fmt.Append(nil, `"member_set_number": `, number), []byte(`"member_set_number": 7`), 1))
 		require.ErrorIs(t, err, document.ErrFieldMismatch)
 	}
+	loaded, err := genesis.LoadCheckpoint(readFile("checkpoints/set-1-without-genesis-set.json"))
+	require.NoError(t, err)
+	require.Equal(t, readFile("checkpoints/set-1.json"), document.EncodeIndented(document.NewCheckpoint(loaded)))
 }

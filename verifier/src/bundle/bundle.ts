@@ -3,12 +3,12 @@ import { bytesToHex } from '@noble/hashes/utils.js';
 import { computeRoot, hashLeaf, type MerklePath } from '../crypto/merkle.js';
 import type { Conclusion } from '../document/conclusion.js';
 import { type Certificate, checkHeader, decodeCertificate, verifyCertificate } from '../protocol/certificate.js';
-import { verifyEvidence } from '../protocol/evidence.js';
-import { verifyHandover } from '../protocol/handover.js';
+import { decodeEvidence, verifyEvidence } from '../protocol/evidence.js';
+import { readHandover, verifyHandover } from '../protocol/handover.js';
 import { buildGenesisHeader, type Header } from '../protocol/header.js';
 import { isHandover } from '../protocol/history.js';
 import { decodeExactly, type Reader } from '../protocol/reader.js';
-import type { TrustStore } from '../protocol/trust-store.js';
+import { getTrustedSet, type TrustedSet, type TrustStore } from '../protocol/trust-store.js';
 import { requireCondition, requireEqual, requireRange, runInContext } from '../refusal.js';
 import { verifyInstant } from './instant.js';
 import { RecordReader } from './records.js';
@@ -53,23 +53,39 @@ function readChain(records: RecordReader, store: TrustStore, firstBatch: bigint,
   return certificates;
 }
 
+/** coveredSetHashes holds the hex hashes of the member sets before the first one of initialStore, which a checkpoint file stands for. */
+function readHandovers(records: RecordReader, initialStore: TrustStore) {
+  const [root, coveredSetHashes] = [initialStore.sets[0] as TrustedSet, new Set<string>()];
+  let [store, lastHandoverBatch] = [initialStore, 0n];
+  for (let setNumber = 1; records.isNext('handover'); setNumber++) {
+    records.readRecord('handover', (payload) => {
+      const { certificate: { header }, update } = decodeExactly(payload, readHandover);
+      requireEqual('member set number of a handover', update.number, setNumber);
+      if (setNumber > root.number) ({ store } = verifyHandover(store, payload));
+      else coveredSetHashes.add(bytesToHex(header.memberSetHash));
+      if (setNumber === root.number) requireCondition(root.namedBy && equalBytes(root.namedBy.hash, header.hash), `the checkpoint file has another handover to member set ${setNumber}`);
+      lastHandoverBatch = header.batch;
+    });
+  }
+  for (const { hash } of store.sets) coveredSetHashes.delete(bytesToHex(hash));
+  return { store, lastHandoverBatch, coveredSetHashes };
+}
+
 export function verifyBundleContent(initialStore: TrustStore, content: Uint8Array, checkpoint: Uint8Array | undefined): Conclusion & { store: TrustStore } {
   const records = new RecordReader(content);
   const { networkId, firstBatch, lastBatch, instant } = records.readRecord('manifest', (payload) => decodeExactly(payload, readManifest));
   requireEqual('network_id', bytesToHex(networkId), bytesToHex(initialStore.networkId));
   requireRange('first_batch', firstBatch, 1, lastBatch);
 
-  let store = initialStore;
-  let lastHandoverBatch = 0n;
-  for (let setNumber = 1; records.isNext('handover'); setNumber++) {
-    const handover = records.readRecord('handover', (payload) => verifyHandover(store, payload));
-    requireEqual('member set number of a handover', handover.set.number, setNumber);
-    [store, lastHandoverBatch] = [handover.store, handover.header.batch];
-  }
+  const { store, lastHandoverBatch, coveredSetHashes } = readHandovers(records, initialStore);
   const certificates = readChain(records, store, firstBatch, lastBatch);
   const headers = certificates.map(({ header }) => header) as [Header, ...Header[]];
   requireCondition(headers.some(({ batch }) => batch >= lastHandoverBatch), `a handover is at batch ${lastHandoverBatch}, expected at most the last certificate's`);
-  while (records.isNext('evidence')) records.readRecord('evidence', (payload) => verifyEvidence(store, payload));
+  const hidden = headers.find((header) => lastHandoverBatch < header.batch && header.batch <= lastBatch && isHandover(header, getTrustedSet(store, header.memberSetHash)));
+  requireCondition(!hidden, `batch ${hidden?.batch} retires its member set, but the bundle lacks its handover`);
+  while (records.isNext('evidence')) {
+    records.readRecord('evidence', (payload) => coveredSetHashes.has(bytesToHex(decodeEvidence(payload).first.memberSetHash)) || verifyEvidence(store, payload));
+  }
   records.readRecord('end', (payload) => requireEqual('length', payload.length, 0));
 
   const checkpointIndex = checkpoint ? headers.findIndex(({ hash }) => equalBytes(hash, checkpoint)) : -1;

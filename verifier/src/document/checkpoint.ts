@@ -1,3 +1,4 @@
+import { equalBytes } from '@noble/curves/utils.js';
 import { bytesToHex } from '@noble/hashes/utils.js';
 import { decodeTrustedBlsKey } from '../crypto/bls.js';
 import { readHandover } from '../protocol/handover.js';
@@ -10,7 +11,7 @@ import type { Conclusion } from './conclusion.js';
 import type { Fields } from './fields.js';
 
 /** Checks that the parts of a checkpoint agree with each other, which does not show that it is authentic. */
-export function loadCheckpointDocument(fields: Fields): Conclusion & { store: TrustStore } {
+export function loadCheckpointDocument(fields: Fields, knownStore: TrustStore | undefined): Conclusion & { store: TrustStore } {
   fields.requireValues({ type: 'checkpoint' });
   const { networkId, startTime, set, start } = decodeExactly(fields.readHex('encoded'), (reader) => {
     reader.readPrefix('checkpoint');
@@ -22,6 +23,13 @@ export function loadCheckpointDocument(fields: Fields): Conclusion & { store: Tr
   if (namedBy) {
     requireRange('time', namedBy.time, MIN_TIME, MAX_TIME);
     requireEqual('hash of the member set', bytesToHex(hash), bytesToHex(namedBy.nextMemberSetHash));
+    // No header covers the start time. Only the network id does.
+    if (fields.hasKey('genesis_member_set')) {
+      requireEqual('network_id', bytesToHex(networkId), bytesToHex(computeNetworkId(startTime, decodeExactly(fields.readHex('genesis_member_set'), readMemberSet))));
+    } else {
+      requireCondition(knownStore && equalBytes(knownStore.networkId, networkId), 'the key "genesis_member_set" is missing: supply the genesis too, or write the file again with laketon checkpoint');
+      requireEqual('start_time', startTime, knownStore.startTime);
+    }
   } else {
     requireEqual('network_id', bytesToHex(networkId), bytesToHex(computeNetworkId(startTime, set)));
   }

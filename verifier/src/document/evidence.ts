@@ -34,9 +34,14 @@ function describeEvidence(store: TrustStore, { first, second, set, accused }: Ve
     + `are both signed by ${accused.map(describeMember).join(', ')}.${retirement}${reinstatement}`;
 }
 
+/** Returns the summary of an evidence document or list, with the retirements and reinstatements that store knows. */
+export function summarizeEvidence(store: TrustStore, proofs: readonly VerifiedEvidence[], isList: boolean): string {
+  return [...proofs.map((proof) => describeEvidence(store, proof)), CONVICTION_NOTE, ...(isList ? ['The list does not prove that no other evidence exists.'] : [])].join('\n');
+}
+
 export function verifyEvidenceDocument(fields: Fields, store: TrustStore): Conclusion {
   const proof = verifyEvidenceFields(fields, store);
-  return { proofs: [proof], summary: `${describeEvidence(store, proof)}\n${CONVICTION_NOTE}` };
+  return { proofs: [proof], summary: summarizeEvidence(store, [proof], false) };
 }
 
 export function verifyEvidenceList(fields: Fields, store: TrustStore): Conclusion {
@@ -46,5 +51,5 @@ export function verifyEvidenceList(fields: Fields, store: TrustStore): Conclusio
   const provenIds = new Set(proofs.flatMap(({ accused }) => accused.map(({ id }) => id)));
   for (const id of listedIds) requireCondition(provenIds.has(id), `accused: no proof accuses member ${id}`);
   requireCondition(listedIds.length > 0, 'accused=[], which does not prove that no evidence exists');
-  return { proofs, summary: [...proofs.map((proof) => describeEvidence(store, proof)), CONVICTION_NOTE, 'The list does not prove that no other evidence exists.'].join('\n') };
+  return { proofs, summary: summarizeEvidence(store, proofs, true) };
 }

@@ -19,6 +19,10 @@ export class Fields {
     this.unreadKeys = new Set(value.keys());
   }
 
+  hasKey(key: string): boolean {
+    return this.entries.has(key);
+  }
+
   /** Converts the value of key, and names key in a refusal. */
   readValue<T>(key: string, convert: (value: JsonValue) => T): T {
     const value = this.entries.get(key);

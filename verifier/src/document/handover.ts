@@ -1,8 +1,8 @@
 import { verifyHandover } from '../protocol/handover.js';
 import type { Parameters } from '../protocol/member-set.js';
-import { getTrustedSet, type TrustStore } from '../protocol/trust-store.js';
+import { getTrustedSet, type TrustedSet, type TrustStore } from '../protocol/trust-store.js';
 import type { Conclusion } from './conclusion.js';
-import { convertObject, type Fields } from './fields.js';
+import { convertObject, convertU32, type Fields } from './fields.js';
 import { formatTime } from './time.js';
 
 function deriveParameterFields({ periodMillis, maxTimeErrorMillis, epochLength, sealLag }: Parameters): Record<string, number> {
@@ -34,11 +34,26 @@ export function verifyHandoverDocument(fields: Fields, previousStore: TrustStore
   };
 }
 
-export function verifyHandoverList(fields: Fields, previousStore: TrustStore): Conclusion {
+/** Like verifyHandoverDocument, but passes over a handover that the checkpoint file of store stands for. */
+export function verifyUncoveredHandover(fields: Fields, store: TrustStore): Conclusion & { store: TrustStore } {
+  const [number, root] = [fields.readU32('member_set_number'), store.sets[0] as TrustedSet];
+  if (number === 0 || number > root.number) return verifyHandoverDocument(fields, store);
+  fields.readText('type');
+  fields.readText('time');
+  fields.readHex('member_set_hash', 32);
+  fields.readHex('encoded');
+  fields.readU32('member_count');
+  fields.readU64('last_batch');
+  fields.readObject('parameters', (nested) => Object.keys(deriveParameterFields(root.parameters)).map((key) => nested.readU32(key)));
+  for (const key of ['joined', 'left', 'rotated', 'reinstated']) fields.readList(key, convertU32);
+  return { store, summary: `The checkpoint file stands for the handover to member set ${number}.` };
+}
+
+export function verifyHandoverList(fields: Fields, previousStore: TrustStore, verifyElement = verifyHandoverDocument): Conclusion {
   const hasMore = fields.readBool('has_more');
   let store = previousStore;
   const conclusions = fields.readList('handovers', (value) => {
-    const conclusion = convertObject(value, (nested) => verifyHandoverDocument(nested, store));
+    const conclusion = convertObject(value, (nested) => verifyElement(nested, store));
     store = conclusion.store;
     return conclusion;
   });

@@ -31,8 +31,16 @@ function verifyReceiptFields(fields: Fields, verifyEncodedCertificate: Certifica
   };
 }
 
+/** The certificate of each store's last receipt. One file can hold thousands of receipts of one batch. */
+const lastCertificates = new WeakMap<TrustStore, { key: string; certificate: VerifiedCertificate }>();
+
 export function verifyReceiptDocument(fields: Fields, store: TrustStore): Conclusion {
-  return verifyReceiptFields(fields, createCertificateVerifier(store));
+  return verifyReceiptFields(fields, (encoded) => {
+    const [key, last] = [bytesToHex(encoded), lastCertificates.get(store)];
+    const certificate = last?.key === key ? last.certificate : verifyCertificate(store, decodeCertificate(encoded));
+    lastCertificates.set(store, { key, certificate });
+    return certificate;
+  });
 }
 
 export function verifyReceiptList(fields: Fields, store: TrustStore): Conclusion {

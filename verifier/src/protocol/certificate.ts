@@ -36,7 +36,7 @@ function isBefore(earlier: Header, later: Header): boolean {
   return earlier.batch < later.batch && earlier.round < later.round && earlier.time < later.time;
 }
 
-function requireTerm(header: Header, { number, namedBy, retiredBy }: TrustedSet): void {
+export function requireTerm(header: Header, { number, namedBy, retiredBy }: Pick<TrustedSet, 'number' | 'namedBy' | 'retiredBy'>): void {
   requireCondition(header.batch >= 1n, 'batch=0, expected at least 1');
   const reason = `the header of batch=${header.batch} is outside the term of member set ${number}`;
   requireCondition(!namedBy || isBefore(namedBy, header), `${reason}, which starts after batch ${namedBy?.batch}`);

@@ -34,11 +34,15 @@ export function areConflicting(first: Statement, second: Statement): boolean {
   }
 }
 
-export function verifyEvidence(store: TrustStore, encoded: Uint8Array): VerifiedEvidence {
-  const { first, second } = decodeExactly(encoded, (reader) => {
+export function decodeEvidence(encoded: Uint8Array): Pick<VerifiedEvidence, 'first' | 'second'> {
+  return decodeExactly(encoded, (reader) => {
     reader.readPrefix('evidence');
     return { first: readSignedStatement(reader), second: readSignedStatement(reader) };
   });
+}
+
+export function verifyEvidence(store: TrustStore, encoded: Uint8Array): VerifiedEvidence {
+  const { first, second } = decodeEvidence(encoded);
   requireCondition(areConflicting(first, second), `the ${first.type} and ${second.type} statements do not conflict`);
   const firstSigners = new Set(runInContext('first', () => verifyStatement(store, first)));
   const accused = runInContext('second', () => verifyStatement(store, second)).filter((member) => firstSigners.has(member));

@@ -40,6 +40,17 @@ export function findTrustedSet({ sets }: TrustStore, number: number): TrustedSet
   return sets[number - (sets[0] as TrustedSet).number];
 }
 
+/** Returns a store in which no handover retires the member sets from firstNumber on. */
+export function openTerms(store: TrustStore, firstNumber: number): TrustStore {
+  const omitRetirement = ({ retiredBy: _, ...set }: TrustedSet) => set;
+  return { ...store, sets: store.sets.map((set) => (set.number < firstNumber ? set : omitRetirement(set))) };
+}
+
+/** Returns store as it was before it accepted a member set after lastNumber. */
+export function truncateStore(store: TrustStore, lastNumber: number): TrustStore {
+  return openTerms({ ...store, sets: store.sets.filter(({ number }) => number <= lastNumber) }, lastNumber);
+}
+
 export function computeNetworkId(startTime: bigint, genesisSet: MemberSet): Uint8Array {
   return computeDigest('genesis', encodeInteger64(startTime), encodeMemberSet(genesisSet));
 }

@@ -1,6 +1,6 @@
 import { isBundle } from "../../../verifier/src/bundle/records.ts";
 import { decodeText } from "../../../verifier/src/document/text.ts";
-import { MAX_DOCUMENT_SIZE, type Verdict, verifyBundle, verifyDocuments, verifySameHistory } from "../../../verifier/src/index.ts";
+import { MAX_DOCUMENT_SIZE, type TrustStore, type Verdict, verifyBundle, verifyFiles as verifyDocumentFiles, verifySameHistory } from "../../../verifier/src/index.ts";
 import { formatError } from "../format.ts";
 import { readContent, type Trust } from "./trust.ts";
 
@@ -24,15 +24,26 @@ async function computeRank(file: File): Promise<number> {
   const type = /"type"\s*:\s*"(\w+)"/.exec(text)?.[1];
   if (type === "checkpoint") return CHECKPOINT_RANK;
   if (type === "genesis" || (!text.includes('"encoded"') && /genesis/i.test(file.name))) return GENESIS_RANK;
-  return Number(/"member_set_number"\s*:\s*(\d{1,10})/.exec(text)?.[1] ?? Number.MAX_SAFE_INTEGER);
+  return 0;
 }
 
-async function verifyFile(trust: Trust, file: File): Promise<Verdict[]> {
-  const [content, store] = [await readContent(file), await trust.loadStore()];
+async function readDroppedFile(file: File): Promise<Uint8Array> {
+  const content = await readContent(file);
   if (isBundle(content) && file.size > MAX_BUNDLE_SIZE) throw new Error('This audit bundle is too large for a browser. Check it with "laketon audit".');
-  const verdicts = isBundle(content) ? [verifyBundle(store, content)] : verifyDocuments(store, content).map(({ verdict }) => verdict);
-  for (const verdict of verdicts) if (verdict.isValid) trust.store = verdict.store;
-  return verdicts;
+  // content is only the start of a larger file. Without line feeds it is one document, which the verifier refuses for its size.
+  return file.size > MAX_DOCUMENT_SIZE ? content.fill(0x20) : content;
+}
+
+/** Returns the verdicts on each of contents. trust keeps their handovers only if all are valid. */
+function verifyContents(trust: Trust, initialStore: TrustStore, contents: Uint8Array[]): Verdict[][] {
+  const selectLongestStore = (verdicts: Verdict[]) =>
+    verdicts.reduce((store, verdict) => (verdict.isValid && verdict.store.sets.length > store.sets.length ? verdict.store : store), initialStore);
+  const bundles = contents.filter(isBundle).map((content) => verifyBundle(initialStore, content));
+  const documents = verifyDocumentFiles(selectLongestStore(bundles), contents.filter((content) => !isBundle(content)));
+  const files = contents.map((content) => (isBundle(content) ? bundles.splice(0, 1) : (documents.shift() ?? []).map(({ verdict }) => verdict)));
+  const verdicts = verifySameHistory(initialStore, files.flat());
+  if (verdicts.every(({ isValid }) => isValid)) trust.store = selectLongestStore(verdicts);
+  return files.map(({ length }) => verdicts.splice(0, length));
 }
 
 function summarizeFile(fileName: string, verdicts: Verdict[], success: FileVerdict["outcome"]): FileVerdict {
@@ -42,7 +53,7 @@ function summarizeFile(fileName: string, verdicts: Verdict[], success: FileVerdi
   return { fileName, outcome: reasons.length > 0 ? "refused" : success, text: lines.join("\n") + (omitted.length > 0 ? `\n… and ${omitted.length} more` : "") };
 }
 
-/** Verifies the files of one drop: a genesis first, then a checkpoint, then handovers in their order, then the rest, and last that all fit one history. */
+/** Verifies the files of one drop: a genesis first, then a checkpoint, then the rest, which must fit one history. */
 export async function verifyFiles(trust: Trust, files: File[], isNodeReachable: boolean): Promise<{ verdicts: FileVerdict[]; caveat: string }> {
   const verdicts: FileVerdict[] = [];
   const ranks = new Map<File, number>();
@@ -57,11 +68,9 @@ export async function verifyFiles(trust: Trust, files: File[], isNodeReachable: 
 
   const hasHandovers = isNodeReachable
     && (await trust.useClient({ requestTimeoutMillis: HANDOVERS_TIMEOUT_MS }, (client) => client.followHandovers()).then(() => true, () => false));
-  const checked = new Map<File, Verdict[]>();
-  for (const [file] of [...ranks].sort(([, first], [, second]) => first - second)) {
-    await verifyFile(trust, file).then((results) => checked.set(file, results), (error) => reportFailure(file, error));
-  }
-  const remaining = verifySameHistory(trust.store, [...checked.values()].flat());
-  for (const [file, { length }] of checked) verdicts.push(summarizeFile(file.name, remaining.splice(0, length), "valid"));
+  const contents = new Map<File, Uint8Array>();
+  for (const file of ranks.keys()) await readDroppedFile(file).then((content) => contents.set(file, content), (error) => reportFailure(file, error));
+  const checked = verifyContents(trust, await trust.loadStore(), [...contents.values()]);
+  for (const file of contents.keys()) verdicts.push(summarizeFile(file.name, checked.shift() ?? [], "valid"));
   return { verdicts, caveat: hasHandovers ? "" : "(the node supplied no handovers, so keys that were retired since would still count)" };
 }

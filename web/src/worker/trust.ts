@@ -23,7 +23,7 @@ export class Trust {
 
   /** After a refusal no genesis is in use, because the user has asked not to rely on the node's. */
   replaceGenesis(fileName: string, content: Uint8Array, isCheckpoint: boolean): Verdict {
-    const verdict = (isCheckpoint ? loadCheckpoint : verifyGenesis)(content);
+    const verdict = isCheckpoint ? loadCheckpoint(content, this.store) : verifyGenesis(content);
     [this.store, this.#fileName] = [verdict.isValid ? verdict.store : undefined, fileName];
     return verdict;
   }
