@@ -33,7 +33,8 @@ func (e *Engine) routeMessage(sender *local.Peer, message *wire.Message) {
 	case *wire.Certificate, *wire.ComplaintCertificate, *wire.Chain:
 		e.intake.HandleMessage(catchup.Received{Sender: sender, Body: body, IsExpected: e.distributor.isDistributing(sender)})
 	case *wire.RecoveryRequest:
-		e.recovery.HandleRequest(sender, body, e.server.AdmitRequest(sender))
+		// A member that is behind its own stores would understate its round.
+		e.recovery.HandleRequest(sender, body, !e.IsRestoring() && e.server.AdmitRequest(sender))
 	case *wire.Probe:
 		if body.ProcessID != e.recovery.Probe.ProcessID && e.server.AdmitRequest(sender) {
 			e.recovery.HandleProbe(sender, body)

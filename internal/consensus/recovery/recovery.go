@@ -219,13 +219,18 @@ func (r *Recovery) isLogTrusted() bool {
 // IsLogLost reports whether only a quorum of voting members can give this one its horizon.
 func (r *Recovery) IsLogLost() bool { return r.horizon == nil && !r.isLogTrusted() }
 
-// IsAwaitingWitnesses reports whether the vote log may have been rolled back, and fewer than a quorum of other members have replied.
+// IsAwaitingWitnesses reports whether the vote log may have been rolled back, and too few other members have replied.
 func (r *Recovery) IsAwaitingWitnesses() bool {
-	if r.horizon != nil || r.log.IsConfirmed(r.member.Verifier.MemberSet.Number) {
+	if r.horizon != nil {
 		return false
 	}
+	m := r.member
 	replyCount, _ := r.countReplies()
-	return replyCount < r.member.Verifier.QuorumSize
+	if r.log.IsRiskAccepted() && m.Head.Certificate == nil {
+		// After a restore of every member, a single one may hold the history.
+		return replyCount+1 < m.Verifier.GetMemberCount()
+	}
+	return !r.log.IsConfirmed(m.Verifier.MemberSet.Number) && replyCount < m.Verifier.QuorumSize
 }
 
 // FindConfirmingFloor returns a floor that covers all that an earlier process with horizon can have signed. It fails until every

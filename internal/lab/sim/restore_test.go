@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 )
 
@@ -106,5 +107,31 @@ func TestStartWithoutHandoversAppliesNoRoundsOfRetiredSet(t *testing.T) {
 	m.ensureProcess()
 	require.EqualValues(t, 1, m.processes[0].engine.GetProgress().Round)
 	require.True(t, s.runUntil(time.Minute, func() bool { return m.isVotingAt(batch) }), s.describeMembers())
+	requireNoViolation(t, s)
+}
+
+func TestRecoveredQuorumWithEmptyArchivesWaitsForImportedHistory(t *testing.T) {
+	s := startHealthyCluster(t, 1, 4)
+	s.runFor(40 * s.getPeriod())
+	batch, importer := s.oracle.getCommittedCount(), s.members[0]
+	importer.killProcesses(false)
+	history := importer.disk.commits
+	for _, m := range s.members {
+		m.killProcesses(false)
+		m.disk = newEmptyDisk()
+		recoverWithoutLogs(t, m)
+	}
+	for _, m := range s.members[1:] {
+		m.ensureProcess()
+	}
+	// The first import is incomplete.
+	for _, imported := range [][]*protocol.LeaderCertificate{history[batch-3:], history} {
+		s.runFor(20 * time.Second)
+		require.Zero(t, s.members[1].processes[0].signer.GetSequence())
+		importer.killProcesses(false)
+		importer.disk.commits = imported
+		importer.ensureProcess()
+	}
+	require.True(t, s.runUntil(time.Minute, func() bool { return s.members[1].isVotingAt(batch + 3) }), s.describeMembers())
 	requireNoViolation(t, s)
 }
