@@ -7,7 +7,7 @@ log on its own checkpoint, which holds only the last `seal_lag` batches.
 
 **Fix.** A node syncs each leader certificate at once. With a remote signer it prepares batch B only after the sync of
 batch B - `seal_lag`. So for the highest certified batch, a quorum has everything before the last `seal_lag` in its archives,
-and the rest at its signers. Skip and commit votes do not wait.
+and the rest at its signers. Skip and commit votes do not wait for a sync.
 
 The sync covers only the batch files, so it does not queue behind a checkpoint's other syncs. The kernel reports a failed
 write-back once, so the archive passes a failure that a checkpoint saw on to the next such sync.

@@ -37,8 +37,11 @@ func (e *Engine) FollowSigner(now Instant, chain *wire.Chain) {
 	e.RestoreChain(chain)
 }
 
-// SetMaxPreparedBatch withholds the prepare votes for later batches. The caller raises it as its archive syncs.
-func (e *Engine) SetMaxPreparedBatch(batch uint64) { e.voter.MaxPreparedBatch = batch }
+// SetMaxPreparedBatch withholds the prepare votes for later batches, and while isArchiveFailing
+// the skip votes too. The caller raises batch as its archive syncs.
+func (e *Engine) SetMaxPreparedBatch(batch uint64, isArchiveFailing bool) {
+	e.voter.MaxPreparedBatch, e.voter.IsArchiveFailing = batch, isArchiveFailing
+}
 
 // GetProgress returns the current position and the latest certified batch.
 func (e *Engine) GetProgress() wire.Progress { return e.progress }

@@ -57,8 +57,8 @@ func (gate *durabilityGate) getSyncTimeout() time.Duration {
 	return max(getPeriod(gate.trust), minSlowWriteDuration)
 }
 
-func (gate *durabilityGate) getMaxPreparedBatch() uint64 {
-	return gate.writer.syncedBatch.Load() + gate.maxPreparedLead
+func (gate *durabilityGate) limitVotes(engine *consensus.Engine) {
+	engine.SetMaxPreparedBatch(gate.writer.syncedBatch.Load()+gate.maxPreparedLead, gate.writer.isFailing.Load())
 }
 
 // releaseActions takes the commits, leaderless rounds and seals of a pass, and returns those that clients may now see.

@@ -129,7 +129,7 @@ func (loop *votingLoop) runPass() (consensus.Instant, consensus.Actions) {
 		}
 	}
 	now := loop.clock.readInstant()
-	loop.engine.SetMaxPreparedBatch(loop.durability.getMaxPreparedBatch())
+	loop.durability.limitVotes(loop.engine)
 	actions := loop.engine.AdvanceState(now)
 	actions.Fork, loop.reportedFork = cmp.Or(actions.Fork, loop.reportedFork), nil
 	loop.performActions(now, &actions)

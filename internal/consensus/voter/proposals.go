@@ -150,7 +150,7 @@ func (v *Voter) PrepareProposal() (isUnjustified bool) {
 		return true
 	}
 	isAccepted := header.Round == m.Round && v.checkNewHeader(current) || header.Round != m.Round && v.pacemaker.IsCommitWaitOver()
-	if isAccepted && header.Batch <= v.MaxPreparedBatch {
+	if isAccepted && header.Batch <= max(v.MaxPreparedBatch, m.Head.Header.Batch) {
 		v.votes.preparedIn = current
 		m.RequestSignature(m.BuildPrepareRequest(current.Proposal))
 	}

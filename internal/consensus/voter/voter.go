@@ -49,8 +49,10 @@ type Voter struct {
 	TimeFailure local.Reason
 	// HasFailedProposal is set once a new header for this batch has been seen from a round that has ended.
 	HasFailedProposal bool
-	// MaxPreparedBatch is the highest batch for which the member may sign a prepare vote.
+	// MaxPreparedBatch is the highest new batch for which the member may sign a prepare vote.
 	MaxPreparedBatch uint64
+	// IsArchiveFailing extends that limit to skip votes, whose certificates the member could not store either.
+	IsArchiveFailing bool
 
 	attempt *attempt
 	votes   roundVotes
@@ -171,7 +173,7 @@ const maxRetransmittedSkipNumber = 4
 // coordinator can propose as soon as it has the skip certificate, which saves the retry a round trip.
 func (v *Voter) SkipRound(skipNumber int) {
 	m := v.member
-	if !v.recovery.MaySign(protocol.TypeSkip) {
+	if !v.recovery.MaySign(protocol.TypeSkip) || v.IsArchiveFailing && m.Child.Batch > v.MaxPreparedBatch {
 		return
 	}
 	if v.votes.skip == nil {

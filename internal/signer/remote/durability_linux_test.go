@@ -53,3 +53,18 @@ func TestNodesWithFullDisksStopVotingBeforeSignersDropBatches(t *testing.T) {
 		f.WaitForBatch(0, batch+1)
 	}
 }
+
+func TestPeersOfNodesWithFullDisksReportNoQuorum(t *testing.T) {
+	t.Parallel()
+	f := createFixture(t, nodetest.GetParameters())
+	var isFull atomic.Bool
+	for index, member := range f.Members[:2] {
+		f.createSigner(index).startProcess()
+		member.InjectFullDisk(&isFull)
+	}
+	f.StartAll()
+	isFull.Store(true)
+	f.waitForReason(3, "no_quorum")
+	isFull.Store(false)
+	f.WaitForProgress(0, 5)
+}
