@@ -42,3 +42,20 @@ test('a void batch releases no entry that another batch holds', async (context) 
   await ledger.recordSeal({ batch: 1, status: 'void' } as Seal);
   assert.deepEqual(await cutTexts(3), ['b']);
 });
+
+test('refuses an entries file that differs from the ledger', async (context) => {
+  const { directory, cutTexts } = await createLedger(context, { 'entries.csv': 'M\ufffdller\nb\n' });
+  await cutTexts(1);
+  for (const entries of ['M\ufffdller\n', 'M\ufffdller\nb', 'M\ufffdller\nc\nd\n']) {
+    await writeFile(join(directory, 'entries.csv'), entries);
+    await assert.rejects(cutTexts(2), /line 2 is lost or changed, expected "b"/);
+  }
+  await writeFile(join(directory, 'entries.csv'), 'Müller\nb\xc2\x85\r\nc\n', 'latin1');
+  assert.deepEqual(await cutTexts(2), ['c']);
+});
+
+// Linux refuses to sync the null device.
+test('a cut requires a synced entries file', async (context) => {
+  const { ledger } = await createLedger(context, {});
+  await assert.rejects(ledger.cutBatch({ batch: 1 } as Certificate, '/dev/null'), /fsync/);
+});

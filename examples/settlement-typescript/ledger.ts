@@ -1,7 +1,7 @@
 import { isUtf8 } from 'node:buffer';
 import { createHash } from 'node:crypto';
 import { openSync } from 'node:fs';
-import { link, mkdir, open, readdir, readFile, rename, rm, writeFile } from 'node:fs/promises';
+import { link, mkdir, open, readdir, readFile, realpath, rename, rm, writeFile } from 'node:fs/promises';
 import { dirname, join } from 'node:path';
 import { flockSync } from 'fs-ext-extra-prebuilt';
 import type { Certificate, Client, Seal } from 'laketon-verifier/client';
@@ -12,9 +12,25 @@ interface Entry {
   text: string;
 }
 
-async function syncDirectory(path: string): Promise<void> {
-  const directory = await open(path);
-  await directory.sync().finally(() => directory.close());
+async function syncPath(path: string): Promise<void> {
+  const handle = await open(path);
+  await handle.sync().finally(() => handle.close());
+}
+
+/** Returns the complete lines at path in latin1, which preserves every byte. It syncs them, or a power loss could give their line numbers to later entries. */
+async function readDurableLines(path: string): Promise<string[]> {
+  const content = await readFile(path, 'latin1');
+  await Promise.all([path, dirname(await realpath(path))].map(syncPath));
+  // A line without its line feed is still being written.
+  return content.split('\n').slice(0, -1);
+}
+
+/** Returns whether either example could have stored line as text. Their languages define white space differently, and a ledger may hold U+FFFD for bytes that are not UTF-8. */
+function matchesEntryText(line: string, text: string): boolean {
+  const bytes = Buffer.from(line, 'latin1');
+  if (!isUtf8(bytes)) return text.includes('\ufffd');
+  const trimSpace = (value: string) => value.replace(/^[\s\x85]+|[\s\x85]+$/g, '');
+  return bytes.toString().trim() === text || trimSpace(bytes.toString()) === trimSpace(text);
 }
 
 /** Takes the lock of the Go example. The kernel holds it until the process exits, so it does not expire during a pause. */
@@ -33,7 +49,7 @@ async function createFile(path: string, value: object): Promise<Buffer> {
   await rm(temporaryPath, { force: true });
   await writeFile(temporaryPath, content, { mode: 0o600, flush: true });
   await link(temporaryPath, path).finally(() => rm(temporaryPath));
-  await syncDirectory(dirname(path));
+  await syncPath(dirname(path));
   return content;
 }
 
@@ -46,6 +62,8 @@ export class Ledger {
   readonly openBatches = new Map<number, { entries: Entry[]; digest: Buffer }>();
   /** The number of open and sealed batches that hold each line. */
   readonly #holderCounts = new Map<number, number>();
+  /** The text with which each line was last cut. */
+  readonly #takenTexts = new Map<number, string>();
   #latestBatch = 0;
 
   private constructor(private readonly directory: string) {}
@@ -53,7 +71,7 @@ export class Ledger {
   /** Locks directory until the process exits, and derives the state from its files. nodes verifies the stored seals. */
   static async openDirectory(directory: string, nodes: Client): Promise<Ledger> {
     await mkdir(directory, { recursive: true, mode: 0o700 });
-    await syncDirectory(dirname(directory));
+    await syncPath(dirname(directory));
     lockDirectory(directory);
     const ledger = new Ledger(directory);
     // The names sort by batch, so a void batch releases its entries before a later one takes them.
@@ -66,8 +84,14 @@ export class Ledger {
 
   /** Durably assigns the unsettled entries at entriesPath to the batch of certificate, unless there are none or it is not the newest. */
   async cutBatch({ batch, header_hash }: Certificate, entriesPath: string): Promise<void> {
-    // A line without its line feed is still being written. latin1 preserves every byte.
-    const entries = (await readFile(entriesPath, 'latin1')).split('\n').slice(0, -1).flatMap((line, index) => {
+    const lines = await readDurableLines(entriesPath);
+    for (const [lineNumber, text] of this.#takenTexts) {
+      const line = lines[lineNumber - 1];
+      if (this.#holderCounts.get(lineNumber) && !(line && matchesEntryText(line, text))) {
+        throw new Error(`${entriesPath}: line ${lineNumber} is lost or changed, expected ${JSON.stringify(text)} as in the ledger: restore the lines from the batch files`);
+      }
+    }
+    const entries = lines.flatMap((line, index) => {
       if (this.#holderCounts.get(index + 1)) return [];
       const bytes = Buffer.from(line, 'latin1');
       if (!isUtf8(bytes)) throw new Error(`${entriesPath}: line ${index + 1} is not UTF-8`);
@@ -84,7 +108,7 @@ export class Ledger {
       const path = join(directory, `${createHash('sha256').update(content).digest('hex')}.json`);
       await writeFile(`${path}.tmp`, content, { flush: true });
       await rename(`${path}.tmp`, path);
-      await syncDirectory(directory);
+      await syncPath(directory);
     }));
   }
 
@@ -103,6 +127,7 @@ export class Ledger {
     this.openBatches.set(batch, { entries, digest: createHash('sha256').update(content).digest() });
     this.#latestBatch = batch;
     this.#addHolderCounts(entries, 1);
+    for (const { line_number, text } of entries) this.#takenTexts.set(line_number, text);
   }
 
   #addHolderCounts(entries: readonly Entry[], delta: number): void {

@@ -48,6 +48,8 @@ type ledger struct {
 	open      map[uint64]openBatch
 	// holderCounts is the number of open and sealed batches that hold each line.
 	holderCounts map[int]int
+	// takenTexts is the text with which each line was last cut.
+	takenTexts map[int]string
 	// latestBatch is the highest batch that was cut.
 	latestBatch uint64
 }
@@ -58,7 +60,7 @@ func openLedger(ctx context.Context, directory string, nodes *client.Client) (*l
 	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
 		return nil, err
 	}
-	l := &ledger{directory: directory, lock: flock.New(filepath.Join(directory, "lock")), open: map[uint64]openBatch{}, holderCounts: map[int]int{}}
+	l := &ledger{directory: directory, lock: flock.New(filepath.Join(directory, "lock")), open: map[uint64]openBatch{}, holderCounts: map[int]int{}, takenTexts: map[int]string{}}
 	if isLocked, err := l.lock.TryLock(); !isLocked {
 		return nil, errors.Join(fmt.Errorf("lock ledger %s: expected no other process to use it", directory), err)
 	}
@@ -109,21 +111,26 @@ func (l *ledger) takeEntries(cut *batchFile, content []byte) {
 	l.open[cut.Batch], l.latestBatch = openBatch{entries: cut.Entries, digest: sha256.Sum256(content)}, cut.Batch
 	for _, taken := range cut.Entries {
 		l.holderCounts[taken.LineNumber]++
+		l.takenTexts[taken.LineNumber] = strings.Clone(taken.Text) // The original retains the whole file.
 	}
 }
 
 // cutBatch durably assigns the unsettled entries at entriesPath to the batch of
 // certificate. It does nothing if there are none, or the batch is not the newest.
 func (l *ledger) cutBatch(certificate *document.Certificate, entriesPath string) error {
-	text, err := os.ReadFile(entriesPath)
+	lines, err := readDurableLines(entriesPath)
 	if err != nil {
 		return err
 	}
+	for lineNumber, text := range l.takenTexts {
+		if l.holderCounts[lineNumber] > 0 && (lineNumber < 1 || lineNumber > len(lines) || !matchesEntryText(lines[lineNumber-1], text)) {
+			return fmt.Errorf("%s: line %d is lost or changed, expected %q as in the ledger: restore the lines from the batch files", entriesPath, lineNumber, text)
+		}
+	}
 	cut := &batchFile{Batch: certificate.Batch, HeaderHash: certificate.HeaderHash}
-	lineNumber := 0
-	for line := range strings.Lines(strings.TrimPrefix(string(text), "\uFEFF")) {
-		// A line without its line feed is still being written.
-		if lineNumber++; !strings.HasSuffix(line, "\n") || l.holderCounts[lineNumber] > 0 {
+	for index, line := range lines {
+		lineNumber := index + 1
+		if l.holderCounts[lineNumber] > 0 {
 			continue
 		}
 		if !utf8.ValidString(line) {

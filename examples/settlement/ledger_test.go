@@ -40,3 +40,21 @@ func TestVoidBatchReleasesNoEntryOfAnotherBatch(t *testing.T) {
 	require.NoError(t, ledger.cutBatch(&document.Certificate{Batch: 3}, entriesPath))
 	require.Equal(t, []entry{{2, "b"}}, ledger.open[3].entries)
 }
+
+func TestRefuseEntriesFileThatDiffersFromLedger(t *testing.T) {
+	ledger, entriesPath := createLedger(t, "M\uFFFDller\nb\n")
+	require.NoError(t, ledger.cutBatch(&document.Certificate{Batch: 1}, entriesPath))
+	for _, entries := range []string{"M\uFFFDller\n", "M\uFFFDller\nb", "M\uFFFDller\nc\nd\n"} {
+		require.NoError(t, os.WriteFile(entriesPath, []byte(entries), 0o600))
+		require.ErrorContains(t, ledger.cutBatch(&document.Certificate{Batch: 2}, entriesPath), `line 2 is lost or changed, expected "b"`)
+	}
+	require.NoError(t, os.WriteFile(entriesPath, []byte("M\xfcller\n\uFEFFb\r\nc\n"), 0o600))
+	require.NoError(t, ledger.cutBatch(&document.Certificate{Batch: 2}, entriesPath))
+	require.Equal(t, []entry{{3, "c"}}, ledger.open[2].entries)
+}
+
+// Linux refuses to sync the null device.
+func TestCutRequiresSyncedEntriesFile(t *testing.T) {
+	ledger, _ := createLedger(t, "")
+	require.ErrorContains(t, ledger.cutBatch(&document.Certificate{Batch: 1}, os.DevNull), "sync "+os.DevNull)
+}
