@@ -59,3 +59,19 @@ test('a cut requires a synced entries file', async (context) => {
   const { ledger } = await createLedger(context, {});
   await assert.rejects(ledger.cutBatch({ batch: 1 } as Certificate, '/dev/null'), /fsync/);
 });
+
+test('a backlog settles in bounded batches', async (context) => {
+  const { directory, ledger, cutTexts } = await createLedger(context, { 'entries.csv': 'a\n'.repeat(50_000) });
+  const cutLineRange = async (batch: number) => {
+    await cutTexts(batch);
+    return [0, -1].map((index) => ledger.openBatches.get(batch)?.entries.at(index)?.line_number);
+  };
+  assert.deepEqual(await cutLineRange(1), [1, 20_000]);
+  ledger.openBatches.delete(1); // The effect of a seal.
+  assert.deepEqual(await cutLineRange(2), [20_001, 40_000]);
+  assert.deepEqual(await cutLineRange(3), [40_001, 50_000]);
+  await ledger.recordSeal({ batch: 2, status: 'void' } as Seal);
+  assert.deepEqual(await cutLineRange(4), [20_001, 40_000]);
+  await writeFile(join(directory, 'entries.csv'), 'a\n');
+  await assert.rejects(cutTexts(5), /is lost or changed/);
+});

@@ -1,10 +1,14 @@
 import { isUtf8 } from 'node:buffer';
 import { createHash } from 'node:crypto';
-import { openSync } from 'node:fs';
+import { createReadStream, openSync } from 'node:fs';
 import { link, mkdir, open, readdir, readFile, realpath, rename, rm, writeFile } from 'node:fs/promises';
 import { dirname, join } from 'node:path';
 import { flockSync } from 'fs-ext-extra-prebuilt';
 import type { Certificate, Client, Seal } from 'laketon-verifier/client';
+
+// A batch ends at either limit, so that it is sealed in time whatever the backlog.
+const MAX_BATCH_ENTRY_COUNT = 20_000;
+const MAX_BATCH_BYTE_COUNT = 2 << 20;
 
 /** One line of the firm's append-only entries file. */
 interface Entry {
@@ -17,17 +21,18 @@ async function syncPath(path: string): Promise<void> {
   await handle.sync().finally(() => handle.close());
 }
 
-/** Returns the complete lines at path in latin1, which preserves every byte. It syncs them, or a power loss could give their line numbers to later entries. */
-async function readDurableLines(path: string): Promise<string[]> {
-  const content = await readFile(path, 'latin1');
-  await Promise.all([path, dirname(await realpath(path))].map(syncPath));
-  // A line without its line feed is still being written.
-  return content.split('\n').slice(0, -1);
+/** Yields the lines at path from offset on, in groups and in latin1, which preserves every byte. A line without its line feed is still being written. */
+async function* readLines(path: string, offset: number): AsyncGenerator<string[]> {
+  let rest = '';
+  for await (const chunk of createReadStream(path, { start: offset, encoding: 'latin1' })) {
+    const lines = `${rest}${chunk}`.split('\n');
+    rest = lines.pop() ?? '';
+    yield lines;
+  }
 }
 
-/** Returns whether either example could have stored line as text. Their languages define white space differently, and a ledger may hold U+FFFD for bytes that are not UTF-8. */
-function matchesEntryText(line: string, text: string): boolean {
-  const bytes = Buffer.from(line, 'latin1');
+/** Returns whether either example could have stored the line bytes as text. Their languages define white space differently, and a ledger may hold U+FFFD for bytes that are not UTF-8. */
+function matchesEntryText(bytes: Buffer, text: string): boolean {
   if (!isUtf8(bytes)) return text.includes('\ufffd');
   const trimSpace = (value: string) => value.replace(/^[\s\x85]+|[\s\x85]+$/g, '');
   return bytes.toString().trim() === text || trimSpace(bytes.toString()) === trimSpace(text);
@@ -62,8 +67,10 @@ export class Ledger {
   readonly openBatches = new Map<number, { entries: Entry[]; digest: Buffer }>();
   /** The number of open and sealed batches that hold each line. */
   readonly #holderCounts = new Map<number, number>();
-  /** The text with which each line was last cut. */
+  /** The text with which each line from #scanStart on was last cut. */
   readonly #takenTexts = new Map<number, string>();
+  /** The last line up to which the entries file is settled, and has been compared with the ledger. */
+  #scanStart = { offset: 0, lineNumber: 1 };
   #latestBatch = 0;
 
   private constructor(private readonly directory: string) {}
@@ -82,22 +89,11 @@ export class Ledger {
     return ledger;
   }
 
-  /** Durably assigns the unsettled entries at entriesPath to the batch of certificate, unless there are none or it is not the newest. */
+  /** Durably assigns the first unsettled entries at entriesPath to the batch of certificate, unless there are none or it is not the newest. */
   async cutBatch({ batch, header_hash }: Certificate, entriesPath: string): Promise<void> {
-    const lines = await readDurableLines(entriesPath);
-    for (const [lineNumber, text] of this.#takenTexts) {
-      const line = lines[lineNumber - 1];
-      if (this.#holderCounts.get(lineNumber) && !(line && matchesEntryText(line, text))) {
-        throw new Error(`${entriesPath}: line ${lineNumber} is lost or changed, expected ${JSON.stringify(text)} as in the ledger: restore the lines from the batch files`);
-      }
-    }
-    const entries = lines.flatMap((line, index) => {
-      if (this.#holderCounts.get(index + 1)) return [];
-      const bytes = Buffer.from(line, 'latin1');
-      if (!isUtf8(bytes)) throw new Error(`${entriesPath}: line ${index + 1} is not UTF-8`);
-      const text = bytes.toString().trim();
-      return text === '' ? [] : [{ line_number: index + 1, text }];
-    });
+    const entries = await this.#scanEntries(entriesPath);
+    // A power loss could otherwise give their line numbers to later entries.
+    await Promise.all([entriesPath, dirname(await realpath(entriesPath))].map(syncPath));
     if (entries.length > 0 && batch > this.#latestBatch) this.#takeEntries(await createFile(this.#buildPath(batch, '.json'), { batch, header_hash, entries }));
   }
 
@@ -116,6 +112,37 @@ export class Ledger {
   async recordSeal(seal: Seal): Promise<void> {
     await createFile(this.#buildPath(seal.batch, '.seal.json'), seal);
     this.#applySeal(seal);
+  }
+
+  /** Returns the first entries at path that no batch holds, and compares the lines that one holds with the ledger. */
+  async #scanEntries(path: string): Promise<Entry[]> {
+    const createChangeError = (lineNumber: number) =>
+      new Error(`${path}: line ${lineNumber} is lost or changed, expected ${JSON.stringify(this.#takenTexts.get(lineNumber))} as in the ledger: restore the lines from the batch files`);
+    const firstOpenLine = Math.min(...[...this.openBatches.values()].map(({ entries: [first] }) => first?.line_number ?? Infinity));
+    const entries: Entry[] = [];
+    let [{ offset, lineNumber }, byteCount] = [this.#scanStart, 0];
+    for await (const lines of readLines(path, offset)) {
+      for (const line of lines) {
+        const bytes = Buffer.from(line, 'latin1');
+        const text = bytes.toString().trim();
+        if (this.#holderCounts.get(lineNumber)) {
+          if (!matchesEntryText(bytes, this.#takenTexts.get(lineNumber) ?? '')) throw createChangeError(lineNumber);
+          if (entries.length === 0 && lineNumber < firstOpenLine && lineNumber > this.#scanStart.lineNumber) {
+            this.#takenTexts.delete(this.#scanStart.lineNumber);
+            this.#scanStart = { offset, lineNumber };
+          }
+        } else if (!isUtf8(bytes)) {
+          throw new Error(`${path}: line ${lineNumber} is not UTF-8`);
+        } else if (text !== '') {
+          entries.push({ line_number: lineNumber, text });
+          byteCount += line.length + 1;
+          if (entries.length >= MAX_BATCH_ENTRY_COUNT || byteCount >= MAX_BATCH_BYTE_COUNT) return entries;
+        }
+        [offset, lineNumber] = [offset + line.length + 1, lineNumber + 1];
+      }
+    }
+    for (const heldLine of this.#takenTexts.keys()) if (heldLine >= lineNumber && this.#holderCounts.get(heldLine)) throw createChangeError(heldLine);
+    return entries;
   }
 
   #buildPath(batch: number, suffix: string): string {

@@ -1,7 +1,11 @@
 package main
 
 import (
+	"bufio"
 	"errors"
+	"fmt"
+	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,19 +15,83 @@ import (
 	"laketon.example/laketon/internal/atomicfile"
 )
 
-// readDurableLines returns the complete lines at path. It syncs them, or a power loss could give their line numbers to later entries.
-func readDurableLines(path string) ([]string, error) {
+// A batch ends at either limit, so that it is sealed in time whatever the backlog.
+const (
+	maxBatchEntryCount = 20_000
+	maxBatchByteCount  = 2 << 20
+)
+
+// filePosition is the start of the line after lineCount lines.
+type filePosition struct {
+	offset    int64
+	lineCount int
+}
+
+// readEntries returns the first entries at path that no batch holds. It syncs
+// them, or a power loss could give their line numbers to later entries.
+func (l *ledger) readEntries(path string) ([]entry, error) {
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return nil, err
 	}
-	content, err := os.ReadFile(path)
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	// A line without its line feed is still being written. SyncDirectory also syncs a file.
-	lines := strings.Split(strings.TrimPrefix(string(content), "\uFEFF"), "\n")
-	return lines[:len(lines)-1], errors.Join(atomicfile.SyncDirectory(path), atomicfile.SyncDirectory(filepath.Dir(path)))
+	defer func() { _ = file.Close() }()
+	entries, err := l.scanEntries(bufio.NewReader(io.NewSectionReader(file, l.scanStart.offset, math.MaxInt64)))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	// SyncDirectory syncs any path without write access.
+	return entries, errors.Join(atomicfile.SyncDirectory(path), atomicfile.SyncDirectory(filepath.Dir(path)))
+}
+
+// scanEntries reads input from l.scanStart, and compares the lines that a batch holds with the ledger.
+func (l *ledger) scanEntries(input *bufio.Reader) (entries []entry, _ error) {
+	firstOpenLine := math.MaxInt
+	for _, cut := range l.open {
+		for _, taken := range cut.entries {
+			firstOpenLine = min(firstOpenLine, taken.LineNumber)
+		}
+	}
+	for position, byteCount := l.scanStart, 0; len(entries) < maxBatchEntryCount && byteCount < maxBatchByteCount; {
+		line, err := input.ReadString('\n')
+		if errors.Is(err, io.EOF) {
+			return entries, l.checkLineCount(position.lineCount) // A line without its line feed is still being written.
+		} else if err != nil {
+			return nil, err
+		}
+		lineNumber, text := position.lineCount+1, strings.TrimSpace(strings.TrimPrefix(line, "\uFEFF"))
+		switch isHeld := l.holderCounts[lineNumber] > 0; {
+		case isHeld && !matchesEntryText(line, l.takenTexts[lineNumber]):
+			return nil, l.newChangedLineError(lineNumber)
+		case isHeld:
+			if len(entries) == 0 && lineNumber < firstOpenLine && position != l.scanStart {
+				delete(l.takenTexts, l.scanStart.lineCount+1)
+				l.scanStart = position
+			}
+		case !utf8.ValidString(line):
+			return nil, fmt.Errorf("line %d is not UTF-8", lineNumber)
+		case text != "":
+			entries, byteCount = append(entries, entry{LineNumber: lineNumber, Text: text}), byteCount+len(line)
+		}
+		position = filePosition{position.offset + int64(len(line)), lineNumber}
+	}
+	return entries, nil
+}
+
+func (l *ledger) checkLineCount(lineCount int) error {
+	for lineNumber := range l.takenTexts {
+		if lineNumber > lineCount && l.holderCounts[lineNumber] > 0 {
+			return l.newChangedLineError(lineNumber)
+		}
+	}
+	return nil
+}
+
+func (l *ledger) newChangedLineError(lineNumber int) error {
+	return fmt.Errorf("line %d is lost or changed, expected %q as in the ledger: restore the lines from the batch files", lineNumber, l.takenTexts[lineNumber])
 }
 
 // matchesEntryText reports whether either example could have stored line as text. Their languages

@@ -9,8 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
-	"unicode/utf8"
 
 	"github.com/gofrs/flock"
 
@@ -48,8 +46,10 @@ type ledger struct {
 	open      map[uint64]openBatch
 	// holderCounts is the number of open and sealed batches that hold each line.
 	holderCounts map[int]int
-	// takenTexts is the text with which each line was last cut.
+	// takenTexts is the text with which each line from scanStart on was last cut.
 	takenTexts map[int]string
+	// scanStart is the last line up to which the entries file is settled, and has been compared with the ledger.
+	scanStart filePosition
 	// latestBatch is the highest batch that was cut.
 	latestBatch uint64
 }
@@ -111,35 +111,18 @@ func (l *ledger) takeEntries(cut *batchFile, content []byte) {
 	l.open[cut.Batch], l.latestBatch = openBatch{entries: cut.Entries, digest: sha256.Sum256(content)}, cut.Batch
 	for _, taken := range cut.Entries {
 		l.holderCounts[taken.LineNumber]++
-		l.takenTexts[taken.LineNumber] = strings.Clone(taken.Text) // The original retains the whole file.
+		l.takenTexts[taken.LineNumber] = taken.Text
 	}
 }
 
-// cutBatch durably assigns the unsettled entries at entriesPath to the batch of
+// cutBatch durably assigns the first unsettled entries at entriesPath to the batch of
 // certificate. It does nothing if there are none, or the batch is not the newest.
 func (l *ledger) cutBatch(certificate *document.Certificate, entriesPath string) error {
-	lines, err := readDurableLines(entriesPath)
+	entries, err := l.readEntries(entriesPath)
 	if err != nil {
 		return err
 	}
-	for lineNumber, text := range l.takenTexts {
-		if l.holderCounts[lineNumber] > 0 && (lineNumber < 1 || lineNumber > len(lines) || !matchesEntryText(lines[lineNumber-1], text)) {
-			return fmt.Errorf("%s: line %d is lost or changed, expected %q as in the ledger: restore the lines from the batch files", entriesPath, lineNumber, text)
-		}
-	}
-	cut := &batchFile{Batch: certificate.Batch, HeaderHash: certificate.HeaderHash}
-	for index, line := range lines {
-		lineNumber := index + 1
-		if l.holderCounts[lineNumber] > 0 {
-			continue
-		}
-		if !utf8.ValidString(line) {
-			return fmt.Errorf("%s: line %d is not UTF-8", entriesPath, lineNumber)
-		}
-		if strings.TrimSpace(line) != "" {
-			cut.Entries = append(cut.Entries, entry{LineNumber: lineNumber, Text: strings.TrimSpace(line)})
-		}
-	}
+	cut := &batchFile{Batch: certificate.Batch, HeaderHash: certificate.HeaderHash, Entries: entries}
 	if len(cut.Entries) == 0 || cut.Batch <= l.latestBatch {
 		return nil
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,4 +58,21 @@ func TestRefuseEntriesFileThatDiffersFromLedger(t *testing.T) {
 func TestCutRequiresSyncedEntriesFile(t *testing.T) {
 	ledger, _ := createLedger(t, "")
 	require.ErrorContains(t, ledger.cutBatch(&document.Certificate{Batch: 1}, os.DevNull), "sync "+os.DevNull)
+}
+
+func TestBacklogSettlesInBoundedBatches(t *testing.T) {
+	ledger, entriesPath := createLedger(t, strings.Repeat("a\n", 50_000))
+	cutLineRange := func(batch uint64) [2]int {
+		require.NoError(t, ledger.cutBatch(&document.Certificate{Batch: batch}, entriesPath))
+		entries := ledger.open[batch].entries
+		return [2]int{entries[0].LineNumber, entries[len(entries)-1].LineNumber}
+	}
+	require.Equal(t, [2]int{1, 20_000}, cutLineRange(1))
+	delete(ledger.open, 1) // The effect of a seal.
+	require.Equal(t, [2]int{20_001, 40_000}, cutLineRange(2))
+	require.Equal(t, [2]int{40_001, 50_000}, cutLineRange(3))
+	require.NoError(t, ledger.applySeal(&document.Seal{Batch: 2, Status: document.SealVoid}))
+	require.Equal(t, [2]int{20_001, 40_000}, cutLineRange(4))
+	require.NoError(t, os.Truncate(entriesPath, 2))
+	require.ErrorContains(t, ledger.cutBatch(&document.Certificate{Batch: 5}, entriesPath), "is lost or changed")
 }
