@@ -25,13 +25,19 @@ func TestEngineInRetiredSetSendsStatusToLaterMember(t *testing.T) {
 	}))
 }
 
-func TestOnlyAuthenticHandoverChainMovesEngine(t *testing.T) {
+// startBehindHandover returns a member at batch 0 that trusts a handover, and the certificates up to that handover.
+func startBehindHandover(t *testing.T) (*testMember, []*protocol.LeaderCertificate) {
 	network := testnet.New(5, 1, parameters)
 	m := startWithLostLog(t, network)
 	certificates, _ := network.HandOver(testnet.Edit{JoinCount: 1}, nil)
 	_, err := m.trust.AddHandovers(network.Trust.ListHandovers())
 	require.NoError(t, err)
 	m.engine.SetCandidates(m.now, nil)
+	return m, certificates
+}
+
+func TestOnlyAuthenticHandoverChainMovesEngine(t *testing.T) {
+	m, certificates := startBehindHandover(t)
 	frontier := protocol.Frontier{}.AppendHeader(certificates[0].Header.ComputeHash()).AppendHeader(certificates[1].Header.ComputeHash())
 	supplyChain := func(editChain func(*wire.Chain)) *wire.Chain {
 		chain := &wire.Chain{Frontier: &frontier, Commits: []protocol.LeaderCertificate{*certificates[2], *certificates[3]}}
@@ -47,7 +53,7 @@ func TestOnlyAuthenticHandoverChainMovesEngine(t *testing.T) {
 		},
 		"retired keys": func(chain *wire.Chain) {
 			chain.Commits[0].Header.TimeUnixMillis++
-			chain.Commits[0] = *network.CertifyHeader(&chain.Commits[0].Header, 1, 2, 3, 4)
+			chain.Commits[0] = *m.network.CertifyHeader(&chain.Commits[0].Header, 1, 2, 3, 4)
 		},
 	} {
 		supplyChain(editChain)
@@ -60,12 +66,7 @@ func TestOnlyAuthenticHandoverChainMovesEngine(t *testing.T) {
 }
 
 func TestTrustedHandoverAuthenticatesChainThatEndsWithItsParent(t *testing.T) {
-	network := testnet.New(5, 1, parameters)
-	m := startWithLostLog(t, network)
-	certificates, _ := network.HandOver(testnet.Edit{JoinCount: 1}, nil)
-	_, err := m.trust.AddHandovers(network.Trust.ListHandovers())
-	require.NoError(t, err)
-	m.engine.SetCandidates(m.now, nil)
+	m, certificates := startBehindHandover(t)
 	m.engine.HandleMessage(m.now, 1, &wire.Message{Body: &wire.Chain{Commits: []protocol.LeaderCertificate{*certificates[0], *certificates[1], *certificates[2]}}})
 	m.runFor(0)
 	require.EqualValues(t, 4, m.engine.GetStatus().Batch)
