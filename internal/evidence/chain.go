@@ -50,6 +50,9 @@ type chainView struct {
 	stored map[subject][]*record
 	// headers holds the latest certified headers in ascending order.
 	headers []*protocol.Header
+	// hasRefetched is set until compareRefetched runs, which it does not before nextComparisonAt.
+	hasRefetched     bool
+	nextComparisonAt time.Duration
 }
 
 // getHead returns the latest certified header, or nil.
@@ -103,6 +106,8 @@ func (m *Machine) HandleCertificate(certificate *protocol.SignedStatement) {
 	chain, added := &m.chain, newVerifiedRecord(verifier, certificate, ClassAccepted)
 	s := added.getSubject()
 	if m.store.findVerified(s, certificate) != nil || slices.ContainsFunc(chain.stored[s], func(r *record) bool { return r.includesSigned(certificate) }) {
+		// The cache may have read it from the archive, which compares nothing.
+		m.compareRecord(added)
 		return
 	}
 	if s.number > chain.round {

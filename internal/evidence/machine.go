@@ -98,6 +98,9 @@ type Machine struct {
 	// suspects holds the unverified records that conflict with another, for suspectJob.
 	suspects   []*record
 	suspectJob job
+	// uncompared holds the records that comparisonJob has yet to compare with refetched certificates.
+	uncompared    []*record
+	comparisonJob job
 
 	statistics Statistics
 	output     Output
@@ -115,7 +118,7 @@ func New(config Config) *Machine {
 	m.chain = chainView{config: &m.config, cost: &m.scheduler.cost, stored: make(map[subject][]*record)}
 	m.proofs = proofTable{trust: config.Trust, chain: &m.chain, proved: make(map[uint32]protocol.Bitmap)}
 	m.exchangeQuota, m.verificationQuota = newQuota(config.Trust), newQuota(config.Trust)
-	m.suspectJob.performStep = m.verifySuspect
+	m.suspectJob.performStep, m.comparisonJob.performStep = m.verifySuspect, m.compareNextRecord
 	m.followMemberSet()
 	return m
 }
@@ -153,6 +156,7 @@ func (m *Machine) startTick() {
 	m.classifyPending()
 	m.compactReceived()
 	m.rewriteRecords()
+	m.compareRefetched()
 	m.reviewAnnouncements()
 	maps.DeleteFunc(m.claims, func(s subject, _ []retainedClaim) bool { return !m.chain.isWithin(s, recentDistance) })
 	if m.chain.round > m.chain.reviewedRound+timelyDistance/2 {

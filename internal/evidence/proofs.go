@@ -227,6 +227,10 @@ func (m *Machine) publishProofs() {
 	for id, proof := range previous {
 		if table.accusations[id] != proof {
 			m.output.Released = append(m.output.Released, id)
+			// The node has not read the logs of the accused, whose requests for a poll have backed off.
+			peer := m.getMember(id)
+			peer.exchangeV1.needsRewind = true
+			m.scheduler.addJob(&peer.exchangeJob)
 		}
 	}
 	m.isSampleCurrent = m.isSampleCurrent && len(m.output.Proofs)+len(m.output.Released) == 0

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	cryptorand "crypto/rand"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
@@ -65,6 +66,9 @@ type evidenceService struct {
 	// timer would still wake the process at the earlier deadline, in the next round.
 	timer  *hosttuning.WakeTimer
 	expiry chan struct{}
+	// transfers holds the evidence of members that have left, and departed is signalled once this one has.
+	transfers chan *evidence.Transfer
+	departed  chan struct{}
 }
 
 func (n *node) newEvidenceService() (*evidenceService, error) {
@@ -73,6 +77,7 @@ func (n *node) newEvidenceService() (*evidenceService, error) {
 		self: n.identity.id, logger: n.logger, trust: n.trust, clock: n.clock, archive: n.archive, links: n.links, engine: n.engine, status: n.status, accused: n.accused,
 		admission: n.admission, linkVersions: make(map[protocol.MemberID]int),
 		writer: newEvidenceWriter(n.config.DataDirectory, n.logger, wake), wake: wake, expiry: make(chan struct{}, 1),
+		transfers: make(chan *evidence.Transfer, maxQueuedTransferCount), departed: make(chan struct{}, 1),
 	}
 	machineConfig := evidence.Config{
 		Trust: n.trust, Offenders: &n.admission.Offenders, Self: n.identity.id, Session: rand.Uint64() | 1,
@@ -140,11 +145,28 @@ func (service *evidenceService) handleLinkState(id protocol.MemberID, isLinked b
 	channels.SendSignal(service.wake)
 }
 
+// handleRefetch implements replica.Config.NotifyRefetched.
+func (service *evidenceService) handleRefetch(newestBatch uint64) {
+	if newestBatch+archive.RetainedRoundCount >= service.archive.GetLatestBatch() {
+		service.inbox.pushCall((*evidence.Machine).HandleRefetch)
+	}
+}
+
+// readRoundCertificates includes the commit votes of a refetched batch or a handover, which did not arrive as a round certificate.
 func (service *evidenceService) readRoundCertificates(setNumber uint32, round uint64) (certificates []*protocol.SignedStatement) {
 	err := service.archive.ReadRoundCertificates(setNumber, round, round, func(certificate *protocol.SignedStatement) error {
 		certificates = append(certificates, certificate)
 		return nil
 	})
+	if !slices.ContainsFunc(certificates, func(certificate *protocol.SignedStatement) bool { return certificate.Type != protocol.TypePrepare }) {
+		refetched, findErr := service.archive.FindByVoteRound(round)
+		if err = errors.Join(err, findErr); refetched != nil && refetched.Header.MemberSetHash == service.trust.GetVerifier(setNumber).MemberSetHash {
+			certificates = append(certificates, refetched.BuildCommit())
+		}
+	}
+	if handover := service.trust.GetHandover(setNumber + 1); handover != nil && handover.Certificate.VoteRound == round {
+		certificates = append(certificates, handover.Certificate.BuildCommit())
+	}
 	if err != nil {
 		service.logger.Debug("could not read a round's certificates", "round", round, "error", err)
 	}
@@ -237,6 +259,7 @@ func (service *evidenceService) runMachine(ctx context.Context) {
 // advanceMachine returns the machine's next deadline.
 func (service *evidenceService) advanceMachine() time.Duration {
 	service.inbox.passInput(service.machine, service.clock)
+	service.exchangeTransfers()
 	now := service.clock.readInstant()
 	if hosttuning.IsSharedHost() {
 		service.machine.PauseJobs(now.Monotonic + computeRoundDelay(service.trust, now, now.Monotonic-service.committedAt))
@@ -257,6 +280,7 @@ func (service *evidenceService) advanceMachine() time.Duration {
 // storeRemainder runs after all goroutines have ended. It stores every statement that the node has received.
 func (service *evidenceService) storeRemainder() error {
 	service.inbox.passInput(service.machine, service.clock)
+	service.exchangeTransfers()
 	service.writer.queueStatements(&evidence.Output{Records: service.machine.TakeUnstoredRecords()})
 	output := service.machine.AdvanceState(service.clock.readMonotonic())
 	if service.writer.queueStatements(&output); output.HasProofChange {

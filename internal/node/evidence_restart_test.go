@@ -21,7 +21,15 @@ func completeHandover(t *testing.T, cluster *nodetest.Cluster) {
 	verifier := cluster.Trust.GetVerifier(0)
 	parameters := verifier.MemberSet.Parameters
 	parameters.MaxTimeErrorMillis++
-	change := &protocol.ApprovedChange{Change: protocol.Change{NetworkID: verifier.NetworkID, ExpiryUnixMillis: time.Now().Add(time.Hour).UnixMilli(), Parameters: &parameters}}
+	applyFirstChange(t, cluster, protocol.Change{Parameters: &parameters})
+}
+
+// applyFirstChange returns once member 0 holds a batch of the member set that content leads to.
+func applyFirstChange(t *testing.T, cluster *nodetest.Cluster, content protocol.Change) {
+	t.Helper()
+	verifier := cluster.Trust.GetVerifier(0)
+	content.NetworkID, content.ExpiryUnixMillis = verifier.NetworkID, time.Now().Add(time.Hour).UnixMilli()
+	change := &protocol.ApprovedChange{Change: content}
 	for _, member := range cluster.Members {
 		owner, err := config.LoadOwnerKey(filepath.Join(filepath.Dir(member.ConfigFile), config.OwnerKeyFileName))
 		require.NoError(t, err)

@@ -141,6 +141,7 @@ func (n *node) openMesh() (transport.Network, error) {
 		MaxAnonymousCount: n.descriptors.AnonymousCount,
 
 		HandleFailedHandshake: n.services.membership.handleFailedHandshake,
+		HandleUpload:          n.services.evidence.handleUpload,
 	})
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())

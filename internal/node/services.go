@@ -27,7 +27,8 @@ type services struct {
 	threads      *hosttuning.ThreadScaler
 	garbage      *hosttuning.GarbageScheduler
 
-	monitorTicker *hosttuning.PassTicker
+	evidenceSender *evidenceSender
+	monitorTicker  *hosttuning.PassTicker
 }
 
 // createServices starts no goroutine.
@@ -39,6 +40,7 @@ func (n *node) createServices() (err error) {
 	replicaConfig := replica.Config{
 		Trust: n.trust, Archive: n.archive, Peers: n.links, HasSpareCapacity: n.feed.IsOnPace,
 		IsAccused: n.accused.IsAccused, ReportFork: n.engine.reportFork, NotifyArchiveChanged: n.feed.NotifyArchiveChanged,
+		NotifyRefetched: func(newestBatch uint64) { s.evidence.handleRefetch(newestBatch) },
 	}
 	s.history, s.backfill = replica.NewHistoryServer(replicaConfig), replica.NewBackfill(replicaConfig)
 	s.archive = n.newArchiveWriter(replicaConfig)
@@ -51,6 +53,7 @@ func (n *node) createServices() (err error) {
 	if s.evidence, err = n.newEvidenceService(); err != nil {
 		return err
 	}
+	s.evidenceSender = n.newEvidenceSender()
 	if s.lottery, err = n.loadLotterySetting(); err != nil {
 		return err
 	}
@@ -84,6 +87,7 @@ func (s *services) listTasks() []func(context.Context) {
 		s.membership.runManager,
 		s.evidence.runMachine,
 		s.evidence.writer.runWrites,
+		s.evidenceSender.runTransfers,
 		s.stamps.runReceipts,
 		s.stamps.runProofs,
 		s.garbage.RunCollections,

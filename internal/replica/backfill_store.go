@@ -27,7 +27,7 @@ func (service *Backfill) storeByHash(gap archive.Gap, certificates []protocol.Le
 	}
 	storedCount, _ := service.config.Archive.PutAncestors(gap, certificates) // After an error, storeChain tries.
 	if storedCount > 0 {
-		service.config.NotifyArchiveChanged()
+		service.config.notifyStored(&certificates[0])
 	}
 	return storedCount > 0
 }
@@ -49,7 +49,7 @@ func (service *Backfill) storeChain(certificates []protocol.LeaderCertificate) b
 	if len(certificates) == 0 || !service.verifyAndStore(verifier, &certificates[0]) {
 		return false
 	}
-	defer service.config.NotifyArchiveChanged()
+	defer service.config.notifyStored(&certificates[0])
 	ancestors := certificates[1:]
 	validCount, err := verifier.VerifyAncestors(&certificates[0].Header, ancestors)
 	if err == nil {
@@ -103,7 +103,7 @@ func (service *Backfill) splitGap(gap *gapRepair, peer protocol.MemberID, certif
 	if err != nil {
 		return false
 	}
-	defer service.config.NotifyArchiveChanged()
+	defer service.config.notifyStored(certificate)
 	latest := service.config.Trust.GetLatestVerifier()
 	if verifier == latest {
 		return service.storeAuthenticated(certificate)

@@ -33,6 +33,14 @@ type Config struct {
 	ReportFork func(held, received *protocol.LeaderCertificate)
 	// NotifyArchiveChanged is called after older batches were stored.
 	NotifyArchiveChanged func()
+	// NotifyRefetched, if not nil, follows it with the newest of those batches.
+	NotifyRefetched func(newestBatch uint64)
+}
+
+func (config *Config) notifyStored(newest *protocol.LeaderCertificate) {
+	if config.NotifyArchiveChanged(); config.NotifyRefetched != nil {
+		config.NotifyRefetched(newest.Header.Batch)
+	}
 }
 
 // StoreCertificate archives a verified certificate, and reports a fork if the archive contradicts it.

@@ -21,13 +21,15 @@ type bufferConnection struct {
 func (c bufferConnection) Read(data []byte) (int, error)  { return c.buffer.Read(data) }
 func (bufferConnection) RemoteAddr() net.Addr             { return new(net.TCPAddr) }
 func (c bufferConnection) Write(data []byte) (int, error) { return c.buffer.Write(data) }
-func (bufferConnection) SetWriteDeadline(time.Time) error { return nil }
+func (bufferConnection) SetDeadline(time.Time) error      { return nil }
 
 // FuzzPreamble checks that only a member's own preamble admits a connection to TLS.
 func FuzzPreamble(f *testing.F) {
 	configs := createConfigs(f, 2)
 	configs[0].Dial, configs[1].Dial = dialUnreachable, dialUnreachable
 	configs[0].AnswerQuery = func(_ string, request []byte) []byte { return request }
+	configs[0].HandleUpload = func([]byte) bool { return true }
+	f.Add(append(append(buildQueryPrefix(configs[0].NetworkID), uploadMarker, 0, 0, 0, 1), make([]byte, preambleSize)...))
 	acceptor, dialer := startNode(f, configs[0]), startNode(f, configs[1])
 	var signed bytes.Buffer
 	require.NoError(f, dialer.writePreamble(bufferConnection{buffer: &signed}, dialer.identity.Load(), 0))

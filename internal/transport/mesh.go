@@ -101,7 +101,7 @@ func NewMesh(config Config) (*Mesh, error) {
 		instanceID:  rand.Uint64(),
 		dialPacer:   newDialPacer(&config),
 		reassembler: newReassembler(maxReassemblySize),
-		queries:     newQueryServer(config.NetworkID, config.AnswerQuery),
+		queries:     newQueryServer(config.NetworkID, config.AnswerQuery, config.HandleUpload),
 		warnings:    rate.Sometimes{Interval: warningInterval},
 	}
 	m.lifetime, m.cancel = context.WithCancel(context.Background())

@@ -43,6 +43,11 @@ func SendQuery(ctx context.Context, address string, networkID [32]byte, request 
 	if len(request) > queryRequestMaxSize {
 		return nil, fmt.Errorf("query %s: requestSize=%d, expected at most %d", address, len(request), queryRequestMaxSize)
 	}
+	return exchangeQuery(ctx, address, append(append(buildQueryPrefix(networkID), byte(len(request))), request...), nil)
+}
+
+// exchangeQuery sends content, padded to a preamble, and then body. It returns the response.
+func exchangeQuery(ctx context.Context, address string, content, body []byte) ([]byte, error) {
 	connection, err := new(peerState).openConnection(ctx, &Config{Dial: dialTCP, Resolver: net.DefaultResolver}, Peer{Address: address}, dialTimeout)
 	if err != nil {
 		return nil, err
@@ -52,8 +57,8 @@ func SendQuery(ctx context.Context, address string, networkID [32]byte, request 
 	// The deferred cancel closes the connection at the latest.
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	var preamble [preambleSize]byte
-	copy(preamble[:], append(append(buildQueryPrefix(networkID), byte(len(request))), request...))
-	if _, err := connection.Write(preamble[:]); err != nil {
+	copy(preamble[:], content)
+	if _, err := connection.Write(append(preamble[:], body...)); err != nil {
 		return nil, err
 	}
 	return io.ReadAll(io.LimitReader(connection, MaxSyncFrameSize))
@@ -64,7 +69,7 @@ func SendQuery(ctx context.Context, address string, networkID [32]byte, request 
 func ServeQueries(ctx context.Context, listener net.Listener, maxAnonymousCount int, networkID [32]byte, answer QueryHandler) {
 	var anonymous connectionSet
 	var acceptor sync.WaitGroup
-	server := newQueryServer(networkID, answer)
+	server := newQueryServer(networkID, answer, nil)
 	acceptor.Go(func() {
 		anonymous.acceptConnections(ctx, listener, maxAnonymousCount, func(error) {}, func(connection net.Conn, removeAnonymous func()) {
 			defer removeAnonymous()
@@ -80,24 +85,30 @@ func ServeQueries(ctx context.Context, listener net.Listener, maxAnonymousCount 
 	acceptor.Wait()
 }
 
-// queryServer answers queries at a bounded rate. answer may be nil.
+// queryServer answers queries at a bounded rate. answer and handleUpload may be nil.
 type queryServer struct {
-	networkID [32]byte
-	answer    QueryHandler
-	limiter   *fairshare.RateLimiter
+	networkID    [32]byte
+	answer       QueryHandler
+	handleUpload func(body []byte) bool
+	limiter      *fairshare.RateLimiter
 }
 
-func newQueryServer(networkID [32]byte, answer QueryHandler) *queryServer {
-	return &queryServer{networkID, answer, fairshare.NewRateLimiter(queriesPerSecond, queriesPerSecond)}
+func newQueryServer(networkID [32]byte, answer QueryHandler, handleUpload func([]byte) bool) *queryServer {
+	return &queryServer{networkID, answer, handleUpload, fairshare.NewRateLimiter(queriesPerSecond, queriesPerSecond)}
 }
 
 func (s *queryServer) answerQuery(connection net.Conn, body []byte) error {
 	request, isSameNetwork := bytes.CutPrefix(body, s.networkID[:queryNetworkIDSize])
-	if !isSameNetwork || int(request[0]) > queryRequestMaxSize {
+	isUpload := request[0] == uploadMarker && s.handleUpload != nil
+	if !isSameNetwork || int(request[0]) > queryRequestMaxSize && !isUpload {
 		return errors.New("query is malformed or for another network")
 	}
 	caller := fairshare.ParseCaller(connection.RemoteAddr().String())
-	if s.answer != nil && s.limiter.AdmitRequest(caller) && connection.SetWriteDeadline(time.Now().Add(queryTimeout)) == nil {
+	switch {
+	case !s.limiter.AdmitRequest(caller) || connection.SetDeadline(time.Now().Add(queryTimeout)) != nil:
+	case isUpload:
+		s.readUpload(connection, binary.BigEndian.Uint32(request[1:]))
+	case s.answer != nil:
 		callerHost, _, _ := net.SplitHostPort(connection.RemoteAddr().String())
 		_, _ = connection.Write(s.answer(callerHost, request[1:1+request[0]])) // The caller asks again.
 	}

@@ -142,6 +142,8 @@ type Config struct {
 	// AnswerQuery, if set, returns the response to a [SendQuery] of an unauthenticated caller. It is called concurrently,
 	// at a bounded rate.
 	AnswerQuery QueryHandler
+	// HandleUpload, if set, reports whether it has taken the body of a [SendUpload]. It is called like AnswerQuery.
+	HandleUpload func(body []byte) (isTaken bool)
 	// HandleFailedHandshake, if set, is called concurrently when a connection in either direction yields no link. It must not block.
 	HandleFailedHandshake func()
 	// Logger may be nil.

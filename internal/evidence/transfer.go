@@ -1,0 +1,102 @@
+package evidence
+
+import (
+	"slices"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+)
+
+const (
+	maxTransferProofCount     = 64
+	maxTransferStatementCount = 128
+	// maxSignerTransferCount limits the transferred statements of each of one member's queues.
+	maxSignerTransferCount = 64
+)
+
+// Transfer holds evidence of a node that has no link, because its member has left. It verifies by itself, so anyone may send it.
+type Transfer struct {
+	Proofs     []protocol.Evidence
+	Statements []protocol.SignedStatement
+}
+
+// Transcode implements [codec.Value].
+func (transfer *Transfer) Transcode(c *codec.Codec) {
+	c.Constant("uploadType", 'E')
+	codec.Slice(c, &transfer.Proofs, maxTransferProofCount)
+	codec.Slice(c, &transfer.Statements, maxTransferStatementCount)
+}
+
+// ListTransfers returns the proofs that accuse and have not convicted, and then the announced statements.
+// It queues the checks of those that are unverified, which a later result includes.
+func (m *Machine) ListTransfers() (transfers []Transfer) {
+	var proofs []protocol.Evidence
+	for _, proof := range m.proofs.held {
+		if slices.ContainsFunc(proof.verifier.MemberSet.ListIDs(proof.accused), func(id protocol.MemberID) bool {
+			return m.proofs.accusations[id] == proof && !HasConvicted(m.config.Trust, m.chain.getHead(), proof.verifier, id)
+		}) {
+			proofs = append(proofs, *proof.evidence)
+		}
+	}
+	for chunk := range slices.Chunk(proofs, maxTransferProofCount) {
+		transfers = append(transfers, Transfer{Proofs: chunk})
+	}
+	for chunk := range slices.Chunk(m.listAnnounced(), maxTransferStatementCount) {
+		transfers = append(transfers, Transfer{Statements: chunk})
+	}
+	return transfers
+}
+
+func (m *Machine) listAnnounced() (statements []protocol.SignedStatement) {
+	isListed := make(map[*protocol.SignedStatement]bool)
+	for _, queue := range slices.Concat(m.store.queues[:]...) {
+		for element, count := queue.Back(), 0; element != nil && count < maxSignerTransferCount; element = element.Prev() {
+			r := element.Value.(*record)
+			if r.log == 0 || m.isExpired(r) {
+				continue
+			}
+			if r.class < ClassShared {
+				count++
+			}
+			if r.verified == nil {
+				m.queueVerification(m.getMember(r.getSignerID()), r)
+			} else if !isListed[r.verified] {
+				isListed[r.verified], statements = true, append(statements, *r.verified)
+			}
+		}
+	}
+	return statements
+}
+
+// HandleTransfer takes a transfer from an unauthenticated sender. It verifies only what would prove a further member faulty, and stops at the first invalid entry.
+func (m *Machine) HandleTransfer(transfer *Transfer) {
+	for _, proof := range transfer.Proofs {
+		verifier := m.findSignersVerifier(&proof.First)
+		if verifier == nil || findFirst(m.proofs.selectAccusable(verifier, &proof)) < 0 {
+			continue
+		}
+		if m.countChecks(2); !verifier.VerifyEvidenceBatch([]*protocol.Evidence{&proof}) {
+			return
+		}
+		m.proofs.addProof(verifier, &proof)
+	}
+	for _, signed := range transfer.Statements {
+		verifier := m.findSignersVerifier(&signed)
+		needsCounterpart := func(half *record) bool { return half.counterpart == nil || half.counterpart.verified == nil }
+		if verifier == nil || !slices.ContainsFunc(m.findConflicts(verifier, &signed.Statement, signed.Signers), needsCounterpart) {
+			continue
+		}
+		if !m.verifySignature(verifier, &signed) {
+			return
+		}
+		m.compareRecord(newVerifiedRecord(verifier, &signed, ClassShared))
+	}
+}
+
+// findSignersVerifier returns nil if the member set of signed is unknown, or its signers do not fit that set.
+func (m *Machine) findSignersVerifier(signed *protocol.SignedStatement) *protocol.Verifier {
+	if verifier, err := m.config.Trust.FindVerifier(signed.MemberSetHash); err == nil && signed.Signers.GetSize() == verifier.GetMemberCount() {
+		return verifier
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+package evidence_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/transport"
+)
+
+func TestTransfersCarryProofsAndHalvesWithoutALink(t *testing.T) {
+	c := newModelCluster(t, 7, 2)
+	departed, members := c.splitNodes(1)
+	departed[0].HandleProof(c.buildProof(1))
+	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, c.round, 0), departed...)
+	c.sendStatement(0, c.buildStatement(protocol.TypeCommit, c.round, 0), members[0])
+	c.sendDistantVotes(200, departed...)
+	for range 2 {
+		c.runFor(3 * time.Second)
+		for _, listed := range departed[0].ListTransfers() {
+			transfer := new(evidence.Transfer)
+			require.NoError(t, codec.Decode(codec.Encode(&listed), transfer))
+			members[0].HandleTransfer(transfer)
+		}
+	}
+	c.runFor(3 * time.Second)
+	for _, node := range members {
+		require.Equal(t, c.faultyMembers, node.listAccused())
+	}
+}
+
+func TestForgedTransferCostsOneCheckAndAccusesNobody(t *testing.T) {
+	c := newModelCluster(t, 4, 1)
+	node, forged := c.nodes[0], c.buildProof(0)
+	forged.First.Signers, forged.Second.Signers = protocol.NewBitmap(4, 3), protocol.NewBitmap(4, 3)
+	node.HandleTransfer(&evidence.Transfer{Proofs: slices.Repeat([]protocol.Evidence{*forged}, 64)})
+	node.HandleTransfer(&evidence.Transfer{Statements: slices.Repeat([]protocol.SignedStatement{forged.First, forged.Second}, 64)})
+	c.runFor(time.Second)
+	c.requireProofs(nil)
+	require.Equal(t, 2+1, node.GetStatistics().CheckCount)
+	require.False(t, node.isOffender(3))
+}
+
+func TestLargestTransferFitsAnUpload(t *testing.T) {
+	seal := protocol.SignedStatement{Statement: protocol.Statement{Type: protocol.TypeSeal, Batch: 1}, Signers: protocol.NewBitmap(protocol.MaxMemberCount, 0)}
+	largest := &evidence.Transfer{Proofs: slices.Repeat([]protocol.Evidence{{First: seal, Second: seal}}, 64), Statements: slices.Repeat([]protocol.SignedStatement{seal}, 128)}
+	require.LessOrEqual(t, len(codec.Encode(largest)), transport.MaxUploadSize)
+}
+
+func FuzzTransfer(f *testing.F) {
+	c := newModelCluster(f, 4, 1)
+	skip := *c.signVotes(c.buildStatement(protocol.TypeSkip, 1, 0), 0)
+	proposal := *c.signStatement(0, c.buildStatement(protocol.TypeProposal, 1, 1))
+	f.Add(codec.Encode(&evidence.Transfer{Proofs: []protocol.Evidence{{First: skip, Second: skip}}, Statements: []protocol.SignedStatement{skip, proposal}}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if transfer := new(evidence.Transfer); codec.Decode(encoded, transfer) == nil {
+			c := newModelCluster(t, 4, 1)
+			c.nodes[0].HandleTransfer(transfer)
+			c.runFor(time.Second)
+			c.requireProofs(nil)
+		}
+	})
+}

@@ -1,0 +1,24 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/replica/archive"
+)
+
+func TestRefetchedBatchCountsAsRoundCertificate(t *testing.T) {
+	service, network := newIdleEvidenceService(t)
+	var err error
+	service.archive, err = archive.Open(t.TempDir(), archive.Options{NetworkID: network.Verifier.NetworkID})
+	require.NoError(t, err)
+	chain := network.BuildChain(4, nil)
+	for _, certificate := range []*protocol.LeaderCertificate{chain[3], chain[1]} {
+		require.NoError(t, service.archive.PutCertificate(certificate))
+	}
+	require.Equal(t, []*protocol.SignedStatement{chain[1].BuildCommit()}, service.readRoundCertificates(0, chain[1].VoteRound))
+	require.Empty(t, service.readRoundCertificates(0, chain[2].VoteRound))
+	require.NoError(t, service.archive.Close())
+}

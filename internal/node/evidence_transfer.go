@@ -1,0 +1,123 @@
+package node
+
+import (
+	"context"
+	"crypto/sha256"
+	"maps"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/transport"
+)
+
+const (
+	// The interval between two passes over the members doubles between these limits while a quorum has all transfers.
+	minTransferInterval = time.Second
+	maxTransferInterval = time.Minute
+	maxUploadCount      = 64
+	// uploadInterval keeps the uploads to one member within its rate of queries.
+	uploadInterval = 250 * time.Millisecond
+	// maxQueuedTransferCount bounds the received transfers that wait for the machine.
+	maxQueuedTransferCount = 16
+)
+
+// evidenceSender gives the members the evidence of a node whose own member has left, and which therefore has no link.
+type evidenceSender struct {
+	service    *evidenceService
+	getAddress func(protocol.MemberID) string
+	// confirmed holds the hashes of the current transfers that each member has taken.
+	confirmed map[protocol.MemberID]map[protocol.Hash]bool
+}
+
+func (n *node) newEvidenceSender() *evidenceSender {
+	membership := n.services.membership
+	return &evidenceSender{service: n.services.evidence, confirmed: make(map[protocol.MemberID]map[protocol.Hash]bool), getAddress: func(id protocol.MemberID) string {
+		defer membership.lockManager()()
+		return membership.manager.GetAddress(id)
+	}}
+}
+
+// runTransfers waits for the member to leave, and then sends for as long as statements are retained.
+func (sender *evidenceSender) runTransfers(ctx context.Context) {
+	if !channels.WaitForSignal(ctx, sender.service.departed) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, evidence.RetentionTime)
+	defer cancel()
+	listed := make(chan []evidence.Transfer, 1)
+	for interval := minTransferInterval; channels.WaitForDelay(ctx, interval); {
+		sender.service.inbox.pushCall(func(machine *evidence.Machine) { listed <- machine.ListTransfers() })
+		select {
+		case <-ctx.Done():
+		case transfers := <-listed:
+			if interval = min(2*interval, maxTransferInterval); !sender.sendTransfers(ctx, transfers) {
+				interval = minTransferInterval
+			}
+		}
+	}
+}
+
+// sendTransfers reports whether some members lack a transfer, although a quorum has all.
+func (sender *evidenceSender) sendTransfers(ctx context.Context, transfers []evidence.Transfer) (needsBackoff bool) {
+	bodies, hashes, isCurrent := make([][]byte, len(transfers)), make([]protocol.Hash, len(transfers)), make(map[protocol.Hash]bool)
+	for index := range transfers {
+		bodies[index] = codec.Encode(&transfers[index])
+		hashes[index] = sha256.Sum256(bodies[index])
+		isCurrent[hashes[index]] = true
+	}
+	verifier := sender.service.trust.GetLatestVerifier()
+	var uploads errgroup.Group
+	var failureCount atomic.Int64
+	uploads.SetLimit(maxUploadCount)
+	for _, memberIndex := range rand.Perm(verifier.GetMemberCount()) {
+		id := verifier.MemberSet.Members[memberIndex].ID
+		if sender.confirmed[id] == nil {
+			sender.confirmed[id] = make(map[protocol.Hash]bool)
+		}
+		confirmed := sender.confirmed[id]
+		maps.DeleteFunc(confirmed, func(hash protocol.Hash, _ bool) bool { return !isCurrent[hash] })
+		uploads.Go(func() error {
+			for index, hash := range hashes {
+				if confirmed[hash] {
+					continue
+				}
+				if err := transport.SendUpload(ctx, sender.getAddress(id), verifier.NetworkID, bodies[index]); err != nil {
+					failureCount.Add(1)
+					return err
+				}
+				confirmed[hash] = true
+				channels.WaitForDelay(ctx, uploadInterval)
+			}
+			return nil
+		})
+	}
+	err := uploads.Wait()
+	if err != nil {
+		sender.service.logger.Debug("some members have not taken this node's evidence", "member_count", failureCount.Load(), "error", err)
+	}
+	return err != nil && verifier.GetMemberCount()-int(failureCount.Load()) >= verifier.QuorumSize
+}
+
+// handleUpload implements transport.Config.HandleUpload.
+func (service *evidenceService) handleUpload(body []byte) (isTaken bool) {
+	transfer := new(evidence.Transfer)
+	defer channels.SendSignal(service.wake)
+	return codec.Decode(body, transfer) == nil && channels.TrySend(service.transfers, transfer)
+}
+
+// exchangeTransfers passes the received transfers to the machine, and starts the sender once the member has left.
+func (service *evidenceService) exchangeTransfers() {
+	for range len(service.transfers) {
+		service.machine.HandleTransfer(<-service.transfers)
+	}
+	if set := service.trust.GetLatestVerifier().MemberSet; service.self < set.NextMemberID && set.FindMember(service.self) == nil {
+		channels.SendSignal(service.departed)
+	}
+}
