@@ -65,6 +65,9 @@ It exits with status 1 and writes nothing if the source lacks the proof of a con
 				return flags.checkExtent(extent)
 			})
 		})
+		if errors.Is(err, archive.ErrNotFound) {
+			err = fmt.Errorf("%w; export from another node, or select the stored batches with --from and --to", err)
+		}
 		for _, refusal := range []error{audit.ErrInvalidBundle, audit.ErrInvalidRange, audit.ErrMissingProof, archive.ErrNotFound, archive.ErrIncomplete} {
 			if errors.Is(err, refusal) {
 				return MarkRefusal(err)
