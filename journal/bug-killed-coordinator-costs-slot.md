@@ -6,6 +6,10 @@ Found by a model testing rounds on an emulated network: 11 of 62 kills.
 
 **Fix.** A member that has no proposal complains as soon as it loses the coordinator's link. A skip vote at that point would forbid its commit vote in a round that collectors can still finish.
 
-**Test.** The case "unlinked after the start" of `pacemaker.RulesFireAtTheirDeadlines`, which now expects the complaint at once.
+**Wrong first result.** The simulator reports a closed link without the path's delay, so the complaint overtook a proposal in flight, and the fix seemed to cost slots.
+With the delay modelled and syncs of up to 25 ms, 2 of 50 instants of the kill cost a slot without the fix, and none with it. With syncs of up to 40 ms,
+17 cost one either way: four trips and three such syncs leave the period no slack.
+
+**Tests.** `sim.KilledCoordinatorCostsNoSlotAtLongRoundTrip`, and the case "unlinked after the start" of `pacemaker.RulesFireAtTheirDeadlines`, which now expects the complaint at once.
 
 **Cost.** None; a complaint binds nobody.

@@ -11,8 +11,8 @@ import (
 
 func TestJitterAroundTheLimitIsOneStep(t *testing.T) {
 	guard, stepCount := NewClockGuard(local.Instant{}), 0
-	for index := range time.Duration(1000) {
-		monotonic, jitter := index*time.Millisecond, (index%3-1)*time.Microsecond
+	for index := range 1000 {
+		monotonic, jitter := time.Duration(index)*time.Millisecond, time.Duration(index%3-1)*time.Microsecond
 		if guard.ReadClocks(local.Instant{Monotonic: monotonic, UnixNanos: int64(monotonic + maxClockGain + jitter)}) {
 			stepCount++
 		}
