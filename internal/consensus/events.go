@@ -99,6 +99,12 @@ func (e *Engine) routeMemberMessage(sender *local.Peer, message *wire.Message) {
 		e.payload.HandleAuditResponse(sender, body)
 	case *wire.RecoveryReply:
 		e.recovery.HandleReply(sender, message.Progress, body)
+	case *wire.ReportRequest:
+		if e.server.AdmitRequest(sender) {
+			e.recovery.HandleReportRequest(sender, body)
+		}
+	case *protocol.RoundReport:
+		e.recovery.HandleReport(sender, body)
 	case *wire.ClockNotice:
 		if body.Round == m.Round && sender == m.GetCoordinatorPeer() {
 			e.voter.TimeFailure = ReasonClockDisagreement
@@ -138,6 +144,8 @@ func (e *Engine) HandleUnlogged(now Instant, result signer.UnloggedResult) {
 	case result.ProbeAnswer != nil:
 		e.recovery.SendProbeReply(result)
 	case result.MemberSetHash != e.member.Verifier.MemberSetHash || e.member.IsAwaitingSet:
+	case result.RoundReport != nil:
+		e.recovery.SendReport(result)
 	case result.Anchor != nil:
 		e.voter.SendAnchor(result)
 	case result.Ticket != nil:

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -55,4 +56,15 @@ func TestHorizonFromRetiredKeysDoesNotReachNextSet(t *testing.T) {
 		require.Empty(t, m.signed, "a skip vote can contradict a lost commit vote")
 		m.restartProcess()
 	}
+}
+
+func TestAcceptedRiskConfirmsLogInCurrentSet(t *testing.T) {
+	m, certificates := startBeforeHandover(t)
+	m.learnHandover()
+	require.NoError(t, signer.AcceptRisk(m.logs, getSignerOptions()))
+	m.restartProcess()
+	m.deliverChain(buildChain(certificates, 1, 4))
+	m.deliverReplies(false, 1, 3)
+	m.runFor(4 * time.Second)
+	require.Equal(t, signer.Position{SetNumber: 1}, m.signer.GetFloor())
 }

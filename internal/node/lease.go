@@ -158,7 +158,7 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 	ctx, cancel := context.WithCancel(ctx)
 	defer context.AfterFunc(session.Lifetime, cancel)()
 	var receipts sync.WaitGroup
-	if grant.Log.IsLost() {
+	if grant.Log.IsLost() || grant.Log.IsAwaitingWitnesses {
 		receipts.Go(func() { service.supplyReceipt(ctx, signing, protocol.NewNonceLeaf(grant.ReceiptNonce[:])) })
 	}
 	for service.readSignerStatus().Role == remote.RoleHolder && ctx.Err() == nil {
@@ -169,7 +169,7 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 	return nil
 }
 
-// supplyReceipt has the network certify leaf, which shows a signer with a lost vote log the current round.
+// supplyReceipt has the network certify leaf, which shows a signer with a lost or unconfirmed vote log the current round.
 func (service *leaseService) supplyReceipt(ctx context.Context, signing *remoteSigning, leaf protocol.StampLeaf) {
 	pending, err := service.stamps.AddLeaves(leaf)
 	for ; err != nil; pending, err = service.stamps.AddLeaves(leaf) {

@@ -15,7 +15,7 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-// maxPendingProbeCount bounds the answers that peers can put ahead of a vote. Every linked peer repeats a real probe.
+// maxPendingProbeCount bounds the answers and round reports that peers can put ahead of a vote. Both kinds of request are repeated.
 const maxPendingProbeCount = 8
 
 // remoteSigning passes the engine's certificates and requests to the signer during one lease. Its methods run on the voting loop.
@@ -49,6 +49,9 @@ func (r *remoteSigning) requestSignatures(actions *consensus.Actions) {
 	}
 	if actions.SignerHorizon != nil {
 		r.sendHorizon(*actions.SignerHorizon, actions.Horizon)
+	}
+	for _, report := range actions.RoundReports {
+		r.session.AddRoundReport(report, r.handleSummary)
 	}
 	if actions.ProbeReply != nil {
 		r.session.AddProbeReply(actions.ProbeReply)
@@ -108,14 +111,15 @@ func (r *remoteSigning) handleSummary(summary signer.Summary, err error) {
 }
 
 func (r *remoteSigning) sendUnlogged(request signer.UnloggedRequest) {
-	if request.ProbeAnswer != nil {
+	isForPeer := request.ProbeAnswer != nil || request.RoundReport != nil
+	if isForPeer {
 		if r.pendingProbeCount.Load() >= maxPendingProbeCount {
 			return
 		}
 		r.pendingProbeCount.Add(1)
 	}
 	r.session.SignUnlogged(request, func(result signer.UnloggedResult, err error) {
-		if request.ProbeAnswer != nil {
+		if isForPeer {
 			r.pendingProbeCount.Add(-1)
 		}
 		r.handleResult(err, func(engine *consensus.Engine, now consensus.Instant) { engine.HandleUnlogged(now, result) })

@@ -72,6 +72,7 @@ const (
 	DomainAnchor     Domain = "laketon/anchor"
 	DomainProbe      Domain = "laketon/probe"
 	DomainComplaint  Domain = "laketon/complaint"
+	DomainReport     Domain = "laketon/round-report"
 	DomainRoundSeed  Domain = "laketon/round-seed"
 	DomainSeedMix    Domain = "laketon/seed-mix"
 	DomainEpochSeed  Domain = "laketon/epoch-seed"

@@ -318,6 +318,10 @@ func AcceptRisk(copies [2]File, options Options) error {
 	if err != nil {
 		return err
 	}
+	if log.state.isLost {
+		// A floor marks the log as recreated. This one excludes nothing, because every horizon is above it.
+		log.state.floor = selectLater(log.state.floor, Position{Round: 1})
+	}
 	log.state.isLost, log.state.riskSequence = false, log.getLastRecord().sequence+1
 	if err := log.writeState(log.state); err != nil {
 		return fmt.Errorf("write vote log: %w", err)

@@ -14,6 +14,8 @@ const maxSummaryEntryCount = 2 * (DefaultBlockCount + retainedSealBatchCount)
 type Summary struct {
 	history        history
 	isRiskAccepted bool
+	// IsAwaitingWitnesses is set by a remote signer that signs nothing until it has a receipt or a quorum of round reports.
+	IsAwaitingWitnesses bool
 }
 
 // BuildSummary returns the summary of the log.
@@ -21,7 +23,7 @@ func (s *Signer) BuildSummary() Summary {
 	isRiskAccepted := s.IsRiskAccepted()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	summary := Summary{s.history, isRiskAccepted}
+	summary := Summary{history: s.history, isRiskAccepted: isRiskAccepted}
 	summary.history.entries = slices.Clone(s.history.entries)
 	return summary
 }
@@ -41,8 +43,13 @@ func (s *Signer) FindPosition(statement protocol.Statement) (position Position, 
 // Transcode implements [codec.Value].
 func (summary *Summary) Transcode(c *codec.Codec) {
 	h := &summary.history
-	c.Bool(&summary.isRiskAccepted)
-	c.Bool(&h.isLost)
+	// A lost log has no accepted risk, so the two flags together encode IsAwaitingWitnesses.
+	// A node of an earlier release takes that for a lost log, and supplies a receipt.
+	isRiskAccepted, isLost := summary.isRiskAccepted || summary.IsAwaitingWitnesses, h.isLost || summary.IsAwaitingWitnesses
+	c.Bool(&isRiskAccepted)
+	if c.Bool(&isLost); c.IsDecoding() {
+		summary.isRiskAccepted, h.isLost, summary.IsAwaitingWitnesses = isRiskAccepted && !isLost, isLost && !isRiskAccepted, isLost && isRiskAccepted
+	}
 	h.floor.TranscodeFields(c)
 	h.recycled.position.TranscodeFields(c)
 	c.Uint64(&h.recycled.sealBatch)
@@ -87,8 +94,8 @@ func (summary *Summary) GetFloor() Position { return summary.history.floor }
 // IsRiskAccepted is as [Signer.IsRiskAccepted].
 func (summary *Summary) IsRiskAccepted() bool { return summary.isRiskAccepted }
 
-// IsConfirmed is true, because a remote signer applies the rules for an unconfirmed log itself.
-func (*Summary) IsConfirmed(uint32) bool { return true }
+// IsConfirmed is true once a remote signer has its witnesses, because it applies the rules for an unconfirmed log itself.
+func (summary *Summary) IsConfirmed(uint32) bool { return !summary.IsAwaitingWitnesses }
 
 // GetMinSetNumber returns 0, because a remote signer applies that limit itself.
 func (*Summary) GetMinSetNumber() uint32 { return 0 }

@@ -15,6 +15,7 @@ type UnloggedRequest struct {
 	Anchor        *protocol.Anchor
 	Ticket        *TicketInput
 	Complaint     *protocol.Complaint
+	RoundReport   *protocol.RoundReport
 	// ProbeAnswer is signed in protocol.DomainProbe.
 	ProbeAnswer codec.Value
 }
@@ -28,7 +29,7 @@ type TicketInput struct {
 // UnloggedResult is a request with its signature.
 type UnloggedResult struct {
 	UnloggedRequest
-	// Signature is set for an anchor or a probe answer, Proof for a ticket and Share for a complaint.
+	// Signature is set for an anchor, a round report or a probe answer, Proof for a ticket and Share for a complaint.
 	Signature protocol.Signature
 	Proof     protocol.TicketProof
 	Share     protocol.VoteShare
@@ -49,6 +50,8 @@ func (s *Signer) SignUnlogged(request UnloggedRequest) (UnloggedResult, error) {
 		result.Proof = keys.ProveTicket(protocol.BuildTicketInput(networkID, request.Ticket.Seed, request.Ticket.Batch))
 	case request.Complaint != nil:
 		result.Share = keys.SignVote(request.Complaint.BuildMessage(networkID))
+	case request.RoundReport != nil:
+		result.Signature = keys.SignIdentity(request.RoundReport.BuildMessage(networkID))
 	case request.ProbeAnswer != nil:
 		result.Signature = keys.SignIdentity(protocol.DomainProbe.BuildMessage(&networkID, request.ProbeAnswer))
 	default:

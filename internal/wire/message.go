@@ -6,6 +6,7 @@ package wire
 import (
 	"reflect"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 )
 
@@ -62,6 +63,9 @@ var bodyTypes = []bodyType{
 	{Type: reflect.TypeFor[HealthRequest](), isVersion2: true},
 	{Type: reflect.TypeFor[HealthReport](), isVersion2: true},
 	{Type: reflect.TypeFor[RelayedSeals](), isVersion2: true},
+	// A release that lacks these kinds drops them without a penalty.
+	{Type: reflect.TypeFor[ReportRequest](), isVersion2: true},
+	{Type: reflect.TypeFor[protocol.RoundReport](), isVersion2: true},
 }
 
 var bodyKinds = func() map[reflect.Type]uint8 {

@@ -63,3 +63,9 @@ func (m *RecoveryReply) Transcode(c *codec.Codec) {
 	c.Bool(&m.IsPastHorizon)
 	codec.Optional(c, &m.LatestStatement)
 }
+
+// ReportRequest asks for a [protocol.RoundReport] on behalf of a remote signer whose vote log is unconfirmed.
+type ReportRequest struct{ Nonce uint64 }
+
+// Transcode implements [codec.Value].
+func (m *ReportRequest) Transcode(c *codec.Codec) { c.Uint64(&m.Nonce) }

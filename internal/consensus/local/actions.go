@@ -30,6 +30,8 @@ type Actions struct {
 	// ProbeReply, if set, is a valid answer by another process with this member's key. It goes to the
 	// remote signer. A node without the lease learns from it that another node has taken over.
 	ProbeReply *wire.ProbeReply
+	// RoundReports are unverified, and go to the remote signer after Certificates.
+	RoundReports []*protocol.RoundReport
 	// SignRequests go to Signer.Sign in order. Each result returns through
 	// Engine.HandleSigned; a refusal needs no event.
 	SignRequests []signer.Request

@@ -72,12 +72,14 @@ func (r *Recovery) restartForLease(suspension local.Reason) {
 func (r *Recovery) followLease() (isWaiting bool) {
 	m := r.member
 	// Only a receipt gives a remote signer with a lost log its floor.
-	isBlocked := r.Suspension != "" || r.hasLease && r.log.IsLost()
+	isBlocked := r.Suspension != "" || r.hasLease && r.log.IsLost() || r.isSignerAwaitingWitnesses()
 	switch {
 	case !isBlocked && r.inherited == nil:
 		return false
 	case !r.HasQuorum:
 		r.repeatRequest()
+	case r.isSignerAwaitingWitnesses():
+		r.requestReports()
 	case isBlocked:
 	case !r.isLogTrusted():
 		r.inherited = nil

@@ -78,6 +78,7 @@ type progress struct {
 	maySkip bool
 	// inherited is the horizon that a remote signer already has.
 	inherited *signer.Position
+	reports   reportCollection
 	// takenOverAt is the round in which the member adopted inherited.
 	takenOverAt signer.Position
 	// wasCurrent is set if only the signer's absence began this recovery, so that the member has missed no certificate.
@@ -226,11 +227,16 @@ func (r *Recovery) IsAwaitingWitnesses() bool {
 	}
 	m := r.member
 	replyCount, _ := r.countReplies()
-	if r.log.IsRiskAccepted() && m.Head.Certificate == nil {
+	if r.isLossAccepted() && m.Head.Certificate == nil {
 		// After a restore of every member, a single one may hold the history.
 		return replyCount+1 < m.Verifier.GetMemberCount()
 	}
-	return !r.log.IsConfirmed(m.Verifier.MemberSet.Number) && replyCount < m.Verifier.QuorumSize
+	return !r.log.IsConfirmed(m.Verifier.MemberSet.Number) && (r.hasLease || replyCount < m.Verifier.QuorumSize)
+}
+
+// isLossAccepted reports whether the operator has accepted the risk for a log with a floor, which every recreated log has.
+func (r *Recovery) isLossAccepted() bool {
+	return r.log.IsRiskAccepted() && r.log.GetFloor() != signer.Position{}
 }
 
 // FindConfirmingFloor returns a floor that covers all that an earlier process with horizon can have signed. It fails until every
@@ -368,7 +374,7 @@ func (r *Recovery) takeHorizon() {
 	if r.horizon = &horizon; r.hasLease {
 		r.member.Actions.SignerHorizon = &horizon
 	}
-	if r.doesFloorCoverHandover() {
+	if r.isLossAccepted() && r.log.GetFloor().SetNumber < horizon.SetNumber {
 		// An accepted risk lasts only until the next vote, so the floor moves to this set.
 		r.member.Actions.Horizon = &signer.Position{SetNumber: horizon.SetNumber}
 	}

@@ -99,6 +99,7 @@ var mutations = []mutation{
 	newDirectedMutation("horizon_margin", "TestLostLogSignsOnlyAboveEarlierRounds", substitution{recoveryPath, "\thorizon.Round++\n", ""}),
 	newDirectedMutation("horizon_quorum", "TestLostLogSignsOnlyAboveEarlierRounds",
 		substitution{recoveryPath, "pastCount >= m.Verifier.QuorumSize", "pastCount >= 1"}, disableCondition(recoveryPath, "len(r.replies)+1 < r.member.Verifier.QuorumSize")),
+	newDirectedMutation("rollback_witnesses", "TestRestoredMemberWaitsForWitnessOfLostBatches", substitution{recoveryPath, " && !r.IsAwaitingWitnesses()", ""}),
 	newMutation("horizon_catch_up", "", "disk_replacement,selective_loss",
 		substitution{recoveryPath, "if held.round <= r.member.Round", "if true"}),
 	// The engine and the signer each enforce the horizon, so both checks are removed.

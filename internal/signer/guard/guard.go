@@ -154,6 +154,7 @@ func (g *Guard) followChanges() {
 	if len(changes.Batches) > 0 {
 		g.ReadClocks()
 		g.clock.ConfirmClock(g.now, g.state.Head.Header.TimeUnixMillis)
+		g.confirmLog()
 	}
 	if horizon := g.restart.horizon; horizon != nil && g.coversHandover(*horizon) {
 		g.restart.horizon = nil

@@ -22,10 +22,12 @@ import (
 // fixture is the guard of member 0 of four, with the keys of all.
 type fixture struct {
 	*Guard
-	t       *testing.T
-	network *testnet.Network
-	files   [2]*signertest.File
-	instant local.Instant
+	t            *testing.T
+	network      *testnet.Network
+	files        [2]*signertest.File
+	marker       signertest.Marker
+	minSetNumber uint32
+	instant      local.Instant
 }
 
 // startFixture returns a guard in round 1, without a horizon.
@@ -36,6 +38,7 @@ func startFixture(t *testing.T) *fixture {
 		f.files[index] = signertest.NewFile(nil)
 		require.NoError(t, signer.InitializeLog(f.files[index], signer.Options{}))
 	}
+	require.NoError(t, signer.InitializeMarker(&f.marker))
 	f.restartGuard(nil)
 	return f
 }
@@ -54,6 +57,7 @@ func (f *fixture) restartGuard(checkpoint []byte) {
 		Keyring: NewKeyring(trust, f.network.Keys[:1]), SyncHandovers: func() error { return nil }, Checkpoint: checkpoint,
 		ReadClocks: func() local.Instant { return f.instant },
 		OpenLog: func(options signer.Options) (*signer.Signer, error) {
+			options.Marker, options.MinSetNumber = &f.marker, f.minSetNumber
 			return signer.Open(f.network.Verifier.NetworkID, nil, [2]signer.File{f.files[0], f.files[1]}, options)
 		},
 	})

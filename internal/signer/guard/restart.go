@@ -24,6 +24,7 @@ type restartState struct {
 	horizon *signer.Position
 	// receiptNonce is younger than every statement of an earlier process.
 	receiptNonce protocol.Hash
+	witnesses    witnessState
 }
 
 // Grant is what a node needs in order to take over.
@@ -32,7 +33,7 @@ type Grant struct {
 	// Horizon is nil if the node has to find one.
 	Horizon *signer.Position
 	Log     signer.Summary
-	// ReceiptNonce is what AddReceipt needs a receipt for, if the log is lost.
+	// ReceiptNonce is what AddReceipt needs a receipt for, if the log is lost or awaits witnesses.
 	ReceiptNonce protocol.Hash
 }
 
@@ -88,7 +89,8 @@ func (g *Guard) coversHandover(horizon signer.Position) bool {
 }
 
 // SetHorizon takes the horizon that a node has found with the probe nonce of its grant. Recovery replies are unsigned, so the guard can
-// only require that it fits its own certificates. floor, unless it is zero, is logged: the node has seen a statement that the log lacks.
+// only require that it fits its own certificates, and [Guard.checkWitnesses] applies as well. A floor means that the node has seen a statement
+// that the log lacks. It is logged unless that would confirm the log on the node's word.
 func (g *Guard) SetHorizon(nonce uint64, horizon, floor signer.Position) error {
 	g.ReadClocks()
 	current := g.state.GetPosition()
@@ -102,7 +104,7 @@ func (g *Guard) SetHorizon(nonce uint64, horizon, floor signer.Position) error {
 	case held != nil && horizon.IsBefore(*held):
 		horizon = *held
 	}
-	if g.log != nil {
+	if g.log != nil && !g.isLogUnconfirmed() {
 		if err := g.log.RecordHorizon(floor); err != nil {
 			return err
 		}
@@ -111,7 +113,7 @@ func (g *Guard) SetHorizon(nonce uint64, horizon, floor signer.Position) error {
 	return nil
 }
 
-// AddReceipt ends the lost state of the log. The receipt's header is younger than the grant's nonce, so no earlier
+// AddReceipt ends the lost state of the log, or its wait for witnesses. The receipt's header is younger than the grant's nonce, so no earlier
 // process held a certificate of that header's round, or signed beyond the round after it.
 func (g *Guard) AddReceipt(receipt *protocol.Receipt) error {
 	if err := g.checkSigningAllowed(); err != nil {
@@ -125,6 +127,8 @@ func (g *Guard) AddReceipt(receipt *protocol.Receipt) error {
 		err = fmt.Errorf("%w: expected a receipt of the latest member set for nonce %s", ErrRefused, g.restart.receiptNonce)
 	case g.log.IsLost():
 		err = g.log.RecordHorizon(signer.Position{SetNumber: verifier.MemberSet.Number, Round: receipt.Certificate.Header.Round + 1})
+	case g.isAwaitingWitnesses():
+		g.raiseProvenHorizon(signer.Position{SetNumber: verifier.MemberSet.Number, Round: receipt.Certificate.Header.Round + 1})
 	}
 	return err
 }
@@ -133,6 +137,7 @@ func (g *Guard) AddReceipt(receipt *protocol.Receipt) error {
 func (g *Guard) BuildSummary() (summary signer.Summary) {
 	if g.log != nil {
 		summary = g.log.BuildSummary()
+		summary.IsAwaitingWitnesses = g.isAwaitingWitnesses()
 	}
 	return summary
 }

@@ -53,6 +53,9 @@ func (g *Guard) SignStatement(asked signer.Request) (signer.Signed, error) {
 		err = fmt.Errorf("%w: expected %s", ErrRefused, request.Statement)
 	}
 	if err == nil {
+		err = g.checkWitnesses(&request)
+	}
+	if err == nil {
 		// After a restart, an attachment is useless without its member set.
 		err = g.config.SyncHandovers()
 	}
@@ -180,7 +183,7 @@ func (g *Guard) checkTime(proposal verify.Proposal) error {
 	return nil
 }
 
-// SignUnlogged signs an anchor, a ticket or a complaint. The anchor in the result has the time of the guard's clock.
+// SignUnlogged signs an anchor, a ticket, a complaint or a round report. In the result, the anchor has the guard's time and the report its round.
 func (g *Guard) SignUnlogged(asked signer.UnloggedRequest) (result signer.UnloggedResult, err error) {
 	if err := g.checkSigningAllowed(); err != nil {
 		return result, err
@@ -201,6 +204,9 @@ func (g *Guard) SignUnlogged(asked signer.UnloggedRequest) (result signer.Unlogg
 		if request.Ticket, err = &input, g.checkRound(asked.MemberSetHash, s.Round, 0); !isOpen || input != *asked.Ticket {
 			err = fmt.Errorf("%w: batch=%d with seed=%s is not one of the two elections after batch %d", signer.ErrStale, input.Batch, asked.Ticket.Seed, s.Head.Header.Batch)
 		}
+	case asked.RoundReport != nil:
+		request.RoundReport = &protocol.RoundReport{MemberSetHash: asked.MemberSetHash, Member: g.self, Requester: asked.RoundReport.Requester, Nonce: asked.RoundReport.Nonce, Round: s.Round}
+		err = g.checkRound(asked.MemberSetHash, s.Round, 0)
 	case asked.Complaint != nil:
 		request.Complaint = &protocol.Complaint{MemberSetHash: s.Verifier.MemberSetHash, Round: s.Round}
 		err = g.checkRound(asked.MemberSetHash, asked.Complaint.Round, 0)

@@ -71,7 +71,7 @@ func (client *Client) openSession(ctx context.Context) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	tlsConfig.NextProtos = []string{formatProtocolName(client.NetworkID)}
+	tlsConfig.NextProtos = listProtocolNames(client.NetworkID)
 	dialContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	connection, err := (&tls.Dialer{Config: tlsConfig}).DialContext(dialContext, "tcp", client.Config.Address)

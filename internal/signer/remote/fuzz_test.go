@@ -17,6 +17,8 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(encodeFrame(&request{method: methodSignUnlogged, unlogged: signer.UnloggedRequest{Ticket: new(signer.TicketInput)}}))
 	f.Add(encodeFrame(&response{method: methodBeginLease}))
 	f.Add(encodeFrame(&response{failure: encodeError(signer.ErrConflict)}))
+	f.Add(encodeFrame(&request{method: methodAddRoundReport}))
+	f.Add(encodeFrame(&response{method: methodAddRoundReport, hasWitnesses: true, log: signer.Summary{IsAwaitingWitnesses: true}}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		for _, message := range []codec.Value{new(request), new(response)} {
 			if reader := bytes.NewReader(frame); readFrame(reader, message) == nil {

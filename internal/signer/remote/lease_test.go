@@ -81,7 +81,7 @@ func TestLeasePassesToEveryNodeDuringStall(t *testing.T) {
 func TestStandbyMayCallNoMethodThatSignsOrChangesState(t *testing.T) {
 	s, standby := &server{lease: lease{holder: new(contender)}}, new(serverSession)
 	var actual []method
-	for called := range methodAddProbeReply + 1 {
+	for called := range methodAddRoundReport + 1 {
 		if s.checkLease(standby, &request{method: called}) == nil {
 			actual = append(actual, called)
 		}

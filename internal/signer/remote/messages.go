@@ -25,9 +25,12 @@ const (
 	maxGenerationCount = 256
 )
 
-// formatProtocolName returns the ALPN name, which makes a node of another network or protocol version fail the handshake.
-func formatProtocolName(networkID protocol.Hash) string {
-	return fmt.Sprintf("laketon-signer/1/%x", networkID[:])
+// version1Prefix names the protocol version that lacks the methods from methodSignRoundReport on.
+const version1Prefix = "laketon-signer/1/"
+
+// listProtocolNames returns the ALPN names, the preferred one first. They make a node of another network or of an unknown version fail the handshake.
+func listProtocolNames(networkID protocol.Hash) []string {
+	return []string{fmt.Sprintf("laketon-signer/2/%x", networkID[:]), fmt.Sprintf("%s%x", version1Prefix, networkID[:])}
 }
 
 type method uint8
@@ -52,6 +55,8 @@ const (
 	methodSignUnlogged
 	methodAnswerProbe
 	methodAddProbeReply
+	methodSignRoundReport
+	methodAddRoundReport
 )
 
 func (m method) isOrdered() bool { return m >= methodFollowChain }
@@ -80,6 +85,7 @@ type request struct {
 	chain          *wire.Chain
 	receipt        *protocol.Receipt
 	probeReply     *wire.ProbeReply
+	report         protocol.RoundReport
 }
 
 func transcodeProgress(c *codec.Codec, progress *wire.Progress) {
@@ -161,6 +167,8 @@ func (r *request) Transcode(c *codec.Codec) {
 		c.Uint64(&r.nonce)
 	case methodAddProbeReply:
 		transcodeRequired(c, &r.probeReply)
+	case methodSignRoundReport, methodAddRoundReport:
+		r.report.Transcode(c)
 	default:
 		c.Fail("method=%d is unknown", r.method)
 	}
@@ -241,6 +249,8 @@ type response struct {
 	signed     signer.Signed
 	unlogged   signer.UnloggedResult
 	probeReply *wire.ProbeReply
+	// hasWitnesses is set, with log, by the round report that completes a quorum.
+	hasWitnesses bool
 }
 
 // Transcode implements [codec.Value].
@@ -290,6 +300,13 @@ func (r *response) Transcode(c *codec.Codec) {
 		c.Fixed(r.unlogged.Share[:])
 	case methodAnswerProbe:
 		transcodeRequired(c, &r.probeReply)
+	case methodSignRoundReport:
+		transcodeRequired(c, &r.unlogged.RoundReport)
+		r.unlogged.Signature.Transcode(c)
+	case methodAddRoundReport:
+		if c.Bool(&r.hasWitnesses); r.hasWitnesses {
+			r.log.Transcode(c)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/guard"
 )
 
@@ -121,6 +122,12 @@ func (s *server) performOrdered(session *serverSession, call *request, result *r
 		result.unlogged, err = g.SignUnlogged(call.unlogged)
 	case methodAnswerProbe:
 		result.probeReply, err = g.AnswerProbe(call.nonce)
+	case methodSignRoundReport:
+		result.unlogged, err = g.SignUnlogged(signer.UnloggedRequest{MemberSetHash: call.report.MemberSetHash, RoundReport: &call.report})
+	case methodAddRoundReport:
+		if result.hasWitnesses, err = g.AddRoundReport(&call.report); result.hasWitnesses {
+			result.log = g.BuildSummary()
+		}
 	case methodAddProbeReply:
 		err = g.AddProbeReply(call.probeReply)
 	}

@@ -166,6 +166,7 @@ func (p *process) listKeys() []keyDescription {
 
 func (p *process) openLog(options signer.Options) (*signer.Signer, error) {
 	options.MinSetNumber = p.handovers.TrackSetNumber(filepath.Dir(p.config.VoteLogFile))
+	p.closers = append(p.closers, options.AttachMarkerFile(p.Logger))
 	log, err := signer.Open(p.trust.GetLatestVerifier().NetworkID, nil, p.copies, options)
 	if err != nil {
 		return nil, signer.DescribeLogError(err, p.config.GetVoteLogPaths())
@@ -205,7 +206,7 @@ func (p *process) saveCheckpoint(chain []byte) error {
 func (p *process) loadTLSConfig(*tls.ClientHelloInfo) (*tls.Config, error) {
 	tlsConfig, err := p.config.Channel.LoadTLSConfig()
 	if err == nil {
-		tlsConfig.NextProtos = []string{formatProtocolName(p.trust.GetLatestVerifier().NetworkID)}
+		tlsConfig.NextProtos = listProtocolNames(p.trust.GetLatestVerifier().NetworkID)
 	}
 	return tlsConfig, err
 }

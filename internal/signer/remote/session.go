@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -27,9 +28,10 @@ var ErrDisconnected = errors.New("the connection to the signer has ended")
 // A method with a handle parameter never blocks. The signer performs those calls in order, and handle gets the result on another goroutine or at once.
 type Session struct {
 	// Lifetime ends with the connection, and Close ends it.
-	Lifetime context.Context
-	Close    context.CancelCauseFunc
-	frames   chan []byte
+	Lifetime   context.Context
+	Close      context.CancelCauseFunc
+	frames     chan []byte
+	isVersion1 bool
 
 	mutex  sync.Mutex
 	lastID uint32
@@ -45,6 +47,7 @@ type pendingCall struct {
 
 func startSession(ctx context.Context, connection *tls.Conn) *Session {
 	session := &Session{frames: make(chan []byte, maxPendingCallCount), pending: make(map[uint32]pendingCall)}
+	session.isVersion1 = strings.HasPrefix(connection.ConnectionState().NegotiatedProtocol, version1Prefix)
 	session.Lifetime, session.Close = context.WithCancelCause(ctx)
 	context.AfterFunc(session.Lifetime, func() { _ = connection.NetConn().Close() })
 	go func() { session.Close(session.writeFrames(connection)) }()
@@ -194,6 +197,15 @@ func (session *Session) AddReceipt(receipt *protocol.Receipt) (signer.Summary, e
 	return result.log, err
 }
 
+// AddRoundReport calls [guard.Guard.AddRoundReport]. handle gets the summary of the log if report completes a quorum.
+func (session *Session) AddRoundReport(report *protocol.RoundReport, handle func(signer.Summary, error)) {
+	session.startCall(&request{method: methodAddRoundReport, report: *report}, func(result *response, err error) {
+		if err != nil || result.hasWitnesses {
+			handle(result.log, err)
+		}
+	})
+}
+
 // NoteProposal calls [guard.Guard.NoteProposal] without blocking.
 func (session *Session) NoteProposal(headerHash protocol.Hash) {
 	session.startCall(&request{method: methodNoteProposal, headerHash: headerHash}, ignoreResponse)
@@ -215,6 +227,10 @@ func (session *Session) SignUnlogged(asked signer.UnloggedRequest, handle func(s
 		session.answerProbe(asked, handle)
 		return
 	}
+	if asked.RoundReport != nil {
+		session.signRoundReport(asked, handle)
+		return
+	}
 	session.startCall(&request{method: methodSignUnlogged, unlogged: asked}, func(result *response, err error) {
 		asked.Anchor = result.unlogged.Anchor
 		result.unlogged.UnloggedRequest = asked
@@ -234,5 +250,16 @@ func (session *Session) answerProbe(asked signer.UnloggedRequest, handle func(si
 			signed.Signature, err = result.probeReply.Signature, codec.Decode(codec.Encode(&result.probeReply.Answer), asked.ProbeAnswer)
 		}
 		handle(signed, err)
+	})
+}
+
+func (session *Session) signRoundReport(asked signer.UnloggedRequest, handle func(signer.UnloggedResult, error)) {
+	if session.isVersion1 {
+		handle(signer.UnloggedResult{}, fmt.Errorf("round report from a signer of protocol version 1: %w", errors.ErrUnsupported))
+		return
+	}
+	session.startCall(&request{method: methodSignRoundReport, report: *asked.RoundReport}, func(result *response, err error) {
+		result.unlogged.MemberSetHash = asked.MemberSetHash
+		handle(result.unlogged, err)
 	})
 }

@@ -1,0 +1,63 @@
+package recovery
+
+import (
+	"time"
+
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/wire"
+)
+
+// reportRenewalCount is the number of requests after which every peer is asked again, in case the signer has refused its report.
+const reportRenewalCount = 16
+
+// reportCollection gathers the signed replies that a remote signer needs, because it does not trust its node's horizon.
+type reportCollection struct {
+	nextRequestAt time.Duration
+	requestCount  int
+	// isRelayed limits each peer to one signature check by the signer.
+	isRelayed map[*local.Peer]bool
+}
+
+func (r *Recovery) isSignerAwaitingWitnesses() bool {
+	return r.hasLease && !r.log.IsConfirmed(r.member.Verifier.MemberSet.Number)
+}
+
+func (r *Recovery) requestReports() {
+	m, reports := r.member, &r.reports
+	if !m.HasReached(reports.nextRequestAt) {
+		return
+	}
+	if reports.requestCount%reportRenewalCount == 0 {
+		reports.isRelayed = make(map[*local.Peer]bool)
+	}
+	reports.requestCount, reports.nextRequestAt = reports.requestCount+1, m.ScheduleAfter(r.getAskInterval())
+	isMissing := func(peer *local.Peer) bool { return peer.IsMember() && !reports.isRelayed[peer] }
+	m.SendStream(&wire.ReportRequest{Nonce: r.Probe.Nonce}, m.SamplePeers(sampleSize, isMissing)...)
+}
+
+// HandleReportRequest requests the signature of this member's round.
+func (r *Recovery) HandleReportRequest(sender *local.Peer, request *wire.ReportRequest) {
+	if m := r.member; m.HasKeys && m.HaltReason == "" && r.Suspension == "" {
+		m.RequestUnlogged(signer.UnloggedRequest{RoundReport: &protocol.RoundReport{
+			MemberSetHash: m.Verifier.MemberSetHash, Member: m.Self.ID, Requester: sender.ID, Nonce: request.Nonce, Round: m.Round,
+		}})
+	}
+}
+
+// SendReport sends the signed report to its requester.
+func (r *Recovery) SendReport(result signer.UnloggedResult) {
+	report := *result.RoundReport
+	report.Signature = result.Signature
+	r.member.SendStream(&report, r.member.GetPeer(report.Requester))
+}
+
+// HandleReport relays a requested report to the remote signer, if this member has reached its round.
+func (r *Recovery) HandleReport(sender *local.Peer, report *protocol.RoundReport) {
+	m, isRelayed := r.member, r.reports.isRelayed
+	if isRelayed != nil && !isRelayed[sender] && r.isSignerAwaitingWitnesses() &&
+		report.Nonce == r.Probe.Nonce && report.MemberSetHash == m.Verifier.MemberSetHash && report.Round <= m.Round {
+		isRelayed[sender], m.Actions.RoundReports = true, append(m.Actions.RoundReports, report)
+	}
+}

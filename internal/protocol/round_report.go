@@ -1,0 +1,31 @@
+package protocol
+
+import "laketon.example/laketon/internal/protocol/codec"
+
+// RoundReport is a member's signed statement that it was in Round after it had learned Nonce. It cannot conflict with anything.
+type RoundReport struct {
+	MemberSetHash Hash
+	Member        MemberID
+	// Requester is the member whose remote signer drew Nonce.
+	Requester MemberID
+	Nonce     uint64
+	Round     uint64
+	Signature Signature
+}
+
+// Transcode implements [codec.Value].
+func (report *RoundReport) Transcode(c *codec.Codec) {
+	report.MemberSetHash.Transcode(c)
+	report.Member.Transcode(c)
+	report.Requester.Transcode(c)
+	c.Uint64(&report.Nonce)
+	c.Uint64(&report.Round)
+	report.Signature.Transcode(c)
+}
+
+// BuildMessage returns what the identity key signs: the report with a zero signature.
+func (report *RoundReport) BuildMessage(networkID Hash) []byte {
+	unsigned := *report
+	unsigned.Signature = Signature{}
+	return DomainReport.BuildMessage(&networkID, &unsigned)
+}

@@ -1,0 +1,141 @@
+package guard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/signer/signertest"
+	"laketon.example/laketon/internal/wire"
+)
+
+// takeSnapshot returns a function that reboots the guard on its present vote log, and claims the lowest horizon.
+func (f *fixture) takeSnapshot() (restore func()) {
+	files := [2]*signertest.File{signertest.NewFile(f.files[0].GetContent()), signertest.NewFile(f.files[1].GetContent())}
+	return func() {
+		f.files, f.marker = files, signertest.Marker{}
+		f.restartGuard(nil)
+		require.NoError(f.t, f.setHorizon(0))
+	}
+}
+
+func (f *fixture) buildReport(member protocol.MemberID, round uint64) *protocol.RoundReport {
+	report := &protocol.RoundReport{MemberSetHash: f.state.Verifier.MemberSetHash, Member: member, Nonce: f.restart.probe.Nonce, Round: round}
+	report.Signature = f.network.Keys[member].SignIdentity(report.BuildMessage(f.state.Verifier.NetworkID))
+	return report
+}
+
+func (f *fixture) addReports(members ...protocol.MemberID) (isComplete bool) {
+	for _, member := range members {
+		var err error
+		isComplete, err = f.AddRoundReport(f.buildReport(member, f.state.Round))
+		require.NoError(f.t, err)
+	}
+	return isComplete
+}
+
+// loseCommitVote returns a restored guard in the round of a commit vote that its log has lost.
+func loseCommitVote(t *testing.T) (f *fixture, lost signer.Request) {
+	f = startVoting(t)
+	lost = f.buildAsked(protocol.TypeCommit, f.buildHeader(1))
+	f.requireResult(nil, f.buildAsked(protocol.TypePrepare, lost.Header))
+	restore := f.takeSnapshot()
+	f.endRound(protocol.TypePrepare, lost.Header)
+	f.requireResult(nil, lost)
+	restore()
+	require.Equal(t, lost.Statement.Round, f.state.Round)
+	return f, lost
+}
+
+func TestRestoredGuardTakesNoHorizonOnNodesWord(t *testing.T) {
+	f, lost := loseCommitVote(t)
+	skip, position := f.buildAsked(protocol.TypeSkip, nil), f.state.GetPosition()
+	f.requireResult(ErrNoHorizon, skip)
+	require.NoError(t, f.SetHorizon(f.restart.probe.Nonce, position, signer.Position{Round: 1}))
+
+	replayed := f.buildReport(3, position.Round)
+	grant, err := f.BeginLease()
+	require.NoError(t, err)
+	require.True(t, grant.Log.IsAwaitingWitnesses)
+	require.False(t, f.addReports(1, 2, 2))
+	understated := f.buildReport(3, position.Round+1)
+	understated.Round--
+	for index, report := range []*protocol.RoundReport{replayed, understated, f.buildReport(3, position.Round+1), f.buildReport(0, position.Round)} {
+		_, err := f.AddRoundReport(report)
+		require.ErrorIs(t, err, ErrRefused, "index=%d", index)
+	}
+	f.requireResult(ErrNoHorizon, skip)
+
+	f.endRound(protocol.TypeCommit, lost.Header)
+	require.True(t, f.addReports(3))
+	f.advanceClocks(time.Second)
+	for _, expected := range []error{signer.ErrStale, signer.ErrStale, nil} {
+		f.requireResult(expected, f.buildAsked(protocol.TypePrepare, f.buildHeader(1)))
+		f.requireResult(nil, f.buildAsked(protocol.TypeSkip, nil))
+		f.endRound(protocol.TypeSkip, nil)
+	}
+}
+
+func TestReceiptExcludesSkipVotesOfEarlierRounds(t *testing.T) {
+	f, lost := loseCommitVote(t)
+	leaf, header := protocol.NewNonceLeaf(f.restart.receiptNonce[:]), *lost.Header
+	header.Round, header.StampsRoot = header.Round+1, leaf.ComputeHash()
+	require.NoError(t, f.AddReceipt(&protocol.Receipt{Leaf: leaf, Paths: protocol.PathChain{{TreeSize: 1}}, Certificate: *f.network.CertifyHeader(&header, 1, 2, 3)}))
+	f.requireResult(signer.ErrStale, f.buildAsked(protocol.TypeSkip, nil))
+	f.endRound(protocol.TypeCommit, lost.Header)
+	f.requireResult(nil, f.buildAsked(protocol.TypeSkip, nil))
+
+	for range 4 {
+		require.False(t, f.log.IsConfirmed(0))
+		f.advanceClocks(time.Second)
+		f.endRound(protocol.TypeCommit, f.buildHeader(1))
+	}
+	f.restartGuard(nil)
+	require.False(t, f.BuildSummary().IsAwaitingWitnesses)
+}
+
+// Expected failure: this test passes while the conflict occurs (journal/bug-restored-snapshot.md).
+func TestKnownIssueRestoredGuardSkipsUnwitnessedCommitVote(t *testing.T) {
+	f, lost := loseCommitVote(t)
+	require.True(t, f.addReports(1, 2, 3))
+	signed, err := f.SignStatement(f.buildAsked(protocol.TypeSkip, nil))
+	require.NoError(t, err)
+	require.True(t, signed.Statement.ConflictsWith(&lost.Statement))
+}
+
+func TestWitnessesCountOnlyAcrossLaterHandover(t *testing.T) {
+	for startDelay, expected := range map[time.Duration]error{0: nil, time.Hour: ErrNoHorizon} {
+		f := startFixture(t)
+		f.instant.UnixNanos = time.UnixMilli(testnet.StartTimeUnixMillis).Add(startDelay).UnixNano()
+		f.takeSnapshot()()
+		require.True(t, f.addReports(1, 2, 3))
+		certificates, _ := f.network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{1}}, nil)
+		require.NoError(t, f.AddHandover(f.network.Trust.ListHandovers()[0]))
+		chain := new(wire.Chain)
+		for _, certificate := range certificates {
+			chain.Commits = append(chain.Commits, *certificate)
+		}
+		require.NoError(t, f.AddChain(chain))
+		f.requireResult(expected, f.buildAsked(protocol.TypeSkip, nil))
+	}
+}
+
+func TestGuardSignsNothingBelowStoredSetNumber(t *testing.T) {
+	f := startFixture(t)
+	f.minSetNumber = 1
+	f.restartGuard(nil)
+	f.passHorizon()
+	f.requireResult(signer.ErrStale, f.buildAsked(protocol.TypeSkip, nil))
+}
+
+func TestNodeCannotUnderstateReportedRound(t *testing.T) {
+	f := startVoting(t)
+	expected := f.buildReport(0, f.state.Round)
+	result, err := f.SignUnlogged(signer.UnloggedRequest{MemberSetHash: expected.MemberSetHash, RoundReport: f.buildReport(2, 1)})
+	require.NoError(t, err)
+	require.Equal(t, expected.Signature, result.Signature)
+}
