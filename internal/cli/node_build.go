@@ -41,6 +41,10 @@ func streamStoredBundle(ctx context.Context, dataDirectory string, request docum
 	if err != nil {
 		return err
 	}
+	if findings.Fork != nil && request.CheckpointBatch == 0 {
+		return MarkRefusal(fmt.Errorf("--data-dir: a fork at batch %d is recorded in %s, so its certificates may be of either branch; to export this branch, pass --checkpoint-batch",
+			findings.Fork.Second.Header.Batch, dataDirectory))
+	}
 	for _, proof := range findings.Proofs {
 		source.Evidence = append(source.Evidence, proof.Evidence)
 	}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
@@ -57,11 +58,20 @@ func WriteState(dataDirectory string, encoded []byte) error {
 	return atomicfile.WriteFile(readinessPath, codec.Encode(&readinessFile{sha256.Sum256(content), readiness}), 0o644)
 }
 
+// readOptionalFile returns nil for a missing file. A file with an unreadable sector reads as truncated there, which decoding detects as damage.
+func readOptionalFile(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, syscall.EIO) {
+		return content, nil
+	}
+	return content, ignoreMissingFile(err)
+}
+
 // ReadState returns the state for [New] that dataDirectory holds, or nil.
 func ReadState(dataDirectory string) ([]byte, error) {
-	content, stateErr := os.ReadFile(filepath.Join(dataDirectory, stateFileName))
-	readinessContent, readinessErr := os.ReadFile(filepath.Join(dataDirectory, readinessFileName))
-	if err := errors.Join(ignoreMissingFile(stateErr), ignoreMissingFile(readinessErr)); err != nil {
+	content, stateErr := readOptionalFile(filepath.Join(dataDirectory, stateFileName))
+	readinessContent, readinessErr := readOptionalFile(filepath.Join(dataDirectory, readinessFileName))
+	if err := errors.Join(stateErr, readinessErr); err != nil {
 		return nil, err
 	}
 	var state storedState

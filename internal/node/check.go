@@ -57,6 +57,8 @@ type setupChecker struct {
 	results []CheckResult
 	// latestTime is the certified time of the latest stored batch, or zero.
 	latestTime time.Time
+	// listenAddresses holds the checked addresses by their setting.
+	listenAddresses map[string]*net.TCPAddr
 }
 
 // runCheck reports whether check did not fail.
@@ -101,7 +103,7 @@ func CheckSignerSetup(configuration *config.SignerConfig) []CheckResult {
 }
 
 func checkMemberFiles(configuration *config.Config) *setupChecker {
-	c := &setupChecker{node: newNode(configuration, Environment{})}
+	c := &setupChecker{node: newNode(configuration, Environment{}), listenAddresses: map[string]*net.TCPAddr{}}
 	if c.runCheck("genesis", c.checkGenesis) {
 		if configuration.Signer == nil && c.runCheck("keys", c.checkKeys) {
 			if c.identity.keys != nil {
@@ -193,7 +195,7 @@ func (c *setupChecker) checkHistory() (string, error) {
 	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
 		return "no archive yet", nil
 	}
-	stored, err := archive.Open(directory, archive.Options{NetworkID: c.getVerifier().NetworkID, ReadOnly: true})
+	stored, err := archive.Open(directory, archive.Options{NetworkID: c.getVerifier().NetworkID, ReadOnly: true, RetainedBatchCount: c.config.RetainedBatchCount})
 	if err != nil {
 		return "", err
 	}
@@ -266,11 +268,30 @@ func checkExpiry(certificate *tls.Certificate) (string, error) {
 	return detail, nil
 }
 
+// addListenAddress refuses an address that overlaps that of an earlier setting. A wildcard covers both IP versions.
+func (c *setupChecker) addListenAddress(setting, address string) error {
+	added, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil || added.Port == 0 {
+		return err
+	}
+	isWildcard := func(ip net.IP) bool { return ip == nil || ip.IsUnspecified() }
+	for otherSetting, other := range c.listenAddresses {
+		if other.Port == added.Port && (other.IP.Equal(added.IP) && other.Zone == added.Zone || isWildcard(other.IP) || isWildcard(added.IP)) {
+			return fmt.Errorf("%s overlaps %s=%s, expected a port of its own", address, otherSetting, other)
+		}
+	}
+	c.listenAddresses[setting] = added
+	return nil
+}
+
 func (c *setupChecker) checkListenAddress(setting, address string) {
 	if address == "" {
 		return
 	}
 	c.runCheck(setting, func() (string, error) {
+		if err := c.addListenAddress(setting, address); err != nil {
+			return "", err
+		}
 		listener, err := net.Listen("tcp", address)
 		if errors.Is(err, unix.EADDRINUSE) {
 			return "", newWarning("%s is in use, which is expected only while this configuration runs", address)

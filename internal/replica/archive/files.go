@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 
 	"laketon.example/laketon/internal/atomicfile"
 )
@@ -194,7 +195,7 @@ func (store *fileStore) writeAt(name string, data []byte, offset, preallocationL
 	if err := store.checkWritable(); err != nil {
 		return err
 	}
-	return store.accessFile(OperationWrite, name, func(file *os.File) error {
+	writeData := func(file *os.File) error {
 		size, err := file.Seek(0, io.SeekEnd)
 		if err != nil {
 			return err
@@ -207,7 +208,25 @@ func (store *fileStore) writeAt(name string, data []byte, offset, preallocationL
 			_, _ = file.WriteAt(make([]byte, min(step, preallocationLimit-end)), end) // The data is stored even if the disk is now full.
 		}
 		return nil
-	})
+	}
+	err := store.accessFile(OperationWrite, name, writeData)
+	if errors.Is(err, syscall.EIO) && store.zeroUnreadablePages(name, offset, int64(len(data))) {
+		return store.accessFile(OperationWrite, name, writeData)
+	}
+	return err
+}
+
+// zeroUnreadablePages overwrites each page of the range whose read fails with EIO, and reports whether it wrote one. The kernel
+// reads a page before a partial write, so only a whole one replaces a bad sector. Its records stay damaged. It requires store.writeMutex.
+func (store *fileStore) zeroUnreadablePages(name string, offset, size int64) (hasWritten bool) {
+	pageSize := int64(os.Getpagesize())
+	for pageOffset := offset - offset%pageSize; pageOffset < offset+size; pageOffset += pageSize {
+		if errors.Is(store.readAt(name, make([]byte, pageSize), pageOffset), syscall.EIO) && store.writeBuffer(name, make([]byte, pageSize), pageOffset) == nil {
+			store.options.Logger.Error("an unreadable page of the archive was overwritten", "path", store.getPath(name), "offset", pageOffset)
+			hasWritten = true
+		}
+	}
+	return hasWritten
 }
 
 // markDirty includes the named file in the next syncFiles.
@@ -295,8 +314,16 @@ func (store *fileStore) rewriteRange(name string, offset, size int64) error {
 	defer store.writeMutex.Unlock()
 	buffer := make([]byte, size)
 	if err := store.readAt(name, buffer, offset); err != nil {
+		if errors.Is(err, syscall.EIO) {
+			// This sync still fails, so that the caller stores its records again.
+			store.zeroUnreadablePages(name, offset, size)
+		}
 		return err
 	}
+	return store.writeBuffer(name, buffer, offset)
+}
+
+func (store *fileStore) writeBuffer(name string, buffer []byte, offset int64) error {
 	return store.accessFile(OperationWrite, name, func(file *os.File) error {
 		_, err := file.WriteAt(buffer, offset)
 		return err

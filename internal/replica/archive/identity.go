@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
@@ -49,7 +51,7 @@ func openIdentity(directory string, options Options) (identity, error) {
 	content, err := os.ReadFile(path)
 	if err == nil {
 		err = decodeIdentity(content, &value)
-	} else if errors.Is(err, fs.ErrNotExist) && !options.ReadOnly {
+	} else if errors.Is(err, fs.ErrNotExist) && !options.ReadOnly || errors.Is(err, syscall.EIO) && hasValidCheckpoint(directory, options.NetworkID) {
 		err = nil
 	}
 	if err != nil {
@@ -63,6 +65,17 @@ func openIdentity(directory string, options Options) (identity, error) {
 		err = atomicfile.WriteFile(path, expected, 0o640)
 	}
 	return value, err
+}
+
+// hasValidCheckpoint identifies the network of an archive without its identity file, because a checkpoint's checksum covers networkID.
+func hasValidCheckpoint(directory string, networkID protocol.Hash) bool {
+	options := Options{NetworkID: networkID, ReadOnly: true, Logger: slog.New(slog.DiscardHandler)}
+	a := &Archive{options: options, files: newFileStore(directory, options)}
+	defer func() { _ = a.files.closeFiles() }()
+	return slices.ContainsFunc([]uint64{0, 1}, func(slotIndex uint64) bool {
+		slot, _ := a.readSlot(slotIndex)
+		return slot.sequence > 0
+	})
 }
 
 func decodeIdentity(content []byte, value *identity) error {

@@ -20,7 +20,9 @@ func (a *Archive) recoverState() error {
 	// A killed process may have written this slot without syncing it, or its sync may have failed.
 	// It must be durable before the other slot is overwritten.
 	a.files.markDirty(buildSlotName(a.state.sequence), dirtyRange{end: int64(a.state.encodedSize + checksumSize), needsRewrite: true})
+	listed := slices.Clone(a.state.stored)
 	a.discardMissingSegments()
+	hasLostSegment := !slices.Equal(listed, a.state.stored)
 	if err := a.recoverLatestBatch(); err != nil {
 		return err
 	}
@@ -30,6 +32,12 @@ func (a *Archive) recoverState() error {
 		}
 		if err := a.recoverDescending(stored.first - 1); err != nil {
 			return err
+		}
+	}
+	// Once a write has recreated the file of a lost segment, the old checkpoint would count all its batches as stored.
+	if hasLostSegment && !a.options.ReadOnly {
+		if err := a.writeCheckpoint(a.state.snapshot); err != nil {
+			a.options.Logger.Warn("the loss of a segment file is not recorded until the next checkpoint", "error", err)
 		}
 	}
 	return nil

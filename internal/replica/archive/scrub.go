@@ -1,6 +1,9 @@
 package archive
 
-import "errors"
+import (
+	"context"
+	"errors"
+)
 
 // ScrubResult describes one call of ScrubBatches.
 type ScrubResult struct {
@@ -42,4 +45,22 @@ func (a *Archive) ScrubBatches(maxBatchCount uint64) (ScrubResult, error) {
 		a.stateMutex.Unlock()
 	}
 	return result, nil
+}
+
+// VerifyAllRecords reads every stored batch, so that each damaged record and each invalid certificate from PutAncestors becomes a gap.
+func (a *Archive) VerifyAllRecords(ctx context.Context) error {
+	for batch := uint64(1); ctx.Err() == nil; {
+		a.stateMutex.RLock()
+		batch = a.state.stored.findNext(batch)
+		a.stateMutex.RUnlock()
+		if batch == 0 {
+			return nil
+		}
+		run, err := a.readVerifiedRun(batch, maxRunLength)
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return err
+		}
+		batch += uint64(max(1, len(run)))
+	}
+	return ctx.Err()
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"syscall"
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
@@ -23,12 +24,12 @@ const (
 	markSaveInterval = 1 << 16
 )
 
-// loadMarks marks every batch if the file is damaged.
+// loadMarks marks every batch if the file is damaged or unreadable.
 func (a *Archive) loadMarks() error {
 	content, err := os.ReadFile(a.files.getPath(unverifiedName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
+	} else if err != nil && !errors.Is(err, syscall.EIO) {
 		return err
 	}
 	payload, isValid := verifyChecksum(computeSeriesSeed(a.options.NetworkID, unverifiedName), content)

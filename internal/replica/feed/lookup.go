@@ -90,7 +90,7 @@ func (f *Feed) FindByRound(round uint64) (*Record, error) {
 func (f *Feed) FindByTime(timeUnixMillis int64) (*Record, error) {
 	if r := f.findLastRecord(func(header *protocol.Header) bool { return header.TimeUnixMillis <= timeUnixMillis }); r != nil {
 		// The candidate is too early only if the archive holds batches from a gap after it.
-		if err := f.confirmLastAt(r, timeUnixMillis); !errors.Is(err, ErrNotFetched) {
+		if err := f.confirmLastAt(r, timeUnixMillis); !errors.Is(err, ErrNotFetched) && !errors.Is(err, archive.ErrPruned) {
 			return r, err
 		}
 	}

@@ -2,7 +2,7 @@
 //
 // A record is a four-byte big-endian length and the canonical encoding of a
 // [protocol.Handover], which carries the format version. Handovers verify by
-// themselves, so the file needs no checksum. Whatever follows a torn or damaged
+// themselves, so the file needs no checksum. Whatever follows a torn, damaged or unreadable
 // record is discarded, and the node fetches it again. A validation record beside
 // the file saves a start from verifying again what an earlier run has verified.
 package handoverlog
@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
@@ -57,7 +58,7 @@ func ReadHandovers(dataDirectory string) (handovers []*protocol.Handover, err er
 		defer func() { _ = file.Close() }()
 		handovers, err = ReadRecords(bufio.NewReaderSize(file, ioBufferSize))
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, codec.ErrMalformed) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, codec.ErrMalformed) && !errors.Is(err, syscall.EIO) {
 		return nil, fmt.Errorf("read handovers: %w", err)
 	}
 	return handovers, nil
@@ -187,6 +188,12 @@ func (log *Log) Sync() error {
 	if err == nil {
 		_, err = file.WriteAt(content, log.size)
 		err = errors.Join(err, file.Truncate(log.size+int64(len(content))), file.Sync(), file.Close())
+	}
+	if errors.Is(err, syscall.EIO) {
+		// A partial write of an unreadable sector fails every time, so a new file replaces this one.
+		err = atomicfile.WriteStream(filepath.Join(log.directory, FileName), 0o644, func(output io.Writer) error {
+			return writeRecords(output, log.trust.ListHandovers()[:log.recordCount+len(added)])
+		})
 	}
 	if err == nil && log.size == 0 {
 		err = atomicfile.SyncDirectory(log.directory)

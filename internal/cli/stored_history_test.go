@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/evidence/evidencelog"
+	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/replica/archive"
+)
+
+func TestCommandsOnStoredHistory(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.StartCluster(t, 4, nodetest.GetParameters())
+	member, first := cluster.Members[0], cluster.WaitForBatch(0, 1)
+	cluster.StopMember(0)
+	directory, certificate := filepath.Dir(member.ConfigFile), *first.GetDecoded()
+
+	t.Run("export refuses a recorded fork", func(t *testing.T) {
+		runShell(t, directory, "cp -a data forked")
+		require.NoError(t, evidencelog.SaveFindings(filepath.Join(directory, "forked"), evidencelog.Findings{Fork: &evidence.Fork{First: certificate, Second: certificate}}))
+		require.Regexp(t, `(?s)a fork at batch 1 is recorded.*status=1.*wrote batches 1 to 1`, runShell(t, directory, `laketon export --data-dir forked --out a.bundle || echo status=$?
+laketon export --data-dir forked --checkpoint-batch 1 --out a.bundle`))
+	})
+	t.Run("check does not count pruned batches", func(t *testing.T) {
+		stored, err := archive.Open(filepath.Join(member.Config.DataDirectory, archive.DirectoryName), archive.Options{NetworkID: member.Client.GetTrustStore().GetLatestVerifier().NetworkID})
+		require.NoError(t, err)
+		certificate.Header.Batch = 1<<16 + 1
+		require.NoError(t, stored.PutCertificate(&certificate))
+		require.NoError(t, stored.Close())
+		require.Regexp(t, `ok +history: the latest stored batch is 65537`, runShell(t, directory, `sed -i /retained_batch_count/d config.toml
+echo 'retained_batch_count = 1' >>config.toml
+laketon check --config config.toml`))
+	})
+}
