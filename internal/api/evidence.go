@@ -21,7 +21,7 @@ func (server *Server) handleEvidenceList(response http.ResponseWriter, request *
 	switch value := query.Get("proofs"); {
 	case value != "true" && value != "false" && query.Has("proofs"):
 		err = newProblem(document.ProblemInvalidParameter, "proofs=%.80q, expected true or false", value)
-	case view.isStale && !view.IsForked && len(accused) == 0:
+	case !view.isCurrent() && !view.IsForked && len(accused) == 0:
 		err = view.explainUnavailable("the list of accused members")
 	case value == "false":
 		body = encodeLine(document.EvidenceList{Type: document.TypeEvidenceList, Accused: accused})

@@ -63,6 +63,8 @@ type admittedRequest struct {
 	lease  *fairshare.Lease
 	// revoked signals that another caller has taken one of the request's leases.
 	revoked revocation
+	// isRelayed marks the root of an observer.
+	isRelayed bool
 }
 
 // revocation is apart from its request, which a lease must not keep in memory after it has ended.
@@ -163,6 +165,7 @@ func (server *Server) handleRoot(response http.ResponseWriter, request *http.Req
 		return err
 	}
 	server.extendWriteDeadline(response, server.getRequestTimeout())
+	admitted.isRelayed = request.Header.Get("Prefer") == document.PreferMembersOnly
 	pending, err := server.waitForInclusion(admitted, []protocol.StampLeaf{{Kind: protocol.LeafRoot, Value: string(body.Root[:])}})
 	if err != nil {
 		return err
@@ -245,7 +248,11 @@ func (server *Server) waitForInclusion(request admittedRequest, leaves []protoco
 	if lease == nil {
 		return stamp.Request{}, server.stampAdmission.leaves.refusal
 	}
-	pending, err := server.config.Stamps.AddLeaves(leaves...)
+	addLeaves := server.config.Stamps.AddLeaves
+	if request.isRelayed {
+		addLeaves = server.config.Stamps.AddRelayedLeaves
+	}
+	pending, err := addLeaves(leaves...)
 	if err != nil {
 		lease.Release()
 		return pending, newProblem(document.ProblemOverloaded, "%v", err)

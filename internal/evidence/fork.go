@@ -62,6 +62,14 @@ func (fork *Fork) isContradiction() bool {
 		lower.Batch+1 == higher.Batch && lower.ComputeHash() != higher.ParentHash
 }
 
+// IsConclusive reports whether leaked keys of retired member sets cannot explain fork, if both its certificates are valid.
+func (fork *Fork) IsConclusive(trust *protocol.TrustStore) bool {
+	first, firstErr := trust.FindVerifier(fork.First.Header.MemberSetHash)
+	second, secondErr := trust.FindVerifier(fork.Second.Header.MemberSetHash)
+	latest := trust.GetLatestVerifier()
+	return firstErr == nil && secondErr == nil && (first == latest && second == latest || fork.isSignedByCurrentKeys(first, second, latest))
+}
+
 // HandleFork takes two verified certificates that contradict each other, which
 // the node has found itself or an earlier process has stored.
 func (m *Machine) HandleFork(fork *Fork) {
@@ -104,8 +112,7 @@ func (m *Machine) HandleSuspectedFork(fork *Fork) bool {
 	if m.fork.proof != nil || firstErr != nil || secondErr != nil || !fork.isContradiction() && !fork.continuesAfterHandover(first) {
 		return true
 	}
-	latest := m.config.Trust.GetLatestVerifier()
-	isConclusive := first == latest && second == latest || fork.isSignedByCurrentKeys(first, second, latest)
+	isConclusive := fork.IsConclusive(m.config.Trust)
 	if !isConclusive && m.fork.suspected != nil {
 		return true
 	}

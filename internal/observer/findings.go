@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/protocol"
@@ -75,8 +76,10 @@ func (s *store) isAdmissible(verifier *protocol.Verifier, id protocol.MemberID) 
 	return isRecent && !evidence.IsTermExpired(s.trust.GetTerm(verifier), head) || evidence.HasConvicted(s.trust, head, verifier, id)
 }
 
-// updateAccused derives the accused members from the stored proofs.
+// updateAccused derives the accused members and the missing proofs from the stored proofs.
 func (s *store) updateAccused() {
+	handovers := s.trust.ListHandovers()
+	s.handoverCount = len(handovers)
 	isAccused, retained := make(map[protocol.MemberID]bool), make([]*protocol.Evidence, 0, len(s.findings.Proofs))
 	for _, proof := range s.findings.Proofs {
 		verifier, err := s.trust.FindVerifier(proof.Evidence.First.MemberSetHash)
@@ -96,5 +99,8 @@ func (s *store) updateAccused() {
 		}
 	}
 	s.accused.SetRetainedProofs(retained)
+	if latest := s.latest.Load(); latest != nil {
+		s.missingProofCount.Store(uint64(len(audit.ListMissingProofs(handovers, retained, &latest.Header))))
+	}
 	s.accused.WithdrawEvidence(slices.DeleteFunc(s.accused.ListAccused(), func(id protocol.MemberID) bool { return isAccused[id] }))
 }

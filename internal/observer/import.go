@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/client"
-	"laketon.example/laketon/internal/protocol/document"
 )
 
 // maxEmptyPassCount consecutive passes over the sources without a new batch end an import.
@@ -16,7 +16,7 @@ const maxEmptyPassCount = 3
 // Errors of [ImportHistory].
 var (
 	ErrFork       = errors.New("two valid certificates contradict each other")
-	ErrIncomplete = errors.New("no source supplied some batches")
+	ErrIncomplete = errors.New("no source supplied some batches or proofs")
 )
 
 // ImportResult describes the archive after an import.
@@ -31,49 +31,81 @@ type ImportResult struct {
 func ImportHistory(ctx context.Context, config Config) (result ImportResult, err error) {
 	err = useStore(ctx, config, func(ctx context.Context, destination *store, sources []*source) error {
 		fetchHandovers(ctx, sources)
-		var failures []error
-		for _, s := range sources {
-			if err := s.importLatest(ctx); err != nil {
-				failures = append(failures, err)
-			}
+		if err := destination.archive.VerifyAllRecords(ctx); err != nil {
+			return err
 		}
-		if len(failures) == len(sources) {
-			return errors.Join(failures...)
+		destination.loadLatest()
+		reportedBatch, err := importLatest(ctx, sources)
+		if err != nil {
+			return err
 		}
-		for emptyPassCount := 0; emptyPassCount < maxEmptyPassCount && destination.archive.CountMissingBatches() > 0; {
-			if repairGaps(ctx, destination, sources) {
+		for emptyPassCount := 0; emptyPassCount < maxEmptyPassCount && destination.countMissing() > 0 && !destination.isForked.Load(); {
+			if repairGaps(ctx, destination, sources) || importProofs(ctx, destination, sources) {
 				emptyPassCount = 0
 				config.Logger.Info("batches imported", "missing_batch_count", destination.archive.CountMissingBatches())
 			} else if emptyPassCount++; !channels.WaitForDelay(ctx, maxRetryDelay) {
 				return ctx.Err()
 			}
 		}
+		for _, s := range sources {
+			// The archive may have lacked this batch at the first comparison.
+			if batch := s.latestBatch.Load(); batch > 0 && batch < destination.getLastRetiredBatch() {
+				s.reportError(ctx, s.fetchBatch(ctx, batch))
+			}
+		}
+		destination.followHandovers()
 		result = ImportResult{destination.getLatestBatch(), destination.archive.CountMissingBatches(), len(destination.findings.Proofs)}
-		switch {
+		switch missingProofCount := destination.missingProofCount.Load(); {
 		case destination.isForked.Load():
 			return ErrFork
-		case result.MissingBatchCount > 0 || result.LatestBatch == 0:
-			return fmt.Errorf("%w: latestBatch=%d missingBatchCount=%d", ErrIncomplete, result.LatestBatch, result.MissingBatchCount)
+		case result.MissingBatchCount > 0 || result.LatestBatch == 0 || missingProofCount > 0:
+			return fmt.Errorf("%w: latestBatch=%d missingBatchCount=%d missingProofCount=%d", ErrIncomplete, result.LatestBatch, result.MissingBatchCount, missingProofCount)
+		case destination.countMissing() > 0:
+			return fmt.Errorf("%w: a handover up to latestBatch=%d is missing", ErrIncomplete, result.LatestBatch)
+		case result.LatestBatch < reportedBatch:
+			return fmt.Errorf("%w: latestBatch=%d, but a source reports batch %d and does not serve it", ErrIncomplete, result.LatestBatch, reportedBatch)
 		}
 		return nil
 	})
 	return result, err
 }
 
-// importLatest is fetchLatest for a source that may have had no new batch for long, as when the whole cluster is down.
-// Such a source refuses its list of accused members only if that is empty, and still serves the batches that it holds.
-func (s *source) importLatest(ctx context.Context) error {
-	surveyErr := s.fetchLatest(ctx)
-	if problem, isProblem := errors.AsType[*document.Problem](surveyErr); !isProblem || problem.Type != document.ProblemCatchingUp {
-		return surveyErr
+// importLatest stores the latest batch of each source, and fails if none answers.
+// reportedBatch is the highest batch in the status of a source that has sent nothing invalid.
+func importLatest(ctx context.Context, sources []*source) (reportedBatch uint64, err error) {
+	var failures []error
+	for _, s := range sources {
+		err := s.fetchLatest(ctx)
+		isUnsupplied := func() bool {
+			return !errors.Is(err, client.ErrInvalidAnswer) && s.status.Load().Batch > s.latestBatch.Load()
+		}
+		for attemptCount := 1; attemptCount < maxEmptyPassCount && isUnsupplied() && channels.WaitForDelay(ctx, maxRetryDelay); attemptCount++ {
+			reportedBatch = max(reportedBatch, s.status.Load().Batch)
+			err = s.fetchLatest(ctx)
+		}
+		if s.reportError(ctx, err); err != nil && (s.latestBatch.Load() == 0 || errors.Is(err, client.ErrInvalidAnswer)) {
+			failures = append(failures, err)
+		}
 	}
-	status, err := s.client.GetStatus(ctx)
-	if err != nil || status.Batch == 0 {
-		return errors.Join(surveyErr, err)
+	if len(failures) == len(sources) {
+		return 0, errors.Join(failures...)
 	}
-	latest, err := s.client.GetBatch(ctx, status.Batch)
-	if err == nil {
-		s.storeEvent(client.Event{Certificate: latest})
+	return reportedBatch, ctx.Err()
+}
+
+// importProofs asks all sources at once for the missing proofs, and reports whether any supplied one.
+func importProofs(ctx context.Context, destination *store, sources []*source) (hasProgressed bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	missingCount := destination.missingProofCount.Load()
+	var requests sync.WaitGroup
+	for _, s := range sources {
+		requests.Go(func() {
+			if s.reportError(ctx, s.fetchMissingProofs(ctx)); destination.missingProofCount.Load() == 0 {
+				cancel()
+			}
+		})
 	}
-	return err
+	requests.Wait()
+	return destination.missingProofCount.Load() < missingCount
 }

@@ -44,7 +44,7 @@ func newRegistry(destination *store, sources []*source) *prometheus.Registry {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(getValue()) })
 	}
 	addGauge("laketon_observer_batch", "The latest verified batch.", nil, destination.getLatestBatch)
-	addGauge("laketon_observer_missing_batches", "Batches that the archive lacks.", nil, destination.archive.CountMissingBatches)
+	addGauge("laketon_observer_missing_batches", "Batches, handovers and proofs of convictions that the backup lacks.", nil, destination.countMissing)
 	addGauge("laketon_observer_forked", "1 once two valid certificates have contradicted each other.", nil, func() uint64 {
 		if destination.isForked.Load() {
 			return 1

@@ -94,6 +94,7 @@ func Run(ctx context.Context, config Config, listener net.Listener, tlsConfig *t
 			for _, s := range sources {
 				tasks.Go(func() { s.runFollower(ctx) })
 				tasks.Go(func() { s.runShortRepairs(ctx) })
+				tasks.Go(func() { s.runProofRepairs(ctx) })
 			}
 			tasks.Go(func() { stamps.runCuts(ctx) })
 			tasks.Go(func() { runLagReports(ctx, destination, sources) })

@@ -9,6 +9,7 @@ import (
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/stamp"
 )
 
@@ -45,27 +46,65 @@ func (r *relay) runCuts(ctx context.Context) {
 			continue
 		}
 		cutAt = time.Now()
-		for _, s := range r.sources {
-			if s.rootRequests.TryAcquire(1) {
-				requests.Go(func() {
-					defer s.rootRequests.Release(1)
-					s.reportError(ctx, r.stampTree(ctx, s, tree))
-				})
-			}
-		}
+		r.stampTree(ctx, tree, &requests)
 	}
 }
 
-func (r *relay) stampTree(ctx context.Context, s *source, tree *stamp.RelayTree) error {
-	answer, err := s.client.StampRoot(ctx, tree.GetRoot())
+// stampTree sends the root of tree to the sources, and adds its goroutines to requests.
+func (r *relay) stampTree(ctx context.Context, tree *stamp.RelayTree, requests *sync.WaitGroup) {
+	answers, requestCount := make(chan *document.VerifiedRoot, len(r.sources)), 0
+	for _, s := range r.sources {
+		// Observers that follow each other would otherwise exchange roots without end.
+		if (tree.HasDirectLeaf() || s.status.Load().Member != document.NoMember) && s.rootRequests.TryAcquire(1) {
+			requestCount++
+			requests.Go(func() {
+				defer s.rootRequests.Release(1)
+				answer, err := s.relayRoot(ctx, tree.GetRoot())
+				s.reportError(ctx, err)
+				answers <- answer
+			})
+		}
+	}
+	requests.Go(func() {
+		if answer := r.selectAnswer(tree, answers, requestCount); answer != nil {
+			r.pool.CoverRelayTree(tree, &answer.Certificate, answer.Paths)
+		}
+	})
+}
+
+// selectAnswer returns the first answer that suits every request of tree, or else the shortest, or nil. A source can pad its paths.
+func (r *relay) selectAnswer(tree *stamp.RelayTree, answers <-chan *document.VerifiedRoot, requestCount int) (shortest *document.VerifiedRoot) {
+	var timeout <-chan time.Time
+	for range requestCount {
+		select {
+		case <-timeout:
+			return shortest
+		case answer := <-answers:
+			switch {
+			case answer == nil:
+			case tree.HasRoomFor(answer.Paths):
+				return answer
+			case shortest == nil:
+				shortest, timeout = answer, time.After(r.store.getParameters().GetStampTimeout()/2)
+			case len(answer.Paths) < len(shortest.Paths):
+				shortest = answer
+			}
+		}
+	}
+	return shortest
+}
+
+func (s *source) relayRoot(ctx context.Context, root protocol.Hash) (*document.VerifiedRoot, error) {
+	answer, err := s.client.RelayRoot(ctx, root)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if len(answer.Paths) > stamp.MaxRelayedPathCount {
-		return fmt.Errorf("pathCount=%d, expected at most %d: too many observers lie between this one and a member", len(answer.Paths), stamp.MaxRelayedPathCount)
+		return nil, fmt.Errorf("pathCount=%d, expected at most %d: too many observers lie between this one and a member", len(answer.Paths), stamp.MaxRelayedPathCount)
 	}
 	// A client that holds a receipt expects its batch to exist.
-	r.store.addCertificate(&answer.Certificate)
-	r.pool.CoverRelayTree(tree, &answer.Certificate, answer.Paths)
-	return nil
+	if err := s.store.addCertificate(&answer.Certificate); err != nil {
+		return nil, err
+	}
+	return answer, nil
 }

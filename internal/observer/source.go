@@ -1,12 +1,12 @@
 package observer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
-	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,18 +14,18 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/archive"
 )
 
 const (
 	// The delay before a reconnection doubles between these limits.
 	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, time.Second
-	// maxFetchDuration is how long one source may work on a gap, so that a slow one cannot keep it from the others.
-	maxFetchDuration = 10 * time.Second
-	// maxShortGapSize is the longest gap that all sources fetch at once: an hour at the default period.
-	maxShortGapSize = 7200
+	// linearProbeCount batches below a source's lost latest one are requested one by one, and earlier ones at growing distances.
+	linearProbeCount = 8
 	// repeatedLogInterval separates two log lines about the same kind of failure of one source.
 	repeatedLogInterval = time.Minute
 )
@@ -35,11 +35,18 @@ var errRangeComplete = errors.New("the requested batches have arrived")
 // source is one member or observer whose answers fill a store. It is not trusted.
 type source struct {
 	client *client.Client
-	store  *store
-	logger *slog.Logger
+	// nodeURL may hold credentials.
+	nodeURL string
+	store   *store
+	logger  *slog.Logger
 	// rootRequests limits the relay's concurrent requests.
 	rootRequests *semaphore.Weighted
 
+	// searches belongs to the caller of repairGaps.
+	searches map[archive.Gap]*gapSearch
+
+	// status is the source's last report, which nothing proves. It is empty before the first.
+	status atomic.Pointer[document.Status]
 	// latestBatch is the highest batch that the source has proved to hold.
 	latestBatch                      atomic.Uint64
 	invalidAnswerCount, failureCount atomic.Uint64
@@ -64,9 +71,11 @@ func newSources(config Config, destination *store) ([]*source, error) {
 		nodeClient.HTTPClient.Transport = transport
 		sources[index] = &source{
 			client: nodeClient, store: destination, logger: config.Logger.With("source", nodeClient.GetFirstNodeURL()),
+			nodeURL: nodeURL, searches: map[archive.Gap]*gapSearch{},
 			rootRequests:     semaphore.NewWeighted(maxRootRequestCount),
 			invalidAnswerLog: rate.Sometimes{Interval: repeatedLogInterval}, failureLog: rate.Sometimes{Interval: repeatedLogInterval},
 		}
+		sources[index].status.Store(new(document.Status))
 	}
 	return sources, nil
 }
@@ -75,7 +84,10 @@ func newSources(config Config, destination *store) ([]*source, error) {
 func fetchHandovers(ctx context.Context, sources []*source) {
 	var requests sync.WaitGroup
 	for _, s := range sources {
-		requests.Go(func() { s.reportError(ctx, s.client.FollowHandovers(ctx)) })
+		requests.Go(func() {
+			s.reportError(ctx, s.client.FollowHandovers(ctx))
+			s.store.followHandovers()
+		})
 	}
 	requests.Wait()
 }
@@ -100,7 +112,7 @@ func (s *source) runFollower(ctx context.Context) {
 		err := s.fetchLatest(ctx)
 		if err == nil {
 			// The first batch is already stored, so a source on another branch contradicts it.
-			err = s.streamBatches(ctx, max(1, s.store.getLatestBatch()), archive.MaxBatch)
+			err = s.streamBatches(ctx, max(1, s.store.getLatestBatch()), archive.MaxBatch, s.storeEvent)
 		}
 		if s.reportError(ctx, err); s.latestBatch.Load() > previousBatch && !errors.Is(err, client.ErrInvalidAnswer) {
 			delay = 0
@@ -110,36 +122,72 @@ func (s *source) runFollower(ctx context.Context) {
 
 // fetchLatest stores the source's latest certificate and its proofs. A stalled source serves those too.
 func (s *source) fetchLatest(ctx context.Context) error {
-	survey, err := s.client.SurveyEvidence(ctx)
+	status, err := s.client.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
-	s.storeEvent(client.Event{Certificate: survey.Latest})
-	for _, proof := range survey.List.Proofs {
-		s.storeEvent(client.Event{Evidence: proof})
+	s.status.Store(status)
+	batchErr := s.fetchHighestBatch(ctx, min(status.Batch, archive.MaxBatch))
+	if latest := s.store.latest.Load(); latest != nil && s.store.lacksHandover(&latest.Header) {
+		fetchHandovers(ctx, []*source{s})
 	}
-	return nil
+	survey, err := s.client.SurveyEvidence(ctx)
+	if hasProblemType(err, document.ProblemCatchingUp) {
+		// A source refuses its list of accused members only if that is empty.
+		return batchErr
+	} else if err != nil {
+		return errors.Join(batchErr, err)
+	}
+	for _, proof := range survey.List.Proofs {
+		s.store.addProof(proof.GetDecoded())
+	}
+	return batchErr
+}
+
+// fetchHighestBatch stores latestBatch, unless that is 0. If the source has lost it, it stores an earlier batch, and still fails.
+func (s *source) fetchHighestBatch(ctx context.Context, latestBatch uint64) (firstErr error) {
+	for distance := uint64(0); distance < latestBatch; distance += 1 + distance/linearProbeCount {
+		err := s.fetchBatch(ctx, latestBatch-distance)
+		if firstErr = cmp.Or(firstErr, err); !hasProblemType(err, document.ProblemCatchingUp) || latestBatch-distance <= s.latestBatch.Load() {
+			break
+		}
+	}
+	return firstErr
+}
+
+func hasProblemType(err error, expected ...document.ProblemType) bool {
+	problem, isProblem := errors.AsType[*document.Problem](err)
+	return isProblem && slices.Contains(expected, problem.Type)
 }
 
 // storeEvent ignores a claim that a round has failed, because nothing proves it.
-func (s *source) storeEvent(event client.Event) {
-	if event.Evidence != nil {
+func (s *source) storeEvent(event client.Event) error {
+	if s.store.followHandovers(); event.Evidence != nil {
 		s.store.addProof(event.Evidence.GetDecoded())
 	}
 	if event.Certificate == nil {
-		return
+		return nil
 	}
 	for known := s.latestBatch.Load(); known < event.Certificate.Batch && !s.latestBatch.CompareAndSwap(known, event.Certificate.Batch); {
 		known = s.latestBatch.Load()
 	}
-	s.store.addCertificate(event.Certificate.GetDecoded())
+	certificate := event.Certificate.GetDecoded()
+	err := s.store.addCertificate(certificate)
+	if errors.Is(err, errNotLinked) {
+		// Its batch then lies in a gap below the handover.
+		return s.store.addCertificate(s.store.findFinalCertificate(&certificate.Header))
+	}
+	return err
 }
 
-// streamBatches stores the events of one stream, from nextBatch up to lastBatch or its first failure.
-func (s *source) streamBatches(ctx context.Context, nextBatch, lastBatch uint64) error {
+// streamBatches passes the events of one stream to handleEvent, from nextBatch up to lastBatch or its first failure.
+func (s *source) streamBatches(ctx context.Context, nextBatch, lastBatch uint64, handleEvent func(client.Event) error) error {
 	streamContext, cancel := context.WithCancelCause(ctx)
 	cancel(s.client.Watch(streamContext, client.WatchOptions{FromBatch: nextBatch, OnRetry: cancel}, func(event client.Event) error {
-		if s.storeEvent(event); event.Certificate != nil {
+		if err := handleEvent(event); err != nil {
+			return err
+		}
+		if event.Certificate != nil {
 			nextBatch++
 		}
 		if nextBatch > lastBatch {
@@ -160,54 +208,13 @@ func (s *source) streamBatches(ctx context.Context, nextBatch, lastBatch uint64)
 
 func (s *source) fetchBatch(ctx context.Context, batch uint64) error {
 	certificate, err := s.client.GetBatch(ctx, batch)
-	s.storeEvent(client.Event{Certificate: certificate})
-	return err
+	if err != nil {
+		return err
+	}
+	return s.storeEvent(client.Event{Certificate: certificate})
 }
 
-// fetchGap stores a prefix of gap or, from a source that has pruned or lost that, a suffix.
-func (s *source) fetchGap(ctx context.Context, gap archive.Gap) error {
-	if s.fetchBatch(ctx, gap.From) != nil {
-		if err := s.fetchBatch(ctx, gap.To); err != nil {
-			return err
-		}
-		gap.From += uint64(sort.Search(int(gap.To-gap.From), func(offset int) bool { return s.fetchBatch(ctx, gap.From+uint64(offset)) == nil }))
-	}
-	if gap.From == gap.To {
-		return nil
-	}
-	return s.streamBatches(ctx, gap.From+1, gap.To)
-}
-
-// runShortRepairs fetches the newest gap, if it is short, without waiting for the source's turn: event streams wait at that gap.
-func (s *source) runShortRepairs(ctx context.Context) {
-	for channels.WaitForDelay(ctx, s.store.getParameters().GetPeriod()) {
-		for err := error(nil); err == nil && !s.store.isForked.Load(); {
-			from, to, exists := s.store.archive.FindNewestGap()
-			if !exists || to-from >= maxShortGapSize || from > s.latestBatch.Load() {
-				break
-			}
-			err = s.fetchGap(ctx, archive.Gap{From: from, To: to})
-			s.reportError(ctx, err)
-			s.store.feed.NotifyArchiveChanged()
-		}
-	}
-}
-
-// repairGaps gives each source one turn at the gaps of destination, and reports whether any supplied a batch.
-func repairGaps(ctx context.Context, destination *store, sources []*source) (hasProgressed bool) {
-	for _, s := range sources {
-		missingCount := destination.archive.CountMissingBatches()
-		turnContext, cancel := context.WithTimeout(ctx, maxFetchDuration)
-		for _, gap := range destination.archive.ListGaps() {
-			if gap.From <= s.latestBatch.Load() && turnContext.Err() == nil && !destination.isForked.Load() {
-				s.reportError(turnContext, s.fetchGap(turnContext, gap))
-			}
-		}
-		cancel()
-		if destination.archive.CountMissingBatches() < missingCount {
-			hasProgressed = true
-			destination.feed.NotifyArchiveChanged()
-		}
-	}
-	return hasProgressed
+// readBundle passes the source's bundle of batch to visitor.
+func (s *source) readBundle(ctx context.Context, batch uint64, visitor audit.Visitor) error {
+	return client.DownloadBundle(ctx, s.client.HTTPClient.Transport, s.nodeURL, document.ExportRequest{FromBatch: batch, ToBatch: batch}, visitor.ReadBundle)
 }

@@ -42,10 +42,14 @@ type store struct {
 	reportFailure func(error)
 	latest        atomic.Pointer[protocol.LeaderCertificate]
 	isForked      atomic.Bool
+	// missingProofCount counts the convictions up to latest that no stored proof supports.
+	missingProofCount atomic.Uint64
 
 	// mutex serializes all additions.
 	mutex    sync.Mutex
 	findings evidencelog.Findings
+	// handoverCount is the number of handovers at the last updateAccused.
+	handoverCount int
 }
 
 func openStore(config Config, reportFailure func(error)) (*store, error) {
@@ -74,18 +78,48 @@ func (s *store) loadFiles() (err error) {
 	if s.handovers, err = handoverlog.Open(s.directory, s.trust); err != nil {
 		return err
 	}
-	if s.findings, err = evidencelog.LoadFindings(s.directory); err != nil {
+	if s.findings, err = evidencelog.LoadFindings(s.directory); errors.Is(err, evidencelog.ErrDamaged) {
+		s.logger.Warn("stored proofs are damaged, and are fetched again", "error", err)
+		err = evidencelog.SaveFindings(s.directory, s.findings)
+	}
+	if err != nil {
 		return err
 	}
 	s.isForked.Store(s.findings.Fork != nil)
 	s.feed = feed.New(s.trust, s.archive)
 	s.accused = accused.NewTable(s.trust, s.feed)
-	// An unreadable record has become a gap.
-	if latest, err := s.archive.ReadCertificate(s.archive.GetLatestBatch()); err == nil {
-		s.latest.Store(latest)
+	s.loadLatest()
+	return nil
+}
+
+// loadLatest reads the highest intact certificate. Each damaged record above it becomes a gap.
+func (s *store) loadLatest() {
+	for failedBatch := uint64(0); s.archive.GetLatestBatch() != failedBatch; {
+		failedBatch = s.archive.GetLatestBatch()
+		if latest, err := s.archive.ReadCertificate(failedBatch); err == nil {
+			s.latest.Store(latest)
+			break
+		}
 	}
 	s.updateAccused()
-	return nil
+}
+
+// countMissing returns 0 only if the store holds all that an export needs. It counts each batch in a gap,
+// each conviction without a proof, and 1 for a latest batch that is absent or lacks its handovers.
+func (s *store) countMissing() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	count := s.archive.CountMissingBatches() + s.missingProofCount.Load()
+	if latest := s.latest.Load(); latest == nil || s.lacksHandover(&latest.Header) {
+		return max(1, count)
+	}
+	return count
+}
+
+// lacksHandover reports whether the member set of header, or the one that it hands over to, is unknown.
+func (s *store) lacksHandover(header *protocol.Header) bool {
+	verifier, err := s.trust.FindVerifier(header.MemberSetHash)
+	return err != nil || verifier.IsHandover(header) && header.Batch > s.getLastRetiredBatch()
 }
 
 func (s *store) getParameters() protocol.Parameters {
@@ -99,13 +133,35 @@ func (s *store) getLatestBatch() uint64 {
 	return 0
 }
 
-// addCertificate archives a verified certificate of any batch, and publishes it unless the archive contradicts it.
-func (s *store) addCertificate(certificate *protocol.LeaderCertificate) {
+// addCertificate stores a verified certificate of any batch, if it is authentic.
+func (s *store) addCertificate(certificate *protocol.LeaderCertificate) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isForked.Load() {
+		return nil
+	}
+	if !s.isAuthentic(&certificate.Header) {
+		return s.compareRetired(certificate)
+	}
+	s.putCertificate(certificate)
+	return nil
+}
+
+// followHandovers stores the handovers that the sources have added to the trust store, and applies them to the stored proofs.
+func (s *store) followHandovers() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.trust.ListHandovers()) == s.handoverCount {
 		return
 	}
+	if err := s.handovers.Sync(); err != nil {
+		s.reportFailure(err)
+	}
+	s.updateAccused()
+}
+
+// putCertificate archives an authentic certificate, and publishes it unless the archive contradicts it. It requires s.mutex.
+func (s *store) putCertificate(certificate *protocol.LeaderCertificate) {
 	// A stored certificate is useless without its member set.
 	err := s.handovers.Sync()
 	if err == nil {
@@ -125,13 +181,14 @@ func (s *store) publishCertificate(certificate *protocol.LeaderCertificate) {
 	batch := certificate.Header.Batch
 	s.feed.PublishCertificate(certificate)
 	previous := s.latest.Swap(certificate)
+	if previous == nil || previous.Header.MemberSetHash != certificate.Header.MemberSetHash || !previous.Header.Convicted.Equal(certificate.Header.Convicted) ||
+		previous.Header.TimeUnixMillis/expiryCheckMillis != certificate.Header.TimeUnixMillis/expiryCheckMillis {
+		s.updateAccused()
+	}
 	if previous != nil && previous.Header.Batch+1 == batch {
 		if published, err := s.feed.GetRecentRecord(batch).GetDocument(); err == nil {
 			s.feed.RecordWait(batch, published.SlotStartUnixMillis, time.Since(time.UnixMilli(published.SlotStartUnixMillis)))
 		}
-	}
-	if previous == nil || previous.Header.MemberSetHash != certificate.Header.MemberSetHash || previous.Header.TimeUnixMillis/expiryCheckMillis != certificate.Header.TimeUnixMillis/expiryCheckMillis {
-		s.updateAccused()
 	}
 }
 

@@ -45,8 +45,10 @@ type Group struct {
 	dueBatch uint64
 	// isRequested means that a carry request has covered the group.
 	isRequested bool
-	inclusion   *Inclusion
-	published   chan struct{}
+	// hasRoot means that a leaf is the root of another tree, and hasDirectLeaf that one came from no observer.
+	hasRoot, hasDirectLeaf bool
+	inclusion              *Inclusion
+	published              chan struct{}
 }
 
 // Inclusion links the root of a group to a certified header.
@@ -131,6 +133,15 @@ func NewPool(config Config) *Pool {
 // AddLeaves queues leaves, of which there must be at least one. Unless it
 // fails, the caller waits for the request or passes it to CancelRequest.
 func (pool *Pool) AddLeaves(leaves ...protocol.StampLeaf) (Request, error) {
+	return pool.addLeaves(leaves, true)
+}
+
+// AddRelayedLeaves is AddLeaves for the roots of an observer.
+func (pool *Pool) AddRelayedLeaves(leaves ...protocol.StampLeaf) (Request, error) {
+	return pool.addLeaves(leaves, false)
+}
+
+func (pool *Pool) addLeaves(leaves []protocol.StampLeaf, isDirect bool) (Request, error) {
 	leafHashes := make([]protocol.Hash, len(leaves))
 	for index, leaf := range leaves {
 		leafHashes[index] = leaf.ComputeHash()
@@ -147,6 +158,7 @@ func (pool *Pool) AddLeaves(leaves ...protocol.StampLeaf) (Request, error) {
 	request := Request{group: group, firstIndex: len(group.leafHashes)}
 	group.leafHashes = append(group.leafHashes, leafHashes...)
 	group.requestCount++
+	group.hasRoot, group.hasDirectLeaf = group.hasRoot || leaves[0].Kind == protocol.LeafRoot, group.hasDirectLeaf || isDirect
 	pool.leafCount += len(leaves)
 	if len(group.leafHashes) >= groupLeafCount {
 		group.tree = protocol.NewTree(group.leafHashes)

@@ -1,12 +1,29 @@
 package stamp
 
-import "laketon.example/laketon/internal/protocol"
+import (
+	"slices"
+
+	"laketon.example/laketon/internal/protocol"
+)
 
 // MaxRelayedPathCount leaves room in a receipt for the paths through a group and a [RelayTree].
 const MaxRelayedPathCount = protocol.MaxReceiptPathCount - 2
 
+// maxChainedPathCount leaves that room twice.
+const maxChainedPathCount = MaxRelayedPathCount - 2
+
 // RelayTree is a salted tree over the pending groups of an observer, which has other nodes stamp its root.
 type RelayTree struct{ *rootTree }
+
+// HasDirectLeaf reports whether tree holds more than the roots of other observers, whose receipts have no room for a third one.
+func (tree *RelayTree) HasDirectLeaf() bool {
+	return slices.ContainsFunc(tree.groups, func(group *Group) bool { return group.hasDirectLeaf })
+}
+
+// HasRoomFor reports whether the receipts under each root in tree can end with paths.
+func (tree *RelayTree) HasRoomFor(paths protocol.PathChain) bool {
+	return len(paths) <= maxChainedPathCount || !slices.ContainsFunc(tree.groups, func(group *Group) bool { return group.hasRoot })
+}
 
 // CutRelayTree returns nil if no group is pending, or if an earlier tree holds each of them and isRetry is false.
 func (pool *Pool) CutRelayTree(isRetry bool) *RelayTree {

@@ -1,0 +1,147 @@
+package observer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"laketon.example/laketon/internal/audit"
+	"laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/replica/archive"
+)
+
+// The keys of a retired member set may have leaked, so its certificate is stored only if a hash links it to a later header.
+
+const (
+	// The batches of retired member sets are fetched in chunks, which grow from 1 by chunkGrowthFactor up to maxChunkSize.
+	chunkGrowthFactor = 16
+	maxChunkSize      = 4096
+	// maxLinkCertificateCount exceeds the number of certificates in the bundle of one batch.
+	maxLinkCertificateCount = 256
+)
+
+var errNotLinked = errors.New("no hash links the certificate of a retired member set to the stored history")
+
+// getLastRetiredBatch returns the batch of the latest handover, or 0.
+func (s *store) getLastRetiredBatch() uint64 {
+	if handovers := s.trust.ListHandovers(); len(handovers) > 0 {
+		return handovers[len(handovers)-1].Certificate.Header.Batch
+	}
+	return 0
+}
+
+// findFinalCertificate returns the certificate of the handover that has retired the member set of header, or nil.
+func (s *store) findFinalCertificate(header *protocol.Header) *protocol.LeaderCertificate {
+	number, isTrusted := s.trust.FindSetNumber(header.MemberSetHash)
+	if handovers := s.trust.ListHandovers(); isTrusted && int(number) < len(handovers) {
+		return &handovers[number].Certificate
+	}
+	return nil
+}
+
+// isAuthentic reports whether header, whose certificate is verified, is of the latest member set, the parent of a stored header, or a trusted handover.
+func (s *store) isAuthentic(header *protocol.Header) bool {
+	final := s.findFinalCertificate(header)
+	if final == nil {
+		return true
+	}
+	if child, err := s.archive.ReadUnverified(header.Batch + 1); err == nil {
+		return child.Header.ParentHash == header.ComputeHash()
+	}
+	return final.Header.ComputeHash() == header.ComputeHash()
+}
+
+// compareRetired handles a certificate that is not authentic. If it contradicts the archive, it is a fork only if current keys have signed both sides.
+func (s *store) compareRetired(received *protocol.LeaderCertificate) error {
+	stored, err := s.archive.ReadCertificate(received.Header.Batch)
+	switch {
+	case err != nil:
+		return fmt.Errorf("batch %d: %w", received.Header.Batch, errNotLinked)
+	case stored.Header.ComputeHash() == received.Header.ComputeHash():
+	case (&evidence.Fork{First: *stored, Second: *received}).IsConclusive(s.trust):
+		s.recordFork(&archive.ForkError{Stored: stored, Received: received})
+	default:
+		return fmt.Errorf("%w: a retired member set has signed another header of batch %d", client.ErrInvalidAnswer, received.Header.Batch)
+	}
+	return nil
+}
+
+// addAncestor stores ancestor, whose header the header of descendant authenticates, if that is authentic. Both certificates are verified.
+func (s *store) addAncestor(ancestor, descendant *protocol.LeaderCertificate) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isForked.Load() || !s.isAuthentic(&descendant.Header) {
+		return fmt.Errorf("batch %d: %w", ancestor.Header.Batch, errNotLinked)
+	}
+	s.putCertificate(ancestor)
+	return nil
+}
+
+// fetchDescending stores a suffix of gap, newest batch first.
+func (s *source) fetchDescending(ctx context.Context, gap archive.Gap) error {
+	for chunkSize := uint64(1); gap.From <= gap.To && !s.store.isForked.Load(); {
+		firstBatch := gap.To + 1 - min(chunkSize, gap.CountBatches())
+		switch err := s.fetchChunk(ctx, firstBatch, gap.To); {
+		case err == nil:
+			gap.To, chunkSize = firstBatch-1, min(chunkSize*chunkGrowthFactor, maxChunkSize)
+		case firstBatch == gap.To || errors.Is(err, client.ErrInvalidAnswer):
+			return err
+		default:
+			chunkSize = 1
+		}
+	}
+	return nil
+}
+
+func (s *source) fetchChunk(ctx context.Context, firstBatch, lastBatch uint64) error {
+	// A request for a missing batch fails at once, whereas a stream waits for it.
+	first, err := s.client.GetBatch(ctx, firstBatch)
+	if err != nil {
+		return err
+	}
+	chunk := []*protocol.LeaderCertificate{first.GetDecoded()}
+	if firstBatch < lastBatch {
+		err = s.streamBatches(ctx, firstBatch+1, lastBatch, func(event client.Event) error {
+			if event.Certificate != nil {
+				chunk = append(chunk, event.Certificate.GetDecoded())
+			}
+			return nil
+		})
+	}
+	for _, certificate := range slices.Backward(chunk) {
+		if err == nil {
+			err = s.store.addCertificate(certificate)
+		}
+	}
+	return err
+}
+
+// fetchHistoryProof stores certificate, which is verified, if a bundle of the source links it to an authentic header.
+func (s *source) fetchHistoryProof(ctx context.Context, certificate *protocol.LeaderCertificate) error {
+	// A bundle continues for MaxSealLag batches after the requested one.
+	batch := certificate.Header.Batch - min(certificate.Header.Batch-1, protocol.MaxSealLag)
+	var descendant *protocol.LeaderCertificate
+	certificateCount := 0
+	err := s.readBundle(ctx, batch, audit.Visitor{VisitCertificate: func(linked *protocol.LeaderCertificate) error {
+		if descendant != nil || linked.Header.ComputeHash() == certificate.Header.ComputeHash() {
+			descendant = linked
+		}
+		if certificateCount++; certificateCount > maxLinkCertificateCount {
+			return fmt.Errorf("%w: the bundle of batch %d has over %d certificates", client.ErrInvalidAnswer, batch, maxLinkCertificateCount)
+		}
+		return nil
+	}})
+	if hasProblemType(err, document.ProblemCatchingUp, document.ProblemBatchPruned) || err == nil && descendant == nil {
+		return fmt.Errorf("batch %d: %w", certificate.Header.Batch, errNotLinked)
+	} else if err != nil {
+		return err
+	}
+	if _, err := s.store.trust.VerifyCertificate(descendant); err != nil {
+		return err
+	}
+	return s.store.addAncestor(certificate, descendant)
+}
