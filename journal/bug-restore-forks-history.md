@@ -13,7 +13,7 @@ A stored batch that the head cannot reach suspends the recovery: the member neit
 `recover`, and writes no new snapshot. The engine tries again after each new head or handover.
 
 That was not enough: a quorum with empty archives that started before the importing member still certified batch 1.
-So after `recover`, a member without any batch needs the replies of all others, and a member that is behind its stores sends none.
+So after `recover`, a member with a lost log and no batch needs the replies of all others, and a member that is behind its stores sends none.
 If no member holds any history, nothing tells the cluster from a new one.
 
 **Rejected.** A snapshot written by `import` covers no kill. A jump before the attachments skips batches that only they hold.
@@ -22,4 +22,4 @@ If no member holds any history, nothing tells the cluster from a new one.
 `sim.RecoveredMembersSignNothingBelowUnlinkedArchivedBatch`, `sim.RecoveredQuorumWithEmptyArchivesWaitsForImportedHistory`.
 
 **Cost.** Up to 32 signature checks at a start. Members whose archives all lack the same batches before their latest stall until one imports them.
-Before batch 1, `recover` helps only while all members run.
+Before batch 1, `recover` on a lost log helps only while all members run.
