@@ -30,8 +30,9 @@ groups:
         labels: {severity: critical}
         annotations: {summary: The node has seen no new batch for 30 s.}
 
+      # A standby repeats the margin of the lease's holder, or has none.
       - alert: LaketonQuorumLost
-        expr: laketon_quorum_margin < 0
+        expr: laketon_quorum_margin < 0 unless ignoring (state, reason) laketon_state{reason="standby"}
         for: 10s
         labels: {severity: critical}
         annotations: {summary: "Fewer members than a quorum can vote: the margin is {{ $value }}."}
@@ -100,9 +101,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The archive cannot be written, so the node will stop voting."}
 
-      # A repair that makes progress does not alert.
+      # A repair that makes progress does not alert. A standby repairs its archive once it has links.
       - alert: LaketonHistoryMissing
-        expr: laketon_archive_missing_batches > 0 and laketon_archive_missing_batches >= (laketon_archive_missing_batches offset 5m > 0)
+        expr: |
+          laketon_archive_missing_batches > 0 and laketon_archive_missing_batches >= (laketon_archive_missing_batches offset 5m > 0)
+          unless ignoring (state, reason) laketon_state{reason="standby"}
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "The archive lacks {{ $value }} batches, and no peer supplies them."}

@@ -244,3 +244,13 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: bad}
             exp_annotations: {summary: Datagrams do not reach 100 linked peers.}
+
+  - name: a standby meets no critical alert
+    interval: 1m
+    input_series:
+      - {series: 'laketon_state{instance="standby",state="recovering",reason="standby"}', values: 1x15}
+      - {series: 'laketon_quorum_margin{instance="standby"}', values: -3x15}
+      - {series: 'laketon_archive_missing_batches{instance="standby"}', values: 8x15}
+    alert_rule_test:
+      - {alertname: LaketonQuorumLost, eval_time: 15m, exp_alerts: []}
+      - {alertname: LaketonHistoryMissing, eval_time: 15m, exp_alerts: []}

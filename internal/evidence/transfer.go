@@ -1,8 +1,10 @@
 package evidence
 
 import (
+	"math"
 	"slices"
 
+	"laketon.example/laketon/internal/curve"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 )
@@ -14,7 +16,7 @@ const (
 	maxSignerTransferCount = 64
 )
 
-// Transfer holds evidence of a node that has no link, because its member has left. It verifies by itself, so anyone may send it.
+// Transfer holds evidence of a node that has no link, because its member has left or it is a standby. It verifies by itself, so anyone may send it.
 type Transfer struct {
 	Proofs     []protocol.Evidence
 	Statements []protocol.SignedStatement
@@ -29,7 +31,7 @@ func (transfer *Transfer) Transcode(c *codec.Codec) {
 
 // ListTransfers returns the proofs that accuse and have not convicted, and then the announced statements.
 // It queues the checks of those that are unverified, which a later result includes.
-func (m *Machine) ListTransfers() (transfers []Transfer) {
+func (m *Machine) ListTransfers() []Transfer {
 	var proofs []protocol.Evidence
 	for _, proof := range m.proofs.held {
 		if slices.ContainsFunc(proof.verifier.MemberSet.ListIDs(proof.accused), func(id protocol.MemberID) bool {
@@ -38,19 +40,61 @@ func (m *Machine) ListTransfers() (transfers []Transfer) {
 			proofs = append(proofs, *proof.evidence)
 		}
 	}
+	return buildTransfers(proofs, m.listAnnounced(maxSignerTransferCount))
+}
+
+// ListSharedTransfers returns, for the member's other nodes, all proofs and, if includesStatements is set, the announced statements.
+func (m *Machine) ListSharedTransfers(includesStatements bool) []Transfer {
+	proofs := make([]protocol.Evidence, len(m.proofs.held))
+	for index, proof := range m.proofs.held {
+		proofs[index] = *proof.evidence
+	}
+	if !includesStatements {
+		return buildTransfers(proofs, nil)
+	}
+	return buildTransfers(proofs, m.listAnnounced(math.MaxInt))
+}
+
+// AdoptStatement stores and announces a verified statement that another node of this member cannot announce.
+func (m *Machine) AdoptStatement(signed *protocol.SignedStatement) {
+	verifier := m.findSignersVerifier(signed)
+	if verifier == nil {
+		return
+	}
+	added := newVerifiedRecord(verifier, signed, ClassShared)
+	if signed.Type.IsVote() && signed.Signers.CountMembers() == 1 {
+		if points, isDecoded := curve.DecodeSignatures(signed.VoteSignature); isDecoded {
+			added.signerIndex, added.signature = findFirst(signed.Signers), points[0].RawBytes()
+		}
+	}
+	if added.signerIndex != noSigner {
+		// It can then displace only its signer's statements.
+		added.class = ClassTimely
+	}
+	switch held := m.store.findVerified(added.getSubject(), signed); {
+	case m.isExpired(added):
+	case held == nil:
+		m.holdRecord(added)
+		m.storeRecord(added, true)
+	case held.log == 0:
+		m.storeRecord(held, true)
+	}
+}
+
+func buildTransfers(proofs []protocol.Evidence, statements []protocol.SignedStatement) (transfers []Transfer) {
 	for chunk := range slices.Chunk(proofs, maxTransferProofCount) {
 		transfers = append(transfers, Transfer{Proofs: chunk})
 	}
-	for chunk := range slices.Chunk(m.listAnnounced(), maxTransferStatementCount) {
+	for chunk := range slices.Chunk(statements, maxTransferStatementCount) {
 		transfers = append(transfers, Transfer{Statements: chunk})
 	}
 	return transfers
 }
 
-func (m *Machine) listAnnounced() (statements []protocol.SignedStatement) {
+func (m *Machine) listAnnounced(maxQueueCount int) (statements []protocol.SignedStatement) {
 	isListed := make(map[*protocol.SignedStatement]bool)
 	for _, queue := range slices.Concat(m.store.queues[:]...) {
-		for element, count := queue.Back(), 0; element != nil && count < maxSignerTransferCount; element = element.Prev() {
+		for element, count := queue.Back(), 0; element != nil && count < maxQueueCount; element = element.Prev() {
 			r := element.Value.(*record)
 			if r.log == 0 || m.isExpired(r) {
 				continue

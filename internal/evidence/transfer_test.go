@@ -66,3 +66,23 @@ func FuzzTransfer(f *testing.F) {
 		}
 	})
 }
+
+func TestAdoptedHalvesOfTwoStandbysAreProved(t *testing.T) {
+	c := newModelCluster(t, 7, 1)
+	standbys, holders := c.splitNodes(1)
+	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, c.round, 0), standbys...)
+	holders[1].AdoptStatement(c.signVotes(c.buildStatement(protocol.TypeCommit, c.round, 0), 0))
+	c.sendDistantVotes(200, standbys...)
+	for range 2 {
+		c.runFor(3 * time.Second)
+		for _, transfer := range standbys[0].ListSharedTransfers(true) {
+			for _, signed := range transfer.Statements {
+				holders[0].AdoptStatement(&signed)
+			}
+		}
+	}
+	c.runFor(10 * time.Second)
+	for _, node := range holders {
+		require.Equal(t, c.faultyMembers, node.listAccused())
+	}
+}

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
@@ -27,25 +29,70 @@ type headWatcher struct {
 
 	batch                uint64
 	batchAt, nextQueryAt time.Time
+	answers              *headAnswers
+}
+
+// headAnswers collects the answers to the queries for the successors of one batch.
+type headAnswers struct {
+	mutex sync.Mutex
+	// addresses holds the peer ports that have answered with a certificate, and minDuration how long the fastest took.
+	addresses   map[string]bool
+	minDuration time.Duration
+}
+
+// addAnswer reports whether the answers show that the holder lags. A faulty coordinator can withhold the certificate
+// of the next batch from all but a standby, so that one counts only once more than faultLimit members have it.
+func (answers *headAnswers) addAnswer(address string, duration time.Duration, isNextBatch bool, faultLimit int) (showsLag bool, minDuration time.Duration) {
+	answers.mutex.Lock()
+	defer answers.mutex.Unlock()
+	if answers.addresses == nil {
+		answers.addresses, answers.minDuration = make(map[string]bool), duration
+	}
+	answers.addresses[address], answers.minDuration = true, min(answers.minDuration, duration)
+	return !isNextBatch || len(answers.addresses) > faultLimit, answers.minDuration
+}
+
+// queryHead fails unless the node at address has a certificate after afterBatch. It does not verify the result.
+func queryHead(ctx context.Context, address string, networkID protocol.Hash, afterBatch uint64) (*protocol.LeaderCertificate, error) {
+	encoded, err := transport.SendQuery(ctx, address, networkID, codec.Encode(&wire.HeadRequest{AfterBatch: afterBatch}))
+	if err != nil {
+		return nil, err
+	}
+	certificate := new(protocol.LeaderCertificate)
+	return certificate, codec.Decode(encoded, certificate)
 }
 
 func (watcher *headWatcher) watchProgress(status remote.Status) {
 	now := time.Now()
 	if status.Progress.Batch != watcher.batch || watcher.batchAt.IsZero() {
 		watcher.batch, watcher.batchAt, watcher.nextQueryAt = status.Progress.Batch, now, now.Add(getPeriod(watcher.trust)+minHeadQueryInterval/2)
+		watcher.answers = new(headAnswers)
 	}
 	if now.Before(watcher.nextQueryAt) {
 		return
 	}
 	watcher.nextQueryAt = now.Add(min(max(now.Sub(watcher.batchAt)/4, minHeadQueryInterval), maxHeadQueryInterval))
-	request := codec.Encode(&wire.HeadRequest{AfterBatch: watcher.batch})
+	// The signer needs a member set to verify its certificates.
+	if handover := watcher.trust.GetHandover(status.Progress.SetNumber + 1); handover != nil {
+		status.Session.AddHandover(handover)
+	}
 	for _, address := range watcher.sampleAddresses() {
-		go func() {
-			encoded, err := transport.SendQuery(status.Session.Lifetime, address, watcher.trust.GetLatestVerifier().NetworkID, request)
-			if certificate := new(protocol.LeaderCertificate); err == nil && codec.Decode(encoded, certificate) == nil {
-				status.Session.ShowCertificate(certificate)
-			}
-		}()
+		go watcher.showHead(status, address, watcher.answers)
+	}
+}
+
+func (watcher *headWatcher) showHead(status remote.Status, address string, answers *headAnswers) {
+	verifier, startedAt := watcher.trust.GetLatestVerifier(), time.Now()
+	certificate, err := queryHead(status.Session.Lifetime, address, verifier.NetworkID, status.Progress.Batch)
+	if err != nil {
+		return
+	}
+	showsLag, minDuration := answers.addAnswer(address, time.Since(startedAt), certificate.Header.Batch == status.Progress.Batch+1, protocol.ComputeFaultLimit(verifier.GetMemberCount()))
+	if _, isKnown := watcher.trust.FindSetNumber(certificate.Header.MemberSetHash); !isKnown {
+		watcher.membership.requestDirectory(address)
+	} else if showsLag {
+		status.Session.ReportQueryDuration(minDuration)
+		status.Session.ShowCertificate(certificate)
 	}
 }
 

@@ -28,16 +28,20 @@ const (
 // leaseService makes a node with a remote signer follow its role. The holder of the lease has links and signs. A standby has no
 // links, and gets its certificates from the signer. A node that cannot reach the signer keeps its links until it learns of another holder.
 type leaseService struct {
-	logger   *slog.Logger
-	trust    *protocol.TrustStore
-	client   *signerClient
-	engine   *engineHandle
-	links    *peerLinks
-	status   *statusBoard
-	stamps   *stamp.Pool
-	services *services
-	router   *router
-	openMesh func() (transport.Network, error)
+	logger          *slog.Logger
+	trust           *protocol.TrustStore
+	client          *signerClient
+	engine          *engineHandle
+	links           *peerLinks
+	status          *statusBoard
+	stamps          *stamp.Pool
+	services        *services
+	router          *router
+	openMesh        func() (transport.Network, error)
+	openStandbyPort func() (closePort func(), err error)
+	// closePort is set while the node answers queries as a standby.
+	closePort func()
+	reach     *reachSurvey
 
 	// signing belongs to the voting loop, and is nil without the lease.
 	signing *remoteSigning
@@ -52,10 +56,18 @@ func (n *node) newLeaseService() *leaseService {
 	return &leaseService{
 		logger: n.logger, trust: n.trust, client: n.signerClient, engine: n.engine, links: n.links, status: n.status, stamps: n.stamps,
 		services: &n.services, router: n.newRouter(), openMesh: n.openMesh, watcher: headWatcher{trust: n.trust, membership: n.services.membership},
+		openStandbyPort: n.openStandbyPort,
+		reach: &reachSurvey{
+			trust: n.trust, client: n.signerClient, links: n.links, membership: n.services.membership, shared: n.services.shared,
+			bootstrapAddresses: n.config.BootstrapAddresses, nodeAddresses: make(map[protocol.MemberID][]wire.NodeAddress),
+		},
 	}
 }
 
 func (service *leaseService) requestSignatures(actions *consensus.Actions) {
+	if len(actions.Seals) > 0 {
+		service.services.shared.publishSeals(actions.Seals)
+	}
 	if service.signing != nil {
 		service.signing.requestSignatures(actions)
 	} else {
@@ -70,6 +82,13 @@ func (service *leaseService) requestSignatures(actions *consensus.Actions) {
 }
 
 func (service *leaseService) runSigner(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer service.closeStandbyPort()
+	shared := service.services.shared
+	for _, task := range []func(context.Context){shared.runMemberExchange, shared.runEvidenceExchange, shared.runHealthSurveys, service.reach.runSurveys} {
+		tasks.Go(func() { task(ctx) })
+	}
 	for ctx.Err() == nil {
 		switch status := service.readSignerStatus(); status.Role {
 		case remote.RoleHolder:
@@ -78,6 +97,10 @@ func (service *leaseService) runSigner(ctx context.Context) {
 		case remote.RoleStandby:
 			service.suspendSigning(consensus.ReasonStandby)
 			service.closeLinks()
+			if service.closePort == nil {
+				// The next pass tries again, and openLinks reports a lasting failure.
+				service.closePort, _ = service.openStandbyPort()
+			}
 			service.followSigner(status)
 			service.watcher.watchProgress(status)
 		case remote.RoleHaltedBySecondProcess:
@@ -95,6 +118,13 @@ func (service *leaseService) runSigner(ctx context.Context) {
 		case <-service.client.changed:
 		case <-time.After(leaseCheckInterval):
 		}
+	}
+}
+
+func (service *leaseService) closeStandbyPort() {
+	if service.closePort != nil {
+		service.closePort()
+		service.closePort = nil
 	}
 }
 
@@ -139,6 +169,7 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 	if err != nil {
 		return err
 	}
+	service.services.shared.loadMemberPages(ctx, session)
 	signing := &remoteSigning{
 		logger: service.logger, trust: service.trust, engine: service.engine, status: service.status, seals: service.services.seals, syncTimer: service.services.metrics.voteLogSync,
 		voteLog: &service.client.voteLog, session: session, probeNonce: grant.Probe.Nonce, handoverCount: handoverCount, sentProgress: progress,
@@ -191,6 +222,7 @@ func (service *leaseService) supplyReceipt(ctx context.Context, signing *remoteS
 }
 
 func (service *leaseService) openLinks() error {
+	service.closeStandbyPort()
 	membership := service.services.membership
 	defer channels.SendSignal(membership.events.wake)
 	// The mutex keeps a change of peers or keys from passing the new mesh by.

@@ -127,7 +127,7 @@ func (n *node) openMesh() (transport.Network, error) {
 		NetworkID:   n.getVerifier().NetworkID,
 		Listener:    listener,
 		Peers:       n.services.membership.listPeers(),
-		AnswerQuery: n.services.membership.answerQuery,
+		AnswerQuery: n.services.answerQuery,
 		Handler:     n.newRouter(),
 		Logger:      n.logger,
 		Period:      getPeriod(n.trust),

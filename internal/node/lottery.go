@@ -5,35 +5,68 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/signer/remote"
 )
 
-// standingOutFileName exists in the data directory while the member stands out of the lottery.
-const standingOutFileName = "standing-out"
+const (
+	// standingOutFileName exists in the data directory while the member stands out of the lottery.
+	standingOutFileName = "standing-out"
+	// lotteryVersionFileName holds lotteryState.version in decimal. Only a node with a remote signer writes it.
+	lotteryVersionFileName = "lottery-version"
+)
+
+// lotteryState is a setting with the version that orders it among those of the member's other nodes.
+type lotteryState struct {
+	version       uint64
+	isStandingOut bool
+}
+
+// Transcode implements [codec.Value].
+func (state *lotteryState) Transcode(c *codec.Codec) {
+	c.Uint64(&state.version)
+	c.Bool(&state.isStandingOut)
+}
 
 // lotterySetting implements api.Lottery.
 type lotterySetting struct {
-	path   string
-	logger *slog.Logger
-	engine *engineHandle
+	path string
+	// versionPath is "" and shared is nil without a remote signer.
+	versionPath string
+	shared      *sharedState
+	clock       *clock
+	logger      *slog.Logger
+	engine      *engineHandle
 
 	// mutex keeps the file and the engine in the same state.
 	mutex         sync.Mutex
+	version       uint64
 	isStandingOut atomic.Bool
 }
 
 func (n *node) loadLotterySetting() (*lotterySetting, error) {
-	setting := &lotterySetting{path: filepath.Join(n.config.DataDirectory, standingOutFileName), logger: n.logger, engine: n.engine}
+	setting := &lotterySetting{path: filepath.Join(n.config.DataDirectory, standingOutFileName), logger: n.logger, engine: n.engine, clock: n.clock, shared: n.services.shared}
 	if _, err := os.Stat(setting.path); err == nil {
 		setting.applySetting(true)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
+	}
+	if n.signerClient != nil {
+		setting.versionPath = filepath.Join(n.config.DataDirectory, lotteryVersionFileName)
+		// With a missing or damaged file the version is 0, so the setting of any other node prevails.
+		content, _ := os.ReadFile(setting.versionPath)
+		if version, err := strconv.ParseUint(string(content), 10, 63); err == nil {
+			setting.version = version
+		}
 	}
 	n.server.AddLotteryRoute(setting)
 	return setting, nil
@@ -48,17 +81,47 @@ func (setting *lotterySetting) applySetting(isStandingOut bool) {
 
 func (setting *lotterySetting) IsStandingOut() bool { return setting.isStandingOut.Load() }
 
-func (setting *lotterySetting) SetStandingOut(isStandingOut bool) (err error) {
+func (setting *lotterySetting) getState() lotteryState {
 	setting.mutex.Lock()
 	defer setting.mutex.Unlock()
-	if isStandingOut {
+	return lotteryState{setting.version, setting.IsStandingOut()}
+}
+
+func (setting *lotterySetting) SetStandingOut(isStandingOut bool) error {
+	setting.mutex.Lock()
+	defer setting.mutex.Unlock()
+	// The clock orders the settings of nodes that have not heard from each other.
+	return setting.storeStateLocked(lotteryState{max(setting.version+1, uint64(max(0, setting.clock.readInstant().GetUnixMillis()))), isStandingOut})
+}
+
+// adoptState stores the setting of another node of this member if it is later. Among equal versions, standing out prevails.
+func (setting *lotterySetting) adoptState(state lotteryState) error {
+	setting.mutex.Lock()
+	defer setting.mutex.Unlock()
+	isLater := state.version > setting.version || state.version == setting.version && state.isStandingOut && !setting.IsStandingOut()
+	if !isLater || state.version > math.MaxInt64/2 {
+		return nil
+	}
+	return setting.storeStateLocked(state)
+}
+
+func (setting *lotterySetting) storeStateLocked(state lotteryState) (err error) {
+	if state.isStandingOut {
 		err = atomicfile.WriteFile(setting.path, nil, 0o644)
 	} else if err = os.RemoveAll(setting.path); err == nil {
 		err = atomicfile.SyncDirectory(filepath.Dir(setting.path))
 	}
+	if err == nil {
+		setting.applySetting(state.isStandingOut)
+	}
+	if err == nil && setting.versionPath != "" {
+		err = atomicfile.WriteFile(setting.versionPath, strconv.AppendUint(nil, state.version, 10), 0o644)
+	}
 	if err != nil {
 		return fmt.Errorf("store the lottery setting: %w", err)
 	}
-	setting.applySetting(isStandingOut)
+	if setting.version = state.version; setting.shared != nil {
+		setting.shared.publishPage(pageKey{remote.TopicMember, lotteryPage}, &sharedPage{lottery: &state})
+	}
 	return nil
 }

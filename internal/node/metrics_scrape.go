@@ -101,7 +101,11 @@ func (metrics *nodeMetrics) collectStorage(samples scrape) {
 }
 
 func (metrics *nodeMetrics) collectMembers(samples scrape) {
-	health := metrics.services.survey.surveyMembers()
+	surveyMembers := metrics.services.survey.surveyMembers
+	if shared := metrics.services.shared; shared != nil {
+		surveyMembers = shared.surveyMembers
+	}
+	health := surveyMembers()
 	margin := health.voterCount - metrics.trust.GetLatestVerifier().QuorumSize
 	samples.addGauge("laketon_quorum_margin", "Members that have just shown that they can vote, this one included, minus the quorum size.", float64(margin))
 	const help = "Members that report an archive with every batch, and members whose release does not report that."

@@ -29,6 +29,8 @@ type services struct {
 
 	evidenceSender *evidenceSender
 	monitorTicker  *hosttuning.PassTicker
+	// shared is nil without a remote signer.
+	shared *sharedState
 }
 
 // createServices starts no goroutine.
@@ -54,6 +56,9 @@ func (n *node) createServices() (err error) {
 		return err
 	}
 	s.evidenceSender = n.newEvidenceSender()
+	if n.signerClient != nil {
+		s.shared = n.newSharedState()
+	}
 	if s.lottery, err = n.loadLotterySetting(); err != nil {
 		return err
 	}

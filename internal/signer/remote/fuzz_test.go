@@ -19,6 +19,9 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(encodeFrame(&response{failure: encodeError(signer.ErrConflict)}))
 	f.Add(encodeFrame(&request{method: methodAddRoundReport}))
 	f.Add(encodeFrame(&response{method: methodAddRoundReport, hasWitnesses: true, log: signer.Summary{IsAwaitingWitnesses: true}}))
+	f.Add(encodeFrame(&request{method: methodPublishPage, topic: TopicEvidence, text: "content"}))
+	f.Add(encodeFrame(&response{method: methodReadPage, pageVersion: 1, pageContent: "content"}))
+	f.Add(encodeFrame(&request{method: methodReportReach}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		for _, message := range []codec.Value{new(request), new(response)} {
 			if reader := bytes.NewReader(frame); readFrame(reader, message) == nil {

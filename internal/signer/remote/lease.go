@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,6 +15,14 @@ const (
 	// lagTimeout ends the lease of a holder that lacks a certificate that a standby has shown. It applies from linkingDuration after the grant.
 	lagTimeout      = 750 * time.Millisecond
 	linkingDuration = 3 * time.Second
+	// A link and the first certificate over it take about as long as linkingQueryCount queries, which extends linkingDuration.
+	linkingQueryCount = 4
+	// linkingDuration also doubles, up to maxLinkingBackoffCount times, with each holder in a row that never caught up.
+	maxLinkingBackoffCount = 3
+	// settleDuration lets rounds resume after a heal, before the reach that it has changed moves the lease.
+	settleDuration = 6 * time.Second
+	// The signer counts as blocked while the holder has had calls pending for blockedDuration without a break.
+	blockedDuration = 400 * time.Millisecond
 	// If no round ends for stallPeriodCount periods, and at least minStallTimeout, the other node may be the one that completes a quorum.
 	stallPeriodCount = 30
 	minStallTimeout  = 15 * time.Second
@@ -25,6 +34,21 @@ const (
 type contender struct {
 	connectedAt, heardAt time.Time
 	hasLinks             bool
+	// pendingCount counts the ordered calls without a response. It has been above 0 since pendingAt.
+	pendingCount int
+	pendingAt    time.Time
+	// reach is nil until the node reports one, which a node of protocol version 1 never does.
+	reach         *Reach
+	queryDuration time.Duration
+	// These are the latest times at which the node's reach lacked a quorum, and was no better than the holder's.
+	lackedQuorumAt, noBetterAt time.Time
+}
+
+func (node *contender) addPendingCalls(now time.Time, count int) {
+	if node.pendingCount == 0 {
+		node.pendingAt = now
+	}
+	node.pendingCount += count
 }
 
 // lease chooses the node that the signer serves. It does no I/O and is not safe for concurrent use.
@@ -38,6 +62,12 @@ type lease struct {
 	// shownBatch is the first batch beyond progress whose certificate a standby has shown, at shownAt.
 	shownBatch uint64
 	shownAt    time.Time
+	// blockedAt is the latest time at which the signer was blocked. Until then neither silence nor a lack of progress is the holder's fault.
+	blockedAt time.Time
+	// lagPassCount counts the passes for lag since progress last reached shownBatch.
+	lagPassCount int
+	// stallJitter extends the stall timeout after the first pass in a stall, so that the signers of several members do not alternate in step.
+	stallJitter time.Duration
 }
 
 func (l *lease) removeContender(now time.Time, removed *contender) {
@@ -49,7 +79,10 @@ func (l *lease) removeContender(now time.Time, removed *contender) {
 
 func (l *lease) setProgress(now time.Time, progress wire.Progress) {
 	if progress != l.progress {
-		l.progress, l.progressAt = progress, now
+		l.progress, l.progressAt, l.stallJitter = progress, now, 0
+		if progress.Batch >= l.shownBatch {
+			l.lagPassCount = 0
+		}
 	}
 }
 
@@ -59,38 +92,99 @@ func (l *lease) noteCertificate(now time.Time, batch uint64) {
 	}
 }
 
+// The reasons for a pass after which the lease waits longer.
+const (
+	reasonLag   = "the holder lacks a certificate that the standby has"
+	reasonStall = "rounds have stalled"
+)
+
+func computeStallTimeout(period time.Duration) time.Duration {
+	return max(minStallTimeout, stallPeriodCount*period)
+}
+
+// findReach returns nil unless node has reported a reach during the current stall.
+func (l *lease) findReach(node *contender) *Reach {
+	if node == nil || node.reach == nil || node.reach.Progress != l.progress {
+		return nil
+	}
+	return node.reach
+}
+
+func (l *lease) compareReach(now time.Time, standby *contender) {
+	reach, holderReach := l.findReach(standby), l.findReach(l.holder)
+	if reach != nil && !reach.HasQuorum {
+		standby.lackedQuorumAt = now
+	}
+	if reach == nil || holderReach == nil || !reach.isBetterThan(holderReach) {
+		standby.noBetterAt = now
+	}
+}
+
+// computeStallDelay returns after how long a stall without a known cause moves the lease to candidate.
+func (l *lease) computeStallDelay(candidate *contender, period time.Duration) time.Duration {
+	reach, holderReach := l.findReach(candidate), l.findReach(l.holder)
+	if reach == nil || holderReach == nil {
+		return computeStallTimeout(period)
+	}
+	delay := computeStallTimeout(period) + l.stallJitter
+	// The answers are unsigned, so a holder that seems better gives way too, but later.
+	if holderReach.isBetterThan(reach) {
+		delay *= 2
+	}
+	return delay
+}
+
 // findPassReason returns why the lease passes to candidate, whose heartbeat has just arrived, or "".
 func (l *lease) findPassReason(now time.Time, candidate *contender, period time.Duration) string {
-	heldDuration := now.Sub(l.changedAt)
+	heldDuration, unblockedDuration := now.Sub(l.changedAt), now.Sub(l.blockedAt)
+	hasHadTimeToLink := heldDuration >= linkingDuration<<min(max(0, l.lagPassCount-1), maxLinkingBackoffCount)+linkingQueryCount*candidate.queryDuration
 	next := slices.IndexFunc(l.contenders, func(other *contender) bool { return other != l.holder && now.Sub(other.heardAt) < reconnectDuration })
 	switch {
 	case l.holder == nil && (candidate.hasLinks || heldDuration >= reconnectDuration):
 		return "no node holds it"
 	case l.holder == nil || next < 0 || l.contenders[next] != candidate:
-	case now.Sub(l.holder.heardAt) >= silenceTimeout:
+	case min(unblockedDuration, now.Sub(l.holder.heardAt)) >= silenceTimeout:
 		return "the holder is silent"
-	case l.shownBatch > l.progress.Batch && now.Sub(l.shownAt) >= lagTimeout && heldDuration >= linkingDuration:
-		return "the holder lacks a certificate that the standby has"
-	case min(heldDuration, now.Sub(l.progressAt)) >= max(minStallTimeout, stallPeriodCount*period):
-		return "rounds have stalled"
+	case !hasHadTimeToLink:
+	case l.shownBatch > l.progress.Batch && min(unblockedDuration, now.Sub(l.shownAt)) >= lagTimeout:
+		return reasonLag
+	case min(heldDuration, unblockedDuration, now.Sub(candidate.noBetterAt)) >= settleDuration:
+		return "rounds have stalled, and the standby is better connected"
+	case min(heldDuration, unblockedDuration, now.Sub(l.progressAt)) >= l.computeStallDelay(candidate, period) &&
+		min(now.Sub(candidate.connectedAt), now.Sub(candidate.lackedQuorumAt)) >= settleDuration:
+		return reasonStall
 	}
 	return ""
 }
 
 // isHeldByOther reports whether the holder has been heard since sender connected. Otherwise it may be the abandoned session of sender's node.
 func (l *lease) isHeldByOther(sender *contender) bool {
+	// A blocked signer reads the heartbeats of an abandoned session late.
+	if sender.hasLinks && sender.heardAt.Sub(l.blockedAt) < silenceTimeout {
+		return false
+	}
 	return l.holder != nil && l.holder != sender && l.holder.heardAt.After(sender.connectedAt)
 }
 
 // handleHeartbeat returns a reason if the lease has passed to sender, and the node that has lost it, if any.
 func (l *lease) handleHeartbeat(now time.Time, sender *contender, hasLinks bool, period time.Duration) (reason string, previous *contender) {
+	if l.holder != nil && l.holder.pendingCount > 0 && now.Sub(l.holder.pendingAt) >= blockedDuration {
+		l.blockedAt = now
+	}
+	l.compareReach(now, sender)
 	// After a pause of the signer, every node seems to have been silent.
 	wasSilent := now.Sub(sender.heardAt) >= silenceTimeout
 	if sender.heardAt, sender.hasLinks = now, hasLinks; wasSilent && l.holder != nil {
 		return "", nil
 	}
 	if reason = l.findPassReason(now, sender, period); reason != "" {
-		previous, l.holder, l.changedAt = l.holder, sender, now
+		previous, l.holder, l.changedAt, sender.reach = l.holder, sender, now, nil
+	}
+	switch reason {
+	case reasonLag:
+		l.lagPassCount++
+	case reasonStall:
+		l.stallJitter = rand.N(computeStallTimeout(period))
 	}
 	return reason, previous
 }

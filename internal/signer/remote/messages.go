@@ -35,7 +35,7 @@ func listProtocolNames(networkID protocol.Hash) []string {
 
 type method uint8
 
-// The signer answers the methods before methodFollowChain at once. It performs the others in order, and they may wait for its disk.
+// The signer answers the methods before methodFollowChain, and those from methodPublishPage on, at once. It performs the others in order, and they may wait for its disk.
 const (
 	methodHeartbeat method = iota
 	methodListKeys
@@ -57,11 +57,17 @@ const (
 	methodAddProbeReply
 	methodSignRoundReport
 	methodAddRoundReport
+	methodPublishPage
+	methodReadPage
+	methodReportReach
+	methodReportQueryDuration
 )
 
-func (m method) isOrdered() bool { return m >= methodFollowChain }
+func (m method) isOrdered() bool { return m >= methodFollowChain && m < methodPublishPage }
 
-func (m method) needsLease() bool { return m >= methodSignHandshake && m != methodFollowChain }
+func (m method) needsLease() bool {
+	return m >= methodSignHandshake && m < methodPublishPage && m != methodFollowChain && m != methodAddHandover
+}
 
 // request is a call. Its method selects the fields that are transmitted.
 type request struct {
@@ -69,6 +75,11 @@ type request struct {
 	method method
 
 	hasLinks       bool
+	topic          Topic
+	pageNumber     uint16
+	afterVersion   uint64
+	reach          Reach
+	queryMillis    uint32
 	identityKey    protocol.PublicKey
 	text           string
 	from, to       transport.PeerID
@@ -169,6 +180,17 @@ func (r *request) Transcode(c *codec.Codec) {
 		transcodeRequired(c, &r.probeReply)
 	case methodSignRoundReport, methodAddRoundReport:
 		r.report.Transcode(c)
+	case methodPublishPage:
+		r.topic.Transcode(c)
+		c.Uint16(&r.pageNumber)
+		transcodePageContent(c, &r.text)
+	case methodReadPage:
+		r.topic.Transcode(c)
+		c.Uint64(&r.afterVersion)
+	case methodReportReach:
+		r.reach.Transcode(c)
+	case methodReportQueryDuration:
+		c.Uint32(&r.queryMillis)
 	default:
 		c.Fail("method=%d is unknown", r.method)
 	}
@@ -251,6 +273,10 @@ type response struct {
 	probeReply *wire.ProbeReply
 	// hasWitnesses is set, with log, by the round report that completes a quorum.
 	hasWitnesses bool
+	// pageVersion is 0 if there is no further page.
+	pageVersion     uint64
+	pageContent     string
+	hasOtherSession bool
 }
 
 // Transcode implements [codec.Value].
@@ -266,6 +292,10 @@ func (r *response) Transcode(c *codec.Codec) {
 		c.Uint8((*uint8)(&r.role))
 		transcodeProgress(c, &r.progress)
 		c.Int64(&r.unixMillis)
+	case methodReadPage:
+		c.Uint64(&r.pageVersion)
+		transcodePageContent(c, &r.pageContent)
+		c.Bool(&r.hasOtherSession)
 	case methodListKeys:
 		codec.Slice(c, &r.keys, maxGenerationCount)
 	case methodSignHandshake, methodSignPreamble, methodSignReadiness:

@@ -28,6 +28,8 @@ func (s *server) performImmediate(session *serverSession, call *request, result 
 	switch call.method {
 	case methodHeartbeat:
 		s.handleHeartbeat(session, call, result)
+	case methodPublishPage, methodReadPage, methodReportReach, methodReportQueryDuration:
+		s.exchangeNodeState(session, call, result)
 	case methodListKeys:
 		result.keys = s.listKeys()
 	case methodShowCertificate:
@@ -46,6 +48,22 @@ func (s *server) performImmediate(session *serverSession, call *request, result 
 		result.signature, err = s.keyring.SignReadiness(call.identityKey, call.readiness)
 	}
 	return err
+}
+
+func (s *server) exchangeNodeState(session *serverSession, call *request, result *response) {
+	s.leaseMutex.Lock()
+	defer s.leaseMutex.Unlock()
+	switch call.method {
+	case methodPublishPage:
+		s.boards[call.topic].putPage(&session.contender, call.pageNumber, call.text)
+	case methodReadPage:
+		next := s.boards[call.topic].findNextPage(&session.contender, call.afterVersion)
+		result.pageVersion, result.pageContent, result.hasOtherSession = next.version, next.content, len(s.sessions) > 1
+	case methodReportReach:
+		session.reach = new(call.reach)
+	case methodReportQueryDuration:
+		session.queryDuration = time.Duration(call.queryMillis) * time.Millisecond
+	}
 }
 
 func (s *server) handleHeartbeat(session *serverSession, call *request, result *response) {

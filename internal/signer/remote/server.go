@@ -53,6 +53,7 @@ type server struct {
 	lease      lease
 	sessions   map[*contender]*serverSession
 	haltCause  error
+	boards     [topicCount]board
 }
 
 // serverSession is one node's connection. It ends when the node loses the lease, so no call outlives its lease.
@@ -118,6 +119,7 @@ func (s *server) serveCalls(session *serverSession) error {
 	worker.Go(func() {
 		for call := range ordered {
 			s.answerCall(session, call, s.performOrdered)
+			s.addPendingCalls(session, -1)
 		}
 	})
 	defer func() {
@@ -138,12 +140,19 @@ func (s *server) serveCalls(session *serverSession) error {
 			s.answerCall(session, call, s.performImmediate)
 			continue
 		}
+		s.addPendingCalls(session, 1)
 		select {
 		case ordered <- call:
 		case <-time.After(callTimeout):
 			return fmt.Errorf("%d calls wait for the vote log", orderedQueueLength)
 		}
 	}
+}
+
+func (s *server) addPendingCalls(session *serverSession, count int) {
+	s.leaseMutex.Lock()
+	defer s.leaseMutex.Unlock()
+	session.addPendingCalls(time.Now(), count)
 }
 
 func (s *server) answerCall(session *serverSession, call *request, perform func(*serverSession, *request, *response) error) {

@@ -1,0 +1,177 @@
+package node
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/membership"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/signer/remote"
+	"laketon.example/laketon/internal/transport"
+	"laketon.example/laketon/internal/wire"
+)
+
+const (
+	// Surveys begin after reachStallPeriodCount periods without a round, and at least minReachStallDuration.
+	reachStallPeriodCount = 3
+	minReachStallDuration = 1500 * time.Millisecond
+	// The interval between them is half the stall's duration, up to maxStalledReachInterval.
+	maxStalledReachInterval = 10 * time.Second
+	// Without a stall a standby surveys only for the addresses: firstReachDelay after it became one, and then once in idleReachInterval.
+	firstReachDelay   = time.Second
+	idleReachInterval = time.Minute
+	// These are the intervals between the queries of one survey.
+	stalledQueryInterval = 10 * time.Millisecond
+	idleQueryInterval    = 100 * time.Millisecond
+)
+
+// reachSurvey finds out which nodes of the other members this one can reach, so that the signer
+// can choose between its nodes in a stall, and so that standbys that take over together find each other.
+type reachSurvey struct {
+	trust              *protocol.TrustStore
+	client             *signerClient
+	links              *peerLinks
+	membership         *membershipService
+	shared             *sharedState
+	bootstrapAddresses []string
+
+	// The signer has reported progress since progressAt.
+	progress   wire.Progress
+	progressAt time.Time
+	// nodeAddresses holds what each member has answered about its nodes. It only directs queries.
+	nodeAddresses map[protocol.MemberID][]wire.NodeAddress
+}
+
+// reachTarget is a peer port, and its answer or nil. The member of a bootstrap address is membership.NoMember.
+type reachTarget struct {
+	member  protocol.MemberID
+	address string
+	answer  *wire.NodesResponse
+}
+
+// measureStall returns for how long no round has ended, or 0 if that is no stall yet.
+func (survey *reachSurvey) measureStall() time.Duration {
+	if progress := survey.client.GetStatus().Progress; progress != survey.progress || survey.progressAt.IsZero() {
+		survey.progress, survey.progressAt = progress, time.Now()
+	}
+	if duration := time.Since(survey.progressAt); duration >= max(minReachStallDuration, reachStallPeriodCount*getPeriod(survey.trust)) {
+		return duration
+	}
+	return 0
+}
+
+func (survey *reachSurvey) runSurveys(ctx context.Context) {
+	var previous remote.Status
+	var idleDueAt, stalledDueAt time.Time
+	for channels.WaitForDelay(ctx, memberExchangeInterval) {
+		status, stallDuration, now := survey.client.GetStatus(), survey.measureStall(), time.Now()
+		if status.Session != previous.Session || status.Role != previous.Role {
+			previous, idleDueAt, stalledDueAt = status, now.Add(firstReachDelay), time.Time{}
+		}
+		switch {
+		case status.Session == nil:
+		case stallDuration > 0 && now.After(stalledDueAt) && (survey.shared.hasOtherNode.Load() || len(survey.nodeAddresses) > 0):
+			reach := survey.surveyNodes(ctx, status)
+			status.Session.ReportReach(reach)
+			stalledDueAt = time.Now().Add(min(stallDuration/2, maxStalledReachInterval))
+		case stallDuration == 0 && now.After(idleDueAt) && status.Role == remote.RoleStandby:
+			survey.surveyNodes(ctx, status)
+			idleDueAt = time.Now().Add(idleReachInterval)
+		}
+	}
+}
+
+func (survey *reachSurvey) surveyNodes(ctx context.Context, status remote.Status) remote.Reach {
+	verifier := survey.trust.GetLatestVerifier()
+	targets := survey.listTargets(verifier.MemberSet)
+	var queries errgroup.Group
+	queries.SetLimit(max(maxQueryCount, verifier.GetMemberCount()-survey.links.countPeers()))
+	for _, index := range rand.Perm(len(targets)) {
+		queries.Go(func() error { return survey.queryTarget(ctx, &targets[index]) })
+		interval := idleQueryInterval
+		if survey.measureStall() > 0 {
+			interval = stalledQueryInterval
+		}
+		channels.WaitForDelay(ctx, interval)
+	}
+	_ = queries.Wait() // A failed query leaves its target without an answer.
+
+	// isHolder has an entry for each member that was reached.
+	isHolder := map[protocol.MemberID]bool{survey.membership.identity.id: status.Role == remote.RoleHolder}
+	for _, id := range survey.links.SamplePeers(math.MaxInt) {
+		isHolder[id] = true
+	}
+	for _, target := range targets {
+		if answer := target.answer; answer != nil {
+			if isHolder[answer.Member] = isHolder[answer.Member] || answer.HasLinks; len(answer.Addresses) > 1 {
+				survey.nodeAddresses[answer.Member] = answer.Addresses
+			}
+		}
+	}
+	reach := remote.Reach{Progress: status.Progress, LowestHolder: membership.NoMember}
+	for _, member := range verifier.MemberSet.Members {
+		hasLease, isReached := isHolder[member.ID]
+		if isReached {
+			reach.MemberCount++
+		}
+		if hasLease {
+			reach.LowestHolder = min(reach.LowestHolder, member.ID)
+		}
+	}
+	reach.HasQuorum = int(reach.MemberCount) >= verifier.QuorumSize
+	reach.IsIsolated = verifier.GetMemberCount()-int(reach.MemberCount) >= verifier.QuorumSize
+	return reach
+}
+
+// listTargets returns the known peer ports of the members without a link, this member's other nodes included.
+func (survey *reachSurvey) listTargets(set *protocol.MemberSet) (targets []reachTarget) {
+	defer survey.membership.lockManager()()
+	for _, member := range set.Members {
+		addresses := append(slices.Clone(survey.nodeAddresses[member.ID]), wire.NodeAddress(survey.membership.manager.GetAddress(member.ID)))
+		slices.Sort(addresses)
+		for _, address := range slices.Compact(addresses) {
+			if address != "" && address != survey.shared.address && !survey.links.isLinked(member.ID) {
+				targets = append(targets, reachTarget{member: member.ID, address: string(address)})
+			}
+		}
+	}
+	for _, address := range survey.bootstrapAddresses {
+		targets = append(targets, reachTarget{member: membership.NoMember, address: address})
+	}
+	return targets
+}
+
+func (survey *reachSurvey) queryTarget(ctx context.Context, target *reachTarget) error {
+	verifier := survey.trust.GetLatestVerifier()
+	encoded, err := transport.SendQuery(ctx, target.address, verifier.NetworkID, codec.Encode(new(wire.NodesRequest)))
+	answer := &wire.NodesResponse{Member: target.member, HasLinks: true}
+	if err == nil && len(encoded) > 0 {
+		err = codec.Decode(encoded, answer)
+	} else if err == nil {
+		// A node without a remote signer declines. So does a proxy without a node behind it, which has no certificate.
+		_, err = queryHead(ctx, target.address, verifier.NetworkID, 0)
+	}
+	if err != nil || !answer.HasSigner || verifier.MemberSet.FindMember(answer.Member) == nil || target.member != membership.NoMember && target.member != answer.Member {
+		return err
+	}
+	target.answer = answer
+	unlock := survey.membership.lockManager()
+	hasMoved := answer.HasLinks && survey.membership.manager.GetAddress(answer.Member) != target.address
+	if unlock(); hasMoved {
+		survey.membership.requestDirectory(target.address)
+	}
+	return nil
+}
+
+// requestDirectory asks the peer port at address for the handovers and address records that this node lacks.
+func (service *membershipService) requestDirectory(address string) {
+	service.events.pushCall(func(consensus.Instant) { service.manager.QueryAddress(address) })
+}

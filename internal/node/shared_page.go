@@ -1,0 +1,53 @@
+package node
+
+import (
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/replica/seallog"
+	"laketon.example/laketon/internal/wire"
+)
+
+// The page numbers of remote.TopicMember. Each pending request has a page from firstRequestPage on.
+const (
+	sealsPage uint16 = iota
+	lotteryPage
+	addressesPage
+	healthPage
+	firstRequestPage
+)
+
+// sharedPage is the content of a page that a node publishes through its signer. Every field is optional.
+type sharedPage struct {
+	seals   []seallog.Seal
+	lottery *lotteryState
+	// nodeAddress is the publisher's advertised address, and directory holds its address records.
+	nodeAddress wire.NodeAddress
+	directory   *wire.Directory
+	health      *sharedHealth
+	requests    *wire.SetRequests
+	transfer    *evidence.Transfer
+}
+
+// Transcode implements [codec.Value].
+func (page *sharedPage) Transcode(c *codec.Codec) {
+	codec.Slice(c, &page.seals, wire.MaxOpenSealCount)
+	codec.Optional(c, &page.lottery)
+	page.nodeAddress.Transcode(c)
+	codec.Optional(c, &page.directory)
+	codec.Optional(c, &page.health)
+	codec.Optional(c, &page.requests)
+	codec.Optional(c, &page.transfer)
+}
+
+// sharedHealth is the result of the holder's survey, which a standby cannot take.
+type sharedHealth memberHealth
+
+// Transcode implements [codec.Value].
+func (health *sharedHealth) Transcode(c *codec.Codec) {
+	for _, field := range []*int{&health.voterCount, &health.completeHistoryCount, &health.unknownHistoryCount} {
+		count := uint16(*field)
+		if c.Uint16(&count); c.IsDecoding() {
+			*field = int(count)
+		}
+	}
+}

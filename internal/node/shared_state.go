@@ -1,0 +1,268 @@
+package node
+
+import (
+	"context"
+	"crypto/sha256"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/replica/seallog"
+	"laketon.example/laketon/internal/signer/remote"
+	"laketon.example/laketon/internal/wire"
+)
+
+const (
+	memberExchangeInterval   = 200 * time.Millisecond
+	evidenceExchangeInterval = time.Second
+	sharedSurveyInterval     = 5 * time.Second
+	// After rereadIntervalCount intervals a node reads all pages again, for those of a member set that the node lacked, or that it could not store.
+	rereadIntervalCount = 25
+	// maxAdoptedCount bounds sharedState.adopted.
+	maxAdoptedCount = 1 << 18
+)
+
+type pageKey struct {
+	topic  remote.Topic
+	number uint16
+}
+
+// sharedState exchanges, through the signer, what a member's nodes have accepted, so that it reaches the network from whichever holds the lease.
+type sharedState struct {
+	logger   *slog.Logger
+	trust    *protocol.TrustStore
+	client   *signerClient
+	engine   *engineHandle
+	services *services
+	address  wire.NodeAddress
+
+	hasOtherNode atomic.Bool
+	holderHealth atomic.Pointer[sharedHealth]
+	// adopted holds the hashes of the proofs and statements that the evidence machine has been given. It belongs to runEvidenceExchange.
+	adopted map[protocol.Hash]bool
+
+	// mutex guards the fields below. Nothing blocks while it is held.
+	mutex sync.Mutex
+	// published holds the hash of each page that was published in session.
+	session        *remote.Session
+	published      map[pageKey]protocol.Hash
+	seals          []seallog.Seal
+	otherAddresses []wire.NodeAddress
+}
+
+func (n *node) newSharedState() *sharedState {
+	return &sharedState{
+		logger: n.logger, trust: n.trust, client: n.signerClient, engine: n.engine, services: &n.services,
+		address: wire.NodeAddress(n.config.AdvertisedAddress), adopted: make(map[protocol.Hash]bool),
+	}
+}
+
+func (state *sharedState) publishPage(key pageKey, page *sharedPage) {
+	content := codec.Encode(page)
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	state.publishContentLocked(key, content)
+}
+
+func (state *sharedState) publishContentLocked(key pageKey, content []byte) {
+	session, hash := state.client.GetStatus().Session, sha256.Sum256(content)
+	if session != state.session {
+		state.session, state.published = session, make(map[pageKey]protocol.Hash)
+	}
+	if session != nil && state.published[key] != hash {
+		state.published[key] = hash
+		session.PublishPage(key.topic, key.number, content)
+	}
+}
+
+// publishSeals does not block, so the voting loop passes a seal on before the node has stored it.
+func (state *sharedState) publishSeals(added []consensus.VerifiedSeal) {
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	for _, seal := range added {
+		state.seals = slices.DeleteFunc(state.seals, func(held seallog.Seal) bool { return held.Header.Batch+protocol.MaxSealLag <= seal.Header.Batch })
+		state.seals = local.AppendBounded(state.seals, seallog.Seal(seal), wire.MaxOpenSealCount)
+	}
+	if len(state.seals) > 0 {
+		state.publishContentLocked(pageKey{remote.TopicMember, sealsPage}, codec.Encode(&sharedPage{seals: state.seals}))
+	}
+}
+
+// runExchange reads the pages of topic and calls publish once in each interval, while the node has a session.
+func (state *sharedState) runExchange(ctx context.Context, topic remote.Topic, interval time.Duration, adopt func(*sharedPage), publish func()) {
+	var session *remote.Session
+	var version uint64
+	var rereadAt time.Time
+	for isRunning := true; isRunning; isRunning = channels.WaitForDelay(ctx, interval) {
+		if current := state.client.GetStatus().Session; current != session || time.Now().After(rereadAt) {
+			session, version, rereadAt = current, 0, time.Now().Add(rereadIntervalCount*interval)
+		}
+		if session != nil && state.readPages(ctx, session, topic, &version, adopt) == nil {
+			publish()
+		}
+	}
+}
+
+func (state *sharedState) readPages(ctx context.Context, session *remote.Session, topic remote.Topic, version *uint64, adopt func(*sharedPage)) error {
+	hasOtherNode, err := session.ReadPages(topic, version, func(content []byte) {
+		if page := new(sharedPage); ctx.Err() == nil && codec.Decode(content, page) == nil {
+			adopt(page)
+		}
+	})
+	state.hasOtherNode.Store(hasOtherNode)
+	return err
+}
+
+func (state *sharedState) runMemberExchange(ctx context.Context) {
+	state.runExchange(ctx, remote.TopicMember, memberExchangeInterval, state.adoptMemberPage, state.publishMemberPages)
+}
+
+// loadMemberPages precedes a new holder's first signature, which could otherwise void a seal that its predecessor held.
+func (state *sharedState) loadMemberPages(ctx context.Context, session *remote.Session) {
+	// It fails only with a signer of version 1, or with a session that has ended.
+	_ = state.readPages(ctx, session, remote.TopicMember, new(uint64), state.adoptMemberPage)
+}
+
+func (state *sharedState) publishMemberPages() {
+	state.publishSeals(nil)
+	state.publishPage(pageKey{remote.TopicMember, lotteryPage}, &sharedPage{lottery: new(state.services.lottery.getState())})
+	membership := state.services.membership
+	unlock := membership.lockManager()
+	directory, pending := membership.manager.BuildDirectory(&wire.DirectoryRequest{SetNumber: math.MaxUint32, HasNamedSet: true}), membership.manager.ListSubmittedRequests()
+	unlock()
+	state.publishPage(pageKey{remote.TopicMember, addressesPage}, &sharedPage{nodeAddress: state.address, directory: directory})
+	for index := range pending {
+		state.publishPage(pageKey{remote.TopicMember, firstRequestPage + uint16(index)}, &sharedPage{requests: &pending[index]})
+	}
+}
+
+func (state *sharedState) adoptMemberPage(page *sharedPage) {
+	for _, seal := range page.seals {
+		state.adoptSeal(seal)
+	}
+	if page.lottery != nil {
+		if err := state.services.lottery.adoptState(*page.lottery); err != nil {
+			state.logger.Error("could not adopt the lottery setting of this member's other node", "error", err)
+		}
+	}
+	if page.health != nil {
+		state.holderHealth.Store(page.health)
+	}
+	if page.nodeAddress != "" && page.nodeAddress != state.address {
+		state.addOtherAddress(page.nodeAddress)
+	}
+	if membership := state.services.membership; page.directory != nil || page.requests != nil {
+		defer channels.SendSignal(membership.events.wake)
+		defer membership.lockManager()()
+		if page.directory != nil {
+			membership.manager.AdoptAddresses(page.directory.Addresses)
+		}
+		if page.requests != nil {
+			membership.manager.AdoptRequests(page.requests)
+		}
+	}
+}
+
+func (state *sharedState) adoptSeal(seal seallog.Seal) {
+	state.mutex.Lock()
+	isHeld := slices.ContainsFunc(state.seals, func(held seallog.Seal) bool { return held.Claim == seal.Claim })
+	if state.mutex.Unlock(); isHeld {
+		return
+	}
+	if verifier, err := state.trust.CheckHeader(seal.Header); err == nil && verifier.VerifySeal(seal.Header, &seal.Claim) == nil {
+		state.engine.submitCall(func(engine *consensus.Engine, _ consensus.Instant) { engine.RestoreSeal(consensus.VerifiedSeal(seal)) })
+	}
+}
+
+func (state *sharedState) addOtherAddress(address wire.NodeAddress) {
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	others := slices.DeleteFunc(state.otherAddresses, func(held wire.NodeAddress) bool { return held == address })
+	state.otherAddresses = local.AppendBounded(others, address, wire.MaxNodeCount-1)
+}
+
+// listNodeAddresses returns the advertised addresses of this member's nodes.
+func (state *sharedState) listNodeAddresses() []wire.NodeAddress {
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	return append([]wire.NodeAddress{state.address}, state.otherAddresses...)
+}
+
+// runHealthSurveys gives the standbys the quorum margin that the holder sees.
+func (state *sharedState) runHealthSurveys(ctx context.Context) {
+	var nextSurveyAt time.Time
+	for channels.WaitForDelay(ctx, memberExchangeInterval) {
+		if state.hasOtherNode.Load() && state.client.HasLinks.Load() && time.Now().After(nextSurveyAt) {
+			nextSurveyAt = time.Now().Add(sharedSurveyInterval)
+			state.publishPage(pageKey{remote.TopicMember, healthPage}, &sharedPage{health: new(sharedHealth(state.services.survey.surveyMembers()))})
+		}
+	}
+}
+
+// surveyMembers returns the holder's survey while this node has no links. It waits for the first one, as a holder waits for its peers.
+func (state *sharedState) surveyMembers() memberHealth {
+	const firstSurveyTimeout = surveyTimeout + 4*memberExchangeInterval
+	for deadline := time.Now().Add(firstSurveyTimeout); state.client.GetStatus().Role == remote.RoleStandby && time.Now().Before(deadline); time.Sleep(leaseCheckInterval) {
+		if health := state.holderHealth.Load(); health != nil {
+			return memberHealth(*health)
+		}
+	}
+	return state.services.survey.surveyMembers()
+}
+
+// runEvidenceExchange publishes the node's proofs and, while it has no links on which to announce them, its statements.
+func (state *sharedState) runEvidenceExchange(ctx context.Context) {
+	service, listed := state.services.evidence, make(chan []evidence.Transfer, 1)
+	state.runExchange(ctx, remote.TopicEvidence, evidenceExchangeInterval, state.adoptEvidencePage, func() {
+		service.inbox.pushCall(func(machine *evidence.Machine) { listed <- machine.ListSharedTransfers(!state.client.HasLinks.Load()) })
+		channels.SendSignal(service.wake)
+		select {
+		case <-ctx.Done():
+		case transfers := <-listed:
+			for index := range transfers {
+				state.publishPage(pageKey{remote.TopicEvidence, uint16(index)}, &sharedPage{transfer: &transfers[index]})
+			}
+		}
+	})
+}
+
+// adoptEvidencePage verifies on the caller's goroutine, so that a large page does not delay the evidence machine.
+func (state *sharedState) adoptEvidencePage(page *sharedPage) {
+	if page.transfer == nil {
+		return
+	}
+	for _, proof := range page.transfer.Proofs {
+		state.adoptEvidence(&proof, proof.First.MemberSetHash,
+			func(verifier *protocol.Verifier) bool {
+				return verifier.VerifyEvidenceBatch([]*protocol.Evidence{&proof})
+			},
+			func(machine *evidence.Machine) { machine.HandleProof(&proof) })
+	}
+	for _, signed := range page.transfer.Statements {
+		state.adoptEvidence(&signed, signed.MemberSetHash,
+			func(verifier *protocol.Verifier) bool { return verifier.VerifyStatement(&signed) == nil },
+			func(machine *evidence.Machine) { machine.AdoptStatement(&signed) })
+	}
+}
+
+func (state *sharedState) adoptEvidence(value codec.Value, memberSetHash protocol.Hash, isValid func(*protocol.Verifier) bool, apply func(*evidence.Machine)) {
+	hash := sha256.Sum256(codec.Encode(value))
+	if verifier, err := state.trust.FindVerifier(memberSetHash); state.adopted[hash] || err != nil || !isValid(verifier) {
+		return
+	}
+	if len(state.adopted) == maxAdoptedCount {
+		clear(state.adopted)
+	}
+	state.adopted[hash] = true
+	state.services.evidence.inbox.pushCall(apply)
+	channels.SendSignal(state.services.evidence.wake)
+}

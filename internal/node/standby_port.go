@@ -1,0 +1,38 @@
+package node
+
+import (
+	"context"
+	"sync"
+
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/transport"
+	"laketon.example/laketon/internal/wire"
+)
+
+// answerQuery implements transport.Config.AnswerQuery.
+func (s *services) answerQuery(callerHost string, encoded []byte) []byte {
+	if s.shared == nil || codec.Decode(encoded, new(wire.NodesRequest)) != nil {
+		return s.membership.answerQuery(callerHost, encoded)
+	}
+	client := s.shared.client
+	return codec.Encode(&wire.NodesResponse{
+		Member: s.membership.identity.id, HasLinks: client.HasLinks.Load(), HasSigner: client.GetStatus().Session != nil, Addresses: s.shared.listNodeAddresses(),
+	})
+}
+
+// openStandbyPort answers queries at the peer port until closePort is called.
+func (n *node) openStandbyPort() (closePort func(), err error) {
+	listener, err := listenTCP("peer_listen_address", n.config.PeerListenAddress)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var server sync.WaitGroup
+	server.Go(func() {
+		transport.ServeQueries(ctx, listener, n.descriptors.AnonymousCount, n.getVerifier().NetworkID, n.services.answerQuery)
+	})
+	return func() {
+		cancel()
+		server.Wait()
+	}, nil
+}
