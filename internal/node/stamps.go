@@ -24,6 +24,8 @@ const (
 	proofDelayDivisor = 8
 	// stampQueueLength bounds the outputs that wait for that delay. Past it only their messages are sent.
 	stampQueueLength = 256
+	// A node carries the root of an accused member in one of accusedCarryInterval batches.
+	accusedCarryInterval = 16
 )
 
 func (n *node) newStampPool() *stamp.Pool {
@@ -74,10 +76,18 @@ func (service *stampService) followActions(actions *consensus.Actions) {
 	}
 }
 
+// isAccusedCarryTurn spreads the accused members over the batches. Their claims to have been left out would otherwise
+// cost every node a reply each in each batch, but a signer with a lost vote log needs a receipt even if it is accused.
+func isAccusedCarryTurn(id protocol.MemberID, batch uint64) bool {
+	return (batch+uint64(id))%accusedCarryInterval == 0
+}
+
 func (service *stampService) handleMessage(from protocol.MemberID, body wire.Body) {
-	// An accused member's claim to have been left out would cost every node a reply in each batch.
-	if _, isRequest := body.(*wire.CarryRequest); isRequest && service.accused.IsAccused(from) {
-		return
+	if request, isRequest := body.(*wire.CarryRequest); isRequest && service.accused.IsAccused(from) {
+		if !isAccusedCarryTurn(from, service.feed.GetLatestBatch()) {
+			return
+		}
+		body = &wire.CarryRequest{Root: request.Root}
 	}
 	output, _ := service.pool.HandleMessage(from, body)
 	service.performOutput(output)
