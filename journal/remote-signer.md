@@ -60,7 +60,6 @@ The runs with 0% also failed the check of progress; status requests took 2 to 7 
   lacked each other's addresses for 11.7 s, because the search for moved members had backed off while they had no links. A new holder now restarts that search.
 - A fixed limit on handshakes seemed to protect the signer's port. It let callers without a certificate fill the listen backlog. The port now evicts as the peer port does.
 
-## Open
+## Later changes
 
-- During a stall each signer alternates on its own. If a quorum needs particular nodes of several members, and their leases are out of phase, it does not form before the partition heals.
-- A Byzantine coordinator that shows a certificate only to a standby can move that member's lease, if the others then take over 0.75 s to certify the batch. That costs the member a round.
+[Leases in a stall](bug-lease-in-stall.md), [the rule for lag](bug-lease-lag-rule.md) and [shared state](bug-lease-strands-state.md).
