@@ -30,7 +30,7 @@ No rule avoids it and also resumes after a power loss everywhere. Let half of th
 In one history the power fails now. In the other, the liars first show a prepare certificate to this member alone, which commits and is then restored.
 Its disk and all messages are equal in both. In the first, no prepare certificate can form, so `R` ends only if the honest members skip it.
 `TestKnownIssueRestoredMemberSkipsUnwitnessedCommitVote` shows the conflict. The simulator's oracle excuses this one vote, where it used to excuse
-any rolled-back member that was still recovering after four periods.
+any rolled-back member that was still recovering after four periods. Where the honest rest are a quorum, it now also rolls back a member beside `f` faulty ones.
 
 A snapshot of memory restores the marker and the process too, which can sign before any clock or peer shows the gap. A marker also says nothing about votes on another machine.
 

@@ -18,6 +18,9 @@ A [confirmed](bug-restored-snapshot.md) log prevents every conflict by itself. F
 A floor from the node is not logged while the log is unconfirmed, because that would confirm it.
 The guard now has the same limits as a node with local keys. `TestKnownIssueRestoredGuardSkipsUnwitnessedCommitVote` shows the remaining conflict.
 
+A report must not be below a logged vote. A guard that had lost its handovers dropped the certificates in its log, and then replaced them with a checkpoint of the genesis.
+It now keeps them until the handovers arrive, and until then signs no report and takes no checkpoint (`TestLoggedRoundIsRestoredOnceLostHandoversArrive`).
+
 ## Wrong guesses
 
 - The two new peer messages seemed to need a new protocol version. A node of the second version drops an unknown kind without a penalty, and one of the first is not sent them.

@@ -166,7 +166,9 @@ func (s faultInjector) injectDiskReplacement() {
 	// An old data directory alone loses nothing, because the other copy of the log
 	// is intact. One from before the log was recreated may make the copies diverge.
 	isIncomplete := isEmpty || isWholeMachine || m.isBackupDivergent
-	if !m.isHonest() || m.isFaulty() || isIncomplete && !s.hasFaultBudget(m) {
+	// A rollback may come on top of f faulty members, if the rest are a quorum that can give the member its horizon.
+	isTolerated := isWholeMachine && !isEmpty && s.scenario.MemberCount-len(s.listMembers((*member).isFaulty)) > s.oracle.quorumSize
+	if !m.isHonest() || m.isFaulty() || isIncomplete && !isTolerated && !s.hasFaultBudget(m) {
 		return
 	}
 	m.killProcesses(true)

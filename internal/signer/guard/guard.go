@@ -8,6 +8,7 @@ package guard
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/consensus/safety"
@@ -58,6 +59,8 @@ type Guard struct {
 	arrival  proposalArrival
 	// checkpointSequence is the log's sequence at the latest TakeCheckpoint.
 	checkpointSequence uint64
+	// unrestored holds the log's records while the trust store lacks the member set of one of them.
+	unrestored []signer.Request
 }
 
 // New returns a guard at the state that config.Checkpoint and the vote log describe.
@@ -86,7 +89,7 @@ func (g *Guard) restoreChain(encoded []byte) error {
 
 func (g *Guard) openLogOnceAdmitted() (err error) {
 	if g.log != nil {
-		return nil
+		return g.restoreAttachments()
 	}
 	member := g.config.Keyring.FindMember()
 	if member == nil {
@@ -99,7 +102,17 @@ func (g *Guard) openLogOnceAdmitted() (err error) {
 	if g.log, err = g.config.OpenLog(signer.Options{OwnerKey: member.OwnerKey, FindKeys: findKeys}); err != nil {
 		return fmt.Errorf("%w: %w", signer.ErrLogFailed, err)
 	}
-	for _, request := range g.log.TakeLoggedRequests() {
+	g.unrestored = append([]signer.Request{{Attachment: g.config.Checkpoint}}, g.log.TakeLoggedRequests()...)
+	return g.restoreAttachments()
+}
+
+func (g *Guard) restoreAttachments() error {
+	stored, latest := g.unrestored, g.state.Trust.GetLatestVerifier().MemberSet.Number
+	if slices.ContainsFunc(stored, func(request signer.Request) bool { return request.SetNumber > latest }) {
+		return nil
+	}
+	g.unrestored = nil
+	for _, request := range stored {
 		if err := g.restoreChain(request.Attachment); err != nil {
 			return err
 		}
@@ -174,7 +187,7 @@ const checkpointInterval = 32
 // TakeCheckpoint returns nil unless a checkpoint is due. The caller calls release once content is durable,
 // which lets the log recycle the records whose attachments content replaces.
 func (g *Guard) TakeCheckpoint() (content []byte, release func()) {
-	if g.log == nil || g.log.GetSequence() < g.checkpointSequence+checkpointInterval {
+	if g.log == nil || g.unrestored != nil || g.log.GetSequence() < g.checkpointSequence+checkpointInterval {
 		return nil, nil
 	}
 	log, sequence := g.log, g.log.GetSequence()

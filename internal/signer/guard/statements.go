@@ -109,7 +109,7 @@ func (g *Guard) checkRound(memberSetHash protocol.Hash, round, maxLead uint64) e
 	switch {
 	case g.haltCause != nil:
 		return g.haltCause
-	case memberSetHash != s.Verifier.MemberSetHash || s.IsAwaitingSet || s.End != nil:
+	case memberSetHash != s.Verifier.MemberSetHash || s.IsAwaitingSet || s.End != nil || g.unrestored != nil:
 		return fmt.Errorf("%w: memberSetHash=%s is not in office", signer.ErrStale, memberSetHash)
 	case round < s.Round:
 		return fmt.Errorf("%w: round=%d, expected %d", signer.ErrStale, round, s.Round)

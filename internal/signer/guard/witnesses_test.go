@@ -107,19 +107,24 @@ func TestKnownIssueRestoredGuardSkipsUnwitnessedCommitVote(t *testing.T) {
 	require.True(t, signed.Statement.ConflictsWith(&lost.Statement))
 }
 
+func (f *fixture) followHandover() {
+	certificates, next := f.network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{1}}, nil)
+	require.NoError(f.t, f.AddHandover(f.network.Trust.ListHandovers()[0]))
+	chain := new(wire.Chain)
+	for _, certificate := range certificates {
+		chain.Commits = append(chain.Commits, *certificate)
+	}
+	require.NoError(f.t, f.AddChain(chain))
+	f.network = next
+}
+
 func TestWitnessesCountOnlyAcrossLaterHandover(t *testing.T) {
 	for startDelay, expected := range map[time.Duration]error{0: nil, time.Hour: ErrNoHorizon} {
 		f := startFixture(t)
 		f.instant.UnixNanos = time.UnixMilli(testnet.StartTimeUnixMillis).Add(startDelay).UnixNano()
 		f.takeSnapshot()()
 		require.True(t, f.addReports(1, 2, 3))
-		certificates, _ := f.network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{1}}, nil)
-		require.NoError(t, f.AddHandover(f.network.Trust.ListHandovers()[0]))
-		chain := new(wire.Chain)
-		for _, certificate := range certificates {
-			chain.Commits = append(chain.Commits, *certificate)
-		}
-		require.NoError(t, f.AddChain(chain))
+		f.followHandover()
 		f.requireResult(expected, f.buildAsked(protocol.TypeSkip, nil))
 	}
 }
@@ -138,4 +143,24 @@ func TestNodeCannotUnderstateReportedRound(t *testing.T) {
 	result, err := f.SignUnlogged(signer.UnloggedRequest{MemberSetHash: expected.MemberSetHash, RoundReport: f.buildReport(2, 1)})
 	require.NoError(t, err)
 	require.Equal(t, expected.Signature, result.Signature)
+}
+
+// Other members rely on a reported round being at least that of every logged vote.
+func TestLoggedRoundIsRestoredOnceLostHandoversArrive(t *testing.T) {
+	f := startVoting(t)
+	f.followHandover()
+	for range checkpointInterval {
+		f.endRound(protocol.TypeSkip, nil)
+		f.requireResult(nil, f.buildAsked(protocol.TypeSkip, nil))
+	}
+	expected := f.GetProgress()
+	f.restartGuard(nil)
+	checkpoint, _ := f.TakeCheckpoint()
+	require.Nil(t, checkpoint)
+	_, err := f.SignUnlogged(signer.UnloggedRequest{MemberSetHash: f.state.Verifier.MemberSetHash, RoundReport: new(protocol.RoundReport)})
+	require.ErrorIs(t, err, signer.ErrStale)
+	require.NoError(t, f.AddHandover(f.network.Trust.ListHandovers()[0]))
+	require.Equal(t, expected, f.GetProgress())
+	checkpoint, _ = f.TakeCheckpoint()
+	require.NotNil(t, checkpoint)
 }
