@@ -157,6 +157,9 @@ func (frontier *Frontier) Transcode(c *codec.Codec) {
 // GetSize returns the number of headers in the tree.
 func (frontier Frontier) GetSize() uint64 { return frontier.size }
 
+// ListHashes returns the roots of the perfect subtrees, from left to right.
+func (frontier Frontier) ListHashes() []Hash { return slices.Clone(frontier.hashes) }
+
 // AppendHeader returns the frontier with one more leaf.
 func (frontier Frontier) AppendHeader(headerHash Hash) Frontier {
 	leaves := frontier.buildRange()

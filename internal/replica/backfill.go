@@ -35,8 +35,9 @@ const (
 // A pass asks the linked peers in turn for a gap's newest batches. If none has them, it asks where
 // their archives continue, and stores that batch, which splits the gap in two.
 type Backfill struct {
-	config Config
-	wake   chan struct{}
+	config   Config
+	wake     chan struct{}
+	frontier frontierRepair
 
 	// These belong to the goroutine of RepairGaps. The key of a gap is its oldest batch.
 	gaps               map[uint64]*gapRepair
@@ -94,6 +95,9 @@ func NewBackfill(config Config) *Backfill {
 
 // HandleMessage queues body if it is a response to a request. It never blocks.
 func (service *Backfill) HandleMessage(from protocol.MemberID, body wire.Body) {
+	if response, isFrontier := body.(*wire.FrontierResponse); isFrontier {
+		service.frontier.handleResponse(&response.Frontier)
+	}
 	response, isResponse := body.(*wire.HistoryResponse)
 	if !isResponse {
 		return
@@ -117,6 +121,9 @@ func (service *Backfill) CheckGaps() {
 
 // RepairGaps returns when ctx ends.
 func (service *Backfill) RepairGaps(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { service.frontier.runRequests(ctx, &service.config) })
 	for ctx.Err() == nil {
 		service.refreshGaps()
 		for _, answered := range service.takeAnswered() {

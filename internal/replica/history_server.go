@@ -40,11 +40,12 @@ type historyRequest = peerMessage[*wire.HistoryRequest]
 // HistoryServer answers other members' requests for stored certificates. A request within its sender's own
 // budget is answered at once. Others wait in order for the shared budget, so a lone requester gets all of that.
 type HistoryServer struct {
-	config      Config
-	createdAt   time.Time
-	urgentQuota *admission.Quota
-	urgent      chan historyRequest
-	wake        chan struct{}
+	config           Config
+	createdAt        time.Time
+	urgentQuota      *admission.Quota
+	urgent           chan historyRequest
+	wake             chan struct{}
+	frontierRequests chan peerMessage[*wire.FrontierRequest]
 
 	// spareCounts holds the certificates that each peer has had from spare capacity since spareSince. Both belong to ServeRequests.
 	spareCounts map[protocol.MemberID]uint64
@@ -60,19 +61,22 @@ func NewHistoryServer(config Config) *HistoryServer {
 	perPeer := admission.Rate{PerSecond: urgentRequestRate / float64(config.Trust.GetLatestVerifier().GetMemberCount()), Burst: urgentRequestBurst}
 	return &HistoryServer{
 		config: config, urgent: make(chan historyRequest, urgentQueueLength), wake: make(chan struct{}, 1),
-		waitingCounts: make(map[protocol.MemberID]int),
-		createdAt:     time.Now(), urgentQuota: admission.NewQuota(perPeer, admission.Rate{}),
+		waitingCounts: make(map[protocol.MemberID]int), frontierRequests: make(chan peerMessage[*wire.FrontierRequest], urgentQueueLength),
+		createdAt: time.Now(), urgentQuota: admission.NewQuota(perPeer, admission.Rate{}),
 	}
 }
 
 // HandleMessage queues body if it is a request. It never blocks.
 func (server *HistoryServer) HandleMessage(from protocol.MemberID, body wire.Body) {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	if request, isFrontier := body.(*wire.FrontierRequest); isFrontier && server.urgentQuota.AdmitCost(time.Since(server.createdAt), from, 1) {
+		channels.TrySend(server.frontierRequests, peerMessage[*wire.FrontierRequest]{from, request})
+	}
 	request, isRequest := body.(*wire.HistoryRequest)
 	if !isRequest {
 		return
 	}
-	server.mutex.Lock()
-	defer server.mutex.Unlock()
 	// A sender's responses stay in the order of its requests.
 	if server.waitingCounts[from] == 0 && server.urgentQuota.AdmitCost(time.Since(server.createdAt), from, 1) && channels.TrySend(server.urgent, historyRequest{from, request}) {
 		return
@@ -111,6 +115,8 @@ func (server *HistoryServer) ServeRequests(ctx context.Context) {
 		case <-ctx.Done():
 		case <-refilled:
 		case <-server.wake:
+		case request := <-server.frontierRequests:
+			server.sendFrontier(request)
 		case request := <-server.urgent:
 			maxCount := urgentBatchCount
 			if !server.config.IsAccused(request.from) {

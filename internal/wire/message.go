@@ -66,6 +66,8 @@ var bodyTypes = []bodyType{
 	// A release that lacks these kinds drops them without a penalty.
 	{Type: reflect.TypeFor[ReportRequest](), isVersion2: true},
 	{Type: reflect.TypeFor[protocol.RoundReport](), isVersion2: true},
+	{Type: reflect.TypeFor[FrontierRequest](), isVersion2: true},
+	{Type: reflect.TypeFor[FrontierResponse](), isVersion2: true},
 }
 
 var bodyKinds = func() map[reflect.Type]uint8 {

@@ -24,6 +24,7 @@ func listSampleMessages() []*Message {
 		&Certificate{SignedStatement: vote, Header: &header},
 		&AuditResponse{Anchors: []protocol.Anchor{anchor}, StampRoots: []protocol.Hash{{5}}},
 		&Chain{Frontier: &frontier, Commits: []protocol.LeaderCertificate{{Header: header}}, Certificates: []Certificate{{SignedStatement: vote}}},
+		&FrontierResponse{frontier},
 		&RecoveryReply{LatestStatement: &vote},
 		&SetOffer{Step: StepSupply, Requests: SetRequests{
 			Change: &protocol.ApprovedChange{Change: protocol.Change{Joining: []protocol.Applicant{{}}}, Approvals: []protocol.Approval{{}}}, Rotations: []protocol.Rotation{{}},

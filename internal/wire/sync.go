@@ -87,3 +87,12 @@ type HistoryResponse struct {
 func (m *HistoryResponse) Transcode(c *codec.Codec) {
 	codec.Slice(c, &m.Certificates, MaxHistoryBatchCount)
 }
+
+// FrontierRequest asks for the frontier of the history tree over the first Size batches, which the sender has pruned.
+type FrontierRequest struct{ Size uint64 }
+
+// Transcode implements [codec.Value].
+func (m *FrontierRequest) Transcode(c *codec.Codec) { c.Uint64(&m.Size) }
+
+// FrontierResponse answers a [FrontierRequest]. The HistoryRoot of the next batch authenticates it.
+type FrontierResponse struct{ protocol.Frontier }

@@ -21,7 +21,7 @@ func ClassifyMessage(body wire.Body) Service {
 	switch body.(type) {
 	case *wire.SetRequests, *wire.SetOffer, *wire.SetReadiness, *wire.MemberAddress, *wire.DirectoryRequest, *wire.Directory:
 		return ServiceMembership
-	case *wire.HistoryRequest, *wire.HistoryResponse:
+	case *wire.HistoryRequest, *wire.HistoryResponse, *wire.FrontierRequest, *wire.FrontierResponse:
 		return ServiceHistory
 	case *wire.ClockRequest, *wire.ClockReply, *wire.HealthRequest, *wire.HealthReport:
 		return ServiceMonitoring

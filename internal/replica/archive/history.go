@@ -68,8 +68,7 @@ func (a *Archive) resolveNode(id compact.NodeID, admitRead func() error) (protoc
 		hash, err = a.hashRecords(id)
 	}
 	if err == nil && !a.options.ReadOnly {
-		position, seed := a.locateNode(id)
-		if err := a.files.writeAt(historyName, appendChecksum(seed, hash[:]), position, 0); err != nil {
+		if err := a.writeNode(id, hash); err != nil {
 			a.options.Logger.Debug("history node is not cached", "level", id.Level, "index", id.Index, "error", err)
 		}
 	}
@@ -129,6 +128,11 @@ func (a *Archive) readNode(id compact.NodeID) (hash protocol.Hash, isCached bool
 	return hash, isCached
 }
 
+func (a *Archive) writeNode(id compact.NodeID, hash protocol.Hash) error {
+	offset, seed := a.locateNode(id)
+	return a.files.writeAt(historyName, appendChecksum(seed, hash[:]), offset, 0)
+}
+
 // updateHistory caches the subtrees that batch completes. It ascends only past
 // cached siblings, so its work is bounded by the height of the tree.
 func (a *Archive) updateHistory(batch uint64) {
@@ -163,4 +167,36 @@ func (a *Archive) preserveFrontier(leafCount uint64) error {
 		a.files.markDirty(historyName, dirtyRange{begin: offset, end: offset + int64(nodeRecordSize), needsRewrite: true})
 	}
 	return nil
+}
+
+// FindHeaderWithoutFrontier returns the oldest retained header if the archive lacks the nodes that cover the batches before it, and otherwise nil.
+func (a *Archive) FindHeaderWithoutFrontier() *protocol.Header {
+	oldestBatch := a.getRetentionStart()
+	if _, err := a.ReadFrontier(oldestBatch - 1); !errors.Is(err, ErrIncomplete) {
+		return nil
+	}
+	if oldest, err := a.ReadUnverified(oldestBatch); err == nil {
+		return &oldest.Header
+	}
+	return nil
+}
+
+// ReadFrontier returns the frontier of the first size batches. Its work is bounded, so it can fail while the history file is recomputed.
+func (a *Archive) ReadFrontier(size uint64) (protocol.Frontier, error) {
+	if size > a.GetLatestBatch() {
+		return protocol.Frontier{}, a.explainMissing(size)
+	}
+	admitRead := newReadBudget()
+	return protocol.Frontier{}.AppendSubtrees(size, func(id compact.NodeID) (protocol.Hash, error) { return a.resolveNode(id, admitRead) })
+}
+
+// PutFrontier stores the nodes of frontier, whose root is the HistoryRoot of a result of FindHeaderWithoutFrontier.
+func (a *Archive) PutFrontier(frontier protocol.Frontier) error {
+	hashes := frontier.ListHashes()
+	for index, id := range compact.RangeNodes(0, frontier.GetSize(), nil) {
+		if err := a.writeNode(id, hashes[index]); err != nil {
+			return err
+		}
+	}
+	return a.preserveFrontier(frontier.GetSize())
 }
