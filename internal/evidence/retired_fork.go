@@ -21,17 +21,21 @@ func hasCurrentKeys(latest *protocol.Verifier, member *protocol.Member) bool {
 	return current != nil && current.KeySequence == member.KeySequence
 }
 
+// CountCurrentKeys returns how many of signers, which index the member set of verifier, are in latest with the same keys.
+func CountCurrentKeys(latest, verifier *protocol.Verifier, signers protocol.Bitmap) (count int) {
+	for index := range verifier.MemberSet.Members {
+		if signers.Contains(index) && hasCurrentKeys(latest, &verifier.MemberSet.Members[index]) {
+			count++
+		}
+	}
+	return count
+}
+
 // isSignedByCurrentKeys reports whether the parents of the two headers cannot be in one chain, and more than f current keys
 // have signed each. An honest member may vote for a header that is then skipped, but only for a child of a committed one.
 func (fork *Fork) isSignedByCurrentKeys(first, second, latest *protocol.Verifier) bool {
 	hasHonestSigner := func(verifier *protocol.Verifier, certificate *protocol.LeaderCertificate) bool {
-		count := 0
-		for index := range verifier.MemberSet.Members {
-			if certificate.Signers.Contains(index) && hasCurrentKeys(latest, &verifier.MemberSet.Members[index]) {
-				count++
-			}
-		}
-		return count > protocol.ComputeFaultLimit(latest.GetMemberCount())
+		return CountCurrentKeys(latest, verifier, certificate.Signers) > protocol.ComputeFaultLimit(latest.GetMemberCount())
 	}
 	lower, higher := fork.sortHeaders()
 	doParentsConflict := lower.Batch == higher.Batch && lower.ParentHash != higher.ParentHash || fork.continuesAfterHandover(first)

@@ -203,17 +203,19 @@ func TestImportLinksRetiredBatchesAcrossGap(t *testing.T) {
 	requireImport(t, newConfig(t, apitest.BuildGenesis(network), sourceURL), observer.ImportResult{LatestBatch: epochLength + 3, MissingBatchCount: 1}, observer.ErrIncomplete)
 }
 
-// startBranches returns a source of a history in which rotating have handed over, and a source of another branch of member set 0.
-func startBranches(t *testing.T, rotating ...protocol.MemberID) (configuration observer.Config, otherURL string) {
+// startBranches returns a source of a history in which rotating have handed over, and a source of another branch of member set 0, from forkBatch to batch 5.
+func startBranches(t *testing.T, forkBatch uint64, rotating ...protocol.MemberID) (configuration observer.Config, otherURL string) {
 	network, other := newNetwork(), newNetwork()
 	epoch, next := network.HandOver(testnet.Edit{Rotating: rotating}, nil)
 	return newConfig(t, apitest.BuildGenesis(network), startSource(t, network, epoch, next.BuildChain(3, nil)).URL),
-		startSource(t, other, other.BuildChain(5, func(header *protocol.Header) { header.StampsRoot[0] ^= 1 })).URL
+		startSource(t, other, other.BuildChain(5, func(header *protocol.Header) {
+			header.NextMemberSetHash, header.StampsRoot[0] = next.Verifier.MemberSetHash, header.StampsRoot[0]^byte(header.Batch/forkBatch)
+		})).URL
 }
 
 func TestRetiredKeysNeitherHaltNorEnterArchive(t *testing.T) {
 	t.Parallel()
-	configuration, otherURL := startBranches(t, allMembers...)
+	configuration, otherURL := startBranches(t, 1, allMembers...)
 	configuration.NodeURLs = slices.Insert(configuration.NodeURLs, 0, otherURL)
 	// The other branch is offered for a gap, and then for stored batches.
 	for range 2 {
@@ -226,9 +228,12 @@ func TestRetiredKeysNeitherHaltNorEnterArchive(t *testing.T) {
 
 func TestForkUnderCurrentKeysHaltsAfterHandover(t *testing.T) {
 	t.Parallel()
-	configuration, otherURL := startBranches(t, 3)
-	configuration.NodeURLs = append(configuration.NodeURLs, otherURL)
-	_, err := observer.ImportHistory(t.Context(), configuration)
-	require.ErrorIs(t, err, observer.ErrFork)
-	startObserver(t, newConfig(t, configuration.Genesis, configuration.NodeURLs...)).waitForMetric(t, "laketon_observer_forked", 1, 1)
+	// At batch 5 the headers have one parent, and only the proof against their signers shows the fork.
+	for _, forkBatch := range []uint64{1, 5} {
+		configuration, otherURL := startBranches(t, forkBatch, 3)
+		configuration.NodeURLs = append(configuration.NodeURLs, otherURL)
+		_, err := observer.ImportHistory(t.Context(), configuration)
+		require.ErrorIs(t, err, observer.ErrFork)
+		startObserver(t, newConfig(t, configuration.Genesis, configuration.NodeURLs...)).waitForMetric(t, "laketon_observer_forked", 1, 1)
+	}
 }

@@ -12,6 +12,15 @@ import (
 	"laketon.example/laketon/internal/replica/archive"
 )
 
+// verifyProof returns the verifier of the member set in which proof is valid.
+func (s *store) verifyProof(proof *protocol.Evidence) (*protocol.Verifier, error) {
+	verifier, err := s.trust.FindVerifier(proof.First.MemberSetHash)
+	if err == nil {
+		_, err = verifier.VerifyEvidence(proof)
+	}
+	return verifier, err
+}
+
 // addProof stores verified evidence if it accuses a member that no stored proof of its member set does.
 func (s *store) addProof(proof *protocol.Evidence) {
 	s.mutex.Lock()
@@ -43,10 +52,8 @@ func (s *store) recordFork(fork *archive.ForkError) {
 	s.findings.Fork = &evidence.Fork{First: *fork.Stored, Second: *fork.Received}
 	// Two commits of one round also identify the members that signed both.
 	proof := protocol.NewEvidence(fork.Stored.BuildCommit(), fork.Received.BuildCommit())
-	if verifier, err := s.trust.FindVerifier(proof.First.MemberSetHash); err == nil {
-		if _, err := verifier.VerifyEvidence(proof); err == nil {
-			s.appendProof(proof)
-		}
+	if _, err := s.verifyProof(proof); err == nil {
+		s.appendProof(proof)
 	}
 	s.saveFindings()
 	s.feed.NotifyArchiveChanged()

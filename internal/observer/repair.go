@@ -173,11 +173,7 @@ func (s *source) fetchMissingProofs(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, proofFetchTimeout)
 	defer cancel()
 	return s.readBundle(ctx, s.latestBatch.Load(), audit.Visitor{VisitEvidence: func(proof *protocol.Evidence) error {
-		verifier, err := s.store.trust.FindVerifier(proof.First.MemberSetHash)
-		if err != nil {
-			return err
-		}
-		if _, err := verifier.VerifyEvidence(proof); err != nil {
+		if _, err := s.store.verifyProof(proof); err != nil {
 			return fmt.Errorf("%w: %w", client.ErrInvalidAnswer, err)
 		}
 		s.store.addProof(proof)

@@ -62,12 +62,26 @@ func (s *store) compareRetired(received *protocol.LeaderCertificate) error {
 	case err != nil:
 		return fmt.Errorf("batch %d: %w", received.Header.Batch, errNotLinked)
 	case stored.Header.ComputeHash() == received.Header.ComputeHash():
-	case (&evidence.Fork{First: *stored, Second: *received}).IsConclusive(s.trust):
+	case (&evidence.Fork{First: *stored, Second: *received}).IsConclusive(s.trust) || s.accuseCurrentKeys(stored, received):
 		s.recordFork(&archive.ForkError{Stored: stored, Received: received})
 	default:
 		return fmt.Errorf("%w: a retired member set has signed another header of batch %d", client.ErrInvalidAnswer, received.Header.Batch)
 	}
 	return nil
+}
+
+// accuseCurrentKeys stores the proof that two commits of one round give, if a current key has signed both. It reports whether more than f have.
+func (s *store) accuseCurrentKeys(stored, received *protocol.LeaderCertificate) (exceedsFaultLimit bool) {
+	proof, latest := protocol.NewEvidence(stored.BuildCommit(), received.BuildCommit()), s.trust.GetLatestVerifier()
+	verifier, err := s.verifyProof(proof)
+	if err != nil {
+		return false
+	}
+	count := evidence.CountCurrentKeys(latest, verifier, proof.ComputeAccused())
+	if count > 0 && s.appendProof(proof) {
+		s.saveFindings()
+	}
+	return count > protocol.ComputeFaultLimit(latest.GetMemberCount())
 }
 
 // addAncestor stores ancestor, whose header the header of descendant authenticates, if that is authentic. Both certificates are verified.

@@ -151,13 +151,12 @@ func (s *store) addCertificate(certificate *protocol.LeaderCertificate) error {
 func (s *store) followHandovers() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.trust.ListHandovers()) == s.handoverCount {
-		return
-	}
 	if err := s.handovers.Sync(); err != nil {
 		s.reportFailure(err)
 	}
-	s.updateAccused()
+	if len(s.trust.ListHandovers()) != s.handoverCount {
+		s.updateAccused()
+	}
 }
 
 // putCertificate archives an authentic certificate, and publishes it unless the archive contradicts it. It requires s.mutex.
