@@ -23,6 +23,8 @@ func (s *store) verifyProof(proof *protocol.Evidence) (*protocol.Verifier, error
 
 // addProof stores verified evidence if it accuses a member that no stored proof of its member set does.
 func (s *store) addProof(proof *protocol.Evidence) {
+	// A reinstatement must first withdraw the earlier proof.
+	s.followHandovers()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.appendProof(proof) {

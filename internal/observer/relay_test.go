@@ -6,7 +6,6 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,7 +13,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
@@ -23,44 +24,47 @@ const rootsPath = "/v1/stamps/roots"
 
 func TestPaddedPathsDoNotDenyChainedReceipts(t *testing.T) {
 	t.Parallel()
-	cluster, genesis := startCluster(t)
-	member := cluster.Members[0]
-	// The honest source answers for a root only after the padding one.
-	var answered sync.Map
-	getAnswered := func(root protocol.Hash) chan struct{} {
-		signal, _ := answered.LoadOrStore(root, make(chan struct{}))
-		return signal.(chan struct{})
-	}
-	startPadding := func(paddingCount int) string {
-		return startFilter(t, member.APIURL, func(response http.ResponseWriter, request *http.Request) bool {
+	network := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 10_000, MaxTimeErrorMillis: 250, EpochLength: epochLength, SealLag: 2})
+	setTime := backdateHeaders(0)
+	source := startSource(t, network, network.BuildChain(1, setTime))
+	const paddingCount = 5
+	paddedSent := make(chan struct{})
+	// Batch 2 covers the root at leaf 0, and the padded root at leaf 1.
+	startStamping := func(leafIndex int) string {
+		return startFilter(t, source.URL, func(response http.ResponseWriter, request *http.Request) bool {
 			if request.URL.Path != rootsPath {
 				return false
 			}
 			body, _ := io.ReadAll(request.Body)
 			parsed, err := document.ParseRootRequest(body)
-			if err != nil {
-				return sendUnavailable(response)
+			if !assert.NoError(t, err) {
+				return false
 			}
-			root := *parsed.Root
+			roots := []protocol.Hash{*parsed.Root, *parsed.Root}
 			for range paddingCount {
-				root = protocol.LeafRoot.HashLeaf(root)
+				roots[1] = protocol.LeafRoot.HashLeaf(roots[1])
 			}
-			answer, err := member.Client.StampRoot(request.Context(), root)
-			if paddingCount > 0 {
-				time.AfterFunc(50*time.Millisecond, func() { close(getAnswered(*parsed.Root)) })
+			tree := protocol.NewStampsTree(roots)
+			certificate := network.BuildChain(2, func(header *protocol.Header) {
+				if setTime(header); header.Batch == 2 {
+					header.StampsRoot = tree.GetRoot()
+				}
+			})[1]
+			if leafIndex == 1 {
+				time.AfterFunc(300*time.Millisecond, func() { close(paddedSent) })
 			} else {
-				channels.WaitForSignal(request.Context(), getAnswered(*parsed.Root))
+				channels.WaitForSignal(request.Context(), paddedSent)
 			}
-			if err != nil {
-				return sendUnavailable(response)
-			}
-			paths := append(slices.Repeat(protocol.PathChain{{TreeSize: 1}}, paddingCount), answer.Paths...)
-			_, _ = response.Write(document.Encode(document.NewRootInclusion(&answer.Certificate, paths)))
+			paths := append(slices.Repeat(protocol.PathChain{{TreeSize: 1}}, leafIndex*paddingCount), tree.BuildPath(leafIndex))
+			_, _ = response.Write(document.Encode(document.NewRootInclusion(certificate, paths)))
 			return true
 		})
 	}
-	first := startObserver(t, newConfig(t, genesis, startPadding(0), startPadding(3)))
-	requestReceipts(t, startObserver(t, newConfig(t, genesis, first.url)).Client)
+	running := startObserver(t, newConfig(t, apitest.BuildGenesis(network), startStamping(0), startStamping(1)))
+	running.waitForMetric(t, "laketon_observer_batch", 1, 1)
+	answer, err := running.StampRoot(t.Context(), protocol.Hash{1})
+	require.NoError(t, err)
+	require.Len(t, answer.Paths, 3)
 }
 
 func TestMutualObserversStopRelayingRoots(t *testing.T) {
