@@ -213,6 +213,9 @@ func (s faultInjector) injectPause() {
 	for _, m := range s.pickTargets() {
 		for _, p := range m.processes {
 			s.recordEvent("paused process", m.id, nil)
+			if p.pausedUntil <= s.now {
+				p.pausedAt = s.now
+			}
 			p.pausedUntil = max(p.pausedUntil, s.now+duration)
 		}
 	}

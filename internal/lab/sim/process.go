@@ -48,6 +48,7 @@ type process struct {
 	// wake is handleWake, allocated once.
 	wake            func()
 	isWakeScheduled bool
+	pausedAt        time.Duration
 	pausedUntil     time.Duration
 	// deadline is the engine's, and timerAt that of the earliest scheduled timer, or 0.
 	deadline, timerAt time.Duration

@@ -45,6 +45,10 @@ func (s *Simulation) computeRemainingHold() (remaining time.Duration) {
 		}
 		for startOffset := m.clockHistory[index].offset; index+1 < len(m.clockHistory); index++ {
 			if step := m.clockHistory[index+1]; step.offset-m.clockHistory[index].offset > maxClockGain && m.clockOffset-startOffset > maxClockGain {
+				// A paused process first reads the stepped clock when it resumes.
+				if p := m.processes[0]; p.pausedAt <= step.since {
+					step.since = max(step.since, p.pausedUntil)
+				}
 				remaining = max(remaining, step.since+clockStepHold-s.now)
 			}
 		}
