@@ -55,6 +55,9 @@ func (m *Machine) ListSharedTransfers(includesStatements bool) []Transfer {
 	return buildTransfers(proofs, m.listAnnounced(math.MaxInt))
 }
 
+// GetFork returns the fork on which the node has halted, or nil.
+func (m *Machine) GetFork() *Fork { return m.fork.proof }
+
 // AdoptStatement stores and announces a verified statement that another node of this member cannot announce.
 func (m *Machine) AdoptStatement(signed *protocol.SignedStatement) {
 	verifier := m.findSignersVerifier(signed)

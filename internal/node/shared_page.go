@@ -13,6 +13,7 @@ const (
 	lotteryPage
 	addressesPage
 	healthPage
+	forkPage
 	firstRequestPage
 )
 
@@ -26,6 +27,7 @@ type sharedPage struct {
 	health      *sharedHealth
 	requests    *wire.SetRequests
 	transfer    *evidence.Transfer
+	fork        *evidence.Fork
 }
 
 // Transcode implements [codec.Value].
@@ -37,6 +39,7 @@ func (page *sharedPage) Transcode(c *codec.Codec) {
 	codec.Optional(c, &page.health)
 	codec.Optional(c, &page.requests)
 	codec.Optional(c, &page.transfer)
+	codec.Optional(c, &page.fork)
 }
 
 // sharedHealth is the result of the holder's survey, which a standby cannot take.

@@ -154,6 +154,9 @@ func (state *sharedState) adoptMemberPage(page *sharedPage) {
 			state.logger.Error("could not adopt the lottery setting of this member's other node", "error", err)
 		}
 	}
+	if page.fork != nil {
+		state.services.evidence.inbox.pushCall(func(machine *evidence.Machine) { machine.HandleSuspectedFork(page.fork) })
+	}
 	if page.health != nil {
 		state.holderHealth.Store(page.health)
 	}
@@ -223,7 +226,12 @@ func (state *sharedState) surveyMembers() memberHealth {
 func (state *sharedState) runEvidenceExchange(ctx context.Context) {
 	service, listed := state.services.evidence, make(chan []evidence.Transfer, 1)
 	state.runExchange(ctx, remote.TopicEvidence, evidenceExchangeInterval, state.adoptEvidencePage, func() {
-		service.inbox.pushCall(func(machine *evidence.Machine) { listed <- machine.ListSharedTransfers(!state.client.HasLinks.Load()) })
+		service.inbox.pushCall(func(machine *evidence.Machine) {
+			if fork := machine.GetFork(); fork != nil {
+				state.publishPage(pageKey{remote.TopicMember, forkPage}, &sharedPage{fork: fork})
+			}
+			listed <- machine.ListSharedTransfers(!state.client.HasLinks.Load())
+		})
 		channels.SendSignal(service.wake)
 		select {
 		case <-ctx.Done():

@@ -122,6 +122,13 @@ func (s *server) serveCalls(session *serverSession) error {
 			s.addPendingCalls(session, -1)
 		}
 	})
+	// Decrypting the key file can take longer than silenceTimeout.
+	keyCalls := make(chan *request, orderedQueueLength)
+	worker.Go(func() {
+		for call := range keyCalls {
+			s.answerCall(session, call, s.performImmediate)
+		}
+	})
 	defer func() {
 		s.leaseMutex.Lock()
 		s.lease.removeContender(time.Now(), &session.contender)
@@ -129,12 +136,17 @@ func (s *server) serveCalls(session *serverSession) error {
 		s.leaseMutex.Unlock()
 		session.closeConnection()
 		close(ordered)
+		close(keyCalls)
 		worker.Wait()
 	}()
 	for reader := bufio.NewReader(session.connection); ; {
 		call := new(request)
 		if err := errors.Join(session.connection.SetDeadline(time.Now().Add(callTimeout)), readFrame(reader, call)); err != nil {
 			return err
+		}
+		if call.method == methodListKeys {
+			keyCalls <- call
+			continue
 		}
 		if !call.method.isOrdered() {
 			s.answerCall(session, call, s.performImmediate)

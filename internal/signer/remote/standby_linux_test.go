@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -232,4 +233,24 @@ func (log *passLog) Write(line []byte) (int, error) {
 		log.hasLagPass.Store(true)
 	}
 	return len(line), nil
+}
+
+func TestStandbyHaltsOnForkThatOnlyHolderHasSeen(t *testing.T) {
+	t.Parallel()
+	f := createFixture(t, nodetest.GetParameters())
+	// CertifyHeader reads each member's keys from its directory.
+	require.NoError(t, os.Link(f.createSigner(0).startProcess().config.KeyFile, filepath.Join(filepath.Dir(f.Members[0].ConfigFile), "online-keys.json")))
+	standby, handler := f.addStandby(0), f.captureHandler(0)
+	f.startStandby(standby)
+	for index := 1; index < 4; index++ {
+		f.StopMember(index)
+	}
+	held := f.WaitForBatch(0, 1).GetDecoded()
+	sibling := held.Header
+	sibling.TimeUnixMillis++
+	frame := &evidence.FrameV1{Session: 1, Fork: &evidence.Fork{First: *held, Second: *f.CertifyHeader(&sibling)}}
+	f.WaitForStatus(0, func(status *document.Status) bool { return status.PeerCount == 0 })
+	handler.Load().(transport.Handler).HandleFrame(1, transport.LaneEvidence, codec.Encode(frame))
+	f.waitForReason(0, "fork")
+	f.waitForReason(standby, "fork")
 }
