@@ -59,12 +59,13 @@ func (s *Successors) mayName(candidate *Candidate, timeUnixMillis int64) bool {
 // coordinator that has disseminated a set never certifies one, so the later ones name the set that their requests produce. The change
 // that would end the retries can then pass. Byzantine members can give each coordinator requests whose set the voters refuse.
 // So it is named only in every second attempt, as in the one that certified the head, and not after maxUnofferedAttempt.
+// Members that acknowledged a set may be gone, and the others may refuse it, so no set is named once a batch has taken maxExtraAttemptCount more attempts than the head.
 func (s *Successors) ChooseNextSet(timeUnixMillis int64) protocol.Hash {
-	const maxUnofferedAttempt = 16
+	const maxUnofferedAttempt, maxExtraAttemptCount = 16, 4
 	headAttempt, attempt := s.member.Head.Header.Round-s.member.Head.Header.ParentRound, s.member.GetAttempt()
 	areRetriesUsual := headAttempt > 1 && attempt > 1 && attempt%2 == headAttempt%2 && attempt <= maxUnofferedAttempt
 	if chosen := s.findCandidate(func(candidate Candidate) bool {
-		return (candidate.IsDisseminated || areRetriesUsual) && s.mayName(&candidate, timeUnixMillis)
+		return (candidate.IsDisseminated || areRetriesUsual) && attempt <= headAttempt+maxExtraAttemptCount && s.mayName(&candidate, timeUnixMillis)
 	}); chosen != nil {
 		return chosen.Verifier.MemberSetHash
 	}
