@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"bytes"
 	"container/list"
 	"crypto/tls"
 	"errors"
@@ -47,6 +48,8 @@ func (c *Connection) serveNewConnection() {
 
 // servePlainRequests must be called between two requests. It reads until it has input that it has not answered.
 func (c *Connection) servePlainRequests(buffer []byte) (int, error) {
+	// net/http does not see the requests that are served here, so this loop applies its rule for the line ends after them.
+	hasServed, skippableCount := false, 0
 	for listener := c.socket.listener; listener.idle.addConnection(c); {
 		count, err := c.Conn.Read(buffer)
 		if !listener.idle.removeConnection(c) {
@@ -58,6 +61,15 @@ func (c *Connection) servePlainRequests(buffer []byte) (int, error) {
 			}
 			return count, err
 		}
+		if lineEndCount := countLeadingLineEnds(buffer[:count]); hasServed && lineEndCount > 0 {
+			if skippableCount -= lineEndCount; skippableCount < 0 {
+				// net/http answers this with status 400, whichever request it saw last.
+				return copy(buffer, bytes.Repeat([]byte{'\n'}, maxSkippedLineEndCount+1)), nil
+			}
+			if count = copy(buffer, buffer[lineEndCount:count]); count == 0 {
+				continue
+			}
+		}
 		request, isPlain := parsePlainRequest(buffer[:count])
 		request.IsLast, c.isInReserve = c.isInReserve, false
 		if !isPlain || !listener.config.ServePlainRequest(c.ctx, request) {
@@ -65,6 +77,9 @@ func (c *Connection) servePlainRequests(buffer []byte) (int, error) {
 		}
 		if request.IsLast || c.ctx.Err() != nil {
 			break
+		}
+		if hasServed, skippableCount = true, 0; bytes.HasPrefix(request.Route, []byte("POST ")) {
+			skippableCount = maxSkippedLineEndCount
 		}
 		c.ciphertext.endRecord()
 		_ = c.SetReadDeadline(time.Now().Add(listener.config.IdleTimeout))

@@ -9,9 +9,14 @@ import (
 
 const headEnd = "\r\n\r\n"
 
+// maxSkippedLineEndCount is the number of CR and LF bytes that net/http skips after a POST. It refuses any other before a request.
+const maxSkippedLineEndCount = 4
+
+func countLeadingLineEnds(input []byte) int { return len(input) - len(bytes.TrimLeft(input, "\r\n")) }
+
 // requestBoundary tells whether the next input of an HTTP/1 connection begins a request.
 type requestBoundary struct {
-	// isLost is set permanently by pipelining or a chunked body.
+	// isLost is set permanently by pipelining, a chunked body or an empty line before a request.
 	isLost bool
 	// lastBytes holds the end of the current request's head so far.
 	lastBytes                 uint32
@@ -26,6 +31,7 @@ func (boundary *requestBoundary) addInput(input []byte) {
 	skippedSize := min(boundary.skippedSize, int64(len(input)))
 	boundary.skippedSize, input = boundary.skippedSize-skippedSize, input[skippedSize:]
 	for ; len(input) > 0 && !boundary.isHeadComplete; input = input[1:] {
+		boundary.isLost = boundary.isLost || !boundary.isStarted && countLeadingLineEnds(input) > 0
 		boundary.isStarted, boundary.lastBytes = true, boundary.lastBytes<<8|uint32(input[0])
 		// Like net/http, this accepts a line end without a carriage return.
 		boundary.isHeadComplete = boundary.lastBytes&0xffffff == '\n'<<16|'\r'<<8|'\n' || boundary.lastBytes&0xffff == '\n'<<8|'\n'
