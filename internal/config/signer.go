@@ -1,10 +1,12 @@
 package config
 
 import (
+	"bytes"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
@@ -16,6 +18,8 @@ type Channel struct {
 	CertificateFile, KeyFile string
 	// TrustedFile holds the certificates of the other end, or those of its certificate authority.
 	TrustedFile string
+	// requiresListedPeer excludes authorities. `openssl req -x509` makes a node's certificate one, with which that node could admit others.
+	requiresListedPeer bool
 }
 
 // LoadTLSConfig reads the files, and returns a configuration for mutual TLS in either role.
@@ -24,13 +28,20 @@ func (channel Channel) LoadTLSConfig() (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	trusted, err := LoadCertificatePool(channel.TrustedFile)
+	trusted, listed, err := loadTrustedCertificates(channel.TrustedFile)
 	if err != nil {
 		return nil, err
 	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}, SessionTicketsDisabled: true,
 		RootCAs: trusted, ClientCAs: trusted, ClientAuth: tls.RequireAndVerifyClientCert,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			peer := state.PeerCertificates[0]
+			if channel.requiresListedPeer && !slices.ContainsFunc(listed, func(certificate []byte) bool { return bytes.Equal(certificate, peer.Raw) }) {
+				return fmt.Errorf("the certificate with subject=%.200q is not listed in %s, expected each node's own certificate there", peer.Subject, channel.TrustedFile)
+			}
+			return nil
+		},
 	}, nil
 }
 
@@ -103,7 +114,7 @@ func LoadSigner(path string) (*SignerConfig, error) {
 }
 
 func (file *signerFile) buildConfig(directory string) (config *SignerConfig, invalidKey string, err error) {
-	config = &SignerConfig{ListenAddress: file.ListenAddress}
+	config = &SignerConfig{ListenAddress: file.ListenAddress, Channel: Channel{requiresListedPeer: true}}
 	channel := &config.Channel
 	invalidKey, err = findInvalidKey([]keyResult{
 		{"genesis_file", resolvePath(directory, &config.GenesisFile, file.GenesisFile)},

@@ -20,7 +20,7 @@ type credentials struct {
 	certificate atomic.Pointer[tls.Certificate]
 }
 
-// loadFiles keeps the previous value of a credential whose files are invalid.
+// loadFiles keeps the previous value of each file that is invalid.
 func (c *credentials) loadFiles() error {
 	tokenErr := cmp.Or(
 		c.loadPrivilege(api.PrivilegeSeal, c.config.TokenFile, c.config.SealClientCAFile),
@@ -36,14 +36,24 @@ func (c *credentials) loadFiles() error {
 	return errors.Join(tokenErr, err)
 }
 
-func (c *credentials) loadPrivilege(privilege api.Privilege, tokenFile, authoritiesFile string) (err error) {
+func (c *credentials) loadPrivilege(privilege api.Privilege, tokenFile, authoritiesFile string) error {
 	var loaded api.Credential
-	if loaded.Token, err = config.LoadToken(tokenFile); err == nil && authoritiesFile != "" {
-		loaded.ClientAuthorities, err = config.LoadCertificatePool(authoritiesFile)
+	var tokenErr, authoritiesErr error
+	loaded.Token, tokenErr = config.LoadToken(tokenFile)
+	if authoritiesFile != "" {
+		loaded.ClientAuthorities, authoritiesErr = config.LoadCertificatePool(authoritiesFile)
 	}
-	if err == nil {
-		c.privileges[privilege].Store(&loaded)
+	previous, err := c.privileges[privilege].Load(), errors.Join(tokenErr, authoritiesErr)
+	if previous == nil && err != nil {
+		return err
 	}
+	if tokenErr != nil {
+		loaded.Token = previous.Token
+	}
+	if authoritiesErr != nil {
+		loaded.ClientAuthorities = previous.ClientAuthorities
+	}
+	c.privileges[privilege].Store(&loaded)
 	return err
 }
 
