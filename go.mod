@@ -25,6 +25,7 @@ require (
 	filippo.io/age v1.4.0
 	github.com/miekg/pkcs11 v1.1.2
 	github.com/mtibben/confusables v0.0.0-20210201002637-9d1b0723b659
+	golang.org/x/net v0.63.0
 )
 
 require filippo.io/hpke v0.4.0 // indirect

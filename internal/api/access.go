@@ -65,6 +65,30 @@ func (server *Server) buildTLSConfig(scope routeScope) *tls.Config {
 // routeScope says which routes a listener refuses. The zero value serves all.
 type routeScope struct {
 	omitsPublic, omitsPrivileged, omitsMetrics bool
+	listenerIndex                              int
+}
+
+// The values of routeScope.listenerIndex.
+const (
+	publicListenerIndex = iota
+	privilegedListenerIndex
+	metricsListenerIndex
+	listenerCount
+)
+
+// perListener holds a limit or a queue for each listener. Fair shares would not separate a proxy from an application at the same address.
+type perListener[T any] [listenerCount]T
+
+func newPerListener[T any](newValue func() T) (values perListener[T]) {
+	for index := range values {
+		values[index] = newValue()
+	}
+	return values
+}
+
+// getValue takes the context of a request.
+func (values *perListener[T]) getValue(ctx context.Context) T {
+	return values[getRouteScope(ctx).listenerIndex]
 }
 
 type routeScopeKey struct{}
@@ -97,13 +121,14 @@ func (server *Server) authorizeCall(privilege Privilege, response http.ResponseW
 	}
 	credential := server.config.GetCredential(privilege)
 	var err error
-	if credential.Token == "" {
+	switch {
+	case credential.Token == "":
 		err = errors.New("this node holds no keys, expected the node of a member")
-	} else if credential.ClientAuthorities != nil {
-		outcome.clientSubject, err = verifyClientChain(getConnection(response).GetPeerCertificates(), credential.ClientAuthorities)
-	}
-	if err == nil && !hasToken(request, credential.Token) {
+	// The token comes first, because a client's chain can cost 100 signature checks.
+	case !hasToken(request, credential.Token):
 		err = errors.New("expected the header \"Authorization: Bearer TOKEN\" with the content of the node's token file")
+	case credential.ClientAuthorities != nil:
+		outcome.clientSubject, err = verifyClientChain(getConnection(response).GetPeerCertificates(), credential.ClientAuthorities)
 	}
 	if err != nil {
 		response.Header().Set("WWW-Authenticate", "Bearer")

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/http2/hpack"
 	"golang.org/x/sys/unix"
 
 	"laketon.example/laketon/internal/protocol/document"
@@ -60,6 +61,12 @@ func listClientPatterns(streamCount int) []clientPattern {
 	for index := range 1800 {
 		manyFields += strconv.FormatInt(int64(index), 36) + ":\r\n"
 	}
+	var trailerNames string
+	for index := range 1200 {
+		trailerNames += strconv.FormatInt(int64(index), 36) + ","
+	}
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
 	const subscribe, post = "GET /v1/events HTTP/1.1\r\nHost: h\r\n", "POST /v1/stamps HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\n\r\n%s"
 	stampBody := buildStampBody(document.MaxDigestCount)
 	return []clientPattern{
@@ -67,6 +74,7 @@ func listClientPatterns(streamCount int) []clientPattern {
 		{"time requests", []byte("GET /v1/time HTTP/1.1\r\nHost: h\r\n\r\n"), 20000},
 		{"many header fields", []byte(subscribe + manyFields + "\r\n"), 20000},
 		{"incomplete header", []byte(subscribe + manyFields), 20000},
+		{"trailer names", []byte("POST /v1/stamps HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\nTrailer: " + trailerNames + "\r\n\r\n"), 20000},
 		{"input behind a stream", []byte(subscribe + "\r\n" + strings.Repeat("x", 128<<10)), 20000},
 		{"unread responses", []byte(strings.Repeat("GET /page/worker.js HTTP/1.1\r\nHost: h\r\n\r\n", 40)), 10000},
 		{"incomplete body", fmt.Appendf(nil, post, 256<<10, strings.Repeat(" ", 255<<10)), 10240},
@@ -78,6 +86,11 @@ func listClientPatterns(streamCount int) []clientPattern {
 		{"HTTP2 large responses", openStreams("/page/worker.js", ""), 100},
 		{"HTTP2 malformed requests", openStreams("/healthz", "\x00\x0aconnection\x01x"), 200},
 		{"HTTP2 indexed fields", openStreams("/v1/events", "\x8f\x90\x91\x92\x93\x94\x95\x96\x98\x99\x9a\x9b\x9d\x9e\x9f"+strings.Repeat("\xa1", 150)), 100},
+		{"HTTP2 indexed trailer names", buildHTTP2Input(streamCount, func(input []byte, streamID int) []byte {
+			block.Reset()
+			_ = encoder.WriteField(hpack.HeaderField{Name: "trailer", Value: trailerNames}) // A bytes.Buffer does not fail.
+			return appendFrame(input, headers, endStream|endHeaders, streamID, encodeFields(methodGet, "/v1/events")+block.String())
+		}), 100},
 		{"HTTP2 incomplete bodies", buildHTTP2Input(60, func(input []byte, streamID int) []byte {
 			input = appendFrame(input, headers, endHeaders, streamID, encodeFields(methodPost, "/v1/stamps"))
 			return appendFrame(input, data, 0, streamID, strings.Repeat(" ", 16<<10))

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/api/budget"
+	"laketon.example/laketon/internal/fairshare"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/sse"
@@ -58,6 +59,7 @@ type subscriber struct {
 	server     *Server
 	response   http.ResponseWriter
 	connection *budget.Connection
+	caller     fairshare.Caller
 	omitsSeals bool
 	// wake is nil unless the stream belongs to the broadcaster, which guards broadcastIndex.
 	wake           chan struct{}
@@ -106,6 +108,7 @@ func (server *Server) handleEvents(response http.ResponseWriter, request *http.R
 	defer lease.Release()
 
 	s := &subscriber{server: server, response: response, connection: getConnection(response), nextBatch: firstBatch, omitsSeals: hasPreference(request, document.PreferOmitSeals)}
+	s.caller = fairshare.ParseCaller(request.RemoteAddr)
 	if firstBatch == 0 {
 		s.nextBatch, s.isAwaitingCatchUp = server.config.Feed.GetLatestBatch()+1, status.IsCatchingUp
 		s.retainedIndex = len(server.config.Feed.GetSnapshot().RetainedEvents)
@@ -135,7 +138,7 @@ func (s *subscriber) streamEvents(ctx context.Context) error {
 	headerErr := make(chan error)
 	go func() { headerErr <- s.writeEvents(nil, 0) }()
 	err := <-headerErr
-	for err == nil && ctx.Err() == nil {
+	for err == nil && s.waitForReplayTurn(ctx) {
 		current := s.server.config.Feed.GetSnapshot()
 		status := s.server.getView()
 		if status.IsForked {
@@ -165,6 +168,18 @@ func (s *subscriber) streamEvents(ctx context.Context) error {
 		err = s.waitForChange(ctx, cmp.Or(s.wake, current.Changed), status)
 	}
 	return err
+}
+
+// waitForReplayTurn queues a stream that lacks more than the latest batch. It returns false once ctx has ended.
+func (s *subscriber) waitForReplayTurn(ctx context.Context) bool {
+	source := s.server.config.Feed
+	switch isBehind := s.nextBatch < source.GetLatestBatch(); {
+	case isBehind && source.GetRecentRecord(s.nextBatch) == nil:
+		s.server.archiveReplayQueues.getValue(ctx).waitForTurn(ctx, s.caller, archiveReplayCost)
+	case isBehind || s.nextBatch > source.GetLatestBatch() && s.retainedIndex < len(source.GetSnapshot().RetainedEvents):
+		s.server.memoryReplayQueues.getValue(ctx).waitForTurn(ctx, s.caller, memoryReplayCost)
+	}
+	return ctx.Err() == nil
 }
 
 // waitForChange lets the broadcaster use the stream meanwhile.

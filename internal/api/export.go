@@ -89,8 +89,11 @@ func (server *Server) handleExport(response http.ResponseWriter, request *http.R
 	if request.Method == http.MethodHead {
 		return nil
 	}
-	writer := &pacedWriter{ctx: lease.Context, server: server, response: response, limiter: limits.bytes}
-	switch err := export.WriteBundle(writer); {
+	writer := &pacedWriter{ctx: lease.Context, server: server, response: response, limiter: limits.bytes, isCloseDelimited: !request.ProtoAtLeast(1, 1)}
+	if err = export.WriteBundle(writer); err == nil {
+		err = writer.finishBody()
+	}
+	switch {
 	case err == nil:
 		return nil
 	case errors.Is(err, errDisconnected):
@@ -110,11 +113,16 @@ type pacedWriter struct {
 	response   http.ResponseWriter
 	limiter    *rate.Limiter
 	hasStarted bool
+	// isCloseDelimited is set for HTTP/1.0, which nginx uses by default. Only a TCP reset marks such a body as incomplete.
+	isCloseDelimited bool
 }
 
 func (writer *pacedWriter) Write(data []byte) (int, error) {
 	for part := range slices.Chunk(data, exportBurstSize) {
 		if writer.limiter.WaitN(writer.ctx, len(part)) != nil {
+			return 0, errDisconnected
+		}
+		if writer.isCloseDelimited && !writer.hasStarted && getConnection(writer.response).SetResetOnClose(true) != nil {
 			return 0, errDisconnected
 		}
 		writer.hasStarted = true
@@ -124,4 +132,12 @@ func (writer *pacedWriter) Write(data []byte) (int, error) {
 		}
 	}
 	return len(data), nil
+}
+
+// finishBody follows the last Write of a complete body.
+func (writer *pacedWriter) finishBody() error {
+	if writer.isCloseDelimited && (http.NewResponseController(writer.response).Flush() != nil || getConnection(writer.response).SetResetOnClose(false) != nil) {
+		return errDisconnected
+	}
+	return nil
 }

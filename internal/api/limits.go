@@ -17,6 +17,8 @@ const (
 	maxWait     = time.Minute
 	readTimeout = 10 * time.Second
 	idleTimeout = 2 * time.Minute
+	// maxHeadSize limits the request line and headers.
+	maxHeadSize = 12 << 10
 	// These limit each listener beside the public one.
 	maxPrivateConnectionCount  = 256
 	maxPrivateHeapSize         = 32 << 20
@@ -26,7 +28,8 @@ const (
 )
 
 // Limits bounds the resources that clients can hold together. Package
-// fairshare divides each among the clients' addresses. A zero field has its default.
+// fairshare divides each among the clients' addresses, and each listener has those on requests separately.
+// A zero field has its default.
 type Limits struct {
 	// MaxHeapSize limits the live bytes of the connections, requests and responses of Serve.
 	// Garbage adds up to a quarter. The default is 208 MiB, which the default counts fit.
@@ -71,14 +74,14 @@ var errMemoryExhausted = newRefusal("the memory budget of HTTP clients is used u
 
 var errConnectionsExhausted = newRefusal("the connection limit is nearly reached")
 
-// requestLimit limits what the requests in progress hold together.
+// requestLimit limits what the requests in progress on one listener hold together.
 type requestLimit struct {
-	*fairshare.Semaphore
+	perListener[*fairshare.Semaphore]
 	refusal *refusalError
 }
 
 func newRequestLimit(limit int64, unitName string) requestLimit {
-	return requestLimit{fairshare.NewSemaphore(limit), newRefusal("the limit of %d %s is reached", limit, unitName)}
+	return requestLimit{newPerListener(func() *fairshare.Semaphore { return fairshare.NewSemaphore(limit) }), newRefusal("the limit of %d %s is reached", limit, unitName)}
 }
 
 // acquireLease returns a lease for the caller of request. The request must end once the lease's context does.
@@ -86,7 +89,7 @@ func (limit requestLimit) acquireLease(ctx context.Context, request *http.Reques
 	if !budget.GetConnection(ctx).HasHeadroom(0) {
 		return nil, errMemoryExhausted
 	}
-	if lease := limit.TryAcquire(ctx, fairshare.ParseCaller(request.RemoteAddr), int64(unitCount)); lease != nil {
+	if lease := limit.getValue(ctx).TryAcquire(ctx, fairshare.ParseCaller(request.RemoteAddr), int64(unitCount)); lease != nil {
 		return lease, nil
 	}
 	return nil, limit.refusal

@@ -1,13 +1,13 @@
 package api
 
 import (
+	"bytes"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/sync/semaphore"
 
-	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/fairshare"
 )
 
 // maxScrapeCount limits concurrent scrapes, which block while a disk does not respond.
@@ -17,13 +17,27 @@ const maxScrapeCount = 4
 func (server *Server) AddMetricsRoute(registry *prometheus.Registry) {
 	registry.MustRegister(server.recorder.counts, server.recorder.durations)
 	exposition := promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError, DisableCompression: true})
-	scrapes := semaphore.NewWeighted(maxScrapeCount)
+	scrapes := newRequestLimit(maxScrapeCount, "concurrent scrapes")
 	server.addRoutes("/metrics", routes{http.MethodGet: func(response http.ResponseWriter, request *http.Request) error {
-		if !scrapes.TryAcquire(1) {
-			return newProblem(document.ProblemOverloaded, "%d scrapes are in progress, which is the limit", maxScrapeCount)
+		lease := scrapes.getValue(request.Context()).TryAcquire(request.Context(), fairshare.ParseCaller(request.RemoteAddr), 1)
+		if lease == nil {
+			return scrapes.refusal
 		}
-		defer scrapes.Release(1)
-		exposition.ServeHTTP(response, request)
+		// The lease ends before the first write, so a client that does not read holds none.
+		buffered := bufferedResponse{ResponseWriter: response, status: http.StatusOK}
+		exposition.ServeHTTP(&buffered, request)
+		lease.Release()
+		server.writeResponse(response, buffered.status, response.Header().Get("Content-Type"), bytes.Clone(buffered.body.Bytes()))
 		return nil
 	}})
 }
+
+// bufferedResponse passes on only the headers.
+type bufferedResponse struct {
+	http.ResponseWriter
+	status int
+	body   bytes.Buffer
+}
+
+func (response *bufferedResponse) WriteHeader(status int)         { response.status = status }
+func (response *bufferedResponse) Write(data []byte) (int, error) { return response.body.Write(data) }

@@ -63,7 +63,7 @@ func (server *Server) sendPlainReceipts(ctx context.Context, request budget.Plai
 	if summary.path == timePath {
 		leaves, err = parseTimeQuery(string(request.Query))
 	} else {
-		leaves, err = server.parseStampBody(admitted.caller, request.Body)
+		leaves, err = server.parseStampBody(admitted, request.Body)
 	}
 	if err != nil {
 		return err

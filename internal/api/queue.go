@@ -21,6 +21,10 @@ const (
 	// Parsing bodySizePerCost bytes, or encoding receiptCountPerCost receipts, costs about one unit.
 	bodySizePerCost     = 2 << 10
 	receiptCountPerCost = 8
+	// A step of a TLS handshake, or one write of events from the archive, takes a thread's whole group.
+	handshakeCost, archiveReplayCost = groupCost, groupCost
+	// memoryReplayCost is that of one write of events that are in memory.
+	memoryReplayCost = 4
 	// overloadWaitingCount goroutines in one queue are reported as an overload.
 	overloadWaitingCount = 1024
 )

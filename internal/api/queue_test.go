@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/fairshare"
 )
 
 // A peer's frame that becomes readable during a backlog of requests must not wait for that backlog.
@@ -70,4 +72,37 @@ func TestOnlyBulkWorkWaitsForBroadcast(t *testing.T) {
 	isBroadcastComplete.Store(true)
 	server.scheduler.broadcastMutex.Unlock()
 	receipts.Wait()
+}
+
+// PauseBulkWork blocks the queues that yield to broadcasts, for the tests of package api_test.
+func (server *Server) PauseBulkWork() (resumeWork func()) {
+	server.scheduler.broadcastMutex.Lock()
+	return sync.OnceFunc(server.scheduler.broadcastMutex.Unlock)
+}
+
+func TestFairQueueServesOtherCallerAheadOfBacklog(t *testing.T) {
+	const backlogCount = 1000
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	pipe, err := openPollerPipe()
+	require.NoError(t, err)
+	defer pipe.closeFiles()
+	server := NewServer(Config{})
+	server.scheduler.pipe.Store(pipe)
+	fair, resumeWork := server.newFairQueue(), server.PauseBulkWork()
+	var servedCount atomic.Int64
+	var started, group sync.WaitGroup
+	started.Add(backlogCount)
+	for range backlogCount {
+		group.Go(func() {
+			started.Done()
+			fair.waitForTurn(t.Context(), fairshare.Caller{1}, groupCost)
+			servedCount.Add(1)
+		})
+	}
+	started.Wait()
+	resumeWork()
+	fair.waitForTurn(t.Context(), fairshare.Caller{2}, groupCost)
+	assert.Less(t, servedCount.Load(), int64(backlogCount/10))
+	group.Wait()
+	require.Empty(t, fair.backlogs)
 }

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laketon.example/laketon/internal/api/budget"
+	"laketon.example/laketon/internal/fairshare"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/accused"
@@ -88,6 +89,8 @@ type Server struct {
 	stampAdmission  stampAdmission
 	scheduler       scheduler
 	recorder        requestRecorder
+	// These are apart, so that a stream that has missed a few batches does not wait for those that replay history.
+	memoryReplayQueues, archiveReplayQueues perListener[*fairQueue]
 	// isStatusOnly means that there is neither a feed nor a stamp pool.
 	isStatusOnly bool
 }
@@ -108,6 +111,7 @@ func NewServer(config Config) *Server {
 		waitingRequests: newRequestLimit(config.Limits.MaxWaitingRequests, "waiting requests"),
 		scheduler:       scheduler{notifyOverload: func() {}},
 	}
+	server.memoryReplayQueues, server.archiveReplayQueues = newPerListener(server.newFairQueue), newPerListener(server.newFairQueue)
 	server.addRoutes("/v1/status", routes{http.MethodGet: server.handleStatus})
 	server.addRoutes("/v1/batches", routes{http.MethodGet: server.handleBatchAt})
 	server.addRoutes("/v1/batches/latest", routes{http.MethodGet: server.handleLatestBatch})
@@ -161,12 +165,12 @@ func (server *Server) addRoutes(pattern string, handlers routes) {
 	})
 }
 
-// addQueuedHandler gives pattern a queue of its own, so that a flood of requests delays no other route.
+// addQueuedHandler gives pattern a queue of its own on each listener, so that a flood of requests delays no other route or listener.
 func (server *Server) addQueuedHandler(pattern string, handle http.HandlerFunc) {
-	queue, recorder := server.newWorkQueue(), server.recorder.addRoute(pattern)
+	queues, recorder := newPerListener(server.newWorkQueue), server.recorder.addRoute(pattern)
 	server.mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
 		defer recorder.recordRequest(requestSummary{request.Method, request.URL.Path, request.RemoteAddr}, &response.(*budgetedResponse).outcome, time.Now())
-		queue.waitForTurn(1 + max(0, request.ContentLength)/bodySizePerCost)
+		queues.getValue(request.Context()).waitForTurn(1 + max(0, request.ContentLength)/bodySizePerCost)
 		if err := server.checkTokenTransport(request); err != nil {
 			server.writeError(response, err)
 		} else if getRouteScope(request.Context()).omitsPattern(pattern) {
@@ -189,10 +193,14 @@ func (server *Server) ServeHTTP(response http.ResponseWriter, request *http.Requ
 	if !connection.BeginHandler() {
 		return
 	}
-	defer connection.EndHandler(request.ContentLength)
+	defer connection.EndHandler(request)
 	response = &budgetedResponse{ResponseWriter: response, connection: connection}
 	response.Header().Set("X-Content-Type-Options", "nosniff")
 	response.Header().Set("Cache-Control", "no-store")
+	if size, _ := budget.MeasureHead(request); size > maxHeadSize {
+		http.Error(response, fmt.Sprintf("the request line and headers have %d bytes, expected at most %d", size, maxHeadSize), http.StatusRequestHeaderFieldsTooLarge)
+		return
+	}
 	server.mux.ServeHTTP(response, request)
 }
 
@@ -232,10 +240,10 @@ func (server *Server) ServeListeners(ctx context.Context, listeners Listeners) e
 			group.Go(func() error { return server.serveScope(ctx, listener, scope, private) })
 		}
 	}
-	servePrivate(listeners.Privileged, routeScope{omitsMetrics: listeners.Metrics != nil})
-	servePrivate(listeners.Metrics, routeScope{omitsPublic: true, omitsPrivileged: true})
+	servePrivate(listeners.Privileged, routeScope{listenerIndex: privilegedListenerIndex, omitsMetrics: listeners.Metrics != nil})
+	servePrivate(listeners.Metrics, routeScope{listenerIndex: metricsListenerIndex, omitsPublic: true, omitsPrivileged: true})
 	group.Go(func() error {
-		return server.serveScope(ctx, listeners.Public, routeScope{omitsPrivileged: listeners.Privileged != nil, omitsMetrics: listeners.Metrics != nil}, public)
+		return server.serveScope(ctx, listeners.Public, routeScope{listenerIndex: publicListenerIndex, omitsPrivileged: listeners.Privileged != nil, omitsMetrics: listeners.Metrics != nil}, public)
 	})
 	return group.Wait()
 }
@@ -245,12 +253,16 @@ func (server *Server) serveScope(ctx context.Context, listener net.Listener, sco
 	ctx = context.WithValue(ctx, routeScopeKey{}, scope)
 	acceptQueue, inputQueue, errorLog := server.newWorkQueue(), server.newWorkQueue(), newConnectionLog(server.config.Logger)
 	inputQueue.yieldsToBroadcasts = true
+	handshakeQueue := server.newFairQueue()
 	budgeted, err := budget.NewListener(ctx, listener, budget.Config{
 		MaxHeapSize: limits.MaxHeapSize, MaxSocketBufferSize: limits.MaxSocketBufferSize, MaxConnections: limits.MaxConnections,
 		TLS: server.buildTLSConfig(scope), ReadTimeout: readTimeout, WriteTimeout: limits.WriteTimeout, IdleTimeout: idleTimeout,
 		ServePlainRequest: server.servePlainRequest, ErrorLog: errorLog,
 		WaitToAccept: func() { acceptQueue.waitForTurn(1) },
-		WaitToParse:  func(requestCount int) { inputQueue.waitForTurn(int64(requestCount)) },
+		WaitToHandshake: func(ctx context.Context, caller fairshare.Caller) {
+			handshakeQueue.waitForTurn(ctx, caller, handshakeCost)
+		},
+		WaitToParse: func(requestCount int) { inputQueue.waitForTurn(int64(requestCount)) },
 	})
 	if err != nil {
 		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
@@ -267,7 +279,7 @@ func (server *Server) serveScope(ctx context.Context, listener net.Listener, sco
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   server.config.Limits.WriteTimeout,
 		IdleTimeout:    idleTimeout,
-		MaxHeaderBytes: budget.MaxHeaderSize,
+		MaxHeaderBytes: budget.MaxParsedHeaderSize,
 		ErrorLog:       errorLog,
 		ConnContext:    budget.AttachConnection,
 		// Only ServeHTTP releases the memory of an HTTP/1 request.

@@ -34,7 +34,7 @@ var responseBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // stampAdmission enforces the limits that time and stamp requests share.
 type stampAdmission struct {
-	rate             *fairshare.RateLimiter
+	rate             perListener[*fairshare.RateLimiter]
 	rateRefusal      *refusalError
 	requests, leaves requestLimit
 	// These are apart from the routes' queues, so that a refusal does not wait for the receipts of a batch.
@@ -44,7 +44,9 @@ type stampAdmission struct {
 func (server *Server) addStampRoutes() {
 	limits := server.config.Limits
 	server.stampAdmission = stampAdmission{
-		rate:         fairshare.NewRateLimiter(limits.MaxStampRate, max(1, limits.MaxStampRate/2)),
+		rate: newPerListener(func() *fairshare.RateLimiter {
+			return fairshare.NewRateLimiter(limits.MaxStampRate, max(1, limits.MaxStampRate/2))
+		}),
 		rateRefusal:  newRefusal("the limit of %d time and stamp requests per second is reached", limits.MaxStampRate),
 		requests:     newRequestLimit(limits.MaxStampRequests, "waiting time and stamp requests"),
 		leaves:       newRequestLimit(maxWaitingLeafCount, "waiting digests and nonces"),
@@ -87,12 +89,12 @@ func (server *Server) admitStampRequest(ctx context.Context, remoteAddress strin
 		refusal = errMemoryExhausted
 	// A caller displaces a waiting request only if another holds twice as many.
 	// Similar callers would otherwise displace each other, and learn of those refusals late.
-	case !admission.requests.HasHeadroom(request.caller, 1, 0):
-	case !admission.rate.AdmitRequest(request.caller):
+	case !admission.requests.getValue(ctx).HasHeadroom(request.caller, 1, 0):
+	case !admission.rate.getValue(ctx).AdmitRequest(request.caller):
 		refusal = admission.rateRefusal
 	default:
 		request.revoked = make(revocation, 1)
-		if request.lease = admission.requests.TryAcquireWithCallback(request.revoked.sendSignal, request.caller, 1); request.lease != nil {
+		if request.lease = admission.requests.getValue(ctx).TryAcquireWithCallback(request.revoked.sendSignal, request.caller, 1); request.lease != nil {
 			return request, nil
 		}
 	}
@@ -126,10 +128,10 @@ func parseTimeQuery(rawQuery string) ([]protocol.StampLeaf, error) {
 	return []protocol.StampLeaf{protocol.NewNonceLeaf(nonce)}, nil
 }
 
-func (server *Server) parseStampBody(caller fairshare.Caller, data []byte) ([]protocol.StampLeaf, error) {
+func (server *Server) parseStampBody(request admittedRequest, data []byte) ([]protocol.StampLeaf, error) {
 	// A refusal must not cost the parsing of a long list.
 	limit := server.stampAdmission.leaves
-	if digestCount := min(len(data)/minEncodedDigestSize, document.MaxDigestCount); !limit.CanAcquire(caller, int64(digestCount)) {
+	if digestCount := min(len(data)/minEncodedDigestSize, document.MaxDigestCount); !limit.getValue(request.ctx).CanAcquire(request.caller, int64(digestCount)) {
 		return nil, limit.refusal
 	}
 	body, err := document.ParseStampRequest(data)
@@ -152,7 +154,7 @@ func (server *Server) handleTime(response http.ResponseWriter, request *http.Req
 }
 
 func (server *Server) handleStamps(response http.ResponseWriter, request *http.Request, admitted admittedRequest) error {
-	leaves, err := parseBody(request, maxStampBodySize, func(data []byte) ([]protocol.StampLeaf, error) { return server.parseStampBody(admitted.caller, data) })
+	leaves, err := parseBody(request, maxStampBodySize, func(data []byte) ([]protocol.StampLeaf, error) { return server.parseStampBody(admitted, data) })
 	if err != nil {
 		return err
 	}
@@ -244,7 +246,7 @@ func (server *Server) waitForInclusion(request admittedRequest, leaves []protoco
 	if status.State != document.StateVoting && time.Since(server.config.Feed.GetSnapshot().AdvancedAt) > timeout {
 		return stamp.Request{}, explainMissingReceipt(status, timeout)
 	}
-	lease := server.stampAdmission.leaves.TryAcquireWithCallback(request.revoked.sendSignal, request.caller, int64(len(leaves)))
+	lease := server.stampAdmission.leaves.getValue(request.ctx).TryAcquireWithCallback(request.revoked.sendSignal, request.caller, int64(len(leaves)))
 	if lease == nil {
 		return stamp.Request{}, server.stampAdmission.leaves.refusal
 	}

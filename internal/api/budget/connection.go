@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"laketon.example/laketon/internal/fairshare"
@@ -30,6 +31,7 @@ type Connection struct {
 	ciphertext            *ciphertextReader
 	countLease, heapLease *fairshare.Lease
 	closeOnce             sync.Once
+	resetsOnClose         atomic.Bool
 	// output is used only by HTTP/2.
 	output coalescingWriter
 	// unreadInput was read before net/http got the connection.
@@ -51,7 +53,10 @@ type Connection struct {
 	prefaceSize int
 	// parsedSize is for the current HTTP/1 request, and bufferedSize for the input that may belong to the next.
 	parsedSize, bufferedSize int64
-	boundary                 requestBoundary
+	// retainedSize is for the head of the last request, which net/http holds while it discards the body.
+	retainedSize int64
+	trailers     trailerDetector
+	boundary     requestBoundary
 	// http2 is nil until the preface is complete.
 	http2 *http2Usage
 }
@@ -62,9 +67,8 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 	if count == 0 {
 		return 0, err
 	}
-	c.ciphertext.endRecord()
 	c.mutex.Lock()
-	isCovered := c.resizeLocked(c.addInput(buffer[:count]))
+	isCovered := c.resizeLocked(c.addInput(buffer[:count])) && (c.http2 == nil || c.http2.headers.err == nil)
 	requestCount := c.unqueuedSize / inputSizePerRequest
 	if requestCount >= turnRequestCount {
 		c.unqueuedSize = 0
@@ -99,7 +103,7 @@ func (c *Connection) readUnserved(buffer []byte) (int, error) {
 	if isBetweenRequests {
 		return c.servePlainRequests(buffer)
 	}
-	return c.Conn.Read(buffer)
+	return c.readPlaintext(buffer)
 }
 
 func (c *Connection) addInput(input []byte) (growth int64) {
@@ -115,12 +119,13 @@ func (c *Connection) addInput(input []byte) (growth int64) {
 	c.unqueuedSize += len(input)
 	if c.http2 == nil {
 		c.boundary.addInput(input)
-		growth = computeParsedSize(input)
-		c.parsedSize, c.bufferedSize = c.parsedSize+growth, computeParsedSize(input[max(0, len(input)-readBufferSize):])
+		hasTrailer := c.trailers.scanInput(input)
+		growth = computeParsedSize(input, hasTrailer)
+		c.parsedSize, c.bufferedSize = c.parsedSize+growth, computeParsedSize(input[max(0, len(input)-readBufferSize):], hasTrailer)
 		return growth
 	}
-	streamGrowth, streamCount := c.http2.addInput(input, c.handlerCount >= MaxStreamCount)
-	c.unqueuedSize += streamCount * inputSizePerRequest
+	streamGrowth, impliedSize := c.http2.addInput(input, c.handlerCount)
+	c.unqueuedSize += impliedSize
 	return growth + streamGrowth
 }
 
@@ -143,6 +148,14 @@ func (c *Connection) Write(output []byte) (int, error) {
 // CloseWrite lets net/http deliver a response before it closes a connection with unread input.
 func (c *Connection) CloseWrite() error { return c.Conn.(interface{ CloseWrite() error }).CloseWrite() }
 
+// SetResetOnClose selects whether the connection ends with a TCP reset, also if the process is killed.
+func (c *Connection) SetResetOnClose(isEnabled bool) error {
+	if c.resetsOnClose.Store(isEnabled); isEnabled {
+		return c.socket.tcp.SetLinger(0)
+	}
+	return c.socket.tcp.SetLinger(-1)
+}
+
 // Close implements [net.Conn]. The socket keeps its lease while the kernel holds output for it.
 func (c *Connection) Close() error {
 	c.closeOnce.Do(func() { go c.closeAfterOutput() })
@@ -152,6 +165,9 @@ func (c *Connection) Close() error {
 func (c *Connection) closeAfterOutput() {
 	timeout := time.AfterFunc(c.socket.listener.config.WriteTimeout, c.socket.resetSocket)
 	defer timeout.Stop()
+	if c.resetsOnClose.Load() {
+		c.socket.resetSocket()
+	}
 	c.output.flushOutput()
 	// The deadline ends the calls of Read and Write that are in progress.
 	_, _ = c.socket.SetDeadline(time.Now()), c.CloseWrite()
@@ -197,30 +213,4 @@ func (c *Connection) resizeOrReset(growth int64) bool {
 		c.socket.resetSocket()
 	}
 	return isCovered
-}
-
-// ciphertextReader accounts for the buffers of crypto/tls, which grow to its largest record or handshake message.
-type ciphertextReader struct {
-	net.Conn
-	owner *Connection
-	// pendingSize counts the bytes since the last plaintext, and maxPendingSize is its maximum.
-	pendingSize, maxPendingSize int64
-}
-
-// endRecord follows each plaintext. reader may be nil.
-func (reader *ciphertextReader) endRecord() {
-	if reader != nil {
-		reader.pendingSize = 0
-	}
-}
-
-func (reader *ciphertextReader) Read(buffer []byte) (int, error) {
-	count, err := reader.Conn.Read(buffer)
-	if reader.pendingSize += int64(count); reader.pendingSize > reader.maxPendingSize {
-		if !reader.owner.resizeOrReset(inputFactor * (reader.pendingSize - reader.maxPendingSize)) {
-			return 0, errExhausted
-		}
-		reader.maxPendingSize = reader.pendingSize
-	}
-	return count, err
 }

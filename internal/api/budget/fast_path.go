@@ -51,7 +51,7 @@ func (c *Connection) servePlainRequests(buffer []byte) (int, error) {
 	// net/http does not see the requests that are served here, so this loop applies its rule for the line ends after them.
 	hasServed, skippableCount := false, 0
 	for listener := c.socket.listener; listener.idle.addConnection(c); {
-		count, err := c.Conn.Read(buffer)
+		count, err := c.readPlaintext(buffer)
 		if !listener.idle.removeConnection(c) {
 			break
 		}
@@ -81,7 +81,6 @@ func (c *Connection) servePlainRequests(buffer []byte) (int, error) {
 		if hasServed, skippableCount = true, 0; bytes.HasPrefix(request.Route, []byte("POST ")) {
 			skippableCount = maxSkippedLineEndCount
 		}
-		c.ciphertext.endRecord()
 		_ = c.SetReadDeadline(time.Now().Add(listener.config.IdleTimeout))
 	}
 	return 0, io.EOF

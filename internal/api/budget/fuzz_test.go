@@ -68,13 +68,15 @@ func FuzzHTTP2UsageIgnoresSegmentation(f *testing.F) {
 	measureInput := func(input []byte, segmentSize int) (size int64) {
 		usage := http2Usage{streamSizes: make(map[uint32]int64)}
 		for segment := range slices.Chunk(input, segmentSize) {
-			growth, _ := usage.addInput(segment, false)
-			size += growth
+			growth, _ := usage.addInput(segment, 0)
+			if size += growth; usage.headers.err != nil {
+				return 0 // The connection is reset.
+			}
 		}
 		return size
 	}
 	require.Greater(f, measureInput([]byte(open+data), 1), measureInput([]byte(open), 1))
-	require.EqualValues(f, streamSlotSize, measureInput([]byte(open+data+reset+reset), 1))
+	require.Equal(f, streamSlotSize+(&headerDecoder{fieldCount: 1, maxBlockSize: 1}).computeOwnSize(), measureInput([]byte(open+data+reset+reset), 1))
 	f.Add([]byte(open+data+reset+open), uint8(4))
 	f.Fuzz(func(t *testing.T, input []byte, segmentSize uint8) {
 		expected := measureInput(input, len(input)+1)

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"net"
+	"net/http"
 )
 
 type connectionKey struct{}
@@ -43,8 +44,8 @@ func (c *Connection) BeginHandler() bool {
 	return true
 }
 
-// EndHandler releases the memory of a request with contentLength.
-func (c *Connection) EndHandler(contentLength int64) {
+// EndHandler releases the memory of request.
+func (c *Connection) EndHandler(request *http.Request) {
 	if c == nil {
 		return
 	}
@@ -52,12 +53,18 @@ func (c *Connection) EndHandler(contentLength int64) {
 	defer c.mutex.Unlock()
 	c.handlerCount--
 	defer c.releaseIfUnused()
-	c.resizeLocked(c.bufferedSize - c.parsedSize - handlerSize)
-	c.parsedSize = c.bufferedSize
-	if c.http2 == nil {
-		c.boundary.endRequest(contentLength)
+	releasedSize := handlerSize + c.parsedSize - c.bufferedSize + c.retainedSize
+	if c.retainedSize = 0; c.http2 != nil {
+		releasedSize += c.http2.endHandler(c.handlerCount)
+	} else {
+		if c.boundary.endRequest(request.ContentLength); request.ContentLength != 0 && !c.boundary.isNext() {
+			textSize, fieldCount := MeasureHead(request)
+			c.retainedSize = min(releasedSize, int64(inputFactor*textSize+headerLineSize*fieldCount))
+		}
 		c.unqueuedSize = 0 // The request has waited for a turn of its own.
 	}
+	c.parsedSize = c.bufferedSize
+	c.resizeLocked(c.retainedSize - releasedSize)
 }
 
 // HasHeadroom reports whether a request may hold size more bytes for a long time. If not, it should be refused.

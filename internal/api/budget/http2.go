@@ -15,6 +15,9 @@ const (
 	frameResetStream  = 3
 	frameContinuation = 9
 	flagEndStream     = 1
+	flagEndHeaders    = 4
+	flagPadded        = 8
+	flagPriority      = 32
 )
 
 type frameHeader struct {
@@ -23,28 +26,40 @@ type frameHeader struct {
 	streamID         uint32
 }
 
-// frameScanner finds the frame headers in one direction of a connection. It neither buffers nor interprets payloads.
-type frameScanner struct {
-	header      [frameHeaderSize]byte
-	headerSize  int
-	payloadSize int
+// framePart is either the header of a frame, with an empty payload, or the bytes at offset of its payload.
+type framePart struct {
+	frameHeader
+	offset  int
+	payload []byte
 }
 
-// scanFrames yields each header that data completes. The caller consumes all of them.
-func (scanner *frameScanner) scanFrames(data []byte) iter.Seq[frameHeader] {
-	return func(yield func(frameHeader) bool) {
+// frameScanner finds the frames in one direction of a connection. It buffers no payload.
+type frameScanner struct {
+	header     [frameHeaderSize]byte
+	headerSize int
+	// offset is the number of bytes of the payload of frame that have passed.
+	frame  frameHeader
+	offset int
+}
+
+// scanFrames yields each header that data completes, and each part of a payload. The caller consumes all of them.
+func (scanner *frameScanner) scanFrames(data []byte) iter.Seq[framePart] {
+	return func(yield func(framePart) bool) {
 		for len(data) > 0 {
-			skippedSize := min(len(data), scanner.payloadSize)
-			copiedSize := copy(scanner.header[scanner.headerSize:], data[skippedSize:])
-			data, scanner.payloadSize = data[skippedSize+copiedSize:], scanner.payloadSize-skippedSize
-			if scanner.headerSize += copiedSize; scanner.headerSize < frameHeaderSize {
+			payload := data[:min(len(data), scanner.frame.payloadSize-scanner.offset)]
+			if data = data[len(payload):]; len(payload) == 0 {
+				copiedSize := copy(scanner.header[scanner.headerSize:], data)
+				if scanner.headerSize += copiedSize; scanner.headerSize < frameHeaderSize {
+					return
+				}
+				header := scanner.header[:]
+				data, scanner.headerSize, scanner.offset = data[copiedSize:], 0, 0
+				scanner.frame = frameHeader{int(binary.BigEndian.Uint32(header) >> 8), header[3], header[4], binary.BigEndian.Uint32(header[5:]) &^ (1 << 31)}
+			}
+			if !yield(framePart{scanner.frame, scanner.offset, payload}) {
 				return
 			}
-			header := scanner.header[:]
-			scanner.headerSize, scanner.payloadSize = 0, int(binary.BigEndian.Uint32(header)>>8)
-			if !yield(frameHeader{scanner.payloadSize, header[3], header[4], binary.BigEndian.Uint32(header[5:]) &^ (1 << 31)}) {
-				return
-			}
+			scanner.offset += len(payload)
 		}
 	}
 }
@@ -56,29 +71,41 @@ type http2Usage struct {
 	streamSizes   map[uint32]int64
 	// maxStreamCount is the highest length that streamSizes has had.
 	maxStreamCount int
+	// resetSizes is for the streams that the client has reset, oldest first, whose requests may still be in a handler or wait for one.
+	resetSizes []int64
+	headers    headerDecoder
 }
 
-// addInput returns the growth for the frames in input, and how many streams they open. While isSaturated,
-// net/http queues the requests of even those streams that the client has reset.
-func (usage *http2Usage) addInput(input []byte, isSaturated bool) (growth int64, streamCount int) {
+// addInput returns the growth for the frames in input, and the size of HTTP/1 input that costs as much time as the requests in them.
+func (usage *http2Usage) addInput(input []byte, handlerCount int) (growth int64, impliedSize int) {
+	headers := &usage.headers
+	growth = -headers.computeOwnSize()
 	for frame := range usage.input.scanFrames(input) {
 		var size int64
+		if frame.frameType == frameHeaders || frame.frameType == frameContinuation {
+			headers.decodePart(frame)
+			size, impliedSize = headers.parsedSize, impliedSize+headers.trailerSize
+			headers.parsedSize, headers.trailerSize = 0, 0
+		}
 		_, isOpen := usage.streamSizes[frame.streamID]
 		switch {
-		case frame.frameType == frameHeaders:
-			size = streamSize + computeHeaderBlockSize(frame)
-			streamCount++
-		case frame.frameType == frameContinuation && isOpen:
-			size = computeHeaderBlockSize(frame)
-		case frame.frameType == frameData && isOpen:
-			size = inputFactor * int64(frame.payloadSize)
-		case frame.frameType == frameResetStream && !isSaturated:
-			growth -= usage.closeStream(frame.streamID)
+		case frame.frameType == frameHeaders && len(frame.payload) == 0:
+			size += streamSize
+			impliedSize += inputSizePerRequest
+		case !isOpen:
+			continue
+		case frame.frameType == frameData:
+			size = inputFactor * int64(len(frame.payload))
+		case frame.frameType == frameResetStream:
+			usage.resetSizes = append(usage.resetSizes, usage.closeStream(frame.streamID))
+			// At its limit of handlers, net/http queues the requests of even those streams that the client has reset.
+			if handlerCount < MaxStreamCount {
+				growth -= usage.trimResetStreams(handlerCount)
+			}
+			continue
 		}
-		if size > 0 {
-			usage.streamSizes[frame.streamID] += size
-			growth += size
-		}
+		usage.streamSizes[frame.streamID] += size
+		growth += size
 		if len(usage.streamSizes) > usage.maxStreamCount {
 			usage.maxStreamCount++
 			growth += streamSlotSize
@@ -87,12 +114,19 @@ func (usage *http2Usage) addInput(input []byte, isSaturated bool) (growth int64,
 			}
 		}
 	}
-	return growth, streamCount
+	return growth + headers.computeOwnSize(), impliedSize
 }
 
-// computeHeaderBlockSize assumes that each byte is the HPACK index of a field, which net/http holds twice.
-func computeHeaderBlockSize(frame frameHeader) int64 {
-	return min(2*headerFieldSize*int64(frame.payloadSize), maxHeaderBlockSize)
+// endHandler assumes that the handler was that of the oldest reset stream, because a handler does not know its stream.
+func (usage *http2Usage) endHandler(remainingHandlerCount int) (releasedSize int64) {
+	return usage.trimResetStreams(min(remainingHandlerCount, max(0, len(usage.resetSizes)-1)))
+}
+
+func (usage *http2Usage) trimResetStreams(maxCount int) (releasedSize int64) {
+	for ; len(usage.resetSizes) > maxCount; usage.resetSizes = usage.resetSizes[1:] {
+		releasedSize += usage.resetSizes[0]
+	}
+	return releasedSize
 }
 
 // addOutput returns the growth, at most 0, for the frames in output.

@@ -58,6 +58,8 @@ type Config struct {
 	// return only once the runnable goroutines have run, so that a flood of input cannot occupy a thread.
 	WaitToAccept func()
 	WaitToParse  func(requestCount int)
+	// WaitToHandshake likewise precedes the processing of each input of a TLS handshake.
+	WaitToHandshake func(ctx context.Context, caller fairshare.Caller)
 	// ErrorLog receives the panics of ServePlainRequest.
 	ErrorLog *log.Logger
 }
@@ -95,6 +97,11 @@ func NewListener(ctx context.Context, listener net.Listener, config Config) (*Li
 	})
 	if err != nil {
 		return nil, fmt.Errorf("limit the listener's receive buffer and backlog: %w", err)
+	}
+	if config.TLS != nil && config.TLS.ClientAuth != tls.NoClientCert {
+		// A session ticket would bring the client's certificates within the ClientHello, where no lease covers them.
+		config.TLS = config.TLS.Clone()
+		config.TLS.SessionTicketsDisabled = true
 	}
 	budgeted := &Listener{
 		Listener: listener, config: config, heap: fairshare.NewSemaphore(config.MaxHeapSize - config.MaxHeapSize/revokedShareDivisor),

@@ -100,7 +100,7 @@ func listServedRequests(ctx context.Context, input string, isPipelined, hasPlain
 	}
 	server := http.Server{ReadTimeout: time.Minute, DisableGeneralOptionsHandler: true, Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		budgeted.BeginHandler()
-		defer budgeted.EndHandler(request.ContentLength)
+		defer budgeted.EndHandler(request)
 		var body []byte
 		if request.URL.Path != "/unread" {
 			body, _ = io.ReadAll(request.Body)

@@ -1,6 +1,10 @@
 package budget
 
-import "bytes"
+import (
+	"bytes"
+	"crypto/x509"
+	"net/http"
+)
 
 // Upper bounds on live bytes, goroutine stacks included.
 // TestLeasesCoverLiveMemory compares them with the runtime's figures.
@@ -22,8 +26,12 @@ const (
 	headerFieldSize = 128
 	// headerLineSize is that of an HTTP/1 field, whose map can be much larger. net/textproto assumes the same.
 	headerLineSize = 200
-	// maxHeaderBlockSize is that of the largest header list that HTTP/2 decodes.
-	maxHeaderBlockSize = 48 << 10
+	// tableEntrySize is that of one of the maxTableEntryCount entries of an HPACK dynamic table.
+	tableEntrySize, maxTableEntryCount = 256, 128
+	// certificateFactor covers what crypto/x509 builds from one byte, except for URIs, each of which adds certificateURISize.
+	certificateFactor, certificateURISize = 24, 176
+	// unparsedCertificateFactor assumes that every two bytes are a URI.
+	unparsedCertificateFactor = certificateFactor + certificateURISize/2
 
 	// leaseUnitSize spares most small changes the lock of the shared semaphore.
 	leaseUnitSize = 1 << 10
@@ -39,8 +47,8 @@ const (
 
 // The sizes above hold for a server that keeps to these limits.
 const (
-	// MaxHeaderSize is for http.Server.MaxHeaderBytes.
-	MaxHeaderSize = 8 << 10
+	// MaxParsedHeaderSize is for http.Server.MaxHeaderBytes. Beyond it, net/http may close an HTTP/2 connection without a response.
+	MaxParsedHeaderSize = 32 << 10
 	// MaxFrameSize limits a received HTTP/2 frame, and one call of a response's Write.
 	MaxFrameSize = 16 << 10
 	// MaxStreamCount limits the concurrent requests of one HTTP/2 connection.
@@ -50,6 +58,51 @@ const (
 func roundSize(size int64) int64 { return (size + leaseUnitSize - 1) / leaseUnitSize * leaseUnitSize }
 
 // computeParsedSize bounds what net/http and a handler build from HTTP/1 input, in which each line may be a header field.
-func computeParsedSize(input []byte) int64 {
-	return int64(inputFactor*len(input) + headerLineSize*bytes.Count(input, []byte{'\n'}))
+// If hasTrailer is set, each comma may also end the name of a trailer field.
+func computeParsedSize(input []byte, hasTrailer bool) int64 {
+	fieldCount := bytes.Count(input, []byte{'\n'})
+	if hasTrailer {
+		fieldCount += bytes.Count(input, []byte{','})
+	}
+	return int64(inputFactor*len(input) + headerLineSize*fieldCount)
+}
+
+// trailerDetector searches the input of an HTTP/1 connection for a Trailer header.
+type trailerDetector struct{ matchedSize int }
+
+// scanInput reports whether input or any earlier input has that header.
+func (detector *trailerDetector) scanInput(input []byte) bool {
+	const prefix, lowerCaseBit = "\ntrailer:", 0x20
+	for ; len(input) > 0 && detector.matchedSize < len(prefix); input = input[1:] {
+		switch {
+		case input[0] == '\n':
+			detector.matchedSize = 1
+		case input[0]|lowerCaseBit == prefix[detector.matchedSize]:
+			detector.matchedSize++
+		default:
+			detector.matchedSize = 0
+		}
+	}
+	return detector.matchedSize == len(prefix)
+}
+
+// MeasureHead returns the size of the request line and headers of request in HTTP/1.1, and the number of headers and trailer names.
+func MeasureHead(request *http.Request) (textSize, fieldCount int) {
+	textSize = len(request.Method) + len(request.RequestURI) + len(request.Host) + len("  HTTP/1.1\r\nHost: "+headEnd)
+	for name, values := range request.Header {
+		for _, value := range values {
+			textSize, fieldCount = textSize+len(name)+len(value)+len(": \r\n"), fieldCount+1
+		}
+	}
+	for name := range request.Trailer {
+		textSize, fieldCount = textSize+len(name)+len(","), fieldCount+1
+	}
+	return textSize, fieldCount
+}
+
+func computeChainSize(chain []*x509.Certificate) (size int64) {
+	for _, certificate := range chain {
+		size += int64(certificateFactor*len(certificate.Raw) + certificateURISize*len(certificate.URIs))
+	}
+	return size
 }
