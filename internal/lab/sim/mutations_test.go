@@ -91,7 +91,9 @@ var mutations = []mutation{
 	newMutation("audit_anchor_count", "forged_audit", "none", disableCondition(auditPath, "len(anchors) < p.member.Verifier.QuorumSize")),
 	newMutation("audit_distinct_anchors", "forged_audit", "none", disableCondition(auditPath, "!hasAscendingMembers(anchors)")),
 	newMutation("audit_anchor_signatures", "forged_audit", "none", disableCondition(auditPath, "slices.Contains(p.VerifyAnchors(anchors), false)")),
-	newDirectedMutation("audit_anchor_window", "TestAuditRefusesReplayedEarlyAnchor", substitution{auditPath, "rule.GetMaxSpan()", "1<<60"}),
+	// The anchors' span and the header's slot each exclude the replayed anchor, so both checks are removed.
+	newDirectedMutation("audit_anchor_window", "TestAuditRefusesReplayedEarlyAnchor",
+		substitution{auditPath, "rule.GetMaxSpan()", "1<<60"}, disableCondition(payloadPath, "p.audit.hasAnchorBeforeSlot")),
 	newMutation("audit_lowest_ticket", "dropped_tickets", "none", disableCondition(auditPath, "anchor.Ticket != nil")),
 	newMutation("audit_lowest_seal", "voided_seal", "none",
 		substitution{auditPath, "Inputs{Seal: anchor.Seal}", "Inputs{}"}),
