@@ -19,7 +19,7 @@ import (
 //	Token                string        // the content of the first node's token file, for SealBatch
 //	AllowsCleartextToken bool          // lets SealBatch use http beyond loopback
 //	HTTPClient           *http.Client  // the default follows no redirect
-//	RequestTimeout       time.Duration // for one request to one node; 0 follows the current period
+//	RequestTimeout       time.Duration // for one call at one node; 0 follows the current period
 type Client client.Client
 
 type (
@@ -61,7 +61,8 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions, handleEvent fu
 }
 
 // ConfirmCurrent tells a current certificate from a replayed one: it returns false if it is certainly
-// too late to seal that batch. Without a recent time answer it requests one, which takes about a period.
+// too late to seal that batch, or if only delayed time answers suggest otherwise. Without a recent time
+// answer that decides this, it requests one, which takes about a period.
 func (c *Client) ConfirmCurrent(ctx context.Context, certificate *document.Certificate) (bool, error) {
 	return (*client.Client)(c).ConfirmCurrent(ctx, certificate)
 }
@@ -126,7 +127,7 @@ func (c *Client) ListEvidence(ctx context.Context) (*document.EvidenceList, erro
 	return (*client.Client)(c).ListEvidence(ctx)
 }
 
-// GetEvidence returns a proof against member.
+// GetEvidence asks every node, and returns the proof against member from the latest member set.
 func (c *Client) GetEvidence(ctx context.Context, member protocol.MemberID) (*document.Evidence, error) {
 	return (*client.Client)(c).GetEvidence(ctx, member)
 }

@@ -65,6 +65,9 @@ func printEvidenceSurvey(command *cobra.Command, output *Output, nodeClient *cli
 	for _, failure := range survey.Failures {
 		command.PrintErrf("%s: no list from %v\n", command.CommandPath(), failure)
 	}
+	if err := survey.CheckEarlierConvictions(); err != nil {
+		command.PrintErrf("%s: %v\n", command.CommandPath(), err)
+	}
 	comparison := "no node presented a header to compare it with"
 	if survey.Latest != nil {
 		comparison = fmt.Sprintf("compared with the convictions in batch %d at %s", survey.Latest.Batch, survey.Latest.Time)

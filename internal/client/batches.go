@@ -12,7 +12,9 @@ import (
 
 // GetBatch returns the verified certificate of batch.
 func (client *Client) GetBatch(ctx context.Context, batch uint64) (*document.Certificate, error) {
-	return askNodes(ctx, client, func(nodeURL string) (*document.Certificate, error) { return client.fetchBatch(ctx, nodeURL, batch) })
+	return askNodes(ctx, client, func(ctx context.Context, nodeURL string) (*document.Certificate, error) {
+		return client.fetchBatch(ctx, nodeURL, batch)
+	})
 }
 
 func (client *Client) fetchBatch(ctx context.Context, nodeURL string, batch uint64) (*document.Certificate, error) {
@@ -28,7 +30,7 @@ func (client *Client) fetchBatch(ctx context.Context, nodeURL string, batch uint
 // this one began, but nothing proves that no later batch exists.
 func (client *Client) GetLatestBatch(ctx context.Context) (*document.Certificate, error) {
 	minimumBatch := client.raiseLatestBatch(0)
-	return askNodes(ctx, client, func(nodeURL string) (*document.Certificate, error) {
+	return askNodes(ctx, client, func(ctx context.Context, nodeURL string) (*document.Certificate, error) {
 		certificate, err := fetchDocument(ctx, client, nodeURL+"/v1/batches/latest", document.VerifyCertificate)
 		if err != nil {
 			return nil, err
@@ -54,15 +56,20 @@ func (client *Client) raiseLatestBatch(batch uint64) uint64 {
 func (client *Client) GetBatchAt(ctx context.Context, instant time.Time) (*document.Certificate, error) {
 	timeUnixMillis := instant.UnixMilli()
 	path := "/v1/batches?at=" + url.QueryEscape(document.FormatTime(timeUnixMillis))
-	return askNodes(ctx, client, func(nodeURL string) (*document.Certificate, error) {
+	return askNodes(ctx, client, func(ctx context.Context, nodeURL string) (*document.Certificate, error) {
 		certificate, err := fetchDocument(ctx, client, nodeURL+path, document.VerifyCertificate)
 		if err != nil {
 			return nil, err
 		}
 		client.prefetchHandover(ctx, nodeURL, certificate)
-		isLast, err := certificate.IsLastAt(timeUnixMillis, func() (*document.Certificate, error) {
-			return client.fetchBatch(ctx, nodeURL, certificate.Batch+1)
+		var fetchErr error
+		isLast, err := certificate.IsLastAt(timeUnixMillis, func() (child *document.Certificate, _ error) {
+			child, fetchErr = client.fetchBatch(ctx, nodeURL, certificate.Batch+1)
+			return child, fetchErr
 		})
+		if err != nil && fetchErr == nil {
+			return nil, fmt.Errorf("%w: %w", ErrInconsistentHistory, err)
+		}
 		if err == nil && !isLast {
 			err = fmt.Errorf("%w: batch=%d with time=%s is not the last batch at or before %s",
 				ErrInvalidAnswer, certificate.Batch, certificate.Time, document.FormatTime(timeUnixMillis))
@@ -74,7 +81,7 @@ func (client *Client) GetBatchAt(ctx context.Context, instant time.Time) (*docum
 // GetRound returns the outcome of round. If IsFinal is set, it is verified;
 // otherwise no node presented a final one, and it is one node's claim and names no leader.
 func (client *Client) GetRound(ctx context.Context, round uint64) (*document.Round, error) {
-	return askForFinal(ctx, client, func(nodeURL string) (*document.Round, bool, error) {
+	return askForFinal(ctx, client, func(ctx context.Context, nodeURL string) (*document.Round, bool, error) {
 		answer, err := fetchDocument(ctx, client, nodeURL+"/v1/rounds/"+strconv.FormatUint(round, 10), document.ParseRound)
 		if err == nil && answer.Round != round {
 			return nil, false, fmt.Errorf("%w: round=%d, expected %d", ErrInvalidAnswer, answer.Round, round)

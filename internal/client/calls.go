@@ -11,64 +11,11 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
-
-// askNodes returns the first successful result of askNode, starting at the
-// preferred node. If every node fails, it returns all the errors.
-func askNodes[T any](ctx context.Context, client *Client, askNode func(nodeURL string) (*T, error)) (*T, error) {
-	var failures []error
-	firstIndex := int(client.preferredIndex.Load())
-	for offset := range client.nodeURLs {
-		index := (firstIndex + offset) % len(client.nodeURLs)
-		answer, err := askNode(client.nodeURLs[index])
-		if err == nil {
-			client.preferredIndex.Store(int64(index))
-			return answer, nil
-		}
-		failures = append(failures, client.wrapNodeError(index, err))
-		if ctx.Err() != nil {
-			break
-		}
-	}
-	return nil, errors.Join(failures...)
-}
-
-// askAllNodes calls askNode for every node concurrently, and returns the errors of those that fail.
-func (client *Client) askAllNodes(askNode func(index int, nodeURL string) error) []error {
-	failures := make([]error, len(client.nodeURLs))
-	var requests sync.WaitGroup
-	for index, nodeURL := range client.nodeURLs {
-		requests.Go(func() {
-			if err := askNode(index, nodeURL); err != nil {
-				failures[index] = client.wrapNodeError(index, err)
-			}
-		})
-	}
-	requests.Wait()
-	return slices.DeleteFunc(failures, func(err error) bool { return err == nil })
-}
-
-// askForFinal is like askNodes, but returns a provisional answer only if no node has a final one.
-func askForFinal[T any](ctx context.Context, client *Client, askNode func(nodeURL string) (answer *T, isFinal bool, err error)) (*T, error) {
-	var provisional *T
-	answer, err := askNodes(ctx, client, func(nodeURL string) (*T, error) {
-		answer, isFinal, err := askNode(nodeURL)
-		if err == nil && !isFinal {
-			provisional = cmp.Or(provisional, answer)
-			return nil, document.ErrNoProof
-		}
-		return answer, err
-	})
-	if err != nil && provisional != nil {
-		answer, err = provisional, nil
-	}
-	return answer, err
-}
 
 // isPermanent reports whether err, the failure of one node, would recur if the request were repeated.
 func isPermanent(err error) bool {
@@ -107,6 +54,7 @@ func fetchDocument[T any](ctx context.Context, client *Client, documentURL strin
 }
 
 func exchangeDocument[T any](ctx context.Context, client *Client, call apiCall, verify func(*protocol.TrustStore, []byte) (*T, error)) (*T, error) {
+	ctx, _ = getNodeWait(ctx)
 	data, err := client.readResponse(ctx, call)
 	if err != nil {
 		return nil, err
@@ -115,17 +63,21 @@ func exchangeDocument[T any](ctx context.Context, client *Client, call apiCall, 
 }
 
 func (client *Client) readResponse(ctx context.Context, call apiCall) ([]byte, error) {
+	ctx, waited := getNodeWait(ctx)
+	startedAt := time.Now().Add(-*waited)
+	defer func() { *waited = time.Since(startedAt) }()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	rule := timeoutRule{cmp.Or(call.timeout, client.RequestTimeout), computeRequestTimeout}
-	defer client.startTimer(ctx, call.getNodeURL(), rule, time.Now(), func(timeout time.Duration) {
-		cancel(fmt.Errorf("%w: timeout=%s", context.DeadlineExceeded, timeout))
-	})()
+	defer client.startTimer(ctx, call.getNodeURL(), rule, startedAt, func(timeout time.Duration) { cancel(newTimeoutError(timeout)) })()
 	var data []byte
 	body, err := client.sendCall(ctx, call)
 	if err == nil {
 		defer func() { _ = body.Close() }()
 		data, err = readLimited(body, call.maxResponseSize)
+	}
+	if err != nil && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
+		client.closeIdleConnections()
 	}
 	if errors.Is(err, context.Canceled) {
 		return nil, cmp.Or(context.Cause(ctx), err)

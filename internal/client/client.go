@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
@@ -34,7 +36,7 @@ type Client struct {
 	// HTTPClient sends the requests. The default follows no redirect. If its transport is an
 	// *http.Transport without HTTP2.SendPingTimeout, the client uses a copy that detects dead connections.
 	HTTPClient *http.Client
-	// RequestTimeout limits one request to one node. 0, the default, means 5 s,
+	// RequestTimeout limits how long one call waits for one node, over all its requests. 0, the default, means 5 s,
 	// or more if the current period is so long that a time request can take more than 3 s.
 	RequestTimeout time.Duration
 	// Token is the bearer token of the first node. Only SealBatch, SubmitChange and SubmitRotation need it.
@@ -51,15 +53,20 @@ type Client struct {
 	// nodeURLs have no user information, so errors may contain them. credentials holds it by URL.
 	nodeURLs    []string
 	credentials map[string]*url.Userinfo
+	// handoverFetchers is by URL too.
+	handoverFetchers map[string]*handoverFetcher
 	// preferredIndex is the index of the node that gave the last valid answer.
 	preferredIndex atomic.Int64
 
 	mutex sync.Mutex
 	// latestBatch is the highest batch that GetLatestBatch or GetTime has returned.
 	latestBatch uint64
-	// seenBatch is the highest batch of any verified certificate or seal.
+	// seenBatch is the highest batch of any verified certificate, seal or time answer, and seenAt is when it rose.
 	seenBatch  uint64
+	seenAt     time.Time
 	latestTime *TimeAnswer
+	// timelyTime is the latest time answer without excess latency, or nil.
+	timelyTime *TimeAnswer
 	// earliest is the last lower bound that GetInterval has returned.
 	earliest time.Time
 }
@@ -96,15 +103,16 @@ func (client *Client) addNode(nodeURL string) error {
 	parsed.User = nil
 	nodeURL = strings.TrimRight(parsed.String(), "/")
 	if client.credentials == nil {
-		client.credentials = map[string]*url.Userinfo{}
+		client.credentials, client.handoverFetchers = map[string]*url.Userinfo{}, map[string]*handoverFetcher{}
 	}
+	client.handoverFetchers[nodeURL] = &handoverFetcher{lock: semaphore.NewWeighted(1)}
 	client.nodeURLs, client.credentials[nodeURL] = append(client.nodeURLs, nodeURL), user
 	return nil
 }
 
 // GetStatus returns a node's report about itself. It is unsigned; only its network id and form are checked.
 func (client *Client) GetStatus(ctx context.Context) (*document.Status, error) {
-	return askNodes(ctx, client, func(nodeURL string) (*document.Status, error) {
+	return askNodes(ctx, client, func(ctx context.Context, nodeURL string) (*document.Status, error) {
 		return fetchDocument(ctx, client, nodeURL+"/v1/status", parseStatus)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
 
@@ -40,6 +41,16 @@ func (answer *TimeAnswer) computeMaxAge(now time.Time) time.Duration {
 	return max(now.Sub(answer.RequestedAt), now.Round(0).Sub(answer.RequestedAt.Round(0)))
 }
 
+// computeMaxTimeLatency returns how long a time request takes if no round fails and no node delays it: 1 s by default.
+func computeMaxTimeLatency(parameters protocol.Parameters) time.Duration {
+	return parameters.GetPeriod() + max(parameters.GetPeriod()/2, 500*time.Millisecond)
+}
+
+// computeExcessLatency returns the part of the latency of answer beyond computeMaxTimeLatency.
+func (answer *TimeAnswer) computeExcessLatency(parameters protocol.Parameters) time.Duration {
+	return max(0, answer.ReceivedAt.Sub(answer.RequestedAt)-computeMaxTimeLatency(parameters))
+}
+
 func (client *Client) getLatestTime() *TimeAnswer {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
@@ -51,8 +62,23 @@ func (client *Client) recordTime(answer *TimeAnswer) {
 	defer client.mutex.Unlock()
 	client.latestBatch = max(client.latestBatch, answer.Batch)
 	if client.latestTime == nil || answer.Batch > client.latestTime.Batch {
-		client.latestTime = answer
+		if client.latestTime = answer; answer.computeExcessLatency(client.getParameters()) == 0 {
+			client.timelyTime = answer
+		}
 	}
+	client.raiseSeenBatchLocked(answer.Batch)
+}
+
+func (client *Client) raiseSeenBatchLocked(batch uint64) {
+	if batch > client.seenBatch {
+		client.seenBatch, client.seenAt = batch, time.Now()
+	}
+}
+
+func (client *Client) getSeenBatch() (batch uint64, seenAt time.Time) {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	return client.seenBatch, client.seenAt
 }
 
 // recordSeenBatch notes the batch of the certificate in answer, a verified document.
@@ -66,7 +92,7 @@ func (client *Client) recordSeenBatch(answer any) {
 	}
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
-	client.seenBatch = max(client.seenBatch, batch)
+	client.raiseSeenBatchLocked(batch)
 }
 
 // GetInterval returns bounds on the present time without a request, from the
@@ -109,21 +135,39 @@ func (client *Client) RefreshTime(ctx context.Context, onError func(error)) {
 
 // ConfirmCurrent tells a current certificate from a replayed one, which verifies
 // just as well. It returns false if the client has seen the batch that records
-// the certificate's seal, or if that batch's slot has certainly begun. Unless it
-// holds a recent time answer it requests one, which takes about a period.
+// the certificate's seal, if that batch's slot has certainly begun, or if only
+// delayed time answers suggest that it has not. Unless it holds a recent time
+// answer that decides this, it requests one, which takes about a period.
 func (client *Client) ConfirmCurrent(ctx context.Context, certificate *document.Certificate) (bool, error) {
+	if isCurrent, isDecided := client.checkCurrent(certificate); isDecided {
+		return isCurrent, nil
+	}
+	if _, err := client.GetTime(ctx); err != nil {
+		return false, err
+	}
+	isCurrent, _ := client.checkCurrent(certificate)
+	return isCurrent, nil
+}
+
+// checkCurrent is ConfirmCurrent without a request. Unless isDecided is set, a new time answer could show that certificate is current.
+func (client *Client) checkCurrent(certificate *document.Certificate) (isCurrent, isDecided bool) {
 	interval, err := client.GetInterval()
 	if err != nil {
-		if _, err = client.GetTime(ctx); err == nil {
-			interval, err = client.GetInterval()
-		}
-	}
-	if err != nil {
-		return false, err
+		return false, false
 	}
 	parameters := client.getParameters()
 	recordingSlotUnixMillis, _ := client.trust.ComputeEarliestTime(&certificate.GetDecoded().Header, uint64(parameters.SealLag))
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
-	return max(client.latestBatch, client.seenBatch) < certificate.Batch+uint64(parameters.SealLag) && interval.Earliest.UnixMilli() < recordingSlotUnixMillis, nil
+	if client.seenBatch >= certificate.Batch+uint64(parameters.SealLag) || interval.Earliest.UnixMilli() >= recordingSlotUnixMillis {
+		return false, true
+	}
+	// A node that holds an answer back lowers its Earliest by that delay.
+	answer, now := client.latestTime, time.Now()
+	if client.timelyTime != nil && client.timelyTime.computeMaxAge(now) <= maxAnswerAgeFactor*parameters.GetStampTimeout() {
+		answer = client.timelyTime
+	}
+	excess := answer.computeExcessLatency(parameters)
+	isCurrent = answer.ComputeInterval(now).Earliest.Add(excess).UnixMilli() < recordingSlotUnixMillis
+	return isCurrent, isCurrent || excess == 0
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -61,5 +62,24 @@ func TestWinStaysCurrentUntilRecordingSlotAcrossPeriodChange(t *testing.T) {
 		actual, err := client.ConfirmCurrent(t.Context(), win)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual, "age=%s", age)
+	}
+}
+
+func TestDelayedTimeAnswerConfirmsNoReplayedWin(t *testing.T) {
+	network := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 60_000, MaxTimeErrorMillis: 250, EpochLength: 8, SealLag: 2})
+	win, err := document.NewCertificate(network.Trust, network.BuildChain(1, nil)[0])
+	require.NoError(t, err)
+	node := apitest.StartNode(t, network, api.Limits{})
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // No further time answer arrives.
+	for expected, latencies := range map[bool][]time.Duration{false: {7 * time.Minute}, true: {time.Minute, 7 * time.Minute}} {
+		client, err := New(network.Trust, node.URL)
+		require.NoError(t, err)
+		for index, latency := range latencies {
+			receipt := &document.Receipt{Batch: uint64(index + 1), TimeUnixMillis: win.TimeUnixMillis}
+			client.recordTime(&TimeAnswer{Receipt: receipt, RequestedAt: time.Now().Add(-latency), ReceivedAt: time.Now()})
+		}
+		actual, _ := client.ConfirmCurrent(ctx, win)
+		require.Equal(t, expected, actual, "latencies=%v", latencies)
 	}
 }

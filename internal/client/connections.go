@@ -36,3 +36,7 @@ func (client *Client) getHTTPClient() *http.Client {
 	})
 	return client.checkedHTTPClient
 }
+
+// closeIdleConnections follows a timeout. A firewall that has dropped one HTTP/1.1 connection
+// has probably dropped the idle ones too, and each would cost another timeout.
+func (client *Client) closeIdleConnections() { client.getHTTPClient().CloseIdleConnections() }

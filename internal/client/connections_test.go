@@ -34,6 +34,17 @@ func (c droppingConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
+// newDroppingDialer returns droppingConnections until isDropping is set, and working ones afterwards.
+func newDroppingDialer(isDropping *atomic.Bool) func(context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil || isDropping.Load() {
+			return connection, err
+		}
+		return droppingConnection{connection, isDropping}, nil
+	}
+}
+
 func TestWatchLeavesDeadHTTP2Connection(t *testing.T) {
 	t.Parallel()
 	node := startHonestNode(t, chain[0])
@@ -41,13 +52,7 @@ func TestWatchLeavesDeadHTTP2Connection(t *testing.T) {
 	protocols.SetUnencryptedHTTP2(true)
 	var isDropping atomic.Bool
 	nodeClient := newClient(t, node.URL)
-	nodeClient.HTTPClient.Transport = &http.Transport{Protocols: &protocols, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := new(net.Dialer).DialContext(ctx, network, address)
-		if err != nil || isDropping.Load() {
-			return connection, err
-		}
-		return droppingConnection{connection, &isDropping}, nil
-	}}
+	nodeClient.HTTPClient.Transport = &http.Transport{Protocols: &protocols, DialContext: newDroppingDialer(&isDropping)}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	err := nodeClient.Watch(ctx, client.WatchOptions{FromBatch: 1}, func(client.Event) error {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,10 @@ func newEvidenceDecoder() eventDecoder {
 	}
 	delivered := make(map[accusation]bool)
 	return func(trust *protocol.TrustStore, data []byte) (*Event, error) {
-		proof, err := document.VerifyEvidence(trust, data)
+		proof, err := document.VerifyServedEvidence(trust, data)
+		if errors.Is(err, document.ErrBeforeCheckpoint) {
+			return nil, nil
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -44,8 +48,10 @@ type EvidenceSurvey struct {
 	List *document.EvidenceList
 	// Latest is the highest certificate that a node presented, or nil.
 	Latest *document.Certificate
-	// Unproved lists the members that Latest convicts and List lacks.
+	// Unproved lists the members that Latest convicts and List lacks, except those of ConvictedBeforeCheckpoint.
 	Unproved []protocol.MemberID
+	// ConvictedBeforeCheckpoint lists those that the header of the trust store's checkpoint convicts too. Their proofs cannot be verified from it.
+	ConvictedBeforeCheckpoint []protocol.MemberID
 	// AnswerCount is the number of nodes that presented a valid list, and Failures has the errors of the others.
 	AnswerCount int
 	Failures    []error
@@ -59,26 +65,55 @@ func (survey *EvidenceSurvey) CheckConvictions() error {
 	return fmt.Errorf("%w: batch %d convicts members %v, but no node presented a proof against them; ask other nodes", ErrMissingProof, survey.Latest.Batch, survey.Unproved)
 }
 
+// CheckEarlierConvictions is like CheckConvictions for survey.ConvictedBeforeCheckpoint.
+func (survey *EvidenceSurvey) CheckEarlierConvictions() error {
+	if len(survey.ConvictedBeforeCheckpoint) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: members %v were convicted before the checkpoint, and their proofs can be verified only without it", ErrMissingProof, survey.ConvictedBeforeCheckpoint)
+}
+
+// listCheckpointConvictions returns the members that the header of trust's checkpoint convicts, unless they were reinstated since.
+func listCheckpointConvictions(trust *protocol.TrustStore) (convicted []protocol.MemberID) {
+	first := trust.GetVerifier(trust.GetFirstSetNumber())
+	start := trust.GetTerm(first).Start
+	if start == nil {
+		return nil
+	}
+	// The bitmap is over the previous member set. Members that joined since have the highest ids, so they shift no index.
+	ids := slices.Clone(start.Update.Removed)
+	for index := range first.MemberSet.Members {
+		ids = append(ids, first.MemberSet.Members[index].ID)
+	}
+	slices.Sort(ids)
+	for index := range start.Certificate.Header.Convicted.IterateIndexes() {
+		if index < len(ids) && !slices.Contains(first.MemberSet.Reinstated, ids[index]) && trust.FindReinstatement(ids[index], first.MemberSet.Number) == 0 {
+			convicted = append(convicted, ids[index])
+		}
+	}
+	return convicted
+}
+
 // ListEvidence returns the list of [Client.SurveyEvidence]. If that omits a convicted member, it returns ErrMissingProof as well.
 func (client *Client) ListEvidence(ctx context.Context) (*document.EvidenceList, error) {
 	survey, err := client.SurveyEvidence(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return survey.List, survey.CheckConvictions()
+	return survey.List, errors.Join(survey.CheckConvictions(), survey.CheckEarlierConvictions())
 }
 
 // SurveyEvidence asks every node for its proofs, because any one can withhold some. It fails if no node presents a valid list.
 func (client *Client) SurveyEvidence(ctx context.Context) (*EvidenceSurvey, error) {
 	certificates, lists := make([]*document.Certificate, len(client.nodeURLs)), make([]*document.EvidenceList, len(client.nodeURLs))
-	failures := client.askAllNodes(func(index int, nodeURL string) (err error) {
+	failures := client.askAllNodes(ctx, func(ctx context.Context, index int, nodeURL string) (err error) {
 		// The certificate comes first, so that the list is at least as recent.
 		if certificates[index], err = client.fetchLastHeldBatch(ctx, nodeURL); err != nil {
 			return err
 		}
 		call := newGetCall(nodeURL + "/v1/evidence")
 		call.maxResponseSize = document.MaxSize
-		lists[index], err = exchangeDocument(ctx, client, call, document.ParseEvidenceList)
+		lists[index], err = exchangeDocument(ctx, client, call, document.ParseServedEvidenceList)
 		return err
 	})
 	if len(failures) == len(client.nodeURLs) {
@@ -98,9 +133,16 @@ func (client *Client) SurveyEvidence(ctx context.Context) (*EvidenceSurvey, erro
 	if err != nil {
 		return nil, err
 	}
-	survey.Unproved = slices.DeleteFunc(verifier.MemberSet.ListIDs(header.Convicted), func(id protocol.MemberID) bool {
-		return slices.Contains(survey.List.Accused, id) || client.trust.FindReinstatement(id, verifier.MemberSet.Number) != 0
-	})
+	earlier := listCheckpointConvictions(client.trust)
+	for _, id := range verifier.MemberSet.ListIDs(header.Convicted) {
+		switch {
+		case slices.Contains(survey.List.Accused, id) || client.trust.FindReinstatement(id, verifier.MemberSet.Number) != 0:
+		case slices.Contains(earlier, id):
+			survey.ConvictedBeforeCheckpoint = append(survey.ConvictedBeforeCheckpoint, id)
+		default:
+			survey.Unproved = append(survey.Unproved, id)
+		}
+	}
 	return survey, nil
 }
 
@@ -138,16 +180,23 @@ func mergeEvidenceLists(trust *protocol.TrustStore, lists []*document.EvidenceLi
 	return merged
 }
 
-// GetEvidence returns a verified proof against member. If no node has one, the
-// error holds a *document.Problem of type document.ProblemEvidenceNotFound.
+// GetEvidence asks every node, and returns the verified proof against member from the latest member set, because a reinstatement
+// may have ended an earlier one. If no node has one, the error holds a *document.Problem of type document.ProblemEvidenceNotFound.
 func (client *Client) GetEvidence(ctx context.Context, member protocol.MemberID) (*document.Evidence, error) {
-	return askNodes(ctx, client, func(nodeURL string) (*document.Evidence, error) {
+	proofs := make([]*document.Evidence, len(client.nodeURLs))
+	failures := client.askAllNodes(ctx, func(ctx context.Context, index int, nodeURL string) error {
 		call := newGetCall(fmt.Sprintf("%s/v1/evidence/%d", nodeURL, member))
 		call.maxResponseSize = document.MaxSize
-		proof, err := exchangeDocument(ctx, client, call, document.VerifyEvidence)
+		proof, err := exchangeDocument(ctx, client, call, document.VerifyServedEvidence)
 		if err == nil && !slices.Contains(proof.Accused, member) {
-			return nil, fmt.Errorf("%w: accused=%v, expected to include %d", ErrInvalidAnswer, proof.Accused, member)
+			return fmt.Errorf("%w: accused=%v, expected to include %d", ErrInvalidAnswer, proof.Accused, member)
 		}
-		return proof, err
+		proofs[index] = proof
+		return err
 	})
+	if len(failures) == len(proofs) {
+		return nil, errors.Join(failures...)
+	}
+	proofs = slices.DeleteFunc(proofs, func(proof *document.Evidence) bool { return proof == nil })
+	return slices.MaxFunc(proofs, func(a, b *document.Evidence) int { return cmp.Compare(a.MemberSetNumber, b.MemberSetNumber) }), nil
 }

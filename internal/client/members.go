@@ -1,13 +1,11 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
-	"time"
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
@@ -20,58 +18,37 @@ func (client *Client) GetTrustStore() *protocol.TrustStore { return client.trust
 // by themselves when an answer needs it. Calling it first also makes the client
 // refuse certificates that are forged with the keys that those handovers retire.
 func (client *Client) FollowHandovers(ctx context.Context) error {
-	_, err := askNodes(ctx, client, func(nodeURL string) (*struct{}, error) { return nil, client.fetchHandovers(ctx, nodeURL, 0) })
+	_, err := askNodes(ctx, client, func(ctx context.Context, nodeURL string) (*struct{}, error) {
+		return nil, client.fetchHandovers(ctx, nodeURL, nil)
+	})
 	if err == nil && len(client.nodeURLs) > 1 {
 		// That node may have withheld later ones. Asking it first spares verifying the others' copies.
-		client.askAllNodes(func(_ int, nodeURL string) error { return client.fetchHandovers(ctx, nodeURL, 0) })
+		client.askAllNodes(ctx, func(ctx context.Context, _ int, nodeURL string) error {
+			return client.fetchHandovers(ctx, nodeURL, nil)
+		})
 	}
 	return err
-}
-
-// fetchHandovers adds a node's handovers to the trust store. A pageTimeout of 0 means the client's request timeout.
-func (client *Client) fetchHandovers(ctx context.Context, nodeURL string, pageTimeout time.Duration) error {
-	fetchPage := func(afterNumber uint32) (*document.Handovers, error) {
-		call := newGetCall(fmt.Sprintf("%s/v1/handovers?after=%d", nodeURL, afterNumber))
-		call.maxResponseSize, call.timeout = document.MaxSize, client.computeTimeout(timeoutRule{cmp.Or(pageTimeout, client.RequestTimeout), computeRequestTimeout})
-		data, err := client.readResponse(ctx, call)
-		if err != nil {
-			return nil, err
-		}
-		page, err := document.ParseHandovers(data)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrInvalidAnswer, err)
-		}
-		return page, nil
-	}
-	// Remembered handovers are fetched too: a later one does not show which header named an earlier member set.
-	for {
-		previous := client.trust.GetLatestVerifier()
-		page, err := fetchPage(previous.MemberSet.Number)
-		if err != nil {
-			return err
-		}
-		if err := page.AddToTrustStore(client.trust); err != nil {
-			return fmt.Errorf("%w: %w", ErrInvalidAnswer, err)
-		}
-		if !page.HasMore || client.trust.GetLatestVerifier() == previous {
-			return nil
-		}
-	}
 }
 
 // verifyAnswer verifies data, and does so again after fetching the handovers of
 // the node at nodeURL if data is of an unknown member set.
 func verifyAnswer[T any](ctx context.Context, client *Client, nodeURL string, data []byte, verify func(*protocol.TrustStore, []byte) (*T, error)) (*T, error) {
-	return verifyWithHandovers(client, data, verify, func() error { return client.fetchHandovers(ctx, nodeURL, 0) })
+	return verifyWithHandovers(client, data, verify, func(isNeeded func() bool) error { return client.fetchHandovers(ctx, nodeURL, isNeeded) })
 }
 
-func verifyWithHandovers[T any](client *Client, data []byte, verify func(*protocol.TrustStore, []byte) (*T, error), fetchHandovers func() error) (*T, error) {
+func verifyWithHandovers[T any](client *Client, data []byte, verify func(*protocol.TrustStore, []byte) (*T, error), fetchHandovers func(isNeeded func() bool) error) (*T, error) {
 	answer, err := verify(client.trust, data)
 	if errors.Is(err, protocol.ErrUnknownMemberSet) {
-		followErr := fetchHandovers()
+		followErr := fetchHandovers(func() bool {
+			_, err := verify(client.trust, data)
+			return errors.Is(err, protocol.ErrUnknownMemberSet)
+		})
 		if answer, err = verify(client.trust, data); errors.Is(err, protocol.ErrUnknownMemberSet) && followErr != nil {
 			return nil, fmt.Errorf("fetch handovers: %w", followErr)
 		}
+	}
+	if errors.Is(err, document.ErrBeforeCheckpoint) {
+		return nil, err
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidAnswer, err)
@@ -85,13 +62,13 @@ func verifyWithHandovers[T any](client *Client, data []byte, verify func(*protoc
 func (client *Client) prefetchHandover(ctx context.Context, nodeURL string, certificate *document.Certificate) {
 	latest, header := client.trust.GetLatestVerifier(), &certificate.GetDecoded().Header
 	if header.MemberSetHash == latest.MemberSetHash && latest.IsHandover(header) {
-		_ = client.fetchHandovers(ctx, nodeURL, 0)
+		_ = client.fetchHandovers(ctx, nodeURL, nil)
 	}
 }
 
 // GetMembership returns a node's unsigned report of addresses and pending requests.
 func (client *Client) GetMembership(ctx context.Context) (*document.Membership, error) {
-	return askNodes(ctx, client, func(nodeURL string) (*document.Membership, error) {
+	return askNodes(ctx, client, func(ctx context.Context, nodeURL string) (*document.Membership, error) {
 		return exchangeDocument(ctx, client, apiCall{method: http.MethodGet, url: nodeURL + "/v1/members", maxResponseSize: document.MaxSize}, parseMembership)
 	})
 }
@@ -136,5 +113,5 @@ func (client *Client) VerifySeal(ctx context.Context, data []byte) (*document.Se
 }
 
 func verifySaved[T any](ctx context.Context, client *Client, data []byte, verify func(*protocol.TrustStore, []byte) (*T, error)) (*T, error) {
-	return verifyWithHandovers(client, data, verify, func() error { return client.FollowHandovers(ctx) })
+	return verifyWithHandovers(client, data, verify, func(func() bool) error { return client.FollowHandovers(ctx) })
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
@@ -25,6 +26,7 @@ func (client *Client) SealBatch(ctx context.Context, batch uint64, digest protoc
 		method: http.MethodPut, url: buildSealURL(nodeURL, batch), token: client.Token,
 		body: document.Encode(&document.SealRequest{Digest: digest}), maxResponseSize: MaxResponseSize,
 	}
+	ctx = startNodeWait(ctx)
 	seal, err := exchangeDocument(ctx, client, call, document.ParseSeal)
 	if hasProblemType(err, document.ProblemBatchNotFound) && batch > 0 {
 		// The certificate may have reached the caller through another node first.
@@ -63,7 +65,7 @@ func buildSealURL(nodeURL string, batch uint64) string {
 
 // GetSeal returns the seal of batch. A final one is verified; an open one means only that no node presented a final one.
 func (client *Client) GetSeal(ctx context.Context, batch uint64) (*document.Seal, error) {
-	return askForFinal(ctx, client, func(nodeURL string) (*document.Seal, bool, error) {
+	return askForFinal(ctx, client, func(ctx context.Context, nodeURL string) (*document.Seal, bool, error) {
 		seal, err := client.fetchSeal(ctx, nodeURL, batch, 0)
 		return seal, err == nil && seal.IsFinal, err
 	})
@@ -89,17 +91,17 @@ func (client *Client) WaitForSeal(ctx context.Context, batch uint64) (*document.
 		return nil, errors.New("batch=0, expected at least 1, the first batch")
 	}
 	for {
-		permanentCount := 0
-		seal, err := askNodes(ctx, client, func(nodeURL string) (*document.Seal, error) {
-			seal, err := client.fetchSeal(ctx, nodeURL, batch, client.computeTimeout(timeoutRule{client.RequestTimeout, computeRequestTimeout})/2)
+		var permanentCount atomic.Int64
+		seal, err := askNodes(ctx, client, func(ctx context.Context, nodeURL string) (*document.Seal, error) {
+			seal, err := client.fetchSeal(ctx, nodeURL, batch, client.getRequestTimeout()/2)
 			if isPermanent(err) {
-				permanentCount++
+				permanentCount.Add(1)
 			} else if err == nil && !seal.IsFinal {
 				return nil, fmt.Errorf("batch=%d is still open", batch)
 			}
 			return seal, err
 		})
-		if err == nil || permanentCount == len(client.nodeURLs) {
+		if err == nil || int(permanentCount.Load()) == len(client.nodeURLs) {
 			return seal, err
 		}
 		if sleepUntil(ctx, time.Now().Add(minRetryDelay)) != nil {

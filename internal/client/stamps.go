@@ -29,7 +29,7 @@ type TimeAnswer struct {
 // than that of every call that returned before this one began.
 func (client *Client) GetTime(ctx context.Context) (*TimeAnswer, error) {
 	previous := client.getLatestTime()
-	answer, err := askNodes(ctx, client, func(nodeURL string) (*TimeAnswer, error) {
+	answer, err := askNodesHedged(ctx, client, computeMaxTimeLatency(client.getParameters()), func(ctx context.Context, nodeURL string) (*TimeAnswer, error) {
 		requestedAt, nonce := time.Now(), make([]byte, nonceSize)
 		_, _ = rand.Read(nonce) // It never fails.
 		var receivedAt time.Time
@@ -78,7 +78,7 @@ func (client *Client) StampDigests(ctx context.Context, digests ...protocol.Hash
 		}
 		return list, nil
 	}
-	list, err := askNodes(ctx, client, func(nodeURL string) (*document.ReceiptList, error) {
+	list, err := askNodes(ctx, client, func(ctx context.Context, nodeURL string) (*document.ReceiptList, error) {
 		call := apiCall{method: http.MethodPost, url: nodeURL + "/v1/stamps", body: body, maxResponseSize: min(len(digests)*MaxResponseSize, document.MaxSize)}
 		return exchangeDocument(ctx, client, call, verify)
 	})

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
@@ -33,6 +34,30 @@ func (client *Client) computeTimeout(rule timeoutRule) time.Duration {
 	return cmp.Or(rule.fixed, rule.computeDefault(client.getParameters()))
 }
 
+func (client *Client) getRequestTimeout() time.Duration {
+	return client.computeTimeout(timeoutRule{client.RequestTimeout, computeRequestTimeout})
+}
+
+func newTimeoutError(timeout time.Duration) error {
+	return fmt.Errorf("%w: timeout=%s", context.DeadlineExceeded, timeout)
+}
+
+type nodeWaitKey struct{}
+
+// startNodeWait returns a context for one goroutine's requests to one node, which share one request timeout.
+// The time between them does not count, because verifying an old network's handovers takes longer than any timeout.
+func startNodeWait(ctx context.Context) context.Context {
+	return context.WithValue(ctx, nodeWaitKey{}, new(time.Duration))
+}
+
+// getNodeWait returns the time that the requests of ctx have taken so far, after calling startNodeWait if ctx lacks that.
+func getNodeWait(ctx context.Context) (context.Context, *time.Duration) {
+	if waited, isStarted := ctx.Value(nodeWaitKey{}).(*time.Duration); isStarted {
+		return ctx, waited
+	}
+	return getNodeWait(startNodeWait(ctx))
+}
+
 // startTimer calls onTimeout once the timeout of rule has passed since startedAt, unless
 // stopTimer is called first. A node may be silent because the period has grown, so a
 // default timeout is computed again after fetching the handovers of the node at nodeURL.
@@ -44,7 +69,10 @@ func (client *Client) startTimer(ctx context.Context, nodeURL string, rule timeo
 	ctx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(time.Until(startedAt.Add(timeout-probeTimeout)), func() {
 		if probeTimeout > 0 {
-			_ = client.fetchHandovers(ctx, nodeURL, probeTimeout) // After a failure, the timeout stands.
+			// The deadline is absolute, so that a node cannot extend it by making the caller restart the timer.
+			probeContext, cancelProbe := context.WithDeadline(startNodeWait(ctx), startedAt.Add(timeout))
+			_ = client.fetchHandovers(probeContext, nodeURL, nil) // After a failure, the timeout stands.
+			cancelProbe()
 			timeout = client.computeTimeout(rule)
 		}
 		if sleepUntil(ctx, startedAt.Add(timeout)) == nil {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"sync"
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
@@ -60,7 +61,8 @@ type WatchOptions struct {
 	FromBatch uint64
 	// StallTimeout is how far a stream may fall behind the rate of certified
 	// time before the next node is tried. That covers a silent node and one that
-	// delivers slowly. The default is four periods of the current member set, and at least 2 s.
+	// delivers slowly. It also limits the total wait for batches that other answers have
+	// shown to exist. The default is four periods of the current member set, and at least 2 s.
 	StallTimeout time.Duration
 	// OnRetry, if set, receives the cause of each reconnection.
 	OnRetry func(error)
@@ -133,10 +135,18 @@ type watchState struct {
 
 // readStream consumes one node's event stream until it fails.
 func (state *watchState) readStream(ctx context.Context, nodeURL string) error {
+	var poller sync.WaitGroup
+	defer poller.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	if nodeURL != state.client.nodeURLs[0] {
+		poller.Go(func() { state.client.pollOtherNodes(ctx, nodeURL, state.stallTimeout) })
+	}
+	meter := &latenessMeter{client: state.client}
+	meter.startWait()
 	timer := &lagTimer{startTimer: func(startedAt time.Time) func() {
 		return state.client.startTimer(ctx, nodeURL, state.stallTimeout, startedAt, func(timeout time.Duration) {
+			state.client.closeIdleConnections()
 			cancel(fmt.Errorf("%w: stallTimeout=%s", ErrStalled, timeout))
 		})
 	}}
@@ -154,7 +164,7 @@ func (state *watchState) readStream(ctx context.Context, nodeURL string) error {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer func() { _ = body.Close() }()
-	handleEvent := func(name string, data []byte) error {
+	handleEvent := func(name string, data []byte, groupReceivedAt time.Time) error {
 		receivedAt := time.Now()
 		switch name {
 		case document.EventLeaderless:
@@ -162,17 +172,25 @@ func (state *watchState) readStream(ctx context.Context, nodeURL string) error {
 		case document.EventCertificate:
 			timer.pauseTimer()
 			parent := state.parent
+			if parent != nil {
+				meter.endWait(state.nextBatch, groupReceivedAt)
+			}
+			ctx, handoverWait := getNodeWait(ctx)
 			if err := state.deliverCertificate(ctx, nodeURL, data, receivedAt); err != nil {
 				return err
 			}
 			state.client.prefetchHandover(ctx, nodeURL, state.parent)
 			// A certificate reduces the lag by the certified time that it
-			// adds. The time spent here and in handleEvent does not count.
+			// adds. The time spent on verification and in handleEvent does not count.
 			if parent == nil {
 				timer.lag = 0
 			} else {
-				timer.lag = max(0, timer.lag-time.Duration(state.parent.TimeUnixMillis-parent.TimeUnixMillis)*time.Millisecond)
+				timer.lag = max(0, timer.lag+*handoverWait-time.Duration(state.parent.TimeUnixMillis-parent.TimeUnixMillis)*time.Millisecond)
 			}
+			if timeout := state.client.computeTimeout(state.stallTimeout); meter.lateness > timeout && len(state.client.nodeURLs) > 1 {
+				return fmt.Errorf("%w: the stream trails other answers: stallTimeout=%s", ErrStalled, timeout)
+			}
+			meter.startWait()
 			timer.resumeTimer()
 		default:
 			if decode := state.decoders[name]; decode != nil {
@@ -182,12 +200,10 @@ func (state *watchState) readStream(ctx context.Context, nodeURL string) error {
 		return ctx.Err()
 	}
 	err = sse.ReadEventGroups(body, func(events []sse.Event) error {
-		// The time that verification takes does not count.
-		timer.pauseTimer()
-		state.verifyBacklog(events)
-		timer.resumeTimer()
+		receivedAt := time.Now()
+		state.verifyBacklog(events, timer)
 		for _, event := range events {
-			if err := handleEvent(event.Name, event.Data); err != nil {
+			if err := handleEvent(event.Name, event.Data, receivedAt); err != nil {
 				return err
 			}
 		}
@@ -199,8 +215,8 @@ func (state *watchState) readStream(ctx context.Context, nodeURL string) error {
 	return cmp.Or(context.Cause(ctx), err)
 }
 
-// verifyBacklog verifies the certificates among events as one batch, if there are several.
-func (state *watchState) verifyBacklog(events []sse.Event) {
+// verifyBacklog verifies the certificates among events as one batch, if there are several. It pauses timer meanwhile.
+func (state *watchState) verifyBacklog(events []sse.Event, timer *lagTimer) {
 	var documents [][]byte
 	for _, event := range events {
 		if event.Name == document.EventCertificate {
@@ -208,6 +224,8 @@ func (state *watchState) verifyBacklog(events []sse.Event) {
 		}
 	}
 	if state.backlog = nil; len(documents) > 1 {
+		timer.pauseTimer()
+		defer timer.resumeTimer()
 		state.backlog = document.VerifyCertificatePrefix(state.client.trust, documents)
 	}
 }

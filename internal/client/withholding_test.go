@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -83,4 +84,75 @@ func TestCredentialsReachOnlyTheirNodeAndNoError(t *testing.T) {
 	_, sealErr := nodes.SealBatch(t.Context(), 1, protocol.Hash{})
 	assert.Equal(t, []string{"Basic dXNlcjpzM2NyZXQ=", "", "Bearer tttttttttttttttt"}, actual)
 	assert.NotRegexp(t, "s3cret|tttt", statusErr.Error()+sealErr.Error())
+}
+
+func renderEquivocation(t *testing.T, network *testnet.Network) *document.Evidence {
+	proof, err := document.NewEvidence(network.Trust, samples.BuildEquivocation(network, 3))
+	require.NoError(t, err)
+	return proof
+}
+
+func TestReinstatedProofHidesNoLaterOne(t *testing.T) {
+	first := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
+	_, second := first.HandOver(testnet.Edit{Reinstated: []protocol.MemberID{3}}, nil)
+	proofs := map[string]*document.Evidence{"replaying.invalid": renderEquivocation(t, first), "honest.invalid": renderEquivocation(t, second)}
+	proof, err := newMemoryClient(t, first, func(request *http.Request) (int, []byte) {
+		return http.StatusOK, document.Encode(map[string]any{"/v1/handovers": document.NewHandovers(first.Trust, 0), "/v1/evidence/3": proofs[request.Host]}[request.URL.Path])
+	}, "replaying.invalid", "honest.invalid").GetEvidence(t.Context(), 3)
+	require.NoError(t, err)
+	assert.EqualValues(t, 1, proof.MemberSetNumber)
+}
+
+// Member 3 is convicted in member set 0. Member 0 leaves, so member 3 has index 2 in the checkpoint's set.
+func TestProofBeforeCheckpointIsNoInvalidAnswer(t *testing.T) {
+	first := testnet.New(5, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
+	_, second := first.HandOver(testnet.Edit{Leaving: []protocol.MemberID{0}}, func(header *protocol.Header) { header.Convicted.Add(3) })
+	latest := renderCertificate(t, second, second.BuildChain(1, func(header *protocol.Header) { header.Convicted.Add(2) })[0])
+	proof := renderEquivocation(t, first)
+	trust, err := second.Trust.BuildCheckpoint(second.Verifier).NewTrustStore(first.Genesis)
+	require.NoError(t, err)
+	nodes, err := client.New(trust, "https://honest.invalid")
+	require.NoError(t, err)
+	nodes.HTTPClient.Transport = memoryTransport(func(request *http.Request) (int, []byte) {
+		if request.URL.Path == "/v1/events" {
+			return http.StatusOK, fmt.Appendf(nil, "event: evidence\ndata: %s\n\n%s", document.Encode(proof), encodeAnswer(request, latest))
+		}
+		return http.StatusOK, document.Encode(map[string]any{
+			"/v1/status":    document.Status{State: document.StateVoting, Batch: 5, NetworkID: first.Verifier.NetworkID},
+			"/v1/evidence":  document.EvidenceList{Type: document.TypeEvidenceList, Accused: proof.Accused, Proofs: []*document.Evidence{proof}},
+			"/v1/batches/5": latest, "/v1/handovers": document.NewHandovers(first.Trust, 1), "/v1/evidence/3": proof,
+		}[request.URL.Path])
+	})
+	watchFirstEvent := func() error {
+		return nodes.Watch(t.Context(), client.WatchOptions{}, func(event client.Event) error {
+			assert.Nil(t, event.Evidence)
+			return errFinished
+		})
+	}
+	assert.ErrorIs(t, watchFirstEvent(), errFinished)
+	list, err := nodes.ListEvidence(t.Context())
+	require.EqualError(t, err, "missing proof: members [3] were convicted before the checkpoint, and their proofs can be verified only without it")
+	assert.Empty(t, list.Accused)
+	_, err = nodes.GetEvidence(t.Context(), 3)
+	assert.ErrorContains(t, err, "older than the checkpoint")
+	assert.NotErrorIs(t, err, client.ErrInvalidAnswer)
+
+	proof.MemberSetNumber = 1
+	assert.ErrorIs(t, watchFirstEvent(), client.ErrInvalidAnswer)
+}
+
+func TestGetBatchAtReportsFork(t *testing.T) {
+	header := chain[2].Header
+	header.ParentHash[0] ^= 1
+	forked := renderCertificate(t, network, network.CertifyHeader(&header, network.ListQuorum()...))
+	honest := startHonestNode(t, chain...)
+	forkedURL := startFaultyNode(t, func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/batches/3" {
+			_, _ = response.Write(document.Encode(forked))
+		} else {
+			honest.ServeHTTP(response, request)
+		}
+	})
+	_, err := newClient(t, forkedURL, honest.URL).GetBatchAt(t.Context(), getBatchTime(3, -1))
+	assert.ErrorIs(t, err, client.ErrInconsistentHistory)
 }

@@ -170,7 +170,7 @@ func NewHandovers(trust *protocol.TrustStore, afterNumber uint32) *Handovers {
 		}
 		entry := NewHandover(trust, handover)
 		page.Handovers = append(page.Handovers, *entry)
-		byteCount += len(entry.Encoded) + 32*(len(entry.Left)+len(entry.Reinstated))
+		byteCount += entry.computePageByteCount()
 	}
 	return page
 }

@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+// latenessMeter sums how long a watch has waited for certificates that the client knew to exist.
+// A stream with a constant delay keeps up with certified time, so lagTimer does not detect it.
+type latenessMeter struct {
+	client   *Client
+	lateness time.Duration
+
+	waitStartedAt    time.Time
+	seenBatchAtStart uint64
+}
+
+func (meter *latenessMeter) startWait() {
+	meter.waitStartedAt = time.Now()
+	meter.seenBatchAtStart, _ = meter.client.getSeenBatch()
+}
+
+// endWait precedes the verification of the certificate of batch. Each certificate forgives a quarter of a period, and at least 125 ms.
+func (meter *latenessMeter) endWait(batch uint64, receivedAt time.Time) {
+	var wait time.Duration
+	if seenBatch, seenAt := meter.client.getSeenBatch(); meter.seenBatchAtStart >= batch {
+		wait = receivedAt.Sub(meter.waitStartedAt)
+	} else if seenBatch >= batch {
+		wait = receivedAt.Sub(seenAt)
+	}
+	meter.lateness = max(0, meter.lateness+max(0, wait)-computeStallTimeout(meter.client.getParameters())/16)
+}
+
+// pollOtherNodes requests the latest batch of one node other than streamNodeURL after each timeout of rule, until ctx ends.
+func (client *Client) pollOtherNodes(ctx context.Context, streamNodeURL string, rule timeoutRule) {
+	others := slices.DeleteFunc(slices.Clone(client.nodeURLs), func(nodeURL string) bool { return nodeURL == streamNodeURL })
+	for index := 0; sleepUntil(ctx, time.Now().Add(client.computeTimeout(rule))) == nil; index++ {
+		_, _ = fetchDocument(ctx, client, others[index%len(others)]+"/v1/batches/latest", document.VerifyCertificate) // Success records the batch.
+	}
+}
