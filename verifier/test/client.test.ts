@@ -5,7 +5,10 @@ import { createServer, type RequestListener } from 'node:http';
 import type { AddressInfo } from 'node:net';
 import { join } from 'node:path';
 import { test, type TestContext } from 'node:test';
-import { Client, type NodesError, ProblemError } from '../src/client/index.js';
+import { LocalClock } from '../src/client/clock.js';
+import { Client, InconsistentHistoryError, type NodesError, ProblemError } from '../src/client/index.js';
+import { LatenessMeter } from '../src/client/lateness.js';
+import { NodePool } from '../src/client/node-pool.js';
 import { splitDocuments, verifyDocument } from '../src/index.js';
 import { loadStores, readSample, requireValid, SAMPLE_DIRECTORY } from './support.js';
 
@@ -103,4 +106,69 @@ test('only the first node gets the token, and no error has a secret', async (con
   // The client does not count this spelling of the test's own address as loopback.
   await assert.rejects(new Client(stores.genesis, [url.replace('127.0.0.1', '[::ffff:127.0.0.1]')], { token: 'secret' }).sealBatch(1, digest), /clear text/);
   assert.deepEqual(authorizations, ['Bearer secret', `Basic ${btoa('user:secret')}`]);
+});
+
+test('a body whose read never settles ends at the timeout', { timeout: 60_000 }, async (context) => {
+  context.mock.method(globalThis, 'fetch', async () => new Response(new ReadableStream()));
+  const client = new Client(stores.genesis, ['http://node.invalid'], { requestTimeoutMillis: 20 });
+  await assert.rejects(client.getBatch(1), /no answer within 20 ms/);
+  await assert.rejects(client.watchBatches({ stallTimeoutMillis: 20, onRetry: assert.ifError }).next(), /no timely certificate/);
+});
+
+test('the requests of one call to one node share its timeout', async (context) => {
+  const serveCertificate = serveDocument(parseSample('certificate-later-set'));
+  const url = await startNode(context, (request, response) => setTimeout(serveCertificate, 600, request, response));
+  await assert.rejects(new Client(stores.genesis, [url], { requestTimeoutMillis: 1000 }).getBatch(27), /no answer within 1000 ms/);
+});
+
+test('concurrent calls share one fetch of handovers', async (context) => {
+  const listener = context.mock.fn(serveDocument(parseSample('certificate-later-set')));
+  const client = new Client(stores.genesis, [await startNode(context, listener)], { requestTimeoutMillis: 60_000 });
+  await Promise.all([1, 2, 3, 4].map(() => client.getBatch(27)));
+  assert.equal(listener.mock.calls.filter(({ arguments: [{ url }] }) => url?.startsWith('/v1/handovers')).length, 1);
+});
+
+test('waitForSeal asks the next node while the first is silent', async (context) => {
+  let isFirstPending = false;
+  const silentUrl = await startNode(context, (_, response) => {
+    isFirstPending = true;
+    response.on('close', () => (isFirstPending = false));
+  });
+  const seal = parseSample('seal-sealed');
+  const honestUrl = await startNode(context, (_, response) => setTimeout(() => response.end(JSON.stringify(seal)), 100));
+  await new Client(stores.handovers, [silentUrl, ...Array(15).fill(honestUrl)], { requestTimeoutMillis: 16_000 }).waitForSeal(seal.batch);
+  assert.ok(isFirstPending);
+});
+
+test('no other node is asked after a contradiction', async (context) => {
+  const askNode = context.mock.fn(() => Promise.reject(new InconsistentHistoryError()));
+  await assert.rejects(new NodePool(stores.genesis, ['http://a.invalid', 'http://b.invalid'], {}).askNodes(askNode), InconsistentHistoryError);
+  assert.equal(askNode.mock.callCount(), 1);
+});
+
+test('a delayed time answer does not show that a deadline is ahead, and does not displace a timely one', (context) => {
+  context.mock.method(performance, 'now', () => 0);
+  const [clock, receipt] = [new LocalClock(), parseSample('receipt-nonce')];
+  const actual = [2500, 0, 2500].map((excessLatencyMillis, index) => {
+    clock.recordAnswer({ receipt: { ...receipt, batch: index + 1 }, receivedAt: 0, getMaxAge: () => 3500, excessLatencyMillis });
+    return clock.isBefore(receipt.time_unix_ms + 1000, 10_000);
+  });
+  assert.deepEqual(actual, [undefined, true, true]);
+});
+
+test('only the wait for a batch that is known to exist is lateness', (context) => {
+  let now = 0;
+  context.mock.method(performance, 'now', () => now);
+  const actual = [[0, 500], [100, 500], [100, 10]].map(([seenBatch = 0, intervalMillis = 0]) => {
+    const pool = new NodePool(stores.genesis, ['http://node.invalid'], {});
+    const meter = new LatenessMeter(pool);
+    pool.recordSeenBatch(seenBatch);
+    for (let batch = 1; batch <= 8; batch++) {
+      meter.startWait();
+      now += intervalMillis;
+      meter.endWait(batch);
+    }
+    return meter.latenessMillis;
+  });
+  assert.deepEqual(actual, [0, 3000, 0]);
 });

@@ -15,20 +15,47 @@ export function startStopwatch(): () => number {
   return () => Math.max(performance.now() - monotonicStart, Date.now() - wallStart);
 }
 
+interface TimeAnswer {
+  readonly receipt: Receipt;
+  readonly receivedAt: number;
+  /** It is a stopwatch that was started before the nonce of receipt was chosen. */
+  readonly getMaxAge: () => number;
+  /** The latency beyond that of a request which no failed round and no node delays. */
+  readonly excessLatencyMillis: number;
+}
+
+function computeEarliest({ receipt, receivedAt }: TimeAnswer): number {
+  return Math.floor(receipt.time_unix_ms - receipt.max_time_error_ms + (performance.now() - receivedAt) * (1 - MAX_DRIFT));
+}
+
 /** Extrapolates the latest receipt of a nonce. */
 export class LocalClock {
-  latest: { readonly receipt: Receipt; readonly receivedAt: number; readonly getMaxAge: () => number } | undefined;
+  latest: TimeAnswer | undefined;
+  /** The latest answer without excess latency. */
+  #timely: TimeAnswer | undefined;
   #earliestUnixMillis = -Infinity;
 
-  /** getMaxAge is a stopwatch that was started before the nonce of receipt was chosen. */
-  recordReceipt(receipt: Receipt, getMaxAge: () => number): void {
-    if (receipt.batch > (this.latest?.receipt.batch ?? 0)) this.latest = { receipt, receivedAt: performance.now(), getMaxAge };
+  recordAnswer(answer: TimeAnswer): void {
+    if (answer.receipt.batch <= (this.latest?.receipt.batch ?? 0)) return;
+    this.latest = answer;
+    if (answer.excessLatencyMillis === 0) this.#timely = answer;
+  }
+
+  /** Returns false if deadlineUnixMillis has certainly passed, and undefined if only expired or delayed answers suggest that it has not. */
+  isBefore(deadlineUnixMillis: number, ageLimitMillis: number): boolean | undefined {
+    const interval = this.computeInterval(ageLimitMillis);
+    const answer = this.#timely && this.#timely.getMaxAge() <= ageLimitMillis ? this.#timely : this.latest;
+    if (!interval || !answer) return undefined;
+    if (interval.earliestUnixMillis >= deadlineUnixMillis) return false;
+    // A node that holds an answer back lowers its earliest time by that delay.
+    const isBefore = computeEarliest(answer) + answer.excessLatencyMillis < deadlineUnixMillis;
+    return isBefore || answer.excessLatencyMillis === 0 ? isBefore : undefined;
   }
 
   computeInterval(ageLimitMillis: number): Interval | undefined {
     if (!this.latest || this.latest.getMaxAge() > ageLimitMillis) return undefined;
-    const { receipt: { time_unix_ms: time, max_time_error_ms: maxError }, receivedAt, getMaxAge } = this.latest;
-    const earliestUnixMillis = Math.max(this.#earliestUnixMillis, Math.floor(time - maxError + (performance.now() - receivedAt) * (1 - MAX_DRIFT)));
+    const { receipt: { time_unix_ms: time, max_time_error_ms: maxError }, getMaxAge } = this.latest;
+    const earliestUnixMillis = Math.max(this.#earliestUnixMillis, computeEarliest(this.latest));
     this.#earliestUnixMillis = earliestUnixMillis;
     // Members round their clocks down to a millisecond.
     return { earliestUnixMillis, latestUnixMillis: Math.max(earliestUnixMillis, Math.ceil(time + maxError + 1 + getMaxAge() * (1 + MAX_DRIFT))) };

@@ -39,11 +39,18 @@ export interface Round {
   readonly certificate: Certificate;
 }
 
+interface Handover {
+  readonly member_set_number: number;
+  readonly left: readonly number[];
+  readonly reinstated: readonly number[];
+  readonly encoded: string;
+}
+
 export interface Documents {
   certificate: Certificate;
   receipt: Receipt;
   receipts: { readonly receipts: readonly Receipt[] };
   seal: Seal;
   round: Round;
-  handovers: { readonly handovers: readonly { readonly member_set_number: number }[] | null; readonly has_more: boolean };
+  handovers: { readonly handovers: readonly Handover[] | null; readonly has_more: boolean };
 }

@@ -11,7 +11,7 @@ import { type Interval, LocalClock, startStopwatch } from './clock.js';
 import type { Certificate, Receipt, Round, Seal } from './documents.js';
 import { hasProblemCode, InconsistentHistoryError, InvalidAnswerError, isPermanent, NodesError } from './errors.js';
 import { type ConnectionOptions, NodePool, requireAnswer, type Verified } from './node-pool.js';
-import { parseUnverified, type RemoteNode, sleepFor } from './node.js';
+import { type NodeSession, parseUnverified, sleepFor } from './node.js';
 import { type BatchEvent, MIN_RETRY_DELAY_MILLIS, watchBatches, type WatchOptions } from './watch.js';
 
 export { InconsistentHistoryError, InvalidAnswerError, NodesError, ProblemError, TimeoutError } from './errors.js';
@@ -58,8 +58,6 @@ export class Client {
   readonly #clock = new LocalClock();
   /** The highest batch that getLatestBatch or getTime has returned. */
   #latestBatch = 0;
-  /** The highest batch of any verified certificate or seal. */
-  #seenBatch = 0;
 
   /** genesis is the bytes of a genesis.json, or the store of a verdict. The firm's own node comes first in nodeUrls. */
   constructor(genesis: Uint8Array | TrustStore, nodeUrls: readonly string[], options: ClientOptions = {}) {
@@ -85,10 +83,7 @@ export class Client {
   /** Yields every batch in order, exactly once and without gaps. When a stream fails, it resumes on the next node. */
   async *watchBatches(options: WatchOptions = {}): AsyncGenerator<BatchEvent, void> {
     requireNumber('fromBatch', options.fromBatch ?? 1);
-    for await (const event of watchBatches(this.#pool, options)) {
-      this.#seenBatch = Math.max(this.#seenBatch, event.certificate.batch);
-      yield event;
-    }
+    yield* watchBatches(this.#pool, options);
   }
 
   async getBatch(batch: number): Promise<Certificate> {
@@ -103,6 +98,7 @@ export class Client {
       const { document } = await this.#pool.fetchDocument(node, 'certificate', '/v1/batches/latest');
       if (document.batch < minimumBatch) throw new InvalidAnswerError(`latest batch=${document.batch}, expected at least ${minimumBatch}`);
       this.#latestBatch = Math.max(this.#latestBatch, document.batch);
+      this.#pool.recordSeenBatch(document.batch);
       return document;
     });
   }
@@ -142,7 +138,9 @@ export class Client {
     requireNumber('batch', batch);
     for (; ; await sleepFor(MIN_RETRY_DELAY_MILLIS, this.#options.signal)) {
       try {
-        return await this.#pool.askNodes((node) => this.#fetchSeal(node, batch, this.#pool.computeRequestTimeout() / 2));
+        const waitMillis = this.#pool.computeRequestTimeout() / 2;
+        // options.signal has no deadline to share, and may end the call before a silent node's timeout.
+        return await this.#pool.askNodes((node) => this.#fetchSeal(node, batch, waitMillis), 2 * waitMillis / this.#pool.nodes.length);
       } catch (error) {
         if (!(error instanceof NodesError) || error.errors.every(isPermanent)) throw error;
       }
@@ -162,11 +160,12 @@ export class Client {
     if (!node.isConfidential && !this.#options.allowsCleartextToken) {
       throw new RangeError(`node ${node.url} would receive the token in clear text, expected https or a loopback host`);
     }
-    const sendSeal = () => this.#pool.readResponse(node, `/v1/batches/${batch}/seal`, { method: 'PUT', token, body: { digest: formatDigest(digest) } });
+    const session = this.#pool.openSession(node);
+    const sendSeal = () => this.#pool.readResponse(session, `/v1/batches/${batch}/seal`, { method: 'PUT', token, body: { digest: formatDigest(digest) } });
     await sendSeal().catch(async (error) => {
       if (!hasProblemCode(error, 'batch-not-found')) throw error;
       // The certificate may have reached the caller through another node first.
-      await this.#pool.readResponse(node, `/v1/batches/${batch}${formatWait(this.#pool.getParameters().periodMillis)}`);
+      await this.#pool.readResponse(session, `/v1/batches/${batch}${formatWait(this.#pool.getParameters().periodMillis)}`);
       await sendSeal();
     });
   }
@@ -186,23 +185,28 @@ export class Client {
   /** Returns a time that was certified after the call began. */
   async getTime(): Promise<Receipt> {
     const previous = this.#clock.latest?.receipt;
-    const { receipt, getMaxAge } = await this.#pool.askNodes(async (node) => {
+    const answer = await this.#pool.askNodes(async (node) => {
       const [getMaxAge, nonce] = [startStopwatch(), bytesToHex(randomBytes(NONCE_SIZE))];
-      const { document } = await this.#pool.fetchDocument(node, 'receipt', `/v1/time?nonce=${nonce}`);
+      const content = await this.#pool.readResponse(node, `/v1/time?nonce=${nonce}`);
+      // Fetching handovers must not widen the interval.
+      const [receivedAt, latencyMillis] = [performance.now(), node.waitedMillis];
+      const { document } = await this.#pool.verifyAnswer('receipt', content, node);
       requireAnswer('nonce', document.nonce, nonce);
-      return { receipt: document, getMaxAge };
-    });
+      return { receipt: document, receivedAt, getMaxAge, excessLatencyMillis: Math.max(0, latencyMillis - this.#pool.computeMaxTimeLatency()) };
+    }, this.#pool.computeMaxTimeLatency());
+    const { receipt } = answer;
     if (previous && receipt.time_unix_ms <= previous.time_unix_ms) {
       throw new InconsistentHistoryError(`batch=${receipt.batch} has time=${receipt.time}, expected later than ${previous.time} of batch ${previous.batch}`);
     }
-    this.#clock.recordReceipt(receipt, getMaxAge);
+    this.#clock.recordAnswer(answer);
+    this.#pool.recordSeenBatch(receipt.batch);
     this.#latestBatch = Math.max(this.#latestBatch, receipt.batch);
     return receipt;
   }
 
   /** Returns bounds on the present time without a request, or undefined without a recent result of getTime. */
   getInterval(): Interval | undefined {
-    return this.#clock.computeInterval(4 * this.#pool.computeStampTimeout());
+    return this.#clock.computeInterval(this.#computeTimeAgeLimit());
   }
 
   /** Calls getTime for about every second batch, and returns once options.signal is aborted. */
@@ -216,13 +220,11 @@ export class Client {
 
   /**
    * Tells a current certificate from a replayed one. It returns false if the client has seen the batch that records
-   * its seal, or if that batch's slot has certainly begun. Without a recent time it requests one.
+   * its seal, if that batch's slot has certainly begun, or if only delayed time answers suggest that it has not.
+   * Without a recent time that decides this, it requests one.
    */
   async confirmCurrent(certificate: Certificate): Promise<boolean> {
-    if (!this.getInterval()) await this.getTime();
-    const { sealLag, periodMillis } = this.#pool.getParameters();
-    return Math.max(this.#latestBatch, this.#seenBatch) < certificate.batch + sealLag
-      && (this.getInterval()?.earliestUnixMillis ?? Infinity) < certificate.slot_start_unix_ms + sealLag * periodMillis;
+    return this.#checkCurrent(certificate) ?? this.getTime().then(() => this.#checkCurrent(certificate) ?? false);
   }
 
   /** Verifies the bytes of a saved final seal. It sends a request only if that needs later handovers. */
@@ -244,27 +246,37 @@ export class Client {
     return [...handovers, ...documents].map((document) => `${JSON.stringify(document)}\n`).join('');
   }
 
-  async #fetchBatch(node: RemoteNode, batch: number): Promise<Verified<'certificate'>> {
+  #computeTimeAgeLimit(): number {
+    return 4 * this.#pool.computeStampTimeout();
+  }
+
+  /** Returns undefined if a new time answer could show that certificate is current. */
+  #checkCurrent(certificate: Certificate): boolean | undefined {
+    const { sealLag, periodMillis } = this.#pool.getParameters();
+    return this.#pool.seen.batch < certificate.batch + sealLag && this.#clock.isBefore(certificate.slot_start_unix_ms + sealLag * periodMillis, this.#computeTimeAgeLimit());
+  }
+
+  async #fetchBatch(node: NodeSession, batch: number): Promise<Verified<'certificate'>> {
     const verified = await this.#pool.fetchDocument(node, 'certificate', `/v1/batches/${batch}`);
     requireAnswer('batch', verified.document.batch, batch);
-    this.#seenBatch = Math.max(this.#seenBatch, batch);
+    this.#pool.recordSeenBatch(batch);
     return verified;
   }
 
-  async #fetchSeal(node: RemoteNode, batch: number, waitMillis: number): Promise<Seal> {
+  async #fetchSeal(node: NodeSession, batch: number, waitMillis: number): Promise<Seal> {
     const seal = await this.#fetchFinal(node, 'seal', `/v1/batches/${batch}/seal${formatWait(waitMillis)}`);
     requireAnswer('batch', seal.batch, batch);
-    this.#seenBatch = Math.max(this.#seenBatch, seal.certificate_batch);
+    this.#pool.recordSeenBatch(seal.certificate_batch);
     return seal;
   }
 
-  async #fetchFinal<Type extends 'round' | 'seal'>(node: RemoteNode, type: Type, path: string): Promise<Verified<Type>['document']> {
+  async #fetchFinal<Type extends 'round' | 'seal'>(node: NodeSession, type: Type, path: string): Promise<Verified<Type>['document']> {
     const content = await this.#pool.readResponse(node, path);
     if (parseUnverified(content).final === false) throw new NotFinalError(`the ${type} is not final`);
     return (await this.#pool.verifyAnswer(type, content, node)).document;
   }
 
-  #askForFinal<T>(askNode: (node: RemoteNode) => Promise<T>): Promise<T | undefined> {
+  #askForFinal<T>(askNode: (node: NodeSession) => Promise<T>): Promise<T | undefined> {
     return this.#pool.askNodes(askNode).catch((error) => {
       if (error instanceof NodesError && error.errors.some((failure) => failure instanceof NotFinalError)) return undefined;
       throw error;

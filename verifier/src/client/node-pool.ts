@@ -4,11 +4,11 @@ import type { Header } from '../protocol/header.js';
 import type { Parameters } from '../protocol/member-set.js';
 import type { TrustedSet } from '../protocol/trust-store.js';
 import type { Documents } from './documents.js';
-import { InvalidAnswerError, NodesError, TimeoutError } from './errors.js';
-import { type ApiRequest, RemoteNode } from './node.js';
+import { InconsistentHistoryError, InvalidAnswerError, NodesError, TimeoutError } from './errors.js';
+import { type ApiRequest, Deadline, NodeSession, RemoteNode } from './node.js';
 
 export interface ConnectionOptions {
-  /** Limits one request to one node. The default is 5 s, or more if the current period needs it. */
+  /** Limits how long one call waits for one node, over all its requests. The default is 5 s, or more if the current period needs it. */
   readonly requestTimeoutMillis?: number | undefined;
   /** Ends every call in progress, and fails every later one, with its reason. */
   readonly signal?: AbortSignal | undefined;
@@ -20,6 +20,8 @@ export interface Verified<Type extends keyof Documents> {
   readonly header: Header;
 }
 
+/** A node ends a page of handovers at this count, or after this number of encoded bytes. */
+const [MAX_PAGE_HANDOVER_COUNT, MAX_PAGE_BYTE_COUNT] = [512, 1 << 20];
 const HEX_KEYS = new Set(['header_hash', 'digest', 'nonce', 'encoded']);
 
 export function requireAnswer<T>(field: string, actual: T, expected: T): void {
@@ -43,11 +45,23 @@ export class NodePool {
   readonly nodes: readonly [RemoteNode, ...RemoteNode[]];
   /** The verified handovers by the number of their new member set. */
   readonly handovers = new Map<number, object>();
+  /** The highest batch of any verified certificate, seal or time answer, and the performance.now() at which it rose. */
+  seen = { batch: 0, at: 0 };
   #preferredIndex = 0;
+  /** The fetch of handovers in progress at each node. */
+  readonly #handoverFetches = new Map<RemoteNode, Promise<unknown>>();
 
   constructor(public store: TrustStore, [firstUrl, ...otherUrls]: readonly string[], readonly options: ConnectionOptions) {
     if (firstUrl === undefined) throw new RangeError('nodeUrls is empty, expected at least one URL');
     this.nodes = [new RemoteNode(firstUrl), ...otherUrls.map((url) => new RemoteNode(url))];
+  }
+
+  openSession(node: RemoteNode): NodeSession {
+    return new NodeSession(node, this.options.signal);
+  }
+
+  recordSeenBatch(batch: number): void {
+    if (batch > this.seen.batch) this.seen = { batch, at: performance.now() };
   }
 
   getParameters(): Parameters {
@@ -59,6 +73,16 @@ export class NodePool {
     return Math.max(this.getParameters().periodMillis, 500) * 26 / 5;
   }
 
+  /** Returns how long a time request takes if no round fails and no node delays it. */
+  computeMaxTimeLatency(): number {
+    const { periodMillis } = this.getParameters();
+    return periodMillis + Math.max(periodMillis / 2, 500);
+  }
+
+  computeStallTimeout(): number {
+    return Math.max(4 * this.getParameters().periodMillis, 2000);
+  }
+
   computeRequestTimeout(): number {
     return this.options.requestTimeoutMillis ?? Math.max(5000, this.computeStampTimeout() + 2000);
   }
@@ -68,58 +92,96 @@ export class NodePool {
     return [...this.nodes.slice(this.#preferredIndex), ...this.nodes.slice(0, this.#preferredIndex)];
   }
 
-  /** Returns the first successful result of askNode. */
-  async askNodes<T>(askNode: (node: RemoteNode) => Promise<T>): Promise<T> {
+  /** Returns the first successful result of askNode. Once a node has taken maxDelayMillis, it also asks the next, and accepts the answer of either. */
+  async askNodes<T>(askNode: (node: NodeSession) => Promise<T>, maxDelayMillis?: number): Promise<T> {
     const failures = new Map<RemoteNode, unknown>();
     const timeoutMillis = this.computeRequestTimeout();
-    for (const node of this.listNodes()) {
-      try {
-        const answer = await askNode(node);
-        this.#preferredIndex = this.nodes.indexOf(node);
-        return answer;
-      } catch (error) {
+    const [remainingNodes, deadline] = [this.listNodes(), new Deadline(this.options.signal)];
+    const pending = new Map<RemoteNode, Promise<{ node: RemoteNode; answer: T } | { node: RemoteNode; error: unknown }>>();
+    try {
+      for (let next; (next = remainingNodes.shift()) || pending.size > 0;) {
+        const node = next;
+        if (node) pending.set(node, askNode(new NodeSession(node, deadline.signal)).then((answer) => ({ node, answer }), (error) => ({ node, error })));
+        let timer: ReturnType<typeof setTimeout> | undefined;
+        const result = await Promise.race([...pending.values(), new Promise<undefined>((resolve) => {
+          if (maxDelayMillis !== undefined) timer = setTimeout(() => resolve(undefined), maxDelayMillis);
+        })]);
+        clearTimeout(timer);
+        if (!result) continue;
+        if ('answer' in result) {
+          this.#preferredIndex = this.nodes.indexOf(result.node);
+          return result.answer;
+        }
         this.options.signal?.throwIfAborted();
-        failures.set(node, error);
+        if (result.error instanceof InconsistentHistoryError) throw result.error;
+        pending.delete(result.node);
+        failures.set(result.node, result.error);
       }
+    } finally {
+      deadline.releaseResources();
     }
     if (this.options.requestTimeoutMillis === undefined && [...failures.values()].some((error) => error instanceof TimeoutError)) {
       // The period may have grown. If no node says so, the failures stand.
       await this.followHandovers().catch(() => undefined);
-      if (this.computeRequestTimeout() > timeoutMillis) return this.askNodes(askNode);
+      if (this.computeRequestTimeout() > timeoutMillis) return this.askNodes(askNode, maxDelayMillis);
     }
     throw new NodesError(failures);
   }
 
-  readResponse(node: RemoteNode, path: string, request: ApiRequest = {}): Promise<Uint8Array> {
-    return node.readResponse(path, request, this.computeRequestTimeout(), this.options.signal);
+  readResponse(node: NodeSession, path: string, request: ApiRequest = {}): Promise<Uint8Array> {
+    return node.readResponse(path, request, this.computeRequestTimeout());
   }
 
-  async fetchDocument<Type extends keyof Documents>(node: RemoteNode, type: Type, path: string, request?: ApiRequest): Promise<Verified<Type>> {
+  async fetchDocument<Type extends keyof Documents>(node: NodeSession, type: Type, path: string, request?: ApiRequest): Promise<Verified<Type>> {
     return this.verifyAnswer(type, await this.readResponse(node, path, request), node);
   }
 
   /** Verifies content. If it needs later handovers, they are fetched from node, or else from all nodes. */
-  async verifyAnswer<Type extends keyof Documents>(type: Type, content: Uint8Array, node?: RemoteNode): Promise<Verified<Type>> {
+  async verifyAnswer<Type extends keyof Documents>(type: Type, content: Uint8Array, node?: NodeSession): Promise<Verified<Type>> {
     const verdict = verifyDocument(this.store, content);
     if (!lacksMemberSet(verdict)) return parseVerified(type, content, verdict);
-    await (node ? this.fetchHandovers(node) : this.followHandovers());
+    await (node ? this.fetchHandovers(node, undefined, () => lacksMemberSet(verifyDocument(this.store, content))) : this.followHandovers());
     return parseVerified(type, content, verifyDocument(this.store, content));
   }
 
   async followHandovers(): Promise<void> {
     const failures = new Map<RemoteNode, unknown>();
-    for (const node of this.listNodes()) await this.fetchHandovers(node).catch((error) => failures.set(node, error));
+    for (const node of this.listNodes()) await this.fetchHandovers(this.openSession(node)).catch((error) => failures.set(node, error));
     this.options.signal?.throwIfAborted();
     if (failures.size === this.nodes.length) throw new NodesError(failures);
   }
 
-  async fetchHandovers(node: RemoteNode, afterNumber = (this.store.sets.at(-1) as TrustedSet).number): Promise<void> {
+  /** One fetch at a time runs at a node, which limits the memory for its pages. isNeeded is called after another has extended the store. */
+  async fetchHandovers(node: NodeSession, afterNumber?: number, isNeeded = () => true): Promise<void> {
+    while (this.#handoverFetches.has(node.remote)) {
+      const [setCount, { waitedMillis }] = [this.store.sets.length, node];
+      const hasGrown = () => this.store.sets.length > setCount;
+      await node.waitForResult(this.computeRequestTimeout(), async () => this.#handoverFetches.get(node.remote)).catch((error) => {
+        if (!hasGrown()) throw error;
+      });
+      if (!hasGrown()) continue;
+      node.waitedMillis = waitedMillis;
+      if (!isNeeded()) return;
+    }
+    const fetching = this.#fetchHandoverPages(node, afterNumber).finally(() => this.#handoverFetches.delete(node.remote));
+    this.#handoverFetches.set(node.remote, fetching.catch(() => undefined));
+    await fetching;
+  }
+
+  async #fetchHandoverPages(node: NodeSession, afterNumber = (this.store.sets.at(-1) as TrustedSet).number): Promise<void> {
     const content = await this.readResponse(node, `/v1/handovers?after=${afterNumber}`, { maxResponseSize: MAX_DOCUMENT_SIZE });
     const verdict = requireAcceptance(verifyDocument(this.store, content), 'handovers');
     this.store = verdict.store;
     const page = parseVerified('handovers', content, verdict).document;
-    for (const handover of page.handovers ?? []) this.handovers.set(handover.member_set_number, handover);
-    const lastNumber = page.handovers?.at(-1)?.member_set_number ?? 0;
-    if (page.has_more && lastNumber > afterNumber) await this.fetchHandovers(node, lastNumber);
+    let [lastNumber, byteCount] = [afterNumber, 0];
+    for (const handover of page.handovers ?? []) {
+      this.handovers.set(handover.member_set_number, handover);
+      if (handover.member_set_number <= lastNumber) continue;
+      lastNumber = handover.member_set_number;
+      byteCount += handover.encoded.length / 2 + 32 * (handover.left.length + handover.reinstated.length);
+    }
+    // An old network needs several pages, and a node cannot add to the number of full ones.
+    if (lastNumber - afterNumber >= MAX_PAGE_HANDOVER_COUNT || byteCount > MAX_PAGE_BYTE_COUNT) node.waitedMillis = 0;
+    if (page.has_more && lastNumber > afterNumber) await this.#fetchHandoverPages(node, lastNumber);
   }
 }

@@ -44,15 +44,26 @@ export async function sleepFor(durationMillis: number, signal: AbortSignal | und
   signal?.throwIfAborted();
 }
 
-export async function* readChunks(response: Response): AsyncGenerator<Uint8Array> {
-  const reader = response.body?.getReader();
-  for (let chunk; (chunk = (await reader?.read())?.value);) yield chunk;
+/** Settles like promise, or rejects once signal is aborted. */
+function raceWithSignal<T>(promise: Promise<T>, signal: AbortSignal): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const rejectWithReason = () => reject(signal.reason);
+    if (signal.aborted) rejectWithReason();
+    signal.addEventListener('abort', rejectWithReason);
+    void promise.then(resolve, reject).finally(() => signal.removeEventListener('abort', rejectWithReason));
+  });
 }
 
-async function readLimited(response: Response, maxSize: number): Promise<Uint8Array> {
+/** In Node 20, the read of a body with a wrong Content-Encoding never settles, even after signal has aborted the request. */
+export async function* readChunks(response: Response, signal: AbortSignal): AsyncGenerator<Uint8Array> {
+  const reader = response.body?.getReader();
+  for (let chunk; (chunk = reader && (await raceWithSignal(reader.read(), signal)).value);) yield chunk;
+}
+
+async function readLimited(response: Response, maxSize: number, signal: AbortSignal): Promise<Uint8Array> {
   const chunks: Uint8Array[] = [];
   let size = 0;
-  for await (const chunk of readChunks(response)) {
+  for await (const chunk of readChunks(response, signal)) {
     if ((size += chunk.length) > maxSize) throw new InvalidAnswerError(`the response exceeds the limit of ${maxSize} bytes`);
     if (chunks.push(chunk) === 1024) chunks.push(concatBytes(...chunks.splice(0)));
   }
@@ -93,17 +104,31 @@ export class RemoteNode {
     const headers = { prefer: 'omit-seals', ...(authorization && { authorization }), ...(body && { 'content-type': 'application/json' }) };
     const response = await fetch(this.url + path, { method, headers, body: body ? JSON.stringify(body) : null, redirect: 'manual', signal });
     if (response.status === 200) return response;
-    const { type, detail } = parseUnverified(await readLimited(response, MAX_RESPONSE_SIZE).catch(() => new Uint8Array()));
+    const { type, detail } = parseUnverified(await readLimited(response, MAX_RESPONSE_SIZE, signal).catch(() => new Uint8Array()));
     if (typeof type !== 'string') throw new Error(`HTTP status=${response.status} without a problem document, expected a Laketon API`);
     throw new ProblemError(response.status, type.replace('urn:laketon:problem:', ''), typeof detail === 'string' ? detail : '');
   }
+}
 
-  async readResponse(path: string, request: ApiRequest, timeoutMillis: number, signal: AbortSignal | undefined): Promise<Uint8Array> {
-    const deadline = new Deadline(signal);
-    deadline.startTimer(timeoutMillis);
+/** The requests of one call to one node, which share one timeout. */
+export class NodeSession {
+  /** The time between requests does not count, because verifying an old network's handovers takes longer than any timeout. */
+  waitedMillis = 0;
+
+  constructor(readonly remote: RemoteNode, readonly signal: AbortSignal | undefined) {}
+
+  async readResponse(path: string, request: ApiRequest, timeoutMillis: number): Promise<Uint8Array> {
+    return this.waitForResult(timeoutMillis, async (signal) => readLimited(await this.remote.sendRequest(path, request, signal), request.maxResponseSize ?? MAX_RESPONSE_SIZE, signal));
+  }
+
+  /** Gives getResult the part of timeoutMillis that the session has not used. */
+  async waitForResult<T>(timeoutMillis: number, getResult: (signal: AbortSignal) => Promise<T>): Promise<T> {
+    const [deadline, startedAt] = [new Deadline(this.signal), performance.now()];
+    deadline.startTimer(Math.max(0, timeoutMillis - this.waitedMillis), `no answer within ${timeoutMillis} ms`);
     try {
-      return await readLimited(await this.sendRequest(path, request, deadline.signal), request.maxResponseSize ?? MAX_RESPONSE_SIZE);
+      return await raceWithSignal(getResult(deadline.signal), deadline.signal);
     } finally {
+      this.waitedMillis += performance.now() - startedAt;
       deadline.releaseResources();
     }
   }

@@ -4,14 +4,15 @@ import type { Header } from '../protocol/header.js';
 import { areConsistent } from '../protocol/history.js';
 import { getTrustedSet, type TrustStore } from '../protocol/trust-store.js';
 import type { Certificate, Seal } from './documents.js';
-import { InconsistentHistoryError, InvalidAnswerError, isPermanent, NodesError } from './errors.js';
+import { InconsistentHistoryError, InvalidAnswerError, isPermanent, NodesError, TimeoutError } from './errors.js';
+import { LatenessMeter, pollOtherNodes } from './lateness.js';
 import { type NodePool, requireAnswer, type Verified } from './node-pool.js';
 import { Deadline, MAX_RESPONSE_SIZE, readChunks, type RemoteNode, sleepFor } from './node.js';
 
 export interface WatchOptions {
   /** The first batch. Without it, the first node that delivers a certificate chooses it. */
   readonly fromBatch?: number | undefined;
-  /** How far a stream may fall behind the rate of certified time. The default is four periods, and at least 2 s. */
+  /** How far a stream may fall behind the rate of certified time, and its total delay of batches that are known to exist. The default is four periods, and at least 2 s. */
   readonly stallTimeoutMillis?: number | undefined;
   /** Receives the cause of each reconnection. */
   readonly onRetry?: ((error: NodesError) => void) | undefined;
@@ -39,7 +40,7 @@ function deriveSeal(store: TrustStore, { header, document }: Verified<'certifica
   return batch < 1 ? undefined : { type: 'seal', batch, ...outcome, final: true, certificate_batch: document.batch, encoded: FINAL_SEAL_PREFIX + document.encoded };
 }
 
-async function* readCertificateEvents(response: Response): AsyncGenerator<Uint8Array> {
+async function* readCertificateEvents(response: Response, signal: AbortSignal): AsyncGenerator<Uint8Array> {
   const events: Uint8Array[] = [];
   const decoder = new TextDecoder();
   const parser = createParser({
@@ -49,7 +50,7 @@ async function* readCertificateEvents(response: Response): AsyncGenerator<Uint8A
       if (type === 'max-buffer-size-exceeded') throw new InvalidAnswerError(`an event exceeds the limit of ${MAX_EVENT_SIZE} characters`);
     },
   });
-  for await (const chunk of readChunks(response)) {
+  for await (const chunk of readChunks(response, signal)) {
     parser.feed(decoder.decode(chunk, { stream: true }));
     yield* events.splice(0);
   }
@@ -65,27 +66,35 @@ interface Position {
 async function* readStream(pool: NodePool, node: RemoteNode, position: Position, options: WatchOptions): AsyncGenerator<BatchEvent> {
   const deadline = new Deadline(pool.options.signal);
   let lagMillis = 0;
+  const computeTimeout = () => options.stallTimeoutMillis ?? pool.computeStallTimeout();
+  const meter = new LatenessMeter(pool);
   const resumeTimer = () => {
-    const timeoutMillis = options.stallTimeoutMillis ?? Math.max(4 * pool.getParameters().periodMillis, 2000);
+    const timeoutMillis = computeTimeout();
     deadline.startTimer(Math.max(0, timeoutMillis - lagMillis), `no timely certificate: stallTimeoutMillis=${timeoutMillis}`);
     return performance.now();
   };
   try {
+    if (node !== pool.nodes[0]) void pollOtherNodes(pool, node, computeTimeout, deadline.signal);
     let resumedAt = resumeTimer();
     const query = position.nextBatch === undefined ? '' : `?from_batch=${position.nextBatch}`;
-    for await (const content of readCertificateEvents(await node.sendRequest(`/v1/events${query}`, {}, deadline.signal))) {
+    for await (const content of readCertificateEvents(await node.sendRequest(`/v1/events${query}`, {}, deadline.signal), deadline.signal)) {
       // The time that verification and the consumer take is no lag.
       deadline.stopTimer();
       deadline.signal.throwIfAborted();
       lagMillis += performance.now() - resumedAt;
-      const verified = await pool.verifyAnswer('certificate', content, node);
+      meter.endWait(position.nextBatch ?? Infinity);
+      const session = pool.openSession(node);
+      const verified = await pool.verifyAnswer('certificate', content, session);
       const { header, document: certificate } = verified;
       const { parent, nextBatch = certificate.batch } = position;
       requireAnswer('batch', certificate.batch, nextBatch);
       if (parent && !areConsistent(parent, header)) throw new InconsistentHistoryError(`batch ${header.batch} does not extend batch ${parent.batch}`);
-      lagMillis = parent ? Math.max(0, lagMillis - Number(header.time - parent.time)) : 0;
+      lagMillis = parent ? Math.max(0, lagMillis + session.waitedMillis - Number(header.time - parent.time)) : 0;
       [position.parent, position.nextBatch] = [header, nextBatch + 1];
+      pool.recordSeenBatch(certificate.batch);
       yield { certificate, seal: deriveSeal(pool.store, verified), leaderlessRoundCount: Number(header.round - header.parentRound) - 1 };
+      if (meter.latenessMillis > computeTimeout() && pool.nodes.length > 1) throw new TimeoutError(`the stream trails other answers: stallTimeoutMillis=${computeTimeout()}`);
+      meter.startWait();
       resumedAt = resumeTimer();
     }
     throw new Error('the event stream ended');

@@ -1,0 +1,33 @@
+import type { NodePool } from './node-pool.js';
+import { NodeSession, type RemoteNode, sleepFor } from './node.js';
+
+/** Sums how long a watch has waited for certificates that the client knew to exist. That detects a stream with a constant delay. */
+export class LatenessMeter {
+  latenessMillis = 0;
+  #start: { readonly at: number; readonly seenBatch: number } | undefined;
+
+  constructor(private readonly pool: NodePool) {}
+
+  startWait(): void {
+    this.#start = { at: performance.now(), seenBatch: this.pool.seen.batch };
+  }
+
+  /** It precedes the verification of the certificate of batch. Each certificate forgives a quarter of a period, and at least 125 ms. */
+  endWait(batch: number): void {
+    if (!this.#start) return;
+    const [{ seen }, now] = [this.pool, performance.now()];
+    const knownAt = this.#start.seenBatch >= batch ? this.#start.at : seen.batch >= batch ? seen.at : now;
+    this.latenessMillis = Math.max(0, this.latenessMillis + now - knownAt - this.pool.computeStallTimeout() / 16);
+  }
+}
+
+/** Records the latest batch of one node other than streamNode after each interval, until signal is aborted. */
+export async function pollOtherNodes(pool: NodePool, streamNode: RemoteNode, computeIntervalMillis: () => number, signal: AbortSignal): Promise<void> {
+  while (!signal.aborted) {
+    for (const node of pool.nodes.filter((other) => other !== streamNode)) {
+      await sleepFor(computeIntervalMillis(), signal)
+        .then(() => pool.fetchDocument(new NodeSession(node, signal), 'certificate', '/v1/batches/latest'))
+        .then(({ document }) => pool.recordSeenBatch(document.batch), () => undefined);
+    }
+  }
+}
