@@ -1,6 +1,7 @@
 import { NO_MEMBER, type Certificate, type Overview, type Status } from "./api.ts";
 import { createMemberLabel, getElement, setContent } from "./dom.ts";
 import { formatDuration, formatInteger, formatSign, formatTimeOfDay } from "./format.ts";
+import { computeMargin } from "./state.ts";
 import { computePercentile, type SlotWait } from "./waits.ts";
 
 function renderFigure(id: string, value: string, isWarning: boolean, ...note: (Node | string)[]): void {
@@ -26,8 +27,9 @@ export function renderFigures(status: Status, overview: Overview, slots: SlotWai
   else renderFigure("wait", formatDuration(medianMs), medianMs > periodMs, `p99 ${formatDuration(tailMs)} · period ${formatDuration(periodMs)}`);
 
   const voterCount = overview.members.filter((member) => member.can_vote).length;
-  const margin = voterCount - overview.quorum_size;
+  const margin = computeMargin(status, overview);
   if (status.member === NO_MEMBER) renderFigure("margin", "–", false, "only a member can tell");
+  else if (margin === undefined) renderFigure("margin", "–", true, "the node is asking its peers");
   else renderFigure("margin", formatSign(margin) + Math.abs(margin), margin <= 0,
     `${voterCount} can vote · ${overview.quorum_size} needed`);
 

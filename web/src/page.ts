@@ -1,4 +1,4 @@
-import { type Certificate, fetchJSON, type Overview, type Status } from "./api.ts";
+import { type Certificate, fetchJSON, NO_MEMBER, type Overview, type Status } from "./api.ts";
 import { createName, getElement, setContent } from "./dom.ts";
 import { EvidenceList } from "./evidence.ts";
 import { renderBatch, renderFigures } from "./figures.ts";
@@ -17,6 +17,8 @@ const MIN_PAUSE_MS = 250;
 const MAX_PAUSE_MS = 1000;
 /** An update that takes longer counts as unanswered until it completes. */
 const MAX_UPDATE_DURATION_MS = 2000;
+/** A browser has six connections to a node for all its pages. An update that takes longer frees that of this page's stream. */
+const STREAM_RELEASE_DELAY_MS = 1000;
 
 let requestUpdate = () => {};
 let pausedAt: number | undefined;
@@ -45,10 +47,17 @@ async function findLatestCertificate(status: Status): Promise<Certificate | unde
   return (fetchedCertificate = await fetchJSON<Certificate>(`v1/batches/${status.batch}`, MAX_PAUSE_MS).catch(() => undefined));
 }
 
-function renderOverview(status: Status, overview: Overview): void {
+/** The members do not link to a node outside their set, so its view of who can vote says nothing about the network. */
+function discardMemberView(status: Status, overview: Overview): void {
+  status.member = status.coordinator = NO_MEMBER;
+  overview.isolated = false;
+  for (const member of overview.members) member.can_vote = true;
+}
+
+function renderOverview(status: Status, overview: Overview, hasLeft: boolean): void {
   const periodMs = overview.parameters.period_ms;
-  const slots = computeSlotWaits(overview.waits, status.batch, overview.now_unix_ms, periodMs, PLOTTED_SLOT_COUNT);
-  rounds.updateRounds(status, overview);
+  const slots = computeSlotWaits(overview.waits, hasLeft ? Infinity : status.batch, overview.now_unix_ms, periodMs, PLOTTED_SLOT_COUNT);
+  rounds.updateRounds(status, overview, hasLeft);
   members.renderMembers(overview.members, status);
   renderFigures(status, overview, slots);
   renderPlot(slots, overview.now_unix_ms, periodMs);
@@ -57,15 +66,18 @@ function renderOverview(status: Status, overview: Overview): void {
 
 async function updatePage(): Promise<void> {
   const timer = setTimeout(() => reportUnreachable("a request is pending"), MAX_UPDATE_DURATION_MS);
+  const releaseTimer = setTimeout(() => rounds.closeStream(), STREAM_RELEASE_DELAY_MS);
   let overviewFailure = "";
   const [status, overview] = await Promise.all([
     fetchJSON<Status>("v1/status"),
     document.hidden ? undefined : fetchJSON<Overview>("v1/overview").catch((error) => void (overviewFailure = formatError(error))),
-  ]).finally(() => clearTimeout(timer));
+  ]).finally(() => [timer, releaseTimer].forEach((id) => clearTimeout(id)));
   answeredAt = performance.now();
   networkID ??= status.network_id;
   if (networkID !== status.network_id) return location.reload();
   const latest = overview && (await findLatestCertificate(status));
+  const hasLeft = overview !== undefined && status.member !== NO_MEMBER && !overview.members.some(({ id }) => id === status.member);
+  if (hasLeft) discardMemberView(status, overview);
 
   verifier.reportNode(status.network_id);
   banner.nodeName = overview?.members.find(({ id }) => id === status.member)?.name ?? banner.nodeName;
@@ -78,7 +90,7 @@ async function updatePage(): Promise<void> {
   document.body.classList.toggle("unreachable", !overview);
   if (!isLive) return rounds.closeStream();
   renderBatch(status, latest);
-  renderOverview(status, overview);
+  renderOverview(status, overview, hasLeft);
 }
 
 function sleepFor(durationMs: number): Promise<void> {

@@ -21,10 +21,17 @@ export class RoundTable {
   #stream?: { source: EventSource; openedAt: number };
   /** A batch that the status has reported and the stream has not delivered. */
   #awaited?: { batch: number; reportedAt: number };
+  /** A touched element matches :hover until the next touch. */
+  #isTouched = false;
 
-  constructor(private readonly onCertificate: () => void) {}
+  constructor(private readonly onCertificate: () => void) {
+    this.#body.addEventListener("pointerdown", ({ pointerType }) => (this.#isTouched = pointerType === "touch"));
+    this.#body.addEventListener("pointermove", ({ pointerType }) => (this.#isTouched = pointerType === "touch"));
+  }
 
-  updateRounds(status: Status, { waits, members }: Overview): void {
+  /** hasLeft is set if the node's member has left the network, so that the node cannot tell whether a round is leaderless. */
+  updateRounds(status: Status, { waits, members }: Overview, hasLeft: boolean): void {
+    if (hasLeft) this.#rounds = this.#rounds.filter((round) => "batch" in round || round.final);
     const now = performance.now();
     const deliveredBatch = this.latestCertificate?.batch ?? 0;
     if (deliveredBatch >= (this.#awaited?.batch ?? 0)) this.#awaited = status.batch > deliveredBatch ? { batch: status.batch, reportedAt: now } : undefined;
@@ -34,8 +41,8 @@ export class RoundTable {
     this.#stream ??= { source: this.#openStream(waits.find(({ batch }) => batch > status.batch - ROW_COUNT)?.batch ?? status.batch), openedAt: now };
 
     // Rows must not move between aiming at a link and activating it.
-    const isHeld = this.#body.matches(":hover, :has(:focus-visible)");
-    if (!isHeld) this.#renderRows(waits);
+    const isHeld = this.#body.matches(":has(:focus-visible)") || (!this.#isTouched && this.#body.matches(":hover"));
+    if (!isHeld) this.#renderRows(status, waits);
     this.#body.classList.toggle("outdated", isBehind);
     getElement("round-note").classList.toggle("warning", isBehind || isHeld);
     const coordinator = members.find(({ id }) => id === status.coordinator)?.name ?? "";
@@ -58,6 +65,8 @@ export class RoundTable {
     source.addEventListener("certificate", (event) => {
       const certificate: Certificate = JSON.parse(event.data);
       if (certificate.batch <= (this.latestCertificate?.batch ?? 0)) return;
+      // The table has no gap: after missed batches it starts again.
+      if (this.latestCertificate && certificate.batch > this.latestCertificate.batch + 1) this.#rounds = [];
       this.latestCertificate = certificate;
       this.#addRound(certificate);
       this.onCertificate();
@@ -69,7 +78,7 @@ export class RoundTable {
     return source;
   }
 
-  #renderRows(waits: BatchWait[]): void {
+  #renderRows(status: Status, waits: BatchWait[]): void {
     const rows = this.#rounds.map((round) => {
       const row = this.#rows.get(round) ?? createRow(round);
       this.#rows.set(round, row);
@@ -77,6 +86,9 @@ export class RoundTable {
         const wait = waits.find(({ batch }) => batch === round.batch);
         setContent(row.querySelector(".wait")!, wait ? formatDuration(wait.wait_ms) : "–");
         setContent(row.querySelector(".seal")!, round.sealStatus ?? "–");
+      } else if (!round.final) {
+        // The event has the reason at the start of a stall, and the status has the present one.
+        setContent(row.querySelector(".leaderless")!, `No leader so far. ${describeReason(status.state === "stalled" ? status.reason : round.reason)}`);
       }
       return row;
     });
@@ -93,7 +105,7 @@ export class RoundTable {
 function createRow(round: Round): HTMLTableRowElement {
   const number = createElement("td", { class: "round" }, formatInteger(round.round));
   if (!("batch" in round)) {
-    const text = round.final ? "Leaderless, proven by the next certificate" : `No leader so far. ${describeReason(round.reason)}`;
+    const text = round.final ? "Leaderless, proven by the next certificate" : "";
     return createElement("tr", {}, number, createElement("td", { colspan: 6, class: "leaderless warning" }, text));
   }
   const contents = {

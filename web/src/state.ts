@@ -46,23 +46,44 @@ export class StateBanner {
   }
 }
 
-function describeMargin(margin: number): string {
+/** Returns undefined while the node's survey of the members and its state contradict each other, because either can be the older one. */
+export function computeMargin(status: Status, { members, quorum_size: quorumSize }: Overview): number | undefined {
+  const margin = members.filter((member) => member.can_vote).length - quorumSize;
+  return margin < 0 && status.state === "voting" ? undefined : margin;
+}
+
+/** How long after a peer was linked but unable to vote its unanswered datagrams are attributed to that. */
+const SILENT_PEER_RETENTION_MS = 60_000;
+/** The performance.now() at which each member id was last in that state. */
+const silentPeerTimes = new Map<number, number>();
+
+/** Returns a lower bound on the peers that answer over TCP but not over UDP. The node's count includes frozen peers. */
+function countBlockedPeers(status: Status, members: Member[]): number {
+  const now = performance.now();
+  for (const { id, linked, can_vote: canVote } of members) if (linked && !canVote && id !== status.member) silentPeerTimes.set(id, now);
+  return status.datagram_blocked_peer_count - [...silentPeerTimes.values()].filter((time) => now - time < SILENT_PEER_RETENTION_MS).length;
+}
+
+function describeMargin(margin: number | undefined): string {
+  if (margin === undefined) return "";
   if (margin < 0) return `Rounds resume once ${formatInteger(-margin)} of them can.`;
   return margin === 0 ? "One more failure stops the rounds." : `Rounds survive ${formatCount(margin, "more failure")}.`;
 }
 
-export function renderAttention(status: Status, { members, quorum_size: quorumSize, isolated: isIsolated }: Overview): void {
+export function renderAttention(status: Status, overview: Overview): void {
+  const { members, isolated: isIsolated } = overview;
   const items: [string, ...Child[]][] = [];
   const listNames = (listed: Member[]) => createElement("strong", {}, ...joinNames(listed.map(({ name }) => name)));
   const absent = members.filter((member) => !member.can_vote);
   if (absent.length > 0) {
-    const margin = describeMargin(members.length - absent.length - quorumSize);
+    const margin = describeMargin(computeMargin(status, overview));
     items.push(isIsolated ? ["Not reached", listNames(absent)] : ["Whom to call", listNames(absent), ` cannot vote, as far as this node sees. ${margin}`]);
   }
   const self = members.find(({ id }) => id === status.member);
   if (self?.accused || self?.convicted) items.push(["Own keys", "This member's keys signed conflicting statements. Stop any second process, and rotate the keys."]);
-  if (status.datagram_blocked_peer_count > 0) {
-    items.push(["Datagrams", `UDP does not reach ${formatCount(status.datagram_blocked_peer_count, "linked peer")}, so votes use TCP, which is slower after packet loss. Open the peer port for UDP at both ends.`]);
+  const blockedPeerCount = countBlockedPeers(status, members);
+  if (blockedPeerCount > 0) {
+    items.push(["Datagrams", `UDP does not reach ${formatCount(blockedPeerCount, "linked peer")}, so votes use TCP, which is slower after packet loss. Open the peer port for UDP at both ends.`]);
   }
   if (status.missing_batch_count > 0) {
     items.push(["History", `The archive lacks ${formatInteger(status.missing_batch_count)} of its batches, which the node asks its peers for. If that number does not fall, restore an archive from a backup.`]);

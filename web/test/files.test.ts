@@ -65,6 +65,8 @@ testInBrowsers("verifying files", async (context, page) => {
   });
 
   await context.test("a checkpoint stands for the genesis and earlier handovers", async () => {
+    await page.reload();
+    await waitForText(page, "#node-state", "Voting");
     const [first, ...later] = JSON.parse(readSample("handovers.json").toString()).handovers;
     assert.deepEqual(await listOutcomes({
       "after.json": readSample("certificate-later-set.json"),
@@ -74,6 +76,29 @@ testInBrowsers("verifying files", async (context, page) => {
     }), ["valid", "refused", "valid", "loaded"]);
     assert.match(await page.locator("#genesis-source").innerText(), /your checkpoint/);
     assert.deepEqual(await listOutcomes({ "own.json": genesis }), ["loaded"]);
+  });
+
+  await context.test("another network's checkpoint or genesis does not replace the user's genesis", async () => {
+    const [checkpoint, foreign] = [readFileSync("../testdata/checkpoints/set-0.json"), readSample("certificate.json")];
+    assert.deepEqual(await listOutcomes({ "a1.json": genesis, "a2.json": checkpoint, "a3.json": foreign }), ["loaded", "refused", "failed"]);
+    assert.deepEqual(await listOutcomes({ "b1.json": checkpoint, "b2.json": foreign }), ["refused", "failed"]);
+    assert.deepEqual(await listOutcomes({ "c1.json": genesis, "c2.json": readSample("genesis.json"), "c3.json": foreign }), ["refused", "refused", "failed"]);
+    assert.deepEqual(await listOutcomes({ "d1.json": genesis.replace("Acme", "Acne"), "d2.json": readSample("genesis.json"), "d3.json": foreign }), ["refused", "loaded", "failed"]);
+  });
+
+  await context.test("evidence may precede its handovers", async () => {
+    const files = { "e1.json": readSample("evidence-aggregates.json"), "e2.json": readSample("genesis.json"), "e3.json": readSample("handovers.json") };
+    assert.deepEqual(await listOutcomes(files), ["valid", "loaded", "valid"]);
+  });
+
+  await context.test("a name that contains genesis changes no verdict", async () => {
+    const files = { "f1.json": readSample("genesis.json"), "from-genesis.bundle": readSample("../instant.bundle"), "genesis-notes.txt": "notes" };
+    assert.deepEqual(await listOutcomes(files), ["loaded", "valid", "refused"]);
+  });
+
+  await context.test("a receipt and the file beside it say that they were not compared", async () => {
+    const [, ...verdicts] = await verifyFiles(page, { "g1.json": readSample("genesis.json"), "receipt.json": readSample("receipt-digest.json"), "contract.txt": "contract" });
+    for (const { text } of verdicts) assert.match(text, /No file was compared/);
   });
 
   await context.test("handovers count for later drops only if their own had no refusal", async () => {
@@ -89,6 +114,7 @@ testInBrowsers("verifying files", async (context, page) => {
     await verifyFiles(page, Object.fromEntries(Array.from({ length: 20 }, (_, index) => [`${index}.json`, index === 10 ? "{}" : certificate])));
     assert.match(await page.locator("#verdict-summary").innerText(), /20 files: ✗ Refused 1 · ✓ Valid 19/);
     assert.match(await page.locator("#verdicts li").first().innerText(), /Refused 10\.json/);
+    assert.ok(await page.locator("#verdicts").evaluate((list) => list.scrollHeight <= list.clientHeight + 1));
   });
 
   await context.test("nothing is valid after the user's genesis was refused", async () => {
@@ -107,6 +133,7 @@ testInBrowsers("verifying files", async (context, page) => {
     await page.reload();
     await waitForNewBatch(page);
     await cluster.stopProcess("Acme", "SIGKILL");
+    assert.match((await verifyFiles(page, { "alone.json": certificate }))[0]!.text, /Drop your own genesis/);
     const handovers: object[] = JSON.parse(readSample("handovers.json").toString()).handovers;
     const outcomes = await listOutcomes({
       "genesis.json": readSample("genesis.json"),

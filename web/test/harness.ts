@@ -9,6 +9,7 @@ import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 import { pipeline } from "node:stream";
+import { json } from "node:stream/consumers";
 import { describe, test, type TestContext } from "node:test";
 import { setTimeout as sleepFor } from "node:timers/promises";
 import { chromium, firefox, type Locator, type Page } from "playwright-core";
@@ -112,17 +113,21 @@ export interface FaultProxy {
   methods: Set<string>;
   /** By path: answer 503, or forward the response header and no further data. */
   faults: Map<string, "unavailable" | "silent">;
+  /** By path: returns the keys to replace in the node's JSON answer. */
+  edits: Map<string, (answer: never) => object>;
 }
 
 /** Serves the node at nodeURL under a path prefix. */
 export async function startFaultProxy(context: TestContext, nodeURL: string): Promise<FaultProxy> {
-  const proxy: FaultProxy = { url: "", methods: new Set(), faults: new Map() };
+  const proxy: FaultProxy = { url: "", methods: new Set(), faults: new Map(), edits: new Map() };
   const server = createServer((request, response) => {
     proxy.methods.add(request.method!);
     if (!request.url!.startsWith("/prefix/")) return response.writeHead(404).end();
     const url = new URL(nodeURL + request.url!.slice("/prefix".length));
     if (proxy.faults.get(url.pathname) === "unavailable") return response.writeHead(503).end();
     const upstream = get(url, (answer) => {
+      const editAnswer = proxy.edits.get(url.pathname);
+      if (editAnswer) return void json(answer).then((body) => response.end(JSON.stringify({ ...(body as object), ...editAnswer(body as never) }))).catch(() => response.destroy());
       response.writeHead(answer.statusCode!, answer.headers).flushHeaders();
       pipeline(answer.filter(() => !proxy.faults.has(url.pathname)), response, () => {});
     });

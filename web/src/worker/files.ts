@@ -15,16 +15,18 @@ export interface FileVerdict {
 const MAX_BUNDLE_SIZE = 1 << 20;
 const HANDOVERS_TIMEOUT_MS = 2000;
 const MAX_LINE_COUNT = 20;
-const GENESIS_RANK = -2;
-const CHECKPOINT_RANK = -1;
+const NO_COMPARISON_NOTE = 'No file was compared with a digest: use "laketon verify --file" for that.';
 
-/** Only selects the order and the function of verification; the verifier parses the file again, strictly. */
-async function computeRank(file: File): Promise<number> {
-  const text = decodeText((await readContent(file).catch(() => new Uint8Array())).subarray(0, MAX_DOCUMENT_SIZE));
+/** Only selects the function of verification; the verifier parses the file again, strictly. */
+async function classifyFile(file: File): Promise<"genesis" | "checkpoint" | "document" | "other"> {
+  const content = await readContent(file).catch(() => new Uint8Array());
+  if (isBundle(content)) return "document";
+  const text = decodeText(content.subarray(0, MAX_DOCUMENT_SIZE));
   const type = /"type"\s*:\s*"(\w+)"/.exec(text)?.[1];
-  if (type === "checkpoint") return CHECKPOINT_RANK;
-  if (type === "genesis" || (!text.includes('"encoded"') && /genesis/i.test(file.name))) return GENESIS_RANK;
-  return 0;
+  if (type === "checkpoint" || type === "genesis") return type;
+  if (text.includes('"encoded"')) return "document";
+  // The node's genesis must not stand in for an empty or damaged one of the user's.
+  return file.name === "genesis.json" ? "genesis" : "other";
 }
 
 async function readDroppedFile(file: File): Promise<Uint8Array> {
@@ -55,22 +57,30 @@ function summarizeFile(fileName: string, verdicts: Verdict[], success: FileVerdi
 
 /** Verifies the files of one drop: a genesis first, then a checkpoint, then the rest, which must fit one history. */
 export async function verifyFiles(trust: Trust, files: File[], isNodeReachable: boolean): Promise<{ verdicts: FileVerdict[]; caveat: string }> {
-  const verdicts: FileVerdict[] = [];
-  const ranks = new Map<File, number>();
-  for (const file of files) ranks.set(file, await computeRank(file));
-  for (const [file, rank] of [...ranks].filter(([, rank]) => rank < 0).sort(([, first], [, second]) => first - second)) {
-    verdicts.push(summarizeFile(file.name, [trust.replaceGenesis(file.name, await readContent(file), rank === CHECKPOINT_RANK)], "loaded"));
-    ranks.delete(file);
-  }
+  const kinds = new Map<File, Awaited<ReturnType<typeof classifyFile>>>();
+  for (const file of files) kinds.set(file, await classifyFile(file));
+  const readFiles = (kind: string) => Promise.all(files.filter((file) => kinds.get(file) === kind).map(async (file) => ({ name: file.name, content: await readContent(file) })));
+  const [genesisFiles, checkpointFiles] = [await readFiles("genesis"), await readFiles("checkpoint")];
+  const loaded = trust.replaceGenesis(genesisFiles, checkpointFiles);
+  const verdicts = [...genesisFiles, ...checkpointFiles].map(({ name }) => summarizeFile(name, loaded.splice(0, 1), "loaded"));
+  const remainingFiles = files.filter((file) => kinds.get(file) === "document" || kinds.get(file) === "other");
   const reportFailure = (file: File, error: unknown) => verdicts.push({ fileName: file.name, outcome: "failed", text: formatError(error) });
-  await trust.loadStore().catch((error) => ranks.forEach((_, file) => reportFailure(file, error)));
-  if (!trust.store || ranks.size === 0) return { verdicts, caveat: "" };
+  await trust.loadStore().catch((error) => remainingFiles.forEach((file) => reportFailure(file, error)));
+  if (!trust.store || remainingFiles.length === 0) return { verdicts, caveat: "" };
 
   const hasHandovers = isNodeReachable
     && (await trust.useClient({ requestTimeoutMillis: HANDOVERS_TIMEOUT_MS }, (client) => client.followHandovers()).then(() => true, () => false));
   const contents = new Map<File, Uint8Array>();
-  for (const file of ranks.keys()) await readDroppedFile(file).then((content) => contents.set(file, content), (error) => reportFailure(file, error));
+  for (const file of remainingFiles) await readDroppedFile(file).then((content) => contents.set(file, content), (error) => reportFailure(file, error));
   const checked = verifyContents(trust, await trust.loadStore(), [...contents.values()]);
-  for (const file of contents.keys()) verdicts.push(summarizeFile(file.name, checked.shift() ?? [], "valid"));
+  const hasDigest = (verdict: Verdict) => verdict.isValid && Boolean(verdict.digests?.length);
+  const mayHaveOriginal = checked.flat().some(hasDigest);
+  for (const file of contents.keys()) {
+    const fileVerdicts = checked.shift() ?? [];
+    const verdict = summarizeFile(file.name, fileVerdicts, "valid");
+    if (verdict.outcome === "valid" && fileVerdicts.some(hasDigest)) verdict.text += `\n${NO_COMPARISON_NOTE}`;
+    else if (verdict.outcome === "refused" && mayHaveOriginal && kinds.get(file) === "other") verdict.text += `\nIt is no Laketon document. ${NO_COMPARISON_NOTE}`;
+    verdicts.push(verdict);
+  }
   return { verdicts, caveat: hasHandovers ? "" : "(the node supplied no handovers, so keys that were retired since would still count)" };
 }
