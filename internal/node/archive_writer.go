@@ -234,7 +234,7 @@ func (writer *archiveWriter) writeJob(job archiveJob) error {
 	// A remote signer keeps its own checkpoint.
 	if writer.signer != nil {
 		writer.signer.Release(job.voteLogSequence)
-		writer.status.isVoteLogFull.Store(false)
+		writer.status.isVoteLogFull.Store(writer.signer.IsDiskFull())
 	}
 	channels.SendSignal(writer.scrubWake)
 	return nil

@@ -3,6 +3,7 @@ package signer
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"syscall"
 	"unsafe"
@@ -107,7 +108,7 @@ func (file *directFile) waitForRequest(expectedSize int) error {
 		case event.result < 0:
 			return syscall.Errno(-event.result)
 		case event.result != int64(expectedSize):
-			return fmt.Errorf("writtenSize=%d, expected %d", event.result, expectedSize)
+			return fmt.Errorf("%w: writtenSize=%d, expected %d", io.ErrShortWrite, event.result, expectedSize)
 		}
 		return nil
 	}

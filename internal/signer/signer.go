@@ -16,7 +16,10 @@ package signer
 import (
 	"errors"
 	"fmt"
+	"io"
 	"sync"
+	"sync/atomic"
+	"syscall"
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -26,9 +29,9 @@ import (
 var (
 	// ErrLogLost lasts until RecordHorizon or AcceptRisk.
 	ErrLogLost = errors.New("vote log is lost")
-	// ErrLogFull lasts until Release.
+	// ErrLogFull lasts until Release, or until the disk has room.
 	ErrLogFull = errors.New("vote log is full")
-	// ErrLogFailed follows a failed write or sync, and is permanent.
+	// ErrLogFailed follows any other failure of a write or sync, and is permanent.
 	ErrLogFailed = errors.New("vote log has failed")
 )
 
@@ -81,11 +84,15 @@ type Signer struct {
 	initialKeys  Keys
 	marker       Marker
 	minSetNumber uint32
+	isDiskFull   atomic.Bool
 
-	// writeMutex serializes Sign and RecordHorizon, and guards the next three fields.
-	writeMutex  sync.Mutex
-	failure     error
-	precomputed precomputedShare
+	// writeMutex serializes Sign and RecordHorizon, and guards the next five fields.
+	writeMutex sync.Mutex
+	// pendingRecord and pendingHorizon may be in either copy, but are not durable, because the disk was full.
+	pendingRecord  *record
+	pendingHorizon *Position
+	failure        error
+	precomputed    precomputedShare
 	// markerPosition is that of the marker while it describes another log.
 	markerPosition Position
 
@@ -167,8 +174,8 @@ func (s *Signer) logAndSign(request *Request, duringSync func()) (signed Signed,
 	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if s.failure != nil {
-		return Signed{}, s.failure
+	if err := s.completeWrites(); err != nil {
+		return Signed{}, err
 	}
 	keys := s.findKeys(request.Statement.MemberSetHash)
 	if keys == nil {
@@ -190,15 +197,58 @@ func (s *Signer) logAndSign(request *Request, duringSync func()) (signed Signed,
 		return Signed{}, err
 	}
 	if err := s.log.writeRecord(next, duringSync, func() { signed = s.computeSignature(keys, &candidate) }); err != nil {
-		return Signed{}, s.stopSigning(err)
+		s.pendingRecord = next
+		return Signed{}, s.handleWriteError(err)
 	}
-	s.mutex.Lock()
-	s.log.addRecord(next)
-	s.history.addEntry(candidate)
-	s.history.recycleEntries(next.recycled)
-	s.mutex.Unlock()
-	return signed, s.updateMarker()
+	return signed, s.addRecord(next)
 }
+
+// addRecord follows the sync of written.
+func (s *Signer) addRecord(written *record) error {
+	s.mutex.Lock()
+	s.log.addRecord(written)
+	s.history.addEntry(written.entry)
+	s.history.recycleEntries(written.recycled)
+	s.mutex.Unlock()
+	return s.updateMarker()
+}
+
+// handleWriteError stops the signer unless cause is a lack of space, which a copy-on-write file system reports for an overwrite too.
+func (s *Signer) handleWriteError(cause error) error {
+	if errors.Is(cause, syscall.EIO) || !errors.Is(cause, syscall.ENOSPC) && !errors.Is(cause, syscall.EDQUOT) && !errors.Is(cause, io.ErrShortWrite) {
+		return s.stopSigning(cause)
+	}
+	s.isDiskFull.Store(true)
+	return fmt.Errorf("%w: %w", ErrLogFull, cause)
+}
+
+// completeWrites returns nil once the log's view equals both copies. It writes every pending block again before
+// the sync, so it does not rely on data that the kernel may have dropped.
+func (s *Signer) completeWrites() error {
+	if s.failure != nil {
+		return s.failure
+	}
+	if pending := s.pendingRecord; pending != nil {
+		if err := s.log.writeRecord(pending, func() {}, func() {}); err != nil {
+			return s.handleWriteError(err)
+		}
+		s.pendingRecord = nil
+		if err := s.addRecord(pending); err != nil {
+			return err
+		}
+	}
+	if s.pendingHorizon != nil {
+		if err := s.writeHorizon(*s.pendingHorizon); err != nil {
+			return err
+		}
+		s.pendingHorizon = nil
+	}
+	s.isDiskFull.Store(false)
+	return nil
+}
+
+// IsDiskFull reports whether the latest write of the log failed for lack of space.
+func (s *Signer) IsDiskFull() bool { return s.isDiskFull.Load() }
 
 func (s *Signer) computeSignature(keys Keys, logged *entry) Signed {
 	signed := Signed{Position: logged.Position, Statement: logged.Statement}
@@ -244,17 +294,23 @@ func (s *Signer) stopSigning(cause error) error {
 
 // RecordHorizon durably raises the floor to horizon, ends the lost state and confirms the log.
 // Nothing at or below the floor is signed again, even if it is logged, except for skip votes after AcceptRisk.
+// After ErrLogFull, the signer records horizon before its next signature.
 func (s *Signer) RecordHorizon(horizon Position) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if s.failure != nil {
-		return s.failure
+	if s.pendingHorizon != nil {
+		horizon = selectLater(horizon, *s.pendingHorizon)
 	}
+	s.pendingHorizon = &horizon
+	return s.completeWrites()
+}
+
+func (s *Signer) writeHorizon(horizon Position) error {
 	state := s.log.state
 	state.isLost, state.floor = false, selectLater(state.floor, horizon)
 	if state != s.log.state {
 		if err := s.log.writeState(state); err != nil {
-			return s.stopSigning(err)
+			return s.handleWriteError(err)
 		}
 	}
 	s.mutex.Lock()

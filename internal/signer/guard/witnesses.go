@@ -102,6 +102,6 @@ func (g *Guard) confirmLog() {
 	}
 	horizon, isProven := g.findProvenHorizon()
 	if floor, isFound := recovery.FindConfirmingFloor(g.state, horizon); isProven && isFound {
-		_ = g.log.RecordHorizon(floor) // An error is permanent, so the next statement reports it.
+		_ = g.log.RecordHorizon(floor) // The next statement completes the write or reports its error.
 	}
 }
