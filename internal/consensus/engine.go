@@ -89,6 +89,8 @@ type Engine struct {
 	progress wire.Progress
 	// reportedAt is the latest attempt that was reported as leaderless.
 	reportedAt wire.Progress
+	// lacksLatestKeys is set if the latest trusted member set lists keys for this member that the node lacks. Its peers then refuse its links.
+	lacksLatestKeys bool
 }
 
 // New returns an engine at the genesis. The caller supplies stored state through

@@ -89,12 +89,12 @@ func (e *Engine) GetStatus() Status {
 		status.State, status.Reason, status.IsCatchingUp = StateRecovering, ReasonNotMember, true
 	case e.recovery.Suspension != "":
 		status.State, status.Reason = StateRecovering, e.recovery.Suspension
+	case e.lacksLatestKeys, m.Self.IsMember() && !m.HasKeys && (!isBehind || m.Verifier.MemberSet.Number >= latest.Number):
+		status.State, status.Reason = StateRecovering, ReasonKeysMissing
 	case isBehind:
 		status.State, status.Reason = StateRecovering, ReasonCatchingUp
 	case !m.Self.IsMember():
 		status.State, status.Reason = StateRecovering, ReasonNotMember
-	case !m.HasKeys:
-		status.State, status.Reason = StateRecovering, ReasonKeysMissing
 	case e.voter.Clock.HasStepped():
 		status.State, status.Reason = StateRecovering, ReasonClockStep
 	case e.recovery.IsLogLost():
@@ -123,6 +123,9 @@ func (e *Engine) IsCollecting() bool {
 	}
 	return m.GetCoordinator(round) == m.Self.ID || e.collector.IsSearching() || e.collector.CountSkipVotes() > protocol.ComputeFaultLimit(len(m.Members))
 }
+
+// IsVoteUseful reports whether the engine would send vote if it were signed now.
+func (e *Engine) IsVoteUseful(vote *protocol.Statement) bool { return e.member.IsVoteUseful(vote) }
 
 // ListCollectors returns the members that get the current round's votes, which may include this one.
 func (e *Engine) ListCollectors() (ids []protocol.MemberID) {

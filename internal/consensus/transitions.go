@@ -101,6 +101,7 @@ func (e *Engine) refreshKeys() {
 	hasKeys := func(verifier *protocol.Verifier) bool { return e.selectKeys == nil || e.selectKeys(verifier) }
 	m.HasKeys, m.KeyedSets = m.Self.IsMember() && hasKeys(m.Verifier), nil
 	latest, isListed := m.Trust.GetLatestVerifier(), make(map[protocol.PublicKey]bool)
+	e.lacksLatestKeys = latest.MemberSet.Number > m.Verifier.MemberSet.Number && latest.MemberSet.FindMember(m.Self.ID) != nil && !hasKeys(latest)
 	for _, candidate := range append([]Candidate{{Verifier: latest}}, e.payload.Successors.Candidates...) {
 		verifier := candidate.Verifier
 		isRetired := verifier != latest && verifier.MemberSet.PreviousHash != latest.MemberSetHash

@@ -142,6 +142,9 @@ func (c *setupChecker) checkKeys() (string, error) {
 		return "", err
 	}
 	if set := c.getVerifier().MemberSet; c.identity.findMemberKeys(set) == nil {
+		if member := set.FindMember(c.identity.id); member != nil && c.identity.findKeys(member.IdentityKey) != nil {
+			return "", fmt.Errorf("%s is damaged: vote_seed or ticket_seed of key_sequence=%d does not give the key in member set %d; restore the file or rotate the keys", c.config.KeyFile, member.KeySequence, set.Number)
+		}
 		return "", newWarning("member set %d has none of the keys in %s: member %d has left or rotated its keys", set.Number, c.config.KeyFile, c.identity.id)
 	}
 	return fmt.Sprintf("member %d", c.identity.id), nil

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/consensus/catchup"
+	"laketon.example/laketon/internal/consensus/safety"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/wire"
@@ -26,6 +28,10 @@ const (
 	firstStallSurveyDelay  = 2
 	maxStallSurveyInterval = 64
 	stallSampleSize        = 8
+	// stalePeriodCount periods after its last recent certificate, a node needs its peers' reports in order to be current.
+	stalePeriodCount = 4
+	// maxReportDelay is the age of a request beyond which its report no longer confirms the head.
+	maxReportDelay = 4 * surveyTimeout
 )
 
 // healthSurvey learns which members can vote. A signature in the latest certificate shows that for a
@@ -41,13 +47,28 @@ type healthSurvey struct {
 
 	// These three fields belong to the voting loop.
 	stallSurveyAt, nextCheckAt time.Duration
-	isIsolated                 bool
+	freshness                  headFreshness
 
 	mutex sync.Mutex
 	// peers holds the linked peers.
 	peers                  map[protocol.MemberID]*peerHealth
 	latest                 *protocol.LeaderCertificate
 	latestAt, nextSurveyAt time.Duration
+	// recentUntil is stalePeriodCount periods after the arrival of the last certificate whose certified time was recent.
+	recentUntil time.Duration
+	// isUnconfirmed lasts from a pause or an isolation, at unconfirmedSince, until a recent certificate or enough new reports.
+	isUnconfirmed    bool
+	unconfirmedSince time.Duration
+}
+
+// headFreshness describes whether the cluster may have certified batches after the node's latest.
+type headFreshness struct {
+	// isIsolated means that a quorum could certify batches without this node and the members that answer it.
+	isIsolated bool
+	// isCatchingUp means that the node hears from peers again, but has no evidence yet that it has reached their batch.
+	isCatchingUp bool
+	// validUntil is a monotonic time. Without a pass of the voting loop by then, the process has been paused.
+	validUntil time.Duration
 }
 
 type peerHealth struct {
@@ -56,12 +77,25 @@ type peerHealth struct {
 	isAwaited             bool
 	// report is nil until the peer has answered on its present link.
 	report *wire.HealthReport
+	// reportedBatch was the peer's latest at some time after reportAskedAt. A peer of an earlier release reports 0.
+	reportedBatch uint64
+	reportAskedAt time.Duration
 	// isHistoryKnown is not set for a peer of wire.Version1, which sends no report.
 	isHistoryKnown bool
 }
 
 func (peer *peerHealth) isResponsive(now time.Duration) bool {
 	return !peer.isAwaited || now-peer.awaitedSince < surveyTimeout
+}
+
+// isAhead reports whether the peer has a later batch than headBatch, which has had the time to arrive.
+func (peer *peerHealth) isAhead(now time.Duration, headBatch uint64) bool {
+	return peer.reportedBatch > headBatch && now-peer.reportAskedAt >= surveyTimeout
+}
+
+// confirmsHead reports whether the peer had no later batch than headBatch after minAskedAt. One that is behind and cannot vote may have lost its data.
+func (peer *peerHealth) confirmsHead(minAskedAt time.Duration, headBatch uint64) bool {
+	return peer.report != nil && peer.reportAskedAt >= minAskedAt && (peer.reportedBatch == headBatch || peer.reportedBatch < headBatch && peer.report.CanVote)
 }
 
 func (peer *peerHealth) markAsked(now time.Duration) {
@@ -95,64 +129,111 @@ func (survey *healthSurvey) handleLinkState(id protocol.MemberID, isLinked bool)
 	}
 }
 
-func (survey *healthSurvey) handleMessage(from protocol.MemberID, body wire.Body) {
-	switch body := body.(type) {
+func (survey *healthSurvey) handleMessage(from protocol.MemberID, message *wire.Message) {
+	switch body := message.Body.(type) {
 	case *wire.HealthRequest:
 		// Admission bounds the rate of requests, and a report is about as small.
-		survey.links.SendMessage(&wire.Message{Body: new(survey.buildReport())}, from)
+		survey.mutex.Lock()
+		progress := wire.Progress{Batch: survey.getHeadBatchLocked()}
+		survey.mutex.Unlock()
+		survey.links.SendMessage(&wire.Message{Progress: progress, Body: new(survey.buildReport())}, from)
 	case *wire.HealthReport:
-		survey.recordReport(from, body, true)
+		survey.recordReport(from, body, message.Progress.Batch, true)
 	case *wire.ClockReply:
 		if survey.links.getPath(from).Version < wire.Version2 {
-			survey.recordReport(from, &wire.HealthReport{CanVote: true}, false)
+			survey.recordReport(from, &wire.HealthReport{CanVote: true}, 0, false)
 		}
 	}
 }
 
-func (survey *healthSurvey) recordReport(from protocol.MemberID, report *wire.HealthReport, isHistoryKnown bool) {
+func (survey *healthSurvey) recordReport(from protocol.MemberID, report *wire.HealthReport, batch uint64, isHistoryKnown bool) {
 	survey.mutex.Lock()
 	defer survey.mutex.Unlock()
 	if peer := survey.peers[from]; peer != nil {
 		peer.report, peer.isHistoryKnown, peer.isAwaited = report, isHistoryKnown, false
+		peer.reportedBatch, peer.reportAskedAt = batch, peer.awaitedSince
 	}
 }
 
-// followActions runs on the voting loop. It reports whether the node is isolated: a quorum
-// could certify batches without it and the members that answer it.
-func (survey *healthSurvey) followActions(now time.Duration, actions *consensus.Actions) bool {
+func (survey *healthSurvey) getHeadBatchLocked() uint64 {
+	if survey.latest == nil {
+		return 0
+	}
+	return survey.latest.Header.Batch
+}
+
+// followActions runs on the voting loop, and may lower actions.Deadline.
+func (survey *healthSurvey) followActions(now consensus.Instant, actions *consensus.Actions) headFreshness {
+	freshness := &survey.freshness
+	wasPaused := now.Monotonic > freshness.validUntil
 	// A check visits every peer, and a collector has thousands of passes a second.
-	if len(actions.Commits) > 0 || now >= survey.nextCheckAt {
-		survey.isIsolated, survey.nextCheckAt = survey.checkIsolation(now, actions), now+isolationCheckInterval
+	if wasPaused || len(actions.Commits) > 0 || now.Monotonic >= survey.nextCheckAt {
+		survey.nextCheckAt = now.Monotonic + isolationCheckInterval
+		survey.checkIsolation(now, actions, wasPaused)
 	}
-	return survey.isIsolated
+	// The engine schedules a pass in each StatusInterval.
+	freshness.validUntil = now.Monotonic + max((catchup.StatusInterval+1)*getPeriod(survey.trust), surveyTimeout)
+	if freshness.isCatchingUp {
+		actions.Deadline = min(actions.Deadline, survey.nextCheckAt)
+	}
+	return *freshness
 }
 
-func (survey *healthSurvey) checkIsolation(now time.Duration, actions *consensus.Actions) bool {
-	verifier := survey.trust.GetLatestVerifier()
+// isCertificateRecent is false for a certificate that a socket buffer or a faulty peer has held back.
+func isCertificateRecent(now consensus.Instant, certificate *protocol.LeaderCertificate, parameters protocol.Parameters) bool {
+	maxDelay := max(firstStallSurveyDelay*parameters.GetPeriod(), surveyTimeout)
+	return safety.IsAtMostAfter(now.GetUnixMillis(), certificate.Header.TimeUnixMillis, maxDelay.Milliseconds()+int64(parameters.MaxTimeErrorMillis))
+}
+
+// checkIsolation updates survey.freshness.
+func (survey *healthSurvey) checkIsolation(instant consensus.Instant, actions *consensus.Actions, wasPaused bool) {
+	now, verifier := instant.Monotonic, survey.trust.GetLatestVerifier()
 	period := verifier.MemberSet.Parameters.GetPeriod()
 	survey.mutex.Lock()
 	defer survey.mutex.Unlock()
 	if count := len(actions.Commits); count > 0 {
 		survey.latest, survey.latestAt, survey.stallSurveyAt = actions.Commits[count-1].Certificate, now, now+firstStallSurveyDelay*period
+		if isCertificateRecent(instant, survey.latest, verifier.MemberSet.Parameters) {
+			survey.recentUntil, survey.isUnconfirmed = now+stalePeriodCount*period, false
+		}
 	}
-	stallDuration := now - survey.latestAt
-	if survey.latest != nil && stallDuration < firstStallSurveyDelay*period {
-		return false
+	if !wasPaused && !survey.isUnconfirmed && now+(stalePeriodCount-firstStallSurveyDelay)*period < survey.recentUntil {
+		survey.freshness = headFreshness{}
+		return
 	}
 	if survey.latest != nil && now >= survey.stallSurveyAt {
-		survey.stallSurveyAt = now + min(stallDuration, maxStallSurveyInterval*period)
+		survey.stallSurveyAt = now + min(now-survey.latestAt, maxStallSurveyInterval*period)
 		survey.sendRequestsLocked(now, survey.sizeStallSurveyLocked(now))
 	}
-	unheardCount := verifier.GetMemberCount() - 1
-	for id, peer := range survey.peers {
-		if unheardCount < verifier.QuorumSize {
-			break
-		}
-		if peer.isResponsive(now) && verifier.MemberSet.FindMember(id) != nil {
-			unheardCount--
+	headBatch := survey.getHeadBatchLocked()
+	isIsolated := !survey.intersectsQuorumsLocked(verifier, func(peer *peerHealth) bool { return peer.isResponsive(now) })
+	isBehind := isIsolated || !survey.intersectsQuorumsLocked(verifier, func(peer *peerHealth) bool { return peer.isResponsive(now) && !peer.isAhead(now, headBatch) })
+	if wasPaused || isBehind && !survey.isUnconfirmed {
+		survey.isUnconfirmed, survey.unconfirmedSince = true, now
+	}
+	if survey.isUnconfirmed && !isIsolated {
+		minAskedAt := max(survey.unconfirmedSince, now-maxReportDelay)
+		survey.isUnconfirmed = !survey.intersectsQuorumsLocked(verifier, func(peer *peerHealth) bool { return peer.confirmsHead(minAskedAt, headBatch) })
+		if survey.isUnconfirmed {
+			survey.surveyAllLocked(now)
 		}
 	}
-	return unheardCount >= verifier.QuorumSize
+	hasOnlyDelayedCertificates := now >= survey.recentUntil && now-survey.latestAt < stalePeriodCount*period
+	survey.freshness = headFreshness{isIsolated: isIsolated, isCatchingUp: survey.isUnconfirmed && (!isIsolated || hasOnlyDelayedCertificates)}
+}
+
+// intersectsQuorumsLocked reports whether every quorum includes this member or a peer that satisfies isCounted.
+func (survey *healthSurvey) intersectsQuorumsLocked(verifier *protocol.Verifier, isCounted func(*peerHealth) bool) bool {
+	otherCount := verifier.GetMemberCount() - 1
+	for id, peer := range survey.peers {
+		if otherCount < verifier.QuorumSize {
+			break
+		}
+		if isCounted(peer) && verifier.MemberSet.FindMember(id) != nil {
+			otherCount--
+		}
+	}
+	return otherCount < verifier.QuorumSize
 }
 
 func (survey *healthSurvey) getCertificateAge() time.Duration {
@@ -210,7 +291,7 @@ func (survey *healthSurvey) sendRequestsLocked(now time.Duration, maxCount int) 
 			continue
 		}
 		// A signer whose last report was good has nothing urgent to add.
-		if peer.report != nil && peer.report.CanVote && survey.isRecentSignerLocked(now, id) {
+		if !survey.isUnconfirmed && peer.report != nil && peer.report.CanVote && survey.isRecentSignerLocked(now, id) {
 			if refreshCount++; refreshCount > surveyRefreshCount {
 				continue
 			}

@@ -68,10 +68,18 @@ type identity struct {
 	selectedSet atomic.Pointer[protocol.Verifier]
 }
 
+// readKeyFile puts the generations that the file has lost first, because they can be in office until a rotation takes effect.
 func (n *node) readKeyFile() (keys []identitySigner, err error) {
 	generations, err := n.config.Unlocker.LoadOnlineKeys(n.config.KeyFile)
 	for _, generation := range generations {
 		keys = append(keys, localKeys{signer.NewOnlineKeys(generation.Seeds), n.getVerifier().NetworkID, generation.KeySequence})
+	}
+	if previous := n.identity.generations.Load(); previous != nil {
+		keys = append(slices.DeleteFunc(slices.Clone(*previous), func(held identitySigner) bool {
+			return slices.ContainsFunc(keys, func(read identitySigner) bool {
+				return read.(localKeys).GetPublicKeys() == held.(localKeys).GetPublicKeys()
+			})
+		}), keys...)
 	}
 	return keys, err
 }
@@ -96,8 +104,15 @@ func (own *identity) findKeys(identityKey protocol.PublicKey) identitySigner {
 
 // findMemberKeys returns nil unless the key file holds this member's keys in set.
 func (own *identity) findMemberKeys(set *protocol.MemberSet) identitySigner {
-	if member := set.FindMember(own.id); member != nil {
-		return own.findKeys(member.IdentityKey)
+	member := set.FindMember(own.id)
+	if member == nil {
+		return nil
+	}
+	for _, keys := range *own.generations.Load() {
+		// A remote signer compares the vote and ticket keys itself.
+		if local, isLocal := keys.(localKeys); keys.GetIdentityKey() == member.IdentityKey && (!isLocal || local.MatchesRecord(&member.MemberRecord)) {
+			return keys
+		}
 	}
 	return nil
 }

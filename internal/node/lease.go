@@ -170,9 +170,12 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 		return err
 	}
 	service.services.shared.loadMemberPages(ctx, session)
+	// The signer may have restarted with another key file.
+	service.status.areSignerKeysMissing.Store(false)
+	service.services.membership.requestKeyReload()
 	signing := &remoteSigning{
 		logger: service.logger, trust: service.trust, engine: service.engine, status: service.status, seals: service.services.seals, syncTimer: service.services.metrics.voteLogSync,
-		voteLog: &service.client.voteLog, session: session, probeNonce: grant.Probe.Nonce, handoverCount: handoverCount, sentProgress: progress,
+		membership: service.services.membership, voteLog: &service.client.voteLog, session: session, probeNonce: grant.Probe.Nonce, handoverCount: handoverCount, sentProgress: progress,
 	}
 	service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) {
 		service.signing, service.client.voteLog = signing, grant.Log
@@ -192,7 +195,13 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 	if grant.Log.IsLost() || grant.Log.IsAwaitingWitnesses {
 		receipts.Go(func() { service.supplyReceipt(ctx, signing, protocol.NewNonceLeaf(grant.ReceiptNonce[:])) })
 	}
-	for service.readSignerStatus().Role == remote.RoleHolder && ctx.Err() == nil {
+	for wereKeysMissing := false; service.readSignerStatus().Role == remote.RoleHolder && ctx.Err() == nil; {
+		areKeysMissing := service.status.getSnapshot().Reason == consensus.ReasonKeysMissing
+		if wereKeysMissing && !areKeysMissing {
+			// A signer opens its vote log only once it has the member's keys, so the node needs a new grant.
+			break
+		}
+		wereKeysMissing = areKeysMissing
 		channels.WaitForDelay(ctx, leaseCheckInterval)
 	}
 	cancel()

@@ -197,20 +197,20 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 }
 
 func (loop *votingLoop) publishActions(now consensus.Instant, actions *consensus.Actions) {
-	isIsolated := loop.services.survey.followActions(now.Monotonic, actions)
+	freshness := loop.services.survey.followActions(now, actions)
 	released := loop.durability.releaseActions(now.Monotonic, actions)
 	loop.feed.AnnounceBatch(loop.durability.headBatch)
 	// A client that holds a certificate must see its batch in the status. But the status
 	// may end a catch-up only after the certificates, or the API would deny their batches.
 	wasCatchingUp := loop.status.getSnapshot().IsCatchingUp
 	if !wasCatchingUp {
-		loop.publishStatus(now, isIsolated)
+		loop.publishStatus(now, freshness)
 	}
 	for _, commit := range released.Commits {
 		loop.feed.PublishCertificate(commit.Certificate)
 	}
 	if wasCatchingUp {
-		loop.publishStatus(now, isIsolated)
+		loop.publishStatus(now, freshness)
 	}
 	for _, leaderless := range released.Leaderless {
 		loop.feed.PublishLeaderless(leaderless.Round, string(leaderless.Reason))

@@ -52,6 +52,8 @@ type membershipService struct {
 	handoverChain atomic.Pointer[wire.Chain]
 	// setNumber is that of the latest member set that the manager has seen.
 	setNumber atomic.Uint32
+	// needsKeyReload is set while a remote signer may hold other keys than it has listed.
+	needsKeyReload atomic.Bool
 	// failureReports limits the wake-ups that failed handshakes cause.
 	failureReports rate.Sometimes
 
@@ -261,7 +263,7 @@ func (service *membershipService) advanceManager(ctx context.Context, events []e
 			service.supplyCandidates()
 		}
 	}
-	if service.afterAdvance(); service.areKeysMissing {
+	if service.afterAdvance(); service.areKeysMissing || service.needsKeyReload.Load() {
 		return min(actions.Deadline, service.nextKeyFileRead)
 	}
 	return actions.Deadline
@@ -285,8 +287,8 @@ func (service *membershipService) listOwnKeys() (keys []identitySigner) {
 		if verifier == nil {
 			continue
 		}
-		if member := verifier.MemberSet.FindMember(service.identity.id); member != nil {
-			keys = append(keys, service.identity.findKeys(member.IdentityKey))
+		if verifier.MemberSet.FindMember(service.identity.id) != nil {
+			keys = append(keys, service.identity.findMemberKeys(verifier.MemberSet))
 		}
 	}
 	return keys
@@ -306,14 +308,20 @@ func (service *membershipService) chooseLinkKeys() identitySigner {
 	return chosen
 }
 
+// requestKeyReload may run on any goroutine.
+func (service *membershipService) requestKeyReload() {
+	if !service.needsKeyReload.Swap(true) {
+		channels.SendSignal(service.events.wake)
+	}
+}
+
 // watchKeyFile reads the key file again while it lacks keys that the member has or is about to have.
 func (service *membershipService) watchKeyFile() {
 	isMissing := func() bool { return slices.Contains(service.listOwnKeys(), nil) }
-	if now := service.clock.readMonotonic(); now >= service.nextKeyFileRead && isMissing() {
+	if now := service.clock.readMonotonic(); now >= service.nextKeyFileRead && (service.needsKeyReload.Swap(false) || isMissing()) {
 		err := service.identity.loadKeys()
 		service.nextKeyFileRead = now + keyFileInterval*getPeriod(service.trust)
-		if !isMissing() {
-			service.supplyCandidates()
+		if service.supplyCandidates(); !isMissing() {
 			service.manager.RefreshOwnAddress()
 			channels.SendSignal(service.events.wake)
 		} else if !service.areKeysMissing {

@@ -20,13 +20,14 @@ const maxPendingProbeCount = 8
 
 // remoteSigning passes the engine's certificates and requests to the signer during one lease. Its methods run on the voting loop.
 type remoteSigning struct {
-	logger    *slog.Logger
-	trust     *protocol.TrustStore
-	engine    *engineHandle
-	status    *statusBoard
-	seals     *sealService
-	syncTimer *syncTimer
-	voteLog   *signer.Summary
+	logger     *slog.Logger
+	trust      *protocol.TrustStore
+	engine     *engineHandle
+	status     *statusBoard
+	seals      *sealService
+	membership *membershipService
+	syncTimer  *syncTimer
+	voteLog    *signer.Summary
 
 	session    *remote.Session
 	probeNonce uint64
@@ -121,6 +122,8 @@ func (r *remoteSigning) sendUnlogged(request signer.UnloggedRequest) {
 	r.session.SignUnlogged(request, func(result signer.UnloggedResult, err error) {
 		if isForPeer {
 			r.pendingProbeCount.Add(-1)
+		} else {
+			r.recordKeyState(err)
 		}
 		r.handleResult(err, func(engine *consensus.Engine, now consensus.Instant) { engine.HandleUnlogged(now, result) })
 	})
@@ -134,6 +137,7 @@ func (r *remoteSigning) sendStatement(request signer.Request) {
 			engine.HandleSigned(now, signed)
 		})
 		finishTiming(err)
+		r.recordKeyState(err)
 		if err == nil || errors.Is(err, signer.ErrLogFull) {
 			r.status.isVoteLogFull.Store(err != nil)
 		}
@@ -145,12 +149,22 @@ func (r *remoteSigning) sendStatement(request signer.Request) {
 	}
 }
 
+// recordKeyState takes the result of a call that needs the keys of the current member set.
+func (r *remoteSigning) recordKeyState(err error) {
+	if errors.Is(err, signer.ErrKeysMissing) {
+		r.status.areSignerKeysMissing.Store(true)
+		r.membership.requestKeyReload()
+	} else if err == nil {
+		r.status.areSignerKeysMissing.Store(false)
+	}
+}
+
 // startTiming counts a call as a write of the vote log, unless an earlier call is being timed.
 func (r *remoteSigning) startTiming() (finish func(error)) {
 	if r.isTimingWrite.Swap(true) {
 		return func(error) {}
 	}
-	finishWatching := r.status.watchWrite(getPeriod(r.trust))
+	finishWatching := r.status.watchWrite(r.status.clock.readMonotonic(), getPeriod(r.trust))
 	r.syncTimer.startWrite()
 	return func(err error) {
 		r.syncTimer.finishWrite(err)

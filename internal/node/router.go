@@ -43,7 +43,7 @@ func (r *router) HandleFrame(peer transport.PeerID, lane transport.Lane, frame [
 		r.services.backfill.HandleMessage(from, message.Body)
 	case route.ServiceMonitoring:
 		r.services.clockMonitor.handleMessage(from, message.Body)
-		r.services.survey.handleMessage(from, message.Body)
+		r.services.survey.handleMessage(from, message)
 	case route.ServiceStamps:
 		r.services.stamps.handleMessage(from, message.Body)
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"laketon.example/laketon/internal/channels"
@@ -27,9 +29,13 @@ type signingBackend interface {
 }
 
 type signingJob struct {
-	// Exactly one field is set.
+	// Exactly one of horizon and request is set.
 	horizon *signer.Position
 	request *signer.Request
+	// queuedAt is a monotonic time.
+	queuedAt time.Duration
+	// isObsolete is set for a vote that the engine would no longer send, and isDone once the job has left the signer.
+	isObsolete, isDone atomic.Bool
 }
 
 // signingService performs the signer's durable writes on a goroutine of its own.
@@ -42,15 +48,16 @@ type signingService struct {
 	status    *statusBoard
 	seals     *sealService
 	syncTimer *syncTimer
-	queue     chan signingJob
-	// pendingHorizon belongs to the voting loop.
+	queue     chan *signingJob
+	// pendingHorizon and queuedVotes belong to the voting loop.
 	pendingHorizon *signer.Position
+	queuedVotes    []*signingJob
 }
 
 func (n *node) newSigningService() *signingService {
 	return &signingService{
 		logger: n.logger, trust: n.trust, signer: n.signer, engine: n.engine, clock: n.clock, status: n.status, seals: n.services.seals,
-		syncTimer: n.services.metrics.voteLogSync, queue: make(chan signingJob, signingQueueLength),
+		syncTimer: n.services.metrics.voteLogSync, queue: make(chan *signingJob, signingQueueLength),
 	}
 }
 
@@ -60,19 +67,31 @@ func (service *signingService) requestSignatures(actions *consensus.Actions) {
 	if actions.Horizon != nil {
 		service.pendingHorizon = actions.Horizon
 	}
-	if service.pendingHorizon != nil && channels.TrySend(service.queue, signingJob{horizon: service.pendingHorizon}) {
+	if service.pendingHorizon != nil && channels.TrySend(service.queue, &signingJob{horizon: service.pendingHorizon, queuedAt: service.clock.readMonotonic()}) {
 		service.pendingHorizon = nil
 	}
+	service.queuedVotes = slices.DeleteFunc(service.queuedVotes, func(job *signingJob) bool {
+		job.isObsolete.Store(!service.engine.engine.IsVoteUseful(&job.request.Statement))
+		return job.isObsolete.Load() || job.isDone.Load()
+	})
 	for index := range actions.SignRequests {
 		if service.pendingHorizon == nil {
-			channels.TrySend(service.queue, signingJob{request: &actions.SignRequests[index]})
+			service.queueRequest(&actions.SignRequests[index])
 		}
+	}
+}
+
+func (service *signingService) queueRequest(request *signer.Request) {
+	isDuplicate := slices.ContainsFunc(service.queuedVotes, func(queued *signingJob) bool { return queued.request.Statement == request.Statement })
+	job := &signingJob{request: request, queuedAt: service.clock.readMonotonic()}
+	if !isDuplicate && channels.TrySend(service.queue, job) && request.Statement.Type.IsVote() {
+		service.queuedVotes = append(service.queuedVotes, job)
 	}
 }
 
 func (service *signingService) runSigner(ctx context.Context) {
 	for {
-		var job signingJob
+		var job *signingJob
 		select {
 		case <-ctx.Done():
 			return
@@ -80,6 +99,7 @@ func (service *signingService) runSigner(ctx context.Context) {
 		}
 		sequence := service.signer.GetSequence()
 		err := service.performSigningJob(job)
+		job.isDone.Store(true)
 		// A logged statement is signed again without a write, so only a new record shows that the log has room.
 		if service.signer.GetSequence() > sequence {
 			service.status.isVoteLogFull.Store(false)
@@ -90,18 +110,18 @@ func (service *signingService) runSigner(ctx context.Context) {
 			service.engine.submitCall(func(engine *consensus.Engine, _ consensus.Instant) { engine.HaltSigning(consensus.ReasonDiskFailure) })
 			return
 		case errors.Is(err, signer.ErrLogFull) && !service.status.isVoteLogFull.Swap(true):
-			service.logger.Error("this node does not vote until its archive is writable", "error", err)
+			service.logger.Error("this node does not vote until its archive and vote log are writable", "error", err)
 		case err != nil:
 			service.logger.Debug("signer refused a request", "error", err)
 		}
 	}
 }
 
-// watchWrite reports the vote log as slow once a write has taken a period, which no round waits for,
-// and for two periods after it. The caller calls finish when the write has returned.
-func (board *statusBoard) watchWrite(period time.Duration) (finish func()) {
+// watchWrite reports the vote log as slow once a period, which no round waits for, has passed since requestedAt,
+// and for two periods after the write. The caller calls finish when the write has returned.
+func (board *statusBoard) watchWrite(requestedAt, period time.Duration) (finish func()) {
 	limit := max(period, minSlowWriteDuration)
-	deadline := board.clock.readMonotonic() + limit
+	deadline := requestedAt + limit
 	board.voteLogSlowFrom.Store(int64(deadline))
 	return func() {
 		if now := board.clock.readMonotonic(); now > deadline {
@@ -111,8 +131,11 @@ func (board *statusBoard) watchWrite(period time.Duration) (finish func()) {
 	}
 }
 
-func (service *signingService) performSigningJob(job signingJob) error {
-	defer service.status.watchWrite(getPeriod(service.trust))()
+func (service *signingService) performSigningJob(job *signingJob) error {
+	defer service.status.watchWrite(job.queuedAt, getPeriod(service.trust))()
+	if job.isObsolete.Load() {
+		return nil
+	}
 	if job.horizon != nil {
 		return service.signer.RecordHorizon(*job.horizon)
 	}

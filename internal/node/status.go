@@ -23,9 +23,10 @@ const (
 
 type statusSnapshot struct {
 	consensus.Status
-	peerCount                int
-	clockOffset              time.Duration
-	isClockWrong, isIsolated bool
+	headFreshness
+	peerCount    int
+	clockOffset  time.Duration
+	isClockWrong bool
 	// takenAt is a monotonic time. A snapshot that is older than pauseLimit
 	// dates from before a pause that the engine has not yet noticed.
 	takenAt, pauseLimit time.Duration
@@ -39,6 +40,8 @@ type statusBoard struct {
 
 	// isVoteLogFull lasts from the signer's refusal until it signs again or the archive releases records.
 	isVoteLogFull atomic.Bool
+	// areSignerKeysMissing lasts from a remote signer's ErrKeysMissing until its next signature or lease.
+	areSignerKeysMissing atomic.Bool
 	// isSignerClockWrong is set while a remote signer's clock differs from this node's by more than the time bound.
 	isSignerClockWrong atomic.Bool
 	// The vote log is slow after voteLogSlowFrom, the deadline of a pending write, and before voteLogSlowUntil. Both are monotonic times, or 0.
@@ -56,12 +59,14 @@ func (board *statusBoard) getSnapshot() *statusSnapshot { return board.snapshot.
 // snapshotLifetime is how long a snapshot is kept while the engine's status is unchanged.
 const snapshotLifetime = 50 * time.Millisecond
 
-func (loop *votingLoop) publishStatus(now consensus.Instant, isIsolated bool) {
-	previous, status := loop.status.getSnapshot(), loop.durability.adjustStatus(now.Monotonic, loop.engine.GetStatus())
+func (loop *votingLoop) publishStatus(now consensus.Instant, freshness headFreshness) {
+	previous, status, isIsolated := loop.status.getSnapshot(), loop.engine.GetStatus(), freshness.isIsolated
+	status.IsCatchingUp = status.IsCatchingUp || freshness.isCatchingUp
+	status = loop.durability.adjustStatus(now.Monotonic, status)
 	if status == previous.Status && isIsolated == previous.isIsolated && now.Monotonic < previous.takenAt+snapshotLifetime {
 		return
 	}
-	current := &statusSnapshot{Status: status, peerCount: loop.links.countPeers(), isIsolated: isIsolated, takenAt: now.Monotonic, pauseLimit: loop.engine.GetPauseLimit()}
+	current := &statusSnapshot{Status: status, peerCount: loop.links.countPeers(), headFreshness: freshness, takenAt: now.Monotonic, pauseLimit: loop.engine.GetPauseLimit()}
 	current.clockOffset, current.isClockWrong = loop.services.clockMonitor.checkClock(now)
 	loop.status.snapshot.Store(current)
 	if current.State != previous.State || current.IsCatchingUp != previous.IsCatchingUp || current.Reason != previous.Reason || isIsolated != previous.isIsolated {
@@ -76,6 +81,7 @@ func (loop *votingLoop) publishStatus(now consensus.Instant, isIsolated bool) {
 // combineStatus adds the reasons not to sign that the engine does not know.
 func (board *statusBoard) combineStatus(snapshot *statusSnapshot, now time.Duration) consensus.Status {
 	status, slowFrom := snapshot.Status, time.Duration(board.voteLogSlowFrom.Load())
+	status.IsCatchingUp = status.IsCatchingUp || now > snapshot.validUntil
 	switch {
 	case status.State == consensus.StateHalted:
 		return status
@@ -83,6 +89,8 @@ func (board *statusBoard) combineStatus(snapshot *statusSnapshot, now time.Durat
 		status.Reason, status.IsCatchingUp = consensus.ReasonCatchingUp, true
 	case status.Reason == consensus.ReasonNotMember, status.Reason == consensus.ReasonStandby, status.Reason == consensus.ReasonSignerUnreachable:
 		return status
+	case board.areSignerKeysMissing.Load():
+		status.Reason = consensus.ReasonKeysMissing
 	case board.isVoteLogFull.Load():
 		status.Reason = reasonVoteLogFull
 	case slowFrom != 0 && now > slowFrom || now < time.Duration(board.voteLogSlowUntil.Load()):

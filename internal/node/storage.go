@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -94,7 +95,11 @@ func AcceptRisk(configuration *config.Config) error {
 		return fmt.Errorf("the vote log is with the signer at %s: run recover there, with the signer's configuration", configuration.Signer.Address)
 	}
 	n := newNode(configuration, Environment{})
-	return n.runSteps(n.lockDirectories, n.loadTrustStore, n.loadIdentity, func() error {
+	return n.runSteps(n.lockDirectories, n.loadTrustStore, func() error {
+		// A restored member may lack the handovers that list its keys.
+		if err := n.loadIdentity(); err != nil && (!errors.Is(err, errNotMember) || !n.mayAwaitAdmission()) {
+			return err
+		}
 		copies, err := n.openVoteLogs()
 		if err != nil {
 			return err

@@ -18,15 +18,34 @@ import (
 type OnlineKeys struct {
 	vote             *blst.SecretKey
 	ticket, identity ed25519.PrivateKey
+	voteKey          protocol.VoteKey
+}
+
+// PublicKeys identifies one generation of online keys.
+type PublicKeys struct {
+	vote             protocol.VoteKey
+	ticket, identity protocol.PublicKey
 }
 
 // NewOnlineKeys derives the keys from seeds.
 func NewOnlineKeys(seeds OnlineSeeds) *OnlineKeys {
-	return &OnlineKeys{
+	keys := &OnlineKeys{
 		vote:     blst.KeyGen(seeds.Vote[:]),
 		ticket:   ed25519.NewKeyFromSeed(seeds.Ticket[:]),
 		identity: ed25519.NewKeyFromSeed(seeds.Identity[:]),
 	}
+	keys.voteKey = protocol.VoteKey(new(blst.P2Affine).From(keys.vote).Compress())
+	return keys
+}
+
+// GetPublicKeys returns all three public keys.
+func (keys *OnlineKeys) GetPublicKeys() PublicKeys {
+	return PublicKeys{keys.voteKey, getPublicKey(keys.ticket), keys.GetIdentityKey()}
+}
+
+// MatchesRecord reports whether record lists all three keys. A key file has no checksum, so one seed can be damaged alone.
+func (keys *OnlineKeys) MatchesRecord(record *protocol.MemberRecord) bool {
+	return keys.GetPublicKeys() == PublicKeys{record.VoteKey, record.TicketKey, record.IdentityKey}
 }
 
 // SignVote implements Keys. blst's Sign would hash message again.
@@ -66,7 +85,7 @@ func (owner *OwnerKey) SignMemberRecord(name string, keySequence uint32, keys *O
 		KeySequence: keySequence,
 		IdentityKey: keys.GetIdentityKey(),
 		TicketKey:   getPublicKey(keys.ticket),
-		VoteKey:     protocol.VoteKey(new(blst.P2Affine).From(keys.vote).Compress()),
+		VoteKey:     keys.voteKey,
 	}
 	possession := new(blst.P1Affine).Sign(keys.vote, record.BuildPossessionMessage(), []byte(protocol.PossessionCiphersuite))
 	record.Possession = protocol.VoteSignature(possession.Compress())

@@ -50,8 +50,10 @@ func (keyring *Keyring) FindMember() *protocol.Member {
 func (keyring *Keyring) findSetKeys(memberSetHash protocol.Hash, id protocol.MemberID) signer.Keys {
 	if verifier, err := keyring.trust.FindVerifier(memberSetHash); err == nil {
 		if member := verifier.MemberSet.FindMember(id); member != nil {
-			if keys, err := keyring.findKeys(member.IdentityKey); err == nil {
-				return keys
+			for _, keys := range *keyring.keys.Load() {
+				if keys.MatchesRecord(&member.MemberRecord) {
+					return keys
+				}
 			}
 		}
 	}

@@ -54,9 +54,10 @@ type process struct {
 	copies    [2]signer.File
 	closers   []func() error
 
-	// keysMutex guards keys and orders the reads of the key file.
-	keysMutex sync.Mutex
-	keys      []keyDescription
+	// keysMutex orders the reads of the key file, and guards onlineKeys and keys, which have the same order.
+	keysMutex  sync.Mutex
+	onlineKeys []*signer.OnlineKeys
+	keys       []keyDescription
 }
 
 // Run runs the signer that configuration describes until ctx ends, or until its vote log fails.
@@ -149,12 +150,19 @@ func (p *process) loadKeys() error {
 		}
 		onlineKeys, descriptions = append(onlineKeys, keys), append(descriptions, keyDescription{generation.KeySequence, keys.GetIdentityKey(), string(certificate)})
 	}
+	// A generation that the file has lost can be in office until a rotation takes effect.
+	for index, held := range slices.Backward(p.onlineKeys) {
+		isInFile := slices.ContainsFunc(onlineKeys, func(read *signer.OnlineKeys) bool { return read.GetPublicKeys() == held.GetPublicKeys() })
+		if !isInFile && len(onlineKeys) < maxGenerationCount {
+			onlineKeys, descriptions = slices.Insert(onlineKeys, 0, held), slices.Insert(descriptions, 0, p.keys[index])
+		}
+	}
 	p.keyring.SetKeys(onlineKeys)
-	p.keys = descriptions
+	p.onlineKeys, p.keys = onlineKeys, descriptions
 	return nil
 }
 
-// listKeys reads the key file again, because a node asks only at its start and when it expects rotated keys.
+// listKeys reads the key file again, because a node asks only at the start of a process or lease, and while keys are missing.
 func (p *process) listKeys() []keyDescription {
 	p.keysMutex.Lock()
 	defer p.keysMutex.Unlock()
@@ -175,6 +183,14 @@ func (p *process) openLog(options signer.Options) (*signer.Signer, error) {
 		p.Logger.Warn("vote log is missing or damaged; this signer votes again once the network has certified a nonce of its own", "paths", p.config.GetVoteLogPaths())
 	}
 	return log, nil
+}
+
+// syncHandovers reports a failure as [signer.ErrLogFull], because no statement is logged until it succeeds.
+func (p *process) syncHandovers() error {
+	if err := p.handovers.Sync(); err != nil {
+		return fmt.Errorf("%w: %w", signer.ErrLogFull, err)
+	}
+	return nil
 }
 
 func (p *process) getCheckpointPath() string {
@@ -217,7 +233,7 @@ func (p *process) serveNodes(parent context.Context) error {
 	}
 	startTime := time.Now()
 	rules, err := guard.New(guard.Config{
-		Keyring: p.keyring, SyncHandovers: p.handovers.Sync, OpenLog: p.openLog, Checkpoint: p.loadCheckpoint(),
+		Keyring: p.keyring, SyncHandovers: p.syncHandovers, OpenLog: p.openLog, Checkpoint: p.loadCheckpoint(),
 		ReadClocks: func() local.Instant {
 			return local.Instant{Monotonic: time.Since(startTime), UnixNanos: p.ReadWallClock().UnixNano()}
 		},

@@ -151,6 +151,10 @@ func (session *Session) BeginLease(trust *protocol.TrustStore) (grant guard.Gran
 	for handoverCount = int(result.setNumber); err == nil && handoverCount < len(trust.ListHandovers()); handoverCount++ {
 		_, err = session.performCall(&request{method: methodAddHandover, handover: trust.ListHandovers()[handoverCount]})
 	}
+	if err == nil && handoverCount > int(result.setNumber) {
+		// The signer opens its vote log only once a member set lists its keys, so the first grant may describe no log.
+		result, err = session.performCall(&request{method: methodBeginLease})
+	}
 	return result.grant, result.progress, handoverCount, err
 }
 
