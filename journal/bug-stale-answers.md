@@ -15,6 +15,7 @@ A health report carries the batch in the existing progress field, so the wire fo
 A false claim therefore does no more harm than silence.
 
 The age of the head alone would end the leaderless reports of a real outage. Continuous reports from `n - q` peers would add all-to-all traffic to every stall.
+A first version let a recent certificate end the isolation before its sync, which gave one stale answer in some heals. The head now counts once it is delivered.
 
 ## Limits and cost
 
@@ -22,4 +23,4 @@ The age of the head alone would end the leaderless reports of a real outage. Con
 - Liars can deny later batches. With 4 members, one liar beside a partitioned node looks like 2 of 4 running. With 300, the 99 liars need an honest member that is also cut off.
 - An unconfirmed node asks all peers once a second. A standby has no peers, so with a clock that is over a second ahead it answers 503.
 
-Tests: `node.NodeIsNotCurrentAfterShortPauseUntilPeersReport`, `node.NodeIsNotCurrentWhilePeersReportLaterBatches`.
+Tests: `node.NodeIsNotCurrentAfterShortPauseUntilPeersReport`, `node.NodeIsNotCurrentWhilePeersReportLaterBatches`, `node.OnlyADeliveredRecentCertificateEndsAnIsolation`.

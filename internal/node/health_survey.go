@@ -194,7 +194,10 @@ func (survey *healthSurvey) checkIsolation(instant consensus.Instant, actions *c
 	if count := len(actions.Commits); count > 0 {
 		survey.latest, survey.latestAt, survey.stallSurveyAt = actions.Commits[count-1].Certificate, now, now+firstStallSurveyDelay*period
 		if isCertificateRecent(instant, survey.latest, verifier.MemberSet.Parameters) {
-			survey.recentUntil, survey.isUnconfirmed = now+stalePeriodCount*period, false
+			// A stale node stays so for this pass, which the durability gate extends until the batch is delivered.
+			survey.freshness = headFreshness{isCatchingUp: wasPaused || survey.isUnconfirmed && now >= survey.recentUntil}
+			survey.recentUntil, survey.isUnconfirmed, survey.nextCheckAt = now+stalePeriodCount*period, false, now
+			return
 		}
 	}
 	if !wasPaused && !survey.isUnconfirmed && now+(stalePeriodCount-firstStallSurveyDelay)*period < survey.recentUntil {

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+)
+
+func TestOnlyADeliveredRecentCertificateEndsAnIsolation(t *testing.T) {
+	survey := &healthSurvey{trust: testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 8, SealLag: 2}).Trust}
+	now := time.Minute
+	runPass := func(certificateAges ...time.Duration) headFreshness {
+		now += isolationCheckInterval
+		var actions consensus.Actions
+		for _, age := range certificateAges {
+			actions.Commits = append(actions.Commits, consensus.Commit{Certificate: &protocol.LeaderCertificate{Header: protocol.Header{TimeUnixMillis: (now - age).Milliseconds()}}})
+		}
+		return survey.followActions(consensus.Instant{Monotonic: now, UnixNanos: int64(now)}, &actions)
+	}
+	require.True(t, runPass().isIsolated)
+	require.True(t, runPass(10*time.Second).isCatchingUp)
+	require.True(t, runPass().isCatchingUp)
+	// The durability gate extends the catch-up of this pass until the batch is delivered.
+	require.True(t, runPass(0).isCatchingUp)
+	actual := runPass()
+	require.False(t, actual.isIsolated || actual.isCatchingUp)
+}
