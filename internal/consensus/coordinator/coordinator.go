@@ -79,7 +79,7 @@ func (c *Coordinator) selectAnchors() (selected []protocol.Anchor, timeUnixMilli
 	// The allowance makes the certified time less exact, so it is used only on a sign that the plain
 	// median fails: anchors that are far apart, a proposal that has failed, or a median that is already old.
 	selected = selectWindow(submissions, getAnchorTime, rule.MaxErrorMillis)
-	usesAllowance := m.HasUpgradedQuorum && rule.IsEvenAttempt && (len(selected) < m.Verifier.QuorumSize || c.voter.HasFailedProposal)
+	usesAllowance := m.HasUpgradedQuorum && rule.MayUseAllowance && (len(selected) < m.Verifier.QuorumSize || c.voter.HasFailedProposal)
 	if usesAllowance {
 		selected = selectWindow(submissions, getAnchorTime, rule.GetMaxSpan())
 	}
