@@ -9,4 +9,4 @@ The simulator shows that stall; the real runs were not traced.
 
 **Test.** `sim.SlowNetworkNeedsNoCoordinatorOfEvenAttempt`.
 
-**Cost.** In those attempts a lying coordinator can postdate its header as far as in even ones.
+**Cost.** None. A first version also widened what voters accept in those attempts; that was needless, and their rule is unchanged.

@@ -79,7 +79,10 @@ func (c *Coordinator) selectAnchors() (selected []protocol.Anchor, timeUnixMilli
 	// The allowance makes the certified time less exact, so it is used only on a sign that the plain
 	// median fails: anchors that are far apart, a proposal that has failed, or a median that is already old.
 	selected = selectWindow(submissions, getAnchorTime, rule.MaxErrorMillis)
-	usesAllowance := m.HasUpgradedQuorum && rule.MayUseAllowance && (len(selected) < m.Verifier.QuorumSize || c.voter.HasFailedProposal)
+	// Some late odd attempts use it too, because in an order of even length the same members coordinate all even ones.
+	const minOddAttempt = 9
+	isEligible := rule.IsEvenAttempt || m.GetAttempt() >= minOddAttempt && m.GetAttempt()%3 == 0
+	usesAllowance := m.HasUpgradedQuorum && isEligible && (len(selected) < m.Verifier.QuorumSize || c.voter.HasFailedProposal)
 	if usesAllowance {
 		selected = selectWindow(submissions, getAnchorTime, rule.GetMaxSpan())
 	}

@@ -19,9 +19,8 @@ type TimeRule struct {
 	// AllowanceMillis is how far the time may lie after the median of its anchors.
 	// It makes progress independent of the network's delay, and has no effect on the bound.
 	AllowanceMillis int64
-	// MayUseAllowance marks the attempts in which an honest coordinator may use the allowance.
-	// They include some late odd ones, because in an order of even length the same members coordinate all even ones.
-	MayUseAllowance bool
+	// IsEvenAttempt marks the attempts in which an honest coordinator may use the allowance.
+	IsEvenAttempt bool
 }
 
 // NewTimeRule returns the rule of a batch's attempt, counted from 1.
@@ -29,7 +28,7 @@ func NewTimeRule(parameters protocol.Parameters, attempt uint64) TimeRule {
 	maxError, period := int64(parameters.MaxTimeErrorMillis), int64(parameters.PeriodMillis)
 	base, doublingCount := max(maxError, period/2)/2, min(max(attempt, baseAttemptCount)-baseAttemptCount, 8)
 	return TimeRule{
-		MaxErrorMillis: maxError, MayUseAllowance: attempt%2 == 0 || attempt > 2*baseAttemptCount && attempt%3 == 0,
+		MaxErrorMillis: maxError, IsEvenAttempt: attempt%2 == 0,
 		AllowanceMillis: min(base<<doublingCount, max(base, maxAllowancePeriodCount*period)),
 	}
 }
@@ -53,7 +52,7 @@ func (rule TimeRule) IsReached(proposed, clock int64) bool {
 // FitsAnchor holds proposed against this member's anchor of the round, which limits the wait for IsReached.
 func (rule TimeRule) FitsAnchor(proposed, anchor int64) bool {
 	lead := rule.AllowanceMillis
-	if rule.MayUseAllowance {
+	if rule.IsEvenAttempt {
 		lead *= 2
 	}
 	return IsAtMostAfter(anchor, proposed, rule.MaxErrorMillis) && IsAtMostAfter(proposed, anchor, rule.MaxErrorMillis+lead)
