@@ -13,3 +13,6 @@ Found by a model testing rounds on an emulated network.
 **Test.** `sim.PathThatDropsLargeDatagramsKeepsPace`.
 
 **Cost.** On such a path each large message takes another round trip.
+
+**Open.** A model testing the fix lowered the limit to 128 bytes at a round trip of 90 ms, which drops anchors and votes too: 0 of 60 slots had a batch, and 23 at 256 bytes.
+Every message then waits for its fallback. Such a path has to count as blocked, which needs padded probes and a way to learn that a peer answers them.

@@ -99,8 +99,16 @@ func TestOpenSealsAreOfferedToJoiners(t *testing.T) {
 	require.Equal(t, []*wire.RelayedSeals{{Seals: []wire.Seal{*before, *after}}}, listSent[*wire.RelayedSeals](m.engine.AdvanceState(m.now), 4))
 }
 
-// Member 0 holds a seal that a retry omits. Only anchors from the header's own slot can show that a quorum lacked it.
-func TestOldAnchorsCannotVoidSealInRetry(t *testing.T) {
+func TestOldAnchorsCannotVoidSealInRetry(t *testing.T) { checkOmittedSeal(t, parameters, 13) }
+
+func TestOldAnchorsCannotVoidSealInPostdatedFirstAttempt(t *testing.T) {
+	widened := parameters
+	widened.MaxTimeErrorMillis = 4000
+	checkOmittedSeal(t, widened, 5)
+}
+
+// Member 0 holds a seal that a header omits. Only anchors from the header's own slot can show that a quorum lacked it.
+func checkOmittedSeal(t *testing.T, parameters protocol.Parameters, minRound uint64) {
 	for _, anchorAge := range []time.Duration{0, time.Second} {
 		network := testnet.New(4, 1, parameters)
 		m, certificates := startWithLostLog(t, network).upgradeLinks(), network.BuildChain(5, nil)
@@ -108,7 +116,7 @@ func TestOldAnchorsCannotVoidSealInRetry(t *testing.T) {
 		m.deliverReplies(true, 1, 2, 3)
 		m.deliverChain(buildChain(certificates, 1, 4))
 		m.runFor(3 * time.Second)
-		for ; header.Round < 13 || m.engine.GetStatus().Coordinator == 0; header.Round++ {
+		for ; header.Round < minRound || m.engine.GetStatus().Coordinator == 0; header.Round++ {
 			skip := protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: verifier.MemberSetHash, Round: header.Round}
 			m.deliverBody(1, &wire.Certificate{SignedStatement: *network.SignStatement(skip, 1, 2, 3)})
 			m.runFor(0)

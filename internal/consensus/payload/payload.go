@@ -188,14 +188,17 @@ func (p *Payload) CheckHeader(review *Review) Verdict {
 		return review.Anchor.StampRoot != nil && path.LinksStampRoot(*review.Anchor.StampRoot, header)
 	}
 	lacksPath := p.Stamps.next.isCarrying && !slices.ContainsFunc(p.Stamps.next.paths, isOwnPath)
-	m, isRetry := p.member, p.member.GetAttempt() > 1
-	if isRetry && review.Anchor.TimeUnixMillis < m.Verifier.ComputeSlotStart(header.TimeUnixMillis) {
+	m, slotStart := p.member, p.member.Verifier.ComputeSlotStart(header.TimeUnixMillis)
+	isLate := m.GetAttempt() > 1 || slotStart > m.Verifier.ComputeNextSlotStart(m.Head.Header)
+	if isLate && review.Anchor.TimeUnixMillis < slotStart {
 		p.required = p.GetInputs()
 	}
-	switch isOmitted := p.required.areOmitted(header, review.Winner); {
+	// A faulty leader can sign ever lower seals, so any of them will do.
+	isHidden := p.required.Ticket.IsLower(review.Winner) || p.required.Seal != nil && header.SealDigest == nil
+	switch {
 	case verdict == VerdictInvalid:
-	case isOmitted || lacksPath && hasOwnCopy:
-		if verdict = max(verdict, p.auditHeader(review)); isOmitted && isRetry && p.audit.hasAnchorBeforeSlot {
+	case p.required.areOmitted(header, review.Winner) || lacksPath && hasOwnCopy:
+		if verdict = max(verdict, p.auditHeader(review)); isHidden && isLate && p.audit.hasAnchorBeforeSlot {
 			// Such anchors do not show what a quorum held when the slot began. The coordinator may be honest, so its successors get the inputs.
 			m.SendStream(p.buildCitation(p.GetInputs()), p.listCoordinators(m.Round+1)...)
 			return VerdictInvalid
