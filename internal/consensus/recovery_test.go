@@ -50,9 +50,17 @@ func getSignerOptions() signer.Options {
 	return signer.Options{BlockCount: signer.MinBlockCount, IsSequential: true}
 }
 
+func (m *testMember) acceptRisk() {
+	options := getSignerOptions()
+	options.Marker = &m.marker
+	require.NoError(m.t, signer.AcceptRisk(m.logs, options))
+}
+
 func (m *testMember) restartProcess() {
 	options := getSignerOptions()
 	options.Marker, options.MinSetNumber = &m.marker, m.minSetNumber
+	options.GetTrust = func() *protocol.TrustStore { return m.trust }
+	options.ReadWallClock = func() time.Time { return time.Unix(0, m.now.UnixNanos) }
 	var err error
 	m.signer, err = signer.Open(m.network.Verifier.NetworkID, m.network.Keys[0], m.logs, options)
 	require.NoError(m.t, err)
@@ -187,7 +195,7 @@ func TestLogRecreatedBeforeHandoverIsLostInNewSet(t *testing.T) {
 	}
 
 	// Once the member has relied on an accepted risk, its log is trusted in this set permanently.
-	require.NoError(t, signer.AcceptRisk(m.logs, getSignerOptions()))
+	m.acceptRisk()
 	m.restartProcess()
 	m.deliverChain(buildChain(certificates, 1, 4))
 	m.deliverReplies(false, 1, 3)

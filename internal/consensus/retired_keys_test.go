@@ -9,6 +9,7 @@ import (
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/signer/signertest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -61,10 +62,22 @@ func TestHorizonFromRetiredKeysDoesNotReachNextSet(t *testing.T) {
 func TestAcceptedRiskConfirmsLogInCurrentSet(t *testing.T) {
 	m, certificates := startBeforeHandover(t)
 	m.learnHandover()
-	require.NoError(t, signer.AcceptRisk(m.logs, getSignerOptions()))
+	m.acceptRisk()
 	m.restartProcess()
 	m.deliverChain(buildChain(certificates, 1, 4))
 	m.deliverReplies(false, 1, 3)
 	m.runFor(4 * time.Second)
 	require.Equal(t, signer.Position{SetNumber: 1}, m.signer.GetFloor())
+}
+
+func TestUnconfirmedMemberIsNotCurrent(t *testing.T) {
+	m, _ := startBeforeHandover(t)
+	m.deliverReplies(true, 1, 2, 3)
+	m.marker = signertest.Marker{}
+	m.restartProcess()
+	m.deliverReplies(false, 1, 3)
+	require.EqualValues(t, "vote_log_unconfirmed", m.engine.GetStatus().Reason)
+	require.True(t, m.engine.GetStatus().IsCatchingUp)
+	m.deliverReplies(false, 2)
+	require.False(t, m.engine.GetStatus().IsCatchingUp)
 }

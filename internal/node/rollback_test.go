@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -38,7 +37,7 @@ func TestNodeDoesNotVoteBelowStoredSetNumber(t *testing.T) {
 	t.Parallel()
 	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
 	path := filepath.Join(filepath.Dir(cluster.Members[3].Config.VoteLogFile), handoverlog.SetNumberFileName)
-	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "%s 1\n", cluster.Trust.GetVerifier(0).NetworkID), 0o600))
+	require.NoError(t, os.WriteFile(path, handoverlog.EncodeSetNumber(cluster.Trust.GetVerifier(0).NetworkID, 1), 0o600))
 	for index := range cluster.Members {
 		cluster.StartMember(index)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
 )
@@ -51,7 +52,8 @@ func (n *node) openSigner() error {
 		return err
 	}
 	options := signer.Options{OwnerKey: n.identity.ownerKey, FindKeys: n.findSetKeys, MinSetNumber: n.handovers.TrackSetNumber(filepath.Dir(n.config.VoteLogFile))}
-	n.closers = append(n.closers, options.AttachMarkerFile(n.logger))
+	options.GetTrust, options.ReadWallClock = func() *protocol.TrustStore { return n.trust }, n.environment.ReadWallClock
+	n.closers = append(n.closers, options.AttachMarkerFile(n.config.VoteLogFile, n.logger))
 	if n.signer, err = signer.Open(n.getVerifier().NetworkID, n.identity.keys.(localKeys).OnlineKeys, copies, options); err != nil {
 		return signer.DescribeLogError(err, n.config.GetVoteLogPaths())
 	}
@@ -104,6 +106,6 @@ func AcceptRisk(configuration *config.Config) error {
 		if err != nil {
 			return err
 		}
-		return signer.AcceptRisk(copies, signer.Options{OwnerKey: n.identity.ownerKey})
+		return signer.AcceptRiskWithMarkerFile(copies, n.config.VoteLogFile)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"laketon.example/laketon/internal/protocol"
 )
@@ -42,6 +43,10 @@ type Options struct {
 	FindKeys func(memberSetHash protocol.Hash) Keys
 	// Marker tells a restart from a rollback. If it is nil, the log opens unconfirmed.
 	Marker Marker
+	// GetTrust returns the member's trust store. If it is nil, a floor confirms the log for no later member set.
+	GetTrust func() *protocol.TrustStore
+	// ReadWallClock dates a floor. The default is [time.Now].
+	ReadWallClock func() time.Time
 	// MinSetNumber is a member set that is known to have taken office, although the trust store may lack it.
 	MinSetNumber uint32
 	// BlockCount is the size of a copy in 4 KiB blocks, or 0 for

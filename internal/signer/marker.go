@@ -22,12 +22,15 @@ type markerContent struct {
 	digest protocol.Hash
 	// position is the round below which that log refuses every new vote and proposal.
 	position Position
+	// floorTimeUnixMillis is the time at which that log's floor was recorded, or 0.
+	floorTimeUnixMillis int64
 }
 
 // Transcode implements [codec.Value].
 func (content *markerContent) Transcode(c *codec.Codec) {
 	content.digest.Transcode(c)
 	content.position.TranscodeFields(c)
+	c.Int64(&content.floorTimeUnixMillis)
 }
 
 // readMarker returns the zero content if marker is nil, empty or unreadable.
@@ -76,10 +79,34 @@ func (log *voteLog) matchesDigest(digest protocol.Hash) bool {
 // loadMarker decides whether the log opens confirmed.
 func (s *Signer) loadMarker() error {
 	content := readMarker(s.marker)
-	if s.isConfirmed = s.IsRiskAccepted() || !s.history.isLost && s.log.matchesDigest(content.digest); !s.isConfirmed {
+	// A host that has no marker could otherwise never leave a stall.
+	s.isConfirmed = s.marker == nil && s.IsRiskAccepted() || !s.history.isLost && s.log.matchesDigest(content.digest)
+	switch {
+	case !s.isConfirmed:
 		s.markerPosition = content.position
+		if err := s.revokeRisk(); err != nil {
+			return err
+		}
+	case s.IsRiskAccepted():
+		s.floorTimeUnixMillis = s.readWallClock().UnixMilli()
+	default:
+		s.floorTimeUnixMillis = content.floorTimeUnixMillis
 	}
 	return s.updateMarker()
+}
+
+// revokeRisk undoes [AcceptRisk], whose caller has not accepted a later rollback. It is durable, so that a floor does not reinstate the risk.
+func (s *Signer) revokeRisk() error {
+	if !s.IsRiskAccepted() {
+		return nil
+	}
+	state := &s.log.state
+	state.isLost = state.floor == recreatedFloor || state.floor != Position{} && state.riskSequence == state.gapSequence+1
+	state.riskSequence, s.history.isLost = 0, state.isLost
+	if err := s.log.writeState(*state); err != nil {
+		return s.stopSigning(err)
+	}
+	return nil
 }
 
 // updateMarker must follow each write of the log, before a signature is returned. An older log leaves
@@ -90,7 +117,7 @@ func (s *Signer) updateMarker() error {
 		return nil
 	}
 	if s.markerPosition = (Position{}); s.isConfirmed {
-		content.digest = computeLogDigest(s.history.floor, last)
+		content.digest, content.floorTimeUnixMillis = computeLogDigest(s.history.floor, last), s.floorTimeUnixMillis
 	}
 	if err := writeMarker(s.marker, content); err != nil {
 		return s.stopSigning(err)
@@ -99,12 +126,32 @@ func (s *Signer) updateMarker() error {
 }
 
 // IsConfirmed reports whether the log is known to account for every statement that the member has signed in the member set
-// setNumber. [Options.Marker], RecordHorizon and [AcceptRisk] confirm a log. A floor confirms it for no later set,
-// because holders of retired keys can supply a horizon in their set.
+// setNumber. [Options.Marker], RecordHorizon and [AcceptRisk] confirm a log. A floor confirms it for a later set
+// only if its own set was still in office, because holders of retired keys can supply a horizon in their set.
 func (s *Signer) IsConfirmed(setNumber uint32) bool {
 	isRiskAccepted := s.IsRiskAccepted()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	floor := s.history.floor
-	return isRiskAccepted || s.isConfirmed && (floor == Position{} || floor.SetNumber >= setNumber)
+	return isRiskAccepted || s.isConfirmed && (floor == Position{} || floor.SetNumber >= setNumber || s.doesFloorPrecedeHandover())
+}
+
+// doesFloorPrecedeHandover reports whether the floor's member set ended above the floor, and after it was recorded.
+func (s *Signer) doesFloorPrecedeHandover() bool {
+	if s.getTrust == nil || s.floorTimeUnixMillis == 0 {
+		return false
+	}
+	floor, trust := s.history.floor, s.getTrust()
+	handovers := trust.ListHandovers()
+	if int(floor.SetNumber) >= len(handovers) {
+		return false
+	}
+	header := &handovers[floor.SetNumber].Certificate.Header
+	return floor.Round < header.Round && !MayPrecedeTime(header, trust.GetVerifier(floor.SetNumber).MemberSet.Parameters, s.floorTimeUnixMillis)
+}
+
+// MayPrecedeTime reports whether header can have been certified before the local wall clock read unixMillis.
+// The margin covers the errors of the certified time and of the local clock.
+func MayPrecedeTime(header *protocol.Header, parameters protocol.Parameters, unixMillis int64) bool {
+	return header.TimeUnixMillis <= unixMillis+2*int64(parameters.MaxTimeErrorMillis)
 }

@@ -1,10 +1,14 @@
 package signer
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
+	"syscall"
 
 	"laketon.example/laketon/internal/protocol"
 )
@@ -32,8 +36,43 @@ func CreateMarkerFile(ownerKey protocol.PublicKey) error {
 	return errors.Join(InitializeMarker(marker), marker.Close())
 }
 
+// getRiskMarkerPath returns the path of the marker that [AcceptRiskWithMarkerFile] leaves for the next start.
+// It depends on logPath, because a member that has lost its handovers does not know its owner key.
+func getRiskMarkerPath(logPath string) (string, error) {
+	resolved, err := filepath.Abs(logPath)
+	if err != nil {
+		return "", err
+	}
+	resolved, err = filepath.EvalSymlinks(filepath.Dir(resolved))
+	return GetMarkerPath(sha256.Sum256([]byte(resolved))), err
+}
+
+// AcceptRiskWithMarkerFile is [AcceptRisk] for the next start of the current user on this boot. logPath is that of the outer copy.
+func AcceptRiskWithMarkerFile(copies [2]File, logPath string) error {
+	path, err := getRiskMarkerPath(logPath)
+	if err != nil {
+		return err
+	}
+	switch marker, err := OpenMarkerFile(path); {
+	case err == nil:
+		return errors.Join(AcceptRisk(copies, Options{Marker: marker}), marker.Close())
+	case errors.Is(err, syscall.ENOSPC):
+		return err
+	default:
+		return AcceptRisk(copies, Options{})
+	}
+}
+
 // AttachMarkerFile sets options.Marker to the marker of options.OwnerKey. If that fails, it logs a warning, and the log opens unconfirmed.
-func (options *Options) AttachMarkerFile(logger *slog.Logger) (closeMarker func() error) {
+// A marker that [AcceptRiskWithMarkerFile] has left for logPath replaces it first.
+func (options *Options) AttachMarkerFile(logPath string, logger *slog.Logger) (closeMarker func() error) {
+	riskPath, err := getRiskMarkerPath(logPath)
+	if err == nil {
+		err = os.Rename(riskPath, GetMarkerPath(options.OwnerKey))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		logger.Warn("could not take the restart marker of the command recover", "error", err)
+	}
 	marker, err := OpenMarkerFile(GetMarkerPath(options.OwnerKey))
 	if err != nil {
 		logger.Warn("without a restart marker, every start needs replies from a quorum of other members", "error", err)

@@ -22,7 +22,14 @@ func openMemoryFile(path string) (*os.File, error) {
 	case int(status.Uid) != os.Geteuid() || status.Mode != unix.S_IFREG|0o600:
 		err = fmt.Errorf("%s: uid=%d mode=%#o, expected a regular file of uid %d with mode 0600", path, status.Uid, status.Mode, os.Geteuid())
 	default:
-		return file, nil
+		// Once the page is allocated, no write fails for lack of space.
+		if status.Size == 0 {
+			err = writeMarker(file, markerContent{})
+		}
+		if err == nil {
+			return file, nil
+		}
+		err = errors.Join(err, os.Remove(path))
 	}
 	return nil, errors.Join(err, file.Close())
 }

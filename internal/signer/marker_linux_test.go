@@ -2,11 +2,14 @@ package signer
 
 import (
 	"crypto/rand"
+	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"laketon.example/laketon/internal/protocol"
 )
@@ -31,4 +34,25 @@ func TestMarkerFileIsPrivateAndOutlastsProcess(t *testing.T) {
 	require.NoError(t, os.Chmod(path, 0o666))
 	_, err = OpenMarkerFile(path)
 	require.ErrorContains(t, err, "with mode 0600")
+}
+
+func TestUnwritableMarkerLeavesLogUnconfirmed(t *testing.T) {
+	// A file size limit fails writes as a full tmpfs does. It applies to the whole process.
+	if os.Getenv("LAKETON_TEST_FILE_SIZE_LIMIT") == "" {
+		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		command.Env = append(os.Environ(), "LAKETON_TEST_FILE_SIZE_LIMIT=0")
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		return
+	}
+	var limit unix.Rlimit
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_FSIZE, &limit))
+	require.NoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Max: limit.Max}))
+	defer func() { require.NoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &limit)) }()
+	options := testOptions
+	copy(options.OwnerKey[:], rand.Text())
+	closeMarker := options.AttachMarkerFile(filepath.Join(t.TempDir(), LogFileName), slog.New(slog.DiscardHandler))
+	require.False(t, openWithMarker(t, newFixture(t).getContents(), options.Marker).IsConfirmed(0))
+	require.NoError(t, closeMarker())
+	require.NoFileExists(t, GetMarkerPath(options.OwnerKey))
 }

@@ -59,7 +59,7 @@ func TestUnconfirmedLogNeedsFloorOrAcceptedRisk(t *testing.T) {
 	require.False(t, f.IsConfirmed(1))
 
 	marker = new(signertest.Marker)
-	require.NoError(t, AcceptRisk(f.getCopies(), testOptions))
+	f.acceptRisk(marker)
 	f = openWithMarker(t, f.getContents(), marker).signRounds(6, 7)
 	require.True(t, openWithMarker(t, f.getContents(), marker).IsConfirmed(0))
 }
@@ -74,4 +74,30 @@ func TestOlderLogInvalidatesMarkerOnlyOnceItCanConflict(t *testing.T) {
 	require.True(t, openWithMarker(t, latest, new(*marker)).IsConfirmed(0))
 	restored.requireSigned(buildRequest(protocol.TypeProposal, 6, 1))
 	require.False(t, openWithMarker(t, latest, marker).IsConfirmed(0))
+}
+
+func (f *fixture) acceptRisk(marker Marker) {
+	options := testOptions
+	options.Marker = marker
+	require.NoError(f.t, AcceptRisk(f.getCopies(), options))
+}
+
+func TestSnapshotDoesNotKeepAcceptedRisk(t *testing.T) {
+	for isLost, f := range map[bool]*fixture{false: newFixture(t).signRounds(1, 2), true: loadFixture(t, [2][]byte{})} {
+		marker := new(signertest.Marker)
+		f.acceptRisk(marker)
+		snapshot := f.getContents()
+		f = openWithMarker(t, snapshot, marker)
+		f.requireSigned(buildRequest(protocol.TypeSkip, 3, 0))
+		f = openWithMarker(t, f.getContents(), marker)
+		require.True(t, f.IsRiskAccepted())
+		f.signRounds(4, 5)
+		for _, marker := range []Marker{marker, new(signertest.Marker)} {
+			restored := openWithMarker(t, snapshot, marker)
+			require.False(t, restored.IsConfirmed(0))
+			require.Equal(t, isLost, restored.IsLost())
+			require.NoError(t, restored.RecordHorizon(Position{Round: 6}))
+			openWithMarker(t, restored.getContents(), marker).requireRefused(buildRequest(protocol.TypeSkip, 5, 0), ErrStale)
+		}
+	}
 }

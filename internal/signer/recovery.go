@@ -310,21 +310,26 @@ func recoverLog(identity logIdentity, copies [2]File, options Options) (*voteLog
 	return log, nil
 }
 
+// recreatedFloor marks a log as recreated. It excludes nothing, because every horizon is above it.
+var recreatedFloor = Position{Round: 1}
+
 // AcceptRisk repairs copies from what is readable and ends the lost state without
 // a horizon. The member may then contradict a statement that the log has lost.
-// No Signer may have copies open.
+// It takes effect only while the log matches options.Marker. No Signer may have copies open.
 func AcceptRisk(copies [2]File, options Options) error {
 	log, err := recoverLog(logIdentity{}, copies, options)
 	if err != nil {
 		return err
 	}
 	if log.state.isLost {
-		// A floor marks the log as recreated. This one excludes nothing, because every horizon is above it.
-		log.state.floor = selectLater(log.state.floor, Position{Round: 1})
+		log.state.floor = selectLater(log.state.floor, recreatedFloor)
 	}
 	log.state.isLost, log.state.riskSequence = false, log.getLastRecord().sequence+1
 	if err := log.writeState(log.state); err != nil {
 		return fmt.Errorf("write vote log: %w", err)
 	}
-	return nil
+	if options.Marker == nil {
+		return nil
+	}
+	return writeMarker(options.Marker, markerContent{digest: computeLogDigest(log.state.floor, log.getLastRecord())})
 }

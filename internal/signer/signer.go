@@ -20,6 +20,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -81,10 +82,12 @@ type Signer struct {
 	networkID protocol.Hash
 	findKeys  func(memberSetHash protocol.Hash) Keys
 	// initialKeys answer a probe while the node catches up through sets in which it has no keys.
-	initialKeys  Keys
-	marker       Marker
-	minSetNumber uint32
-	isDiskFull   atomic.Bool
+	initialKeys   Keys
+	marker        Marker
+	minSetNumber  uint32
+	getTrust      func() *protocol.TrustStore
+	readWallClock func() time.Time
+	isDiskFull    atomic.Bool
 
 	// writeMutex serializes Sign and RecordHorizon, and guards the next five fields.
 	writeMutex sync.Mutex
@@ -96,14 +99,15 @@ type Signer struct {
 	// markerPosition is that of the marker while it describes another log.
 	markerPosition Position
 
-	// mutex guards the fields below and is never held during I/O. Changing log, history or
-	// isConfirmed takes both mutexes, so either suffices for reading them.
-	mutex            sync.Mutex
-	log              *voteLog
-	history          history
-	isConfirmed      bool
-	releasedSequence uint64
-	loggedRequests   []Request
+	// mutex guards the fields below and is never held during I/O. Changing log, history, isConfirmed
+	// or floorTimeUnixMillis takes both mutexes, so either suffices for reading them.
+	mutex               sync.Mutex
+	log                 *voteLog
+	history             history
+	isConfirmed         bool
+	floorTimeUnixMillis int64
+	releasedSequence    uint64
+	loggedRequests      []Request
 }
 
 // Open reads the union of copies and repairs both. A lost log is not an error.
@@ -116,14 +120,19 @@ func Open(networkID protocol.Hash, keys Keys, copies [2]File, options Options) (
 	if options.FindKeys == nil {
 		options.FindKeys = func(protocol.Hash) Keys { return keys }
 	}
+	if options.ReadWallClock == nil {
+		options.ReadWallClock = time.Now
+	}
 	s := &Signer{
-		networkID:    networkID,
-		findKeys:     options.FindKeys,
-		initialKeys:  keys,
-		marker:       options.Marker,
-		minSetNumber: options.MinSetNumber,
-		log:          log,
-		history:      history{isLost: log.state.isLost, floor: log.state.floor, recycled: log.getLastRecord().recycled},
+		networkID:     networkID,
+		findKeys:      options.FindKeys,
+		initialKeys:   keys,
+		marker:        options.Marker,
+		minSetNumber:  options.MinSetNumber,
+		getTrust:      options.GetTrust,
+		readWallClock: options.ReadWallClock,
+		log:           log,
+		history:       history{isLost: log.state.isLost, floor: log.state.floor, recycled: log.getLastRecord().recycled},
 	}
 	for _, logged := range log.records {
 		s.history.addEntry(logged.entry)
@@ -314,6 +323,9 @@ func (s *Signer) writeHorizon(horizon Position) error {
 		}
 	}
 	s.mutex.Lock()
+	if state != s.log.state || !s.isConfirmed {
+		s.floorTimeUnixMillis = max(s.floorTimeUnixMillis, s.readWallClock().UnixMilli())
+	}
 	s.log.state, s.history.isLost, s.history.floor, s.isConfirmed = state, false, state.floor, true
 	s.mutex.Unlock()
 	return s.updateMarker()

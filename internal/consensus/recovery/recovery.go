@@ -253,9 +253,9 @@ func FindConfirmingFloor(state *safety.State, horizon signer.Position) (floor si
 }
 
 // MayPrecedeStart reports whether header can have been certified before the monotonic time startedAt. If it is a handover, a horizon
-// of its set can come from holders of retired keys. The margin covers the errors of the certified time and of the local clock.
+// of its set can come from holders of retired keys.
 func MayPrecedeStart(header *protocol.Header, parameters protocol.Parameters, now local.Instant, startedAt time.Duration) bool {
-	return safety.IsAtMostAfter(header.TimeUnixMillis, now.GetUnixMillis()-(now.Monotonic-startedAt).Milliseconds(), 2*int64(parameters.MaxTimeErrorMillis))
+	return signer.MayPrecedeTime(header, parameters, now.GetUnixMillis()-(now.Monotonic-startedAt).Milliseconds())
 }
 
 // DoesHorizonOutlast reports whether the horizon also holds in the member set to which handover leads.
@@ -360,7 +360,7 @@ func (r *Recovery) repeatRequest() {
 
 // MayLackDeliveredBatch reports whether an earlier process may have delivered a batch after the head, although a quorum has replied.
 func (r *Recovery) MayLackDeliveredBatch() bool {
-	return r.IsLogLost() && !r.wasCurrent || r.IsPendingRoundOpen()
+	return (r.IsLogLost() || r.IsAwaitingWitnesses()) && !r.wasCurrent || r.IsPendingRoundOpen()
 }
 
 // IsPendingRoundOpen reports whether the head is certified only in rounds before pending.

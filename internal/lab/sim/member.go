@@ -51,15 +51,22 @@ func (s *Simulation) drawClockSkew() time.Duration {
 
 func (m *member) getSignerOptions() signer.Options {
 	s := m.simulation
-	return signer.Options{OwnerKey: m.record.OwnerKey, BlockCount: s.scenario.LogBlockCount, IsSequential: true}
+	return signer.Options{OwnerKey: m.record.OwnerKey, Marker: &m.disk.marker, BlockCount: s.scenario.LogBlockCount, IsSequential: true}
 }
 
-func (m *member) openSigner(storage *disk) *signer.Signer {
+func (m *member) openSigner(storage *disk, getTrust func() *protocol.TrustStore) *signer.Signer {
 	options := m.getSignerOptions()
-	options.FindKeys, options.Marker = m.findKeys, &storage.marker
+	options.FindKeys, options.Marker, options.GetTrust = m.findKeys, &storage.marker, getTrust
+	options.ReadWallClock = m.readWallClock
 	opened, err := signer.Open(m.simulation.verifier.NetworkID, m.keys, [2]signer.File{storage.logs[0], storage.logs[1]}, options)
 	requireSuccess(err)
 	return opened
+}
+
+func (m *member) readWallClock() time.Time {
+	s := m.simulation
+	startTime := time.Duration(s.verifier.StartTimeUnixMillis) * time.Millisecond
+	return time.Unix(0, int64(startTime+s.now+m.clockOffset))
 }
 
 func (m *member) isHonest() bool { return !m.isLiar }

@@ -74,7 +74,7 @@ func (m *member) startProcess(storage *disk) *process {
 	p := &process{member: m, storage: storage, startedAt: s.now, linkStates: make([]linkState, len(s.members))}
 	p.roundTrips, p.wake = make([]time.Duration, len(s.members)), p.handleWake
 	p.admission, p.unreadUntil = admission.NewController(s.getPeriod(), len(s.members)), make([]time.Duration, len(s.members))
-	p.signer = m.openSigner(storage)
+	p.signer = m.openSigner(storage, p.getTrustStore)
 	if p.signer.IsLost() && !m.isFaulty() {
 		s.reportViolation(PropertyDurability, "member=%d lost its vote log on an intact disk", m.id)
 	}
@@ -125,8 +125,7 @@ func (p *process) killProcess(isPowerLoss bool) {
 
 func (p *process) readClocks() consensus.Instant {
 	s := p.simulation
-	startTime := time.Duration(s.verifier.StartTimeUnixMillis) * time.Millisecond
-	return consensus.Instant{Monotonic: s.now - p.startedAt, UnixNanos: int64(startTime + s.now + p.clockOffset)}
+	return consensus.Instant{Monotonic: s.now - p.startedAt, UnixNanos: p.readWallClock().UnixNano()}
 }
 
 // runAfter calls run after delay or at the end of a pause, unless the process is killed first.

@@ -1,11 +1,14 @@
 package handoverlog
 
 import (
+	"bytes"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 
 	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/protocol"
 )
 
 // SetNumberFileName is beside vote_log_file, so that it outlasts the data directory.
@@ -19,19 +22,24 @@ func (log *Log) TrackSetNumber(directory string) uint32 {
 	defer log.mutex.Unlock()
 	log.setNumberPath = filepath.Join(directory, SetNumberFileName)
 	content, _ := os.ReadFile(log.setNumberPath)
-	_, _ = fmt.Sscanf(string(content), log.getSetNumberFormat(), &log.setNumber)
+	networkID := log.trust.GetLatestVerifier().NetworkID
+	if _, err := fmt.Sscanf(string(content), networkID.String()+" %d", &log.setNumber); err != nil || !bytes.Equal(content, EncodeSetNumber(networkID, log.setNumber)) {
+		log.setNumber = 0
+	}
 	log.saveSetNumber()
 	return log.setNumber
 }
 
-func (log *Log) getSetNumberFormat() string {
-	return log.trust.GetLatestVerifier().NetworkID.String() + " %d\n"
+// EncodeSetNumber returns the content of the file SetNumberFileName. Its last field is the CRC-32 of the text before it.
+func EncodeSetNumber(networkID protocol.Hash, number uint32) []byte {
+	content := fmt.Appendf(nil, "%s %d ", networkID, number)
+	return fmt.Appendf(content, "%08x\n", crc32.ChecksumIEEE(content))
 }
 
 // saveSetNumber never lowers the number. After an error the next Sync tries again, because no vote depends on the file.
 func (log *Log) saveSetNumber() {
 	number := uint32(log.recordCount)
-	if log.setNumberPath != "" && number > log.setNumber && atomicfile.WriteFile(log.setNumberPath, fmt.Appendf(nil, log.getSetNumberFormat(), number), 0o644) == nil {
+	if log.setNumberPath != "" && number > log.setNumber && atomicfile.WriteFile(log.setNumberPath, EncodeSetNumber(log.trust.GetLatestVerifier().NetworkID, number), 0o644) == nil {
 		log.setNumber = number
 	}
 }

@@ -2,6 +2,7 @@ package handoverlog
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,4 +34,21 @@ func TestSetNumberOutlastsDataDirectory(t *testing.T) {
 	require.NoError(t, addHandovers(openEmptyLog(network, 2), 1))
 	openEmptyLog(network, 2)
 	openEmptyLog(writeLog(t, t.TempDir(), 5, 0), 0)
+}
+
+func TestDamagedSetNumberIsReplaced(t *testing.T) {
+	directory := t.TempDir()
+	network, path := writeLog(t, directory, 4, 1), filepath.Join(directory, SetNumberFileName)
+	log, err := Open(t.TempDir(), network.Trust)
+	require.NoError(t, err)
+	require.NoError(t, log.Sync())
+	require.EqualValues(t, 1, log.TrackSetNumber(directory))
+	for bit := range 8 {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, EncodeSetNumber(network.Verifier.NetworkID, 1), content)
+		content[len(network.Verifier.NetworkID.String())+1] ^= 1 << bit
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		require.EqualValues(t, 1, log.TrackSetNumber(directory), "bit=%d", bit)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/consensus/safety"
@@ -99,7 +100,11 @@ func (g *Guard) openLogOnceAdmitted() (err error) {
 	findKeys := func(memberSetHash protocol.Hash) signer.Keys {
 		return g.config.Keyring.findSetKeys(memberSetHash, member.ID)
 	}
-	if g.log, err = g.config.OpenLog(signer.Options{OwnerKey: member.OwnerKey, FindKeys: findKeys}); err != nil {
+	options := signer.Options{
+		OwnerKey: member.OwnerKey, FindKeys: findKeys, GetTrust: func() *protocol.TrustStore { return g.state.Trust },
+		ReadWallClock: func() time.Time { return time.Unix(0, g.now.UnixNanos) },
+	}
+	if g.log, err = g.config.OpenLog(options); err != nil {
 		return fmt.Errorf("%w: %w", signer.ErrLogFailed, err)
 	}
 	g.unrestored = append([]signer.Request{{Attachment: g.config.Checkpoint}}, g.log.TakeLoggedRequests()...)

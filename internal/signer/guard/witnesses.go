@@ -29,8 +29,23 @@ func (g *Guard) findProvenHorizon() (horizon signer.Position, isFound bool) {
 	if horizon == (signer.Position{}) || g.coversHandover(horizon) {
 		return horizon, false
 	}
-	return horizon, horizon.SetNumber >= s.Verifier.MemberSet.Number || !recovery.MayPrecedeStart(
-		&s.Trust.ListHandovers()[horizon.SetNumber].Certificate.Header, s.Trust.GetVerifier(horizon.SetNumber).MemberSet.Parameters, g.now, g.restart.startedAt)
+	return horizon, horizon.SetNumber >= s.Verifier.MemberSet.Number || g.hasEndedSinceStart(horizon.SetNumber)
+}
+
+// hasEndedSinceStart reports whether the retired member set setNumber was in office at the guard's start or pause.
+func (g *Guard) hasEndedSinceStart(setNumber uint32) bool {
+	trust := g.state.Trust
+	return !recovery.MayPrecedeStart(&trust.ListHandovers()[setNumber].Certificate.Header, trust.GetVerifier(setNumber).MemberSet.Parameters, g.now, g.restart.startedAt)
+}
+
+// countRequiredReports returns a quorum, less one if the member was admitted after the guard's start: no earlier process can then have signed.
+// If the guard's clock is wrong, those reports still include an honest witness unless f others lie.
+func (g *Guard) countRequiredReports() int {
+	s, number := g.state, g.state.Verifier.MemberSet.Number
+	if number > 0 && g.self >= s.Trust.GetVerifier(number-1).MemberSet.NextMemberID && g.hasEndedSinceStart(number-1) {
+		return s.Verifier.QuorumSize - 1
+	}
+	return s.Verifier.QuorumSize
 }
 
 func (g *Guard) isLogUnconfirmed() bool {
@@ -89,7 +104,7 @@ func (g *Guard) AddRoundReport(report *protocol.RoundReport) (isComplete bool, e
 	if witnesses.memberSetHash != report.MemberSetHash {
 		witnesses.memberSetHash, witnesses.reporters = report.MemberSetHash, make(map[protocol.MemberID]bool)
 	}
-	if witnesses.reporters[report.Member] = true; len(witnesses.reporters) >= s.Verifier.QuorumSize {
+	if witnesses.reporters[report.Member] = true; len(witnesses.reporters) >= g.countRequiredReports() {
 		g.raiseProvenHorizon(signer.Position{SetNumber: s.Verifier.MemberSet.Number, Round: s.Round + 1})
 	}
 	return !g.isAwaitingWitnesses(), nil

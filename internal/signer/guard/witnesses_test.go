@@ -108,7 +108,10 @@ func TestKnownIssueRestoredGuardSkipsUnwitnessedCommitVote(t *testing.T) {
 }
 
 func (f *fixture) followHandover() {
-	certificates, next := f.network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{1}}, nil)
+	f.addHandover(f.network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{1}}, nil))
+}
+
+func (f *fixture) addHandover(certificates []*protocol.LeaderCertificate, next *testnet.Network) {
 	require.NoError(f.t, f.AddHandover(f.network.Trust.ListHandovers()[0]))
 	chain := new(wire.Chain)
 	for _, certificate := range certificates {
@@ -163,4 +166,43 @@ func TestLoggedRoundIsRestoredOnceLostHandoversArrive(t *testing.T) {
 	require.Equal(t, expected, f.GetProgress())
 	checkpoint, _ = f.TakeCheckpoint()
 	require.NotNil(t, checkpoint)
+}
+
+func TestFloorConfirmsLogOnlyAcrossLaterHandover(t *testing.T) {
+	for _, test := range []struct {
+		delay      time.Duration
+		floorRound uint64
+		expected   error
+	}{{0, 2, nil}, {time.Hour, 2, ErrNoHorizon}, {0, 8, ErrNoHorizon}} {
+		f := startFixture(t)
+		f.advanceClocks(test.delay - time.Hour)
+		f.takeSnapshot()()
+		require.NoError(t, f.log.RecordHorizon(signer.Position{Round: test.floorRound}))
+		f.advanceClocks(time.Hour)
+		f.restartGuard(nil)
+		require.NoError(t, f.setHorizon(0))
+		f.followHandover()
+		f.requireResult(test.expected, f.buildAsked(protocol.TypeSkip, nil))
+	}
+}
+
+func TestMemberAdmittedSinceStartNeedsOneReportLess(t *testing.T) {
+	for _, test := range []struct {
+		delay      time.Duration
+		self       int
+		isComplete bool
+	}{{0, 4, true}, {time.Hour, 4, false}, {0, 0, false}} {
+		f := startFixture(t)
+		certificates, next := f.network.HandOver(testnet.Edit{JoinCount: 1}, nil)
+		f.network.Keys = next.Keys[test.self:]
+		for index := range f.files {
+			f.files[index] = signertest.NewFile(nil)
+			require.NoError(t, signer.InitializeLog(f.files[index], signer.Options{}))
+		}
+		f.advanceClocks(test.delay - time.Hour)
+		f.takeSnapshot()()
+		f.addHandover(certificates, next)
+		require.False(t, f.addReports(1, 2))
+		require.Equal(t, test.isComplete, f.addReports(3), "%+v", test)
+	}
 }

@@ -69,7 +69,7 @@ func Run(ctx context.Context, configuration *config.SignerConfig, environment En
 // AcceptRisk is [signer.AcceptRisk] for the vote log of a stopped signer.
 func AcceptRisk(configuration *config.SignerConfig) error {
 	p := newProcess(configuration, Environment{})
-	return p.runSteps(p.lockDirectories, p.openVoteLogs, func() error { return signer.AcceptRisk(p.copies, signer.Options{}) })
+	return p.runSteps(p.lockDirectories, p.openVoteLogs, func() error { return signer.AcceptRiskWithMarkerFile(p.copies, p.config.VoteLogFile) })
 }
 
 func newProcess(configuration *config.SignerConfig, environment Environment) *process {
@@ -174,7 +174,7 @@ func (p *process) listKeys() []keyDescription {
 
 func (p *process) openLog(options signer.Options) (*signer.Signer, error) {
 	options.MinSetNumber = p.handovers.TrackSetNumber(filepath.Dir(p.config.VoteLogFile))
-	p.closers = append(p.closers, options.AttachMarkerFile(p.Logger))
+	p.closers = append(p.closers, options.AttachMarkerFile(p.config.VoteLogFile, p.Logger))
 	log, err := signer.Open(p.trust.GetLatestVerifier().NetworkID, nil, p.copies, options)
 	if err != nil {
 		return nil, signer.DescribeLogError(err, p.config.GetVoteLogPaths())
