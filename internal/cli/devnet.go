@@ -88,7 +88,7 @@ func (run *devnetRun) executeInDirectory(ctx context.Context) error {
 	}
 	// After a failure the nodes' logs stay for diagnosis.
 	if isTemporary && (err == nil || !run.hasStartedNodes) {
-		return errors.Join(err, os.RemoveAll(run.directory))
+		return errors.Join(err, devnet.RemoveMarkers(run.directory), os.RemoveAll(run.directory))
 	}
 	return err
 }

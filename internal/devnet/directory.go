@@ -66,9 +66,25 @@ func CreateDirectory(ctx context.Context, directory string, addresses []Addresse
 		err = atomicfile.CreateFile(filepath.Join(directory, config.GenesisFileName), document.EncodeIndented(genesis), 0o644)
 	}
 	if err != nil {
-		for _, created := range createdDirectories {
-			err = errors.Join(err, os.RemoveAll(created))
+		for index, created := range createdDirectories {
+			if err = errors.Join(err, os.RemoveAll(created)); members[index] != nil {
+				err = errors.Join(err, signer.RemoveMarkerFile(members[index].OwnerKey))
+			}
 		}
+	}
+	return err
+}
+
+// RemoveMarkers removes the restart markers of the stopped members of the genesis in directory, if it has one.
+func RemoveMarkers(directory string) error {
+	genesis, err := config.LoadGenesis(filepath.Join(directory, config.GenesisFileName))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, member := range genesis.Members {
+		err = errors.Join(err, signer.RemoveMarkerFile(member.OwnerKey))
 	}
 	return err
 }

@@ -36,6 +36,11 @@ func CreateMarkerFile(ownerKey protocol.PublicKey) error {
 	return errors.Join(InitializeMarker(marker), marker.Close())
 }
 
+// RemoveMarkerFile removes the marker of the member with ownerKey, if it has one.
+func RemoveMarkerFile(ownerKey protocol.PublicKey) error {
+	return os.RemoveAll(GetMarkerPath(ownerKey))
+}
+
 // getRiskMarkerPath returns the path of the marker that [AcceptRiskWithMarkerFile] leaves for the next start.
 // It depends on logPath, because a member that has lost its handovers does not know its owner key.
 func getRiskMarkerPath(logPath string) (string, error) {

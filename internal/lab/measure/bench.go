@@ -38,7 +38,7 @@ func RunBenchmark(ctx context.Context, benchmark Benchmark) (report *Report, err
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	defer func() { err = errors.Join(err, devnet.RemoveMarkers(directory), os.RemoveAll(directory)) }()
 	if benchmark.Executable == "" {
 		if benchmark.Executable, err = BuildExecutable(ctx, directory); err != nil {
 			return nil, err

@@ -5,6 +5,7 @@ package nodetest
 import (
 	"context"
 	"log/slog"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/signer"
 )
 
 // Timeout bounds every wait. It is far above the expected time, so that a busy machine passes.
@@ -61,6 +63,11 @@ func CreateCluster(t testing.TB, memberCount int, parameters protocol.Parameters
 	addresses, err := devnet.AssignLoopbackAddresses(memberCount, 0)
 	require.NoError(t, err)
 	require.NoError(t, devnet.CreateDirectory(t.Context(), directory, addresses, parameters))
+	genesis, err := config.LoadGenesis(filepath.Join(directory, config.GenesisFileName))
+	require.NoError(t, err)
+	for _, member := range genesis.Members {
+		t.Cleanup(func() { require.NoError(t, signer.RemoveMarkerFile(member.OwnerKey)) })
+	}
 	return LoadCluster(t, directory)
 }
 

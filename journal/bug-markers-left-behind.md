@@ -1,0 +1,5 @@
+# Temporary clusters left their restart markers in `/dev/shm`
+
+Found by a model reading the code. Each member left a page of memory until the next reboot, because nothing deleted a marker.
+`devnet` in a temporary directory, the benchmark, the lab and `nodetest` now remove those of their genesis members (`devnet.RemoveMarkersOfCluster`).
+A member from `keygen` or `devnet --dir` keeps its marker, because it may start again.
