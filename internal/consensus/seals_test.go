@@ -127,27 +127,49 @@ func checkOmittedSeal(t *testing.T, parameters protocol.Parameters, minRound uin
 		m.deliverBody(2, seal)
 		m.runFor(time.Second)
 
-		header.Coordinator, header.TimeUnixMillis, header.SealDigest = m.engine.GetStatus().Coordinator, m.now.GetUnixMillis(), nil
-		var anchors []protocol.Anchor
-		for id := protocol.MemberID(1); id <= 3; id++ {
-			anchor := protocol.Anchor{Member: id, Batch: header.Batch, Round: header.Round, TimeUnixMillis: header.TimeUnixMillis - anchorAge.Milliseconds()}
-			anchor.Signature = network.Keys[id].SignIdentity(anchor.BuildMessage(verifier.NetworkID, verifier.MemberSetHash))
-			anchors = append(anchors, anchor)
-		}
-		header.AnchorsRoot, header.StampsRoot = protocol.ComputeAnchorsRoot(anchors), protocol.NewStampsTree(nil).GetRoot()
-		statement := protocol.Statement{Type: protocol.TypeProposal, MemberSetHash: verifier.MemberSetHash, Round: header.Round, HeaderHash: header.ComputeHash()}
-		m.deliverBody(header.Coordinator, &wire.Proposal{Statement: statement, Signature: network.SignStatement(statement, int(header.Coordinator)).Signature, Header: header})
-		m.runFor(0)
-		m.deliverBody(header.Coordinator, &wire.AuditResponse{HeaderHash: statement.HeaderHash, Anchors: anchors})
-
-		actions := m.engine.AdvanceState(m.now)
-		statement.Type = protocol.TypePrepare
-		for _, request := range actions.SignRequests {
-			m.signed = append(m.signed, request.Statement)
-		}
-		require.Equal(t, anchorAge == 0, slices.Contains(m.signed, statement), "anchorAge=%s", anchorAge)
+		ageMillis := anchorAge.Milliseconds()
+		actions, isPrepared := m.auditHeader(header, ageMillis, ageMillis, ageMillis)
+		require.Equal(t, anchorAge == 0, isPrepared, "anchorAge=%s", anchorAge)
 		if anchorAge > 0 {
 			require.Equal(t, &seal.Claim, listSent[*wire.Citation](actions, 1)[0].Seal, "the next coordinators must learn the seal")
 		}
 	}
+}
+
+func TestAuditOfFirstAttemptLimitsSpanOfAnchors(t *testing.T) {
+	for _, spanMillis := range []int64{375, 376} {
+		network := testnet.New(4, 1, parameters)
+		m, certificates := startWithLostLog(t, network).upgradeLinks(), network.BuildChain(5, nil)
+		m.deliverReplies(true, 1, 2, 3)
+		m.runFor(1500 * time.Millisecond)
+		m.deliverChain(buildChain(certificates, 1, 4))
+		m.deliverBody(2, buildSeal(network, certificates[2]))
+		m.runFor(500 * time.Millisecond)
+		_, isPrepared := m.auditHeader(certificates[4].Header, spanMillis, 0, 0)
+		require.Equal(t, spanMillis == 375, isPrepared, "spanMillis=%d", spanMillis)
+	}
+}
+
+// auditHeader proposes header without a seal, and answers the audit with anchors of members 1 to 3 that have the given ages.
+func (m *testMember) auditHeader(header protocol.Header, ageMillis ...int64) (consensus.Actions, bool) {
+	verifier := m.network.Verifier
+	header.Coordinator, header.TimeUnixMillis, header.SealDigest = m.engine.GetStatus().Coordinator, m.now.GetUnixMillis(), nil
+	var anchors []protocol.Anchor
+	for id := protocol.MemberID(1); id <= 3; id++ {
+		anchor := protocol.Anchor{Member: id, Batch: header.Batch, Round: header.Round, TimeUnixMillis: header.TimeUnixMillis - ageMillis[id-1]}
+		anchor.Signature = m.network.Keys[id].SignIdentity(anchor.BuildMessage(verifier.NetworkID, verifier.MemberSetHash))
+		anchors = append(anchors, anchor)
+	}
+	header.AnchorsRoot, header.StampsRoot = protocol.ComputeAnchorsRoot(anchors), protocol.NewStampsTree(nil).GetRoot()
+	statement := protocol.Statement{Type: protocol.TypeProposal, MemberSetHash: verifier.MemberSetHash, Round: header.Round, HeaderHash: header.ComputeHash()}
+	m.deliverBody(header.Coordinator, &wire.Proposal{Statement: statement, Signature: m.network.SignStatement(statement, int(header.Coordinator)).Signature, Header: header})
+	m.runFor(0)
+	m.deliverBody(header.Coordinator, &wire.AuditResponse{HeaderHash: statement.HeaderHash, Anchors: anchors})
+
+	actions := m.engine.AdvanceState(m.now)
+	statement.Type = protocol.TypePrepare
+	for _, request := range actions.SignRequests {
+		m.signed = append(m.signed, request.Statement)
+	}
+	return actions, slices.Contains(m.signed, statement)
 }
