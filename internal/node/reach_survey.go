@@ -149,16 +149,24 @@ func (survey *reachSurvey) listTargets(set *protocol.MemberSet) (targets []reach
 	return targets
 }
 
+func queryNodes(ctx context.Context, target *reachTarget, networkID protocol.Hash) (*wire.NodesResponse, error) {
+	encoded, err := transport.SendQuery(ctx, target.address, networkID, codec.Encode(new(wire.NodesRequest)))
+	if err != nil {
+		return nil, err
+	}
+	if answer := new(wire.NodesResponse); len(encoded) > 0 {
+		return answer, codec.Decode(encoded, answer)
+	}
+	// A node of an earlier release declines. So does a proxy without a node behind it, which has no directory.
+	if encoded, err = transport.SendQuery(ctx, target.address, networkID, codec.Encode(&wire.DirectoryRequest{SetNumber: math.MaxUint32, HasNamedSet: true})); err != nil {
+		return nil, err
+	}
+	return &wire.NodesResponse{Member: target.member, HasLinks: true, HasSigner: true}, codec.Decode(encoded, new(wire.Directory))
+}
+
 func (survey *reachSurvey) queryTarget(ctx context.Context, target *reachTarget) error {
 	verifier := survey.trust.GetLatestVerifier()
-	encoded, err := transport.SendQuery(ctx, target.address, verifier.NetworkID, codec.Encode(new(wire.NodesRequest)))
-	answer := &wire.NodesResponse{Member: target.member, HasLinks: true}
-	if err == nil && len(encoded) > 0 {
-		err = codec.Decode(encoded, answer)
-	} else if err == nil {
-		// A node without a remote signer declines. So does a proxy without a node behind it, which has no certificate.
-		_, err = queryHead(ctx, target.address, verifier.NetworkID, 0)
-	}
+	answer, err := queryNodes(ctx, target, verifier.NetworkID)
 	if err != nil || !answer.HasSigner || verifier.MemberSet.FindMember(answer.Member) == nil || target.member != membership.NoMember && target.member != answer.Member {
 		return err
 	}

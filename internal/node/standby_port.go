@@ -11,8 +11,11 @@ import (
 
 // answerQuery implements transport.Config.AnswerQuery.
 func (s *services) answerQuery(callerHost string, encoded []byte) []byte {
-	if s.shared == nil || codec.Decode(encoded, new(wire.NodesRequest)) != nil {
+	if codec.Decode(encoded, new(wire.NodesRequest)) != nil {
 		return s.membership.answerQuery(callerHost, encoded)
+	}
+	if s.shared == nil {
+		return codec.Encode(&wire.NodesResponse{Member: s.membership.identity.id, HasLinks: true, HasSigner: true})
 	}
 	client := s.shared.client
 	return codec.Encode(&wire.NodesResponse{

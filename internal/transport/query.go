@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/fairshare"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/wire"
 )
 
 // A node that has missed key rotations, or is about to join, cannot complete a
@@ -26,6 +28,12 @@ const (
 	queriesPerSecond    = 8
 	queryTimeout        = 5 * time.Second
 )
+
+// nodesQueriesPerSecond is the separate limit for a [wire.NodesRequest], whose response is small. In a stall
+// each of a member's wire.MaxNodeCount nodes sends up to 100 a second, and a member receives as many as it sends.
+const nodesQueriesPerSecond = 512
+
+var encodedNodesRequest = codec.Encode(new(wire.NodesRequest))
 
 // QueryHandler returns the response to request, which came from the IP address callerHost.
 type QueryHandler func(callerHost string, request []byte) []byte
@@ -91,10 +99,14 @@ type queryServer struct {
 	answer       QueryHandler
 	handleUpload func(body []byte) bool
 	limiter      *fairshare.RateLimiter
+	nodesLimiter *fairshare.RateLimiter
 }
 
 func newQueryServer(networkID [32]byte, answer QueryHandler, handleUpload func([]byte) bool) *queryServer {
-	return &queryServer{networkID, answer, handleUpload, fairshare.NewRateLimiter(queriesPerSecond, queriesPerSecond)}
+	return &queryServer{
+		networkID, answer, handleUpload,
+		fairshare.NewRateLimiter(queriesPerSecond, queriesPerSecond), fairshare.NewRateLimiter(nodesQueriesPerSecond, nodesQueriesPerSecond),
+	}
 }
 
 func (s *queryServer) answerQuery(connection net.Conn, body []byte) error {
@@ -104,8 +116,12 @@ func (s *queryServer) answerQuery(connection net.Conn, body []byte) error {
 		return errors.New("query is malformed or for another network")
 	}
 	caller := fairshare.ParseCaller(connection.RemoteAddr().String())
+	limiter := s.limiter
+	if !isUpload && bytes.Equal(request[1:1+request[0]], encodedNodesRequest) {
+		limiter = s.nodesLimiter
+	}
 	switch {
-	case !s.limiter.AdmitRequest(caller) || connection.SetDeadline(time.Now().Add(queryTimeout)) != nil:
+	case !limiter.AdmitRequest(caller) || connection.SetDeadline(time.Now().Add(queryTimeout)) != nil:
 	case isUpload:
 		s.readUpload(connection, binary.BigEndian.Uint32(request[1:]))
 	case s.answer != nil:

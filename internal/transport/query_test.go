@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/descriptors"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/wire"
 )
 
 func TestAnswerQueryOfOwnNetworkOnly(t *testing.T) {
@@ -111,4 +113,14 @@ func TestQueryTimeoutExcludesNameResolution(t *testing.T) {
 	actual, err := SendQuery(t.Context(), fmt.Sprintf("member.test.:%d", listener.Addr().(*net.TCPAddr).Port), [32]byte{}, []byte("query"))
 	require.NoError(t, err)
 	require.Equal(t, "query", string(actual))
+}
+
+func TestNodesRequestsHaveTheirOwnRateLimit(t *testing.T) {
+	listener := listenOnLoopback(t)
+	go ServeQueries(t.Context(), listener, descriptors.MaxAnonymousCount, [32]byte{}, func(_ string, request []byte) []byte { return request })
+	for _, request := range append(slices.Repeat([][]byte{codec.Encode(new(wire.NodesRequest))}, 300), []byte("other")) {
+		actual, err := SendQuery(t.Context(), listener.Addr().String(), [32]byte{}, request)
+		require.NoError(t, err)
+		require.Equal(t, request, actual)
+	}
 }

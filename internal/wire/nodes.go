@@ -8,7 +8,7 @@ import (
 // MaxNodeCount limits the addresses in a [NodesResponse].
 const MaxNodeCount = 4
 
-// NodesRequest is a query that a node with a remote signer answers with a [NodesResponse], also as a standby.
+// NodesRequest is a query that a node answers with a [NodesResponse], also as a standby.
 type NodesRequest struct{}
 
 // Transcode implements [codec.Value].

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/transport"
+	"laketon.example/laketon/internal/wire"
+)
+
+func TestSurveyReachesMembersWithLocalKeysAndWithoutHead(t *testing.T) {
+	queryHandler := func(t *testing.T, handler transport.QueryHandler) (*wire.NodesResponse, error) {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		go transport.ServeQueries(t.Context(), listener, 4, protocol.Hash{}, handler)
+		return queryNodes(t.Context(), &reachTarget{member: 2, address: listener.Addr().String()}, protocol.Hash{})
+	}
+	for name, handler := range map[string]transport.QueryHandler{
+		"this release": (&services{membership: &membershipService{identity: &identity{id: 2}}}).answerQuery,
+		"earlier release": func(_ string, request []byte) []byte {
+			if codec.Decode(request, new(wire.DirectoryRequest)) != nil {
+				return nil
+			}
+			return codec.Encode(new(wire.Directory))
+		},
+	} {
+		actual, err := queryHandler(t, handler)
+		require.NoError(t, err, name)
+		require.Equal(t, codec.Encode(&wire.NodesResponse{Member: 2, HasLinks: true, HasSigner: true}), codec.Encode(actual), name)
+	}
+	_, err := queryHandler(t, func(string, []byte) []byte { return nil })
+	require.Error(t, err, "a proxy without a node")
+}
