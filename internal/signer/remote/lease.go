@@ -134,24 +134,35 @@ func (l *lease) computeStallDelay(candidate *contender, period time.Duration) ti
 	return delay
 }
 
+// findNextStandby returns the first standby with a recent heartbeat, or nil. With needsQuorum it skips
+// those that have connected, or lacked a quorum, within settleDuration.
+func (l *lease) findNextStandby(now time.Time, needsQuorum bool) *contender {
+	for _, node := range l.contenders {
+		hasQuorum := min(now.Sub(node.connectedAt), now.Sub(node.lackedQuorumAt)) >= settleDuration
+		if node != l.holder && now.Sub(node.heardAt) < reconnectDuration && (hasQuorum || !needsQuorum) {
+			return node
+		}
+	}
+	return nil
+}
+
 // findPassReason returns why the lease passes to candidate, whose heartbeat has just arrived, or "".
 func (l *lease) findPassReason(now time.Time, candidate *contender, period time.Duration) string {
 	heldDuration, unblockedDuration := now.Sub(l.changedAt), now.Sub(l.blockedAt)
 	hasHadTimeToLink := heldDuration >= linkingDuration<<min(max(0, l.lagPassCount-1), maxLinkingBackoffCount)+linkingQueryCount*candidate.queryDuration
-	next := slices.IndexFunc(l.contenders, func(other *contender) bool { return other != l.holder && now.Sub(other.heardAt) < reconnectDuration })
+	isNext := l.findNextStandby(now, false) == candidate
 	switch {
 	case l.holder == nil && (candidate.hasLinks || heldDuration >= reconnectDuration):
 		return "no node holds it"
-	case l.holder == nil || next < 0 || l.contenders[next] != candidate:
-	case min(unblockedDuration, now.Sub(l.holder.heardAt)) >= silenceTimeout:
+	case l.holder == nil:
+	case isNext && min(unblockedDuration, now.Sub(l.holder.heardAt)) >= silenceTimeout:
 		return "the holder is silent"
 	case !hasHadTimeToLink:
-	case l.shownBatch > l.progress.Batch && min(unblockedDuration, now.Sub(l.shownAt)) >= lagTimeout:
+	case isNext && l.shownBatch > l.progress.Batch && min(unblockedDuration, now.Sub(l.shownAt)) >= lagTimeout:
 		return reasonLag
 	case min(heldDuration, unblockedDuration, now.Sub(candidate.noBetterAt)) >= settleDuration:
 		return "rounds have stalled, and the standby is better connected"
-	case min(heldDuration, unblockedDuration, now.Sub(l.progressAt)) >= l.computeStallDelay(candidate, period) &&
-		min(now.Sub(candidate.connectedAt), now.Sub(candidate.lackedQuorumAt)) >= settleDuration:
+	case min(heldDuration, unblockedDuration, now.Sub(l.progressAt)) >= l.computeStallDelay(candidate, period) && l.findNextStandby(now, true) == candidate:
 		return reasonStall
 	}
 	return ""

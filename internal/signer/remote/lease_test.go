@@ -109,3 +109,15 @@ func TestAbandonedSessionDoesNotMakeItsNodeAStandby(t *testing.T) {
 	l.handleHeartbeat(now.Add(2*heartbeatInterval), holder, true, time.Second)
 	require.True(t, l.isHeldByOther(reconnected))
 }
+
+func TestStallPassesLeaseToSecondStandbyIfFirstLacksQuorum(t *testing.T) {
+	for holderHasQuorum, expected := range map[bool]time.Duration{false: settleDuration, true: minStallTimeout - heartbeatInterval} {
+		f, third := startLease(t), new(contender)
+		f.contenders = append(f.contenders, third)
+		require.Zero(t, f.runUntilPass(heartbeatInterval, &f.primary, &f.standby, third))
+		f.primary.reach, f.standby.reach = &Reach{Progress: f.progress, HasQuorum: holderHasQuorum}, &Reach{Progress: f.progress}
+		third.reach = &Reach{Progress: f.progress, HasQuorum: true}
+		require.Equal(t, expected, f.runUntilPass(time.Minute, &f.primary, &f.standby, third))
+		require.Same(t, third, f.holder)
+	}
+}
