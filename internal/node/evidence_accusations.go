@@ -31,6 +31,9 @@ func (service *evidenceService) followProofs(output *evidence.Output) {
 		}
 		return len(proof.Accused) == 0 || durable[proof.Evidence]
 	})
+	isFailing, isSlow := service.writer.getFault()
+	service.status.isProofWriteFailing.Store(isFailing && len(service.unpublished) > 0)
+	service.status.isProofWriteSlow.Store(isSlow && len(service.unpublished) > 0)
 }
 
 func (service *evidenceService) withdrawAccusations(released []protocol.MemberID) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/hosttuning"
@@ -26,7 +27,7 @@ func newIdleEvidenceService(t *testing.T) (*evidenceService, *testnet.Network) {
 	service := &evidenceService{
 		logger: logger, trust: network.Trust, clock: newClock(time.Now, func() time.Duration { return 0 }), engine: &engineHandle{inbox: newInbox()},
 		accused: accused.NewTable(network.Trust, feed.New(network.Trust, emptyArchive{})), admission: admission.NewController(time.Second, 4),
-		writer: newEvidenceWriter(t.TempDir(), logger, wake), wake: wake,
+		writer: newEvidenceWriter(t.TempDir(), logger, wake), wake: wake, status: new(statusBoard),
 	}
 	t.Cleanup(func() { require.NoError(t, service.writer.statements.Close()) })
 	service.machine = evidence.New(evidence.Config{
@@ -107,4 +108,26 @@ func TestReceivedVoteStartsThePassThatWritesIt(t *testing.T) {
 		require.NoError(t, evidencelog.OpenStatements(service.writer.dataDirectory).LoadReceived(func(received *evidence.Received) { actual = append(actual, *received) }))
 		require.Equal(t, []evidence.Received{{From: 3, Statement: vote.Statement}}, actual)
 	}
+}
+
+func TestNodeThatCannotStoreAProofIsNotVoting(t *testing.T) {
+	service, network := newIdleEvidenceService(t)
+	voting := consensus.Status{State: consensus.StateVoting}
+	requireStatus := func(expected consensus.Status) {
+		t.Helper()
+		service.advanceMachine()
+		require.Equal(t, expected, service.status.combineStatus(&statusSnapshot{Status: voting}, 0))
+	}
+	service.machine.HandleProof(protocol.NewEvidence(signFirstRound(network, protocol.TypeCommit, 3), signFirstRound(network, protocol.TypeSkip, 3)))
+	requireStatus(voting)
+	service.writer.saveStartedAt = time.Now().Add(-2 * slowFindingsDuration)
+	requireStatus(consensus.Status{State: consensus.StateRecovering, Reason: reasonVoteLogSlow})
+
+	directory := filepath.Join(service.writer.dataDirectory, evidencelog.DirectoryName)
+	require.NoError(t, os.WriteFile(directory, nil, 0o600))
+	require.Error(t, service.writer.saveFindings())
+	requireStatus(consensus.Status{State: consensus.StateRecovering, Reason: reasonVoteLogFull})
+	require.NoError(t, os.Remove(directory))
+	require.NoError(t, service.writer.saveFindings())
+	requireStatus(voting)
 }

@@ -18,6 +18,9 @@ import (
 // minFindingsInterval separates two replacements of the findings file, so that the proofs of a storm share their syncs.
 const minFindingsInterval = 250 * time.Millisecond
 
+// slowFindingsDuration is the duration from which a replacement of the findings file counts as blocked.
+const slowFindingsDuration = 5 * time.Second
+
 // findingsWriter stores the proofs and the fork. It has its own goroutine, so that no flood of statements delays them.
 type findingsWriter struct {
 	dataDirectory string
@@ -31,6 +34,9 @@ type findingsWriter struct {
 	mutex    sync.Mutex
 	findings evidencelog.Findings
 	isDirty  bool
+	// isFailing is set if the latest replacement of the file failed. saveStartedAt is zero unless one is in progress.
+	isFailing     bool
+	saveStartedAt time.Time
 	// durable holds the proofs in the file. It is replaced, and never modified.
 	durable map[*protocol.Evidence]bool
 }
@@ -61,6 +67,13 @@ func (writer *findingsWriter) getDurableProofs() map[*protocol.Evidence]bool {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	return writer.durable
+}
+
+// getFault reports why the file is out of date, if the disk is the cause.
+func (writer *findingsWriter) getFault() (isFailing, isSlow bool) {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	return writer.isFailing, !writer.saveStartedAt.IsZero() && time.Since(writer.saveStartedAt) > slowFindingsDuration
 }
 
 // queueProofs replaces the stored proofs.
@@ -114,7 +127,9 @@ func (writer *findingsWriter) saveFindings() error {
 	defer writer.saveMutex.Unlock()
 	writer.mutex.Lock()
 	findings, isDirty := writer.findings, writer.isDirty
-	writer.isDirty = false
+	if isDirty {
+		writer.isDirty, writer.saveStartedAt = false, time.Now()
+	}
 	writer.mutex.Unlock()
 	if !isDirty {
 		return nil
@@ -122,7 +137,7 @@ func (writer *findingsWriter) saveFindings() error {
 	err := evidencelog.SaveFindings(writer.dataDirectory, findings)
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
-	if err != nil {
+	if writer.isFailing, writer.saveStartedAt = err != nil, (time.Time{}); err != nil {
 		writer.isDirty = true
 		return err
 	}

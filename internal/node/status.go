@@ -40,6 +40,8 @@ type statusBoard struct {
 
 	// isVoteLogFull lasts from the signer's refusal until it signs again or the archive releases records.
 	isVoteLogFull atomic.Bool
+	// These are set while the disk keeps a proof from becoming durable, so that the node prepares no header that convicts on it.
+	isProofWriteFailing, isProofWriteSlow atomic.Bool
 	// areSignerKeysMissing lasts from a remote signer's ErrKeysMissing until its next signature or lease.
 	areSignerKeysMissing atomic.Bool
 	// isSignerClockWrong is set while a remote signer's clock differs from this node's by more than the time bound.
@@ -91,9 +93,9 @@ func (board *statusBoard) combineStatus(snapshot *statusSnapshot, now time.Durat
 		return status
 	case board.areSignerKeysMissing.Load():
 		status.Reason = consensus.ReasonKeysMissing
-	case board.isVoteLogFull.Load():
+	case board.isVoteLogFull.Load() || board.isProofWriteFailing.Load():
 		status.Reason = reasonVoteLogFull
-	case slowFrom != 0 && now > slowFrom || now < time.Duration(board.voteLogSlowUntil.Load()):
+	case slowFrom != 0 && now > slowFrom || now < time.Duration(board.voteLogSlowUntil.Load()) || board.isProofWriteSlow.Load():
 		status.Reason = reasonVoteLogSlow
 	case (snapshot.isClockWrong || board.isSignerClockWrong.Load()) && status.State != consensus.StateRecovering:
 		status.Reason = reasonClockOffset

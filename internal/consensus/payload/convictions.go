@@ -19,6 +19,8 @@ const (
 	// A coordinator has offerPeriodCount periods, and at least minOfferAge, to act on an offer.
 	offerPeriodCount = 20
 	minOfferAge      = 10 * time.Second
+	// After a header with new convictions has failed, one in convictingRetryOdds retries of its batch proposes them again.
+	convictingRetryOdds = 4
 	// maxPendingProofCount bounds one peer's unverified proofs. It covers all offers until the first is overdue.
 	maxPendingProofCount = offerPeriodCount * wire.MaxNewConvictionCount
 )
@@ -70,6 +72,8 @@ type Convictions struct {
 	// faultyCount caches the number of convicted and convictable members for the attempt countedAt.
 	faultyCount int
 	countedAt   wire.Progress
+	// proposedBatch is the latest batch for which a header with proved new convictions was checked.
+	proposedBatch uint64
 	// pending holds the unverified proofs. Only the first is being verified, so its further copies cost nothing.
 	pending       []pendingProof
 	pendingCounts local.PeerMap[int]
@@ -146,6 +150,10 @@ func (c *Convictions) listConvictable(minAge float64) []*local.Peer {
 func (c *Convictions) ChooseConvictions() (convicted protocol.Bitmap, proofs []protocol.Evidence) {
 	convicted, accused := c.member.Child.Convicted.Clone(), c.listConvictable(disseminationDelay)
 	accused = slices.DeleteFunc(accused, func(peer *local.Peer) bool { return !c.proofs[peer.ID].isDurable })
+	// The quorum may need a member that cannot store the proofs. The choice is random, so that no pattern of failing attempts excludes them for good.
+	if len(accused) > 0 && c.proposedBatch == c.member.Child.Batch && c.member.Random.IntN(convictingRetryOdds) != 0 {
+		return convicted, nil
+	}
 	for _, peer := range accused[:min(len(accused), wire.MaxNewConvictionCount)] {
 		convicted.Add(peer.Index)
 		proofs = append(proofs, *c.proofs[peer.ID].evidence)
@@ -221,6 +229,9 @@ func (c *Convictions) checkHeader(header *protocol.Header, hasOwnCopy bool) Verd
 	added := m.Verifier.MemberSet.ListIDs(header.Convicted.Subtract(m.Child.Convicted))
 	if slices.ContainsFunc(added, func(id protocol.MemberID) bool { return !c.HasProof(id) }) {
 		return refuseIfFinal(hasOwnCopy && *c.pendingCounts.GetState(m.GetCoordinatorPeer()) == 0)
+	}
+	if len(added) > 0 {
+		c.proposedBatch = header.Batch
 	}
 	isCensored := func(peer *local.Peer) bool {
 		return !slices.Contains(added, peer.ID) && c.proofs[peer.ID].offer.isOverdue(m)

@@ -1,6 +1,7 @@
 package payload
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -38,4 +39,25 @@ func TestConvictionWaitsForDurableProof(t *testing.T) {
 	require.Equal(t, VerdictValid, convictions.checkHeader(header, true))
 	convicted, _ = convictions.ChooseConvictions()
 	require.Equal(t, header.Convicted, convicted)
+}
+
+func TestOnlySomeRetriesRepeatAFailedConviction(t *testing.T) {
+	const accusedID, retryCount = 3, 400
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	m := &local.Member{State: safety.NewState(network.Trust, nil), Peers: local.NewPeers(0, new(admission.Offenders))}
+	m.Random = rand.New(rand.NewPCG(1, 1))
+	m.SetMembers(network.Verifier.MemberSet)
+	convictions := &Convictions{member: m, proofs: map[protocol.MemberID]*heldProof{}}
+	convictions.AddProof(accusedID, &protocol.Evidence{First: protocol.SignedStatement{Statement: protocol.Statement{MemberSetHash: network.Verifier.MemberSetHash}}})
+	m.Now.Monotonic += time.Minute
+	countConvictions := func(checkedBatch uint64) (count int) {
+		convictions.checkHeader(&protocol.Header{Batch: checkedBatch, Convicted: protocol.NewBitmap(4, accusedID)}, true)
+		for range retryCount {
+			_, proofs := convictions.ChooseConvictions()
+			count += len(proofs)
+		}
+		return count
+	}
+	require.Equal(t, retryCount, countConvictions(m.Child.Batch-1))
+	require.InDelta(t, retryCount/4, countConvictions(m.Child.Batch), retryCount/10)
 }
