@@ -51,6 +51,7 @@ func newEvidenceWriter(dataDirectory string, logger *slog.Logger, proofsSaved ch
 func (writer *evidenceWriter) loadStatements(visitRecord func(*evidence.Record), visitReceived func(*evidence.Received)) error {
 	writer.statementsMutex.Lock()
 	defer writer.statementsMutex.Unlock()
+	defer channels.SendSignal(writer.wake)
 	return errors.Join(writer.statements.Load(visitRecord), writer.statements.LoadReceived(visitReceived))
 }
 
@@ -91,7 +92,7 @@ func (writer *evidenceWriter) runWrites(ctx context.Context) {
 		if err != nil && !isFailing {
 			writer.logger.Error("evidence write failed; this node keeps it in memory", "error", err)
 		}
-		// Each failed sync starts a segment, so only the timer repeats it.
+		// Each retry writes all unsynced entries again, so only the timer repeats it.
 		if wake, isFailing = writer.wake, err != nil; isFailing {
 			wake = nil
 		}

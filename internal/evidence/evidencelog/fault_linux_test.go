@@ -2,6 +2,7 @@ package evidencelog
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -91,4 +92,38 @@ func TestForkSurvivesDamageToEitherCopy(t *testing.T) {
 			require.NotErrorIs(t, err, ErrDamaged)
 		}
 	}
+}
+
+func TestFailedSyncIsRepeatedWithItsWrite(t *testing.T) {
+	directory, expected := t.TempDir(), buildRecords(evidence.ClassTimely, 1, 3)
+	log := OpenStatements(directory)
+	require.NoError(t, errors.Join(log.Append(expected[:1]), log.Sync()))
+	// It discards each write, and fails each sync.
+	nullDevice, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	segment := log.unexpected.file
+	log.unexpected.file = nullDevice
+	require.NoError(t, log.Append(expected[1:2]))
+	require.Error(t, log.Sync())
+	log.unexpected.file = segment
+	require.NoError(t, errors.Join(log.Append(expected[2:]), log.Close()))
+	require.Equal(t, expected, loadRecords(t, directory))
+	require.NoError(t, nullDevice.Close())
+}
+
+func TestLoadSyncsLastSegmentOrRewritesIt(t *testing.T) {
+	directory, expected := t.TempDir(), buildRecords(evidence.ClassTimely, 1, 3)
+	appendRecords(t, directory, expected[:2])
+	log := OpenStatements(directory)
+	path := log.unexpected.buildPath(1)
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	// A pipe returns the entries and a torn one once, and fails each sync.
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	_, err = writer.Write(append(data, data[:5]...))
+	require.NoError(t, errors.Join(err, writer.Close(), os.Remove(path), os.Symlink(fmt.Sprintf("/proc/self/fd/%d", reader.Fd()), path)))
+	require.NoError(t, log.Load(func(*evidence.Record) {}))
+	require.NoError(t, errors.Join(log.Append(expected[2:]), log.Close(), reader.Close(), os.Remove(path)))
+	require.Equal(t, expected, loadRecords(t, directory))
 }

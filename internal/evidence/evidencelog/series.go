@@ -29,9 +29,10 @@ type series struct {
 	isVolatile bool
 	file       *os.File
 	size       int64
-	// unwritten holds the entries of failed writes, which the next write repeats at the same offset.
+	// unwritten holds the entries of failed writes and syncs, which the next write repeats at the same offset.
 	unwritten []byte
-	needsSync bool
+	// unsynced holds the entries at the end of file that a power loss could still drop.
+	unsynced []byte
 }
 
 func (s *series) buildPath(number uint64) string {
@@ -69,6 +70,9 @@ func (s *series) pruneSegments(maxSize int64) ([]uint64, error) {
 }
 
 func (s *series) startSegment() error {
+	if err := s.syncSegment(); err != nil {
+		return err
+	}
 	if err := errors.Join(s.closeSegment(), atomicfile.MakeDirectory(s.directory, 0o700)); err != nil {
 		return err
 	}
@@ -87,24 +91,25 @@ func (s *series) startSegment() error {
 }
 
 func (s *series) closeSegment() error {
-	if err := s.syncSegment(); err != nil || s.file == nil {
-		return err
+	if s.file == nil {
+		return nil
 	}
-	file := s.file
+	err := errors.Join(s.syncSegment(), s.file.Close())
 	s.file = nil
-	return file.Close()
+	return err
 }
 
 func (s *series) syncSegment() error {
-	if !s.needsSync {
+	if len(s.unsynced) == 0 {
 		return nil
 	}
-	s.needsSync = false
-	// A failed sync may leave a gap, after which loadEntries reads nothing.
-	if err := s.file.Sync(); err != nil {
-		return errors.Join(err, s.closeSegment())
+	err := s.file.Sync()
+	if err != nil {
+		// The kernel may have marked the pages as clean, so that a second sync alone would write nothing.
+		s.size, s.unwritten = s.size-int64(len(s.unsynced)), append(s.unsynced, s.unwritten...)
 	}
-	return nil
+	s.unsynced = nil
+	return err
 }
 
 func (s *series) appendEntries(entries []byte) error {
@@ -122,12 +127,24 @@ func (s *series) appendEntries(entries []byte) error {
 	if _, err := s.file.WriteAt(s.unwritten, s.size); err != nil {
 		return err
 	}
-	s.size, s.unwritten, s.needsSync = s.size+int64(len(s.unwritten)), nil, !s.isVolatile
+	if !s.isVolatile {
+		s.unsynced = append(s.unsynced, s.unwritten...)
+	}
+	s.size, s.unwritten = s.size+int64(len(s.unwritten)), nil
 	return nil
+}
+
+func (s *series) syncClosedSegment(number uint64) error {
+	file, err := os.OpenFile(s.buildPath(number), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // loadEntries passes the entries of s to visit, oldest first. It omits the rest
 // of a segment after a damaged entry or a failed read, and continues with the next.
+// It syncs the last segment, which a killed process leaves unsynced. If that fails, the next write repeats its entries.
 func loadEntries[T any, P interface {
 	*T
 	codec.Value
@@ -135,12 +152,18 @@ func loadEntries[T any, P interface {
 	numbers, err := s.pruneSegments(s.maxSize)
 	for _, number := range numbers {
 		data, readErr := os.ReadFile(s.buildPath(number))
+		validEntries := data[:0]
 		for err = errors.Join(err, readErr); len(data) > 0; {
 			value := P(new(T))
 			rest, damage := decodeEntry(data, value)
-			if data = rest; damage == nil {
+			if damage == nil {
+				validEntries = validEntries[:len(validEntries)+len(data)-len(rest)]
 				visit(value)
 			}
+			data = rest
+		}
+		if !s.isVolatile && number == numbers[len(numbers)-1] && s.syncClosedSegment(number) != nil {
+			s.unwritten = append(s.unwritten, validEntries...)
 		}
 	}
 	if err != nil {

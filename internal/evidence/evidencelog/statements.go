@@ -99,7 +99,9 @@ func (log *Statements) WriteReceived(received []evidence.Received, isReplacement
 }
 
 // NeedsSync reports whether an appended record could be lost with the power.
-func (log *Statements) NeedsSync() bool { return log.expected.needsSync || log.unexpected.needsSync }
+func (log *Statements) NeedsSync() bool {
+	return len(log.expected.unsynced)+len(log.unexpected.unsynced) > 0
+}
 
 // Sync makes all appended records survive a power loss.
 func (log *Statements) Sync() error {
