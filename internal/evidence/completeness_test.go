@@ -189,7 +189,7 @@ func TestInvalidSignaturesDoNotHideAValidOne(t *testing.T) {
 }
 
 func TestSealCitedInAnAnchorOrProposalIsAStatement(t *testing.T) {
-	for _, isProposal := range []bool{false, true} {
+	for bodyIndex := range 4 {
 		c := newModelCluster(t, 7, 2)
 		header := &protocol.Header{Batch: 5, MemberSetHash: c.verifier.MemberSetHash}
 		buildSeal := func(variant uint64) *wire.Seal {
@@ -200,10 +200,13 @@ func TestSealCitedInAnAnchorOrProposalIsAStatement(t *testing.T) {
 		}
 		deliverMessage(0, buildSeal(1), c.nodes[0])
 		cited := buildSeal(2).Claim
-		var body wire.Body = &wire.Anchor{Anchor: protocol.Anchor{Batch: 7, Seal: &cited}}
-		if isProposal {
-			body = &wire.Proposal{Header: protocol.Header{Batch: 7, SealDigest: &cited.Digest}, SealSignature: &cited.Signature}
-		}
+		body := []wire.Body{
+			&wire.Anchor{Anchor: protocol.Anchor{Batch: 7, Seal: &cited}},
+			&wire.Proposal{Header: protocol.Header{Batch: 7, SealDigest: &cited.Digest}, SealSignature: &cited.Signature},
+			&wire.RelayedSeals{Seals: []wire.Seal{*buildSeal(2)}},
+			&wire.Citation{Batch: 7, Seal: &cited},
+		}[bodyIndex]
+		require.True(t, evidence.CarriesStatement(body))
 		deliverMessage(1, body, c.nodes[1])
 		c.requireProofs([]int{0})
 	}

@@ -55,9 +55,11 @@ type intake struct {
 // CarriesStatement reports whether [Machine.HandleMessage] has a use for body.
 func CarriesStatement(body wire.Body) bool {
 	switch body := body.(type) {
-	case *wire.Vote, *wire.Proposal, *wire.ForwardedProposal, *wire.Seal:
+	case *wire.Vote, *wire.Proposal, *wire.ForwardedProposal, *wire.Seal, *wire.RelayedSeals:
 		return true
 	case *wire.Anchor:
+		return body.Seal != nil
+	case *wire.Citation:
 		return body.Seal != nil
 	default:
 		return false
@@ -80,10 +82,21 @@ func (m *Machine) HandleMessage(now time.Duration, from protocol.MemberID, body 
 			Type: protocol.TypeSeal, MemberSetHash: body.MemberSetHash, Batch: body.Batch, HeaderHash: body.HeaderHash, Digest: body.Claim.Digest,
 		}, padSignature(body.Claim.Signature))
 		m.addCitedSeal(from, body.Batch, &body.Claim)
-	case *wire.Anchor:
-		if body.Seal != nil {
-			m.addCitedSeal(from, body.Batch-uint64(m.proofs.latest.MemberSet.Parameters.SealLag), body.Seal)
+	case *wire.RelayedSeals:
+		for _, seal := range body.Seals {
+			m.addCitedSeal(from, seal.Batch, &seal.Claim)
 		}
+	case *wire.Anchor:
+		m.addDueSeal(from, body.Batch, body.Seal)
+	case *wire.Citation:
+		m.addDueSeal(from, body.Batch, body.Seal)
+	}
+}
+
+// addDueSeal takes claim, unless it is nil, as a seal for the header of recordingBatch to record.
+func (m *Machine) addDueSeal(from protocol.MemberID, recordingBatch uint64, claim *protocol.SealClaim) {
+	if claim != nil {
+		m.addCitedSeal(from, recordingBatch-uint64(m.proofs.latest.MemberSet.Parameters.SealLag), claim)
 	}
 }
 
