@@ -40,8 +40,16 @@ func (m *Machine) ListTransfers() []Transfer {
 			proofs = append(proofs, *proof.evidence)
 		}
 	}
-	return buildTransfers(proofs, m.listAnnounced(maxSignerTransferCount))
+	return buildTransfers(proofs, m.listStatements(maxSignerTransferCount, isAnnounced))
 }
+
+// ListExpectedTransfers is like ListTransfers for the statements that are not announced, which a node without links cannot
+// compare with its peers' claims. It omits those that the node acted on: they are expected because a quorum did so too.
+func (m *Machine) ListExpectedTransfers() []Transfer {
+	return buildTransfers(nil, m.listStatements(maxSignerTransferCount, func(r *record) bool { return !isAnnounced(r) && r.class != ClassAccepted }))
+}
+
+func isAnnounced(r *record) bool { return r.log != 0 }
 
 // ListSharedTransfers returns, for the member's other nodes, all proofs and, if includesStatements is set, the announced statements.
 func (m *Machine) ListSharedTransfers(includesStatements bool) []Transfer {
@@ -52,7 +60,7 @@ func (m *Machine) ListSharedTransfers(includesStatements bool) []Transfer {
 	if !includesStatements {
 		return buildTransfers(proofs, nil)
 	}
-	return buildTransfers(proofs, m.listAnnounced(math.MaxInt))
+	return buildTransfers(proofs, m.listStatements(math.MaxInt, isAnnounced))
 }
 
 // GetFork returns the fork on which the node has halted, or nil.
@@ -94,12 +102,12 @@ func buildTransfers(proofs []protocol.Evidence, statements []protocol.SignedStat
 	return transfers
 }
 
-func (m *Machine) listAnnounced(maxQueueCount int) (statements []protocol.SignedStatement) {
+func (m *Machine) listStatements(maxQueueCount int, isSelected func(*record) bool) (statements []protocol.SignedStatement) {
 	isListed := make(map[*protocol.SignedStatement]bool)
 	for _, queue := range slices.Concat(m.store.queues[:]...) {
 		for element, count := queue.Back(), 0; element != nil && count < maxQueueCount; element = element.Prev() {
 			r := element.Value.(*record)
-			if r.log == 0 || m.isExpired(r) {
+			if !isSelected(r) || m.isExpired(r) {
 				continue
 			}
 			if r.class < ClassShared {

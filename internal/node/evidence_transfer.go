@@ -22,6 +22,8 @@ const (
 	minTransferInterval = time.Second
 	maxTransferInterval = time.Minute
 	maxUploadCount      = 64
+	// firstRepeatDelay precedes the first repetition of all uploads. Each further one follows at twice the elapsed time.
+	firstRepeatDelay = 4 * time.Second
 	// uploadInterval keeps the uploads to one member within its rate of queries.
 	uploadInterval = 250 * time.Millisecond
 	// maxQueuedTransferCount bounds the received transfers that wait for the machine.
@@ -52,8 +54,21 @@ func (sender *evidenceSender) runTransfers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, evidence.RetentionTime)
 	defer cancel()
 	listed := make(chan []evidence.Transfer, 1)
-	for interval := minTransferInterval; channels.WaitForDelay(ctx, interval); {
-		sender.service.inbox.pushCall(func(machine *evidence.Machine) { listed <- machine.ListTransfers() })
+	startedAt, repeatAge := time.Now(), firstRepeatDelay
+	for interval, isFirstPass := minTransferInterval, true; channels.WaitForDelay(ctx, interval); isFirstPass = false {
+		sender.service.inbox.pushCall(func(machine *evidence.Machine) {
+			// The announced statements are verified before the more numerous expected ones can delay them.
+			var expected []evidence.Transfer
+			if !isFirstPass {
+				expected = machine.ListExpectedTransfers()
+			}
+			listed <- append(machine.ListTransfers(), expected...)
+		})
+		// A receiver discards a statement whose counterpart or member set it does not have yet.
+		isRepeat := time.Since(startedAt) >= repeatAge
+		if isRepeat {
+			clear(sender.confirmed)
+		}
 		select {
 		case <-ctx.Done():
 		case transfers := <-listed:
@@ -61,10 +76,26 @@ func (sender *evidenceSender) runTransfers(ctx context.Context) {
 				interval = minTransferInterval
 			}
 		}
+		if isRepeat {
+			repeatAge = 2 * time.Since(startedAt)
+		}
 	}
 }
 
-// sendTransfers reports whether some members lack a transfer, although a quorum has all.
+// listReceivers returns the members of set in random order, and then the others that left at its handover, which may hold a conflict's other half.
+func (sender *evidenceSender) listReceivers(set *protocol.MemberSet) (ids []protocol.MemberID) {
+	for _, index := range rand.Perm(len(set.Members)) {
+		ids = append(ids, set.Members[index].ID)
+	}
+	for _, member := range sender.service.trust.GetVerifier(max(set.Number, 1) - 1).MemberSet.Members {
+		if member.ID != sender.service.self && set.FindMember(member.ID) == nil {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
+}
+
+// sendTransfers reports whether some receivers lack a transfer, although a quorum has all.
 func (sender *evidenceSender) sendTransfers(ctx context.Context, transfers []evidence.Transfer) (needsBackoff bool) {
 	bodies, hashes, isCurrent := make([][]byte, len(transfers)), make([]protocol.Hash, len(transfers)), make(map[protocol.Hash]bool)
 	for index := range transfers {
@@ -76,8 +107,7 @@ func (sender *evidenceSender) sendTransfers(ctx context.Context, transfers []evi
 	var uploads errgroup.Group
 	var failureCount atomic.Int64
 	uploads.SetLimit(maxUploadCount)
-	for _, memberIndex := range rand.Perm(verifier.GetMemberCount()) {
-		id := verifier.MemberSet.Members[memberIndex].ID
+	for _, id := range sender.listReceivers(verifier.MemberSet) {
 		if sender.confirmed[id] == nil {
 			sender.confirmed[id] = make(map[protocol.Hash]bool)
 		}
@@ -89,7 +119,9 @@ func (sender *evidenceSender) sendTransfers(ctx context.Context, transfers []evi
 					continue
 				}
 				if err := transport.SendUpload(ctx, sender.getAddress(id), verifier.NetworkID, bodies[index]); err != nil {
-					failureCount.Add(1)
+					if verifier.MemberSet.FindMember(id) != nil {
+						failureCount.Add(1)
+					}
 					return err
 				}
 				confirmed[hash] = true

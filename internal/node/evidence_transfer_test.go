@@ -30,3 +30,25 @@ func TestDepartedMemberTransfersItsProof(t *testing.T) {
 		return err == nil
 	})
 }
+
+func TestHalvesOfTwoDepartedMembersAreProved(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.StartCluster(t, 6, nodetest.GetParameters())
+	header := cluster.WaitForBatch(0, 1).GetDecoded().Header
+	applyFirstChange(t, cluster, protocol.Change{Leaving: []protocol.MemberID{cluster.Members[4].ID, cluster.Members[5].ID}})
+	// No remaining member has a statement of this round in the first member set.
+	header.Round = cluster.WaitForProgress(0, 2).GetDecoded().Header.Round + 10
+	for _, index := range []int{4, 5} {
+		cluster.WaitForStatus(index, func(status *document.Status) bool { return status.Reason == "not_a_member" && status.PeerCount == 0 })
+		cluster.StopMember(index)
+		header.TimeUnixMillis++
+		half, log := cluster.CertifyHeader(&header).BuildCommit(), evidencelog.OpenStatements(cluster.Members[index].Config.DataDirectory)
+		require.NoError(t, log.Append([]evidence.Record{{Statement: half.Statement, Aggregate: half, Class: evidence.ClassShared, IsUnexpected: true}}))
+		require.NoError(t, log.Close())
+		cluster.StartMember(index)
+	}
+	cluster.WaitForStatus(0, func(*document.Status) bool {
+		_, err := cluster.Members[0].Client.GetEvidence(t.Context(), cluster.Members[3].ID)
+		return err == nil
+	})
+}
