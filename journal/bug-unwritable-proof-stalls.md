@@ -8,4 +8,4 @@ Found by a model testing the [durability of proofs](bug-proof-lost-in-kill.md), 
   three in four retries of that batch leave them out.
 - **Rejected:** leaving them out of all retries, or of fixed ones, because a network whose early attempts always fail would convict nobody.
 - **Tests:** `node.NodeThatCannotStoreAProofIsNotVoting`, `payload.OnlySomeRetriesRepeatAFailedConviction`.
-- **Cost:** while the quorum needs that node, rounds still fail: the reproduction served 21 of 30 slots. Any failed round can delay a conviction by a batch.
+- **Cost:** while the quorum needs that node, rounds still fail: the reproduction served 15 and 21 of 30 slots. Any failed round can delay a conviction by a batch.

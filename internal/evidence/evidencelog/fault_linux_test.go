@@ -98,17 +98,17 @@ func TestFailedSyncIsRepeatedWithItsWrite(t *testing.T) {
 	directory, expected := t.TempDir(), buildRecords(evidence.ClassTimely, 1, 3)
 	log := OpenStatements(directory)
 	require.NoError(t, errors.Join(log.Append(expected[:1]), log.Sync()))
-	// It discards each write, and fails each sync.
-	nullDevice, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
-	require.NoError(t, err)
-	segment := log.unexpected.file
-	log.unexpected.file = nullDevice
+	syncedSize := log.unexpected.size
 	require.NoError(t, log.Append(expected[1:2]))
+	// The sync of a closed file fails, and the truncation stands for the pages that it has lost.
+	require.NoError(t, errors.Join(log.unexpected.file.Truncate(syncedSize), log.unexpected.file.Close()))
 	require.Error(t, log.Sync())
-	log.unexpected.file = segment
+	for range 3 {
+		require.NoError(t, errors.Join(log.Append(nil), log.unexpected.file.Close()))
+		require.Error(t, log.Sync())
+	}
 	require.NoError(t, errors.Join(log.Append(expected[2:]), log.Close()))
 	require.Equal(t, expected, loadRecords(t, directory))
-	require.NoError(t, nullDevice.Close())
 }
 
 func TestLoadSyncsLastSegmentOrRewritesIt(t *testing.T) {

@@ -28,11 +28,15 @@ type series struct {
 	// isVolatile is set if the entries need to survive only the end of the process, and are never synced.
 	isVolatile bool
 	file       *os.File
+	path       string
 	size       int64
-	// unwritten holds the entries of failed writes and syncs, which the next write repeats at the same offset.
+	// unwritten holds the entries of failed writes, which the next write repeats at the same offset, and of failed syncs.
 	unwritten []byte
 	// unsynced holds the entries at the end of file that a power loss could still drop.
 	unsynced []byte
+	// failedPath, unless empty, is a closed segment whose entries from failedOffset are in unwritten.
+	failedPath   string
+	failedOffset int64
 }
 
 func (s *series) buildPath(number uint64) string {
@@ -58,7 +62,7 @@ func (s *series) pruneSegments(maxSize int64) ([]uint64, error) {
 		if err != nil {
 			return nil, err
 		}
-		isOpen := s.file != nil && s.file.Name() == s.buildPath(number)
+		isOpen := s.file != nil && s.path == s.buildPath(number)
 		if size += info.Size(); isOpen || size <= maxSize && info.Size() > 0 {
 			numbers = append(numbers, number)
 		} else if err := os.Remove(s.buildPath(number)); err != nil {
@@ -70,9 +74,6 @@ func (s *series) pruneSegments(maxSize int64) ([]uint64, error) {
 }
 
 func (s *series) startSegment() error {
-	if err := s.syncSegment(); err != nil {
-		return err
-	}
 	if err := errors.Join(s.closeSegment(), atomicfile.MakeDirectory(s.directory, 0o700)); err != nil {
 		return err
 	}
@@ -80,7 +81,8 @@ func (s *series) startSegment() error {
 	if err != nil {
 		return err
 	}
-	s.file, err = os.OpenFile(s.buildPath(slices.Max(append(numbers, 0))+1), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	s.path = s.buildPath(slices.Max(append(numbers, 0)) + 1)
+	s.file, err = os.OpenFile(s.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if s.size = 0; err != nil || s.isVolatile {
 		return err
 	}
@@ -91,25 +93,26 @@ func (s *series) startSegment() error {
 }
 
 func (s *series) closeSegment() error {
-	if s.file == nil {
-		return nil
+	if err := s.syncSegment(); err != nil || s.file == nil {
+		return err
 	}
-	err := errors.Join(s.syncSegment(), s.file.Close())
+	file := s.file
 	s.file = nil
-	return err
+	return file.Close()
 }
 
 func (s *series) syncSegment() error {
 	if len(s.unsynced) == 0 {
 		return nil
 	}
-	err := s.file.Sync()
-	if err != nil {
-		// The kernel may have marked the pages as clean, so that a second sync alone would write nothing.
-		s.size, s.unwritten = s.size-int64(len(s.unsynced)), append(s.unsynced, s.unwritten...)
-	}
+	entries := s.unsynced
 	s.unsynced = nil
-	return err
+	// A failed sync may leave a gap, after which loadEntries reads nothing, and which a second sync does not fill.
+	if err := s.file.Sync(); err != nil {
+		s.failedPath, s.failedOffset, s.unwritten = s.path, s.size-int64(len(entries)), append(entries, s.unwritten...)
+		return errors.Join(err, s.closeSegment())
+	}
+	return nil
 }
 
 func (s *series) appendEntries(entries []byte) error {
@@ -127,7 +130,11 @@ func (s *series) appendEntries(entries []byte) error {
 	if _, err := s.file.WriteAt(s.unwritten, s.size); err != nil {
 		return err
 	}
-	if !s.isVolatile {
+	if s.failedPath != "" && s.failedPath != s.path {
+		// The copies of repeated failures would displace durable segments. One that remains is only a duplicate.
+		_ = os.Truncate(s.failedPath, s.failedOffset)
+	}
+	if s.failedPath = ""; !s.isVolatile {
 		s.unsynced = append(s.unsynced, s.unwritten...)
 	}
 	s.size, s.unwritten = s.size+int64(len(s.unwritten)), nil
