@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -60,6 +61,7 @@ func (n *node) newLeaseService() *leaseService {
 		reach: &reachSurvey{
 			trust: n.trust, client: n.signerClient, links: n.links, membership: n.services.membership, shared: n.services.shared,
 			bootstrapAddresses: n.config.BootstrapAddresses, nodeAddresses: make(map[protocol.MemberID][]wire.NodeAddress),
+			addressFile: nodeAddressFile{path: filepath.Join(n.config.DataDirectory, nodeAddressFileName), logger: n.logger},
 		},
 	}
 }

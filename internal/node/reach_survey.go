@@ -48,6 +48,7 @@ type reachSurvey struct {
 	progressAt time.Time
 	// nodeAddresses holds what each member has answered about its nodes. It only directs queries.
 	nodeAddresses map[protocol.MemberID][]wire.NodeAddress
+	addressFile   nodeAddressFile
 }
 
 // reachTarget is a peer port, and its answer or nil. The member of a bootstrap address is membership.NoMember.
@@ -69,6 +70,7 @@ func (survey *reachSurvey) measureStall() time.Duration {
 }
 
 func (survey *reachSurvey) runSurveys(ctx context.Context) {
+	survey.addressFile.loadAddresses(survey.nodeAddresses)
 	var previous remote.Status
 	var idleDueAt, stalledDueAt time.Time
 	for channels.WaitForDelay(ctx, memberExchangeInterval) {
@@ -81,9 +83,11 @@ func (survey *reachSurvey) runSurveys(ctx context.Context) {
 		case stallDuration > 0 && now.After(stalledDueAt) && (survey.shared.hasOtherNode.Load() || len(survey.nodeAddresses) > 0):
 			reach := survey.surveyNodes(ctx, status)
 			status.Session.ReportReach(reach)
+			survey.addressFile.saveAddresses(survey.nodeAddresses)
 			stalledDueAt = time.Now().Add(min(stallDuration/2, maxStalledReachInterval))
 		case stallDuration == 0 && now.After(idleDueAt) && status.Role == remote.RoleStandby:
 			survey.surveyNodes(ctx, status)
+			survey.addressFile.saveAddresses(survey.nodeAddresses)
 			idleDueAt = time.Now().Add(idleReachInterval)
 		}
 	}

@@ -172,6 +172,30 @@ func TestSealOfFormerHolderIsRecorded(t *testing.T) {
 
 func TestStandbysOfAllMembersFindEachOther(t *testing.T) {
 	t.Parallel()
+	f := startStandbysOfAllMembers(t)
+	f.stopMembers(0, 1, 2, 3)
+	f.WaitForProgress(4, 5)
+}
+
+func TestRestartedStandbysFindEachOther(t *testing.T) {
+	t.Parallel()
+	f := startStandbysOfAllMembers(t)
+	for _, standby := range f.Members[4:] {
+		f.waitUntil(func() bool {
+			_, err := os.Stat(filepath.Join(standby.Config.DataDirectory, "node-addresses.json"))
+			return err == nil
+		})
+	}
+	f.stopMembers(4, 5, 6, 7)
+	f.stopMembers(0, 1, 2, 3)
+	for index := 4; index < 8; index++ {
+		f.StartMember(index)
+	}
+	f.WaitForProgress(4, 5)
+}
+
+// startStandbysOfAllMembers returns once each of four standbys has queried the four first nodes.
+func startStandbysOfAllMembers(t *testing.T) *fixture {
 	f := createFixture(t, nodetest.GetParameters())
 	var answerCount atomic.Int32
 	for index := range 4 {
@@ -193,12 +217,15 @@ func TestStandbysOfAllMembersFindEachOther(t *testing.T) {
 		f.StartMember(standby)
 		f.waitUntil(func() bool { return answerCount.Load() >= expectedCount })
 	}
+	return f
+}
+
+func (f *fixture) stopMembers(indexes ...int) {
 	var stops sync.WaitGroup
-	for index := range 4 {
+	for _, index := range indexes {
 		stops.Go(func() { f.StopMember(index) })
 	}
 	stops.Wait()
-	f.WaitForProgress(4, 5)
 }
 
 func TestStandbyGivesSignerTheHandoverThatHolderLacks(t *testing.T) {
