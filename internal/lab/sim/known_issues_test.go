@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/lab/knownissue"
+	"laketon.example/laketon/internal/node/route"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
+)
+
+func countNewBatches(t *testing.T, s *Simulation, duration time.Duration) uint64 {
+	t.Helper()
+	startCount := s.oracle.getCommittedCount()
+	s.runFor(duration)
+	requireNoViolation(t, s)
+	batchCount := s.oracle.getCommittedCount() - startCount
+	t.Logf("batchCount=%d duration=%s", batchCount, duration)
+	return batchCount
+}
+
+func TestKnownIssueLongRoundTripStopsBatches(t *testing.T) {
+	t.Parallel()
+	countBatches := func(roundTrip time.Duration) uint64 {
+		s := startHealthyCluster(t, 1, 4)
+		s.setConditions(Conditions{MinDelay: roundTrip / 2})
+		s.runFor(30 * time.Second)
+		return countNewBatches(t, s, 10*time.Minute)
+	}
+	require.Positive(t, countBatches(2*time.Second), "control: a round trip below the time bound plus four periods")
+	knownissue.RequireReproduced(t, countBatches(2400*time.Millisecond) == 0)
+}
+
+func TestKnownIssueSmallDatagramLimitStopsBatches(t *testing.T) {
+	t.Parallel()
+	const slotCount = 60
+	countBatches := func(maxDatagramSize int) uint64 {
+		s := startCluster(t, NewRegionalScenario(1, 4))
+		s.network.maxDatagramSize = maxDatagramSize
+		return countNewBatches(t, s, slotCount*s.getPeriod())
+	}
+	require.Greater(t, countBatches(1200), uint64(slotCount-3), "control: every datagram passes")
+	knownissue.RequireReproduced(t, countBatches(128) <= 1 && countBatches(256) < slotCount/2)
+}
+
+func TestKnownIssueFaultyCoordinatorsDeferMemberChange(t *testing.T) {
+	t.Parallel()
+	const memberCount, epochLength = 22, 84
+	isNamed := func(faultyCount uint64) bool {
+		scenario := NewHealthyScenario(1, memberCount)
+		scenario.HasMemberChanges, scenario.Parameters.EpochLength = true, epochLength
+		s := startCluster(t, scenario)
+		runUntilBatch := func(batch int) {
+			require.True(t, s.runUntil(400*s.getPeriod(), func() bool { return len(s.oracle.chain) > batch }))
+		}
+		runUntilBatch(epochLength/2 + 2)
+		last := *s.getHead()
+		last.Batch = epochLength
+		order, isFaulty := s.verifier.ComputeCoordinatorOrder(s.verifier.DeriveChild(&last, s.verifier)), map[protocol.MemberID]bool{}
+		for skipCount := range faultyCount {
+			isFaulty[order.GetCoordinator(s.getHead().Batch, last.Round+skipCount)] = true
+		}
+		s.addFilter(filter{isDropped: func(_, to protocol.MemberID, message *wire.Message) bool {
+			return isFaulty[to] && route.ClassifyMessage(message.Body) == route.ServiceMembership
+		}})
+		rotating := s.listMembers(func(m *member) bool { return !isFaulty[m.id] })[0]
+		rotating.submitRequests(s.signRotation(rotating))
+		runUntilBatch(epochLength*5/4 + 1)
+		requireNoViolation(t, s)
+		if s.getHead().NextMemberSetHash != s.getHead().MemberSetHash {
+			return true
+		}
+		for batch := epochLength + 1; batch < epochLength*5/4; batch++ {
+			require.True(t, isFaulty[s.oracle.chain[batch].header.Coordinator], "batch=%d has an honest coordinator that names no set", batch)
+		}
+		return false
+	}
+	require.True(t, isNamed(1), "control: one faulty coordinator")
+	knownissue.RequireReproduced(t, !isNamed(uint64(protocol.ComputeFaultLimit(memberCount))))
+}
