@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/signertest"
@@ -41,7 +42,7 @@ func TestKnownIssueEmptyMachineVotesInRetiredSet(t *testing.T) {
 	m.followRetiredKeys()
 	lost := certificates[2].BuildCommit()
 	require.True(t, lost.Signers.Contains(0))
-	require.True(t, slices.ContainsFunc(m.signed, func(signed protocol.Statement) bool { return signed.ConflictsWith(&lost.Statement) }))
+	knownissue.RequireReproduced(t, slices.ContainsFunc(m.signed, func(signed protocol.Statement) bool { return signed.ConflictsWith(&lost.Statement) }))
 }
 
 func TestHorizonFromRetiredKeysDoesNotReachNextSet(t *testing.T) {

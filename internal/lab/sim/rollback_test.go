@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -100,7 +101,7 @@ func TestKnownIssueRestoredMemberSkipsUnwitnessedCommitVote(t *testing.T) {
 	s.runFor(10 * time.Second)
 	requireNoViolation(t, s)
 	require.True(t, target.isAtRisk)
-	require.Equal(t, 1, s.counts["skip of an unwitnessed commit vote"])
+	knownissue.RequireReproduced(t, s.counts["skip of an unwitnessed commit vote"] == 1)
 }
 
 func TestOnlyRebootNeedsQuorumOfOthers(t *testing.T) {

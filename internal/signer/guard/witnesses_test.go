@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
@@ -103,8 +104,7 @@ func TestKnownIssueRestoredGuardSkipsUnwitnessedCommitVote(t *testing.T) {
 	f, lost := loseCommitVote(t)
 	require.True(t, f.addReports(1, 2, 3))
 	signed, err := f.SignStatement(f.buildAsked(protocol.TypeSkip, nil))
-	require.NoError(t, err)
-	require.True(t, signed.Statement.ConflictsWith(&lost.Statement))
+	knownissue.RequireReproduced(t, err == nil && signed.Statement.ConflictsWith(&lost.Statement))
 }
 
 func (f *fixture) followHandover() {
