@@ -27,7 +27,8 @@ func (s *store) addProof(proof *protocol.Evidence) {
 	s.followHandovers()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.appendProof(proof) {
+	// Without the lost handover, expired keys would count as current.
+	if !s.hasLostHandover() && s.appendProof(proof) {
 		s.saveFindings()
 	}
 }

@@ -65,23 +65,36 @@ func ImportHistory(ctx context.Context, config Config) (result ImportResult, err
 		case result.LatestBatch < reportedBatch:
 			return fmt.Errorf("%w: latestBatch=%d, but a source reports batch %d and does not serve it", ErrIncomplete, result.LatestBatch, reportedBatch)
 		}
+		for _, s := range sources {
+			// It may hold later batches than the others.
+			if s.latestBatch.Load() == 0 && s.invalidAnswerCount.Load() == 0 {
+				return s.newNoBatchError()
+			}
+		}
 		return nil
 	})
 	return result, err
 }
 
-// importLatest stores the latest batch of each source, and fails if none answers.
+func (s *source) newNoBatchError() error {
+	return fmt.Errorf("%w: source %s served no batch, so its latest batch is unknown; repair it or leave it out", ErrIncomplete, s.client.GetFirstNodeURL())
+}
+
+// importLatest stores the latest batch of each source, and fails if none supplies one.
 // reportedBatch is the highest batch in the status of a source that has sent nothing invalid.
 func importLatest(ctx context.Context, sources []*source) (reportedBatch uint64, err error) {
 	var failures []error
 	for _, s := range sources {
 		err := s.fetchLatest(ctx)
 		isUnsupplied := func() bool {
-			return !errors.Is(err, client.ErrInvalidAnswer) && s.status.Load().Batch > s.latestBatch.Load()
+			return !errors.Is(err, client.ErrInvalidAnswer) && max(1, s.status.Load().Batch) > s.latestBatch.Load()
 		}
 		for attemptCount := 1; attemptCount < maxEmptyPassCount && isUnsupplied() && channels.WaitForDelay(ctx, maxRetryDelay); attemptCount++ {
 			reportedBatch = max(reportedBatch, s.status.Load().Batch)
 			err = s.fetchLatest(ctx)
+		}
+		if err == nil && s.latestBatch.Load() == 0 {
+			err = s.newNoBatchError()
 		}
 		if s.reportError(ctx, err); err != nil && (s.latestBatch.Load() == 0 || errors.Is(err, client.ErrInvalidAnswer)) {
 			failures = append(failures, err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/bits"
+	"slices"
 	"sort"
 	"time"
 
@@ -93,7 +94,7 @@ func (s *source) searchGap(ctx context.Context, gap archive.Gap) error {
 	return nil
 }
 
-// probeBatch stores batch, or else the handover inside gap that ends its member set.
+// probeBatch stores batch, or else the handover inside gap that ends its member set or the previous one.
 func (s *source) probeBatch(ctx context.Context, gap archive.Gap, batch uint64) error {
 	answer, err := s.client.GetBatch(ctx, batch)
 	if err != nil {
@@ -104,6 +105,15 @@ func (s *source) probeBatch(ctx context.Context, gap archive.Gap, batch uint64) 
 		certificate = final
 	}
 	if err := s.store.addCertificate(certificate); !errors.Is(err, errNotLinked) {
+		return err
+	}
+	// The search may end before a probe reaches a short earlier member set.
+	for _, handover := range slices.Backward(s.store.trust.ListHandovers()) {
+		if final := &handover.Certificate; final.Header.Batch < batch && gap.ContainsBatch(final.Header.Batch) {
+			return s.store.addCertificate(final)
+		}
+	}
+	if err := s.fetchParent(ctx, certificate); err != nil {
 		return err
 	}
 	return s.fetchHistoryProof(ctx, certificate)

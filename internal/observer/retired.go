@@ -14,7 +14,8 @@ import (
 	"laketon.example/laketon/internal/replica/archive"
 )
 
-// The keys of a retired member set may have leaked, so its certificate is stored only if a hash links it to a later header.
+// The keys of a retired member set may have leaked, so its certificate is stored only if a hash links it to a later header,
+// or enough of its signers still have their keys.
 
 const (
 	// The batches of retired member sets are fetched in chunks, which grow from 1 by chunkGrowthFactor up to maxChunkSize.
@@ -43,16 +44,37 @@ func (s *store) findFinalCertificate(header *protocol.Header) *protocol.LeaderCe
 	return nil
 }
 
-// isAuthentic reports whether header, whose certificate is verified, is of the latest member set, the parent of a stored header, or a trusted handover.
-func (s *store) isAuthentic(header *protocol.Header) bool {
+// hasLostHandover reports whether the archive on disk shows that the latest trusted member set is retired too. No key then counts as current.
+func (s *store) hasLostHandover() bool {
+	return s.loadedHeader != nil && s.lacksHandover(s.loadedHeader)
+}
+
+// countHonestSigners returns the number of signers of certificate that still have their keys, less f, and the number of members that a quorum of its set can omit.
+func (s *store) countHonestSigners(certificate *protocol.LeaderCertificate) (honestCount, omittedCount int) {
+	verifier, err := s.trust.FindVerifier(certificate.Header.MemberSetHash)
+	if err != nil || s.hasLostHandover() {
+		return 0, 0
+	}
+	if final := s.findFinalCertificate(&certificate.Header); final == nil || certificate.Header.Batch >= final.Header.Batch {
+		return 0, 0
+	}
+	latest, memberCount := s.trust.GetLatestVerifier(), verifier.GetMemberCount()
+	return evidence.CountCurrentKeys(latest, verifier, certificate.Signers) - protocol.ComputeFaultLimit(latest.GetMemberCount()), memberCount - protocol.ComputeQuorumSize(memberCount)
+}
+
+// isAuthentic reports whether certificate, which is verified, is of the latest member set, the parent of a stored header
+// or a trusted handover, or shares an honest signer with every quorum of its set.
+func (s *store) isAuthentic(certificate *protocol.LeaderCertificate) bool {
+	header, hasLostHandover := &certificate.Header, s.hasLostHandover()
 	final := s.findFinalCertificate(header)
-	if final == nil {
+	if final == nil && !hasLostHandover {
 		return true
 	}
 	if child, err := s.archive.ReadUnverified(header.Batch + 1); err == nil {
 		return child.Header.ParentHash == header.ComputeHash()
 	}
-	return final.Header.ComputeHash() == header.ComputeHash()
+	honestCount, omittedCount := s.countHonestSigners(certificate)
+	return honestCount > omittedCount || final != nil && final.Header.ComputeHash() == header.ComputeHash()
 }
 
 // compareRetired handles a certificate that is not authentic. If it contradicts the archive, it is a fork only if current keys have signed both sides.
@@ -62,6 +84,8 @@ func (s *store) compareRetired(received *protocol.LeaderCertificate) error {
 	case err != nil:
 		return fmt.Errorf("batch %d: %w", received.Header.Batch, errNotLinked)
 	case stored.Header.ComputeHash() == received.Header.ComputeHash():
+	case s.hasLostHandover():
+		return fmt.Errorf("batch %d: %w", received.Header.Batch, errNotLinked)
 	case (&evidence.Fork{First: *stored, Second: *received}).IsConclusive(s.trust) || s.accuseCurrentKeys(stored, received):
 		s.recordFork(&archive.ForkError{Stored: stored, Received: received})
 	default:
@@ -88,11 +112,41 @@ func (s *store) accuseCurrentKeys(stored, received *protocol.LeaderCertificate) 
 func (s *store) addAncestor(ancestor, descendant *protocol.LeaderCertificate) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isForked.Load() || !s.isAuthentic(&descendant.Header) {
+	if s.isForked.Load() || !s.isAuthentic(descendant) {
 		return fmt.Errorf("batch %d: %w", ancestor.Header.Batch, errNotLinked)
 	}
 	s.putCertificate(ancestor)
 	return nil
+}
+
+// fetchParent stores the parent of child, a verified certificate of a retired member set, if the archive lacks both and
+// an honest member has signed child. Such a member may vote for a header that is then skipped, but only on a committed parent.
+func (s *source) fetchParent(ctx context.Context, child *protocol.LeaderCertificate) error {
+	batch := child.Header.Batch
+	if honestCount, _ := s.store.countHonestSigners(child); honestCount <= 0 || batch == 1 || s.store.hasBatch(batch) || s.store.hasBatch(batch-1) {
+		return nil
+	}
+	answer, err := s.client.GetBatch(ctx, batch-1)
+	if hasProblemType(err, document.ProblemCatchingUp, document.ProblemBatchPruned) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	parent := answer.GetDecoded()
+	if parent.Header.ComputeHash() != child.Header.ParentHash {
+		return fmt.Errorf("%w: batch %d is not the parent of batch %d", client.ErrInvalidAnswer, batch-1, batch)
+	}
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	if !s.store.isForked.Load() {
+		s.store.putCertificate(parent)
+	}
+	return nil
+}
+
+func (s *store) hasBatch(batch uint64) bool {
+	_, err := s.archive.ReadUnverified(batch)
+	return err == nil
 }
 
 // fetchDescending stores a suffix of gap, newest batch first.

@@ -173,9 +173,10 @@ func (s *source) storeEvent(event client.Event) error {
 	}
 	certificate := event.Certificate.GetDecoded()
 	err := s.store.addCertificate(certificate)
-	if errors.Is(err, errNotLinked) {
-		// Its batch then lies in a gap below the handover.
-		return s.store.addCertificate(s.store.findFinalCertificate(&certificate.Header))
+	final := s.store.findFinalCertificate(&certificate.Header)
+	if final != nil && (errors.Is(err, errNotLinked) || err == nil && final.Header.Batch > s.store.getLatestBatch()) {
+		// The missing batches of its member set then lie in a gap below the handover.
+		return s.store.addCertificate(final)
 	}
 	return err
 }
@@ -211,7 +212,10 @@ func (s *source) fetchBatch(ctx context.Context, batch uint64) error {
 	if err != nil {
 		return err
 	}
-	return s.storeEvent(client.Event{Certificate: certificate})
+	if err := s.storeEvent(client.Event{Certificate: certificate}); err != nil {
+		return err
+	}
+	return s.fetchParent(ctx, certificate.GetDecoded())
 }
 
 // readBundle passes the source's bundle of batch to visitor.

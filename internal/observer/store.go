@@ -44,6 +44,8 @@ type store struct {
 	isForked      atomic.Bool
 	// missingProofCount counts the convictions up to latest that no stored proof supports.
 	missingProofCount atomic.Uint64
+	// loadedHeader is the latest header on disk before any source has supplied one, or nil.
+	loadedHeader *protocol.Header
 
 	// mutex serializes all additions.
 	mutex    sync.Mutex
@@ -98,6 +100,7 @@ func (s *store) loadLatest() {
 		failedBatch = s.archive.GetLatestBatch()
 		if latest, err := s.archive.ReadCertificate(failedBatch); err == nil {
 			s.latest.Store(latest)
+			s.loadedHeader = &latest.Header
 			break
 		}
 	}
@@ -140,7 +143,7 @@ func (s *store) addCertificate(certificate *protocol.LeaderCertificate) error {
 	if s.isForked.Load() {
 		return nil
 	}
-	if !s.isAuthentic(&certificate.Header) {
+	if !s.isAuthentic(certificate) {
 		return s.compareRetired(certificate)
 	}
 	s.putCertificate(certificate)
