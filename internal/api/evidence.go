@@ -21,7 +21,7 @@ func (server *Server) handleEvidenceList(response http.ResponseWriter, request *
 	switch value := query.Get("proofs"); {
 	case value != "true" && value != "false" && query.Has("proofs"):
 		err = newProblem(document.ProblemInvalidParameter, "proofs=%.80q, expected true or false", value)
-	case !view.isCurrent() && !view.IsForked && len(accused) == 0:
+	case len(accused) == 0 && !view.IsForked && (!view.isCurrent() || server.hasConvictions()):
 		err = view.explainUnavailable("the list of accused members")
 	case value == "false":
 		body = encodeLine(document.EvidenceList{Type: document.TypeEvidenceList, Accused: accused})
@@ -53,6 +53,12 @@ func (server *Server) handleEvidence(response http.ResponseWriter, request *http
 		server.writeJSON(response, encodeLine(proof))
 	}
 	return err
+}
+
+// hasConvictions reports whether the latest header convicts any member.
+func (server *Server) hasConvictions() bool {
+	_, convicted := server.listLatestMembers()
+	return len(convicted) > 0
 }
 
 // isConvicted reports whether the latest header convicts the member with id.

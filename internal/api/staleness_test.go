@@ -100,7 +100,7 @@ func TestTimeRequestIsRefusedAtOnceInLongStall(t *testing.T) {
 func TestMissingProofOfConvictedMemberIsNotCalledAbsent(t *testing.T) {
 	node := apitest.StartNode(t, network, api.Limits{})
 	node.PublishCertificates(network.BuildChain(1, func(header *protocol.Header) { header.Convicted.Add(3) })...)
-	assertAnswers(t, node, map[string]string{"/v1/evidence/3": "503 catching-up", "/v1/evidence/2": "404 evidence-not-found"})
+	assertAnswers(t, node, map[string]string{"/v1/evidence": "503 catching-up", "/v1/evidence/3": "503 catching-up", "/v1/evidence/2": "404 evidence-not-found"})
 	node.SetStatus(api.NodeStatus{IsCatchingUp: true})
 	assertAnswers(t, node, map[string]string{"/v1/evidence/2": "503 catching-up"})
 }
