@@ -3,6 +3,7 @@ package config
 import (
 	"bytes"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -24,14 +25,10 @@ type Channel struct {
 
 // LoadTLSConfig reads the files, and returns a configuration for mutual TLS in either role.
 func (channel Channel) LoadTLSConfig() (*tls.Config, error) {
-	certificate, err := LoadKeyPair("certificate", channel.CertificateFile, "private key", channel.KeyFile)
-	if err != nil {
-		return nil, err
-	}
-	trusted, listed, err := loadTrustedCertificates(channel.TrustedFile)
-	if err != nil {
-		return nil, err
-	}
+	return new(ChannelReloader).LoadTLSConfig(channel, slog.Default())
+}
+
+func (channel Channel) buildTLSConfig(certificate tls.Certificate, trusted *x509.CertPool, listed [][]byte) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}, SessionTicketsDisabled: true,
 		RootCAs: trusted, ClientCAs: trusted, ClientAuth: tls.RequireAndVerifyClientCert,
@@ -42,7 +39,7 @@ func (channel Channel) LoadTLSConfig() (*tls.Config, error) {
 			}
 			return nil
 		},
-	}, nil
+	}
 }
 
 // SignerClient says how a node reaches its signer.

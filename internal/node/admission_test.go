@@ -89,3 +89,38 @@ func TestJoinerWithUnusableVoteLogDoesNotWait(t *testing.T) {
 	cancel()
 	require.ErrorIs(t, node.Run(ctx, member.Config, member.Environment), syscall.ENOSPC)
 }
+
+// createJoinerWithFormerLog returns a member with new keys, whose vote log is bound to its former owner key.
+func createJoinerWithFormerLog(t *testing.T) *nodetest.Member {
+	cluster, other := nodetest.CreateCluster(t, 4, nodetest.GetParameters()), nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	cluster.StartMember(0)
+	cluster.WaitForStatus(0, hasReason("catching_up"))
+	cluster.StopMember(0)
+	member := cluster.Members[0]
+	member.Config.IsJoining, member.Config.KeyFile = true, other.Members[0].Config.KeyFile
+	return member
+}
+
+func hasFailedCheck(member *nodetest.Member) bool {
+	return slices.ContainsFunc(node.CheckSetup(member.Config), func(result node.CheckResult) bool {
+		return result.Verdict == node.VerdictFailed && (result.Subject == "keys" || result.Subject == "vote log")
+	})
+}
+
+func TestJoinerRefusesVoteLogOfAnotherOwner(t *testing.T) {
+	t.Parallel()
+	member := createJoinerWithFormerLog(t)
+	require.True(t, hasFailedCheck(member))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, node.Run(ctx, member.Config, member.Environment), signer.ErrLogIncompatible)
+}
+
+// The test passes while the bug exists: before its admission, only the member file tells a node its owner key.
+func TestKnownIssueJoinerWithoutMemberFileAcceptsVoteLogOfAnotherOwner(t *testing.T) {
+	t.Parallel()
+	member := createJoinerWithFormerLog(t)
+	require.True(t, hasFailedCheck(member))
+	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(member.Config.KeyFile), "member.json")))
+	require.False(t, hasFailedCheck(member))
+}

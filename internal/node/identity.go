@@ -201,6 +201,12 @@ func (n *node) loadIdentity() error {
 	if n.findSelfInTrustStore(0) {
 		return nil
 	}
+	if n.signerClient == nil && n.mayAwaitAdmission() {
+		hasKey := func(identityKey protocol.PublicKey) bool { return n.identity.findKeys(identityKey) != nil }
+		if err := config.CheckVoteLogOwner(n.config.KeyFile, n.config.GetVoteLogPaths(), hasKey); err != nil {
+			return err
+		}
+	}
 	return fmt.Errorf("%w in %s: build the genesis %s with this firm's %s, or set join = true if the firm joins a running network",
 		errNotMember, n.identity.source, n.config.GenesisFile, config.MemberFileName)
 }

@@ -37,7 +37,8 @@ type Client struct {
 	// HasLinks is set by the node while its peer links are open.
 	HasLinks atomic.Bool
 
-	status atomic.Pointer[Status]
+	status  atomic.Pointer[Status]
+	channel config.ChannelReloader
 }
 
 // GetStatus returns the current status.
@@ -67,7 +68,7 @@ func (client *Client) RunSessions(ctx context.Context) {
 }
 
 func (client *Client) openSession(ctx context.Context) (*Session, error) {
-	tlsConfig, err := client.Config.Channel.LoadTLSConfig()
+	tlsConfig, err := client.channel.LoadTLSConfig(client.Config.Channel, client.Logger)
 	if err != nil {
 		return nil, err
 	}

@@ -53,6 +53,7 @@ type process struct {
 	keyring   *guard.Keyring
 	copies    [2]signer.File
 	closers   []func() error
+	channel   config.ChannelReloader
 
 	// keysMutex orders the reads of the key file, and guards onlineKeys and keys, which have the same order.
 	keysMutex  sync.Mutex
@@ -63,7 +64,7 @@ type process struct {
 // Run runs the signer that configuration describes until ctx ends, or until its vote log fails.
 func Run(ctx context.Context, configuration *config.SignerConfig, environment Environment) error {
 	p := newProcess(configuration, environment)
-	return p.runSteps(p.lockDirectories, p.loadTrustStore, p.loadKeys, p.openVoteLogs, func() error { return p.serveNodes(ctx) })
+	return p.runSteps(p.lockDirectories, p.loadTrustStore, p.loadKeys, p.checkLogOwner, p.openVoteLogs, func() error { return p.serveNodes(ctx) })
 }
 
 // AcceptRisk is [signer.AcceptRisk] for the vote log of a stopped signer.
@@ -162,6 +163,13 @@ func (p *process) loadKeys() error {
 	return nil
 }
 
+// checkLogOwner keeps the signer of a joiner from signing its readiness with a log that it could not open after its admission.
+func (p *process) checkLogOwner() error {
+	return config.CheckVoteLogOwner(p.config.KeyFile, p.config.GetVoteLogPaths(), func(identityKey protocol.PublicKey) bool {
+		return slices.ContainsFunc(p.onlineKeys, func(keys *signer.OnlineKeys) bool { return keys.GetIdentityKey() == identityKey })
+	})
+}
+
 // listKeys reads the key file again, because a node asks only at the start of a process or lease, and while keys are missing.
 func (p *process) listKeys() []keyDescription {
 	p.keysMutex.Lock()
@@ -220,7 +228,7 @@ func (p *process) saveCheckpoint(chain []byte) error {
 
 // loadTLSConfig reads the files for each connection, so that a renewed or withdrawn certificate needs no restart.
 func (p *process) loadTLSConfig(*tls.ClientHelloInfo) (*tls.Config, error) {
-	tlsConfig, err := p.config.Channel.LoadTLSConfig()
+	tlsConfig, err := p.channel.LoadTLSConfig(p.config.Channel, p.Logger)
 	if err == nil {
 		tlsConfig.NextProtos = listProtocolNames(p.trust.GetLatestVerifier().NetworkID)
 	}
