@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { spawnSync } from 'node:child_process';
-import { mkdtemp, rm, writeFile } from 'node:fs/promises';
+import { chmod, mkdtemp, rm, writeFile } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { test, type TestContext } from 'node:test';
@@ -8,8 +8,8 @@ import type { Certificate, Client, Seal } from 'laketon-verifier/client';
 import { Ledger } from './ledger.js';
 
 /** Returns a ledger with files in its directory. It has no seal file, so it needs no client. */
-async function createLedger(context: TestContext, files: Record<string, string | Buffer>) {
-  const directory = await mkdtemp(join(tmpdir(), 'ledger-'));
+async function createLedger(context: TestContext, files: Record<string, string | Buffer>, parentDirectory = tmpdir()) {
+  const directory = await mkdtemp(join(parentDirectory, 'ledger-'));
   context.after(() => rm(directory, { recursive: true }));
   for (const [name, content] of Object.entries(files)) await writeFile(join(directory, name), content);
   const ledger = await Ledger.openDirectory(directory, {} as Client);
@@ -74,4 +74,27 @@ test('a backlog settles in bounded batches', async (context) => {
   assert.deepEqual(await cutLineRange(4), [20_001, 40_000]);
   await writeFile(join(directory, 'entries.csv'), 'a\n');
   await assert.rejects(cutTexts(5), /is lost or changed/);
+});
+
+test('the batch limit follows the outcomes', async (context) => {
+  const { ledger, cutTexts } = await createLedger(context, { 'entries.csv': 'a\n'.repeat(30_000) });
+  for (const [index, expectedCount] of [20_000, 20_000, 10_000, 5000, 2500, 1250, 625, 312, 312, 625, 1250].entries()) {
+    const batch = index + 1;
+    assert.equal((await cutTexts(batch))?.length, expectedCount);
+    await ledger.recordSeal({ batch, status: batch > 8 ? 'sealed' : 'void', digest: ledger.openBatches.get(batch)?.digest.toString('hex') } as Seal);
+  }
+});
+
+test('reads entries in an unreadable directory', async (context) => {
+  const { directory, ledger } = await createLedger(context, { 'entries.csv': '' }, '/tmp'); // TMPDIR may be private to root.
+  await chmod(join(directory, 'entries.csv'), 0o644);
+  await chmod(directory, 0o311);
+  const isRoot = process.geteuid?.() === 0;
+  if (isRoot) process.seteuid?.(65534);
+  try {
+    await assert.doesNotReject(ledger.cutBatch({ batch: 1 } as Certificate, join(directory, 'entries.csv')));
+  } finally {
+    if (isRoot) process.seteuid?.(0);
+    await chmod(directory, 0o700);
+  }
 });

@@ -9,6 +9,8 @@ import type { Certificate, Client, Seal } from 'laketon-verifier/client';
 // A batch ends at either limit, so that it is sealed in time whatever the backlog.
 const MAX_BATCH_ENTRY_COUNT = 20_000;
 const MAX_BATCH_BYTE_COUNT = 2 << 20;
+/** Bounds Ledger.#voidCount, so the limits stay at least 312 entries and 32 KiB. */
+const MAX_VOID_COUNT = 7;
 
 /** One line of the firm's append-only entries file. */
 interface Entry {
@@ -19,6 +21,13 @@ interface Entry {
 async function syncPath(path: string): Promise<void> {
   const handle = await open(path);
   await handle.sync().finally(() => handle.close());
+}
+
+/** Only a user who may list the directory can sync it. If the file's name is lost, the comparison with the ledger fails. */
+async function syncEntriesDirectory(entriesPath: string): Promise<void> {
+  await syncPath(dirname(await realpath(entriesPath))).catch((error: NodeJS.ErrnoException) => {
+    if (error.code !== 'EACCES') throw error;
+  });
 }
 
 /** Yields the lines at path from offset on, in groups and in latin1, which preserves every byte. A line without its line feed is still being written. */
@@ -72,6 +81,8 @@ export class Ledger {
   /** The last line up to which the entries file is settled, and has been compared with the ledger. */
   #scanStart = { offset: 0, lineNumber: 1 };
   #latestBatch = 0;
+  /** Rises with each void batch and falls with each sealed one. Each step above 1 halves the limits of a batch. */
+  #voidCount = 0;
 
   private constructor(private readonly directory: string) {}
 
@@ -93,7 +104,7 @@ export class Ledger {
   async cutBatch({ batch, header_hash }: Certificate, entriesPath: string): Promise<void> {
     const entries = await this.#scanEntries(entriesPath);
     // A power loss could otherwise give their line numbers to later entries.
-    await Promise.all([entriesPath, dirname(await realpath(entriesPath))].map(syncPath));
+    await Promise.all([syncPath(entriesPath), syncEntriesDirectory(entriesPath)]);
     if (entries.length > 0 && batch > this.#latestBatch) this.#takeEntries(await createFile(this.#buildPath(batch, '.json'), { batch, header_hash, entries }));
   }
 
@@ -120,6 +131,7 @@ export class Ledger {
       new Error(`${path}: line ${lineNumber} is lost or changed, expected ${JSON.stringify(this.#takenTexts.get(lineNumber))} as in the ledger: restore the lines from the batch files`);
     const firstOpenLine = Math.min(...[...this.openBatches.values()].map(({ entries: [first] }) => first?.line_number ?? Infinity));
     const entries: Entry[] = [];
+    const limitShift = Math.max(0, this.#voidCount - 1);
     let [{ offset, lineNumber }, byteCount] = [this.#scanStart, 0];
     for await (const lines of readLines(path, offset)) {
       for (const line of lines) {
@@ -136,7 +148,7 @@ export class Ledger {
         } else if (text !== '') {
           entries.push({ line_number: lineNumber, text });
           byteCount += line.length + 1;
-          if (entries.length >= MAX_BATCH_ENTRY_COUNT || byteCount >= MAX_BATCH_BYTE_COUNT) return entries;
+          if (entries.length >= MAX_BATCH_ENTRY_COUNT >> limitShift || byteCount >= MAX_BATCH_BYTE_COUNT >> limitShift) return entries;
         }
         [offset, lineNumber] = [offset + line.length + 1, lineNumber + 1];
       }
@@ -170,5 +182,6 @@ export class Ledger {
     }
     this.openBatches.delete(seal.batch);
     if (seal.status === 'void') this.#addHolderCounts(cut.entries, -1);
+    this.#voidCount = seal.status === 'void' ? Math.min(this.#voidCount + 1, MAX_VOID_COUNT) : Math.max(this.#voidCount - 1, 0);
   }
 }

@@ -19,6 +19,8 @@ import (
 const (
 	maxBatchEntryCount = 20_000
 	maxBatchByteCount  = 2 << 20
+	// maxVoidCount bounds ledger.voidCount, so the limits stay at least 312 entries and 32 KiB.
+	maxVoidCount = 7
 )
 
 // filePosition is the start of the line after lineCount lines.
@@ -43,8 +45,12 @@ func (l *ledger) readEntries(path string) ([]entry, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	// Only a user who may list the directory can sync it. If the file's name is lost, the comparison with the ledger fails.
+	if err := atomicfile.SyncDirectory(filepath.Dir(path)); err != nil && !errors.Is(err, os.ErrPermission) {
+		return nil, err
+	}
 	// SyncDirectory syncs any path without write access.
-	return entries, errors.Join(atomicfile.SyncDirectory(path), atomicfile.SyncDirectory(filepath.Dir(path)))
+	return entries, atomicfile.SyncDirectory(path)
 }
 
 // scanEntries reads input from l.scanStart, and compares the lines that a batch holds with the ledger.
@@ -55,7 +61,8 @@ func (l *ledger) scanEntries(input *bufio.Reader) (entries []entry, _ error) {
 			firstOpenLine = min(firstOpenLine, taken.LineNumber)
 		}
 	}
-	for position, byteCount := l.scanStart, 0; len(entries) < maxBatchEntryCount && byteCount < maxBatchByteCount; {
+	limitShift := max(0, l.voidCount-1)
+	for position, byteCount := l.scanStart, 0; len(entries) < maxBatchEntryCount>>limitShift && byteCount < maxBatchByteCount>>limitShift; {
 		line, err := input.ReadString('\n')
 		if errors.Is(err, io.EOF) {
 			return entries, l.checkLineCount(position.lineCount) // A line without its line feed is still being written.

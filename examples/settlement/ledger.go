@@ -52,6 +52,8 @@ type ledger struct {
 	scanStart filePosition
 	// latestBatch is the highest batch that was cut.
 	latestBatch uint64
+	// voidCount rises with each void batch and falls with each sealed one. Each step above 1 halves the limits of a batch.
+	voidCount int
 }
 
 // openLedger locks directory and derives the state from its files.
@@ -152,6 +154,9 @@ func (l *ledger) applySeal(seal *document.Seal) error {
 		for _, released := range cut.entries {
 			l.holderCounts[released.LineNumber]--
 		}
+		l.voidCount = min(l.voidCount+1, maxVoidCount)
+	} else {
+		l.voidCount = max(l.voidCount-1, 0)
 	}
 	return nil
 }

@@ -76,3 +76,18 @@ func TestBacklogSettlesInBoundedBatches(t *testing.T) {
 	require.NoError(t, os.Truncate(entriesPath, 2))
 	require.ErrorContains(t, ledger.cutBatch(&document.Certificate{Batch: 5}, entriesPath), "is lost or changed")
 }
+
+func TestBatchLimitFollowsOutcomes(t *testing.T) {
+	ledger, entriesPath := createLedger(t, strings.Repeat("a\n", 30_000))
+	for index, expectedCount := range []int{20_000, 20_000, 10_000, 5000, 2500, 1250, 625, 312, 312, 625, 1250} {
+		seal := &document.Seal{Batch: uint64(index + 1), Status: document.SealVoid}
+		require.NoError(t, ledger.cutBatch(&document.Certificate{Batch: seal.Batch}, entriesPath))
+		cut := ledger.open[seal.Batch]
+		actualCount := len(cut.entries)
+		require.Equal(t, expectedCount, actualCount, "batch=%d", seal.Batch)
+		if seal.Batch > 8 {
+			seal.Status, seal.Digest = document.SealSealed, &cut.digest
+		}
+		require.NoError(t, ledger.applySeal(seal))
+	}
+}
