@@ -169,6 +169,9 @@ func (c *setupChecker) checkVoteLog() (string, error) {
 	const consequence = "so the node votes only once a quorum of other members does"
 	var copies [2]signer.File
 	paths := c.config.GetVoteLogPaths()
+	if err := cmp.Or(signer.CheckLogKind(paths[0]), signer.CheckLogKind(paths[1])); err != nil {
+		return "", err
+	}
 	for index, path := range paths {
 		content, err := os.ReadFile(path)
 		if errors.Is(err, fs.ErrNotExist) || err == nil && len(content) < signer.LogFileSize {

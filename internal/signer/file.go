@@ -78,12 +78,30 @@ func openPreallocated(path string, flags int) (diskFile, error) {
 		return diskFile{}, err
 	}
 	if isForeignFile(file) {
-		return diskFile{}, errors.Join(fmt.Errorf("%s is no vote log and is never overwritten: correct vote_log_file, or delete the file if it is a damaged log", path), file.Close())
+		return diskFile{}, errors.Join(newForeignFileError(path), file.Close())
 	}
 	if err := errors.Join(preallocateFile(file), atomicfile.SyncDirectory(filepath.Dir(path))); err != nil {
 		return diskFile{}, errors.Join(err, file.Close())
 	}
 	return diskFile{file}, nil
+}
+
+func newForeignFileError(path string) error {
+	return fmt.Errorf("%s is no vote log and is never overwritten: correct vote_log_file, or delete the file if it is a damaged log", path)
+}
+
+// CheckLogKind returns the error of [OpenLogFile] if path is a file of another kind. It creates and changes nothing.
+func CheckLogKind(path string) error {
+	file, err := os.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if isForeignFile(file) {
+		err = newForeignFileError(path)
+	}
+	return errors.Join(err, file.Close())
 }
 
 // isForeignFile reports whether file has data, but neither the size of a log nor a superblock's magic. A read error counts as damage to a log.
