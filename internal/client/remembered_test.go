@@ -36,11 +36,13 @@ func TestRememberedHandoversNeverReplaceThoseOfNode(t *testing.T) {
 		"another fork":         buildRotatedNetwork(1, 0, 0, 0, 0, 0).Trust.ListHandovers(),
 		"another first header": append(twin.Trust.ListHandovers(), network.Trust.ListHandovers()[1:]...),
 	} {
+		var requestedPages []int
 		nodeClient := newMemoryClient(t, network, func(request *http.Request) (int, []byte) {
 			if request.URL.Path != "/v1/handovers" {
 				return http.StatusOK, document.Encode(certificate)
 			}
 			after, _ := strconv.Atoi(request.URL.Query().Get("after"))
+			requestedPages = append(requestedPages, after)
 			return http.StatusOK, document.Encode(document.NewHandovers(network.Trust, uint32(after)))
 		}, "node.invalid")
 		hasVerified := false
@@ -49,6 +51,7 @@ func TestRememberedHandoversNeverReplaceThoseOfNode(t *testing.T) {
 		}
 		_, err := nodeClient.GetLatestBatch(t.Context())
 		require.NoError(t, err, name)
+		require.Equal(t, []int{0}, requestedPages, name)
 		require.True(t, slices.EqualFunc(network.Trust.ListHandovers(), nodeClient.GetTrustStore().ListHandovers(), (*protocol.Handover).HasSameHeader), name)
 		require.Equal(t, name != "current" && name != "ahead", hasVerified, name)
 	}
