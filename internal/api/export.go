@@ -5,10 +5,12 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"golang.org/x/time/rate"
 
 	"laketon.example/laketon/internal/audit"
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/feed"
 )
@@ -18,6 +20,8 @@ const (
 	// exportByteRate limits all exports together, so that they leave the disk and the core to voting.
 	exportByteRate  = 32 << 20
 	exportBurstSize = 256 << 10
+	// An export waits at most maxHandoverWait for the handover of its latest batch.
+	maxHandoverWait, handoverPollInterval = 2 * time.Second, 5 * time.Millisecond
 )
 
 // exportLimits is shared by the exports of one server.
@@ -72,7 +76,11 @@ func (server *Server) handleExport(response http.ResponseWriter, request *http.R
 	defer lease.Release()
 	// The latest batch is fixed first, so the handovers and evidence are at least as recent.
 	source := audit.Source{History: server.config.Feed.GetExportHistory()}
+	server.awaitHandover(lease.Context, source.History.GetLatestBatch())
 	source.Handovers, source.Evidence = server.config.Trust.ListHandovers(), server.config.Accused.ListProofs()
+	if len(source.Handovers) == 0 {
+		source.GenesisSetHash = server.config.Trust.GetVerifier(0).MemberSetHash
+	}
 	export, err := audit.PrepareExport(lease.Context, source, parsed)
 	switch {
 	case lease.Context.Err() != nil:
@@ -104,6 +112,22 @@ func (server *Server) handleExport(response http.ResponseWriter, request *http.R
 	}
 	// Status 200 is sent. If the handler returned, net/http would end the body as if it were complete.
 	panic(http.ErrAbortHandler)
+}
+
+// awaitHandover waits for the handover of batch, if that retires the latest member set. An observer fetches it only after the certificate.
+func (server *Server) awaitHandover(ctx context.Context, batch uint64) {
+	record := server.config.Feed.GetRecentRecord(batch)
+	if record == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxHandoverWait)
+	defer cancel()
+	for header := &record.Certificate.Header; ; {
+		latest := server.config.Trust.GetLatestVerifier()
+		if header.MemberSetHash != latest.MemberSetHash || !latest.IsHandover(header) || !channels.WaitForDelay(ctx, handoverPollInterval) {
+			return
+		}
+	}
 }
 
 // pacedWriter writes a long response at a limited rate, with a timeout for each part.

@@ -37,6 +37,8 @@ type Source struct {
 	History   History
 	Handovers []*protocol.Handover
 	Evidence  []*protocol.Evidence
+	// GenesisSetHash is the hash of member set 0, or zero if it is unknown. It is used only without Handovers.
+	GenesisSetHash protocol.Hash
 }
 
 // batchRange is the batches from first to last, inclusive.
@@ -93,6 +95,9 @@ func (export *Export) checkFirstMemberSet() error {
 		return nil
 	}
 	history, isSetHash := export.source.History, map[protocol.Hash]bool{}
+	if genesisSetHash := export.source.GenesisSetHash; !genesisSetHash.IsZero() {
+		isSetHash[genesisSetHash] = true
+	}
 	for _, batch := range []uint64{history.GetOldestBatch(), export.reported.first} {
 		// An unreadable batch shows no change of the member set.
 		_ = history.ReadRange(batch, batch, func(encoded []byte) error {
@@ -134,21 +139,26 @@ func (export *Export) WriteBundle(output io.Writer) error {
 	writeValue := func(kind recordType, value codec.Value) {
 		_ = writer.writeRecord(kind, codec.Encode(value)) // Flush returns the error.
 	}
-	writeCertificates := func(batches batchRange) error {
-		return source.History.ReadRange(batches.first, batches.last, func(encoded []byte) error { return writer.writeRecord(recordCertificate, encoded) })
-	}
 	finalBatch := export.reported.last
 	if export.path != nil {
 		finalBatch = export.recent.last
 	}
 	writeValue(recordManifest, &export.manifest)
-	isOmittedSet := map[protocol.Hash]bool{}
-	for _, handover := range source.Handovers {
-		if header := &handover.Certificate.Header; header.Batch <= finalBatch {
-			writeValue(recordHandover, handover)
-		} else {
-			isOmittedSet[header.NextMemberSetHash] = true
-		}
+	handovers := slices.DeleteFunc(slices.Clone(source.Handovers), func(handover *protocol.Handover) bool { return handover.Certificate.Header.Batch > finalBatch })
+	for _, handover := range handovers {
+		writeValue(recordHandover, handover)
+	}
+	isBundleSet := indexSetHashes(handovers)
+	writeCertificates := func(batches batchRange) error {
+		return source.History.ReadRange(batches.first, batches.last, func(encoded []byte) error {
+			// Without handovers, only a header names the bundle's member set. The reader refuses a malformed one.
+			if len(isBundleSet) == 0 {
+				if certificate := new(protocol.LeaderCertificate); codec.Decode(encoded, certificate) == nil {
+					isBundleSet[certificate.Header.MemberSetHash] = true
+				}
+			}
+			return writer.writeRecord(recordCertificate, encoded)
+		})
 	}
 	err := writeCertificates(export.reported)
 	if err == nil && export.path != nil {
@@ -159,9 +169,19 @@ func (export *Export) WriteBundle(output io.Writer) error {
 		return err
 	}
 	for _, evidence := range source.Evidence {
-		if !isOmittedSet[evidence.First.MemberSetHash] {
+		if isBundleSet[evidence.First.MemberSetHash] {
 			writeValue(recordEvidence, evidence)
 		}
 	}
 	return cmp.Or(writer.writeRecord(recordEnd, nil), writer.buffer.Flush())
+}
+
+// indexSetHashes returns the hashes of the member sets that handovers retire or name.
+func indexSetHashes(handovers []*protocol.Handover) map[protocol.Hash]bool {
+	isSetHash := map[protocol.Hash]bool{}
+	for _, handover := range handovers {
+		header := &handover.Certificate.Header
+		isSetHash[header.MemberSetHash], isSetHash[header.NextMemberSetHash] = true, true
+	}
+	return isSetHash
 }

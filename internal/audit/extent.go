@@ -64,8 +64,20 @@ func (reader *extentReader) addRecord(current record) error {
 	case recordEvidence:
 		return reader.inventory.addEvidence(current.payload)
 	default:
-		return nil
+		return reader.checkEvidenceSets()
 	}
+}
+
+// checkEvidenceSets requires the member set of each evidence record to be one of the bundle.
+func (reader *extentReader) checkEvidenceSets() error {
+	isBundleSet := indexSetHashes(reader.inventory.handovers)
+	isBundleSet[reader.setHash] = true
+	for setHash := range reader.inventory.accusedBySet {
+		if !isBundleSet[setHash] {
+			return fmt.Errorf("no handover leads to memberSetHash=%s of an evidence record", setHash)
+		}
+	}
+	return nil
 }
 
 func (reader *extentReader) addHandover(current record) error {
@@ -108,8 +120,8 @@ func (reader *extentReader) checkMemberSet(header *protocol.Header) error {
 		reader.epochLength = header.EpochStart - parent.EpochStart
 	}
 	isHandover := header.Batch+1 == header.EpochStart+reader.epochLength && header.NextMemberSetHash != header.MemberSetHash
-	if isHandover && reader.setNumber == len(handovers) {
-		return reader.chain.checkMissingHandover(header)
+	if isHandover && reader.setNumber == len(handovers) && reader.chain.report.containsBatch(header.Batch) {
+		return newMissingHandoverError(header.Batch)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/audit"
+	"laketon.example/laketon/internal/lab/samples"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -69,4 +70,61 @@ func TestDefaultRangeEndsAtCheckpointBatch(t *testing.T) {
 	extent, err := exportAndReadExtent(t, audit.BuildSource(t, getHistory().Trust, getHistory().Chain), document.ExportRequest{CheckpointBatch: 50})
 	require.NoError(t, err)
 	assert.Equal(t, []uint64{1, 50}, []uint64{extent.FirstBatch, extent.LastBatch})
+}
+
+func TestExportOmitsEvidenceOfLostMemberSet(t *testing.T) {
+	network := testnet.New(4, 1, shortEpochParameters)
+	chain, next := network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
+	laterEvidence := samples.BuildEquivocation(next, 3)
+	source := audit.BuildSource(t, network.Trust, chain[:2], samples.BuildEquivocation(network, 2), laterEvidence)
+	expected := audit.ExportBundle(t, source, document.ExportRequest{})
+	report, err := audit.VerifyFromGenesis(t, network.Trust, expected, audit.Options{})
+	require.NoError(t, err)
+	assert.Len(t, report.Accusations, 1)
+	source.Handovers = nil
+	assert.True(t, bytes.Equal(expected, audit.ExportBundle(t, source, document.ExportRequest{})), "the bundle depends on a later handover")
+
+	// A node of an earlier release sends that evidence.
+	records, _ := audit.SplitRecords(t, expected)
+	records[len(records)-2].Payload = codec.Encode(laterEvidence)
+	_, err = audit.ReadExtent(bytes.NewReader(audit.JoinRecords(t, records)))
+	assert.ErrorIs(t, err, audit.ErrInvalidBundle)
+}
+
+// buildSourceWithoutHandovers returns a source that retains only batches of member set 1.
+func buildSourceWithoutHandovers(t *testing.T) (*testnet.Network, audit.Source) {
+	network := testnet.New(4, 1, shortEpochParameters)
+	firstEpoch, next := network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
+	history := audit.BuildSource(t, network.Trust, slices.Concat(firstEpoch, next.BuildChain(2, nil))).History
+	return network, audit.Source{History: prunedHistory{history, uint64(len(firstEpoch)) + 1}}
+}
+
+func TestExportWithGenesisDetectsLossOfAllHandovers(t *testing.T) {
+	network, source := buildSourceWithoutHandovers(t)
+	source.GenesisSetHash = network.Verifier.MemberSetHash
+	_, err := exportAndReadExtent(t, source, document.ExportRequest{})
+	require.ErrorIs(t, err, archive.ErrIncomplete)
+}
+
+// Expected failure: a data directory has no genesis, so a later member set's hash cannot be told from that of the genesis set.
+func TestKnownIssueExportMissesLossOfAllHandovers(t *testing.T) {
+	network, source := buildSourceWithoutHandovers(t)
+	_, err := exportAndReadExtent(t, source, document.ExportRequest{})
+	require.NoError(t, err, "the known issue is fixed: require the error, and update README.md")
+	_, err = audit.VerifyFromGenesis(t, network.Trust, audit.ExportBundle(t, source, document.ExportRequest{}), audit.Options{})
+	require.ErrorContains(t, err, "unknown member set")
+}
+
+type prunedHistory struct {
+	audit.History
+	oldestBatch uint64
+}
+
+func (history prunedHistory) GetOldestBatch() uint64 { return history.oldestBatch }
+
+func TestAuditRefusesMissingHandoverBeforeLastCertificate(t *testing.T) {
+	source := audit.BuildSource(t, getHistory().Trust, getHistory().Chain[:30])
+	source.Handovers = source.Handovers[:2]
+	_, err := audit.VerifyBundle(t.Context(), getHistory().Trust.CopyUpTo(3), bytes.NewReader(audit.ExportBundle(t, source, document.ExportRequest{})), audit.Options{})
+	require.ErrorContains(t, err, "batch 24 retires its member set")
 }

@@ -62,6 +62,13 @@ func (checker *linkChecker) refuseUnlinked(verdicts []Verdict, documents [][]byt
 }
 
 func (checker *linkChecker) contradictsHandover(handover *protocol.LeaderCertificate) bool {
+	// Each member set has the hash of its predecessor, so the checkpoint determines the successor of each earlier one.
+	if checker.trust != nil {
+		number, isTrusted := checker.trust.FindSetNumber(handover.Header.MemberSetHash)
+		if end := checker.trust.GetHandover(number + 1); isTrusted && end != nil && end.Certificate.Header.NextMemberSetHash != handover.Header.NextMemberSetHash {
+			return true
+		}
+	}
 	for _, header := range checker.linked {
 		if protocol.CheckSameHistory(header, &handover.Header) != nil || header.MemberSetHash == handover.Header.MemberSetHash && header.Batch > handover.Header.Batch {
 			return true

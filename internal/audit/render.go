@@ -66,9 +66,12 @@ func (report *Report) WriteText(output io.Writer, listBatches BatchLister) (err 
 	if delay := report.LongestSealDelay; delay != nil {
 		printFact(report.BatchesAuthenticatedBy, "longest seal delay %d ms, for batch %d", delay.DelayMillis, delay.Batch)
 	}
-	printFact(report.getAuthenticator(report.LastBatch), "member changes     %d", len(report.MemberChanges))
+	printFact(report.getAuthenticator(report.LastBatch), "member changes     %d", report.countMemberChanges())
 	for _, change := range report.MemberChanges {
 		printFact(report.getAuthenticator(change.LastBatch), "  %s", change.FormatSummary())
+	}
+	if batch := report.MissingHandoverBatch; batch != 0 {
+		printFact(report.getAuthenticator(batch), "  %s", describeMissingHandover(batch))
 	}
 	printFact(report.getFindingsAuthenticator(), "convictions        %d", len(report.Convictions))
 	for _, conviction := range report.Convictions {
@@ -94,6 +97,13 @@ func (report *Report) WriteText(output io.Writer, listBatches BatchLister) (err 
 		printFact(batch.AuthenticatedBy, "  batch %d  round %d  %s  member %d (%q)  %s", batch.Batch, batch.Round, batch.Time, batch.Leader, batch.LeaderName, batch.describeSeal())
 		return err
 	})
+}
+
+func (report *Report) countMemberChanges() int {
+	if report.MissingHandoverBatch != 0 {
+		return len(report.MemberChanges) + 1
+	}
+	return len(report.MemberChanges)
 }
 
 func (report *Report) describeTrust() string {
@@ -198,6 +208,9 @@ func (report *Report) WriteCSV(output io.Writer, listBatches BatchLister) (err e
 	}
 	for _, change := range report.MemberChanges {
 		_ = writeRow(report.getAuthenticator(change.LastBatch), change.FormatSummary(), "member_change", formatNumber(change.LastBatch), "", change.Time)
+	}
+	if batch := report.MissingHandoverBatch; batch != 0 {
+		_ = writeRow(report.getAuthenticator(batch), describeMissingHandover(batch), "member_change", formatNumber(batch), "", report.LastTime)
 	}
 	for _, c := range report.Convictions {
 		_ = writeRow(c.AuthenticatedBy, c.describeCause(), "conviction", formatNumber(c.Batch), "", c.Time, formatNumber(uint64(c.ID)), escapeFormula(c.Name))

@@ -234,12 +234,12 @@ func (a *auditor) checkHandover(payload []byte, recordIndex uint64) error {
 	return nil
 }
 
-// checkMissingHandover takes a header that retires its member set, and has no handover record. Only a reported one would hide a member change.
-func (a *auditor) checkMissingHandover(header *protocol.Header) error {
-	if a.report.containsBatch(header.Batch) {
-		return fmt.Errorf("batch %d retires its member set, but the bundle lacks its handover: export from another node, or only up to batch %d", header.Batch, header.Batch-1)
-	}
-	return nil
+func describeMissingHandover(batch uint64) string {
+	return fmt.Sprintf("batch %d retires its member set, but the bundle lacks its handover", batch)
+}
+
+func newMissingHandoverError(batch uint64) error {
+	return fmt.Errorf("%s: export from another node, or only up to batch %d", describeMissingHandover(batch), batch-1)
 }
 
 // checkCertificate checks everything but the signature and ticket. It returns
@@ -257,10 +257,12 @@ func (a *auditor) checkCertificate(certificate *protocol.LeaderCertificate, head
 		return nil, fmt.Errorf("%w: batch %d retires member set %d, but its handover is at batch %d",
 			protocol.ErrConflictingHandover, header.Batch, verifier.MemberSet.Number, end.Certificate.Header.Batch)
 	}
-	if verifier.IsHandover(header) && header.Batch > a.lastHandoverBatch {
-		if err := a.checkMissingHandover(header); err != nil {
-			return nil, err
-		}
+	// Only the last certificate may lack its handover: an observer receives that one first.
+	if batch := a.report.MissingHandoverBatch; batch != 0 {
+		return nil, newMissingHandoverError(batch)
+	}
+	if verifier.IsHandover(header) && header.Batch > a.lastHandoverBatch && a.report.containsBatch(header.Batch) {
+		a.report.MissingHandoverBatch = header.Batch
 	}
 	// The report indexes the member set by these, possibly before the signature is checked.
 	leader := verifier.MemberSet.FindMember(header.Leader)

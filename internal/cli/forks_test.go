@@ -79,6 +79,7 @@ func createForkFixture(t *testing.T) *verdictFixture {
 	f.writeDocuments("forged-page", document.NewHandovers(forged.Trust, 0))
 	writeWithHandovers("forged-6", forged, forged.BuildChain(2, nil)[1])
 	writeEvidence("forged-evidence", forged)
+	f.writeDocuments("mixed-10", document.NewHandovers(forged.Trust, 0), document.NewHandovers(first.Trust, 0), f.renderCertificate(f.chain[9]))
 
 	// The same member sets as the authentic history, named by other headers.
 	_, twin := newNetwork().HandOver(buildRotation(0), changeStamps)
@@ -142,7 +143,7 @@ func TestVerifiersGiveExpectedVerdictsOnHandovers(t *testing.T) {
 		{"--checkpoint-file checkpoint --handovers real-10", "batch-10", "", ""},
 		{"--checkpoint-file shifted-checkpoint", "page-2", "page-2", ""},
 		{"--handovers large", "large", "", ""},
-		{"--bundle no-handover.bundle", "batch-4", "batch-4", ""},
+		{"--bundle no-handover.bundle", "batch-4", "", ""},
 	} {
 		t.Run(test.flags+" "+test.documents, func(t *testing.T) {
 			t.Parallel()
@@ -169,4 +170,42 @@ func TestProveAcceptsFilesWithConflictingHandovers(t *testing.T) {
 	}
 	output, exitStatus := fixture.runProgram([]string{"laketon", "prove"}, "real-10 real-10")
 	assert.Equal(t, exitRefused, exitStatus, output)
+}
+
+func TestVerifiersReportWhatHandoversImply(t *testing.T) {
+	fixture, programs := createForkFixture(t), [][]string{{"laketon", "verify"}}
+	if *secondVerifierPath != "" {
+		programs = append(programs, []string{"node", *secondVerifierPath})
+	}
+	for _, test := range []struct {
+		arguments, expectedPattern string
+		expectedStatus             int
+	}{
+		{"page-1 evidence", `(?s)valid evidence.*retired`, exitSuccess},
+		{"CHECKPOINT --bundle 10.bundle evidence", `(?s)valid evidence.*retired`, exitSuccess},
+		{"CHECKPOINT real-10 evidence", `(?s)valid evidence.*retired`, exitSuccess},
+		{"CHECKPOINT mixed-10", `document 1: .*not linked to the checkpoint`, exitRefused},
+	} {
+		for _, program := range programs {
+			output, exitStatus := fixture.runProgram(program, test.arguments)
+			assert.Regexp(t, test.expectedPattern, output, "%s %s", program[0], test.arguments)
+			assert.Equal(t, test.expectedStatus, exitStatus, "%s %s", program[0], test.arguments)
+		}
+	}
+}
+
+// Observers of earlier releases exported such bundles just after a handover.
+func TestAuditReportsMissingLastHandover(t *testing.T) {
+	const expected = "batch 4 retires its member set, but the bundle lacks its handover"
+	fixture := createForkFixture(t)
+	for flags, expectedPattern := range map[string]string{"": `member changes +1\n +` + expected, "--format csv": `\nmember_change,4,.*` + expected, "--json": `"missing_handover_batch":4,`} {
+		output, exitStatus := fixture.runProgram([]string{"laketon", "audit"}, flags+" no-handover.bundle")
+		assert.Zero(t, exitStatus, output)
+		assert.Regexp(t, expectedPattern, output)
+	}
+	if *secondVerifierPath != "" {
+		output, exitStatus := fixture.runProgram([]string{"node", *secondVerifierPath}, "--bundle no-handover.bundle")
+		assert.Zero(t, exitStatus, output)
+		assert.Contains(t, output, expected)
+	}
 }

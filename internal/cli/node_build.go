@@ -37,6 +37,12 @@ func streamStoredBundle(ctx context.Context, dataDirectory string, request docum
 	if source.Handovers, err = handoverlog.ReadHandovers(dataDirectory); err != nil {
 		return err
 	}
+	// With batch 1, PrepareExport can tell whether the requested batches need a handover.
+	if len(source.Handovers) == 0 && handoverlog.HasValidatedHandovers(dataDirectory) {
+		if _, err := history.ReadUnverified(1); err != nil {
+			return fmt.Errorf("%w: %s in %s has lost every handover; export from another node", archive.ErrIncomplete, handoverlog.FileName, dataDirectory)
+		}
+	}
 	findings, err := evidencelog.LoadFindings(dataDirectory)
 	if err != nil {
 		return err

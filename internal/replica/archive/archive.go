@@ -91,6 +91,8 @@ type Archive struct {
 	files   *fileStore
 	batches *table
 	rounds  *table
+	// firstListedBatch is the lowest batch in the checkpoint that Open found, or 0. Its segment was not pruned, even if it is lost.
+	firstListedBatch uint64
 	// headRound is the round of the latest stored batch.
 	headRound atomic.Uint64
 

@@ -245,14 +245,18 @@ func (a *Archive) addStored(first, last uint64) {
 func (a *Archive) GetLatestBatch() uint64 { return a.FindStoredBatch(MaxBatch) }
 
 // GetOldestBatch returns the start of retention. A read-only archive does not
-// know that setting, and returns the start of its lowest segment, because only whole segments are pruned.
+// know that setting, and returns the start of its lowest stored or listed segment, because only whole segments are pruned.
 func (a *Archive) GetOldestBatch() uint64 {
 	if !a.options.ReadOnly {
 		return a.getRetentionStart()
 	}
 	a.stateMutex.RLock()
 	defer a.stateMutex.RUnlock()
-	return (max(1, a.state.stored.findNext(1))-1)>>a.batches.height<<a.batches.height + 1
+	lowestBatch := a.state.stored.findNext(1)
+	if a.firstListedBatch != 0 {
+		lowestBatch = min(lowestBatch, a.firstListedBatch)
+	}
+	return (max(1, lowestBatch)-1)>>a.batches.height<<a.batches.height + 1
 }
 
 func (a *Archive) getRetentionStart() uint64 {

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,4 +17,37 @@ func TestReadOnlyArchiveDoesNotTakeLostBatchesForPruned(t *testing.T) {
 		require.NoError(t, a.SaveCheckpoint(nil))
 		require.Equal(t, expected, openArchive(t, directory, Options{ReadOnly: true}).GetOldestBatch())
 	}
+}
+
+// createArchiveWithoutFirstSegment returns the directory of an archive that has lost batches 1 to 32.
+func createArchiveWithoutFirstSegment(t *testing.T) string {
+	directory, certificates := t.TempDir(), buildChain(5, 36)
+	a, err := Open(directory, Options{segmentHeight: 5})
+	require.NoError(t, err)
+	certificates.putRange(t, a, 1, 35)
+	require.NoError(t, a.SaveCheckpoint(nil))
+	require.NoError(t, a.Close())
+	paths, err := filepath.Glob(filepath.Join(directory, "batches", "0000000000.*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.NoError(t, os.Remove(path))
+	}
+	return directory
+}
+
+func TestReadOnlyArchiveDoesNotTakeLostSegmentForPruned(t *testing.T) {
+	require.EqualValues(t, 1, openArchive(t, createArchiveWithoutFirstSegment(t), Options{ReadOnly: true}).GetOldestBatch())
+
+	directory, certificates := t.TempDir(), buildChain(5, 36)
+	a := openArchive(t, directory, Options{segmentHeight: 5, RetainedBatchCount: 1})
+	certificates.putRange(t, a, 1, 35)
+	require.NoError(t, a.SaveCheckpoint(nil))
+	require.EqualValues(t, 33, openArchive(t, directory, Options{ReadOnly: true}).GetOldestBatch())
+}
+
+// Expected failure: a checkpoint does not store the start of retention, so one that is written after the loss looks like pruning.
+func TestKnownIssueLostFirstSegmentLooksPrunedAfterRestart(t *testing.T) {
+	directory := createArchiveWithoutFirstSegment(t)
+	require.EqualValues(t, 1, openArchive(t, directory, Options{}).GetOldestBatch())
+	require.EqualValues(t, 33, openArchive(t, directory, Options{ReadOnly: true}).GetOldestBatch(), "the known issue is fixed: require 1, and update README.md")
 }

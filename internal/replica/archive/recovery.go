@@ -21,6 +21,7 @@ func (a *Archive) recoverState() error {
 	// It must be durable before the other slot is overwritten.
 	a.files.markDirty(buildSlotName(a.state.sequence), dirtyRange{end: int64(a.state.encodedSize + checksumSize), needsRewrite: true})
 	listed := slices.Clone(a.state.stored)
+	a.firstListedBatch = listed.findNext(1)
 	a.discardMissingSegments()
 	hasLostSegment := !slices.Equal(listed, a.state.stored)
 	if err := a.recoverLatestBatch(); err != nil {

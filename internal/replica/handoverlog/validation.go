@@ -92,3 +92,9 @@ func RecordValidatedGenesis(dataDirectory string, secret []byte, genesis *docume
 	}
 	return nil
 }
+
+// HasValidatedHandovers reports whether the validation record in dataDirectory, which it does not authenticate, counts any handover.
+func HasValidatedHandovers(dataDirectory string) bool {
+	record, err := os.ReadFile(filepath.Join(dataDirectory, ValidationFileName))
+	return err == nil && len(record) == validationHeaderSize+sha256.Size && record[0] == validationVersion && binary.BigEndian.Uint32(record[1:]) > 0
+}

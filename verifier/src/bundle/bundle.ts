@@ -82,7 +82,9 @@ export function verifyBundleContent(initialStore: TrustStore, content: Uint8Arra
   const headers = certificates.map(({ header }) => header) as [Header, ...Header[]];
   requireCondition(headers.some(({ batch }) => batch >= lastHandoverBatch), `a handover is at batch ${lastHandoverBatch}, expected at most the last certificate's`);
   const hidden = headers.find((header) => lastHandoverBatch < header.batch && header.batch <= lastBatch && isHandover(header, getTrustedSet(store, header.memberSetHash)));
-  requireCondition(!hidden, `batch ${hidden?.batch} retires its member set, but the bundle lacks its handover`);
+  const missingHandoverNote = `batch ${hidden?.batch} retires its member set, but the bundle lacks its handover`;
+  // Only the last certificate may lack its handover: an observer receives that one first.
+  requireCondition(!hidden || hidden === headers.at(-1), missingHandoverNote);
   while (records.isNext('evidence')) {
     records.readRecord('evidence', (payload) => coveredSetHashes.has(bytesToHex(decodeEvidence(payload).first.memberSetHash)) || verifyEvidence(store, payload));
   }
@@ -94,6 +96,7 @@ export function verifyBundleContent(initialStore: TrustStore, content: Uint8Arra
 
   const basis = checkpoint ? `the checkpoint up to batch ${headers[checkpointIndex]?.batch}, and by signatures after it` : 'signatures alone';
   const lines = [`Batches ${firstBatch} to ${lastBatch} are authenticated by ${basis}.`];
+  if (hidden) lines.push(`The last member change is unknown: ${missingHandoverNote}.`);
   if (instant !== undefined) lines.push(verifyInstant(store, instant, headers[0], headers[1]));
   return { store, headers, summary: lines.join('\n') };
 }

@@ -1,8 +1,10 @@
+import { equalBytes } from '@noble/curves/utils.js';
 import { sha256 } from '@noble/hashes/sha2.js';
 import { bytesToHex } from '@noble/hashes/utils.js';
 import type { Verdict } from '../index.js';
-import { openTerms, truncateStore, type TrustedSet, type TrustStore, UNKNOWN_SET_REASON } from '../protocol/trust-store.js';
+import { findTrustedSet, openTerms, truncateStore, type TrustedSet, type TrustStore, UNKNOWN_SET_REASON } from '../protocol/trust-store.js';
 import { RefusalError } from '../refusal.js';
+import { summarizeEvidence } from './evidence.js';
 import { Fields } from './fields.js';
 import { parseJson } from './json.js';
 import { decodeText } from './text.js';
@@ -31,6 +33,11 @@ function findVerdict(branches: readonly TrustStore[], verify: (branch: TrustStor
   return { verdict: refusal as Verdict, branchIndex: -1 };
 }
 
+/** Returns the member set with hash from a branch that retires it. */
+function findRetiredSet(branches: readonly TrustStore[], { number, hash }: TrustedSet): TrustedSet | undefined {
+  return branches.map((branch) => findTrustedSet(branch, number)).find((set) => set?.retiredBy && equalBytes(set.hash, hash));
+}
+
 /**
  * Accepts each of contents that is valid in some branch, a succession of member sets that their handovers add to store.
  * Their order has no effect, and none invalidates another: the caller checks them against each other.
@@ -51,6 +58,9 @@ export function verifyInAnyOrder(store: TrustStore, contents: readonly Uint8Arra
     const handoverVerdict = handoverVerdicts.get(content);
     if (handoverVerdict) return handoverVerdict;
     const { verdict, branchIndex } = findVerdict(openBranches, (branch) => verify(branch, content));
-    return verdict.isValid ? { ...verdict, store: branches[branchIndex] as TrustStore } : verdict;
+    if (!verdict.isValid) return verdict;
+    const branch = branches[branchIndex] as TrustStore;
+    const proofs = verdict.proofs?.map((proof) => ({ ...proof, set: findRetiredSet(branches, proof.set) ?? proof.set }));
+    return { ...verdict, store: branch, summary: proofs ? summarizeEvidence(branch, proofs, verdict.type === 'evidence_list') : verdict.summary };
   });
 }

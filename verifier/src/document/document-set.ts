@@ -129,6 +129,8 @@ export function createLinkCheck(documentSet: DocumentSet, checkpoint: Uint8Array
       for (const { id } of accused) requireCondition(isConvicted(id, set.number), `no header that the checkpoint authenticates convicts member ${id}`);
     }
   };
-  const contradictsHandover = (handover: Header) => linkedHeaders.some((header) => !areConsistent(header, handover) || isLaterInSameSet(header, handover));
+  // Each member set has the hash of its predecessor, so the checkpoint determines the successor of each earlier one.
+  const namesOtherSuccessor = (handover: Header) => store?.sets.some(({ previousHash, hash }) => equalBytes(previousHash, handover.memberSetHash) && !equalBytes(hash, handover.nextMemberSetHash));
+  const contradictsHandover = (handover: Header) => namesOtherSuccessor(handover) || linkedHeaders.some((header) => !areConsistent(header, handover) || isLaterInSameSet(header, handover));
   return { authenticatedStore: store, checkDocument, contradictsHandover };
 }

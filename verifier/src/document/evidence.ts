@@ -1,7 +1,7 @@
 import { type VerifiedEvidence, verifyEvidence } from '../protocol/evidence.js';
 import { findReinstatement } from '../protocol/history.js';
 import type { SignedStatement } from '../protocol/statement.js';
-import type { TrustStore } from '../protocol/trust-store.js';
+import { findTrustedSet, type TrustStore } from '../protocol/trust-store.js';
 import { requireAscending, requireCondition } from '../refusal.js';
 import { type Conclusion, describeMember } from './conclusion.js';
 import { convertObject, convertU32, type DerivedObject, type Fields } from './fields.js';
@@ -27,7 +27,8 @@ function verifyEvidenceFields(fields: Fields, store: TrustStore): VerifiedEviden
 }
 
 function describeEvidence(store: TrustStore, { first, second, set, accused }: VerifiedEvidence): string {
-  const retirement = set.retiredBy ? ` Member set ${set.number} is retired, and whoever obtained its keys since could have signed both.` : '';
+  const retiredBy = set.retiredBy ?? findTrustedSet(store, set.number)?.retiredBy;
+  const retirement = retiredBy ? ` Member set ${set.number} is retired, and whoever obtained its keys since could have signed both.` : '';
   const reinstatedIds = accused.map(({ id }) => id).filter((id) => findReinstatement(store, id, set.number) !== undefined);
   const reinstatement = reinstatedIds.length > 0 ? ` Reinstated since: ${reinstatedIds.join(', ')}.` : '';
   return `Conflicting ${first.type} and ${second.type} statements for ${first.type === 'seal' ? 'batch' : 'round'} ${first.position} `
