@@ -14,6 +14,7 @@
 | Require more reporters | Each further lagging node adds one. A real fork with `f + 1` members on the other branch would again leave one branch serving. |
 | Report only a pair that contradicts the node's own chain | Retired keys can first extend that chain. |
 
-A current node has the same inputs in both cases, and a halt is better than two headers for one batch.
+A current node has the same inputs in both cases. The earlier fix stays, because its bug was worse: honest nodes went on serving two headers for one batch,
+and clients could settle on both. This one gives no wrong leader, and needs a quorum of leaked keys.
 
 **Test.** `evidence.KnownIssueRetiredKeysHaltClusterThroughLaggingNode`.
