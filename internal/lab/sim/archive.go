@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	checkpointInterval = time.Second
-	maxCheckpointDelay = 100 * time.Millisecond
+	checkpointInterval  = time.Second
+	maxCheckpointDelay  = 100 * time.Millisecond
+	maxCommitWriteDelay = 200 * time.Millisecond
 )
 
 // archive is what a restart reads of the node's archive.
@@ -104,9 +105,14 @@ func (p *process) restoreState() {
 }
 
 // flushCommits gives the disk the batches after its checkpoint, and the handovers that the node stores before them.
+// The node writes them asynchronously, so it does nothing while the latest batch is younger than maxCommitWriteDelay.
 func (p *process) flushCommits() {
+	commits := p.unsynced.commits
+	if len(commits) > 0 && p.readWallClock().Sub(time.UnixMilli(commits[len(commits)-1].Header.TimeUnixMillis)) < maxCommitWriteDelay {
+		return
+	}
 	p.membership.saveHandovers()
-	p.storage.commits = p.unsynced.commits
+	p.storage.commits = commits
 }
 
 func (p *process) scheduleCheckpoints() {

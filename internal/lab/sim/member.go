@@ -29,6 +29,9 @@ type member struct {
 
 	// isLogIncomplete is set from the loss or rollback of the vote log until the member votes again with a head above its floor.
 	isLogIncomplete bool
+	// isUnconfirmed is set from a start without a marker until the log is confirmed, at confirmedAt on the member's clock.
+	isUnconfirmed bool
+	confirmedAt   time.Time
 	// isAtRisk is set once the member has met a fault that no protocol can mask.
 	// It then counts among the f, and its conflicting statements are no violation.
 	isAtRisk bool

@@ -162,7 +162,7 @@ func (o *oracle) isUnwitnessedCommitSkipped(p *process, statement protocol.State
 			unawareCount++
 		}
 	}
-	return unawareCount >= o.quorumSize
+	return unawareCount >= o.quorumSize && o.hasReplyQuorum(p, statement.Round) && o.isFallbackDue(p, statement)
 }
 
 func (o *oracle) checkDurability(p *process, statement protocol.Statement) {
@@ -185,7 +185,7 @@ func (o *oracle) checkStatement(p *process, statement protocol.Statement) {
 		p.isAtRisk = true
 	}
 	// Up to its horizon, a member with an old log repeats logged votes and skips. checkConsistency covers those.
-	isAllowed := past.isRolledBack && (statement.Type == protocol.TypeSkip || slices.Contains(past.statements[round], statement))
+	isAllowed := past.isRolledBack && o.isFallbackDue(p, statement) && (statement.Type == protocol.TypeSkip || slices.Contains(past.statements[round], statement))
 	if p.isLogIncomplete && !p.isAtRisk && !isAllowed && statement.Type != protocol.TypeSeal && round <= past.lostRound {
 		o.reportViolation(PropertyHorizon, "member=%d signed a %s, expected a round above lostRound=%d", p.id, statement, past.lostRound)
 	}
@@ -368,6 +368,9 @@ func (o *oracle) isHeadAboveFloor(p *process) bool {
 }
 
 func (o *oracle) trackRecovery(p *process) {
+	if p.isUnconfirmed && p.storage == p.disk && p.signer.IsConfirmed(p.status.SetNumber) {
+		p.isUnconfirmed, p.confirmedAt = false, p.readWallClock()
+	}
 	if past := &o.histories[p.id]; p.status.State == consensus.StateVoting && past.highestRound > past.lostRound {
 		// A later recovery does not excuse a conflict, even while the member still counts among the f.
 		p.isLogIncomplete, past.isRolledBack = !o.isHeadAboveFloor(p), false

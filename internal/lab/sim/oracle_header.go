@@ -76,6 +76,8 @@ func (o *oracle) recordDelivery(p *process, from protocol.MemberID, message *wir
 	switch body := message.Body.(type) {
 	case *wire.Proposal:
 		p.observed.recordProposal(o.simulation.now, body)
+	case *wire.RecoveryReply:
+		p.recordReply(o.simulation.members[from], message.Progress, body)
 	case *wire.ForwardedProposal:
 		p.observed.recordProposal(o.simulation.now, &body.Proposal)
 	case *wire.Ticket:

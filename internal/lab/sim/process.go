@@ -11,6 +11,7 @@ import (
 	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/signer/signertest"
 )
 
 // maxWakeDelay lets several events reach one call of AdvanceState.
@@ -25,6 +26,7 @@ type input struct {
 // process does for one engine and signer what the node does.
 type process struct {
 	*member
+	replies replyHistory
 	storage *disk
 	engine  *consensus.Engine
 	signer  *signer.Signer
@@ -74,7 +76,9 @@ func (m *member) startProcess(storage *disk) *process {
 	p := &process{member: m, storage: storage, startedAt: s.now, linkStates: make([]linkState, len(s.members))}
 	p.roundTrips, p.wake = make([]time.Duration, len(s.members)), p.handleWake
 	p.admission, p.unreadUntil = admission.NewController(s.getPeriod(), len(s.members)), make([]time.Duration, len(s.members))
+	isMarkerMissing := storage.marker == signertest.Marker{}
 	p.signer = m.openSigner(storage, p.getTrustStore)
+	m.isUnconfirmed = m.isUnconfirmed || storage == m.disk && isMarkerMissing
 	if p.signer.IsLost() && !m.isFaulty() {
 		s.reportViolation(PropertyDurability, "member=%d lost its vote log on an intact disk", m.id)
 	}

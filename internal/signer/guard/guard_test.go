@@ -386,11 +386,26 @@ func TestIdentityKeySignsNoCallerChosenMessage(t *testing.T) {
 }
 
 func TestRandomRequestsAndPowerLossesYieldNoConflict(t *testing.T) {
+	t.Run("with marker", func(t *testing.T) {
+		checkRandomRequests(t, 1500, func(f *fixture) {
+			f.restartGuard(nil)
+			require.NoError(t, f.setHorizon(0))
+		})
+	})
+	t.Run("without marker", func(t *testing.T) {
+		checkRandomRequests(t, 3000, func(f *fixture) {
+			f.takeSnapshot()()
+			require.True(t, f.addReports(1, 2, 3))
+		})
+	})
+}
+
+func checkRandomRequests(t *testing.T, stepCount int, restartGuard func(*fixture)) {
 	f, random := startVoting(t), rand.New(rand.NewPCG(1, 2))
 	types := []protocol.StatementType{protocol.TypePrepare, protocol.TypeCommit, protocol.TypeSkip, protocol.TypeProposal}
 	var recent []signer.Request
 	signed := make(map[protocol.Statement]bool)
-	for range 1500 {
+	for range stepCount {
 		header := f.buildHeader(protocol.MemberID(random.IntN(2)))
 		recent = append(recent[max(0, len(recent)-12):], f.buildAsked(types[random.IntN(len(types))], header),
 			signer.Request{Statement: header.BuildSealStatement(protocol.Hash{byte(random.IntN(2))})})
@@ -398,8 +413,7 @@ func TestRandomRequestsAndPowerLossesYieldNoConflict(t *testing.T) {
 		case draw == 0:
 			f.files[0].LosePower(random)
 			f.files[1].LosePower(random)
-			f.restartGuard(nil)
-			require.NoError(t, f.setHorizon(0))
+			restartGuard(f)
 		case draw < 20 && asked.Statement.Type.IsVote() && asked.Statement.Round == f.state.Round:
 			require.NoError(t, f.addCertificate(asked.Statement, asked.Header, 1, 2, 3))
 			f.advanceClocks(500 * time.Millisecond)

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/wire"
+)
+
+// fallbackPeriodCount is how long after its start a member waits for a quorum of voting members.
+const fallbackPeriodCount = 4
+
+// recoveryKey identifies one recovery of a process.
+type recoveryKey struct {
+	nonce     uint64
+	setNumber uint32
+}
+
+// replyHistory holds the recovery replies that a process has received.
+type replyHistory struct {
+	lowestRounds map[recoveryKey]map[protocol.MemberID]uint64
+	// latest is the key of the latest reply of an honest member.
+	latest recoveryKey
+}
+
+func (p *process) recordReply(sender *member, claimed wire.Progress, reply *wire.RecoveryReply) {
+	// A liar's reply counts as withheld if it or a recent message is forged.
+	shown := reply.LatestStatement
+	isForged := shown != nil && !p.signer.Contains(signer.Position{SetNumber: claimed.SetNumber, Round: shown.Round}, shown.Statement)
+	if sender.isLiar && (isForged || p.admission.Offenders.ContainsMember(p.readClocks().Monotonic, sender.id)) {
+		return
+	}
+	h, key := &p.replies, recoveryKey{reply.Nonce, claimed.SetNumber}
+	if h.lowestRounds == nil {
+		h.lowestRounds = make(map[recoveryKey]map[protocol.MemberID]uint64)
+	}
+	if h.lowestRounds[key] == nil {
+		h.lowestRounds[key] = make(map[protocol.MemberID]uint64)
+	}
+	if lowest, hasReplied := h.lowestRounds[key][sender.id]; !hasReplied || claimed.Round < lowest {
+		h.lowestRounds[key][sender.id] = claimed.Round
+	}
+	if sender.isHonest() {
+		h.latest = key
+	}
+}
+
+// countReplies returns the number of members that have answered the recovery key from a round up to maxRound.
+func (h *replyHistory) countReplies(key recoveryKey, maxRound uint64) (count int) {
+	for _, round := range h.lowestRounds[key] {
+		if round <= maxRound {
+			count++
+		}
+	}
+	return count
+}
+
+// hasReplyQuorum reports whether a quorum of others has answered any one recovery of p from rounds up to maxRound.
+func (o *oracle) hasReplyQuorum(p *process, maxRound uint64) bool {
+	for key := range p.replies.lowestRounds {
+		if p.replies.countReplies(key, maxRound) >= o.quorumSize {
+			return true
+		}
+	}
+	return false
+}
+
+func (o *oracle) isFallbackDue(p *process, statement protocol.Statement) bool {
+	return o.simulation.now-p.startedAt >= fallbackPeriodCount*o.verifiers[statement.MemberSetHash].MemberSet.Parameters.GetPeriod()
+}
