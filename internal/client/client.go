@@ -56,7 +56,8 @@ type Client struct {
 	// handoverFetchers is by URL too.
 	handoverFetchers map[string]*handoverFetcher
 	// preferredIndex is the index of the node that gave the last valid answer.
-	preferredIndex atomic.Int64
+	preferredIndex  atomic.Int64
+	privateFailover atomic.Pointer[privateFailover]
 
 	mutex sync.Mutex
 	// latestBatch is the highest batch that GetLatestBatch or GetTime has returned.

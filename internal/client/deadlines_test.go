@@ -207,3 +207,30 @@ func TestTimeoutClosesIdleConnections(t *testing.T) {
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	getBatch()
 }
+
+// The handover that lengthens the period is on the second page.
+func TestFullHandoverPageRenewsProbe(t *testing.T) {
+	t.Parallel()
+	parameters := protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2}
+	aged := testnet.New(4, 1, parameters)
+	for range 512 {
+		parameters.MaxTimeErrorMillis ^= 1
+		_, aged = aged.HandOver(testnet.Edit{Parameters: &parameters}, nil)
+	}
+	parameters.PeriodMillis = 10_000
+	_, aged = aged.HandOver(testnet.Edit{Parameters: &parameters}, nil)
+	certificate := renderCertificate(t, aged, aged.BuildChain(1, nil)[0])
+	synctest.Test(t, func(t *testing.T) {
+		_, err := newMemoryClient(t, aged, func(request *http.Request) (int, []byte) {
+			switch request.URL.Query().Get("after") {
+			case "":
+				return answerAfter(request, 10*time.Second, certificate)
+			case "0":
+				time.Sleep(3 * time.Second) // Like the page's verification, which takes no simulated time, it ignores deadlines.
+				return http.StatusOK, document.Encode(document.NewHandovers(aged.Trust, 0))
+			}
+			return answerAfter(request, time.Millisecond, document.NewHandovers(aged.Trust, 512))
+		}, "honest.invalid").GetLatestBatch(t.Context())
+		assert.NoError(t, err)
+	})
+}

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -50,7 +51,8 @@ type EvidenceSurvey struct {
 	Latest *document.Certificate
 	// Unproved lists the members that Latest convicts and List lacks, except those of ConvictedBeforeCheckpoint.
 	Unproved []protocol.MemberID
-	// ConvictedBeforeCheckpoint lists those that the header of the trust store's checkpoint convicts too. Their proofs cannot be verified from it.
+	// ConvictedBeforeCheckpoint lists those that the header of the trust store's checkpoint convicts too,
+	// or against which a node presented a proof of an earlier member set. Their proofs cannot be verified from it.
 	ConvictedBeforeCheckpoint []protocol.MemberID
 	// AnswerCount is the number of nodes that presented a valid list, and Failures has the errors of the others.
 	AnswerCount int
@@ -87,11 +89,39 @@ func listCheckpointConvictions(trust *protocol.TrustStore) (convicted []protocol
 	}
 	slices.Sort(ids)
 	for index := range start.Certificate.Header.Convicted.IterateIndexes() {
-		if index < len(ids) && !slices.Contains(first.MemberSet.Reinstated, ids[index]) && trust.FindReinstatement(ids[index], first.MemberSet.Number) == 0 {
+		if index < len(ids) && !isReinstatedSinceCheckpoint(trust, ids[index]) {
 			convicted = append(convicted, ids[index])
 		}
 	}
 	return convicted
+}
+
+// isReinstatedSinceCheckpoint reports whether any member set of trust, including the first, reinstates id.
+func isReinstatedSinceCheckpoint(trust *protocol.TrustStore, id protocol.MemberID) bool {
+	first := trust.GetVerifier(trust.GetFirstSetNumber())
+	return slices.Contains(first.MemberSet.Reinstated, id) || trust.FindReinstatement(id, first.MemberSet.Number) != 0
+}
+
+// fetchEvidenceList returns a node's verified list, and the members that the node accuses only with proofs from before the checkpoint.
+func (client *Client) fetchEvidenceList(ctx context.Context, nodeURL string) (*document.EvidenceList, []protocol.MemberID, error) {
+	var unverified struct {
+		Accused []protocol.MemberID `json:"accused"`
+	}
+	call := newGetCall(nodeURL + "/v1/evidence")
+	call.maxResponseSize = document.MaxSize
+	list, err := exchangeDocument(ctx, client, call, func(trust *protocol.TrustStore, data []byte) (*document.EvidenceList, error) {
+		list, err := document.ParseServedEvidenceList(trust, data)
+		if err != nil {
+			return nil, err
+		}
+		return list, json.Unmarshal(document.DecodeText(data), &unverified)
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return list, slices.DeleteFunc(unverified.Accused, func(id protocol.MemberID) bool {
+		return slices.Contains(list.Accused, id) || isReinstatedSinceCheckpoint(client.trust, id)
+	}), nil
 }
 
 // ListEvidence returns the list of [Client.SurveyEvidence]. If that omits a convicted member, it returns ErrMissingProof as well.
@@ -106,14 +136,13 @@ func (client *Client) ListEvidence(ctx context.Context) (*document.EvidenceList,
 // SurveyEvidence asks every node for its proofs, because any one can withhold some. It fails if no node presents a valid list.
 func (client *Client) SurveyEvidence(ctx context.Context) (*EvidenceSurvey, error) {
 	certificates, lists := make([]*document.Certificate, len(client.nodeURLs)), make([]*document.EvidenceList, len(client.nodeURLs))
+	earlierAccused := make([][]protocol.MemberID, len(client.nodeURLs))
 	failures := client.askAllNodes(ctx, func(ctx context.Context, index int, nodeURL string) (err error) {
 		// The certificate comes first, so that the list is at least as recent.
 		if certificates[index], err = client.fetchLastHeldBatch(ctx, nodeURL); err != nil {
 			return err
 		}
-		call := newGetCall(nodeURL + "/v1/evidence")
-		call.maxResponseSize = document.MaxSize
-		lists[index], err = exchangeDocument(ctx, client, call, document.ParseServedEvidenceList)
+		lists[index], earlierAccused[index], err = client.fetchEvidenceList(ctx, nodeURL)
 		return err
 	})
 	if len(failures) == len(client.nodeURLs) {
@@ -133,7 +162,7 @@ func (client *Client) SurveyEvidence(ctx context.Context) (*EvidenceSurvey, erro
 	if err != nil {
 		return nil, err
 	}
-	earlier := listCheckpointConvictions(client.trust)
+	earlier := append(listCheckpointConvictions(client.trust), slices.Concat(earlierAccused...)...)
 	for _, id := range verifier.MemberSet.ListIDs(header.Convicted) {
 		switch {
 		case slices.Contains(survey.List.Accused, id) || client.trust.FindReinstatement(id, verifier.MemberSet.Number) != 0:

@@ -21,6 +21,40 @@ func askNodes[T any](ctx context.Context, client *Client, askNode func(ctx conte
 // askNodesHedged is askNodes. It also asks the next node once one has taken maxDelay or its
 // share of the time until the deadline of ctx, and then accepts the answer of either.
 func askNodesHedged[T any](ctx context.Context, client *Client, maxDelay time.Duration, askNode func(ctx context.Context, nodeURL string) (*T, error)) (*T, error) {
+	return askNodesFrom(ctx, client, int(client.preferredIndex.Load()), func(remainingCount int) time.Duration {
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+			return min(maxDelay, time.Until(deadline)/time.Duration(remainingCount))
+		}
+		return maxDelay
+	}, askNode)
+}
+
+// askNodesPrivately is askNodes for a request that other firms should not see. It starts at the first node, unless that has
+// timed out within privateFailoverDuration, and asks the next only after a failure.
+func askNodesPrivately[T any](ctx context.Context, client *Client, askNode func(ctx context.Context, nodeURL string) (*T, error)) (*T, error) {
+	firstIndex := 0
+	if failover := client.privateFailover.Load(); failover != nil && time.Now().Before(failover.expiresAt) {
+		firstIndex = failover.index
+	}
+	return askNodesFrom(ctx, client, firstIndex, func(int) time.Duration { return math.MaxInt64 }, func(ctx context.Context, nodeURL string) (*T, error) {
+		answer, err := askNode(ctx, nodeURL)
+		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			client.privateFailover.Store(&privateFailover{slices.Index(client.nodeURLs, nodeURL) + 1, time.Now().Add(privateFailoverDuration)})
+		}
+		return answer, err
+	})
+}
+
+const privateFailoverDuration = 30 * time.Second
+
+// privateFailover makes askNodesPrivately start at index, modulo the node count, until expiresAt.
+type privateFailover struct {
+	index     int
+	expiresAt time.Time
+}
+
+// askNodesFrom is askNodes from firstIndex. It also asks the next node once one has taken computeDelay of the number of nodes from that one on.
+func askNodesFrom[T any](ctx context.Context, client *Client, firstIndex int, computeDelay func(remainingCount int) time.Duration, askNode func(ctx context.Context, nodeURL string) (*T, error)) (*T, error) {
 	type result struct {
 		index  int
 		answer *T
@@ -30,21 +64,18 @@ func askNodesHedged[T any](ctx context.Context, client *Client, maxDelay time.Du
 	defer requests.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	nodeCount, firstIndex := len(client.nodeURLs), int(client.preferredIndex.Load())
+	nodeCount := len(client.nodeURLs)
 	results := make(chan result, nodeCount)
 	var failures []error
 	for startedCount := 0; ; {
 		var hedge <-chan time.Time
 		if startedCount == 0 || startedCount < nodeCount && ctx.Err() == nil {
-			index, delay := (firstIndex+startedCount)%nodeCount, maxDelay
+			index := (firstIndex + startedCount) % nodeCount
 			requests.Go(func() {
 				answer, err := askNode(startNodeWait(ctx), client.nodeURLs[index])
 				results <- result{index, answer, err}
 			})
-			if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-				delay = min(delay, time.Until(deadline)/time.Duration(nodeCount-startedCount))
-			}
-			hedge = time.After(delay)
+			hedge = time.After(computeDelay(nodeCount - startedCount))
 			startedCount++
 		} else if len(failures) == startedCount {
 			return nil, errors.Join(failures...)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -19,6 +20,8 @@ type handoverFetcher struct {
 	lock *semaphore.Weighted
 	// nextFetchAt is guarded by lock.
 	nextFetchAt time.Time
+	// fullPageCount is the number of full pages of new handovers that the node has served.
+	fullPageCount atomic.Int64
 }
 
 // fetchHandovers adds a node's handovers to the trust store. isNeeded, if not nil, is
@@ -74,6 +77,7 @@ func (client *Client) fetchHandoverPage(ctx context.Context, nodeURL string, fet
 	// An old network needs several pages, and a node cannot add to the number of full ones.
 	if _, waited := getNodeWait(ctx); page.IsFullAfter(afterNumber) {
 		*waited = 0
+		fetcher.fullPageCount.Add(1)
 	}
 	return page.HasMore, nil
 }

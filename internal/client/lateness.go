@@ -34,10 +34,10 @@ func (meter *latenessMeter) endWait(batch uint64, receivedAt time.Time) {
 	meter.lateness = max(0, meter.lateness+max(0, wait)-computeStallTimeout(meter.client.getParameters())/16)
 }
 
-// pollOtherNodes requests the latest batch of one node other than streamNodeURL after each timeout of rule, until ctx ends.
+// pollOtherNodes requests the latest batch of one node other than the first and streamNodeURL after each timeout of rule, until ctx ends.
 func (client *Client) pollOtherNodes(ctx context.Context, streamNodeURL string, rule timeoutRule) {
-	others := slices.DeleteFunc(slices.Clone(client.nodeURLs), func(nodeURL string) bool { return nodeURL == streamNodeURL })
-	for index := 0; sleepUntil(ctx, time.Now().Add(client.computeTimeout(rule))) == nil; index++ {
+	others := slices.DeleteFunc(slices.Clone(client.nodeURLs[1:]), func(nodeURL string) bool { return nodeURL == streamNodeURL })
+	for index := 0; len(others) > 0 && sleepUntil(ctx, time.Now().Add(client.computeTimeout(rule))) == nil; index++ {
 		_, _ = fetchDocument(ctx, client, others[index%len(others)]+"/v1/batches/latest", document.VerifyCertificate) // Success records the batch.
 	}
 }

@@ -58,6 +58,7 @@ func (client *Client) GetTime(ctx context.Context) (*TimeAnswer, error) {
 }
 
 // StampDigests returns a verified receipt for each of 1 to document.MaxDigestCount SHA-256 digests, in their order.
+// A node receives them only after the earlier nodes have failed or exceeded RequestTimeout, whatever the deadline of ctx.
 func (client *Client) StampDigests(ctx context.Context, digests ...protocol.Hash) ([]*document.Receipt, error) {
 	if len(digests) == 0 || len(digests) > document.MaxDigestCount {
 		return nil, fmt.Errorf("digestCount=%d, expected 1 to %d", len(digests), document.MaxDigestCount)
@@ -78,7 +79,7 @@ func (client *Client) StampDigests(ctx context.Context, digests ...protocol.Hash
 		}
 		return list, nil
 	}
-	list, err := askNodes(ctx, client, func(ctx context.Context, nodeURL string) (*document.ReceiptList, error) {
+	list, err := askNodesPrivately(ctx, client, func(ctx context.Context, nodeURL string) (*document.ReceiptList, error) {
 		call := apiCall{method: http.MethodPost, url: nodeURL + "/v1/stamps", body: body, maxResponseSize: min(len(digests)*MaxResponseSize, document.MaxSize)}
 		return exchangeDocument(ctx, client, call, verify)
 	})

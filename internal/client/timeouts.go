@@ -70,9 +70,7 @@ func (client *Client) startTimer(ctx context.Context, nodeURL string, rule timeo
 	timer := time.AfterFunc(time.Until(startedAt.Add(timeout-probeTimeout)), func() {
 		if probeTimeout > 0 {
 			// The deadline is absolute, so that a node cannot extend it by making the caller restart the timer.
-			probeContext, cancelProbe := context.WithDeadline(startNodeWait(ctx), startedAt.Add(timeout))
-			_ = client.fetchHandovers(probeContext, nodeURL, nil) // After a failure, the timeout stands.
-			cancelProbe()
+			client.probeHandovers(ctx, nodeURL, startedAt.Add(timeout))
 			timeout = client.computeTimeout(rule)
 		}
 		if sleepUntil(ctx, startedAt.Add(timeout)) == nil {
@@ -82,6 +80,20 @@ func (client *Client) startTimer(ctx context.Context, nodeURL string, rule timeo
 	return func() {
 		timer.Stop()
 		cancel()
+	}
+}
+
+// probeHandovers fetches the handovers of the node at nodeURL until deadline, and ignores a failure.
+// A full page of new handovers renews deadline, because verifying it can take longer than maxProbeTimeout.
+func (client *Client) probeHandovers(ctx context.Context, nodeURL string, deadline time.Time) {
+	for fullPageCount := &client.handoverFetchers[nodeURL].fullPageCount; ; deadline = time.Now().Add(maxProbeTimeout) {
+		previousCount := fullPageCount.Load()
+		probeContext, cancelProbe := context.WithDeadline(startNodeWait(ctx), deadline)
+		err := client.fetchHandovers(probeContext, nodeURL, nil)
+		cancelProbe()
+		if err == nil || fullPageCount.Load() == previousCount {
+			return
+		}
 	}
 }
 

@@ -70,6 +70,7 @@ type WatchOptions struct {
 
 // Watch calls handleEvent for every batch from options.FromBatch on, in order,
 // exactly once and without gaps. When a stream fails it resumes on the next node.
+// It returns to the first node once that is current again.
 //
 // Watch never returns nil. It returns the error of ctx or of handleEvent,
 // ErrInconsistentHistory, or the errors of all nodes once each in succession has failed
@@ -105,7 +106,11 @@ func (client *Client) Watch(ctx context.Context, options WatchOptions, handleEve
 		if options.OnRetry != nil {
 			options.OnRetry(err)
 		}
-		if failureCount++; failureCount%nodeCount == 0 {
+		if errors.Is(err, errFailback) {
+			state.failback.recordFailback()
+			client.preferredIndex.Store(0)
+			index = -1
+		} else if failureCount++; failureCount%nodeCount == 0 {
 			if err := sleepUntil(ctx, time.Now().Add(retryDelay/2+rand.N(retryDelay))); err != nil {
 				return err
 			}
@@ -129,6 +134,7 @@ type watchState struct {
 	backlog []*document.Certificate
 	// lastClaim is the last leaderless round delivered that was not final.
 	lastClaim document.Round
+	failback  failbackBackoff
 	// fatalErr ends the watch.
 	fatalErr error
 }
@@ -141,6 +147,7 @@ func (state *watchState) readStream(ctx context.Context, nodeURL string) error {
 	defer cancel(nil)
 	if nodeURL != state.client.nodeURLs[0] {
 		poller.Go(func() { state.client.pollOtherNodes(ctx, nodeURL, state.stallTimeout) })
+		poller.Go(func() { cancel(state.client.waitForFirstNode(ctx, state.stallTimeout, state.failback.allowedAt)) })
 	}
 	meter := &latenessMeter{client: state.client}
 	meter.startWait()

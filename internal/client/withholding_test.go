@@ -156,3 +156,32 @@ func TestGetBatchAtReportsFork(t *testing.T) {
 	_, err := newClient(t, forkedURL, honest.URL).GetBatchAt(t.Context(), getBatchTime(3, -1))
 	assert.ErrorIs(t, err, client.ErrInconsistentHistory)
 }
+
+// Member 3 equivocates in member set 0, and only a header of the checkpoint's set convicts it.
+func TestConvictionAfterCheckpointWithEarlierProof(t *testing.T) {
+	for _, row := range []struct {
+		isPresented bool
+		reinstated  []protocol.MemberID
+		expected    string
+	}{{true, nil, "before the checkpoint"}, {false, nil, "no node presented"}, {true, []protocol.MemberID{3}, "no node presented"}} {
+		first := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
+		_, second := first.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}, Reinstated: row.reinstated}, nil)
+		answers := map[string]any{
+			"/v1/status":    document.Status{State: document.StateVoting, Batch: 5, NetworkID: first.Verifier.NetworkID},
+			"/v1/batches/5": renderCertificate(t, second, second.BuildChain(1, func(header *protocol.Header) { header.Convicted.Add(3) })[0]),
+			"/v1/evidence":  document.EvidenceList{Type: document.TypeEvidenceList},
+		}
+		if proof := renderEquivocation(t, first); row.isPresented {
+			answers["/v1/evidence"] = document.EvidenceList{Type: document.TypeEvidenceList, Accused: proof.Accused, Proofs: []*document.Evidence{proof}}
+		}
+		trust, err := second.Trust.BuildCheckpoint(second.Verifier).NewTrustStore(first.Genesis)
+		require.NoError(t, err)
+		nodes, err := client.New(trust, "https://node.invalid")
+		require.NoError(t, err)
+		nodes.HTTPClient.Transport = memoryTransport(func(request *http.Request) (int, []byte) {
+			return http.StatusOK, document.Encode(answers[request.URL.Path])
+		})
+		_, err = nodes.ListEvidence(t.Context())
+		assert.ErrorContains(t, err, row.expected)
+	}
+}

@@ -172,3 +172,35 @@ test('only the wait for a batch that is known to exist is lateness', (context) =
   });
   assert.deepEqual(actual, [0, 3000, 0]);
 });
+
+test('digests go to the first node although another answered the last lookup', async (context) => {
+  const expected = { type: 'receipts', receipts: parseSample('receipts').receipts.filter(({ digest }: { digest?: string }) => digest) };
+  const ownUrl = await startNode(context, (request, response) => (request.url === '/v1/stamps' ? serveDocument(expected) : serveProblem(404, 'batch-not-found'))(request, response));
+  const partnerPaths: unknown[] = [];
+  const client = new Client(stores.handovers, [ownUrl, await startNode(context, (request, response) => {
+    partnerPaths.push(request.url);
+    serveDocument(parseSample('certificate'))(request, response);
+  })]);
+  await client.getBatch(1);
+  await client.stampDigests(expected.receipts.map(({ digest }: { digest: string }) => Buffer.from(digest, 'hex')));
+  assert.deepEqual(partnerPaths, ['/v1/batches/1']);
+});
+
+test('a watch returns to the first node once that is current', async (context) => {
+  const serveCertificate = serveDocument(parseSample('certificate'));
+  let partnerStreamClosed: Promise<unknown> | undefined;
+  const urls = [
+    await startNode(context, (request, response) => (request.url === '/v1/batches/latest' ? serveCertificate : serveProblem(503, 'catching-up'))(request, response)),
+    await startNode(context, (request, response) => {
+      partnerStreamClosed ??= once(response, 'close', { signal: AbortSignal.timeout(20_000) });
+      serveCertificate(request, response);
+    }),
+    await startNode(context, serveProblem(410, 'batch-pruned')),
+  ];
+  const [controller, causes]: [AbortController, string[]] = [new AbortController(), []];
+  const watch = new Client(stores.genesis, urls, { signal: controller.signal }).watchBatches({ onRetry: ({ message }) => causes.push(message) === 3 && controller.abort() });
+  await watch.next();
+  await partnerStreamClosed?.catch(() => controller.abort());
+  await assert.rejects(watch.next(), { name: 'AbortError' });
+  assert.match(causes.join(), /catching-up.*returning to the first node.*catching-up/s);
+});

@@ -174,7 +174,7 @@ export class Client {
   async stampDigests(digests: readonly Uint8Array[]): Promise<readonly Receipt[]> {
     if (digests.length < 1 || digests.length > MAX_RECEIPT_COUNT) throw new RangeError(`digests.length=${digests.length}, expected 1 to ${MAX_RECEIPT_COUNT}`);
     const body = { digests: digests.map(formatDigest) };
-    return this.#pool.askNodes(async (node) => {
+    return this.#pool.askNodesPrivately(async (node) => {
       const { receipts } = (await this.#pool.fetchDocument(node, 'receipts', '/v1/stamps', { method: 'POST', body, maxResponseSize: MAX_DOCUMENT_SIZE })).document;
       requireAnswer('receipt count', receipts.length, digests.length);
       receipts.forEach(({ digest }, index) => requireAnswer(`receipts[${index}].digest`, digest, body.digests[index]));

@@ -21,10 +21,11 @@ export class LatenessMeter {
   }
 }
 
-/** Records the latest batch of one node other than streamNode after each interval, until signal is aborted. */
+/** Records the latest batch of one node other than the first and streamNode after each interval, until signal is aborted. */
 export async function pollOtherNodes(pool: NodePool, streamNode: RemoteNode, computeIntervalMillis: () => number, signal: AbortSignal): Promise<void> {
-  while (!signal.aborted) {
-    for (const node of pool.nodes.filter((other) => other !== streamNode)) {
+  const otherNodes = pool.nodes.slice(1).filter((other) => other !== streamNode);
+  while (otherNodes.length > 0 && !signal.aborted) {
+    for (const node of otherNodes) {
       await sleepFor(computeIntervalMillis(), signal)
         .then(() => pool.fetchDocument(new NodeSession(node, signal), 'certificate', '/v1/batches/latest'))
         .then(({ document }) => pool.recordSeenBatch(document.batch), () => undefined);

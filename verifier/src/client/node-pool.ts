@@ -22,6 +22,7 @@ export interface Verified<Type extends keyof Documents> {
 
 /** A node ends a page of handovers at this count, or after this number of encoded bytes. */
 const [MAX_PAGE_HANDOVER_COUNT, MAX_PAGE_BYTE_COUNT] = [512, 1 << 20];
+const PRIVATE_FAILOVER_MILLIS = 30_000;
 const HEX_KEYS = new Set(['header_hash', 'digest', 'nonce', 'encoded']);
 
 export function requireAnswer<T>(field: string, actual: T, expected: T): void {
@@ -48,6 +49,7 @@ export class NodePool {
   /** The highest batch of any verified certificate, seal or time answer, and the performance.now() at which it rose. */
   seen = { batch: 0, at: 0 };
   #preferredIndex = 0;
+  #privateFailover = { index: 0, expiresAt: 0 };
   /** The fetch of handovers in progress at each node. */
   readonly #handoverFetches = new Map<RemoteNode, Promise<unknown>>();
 
@@ -87,16 +89,29 @@ export class NodePool {
     return this.options.requestTimeoutMillis ?? Math.max(5000, this.computeStampTimeout() + 2000);
   }
 
-  /** Returns all nodes, starting with the one that gave the last valid answer. */
-  listNodes(): RemoteNode[] {
-    return [...this.nodes.slice(this.#preferredIndex), ...this.nodes.slice(0, this.#preferredIndex)];
+  /** Returns all nodes, starting with the one that gave the last valid answer, or at firstIndex. */
+  listNodes(firstIndex = this.#preferredIndex): RemoteNode[] {
+    return [...this.nodes.slice(firstIndex), ...this.nodes.slice(0, firstIndex)];
+  }
+
+  preferFirstNode(): void {
+    this.#preferredIndex = 0;
+  }
+
+  /** Is askNodes for a request that other firms should not see. It starts at the first node, unless that has timed out within PRIVATE_FAILOVER_MILLIS. */
+  askNodesPrivately<T>(askNode: (node: NodeSession) => Promise<T>): Promise<T> {
+    const { index, expiresAt } = this.#privateFailover;
+    return this.askNodes((node) => askNode(node).catch((error) => {
+      if (error instanceof TimeoutError) this.#privateFailover = { index: this.nodes.indexOf(node.remote) + 1, expiresAt: performance.now() + PRIVATE_FAILOVER_MILLIS };
+      throw error;
+    }), undefined, performance.now() < expiresAt ? index : 0);
   }
 
   /** Returns the first successful result of askNode. Once a node has taken maxDelayMillis, it also asks the next, and accepts the answer of either. */
-  async askNodes<T>(askNode: (node: NodeSession) => Promise<T>, maxDelayMillis?: number): Promise<T> {
+  async askNodes<T>(askNode: (node: NodeSession) => Promise<T>, maxDelayMillis?: number, firstIndex?: number): Promise<T> {
     const failures = new Map<RemoteNode, unknown>();
     const timeoutMillis = this.computeRequestTimeout();
-    const [remainingNodes, deadline] = [this.listNodes(), new Deadline(this.options.signal)];
+    const [remainingNodes, deadline] = [this.listNodes(firstIndex), new Deadline(this.options.signal)];
     const pending = new Map<RemoteNode, Promise<{ node: RemoteNode; answer: T } | { node: RemoteNode; error: unknown }>>();
     try {
       for (let next; (next = remainingNodes.shift()) || pending.size > 0;) {
@@ -123,7 +138,7 @@ export class NodePool {
     if (this.options.requestTimeoutMillis === undefined && [...failures.values()].some((error) => error instanceof TimeoutError)) {
       // The period may have grown. If no node says so, the failures stand.
       await this.followHandovers().catch(() => undefined);
-      if (this.computeRequestTimeout() > timeoutMillis) return this.askNodes(askNode, maxDelayMillis);
+      if (this.computeRequestTimeout() > timeoutMillis) return this.askNodes(askNode, maxDelayMillis, firstIndex);
     }
     throw new NodesError(failures);
   }

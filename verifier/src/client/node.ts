@@ -25,6 +25,10 @@ export class Deadline {
     this.#timer = setTimeout(() => this.#controller.abort(new TimeoutError(message)), timeoutMillis);
   }
 
+  abortWithReason(reason: Error): void {
+    this.#controller.abort(reason);
+  }
+
   stopTimer(): void {
     clearTimeout(this.#timer);
   }

@@ -5,6 +5,7 @@ import { areConsistent } from '../protocol/history.js';
 import { getTrustedSet, type TrustStore } from '../protocol/trust-store.js';
 import type { Certificate, Seal } from './documents.js';
 import { InconsistentHistoryError, InvalidAnswerError, isPermanent, NodesError, TimeoutError } from './errors.js';
+import { Failback, FailbackError } from './failback.js';
 import { LatenessMeter, pollOtherNodes } from './lateness.js';
 import { type NodePool, requireAnswer, type Verified } from './node-pool.js';
 import { Deadline, MAX_RESPONSE_SIZE, readChunks, type RemoteNode, sleepFor } from './node.js';
@@ -60,6 +61,7 @@ async function* readCertificateEvents(response: Response, signal: AbortSignal): 
 interface Position {
   nextBatch: number | undefined;
   parent?: Header;
+  readonly failback: Failback;
 }
 
 /** Yields the batches of one node's stream, and throws when it ends. */
@@ -74,7 +76,10 @@ async function* readStream(pool: NodePool, node: RemoteNode, position: Position,
     return performance.now();
   };
   try {
-    if (node !== pool.nodes[0]) void pollOtherNodes(pool, node, computeTimeout, deadline.signal);
+    if (node !== pool.nodes[0]) {
+      void pollOtherNodes(pool, node, computeTimeout, deadline.signal);
+      void position.failback.pollFirstNode(computeTimeout, deadline);
+    }
     let resumedAt = resumeTimer();
     const query = position.nextBatch === undefined ? '' : `?from_batch=${position.nextBatch}`;
     for await (const content of readCertificateEvents(await node.sendRequest(`/v1/events${query}`, {}, deadline.signal), deadline.signal)) {
@@ -104,10 +109,10 @@ async function* readStream(pool: NodePool, node: RemoteNode, position: Position,
 }
 
 export async function* watchBatches(pool: NodePool, options: WatchOptions): AsyncGenerator<BatchEvent, never> {
-  const position: Position = { nextBatch: options.fromBatch };
+  const position: Position = { nextBatch: options.fromBatch, failback: new Failback(pool) };
   const permanentFailures = new Map<RemoteNode, unknown>();
   for (let delayMillis = MIN_RETRY_DELAY_MILLIS; ; delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
-    for (const node of pool.listNodes()) {
+    for (let remainingNodes = pool.listNodes(), node; (node = remainingNodes.shift());) {
       try {
         for await (const event of readStream(pool, node, position, options)) {
           permanentFailures.clear();
@@ -120,6 +125,10 @@ export async function* watchBatches(pool: NodePool, options: WatchOptions): Asyn
         if (!isPermanent(error)) permanentFailures.clear();
         else if (permanentFailures.set(node, error).size === pool.nodes.length) throw new NodesError(permanentFailures);
         options.onRetry?.(new NodesError(new Map([[node, error]])));
+        if (error instanceof FailbackError) {
+          position.failback.recordFailback();
+          remainingNodes = [...pool.nodes];
+        }
       }
     }
     await sleepFor(delayMillis * (0.5 + Math.random()), pool.options.signal);
