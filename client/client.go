@@ -118,6 +118,7 @@ func (c *Client) GetInterval() (Interval, error) {
 }
 
 // StampDigests returns a receipt for each of 1 to 1,024 SHA-256 digests, in their order.
+// A node receives them only after the earlier nodes have failed or exceeded RequestTimeout, whatever the deadline of ctx.
 func (c *Client) StampDigests(ctx context.Context, digests ...protocol.Hash) ([]*document.Receipt, error) {
 	return (*client.Client)(c).StampDigests(ctx, digests...)
 }
