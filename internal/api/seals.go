@@ -62,7 +62,11 @@ func (server *Server) handlePutSeal(response http.ResponseWriter, request *http.
 
 // sealBatch reaches the signer only for an open batch without a known seal.
 func (server *Server) sealBatch(ctx context.Context, batch uint64, digest protocol.Hash) (*document.Seal, error) {
-	status := server.awaitView(ctx)
+	status := server.getView()
+	// The sync of a later batch could outlast the time for the seal.
+	if _, err := server.config.Feed.GetRecord(batch); err != nil {
+		status = server.awaitView(ctx)
+	}
 	if err := checkFork(status.NodeStatus); err != nil {
 		return nil, err
 	}

@@ -54,8 +54,8 @@ type healthSurvey struct {
 	peers                  map[protocol.MemberID]*peerHealth
 	latest                 *protocol.LeaderCertificate
 	latestAt, nextSurveyAt time.Duration
-	// recentUntil is stalePeriodCount periods after the arrival of the last certificate whose certified time was recent.
-	recentUntil time.Duration
+	// recentAt is the arrival of the last certificate whose certified time was recent, and recentUntil is stalePeriodCount periods later.
+	recentAt, recentUntil time.Duration
 	// isUnconfirmed lasts from a pause or an isolation, at unconfirmedSince, until a recent certificate or enough new reports.
 	isUnconfirmed    bool
 	unconfirmedSince time.Duration
@@ -192,10 +192,11 @@ func (survey *healthSurvey) checkIsolation(instant consensus.Instant, actions *c
 	survey.mutex.Lock()
 	defer survey.mutex.Unlock()
 	if count := len(actions.Commits); count > 0 {
-		survey.latest, survey.latestAt, survey.stallSurveyAt = actions.Commits[count-1].Certificate, now, now+firstStallSurveyDelay*period
+		survey.latest, survey.latestAt = actions.Commits[count-1].Certificate, now
 		if isCertificateRecent(instant, survey.latest, verifier.MemberSet.Parameters) {
 			// A stale node stays so for this pass, which the durability gate extends until the batch is delivered.
 			survey.freshness = headFreshness{isCatchingUp: wasPaused || survey.isUnconfirmed && now >= survey.recentUntil}
+			survey.recentAt, survey.stallSurveyAt = now, now+firstStallSurveyDelay*period
 			survey.recentUntil, survey.isUnconfirmed, survey.nextCheckAt = now+stalePeriodCount*period, false, now
 			return
 		}
@@ -205,7 +206,7 @@ func (survey *healthSurvey) checkIsolation(instant consensus.Instant, actions *c
 		return
 	}
 	if survey.latest != nil && now >= survey.stallSurveyAt {
-		survey.stallSurveyAt = now + min(now-survey.latestAt, maxStallSurveyInterval*period)
+		survey.stallSurveyAt = now + min(now-survey.recentAt, maxStallSurveyInterval*period)
 		survey.sendRequestsLocked(now, survey.sizeStallSurveyLocked(now))
 	}
 	headBatch := survey.getHeadBatchLocked()
@@ -214,14 +215,18 @@ func (survey *healthSurvey) checkIsolation(instant consensus.Instant, actions *c
 	if wasPaused || isBehind && !survey.isUnconfirmed {
 		survey.isUnconfirmed, survey.unconfirmedSince = true, now
 	}
+	hasOnlyDelayedCertificates := now >= survey.recentUntil && now-survey.latestAt < stalePeriodCount*period
 	if survey.isUnconfirmed && !isIsolated {
 		minAskedAt := max(survey.unconfirmedSince, now-maxReportDelay)
+		if hasOnlyDelayedCertificates {
+			// A report that is as delayed as the certificates always matches the head.
+			minAskedAt = max(minAskedAt, now-surveyTimeout)
+		}
 		survey.isUnconfirmed = !survey.intersectsQuorumsLocked(verifier, func(peer *peerHealth) bool { return peer.confirmsHead(minAskedAt, headBatch) })
 		if survey.isUnconfirmed {
 			survey.surveyAllLocked(now)
 		}
 	}
-	hasOnlyDelayedCertificates := now >= survey.recentUntil && now-survey.latestAt < stalePeriodCount*period
 	survey.freshness = headFreshness{isIsolated: isIsolated, isCatchingUp: survey.isUnconfirmed && (!isIsolated || hasOnlyDelayedCertificates)}
 }
 
@@ -250,7 +255,7 @@ func (survey *healthSurvey) isRecentSignerLocked(now time.Duration, id protocol.
 	verifier := survey.trust.GetLatestVerifier()
 	index, isMember := verifier.MemberSet.FindIndex(id)
 	return isMember && survey.latest != nil && survey.latest.Header.MemberSetHash == verifier.MemberSetHash &&
-		now-survey.latestAt < firstStallSurveyDelay*verifier.MemberSet.Parameters.GetPeriod() && survey.latest.Signers.Contains(index)
+		now-survey.recentAt < firstStallSurveyDelay*verifier.MemberSet.Parameters.GetPeriod() && survey.latest.Signers.Contains(index)
 }
 
 // sizeStallSurveyLocked returns how many peers to ask. All nodes stall together, and requests from all to all would
@@ -258,7 +263,7 @@ func (survey *healthSurvey) isRecentSignerLocked(now time.Duration, id protocol.
 func (survey *healthSurvey) sizeStallSurveyLocked(now time.Duration) int {
 	askedCount, silentCount := 0, 0
 	for _, peer := range survey.peers {
-		if peer.askedAt > survey.latestAt {
+		if peer.askedAt > survey.recentAt {
 			if askedCount++; !peer.isResponsive(now) {
 				silentCount++
 			}
@@ -305,6 +310,9 @@ func (survey *healthSurvey) sendRequestsLocked(now time.Duration, maxCount int) 
 		} else {
 			recipients = append(recipients, id)
 		}
+	}
+	if len(recipients)+len(version1Recipients) == 0 {
+		return
 	}
 	// The fan-out takes milliseconds, and the voting loop needs the mutex.
 	go func() {
