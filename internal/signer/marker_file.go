@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -13,9 +14,12 @@ import (
 	"laketon.example/laketon/internal/protocol"
 )
 
+// MarkerDirectoryVariable names the environment variable that replaces /dev/shm as the directory of markers.
+const MarkerDirectoryVariable = "LAKETON_MARKER_DIRECTORY"
+
 // GetMarkerPath returns the path of the current user's marker for the member with ownerKey.
 func GetMarkerPath(ownerKey protocol.PublicKey) string {
-	return fmt.Sprintf("/dev/shm/laketon-%d-%x", os.Geteuid(), ownerKey[:])
+	return filepath.Join(cmp.Or(os.Getenv(MarkerDirectoryVariable), "/dev/shm"), fmt.Sprintf("laketon-%d-%x", os.Geteuid(), ownerKey[:]))
 }
 
 // OpenMarkerFile opens or creates the marker at path. It refuses a file that is on a disk or that another user can write.

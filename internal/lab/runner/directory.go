@@ -2,6 +2,7 @@ package runner
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -66,6 +67,13 @@ func (r *runner) deriveGenesis() *document.Genesis {
 	return document.NewGenesis(0, r.Plan.Parameters, members)
 }
 
+// selectMarkerDirectory gives this process and its children an empty directory for restart markers.
+// Concurrent runs with one seed have the same keys, and a run that resumes stands for a rebooted machine.
+func (r *runner) selectMarkerDirectory() (string, error) {
+	directory := fmt.Sprintf("/dev/shm/laketon-lab-%x", sha256.Sum256([]byte(r.DataDirectory)))
+	return directory, errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700), os.Setenv(signer.MarkerDirectoryVariable, directory))
+}
+
 // prepareDirectory creates the directories of this machine's members and the genesis, unless it finds those of the same run.
 func (r *runner) prepareDirectory(hasHistory bool) error {
 	genesis := r.deriveGenesis()
@@ -114,6 +122,7 @@ func (r *runner) createMemberDirectory(entry devnet.Member) error {
 		atomicfile.CreateFile(filepath.Join(directory, config.OnlineKeysFileName), config.EncodeOnlineKeys([]config.KeyGeneration{{Seeds: seeds}}), 0o600),
 		devnet.CreateAdjacentLog(r.DataDirectory, filepath.Join(entry.DataDirectory, signer.LogFileName)),
 		devnet.CreateAdjacentLog(r.DataDirectory, filepath.Join(directory, signer.LogFileName)),
+		signer.CreateMarkerFile(runkeys.DeriveOwnerKey(r.Plan.Seed, entry.ID).GetPublicKey()),
 	)
 }
 

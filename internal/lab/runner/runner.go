@@ -17,10 +17,8 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/lab/history"
-	"laketon.example/laketon/internal/lab/runkeys"
 	"laketon.example/laketon/internal/lab/scenario"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/signer"
 )
 
 const (
@@ -104,6 +102,11 @@ func RunPlan(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
+	markerDirectory, err := r.selectMarkerDirectory()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(markerDirectory)) }()
 	if err := r.prepareDirectory(!lastWriteAt.IsZero()); err != nil {
 		return err
 	}
@@ -129,9 +132,6 @@ func RunPlan(ctx context.Context, options Options) (err error) {
 		stopProcess(&s.signerProcess, terminationTimeout)
 		return nil
 	})
-	for _, entry := range r.cluster.Manifest.Members {
-		err = errors.Join(err, signer.RemoveMarkerFile(runkeys.DeriveOwnerKey(r.Plan.Seed, entry.ID).GetPublicKey()))
-	}
 	if err := errors.Join(err, r.history.Close(), r.packOutput()); err != nil {
 		return err
 	}
