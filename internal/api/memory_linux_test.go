@@ -8,12 +8,14 @@ import (
 	"regexp"
 	"runtime"
 	"runtime/metrics"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
@@ -128,4 +130,28 @@ func TestNodeVotesUnderMemoryLimit(t *testing.T) {
 			applyPatterns(pattern.name, pattern.connectionCount, pattern)
 		}
 	})
+}
+
+func TestClosedHTTP2ConnectionsReleaseTheirMemory(t *testing.T) {
+	const connectionCount, maxSizePerConnection = 1000, 4 << 10
+	patterns := listClientPatterns(1)
+	pattern := patterns[slices.IndexFunc(patterns, func(pattern clientPattern) bool { return pattern.name == "HTTP2 subscribers" })]
+	address := serveUntilCleanup(t, api.NewServer(apitest.StartNode(t, network, api.Limits{}).Config))
+	initialSize := measureLiveSize()
+	for range connectionCount {
+		socket, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+		_, err = socket.Write(pattern.input)
+		require.NoError(t, err)
+		for framer, isStreamOpen := http2.NewFramer(nil, socket), false; !isStreamOpen; {
+			frame, err := framer.ReadFrame()
+			require.NoError(t, err)
+			_, isStreamOpen = frame.(*http2.HeadersFrame)
+		}
+		require.NoError(t, socket.Close())
+	}
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.Less(t, measureLiveSize()-initialSize, int64(connectionCount*maxSizePerConnection))
+	}, testTimeout, pollInterval)
 }

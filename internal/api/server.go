@@ -285,6 +285,7 @@ func (server *Server) serveScope(ctx context.Context, listener net.Listener, sco
 		// Only ServeHTTP releases the memory of an HTTP/1 request.
 		DisableGeneralOptionsHandler: true,
 	}
+	budget.ReplaceHTTP2IdleTimer(httpServer)
 	defer func() { _ = httpServer.Close() }()
 	result := make(chan error, 1)
 	go func() { result <- httpServer.Serve(budgeted) }()

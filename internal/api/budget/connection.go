@@ -65,6 +65,7 @@ type Connection struct {
 func (c *Connection) Read(buffer []byte) (int, error) {
 	count, err := c.readUnserved(buffer)
 	if count == 0 {
+		c.sendGoAwayIfIdle()
 		return 0, err
 	}
 	c.mutex.Lock()

@@ -3,6 +3,7 @@ package budget
 import (
 	"encoding/binary"
 	"iter"
+	"time"
 )
 
 // RFC 9113, sections 3.4, 4.1 and 6.
@@ -74,6 +75,10 @@ type http2Usage struct {
 	// resetSizes is for the streams that the client has reset, oldest first, whose requests may still be in a handler or wait for one.
 	resetSizes []int64
 	headers    headerDecoder
+	// lastStreamID is the highest that net/http has received.
+	lastStreamID uint32
+	// idleDeadline is zero while net/http has an open stream.
+	idleDeadline time.Time
 }
 
 // addInput returns the growth for the frames in input, and the size of HTTP/1 input that costs as much time as the requests in them.
@@ -90,6 +95,7 @@ func (usage *http2Usage) addInput(input []byte, handlerCount int) (growth int64,
 		_, isOpen := usage.streamSizes[frame.streamID]
 		switch {
 		case frame.frameType == frameHeaders && len(frame.payload) == 0:
+			usage.lastStreamID = max(usage.lastStreamID, frame.streamID)
 			size += streamSize
 			impliedSize += inputSizePerRequest
 		case !isOpen:
