@@ -85,3 +85,51 @@ func TestKnownIssueHalvesOverADayApartProveNothing(t *testing.T) {
 	require.True(t, isProved(dayRoundCount-1000), "control: the halves are less than a day apart")
 	knownissue.RequireReproduced(t, !isProved(dayRoundCount))
 }
+
+// isProvedByUploads reports whether receiver accuses member 0 after all uploads of departed.
+func (c *cluster) isProvedByUploads(departed, receiver *testNode) bool {
+	for range 4 {
+		c.runFor(3 * time.Second)
+		for _, transfer := range append(departed.ListTransfers(), departed.ListExpectedTransfers()...) {
+			receiver.HandleTransfer(&transfer)
+		}
+	}
+	c.runFor(proofTimeout)
+	return receiver.accused[0]
+}
+
+func TestKnownIssueDepartedMemberUploadsNoRoundCertificate(t *testing.T) {
+	isProved := func(isInCertificate bool) bool {
+		c := newModelCluster(t, 7, 1)
+		departed, members := c.splitNodes(1)
+		if skip := c.buildStatement(protocol.TypeSkip, c.round, 0); isInCertificate {
+			deliverCertificate(c.signVotes(skip, c.listQuorum(true)...), departed...)
+		} else {
+			c.sendStatement(0, skip, departed...)
+		}
+		c.sendStatement(0, c.buildStatement(protocol.TypeCommit, c.round, 0), members[0])
+		return c.isProvedByUploads(departed[0], members[0])
+	}
+	require.True(t, isProved(false), "control: the departed member holds the vote itself")
+	knownissue.RequireReproduced(t, !isProved(true))
+}
+
+func TestKnownIssueDepartedMemberUploadsOnlyLatestStatements(t *testing.T) {
+	isProved := func(laterCount uint64) bool {
+		const round = 1000
+		c := newModelCluster(t, 7, 1)
+		departed, members := c.splitNodes(1)
+		c.sendStatement(0, c.buildStatement(protocol.TypeCommit, round, 0), members[0])
+		for offset := range 1 + laterCount {
+			c.sendStatement(0, c.buildStatement(protocol.TypeSkip, round+offset, 0), departed...)
+			c.runFor(time.Second)
+		}
+		isProved := c.isProvedByUploads(departed[0], members[0])
+		c.sendStatement(0, c.buildStatement(protocol.TypeCommit, round, 0), departed...)
+		c.runFor(proofTimeout)
+		require.True(t, departed[0].accused[0], "the departed member still holds the first skip vote")
+		return isProved
+	}
+	require.True(t, isProved(63), "control: the vote is among the last 64 of its queue")
+	knownissue.RequireReproduced(t, !isProved(64))
+}
