@@ -82,3 +82,14 @@ func TestUnconfirmedMemberIsNotCurrent(t *testing.T) {
 	m.deliverReplies(false, 2)
 	require.False(t, m.engine.GetStatus().IsCatchingUp)
 }
+
+func TestReplyFromLaterRoundWithdrawsNoWitness(t *testing.T) {
+	m, _ := startBeforeHandover(t)
+	m.deliverReplies(true, 1, 2, 3)
+	m.marker = signertest.Marker{}
+	m.restartProcess()
+	m.deliverReplies(false, 1, 3)
+	m.engine.HandleMessage(m.now, 3, &wire.Message{Progress: wire.Progress{Round: 2}, Body: &wire.RecoveryReply{Nonce: m.probe.Nonce}})
+	m.deliverReplies(false, 2)
+	require.NotEqualValues(t, "vote_log_unconfirmed", m.engine.GetStatus().Reason)
+}

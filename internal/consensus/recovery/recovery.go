@@ -52,6 +52,8 @@ type VoteLog interface {
 type reply struct {
 	round         uint64
 	isPastHorizon bool
+	// lowestRound is the lowest that the peer has claimed in this recovery.
+	lowestRound uint64
 }
 
 // progress is the state of one recovery.
@@ -187,8 +189,11 @@ func (r *Recovery) HandleReply(sender *local.Peer, claimed wire.Progress, messag
 		return
 	}
 	// A later round does not replace a claim, or a member that is catching up would never reach one.
-	if held := r.replies[sender]; !held.isPastHorizon || !r.hasFinalReply(sender) && claimed.Round < held.round {
-		r.replies[sender] = reply{round: claimed.Round, isPastHorizon: message.IsPastHorizon}
+	if held, hasReplied := r.replies[sender]; !held.isPastHorizon || !r.hasFinalReply(sender) && claimed.Round < held.round {
+		if !hasReplied {
+			held.lowestRound = claimed.Round
+		}
+		r.replies[sender] = reply{round: claimed.Round, isPastHorizon: message.IsPastHorizon, lowestRound: min(held.lowestRound, claimed.Round)}
 	}
 }
 
@@ -293,6 +298,8 @@ func (r *Recovery) countReplies() (replyCount, pastCount int) {
 			if replyCount++; held.isPastHorizon {
 				pastCount++
 			}
+		} else if held.lowestRound <= r.member.Round {
+			replyCount++
 		}
 	}
 	return replyCount, pastCount

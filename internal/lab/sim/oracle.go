@@ -300,6 +300,9 @@ func (o *oracle) checkMessage(p *process, message *wire.Message) {
 	case *wire.Ticket:
 		o.tickets[ticketKey{p.id, body.Batch}] = ticketHistory{isAnnounced: true}
 		return
+	case *wire.RecoveryRequest:
+		p.replies.latest = recoveryKey{body.Nonce, message.Progress.SetNumber}
+		return
 	case *wire.AuditRequest:
 		o.simulation.counts["audit"]++
 		return

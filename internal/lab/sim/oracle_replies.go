@@ -18,7 +18,7 @@ type recoveryKey struct {
 // replyHistory holds the recovery replies that a process has received.
 type replyHistory struct {
 	lowestRounds map[recoveryKey]map[protocol.MemberID]uint64
-	// latest is the key of the latest reply of an honest member.
+	// latest is the key of the process's latest request.
 	latest recoveryKey
 }
 
@@ -38,9 +38,6 @@ func (p *process) recordReply(sender *member, claimed wire.Progress, reply *wire
 	}
 	if lowest, hasReplied := h.lowestRounds[key][sender.id]; !hasReplied || claimed.Round < lowest {
 		h.lowestRounds[key][sender.id] = claimed.Round
-	}
-	if sender.isHonest() {
-		h.latest = key
 	}
 }
 
