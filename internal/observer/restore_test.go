@@ -72,3 +72,16 @@ func TestRetiredKeysDoNotHaltAfterLostHandover(t *testing.T) {
 	require.ErrorIs(t, err, observer.ErrIncomplete)
 	requireImport(t, configuration, observer.ImportResult{LatestBatch: epochLength + 3}, nil)
 }
+
+func TestForgedHandoverDoesNotReplaceLostOne(t *testing.T) {
+	t.Parallel()
+	configuration, _ := startBranches(t, 1, allMembers...)
+	requireImport(t, configuration, observer.ImportResult{LatestBatch: epochLength + 3}, nil)
+	flipByte(t, filepath.Join(configuration.Directory, "handovers.log"), 100)
+	forged, faulty := newNetwork(), configuration
+	epoch, _ := forged.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
+	faulty.NodeURLs = []string{startSource(t, forged, epoch).URL}
+	_, err := observer.ImportHistory(t.Context(), faulty)
+	require.Error(t, err)
+	requireImport(t, configuration, observer.ImportResult{LatestBatch: epochLength + 3}, nil)
+}

@@ -49,6 +49,23 @@ func (s *store) hasLostHandover() bool {
 	return s.loadedHeader != nil && s.lacksHandover(s.loadedHeader)
 }
 
+// checkRefetchedHandovers refuses replacements for lost handovers that the archive contradicts, because retired keys can sign them.
+func (s *store) checkRefetchedHandovers(handovers []*protocol.Handover) error {
+	if !s.hasLostHandover() {
+		return nil
+	}
+	_, reachesLoadedSet := s.trust.FindSetNumber(s.loadedHeader.MemberSetHash)
+	for _, handover := range handovers {
+		header := &handover.Certificate.Header
+		stored, err := s.archive.ReadUnverified(header.Batch)
+		if err == nil && stored.Header.ComputeHash() != header.ComputeHash() || header.Batch > s.loadedHeader.Batch && !reachesLoadedSet {
+			return fmt.Errorf("the archive contradicts the handover at batch %d", header.Batch)
+		}
+		reachesLoadedSet = reachesLoadedSet || header.NextMemberSetHash == s.loadedHeader.MemberSetHash
+	}
+	return nil
+}
+
 // countHonestSigners returns the number of signers of certificate that still have their keys, less f, and the number of members that a quorum of its set can omit.
 func (s *store) countHonestSigners(certificate *protocol.LeaderCertificate) (honestCount, omittedCount int) {
 	verifier, err := s.trust.FindVerifier(certificate.Header.MemberSetHash)

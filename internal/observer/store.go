@@ -91,6 +91,7 @@ func (s *store) loadFiles() (err error) {
 	s.feed = feed.New(s.trust, s.archive)
 	s.accused = accused.NewTable(s.trust, s.feed)
 	s.loadLatest()
+	s.trust.Hooks.CheckHandovers = s.checkRefetchedHandovers
 	return nil
 }
 

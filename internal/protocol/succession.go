@@ -23,6 +23,11 @@ func (store *TrustStore) AddHandover(handover *Handover) (*Verifier, error) {
 // AddHandovers has the effect of AddHandover on each of handovers up to the first invalid one, whose
 // index it returns. It checks signatures in batches, on all cores.
 func (store *TrustStore) AddHandovers(handovers []*Handover) (validCount int, err error) {
+	if store.Hooks.CheckHandovers != nil {
+		if err := store.Hooks.CheckHandovers(handovers); err != nil {
+			return 0, err
+		}
+	}
 	for validCount < len(handovers) {
 		remaining := handovers[validCount:]
 		if count := store.addKnownPrefix(remaining); count > 0 {

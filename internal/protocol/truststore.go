@@ -25,6 +25,8 @@ type TrustHooks struct {
 	ListVerified func() []*Handover
 	// ReportProgress receives the last of each group of handovers that has passed those checks.
 	ReportProgress func(*Handover)
+	// CheckHandovers receives the unverified argument of AddHandovers. An error refuses all of it.
+	CheckHandovers func([]*Handover) error
 }
 
 // TrustStore holds the authenticated member sets of one network, in about 1.5 kB for each key rotation.
