@@ -203,6 +203,9 @@ func TestAuditReportsMissingLastHandover(t *testing.T) {
 		assert.Zero(t, exitStatus, output)
 		assert.Regexp(t, expectedPattern, output)
 	}
+	output, exitStatus := fixture.runProgram([]string{"laketon", "verify"}, "--bundle no-handover.bundle batch-4")
+	assert.Zero(t, exitStatus, output)
+	assert.Contains(t, output, expected)
 	if *secondVerifierPath != "" {
 		output, exitStatus := fixture.runProgram([]string{"node", *secondVerifierPath}, "--bundle no-handover.bundle")
 		assert.Zero(t, exitStatus, output)

@@ -83,6 +83,9 @@ Every document is checked. The exit status is 2 if one is unreadable, and otherw
 			if err := attachBundle(command.Context(), set, file); err != nil {
 				return fmt.Errorf("--bundle: %w", err)
 			}
+			if batch := set.Bundle.MissingHandoverBatch; batch != 0 {
+				command.PrintErrf("warning: batch %d retires its member set, but the bundle lacks its handover\n", batch)
+			}
 		}
 		results, verified, err := verifyFiles(command.Context(), set, paths)
 		if err != nil {
