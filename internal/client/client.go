@@ -56,10 +56,11 @@ type Client struct {
 	// handoverFetchers is by URL too.
 	handoverFetchers map[string]*handoverFetcher
 	// preferredIndex is the index of the node that gave the last valid answer.
-	preferredIndex  atomic.Int64
-	privateFailover atomic.Pointer[privateFailover]
+	preferredIndex atomic.Int64
 
 	mutex sync.Mutex
+	// demotedUntil is, by URL, the time until which askNodesPrivately asks a node last.
+	demotedUntil map[string]time.Time
 	// latestBatch is the highest batch that GetLatestBatch or GetTime has returned.
 	latestBatch uint64
 	// seenBatch is the highest batch of any verified certificate, seal or time answer, and seenAt is when it rose.
@@ -80,9 +81,10 @@ func New(trust *protocol.TrustStore, nodeURLs ...string) (*Client, error) {
 		return nil, errors.New("nodeURLCount=0, expected at least 1")
 	}
 	client := &Client{
-		HTTPClient: &http.Client{CheckRedirect: refuseRedirect},
-		receipts:   document.NewReceiptVerifier(trust),
-		trust:      trust,
+		HTTPClient:   &http.Client{CheckRedirect: refuseRedirect},
+		receipts:     document.NewReceiptVerifier(trust),
+		trust:        trust,
+		demotedUntil: map[string]time.Time{},
 	}
 	for index, nodeURL := range nodeURLs {
 		if err := client.addNode(nodeURL); err != nil {

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -51,12 +50,13 @@ type EvidenceSurvey struct {
 	Latest *document.Certificate
 	// Unproved lists the members that Latest convicts and List lacks, except those of ConvictedBeforeCheckpoint.
 	Unproved []protocol.MemberID
-	// ConvictedBeforeCheckpoint lists those that the header of the trust store's checkpoint convicts too,
-	// or against which a node presented a proof of an earlier member set. Their proofs cannot be verified from it.
+	// ConvictedBeforeCheckpoint lists those that the header of the trust store's checkpoint convicts too. Their proofs cannot be verified from it.
 	ConvictedBeforeCheckpoint []protocol.MemberID
 	// AnswerCount is the number of nodes that presented a valid list, and Failures has the errors of the others.
 	AnswerCount int
 	Failures    []error
+
+	hasCheckpoint bool
 }
 
 // CheckConvictions returns an error that wraps ErrMissingProof if survey.Unproved is not empty.
@@ -64,7 +64,11 @@ func (survey *EvidenceSurvey) CheckConvictions() error {
 	if len(survey.Unproved) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: batch %d convicts members %v, but no node presented a proof against them; ask other nodes", ErrMissingProof, survey.Latest.Batch, survey.Unproved)
+	advice := "ask other nodes"
+	if survey.hasCheckpoint {
+		advice += ", or omit the checkpoint file to verify proofs from before the checkpoint"
+	}
+	return fmt.Errorf("%w: batch %d convicts members %v, but no node presented a proof against them; %s", ErrMissingProof, survey.Latest.Batch, survey.Unproved, advice)
 }
 
 // CheckEarlierConvictions is like CheckConvictions for survey.ConvictedBeforeCheckpoint.
@@ -102,26 +106,10 @@ func isReinstatedSinceCheckpoint(trust *protocol.TrustStore, id protocol.MemberI
 	return slices.Contains(first.MemberSet.Reinstated, id) || trust.FindReinstatement(id, first.MemberSet.Number) != 0
 }
 
-// fetchEvidenceList returns a node's verified list, and the members that the node accuses only with proofs from before the checkpoint.
-func (client *Client) fetchEvidenceList(ctx context.Context, nodeURL string) (*document.EvidenceList, []protocol.MemberID, error) {
-	var unverified struct {
-		Accused []protocol.MemberID `json:"accused"`
-	}
+func (client *Client) fetchEvidenceList(ctx context.Context, nodeURL string) (*document.EvidenceList, error) {
 	call := newGetCall(nodeURL + "/v1/evidence")
 	call.maxResponseSize = document.MaxSize
-	list, err := exchangeDocument(ctx, client, call, func(trust *protocol.TrustStore, data []byte) (*document.EvidenceList, error) {
-		list, err := document.ParseServedEvidenceList(trust, data)
-		if err != nil {
-			return nil, err
-		}
-		return list, json.Unmarshal(document.DecodeText(data), &unverified)
-	})
-	if err != nil {
-		return nil, nil, err
-	}
-	return list, slices.DeleteFunc(unverified.Accused, func(id protocol.MemberID) bool {
-		return slices.Contains(list.Accused, id) || isReinstatedSinceCheckpoint(client.trust, id)
-	}), nil
+	return exchangeDocument(ctx, client, call, document.ParseServedEvidenceList)
 }
 
 // ListEvidence returns the list of [Client.SurveyEvidence]. If that omits a convicted member, it returns ErrMissingProof as well.
@@ -136,19 +124,19 @@ func (client *Client) ListEvidence(ctx context.Context) (*document.EvidenceList,
 // SurveyEvidence asks every node for its proofs, because any one can withhold some. It fails if no node presents a valid list.
 func (client *Client) SurveyEvidence(ctx context.Context) (*EvidenceSurvey, error) {
 	certificates, lists := make([]*document.Certificate, len(client.nodeURLs)), make([]*document.EvidenceList, len(client.nodeURLs))
-	earlierAccused := make([][]protocol.MemberID, len(client.nodeURLs))
 	failures := client.askAllNodes(ctx, func(ctx context.Context, index int, nodeURL string) (err error) {
 		// The certificate comes first, so that the list is at least as recent.
 		if certificates[index], err = client.fetchLastHeldBatch(ctx, nodeURL); err != nil {
 			return err
 		}
-		lists[index], earlierAccused[index], err = client.fetchEvidenceList(ctx, nodeURL)
+		lists[index], err = client.fetchEvidenceList(ctx, nodeURL)
 		return err
 	})
 	if len(failures) == len(client.nodeURLs) {
 		return nil, errors.Join(failures...)
 	}
 	survey := &EvidenceSurvey{List: mergeEvidenceLists(client.trust, lists), AnswerCount: len(client.nodeURLs) - len(failures), Failures: failures}
+	survey.hasCheckpoint = client.trust.GetFirstSetNumber() > 0
 	for _, certificate := range certificates {
 		if certificate != nil && (survey.Latest == nil || certificate.Batch > survey.Latest.Batch) {
 			survey.Latest = certificate
@@ -162,7 +150,7 @@ func (client *Client) SurveyEvidence(ctx context.Context) (*EvidenceSurvey, erro
 	if err != nil {
 		return nil, err
 	}
-	earlier := append(listCheckpointConvictions(client.trust), slices.Concat(earlierAccused...)...)
+	earlier := listCheckpointConvictions(client.trust)
 	for _, id := range verifier.MemberSet.ListIDs(header.Convicted) {
 		switch {
 		case slices.Contains(survey.List.Accused, id) || client.trust.FindReinstatement(id, verifier.MemberSet.Number) != 0:

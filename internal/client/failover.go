@@ -21,7 +21,11 @@ func askNodes[T any](ctx context.Context, client *Client, askNode func(ctx conte
 // askNodesHedged is askNodes. It also asks the next node once one has taken maxDelay or its
 // share of the time until the deadline of ctx, and then accepts the answer of either.
 func askNodesHedged[T any](ctx context.Context, client *Client, maxDelay time.Duration, askNode func(ctx context.Context, nodeURL string) (*T, error)) (*T, error) {
-	return askNodesFrom(ctx, client, int(client.preferredIndex.Load()), func(remainingCount int) time.Duration {
+	indexes, firstIndex := make([]int, len(client.nodeURLs)), int(client.preferredIndex.Load())
+	for offset := range indexes {
+		indexes[offset] = (firstIndex + offset) % len(indexes)
+	}
+	return askNodesFrom(ctx, client, indexes, func(remainingCount int) time.Duration {
 		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 			return min(maxDelay, time.Until(deadline)/time.Duration(remainingCount))
 		}
@@ -32,14 +36,14 @@ func askNodesHedged[T any](ctx context.Context, client *Client, maxDelay time.Du
 // askNodesPrivately is askNodes for a request that other firms should not see. It starts at the first node, unless that has
 // timed out within privateFailoverDuration, and asks the next only after a failure.
 func askNodesPrivately[T any](ctx context.Context, client *Client, askNode func(ctx context.Context, nodeURL string) (*T, error)) (*T, error) {
-	firstIndex := 0
-	if failover := client.privateFailover.Load(); failover != nil && time.Now().Before(failover.expiresAt) {
-		firstIndex = failover.index
-	}
-	return askNodesFrom(ctx, client, firstIndex, func(int) time.Duration { return math.MaxInt64 }, func(ctx context.Context, nodeURL string) (*T, error) {
+	return askNodesFrom(ctx, client, client.listPrivateIndexes(), func(int) time.Duration { return math.MaxInt64 }, func(ctx context.Context, nodeURL string) (*T, error) {
+		startedAt := time.Now()
 		answer, err := askNode(ctx, nodeURL)
-		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-			client.privateFailover.Store(&privateFailover{slices.Index(client.nodeURLs, nodeURL) + 1, time.Now().Add(privateFailoverDuration)})
+		// A healthy node answers within the stamp timeout, so a later deadline of ctx is a timeout of the node too.
+		if errors.Is(err, context.DeadlineExceeded) && (ctx.Err() == nil || time.Since(startedAt) > client.getParameters().GetStampTimeout()) {
+			client.mutex.Lock()
+			defer client.mutex.Unlock()
+			client.demotedUntil[nodeURL] = time.Now().Add(privateFailoverDuration)
 		}
 		return answer, err
 	})
@@ -47,14 +51,23 @@ func askNodesPrivately[T any](ctx context.Context, client *Client, askNode func(
 
 const privateFailoverDuration = 30 * time.Second
 
-// privateFailover makes askNodesPrivately start at index, modulo the node count, until expiresAt.
-type privateFailover struct {
-	index     int
-	expiresAt time.Time
+// listPrivateIndexes returns the node indexes in ascending order, except that those of demoted nodes are last.
+func (client *Client) listPrivateIndexes() []int {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	var indexes, demotedIndexes []int
+	for index, nodeURL := range client.nodeURLs {
+		if time.Now().Before(client.demotedUntil[nodeURL]) {
+			demotedIndexes = append(demotedIndexes, index)
+		} else {
+			indexes = append(indexes, index)
+		}
+	}
+	return append(indexes, demotedIndexes...)
 }
 
-// askNodesFrom is askNodes from firstIndex. It also asks the next node once one has taken computeDelay of the number of nodes from that one on.
-func askNodesFrom[T any](ctx context.Context, client *Client, firstIndex int, computeDelay func(remainingCount int) time.Duration, askNode func(ctx context.Context, nodeURL string) (*T, error)) (*T, error) {
+// askNodesFrom is askNodes in the order of indexes. It also asks the next node once one has taken computeDelay of the number of nodes from that one on.
+func askNodesFrom[T any](ctx context.Context, client *Client, indexes []int, computeDelay func(remainingCount int) time.Duration, askNode func(ctx context.Context, nodeURL string) (*T, error)) (*T, error) {
 	type result struct {
 		index  int
 		answer *T
@@ -70,7 +83,7 @@ func askNodesFrom[T any](ctx context.Context, client *Client, firstIndex int, co
 	for startedCount := 0; ; {
 		var hedge <-chan time.Time
 		if startedCount == 0 || startedCount < nodeCount && ctx.Err() == nil {
-			index := (firstIndex + startedCount) % nodeCount
+			index := indexes[startedCount]
 			requests.Go(func() {
 				answer, err := askNode(startNodeWait(ctx), client.nodeURLs[index])
 				results <- result{index, answer, err}

@@ -52,6 +52,33 @@ func TestDigestsReachAnotherNodeOnlyAfterFailure(t *testing.T) {
 	})
 }
 
+func TestStampTimeoutDemotesOnlySilentNode(t *testing.T) {
+	for silentHost, expectedHosts := range map[string][]string{"own.invalid": {"second.invalid", "third.invalid", "own.invalid"}, "second.invalid": {"own.invalid", "third.invalid", "second.invalid"}} {
+		for _, timeout := range []time.Duration{4 * time.Second, time.Minute} {
+			synctest.Test(t, func(t *testing.T) {
+				var hosts []string
+				nodes := newMemoryClient(t, network, func(request *http.Request) (int, []byte) {
+					if request.URL.Path == "/v1/stamps" {
+						hosts = append(hosts, request.Host)
+					}
+					if request.Host == silentHost {
+						return answerAfter(request, time.Hour, nil)
+					}
+					return http.StatusServiceUnavailable, encodeProblem(document.ProblemCatchingUp)
+				}, "own.invalid", "second.invalid", "third.invalid")
+				for range 2 {
+					hosts = nil
+					ctx, cancel := context.WithTimeout(t.Context(), timeout)
+					_, err := nodes.StampDigests(ctx, protocol.Hash{})
+					cancel()
+					require.Error(t, err)
+				}
+				assert.Equal(t, expectedHosts, hosts, "timeout=%s", timeout)
+			})
+		}
+	}
+}
+
 // renamingTransport replaces the host of each request with the result of resolveHost.
 type renamingTransport struct {
 	http.RoundTripper
@@ -74,7 +101,7 @@ func TestWatchReturnsToFirstNode(t *testing.T) {
 	for hasBrokenStream, expected := range map[bool]struct {
 		failureCount int
 		duration     time.Duration
-	}{false: {1, 24 * time.Second}, true: {3, 25100 * time.Millisecond}} {
+	}{false: {1, 24 * time.Second}, true: {1, 25100 * time.Millisecond}} {
 		synctest.Test(t, func(t *testing.T) {
 			nodes, startedAt, failureCount := newMemoryClient(t, network, nil, "own.invalid", "faulty.invalid", "honest.invalid"), time.Now(), 0
 			nodes.HTTPClient.Transport = renamingTransport{scheduledNetwork{certificates, startedAt, computeDelay}, func(request *http.Request) string {

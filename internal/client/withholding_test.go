@@ -163,7 +163,7 @@ func TestConvictionAfterCheckpointWithEarlierProof(t *testing.T) {
 		isPresented bool
 		reinstated  []protocol.MemberID
 		expected    string
-	}{{true, nil, "before the checkpoint"}, {false, nil, "no node presented"}, {true, []protocol.MemberID{3}, "no node presented"}} {
+	}{{true, nil, "no node presented a proof against them; ask other nodes, or omit the checkpoint file"}, {false, nil, "no node presented"}, {true, []protocol.MemberID{3}, "no node presented"}} {
 		first := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
 		_, second := first.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}, Reinstated: row.reinstated}, nil)
 		answers := map[string]any{

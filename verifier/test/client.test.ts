@@ -188,9 +188,11 @@ test('digests go to the first node although another answered the last lookup', a
 
 test('a watch returns to the first node once that is current', async (context) => {
   const serveCertificate = serveDocument(parseSample('certificate'));
+  // The first stream and the first probe fail, and the second probe succeeds.
+  let streamCount = 0;
   let partnerStreamClosed: Promise<unknown> | undefined;
   const urls = [
-    await startNode(context, (request, response) => (request.url === '/v1/batches/latest' ? serveCertificate : serveProblem(503, 'catching-up'))(request, response)),
+    await startNode(context, (request, response) => (request.url === '/v1/batches/latest' || (request.url?.startsWith('/v1/events') && ++streamCount === 3) ? serveCertificate : serveProblem(503, 'catching-up'))(request, response)),
     await startNode(context, (request, response) => {
       partnerStreamClosed ??= once(response, 'close', { signal: AbortSignal.timeout(20_000) });
       serveCertificate(request, response);
@@ -203,4 +205,5 @@ test('a watch returns to the first node once that is current', async (context) =
   await partnerStreamClosed?.catch(() => controller.abort());
   await assert.rejects(watch.next(), { name: 'AbortError' });
   assert.match(causes.join(), /catching-up.*returning to the first node.*catching-up/s);
+  assert.equal(streamCount, 4);
 });

@@ -14,15 +14,15 @@ export class Failback {
 
   constructor(private readonly pool: NodePool) {}
 
-  /** Requests the first node's latest batch after each interval, and aborts deadline once that is at least the highest batch seen before the request. */
-  async pollFirstNode(computeIntervalMillis: () => number, deadline: Deadline): Promise<void> {
+  /** Requests the first node's latest batch after each interval, and aborts deadline once that is at least the highest batch seen before the request and probeStream succeeds. */
+  async pollFirstNode(computeIntervalMillis: () => number, deadline: Deadline, probeStream: (nextBatch: number) => Promise<boolean>): Promise<void> {
     const [{ pool }, { signal }] = [this, deadline];
     while (!signal.aborted) {
       await sleepFor(computeIntervalMillis(), signal).then(async () => {
         const seenBatch = pool.seen.batch;
         const { document } = await pool.fetchDocument(new NodeSession(pool.nodes[0], signal), 'certificate', '/v1/batches/latest');
         pool.recordSeenBatch(document.batch);
-        if (document.batch >= seenBatch && performance.now() >= this.#allowedAt) deadline.abortWithReason(new FailbackError('returning to the first node, which is current again'));
+        if (document.batch >= seenBatch && performance.now() >= this.#allowedAt && await probeStream(document.batch + 1)) deadline.abortWithReason(new FailbackError('returning to the first node, which is current again'));
       }).catch(() => undefined);
     }
   }

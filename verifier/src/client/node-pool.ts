@@ -49,7 +49,8 @@ export class NodePool {
   /** The highest batch of any verified certificate, seal or time answer, and the performance.now() at which it rose. */
   seen = { batch: 0, at: 0 };
   #preferredIndex = 0;
-  #privateFailover = { index: 0, expiresAt: 0 };
+  /** The performance.now() until which askNodesPrivately asks a node last. */
+  readonly #demotedUntil = new Map<RemoteNode, number>();
   /** The fetch of handovers in progress at each node. */
   readonly #handoverFetches = new Map<RemoteNode, Promise<unknown>>();
 
@@ -100,18 +101,18 @@ export class NodePool {
 
   /** Is askNodes for a request that other firms should not see. It starts at the first node, unless that has timed out within PRIVATE_FAILOVER_MILLIS. */
   askNodesPrivately<T>(askNode: (node: NodeSession) => Promise<T>): Promise<T> {
-    const { index, expiresAt } = this.#privateFailover;
+    const demotedNodes = this.nodes.filter((node) => performance.now() < (this.#demotedUntil.get(node) ?? 0));
     return this.askNodes((node) => askNode(node).catch((error) => {
-      if (error instanceof TimeoutError) this.#privateFailover = { index: this.nodes.indexOf(node.remote) + 1, expiresAt: performance.now() + PRIVATE_FAILOVER_MILLIS };
+      if (error instanceof TimeoutError) this.#demotedUntil.set(node.remote, performance.now() + PRIVATE_FAILOVER_MILLIS);
       throw error;
-    }), undefined, performance.now() < expiresAt ? index : 0);
+    }), undefined, [...this.nodes.filter((node) => !demotedNodes.includes(node)), ...demotedNodes]);
   }
 
   /** Returns the first successful result of askNode. Once a node has taken maxDelayMillis, it also asks the next, and accepts the answer of either. */
-  async askNodes<T>(askNode: (node: NodeSession) => Promise<T>, maxDelayMillis?: number, firstIndex?: number): Promise<T> {
+  async askNodes<T>(askNode: (node: NodeSession) => Promise<T>, maxDelayMillis?: number, orderedNodes?: readonly RemoteNode[]): Promise<T> {
     const failures = new Map<RemoteNode, unknown>();
     const timeoutMillis = this.computeRequestTimeout();
-    const [remainingNodes, deadline] = [this.listNodes(firstIndex), new Deadline(this.options.signal)];
+    const [remainingNodes, deadline] = [orderedNodes?.slice() ?? this.listNodes(), new Deadline(this.options.signal)];
     const pending = new Map<RemoteNode, Promise<{ node: RemoteNode; answer: T } | { node: RemoteNode; error: unknown }>>();
     try {
       for (let next; (next = remainingNodes.shift()) || pending.size > 0;) {
@@ -138,7 +139,7 @@ export class NodePool {
     if (this.options.requestTimeoutMillis === undefined && [...failures.values()].some((error) => error instanceof TimeoutError)) {
       // The period may have grown. If no node says so, the failures stand.
       await this.followHandovers().catch(() => undefined);
-      if (this.computeRequestTimeout() > timeoutMillis) return this.askNodes(askNode, maxDelayMillis, firstIndex);
+      if (this.computeRequestTimeout() > timeoutMillis) return this.askNodes(askNode, maxDelayMillis, orderedNodes);
     }
     throw new NodesError(failures);
   }

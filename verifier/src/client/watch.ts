@@ -8,7 +8,7 @@ import { InconsistentHistoryError, InvalidAnswerError, isPermanent, NodesError, 
 import { Failback, FailbackError } from './failback.js';
 import { LatenessMeter, pollOtherNodes } from './lateness.js';
 import { type NodePool, requireAnswer, type Verified } from './node-pool.js';
-import { Deadline, MAX_RESPONSE_SIZE, readChunks, type RemoteNode, sleepFor } from './node.js';
+import { Deadline, MAX_RESPONSE_SIZE, NodeSession, readChunks, type RemoteNode, sleepFor } from './node.js';
 
 export interface WatchOptions {
   /** The first batch. Without it, the first node that delivers a certificate chooses it. */
@@ -57,6 +57,23 @@ async function* readCertificateEvents(response: Response, signal: AbortSignal): 
   }
 }
 
+/** Reports whether the first node's stream from nextBatch delivers a certificate at most half a period after any other answer. */
+async function probeFirstStream(pool: NodePool, nextBatch: number, timeoutMillis: number, signal: AbortSignal): Promise<boolean> {
+  const [[node], deadline, startedAt] = [pool.nodes, new Deadline(signal), performance.now()];
+  try {
+    deadline.startTimer(timeoutMillis, `no timely certificate: stallTimeoutMillis=${timeoutMillis}`);
+    for await (const content of readCertificateEvents(await node.sendRequest(`/v1/events?from_batch=${nextBatch}`, {}, deadline.signal), deadline.signal)) {
+      const { seen } = pool;
+      const isLate = performance.now() - Math.max(seen.at, startedAt) > pool.getParameters().periodMillis / 2;
+      const { batch } = (await pool.verifyAnswer('certificate', content, new NodeSession(node, deadline.signal))).document;
+      return batch > seen.batch || (batch === seen.batch && !isLate);
+    }
+    return false;
+  } finally {
+    deadline.releaseResources();
+  }
+}
+
 /** The part of a watch that outlives a connection. */
 interface Position {
   nextBatch: number | undefined;
@@ -78,7 +95,7 @@ async function* readStream(pool: NodePool, node: RemoteNode, position: Position,
   try {
     if (node !== pool.nodes[0]) {
       void pollOtherNodes(pool, node, computeTimeout, deadline.signal);
-      void position.failback.pollFirstNode(computeTimeout, deadline);
+      void position.failback.pollFirstNode(computeTimeout, deadline, (nextBatch) => probeFirstStream(pool, nextBatch, computeTimeout(), deadline.signal));
     }
     let resumedAt = resumeTimer();
     const query = position.nextBatch === undefined ? '' : `?from_batch=${position.nextBatch}`;
