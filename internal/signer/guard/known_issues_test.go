@@ -8,7 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/lab/knownissue"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/signer/signertest"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -53,4 +56,28 @@ func TestKnownIssueSecondSignerHaltsVotingSigner(t *testing.T) {
 	}
 	require.False(t, isHalted(startFixture(t)), "control: the second signer has no horizon")
 	knownissue.RequireReproduced(t, isHalted(startVoting(t)))
+}
+
+// Members 1 to 3 admit member 4 while member 0 is down, so the new set certifies no receipt without member 4.
+func TestKnownIssueJoiningSignerWithoutVoteLogSignsReadiness(t *testing.T) {
+	admitJoiner := func(hasVoteLog bool) (readinessErr, horizonErr error) {
+		f := startFixture(t)
+		certificates, next := f.network.HandOver(testnet.Edit{JoinCount: 1}, nil)
+		f.network.Keys, f.marker = next.Keys[4:], signertest.Marker{}
+		for index := range f.files {
+			f.files[index] = signertest.NewFile(nil)
+			if hasVoteLog {
+				require.NoError(t, signer.InitializeLog(f.files[index], signer.Options{}))
+			}
+		}
+		f.advanceClocks(-time.Hour) // The guard starts before the handover's certified time.
+		f.restartGuard(nil)
+		_, readinessErr = f.config.Keyring.SignReadiness(next.Keys[4].GetIdentityKey(), protocol.Readiness{})
+		f.addHandover(certificates, next)
+		f.addReports(1, 2, 3)
+		return readinessErr, f.setHorizon(0)
+	}
+	require.NoError(t, errors.Join(admitJoiner(true)), "control: the signer has its vote log")
+	readinessErr, horizonErr := admitJoiner(false)
+	knownissue.RequireReproduced(t, readinessErr == nil && errors.Is(horizonErr, signer.ErrLogLost))
 }
