@@ -13,3 +13,5 @@ With the delay modelled and syncs of up to 25 ms, 2 of 50 instants of the kill c
 **Tests.** `sim.KilledCoordinatorCostsNoSlotAtLongRoundTrip`, and the case "unlinked after the start" of `pacemaker.RulesFireAtTheirDeadlines`, which now expects the complaint at once.
 
 **Cost.** None; a complaint binds nobody.
+
+**Open.** On real processes and a busy host, 2 of 140 kills still cost a slot. Those two were not traced.
