@@ -4,6 +4,6 @@ Found by a model testing the clients and observers.
 
 - Symptom: `verify --bundle` accepted a bundle without its last handover silently.
 - Cause: only `audit` printed that fact.
-- Fix: it warns on standard error.
+- Fix: it first warned on standard error, and now [refuses the bundle as incomplete](bug-bundle-without-last-handover.md).
 - Test: `TestAuditReportsMissingLastHandover`.
-- Cost and limits: the bundle is not refused, because honest observers have written identical ones.
+- Cost and limits: such a bundle needs `--handovers`.

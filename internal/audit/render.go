@@ -50,7 +50,11 @@ func (report *Report) WriteText(output io.Writer, listBatches BatchLister) (err 
 		}
 		printLine(format, arguments...)
 	}
-	printLine("valid bundle of network %s", report.NetworkID)
+	verdict := "valid"
+	if report.CheckComplete() != nil {
+		verdict = "incomplete"
+	}
+	printLine("%s bundle of network %s", verdict, report.NetworkID)
 	printFact(report.getAuthenticator(report.LastBatch), "batches            %d to %d, from %s to %s", report.FirstBatch, report.LastBatch, report.FirstTime, report.LastTime)
 	if report.Instant != nil {
 		printFact(report.Instant.AuthenticatedBy, "instant            %s", report.Instant.describeSlot())

@@ -38,7 +38,7 @@ type Report struct {
 	ParameterChanges []document.ParameterChange `json:"parameter_changes"`
 	Convictions      []*Conviction              `json:"convictions"`
 	Accusations      []*Accusation              `json:"accusations"`
-	// MissingHandoverBatch is LastBatch if that retires its member set and the bundle lacks the handover, or else 0.
+	// MissingHandoverBatch is LastBatch if that retires its member set and neither the bundle nor the caller has the handover, or else 0.
 	// MemberChanges and ParameterChanges then omit that change.
 	MissingHandoverBatch uint64 `json:"missing_handover_batch,omitempty"`
 	// UnlinkedHandovers is empty without a checkpoint.

@@ -18,6 +18,8 @@ type Options struct {
 	Checkpoint *protocol.Hash
 	// ChecksAllSignatures checks those signatures as well.
 	ChecksAllSignatures bool
+	// Handovers, those to member sets 1, 2, ..., supply the handover of the bundle's last certificate if the bundle lacks it.
+	Handovers []*protocol.Handover
 	// ReportProgress, if not nil, is called with the offset that the audit has reached.
 	ReportProgress func(byteCount int64)
 }
@@ -38,6 +40,8 @@ type auditor struct {
 	path *protocol.Path
 	// lastHandoverBatch is the batch of the bundle's last handover, or 0.
 	lastHandoverBatch uint64
+	// omittedHandoverBatch is a reported batch that retires its member set without a handover record, or 0.
+	omittedHandoverBatch uint64
 	// isCoveredSet holds the hashes of the member sets before the first one of trust.
 	isCoveredSet map[protocol.Hash]bool
 }
@@ -45,6 +49,7 @@ type auditor struct {
 // VerifyBundle checks the bundle in input against trust, and adds the bundle's
 // handovers to trust. An error that wraps ErrInvalidBundle names the first
 // invalid record; any other is one of I/O. After an error, trust must be discarded.
+// The bundle has passed only if [Report.CheckComplete] returns nil too.
 func VerifyBundle(ctx context.Context, trust *protocol.TrustStore, input io.Reader, options Options) (*Report, error) {
 	return runAudit(ctx, input, options, newReportBuilder(trust, nil))
 }
@@ -242,6 +247,34 @@ func newMissingHandoverError(batch uint64) error {
 	return fmt.Errorf("%s: export from another node, or only up to batch %d", describeMissingHandover(batch), batch-1)
 }
 
+// supplyHandover takes the handover of header, which retires member set setNumber, from the options or the trust store, or reports it as missing.
+func (a *auditor) supplyHandover(setNumber uint32, header *protocol.Header) error {
+	a.omittedHandoverBatch = header.Batch
+	if int(setNumber) < len(a.options.Handovers) {
+		if _, err := a.trust.AddHandover(a.options.Handovers[setNumber]); err != nil {
+			return err
+		}
+	}
+	switch handover := a.trust.GetHandover(setNumber + 1); {
+	case handover == nil:
+		a.report.MissingHandoverBatch = header.Batch
+	case handover.Certificate.Header.ComputeHash() != header.ComputeHash():
+		return fmt.Errorf("%w: the supplied handover to member set %d has another header than batch %d", protocol.ErrConflictingHandover, setNumber+1, header.Batch)
+	default:
+		a.addHandover(handover)
+	}
+	return nil
+}
+
+// CheckComplete returns an error if report omits a member change. Observers of earlier releases wrote such
+// bundles, but the same bytes result from cutting the handover out of a complete one.
+func (report *Report) CheckComplete() error {
+	if report.MissingHandoverBatch == 0 {
+		return nil
+	}
+	return fmt.Errorf("incomplete bundle: %s", describeMissingHandover(report.MissingHandoverBatch))
+}
+
 // checkCertificate checks everything but the signature and ticket. It returns
 // the verifier for those, or nil with an error.
 func (a *auditor) checkCertificate(certificate *protocol.LeaderCertificate, headerHash protocol.Hash) (*protocol.Verifier, error) {
@@ -258,11 +291,13 @@ func (a *auditor) checkCertificate(certificate *protocol.LeaderCertificate, head
 			protocol.ErrConflictingHandover, header.Batch, verifier.MemberSet.Number, end.Certificate.Header.Batch)
 	}
 	// Only the last certificate may lack its handover: an observer receives that one first.
-	if batch := a.report.MissingHandoverBatch; batch != 0 {
+	if batch := a.omittedHandoverBatch; batch != 0 {
 		return nil, newMissingHandoverError(batch)
 	}
 	if verifier.IsHandover(header) && header.Batch > a.lastHandoverBatch && a.report.containsBatch(header.Batch) {
-		a.report.MissingHandoverBatch = header.Batch
+		if err := a.supplyHandover(verifier.MemberSet.Number, header); err != nil {
+			return nil, err
+		}
 	}
 	// The report indexes the member set by these, possibly before the signature is checked.
 	leader := verifier.MemberSet.FindMember(header.Leader)

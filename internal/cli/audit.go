@@ -30,6 +30,7 @@ func newAuditCommand() *cobra.Command {
 		Short: "Check an exported bundle offline and report on it",
 		Long: `Check a bundle from 'laketon export', and report its leaders, times, seals, leaderless rounds,
 member changes and convictions. No node is contacted, and an invalid bundle gets no report.
+One that lacks only the handover of its last batch gets a report and exit status 1, unless --handovers has it.
 
 Without --checkpoint every signature is checked. Keys that were retired long ago may have leaked,
 so a careful audit pins the header_hash of a recent batch, obtained from a source that you trust.
@@ -41,7 +42,9 @@ That hash authenticates all earlier batches without their signatures.`,
 	var genesisPath, format string
 	var options audit.Options
 	var listsBatches bool
+	var handoversPaths []string
 	addGenesisFlag(command, &genesisPath)
+	addHandoversFlag(command, &handoversPaths)
 	parseCheckpoint := addCheckpointFlag(command)
 	command.Flags().BoolVar(&options.ChecksAllSignatures, "all-signatures", false, "check the signatures that --checkpoint makes unnecessary as well")
 	command.Flags().StringVar(&format, "format", "text", "`FORMAT` of the report: text, json or csv")
@@ -63,6 +66,11 @@ That hash authenticates all earlier batches without their signatures.`,
 		if err != nil {
 			return err
 		}
+		supplied := trust.CopyUpTo(0)
+		if err := addHandoverFiles(supplied, nil, handoversPaths); err != nil {
+			return fmt.Errorf("--handovers: %w", err)
+		}
+		options.Handovers = supplied.ListHandovers()
 		file, err := os.Open(paths[0])
 		if err != nil {
 			return err
@@ -85,7 +93,7 @@ That hash authenticates all earlier batches without their signatures.`,
 			}
 		}
 		buffer := bufio.NewWriter(command.OutOrStdout())
-		return cmp.Or(writeReport(report, buffer, listBatches), buffer.Flush())
+		return cmp.Or(writeReport(report, buffer, listBatches), buffer.Flush(), checkBundleComplete(file, report))
 	}
 	return command
 }
@@ -115,6 +123,13 @@ func verifyBundleFile(ctx context.Context, trust *protocol.TrustStore, file *os.
 		options.ReportProgress = bar.drawProgress
 	}
 	return audit.VerifyBundle(ctx, trust, file, options)
+}
+
+func checkBundleComplete(file *os.File, report *audit.Report) error {
+	if err := report.CheckComplete(); err != nil {
+		return MarkRefusal(fmt.Errorf("%s: %w; supply it with --handovers, from a later bundle, /v1/handovers or a node's handovers.log", file.Name(), err))
+	}
+	return nil
 }
 
 func classifyBundleError(file *os.File, err error) error {

@@ -143,7 +143,10 @@ func TestVerifiersGiveExpectedVerdictsOnHandovers(t *testing.T) {
 		{"--checkpoint-file checkpoint --handovers real-10", "batch-10", "", ""},
 		{"--checkpoint-file shifted-checkpoint", "page-2", "page-2", ""},
 		{"--handovers large", "large", "", ""},
-		{"--bundle no-handover.bundle", "batch-4", "", ""},
+		{"--bundle no-handover.bundle", "batch-4", "batch-4", ""},
+		{"--handovers page-1 --bundle no-handover.bundle", "batch-4", "", ""},
+		{"--handovers forged-page --bundle no-handover.bundle", "batch-4", "batch-4", ""},
+		{"--handovers twin-10 --bundle no-handover.bundle", "batch-4", "batch-4", ""},
 	} {
 		t.Run(test.flags+" "+test.documents, func(t *testing.T) {
 			t.Parallel()
@@ -198,17 +201,14 @@ func TestVerifiersReportWhatHandoversImply(t *testing.T) {
 func TestAuditReportsMissingLastHandover(t *testing.T) {
 	const expected = "batch 4 retires its member set, but the bundle lacks its handover"
 	fixture := createForkFixture(t)
-	for flags, expectedPattern := range map[string]string{"": `member changes +1\n +` + expected, "--format csv": `\nmember_change,4,.*` + expected, "--json": `"missing_handover_batch":4,`} {
+	for flags, expectedPattern := range map[string]string{
+		"": `(?s)^incomplete bundle.*member changes +1\n +` + expected + `.*batch 4  round`, "--format csv": `\nmember_change,4,.*` + expected, "--json": `"missing_handover_batch":4,`,
+	} {
 		output, exitStatus := fixture.runProgram([]string{"laketon", "audit"}, flags+" no-handover.bundle")
-		assert.Zero(t, exitStatus, output)
+		assert.Equal(t, exitRefused, exitStatus, output)
 		assert.Regexp(t, expectedPattern, output)
 	}
-	output, exitStatus := fixture.runProgram([]string{"laketon", "verify"}, "--bundle no-handover.bundle batch-4")
-	assert.Zero(t, exitStatus, output)
-	assert.Contains(t, output, expected)
-	if *secondVerifierPath != "" {
-		output, exitStatus := fixture.runProgram([]string{"node", *secondVerifierPath}, "--bundle no-handover.bundle")
-		assert.Zero(t, exitStatus, output)
-		assert.Contains(t, output, expected)
+	for _, output := range fixture.requireRefusals(t, "--bundle no-handover.bundle", "batch-4", "batch-4") {
+		assert.Contains(t, output, "incomplete bundle: "+expected)
 	}
 }

@@ -27,8 +27,7 @@ type trustFlags struct {
 // addTrustFlags also makes command save the handovers that it has verified, whatever its result.
 func addTrustFlags(command *cobra.Command, flags *trustFlags) {
 	addGenesisFlag(command, &flags.genesisPath)
-	command.Flags().StringArrayVar(&flags.handoversPaths, "handovers", nil,
-		"`FILE` with handovers: pages from /v1/handovers, output of --with-handovers, a bundle or a node's handovers.log; repeat it in order")
+	addHandoversFlag(command, &flags.handoversPaths)
 	command.Flags().StringVar(&flags.checkpointPath, "checkpoint-file", "", "trusted `FILE` from laketon checkpoint, which stands for all earlier handovers")
 	command.PreRun = func(command *cobra.Command, _ []string) {
 		runCommand := command.RunE
@@ -92,6 +91,11 @@ func loadDocument[T any](path string, parse func([]byte) (T, error)) (parsed T, 
 		return parsed, MarkRefusal(fmt.Errorf("%s: %w", path, err))
 	}
 	return parsed, nil
+}
+
+func addHandoversFlag(command *cobra.Command, paths *[]string) {
+	command.Flags().StringArrayVar(paths, "handovers", nil,
+		"`FILE` with handovers: pages from /v1/handovers, output of --with-handovers, a bundle or a node's handovers.log; repeat it in order")
 }
 
 func addGenesisFlag(command *cobra.Command, path *string) {

@@ -83,9 +83,6 @@ Every document is checked. The exit status is 2 if one is unreadable, and otherw
 			if err := attachBundle(command.Context(), set, file); err != nil {
 				return fmt.Errorf("--bundle: %w", err)
 			}
-			if batch := set.Bundle.MissingHandoverBatch; batch != 0 {
-				command.PrintErrf("warning: batch %d retires its member set, but the bundle lacks its handover\n", batch)
-			}
 		}
 		results, verified, err := verifyFiles(command.Context(), set, paths)
 		if err != nil {
@@ -108,7 +105,7 @@ func attachBundle(ctx context.Context, set *audit.DocumentSet, file *os.File) (e
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return fmt.Errorf("expected a regular file, because it is read twice: %w", err)
 	}
-	return nil
+	return checkBundleComplete(file, set.Bundle)
 }
 
 // verifyFiles returns the verdicts of set on the documents in each of paths, and a store with the handovers that are worth caching.

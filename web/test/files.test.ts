@@ -96,6 +96,15 @@ testInBrowsers("verifying files", async (context, page) => {
     assert.deepEqual(await listOutcomes(files), ["loaded", "valid", "refused"]);
   });
 
+  await context.test("a bundle without its last handover is valid only once that is known", async () => {
+    const bundle = readFileSync("test/no-handover.bundle"); // Only batch 8 of the samples, which retires member set 0.
+    const [, incomplete] = await verifyFiles(page, { "h1.json": readSample("genesis.json"), "h2.bundle": bundle });
+    assert.equal(incomplete!.outcome, "refused");
+    assert.match(incomplete!.text, /incomplete bundle: batch 8 retires/);
+    assert.deepEqual(await listOutcomes({ "h3.json": readSample("handovers.json") }), ["valid"]);
+    assert.deepEqual(await listOutcomes({ "h4.bundle": bundle }), ["valid"]);
+  });
+
   await context.test("a receipt and the file beside it say that they were not compared", async () => {
     const [, ...verdicts] = await verifyFiles(page, { "g1.json": readSample("genesis.json"), "receipt.json": readSample("receipt-digest.json"), "contract.txt": "contract" });
     for (const { text } of verdicts) assert.match(text, /No file was compared/);

@@ -93,10 +93,11 @@ export function verifyBundleContent(initialStore: TrustStore, content: Uint8Arra
   const checkpointIndex = checkpoint ? headers.findIndex(({ hash }) => equalBytes(hash, checkpoint)) : -1;
   requireCondition(!checkpoint || checkpointIndex >= 0, "no header has the checkpoint hash: the history is forged, or the bundle was exported without the checkpoint's batch");
   for (const certificate of certificates.slice(checkpointIndex + 1)) runInContext(`batch ${certificate.header.batch}`, () => verifyCertificate(store, certificate));
+  // checkHeader has compared hidden with the trusted handover, if there is one.
+  requireCondition(!hidden || getTrustedSet(store, hidden.memberSetHash).retiredBy, `incomplete bundle: ${missingHandoverNote}; supply that handover first`);
 
   const basis = checkpoint ? `the checkpoint up to batch ${headers[checkpointIndex]?.batch}, and by signatures after it` : 'signatures alone';
   const lines = [`Batches ${firstBatch} to ${lastBatch} are authenticated by ${basis}.`];
-  if (hidden) lines.push(`The last member change is unknown: ${missingHandoverNote}.`);
   if (instant !== undefined) lines.push(verifyInstant(store, instant, headers[0], headers[1]));
   return { store, headers, summary: lines.join('\n') };
 }
