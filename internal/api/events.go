@@ -246,6 +246,9 @@ func (s *subscriber) takeEvents(current *feed.Snapshot, status nodeView) ([]byte
 		return nil, nil
 	case !errors.Is(err, feed.ErrNotCertified):
 		return nil, err
+	case !status.isCurrent() || s.nextBatch-1 != s.server.config.Feed.GetSnapshotBatch(current):
+		// A certificate that the cluster or the subscriber holds may have decided the claims.
+		return nil, nil
 	}
 	var events []byte
 	for _, c := range current.Claims {

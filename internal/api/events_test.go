@@ -168,6 +168,36 @@ func TestStreamReportsOpenLeaderlessRounds(t *testing.T) {
 	requireEvents(t, laterEvents, listEvents(4, 4)...)
 }
 
+// requireNoPendingEvent relies on a stream sending every due certificate and claim before a retained event.
+func requireNoPendingEvent(t *testing.T, node *apitest.Node, events <-chan string) {
+	t.Helper()
+	node.PublishRetainedEvent("marker", func() any { return 0 })
+	requireEvents(t, events, "marker: 0")
+}
+
+func TestStreamResumedAheadOfNodeGetsNoDecidedRound(t *testing.T) {
+	node := apitest.StartNode(t, network, api.Limits{})
+	node.PublishCertificates(chain[:2]...)
+	node.PublishLeaderless(3, "no_quorum")
+	events := subscribeEvents(t, node, "", "3")
+	requireNoPendingEvent(t, node, events)
+	node.PublishCertificates(chain[2])
+	node.PublishLeaderless(6, "timeout")
+	requireEvents(t, events, "leaderless: round 6 leaderless final=false timeout")
+}
+
+func TestStreamWithholdsOpenRoundsUntilNodeIsCurrent(t *testing.T) {
+	parameters := protocol.GetDefaultParameters()
+	parameters.PeriodMillis = 20_000 // The stream of a node that is catching up ends after four periods.
+	node := apitest.StartNode(t, testnet.New(4, 1, parameters), api.Limits{})
+	node.SetStatus(api.NodeStatus{IsCatchingUp: true})
+	node.PublishLeaderless(1, "no_quorum")
+	events := subscribeEvents(t, node, "?from_batch=1", "")
+	requireNoPendingEvent(t, node, events)
+	node.SetStatus(api.NodeStatus{})
+	requireEvents(t, events, "leaderless: round 1 leaderless final=false no_quorum")
+}
+
 func TestStreamEndsOnForkAndShutdown(t *testing.T) {
 	forked, stopped := apitest.StartNode(t, network, api.Limits{}), apitest.StartNode(t, network, api.Limits{})
 	streams := []io.Reader{openStream(t, forked, "", ""), openStream(t, stopped, "", "")}

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -149,11 +148,7 @@ func (e *Engine) areSetsKnown(chain *wire.Chain) bool {
 // isBehindArchive ignores a header that is outside the term of its member set: retired keys have signed it.
 func (e *Engine) isBehindArchive() bool {
 	m, latest := e.member, e.restoration.latestArchived
-	if latest == nil || latest.Batch <= m.Head.Header.Batch {
-		return false
-	}
-	_, err := m.Trust.CheckHeader(latest)
-	return err == nil || errors.Is(err, protocol.ErrUnknownMemberSet)
+	return latest != nil && latest.Batch > m.Head.Header.Batch && m.Trust.MayBeAuthentic(latest)
 }
 
 // applyArchivedCommits moves the head to lastBatch if the archive links the two. It verifies the

@@ -84,7 +84,7 @@ func (gate *durabilityGate) releaseActions(now time.Duration, actions *consensus
 		if next.batch > gate.syncedBatch && (next.batch == gate.headBatch || !gate.isSyncFailing && !gate.isSyncLate) {
 			break
 		}
-		gate.deliveredBatch = next.batch
+		gate.deliveredBatch = max(gate.deliveredBatch, next.batch)
 		released.Commits = append(released.Commits, next.Commits...)
 		released.Leaderless = append(released.Leaderless, next.Leaderless...)
 		released.Seals = append(released.Seals, next.Seals...)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -72,6 +73,39 @@ func TestNodeNeitherDeliversNorDeniesUnsyncedLatestBatch(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, fetchBatchStatusCode(t, member, "latest"))
 	unblockSyncs()
 	cluster.WaitForBatch(0, deliveredBatch+1)
+}
+
+func TestRestartedNodeDoesNotDeliverUnsyncedBatchFromArchive(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.StartCluster(t, 4, nodetest.GetParameters())
+	member := cluster.Members[0]
+	cluster.WaitForProgress(0, 2)
+	cluster.StopMember(0)
+	cluster.WaitForProgress(1, 3)
+	cluster.StopMember(2)
+	cluster.StopMember(3)
+	headBatch := cluster.WaitForStatus(1, hasReason("no_quorum")).Batch
+
+	unblocked := make(chan struct{})
+	unblockSyncs := sync.OnceFunc(func() { close(unblocked) })
+	defer unblockSyncs()
+	member.SetArchiveHook(func(operation archive.Operation, path string) error {
+		if operation == archive.OperationSync && filepath.Base(filepath.Dir(path)) == "batches" {
+			<-unblocked
+		}
+		return nil
+	})
+	cluster.StartMember(0)
+	// The status has the batch that the durability gate has released.
+	for deliveredBatch, deadline := uint64(0), time.Now().Add(nodetest.Timeout); deliveredBatch < headBatch-1; {
+		require.True(t, time.Now().Before(deadline), "deliveredBatch=%d, expected %d", deliveredBatch, headBatch-1)
+		deliveredBatch = cluster.WaitForStatus(0, func(*document.Status) bool { return true }).Batch
+		if fetchBatchStatusCode(t, member, headBatch) == http.StatusOK {
+			require.Equal(t, http.StatusOK, fetchBatchStatusCode(t, cluster.Members[1], headBatch+1), "batch=%d is served without a sync or a successor", headBatch)
+		}
+	}
+	unblockSyncs()
+	cluster.WaitForBatch(0, headBatch)
 }
 
 func TestFullDiskDeletesExpiredSegments(t *testing.T) {

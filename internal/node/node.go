@@ -125,7 +125,7 @@ func Run(ctx context.Context, configuration *config.Config, environment Environm
 	return n.runSteps(
 		n.lockDirectories, n.credentials.loadFiles, n.startReloads, n.loadTrustStore,
 		func() error { return n.connectSigner(ctx) }, func() error { return n.loadOrAwaitIdentity(ctx) },
-		n.openSigner, n.openArchive, n.createEngine, n.createServices, n.restoreEngine, n.openNetwork,
+		n.openSigner, n.openArchive, n.createFeed, n.createEngine, n.createServices, n.restoreEngine, n.openNetwork,
 		func() error { return n.runServices(ctx) },
 	)
 }
@@ -190,6 +190,18 @@ func (n *node) runServices(ctx context.Context) error {
 	return group.Wait()
 }
 
+// createFeed fixes the stored head, because the archive gets each later batch before the durability gate delivers it.
+func (n *node) createFeed() error {
+	var header protocol.Header
+	latest, err := n.archive.ReadLatestRun(archive.MaxBatch, 1)
+	if len(latest) > 0 {
+		header = latest[0].Header
+	}
+	n.feed = feed.New(n.trust, n.archive)
+	n.feed.SetStoredHead(header)
+	return err
+}
+
 func (n *node) createEngine() error {
 	var seed [32]byte
 	if _, err := cryptorand.Read(seed[:]); err != nil {
@@ -209,7 +221,6 @@ func (n *node) createEngine() error {
 	}
 	n.status = newStatusBoard(n.identity.id, n.clock, n.engine.engine)
 	n.services.seals = newSealService(n.engine)
-	n.feed = feed.New(n.trust, n.archive)
 	n.accused = accused.NewTable(n.trust, n.feed)
 	apiConfig := n.buildAPIConfig(n.status.getStatus)
 	apiConfig.GenesisDocument, apiConfig.Feed, apiConfig.Accused, apiConfig.Stamps = n.genesis, n.feed, n.accused, n.stamps

@@ -188,6 +188,12 @@ func (store *TrustStore) CheckHeader(header *Header) (*Verifier, error) {
 	return verifier, cmp.Or(checkTimeRange(header), term.CheckHeader(header))
 }
 
+// MayBeAuthentic reports whether header passes CheckHeader, or names a member set that is not known yet.
+func (store *TrustStore) MayBeAuthentic(header *Header) bool {
+	_, err := store.CheckHeader(header)
+	return err == nil || errors.Is(err, ErrUnknownMemberSet)
+}
+
 // checkTimeRange returns nil if RFC 3339 can express the time of header in UTC.
 func checkTimeRange(header *Header) error {
 	const minTimeUnixMillis, maxTimeUnixMillis = -62_167_219_200_000, 253_402_300_799_999

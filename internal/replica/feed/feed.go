@@ -34,11 +34,11 @@ type Claim struct {
 
 // Snapshot is an immutable state of a [Feed].
 type Snapshot struct {
-	// Latest is the last published record, or nil.
+	// Latest is the last published record. It is nil until one has reached the stored head.
 	Latest *Record
 	// AdvancedAt is when Latest was published, or else when the feed was created.
 	AdvancedAt time.Time
-	// Claims is in ascending order of Sequence and has only rounds after that of Latest.
+	// Claims is in ascending order of Sequence and has only rounds after that of the latest batch.
 	Claims       []Claim
 	LastSequence uint64
 	// RetainedEvents encodes the events of PublishRetainedEvent. It only grows.
@@ -54,6 +54,8 @@ type Feed struct {
 	// archive lags behind recent and may have gaps.
 	archive        Archive
 	archiveReaders chan struct{}
+	// storedHead is the argument of SetStoredHead, or nil.
+	storedHead *protocol.Header
 
 	current atomic.Pointer[Snapshot]
 	// recent is indexed by batch modulo recentRecordCount.
@@ -70,6 +72,10 @@ func New(trust *protocol.TrustStore, archive Archive) *Feed {
 	f.current.Store(&Snapshot{AdvancedAt: time.Now(), Changed: make(chan struct{})})
 	return f
 }
+
+// SetStoredHead makes header the latest batch until PublishCertificate reaches it, whatever the archive gains meanwhile.
+// header is the archive's highest, or zero if that is empty. The call precedes every other use of the feed.
+func (f *Feed) SetStoredHead(header protocol.Header) { f.storedHead = &header }
 
 // GetSnapshot returns the current state.
 func (f *Feed) GetSnapshot() *Snapshot { return f.current.Load() }
@@ -96,6 +102,9 @@ func (f *Feed) PublishCertificate(certificate *protocol.LeaderCertificate) {
 			return
 		}
 		f.recent[r.Header.Batch%recentRecordCount].Store(r)
+		if next.Latest == nil && f.storedHead != nil && r.Header.Batch < f.storedHead.Batch && f.trust.MayBeAuthentic(f.storedHead) {
+			return
+		}
 		next.Latest, next.AdvancedAt = r, time.Now()
 		next.Claims = slices.DeleteFunc(slices.Clone(next.Claims), func(c Claim) bool { return c.Round <= r.Header.Round })
 	})
@@ -120,7 +129,7 @@ func (f *Feed) WaitForBatch(ctx context.Context, batch uint64) bool {
 // PublishLeaderless reports that round has no quorum so far. reason is a snake_case code of at most 64 bytes.
 func (f *Feed) PublishLeaderless(round uint64, reason string) {
 	f.updateSnapshot(func(next *Snapshot) {
-		isDecided := next.Latest != nil && round <= next.Latest.Header.Round
+		isDecided := next.Latest != nil && round <= next.Latest.Header.Round || next.Latest == nil && f.storedHead != nil && round <= f.storedHead.Round
 		isRepeated := slices.ContainsFunc(next.Claims, func(c Claim) bool { return c.Round == round && c.Reason == reason })
 		if isDecided || isRepeated {
 			return

@@ -35,9 +35,15 @@ func (f *Feed) GetOldestBatch() uint64 { return f.archive.GetOldestBatch() }
 
 // GetLatestBatch returns the highest batch that the node holds, or 0. Once a
 // certificate is published, it does not touch the archive.
-func (f *Feed) GetLatestBatch() uint64 {
-	if latest := f.GetSnapshot().Latest; latest != nil {
-		return latest.Header.Batch
+func (f *Feed) GetLatestBatch() uint64 { return f.GetSnapshotBatch(f.GetSnapshot()) }
+
+// GetSnapshotBatch returns the latest batch in the state that snapshot describes.
+func (f *Feed) GetSnapshotBatch(snapshot *Snapshot) uint64 {
+	switch {
+	case snapshot.Latest != nil:
+		return snapshot.Latest.Header.Batch
+	case f.storedHead != nil:
+		return f.storedHead.Batch
 	}
 	return f.archive.GetLatestBatch()
 }
