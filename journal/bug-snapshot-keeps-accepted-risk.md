@@ -8,8 +8,8 @@ Found by a model testing restarts. A member ran `recover` on an intact log, was 
 as a merely unconfirmed log it would no longer wait for all members before batch 1. The marker is named after the log's directory until the start renames it,
 because a member without its handovers may not know its owner key.
 
-**What remains.** A process that can open no marker still honours the risk, or it could never leave a stall.
+A process that could open no marker still honoured the risk at first. It now needs the [locked marker](bug-recover-misses-marker.md) of a `recover` that is still running.
 
-**Test.** `signer.SnapshotDoesNotKeepAcceptedRisk`.
+**Test.** `signer.SnapshotDoesNotKeepAcceptedRisk`, `SnapshotDoesNotKeepAcceptedRiskWithoutMarker`.
 
-**Cost.** `recover` must be repeated after a reboot that precedes the next prepare vote. A container must share its `/dev/shm` with `recover`.
+**Cost.** `recover` must be repeated after a reboot that precedes the next prepare vote.

@@ -13,6 +13,7 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/remote"
 	"laketon.example/laketon/internal/signer/remote/remotetest"
 )
@@ -155,7 +156,7 @@ func TestRecoverAcceptsKeysOfAnUnknownMemberSet(t *testing.T) {
 	o := startWithoutGenesisKeys(t)
 	o.StopMember(faultyIndex)
 	require.NoError(t, os.RemoveAll(o.Members[faultyIndex].Config.DataDirectory))
-	require.NoError(t, node.AcceptRisk(o.Members[faultyIndex].Config))
+	require.NoError(t, node.AcceptRisk(o.Members[faultyIndex].Config, new(signer.RiskDelivery)))
 	o.StartMember(faultyIndex)
 	o.requireVoteOf(faultyIndex, 3)
 }

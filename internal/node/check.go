@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/tls"
 	"errors"
@@ -150,21 +149,6 @@ func (c *setupChecker) checkKeys() (string, error) {
 	return fmt.Sprintf("member %d", c.identity.id), nil
 }
 
-// memoryCopy is a copy of the vote log whose repairs do not reach the disk.
-type memoryCopy []byte
-
-func (content memoryCopy) ReadAt(buffer []byte, offset int64) (int, error) {
-	return bytes.NewReader(content).ReadAt(buffer, offset)
-}
-
-func (content memoryCopy) WriteAt(data []byte, offset int64) (int, error) {
-	copy(content[min(offset, int64(len(content))):], data)
-	return len(data), nil
-}
-
-func (memoryCopy) Sync() error  { return nil }
-func (memoryCopy) Close() error { return nil }
-
 func (c *setupChecker) checkVoteLog() (string, error) {
 	const consequence = "so the node votes only once a quorum of other members does"
 	var copies [2]signer.File
@@ -179,7 +163,7 @@ func (c *setupChecker) checkVoteLog() (string, error) {
 		} else if err = cmp.Or(err, checkWritable(path)); err != nil {
 			return "", err
 		}
-		copies[index] = memoryCopy(content)
+		copies[index] = signer.MemoryFile(content)
 	}
 	log, err := signer.Open(c.getVerifier().NetworkID, nil, copies, signer.Options{OwnerKey: c.identity.ownerKey})
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/signer"
 )
 
 func fetchBatchStatusCode(t *testing.T, member *nodetest.Member, batch any) int {
@@ -38,7 +39,7 @@ func TestRecoveredNodesContinueAfterArchiveWithoutCheckpoint(t *testing.T) {
 		for _, path := range append(paths, logPaths[0], logPaths[1], filepath.Join(getArchiveDirectory(member), "rounds")) {
 			require.NoError(t, os.RemoveAll(path))
 		}
-		require.NoError(t, node.AcceptRisk(member.Config))
+		require.NoError(t, node.AcceptRisk(member.Config, new(signer.RiskDelivery)))
 	}
 	cluster.StartMember(0)
 	require.GreaterOrEqual(t, cluster.WaitForStatus(0, func(status *document.Status) bool { return status.Round > 1 }).Batch, expected.Batch)

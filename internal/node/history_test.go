@@ -111,7 +111,7 @@ func seedHistory(t testing.TB, cluster *nodetest.Cluster, lastBatch, storedCount
 		require.NoError(t, stored.SaveCheckpoint(codec.Encode(checkpoint)))
 		require.NoError(t, stored.Close())
 		// The vote log lacks the votes in these certificates, so it would count as lost.
-		require.NoError(t, node.AcceptRisk(member.Config))
+		require.NoError(t, node.AcceptRisk(member.Config, new(signer.RiskDelivery)))
 	}
 	return chain
 }

@@ -86,10 +86,10 @@ func TestLostLogInStalledClusterNeedsAcceptRisk(t *testing.T) {
 	require.NoError(t, os.RemoveAll(cluster.Members[3].DataDirectory))
 	cluster.StartMember(3)
 	cluster.WaitForStatus(3, hasReason("vote_log_lost"))
-	require.ErrorContains(t, node.AcceptRisk(cluster.Members[3].Config), "another laketon process")
+	require.ErrorContains(t, node.AcceptRisk(cluster.Members[3].Config, new(signer.RiskDelivery)), "another laketon process")
 
 	cluster.StopMember(3)
-	require.NoError(t, node.AcceptRisk(cluster.Members[3].Config))
+	require.NoError(t, node.AcceptRisk(cluster.Members[3].Config, new(signer.RiskDelivery)))
 	cluster.StartMember(3)
 	cluster.WaitForProgress(0, 3)
 }

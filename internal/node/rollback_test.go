@@ -28,7 +28,7 @@ func TestRebootInBareQuorumNeedsAcceptRisk(t *testing.T) {
 	cluster.StartMember(3)
 	cluster.WaitForStatus(3, hasReason("vote_log_unconfirmed"))
 	cluster.StopMember(3)
-	require.NoError(t, node.AcceptRisk(cluster.Members[3].Config))
+	require.NoError(t, node.AcceptRisk(cluster.Members[3].Config, new(signer.RiskDelivery)))
 	cluster.StartMember(3)
 	cluster.WaitForProgress(0, 3)
 }

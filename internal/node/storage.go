@@ -92,7 +92,7 @@ func (n *node) restoreEngine() (err error) {
 // AcceptRisk makes a stopped node trust what is left of its vote log, so that it
 // can help a stalled cluster to advance. The member may then contradict a vote
 // that the log has lost, and so counts among the faulty members.
-func AcceptRisk(configuration *config.Config) error {
+func AcceptRisk(configuration *config.Config, delivery *signer.RiskDelivery) error {
 	if configuration.Signer != nil {
 		return fmt.Errorf("the vote log is with the signer at %s: run recover there, with the signer's configuration", configuration.Signer.Address)
 	}
@@ -106,6 +106,6 @@ func AcceptRisk(configuration *config.Config) error {
 		if err != nil {
 			return err
 		}
-		return signer.AcceptRiskWithMarkerFile(copies, n.config.VoteLogFile)
+		return delivery.AcceptRisk(copies, n.config.VoteLogFile)
 	})
 }

@@ -35,6 +35,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/signer"
 )
 
 func newConfig(t testing.TB, genesis *document.Genesis, nodeURLs ...string) observer.Config {
@@ -224,7 +225,7 @@ func TestClusterRestoresLostArchivesFromObserver(t *testing.T) {
 			for _, member := range cluster.Members {
 				// Every member has then also lost a copy of its vote log.
 				if lostPath == "" {
-					require.NoError(t, node.AcceptRisk(member.Config))
+					require.NoError(t, node.AcceptRisk(member.Config, new(signer.RiskDelivery)))
 				}
 			}
 			cluster.StartAll()

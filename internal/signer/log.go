@@ -41,8 +41,10 @@ type Options struct {
 	// FindKeys returns the member's keys in the given member set, or nil. It is called concurrently.
 	// If it is not set, the keys passed to Open sign for every set.
 	FindKeys func(memberSetHash protocol.Hash) Keys
-	// Marker tells a restart from a rollback. If it is nil, the log opens unconfirmed.
+	// Marker tells a restart from a rollback. If it is nil, as for a log that is only inspected, [AcceptRisk] alone confirms the log.
 	Marker Marker
+	// reportRevokedRisk, if set, is called when Open undoes [AcceptRisk].
+	reportRevokedRisk func()
 	// GetTrust returns the member's trust store. If it is nil, a floor confirms the log for no later member set.
 	GetTrust func() *protocol.TrustStore
 	// ReadWallClock dates a floor. The default is [time.Now].

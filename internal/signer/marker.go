@@ -33,6 +33,8 @@ func (content *markerContent) Transcode(c *codec.Codec) {
 	c.Int64(&content.floorTimeUnixMillis)
 }
 
+func newMemoryMarker() MemoryFile { return codec.Encode(new(markerContent)) }
+
 // readMarker returns the zero content if marker is nil, empty or unreadable.
 func readMarker(marker Marker) (content markerContent) {
 	if marker != nil {
@@ -79,7 +81,6 @@ func (log *voteLog) matchesDigest(digest protocol.Hash) bool {
 // loadMarker decides whether the log opens confirmed.
 func (s *Signer) loadMarker() error {
 	content := readMarker(s.marker)
-	// A host that has no marker could otherwise never leave a stall.
 	s.isConfirmed = s.marker == nil && s.IsRiskAccepted() || !s.history.isLost && s.log.matchesDigest(content.digest)
 	switch {
 	case !s.isConfirmed:

@@ -2,14 +2,12 @@ package signer
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"laketon.example/laketon/internal/protocol"
 )
@@ -19,7 +17,13 @@ const MarkerDirectoryVariable = "LAKETON_MARKER_DIRECTORY"
 
 // GetMarkerPath returns the path of the current user's marker for the member with ownerKey.
 func GetMarkerPath(ownerKey protocol.PublicKey) string {
-	return filepath.Join(cmp.Or(os.Getenv(MarkerDirectoryVariable), "/dev/shm"), fmt.Sprintf("laketon-%d-%x", os.Geteuid(), ownerKey[:]))
+	return buildMarkerPath(getMarkerDirectory(), ownerKey)
+}
+
+func getMarkerDirectory() string { return cmp.Or(os.Getenv(MarkerDirectoryVariable), "/dev/shm") }
+
+func buildMarkerPath(directory string, id [32]byte) string {
+	return filepath.Join(directory, fmt.Sprintf("laketon-%d-%x", os.Geteuid(), id))
 }
 
 // OpenMarkerFile opens or creates the marker at path. It refuses a file that is on a disk or that another user can write.
@@ -45,48 +49,29 @@ func RemoveMarkerFile(ownerKey protocol.PublicKey) error {
 	return os.RemoveAll(GetMarkerPath(ownerKey))
 }
 
-// getRiskMarkerPath returns the path of the marker that [AcceptRiskWithMarkerFile] leaves for the next start.
-// It depends on logPath, because a member that has lost its handovers does not know its owner key.
-func getRiskMarkerPath(logPath string) (string, error) {
-	resolved, err := filepath.Abs(logPath)
-	if err != nil {
-		return "", err
-	}
-	resolved, err = filepath.EvalSymlinks(filepath.Dir(resolved))
-	return GetMarkerPath(sha256.Sum256([]byte(resolved))), err
-}
-
-// AcceptRiskWithMarkerFile is [AcceptRisk] for the next start of the current user on this boot. logPath is that of the outer copy.
-func AcceptRiskWithMarkerFile(copies [2]File, logPath string) error {
-	path, err := getRiskMarkerPath(logPath)
-	if err != nil {
-		return err
-	}
-	switch marker, err := OpenMarkerFile(path); {
-	case err == nil:
-		return errors.Join(AcceptRisk(copies, Options{Marker: marker}), marker.Close())
-	case errors.Is(err, syscall.ENOSPC):
-		return err
-	default:
-		return AcceptRisk(copies, Options{})
-	}
-}
-
-// AttachMarkerFile sets options.Marker to the marker of options.OwnerKey. If that fails, it logs a warning, and the log opens unconfirmed.
-// A marker that [AcceptRiskWithMarkerFile] has left for logPath replaces it first.
+// AttachMarkerFile sets options.Marker to the marker of options.OwnerKey. If that fails, it logs a warning and uses one in
+// this process's memory, so the log opens unconfirmed. A marker that a [RiskDelivery] has left for logPath replaces its content first.
 func (options *Options) AttachMarkerFile(logPath string, logger *slog.Logger) (closeMarker func() error) {
-	riskPath, err := getRiskMarkerPath(logPath)
-	if err == nil {
-		err = os.Rename(riskPath, GetMarkerPath(options.OwnerKey))
+	reportError := func(err error) {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			logger.Warn("could not take the restart marker of the command recover", "error", err)
+		}
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		logger.Warn("could not take the restart marker of the command recover", "error", err)
+	location := findMarkerLocation(getMarkerDirectory(), logPath)
+	if err := location.saveLocation(); err != nil {
+		logger.Warn("could not record the location of the restart marker for the command recover", "error", err)
 	}
-	marker, err := OpenMarkerFile(GetMarkerPath(options.OwnerKey))
-	if err != nil {
+	reportError(os.Rename(location.getRiskMarkerPath(), GetMarkerPath(options.OwnerKey)))
+	if marker, err := OpenMarkerFile(GetMarkerPath(options.OwnerKey)); err == nil {
+		options.Marker, closeMarker = marker, marker.Close
+	} else {
 		logger.Warn("without a restart marker, every start needs replies from a quorum of other members", "error", err)
-		return func() error { return nil }
+		options.Marker, closeMarker = newMemoryMarker(), func() error { return nil }
 	}
-	options.Marker = marker
-	return marker.Close
+	reportError(takeLockedMarker(location.LogDirectory, options.Marker))
+	options.reportRevokedRisk = func() {
+		logger.Error("recover has had no effect: it ran before a reboot or a restore, as another user, or with another marker directory; if it is still needed, repeat it with --wait",
+			"marker_directory", location.Directory, "user_id", location.UserID)
+	}
+	return closeMarker
 }

@@ -33,3 +33,13 @@ func openMemoryFile(path string) (*os.File, error) {
 	}
 	return nil, errors.Join(err, file.Close())
 }
+
+// readFileSystemID returns "" if directory is inaccessible. The device number alone would not do, because a new container can reuse it.
+func readFileSystemID(directory string) string {
+	var status unix.Stat_t
+	var fileSystem unix.Statfs_t
+	if errors.Join(unix.Stat(directory, &status), unix.Statfs(directory, &fileSystem)) != nil {
+		return ""
+	}
+	return fmt.Sprint(status.Dev, fileSystem.Fsid.Val)
+}

@@ -8,3 +8,5 @@ import (
 )
 
 func openMemoryFile(string) (*os.File, error) { return nil, errors.ErrUnsupported }
+
+func readFileSystemID(string) string { return "" }

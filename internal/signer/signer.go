@@ -139,8 +139,12 @@ func Open(networkID protocol.Hash, keys Keys, copies [2]File, options Options) (
 		s.loggedRequests = append(s.loggedRequests, Request{Position: logged.Position, Statement: logged.Statement, Attachment: []byte(logged.attachment)})
 		logged.attachment = ""
 	}
+	wasRiskAccepted := s.IsRiskAccepted()
 	if err := s.loadMarker(); err != nil {
 		return nil, err
+	}
+	if wasRiskAccepted && !s.IsRiskAccepted() && options.reportRevokedRisk != nil {
+		options.reportRevokedRisk()
 	}
 	return s, nil
 }

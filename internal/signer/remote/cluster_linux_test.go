@@ -266,9 +266,9 @@ func TestSignerWithLostLogVotesAfterReceipt(t *testing.T) {
 	process.deleteVoteLog()
 	process.startProcess()
 	f.waitForReason(0, "vote_log_lost")
-	require.ErrorContains(t, remote.AcceptRisk(process.config), "another laketon process")
+	require.ErrorContains(t, remote.AcceptRisk(process.config, new(signer.RiskDelivery)), "another laketon process")
 	process.stopProcess()
-	require.NoError(t, remote.AcceptRisk(process.config))
+	require.NoError(t, remote.AcceptRisk(process.config, new(signer.RiskDelivery)))
 	process.startProcess()
 	f.requireVotes(0)
 }

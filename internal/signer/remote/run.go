@@ -68,9 +68,9 @@ func Run(ctx context.Context, configuration *config.SignerConfig, environment En
 }
 
 // AcceptRisk is [signer.AcceptRisk] for the vote log of a stopped signer.
-func AcceptRisk(configuration *config.SignerConfig) error {
+func AcceptRisk(configuration *config.SignerConfig, delivery *signer.RiskDelivery) error {
 	p := newProcess(configuration, Environment{})
-	return p.runSteps(p.lockDirectories, p.openVoteLogs, func() error { return signer.AcceptRiskWithMarkerFile(p.copies, p.config.VoteLogFile) })
+	return p.runSteps(p.lockDirectories, p.openVoteLogs, func() error { return delivery.AcceptRisk(p.copies, p.config.VoteLogFile) })
 }
 
 func newProcess(configuration *config.SignerConfig, environment Environment) *process {
