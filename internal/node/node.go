@@ -16,6 +16,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -157,7 +158,11 @@ func (n *node) runSteps(steps ...func() error) (err error) {
 		err = nil
 	}
 	for _, closeResource := range slices.Backward(n.closers) {
-		err = errors.Join(err, closeResource())
+		if closeErr := closeResource(); errors.Is(closeErr, syscall.ENOSPC) || errors.Is(closeErr, syscall.EDQUOT) {
+			n.logger.Error("the disk is full, so the node stops without its last writes", "error", closeErr)
+		} else {
+			err = errors.Join(err, closeErr)
+		}
 	}
 	return err
 }
