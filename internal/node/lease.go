@@ -24,6 +24,9 @@ const (
 	leaseCheckInterval = 50 * time.Millisecond
 	// listenRetryInterval follows a failure to open the peer port.
 	listenRetryInterval = time.Second
+	// A node takes a new lease if its signer stays behind for signerLagPeriodCount periods, and at least minSignerLagTimeout.
+	signerLagPeriodCount = 10
+	minSignerLagTimeout  = 5 * time.Second
 )
 
 // leaseService makes a node with a remote signer follow its role. The holder of the lease has links and signs. A standby has no
@@ -197,10 +200,15 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 	if grant.Log.IsLost() || grant.Log.IsAwaitingWitnesses {
 		receipts.Go(func() { service.supplyReceipt(ctx, signing, protocol.NewNonceLeaf(grant.ReceiptNonce[:])) })
 	}
+	var lag lagWatcher
 	for wereKeysMissing := false; service.readSignerStatus().Role == remote.RoleHolder && ctx.Err() == nil; {
 		areKeysMissing := service.status.getSnapshot().Reason == consensus.ReasonKeysMissing
 		if wereKeysMissing && !areKeysMissing {
 			// A signer opens its vote log only once it has the member's keys, so the node needs a new grant.
+			break
+		}
+		if lag.hasLagLasted(signing.reportedProgress.Load(), max(minSignerLagTimeout, signerLagPeriodCount*getPeriod(service.trust))) {
+			service.logger.Warn("the signer lacks certificates that this node has sent; the node reconnects and sends them again")
 			break
 		}
 		wereKeysMissing = areKeysMissing

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
@@ -95,9 +96,26 @@ func (r *remoteSigning) sendCertificates(fromRound uint64) {
 		r.session.AddChain(chain, func(reported wire.Progress) {
 			if reported.Batch < progress.Batch || reported.Round < progress.Round {
 				r.reportedProgress.Store(&reported)
+			} else {
+				r.reportedProgress.Store(nil)
 			}
 		})
 	}
+}
+
+// lagWatcher notices a signer that stays behind its node. In a stall, no new certificate makes the node resend the
+// missing ones, and the engine does not repeat a refused vote.
+type lagWatcher struct {
+	reported   *wire.Progress
+	reportedAt time.Time
+}
+
+// hasLagLasted reports whether the same report of a lag has been outstanding for timeout.
+func (watcher *lagWatcher) hasLagLasted(reported *wire.Progress, timeout time.Duration) bool {
+	if reported != watcher.reported {
+		watcher.reported, watcher.reportedAt = reported, time.Now()
+	}
+	return reported != nil && time.Since(watcher.reportedAt) >= timeout
 }
 
 func (r *remoteSigning) sendHorizon(horizon signer.Position, floor *signer.Position) {
