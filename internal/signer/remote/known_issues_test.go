@@ -9,14 +9,14 @@ import (
 	"laketon.example/laketon/internal/lab/knownissue"
 )
 
-// A standby that lacks the addresses of the nodes that it could reach reports the same as an isolated one.
+// A standby that lacks the addresses of the nodes that it could reach reports the same as one on the holder's side of a partition.
 func TestKnownIssueUndercountingStandbyNeverGetsLease(t *testing.T) {
-	isolated := Reach{MemberCount: 1, IsIsolated: true}
+	minority := Reach{MemberCount: 2}
 	getsLease := func(standby Reach) bool {
 		f := startLease(t)
-		f.setReaches(isolated, standby)
+		f.setReaches(minority, standby)
 		return f.runUntilPass(time.Hour, &f.standby, &f.primary) > 0
 	}
 	require.True(t, getsLease(Reach{MemberCount: 3, HasQuorum: true}), "control: the survey counts the other standbys")
-	knownissue.RequireReproduced(t, !getsLease(isolated))
+	knownissue.RequireReproduced(t, !getsLease(minority))
 }

@@ -26,6 +26,8 @@ const (
 	// If no round ends for stallPeriodCount periods, and at least minStallTimeout, the other node may be the one that completes a quorum.
 	stallPeriodCount = 30
 	minStallTimeout  = 15 * time.Second
+	// An isolated holder gives way to any standby after isolatedStallFactor stall timeouts, because a standby counts only the addresses that it knows.
+	isolatedStallFactor = 4
 	// reconnectDuration reserves a vacant lease for a node that still has its links. It is also the age up to which a heartbeat makes a node eligible.
 	reconnectDuration = 300 * time.Millisecond
 )
@@ -151,6 +153,7 @@ func (l *lease) findPassReason(now time.Time, candidate *contender, period time.
 	heldDuration, unblockedDuration := now.Sub(l.changedAt), now.Sub(l.blockedAt)
 	hasHadTimeToLink := heldDuration >= linkingDuration<<min(max(0, l.lagPassCount-1), maxLinkingBackoffCount)+linkingQueryCount*candidate.queryDuration
 	isNext := l.findNextStandby(now, false) == candidate
+	isHolderIsolated := l.findReach(l.holder) != nil && l.holder.reach.IsIsolated
 	switch {
 	case l.holder == nil && (candidate.hasLinks || heldDuration >= reconnectDuration):
 		return "no node holds it"
@@ -163,6 +166,8 @@ func (l *lease) findPassReason(now time.Time, candidate *contender, period time.
 	case min(heldDuration, unblockedDuration, now.Sub(candidate.noBetterAt)) >= settleDuration:
 		return "rounds have stalled, and the standby is better connected"
 	case min(heldDuration, unblockedDuration, now.Sub(l.progressAt)) >= l.computeStallDelay(candidate, period) && l.findNextStandby(now, true) == candidate:
+		return reasonStall
+	case isNext && isHolderIsolated && min(heldDuration, unblockedDuration, now.Sub(l.progressAt)) >= isolatedStallFactor*computeStallTimeout(period)+l.stallJitter:
 		return reasonStall
 	}
 	return ""

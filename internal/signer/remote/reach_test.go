@@ -20,7 +20,7 @@ func TestStallMovesLeaseByReach(t *testing.T) {
 		expectedDelay   time.Duration
 	}{
 		"no_quorum":           {minority, Reach{MemberCount: 4}, 0},
-		"both_isolated":       {isolated, isolated, 0},
+		"both_isolated":       {isolated, isolated, 4 * minStallTimeout},
 		"holder_has_quorum":   {higherSide, minority, 0},
 		"holder_isolated":     {isolated, minority, settleDuration},
 		"standby_has_quorum":  {minority, higherSide, settleDuration},
