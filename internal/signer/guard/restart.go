@@ -16,6 +16,9 @@ import (
 // pauseLimit is the interval between two calls of ReadClocks beyond which the guard assumes that its process was paused.
 const pauseLimit = 5 * time.Second
 
+// randomIDBitCount is the number of random bits below the time in a process id.
+const randomIDBitCount = 22
+
 // restartState keeps this process from contradicting an earlier or a second one. Package recovery explains the rules.
 type restartState struct {
 	probe     wire.Probe
@@ -64,6 +67,10 @@ func (g *Guard) BeginLease() (Grant, error) {
 		return Grant{}, err
 	}
 	g.restart.probe.Nonce = drawUint64()
+	if g.restart.horizon == nil {
+		// The lower id has precedence, so of two voting signers the one that began its recovery later halts.
+		g.restart.probe.ProcessID = uint64(g.now.GetUnixMillis())<<randomIDBitCount | drawUint64()>>(64-randomIDBitCount)
+	}
 	grant := Grant{Probe: g.restart.probe, Log: g.BuildSummary(), ReceiptNonce: g.restart.receiptNonce}
 	// A node that inherits the horizon does not wait for the answers to a probe.
 	if g.now.Monotonic >= g.restart.startedAt+recovery.ProbeDelay {
