@@ -6,8 +6,8 @@ Found by a model testing the operator's commands.
 
 **Cause.** A node learned its owner key only from a member set, so it compared the log with that key only after its admission.
 
-**Fix.** A waiting node, a signer and `check` take the owner key from the `member.json` beside `key_file`. Refusing every log of a known owner would also refuse a firm that rejoins with its owner key. Without that file the bug remains, because neither the key file nor a readiness query holds the owner key.
+**Fix.** A waiting node, a signer and `check` take the owner key from the `member.json` beside `key_file`. Refusing every log of a known owner would also refuse a firm that rejoins with its owner key. Without that file, the [readiness query](bug-joiner-with-damaged-seed.md) identifies the owner key.
 
-**Test.** `node.JoinerRefusesVoteLogOfAnotherOwner`, `node.KnownIssueJoinerWithoutMemberFileAcceptsVoteLogOfAnotherOwner`.
+**Test.** `node.JoinerRefusesVoteLogOfAnotherOwner`, `node.JoinerWithoutMemberFileRefusesVoteLogOfAnotherOwner`, `signer/remote.JoiningSignerRefusesVoteLogOfAnotherOwner`.
 
 **Cost.** One more file is read at the start.

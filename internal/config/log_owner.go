@@ -11,9 +11,13 @@ import (
 // CheckVoteLogOwner is [signer.CheckLogOwner] for keys that may be in no member set yet. Their owner key is that of the member file
 // beside keyFile, if hasKey accepts its identity key. That file is optional, so without a valid one nothing is checked.
 func CheckVoteLogOwner(keyFile string, logPaths [2]string, hasKey func(identityKey protocol.PublicKey) bool) error {
-	content, _ := ReadDocumentFile(filepath.Join(filepath.Dir(keyFile), MemberFileName))
-	if member, err := document.ParseMember(content); err == nil && hasKey(member.IdentityKey) {
+	if member, err := loadAdjacentMember(keyFile); err == nil && hasKey(member.IdentityKey) {
 		return signer.CheckLogOwner(member.OwnerKey, logPaths)
 	}
 	return nil
+}
+
+func loadAdjacentMember(keyFile string) (*document.Member, error) {
+	content, _ := ReadDocumentFile(filepath.Join(filepath.Dir(keyFile), MemberFileName))
+	return document.ParseMember(content)
 }

@@ -15,6 +15,8 @@ import (
 type ReadinessQuery struct {
 	Address string
 	Request *wire.ReadinessRequest
+	// Checksums are those of the firm's record in the change.
+	Checksums protocol.KeyChecksums
 }
 
 // readinessTable holds the verified signatures of one [protocol.Readiness].
@@ -162,7 +164,7 @@ func (n *negotiator) advanceReadiness() {
 		for _, index := range n.config.Random.Perm(len(change.Joining)) {
 			if applicant := &change.Joining[index]; (isForwarder || change.isLocal) && !table.hasSigner(applicant.IdentityKey) {
 				n.actions.ReadinessQueries = append(n.actions.ReadinessQueries,
-					ReadinessQuery{applicant.AddressRecord.Address, &wire.ReadinessRequest{SetNumber: set.Number, Seed: table.Seed}})
+					ReadinessQuery{applicant.AddressRecord.Address, &wire.ReadinessRequest{SetNumber: set.Number, Seed: table.Seed}, applicant.ComputeKeyChecksums()})
 			}
 		}
 	}

@@ -16,6 +16,7 @@ import (
 
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
 )
@@ -91,14 +92,14 @@ func TestJoinerWithUnusableVoteLogDoesNotWait(t *testing.T) {
 }
 
 // createJoinerWithFormerLog returns a member with new keys, whose vote log is bound to its former owner key.
-func createJoinerWithFormerLog(t *testing.T) *nodetest.Member {
+func createJoinerWithFormerLog(t *testing.T) (*nodetest.Cluster, *nodetest.Member, protocol.MemberRecord) {
 	cluster, other := nodetest.CreateCluster(t, 4, nodetest.GetParameters()), nodetest.CreateCluster(t, 4, nodetest.GetParameters())
 	cluster.StartMember(0)
 	cluster.WaitForStatus(0, hasReason("catching_up"))
 	cluster.StopMember(0)
 	member := cluster.Members[0]
 	member.Config.IsJoining, member.Config.KeyFile = true, other.Members[0].Config.KeyFile
-	return member
+	return cluster, member, other.Trust.GetVerifier(0).MemberSet.Members[0].MemberRecord
 }
 
 func hasFailedCheck(member *nodetest.Member) bool {
@@ -109,18 +110,21 @@ func hasFailedCheck(member *nodetest.Member) bool {
 
 func TestJoinerRefusesVoteLogOfAnotherOwner(t *testing.T) {
 	t.Parallel()
-	member := createJoinerWithFormerLog(t)
+	_, member, _ := createJoinerWithFormerLog(t)
 	require.True(t, hasFailedCheck(member))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.ErrorIs(t, node.Run(ctx, member.Config, member.Environment), signer.ErrLogIncompatible)
 }
 
-// The test passes while the bug exists: before its admission, only the member file tells a node its owner key.
-func TestKnownIssueJoinerWithoutMemberFileAcceptsVoteLogOfAnotherOwner(t *testing.T) {
+func TestJoinerWithoutMemberFileRefusesVoteLogOfAnotherOwner(t *testing.T) {
 	t.Parallel()
-	member := createJoinerWithFormerLog(t)
-	require.True(t, hasFailedCheck(member))
+	cluster, member, record := createJoinerWithFormerLog(t)
 	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(member.Config.KeyFile), "member.json")))
-	require.False(t, hasFailedCheck(member))
+	cluster.StartMember(0)
+	cluster.WaitForStatus(0, hasReason("not_a_member"))
+	require.False(t, cluster.QueryReadiness(member, &record))
+	require.False(t, cluster.QueryReadiness(member, nil))
+	record.OwnerKey = cluster.Trust.GetVerifier(0).MemberSet.Members[0].OwnerKey
+	require.True(t, cluster.QueryReadiness(member, &record), "a firm may rejoin with its owner key")
 }

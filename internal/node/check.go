@@ -136,7 +136,7 @@ func (c *setupChecker) checkGenesis() (string, error) {
 func (c *setupChecker) checkKeys() (string, error) {
 	err := c.loadIdentity()
 	if errors.Is(err, errNotMember) && c.mayAwaitAdmission() {
-		return "", newWarning("no known member set has the keys in %s, so the node waits until one does", c.config.KeyFile)
+		return "", cmp.Or(c.checkApplicantKeys(), newWarning("no known member set has the keys in %s, so the node waits until one does", c.config.KeyFile))
 	} else if err != nil {
 		return "", err
 	}

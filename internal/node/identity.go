@@ -34,6 +34,8 @@ type identitySigner interface {
 	GetLinkSigner() crypto.Signer
 	RequestAddress(address string, minSequence uint64) (protocol.AddressRecord, error)
 	RequestReadiness(statement protocol.Readiness) (protocol.Signature, error)
+	// CheckApplicant is [config.CheckApplicant].
+	CheckApplicant(expected *protocol.KeyChecksums) error
 }
 
 // localKeys is a generation from the node's own key file.
@@ -41,6 +43,7 @@ type localKeys struct {
 	*signer.OnlineKeys
 	networkID   protocol.Hash
 	keySequence uint32
+	config      *config.Config
 }
 
 func (keys localKeys) GetKeySequence() uint32 { return keys.keySequence }
@@ -72,7 +75,7 @@ type identity struct {
 func (n *node) readKeyFile() (keys []identitySigner, err error) {
 	generations, err := n.config.Unlocker.LoadOnlineKeys(n.config.KeyFile)
 	for _, generation := range generations {
-		keys = append(keys, localKeys{signer.NewOnlineKeys(generation.Seeds), n.getVerifier().NetworkID, generation.KeySequence})
+		keys = append(keys, localKeys{signer.NewOnlineKeys(generation.Seeds), n.getVerifier().NetworkID, generation.KeySequence, n.config})
 	}
 	if previous := n.identity.generations.Load(); previous != nil {
 		keys = append(slices.DeleteFunc(slices.Clone(*previous), func(held identitySigner) bool {

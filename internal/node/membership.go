@@ -55,13 +55,16 @@ type membershipService struct {
 	// needsKeyReload is set while a remote signer may hold other keys than it has listed.
 	needsKeyReload atomic.Bool
 	// failureReports limits the wake-ups that failed handshakes cause.
-	failureReports rate.Sometimes
+	failureReports    rate.Sometimes
+	readinessWarnings rate.Sometimes
 
 	// mutex guards the fields below. The voting loop never takes it.
 	mutex   sync.Mutex
 	manager *membership.Manager
 	// queriedAddresses holds those with a query in progress, by the type of its response.
 	queriedAddresses map[reflect.Type]map[string]bool
+	// applicantKey is nil unless the node waits for its admission.
+	applicantKey *protocol.PublicKey
 	// linkKeys are those that the transport presents.
 	linkKeys        identitySigner
 	areKeysMissing  bool
@@ -79,6 +82,7 @@ func (n *node) newMembershipService(applicantKey *protocol.PublicKey, offenders 
 		logger: n.logger, trust: n.trust, clock: n.clock, identity: &n.identity, links: n.links, engine: n.engine, services: &n.services,
 		claimQuota: admission.NewQuota(admission.Rate{PerSecond: claimRate, Burst: claimRate}, admission.Rate{}),
 		events:     newInbox(), queriedAddresses: make(map[reflect.Type]map[string]bool),
+		applicantKey: applicantKey, readinessWarnings: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	service.failureReports.Interval = time.Second / claimRate
 	hasFailed := false
@@ -233,7 +237,8 @@ func (service *membershipService) advanceManager(ctx context.Context, events []e
 		startQuery(ctx, service, query.Address, query.Request, func(directory *wire.Directory) { service.manager.HandleQueryResponse(query.Address, directory) })
 	}
 	for _, query := range actions.ReadinessQueries {
-		startQuery(ctx, service, query.Address, query.Request, service.manager.HandleReadinessResponse)
+		request := &wire.ApplicantRequest{ReadinessRequest: *query.Request, Checksums: query.Checksums}
+		startQuery(ctx, service, query.Address, request, service.manager.HandleReadinessResponse, query.Request)
 	}
 	for _, query := range actions.ChainQueries {
 		startQuery(ctx, service, query.Address, query.Request, func(chain *wire.Chain) {
@@ -337,10 +342,11 @@ func (service *membershipService) watchKeyFile() {
 
 // startQuery passes the response to request to handleResponse, on the service's goroutine. It does
 // nothing while address has such a query in progress; the manager asks again. The caller holds the mutex.
+// While address declines, fallbacks replace request in turn.
 func startQuery[T any, Response interface {
 	*T
 	codec.Value
-}](ctx context.Context, service *membershipService, address string, request codec.Value, handleResponse func(Response)) {
+}](ctx context.Context, service *membershipService, address string, request codec.Value, handleResponse func(Response), fallbacks ...codec.Value) {
 	queried := service.queriedAddresses[reflect.TypeFor[T]()]
 	if queried == nil {
 		queried = make(map[string]bool)
@@ -351,7 +357,13 @@ func startQuery[T any, Response interface {
 	}
 	queried[address] = true
 	go func() {
-		encoded, err := transport.SendQuery(ctx, address, service.trust.GetLatestVerifier().NetworkID, codec.Encode(request))
+		var encoded []byte
+		var err error
+		for _, next := range append([]codec.Value{request}, fallbacks...) {
+			if err == nil && len(encoded) == 0 {
+				encoded, err = transport.SendQuery(ctx, address, service.trust.GetLatestVerifier().NetworkID, codec.Encode(next))
+			}
+		}
 		service.events.pushCall(func(consensus.Instant) {
 			delete(queried, address)
 			if response := Response(new(T)); err == nil && codec.Decode(encoded, response) == nil {
@@ -386,10 +398,10 @@ func (service *membershipService) answerQuery(callerHost string, encoded []byte)
 		}
 	}
 	if request := new(wire.ReadinessRequest); codec.Decode(encoded, request) == nil {
-		if readiness := service.manager.AnswerReadinessRequest(request); readiness != nil {
-			return codec.Encode(readiness)
-		}
-		channels.SendSignal(service.events.wake)
+		return service.answerReadinessQuery(request, nil)
+	}
+	if request := new(wire.ApplicantRequest); codec.Decode(encoded, request) == nil {
+		return service.answerReadinessQuery(&request.ReadinessRequest, &request.Checksums)
 	}
 	return nil
 }

@@ -48,6 +48,12 @@ func (keys *OnlineKeys) MatchesRecord(record *protocol.MemberRecord) bool {
 	return keys.GetPublicKeys() == PublicKeys{record.VoteKey, record.TicketKey, record.IdentityKey}
 }
 
+// ComputeChecksum returns the field OnlineKeys of the [protocol.KeyChecksums] of a record that lists keys.
+func (keys *OnlineKeys) ComputeChecksum() uint32 {
+	record := protocol.MemberRecord{IdentityKey: keys.GetIdentityKey(), TicketKey: getPublicKey(keys.ticket), VoteKey: keys.voteKey}
+	return record.ComputeKeyChecksums().OnlineKeys
+}
+
 // SignVote implements Keys. blst's Sign would hash message again.
 func (keys *OnlineKeys) SignVote(message []byte) protocol.VoteShare {
 	return curve.MultiplyBySecret(protocol.HashVote(message), keys.vote)

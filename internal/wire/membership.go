@@ -64,6 +64,19 @@ func (m *ReadinessRequest) Transcode(c *codec.Codec) {
 	m.Seed.Transcode(c)
 }
 
+// ApplicantRequest is a [ReadinessRequest] that also identifies the record which the change admits. An earlier release declines it.
+type ApplicantRequest struct {
+	ReadinessRequest
+	Checksums protocol.KeyChecksums
+}
+
+// Transcode implements [codec.Value].
+func (m *ApplicantRequest) Transcode(c *codec.Codec) {
+	c.Constant("queryType", 'A')
+	m.ReadinessRequest.Transcode(c)
+	m.Checksums.Transcode(c)
+}
+
 // OfferStep is the meaning of a [SetOffer].
 type OfferStep uint8
 

@@ -85,7 +85,7 @@ func FuzzDecodeMessage(f *testing.F) {
 
 func FuzzDecodeQuery(f *testing.F) {
 	listRequests := func() []codec.Value {
-		return []codec.Value{new(HeadRequest), new(ReadinessRequest), new(DirectoryRequest)}
+		return []codec.Value{new(HeadRequest), new(ReadinessRequest), new(ApplicantRequest), new(DirectoryRequest)}
 	}
 	for _, request := range listRequests() {
 		f.Add(codec.Encode(request))

@@ -61,6 +61,7 @@ const (
 	methodReadPage
 	methodReportReach
 	methodReportQueryDuration
+	methodCheckApplicant
 )
 
 func (m method) isOrdered() bool { return m >= methodFollowChain && m < methodPublishPage }
@@ -85,6 +86,7 @@ type request struct {
 	from, to       transport.PeerID
 	minSequence    uint64
 	readiness      protocol.Readiness
+	checksums      *protocol.KeyChecksums
 	progress       wire.Progress
 	nonce          uint64
 	horizon, floor signer.Position
@@ -148,6 +150,9 @@ func (r *request) Transcode(c *codec.Codec) {
 		r.identityKey.Transcode(c)
 		r.readiness.MemberSetHash.Transcode(c)
 		r.readiness.Seed.Transcode(c)
+	case methodCheckApplicant:
+		r.identityKey.Transcode(c)
+		codec.Optional(c, &r.checksums)
 	case methodFollowChain:
 		transcodeProgress(c, &r.progress)
 	case methodAddHandover:

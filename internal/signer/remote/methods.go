@@ -32,6 +32,8 @@ func (s *server) performImmediate(session *serverSession, call *request, result 
 		s.exchangeNodeState(session, call, result)
 	case methodListKeys:
 		result.keys = s.listKeys()
+	case methodCheckApplicant:
+		err = s.checkApplicant(call.identityKey, call.checksums)
 	case methodShowCertificate:
 		if _, err = s.trust.VerifyCertificate(call.certificate); err == nil {
 			s.leaseMutex.Lock()

@@ -170,6 +170,18 @@ func (p *process) checkLogOwner() error {
 	})
 }
 
+// checkApplicant also refuses a lost log, which needs a receipt. The new set may be unable to certify one without this member.
+func (p *process) checkApplicant(identityKey protocol.PublicKey, expected *protocol.KeyChecksums) error {
+	p.keysMutex.Lock()
+	defer p.keysMutex.Unlock()
+	for _, keys := range p.onlineKeys {
+		if paths := p.config.GetVoteLogPaths(); keys.GetIdentityKey() == identityKey {
+			return cmp.Or(config.CheckApplicant(keys, expected, p.config.KeyFile, paths), signer.CheckLogComplete(paths))
+		}
+	}
+	return signer.ErrKeysMissing
+}
+
 // listKeys reads the key file again, because a node asks only at the start of a process or lease, and while keys are missing.
 func (p *process) listKeys() []keyDescription {
 	p.keysMutex.Lock()
@@ -256,7 +268,7 @@ func (p *process) serveNodes(parent context.Context) error {
 	ctx, stop := context.WithCancelCause(parent)
 	defer stop(nil)
 	s := &server{
-		logger: p.Logger, trust: p.trust, keyring: p.keyring, listKeys: p.listKeys, readWallClock: p.ReadWallClock, stopProcess: stop, guard: rules,
+		logger: p.Logger, trust: p.trust, keyring: p.keyring, listKeys: p.listKeys, checkApplicant: p.checkApplicant, readWallClock: p.ReadWallClock, stopProcess: stop, guard: rules,
 		refusalWarnings: rate.Sometimes{Interval: warningInterval}, handshakeWarnings: rate.Sometimes{Interval: warningInterval},
 		lease: lease{changedAt: time.Now(), progress: rules.GetProgress()}, sessions: make(map[*contender]*serverSession),
 	}
