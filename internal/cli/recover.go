@@ -58,7 +58,7 @@ If the node last ran as another user or with another /dev/shm, recover waits for
 func completeDelivery(command *cobra.Command, processName string, delivery *signer.RiskDelivery) error {
 	message := fmt.Sprintf("The vote log is usable again; start the %s. %s\n", processName, recoverRisk)
 	if delivery.UnverifiedDirectory != "" {
-		message += fmt.Sprintf("This takes effect only if the %s starts on this boot, as user %d and with this %s. Otherwise, as in a container, repeat it with --wait.\n",
+		message += fmt.Sprintf("This takes effect only if the %s starts on this boot, as user %d, with these paths and this %s. Otherwise, as in a container, repeat it with --wait.\n",
 			processName, os.Geteuid(), delivery.UnverifiedDirectory)
 	}
 	if delivery.MustWait {

@@ -78,6 +78,10 @@ func (delivery *RiskDelivery) AcceptRisk(copies [2]File, logPath string) error {
 	isRecorded := json.Unmarshal(content, &recorded) == nil && recorded.BootID == own.BootID || errors.Is(err, fs.ErrPermission)
 	if isRecorded {
 		own = findMarkerLocation(cmp.Or(os.Getenv(MarkerDirectoryVariable), recorded.Directory), logPath)
+		moved := recorded
+		moved.LogDirectory = own.LogDirectory
+		// The record of a moved or copied directory does not describe its next start.
+		isRecorded = own == recorded || own != moved
 	}
 	if !delivery.MustWait && (!isRecorded || own == recorded) {
 		if marker, err := OpenMarkerFile(own.getRiskMarkerPath()); err == nil {

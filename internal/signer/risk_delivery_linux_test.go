@@ -56,9 +56,8 @@ func TestAcceptedRiskReachesRecordedMarkerDirectory(t *testing.T) {
 
 func TestAcceptedRiskWaitsForStartWithOtherMarkerLocation(t *testing.T) {
 	for name, editLocation := range map[string]func(*markerLocation){
-		"user":          func(location *markerLocation) { location.UserID++ },
-		"file_system":   func(location *markerLocation) { location.FileSystemID = readFileSystemID("/proc") },
-		"log_directory": func(location *markerLocation) { location.LogDirectory += "/." },
+		"user":        func(location *markerLocation) { location.UserID++ },
+		"file_system": func(location *markerLocation) { location.FileSystemID = readFileSystemID("/proc") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			host, directory, delivery := newDeliveryHost(t), createMarkerDirectory(t), new(RiskDelivery)
@@ -101,4 +100,13 @@ func TestInterruptedWaitCancelsAcceptedRisk(t *testing.T) {
 	cancel()
 	require.ErrorContains(t, delivery.WaitForStart(ctx), "no effect")
 	require.True(t, host.startSigner(directory, contents).IsLost())
+}
+
+func TestAcceptedRiskReachesMovedDirectoryWithoutWaiting(t *testing.T) {
+	host, moved, directory, delivery := newDeliveryHost(t), newDeliveryHost(t), createMarkerDirectory(t), new(RiskDelivery)
+	host.startSigner(directory, [2][]byte{})
+	require.NoError(t, os.CopyFS(filepath.Dir(moved.logPath), os.DirFS(filepath.Dir(host.logPath))))
+	contents := moved.recoverLostLog(directory, delivery)
+	require.False(t, delivery.MustWait)
+	require.True(t, moved.startSigner(directory, contents).IsRiskAccepted())
 }
