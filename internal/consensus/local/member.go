@@ -59,15 +59,6 @@ func (m *Member) ScalePeriod(factor float64) time.Duration {
 	return time.Duration(factor * float64(m.GetParameters().GetPeriod()))
 }
 
-// GetDelayBound returns the time that one phase may take in a batch's attempt: 1.4 allowances.
-// Nothing is estimated or kept from batch to batch, so faulty members cannot train it.
-func (m *Member) GetDelayBound(attempt uint64) time.Duration {
-	return time.Duration(safety.NewTimeRule(m.GetParameters(), attempt).AllowanceMillis) * time.Millisecond * 14 / 10
-}
-
-// GetBaseDelayBound returns the delay bound of a batch's first attempts.
-func (m *Member) GetBaseDelayBound() time.Duration { return m.GetDelayBound(1) }
-
 // GetCoordinatorPeer returns the coordinator of the current round.
 func (m *Member) GetCoordinatorPeer() *Peer { return m.GetPeer(m.GetCoordinator(m.Round)) }
 

@@ -53,6 +53,9 @@ type Peers struct {
 	HasUpgradedQuorum bool
 	// IsLocalNetwork is set while nearly all members are near. Loss is then rare and cheap to repair, so datagrams and collectors gain nothing.
 	IsLocalNetwork bool
+	// quorumRoundTrip is the round trip to the most distant of the nearest quorum, and maxRoundTrip that to the most distant member.
+	// An unlinked member counts as 0, so f faulty members cannot raise quorumRoundTrip above that to an honest one.
+	quorumRoundTrip, maxRoundTrip time.Duration
 
 	offenders *admission.Offenders
 	byID      map[protocol.MemberID]*Peer
@@ -100,15 +103,17 @@ func (table *Peers) SetMembers(set *protocol.MemberSet) {
 	}
 }
 
-// RefreshSummary updates the three flags after EditPeer.
+// RefreshSummary updates the three flags and the round trips after EditPeer.
 func (table *Peers) RefreshSummary() {
 	if !table.isChanged {
 		return
 	}
 	var linkedCount, upgradedCount, knownCount, distantCount int
-	for _, peer := range table.Members {
+	roundTrips := make([]time.Duration, len(table.Members))
+	for index, peer := range table.Members {
 		if peer.IsLinked() {
 			linkedCount++
+			roundTrips[index] = peer.RoundTrip
 		}
 		if !peer.IsLegacy() {
 			upgradedCount++
@@ -123,6 +128,8 @@ func (table *Peers) RefreshSummary() {
 	quorumSize := protocol.ComputeQuorumSize(len(table.Members))
 	table.isChanged, table.HasLinkedQuorum, table.HasUpgradedQuorum = false, linkedCount >= quorumSize, upgradedCount >= quorumSize
 	table.IsLocalNetwork = 100*(knownCount-distantCount) >= localNetworkPercent*knownCount
+	slices.Sort(roundTrips)
+	table.quorumRoundTrip, table.maxRoundTrip = roundTrips[quorumSize-1], roundTrips[len(roundTrips)-1]
 }
 
 // IsOffender reports whether peer has lately sent an invalid signature. Nothing that it sends is verified.

@@ -116,11 +116,10 @@ func (p *Pacemaker) GetRoundStart() time.Duration {
 // GetProposalBound returns the delay bound, or less in a stall whose rounds are skipped so quickly that no delay explains it.
 // After a long stall, each silent coordinator would otherwise cost the largest bound. Faulty members can hasten skip
 // certificates, or delay each coordinator in turn by a flood, so one attempt in eight keeps the whole bound.
-// Those follow no cycle, which could match that of the coordinators.
 func (p *Pacemaker) GetProposalBound() time.Duration {
-	const stallAttempt, goldenRatioFraction = 8, 0x9e3779b97f4a7c15
+	const stallAttempt = 8
 	m, attempt := p.member, p.member.GetAttempt()
-	if attempt < stallAttempt || attempt*goldenRatioFraction>>61 == 0 {
+	if attempt < stallAttempt || local.IsUnestimatedAttempt(attempt) {
 		return m.GetDelayBound(attempt)
 	}
 	return min(m.GetDelayBound(attempt), m.GetBaseDelayBound()+3*min(p.skipLatencies[0], p.skipLatencies[1]))

@@ -1,6 +1,10 @@
 package safety
 
-import "laketon.example/laketon/internal/protocol"
+import (
+	"time"
+
+	"laketon.example/laketon/internal/protocol"
+)
 
 // The bound on certified time rests on one check. A member that prepares a new header with time T has read its
 // wall clock as at most T+MaxErrorMillis after the proposal arrived, and as at least T-MaxErrorMillis before it
@@ -8,9 +12,12 @@ import "laketon.example/laketon/internal/protocol"
 // clocks stepped meanwhile, the honest median clock was within the bound of T at some instant between the proposal and the certificate.
 
 const (
-	// baseAttemptCount attempts at a batch have the base allowance. Each further one doubles it, up to maxAllowancePeriodCount periods.
-	baseAttemptCount        = 4
-	maxAllowancePeriodCount = 4
+	// baseAttemptCount attempts at a batch have the base allowance. Each further one doubles it, up to maxAllowancePeriodCount
+	// periods or maxAllowanceRoundTripCount round trips, whichever is longer.
+	baseAttemptCount           = 4
+	maxAllowancePeriodCount    = 4
+	maxAllowanceRoundTripCount = 2
+	maxDoublingCount           = 16
 )
 
 // TimeRule holds the limits on the time of a new header in one attempt. All times are Unix milliseconds.
@@ -23,21 +30,23 @@ type TimeRule struct {
 	IsEvenAttempt bool
 }
 
-// NewTimeRule returns the rule of a batch's attempt, counted from 1.
-func NewTimeRule(parameters protocol.Parameters, attempt uint64) TimeRule {
+// NewTimeRule returns the rule of a batch's attempt, counted from 1, on a network with roundTrip.
+func NewTimeRule(parameters protocol.Parameters, attempt uint64, roundTrip time.Duration) TimeRule {
 	maxError, period := int64(parameters.MaxTimeErrorMillis), int64(parameters.PeriodMillis)
-	base, doublingCount := max(maxError, period/2)/2, min(max(attempt, baseAttemptCount)-baseAttemptCount, 8)
+	base, doublingCount := max(maxError, period/2)/2, min(max(attempt, baseAttemptCount)-baseAttemptCount, maxDoublingCount)
 	return TimeRule{
 		MaxErrorMillis: maxError, IsEvenAttempt: attempt%2 == 0,
-		AllowanceMillis: min(base<<doublingCount, max(base, maxAllowancePeriodCount*period)),
+		AllowanceMillis: min(base<<doublingCount, max(base, maxAllowancePeriodCount*period, maxAllowanceRoundTripCount*roundTrip.Milliseconds())),
 	}
 }
 
 // GetAttempt returns the number of the current attempt at the next batch, on which all members in a round agree.
 func (view *View) GetAttempt() uint64 { return view.Round - view.Head.Header.Round }
 
-// GetTimeRule returns the rule of the current attempt.
-func (view *View) GetTimeRule() TimeRule { return NewTimeRule(view.GetParameters(), view.GetAttempt()) }
+// GetTimeRule returns the rule of the current attempt for a caller that measures no round trip.
+func (view *View) GetTimeRule() TimeRule {
+	return NewTimeRule(view.GetParameters(), view.GetAttempt(), 0)
+}
 
 // IsFresh reports whether proposed passes against clock, which was read after the proposal arrived.
 func (rule TimeRule) IsFresh(proposed, clock int64) bool {

@@ -20,7 +20,7 @@ func TestAllowanceDoublesAfterFourAttemptsUpToFourPeriods(t *testing.T) {
 	} {
 		var actual []int64
 		for _, attempt := range []uint64{1, 4, 5, 6, 7, 8, 9, math.MaxUint64} {
-			actual = append(actual, safety.NewTimeRule(protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: maxErrorMillis}, attempt).AllowanceMillis)
+			actual = append(actual, safety.NewTimeRule(protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: maxErrorMillis}, attempt, 0).AllowanceMillis)
 		}
 		require.Equal(t, expected, actual, "maxErrorMillis=%d", maxErrorMillis)
 	}
@@ -29,7 +29,7 @@ func TestAllowanceDoublesAfterFourAttemptsUpToFourPeriods(t *testing.T) {
 func TestTimeRuleMatchesReferenceAtEveryLimit(t *testing.T) {
 	const maxError = 250
 	for attempt := uint64(1); attempt <= 9; attempt++ {
-		rule := safety.NewTimeRule(protocol.GetDefaultParameters(), attempt)
+		rule := safety.NewTimeRule(protocol.GetDefaultParameters(), attempt, 0)
 		allowance := rule.AllowanceMillis
 		require.Equal(t, maxError+allowance, rule.GetMaxSpan())
 		times := []int64{math.MinInt64, math.MinInt64 + 1, math.MaxInt64 - 1, math.MaxInt64}

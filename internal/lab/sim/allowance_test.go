@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -25,4 +26,45 @@ func TestSlowNetworkNeedsNoCoordinatorOfEvenAttempt(t *testing.T) {
 	expectedCount := s.oracle.getCommittedCount() + 3
 	require.True(t, s.runUntil(3*time.Minute, func() bool { return s.oracle.getCommittedCount() >= expectedCount }), s.describeMembers())
 	requireNoViolation(t, s)
+}
+
+func TestRoundTripBeyondFourPeriodsCostsOnlyPace(t *testing.T) {
+	for _, test := range []struct {
+		memberCount  int
+		periodMillis uint32
+		roundTrip    time.Duration
+	}{{4, 500, 2400 * time.Millisecond}, {4, 500, 8 * time.Second}, {22, 500, 3 * time.Second}, {4, 40, 600 * time.Millisecond}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			scenario := NewHealthyScenario(1, test.memberCount)
+			scenario.Parameters.PeriodMillis = test.periodMillis
+			s := New(scenario)
+			s.runFor(5 * time.Second)
+			s.setConditions(Conditions{MinDelay: test.roundTrip / 2})
+			requireNewBatches(t, s, 4, 150*test.roundTrip)
+			s.setConditions(scenario.Network)
+			requireCurrentWithin(t, s, 3*time.Second+2*test.roundTrip)
+		})
+	}
+}
+
+// Members 2 and 5 are distant. The other five are a linked quorum, but members 0 and 1 send nothing.
+func TestBatchesContinueIfQuorumNeedsDistantMember(t *testing.T) {
+	t.Parallel()
+	scenario := NewHealthyScenario(1, 7)
+	scenario.Parameters.PeriodMillis = 100
+	s := New(scenario)
+	s.runFor(5 * time.Second)
+	s.setConditions(Conditions{Topology: Topology{RoundTrips: [regionCount]time.Duration{0, 2800 * time.Millisecond, 2800 * time.Millisecond}}})
+	s.addFilter(filter{isDropped: func(from, _ protocol.MemberID, _ *wire.Message) bool { return from < 2 }})
+	requireNewBatches(t, s, 3, 15*time.Minute)
+}
+
+func requireNewBatches(t *testing.T, s *Simulation, batchCount uint64, timeout time.Duration) {
+	t.Helper()
+	startTime, expectedCount := s.now, s.oracle.getCommittedCount()+batchCount
+	isCertified := s.runUntil(timeout, func() bool { return s.oracle.getCommittedCount() >= expectedCount })
+	requireNoViolation(t, s)
+	require.True(t, isCertified, s.describeMembers())
+	t.Logf("batchCount=%d duration=%s lastAttempt=%d", batchCount, s.now-startTime, s.getHead().Round-s.getHead().ParentRound)
 }

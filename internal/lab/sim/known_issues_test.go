@@ -22,18 +22,6 @@ func countNewBatches(t *testing.T, s *Simulation, duration time.Duration) uint64
 	return batchCount
 }
 
-func TestKnownIssueLongRoundTripStopsBatches(t *testing.T) {
-	t.Parallel()
-	countBatches := func(roundTrip time.Duration) uint64 {
-		s := startHealthyCluster(t, 1, 4)
-		s.setConditions(Conditions{MinDelay: roundTrip / 2})
-		s.runFor(30 * time.Second)
-		return countNewBatches(t, s, 10*time.Minute)
-	}
-	require.Positive(t, countBatches(2*time.Second), "control: a round trip below the time bound plus four periods")
-	knownissue.RequireReproduced(t, countBatches(2400*time.Millisecond) == 0)
-}
-
 func TestKnownIssueSmallDatagramLimitStopsBatches(t *testing.T) {
 	t.Parallel()
 	const slotCount = 60

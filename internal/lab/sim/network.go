@@ -33,6 +33,8 @@ type filter struct {
 type network struct {
 	conditions Conditions
 	filters    []*filter
+	// maxReportedRoundTrip is the longest round trip that any engine has been told.
+	maxReportedRoundTrip time.Duration
 	// maxDatagramSize, unless 0, is the size above which every datagram is lost.
 	maxDatagramSize int
 	// getExtraDelay, if set, slows chosen messages.
@@ -117,6 +119,7 @@ func (p *process) refreshLink(other *member) {
 	}
 	isChanged := state != p.linkStates[other.id]
 	if path := p.simulation.getPath(p.id, other.id); count > 0 && (isChanged || path.RoundTrip != p.roundTrips[other.id]) {
+		p.simulation.network.maxReportedRoundTrip = max(p.simulation.network.maxReportedRoundTrip, path.RoundTrip)
 		if p.roundTrips[other.id] = path.RoundTrip; p.liar != nil {
 			p.liar.HandleLinkPath(other.id, path)
 		}

@@ -63,8 +63,9 @@ func (o *oracle) computeAllowance(header *protocol.Header) time.Duration {
 	const constantAttemptCount, maxPeriodCount = 4, 4
 	period := o.getParameters(header).GetPeriod()
 	allowance := max(o.getTimeTolerance(header)-time.Millisecond, period/2) / 2
-	for attempt := uint64(constantAttemptCount); attempt < header.Round-header.ParentRound && allowance < maxPeriodCount*period; attempt++ {
-		allowance = min(2*allowance, maxPeriodCount*period)
+	maxAllowance := max(maxPeriodCount*period, 2*o.simulation.network.maxReportedRoundTrip)
+	for attempt := uint64(constantAttemptCount); attempt < header.Round-header.ParentRound && allowance < maxAllowance; attempt++ {
+		allowance = min(2*allowance, maxAllowance)
 	}
 	return allowance
 }
