@@ -164,7 +164,9 @@ func (p *Pacemaker) ApplyRules(observed Observation) (decision Decision) {
 		start := p.GetRoundStart()
 		isProposalLate := !observed.HasProposal && m.HasReached(start+p.GetProposalBound())
 		coordinator := m.GetCoordinatorPeer()
-		isComplaintDue := isProposalLate || !observed.HasProposal && m.HasLinkedQuorum && !coordinator.IsLinked() && coordinator.LinkChangedAt > start
+		// A link that was lost just before start prompts a skip vote, but the members that lose theirs just after start need the complaint.
+		isLinkLost := m.HasLinkedQuorum && !coordinator.IsLinked() && coordinator.LinkChangedAt > start-m.GetBaseDelayBound()
+		isComplaintDue := isProposalLate || !observed.HasProposal && isLinkLost
 		decision.Complain, p.hasComplained = isComplaintDue && !p.hasComplained, isComplaintDue || p.hasComplained
 		isExpired := p.hasTimedOut(start + 2*delayBound + observed.ClockWait)
 		isLate = isLate || isProposalLate || isExpired

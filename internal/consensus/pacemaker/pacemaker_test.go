@@ -128,7 +128,11 @@ func TestRulesFireAtTheirDeadlines(t *testing.T) {
 		"4: complaint certificate":       {func(f *fixture) { f.acceptComplaint(1) }, rejected},
 		"4: complaint of the next round": {func(f *fixture) { f.acceptComplaint(2) }, silent},
 		"4: failed coordinator":          {func(f *fixture) { f.observed.HasFailed = true }, rejected},
-		"4: unlinked at the start":       {(*fixture).unlinkCoordinator, rejected},
+		"4: unlinked at the start":       {(*fixture).unlinkCoordinator, timeline{delayBound, 0, 0}},
+		"4: unlinked long before the start": {func(f *fixture) {
+			f.unlinkCoordinator()
+			f.member.GetCoordinatorPeer().LinkChangedAt -= delayBound
+		}, rejected},
 		"4: unlinked after the start": {func(f *fixture) {
 			f.runFor(step)
 			f.unlinkCoordinator()

@@ -6,23 +6,35 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/knownissue"
+	"laketon.example/laketon/internal/protocol"
 )
 
-// countMissedSlots runs four members at a round trip of 220 ms. If isKilled, their coordinator is killed at offset in a slot.
-func countMissedSlots(t *testing.T, maxSyncDelay, offset time.Duration, isKilled bool) uint64 {
+// startDistantCluster returns four members at a round trip of 220 ms.
+func startDistantCluster(maxSyncDelay time.Duration) *Simulation {
 	scenario := NewHealthyScenario(1, 4)
 	scenario.Parameters.MaxTimeErrorMillis, scenario.Network.MinDelay, scenario.MaxSyncDelay = 400, 110*time.Millisecond, maxSyncDelay
-	s := New(scenario)
+	return New(scenario)
+}
+
+// countMissedSlots runs a distant cluster. If isKilled, its coordinator is killed at offset in a slot.
+func countMissedSlots(t *testing.T, maxSyncDelay, offset time.Duration, isKilled bool) uint64 {
+	s := startDistantCluster(maxSyncDelay)
 	s.runFor(10*time.Second + offset)
 	first := s.getHead()
 	if coordinator := s.getCoordinator(); isKilled {
 		// The simulator reports a closed link without the path's delay, so the process stops one trip earlier.
 		coordinator.processes[0].pausedUntil = s.now + time.Hour
 		s.recordDisturbance(time.Second)
-		s.runFor(scenario.Network.MinDelay)
+		s.runFor(s.scenario.Network.MinDelay)
 		coordinator.killProcesses(false)
 	}
+	return countMissedSlotsSince(t, s, first)
+}
+
+// countMissedSlotsSince runs s for 5 s, and counts the slots after that of first that have no batch.
+func countMissedSlotsSince(t *testing.T, s *Simulation, first *protocol.Header) uint64 {
 	s.runFor(5 * time.Second)
 	requireNoViolation(t, s)
 	last := s.getHead()
@@ -34,6 +46,28 @@ func TestKilledCoordinatorCostsNoSlotAtLongRoundTrip(t *testing.T) {
 	t.Parallel()
 	for offset := time.Duration(0); offset < 500*time.Millisecond; offset += 10 * time.Millisecond {
 		assert.Zero(t, countMissedSlots(t, 25*time.Millisecond, offset, true), "offset=%s", offset)
+	}
+}
+
+// The members in earlyMask lose the coordinator's link just before their round starts, and the others just after.
+func TestLinksLostOnBothSidesOfRoundStartCostNoSlot(t *testing.T) {
+	t.Parallel()
+	for earlyMask := range 1 << 3 {
+		s := startDistantCluster(time.Millisecond)
+		s.runFor(10*time.Second + 490*time.Millisecond)
+		first, coordinator := s.getHead(), s.getCoordinator()
+		others := s.listMembers(func(m *member) bool { return m != coordinator })
+		for index, m := range others {
+			if earlyMask>>index&1 == 0 {
+				continue
+			}
+			p := m.processes[0]
+			p.linkStates[coordinator.id] = linkState{}
+			p.postEvent(func(now consensus.Instant) { p.engine.HandleLinkState(now, coordinator.id, 0) })
+		}
+		s.runFor(90 * time.Millisecond)
+		coordinator.killProcesses(false)
+		assert.Zero(t, countMissedSlotsSince(t, s, first), "earlyMask=%03b", earlyMask)
 	}
 }
 
