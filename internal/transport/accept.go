@@ -136,5 +136,5 @@ func (m *Mesh) acceptLink(connection net.Conn, removeAnonymous func()) error {
 	if m.waitForOwnDial(peer) {
 		return connection.Close()
 	}
-	return m.establishLink(connection, peer, false)
+	return m.establishLink(newSocket(connection), peer, false)
 }

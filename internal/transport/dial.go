@@ -36,6 +36,9 @@ const (
 	// A dial waits for a handshake that the peer has begun, but only a few times: its preamble may be a replay.
 	maxDeferralCount = 4
 	ownDialTimeout   = 4 * time.Second
+	// A handshake is stalled after redialInterval if it has lost a packet, or else after ownDialTimeout. The kernel's
+	// round trip cannot refine that, because it includes the retransmissions of the SYN.
+	stallCheckInterval = 250 * time.Millisecond
 
 	// maxConcurrentDials bounds the first attempts of a dialPacer. One counts for at most maxDialPermitDuration, so
 	// unresponsive peers cannot delay the others for long.
@@ -47,7 +50,10 @@ const (
 	localRefusalDelay = 20 * time.Second
 )
 
-var errHandshake = errors.New("establish link")
+var (
+	errHandshake        = errors.New("establish link")
+	errHandshakeStalled = errors.New("handshake has stalled")
+)
 
 // dialPacer spreads the handshakes of many nodes that share a host. A nil dialPacer delays nothing.
 type dialPacer struct {
@@ -198,14 +204,47 @@ func (m *Mesh) dialPeer(ctx context.Context, peer *peerState, entry Peer, timeou
 	peer.outboundHandshake.Store(handshake)
 	defer close(handshake.ended)
 	defer peer.outboundHandshake.CompareAndSwap(handshake, nil)
-	if handshake.err = m.establishLink(connection, peer, true); handshake.err != nil {
-		_ = connection.Close()
+	if handshake.err = m.runOutboundHandshake(ctx, connection, peer); handshake.err != nil {
 		return fmt.Errorf("%w: %w", errHandshake, handshake.err)
 	}
 	return nil
 }
 
-// outboundHandshake is a handshake that this member began. err is set before ended is closed.
+// runOutboundHandshake returns when the handshake on connection has ended or stalled, because TCP's backoff outlasts the loss that caused it.
+// One stalled handshake of peer continues in the background, since the path may be too slow for any quicker one. A second
+// is aborted if it has lost a packet. Otherwise peer may be paused or overloaded, and gets no further connection.
+func (m *Mesh) runOutboundHandshake(ctx context.Context, connection net.Conn, peer *peerState) error {
+	linkSocket, startTime, result := newSocket(connection), time.Now(), make(chan error, 1)
+	m.goroutines.Go(func() {
+		err := m.establishLink(linkSocket, peer, true)
+		if err != nil {
+			_ = connection.Close()
+		}
+		result <- err
+	})
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(stallCheckInterval):
+		}
+		switch age, hasRetransmitted := time.Since(startTime), linkSocket.readTCPState().hasRetransmitted; {
+		case age < redialInterval || age < ownDialTimeout && !hasRetransmitted:
+		case !peer.hasStalledHandshake.Swap(true):
+			m.goroutines.Go(func() {
+				<-result
+				peer.hasStalledHandshake.Store(false)
+			})
+			return errHandshakeStalled
+		case hasRetransmitted && ctx.Err() == nil:
+			linkSocket.discardUnsentOnClose()
+			_ = connection.Close()
+			return errHandshakeStalled
+		}
+	}
+}
+
+// outboundHandshake is a handshake that this member began and still waits for. err is set before ended is closed.
 type outboundHandshake struct {
 	ended chan struct{}
 	err   error

@@ -53,8 +53,8 @@ func FuzzReceiveProbe(f *testing.F) {
 	require.NoError(f, err)
 	f.Cleanup(func() { _ = sink.Close() })
 	source := unmapAddress(sink.LocalAddr().(*net.UDPAddr).AddrPort())
-	f.Add(uint8(kindProbe), false, encodeProbe(challenge{1}, time.Unix(1, 0)))
-	f.Add(uint8(kindProbeResponse), true, encodeProbe(challenge{}, time.Unix(1<<33, 0)))
+	f.Add(uint8(kindProbe), false, encodeProbe(challenge{1}, time.Unix(1, 0), probeSize))
+	f.Add(uint8(kindProbeResponse), true, encodeProbe(challenge{}, time.Unix(1<<33, 0), paddedProbeSize))
 	f.Fuzz(func(t *testing.T, kind uint8, hasChallenge bool, body []byte) {
 		if body = slices.Clone(body); hasChallenge {
 			l.path.mutex.Lock()
@@ -62,7 +62,7 @@ func FuzzReceiveProbe(f *testing.F) {
 			l.path.mutex.Unlock()
 		}
 		if datagramKind(kind) != kindFrame && l.receiveProbe(datagramKind(kind), body, receivedPacket{source: source, arrivalTime: time.Now()}) {
-			require.Len(t, body, probeSize)
+			require.Contains(t, []int{probeSize, paddedProbeSize}, len(body))
 		}
 		roundTrip, _ := l.path.getMeasurements()
 		require.True(t, 0 <= roundTrip && roundTrip <= maxRoundTrip, "roundTrip=%s", roundTrip)

@@ -57,6 +57,10 @@ type hello struct {
 	Sequence uint64
 }
 
+// paddedProbesFlag is set in the Sequence of a hello whose sender answers padded probes. Commit 4b3e426 does not know it,
+// and only compares the sequences of one process, which all have it.
+const paddedProbesFlag = 1 << 63
+
 func encodePreambleMessage(networkID [32]byte, from, to PeerID) []byte {
 	message := append([]byte(preambleDomain), networkID[:]...)
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(message, from), to)
@@ -111,10 +115,10 @@ func (m *Mesh) readPreamble(connection net.Conn) (*peerState, error) {
 	return peer, nil
 }
 
-// establishLink runs the rest of the handshake on connection and adds the link. The caller closes connection on error.
-func (m *Mesh) establishLink(connection net.Conn, peer *peerState, isDialer bool) error {
+// establishLink runs the rest of the handshake on linkSocket and adds the link. The caller closes linkSocket on error.
+func (m *Mesh) establishLink(linkSocket *socket, peer *peerState, isDialer bool) error {
+	connection, startTime := linkSocket.Conn, time.Now()
 	defer context.AfterFunc(m.lifetime, func() { _ = connection.Close() })()
-	linkSocket, startTime := newSocket(connection), time.Now()
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
@@ -152,6 +156,7 @@ func (m *Mesh) establishLink(connection net.Conn, peer *peerState, isDialer bool
 		return fmt.Errorf("read hello: %w", err)
 	}
 	if l.version >= wire.Version2 {
+		l.answersPaddedProbes, l.Sequence = l.Sequence&paddedProbesFlag != 0, l.Sequence&^paddedProbesFlag
 		var token uint32
 		if err := binary.Read(l.connection, binary.BigEndian, &token); err != nil {
 			return fmt.Errorf("read datagram token: %w", err)
@@ -171,9 +176,11 @@ func (m *Mesh) establishLink(connection net.Conn, peer *peerState, isDialer bool
 func (m *Mesh) isSequencerFor(peer *peerState) bool { return m.config.Self < peer.id }
 
 func (l *link) writeHello() error {
-	encoded := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.mesh.instanceID), l.Sequence)
+	encoded := binary.BigEndian.AppendUint64(nil, l.mesh.instanceID)
 	if l.version >= wire.Version2 {
-		encoded = binary.BigEndian.AppendUint32(encoded, l.peer.token)
+		encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(encoded, l.Sequence|paddedProbesFlag), l.peer.token)
+	} else {
+		encoded = binary.BigEndian.AppendUint64(encoded, l.Sequence)
 	}
 	_, err := l.connection.Write(encoded)
 	return err

@@ -63,6 +63,8 @@ type link struct {
 	local *identity
 	hello
 	version int
+	// answersPaddedProbes is the paddedProbesFlag of the peer's hello.
+	answersPaddedProbes bool
 	// session is nil in wire.Version1.
 	session  *datagramSession
 	path     *pathState

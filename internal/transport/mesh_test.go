@@ -55,7 +55,7 @@ func TestKeepOneLinkAfterSimultaneousDials(t *testing.T) {
 		for id, peer := range *node.peers.Load() {
 			connection, err := dialTCP(t.Context(), node.config.Peers[id])
 			require.NoError(t, err)
-			handshakes.Go(func() error { return node.establishLink(connection, peer, true) })
+			handshakes.Go(func() error { return node.establishLink(newSocket(connection), peer, true) })
 		}
 	}
 	require.NoError(t, handshakes.Wait())

@@ -46,6 +46,8 @@ type peerState struct {
 	isFlooding        atomic.Bool
 	inboundHandshakes connectionSet
 	outboundHandshake atomic.Pointer[outboundHandshake]
+	// hasStalledHandshake is set while an outbound handshake continues in the background.
+	hasStalledHandshake atomic.Bool
 	// verifiedPreamble is the latest valid one. A peer always sends the same, so a redial needs no signature check.
 	verifiedPreamble atomic.Pointer[[preambleSize]byte]
 	// nextDialAt is the reading of Config.ReadClock at which the budget for outbound handshakes allows another.

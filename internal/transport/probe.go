@@ -6,14 +6,19 @@ import (
 	"net/netip"
 	"strconv"
 	"time"
+
+	"laketon.example/laketon/internal/wire"
 )
 
 // The body of a probe is a challenge and the time of sending, in Unix nanoseconds. The response returns both, with the
 // time advanced by how long the responder held the probe. So neither end's scheduling delay counts as round trip.
 const probeSize = len(challenge{}) + 8
 
-func encodeProbe(sent challenge, sentAt time.Time) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, probeSize), sent[:]...), uint64(sentAt.UnixNano()))
+// paddedProbeSize is that of a probe or response that is padded with zeros, so that a path which drops large datagrams counts as blocked.
+const paddedProbeSize = wire.MaxDatagramSize
+
+func encodeProbe(sent challenge, sentAt time.Time, size int) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, size), sent[:]...), uint64(sentAt.UnixNano()))[:size]
 }
 
 func unmapAddress(address netip.AddrPort) netip.AddrPort {
@@ -50,8 +55,12 @@ func (l *link) probePath(isInUse bool) (isSettled bool) {
 }
 
 func (l *link) sendProbes(probes []candidate) {
+	size := probeSize
+	if l.answersPaddedProbes {
+		size = paddedProbeSize
+	}
 	for _, probe := range probes {
-		l.sendDatagram(probe.address, kindProbe, encodeProbe(probe.challenge, time.Now()))
+		l.sendDatagram(probe.address, kindProbe, encodeProbe(probe.challenge, time.Now(), size))
 	}
 }
 
@@ -63,7 +72,7 @@ func (l *link) sendDatagram(destination netip.AddrPort, kind datagramKind, body 
 
 // receiveProbe handles an authentic datagram that is not a frame, and reports whether it was well formed.
 func (l *link) receiveProbe(kind datagramKind, body []byte, packet receivedPacket) bool {
-	if len(body) != probeSize || kind > kindProbeResponse {
+	if len(body) != probeSize && len(body) != paddedProbeSize || kind > kindProbeResponse {
 		return false
 	}
 	received := challenge(body)
@@ -75,7 +84,7 @@ func (l *link) receiveProbe(kind datagramKind, body []byte, packet receivedPacke
 	l.mesh.reportLinkState(l.peer)
 	if kind == kindProbe {
 		// The source is not validated, but the response is no larger than the probe.
-		l.sendDatagram(packet.source, kindProbeResponse, encodeProbe(received, sentAt.Add(time.Since(packet.arrivalTime))))
+		l.sendDatagram(packet.source, kindProbeResponse, encodeProbe(received, sentAt.Add(time.Since(packet.arrivalTime)), len(body)))
 		l.sendProbes(l.path.handleProbe(time.Now(), packet.source))
 	}
 	return true

@@ -71,6 +71,8 @@ type tcpState struct {
 	hasPendingData bool
 	// isRetransmitting is set after two timeouts in a row.
 	isRetransmitting bool
+	// hasRetransmitted is set once any segment, the SYN included, has been sent again.
+	hasRetransmitted bool
 }
 
 func (s *socket) readTCPState() (state tcpState) {

@@ -34,5 +34,6 @@ func readPlatformTCPState(descriptor int) tcpState {
 		hasPendingData: info.Unacked > 0 || info.Notsent_bytes > 0,
 		// Probes counts the unanswered probes of a zero window, and of an idle connection, which keep-alive handles.
 		isRetransmitting: info.Retransmits >= 2 || (info.Probes >= 2 && info.Notsent_bytes > 0),
+		hasRetransmitted: info.Total_retrans > 0,
 	}
 }

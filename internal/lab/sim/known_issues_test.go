@@ -2,7 +2,6 @@ package sim
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,28 +10,6 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
-
-func countNewBatches(t *testing.T, s *Simulation, duration time.Duration) uint64 {
-	t.Helper()
-	startCount := s.oracle.getCommittedCount()
-	s.runFor(duration)
-	requireNoViolation(t, s)
-	batchCount := s.oracle.getCommittedCount() - startCount
-	t.Logf("batchCount=%d duration=%s", batchCount, duration)
-	return batchCount
-}
-
-func TestKnownIssueSmallDatagramLimitStopsBatches(t *testing.T) {
-	t.Parallel()
-	const slotCount = 60
-	countBatches := func(maxDatagramSize int) uint64 {
-		s := startCluster(t, NewRegionalScenario(1, 4))
-		s.network.maxDatagramSize = maxDatagramSize
-		return countNewBatches(t, s, slotCount*s.getPeriod())
-	}
-	require.Greater(t, countBatches(1200), uint64(slotCount-3), "control: every datagram passes")
-	knownissue.RequireReproduced(t, countBatches(128) <= 1 && countBatches(256) < slotCount/2)
-}
 
 func TestKnownIssueFaultyCoordinatorsDeferMemberChange(t *testing.T) {
 	t.Parallel()
