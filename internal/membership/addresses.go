@@ -125,8 +125,18 @@ func (book *addressBook) findPastRecord(id protocol.MemberID, identityKey protoc
 	return nil
 }
 
-// addAddress verifies and keeps address if it is new.
+// addAddress is storeAddress for a record that is not from the stored state. A key that a trusted handover has
+// rotated replaces no known address, wherever the head is, because its member signs a new record with its new key.
 func (book *addressBook) addAddress(address *wire.MemberAddress) error {
+	_, isHeld := book.findAddress(address.Member)
+	if owner := book.findAddressOwner(address.Member); isHeld && owner != nil && owner.IdentityKey != address.Record.IdentityKey {
+		return nil
+	}
+	return book.storeAddress(address)
+}
+
+// storeAddress verifies and keeps address if it is new.
+func (book *addressBook) storeAddress(address *wire.MemberAddress) error {
 	ranked, isNew := book.rankAddress(address)
 	if !isNew {
 		return nil
@@ -143,7 +153,7 @@ func (book *addressBook) addAddress(address *wire.MemberAddress) error {
 func (book *addressBook) restoreAddresses(stored []wire.MemberAddress) {
 	book.unmatched = slices.DeleteFunc(stored, func(address wire.MemberAddress) bool {
 		ranked, _ := book.rankAddress(&address)
-		_ = book.addAddress(&address)
+		_ = book.storeAddress(&address)
 		return ranked != rankedAddress{} || book.config.Checker.VerifyAddress(&address.Record) != nil
 	})
 }

@@ -12,15 +12,20 @@ import (
 
 func TestKnownIssueLaggingNodeAcceptsRetiredKeyAddress(t *testing.T) {
 	const address = "moved.example:1"
-	isAccepted := func(hasReachedHandover bool) bool {
+	isAccepted := func(hasHandover bool) bool {
 		m := newTestManager(0)
-		if chain, _ := m.network.HandOver(testnet.Edit{Rotating: idList{1}}, nil); hasReachedHandover {
-			m.advanceClock(chain[len(chain)-1])
+		if hasHandover {
+			m.network.HandOver(testnet.Edit{Rotating: idList{1}}, nil)
+			m.advanceSlot()
 		}
 		m.HandleMessage(1, &wire.MemberAddress{Member: 1, Record: m.network.Keys[1].SignAddress(address, 1)})
 		m.advanceSlot()
+		if !hasHandover {
+			m.network.HandOver(testnet.Edit{Rotating: idList{1}}, nil)
+			m.advanceSlot()
+		}
 		return m.GetAddress(1) == address
 	}
-	require.False(t, isAccepted(true), "control: the head has reached the handover")
+	require.False(t, isAccepted(true), "control: the handover arrives before the record")
 	knownissue.RequireReproduced(t, isAccepted(false))
 }

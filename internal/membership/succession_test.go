@@ -159,12 +159,13 @@ func TestRotationStaysAppliedAfterLaterHandovers(t *testing.T) {
 }
 
 func TestRetiredKeyMovesNoNodeAfterHeadReachesHandover(t *testing.T) {
-	for hasReached, expected := range map[bool]string{false: "moved.example:1", true: "127.0.0.1:1"} {
+	// Until then the node may need the last certificates of the leaver, member 2.
+	for hasReached, leaverAddress := range map[bool]string{false: "moved.example:1", true: "127.0.0.1:1"} {
 		m := newTestManager(0)
 		if chain, _ := m.network.HandOver(testnet.Edit{Rotating: idList{1}, Leaving: idList{2}}, nil); hasReached {
 			m.advanceClock(chain[len(chain)-1])
 		}
-		for _, id := range (idList{1, 2}) {
+		for id, expected := range map[protocol.MemberID]string{1: "127.0.0.1:1", 2: leaverAddress} {
 			address := wire.MemberAddress{Member: id, Record: m.network.Keys[id].SignAddress("moved.example:1", 1)}
 			m.HandleMessage(id, &address)
 			m.advanceSlot()
@@ -204,4 +205,14 @@ func TestQueryMovedLeaverUntilHeadReachesHandover(t *testing.T) {
 		require.Contains(t, collectQueries(chain[0]), ChainQuery{"moved.example:1", &wire.HandoverChainRequest{Batch: 8}})
 	}
 	require.Empty(t, collectQueries(chain[7]))
+}
+
+func TestAddressFromBeforeRotationSurvivesRestart(t *testing.T) {
+	const expected = "moved.example:1"
+	m := newTestManager(0)
+	m.HandleMessage(1, &wire.MemberAddress{Member: 1, Record: m.network.Keys[1].SignAddress(expected, 1)})
+	m.advanceSlot()
+	m.network.HandOver(testnet.Edit{Rotating: idList{1}}, nil)
+	m.advanceSlot()
+	require.Equal(t, expected, New(m.config, m.now, m.state).GetAddress(1))
 }
