@@ -232,7 +232,7 @@ func (m *Mesh) runOutboundHandshake(ctx context.Context, connection net.Conn, pe
 		case age < redialInterval || age < ownDialTimeout && !hasRetransmitted:
 		case !peer.hasStalledHandshake.Swap(true):
 			m.goroutines.Go(func() {
-				<-result
+				m.config.Logger.Debug("stalled handshake ended", "peer", peer.id, "error", <-result)
 				peer.hasStalledHandshake.Store(false)
 			})
 			return errHandshakeStalled

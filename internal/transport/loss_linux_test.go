@@ -2,10 +2,12 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -52,6 +54,32 @@ func TestStalledHandshakeCanStillYieldLink(t *testing.T) {
 	waitUntil(t, func() bool { return dialer.GetStatistics().DialsStarted > 1 })
 	setPacketDrop(t, <-sockets, false)
 	dialer.waitForProcessCount(t, 0, 1)
+}
+
+func TestRetransmissionBackoffIsBounded(t *testing.T) {
+	t.Parallel()
+	listener := listenOnLoopback(t)
+	connection, err := dialTCP(t.Context(), Peer{Address: listener.Addr().String()})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, errors.Join(connection.Close(), listener.Close())) })
+	socket := newSocket(connection).raw
+	if err := descriptors.ControlSocket(socket, func(descriptor int) error {
+		_, err := unix.GetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)
+		return err
+	}); errors.Is(err, unix.ENOPROTOOPT) {
+		t.Skip("TCP_RTO_MAX_MS needs Linux 6.15")
+	}
+	setPacketDrop(t, socket, true)
+	writePacket(t, connection, []byte("vote"))
+	var actual atomic.Int64
+	waitUntil(t, func() bool {
+		return descriptors.ControlSocket(socket, func(descriptor int) error {
+			info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+			actual.Store(int64(time.Duration(info.Rto) * time.Microsecond))
+			return err
+		}) != nil || actual.Load() >= int64(maxRetransmissionTimeout-10*time.Millisecond)
+	})
+	require.InDelta(t, maxRetransmissionTimeout, actual.Load(), float64(10*time.Millisecond))
 }
 
 func TestPathThatDropsLargeDatagramsCountsAsBlocked(t *testing.T) {

@@ -11,12 +11,16 @@ import (
 // notSentLowWaterMark keeps bulk data in the lane queues, where a vote can pass it, instead of in the kernel.
 const notSentLowWaterMark = 16 << 10
 
+// maxRetransmissionTimeout bounds how long a link stays silent after heavy loss has ended. Linux before 6.15 refuses the option.
+const maxRetransmissionTimeout = 3 * time.Second
+
 // setPlatformOptions leaves TCP_USER_TIMEOUT unset, because it also closes a connection on one lost keep-alive probe and
 // on a zero window. The link monitor decides instead.
 func setPlatformOptions(descriptor int) error {
 	return errors.Join(
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, notSentLowWaterMark),
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1),
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(maxRetransmissionTimeout.Milliseconds())),
 	)
 }
 
