@@ -13,3 +13,5 @@ above it, a retransmission is dropped and a first copy takes the TLS link. The b
 **Tests.** `delivery.EachKindOfMessageHasOneSchedule`, `SenderStaysWithinReceiversDatagramBudget`, `sim.LargeTimeBoundExpelsNobody`.
 
 **Cost.** One comparison for each datagram.
+
+**Later check.** 28 simulated runs expelled nobody: 7 and 40 members, periods of 500 ms and 20 s, two clocks up to 15 s off, and a paused coordinator. In one, receivers dropped some datagrams as excess.

@@ -14,4 +14,8 @@ With the delay modelled and syncs of up to 25 ms, 2 of 50 instants of the kill c
 
 **Cost.** None; a complaint binds nobody.
 
-**Open.** On real processes and a busy host, 2 of 140 kills still cost a slot. Those two were not traced.
+**Second cause.** On real processes, 2 of 140 kills still cost a slot. In a repetition that recorded the instants, such a kill came one trip before the next round's start.
+Members that lost the link just before the start only skipped, and the others only complained. Neither reached its threshold before the timeout.
+A member now also complains if it lost the link within a delay bound before the start. `sim.LinksLostOnBothSidesOfRoundStartCostNoSlot` forces each split.
+
+**Open.** With syncs of up to 30, 35 and 40 ms, 0, 1 and 16 of 50 simulated instants cost a slot. Rounds then already fill the period, and a skipped round adds at least a sync and a trip.

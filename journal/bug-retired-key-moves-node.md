@@ -4,8 +4,9 @@
 
 **Cause.** A record by a past key was accepted whenever it was later than the one held. Only a record by the new key excluded it, and a stopped node signs none.
 
-**Fix.** A key that is retired at the node's head replaces no known address. Refusing every past key was rejected: a node that catches up, or reads its own state file, would lose the records from before the rotation.
+**Fix.** A key that is retired at the node's head replaces no known address. Nor does a rotated key once the node holds its handover, wherever the head is:
+the member signs a new record as soon as it runs. The node's own state file is exempt, and so is a leaver's last key, because a node that catches up may need that leaver.
 
-**Test.** `membership.RetiredKeyMovesNoNodeAfterHeadReachesHandover`.
+**Test.** `membership.RetiredKeyMovesNoNodeAfterHeadReachesHandover`, `AddressFromBeforeRotationSurvivesRestart`.
 
-**Cost.** A node that is behind the handover cannot date a record, and accepts it until the member signs with its new key. Current nodes refuse it from that node.
+**Open.** To a node that lacks the handover the key is current, so it cannot refuse the record. Nor can it date the record later, and keeps it until the member signs with its new key. Current nodes refuse it from that node.
