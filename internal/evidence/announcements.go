@@ -18,9 +18,9 @@ func (chain *chainView) chooseLog(r *record) Log {
 	}
 }
 
-// announceRecord verifies an offender's statement first, so that its invalid ones cost peers nothing.
+// announceRecord verifies an offender's statement and a relayed certificate first, so that invalid ones cost peers nothing.
 func (m *Machine) announceRecord(r *record) {
-	if r.verified != nil || r.statement.Type.IsVote() && !m.isOffender(r.getSignerID()) {
+	if r.verified != nil || r.statement.Type.IsVote() && r.relayed == nil && !m.isOffender(r.getSignerID()) {
 		r.log, m.intake.announced = m.chain.chooseLog(r), append(m.intake.announced, r)
 	} else if !r.isAnnouncementDue {
 		r.isAnnouncementDue = true
@@ -66,7 +66,7 @@ func (table *proofTable) isObsolete(e *entry) bool {
 		return !table.canAccuseAny(e.records[0].verifier, e.records[0].verified.Signers)
 	default:
 		return !slices.ContainsFunc(e.records, func(r *record) bool {
-			return !r.isRemoved && r.log == e.log && (r.signerIndex == noSigner || table.canAccuse(r.verifier, r.signerIndex))
+			return !r.isRemoved && r.log == e.log && (r.isSum() || table.canAccuse(r.verifier, r.signerIndex))
 		})
 	}
 }

@@ -172,16 +172,29 @@ func (chain *chainView) isExpected(s subject, statement *protocol.Statement) boo
 	return slices.ContainsFunc(chain.readStored(s), func(certificate *record) bool { return subsumesStatement(certificate.statement, statement) })
 }
 
-// isCovered reports whether a certificate or a sum of late votes can stand in for the vote of the member at signerIndex in any proof.
-func (m *Machine) isCovered(s subject, statement *protocol.Statement, signerIndex int) bool {
-	coversVote := func(sum *record) bool {
-		return sum.verified.Signers.Contains(signerIndex) && subsumesStatement(sum.statement, statement)
+// isCovered reports whether certificates and sums of late votes can stand in for each vote of r in any proof.
+func (m *Machine) isCovered(r *record) bool {
+	s := r.getSubject()
+	if !s.kind.IsVote() || r.signerIndex == noSigner {
+		return false
 	}
-	return s.kind.IsVote() && (slices.ContainsFunc(m.chain.readStored(s), coversVote) || slices.ContainsFunc(m.store.subjects[s].selectSigner(noSigner), coversVote))
+	coversVotes := func(sum *record) bool {
+		return sum.verified.Signers.Contains(r.signerIndex) && subsumesStatement(sum.statement, r.statement)
+	}
+	if r.relayed != nil {
+		uncovered := listSigners(r)
+		coversVotes = func(sum *record) bool {
+			if subsumesStatement(sum.statement, r.statement) {
+				uncovered = uncovered.Subtract(sum.verified.Signers)
+			}
+			return findFirst(uncovered) < 0
+		}
+	}
+	return slices.ContainsFunc(m.chain.readStored(s), coversVotes) || slices.ContainsFunc(m.store.subjects[s].selectSigner(noSigner), coversVotes)
 }
 
 // isExpired reports whether r is a day's count of rounds behind the node, or can no longer convict its signer.
 func (m *Machine) isExpired(r *record) bool {
 	return m.chain.computeDistance(r.getSubject()) < -countRetainedBatches(m.proofs.latest.MemberSet.Parameters) ||
-		r.signerIndex != noSigner && !m.proofs.canAccuse(r.verifier, r.signerIndex)
+		!r.isSum() && !m.proofs.canAccuse(r.verifier, r.signerIndex)
 }

@@ -19,7 +19,9 @@ const (
 func (m *Machine) findConflicts(verifier *protocol.Verifier, statement *protocol.Statement, signers protocol.Bitmap) []*record {
 	s := getSubject(verifier, statement)
 	held := m.store.subjects[s]
-	candidates := slices.Concat(m.chain.readStored(s), held.selectSigner(noSigner))
+	relayed := held.selectSigner(relayedSigners)
+	m.scheduler.cost += time.Duration(len(relayed)) * entryCost
+	candidates := slices.Concat(m.chain.readStored(s), held.selectSigner(noSigner), relayed)
 	for index := range signers.IterateIndexes() {
 		m.scheduler.cost += signerCost
 		candidates = append(candidates, held.selectSigner(index)...)
@@ -29,10 +31,10 @@ func (m *Machine) findConflicts(verifier *protocol.Verifier, statement *protocol
 
 // provesConflict reports whether r and the signatures of signers for statement would newly prove a member faulty.
 func (table *proofTable) provesConflict(r *record, statement *protocol.Statement, signers protocol.Bitmap) bool {
-	if r.signerIndex != noSigner {
+	if !r.isSum() {
 		return signers.Contains(r.signerIndex) && r.statement.ConflictsWith(statement) && table.canAccuse(r.verifier, r.signerIndex)
 	}
-	return r.statement.ConflictsWith(statement) && table.canAccuseAny(r.verifier, signers.Intersect(r.verified.Signers))
+	return r.statement.ConflictsWith(statement) && table.canAccuseAny(r.verifier, signers.Intersect(listSigners(r)))
 }
 
 // holdRecord compares r before it joins its queue, from which it may displace the other half.
@@ -97,8 +99,10 @@ func (m *Machine) compareRecord(r *record) {
 func (m *Machine) verifySuspect() (hasMore bool) {
 	if r := takeFirst(&m.suspects); m.isOffender(r.getSignerID()) {
 		m.queueVerification(m.getMember(r.getSignerID()), r)
-	} else {
+	} else if r.relayed == nil || m.hasDecisiveCheck(r) {
 		m.verifyRecord(r)
+	} else {
+		r.isSuspect, r.counterpart = false, nil
 	}
 	return len(m.suspects) > 0
 }
@@ -123,13 +127,13 @@ func (m *Machine) verifyQueued(payer *member) (hasMore bool) {
 
 // verifyRecord checks r if that is still of use. It checks a vote in one sum with the others for its statement, offenders excepted.
 func (m *Machine) verifyRecord(r *record) {
-	if r.isRemoved && !r.hasCounterpart() && !r.isExcess || r.isInvalid || r.verified != nil || !m.proofs.canAccuse(r.verifier, r.signerIndex) {
+	if r.isRemoved && !r.hasCounterpart() && !r.isExcess || r.isInvalid || r.verified != nil || !m.proofs.canAccuseAny(r.verifier, listSigners(r)) {
 		return
 	}
 	records := []*record{r}
-	if r.statement.Type.IsVote() && !m.isOffender(r.getSignerID()) {
+	if r.statement.Type.IsVote() && !r.isSum() && !m.isOffender(r.getSignerID()) {
 		for _, other := range m.store.subjects[r.getSubject()] {
-			isNewSigner := other.signerIndex != r.signerIndex && other.signerIndex != records[len(records)-1].signerIndex
+			isNewSigner := !other.isSum() && other.signerIndex != r.signerIndex && other.signerIndex != records[len(records)-1].signerIndex
 			if other.verified == nil && isNewSigner && *other.statement == *r.statement && !m.isOffender(other.getSignerID()) {
 				records = append(records, other)
 			}

@@ -3,7 +3,7 @@
 // or goroutine, and needs no quorum.
 //
 // A node holds the certificates, proposals and seals that it acted on and,
-// unverified, the statements that it received first-hand. A statement is expected
+// unverified, the statements that it received. A statement is expected
 // if a certificate or a certified header agrees with it. While at most f members
 // are faulty, two expected statements never conflict, so every conflict has an
 // unexpected half. Its holder appends that half to a [Log], which peers read by

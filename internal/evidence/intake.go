@@ -25,7 +25,7 @@ const (
 	maxUnclassifiedCount = 4 * (protocol.MaxSealLag + pendingTickCount)
 )
 
-// untimelyRate admits one member's statements of ClassUntimely.
+// untimelyRate admits one member's statements of ClassUntimely, and separately those of ClassRelayed.
 var untimelyRate = admission.Rate{PerSecond: 16, Burst: 256}
 
 // pendingRecord is not yet known to be expected or unexpected.
@@ -38,8 +38,8 @@ type pendingRecord struct {
 
 // intake holds the records on their way into a log.
 type intake struct {
-	untimelyQuota *admission.Quota
-	pending       []pendingRecord
+	untimelyQuota, relayedQuota *admission.Quota
+	pending                     []pendingRecord
 	// restored holds the latest accepted records of the previous process, which may not have classified them.
 	restored []*record
 	// announced holds the records for the next entries, and open those whose log may change with the node's round.
@@ -55,7 +55,7 @@ type intake struct {
 // CarriesStatement reports whether [Machine.HandleMessage] has a use for body.
 func CarriesStatement(body wire.Body) bool {
 	switch body := body.(type) {
-	case *wire.Vote, *wire.Proposal, *wire.ForwardedProposal, *wire.Seal, *wire.RelayedSeals:
+	case *wire.Vote, *wire.Proposal, *wire.ForwardedProposal, *wire.Seal, *wire.RelayedSeals, *wire.Certificate, *wire.Chain:
 		return true
 	case *wire.Anchor:
 		return body.Seal != nil
@@ -90,6 +90,10 @@ func (m *Machine) HandleMessage(now time.Duration, from protocol.MemberID, body 
 		m.addDueSeal(from, body.Batch, body.Seal)
 	case *wire.Citation:
 		m.addDueSeal(from, body.Batch, body.Seal)
+	case *wire.Certificate:
+		m.addRelayed(from, body.SignedStatement)
+	case *wire.Chain:
+		m.addChain(from, body)
 	}
 }
 
@@ -133,7 +137,7 @@ func (m *Machine) addReceived(received *Received) {
 	}
 	if isMetered := added.class == ClassUntimely || added.isCited; isMetered && !m.intake.untimelyQuota.AdmitCost(m.now, received.From, 1) {
 		m.compareExcess(m.getMember(received.From), added)
-	} else if !m.isCovered(added.getSubject(), added.statement, added.signerIndex) && m.admitRecord(added) {
+	} else if !m.isCovered(added) && m.admitRecord(added, false) {
 		m.logReceived(received)
 	}
 }
@@ -145,6 +149,9 @@ func (m *Machine) addRetry(received *Received) {
 
 // buildNewRecord returns nil if received is in memory, or can prove nothing new against its signer.
 func (m *Machine) buildNewRecord(verifier *protocol.Verifier, received *Received) *record {
+	if received.Certificate != nil {
+		return m.buildRelayedRecord(verifier, received)
+	}
 	statement := &received.Statement
 	s := getSubject(verifier, statement)
 	index, isMember := verifier.MemberSet.FindIndex(*cmp.Or(received.CitedSigner, &received.From))
@@ -162,7 +169,11 @@ func (m *Machine) buildNewRecord(verifier *protocol.Verifier, received *Received
 }
 
 // admitRecord holds added, unless it is cited and invalid. That blames nobody, because an honest member may have forwarded it.
-func (m *Machine) admitRecord(added *record) (isHeld bool) {
+func (m *Machine) admitRecord(added *record, isRestored bool) (isHeld bool) {
+	if added.relayed != nil {
+		m.admitRelayed(added, isRestored)
+		return true
+	}
 	if added.isCited {
 		if added.verified, _ = sumSignatures([]*record{added}); !m.verifySignature(added.verifier, added.verified) {
 			return false
@@ -237,7 +248,7 @@ func (m *Machine) classifyPending() {
 		case r.isRemoved || r.log != 0 && (r.storedSequence != 0 || r.class == ClassAccepted):
 		case r.log != 0:
 			m.outputRecord(r, true)
-		case m.isExpired(r) || m.isCovered(s, r.statement, r.signerIndex):
+		case m.isExpired(r) || m.isCovered(r):
 			m.store.removeRecord(r)
 		case m.tickCount < pending.dueTick && !m.chain.isExpected(s, r.statement):
 			m.intake.pending = append(m.intake.pending, pending)
@@ -245,7 +256,7 @@ func (m *Machine) classifyPending() {
 			m.announceRecord(r)
 		case pending.isLate || !m.chain.isExpected(s, r.statement):
 			m.storeRecord(r, true)
-		case s.kind.IsVote() && r.signerIndex != noSigner && !m.isOffender(r.getSignerID()):
+		case s.kind.IsVote() && !r.isSum() && !m.isOffender(r.getSignerID()):
 			lateVotes = append(lateVotes, r)
 		case r.class != ClassAccepted:
 			m.storeRecord(r, false)
@@ -282,9 +293,9 @@ func (m *Machine) foldVotes(votes []*record) {
 func groupByStatement(records []*record) (groups [][]*record) {
 	positions := make(map[protocol.Statement]int)
 	for _, r := range records {
-		if position, isKnown := positions[*r.statement]; isKnown && r.signerIndex != noSigner {
+		if position, isKnown := positions[*r.statement]; isKnown && !r.isSum() {
 			groups[position] = append(groups[position], r)
-		} else if groups = append(groups, []*record{r}); r.signerIndex != noSigner && r.statement.Type.IsVote() {
+		} else if groups = append(groups, []*record{r}); !r.isSum() && r.statement.Type.IsVote() {
 			positions[*r.statement] = len(groups) - 1
 		}
 	}

@@ -112,7 +112,7 @@ func New(config Config) *Machine {
 		config: config, tickStartedAt: -minTickInterval,
 		store:       store{subjects: make(map[subject]subjectRecords)},
 		claims:      make(map[subject][]retainedClaim),
-		intake:      intake{untimelyQuota: admission.NewQuota(untimelyRate, admission.Rate{})},
+		intake:      intake{untimelyQuota: admission.NewQuota(untimelyRate, admission.Rate{}), relayedQuota: admission.NewQuota(untimelyRate, admission.Rate{})},
 		membersByID: make(map[protocol.MemberID]*member),
 	}
 	m.chain = chainView{config: &m.config, cost: &m.scheduler.cost, stored: make(map[subject][]*record)}

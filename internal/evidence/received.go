@@ -18,12 +18,50 @@ type Received struct {
 	Statement   protocol.Statement
 	// Signature is as in [Record].
 	Signature protocol.VoteShare
+	// Certificate, if set, is a certificate for Statement, and replaces CitedSigner and Signature.
+	Certificate *protocol.SignedStatement
 }
+
+// The tags of an encoded [Received].
+const (
+	receivedFirstHand uint8 = iota
+	receivedCited
+	receivedCertificate
+)
 
 // Transcode implements [codec.Value].
 func (received *Received) Transcode(c *codec.Codec) {
 	received.From.Transcode(c)
-	codec.Optional(c, &received.CitedSigner)
+	tag := receivedFirstHand
+	if received.Certificate != nil {
+		tag = receivedCertificate
+	} else if received.CitedSigner != nil {
+		tag = receivedCited
+	}
+	if c.Uint8(&tag); c.IsDecoding() {
+		*received = Received{From: received.From}
+	}
+	switch tag {
+	case receivedFirstHand:
+	case receivedCited:
+		if c.IsDecoding() {
+			received.CitedSigner = new(protocol.MemberID)
+		}
+		received.CitedSigner.Transcode(c)
+	case receivedCertificate:
+		if c.IsDecoding() {
+			received.Certificate = new(protocol.SignedStatement)
+		}
+		if received.Certificate.Transcode(c); c.IsDecoding() {
+			received.Statement = received.Certificate.Statement
+		}
+		if !received.Statement.Type.IsVote() {
+			c.Fail("statementType=%s in a certificate, expected a vote", received.Statement.Type)
+		}
+		return
+	default:
+		c.Fail("tag=%d, expected at most %d", tag, receivedCertificate)
+	}
 	received.Statement.Transcode(c)
 	c.Fixed(received.Signature[:])
 }
@@ -36,15 +74,20 @@ func (m *Machine) logReceived(received *Received) {
 // compactReceived replaces the log of received statements once most of its entries are classified, which at most doubles the writes.
 func (m *Machine) compactReceived() {
 	intake := &m.intake
-	if intake.receivedCount <= minCompactedReceivedCount {
+	if intake.receivedCount <= minCompactedReceivedCount+2*m.store.counts[ClassRelayed] {
 		return
 	}
 	var unclassified []Received
 	for _, sender := range m.members {
 		unclassified = append(unclassified, sender.retries...)
 	}
+	for _, queue := range m.store.queues[ClassRelayed] {
+		for element := queue.Front(); element != nil; element = element.Next() {
+			unclassified = append(unclassified, *element.Value.(*record).relayed)
+		}
+	}
 	for _, pending := range intake.pending {
-		if pending.class != ClassAccepted {
+		if pending.class != ClassAccepted && pending.relayed == nil {
 			unclassified = append(unclassified, Received{From: pending.getSignerID(), Statement: *pending.statement, Signature: pending.signature})
 		}
 	}
@@ -69,7 +112,7 @@ func (m *Machine) RestoreReceived(received *Received) {
 	isAccepted := func(stored *record) bool {
 		return stored.signerIndex == r.signerIndex && stored.hasContent(r.statement)
 	}
-	if !m.isCovered(s, r.statement, r.signerIndex) && !slices.ContainsFunc(m.chain.readStored(s), isAccepted) {
-		m.admitRecord(r)
+	if !m.isCovered(r) && !slices.ContainsFunc(m.chain.readStored(s), isAccepted) {
+		m.admitRecord(r, true)
 	}
 }

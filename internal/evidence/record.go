@@ -25,8 +25,8 @@ type Record struct {
 // Transcode implements [codec.Value].
 func (r *Record) Transcode(c *codec.Codec) {
 	c.Uint8((*uint8)(&r.Class))
-	if r.Class >= classCount {
-		c.Fail("class=%d, expected less than %d", r.Class, classCount)
+	if r.Class >= ClassRelayed {
+		c.Fail("class=%d, expected less than %d", r.Class, ClassRelayed)
 	}
 	c.Bool(&r.IsUnexpected)
 	codec.Optional(c, &r.Aggregate)
@@ -60,8 +60,12 @@ func (r *Record) buildRecord(verifier *protocol.Verifier) *record {
 	return nil
 }
 
-// noSigner is the signerIndex of a record that came as a sum of votes.
-const noSigner = -1
+const (
+	// noSigner is the signerIndex of a record that came as a verified sum of votes.
+	noSigner = -1
+	// relayedSigners is the signerIndex of a record of ClassRelayed.
+	relayedSigners = -2
+)
 
 // record is one signature in memory.
 type record struct {
@@ -70,6 +74,8 @@ type record struct {
 	// signature is that of the member at signerIndex, as in [Record].
 	signerIndex int
 	signature   protocol.VoteShare
+	// relayed holds the certificate and its sender in ClassRelayed, and is otherwise nil.
+	relayed *Received
 	// verified, once set, is a valid signature of statement that includes the signer. Records that were verified as a sum share it.
 	verified *protocol.SignedStatement
 	// claimants has a bit for the position of each peer whose claim conflicts with the record while it is unverified.
@@ -110,7 +116,13 @@ func (r *record) getSubject() subject { return getSubject(r.verifier, r.statemen
 
 func (r *record) hasCounterpart() bool { return r.counterpart != nil && !r.counterpart.isInvalid }
 
+func (r *record) isSum() bool { return r.signerIndex < 0 }
+
+// getSignerID returns the member that vouches for r, which for a relayed certificate is its sender.
 func (r *record) getSignerID() protocol.MemberID {
+	if r.relayed != nil {
+		return r.relayed.From
+	}
 	return r.verifier.MemberSet.Members[r.signerIndex].ID
 }
 
@@ -136,6 +148,9 @@ func buildClaim(records []*record) *Claim {
 
 // listSigners takes one sum, or the signatures of single members.
 func listSigners(records ...*record) protocol.Bitmap {
+	if relayed := records[0].relayed; relayed != nil {
+		return relayed.Certificate.Signers
+	}
 	if records[0].signerIndex == noSigner {
 		return records[0].verified.Signers
 	}
@@ -146,9 +161,12 @@ func listSigners(records ...*record) protocol.Bitmap {
 	return signers
 }
 
-// sumSignatures combines one proposal or seal, or the votes of distinct members for one statement. It verifies nothing.
+// sumSignatures combines one proposal, seal or relayed certificate, or the votes of distinct members for one statement. It verifies nothing.
 func sumSignatures(records []*record) (signed *protocol.SignedStatement, isWellFormed bool) {
 	first := records[0]
+	if first.relayed != nil {
+		return first.relayed.Certificate, true
+	}
 	signed = &protocol.SignedStatement{Statement: *first.statement, Signers: listSigners(records...)}
 	if !signed.Type.IsVote() {
 		copy(signed.Signature[:], first.signature[:])

@@ -21,13 +21,17 @@ const (
 	// ClassAccepted holds the verified statements that the node acted on. Only the progress of rounds displaces
 	// them from memory, and [Config.ReadAccepted] still returns the proposals and seals after that.
 	ClassAccepted
+	// ClassRelayed holds the certificates that peers have sent, if they have a signer that the verified ones lack.
+	// Each sender has a queue. They are stored only as [Received].
+	ClassRelayed
 	classCount
 )
 
 // MaxRecordCounts holds the length of a queue of each class.
-var MaxRecordCounts = [classCount]int{ClassTimely: 8192, ClassUntimely: 2048, ClassShared: 8192, ClassAccepted: 4096}
+var MaxRecordCounts = [classCount]int{ClassTimely: 8192, ClassUntimely: 2048, ClassShared: 8192, ClassAccepted: 4096, ClassRelayed: 8192}
 
 // MaxClassRecordCount limits all queues of one class together. Beyond it the longest drops its oldest.
+// Those of ClassRelayed together have the limit of one queue.
 const MaxClassRecordCount = 1 << 16
 
 // subjectRecords holds the records of one subject in ascending order of signerIndex, and then of arrival.
@@ -51,14 +55,14 @@ func (records subjectRecords) selectSigner(signerIndex int) []*record {
 // store indexes the records in memory, and limits their number.
 type store struct {
 	subjects map[subject]subjectRecords
-	// queues holds the records in order of arrival. It is indexed by member id, which counts from 0. The classes from ClassShared use only index 0.
+	// queues holds the records in order of arrival. It is indexed by member id, which counts from 0. ClassShared and ClassAccepted use only index 0.
 	queues [classCount][]*list.List
 	counts [classCount]int
 }
 
 func (s *store) getQueue(r *record) *list.List {
 	index := 0
-	if r.class < ClassShared {
+	if r.class < ClassShared || r.class == ClassRelayed {
 		index = int(r.getSignerID())
 	}
 	for len(s.queues[r.class]) <= index {
@@ -75,7 +79,7 @@ func (s *store) addRecord(added *record) {
 	s.subjects[key], added.element = slices.Insert(s.subjects[key], end, added), queue.PushBack(added)
 	if s.counts[added.class]++; queue.Len() > MaxRecordCounts[added.class] {
 		s.removeRecord(getOldest(queue))
-	} else if s.counts[added.class] > MaxClassRecordCount {
+	} else if s.counts[added.class] > MaxClassRecordCount || s.counts[ClassRelayed] > MaxRecordCounts[ClassRelayed] {
 		s.removeRecord(getOldest(slices.MaxFunc(s.queues[added.class], func(a, b *list.List) int { return a.Len() - b.Len() })))
 	}
 }

@@ -25,7 +25,11 @@ func (m *Machine) storeRecord(r *record, isUnexpected bool) {
 	}
 }
 
+// outputRecord omits a relayed certificate, which stays in the log of received statements.
 func (m *Machine) outputRecord(r *record, isUnexpected bool) {
+	if r.relayed != nil {
+		return
+	}
 	stored := Record{Statement: *r.statement, Class: r.class, IsUnexpected: isUnexpected}
 	if r.signerIndex == noSigner {
 		stored.Aggregate = r.verified

@@ -12,6 +12,9 @@ import (
 // transport's budgets keep it far below that otherwise. The engine's input is never dropped.
 const maxEvidenceInboxSize = 16 << 20
 
+// maxDeferredInputSize is the size of the input from which a certificate starts a pass.
+const maxDeferredInputSize = maxEvidenceInboxSize / 16
+
 // receivedEvidence is a message that carries a statement or, if body is nil, a frame of the evidence lane.
 type receivedEvidence struct {
 	from  protocol.MemberID
@@ -34,12 +37,19 @@ func (inbox *evidenceInbox) pushCall(call func(*evidence.Machine)) {
 	inbox.calls = append(inbox.calls, call)
 }
 
-// pushReceived reports whether received is the first statement since the last pass.
+// pushReceived reports whether received is the first statement since the last pass. Each round has certificates,
+// which the engine stores, so they count only once they fill a part of the inbox.
 func (inbox *evidenceInbox) pushReceived(received receivedEvidence, size int) (isFirstStatement bool) {
 	inbox.mutex.Lock()
 	defer inbox.mutex.Unlock()
 	if inbox.receivedSize < maxEvidenceInboxSize {
 		inbox.received, inbox.receivedSize = append(inbox.received, received), inbox.receivedSize+size+messageOverhead
+	}
+	switch received.body.(type) {
+	case *wire.Certificate, *wire.Chain:
+		if inbox.receivedSize < maxDeferredInputSize {
+			return false
+		}
 	}
 	if isFirstStatement = received.body != nil && !inbox.hasStatement; isFirstStatement {
 		inbox.hasStatement = true

@@ -189,6 +189,7 @@ func TestUnexpectedSeriesHoldsTheRetainedRecords(t *testing.T) {
 }
 
 func FuzzDecodeReceived(f *testing.F) {
+	f.Add(codec.Encode(&evidence.Received{Certificate: &protocol.SignedStatement{Statement: protocol.Statement{Type: protocol.TypeSkip, Round: 1}}}))
 	f.Add(codec.Encode(&evidence.Received{CitedSigner: new(protocol.MemberID), Statement: protocol.Statement{Type: protocol.TypeSkip, Round: 1}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if received := new(evidence.Received); codec.Decode(data, received) == nil {
