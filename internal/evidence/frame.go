@@ -156,6 +156,14 @@ func (claim *Claim) buildStatement(verifier *protocol.Verifier) protocol.Stateme
 	return protocol.Statement{Type: claim.Type, MemberSetHash: verifier.MemberSetHash, Round: claim.Number, HeaderHash: claim.Content}
 }
 
+// listSigners returns a bitmap of another size than verifier's member set if claim does not fit that set.
+func (claim *Claim) listSigners(verifier *protocol.Verifier) protocol.Bitmap {
+	if claim.Signers.GetSize() == 0 && int(claim.SignerIndex) < verifier.GetMemberCount() {
+		return protocol.NewBitmap(verifier.GetMemberCount(), int(claim.SignerIndex))
+	}
+	return claim.Signers
+}
+
 // getContent returns the value of [Claim.Content] for statement.
 func getContent(statement *protocol.Statement) protocol.Hash {
 	if statement.Type == protocol.TypeSeal {

@@ -230,10 +230,7 @@ func (m *Machine) readClaim(peer *member, log Log, claim *Claim) {
 		m.deferClaim(peer, log, claim)
 		return
 	}
-	statement, signers := new(claim.buildStatement(verifier)), claim.Signers
-	if signers.GetSize() == 0 && int(claim.SignerIndex) < verifier.GetMemberCount() {
-		signers = protocol.NewBitmap(verifier.GetMemberCount(), int(claim.SignerIndex))
-	}
+	statement, signers := new(claim.buildStatement(verifier)), claim.listSigners(verifier)
 	if signers.GetSize() != verifier.GetMemberCount() {
 		m.addOffender(peer.id)
 		return

@@ -27,6 +27,8 @@ const (
 	classCount
 )
 
+func (class Class) hasMemberQueues() bool { return class < ClassShared || class == ClassRelayed }
+
 // MaxRecordCounts holds the length of a queue of each class.
 var MaxRecordCounts = [classCount]int{ClassTimely: 8192, ClassUntimely: 2048, ClassShared: 8192, ClassAccepted: 4096, ClassRelayed: 8192}
 
@@ -62,7 +64,7 @@ type store struct {
 
 func (s *store) getQueue(r *record) *list.List {
 	index := 0
-	if r.class < ClassShared || r.class == ClassRelayed {
+	if r.class.hasMemberQueues() {
 		index = int(r.getSignerID())
 	}
 	for len(s.queues[r.class]) <= index {

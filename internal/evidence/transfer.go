@@ -12,7 +12,7 @@ import (
 const (
 	maxTransferProofCount     = 64
 	maxTransferStatementCount = 128
-	// maxSignerTransferCount limits the transferred statements of each of one member's queues.
+	// maxSignerTransferCount is how many statements of each of one member's queues precede the older ones of all members.
 	maxSignerTransferCount = 64
 )
 
@@ -40,16 +40,26 @@ func (m *Machine) ListTransfers() []Transfer {
 			proofs = append(proofs, *proof.evidence)
 		}
 	}
-	return buildTransfers(proofs, m.listStatements(maxSignerTransferCount, isAnnounced))
+	return buildTransfers(proofs, m.listStatements(0, maxSignerTransferCount, isAnnounced))
 }
 
-// ListExpectedTransfers is like ListTransfers for the statements that are not announced, which a node without links cannot
-// compare with its peers' claims. It omits those that the node acted on: they are expected because a quorum did so too.
+// ListExpectedTransfers is like ListTransfers for the statements that are not announced.
+// It leaves certificates, and the statements that the node acted on, to [Machine.AnswerClaims].
 func (m *Machine) ListExpectedTransfers() []Transfer {
-	return buildTransfers(nil, m.listStatements(maxSignerTransferCount, func(r *record) bool { return !isAnnounced(r) && r.class != ClassAccepted }))
+	return buildTransfers(nil, m.listStatements(0, maxSignerTransferCount, isUnannounced))
+}
+
+// ListOlderTransfers returns the statements beyond the limits of ListTransfers and ListExpectedTransfers.
+func (m *Machine) ListOlderTransfers() []Transfer {
+	return buildTransfers(nil, append(m.listStatements(maxSignerTransferCount, math.MaxInt, isAnnounced), m.listStatements(maxSignerTransferCount, math.MaxInt, isUnannounced)...))
 }
 
 func isAnnounced(r *record) bool { return r.log != 0 }
+
+func isUnannounced(r *record) bool { return isListed(r) && !isAnnounced(r) }
+
+// isListed reports whether a node without links uploads r unasked. Otherwise r only answers a claim.
+func isListed(r *record) bool { return isAnnounced(r) || r.class < ClassAccepted }
 
 // ListSharedTransfers returns, for the member's other nodes, all proofs and, if includesStatements is set, the announced statements.
 func (m *Machine) ListSharedTransfers(includesStatements bool) []Transfer {
@@ -60,7 +70,7 @@ func (m *Machine) ListSharedTransfers(includesStatements bool) []Transfer {
 	if !includesStatements {
 		return buildTransfers(proofs, nil)
 	}
-	return buildTransfers(proofs, m.listStatements(math.MaxInt, isAnnounced))
+	return buildTransfers(proofs, m.listStatements(0, math.MaxInt, isAnnounced))
 }
 
 // GetFork returns the fork on which the node has halted, or nil.
@@ -102,21 +112,27 @@ func buildTransfers(proofs []protocol.Evidence, statements []protocol.SignedStat
 	return transfers
 }
 
-func (m *Machine) listStatements(maxQueueCount int, isSelected func(*record) bool) (statements []protocol.SignedStatement) {
-	isListed := make(map[*protocol.SignedStatement]bool)
+// listStatements omits the newest skippedCount selected records of each member's queue, and ends with the newest maxQueueCount.
+// The shared queues are listed whole if skippedCount is 0.
+func (m *Machine) listStatements(skippedCount, maxQueueCount int, isSelected func(*record) bool) (statements []protocol.SignedStatement) {
+	isIncluded := make(map[*protocol.SignedStatement]bool)
 	for _, queue := range slices.Concat(m.store.queues[:]...) {
 		for element, count := queue.Back(), 0; element != nil && count < maxQueueCount; element = element.Prev() {
 			r := element.Value.(*record)
 			if !isSelected(r) || m.isExpired(r) {
 				continue
 			}
-			if r.class < ClassShared {
+			isSkipped := count < skippedCount
+			if r.class.hasMemberQueues() {
 				count++
 			}
-			if r.verified == nil {
+			switch {
+			case isSkipped || isIncluded[r.verified]:
+			case r.verified != nil:
+				isIncluded[r.verified], statements = true, append(statements, *r.verified)
+			// The latest check goes first, so the older records must not fill the queue.
+			case skippedCount == 0 || len(m.getMember(r.getSignerID()).unverified) < maxSignerTransferCount:
 				m.queueVerification(m.getMember(r.getSignerID()), r)
-			} else if !isListed[r.verified] {
-				isListed[r.verified], statements = true, append(statements, *r.verified)
 			}
 		}
 	}

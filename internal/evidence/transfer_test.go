@@ -86,3 +86,23 @@ func TestAdoptedHalvesOfTwoStandbysAreProved(t *testing.T) {
 		require.Equal(t, c.faultyMembers, node.listAccused())
 	}
 }
+
+func TestDepartedMemberUploadsOlderStatementsLast(t *testing.T) {
+	const round, laterCount = 1000, 200
+	c := newModelCluster(t, 7, 1)
+	departed, members := c.splitNodes(1)
+	c.sendStatement(0, c.buildStatement(protocol.TypeCommit, round, 0), members[0])
+	for offset := range uint64(1 + laterCount) {
+		c.sendStatement(0, c.buildStatement(protocol.TypeSkip, round+offset, 0), departed...)
+	}
+	for _, listTransfers := range []func() []evidence.Transfer{departed[0].ListTransfers, departed[0].ListOlderTransfers} {
+		require.False(t, members[0].accused[0])
+		for range 6 {
+			for _, transfer := range listTransfers() {
+				members[0].HandleTransfer(&transfer)
+			}
+			c.runFor(2 * time.Second)
+		}
+	}
+	require.True(t, members[0].accused[0])
+}

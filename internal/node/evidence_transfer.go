@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"maps"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,7 +30,12 @@ const (
 	uploadInterval = 250 * time.Millisecond
 	// maxQueuedTransferCount bounds the received transfers that wait for the machine.
 	maxQueuedTransferCount = 16
+	// maxOlderUploadCount limits the older transfers that one member gets in a pass, so that a flood delays no new proof.
+	maxOlderUploadCount = 4
 )
+
+// transferLists holds the transfers of one pass.
+type transferLists struct{ latest, older []evidence.Transfer }
 
 // evidenceSender gives the members the evidence of a node whose own member has left, and which therefore has no link.
 type evidenceSender struct {
@@ -51,30 +58,37 @@ func (sender *evidenceSender) runTransfers(ctx context.Context) {
 	if !channels.WaitForSignal(ctx, sender.service.departed) {
 		return
 	}
+	var claimReaders sync.WaitGroup
+	defer claimReaders.Wait()
 	ctx, cancel := context.WithTimeout(ctx, evidence.RetentionTime)
 	defer cancel()
-	listed := make(chan []evidence.Transfer, 1)
+	hasClaimReader := make(map[protocol.MemberID]bool)
 	startedAt, repeatAge := time.Now(), firstRepeatDelay
 	for interval, isFirstPass := minTransferInterval, true; channels.WaitForDelay(ctx, interval); isFirstPass = false {
-		sender.service.inbox.pushCall(func(machine *evidence.Machine) {
-			// The announced statements are verified before the more numerous expected ones can delay them.
-			var expected []evidence.Transfer
-			if !isFirstPass {
-				expected = machine.ListExpectedTransfers()
+		for _, id := range sender.listReceivers(sender.service.trust.GetLatestVerifier().MemberSet) {
+			if !hasClaimReader[id] {
+				hasClaimReader[id] = true
+				claimReaders.Go(func() { sender.runClaimAnswers(ctx, id) })
 			}
-			listed <- append(machine.ListTransfers(), expected...)
+		}
+		transfers, err := callEvidenceMachine(ctx, sender.service, func(machine *evidence.Machine) transferLists {
+			// The announced statements are verified before the more numerous others can delay them.
+			if isFirstPass {
+				return transferLists{latest: machine.ListTransfers()}
+			}
+			expected := machine.ListExpectedTransfers()
+			return transferLists{latest: append(machine.ListTransfers(), expected...), older: machine.ListOlderTransfers()}
 		})
+		if err != nil {
+			return
+		}
 		// A receiver discards a statement whose counterpart or member set it does not have yet.
 		isRepeat := time.Since(startedAt) >= repeatAge
 		if isRepeat {
 			clear(sender.confirmed)
 		}
-		select {
-		case <-ctx.Done():
-		case transfers := <-listed:
-			if interval = min(2*interval, maxTransferInterval); !sender.sendTransfers(ctx, transfers) {
-				interval = minTransferInterval
-			}
+		if interval = min(2*interval, maxTransferInterval); !sender.sendTransfers(ctx, transfers) {
+			interval = minTransferInterval
 		}
 		if isRepeat {
 			repeatAge = 2 * time.Since(startedAt)
@@ -96,7 +110,8 @@ func (sender *evidenceSender) listReceivers(set *protocol.MemberSet) (ids []prot
 }
 
 // sendTransfers reports whether some receivers lack a transfer, although a quorum has all.
-func (sender *evidenceSender) sendTransfers(ctx context.Context, transfers []evidence.Transfer) (needsBackoff bool) {
+func (sender *evidenceSender) sendTransfers(ctx context.Context, lists transferLists) (needsBackoff bool) {
+	transfers := slices.Concat(lists.latest, lists.older)
 	bodies, hashes, isCurrent := make([][]byte, len(transfers)), make([]protocol.Hash, len(transfers)), make(map[protocol.Hash]bool)
 	for index := range transfers {
 		bodies[index] = codec.Encode(&transfers[index])
@@ -106,6 +121,7 @@ func (sender *evidenceSender) sendTransfers(ctx context.Context, transfers []evi
 	verifier := sender.service.trust.GetLatestVerifier()
 	var uploads errgroup.Group
 	var failureCount atomic.Int64
+	var hasBacklog atomic.Bool
 	uploads.SetLimit(maxUploadCount)
 	for _, id := range sender.listReceivers(verifier.MemberSet) {
 		if sender.confirmed[id] == nil {
@@ -114,9 +130,16 @@ func (sender *evidenceSender) sendTransfers(ctx context.Context, transfers []evi
 		confirmed := sender.confirmed[id]
 		maps.DeleteFunc(confirmed, func(hash protocol.Hash, _ bool) bool { return !isCurrent[hash] })
 		uploads.Go(func() error {
+			olderCount := 0
 			for index, hash := range hashes {
 				if confirmed[hash] {
 					continue
+				}
+				if index >= len(lists.latest) {
+					if olderCount++; olderCount > maxOlderUploadCount {
+						hasBacklog.Store(true)
+						break
+					}
 				}
 				if err := transport.SendUpload(ctx, sender.getAddress(id), verifier.NetworkID, bodies[index]); err != nil {
 					if verifier.MemberSet.FindMember(id) != nil {
@@ -134,7 +157,7 @@ func (sender *evidenceSender) sendTransfers(ctx context.Context, transfers []evi
 	if err != nil {
 		sender.service.logger.Debug("some members have not taken this node's evidence", "member_count", failureCount.Load(), "error", err)
 	}
-	return err != nil && verifier.GetMemberCount()-int(failureCount.Load()) >= verifier.QuorumSize
+	return err != nil && !hasBacklog.Load() && verifier.GetMemberCount()-int(failureCount.Load()) >= verifier.QuorumSize
 }
 
 // handleUpload implements transport.Config.HandleUpload.

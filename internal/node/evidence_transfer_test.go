@@ -10,6 +10,7 @@ import (
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/replica/archive"
 )
 
 func TestDepartedMemberTransfersItsProof(t *testing.T) {
@@ -47,6 +48,31 @@ func TestHalvesOfTwoDepartedMembersAreProved(t *testing.T) {
 		require.NoError(t, log.Close())
 		cluster.StartMember(index)
 	}
+	cluster.WaitForStatus(0, func(*document.Status) bool {
+		_, err := cluster.Members[0].Client.GetEvidence(t.Context(), cluster.Members[3].ID)
+		return err == nil
+	})
+}
+
+func TestDepartedMemberUploadsRoundCertificateThatConflictsWithAClaim(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.StartCluster(t, 5, nodetest.GetParameters())
+	leaver, header := cluster.Members[4], cluster.WaitForBatch(0, 1).GetDecoded().Header
+	applyFirstChange(t, cluster, protocol.Change{Leaving: []protocol.MemberID{leaver.ID}})
+	cluster.WaitForStatus(4, func(status *document.Status) bool { return status.Reason == "not_a_member" && status.PeerCount == 0 })
+	cluster.StopMember(4)
+	cluster.StopMember(0)
+
+	// Member 0 announces the votes for the certified header, and the leaver's archive has a skip certificate of that round.
+	announced, log := cluster.CertifyHeader(&header).BuildCommit(), evidencelog.OpenStatements(cluster.Members[0].Config.DataDirectory)
+	require.NoError(t, log.Append([]evidence.Record{{Statement: announced.Statement, Aggregate: announced, Class: evidence.ClassShared, IsUnexpected: true}}))
+	require.NoError(t, log.Close())
+	stored, err := archive.Open(getArchiveDirectory(leaver), archive.Options{NetworkID: cluster.Trust.GetVerifier(0).NetworkID})
+	require.NoError(t, err)
+	require.NoError(t, stored.PutRoundCertificate(0, cluster.SignVotes(protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: header.MemberSetHash, Round: announced.Round})))
+	require.NoError(t, stored.Close())
+	cluster.StartMember(0)
+	cluster.StartMember(4)
 	cluster.WaitForStatus(0, func(*document.Status) bool {
 		_, err := cluster.Members[0].Client.GetEvidence(t.Context(), cluster.Members[3].ID)
 		return err == nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
@@ -11,6 +12,9 @@ import (
 
 // answerQuery implements transport.Config.AnswerQuery.
 func (s *services) answerQuery(callerHost string, encoded []byte) []byte {
+	if request := new(evidence.ClaimsRequest); codec.Decode(encoded, request) == nil {
+		return s.evidence.answerClaimsRequest(*request)
+	}
 	if codec.Decode(encoded, new(wire.NodesRequest)) != nil {
 		return s.membership.answerQuery(callerHost, encoded)
 	}

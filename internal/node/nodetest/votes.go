@@ -22,16 +22,22 @@ func (cluster *Cluster) BuildConflictingVotes(index int) (frames [2][]byte) {
 
 // CertifyHeader returns a certificate for header with the votes of all genesis members.
 func (cluster *Cluster) CertifyHeader(header *protocol.Header) *protocol.LeaderCertificate {
-	verifier, certificate := cluster.Trust.GetVerifier(0), &protocol.LeaderCertificate{Header: *header, VoteRound: header.Round}
-	statement := certificate.BuildCommit().Statement
+	certificate := &protocol.LeaderCertificate{Header: *header, VoteRound: header.Round}
+	commit := cluster.SignVotes(certificate.BuildCommit().Statement)
+	certificate.Signers, certificate.Signature = commit.Signers, commit.VoteSignature
+	return certificate
+}
+
+// SignVotes returns the sum of the votes of all genesis members for statement.
+func (cluster *Cluster) SignVotes(statement protocol.Statement) *protocol.SignedStatement {
+	verifier := cluster.Trust.GetVerifier(0)
 	shares := make([]protocol.MemberShare, verifier.GetMemberCount())
 	for index := range shares {
 		shares[index] = protocol.MemberShare{SignerIndex: index, Share: cluster.loadKeys(index).SignVote(statement.BuildMessage(verifier.NetworkID))}
 	}
-	commit, isValid := verifier.AggregateVotes(statement, shares)
+	sum, isValid := verifier.AggregateVotes(statement, shares)
 	require.True(cluster.t, isValid)
-	certificate.Signers, certificate.Signature = commit.Signers, commit.VoteSignature
-	return certificate
+	return sum
 }
 
 func (cluster *Cluster) loadKeys(index int) signer.Keys {

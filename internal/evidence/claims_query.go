@@ -1,0 +1,94 @@
+package evidence
+
+import (
+	"slices"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+)
+
+// A day of round certificates is too much to upload. Whatever conflicts with one is
+// announced, so a node without links reads each member's claims by query, and uploads only the answers.
+
+// ClaimsRequest is a query for the entries of LogClaims of the process Session from sequence Start. Any other process answers from its first entry.
+type ClaimsRequest struct{ Session, Start uint64 }
+
+// Transcode implements [codec.Value].
+func (request *ClaimsRequest) Transcode(c *codec.Codec) {
+	c.Constant("queryType", 'L')
+	c.Uint64(&request.Session)
+	c.Uint64(&request.Start)
+}
+
+// ClaimsResponse answers a [ClaimsRequest].
+type ClaimsResponse struct {
+	// Next is the request for the following entries.
+	Next   ClaimsRequest
+	Claims []Claim
+}
+
+// Transcode implements [codec.Value].
+func (response *ClaimsResponse) Transcode(c *codec.Codec) {
+	response.Next.Transcode(c)
+	codec.Slice(c, &response.Claims, maxPageLengths[LogClaims])
+}
+
+// ListClaims returns one page of LogClaims, oldest first.
+func (m *Machine) ListClaims(request ClaimsRequest) *ClaimsResponse {
+	if request.Session != m.config.Session {
+		request = ClaimsRequest{Session: m.config.Session}
+	}
+	log, response := &m.logs[LogClaims], &ClaimsResponse{Next: request}
+	entries := log.entries[log.countBefore(request.Start):]
+	for _, e := range entries[:min(len(entries), maxPageLengths[LogClaims])] {
+		if response.Next.Start = e.sequence + 1; !m.proofs.isObsolete(&e) {
+			response.Claims = append(response.Claims, *e.claim)
+		}
+	}
+	return response
+}
+
+// ClaimAnswers is the result of [Machine.AnswerClaims].
+type ClaimAnswers struct {
+	Transfer Transfer
+	// Remaining holds the claims whose answers wait for a check, or did not fit in Transfer.
+	Remaining []Claim
+}
+
+// AnswerClaims returns the statements that conflict with claims, which are unauthenticated, and that no list of transfers includes.
+func (m *Machine) AnswerClaims(claims []Claim) (answers ClaimAnswers) {
+	for _, claim := range claims {
+		halves, isComplete := m.findUnlistedHalves(&claim)
+		if len(answers.Transfer.Statements)+len(halves) > maxTransferStatementCount {
+			halves, isComplete = nil, false
+		}
+		if answers.Transfer.Statements = append(answers.Transfer.Statements, halves...); !isComplete {
+			answers.Remaining = append(answers.Remaining, claim)
+		}
+	}
+	return answers
+}
+
+// findUnlistedHalves returns verified statements that each conflict with claim for a further signer, and queues the checks of the unverified ones.
+func (m *Machine) findUnlistedHalves(claim *Claim) (halves []protocol.SignedStatement, isComplete bool) {
+	verifier := m.config.Trust.GetVerifier(claim.SetNumber)
+	if verifier == nil {
+		return nil, true
+	}
+	statement, signers := new(claim.buildStatement(verifier)), claim.listSigners(verifier)
+	if signers.GetSize() != verifier.GetMemberCount() {
+		return nil, true
+	}
+	isComplete = true
+	for _, half := range slices.DeleteFunc(m.findConflicts(verifier, statement, signers), isListed) {
+		switch {
+		case len(halves) == maxTransferStatementCount || !m.proofs.provesConflict(half, statement, signers):
+		case half.verified == nil:
+			isComplete = false
+			m.queueVerification(m.getMember(half.getSignerID()), half)
+		default:
+			halves, signers = append(halves, *half.verified), signers.Subtract(half.verified.Signers)
+		}
+	}
+	return halves, isComplete
+}

@@ -1,0 +1,65 @@
+package evidence_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+)
+
+func TestDepartedMemberAnswersClaimsWithItsCertificates(t *testing.T) {
+	for _, isRelayed := range []bool{false, true} {
+		c := newModelCluster(t, 13, 4)
+		departed, members := c.splitNodes(1)
+		receiver := members[0]
+		// These claims fill the first page.
+		for round := range uint64(evidence.MaxRecordCounts[evidence.ClassUntimely] / 3) {
+			c.sendStatement(1, c.buildStatement(protocol.TypePrepare, c.round, 1+round), receiver)
+			c.commitRound(c.listQuorum(false), members[:1])
+		}
+		skip := c.buildRedundant(protocol.TypeSkip, c.round)
+		deliverCertificate(c.signVotes(skip.Statement, c.listQuorum(!isRelayed)...), departed...)
+		deliverMessage(12, skip, departed...)
+		c.sendStatement(0, c.buildStatement(protocol.TypeCommit, c.round, 0), receiver)
+		c.runFor(3 * time.Second)
+
+		pageCount, uploadedCount := 0, 0
+		for response := receiver.ListClaims(evidence.ClaimsRequest{Start: 1 << 40}); len(response.Claims) > 0; response = receiver.ListClaims(response.Next) {
+			pageCount++
+			for claims := response.Claims; len(claims) > 0; c.runFor(time.Second) {
+				require.Less(t, c.now, time.Hour)
+				answers := departed[0].AnswerClaims(claims)
+				receiver.HandleTransfer(&answers.Transfer)
+				claims, uploadedCount = answers.Remaining, uploadedCount+len(answers.Transfer.Statements)
+			}
+		}
+		require.Equal(t, []int{0}, receiver.listAccused(), "isRelayed=%t", isRelayed)
+		require.Equal(t, 2, pageCount)
+		require.Equal(t, 1, uploadedCount)
+	}
+}
+
+func TestClaimsBeyondOneTransferRemain(t *testing.T) {
+	c := newModelCluster(t, 4, 1)
+	answers := c.nodes[0].AnswerClaims(slices.Repeat([]evidence.Claim{{Type: protocol.TypeSkip, Number: 1, SignerIndex: 3}}, 130))
+	require.Len(t, answers.Transfer.Statements, 128)
+	require.Len(t, answers.Remaining, 2)
+}
+
+func FuzzClaimsResponse(f *testing.F) {
+	f.Add(codec.Encode(&evidence.ClaimsResponse{Claims: []evidence.Claim{
+		{Type: protocol.TypeSkip, Number: 1, SignerIndex: 3}, {Type: protocol.TypeProposal, Number: 1, Signers: protocol.NewBitmap(9, 3, 8)},
+	}}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if response := new(evidence.ClaimsResponse); codec.Decode(encoded, response) == nil {
+			node := newModelCluster(t, 4, 1).nodes[0]
+			require.Empty(t, node.ListClaims(response.Next).Claims)
+			require.NoError(t, codec.Decode(codec.Encode(new(node.AnswerClaims(response.Claims).Transfer)), new(evidence.Transfer)))
+		}
+	})
+}
