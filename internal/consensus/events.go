@@ -221,6 +221,12 @@ func (e *Engine) HaltSigning(reason Reason) {
 // RestoreChain applies a chain that this member has verified before, without verifying it.
 func (e *Engine) RestoreChain(chain *wire.Chain) {
 	e.member.RestoreChain(chain)
+	// The process that prepared the proposal may have ended before it had stored it as evidence.
+	if proposal := chain.Proposal; proposal != nil && proposal.Type == protocol.TypeProposal {
+		if verifier, err := e.member.Trust.FindVerifier(proposal.MemberSetHash); err == nil && verifier.VerifyStatement(proposal) == nil {
+			e.member.Actions.Statements = append(e.member.Actions.Statements, proposal)
+		}
+	}
 	e.followChanges(nil)
 }
 

@@ -56,15 +56,34 @@ type Chain struct {
 	Certificates []Certificate
 	// Prepared is set only in storage: the header that the member last prepared.
 	Prepared *protocol.Header
+	// Proposal is the signed proposal for which the member has logged a prepare vote. No peer gets it.
+	Proposal *protocol.SignedStatement
 }
+
+// chainVersionWithProposal is the version of a [Chain] that ends with a proposal.
+const chainVersionWithProposal = protocol.Version + 1
 
 // Transcode implements [codec.Value].
 func (m *Chain) Transcode(c *codec.Codec) {
-	c.Constant("version", protocol.Version)
+	version := uint8(protocol.Version)
+	if m.Proposal != nil {
+		version = chainVersionWithProposal
+	}
+	if c.Uint8(&version); version != protocol.Version && version != chainVersionWithProposal {
+		c.Fail("version=%d, expected %d or %d", version, protocol.Version, chainVersionWithProposal)
+	}
 	codec.Optional(c, &m.Frontier)
 	codec.Slice(c, &m.Commits, MaxChainCommitCount)
 	codec.Slice(c, &m.Certificates, MaxChainCertificateCount)
 	codec.Optional(c, &m.Prepared)
+	if c.IsDecoding() {
+		if m.Proposal = nil; version == chainVersionWithProposal {
+			m.Proposal = new(protocol.SignedStatement)
+		}
+	}
+	if m.Proposal != nil {
+		m.Proposal.Transcode(c)
+	}
 }
 
 // HistoryRequest asks for the archived certificates of batches From to To.

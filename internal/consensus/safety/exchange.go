@@ -90,6 +90,9 @@ func (s *State) RestoreChain(chain *wire.Chain) {
 	for index := range chain.Certificates {
 		s.AttachHeader(chain.Certificates[index].Header)
 	}
+	if chain.Proposal != nil {
+		s.preparedProposal = chain.Proposal
+	}
 	if prepared := chain.Prepared; prepared != nil && prepared.Batch == s.Child.Batch {
 		s.prepared = prepared
 		s.AttachHeader(prepared)

@@ -96,6 +96,8 @@ type State struct {
 	justification *Justification
 	// prepared is the latest header of the next batch that this member asked to prepare.
 	prepared *protocol.Header
+	// preparedProposal is the latest proposal that this member asked to prepare, or nil.
+	preparedProposal *protocol.SignedStatement
 	isForked bool
 	changes  Changes
 }

@@ -59,11 +59,14 @@ func (view *View) IsChild(proposal verify.Proposal, winner *verify.Ticket) bool 
 
 // BuildPrepareRequest returns the prepare vote for proposal, which has passed every check.
 func (s *State) BuildPrepareRequest(proposal verify.Proposal) signer.Request {
-	s.prepared = proposal.GetHeader()
+	s.prepared, s.preparedProposal = proposal.GetHeader(), proposal.GetStatement()
 	request := s.buildRequest(s.BuildStatement(protocol.TypePrepare, proposal.GetStatement().HeaderHash), s.prepared)
 	request.Header, request.HeaderSignature = s.prepared, proposal.GetStatement().Signature
 	return request
 }
+
+// GetPreparedProposal returns the latest proposal that this member asked to prepare, in this or an earlier process, or nil.
+func (s *State) GetPreparedProposal() *protocol.SignedStatement { return s.preparedProposal }
 
 // BuildSkipRequest returns the skip vote of the current round.
 func (s *State) BuildSkipRequest() signer.Request {
@@ -81,6 +84,9 @@ func (s *State) BuildProposalRequest(header *protocol.Header) signer.Request {
 func (s *State) buildRequest(statement protocol.Statement, prepared *protocol.Header) signer.Request {
 	chain := s.BuildCommits(0)
 	chain.Certificates, chain.Prepared = s.ListCertificates(s.Round-1, s.Round-1, 2), prepared
+	if prepared != nil {
+		chain.Proposal = s.preparedProposal
+	}
 	return signer.Request{Position: s.GetPosition(), Statement: statement, Attachment: codec.Encode(chain)}
 }
 

@@ -182,7 +182,7 @@ func (g *Guard) followChanges() {
 // BuildChain returns what a node that holds afterBatch needs in order to continue from the guard's state.
 func (g *Guard) BuildChain(afterBatch uint64) *wire.Chain {
 	chain, checkpoint := g.state.BuildCommits(afterBatch), g.state.BuildCheckpoint()
-	chain.Certificates, chain.Prepared = checkpoint.Certificates, checkpoint.Prepared
+	chain.Certificates, chain.Prepared, chain.Proposal = checkpoint.Certificates, checkpoint.Prepared, g.state.GetPreparedProposal()
 	return chain
 }
 

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"errors"
+	"strings"
 	"time"
 
 	"laketon.example/laketon/internal/signer"
@@ -89,6 +90,14 @@ func (s *server) handleHeartbeat(session *serverSession, call *request, result *
 	}
 }
 
+// needsProposal reports whether session holds the lease, and can decode a chain with a proposal.
+func (s *server) needsProposal(session *serverSession) bool {
+	isVersion1 := strings.HasPrefix(session.connection.ConnectionState().NegotiatedProtocol, version1Prefix)
+	s.leaseMutex.Lock()
+	defer s.leaseMutex.Unlock()
+	return !isVersion1 && s.lease.holder == &session.contender
+}
+
 // publishGuardState needs guardMutex.
 func (s *server) publishGuardState() {
 	s.leaseMutex.Lock()
@@ -114,6 +123,9 @@ func (s *server) performOrdered(session *serverSession, call *request, result *r
 			result.handover = handovers[call.progress.SetNumber]
 		} else {
 			result.chain = g.BuildChain(call.progress.Batch)
+			if !s.needsProposal(session) {
+				result.chain.Proposal = nil
+			}
 		}
 	case methodBeginLease:
 		result.grant, err = g.BeginLease()
