@@ -98,8 +98,8 @@ type State struct {
 	prepared *protocol.Header
 	// preparedProposal is the latest proposal that this member asked to prepare, or nil.
 	preparedProposal *protocol.SignedStatement
-	isForked bool
-	changes  Changes
+	isForked         bool
+	changes          Changes
 }
 
 // NewState returns the state at the genesis of trust, to which it adds each handover.
