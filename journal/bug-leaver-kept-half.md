@@ -11,4 +11,4 @@ Found by a model testing the [uploads of evidence](bug-leaver-kept-proof.md).
 - **Rejected:** letting the receivers keep uploads. Anyone may send them, so anyone could displace them, or demand a thousand pairing checks a second.
 - **Tests:** `node.DepartedMemberRepeatsUploadOfExpectedStatement`, `HalvesOfTwoDepartedMembersAreProved`.
 - **Cost:** a leaver sends its uploads up to 15 times in a day. A full queue of sums of late votes adds 64 uploads for each member.
-- **Still open:** a leaver does not upload its round certificates, more than 64 announced and 64 expected statements of one queue, or anything to an earlier handover's leavers.
+- **Left out:** round certificates and older statements, [since added](bug-leaver-kept-certificate.md), and uploads to an earlier handover's leavers.

@@ -9,7 +9,7 @@ so in a healthy cluster it holds about 1,024 entries. A statement that the node 
 Stored statements of a member set that the node must fetch again were dropped at the start; they now wait for that set.
 
 Storing each statement as an ordinary record was rejected: a collector would have filled the long-lived series with 600 votes a round that a certificate replaces.
-The member's vote does not wait for the sync, which runs beside that of the vote log. A power loss within that one sync can still take the statement.
+The member's vote does not wait for the sync, which runs beside that of the vote log. A power loss within that one sync can still take a seal, but [no longer a prepared proposal](bug-prepared-proposal-lost.md).
 
 **Tests.** `evidence.ReceivedStatementSurvivesKillAfterOnePass`, `ReplacedReceivedLogKeepsUnclassifiedStatements`, `StoredStatementsWaitForTheirMemberSet`,
 `node.ReceivedVoteStartsThePassThatWritesIt`, `node.OnlyAcceptedStatementsAreSyncedWithoutDelay`.

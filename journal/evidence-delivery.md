@@ -113,5 +113,6 @@ Larger cuts were rejected on paper:
 **Switching off 30 chosen mechanisms had proved little.** A script then forced each condition and operand of the package in turn, and omitted each call. The tests that take under 0.7 s
 noticed 411 of 673 such changes. They missed, among others, restoring proofs from disk, forwarded proposals, forks across two batches, the limit on unread answers, and the checks of a peer's bitmaps.
 With the new tests they notice 552 of 664. The rest are mostly checks that a later one repeats, shortcuts that only save time, and guards against damaged input; the slower tests were not counted.
-Real gaps among them are the bound of 1,024 answers, the limits while a log is restored, a second vote of one signer in a sum, and a conviction after a proof's keys have expired.
-`internal/lab/sim/evidence_mutations_test.go` lists 63 mechanisms, each with the test that fails without it.
+Real gaps among them were the bound of 1,024 answers, the limits while a log is restored, a second vote of one signer in a sum, and a conviction after a proof's keys have expired.
+`limits_test.go` has since closed them, and found no fault.
+`internal/lab/sim/evidence_mutations_test.go` lists the mechanisms, each with the test that fails without it.
