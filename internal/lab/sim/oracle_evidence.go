@@ -59,6 +59,12 @@ func (s *Simulation) recordFirstHand(holder *process, from protocol.MemberID, bo
 	if signed := s.oracle.verifyLyingStatement(from, body); signed != nil {
 		s.recordHeld(holder, signed)
 	}
+	if certificate, isCertificate := body.(*wire.Certificate); isCertificate {
+		if verifier := s.oracle.verifiers[certificate.MemberSetHash]; verifier != nil && s.oracle.isValidStatement(verifier, &certificate.SignedStatement) {
+			// The simulated disk lacks the log of received statements, so any kill loses it.
+			s.oracle.recordStatement(heldStatement{holder, s.now, evidence.RetentionTime}, &certificate.SignedStatement)
+		}
+	}
 }
 
 // verifyLyingStatement returns the vote, proposal or seal in body, or nil unless the liar from has signed it.
