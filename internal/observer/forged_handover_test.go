@@ -1,7 +1,10 @@
 package observer_test
 
 import (
+	"fmt"
+	"net/http"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,25 +14,103 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/observer"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
-// Expected failure: the archive lacks the batch of the forged handover, so no stored header contradicts it.
-func TestKnownIssueForgedHandoverAtMissingBatchStallsObserver(t *testing.T) {
-	t.Parallel()
-	network, forged := newNetwork(), newNetwork()
-	epoch, next := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)
-	later := next.BuildChain(3, nil)
-	forgedEpoch, _ := forged.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
-	configuration := newConfig(t, apitest.BuildGenesis(network), startSource(t, network, later).URL)
+// createDamagedDirectory imports only certificates, and then damages the first handover.
+func createDamagedDirectory(t *testing.T, network *testnet.Network, certificates []*protocol.LeaderCertificate) observer.Config {
+	configuration := newConfig(t, apitest.BuildGenesis(network), startSource(t, network, certificates).URL)
 	result, err := observer.ImportHistory(t.Context(), configuration)
 	require.ErrorIs(t, err, observer.ErrIncomplete)
-	require.EqualValues(t, epochLength+3, result.LatestBatch)
+	require.Equal(t, certificates[len(certificates)-1].Header.Batch, result.LatestBatch)
 	flipByte(t, filepath.Join(configuration.Directory, "handovers.log"), 100)
-	configuration.NodeURLs = []string{startSource(t, forged, forgedEpoch).URL}
-	_, err = observer.ImportHistory(t.Context(), configuration)
-	require.Error(t, err)
-	configuration.NodeURLs = []string{startSource(t, network, epoch, later).URL}
-	_, err = observer.ImportHistory(t.Context(), configuration)
+	return configuration
+}
+
+func importFromSource(t *testing.T, configuration observer.Config, nodeURL string) error {
+	configuration.NodeURLs = []string{nodeURL}
+	_, err := observer.ImportHistory(t.Context(), configuration)
+	return err
+}
+
+// requireForgedHandoverRefused offers a handover at batch epochLength to a damaged directory that has only the last storedCount batches of chain.
+func requireForgedHandoverRefused(t *testing.T, network *testnet.Network, chain []*protocol.LeaderCertificate, storedCount int) {
+	configuration, forged := createDamagedDirectory(t, network, chain[len(chain)-storedCount:]), newNetwork()
+	forgedEpoch, _ := forged.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
+	require.Error(t, importFromSource(t, configuration, startSource(t, forged, forgedEpoch).URL))
+	require.NoError(t, importFromSource(t, configuration, startSource(t, network, chain).URL))
+}
+
+func TestForgedHandoverAtMissingBatchIsRefused(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	epoch, next := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)
+	requireForgedHandoverRefused(t, network, append(epoch, next.BuildChain(3, nil)...), 2)
+}
+
+func TestForgedHandoverIsRefusedIfLatestBatchIsLostHandover(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	nextSet := network.BuildSuccession(testnet.Edit{Rotating: allMembers}).MemberSet
+	chain := network.BuildChain(2*epochLength, func(header *protocol.Header) {
+		if header.Batch > epochLength {
+			header.NextMemberSetHash = nextSet.ComputeHash()
+		}
+	})
+	_, err := network.Trust.AddHandover(&protocol.Handover{Certificate: *chain[len(chain)-1], Update: network.Verifier.MemberSet.ComputeUpdate(nextSet)})
+	require.NoError(t, err)
+	requireForgedHandoverRefused(t, network, chain, 1)
+}
+
+// importAfterTwinHandover returns the error of an import from an honest source that follows one of a twin handover,
+// which names the authentic member set in another header. The archive starts skippedCount batches after the handover.
+func importAfterTwinHandover(t *testing.T, skippedCount int) error {
+	network := newNetwork()
+	epoch, next := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)
+	later := next.BuildChain(3, nil)
+	configuration := createDamagedDirectory(t, network, later[skippedCount:])
+	twin := newNetwork()
+	twinEpoch, _ := twin.HandOver(testnet.Edit{Rotating: allMembers}, func(header *protocol.Header) { header.StampsRoot[0]++ })
+	require.Error(t, importFromSource(t, configuration, startSource(t, twin, twinEpoch).URL))
+	return importFromSource(t, configuration, startSource(t, network, epoch, later).URL)
+}
+
+func TestStoredChildRefutesTwinHandover(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, importAfterTwinHandover(t, 0))
+}
+
+// Expected failure: the forged handover names the authentic member set, and the archive lacks its batch and the next.
+func TestKnownIssueTwinHandoverInGapMisleadsObserver(t *testing.T) {
+	t.Parallel()
+	err := importAfterTwinHandover(t, 1)
 	t.Logf("import from the honest source: %v", err)
 	knownissue.RequireReproduced(t, err != nil)
+}
+
+func TestLostHandoversAreRefetchedAcrossPages(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	first, second := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)
+	firstPage := document.NewHandovers(network.Trust, 0)
+	firstPage.HasMore = true
+	epoch, third := second.HandOver(testnet.Edit{Rotating: allMembers}, nil)
+	later := third.BuildChain(3, nil)
+	configuration := createDamagedDirectory(t, network, later[:2])
+	var requestCount atomic.Int32
+	configuration.NodeURLs = []string{startFilter(t, startSource(t, network, first, epoch, later).URL, func(response http.ResponseWriter, request *http.Request) bool {
+		if request.RequestURI != "/v1/handovers?after=0" {
+			return false
+		}
+		if requestCount.Add(1) == 1 {
+			response.WriteHeader(http.StatusBadGateway)
+		} else {
+			_, _ = response.Write(document.Encode(firstPage))
+		}
+		return true
+	})}
+	running := startObserver(t, configuration)
+	running.waitForMetric(t, "laketon_observer_batch", 2*epochLength+3, 2*epochLength+3)
+	running.waitForMetric(t, "laketon_observer_missing_batches", 0, 0)
+	running.waitForMetric(t, fmt.Sprintf("laketon_observer_source_invalid_answers_total{source=%q}", configuration.NodeURLs[0]), 0, 0)
 }

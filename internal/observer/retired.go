@@ -28,8 +28,10 @@ const (
 var errNotLinked = errors.New("no hash links the certificate of a retired member set to the stored history")
 
 // getLastRetiredBatch returns the batch of the latest handover, or 0.
-func (s *store) getLastRetiredBatch() uint64 {
-	if handovers := s.trust.ListHandovers(); len(handovers) > 0 {
+func (s *store) getLastRetiredBatch() uint64 { return findLastRetiredBatch(s.trust) }
+
+func findLastRetiredBatch(trust *protocol.TrustStore) uint64 {
+	if handovers := trust.ListHandovers(); len(handovers) > 0 {
 		return handovers[len(handovers)-1].Certificate.Header.Batch
 	}
 	return 0
@@ -40,28 +42,6 @@ func (s *store) findFinalCertificate(header *protocol.Header) *protocol.LeaderCe
 	number, isTrusted := s.trust.FindSetNumber(header.MemberSetHash)
 	if handovers := s.trust.ListHandovers(); isTrusted && int(number) < len(handovers) {
 		return &handovers[number].Certificate
-	}
-	return nil
-}
-
-// hasLostHandover reports whether the archive on disk shows that the latest trusted member set is retired too. No key then counts as current.
-func (s *store) hasLostHandover() bool {
-	return s.loadedHeader != nil && s.lacksHandover(s.loadedHeader)
-}
-
-// checkRefetchedHandovers refuses replacements for lost handovers that the archive contradicts, because retired keys can sign them.
-func (s *store) checkRefetchedHandovers(handovers []*protocol.Handover) error {
-	if !s.hasLostHandover() {
-		return nil
-	}
-	_, reachesLoadedSet := s.trust.FindSetNumber(s.loadedHeader.MemberSetHash)
-	for _, handover := range handovers {
-		header := &handover.Certificate.Header
-		stored, err := s.archive.ReadUnverified(header.Batch)
-		if err == nil && stored.Header.ComputeHash() != header.ComputeHash() || header.Batch > s.loadedHeader.Batch && !reachesLoadedSet {
-			return fmt.Errorf("the archive contradicts the handover at batch %d", header.Batch)
-		}
-		reachesLoadedSet = reachesLoadedSet || header.NextMemberSetHash == s.loadedHeader.MemberSetHash
 	}
 	return nil
 }

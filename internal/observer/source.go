@@ -84,10 +84,7 @@ func newSources(config Config, destination *store) ([]*source, error) {
 func fetchHandovers(ctx context.Context, sources []*source) {
 	var requests sync.WaitGroup
 	for _, s := range sources {
-		requests.Go(func() {
-			s.reportError(ctx, s.client.FollowHandovers(ctx))
-			s.store.followHandovers()
-		})
+		requests.Go(func() { s.reportError(ctx, s.fetchHandovers(ctx)) })
 	}
 	requests.Wait()
 }
@@ -127,8 +124,13 @@ func (s *source) fetchLatest(ctx context.Context) error {
 		return err
 	}
 	s.status.Store(status)
+	if s.store.hasLostHandover() {
+		if err := s.fetchHandovers(ctx); err != nil {
+			return err
+		}
+	}
 	batchErr := s.fetchHighestBatch(ctx, min(status.Batch, archive.MaxBatch))
-	if latest := s.store.latest.Load(); latest != nil && s.store.lacksHandover(&latest.Header) {
+	if latest := s.store.latest.Load(); latest != nil && lacksHandover(s.store.trust, &latest.Header) {
 		fetchHandovers(ctx, []*source{s})
 	}
 	survey, err := s.client.SurveyEvidence(ctx)

@@ -91,7 +91,7 @@ func (s *store) loadFiles() (err error) {
 	s.feed = feed.New(s.trust, s.archive)
 	s.accused = accused.NewTable(s.trust, s.feed)
 	s.loadLatest()
-	s.trust.Hooks.CheckHandovers = s.checkRefetchedHandovers
+	s.trust.Hooks.CheckHandovers = s.refuseUnstagedHandovers
 	return nil
 }
 
@@ -114,16 +114,10 @@ func (s *store) countMissing() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	count := s.archive.CountMissingBatches() + s.missingProofCount.Load()
-	if latest := s.latest.Load(); latest == nil || s.lacksHandover(&latest.Header) {
+	if latest := s.latest.Load(); latest == nil || lacksHandover(s.trust, &latest.Header) {
 		return max(1, count)
 	}
 	return count
-}
-
-// lacksHandover reports whether the member set of header, or the one that it hands over to, is unknown.
-func (s *store) lacksHandover(header *protocol.Header) bool {
-	verifier, err := s.trust.FindVerifier(header.MemberSetHash)
-	return err != nil || verifier.IsHandover(header) && header.Batch > s.getLastRetiredBatch()
 }
 
 func (s *store) getParameters() protocol.Parameters {
