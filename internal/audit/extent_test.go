@@ -106,15 +106,6 @@ func TestExportWithGenesisDetectsLossOfAllHandovers(t *testing.T) {
 	require.ErrorIs(t, err, archive.ErrIncomplete)
 }
 
-// Expected failure: a data directory has no genesis, so a later member set's hash cannot be told from that of the genesis set.
-func TestKnownIssueExportMissesLossOfAllHandovers(t *testing.T) {
-	network, source := buildSourceWithoutHandovers(t)
-	_, err := exportAndReadExtent(t, source, document.ExportRequest{})
-	require.NoError(t, err, "the known issue is fixed: require the error, and update README.md")
-	_, err = audit.VerifyFromGenesis(t, network.Trust, audit.ExportBundle(t, source, document.ExportRequest{}), audit.Options{})
-	require.ErrorContains(t, err, "unknown member set")
-}
-
 type prunedHistory struct {
 	audit.History
 	oldestBatch uint64

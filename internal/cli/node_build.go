@@ -33,7 +33,7 @@ func streamStoredBundle(ctx context.Context, dataDirectory string, request docum
 		return fmt.Errorf("--data-dir: expected a node's data_dir: %w", err)
 	}
 	defer func() { _ = history.Close() }()
-	source := audit.Source{History: history}
+	source := audit.Source{History: history, GenesisSetHash: history.GetGenesisSetHash()}
 	if source.Handovers, err = handoverlog.ReadHandovers(dataDirectory); err != nil {
 		return err
 	}

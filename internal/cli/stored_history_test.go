@@ -19,6 +19,12 @@ func TestCommandsOnStoredHistory(t *testing.T) {
 	cluster.StopMember(0)
 	directory, certificate := filepath.Dir(member.ConfigFile), *first.GetDecoded()
 
+	t.Run("a member records the genesis set for export", func(t *testing.T) {
+		stored, err := archive.Open(filepath.Join(member.Config.DataDirectory, archive.DirectoryName), archive.Options{ReadOnly: true})
+		require.NoError(t, err)
+		require.Equal(t, certificate.Header.MemberSetHash, stored.GetGenesisSetHash())
+		require.NoError(t, stored.Close())
+	})
 	t.Run("export refuses a recorded fork", func(t *testing.T) {
 		runShell(t, directory, "cp -a data forked")
 		require.NoError(t, evidencelog.SaveFindings(filepath.Join(directory, "forked"), evidencelog.Findings{Fork: &evidence.Fork{First: certificate, Second: certificate}}))

@@ -65,6 +65,7 @@ func (n *node) openSigner() error {
 
 func (n *node) openArchive() (err error) {
 	options := archive.Options{NetworkID: n.getVerifier().NetworkID, RetainedBatchCount: n.config.RetainedBatchCount, VerifyCertificates: n.trust.VerifySignatures, Logger: n.logger}
+	options.GenesisSetHash = n.trust.GetVerifier(0).MemberSetHash
 	if n.archive, err = n.environment.OpenArchive(filepath.Join(n.config.DataDirectory, ArchiveDirectoryName), options); err != nil {
 		return err
 	}

@@ -66,6 +66,7 @@ func openStore(config Config, reportFailure func(error)) (*store, error) {
 	// The archive is first, because it locks the directory and checks its network.
 	s.archive, err = archive.Open(filepath.Join(config.Directory, archive.DirectoryName), archive.Options{
 		NetworkID: config.Genesis.NetworkID, RetainedBatchCount: config.RetainedBatchCount, VerifyCertificates: trust.VerifySignatures, Logger: config.Logger,
+		GenesisSetHash: trust.GetVerifier(0).MemberSetHash,
 	})
 	if err != nil {
 		return nil, err

@@ -70,6 +70,8 @@ type Options struct {
 	// RetainedBatchCount is the minimum number of latest batches to keep.
 	// SaveCheckpoint deletes older ones in whole segments. 0 keeps everything.
 	RetainedBatchCount uint64
+	// GenesisSetHash is the hash of member set 0, which the archive records for readers without the genesis. It may be zero.
+	GenesisSetHash protocol.Hash
 	// VerifyCertificates is [protocol.TrustStore.VerifySignatures]. If it is nil, the certificates
 	// that PutAncestors has stored are read without a signature check.
 	VerifyCertificates func([]protocol.LeaderCertificate) (validCount int, err error)
@@ -93,6 +95,8 @@ type Archive struct {
 	rounds  *table
 	// firstListedBatch is the lowest batch in the checkpoint that Open found, or 0. Its segment was not pruned, even if it is lost.
 	firstListedBatch uint64
+	// settings is nil in a read-only archive without a valid settings file.
+	settings *settings
 	// headRound is the round of the latest stored batch.
 	headRound atomic.Uint64
 
@@ -158,6 +162,7 @@ func (a *Archive) loadDirectory(directory string) error {
 	if err := a.loadMarks(); err != nil {
 		return err
 	}
+	a.openSettings()
 	if batch := a.GetLatestBatch(); batch > 0 {
 		run, _ := a.batches.readRun(leaderSeries, batch-1, 1) // Without it, all rounds are retained until the next batch.
 		if head := decodeCertificate(run, batch); head != nil {

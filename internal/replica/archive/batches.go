@@ -244,8 +244,8 @@ func (a *Archive) addStored(first, last uint64) {
 // GetLatestBatch returns the highest stored batch, or 0 if there is none.
 func (a *Archive) GetLatestBatch() uint64 { return a.FindStoredBatch(MaxBatch) }
 
-// GetOldestBatch returns the start of retention. A read-only archive does not
-// know that setting, and returns the start of its lowest stored or listed segment, because only whole segments are pruned.
+// GetOldestBatch returns the start of retention. A read-only archive returns that of its last writer, or the start
+// of its lowest stored or listed segment if that is lower or the settings are unknown, because only whole segments are pruned.
 func (a *Archive) GetOldestBatch() uint64 {
 	if !a.options.ReadOnly {
 		return a.getRetentionStart()
@@ -255,6 +255,9 @@ func (a *Archive) GetOldestBatch() uint64 {
 	lowestBatch := a.state.stored.findNext(1)
 	if a.firstListedBatch != 0 {
 		lowestBatch = min(lowestBatch, a.firstListedBatch)
+	}
+	if a.settings != nil {
+		lowestBatch = min(lowestBatch, a.computeFirstRetained(a.settings.retainedBatchCount))
 	}
 	return (max(1, lowestBatch)-1)>>a.batches.height<<a.batches.height + 1
 }
@@ -268,7 +271,10 @@ func (a *Archive) getRetentionStart() uint64 {
 // computeRetentionStart returns the first batch of the oldest retained segment.
 // It requires a.stateMutex.
 func (a *Archive) computeRetentionStart() uint64 {
-	retainedCount := a.options.RetainedBatchCount
+	return a.computeFirstRetained(a.options.RetainedBatchCount)
+}
+
+func (a *Archive) computeFirstRetained(retainedCount uint64) uint64 {
 	if retainedCount == 0 || a.state.highestBatch <= retainedCount {
 		return 1
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/protocol"
 )
 
 func TestReadOnlyArchiveDoesNotTakeLostBatchesForPruned(t *testing.T) {
@@ -15,6 +17,9 @@ func TestReadOnlyArchiveDoesNotTakeLostBatchesForPruned(t *testing.T) {
 		a := openArchive(t, directory, Options{segmentHeight: 5})
 		require.NoError(t, a.PutCertificate(certificates[lowestStored]))
 		require.NoError(t, a.SaveCheckpoint(nil))
+		require.EqualValues(t, 1, openArchive(t, directory, Options{ReadOnly: true}).GetOldestBatch())
+		// Earlier releases wrote no settings.
+		require.NoError(t, os.Remove(filepath.Join(directory, settingsName)))
 		require.Equal(t, expected, openArchive(t, directory, Options{ReadOnly: true}).GetOldestBatch())
 	}
 }
@@ -45,9 +50,20 @@ func TestReadOnlyArchiveDoesNotTakeLostSegmentForPruned(t *testing.T) {
 	require.EqualValues(t, 33, openArchive(t, directory, Options{ReadOnly: true}).GetOldestBatch())
 }
 
-// Expected failure: a checkpoint does not store the start of retention, so one that is written after the loss looks like pruning.
-func TestKnownIssueLostFirstSegmentLooksPrunedAfterRestart(t *testing.T) {
+func TestLostFirstSegmentIsNotPrunedAfterRestart(t *testing.T) {
 	directory := createArchiveWithoutFirstSegment(t)
 	require.EqualValues(t, 1, openArchive(t, directory, Options{}).GetOldestBatch())
-	require.EqualValues(t, 33, openArchive(t, directory, Options{ReadOnly: true}).GetOldestBatch(), "the known issue is fixed: require 1, and update README.md")
+	require.EqualValues(t, 1, openArchive(t, directory, Options{ReadOnly: true}).GetOldestBatch())
+}
+
+func TestWriterReplacesOutdatedOrDamagedSettings(t *testing.T) {
+	directory, expectedHash := createArchiveWithoutFirstSegment(t), protocol.Hash{1}
+	for _, damaged := range []string{"", "damaged content"} {
+		require.NoError(t, openArchive(t, directory, Options{RetainedBatchCount: 1, GenesisSetHash: expectedHash}).Close())
+		reader := openArchive(t, directory, Options{ReadOnly: true})
+		require.EqualValues(t, 33, reader.GetOldestBatch())
+		require.Equal(t, expectedHash, reader.GetGenesisSetHash())
+		require.NoError(t, os.WriteFile(filepath.Join(directory, settingsName), []byte(damaged), 0o600))
+		require.Zero(t, openArchive(t, directory, Options{ReadOnly: true}).GetGenesisSetHash())
+	}
 }
