@@ -10,5 +10,5 @@ Found by a model testing the operator's commands. The model that fixed it found 
 | 16 concurrent runs of `members rotate` kept 9 of their 16 keys. | Each read, extended and replaced the file. `keys encrypt` does so around a prompt. | They lock the key file's directory. |
 
 - **Rejected.** Refusing every existing file breaks the scripts that renew a bundle or a checkpoint file.
-- **Tests.** `TestOutputFlagReplacesOnlyFileOfSameKind`, `TestOpenLogFileKeepsFileOfAnotherKind`, `TestConcurrentRotationsKeepEveryKey`.
+- **Tests.** `TestOutputFlagReplacesOnlyFileOfSameKind`, `TestOpenLogFileKeepsFileOfAnotherKind`, `TestConcurrentRotationsKeepEveryKey`, and for `laketon-lab check` the end of `TestRunKeepsPromisesUnderLiesAndFaults`.
 - **Cost.** A vote log that has lost both its size and its two superblocks must be deleted before the node starts.

@@ -81,6 +81,25 @@ func TestRunKeepsPromisesUnderLiesAndFaults(t *testing.T) {
 
 	_, err = runScenario(t, path)
 	require.ErrorContains(t, err, "holds another run")
+	requireCheckReplacesOnlyReport(t, directory)
+}
+
+// requireCheckReplacesOnlyReport runs check --out on the history in directory, with a report and with a file of another kind.
+func requireCheckReplacesOnlyReport(t *testing.T, directory string) {
+	runCheck := func(outputPath string) error {
+		root := newRootCommand()
+		root.SetOut(io.Discard)
+		root.SetArgs([]string{"check", directory, "--out", outputPath})
+		return root.ExecuteContext(t.Context())
+	}
+	require.NoError(t, runCheck(filepath.Join(directory, reportFileName)))
+	manifestPath := filepath.Join(directory, devnet.ManifestFileName)
+	expected, err := os.ReadFile(manifestPath)
+	require.NoError(t, err)
+	require.ErrorContains(t, runCheck(manifestPath), manifestPath)
+	actual, err := os.ReadFile(manifestPath)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }
 
 func TestRunWithoutFsyncLosesSentVotes(t *testing.T) {
