@@ -183,6 +183,7 @@ func (e *Engine) HandleLinkState(now Instant, id protocol.MemberID, processCount
 		e.recovery.HandleNewLink(peer)
 		e.topology.HandleNewLink(peer)
 		e.payload.Seals.OfferSeals(peer)
+		e.payload.RepeatAuditRequest(peer)
 		e.sender.HandleNewLink(peer)
 		e.coordinator.HandleNewLink(peer)
 	}

@@ -34,7 +34,14 @@ func (s *AuditServer) setResponse(response *wire.AuditResponse) {
 	s.response, s.attempt, s.requesters, s.pending = response, s.member.GetProgress(), protocol.NewBitmap(len(s.member.Members)), nil
 }
 
-// HandleRequest queues the first request of each member.
+// handleNewLink admits another request of peer, whose previous link may have lost the response.
+func (s *AuditServer) handleNewLink(peer *local.Peer) {
+	if s.response != nil && s.attempt == s.member.GetProgress() && peer.IsMember() && !slices.Contains(s.pending, peer) {
+		s.requesters.Remove(peer.Index)
+	}
+}
+
+// HandleRequest queues the first request of each member on each link.
 func (s *AuditServer) HandleRequest(sender *local.Peer, request *wire.AuditRequest) {
 	if s.response == nil || s.response.HeaderHash != request.HeaderHash || s.attempt != s.member.GetProgress() || s.requesters.Contains(sender.Index) {
 		return

@@ -81,6 +81,7 @@ func (c *Coordinator) sendCopies(recipients []*local.Peer) {
 
 // HandleNewLink sends the current round's proposal to a member that has missed it.
 func (c *Coordinator) HandleNewLink(peer *local.Peer) {
+	c.Audits.handleNewLink(peer)
 	if c.IsProposing() && c.proposal.sentAt != local.Never && slices.Contains(c.proposal.voters, peer) {
 		c.sendCopies([]*local.Peer{peer})
 	}

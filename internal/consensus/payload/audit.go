@@ -58,6 +58,13 @@ func (p *Payload) HandleAuditResponse(sender *local.Peer, response *wire.AuditRe
 	}
 }
 
+// RepeatAuditRequest follows a new link to peer. The previous one may have lost the request or its response.
+func (p *Payload) RepeatAuditRequest(peer *local.Peer) {
+	if audit := &p.audit; !audit.headerHash.IsZero() && audit.verdict == VerdictPending && peer == p.member.GetCoordinatorPeer() {
+		p.member.SendStream(&wire.AuditRequest{HeaderHash: audit.headerHash}, peer)
+	}
+}
+
 // auditHeader fetches the selected anchors. They must show that a quorum cited nothing that the header omits.
 func (p *Payload) auditHeader(review *Review) Verdict {
 	audit := &p.audit
