@@ -23,7 +23,8 @@ The cost is one small synced file for each handover.
 A member that keeps nothing from after a handover still votes in the retired set if a quorum of that set's keys answers it.
 Its inputs are the genesis, its own keys and messages under genesis keys. The holders of those keys can produce every message of an honest network
 that never had a handover, and in that network the member must vote unaided. So no rule tells the two apart.
-`TestKnownIssueEmptyMachineVotesInRetiredSet` shows the conflict. Repeating the backup after each member change closes the gap.
+`TestKnownIssueEmptyMachineVotesInRetiredSet` shows the conflict. With a [forged handover time](bug-redated-handover.md) they also imitate an honest first handover,
+so the horizon reaches the next set. Requiring new witnesses after every handover [stalled a connected quorum](bug-restart-across-handover-stalls.md). Repeating the backup after each member change closes the gap.
 
 Two ideas fail for that reason (reasoned, not built). The age of the chain shows nothing, because a quorum certifies any time and a network may start late.
 A receipt for a fresh nonce is signed by the same quorum. A full second copy of `handovers.log` would work as well as the number, but grows without a limit beside the keys.

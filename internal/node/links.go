@@ -142,6 +142,7 @@ func (n *node) openMesh() (transport.Network, error) {
 
 		HandleFailedHandshake: n.services.membership.handleFailedHandshake,
 		HandleUpload:          n.services.evidence.handleUpload,
+		AdmitFrame:            n.admitFrame,
 	})
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())

@@ -52,6 +52,8 @@ type membershipService struct {
 	handoverChain atomic.Pointer[wire.Chain]
 	// setNumber is that of the latest member set that the manager has seen.
 	setNumber atomic.Uint32
+	// namedSet is the named set at the latest listPeers, or nil.
+	namedSet atomic.Pointer[protocol.Verifier]
 	// needsKeyReload is set while a remote signer may hold other keys than it has listed.
 	needsKeyReload atomic.Bool
 	// failureReports limits the wake-ups that failed handshakes cause.
@@ -280,6 +282,7 @@ func (service *membershipService) supplyCandidates() {
 }
 
 func (service *membershipService) listPeers() (peers []transport.Peer) {
+	service.namedSet.Store(service.manager.GetNamedSet())
 	for _, peer := range service.manager.ListPeers() {
 		peers = append(peers, transport.Peer{ID: transport.PeerID(peer.ID), IdentityKey: peer.IdentityKey, Address: peer.Address})
 	}

@@ -9,9 +9,12 @@ import (
 
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/transport"
+	"laketon.example/laketon/internal/wire"
 )
 
 func TestRebootInBareQuorumNeedsAcceptRisk(t *testing.T) {
@@ -43,4 +46,23 @@ func TestNodeDoesNotVoteBelowStoredSetNumber(t *testing.T) {
 	}
 	status := cluster.WaitForStatus(3, func(status *document.Status) bool { return status.Batch >= 10 })
 	require.Equal(t, "catching_up", status.Reason)
+}
+
+func TestUnconfirmedNodeTakesRepliesOnlyFromCurrentKeys(t *testing.T) {
+	t.Parallel()
+	cluster, configurations := nodetest.CreateCluster(t, 4, nodetest.GetParameters()), make(chan transport.Config, 1)
+	members := cluster.Trust.GetVerifier(0).MemberSet.Members
+	require.NoError(t, signer.RemoveMarkerFile(members[0].OwnerKey))
+	for index, isConfirmed := range []bool{false, true} {
+		cluster.Members[index].Environment.OpenNetwork = func(configuration transport.Config) (transport.Network, error) {
+			configurations <- configuration
+			return transport.NewMesh(configuration)
+		}
+		cluster.StartMember(index)
+		admitFrame, reply := (<-configurations).AdmitFrame, codec.Encode(&wire.Message{Body: new(wire.RecoveryReply)})
+		require.NotNil(t, admitFrame)
+		require.True(t, admitFrame(2, members[2].IdentityKey, reply))
+		require.Equal(t, isConfirmed, admitFrame(2, [32]byte{1}, reply))
+		require.True(t, admitFrame(2, [32]byte{1}, codec.Encode(&wire.Message{Body: new(wire.RecoveryRequest)})))
+	}
 }

@@ -182,7 +182,7 @@ func (p *datagramPort) deliverDatagram(l *link, kind datagramKind, body []byte, 
 	}
 	p.receivedCount.Add(1)
 	p.mesh.received.countFrame(len(body))
-	p.mesh.config.Handler.HandleFrame(l.peer.id, LaneVoting, body)
+	l.deliverFrame(LaneVoting, body)
 	return true
 }
 

@@ -251,6 +251,12 @@ func (l *link) runReader() {
 	l.mesh.reportLinkState(l.peer)
 }
 
+func (l *link) deliverFrame(lane Lane, payload []byte) {
+	if admit := l.mesh.config.AdmitFrame; admit == nil || lane == LaneEvidence || admit(l.peer.id, l.identityKey, payload) {
+		l.mesh.config.Handler.HandleFrame(l.peer.id, lane, payload)
+	}
+}
+
 func (l *link) receiveFrame(decoder *frameDecoder) error {
 	lane, payload, err := decoder.readFrame()
 	if err != nil {
@@ -259,7 +265,7 @@ func (l *link) receiveFrame(decoder *frameDecoder) error {
 	switch {
 	case lane != laneControl:
 		l.mesh.received.countFrame(len(payload))
-		l.mesh.config.Handler.HandleFrame(l.peer.id, lane, payload)
+		l.deliverFrame(lane, payload)
 	case len(payload) == 0:
 		l.sendFrame(LaneVoting, probeResponse)
 	case l.isUnconfirmed.Swap(false):

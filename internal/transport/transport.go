@@ -139,6 +139,8 @@ type Config struct {
 	Resolver *net.Resolver
 	Peers    []Peer
 	Handler  Handler
+	// AdmitFrame, if set, reports whether Handler gets a frame from a link with identityKey. It is called like HandleFrame, but not for LaneEvidence.
+	AdmitFrame func(from PeerID, identityKey [32]byte, payload []byte) bool
 	// AnswerQuery, if set, returns the response to a [SendQuery] of an unauthenticated caller. It is called concurrently,
 	// at a bounded rate.
 	AnswerQuery QueryHandler

@@ -129,6 +129,11 @@ func (message *Message) Transcode(c *codec.Codec) {
 	message.Body.Transcode(c)
 }
 
+// IsRecoveryReply reports whether frame has the kind of a [RecoveryReply], without decoding it.
+func IsRecoveryReply(frame []byte) bool {
+	return len(frame) > 0 && frame[0] == bodyKinds[reflect.TypeFor[*RecoveryReply]()]
+}
+
 // Decode returns the message that frame encodes.
 func Decode(frame []byte) (*Message, error) {
 	message := new(Message)

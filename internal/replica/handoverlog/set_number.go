@@ -15,8 +15,8 @@ import (
 // It holds the network id and the number of the latest member set whose handover is durable.
 const SetNumberFileName = "member.set"
 
-// TrackSetNumber makes Sync maintain the file SetNumberFileName in directory, and returns the number that the file holds. Every earlier
-// member set is retired, whatever the holders of its keys claim. A file that is missing, damaged or of another network counts as 0.
+// TrackSetNumber makes Sync maintain the file SetNumberFileName in directory, and returns the number that the file held. Every earlier
+// member set was retired before this process started, whatever the holders of its keys claim. A file that is missing, damaged or of another network counts as 0.
 func (log *Log) TrackSetNumber(directory string) uint32 {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
@@ -26,8 +26,9 @@ func (log *Log) TrackSetNumber(directory string) uint32 {
 	if _, err := fmt.Sscanf(string(content), networkID.String()+" %d", &log.setNumber); err != nil || !bytes.Equal(content, EncodeSetNumber(networkID, log.setNumber)) {
 		log.setNumber = 0
 	}
+	storedNumber := log.setNumber
 	log.saveSetNumber()
-	return log.setNumber
+	return storedNumber
 }
 
 // EncodeSetNumber returns the content of the file SetNumberFileName. Its last field is the CRC-32 of the text before it.

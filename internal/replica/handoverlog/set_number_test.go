@@ -42,13 +42,13 @@ func TestDamagedSetNumberIsReplaced(t *testing.T) {
 	log, err := Open(t.TempDir(), network.Trust)
 	require.NoError(t, err)
 	require.NoError(t, log.Sync())
-	require.EqualValues(t, 1, log.TrackSetNumber(directory))
+	require.Zero(t, log.TrackSetNumber(directory))
 	for bit := range 8 {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.Equal(t, EncodeSetNumber(network.Verifier.NetworkID, 1), content)
 		content[len(network.Verifier.NetworkID.String())+1] ^= 1 << bit
 		require.NoError(t, os.WriteFile(path, content, 0o600))
-		require.EqualValues(t, 1, log.TrackSetNumber(directory), "bit=%d", bit)
+		require.Zero(t, log.TrackSetNumber(directory), "bit=%d", bit)
 	}
 }

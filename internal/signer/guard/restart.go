@@ -132,6 +132,8 @@ func (g *Guard) AddReceipt(receipt *protocol.Receipt) error {
 		err = fmt.Errorf("%w: %w", ErrRefused, err)
 	case receipt.Leaf != protocol.NewNonceLeaf(g.restart.receiptNonce[:]) || verifier != g.state.Trust.GetLatestVerifier():
 		err = fmt.Errorf("%w: expected a receipt of the latest member set for nonce %s", ErrRefused, g.restart.receiptNonce)
+	case verifier.MemberSet.Number < g.log.GetMinSetNumber():
+		err = fmt.Errorf("%w: the receipt has setNumber=%d, expected at least %d", signer.ErrStale, verifier.MemberSet.Number, g.log.GetMinSetNumber())
 	case g.log.IsLost():
 		err = g.log.RecordHorizon(signer.Position{SetNumber: verifier.MemberSet.Number, Round: receipt.Certificate.Header.Round + 1})
 	case g.isAwaitingWitnesses():

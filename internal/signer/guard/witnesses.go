@@ -26,7 +26,7 @@ func (g *Guard) findProvenHorizon() (horizon signer.Position, isFound bool) {
 	if floor := g.log.GetFloor(); horizon.IsBefore(floor) && g.log.IsConfirmed(floor.SetNumber) {
 		horizon = floor
 	}
-	if horizon == (signer.Position{}) || g.coversHandover(horizon) {
+	if horizon == (signer.Position{}) || horizon.SetNumber < g.log.GetMinSetNumber() || g.coversHandover(horizon) {
 		return horizon, false
 	}
 	return horizon, horizon.SetNumber >= s.Verifier.MemberSet.Number || g.hasEndedSinceStart(horizon.SetNumber)
@@ -35,7 +35,8 @@ func (g *Guard) findProvenHorizon() (horizon signer.Position, isFound bool) {
 // hasEndedSinceStart reports whether the retired member set setNumber was in office at the guard's start or pause.
 func (g *Guard) hasEndedSinceStart(setNumber uint32) bool {
 	trust := g.state.Trust
-	return !recovery.MayPrecedeStart(&trust.ListHandovers()[setNumber].Certificate.Header, trust.GetVerifier(setNumber).MemberSet.Parameters, g.now, g.restart.startedAt)
+	// Its keys can have signed the handover again, with a later time.
+	return setNumber >= g.log.GetMinSetNumber() && !recovery.MayPrecedeStart(&trust.ListHandovers()[setNumber].Certificate.Header, trust.GetVerifier(setNumber).MemberSet.Parameters, g.now, g.restart.startedAt)
 }
 
 // countRequiredReports returns a quorum, less one if the member was admitted after the guard's start: no earlier process can then have signed.

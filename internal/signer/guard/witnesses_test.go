@@ -188,11 +188,13 @@ func TestFloorConfirmsLogOnlyAcrossLaterHandover(t *testing.T) {
 
 func TestMemberAdmittedSinceStartNeedsOneReportLess(t *testing.T) {
 	for _, test := range []struct {
-		delay      time.Duration
-		self       int
-		isComplete bool
-	}{{0, 4, true}, {time.Hour, 4, false}, {0, 0, false}} {
+		delay        time.Duration
+		self         int
+		minSetNumber uint32
+		isComplete   bool
+	}{{0, 4, 0, true}, {time.Hour, 4, 0, false}, {0, 0, 0, false}, {0, 4, 1, false}} {
 		f := startFixture(t)
+		f.minSetNumber = test.minSetNumber
 		certificates, next := f.network.HandOver(testnet.Edit{JoinCount: 1}, nil)
 		f.network.Keys = next.Keys[test.self:]
 		for index := range f.files {
@@ -204,5 +206,30 @@ func TestMemberAdmittedSinceStartNeedsOneReportLess(t *testing.T) {
 		f.addHandover(certificates, next)
 		require.False(t, f.addReports(1, 2))
 		require.Equal(t, test.isComplete, f.addReports(3), "%+v", test)
+	}
+}
+
+// Holders of retired keys replay a rotation, so that a handover with a new time leads to the genuine next set.
+func TestRedatedHandoverCarriesNoHorizonFromRetiredSet(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		f := startFixture(t)
+		f.minSetNumber, f.marker = 1, signertest.Marker{}
+		if isLost {
+			f.files = [2]*signertest.File{signertest.NewFile(nil), signertest.NewFile(nil)}
+		}
+		f.advanceClocks(-time.Hour)
+		f.restartGuard(nil)
+		for member := range protocol.MemberID(4) {
+			_, _ = f.AddRoundReport(f.buildReport(member, 1))
+		}
+		leaf, header := protocol.NewNonceLeaf(f.restart.receiptNonce[:]), f.buildHeader(1)
+		header.StampsRoot = leaf.ComputeHash()
+		receiptErr := f.AddReceipt(&protocol.Receipt{Leaf: leaf, Paths: protocol.PathChain{{TreeSize: 1}}, Certificate: *f.network.CertifyHeader(header, 1, 2, 3)})
+		require.Equal(t, !isLost, f.BuildSummary().IsAwaitingWitnesses, "a horizon would become a floor, which confirms the log")
+		f.followHandover()
+		_ = f.setHorizon(0) // A lost log refuses it.
+		_, err := f.SignStatement(f.buildAsked(protocol.TypeSkip, nil))
+		require.Error(t, err, "isLost=%t", isLost)
+		require.ErrorIs(t, receiptErr, signer.ErrStale)
 	}
 }
