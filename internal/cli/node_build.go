@@ -16,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/signer"
 )
 
 func newNodeCommands() []*cobra.Command {
@@ -34,6 +35,12 @@ func streamStoredBundle(ctx context.Context, dataDirectory string, request docum
 	}
 	defer func() { _ = history.Close() }()
 	source := audit.Source{History: history, GenesisSetHash: history.GetGenesisSetHash()}
+	// A request within the archive does not depend on the vote log, which may have a gap.
+	if lastBatch := max(request.ToBatch, request.CheckpointBatch); request.InstantUnixMillis == nil && (lastBatch == 0 || lastBatch > history.GetLatestBatch()) {
+		if source.History, err = loadLoggedHistory(history, filepath.Join(dataDirectory, signer.LogFileName)); err != nil {
+			return err
+		}
+	}
 	if source.Handovers, err = handoverlog.ReadHandovers(dataDirectory); err != nil {
 		return err
 	}

@@ -96,6 +96,7 @@ func Run(ctx context.Context, config Config, listener net.Listener, tlsConfig *t
 				tasks.Go(func() { s.runShortRepairs(ctx) })
 				tasks.Go(func() { s.runProofRepairs(ctx) })
 			}
+			tasks.Go(func() { runFrontierRepairs(ctx, sources) })
 			tasks.Go(func() { stamps.runCuts(ctx) })
 			tasks.Go(func() { runLagReports(ctx, destination, sources) })
 			for repairGaps(ctx, destination, sources) || channels.WaitForDelay(ctx, destination.getParameters().GetPeriod()) {

@@ -92,7 +92,7 @@ func hashChildren(id compact.NodeID, resolveChild func(compact.NodeID) (protocol
 func (a *Archive) hashRecords(id compact.NodeID) (protocol.Hash, error) {
 	begin, end := id.Coverage()
 	leafHashes := make([]protocol.Hash, 0, end-begin)
-	err := readRuns(begin+1, end, a.readStoredRun, func(encoded []byte) error {
+	addRecord := func(encoded []byte) error {
 		batch := begin + 1 + uint64(len(leafHashes))
 		certificate := decodeCertificate(recordRun{encoded}, batch)
 		if certificate == nil {
@@ -101,7 +101,17 @@ func (a *Archive) hashRecords(id compact.NodeID) (protocol.Hash, error) {
 		headerHash := certificate.Header.ComputeHash()
 		leafHashes = append(leafHashes, protocol.HashLeaf(headerHash[:]))
 		return nil
-	})
+	}
+	err := readRuns(begin+1, end, a.readStoredRun, addRecord)
+	for errors.Is(err, ErrNotFound) {
+		// The child of a missing batch has its hash.
+		child, childErr := a.ReadUnverified(begin + 2 + uint64(len(leafHashes)))
+		if childErr != nil {
+			break
+		}
+		leafHashes = append(leafHashes, protocol.HashLeaf(child.Header.ParentHash[:]))
+		err = readRuns(child.Header.Batch, end, a.readStoredRun, addRecord)
+	}
 	if errors.Is(err, ErrNotFound) {
 		return protocol.Hash{}, fmt.Errorf("%w: batch %d is missing", ErrIncomplete, begin+1+uint64(len(leafHashes)))
 	} else if err != nil {
@@ -190,13 +200,13 @@ func (a *Archive) ReadFrontier(size uint64) (protocol.Frontier, error) {
 	return protocol.Frontier{}.AppendSubtrees(size, func(id compact.NodeID) (protocol.Hash, error) { return a.resolveNode(id, admitRead) })
 }
 
-// PutFrontier stores the nodes of frontier, whose root is the HistoryRoot of a result of FindHeaderWithoutFrontier.
+// PutFrontier stores the upper nodes of frontier, whose root is the HistoryRoot of a stored header.
 func (a *Archive) PutFrontier(frontier protocol.Frontier) error {
-	hashes := frontier.ListHashes()
-	for index, id := range compact.RangeNodes(0, frontier.GetSize(), nil) {
+	hashes, size := frontier.ListHashes(), frontier.GetSize()>>minStoredLevel<<minStoredLevel
+	for index, id := range compact.RangeNodes(0, size, nil) {
 		if err := a.writeNode(id, hashes[index]); err != nil {
 			return err
 		}
 	}
-	return a.preserveFrontier(frontier.GetSize())
+	return a.preserveFrontier(size)
 }

@@ -27,7 +27,8 @@ func TestExtendFrontierNeedsOnlyLaterBatches(t *testing.T) {
 		for size := from + 1; size <= batchCount; size += 7 {
 			extended, isComplete, err := a.ExtendFrontier(frontiers[from], uint64(size))
 			require.NoError(t, err)
-			if require.Equal(t, from+1 >= firstStored, isComplete); isComplete {
+			// The first stored header has the hash of its parent.
+			if require.Equal(t, from+1 >= firstStored-1, isComplete); isComplete {
 				require.Equal(t, frontiers[size], extended, "from=%d size=%d", from, size)
 			}
 		}

@@ -1,0 +1,78 @@
+package observer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"laketon.example/laketon/internal/audit"
+	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/wire"
+)
+
+// A node continues after its archive only with the frontier of the history tree before its latest batches.
+// If earlier batches are pruned or lost, the history proof in a source's bundle supplies that.
+
+// findRestartHeader returns the first of the last stored headers up to maxBatch that a node's start applies, or nil.
+func (s *store) findRestartHeader(maxBatch uint64) *protocol.Header {
+	if run, _ := s.archive.ReadLatestRun(maxBatch, wire.MaxChainCommitCount); len(run) > 0 {
+		return &run[0].Header
+	}
+	return nil
+}
+
+// lacksFrontier has bounded work, so it can miss a gap while the history file is recomputed.
+func (s *store) lacksFrontier() bool {
+	header := s.findRestartHeader(archive.MaxBatch)
+	if header == nil {
+		return false
+	}
+	_, err := s.archive.ReadFrontier(header.Batch - 1)
+	return errors.Is(err, archive.ErrIncomplete)
+}
+
+// fetchMissingFrontier stores a frontier that the history root of a stored header authenticates.
+func (s *source) fetchMissingFrontier(ctx context.Context) error {
+	request, exists := audit.BuildFrontierRequest(s.latestBatch.Load())
+	if !exists || !s.store.lacksFrontier() {
+		return nil
+	}
+	header := s.store.findRestartHeader(request.CheckpointBatch)
+	if header == nil || header.Batch+wire.MaxChainCommitCount <= request.CheckpointBatch {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, proofFetchTimeout)
+	defer cancel()
+	var frontier protocol.Frontier
+	err := client.DownloadBundle(ctx, s.client.HTTPClient.Transport, s.nodeURL, request, func(input io.Reader) (err error) {
+		frontier, err = audit.ReadFrontier(input, header.Batch)
+		return err
+	})
+	switch {
+	case hasProblemType(err, document.ProblemCatchingUp, document.ProblemBatchPruned):
+		return nil
+	case err != nil:
+		return err
+	case frontier.GetSize() != header.Batch-1 || frontier.ComputeRoot() != header.HistoryRoot:
+		return fmt.Errorf("%w: the history proof does not match the history root of batch %d", client.ErrInvalidAnswer, header.Batch)
+	}
+	return s.store.archive.PutFrontier(frontier)
+}
+
+// runFrontierRepairs asks the sources in turn while the frontier is missing, until ctx ends.
+func runFrontierRepairs(ctx context.Context, sources []*source) {
+	for delay := maxRetryDelay; channels.WaitForDelay(ctx, delay); delay = min(2*delay, maxProofRetryDelay) {
+		importFrontier(ctx, sources)
+	}
+}
+
+func importFrontier(ctx context.Context, sources []*source) {
+	for _, s := range sources {
+		s.reportError(ctx, s.fetchMissingFrontier(ctx))
+	}
+}

@@ -1,0 +1,82 @@
+package observer_test
+
+import (
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/observer"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/wire"
+)
+
+// canContinueChain reports whether a node without a checkpoint could continue after chain from the archive in directory.
+func canContinueChain(t require.TestingT, directory string, chain []*protocol.LeaderCertificate) bool {
+	stored, err := archive.Open(filepath.Join(directory, archive.DirectoryName), archive.Options{ReadOnly: true})
+	require.NoError(t, err)
+	defer func() { _ = stored.Close() }()
+	first := &chain[len(chain)-wire.MaxChainCommitCount].Header
+	frontier, isComplete, err := stored.ExtendFrontier(protocol.Frontier{}, first.Batch-1)
+	require.NoError(t, err)
+	require.Equal(t, isComplete, frontier.ComputeRoot() == first.HistoryRoot)
+	return isComplete
+}
+
+// startPrunedSource serves chain from batch 71 on, and the bundles of exported.
+func startPrunedSource(t *testing.T, network *testnet.Network, chain, exported []*protocol.LeaderCertificate) string {
+	exporter, err := url.Parse(startSource(t, network, exported).URL)
+	require.NoError(t, err)
+	return startFilter(t, startSource(t, network, chain[70:]).URL, func(response http.ResponseWriter, request *http.Request) (isExport bool) {
+		if isExport = request.URL.Path == "/v1/export"; isExport {
+			httputil.NewSingleHostReverseProxy(exporter).ServeHTTP(response, request)
+		}
+		return isExport
+	})
+}
+
+func TestImportRestoresFrontierOfMissingBatches(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	longest := network.BuildChain(160, nil)
+	for _, count := range []uint64{128, 129, 143, 144, 160} {
+		t.Run(strconv.FormatUint(count, 10), func(t *testing.T) {
+			t.Parallel()
+			chain := longest[:count]
+			configuration := newConfig(t, apitest.BuildGenesis(network), startPrunedSource(t, network, chain, chain))
+			requireImport(t, configuration, observer.ImportResult{LatestBatch: count, MissingBatchCount: 70}, observer.ErrIncomplete)
+			require.True(t, canContinueChain(t, configuration.Directory, chain))
+		})
+	}
+}
+
+func TestObserverStoresOnlyAuthenticFrontier(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	chain, forged := network.BuildChain(150, nil), network.BuildChain(150, func(header *protocol.Header) { header.StampsRoot[0]++ })
+	configuration := newConfig(t, apitest.BuildGenesis(network), startPrunedSource(t, network, chain, forged))
+	_, err := observer.ImportHistory(t.Context(), configuration)
+	require.ErrorContains(t, err, "history tree")
+	require.False(t, canContinueChain(t, configuration.Directory, chain))
+	configuration.NodeURLs = []string{startPrunedSource(t, network, chain, chain)}
+	startObserver(t, configuration)
+	waitUntil(t, func(t *assert.CollectT) { require.True(t, canContinueChain(t, configuration.Directory, chain)) })
+}
+
+func TestSingleMissingBatchesLeaveFrontierComplete(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	chain := network.BuildChain(60, nil)
+	configuration := newConfig(t, apitest.BuildGenesis(network), startSource(t, network, slices.Concat(chain[:9], chain[10:31], chain[32:39], chain[40:])).URL)
+	requireImport(t, configuration, observer.ImportResult{LatestBatch: 60, MissingBatchCount: 3}, observer.ErrIncomplete)
+	require.True(t, canContinueChain(t, configuration.Directory, chain))
+}

@@ -1,0 +1,13 @@
+# A restored network never resumed without every batch
+
+Found by a model testing the operator's procedures.
+
+- **Symptom.** After backup, `import` and `recover`, no batch was certified if every member pruned, or if the observer had lost one old batch. In the first case `import` exited 0.
+- **Cause.** The next header needs the frontier of the history tree. Without a checkpoint, a node computed it from all batches, and `import` copied no node of that tree.
+- **Fix.** While that frontier is missing, `import` and observers take it from the history proof of a short bundle, and compare it with the history root of a stored header. `import` exits 1 if it stays missing.
+  The archive also takes the hash of a single missing batch from its child.
+- **Rejected.** A new route, which sources of earlier releases would lack.
+- **Limits.** That bundle needs a source with its last 42 batches and the tree before them. The hash of the first of two consecutive lost batches is otherwise gone.
+  The frontier need not include the one at the start of retention, so some retained batches may have no history proof until a peer supplies that.
+- **Tests.** `observer.ImportRestoresFrontierOfMissingBatches`, `observer.ObserverStoresOnlyAuthenticFrontier`, `observer.SingleMissingBatchesLeaveFrontierComplete`.
+- **Cost.** While the frontier is missing, one bundle from each source at growing intervals of up to a minute.
