@@ -7,3 +7,4 @@ Found by a model testing the clients and observers.
 - Fix: both clients return only after a probe stream has delivered a timely certificate.
 - Test: `TestWatchReturnsToFirstNode`.
 - Cost and limits: one more request every four periods while away from the first node.
+- A [second stream](bug-trailing-first-node.md) has since replaced the probe.

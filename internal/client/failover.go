@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -33,37 +34,70 @@ func askNodesHedged[T any](ctx context.Context, client *Client, maxDelay time.Du
 	}, askNode)
 }
 
-// askNodesPrivately is askNodes for a request that other firms should not see. It starts at the first node, unless that has
-// timed out within privateFailoverDuration, and asks the next only after a failure.
+// askNodesPrivately is askNodes for a request that other firms should not see. It keeps these invariants:
+//
+//  1. A node is asked only after every node before it in listPrivateIndexes has failed.
+//  2. A node is demoted if and only if it leaves a request unanswered for longer than a healthy node can, whatever the deadline of ctx.
+//  3. A demotion ends with the node's next valid answer, or after privateFailoverDuration.
+//
+// For the second, a call of askNode may outlive a short deadline, by less than the stamp timeout and one period.
 func askNodesPrivately[T any](ctx context.Context, client *Client, askNode func(ctx context.Context, nodeURL string) (*T, error)) (*T, error) {
 	return askNodesFrom(ctx, client, client.listPrivateIndexes(), func(int) time.Duration { return math.MaxInt64 }, func(ctx context.Context, nodeURL string) (*T, error) {
-		startedAt := time.Now()
-		answer, err := askNode(ctx, nodeURL)
-		// A healthy node answers within the stamp timeout, so a later deadline of ctx is a timeout of the node too.
-		if errors.Is(err, context.DeadlineExceeded) && (ctx.Err() == nil || time.Since(startedAt) > client.getParameters().GetStampTimeout()) {
+		parameters := client.getParameters()
+		return callWithMinTimeout(ctx, parameters.GetStampTimeout()+parameters.GetPeriod(), func(ctx context.Context) (*T, error) {
+			answer, err := askNode(ctx, nodeURL)
 			client.mutex.Lock()
 			defer client.mutex.Unlock()
-			client.demotedUntil[nodeURL] = time.Now().Add(privateFailoverDuration)
-		}
-		return answer, err
+			if err == nil {
+				delete(client.demotedUntil, nodeURL)
+			} else if errors.Is(err, context.DeadlineExceeded) {
+				client.demotedUntil[nodeURL] = time.Now().Add(privateFailoverDuration)
+			}
+			return answer, err
+		})
 	})
+}
+
+// callWithMinTimeout returns the result of call, or the error of ctx. If the deadline of ctx ends it before minTimeout, call continues until then.
+func callWithMinTimeout[T any](ctx context.Context, minTimeout time.Duration, call func(context.Context) (*T, error)) (*T, error) {
+	if deadline, hasDeadline := ctx.Deadline(); !hasDeadline || time.Until(deadline) >= minTimeout {
+		return call(ctx)
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	extended, cancel := context.WithTimeout(context.WithoutCancel(ctx), minTimeout)
+	var answer *T
+	result := make(chan error, 1)
+	go func() {
+		defer cancel()
+		var err error
+		answer, err = call(extended)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return answer, err
+	case <-ctx.Done():
+		if errors.Is(ctx.Err(), context.Canceled) {
+			cancel()
+		}
+		return nil, ctx.Err()
+	}
 }
 
 const privateFailoverDuration = 30 * time.Second
 
-// listPrivateIndexes returns the node indexes in ascending order, except that those of demoted nodes are last.
+// listPrivateIndexes returns the node indexes in ascending order, except that those of demoted nodes are last, in the order of their latest demotions.
 func (client *Client) listPrivateIndexes() []int {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
-	var indexes, demotedIndexes []int
+	indexes, remaining, now := make([]int, len(client.nodeURLs)), make([]time.Duration, len(client.nodeURLs)), time.Now()
 	for index, nodeURL := range client.nodeURLs {
-		if time.Now().Before(client.demotedUntil[nodeURL]) {
-			demotedIndexes = append(demotedIndexes, index)
-		} else {
-			indexes = append(indexes, index)
-		}
+		indexes[index], remaining[index] = index, max(0, client.demotedUntil[nodeURL].Sub(now))
 	}
-	return append(indexes, demotedIndexes...)
+	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(remaining[a], remaining[b]) })
+	return indexes
 }
 
 // askNodesFrom is askNodes in the order of indexes. It also asks the next node once one has taken computeDelay of the number of nodes from that one on.

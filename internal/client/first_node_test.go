@@ -49,6 +49,7 @@ func TestDigestsReachAnotherNodeOnlyAfterFailure(t *testing.T) {
 		assert.Equal(t, []string{"partner.invalid"}, listAskedHosts(time.Second), "directly after the failure")
 		time.Sleep(30 * time.Second)
 		assert.Equal(t, []string{"own.invalid"}, listAskedHosts(time.Second), "30 s after the failure")
+		time.Sleep(3 * time.Second) // The last request outlives its deadline.
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
 
@@ -18,12 +19,17 @@ type latenessMeter struct {
 	seenBatchAtStart uint64
 }
 
+// computeToleratedDelay returns the wait for one certificate that adds no lateness: a quarter of a period, and at least 125 ms.
+func computeToleratedDelay(parameters protocol.Parameters) time.Duration {
+	return computeStallTimeout(parameters) / 16
+}
+
 func (meter *latenessMeter) startWait() {
 	meter.waitStartedAt = time.Now()
 	meter.seenBatchAtStart, _ = meter.client.getSeenBatch()
 }
 
-// endWait precedes the verification of the certificate of batch. Each certificate forgives a quarter of a period, and at least 125 ms.
+// endWait precedes the verification of the certificate of batch.
 func (meter *latenessMeter) endWait(batch uint64, receivedAt time.Time) {
 	var wait time.Duration
 	if seenBatch, seenAt := meter.client.getSeenBatch(); meter.seenBatchAtStart >= batch {
@@ -31,7 +37,7 @@ func (meter *latenessMeter) endWait(batch uint64, receivedAt time.Time) {
 	} else if seenBatch >= batch {
 		wait = receivedAt.Sub(seenAt)
 	}
-	meter.lateness = max(0, meter.lateness+max(0, wait)-computeStallTimeout(meter.client.getParameters())/16)
+	meter.lateness = max(0, meter.lateness+max(0, wait)-computeToleratedDelay(meter.client.getParameters()))
 }
 
 // pollOtherNodes requests the latest batch of one node other than the first and streamNodeURL after each timeout of rule, until ctx ends.

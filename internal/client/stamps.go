@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
@@ -58,11 +59,13 @@ func (client *Client) GetTime(ctx context.Context) (*TimeAnswer, error) {
 }
 
 // StampDigests returns a verified receipt for each of 1 to document.MaxDigestCount SHA-256 digests, in their order.
-// A node receives them only after the earlier nodes have failed or exceeded RequestTimeout, whatever the deadline of ctx.
+// A node receives them only after the earlier nodes have failed or timed out. To tell a silent node from a short
+// deadline of ctx, a request stays open in the background until it has taken the stamp timeout and one period.
 func (client *Client) StampDigests(ctx context.Context, digests ...protocol.Hash) ([]*document.Receipt, error) {
 	if len(digests) == 0 || len(digests) > document.MaxDigestCount {
 		return nil, fmt.Errorf("digestCount=%d, expected 1 to %d", len(digests), document.MaxDigestCount)
 	}
+	digests = slices.Clone(digests)
 	body := document.Encode(&document.StampRequest{Digests: digests})
 	verify := func(_ *protocol.TrustStore, data []byte) (*document.ReceiptList, error) {
 		list, err := client.receipts.VerifyReceiptList(data)

@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strconv"
-	"sync"
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
@@ -70,7 +68,8 @@ type WatchOptions struct {
 
 // Watch calls handleEvent for every batch from options.FromBatch on, in order,
 // exactly once and without gaps. When a stream fails it resumes on the next node.
-// It returns to the first node once that is current again.
+// It then also reads the first node's stream, takes each certificate from the earlier of the two, and
+// closes the other stream once the first node's is timely again.
 //
 // Watch never returns nil. It returns the error of ctx or of handleEvent,
 // ErrInconsistentHistory, or the errors of all nodes once each in succession has failed
@@ -107,7 +106,6 @@ func (client *Client) Watch(ctx context.Context, options WatchOptions, handleEve
 			options.OnRetry(err)
 		}
 		if errors.Is(err, errFailback) {
-			state.failback.recordFailback()
 			client.preferredIndex.Store(0)
 			index = -1
 		} else if failureCount++; failureCount%nodeCount == 0 {
@@ -134,92 +132,9 @@ type watchState struct {
 	backlog []*document.Certificate
 	// lastClaim is the last leaderless round delivered that was not final.
 	lastClaim document.Round
-	failback  failbackBackoff
+	failback  failbackCounter
 	// fatalErr ends the watch.
 	fatalErr error
-}
-
-// readStream consumes one node's event stream until it fails.
-func (state *watchState) readStream(ctx context.Context, nodeURL string) error {
-	var poller sync.WaitGroup
-	defer poller.Wait()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	if nodeURL != state.client.nodeURLs[0] {
-		poller.Go(func() { state.client.pollOtherNodes(ctx, nodeURL, state.stallTimeout) })
-		poller.Go(func() { cancel(state.client.waitForFirstNode(ctx, state.stallTimeout, state.failback.allowedAt)) })
-	}
-	meter := &latenessMeter{client: state.client}
-	meter.startWait()
-	timer := &lagTimer{startTimer: func(startedAt time.Time) func() {
-		return state.client.startTimer(ctx, nodeURL, state.stallTimeout, startedAt, func(timeout time.Duration) {
-			state.client.closeIdleConnections()
-			cancel(fmt.Errorf("%w: stallTimeout=%s", ErrStalled, timeout))
-		})
-	}}
-	timer.resumeTimer()
-	defer timer.pauseTimer()
-
-	streamURL := nodeURL + "/v1/events"
-	if state.nextBatch > 0 {
-		streamURL += "?from_batch=" + strconv.FormatUint(state.nextBatch, 10)
-	}
-	call := newGetCall(streamURL)
-	call.preference = document.PreferOmitSeals
-	body, err := state.client.sendCall(ctx, call)
-	if err != nil {
-		return cmp.Or(context.Cause(ctx), err)
-	}
-	defer func() { _ = body.Close() }()
-	handleEvent := func(name string, data []byte, groupReceivedAt time.Time) error {
-		receivedAt := time.Now()
-		switch name {
-		case document.EventLeaderless:
-			return state.deliverClaim(data, receivedAt)
-		case document.EventCertificate:
-			timer.pauseTimer()
-			parent := state.parent
-			if parent != nil {
-				meter.endWait(state.nextBatch, groupReceivedAt)
-			}
-			ctx, handoverWait := getNodeWait(ctx)
-			if err := state.deliverCertificate(ctx, nodeURL, data, receivedAt); err != nil {
-				return err
-			}
-			state.client.prefetchHandover(ctx, nodeURL, state.parent)
-			// A certificate reduces the lag by the certified time that it
-			// adds. The time spent on verification and in handleEvent does not count.
-			if parent == nil {
-				timer.lag = 0
-			} else {
-				timer.lag = max(0, timer.lag+*handoverWait-time.Duration(state.parent.TimeUnixMillis-parent.TimeUnixMillis)*time.Millisecond)
-			}
-			if timeout := state.client.computeTimeout(state.stallTimeout); meter.lateness > timeout && len(state.client.nodeURLs) > 1 {
-				return fmt.Errorf("%w: the stream trails other answers: stallTimeout=%s", ErrStalled, timeout)
-			}
-			meter.startWait()
-			timer.resumeTimer()
-		default:
-			if decode := state.decoders[name]; decode != nil {
-				return state.deliverDecoded(ctx, nodeURL, decode, data, receivedAt)
-			}
-		}
-		return ctx.Err()
-	}
-	err = sse.ReadEventGroups(body, func(events []sse.Event) error {
-		receivedAt := time.Now()
-		state.verifyBacklog(events, timer)
-		for _, event := range events {
-			if err := handleEvent(event.Name, event.Data, receivedAt); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if errors.Is(err, sse.ErrEventTooLarge) {
-		return fmt.Errorf("%w: %w", ErrInvalidAnswer, err)
-	}
-	return cmp.Or(context.Cause(ctx), err)
 }
 
 // verifyBacklog verifies the certificates among events as one batch, if there are several. It pauses timer meanwhile.

@@ -185,25 +185,3 @@ test('digests go to the first node although another answered the last lookup', a
   await client.stampDigests(expected.receipts.map(({ digest }: { digest: string }) => Buffer.from(digest, 'hex')));
   assert.deepEqual(partnerPaths, ['/v1/batches/1']);
 });
-
-test('a watch returns to the first node once that is current', async (context) => {
-  const serveCertificate = serveDocument(parseSample('certificate'));
-  // The first stream and the first probe fail, and the second probe succeeds.
-  let streamCount = 0;
-  let partnerStreamClosed: Promise<unknown> | undefined;
-  const urls = [
-    await startNode(context, (request, response) => (request.url === '/v1/batches/latest' || (request.url?.startsWith('/v1/events') && ++streamCount === 3) ? serveCertificate : serveProblem(503, 'catching-up'))(request, response)),
-    await startNode(context, (request, response) => {
-      partnerStreamClosed ??= once(response, 'close', { signal: AbortSignal.timeout(20_000) });
-      serveCertificate(request, response);
-    }),
-    await startNode(context, serveProblem(410, 'batch-pruned')),
-  ];
-  const [controller, causes]: [AbortController, string[]] = [new AbortController(), []];
-  const watch = new Client(stores.genesis, urls, { signal: controller.signal }).watchBatches({ onRetry: ({ message }) => causes.push(message) === 3 && controller.abort() });
-  await watch.next();
-  await partnerStreamClosed?.catch(() => controller.abort());
-  await assert.rejects(watch.next(), { name: 'AbortError' });
-  assert.match(causes.join(), /catching-up.*returning to the first node.*catching-up/s);
-  assert.equal(streamCount, 4);
-});

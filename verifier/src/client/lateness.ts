@@ -1,6 +1,11 @@
 import type { NodePool } from './node-pool.js';
 import { NodeSession, type RemoteNode, sleepFor } from './node.js';
 
+/** Returns the wait for one certificate that adds no lateness: a quarter of a period, and at least 125 ms. */
+export function computeToleratedDelay(pool: NodePool): number {
+  return pool.computeStallTimeout() / 16;
+}
+
 /** Sums how long a watch has waited for certificates that the client knew to exist. That detects a stream with a constant delay. */
 export class LatenessMeter {
   latenessMillis = 0;
@@ -12,12 +17,12 @@ export class LatenessMeter {
     this.#start = { at: performance.now(), seenBatch: this.pool.seen.batch };
   }
 
-  /** It precedes the verification of the certificate of batch. Each certificate forgives a quarter of a period, and at least 125 ms. */
+  /** It precedes the verification of the certificate of batch. */
   endWait(batch: number): void {
     if (!this.#start) return;
     const [{ seen }, now] = [this.pool, performance.now()];
     const knownAt = this.#start.seenBatch >= batch ? this.#start.at : seen.batch >= batch ? seen.at : now;
-    this.latenessMillis = Math.max(0, this.latenessMillis + now - knownAt - this.pool.computeStallTimeout() / 16);
+    this.latenessMillis = Math.max(0, this.latenessMillis + now - knownAt - computeToleratedDelay(this.pool));
   }
 }
 

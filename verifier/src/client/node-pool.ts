@@ -99,13 +99,20 @@ export class NodePool {
     this.#preferredIndex = 0;
   }
 
-  /** Is askNodes for a request that other firms should not see. It starts at the first node, unless that has timed out within PRIVATE_FAILOVER_MILLIS. */
+  /**
+   * Is askNodes for a request that other firms should not see. It asks the nodes in their order, except that demoted ones are last, in the order of their
+   * latest demotions. Only a timeout demotes a node, until its next valid answer or for PRIVATE_FAILOVER_MILLIS.
+   */
   askNodesPrivately<T>(askNode: (node: NodeSession) => Promise<T>): Promise<T> {
-    const demotedNodes = this.nodes.filter((node) => performance.now() < (this.#demotedUntil.get(node) ?? 0));
-    return this.askNodes((node) => askNode(node).catch((error) => {
+    const now = performance.now();
+    const getDemotionEnd = (node: RemoteNode) => Math.max(now, this.#demotedUntil.get(node) ?? now);
+    return this.askNodes((node) => askNode(node).then((answer) => {
+      this.#demotedUntil.delete(node.remote);
+      return answer;
+    }, (error) => {
       if (error instanceof TimeoutError) this.#demotedUntil.set(node.remote, performance.now() + PRIVATE_FAILOVER_MILLIS);
       throw error;
-    }), undefined, [...this.nodes.filter((node) => !demotedNodes.includes(node)), ...demotedNodes]);
+    }), undefined, [...this.nodes].sort((first, second) => getDemotionEnd(first) - getDemotionEnd(second)));
   }
 
   /** Returns the first successful result of askNode. Once a node has taken maxDelayMillis, it also asks the next, and accepts the answer of either. */

@@ -5,10 +5,10 @@ import { areConsistent } from '../protocol/history.js';
 import { getTrustedSet, type TrustStore } from '../protocol/trust-store.js';
 import type { Certificate, Seal } from './documents.js';
 import { InconsistentHistoryError, InvalidAnswerError, isPermanent, NodesError, TimeoutError } from './errors.js';
-import { Failback, FailbackError } from './failback.js';
+import { FailbackCounter, FailbackError } from './failback.js';
 import { LatenessMeter, pollOtherNodes } from './lateness.js';
 import { type NodePool, requireAnswer, type Verified } from './node-pool.js';
-import { Deadline, MAX_RESPONSE_SIZE, NodeSession, readChunks, type RemoteNode, sleepFor } from './node.js';
+import { Deadline, MAX_RESPONSE_SIZE, readChunks, type RemoteNode, sleepFor } from './node.js';
 
 export interface WatchOptions {
   /** The first batch. Without it, the first node that delivers a certificate chooses it. */
@@ -57,76 +57,114 @@ async function* readCertificateEvents(response: Response, signal: AbortSignal): 
   }
 }
 
-/** Reports whether the first node's stream from nextBatch delivers a certificate at most half a period after any other answer. */
-async function probeFirstStream(pool: NodePool, nextBatch: number, timeoutMillis: number, signal: AbortSignal): Promise<boolean> {
-  const [[node], deadline, startedAt] = [pool.nodes, new Deadline(signal), performance.now()];
-  try {
-    deadline.startTimer(timeoutMillis, `no timely certificate: stallTimeoutMillis=${timeoutMillis}`);
-    for await (const content of readCertificateEvents(await node.sendRequest(`/v1/events?from_batch=${nextBatch}`, {}, deadline.signal), deadline.signal)) {
-      const { seen } = pool;
-      const isLate = performance.now() - Math.max(seen.at, startedAt) > pool.getParameters().periodMillis / 2;
-      const { batch } = (await pool.verifyAnswer('certificate', content, new NodeSession(node, deadline.signal))).document;
-      return batch > seen.batch || (batch === seen.batch && !isLate);
-    }
-    return false;
-  } finally {
-    deadline.releaseResources();
-  }
-}
-
 /** The part of a watch that outlives a connection. */
 interface Position {
   nextBatch: number | undefined;
   parent?: Header;
-  readonly failback: Failback;
+  readonly failback: FailbackCounter;
 }
 
-/** Yields the batches of one node's stream, and throws when it ends. */
+/** An unverified certificate event. */
+interface Delivery {
+  readonly node: RemoteNode;
+  readonly content: Uint8Array;
+  /** The batch that the event's index in its stream implies. */
+  readonly batch: number | undefined;
+  readonly receivedAt: number;
+}
+
+/** Yields the certificate events of one connection from position.nextBatch on, and throws when it ends. */
+async function* readDeliveries(node: RemoteNode, position: Position, signal: AbortSignal): AsyncGenerator<Delivery, never> {
+  let batch = position.nextBatch;
+  for await (const content of readCertificateEvents(await node.sendRequest(`/v1/events${batch === undefined ? '' : `?from_batch=${batch}`}`, {}, signal), signal)) {
+    yield { node, content, batch, receivedAt: performance.now() };
+    batch = batch === undefined ? position.nextBatch : batch + 1;
+  }
+  throw new Error('the event stream ended');
+}
+
+/** Is readDeliveries for the first node. Until signal is aborted, it reconnects after a failure, a timeout, or a delivery that next(true) reports as invalid. */
+async function* readFirstNode(pool: NodePool, position: Position, computeTimeout: () => number, signal: AbortSignal): AsyncGenerator<Delivery, never, boolean> {
+  for (;;) {
+    const [deadline, retryAt] = [new Deadline(signal), performance.now() + MAX_RETRY_DELAY_MILLIS];
+    position.failback.timelyCount = 0;
+    try {
+      deadline.startTimer(computeTimeout());
+      for await (const delivery of readDeliveries(pool.nodes[0], position, deadline.signal)) {
+        deadline.stopTimer();
+        if (yield delivery) break;
+        deadline.startTimer(computeTimeout());
+      }
+    } catch {
+      // The stream of the selected node goes on.
+    }
+    deadline.releaseResources();
+    await sleepFor(Math.max(0, retryAt - performance.now()), signal);
+  }
+}
+
+/**
+ * Yields batches while node is selected, and throws once the watch has to select another. It keeps these invariants:
+ * 1. The first node's stream is always read, if necessary beside that of node, and each certificate comes from
+ *    whichever has it earlier. So another firm's node cannot delay the wins of the caller's member.
+ * 2. The next node is selected if the stream of node fails, or if the certificates of both together stall or keep arriving late.
+ * 3. The stream of node is closed for a failback only after the first node's has had a delay that rule 2 tolerates.
+ */
 async function* readStream(pool: NodePool, node: RemoteNode, position: Position, options: WatchOptions): AsyncGenerator<BatchEvent> {
   const deadline = new Deadline(pool.options.signal);
-  let lagMillis = 0;
   const computeTimeout = () => options.stallTimeoutMillis ?? pool.computeStallTimeout();
-  const meter = new LatenessMeter(pool);
-  const resumeTimer = () => {
-    const timeoutMillis = computeTimeout();
-    deadline.startTimer(Math.max(0, timeoutMillis - lagMillis), `no timely certificate: stallTimeoutMillis=${timeoutMillis}`);
-    return performance.now();
+  const [meter, hasFailedOver] = [new LatenessMeter(pool), node !== pool.nodes[0]];
+  const [selectedStream, firstStream] = [readDeliveries(node, position, deadline.signal), readFirstNode(pool, position, computeTimeout, deadline.signal)];
+  const pendingReads = new Map<RemoteNode, Promise<IteratorResult<Delivery, never>>>();
+  let [lagMillis, isFirstStreamInvalid] = [0, false];
+
+  const acceptDelivery = async ({ node: sender, content }: Delivery): Promise<BatchEvent> => {
+    const session = pool.openSession(sender);
+    const verified = await pool.verifyAnswer('certificate', content, session);
+    const { header, document: certificate } = verified;
+    const { parent, nextBatch = certificate.batch } = position;
+    requireAnswer('batch', certificate.batch, nextBatch);
+    if (parent && !areConsistent(parent, header)) throw new InconsistentHistoryError(`batch ${header.batch} does not extend batch ${parent.batch}`);
+    lagMillis = parent ? Math.max(0, lagMillis + session.waitedMillis - Number(header.time - parent.time)) : 0;
+    [position.parent, position.nextBatch] = [header, nextBatch + 1];
+    pool.recordSeenBatch(certificate.batch);
+    return { certificate, seal: deriveSeal(pool.store, verified), leaderlessRoundCount: Number(header.round - header.parentRound) - 1 };
   };
+
   try {
-    if (node !== pool.nodes[0]) {
-      void pollOtherNodes(pool, node, computeTimeout, deadline.signal);
-      void position.failback.pollFirstNode(computeTimeout, deadline, (nextBatch) => probeFirstStream(pool, nextBatch, computeTimeout(), deadline.signal));
-    }
-    let resumedAt = resumeTimer();
-    const query = position.nextBatch === undefined ? '' : `?from_batch=${position.nextBatch}`;
-    for await (const content of readCertificateEvents(await node.sendRequest(`/v1/events${query}`, {}, deadline.signal), deadline.signal)) {
+    if (hasFailedOver) void pollOtherNodes(pool, node, computeTimeout, deadline.signal);
+    for (;;) {
+      if (!pendingReads.has(node)) pendingReads.set(node, selectedStream.next());
+      if (!pendingReads.has(pool.nodes[0]) && position.nextBatch !== undefined) pendingReads.set(pool.nodes[0], firstStream.next(isFirstStreamInvalid));
       // The time that verification and the consumer take is no lag.
+      const [timeoutMillis, resumedAt] = [computeTimeout(), performance.now()];
+      deadline.startTimer(Math.max(0, timeoutMillis - lagMillis), `no timely certificate: stallTimeoutMillis=${timeoutMillis}`);
+      const { value: delivery } = await Promise.race(pendingReads.values());
       deadline.stopTimer();
       deadline.signal.throwIfAborted();
-      lagMillis += performance.now() - resumedAt;
-      meter.endWait(position.nextBatch ?? Infinity);
-      const session = pool.openSession(node);
-      const verified = await pool.verifyAnswer('certificate', content, session);
-      const { header, document: certificate } = verified;
-      const { parent, nextBatch = certificate.batch } = position;
-      requireAnswer('batch', certificate.batch, nextBatch);
-      if (parent && !areConsistent(parent, header)) throw new InconsistentHistoryError(`batch ${header.batch} does not extend batch ${parent.batch}`);
-      lagMillis = parent ? Math.max(0, lagMillis + session.waitedMillis - Number(header.time - parent.time)) : 0;
-      [position.parent, position.nextBatch] = [header, nextBatch + 1];
-      pool.recordSeenBatch(certificate.batch);
-      yield { certificate, seal: deriveSeal(pool.store, verified), leaderlessRoundCount: Number(header.round - header.parentRound) - 1 };
-      if (meter.latenessMillis > computeTimeout() && pool.nodes.length > 1) throw new TimeoutError(`the stream trails other answers: stallTimeoutMillis=${computeTimeout()}`);
-      meter.startWait();
-      resumedAt = resumeTimer();
+      pendingReads.delete(delivery.node);
+      [lagMillis, isFirstStreamInvalid] = [lagMillis + performance.now() - resumedAt, false];
+      if (delivery.batch === position.nextBatch) {
+        meter.endWait(position.nextBatch ?? Infinity);
+        const event = await acceptDelivery(delivery).catch((error) => {
+          if (delivery.node === node || error instanceof InconsistentHistoryError) throw error;
+        });
+        if (event) yield event;
+        isFirstStreamInvalid = !event;
+        if (meter.latenessMillis > computeTimeout() && pool.nodes.length > 1) throw new TimeoutError(`the stream trails other answers: stallTimeoutMillis=${computeTimeout()}`);
+        meter.startWait();
+      }
+      if (delivery.node !== node && !isFirstStreamInvalid && position.failback.recordDelivery(pool, delivery.batch ?? 0, delivery.receivedAt)) {
+        throw new FailbackError('returning to the first node, which is current again');
+      }
     }
-    throw new Error('the event stream ended');
   } finally {
     deadline.releaseResources();
   }
 }
 
 export async function* watchBatches(pool: NodePool, options: WatchOptions): AsyncGenerator<BatchEvent, never> {
-  const position: Position = { nextBatch: options.fromBatch, failback: new Failback(pool) };
+  const position: Position = { nextBatch: options.fromBatch, failback: new FailbackCounter() };
   const permanentFailures = new Map<RemoteNode, unknown>();
   for (let delayMillis = MIN_RETRY_DELAY_MILLIS; ; delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
     for (let remainingNodes = pool.listNodes(), node; (node = remainingNodes.shift());) {
@@ -143,7 +181,7 @@ export async function* watchBatches(pool: NodePool, options: WatchOptions): Asyn
         else if (permanentFailures.set(node, error).size === pool.nodes.length) throw new NodesError(permanentFailures);
         options.onRetry?.(new NodesError(new Map([[node, error]])));
         if (error instanceof FailbackError) {
-          position.failback.recordFailback();
+          pool.preferFirstNode();
           remainingNodes = [...pool.nodes];
         }
       }

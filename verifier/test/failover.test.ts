@@ -1,0 +1,95 @@
+import assert from 'node:assert/strict';
+import { createHash } from 'node:crypto';
+import { test, type TestContext } from 'node:test';
+import { TimeoutError } from '../src/client/errors.js';
+import { NodePool } from '../src/client/node-pool.js';
+import { watchBatches } from '../src/client/watch.js';
+import { loadStores, SAMPLE_DIRECTORY } from './support.js';
+
+const store = loadStores(SAMPLE_DIRECTORY).genesis;
+const [OWN_URL, PERIOD_MILLIS, TICK_MILLIS] = ['http://own.invalid', 500, 10];
+
+/** Returns a function that draws integers from 0 to limit - 1. */
+function createRandom(seed: number): (limit: number) => number {
+  let drawCount = 0;
+  return (limit) => createHash('sha256').update(`${seed} ${drawCount++}`).digest().readUInt32BE() % limit;
+}
+
+/** Replaces the clock, fetch and the signature checks. Batch n is certified after n - 1 periods, and pool learns of it at once, as through refreshTime. */
+function simulateNetwork(context: TestContext, pool: NodePool, downtimeMillis: number, computeDueTime: (isOwn: boolean, batch: number) => number) {
+  const network = { now: 0, streams: new Set<{ isOwn: boolean; nextBatch: number; controller: ReadableStreamDefaultController<Uint8Array> }>() };
+  context.mock.timers.enable({ apis: ['setTimeout'] });
+  context.mock.method(performance, 'now', () => network.now);
+  context.mock.method(pool, 'verifyAnswer', async (_: string, content: Uint8Array) => {
+    const batch = Number(Buffer.from(content).toString());
+    const links = { round: BigInt(batch), parentRound: BigInt(batch - 1), hash: Uint8Array.of(batch), parentHash: Uint8Array.of(batch - 1) };
+    return { document: { batch }, header: { ...links, batch: BigInt(batch), time: BigInt(batch * PERIOD_MILLIS), memberSetHash: store.sets[0]?.hash } };
+  });
+  context.mock.method(globalThis, 'fetch', async (url: string, { signal }: RequestInit) => {
+    const [isOwn, nextBatch] = [url.startsWith(OWN_URL), Number(new URL(url).searchParams.get('from_batch'))];
+    if (nextBatch === 0 || (isOwn && network.now < downtimeMillis / 2)) throw new Error('connection refused');
+    if (isOwn && network.now < downtimeMillis) return new Response('event: certificate\ndata: 99\n\n');
+    return new Response(new ReadableStream({
+      start(controller) {
+        const stream = { isOwn, nextBatch, controller };
+        network.streams.add(stream);
+        signal?.addEventListener('abort', () => network.streams.delete(stream));
+      },
+    }));
+  });
+  let immediate = setImmediate(function advanceClock() {
+    network.now += TICK_MILLIS;
+    context.mock.timers.tick(TICK_MILLIS);
+    pool.recordSeenBatch(Math.floor(network.now / PERIOD_MILLIS) + 1);
+    for (const stream of network.streams) {
+      while (computeDueTime(stream.isOwn, stream.nextBatch) <= network.now) stream.controller.enqueue(Buffer.from(`event: certificate\ndata: ${stream.nextBatch++}\n\n`));
+    }
+    immediate = setImmediate(advanceClock);
+  });
+  context.after(() => clearImmediate(immediate));
+  return network;
+}
+
+// The first node's stream has a constant delay, and may be down and then invalid at the start. The partners delay random certificates.
+for (let seed = 0; seed < 15; seed++) {
+  test(`a watch takes each certificate from the earlier stream, and returns to a timely first node: seed=${seed}`, async (context) => {
+    const [drawInteger, batchCount, settledBatch] = [createRandom(seed), 40, 24];
+    const [ownDelayMillis, downtimeMillis] = [100 * seed + TICK_MILLIS * (1 + drawInteger(9)), ((seed + 1) % 3) * 1000];
+    const partnerDueTimes = Array.from({ length: batchCount }, (_, index) => index * PERIOD_MILLIS);
+    for (let index = 0; index < batchCount; index += 8 + drawInteger(8)) partnerDueTimes[index] = index * PERIOD_MILLIS + 600 + TICK_MILLIS * drawInteger(60);
+    const computeDueTime = (isOwn: boolean, batch: number) => Math.max((batch - 1) * PERIOD_MILLIS + (isOwn ? ownDelayMillis : 0), ...partnerDueTimes.slice(0, isOwn ? 0 : batch));
+    const pool = new NodePool(store, [OWN_URL, 'http://second.invalid', 'http://third.invalid', 'http://fourth.invalid'], {});
+    const [network, causes] = [simulateNetwork(context, pool, downtimeMillis, computeDueTime), new Array<string>()];
+    let batch = 0;
+    for await (const { certificate } of watchBatches(pool, { fromBatch: 1, onRetry: ({ message }) => causes.push(message) })) {
+      assert.equal(certificate.batch, ++batch);
+      if ((batch - 1) * PERIOD_MILLIS > downtimeMillis + 1000) assert.ok(network.now <= computeDueTime(true, batch), `batch=${batch} is later than on the first node's stream`);
+      if (batch >= settledBatch && ownDelayMillis >= 300) assert.ok(network.now <= computeDueTime(false, batch), `batch=${batch} is later than on the partner's stream`);
+      if (batch >= settledBatch && ownDelayMillis <= PERIOD_MILLIS / 4) assert.deepEqual([...network.streams].map(({ isOwn }) => isOwn), [true]);
+      if (batch === batchCount) break;
+    }
+    assert.equal(causes.filter((cause) => cause.includes('returning to the first node')).length, Number(ownDelayMillis <= PERIOD_MILLIS / 4 && downtimeMillis > 0));
+  });
+}
+
+test('private calls wait for a silent node at most once while another answers, and reach no partner before the first node fails', async (context) => {
+  let now = 0;
+  context.mock.method(performance, 'now', () => now++);
+  for (let seed = 0; seed < 40; seed++) {
+    const [drawInteger, pool] = [createRandom(seed), new NodePool(store, [OWN_URL, 'http://second.invalid', 'http://third.invalid'], {})];
+    for (let [phase, wasFirstSilent] = [0, false]; phase < 8; phase++) {
+      const [silentMask, timedOutIndexes] = [drawInteger(2 ** pool.nodes.length - 1), new Array<number>()];
+      wasFirstSilent ||= silentMask % 2 === 1;
+      for (let callIndex = 0; callIndex < 3; callIndex++) {
+        const answeringIndex = await pool.askNodesPrivately(async ({ remote }) => {
+          const index = pool.nodes.indexOf(remote);
+          if ((silentMask >> index) % 2 === 0) return index;
+          timedOutIndexes.push(index);
+          throw new TimeoutError('no answer');
+        });
+        assert.ok(wasFirstSilent || answeringIndex === 0, `seed=${seed} phase=${phase}`);
+      }
+      assert.deepEqual(timedOutIndexes, [...new Set(timedOutIndexes)], `seed=${seed} phase=${phase}`);
+    }
+  }
+});
