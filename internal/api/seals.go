@@ -80,14 +80,14 @@ func (server *Server) sealBatch(ctx context.Context, batch uint64, digest protoc
 		return nil, server.buildErrorAnswer(err, status, fmt.Sprintf("batch=%d", batch)).err
 	case r.Header.Leader != status.Member:
 		return nil, newProblem(document.ProblemNotLeader, "batch=%d has leader=%d, and this node is member %d", batch, r.Header.Leader, status.Member)
+	case status.isStale && !seal.IsFinal:
+		return nil, status.explainUnavailable(fmt.Sprintf("the seal of batch=%d", batch))
 	case seal.CoversDigest(digest):
 		return seal, nil
 	case seal.Digest != nil:
 		return nil, newProblem(document.ProblemSealConflict, "batch=%d is sealed with digest=%s", batch, seal.Digest)
 	case seal.IsFinal:
 		return nil, newProblem(document.ProblemSealTooLate, "batch=%d is void: the header of batch %d records no seal", batch, seal.CertificateBatch)
-	case status.isStale:
-		return nil, status.explainUnavailable(fmt.Sprintf("the seal of batch=%d", batch))
 	}
 	claim, err := server.config.SignSeal(ctx, batch, digest)
 	switch {

@@ -1,0 +1,24 @@
+package api_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/api"
+	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/protocol"
+)
+
+func TestStaleNodeDoesNotCallRepeatedSealOpen(t *testing.T) {
+	node := apitest.StartNode(t, network, api.Limits{})
+	node.SignSeal = func(_ context.Context, _ uint64, digest protocol.Hash) (protocol.SealClaim, error) {
+		return protocol.SealClaim{Digest: digest, Signature: network.SignStatement(chain[0].Header.BuildSealStatement(digest), 0).Signature}, nil
+	}
+	node.PublishCertificates(chain[0])
+	require.Equal(t, "open", putSeal(t, node, 1, protocol.Hash{1}, "Bearer "+apitest.Token))
+	node.SetStatus(isolatedStatus)
+	require.Equal(t, "503 catching-up", getAnswer(t, node, "/v1/batches/1/seal?wait=1m"))
+	require.Equal(t, "503", putSeal(t, node, 1, protocol.Hash{1}, "Bearer "+apitest.Token))
+}
