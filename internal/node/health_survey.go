@@ -9,7 +9,6 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/consensus/catchup"
-	"laketon.example/laketon/internal/consensus/safety"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/wire"
@@ -18,6 +17,11 @@ import (
 const (
 	// surveyTimeout is how long a peer may take to answer before it counts as unresponsive.
 	surveyTimeout = time.Second
+	// A slow path extends that to its last round trip and roundTripMargin. Beyond maxSurveyTimeout, the delay could hide stalePeriodCount default periods.
+	roundTripMargin  = 250 * time.Millisecond
+	maxSurveyTimeout = 1500 * time.Millisecond
+	// maxClockAllowance is the part of the time bound by which a recent certificate may seem older than it is.
+	maxClockAllowance = 250 * time.Millisecond
 	// surveyInterval is the shortest time between two surveys, and surveyRetryInterval that before an unanswered request is repeated.
 	surveyInterval         = time.Second
 	surveyRetryInterval    = 10 * time.Second
@@ -42,6 +46,8 @@ type healthSurvey struct {
 	trust *protocol.TrustStore
 	clock *clock
 	links *peerLinks
+
+	clockMonitor *clockMonitor
 	// buildReport returns this member's own report.
 	buildReport func() wire.HealthReport
 
@@ -80,12 +86,18 @@ type peerHealth struct {
 	// reportedBatch was the peer's latest at some time after reportAskedAt. A peer of an earlier release reports 0.
 	reportedBatch uint64
 	reportAskedAt time.Duration
+	// roundTrip is how long the latest answer took.
+	roundTrip time.Duration
 	// isHistoryKnown is not set for a peer of wire.Version1, which sends no report.
 	isHistoryKnown bool
 }
 
+func (peer *peerHealth) getTimeout() time.Duration {
+	return min(max(peer.roundTrip+roundTripMargin, surveyTimeout), maxSurveyTimeout)
+}
+
 func (peer *peerHealth) isResponsive(now time.Duration) bool {
-	return !peer.isAwaited || now-peer.awaitedSince < surveyTimeout
+	return !peer.isAwaited || now-peer.awaitedSince < peer.getTimeout()
 }
 
 // isAhead reports whether the peer has a later batch than headBatch, which has had the time to arrive.
@@ -110,7 +122,7 @@ type memberHealth struct{ voterCount, completeHistoryCount, unknownHistoryCount 
 func (n *node) newHealthSurvey() *healthSurvey {
 	status, stored := n.status, n.archive
 	return &healthSurvey{
-		self: n.identity.id, trust: n.trust, clock: n.clock, links: n.links, peers: make(map[protocol.MemberID]*peerHealth),
+		self: n.identity.id, trust: n.trust, clock: n.clock, links: n.links, clockMonitor: n.services.clockMonitor, peers: make(map[protocol.MemberID]*peerHealth),
 		buildReport: func() wire.HealthReport {
 			current := status.getStatus()
 			return wire.HealthReport{
@@ -134,24 +146,29 @@ func (survey *healthSurvey) handleMessage(from protocol.MemberID, message *wire.
 	case *wire.HealthRequest:
 		// Admission bounds the rate of requests, and a report is about as small.
 		survey.mutex.Lock()
-		progress := wire.Progress{Batch: survey.getHeadBatchLocked()}
+		progress := wire.Progress{Round: message.Progress.Round, Batch: survey.getHeadBatchLocked()}
 		survey.mutex.Unlock()
 		survey.links.SendMessage(&wire.Message{Progress: progress, Body: new(survey.buildReport())}, from)
 	case *wire.HealthReport:
-		survey.recordReport(from, body, message.Progress.Batch, true)
+		survey.recordReport(from, body, message.Progress, true)
 	case *wire.ClockReply:
 		if survey.links.getPath(from).Version < wire.Version2 {
-			survey.recordReport(from, &wire.HealthReport{CanVote: true}, 0, false)
+			survey.recordReport(from, &wire.HealthReport{CanVote: true}, wire.Progress{}, false)
 		}
 	}
 }
 
-func (survey *healthSurvey) recordReport(from protocol.MemberID, report *wire.HealthReport, batch uint64, isHistoryKnown bool) {
+// recordReport ignores the second answer to a repeated request, which would pass for a quick answer to the next one.
+// progress.Round returns the time of the request, or is 0 from a peer of an earlier release.
+func (survey *healthSurvey) recordReport(from protocol.MemberID, report *wire.HealthReport, progress wire.Progress, isHistoryKnown bool) {
 	survey.mutex.Lock()
 	defer survey.mutex.Unlock()
-	if peer := survey.peers[from]; peer != nil {
+	if peer := survey.peers[from]; peer != nil && (progress.Round == 0 || progress.Round >= uint64(peer.awaitedSince)) {
+		if peer.isAwaited {
+			peer.roundTrip = survey.clock.readMonotonic() - peer.awaitedSince
+		}
 		peer.report, peer.isHistoryKnown, peer.isAwaited = report, isHistoryKnown, false
-		peer.reportedBatch, peer.reportAskedAt = batch, peer.awaitedSince
+		peer.reportedBatch, peer.reportAskedAt = progress.Batch, peer.awaitedSince
 	}
 }
 
@@ -180,9 +197,12 @@ func (survey *healthSurvey) followActions(now consensus.Instant, actions *consen
 }
 
 // isCertificateRecent is false for a certificate that a socket buffer or a faulty peer has held back.
-func isCertificateRecent(now consensus.Instant, certificate *protocol.LeaderCertificate, parameters protocol.Parameters) bool {
-	maxDelay := max(firstStallSurveyDelay*parameters.GetPeriod(), surveyTimeout)
-	return safety.IsAtMostAfter(now.GetUnixMillis(), certificate.Header.TimeUnixMillis, maxDelay.Milliseconds()+int64(parameters.MaxTimeErrorMillis))
+// The measured clockOffset replaces the rest of a large time bound, which also limits what lying peers gain by distorting it.
+func isCertificateRecent(now consensus.Instant, clockOffset time.Duration, certificate *protocol.LeaderCertificate, parameters protocol.Parameters) bool {
+	timeBound := time.Duration(parameters.MaxTimeErrorMillis) * time.Millisecond
+	allowance := min(timeBound, maxClockAllowance)
+	maxAge := max(firstStallSurveyDelay*parameters.GetPeriod(), surveyTimeout) + allowance + min(max(clockOffset, allowance-timeBound), timeBound-allowance)
+	return certificate.Header.TimeUnixMillis >= now.GetUnixMillis()-maxAge.Milliseconds()
 }
 
 // checkIsolation updates survey.freshness.
@@ -193,13 +213,15 @@ func (survey *healthSurvey) checkIsolation(instant consensus.Instant, actions *c
 	defer survey.mutex.Unlock()
 	if count := len(actions.Commits); count > 0 {
 		survey.latest, survey.latestAt = actions.Commits[count-1].Certificate, now
-		if isCertificateRecent(instant, survey.latest, verifier.MemberSet.Parameters) {
+		if isCertificateRecent(instant, survey.clockMonitor.getOffset(instant), survey.latest, verifier.MemberSet.Parameters) {
 			// A stale node stays so for this pass, which the durability gate extends until the batch is delivered.
 			survey.freshness = headFreshness{isCatchingUp: wasPaused || survey.isUnconfirmed && now >= survey.recentUntil}
 			survey.recentAt, survey.stallSurveyAt = now, now+firstStallSurveyDelay*period
 			survey.recentUntil, survey.isUnconfirmed, survey.nextCheckAt = now+stalePeriodCount*period, false, now
 			return
 		}
+		// With clocks that are far apart, every certificate seems delayed, and only the peers can show a lag.
+		survey.stallSurveyAt = min(survey.stallSurveyAt, now+max(stalePeriodCount*period, surveyInterval))
 	}
 	if !wasPaused && !survey.isUnconfirmed && now+(stalePeriodCount-firstStallSurveyDelay)*period < survey.recentUntil {
 		survey.freshness = headFreshness{}
@@ -211,18 +233,22 @@ func (survey *healthSurvey) checkIsolation(instant consensus.Instant, actions *c
 	}
 	headBatch := survey.getHeadBatchLocked()
 	isIsolated := !survey.intersectsQuorumsLocked(verifier, func(peer *peerHealth) bool { return peer.isResponsive(now) })
-	isBehind := isIsolated || !survey.intersectsQuorumsLocked(verifier, func(peer *peerHealth) bool { return peer.isResponsive(now) && !peer.isAhead(now, headBatch) })
+	hasOnlyDelayedCertificates := now >= survey.recentUntil && now-survey.latestAt < stalePeriodCount*period
+	isBehind := isIsolated || !survey.intersectsQuorumsLocked(verifier, func(peer *peerHealth) bool {
+		return peer.isResponsive(now) && !peer.isAhead(now, headBatch) && (!hasOnlyDelayedCertificates || peer.roundTrip <= maxSurveyTimeout)
+	})
 	if wasPaused || isBehind && !survey.isUnconfirmed {
 		survey.isUnconfirmed, survey.unconfirmedSince = true, now
 	}
-	hasOnlyDelayedCertificates := now >= survey.recentUntil && now-survey.latestAt < stalePeriodCount*period
 	if survey.isUnconfirmed && !isIsolated {
-		minAskedAt := max(survey.unconfirmedSince, now-maxReportDelay)
-		if hasOnlyDelayedCertificates {
-			// A report that is as delayed as the certificates always matches the head.
-			minAskedAt = max(minAskedAt, now-surveyTimeout)
-		}
-		survey.isUnconfirmed = !survey.intersectsQuorumsLocked(verifier, func(peer *peerHealth) bool { return peer.confirmsHead(minAskedAt, headBatch) })
+		survey.isUnconfirmed = !survey.intersectsQuorumsLocked(verifier, func(peer *peerHealth) bool {
+			maxDelay := maxReportDelay
+			if hasOnlyDelayedCertificates {
+				// A report that is as delayed as the certificates always matches the head.
+				maxDelay = peer.getTimeout()
+			}
+			return peer.confirmsHead(max(survey.unconfirmedSince, now-maxDelay), headBatch)
+		})
 		if survey.isUnconfirmed {
 			survey.surveyAllLocked(now)
 		}
@@ -263,7 +289,7 @@ func (survey *healthSurvey) isRecentSignerLocked(now time.Duration, id protocol.
 func (survey *healthSurvey) sizeStallSurveyLocked(now time.Duration) int {
 	askedCount, silentCount := 0, 0
 	for _, peer := range survey.peers {
-		if peer.askedAt > survey.recentAt {
+		if peer.askedAt > max(survey.recentAt, survey.latestAt-maxReportDelay) {
 			if askedCount++; !peer.isResponsive(now) {
 				silentCount++
 			}
@@ -316,7 +342,7 @@ func (survey *healthSurvey) sendRequestsLocked(now time.Duration, maxCount int) 
 	}
 	// The fan-out takes milliseconds, and the voting loop needs the mutex.
 	go func() {
-		survey.links.SendMessage(&wire.Message{Body: new(wire.HealthRequest)}, recipients...)
+		survey.links.SendMessage(&wire.Message{Progress: wire.Progress{Round: uint64(now)}, Body: new(wire.HealthRequest)}, recipients...)
 		survey.links.SendMessage(&wire.Message{Body: new(wire.ClockRequest)}, version1Recipients...)
 	}()
 }

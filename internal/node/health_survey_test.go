@@ -4,16 +4,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
 )
 
 func TestOnlyADeliveredRecentCertificateEndsAnIsolation(t *testing.T) {
-	survey := &healthSurvey{trust: testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 8, SealLag: 2}).Trust}
+	survey := &healthSurvey{clockMonitor: new(clockMonitor), trust: testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 8, SealLag: 2}).Trust}
 	now := time.Minute
 	runPass := func(certificateAges ...time.Duration) headFreshness {
 		now += isolationCheckInterval
@@ -33,7 +35,7 @@ func TestOnlyADeliveredRecentCertificateEndsAnIsolation(t *testing.T) {
 }
 
 func TestDelayedCertificatesPostponeNoSurvey(t *testing.T) {
-	survey := &healthSurvey{trust: testnet.New(40, 1, protocol.GetDefaultParameters()).Trust, links: newPeerLinks(), peers: make(map[protocol.MemberID]*peerHealth)}
+	survey := &healthSurvey{clockMonitor: new(clockMonitor), trust: testnet.New(40, 1, protocol.GetDefaultParameters()).Trust, links: newPeerLinks(), peers: make(map[protocol.MemberID]*peerHealth)}
 	survey.links.network, survey.links.admission = new(switchedNetwork), admission.NewController(500*time.Millisecond, 40)
 	for id := range protocol.MemberID(39) {
 		survey.handleLinkState(id+1, true)
@@ -50,4 +52,89 @@ func TestDelayedCertificatesPostponeNoSurvey(t *testing.T) {
 		deliverCertificate(4 * time.Second)
 	}
 	require.False(t, deliverCertificate(4*time.Second))
+}
+
+// newLinkedSurvey returns the survey of member 0. Its monotonic clock and the peers' wall clocks read *now.
+func newLinkedSurvey(memberCount int, parameters protocol.Parameters, now *time.Duration) *healthSurvey {
+	survey := &healthSurvey{
+		trust: testnet.New(memberCount, 1, parameters).Trust, links: newPeerLinks(), peers: make(map[protocol.MemberID]*peerHealth),
+		clock: &clock{readBootClock: func() time.Duration { return *now }}, clockMonitor: new(clockMonitor),
+	}
+	survey.clockMonitor.medianOriginUnixNanos.Store(new(int64))
+	survey.links.network, survey.links.admission = new(switchedNetwork), admission.NewController(parameters.GetPeriod(), memberCount)
+	for id := range protocol.MemberID(memberCount - 1) {
+		survey.handleLinkState(id+1, true)
+	}
+	return survey
+}
+
+// surveyScenario is a minute of a node with honest peers.
+type surveyScenario struct {
+	memberCount                           int
+	timeBound, batchInterval, clockOffset time.Duration
+	// certificationDelay is the time by the median clock from a batch's certified time until the peers have it.
+	certificationDelay time.Duration
+	// These apply after 40 s.
+	roundTrip, inboundDelay, addedCertificationDelay time.Duration
+}
+
+// measureCurrentShare returns the share of the last 10 s in which the node is current.
+func (scenario surveyScenario) measureCurrentShare() float64 {
+	const step, slowdownAt, sampleStart, end = 50 * time.Millisecond, 40 * time.Second, 50 * time.Second, time.Minute
+	parameters, now, currentCount := protocol.GetDefaultParameters(), step, 0
+	parameters.MaxTimeErrorMillis = uint32(scenario.timeBound.Milliseconds())
+	survey := newLinkedSurvey(scenario.memberCount, parameters, &now)
+	for headBatch := uint64(0); now < end; now += step {
+		var slowdown surveyScenario
+		if now >= slowdownAt {
+			slowdown = scenario
+		}
+		var actions consensus.Actions
+		if certifiedAt := time.Duration(headBatch+1) * scenario.batchInterval; now >= certifiedAt+slowdown.inboundDelay {
+			headBatch++
+			header := protocol.Header{Batch: headBatch, TimeUnixMillis: (certifiedAt - scenario.certificationDelay - slowdown.addedCertificationDelay).Milliseconds()}
+			actions.Commits = []consensus.Commit{{Certificate: &protocol.LeaderCertificate{Header: header}}}
+		}
+		for id, peer := range survey.peers {
+			if peer.isAwaited && now >= peer.awaitedSince+slowdown.roundTrip {
+				survey.handleMessage(id, &wire.Message{Progress: wire.Progress{Batch: headBatch}, Body: &wire.HealthReport{CanVote: true}})
+			}
+		}
+		freshness := survey.followActions(consensus.Instant{Monotonic: now, UnixNanos: int64(now + scenario.clockOffset)}, &actions)
+		if now >= sampleStart && !freshness.isIsolated && !freshness.isCatchingUp {
+			currentCount++
+		}
+	}
+	return float64(currentCount) / float64((end-sampleStart)/step)
+}
+
+func TestLargeTimeBoundDoesNotKeepLaggingNodeCurrent(t *testing.T) {
+	for _, scenario := range []surveyScenario{{}, {clockOffset: -3 * time.Second}, {clockOffset: 3 * time.Second}, {certificationDelay: 2 * time.Second}} {
+		scenario.memberCount, scenario.timeBound, scenario.batchInterval = 40, 4*time.Second, 500*time.Millisecond
+		assert.EqualValues(t, 1, scenario.measureCurrentShare(), "%+v", scenario)
+		scenario.roundTrip, scenario.inboundDelay = 4*time.Second, 4*time.Second
+		assert.Zero(t, scenario.measureCurrentShare(), "%+v", scenario)
+	}
+}
+
+func TestNodeOnSlowNetworkStaysCurrentUnlessItLags(t *testing.T) {
+	slow := surveyScenario{memberCount: 4, timeBound: 250 * time.Millisecond, batchInterval: 5 * time.Second, addedCertificationDelay: 2 * time.Second, roundTrip: 1200 * time.Millisecond, inboundDelay: 600 * time.Millisecond}
+	assert.EqualValues(t, 1, slow.measureCurrentShare())
+	lagging := surveyScenario{memberCount: 4, timeBound: 250 * time.Millisecond, batchInterval: 500 * time.Millisecond, roundTrip: 1600 * time.Millisecond, inboundDelay: 1600 * time.Millisecond}
+	assert.Zero(t, lagging.measureCurrentShare())
+}
+
+// The certificates are 4 s old. The peer is asked at 1 s and again at 11 s, and answers both requests.
+func TestSecondAnswerToRepeatedRequestConfirmsNoHead(t *testing.T) {
+	now := time.Second
+	survey := newLinkedSurvey(4, protocol.GetDefaultParameters(), &now)
+	requestTimes := map[time.Duration]time.Duration{12 * time.Second: time.Second, 13 * time.Second: 11 * time.Second}
+	for batch := uint64(1); now < 15*time.Second; now, batch = now+500*time.Millisecond, batch+1 {
+		if askedAt, isAnswered := requestTimes[now]; isAnswered {
+			survey.handleMessage(1, &wire.Message{Progress: wire.Progress{Round: uint64(askedAt), Batch: batch}, Body: &wire.HealthReport{CanVote: true}})
+		}
+		certificate := &protocol.LeaderCertificate{Header: protocol.Header{Batch: batch, TimeUnixMillis: (now - 4*time.Second).Milliseconds()}}
+		freshness := survey.followActions(consensus.Instant{Monotonic: now, UnixNanos: int64(now)}, &consensus.Actions{Commits: []consensus.Commit{{Certificate: certificate}}})
+		require.True(t, freshness.isCatchingUp, "now=%s", now)
+	}
 }

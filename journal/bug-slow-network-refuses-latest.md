@@ -1,0 +1,12 @@
+# A slow network made current nodes answer 503
+
+Found by a model testing slow networks. At a round trip of 1.2 s, 22% and 28% of the requests for the latest batch got 503.
+
+**Cause.** A peer had 1 s to answer a survey, so each survey isolated the node. While only delayed certificates arrived, no report was quick enough to confirm its head.
+
+**Fix.** A peer has its last round trip and 250 ms, between 1 s and 1.5 s.
+
+**Test.** `node.NodeOnSlowNetworkStaysCurrentUnlessItLags`.
+
+**Cost and limits.** A node whose input is 1.5 s late can be current; the limit was 1.25 s. The first slow survey, and each one above 1.5 s, still causes refusals,
+because the node cannot tell a slow network from its own lag.
