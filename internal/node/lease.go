@@ -177,6 +177,7 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 	service.services.shared.loadMemberPages(ctx, session)
 	// The signer may have restarted with another key file.
 	service.status.areSignerKeysMissing.Store(false)
+	service.status.hasSignerClockStepped.Store(false)
 	service.services.membership.requestKeyReload()
 	signing := &remoteSigning{
 		logger: service.logger, trust: service.trust, engine: service.engine, status: service.status, seals: service.services.seals, syncTimer: service.services.metrics.voteLogSync,

@@ -143,6 +143,9 @@ func (r *remoteSigning) sendUnlogged(request signer.UnloggedRequest) {
 		} else {
 			r.recordKeyState(err)
 		}
+		if request.Anchor != nil && (err == nil || errors.Is(err, guard.ErrClockStepped)) {
+			r.status.hasSignerClockStepped.Store(err != nil)
+		}
 		r.handleResult(err, func(engine *consensus.Engine, now consensus.Instant) { engine.HandleUnlogged(now, result) })
 	})
 }

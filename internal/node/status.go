@@ -44,6 +44,8 @@ type statusBoard struct {
 	isProofWriteFailing, isProofWriteSlow atomic.Bool
 	// areSignerKeysMissing lasts from a remote signer's ErrKeysMissing until its next signature or lease.
 	areSignerKeysMissing atomic.Bool
+	// hasSignerClockStepped lasts from a remote signer's ErrClockStepped until its next anchor or lease.
+	hasSignerClockStepped atomic.Bool
 	// isSignerClockWrong is set while a remote signer's clock differs from this node's by more than the time bound.
 	isSignerClockWrong atomic.Bool
 	// The vote log is slow after voteLogSlowFrom, the deadline of a pending write, and before voteLogSlowUntil. Both are monotonic times, or 0.
@@ -99,6 +101,8 @@ func (board *statusBoard) combineStatus(snapshot *statusSnapshot, now time.Durat
 		status.Reason = reasonVoteLogSlow
 	case (snapshot.isClockWrong || board.isSignerClockWrong.Load()) && status.State != consensus.StateRecovering:
 		status.Reason = reasonClockOffset
+	case board.hasSignerClockStepped.Load() && status.State != consensus.StateRecovering:
+		status.Reason = consensus.ReasonClockStep
 	default:
 		return status
 	}

@@ -252,9 +252,9 @@ func TestUnloggedStatementsAreBuiltFromOwnState(t *testing.T) {
 
 	f.instant.UnixNanos += int64(time.Hour)
 	_, err = f.SignUnlogged(anchor)
-	require.ErrorIs(t, err, errClockStepped)
+	require.ErrorIs(t, err, ErrClockStepped)
 	f.passHorizon()
-	f.requireResult(errClockStepped, f.buildAsked(protocol.TypePrepare, f.buildHeader(1)))
+	f.requireResult(ErrClockStepped, f.buildAsked(protocol.TypePrepare, f.buildHeader(1)))
 }
 
 func TestHorizonIsBoundedAndAllowsOnlySkipVotes(t *testing.T) {

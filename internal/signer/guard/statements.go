@@ -167,14 +167,15 @@ func (g *Guard) checkProposal(asked signer.Request) (proposal verify.Proposal, e
 	return proposal, nil
 }
 
-var errClockStepped = fmt.Errorf("%w: the signer's wall clock has stepped forward", ErrRefused)
+// ErrClockStepped refuses anchors and new headers until a batch confirms the signer's clock, or the step has lasted.
+var ErrClockStepped = fmt.Errorf("%w: the signer's wall clock has stepped forward", ErrRefused)
 
 func (g *Guard) checkTime(proposal verify.Proposal) error {
 	g.NoteProposal(proposal.GetStatement().HeaderHash)
 	rule, proposed := g.state.GetTimeRule(), proposal.GetHeader().TimeUnixMillis
 	switch {
 	case g.clock.HasStepped():
-		return errClockStepped
+		return ErrClockStepped
 	case !rule.IsFresh(proposed, g.arrival.unixMillis):
 		return fmt.Errorf("%w: timeUnixMillis=%d, expected within %d ms of the signer's clock, %d", ErrRefused, proposed, rule.MaxErrorMillis, g.arrival.unixMillis)
 	case !rule.IsReached(proposed, g.now.GetUnixMillis()):
@@ -191,7 +192,7 @@ func (g *Guard) SignUnlogged(asked signer.UnloggedRequest) (result signer.Unlogg
 	s, request := g.state, signer.UnloggedRequest{MemberSetHash: asked.MemberSetHash}
 	switch {
 	case asked.Anchor != nil && g.clock.HasStepped():
-		err = errClockStepped
+		err = ErrClockStepped
 	case asked.Anchor != nil:
 		request.Anchor = new(*asked.Anchor)
 		request.Anchor.Member, request.Anchor.TimeUnixMillis = g.self, g.now.GetUnixMillis()

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -230,6 +231,10 @@ type callError struct {
 func (err *callError) Error() string { return "signer: " + err.text }
 
 func (err *callError) Is(target error) bool {
+	// It has no code of its own, because a node of an earlier release must see guard.ErrRefused.
+	if errors.Is(target, guard.ErrClockStepped) {
+		return strings.HasSuffix(err.text, target.Error())
+	}
 	return err.code >= 2 && slices.Index(knownErrors, target) == int(err.code)-2
 }
 
