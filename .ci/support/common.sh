@@ -35,14 +35,18 @@ install_commands() {
   exec {lock}<&-
 }
 
-# create_work_directory sets work_directory. On exit, the shell's background jobs are stopped and the directory is removed.
+# create_work_directory sets work_directory, and a directory for restart markers. On exit, the shell's background jobs are stopped and both are removed.
 create_work_directory() {
   work_directory=$(mktemp -d)
-  trap 'jobs -pr | xargs -r kill || true; wait; rm -rf "$work_directory"' EXIT
+  LAKETON_MARKER_DIRECTORY=$(mktemp -d /dev/shm/laketon-ci-XXXXXX)
+  export LAKETON_MARKER_DIRECTORY
+  trap 'jobs -pr | xargs -r kill || true; wait; rm -rf "$work_directory" "$LAKETON_MARKER_DIRECTORY"' EXIT
 }
 
-# run_in_namespaces COMMAND... runs COMMAND as process 1 of new mount, network and PID namespaces.
-run_in_namespaces() { unshare --mount --net --pid --fork --kill-child --mount-proc "$@"; }
+# run_in_namespaces COMMAND... runs COMMAND as process 1 of new mount, network and PID namespaces, with an empty /dev/shm.
+run_in_namespaces() {
+  env -u LAKETON_MARKER_DIRECTORY unshare --mount --net --pid --fork --kill-child --mount-proc sh -c 'mount -t tmpfs tmpfs /dev/shm && exec "$@"' sh "$@"
+}
 
 require_namespaces() {
   ((EUID == 0)) || skip_step "new namespaces need root"

@@ -8,10 +8,13 @@ import (
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
+
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/signer/signertest"
 )
 
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){
+	testscript.Main(signertest.PrivateMarkers{Tests: m}, map[string]func(){
 		"laketon": func() { os.Exit(ExecuteCommand(NewRootCommand())) },
 	})
 }
@@ -23,7 +26,10 @@ var scriptCommands = map[string]func(*testscript.TestScript, bool, []string){
 
 // TestScripts runs testdata/*.txtar.
 func TestScripts(t *testing.T) {
-	testscript.Run(t, testscript.Params{Dir: "testdata", Cmds: scriptCommands, RequireExplicitExec: true})
+	testscript.Run(t, testscript.Params{Dir: "testdata", Cmds: scriptCommands, RequireExplicitExec: true, Setup: func(env *testscript.Env) error {
+		env.Setenv(signer.MarkerDirectoryVariable, os.Getenv(signer.MarkerDirectoryVariable))
+		return nil
+	}})
 }
 
 // expectExitStatus implements "expect_exit STATUS PROGRAM [ARGUMENT...]".

@@ -24,12 +24,13 @@ import (
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/signer/signertest"
 )
 
 // The tests of this file run each node as a process of `laketon run`.
 
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"laketon": func() { os.Exit(cli.ExecuteCommand(cli.NewRootCommand())) }})
+	testscript.Main(signertest.PrivateMarkers{Tests: m}, map[string]func(){"laketon": func() { os.Exit(cli.ExecuteCommand(cli.NewRootCommand())) }})
 }
 
 // startProcesses returns once every member of cluster votes. They all log to log.

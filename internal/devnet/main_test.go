@@ -1,0 +1,10 @@
+package devnet
+
+import (
+	"os"
+	"testing"
+
+	"laketon.example/laketon/internal/signer/signertest"
+)
+
+func TestMain(m *testing.M) { os.Exit(signertest.PrivateMarkers{Tests: m}.Run()) }
