@@ -12,5 +12,5 @@ gain no more than the old tolerance. Where clocks are far apart, every certifica
 
 **Test.** `node.LargeTimeBoundDoesNotKeepLaggingNodeCurrent`.
 
-**Cost and limits.** A node whose certificates all seem delayed asks 8 peers every four periods. Without a clock sample, as on a standby, a node trusts its own clock.
+**Cost and limits.** A node whose certificates all seem delayed asks 8 peers every four periods. A standby has no clock sample, and trusts its own clock.
 `/readyz` still reports only whether the node votes.

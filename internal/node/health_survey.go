@@ -22,6 +22,8 @@ const (
 	maxSurveyTimeout = 1500 * time.Millisecond
 	// maxClockAllowance is the part of the time bound by which a recent certificate may seem older than it is.
 	maxClockAllowance = 250 * time.Millisecond
+	// maxClockSampleWait is how long after its start a node with peers trusts its wall clock without a sample of theirs.
+	maxClockSampleWait = 5 * time.Second
 	// surveyInterval is the shortest time between two surveys, and surveyRetryInterval that before an unanswered request is repeated.
 	surveyInterval         = time.Second
 	surveyRetryInterval    = 10 * time.Second
@@ -196,13 +198,17 @@ func (survey *healthSurvey) followActions(now consensus.Instant, actions *consen
 	return *freshness
 }
 
-// isCertificateRecent is false for a certificate that a socket buffer or a faulty peer has held back.
-// The measured clockOffset replaces the rest of a large time bound, which also limits what lying peers gain by distorting it.
-func isCertificateRecent(now consensus.Instant, clockOffset time.Duration, certificate *protocol.LeaderCertificate, parameters protocol.Parameters) bool {
+// isCertificateRecentLocked is false for a certificate that a socket buffer or a faulty peer has held back, and if the node cannot tell its age.
+// The measured clock offset corrects a slow clock fully. It corrects a fast one only within the time bound, which limits what lying peers gain by distorting it.
+func (survey *healthSurvey) isCertificateRecentLocked(now consensus.Instant, certificate *protocol.LeaderCertificate, parameters protocol.Parameters) bool {
 	timeBound := time.Duration(parameters.MaxTimeErrorMillis) * time.Millisecond
-	allowance := min(timeBound, maxClockAllowance)
-	maxAge := max(firstStallSurveyDelay*parameters.GetPeriod(), surveyTimeout) + allowance + min(max(clockOffset, allowance-timeBound), timeBound-allowance)
-	return certificate.Header.TimeUnixMillis >= now.GetUnixMillis()-maxAge.Milliseconds()
+	allowance, maxDelay := min(timeBound, maxClockAllowance), max(firstStallSurveyDelay*parameters.GetPeriod(), surveyTimeout)
+	// The lack of a sample shows round trips above maxClockRoundTrip, which a slow clock could hide.
+	if maxDelay <= maxClockRoundTrip && len(survey.peers) > 0 && now.Monotonic > maxClockSampleWait && survey.clockMonitor.medianOriginUnixNanos.Load() == nil {
+		return false
+	}
+	age := time.Unix(0, now.UnixNanos).Add(-min(survey.clockMonitor.getOffset(now), timeBound-allowance)).Sub(time.UnixMilli(certificate.Header.TimeUnixMillis))
+	return age >= -maxDelay-timeBound && age <= maxDelay+allowance
 }
 
 // checkIsolation updates survey.freshness.
@@ -213,7 +219,7 @@ func (survey *healthSurvey) checkIsolation(instant consensus.Instant, actions *c
 	defer survey.mutex.Unlock()
 	if count := len(actions.Commits); count > 0 {
 		survey.latest, survey.latestAt = actions.Commits[count-1].Certificate, now
-		if isCertificateRecent(instant, survey.clockMonitor.getOffset(instant), survey.latest, verifier.MemberSet.Parameters) {
+		if survey.isCertificateRecentLocked(instant, survey.latest, verifier.MemberSet.Parameters) {
 			// A stale node stays so for this pass, which the durability gate extends until the batch is delivered.
 			survey.freshness = headFreshness{isCatchingUp: wasPaused || survey.isUnconfirmed && now >= survey.recentUntil}
 			survey.recentAt, survey.stallSurveyAt = now, now+firstStallSurveyDelay*period

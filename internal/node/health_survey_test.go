@@ -35,12 +35,8 @@ func TestOnlyADeliveredRecentCertificateEndsAnIsolation(t *testing.T) {
 }
 
 func TestDelayedCertificatesPostponeNoSurvey(t *testing.T) {
-	survey := &healthSurvey{clockMonitor: new(clockMonitor), trust: testnet.New(40, 1, protocol.GetDefaultParameters()).Trust, links: newPeerLinks(), peers: make(map[protocol.MemberID]*peerHealth)}
-	survey.links.network, survey.links.admission = new(switchedNetwork), admission.NewController(500*time.Millisecond, 40)
-	for id := range protocol.MemberID(39) {
-		survey.handleLinkState(id+1, true)
-	}
 	now := time.Minute
+	survey := newLinkedSurvey(40, protocol.GetDefaultParameters(), &now)
 	deliverCertificate := func(age time.Duration) (isCurrent bool) {
 		now += 500 * time.Millisecond
 		actions := consensus.Actions{Commits: []consensus.Commit{{Certificate: &protocol.LeaderCertificate{Header: protocol.Header{TimeUnixMillis: (now - age).Milliseconds()}}}}}
@@ -70,6 +66,7 @@ func newLinkedSurvey(memberCount int, parameters protocol.Parameters, now *time.
 
 // surveyScenario is a minute of a node with honest peers.
 type surveyScenario struct {
+	lacksClockSample                      bool
 	memberCount                           int
 	timeBound, batchInterval, clockOffset time.Duration
 	// certificationDelay is the time by the median clock from a batch's certified time until the peers have it.
@@ -84,6 +81,9 @@ func (scenario surveyScenario) measureCurrentShare() float64 {
 	parameters, now, currentCount := protocol.GetDefaultParameters(), step, 0
 	parameters.MaxTimeErrorMillis = uint32(scenario.timeBound.Milliseconds())
 	survey := newLinkedSurvey(scenario.memberCount, parameters, &now)
+	if scenario.lacksClockSample {
+		survey.clockMonitor = new(clockMonitor)
+	}
 	for headBatch := uint64(0); now < end; now += step {
 		var slowdown surveyScenario
 		if now >= slowdownAt {
@@ -115,6 +115,24 @@ func TestLargeTimeBoundDoesNotKeepLaggingNodeCurrent(t *testing.T) {
 		scenario.roundTrip, scenario.inboundDelay = 4*time.Second, 4*time.Second
 		assert.Zero(t, scenario.measureCurrentShare(), "%+v", scenario)
 	}
+}
+
+func TestSlowClockDoesNotKeepLaggingNodeCurrent(t *testing.T) {
+	for _, clockOffset := range []time.Duration{-4 * time.Second, -30 * time.Second} {
+		for _, lacksClockSample := range []bool{false, true} {
+			scenario := surveyScenario{memberCount: 4, timeBound: 250 * time.Millisecond, batchInterval: 500 * time.Millisecond, clockOffset: clockOffset, lacksClockSample: lacksClockSample}
+			assert.EqualValues(t, 1, scenario.measureCurrentShare(), "%+v", scenario)
+			scenario.roundTrip, scenario.inboundDelay = 4*time.Second, 4*time.Second
+			assert.Zero(t, scenario.measureCurrentShare(), "%+v", scenario)
+		}
+	}
+}
+
+func TestCertificateFromTheFutureEndsNoIsolation(t *testing.T) {
+	survey := &healthSurvey{clockMonitor: new(clockMonitor), trust: testnet.New(4, 1, protocol.GetDefaultParameters()).Trust}
+	now := consensus.Instant{Monotonic: time.Second}
+	survey.followActions(now, &consensus.Actions{Commits: []consensus.Commit{{Certificate: &protocol.LeaderCertificate{Header: protocol.Header{TimeUnixMillis: 5000}}}}})
+	require.True(t, survey.followActions(now, new(consensus.Actions)).isCatchingUp)
 }
 
 func TestNodeOnSlowNetworkStaysCurrentUnlessItLags(t *testing.T) {
