@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -67,7 +68,8 @@ An encrypted key file keeps its passphrase, and a new one is encrypted if --pass
 func addKeyGeneration(path string, flag *passphraseFlag, member *protocol.Member) (added config.KeyGeneration, err error) {
 	var generations []config.KeyGeneration
 	var passphrase string
-	if _, statErr := os.Stat(path); !errors.Is(statErr, fs.ErrNotExist) {
+	_, statErr := os.Stat(path)
+	if !errors.Is(statErr, fs.ErrNotExist) {
 		unlocker := flag.newUnlocker()
 		if _, passphrase, err = unlocker.ReadKeyFile(path); err == nil {
 			generations, err = unlocker.LoadOnlineKeys(path)
@@ -92,5 +94,16 @@ func addKeyGeneration(path string, flag *passphraseFlag, member *protocol.Member
 	if index := slices.IndexFunc(generations, func(held config.KeyGeneration) bool { return held.KeySequence == member.KeySequence }); index >= 0 {
 		generations = generations[index:]
 	}
-	return added, writeKeyFile(path, config.EncodeOnlineKeys(append(generations, added)), passphrase)
+	target, err := atomicfile.ResolvePath(path)
+	if err == nil {
+		err = writeKeyFile(path, config.EncodeOnlineKeys(append(generations, added)), passphrase)
+	}
+	if err == nil && statErr != nil && os.Geteuid() == 0 {
+		// The node must be able to read a file that root has recreated.
+		if log, logErr := os.Stat(filepath.Join(filepath.Dir(path), signer.LogFileName)); logErr == nil {
+			owner := atomicfile.GetOwner(log)
+			err = os.Lchown(target, int(owner.UserID), int(owner.GroupID))
+		}
+	}
+	return added, err
 }
