@@ -24,6 +24,8 @@ type markerContent struct {
 	position Position
 	// floorTimeUnixMillis is the time at which that log's floor was recorded, or 0.
 	floorTimeUnixMillis int64
+	// networkID is zero if the writer did not know it.
+	networkID protocol.Hash
 }
 
 // Transcode implements [codec.Value].
@@ -31,6 +33,7 @@ func (content *markerContent) Transcode(c *codec.Codec) {
 	content.digest.Transcode(c)
 	content.position.TranscodeFields(c)
 	c.Int64(&content.floorTimeUnixMillis)
+	content.networkID.Transcode(c)
 }
 
 func newMemoryMarker() MemoryFile { return codec.Encode(new(markerContent)) }
@@ -81,6 +84,9 @@ func (log *voteLog) matchesDigest(digest protocol.Hash) bool {
 // loadMarker decides whether the log opens confirmed.
 func (s *Signer) loadMarker() error {
 	content := readMarker(s.marker)
+	if content.networkID != s.networkID && content.networkID != (protocol.Hash{}) {
+		content = markerContent{}
+	}
 	s.isConfirmed = s.marker == nil && s.IsRiskAccepted() || !s.history.isLost && s.log.matchesDigest(content.digest)
 	switch {
 	case !s.isConfirmed:
@@ -113,7 +119,7 @@ func (s *Signer) revokeRisk() error {
 // updateMarker must follow each write of the log, before a signature is returned. An older log leaves
 // the marker alone while it signs only below markerPosition, so the newer log is confirmed if it is put back.
 func (s *Signer) updateMarker() error {
-	last, content := s.log.getLastRecord(), markerContent{position: selectLater(s.history.floor, s.history.highestVote)}
+	last, content := s.log.getLastRecord(), markerContent{position: selectLater(s.history.floor, s.history.highestVote), networkID: s.networkID}
 	if s.marker == nil || selectLater(content.position, last.Position).IsBefore(s.markerPosition) {
 		return nil
 	}

@@ -41,12 +41,15 @@ func CreateMarkerFile(ownerKey protocol.PublicKey) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(InitializeMarker(marker), marker.Close())
+	if os.Geteuid() == 0 && readMarker(marker) == (markerContent{}) {
+		err = createUnusedToken(ownerKey)
+	}
+	return errors.Join(err, InitializeMarker(marker), marker.Close())
 }
 
 // RemoveMarkerFile removes the marker of the member with ownerKey, if it has one.
 func RemoveMarkerFile(ownerKey protocol.PublicKey) error {
-	return os.RemoveAll(GetMarkerPath(ownerKey))
+	return errors.Join(os.RemoveAll(GetMarkerPath(ownerKey)), os.RemoveAll(getUnusedTokenPath(ownerKey)))
 }
 
 // AttachMarkerFile sets options.Marker to the marker of options.OwnerKey. If that fails, it logs a warning and uses one in
@@ -67,6 +70,9 @@ func (options *Options) AttachMarkerFile(logPath string, logger *slog.Logger) (c
 	} else {
 		logger.Warn("without a restart marker, every start needs replies from a quorum of other members", "error", err)
 		options.Marker, closeMarker = newMemoryMarker(), func() error { return nil }
+	}
+	if takeUnusedToken(options.OwnerKey) && os.Geteuid() != 0 {
+		_ = InitializeMarker(options.Marker) // Open reports a marker that it cannot write.
 	}
 	reportError(takeLockedMarker(location.LogDirectory, options.Marker))
 	options.reportRevokedRisk = func() {

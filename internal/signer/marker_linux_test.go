@@ -19,7 +19,7 @@ func TestMarkerFileIsPrivateAndOutlastsProcess(t *testing.T) {
 	copy(ownerKey[:], rand.Text())
 	path := GetMarkerPath(ownerKey)
 	require.NoError(t, CreateMarkerFile(ownerKey))
-	t.Cleanup(func() { require.NoError(t, os.Remove(path)) })
+	t.Cleanup(func() { require.NoError(t, RemoveMarkerFile(ownerKey)) })
 	marker, err := OpenMarkerFile(path)
 	require.NoError(t, err)
 	f := openWithMarker(t, newFixture(t).getContents(), marker)

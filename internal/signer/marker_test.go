@@ -101,3 +101,15 @@ func TestSnapshotDoesNotKeepAcceptedRisk(t *testing.T) {
 		}
 	}
 }
+
+func TestMarkerOfAnotherNetworkIsReplaced(t *testing.T) {
+	marker, options := new(signertest.Marker), testOptions
+	options.Marker = marker
+	former, err := Open(protocol.Hash{0xff}, hashKeys(1), loadFixture(t, [2][]byte{}).getCopies(), options)
+	require.NoError(t, err)
+	require.NoError(t, former.RecordHorizon(Position{SetNumber: 1, Round: 100}))
+	f := openWithMarker(t, newFixture(t).getContents(), marker)
+	require.False(t, f.IsConfirmed(0))
+	require.NoError(t, f.RecordHorizon(Position{Round: 2}))
+	require.True(t, openWithMarker(t, f.getContents(), marker).IsConfirmed(0))
+}
