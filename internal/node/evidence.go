@@ -55,6 +55,8 @@ type evidenceService struct {
 	machine      *evidence.Machine
 	linkVersions map[protocol.MemberID]int
 	committedAt  time.Duration
+	// awaitsProofSync is set from a [consensus.Actions] that has it until the end of the next pass.
+	awaitsProofSync bool
 	// unpublished holds the accusations whose proof is not yet durable.
 	unpublished     []evidence.Proof
 	hasUnsavedProof bool
@@ -197,7 +199,8 @@ func (service *evidenceService) restoreFindings() error {
 // followActions runs on the voting loop.
 func (service *evidenceService) followActions(now consensus.Instant, actions *consensus.Actions) {
 	commits, certificates, statements, proofs, fork := actions.Commits, actions.Certificates, actions.Statements, actions.Proofs, actions.Fork
-	if len(commits)+len(certificates)+len(statements)+len(proofs) == 0 && fork == nil {
+	awaitsProofSync := actions.AwaitsProofSync
+	if len(commits)+len(certificates)+len(statements)+len(proofs) == 0 && fork == nil && !awaitsProofSync {
 		return
 	}
 	service.inbox.pushCall(func(machine *evidence.Machine) {
@@ -214,6 +217,7 @@ func (service *evidenceService) followActions(now consensus.Instant, actions *co
 		for _, proof := range proofs {
 			machine.HandleProof(proof)
 		}
+		service.awaitsProofSync = service.awaitsProofSync || awaitsProofSync
 		if fork != nil && fork.Held != nil {
 			machine.HandleFork(&evidence.Fork{First: *fork.Held, Second: *fork.Received})
 		}
@@ -223,7 +227,7 @@ func (service *evidenceService) followActions(now consensus.Instant, actions *co
 	isUrgent := func(statement *protocol.SignedStatement) bool {
 		return statement.Type != protocol.TypeProposal || !hosttuning.IsSharedHost()
 	}
-	if len(proofs) > 0 || fork != nil || slices.ContainsFunc(statements, isUrgent) {
+	if len(proofs) > 0 || awaitsProofSync || fork != nil || slices.ContainsFunc(statements, isUrgent) {
 		channels.SendSignal(service.wake)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
@@ -13,6 +14,10 @@ import (
 func (service *evidenceService) followProofs(output *evidence.Output) {
 	if output.HasProofChange {
 		service.writer.queueProofs(service.machine.ListProofs())
+	}
+	if service.awaitsProofSync {
+		service.awaitsProofSync = false
+		channels.SendSignal(service.writer.urgent)
 	}
 	service.withdrawAccusations(output.Released)
 	// A restriction ends with the process, so it need not wait.

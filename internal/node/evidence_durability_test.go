@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -65,6 +66,36 @@ func TestProofIsDurableBeforeClientsOrTheEngineGetIt(t *testing.T) {
 	findings, err := evidencelog.LoadFindings(service.writer.dataDirectory)
 	require.NoError(t, err)
 	require.Equal(t, service.machine.ListProofs(), findings.Proofs)
+}
+
+func TestProofThatAVoteAwaitsIsSavedWithoutDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service, network := newIdleEvidenceService(t)
+		service.writer.getRoundDelay = func() time.Duration { return time.Hour }
+		go service.writer.runSaves(t.Context())
+		// The second proof arrives within minFindingsInterval, since no time passes.
+		for savedCount, signerIndex := range []int{2, 3} {
+			proof := protocol.NewEvidence(signFirstRound(network, protocol.TypeCommit, signerIndex), signFirstRound(network, protocol.TypeSkip, signerIndex))
+			for index, actions := range []*consensus.Actions{{Proofs: []*protocol.Evidence{proof}}, {AwaitsProofSync: true}} {
+				service.followActions(consensus.Instant{}, actions)
+				service.advanceMachine()
+				synctest.Wait()
+				require.Len(t, service.writer.getDurableProofs(), savedCount+index)
+			}
+		}
+	})
+}
+
+func TestBackgroundWorkWaitsForRoundsBeforeTheFirstDelivery(t *testing.T) {
+	network, uptime := testnet.New(4, 1, protocol.GetDefaultParameters()), time.Duration(0)
+	n := &node{
+		trust: network.Trust, engine: new(engineHandle), feed: feed.New(network.Trust, emptyArchive{}),
+		clock: newClock(func() time.Time { return time.UnixMilli(testnet.StartTimeUnixMillis + 1010) }, func() time.Duration { return uptime }),
+	}
+	uptime = time.Second
+	require.Zero(t, n.computeBackgroundDelay())
+	n.engine.committedAt.Store(int64(600 * time.Millisecond))
+	require.Positive(t, n.computeBackgroundDelay())
 }
 
 func TestAccusationThatEndsBeforeItsSyncIsNeverPublished(t *testing.T) {

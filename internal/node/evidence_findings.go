@@ -28,6 +28,10 @@ type findingsWriter struct {
 	// changed wakes runSaves, which signals saved after each replacement of the file.
 	changed chan struct{}
 	saved   chan<- struct{}
+	// urgent ends the delay before a replacement, because a vote waits for it.
+	urgent chan struct{}
+	// getRoundDelay, if set, postpones each replacement that is not urgent until it returns 0.
+	getRoundDelay func() time.Duration
 	// saveMutex orders the replacements of the file.
 	saveMutex sync.Mutex
 
@@ -103,21 +107,39 @@ func (writer *findingsWriter) saveFork(fork *consensus.Fork) {
 }
 
 func (writer *findingsWriter) runSaves(ctx context.Context) {
-	for isFailing := false; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-writer.changed:
-		}
-		delay, err := minFindingsInterval, writer.saveFindings()
+	var dueAt time.Time
+	for isFailing := false; channels.WaitForSignal(ctx, writer.changed); {
+		writer.waitUntilDue(ctx, dueAt)
+		err := writer.saveFindings()
 		if err != nil && !isFailing {
 			writer.logger.Error("proof write failed; until a retry succeeds this node gives new proofs only to its peers", "error", err)
 		}
 		if isFailing = err != nil; isFailing {
-			delay = evidenceSyncDelay
 			channels.SendSignal(writer.changed)
+			channels.WaitForDelay(ctx, evidenceSyncDelay)
+		} else {
+			dueAt = time.Now().Add(minFindingsInterval)
 		}
-		channels.WaitForDelay(ctx, delay)
+	}
+}
+
+// waitUntilDue blocks until dueAt, unless a vote waits for the replacement or ctx is canceled.
+func (writer *findingsWriter) waitUntilDue(ctx context.Context, dueAt time.Time) {
+	for {
+		delay := time.Until(dueAt)
+		if delay <= 0 && writer.getRoundDelay != nil {
+			delay = writer.getRoundDelay()
+		}
+		if delay <= 0 {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-writer.urgent:
+			return
+		case <-time.After(delay):
+		}
 	}
 }
 

@@ -43,7 +43,7 @@ type statementBatch struct {
 // newEvidenceWriter returns a writer that signals proofsSaved whenever further proofs may have become durable.
 func newEvidenceWriter(dataDirectory string, logger *slog.Logger, proofsSaved chan<- struct{}) *evidenceWriter {
 	return &evidenceWriter{
-		findingsWriter: &findingsWriter{dataDirectory: dataDirectory, logger: logger, changed: make(chan struct{}, 1), saved: proofsSaved},
+		findingsWriter: &findingsWriter{dataDirectory: dataDirectory, logger: logger, changed: make(chan struct{}, 1), urgent: make(chan struct{}, 1), saved: proofsSaved},
 		statements:     evidencelog.OpenStatements(dataDirectory), wake: make(chan struct{}, 1),
 	}
 }

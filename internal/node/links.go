@@ -136,7 +136,7 @@ func (n *node) openMesh() (transport.Network, error) {
 
 		MonitorTicks:      n.services.monitorTicker.GetTicks(),
 		RedialsPerSecond:  redialRate,
-		GetDialDelay:      n.computeDialDelay,
+		GetDialDelay:      n.computeBackgroundDelay,
 		NeedsAllLinks:     n.links.isCollecting.Load,
 		MaxAnonymousCount: n.descriptors.AnonymousCount,
 
@@ -150,14 +150,15 @@ func (n *node) openMesh() (transport.Network, error) {
 	return mesh, nil
 }
 
-// computeDialDelay keeps the handshakes on a shared host between its rounds. While 68 of 300 members restarted
+// computeBackgroundDelay keeps the handshakes and proof writes on a shared host between its rounds. While 68 of 300 members restarted
 // every 5 s, the share served under honest coordinators rose from 94% to over 99% (journal/one-host-faults.md).
-func (n *node) computeDialDelay() time.Duration {
-	snapshot := n.feed.GetSnapshot()
-	if snapshot.Latest == nil {
+func (n *node) computeBackgroundDelay() time.Duration {
+	committedAt := time.Duration(n.engine.committedAt.Load())
+	if committedAt == 0 {
 		return 0
 	}
-	return computeRoundDelay(n.trust, n.clock.readInstant(), time.Since(snapshot.AdvancedAt))
+	now := n.clock.readInstant()
+	return computeRoundDelay(n.trust, now, now.Monotonic-committedAt)
 }
 
 // SendMessage may be called from any task. Once the network is open, it never blocks.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"laketon.example/laketon/internal/channels"
@@ -25,6 +26,8 @@ const (
 // engineHandle is how other goroutines reach the engine, which belongs to the voting loop.
 type engineHandle struct {
 	inbox *inbox
+	// committedAt is the monotonic time of the engine's latest commit, which precedes its delivery by a sync. It is 0 before the first.
+	committedAt atomic.Int64
 	// engine and reportedFork belong to the voting loop, once that has started.
 	engine       *consensus.Engine
 	reportedFork *consensus.Fork
@@ -168,6 +171,7 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 	})
 	loop.links.performSends(actions.Sends)
 	if len(actions.Commits) > 0 {
+		loop.committedAt.Store(int64(now.Monotonic))
 		loop.links.admission.ResizeBudgets(getPeriod(loop.trust), loop.trust.GetLatestVerifier().GetMemberCount())
 	}
 	if len(actions.Commits)+len(actions.Certificates) > 0 {

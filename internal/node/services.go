@@ -55,6 +55,9 @@ func (n *node) createServices() (err error) {
 	if s.evidence, err = n.newEvidenceService(); err != nil {
 		return err
 	}
+	if hosttuning.IsSharedHost() {
+		s.evidence.writer.getRoundDelay = n.computeBackgroundDelay
+	}
 	s.evidenceSender = n.newEvidenceSender()
 	if n.signerClient != nil {
 		s.shared = n.newSharedState()

@@ -52,6 +52,8 @@ type Actions struct {
 	Statements []*protocol.SignedStatement
 	// Proofs holds verified proofs that came with a proposal or an offer, to be kept as evidence.
 	Proofs []*protocol.Evidence
+	// AwaitsProofSync is set if a prepare vote waits until a proof is durable.
+	AwaitsProofSync bool
 	// Seals holds newly verified seals of batches that are still open.
 	Seals []VerifiedSeal
 	// Leaderless holds rounds that failed or have no quorum so far.

@@ -240,6 +240,7 @@ func (c *Convictions) checkHeader(header *protocol.Header, hasOwnCopy bool) Verd
 		return VerdictInvalid
 	}
 	if slices.ContainsFunc(added, func(id protocol.MemberID) bool { return !c.proofs[id].isDurable }) {
+		m.Actions.AwaitsProofSync = true
 		return VerdictPending
 	}
 	return VerdictValid

@@ -32,6 +32,7 @@ func TestConvictionWaitsForDurableProof(t *testing.T) {
 
 	header := &protocol.Header{Convicted: protocol.NewBitmap(4, accusedID)}
 	require.Equal(t, VerdictPending, convictions.checkHeader(header, true))
+	require.True(t, m.Actions.AwaitsProofSync)
 	convicted, _ := convictions.ChooseConvictions()
 	require.Zero(t, convicted.CountMembers())
 

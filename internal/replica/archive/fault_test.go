@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -129,6 +131,25 @@ func TestSurvivePowerLossKillAndFullDisk(t *testing.T) {
 			certificates.requirePath(t, a, 1+random.Uint64N(batchCount), batchCount)
 		})
 	}
+}
+
+func TestFirstBatchSyncOverlapsThatOfItsDirectory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options, syncedPaths := getTestOptions(), make(chan string, 8)
+		options.FaultHook = func(operation Operation, path string) error {
+			if operation == OperationSync {
+				time.Sleep(time.Second)
+				syncedPaths <- path
+			}
+			return nil
+		}
+		a := openArchive(t, t.TempDir(), options)
+		buildChain(6, 2).putRange(t, a, 1, 1)
+		startTime := time.Now()
+		require.NoError(t, a.SyncBatches())
+		require.Len(t, syncedPaths, 2)
+		require.Equal(t, time.Second, time.Since(startTime))
+	})
 }
 
 func TestRecoverBatchesStoredAfterCheckpoint(t *testing.T) {

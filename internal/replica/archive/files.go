@@ -12,6 +12,8 @@ import (
 	"sync"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
+
 	"laketon.example/laketon/internal/atomicfile"
 )
 
@@ -253,7 +255,11 @@ func (store *fileStore) syncFiles() error {
 func (store *fileStore) syncBatches() error {
 	store.batchSyncMutex.Lock()
 	defer store.batchSyncMutex.Unlock()
-	err := errors.Join(store.unreportedBatchErr, store.syncSelected(isInBatchTable))
+	// The first delivery after a start also waits for the directory, whose sync does not depend on that of the files.
+	var directorySync errgroup.Group
+	directorySync.Go(func() error { return store.syncSelected(func(name string) bool { return name == batchDirectory }) })
+	err := store.syncSelected(func(name string) bool { return name != batchDirectory && isInBatchTable(name) })
+	err = errors.Join(store.unreportedBatchErr, err, directorySync.Wait())
 	store.unreportedBatchErr = nil
 	return err
 }
