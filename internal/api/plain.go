@@ -38,7 +38,7 @@ func (server *Server) servePlainRequest(ctx context.Context, request budget.Plai
 		outcome.problem = problem.Problem
 		// A connection of the reserve has just had the turn of its accept, and must end soon.
 		if !request.IsLast {
-			server.stampAdmission.refusalQueue.waitForTurn(1)
+			server.stampAdmission.refusalQueue.getValue(ctx).waitForTurn(1)
 		}
 		buffer := responseBuffers.Get().(*[]byte)
 		defer responseBuffers.Put(buffer)

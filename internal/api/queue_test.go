@@ -63,11 +63,11 @@ func TestOnlyBulkWorkWaitsForBroadcast(t *testing.T) {
 	var isBroadcastComplete atomic.Bool
 	var receipts sync.WaitGroup
 	receipts.Go(func() {
-		server.stampAdmission.receiptQueue.waitForTurn(1)
+		server.stampAdmission.receiptQueue[publicListenerIndex].waitForTurn(1)
 		assert.True(t, isBroadcastComplete.Load())
 	})
 	for range 1000 * groupCost {
-		server.stampAdmission.refusalQueue.waitForTurn(groupCost)
+		server.stampAdmission.refusalQueue[publicListenerIndex].waitForTurn(groupCost)
 	}
 	isBroadcastComplete.Store(true)
 	server.scheduler.broadcastMutex.Unlock()

@@ -20,8 +20,8 @@ const (
 	// maxStampBodySize admits document.MaxDigestCount digests, indented and in UTF-16.
 	maxStampBodySize = 256 << 10
 	maxRootBodySize  = 1 << 10
-	// maxWaitingLeafCount leaves half of the pool for the leaves of revoked requests.
-	maxWaitingLeafCount = stamp.MaxPendingLeafCount / 2
+	// maxWaitingLeafCount applies to each of two listeners. The other half of the pool is for revoked requests that have yet to cancel.
+	maxWaitingLeafCount = stamp.MaxPendingLeafCount / 4
 	// minEncodedDigestSize is that of a digest in a request body: hex, two quotes and a comma.
 	minEncodedDigestSize = 2*len(protocol.Hash{}) + 3
 	// nodeNonceSize is the size of the nonce for a time request that has none.
@@ -38,7 +38,7 @@ type stampAdmission struct {
 	rateRefusal      *refusalError
 	requests, leaves requestLimit
 	// These are apart from the routes' queues, so that a refusal does not wait for the receipts of a batch.
-	receiptQueue, refusalQueue *workQueue
+	receiptQueue, refusalQueue perListener[*workQueue]
 }
 
 func (server *Server) addStampRoutes() {
@@ -50,8 +50,8 @@ func (server *Server) addStampRoutes() {
 		rateRefusal:  newRefusal("the limit of %d time and stamp requests per second is reached", limits.MaxStampRate),
 		requests:     newRequestLimit(limits.MaxStampRequests, "waiting time and stamp requests"),
 		leaves:       newRequestLimit(maxWaitingLeafCount, "waiting digests and nonces"),
-		receiptQueue: &workQueue{scheduler: &server.scheduler, yieldsToBroadcasts: true},
-		refusalQueue: server.newWorkQueue(),
+		receiptQueue: newPerListener(func() *workQueue { return &workQueue{scheduler: &server.scheduler, yieldsToBroadcasts: true} }),
+		refusalQueue: newPerListener(server.newWorkQueue),
 	}
 	server.addRoutes("/v1/time", routes{http.MethodGet: server.admitStampRequests(server.handleTime)})
 	server.addRoutes("/v1/stamps", routes{http.MethodPost: server.admitStampRequests(server.handleStamps)})
@@ -263,7 +263,7 @@ func (server *Server) waitForInclusion(request admittedRequest, leaves []protoco
 	defer timer.Stop()
 	select {
 	case <-pending.GetPublished():
-		server.stampAdmission.receiptQueue.waitForTurn(1 + int64(len(leaves)/receiptCountPerCost))
+		server.stampAdmission.receiptQueue.getValue(request.ctx).waitForTurn(1 + int64(len(leaves)/receiptCountPerCost))
 		lease.Release()
 		return pending, checkFork(server.config.GetStatus())
 	case <-timer.C:
@@ -275,7 +275,7 @@ func (server *Server) waitForInclusion(request admittedRequest, leaves []protoco
 	case <-request.ctx.Done():
 		err = explainMissingReceipt(server.config.GetStatus(), timeout)
 	}
-	// The leaves stay in the pool until the next header if their group has another request.
+	// A caller that cancels its requests must not get more leaves hashed in a period than one that waits.
 	time.AfterFunc(server.getParameters().GetPeriod(), lease.Release)
 	server.config.Stamps.CancelRequest(pending)
 	return pending, err

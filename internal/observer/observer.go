@@ -113,7 +113,7 @@ func computeLimits(sourceCount int) api.Limits {
 	clientCount := max(fileLimit-ownDescriptorCount-sourceCount*maxRootRequestCount, fileLimit/4)
 	return api.Limits{
 		MaxConnections: int64(min(clientCount, maxClientCount)), MaxHeapSize: 2 << 30, MaxSocketBufferSize: 256 << 20,
-		MaxStampRate: 30_000, MaxStampRequests: stamp.MaxPendingLeafCount / 2,
+		MaxStampRate: 30_000, MaxStampRequests: stamp.MaxPendingLeafCount / 4,
 	}
 }
 

@@ -23,13 +23,14 @@ import (
 )
 
 const (
-	// MaxPendingLeafCount limits the digests and nonces in the pool, including
-	// those of cancelled requests that share a group with a waiting one.
-	MaxPendingLeafCount = 32768
+	// MaxPendingLeafCount limits the digests and nonces of the requests that are neither covered nor cancelled.
+	MaxPendingLeafCount = 65536
 	// MaxCutCount is the number of latest cuts of one batch to which [Commit.StampPath] may belong.
 	MaxCutCount = 8
 	// groupLeafCount is the size at which a group takes no further request.
 	groupLeafCount = 128
+	// maxRetentionFactor limits the leaves that a closed group keeps in memory for each waiting one.
+	maxRetentionFactor = 8
 )
 
 // ErrFull reports a request that would exceed MaxPendingLeafCount.
@@ -37,10 +38,15 @@ var ErrFull = errors.New("too many digests and nonces wait for a header")
 
 // Group holds the leaves of consecutive requests, which one header will cover together.
 type Group struct {
+	// leafHashes is nil once the group is closed, which means that it has a root and takes no further request.
 	leafHashes []protocol.Hash
-	// tree is nil while the group takes requests.
-	tree         *protocol.Tree
-	requestCount int
+	root       protocol.Hash
+	tree       *protocol.Tree
+	// prunedPaths replaces tree once most leaves are cancelled. Its keys are leaf indexes.
+	prunedPaths map[int]protocol.Path
+	// requests are not cancelled, and have waitingLeafCount leaves. tree or prunedPaths has retainedLeafCount.
+	requests                            []Request
+	waitingLeafCount, retainedLeafCount int
 	// dueBatch is the first batch that should cover the group, or 0: that of its first cut, or the one after a batch that it outlasted.
 	dueBatch uint64
 	// isRequested means that a carry request has covered the group.
@@ -62,10 +68,32 @@ type Inclusion struct {
 // PublishInclusion wakes the requests of a group that the pool has returned in [Output].
 func (group *Group) PublishInclusion() { close(group.published) }
 
+func (group *Group) closeGroup() {
+	if group.leafHashes != nil {
+		group.tree = protocol.NewTree(group.leafHashes)
+		group.root, group.retainedLeafCount, group.leafHashes = group.tree.GetRoot(), len(group.leafHashes), nil
+		group.pruneCancelledLeaves()
+	}
+}
+
+// pruneCancelledLeaves keeps the root, so every cut that holds the group stays valid.
+func (group *Group) pruneCancelledLeaves() {
+	if group.retainedLeafCount <= maxRetentionFactor*group.waitingLeafCount {
+		return
+	}
+	paths := make(map[int]protocol.Path, group.waitingLeafCount)
+	for _, request := range group.requests {
+		for index := range request.leafCount {
+			paths[request.firstIndex+index] = request.BuildPath(index)
+		}
+	}
+	group.tree, group.prunedPaths, group.retainedLeafCount, group.requests = nil, paths, len(paths), slices.Clone(group.requests)
+}
+
 // Request is a client's claim on consecutive leaves of a group.
 type Request struct {
-	group      *Group
-	firstIndex int
+	group                 *Group
+	firstIndex, leafCount int
 }
 
 // GetPublished returns a channel that is closed once GetInclusion and BuildPath may be called.
@@ -76,6 +104,9 @@ func (request Request) GetInclusion() *Inclusion { return request.group.inclusio
 
 // BuildPath returns the path from the request's leaf at leafIndex to the root of its group.
 func (request Request) BuildPath(leafIndex int) protocol.Path {
+	if request.group.tree == nil {
+		return request.group.prunedPaths[request.firstIndex+leafIndex]
+	}
 	return request.group.tree.BuildPath(request.firstIndex + leafIndex)
 }
 
@@ -115,7 +146,7 @@ type Pool struct {
 	hasPending atomic.Bool
 
 	mutex sync.Mutex
-	// pending is in order of arrival. Only its last group can be without a tree.
+	// pending is in order of arrival. Only its last group can be open.
 	pending   []*Group
 	leafCount int
 	// cuts holds the latest trees of the batches up to cutBatch whose commits are outstanding. After
@@ -151,17 +182,17 @@ func (pool *Pool) addLeaves(leaves []protocol.StampLeaf, isDirect bool) (Request
 	if pool.leafCount+len(leaves) > MaxPendingLeafCount {
 		return Request{}, fmt.Errorf("%w: pendingCount=%d addedCount=%d, expected at most %d in total", ErrFull, pool.leafCount, len(leaves), MaxPendingLeafCount)
 	}
-	if len(pool.pending) == 0 || pool.pending[len(pool.pending)-1].tree != nil {
+	if len(pool.pending) == 0 || pool.pending[len(pool.pending)-1].leafHashes == nil {
 		pool.pending = append(pool.pending, &Group{published: make(chan struct{})})
 	}
 	group := pool.pending[len(pool.pending)-1]
-	request := Request{group: group, firstIndex: len(group.leafHashes)}
+	request := Request{group: group, firstIndex: len(group.leafHashes), leafCount: len(leaves)}
 	group.leafHashes = append(group.leafHashes, leafHashes...)
-	group.requestCount++
+	group.requests, group.waitingLeafCount = append(group.requests, request), group.waitingLeafCount+len(leaves)
 	group.hasRoot, group.hasDirectLeaf = group.hasRoot || leaves[0].Kind == protocol.LeafRoot, group.hasDirectLeaf || isDirect
 	pool.leafCount += len(leaves)
 	if len(group.leafHashes) >= groupLeafCount {
-		group.tree = protocol.NewTree(group.leafHashes)
+		group.closeGroup()
 	}
 	return request, nil
 }
@@ -170,19 +201,19 @@ func (pool *Pool) addLeaves(leaves []protocol.StampLeaf, isDirect bool) (Request
 func (pool *Pool) CancelRequest(request Request) {
 	pool.mutex.Lock()
 	defer pool.releaseMutex()
-	if request.group.requestCount--; request.group.requestCount == 0 {
-		pool.removeGroup(request.group)
+	group := request.group
+	index := slices.Index(group.requests, request)
+	// The other requests of a covered group read it without the mutex.
+	if index < 0 || group.inclusion != nil {
+		return
 	}
-}
-
-// removeGroup reports whether group was pending.
-func (pool *Pool) removeGroup(group *Group) bool {
-	index := slices.Index(pool.pending, group)
-	if index >= 0 {
+	group.requests = slices.Delete(group.requests, index, index+1)
+	group.waitingLeafCount, pool.leafCount = group.waitingLeafCount-request.leafCount, pool.leafCount-request.leafCount
+	group.pruneCancelledLeaves()
+	if len(group.requests) == 0 {
+		index = slices.Index(pool.pending, group)
 		pool.pending = slices.Delete(pool.pending, index, index+1)
-		pool.leafCount -= len(group.leafHashes)
 	}
-	return index >= 0
 }
 
 // releaseMutex updates hasPending and releases the mutex.
@@ -227,11 +258,9 @@ type rootTree struct {
 func (pool *Pool) buildRootTree(batch uint64, carried []*carriedRoot) *rootTree {
 	roots := make([]protocol.Hash, 0, len(pool.pending)+len(carried)+1)
 	for _, group := range pool.pending {
-		if group.tree == nil {
-			group.tree = protocol.NewTree(group.leafHashes)
-		}
+		group.closeGroup()
 		group.dueBatch = cmp.Or(group.dueBatch, batch)
-		roots = append(roots, group.tree.GetRoot())
+		roots = append(roots, group.root)
 	}
 	for _, entry := range carried {
 		roots = append(roots, entry.root)
@@ -242,12 +271,14 @@ func (pool *Pool) buildRootTree(batch uint64, carried []*carriedRoot) *rootTree 
 // coverGroups completes the pending groups of tree, whose root paths link to certificate.
 func (pool *Pool) coverGroups(tree *rootTree, certificate *protocol.LeaderCertificate, output *Output, paths ...protocol.Path) {
 	for index, group := range tree.groups {
-		if pool.removeGroup(group) {
+		if len(group.requests) > 0 && group.inclusion == nil {
+			pool.leafCount -= group.waitingLeafCount
 			group.inclusion = &Inclusion{Certificate: certificate, Paths: append(protocol.PathChain{tree.BuildPath(index)}, paths...)}
 			output.Covered = append(output.Covered, group)
 			pool.carrying.onScheduleMissCount = 0
 		}
 	}
+	pool.pending = slices.DeleteFunc(pool.pending, func(group *Group) bool { return group.inclusion != nil })
 }
 
 // HandleCommits takes the commits of one call of the engine, of which there must be at least one.
