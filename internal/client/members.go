@@ -74,6 +74,10 @@ func (client *Client) GetMembership(ctx context.Context) (*document.Membership, 
 }
 
 func parseMembership(_ *protocol.TrustStore, data []byte) (*document.Membership, error) {
+	// The report has no type. ReadType enforces the structural limits, without which each "{}" would become a struct.
+	if _, err := document.ReadType(data); err != nil {
+		return nil, err
+	}
 	report := new(document.Membership)
 	return report, json.Unmarshal(data, report)
 }

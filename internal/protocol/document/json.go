@@ -9,6 +9,8 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
+	"unicode/utf8"
 
 	"laketon.example/laketon/internal/protocol"
 )
@@ -22,7 +24,40 @@ const (
 	maxDepth       = 8
 	maxArrayLength = protocol.MaxMemberCount
 	maxValueCount  = 32 * protocol.MaxMemberCount
+	// No valid document reaches these. maxExpandingByteCount exceeds the size of all names and addresses of a member set.
+	maxExpandingByteCount = 2 << 20
+	maxNumberLength       = 100
 )
+
+// Decoding takes about ten times a document's size in memory, so those above maxConcurrentSize,
+// which every faulty node can send at once, are decoded one at a time.
+const maxConcurrentSize = MaxSize / 4
+
+var largeDocumentMutex sync.Mutex
+
+func lockIfLarge(size int) (unlock func()) {
+	if size <= maxConcurrentSize {
+		return func() {}
+	}
+	largeDocumentMutex.Lock()
+	return largeDocumentMutex.Unlock
+}
+
+// estimateEncodedSize returns about the largest size that Encode returns for the document in data.
+func estimateEncodedSize(data []byte) int {
+	const escapeSize, emptyObjectSize = len(`\u003c`), 512
+	return len(data) + escapeSize*countExpandingBytes(data) + emptyObjectSize*bytes.Count(data, []byte("{"))
+}
+
+// countExpandingBytes counts the bytes that encoding/json may escape or replace with U+FFFD.
+func countExpandingBytes(text []byte) (count int) {
+	for _, value := range text {
+		if value >= utf8.RuneSelf || value == '<' || value == '>' || value == '&' {
+			count++
+		}
+	}
+	return count
+}
 
 // HexBytes is a byte string that is hex in JSON.
 type HexBytes []byte
@@ -57,6 +92,7 @@ func EncodeIndented(document any) []byte {
 // encoding/json alone matches keys in any case, lets the last duplicate win,
 // and reads null or a missing key as zero.
 func decodeStrictly(data []byte, expectedType Type, destination any) error {
+	defer lockIfLarge(estimateEncodedSize(data))()
 	text, actual, err := parseObject(data)
 	if err != nil {
 		return err
@@ -78,8 +114,13 @@ func decodeStrictly(data []byte, expectedType Type, destination any) error {
 
 // compareFields returns nil if actual and expected, two documents, have the same JSON.
 func compareFields(actual, expected any) error {
-	if bytes.Equal(Encode(actual), Encode(expected)) {
+	actualJSON, expectedJSON := Encode(actual), Encode(expected)
+	if bytes.Equal(actualJSON, expectedJSON) {
 		return nil
+	}
+	// Naming the field would decode the document again, outside largeDocumentMutex.
+	if len(actualJSON) > max(maxConcurrentSize, 2*len(expectedJSON)) {
+		return fmt.Errorf("%w: size=%d, expected %d bytes", ErrFieldMismatch, len(actualJSON), len(expectedJSON))
 	}
 	return fmt.Errorf("%w: %w", ErrFieldMismatch, compareValues("", convertToTree(actual), convertToTree(expected), true))
 }
@@ -149,6 +190,9 @@ func parseObject(data []byte) (text []byte, object map[string]any, err error) {
 		return nil, nil, fmt.Errorf("%w: size exceeds the limit of %d bytes", ErrInvalidDocument, MaxSize)
 	}
 	text = DecodeText(data)
+	if count := countExpandingBytes(text); count > maxExpandingByteCount {
+		return nil, nil, fmt.Errorf("%w: %d bytes are <, >, & or not ASCII, expected at most %d", ErrInvalidDocument, count, maxExpandingByteCount)
+	}
 	parser := treeParser{decoder: newNumberDecoder(text)}
 	value, err := parser.parseValue(0)
 	if errors.Is(err, io.EOF) {
@@ -184,6 +228,9 @@ func (parser *treeParser) parseValue(depth int) (any, error) {
 		return parser.parseMembers(depth + 1)
 	case json.Delim('['):
 		return parser.parseElements(depth + 1)
+	}
+	if number, _ := token.(json.Number); len(number) > maxNumberLength {
+		return nil, fmt.Errorf("numberLength=%d, expected at most %d", len(number), maxNumberLength)
 	}
 	return token, err
 }
