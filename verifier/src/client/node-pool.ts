@@ -6,6 +6,7 @@ import type { TrustedSet } from '../protocol/trust-store.js';
 import type { Documents } from './documents.js';
 import { InconsistentHistoryError, InvalidAnswerError, NodesError, TimeoutError } from './errors.js';
 import { type ApiRequest, Deadline, NodeSession, RemoteNode } from './node.js';
+import { VerificationQueue } from './verification-queue.js';
 
 export interface ConnectionOptions {
   /** Limits how long one call waits for one node, over all its requests. The default is 5 s, or more if the current period needs it. */
@@ -53,6 +54,7 @@ export class NodePool {
   readonly #demotedUntil = new Map<RemoteNode, number>();
   /** The fetch of handovers in progress at each node. */
   readonly #handoverFetches = new Map<RemoteNode, Promise<unknown>>();
+  readonly #verificationQueue = new VerificationQueue();
 
   constructor(public store: TrustStore, [firstUrl, ...otherUrls]: readonly string[], readonly options: ConnectionOptions) {
     if (firstUrl === undefined) throw new RangeError('nodeUrls is empty, expected at least one URL');
@@ -161,10 +163,17 @@ export class NodePool {
 
   /** Verifies content. If it needs later handovers, they are fetched from node, or else from all nodes. */
   async verifyAnswer<Type extends keyof Documents>(type: Type, content: Uint8Array, node?: NodeSession): Promise<Verified<Type>> {
-    const verdict = verifyDocument(this.store, content);
+    const verdict = await this.#queueVerification(content);
     if (!lacksMemberSet(verdict)) return parseVerified(type, content, verdict);
     await (node ? this.fetchHandovers(node, undefined, () => lacksMemberSet(verifyDocument(this.store, content))) : this.followHandovers());
-    return parseVerified(type, content, verifyDocument(this.store, content));
+    return parseVerified(type, content, await this.#queueVerification(content));
+  }
+
+  #queueVerification(content: Uint8Array): Promise<Verdict> {
+    return this.#verificationQueue.runVerification(() => {
+      this.options.signal?.throwIfAborted();
+      return verifyDocument(this.store, content);
+    });
   }
 
   async followHandovers(): Promise<void> {

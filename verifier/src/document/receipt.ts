@@ -1,5 +1,5 @@
 import { bytesToHex } from '@noble/hashes/utils.js';
-import { decodeCertificate, type VerifiedCertificate, verifyCertificate } from '../protocol/certificate.js';
+import { checkHeader, decodeCertificate, type VerifiedCertificate, verifyCertificate } from '../protocol/certificate.js';
 import { type CertificateVerifier, verifyReceipt } from '../protocol/receipt.js';
 import type { TrustStore } from '../protocol/trust-store.js';
 import { requireRange } from '../refusal.js';
@@ -9,14 +9,22 @@ import { convertObject, type Fields } from './fields.js';
 
 export const MAX_RECEIPT_COUNT = 1024;
 
-/** The result caches certificates for the duration of one document. */
+/**
+ * For each store, which is immutable, the encodings of the last certificates that it verified. The receipts of a file, or of concurrent
+ * calls, share few certificates. The cache holds no object of a verdict, which the caller could alter.
+ */
+const verifiedEncodings = new WeakMap<TrustStore, Set<string>>();
+
 function createCertificateVerifier(store: TrustStore): CertificateVerifier {
-  const cache = new Map<string, VerifiedCertificate>();
-  return (encoded) => {
-    const key = bytesToHex(encoded);
-    const certificate = cache.get(key) ?? verifyCertificate(store, decodeCertificate(encoded));
-    cache.set(key, certificate);
-    return certificate;
+  const cache = verifiedEncodings.get(store) ?? new Set<string>();
+  verifiedEncodings.set(store, cache);
+  return (encoded): VerifiedCertificate => {
+    const [key, certificate] = [bytesToHex(encoded), decodeCertificate(encoded)];
+    if (!cache.has(key)) {
+      verifyCertificate(store, certificate);
+      if (cache.add(key).size > MAX_RECEIPT_COUNT) cache.delete(cache.values().next().value as string);
+    }
+    return { header: certificate.header, ...checkHeader(store, certificate.header), signerCount: certificate.signers.indexes.length };
   };
 }
 
@@ -31,16 +39,8 @@ function verifyReceiptFields(fields: Fields, verifyEncodedCertificate: Certifica
   };
 }
 
-/** The certificate of each store's last receipt. One file can hold thousands of receipts of one batch. */
-const lastCertificates = new WeakMap<TrustStore, { key: string; certificate: VerifiedCertificate }>();
-
 export function verifyReceiptDocument(fields: Fields, store: TrustStore): Conclusion {
-  return verifyReceiptFields(fields, (encoded) => {
-    const [key, last] = [bytesToHex(encoded), lastCertificates.get(store)];
-    const certificate = last?.key === key ? last.certificate : verifyCertificate(store, decodeCertificate(encoded));
-    lastCertificates.set(store, { key, certificate });
-    return certificate;
-  });
+  return verifyReceiptFields(fields, createCertificateVerifier(store));
 }
 
 export function verifyReceiptList(fields: Fields, store: TrustStore): Conclusion {

@@ -1,0 +1,49 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { NodePool } from '../src/client/node-pool.js';
+import { type TrustStore, verifyDocument } from '../src/index.js';
+import { loadStores, readSample, SAMPLE_DIRECTORY } from './support.js';
+
+const stores = loadStores(SAMPLE_DIRECTORY);
+
+/** Returns a copy of a store that calls onSignatureCheck at each read of networkId, which is part of every signed message. */
+function observeStore(onSignatureCheck: () => void): TrustStore {
+  return {
+    ...stores.handovers,
+    get networkId() {
+      onSignatureCheck();
+      return stores.handovers.networkId;
+    },
+  };
+}
+
+test('receipt lists share the signature checks of a certificate, which changes no verdict', () => {
+  let checkCount = 0;
+  const [store, content] = [observeStore(() => checkCount++), Buffer.from(readSample('receipts'))];
+  const first = verifyDocument(store, content);
+  assert.ok(first.isValid && checkCount > 0);
+  const expectedHeaders = structuredClone(first.headers);
+  first.headers?.forEach(({ hash }) => hash.fill(0));
+  checkCount = 0;
+  const second = verifyDocument(store, content);
+  assert.equal(checkCount, 0);
+  assert.ok(second.isValid);
+  assert.deepEqual(structuredClone(second.headers), expectedHeaders);
+
+  assert.equal(verifyDocument({ ...store, networkId: new Uint8Array(32) }, content).isValid, false);
+  const altered = JSON.parse(readSample('receipts'));
+  altered.receipts[0].encoded = altered.receipts[0].encoded.replace(/.$/, (digit: string) => (digit === '0' ? '1' : '0'));
+  assert.equal(verifyDocument(store, Buffer.from(JSON.stringify(altered))).isValid, false);
+});
+
+test('the event loop runs between the verifications of concurrent calls', async () => {
+  const pool = new NodePool(observeStore(() => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 15)), ['http://node.invalid'], {});
+  const events: string[] = [];
+  await Promise.all([1, 2, 3].map(async () => {
+    await pool.verifyAnswer('certificate', Buffer.from(readSample('certificate')));
+    events.push('verified');
+    await new Promise((resolve) => setTimeout(resolve));
+    events.push('timer');
+  }));
+  assert.deepEqual(events, ['verified', 'timer', 'verified', 'timer', 'verified', 'timer']);
+});
