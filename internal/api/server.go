@@ -91,6 +91,8 @@ type Server struct {
 	recorder        requestRecorder
 	// These are apart, so that a stream that has missed a few batches does not wait for those that replay history.
 	memoryReplayQueues, archiveReplayQueues perListener[*fairQueue]
+	// unroutedQueues are for the requests that reach no route.
+	unroutedQueues perListener[*workQueue]
 	// isStatusOnly means that there is neither a feed nor a stamp pool.
 	isStatusOnly bool
 }
@@ -112,6 +114,7 @@ func NewServer(config Config) *Server {
 		scheduler:       scheduler{notifyOverload: func() {}},
 	}
 	server.memoryReplayQueues, server.archiveReplayQueues = newPerListener(server.newFairQueue), newPerListener(server.newFairQueue)
+	server.unroutedQueues = newPerListener(server.newWorkQueue)
 	server.addRoutes("/v1/status", routes{http.MethodGet: server.handleStatus})
 	server.addRoutes("/v1/batches", routes{http.MethodGet: server.handleBatchAt})
 	server.addRoutes("/v1/batches/latest", routes{http.MethodGet: server.handleLatestBatch})
@@ -127,9 +130,7 @@ func NewServer(config Config) *Server {
 	server.addRoutes("/v1/genesis", routes{http.MethodGet: server.handleGenesis})
 	server.addRoutes("/healthz", routes{http.MethodGet: server.handleHealth})
 	server.addRoutes("/readyz", routes{http.MethodGet: server.handleReadiness})
-	server.addQueuedHandler("/", func(response http.ResponseWriter, request *http.Request) {
-		server.writeError(response, newProblem(document.ProblemUnknownRoute, "path=%.200q is not a route of this API", request.URL.Path))
-	})
+	server.addQueuedHandler("/", server.writeUnknownRoute)
 	return server
 }
 
@@ -197,11 +198,24 @@ func (server *Server) ServeHTTP(response http.ResponseWriter, request *http.Requ
 	response = &budgetedResponse{ResponseWriter: response, connection: connection}
 	response.Header().Set("X-Content-Type-Options", "nosniff")
 	response.Header().Set("Cache-Control", "no-store")
-	if size, _ := budget.MeasureHead(request); size > maxHeadSize {
-		http.Error(response, fmt.Sprintf("the request line and headers have %d bytes, expected at most %d", size, maxHeadSize), http.StatusRequestHeaderFieldsTooLarge)
+	size, _ := budget.MeasureHead(request)
+	if size <= maxHeadSize && hasCleanPath(request) {
+		server.mux.ServeHTTP(response, request)
 		return
 	}
-	server.mux.ServeHTTP(response, request)
+	server.unroutedQueues.getValue(request.Context()).waitForTurn(1)
+	switch {
+	case size > maxHeadSize:
+		http.Error(response, fmt.Sprintf("the request line and headers have %d bytes, expected at most %d", size, maxHeadSize), http.StatusRequestHeaderFieldsTooLarge)
+	case len(request.RequestURI) > maxRedirectedTargetSize:
+		server.writeUnknownRoute(response, request)
+	default:
+		server.mux.ServeHTTP(response, request)
+	}
+}
+
+func (server *Server) writeUnknownRoute(response http.ResponseWriter, request *http.Request) {
+	server.writeError(response, newProblem(document.ProblemUnknownRoute, "path=%.200q is not a route of this API", request.URL.Path))
 }
 
 // Serve answers requests on listener, which is plain TCP, until ctx ends, then closes listener and

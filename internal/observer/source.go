@@ -58,6 +58,7 @@ func newSources(config Config, destination *store) ([]*source, error) {
 		return nil, errors.New("nodeURLCount=0, expected at least 1")
 	}
 	transport := config.Transport.Clone()
+	limitCertificateChains(transport)
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, maxRootRequestCount
 	sources := make([]*source, len(config.NodeURLs))
 	for index, nodeURL := range config.NodeURLs {

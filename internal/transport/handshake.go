@@ -30,6 +30,8 @@ const (
 	preambleSize   = 4 + ed25519.SignatureSize
 	// handshakeTimeout is long, so that a paused or overloaded peer completes the attempt instead of causing more.
 	handshakeTimeout = 20 * time.Second
+	// maxHandshakeSize is about three times what a peer sends in its TLS handshake.
+	maxHandshakeSize = 6 << 10
 
 	alertAccessDenied tls.AlertError = 49
 	// deniedRedialInterval can be long, because a peer dials by itself when its penalty for this member ends.
@@ -124,15 +126,17 @@ func (m *Mesh) establishLink(linkSocket *socket, peer *peerState, isDialer bool)
 	}
 	local := m.identity.Load()
 	l := &link{mesh: m, peer: peer, local: local, socket: linkSocket, closed: make(chan struct{})}
+	limiter := &HandshakeLimiter{Conn: linkSocket, MaxSize: maxHandshakeSize}
 	if config := local.configureTLS(peer, &l.identityKey); isDialer {
 		if err := m.writePreamble(connection, local, peer.id); err != nil {
 			return err
 		}
-		l.connection = tls.Client(linkSocket, config)
+		l.connection = tls.Client(limiter, config)
 	} else {
-		l.connection = tls.Server(linkSocket, config)
+		l.connection = tls.Server(limiter, config)
 	}
 	err := l.connection.Handshake()
+	limiter.IsComplete = true
 	state := l.connection.ConnectionState()
 	if isAccessDenied(err) {
 		peer.deniedUntil.Store(int64(m.config.ReadClock() + addJitter(deniedRedialInterval)))

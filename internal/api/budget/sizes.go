@@ -32,6 +32,9 @@ const (
 	certificateFactor, certificateURISize = 24, 176
 	// unparsedCertificateFactor assumes that every two bytes are a URI.
 	unparsedCertificateFactor = certificateFactor + certificateURISize/2
+	// helloFactor covers the lists that crypto/tls builds from one byte of a ClientHello, except for
+	// protocol names, key shares and pre-shared keys of at most maxShortEntrySize bytes, each of which adds shortEntrySize.
+	helloFactor, maxShortEntrySize, shortEntrySize = 2, 15, 32
 
 	// leaseUnitSize spares most small changes the lock of the shared semaphore.
 	leaseUnitSize = 1 << 10
@@ -98,6 +101,17 @@ func MeasureHead(request *http.Request) (textSize, fieldCount int) {
 		textSize, fieldCount = textSize+len(name)+len(","), fieldCount+1
 	}
 	return textSize, fieldCount
+}
+
+// computeParsedHelloSize assumes that each byte of input may be the length of a list entry, which is never 0.
+func computeParsedHelloSize(input []byte) int64 {
+	size := int64(helloFactor * len(input))
+	for _, value := range input {
+		if value != 0 && value <= maxShortEntrySize {
+			size += shortEntrySize
+		}
+	}
+	return size
 }
 
 func computeChainSize(chain []*x509.Certificate) (size int64) {

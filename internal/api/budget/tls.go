@@ -29,6 +29,8 @@ type ciphertextReader struct {
 	helloHeader         [recordHeaderSize + messageHeaderSize]byte
 	// certificateSize is the part of the lease that is for the client's parsed certificates.
 	certificateSize int64
+	// parsedHelloSize is the part that is for the parsed ClientHello, which may span records and be sent twice.
+	parsedHelloSize int64
 }
 
 // readPlaintext is the only caller of c.Conn.Read.
@@ -42,7 +44,7 @@ func (c *Connection) readPlaintext(buffer []byte) (int, error) {
 			return 0, err
 		}
 		reader.isHandshakeComplete = true
-		if !reader.resizeCertificates(computeChainSize(c.GetPeerCertificates())) {
+		if !c.resizeOrReset(-reader.parsedHelloSize) || !reader.resizeCertificates(computeChainSize(c.GetPeerCertificates())) {
 			return 0, errExhausted
 		}
 	}
@@ -80,6 +82,11 @@ func (reader *ciphertextReader) Read(buffer []byte) (int, error) {
 	if config.WaitToHandshake(c.ctx, c.socket.caller); c.ctx.Err() != nil {
 		return 0, c.ctx.Err()
 	}
+	growth := computeParsedHelloSize(buffer[:count])
+	if !c.resizeOrReset(growth) {
+		return 0, errExhausted
+	}
+	reader.parsedHelloSize += growth
 	return count, err
 }
 

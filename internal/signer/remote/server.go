@@ -23,6 +23,8 @@ import (
 const (
 	// maxAnonymousCount bounds the connections in a handshake, and leaves descriptors for the files.
 	maxAnonymousCount = 256
+	// maxHandshakeSize limits the input of each of them, which includes the node's certificate chain.
+	maxHandshakeSize = 16 << 10
 	// maxSessionCount applies to each certificate, so that one node cannot lock out another.
 	maxSessionCount = 8
 	// callTimeout ends a session whose peer neither sends nor receives, or in which a call gets no response.
@@ -75,7 +77,8 @@ func (s *server) acceptNodes(ctx context.Context, listener net.Listener, tlsConf
 		s.handshakeWarnings.Do(func() { s.logger.Warn("refused a connection", "error", err) })
 	}
 	transport.AcceptConnections(ctx, listener, maxAnonymousCount, reportError, func(connection net.Conn, removeAnonymous func()) {
-		session := &serverSession{connection: tls.Server(connection, tlsConfig), logger: s.logger.With("node_address", connection.RemoteAddr())}
+		limiter := &transport.HandshakeLimiter{Conn: connection, MaxSize: maxHandshakeSize}
+		session := &serverSession{connection: tls.Server(limiter, tlsConfig), logger: s.logger.With("node_address", connection.RemoteAddr())}
 		defer session.closeConnection()
 		defer context.AfterFunc(ctx, session.closeConnection)()
 		err := s.admitSession(session)
@@ -83,6 +86,7 @@ func (s *server) acceptNodes(ctx context.Context, listener net.Listener, tlsConf
 			reportError(fmt.Errorf("%s: %w", connection.RemoteAddr(), err))
 			return
 		}
+		limiter.IsComplete = true
 		session.logger.Info("node disconnected", "cause", s.serveCalls(session))
 	})
 }
