@@ -37,13 +37,13 @@ test('receipt lists share the signature checks of a certificate, which changes n
 });
 
 test('the event loop runs between the verifications of concurrent calls', async () => {
-  const pool = new NodePool(observeStore(() => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 15)), ['http://node.invalid'], {});
   const events: string[] = [];
-  await Promise.all([1, 2, 3].map(async () => {
-    await pool.verifyAnswer('certificate', Buffer.from(readSample('certificate')));
-    events.push('verified');
-    await new Promise((resolve) => setTimeout(resolve));
-    events.push('timer');
-  }));
-  assert.deepEqual(events, ['verified', 'timer', 'verified', 'timer', 'verified', 'timer']);
+  const pool = new NodePool(observeStore(() => {
+    events.push('check');
+    // The timer is due before the check ends.
+    setTimeout(() => events.push('timer'));
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 15);
+  }), ['http://node.invalid'], {});
+  await Promise.all([1, 2, 3].map(() => pool.verifyAnswer('certificate', Buffer.from(readSample('certificate')))));
+  assert.deepEqual(events.filter((event, index) => event !== events[index - 1]), ['check', 'timer', 'check', 'timer', 'check']);
 });
