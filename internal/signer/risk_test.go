@@ -27,3 +27,15 @@ func TestAcceptedRiskAllowsOnlySkipVotesUpToFloor(t *testing.T) {
 	require.NoError(t, f.RecordHorizon(Position{Round: 10}))
 	f.requireRefused(buildRequest(protocol.TypeSkip, 9, 0), ErrStale)
 }
+
+func TestRecoveredLogAccountsForVotesThatItLost(t *testing.T) {
+	f := loadFixture(t, [2][]byte{})
+	require.NoError(t, AcceptRisk(f.getCopies(), testOptions))
+	f.restartSigner().signRounds(8, 9).restartSigner()
+	summary := f.BuildSummary()
+	for round, expected := range map[uint64]bool{5: true, 7: true, 8: false, 10: false} {
+		unlogged := buildRequest(protocol.TypeSkip, round, 0)
+		require.Equal(t, expected, f.Contains(unlogged.Position, unlogged.Statement), "round=%d", round)
+		require.Equal(t, expected, summary.Contains(unlogged.Position, unlogged.Statement), "round=%d", round)
+	}
+}

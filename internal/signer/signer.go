@@ -360,11 +360,24 @@ func (s *Signer) IsRiskAccepted() bool {
 }
 
 // Contains reports whether the log accounts for statement: it is logged, at or
-// below the floor, or no newer than a recycled record.
+// below the floor, no newer than a recycled record, or among those whose loss AcceptRisk has accepted.
 func (s *Signer) Contains(position Position, statement protocol.Statement) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.history.accountsForStatement(position, statement)
+	reported := s.buildReportedHistory()
+	return reported.accountsForStatement(position, statement)
+}
+
+// buildReportedHistory counts the rounds before the first prepare or commit vote after AcceptRisk as recycled. It needs mutex.
+func (s *Signer) buildReportedHistory() history {
+	reported, riskSequence := s.history, s.log.state.riskSequence
+	for _, logged := range s.log.records {
+		if riskSequence > 0 && logged.headerVoteSequence >= riskSequence && logged.headerVoteSequence == logged.sequence {
+			reported.recycled.position = selectLater(reported.recycled.position, Position{SetNumber: logged.SetNumber, Round: logged.Round - 1})
+			break
+		}
+	}
+	return reported
 }
 
 // TakeLoggedRequests returns the records that Open found, oldest first. Later calls return nil.

@@ -23,7 +23,7 @@ func (s *Signer) BuildSummary() Summary {
 	isRiskAccepted := s.IsRiskAccepted()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	summary := Summary{history: s.history, isRiskAccepted: isRiskAccepted}
+	summary := Summary{history: s.buildReportedHistory(), isRiskAccepted: isRiskAccepted}
 	summary.history.entries = slices.Clone(s.history.entries)
 	return summary
 }
