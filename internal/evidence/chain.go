@@ -43,7 +43,7 @@ type chainView struct {
 	cost   *time.Duration
 	// round is the highest round with a certificate or header.
 	round, reviewedRound uint64
-	// changedAt is the last time at which the head became datedHead, or the node had links to at most f members.
+	// changedAt is the last time at which the head became datedHead, the process resumed, or the node had links to at most f members.
 	changedAt time.Duration
 	datedHead *protocol.Header
 	// stored caches Config.ReadCertificates and Config.ReadAccepted, and is ahead of the first for recent rounds.

@@ -152,6 +152,10 @@ func (m *Machine) GetStatistics() Statistics {
 }
 
 func (m *Machine) startTick() {
+	// A process that was paused has learned no header meanwhile, whatever its links.
+	if m.now >= m.tickStartedAt+catchUpTimeout {
+		m.chain.changedAt = m.now
+	}
 	m.tickCount, m.tickStartedAt = m.tickCount+1, m.now
 	m.classifyPending()
 	m.compactReceived()

@@ -229,3 +229,12 @@ func TestProofThatNoLongerAccusesIsServedAfterARestart(t *testing.T) {
 	require.Len(t, c.readPages(evidence.Poll{Log: evidence.LogProofs}, time.Second), 1)
 	c.requireProofs(nil)
 }
+
+func TestResumedNodeAccusesNobodyOnExpiredKeys(t *testing.T) {
+	c := newModelCluster(t, 4, 1)
+	c.now += 2 * evidence.RetentionTime
+	c.nodes[0].HandleProof(c.buildProof(0))
+	c.runFor(2 * time.Second)
+	require.Empty(t, c.nodes[0].listAccused(), "before the node can have learned a later header")
+	c.requireProofs(c.faultyMembers)
+}
