@@ -169,7 +169,7 @@ func (m *Machine) prepareAnswerV1(peer *member) (hasMore bool) {
 func (m *Machine) findRequestedRecord(peer *member, verifier *protocol.Verifier, statement *protocol.Statement, index int) *record {
 	s := getSubject(verifier, statement)
 	held := m.store.subjects[s]
-	for _, r := range slices.Concat(m.chain.readStored(s), held.selectSigner(noSigner), peer.exchangeV1.offeredHalves, held.selectSigner(index)) {
+	for _, r := range slices.Concat(m.chain.readStored(s), held.selectSigner(noSigner), held.selectSigner(relayedSigners), peer.exchangeV1.offeredHalves, held.selectSigner(index)) {
 		m.scheduler.cost += signerCost
 		if r.getSubject() == s && r.hasContent(statement) && (r.signerIndex == index || r.verified != nil && r.verified.Signers.Contains(index)) {
 			return r

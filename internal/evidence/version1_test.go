@@ -105,3 +105,11 @@ func TestClaimsOfVersion1AreAcknowledgedOnlyWithoutAGap(t *testing.T) {
 	require.Len(t, c.framesV1, 1)
 	require.True(t, c.framesV1[0].IsRewindRequested && c.framesV1[0].AcknowledgedSequence == 0, "once the claimed round is near")
 }
+
+func TestPeerOfVersion1GetsRedundantCertificate(t *testing.T) {
+	c := newClusterV1(t)
+	signed := c.signVotes(c.buildStatement(protocol.TypePrepare, c.round-1, 1), 0, 1)
+	deliverMessage(0, &wire.Certificate{SignedStatement: *signed}, c.nodes[0])
+	require.Equal(t, listClaimsV1(signed), c.exchangeV1(proofTimeout).Claims)
+	c.requireAnswerV1(signed)
+}
