@@ -9,4 +9,4 @@ Found by a model reading the [uploads of evidence](bug-leaver-kept-half.md). A c
 
 - **Rejected:** uploading a day of certificates, computed as 2,700 uploads for each member and repetition. Whatever conflicts with a certificate is unexpected, so its holder claims it.
 - **Tests:** `node.DepartedMemberUploadsRoundCertificateThatConflictsWithAClaim`, `DepartedMemberUploadsTheOldestStatementOfALongQueue`, `evidence.DepartedMemberAnswersClaimsWithItsCertificates`, `DepartedMemberUploadsOlderStatementsLast`.
-- **Cost:** for a day, a leaver queries each member about once a minute. Anyone can read a node's claims, 8 pages a second.
+- **Cost:** for a day, a leaver queries each member [every few seconds](bug-leaver-reads-claims-late.md). Anyone can read a node's claims, 8 pages a second.

@@ -31,8 +31,9 @@ func (m *Machine) announceRecord(r *record) {
 // appendAnnouncements gives the votes for one statement one entry.
 func (m *Machine) appendAnnouncements() {
 	for _, records := range groupByStatement(takeSlice(&m.intake.announced)) {
-		log := records[0].log
-		m.appendEntry(entry{log: log, records: records, claim: buildClaim(records)})
+		log, claim := records[0].log, buildClaim(records)
+		m.appendEntry(entry{log: log, records: records, claim: claim})
+		m.getMember(m.config.Self).recentClaims.addClaim(claim)
 		if log != LogClaims {
 			m.intake.open = append(m.intake.open, records...)
 		}

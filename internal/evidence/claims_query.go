@@ -10,14 +10,16 @@ import (
 // A day of round certificates is too much to upload. Whatever conflicts with one is
 // announced, so a node without links reads each member's claims by query, and uploads only the answers.
 
-// ClaimsRequest is a query for the entries of LogClaims of the process Session from sequence Start. Any other process answers from its first entry.
-type ClaimsRequest struct{ Session, Start uint64 }
+// ClaimsRequest is a query for the entries of LogClaims of the process Session from sequence Start, and of its LogStatements from StatementsStart.
+// Any other process answers from its first entries.
+type ClaimsRequest struct{ Session, Start, StatementsStart uint64 }
 
 // Transcode implements [codec.Value].
 func (request *ClaimsRequest) Transcode(c *codec.Codec) {
 	c.Constant("queryType", 'L')
 	c.Uint64(&request.Session)
 	c.Uint64(&request.Start)
+	c.Uint64(&request.StatementsStart)
 }
 
 // ClaimsResponse answers a [ClaimsRequest].
@@ -33,18 +35,22 @@ func (response *ClaimsResponse) Transcode(c *codec.Codec) {
 	codec.Slice(c, &response.Claims, maxPageLengths[LogClaims])
 }
 
-// ListClaims returns one page of LogClaims, oldest first.
+// ListClaims returns one page of LogClaims and then LogStatements, oldest first.
 func (m *Machine) ListClaims(request ClaimsRequest) *ClaimsResponse {
 	if request.Session != m.config.Session {
 		request = ClaimsRequest{Session: m.config.Session}
 	}
-	log, response := &m.logs[LogClaims], &ClaimsResponse{Next: request}
-	entries := log.entries[log.countBefore(request.Start):]
-	for _, e := range entries[:min(len(entries), maxPageLengths[LogClaims])] {
-		if response.Next.Start = e.sequence + 1; !m.proofs.isObsolete(&e) {
-			response.Claims = append(response.Claims, *e.claim)
+	response := &ClaimsResponse{Next: request}
+	addClaims := func(log *entryLog, start *uint64) {
+		entries := log.entries[log.countBefore(*start):]
+		for _, e := range entries[:min(len(entries), maxPageLengths[LogClaims]-len(response.Claims))] {
+			if *start = e.sequence + 1; !m.proofs.isObsolete(&e) {
+				response.Claims = append(response.Claims, *e.claim)
+			}
 		}
 	}
+	addClaims(&m.logs[LogClaims], &response.Next.Start)
+	addClaims(&m.logs[LogStatements], &response.Next.StatementsStart)
 	return response
 }
 
@@ -55,10 +61,10 @@ type ClaimAnswers struct {
 	Remaining []Claim
 }
 
-// AnswerClaims returns the statements that conflict with claims, which are unauthenticated, and that no list of transfers includes.
+// AnswerClaims returns the statements that conflict with claims, which are unauthenticated, and that the node has not announced.
 func (m *Machine) AnswerClaims(claims []Claim) (answers ClaimAnswers) {
 	for _, claim := range claims {
-		halves, isComplete := m.findUnlistedHalves(&claim)
+		halves, isComplete := m.findUnannouncedHalves(&claim)
 		if len(answers.Transfer.Statements)+len(halves) > maxTransferStatementCount {
 			halves, isComplete = nil, false
 		}
@@ -69,8 +75,8 @@ func (m *Machine) AnswerClaims(claims []Claim) (answers ClaimAnswers) {
 	return answers
 }
 
-// findUnlistedHalves returns verified statements that each conflict with claim for a further signer, and queues the checks of the unverified ones.
-func (m *Machine) findUnlistedHalves(claim *Claim) (halves []protocol.SignedStatement, isComplete bool) {
+// findUnannouncedHalves returns verified statements that each conflict with claim for a further signer, and queues the checks of the unverified ones.
+func (m *Machine) findUnannouncedHalves(claim *Claim) (halves []protocol.SignedStatement, isComplete bool) {
 	verifier := m.config.Trust.GetVerifier(claim.SetNumber)
 	if verifier == nil {
 		return nil, true
@@ -80,7 +86,7 @@ func (m *Machine) findUnlistedHalves(claim *Claim) (halves []protocol.SignedStat
 		return nil, true
 	}
 	isComplete = true
-	for _, half := range slices.DeleteFunc(m.findConflicts(verifier, statement, signers), isListed) {
+	for _, half := range slices.DeleteFunc(m.findConflicts(verifier, statement, signers), isAnnounced) {
 		switch {
 		case len(halves) == maxTransferStatementCount || !m.proofs.provesConflict(half, statement, signers):
 		case half.verified == nil:

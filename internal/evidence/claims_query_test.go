@@ -63,3 +63,12 @@ func FuzzClaimsResponse(f *testing.F) {
 		}
 	})
 }
+
+func TestClaimsQueryListsGossipedProposalOnce(t *testing.T) {
+	c := newModelCluster(t, 4, 1)
+	c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 1), c.nodes[0])
+	c.runFor(proofTimeout)
+	response := c.nodes[1].ListClaims(evidence.ClaimsRequest{})
+	require.Len(t, response.Claims, 1)
+	require.Empty(t, c.nodes[1].ListClaims(response.Next).Claims)
+}

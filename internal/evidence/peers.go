@@ -50,6 +50,7 @@ type member struct {
 	pollRequestCount int
 	needsPollRequest bool
 	exchangeV1       exchangeV1
+	recentClaims     RecentClaims
 
 	// retries holds the member's statements of unknown member sets.
 	retries []Received

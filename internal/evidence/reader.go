@@ -235,6 +235,7 @@ func (m *Machine) readClaim(peer *member, log Log, claim *Claim) {
 		m.addOffender(peer.id)
 		return
 	}
+	peer.recentClaims.addClaim(claim)
 	for _, half := range m.findConflicts(verifier, statement, signers) {
 		m.answerClaim(peer, half)
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"laketon.example/laketon/internal/channels"
@@ -11,8 +12,17 @@ import (
 	"laketon.example/laketon/internal/transport"
 )
 
-// claimsQueryTimeout limits the wait of a query for the evidence machine.
-const claimsQueryTimeout = 2 * time.Second
+const (
+	// claimsQueryTimeout limits the wait of a query for the evidence machine.
+	claimsQueryTimeout = 2 * time.Second
+	// baseClaimsInterval limits the backoff for a member that is unreachable or has no new claims.
+	baseClaimsInterval = 3 * time.Second
+	// claimsIntervalPerLeaver keeps all departed members together within a quarter of a node's rate of queries.
+	claimsIntervalPerLeaver = 500 * time.Millisecond
+)
+
+// errClaimsQueryRefused results from a node's rate limit, or from a release without that query.
+var errClaimsQueryRefused = errors.New("claims query was refused")
 
 // callEvidenceMachine returns the result of call, which runs on the machine's goroutine.
 func callEvidenceMachine[T any](ctx context.Context, service *evidenceService, call func(*evidence.Machine) T) (result T, err error) {
@@ -38,38 +48,64 @@ func (service *evidenceService) answerClaimsRequest(request evidence.ClaimsReque
 	return codec.Encode(response)
 }
 
+// computeClaimsBackoff doubles interval up to maxInterval, or up to maxTransferInterval if err is a refused query.
+func computeClaimsBackoff(interval, maxInterval time.Duration, err error) time.Duration {
+	if errors.Is(err, errClaimsQueryRefused) {
+		maxInterval = maxTransferInterval
+	}
+	return min(2*interval, maxInterval, maxTransferInterval)
+}
+
+// countRecentLeavers counts the members that left at a handover within evidence.RetentionTime before nowUnixMillis.
+func countRecentLeavers(trust *protocol.TrustStore, nowUnixMillis int64) int {
+	latest := trust.GetLatestVerifier().MemberSet
+	number := latest.Number
+	for ; number > 0; number-- {
+		if handover := trust.GetHandover(number); handover == nil || nowUnixMillis-handover.Certificate.Header.TimeUnixMillis > evidence.RetentionTime.Milliseconds() {
+			break
+		}
+	}
+	first := trust.GetVerifier(number).MemberSet
+	return int(latest.NextMemberID-first.NextMemberID) + len(first.Members) - len(latest.Members)
+}
+
 // runClaimAnswers answers the claims of member id until ctx ends. It backs off while that member has no new ones.
 func (sender *evidenceSender) runClaimAnswers(ctx context.Context, id protocol.MemberID) {
 	var request evidence.ClaimsRequest
 	for interval := minTransferInterval; channels.WaitForDelay(ctx, interval); {
-		if next, err := sender.answerClaims(ctx, id, request); err == nil && next != request {
+		if next, err := sender.answerClaims(ctx, sender.getAddress(id), request); err == nil && next != request {
 			request, interval = next, minTransferInterval
 		} else {
-			interval = min(2*interval, maxTransferInterval)
+			leaverCount := countRecentLeavers(sender.service.trust, sender.service.clock.readInstant().GetUnixMillis())
+			interval = computeClaimsBackoff(interval, max(baseClaimsInterval, time.Duration(leaverCount)*claimsIntervalPerLeaver), err)
 		}
 	}
 }
 
-// answerClaims reads one page of the claims of member id, and uploads all answers to that member.
-func (sender *evidenceSender) answerClaims(ctx context.Context, id protocol.MemberID, request evidence.ClaimsRequest) (next evidence.ClaimsRequest, err error) {
-	address, networkID := sender.getAddress(id), sender.service.trust.GetLatestVerifier().NetworkID
-	encoded, err := transport.SendQuery(ctx, address, networkID, codec.Encode(&request))
+// answerClaims reads one page of the claims of the node at address, and uploads all answers to that node.
+func (sender *evidenceSender) answerClaims(ctx context.Context, address string, request evidence.ClaimsRequest) (next evidence.ClaimsRequest, err error) {
+	encoded, err := transport.SendQuery(ctx, address, sender.service.trust.GetLatestVerifier().NetworkID, codec.Encode(&request))
 	if err != nil {
 		return next, err
 	}
 	var response evidence.ClaimsResponse
 	if err := codec.Decode(encoded, &response); err != nil {
-		return next, err
+		return next, errors.Join(errClaimsQueryRefused, err)
 	}
-	for claims := response.Claims; len(claims) > 0; channels.WaitForDelay(ctx, minTransferInterval) {
+	return response.Next, sender.uploadAnswers(ctx, address, response.Claims)
+}
+
+// uploadAnswers uploads the statements that conflict with claims to the node at address.
+func (sender *evidenceSender) uploadAnswers(ctx context.Context, address string, claims []evidence.Claim) error {
+	for ; len(claims) > 0; channels.WaitForDelay(ctx, minTransferInterval) {
 		answers, err := callEvidenceMachine(ctx, sender.service, func(machine *evidence.Machine) evidence.ClaimAnswers { return machine.AnswerClaims(claims) })
 		if err == nil && len(answers.Transfer.Statements) > 0 {
-			err = transport.SendUpload(ctx, address, networkID, codec.Encode(&answers.Transfer))
+			err = transport.SendUpload(ctx, address, sender.service.trust.GetLatestVerifier().NetworkID, codec.Encode(&answers.Transfer))
 		}
 		if err != nil {
-			return next, err
+			return err
 		}
 		claims = answers.Remaining
 	}
-	return response.Next, nil
+	return nil
 }

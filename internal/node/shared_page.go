@@ -17,6 +17,12 @@ const (
 	firstRequestPage
 )
 
+// In remote.TopicEvidence, the pages below firstClaimsPage hold transfers. Each of the others holds the claims of up to maxPageClaimantCount members.
+const (
+	firstClaimsPage      = 1 << 15
+	maxPageClaimantCount = 16
+)
+
 // sharedPage is the content of a page that a node publishes through its signer. Every field is optional.
 type sharedPage struct {
 	seals   []seallog.Seal
@@ -28,6 +34,7 @@ type sharedPage struct {
 	requests    *wire.SetRequests
 	transfer    *evidence.Transfer
 	fork        *evidence.Fork
+	claims      []evidence.RecentClaims
 }
 
 // Transcode implements [codec.Value].
@@ -40,6 +47,7 @@ func (page *sharedPage) Transcode(c *codec.Codec) {
 	codec.Optional(c, &page.requests)
 	codec.Optional(c, &page.transfer)
 	codec.Optional(c, &page.fork)
+	codec.Slice(c, &page.claims, maxPageClaimantCount)
 }
 
 // sharedHealth is the result of the holder's survey, which a standby cannot take.

@@ -222,25 +222,44 @@ func (state *sharedState) surveyMembers() memberHealth {
 	return state.services.survey.surveyMembers()
 }
 
-// runEvidenceExchange publishes the node's proofs and, while it has no links on which to announce them, its statements.
 func (state *sharedState) runEvidenceExchange(ctx context.Context) {
-	service, listed := state.services.evidence, make(chan []evidence.Transfer, 1)
-	state.runExchange(ctx, remote.TopicEvidence, evidenceExchangeInterval, state.adoptEvidencePage, func() {
-		service.inbox.pushCall(func(machine *evidence.Machine) {
-			if fork := machine.GetFork(); fork != nil {
-				state.publishPage(pageKey{remote.TopicMember, forkPage}, &sharedPage{fork: fork})
-			}
-			listed <- machine.ListSharedTransfers(!state.client.HasLinks.Load())
-		})
-		channels.SendSignal(service.wake)
-		select {
-		case <-ctx.Done():
-		case transfers := <-listed:
-			for index := range transfers {
-				state.publishPage(pageKey{remote.TopicEvidence, uint16(index)}, &sharedPage{transfer: &transfers[index]})
-			}
+	claims := newStandbyClaims(state.services.evidenceSender, &state.client.HasLinks)
+	defer claims.workers.Wait()
+	state.runExchange(ctx, remote.TopicEvidence, evidenceExchangeInterval, func(page *sharedPage) {
+		state.adoptEvidencePage(page)
+		for index := range page.claims {
+			claims.adoptClaims(ctx, page.nodeAddress, &page.claims[index])
 		}
+	}, func() {
+		state.publishTransfers(ctx)
+		state.publishClaims(ctx)
 	})
+}
+
+// publishTransfers publishes the node's fork, its proofs and, while it has no links on which to announce them, its statements.
+func (state *sharedState) publishTransfers(ctx context.Context) {
+	// The call fails only once ctx has ended.
+	transfers, _ := callEvidenceMachine(ctx, state.services.evidence, func(machine *evidence.Machine) []evidence.Transfer {
+		if fork := machine.GetFork(); fork != nil {
+			state.publishPage(pageKey{remote.TopicMember, forkPage}, &sharedPage{fork: fork})
+		}
+		return machine.ListSharedTransfers(!state.client.HasLinks.Load())
+	})
+	for index := range transfers {
+		state.publishPage(pageKey{remote.TopicEvidence, uint16(index)}, &sharedPage{transfer: &transfers[index]})
+	}
+}
+
+// publishClaims gives the standbys the claims that the node has read or announced on its links.
+func (state *sharedState) publishClaims(ctx context.Context) {
+	if !state.hasOtherNode.Load() || !state.client.HasLinks.Load() {
+		return
+	}
+	// The call fails only once ctx has ended.
+	lists, _ := callEvidenceMachine(ctx, state.services.evidence, (*evidence.Machine).ListRecentClaims)
+	for index, chunk := range slices.Collect(slices.Chunk(lists, maxPageClaimantCount)) {
+		state.publishPage(pageKey{remote.TopicEvidence, firstClaimsPage + uint16(index)}, &sharedPage{nodeAddress: state.address, claims: chunk})
+	}
 }
 
 // adoptEvidencePage verifies on the caller's goroutine, so that a large page does not delay the evidence machine.
