@@ -4,8 +4,12 @@ Found by a model testing the operator's procedures.
 
 - **Symptom.** A node with a full disk delivered final seals up to batch 47. After its stop, `export --data-dir` exited 0 at batch 8.
 - **Cause.** Only the vote log, which is preallocated, held the later certificates, and only a start read them.
-- **Fix.** `export` continues the archive with the certificates in the directory's copy of the vote log, and refuses a gap between them.
-- **Open.** A node with a remote signer, or one that has stopped voting, delivers batches that only other members have stored. No export can read those, and withholding them would end all service on a full disk.
-  `TestKnownIssueFullDiskNodeDeliversBatchesThatItCannotExport` shows that.
-- **Test.** `cli.ExportIncludesBatchesThatOnlyVoteLogHolds`.
-- **Cost.** One read of 1 MiB.
+  A node with a remote signer, or one that had stopped voting, held them only in memory.
+- **First fix.** `export` continues the archive with the certificates in the directory's copy of the vote log, and refuses a gap between them. That left the second case.
+- **Fix.** On a full disk, a node syncs each certificate to the preallocated `overflow.log` before it delivers it, and `export` reads that too.
+  A start does not read it: back-fill fetches those batches, and the log keeps them until then.
+- **Failed attempt.** Reading only the batches after the archive's latest: after a restart, the signer's last certificates leave a gap in the archive.
+- **Open.** A node whose disk returns I/O errors or blocks can store nothing, and delivers batches that only a quorum's vote logs hold.
+  `node.NodeNeitherDeliversNorDeniesUnsyncedLatestBatch` requires that delivery. `TestKnownIssueFailingDiskNodeDeliversBatchesThatItCannotExport` shows it.
+- **Tests.** `cli.ExportIncludesBatchesThatOnlyVoteLogHolds`, `signer/remote.FullDiskNodeStoresEachDeliveredBatch`, `node.FullDiskDeliversNoBatchBeyondOverflowLog`.
+- **Cost.** 1 MiB of disk, written once at each start. A node with a full disk stops delivering after about 1,700 batches, or at once if it cannot write the log.

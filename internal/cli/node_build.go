@@ -16,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/replica/overflowlog"
 	"laketon.example/laketon/internal/signer"
 )
 
@@ -35,14 +36,30 @@ func streamStoredBundle(ctx context.Context, dataDirectory string, request docum
 	}
 	defer func() { _ = history.Close() }()
 	source := audit.Source{History: history, GenesisSetHash: history.GetGenesisSetHash()}
-	// A request within the archive does not depend on the vote log, which may have a gap.
-	if lastBatch := max(request.ToBatch, request.CheckpointBatch); request.InstantUnixMillis == nil && (lastBatch == 0 || lastBatch > history.GetLatestBatch()) {
-		if source.History, err = loadLoggedHistory(history, filepath.Join(dataDirectory, signer.LogFileName)); err != nil {
+	overflow, err := overflowlog.ReadRecords(dataDirectory, history.GetNetworkID())
+	if err != nil {
+		return err
+	}
+	// A request within the archive does not depend on the vote log. The overflow log may fill a gap of the archive.
+	if lastBatch := max(request.ToBatch, request.CheckpointBatch); request.InstantUnixMillis == nil && (lastBatch == 0 || lastBatch > history.GetLatestBatch() || len(overflow.Certificates) > 0) {
+		logged, err := loadLoggedHistory(history, filepath.Join(dataDirectory, signer.LogFileName), overflow.Certificates)
+		if err != nil {
 			return err
+		}
+		if source.History = logged; lastBatch != 0 {
+			logged.truncateAfter(lastBatch)
 		}
 	}
 	if source.Handovers, err = handoverlog.ReadHandovers(dataDirectory); err != nil {
 		return err
+	}
+	for _, handover := range overflow.Handovers {
+		if index := int(handover.Update.Number) - 1; index == len(source.Handovers) {
+			source.Handovers = append(source.Handovers, handover)
+		} else if index >= 0 && index < len(source.Handovers) {
+			// A write to a full disk can leave a record that ends in zeros.
+			source.Handovers[index] = handover
+		}
 	}
 	// With batch 1, PrepareExport can tell whether the requested batches need a handover.
 	if len(source.Handovers) == 0 && handoverlog.HasValidatedHandovers(dataDirectory) {

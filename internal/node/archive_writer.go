@@ -71,13 +71,11 @@ type archiveWriter struct {
 }
 
 func (n *node) newArchiveWriter(replicaConfig replica.Config) *archiveWriter {
-	writer := &archiveWriter{
+	return &archiveWriter{
 		logger: n.logger, trust: n.trust, archive: n.archive, handovers: n.handovers, signer: n.signer, commits: n.newCommitWriter(replicaConfig),
 		status: n.status, syncTimer: n.services.metrics.archiveSync,
 		scrubWake: make(chan struct{}, 1), queue: make(chan archiveJob, archiveQueueLength),
 	}
-	n.closers = append(n.closers, func() error { return writer.writeRemainder(n.engine.engine) })
-	return writer
 }
 
 // followActions runs on the voting loop.

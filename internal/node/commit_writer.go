@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
@@ -14,6 +15,7 @@ import (
 	"laketon.example/laketon/internal/replica"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/replica/overflowlog"
 )
 
 // maxUnsyncedCount bounds the certificates that wait for the disk, besides the latest protocol.MaxSealLag.
@@ -26,6 +28,7 @@ type commitWriter struct {
 	logger           *slog.Logger
 	archive          *archive.Archive
 	handovers        *handoverlog.Log
+	overflow         *overflowlog.Log
 	storeCertificate func(*protocol.LeaderCertificate) error
 	checkGaps        func()
 	wakeLoop         func()
@@ -36,6 +39,9 @@ type commitWriter struct {
 	syncedBatch atomic.Uint64
 	// isFailing is set from a failed write or sync until a sync succeeds.
 	isFailing atomic.Bool
+	// isDiskFull is set while the failure is a lack of space. The unsynced certificates up to overflowBatch are then durable in overflow.
+	isDiskFull, isOverflowFailing atomic.Bool
+	overflowBatch                 atomic.Uint64
 
 	mutex sync.Mutex
 	// unsynced is in ascending order of batch. Its certificates up to writtenBatch have been written.
@@ -100,7 +106,31 @@ func (writer *commitWriter) runWrites(ctx context.Context) {
 			writer.checkGaps()
 		}
 		channels.SendSignal(writer.syncWake)
+		writer.storeOverflow()
 	}
+}
+
+// storeOverflow writes to the overflow log what a full disk keeps out of the archive and the handover log.
+func (writer *commitWriter) storeOverflow() {
+	if !writer.isDiskFull.Load() {
+		return
+	}
+	certificates, _ := writer.listUnsynced()
+	err := writer.overflow.PutRecords(overflowlog.Records{Certificates: certificates, Handovers: writer.handovers.ListUnsynced()})
+	if wasFailing := writer.isOverflowFailing.Swap(err != nil); err != nil && !wasFailing {
+		writer.logger.Error("overflow log write failed; this node delivers no further batch until its disk has space", "error", err)
+	} else if err == nil && len(certificates) > 0 {
+		writer.overflowBatch.Store(certificates[len(certificates)-1].Header.Batch)
+		writer.wakeLoop()
+	}
+}
+
+func (writer *commitWriter) isArchived(batch uint64) bool {
+	return batch < writer.archive.GetOldestBatch() || writer.archive.FindStoredBatch(batch) == batch
+}
+
+func isDiskFullError(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 func (writer *commitWriter) runSyncs(ctx context.Context) {
@@ -120,8 +150,12 @@ func (writer *commitWriter) syncCertificates() error {
 		writtenBatch = 0
 		defer writer.checkGaps()
 	}
-	err := errors.Join(writer.storeCertificates(certificates, writtenBatch), writer.archive.SyncBatches())
+	err := writer.overflow.ReleaseAfterSync(writer.isArchived, func() error {
+		return errors.Join(writer.storeCertificates(certificates, writtenBatch), writer.archive.SyncBatches())
+	})
+	writer.isDiskFull.Store(isDiskFullError(err))
 	if writer.isFailing.Store(err != nil); err != nil {
+		writer.storeOverflow()
 		return err
 	}
 	lastBatch := certificates[len(certificates)-1].Header.Batch

@@ -25,7 +25,7 @@ type withheldBatch struct {
 // durabilityGate keeps a node's deliveries and votes from getting ahead of its disk. It belongs to the voting loop.
 //
 // A batch is delivered once it is synced. While the disk fails, it is delivered once a later batch is
-// certified, because a quorum has then logged it with its prepare votes.
+// certified, because a quorum has then logged it with its prepare votes. On a full disk it must also be in the overflow log.
 //
 // A local vote log keeps each certificate until a checkpoint follows its sync. A remote signer keeps only the
 // last SealLag, so its node prepares batch B only after the sync of batch B - SealLag.
@@ -46,7 +46,7 @@ type durabilityGate struct {
 }
 
 func (n *node) newDurabilityGate() *durabilityGate {
-	gate := &durabilityGate{trust: n.trust, writer: n.services.archive.commits, maxPreparedLead: maxUnsyncedCount, deliveredBatch: n.archive.GetLatestBatch()}
+	gate := &durabilityGate{trust: n.trust, writer: n.services.archive.commits, maxPreparedLead: maxUnsyncedCount, deliveredBatch: n.feed.GetLatestBatch()}
 	if n.signerClient != nil {
 		gate.maxPreparedLead = uint64(n.getVerifier().MemberSet.Parameters.SealLag)
 	}
@@ -82,6 +82,11 @@ func (gate *durabilityGate) releaseActions(now time.Duration, actions *consensus
 	for ; len(gate.withheld) > 0; gate.withheld = gate.withheld[1:] {
 		next := &gate.withheld[0]
 		if next.batch > gate.syncedBatch && (next.batch == gate.headBatch || !gate.isSyncFailing && !gate.isSyncLate) {
+			break
+		}
+		if gate.writer.isDiskFull.Load() && next.batch > max(gate.syncedBatch, gate.writer.overflowBatch.Load()) {
+			// Clients read a dropped batch from the archive once that has it.
+			gate.withheld = gate.withheld[max(0, len(gate.withheld)-maxUnsyncedCount):]
 			break
 		}
 		gate.deliveredBatch = max(gate.deliveredBatch, next.batch)

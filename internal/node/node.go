@@ -16,7 +16,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -158,7 +157,7 @@ func (n *node) runSteps(steps ...func() error) (err error) {
 		err = nil
 	}
 	for _, closeResource := range slices.Backward(n.closers) {
-		if closeErr := closeResource(); errors.Is(closeErr, syscall.ENOSPC) || errors.Is(closeErr, syscall.EDQUOT) {
+		if closeErr := closeResource(); isDiskFullError(closeErr) {
 			n.logger.Error("the disk is full, so the node stops without its last writes", "error", closeErr)
 		} else {
 			err = errors.Join(err, closeErr)
@@ -199,6 +198,10 @@ func (n *node) runServices(ctx context.Context) error {
 func (n *node) createFeed() error {
 	var header protocol.Header
 	latest, err := n.archive.ReadLatestRun(archive.MaxBatch, 1)
+	if len(latest) > 0 && !n.archive.WasLatestSynced() {
+		// The engine's restoration commits that batch again, so the gate delivers it after a sync.
+		latest, err = n.archive.ReadLatestRun(latest[0].Header.Batch-1, 1)
+	}
 	if len(latest) > 0 {
 		header = latest[0].Header
 	}

@@ -1,20 +1,19 @@
 package node_test
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
-	"sync/atomic"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/channels"
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/replica/archive"
 )
 
-func TestKnownIssueRestartedNodeServesLastBatchBeforeSync(t *testing.T) {
+func TestRestartedNodeWithholdsLastBatchUntilSync(t *testing.T) {
 	t.Parallel()
 	cluster := nodetest.StartCluster(t, 4, nodetest.GetParameters())
 	cluster.WaitForProgress(0, 2)
@@ -29,15 +28,18 @@ func TestKnownIssueRestartedNodeServesLastBatchBeforeSync(t *testing.T) {
 	for _, path := range paths {
 		require.NoError(t, os.Remove(path))
 	}
-	var isSynced atomic.Bool
+	unblocked := make(chan struct{})
+	unblockSyncs := sync.OnceFunc(func() { close(unblocked) })
+	defer unblockSyncs()
 	member.SetArchiveHook(func(operation archive.Operation, path string) error {
-		if operation == archive.OperationSync && filepath.Base(filepath.Dir(path)) == "batches" && !isSynced.Load() {
-			channels.WaitForDelay(t.Context(), nodetest.Timeout/2)
-			isSynced.Store(true)
+		if operation == archive.OperationSync && filepath.Base(filepath.Dir(path)) == "batches" {
+			<-unblocked
 		}
 		return nil
 	})
 	cluster.StartMember(0)
+	cluster.WaitForBatch(0, batch-1)
+	require.Equal(t, http.StatusServiceUnavailable, fetchBatchStatusCode(t, member, batch))
+	unblockSyncs()
 	cluster.WaitForBatch(0, batch)
-	knownissue.RequireReproduced(t, !isSynced.Load())
 }

@@ -6,6 +6,7 @@ import (
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/replica"
+	"laketon.example/laketon/internal/replica/overflowlog"
 	"laketon.example/laketon/internal/transport"
 )
 
@@ -46,6 +47,10 @@ func (n *node) createServices() (err error) {
 	}
 	s.history, s.backfill = replica.NewHistoryServer(replicaConfig), replica.NewBackfill(replicaConfig)
 	s.archive = n.newArchiveWriter(replicaConfig)
+	if s.archive.commits.overflow, err = overflowlog.Open(n.config.DataDirectory, n.getVerifier().NetworkID); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, s.archive.commits.overflow.Close, func() error { return s.archive.writeRemainder(n.engine.engine) })
 	if s.sealWriter, err = n.openSealWriter(); err != nil {
 		return err
 	}

@@ -95,6 +95,8 @@ type Archive struct {
 	rounds  *table
 	// firstListedBatch is the lowest batch in the checkpoint that Open found, or 0. Its segment was not pruned, even if it is lost.
 	firstListedBatch uint64
+	// isLatestListed is whether that checkpoint lists the latest batch that Open found.
+	isLatestListed bool
 	// settings is nil in a read-only archive without a valid settings file.
 	settings *settings
 	// headRound is the round of the latest stored batch.
@@ -105,6 +107,8 @@ type Archive struct {
 	checkpointMutex sync.Mutex
 	// unreportedSyncErr is the failure of a sync outside SaveCheckpoint, whose caller must learn of it.
 	unreportedSyncErr error
+	// areSettingsUnsaved makes the next checkpoint write the settings file.
+	areSettingsUnsaved bool
 
 	// writeMutex makes the conflict check and the write of a record atomic.
 	writeMutex sync.Mutex

@@ -135,6 +135,9 @@ func (a *Archive) LoadCheckpoint() ([]byte, error) {
 // writeCheckpoint requires a.checkpointMutex. A failed attempt leaves the
 // sequence unchanged, so the retry overwrites the same slot.
 func (a *Archive) writeCheckpoint(snapshot []byte) error {
+	if a.areSettingsUnsaved {
+		_ = a.saveSettings() // Open has logged the failure.
+	}
 	a.stateMutex.RLock()
 	next := a.state
 	next.stored = slices.Clone(next.stored)

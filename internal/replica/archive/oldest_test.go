@@ -3,6 +3,7 @@ package archive
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -66,4 +67,18 @@ func TestWriterReplacesOutdatedOrDamagedSettings(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, settingsName), []byte(damaged), 0o600))
 		require.Zero(t, openArchive(t, directory, Options{ReadOnly: true}).GetGenesisSetHash())
 	}
+}
+
+func TestFailedSettingsWriteLeavesNoStaleRetention(t *testing.T) {
+	directory, expectedHash := createArchiveWithoutFirstSegment(t), protocol.Hash{1}
+	// The name of a temporary file beside targetPath is too long.
+	path, targetPath := filepath.Join(directory, settingsName), filepath.Join(directory, strings.Repeat("s", 255))
+	require.NoError(t, os.Rename(path, targetPath))
+	require.NoError(t, os.Symlink(targetPath, path))
+	a := openArchive(t, directory, Options{RetainedBatchCount: 1, GenesisSetHash: expectedHash})
+	reader := openArchive(t, directory, Options{ReadOnly: true})
+	require.Zero(t, reader.GetGenesisSetHash())
+	require.EqualValues(t, 33, reader.GetOldestBatch())
+	require.NoError(t, a.SaveCheckpoint(nil))
+	require.Equal(t, expectedHash, openArchive(t, directory, Options{ReadOnly: true}).GetGenesisSetHash())
 }

@@ -35,6 +35,7 @@ func (a *Archive) recoverState() error {
 			return err
 		}
 	}
+	a.isLatestListed = listed.findNext(a.GetLatestBatch()) == a.GetLatestBatch()
 	// Once a write has recreated the file of a lost segment, the old checkpoint would count all its batches as stored.
 	if hasLostSegment && !a.options.ReadOnly {
 		if err := a.writeCheckpoint(a.state.snapshot); err != nil {
@@ -43,6 +44,9 @@ func (a *Archive) recoverState() error {
 	}
 	return nil
 }
+
+// WasLatestSynced reports whether the latest batch that Open found is known to be durable.
+func (a *Archive) WasLatestSynced() bool { return a.isLatestListed }
 
 // scanSegments rebuilds the set of stored batches from all records.
 func (a *Archive) scanSegments() error {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"os"
 
 	"laketon.example/laketon/internal/atomicfile"
@@ -41,10 +42,17 @@ func (a *Archive) openSettings() {
 		return
 	}
 	a.settings = &expected
-	content := appendChecksum(computeSeriesSeed(a.options.NetworkID, settingsName), codec.Encode(&expected))
-	if err := atomicfile.WriteFile(a.files.getPath(settingsName), content, 0o640); err != nil {
-		a.options.Logger.Warn("archive settings are not recorded until the next start", "error", err)
+	if err := a.saveSettings(); err != nil {
+		// With an outdated retainedBatchCount, a reader would take pruned batches for lost ones.
+		a.options.Logger.Warn("archive settings are not recorded until a later checkpoint", "error", errors.Join(err, a.files.removeFile(settingsName)))
 	}
+}
+
+func (a *Archive) saveSettings() error {
+	content := appendChecksum(computeSeriesSeed(a.options.NetworkID, settingsName), codec.Encode(a.settings))
+	err := atomicfile.WriteFile(a.files.getPath(settingsName), content, 0o640)
+	a.areSettingsUnsaved = err != nil
+	return err
 }
 
 // GetGenesisSetHash returns Options.GenesisSetHash of the last writer, or zero if that is unknown.

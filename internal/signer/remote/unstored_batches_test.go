@@ -3,6 +3,7 @@ package remote_test
 import (
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,21 +11,48 @@ import (
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/replica/overflowlog"
 )
 
-// Expected failure: a node keeps serving on a full disk, and its vote log is at the signer.
-func TestKnownIssueFullDiskNodeDeliversBatchesThatItCannotExport(t *testing.T) {
-	t.Parallel()
+// runWithWriteError stops a node with a remote signer after its archive writes have failed with writeErr for 10 batches.
+func runWithWriteError(t *testing.T, writeErr error) (storedBatch, deliveredBatch uint64) {
 	f := createFixture(t, nodetest.GetParameters())
-	var isFull atomic.Bool
+	var isFailing atomic.Bool
 	f.createSigner(0).startProcess()
-	f.Members[0].InjectFullDisk(&isFull)
+	f.Members[0].SetArchiveHook(func(operation archive.Operation, path string) error {
+		if isFailing.Load() && operation == archive.OperationWrite && filepath.Base(filepath.Dir(path)) == "batches" {
+			return writeErr
+		}
+		return nil
+	})
 	f.StartAll()
-	isFull.Store(true)
-	delivered := f.WaitForProgress(0, 10)
+	isFailing.Store(true)
+	deliveredBatch = f.WaitForProgress(0, 10).Batch
 	f.StopMember(0)
 	stored, err := archive.Open(filepath.Join(f.Members[0].DataDirectory, archive.DirectoryName), archive.Options{ReadOnly: true})
 	require.NoError(t, err)
 	defer func() { _ = stored.Close() }()
-	knownissue.RequireReproduced(t, stored.GetLatestBatch() < delivered.Batch)
+	overflow, err := overflowlog.ReadRecords(f.Members[0].DataDirectory, stored.GetNetworkID())
+	require.NoError(t, err)
+	storedBatch = stored.GetLatestBatch()
+	require.Less(t, storedBatch, deliveredBatch)
+	for _, certificate := range overflow.Certificates {
+		if certificate.Header.Batch == storedBatch+1 {
+			storedBatch++
+		}
+	}
+	return storedBatch, deliveredBatch
+}
+
+func TestFullDiskNodeStoresEachDeliveredBatch(t *testing.T) {
+	t.Parallel()
+	storedBatch, deliveredBatch := runWithWriteError(t, syscall.ENOSPC)
+	require.GreaterOrEqual(t, storedBatch, deliveredBatch)
+}
+
+// Expected failure: a node keeps serving while its disk returns I/O errors.
+func TestKnownIssueFailingDiskNodeDeliversBatchesThatItCannotExport(t *testing.T) {
+	t.Parallel()
+	storedBatch, deliveredBatch := runWithWriteError(t, syscall.EIO)
+	knownissue.RequireReproduced(t, storedBatch < deliveredBatch)
 }

@@ -1,0 +1,164 @@
+// Package overflowlog stores, in a preallocated file, the certificates and handovers that a full disk keeps out of the
+// archive and the handover log. Only an export reads them. docs/archive-format.md describes the format.
+package overflowlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+
+	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+)
+
+// FileName is the log's name inside the data directory.
+const FileName = "overflow.log"
+
+const (
+	fileSize   = 1 << 20
+	headerSize = 8
+)
+
+// Records holds the content of a log, unverified and in the order of writing.
+type Records struct {
+	Certificates []*protocol.LeaderCertificate
+	Handovers    []*protocol.Handover
+}
+
+func computeChecksum(networkID protocol.Hash, payload []byte) uint32 {
+	return crc32.Update(crc32.ChecksumIEEE(networkID[:]), crc32.IEEETable, payload)
+}
+
+func appendRecord(content []byte, networkID protocol.Hash, value codec.Value) []byte {
+	payload := codec.Encode(value)
+	content = binary.BigEndian.AppendUint32(content, uint32(len(payload)))
+	return append(binary.BigEndian.AppendUint32(content, computeChecksum(networkID, payload)), payload...)
+}
+
+// decodeRecords returns the records before the first invalid one, and their size in bytes.
+func decodeRecords(content []byte, networkID protocol.Hash) (records Records, size int) {
+	for rest := content; len(rest) >= headerSize; rest = content[size:] {
+		payload := rest[headerSize:min(int64(len(rest)), headerSize+int64(binary.BigEndian.Uint32(rest)))]
+		if binary.BigEndian.Uint32(rest[4:]) != computeChecksum(networkID, payload) {
+			break
+		}
+		if certificate := new(protocol.LeaderCertificate); codec.Decode(payload, certificate) == nil {
+			records.Certificates = append(records.Certificates, certificate)
+		} else if handover := new(protocol.Handover); codec.Decode(payload, handover) == nil {
+			records.Handovers = append(records.Handovers, handover)
+		} else {
+			break
+		}
+		size += headerSize + len(payload)
+	}
+	return records, size
+}
+
+// ReadRecords returns the records in dataDirectory. An unreadable sector ends them, like other damage. It writes nothing.
+func ReadRecords(dataDirectory string, networkID protocol.Hash) (Records, error) {
+	content, err := os.ReadFile(filepath.Join(dataDirectory, FileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
+		return Records{}, fmt.Errorf("read overflow log: %w", err)
+	}
+	records, _ := decodeRecords(content, networkID)
+	return records, nil
+}
+
+// Log is an open overflow log. It is safe for concurrent use.
+type Log struct {
+	file      *os.File
+	networkID protocol.Hash
+
+	mutex       sync.Mutex
+	isAllocated bool
+	// The first size bytes hold the certificates of hasBatch and the handovers to the member sets of hasSet.
+	size     int
+	hasBatch map[uint64]bool
+	hasSet   map[uint32]bool
+}
+
+// Open opens or creates the log in dataDirectory. It waits for no sync.
+func Open(dataDirectory string, networkID protocol.Hash) (*Log, error) {
+	file, err := os.OpenFile(filepath.Join(dataDirectory, FileName), os.O_RDWR|os.O_CREATE, 0o640)
+	if err != nil {
+		return nil, fmt.Errorf("open overflow log: %w", err)
+	}
+	log, content := &Log{file: file, networkID: networkID, hasBatch: map[uint64]bool{}, hasSet: map[uint32]bool{}}, make([]byte, fileSize)
+	_, _ = file.ReadAt(content, 0) // Missing and unreadable bytes count as zero.
+	log.addRecords(decodeRecords(content, networkID))
+	// The write also fills the holes of a sparse copy. ReleaseAfterSync repeats a failed one.
+	_, err = file.WriteAt(content, 0)
+	log.isAllocated = err == nil
+	return log, nil
+}
+
+func (log *Log) addRecords(records Records, size int) {
+	for _, certificate := range records.Certificates {
+		log.hasBatch[certificate.Header.Batch] = true
+	}
+	for _, handover := range records.Handovers {
+		log.hasSet[handover.Update.Number] = true
+	}
+	log.size += size
+}
+
+// PutRecords returns nil once all of records are durable. It appends those that the log lacks.
+func (log *Log) PutRecords(records Records) error {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	var content []byte
+	for _, handover := range records.Handovers {
+		if !log.hasSet[handover.Update.Number] {
+			content = appendRecord(content, log.networkID, handover)
+		}
+	}
+	for _, certificate := range records.Certificates {
+		if !log.hasBatch[certificate.Header.Batch] {
+			content = appendRecord(content, log.networkID, certificate)
+		}
+	}
+	if size := log.size + len(content) + headerSize; size > fileSize {
+		return fmt.Errorf("overflow log is full: size=%d, expected at most %d", size, fileSize)
+	}
+	_, err := log.file.WriteAt(append(content, make([]byte, headerSize)...), int64(log.size))
+	if err = errors.Join(err, atomicfile.SyncData(log.file)); err == nil && log.size == 0 {
+		err = atomicfile.SyncDirectory(filepath.Dir(log.file.Name()))
+	}
+	if err == nil {
+		log.addRecords(records, len(content))
+	}
+	return err
+}
+
+// ReleaseAfterSync returns the result of syncStores, which makes the handover log and the archive durable.
+// After a success it empties the log, if isArchived was true for each of its batches before. Calls must not overlap.
+func (log *Log) ReleaseAfterSync(isArchived func(batch uint64) bool, syncStores func() error) error {
+	log.mutex.Lock()
+	size, isRedundant := log.size, log.size > 0 || !log.isAllocated
+	for batch := range log.hasBatch {
+		isRedundant = isRedundant && isArchived(batch)
+	}
+	log.mutex.Unlock()
+	if err := syncStores(); err != nil || !isRedundant {
+		return err
+	}
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if log.size == size {
+		_, err := log.file.WriteAt(make([]byte, fileSize), 0)
+		log.size, log.isAllocated = 0, err == nil
+		clear(log.hasBatch)
+		clear(log.hasSet)
+	}
+	return nil
+}
+
+// Close closes the file.
+func (log *Log) Close() error { return log.file.Close() }

@@ -1,0 +1,63 @@
+package overflowlog
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+)
+
+func buildRecords() (Records, protocol.Hash) {
+	network := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
+	_, next := network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
+	return Records{next.BuildChain(3, nil), network.Trust.ListHandovers()}, network.Verifier.NetworkID
+}
+
+func openLog(t *testing.T, directory string, networkID protocol.Hash) *Log {
+	log, err := Open(directory, networkID)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, log.Close()) })
+	return log
+}
+
+func TestRecordsStayUntilArchiveHasSyncedAll(t *testing.T) {
+	directory := t.TempDir()
+	records, networkID := buildRecords()
+	countRecords := func() int {
+		stored, err := ReadRecords(directory, networkID)
+		require.NoError(t, err)
+		return len(stored.Certificates) + len(stored.Handovers)
+	}
+	require.NoError(t, openLog(t, directory, networkID).PutRecords(Records{records.Certificates[:2], records.Handovers}))
+	log := openLog(t, directory, networkID)
+	require.NoError(t, log.PutRecords(Records{records.Certificates[1:], records.Handovers}))
+	require.NoError(t, log.ReleaseAfterSync(func(batch uint64) bool { return batch != 6 }, func() error { return nil }))
+	require.ErrorIs(t, log.ReleaseAfterSync(func(uint64) bool { return true }, func() error { return syscall.EIO }), syscall.EIO)
+	require.Equal(t, 4, countRecords())
+	require.NoError(t, log.ReleaseAfterSync(func(uint64) bool { return true }, func() error { return nil }))
+	require.Zero(t, countRecords())
+}
+
+func TestFullLogRefusesRecords(t *testing.T) {
+	records, networkID := buildRecords()
+	for batch := range uint64(5000) {
+		certificate := *records.Certificates[0]
+		certificate.Header.Batch = 8 + batch
+		records.Certificates = append(records.Certificates, &certificate)
+	}
+	require.ErrorContains(t, openLog(t, t.TempDir(), networkID).PutRecords(records), "overflow log is full")
+}
+
+func FuzzDecodeRecords(f *testing.F) {
+	records, networkID := buildRecords()
+	f.Add(appendRecord(appendRecord(nil, networkID, records.Handovers[0]), networkID, records.Certificates[0]))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if _, size := decodeRecords(content, networkID); size > 0 {
+			_, tornSize := decodeRecords(content[:size-1], networkID)
+			require.Less(t, tornSize, size-headerSize)
+		}
+	})
+}
