@@ -10,10 +10,12 @@ import (
 	"laketon.example/laketon/internal/protocol/document"
 )
 
+// FrontierRequestDistance is the distance from the first batch of a request of BuildFrontierRequest to its last.
+const FrontierRequestDistance = protocol.MaxSealLag + 1 + recentBatchCount
+
 // BuildFrontierRequest returns the request for the shortest bundle up to lastBatch that has a history proof, which then skips one batch.
 func BuildFrontierRequest(lastBatch uint64) (request document.ExportRequest, exists bool) {
-	const distance = protocol.MaxSealLag + 1 + recentBatchCount
-	return document.ExportRequest{FromBatch: lastBatch - distance, ToBatch: lastBatch - distance, CheckpointBatch: lastBatch}, lastBatch > distance
+	return document.ExportRequest{FromBatch: lastBatch - FrontierRequestDistance, ToBatch: lastBatch - FrontierRequestDistance, CheckpointBatch: lastBatch}, lastBatch > FrontierRequestDistance
 }
 
 // ReadFrontier returns the frontier before nextBatch, one of the last recentBatchCount batches of such a bundle.

@@ -36,10 +36,19 @@ func (s *store) lacksFrontier() bool {
 	return errors.Is(err, archive.ErrIncomplete)
 }
 
-// fetchMissingFrontier stores a frontier that the history root of a stored header authenticates.
-func (s *source) fetchMissingFrontier(ctx context.Context) error {
-	request, exists := audit.BuildFrontierRequest(s.latestBatch.Load())
-	if !exists || !s.store.lacksFrontier() {
+// checkOpenBatches fails if the archive lacks one of the last SealLag batches, whose seals the next headers record.
+func (s *store) checkOpenBatches() error {
+	latestBatch, sealLag := s.getLatestBatch(), uint64(s.getParameters().SealLag)
+	if s.archive.CheckRange(max(s.archive.GetOldestBatch(), latestBatch-min(latestBatch, sealLag)+1), latestBatch) != nil {
+		return fmt.Errorf("%w: one of the last seal_lag=%d batches up to latestBatch=%d is missing, so a node cannot continue from this archive alone", ErrIncomplete, sealLag, latestBatch)
+	}
+	return nil
+}
+
+// fetchFrontier stores a frontier shortly before lastBatch that the history root of a stored header authenticates.
+func (s *source) fetchFrontier(ctx context.Context, lastBatch uint64) error {
+	request, exists := audit.BuildFrontierRequest(min(lastBatch, s.latestBatch.Load()))
+	if !exists {
 		return nil
 	}
 	header := s.store.findRestartHeader(request.CheckpointBatch)
@@ -73,6 +82,12 @@ func runFrontierRepairs(ctx context.Context, sources []*source) {
 
 func importFrontier(ctx context.Context, sources []*source) {
 	for _, s := range sources {
-		s.reportError(ctx, s.fetchMissingFrontier(ctx))
+		if s.store.lacksFrontier() {
+			s.reportError(ctx, s.fetchFrontier(ctx, archive.MaxBatch))
+		}
+		// History proofs of retained batches need the frontier at the start of retention, which has the same cached nodes as this one.
+		if oldest := s.store.archive.FindHeaderWithoutFrontier(); oldest != nil {
+			s.reportError(ctx, s.fetchFrontier(ctx, oldest.Batch+audit.FrontierRequestDistance))
+		}
 	}
 }

@@ -1,9 +1,12 @@
 package observer_test
 
 import (
+	"encoding/binary"
+	"hash/crc32"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -79,4 +82,32 @@ func TestSingleMissingBatchesLeaveFrontierComplete(t *testing.T) {
 	configuration := newConfig(t, apitest.BuildGenesis(network), startSource(t, network, slices.Concat(chain[:9], chain[10:31], chain[32:39], chain[40:])).URL)
 	requireImport(t, configuration, observer.ImportResult{LatestBatch: 60, MissingBatchCount: 3}, observer.ErrIncomplete)
 	require.True(t, canContinueChain(t, configuration.Directory, chain))
+}
+
+func TestImportRestoresFrontierAtStartOfRetention(t *testing.T) {
+	t.Parallel()
+	const formatVersion, segmentHeight = 1, 5
+	network := newNetwork()
+	configuration := newConfig(t, apitest.BuildGenesis(network), startSource(t, network, network.BuildChain(160, nil)).URL)
+	configuration.RetainedBatchCount = 60
+	directory := filepath.Join(configuration.Directory, archive.DirectoryName)
+	identity := slices.Concat([]byte("laketon/archive\x00"), []byte{formatVersion}, network.Verifier.NetworkID[:], []byte{segmentHeight})
+	identity = binary.BigEndian.AppendUint32(identity, crc32.Checksum(identity, crc32.MakeTable(crc32.Castagnoli)))
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "identity"), slices.Repeat(identity, 2), 0o600))
+	requireImport(t, configuration, observer.ImportResult{LatestBatch: 160}, nil)
+	stored, err := archive.Open(directory, archive.Options{ReadOnly: true})
+	require.NoError(t, err)
+	defer func() { _ = stored.Close() }()
+	require.EqualValues(t, 97, stored.GetOldestBatch())
+	_, err = stored.BuildHistoryPath(t.Context(), 97, 159)
+	require.NoError(t, err)
+}
+
+func TestImportReportsMissingOpenBatch(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	chain := network.BuildChain(20, nil)
+	_, err := observer.ImportHistory(t.Context(), newConfig(t, apitest.BuildGenesis(network), startSource(t, network, chain[:18], chain[19:]).URL))
+	require.ErrorContains(t, err, "a node cannot continue from this archive alone")
 }

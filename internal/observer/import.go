@@ -29,7 +29,7 @@ type ImportResult struct {
 // ImportHistory verifies and stores the certificates, handovers and proofs that a stopped
 // member's data directory lacks. It keeps what it has stored even if it fails.
 func ImportHistory(ctx context.Context, config Config) (result ImportResult, err error) {
-	var frontierErr error
+	var frontierErr, openBatchErr error
 	err = useStore(ctx, config, func(ctx context.Context, destination *store, sources []*source) error {
 		fetchHandovers(ctx, sources)
 		if err := destination.archive.VerifyAllRecords(ctx); err != nil {
@@ -58,6 +58,7 @@ func ImportHistory(ctx context.Context, config Config) (result ImportResult, err
 		if importFrontier(ctx, sources); destination.lacksFrontier() {
 			frontierErr = fmt.Errorf("%w: the history tree up to latestBatch=%d is incomplete, so a node cannot continue from this archive alone", ErrIncomplete, destination.getLatestBatch())
 		}
+		openBatchErr = destination.checkOpenBatches()
 		result = ImportResult{destination.getLatestBatch(), destination.archive.CountMissingBatches(), len(destination.findings.Proofs)}
 		switch missingProofCount := destination.missingProofCount.Load(); {
 		case destination.isForked.Load():
@@ -77,7 +78,7 @@ func ImportHistory(ctx context.Context, config Config) (result ImportResult, err
 		}
 		return nil
 	})
-	return result, errors.Join(err, frontierErr)
+	return result, errors.Join(err, frontierErr, openBatchErr)
 }
 
 func (s *source) newNoBatchError() error {
