@@ -170,6 +170,9 @@ func (m *Mesh) establishLink(linkSocket *socket, peer *peerState, isDialer bool)
 		}
 	}
 	l.path = newPathState(l.findListedAddress(isDialer), linkSocket.readTCPState().minRoundTrip, time.Since(startTime))
+	if l.answersPaddedProbes {
+		l.path.paddingInterval = max(confirmationLifetime, time.Duration(len(*m.peers.Load()))*paddingIntervalPerPeer)
+	}
 	if err := connection.SetDeadline(time.Time{}); err != nil {
 		return err
 	}

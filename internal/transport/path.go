@@ -18,6 +18,8 @@ const (
 	confirmationLifetime = 5 * time.Second
 	// natRefreshInterval is below the 30 s after which many NATs forget an idle mapping.
 	natRefreshInterval = 15 * time.Second
+	// A node pads one probe in paddingIntervalPerPeer. With the responses to its peers' probes, that is 0.1 Mbit/s.
+	paddingIntervalPerPeer = 200 * time.Millisecond
 
 	roundTripSampleCount = 4
 	maxRoundTrip         = 10 * time.Second
@@ -31,6 +33,8 @@ type challenge [8]byte
 type candidate struct {
 	address   netip.AddrPort
 	challenge challenge
+	// isPadded is set only in a copy that describes a probe to send.
+	isPadded bool
 }
 
 func newCandidate(address netip.AddrPort) candidate {
@@ -50,6 +54,12 @@ type pathState struct {
 	listed, observed      candidate
 	probedAt, confirmedAt time.Time
 	unansweredCount       int
+	// paddingInterval separates the padded probes of a path that passes them. It is 0 if the peer answers none.
+	paddingInterval time.Duration
+	paddedAt        time.Time
+	// unansweredPaddedCount is the part of unansweredCount that only a padded response clears.
+	unansweredPaddedCount int
+	awaitsResponse        bool
 	// tcpRoundTrip is the kernel's minimum. It ends at the first proxy, so it is only a lower bound for samples, which are
 	// the round trips of the latest probes, newest first.
 	tcpRoundTrip time.Duration
@@ -97,7 +107,14 @@ func (p *pathState) startProbesLocked(now time.Time) []candidate {
 	if p.unansweredCount++; p.countExcessProbesLocked() >= 0 {
 		p.destination.Store(nil)
 	}
-	return slices.DeleteFunc([]candidate{p.listed, p.observed}, func(c candidate) bool { return !c.address.IsValid() })
+	probes := []candidate{p.listed, p.observed}
+	// Padding on a path that does not respond could keep a congested link full.
+	if p.paddingInterval > 0 && !p.awaitsResponse && (p.unansweredPaddedCount > 0 || now.Sub(p.paddedAt) >= p.paddingInterval) {
+		probes[0].isPadded, probes[1].isPadded, p.paddedAt = true, true, now
+		p.unansweredPaddedCount++
+	}
+	p.awaitsResponse = true
+	return slices.DeleteFunc(probes, func(c candidate) bool { return !c.address.IsValid() })
 }
 
 // advanceState is called each monitorInterval while the path is in use, and then until isSettled. It returns the probes to send.
@@ -134,7 +151,16 @@ func (p *pathState) handleProbe(now time.Time, source netip.AddrPort) []candidat
 	return p.startProbesLocked(now)
 }
 
-// handleResponse confirms the address to which returned was sent.
+// confirmPadding precedes the handleResponse of a padded response.
+func (p *pathState) confirmPadding(returned challenge) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if returned == p.listed.challenge || p.observed.address.IsValid() && returned == p.observed.challenge {
+		p.unansweredPaddedCount = 0
+	}
+}
+
+// handleResponse confirms the address to which returned was sent, unless a padded probe is unanswered.
 func (p *pathState) handleResponse(now time.Time, returned challenge, roundTrip time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -148,9 +174,11 @@ func (p *pathState) handleResponse(now time.Time, returned challenge, roundTrip 
 			return
 		}
 	}
-	p.destination.Store(new(confirmed.address))
+	if p.unansweredPaddedCount == 0 {
+		p.destination.Store(new(confirmed.address))
+	}
 	*confirmed = newCandidate(confirmed.address)
-	p.confirmedAt, p.unansweredCount = now, 0
+	p.confirmedAt, p.unansweredCount, p.awaitsResponse = now, p.unansweredPaddedCount, false
 	copy(p.samples[1:], p.samples[:])
 	p.samples[0] = min(max(roundTrip, 0), maxRoundTrip)
 }

@@ -105,3 +105,49 @@ func TestRoundTripFollowsRouteChangeButNotOutlier(t *testing.T) {
 		require.Equal(t, step.expected, actual)
 	}
 }
+
+// countPaddedProbes advances the clock by duration. respond returns the round trip of a probe, or 0 if it is lost.
+func (driver *pathDriver) countPaddedProbes(duration time.Duration, respond func(candidate) time.Duration) (paddedCount int) {
+	for range duration / monitorInterval {
+		driver.now = driver.now.Add(monitorInterval)
+		probes, _ := driver.advanceState(driver.now, true)
+		for _, probe := range probes {
+			if probe.isPadded {
+				paddedCount++
+			}
+			if roundTrip := respond(probe); roundTrip > 0 {
+				if probe.isPadded {
+					driver.confirmPadding(probe.challenge)
+				}
+				driver.handleResponse(driver.now, probe.challenge, roundTrip)
+			}
+		}
+	}
+	return paddedCount
+}
+
+func TestCongestedPathGetsFewPaddedProbes(t *testing.T) {
+	driver := newPathDriver(listedAddress)
+	driver.paddingInterval = time.Minute
+	require.Equal(t, 10, driver.countPaddedProbes(10*time.Minute, func(candidate) time.Duration {
+		return time.Duration(1+driver.now.Unix()%7) * 100 * time.Millisecond
+	}))
+	require.NotNil(t, driver.destination.Load())
+	require.LessOrEqual(t, driver.countPaddedProbes(10*time.Minute, func(candidate) time.Duration { return 0 }), 1)
+}
+
+func TestSizeLimitBlocksPathUntilItEnds(t *testing.T) {
+	driver := newPathDriver(listedAddress)
+	driver.paddingInterval = confirmationLifetime
+	for _, isLimited := range []bool{false, true, true, false} {
+		driver.countPaddedProbes(20*time.Second, func(probe candidate) time.Duration {
+			if isLimited && probe.isPadded {
+				return 0
+			}
+			return time.Millisecond
+		})
+		_, isBlocked := driver.getMeasurements()
+		require.Equal(t, isLimited, isBlocked)
+		require.Equal(t, isLimited, driver.destination.Load() == nil)
+	}
+}

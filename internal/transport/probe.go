@@ -55,11 +55,11 @@ func (l *link) probePath(isInUse bool) (isSettled bool) {
 }
 
 func (l *link) sendProbes(probes []candidate) {
-	size := probeSize
-	if l.answersPaddedProbes {
-		size = paddedProbeSize
-	}
 	for _, probe := range probes {
+		size := probeSize
+		if probe.isPadded {
+			size = paddedProbeSize
+		}
 		l.sendDatagram(probe.address, kindProbe, encodeProbe(probe.challenge, time.Now(), size))
 	}
 }
@@ -78,6 +78,9 @@ func (l *link) receiveProbe(kind datagramKind, body []byte, packet receivedPacke
 	received := challenge(body)
 	sentAt := time.Unix(0, int64(binary.BigEndian.Uint64(body[len(received):])))
 	if kind == kindProbeResponse {
+		if len(body) == paddedProbeSize {
+			l.path.confirmPadding(received)
+		}
 		l.path.handleResponse(time.Now(), received, packet.arrivalTime.Sub(sentAt))
 	}
 	// A response lets the peer send frames, so the link is reported first.
