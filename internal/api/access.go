@@ -9,7 +9,6 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 
 	"laketon.example/laketon/internal/protocol/document"
@@ -148,20 +147,10 @@ func verifyClientChain(chain []*x509.Certificate, authorities *x509.CertPool) (s
 	for _, certificate := range chain[1:] {
 		intermediates.AddCert(certificate)
 	}
-	paths, err := chain[0].Verify(x509.VerifyOptions{Roots: authorities, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
-	if err != nil {
+	if _, err := chain[0].Verify(x509.VerifyOptions{Roots: authorities, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
 		return "", errors.New("the client certificate is not trusted for this call: " + err.Error())
 	}
-	if !slices.ContainsFunc(paths, isListedOrFromAuthority) {
-		return "", errors.New("the client certificate is not listed, and its listed issuer is no authority: expected keyUsage=keyCertSign in the issuer")
-	}
 	return chain[0].Subject.String(), nil
-}
-
-// isListedOrFromAuthority takes a verified path, which ends with a listed certificate. `openssl req -x509` sets CA:TRUE
-// in a client's self-signed certificate too, but not the key usage that RFC 5280, section 4.2.1.3, requires of an authority.
-func isListedOrFromAuthority(path []*x509.Certificate) bool {
-	return len(path) == 1 || path[len(path)-1].KeyUsage&x509.KeyUsageCertSign != 0
 }
 
 // hasToken compares hashes, so that its time depends on neither the content nor the length of expectedToken.

@@ -13,12 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// issueCertificate sets IsCA, as `openssl req -x509` does. The result is self-signed if issuer is nil.
-func issueCertificate(t *testing.T, issuer *tls.Certificate, keyUsage x509.KeyUsage) *tls.Certificate {
+// issueCertificate sets no key usage, like `openssl req -x509`. The result is self-signed if issuer is nil.
+func issueCertificate(t *testing.T, issuer *tls.Certificate, isCA bool) *tls.Certificate {
 	_, key, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
 	result := &tls.Certificate{PrivateKey: key, Leaf: &x509.Certificate{
-		Subject: pkix.Name{CommonName: rand.Text()}, NotAfter: time.Now().Add(time.Hour), IsCA: true, BasicConstraintsValid: true, KeyUsage: keyUsage,
+		Subject: pkix.Name{CommonName: rand.Text()}, NotAfter: time.Now().Add(time.Hour), IsCA: isCA, BasicConstraintsValid: true,
 	}}
 	if issuer == nil {
 		issuer = result
@@ -30,16 +30,16 @@ func issueCertificate(t *testing.T, issuer *tls.Certificate, keyUsage x509.KeyUs
 	return result
 }
 
-func TestListedClientCertificateIssuesNoOthers(t *testing.T) {
-	for keyUsage, isAuthority := range map[x509.KeyUsage]bool{0: false, x509.KeyUsageCertSign: true} {
-		listed, pool := issueCertificate(t, nil, keyUsage), x509.NewCertPool()
+func TestListedCertificateIssuesOthersOnlyWithCAFlag(t *testing.T) {
+	for _, isCA := range []bool{false, true} {
+		listed, pool := issueCertificate(t, nil, isCA), x509.NewCertPool()
 		pool.AddCert(listed.Leaf)
-		issued := issueCertificate(t, listed, x509.KeyUsageCertSign)
+		issued := issueCertificate(t, listed, true)
 		_, err := verifyClientChain([]*x509.Certificate{listed.Leaf}, pool)
 		require.NoError(t, err)
-		for _, chain := range [][]*x509.Certificate{{issued.Leaf}, {issued.Leaf, listed.Leaf}, {issueCertificate(t, issued, 0).Leaf, issued.Leaf}} {
+		for _, chain := range [][]*x509.Certificate{{issued.Leaf}, {issued.Leaf, listed.Leaf}, {issueCertificate(t, issued, false).Leaf, issued.Leaf}} {
 			_, err := verifyClientChain(chain, pool)
-			assert.Equal(t, isAuthority, err == nil, "keyUsage=%d chainLength=%d: %v", keyUsage, len(chain), err)
+			assert.Equal(t, isCA, err == nil, "isCA=%t chainLength=%d: %v", isCA, len(chain), err)
 		}
 	}
 }
