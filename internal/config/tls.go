@@ -37,7 +37,39 @@ func readCertificateFile(path string) (content []byte, certificates []*x509.Cert
 	if blockCount := countPEMBlocks(content); completeCount < blockCount {
 		return nil, nil, fmt.Errorf("%s is truncated or damaged: %d of its %d PEM blocks are complete", path, completeCount, blockCount)
 	}
+	for index, certificate := range certificates {
+		hasSigned := func(other *x509.Certificate) bool { return mayHaveSigned(other, certificate) }
+		if claimsSelfSignature(certificate) && !hasSigned(certificate) && !slices.ContainsFunc(certificates, hasSigned) {
+			return nil, nil, fmt.Errorf("%s: certificate %d is damaged: subject=%.200q is self-signed, but its signature is invalid", path, index+1, certificate.Subject)
+		}
+	}
 	return content, certificates, nil
+}
+
+// claimsSelfSignature reports whether certificate names itself as its issuer, even if one name or key identifier is damaged.
+func claimsSelfSignature(certificate *x509.Certificate) bool {
+	issuerID, subjectID := certificate.AuthorityKeyId, certificate.SubjectKeyId
+	hasEqualNames := bytes.Equal(certificate.RawIssuer, certificate.RawSubject)
+	if len(issuerID) == 0 || len(subjectID) == 0 {
+		// A damaged length can hide all extensions, which are the purpose of version 3.
+		return hasEqualNames && (certificate.IsCA || certificate.Version == 3 && len(certificate.Extensions) == 0)
+	}
+	// An issuer with another key may have the same name. Long identifiers are hashes, which then share neither end.
+	hasSimilarIDs := len(issuerID) >= 16 && (bytes.HasPrefix(subjectID, issuerID[:8]) || bytes.HasSuffix(subjectID, issuerID[len(issuerID)-8:]))
+	return bytes.Equal(issuerID, subjectID) || hasEqualNames && hasSimilarIDs
+}
+
+// mayHaveSigned reports whether the key of issuer verifies the signature of certificate, or crypto/x509 cannot check its algorithm.
+func mayHaveSigned(issuer, certificate *x509.Certificate) bool {
+	err := issuer.CheckSignature(certificate.SignatureAlgorithm, certificate.RawTBSCertificate, certificate.Signature)
+	if errors.Is(err, x509.ErrUnsupportedAlgorithm) {
+		// PublicKey is nil for a type such as Ed448 or RSA-PSS, which signs only with these algorithms.
+		algorithms := []x509.SignatureAlgorithm{x509.UnknownSignatureAlgorithm, x509.SHA256WithRSAPSS, x509.SHA384WithRSAPSS, x509.SHA512WithRSAPSS}
+		return issuer.PublicKey != nil || slices.Contains(algorithms, certificate.SignatureAlgorithm)
+	}
+	// An old root may be self-signed with MD5, which no client checks.
+	_, isInsecure := errors.AsType[x509.InsecureAlgorithmError](err)
+	return err == nil || isInsecure
 }
 
 // countPEMBlocks includes a block that lacks its BEGIN or END line, but not one whose BEGIN line is commented out.
@@ -60,12 +92,7 @@ func checkChain(chain []*x509.Certificate) error {
 			keyID := certificate.AuthorityKeyId
 			return hasIssuerName(other) && (len(keyID) == 0 && other != certificate && other.IsCA || len(keyID) > 0 && bytes.Equal(keyID, other.SubjectKeyId))
 		}
-		hasSigned := func(other *x509.Certificate) bool {
-			err := other.CheckSignature(certificate.SignatureAlgorithm, certificate.RawTBSCertificate, certificate.Signature)
-			// An old root may be self-signed with MD5, which no client checks.
-			_, isInsecure := errors.AsType[x509.InsecureAlgorithmError](err)
-			return hasIssuerName(other) && (err == nil || isInsecure || errors.Is(err, x509.ErrUnsupportedAlgorithm) && index > 0)
-		}
+		hasSigned := func(other *x509.Certificate) bool { return hasIssuerName(other) && mayHaveSigned(other, certificate) }
 		if (index == 0 && len(chain) > 1 || slices.ContainsFunc(chain, isIssuer)) && !slices.ContainsFunc(chain, hasSigned) {
 			return fmt.Errorf("certificate %d has issuer=%.200q, expected a certificate in the file with that subject and the key that signed it", index+1, certificate.Issuer)
 		}

@@ -2,6 +2,8 @@ package config
 
 import (
 	"bytes"
+	"crypto/rand"
+	"crypto/x509"
 	"encoding/pem"
 	"os"
 	"path/filepath"
@@ -10,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/lab/knownissue"
 )
 
 func TestDamagedCertificateFileIsRefused(t *testing.T) {
@@ -46,4 +50,55 @@ func TestDamagedCertificateFileIsRefused(t *testing.T) {
 		_, err = LoadCertificatePool(path)
 		assert.Equal(t, test.isValidPool, err == nil, "%s: %v", name, err)
 	}
+}
+
+// writeCertificateFile returns the path of a new file with the DER certificate encoded, followed by rest.
+func writeCertificateFile(t *testing.T, encoded []byte, rest ...[]byte) string {
+	path := filepath.Join(t.TempDir(), "certificates.pem")
+	require.NoError(t, os.WriteFile(path, append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), slices.Concat(rest...)...), 0o600))
+	return path
+}
+
+func TestUnsupportedSignatureAlgorithmIsLoaded(t *testing.T) {
+	root, rootPEM, _ := createAuthority(t, nil)
+	leaf, _, keyPEM := createAuthority(t, &root)
+	// The first and last OID of Ed25519 name the signature algorithm. They become that of Ed448.
+	replaceAlgorithm := func(encoded []byte) []byte {
+		oid, result := []byte{6, 3, 43, 101, 112}, slices.Clone(encoded)
+		result[bytes.Index(encoded, oid)+4]++
+		result[bytes.LastIndex(encoded, oid)+4]++
+		return result
+	}
+	path := writeCertificateFile(t, replaceAlgorithm(leaf.Leaf.Raw), rootPEM, keyPEM)
+	_, err := LoadKeyPair("certificate", path, "key", path)
+	require.NoError(t, err)
+	_, err = LoadCertificatePool(writeCertificateFile(t, replaceAlgorithm(root.Leaf.Raw)))
+	require.NoError(t, err)
+}
+
+func TestDamagedSelfSignedCertificateIsRefused(t *testing.T) {
+	plain, _, _ := createAuthority(t, nil)
+	template := *plain.Leaf
+	template.AuthorityKeyId = template.SubjectKeyId // As `openssl req -x509` sets it.
+	encoded, err := x509.CreateCertificate(rand.Reader, &template, &template, template.PublicKey, plain.PrivateKey)
+	require.NoError(t, err)
+	_, err = LoadCertificatePool(writeCertificateFile(t, encoded))
+	require.NoError(t, err)
+	for offset := range encoded {
+		damaged := slices.Clone(encoded)
+		damaged[offset] ^= 4
+		_, err := LoadCertificatePool(writeCertificateFile(t, damaged))
+		require.Error(t, err, "offset=%d", offset)
+	}
+}
+
+func TestKnownIssueDamagedCertificateLoadsWithoutIssuer(t *testing.T) {
+	root, _, _ := createAuthority(t, nil)
+	leaf, _, keyPEM := createAuthority(t, &root)
+	damaged := slices.Clone(leaf.Leaf.Raw)
+	damaged[len(damaged)-1] ^= 1
+	path := writeCertificateFile(t, damaged, keyPEM)
+	_, chainErr := LoadKeyPair("certificate", path, "key", path)
+	_, poolErr := LoadCertificatePool(path)
+	knownissue.RequireReproduced(t, chainErr == nil && poolErr == nil)
 }
