@@ -49,6 +49,26 @@ func (client *Client) fetchHandovers(ctx context.Context, nodeURL string, isNeed
 	return err
 }
 
+// fetchWatchHandovers is fetchHandovers for a watch, which reads no stream meanwhile. While it
+// waits for another firm's node, it polls the first node, and returns once isNeeded reports false.
+func (client *Client) fetchWatchHandovers(ctx context.Context, nodeURL string, isNeeded func() bool) error {
+	if nodeURL == client.nodeURLs[0] {
+		return client.fetchHandovers(ctx, nodeURL, isNeeded)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	result := make(chan error, 1)
+	go func() {
+		defer cancel()
+		result <- client.fetchHandovers(ctx, nodeURL, nil)
+	}()
+	for sleepUntil(ctx, time.Now().Add(minRetryDelay)) == nil {
+		if _ = client.fetchHandovers(startNodeWait(ctx), client.nodeURLs[0], isNeeded); !isNeeded() {
+			cancel()
+		}
+	}
+	return <-result
+}
+
 // fetchHandoverPage requires the lock of fetcher.
 func (client *Client) fetchHandoverPage(ctx context.Context, nodeURL string, fetcher *handoverFetcher) (hasMore bool, err error) {
 	// Remembered handovers are fetched too: a later one does not show which header named an earlier member set.

@@ -36,14 +36,22 @@ func verifyAnswer[T any](ctx context.Context, client *Client, nodeURL string, da
 	return verifyWithHandovers(client, data, verify, func(isNeeded func() bool) error { return client.fetchHandovers(ctx, nodeURL, isNeeded) })
 }
 
+// verifyEvent is verifyAnswer for an event of a watch.
+func verifyEvent[T any](ctx context.Context, client *Client, nodeURL string, data []byte, verify func(*protocol.TrustStore, []byte) (*T, error)) (*T, error) {
+	return verifyWithHandovers(client, data, verify, func(isNeeded func() bool) error { return client.fetchWatchHandovers(ctx, nodeURL, isNeeded) })
+}
+
 func verifyWithHandovers[T any](client *Client, data []byte, verify func(*protocol.TrustStore, []byte) (*T, error), fetchHandovers func(isNeeded func() bool) error) (*T, error) {
 	answer, err := verify(client.trust, data)
 	if errors.Is(err, protocol.ErrUnknownMemberSet) {
-		followErr := fetchHandovers(func() bool {
-			_, err := verify(client.trust, data)
+		// The first other result is kept, because an eventDecoder returns each event only once.
+		isNeeded := func() bool {
+			if errors.Is(err, protocol.ErrUnknownMemberSet) {
+				answer, err = verify(client.trust, data)
+			}
 			return errors.Is(err, protocol.ErrUnknownMemberSet)
-		})
-		if answer, err = verify(client.trust, data); errors.Is(err, protocol.ErrUnknownMemberSet) && followErr != nil {
+		}
+		if followErr := fetchHandovers(isNeeded); isNeeded() && followErr != nil {
 			return nil, fmt.Errorf("fetch handovers: %w", followErr)
 		}
 	}
@@ -62,7 +70,7 @@ func verifyWithHandovers[T any](client *Client, data []byte, verify func(*protoc
 func (client *Client) prefetchHandover(ctx context.Context, nodeURL string, certificate *document.Certificate) {
 	latest, header := client.trust.GetLatestVerifier(), &certificate.GetDecoded().Header
 	if header.MemberSetHash == latest.MemberSetHash && latest.IsHandover(header) {
-		_ = client.fetchHandovers(ctx, nodeURL, nil)
+		_ = client.fetchWatchHandovers(ctx, nodeURL, func() bool { return client.trust.GetLatestVerifier() == latest })
 	}
 }
 

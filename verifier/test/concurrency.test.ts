@@ -1,6 +1,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { NodePool } from '../src/client/node-pool.js';
+import { watchBatches } from '../src/client/watch.js';
 import { type TrustStore, verifyDocument } from '../src/index.js';
 import { loadStores, readSample, SAMPLE_DIRECTORY } from './support.js';
 
@@ -46,4 +47,15 @@ test('the event loop runs between the verifications of concurrent calls', async 
   }), ['http://node.invalid'], {});
   await Promise.all([1, 2, 3].map(() => pool.verifyAnswer('certificate', Buffer.from(readSample('certificate')))));
   assert.deepEqual(events.filter((event, index) => event !== events[index - 1]), ['check', 'timer', 'check', 'timer', 'check']);
+});
+
+test('a watch does not wait for the queued verifications of calls', async (context) => {
+  const content = JSON.stringify(JSON.parse(readSample('certificate')));
+  context.mock.method(globalThis, 'fetch', async () => new Response(`event: certificate\ndata: ${content}\n\n`));
+  const pool = new NodePool(observeStore(() => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 15)), ['http://node.invalid'], {});
+  let verifiedCount = 0;
+  const calls = Array.from({ length: 8 }, () => pool.verifyAnswer('certificate', Buffer.from(content)).then(() => verifiedCount++));
+  for await (const _ of watchBatches(pool, { stallTimeoutMillis: 60_000 })) break;
+  assert.ok(verifiedCount < calls.length, `verifiedCount=${verifiedCount}`);
+  await Promise.all(calls);
 });

@@ -1,10 +1,12 @@
 import assert from 'node:assert/strict';
 import { createHash } from 'node:crypto';
-import { test, type TestContext } from 'node:test';
+import { type Mock, test, type TestContext } from 'node:test';
+import { setFlagsFromString } from 'node:v8';
+import { runInNewContext } from 'node:vm';
 import { TimeoutError } from '../src/client/errors.js';
 import { NodePool } from '../src/client/node-pool.js';
 import { watchBatches } from '../src/client/watch.js';
-import { loadStores, SAMPLE_DIRECTORY } from './support.js';
+import { loadStores, readSample, SAMPLE_DIRECTORY } from './support.js';
 
 const store = loadStores(SAMPLE_DIRECTORY).genesis;
 const [OWN_URL, PERIOD_MILLIS, TICK_MILLIS] = ['http://own.invalid', 500, 10];
@@ -20,7 +22,7 @@ function simulateNetwork(context: TestContext, pool: NodePool, downtimeMillis: n
   const network = { now: 0, streams: new Set<{ isOwn: boolean; nextBatch: number; controller: ReadableStreamDefaultController<Uint8Array> }>() };
   context.mock.timers.enable({ apis: ['setTimeout'] });
   context.mock.method(performance, 'now', () => network.now);
-  context.mock.method(pool, 'verifyAnswer', async (_: string, content: Uint8Array) => {
+  context.mock.method(pool, 'verifyEvent', async (content: Uint8Array) => {
     const batch = Number(Buffer.from(content).toString());
     const links = { round: BigInt(batch), parentRound: BigInt(batch - 1), hash: Uint8Array.of(batch), parentHash: Uint8Array.of(batch - 1) };
     return { document: { batch }, header: { ...links, batch: BigInt(batch), time: BigInt(batch * PERIOD_MILLIS), memberSetHash: store.sets[0]?.hash } };
@@ -93,3 +95,37 @@ test('private calls wait for a silent node at most once while another answers, a
     }
   }
 });
+
+test('a watch retains no delivered certificate while the first node is down', async (context) => {
+  setFlagsFromString('--expose-gc');
+  const pool = new NodePool(store, [OWN_URL, 'http://second.invalid'], {});
+  simulateNetwork(context, pool, Infinity, (_, batch) => (batch - 1) * PERIOD_MILLIS);
+  const [{ mock }, watch] = [pool.verifyEvent as Mock<typeof pool.verifyEvent>, watchBatches(pool, { fromBatch: 1 })];
+  for (let count = 0; count < 10; count++) await watch.next();
+  const references = mock.calls.map((call) => new WeakRef(call.arguments[0]));
+  mock.resetCalls();
+  for (let count = 0; count < 3; count++) await watch.next();
+  runInNewContext('gc')();
+  assert.deepEqual(references.map((reference) => reference.deref()), Array(10).fill(undefined));
+  await watch.return(undefined as never);
+});
+
+for (const isOwnSilent of [false, true]) {
+  test(`a watch takes a handover from the first node or the partner, whichever has it: isOwnSilent=${isOwnSilent}`, async (context) => {
+    const expected = JSON.parse(readSample('certificate-later-set'));
+    let ownRequestCount = 0;
+    context.mock.method(globalThis, 'fetch', async (url: string) => {
+      const [isOwn, isStream] = [url.startsWith(OWN_URL), url.includes('/v1/events')];
+      if (isOwn && (isStream || ownRequestCount++ === 0)) throw new Error('connection refused');
+      if (isStream) return new Response(`event: certificate\ndata: ${JSON.stringify(expected)}\n\n`);
+      if (isOwn === isOwnSilent) return new Response(new ReadableStream());
+      await new Promise((resolve) => setTimeout(resolve, 200));
+      return new Response(readSample('handovers'));
+    });
+    const pool = new NodePool(store, [OWN_URL, 'http://second.invalid'], {});
+    for await (const { certificate } of watchBatches(pool, { onRetry: ({ message }) => assert.match(message, /connection refused/) })) {
+      assert.deepEqual(certificate, expected);
+      break;
+    }
+  });
+}

@@ -5,7 +5,7 @@ import type { Parameters } from '../protocol/member-set.js';
 import type { TrustedSet } from '../protocol/trust-store.js';
 import type { Documents } from './documents.js';
 import { InconsistentHistoryError, InvalidAnswerError, NodesError, TimeoutError } from './errors.js';
-import { type ApiRequest, Deadline, NodeSession, RemoteNode } from './node.js';
+import { type ApiRequest, Deadline, NodeSession, RemoteNode, sleepFor } from './node.js';
 import { VerificationQueue } from './verification-queue.js';
 
 export interface ConnectionOptions {
@@ -24,6 +24,7 @@ export interface Verified<Type extends keyof Documents> {
 /** A node ends a page of handovers at this count, or after this number of encoded bytes. */
 const [MAX_PAGE_HANDOVER_COUNT, MAX_PAGE_BYTE_COUNT] = [512, 1 << 20];
 const PRIVATE_FAILOVER_MILLIS = 30_000;
+const HANDOVER_POLL_MILLIS = 50;
 const HEX_KEYS = new Set(['header_hash', 'digest', 'nonce', 'encoded']);
 
 export function requireAnswer<T>(field: string, actual: T, expected: T): void {
@@ -167,6 +168,33 @@ export class NodePool {
     if (!lacksMemberSet(verdict)) return parseVerified(type, content, verdict);
     await (node ? this.fetchHandovers(node, undefined, () => lacksMemberSet(verifyDocument(this.store, content))) : this.followHandovers());
     return parseVerified(type, content, await this.#queueVerification(content));
+  }
+
+  /** Is verifyAnswer for a watch. It skips the queue, where the answers of other calls would delay the wins of the caller's member. */
+  async verifyEvent(content: Uint8Array, node: NodeSession): Promise<Verified<'certificate'>> {
+    const verdict = verifyDocument(this.store, content);
+    if (!lacksMemberSet(verdict)) return parseVerified('certificate', content, verdict);
+    await this.#fetchWatchHandovers(node, () => lacksMemberSet(verifyDocument(this.store, content)));
+    return parseVerified('certificate', content, verifyDocument(this.store, content));
+  }
+
+  /** A watch reads no stream meanwhile. So while it waits for another firm's node, it polls the first node until isNeeded returns false. */
+  async #fetchWatchHandovers(node: NodeSession, isNeeded: () => boolean): Promise<void> {
+    if (node.remote === this.nodes[0]) return this.fetchHandovers(node, undefined, isNeeded);
+    const deadline = new Deadline(node.signal);
+    const session = new NodeSession(node.remote, deadline.signal);
+    const pollFirstNode = async () => {
+      do {
+        await sleepFor(HANDOVER_POLL_MILLIS, deadline.signal);
+        await this.fetchHandovers(new NodeSession(this.nodes[0], deadline.signal), undefined, isNeeded).catch(() => undefined);
+      } while (isNeeded());
+    };
+    try {
+      await Promise.race([this.fetchHandovers(session, undefined, isNeeded), pollFirstNode()]);
+    } finally {
+      deadline.releaseResources();
+      node.waitedMillis += session.waitedMillis;
+    }
   }
 
   #queueVerification(content: Uint8Array): Promise<Verdict> {

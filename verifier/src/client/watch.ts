@@ -73,6 +73,31 @@ interface Delivery {
   readonly receivedAt: number;
 }
 
+/** Holds at most one read for each node. Promise.race would retain the result of every race for as long as one read stays pending. */
+class PendingReads {
+  readonly nodes = new Set<RemoteNode>();
+  readonly #settledReads: Promise<IteratorResult<Delivery, never>>[] = [];
+  #onSettled: (() => void) | undefined;
+
+  addRead(node: RemoteNode, read: Promise<IteratorResult<Delivery, never>>): void {
+    const enqueueRead = () => {
+      this.#settledReads.push(read);
+      this.#onSettled?.();
+    };
+    this.nodes.add(node);
+    void read.then(enqueueRead, enqueueRead);
+  }
+
+  /** Removes the read that settles first, and returns its delivery or throws its error. */
+  async takeDelivery(): Promise<Delivery> {
+    let read;
+    while (!(read = this.#settledReads.shift())) await new Promise<void>((resolve) => (this.#onSettled = resolve));
+    const { value: delivery } = await read;
+    this.nodes.delete(delivery.node);
+    return delivery;
+  }
+}
+
 /** Yields the certificate events of one connection from position.nextBatch on, and throws when it ends. */
 async function* readDeliveries(node: RemoteNode, position: Position, signal: AbortSignal): AsyncGenerator<Delivery, never> {
   let batch = position.nextBatch;
@@ -115,12 +140,12 @@ async function* readStream(pool: NodePool, node: RemoteNode, position: Position,
   const computeTimeout = () => options.stallTimeoutMillis ?? pool.computeStallTimeout();
   const [meter, hasFailedOver] = [new LatenessMeter(pool), node !== pool.nodes[0]];
   const [selectedStream, firstStream] = [readDeliveries(node, position, deadline.signal), readFirstNode(pool, position, computeTimeout, deadline.signal)];
-  const pendingReads = new Map<RemoteNode, Promise<IteratorResult<Delivery, never>>>();
+  const pendingReads = new PendingReads();
   let [lagMillis, isFirstStreamInvalid] = [0, false];
 
   const acceptDelivery = async ({ node: sender, content }: Delivery): Promise<BatchEvent> => {
     const session = pool.openSession(sender);
-    const verified = await pool.verifyAnswer('certificate', content, session);
+    const verified = await pool.verifyEvent(content, session);
     const { header, document: certificate } = verified;
     const { parent, nextBatch = certificate.batch } = position;
     requireAnswer('batch', certificate.batch, nextBatch);
@@ -134,15 +159,14 @@ async function* readStream(pool: NodePool, node: RemoteNode, position: Position,
   try {
     if (hasFailedOver) void pollOtherNodes(pool, node, computeTimeout, deadline.signal);
     for (;;) {
-      if (!pendingReads.has(node)) pendingReads.set(node, selectedStream.next());
-      if (!pendingReads.has(pool.nodes[0]) && position.nextBatch !== undefined) pendingReads.set(pool.nodes[0], firstStream.next(isFirstStreamInvalid));
+      if (!pendingReads.nodes.has(node)) pendingReads.addRead(node, selectedStream.next());
+      if (!pendingReads.nodes.has(pool.nodes[0]) && position.nextBatch !== undefined) pendingReads.addRead(pool.nodes[0], firstStream.next(isFirstStreamInvalid));
       // The time that verification and the consumer take is no lag.
       const [timeoutMillis, resumedAt] = [computeTimeout(), performance.now()];
       deadline.startTimer(Math.max(0, timeoutMillis - lagMillis), `no timely certificate: stallTimeoutMillis=${timeoutMillis}`);
-      const { value: delivery } = await Promise.race(pendingReads.values());
+      const delivery = await pendingReads.takeDelivery();
       deadline.stopTimer();
       deadline.signal.throwIfAborted();
-      pendingReads.delete(delivery.node);
       [lagMillis, isFirstStreamInvalid] = [lagMillis + performance.now() - resumedAt, false];
       if (delivery.batch === position.nextBatch) {
         meter.endWait(position.nextBatch ?? Infinity);

@@ -1,0 +1,54 @@
+package client_test
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+// Only the partner streams. One node delays the handover by 4.5 s, and the other has it after 120 ms.
+func TestWatchTakesHandoverFromEarlierNode(t *testing.T) {
+	genesis := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
+	certificates, rotated := genesis.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
+	last := rotated.BuildChain(1, nil)
+	for _, streamed := range [][]*protocol.LeaderCertificate{append(certificates, last...), last} {
+		for _, slowHost := range []string{"partner.invalid", "own.invalid"} {
+			synctest.Test(t, func(t *testing.T) {
+				availableAt := time.Now().Add(120 * time.Millisecond)
+				nodes := newMemoryClient(t, rotated, func(request *http.Request) (status int, body []byte) {
+					isOwn, page := request.Host == "own.invalid", document.NewHandovers(rotated.Trust, 0)
+					switch isStream := request.URL.Path == "/v1/events"; {
+					case isStream && isOwn:
+						return 0, nil
+					case isStream:
+						for _, certificate := range streamed {
+							body = append(body, encodeAnswer(request, renderCertificate(t, rotated, certificate))...)
+						}
+						return http.StatusOK, body
+					case request.Host == slowHost:
+						return answerAfter(request, 4500*time.Millisecond, page)
+					case isOwn && time.Now().Before(availableAt):
+						return http.StatusOK, document.Encode(document.NewHandovers(rotated.Trust, 1))
+					}
+					return answerAfter(request, time.Until(availableAt), page)
+				}, "own.invalid", "partner.invalid")
+				require.ErrorIs(t, nodes.Watch(t.Context(), client.WatchOptions{}, func(event client.Event) error {
+					if event.Certificate != nil && event.Certificate.Batch == last[0].Header.Batch {
+						return errFinished
+					}
+					return nil
+				}), errFinished)
+				assert.LessOrEqual(t, time.Since(availableAt), 50*time.Millisecond, "slowHost=%s certificateCount=%d", slowHost, len(streamed))
+			})
+		}
+	}
+}
