@@ -1,6 +1,8 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { setImmediate } from 'node:timers/promises';
 import { NodePool } from '../src/client/node-pool.js';
+import { VerificationQueue } from '../src/client/verification-queue.js';
 import { watchBatches } from '../src/client/watch.js';
 import { type TrustStore, verifyDocument } from '../src/index.js';
 import { loadStores, readSample, SAMPLE_DIRECTORY } from './support.js';
@@ -58,4 +60,17 @@ test('a watch does not wait for the queued verifications of calls', async (conte
   for await (const _ of watchBatches(pool, { stallTimeoutMillis: 60_000 })) break;
   assert.ok(verifiedCount < calls.length, `verifiedCount=${verifiedCount}`);
   await Promise.all(calls);
+});
+
+test('a slow callback does not use up the pause between verifications', async () => {
+  const [queue, events] = [new VerificationQueue(), new Array<string>()];
+  const blockThread = () => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 160);
+  void queue.runVerification(blockThread).then(async () => {
+    await setImmediate();
+    blockThread();
+    for (let iterationCount = 0; iterationCount < 4; iterationCount++) await setImmediate();
+    events.push('request');
+  });
+  await queue.runVerification(() => events.push('verification'));
+  assert.deepEqual(events, ['request', 'verification']);
 });

@@ -21,7 +21,8 @@ export class VerificationQueue {
           reject(error);
         }
         if ((this.#busyMillis += performance.now() - startedAt) < MAX_BUSY_MILLIS) return;
-        await sleepFor(this.#busyMillis * PAUSE_FRACTION, undefined);
+        // A request needs several iterations of the event loop, and a single timer could expire during the first.
+        for (let pauseMillis = 1; pauseMillis <= this.#busyMillis * PAUSE_FRACTION; pauseMillis++) await sleepFor(1, undefined);
         this.#busyMillis = 0;
       });
     });
