@@ -222,6 +222,10 @@ func (s *Signer) addRecord(written *record) error {
 	s.log.addRecord(written)
 	s.history.addEntry(written.entry)
 	s.history.recycleEntries(written.recycled)
+	if written.Statement.Type == protocol.TypePrepare {
+		// The floor precedes this vote, so a later floorTimeUnixMillis is from a clock that was ahead.
+		s.floorTimeUnixMillis = min(s.floorTimeUnixMillis, s.readWallClock().UnixMilli())
+	}
 	s.mutex.Unlock()
 	return s.updateMarker()
 }
