@@ -45,7 +45,7 @@ An encrypted key file keeps its passphrase, and a new one is encrypted if --pass
 			return err
 		}
 		defer unlock()
-		generation, err := addKeyGeneration(*keyPath, passphrase, owner.member)
+		generation, err := addKeyGeneration(*keyPath, passphrase, owner.member, owner.verifier.MemberSet)
 		if err != nil {
 			return err
 		}
@@ -64,8 +64,17 @@ An encrypted key file keeps its passphrase, and a new one is encrypted if --pass
 	return command
 }
 
+// isUnusedRecreatedFile reports whether generations is what rotate writes in place of a lost file, with keys that no member of set has.
+func isUnusedRecreatedFile(generations []config.KeyGeneration, set *protocol.MemberSet) bool {
+	if len(generations) != 1 || generations[0].KeySequence == 0 {
+		return false
+	}
+	identityKey := signer.NewOnlineKeys(generations[0].Seeds).GetIdentityKey()
+	return !slices.ContainsFunc(set.Members, func(member protocol.Member) bool { return member.IdentityKey == identityKey })
+}
+
 // addKeyGeneration makes new keys durable in the key file at path before any rotation names them.
-func addKeyGeneration(path string, flag *passphraseFlag, member *protocol.Member) (added config.KeyGeneration, err error) {
+func addKeyGeneration(path string, flag *passphraseFlag, member *protocol.Member, set *protocol.MemberSet) (added config.KeyGeneration, err error) {
 	var generations []config.KeyGeneration
 	var passphrase string
 	_, statErr := os.Stat(path)
@@ -81,9 +90,12 @@ func addKeyGeneration(path string, flag *passphraseFlag, member *protocol.Member
 		return added, err
 	}
 	added.KeySequence = member.KeySequence + 1
+	// A recreated file can repeat the key sequence of a rotation that was pending when its keys were lost.
+	isRecreated := isUnusedRecreatedFile(generations, set)
 	for _, held := range generations {
-		if held.KeySequence == member.KeySequence && signer.NewOnlineKeys(held.Seeds).GetIdentityKey() != member.IdentityKey {
-			return added, MarkRefusal(fmt.Errorf("%s has other keys for key_sequence=%d than member %d %q: expected that member's key file", path, held.KeySequence, member.ID, member.Name))
+		if !isRecreated && held.KeySequence == member.KeySequence && signer.NewOnlineKeys(held.Seeds).GetIdentityKey() != member.IdentityKey {
+			return added, MarkRefusal(fmt.Errorf("%s has other keys for key_sequence=%d than member %d %q: expected that member's key file, or none if it is lost",
+				path, held.KeySequence, member.ID, member.Name))
 		}
 		added.KeySequence = max(added.KeySequence, held.KeySequence+1)
 	}

@@ -132,7 +132,8 @@ func (requests *pool) checkRotation(rotation *protocol.Rotation) error {
 func (requests *pool) checkRotationIsNew(rotation *protocol.Rotation) error {
 	record := &rotation.Record
 	if held := requests.rotations[rotation.Member]; held != nil && held.Record.KeySequence >= record.KeySequence {
-		return fmt.Errorf("%w: key_sequence=%d, expected more than the pending %d", protocol.ErrInvalidChange, record.KeySequence, held.Record.KeySequence)
+		return fmt.Errorf("%w: key_sequence=%d, expected more than the pending %d; to replace that rotation, run members rotate again",
+			protocol.ErrInvalidChange, record.KeySequence, held.Record.KeySequence)
 	}
 	for id, held := range requests.rotations {
 		keys := []protocol.PublicKey{held.Record.IdentityKey, held.Record.TicketKey}
