@@ -53,6 +53,7 @@ type directoryRequester struct {
 	isContactPending bool
 	contactedAt      time.Duration
 	offers           []addressOffer
+	hasQueryResponse bool
 }
 
 // HandleClaim notes that a message of member from carried the member set number setNumber.
@@ -182,9 +183,15 @@ func (m *Manager) BuildDirectory(request *wire.DirectoryRequest) *wire.Directory
 	return directory
 }
 
+// HasReachedNetwork reports whether this node has a link, or any of its directory queries has been answered.
+func (m *Manager) HasReachedNetwork() bool {
+	return m.directory.hasQueryResponse || len(m.peers.listLinked(nil)) > 0
+}
+
 // HandleQueryResponse processes the response of address to one of Actions.Queries.
 func (m *Manager) HandleQueryResponse(address string, directory *wire.Directory) {
 	previous := m.verifier
+	m.directory.hasQueryResponse = true
 	m.applyDirectory(&peer{id: NoMember}, directory)
 	hasNextPage := m.verifier != previous && directory.HasMore
 	if m.directory.discovery.recordResponse(address, hasNextPage); hasNextPage {

@@ -171,12 +171,12 @@ func (n *negotiator) advanceReadiness() {
 }
 
 // AnswerReadinessRequest returns the readiness of a node that waits to be admitted, or nil.
-// A node that lacks handovers is not ready, and fetches them.
+// A node that lacks handovers, or has reached no member from which to learn of its admission, is not ready, and queries again.
 func (m *Manager) AnswerReadinessRequest(request *wire.ReadinessRequest) *wire.SetReadiness {
 	if m.config.ApplicantKey == nil {
 		return nil
 	}
-	if request.SetNumber != m.verifier.MemberSet.Number {
+	if request.SetNumber != m.verifier.MemberSet.Number || !m.HasReachedNetwork() {
 		m.directory.nextRepairAt = min(m.directory.nextRepairAt, m.directory.repairedAt+m.scalePeriod(minRepairInterval))
 		return nil
 	}

@@ -28,6 +28,11 @@ func (service *membershipService) answerReadinessQuery(request *wire.ReadinessRe
 	if readiness := service.manager.AnswerReadinessRequest(request); readiness != nil {
 		return codec.Encode(readiness)
 	}
+	if !service.manager.HasReachedNetwork() {
+		service.readinessWarnings.Do(func() {
+			service.logger.Warn("this node does not sign its readiness until it reaches a member; list current members in bootstrap_addresses")
+		})
+	}
 	channels.SendSignal(service.events.wake)
 	return nil
 }
