@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/signer/signertest"
+)
+
+// moveToNewMachine restarts m on a copy of its disk, without a marker. The former machine keeps its disk and marker.
+func (m *member) moveToNewMachine() (moveBack func()) {
+	m.killProcesses(false)
+	former := m.disk
+	m.disk = former.cloneContent()
+	m.disk.marker = signertest.Marker{}
+	m.ensureProcess()
+	return func() {
+		m.killProcesses(false)
+		m.disk = former
+		m.ensureProcess()
+	}
+}
+
+// The target gets only q-1 replies, so a rule that needs q after a pause or a restart stalls the cluster (journal/bug-stale-machine.md).
+func TestBareQuorumResumesAfterPauseAndRestart(t *testing.T) {
+	for memberCount := 4; memberCount <= 6; memberCount++ {
+		s := startHealthyCluster(t, 1, memberCount)
+		target := s.members[0]
+		for _, m := range s.members[s.oracle.quorumSize:] {
+			m.killProcesses(true)
+		}
+		requireProgress := func(fault string) {
+			batch := s.oracle.getCommittedCount() + progressBatchCount
+			require.True(t, s.runUntil(time.Minute, func() bool { return target.isVotingAt(batch) }), "memberCount=%d fault=%s", memberCount, fault)
+		}
+		paused := target.processes[0]
+		paused.pausedAt, paused.pausedUntil = s.now, s.now+30*time.Second
+		requireProgress("pause")
+		target.killProcesses(false)
+		target.ensureProcess()
+		requireProgress("restart")
+		moveBack := target.moveToNewMachine()
+		s.runFor(3 * time.Second)
+		moveBack()
+		requireProgress("abandoned move")
+		requireNoViolation(t, s)
+	}
+}
