@@ -191,7 +191,8 @@ func (m *Manager) HasReachedNetwork() bool {
 // HandleQueryResponse processes the response of address to one of Actions.Queries.
 func (m *Manager) HandleQueryResponse(address string, directory *wire.Directory) {
 	previous := m.verifier
-	m.directory.hasQueryResponse = true
+	// A firm that rejoins finds its own address in the genesis.
+	m.directory.hasQueryResponse = m.directory.hasQueryResponse || address != m.config.AdvertisedAddress
 	m.applyDirectory(&peer{id: NoMember}, directory)
 	hasNextPage := m.verifier != previous && directory.HasMore
 	if m.directory.discovery.recordResponse(address, hasNextPage); hasNextPage {
