@@ -26,6 +26,8 @@ type markerContent struct {
 	floorTimeUnixMillis int64
 	// networkID is zero if the writer did not know it.
 	networkID protocol.Hash
+	// floorSetHash is the hash of the member set in which that log's floor was recorded, or zero.
+	floorSetHash protocol.Hash
 }
 
 // Transcode implements [codec.Value].
@@ -34,6 +36,7 @@ func (content *markerContent) Transcode(c *codec.Codec) {
 	content.position.TranscodeFields(c)
 	c.Int64(&content.floorTimeUnixMillis)
 	content.networkID.Transcode(c)
+	content.floorSetHash.Transcode(c)
 }
 
 func newMemoryMarker() MemoryFile { return codec.Encode(new(markerContent)) }
@@ -97,7 +100,7 @@ func (s *Signer) loadMarker() error {
 	case s.IsRiskAccepted():
 		s.floorTimeUnixMillis = s.readWallClock().UnixMilli()
 	default:
-		s.floorTimeUnixMillis = content.floorTimeUnixMillis
+		s.floorTimeUnixMillis, s.floorSetHash = content.floorTimeUnixMillis, content.floorSetHash
 	}
 	return s.updateMarker()
 }
@@ -124,7 +127,7 @@ func (s *Signer) updateMarker() error {
 		return nil
 	}
 	if s.markerPosition = (Position{}); s.isConfirmed {
-		content.digest, content.floorTimeUnixMillis = computeLogDigest(s.history.floor, last), s.floorTimeUnixMillis
+		content.digest, content.floorTimeUnixMillis, content.floorSetHash = computeLogDigest(s.history.floor, last), s.floorTimeUnixMillis, s.floorSetHash
 	}
 	if err := writeMarker(s.marker, content); err != nil {
 		return s.stopSigning(err)
@@ -140,7 +143,20 @@ func (s *Signer) IsConfirmed(setNumber uint32) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	floor := s.history.floor
-	return isRiskAccepted || s.isConfirmed && (floor == Position{} || floor.SetNumber >= setNumber || s.doesFloorPrecedeHandover())
+	return isRiskAccepted || s.isConfirmed && !s.isFloorSetForeign() && (floor == Position{} || floor.SetNumber >= setNumber || s.doesFloorPrecedeHandover())
+}
+
+// isFloorSetForeign reports whether the trust store has another member set under the floor's set number. Holders of retired keys can forge one.
+func (s *Signer) isFloorSetForeign() bool {
+	if s.floorSetHash == (protocol.Hash{}) || !s.hasMemberSet(s.history.floor.SetNumber) {
+		return false
+	}
+	_, isFound := s.getTrust().FindSetNumber(s.floorSetHash)
+	return !isFound
+}
+
+func (s *Signer) hasMemberSet(setNumber uint32) bool {
+	return s.getTrust != nil && setNumber <= s.getTrust().GetLatestVerifier().MemberSet.Number
 }
 
 // doesFloorPrecedeHandover reports whether the floor's member set ended above the floor, and after it was recorded.

@@ -99,13 +99,14 @@ type Signer struct {
 	// markerPosition is that of the marker while it describes another log.
 	markerPosition Position
 
-	// mutex guards the fields below and is never held during I/O. Changing log, history, isConfirmed
-	// or floorTimeUnixMillis takes both mutexes, so either suffices for reading them.
+	// mutex guards the fields below and is never held during I/O. Changing log, history, isConfirmed,
+	// floorTimeUnixMillis or floorSetHash takes both mutexes, so either suffices for reading them.
 	mutex               sync.Mutex
 	log                 *voteLog
 	history             history
 	isConfirmed         bool
 	floorTimeUnixMillis int64
+	floorSetHash        protocol.Hash
 	releasedSequence    uint64
 	loggedRequests      []Request
 }
@@ -333,6 +334,9 @@ func (s *Signer) writeHorizon(horizon Position) error {
 	s.mutex.Lock()
 	if state != s.log.state || !s.isConfirmed {
 		s.floorTimeUnixMillis = max(s.floorTimeUnixMillis, s.readWallClock().UnixMilli())
+	}
+	if horizon.SetNumber == state.floor.SetNumber && s.hasMemberSet(horizon.SetNumber) {
+		s.floorSetHash = s.getTrust().GetVerifier(state.floor.SetNumber).MemberSetHash
 	}
 	s.log.state, s.history.isLost, s.history.floor, s.isConfirmed = state, false, state.floor, true
 	s.mutex.Unlock()

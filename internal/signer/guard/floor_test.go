@@ -27,3 +27,21 @@ func TestPrepareVoteCorrectsFloorTimeOfFutureClock(t *testing.T) {
 		require.Equal(t, expected, f.log.IsConfirmed(1), "voteType=%s", voteType)
 	}
 }
+
+// The guard records a floor in member set 1, loses its handovers, and then follows one that rotates the keys of rotatingMember.
+func TestFloorConfirmsLogOnlyForItsOwnMemberSet(t *testing.T) {
+	for rotatingMember, expected := range map[protocol.MemberID]error{1: nil, 2: ErrNoHorizon} {
+		f := startFixture(t)
+		f.takeSnapshot()()
+		f.followHandover()
+		require.NoError(t, f.log.RecordHorizon(signer.Position{SetNumber: 1}))
+		f.network = startFixture(t).network
+		f.restartGuard(nil)
+		require.NoError(t, f.setHorizon(0))
+		f.addHandover(f.network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{rotatingMember}}, nil))
+		require.NoError(t, f.setHorizon(0))
+		f.requireResult(expected, f.buildAsked(protocol.TypeSkip, nil))
+		require.NoError(t, f.log.RecordHorizon(f.state.GetPosition()))
+		require.True(t, f.log.IsConfirmed(1))
+	}
+}

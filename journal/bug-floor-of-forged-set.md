@@ -1,0 +1,9 @@
+# A floor in a forged member set confirmed the log for the genuine one
+
+Found by a model testing restores. Holders of retired keys led a restored member into their own set 1 and gave it a horizon. After its `data/` was deleted, it skipped a round of the genuine set 1 in which it had committed.
+
+**Cause.** A floor names its set only by number.
+
+**Fix.** The marker holds the hash of the floor's set. If the trust store has another set under that number, the log is unconfirmed until a new horizon.
+
+**Test.** `guard.FloorConfirmsLogOnlyForItsOwnMemberSet`. **Cost.** 32 bytes in the marker.
