@@ -1,0 +1,13 @@
+# A clock in the future left a log unconfirmed at every handover
+
+Found by a model reading the signer.
+
+**Cause.** The time of the floor only grew. After one floor under a future clock, no [handover seemed later](bug-restart-across-handover-stalls.md) until that time or a reboot,
+so each restart across a handover needed `q` others.
+
+**Fix.** A prepare vote lowers that time to the clock's. Lowering it at any reading (reasoned, not built) would trust a clock that is in the past, with which a member prepares no fresh header of an honest quorum.
+A repeated header has no such check. Exploiting that takes a quorum of retired keys, which can [forge the handover's time](bug-redated-handover.md) anyway.
+
+**What remains.** A handover before the first prepare vote under the corrected clock still needs witnesses.
+
+**Test.** `guard.PrepareVoteCorrectsFloorTimeOfFutureClock`. **Cost.** One clock reading for each prepare vote.
