@@ -7,4 +7,4 @@ Three of four members, one of them on commit 4b3e426, admitted a fifth with a re
 **Cause.** A signer without a marker [needs `q - 1` round reports](bug-unconfirmed-joiner-stops-network.md), which earlier releases do not sign.
 
 No fix was built. Needing no reports would rest on the signer's clock alone. Declining readiness needs each member's release, and a joiner has no links yet.
-Upgrading the members, starting the missing one or `recover` on the signer each give it what it waits for.
+Upgrading the members, starting the missing one or `recover` on the signer should each end the stall (reasoned, not run).

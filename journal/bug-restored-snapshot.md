@@ -33,11 +33,7 @@ Its disk and all messages are equal in both. In the first, no prepare certificat
 any rolled-back member that was still recovering after four periods. Where the honest rest are a quorum, it now also rolls back a member beside `f` faulty ones.
 
 A snapshot of memory restores the marker and the process too, which can sign before any clock or peer shows the gap. A marker also says nothing about votes on another machine.
-`TestKnownIssueStaleMachineWithMarkerContradictsVote` shows both. No fix for either has been built:
-
-- A resumed snapshot has the inputs of a paused process. Requiring `q` replies after each pause would reduce it to the conflict above, but a pause would then stall a cluster with `f` members down.
-- For another machine, peers could store an id that each unconfirmed start draws and keeps in its marker. That start reached `q` others, so an honest one is among any `q - 1` repliers,
-  and would tell the stale machine that its log is unconfirmed. It needs new messages, signed for a remote signer, and a sync before each such reply.
+[Stale machines](bug-stale-machine.md) has the failed attempts and the argument.
 
 ## Rejected (reasoned, not built)
 
