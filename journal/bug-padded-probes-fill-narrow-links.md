@@ -11,3 +11,6 @@ Found by a model running `slow-members` at 300 members on an idle host. After [p
 **Tests.** `transport.CongestedPathGetsFewPaddedProbes`, `SizeLimitBlocksPathUntilItEnds`.
 
 **Cost.** At 300 members, a size limit that begins on a working path is found after up to a minute instead of 8 s.
+
+**Result.** In three runs the other members served 98.8%, 95.1% and 99.8%, and no slot was missed. The second run, with the most steal, missed the limit of 95% for all members with 92.2%.
+Three runs that also ignored redundant certificates served 98.7 to 99.9%, with 6% less CPU.

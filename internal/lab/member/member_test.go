@@ -254,3 +254,13 @@ func TestRecordHowLongADelayedVoteHeldItsProposal(t *testing.T) {
 	require.Equal(t, history.Duration(2*time.Second), recorded.Records[0].Sent.ProposalAge)
 	require.Zero(t, recorded.Records[1].Sent.ProposalAge)
 }
+
+func TestSignerIgnoresHistoryDirectoryUntilItHasAFile(t *testing.T) {
+	directory := t.TempDir()
+	require.False(t, hasHistory(filepath.Join(directory, "missing")))
+	require.False(t, hasHistory(directory))
+	writer, err := history.CreateWriter(directory, "member-0")
+	require.NoError(t, err)
+	require.True(t, hasHistory(directory))
+	require.NoError(t, writer.Close())
+}

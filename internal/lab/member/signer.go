@@ -3,7 +3,7 @@ package member
 import (
 	"errors"
 	"fmt"
-	"os"
+	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -24,7 +24,7 @@ func (m *member) runSigner(configFile string) (err error) {
 	}
 	defer func() { err = errors.Join(err, m.history.Close()) }()
 	for _, directory := range []string{nodeDirectory, nodeDirectory + "-second"} {
-		if _, err := os.Stat(directory); err != nil {
+		if !hasHistory(directory) {
 			continue
 		}
 		if err := m.auditVoteLog(configuration.GetVoteLogPaths(), directory); err != nil {
@@ -36,4 +36,11 @@ func (m *member) runSigner(configFile string) (err error) {
 		environment.OpenVoteLog = m.openVoteLog
 	}
 	return remote.Run(m.lifetime, configuration, environment)
+}
+
+// hasHistory is false until a node that starts beside its signer has created both directory and its file.
+// Any other error is left to the reader of the history.
+func hasHistory(directory string) bool {
+	files, err := history.ListFiles(directory)
+	return len(files) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
 }
