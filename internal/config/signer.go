@@ -32,6 +32,8 @@ func (channel Channel) buildTLSConfig(certificate tls.Certificate, trusted *x509
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}, SessionTicketsDisabled: true,
 		RootCAs: trusted, ClientCAs: trusted, ClientAuth: tls.RequireAndVerifyClientCert,
+		// By default, crypto/tls sends a client certificate only if the server lists its issuer.
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil },
 		VerifyConnection: func(state tls.ConnectionState) error {
 			peer := state.PeerCertificates[0]
 			if channel.requiresListedPeer && !slices.ContainsFunc(listed, func(certificate []byte) bool { return bytes.Equal(certificate, peer.Raw) }) {

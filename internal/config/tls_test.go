@@ -96,3 +96,16 @@ type bufferedPipe struct {
 }
 
 func (pipe bufferedPipe) Read(buffer []byte) (int, error) { return pipe.reader.Read(buffer) }
+
+func TestListedNodeCertificateNeedsNoListedIssuer(t *testing.T) {
+	authority, _, _ := createAuthority(t, nil)
+	issued, _, keyPEM := createAuthority(t, &authority)
+	path := writeCertificateFile(t, issued.Leaf.Raw, keyPEM)
+	tlsConfig, err := Channel{CertificateFile: path, KeyFile: path, TrustedFile: path, requiresListedPeer: true}.LoadTLSConfig()
+	require.NoError(t, err)
+	tlsConfig.ServerName = "host"
+	client, server := net.Pipe()
+	defer func() { _ = server.Close() }()
+	go func() { _, _ = io.Copy(io.Discard, tls.Client(client, tlsConfig)) }()
+	require.NoError(t, tls.Server(bufferedPipe{server, bufio.NewReader(server)}, tlsConfig).HandshakeContext(t.Context()))
+}

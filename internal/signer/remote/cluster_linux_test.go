@@ -336,8 +336,8 @@ func TestSignerRefusesUnlistedCertificateAndOtherNetwork(t *testing.T) {
 	unlisted, err := config.Channel{CertificateFile: prefix + ".pem", KeyFile: prefix + "-key.pem", TrustedFile: prefix + ".pem"}.LoadTLSConfig()
 	require.NoError(t, err)
 	for expected, editConfig := range map[string]func(*tls.Config){
-		"unknown certificate authority": func(edited *tls.Config) { edited.Certificates = unlisted.Certificates },
-		"certificate required":          func(edited *tls.Config) { edited.Certificates = nil },
+		"unknown certificate authority": func(edited *tls.Config) { edited.GetClientCertificate = unlisted.GetClientCertificate },
+		"certificate required":          func(edited *tls.Config) { edited.Certificates, edited.GetClientCertificate = nil, nil },
 		"no application protocol":       func(edited *tls.Config) { edited.NextProtos = []string{"laketon-signer/1/00"} },
 		"signed by unknown authority":   func(edited *tls.Config) { edited.RootCAs = unlisted.RootCAs },
 	} {
