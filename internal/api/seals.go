@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"time"
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
@@ -54,10 +55,21 @@ func (server *Server) handlePutSeal(response http.ResponseWriter, request *http.
 	ctx, cancel := context.WithTimeout(request.Context(), server.getRequestTimeout())
 	defer cancel()
 	seal, err := server.sealBatch(ctx, batch, body.Digest)
-	if err == nil {
-		server.writeJSON(response, encodeLine(seal))
+	if err != nil {
+		return err
 	}
-	return err
+	// Delayed certificates keep a lagging node from becoming stale. It has still signed, because the cluster may be late too.
+	if status := server.getView(); status.IsCatchingUp && !seal.IsFinal && server.isSealOverdue(seal) {
+		return status.explainUnavailable(fmt.Sprintf("the outcome of batch=%d", batch))
+	}
+	server.writeJSON(response, encodeLine(seal))
+	return nil
+}
+
+// isSealOverdue reports whether the batch that records an open seal is due by the wall clock.
+func (server *Server) isSealOverdue(seal *document.Seal) bool {
+	parameters := server.getParameters()
+	return time.Since(time.UnixMilli(seal.GetCertificate().TimeUnixMillis)) > time.Duration(parameters.SealLag)*parameters.GetPeriod()
 }
 
 // sealBatch reaches the signer only for an open batch without a known seal.

@@ -3,6 +3,8 @@ package api_test
 import (
 	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,12 +15,30 @@ import (
 
 func TestStaleNodeDoesNotCallRepeatedSealOpen(t *testing.T) {
 	node := apitest.StartNode(t, network, api.Limits{})
-	node.SignSeal = func(_ context.Context, _ uint64, digest protocol.Hash) (protocol.SealClaim, error) {
-		return protocol.SealClaim{Digest: digest, Signature: network.SignStatement(chain[0].Header.BuildSealStatement(digest), 0).Signature}, nil
-	}
+	node.SignSeal = signFirstSeal
 	node.PublishCertificates(chain[0])
 	require.Equal(t, "open", putSeal(t, node, 1, protocol.Hash{1}, "Bearer "+apitest.Token))
 	node.SetStatus(isolatedStatus)
 	require.Equal(t, "503 catching-up", getAnswer(t, node, "/v1/batches/1/seal?wait=1m"))
 	require.Equal(t, "503", putSeal(t, node, 1, protocol.Hash{1}, "Bearer "+apitest.Token))
+}
+
+func TestLaggingNodeDoesNotCallOverdueSealOpen(t *testing.T) {
+	for index, expected := range []string{"open", "503"} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(time.UnixMilli(chain[0].Header.TimeUnixMillis)) + time.Duration(index)*time.Minute)
+			node := apitest.StartNode(t, network, api.Limits{})
+			node.SignSeal = signFirstSeal
+			node.PublishCertificates(chain[0])
+			node.SetStatus(api.NodeStatus{IsCatchingUp: true})
+			for range 2 {
+				require.Equal(t, expected, putSeal(t, node, 1, protocol.Hash{1}, "Bearer "+apitest.Token))
+			}
+			require.Equal(t, "409", putSeal(t, node, 1, protocol.Hash{2}, "Bearer "+apitest.Token), "the first seal must have been signed")
+		})
+	}
+}
+
+func signFirstSeal(_ context.Context, _ uint64, digest protocol.Hash) (protocol.SealClaim, error) {
+	return protocol.SealClaim{Digest: digest, Signature: network.SignStatement(chain[0].Header.BuildSealStatement(digest), 0).Signature}, nil
 }
