@@ -154,8 +154,9 @@ func (survey *healthSurvey) handleMessage(from protocol.MemberID, message *wire.
 	case *wire.HealthReport:
 		survey.recordReport(from, body, message.Progress, true)
 	case *wire.ClockReply:
-		if survey.links.getPath(from).Version < wire.Version2 {
-			survey.recordReport(from, &wire.HealthReport{CanVote: true}, wire.Progress{}, false)
+		// A survey's nonce is the time of its request, and the clock monitor's is random.
+		if survey.links.getPath(from).Version < wire.Version2 && body.Nonce <= uint64(survey.clock.readMonotonic()) {
+			survey.recordReport(from, &wire.HealthReport{CanVote: true}, wire.Progress{Round: body.Nonce}, false)
 		}
 	}
 }
@@ -349,7 +350,7 @@ func (survey *healthSurvey) sendRequestsLocked(now time.Duration, maxCount int) 
 	// The fan-out takes milliseconds, and the voting loop needs the mutex.
 	go func() {
 		survey.links.SendMessage(&wire.Message{Progress: wire.Progress{Round: uint64(now)}, Body: new(wire.HealthRequest)}, recipients...)
-		survey.links.SendMessage(&wire.Message{Body: new(wire.ClockRequest)}, version1Recipients...)
+		survey.links.SendMessage(&wire.Message{Body: &wire.ClockRequest{Nonce: uint64(now)}}, version1Recipients...)
 	}()
 }
 

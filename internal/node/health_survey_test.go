@@ -156,3 +156,14 @@ func TestSecondAnswerToRepeatedRequestConfirmsNoHead(t *testing.T) {
 		require.True(t, freshness.isCatchingUp, "now=%s", now)
 	}
 }
+
+func TestOnlyRequestedClockReplyAnswersSurvey(t *testing.T) {
+	now := time.Minute
+	survey := newLinkedSurvey(4, protocol.GetDefaultParameters(), &now)
+	survey.peers[1].markAsked(now)
+	for _, nonce := range []uint64{1 << 63, uint64(time.Second), uint64(now)} {
+		require.True(t, survey.peers[1].isAwaited, "before nonce=%d", nonce)
+		survey.handleMessage(1, &wire.Message{Body: &wire.ClockReply{Nonce: nonce}})
+	}
+	require.False(t, survey.peers[1].isAwaited)
+}
