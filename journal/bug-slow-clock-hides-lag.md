@@ -10,4 +10,4 @@ With a longer period, round trips that are too long for a sample can be healthy.
 
 **Tests.** `node.SlowClockDoesNotKeepLaggingNodeCurrent`, `node.CertificateFromTheFutureEndsNoIsolation`.
 
-**Cost and limits.** A standby has no peers. It answers 503 if its clock is over 1.25 s slow at the defaults. Where a node trusts its clock without a sample, it cannot notice a lag that equals the clock's error.
+**Cost and limits.** A standby has no peers. It answers 503 if its clock is over 1.25 s slow at the defaults. A standby, or a node in its first 5 s, trusts its clock without a sample, and cannot notice a lag that equals the clock's error.

@@ -42,6 +42,8 @@ type clockMonitor struct {
 	requestQuota *admission.Quota
 	// medianOriginUnixNanos is nil until a peer has replied.
 	medianOriginUnixNanos atomic.Pointer[int64]
+	// maxOriginUnixNanos is the median of maxOrigins, or nil while that is empty.
+	maxOriginUnixNanos atomic.Pointer[int64]
 	// isOutvoted is set while so many clocks differ from this one by more than the time bound that the rest are no quorum.
 	isOutvoted atomic.Bool
 	// nextRequestAt belongs to the voting loop.
@@ -55,11 +57,16 @@ type clockMonitor struct {
 	// awaited holds the peers that were asked, so that no peer can select itself for the sample.
 	awaited []protocol.MemberID
 	samples map[protocol.MemberID]clockSample
+	// maxOrigins bounds originUnixNanos from above by each peer's latest reply that was too slow for a sample.
+	maxOrigins map[protocol.MemberID]int64
 }
 
 func newClockMonitor(trust *protocol.TrustStore, clock *clock, links *peerLinks) *clockMonitor {
 	requestQuota := admission.NewQuota(admission.Rate{PerSecond: 4, Burst: 4}, admission.Rate{})
-	return &clockMonitor{trust: trust, clock: clock, links: links, requestQuota: requestQuota, samples: make(map[protocol.MemberID]clockSample)}
+	return &clockMonitor{
+		trust: trust, clock: clock, links: links, requestQuota: requestQuota,
+		samples: make(map[protocol.MemberID]clockSample), maxOrigins: make(map[protocol.MemberID]int64),
+	}
 }
 
 func (monitor *clockMonitor) handleMessage(from protocol.MemberID, body wire.Body) {
@@ -75,7 +82,10 @@ func (monitor *clockMonitor) handleMessage(from protocol.MemberID, body wire.Bod
 
 // getOffset returns how far the wall clock of now is ahead of the peers' median, or 0 without a sample.
 func (monitor *clockMonitor) getOffset(now consensus.Instant) time.Duration {
-	origin := monitor.medianOriginUnixNanos.Load()
+	return computeClockOffset(now, monitor.medianOriginUnixNanos.Load())
+}
+
+func computeClockOffset(now consensus.Instant, origin *int64) time.Duration {
 	if origin == nil {
 		return 0
 	}
@@ -142,10 +152,15 @@ func (monitor *clockMonitor) recordSample(from protocol.MemberID, reply *wire.Cl
 	instant := monitor.clock.readInstant()
 	now := instant.Monotonic
 	index, roundTrip := slices.Index(monitor.awaited, from), now-monitor.requestedAt
-	if index < 0 || reply.Nonce != monitor.nonce || roundTrip > maxClockRoundTrip {
+	if index < 0 || reply.Nonce != monitor.nonce {
 		return
 	}
 	monitor.awaited = slices.Delete(monitor.awaited, index, index+1)
+	if roundTrip > maxClockRoundTrip {
+		monitor.maxOrigins[from] = reply.UnixNanos - int64(monitor.requestedAt)
+		monitor.maxOriginUnixNanos.Store(new(slices.Sorted(maps.Values(monitor.maxOrigins))[len(monitor.maxOrigins)/2]))
+		return
+	}
 	monitor.samples[from] = clockSample{originUnixNanos: reply.UnixNanos - int64(now-roundTrip/2), takenAt: now, roundTrip: roundTrip}
 	origins := make([]int64, 0, len(monitor.samples))
 	ownOrigin, verifier, distantCount := time.Unix(0, instant.UnixNanos-int64(now)), monitor.trust.GetLatestVerifier(), 0

@@ -204,11 +204,16 @@ func (survey *healthSurvey) followActions(now consensus.Instant, actions *consen
 func (survey *healthSurvey) isCertificateRecentLocked(now consensus.Instant, certificate *protocol.LeaderCertificate, parameters protocol.Parameters) bool {
 	timeBound := time.Duration(parameters.MaxTimeErrorMillis) * time.Millisecond
 	allowance, maxDelay := min(timeBound, maxClockAllowance), max(firstStallSurveyDelay*parameters.GetPeriod(), surveyTimeout)
-	// The lack of a sample shows round trips above maxClockRoundTrip, which a slow clock could hide.
-	if maxDelay <= maxClockRoundTrip && len(survey.peers) > 0 && now.Monotonic > maxClockSampleWait && survey.clockMonitor.medianOriginUnixNanos.Load() == nil {
+	origin := survey.clockMonitor.medianOriginUnixNanos.Load()
+	// With a long period, round trips above maxClockRoundTrip can be healthy. Their bound can only overstate the age.
+	if origin == nil && maxDelay > maxClockRoundTrip {
+		origin = survey.clockMonitor.maxOriginUnixNanos.Load()
+	}
+	// The lack of an origin shows long round trips, which a slow clock could hide.
+	if origin == nil && len(survey.peers) > 0 && now.Monotonic > maxClockSampleWait {
 		return false
 	}
-	age := time.Unix(0, now.UnixNanos).Add(-min(survey.clockMonitor.getOffset(now), timeBound-allowance)).Sub(time.UnixMilli(certificate.Header.TimeUnixMillis))
+	age := time.Unix(0, now.UnixNanos).Add(-min(computeClockOffset(now, origin), timeBound-allowance)).Sub(time.UnixMilli(certificate.Header.TimeUnixMillis))
 	return age >= -maxDelay-timeBound && age <= maxDelay+allowance
 }
 
