@@ -22,7 +22,7 @@ const (
 	chunkFinalFlag   = 1 << 13
 	chunkLengthMask  = chunkFinalFlag - 1
 
-	// laneControl carries the liveness probe of a link: an empty frame is a request, and one byte is the response.
+	// laneControl carries the probes of a link: an empty frame is a request, and one byte is the response.
 	laneControl = LaneCount
 
 	// maxReassemblySize bounds the total size of the incomplete frames of all links.

@@ -268,6 +268,11 @@ func (l *link) receiveFrame(decoder *frameDecoder) error {
 		l.deliverFrame(lane, payload)
 	case len(payload) == 0:
 		l.sendFrame(LaneVoting, probeResponse)
+	case l.path.handleStreamResponse(time.Now(), l.mesh.config.Period):
+		// This response may precede the arrival of the other process, so it does not show that both are alive.
+		if l.isUnconfirmed.Load() {
+			l.sendFrame(LaneVoting, probeRequest)
+		}
 	case l.isUnconfirmed.Swap(false):
 		l.mesh.reportLinkState(l.peer)
 	}

@@ -64,6 +64,10 @@ type pathState struct {
 	// the round trips of the latest probes, newest first.
 	tcpRoundTrip time.Duration
 	samples      [roundTripSampleCount]time.Duration
+	// streamSamples are the round trips of the probes on the TLS link since the last datagram response, newest first.
+	streamSamples        [roundTripSampleCount]time.Duration
+	streamProbedAt       time.Time
+	awaitsStreamResponse bool
 }
 
 // newPathState uses handshakeDuration as the round trip until a probe returns, if tcpRoundTrip is 0 for unknown.
@@ -82,7 +86,7 @@ func isMaterialChange(previous, current time.Duration) bool {
 }
 
 func (p *pathState) getRoundTripLocked() time.Duration {
-	return max(p.tcpRoundTrip, slices.Min(p.samples[:]))
+	return max(p.tcpRoundTrip, slices.Min(p.samples[:]), slices.Min(p.streamSamples[:]))
 }
 
 // countExcessProbesLocked is negative until the path counts as blocked. Probes that may be in flight do not count.
@@ -179,6 +183,43 @@ func (p *pathState) handleResponse(now time.Time, returned challenge, roundTrip 
 	}
 	*confirmed = newCandidate(confirmed.address)
 	p.confirmedAt, p.unansweredCount, p.awaitsResponse = now, p.unansweredPaddedCount, false
-	copy(p.samples[1:], p.samples[:])
-	p.samples[0] = min(max(roundTrip, 0), maxRoundTrip)
+	addSample(p.samples[:], roundTrip)
+	clear(p.streamSamples[:])
+}
+
+func addSample(samples []time.Duration, roundTrip time.Duration) {
+	copy(samples[1:], samples)
+	samples[0] = min(max(roundTrip, 0), maxRoundTrip)
+}
+
+// startStreamProbe reports whether a blocked path is due for a probe on the TLS link.
+func (p *pathState) startStreamProbe(now time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	interval := maxProbeInterval
+	if p.awaitsStreamResponse {
+		interval = unreadTimeout // Only a full send queue loses a probe or its response.
+	}
+	if p.countExcessProbesLocked() < 0 || now.Sub(p.streamProbedAt) < interval {
+		return false
+	}
+	p.streamProbedAt, p.awaitsStreamResponse = now, true
+	return true
+}
+
+// handleStreamResponse reports whether a probe of startStreamProbe was unanswered. Its round trip includes
+// the queues and scheduling delays of both ends, so one below minRoundTrip counts as 0.
+func (p *pathState) handleStreamResponse(now time.Time, minRoundTrip time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.awaitsStreamResponse {
+		return false
+	}
+	roundTrip := now.Sub(p.streamProbedAt)
+	if roundTrip < minRoundTrip {
+		roundTrip = 0
+	}
+	p.awaitsStreamResponse = false
+	addSample(p.streamSamples[:], roundTrip)
+	return true
 }

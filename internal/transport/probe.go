@@ -51,6 +51,9 @@ func (l *link) probePath(isInUse bool) (isSettled bool) {
 	}
 	probes, isSettled := l.path.advanceState(time.Now(), isInUse)
 	l.sendProbes(probes)
+	if l.path.startStreamProbe(time.Now()) {
+		l.sendFrame(LaneVoting, probeRequest)
+	}
 	return isSettled
 }
 
