@@ -30,6 +30,7 @@ After a start, the first delivery also waited for the syncs of a file and of its
 
 **Open.** A member whose sync takes 300 ms serves a slot only if the commit takes under 200 ms, and each restart of 68 members on one host slows the rounds beyond that.
 Delivering before the sync would bring back [the lost final seal](bug-delivered-batch-lost-in-crash.md).
+For the same reason `signer-outage` misses its limit at the members with a 700 ms disk. `TestKnownIssueSlowSyncDeliversAfterSlot` shows the cause.
 
 **Tests.** `node.ProofThatAVoteAwaitsIsSavedWithoutDelay`, `node.BackgroundWorkWaitsForRoundsBeforeTheFirstDelivery`, `payload.ConvictionWaitsForDurableProof`,
 `archive.FirstBatchSyncOverlapsThatOfItsDirectory`.

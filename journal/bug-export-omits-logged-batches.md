@@ -11,5 +11,6 @@ Found by a model testing the operator's procedures.
 - **Failed attempt.** Reading only the batches after the archive's latest: after a restart, the signer's last certificates leave a gap in the archive.
 - **Open.** A node whose disk returns I/O errors or blocks can store nothing, and delivers batches that only a quorum's vote logs hold.
   `node.NodeNeitherDeliversNorDeniesUnsyncedLatestBatch` requires that delivery. `TestKnownIssueFailingDiskNodeDeliversBatchesThatItCannotExport` shows it.
+  The logs have no time index or history tree, so `--at` and a distant `--checkpoint-batch` fail on their batches, as does a range across downtime: `TestKnownIssueExportRefusesLoggedBatches`.
 - **Tests.** `cli.ExportIncludesBatchesThatOnlyVoteLogHolds`, `signer/remote.FullDiskNodeStoresEachDeliveredBatch`, `node.FullDiskDeliversNoBatchBeyondOverflowLog`.
 - **Cost.** 1 MiB of disk, written once at each start. A node with a full disk stops delivering after about 1,700 batches, or at once if it cannot write the log.

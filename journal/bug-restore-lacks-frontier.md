@@ -8,5 +8,6 @@ Found by a model testing the operator's procedures.
   The archive also takes the hash of a single missing batch from its child.
 - **Rejected.** A new route, which sources of earlier releases would lack.
 - **Limits.** That bundle needs a source with its last 42 batches and the tree before them. The hash of the first of two consecutive lost batches is otherwise gone.
+  `TestKnownIssueOldGapAndLostRecentBatchBlockRestore` shows that.
 - **Tests.** `observer.ImportRestoresFrontierOfMissingBatches`, `observer.ObserverStoresOnlyAuthenticFrontier`, `observer.SingleMissingBatchesLeaveFrontierComplete`.
 - **Cost.** While the frontier is missing, one bundle from each source at growing intervals of up to a minute.

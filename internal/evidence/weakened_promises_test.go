@@ -1,0 +1,72 @@
+package evidence_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/lab/knownissue"
+	"laketon.example/laketon/internal/protocol"
+)
+
+// Expected failure: 99 members, each within its own rate and queue length, together exceed evidence.MaxClassRecordCount.
+func TestKnownIssueSharedLimitDropsHalfWithinMembersLimits(t *testing.T) {
+	t.Parallel()
+	const floodingCount, votesPerSecond = 99, 15
+	isProved := func(floodDuration time.Duration) bool {
+		c := newModelCluster(t, 300, 298)
+		west, east := c.splitHalves()
+		c.sendStatement(0, c.buildStatement(protocol.TypeSkip, 1000, 0), west...)
+		c.sendStatement(0, c.buildStatement(protocol.TypeCommit, 1000, 0), east...)
+		for second := range uint64(floodDuration / time.Second) {
+			for index := range uint64(votesPerSecond) {
+				statement := c.buildStatement(protocol.TypeSkip, 1<<40+second*votesPerSecond+index, 0)
+				for faultyMember := range floodingCount {
+					c.sendStatement(faultyMember, statement, west...)
+				}
+			}
+			c.runFor(time.Second)
+		}
+		c.splitNodes(0)
+		c.runFor(3 * proofTimeout)
+		return west[0].accused[0] || east[0].accused[0]
+	}
+	require.True(t, isProved(43*time.Second), "control: the flood stays below the shared limit")
+	knownissue.RequireReproduced(t, !isProved(46*time.Second))
+}
+
+// Expected failure: no node reads the proofs of a peer outside its sample. With only two running nodes, the fixed seed leaves the holder in no sample.
+func TestKnownIssueProofOfUnsampledNodeDoesNotSpread(t *testing.T) {
+	t.Parallel()
+	c := newModelCluster(t, 300, 298)
+	holder, reader := c.nodes[0], c.nodes[1]
+	holder.HandleProof(c.buildProof(0))
+	c.runHealthyRounds(120, c.nodes)
+	require.True(t, holder.accused[0])
+	knownissue.RequireReproduced(t, !reader.accused[0])
+
+	// Control: with fewer links than sampleSize, the reader samples the holder.
+	for _, index := range c.faultyMembers {
+		reader.setLinked(protocol.MemberID(index), false)
+	}
+	c.requireProofs([]int{0})
+}
+
+// Expected failure: the node cannot tell whether a handover that it lacks has let the signer's keys expire.
+func TestKnownIssueMinorityAccusesNobodyAfterADayWithoutBatches(t *testing.T) {
+	t.Parallel()
+	isAccused := func(stallDuration time.Duration) bool {
+		c := newModelCluster(t, 13, 1)
+		minority, _ := c.splitNodes(2)
+		c.runFor(time.Second)
+		c.clockOffset = stallDuration
+		for variant, node := range minority {
+			c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round, uint64(variant)), node)
+		}
+		c.runFor(3 * proofTimeout)
+		return minority[0].accused[0] && minority[1].accused[0]
+	}
+	require.True(t, isAccused(23*time.Hour), "control: the stall is shorter than a day")
+	knownissue.RequireReproduced(t, !isAccused(25*time.Hour))
+}

@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/lab/knownissue"
+)
+
+// Expected failure: the round trip, the clock spread and the syncs add up to less than the default time bound of 250 ms.
+func TestKnownIssueRoundTripWithinTimeBoundCostsSlots(t *testing.T) {
+	t.Parallel()
+	countMissedSlotsAt := func(roundTrip time.Duration) uint64 {
+		scenario := NewHealthyScenario(1, 7)
+		scenario.Network.MinDelay = roundTrip / 2
+		s := New(scenario)
+		s.runFor(15 * time.Second)
+		return countMissedSlotsSince(t, s, s.getHead())
+	}
+	require.Zero(t, countMissedSlotsAt(220*time.Millisecond), "control: roundTrip=220ms")
+	knownissue.RequireReproduced(t, countMissedSlotsAt(230*time.Millisecond) > 0)
+}
+
+// Expected failure: members complain only of a batch that takes over twice the delay bound.
+func TestKnownIssueSlowCoordinatorKeepsItsRole(t *testing.T) {
+	t.Parallel()
+	measureMedianWait := func(behaviour string) time.Duration {
+		s := startWithLyingCoordinators(t, 7, 2, localArea)
+		setBehaviours(t, s, behaviour)
+		require.Zero(t, measureService(t, s, 40).missCount)
+		return measureService(t, s, 10).medianWait
+	}
+	require.Less(t, measureMedianWait("overdue_certificates"), 50*time.Millisecond, "control: a slower coordinator loses its role")
+	knownissue.RequireReproduced(t, measureMedianWait("delayed_certificates") > 250*time.Millisecond)
+}
+
+// Expected failure: the clocks still agree, but no member prepares a new header for 60 s.
+func TestKnownIssueSharedClockStepStopsBatches(t *testing.T) {
+	t.Parallel()
+	countBatchesAfter := func(step time.Duration) uint64 {
+		s := startHealthyCluster(t, 1, 4)
+		startBatch := s.oracle.getCommittedCount()
+		for _, m := range s.members {
+			m.setClockOffset(step)
+		}
+		s.runFor(50 * time.Second)
+		batchCount := s.oracle.getCommittedCount() - startBatch
+		requireNewBatches(t, s, 4, 30*time.Second)
+		return batchCount
+	}
+	require.Greater(t, countBatchesAfter(4*time.Second), uint64(95), "control: step=4s")
+	knownissue.RequireReproduced(t, countBatchesAfter(6*time.Second) == 0)
+}
+
+// Expected failure: a member checks that the time is not too old when the proposal arrives, and that it is not too far ahead when it signs.
+func TestKnownIssueClocksStepAcrossTimeBoundDuringVote(t *testing.T) {
+	t.Parallel()
+	// measureMinError returns the least distance of any clock from the certified time, from the proposal to the commit.
+	measureMinError := func(finalOffset time.Duration) time.Duration {
+		scenario := NewHealthyScenario(1, 4)
+		scenario.Network.MinDelay = 10 * time.Millisecond
+		s := New(scenario)
+		// The anchors of this slot are in transit.
+		s.runFor(10*time.Second + 5*time.Millisecond)
+		batch, steppedAt, readings := s.oracle.getCommittedCount()+1, s.now, []time.Duration(nil)
+		runWithOffset := func(offset, timeout time.Duration) (isCommitted bool) {
+			for _, m := range s.members {
+				m.setClockOffset(offset)
+			}
+			return s.runUntil(timeout, func() bool {
+				readings = append(readings, s.now+offset)
+				return s.oracle.getCommittedCount() == batch
+			})
+		}
+		require.False(t, runWithOffset(-350*time.Millisecond, 35*time.Millisecond))
+		require.True(t, runWithOffset(finalOffset, time.Second))
+		requireNoViolation(t, s)
+		header, minError := s.oracle.chain[batch].header, time.Hour
+		require.Greater(t, s.oracle.proposals[header.ComputeHash()].proposedAt, steppedAt)
+		for _, reading := range readings {
+			minError = min(minError, (reading - s.oracle.convertTime(header.TimeUnixMillis)).Abs())
+		}
+		t.Logf("finalOffset=%s minError=%s", finalOffset, minError)
+		return minError
+	}
+	const timeBound = 250 * time.Millisecond
+	require.LessOrEqual(t, measureMinError(0), timeBound, "control: the second step restores the clocks")
+	knownissue.RequireReproduced(t, measureMinError(time.Second) > timeBound)
+}
