@@ -51,6 +51,8 @@ type Config struct {
 	Genesis *protocol.Verifier
 	// Trust holds Genesis and the later member sets, and the engine adds those that it hands over to. It may be nil.
 	Trust *protocol.TrustStore
+	// MinSetNumber is a member set that is known to have taken office.
+	MinSetNumber uint32
 	// SelectKeys, if set, makes the signer use this member's keys for a set that the engine enters, and reports whether the node has them.
 	SelectKeys func(*protocol.Verifier) bool
 	Self       protocol.MemberID
@@ -91,6 +93,7 @@ type Engine struct {
 	reportedAt wire.Progress
 	// lacksLatestKeys is set if the latest trusted member set lists keys for this member that the node lacks. Its peers then refuse its links.
 	lacksLatestKeys bool
+	minSetNumber    uint32
 }
 
 // New returns an engine at the genesis. The caller supplies stored state through
@@ -100,7 +103,7 @@ func New(config Config, now Instant) *Engine {
 		Peers: local.NewPeers(config.Self, cmp.Or(config.Offenders, new(admission.Offenders))),
 		Now:   now, Random: config.Random, Continuations: make(map[verify.Job]func()),
 	}
-	e := &Engine{member: m, selectKeys: config.SelectKeys, sender: delivery.NewSender(m), pacemaker: pacemaker.New(m), server: catchup.NewServer(m)}
+	e := &Engine{member: m, minSetNumber: config.MinSetNumber, selectKeys: config.SelectKeys, sender: delivery.NewSender(m), pacemaker: pacemaker.New(m), server: catchup.NewServer(m)}
 	m.State = safety.NewState(cmp.Or(config.Trust, protocol.NewTrustStoreWithVerifier(nil, config.Genesis)), func(hash protocol.Hash) *protocol.Verifier {
 		return cmp.Or(e.payload.Successors.FindByHash(hash), new(Candidate)).Verifier
 	})

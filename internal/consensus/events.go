@@ -16,9 +16,18 @@ import (
 func (e *Engine) HandleMessage(now Instant, from protocol.MemberID, message *wire.Message) {
 	e.setTime(now)
 	if sender := e.member.GetPeer(from); sender != e.member.Self && e.member.HaltReason != ReasonFork {
-		e.requester.NoteClaim(sender, message.Progress)
+		if !e.hasOnlyRetiredSets() {
+			e.requester.NoteClaim(sender, message.Progress)
+		} else if _, isRequest := message.Body.(*wire.SyncRequest); !isRequest {
+			return
+		}
 		e.routeMessage(sender, message)
 	}
+}
+
+// hasOnlyRetiredSets reports whether the trust store ends before Config.MinSetNumber, so that leaked keys can forge every certificate that it verifies.
+func (e *Engine) hasOnlyRetiredSets() bool {
+	return e.member.Verifier.MemberSet.Number < e.minSetNumber && e.member.Trust.GetLatestVerifier().MemberSet.Number < e.minSetNumber
 }
 
 func (e *Engine) routeMessage(sender *local.Peer, message *wire.Message) {

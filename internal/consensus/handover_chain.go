@@ -12,6 +12,9 @@ func (e *Engine) BuildHandoverChain() *wire.Chain {
 
 // HandleHandoverChain verifies and applies the commit certificates of chain, which an unauthenticated source has sent.
 func (e *Engine) HandleHandoverChain(now Instant, chain *wire.Chain) {
+	if e.hasOnlyRetiredSets() {
+		return
+	}
 	e.setTime(now)
 	job := e.member.SelectNew(&wire.Chain{Frontier: chain.Frontier, Commits: chain.Commits})
 	if job == nil {

@@ -108,6 +108,8 @@ type node struct {
 	status   *statusBoard
 	services services
 	closers  []func() error
+	// minSetNumber is a member set that took office before this start.
+	minSetNumber uint32
 }
 
 func newNode(configuration *config.Config, environment Environment) *node {
@@ -123,7 +125,7 @@ func Run(ctx context.Context, configuration *config.Config, environment Environm
 	hosttuning.ResetTimerSlack()
 	n := newNode(configuration, environment)
 	return n.runSteps(
-		n.lockDirectories, n.credentials.loadFiles, n.startReloads, n.loadTrustStore,
+		n.lockDirectories, n.credentials.loadFiles, n.startReloads, n.loadTrustStore, n.trackSetNumber,
 		func() error { return n.connectSigner(ctx) }, func() error { return n.loadOrAwaitIdentity(ctx) },
 		n.openSigner, n.openArchive, n.createFeed, n.createEngine, n.createServices, n.restoreEngine, n.openNetwork,
 		func() error { return n.runServices(ctx) },
@@ -221,7 +223,7 @@ func (n *node) createEngine() error {
 		voteLog = &n.signerClient.voteLog
 	}
 	n.engine.engine = consensus.New(consensus.Config{
-		Genesis: n.trust.GetVerifier(0), Trust: n.trust, SelectKeys: n.selectKeys, Offenders: &n.admission.Offenders,
+		Genesis: n.trust.GetVerifier(0), Trust: n.trust, MinSetNumber: n.minSetNumber, SelectKeys: n.selectKeys, Offenders: &n.admission.Offenders,
 		Self: n.identity.id, Signer: voteLog, Stamps: n.stamps, Random: rand.New(rand.NewChaCha8(seed)), AsksQuorumFirst: hosttuning.IsSharedHost(),
 	}, n.clock.readInstant())
 	if n.signerClient != nil {

@@ -9,6 +9,7 @@ import (
 
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/handoverlog"
@@ -40,11 +41,15 @@ func TestNodeDoesNotVoteBelowStoredSetNumber(t *testing.T) {
 	t.Parallel()
 	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
 	path := filepath.Join(filepath.Dir(cluster.Members[3].Config.VoteLogFile), handoverlog.SetNumberFileName)
-	require.NoError(t, os.WriteFile(path, handoverlog.EncodeSetNumber(cluster.Trust.GetVerifier(0).NetworkID, 1), 0o600))
+	require.NoError(t, os.WriteFile(path, handoverlog.EncodeSetNumber(cluster.Trust.GetVerifier(0).NetworkID, 1, protocol.Hash{1}), 0o600))
 	for index := range cluster.Members {
 		cluster.StartMember(index)
 	}
-	status := cluster.WaitForStatus(3, func(status *document.Status) bool { return status.Batch >= 10 })
+	isLinked := func(status *document.Status) bool { return status.PeerCount == 3 }
+	cluster.WaitForStatus(3, isLinked)
+	cluster.WaitForProgress(0, 10)
+	status := cluster.WaitForStatus(3, isLinked)
+	require.Zero(t, status.Batch, "the node has accepted batches of a retired member set")
 	require.Equal(t, "catching_up", status.Reason)
 }
 

@@ -43,6 +43,11 @@ func (n *node) openVoteLogs() (copies [2]signer.File, err error) {
 	return copies, nil
 }
 
+func (n *node) trackSetNumber() (err error) {
+	n.minSetNumber, err = n.handovers.TrackSetNumber(filepath.Dir(n.config.VoteLogFile))
+	return err
+}
+
 func (n *node) openSigner() error {
 	if n.signerClient != nil {
 		return nil
@@ -51,7 +56,7 @@ func (n *node) openSigner() error {
 	if err != nil {
 		return err
 	}
-	options := signer.Options{OwnerKey: n.identity.ownerKey, FindKeys: n.findSetKeys, MinSetNumber: n.handovers.TrackSetNumber(filepath.Dir(n.config.VoteLogFile))}
+	options := signer.Options{OwnerKey: n.identity.ownerKey, FindKeys: n.findSetKeys, MinSetNumber: n.minSetNumber}
 	options.GetTrust, options.ReadWallClock = func() *protocol.TrustStore { return n.trust }, n.environment.ReadWallClock
 	n.closers = append(n.closers, options.AttachMarkerFile(n.config.VoteLogFile, n.logger))
 	if n.signer, err = signer.Open(n.getVerifier().NetworkID, n.identity.keys.(localKeys).OnlineKeys, copies, options); err != nil {

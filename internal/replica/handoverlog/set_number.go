@@ -12,35 +12,59 @@ import (
 )
 
 // SetNumberFileName is beside vote_log_file, so that it outlasts the data directory.
-// It holds the network id and the number of the latest member set whose handover is durable.
+// It holds the network id and the number and header hash of the latest durable handover.
 const SetNumberFileName = "member.set"
 
 // TrackSetNumber makes Sync maintain the file SetNumberFileName in directory, and returns the number that the file held. Every earlier
 // member set was retired before this process started, whatever the holders of its keys claim. A file that is missing, damaged or of another network counts as 0.
-func (log *Log) TrackSetNumber(directory string) uint32 {
+// The trust store, which no other goroutine may use yet, then refuses every other handover of that number.
+func (log *Log) TrackSetNumber(directory string) (uint32, error) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	log.setNumberPath = filepath.Join(directory, SetNumberFileName)
 	content, _ := os.ReadFile(log.setNumberPath)
 	networkID := log.trust.GetLatestVerifier().NetworkID
-	if _, err := fmt.Sscanf(string(content), networkID.String()+" %d", &log.setNumber); err != nil || !bytes.Equal(content, EncodeSetNumber(networkID, log.setNumber)) {
+	var headerHash []byte
+	_, err := fmt.Sscanf(string(content), networkID.String()+" %d %x", &log.setNumber, &headerHash)
+	if err != nil || len(headerHash) != len(protocol.Hash{}) || !bytes.Equal(content, EncodeSetNumber(networkID, log.setNumber, protocol.Hash(headerHash))) {
 		log.setNumber = 0
+	} else if err := log.pinHandover(log.setNumber, protocol.Hash(headerHash)); err != nil {
+		return 0, err
 	}
 	storedNumber := log.setNumber
 	log.saveSetNumber()
-	return storedNumber
+	return storedNumber, nil
+}
+
+// pinHandover fails if the trust store already holds another handover to the member set number.
+func (log *Log) pinHandover(number uint32, expected protocol.Hash) error {
+	path := log.setNumberPath
+	log.trust.Hooks.CheckHandovers = func(handovers []*protocol.Handover) error {
+		for _, handover := range handovers {
+			if header := &handover.Certificate.Header; handover.Update.Number == number && header.ComputeHash() != expected {
+				// This error marks no offender: a retired key links under the id of an honest member.
+				return fmt.Errorf("%w: the handover to member set %d has headerHash=%s, expected %s from %s", protocol.ErrUnknownMemberSet, number, header.ComputeHash(), expected, path)
+			}
+		}
+		return nil
+	}
+	return log.trust.Hooks.CheckHandovers(log.trust.ListHandovers())
 }
 
 // EncodeSetNumber returns the content of the file SetNumberFileName. Its last field is the CRC-32 of the text before it.
-func EncodeSetNumber(networkID protocol.Hash, number uint32) []byte {
-	content := fmt.Appendf(nil, "%s %d ", networkID, number)
+func EncodeSetNumber(networkID protocol.Hash, number uint32, headerHash protocol.Hash) []byte {
+	content := fmt.Appendf(nil, "%s %d %s ", networkID, number, headerHash)
 	return fmt.Appendf(content, "%08x\n", crc32.ChecksumIEEE(content))
 }
 
 // saveSetNumber never lowers the number. After an error the next Sync tries again, because no vote depends on the file.
 func (log *Log) saveSetNumber() {
 	number := uint32(log.recordCount)
-	if log.setNumberPath != "" && number > log.setNumber && atomicfile.WriteFile(log.setNumberPath, EncodeSetNumber(log.trust.GetLatestVerifier().NetworkID, number), 0o644) == nil {
+	if log.setNumberPath == "" || number <= log.setNumber {
+		return
+	}
+	content := EncodeSetNumber(log.trust.GetLatestVerifier().NetworkID, number, log.trust.GetHandover(number).Certificate.Header.ComputeHash())
+	if atomicfile.WriteFile(log.setNumberPath, content, 0o644) == nil {
 		log.setNumber = number
 	}
 }

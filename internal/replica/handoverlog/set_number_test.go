@@ -11,12 +11,42 @@ import (
 	"laketon.example/laketon/internal/protocol"
 )
 
+func trackSetNumber(t *testing.T, log *Log, directory string) uint32 {
+	number, err := log.TrackSetNumber(directory)
+	require.NoError(t, err)
+	return number
+}
+
+func TestStoredHandoverHashExcludesForgery(t *testing.T) {
+	buildNetwork := func(timeOffsetMillis int64) *testnet.Network {
+		network := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
+		network.HandOver(testnet.Edit{JoinCount: 1}, func(header *protocol.Header) { header.TimeUnixMillis += timeOffsetMillis })
+		return network
+	}
+	genuine, forged, keyDirectory := buildNetwork(0), buildNetwork(1), t.TempDir()
+	startTracking := func(trust *protocol.TrustStore) error {
+		log, err := Open(t.TempDir(), trust)
+		require.NoError(t, err)
+		require.NoError(t, log.Sync())
+		_, err = log.TrackSetNumber(keyDirectory)
+		return err
+	}
+	restored := protocol.NewTrustStoreWithVerifier(genuine.Genesis, genuine.Verifier)
+	require.NoError(t, startTracking(genuine.Trust))
+	require.ErrorContains(t, startTracking(forged.Trust), SetNumberFileName)
+	require.NoError(t, startTracking(restored))
+	_, err := restored.AddHandover(forged.Trust.GetHandover(1))
+	require.ErrorIs(t, err, protocol.ErrUnknownMemberSet)
+	_, err = restored.AddHandover(genuine.Trust.GetHandover(1))
+	require.NoError(t, err)
+}
+
 func TestSetNumberOutlastsDataDirectory(t *testing.T) {
 	keyDirectory, network := t.TempDir(), writeLog(t, t.TempDir(), 4, 2)
 	openEmptyLog := func(network *testnet.Network, expected uint32) *Log {
 		log, err := Open(t.TempDir(), protocol.NewTrustStoreWithVerifier(network.Genesis, network.Verifier))
 		require.NoError(t, err)
-		require.Equal(t, expected, log.TrackSetNumber(keyDirectory))
+		require.Equal(t, expected, trackSetNumber(t, log, keyDirectory))
 		return log
 	}
 	addHandovers := func(log *Log, count int) error {
@@ -42,13 +72,13 @@ func TestDamagedSetNumberIsReplaced(t *testing.T) {
 	log, err := Open(t.TempDir(), network.Trust)
 	require.NoError(t, err)
 	require.NoError(t, log.Sync())
-	require.Zero(t, log.TrackSetNumber(directory))
+	require.Zero(t, trackSetNumber(t, log, directory))
 	for bit := range 8 {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.Equal(t, EncodeSetNumber(network.Verifier.NetworkID, 1), content)
+		require.Equal(t, EncodeSetNumber(network.Verifier.NetworkID, 1, network.Trust.GetHandover(1).Certificate.Header.ComputeHash()), content)
 		content[len(network.Verifier.NetworkID.String())+1] ^= 1 << bit
 		require.NoError(t, os.WriteFile(path, content, 0o600))
-		require.Zero(t, log.TrackSetNumber(directory), "bit=%d", bit)
+		require.Zero(t, trackSetNumber(t, log, directory), "bit=%d", bit)
 	}
 }

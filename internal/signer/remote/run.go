@@ -59,6 +59,8 @@ type process struct {
 	keysMutex  sync.Mutex
 	onlineKeys []*signer.OnlineKeys
 	keys       []keyDescription
+	// minSetNumber is a member set that took office before this start.
+	minSetNumber uint32
 }
 
 // Run runs the signer that configuration describes until ctx ends, or until its vote log fails.
@@ -132,6 +134,9 @@ func (p *process) loadTrustStore() error {
 	if p.handovers, p.trust, err = handoverlog.OpenWithGenesis(p.config.DataDirectory, secret, genesis); err != nil {
 		return fmt.Errorf("%s: %w", p.config.GenesisFile, err)
 	}
+	if p.minSetNumber, err = p.handovers.TrackSetNumber(filepath.Dir(p.config.VoteLogFile)); err != nil {
+		return err
+	}
 	p.keyring = guard.NewKeyring(p.trust, nil)
 	return nil
 }
@@ -193,7 +198,7 @@ func (p *process) listKeys() []keyDescription {
 }
 
 func (p *process) openLog(options signer.Options) (*signer.Signer, error) {
-	options.MinSetNumber = p.handovers.TrackSetNumber(filepath.Dir(p.config.VoteLogFile))
+	options.MinSetNumber = p.minSetNumber
 	p.closers = append(p.closers, options.AttachMarkerFile(p.config.VoteLogFile, p.Logger))
 	log, err := signer.Open(p.trust.GetLatestVerifier().NetworkID, nil, p.copies, options)
 	if err != nil {
