@@ -1,11 +1,19 @@
-# A restored node keeps a forged history
+# A restored node kept a forged history
 
-Found by a model testing restores. Open: `consensus.KnownIssueRestoredNodeKeepsForgedHistory`.
+Found by a model testing restores.
 
 Holders of retired keys led a node with an empty data directory through a [replayed rotation](bug-redated-handover.md) into the genuine set 1.
 It voted there and was ready, but served their handover and 58 forged batches, and lacked 28 genuine ones.
 
-**Cause.** `member.set` holds only a number, a node trusts its first valid handovers, and a jump to a later batch of the same set does not compare histories.
+**Cause.** `member.set` held only a number, a node trusts its first valid handovers, and a jump to a later batch of the same set does not compare histories.
 
-No fix was built. A hash of the handover in `member.set` would let the node refuse the forged one, but not the batches before it. Replacing a stored handover and its
-batches needs the same care as [at an observer](bug-forged-replacement-handover.md). Copying `handovers.log` from a trusted node before the start avoids the forged handover.
+**Fix.** `member.set` also holds the hash of the handover's header. Node and signer refuse any other handover of that number, and do not start if they have stored one.
+The hash alone would admit the forged batches before it, so the engine ignores its peers until the trust store reaches that set. A node with a remote signer now keeps the file too.
+The first attempt also ignored requests for stored batches; a peer that lacked them then certified others and halted on the fork.
+
+**What remains.** A node without the file [cannot tell the forgery from a young network](bug-retired-keys-horizon.md): `consensus.KnownIssueRestoredNodeKeepsForgedHistory`.
+Only the latest handover is pinned. A forged earlier one can be stored (reasoned, not run); if it names another set, the node stays in `catching_up` until `data/` is cleared.
+
+**Tests.** `handoverlog.StoredHandoverHashExcludesForgery`, `node.NodeDoesNotVoteBelowStoredSetNumber`.
+
+**Cost.** A restored node fetches its handovers before its first batch.

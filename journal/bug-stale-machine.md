@@ -4,6 +4,9 @@ Found by a model reasoning about the [restart marker](bug-restored-snapshot.md).
 
 **Cause.** A memory snapshot includes the marker, and a marker says nothing about votes on another machine. The stale log counts as confirmed, so `q - 1` replies suffice.
 
+A model testing `keygen` found the same on one machine: its marker or token outlasts a run as another user or with another `/dev/shm`, and confirms the restored unused log.
+With a liar, batch 1 got two headers. No fix for that was built. Requiring the token of root too would cover the other user, but not the other `/dev/shm`.
+
 ## Attempts
 
 Each was built for local keys and run in the simulator. There a member moved, voted with a bare quorum, and returned to its first machine, while `f` others

@@ -10,9 +10,11 @@ import (
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/signer"
 )
 
-// Expected failure: the member follows a forged handover to the genuine member set 1, and then that set's batches (journal/bug-forged-history-kept.md).
+// Expected failure: a member without member.set follows a forged handover to the genuine member set 1, and then that set's batches (journal/bug-forged-history-kept.md).
 func TestKnownIssueRestoredNodeKeepsForgedHistory(t *testing.T) {
 	buildEpoch := func(timeOffsetMillis int64) (first, next *testnet.Network, epoch []*protocol.LeaderCertificate) {
 		first = testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
@@ -23,8 +25,6 @@ func TestKnownIssueRestoredNodeKeepsForgedHistory(t *testing.T) {
 	_, next, genuine := buildEpoch(0)
 	genuine = slices.Concat(genuine, next.BuildChain(8, nil))
 	m := startWithLostLog(t, forger)
-	m.minSetNumber = 1
-	m.restartProcess()
 	m.learnHandover()
 	m.deliverChain(buildChain(forged, 1, 4))
 	require.EqualValues(t, 4, m.engine.GetStatus().Batch)
@@ -32,4 +32,34 @@ func TestKnownIssueRestoredNodeKeepsForgedHistory(t *testing.T) {
 	m.deliverChain(buildChain(genuine, 9, 12))
 	status, isForgeryKept := m.engine.GetStatus(), m.trust.ListHandovers()[0].Certificate.Header.ComputeHash() != genuine[3].Header.ComputeHash()
 	knownissue.RequireReproduced(t, isForgeryKept && status.Batch == 12 && status.Reason != consensus.ReasonFork)
+}
+
+// emptyArchive implements the methods that a start calls without archived batches.
+type emptyArchive struct{ consensus.Archive }
+
+func (emptyArchive) ReadLatestRun(uint64, int) ([]protocol.LeaderCertificate, error) { return nil, nil }
+
+func (emptyArchive) ReadRoundCertificates(uint32, uint64, uint64, func(*protocol.SignedStatement) error) error {
+	return nil
+}
+
+// Expected failure: the vote log holds a certificate of a member set 1 that no genuine handover supplies.
+func TestKnownIssueVoteInForgedSetBlocksRestoration(t *testing.T) {
+	isRestoring := func(isForged bool) bool {
+		m, genuine := startBeforeHandover(t)
+		logged := genuine
+		if isForged {
+			epoch, next := testnet.New(4, 1, parameters).HandOver(testnet.Edit{Rotating: []protocol.MemberID{1}}, nil)
+			logged = slices.Concat(epoch, next.BuildChain(1, nil))
+		}
+		require.NoError(t, m.engine.RestoreState(consensus.StoredState{
+			Archive: emptyArchive{}, Logged: []signer.Request{{Attachment: codec.Encode(buildChain(logged, 5, 5))}},
+		}))
+		m.learnHandover()
+		m.deliverChain(buildChain(genuine, 4, 7))
+		require.EqualValues(t, 7, m.engine.GetStatus().Batch)
+		return m.engine.IsRestoring()
+	}
+	require.False(t, isRestoring(false), "control: the logged member set is genuine")
+	knownissue.RequireReproduced(t, isRestoring(true))
 }

@@ -32,9 +32,15 @@ func TestKnownIssueStaleMachineWithMarkerContradictsVote(t *testing.T) {
 		stale.advanceClocks(time.Minute)
 		stale.ReadClocks()
 	}
+	// The keys have voted under another marker than the one from keygen, and the unused vote log is restored.
+	restoreUnusedLog := func(stale *fixture) {
+		*stale = *startFixture(t)
+		stale.passHorizon()
+	}
 	require.False(t, hasConflict(rebootMachine), "control: a reboot removes the marker")
 	knownissue.RequireReproduced(t, hasConflict(restartProcess))
 	knownissue.RequireReproduced(t, hasConflict(resumeMemorySnapshot))
+	knownissue.RequireReproduced(t, hasConflict(restoreUnusedLog))
 }
 
 // The second signer's node has taken its lease first, but has reached no peer until the other signer votes.
