@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
 
@@ -43,14 +44,13 @@ func askNodesHedged[T any](ctx context.Context, client *Client, maxDelay time.Du
 // For the second, a call of askNode may outlive a short deadline, by less than the stamp timeout and one period.
 func askNodesPrivately[T any](ctx context.Context, client *Client, askNode func(ctx context.Context, nodeURL string) (*T, error)) (*T, error) {
 	return askNodesFrom(ctx, client, client.listPrivateIndexes(), func(int) time.Duration { return math.MaxInt64 }, func(ctx context.Context, nodeURL string) (*T, error) {
-		parameters := client.getParameters()
-		return callWithMinTimeout(ctx, parameters.GetStampTimeout()+parameters.GetPeriod(), func(ctx context.Context) (*T, error) {
+		return callWithMinTimeout(ctx, client, nodeURL, func(ctx context.Context) (*T, error) {
 			answer, err := askNode(ctx, nodeURL)
 			client.mutex.Lock()
 			defer client.mutex.Unlock()
 			if err == nil {
 				delete(client.demotedUntil, nodeURL)
-			} else if errors.Is(err, context.DeadlineExceeded) {
+			} else if errors.Is(err, context.DeadlineExceeded) || errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
 				client.demotedUntil[nodeURL] = time.Now().Add(privateFailoverDuration)
 			}
 			return answer, err
@@ -58,29 +58,44 @@ func askNodesPrivately[T any](ctx context.Context, client *Client, askNode func(
 	})
 }
 
-// callWithMinTimeout returns the result of call, or the error of ctx. If the deadline of ctx ends it before minTimeout, call continues until then.
-func callWithMinTimeout[T any](ctx context.Context, minTimeout time.Duration, call func(context.Context) (*T, error)) (*T, error) {
-	if deadline, hasDeadline := ctx.Deadline(); !hasDeadline || time.Until(deadline) >= minTimeout {
+// computeMinStampTimeout exceeds the time in which a healthy node answers a stamp request.
+func computeMinStampTimeout(parameters protocol.Parameters) time.Duration {
+	return parameters.GetStampTimeout() + parameters.GetPeriod()
+}
+
+// callWithMinTimeout returns the result of call, or the error of ctx. If the deadline of ctx ends it before
+// computeMinStampTimeout, call continues until then. That timeout follows the handovers of the node at nodeURL.
+func callWithMinTimeout[T any](ctx context.Context, client *Client, nodeURL string, call func(context.Context) (*T, error)) (*T, error) {
+	rule := timeoutRule{computeDefault: computeMinStampTimeout}
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		return call(ctx)
 	}
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	extended, cancel := context.WithTimeout(context.WithoutCancel(ctx), minTimeout)
+	extended, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	var hasTimedOut atomic.Bool
+	stopTimer := client.startTimer(extended, nodeURL, rule, time.Now(), func(time.Duration) {
+		if hasTimedOut.Store(true); ctx.Err() != nil {
+			cancel(ctx.Err())
+		}
+	})
 	var answer *T
-	result := make(chan error, 1)
+	var err error
+	done := make(chan struct{})
 	go func() {
-		defer cancel()
-		var err error
+		defer cancel(nil)
+		defer stopTimer()
 		answer, err = call(extended)
-		result <- err
+		close(done)
 	}()
 	select {
-	case err := <-result:
+	case <-done:
 		return answer, err
 	case <-ctx.Done():
-		if errors.Is(ctx.Err(), context.Canceled) {
-			cancel()
+		if errors.Is(ctx.Err(), context.Canceled) || hasTimedOut.Load() {
+			cancel(ctx.Err())
+			<-done
 		}
 		return nil, ctx.Err()
 	}

@@ -122,3 +122,25 @@ func TestWatchReturnsToFirstNode(t *testing.T) {
 		})
 	}
 }
+
+func TestGrownPeriodDoesNotDemoteHealthyNode(t *testing.T) {
+	slowed := buildSlowedNetwork()
+	for _, timeout := range []time.Duration{300 * time.Millisecond, 3200 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			nodes := newMemoryClient(t, slowed, func(request *http.Request) (int, []byte) {
+				assert.Equal(t, "own.invalid", request.Host, "timeout=%s", timeout)
+				if request.URL.Path == "/v1/handovers" {
+					return http.StatusOK, document.Encode(document.NewHandovers(slowed.Trust, 0))
+				}
+				return answerAfter(request, 10*time.Second, nil)
+			}, "own.invalid", "partner.invalid")
+			for startedAt := time.Now(); time.Since(startedAt) < 6*time.Second; {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				_, err := nodes.StampDigests(ctx, protocol.Hash{})
+				cancel()
+				assert.ErrorIs(t, err, context.DeadlineExceeded)
+			}
+			time.Sleep(10 * time.Second) // The last request outlives its deadline.
+		})
+	}
+}

@@ -99,6 +99,10 @@ func (client *Client) probeHandovers(ctx context.Context, nodeURL string, deadli
 
 // sleepUntil returns the error of ctx at deadline, or as soon as there is one.
 func sleepUntil(ctx context.Context, deadline time.Time) error {
+	// In Go 1.26, expired timers of one synctest bubble share a race context, and running two at once can crash the race detector.
+	if time.Until(deadline) <= 0 {
+		return ctx.Err()
+	}
 	select {
 	case <-ctx.Done():
 	case <-time.After(time.Until(deadline)):

@@ -70,6 +70,9 @@ for (let seed = 0; seed < 15; seed++) {
       if (batch >= settledBatch && ownDelayMillis <= PERIOD_MILLIS / 4) assert.deepEqual([...network.streams].map(({ isOwn }) => isOwn), [true]);
       if (batch === batchCount) break;
     }
+    const streamCount = (fetch as Mock<typeof fetch>).mock.calls.filter((call) => String(call.arguments[0]).startsWith(`${OWN_URL}/v1/events`)).length;
+    // The first attempt, one each second from the failover to the end of the downtime, and one for the failback.
+    assert.equal(streamCount, downtimeMillis > 0 ? 2 + downtimeMillis / 1000 + Number(ownDelayMillis <= PERIOD_MILLIS / 4) : 1 + causes.length);
     assert.equal(causes.filter((cause) => cause.includes('returning to the first node')).length, Number(ownDelayMillis <= PERIOD_MILLIS / 4 && downtimeMillis > 0));
   });
 }
