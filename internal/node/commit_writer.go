@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
@@ -18,9 +17,13 @@ import (
 	"laketon.example/laketon/internal/replica/overflowlog"
 )
 
-// maxUnsyncedCount bounds the certificates that wait for the disk, besides the latest protocol.MaxSealLag.
-// A node prepares no batch beyond them, and back-fill repairs the gap that a dropped one leaves.
-const maxUnsyncedCount = 512
+const (
+	// maxUnsyncedCount bounds the batches that a node prepares beyond its last sync, and those that it withholds.
+	maxUnsyncedCount = 512
+	// maxQueuedCommitCount bounds the certificates that wait for the disk, besides the latest protocol.MaxSealLag. Back-fill
+	// repairs the gap that a dropped one leaves. It exceeds the overflow log's capacity, so that overflowBatch stays before that gap.
+	maxQueuedCommitCount = 4096
+)
 
 // commitWriter makes each leader certificate durable at once. Writes and syncs have a
 // goroutine each, because back-fill and the peers' history requests need only the write.
@@ -67,8 +70,8 @@ func (writer *commitWriter) followActions(actions *consensus.Actions) {
 	for _, commit := range actions.Commits {
 		writer.unsynced = append(writer.unsynced, commit.Certificate)
 	}
-	if end := len(writer.unsynced) - protocol.MaxSealLag; end > maxUnsyncedCount {
-		writer.unsynced = slices.Delete(writer.unsynced, maxUnsyncedCount, end)
+	if end := len(writer.unsynced) - protocol.MaxSealLag; end > maxQueuedCommitCount {
+		writer.unsynced = slices.Delete(writer.unsynced, maxQueuedCommitCount, end)
 	}
 	channels.SendSignal(writer.writeWake)
 }
@@ -129,9 +132,7 @@ func (writer *commitWriter) isArchived(batch uint64) bool {
 	return batch < writer.archive.GetOldestBatch() || writer.archive.FindStoredBatch(batch) == batch
 }
 
-func isDiskFullError(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
+func isDiskFullError(err error) bool { return overflowlog.IsDiskFullError(err) }
 
 func (writer *commitWriter) runSyncs(ctx context.Context) {
 	for channels.WaitForSignal(ctx, writer.syncWake) {

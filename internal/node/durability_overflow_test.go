@@ -1,6 +1,7 @@
 package node
 
 import (
+	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +9,8 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/replica/overflowlog"
 )
 
 func TestFullDiskDeliversNoBatchBeyondOverflowLog(t *testing.T) {
@@ -21,4 +24,30 @@ func TestFullDiskDeliversNoBatchBeyondOverflowLog(t *testing.T) {
 	}
 	require.EqualValues(t, 3, gate.deliveredBatch)
 	require.Len(t, gate.withheld, maxUnsyncedCount)
+}
+
+func TestOverflowLogHasNoGapAfterCommitBursts(t *testing.T) {
+	const burstSize = 100
+	network, directory := testnet.New(4, 1, protocol.GetDefaultParameters()), t.TempDir()
+	handovers, err := handoverlog.Open(directory, network.Trust)
+	require.NoError(t, err)
+	overflow, err := overflowlog.Open(directory, network.Verifier.NetworkID)
+	require.NoError(t, err)
+	defer func() { _ = overflow.Close() }()
+	writer := &commitWriter{logger: slog.New(slog.DiscardHandler), handovers: handovers, overflow: overflow, wakeLoop: func() {}}
+	writer.isDiskFull.Store(true)
+	template := network.BuildChain(1, nil)[0]
+	for batch := uint64(1); batch <= maxQueuedCommitCount+2*burstSize; batch++ {
+		certificate := *template
+		certificate.Header.Batch = batch
+		writer.followActions(&consensus.Actions{Commits: []consensus.Commit{{Certificate: &certificate}}})
+		if batch%burstSize == 0 {
+			writer.storeOverflow()
+		}
+	}
+	records, err := overflowlog.ReadRecords(directory, network.Verifier.NetworkID)
+	require.NoError(t, err)
+	require.EqualValues(t, writer.overflowBatch.Load(), len(records.Certificates))
+	require.Greater(t, len(records.Certificates), 2*maxUnsyncedCount)
+	require.True(t, writer.isOverflowFailing.Load())
 }

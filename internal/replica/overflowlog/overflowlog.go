@@ -73,10 +73,12 @@ func ReadRecords(dataDirectory string, networkID protocol.Hash) (Records, error)
 
 // Log is an open overflow log. It is safe for concurrent use.
 type Log struct {
-	file      *os.File
+	openFile  func() (*os.File, error)
 	networkID protocol.Hash
 
-	mutex       sync.Mutex
+	mutex sync.Mutex
+	// file is nil until openFile succeeds.
+	file        *os.File
 	isAllocated bool
 	// The first size bytes hold the certificates of hasBatch and the handovers to the member sets of hasSet.
 	size     int
@@ -85,18 +87,42 @@ type Log struct {
 }
 
 // Open opens or creates the log in dataDirectory. It waits for no sync.
+// If the disk has no space for a new file, each later write repeats the creation.
 func Open(dataDirectory string, networkID protocol.Hash) (*Log, error) {
-	file, err := os.OpenFile(filepath.Join(dataDirectory, FileName), os.O_RDWR|os.O_CREATE, 0o640)
-	if err != nil {
-		return nil, fmt.Errorf("open overflow log: %w", err)
+	return newLog(networkID, func() (*os.File, error) {
+		return os.OpenFile(filepath.Join(dataDirectory, FileName), os.O_RDWR|os.O_CREATE, 0o640)
+	})
+}
+
+func newLog(networkID protocol.Hash, openFile func() (*os.File, error)) (*Log, error) {
+	log := &Log{openFile: openFile, networkID: networkID, hasBatch: map[uint64]bool{}, hasSet: map[uint32]bool{}}
+	if err := log.loadFile(); err != nil && !IsDiskFullError(err) {
+		return nil, err
 	}
-	log, content := &Log{file: file, networkID: networkID, hasBatch: map[uint64]bool{}, hasSet: map[uint32]bool{}}, make([]byte, fileSize)
+	return log, nil
+}
+
+// IsDiskFullError reports whether err is a lack of space or quota.
+func IsDiskFullError(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// loadFile opens, reads and allocates the file, unless it is open.
+func (log *Log) loadFile() error {
+	if log.file != nil {
+		return nil
+	}
+	file, err := log.openFile()
+	if err != nil {
+		return fmt.Errorf("open overflow log: %w", err)
+	}
+	content := make([]byte, fileSize)
 	_, _ = file.ReadAt(content, 0) // Missing and unreadable bytes count as zero.
-	log.addRecords(decodeRecords(content, networkID))
+	log.addRecords(decodeRecords(content, log.networkID))
 	// The write also fills the holes of a sparse copy. ReleaseAfterSync repeats a failed one.
 	_, err = file.WriteAt(content, 0)
-	log.isAllocated = err == nil
-	return log, nil
+	log.file, log.isAllocated = file, err == nil
+	return nil
 }
 
 func (log *Log) addRecords(records Records, size int) {
@@ -113,6 +139,9 @@ func (log *Log) addRecords(records Records, size int) {
 func (log *Log) PutRecords(records Records) error {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
+	if err := log.loadFile(); err != nil {
+		return err
+	}
 	var content []byte
 	for _, handover := range records.Handovers {
 		if !log.hasSet[handover.Update.Number] {
@@ -151,7 +180,7 @@ func (log *Log) ReleaseAfterSync(isArchived func(batch uint64) bool, syncStores 
 	}
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	if log.size == size {
+	if log.loadFile() == nil && log.size == size {
 		_, err := log.file.WriteAt(make([]byte, fileSize), 0)
 		log.size, log.isAllocated = 0, err == nil
 		clear(log.hasBatch)
@@ -161,4 +190,11 @@ func (log *Log) ReleaseAfterSync(isArchived func(batch uint64) bool, syncStores 
 }
 
 // Close closes the file.
-func (log *Log) Close() error { return log.file.Close() }
+func (log *Log) Close() error {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if log.file == nil {
+		return nil
+	}
+	return log.file.Close()
+}

@@ -1,6 +1,8 @@
 package overflowlog
 
 import (
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -39,6 +41,36 @@ func TestRecordsStayUntilArchiveHasSyncedAll(t *testing.T) {
 	require.Equal(t, 4, countRecords())
 	require.NoError(t, log.ReleaseAfterSync(func(uint64) bool { return true }, func() error { return nil }))
 	require.Zero(t, countRecords())
+}
+
+func TestFileCreationIsDeferredOnFullDisk(t *testing.T) {
+	records, networkID := buildRecords()
+	path := filepath.Join(t.TempDir(), FileName)
+	var openErr error = syscall.EACCES
+	openFile := func() (*os.File, error) {
+		if openErr != nil {
+			return nil, openErr
+		}
+		return os.Create(path)
+	}
+	_, err := newLog(networkID, openFile)
+	require.ErrorIs(t, err, syscall.EACCES)
+
+	openErr = syscall.ENOSPC
+	log, err := newLog(networkID, openFile)
+	require.NoError(t, err)
+	require.NoError(t, log.Close())
+	log, err = newLog(networkID, openFile)
+	require.NoError(t, err)
+	require.ErrorIs(t, log.PutRecords(records), syscall.ENOSPC)
+	for _, openErr = range []error{syscall.ENOSPC, nil} {
+		require.NoError(t, log.ReleaseAfterSync(func(uint64) bool { return true }, func() error { return nil }))
+	}
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.EqualValues(t, fileSize, info.Size())
+	require.NoError(t, log.PutRecords(records))
+	require.NoError(t, log.Close())
 }
 
 func TestFullLogRefusesRecords(t *testing.T) {
