@@ -61,3 +61,28 @@ func TestStandbyQueriesAllClaimsAfterAGap(t *testing.T) {
 	standby.adoptClaims(t.Context(), "", &evidence.RecentClaims{Claimant: 1, TotalCount: 2, Claims: []evidence.Claim{{Type: protocol.TypeSkip, Number: 1}}})
 	require.Eventually(t, hasReachedEnd.Load, 30*time.Second, 20*time.Millisecond)
 }
+
+func TestStandbyQueriesClaimsOfDepartedMember(t *testing.T) {
+	service, _ := newIdleEvidenceService(t)
+	parameters := protocol.GetDefaultParameters()
+	parameters.EpochLength = 4
+	network := testnet.New(7, 1, parameters)
+	network.HandOver(testnet.Edit{Leaving: []protocol.MemberID{6}}, nil)
+	service.trust = network.Trust
+	for handoverAge, expectedCount := range map[time.Duration]int{time.Hour: 10, 2 * evidence.RetentionTime: 0} {
+		service.clock = newClock(func() time.Time { return time.UnixMilli(testnet.StartTimeUnixMillis).Add(handoverAge) }, readBootClock)
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			queryCounts := make([]int, 7)
+			standby := newStandbyClaims(&evidenceSender{service: service, getAddress: func(id protocol.MemberID) string {
+				queryCounts[id]++
+				return ""
+			}}, new(atomic.Bool))
+			standby.startLeaverQueries(ctx)
+			standby.startLeaverQueries(ctx)
+			standby.workers.Wait()
+			require.Equal(t, []int{6: expectedCount}, queryCounts)
+		})
+	}
+}

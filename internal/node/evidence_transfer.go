@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/transport"
+	"laketon.example/laketon/internal/wire"
 )
 
 const (
@@ -40,6 +42,7 @@ type transferLists struct{ latest, older []evidence.Transfer }
 // evidenceSender gives the members the evidence of a node whose own member has left, and which therefore has no link.
 type evidenceSender struct {
 	service    *evidenceService
+	membership *membershipService
 	getAddress func(protocol.MemberID) string
 	// confirmed holds the hashes of the current transfers that each member has taken.
 	confirmed map[protocol.MemberID]map[protocol.Hash]bool
@@ -47,7 +50,7 @@ type evidenceSender struct {
 
 func (n *node) newEvidenceSender() *evidenceSender {
 	membership := n.services.membership
-	return &evidenceSender{service: n.services.evidence, confirmed: make(map[protocol.MemberID]map[protocol.Hash]bool), getAddress: func(id protocol.MemberID) string {
+	return &evidenceSender{service: n.services.evidence, membership: membership, confirmed: make(map[protocol.MemberID]map[protocol.Hash]bool), getAddress: func(id protocol.MemberID) string {
 		defer membership.lockManager()()
 		return membership.manager.GetAddress(id)
 	}}
@@ -62,6 +65,7 @@ func (sender *evidenceSender) runTransfers(ctx context.Context) {
 	defer claimReaders.Wait()
 	ctx, cancel := context.WithTimeout(ctx, evidence.RetentionTime)
 	defer cancel()
+	claimReaders.Go(func() { sender.runAddressQueries(ctx) })
 	hasClaimReader := make(map[protocol.MemberID]bool)
 	startedAt, repeatAge := time.Now(), firstRepeatDelay
 	for interval, isFirstPass := minTransferInterval, true; channels.WaitForDelay(ctx, interval); isFirstPass = false {
@@ -96,11 +100,32 @@ func (sender *evidenceSender) runTransfers(ctx context.Context) {
 	}
 }
 
+// runAddressQueries follows the members' moves until ctx ends. It asks for no handover, so the receivers stay the same.
+func (sender *evidenceSender) runAddressQueries(ctx context.Context) {
+	request := codec.Encode(&wire.DirectoryRequest{SetNumber: math.MaxUint32, HasNamedSet: true})
+	for channels.WaitForDelay(ctx, baseClaimsInterval) {
+		verifier := sender.service.trust.GetLatestVerifier()
+		source := verifier.MemberSet.Members[rand.N(verifier.GetMemberCount())].ID
+		encoded, err := transport.SendQuery(ctx, sender.getAddress(source), verifier.NetworkID, request)
+		if directory := new(wire.Directory); err == nil && codec.Decode(encoded, directory) == nil {
+			unlock := sender.membership.lockManager()
+			sender.membership.manager.AdoptAddresses(directory.Addresses)
+			unlock()
+			channels.SendSignal(sender.membership.events.wake)
+		}
+	}
+}
+
 // listReceivers returns the members of set in random order, and then the others that left at its handover, which may hold a conflict's other half.
 func (sender *evidenceSender) listReceivers(set *protocol.MemberSet) (ids []protocol.MemberID) {
 	for _, index := range rand.Perm(len(set.Members)) {
 		ids = append(ids, set.Members[index].ID)
 	}
+	return append(ids, sender.listOtherLeavers(set)...)
+}
+
+// listOtherLeavers returns the members, other than this one, that left at the handover to set.
+func (sender *evidenceSender) listOtherLeavers(set *protocol.MemberSet) (ids []protocol.MemberID) {
 	for _, member := range sender.service.trust.GetVerifier(max(set.Number, 1) - 1).MemberSet.Members {
 		if member.ID != sender.service.self && set.FindMember(member.ID) == nil {
 			ids = append(ids, member.ID)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/node/nodetest"
@@ -75,6 +76,32 @@ func TestDepartedMemberUploadsRoundCertificateThatConflictsWithAClaim(t *testing
 	cluster.StartMember(4)
 	cluster.WaitForStatus(0, func(*document.Status) bool {
 		_, err := cluster.Members[0].Client.GetEvidence(t.Context(), cluster.Members[3].ID)
+		return err == nil
+	})
+}
+
+func TestDepartedMemberReachesMovedMember(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.StartCluster(t, 5, nodetest.GetParameters())
+	leaver, mover, header := cluster.Members[4], cluster.Members[0], cluster.WaitForBatch(0, 1).GetDecoded().Header
+	applyFirstChange(t, cluster, protocol.Change{Leaving: []protocol.MemberID{leaver.ID}})
+	cluster.WaitForStatus(4, func(status *document.Status) bool { return status.Reason == "not_a_member" && status.PeerCount == 0 })
+	// Member 0 does not announce its half, and no other member has a statement of this round in the first member set.
+	header.Round = cluster.WaitForProgress(0, 2).GetDecoded().Header.Round + 10
+	for _, index := range []int{0, 4} {
+		cluster.StopMember(index)
+		header.TimeUnixMillis++
+		half, log := cluster.CertifyHeader(&header).BuildCommit(), evidencelog.OpenStatements(cluster.Members[index].Config.DataDirectory)
+		require.NoError(t, log.Append([]evidence.Record{{Statement: half.Statement, Aggregate: half, Class: evidence.ClassShared, IsUnexpected: index == 4}}))
+		require.NoError(t, log.Close())
+	}
+	addresses, err := devnet.AssignLoopbackAddresses(1, 0)
+	require.NoError(t, err)
+	mover.Config.PeerListenAddress, mover.Config.AdvertisedAddress = addresses[0].Peer, addresses[0].Peer
+	cluster.StartMember(0)
+	cluster.StartMember(4)
+	cluster.WaitForStatus(0, func(*document.Status) bool {
+		_, err := mover.Client.GetEvidence(t.Context(), cluster.Members[3].ID)
 		return err == nil
 	})
 }

@@ -233,6 +233,7 @@ func (state *sharedState) runEvidenceExchange(ctx context.Context) {
 	}, func() {
 		state.publishTransfers(ctx)
 		state.publishClaims(ctx)
+		claims.startLeaverQueries(ctx)
 	})
 }
 

@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/evidence"
@@ -44,6 +46,8 @@ type standbyClaims struct {
 	readCounts map[claimSource]uint64
 	queues     map[claimantNode]*claimQueue
 	workers    sync.WaitGroup
+	// setNumber is that of the latest member set that startLeaverQueries has seen.
+	setNumber uint32
 }
 
 func newStandbyClaims(sender *evidenceSender, hasLinks *atomic.Bool) *standbyClaims {
@@ -70,6 +74,37 @@ func (standby *standbyClaims) adoptClaims(ctx context.Context, publisherAddress 
 	standby.readCounts[source] = max(standby.readCounts[source], recent.TotalCount)
 	if len(claims) > 0 && !channels.TrySend(queue.lists, claims) || hasGap {
 		channels.SendSignal(queue.gap)
+	}
+}
+
+// startLeaverQueries starts a worker for each member that has left within evidence.RetentionTime. The holder has no link on which to read its claims.
+func (standby *standbyClaims) startLeaverQueries(ctx context.Context) {
+	service := standby.sender.service
+	for standby.setNumber < service.trust.GetLatestVerifier().MemberSet.Number {
+		standby.setNumber++
+		handover := service.trust.GetHandover(standby.setNumber)
+		if handover == nil || service.clock.readInstant().GetUnixMillis()-handover.Certificate.Header.TimeUnixMillis > evidence.RetentionTime.Milliseconds() {
+			continue
+		}
+		for _, id := range standby.sender.listOtherLeavers(service.trust.GetVerifier(standby.setNumber).MemberSet) {
+			standby.workers.Go(func() { standby.runLeaverQueries(ctx, id) })
+		}
+	}
+}
+
+// runLeaverQueries reads one page of claims in each interval, which keeps a standby of every member within a quarter of the leaver's rate of queries.
+func (standby *standbyClaims) runLeaverQueries(ctx context.Context, id protocol.MemberID) {
+	ctx, cancel := context.WithTimeout(ctx, evidence.RetentionTime)
+	defer cancel()
+	interval := time.Duration(standby.sender.service.trust.GetLatestVerifier().GetMemberCount()) * claimsIntervalPerLeaver
+	var request evidence.ClaimsRequest
+	for delay := rand.N(interval); channels.WaitForDelay(ctx, delay); delay = interval {
+		if standby.hasLinks.Load() {
+			continue
+		}
+		if next, err := standby.sender.answerClaims(ctx, standby.sender.getAddress(id), request); err == nil {
+			request = next
+		}
 	}
 }
 
