@@ -74,3 +74,11 @@ test('a slow callback does not use up the pause between verifications', async ()
   await queue.runVerification(() => events.push('verification'));
   assert.deepEqual(events, ['request', 'verification']);
 });
+
+test('the event loop runs between the certificates of a replaying watch', async () => {
+  const pool = new NodePool(observeStore(() => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 25)), ['http://node.invalid'], {});
+  let hasIterated = false;
+  void setImmediate().then(() => (hasIterated = true));
+  for (let count = 0; count < 3; count++) await pool.verifyEvent(Buffer.from(readSample('certificate')), pool.openSession(pool.nodes[0]));
+  assert.ok(hasIterated);
+});

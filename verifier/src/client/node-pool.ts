@@ -56,6 +56,7 @@ export class NodePool {
   /** The fetch of handovers in progress at each node. */
   readonly #handoverFetches = new Map<RemoteNode, Promise<unknown>>();
   readonly #verificationQueue = new VerificationQueue();
+  readonly #eventQueue = new VerificationQueue();
 
   constructor(public store: TrustStore, [firstUrl, ...otherUrls]: readonly string[], readonly options: ConnectionOptions) {
     if (firstUrl === undefined) throw new RangeError('nodeUrls is empty, expected at least one URL');
@@ -170,9 +171,9 @@ export class NodePool {
     return parseVerified(type, content, await this.#queueVerification(content));
   }
 
-  /** Is verifyAnswer for a watch. It skips the queue, where the answers of other calls would delay the wins of the caller's member. */
+  /** Is verifyAnswer for a watch. It has its own queue, because the answers of other calls would delay the wins of the caller's member. */
   async verifyEvent(content: Uint8Array, node: NodeSession): Promise<Verified<'certificate'>> {
-    const verdict = verifyDocument(this.store, content);
+    const verdict = await this.#queueVerification(content, this.#eventQueue);
     if (!lacksMemberSet(verdict)) return parseVerified('certificate', content, verdict);
     await this.#fetchWatchHandovers(node, () => lacksMemberSet(verifyDocument(this.store, content)));
     return parseVerified('certificate', content, verifyDocument(this.store, content));
@@ -197,8 +198,8 @@ export class NodePool {
     }
   }
 
-  #queueVerification(content: Uint8Array): Promise<Verdict> {
-    return this.#verificationQueue.runVerification(() => {
+  #queueVerification(content: Uint8Array, queue = this.#verificationQueue): Promise<Verdict> {
+    return queue.runVerification(() => {
       this.options.signal?.throwIfAborted();
       return verifyDocument(this.store, content);
     });
