@@ -193,6 +193,13 @@ func (c *setupChecker) checkHistory() (string, error) {
 	if latest, err := stored.ReadCertificate(stored.GetLatestBatch()); err == nil {
 		c.latestTime = time.UnixMilli(latest.Header.TimeUnixMillis)
 	}
+	overflow, err := c.readOverflowLog()
+	if err != nil {
+		return "", err
+	}
+	if count := len(overflow.Certificates); count > 0 {
+		return "", newWarning("a full disk left %d batches in the overflow log, up to batch %d; run the node with free space to archive them", count, overflow.Certificates[count-1].Header.Batch)
+	}
 	if count := stored.CountMissingBatches(); count > 0 {
 		return "", newWarning("the archive lacks %d batches, which the node requests from its peers", count)
 	}

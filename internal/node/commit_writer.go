@@ -35,6 +35,8 @@ type commitWriter struct {
 	storeCertificate func(*protocol.LeaderCertificate) error
 	checkGaps        func()
 	wakeLoop         func()
+	// restored holds the certificates that overflow had at the start, until syncCertificates has archived them.
+	restored []*protocol.LeaderCertificate
 	// The channels have capacity 1. waitForSync receives from syncDone.
 	writeWake, syncWake, syncDone chan struct{}
 
@@ -152,13 +154,19 @@ func (writer *commitWriter) syncCertificates() error {
 		defer writer.checkGaps()
 	}
 	err := writer.overflow.ReleaseAfterSync(writer.isArchived, func() error {
-		return errors.Join(writer.storeCertificates(certificates, writtenBatch), writer.archive.SyncBatches())
+		err := writer.storeCertificates(certificates, writtenBatch)
+		// storeCertificate reports a fork if the archive has another header for a restored batch.
+		for index := 0; err == nil && index < len(writer.restored); index++ {
+			err = writer.storeCertificate(writer.restored[index])
+		}
+		return errors.Join(err, writer.archive.SyncBatches())
 	})
 	writer.isDiskFull.Store(isDiskFullError(err))
 	if writer.isFailing.Store(err != nil); err != nil {
 		writer.storeOverflow()
 		return err
 	}
+	writer.restored = nil
 	lastBatch := certificates[len(certificates)-1].Header.Batch
 	writer.mutex.Lock()
 	writer.unsynced = slices.DeleteFunc(writer.unsynced, func(certificate *protocol.LeaderCertificate) bool { return certificate.Header.Batch <= lastBatch })

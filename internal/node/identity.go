@@ -178,6 +178,9 @@ func (n *node) loadTrustStore() (err error) {
 	if n.handovers, n.trust, err = handoverlog.OpenWithGenesis(n.config.DataDirectory, secret, n.genesis); err != nil {
 		return fmt.Errorf("%s: %w", n.config.GenesisFile, err)
 	}
+	if err := n.loadOverflowHandovers(); err != nil {
+		return err
+	}
 	limitGarbage(len(n.trust.ListHandovers()))
 	n.descriptors, err = descriptors.ComputeBudget(descriptors.ReadLimit(), n.getVerifier().GetMemberCount())
 	return err

@@ -79,7 +79,12 @@ func (n *node) openArchive() (err error) {
 }
 
 func (n *node) restoreEngine() (err error) {
-	stored := consensus.StoredState{Archive: n.archive}
+	overflow, err := n.readOverflowLog()
+	if err != nil {
+		return err
+	}
+	n.services.archive.commits.restored = overflow.Certificates
+	stored := consensus.StoredState{Archive: n.archive, Overflow: overflow.Certificates}
 	if stored.Checkpoint, err = n.archive.LoadCheckpoint(); err != nil {
 		return err
 	}

@@ -1,0 +1,57 @@
+package node_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/node"
+	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/replica/overflowlog"
+)
+
+func writeOverflowLog(t *testing.T, cluster *nodetest.Cluster, records overflowlog.Records) {
+	log, err := overflowlog.Open(cluster.Members[0].Config.DataDirectory, cluster.Trust.GetLatestVerifier().NetworkID)
+	require.NoError(t, err)
+	require.NoError(t, log.PutRecords(records))
+	require.NoError(t, log.Close())
+}
+
+func TestConflictingOverflowCertificateIsReportedAsFork(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.StartCluster(t, 4, nodetest.GetParameters())
+	sibling := cluster.WaitForBatch(0, 2).GetDecoded().Header
+	sibling.TimeUnixMillis++
+	cluster.StopMember(0)
+	writeOverflowLog(t, cluster, overflowlog.Records{Certificates: []*protocol.LeaderCertificate{cluster.CertifyHeader(&sibling)}})
+	require.Contains(t, fmt.Sprint(node.CheckSetup(cluster.Members[0].Config)), "in the overflow log, up to batch 2")
+	cluster.StartMember(0)
+	cluster.WaitForStatus(0, hasReason("fork"))
+}
+
+func TestStartRestoresHandoverFromOverflowLog(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.StartCluster(t, 4, nodetest.GetParameters())
+	completeHandover(t, cluster)
+	for index := range cluster.Members {
+		cluster.StopMember(index)
+	}
+	directory := cluster.Members[0].Config.DataDirectory
+	handovers, err := handoverlog.ReadHandovers(directory)
+	require.NoError(t, err)
+	require.Len(t, handovers, 1)
+	writeOverflowLog(t, cluster, overflowlog.Records{Handovers: handovers})
+	require.NoError(t, os.Remove(filepath.Join(directory, handoverlog.FileName)))
+
+	cluster.StartMember(0)
+	cluster.WaitForStatus(0, func(*document.Status) bool {
+		restored, err := handoverlog.ReadHandovers(directory)
+		return err == nil && len(restored) == 1
+	})
+}
