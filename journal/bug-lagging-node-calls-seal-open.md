@@ -7,4 +7,4 @@ Found by a model testing delayed links.
 - **Fix:** a node that catches up still signs and sends the seal, but answers 503 once the batch that records it is due.
 - **Rejected:** 503 whenever the node catches up, which would report timely seals as failed.
 - **Test:** `api.LaggingNodeDoesNotCallOverdueSealOpen`.
-- **Cost and limits:** after a stall, a seal that got this 503 can still be recorded. A slow wall clock delays the 503.
+- **Cost and limits:** after a stall, a seal that got this 503 can still be recorded. The offset from the peers corrects a slow wall clock, which otherwise delayed the 503.

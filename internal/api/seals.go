@@ -59,17 +59,17 @@ func (server *Server) handlePutSeal(response http.ResponseWriter, request *http.
 		return err
 	}
 	// Delayed certificates keep a lagging node from becoming stale. It has still signed, because the cluster may be late too.
-	if status := server.getView(); status.IsCatchingUp && !seal.IsFinal && server.isSealOverdue(seal) {
+	if status := server.getView(); status.IsCatchingUp && !seal.IsFinal && server.isSealOverdue(seal, status.ClockOffsetMillis) {
 		return status.explainUnavailable(fmt.Sprintf("the outcome of batch=%d", batch))
 	}
 	server.writeJSON(response, encodeLine(seal))
 	return nil
 }
 
-// isSealOverdue reports whether the batch that records an open seal is due by the wall clock.
-func (server *Server) isSealOverdue(seal *document.Seal) bool {
+// isSealOverdue reports whether the batch that records an open seal is due by the wall clock or, if that is slow, by the peers' clocks.
+func (server *Server) isSealOverdue(seal *document.Seal, clockOffsetMillis int64) bool {
 	parameters := server.getParameters()
-	return time.Since(time.UnixMilli(seal.GetCertificate().TimeUnixMillis)) > time.Duration(parameters.SealLag)*parameters.GetPeriod()
+	return time.Since(time.UnixMilli(seal.GetCertificate().TimeUnixMillis+min(clockOffsetMillis, 0))) > time.Duration(parameters.SealLag)*parameters.GetPeriod()
 }
 
 // sealBatch reaches the signer only for an open batch without a known seal.

@@ -24,13 +24,14 @@ func TestStaleNodeDoesNotCallRepeatedSealOpen(t *testing.T) {
 }
 
 func TestLaggingNodeDoesNotCallOverdueSealOpen(t *testing.T) {
-	for index, expected := range []string{"open", "503"} {
+	for index, expected := range []string{"open", "503", "503"} {
 		synctest.Test(t, func(t *testing.T) {
-			time.Sleep(time.Until(time.UnixMilli(chain[0].Header.TimeUnixMillis)) + time.Duration(index)*time.Minute)
+			time.Sleep(time.Until(time.UnixMilli(chain[0].Header.TimeUnixMillis)) + time.Duration(index%2)*time.Minute)
 			node := apitest.StartNode(t, network, api.Limits{})
 			node.SignSeal = signFirstSeal
 			node.PublishCertificates(chain[0])
-			node.SetStatus(api.NodeStatus{IsCatchingUp: true})
+			// In the last case, the wall clock is one minute slow.
+			node.SetStatus(api.NodeStatus{IsCatchingUp: true, ClockOffsetMillis: int64(index/2) * -60_000})
 			for range 2 {
 				require.Equal(t, expected, putSeal(t, node, 1, protocol.Hash{1}, "Bearer "+apitest.Token))
 			}
