@@ -37,6 +37,8 @@ type commitWriter struct {
 	wakeLoop         func()
 	// restored holds the certificates that overflow had at the start, until syncCertificates has archived them.
 	restored []*protocol.LeaderCertificate
+	// restoredBatch is the highest of their batches that an earlier process may have delivered.
+	restoredBatch uint64
 	// The channels have capacity 1. waitForSync receives from syncDone.
 	writeWake, syncWake, syncDone chan struct{}
 
@@ -130,8 +132,16 @@ func (writer *commitWriter) storeOverflow() {
 	}
 }
 
+func (writer *commitWriter) setRestored(certificates []*protocol.LeaderCertificate) {
+	writer.restored = certificates
+	for _, certificate := range certificates {
+		writer.restoredBatch = max(writer.restoredBatch, certificate.Header.Batch-1)
+	}
+}
+
+// isArchived is false after syncedBatch, so that the overflow log keeps the batches that the engine has not reached.
 func (writer *commitWriter) isArchived(batch uint64) bool {
-	return batch < writer.archive.GetOldestBatch() || writer.archive.FindStoredBatch(batch) == batch
+	return batch <= writer.syncedBatch.Load() && (batch < writer.archive.GetOldestBatch() || writer.archive.FindStoredBatch(batch) == batch)
 }
 
 func isDiskFullError(err error) bool { return overflowlog.IsDiskFullError(err) }

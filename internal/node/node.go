@@ -234,7 +234,7 @@ func (n *node) createEngine() error {
 	n.accused = accused.NewTable(n.trust, n.feed)
 	apiConfig := n.buildAPIConfig(n.status.getStatus)
 	apiConfig.GenesisDocument, apiConfig.Feed, apiConfig.Accused, apiConfig.Stamps = n.genesis, n.feed, n.accused, n.stamps
-	apiConfig.SignSeal, apiConfig.AddStatusCounts = n.services.seals.signSeal, newStatusCounter(n.links, n.archive)
+	apiConfig.SignSeal, apiConfig.AddStatusCounts = n.services.seals.signSeal, newStatusCounter(n.links, n.archive, func() uint64 { return n.services.archive.commits.restoredBatch })
 	n.server = api.NewServer(apiConfig)
 	return nil
 }

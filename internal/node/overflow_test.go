@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol"
@@ -54,4 +55,36 @@ func TestStartRestoresHandoverFromOverflowLog(t *testing.T) {
 		restored, err := handoverlog.ReadHandovers(directory)
 		return err == nil && len(restored) == 1
 	})
+}
+
+// startWithOverflowGap runs member 0 alone, with deliveredBatch and its successor in the overflow log after a gap.
+func startWithOverflowGap(t *testing.T) (cluster *nodetest.Cluster, deliveredBatch uint64) {
+	cluster = nodetest.StartCluster(t, 4, nodetest.GetParameters())
+	cluster.WaitForBatch(0, 2)
+	cluster.StopMember(0)
+	deliveredBatch = cluster.WaitForProgress(1, 5).Batch
+	certificates := []*protocol.LeaderCertificate{cluster.WaitForBatch(1, deliveredBatch).GetDecoded(), cluster.WaitForBatch(1, deliveredBatch+1).GetDecoded()}
+	for index := range cluster.Members {
+		cluster.StopMember(index)
+	}
+	writeOverflowLog(t, cluster, overflowlog.Records{Certificates: certificates})
+	cluster.StartMember(0)
+	return cluster, deliveredBatch
+}
+
+func TestStatusReportsBatchAfterOverflowGap(t *testing.T) {
+	t.Parallel()
+	cluster, deliveredBatch := startWithOverflowGap(t)
+	require.Equal(t, deliveredBatch, cluster.WaitForStatus(0, hasReason("catching_up")).Batch)
+}
+
+// Expected failure: the overflow log lacks the history tree's frontier, which the engine needs to pass a gap.
+func TestKnownIssueBatchAfterOverflowGapIsNotServed(t *testing.T) {
+	t.Parallel()
+	cluster, deliveredBatch := startWithOverflowGap(t)
+	cluster.WaitForStatus(0, hasReason("catching_up"))
+	cluster.WaitForBatch(0, 2)
+	_, err := cluster.Members[0].Client.GetBatch(t.Context(), deliveredBatch)
+	t.Log(err)
+	knownissue.RequireReproduced(t, err != nil)
 }

@@ -83,7 +83,7 @@ func (n *node) restoreEngine() (err error) {
 	if err != nil {
 		return err
 	}
-	n.services.archive.commits.restored = overflow.Certificates
+	n.services.archive.commits.setRestored(overflow.Certificates)
 	stored := consensus.StoredState{Archive: n.archive, Overflow: overflow.Certificates}
 	if stored.Checkpoint, err = n.archive.LoadCheckpoint(); err != nil {
 		return err
