@@ -11,7 +11,9 @@ Members may now differ on the limit, which can only fail an attempt.
 **Rejected, not built.** A higher cap in all late attempts would lengthen the end of every stall on a fast network. The latency of skip certificates
 alternates with 0 when one needed member is distant, and heavy loss inflates it.
 
-**Tests.** `sim.RoundTripBeyondFourPeriodsCostsOnlyPace`, `BatchesContinueIfQuorumNeedsDistantMember`. The oracle's model of the allowance follows the new limit; its check of the time bound is unchanged.
+**Tests.** `sim.RoundTripBeyondFourPeriodsCostsOnlyPace`, `BatchesContinueIfQuorumNeedsDistantMember`. The oracle's check of the time bound is unchanged.
+A model reviewing the tests found that its allowance used the longest round trip ever reported, in every attempt, and that no consensus test failed if the most distant member replaced the quorum.
+The oracle now applies the rule to each voter's links since the proposal arrived, and `local.MostDistantMemberExtendsOnlyUnestimatedAttemptsOfLongStall` fails on that replacement.
 
 **Cost.** None while round trips are below two periods. A liar that feigns a long round trip triples the timeouts of one attempt in eight from the 16th.
 At 2.4 s a batch takes about 30 s. Batches resume only once the new round trip is measured, which without UDP takes the kernel up to five minutes.

@@ -33,8 +33,6 @@ type filter struct {
 type network struct {
 	conditions Conditions
 	filters    []*filter
-	// maxReportedRoundTrip is the longest round trip that any engine has been told.
-	maxReportedRoundTrip time.Duration
 	// maxDatagramSize, unless 0, is the size above which every datagram is lost.
 	maxDatagramSize int
 	// getExtraDelay, if set, slows chosen messages.
@@ -119,16 +117,21 @@ func (p *process) refreshLink(other *member) {
 	}
 	isChanged := state != p.linkStates[other.id]
 	if path := p.simulation.getPath(p.id, other.id); count > 0 && (isChanged || path.RoundTrip != p.roundTrips[other.id]) {
-		p.simulation.network.maxReportedRoundTrip = max(p.simulation.network.maxReportedRoundTrip, path.RoundTrip)
 		if p.roundTrips[other.id] = path.RoundTrip; p.liar != nil {
 			p.liar.HandleLinkPath(other.id, path)
 		}
-		p.postEvent(func(now consensus.Instant) { p.engine.HandleLinkPath(now, other.id, path) })
+		p.postEvent(func(now consensus.Instant) {
+			p.observeRoundTrip(other.id, path.RoundTrip)
+			p.engine.HandleLinkPath(now, other.id, path)
+		})
 	}
 	if isChanged {
 		p.simulation.recordPathDisturbance(p.id, other.id, 0)
 		p.linkStates[other.id] = state
 		p.postEvent(func(now consensus.Instant) {
+			if count == 0 {
+				p.observeRoundTrip(other.id, 0)
+			}
 			p.engine.HandleLinkState(now, other.id, count)
 			p.evidence.handleLinkState(other.id, count)
 			p.membership.handleLinkState(other.id, count)

@@ -86,6 +86,8 @@ type proposedHeader struct {
 	header     *protocol.Header
 	proposedAt time.Duration
 	isPrepared bool
+	// maxVoterRoundTrip is the longest round trip on which a prepare voter could base its allowance.
+	maxVoterRoundTrip time.Duration
 }
 
 type committedHeader struct {

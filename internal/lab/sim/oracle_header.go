@@ -25,6 +25,8 @@ type observations struct {
 	citedAt  anchorKey
 	// restored holds the statements that the vote log held at the start.
 	restored []protocol.Statement
+	// roundTripChanges lists the round trips that the engine was given, oldest first.
+	roundTripChanges []roundTripChange
 }
 
 type proposalArrival struct {
@@ -133,7 +135,7 @@ func (o *oracle) recordAnchor(p *process, anchor *protocol.Anchor) {
 // A member may have several anchors for a round. The coordinator can select any that an audit accepts.
 func (o *oracle) isBlockingSet(header *protocol.Header, isCounted func(takenAnchor) bool) bool {
 	counted, avoidable := protocol.NewBitmap(len(o.histories)), protocol.NewBitmap(len(o.histories))
-	allowanceMillis := o.computeAllowance(header).Milliseconds()
+	allowanceMillis := o.computeAllowance(header, o.proposals[header.ComputeHash()].maxVoterRoundTrip).Milliseconds()
 	spanMillis := int64(o.getParameters(header).MaxTimeErrorMillis) + allowanceMillis
 	for _, anchor := range o.anchors[anchorKey{header.Round, header.Batch}] {
 		if !o.simulation.members[anchor.member].isAtRisk && isCounted(anchor) {

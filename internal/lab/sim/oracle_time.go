@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -58,12 +59,44 @@ func (o *oracle) checkTime(proposed *proposedHeader, parent *protocol.Header) {
 	}
 }
 
+// roundTripChange is the round trip to peer from since until that peer's next entry. It is 0 without a link.
+type roundTripChange struct {
+	peer             protocol.MemberID
+	since, roundTrip time.Duration
+}
+
+func (p *process) observeRoundTrip(peer protocol.MemberID, roundTrip time.Duration) {
+	p.observed.roundTripChanges = append(p.observed.roundTripChanges, roundTripChange{peer, p.simulation.now, roundTrip})
+}
+
+// computeVoterRoundTrip returns the longest round trip that p could apply to header at an instant from start until now.
+// That is the one to its nearest quorum or, in an unestimated attempt of a long stall, the capped one to its most distant member.
+func (o *oracle) computeVoterRoundTrip(p *process, header *protocol.Header, start time.Duration) (longest time.Duration) {
+	const longStallAttempt, maxUnconfirmedRoundTrip = 16, 3 * time.Second
+	verifier, attempt, changes := o.verifiers[header.MemberSetHash], header.Round-header.ParentRound, p.observed.roundTripChanges
+	roundTrips := make([]time.Duration, verifier.GetMemberCount())
+	for changeIndex, change := range changes {
+		if index, isMember := verifier.MemberSet.FindIndex(change.peer); isMember {
+			roundTrips[index] = change.roundTrip
+		}
+		if changeIndex+1 < len(changes) && changes[changeIndex+1].since < start {
+			continue
+		}
+		sorted := slices.Sorted(slices.Values(roundTrips))
+		longest = max(longest, sorted[verifier.QuorumSize-1])
+		if attempt >= longStallAttempt && local.IsUnestimatedAttempt(attempt) {
+			longest = max(longest, min(sorted[len(sorted)-1], maxUnconfirmedRoundTrip))
+		}
+	}
+	return longest
+}
+
 // computeAllowance returns how far the time of header may be after the median of its anchors.
-func (o *oracle) computeAllowance(header *protocol.Header) time.Duration {
+func (o *oracle) computeAllowance(header *protocol.Header, roundTrip time.Duration) time.Duration {
 	const constantAttemptCount, maxPeriodCount = 4, 4
 	period := o.getParameters(header).GetPeriod()
 	allowance := max(o.getTimeTolerance(header)-time.Millisecond, period/2) / 2
-	maxAllowance := max(maxPeriodCount*period, 2*o.simulation.network.maxReportedRoundTrip)
+	maxAllowance := max(maxPeriodCount*period, 2*roundTrip)
 	for attempt := uint64(constantAttemptCount); attempt < header.Round-header.ParentRound && allowance < maxAllowance; attempt++ {
 		allowance = min(2*allowance, maxAllowance)
 	}
@@ -79,12 +112,14 @@ func (o *oracle) checkVoterClock(p *process, vote protocol.Statement) {
 	}
 	header, arrivedAt := proposed.header, proposed.proposedAt
 	certified, tolerance := o.convertTime(header.TimeUnixMillis), o.getTimeTolerance(header)
-	maxLead := o.computeAllowance(header) * time.Duration(2-(header.Round-header.ParentRound)%2)
-	if anchored := o.convertTime(p.observed.anchors[vote.Round%2].TimeUnixMillis); certified < anchored-tolerance || certified > anchored+tolerance+maxLead {
-		o.reportViolation(PropertyTime, "member=%d prepared time=%s with anchorTime=%s and maxLead=%s", p.id, certified, anchored, maxLead)
-	}
 	if index := p.observed.findArrival(vote.HeaderHash); index >= 0 && p.id != header.Coordinator {
 		arrivedAt = p.observed.proposals[index].arrivedAt
+	}
+	roundTrip := o.computeVoterRoundTrip(p, header, arrivedAt)
+	proposed.maxVoterRoundTrip = max(proposed.maxVoterRoundTrip, roundTrip)
+	maxLead := o.computeAllowance(header, roundTrip) * time.Duration(2-(header.Round-header.ParentRound)%2)
+	if anchored := o.convertTime(p.observed.anchors[vote.Round%2].TimeUnixMillis); certified < anchored-tolerance || certified > anchored+tolerance+maxLead {
+		o.reportViolation(PropertyTime, "member=%d prepared time=%s with anchorTime=%s and maxLead=%s", p.id, certified, anchored, maxLead)
 	}
 	if !isWithinBound(p.clockHistory, arrivedAt, o.simulation.now, certified, tolerance) {
 		o.reportViolation(PropertyTime, "member=%d prepared time=%s with clockReading=%s, %s after the proposal arrived",
