@@ -5,7 +5,7 @@ import type { Parameters } from '../protocol/member-set.js';
 import type { TrustedSet } from '../protocol/trust-store.js';
 import type { Documents } from './documents.js';
 import { InconsistentHistoryError, InvalidAnswerError, NodesError, TimeoutError } from './errors.js';
-import { type ApiRequest, Deadline, NodeSession, RemoteNode, sleepFor } from './node.js';
+import { type ApiRequest, Deadline, NodeSession, recordBlockedTime, RemoteNode, sleepFor } from './node.js';
 import { VerificationQueue } from './verification-queue.js';
 
 export interface ConnectionOptions {
@@ -231,7 +231,10 @@ export class NodePool {
 
   async #fetchHandoverPages(node: NodeSession, afterNumber = (this.store.sets.at(-1) as TrustedSet).number): Promise<void> {
     const content = await this.readResponse(node, `/v1/handovers?after=${afterNumber}`, { maxResponseSize: MAX_DOCUMENT_SIZE });
+    const startedAt = performance.now();
     const verdict = requireAcceptance(verifyDocument(this.store, content), 'handovers');
+    // A node cannot extend timeouts with pages that add nothing.
+    if (verdict.store.sets.length > this.store.sets.length) recordBlockedTime(performance.now() - startedAt);
     this.store = verdict.store;
     const page = parseVerified('handovers', content, verdict).document;
     let [lastNumber, byteCount] = [afterNumber, 0];

@@ -114,10 +114,20 @@ export class RemoteNode {
   }
 }
 
+/** The total time for which verifying new handovers has blocked this thread. */
+let totalBlockedMillis = 0;
+
+/** Extends the timeout of each request in progress by durationMillis, in which it could not proceed. */
+export function recordBlockedTime(durationMillis: number): void {
+  totalBlockedMillis += durationMillis;
+}
+
 /** The requests of one call to one node, which share one timeout. */
 export class NodeSession {
   /** The time between requests does not count, because verifying an old network's handovers takes longer than any timeout. */
   waitedMillis = 0;
+  /** The part of waitedMillis that recordBlockedTime has excluded from the timeout. */
+  #blockedMillis = 0;
 
   constructor(readonly remote: RemoteNode, readonly signal: AbortSignal | undefined) {}
 
@@ -128,11 +138,21 @@ export class NodeSession {
   /** Gives getResult the part of timeoutMillis that the session has not used. */
   async waitForResult<T>(timeoutMillis: number, getResult: (signal: AbortSignal) => Promise<T>): Promise<T> {
     const [deadline, startedAt] = [new Deadline(this.signal), performance.now()];
-    deadline.startTimer(Math.max(0, timeoutMillis - this.waitedMillis), `no answer within ${timeoutMillis} ms`);
+    const initialBlockedMillis = totalBlockedMillis;
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const startTimer = (durationMillis: number, blockedMillis = totalBlockedMillis) => {
+      timer = setTimeout(() => {
+        if (totalBlockedMillis === blockedMillis) deadline.abortWithReason(new TimeoutError(`no answer within ${timeoutMillis} ms`));
+        else startTimer(Math.min(totalBlockedMillis - blockedMillis, durationMillis));
+      }, durationMillis);
+    };
+    startTimer(Math.max(0, timeoutMillis - Math.max(0, this.waitedMillis - this.#blockedMillis)));
     try {
       return await raceWithSignal(getResult(deadline.signal), deadline.signal);
     } finally {
       this.waitedMillis += performance.now() - startedAt;
+      this.#blockedMillis += totalBlockedMillis - initialBlockedMillis;
+      clearTimeout(timer);
       deadline.releaseResources();
     }
   }
