@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/observer"
 	"laketon.example/laketon/internal/protocol"
@@ -84,24 +85,39 @@ func TestSingleMissingBatchesLeaveFrontierComplete(t *testing.T) {
 	require.True(t, canContinueChain(t, configuration.Directory, chain))
 }
 
-func TestImportRestoresFrontierAtStartOfRetention(t *testing.T) {
-	t.Parallel()
+// importAndProveBatch imports the retained batches 97 to 160 from a source that lacks missingBatches, and builds the history path of batch 97.
+func importAndProveBatch(t *testing.T, expectedErr error, missingBatches ...uint64) error {
 	const formatVersion, segmentHeight = 1, 5
 	network := newNetwork()
-	configuration := newConfig(t, apitest.BuildGenesis(network), startSource(t, network, network.BuildChain(160, nil)).URL)
+	chain := slices.DeleteFunc(network.BuildChain(160, nil), func(certificate *protocol.LeaderCertificate) bool {
+		return slices.Contains(missingBatches, certificate.Header.Batch)
+	})
+	configuration := newConfig(t, apitest.BuildGenesis(network), startSource(t, network, chain).URL)
 	configuration.RetainedBatchCount = 60
 	directory := filepath.Join(configuration.Directory, archive.DirectoryName)
 	identity := slices.Concat([]byte("laketon/archive\x00"), []byte{formatVersion}, network.Verifier.NetworkID[:], []byte{segmentHeight})
 	identity = binary.BigEndian.AppendUint32(identity, crc32.Checksum(identity, crc32.MakeTable(crc32.Castagnoli)))
 	require.NoError(t, os.MkdirAll(directory, 0o700))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "identity"), slices.Repeat(identity, 2), 0o600))
-	requireImport(t, configuration, observer.ImportResult{LatestBatch: 160}, nil)
+	requireImport(t, configuration, observer.ImportResult{LatestBatch: 160, MissingBatchCount: uint64(len(missingBatches))}, expectedErr)
 	stored, err := archive.Open(directory, archive.Options{ReadOnly: true})
 	require.NoError(t, err)
 	defer func() { _ = stored.Close() }()
 	require.EqualValues(t, 97, stored.GetOldestBatch())
 	_, err = stored.BuildHistoryPath(t.Context(), 97, 159)
-	require.NoError(t, err)
+	return err
+}
+
+func TestImportRestoresFrontierAtStartOfRetention(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, importAndProveBatch(t, nil))
+}
+
+// Expected failure: the only request for the frontier at the start of retention needs the first 42 retained batches.
+func TestKnownIssueEarlyGapLeavesImportedBatchesUnprovable(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, importAndProveBatch(t, observer.ErrIncomplete, 142), "control: a later batch is missing")
+	knownissue.RequireReproduced(t, importAndProveBatch(t, observer.ErrIncomplete, 105) != nil)
 }
 
 func TestImportReportsMissingOpenBatch(t *testing.T) {

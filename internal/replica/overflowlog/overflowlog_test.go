@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 )
@@ -81,6 +82,18 @@ func TestFullLogRefusesRecords(t *testing.T) {
 		records.Certificates = append(records.Certificates, &certificate)
 	}
 	require.ErrorContains(t, openLog(t, t.TempDir(), networkID).PutRecords(records), "overflow log is full")
+}
+
+// Expected failure: damage ends the log like a torn write.
+func TestKnownIssueDamagedOverflowRecordHidesLaterOnes(t *testing.T) {
+	directory := t.TempDir()
+	records, networkID := buildRecords()
+	log := openLog(t, directory, networkID)
+	require.NoError(t, log.PutRecords(records))
+	_, err := log.file.WriteAt([]byte{1}, 0)
+	require.NoError(t, err)
+	stored, err := ReadRecords(directory, networkID)
+	knownissue.RequireReproduced(t, err == nil && len(stored.Certificates) < len(records.Certificates))
 }
 
 func FuzzDecodeRecords(f *testing.F) {
