@@ -53,3 +53,25 @@ func TestRotateRefusesRotatedKeyFileOfAnotherMember(t *testing.T) {
 	output := o.runCommand(1, "members", "rotate", "--key-file", o.Members[2].Config.KeyFile, "--handovers", o.saveHandovers(0), "--owner-key", ownerKey, "--out", o.newPath())
 	require.Contains(t, output, "expected that member's key file")
 }
+
+func TestRotateAcceptsKeyFileRestoredDuringPendingRotation(t *testing.T) {
+	t.Parallel()
+	o := newMemberOperator(t, 4)
+	keyPath := o.Members[1].Config.KeyFile
+	backup, err := os.ReadFile(keyPath)
+	require.NoError(t, err)
+	pendingPath := o.signRotation(1)
+	require.NoError(t, os.WriteFile(keyPath, backup, 0o600))
+	o.signRotation(1)
+	o.submitFiles(0, pendingPath)
+	o.waitForKeySequence(1, 1)
+
+	expected, err := config.LoadOnlineKeys(keyPath)
+	require.NoError(t, err)
+	o.submitFiles(0, o.signRotation(1))
+	generations, err := config.LoadOnlineKeys(keyPath)
+	require.NoError(t, err)
+	require.Equal(t, expected, generations[:len(generations)-1])
+	o.waitForKeySequence(2, 1)
+	o.requireVoteOf(1, 3)
+}

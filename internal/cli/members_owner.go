@@ -26,6 +26,7 @@ type ownerContext struct {
 	key      *signer.OwnerKey
 	member   *protocol.Member
 	verifier *protocol.Verifier
+	trust    *protocol.TrustStore
 }
 
 func addOwnerFlags(command *cobra.Command) *ownerFlags {
@@ -56,7 +57,7 @@ func (flags *ownerFlags) loadOwner() (*ownerContext, error) {
 	if index < 0 {
 		return nil, MarkRefusal(fmt.Errorf("no member of member set %d has the owner key in %s: a firm that joined later needs --handovers", verifier.MemberSet.Number, flags.ownerKeyPath))
 	}
-	return &ownerContext{key: key, member: &members[index], verifier: verifier}, nil
+	return &ownerContext{key: key, member: &members[index], verifier: verifier, trust: trust}, nil
 }
 
 func newApproveCommand() *cobra.Command {

@@ -45,7 +45,7 @@ An encrypted key file keeps its passphrase, and a new one is encrypted if --pass
 			return err
 		}
 		defer unlock()
-		generation, err := addKeyGeneration(*keyPath, passphrase, owner.member, owner.verifier.MemberSet)
+		generation, err := addKeyGeneration(*keyPath, passphrase, owner.member, mapKeysToMembers(owner.trust))
 		if err != nil {
 			return err
 		}
@@ -64,17 +64,30 @@ An encrypted key file keeps its passphrase, and a new one is encrypted if --pass
 	return command
 }
 
-// isUnusedRecreatedFile reports whether generations is what rotate writes in place of a lost file, with keys that no member of set has.
-func isUnusedRecreatedFile(generations []config.KeyGeneration, set *protocol.MemberSet) bool {
-	if len(generations) != 1 || generations[0].KeySequence == 0 {
-		return false
+// mapKeysToMembers returns the member of each identity key in any member set of trust.
+func mapKeysToMembers(trust *protocol.TrustStore) map[protocol.PublicKey]protocol.MemberID {
+	membersByKey := make(map[protocol.PublicKey]protocol.MemberID)
+	for number := range trust.GetLatestVerifier().MemberSet.Number + 1 {
+		for _, member := range trust.GetVerifier(number).MemberSet.Members {
+			membersByKey[member.IdentityKey] = member.ID
+		}
 	}
-	identityKey := signer.NewOnlineKeys(generations[0].Seeds).GetIdentityKey()
-	return !slices.ContainsFunc(set.Members, func(member protocol.Member) bool { return member.IdentityKey == identityKey })
+	return membersByKey
+}
+
+// mayBelongToMember reports whether the latest of generations that a member set lists is member id's.
+// If none is listed, it reports whether generations is what rotate writes in place of a lost file.
+func mayBelongToMember(generations []config.KeyGeneration, id protocol.MemberID, membersByKey map[protocol.PublicKey]protocol.MemberID) bool {
+	for _, held := range slices.Backward(generations) {
+		if holderID, isListed := membersByKey[signer.NewOnlineKeys(held.Seeds).GetIdentityKey()]; isListed {
+			return holderID == id
+		}
+	}
+	return len(generations) == 1 && generations[0].KeySequence > 0
 }
 
 // addKeyGeneration makes new keys durable in the key file at path before any rotation names them.
-func addKeyGeneration(path string, flag *passphraseFlag, member *protocol.Member, set *protocol.MemberSet) (added config.KeyGeneration, err error) {
+func addKeyGeneration(path string, flag *passphraseFlag, member *protocol.Member, membersByKey map[protocol.PublicKey]protocol.MemberID) (added config.KeyGeneration, err error) {
 	var generations []config.KeyGeneration
 	var passphrase string
 	_, statErr := os.Stat(path)
@@ -90,11 +103,14 @@ func addKeyGeneration(path string, flag *passphraseFlag, member *protocol.Member
 		return added, err
 	}
 	added.KeySequence = member.KeySequence + 1
-	// A recreated file can repeat the key sequence of a rotation that was pending when its keys were lost.
-	isRecreated := isUnusedRecreatedFile(generations, set)
+	// A recreated or restored file can repeat the key sequence of a rotation that was pending when its keys were lost.
+	isOwnFile := mayBelongToMember(generations, member.ID, membersByKey)
+	isCurrent := func(held config.KeyGeneration) bool {
+		return signer.NewOnlineKeys(held.Seeds).GetIdentityKey() == member.IdentityKey
+	}
 	for _, held := range generations {
-		if !isRecreated && held.KeySequence == member.KeySequence && signer.NewOnlineKeys(held.Seeds).GetIdentityKey() != member.IdentityKey {
-			return added, MarkRefusal(fmt.Errorf("%s has other keys for key_sequence=%d than member %d %q: expected that member's key file, or none if it is lost",
+		if !isOwnFile && held.KeySequence == member.KeySequence && !isCurrent(held) {
+			return added, MarkRefusal(fmt.Errorf("%s has other keys for key_sequence=%d than member %d %q: expected that member's key file; if that is lost, rename this file and run members rotate again",
 				path, held.KeySequence, member.ID, member.Name))
 		}
 		added.KeySequence = max(added.KeySequence, held.KeySequence+1)
@@ -102,8 +118,8 @@ func addKeyGeneration(path string, flag *passphraseFlag, member *protocol.Member
 	if added.Seeds, err = signer.GenerateOnlineSeeds(rand.Reader); err != nil {
 		return added, err
 	}
-	// Keys are removed only from a file that is known to be this member's.
-	if index := slices.IndexFunc(generations, func(held config.KeyGeneration) bool { return held.KeySequence == member.KeySequence }); index >= 0 {
+	// Keys are removed only from a file that holds the member's current keys.
+	if index := slices.IndexFunc(generations, isCurrent); index >= 0 {
 		generations = generations[index:]
 	}
 	target, err := atomicfile.ResolvePath(path)
