@@ -9,6 +9,6 @@ Reading root's marker instead (reasoned, not built) would confirm a restored emp
 
 **Limit.** After a reboot, or on another machine, the first start still needs a quorum of others.
 
-**Test.** `signer.KeysOfRootConfirmOnlyFirstStartOfAnotherUser`.
+**Test.** `config.KeysOfRootConfirmOnlyFirstStartOfAnotherUser`.
 
 **Cost.** A world-writable directory in `/dev/shm`.

@@ -4,8 +4,7 @@ Found by a model reasoning about the [restart marker](bug-restored-snapshot.md).
 
 **Cause.** A memory snapshot includes the marker, and a marker says nothing about votes on another machine. The stale log counts as confirmed, so `q - 1` replies suffice.
 
-A model testing `keygen` found the same on one machine: its marker or token outlasts a run as another user or with another `/dev/shm`, and confirms the restored unused log.
-With a liar, batch 1 got two headers. No fix for that was built. Requiring the token of root too would cover the other user, but not the other `/dev/shm`.
+The token from `keygen` [can be stale](bug-keygen-marker-confirms-twice.md) in the same way.
 
 ## Attempts
 

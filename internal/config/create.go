@@ -110,8 +110,8 @@ func CreateMemberDirectory(directory string, options MemberOptions) (*document.M
 			return nil, err
 		}
 	}
-	// Without a marker, the first start needs one more reply, as after a reboot. The node reports the cause.
-	_ = signer.CreateMarkerFile(owner.GetPublicKey())
+	// Without a token, the first start needs one more reply, as after a reboot.
+	_ = signer.CreateUnusedToken(owner.GetPublicKey(), config.VoteLogFile)
 	for _, file := range files {
 		if err := atomicfile.CreateFile(file.path, file.content, file.mode); err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"encoding/hex"
 	"path/filepath"
 	"testing"
 
@@ -19,9 +20,17 @@ func TestRemoveMarkersOfCluster(t *testing.T) {
 	require.NoError(t, CreateDirectory(t.Context(), directory, addresses, protocol.GetDefaultParameters()))
 	genesis, err := config.LoadGenesis(filepath.Join(directory, config.GenesisFileName))
 	require.NoError(t, err)
-	require.FileExists(t, signer.GetMarkerPath(genesis.Members[0].OwnerKey))
-	require.NoError(t, RemoveMarkers(directory))
+	var paths []string
 	for _, member := range genesis.Members {
-		require.NoFileExists(t, signer.GetMarkerPath(member.OwnerKey))
+		require.NoError(t, signer.CreateMarkerFile(member.OwnerKey))
+		markerPath := signer.GetMarkerPath(member.OwnerKey)
+		paths = append(paths, markerPath, filepath.Join(filepath.Dir(markerPath), "laketon-unused", hex.EncodeToString(member.OwnerKey[:])))
+	}
+	for _, path := range paths {
+		require.FileExists(t, path)
+	}
+	require.NoError(t, RemoveMarkers(directory))
+	for _, path := range paths {
+		require.NoFileExists(t, path)
 	}
 }

@@ -41,10 +41,7 @@ func CreateMarkerFile(ownerKey protocol.PublicKey) error {
 	if err != nil {
 		return err
 	}
-	if os.Geteuid() == 0 && readMarker(marker) == (markerContent{}) {
-		err = createUnusedToken(ownerKey)
-	}
-	return errors.Join(err, InitializeMarker(marker), marker.Close())
+	return errors.Join(InitializeMarker(marker), marker.Close())
 }
 
 // RemoveMarkerFile removes the marker of the member with ownerKey, if it has one.
@@ -65,14 +62,14 @@ func (options *Options) AttachMarkerFile(logPath string, logger *slog.Logger) (c
 		logger.Warn("could not record the location of the restart marker for the command recover", "error", err)
 	}
 	reportError(os.Rename(location.getRiskMarkerPath(), GetMarkerPath(options.OwnerKey)))
+	isUnused := takeUnusedToken(options.OwnerKey, logPath)
 	if marker, err := OpenMarkerFile(GetMarkerPath(options.OwnerKey)); err == nil {
-		options.Marker, closeMarker = marker, marker.Close
+		if options.Marker, closeMarker = marker, marker.Close; isUnused {
+			_ = InitializeMarker(marker) // Open reports a marker that it cannot write.
+		}
 	} else {
 		logger.Warn("without a restart marker, every start needs replies from a quorum of other members", "error", err)
 		options.Marker, closeMarker = newMemoryMarker(), func() error { return nil }
-	}
-	if takeUnusedToken(options.OwnerKey) && os.Geteuid() != 0 {
-		_ = InitializeMarker(options.Marker) // Open reports a marker that it cannot write.
 	}
 	reportError(takeLockedMarker(location.LogDirectory, options.Marker))
 	options.reportRevokedRisk = func() {

@@ -43,3 +43,15 @@ func readFileSystemID(directory string) string {
 	}
 	return fmt.Sprint(status.Dev, fileSystem.Fsid.Val)
 }
+
+// readInodeID identifies the file at path across a rename or a change of owner. It includes the birth time, because inode numbers are reused.
+func readInodeID(path string) (string, error) {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_INO|unix.STATX_BTIME, &status); err != nil {
+		return "", err
+	}
+	if status.Mask&unix.STATX_BTIME == 0 {
+		return "", fmt.Errorf("%s: statxMask=%#x, expected STATX_BTIME", path, status.Mask)
+	}
+	return fmt.Sprint(status.Dev_major, status.Dev_minor, status.Ino, status.Btime.Sec, status.Btime.Nsec), nil
+}

@@ -10,3 +10,5 @@ import (
 func openMemoryFile(string) (*os.File, error) { return nil, errors.ErrUnsupported }
 
 func readFileSystemID(string) string { return "" }
+
+func readInodeID(string) (string, error) { return "", errors.ErrUnsupported }

@@ -2,12 +2,10 @@ package signer
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -111,19 +109,4 @@ func TestAcceptedRiskReachesMovedDirectoryWithoutWaiting(t *testing.T) {
 	contents := moved.recoverLostLog(directory, delivery)
 	require.False(t, delivery.MustWait)
 	require.True(t, moved.startSigner(directory, contents).IsRiskAccepted())
-}
-
-func TestKeysOfRootConfirmOnlyFirstStartOfAnotherUser(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("changing the user needs root")
-	}
-	host, directory, contents := newDeliveryHost(t), createMarkerDirectory(t), [2][]byte{make([]byte, LogFileSize), make([]byte, LogFileSize)}
-	t.Setenv(MarkerDirectoryVariable, directory)
-	require.NoError(t, errors.Join(InitializeLog(MemoryFile(contents[0]), Options{}), InitializeLog(MemoryFile(contents[1]), Options{})))
-	require.NoError(t, errors.Join(os.Chmod(directory, 0o777|os.ModeSticky), CreateMarkerFile(testOptions.OwnerKey)))
-	require.NoError(t, syscall.Seteuid(65534))
-	defer func() { require.NoError(t, syscall.Seteuid(0)) }()
-	require.True(t, host.startSigner(directory, contents).IsConfirmed(0))
-	require.NoError(t, os.Remove(GetMarkerPath(testOptions.OwnerKey)))
-	require.False(t, host.startSigner(directory, contents).IsConfirmed(0))
 }

@@ -32,7 +32,7 @@ func TestKnownIssueStaleMachineWithMarkerContradictsVote(t *testing.T) {
 		stale.advanceClocks(time.Minute)
 		stale.ReadClocks()
 	}
-	// The keys have voted under another marker than the one from keygen, and the unused vote log is restored.
+	// The keys have voted with another marker directory than keygen, and a block device rollback has restored the inodes in its token.
 	restoreUnusedLog := func(stale *fixture) {
 		*stale = *startFixture(t)
 		stale.passHorizon()

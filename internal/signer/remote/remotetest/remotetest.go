@@ -43,6 +43,10 @@ func MoveToSigner(nodeConfigFile, directory, address string) error {
 	if err := errors.Join(loadErr, readErr, addressErr, os.MkdirAll(filepath.Join(directory, config.DataDirectoryName), 0o700)); err != nil {
 		return err
 	}
+	err := os.Rename(filepath.Join(filepath.Dir(node.VoteLogFile), signer.SentinelFileName), filepath.Join(directory, signer.SentinelFileName))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
 	signerPrefix, nodePrefix := filepath.Join(directory, "signer"), filepath.Join(filepath.Dir(nodeConfigFile), "node")
 	return errors.Join(
 		CreateCertificate(signerPrefix, host), CreateCertificate(nodePrefix, host),
