@@ -51,10 +51,13 @@ func (client *Client) GetStatus() (status Status) {
 
 // RunSessions connects again and again until ctx ends.
 func (client *Client) RunSessions(ctx context.Context) {
-	warnings := rate.Sometimes{Interval: warningInterval}
+	// The limits are separate, so that a failed dial does not hide why the next session ends.
+	dialWarnings, sessionWarnings := &rate.Sometimes{Interval: warningInterval}, &rate.Sometimes{Interval: warningInterval}
 	for isRunning := true; isRunning; isRunning = channels.WaitForDelay(ctx, heartbeatInterval) {
 		session, err := client.openSession(ctx)
+		warnings := dialWarnings
 		if err == nil {
+			warnings = sessionWarnings
 			session.Close(client.exchangeHeartbeats(session))
 			err = context.Cause(session.Lifetime)
 			client.HandleChange()

@@ -128,15 +128,6 @@ func (f *fixture) startStandby(standby int) {
 		f.waitUntilVoting(index)
 	}
 	f.StartMember(standby)
-	status := f.WaitForStatus(standby, func(status *document.Status) bool {
-		return status.Reason == "standby" || status.State == document.StateVoting
-	})
-	if status.State == document.StateVoting {
-		// A heartbeat that a loaded host delays by a second frees the lease. The set-up is repeated only once, so a standby that always takes it still fails.
-		f.StopMember(standby)
-		f.waitUntilVoting(0)
-		f.StartMember(standby)
-	}
 	f.waitForReason(standby, "standby")
 	f.WaitForBatch(standby, f.WaitForProgress(0, 2).Batch+1)
 }
