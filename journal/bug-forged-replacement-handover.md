@@ -8,6 +8,6 @@ Found by a model testing the clients and observers.
 - First attempt: it compared each page with the archive and stored it at once. A forged handover at a missing batch passed and stopped the observer for good, also if its latest batch was the lost handover.
 - Tests: `TestForgedHandoverDoesNotReplaceLostOne`, `TestForgedHandoverAtMissingBatchIsRefused`, `TestForgedHandoverIsRefusedIfLatestBatchIsLostHandover`, `TestStoredChildRefutesTwinHandover`. `TestLostHandoversAreRefetchedAcrossPages` guards the honest case.
 - Cost: each source's copy of the lost handovers is verified separately, and an interrupted refetch starts again.
-- Open: a member set's hash does not cover the header that named it. A forged handover to the authentic set passes if the archive lacks its batch and the next, as it does on a new observer, and the authentic batches then look like a fork. `TestKnownIssueTwinHandoverInGapMisleadsObserver` shows that.
+- Open: a member set's hash does not cover the header that named it. A forged handover to the authentic set passes if the archive lacks its batch and the next, as it does on a new observer, and the authentic batches then look like a fork. [Stored hashes](bug-twin-handover-in-gap.md) now refute it.
 - Rejected: requiring a history proof of each such handover. Honest sources that have pruned the batch have none, so plain damage would stop an observer or a restore for good.
 - Rejected (reasoned, not built): deleting the twin once the authentic child arrives, instead of halting. The observer may have served the twin by then, and a real fork of rotated culprits looks the same, so it could silently serve two leaders for one batch.

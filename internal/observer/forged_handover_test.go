@@ -3,6 +3,7 @@ package observer_test
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -36,6 +37,8 @@ func importFromSource(t *testing.T, configuration observer.Config, nodeURL strin
 // requireForgedHandoverRefused offers a handover at batch epochLength to a damaged directory that has only the last storedCount batches of chain.
 func requireForgedHandoverRefused(t *testing.T, network *testnet.Network, chain []*protocol.LeaderCertificate, storedCount int) {
 	configuration, forged := createDamagedDirectory(t, network, chain[len(chain)-storedCount:]), newNetwork()
+	// The archive alone must refute it.
+	require.NoError(t, os.RemoveAll(filepath.Join(configuration.Directory, "handovers.hashes")))
 	forgedEpoch, _ := forged.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
 	require.Error(t, importFromSource(t, configuration, startSource(t, forged, forgedEpoch).URL))
 	require.NoError(t, importFromSource(t, configuration, startSource(t, network, chain).URL))
@@ -64,11 +67,14 @@ func TestForgedHandoverIsRefusedIfLatestBatchIsLostHandover(t *testing.T) {
 
 // importAfterTwinHandover returns the error of an import from an honest source that follows one of a twin handover,
 // which names the authentic member set in another header. The archive starts skippedCount batches after the handover.
-func importAfterTwinHandover(t *testing.T, skippedCount int) error {
+func importAfterTwinHandover(t *testing.T, skippedCount int, hasHashFile bool) error {
 	network := newNetwork()
 	epoch, next := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)
 	later := next.BuildChain(3, nil)
 	configuration := createDamagedDirectory(t, network, later[skippedCount:])
+	if !hasHashFile {
+		require.NoError(t, os.RemoveAll(filepath.Join(configuration.Directory, "handovers.hashes")))
+	}
 	twin := newNetwork()
 	twinEpoch, _ := twin.HandOver(testnet.Edit{Rotating: allMembers}, func(header *protocol.Header) { header.StampsRoot[0]++ })
 	require.Error(t, importFromSource(t, configuration, startSource(t, twin, twinEpoch).URL))
@@ -77,13 +83,34 @@ func importAfterTwinHandover(t *testing.T, skippedCount int) error {
 
 func TestStoredChildRefutesTwinHandover(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, importAfterTwinHandover(t, 0))
+	require.NoError(t, importAfterTwinHandover(t, 0, false))
 }
 
-// Expected failure: the forged handover names the authentic member set, and the archive lacks its batch and the next.
+func TestStoredHashRefutesTwinHandoverInGap(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, importAfterTwinHandover(t, 1, true))
+}
+
+func TestDamagedHandoverHashesAreIgnoredAndRewritten(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	epoch, next := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)
+	later := next.BuildChain(3, nil)
+	configuration := createDamagedDirectory(t, network, later[1:])
+	path := filepath.Join(configuration.Directory, "handovers.hashes")
+	expected, err := os.ReadFile(path)
+	require.NoError(t, err)
+	flipByte(t, path, 5)
+	require.NoError(t, importFromSource(t, configuration, startSource(t, network, epoch, later).URL))
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+// Expected failure: the forged handover names the authentic member set, and the directory lacks its hash, its batch and the next.
 func TestKnownIssueTwinHandoverInGapMisleadsObserver(t *testing.T) {
 	t.Parallel()
-	err := importAfterTwinHandover(t, 1)
+	err := importAfterTwinHandover(t, 1, false)
 	t.Logf("import from the honest source: %v", err)
 	knownissue.RequireReproduced(t, err != nil)
 }

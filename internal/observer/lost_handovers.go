@@ -34,10 +34,13 @@ func (s *store) refuseUnstagedHandovers(handovers []*protocol.Handover) error {
 	return nil
 }
 
-// checkStagedHandovers refuses additions to staged that the archive contradicts.
+// checkStagedHandovers refuses additions to staged that the archive or a stored hash contradicts.
 func (s *store) checkStagedHandovers(staged *protocol.TrustStore, handovers []*protocol.Handover) error {
 	_, reachesLoadedSet := staged.FindSetNumber(s.loadedHeader.MemberSetHash)
 	for _, handover := range handovers {
+		if err := s.checkHandoverHash(handover); err != nil {
+			return err
+		}
 		header := &handover.Certificate.Header
 		if s.contradictsHeader(header) || header.Batch > s.loadedHeader.Batch && !reachesLoadedSet {
 			return fmt.Errorf("the archive contradicts the handover at batch %d", header.Batch)

@@ -46,12 +46,16 @@ type store struct {
 	missingProofCount atomic.Uint64
 	// loadedHeader is the latest header on disk before any source has supplied one, or nil.
 	loadedHeader *protocol.Header
+	// loadedHashes holds the hashes in the file handoverHashFileName at the start.
+	loadedHashes []byte
 
 	// mutex serializes all additions.
 	mutex    sync.Mutex
 	findings evidencelog.Findings
 	// handoverCount is the number of handovers at the last updateAccused.
 	handoverCount int
+	// savedHashCount is the number of hashes in the file handoverHashFileName.
+	savedHashCount int
 }
 
 func openStore(config Config, reportFailure func(error)) (*store, error) {
@@ -92,6 +96,7 @@ func (s *store) loadFiles() (err error) {
 	s.feed = feed.New(s.trust, s.archive)
 	s.accused = accused.NewTable(s.trust, s.feed)
 	s.loadLatest()
+	s.loadHandoverHashes()
 	s.trust.Hooks.CheckHandovers = s.refuseUnstagedHandovers
 	return nil
 }
@@ -146,11 +151,19 @@ func (s *store) addCertificate(certificate *protocol.LeaderCertificate) error {
 	return nil
 }
 
+// syncHandovers makes the trusted handovers and their hashes durable. It requires s.mutex.
+func (s *store) syncHandovers() error {
+	if err := s.handovers.Sync(); err != nil {
+		return err
+	}
+	return s.saveHandoverHashes()
+}
+
 // followHandovers stores the handovers that the sources have added to the trust store, and applies them to the stored proofs.
 func (s *store) followHandovers() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.handovers.Sync(); err != nil {
+	if err := s.syncHandovers(); err != nil {
 		s.reportFailure(err)
 	}
 	if len(s.trust.ListHandovers()) != s.handoverCount {
@@ -161,7 +174,7 @@ func (s *store) followHandovers() {
 // putCertificate archives an authentic certificate, and publishes it unless the archive contradicts it. It requires s.mutex.
 func (s *store) putCertificate(certificate *protocol.LeaderCertificate) {
 	// A stored certificate is useless without its member set.
-	err := s.handovers.Sync()
+	err := s.syncHandovers()
 	if err == nil {
 		err = s.archive.PutCertificate(certificate)
 	}
