@@ -7,4 +7,4 @@ Found by a model testing stamp deadlines.
 - **Fix:** like the other default timeouts, it is computed again after fetching that node's handovers.
 - **Test:** `client.GrownPeriodDoesNotDemoteHealthyNode`.
 - **Cost:** one request for handovers when a stamp request with a deadline has taken 1.55 s, at the defaults.
-- **Test crash:** one repeated run under `-race` ended with SIGSEGV in the race detector. By the runtime's source, timers that are created expired run at once on their synctest bubble's single race context. `sleepUntil` no longer creates such a timer. That cause is inferred, because the crash did not repeat.
+- **Test crash:** see [its own entry](bug-expired-timers-crash-race-detector.md).

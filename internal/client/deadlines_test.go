@@ -23,11 +23,22 @@ import (
 
 // answerAfter is the result of a memoryTransport that takes delay.
 func answerAfter(request *http.Request, delay time.Duration, answer any) (int, []byte) {
+	if !waitForAnswerDelay(request, delay) {
+		return 0, nil
+	}
+	return http.StatusOK, document.Encode(answer)
+}
+
+// waitForAnswerDelay reports whether request outlasts delay. It creates no expired timer: see minTimerDelay.
+func waitForAnswerDelay(request *http.Request, delay time.Duration) bool {
+	if delay <= 0 {
+		return request.Context().Err() == nil
+	}
 	select {
 	case <-request.Context().Done():
-		return 0, nil
+		return false
 	case <-time.After(delay):
-		return http.StatusOK, document.Encode(answer)
+		return true
 	}
 }
 

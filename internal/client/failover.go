@@ -137,7 +137,7 @@ func askNodesFrom[T any](ctx context.Context, client *Client, indexes []int, com
 				answer, err := askNode(startNodeWait(ctx), client.nodeURLs[index])
 				results <- result{index, answer, err}
 			})
-			hedge = time.After(computeDelay(nodeCount - startedCount))
+			hedge = time.After(max(computeDelay(nodeCount-startedCount), minTimerDelay))
 			startedCount++
 		} else if len(failures) == startedCount {
 			return nil, errors.Join(failures...)

@@ -79,12 +79,10 @@ func TestTimeoutsFollowCurrentPeriod(t *testing.T) {
 		} else if request.URL.Path == "/v1/handovers" {
 			return http.StatusOK, document.Encode(document.NewHandovers(slowed.Trust, 0))
 		}
-		select {
-		case <-request.Context().Done():
+		if !waitForAnswerDelay(request, delay) {
 			return 0, nil
-		case <-time.After(delay):
-			return http.StatusOK, encodeAnswer(request, certificate)
 		}
+		return http.StatusOK, encodeAnswer(request, certificate)
 	}
 	synctest.Test(t, func(t *testing.T) {
 		_, err := newMemoryClient(t, slowed, transport, "node.invalid").GetLatestBatch(t.Context())

@@ -12,6 +12,9 @@ import (
 // maxProbeTimeout is the last part of a default timeout, in which the client asks for handovers.
 const maxProbeTimeout = 2 * time.Second
 
+// minTimerDelay avoids creating an expired timer. In Go 1.26, those of one synctest bubble share a race context, and running two at once crashes the race detector.
+const minTimerDelay = time.Nanosecond
+
 // timeoutRule is a fixed timeout or, if that is 0, a function of the current parameters.
 type timeoutRule struct {
 	fixed          time.Duration
@@ -67,7 +70,7 @@ func (client *Client) startTimer(ctx context.Context, nodeURL string, rule timeo
 		probeTimeout = min(timeout/2, maxProbeTimeout)
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(time.Until(startedAt.Add(timeout-probeTimeout)), func() {
+	timer := time.AfterFunc(max(time.Until(startedAt.Add(timeout-probeTimeout)), minTimerDelay), func() {
 		if probeTimeout > 0 {
 			// The deadline is absolute, so that a node cannot extend it by making the caller restart the timer.
 			client.probeHandovers(ctx, nodeURL, startedAt.Add(timeout))
@@ -99,8 +102,7 @@ func (client *Client) probeHandovers(ctx context.Context, nodeURL string, deadli
 
 // sleepUntil returns the error of ctx at deadline, or as soon as there is one.
 func sleepUntil(ctx context.Context, deadline time.Time) error {
-	// In Go 1.26, expired timers of one synctest bubble share a race context, and running two at once can crash the race detector.
-	if time.Until(deadline) <= 0 {
+	if time.Until(deadline) < minTimerDelay {
 		return ctx.Err()
 	}
 	select {
