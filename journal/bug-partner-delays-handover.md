@@ -7,5 +7,4 @@ Found by a model testing the watch's second stream.
 - **Fix:** while it waits for a partner's handovers, it polls the first node every 50 ms. One request would not do, because the first node may get the handover later than the partner.
   Go now keeps the first result of verifying an event again, since the evidence decoder returns each proof only once.
 - **Tests:** `client.WatchTakesHandoverFromEarlierNode`, "a watch takes a handover" in `verifier/test/failover.test.ts`.
-- **Cost and limits:** up to 20 requests a second to the first node during that wait, and pages that both serve are verified twice. A partner that names a member set that does not exist still holds the watch for one request timeout, and is then left.
-- **Open:** `client.KnownIssuePartnerWithUnknownMemberSetDelaysWatch` shows that limit. Leaving the partner once the first node denies the member set would let a lagging or lying first node end every slow, honest fetch. A fix has to deliver one stream while the other waits, which was not built.
+- **Cost and limits:** up to 20 requests a second to the first node during that wait, and pages that both serve are verified twice. A member set that does not exist needed [another fix](bug-unknown-member-set-delays-watch.md).

@@ -36,11 +36,6 @@ func verifyAnswer[T any](ctx context.Context, client *Client, nodeURL string, da
 	return verifyWithHandovers(client, data, verify, func(isNeeded func() bool) error { return client.fetchHandovers(ctx, nodeURL, isNeeded) })
 }
 
-// verifyEvent is verifyAnswer for an event of a watch.
-func verifyEvent[T any](ctx context.Context, client *Client, nodeURL string, data []byte, verify func(*protocol.TrustStore, []byte) (*T, error)) (*T, error) {
-	return verifyWithHandovers(client, data, verify, func(isNeeded func() bool) error { return client.fetchWatchHandovers(ctx, nodeURL, isNeeded) })
-}
-
 func verifyWithHandovers[T any](client *Client, data []byte, verify func(*protocol.TrustStore, []byte) (*T, error), fetchHandovers func(isNeeded func() bool) error) (*T, error) {
 	answer, err := verify(client.trust, data)
 	if errors.Is(err, protocol.ErrUnknownMemberSet) {

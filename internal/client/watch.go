@@ -167,7 +167,7 @@ func (state *watchState) verifyNextCertificate(trust *protocol.TrustStore, data 
 // deliverCertificate verifies the next certificate and delivers it after the
 // leaderless rounds that it proves. Those come from its header, so a node cannot omit them.
 func (state *watchState) deliverCertificate(ctx context.Context, nodeURL string, data []byte, receivedAt time.Time) error {
-	certificate, err := verifyEvent(ctx, state.client, nodeURL, data, state.verifyNextCertificate)
+	certificate, err := verifyEvent(ctx, state, nodeURL, data, state.verifyNextCertificate)
 	if err != nil {
 		return err
 	}
@@ -220,7 +220,7 @@ func (state *watchState) deliverClaim(data []byte, receivedAt time.Time) error {
 }
 
 func (state *watchState) deliverDecoded(ctx context.Context, nodeURL string, decode eventDecoder, data []byte, receivedAt time.Time) error {
-	event, err := verifyEvent(ctx, state.client, nodeURL, data, decode)
+	event, err := verifyEvent(ctx, state, nodeURL, data, decode)
 	if event == nil {
 		return err
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/client"
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
@@ -55,28 +54,30 @@ func TestWatchTakesHandoverFromEarlierNode(t *testing.T) {
 }
 
 // The first node's stream fails once, and then delivers batch 1 after 100 ms.
-func TestKnownIssuePartnerWithUnknownMemberSetDelaysWatch(t *testing.T) {
+func TestPartnerWithUnknownMemberSetDoesNotDelayWatch(t *testing.T) {
 	foreign := buildSlowedNetwork()
 	unknown, expected := renderCertificate(t, foreign, foreign.BuildChain(1, nil)[0]), renderCertificate(t, network, chain[0])
-	synctest.Test(t, func(t *testing.T) {
-		startedAt, streamCount := time.Now(), 0
-		nodes := newMemoryClient(t, network, func(request *http.Request) (int, []byte) {
-			switch isOwn, isStream := request.Host == "own.invalid", request.URL.Path == "/v1/events"; {
-			case isOwn && isStream:
-				if streamCount++; streamCount == 1 {
-					return 0, nil
+	for _, fromBatch := range []uint64{0, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			startedAt, streamCount := time.Now(), 0
+			nodes := newMemoryClient(t, network, func(request *http.Request) (int, []byte) {
+				switch isOwn, isStream := request.Host == "own.invalid", request.URL.Path == "/v1/events"; {
+				case isOwn && isStream:
+					if streamCount++; streamCount == 1 {
+						return 0, nil
+					}
+					time.Sleep(100 * time.Millisecond)
+					return http.StatusOK, encodeAnswer(request, expected)
+				case isOwn:
+					return http.StatusOK, document.Encode(document.NewHandovers(network.Trust, 0))
+				case isStream:
+					return http.StatusOK, encodeAnswer(request, unknown)
 				}
-				time.Sleep(100 * time.Millisecond)
-				return http.StatusOK, encodeAnswer(request, expected)
-			case isOwn:
-				return http.StatusOK, document.Encode(document.NewHandovers(network.Trust, 0))
-			case isStream:
-				return http.StatusOK, encodeAnswer(request, unknown)
-			}
-			return answerAfter(request, time.Hour, nil)
-		}, "own.invalid", "partner.invalid")
-		_, err := watchUntil(t, nodes, client.WatchOptions{}, 1, nil)
-		require.ErrorIs(t, err, errFinished)
-		knownissue.RequireReproduced(t, time.Since(startedAt) >= 5*time.Second)
-	})
+				return answerAfter(request, time.Hour, nil)
+			}, "own.invalid", "partner.invalid")
+			_, err := watchUntil(t, nodes, client.WatchOptions{FromBatch: fromBatch}, 1, nil)
+			require.ErrorIs(t, err, errFinished)
+			assert.LessOrEqual(t, time.Since(startedAt), 150*time.Millisecond, "fromBatch=%d", fromBatch)
+		})
+	}
 }

@@ -132,3 +132,19 @@ for (const isOwnSilent of [false, true]) {
     }
   });
 }
+
+test('a partner that names an unknown member set does not delay the first node', async (context) => {
+  const [unknown, expected] = ['certificate-later-set', 'certificate'].map((name) => JSON.parse(readSample(name)));
+  let [ownStreamCount, hasFetchTimedOut] = [0, false];
+  context.mock.method(globalThis, 'fetch', async (url: string) => {
+    const [isOwn, isStream] = [url.startsWith(OWN_URL), url.includes('/v1/events')];
+    if (isOwn && (!isStream || ownStreamCount++ === 0)) throw new Error('connection refused');
+    return new Response(isStream ? `event: certificate\ndata: ${JSON.stringify(isOwn ? expected : unknown)}\n\n` : new ReadableStream());
+  });
+  const pool = new NodePool(store, [OWN_URL, 'http://second.invalid'], {});
+  for await (const { certificate } of watchBatches(pool, { onRetry: ({ message }) => (hasFetchTimedOut ||= message.includes('no answer within')) })) {
+    assert.deepEqual(certificate, expected);
+    break;
+  }
+  assert.equal(hasFetchTimedOut, false);
+});

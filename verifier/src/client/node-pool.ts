@@ -43,6 +43,8 @@ function parseVerified<Type extends keyof Documents>(type: Type, content: Uint8A
   return { header, document: JSON.parse(decodeText(content), (key, value) => (HEX_KEYS.has(key) ? value && value.toLowerCase() : value)) };
 }
 
+type CertificateReader = (signal: AbortSignal) => Promise<Verified<'certificate'>>;
+
 /** Fails over between nodes, verifies their answers and follows handovers. */
 export class NodePool {
   readonly nodes: readonly [RemoteNode, ...RemoteNode[]];
@@ -171,16 +173,20 @@ export class NodePool {
     return parseVerified(type, content, await this.#queueVerification(content));
   }
 
-  /** Is verifyAnswer for a watch. It has its own queue, because the answers of other calls would delay the wins of the caller's member. */
-  async verifyEvent(content: Uint8Array, node: NodeSession): Promise<Verified<'certificate'>> {
+  /**
+   * Is verifyAnswer for a watch. It has its own queue, because the answers of other calls would delay the wins of the caller's member.
+   * It returns the result of readReplacement instead, if that arrives while another firm's node has not supplied the member set of content.
+   */
+  async verifyEvent(content: Uint8Array, node: NodeSession, readReplacement?: CertificateReader): Promise<Verified<'certificate'>> {
     const verdict = await this.#queueVerification(content, this.#eventQueue);
     if (!lacksMemberSet(verdict)) return parseVerified('certificate', content, verdict);
-    await this.#fetchWatchHandovers(node, () => lacksMemberSet(verifyDocument(this.store, content)));
-    return parseVerified('certificate', content, verifyDocument(this.store, content));
+    const isNeeded = () => lacksMemberSet(verifyDocument(this.store, content));
+    const replacement = await this.#fetchWatchHandovers(node, isNeeded, readReplacement);
+    return replacement && isNeeded() ? replacement : parseVerified('certificate', content, verifyDocument(this.store, content));
   }
 
   /** A watch reads no stream meanwhile. So while it waits for another firm's node, it polls the first node until isNeeded returns false. */
-  async #fetchWatchHandovers(node: NodeSession, isNeeded: () => boolean): Promise<void> {
+  async #fetchWatchHandovers(node: NodeSession, isNeeded: () => boolean, readReplacement?: CertificateReader): Promise<Verified<'certificate'> | void> {
     if (node.remote === this.nodes[0]) return this.fetchHandovers(node, undefined, isNeeded);
     const deadline = new Deadline(node.signal);
     const session = new NodeSession(node.remote, deadline.signal);
@@ -191,7 +197,7 @@ export class NodePool {
       } while (isNeeded());
     };
     try {
-      await Promise.race([this.fetchHandovers(session, undefined, isNeeded), pollFirstNode()]);
+      return await Promise.race([this.fetchHandovers(session, undefined, isNeeded), pollFirstNode(), ...(readReplacement ? [readReplacement(deadline.signal)] : [])]);
     } finally {
       deadline.releaseResources();
       node.waitedMillis += session.waitedMillis;

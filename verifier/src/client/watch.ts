@@ -8,7 +8,7 @@ import { InconsistentHistoryError, InvalidAnswerError, isPermanent, NodesError, 
 import { FailbackCounter, FailbackError } from './failback.js';
 import { LatenessMeter, pollOtherNodes } from './lateness.js';
 import { type NodePool, requireAnswer, type Verified } from './node-pool.js';
-import { Deadline, MAX_RESPONSE_SIZE, readChunks, type RemoteNode, sleepFor } from './node.js';
+import { Deadline, MAX_RESPONSE_SIZE, NodeSession, readChunks, type RemoteNode, sleepFor } from './node.js';
 
 export interface WatchOptions {
   /** The first batch. Without it, the first node that delivers a certificate chooses it. */
@@ -128,6 +128,24 @@ async function* readFirstNode(pool: NodePool, position: Position, computeTimeout
   }
 }
 
+/** Returns the next certificate once a new stream of the first node begins with it. It throws only if signal is aborted. */
+async function readFirstNodeCertificate(pool: NodePool, position: Position, signal: AbortSignal): Promise<Verified<'certificate'>> {
+  for (let delayMillis = MIN_RETRY_DELAY_MILLIS; ; delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
+    await sleepFor(delayMillis, signal);
+    const deadline = new Deadline(signal);
+    try {
+      const { value: delivery } = await readDeliveries(pool.nodes[0], position, deadline.signal).next();
+      const verified = await pool.verifyEvent(delivery.content, new NodeSession(delivery.node, deadline.signal));
+      requireAnswer('batch', verified.document.batch, delivery.batch ?? verified.document.batch);
+      return verified;
+    } catch {
+      // The selected node may still supply its handovers.
+    } finally {
+      deadline.releaseResources();
+    }
+  }
+}
+
 /**
  * Yields batches while node is selected, and throws once the watch has to select another. It keeps these invariants:
  * 1. The first node's stream is always read, if necessary beside that of node, and each certificate comes from
@@ -141,11 +159,13 @@ async function* readStream(pool: NodePool, node: RemoteNode, position: Position,
   const [meter, hasFailedOver] = [new LatenessMeter(pool), node !== pool.nodes[0]];
   const [selectedStream, firstStream] = [readDeliveries(node, position, deadline.signal), readFirstNode(pool, position, computeTimeout, deadline.signal)];
   const pendingReads = new PendingReads();
-  let [lagMillis, isFirstStreamInvalid] = [0, false];
+  let [lagMillis, isFirstStreamInvalid, areHandoversLate] = [0, false, false];
 
   const acceptDelivery = async ({ node: sender, content }: Delivery): Promise<BatchEvent> => {
     const session = pool.openSession(sender);
-    const verified = await pool.verifyEvent(content, session);
+    let replacement: Verified<'certificate'> | undefined;
+    const verified = await pool.verifyEvent(content, session, async (signal) => (replacement = await readFirstNodeCertificate(pool, position, signal)));
+    areHandoversLate = verified === replacement;
     const { header, document: certificate } = verified;
     const { parent, nextBatch = certificate.batch } = position;
     requireAnswer('batch', certificate.batch, nextBatch);
@@ -174,6 +194,7 @@ async function* readStream(pool: NodePool, node: RemoteNode, position: Position,
           if (delivery.node === node || error instanceof InconsistentHistoryError) throw error;
         });
         if (event) yield event;
+        if (areHandoversLate) throw new TimeoutError('the first node delivered the next batch before this node supplied the member set of its event');
         isFirstStreamInvalid = !event;
         if (meter.latenessMillis > computeTimeout() && pool.nodes.length > 1) throw new TimeoutError(`the stream trails other answers: stallTimeoutMillis=${computeTimeout()}`);
         meter.startWait();
