@@ -46,19 +46,26 @@ type clockMonitor struct {
 	maxOriginUnixNanos atomic.Pointer[int64]
 	// isOutvoted is set while so many clocks differ from this one by more than the time bound that the rest are no quorum.
 	isOutvoted atomic.Bool
-	// nextRequestAt belongs to the voting loop.
-	nextRequestAt time.Duration
+	// areSamplesOutdated is set while most peers reply too late for a sample, so that a step of their clocks would not show.
+	areSamplesOutdated atomic.Bool
+	// nextRequestAt and replyDeadline belong to the voting loop. replyDeadline is 0 once the latest request has been evaluated.
+	nextRequestAt, replyDeadline time.Duration
 
 	mutex sync.Mutex
 	// suspectSince is when the offset passed the time bound, or 0 while it is within. Only the voting loop writes it.
 	suspectSince time.Duration
 	nonce        uint64
 	requestedAt  time.Duration
+	// missingSampleCount is how many more recipients of the latest request must yield a sample for half of them to have done so.
+	missingSampleCount int
+	// isBurst is set if the latest request was meant for more than one peer.
+	isBurst bool
 	// awaited holds the peers that were asked, so that no peer can select itself for the sample.
 	awaited []protocol.MemberID
 	samples map[protocol.MemberID]clockSample
 	// maxOrigins bounds originUnixNanos from above by each peer's latest reply that was too slow for a sample.
-	maxOrigins map[protocol.MemberID]int64
+	maxOrigins  map[protocol.MemberID]int64
+	lateReplyAt time.Duration
 }
 
 func newClockMonitor(trust *protocol.TrustStore, clock *clock, links *peerLinks) *clockMonitor {
@@ -103,8 +110,24 @@ func (monitor *clockMonitor) checkClock(now consensus.Instant) (offset time.Dura
 	return offset, monitor.isOutvoted.Load() && offset.Abs() > monitor.getTimeBound()
 }
 
+// expireRequest runs at replyDeadline. One late peer causes a burst, and a burst with mostly late peers outdates the samples.
+func (monitor *clockMonitor) expireRequest(now time.Duration) {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	switch monitor.replyDeadline = 0; {
+	case monitor.missingSampleCount <= 0:
+	case monitor.isBurst:
+		monitor.areSamplesOutdated.Store(true)
+	default:
+		monitor.nextRequestAt = now
+	}
+}
+
 // followActions requests samples in a wake-up that the voting loop has in any case, outside a round if it can.
 func (monitor *clockMonitor) followActions(now consensus.Instant, actions *consensus.Actions) {
+	if monitor.replyDeadline != 0 && now.Monotonic > monitor.replyDeadline {
+		monitor.expireRequest(now.Monotonic)
+	}
 	isSuspect := monitor.getOffset(now).Abs() > monitor.getTimeBound()
 	if isSuspect != (monitor.suspectSince != 0) {
 		monitor.mutex.Lock()
@@ -129,10 +152,15 @@ func (monitor *clockMonitor) followActions(now consensus.Instant, actions *conse
 	maps.DeleteFunc(monitor.samples, func(_ protocol.MemberID, sample clockSample) bool {
 		return now.Monotonic-sample.takenAt > clockSampleLifetime*period
 	})
+	if monitor.areSamplesOutdated.Load() && monitor.lateReplyAt < monitor.requestedAt {
+		clear(monitor.maxOrigins)
+		monitor.maxOriginUnixNanos.Store(nil)
+	}
+	lacksSamples := monitor.missingSampleCount > 0 || monitor.areSamplesOutdated.Load() || len(monitor.samples) < min(clockBurstSize, monitor.links.countPeers())
 	requestCount := 1
 	if isSuspect && !monitor.isOutvoted.Load() {
 		requestCount = protocol.MaxMemberCount
-	} else if len(monitor.samples) < min(clockBurstSize, monitor.links.countPeers()) || monitor.getOffset(now).Abs().Milliseconds() > int64(parameters.MaxTimeErrorMillis/4) {
+	} else if lacksSamples || monitor.getOffset(now).Abs().Milliseconds() > int64(parameters.MaxTimeErrorMillis/4) {
 		requestCount = clockBurstSize
 	}
 	recipients := monitor.links.SamplePeers(requestCount)
@@ -142,6 +170,7 @@ func (monitor *clockMonitor) followActions(now consensus.Instant, actions *conse
 	}
 	request := &wire.ClockRequest{Nonce: rand.Uint64()}
 	monitor.nonce, monitor.awaited, monitor.requestedAt = request.Nonce, slices.Clone(recipients), monitor.clock.readMonotonic()
+	monitor.missingSampleCount, monitor.isBurst, monitor.replyDeadline = (len(recipients)+1)/2, requestCount > 1, monitor.requestedAt+maxClockRoundTrip
 	monitor.mutex.Unlock()
 	monitor.links.SendMessage(&wire.Message{Body: request}, recipients...)
 }
@@ -157,7 +186,7 @@ func (monitor *clockMonitor) recordSample(from protocol.MemberID, reply *wire.Cl
 	}
 	monitor.awaited = slices.Delete(monitor.awaited, index, index+1)
 	if roundTrip > maxClockRoundTrip {
-		monitor.maxOrigins[from] = reply.UnixNanos - int64(monitor.requestedAt)
+		monitor.maxOrigins[from], monitor.lateReplyAt = reply.UnixNanos-int64(monitor.requestedAt), now
 		monitor.maxOriginUnixNanos.Store(new(slices.Sorted(maps.Values(monitor.maxOrigins))[len(monitor.maxOrigins)/2]))
 		return
 	}
@@ -174,4 +203,7 @@ func (monitor *clockMonitor) recordSample(from protocol.MemberID, reply *wire.Cl
 	monitor.isOutvoted.Store(monitor.suspectSince != 0 && distantCount > verifier.GetMemberCount()-verifier.QuorumSize)
 	slices.Sort(origins)
 	monitor.medianOriginUnixNanos.Store(new(origins[len(origins)/2]))
+	if monitor.missingSampleCount--; monitor.missingSampleCount == 0 {
+		monitor.areSamplesOutdated.Store(false)
+	}
 }

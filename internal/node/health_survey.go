@@ -205,6 +205,9 @@ func (survey *healthSurvey) isCertificateRecentLocked(now consensus.Instant, cer
 	timeBound := time.Duration(parameters.MaxTimeErrorMillis) * time.Millisecond
 	allowance, maxDelay := min(timeBound, maxClockAllowance), max(firstStallSurveyDelay*parameters.GetPeriod(), surveyTimeout)
 	origin := survey.clockMonitor.medianOriginUnixNanos.Load()
+	if survey.clockMonitor.areSamplesOutdated.Load() {
+		origin = nil
+	}
 	// With a long period, round trips above maxClockRoundTrip can be healthy. Their bound can only overstate the age.
 	if origin == nil && maxDelay > maxClockRoundTrip {
 		origin = survey.clockMonitor.maxOriginUnixNanos.Load()

@@ -1,41 +1,85 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
+	"github.com/stretchr/testify/assert"
 
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
 
-// The node's clock samples precede peerClockStep. For 30 s, certificates and clock replies reach it 4 s late.
-func TestKnownIssueOldClockSampleKeepsLaggingNodeCurrent(t *testing.T) {
-	const inboundDelay = 4 * time.Second
-	isCurrent := func(peerClockStep time.Duration) bool {
-		parameters, now := protocol.GetDefaultParameters(), time.Minute
-		survey := newLinkedSurvey(4, parameters, &now)
-		survey.clock.readWallClock = func() time.Time { return time.Unix(0, int64(now)) }
-		monitor := newClockMonitor(survey.trust, survey.clock, survey.links)
-		survey.clockMonitor = monitor
-		deliverReplies := func(delay, peerOffset time.Duration) {
-			monitor.awaited, monitor.requestedAt = []protocol.MemberID{1, 2, 3}, now-delay
-			for id := range survey.peers {
-				monitor.handleMessage(id, &wire.ClockReply{UnixNanos: int64(now - delay + peerOffset)})
+// clockStepScenario has 120 healthy periods, 60 in which the node's input is inboundDelay late, and 20 without a delay.
+// The peers' clocks step by peerClockStep as the delay begins. They answer no survey, so only a recent certificate keeps the node current.
+type clockStepScenario struct {
+	memberCount, silentCount            int
+	period, inboundDelay, peerClockStep time.Duration
+}
+
+// listFreshness returns whether the node is current in each period.
+func (scenario clockStepScenario) listFreshness() (isCurrent []bool) {
+	type delayedReply struct {
+		from      protocol.MemberID
+		arrivesAt time.Duration
+		reply     wire.ClockReply
+	}
+	parameters, now, inFlight := protocol.GetDefaultParameters(), time.Duration(0), []delayedReply(nil)
+	parameters.PeriodMillis = uint32(scenario.period.Milliseconds())
+	survey := newLinkedSurvey(scenario.memberCount, parameters, &now)
+	survey.clock.readWallClock = func() time.Time { return time.Unix(0, int64(now)) }
+	monitor := newClockMonitor(survey.trust, survey.clock, survey.links)
+	survey.clockMonitor = monitor
+	for id := range survey.peers {
+		survey.links.linked[id] = struct{}{}
+	}
+	var delay, peerOffset time.Duration
+	for batch := range uint64(200) {
+		switch now += scenario.period; batch {
+		case 120:
+			delay, peerOffset = scenario.inboundDelay, scenario.peerClockStep
+		case 180:
+			delay = 0
+		}
+		if monitor.followActions(survey.clock.readInstant(), new(consensus.Actions)); monitor.requestedAt == now {
+			for _, id := range monitor.awaited {
+				if int(id) > scenario.silentCount {
+					inFlight = append(inFlight, delayedReply{id, now + delay, wire.ClockReply{Nonce: monitor.nonce, UnixNanos: int64(now + peerOffset)}})
+				}
 			}
 		}
-		deliverReplies(0, 0)
-		for batch := uint64(1); batch <= 60; batch++ {
-			now += parameters.GetPeriod()
-			deliverReplies(inboundDelay, peerClockStep)
-			certificate := &protocol.LeaderCertificate{Header: protocol.Header{Batch: batch, TimeUnixMillis: (now - inboundDelay + peerClockStep).Milliseconds()}}
-			survey.followActions(survey.clock.readInstant(), &consensus.Actions{Commits: []consensus.Commit{{Certificate: certificate}}})
-		}
-		return !survey.freshness.isIsolated && !survey.freshness.isCatchingUp
+		inFlight = slices.DeleteFunc(inFlight, func(delayed delayedReply) bool {
+			if delayed.arrivesAt <= now {
+				monitor.handleMessage(delayed.from, &delayed.reply)
+			}
+			return delayed.arrivesAt <= now
+		})
+		certificate := &protocol.LeaderCertificate{Header: protocol.Header{Batch: batch + 1, TimeUnixMillis: (now - delay + peerOffset).Milliseconds()}}
+		freshness := survey.followActions(survey.clock.readInstant(), &consensus.Actions{Commits: []consensus.Commit{{Certificate: certificate}}})
+		isCurrent = append(isCurrent, !freshness.isIsolated && !freshness.isCatchingUp)
 	}
-	require.False(t, isCurrent(0), "control: peerClockStep=0")
-	knownissue.RequireReproduced(t, isCurrent(inboundDelay))
+	return isCurrent
+}
+
+func TestOldClockSampleDoesNotKeepLaggingNodeCurrent(t *testing.T) {
+	for _, memberCount := range []int{4, 100} {
+		for _, period := range []time.Duration{500 * time.Millisecond, time.Second} {
+			for _, delay := range []time.Duration{8 * period, 20 * period} {
+				for _, step := range []time.Duration{0, delay} {
+					scenario := clockStepScenario{memberCount: memberCount, period: period, inboundDelay: delay, peerClockStep: step}
+					isCurrent := scenario.listFreshness()
+					assert.NotContains(t, isCurrent[10:120], false, "before the delay: %+v", scenario)
+					assert.NotContains(t, isCurrent[138:180], true, "during the delay: %+v", scenario)
+				}
+			}
+		}
+	}
+}
+
+func TestClockSamplesAreTrustedAgainDespiteSilentMinority(t *testing.T) {
+	isCurrent := clockStepScenario{memberCount: 31, silentCount: 10, period: 500 * time.Millisecond, inboundDelay: 4 * time.Second}.listFreshness()
+	assert.NotContains(t, isCurrent[10:120], false)
+	assert.NotContains(t, isCurrent[190:], false)
 }
