@@ -20,10 +20,13 @@ func IsUnestimatedAttempt(attempt uint64) bool {
 	return attempt*goldenRatioFraction>>61 == 0
 }
 
+// GetMaxRoundTrip returns the round trip to the most distant member, up to maxUnconfirmedRoundTrip.
+func (m *Member) GetMaxRoundTrip() time.Duration { return min(m.maxRoundTrip, maxUnconfirmedRoundTrip) }
+
 func (m *Member) buildTimeRule(attempt uint64) safety.TimeRule {
 	roundTrip := m.quorumRoundTrip
 	if attempt >= longStallAttempt && IsUnestimatedAttempt(attempt) {
-		roundTrip = max(roundTrip, min(m.maxRoundTrip, maxUnconfirmedRoundTrip))
+		roundTrip = max(roundTrip, m.GetMaxRoundTrip())
 	}
 	return safety.NewTimeRule(m.GetParameters(), attempt, roundTrip)
 }

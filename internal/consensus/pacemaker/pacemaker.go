@@ -8,7 +8,8 @@
 //  2. Complain of a round that has no proposal D after its start, or when its coordinator's link is lost. Complain of the next round if
 //     a first attempt was certified over 2*D0 after its slot opened, or dated into a slot
 //     that began over D0 after it, and the coordinator stays.
-//  3. Skip a round that has no prepare certificate 2*D after its start.
+//  3. Skip a round that has no prepare certificate 2*D after its start. In a long stall, GetProposalBound
+//     and the longest round trip limit the wait that follows the proposal.
 //  4. Skip at once on a complaint certificate, or if the coordinator is known to have failed.
 //
 // A skip vote forbids a commit vote, so while f members are silent two needless ones cost a repeat. A complaint costs nothing.
@@ -64,9 +65,9 @@ func (schedule *retrySchedule) takeTurn(m *local.Member) int {
 
 // timeouts is reset by a new round and by a new head.
 type timeouts struct {
-	hasComplained bool
-	skipExpiresAt time.Duration
-	requests      retrySchedule
+	hasComplained                 bool
+	proposalSeenAt, skipExpiresAt time.Duration
+	requests                      retrySchedule
 }
 
 // Pacemaker holds one member's timers.
@@ -168,7 +169,12 @@ func (p *Pacemaker) ApplyRules(observed Observation) (decision Decision) {
 		isLinkLost := m.HasLinkedQuorum && !coordinator.IsLinked() && coordinator.LinkChangedAt > start-m.GetBaseDelayBound()
 		isComplaintDue := isProposalLate || !observed.HasProposal && isLinkLost
 		decision.Complain, p.hasComplained = isComplaintDue && !p.hasComplained, isComplaintDue || p.hasComplained
-		isExpired := p.hasTimedOut(start + 2*delayBound + observed.ClockWait)
+		skipDeadline := start + 2*delayBound
+		if observed.HasProposal {
+			p.proposalSeenAt = cmp.Or(p.proposalSeenAt, m.Now.Monotonic)
+			skipDeadline = min(skipDeadline, max(start, p.proposalSeenAt)+2*(p.GetProposalBound()+m.GetMaxRoundTrip()))
+		}
+		isExpired := p.hasTimedOut(skipDeadline + observed.ClockWait)
 		isLate = isLate || isProposalLate || isExpired
 		if p.skips.count > 0 || isExpired || observed.HasFailed || p.isCoordinatorRejected(start) {
 			decision.SkipNumber = p.skips.takeTurn(m)
