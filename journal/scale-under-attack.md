@@ -74,3 +74,10 @@ Clocks should be set only before a run.
 
 On 60 machines without loss, and with clocks that were set only from undelayed replies: 1,000 healthy members had a p99 of 243 ms. `evidence-no-quorum` took 5.0 s at 600 members and 8.9 s at 1,000,
 against 13.3 s before the fix of the redial rate. With liars, 600 members served 76% and had all proofs in 2.8 s; 1,000 served 7% and took 13.3 s. No check of time failed.
+
+## The runs with stepped clocks, reconstructed
+
+19 members with 6 liars of every behaviour ran for 60 s on one host, while honest clocks stepped by -4 s, 1.1 s and 0.6 s and the checker's clock stayed steady. No check failed.
+The same history was then checked with the instants of four members shifted for 8 s, as an unrecorded step of their machine's clock shifts them.
+A shift of -4 s failed `time_bound` and `gapless_streams`, and one of 1.1 s failed `gapless_streams`; both also failed checks of leaderless reports.
+So the checker's own clock suffices to explain those two failures. Those of `progress` and `time_answers` were not reproduced in either way.

@@ -8,7 +8,8 @@ import (
 
 // The bound on certified time rests on one check. A member that prepares a new header with time T has read its
 // wall clock as at most T+MaxErrorMillis after the proposal arrived, and as at least T-MaxErrorMillis before it
-// signed. The honest signers of a prepare certificate are a majority of the honest members. So, unless their
+// signed, and that clock has not stepped across the bound in between.
+// The honest signers of a prepare certificate are a majority of the honest members. So, unless honest
 // clocks stepped meanwhile, the honest median clock was within the bound of T at some instant between the proposal and the certificate.
 
 const (

@@ -202,6 +202,12 @@ func (v *Voter) checkTime(current *attempt, proposed int64) local.Reason {
 		}
 		current.isFresh, current.clockWait = true, max(0, remaining)
 	}
+	// A late reading is beyond the bound too, but only a forward step lets the clock get there without passing through it.
+	origin := computeOrigin(m.Now)
+	if !current.isReached && !rule.IsFresh(proposed, clock) && origin.Sub(current.clockOrigin).Milliseconds() >= rule.MaxErrorMillis {
+		return ReasonClockDisagreement
+	}
+	current.clockOrigin = origin
 	if current.isReached = current.isReached || rule.IsReached(proposed, clock); !current.isReached {
 		m.ScheduleAfter(min(remaining, m.ScalePeriod(1)))
 	}

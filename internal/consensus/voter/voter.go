@@ -24,6 +24,8 @@ type attempt struct {
 	// isFresh and isReached record the two readings of the wall clock, neither of which is repeated.
 	isFresh, isReached bool
 	clockWait          time.Duration
+	// clockOrigin is the wall time of the monotonic clock's zero at the latest reading.
+	clockOrigin time.Time
 	// refusal is set when the member will not prepare this coordinator's proposal.
 	refusal local.Reason
 	endedAt time.Duration

@@ -11,19 +11,18 @@ import (
 // clockChange is a clock's offset from since until the next entry.
 type clockChange struct{ since, offset time.Duration }
 
-// isWithinBound reports whether, from start to end, a clock has shown at most certified+tolerance and at least certified-tolerance.
-// A clock that has not stepped across that interval was then within it at some instant.
+// isWithinBound reports whether, from start to end, a clock was within tolerance of certified at some instant.
 func isWithinBound(changes []clockChange, start, end, certified, tolerance time.Duration) bool {
-	isFresh, isReached := false, false
 	for _, change := range slices.Backward(changes) {
 		if end < start {
 			break
 		}
-		isFresh = isFresh || max(change.since, start)+change.offset <= certified+tolerance
-		isReached = isReached || end+change.offset >= certified-tolerance
+		if max(change.since, start)+change.offset <= certified+tolerance && end+change.offset >= certified-tolerance {
+			return true
+		}
 		end = change.since
 	}
-	return isFresh && isReached
+	return false
 }
 
 func (o *oracle) getParameters(header *protocol.Header) protocol.Parameters {

@@ -53,39 +53,3 @@ func TestKnownIssueSharedClockStepStopsBatches(t *testing.T) {
 	require.Greater(t, countBatchesAfter(4*time.Second), uint64(95), "control: step=4s")
 	knownissue.RequireReproduced(t, countBatchesAfter(6*time.Second) == 0)
 }
-
-// Expected failure: a member checks that the time is not too old when the proposal arrives, and that it is not too far ahead when it signs.
-func TestKnownIssueClocksStepAcrossTimeBoundDuringVote(t *testing.T) {
-	t.Parallel()
-	// measureMinError returns the least distance of any clock from the certified time, from the proposal to the commit.
-	measureMinError := func(finalOffset time.Duration) time.Duration {
-		scenario := NewHealthyScenario(1, 4)
-		scenario.Network.MinDelay = 10 * time.Millisecond
-		s := New(scenario)
-		// The anchors of this slot are in transit.
-		s.runFor(10*time.Second + 5*time.Millisecond)
-		batch, steppedAt, readings := s.oracle.getCommittedCount()+1, s.now, []time.Duration(nil)
-		runWithOffset := func(offset, timeout time.Duration) (isCommitted bool) {
-			for _, m := range s.members {
-				m.setClockOffset(offset)
-			}
-			return s.runUntil(timeout, func() bool {
-				readings = append(readings, s.now+offset)
-				return s.oracle.getCommittedCount() == batch
-			})
-		}
-		require.False(t, runWithOffset(-350*time.Millisecond, 35*time.Millisecond))
-		require.True(t, runWithOffset(finalOffset, time.Second))
-		requireNoViolation(t, s)
-		header, minError := s.oracle.chain[batch].header, time.Hour
-		require.Greater(t, s.oracle.proposals[header.ComputeHash()].proposedAt, steppedAt)
-		for _, reading := range readings {
-			minError = min(minError, (reading - s.oracle.convertTime(header.TimeUnixMillis)).Abs())
-		}
-		t.Logf("finalOffset=%s minError=%s", finalOffset, minError)
-		return minError
-	}
-	const timeBound = 250 * time.Millisecond
-	require.LessOrEqual(t, measureMinError(0), timeBound, "control: the second step restores the clocks")
-	knownissue.RequireReproduced(t, measureMinError(time.Second) > timeBound)
-}

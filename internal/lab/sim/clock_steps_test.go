@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/lab/knownissue"
+	"laketon.example/laketon/internal/wire"
+)
+
+func TestClockThatStepsAcrossTimeBoundPreparesNothing(t *testing.T) {
+	t.Parallel()
+	// measureMinError returns the least distance of any clock from the certified time, from the proposal to the commit.
+	measureMinError := func(finalOffset time.Duration) time.Duration {
+		scenario := NewHealthyScenario(1, 4)
+		scenario.Network.MinDelay = 10 * time.Millisecond
+		s := New(scenario)
+		// The anchors of this slot are in transit.
+		s.runFor(10*time.Second + 5*time.Millisecond)
+		batch, steppedAt, readings := s.oracle.getCommittedCount()+1, s.now, []time.Duration(nil)
+		runWithOffset := func(offset, timeout time.Duration) (isCommitted bool) {
+			for _, m := range s.members {
+				m.setClockOffset(offset)
+			}
+			return s.runUntil(timeout, func() bool {
+				readings = append(readings, s.now+offset)
+				return s.oracle.getCommittedCount() == batch
+			})
+		}
+		require.False(t, runWithOffset(-350*time.Millisecond, 35*time.Millisecond))
+		require.True(t, runWithOffset(finalOffset, time.Second))
+		requireNoViolation(t, s)
+		header, minError := s.oracle.chain[batch].header, time.Hour
+		require.Greater(t, s.oracle.proposals[header.ComputeHash()].proposedAt, steppedAt)
+		for _, reading := range readings {
+			minError = min(minError, (reading - s.oracle.convertTime(header.TimeUnixMillis)).Abs())
+		}
+		t.Logf("finalOffset=%s minError=%s", finalOffset, minError)
+		return minError
+	}
+	const timeBound = 250 * time.Millisecond
+	require.LessOrEqual(t, measureMinError(0), timeBound, "control: the second step restores the clocks")
+	require.LessOrEqual(t, measureMinError(time.Second), timeBound)
+}
+
+// Expected failure: from the proposal to the commit, at most one of four clocks is within the bound at any instant, and the others are slow.
+func TestKnownIssueClocksEnterTimeBoundInTurnDuringVote(t *testing.T) {
+	t.Parallel()
+	const slowOffset = -500 * time.Millisecond
+	scenario := NewHealthyScenario(1, 4)
+	scenario.Network.MinDelay = 10 * time.Millisecond
+	s := New(scenario)
+	// The anchors of this slot are in transit.
+	s.runFor(10*time.Second + 5*time.Millisecond)
+	batch, steppedAt := s.oracle.getCommittedCount()+1, s.now
+	for _, m := range s.members {
+		m.setClockOffset(-350 * time.Millisecond)
+	}
+	s.runFor(35 * time.Millisecond)
+	for _, m := range s.members {
+		m.setClockOffset(slowOffset)
+	}
+	for _, m := range s.members[1:] {
+		m.setClockOffset(0)
+		m.processes[0].scheduleDelivery(0, &wire.Message{Body: new(wire.Status)})
+		s.runFor(20 * time.Millisecond)
+		m.setClockOffset(slowOffset)
+	}
+	s.runFor(100 * time.Millisecond)
+	requireNoViolation(t, s)
+	require.Equal(t, batch, s.oracle.getCommittedCount())
+	header := s.oracle.chain[batch].header
+	require.Greater(t, s.oracle.proposals[header.ComputeHash()].proposedAt, steppedAt)
+	maxMedianReading := max(steppedAt+(35-350)*time.Millisecond, s.now+slowOffset)
+	knownissue.RequireReproduced(t, s.oracle.convertTime(header.TimeUnixMillis)-maxMedianReading > 250*time.Millisecond)
+}
