@@ -6,13 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/transport"
+	"laketon.example/laketon/internal/wire"
 )
 
-func TestJoinerNeedsBootstrapAddressAfterAllMembersMoved(t *testing.T) {
-	t.Parallel()
-	const joinerIndex = 4
-	o := newMemberOperator(t, joinerIndex)
+func (o *memberOperator) moveAllMembers() {
 	for index, member := range o.Members {
 		o.StopMember(index)
 		address := o.drawAddresses().Peer
@@ -21,6 +21,43 @@ func TestJoinerNeedsBootstrapAddressAfterAllMembersMoved(t *testing.T) {
 		o.WaitForStatus(index, func(status *document.Status) bool { return status.PeerCount == 3 })
 		o.WaitForProgress(index, 4)
 	}
+}
+
+func (o *memberOperator) restartWithBootstrapAddress(index, bootstrapIndex int) {
+	o.StopMember(index)
+	o.Members[index].Config.BootstrapAddresses = []string{o.Members[bootstrapIndex].Config.AdvertisedAddress}
+	o.StartMember(index)
+}
+
+func TestJoinersThatReachOnlyEachOtherAreNotReady(t *testing.T) {
+	t.Parallel()
+	const first, second = 4, 5
+	o := newMemberOperator(t, first)
+	o.moveAllMembers()
+	change := o.approveChange(3, "--join", o.startNamedApplicant("First"), "--join", o.startNamedApplicant("Second"))
+	o.restartWithBootstrapAddress(first, second)
+	o.restartWithBootstrapAddress(second, first)
+	o.waitForReason(first, "not_a_member")
+	o.waitForReason(second, "not_a_member")
+	// A joiner queries its bootstrap address at least every 4 periods.
+	o.WaitForProgress(0, 12)
+	for _, index := range []int{first, second} {
+		response, err := transport.SendQuery(t.Context(), o.Members[index].Config.AdvertisedAddress, o.Trust.GetLatestVerifier().NetworkID, codec.Encode(new(wire.ReadinessRequest)))
+		require.NoError(t, err)
+		require.Empty(t, response, "joiner index=%d signed its readiness", index)
+	}
+
+	o.restartWithBootstrapAddress(first, 0)
+	o.submitFiles(0, change...)
+	o.waitForSet(func(set *protocol.MemberSet) bool { return len(set.Members) == second+1 })
+	o.WaitForProgress(second, 2)
+}
+
+func TestJoinerNeedsBootstrapAddressAfterAllMembersMoved(t *testing.T) {
+	t.Parallel()
+	const joinerIndex = 4
+	o := newMemberOperator(t, joinerIndex)
+	o.moveAllMembers()
 	o.submitFiles(0, o.approveChange(3, "--join", o.startApplicant())...)
 	o.WaitForStatus(0, func(*document.Status) bool {
 		report, err := o.Members[0].Client.GetMembership(t.Context())
@@ -28,8 +65,6 @@ func TestJoinerNeedsBootstrapAddressAfterAllMembersMoved(t *testing.T) {
 	})
 	require.Contains(t, o.runCommand(0, "members", "list", "--node", o.Members[0].APIURL), "delayed")
 
-	o.StopMember(joinerIndex)
-	o.Members[joinerIndex].Config.BootstrapAddresses = []string{o.Members[1].Config.AdvertisedAddress}
-	o.StartMember(joinerIndex)
+	o.restartWithBootstrapAddress(joinerIndex, 1)
 	o.waitForSet(func(set *protocol.MemberSet) bool { return len(set.Members) == joinerIndex+1 })
 }

@@ -392,6 +392,10 @@ func (service *membershipService) answerQuery(callerHost string, encoded []byte)
 	}
 	defer service.lockManager()()
 	if request := new(wire.DirectoryRequest); codec.Decode(encoded, request) == nil {
+		// Another joiner would take the answer for contact with the network.
+		if service.applicantKey != nil && !service.manager.HasReachedNetwork() {
+			return nil
+		}
 		return codec.Encode(service.manager.BuildDirectory(request))
 	}
 	if request := new(wire.HandoverRequest); codec.Decode(encoded, request) == nil {

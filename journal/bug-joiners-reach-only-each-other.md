@@ -1,0 +1,10 @@
+# Joiners that reached only each other signed their readiness
+
+Found by a model testing joins after every member had moved. Two joiners listed each other in `bootstrap_addresses`, or one listed itself under another name.
+They were admitted and never learned of it, and the new set, whose quorum needed one of them, certified no batch.
+
+**Cause.** [The first fix](bug-joiner-reaches-no-member.md) took any answer to a directory query for contact with the network, and a waiting joiner answered such queries.
+
+**Fix.** A waiting joiner declines them until it has had an answer itself. Its answer then carries the members' addresses.
+
+**Test.** `cli.JoinersThatReachOnlyEachOtherAreNotReady`. **Cost.** None.
