@@ -34,9 +34,10 @@ func (once *oneTimeRewriter) rewritePacket(l *Liar, p packet) (replacement []pac
 	return replacement, isRewritten
 }
 
-// drawWitness returns the member of one half that receives this liar's statement, or none if that half is empty.
+// drawWitness returns the linked member of one half that receives this liar's statement, or none if that half has none.
 func (l *Liar) drawWitness(halfIndex int) []protocol.MemberID {
-	return l.drawMembers("witness", uint64(l.config.Self), l.view.halves[halfIndex], 1)
+	linked, _ := splitMembers(l.view.halves[halfIndex], l.isLinked)
+	return l.drawMembers("witness", uint64(l.config.Self), linked, 1)
 }
 
 // drawOwnVariant returns a header hash that no colluder uses, so that each liar needs a proof of its own.
@@ -49,7 +50,7 @@ func (l *Liar) drawOwnVariant(round uint64) protocol.Hash {
 func contradictPrepare(l *Liar, p packet, vote *wire.Vote) ([]packet, bool) {
 	round := vote.Statement.Round
 	other := l.buildVote(protocol.TypePrepare, round, l.drawOwnVariant(round), l.drawWitness(1))
-	return []packet{p, other}, vote.Statement.Type == protocol.TypePrepare && len(p.to) > 0
+	return []packet{p, other}, vote.Statement.Type == protocol.TypePrepare && slices.ContainsFunc(p.to, l.isLinked)
 }
 
 // contradictLatePrepare makes the coordinator the only holder of the engine's vote.

@@ -109,6 +109,8 @@ type Liar struct {
 	schedule schedule
 	counts   map[string]int
 	sent     statementLog
+	// isUnlinked is set for each member whose last link has ended.
+	isUnlinked map[protocol.MemberID]bool
 	// takeovers holds the latest rounds that the liar coordinates instead of its engine.
 	takeovers []*takeover
 	// queue is in ascending order of sendAt. No packet is held for more than a
@@ -127,11 +129,12 @@ func New(config Config) (*Liar, error) {
 	}
 	config.FloodRate = cmp.Or(config.FloodRate, DefaultFloodRate)
 	l := &Liar{
-		config: config,
-		random: rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
-		view:   newView(config.Genesis, config.Coalition),
-		counts: make(map[string]int),
-		output: Output{Deadline: NoDeadline},
+		config:     config,
+		random:     rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
+		view:       newView(config.Genesis, config.Coalition),
+		counts:     make(map[string]int),
+		isUnlinked: make(map[protocol.MemberID]bool),
+		output:     Output{Deadline: NoDeadline},
 	}
 	l.view.signJointVote = config.SignJointVote
 	if err := l.SetBehaviours(config.Behaviours); err != nil {
@@ -159,6 +162,11 @@ func (l *Liar) HandleLinkPath(id protocol.MemberID, path wire.Path) {
 	l.view.delays[id] = (path.RoundTrip / 2).Round(delayResolution)
 	l.view.maxDelay = max(l.view.maxDelay, l.view.delays[id])
 }
+
+// HandleLinkState records whether member id is linked. A conflict that is sent only once goes to linked members.
+func (l *Liar) HandleLinkState(id protocol.MemberID, isLinked bool) { l.isUnlinked[id] = !isLinked }
+
+func (l *Liar) isLinked(id protocol.MemberID) bool { return !l.isUnlinked[id] }
 
 // GetCounts returns how often each behaviour has changed, dropped or added a message.
 func (l *Liar) GetCounts() map[string]int { return maps.Clone(l.counts) }

@@ -158,6 +158,22 @@ func TestSingleConflictOccursOnce(t *testing.T) {
 	require.Empty(t, output.Conflicts)
 }
 
+func TestSingleConflictGoesToLinkedMembers(t *testing.T) {
+	f, linked := newFixture(t, 3), []protocol.MemberID{5, 8}
+	for _, name := range []string{"single_conflict", "conflict_with_aggregate", "single_commit_and_skip", "single_double_proposal"} {
+		liar := f.newLiar(0, name)
+		for id := range protocol.MemberID(memberCount) {
+			liar.HandleLinkState(id, slices.Contains(linked, id))
+		}
+		conflicts := f.sendBody(liar, 1, f.buildVote(0, protocol.TypePrepare, 1, protocol.Hash{1}), 4).Conflicts
+		conflicts = append(conflicts, f.sendBody(liar, 2, f.buildVote(0, protocol.TypePrepare, 2, protocol.Hash{2}), 5).Conflicts...)
+		require.Len(t, conflicts, 2, name)
+		for _, conflict := range conflicts {
+			require.Subset(t, linked, conflict.To, name)
+		}
+	}
+}
+
 func TestConflictingProposalsForkOnlyAboveFaultLimit(t *testing.T) {
 	for liarCount, expectedCount := range map[int]int{3: 1, 4: 2} {
 		f := newFixture(t, liarCount)

@@ -140,8 +140,8 @@ func (voter *oneTimeEquivocator) rewritePacket(l *Liar, p packet) ([]packet, boo
 	}
 	voter.round = vote.Statement.Round
 	var packets []packet
-	for index, half := range l.view.halves {
-		witness := l.drawMembers("witness", uint64(l.config.Self), half, 1)
+	for index := range l.view.halves {
+		witness := l.drawWitness(index)
 		packets = append(packets, l.buildVote(protocol.TypePrepare, voter.round, l.drawVariant(voter.round, index), witness))
 	}
 	return packets, true

@@ -105,6 +105,12 @@ func (l *liar) HandleLinkPath(peer transport.PeerID, path wire.Path) {
 	l.Handler.HandleLinkPath(peer, path)
 }
 
+// HandleLinkState implements [transport.Handler].
+func (l *liar) HandleLinkState(peer transport.PeerID, processCount int) {
+	l.submitCall(func(consensus.Instant) { l.adversary.HandleLinkState(protocol.MemberID(peer), processCount > 0) })
+	l.Handler.HandleLinkState(peer, processCount)
+}
+
 // Send implements [transport.Network].
 func (l *liar) Send(to []transport.PeerID, frame transport.Frame) {
 	receivers := convertIDs[protocol.MemberID](to)
