@@ -15,6 +15,9 @@ import (
 // stay accepted. Its last leaders still seal, and a late member still renews its links.
 const gracePeriodCount = 24
 
+// leaverRetentionTime is how long a leaver's node exchanges evidence by query.
+const leaverRetentionTime = 24 * time.Hour
+
 // Peer is an identity key that is accepted for a member, and that member's address.
 type Peer struct {
 	ID          protocol.MemberID
@@ -39,6 +42,8 @@ type addressBook struct {
 	records map[protocol.MemberID]rankedAddress
 	// unmatched holds stored records whose keys are in no trusted set, as after damage to the handovers, until a quorum is linked.
 	unmatched []wire.MemberAddress
+	// leavers caches listRecentLeavers.
+	leavers map[protocol.MemberID]*protocol.Member
 	// digest is nil after a change.
 	digest *protocol.Hash
 	// graceEnd is 0 unless the previous member set's keys are accepted.
@@ -73,13 +78,27 @@ func (book *addressBook) getAddress(id protocol.MemberID) string {
 	return held.Record.Address
 }
 
-// findAddressOwner is findMember, extended by the members that the latest handover has removed. The new set may need their certificates.
+// findAddressOwner is findMember, extended by the recent leavers. The new set may need their certificates, and a standby their claims.
 func (book *addressBook) findAddressOwner(id protocol.MemberID) *protocol.Member {
-	member := book.findMember(id)
-	if member == nil && book.previous != nil {
-		return book.previous.MemberSet.FindMember(id)
+	return cmp.Or(book.findMember(id), book.leavers[id])
+}
+
+// listRecentLeavers returns the members that the latest handover has removed, and those
+// that left within leaverRetentionTime before it while a [wire.Directory] has room for them and for joiners.
+func (book *addressBook) listRecentLeavers() map[protocol.MemberID]*protocol.Member {
+	leavers, current := make(map[protocol.MemberID]*protocol.Member), book.verifier.MemberSet
+	handovers := book.config.Trust.ListHandovers()[:current.Number]
+	for number, handover := range slices.Backward(handovers) {
+		latest := handovers[len(handovers)-1]
+		ageMillis := latest.Certificate.Header.TimeUnixMillis - handover.Certificate.Header.TimeUnixMillis
+		if ageMillis > leaverRetentionTime.Milliseconds() || handover != latest && 2*len(current.Members)+len(leavers)+len(handover.Update.Removed) > protocol.MaxMemberCount {
+			break
+		}
+		for _, id := range handover.Update.Removed {
+			leavers[id] = book.config.Trust.GetVerifier(uint32(number)).MemberSet.FindMember(id)
+		}
 	}
-	return member
+	return leavers
 }
 
 // isRetiredAtHead reports whether a handover up to the head has retired the keys of member. A node
@@ -208,7 +227,7 @@ func (book *addressBook) adoptNamedSet() {
 }
 
 func (book *addressBook) startGracePeriod() {
-	book.graceEnd, book.digest = 0, nil
+	book.graceEnd, book.digest, book.leavers = 0, nil, book.listRecentLeavers()
 	maps.DeleteFunc(book.records, func(id protocol.MemberID, _ rankedAddress) bool { return book.findAddressOwner(id) == nil })
 	if start := book.config.Trust.GetTerm(book.verifier).Start; start != nil {
 		age := time.UnixMilli(book.now.GetUnixMillis()).Sub(time.UnixMilli(start.Certificate.Header.TimeUnixMillis))
