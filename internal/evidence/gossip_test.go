@@ -244,3 +244,19 @@ func TestOldProposalsOfTwoNodesThatFollowedTheChainInIsolationMeet(t *testing.T)
 	c.runHealthyRounds(80, c.nodes)
 	c.healAndRequireProofs([]int{0})
 }
+
+// With only two running nodes, the fixed seed leaves the holder in no sample. The later proofs need several pages.
+func TestProofOfUnsampledNodeSpreads(t *testing.T) {
+	t.Parallel()
+	c := newModelCluster(t, 300, 298)
+	holder, reader := c.nodes[0], c.nodes[1]
+	holder.HandleProof(c.buildProof(0))
+	require.Greater(t, c.requireProofs([]int{0}), 2*time.Second, "the reader does not sample the holder")
+	for _, index := range c.faultyMembers[1:80] {
+		holder.HandleProof(c.buildProof(index))
+	}
+	c.requireProofs(c.faultyMembers[:80])
+	reader.emptyDisk()
+	c.restartNode(reader)
+	c.requireProofs(c.faultyMembers[:80])
+}

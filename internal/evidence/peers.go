@@ -12,6 +12,9 @@ import (
 // order, that are linked and not known to be faulty. All of them are faulty with probability 3^-32.
 const sampleSize = 32
 
+// proofNoticeDelay lets the samples spread a proof before the node notifies the peers that do not poll its LogProofs.
+const proofNoticeDelay = 5 * time.Second
+
 const (
 	// A node that has entries for a peer and lacks its poll requests it at once on a new link. It does so again after
 	// pollTimeout, which exceeds every poll interval and doubles up to maxBackoffCount times.
@@ -51,6 +54,11 @@ type member struct {
 	needsPollRequest bool
 	exchangeV1       exchangeV1
 	recentClaims     RecentClaims
+	// notifiedProofEnd is the end of LogProofs at the last notice on this link. proofNoticeAt is the time of the next, or 0.
+	notifiedProofEnd uint64
+	proofNoticeAt    time.Duration
+	// hasPolledProofs is set once a poll of LogProofs has arrived on this link.
+	hasPolledProofs bool
 
 	// retries holds the member's statements of unknown member sets.
 	retries []Received
@@ -84,6 +92,7 @@ func (m *Machine) HandleLinkState(id protocol.MemberID, version int) {
 	m.linkCount += min(version, 1) - min(peer.version, 1)
 	peer.version, peer.pollRequestAt, peer.pollRequestCount, m.isSampleCurrent = version, 0, 0, false
 	peer.exchangeV1.restartExchange()
+	peer.notifiedProofEnd, peer.proofNoticeAt, peer.hasPolledProofs = 0, 0, false
 	for log := range peer.readers {
 		peer.readers[log].isPolling, peer.readers[log].pollAt = false, 0
 	}
@@ -114,7 +123,8 @@ func (m *Machine) wakeReaders() {
 	for _, peer := range m.members {
 		for log, poll := range peer.polls {
 			needsPoll := poll == nil && Log(log) >= LogClaims && len(m.logs[log].entries) > 0 && peer.exchangeJob.dueAt == 0
-			if needsPoll || poll != nil && poll.Cursor.End < m.logs[log].end || peer.version == wire.Version1 {
+			needsNotice := Log(log) == LogProofs && peer.notifiedProofEnd < m.logs[log].end && peer.proofNoticeAt == 0
+			if needsPoll || needsNotice || poll != nil && poll.Cursor.End < m.logs[log].end || peer.version == wire.Version1 {
 				m.scheduler.addJob(&peer.exchangeJob)
 			}
 		}
@@ -145,6 +155,7 @@ func (m *Machine) HandleFrame(now time.Duration, from protocol.MemberID, encoded
 
 func (peer *member) storePolls(polls []Poll, session uint64) {
 	for _, poll := range polls {
+		peer.hasPolledProofs = peer.hasPolledProofs || poll.Log == LogProofs
 		if poll.Cursor.Session != session {
 			poll.Cursor = Cursor{Session: session}
 		}
@@ -195,10 +206,33 @@ func (m *Machine) exchangeFrames(peer *member) (hasMore bool) {
 		peer.pollRequestCount, peer.needsPollRequest = peer.pollRequestCount+1, false
 		m.scheduler.scheduleJob(&peer.exchangeJob, peer.pollRequestAt)
 	}
+	m.addProofNotice(peer, &frame)
 	if m.addPolls(peer, &frame); frame.IsPollRequested || len(frame.Polls)+len(frame.Pages) > 0 {
 		m.sendFrame(peer, &frame)
 	}
 	return hasMore
+}
+
+// addProofNotice asks peer to read LogProofs once, so that no proof depends on the samples. The notice is a page with PollNumber 0.
+func (m *Machine) addProofNotice(peer *member, frame *Frame) {
+	end := m.logs[LogProofs].end
+	if peer.notifiedProofEnd == end {
+		return
+	}
+	if peer.proofNoticeAt == 0 {
+		peer.proofNoticeAt = m.now + proofNoticeDelay
+	}
+	if len(frame.Pages) == int(logCount) {
+		peer.proofNoticeAt = max(peer.proofNoticeAt, m.now+scanInterval)
+	}
+	if !m.scheduler.hasReached(&peer.exchangeJob, peer.proofNoticeAt) {
+		return
+	}
+	// On a new link, the held poll may be that of a process that has ended.
+	if (peer.polls[LogProofs] == nil || !peer.hasPolledProofs) && !m.proofs.isAccused(peer.id) {
+		frame.Pages = append(frame.Pages, Page{Log: LogProofs})
+	}
+	peer.notifiedProofEnd, peer.proofNoticeAt = end, 0
 }
 
 // answerPoll adds the newest unread entries of source to frame. If all are obsolete, it only advances the cursor of poll.

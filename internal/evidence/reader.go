@@ -8,7 +8,7 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-// isSampled reports whether a node reads log only from its sample.
+// isSampled reports whether a node reads log only from its sample, apart from notices.
 func (log Log) isSampled() bool { return log == LogProofs || log == LogStatements }
 
 // reader is the node's progress in one log of one peer. It polls only once it has
@@ -23,6 +23,8 @@ type reader struct {
 	pollAt time.Duration
 	// needsRewind is set if an entry was too far ahead of the node to be used.
 	needsRewind bool
+	// isNotified is set from a notice until LogProofs is read to its end.
+	isNotified bool
 }
 
 // handlePages drops the pages that answer no poll of this process.
@@ -35,8 +37,10 @@ func (m *Machine) handlePages(peer *member, frame *Frame) {
 			r.isPolling, r.pollAt = false, peer.computeNextExchange(m.now, page.Log)
 		}
 		if !isAnswer {
+			r.isNotified = r.isNotified || page.Log == LogProofs && page.PollNumber == 0
 			continue
 		}
+		r.isNotified = r.isNotified && len(page.Cursor.Gaps) > 0
 		if r.page, r.pollNumber = page, 0; len(page.Cursor.Gaps) > 0 {
 			r.pollAt = 0
 		}
@@ -53,7 +57,7 @@ func (m *Machine) handlePages(peer *member, frame *Frame) {
 func (m *Machine) addPolls(peer *member, frame *Frame) {
 	for log := range logCount {
 		r := &peer.readers[log]
-		isRead := peer.isSampled || !log.isSampled() && (peer.hasSpoken || frame.IsPollRequested) && !m.proofs.isAccused(peer.id)
+		isRead := peer.isSampled || (r.isNotified || !log.isSampled() && (peer.hasSpoken || frame.IsPollRequested)) && !m.proofs.isAccused(peer.id)
 		if !isRead || r.isPolling || r.page.countEntries() > 0 || (log < LogClaims || len(frame.Pages) == 0) && !m.scheduler.hasReached(&peer.exchangeJob, r.pollAt) {
 			continue
 		}
@@ -78,7 +82,7 @@ func (m *Machine) rewindReaders() {
 		}
 		for log := range peer.readers {
 			if peer.readers[log].needsRewind {
-				peer.readers[log], peer.exchangeV1.isRequestDue = reader{}, true
+				peer.readers[log], peer.exchangeV1.isRequestDue = reader{isNotified: Log(log) == LogProofs}, true
 				m.scheduler.addJob(&peer.exchangeJob)
 			}
 		}

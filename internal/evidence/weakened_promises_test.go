@@ -36,23 +36,6 @@ func TestKnownIssueSharedLimitDropsHalfWithinMembersLimits(t *testing.T) {
 	knownissue.RequireReproduced(t, !isProved(46*time.Second))
 }
 
-// Expected failure: no node reads the proofs of a peer outside its sample. With only two running nodes, the fixed seed leaves the holder in no sample.
-func TestKnownIssueProofOfUnsampledNodeDoesNotSpread(t *testing.T) {
-	t.Parallel()
-	c := newModelCluster(t, 300, 298)
-	holder, reader := c.nodes[0], c.nodes[1]
-	holder.HandleProof(c.buildProof(0))
-	c.runHealthyRounds(120, c.nodes)
-	require.True(t, holder.accused[0])
-	knownissue.RequireReproduced(t, !reader.accused[0])
-
-	// Control: with fewer links than sampleSize, the reader samples the holder.
-	for _, index := range c.faultyMembers {
-		reader.setLinked(protocol.MemberID(index), false)
-	}
-	c.requireProofs([]int{0})
-}
-
 // Expected failure: the node cannot tell whether a handover that it lacks has let the signer's keys expire.
 func TestKnownIssueMinorityAccusesNobodyAfterADayWithoutBatches(t *testing.T) {
 	t.Parallel()
