@@ -15,6 +15,7 @@ import (
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica/accused"
@@ -80,6 +81,9 @@ func (n *node) newEvidenceService() (*evidenceService, error) {
 		admission: n.admission, linkVersions: make(map[protocol.MemberID]int),
 		writer: newEvidenceWriter(n.config.DataDirectory, n.logger, wake), wake: wake, expiry: make(chan struct{}, 1),
 		transfers: make(chan *evidence.Transfer, maxQueuedTransferCount), departed: make(chan struct{}, 1),
+	}
+	if n.config.Signer == nil {
+		service.writer.proofCopy = &evidencelog.ProofCopy{Path: n.config.VoteLogFile + evidencelog.ProofCopySuffix, NetworkID: n.trust.GetLatestVerifier().NetworkID}
 	}
 	machineConfig := evidence.Config{
 		Trust: n.trust, Offenders: &n.admission.Offenders, Self: n.identity.id, Session: rand.Uint64() | 1,

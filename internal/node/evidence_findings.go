@@ -13,6 +13,7 @@ import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 // minFindingsInterval separates two replacements of the findings file, so that the proofs of a storm share their syncs.
@@ -25,6 +26,8 @@ const slowFindingsDuration = 5 * time.Second
 type findingsWriter struct {
 	dataDirectory string
 	logger        *slog.Logger
+	// proofCopy is nil with a remote signer, whose node has only its data directory.
+	proofCopy *evidencelog.ProofCopy
 	// changed wakes runSaves, which signals saved after each replacement of the file.
 	changed chan struct{}
 	saved   chan<- struct{}
@@ -54,8 +57,29 @@ func (writer *findingsWriter) loadFindings() (evidencelog.Findings, error) {
 	}
 	// Saving replaces a damaged file, and a missing or damaged copy of the fork.
 	writer.findings, writer.isDirty, writer.durable = findings, writer.isDirty || findings.Fork != nil, buildProofSet(findings.Proofs)
+	if writer.proofCopy != nil && err == nil {
+		writer.mergeProofCopy()
+	}
 	channels.SendSignal(writer.changed)
-	return findings, err
+	return writer.findings, err
+}
+
+// mergeProofCopy adds the proofs that only the copy holds, and schedules a replacement of both files if they differ.
+func (writer *findingsWriter) mergeProofCopy() {
+	copied, err := writer.proofCopy.LoadProofs()
+	if err != nil {
+		writer.logger.Warn("the copy of the proofs is unreadable; this node replaces it", "error", err)
+	}
+	isStored := make(map[string]bool)
+	for _, proof := range writer.findings.Proofs {
+		isStored[string(codec.Encode(&proof))] = true
+	}
+	for _, proof := range copied {
+		if !isStored[string(codec.Encode(&proof))] {
+			writer.findings.Proofs, writer.isDirty = append(writer.findings.Proofs, proof), true
+		}
+	}
+	writer.isDirty = writer.isDirty || err != nil || len(copied) != len(writer.findings.Proofs)
 }
 
 func buildProofSet(proofs []evidence.Proof) map[*protocol.Evidence]bool {
@@ -157,6 +181,12 @@ func (writer *findingsWriter) saveFindings() error {
 		return nil
 	}
 	err := evidencelog.SaveFindings(writer.dataDirectory, findings)
+	if writer.proofCopy != nil {
+		// The vote log needs neither a writable directory nor free space, so their lack must stop no conviction.
+		if err := writer.proofCopy.SaveProofs(findings.Proofs); err != nil {
+			writer.logger.Warn("could not write the copy of the proofs; the next proof or start repeats it", "error", err)
+		}
+	}
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	if writer.isFailing, writer.saveStartedAt = err != nil, (time.Time{}); err != nil {

@@ -14,6 +14,7 @@ import (
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
+	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/member"
 	"laketon.example/laketon/internal/lab/scenario"
@@ -213,6 +214,8 @@ func (s *supervisor) damageDisk(fault *scenario.Occurrence) (err error) {
 	if fault.HasBothVoteLogs {
 		names, err = append(names, signer.LogFileName), member.MarkVoteLogReset(s.getDirectory())
 	}
+	// The member must fetch the lost proofs from its peers.
+	err = errors.Join(err, os.RemoveAll(filepath.Join(s.getDirectory(), signer.LogFileName+evidencelog.ProofCopySuffix)))
 	for _, name := range names {
 		switch path := filepath.Join(s.getDirectory(), name); fault.Action {
 		case scenario.ActionEmptyDisk:

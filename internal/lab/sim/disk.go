@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer/signertest"
@@ -56,4 +57,10 @@ func (d *disk) cloneContent() *disk {
 		logs: [2]*logFile{newLogFile(d.logs[0].GetContent()), newLogFile(d.logs[1].GetContent())}, archive: d.archive.cloneContent(), evidence: d.evidence.cloneContent(),
 		handovers: d.handovers, membershipState: d.membershipState,
 	}
+}
+
+// keepKeyDirectory takes the files beside the keys from previous: one vote log, and the copy of the proofs, which a start merges.
+func (d *disk) keepKeyDirectory(previous *disk) {
+	d.logs[1] = previous.logs[1]
+	d.evidence.proofs = slices.Concat(d.evidence.proofs, previous.evidence.proofs)
 }

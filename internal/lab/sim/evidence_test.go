@@ -77,3 +77,27 @@ func TestProvedEquivocatorsLoseMostLinksAndStillFollowTheChain(t *testing.T) {
 		require.GreaterOrEqual(t, equivocator.processes[0].status.Batch, expected)
 	}
 }
+
+// The other copy of the vote log restores the convicting header, so its proof must survive too.
+func TestProofSurvivesRollbackOfEveryDataDirectory(t *testing.T) {
+	scenario := NewHealthyScenario(1, 4)
+	scenario.LiarCount, scenario.LyingCoordinatorCount, scenario.AreProofsShared = 1, new(0), true
+	s := startCluster(t, scenario)
+	liar, honest := s.listMembers(func(m *member) bool { return m.isLiar })[0], s.listMembers((*member).isHonest)
+	for _, m := range honest {
+		m.backup = m.disk.cloneContent()
+	}
+	require.NoError(t, liar.processes[0].liar.SetBehaviours([]string{"single_conflict"}))
+	require.True(t, s.runUntil(convictionTimeout, func() bool { return len(s.oracle.convictions) > 0 }))
+	for _, m := range honest {
+		m.killProcesses(true)
+	}
+	for _, m := range honest {
+		m.backup.keepKeyDirectory(m.disk)
+		m.disk = m.backup
+		m.ensureProcess()
+	}
+	s.runFor(proofTimeout)
+	s.checkRetention()
+	requireNoViolation(t, s)
+}

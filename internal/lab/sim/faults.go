@@ -177,7 +177,7 @@ func (s faultInjector) injectDiskReplacement() {
 		replacement = newEmptyDisk()
 	}
 	if !isWholeMachine {
-		replacement.logs[1] = m.disk.logs[1]
+		replacement.keepKeyDirectory(m.disk)
 	}
 	m.disk = replacement
 	s.recordEvent(fmt.Sprintf("disk replacement: isEmpty=%t isWholeMachine=%t", isEmpty, isWholeMachine), m.id, nil)
