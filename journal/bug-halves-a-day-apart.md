@@ -14,6 +14,7 @@ The other [limits](../docs/evidence.md#limits) have the same kind of cause:
 | statements of one round, and those that wait for a check | Only a check of each tells a valid signature from any number of forgeries. |
 | statements of an unknown member set | The node has no keys to check them with, and a liar can invent sets. |
 | statements that wait for a failing disk | Memory is finite. They are still compared and announced. |
+| claims retained about one round | Nothing is lost, because later statements of that round are announced. |
 | CPU time and the rate of claims | They delay work, which would otherwise starve voting. |
 
 A half that somebody saved still serves after any time, with `laketon prove`.

@@ -9,7 +9,6 @@ Each promise that does not hold is a [known issue](../README.md#known-issues); i
 | --- | --- | --- |
 | A certified time is within the bound of the honest median at some instant of its vote. | A member checks each side of the bound at a separate clock reading, so that it can wait for a postdated header. With every clock stepped to 350 ms slow and then to 1 s fast in one vote, none came within 310 ms of the certified time. [No protocol](simulated-network-and-attacks.md) covers every such case, but the single reading of 0fbfac0 would have refused this one. That case is [fixed](bug-clock-steps-across-bound.md), and the test shows one that remains. | `ClocksEnterTimeBoundInTurnDuringVote` |
 | A liar hides a conflict only by exceeding its own limits. | All members share 65,536 statements of a class, which bounds memory. 99 liars fill that in 45 s, each with 662 of its own 2,048. Only a member with the longest queue loses a statement. | `SharedLimitDropsHalfWithinMembersLimits` |
-| A new proof reaches every peer, whatever the samples. | Proofs are [pulled from a sample](evidence-delivery.md). The test makes the miss likely by running only two of 300 nodes. | `ProofOfUnsampledNodeDoesNotSpread` |
 | Proofs need no quorum. | After a day without a batch, a node needs links to more than `f` members. Otherwise leaked keys of a set that it still takes for current could accuse an honest firm. | `MinorityAccusesNobodyAfterADayWithoutBatches` |
 | An unexpected statement is synced within about 3 s. | It takes up to about 4 s: up to 2 s to classify it, and 2 s to the sync. The test covers the shorter window of a kill, not a power loss. | `KillBeforePassLosesStatement` |
 | Without a quorum, a round is always reported as leaderless. | An isolated node answers 503 after four periods, because it cannot tell whether the others have a quorum. | `IsolatedNodeStopsReportingLeaderlessRounds` |
