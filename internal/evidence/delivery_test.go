@@ -19,8 +19,12 @@ func (c *cluster) serveStatements(log evidence.Log, statements ...protocol.Signe
 // readPages makes member 0 read a log of the first node for duration, beginning with poll.
 func (c *cluster) readPages(poll evidence.Poll, duration time.Duration) (pages []evidence.Page) {
 	sendPoll := func() { c.nodes[0].receiveFrame(0, &evidence.Frame{Polls: []evidence.Poll{poll}}) }
-	c.onFaultyMemberFrame = func(_ protocol.MemberID, _ *testNode, frame *evidence.Frame) {
+	c.onFaultyMemberFrame = func(to protocol.MemberID, _ *testNode, frame *evidence.Frame) {
 		for _, page := range frame.Pages {
+			if to != 0 {
+				require.Equal(c.t, evidence.Page{Log: evidence.LogProofs}, page, "member=%d has not polled, and may get only a notice", to)
+				continue
+			}
 			pages, poll.Cursor = append(pages, page), page.Cursor
 			sendPoll()
 		}
