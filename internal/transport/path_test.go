@@ -140,14 +140,18 @@ func TestSizeLimitBlocksPathUntilItEnds(t *testing.T) {
 	driver := newPathDriver(listedAddress)
 	driver.paddingInterval = confirmationLifetime
 	for _, isLimited := range []bool{false, true, true, false} {
-		driver.countPaddedProbes(20*time.Second, func(probe candidate) time.Duration {
+		respond := func(probe candidate) time.Duration {
 			if isLimited && probe.isPadded {
 				return 0
 			}
 			return time.Millisecond
-		})
-		_, isBlocked := driver.getMeasurements()
-		require.Equal(t, isLimited, isBlocked)
-		require.Equal(t, isLimited, driver.destination.Load() == nil)
+		}
+		driver.countPaddedProbes(20*time.Second, respond)
+		for range 3 * maxProbeInterval / monitorInterval {
+			_, isBlocked := driver.getMeasurements()
+			require.Equal(t, isLimited, isBlocked)
+			require.Equal(t, isLimited, driver.destination.Load() == nil)
+			driver.countPaddedProbes(monitorInterval, respond)
+		}
 	}
 }

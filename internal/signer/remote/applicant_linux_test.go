@@ -2,6 +2,7 @@ package remote_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -34,6 +35,14 @@ func TestJoiningSignerSignsReadinessOnlyIfItCanVote(t *testing.T) {
 	require.False(t, joined.QueryReadiness(member, nil), "the signer has no member file")
 	require.NoError(t, os.WriteFile(process.config.VoteLogFile, make([]byte, signer.LogFileSize), 0o600))
 	require.False(t, isReady(), "the vote log is lost")
+
+	var copies [2]signer.File
+	for index, path := range process.config.GetVoteLogPaths() {
+		copies[index], err = signer.OpenLogFile(path)
+		require.NoError(t, err)
+	}
+	require.NoError(t, errors.Join(signer.AcceptRisk(copies, signer.Options{}), copies[0].Close(), copies[1].Close()))
+	require.False(t, isReady(), "the vote log was recreated without a horizon")
 }
 
 func TestJoiningSignerRefusesVoteLogOfAnotherOwner(t *testing.T) {
