@@ -12,8 +12,8 @@ The hash alone would admit the forged batches before it, so the engine ignores i
 The first attempt also ignored requests for stored batches; a peer that lacked them then certified others and halted on the fork.
 
 **What remains.** A node without the file [cannot tell the forgery from a young network](bug-retired-keys-horizon.md): `consensus.KnownIssueRestoredNodeKeepsForgedHistory`.
-Only the latest handover is pinned. A forged earlier one can be stored (reasoned, not run); if it names another set, the node stays in `catching_up` until `data/` is cleared.
+It [halts](bug-backfill-ignores-forged-handover.md) once its back-fill reaches the genuine handover. Only the latest handover is pinned. A forged earlier one can be stored (reasoned, not run); if it names another set, the node stays in `catching_up` until `data/` is cleared.
 
-**Tests.** `handoverlog.StoredHandoverHashExcludesForgery`, `node.NodeDoesNotVoteBelowStoredSetNumber`.
+**Tests.** `handoverlog.StoredHandoverHashExcludesForgery`, `node.NodeDoesNotVoteBelowStoredSetNumber`, `node.SignerHasStoredSetNumber`.
 
 **Cost.** A restored node fetches its handovers before its first batch.

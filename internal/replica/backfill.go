@@ -43,6 +43,7 @@ type Backfill struct {
 	gaps               map[uint64]*gapRepair
 	window             transferWindow
 	nextVerificationAt time.Time
+	forgeryReport      sync.Once
 
 	mutex sync.Mutex
 	// requests holds at most one unanswered request for each peer, so that a faulty peer can
@@ -286,6 +287,7 @@ func (service *Backfill) handleResponse(response *fetch) {
 	switch {
 	case service.gaps[gap.From] != gap || response.newestBatch != gap.To:
 		// Another peer's response came first.
+	case hasNewestBatch && service.reportForgedHandover(certificates):
 	case hasNewestBatch && (service.storeByHash(gap.Gap, certificates) || service.storeChain(certificates[:min(uint64(len(certificates)), gap.CountBatches())])):
 		delete(gap.asked, response.peer)
 		gap.hasProgress, gap.failedPassCount, gap.awaited, gap.dueAt = true, 0, nil, time.Now()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 
@@ -13,6 +14,46 @@ const maxSplitGapCount = archive.MaxGapCount / 16
 
 // sampleInterval is the mean number of batches for each signature that storeByHash checks. One check costs as much as storing 256 batches.
 const sampleInterval = 2048
+
+// reportForgedHandover reports a fork, and returns true, if certificates link a stored batch to an ancestor outside the term
+// of its member set. A trusted handover is then not in that batch's chain. certificates descend from the newest batch of a gap.
+func (service *Backfill) reportForgedHandover(certificates []protocol.LeaderCertificate) bool {
+	trust := service.config.Trust
+	outsideIndex := slices.IndexFunc(certificates, func(certificate protocol.LeaderCertificate) bool {
+		_, err := trust.CheckHeader(&certificate.Header)
+		return errors.Is(err, protocol.ErrOutsideTerm)
+	})
+	if outsideIndex < 0 {
+		return false
+	}
+	linked, err := service.config.Archive.ReadUnverified(certificates[0].Header.Batch + 1)
+	if err != nil {
+		return false
+	}
+	// Retired keys can have signed a stored batch that is itself outside its term.
+	if _, err := trust.CheckHeader(&linked.Header); err != nil {
+		return false
+	}
+	for index := range certificates[:outsideIndex+1] {
+		if certificates[index].Header.ComputeHash() != linked.Header.ParentHash {
+			return false
+		}
+		linked = &certificates[index]
+	}
+	verifier, err := trust.FindVerifier(linked.Header.MemberSetHash)
+	if err != nil || verifier.VerifyCertificate(linked) != nil {
+		return false
+	}
+	term := trust.GetTerm(verifier)
+	handover := term.End
+	if term.End = nil; term.CheckHeader(&linked.Header) != nil {
+		handover = term.Start
+	}
+	if handover != nil {
+		service.forgeryReport.Do(func() { service.config.ReportFork(&handover.Certificate, linked) })
+	}
+	return handover != nil
+}
 
 // storeByHash reports whether it stored a prefix of certificates without checking signatures, which it does only in a long gap.
 // A random sample is checked, which exposes a peer that damages many.
