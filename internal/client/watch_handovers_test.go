@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -59,11 +60,11 @@ func TestPartnerWithUnknownMemberSetDoesNotDelayWatch(t *testing.T) {
 	unknown, expected := renderCertificate(t, foreign, foreign.BuildChain(1, nil)[0]), renderCertificate(t, network, chain[0])
 	for _, fromBatch := range []uint64{0, 1} {
 		synctest.Test(t, func(t *testing.T) {
-			startedAt, streamCount := time.Now(), 0
+			startedAt, streamCount := time.Now(), new(atomic.Int32)
 			nodes := newMemoryClient(t, network, func(request *http.Request) (int, []byte) {
 				switch isOwn, isStream := request.Host == "own.invalid", request.URL.Path == "/v1/events"; {
 				case isOwn && isStream:
-					if streamCount++; streamCount == 1 {
+					if streamCount.Add(1) == 1 {
 						return 0, nil
 					}
 					time.Sleep(100 * time.Millisecond)
