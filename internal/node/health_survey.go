@@ -67,6 +67,8 @@ type healthSurvey struct {
 	// isUnconfirmed lasts from a pause or an isolation, at unconfirmedSince, until a recent certificate or enough new reports.
 	isUnconfirmed    bool
 	unconfirmedSince time.Duration
+	// Until pauseGraceEndsAt, an isolated node counts as catching up, because the API's grace period for it excludes a system suspend.
+	pauseGraceEndsAt time.Duration
 }
 
 // headFreshness describes whether the cluster may have certified batches after the node's latest.
@@ -252,6 +254,9 @@ func (survey *healthSurvey) checkIsolation(instant consensus.Instant, actions *c
 	isBehind := isIsolated || !survey.intersectsQuorumsLocked(verifier, func(peer *peerHealth) bool {
 		return peer.isResponsive(now) && !peer.isAhead(now, headBatch) && (!hasOnlyDelayedCertificates || peer.roundTrip <= maxSurveyTimeout)
 	})
+	if wasPaused && survey.freshness.validUntil > 0 {
+		survey.pauseGraceEndsAt = now + stalePeriodCount*period
+	}
 	if wasPaused || isBehind && !survey.isUnconfirmed {
 		survey.isUnconfirmed, survey.unconfirmedSince = true, now
 	}
@@ -268,7 +273,7 @@ func (survey *healthSurvey) checkIsolation(instant consensus.Instant, actions *c
 			survey.surveyAllLocked(now)
 		}
 	}
-	survey.freshness = headFreshness{isIsolated: isIsolated, isCatchingUp: survey.isUnconfirmed && (!isIsolated || hasOnlyDelayedCertificates)}
+	survey.freshness = headFreshness{isIsolated: isIsolated, isCatchingUp: survey.isUnconfirmed && (!isIsolated || now < survey.pauseGraceEndsAt || hasOnlyDelayedCertificates)}
 }
 
 // intersectsQuorumsLocked reports whether every quorum includes this member or a peer that satisfies isCounted.
