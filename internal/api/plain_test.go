@@ -101,7 +101,7 @@ func TestShutdownAnswersWaitingPlainRequest(t *testing.T) {
 	idle, waiting := sendText(t, dialNode(t, node), ""), sendText(t, dialNode(t, node), timeRequest)
 	require.Eventually(t, node.Stamps.HasPending, testTimeout, pollInterval)
 	node.Stop()
-	for connection, expected := range map[net.Conn]string{idle: "^$", waiting: "^HTTP/1.1 503"} {
+	for connection, expected := range map[net.Conn]string{idle: "^$", waiting: "(?s)^HTTP/1.1 503.*not-voting.*is stopping"} {
 		output, err := io.ReadAll(connection)
 		require.NoError(t, err)
 		require.Regexp(t, expected, string(output))

@@ -273,7 +273,8 @@ func (server *Server) waitForInclusion(request admittedRequest, leaves []protoco
 	case <-request.revoked:
 		err = errRevoked
 	case <-request.ctx.Done():
-		err = explainMissingReceipt(server.config.GetStatus(), timeout)
+		// The other cause is a caller that has left, and reads no answer.
+		err = newProblem(document.ProblemNotVoting, "the node is stopping")
 	}
 	// A caller that cancels its requests must not get more leaves hashed in a period than one that waits.
 	time.AfterFunc(server.getParameters().GetPeriod(), lease.Release)
