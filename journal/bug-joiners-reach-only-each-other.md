@@ -7,4 +7,6 @@ They were admitted and never learned of it, and the new set, whose quorum needed
 
 **Fix.** A waiting joiner declines them until it has had an answer itself. Its answer then carries the members' addresses.
 
-**Test.** `cli.JoinersThatReachOnlyEachOtherAreNotReady`. **Cost.** None.
+**Second cause.** The contact never expired, so a joiner whose outbound connections were blocked after its start did the same. An answer now counts for 16 periods, and at least 10 s.
+
+**Tests.** `cli.JoinersThatReachOnlyEachOtherAreNotReady`, `membership.JoinerLosesContactWithoutResponses`. **Cost.** None.

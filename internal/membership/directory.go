@@ -19,10 +19,13 @@ const (
 	minRepairInterval, maxRepairInterval = 1, 64
 	// maxJoinInterval is that limit for a node that waits to be admitted, or searches for an address that answers.
 	maxJoinInterval = 4
+	// responseLifetime is how long a response counts as contact with the network, but at least minResponseLifetime.
+	responseLifetime = 4 * maxJoinInterval
 )
 
 const (
-	askedPeerCount = 2
+	askedPeerCount      = 2
+	minResponseLifetime = 10 * time.Second
 	// lostSetRequestCount is the number of requests for a named set after which it is reported as lost.
 	lostSetRequestCount = 20
 	// maxDirectoryHandoverBytes ends a page of handovers.
@@ -53,7 +56,8 @@ type directoryRequester struct {
 	isContactPending bool
 	contactedAt      time.Duration
 	offers           []addressOffer
-	hasQueryResponse bool
+	// responseExpiresAt is when the latest response to a query stops counting as contact with the network.
+	responseExpiresAt time.Duration
 }
 
 // HandleClaim notes that a message of member from carried the member set number setNumber.
@@ -183,16 +187,18 @@ func (m *Manager) BuildDirectory(request *wire.DirectoryRequest) *wire.Directory
 	return directory
 }
 
-// HasReachedNetwork reports whether this node has a link, or any of its directory queries has been answered.
+// HasReachedNetwork reports whether this node has a link, or a recent response to a directory query.
 func (m *Manager) HasReachedNetwork() bool {
-	return m.directory.hasQueryResponse || len(m.peers.listLinked(nil)) > 0
+	return m.now.Monotonic < m.directory.responseExpiresAt || len(m.peers.listLinked(nil)) > 0
 }
 
 // HandleQueryResponse processes the response of address to one of Actions.Queries.
 func (m *Manager) HandleQueryResponse(address string, directory *wire.Directory) {
 	previous := m.verifier
 	// A firm that rejoins finds its own address in the genesis.
-	m.directory.hasQueryResponse = m.directory.hasQueryResponse || address != m.config.AdvertisedAddress
+	if address != m.config.AdvertisedAddress {
+		m.directory.responseExpiresAt = m.now.Monotonic + max(minResponseLifetime, m.scalePeriod(responseLifetime))
+	}
 	m.applyDirectory(&peer{id: NoMember}, directory)
 	hasNextPage := m.verifier != previous && directory.HasMore
 	if m.directory.discovery.recordResponse(address, hasNextPage); hasNextPage {

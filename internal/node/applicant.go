@@ -2,6 +2,9 @@ package node
 
 import (
 	"errors"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/config"
@@ -30,11 +33,23 @@ func (service *membershipService) answerReadinessQuery(request *wire.ReadinessRe
 	}
 	if !service.manager.HasReachedNetwork() {
 		service.readinessWarnings.Do(func() {
-			service.logger.Warn("this node does not sign its readiness until it reaches a member; list current members in bootstrap_addresses")
+			service.logger.Warn("this node does not sign its readiness until it reaches a member; allow outbound connections, and list current members in bootstrap_addresses")
 		})
 	}
 	channels.SendSignal(service.events.wake)
 	return nil
+}
+
+// newSpaceCheck returns a function that reports whether the data directory can take the files which an admitted node creates.
+func (n *node) newSpaceCheck() func() bool {
+	warnings := rate.Sometimes{Interval: 10 * time.Second}
+	return func() bool {
+		_, err := checkDirectory(n.config.DataDirectory, false)
+		if err != nil {
+			warnings.Do(func() { n.logger.Warn("this node does not sign its readiness", "error", err) })
+		}
+		return err == nil
+	}
 }
 
 // checkApplicantKeys compares the newest keys with the member file, if that lists them.

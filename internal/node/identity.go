@@ -246,7 +246,7 @@ func (n *node) awaitAdmission(ctx context.Context, identityKey protocol.PublicKe
 		}
 	}
 	n.identity.id = membership.NoMember
-	service, err := n.newMembershipService(&identityKey, nil, func() bool { return true })
+	service, err := n.newMembershipService(&identityKey, nil, n.newSpaceCheck())
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,32 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/node/nodetest"
+)
+
+func TestJoinerWithoutFreeSpaceSignsNoReadiness(t *testing.T) {
+	t.Parallel()
+	cluster, other := nodetest.CreateCluster(t, 4, nodetest.GetParameters()), nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	member, links := cluster.Members[0], t.TempDir()
+	member.Config.IsJoining, member.Config.KeyFile, member.Config.VoteLogFile = true, other.Members[0].Config.KeyFile, other.Members[0].Config.VoteLogFile
+	member.Config.DataDirectory = filepath.Join(links, "data")
+	linkDataDirectory := func(target string) {
+		require.NoError(t, os.Symlink(target, filepath.Join(links, "next")))
+		require.NoError(t, os.Rename(filepath.Join(links, "next"), member.Config.DataDirectory))
+	}
+	linkDataDirectory(other.Members[0].Config.DataDirectory)
+	cluster.StartMember(0)
+	defer cluster.StopMember(0)
+	cluster.WaitForStatus(0, hasReason("not_a_member"))
+
+	linkDataDirectory("/proc") // It reports no available block.
+	require.False(t, cluster.QueryReadiness(member, nil))
+	linkDataDirectory(other.Members[0].Config.DataDirectory)
+	require.True(t, cluster.QueryReadiness(member, nil))
+}
