@@ -3,84 +3,70 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
-	"maps"
+	"path/filepath"
 	"slices"
 
-	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/replica/overflowlog"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 )
 
-// loggedHistory adds the certificates that an archive lacks from a vote log and an overflow log, which stay writable on a full disk.
-type loggedHistory struct {
-	audit.History
-	latestBatch    uint64
-	encodedByBatch map[uint64][]byte
+// addLoggedCertificates adds to history the certificates for request that only the overflow log or the vote log in dataDirectory holds.
+func addLoggedCertificates(history *archive.Archive, dataDirectory string, overflow overflowlog.Records, request document.ExportRequest) error {
+	lastBatch, logged := findLastRequestedBatch(history, request), slices.Clone(overflow.Certificates)
+	if lastBatch == 0 && request.InstantUnixMillis == nil && overflow.HasDamagedTail {
+		return fmt.Errorf("%w: %s in %s ends with a damaged or torn record, so the latest batch is unknown", archive.ErrNotFound, overflowlog.FileName, dataDirectory)
+	}
+	// A request within the archive does not depend on the vote log.
+	if lastBatch == 0 || lastBatch > history.GetLatestBatch() || len(logged) > 0 {
+		voted, err := readVoteLogCertificates(filepath.Join(dataDirectory, signer.LogFileName), history.GetNetworkID())
+		if err != nil {
+			return err
+		}
+		logged = append(logged, voted...)
+	}
+	slices.SortStableFunc(logged, func(a, b *protocol.LeaderCertificate) int { return cmp.Compare(a.Header.Batch, b.Header.Batch) })
+	for index, certificate := range logged {
+		// A gap after the requested batches must not fail the export.
+		if lastBatch != 0 && certificate.Header.Batch > max(lastBatch, history.GetLatestBatch())+1 {
+			break
+		}
+		if err := history.AddUnwritten(logged[index:index+1], false); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func loadLoggedHistory(stored audit.History, logPath string, overflow []*protocol.LeaderCertificate) (*loggedHistory, error) {
-	attachments, err := signer.ReadAttachments(logPath, stored.GetNetworkID())
+// findLastRequestedBatch returns 0 if request has no upper bound, or an instant that history cannot resolve by itself.
+func findLastRequestedBatch(history *archive.Archive, request document.ExportRequest) uint64 {
+	if request.InstantUnixMillis != nil && request.CheckpointBatch == 0 {
+		if found, err := history.FindByTime(*request.InstantUnixMillis); err == nil && found.Header.Batch < history.GetLatestBatch() {
+			return found.Header.Batch
+		}
+	}
+	return max(request.ToBatch, request.CheckpointBatch)
+}
+
+func readVoteLogCertificates(logPath string, networkID protocol.Hash) (certificates []*protocol.LeaderCertificate, err error) {
+	attachments, err := signer.ReadAttachments(logPath, networkID)
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", logPath, err)
 	}
-	history := &loggedHistory{stored, stored.GetLatestBatch(), map[uint64][]byte{}}
 	for _, attachment := range attachments {
 		var chain wire.Chain
 		if err := codec.Decode(attachment, &chain); err != nil {
 			return nil, fmt.Errorf("decode the certificates in %s: %w", logPath, err)
 		}
 		for _, commit := range chain.Commits {
-			history.addCertificate(&commit)
+			certificates = append(certificates, &commit)
 		}
 	}
-	for _, certificate := range overflow {
-		history.addCertificate(certificate)
-	}
-	return history, nil
-}
-
-func (history *loggedHistory) addCertificate(certificate *protocol.LeaderCertificate) {
-	if history.History.CheckRange(certificate.Header.Batch, certificate.Header.Batch) == nil {
-		return
-	}
-	history.encodedByBatch[certificate.Header.Batch], history.latestBatch = codec.Encode(certificate), max(history.latestBatch, certificate.Header.Batch)
-}
-
-// truncateAfter keeps, beyond the archive, only the consecutive batches that can record the seal of lastBatch, because the logs have no history tree and may have a gap.
-func (history *loggedHistory) truncateAfter(lastBatch uint64) {
-	endBatch := max(min(lastBatch, history.latestBatch), history.History.GetLatestBatch())
-	for endBatch < lastBatch+protocol.MaxSealLag && history.encodedByBatch[endBatch+1] != nil {
-		endBatch++
-	}
-	history.latestBatch = endBatch
-}
-
-func (history *loggedHistory) GetLatestBatch() uint64 { return history.latestBatch }
-
-// splitRange passes the batches from to to, in ascending order, to visitLogged if a log holds them and otherwise to visitArchived.
-func (history *loggedHistory) splitRange(from, to uint64, visitArchived func(from, to uint64) error, visitLogged func(encoded []byte) error) error {
-	for _, batch := range slices.Sorted(maps.Keys(history.encodedByBatch)) {
-		if batch < from || batch > to {
-			continue
-		}
-		if err := visitArchived(from, batch-1); err != nil {
-			return err
-		}
-		if err := visitLogged(history.encodedByBatch[batch]); err != nil {
-			return err
-		}
-		from = batch + 1
-	}
-	return visitArchived(from, to)
-}
-
-func (history *loggedHistory) CheckRange(from, to uint64) error {
-	return history.splitRange(from, to, history.History.CheckRange, func([]byte) error { return nil })
-}
-
-func (history *loggedHistory) ReadRange(from, to uint64, visit func(encoded []byte) error) error {
-	return history.splitRange(from, to, func(from, to uint64) error { return history.History.ReadRange(from, to, visit) }, visit)
+	return certificates, nil
 }

@@ -17,7 +17,6 @@ import (
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/internal/replica/overflowlog"
-	"laketon.example/laketon/internal/signer"
 )
 
 func newNodeCommands() []*cobra.Command {
@@ -40,15 +39,8 @@ func streamStoredBundle(ctx context.Context, dataDirectory string, request docum
 	if err != nil {
 		return err
 	}
-	// A request within the archive does not depend on the vote log. The overflow log may fill a gap of the archive.
-	if lastBatch := max(request.ToBatch, request.CheckpointBatch); request.InstantUnixMillis == nil && (lastBatch == 0 || lastBatch > history.GetLatestBatch() || len(overflow.Certificates) > 0) {
-		logged, err := loadLoggedHistory(history, filepath.Join(dataDirectory, signer.LogFileName), overflow.Certificates)
-		if err != nil {
-			return err
-		}
-		if source.History = logged; lastBatch != 0 {
-			logged.truncateAfter(lastBatch)
-		}
+	if err := addLoggedCertificates(history, dataDirectory, overflow, request); err != nil {
+		return err
 	}
 	if source.Handovers, err = handoverlog.ReadHandovers(dataDirectory); err != nil {
 		return err

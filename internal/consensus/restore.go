@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -31,9 +30,7 @@ type StoredState struct {
 	// Logged holds the records of a local vote log, oldest first.
 	Logged  []signer.Request
 	Archive Archive
-	// Overflow holds the verified certificates that a full disk kept out of Archive, in any order.
-	Overflow []*protocol.LeaderCertificate
-	Seals    []VerifiedSeal
+	Seals   []VerifiedSeal
 }
 
 // restoration holds the stored state that the engine has not applied yet.
@@ -42,9 +39,7 @@ type restoration struct {
 	archive Archive
 	// chains holds the checkpoint and the attachments, from the first one that names an unknown member set.
 	chains []*wire.Chain
-	// overflow is in ascending order of batch.
-	overflow []*protocol.LeaderCertificate
-	// latestArchived is the highest header of the archive and overflow at the start, or nil.
+	// latestArchived is the highest header of the archive at the start, or nil.
 	latestArchived *protocol.Header
 	seals          []VerifiedSeal
 	// attemptedAt holds the head's batch and the latest known set of the previous attempt, or is nil.
@@ -77,10 +72,6 @@ func (e *Engine) RestoreState(stored StoredState) error {
 	}
 	if len(latest) > 0 {
 		r.latestArchived = &latest[0].Header
-	}
-	r.overflow = slices.SortedFunc(slices.Values(stored.Overflow), func(a, b *protocol.LeaderCertificate) int { return cmp.Compare(a.Header.Batch, b.Header.Batch) })
-	if count := len(r.overflow); count > 0 && (r.latestArchived == nil || r.overflow[count-1].Header.Batch > r.latestArchived.Batch) {
-		r.latestArchived = &r.overflow[count-1].Header
 	}
 	return e.applyStoredState()
 }
@@ -132,7 +123,6 @@ func (e *Engine) applyStoredCertificates() error {
 			if err := e.applyArchivedCommits(lastBatch); err != nil {
 				return err
 			}
-			e.applyOverflowCommits()
 		}
 	}
 	if e.isBehindArchive() || m.IsAwaitingSet {
@@ -190,15 +180,6 @@ func (e *Engine) applyArchivedCommits(lastBatch uint64) error {
 		e.followChanges(nil)
 	}
 	return nil
-}
-
-// applyOverflowCommits applies the consecutive overflow certificates after the head.
-func (e *Engine) applyOverflowCommits() {
-	for _, certificate := range e.restoration.overflow {
-		if certificate.Header.Batch == e.member.Head.Header.Batch+1 {
-			e.RestoreChain(&wire.Chain{Commits: []protocol.LeaderCertificate{*certificate}})
-		}
-	}
 }
 
 // applyArchivedRounds supplies the round certificates after the head. The next header needs

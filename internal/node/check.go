@@ -198,7 +198,7 @@ func (c *setupChecker) checkHistory() (string, error) {
 		return "", err
 	}
 	if count := len(overflow.Certificates); count > 0 {
-		return "", newWarning("a full disk left %d batches in the overflow log, up to batch %d; run the node with free space to archive them", count, overflow.Certificates[count-1].Header.Batch)
+		return "", newWarning("a full, slow or failing disk left %d batches in the overflow log, up to batch %d; run the node with a working disk and free space to archive them", count, overflow.Certificates[count-1].Header.Batch)
 	}
 	if count := stored.CountMissingBatches(); count > 0 {
 		return "", newWarning("the archive lacks %d batches, which the node requests from its peers", count)

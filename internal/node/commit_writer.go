@@ -37,8 +37,6 @@ type commitWriter struct {
 	wakeLoop         func()
 	// restored holds the certificates that overflow had at the start, until syncCertificates has archived them.
 	restored []*protocol.LeaderCertificate
-	// restoredBatch is the highest of their batches that an earlier process may have delivered.
-	restoredBatch uint64
 	// The channels have capacity 1. waitForSync receives from syncDone.
 	writeWake, syncWake, syncDone chan struct{}
 
@@ -46,9 +44,10 @@ type commitWriter struct {
 	syncedBatch atomic.Uint64
 	// isFailing is set from a failed write or sync until a sync succeeds.
 	isFailing atomic.Bool
-	// isDiskFull is set while the failure is a lack of space. The unsynced certificates up to overflowBatch are then durable in overflow.
-	isDiskFull, isOverflowFailing atomic.Bool
-	overflowBatch                 atomic.Uint64
+	// isSyncLate is set by the durability gate while a sync exceeds its timeout.
+	isSyncLate, isOverflowFailing atomic.Bool
+	// The unsynced certificates up to overflowBatch are durable in overflow.
+	overflowBatch atomic.Uint64
 
 	mutex sync.Mutex
 	// unsynced is in ascending order of batch. Its certificates up to writtenBatch have been written.
@@ -59,6 +58,7 @@ type commitWriter struct {
 func (n *node) newCommitWriter(replicaConfig replica.Config) *commitWriter {
 	return &commitWriter{
 		logger: n.logger, archive: n.archive, handovers: n.handovers, storeCertificate: replicaConfig.StoreCertificate,
+		overflow: n.services.overflow, restored: n.services.overflowCertificates,
 		checkGaps: n.services.backfill.CheckGaps, wakeLoop: n.engine.wakeLoop,
 		writeWake: make(chan struct{}, 1), syncWake: make(chan struct{}, 1), syncDone: make(chan struct{}, 1),
 	}
@@ -117,25 +117,25 @@ func (writer *commitWriter) runWrites(ctx context.Context) {
 	}
 }
 
-// storeOverflow writes to the overflow log what a full disk keeps out of the archive and the handover log.
+// setSyncLate runs on the voting loop.
+func (writer *commitWriter) setSyncLate(isLate bool) {
+	if wasLate := writer.isSyncLate.Swap(isLate); isLate && !wasLate {
+		channels.SendSignal(writer.writeWake)
+	}
+}
+
+// storeOverflow writes to the overflow log what is not durable in the archive and the handover log, while their sync fails or is late.
 func (writer *commitWriter) storeOverflow() {
-	if !writer.isDiskFull.Load() {
+	if !writer.isFailing.Load() && !writer.isSyncLate.Load() {
 		return
 	}
 	certificates, _ := writer.listUnsynced()
 	err := writer.overflow.PutRecords(overflowlog.Records{Certificates: certificates, Handovers: writer.handovers.ListUnsynced()})
 	if wasFailing := writer.isOverflowFailing.Swap(err != nil); err != nil && !wasFailing {
-		writer.logger.Error("overflow log write failed; this node delivers no further batch until its disk has space", "error", err)
+		writer.logger.Error("overflow log write failed; this node delivers no further batch until its disk stores it", "error", err)
 	} else if err == nil && len(certificates) > 0 {
 		writer.overflowBatch.Store(certificates[len(certificates)-1].Header.Batch)
 		writer.wakeLoop()
-	}
-}
-
-func (writer *commitWriter) setRestored(certificates []*protocol.LeaderCertificate) {
-	writer.restored = certificates
-	for _, certificate := range certificates {
-		writer.restoredBatch = max(writer.restoredBatch, certificate.Header.Batch-1)
 	}
 }
 
@@ -171,7 +171,6 @@ func (writer *commitWriter) syncCertificates() error {
 		}
 		return errors.Join(err, writer.archive.SyncBatches())
 	})
-	writer.isDiskFull.Store(isDiskFullError(err))
 	if writer.isFailing.Store(err != nil); err != nil {
 		writer.storeOverflow()
 		return err

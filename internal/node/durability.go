@@ -24,8 +24,8 @@ type withheldBatch struct {
 
 // durabilityGate keeps a node's deliveries and votes from getting ahead of its disk. It belongs to the voting loop.
 //
-// A batch is delivered once it is synced. While the disk fails, it is delivered once a later batch is
-// certified, because a quorum has then logged it with its prepare votes. On a full disk it must also be in the overflow log.
+// A batch is delivered once the archive has synced it. While that fails or is late, it is
+// delivered once the overflow log has synced it and a later batch is certified.
 //
 // A local vote log keeps each certificate until a checkpoint follows its sync. A remote signer keeps only the
 // last SealLag, so its node prepares batch B only after the sync of batch B - SealLag.
@@ -67,6 +67,7 @@ func (gate *durabilityGate) releaseActions(now time.Duration, actions *consensus
 		gate.syncedBatch, gate.syncStartedAt = syncedBatch, now
 	}
 	gate.isSyncFailing, gate.isSyncLate = gate.writer.isFailing.Load(), now > gate.syncStartedAt+gate.getSyncTimeout()
+	gate.writer.setSyncLate(gate.isSyncLate)
 	for _, commit := range actions.Commits {
 		gate.headBatch = commit.Certificate.Header.Batch
 		gate.withheld = append(gate.withheld, withheldBatch{consensus.Actions{Commits: []consensus.Commit{commit}}, gate.headBatch, now})
@@ -81,10 +82,7 @@ func (gate *durabilityGate) releaseActions(now time.Duration, actions *consensus
 	}
 	for ; len(gate.withheld) > 0; gate.withheld = gate.withheld[1:] {
 		next := &gate.withheld[0]
-		if next.batch > gate.syncedBatch && (next.batch == gate.headBatch || !gate.isSyncFailing && !gate.isSyncLate) {
-			break
-		}
-		if gate.writer.isDiskFull.Load() && next.batch > max(gate.syncedBatch, gate.writer.overflowBatch.Load()) {
+		if next.batch > gate.syncedBatch && (next.batch == gate.headBatch || next.batch > gate.writer.overflowBatch.Load()) {
 			// Clients read a dropped batch from the archive once that has it.
 			gate.withheld = gate.withheld[max(0, len(gate.withheld)-maxUnsyncedCount):]
 			break

@@ -3,6 +3,7 @@ package node
 import (
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,7 +18,6 @@ func TestFullDiskDeliversNoBatchBeyondOverflowLog(t *testing.T) {
 	network := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
 	gate := &durabilityGate{trust: network.Trust, writer: new(commitWriter)}
 	gate.writer.isFailing.Store(true)
-	gate.writer.isDiskFull.Store(true)
 	gate.writer.overflowBatch.Store(3)
 	for batch := range uint64(2 * maxUnsyncedCount) {
 		gate.releaseActions(0, &consensus.Actions{Commits: []consensus.Commit{{Certificate: &protocol.LeaderCertificate{Header: protocol.Header{Batch: batch + 1}}}}})
@@ -35,7 +35,7 @@ func TestOverflowLogHasNoGapAfterCommitBursts(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { _ = overflow.Close() }()
 	writer := &commitWriter{logger: slog.New(slog.DiscardHandler), handovers: handovers, overflow: overflow, wakeLoop: func() {}}
-	writer.isDiskFull.Store(true)
+	writer.isFailing.Store(true)
 	template := network.BuildChain(1, nil)[0]
 	for batch := uint64(1); batch <= maxQueuedCommitCount+2*burstSize; batch++ {
 		certificate := *template
@@ -50,4 +50,31 @@ func TestOverflowLogHasNoGapAfterCommitBursts(t *testing.T) {
 	require.EqualValues(t, writer.overflowBatch.Load(), len(records.Certificates))
 	require.Greater(t, len(records.Certificates), 2*maxUnsyncedCount)
 	require.True(t, writer.isOverflowFailing.Load())
+}
+
+func TestBlockedDiskDeliversNoUnsyncedBatch(t *testing.T) {
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	gate := &durabilityGate{trust: network.Trust, writer: new(commitWriter)}
+	gate.writer.syncedBatch.Store(2)
+	for index, certificate := range network.BuildChain(8, nil) {
+		gate.releaseActions(time.Duration(index)*time.Second, &consensus.Actions{Commits: []consensus.Commit{{Certificate: certificate}}})
+	}
+	require.EqualValues(t, 2, gate.deliveredBatch)
+	require.True(t, gate.adjustStatus(8*time.Second, consensus.Status{Batch: 8}).IsCatchingUp)
+}
+
+func TestOverflowLogReceivesUnsyncedHandover(t *testing.T) {
+	network, directory := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2}), t.TempDir()
+	handovers, err := handoverlog.Open(directory, network.Trust)
+	require.NoError(t, err)
+	overflow, err := overflowlog.Open(directory, network.Verifier.NetworkID)
+	require.NoError(t, err)
+	defer func() { _ = overflow.Close() }()
+	network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
+	writer := &commitWriter{handovers: handovers, overflow: overflow}
+	writer.isFailing.Store(true)
+	writer.storeOverflow()
+	records, err := overflowlog.ReadRecords(directory, network.Verifier.NetworkID)
+	require.NoError(t, err)
+	require.Len(t, records.Handovers, 1)
 }

@@ -127,7 +127,7 @@ func Run(ctx context.Context, configuration *config.Config, environment Environm
 	return n.runSteps(
 		n.lockDirectories, n.credentials.loadFiles, n.startReloads, n.loadTrustStore, n.trackSetNumber,
 		func() error { return n.connectSigner(ctx) }, func() error { return n.loadOrAwaitIdentity(ctx) },
-		n.openSigner, n.openArchive, n.createFeed, n.createEngine, n.createServices, n.restoreEngine, n.openNetwork,
+		n.openSigner, n.openArchive, n.openOverflowLog, n.createFeed, n.createEngine, n.createServices, n.restoreEngine, n.openNetwork,
 		func() error { return n.runServices(ctx) },
 	)
 }
@@ -234,7 +234,7 @@ func (n *node) createEngine() error {
 	n.accused = accused.NewTable(n.trust, n.feed)
 	apiConfig := n.buildAPIConfig(n.status.getStatus)
 	apiConfig.GenesisDocument, apiConfig.Feed, apiConfig.Accused, apiConfig.Stamps = n.genesis, n.feed, n.accused, n.stamps
-	apiConfig.SignSeal, apiConfig.AddStatusCounts = n.services.seals.signSeal, newStatusCounter(n.links, n.archive, func() uint64 { return n.services.archive.commits.restoredBatch })
+	apiConfig.SignSeal, apiConfig.AddStatusCounts = n.services.seals.signSeal, newStatusCounter(n.links, n.archive, n.feed.GetLatestBatch)
 	n.server = api.NewServer(apiConfig)
 	return nil
 }

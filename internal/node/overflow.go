@@ -15,3 +15,19 @@ func (n *node) loadOverflowHandovers() error {
 	}
 	return err
 }
+
+// openOverflowLog adds the log's certificates to the archive, from which the engine, clients and peers read them, also on a full disk.
+func (n *node) openOverflowLog() error {
+	records, err := n.readOverflowLog()
+	if err != nil {
+		return err
+	}
+	log, err := overflowlog.Open(n.config.DataDirectory, n.getVerifier().NetworkID)
+	if err != nil {
+		return err
+	}
+	n.services.overflow, n.services.overflowCertificates, n.closers = log, records.Certificates, append(n.closers, log.Close)
+	// A killed process may have left records that are readable but not durable.
+	isDurable := len(records.Certificates) > 0 && log.PutRecords(records) == nil
+	return n.archive.AddUnwritten(records.Certificates, isDurable)
+}

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol"
@@ -57,34 +57,29 @@ func TestStartRestoresHandoverFromOverflowLog(t *testing.T) {
 	})
 }
 
-// startWithOverflowGap runs member 0 alone, with deliveredBatch and its successor in the overflow log after a gap.
-func startWithOverflowGap(t *testing.T) (cluster *nodetest.Cluster, deliveredBatch uint64) {
-	cluster = nodetest.StartCluster(t, 4, nodetest.GetParameters())
+func TestBatchesAfterOverflowGapAreServed(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.StartCluster(t, 4, nodetest.GetParameters())
 	cluster.WaitForBatch(0, 2)
 	cluster.StopMember(0)
-	deliveredBatch = cluster.WaitForProgress(1, 5).Batch
-	certificates := []*protocol.LeaderCertificate{cluster.WaitForBatch(1, deliveredBatch).GetDecoded(), cluster.WaitForBatch(1, deliveredBatch+1).GetDecoded()}
+	firstBatch := cluster.WaitForProgress(1, 5).Batch
+	certificates := []*protocol.LeaderCertificate{cluster.WaitForBatch(1, firstBatch).GetDecoded(), cluster.WaitForBatch(1, firstBatch+1).GetDecoded()}
 	for index := range cluster.Members {
 		cluster.StopMember(index)
 	}
 	writeOverflowLog(t, cluster, overflowlog.Records{Certificates: certificates})
-	cluster.StartMember(0)
-	return cluster, deliveredBatch
-}
-
-func TestStatusReportsBatchAfterOverflowGap(t *testing.T) {
-	t.Parallel()
-	cluster, deliveredBatch := startWithOverflowGap(t)
-	require.Equal(t, deliveredBatch, cluster.WaitForStatus(0, hasReason("catching_up")).Batch)
-}
-
-// Expected failure: the overflow log lacks the history tree's frontier, which the engine needs to pass a gap.
-func TestKnownIssueBatchAfterOverflowGapIsNotServed(t *testing.T) {
-	t.Parallel()
-	cluster, deliveredBatch := startWithOverflowGap(t)
-	cluster.WaitForStatus(0, hasReason("catching_up"))
-	cluster.WaitForBatch(0, 2)
-	_, err := cluster.Members[0].Client.GetBatch(t.Context(), deliveredBatch)
-	t.Log(err)
-	knownissue.RequireReproduced(t, err != nil)
+	var isFull atomic.Bool
+	cluster.Members[0].InjectFullDisk(&isFull)
+	for _, isFullAtStart := range []bool{true, false, false} {
+		isFull.Store(isFullAtStart)
+		cluster.StartMember(0)
+		status := cluster.WaitForStatus(0, hasReason("catching_up"))
+		for _, expected := range certificates {
+			served, err := cluster.Members[0].Client.GetBatch(t.Context(), expected.Header.Batch)
+			require.NoError(t, err)
+			require.Equal(t, expected.Header, served.GetDecoded().Header)
+		}
+		require.Equal(t, firstBatch+1, status.Batch)
+		cluster.StopMember(0)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/archive"
 )
 
@@ -40,6 +41,7 @@ func TestRestartedNodeWithholdsLastBatchUntilSync(t *testing.T) {
 	cluster.StartMember(0)
 	cluster.WaitForBatch(0, batch-1)
 	require.Equal(t, http.StatusServiceUnavailable, fetchBatchStatusCode(t, member, batch))
+	require.Equal(t, batch-1, cluster.WaitForStatus(0, func(status *document.Status) bool { return status.Batch >= batch-1 && status.Round > 0 }).Batch)
 	unblockSyncs()
 	cluster.WaitForBatch(0, batch)
 }

@@ -5,6 +5,7 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/hosttuning"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica"
 	"laketon.example/laketon/internal/replica/overflowlog"
 	"laketon.example/laketon/internal/transport"
@@ -19,6 +20,7 @@ type services struct {
 	seals        *sealService
 	signing      signingBackend
 	archive      *archiveWriter
+	overflow     *overflowlog.Log
 	history      *replica.HistoryServer
 	backfill     *replica.Backfill
 	membership   *membershipService
@@ -30,6 +32,8 @@ type services struct {
 
 	evidenceSender *evidenceSender
 	monitorTicker  *hosttuning.PassTicker
+	// overflowCertificates holds those that overflow had at the start.
+	overflowCertificates []*protocol.LeaderCertificate
 	// shared is nil without a remote signer.
 	shared *sharedState
 }
@@ -47,10 +51,7 @@ func (n *node) createServices() (err error) {
 	}
 	s.history, s.backfill = replica.NewHistoryServer(replicaConfig), replica.NewBackfill(replicaConfig)
 	s.archive = n.newArchiveWriter(replicaConfig)
-	if s.archive.commits.overflow, err = overflowlog.Open(n.config.DataDirectory, n.getVerifier().NetworkID); err != nil {
-		return err
-	}
-	n.closers = append(n.closers, s.archive.commits.overflow.Close, func() error { return s.archive.writeRemainder(n.engine.engine) })
+	n.closers = append(n.closers, func() error { return s.archive.writeRemainder(n.engine.engine) })
 	if s.sealWriter, err = n.openSealWriter(); err != nil {
 		return err
 	}

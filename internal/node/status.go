@@ -130,7 +130,7 @@ func (board *statusBoard) getStatus() api.NodeStatus {
 }
 
 // newStatusCounter implements api.Config.AddStatusCounts. A count visits every link or gap, so it is reused for a second.
-func newStatusCounter(links *peerLinks, stored *archive.Archive, getRestoredBatch func() uint64) func(*document.Status) {
+func newStatusCounter(links *peerLinks, stored *archive.Archive, getServedBatch func() uint64) func(*document.Status) {
 	refresh := rate.Sometimes{Interval: time.Second}
 	var linkStatistics atomic.Pointer[transport.Statistics]
 	var missingBatchCount atomic.Uint64
@@ -142,7 +142,7 @@ func newStatusCounter(links *peerLinks, stored *archive.Archive, getRestoredBatc
 		statistics := linkStatistics.Load()
 		status.DatagramPeerCount, status.DatagramBlockedPeerCount = statistics.DatagramPeerCount, statistics.DatagramBlockedPeerCount
 		status.MissingBatchCount = missingBatchCount.Load()
-		// An import must not take the batch before a gap in the overflow log for the latest.
-		status.Batch = max(status.Batch, getRestoredBatch())
+		// The engine may be before a gap in the archive. An import must not take its batch for the latest.
+		status.Batch = max(status.Batch, getServedBatch())
 	}
 }

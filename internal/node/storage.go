@@ -79,12 +79,7 @@ func (n *node) openArchive() (err error) {
 }
 
 func (n *node) restoreEngine() (err error) {
-	overflow, err := n.readOverflowLog()
-	if err != nil {
-		return err
-	}
-	n.services.archive.commits.setRestored(overflow.Certificates)
-	stored := consensus.StoredState{Archive: n.archive, Overflow: overflow.Certificates}
+	stored := consensus.StoredState{Archive: n.archive}
 	if stored.Checkpoint, err = n.archive.LoadCheckpoint(); err != nil {
 		return err
 	}

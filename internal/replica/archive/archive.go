@@ -95,7 +95,7 @@ type Archive struct {
 	rounds  *table
 	// firstListedBatch is the lowest batch in the checkpoint that Open found, or 0. Its segment was not pruned, even if it is lost.
 	firstListedBatch uint64
-	// isLatestListed is whether that checkpoint lists the latest batch that Open found.
+	// isLatestListed is whether that checkpoint lists the latest batch that Open found, or AddUnwritten got the latest from a synced file.
 	isLatestListed bool
 	// settings is nil in a read-only archive without a valid settings file.
 	settings *settings
@@ -118,6 +118,9 @@ type Archive struct {
 	state      checkpoint
 	// unverified holds the batches whose signatures may be unchecked. It is replaced, never modified.
 	unverified intervalSet
+
+	// unwritten maps each batch of AddUnwritten that has no record yet to its encoded certificate.
+	unwritten sync.Map
 
 	// These belong to the caller of PutAncestors and VerifyNextRun.
 	unsyncedAncestorCount, unsavedVerifiedCount int

@@ -61,6 +61,7 @@ func (a *Archive) storeCertificate(certificate *protocol.LeaderCertificate) erro
 	if err := a.batches.writeRecords(leaderSeries, batch-1, codec.Encode(cmp.Or(stored, certificate))); err != nil {
 		return err
 	}
+	a.unwritten.Delete(batch)
 	a.headRound.Store(max(a.headRound.Load(), certificate.Header.Round))
 	a.addStored(batch, batch)
 	a.updateHistory(batch)
@@ -75,7 +76,7 @@ func (a *Archive) checkForFork(received *protocol.LeaderCertificate) (sameBatch 
 		if storedBatch == 0 {
 			continue
 		}
-		run, err := a.batches.readRun(leaderSeries, storedBatch-1, 1)
+		run, err := a.readBatchRun(storedBatch, 1)
 		if err != nil {
 			return nil, err
 		}
@@ -181,7 +182,7 @@ func (a *Archive) readStoredRun(batch, maxCount uint64) (recordRun, error) {
 	if storedCount == 0 {
 		return nil, a.explainMissing(batch)
 	}
-	run, err := a.batches.readRun(leaderSeries, batch-1, min(maxCount, storedCount))
+	run, err := a.readBatchRun(batch, min(maxCount, storedCount))
 	if err != nil {
 		return nil, fmt.Errorf("read batch %d: %w", batch, err)
 	} else if len(run) == 0 {
@@ -210,7 +211,7 @@ func (a *Archive) explainMissing(batch uint64) error {
 func (a *Archive) discardDamaged(batch uint64) error {
 	last := batch
 	for end := batch + min(a.countStored(batch), maxRunLength); last+1 < end; last++ {
-		if run, err := a.batches.readRun(leaderSeries, last, 1); err != nil || len(run) > 0 {
+		if run, err := a.readBatchRun(last+1, 1); err != nil || len(run) > 0 {
 			break
 		}
 	}

@@ -142,6 +142,9 @@ func (a *Archive) writeCheckpoint(snapshot []byte) error {
 	next := a.state
 	next.stored = slices.Clone(next.stored)
 	a.stateMutex.RUnlock()
+	for batch := range a.unwritten.Range {
+		next.stored.removeInterval(batch.(uint64), batch.(uint64))
+	}
 	next.sequence++
 	next.snapshot = snapshot
 	if err := a.files.syncFiles(); err != nil {

@@ -1,12 +1,14 @@
-// Package overflowlog stores, in a preallocated file, the certificates and handovers that a full disk keeps out of the
-// archive and the handover log. Only an export reads them. docs/archive-format.md describes the format.
+// Package overflowlog stores, in a preallocated file, the certificates and handovers that the archive and the
+// handover log cannot sync in time, as on a full disk. docs/archive-format.md describes the format.
 package overflowlog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -24,12 +26,15 @@ const FileName = "overflow.log"
 const (
 	fileSize   = 1 << 20
 	headerSize = 8
+	pageSize   = 4096
 )
 
 // Records holds the content of a log, unverified and in the order of writing.
 type Records struct {
 	Certificates []*protocol.LeaderCertificate
 	Handovers    []*protocol.Handover
+	// HasDamagedTail reports a damaged or torn record after the last valid one. PutRecords ignores it.
+	HasDamagedTail bool
 }
 
 func computeChecksum(networkID protocol.Hash, payload []byte) uint32 {
@@ -42,33 +47,68 @@ func appendRecord(content []byte, networkID protocol.Hash, value codec.Value) []
 	return append(binary.BigEndian.AppendUint32(content, computeChecksum(networkID, payload)), payload...)
 }
 
-// decodeRecords returns the records before the first invalid one, and their size in bytes.
-func decodeRecords(content []byte, networkID protocol.Hash) (records Records, size int) {
-	for rest := content; len(rest) >= headerSize; rest = content[size:] {
-		payload := rest[headerSize:min(int64(len(rest)), headerSize+int64(binary.BigEndian.Uint32(rest)))]
-		if binary.BigEndian.Uint32(rest[4:]) != computeChecksum(networkID, payload) {
-			break
-		}
-		if certificate := new(protocol.LeaderCertificate); codec.Decode(payload, certificate) == nil {
-			records.Certificates = append(records.Certificates, certificate)
-		} else if handover := new(protocol.Handover); codec.Decode(payload, handover) == nil {
-			records.Handovers = append(records.Handovers, handover)
-		} else {
-			break
-		}
-		size += headerSize + len(payload)
+// decodeRecord adds the record at the start of content and returns its size in bytes, or returns 0 if it is invalid.
+func (records *Records) decodeRecord(content []byte, networkID protocol.Hash) (size int) {
+	payloadSize := int64(binary.BigEndian.Uint32(content))
+	if payloadSize == 0 || headerSize+payloadSize > int64(len(content)) {
+		return 0
 	}
+	payload := content[headerSize:][:payloadSize]
+	if binary.BigEndian.Uint32(content[4:]) != computeChecksum(networkID, payload) {
+		return 0
+	}
+	if certificate := new(protocol.LeaderCertificate); codec.Decode(payload, certificate) == nil {
+		records.Certificates = append(records.Certificates, certificate)
+	} else if handover := new(protocol.Handover); codec.Decode(payload, handover) == nil {
+		records.Handovers = append(records.Handovers, handover)
+	} else {
+		return 0
+	}
+	return headerSize + len(payload)
+}
+
+// decodeRecords returns the valid records and the end offset of the last. After an invalid one it tries each offset, because its length may be damaged.
+func decodeRecords(content []byte, networkID protocol.Hash) (records Records, size int) {
+	usedSize := computeUsedSize(content)
+	for offset := 0; offset < usedSize && offset+headerSize <= len(content); {
+		recordSize := records.decodeRecord(content[offset:], networkID)
+		if offset += max(1, recordSize); recordSize > 0 {
+			size = offset
+		}
+	}
+	records.HasDamagedTail = computeUsedSize(content[size:min(len(content), size+headerSize)]) > 0
 	return records, size
 }
 
-// ReadRecords returns the records in dataDirectory. An unreadable sector ends them, like other damage. It writes nothing.
+// computeUsedSize returns the length of content without its trailing zeros.
+func computeUsedSize(content []byte) int { return len(bytes.TrimRight(content, "\x00")) }
+
+// readContent returns fileSize bytes. Missing ones are zero, and those of an unreadable page are 0xff, which decodes as damage.
+func readContent(file io.ReaderAt) ([]byte, error) {
+	content := make([]byte, fileSize)
+	for offset := 0; offset < fileSize; offset += pageSize {
+		page := content[offset:][:pageSize]
+		if _, err := file.ReadAt(page, int64(offset)); errors.Is(err, syscall.EIO) {
+			copy(page, bytes.Repeat([]byte{0xff}, pageSize))
+		} else if err != nil && !errors.Is(err, io.EOF) {
+			return nil, fmt.Errorf("read overflow log: %w", err)
+		}
+	}
+	return content, nil
+}
+
+// ReadRecords returns the valid records in dataDirectory. It writes nothing.
 func ReadRecords(dataDirectory string, networkID protocol.Hash) (Records, error) {
-	content, err := os.ReadFile(filepath.Join(dataDirectory, FileName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
+	file, err := os.Open(filepath.Join(dataDirectory, FileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return Records{}, nil
+	} else if err != nil {
 		return Records{}, fmt.Errorf("read overflow log: %w", err)
 	}
+	defer func() { _ = file.Close() }()
+	content, err := readContent(file)
 	records, _ := decodeRecords(content, networkID)
-	return records, nil
+	return records, err
 }
 
 // Log is an open overflow log. It is safe for concurrent use.
@@ -78,7 +118,8 @@ type Log struct {
 
 	mutex sync.Mutex
 	// file is nil until openFile succeeds.
-	file        *os.File
+	file *os.File
+	// isAllocated is false unless the whole file is written, with only zeros after the first size bytes.
 	isAllocated bool
 	// The first size bytes hold the certificates of hasBatch and the handovers to the member sets of hasSet.
 	size     int
@@ -116,12 +157,14 @@ func (log *Log) loadFile() error {
 	if err != nil {
 		return fmt.Errorf("open overflow log: %w", err)
 	}
-	content := make([]byte, fileSize)
-	_, _ = file.ReadAt(content, 0) // Missing and unreadable bytes count as zero.
+	content, err := readContent(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
 	log.addRecords(decodeRecords(content, log.networkID))
 	// The write also fills the holes of a sparse copy. ReleaseAfterSync repeats a failed one.
 	_, err = file.WriteAt(content, 0)
-	log.file, log.isAllocated = file, err == nil
+	log.file, log.isAllocated = file, err == nil && computeUsedSize(content) <= log.size
 	return nil
 }
 
@@ -162,6 +205,8 @@ func (log *Log) PutRecords(records Records) error {
 	}
 	if err == nil {
 		log.addRecords(records, len(content))
+	} else {
+		log.isAllocated = false
 	}
 	return err
 }
@@ -181,7 +226,10 @@ func (log *Log) ReleaseAfterSync(isArchived func(batch uint64) bool, syncStores 
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	if log.loadFile() == nil && log.size == size {
-		_, err := log.file.WriteAt(make([]byte, fileSize), 0)
+		if !log.isAllocated {
+			size = fileSize
+		}
+		_, err := log.file.WriteAt(make([]byte, size), 0)
 		log.size, log.isAllocated = 0, err == nil
 		clear(log.hasBatch)
 		clear(log.hasSet)

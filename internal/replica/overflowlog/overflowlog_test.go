@@ -1,14 +1,16 @@
 package overflowlog
 
 import (
+	"bytes"
+	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 )
@@ -16,7 +18,7 @@ import (
 func buildRecords() (Records, protocol.Hash) {
 	network := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
 	_, next := network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
-	return Records{next.BuildChain(3, nil), network.Trust.ListHandovers()}, network.Verifier.NetworkID
+	return Records{Certificates: next.BuildChain(3, nil), Handovers: network.Trust.ListHandovers()}, network.Verifier.NetworkID
 }
 
 func openLog(t *testing.T, directory string, networkID protocol.Hash) *Log {
@@ -34,9 +36,9 @@ func TestRecordsStayUntilArchiveHasSyncedAll(t *testing.T) {
 		require.NoError(t, err)
 		return len(stored.Certificates) + len(stored.Handovers)
 	}
-	require.NoError(t, openLog(t, directory, networkID).PutRecords(Records{records.Certificates[:2], records.Handovers}))
+	require.NoError(t, openLog(t, directory, networkID).PutRecords(Records{Certificates: records.Certificates[:2], Handovers: records.Handovers}))
 	log := openLog(t, directory, networkID)
-	require.NoError(t, log.PutRecords(Records{records.Certificates[1:], records.Handovers}))
+	require.NoError(t, log.PutRecords(Records{Certificates: records.Certificates[1:], Handovers: records.Handovers}))
 	require.NoError(t, log.ReleaseAfterSync(func(batch uint64) bool { return batch != 6 }, func() error { return nil }))
 	require.ErrorIs(t, log.ReleaseAfterSync(func(uint64) bool { return true }, func() error { return syscall.EIO }), syscall.EIO)
 	require.Equal(t, 4, countRecords())
@@ -84,16 +86,60 @@ func TestFullLogRefusesRecords(t *testing.T) {
 	require.ErrorContains(t, openLog(t, t.TempDir(), networkID).PutRecords(records), "overflow log is full")
 }
 
-// Expected failure: damage ends the log like a torn write.
-func TestKnownIssueDamagedOverflowRecordHidesLaterOnes(t *testing.T) {
+func TestDamagedRecordHidesNoOtherRecord(t *testing.T) {
+	records, networkID := buildRecords()
+	var content []byte
+	for _, certificate := range records.Certificates {
+		content = appendRecord(content, networkID, certificate)
+	}
+	recordSize := len(content) / len(records.Certificates)
+	for offset := range content {
+		damaged, index := slices.Concat(content, make([]byte, pageSize)), offset/recordSize
+		damaged[offset] ^= 1
+		stored, _ := decodeRecords(damaged, networkID)
+		require.Equal(t, slices.Delete(slices.Clone(records.Certificates), index, index+1), stored.Certificates, "offset=%d", offset)
+		require.Equal(t, index == len(records.Certificates)-1, stored.HasDamagedTail, "offset=%d", offset)
+	}
+}
+
+func TestAppendKeepsRecordsAfterDamagedOne(t *testing.T) {
 	directory := t.TempDir()
 	records, networkID := buildRecords()
 	log := openLog(t, directory, networkID)
 	require.NoError(t, log.PutRecords(records))
 	_, err := log.file.WriteAt([]byte{1}, 0)
 	require.NoError(t, err)
+	require.NoError(t, openLog(t, directory, networkID).PutRecords(Records{Handovers: records.Handovers}))
 	stored, err := ReadRecords(directory, networkID)
-	knownissue.RequireReproduced(t, err == nil && len(stored.Certificates) < len(records.Certificates))
+	require.NoError(t, err)
+	require.Equal(t, records.Certificates, stored.Certificates)
+	require.Len(t, stored.Handovers, 1)
+}
+
+func TestReleaseErasesDamagedTail(t *testing.T) {
+	directory, networkID := t.TempDir(), protocol.Hash{1}
+	require.NoError(t, os.WriteFile(filepath.Join(directory, FileName), []byte{1}, 0o600))
+	require.NoError(t, openLog(t, directory, networkID).ReleaseAfterSync(func(uint64) bool { return true }, func() error { return nil }))
+	stored, err := ReadRecords(directory, networkID)
+	require.NoError(t, err)
+	require.Zero(t, stored)
+}
+
+type unreadableFirstPage struct{ io.ReaderAt }
+
+func (file unreadableFirstPage) ReadAt(content []byte, offset int64) (int, error) {
+	if offset < pageSize {
+		return 0, syscall.EIO
+	}
+	return file.ReaderAt.ReadAt(content, offset)
+}
+
+func TestUnreadablePageHidesNoLaterRecord(t *testing.T) {
+	records, networkID := buildRecords()
+	content, err := readContent(unreadableFirstPage{bytes.NewReader(appendRecord(make([]byte, pageSize+3), networkID, records.Certificates[0]))})
+	require.NoError(t, err)
+	stored, _ := decodeRecords(content, networkID)
+	require.Equal(t, Records{Certificates: records.Certificates[:1]}, stored)
 }
 
 func FuzzDecodeRecords(f *testing.F) {

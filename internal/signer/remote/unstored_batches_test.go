@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/replica/overflowlog"
@@ -50,9 +49,8 @@ func TestFullDiskNodeStoresEachDeliveredBatch(t *testing.T) {
 	require.GreaterOrEqual(t, storedBatch, deliveredBatch)
 }
 
-// Expected failure: a node keeps serving while its disk returns I/O errors.
-func TestKnownIssueFailingDiskNodeDeliversBatchesThatItCannotExport(t *testing.T) {
+func TestFailingDiskNodeStoresEachDeliveredBatch(t *testing.T) {
 	t.Parallel()
 	storedBatch, deliveredBatch := runWithWriteError(t, syscall.EIO)
-	knownissue.RequireReproduced(t, storedBatch < deliveredBatch)
+	require.GreaterOrEqual(t, storedBatch, deliveredBatch)
 }
