@@ -62,3 +62,39 @@ func TestHorizonThatFoundNoSpacePrecedesTheNextSignature(t *testing.T) {
 	f.requireSigned(buildPrepare(10))
 	require.Equal(t, horizon, f.restartSigner().GetFloor())
 }
+
+func TestOpenOnFullDiskDefersRepairUntilFirstSignature(t *testing.T) {
+	for name, secondCopyRound := range map[string]uint64{"equal_copies": 4, "old_second_copy": 2} {
+		t.Run(name, func(t *testing.T) {
+			f := loadFixture(t, [2][]byte{newFixture(t).signRounds(1, 4).getContents()[0], newFixture(t).signRounds(1, secondCopyRound).getContents()[1]})
+			file := &fullFile{f.files[1], true}
+			var err error
+			f.Signer, err = Open(testNetworkID, hashKeys(1), [2]File{f.files[0], file}, testOptions)
+			require.NoError(t, err)
+			require.True(t, f.IsDiskFull())
+			f.requireRefused(buildPrepare(4), ErrLogFull)
+			f.requireRefused(buildPrepare(5), ErrLogFull)
+
+			file.isFull = false
+			f.requireRefused(buildRequest(protocol.TypePrepare, 4, 2), ErrConflict)
+			f.requireSigned(buildPrepare(5))
+			require.False(t, f.IsDiskFull())
+			f.losePower(rand.New(rand.NewPCG(1, 1)))
+			require.Equal(t, f.getContents()[0], f.getContents()[1])
+			require.False(t, f.restartSigner().IsLost())
+		})
+	}
+}
+
+func TestOpenOnFullDiskRevokesRiskOfUnconfirmedLog(t *testing.T) {
+	f, options := newFixture(t).signRounds(1, 2), testOptions
+	require.NoError(t, AcceptRisk(f.getCopies(), options))
+	options.Marker = newMemoryMarker()
+	file := &fullFile{f.files[1], true}
+	opened, err := Open(testNetworkID, hashKeys(1), [2]File{f.files[0], file}, options)
+	require.NoError(t, err)
+	require.False(t, opened.IsRiskAccepted())
+	file.isFull = false
+	require.NoError(t, opened.RecordHorizon(Position{}))
+	require.False(t, f.restartSigner().IsRiskAccepted())
+}

@@ -116,6 +116,8 @@ type voteLog struct {
 	state        superblock
 	// records are the retained records, oldest first.
 	records []*record
+	// unrepaired holds the scans of both copies until completeRepair succeeds. No other write may precede that.
+	unrepaired *[2]*scannedCopy
 }
 
 func (log *voteLog) getRingBlockCount() uint64 { return uint64(log.state.blockCount) - superblockCount }

@@ -113,6 +113,9 @@ func (s *Signer) revokeRisk() error {
 	state := &s.log.state
 	state.isLost = state.floor == recreatedFloor || state.floor != Position{} && state.riskSequence == state.gapSequence+1
 	state.riskSequence, s.history.isLost = 0, state.isLost
+	if s.log.unrepaired != nil {
+		return nil // The repair writes state.
+	}
 	if err := s.log.writeState(*state); err != nil {
 		return s.stopSigning(err)
 	}

@@ -271,7 +271,7 @@ func (log *voteLog) rewriteCopies(scans [2]*scannedCopy) error {
 }
 
 // recoverLog reads the union of copies and repairs them, one after the other.
-// A zero identity accepts any log.
+// A zero identity accepts any log. If only the repair fails, it returns the log with the error.
 func recoverLog(identity logIdentity, copies [2]File, options Options) (*voteLog, error) {
 	blockCount, err := options.getBlockCount()
 	if err != nil {
@@ -299,15 +299,27 @@ func recoverLog(identity logIdentity, copies [2]File, options Options) (*voteLog
 	if log.state.isLost {
 		log.state.gapSequence, log.state.riskSequence = log.getLastRecord().sequence, 0
 	}
-	if !slices.ContainsFunc(scans[:], log.needsRepair) {
-		return log, log.rewriteCopies(scans)
-	}
-	for index, scanned := range scans {
-		if err := log.repairCopy(scanned); err != nil {
-			return nil, fmt.Errorf("repair vote log copy %d: %w", index, err)
+	log.unrepaired = &scans
+	return log, log.completeRepair()
+}
+
+// completeRepair returns nil once both copies durably equal log. After an error, the next call repeats every write.
+func (log *voteLog) completeRepair() error {
+	switch scans := log.unrepaired; {
+	case scans == nil:
+	case slices.ContainsFunc(scans[:], log.needsRepair):
+		for index, scanned := range scans {
+			if err := log.repairCopy(scanned); err != nil {
+				return fmt.Errorf("repair vote log copy %d: %w", index, err)
+			}
+		}
+	default:
+		if err := log.rewriteCopies(*scans); err != nil {
+			return err
 		}
 	}
-	return log, nil
+	log.unrepaired = nil
+	return nil
 }
 
 // recreatedFloor marks a log as recreated. It excludes nothing, because every horizon is above it.

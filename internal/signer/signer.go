@@ -112,10 +112,11 @@ type Signer struct {
 }
 
 // Open reads the union of copies and repairs both. A lost log is not an error.
+// If the disk is full, the repair precedes the first signature or horizon.
 // The caller has exclusive use of copies, and closes them after the last Sign.
 func Open(networkID protocol.Hash, keys Keys, copies [2]File, options Options) (*Signer, error) {
 	log, err := recoverLog(logIdentity{networkID, options.OwnerKey}, copies, options)
-	if err != nil {
+	if err != nil && (log == nil || !isDiskFullError(err)) {
 		return nil, err
 	}
 	if options.FindKeys == nil {
@@ -138,8 +139,11 @@ func Open(networkID protocol.Hash, keys Keys, copies [2]File, options Options) (
 	for _, logged := range log.records {
 		s.history.addEntry(logged.entry)
 		s.loggedRequests = append(s.loggedRequests, Request{Position: logged.Position, Statement: logged.Statement, Attachment: []byte(logged.attachment)})
-		logged.attachment = ""
+		if log.unrepaired == nil {
+			logged.attachment = ""
+		}
 	}
+	s.isDiskFull.Store(log.unrepaired != nil)
 	wasRiskAccepted := s.IsRiskAccepted()
 	if err := s.loadMarker(); err != nil {
 		return nil, err
@@ -231,9 +235,14 @@ func (s *Signer) addRecord(written *record) error {
 	return s.updateMarker()
 }
 
-// handleWriteError stops the signer unless cause is a lack of space, which a copy-on-write file system reports for an overwrite too.
+// isDiskFullError reports whether err is only a lack of space, which a copy-on-write file system reports for an overwrite too.
+func isDiskFullError(err error) bool {
+	return !errors.Is(err, syscall.EIO) && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, io.ErrShortWrite))
+}
+
+// handleWriteError stops the signer unless cause is a lack of space.
 func (s *Signer) handleWriteError(cause error) error {
-	if errors.Is(cause, syscall.EIO) || !errors.Is(cause, syscall.ENOSPC) && !errors.Is(cause, syscall.EDQUOT) && !errors.Is(cause, io.ErrShortWrite) {
+	if !isDiskFullError(cause) {
 		return s.stopSigning(cause)
 	}
 	s.isDiskFull.Store(true)
@@ -245,6 +254,9 @@ func (s *Signer) handleWriteError(cause error) error {
 func (s *Signer) completeWrites() error {
 	if s.failure != nil {
 		return s.failure
+	}
+	if err := s.log.completeRepair(); err != nil {
+		return s.handleWriteError(err)
 	}
 	if pending := s.pendingRecord; pending != nil {
 		if err := s.log.writeRecord(pending, func() {}, func() {}); err != nil {
