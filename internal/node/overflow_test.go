@@ -49,6 +49,7 @@ func TestStartRestoresHandoverFromOverflowLog(t *testing.T) {
 	require.Len(t, handovers, 1)
 	writeOverflowLog(t, cluster, overflowlog.Records{Handovers: handovers})
 	require.NoError(t, os.Remove(filepath.Join(directory, handoverlog.FileName)))
+	require.NoError(t, os.Remove(filepath.Join(directory, handoverlog.LastRecordFileName)))
 
 	cluster.StartMember(0)
 	cluster.WaitForStatus(0, func(*document.Status) bool {

@@ -32,6 +32,8 @@ func (log *Log) TrackSetNumber(directory string) (uint32, error) {
 		return 0, err
 	}
 	storedNumber := log.setNumber
+	log.loadLastRecord()
+	log.saveLastRecord()
 	log.saveSetNumber()
 	return storedNumber, nil
 }
@@ -66,5 +68,6 @@ func (log *Log) saveSetNumber() {
 	content := EncodeSetNumber(log.trust.GetLatestVerifier().NetworkID, number, log.trust.GetHandover(number).Certificate.Header.ComputeHash())
 	if atomicfile.WriteFile(log.setNumberPath, content, 0o644) == nil {
 		log.setNumber = number
+		log.saveLastRecord()
 	}
 }
