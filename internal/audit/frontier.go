@@ -13,6 +13,9 @@ import (
 // FrontierRequestDistance is the distance from the first batch of a request of BuildFrontierRequest to its last.
 const FrontierRequestDistance = protocol.MaxSealLag + 1 + recentBatchCount
 
+// FrontierBatchCount is the number of last batches of such a request before which ReadFrontier can return the frontier.
+const FrontierBatchCount = recentBatchCount
+
 // BuildFrontierRequest returns the request for the shortest bundle up to lastBatch that has a history proof, which then skips one batch.
 func BuildFrontierRequest(lastBatch uint64) (request document.ExportRequest, exists bool) {
 	return document.ExportRequest{FromBatch: lastBatch - FrontierRequestDistance, ToBatch: lastBatch - FrontierRequestDistance, CheckpointBatch: lastBatch}, lastBatch > FrontierRequestDistance

@@ -87,3 +87,17 @@ func TestExportAfterDamagedOverflowTailNeedsLastBatch(t *testing.T) {
 	_, err = readStoredBundle(t, directory, document.ExportRequest{ToBatch: 9})
 	require.NoError(t, err)
 }
+
+func TestExportWithoutSettingsAndFirstSegmentNeedsFirstBatch(t *testing.T) {
+	t.Parallel()
+	const firstBatch = 1<<16 + 1
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	chain := network.BuildChain(1, nil)
+	chain[0].Header.Batch = firstBatch
+	directory := createDataDirectory(t, network.Verifier.NetworkID, chain, nil)
+	require.NoError(t, os.Remove(filepath.Join(directory, archive.DirectoryName, "settings")))
+	_, err := readStoredBundle(t, directory, document.ExportRequest{})
+	require.ErrorContains(t, err, "no valid file settings")
+	_, err = readStoredBundle(t, directory, document.ExportRequest{FromBatch: firstBatch})
+	require.NoError(t, err)
+}

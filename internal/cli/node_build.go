@@ -42,6 +42,11 @@ func streamStoredBundle(ctx context.Context, dataDirectory string, request docum
 	if err := addLoggedCertificates(history, dataDirectory, overflow, request); err != nil {
 		return err
 	}
+	if request.FromBatch == 0 && request.InstantUnixMillis == nil {
+		if err := history.CheckOldestBatch(); err != nil {
+			return err
+		}
+	}
 	if source.Handovers, err = handoverlog.ReadHandovers(dataDirectory); err != nil {
 		return err
 	}

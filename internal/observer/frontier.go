@@ -18,9 +18,9 @@ import (
 // A node continues after its archive only with the frontier of the history tree before its latest batches.
 // If earlier batches are pruned or lost, the history proof in a source's bundle supplies that.
 
-// findRestartHeader returns the first of the last stored headers up to maxBatch that a node's start applies, or nil.
-func (s *store) findRestartHeader(maxBatch uint64) *protocol.Header {
-	if run, _ := s.archive.ReadLatestRun(maxBatch, wire.MaxChainCommitCount); len(run) > 0 {
+// findRestartHeader returns the first of the last maxCount consecutive stored headers up to maxBatch, or nil. A node's start applies wire.MaxChainCommitCount.
+func (s *store) findRestartHeader(maxBatch uint64, maxCount int) *protocol.Header {
+	if run, _ := s.archive.ReadLatestRun(maxBatch, maxCount); len(run) > 0 {
 		return &run[0].Header
 	}
 	return nil
@@ -28,7 +28,7 @@ func (s *store) findRestartHeader(maxBatch uint64) *protocol.Header {
 
 // lacksFrontier has bounded work, so it can miss a gap while the history file is recomputed.
 func (s *store) lacksFrontier() bool {
-	header := s.findRestartHeader(archive.MaxBatch)
+	header := s.findRestartHeader(archive.MaxBatch, wire.MaxChainCommitCount)
 	if header == nil {
 		return false
 	}
@@ -45,14 +45,14 @@ func (s *store) checkOpenBatches() error {
 	return nil
 }
 
-// fetchFrontier stores a frontier shortly before lastBatch that the history root of a stored header authenticates.
-func (s *source) fetchFrontier(ctx context.Context, lastBatch uint64) error {
+// fetchFrontier stores the frontier before the batchCount batches up to lastBatch, which the history root of a stored header authenticates.
+func (s *source) fetchFrontier(ctx context.Context, lastBatch uint64, batchCount int) error {
 	request, exists := audit.BuildFrontierRequest(min(lastBatch, s.latestBatch.Load()))
 	if !exists {
 		return nil
 	}
-	header := s.store.findRestartHeader(request.CheckpointBatch)
-	if header == nil || header.Batch+wire.MaxChainCommitCount <= request.CheckpointBatch {
+	header := s.store.findRestartHeader(request.CheckpointBatch, batchCount)
+	if header == nil || header.Batch+uint64(batchCount) <= request.CheckpointBatch {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, proofFetchTimeout)
@@ -83,11 +83,16 @@ func runFrontierRepairs(ctx context.Context, sources []*source) {
 func importFrontier(ctx context.Context, sources []*source) {
 	for _, s := range sources {
 		if s.store.lacksFrontier() {
-			s.reportError(ctx, s.fetchFrontier(ctx, archive.MaxBatch))
+			s.reportError(ctx, s.fetchFrontier(ctx, archive.MaxBatch, wire.MaxChainCommitCount))
+		}
+		// A source refuses a bundle with a gap.
+		firstRunEnd, lastRunEnd := s.store.archive.FindCompleteRuns(audit.FrontierRequestDistance + 1)
+		if lastRunEnd < s.store.getLatestBatch() && s.store.lacksFrontier() {
+			s.reportError(ctx, s.fetchFrontier(ctx, lastRunEnd, 1))
 		}
 		// History proofs of retained batches need the frontier at the start of retention, which has the same cached nodes as this one.
 		if oldest := s.store.archive.FindHeaderWithoutFrontier(); oldest != nil {
-			s.reportError(ctx, s.fetchFrontier(ctx, oldest.Batch+audit.FrontierRequestDistance))
+			s.reportError(ctx, s.fetchFrontier(ctx, max(firstRunEnd, oldest.Batch+audit.FrontierRequestDistance), audit.FrontierBatchCount))
 		}
 	}
 }

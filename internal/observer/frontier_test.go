@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/api/apitest"
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/observer"
 	"laketon.example/laketon/internal/protocol"
@@ -113,11 +112,10 @@ func TestImportRestoresFrontierAtStartOfRetention(t *testing.T) {
 	require.NoError(t, importAndProveBatch(t, nil))
 }
 
-// Expected failure: the only request for the frontier at the start of retention needs the first 42 retained batches.
-func TestKnownIssueEarlyGapLeavesImportedBatchesUnprovable(t *testing.T) {
+func TestImportRestoresFrontierDespiteEarlyGap(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, importAndProveBatch(t, observer.ErrIncomplete, 142), "control: a later batch is missing")
-	knownissue.RequireReproduced(t, importAndProveBatch(t, observer.ErrIncomplete, 105) != nil)
+	require.NoError(t, importAndProveBatch(t, observer.ErrIncomplete, 105))
 }
 
 func TestImportReportsMissingOpenBatch(t *testing.T) {

@@ -1,6 +1,7 @@
 package observer_test
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,30 +12,35 @@ import (
 	"laketon.example/laketon/internal/protocol"
 )
 
-// Expected failure: the source has the history tree, but refuses the bundle that carries it, which spans its last 42 batches.
-func TestKnownIssueOldGapAndLostRecentBatchBlockRestore(t *testing.T) {
-	t.Parallel()
+// canRestoreWithoutBatches imports 160 batches from a source that lacks batches 10, 11 and firstLostBatch to lastLostBatch.
+func canRestoreWithoutBatches(t *testing.T, firstLostBatch, lastLostBatch uint64) bool {
 	const lastBatch = 160
-	canRestore := func(t *testing.T, lostBatch int) bool {
-		network := newNetwork()
-		chain := network.BuildChain(lastBatch, nil)
-		source := startSource(t, network, chain[:9], chain[11:lostBatch-1], chain[lostBatch:])
-		// The source computed its history tree before it lost batches 10, 11 and lostBatch.
-		var frontier protocol.Frontier
-		for _, certificate := range chain {
-			frontier = frontier.AppendHeader(certificate.Header.ComputeHash())
-			require.NoError(t, source.Archive.PutFrontier(frontier))
-		}
-		configuration := newConfig(t, apitest.BuildGenesis(network), source.URL)
-		requireImport(t, configuration, observer.ImportResult{LatestBatch: lastBatch, MissingBatchCount: 3}, observer.ErrIncomplete)
-		return canContinueChain(t, configuration.Directory, chain)
+	network := newNetwork()
+	chain := network.BuildChain(lastBatch, nil)
+	source := startSource(t, network, chain[:9], chain[11:firstLostBatch-1], chain[lastLostBatch:])
+	// The source computed its history tree before it lost them.
+	var frontier protocol.Frontier
+	for _, certificate := range chain {
+		frontier = frontier.AppendHeader(certificate.Header.ComputeHash())
+		require.NoError(t, source.Archive.PutFrontier(frontier))
 	}
-	t.Run("control", func(t *testing.T) {
-		t.Parallel()
-		require.True(t, canRestore(t, lastBatch-42))
-	})
-	t.Run("recent_batch", func(t *testing.T) {
-		t.Parallel()
-		knownissue.RequireReproduced(t, !canRestore(t, lastBatch-30))
-	})
+	configuration := newConfig(t, apitest.BuildGenesis(network), source.URL)
+	requireImport(t, configuration, observer.ImportResult{LatestBatch: lastBatch, MissingBatchCount: 3 + lastLostBatch - firstLostBatch}, observer.ErrIncomplete)
+	return canContinueChain(t, configuration.Directory, chain)
+}
+
+func TestImportRestoresFrontierDespiteLostRecentBatch(t *testing.T) {
+	t.Parallel()
+	for _, lostBatch := range []uint64{118, 128, 129, 130, 150} {
+		t.Run(strconv.FormatUint(lostBatch, 10), func(t *testing.T) {
+			t.Parallel()
+			require.True(t, canRestoreWithoutBatches(t, lostBatch, lostBatch))
+		})
+	}
+}
+
+// Expected failure: the source has the history tree, but only a bundle of 42 consecutive later batches carries the nodes above a gap.
+func TestKnownIssueTwoLostRecentBatchesBlockRestore(t *testing.T) {
+	t.Parallel()
+	knownissue.RequireReproduced(t, !canRestoreWithoutBatches(t, 125, 126))
 }

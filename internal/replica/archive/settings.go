@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"os"
 
 	"laketon.example/laketon/internal/atomicfile"
@@ -61,4 +62,12 @@ func (a *Archive) GetGenesisSetHash() protocol.Hash {
 		return protocol.Hash{}
 	}
 	return a.settings.genesisSetHash
+}
+
+// CheckOldestBatch returns ErrNotFound if the batches before GetOldestBatch may be lost instead of pruned, because the settings are unknown.
+func (a *Archive) CheckOldestBatch() error {
+	if oldestBatch := a.GetOldestBatch(); a.settings == nil && oldestBatch > 1 {
+		return fmt.Errorf("the batches before %d are %w, and no valid file %s shows that they were pruned", oldestBatch, ErrNotFound, settingsName)
+	}
+	return nil
 }
