@@ -7,7 +7,7 @@ Found by a model testing the operator's commands.
 - **Fix.** It takes the start of that batch's segment, because only whole segments are pruned. A segment that the checkpoint lists counts even if its file is lost. The gap is then refused like any other.
   That still missed whole segments once a restarted node had written a checkpoint. So each writer records its retained batch count in the file `settings`.
 - **Rejected.** A field in the checkpoint, which earlier releases would take for damage.
-- **Limit.** Without a valid `settings`, as after only an earlier release, that loss has the same bytes as pruning. The printed range is true.
-  `TestKnownIssueLostFirstSegmentWithoutSettingsCountsAsPruned` shows it.
+- **Second fix.** Without a valid `settings`, as after only an earlier release, that loss has the same bytes as pruning, so the export needs `--from`:
+  `cli.ExportWithoutSettingsAndFirstSegmentNeedsFirstBatch`.
 - **Test.** `TestReadOnlyArchiveDoesNotTakeLostBatchesForPruned`, `TestReadOnlyArchiveDoesNotTakeLostSegmentForPruned`, `TestLostFirstSegmentIsNotPrunedAfterRestart`, `TestWriterReplacesOutdatedOrDamagedSettings`.
 - **Cost.** One atomic write at the first start and after the count changes. A directory that lacks its first retained batches needs `--from`, and so does one whose node died between pruning and its next checkpoint.

@@ -7,10 +7,8 @@ Found by a model testing the operator's procedures.
   A node with a remote signer, or one that had stopped voting, held them only in memory.
 - **First fix.** `export` continues the archive with the certificates in the directory's copy of the vote log, and refuses a gap between them. That left the second case.
 - **Fix.** On a full disk, a node syncs each certificate to the preallocated `overflow.log` before it delivers it, and `export` reads that too.
-  A start does not read it: back-fill fetches those batches, and the log keeps them until then.
 - **Failed attempt.** Reading only the batches after the archive's latest: after a restart, the signer's last certificates leave a gap in the archive.
-- **Open.** A node whose disk returns I/O errors or blocks can store nothing, and delivers batches that only a quorum's vote logs hold.
-  `node.NodeNeitherDeliversNorDeniesUnsyncedLatestBatch` requires that delivery. `TestKnownIssueFailingDiskNodeDeliversBatchesThatItCannotExport` shows it.
-  The logs have no time index or history tree, so `--at` and a distant `--checkpoint-batch` fail on their batches, as does a range across downtime: `TestKnownIssueExportRefusesLoggedBatches`.
+- **Third fix.** `--at` and a distant `--checkpoint-batch` failed on logged batches. They are now part of the read-only archive: `cli.ExportOfLoggedBatchesEqualsThatOfArchivedOnes`.
+  A range with batches that no file holds is refused. [Other disk faults](bug-failing-disk-delivers.md) now use the log too.
 - **Tests.** `cli.ExportIncludesBatchesThatOnlyVoteLogHolds`, `signer/remote.FullDiskNodeStoresEachDeliveredBatch`, `node.FullDiskDeliversNoBatchBeyondOverflowLog`.
 - **Cost.** 1 MiB of disk, written once at each start. A node with a full disk stops delivering after about 1,700 batches, or at once if it cannot write the log.

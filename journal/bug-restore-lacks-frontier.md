@@ -7,7 +7,7 @@ Found by a model testing the operator's procedures.
 - **Fix.** While that frontier is missing, `import` and observers take it from the history proof of a short bundle, and compare it with the history root of a stored header. `import` exits 1 if it stays missing.
   The archive also takes the hash of a single missing batch from its child.
 - **Rejected.** A new route, which sources of earlier releases would lack.
-- **Limits.** That bundle needs a source with its last 42 batches and the tree before them. The hash of the first of two consecutive lost batches is otherwise gone.
-  `TestKnownIssueOldGapAndLostRecentBatchBlockRestore` shows that.
+- **Second fix.** One lost batch among the last 42 made the source refuse that bundle. A second request covers the last 42 consecutive ones: `observer.ImportRestoresFrontierDespiteLostRecentBatch`.
+- **Limit.** Two consecutive lost batches after those still block the restore: `TestKnownIssueTwoLostRecentBatchesBlockRestore`.
 - **Tests.** `observer.ImportRestoresFrontierOfMissingBatches`, `observer.ObserverStoresOnlyAuthenticFrontier`, `observer.SingleMissingBatchesLeaveFrontierComplete`.
 - **Cost.** While the frontier is missing, one bundle from each source at growing intervals of up to a minute.
