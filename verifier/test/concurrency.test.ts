@@ -83,25 +83,27 @@ test('the event loop runs between the certificates of a replaying watch', async 
   assert.ok(hasIterated);
 });
 
-test("verifying new handovers does not use up another call's timeout", async (context) => {
-  let [now, isBlocking] = [0, true];
-  context.mock.timers.enable({ apis: ['setTimeout'] });
-  context.mock.method(performance, 'now', () => now);
-  context.mock.method(globalThis, 'fetch', async (url: string) => new Response(url.includes('/v1/handovers') ? readSample('handovers') : new ReadableStream()));
-  const pool = new NodePool({
-    ...stores.genesis,
-    get networkId() {
-      if (isBlocking) now = 8000;
-      return stores.genesis.networkId;
-    },
-  }, ['http://node.invalid'], { requestTimeoutMillis: 5000 });
-  const timedOutAt = pool.readResponse(pool.openSession(pool.nodes[0]), '/v1/stamps').catch(() => now);
-  await pool.followHandovers();
-  isBlocking = false;
-  context.mock.timers.tick(now);
-  for (await setImmediate(); now < 20_000; await setImmediate()) {
-    now += 1000;
-    context.mock.timers.tick(1000);
-  }
-  assert.ok([13_000, 14_000].includes(Number(await timedOutAt)), `timedOutAt=${await timedOutAt}`);
-});
+for (const name of ['genesis', 'handovers'] as const) {
+  test(`verifying new handovers does not use up another call's timeout, from the store ${name}`, async (context) => {
+    let [now, isBlocking] = [0, true];
+    context.mock.timers.enable({ apis: ['setTimeout'] });
+    context.mock.method(performance, 'now', () => now);
+    context.mock.method(globalThis, 'fetch', async (url: string) => new Response(url.includes('/v1/handovers') ? readSample('handovers') : new ReadableStream()));
+    const pool = new NodePool({
+      ...stores[name],
+      get networkId() {
+        if (isBlocking) now = 8000;
+        return stores[name].networkId;
+      },
+    }, ['http://node.invalid'], { requestTimeoutMillis: 5000 });
+    const timedOutAt = pool.readResponse(pool.openSession(pool.nodes[0]), '/v1/stamps').catch(() => now);
+    await pool.followHandovers();
+    isBlocking = false;
+    context.mock.timers.tick(now);
+    for (await setImmediate(); now < 20_000; await setImmediate()) {
+      now += 1000;
+      context.mock.timers.tick(1000);
+    }
+    assert.ok([13_000, 14_000].includes(Number(await timedOutAt)), `timedOutAt=${await timedOutAt}`);
+  });
+}

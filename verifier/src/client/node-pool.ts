@@ -239,8 +239,6 @@ export class NodePool {
     const content = await this.readResponse(node, `/v1/handovers?after=${afterNumber}`, { maxResponseSize: MAX_DOCUMENT_SIZE });
     const startedAt = performance.now();
     const verdict = requireAcceptance(verifyDocument(this.store, content), 'handovers');
-    // A node cannot extend timeouts with pages that add nothing.
-    if (verdict.store.sets.length > this.store.sets.length) recordBlockedTime(performance.now() - startedAt);
     this.store = verdict.store;
     const page = parseVerified('handovers', content, verdict).document;
     let [lastNumber, byteCount] = [afterNumber, 0];
@@ -250,6 +248,8 @@ export class NodePool {
       lastNumber = handover.member_set_number;
       byteCount += handover.encoded.length / 2 + 32 * (handover.left.length + handover.reinstated.length);
     }
+    // A node cannot extend timeouts with pages that hold nothing requested.
+    if (lastNumber > afterNumber) recordBlockedTime(performance.now() - startedAt);
     // An old network needs several pages, and a node cannot add to the number of full ones.
     if (lastNumber - afterNumber >= MAX_PAGE_HANDOVER_COUNT || byteCount > MAX_PAGE_BYTE_COUNT) node.waitedMillis = 0;
     if (page.has_more && lastNumber > afterNumber) await this.#fetchHandoverPages(node, lastNumber);
