@@ -79,7 +79,8 @@ func (r *directoryRequester) advanceDirectory() {
 	if (r.hasClaims || isNamedSetMissing) && r.hasReached(r.nextAskAt) {
 		r.hasClaims, r.nextAskAt = false, r.scheduleAfter(askInterval)
 		r.askPeers(func(entry *peer) bool { return isNamedSetMissing || entry.claimedSet > r.verifier.MemberSet.Number })
-		if isNamedSetMissing {
+		// A node without links, such as a standby, has asked nobody, so its count stops short of a report.
+		if isNamedSetMissing && (r.namedSetRequestCount < lostSetRequestCount/2 || len(r.peers.listLinked(nil)) > 0) {
 			if r.namedSetRequestCount++; r.namedSetRequestCount == lostSetRequestCount {
 				r.actions.LostSetHash = &r.named.Header.NextMemberSetHash
 			}

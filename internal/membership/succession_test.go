@@ -80,6 +80,11 @@ func TestReportLostNamedSetOnce(t *testing.T) {
 	m, reportCount := newTestManager(0), 0
 	head := m.network.BuildChain(1, func(header *protocol.Header) { header.NextMemberSetHash = protocol.Hash{1} })[0]
 	for range 3 * lostSetRequestCount {
+		m.advanceClock(head)
+		require.Nil(t, m.AdvanceState().LostSetHash, "a node without links, such as a standby, has asked nobody")
+	}
+	m.HandleLinkState(1, true)
+	for range 3 * lostSetRequestCount {
 		if m.advanceClock(head); m.AdvanceState().LostSetHash != nil {
 			reportCount++
 		}
