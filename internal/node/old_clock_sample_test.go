@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -82,4 +83,13 @@ func TestClockSamplesAreTrustedAgainDespiteSilentMinority(t *testing.T) {
 	isCurrent := clockStepScenario{memberCount: 31, silentCount: 10, period: 500 * time.Millisecond, inboundDelay: 4 * time.Second}.listFreshness()
 	assert.NotContains(t, isCurrent[10:120], false)
 	assert.NotContains(t, isCurrent[190:], false)
+}
+
+// Expected failure: the node learns of the delay only from its next clock request.
+func TestKnownIssueSimultaneousClockStepBrieflyHidesLag(t *testing.T) {
+	const periodIndex = 127
+	scenario := clockStepScenario{memberCount: 100, period: 500 * time.Millisecond, inboundDelay: 4 * time.Second}
+	assert.False(t, scenario.listFreshness()[periodIndex], "control: peerClockStep=0")
+	scenario.peerClockStep = scenario.inboundDelay
+	knownissue.RequireReproduced(t, scenario.listFreshness()[periodIndex])
 }
