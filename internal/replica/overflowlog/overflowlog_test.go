@@ -152,3 +152,18 @@ func FuzzDecodeRecords(f *testing.F) {
 		}
 	})
 }
+
+func FuzzDecodeRecordAfterDamage(f *testing.F) {
+	records, networkID := buildRecords()
+	first, last := appendRecord(nil, networkID, records.Certificates[0]), appendRecord(nil, networkID, records.Certificates[1])
+	f.Add(first[:len(first)/2])
+	f.Add(make([]byte, headerSize))
+	f.Add(bytes.Repeat([]byte{0xff}, headerSize))
+	f.Fuzz(func(t *testing.T, damage []byte) {
+		content := slices.Concat(first, damage, last, make([]byte, pageSize))
+		stored, size := decodeRecords(content, networkID)
+		require.Subset(t, stored.Certificates, records.Certificates[:2])
+		require.Equal(t, len(content)-pageSize, size)
+		require.False(t, stored.HasDamagedTail)
+	})
+}
