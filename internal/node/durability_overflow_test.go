@@ -26,16 +26,22 @@ func TestFullDiskDeliversNoBatchBeyondOverflowLog(t *testing.T) {
 	require.Len(t, gate.withheld, maxUnsyncedCount)
 }
 
-func TestOverflowLogHasNoGapAfterCommitBursts(t *testing.T) {
-	const burstSize = 100
-	network, directory := testnet.New(4, 1, protocol.GetDefaultParameters()), t.TempDir()
+// openFailingWriter returns a writer with its logs in directory, in the state after a failed sync of the archive.
+func openFailingWriter(t *testing.T, network *testnet.Network, directory string) *commitWriter {
 	handovers, err := handoverlog.Open(directory, network.Trust)
 	require.NoError(t, err)
 	overflow, err := overflowlog.Open(directory, network.Verifier.NetworkID)
 	require.NoError(t, err)
-	defer func() { _ = overflow.Close() }()
+	t.Cleanup(func() { _ = overflow.Close() })
 	writer := &commitWriter{logger: slog.New(slog.DiscardHandler), handovers: handovers, overflow: overflow, wakeLoop: func() {}}
 	writer.isFailing.Store(true)
+	return writer
+}
+
+func TestOverflowLogHasNoGapAfterCommitBursts(t *testing.T) {
+	const burstSize = 100
+	network, directory := testnet.New(4, 1, protocol.GetDefaultParameters()), t.TempDir()
+	writer := openFailingWriter(t, network, directory)
 	template := network.BuildChain(1, nil)[0]
 	for batch := uint64(1); batch <= maxQueuedCommitCount+2*burstSize; batch++ {
 		certificate := *template
@@ -65,14 +71,8 @@ func TestBlockedDiskDeliversNoUnsyncedBatch(t *testing.T) {
 
 func TestOverflowLogReceivesUnsyncedHandover(t *testing.T) {
 	network, directory := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2}), t.TempDir()
-	handovers, err := handoverlog.Open(directory, network.Trust)
-	require.NoError(t, err)
-	overflow, err := overflowlog.Open(directory, network.Verifier.NetworkID)
-	require.NoError(t, err)
-	defer func() { _ = overflow.Close() }()
+	writer := openFailingWriter(t, network, directory)
 	network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
-	writer := &commitWriter{handovers: handovers, overflow: overflow}
-	writer.isFailing.Store(true)
 	writer.storeOverflow()
 	records, err := overflowlog.ReadRecords(directory, network.Verifier.NetworkID)
 	require.NoError(t, err)
