@@ -1,0 +1,18 @@
+package archive
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCheckpointOmitsUnwrittenBatch(t *testing.T) {
+	directory, certificates := t.TempDir(), buildChain(1, 9)
+	a := openArchive(t, directory, getTestOptions())
+	certificates.putRange(t, a, 1, 4)
+	certificates.putRange(t, a, 6, 9)
+	require.NoError(t, a.AddUnwritten(certificates[5:6], true))
+	require.Zero(t, a.CountMissingBatches())
+	require.NoError(t, a.SaveCheckpoint(nil))
+	require.EqualValues(t, 1, openArchive(t, directory, Options{ReadOnly: true}).CountMissingBatches())
+}
