@@ -5,4 +5,4 @@
 - **Fix:** each replacement of `evidence/proofs` also writes `votes.log.proofs`, which a start merges. The lab's disk faults delete it, so that they still test the fetch from peers.
 - **Tests:** `sim.ProofSurvivesRollbackOfEveryDataDirectory`, `node.ProofSurvivesItsLossInEveryDataDirectory`.
 - **Cost:** two more syncs before a proof is served.
-- **Limits:** a failed write of the copy is only logged, because a read-only or full key directory would otherwise stop convictions. The node of a remote signer has no second directory, and so no copy.
+- **Limits:** a failed write of the copy is only logged, because a read-only or full key directory would otherwise stop convictions. The node of a remote signer has no second directory, and so no copy. Both stay open: `signer/remote.KnownIssueConvictionOutlivesUncopiedProof`, which deletes the evidence directories and restarts the signers, which hold shared proofs in memory. A durable copy at the signer was not attempted.
