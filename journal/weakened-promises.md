@@ -15,8 +15,14 @@ Each promise that does not hold is a [known issue](../README.md#known-issues); i
 | Every slot gets a batch if clock spread, round trip and processing fit in the time bound. | With 7 simulated members and the default 250 ms, no slot of 10 was missed at round trips of 120 to 220 ms, and 3 were at 230 and 240 ms. | `RoundTripWithinTimeBoundCostsSlots` |
 | The same, for clocks that agree. | A shared forward step of over 5 s costs 60 s, so that a brief error of a time source certifies no future time. | `SharedClockStepStopsBatches` |
 | A coordinator that keeps taking over 250 ms, and 1.5 times the usual duration, loses its role. | The limit is a fixed 350 ms, which liars cannot train. The median wait under such a coordinator was 336 ms, and no slot was missed. | `SlowCoordinatorKeepsItsRole` |
-| A restarted member never contradicts a vote, but for two listed cases. | The manual lists three, with wider conditions. | `RestoredMemberSkipsUnwitnessedCommitVote`, `StaleMachineWithMarkerContradictsVote` |
+| A restarted member never contradicts a vote, but for two listed cases. | The manual lists three, with wider conditions. | `RestoredMemberSkipsUnwitnessedCommitVote`, `RestoredGuardSkipsUnwitnessedCommitVote`, `StaleMachineWithMarkerContradictsVote`, `EmptyMachineVotesInRetiredSet` |
 | A fork halts every node that sees it. | Under retired keys it can look like a forgery. | `ForkOfRotatedCulpritsHaltsOneBranch` |
+
+## Narrowed by a fix
+
+| Original promise | Today, and why | Tests |
+| --- | --- | --- |
+| A failed sync stops signing, but not serving. | A node keeps delivering only while its archive or overflow log can sync. If its whole data disk blocks or fails, it delivers no new batch and answers 503 about the present. Such a node [delivered batches that it had not stored](bug-failing-disk-delivers.md), and its export then omitted them. A stall of one node is better than that loss, so this is no known issue; clients need a second node. | `node.HaltSigningAfterFailedSyncAndKeepServing`, `node.BlockedDiskDeliversNoUnsyncedBatch`, `signer/remote.FailingDiskNodeStoresEachDeliveredBatch` |
 
 ## Holds
 
@@ -24,6 +30,7 @@ Each promise that does not hold is a [known issue](../README.md#known-issues); i
 | --- | --- |
 | A slow coordinator starves no background work. | The row left `docs/promises.md` with the pacer that its test covered, and is restored. Work waits for a round only on a shared host, and there for less than a period: `hosttuning.SlowCoordinatorDefersBackgroundWorkForLessThanAPeriod`. |
 | A killed coordinator costs no slot, and a paused one at most one. | The row is unchanged, and on a simulated LAN neither costs a slot. The README's dropped sentence was a measurement on one host, which `coordinator-failure` repeats. `KilledCoordinatorCostsSlotWithSlowSyncs` is the exception at a round trip of 220 ms. |
+| A new proof reaches every peer, whatever the samples. | [Fixed](bug-unsampled-proof.md): `ProofOfUnsampledNodeSpreads`. |
 | Halves at nodes of different releases are proved. | [Fixed](bug-conflict-across-releases.md): `evidence.PeerOfVersion1GetsEachUnexpectedStatement`. |
 | No coordinator can drop a timely ticket or void a timely seal. | [Fixed](bug-old-anchors-void-seal.md) for retries: `consensus.OldAnchorsCannotVoidSealInRetry`, `sim.AuditRefusesReplayedEarlyAnchor`. The condition on the round trip only states when a ticket is timely. The original limit on an anchor's age, twice the time bound, was not derived again for today's rule. |
 | The time bound holds whichever anchors the coordinator chose. | A header may be dated after the anchors' median, but each signer waits until its own clock is within the bound: `sim.SkewedAnchorsAndPausedMemberKeepTimeInBound`. `docs/formats.md` still said "the lower median", and is corrected. |
