@@ -179,16 +179,31 @@ func (a *Archive) preserveFrontier(leafCount uint64) error {
 	return nil
 }
 
-// FindHeaderWithoutFrontier returns the oldest retained header if the archive lacks the nodes that cover the batches before it, and otherwise nil.
+// FindHeaderWithoutFrontier returns the oldest header that starts a run of stored segments and lacks the nodes that cover the batches
+// before it, or nil. Peers prune whole segments, so they may be unable to supply those batches, whatever this archive retains.
 func (a *Archive) FindHeaderWithoutFrontier() *protocol.Header {
-	oldestBatch := a.getRetentionStart()
-	if _, err := a.ReadFrontier(oldestBatch - 1); !errors.Is(err, ErrIncomplete) {
-		return nil
-	}
-	if oldest, err := a.ReadUnverified(oldestBatch); err == nil {
-		return &oldest.Header
+	for _, batch := range a.listFirstSegmentStarts() {
+		if _, err := a.ReadFrontier(batch - 1); !errors.Is(err, ErrIncomplete) {
+			continue
+		}
+		if oldest, err := a.ReadUnverified(batch); err == nil {
+			return &oldest.Header
+		}
 	}
 	return nil
+}
+
+// listFirstSegmentStarts returns, for each run of stored batches that has one, its lowest retained batch that starts a segment.
+func (a *Archive) listFirstSegmentStarts() (batches []uint64) {
+	a.stateMutex.RLock()
+	defer a.stateMutex.RUnlock()
+	segmentLength := uint64(1) << a.batches.height
+	for _, stored := range a.state.stored {
+		if batch := max(a.computeRetentionStart(), (stored.first+segmentLength-2)/segmentLength*segmentLength+1); batch <= stored.last {
+			batches = append(batches, batch)
+		}
+	}
+	return batches
 }
 
 // ReadFrontier returns the frontier of the first size batches. Its work is bounded, so it can fail while the history file is recomputed.
