@@ -141,6 +141,7 @@ and does not touch the vote log. Once the node runs again, the other members fet
 			return err
 		}
 		configuration.RetainedBatchCount, configuration.Logger = member.RetainedBatchCount, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		configuration.SetNumberDirectory = filepath.Dir(member.VoteLogFile)
 		result, err := observer.ImportHistory(command.Context(), configuration)
 		if errors.Is(err, observer.ErrFork) || errors.Is(err, observer.ErrIncomplete) {
 			return MarkRefusal(err)

@@ -126,11 +126,21 @@ func (c *setupChecker) checkGenesis() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if _, err := handoverlog.Open(c.config.DataDirectory, trust); err != nil {
+	handovers, err := handoverlog.Open(c.config.DataDirectory, trust)
+	if err != nil {
+		return "", err
+	}
+	minSetNumber, err := handovers.LoadSetNumber(filepath.Dir(c.config.VoteLogFile))
+	if err != nil {
 		return "", err
 	}
 	c.trust = trust
-	return fmt.Sprintf("fingerprint %s; member set %d has %d members", genesis.NetworkID, c.getVerifier().MemberSet.Number, c.getVerifier().GetMemberCount()), nil
+	setNumber := c.getVerifier().MemberSet.Number
+	detail := fmt.Sprintf("fingerprint %s; member set %d has %d members", genesis.NetworkID, setNumber, c.getVerifier().GetMemberCount())
+	if setNumber < minSetNumber {
+		return "", newWarning("%s; %s names member set %d, so the member votes only once it has fetched that handover", detail, handoverlog.SetNumberFileName, minSetNumber)
+	}
+	return detail, nil
 }
 
 func (c *setupChecker) checkKeys() (string, error) {

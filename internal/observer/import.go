@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/replica/handoverlog"
 )
 
 // maxEmptyPassCount consecutive passes over the sources without a new batch end an import.
@@ -31,12 +34,17 @@ type ImportResult struct {
 func ImportHistory(ctx context.Context, config Config) (result ImportResult, err error) {
 	var frontierErr, openBatchErr error
 	err = useStore(ctx, config, func(ctx context.Context, destination *store, sources []*source) error {
-		fetchHandovers(ctx, sources)
+		if err := importHandovers(ctx, destination, sources); err != nil {
+			return err
+		}
 		if err := destination.archive.VerifyAllRecords(ctx); err != nil {
 			return err
 		}
 		destination.loadLatest()
 		reportedBatch, err := importLatest(ctx, sources)
+		if setNumber := destination.trust.GetLatestVerifier().MemberSet.Number; setNumber < destination.minSetNumber && slices.ContainsFunc(sources, (*source).hasReportedBatch) {
+			return errors.Join(fmt.Errorf("%w: the usable handovers end at setNumber=%d, expected at least %d from %s", ErrIncomplete, setNumber, destination.minSetNumber, handoverlog.SetNumberFileName), err)
+		}
 		if err != nil {
 			return err
 		}
@@ -80,6 +88,38 @@ func ImportHistory(ctx context.Context, config Config) (result ImportResult, err
 	})
 	return result, errors.Join(err, frontierErr, openBatchErr)
 }
+
+// importHandovers stores the longest chain of handovers. If two sources' chains conflict it stores none, because either may be forged with retired keys.
+func importHandovers(ctx context.Context, destination *store, sources []*source) error {
+	chains := make([]*protocol.TrustStore, len(sources))
+	var requests sync.WaitGroup
+	for index, s := range sources {
+		requests.Go(func() {
+			var err error
+			chains[index], err = s.stageHandovers(ctx)
+			s.reportError(ctx, err)
+		})
+	}
+	requests.Wait()
+	longest, longestURL := destination.trust.CopyUpTo(destination.trust.GetLatestVerifier().MemberSet.Number), ""
+	for index, chain := range chains {
+		if chain == nil {
+			continue
+		}
+		nodeURL := sources[index].client.GetFirstNodeURL()
+		for _, handover := range chain.ListHandovers() {
+			if other := longest.GetHandover(handover.Update.Number); other == nil {
+				longest, longestURL = chain, nodeURL
+			} else if other.Certificate.Header.ComputeHash() != handover.Certificate.Header.ComputeHash() {
+				return fmt.Errorf("%w: sources %s and %s have different handovers to member set %d, so nothing is imported; omit the untrusted source", ErrFork, longestURL, nodeURL, handover.Update.Number)
+			}
+		}
+	}
+	defer destination.followHandovers()
+	return destination.addStagedHandovers(longest)
+}
+
+func (s *source) hasReportedBatch() bool { return s.status.Load().Batch > 0 }
 
 func (s *source) newNoBatchError() error {
 	return fmt.Errorf("%w: source %s served no batch, so its latest batch is unknown; repair it or leave it out", ErrIncomplete, s.client.GetFirstNodeURL())

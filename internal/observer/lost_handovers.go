@@ -11,13 +11,16 @@ import (
 )
 
 // Retired keys can sign a replacement for a lost handover. Replacements are therefore
-// staged, and trusted only once they lead to the latest header on disk.
+// staged, and trusted only once they lead to the latest header on disk and to the handover that a member has pinned.
 
-var errHandoversEndEarly = errors.New("the handovers do not lead to the latest stored batch")
+var errHandoversEndEarly = errors.New("the handovers do not lead to the latest stored batch or member set")
 
-// hasLostHandover reports whether the archive on disk shows that the latest trusted member set is retired too. No key then counts as current.
-func (s *store) hasLostHandover() bool {
-	return s.loadedHeader != nil && lacksHandover(s.trust, s.loadedHeader)
+// hasLostHandover reports whether the archive on disk or minSetNumber shows that the latest trusted member set is retired too. No key then counts as current.
+func (s *store) hasLostHandover() bool { return s.lacksKnownHandover(s.trust) }
+
+// lacksKnownHandover reports whether trust ends before minSetNumber or loadedHeader.
+func (s *store) lacksKnownHandover(trust *protocol.TrustStore) bool {
+	return trust.GetLatestVerifier().MemberSet.Number < s.minSetNumber || s.loadedHeader != nil && lacksHandover(trust, s.loadedHeader)
 }
 
 // lacksHandover reports whether trust lacks the member set of header, or the one that it hands over to.
@@ -36,11 +39,21 @@ func (s *store) refuseUnstagedHandovers(handovers []*protocol.Handover) error {
 
 // checkStagedHandovers refuses additions to staged that the archive or a stored hash contradicts.
 func (s *store) checkStagedHandovers(staged *protocol.TrustStore, handovers []*protocol.Handover) error {
-	_, reachesLoadedSet := staged.FindSetNumber(s.loadedHeader.MemberSetHash)
+	if s.checkPinnedHandover != nil {
+		if err := s.checkPinnedHandover(handovers); err != nil {
+			return err
+		}
+	}
 	for _, handover := range handovers {
 		if err := s.checkHandoverHash(handover); err != nil {
 			return err
 		}
+	}
+	if s.loadedHeader == nil {
+		return nil
+	}
+	_, reachesLoadedSet := staged.FindSetNumber(s.loadedHeader.MemberSetHash)
+	for _, handover := range handovers {
 		header := &handover.Certificate.Header
 		if s.contradictsHeader(header) || header.Batch > s.loadedHeader.Batch && !reachesLoadedSet {
 			return fmt.Errorf("the archive contradicts the handover at batch %d", header.Batch)
@@ -65,31 +78,50 @@ func (s *source) fetchHandovers(ctx context.Context) error {
 	if !s.store.hasLostHandover() {
 		return s.client.FollowHandovers(ctx)
 	}
+	staged, fetchErr := s.stageHandovers(ctx)
+	if staged == nil {
+		return fetchErr
+	}
+	if err := s.store.addStagedHandovers(staged); err != nil {
+		return fmt.Errorf("%w: %w", client.ErrInvalidAnswer, err)
+	}
+	return fetchErr
+}
+
+// stageHandovers returns a copy of the trust store with the source's handovers, or nil if it supplies no usable one. A copy may accompany an error.
+func (s *source) stageHandovers(ctx context.Context) (*protocol.TrustStore, error) {
 	trust, loaded := s.store.trust, s.store.loadedHeader
 	knownCount := trust.GetLatestVerifier().MemberSet.Number
 	staged := trust.CopyUpTo(knownCount)
-	staged.Hooks.CheckHandovers = func(handovers []*protocol.Handover) error { return s.store.checkStagedHandovers(staged, handovers) }
+	hasLostHandover := s.store.lacksKnownHandover(staged)
+	if hasLostHandover {
+		staged.Hooks.CheckHandovers = func(handovers []*protocol.Handover) error { return s.store.checkStagedHandovers(staged, handovers) }
+	}
 	stagingClient, err := client.New(staged, s.nodeURL)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	stagingClient.HTTPClient = s.client.HTTPClient
 	fetchErr := stagingClient.FollowHandovers(ctx)
-	added := staged.ListHandovers()[knownCount:]
-	if len(added) == 0 {
-		return fetchErr
+	if staged.GetLatestVerifier().MemberSet.Number == knownCount {
+		return nil, fetchErr
 	}
-	if _, err := staged.CheckHeader(loaded); errors.Is(err, protocol.ErrOutsideTerm) {
-		return fmt.Errorf("%w: the handovers exclude the latest stored batch: %w", client.ErrInvalidAnswer, err)
-	}
-	if lacksHandover(staged, loaded) {
-		return cmp.Or(fetchErr, errHandoversEndEarly)
-	}
-	return cmp.Or(trust.AddAtomically(func(extended *protocol.TrustStore) error {
-		extended.Hooks = protocol.TrustHooks{ListVerified: staged.ListHandovers}
-		if _, err := extended.AddHandovers(added); err != nil {
-			return fmt.Errorf("%w: %w", client.ErrInvalidAnswer, err)
+	if hasLostHandover && loaded != nil {
+		if _, err := staged.CheckHeader(loaded); errors.Is(err, protocol.ErrOutsideTerm) {
+			return nil, fmt.Errorf("%w: the handovers exclude the latest stored batch: %w", client.ErrInvalidAnswer, err)
 		}
-		return nil
-	}), fetchErr)
+	}
+	if s.store.lacksKnownHandover(staged) {
+		return nil, cmp.Or(fetchErr, errHandoversEndEarly)
+	}
+	return staged, fetchErr
+}
+
+// addStagedHandovers trusts all handovers of staged, or none.
+func (s *store) addStagedHandovers(staged *protocol.TrustStore) error {
+	return s.trust.AddAtomically(func(extended *protocol.TrustStore) error {
+		extended.Hooks = protocol.TrustHooks{ListVerified: staged.ListHandovers}
+		_, err := extended.AddHandovers(staged.ListHandovers())
+		return err
+	})
 }

@@ -36,10 +36,12 @@ const (
 	ownDescriptorCount = 128
 )
 
-// Config describes a directory and the sources that fill it. Only RetainedBatchCount may be zero.
+// Config describes a directory and the sources that fill it. Only RetainedBatchCount and SetNumberDirectory may be zero.
 type Config struct {
 	Genesis   *document.Genesis
 	Directory string
+	// SetNumberDirectory locates a member's file handoverlog.SetNumberFileName, which is only read.
+	SetNumberDirectory string
 	// RetainedBatchCount is the minimum number of latest batches that the archive keeps, or 0 for all.
 	RetainedBatchCount uint64
 	NodeURLs           []string

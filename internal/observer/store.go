@@ -48,6 +48,9 @@ type store struct {
 	loadedHeader *protocol.Header
 	// loadedHashes holds the hashes in the file handoverHashFileName at the start.
 	loadedHashes []byte
+	// minSetNumber is the number in Config.SetNumberDirectory, or 0. checkPinnedHandover refuses every other handover of that number, and is nil for 0.
+	minSetNumber        uint32
+	checkPinnedHandover func([]*protocol.Handover) error
 
 	// mutex serializes all additions.
 	mutex    sync.Mutex
@@ -75,15 +78,21 @@ func openStore(config Config, reportFailure func(error)) (*store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.loadFiles(); err != nil {
+	if err := s.loadFiles(config.SetNumberDirectory); err != nil {
 		return nil, errors.Join(err, s.archive.Close())
 	}
 	return s, nil
 }
 
-func (s *store) loadFiles() (err error) {
+func (s *store) loadFiles(setNumberDirectory string) (err error) {
 	if s.handovers, err = handoverlog.Open(s.directory, s.trust); err != nil {
 		return err
+	}
+	if setNumberDirectory != "" {
+		if s.minSetNumber, err = s.handovers.LoadSetNumber(setNumberDirectory); err != nil {
+			return err
+		}
+		s.checkPinnedHandover = s.trust.Hooks.CheckHandovers
 	}
 	if s.findings, err = evidencelog.LoadFindings(s.directory); errors.Is(err, evidencelog.ErrDamaged) {
 		s.logger.Warn("stored proofs are damaged, and are fetched again", "error", err)

@@ -15,32 +15,42 @@ import (
 // It holds the network id and the number and header hash of the latest durable handover.
 const SetNumberFileName = "member.set"
 
-// TrackSetNumber makes Sync maintain the file SetNumberFileName in directory, and returns the number that the file held. Every earlier
-// member set was retired before this process started, whatever the holders of its keys claim. A file that is missing, damaged or of another network counts as 0.
-// The trust store, which no other goroutine may use yet, then refuses every other handover of that number.
+// TrackSetNumber is LoadSetNumber, after which Sync maintains the file.
 func (log *Log) TrackSetNumber(directory string) (uint32, error) {
+	storedNumber, err := log.LoadSetNumber(directory)
+	if err != nil {
+		return 0, err
+	}
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	log.setNumberPath = filepath.Join(directory, SetNumberFileName)
-	content, _ := os.ReadFile(log.setNumberPath)
-	networkID := log.trust.GetLatestVerifier().NetworkID
-	var headerHash []byte
-	_, err := fmt.Sscanf(string(content), networkID.String()+" %d %x", &log.setNumber, &headerHash)
-	if err != nil || len(headerHash) != len(protocol.Hash{}) || !bytes.Equal(content, EncodeSetNumber(networkID, log.setNumber, protocol.Hash(headerHash))) {
-		log.setNumber = 0
-	} else if err := log.pinHandover(log.setNumber, protocol.Hash(headerHash)); err != nil {
-		return 0, err
-	}
-	storedNumber := log.setNumber
-	log.loadLastRecord()
 	log.saveLastRecord()
 	log.saveSetNumber()
 	return storedNumber, nil
 }
 
+// LoadSetNumber returns the number in the file SetNumberFileName in directory, and writes nothing. Every earlier
+// member set was retired before this process started, whatever the holders of its keys claim. A file that is missing, damaged or of another network counts as 0.
+// The trust store, which no other goroutine may use yet, then refuses every other handover of that number.
+func (log *Log) LoadSetNumber(directory string) (uint32, error) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	path := filepath.Join(directory, SetNumberFileName)
+	content, _ := os.ReadFile(path)
+	networkID := log.trust.GetLatestVerifier().NetworkID
+	var headerHash []byte
+	_, err := fmt.Sscanf(string(content), networkID.String()+" %d %x", &log.setNumber, &headerHash)
+	if err != nil || len(headerHash) != len(protocol.Hash{}) || !bytes.Equal(content, EncodeSetNumber(networkID, log.setNumber, protocol.Hash(headerHash))) {
+		log.setNumber = 0
+	} else if err := log.pinHandover(path, log.setNumber, protocol.Hash(headerHash)); err != nil {
+		return 0, err
+	}
+	log.loadLastRecord()
+	return log.setNumber, nil
+}
+
 // pinHandover fails if the trust store already holds another handover to the member set number.
-func (log *Log) pinHandover(number uint32, expected protocol.Hash) error {
-	path := log.setNumberPath
+func (log *Log) pinHandover(path string, number uint32, expected protocol.Hash) error {
 	log.trust.Hooks.CheckHandovers = func(handovers []*protocol.Handover) error {
 		for _, handover := range handovers {
 			if header := &handover.Certificate.Header; handover.Update.Number == number && header.ComputeHash() != expected {

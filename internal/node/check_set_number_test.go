@@ -1,0 +1,41 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/replica/handoverlog"
+)
+
+func TestCheckComparesHandoversWithSetNumberFile(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	network := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
+	network.HandOver(testnet.Edit{JoinCount: 1}, nil)
+	configuration := &config.Config{GenesisFile: filepath.Join(directory, "genesis.json"), DataDirectory: t.TempDir(), VoteLogFile: filepath.Join(directory, "votes")}
+	require.NoError(t, os.WriteFile(configuration.GenesisFile, document.Encode(apitest.BuildGenesis(network)), 0o600))
+	log, err := handoverlog.Open(configuration.DataDirectory, network.Trust)
+	require.NoError(t, err)
+	require.NoError(t, log.Sync())
+	getVerdict := func(number uint32, headerHash protocol.Hash) Verdict {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, handoverlog.SetNumberFileName), handoverlog.EncodeSetNumber(network.Verifier.NetworkID, number, headerHash), 0o600))
+		for _, result := range checkMemberFiles(configuration).results {
+			if result.Subject == "genesis" {
+				return result.Verdict
+			}
+		}
+		return ""
+	}
+	require.Equal(t, VerdictOK, getVerdict(1, network.Trust.GetHandover(1).Certificate.Header.ComputeHash()))
+	require.Equal(t, VerdictFailed, getVerdict(1, protocol.Hash{1}))
+	require.Equal(t, VerdictWarning, getVerdict(2, protocol.Hash{1}))
+	require.NoFileExists(t, filepath.Join(configuration.DataDirectory, handoverlog.LastRecordFileName))
+}
