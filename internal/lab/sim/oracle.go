@@ -164,7 +164,7 @@ func (o *oracle) isUnwitnessedCommitSkipped(p *process, statement protocol.State
 			unawareCount++
 		}
 	}
-	return unawareCount >= o.quorumSize && o.hasReplyQuorum(p, statement.Round) && o.isFallbackDue(p, statement)
+	return unawareCount >= o.quorumSize && o.hasReplyQuorum(p, statement.Round) && o.isFallbackDue(p)
 }
 
 func (o *oracle) checkDurability(p *process, statement protocol.Statement) {
@@ -187,7 +187,7 @@ func (o *oracle) checkStatement(p *process, statement protocol.Statement) {
 		p.isAtRisk = true
 	}
 	// Up to its horizon, a member with an old log repeats logged votes and skips. checkConsistency covers those.
-	isAllowed := past.isRolledBack && o.isFallbackDue(p, statement) && (statement.Type == protocol.TypeSkip || slices.Contains(past.statements[round], statement))
+	isAllowed := past.isRolledBack && o.isFallbackDue(p) && (statement.Type == protocol.TypeSkip || slices.Contains(past.statements[round], statement))
 	if p.isLogIncomplete && !p.isAtRisk && !isAllowed && statement.Type != protocol.TypeSeal && round <= past.lostRound {
 		o.reportViolation(PropertyHorizon, "member=%d signed a %s, expected a round above lostRound=%d", p.id, statement, past.lostRound)
 	}

@@ -61,6 +61,7 @@ func (o *oracle) hasReplyQuorum(p *process, maxRound uint64) bool {
 	return false
 }
 
-func (o *oracle) isFallbackDue(p *process, statement protocol.Statement) bool {
-	return o.simulation.now-p.startedAt >= fallbackPeriodCount*o.verifiers[statement.MemberSetHash].MemberSet.Parameters.GetPeriod()
+// isFallbackDue takes the period from the member's own set, because a repeated vote can belong to an earlier one.
+func (o *oracle) isFallbackDue(p *process) bool {
+	return o.simulation.now-p.startedAt >= fallbackPeriodCount*p.membership.trust.GetVerifier(p.status.SetNumber).MemberSet.Parameters.GetPeriod()
 }
