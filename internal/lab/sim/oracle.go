@@ -187,7 +187,9 @@ func (o *oracle) checkStatement(p *process, statement protocol.Statement) {
 		p.isAtRisk = true
 	}
 	// Up to its horizon, a member with an old log repeats logged votes and skips. checkConsistency covers those.
-	isAllowed := past.isRolledBack && o.isFallbackDue(p) && (statement.Type == protocol.TypeSkip || slices.Contains(past.statements[round], statement))
+	// A kill between the write and the return leaves a vote that is logged, but not in past.statements.
+	isLogged := slices.Contains(past.statements[round], statement) || slices.Contains(p.observed.restored, statement)
+	isAllowed := past.isRolledBack && o.isFallbackDue(p) && (statement.Type == protocol.TypeSkip || isLogged)
 	if p.isLogIncomplete && !p.isAtRisk && !isAllowed && statement.Type != protocol.TypeSeal && round <= past.lostRound {
 		o.reportViolation(PropertyHorizon, "member=%d signed a %s, expected a round above lostRound=%d", p.id, statement, past.lostRound)
 	}
