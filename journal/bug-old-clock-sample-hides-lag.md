@@ -15,3 +15,5 @@ On four real processes, 63 of 80 answers were old before the fix, and none after
 
 **Cost and limits.** A node whose round trips grow beyond 1 s needs its peers' reports, even if only its output is late. A silent peer can cause 31 requests in place of one.
 If the delay and an equal step begin together, the node notices only after its next request: the test allows 18 periods.
+
+**Short periods.** A model testing the fix found it ineffective at 100 ms: the next request replaced the deadline before it passed. Requests are now over a second apart. `node.OldClockSampleIsDistrustedAtShortPeriod` shows it.

@@ -146,7 +146,8 @@ func (monitor *clockMonitor) followActions(now consensus.Instant, actions *conse
 		monitor.nextRequestAt = max(monitor.nextRequestAt, now.Monotonic+period/4)
 		return
 	}
-	monitor.nextRequestAt = now.Monotonic + clockSampleInterval*period
+	// An earlier request would replace replyDeadline before it passes.
+	monitor.nextRequestAt = now.Monotonic + max(clockSampleInterval*period, maxClockRoundTrip+period)
 
 	monitor.mutex.Lock()
 	maps.DeleteFunc(monitor.samples, func(_ protocol.MemberID, sample clockSample) bool {

@@ -79,6 +79,12 @@ func TestOldClockSampleDoesNotKeepLaggingNodeCurrent(t *testing.T) {
 	}
 }
 
+func TestOldClockSampleIsDistrustedAtShortPeriod(t *testing.T) {
+	isCurrent := clockStepScenario{memberCount: 4, period: 100 * time.Millisecond, inboundDelay: 4 * time.Second, peerClockStep: 4 * time.Second}.listFreshness()
+	assert.NotContains(t, isCurrent[10:120], false)
+	assert.NotContains(t, isCurrent[175:180], true)
+}
+
 func TestClockSamplesAreTrustedAgainDespiteSilentMinority(t *testing.T) {
 	isCurrent := clockStepScenario{memberCount: 31, silentCount: 10, period: 500 * time.Millisecond, inboundDelay: 4 * time.Second}.listFreshness()
 	assert.NotContains(t, isCurrent[10:120], false)
