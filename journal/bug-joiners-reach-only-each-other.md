@@ -5,7 +5,7 @@ They were admitted and never learned of it, and the new set, whose quorum needed
 
 **Cause.** [The first fix](bug-joiner-reaches-no-member.md) took any answer to a directory query for contact with the network, and a waiting joiner answered such queries.
 
-**Fix.** A waiting joiner declines them until it has had an answer itself. Its answer then carries the members' addresses.
+**Fix.** A waiting joiner declines them. The first attempt let it answer while it had contact itself; another model showed that two joiners then renew each other's contact for ever.
 
 **Second cause.** The contact never expired, so a joiner whose outbound connections were blocked after its start did the same. An answer now counts for 16 periods, and at least 10 s.
 

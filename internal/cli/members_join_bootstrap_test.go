@@ -3,6 +3,7 @@ package cli
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/protocol"
@@ -41,13 +42,21 @@ func TestJoinersThatReachOnlyEachOtherAreNotReady(t *testing.T) {
 	o.waitForReason(second, "not_a_member")
 	// A joiner queries its bootstrap address at least every 4 periods.
 	o.WaitForProgress(0, 12)
+	queryJoiner := func(index int, request codec.Value) []byte {
+		response, err := transport.SendQuery(t.Context(), o.Members[index].Config.AdvertisedAddress, o.Trust.GetLatestVerifier().NetworkID, codec.Encode(request))
+		assert.NoError(t, err)
+		return response
+	}
 	for _, index := range []int{first, second} {
-		response, err := transport.SendQuery(t.Context(), o.Members[index].Config.AdvertisedAddress, o.Trust.GetLatestVerifier().NetworkID, codec.Encode(new(wire.ReadinessRequest)))
-		require.NoError(t, err)
-		require.Empty(t, response, "joiner index=%d signed its readiness", index)
+		require.Empty(t, queryJoiner(index, new(wire.ReadinessRequest)), "joiner index=%d signed its readiness", index)
 	}
 
 	o.restartWithBootstrapAddress(first, 0)
+	o.waitForReason(first, "not_a_member")
+	o.WaitForStatus(0, func(*document.Status) bool { return len(queryJoiner(first, new(wire.ReadinessRequest))) > 0 })
+	require.Empty(t, queryJoiner(first, new(wire.DirectoryRequest)), "an answer would renew another joiner's contact")
+
+	o.restartWithBootstrapAddress(second, 0)
 	o.submitFiles(0, change...)
 	o.waitForSet(func(set *protocol.MemberSet) bool { return len(set.Members) == second+1 })
 	o.WaitForProgress(second, 2)

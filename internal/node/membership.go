@@ -393,7 +393,7 @@ func (service *membershipService) answerQuery(callerHost string, encoded []byte)
 	defer service.lockManager()()
 	if request := new(wire.DirectoryRequest); codec.Decode(encoded, request) == nil {
 		// Another joiner would take the answer for contact with the network.
-		if service.applicantKey != nil && !service.manager.HasReachedNetwork() {
+		if service.applicantKey != nil {
 			return nil
 		}
 		return codec.Encode(service.manager.BuildDirectory(request))
