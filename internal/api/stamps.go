@@ -273,8 +273,7 @@ func (server *Server) waitForInclusion(request admittedRequest, leaves []protoco
 	case <-request.revoked:
 		err = errRevoked
 	case <-request.ctx.Done():
-		// The other cause is a caller that has left, and reads no answer.
-		err = newProblem(document.ProblemNotVoting, "the node is stopping")
+		err = newProblem(document.ProblemNotVoting, "the node is stopping, or the caller has closed its side of the connection")
 	}
 	// A caller that cancels its requests must not get more leaves hashed in a period than one that waits.
 	time.AfterFunc(server.getParameters().GetPeriod(), lease.Release)
