@@ -91,6 +91,23 @@ func TestStoredHashRefutesTwinHandoverInGap(t *testing.T) {
 	require.NoError(t, importAfterTwinHandover(t, 1, true))
 }
 
+// Expected failure: only the archive shows that a handover is lost, so without it the stored hashes are not consulted.
+func TestKnownIssueObserverWithoutArchiveIgnoresHandoverHashes(t *testing.T) {
+	t.Parallel()
+	isForgeryImported := func(hasArchive bool) bool {
+		network, forged := newNetwork(), newNetwork()
+		_, next := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)
+		configuration := createDamagedDirectory(t, network, next.BuildChain(3, nil))
+		if !hasArchive {
+			require.NoError(t, os.RemoveAll(filepath.Join(configuration.Directory, "archive")))
+		}
+		forgedEpoch, _ := forged.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
+		return importFromSource(t, configuration, startSource(t, forged, forgedEpoch).URL) == nil
+	}
+	require.False(t, isForgeryImported(true), "control: the archive is intact")
+	knownissue.RequireReproduced(t, isForgeryImported(false))
+}
+
 func TestDamagedHandoverHashesAreIgnoredAndRewritten(t *testing.T) {
 	t.Parallel()
 	network := newNetwork()
