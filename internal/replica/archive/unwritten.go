@@ -13,7 +13,7 @@ import (
 func (a *Archive) AddUnwritten(certificates []*protocol.LeaderCertificate, isDurable bool) error {
 	for _, certificate := range certificates {
 		batch := certificate.Header.Batch
-		if batch < a.getRetentionStart() || batch > MaxBatch {
+		if batch < a.GetOldestBatch() || batch > MaxBatch {
 			continue
 		}
 		if run, err := a.readBatchRun(batch, 1); err != nil {
