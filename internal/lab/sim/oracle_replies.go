@@ -63,5 +63,5 @@ func (o *oracle) hasReplyQuorum(p *process, maxRound uint64) bool {
 
 // isFallbackDue takes the period from the member's own set, because a repeated vote can belong to an earlier one.
 func (o *oracle) isFallbackDue(p *process) bool {
-	return o.simulation.now-p.startedAt >= fallbackPeriodCount*p.membership.trust.GetVerifier(p.status.SetNumber).MemberSet.Parameters.GetPeriod()
+	return o.simulation.now-p.startedAt >= fallbackPeriodCount*p.getTrustStore().GetVerifier(p.status.SetNumber).MemberSet.Parameters.GetPeriod()
 }
