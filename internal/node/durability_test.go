@@ -30,7 +30,11 @@ func fetchBatchStatusCode(t *testing.T, member *nodetest.Member, batch any) int 
 func TestRecoveredNodesContinueAfterArchiveWithoutCheckpoint(t *testing.T) {
 	t.Parallel()
 	cluster := nodetest.StartCluster(t, 4, nodetest.GetParameters())
-	expected := cluster.WaitForBatch(0, 20)
+	cluster.WaitForBatch(0, 20)
+	for index := 1; index < 4; index++ {
+		cluster.StopMember(index)
+	}
+	expected := cluster.WaitForBatch(0, cluster.WaitForStatus(0, hasReason("no_quorum")).Batch)
 	for index, member := range cluster.Members {
 		cluster.StopMember(index)
 		paths, err := filepath.Glob(filepath.Join(getArchiveDirectory(member), "checkpoint-*"))
@@ -42,7 +46,11 @@ func TestRecoveredNodesContinueAfterArchiveWithoutCheckpoint(t *testing.T) {
 		require.NoError(t, node.AcceptRisk(member.Config, new(signer.RiskDelivery)))
 	}
 	cluster.StartMember(0)
-	require.GreaterOrEqual(t, cluster.WaitForStatus(0, func(status *document.Status) bool { return status.Round > 1 }).Batch, expected.Batch)
+	// Without a checkpoint, the last batch is withheld until the engine has restored it and the archive has synced it.
+	status := cluster.WaitForStatus(0, func(status *document.Status) bool { return status.Round > 1 })
+	require.Greater(t, status.Round, expected.Round)
+	require.Contains(t, []int{http.StatusOK, http.StatusServiceUnavailable}, fetchBatchStatusCode(t, cluster.Members[0], expected.Batch))
+	require.Equal(t, expected.HeaderHash, cluster.WaitForBatch(0, expected.Batch).HeaderHash)
 	cluster.StartAll()
 	requireSameHistory(t, cluster, cluster.WaitForProgress(0, 3).Batch)
 	require.Equal(t, expected.HeaderHash, cluster.WaitForBatch(1, expected.Batch).HeaderHash)
