@@ -9,4 +9,4 @@ Found by a model testing [forged replacements](bug-forged-replacement-handover.m
 - **Tests:** `observer.StoredHashRefutesTwinHandoverInGap`, `DamagedHandoverHashesAreIgnoredAndRewritten`.
 - **Cost:** each handover rewrites that file, which has 32 bytes for each.
 - **Open:** a directory without that hash trusts the first valid handover, as a new one does. `KnownIssueTwinHandoverInGapMisleadsObserver` now deletes the file too.
-- **Failed attempt:** a model testing the fix found that the hashes are ignored once the archive is lost too. Checking them on every handover refused the forged one, but its set's forged batches were still stored, and then refuted the honest source. The hashes must also mark that set as retired. `KnownIssueObserverWithoutArchiveIgnoresHandoverHashes` shows it.
+- **Follow-up:** the hashes were [ignored without the archive](bug-handover-hashes-ignored-without-archive.md).

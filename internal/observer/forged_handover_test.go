@@ -91,21 +91,29 @@ func TestStoredHashRefutesTwinHandoverInGap(t *testing.T) {
 	require.NoError(t, importAfterTwinHandover(t, 1, true))
 }
 
-// Expected failure: only the archive shows that a handover is lost, so without it the stored hashes are not consulted.
-func TestKnownIssueObserverWithoutArchiveIgnoresHandoverHashes(t *testing.T) {
+func TestStoredHashRefutesForgedHistoryWithoutArchive(t *testing.T) {
 	t.Parallel()
-	isForgeryImported := func(hasArchive bool) bool {
-		network, forged := newNetwork(), newNetwork()
-		_, next := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)
-		configuration := createDamagedDirectory(t, network, next.BuildChain(3, nil))
-		if !hasArchive {
+	for name, buildForgery := range map[string]func(*testnet.Network) []*protocol.LeaderCertificate{
+		"forged handover": func(forged *testnet.Network) []*protocol.LeaderCertificate {
+			epoch, _ := forged.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
+			return epoch
+		},
+		"no handover": func(forged *testnet.Network) []*protocol.LeaderCertificate { return forged.BuildChain(3, nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network, forged := newNetwork(), newNetwork()
+			epoch, next := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)
+			later := next.BuildChain(3, nil)
+			configuration := createDamagedDirectory(t, network, later)
 			require.NoError(t, os.RemoveAll(filepath.Join(configuration.Directory, "archive")))
-		}
-		forgedEpoch, _ := forged.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
-		return importFromSource(t, configuration, startSource(t, forged, forgedEpoch).URL) == nil
+			forgery := buildForgery(forged)
+			err := importFromSource(t, configuration, startSource(t, forged, forgery).URL)
+			require.ErrorIs(t, err, observer.ErrIncomplete)
+			require.ErrorContains(t, err, "handovers.hashes")
+			require.NoError(t, importFromSource(t, configuration, startSource(t, network, epoch, later).URL))
+		})
 	}
-	require.False(t, isForgeryImported(true), "control: the archive is intact")
-	knownissue.RequireReproduced(t, isForgeryImported(false))
 }
 
 func TestDamagedHandoverHashesAreIgnoredAndRewritten(t *testing.T) {

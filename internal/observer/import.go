@@ -43,7 +43,7 @@ func ImportHistory(ctx context.Context, config Config) (result ImportResult, err
 		destination.loadLatest()
 		reportedBatch, err := importLatest(ctx, sources)
 		if setNumber := destination.trust.GetLatestVerifier().MemberSet.Number; setNumber < destination.minSetNumber && slices.ContainsFunc(sources, (*source).hasReportedBatch) {
-			return errors.Join(fmt.Errorf("%w: the usable handovers end at setNumber=%d, expected at least %d from %s", ErrIncomplete, setNumber, destination.minSetNumber, handoverlog.SetNumberFileName), err)
+			return errors.Join(fmt.Errorf("%w: the usable handovers end at setNumber=%d, expected at least %d from %s or %s", ErrIncomplete, setNumber, destination.minSetNumber, handoverlog.SetNumberFileName, handoverHashFileName), err)
 		}
 		if err != nil {
 			return err

@@ -8,12 +8,13 @@ import (
 
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/replica/handoverlog"
 )
 
 // Retired keys can sign a replacement for a lost handover. Replacements are therefore
 // staged, and trusted only once they lead to the latest header on disk and to the handover that a member has pinned.
 
-var errHandoversEndEarly = errors.New("the handovers do not lead to the latest stored batch or member set")
+var errHandoversEndEarly = errors.New("the handovers do not lead to the latest stored batch, or to the latest member set in " + handoverlog.SetNumberFileName + " or " + handoverHashFileName)
 
 // hasLostHandover reports whether the archive on disk or minSetNumber shows that the latest trusted member set is retired too. No key then counts as current.
 func (s *store) hasLostHandover() bool { return s.lacksKnownHandover(s.trust) }

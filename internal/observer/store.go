@@ -48,7 +48,8 @@ type store struct {
 	loadedHeader *protocol.Header
 	// loadedHashes holds the hashes in the file handoverHashFileName at the start.
 	loadedHashes []byte
-	// minSetNumber is the number in Config.SetNumberDirectory, or 0. checkPinnedHandover refuses every other handover of that number, and is nil for 0.
+	// minSetNumber is the greater of the number in Config.SetNumberDirectory and the count of loadedHashes.
+	// checkPinnedHandover refuses every other handover of the former number, and is nil without one.
 	minSetNumber        uint32
 	checkPinnedHandover func([]*protocol.Handover) error
 
@@ -106,6 +107,7 @@ func (s *store) loadFiles(setNumberDirectory string) (err error) {
 	s.accused = accused.NewTable(s.trust, s.feed)
 	s.loadLatest()
 	s.loadHandoverHashes()
+	s.minSetNumber = max(s.minSetNumber, uint32(s.savedHashCount))
 	s.trust.Hooks.CheckHandovers = s.refuseUnstagedHandovers
 	return nil
 }
