@@ -47,7 +47,7 @@ func streamStoredBundle(ctx context.Context, dataDirectory string, request docum
 			return err
 		}
 	}
-	if source.Handovers, err = handoverlog.ReadHandovers(dataDirectory); err != nil {
+	if source.Handovers, err = handoverlog.ReadIntactHandovers(dataDirectory); err != nil {
 		return err
 	}
 	for _, handover := range overflow.Handovers {

@@ -2,7 +2,7 @@
 //
 // A record is a four-byte big-endian length and the canonical encoding of a
 // [protocol.Handover], which carries the format version. Handovers verify by
-// themselves, so the file needs no checksum. Whatever follows a torn, damaged or unreadable
+// themselves, so only a reader without the genesis needs checksums. Whatever follows a torn, damaged or unreadable
 // record is discarded, and the node fetches it again. A validation record beside
 // the file saves a start from verifying again what an earlier run has verified.
 package handoverlog
@@ -107,6 +107,8 @@ type Log struct {
 	// The first recordCount handovers are durable, and take size bytes.
 	recordCount int
 	size        int64
+	// checksumCount is the number of records whose checksums this process has written.
+	checksumCount int
 	// setNumberPath is empty until TrackSetNumber. setNumber is what that file holds.
 	setNumberPath string
 	setNumber     uint32
@@ -175,6 +177,7 @@ func (log *Log) saveValidationRecord() {
 func (log *Log) Sync() error {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
+	defer log.saveChecksums()
 	defer log.saveSetNumber()
 	added := log.trust.ListHandovers()[log.recordCount:]
 	if len(added) == 0 {

@@ -13,10 +13,18 @@ import (
 // No other file holds the member set in office, and a cluster that has lost it cannot continue.
 const LastRecordFileName = "handovers.last"
 
+// readLastRecord returns the unverified copy in directory, or nil if it is missing or malformed.
+func readLastRecord(directory string) *protocol.Handover {
+	content, _ := os.ReadFile(filepath.Join(directory, LastRecordFileName))
+	if handover := new(protocol.Handover); codec.Decode(content, handover) == nil {
+		return handover
+	}
+	return nil
+}
+
 // loadLastRecord adds the copy to the trust store if it is the handover that the file SetNumberFileName names.
 func (log *Log) loadLastRecord() {
-	content, _ := os.ReadFile(filepath.Join(log.directory, LastRecordFileName))
-	if handover := new(protocol.Handover); codec.Decode(content, handover) == nil && handover.Update.Number == log.setNumber && log.trust.GetHandover(log.setNumber) == nil {
+	if handover := readLastRecord(log.directory); handover != nil && handover.Update.Number == log.setNumber && log.trust.GetHandover(log.setNumber) == nil {
 		// If the copy is damaged or its predecessor is lost too, peers supply it.
 		_, _ = log.trust.AddHandover(handover)
 	}
