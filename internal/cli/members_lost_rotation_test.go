@@ -75,3 +75,24 @@ func TestRotateAcceptsKeyFileRestoredDuringPendingRotation(t *testing.T) {
 	o.waitForKeySequence(2, 1)
 	o.requireVoteOf(1, 3)
 }
+
+func TestRotateAcceptsRecreatedFileThatWasRotatedTwice(t *testing.T) {
+	t.Parallel()
+	o := newMemberOperator(t, 4)
+	keyPath := o.Members[1].Config.KeyFile
+	pendingPath := o.signRotation(1)
+	require.NoError(t, os.Remove(keyPath))
+	o.signRotation(1)
+	o.signRotation(1)
+	o.submitFiles(0, pendingPath)
+	o.waitForKeySequence(1, 1)
+
+	expected, err := config.LoadOnlineKeys(keyPath)
+	require.NoError(t, err)
+	o.submitFiles(0, o.signRotation(1))
+	generations, err := config.LoadOnlineKeys(keyPath)
+	require.NoError(t, err)
+	require.Equal(t, expected, generations[:len(generations)-1])
+	o.waitForKeySequence(3, 1)
+	o.requireVoteOf(1, 3)
+}

@@ -76,14 +76,14 @@ func mapKeysToMembers(trust *protocol.TrustStore) map[protocol.PublicKey]protoco
 }
 
 // mayBelongToMember reports whether the latest of generations that a member set lists is member id's.
-// If none is listed, it reports whether generations is what rotate writes in place of a lost file.
+// If none is listed, it reports whether generations starts like a file that rotate has written in place of a lost one.
 func mayBelongToMember(generations []config.KeyGeneration, id protocol.MemberID, membersByKey map[protocol.PublicKey]protocol.MemberID) bool {
 	for _, held := range slices.Backward(generations) {
 		if holderID, isListed := membersByKey[signer.NewOnlineKeys(held.Seeds).GetIdentityKey()]; isListed {
 			return holderID == id
 		}
 	}
-	return len(generations) == 1 && generations[0].KeySequence > 0
+	return len(generations) > 0 && generations[0].KeySequence > 0
 }
 
 // addKeyGeneration makes new keys durable in the key file at path before any rotation names them.
