@@ -31,6 +31,9 @@ certificates and applies the voting rules itself, so no node can make it sign tw
 		if err != nil {
 			return err
 		}
+		if err := checkFirstStartUser(configuration.DataDirectory, configuration.GetVoteLogPaths()); err != nil {
+			return err
+		}
 		if configuration.Unlocker, err = passphrase.unlockOnlineKeys(configuration.KeyFile); err != nil {
 			return err
 		}

@@ -40,6 +40,9 @@ func OpenLogFile(path string) (File, error) {
 	return enableDirectWrites(file), nil
 }
 
+// LockFileSuffix follows a vote log's path in that of its lock file, which the first start creates.
+const LockFileSuffix = ".lock"
+
 // LockDirectories keeps a second process away from the directories of logPaths until unlock is called.
 func LockDirectories(logPaths ...string) (unlock func() error, err error) {
 	var locks []*flock.Flock
@@ -50,7 +53,7 @@ func LockDirectories(logPaths ...string) (unlock func() error, err error) {
 		return err
 	}
 	for _, path := range logPaths {
-		lock := flock.New(path + ".lock")
+		lock := flock.New(path + LockFileSuffix)
 		isLocked, err := lock.TryLock()
 		if err == nil && !isLocked {
 			err = errors.New("another laketon process is using it")
