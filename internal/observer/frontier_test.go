@@ -86,18 +86,13 @@ func TestSingleMissingBatchesLeaveFrontierComplete(t *testing.T) {
 
 // importAndProveBatch imports the retained batches 97 to 160 from a source that lacks missingBatches, and builds the history path of batch 97.
 func importAndProveBatch(t *testing.T, expectedErr error, missingBatches ...uint64) error {
-	const formatVersion, segmentHeight = 1, 5
 	network := newNetwork()
 	chain := slices.DeleteFunc(network.BuildChain(160, nil), func(certificate *protocol.LeaderCertificate) bool {
 		return slices.Contains(missingBatches, certificate.Header.Batch)
 	})
 	configuration := newConfig(t, apitest.BuildGenesis(network), startSource(t, network, chain).URL)
 	configuration.RetainedBatchCount = 60
-	directory := filepath.Join(configuration.Directory, archive.DirectoryName)
-	identity := slices.Concat([]byte("laketon/archive\x00"), []byte{formatVersion}, network.Verifier.NetworkID[:], []byte{segmentHeight})
-	identity = binary.BigEndian.AppendUint32(identity, crc32.Checksum(identity, crc32.MakeTable(crc32.Castagnoli)))
-	require.NoError(t, os.MkdirAll(directory, 0o700))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "identity"), slices.Repeat(identity, 2), 0o600))
+	directory := createArchiveWithShortSegments(t, configuration)
 	requireImport(t, configuration, observer.ImportResult{LatestBatch: 160, MissingBatchCount: uint64(len(missingBatches))}, expectedErr)
 	stored, err := archive.Open(directory, archive.Options{ReadOnly: true})
 	require.NoError(t, err)
@@ -124,4 +119,32 @@ func TestImportReportsMissingOpenBatch(t *testing.T) {
 	chain := network.BuildChain(20, nil)
 	_, err := observer.ImportHistory(t.Context(), newConfig(t, apitest.BuildGenesis(network), startSource(t, network, chain[:18], chain[19:]).URL))
 	require.ErrorContains(t, err, "a node cannot continue from this archive alone")
+}
+
+// createArchiveWithShortSegments returns the directory of an empty archive with 32 batches in each segment.
+func createArchiveWithShortSegments(t *testing.T, configuration observer.Config) string {
+	const formatVersion, segmentHeight = 1, 5
+	directory := filepath.Join(configuration.Directory, archive.DirectoryName)
+	identity := slices.Concat([]byte("laketon/archive\x00"), []byte{formatVersion}, configuration.Genesis.NetworkID[:], []byte{segmentHeight})
+	identity = binary.BigEndian.AppendUint32(identity, crc32.Checksum(identity, crc32.MakeTable(crc32.Castagnoli)))
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "identity"), slices.Repeat(identity, 2), 0o600))
+	return directory
+}
+
+func TestImportRemovesExpiredSegmentWithGap(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	chain := network.BuildChain(160, nil)
+	configuration := newConfig(t, apitest.BuildGenesis(network))
+	configuration.RetainedBatchCount = 60
+	directory := createArchiveWithShortSegments(t, configuration)
+	require.NoError(t, importFromSource(t, configuration, startSource(t, network, chain[:20]).URL))
+	require.NoError(t, importFromSource(t, configuration, startSource(t, network, chain).URL))
+	stored, err := archive.Open(directory, archive.Options{ReadOnly: true})
+	require.NoError(t, err)
+	defer func() { _ = stored.Close() }()
+	require.NoError(t, stored.CheckRange(stored.GetOldestBatch(), 160))
+	_, err = stored.BuildHistoryPath(t.Context(), 97, 159)
+	require.NoError(t, err)
 }

@@ -1,6 +1,7 @@
 package observer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,21 +85,20 @@ func ImportHistory(ctx context.Context, config Config) (result ImportResult, err
 				return s.newNoBatchError()
 			}
 		}
-		return nil
+		// An expired segment keeps its gaps, and an export would start in it.
+		return destination.archive.RemoveAllExpiredSegments(ctx)
 	})
 	return result, errors.Join(err, frontierErr, openBatchErr)
 }
 
 // importHandovers stores the longest chain of handovers. If two sources' chains conflict it stores none, because either may be forged with retired keys.
+// Nor does it store an unpinned handover that a source could not be compared with, because its request failed.
 func importHandovers(ctx context.Context, destination *store, sources []*source) error {
 	chains := make([]*protocol.TrustStore, len(sources))
+	requestErrors := make([]error, len(sources))
 	var requests sync.WaitGroup
 	for index, s := range sources {
-		requests.Go(func() {
-			var err error
-			chains[index], err = s.stageHandovers(ctx)
-			s.reportError(ctx, err)
-		})
+		requests.Go(func() { chains[index], requestErrors[index] = s.stageHandoversWithRetries(ctx) })
 	}
 	requests.Wait()
 	longest, longestURL := destination.trust.CopyUpTo(destination.trust.GetLatestVerifier().MemberSet.Number), ""
@@ -115,8 +115,30 @@ func importHandovers(ctx context.Context, destination *store, sources []*source)
 			}
 		}
 	}
+	setNumber := longest.GetLatestVerifier().MemberSet.Number
+	for index, err := range requestErrors {
+		if err != nil && setNumber > max(destination.minSetNumber, cmp.Or(chains[index], destination.trust).GetLatestVerifier().MemberSet.Number) {
+			return fmt.Errorf("%w: the handovers of source %s cannot be compared with those of %s, so nothing is imported; repair it or leave it out: %w", ErrIncomplete, sources[index].client.GetFirstNodeURL(), longestURL, err)
+		}
+	}
 	defer destination.followHandovers()
 	return destination.addStagedHandovers(longest)
+}
+
+// stageHandoversWithRetries returns the longest result of stageHandovers. requestErr is nil once the source has answered, even with invalid or too few handovers.
+func (s *source) stageHandoversWithRetries(ctx context.Context) (chain *protocol.TrustStore, requestErr error) {
+	for attemptCount := 1; ; attemptCount++ {
+		staged, err := s.stageHandovers(ctx)
+		if chain == nil || staged != nil && len(staged.ListHandovers()) > len(chain.ListHandovers()) {
+			chain = staged
+		}
+		if s.reportError(ctx, err); err == nil || errors.Is(err, client.ErrInvalidAnswer) || errors.Is(err, errHandoversEndEarly) {
+			return chain, nil
+		}
+		if attemptCount == maxEmptyPassCount || !channels.WaitForDelay(ctx, maxRetryDelay) {
+			return chain, err
+		}
+	}
 }
 
 func (s *source) hasReportedBatch() bool { return s.status.Load().Batch > 0 }

@@ -1,8 +1,11 @@
 package observer_test
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -80,4 +83,24 @@ func TestImportStoresNothingIfUnpinnedHandoversConflict(t *testing.T) {
 	require.NoError(t, importFromSource(t, configuration, honestURL))
 	_, err = observer.ImportHistory(t.Context(), configuration)
 	require.NoError(t, err, "a stored handover resolves the conflict")
+}
+
+func TestImportStoresNoUnpinnedHandoverIfSourceFailsToAnswer(t *testing.T) {
+	t.Parallel()
+	for failureCount, expectedErr := range map[int32]error{1: observer.ErrFork, 1000: observer.ErrIncomplete} {
+		network, honestURL := startRotatedSource(t, 1, allMembers...)
+		_, forgedURL := startRotatedSource(t, 1, 0)
+		var requestCount atomic.Int32
+		failingURL := startFilter(t, honestURL, func(response http.ResponseWriter, request *http.Request) bool {
+			isFailing := strings.Contains(request.URL.Path, "handovers") && requestCount.Add(1) <= failureCount
+			if isFailing {
+				response.WriteHeader(http.StatusBadGateway)
+			}
+			return isFailing
+		})
+		configuration := newConfig(t, apitest.BuildGenesis(network), failingURL, forgedURL)
+		_, err := observer.ImportHistory(t.Context(), configuration)
+		require.ErrorIs(t, err, expectedErr)
+		requireNoStoredHandover(t, configuration.Directory)
+	}
 }

@@ -2,12 +2,15 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"syscall"
+
+	"github.com/transparency-dev/merkle/compact"
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -122,6 +125,16 @@ func (a *Archive) RemoveExpiredSegments() error {
 		a.unreportedSyncErr = err
 	}
 	return err
+}
+
+// RemoveAllExpiredSegments is RemoveExpiredSegments without a bound on the work of recomputing the history tree.
+func (a *Archive) RemoveAllExpiredSegments(ctx context.Context) error {
+	for _, id := range compact.RangeNodes(0, a.getRetentionStart()-1, nil) {
+		if _, err := a.resolveNode(id, ctx.Err); err != nil && !errors.Is(err, ErrIncomplete) {
+			return err
+		}
+	}
+	return a.RemoveExpiredSegments()
 }
 
 // LoadCheckpoint returns the latest snapshot that is intact on disk, or nil if
