@@ -5,24 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/wire"
 )
-
-// A leaver's node adopts address records, but fetches no later handover.
-func TestKnownIssueLeaverMissesMemberThatRotatedAndMoved(t *testing.T) {
-	const address = "moved.example:1"
-	m := newTestManager(0)
-	_, next := m.network.HandOver(testnet.Edit{Rotating: idList{1}}, nil)
-	records := []wire.MemberAddress{{Member: 1, Record: next.Keys[1].SignAddress(address, 1)}}
-	m.AdoptAddresses(records)
-	isMissed := m.GetAddress(1) != address
-	m.advanceSlot()
-	m.AdoptAddresses(records)
-	require.Equal(t, address, m.GetAddress(1), "control: the manager has followed the handover")
-	knownissue.RequireReproduced(t, isMissed)
-}
 
 // A standby queries a leaver for a day, whatever handovers follow.
 func TestMovedLeaverKeepsAddressAfterLaterHandovers(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -44,16 +43,24 @@ type evidenceSender struct {
 	service    *evidenceService
 	membership *membershipService
 	getAddress func(protocol.MemberID) string
+	// rotatedAddresses takes precedence over the addresses of membership.
+	rotatedAddresses *rotatedAddressBook
 	// confirmed holds the hashes of the current transfers that each member has taken.
 	confirmed map[protocol.MemberID]map[protocol.Hash]bool
 }
 
 func (n *node) newEvidenceSender() *evidenceSender {
-	membership := n.services.membership
-	return &evidenceSender{service: n.services.evidence, membership: membership, confirmed: make(map[protocol.MemberID]map[protocol.Hash]bool), getAddress: func(id protocol.MemberID) string {
-		defer membership.lockManager()()
-		return membership.manager.GetAddress(id)
-	}}
+	membership, rotatedAddresses := n.services.membership, newRotatedAddressBook(n.trust)
+	return &evidenceSender{
+		service: n.services.evidence, membership: membership, rotatedAddresses: rotatedAddresses, confirmed: make(map[protocol.MemberID]map[protocol.Hash]bool),
+		getAddress: func(id protocol.MemberID) string {
+			if address := rotatedAddresses.findAddress(id); address != "" {
+				return address
+			}
+			defer membership.lockManager()()
+			return membership.manager.GetAddress(id)
+		},
+	}
 }
 
 // runTransfers waits for the member to leave, and then sends for as long as statements are retained.
@@ -100,10 +107,10 @@ func (sender *evidenceSender) runTransfers(ctx context.Context) {
 	}
 }
 
-// runAddressQueries follows the members' moves until ctx ends. It asks for no handover, so the receivers stay the same.
+// runAddressQueries follows the members' moves until ctx ends. Later handovers only authenticate addresses, so the receivers stay the same.
 func (sender *evidenceSender) runAddressQueries(ctx context.Context) {
-	request := codec.Encode(&wire.DirectoryRequest{SetNumber: math.MaxUint32, HasNamedSet: true})
 	for channels.WaitForDelay(ctx, baseClaimsInterval) {
+		request := codec.Encode(&wire.DirectoryRequest{SetNumber: sender.rotatedAddresses.getSetNumber(), HasNamedSet: true})
 		verifier := sender.service.trust.GetLatestVerifier()
 		source := verifier.MemberSet.Members[rand.N(verifier.GetMemberCount())].ID
 		encoded, err := transport.SendQuery(ctx, sender.getAddress(source), verifier.NetworkID, request)
@@ -112,6 +119,9 @@ func (sender *evidenceSender) runAddressQueries(ctx context.Context) {
 			sender.membership.manager.AdoptAddresses(directory.Addresses)
 			unlock()
 			channels.SendSignal(sender.membership.events.wake)
+			if err := sender.rotatedAddresses.adoptDirectory(directory); err != nil {
+				sender.service.logger.Debug("a member's directory is invalid", "source", source, "error", err)
+			}
 		}
 	}
 }

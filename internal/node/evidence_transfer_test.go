@@ -1,10 +1,14 @@
 package node_test
 
 import (
+	"crypto/rand"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/evidence/evidencelog"
@@ -12,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/signer"
 )
 
 func TestDepartedMemberTransfersItsProof(t *testing.T) {
@@ -82,6 +87,35 @@ func TestDepartedMemberUploadsRoundCertificateThatConflictsWithAClaim(t *testing
 
 func TestDepartedMemberReachesMovedMember(t *testing.T) {
 	t.Parallel()
+	requireProofAfterMove(t, func(*nodetest.Cluster) {})
+}
+
+func TestDepartedMemberReachesMemberThatRotatedAndMoved(t *testing.T) {
+	t.Parallel()
+	requireProofAfterMove(t, func(cluster *nodetest.Cluster) {
+		mover, genesis := cluster.Members[0], cluster.Trust.GetVerifier(0)
+		generations, err := config.LoadOnlineKeys(mover.Config.KeyFile)
+		require.NoError(t, err)
+		seeds, err := signer.GenerateOnlineSeeds(rand.Reader)
+		require.NoError(t, err)
+		require.NoError(t, atomicfile.WriteFile(mover.Config.KeyFile, config.EncodeOnlineKeys(append(generations, config.KeyGeneration{KeySequence: 1, Seeds: seeds})), 0o600))
+		owner, err := config.LoadOwnerKey(filepath.Join(filepath.Dir(mover.ConfigFile), config.OwnerKeyFileName))
+		require.NoError(t, err)
+		cluster.StartMember(0)
+		cluster.WaitForStatus(0, func(status *document.Status) bool { return status.State == "voting" && status.PeerCount == 3 })
+		previousHash := cluster.WaitForProgress(0, 2).GetDecoded().Header.MemberSetHash
+		_, err = cluster.NewSealingClient(0).SubmitRotation(t.Context(), owner.SignRotation(genesis.NetworkID, genesis.MemberSet.FindMember(mover.ID), 1, signer.NewOnlineKeys(seeds)))
+		require.NoError(t, err)
+		cluster.WaitForStatus(0, func(*document.Status) bool {
+			latest, err := mover.Client.GetLatestBatch(t.Context())
+			return err == nil && latest.GetDecoded().Header.MemberSetHash != previousHash
+		})
+		cluster.StopMember(0)
+	})
+}
+
+// requireProofAfterMove gives a leaver and member 0 the halves of a conflict. It calls beforeMove while both are stopped, and then changes the address of member 0.
+func requireProofAfterMove(t *testing.T, beforeMove func(*nodetest.Cluster)) {
 	cluster := nodetest.StartCluster(t, 5, nodetest.GetParameters())
 	leaver, mover, header := cluster.Members[4], cluster.Members[0], cluster.WaitForBatch(0, 1).GetDecoded().Header
 	applyFirstChange(t, cluster, protocol.Change{Leaving: []protocol.MemberID{leaver.ID}})
@@ -95,6 +129,7 @@ func TestDepartedMemberReachesMovedMember(t *testing.T) {
 		require.NoError(t, log.Append([]evidence.Record{{Statement: half.Statement, Aggregate: half, Class: evidence.ClassShared, IsUnexpected: index == 4}}))
 		require.NoError(t, log.Close())
 	}
+	beforeMove(cluster)
 	addresses, err := devnet.AssignLoopbackAddresses(1, 0)
 	require.NoError(t, err)
 	mover.Config.PeerListenAddress, mover.Config.AdvertisedAddress = addresses[0].Peer, addresses[0].Peer

@@ -38,7 +38,8 @@ func startUploads(t *testing.T, service *evidenceService, handleTransfer func(*e
 	context.AfterFunc(t.Context(), func() { _ = listener.Close() })
 	go serveUploads(listener, handleTransfer)
 	sender := &evidenceSender{
-		service: service, confirmed: make(map[protocol.MemberID]map[protocol.Hash]bool), getAddress: func(protocol.MemberID) string { return listener.Addr().String() },
+		service: service, rotatedAddresses: newRotatedAddressBook(service.trust),
+		confirmed: make(map[protocol.MemberID]map[protocol.Hash]bool), getAddress: func(protocol.MemberID) string { return listener.Addr().String() },
 	}
 	service.departed = make(chan struct{}, 1)
 	service.departed <- struct{}{}
