@@ -5,4 +5,7 @@
 - **Fix:** each replacement of `evidence/proofs` also writes `votes.log.proofs`, which a start merges. The lab's disk faults delete it, so that they still test the fetch from peers.
 - **Tests:** `sim.ProofSurvivesRollbackOfEveryDataDirectory`, `node.ProofSurvivesItsLossInEveryDataDirectory`.
 - **Cost:** two more syncs before a proof is served.
-- **Limits:** a failed write of the copy is only logged, because a read-only or full key directory would otherwise stop convictions. The node of a remote signer has no second directory, and so no copy. Both stay open: `signer/remote.KnownIssueConvictionOutlivesUncopiedProof`, which deletes the evidence directories and restarts the signers, which hold shared proofs in memory. A durable copy at the signer was not attempted.
+- **Second fix,** after a model read the first: the node of a remote signer wrote no copy, although it has the same second directory, for `member.set`. It now does. A failed write was repeated only at the next proof or start, and is now retried every 2 s.
+  Tests: `signer/remote.NodeOfRemoteSignerRestoresProofFromItsCopy`, `node.FailedWriteOfProofCopyIsRetried`. On real processes, three nodes with signers were killed and lost `data/evidence`: none had the proof before the fix, and all three after it.
+- **Open:** a copy that stays unwritable on every holder (`signer/remote.KnownIssueConvictionOutlivesUncopiedProof`). Waiting for the copy would close that, and was rejected without a trial:
+  a node runs with a read-only or full key directory, and more than `f` such nodes would then convict nobody and [lose rounds](bug-unwritable-proof-stalls.md), with no disk lost at all.

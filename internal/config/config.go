@@ -74,7 +74,7 @@ type Config struct {
 	LogsJSON                              bool
 	// Unlocker is set by the caller if KeyFile may be encrypted.
 	Unlocker *Unlocker
-	// Signer is nil unless another process holds the online keys and the vote log. KeyFile is then unused, and VoteLogFile only locates member.set.
+	// Signer is nil unless another process holds the online keys and the vote log. KeyFile is then unused, and VoteLogFile only locates member.set and the copy of the proofs.
 	Signer *SignerClient
 }
 

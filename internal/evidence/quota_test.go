@@ -86,3 +86,26 @@ func TestInvalidVotesDisplaceNoHalfThatConflictsWithACertificate(t *testing.T) {
 	c.sendInvalid(0, protocol.TypePrepare, round, 20, node)
 	c.requireProofs(c.faultyMembers)
 }
+
+func TestSharedLimitHidesNoConflictWithHeldStatement(t *testing.T) {
+	t.Parallel()
+	c := newModelCluster(t, 300, 299)
+	node := c.nodes[0]
+	expectedCount := node.GetStatistics().RecordCount + evidence.MaxClassRecordCount
+	c.sendStatement(0, c.buildStatement(protocol.TypeCommit, 1000, 0), node)
+	// No queue is longer than that of member 0, so its next statement displaces the commit vote.
+	const queueLength = 256
+	c.sendDistantVotes(queueLength-1, node)
+	for round := range uint64(queueLength) {
+		statement := c.buildStatement(protocol.TypeSkip, 1<<40+round, 0)
+		for _, faultyMember := range c.faultyMembers[1 : evidence.MaxClassRecordCount/queueLength] {
+			c.sendStatement(faultyMember, statement, node)
+		}
+	}
+	c.now += time.Second
+	require.Equal(t, expectedCount, node.GetStatistics().RecordCount)
+	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, 1000, 0), node)
+	require.Equal(t, expectedCount, node.GetStatistics().RecordCount)
+	c.runFor(proofTimeout)
+	require.True(t, node.accused[0])
+}

@@ -82,9 +82,7 @@ func (n *node) newEvidenceService() (*evidenceService, error) {
 		writer: newEvidenceWriter(n.config.DataDirectory, n.logger, wake), wake: wake, expiry: make(chan struct{}, 1),
 		transfers: make(chan *evidence.Transfer, maxQueuedTransferCount), departed: make(chan struct{}, 1),
 	}
-	if n.config.Signer == nil {
-		service.writer.proofCopy = &evidencelog.ProofCopy{Path: n.config.VoteLogFile + evidencelog.ProofCopySuffix, NetworkID: n.trust.GetLatestVerifier().NetworkID}
-	}
+	service.writer.proofCopy = &evidencelog.ProofCopy{Path: n.config.VoteLogFile + evidencelog.ProofCopySuffix, NetworkID: n.trust.GetLatestVerifier().NetworkID}
 	machineConfig := evidence.Config{
 		Trust: n.trust, Offenders: &n.admission.Offenders, Self: n.identity.id, Session: rand.Uint64() | 1,
 		ReadCertificates: service.readRoundCertificates, ReadAccepted: service.writer.statements.ReadAccepted,

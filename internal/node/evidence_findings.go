@@ -26,7 +26,7 @@ const slowFindingsDuration = 5 * time.Second
 type findingsWriter struct {
 	dataDirectory string
 	logger        *slog.Logger
-	// proofCopy is nil with a remote signer, whose node has only its data directory.
+	// proofCopy, unless nil, is the second file of the proofs, outside dataDirectory.
 	proofCopy *evidencelog.ProofCopy
 	// changed wakes runSaves, which signals saved after each replacement of the file.
 	changed chan struct{}
@@ -35,8 +35,10 @@ type findingsWriter struct {
 	urgent chan struct{}
 	// getRoundDelay, if set, postpones each replacement that is not urgent until it returns 0.
 	getRoundDelay func() time.Duration
-	// saveMutex orders the replacements of the file.
+	// saveMutex orders the replacements of the file, and guards copyRetry.
 	saveMutex sync.Mutex
+	// copyRetry is nil unless the latest write of proofCopy has failed. It signals changed.
+	copyRetry *time.Timer
 
 	mutex    sync.Mutex
 	findings evidencelog.Findings
@@ -167,7 +169,21 @@ func (writer *findingsWriter) waitUntilDue(ctx context.Context, dueAt time.Time)
 	}
 }
 
-// saveFindings replaces the file if it is out of date.
+// saveProofCopy needs saveMutex. It schedules a retry instead of returning an error: the vote
+// log needs neither a writable directory nor free space, so their lack must stop no conviction.
+func (writer *findingsWriter) saveProofCopy(proofs []evidence.Proof) {
+	switch err := writer.proofCopy.SaveProofs(proofs); {
+	case err == nil:
+		writer.copyRetry = nil
+	case writer.copyRetry == nil:
+		writer.logger.Warn("could not write the copy of the proofs; this node retries until it succeeds", "error", err)
+		writer.copyRetry = time.AfterFunc(evidenceSyncDelay, func() { channels.SendSignal(writer.changed) })
+	default:
+		writer.copyRetry.Reset(evidenceSyncDelay)
+	}
+}
+
+// saveFindings replaces the file and its copy if they are out of date.
 func (writer *findingsWriter) saveFindings() error {
 	writer.saveMutex.Lock()
 	defer writer.saveMutex.Unlock()
@@ -178,14 +194,14 @@ func (writer *findingsWriter) saveFindings() error {
 	}
 	writer.mutex.Unlock()
 	if !isDirty {
+		if writer.copyRetry != nil {
+			writer.saveProofCopy(findings.Proofs)
+		}
 		return nil
 	}
 	err := evidencelog.SaveFindings(writer.dataDirectory, findings)
 	if writer.proofCopy != nil {
-		// The vote log needs neither a writable directory nor free space, so their lack must stop no conviction.
-		if err := writer.proofCopy.SaveProofs(findings.Proofs); err != nil {
-			writer.logger.Warn("could not write the copy of the proofs; the next proof or start repeats it", "error", err)
-		}
+		writer.saveProofCopy(findings.Proofs)
 	}
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()

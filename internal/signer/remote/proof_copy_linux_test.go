@@ -62,14 +62,16 @@ func countRestoredProofs(t *testing.T, configureHolder func(f *fixture, index in
 	return proofCount
 }
 
-// Expected failure: a node with a remote signer writes no copy of the proofs, and a failed write of that copy stops no conviction.
+func TestNodeOfRemoteSignerRestoresProofFromItsCopy(t *testing.T) {
+	t.Parallel()
+	require.Positive(t, countRestoredProofs(t, func(f *fixture, index int) *signerProcess { return f.createSigner(index).startProcess() }))
+}
+
+// Expected failure: a copy of the proofs that can never be written stops no conviction.
 func TestKnownIssueConvictionOutlivesUncopiedProof(t *testing.T) {
 	t.Parallel()
 	t.Run("control", func(t *testing.T) {
 		require.Positive(t, countRestoredProofs(t, func(*fixture, int) *signerProcess { return nil }))
-	})
-	t.Run("remote_signers", func(t *testing.T) {
-		knownissue.RequireReproduced(t, countRestoredProofs(t, func(f *fixture, index int) *signerProcess { return f.createSigner(index).startProcess() }) == 0)
 	})
 	t.Run("failed_write", func(t *testing.T) {
 		knownissue.RequireReproduced(t, countRestoredProofs(t, func(f *fixture, index int) *signerProcess {

@@ -1,0 +1,43 @@
+package node
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/evidence/evidencelog"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+)
+
+func TestFailedWriteOfProofCopyIsRetried(t *testing.T) {
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	proofs := []evidence.Proof{{
+		Evidence: protocol.NewEvidence(signFirstRound(network, protocol.TypeCommit, 3), signFirstRound(network, protocol.TypeSkip, 3)), Accused: []protocol.MemberID{3},
+	}}
+	synctest.Test(t, func(t *testing.T) {
+		writer := newEvidenceWriter(t.TempDir(), slog.New(slog.DiscardHandler), make(chan struct{}, 1))
+		writer.proofCopy = &evidencelog.ProofCopy{Path: filepath.Join(t.TempDir(), evidencelog.ProofCopySuffix)}
+		require.NoError(t, os.Mkdir(writer.proofCopy.Path, 0o700))
+		go writer.runSaves(t.Context())
+		writer.queueProofs(proofs)
+		time.Sleep(5 * evidenceSyncDelay / 2)
+		require.Len(t, writer.getDurableProofs(), 1, "the failure must not withhold the proof")
+
+		require.NoError(t, os.Remove(writer.proofCopy.Path))
+		time.Sleep(evidenceSyncDelay)
+		copied, err := writer.proofCopy.LoadProofs()
+		require.NoError(t, err)
+		require.Equal(t, proofs, copied)
+
+		require.NoError(t, os.Remove(writer.proofCopy.Path))
+		time.Sleep(5 * evidenceSyncDelay)
+		require.NoFileExists(t, writer.proofCopy.Path, "the retries must end after a success")
+	})
+}
