@@ -16,7 +16,12 @@ var errHandoversLate = errors.New("the first node delivered the next batch befor
 
 // verifyEvent is verifyAnswer for an event of a watch.
 func verifyEvent[T any](ctx context.Context, state *watchState, nodeURL string, data []byte, verify func(*protocol.TrustStore, []byte) (*T, error)) (*T, error) {
-	return verifyWithHandovers(state.client, data, verify, func(isNeeded func() bool) error { return state.fetchEventHandovers(ctx, nodeURL, isNeeded) })
+	result, err := verifyWithHandovers(state.client, data, verify, func(isNeeded func() bool) error { return state.fetchEventHandovers(ctx, nodeURL, isNeeded) })
+	// fetchEventHandovers may have delivered a batch, and verifyWithHandovers drops its error if data verifies afterwards.
+	if state.fatalErr != nil {
+		return nil, state.fatalErr
+	}
+	return result, err
 }
 
 // fetchEventHandovers is fetchWatchHandovers for a member set that may not exist. If the first node streams the next

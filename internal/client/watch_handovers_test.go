@@ -82,3 +82,35 @@ func TestPartnerWithUnknownMemberSetDoesNotDelayWatch(t *testing.T) {
 		})
 	}
 }
+
+// The partner streams a certificate of member set 1 and withholds the handover. The first node's second stream delivers the
+// batch before it, and handleEvent adds the handover, so that the partner's certificate verifies after handleEvent has failed.
+func TestWatchReturnsHandlerErrorDuringHandoverFetch(t *testing.T) {
+	genesis := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
+	certificates, rotated := genesis.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
+	last, next := renderCertificate(t, rotated, certificates[len(certificates)-1]), renderCertificate(t, rotated, rotated.BuildChain(1, nil)[0])
+	synctest.Test(t, func(t *testing.T) {
+		streamCount := new(atomic.Int32)
+		nodes := newMemoryClient(t, rotated, func(request *http.Request) (int, []byte) {
+			switch isOwn, isStream := request.Host == "own.invalid", request.URL.Path == "/v1/events"; {
+			case isOwn && (!isStream || streamCount.Add(1) == 1):
+				return 0, nil
+			case isOwn:
+				time.Sleep(10 * time.Millisecond)
+				return http.StatusOK, encodeAnswer(request, last)
+			case isStream:
+				return http.StatusOK, encodeAnswer(request, next)
+			}
+			return answerAfter(request, time.Hour, nil)
+		}, "own.invalid", "partner.invalid")
+		var batches []uint64
+		err := nodes.Watch(t.Context(), client.WatchOptions{FromBatch: last.Batch}, func(event client.Event) error {
+			batches = append(batches, event.Certificate.Batch)
+			_, err := document.VerifyHandovers(nodes.GetTrustStore(), document.Encode(document.NewHandovers(rotated.Trust, 0)))
+			require.NoError(t, err)
+			return errFinished
+		})
+		require.ErrorIs(t, err, errFinished)
+		assert.Equal(t, []uint64{last.Batch}, batches)
+	})
+}
