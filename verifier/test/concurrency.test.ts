@@ -1,6 +1,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { setImmediate } from 'node:timers/promises';
+import { InvalidAnswerError } from '../src/client/errors.js';
 import { NodePool } from '../src/client/node-pool.js';
 import { VerificationQueue } from '../src/client/verification-queue.js';
 import { watchBatches } from '../src/client/watch.js';
@@ -97,7 +98,7 @@ for (const name of ['genesis', 'handovers'] as const) {
       },
     }, ['http://node.invalid'], { requestTimeoutMillis: 5000 });
     const timedOutAt = pool.readResponse(pool.openSession(pool.nodes[0]), '/v1/stamps').catch(() => now);
-    await pool.followHandovers();
+    await pool.fetchHandovers(pool.openSession(pool.nodes[0]), 0);
     isBlocking = false;
     context.mock.timers.tick(now);
     for (await setImmediate(); now < 20_000; await setImmediate()) {
@@ -107,3 +108,27 @@ for (const name of ['genesis', 'handovers'] as const) {
     assert.ok([13_000, 14_000].includes(Number(await timedOutAt)), `timedOutAt=${await timedOutAt}`);
   });
 }
+
+test('an answer that differs from the request in its type or numbering costs no signature check', async (context) => {
+  const [page, receipts] = [JSON.parse(readSample('handovers')), JSON.parse(readSample('receipts'))];
+  const [first] = page.handovers;
+  let [checkCount, answer] = [0, {}];
+  context.mock.method(globalThis, 'fetch', async () => new Response(JSON.stringify(answer)));
+  const pool = new NodePool(observeStore(() => checkCount++), ['http://node.invalid'], {});
+  const openSession = () => pool.openSession(pool.nodes[0]);
+  const cases: [object, () => Promise<unknown>, RegExp][] = [
+    [{ ...page, handovers: [first, first] }, () => pool.fetchHandovers(openSession(), 0), /handovers\[1\]: member_set_number=1, expected 2/],
+    [page, () => pool.fetchHandovers(openSession()), /handovers\[0\]: member_set_number=1, expected/],
+    [receipts, () => pool.fetchHandovers(openSession()), /type=receipts, expected handovers/],
+    [page, () => pool.fetchDocument(openSession(), 'certificate', '/v1/batches/1'), /type=handovers, expected certificate/],
+    [page, () => pool.verifyEvent(Buffer.from(JSON.stringify(answer)), openSession()), /type=handovers, expected certificate/],
+    [{ ...receipts, receipts: [...receipts.receipts, { ...receipts.receipts[0], batch: 6 }] }, () => pool.fetchDocument(openSession(), 'receipts', '/v1/stamps'), /receipts\[3\]: batch=6, expected 5/],
+  ];
+  for (const [document, askNode, expectedError] of cases) {
+    answer = document;
+    const error = await askNode().catch((error) => error);
+    assert.equal(checkCount, 0, String(expectedError));
+    assert.ok(error instanceof InvalidAnswerError);
+    assert.match(error.message, expectedError);
+  }
+});
