@@ -10,7 +10,6 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/consensus/catchup"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -130,7 +129,7 @@ func (n *node) newHealthSurvey() *healthSurvey {
 		buildReport: func() wire.HealthReport {
 			current := status.getStatus()
 			return wire.HealthReport{
-				CanVote:            current.State == document.StateVoting || current.State == document.StateStalled,
+				CanVote:            status.canVote(),
 				HasCompleteHistory: !current.IsCatchingUp && stored.FindStoredBatch(1) == min(1, current.Batch) && stored.CountMissingBatches() == 0,
 			}
 		},

@@ -123,10 +123,7 @@ func (n *node) newMembershipService(applicantKey *protocol.PublicKey, offenders 
 }
 
 func (n *node) startMembership() (*membershipService, error) {
-	service, err := n.newMembershipService(nil, &n.admission.Offenders, func() bool {
-		state := n.status.getStatus().State
-		return state == document.StateVoting || state == document.StateStalled
-	})
+	service, err := n.newMembershipService(nil, &n.admission.Offenders, n.status.canVote)
 	if err != nil {
 		return nil, err
 	}

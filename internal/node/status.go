@@ -21,6 +21,10 @@ const (
 	reasonClockOffset consensus.Reason = "clock_offset"
 )
 
+// laggingBatchCount batches within one catch-up make a voting node report the state recovering.
+// At a long round trip, a current node counts as catching up for a while after each batch, which must not change its readiness.
+const laggingBatchCount = 8
+
 type statusSnapshot struct {
 	consensus.Status
 	headFreshness
@@ -30,6 +34,8 @@ type statusSnapshot struct {
 	// takenAt is a monotonic time. A snapshot that is older than pauseLimit
 	// dates from before a pause that the engine has not yet noticed.
 	takenAt, pauseLimit time.Duration
+	// lastCurrentBatch is the Batch of the latest snapshot without IsCatchingUp.
+	lastCurrentBatch uint64
 }
 
 // statusBoard holds the voting loop's latest snapshot, and the state of the vote log, for the other goroutines.
@@ -60,6 +66,14 @@ func newStatusBoard(self protocol.MemberID, clock *clock, engine *consensus.Engi
 
 func (board *statusBoard) getSnapshot() *statusSnapshot { return board.snapshot.Load() }
 
+// storeSnapshot sets snapshot.lastCurrentBatch. Only the voting loop calls it.
+func (board *statusBoard) storeSnapshot(snapshot *statusSnapshot) {
+	if snapshot.lastCurrentBatch = snapshot.Batch; snapshot.IsCatchingUp {
+		snapshot.lastCurrentBatch = board.getSnapshot().lastCurrentBatch
+	}
+	board.snapshot.Store(snapshot)
+}
+
 // snapshotLifetime is how long a snapshot is kept while the engine's status is unchanged.
 const snapshotLifetime = 50 * time.Millisecond
 
@@ -72,13 +86,13 @@ func (loop *votingLoop) publishStatus(now consensus.Instant, freshness headFresh
 	}
 	current := &statusSnapshot{Status: status, peerCount: loop.links.countPeers(), headFreshness: freshness, takenAt: now.Monotonic, pauseLimit: loop.engine.GetPauseLimit()}
 	current.clockOffset, current.isClockWrong = loop.services.clockMonitor.checkClock(now)
-	loop.status.snapshot.Store(current)
+	loop.status.storeSnapshot(current)
 	if current.State != previous.State || current.IsCatchingUp != previous.IsCatchingUp || current.Reason != previous.Reason || isIsolated != previous.isIsolated {
 		loop.feed.NotifyArchiveChanged()
 		loop.logger.Debug("state changed", "state", current.State, "reason", current.Reason, "round", current.Round, "batch", current.Batch, "is_isolated", isIsolated)
 	}
 	logged := *current
-	logged.Status = loop.status.combineStatus(current, now.Monotonic)
+	logged.Status = loop.status.computeReportedStatus(current, now.Monotonic)
 	loop.stateLog.recordStatus(&logged, loop.trust.GetLatestVerifier())
 }
 
@@ -110,9 +124,24 @@ func (board *statusBoard) combineStatus(snapshot *statusSnapshot, now time.Durat
 	return status
 }
 
+// canVote reports whether the member would sign a valid proposal. A lagging node would, so this does not follow the reported state.
+func (board *statusBoard) canVote() bool {
+	state := board.combineStatus(board.getSnapshot(), board.clock.readMonotonic()).State
+	return state == consensus.StateVoting || state == consensus.StateStalled
+}
+
+// computeReportedStatus is combineStatus for clients, metrics and the log, to which a lagging node is recovering.
+func (board *statusBoard) computeReportedStatus(snapshot *statusSnapshot, now time.Duration) consensus.Status {
+	status := board.combineStatus(snapshot, now)
+	if status.State == consensus.StateVoting && snapshot.Batch >= snapshot.lastCurrentBatch+laggingBatchCount {
+		status.State, status.Reason = consensus.StateRecovering, consensus.ReasonCatchingUp
+	}
+	return status
+}
+
 func (board *statusBoard) getStatus() api.NodeStatus {
 	snapshot := board.getSnapshot()
-	status := board.combineStatus(snapshot, board.clock.readMonotonic())
+	status := board.computeReportedStatus(snapshot, board.clock.readMonotonic())
 	return api.NodeStatus{
 		State:             document.State(status.State),
 		Reason:            string(status.Reason),

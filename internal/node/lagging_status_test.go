@@ -1,0 +1,34 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+func TestLaggingNodeReportsRecoveringAndCanVote(t *testing.T) {
+	board := &statusBoard{clock: newClock(time.Now, func() time.Duration { return 0 })}
+	publishState := func(state consensus.State, batch uint64, isCatchingUp bool) document.State {
+		board.storeSnapshot(&statusSnapshot{Status: consensus.Status{State: state, Batch: batch, IsCatchingUp: isCatchingUp}})
+		require.True(t, board.canVote(), "batch=%d", batch)
+		return board.getStatus().State
+	}
+	// At a long round trip, each batch begins a catch-up that ends before the next.
+	require.Equal(t, document.StateVoting, publishState(consensus.StateVoting, 80, false))
+	for batch := uint64(81); batch <= 100; batch++ {
+		require.Equal(t, document.StateVoting, publishState(consensus.StateVoting, batch, true))
+		require.Equal(t, document.StateVoting, publishState(consensus.StateVoting, batch, false))
+	}
+	for batch := uint64(101); batch < 108; batch++ {
+		require.Equal(t, document.StateVoting, publishState(consensus.StateVoting, batch, true))
+	}
+	require.Equal(t, document.StateRecovering, publishState(consensus.StateVoting, 108, true))
+	require.Equal(t, string(consensus.ReasonCatchingUp), board.getStatus().Reason)
+	require.Equal(t, document.StateStalled, publishState(consensus.StateStalled, 108, true))
+	require.Equal(t, document.StateRecovering, publishState(consensus.StateVoting, 109, true))
+	require.Equal(t, document.StateVoting, publishState(consensus.StateVoting, 109, false))
+}
