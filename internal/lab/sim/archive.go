@@ -101,6 +101,7 @@ func (p *process) restoreState() {
 	for _, request := range logged {
 		p.observed.restored = append(p.observed.restored, request.Statement)
 	}
+	p.simulation.oracle.checkRestoredVotes(p)
 	requireSuccess(p.engine.RestoreState(consensus.StoredState{Checkpoint: p.storage.checkpoint, Logged: logged, Archive: &p.unsynced, Seals: p.storage.seals}))
 }
 

@@ -33,6 +33,30 @@ func (d *evidenceDisk) cloneContent() evidenceDisk {
 	return evidenceDisk{certificates: maps.Clone(d.certificates), proofs: slices.Clip(d.proofs), records: slices.Clip(d.records)}
 }
 
+// dropReplicatedProofs deletes from m's disk each proof whose accusations other honest members have stored, so that m must fetch it again.
+func (m *member) dropReplicatedProofs() {
+	type accusation struct {
+		memberSetHash protocol.Hash
+		signerIndex   int
+	}
+	isReplicated := make(map[accusation]bool)
+	for _, other := range m.simulation.listMembers(func(other *member) bool { return other != m && other.isHonest() && other.isInOffice() }) {
+		for _, proof := range other.disk.evidence.proofs {
+			for index := range proof.Evidence.ComputeAccused().IterateIndexes() {
+				isReplicated[accusation{proof.Evidence.First.MemberSetHash, index}] = true
+			}
+		}
+	}
+	m.disk.evidence.proofs = slices.DeleteFunc(slices.Clone(m.disk.evidence.proofs), func(proof evidence.Proof) bool {
+		for index := range proof.Evidence.ComputeAccused().IterateIndexes() {
+			if !isReplicated[accusation{proof.Evidence.First.MemberSetHash, index}] {
+				return false
+			}
+		}
+		return true
+	})
+}
+
 // evidenceService does for an evidence machine what the node does.
 type evidenceService struct {
 	*process

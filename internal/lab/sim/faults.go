@@ -177,6 +177,7 @@ func (s faultInjector) injectDiskReplacement() {
 		replacement = newEmptyDisk()
 	}
 	if !isWholeMachine {
+		m.dropReplicatedProofs()
 		replacement.keepKeyDirectory(m.disk)
 	}
 	m.disk = replacement

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"time"
@@ -172,6 +173,19 @@ func (o *oracle) checkDurability(p *process, statement protocol.Statement) {
 	for index, file := range p.storage.logs {
 		if !file.isDurable(encoded) && !slices.Contains(o.histories[p.id].statements[o.getRound(statement)], statement) {
 			o.reportViolation(PropertyDurability, "member=%d signed a %s that log copy %d lacks", p.id, statement, index)
+		}
+	}
+}
+
+// checkRestoredVotes requires the bytes of a rolled-back log to hold each vote that the signer reports as logged, because checkStatement allows those.
+func (o *oracle) checkRestoredVotes(p *process) {
+	if !o.histories[p.id].isRolledBack {
+		return
+	}
+	content := slices.Concat(p.storage.logs[0].GetContent(), p.storage.logs[1].GetContent())
+	for _, statement := range p.observed.restored {
+		if statement.Type.IsVote() && !bytes.Contains(content, codec.Encode(&statement)) {
+			o.reportViolation(PropertyDurability, "member=%d restored a %s that neither log copy holds", p.id, statement)
 		}
 	}
 }
