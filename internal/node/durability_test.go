@@ -49,8 +49,10 @@ func TestRecoveredNodesContinueAfterArchiveWithoutCheckpoint(t *testing.T) {
 	// Without a checkpoint, the last batch is withheld until the engine has restored it and the archive has synced it.
 	status := cluster.WaitForStatus(0, func(status *document.Status) bool { return status.Round > 1 })
 	require.Greater(t, status.Round, expected.Round)
+	require.GreaterOrEqual(t, status.Batch, expected.Batch-1, "only the last batch may be withheld")
 	require.Contains(t, []int{http.StatusOK, http.StatusServiceUnavailable}, fetchBatchStatusCode(t, cluster.Members[0], expected.Batch))
 	require.Equal(t, expected.HeaderHash, cluster.WaitForBatch(0, expected.Batch).HeaderHash)
+	cluster.WaitForStatus(0, func(status *document.Status) bool { return status.Batch >= expected.Batch })
 	cluster.StartAll()
 	requireSameHistory(t, cluster, cluster.WaitForProgress(0, 3).Batch)
 	require.Equal(t, expected.HeaderHash, cluster.WaitForBatch(1, expected.Batch).HeaderHash)
@@ -82,6 +84,35 @@ func TestNodeNeitherDeliversNorDeniesUnsyncedLatestBatch(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, fetchBatchStatusCode(t, member, "latest"))
 	unblockSyncs()
 	cluster.WaitForBatch(0, deliveredBatch+1)
+}
+
+func TestNodeDeliversNoBatchWhileArchiveAndOverflowLogFailToSync(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	member := cluster.Members[0]
+	var isArchiveFailing, isOverflowFailing atomic.Bool
+	member.SetArchiveHook(func(operation archive.Operation, _ string) error {
+		if operation == archive.OperationSync && isArchiveFailing.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})
+	member.Environment.OverflowSyncHook = func(string) error {
+		if isOverflowFailing.Load() {
+			return syscall.EIO
+		}
+		return nil
+	}
+	cluster.StartAll()
+	isOverflowFailing.Store(true)
+	isArchiveFailing.Store(true)
+	defer isArchiveFailing.Store(false)
+	batch := cluster.WaitForProgress(1, 5).Batch + 1
+	cluster.WaitForBatch(1, batch+2)
+	require.Less(t, cluster.WaitForStatus(0, hasReason("catching_up")).Batch, batch)
+	require.Equal(t, http.StatusServiceUnavailable, fetchBatchStatusCode(t, member, batch))
+	isOverflowFailing.Store(false)
+	cluster.WaitForBatch(0, batch)
 }
 
 func TestRestartedNodeDoesNotDeliverUnsyncedBatchFromArchive(t *testing.T) {

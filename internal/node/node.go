@@ -52,6 +52,8 @@ type Environment struct {
 	OpenVoteLog    func(path string) (signer.File, error)
 	OpenArchive    func(directory string, options archive.Options) (*archive.Archive, error)
 	OpenNetwork    func(transport.Config) (transport.Network, error)
+	// OverflowSyncHook becomes the SyncHook of the overflow log.
+	OverflowSyncHook func(path string) error
 }
 
 func (environment Environment) applyDefaults() Environment {

@@ -26,6 +26,7 @@ func (n *node) openOverflowLog() error {
 	if err != nil {
 		return err
 	}
+	log.SyncHook = n.environment.OverflowSyncHook
 	n.services.overflow, n.services.overflowCertificates, n.closers = log, records.Certificates, append(n.closers, log.Close)
 	// A killed process may have left records that are readable but not durable.
 	isDurable := len(records.Certificates) > 0 && log.PutRecords(records) == nil

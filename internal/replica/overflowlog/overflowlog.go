@@ -113,6 +113,9 @@ func ReadRecords(dataDirectory string, networkID protocol.Hash) (Records, error)
 
 // Log is an open overflow log. It is safe for concurrent use.
 type Log struct {
+	// SyncHook, if set before the first use, precedes each sync of the file at path. Its error fails that sync.
+	SyncHook func(path string) error
+
 	openFile  func() (*os.File, error)
 	networkID protocol.Hash
 
@@ -200,7 +203,7 @@ func (log *Log) PutRecords(records Records) error {
 		return fmt.Errorf("overflow log is full: size=%d, expected at most %d", size, fileSize)
 	}
 	_, err := log.file.WriteAt(append(content, make([]byte, headerSize)...), int64(log.size))
-	if err = errors.Join(err, atomicfile.SyncData(log.file)); err == nil && log.size == 0 {
+	if err = errors.Join(err, log.syncFile()); err == nil && log.size == 0 {
 		err = atomicfile.SyncDirectory(filepath.Dir(log.file.Name()))
 	}
 	if err == nil {
@@ -209,6 +212,15 @@ func (log *Log) PutRecords(records Records) error {
 		log.isAllocated = false
 	}
 	return err
+}
+
+func (log *Log) syncFile() error {
+	if log.SyncHook != nil {
+		if err := log.SyncHook(log.file.Name()); err != nil {
+			return err
+		}
+	}
+	return atomicfile.SyncData(log.file)
 }
 
 // ReleaseAfterSync returns the result of syncStores, which makes the handover log and the archive durable.
