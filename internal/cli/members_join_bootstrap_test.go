@@ -13,8 +13,10 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-func (o *memberOperator) moveAllMembers() {
-	for index, member := range o.Members {
+func (o *memberOperator) moveAllMembers() { o.moveFirstMembers(len(o.Members)) }
+
+func (o *memberOperator) moveFirstMembers(memberCount int) {
+	for index, member := range o.Members[:memberCount] {
 		o.StopMember(index)
 		address := o.drawAddresses().Peer
 		member.Config.AdvertisedAddress, member.Config.PeerListenAddress = address, address
@@ -30,6 +32,12 @@ func (o *memberOperator) restartWithBootstrapAddress(index, bootstrapIndex int) 
 	o.StartMember(index)
 }
 
+func (o *memberOperator) queryJoiner(t *testing.T, index int, request codec.Value) []byte {
+	response, err := transport.SendQuery(t.Context(), o.Members[index].Config.AdvertisedAddress, o.Trust.GetLatestVerifier().NetworkID, codec.Encode(request))
+	assert.NoError(t, err)
+	return response
+}
+
 func TestJoinersThatReachOnlyEachOtherAreNotReady(t *testing.T) {
 	t.Parallel()
 	const first, second = 4, 5
@@ -42,19 +50,14 @@ func TestJoinersThatReachOnlyEachOtherAreNotReady(t *testing.T) {
 	o.waitForReason(second, "not_a_member")
 	// A joiner queries its bootstrap address at least every 4 periods.
 	o.WaitForProgress(0, 12)
-	queryJoiner := func(index int, request codec.Value) []byte {
-		response, err := transport.SendQuery(t.Context(), o.Members[index].Config.AdvertisedAddress, o.Trust.GetLatestVerifier().NetworkID, codec.Encode(request))
-		assert.NoError(t, err)
-		return response
-	}
 	for _, index := range []int{first, second} {
-		require.Empty(t, queryJoiner(index, new(wire.ReadinessRequest)), "joiner index=%d signed its readiness", index)
+		require.Empty(t, o.queryJoiner(t, index, new(wire.ReadinessRequest)), "joiner index=%d signed its readiness", index)
 	}
 
 	o.restartWithBootstrapAddress(first, 0)
 	o.waitForReason(first, "not_a_member")
-	o.WaitForStatus(0, func(*document.Status) bool { return len(queryJoiner(first, new(wire.ReadinessRequest))) > 0 })
-	require.Empty(t, queryJoiner(first, new(wire.DirectoryRequest)), "an answer would renew another joiner's contact")
+	o.WaitForStatus(0, func(*document.Status) bool { return len(o.queryJoiner(t, first, new(wire.ReadinessRequest))) > 0 })
+	require.Empty(t, o.queryJoiner(t, first, new(wire.DirectoryRequest)), "an answer would renew another joiner's contact")
 
 	o.restartWithBootstrapAddress(second, 0)
 	o.submitFiles(0, change...)
@@ -76,4 +79,28 @@ func TestJoinerNeedsBootstrapAddressAfterAllMembersMoved(t *testing.T) {
 
 	o.restartWithBootstrapAddress(joinerIndex, 1)
 	o.waitForSet(func(set *protocol.MemberSet) bool { return len(set.Members) == joinerIndex+1 })
+}
+
+func TestJoinerThatReachesOnlyLeaverIsNotReady(t *testing.T) {
+	t.Parallel()
+	const leaverIndex, joinerIndex = 4, 5
+	o := newMemberOperator(t, joinerIndex)
+	o.submitFiles(0, o.approveChange(4, "--leave", "4")...)
+	o.waitForSet(func(set *protocol.MemberSet) bool { return len(set.Members) == leaverIndex })
+	o.waitForReason(leaverIndex, "not_a_member")
+	// A running leaver would learn the new addresses, and pass them to the joiner.
+	o.StopMember(leaverIndex)
+	// The members dial a leaver for 24 periods.
+	o.WaitForProgress(0, 26)
+	o.moveFirstMembers(leaverIndex)
+	o.StartMember(leaverIndex)
+	o.waitForReason(leaverIndex, "not_a_member")
+	o.startApplicant()
+	o.WaitForProgress(0, 12)
+	request := &wire.ReadinessRequest{SetNumber: 1}
+	require.Empty(t, o.queryJoiner(t, joinerIndex, request))
+
+	o.restartWithBootstrapAddress(joinerIndex, 0)
+	o.waitForReason(joinerIndex, "not_a_member")
+	o.WaitForStatus(0, func(*document.Status) bool { return len(o.queryJoiner(t, joinerIndex, request)) > 0 })
 }

@@ -3,6 +3,7 @@ package membership
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
@@ -188,7 +189,7 @@ func (m *Manager) BuildDirectory(request *wire.DirectoryRequest) *wire.Directory
 	return directory
 }
 
-// HasReachedNetwork reports whether this node has a link, or a recent response to a directory query.
+// HasReachedNetwork reports whether this node has a link, or a recent response to a directory query at a current member's address.
 func (m *Manager) HasReachedNetwork() bool {
 	return m.now.Monotonic < m.directory.responseExpiresAt || len(m.peers.listLinked(nil)) > 0
 }
@@ -196,11 +197,12 @@ func (m *Manager) HasReachedNetwork() bool {
 // HandleQueryResponse processes the response of address to one of Actions.Queries.
 func (m *Manager) HandleQueryResponse(address string, directory *wire.Directory) {
 	previous := m.verifier
-	// A firm that rejoins finds its own address in the genesis.
-	if address != m.config.AdvertisedAddress {
+	m.applyDirectory(&peer{id: NoMember}, directory)
+	// A leaver also answers at its genesis address, but does not learn of a joiner's admission.
+	hasAddress := func(member protocol.Member) bool { return m.addresses.getAddress(member.ID) == address }
+	if address != m.config.AdvertisedAddress && slices.ContainsFunc(m.verifier.MemberSet.Members, hasAddress) {
 		m.directory.responseExpiresAt = m.now.Monotonic + max(minResponseLifetime, m.scalePeriod(responseLifetime))
 	}
-	m.applyDirectory(&peer{id: NoMember}, directory)
 	hasNextPage := m.verifier != previous && directory.HasMore
 	if m.directory.discovery.recordResponse(address, hasNextPage); hasNextPage {
 		m.directory.sendQuery(address)
