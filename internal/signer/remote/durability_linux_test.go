@@ -26,10 +26,18 @@ func TestNodesWithFullDisksStopVotingBeforeSignersDropBatches(t *testing.T) {
 	isFull.Store(true)
 	// A signer's checkpoint follows every 16 batches.
 	maxBatch := f.WaitForStatus(0, func(*document.Status) bool { return true }).Batch + 20
-	status := f.WaitForStatus(0, func(status *document.Status) bool {
-		return status.Reason == "vote_log_full" || status.Batch >= maxBatch
+	// Two members that stop voting end the quorum. A member that synced one batch more than they did never reaches its limit.
+	f.WaitForStatus(0, func(*document.Status) bool {
+		fullCount := 0
+		for index := range f.Members {
+			status := f.WaitForStatus(index, func(*document.Status) bool { return true })
+			require.Less(t, status.Batch, maxBatch, "member=%d", index)
+			if status.Reason == "vote_log_full" {
+				fullCount++
+			}
+		}
+		return fullCount >= 2
 	})
-	require.Less(t, status.Batch, maxBatch)
 
 	// Each node restarts with its archive of this instant, as after a kill.
 	crashImages := make([]string, len(signers))
