@@ -1,8 +1,24 @@
-# Many faulty sources delay an observer's start (open)
+# Many faulty sources delay an observer's start (open) and delayed its stop
 
 Found by a model testing the limit on decoding memory.
 
-- **How it showed:** 60 sources each sent a compressed handover page of 16 MiB, and the start took longer than the request timeout.
-- **Cause:** each page waits in memory for the lock on large documents, without a timeout, and the start waits for every source.
-- **Not fixed:** a timeout on that lock would let liars fail an honest source's large page, and would not free the memory sooner. A smaller page limit needs a bound on honest pages of earlier releases. Neither was built.
-- **Test:** `document.KnownIssueInvalidLargePagesQueueForDecoding` shows the queue.
+- **How it showed:** 60 sources each sent a compressed handover page of 16 MiB. The start and the stop each took about 28 s.
+- **Cause:** each page waited in memory for the lock on large documents, without a context, and the start waits for every source. Pages just below 4 MiB were all decoded at once.
+- **Partial fix:** a large handover page or list of proofs leaves the queue when its context is canceled, but not on a timeout. That is no invalid answer. Smaller documents above 256 KiB are decoded one on each core.
+- **Tests:** `document.CancellationEndsWaitOfLargeDocument`, `TimeoutDiscardsNoQueuedDocument`, `MediumDocumentWaitsForSlotAfterContextEnds`.
+
+One run each, with 60 faulty sources, an honest one, five shared cores for all processes, and SIGTERM after 6 s:
+
+| Handover page | Stop | Peak memory |
+| --- | --- | --- |
+| 16 MiB | 29.3 s, now 0.7 s | 2,069 MiB, now 2,004 MiB |
+| 4 MiB | 0.1 s, now below 0.1 s | 1,157 MiB, now 593 MiB |
+
+**Failed attempts.**
+
+- Ending every wait with its context discarded honest pages that arrived after the probe's deadline. `client.FullHandoverPageRenewsProbe` caught that.
+- Ending a large page's wait after the request timeout cut the start from 27.9 to 7.1 s. It was undone, for two reasons read from the code. Liars that keep the queue full can fail an honest large page at every retry.
+  The observer would also start without that page, and could then accept certificates of the keys that it retires.
+
+**Open.** The start waits for the whole queue. Memory is bounded for each source, at about 33 MiB, but not for the process (`document.KnownIssueInvalidLargePagesQueueForDecoding`). Two remedies were rejected, not built.
+A shared limit on reading lets a source that sends slowly hold it, and starve honest ones. A smaller page limit still needs about 6 MiB for 4,096 members, and leaves the list of proofs.

@@ -109,7 +109,14 @@ func isReinstatedSinceCheckpoint(trust *protocol.TrustStore, id protocol.MemberI
 func (client *Client) fetchEvidenceList(ctx context.Context, nodeURL string) (*document.EvidenceList, error) {
 	call := newGetCall(nodeURL + "/v1/evidence")
 	call.maxResponseSize = document.MaxSize
-	return exchangeDocument(ctx, client, call, document.ParseServedEvidenceList)
+	list, err := exchangeDocument(ctx, client, call, func(trust *protocol.TrustStore, data []byte) (*document.EvidenceList, error) {
+		return document.ParseServedEvidenceList(ctx, trust, data)
+	})
+	if errors.Is(err, ErrInvalidAnswer) && errors.Is(err, context.Canceled) {
+		// The list was not decoded, so it may be valid.
+		return nil, context.Canceled
+	}
+	return list, err
 }
 
 // ListEvidence returns the list of [Client.SurveyEvidence]. If that omits a convicted member, it returns ErrMissingProof as well.

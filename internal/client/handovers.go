@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -82,7 +83,13 @@ func (client *Client) fetchHandoverPage(ctx context.Context, nodeURL string, fet
 	receivedAt := time.Now()
 	var page *document.Handovers
 	if err = document.CheckHandoverPageSize(data); err == nil {
-		page, err = document.VerifyHandovers(client.trust, data)
+		page, err = document.ParseHandoversContext(ctx, data)
+	}
+	if errors.Is(err, context.Canceled) {
+		// The page was not decoded, so it may be valid.
+		return false, err
+	} else if err == nil {
+		err = page.AddToTrustStore(client.trust)
 	}
 	if err != nil {
 		err = fmt.Errorf("%w: %w", ErrInvalidAnswer, err)

@@ -1,6 +1,7 @@
 package document
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -179,8 +180,12 @@ func VerifyEvidenceList(trust *protocol.TrustStore, data []byte) (*EvidenceList,
 // ParseEvidenceList decodes data and returns the list if every proof is valid
 // and every accused member has one.
 func ParseEvidenceList(trust *protocol.TrustStore, data []byte) (*EvidenceList, error) {
+	return parseEvidenceListContext(context.Background(), trust, data)
+}
+
+func parseEvidenceListContext(ctx context.Context, trust *protocol.TrustStore, data []byte) (*EvidenceList, error) {
 	var list EvidenceList
-	if err := decodeStrictly(data, TypeEvidenceList, &list); err != nil {
+	if err := decodeStrictlyContext(ctx, data, TypeEvidenceList, &list); err != nil {
 		return nil, err
 	}
 	isProved := map[protocol.MemberID]bool{}

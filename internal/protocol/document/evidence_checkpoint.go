@@ -1,6 +1,7 @@
 package document
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,12 +28,13 @@ func VerifyServedEvidence(trust *protocol.TrustStore, data []byte) (*Evidence, e
 }
 
 // ParseServedEvidenceList is [ParseEvidenceList] without the proofs before trust's checkpoint and the members that only those accuse.
-func ParseServedEvidenceList(trust *protocol.TrustStore, data []byte) (*EvidenceList, error) {
+// It returns context.Canceled if ctx is canceled while data is queued behind another large document.
+func ParseServedEvidenceList(ctx context.Context, trust *protocol.TrustStore, data []byte) (*EvidenceList, error) {
 	if trust.GetFirstSetNumber() == 0 {
-		return ParseEvidenceList(trust, data)
+		return parseEvidenceListContext(ctx, trust, data)
 	}
 	var list EvidenceList
-	if err := decodeStrictly(data, TypeEvidenceList, &list); err != nil {
+	if err := decodeStrictlyContext(ctx, data, TypeEvidenceList, &list); err != nil {
 		return nil, err
 	}
 	hasEarlierProof, hasLaterProof := map[protocol.MemberID]bool{}, map[protocol.MemberID]bool{}
@@ -47,5 +49,5 @@ func ParseServedEvidenceList(trust *protocol.TrustStore, data []byte) (*Evidence
 		return isEarlier
 	})
 	list.Accused = slices.DeleteFunc(list.Accused, func(id protocol.MemberID) bool { return hasEarlierProof[id] && !hasLaterProof[id] })
-	return ParseEvidenceList(trust, Encode(&list))
+	return parseEvidenceListContext(ctx, trust, Encode(&list))
 }

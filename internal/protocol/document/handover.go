@@ -2,6 +2,7 @@ package document
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
@@ -190,8 +191,13 @@ func VerifyHandovers(trust *protocol.TrustStore, data []byte) (*Handovers, error
 
 // ParseHandovers decodes data and verifies nothing.
 func ParseHandovers(data []byte) (*Handovers, error) {
+	return ParseHandoversContext(context.Background(), data)
+}
+
+// ParseHandoversContext is [ParseHandovers], but returns context.Canceled if ctx is canceled while data is queued behind another large document.
+func ParseHandoversContext(ctx context.Context, data []byte) (*Handovers, error) {
 	page := new(Handovers)
-	return page, decodeStrictly(data, TypeHandovers, page)
+	return page, decodeStrictlyContext(ctx, data, TypeHandovers, page)
 }
 
 // AddToTrustStore is [VerifyHandovers] for a result of [ParseHandovers].

@@ -2,14 +2,15 @@ package document
 
 import (
 	"bytes"
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"runtime"
 	"slices"
-	"sync"
 	"unicode/utf8"
 
 	"laketon.example/laketon/internal/protocol"
@@ -29,18 +30,38 @@ const (
 	maxNumberLength       = 100
 )
 
-// Decoding takes about ten times a document's size in memory, so those above maxConcurrentSize,
-// which every faulty node can send at once, are decoded one at a time.
-const maxConcurrentSize = MaxSize / 4
+// Decoding takes about ten times a document's size in memory, and every faulty node can send one at once.
+// So those above maxConcurrentSize are decoded one at a time, and the others above maxUnqueuedSize one on each core.
+const maxUnqueuedSize, maxConcurrentSize = MaxSize / 64, MaxSize / 4
 
-var largeDocumentMutex sync.Mutex
+var mediumDocumentSlots, largeDocumentSlots = make(chan struct{}, runtime.GOMAXPROCS(0)), make(chan struct{}, 1)
 
-func lockIfLarge(size int) (unlock func()) {
-	if size <= maxConcurrentSize {
-		return func() {}
+// acquireDecodingSlot waits in order of arrival. It fails only for a size above maxConcurrentSize that has to wait, if ctx
+// is canceled without another cause. A timeout or stall does not end the wait, because faulty nodes could cause one at every retry.
+func acquireDecodingSlot(ctx context.Context, size int) (releaseSlot func(), err error) {
+	if size <= maxUnqueuedSize {
+		return func() {}, nil
 	}
-	largeDocumentMutex.Lock()
-	return largeDocumentMutex.Unlock
+	if size <= maxConcurrentSize {
+		mediumDocumentSlots <- struct{}{}
+		return func() { <-mediumDocumentSlots }, nil
+	}
+	select {
+	case largeDocumentSlots <- struct{}{}:
+	default:
+		canceled := make(chan struct{})
+		defer context.AfterFunc(ctx, func() {
+			if errors.Is(context.Cause(ctx), context.Canceled) {
+				close(canceled)
+			}
+		})()
+		select {
+		case largeDocumentSlots <- struct{}{}:
+		case <-canceled:
+			return nil, context.Canceled
+		}
+	}
+	return func() { <-largeDocumentSlots }, nil
 }
 
 // estimateEncodedSize returns about the largest size that Encode returns for the document in data.
@@ -92,7 +113,16 @@ func EncodeIndented(document any) []byte {
 // encoding/json alone matches keys in any case, lets the last duplicate win,
 // and reads null or a missing key as zero.
 func decodeStrictly(data []byte, expectedType Type, destination any) error {
-	defer lockIfLarge(estimateEncodedSize(data))()
+	return decodeStrictlyContext(context.Background(), data, expectedType, destination)
+}
+
+// decodeStrictlyContext is decodeStrictly, but returns context.Canceled if ctx is canceled while data is queued behind another large document.
+func decodeStrictlyContext(ctx context.Context, data []byte, expectedType Type, destination any) error {
+	releaseSlot, err := acquireDecodingSlot(ctx, estimateEncodedSize(data))
+	if err != nil {
+		return err
+	}
+	defer releaseSlot()
 	text, actual, err := parseObject(data)
 	if err != nil {
 		return err
@@ -118,7 +148,7 @@ func compareFields(actual, expected any) error {
 	if bytes.Equal(actualJSON, expectedJSON) {
 		return nil
 	}
-	// Naming the field would decode the document again, outside largeDocumentMutex.
+	// Naming the field would decode the document again, without a decoding slot.
 	if len(actualJSON) > max(maxConcurrentSize, 2*len(expectedJSON)) {
 		return fmt.Errorf("%w: size=%d, expected %d bytes", ErrFieldMismatch, len(actualJSON), len(expectedJSON))
 	}
