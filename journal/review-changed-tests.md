@@ -17,3 +17,4 @@ A model that wrote none of these changes checked whether each new test is as str
 | `RecoveredNodesContinueAfterArchiveWithoutCheckpoint` | The old assertion was wrong, but the new test did not check the status's batch. | It now allows one withheld batch, and waits for the status to reach the last. It passes with syncs of 200 ms, and fails if a start ignores the archive. |
 
 A recovery that allows every statement type below its horizon, not only skips, passed the sampled seeds and directed tests under both oracles.
+It passed the engine's unit tests too. `consensus.RecoveringMemberSignsOnlySkipVotesUpToHorizon` and `RecoveringMemberVotesForNoHeaderUpToHorizon` now fail with it, on an anchor and on a prepare vote.

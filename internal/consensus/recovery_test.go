@@ -272,3 +272,43 @@ func TestTimeoutAfterResentSkipVote(t *testing.T) {
 	m.runFor(2 * time.Second)
 	require.Equal(t, status.Round+1, m.anchor.Round, "an early anchor goes with the repeated skip vote")
 }
+
+// An earlier process may have signed in any round up to the horizon, and a rolled-back vote log does not show that.
+func TestRecoveringMemberSignsOnlySkipVotesUpToHorizon(t *testing.T) {
+	network := testnet.New(4, 1, parameters)
+	m := startWithLostLog(t, network).upgradeLinks()
+	m.acceptRisk()
+	m.restartProcess()
+	m.upgradeLinks().deliverReplies(false, 1, 2, 3)
+	horizonRound := m.engine.GetStatus().Round + 1
+	for round := horizonRound - 1; round <= horizonRound+1; round++ {
+		m.runFor(4 * time.Second)
+		require.Equal(t, round, m.engine.GetStatus().Round)
+		require.Equal(t, round > horizonRound, m.anchor != nil, "round=%d", round)
+		skip := protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: network.Verifier.MemberSetHash, Round: round}
+		require.Contains(t, m.signed, skip)
+		m.deliverBody(1, &wire.Certificate{SignedStatement: *network.SignStatement(skip, 1, 2, 3)})
+	}
+}
+
+// A repeated header needs no anchor, so only the horizon prevents its prepare vote.
+func TestRecoveringMemberVotesForNoHeaderUpToHorizon(t *testing.T) {
+	network := testnet.New(4, 1, parameters)
+	m, header := startWithLostLog(t, network), network.BuildChain(1, nil)[0].Header
+	m.acceptRisk()
+	m.restartProcess()
+	m.upgradeLinks().deliverReplies(false, 1, 2, 3)
+	m.runFor(4 * time.Second)
+	statement := protocol.Statement{Type: protocol.TypePrepare, MemberSetHash: header.MemberSetHash, Round: header.Round, HeaderHash: header.ComputeHash()}
+	m.deliverBody(1, &wire.Certificate{SignedStatement: *network.SignStatement(statement, 1, 2, 3), Header: &header})
+	m.runFor(0)
+	status := m.engine.GetStatus()
+	require.Equal(t, header.Round+1, status.Round)
+	statement.Type, statement.Round = protocol.TypeProposal, status.Round
+	m.deliverBody(status.Coordinator, &wire.Proposal{Statement: statement, Signature: network.SignStatement(statement, int(status.Coordinator)).Signature, Header: header})
+	m.runFor(4 * time.Second)
+	require.NotEmpty(t, m.signed)
+	for _, signed := range m.signed {
+		require.Equal(t, protocol.TypeSkip, signed.Type, "round=%d", signed.Round)
+	}
+}
