@@ -19,4 +19,6 @@ The other [limits](../docs/evidence.md#limits) have the same kind of cause:
 
 A half that somebody saved still serves after any time, with `laketon prove`.
 
-**Test.** `evidence.KnownIssueHalvesOverADayApartProveNothing`.
+The limit on sums of late votes needs no flood: one sum in each round drops a late vote after 8,192 rounds. A limit of a day's count of rounds would close that case at 21 times the memory, and was not tried.
+
+**Tests.** `evidence.KnownIssueHalvesOverADayApartProveNothing`, `KnownIssueCountLimitsDropFirstHalf`, `KnownIssueInvalidSignaturesDisplaceHalf`.
