@@ -41,8 +41,6 @@ func (n *node) newStampPool() *stamp.Pool {
 type delayedStampOutput struct {
 	stamp.Output
 	dueAt time.Time
-	// batch is the highest whose certificate is in a receipt.
-	batch uint64
 }
 
 // stampService performs the output of the stamp pool.
@@ -67,12 +65,13 @@ func (service *stampService) followActions(actions *consensus.Actions) {
 	if len(actions.StampResults) == 0 {
 		return
 	}
-	output := service.pool.HandleCommits(route.ListStampCommits(actions.StampResults))
-	delayed := delayedStampOutput{output, time.Now().Add(getPeriod(service.trust) / receiptDelayDivisor), actions.StampResults[len(actions.StampResults)-1].Certificate.Header.Batch}
-	if len(output.Covered)+len(output.Sends)+len(output.Proofs) > 0 && !channels.TrySend(service.outputs, delayed) {
+	service.queueOutput(service.pool.HandleCommits(route.ListStampCommits(actions.StampResults)), getPeriod(service.trust)/receiptDelayDivisor)
+}
+
+func (service *stampService) queueOutput(output stamp.Output, delay time.Duration) {
+	if len(output.Covered)+len(output.Sends)+len(output.Proofs) > 0 && !channels.TrySend(service.outputs, delayedStampOutput{output, time.Now().Add(delay)}) {
 		// The certificate may not be durable, so the requests time out.
-		output.Covered = nil
-		service.performOutput(output)
+		service.sendMessages(output.Sends)
 	}
 }
 
@@ -90,7 +89,7 @@ func (service *stampService) handleMessage(from protocol.MemberID, body wire.Bod
 		body = &wire.CarryRequest{Root: request.Root}
 	}
 	output, _ := service.pool.HandleMessage(from, body)
-	service.performOutput(output)
+	service.queueOutput(output, 0)
 }
 
 func (service *stampService) runReceipts(ctx context.Context) {
@@ -100,10 +99,8 @@ func (service *stampService) runReceipts(ctx context.Context) {
 			return
 		case output := <-service.outputs:
 			channels.WaitForDelay(ctx, time.Until(output.dueAt))
-			service.performOutput(stamp.Output{Sends: output.Sends})
-			if len(output.Covered) > 0 && service.feed.WaitForBatch(ctx, output.batch) {
-				service.performOutput(stamp.Output{Covered: output.Covered})
-			}
+			service.sendMessages(output.Sends)
+			service.publishReceipts(ctx, output.Covered)
 			if len(output.Proofs) > 0 {
 				channels.TrySend(service.proofs, delayedStampOutput{Output: stamp.Output{Sends: output.Proofs}, dueAt: output.dueAt.Add(getPeriod(service.trust) / proofDelayDivisor)})
 			}
@@ -125,15 +122,22 @@ func (service *stampService) runProofs(ctx context.Context) {
 	}
 }
 
-func (service *stampService) performOutput(output stamp.Output) {
-	for _, send := range output.Sends {
+func (service *stampService) sendMessages(sends []stamp.Send) {
+	for _, send := range sends {
 		receivers := []protocol.MemberID{send.To}
 		if send.SampleSize > 0 {
 			receivers = service.links.SamplePeers(send.SampleSize)
 		}
 		service.links.SendMessage(&wire.Message{Body: send.Body}, receivers...)
 	}
-	for _, group := range output.Covered {
+}
+
+// publishReceipts publishes each group once this node has delivered the batch that covers it.
+func (service *stampService) publishReceipts(ctx context.Context, groups []*stamp.Group) {
+	for _, group := range groups {
+		if !service.feed.WaitForBatch(ctx, group.GetCoveringBatch()) {
+			return
+		}
 		group.PublishInclusion()
 		// The oldest requests are answered first, and the run queue stays short for the voting loop.
 		runtime.Gosched()

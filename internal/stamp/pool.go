@@ -65,6 +65,9 @@ type Inclusion struct {
 	Encoding atomic.Value
 }
 
+// GetCoveringBatch returns the batch in the receipts of a group that the pool has returned in [Output].
+func (group *Group) GetCoveringBatch() uint64 { return group.inclusion.Certificate.Header.Batch }
+
 // PublishInclusion wakes the requests of a group that the pool has returned in [Output].
 func (group *Group) PublishInclusion() { close(group.published) }
 
