@@ -93,7 +93,7 @@ type Archive struct {
 	files   *fileStore
 	batches *table
 	rounds  *table
-	// firstListedBatch is the lowest batch in the checkpoint that Open found, or 0. Its segment was not pruned, even if it is lost.
+	// firstListedBatch is the lowest batch in the checkpoint that Open found, or 0. Its segment may have been pruned since that checkpoint.
 	firstListedBatch uint64
 	// isLatestListed is whether that checkpoint lists the latest batch that Open found, or AddUnwritten got the latest from a synced file.
 	isLatestListed bool

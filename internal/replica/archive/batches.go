@@ -246,7 +246,7 @@ func (a *Archive) addStored(first, last uint64) {
 func (a *Archive) GetLatestBatch() uint64 { return a.FindStoredBatch(MaxBatch) }
 
 // GetOldestBatch returns the start of retention. A read-only archive returns that of its last writer, or the start
-// of its lowest stored or listed segment if that is lower or the settings are unknown, because only whole segments are pruned.
+// of its lowest stored segment if that is lower, because only whole segments are pruned. Without settings, it is that of the lowest stored or listed one.
 func (a *Archive) GetOldestBatch() uint64 {
 	if !a.options.ReadOnly {
 		return a.getRetentionStart()
@@ -254,11 +254,10 @@ func (a *Archive) GetOldestBatch() uint64 {
 	a.stateMutex.RLock()
 	defer a.stateMutex.RUnlock()
 	lowestBatch := a.state.stored.findNext(1)
-	if a.firstListedBatch != 0 {
-		lowestBatch = min(lowestBatch, a.firstListedBatch)
-	}
 	if a.settings != nil {
 		lowestBatch = min(lowestBatch, a.computeFirstRetained(a.settings.retainedBatchCount))
+	} else if a.firstListedBatch != 0 {
+		lowestBatch = min(lowestBatch, a.firstListedBatch)
 	}
 	return (max(1, lowestBatch)-1)>>a.batches.height<<a.batches.height + 1
 }

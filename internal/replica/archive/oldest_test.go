@@ -82,3 +82,17 @@ func TestFailedSettingsWriteLeavesNoStaleRetention(t *testing.T) {
 	require.NoError(t, a.SaveCheckpoint(nil))
 	require.Equal(t, expectedHash, openArchive(t, directory, Options{ReadOnly: true}).GetGenesisSetHash())
 }
+
+func TestSegmentPrunedAfterLastCheckpointIsNotLost(t *testing.T) {
+	for retainedCount, expected := range map[uint64]uint64{3: 33, 4: 1} {
+		directory, certificates := t.TempDir(), buildChain(5, 36)
+		a := openArchive(t, directory, Options{segmentHeight: 5, RetainedBatchCount: retainedCount})
+		certificates.putRange(t, a, 1, 30)
+		require.NoError(t, a.SaveCheckpoint(nil))
+		certificates.putRange(t, a, 31, 35)
+		require.NoError(t, a.RemoveExpiredSegments())
+		// With retainedCount=4 the segment has not expired, so this is a loss.
+		require.NoError(t, a.batches.removeSegments(1))
+		require.Equal(t, expected, openArchive(t, directory, Options{ReadOnly: true}).GetOldestBatch())
+	}
+}
