@@ -6,7 +6,7 @@ Found by a model testing first starts. After `run` as root, even a failed one, t
 
 **Fix.** Until a start has created a lock file, `run` and `signer` refuse root if `data_dir` belongs to another user, as `import` does.
 
-**Limit.** Later starts as root are allowed, because a refusal would stop a service that already runs as root. After one, or after `recover` as root, `chown -R` restores the owner of any new file.
+**Limit.** It allowed later starts as root; see [the next fix](bug-later-start-as-root.md).
 
 **Test.** `cli.FirstStartAsRootCreatesNothingInDirectoryOfAnotherUser`.
 

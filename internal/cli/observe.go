@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
@@ -21,9 +20,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"laketon.example/laketon/internal/api"
-	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/observer"
+	"laketon.example/laketon/internal/replica/archive"
 )
 
 // sourceFlags are the flags of the commands that copy history from other nodes.
@@ -82,6 +81,9 @@ the public API from it. One honest source suffices. It stops on SIGINT or SIGTER
 		if err != nil {
 			return err
 		}
+		if err := checkOwner(filepath.Join(*directory, archive.DirectoryName)); err != nil {
+			return err
+		}
 		logger, closeLog := openServiceLog(command, slog.LevelInfo, logsJSON)
 		defer closeLog()
 		var tlsConfig *tls.Config
@@ -137,7 +139,7 @@ and does not touch the vote log. Once the node runs again, the other members fet
 		if err != nil {
 			return err
 		}
-		if err := checkDirectoryOwner(member.DataDirectory); err != nil {
+		if err := checkMemberOwner(member.DataDirectory, member.GetVoteLogPaths()); err != nil {
 			return err
 		}
 		configuration.RetainedBatchCount, configuration.Logger = member.RetainedBatchCount, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
@@ -151,18 +153,4 @@ and does not touch the vote log. Once the node runs again, the other members fet
 		return output.PrintResult(result, "the archive is complete up to batch %d, with %d proofs", result.LatestBatch, result.ProofCount)
 	}
 	return command
-}
-
-// checkDirectoryOwner keeps root from creating files that the node's user cannot open. A missing directory is judged by its parent.
-func checkDirectoryOwner(directory string) error {
-	information, err := os.Stat(directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return checkDirectoryOwner(filepath.Dir(directory))
-	} else if err != nil {
-		return err
-	}
-	if ownerID := atomicfile.GetOwner(information).UserID; os.Geteuid() == 0 && ownerID != 0 {
-		return fmt.Errorf("%s belongs to user id %d: run this command as that user, not as root", directory, ownerID)
-	}
-	return nil
 }

@@ -80,11 +80,17 @@ func acceptRisk(configFile string, unlocker *config.Unlocker, delivery *signer.R
 		if err != nil {
 			return "", err
 		}
+		if err := checkMemberOwner(configuration.DataDirectory, configuration.GetVoteLogPaths()); err != nil {
+			return "", err
+		}
 		configuration.Unlocker = unlocker
 		return "signer", remote.AcceptRisk(configuration, delivery)
 	}
 	configuration, err := config.Load(configFile)
 	if err != nil {
+		return "", err
+	}
+	if err := checkMemberOwner(configuration.DataDirectory, configuration.GetVoteLogPaths()); err != nil {
 		return "", err
 	}
 	configuration.Unlocker = unlocker

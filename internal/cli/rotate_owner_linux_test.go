@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/atomicfile"
@@ -52,5 +54,35 @@ func TestFirstStartAsRootCreatesNothingInDirectoryOfAnotherUser(t *testing.T) {
 	unlock, err := signer.LockDirectories(logPaths[0])
 	require.NoError(t, err)
 	require.NoError(t, unlock())
-	require.NoError(t, checkFirstStartUser(dataDirectory, logPaths), "a later start as root")
+	require.NoError(t, checkMemberOwner(dataDirectory, logPaths), "a service that runs as root")
+}
+
+func TestRootCreatesNothingAfterStartOfAnotherUser(t *testing.T) {
+	const serviceID = 65534
+	member := nodetest.CreateCluster(t, 4, nodetest.GetParameters()).Members[0]
+	logPaths, observerDirectory := member.Config.GetVoteLogPaths(), t.TempDir()
+	for _, path := range logPaths {
+		require.NoError(t, os.WriteFile(path+signer.LockFileSuffix, nil, 0o600))
+	}
+	for _, path := range []string{logPaths[0] + signer.LockFileSuffix, logPaths[1] + signer.LockFileSuffix, observerDirectory} {
+		if err := os.Chown(path, serviceID, serviceID); err != nil {
+			t.Skipf("changing an owner needs root: %v", err)
+		}
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	requireRefusal := func(command *cobra.Command, arguments ...string) {
+		command.SetArgs(arguments)
+		command.SetErr(t.Output())
+		assert.ErrorContains(t, command.ExecuteContext(ctx), "not as root", command.Name())
+	}
+	for range 2 {
+		requireRefusal(newRunCommand(), "--config", member.ConfigFile)
+		requireRefusal(newRecoverCommand(), "--config", member.ConfigFile, "--accept-risk")
+		requireRefusal(newImportCommand(), "--config", member.ConfigFile, "--node", member.APIURL)
+		require.NoError(t, os.RemoveAll(member.Config.DataDirectory))
+	}
+	directory := filepath.Join(observerDirectory, "history")
+	requireRefusal(newObserveCommand(), "--genesis", member.Config.GenesisFile, "--dir", directory, "--listen", "127.0.0.1:0", "--node", member.APIURL)
+	require.NoDirExists(t, directory)
 }

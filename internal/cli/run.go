@@ -3,9 +3,7 @@
 package cli
 
 import (
-	"errors"
 	"io"
-	"io/fs"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -16,7 +14,6 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/logqueue"
 	"laketon.example/laketon/internal/node"
-	"laketon.example/laketon/internal/signer"
 )
 
 func newRunCommand() *cobra.Command {
@@ -37,7 +34,7 @@ func newRunCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := checkFirstStartUser(configuration.DataDirectory, configuration.GetVoteLogPaths()); err != nil {
+		if err := checkMemberOwner(configuration.DataDirectory, configuration.GetVoteLogPaths()); err != nil {
 			return err
 		}
 		if configuration.Signer == nil {
@@ -50,16 +47,6 @@ func newRunCommand() *cobra.Command {
 		return node.Run(command.Context(), configuration, node.Environment{Logger: logger, ReloadRequests: reloadRequests})
 	}
 	return command
-}
-
-// checkFirstStartUser is checkDirectoryOwner until a start has created a lock file, so that a service that already runs as root keeps starting.
-func checkFirstStartUser(dataDirectory string, logPaths [2]string) error {
-	for _, path := range logPaths {
-		if _, err := os.Stat(path + signer.LockFileSuffix); !errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-	}
-	return checkDirectoryOwner(dataDirectory)
 }
 
 // openServiceLog returns a logger that never blocks on the standard error of command.

@@ -31,7 +31,7 @@ certificates and applies the voting rules itself, so no node can make it sign tw
 		if err != nil {
 			return err
 		}
-		if err := checkFirstStartUser(configuration.DataDirectory, configuration.GetVoteLogPaths()); err != nil {
+		if err := checkMemberOwner(configuration.DataDirectory, configuration.GetVoteLogPaths()); err != nil {
 			return err
 		}
 		if configuration.Unlocker, err = passphrase.unlockOnlineKeys(configuration.KeyFile); err != nil {
