@@ -148,3 +148,18 @@ func TestImportRemovesExpiredSegmentWithGap(t *testing.T) {
 	_, err = stored.BuildHistoryPath(t.Context(), 97, 159)
 	require.NoError(t, err)
 }
+
+func TestImportWithIncompleteHistoryTreeKeepsExpiredSegment(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	chain := network.BuildChain(140, nil)
+	configuration := newConfig(t, apitest.BuildGenesis(network))
+	configuration.RetainedBatchCount = 8
+	directory := createArchiveWithShortSegments(t, configuration)
+	require.NoError(t, importFromSource(t, configuration, startSource(t, network, chain[:20]).URL))
+	require.ErrorContains(t, importFromSource(t, configuration, startSource(t, network, chain[128:]).URL), "history tree")
+	stored, err := archive.Open(directory, archive.Options{ReadOnly: true})
+	require.NoError(t, err)
+	defer func() { _ = stored.Close() }()
+	require.NoError(t, stored.CheckRange(1, 20))
+}

@@ -1,7 +1,6 @@
 package observer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/client"
-	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica/handoverlog"
 )
 
@@ -81,64 +79,17 @@ func ImportHistory(ctx context.Context, config Config) (result ImportResult, err
 		}
 		for _, s := range sources {
 			// It may hold later batches than the others.
-			if s.latestBatch.Load() == 0 && s.invalidAnswerCount.Load() == 0 {
+			if s.latestBatch.Load() == 0 && !s.isRefuted {
 				return s.newNoBatchError()
 			}
+		}
+		if frontierErr != nil || openBatchErr != nil {
+			return nil
 		}
 		// An expired segment keeps its gaps, and an export would start in it.
 		return destination.archive.RemoveAllExpiredSegments(ctx)
 	})
 	return result, errors.Join(err, frontierErr, openBatchErr)
-}
-
-// importHandovers stores the longest chain of handovers. If two sources' chains conflict it stores none, because either may be forged with retired keys.
-// Nor does it store an unpinned handover that a source could not be compared with, because its request failed.
-func importHandovers(ctx context.Context, destination *store, sources []*source) error {
-	chains := make([]*protocol.TrustStore, len(sources))
-	requestErrors := make([]error, len(sources))
-	var requests sync.WaitGroup
-	for index, s := range sources {
-		requests.Go(func() { chains[index], requestErrors[index] = s.stageHandoversWithRetries(ctx) })
-	}
-	requests.Wait()
-	longest, longestURL := destination.trust.CopyUpTo(destination.trust.GetLatestVerifier().MemberSet.Number), ""
-	for index, chain := range chains {
-		if chain == nil {
-			continue
-		}
-		nodeURL := sources[index].client.GetFirstNodeURL()
-		for _, handover := range chain.ListHandovers() {
-			if other := longest.GetHandover(handover.Update.Number); other == nil {
-				longest, longestURL = chain, nodeURL
-			} else if other.Certificate.Header.ComputeHash() != handover.Certificate.Header.ComputeHash() {
-				return fmt.Errorf("%w: sources %s and %s have different handovers to member set %d, so nothing is imported; omit the untrusted source", ErrFork, longestURL, nodeURL, handover.Update.Number)
-			}
-		}
-	}
-	setNumber := longest.GetLatestVerifier().MemberSet.Number
-	for index, err := range requestErrors {
-		if err != nil && setNumber > max(destination.minSetNumber, cmp.Or(chains[index], destination.trust).GetLatestVerifier().MemberSet.Number) {
-			return fmt.Errorf("%w: the handovers of source %s cannot be compared with those of %s, so nothing is imported; repair it or leave it out: %w", ErrIncomplete, sources[index].client.GetFirstNodeURL(), longestURL, err)
-		}
-	}
-	defer destination.followHandovers()
-	return destination.addStagedHandovers(longest)
-}
-
-// stageHandoversWithRetries returns the longest result of stageHandovers. requestErr is nil once the source has answered, even with invalid or too few handovers.
-func (s *source) stageHandoversWithRetries(ctx context.Context) (chain *protocol.TrustStore, requestErr error) {
-	for attemptCount := 1; ; attemptCount++ {
-		staged, err := s.stageHandovers(ctx)
-		if chain == nil || staged != nil && len(staged.ListHandovers()) > len(chain.ListHandovers()) {
-			chain = staged
-		}
-		if s.reportError(ctx, err); err == nil || errors.Is(err, client.ErrInvalidAnswer) || errors.Is(err, errHandoversEndEarly) {
-			return chain, nil
-		}
-		if attemptCount == maxEmptyPassCount || !channels.WaitForDelay(ctx, maxRetryDelay) {
-			return chain, err
-		}
-	}
 }
 
 func (s *source) hasReportedBatch() bool { return s.status.Load().Batch > 0 }
@@ -148,13 +99,13 @@ func (s *source) newNoBatchError() error {
 }
 
 // importLatest stores the latest batch of each source, and fails if none supplies one.
-// reportedBatch is the highest batch in the status of a source that has sent nothing invalid.
+// reportedBatch is the highest batch in the status of a source that is not refuted.
 func importLatest(ctx context.Context, sources []*source) (reportedBatch uint64, err error) {
 	var failures []error
 	for _, s := range sources {
 		err := s.fetchLatest(ctx)
 		isUnsupplied := func() bool {
-			return !errors.Is(err, client.ErrInvalidAnswer) && max(1, s.status.Load().Batch) > s.latestBatch.Load()
+			return !s.isRefuted && max(1, s.status.Load().Batch) > s.latestBatch.Load()
 		}
 		for attemptCount := 1; attemptCount < maxEmptyPassCount && isUnsupplied() && channels.WaitForDelay(ctx, maxRetryDelay); attemptCount++ {
 			reportedBatch = max(reportedBatch, s.status.Load().Batch)

@@ -91,31 +91,52 @@ func (s *source) fetchHandovers(ctx context.Context) error {
 
 // stageHandovers returns a copy of the trust store with the source's handovers, or nil if it supplies no usable one. A copy may accompany an error.
 func (s *source) stageHandovers(ctx context.Context) (*protocol.TrustStore, error) {
-	trust, loaded := s.store.trust, s.store.loadedHeader
+	trust := s.store.trust
 	knownCount := trust.GetLatestVerifier().MemberSet.Number
 	staged := trust.CopyUpTo(knownCount)
 	hasLostHandover := s.store.lacksKnownHandover(staged)
 	if hasLostHandover {
 		staged.Hooks.CheckHandovers = func(handovers []*protocol.Handover) error { return s.store.checkStagedHandovers(staged, handovers) }
 	}
-	stagingClient, err := client.New(staged, s.nodeURL)
-	if err != nil {
-		return nil, err
-	}
-	stagingClient.HTTPClient = s.client.HTTPClient
-	fetchErr := stagingClient.FollowHandovers(ctx)
+	fetchErr := s.followHandovers(ctx, staged)
 	if staged.GetLatestVerifier().MemberSet.Number == knownCount {
 		return nil, fetchErr
 	}
-	if hasLostHandover && loaded != nil {
-		if _, err := staged.CheckHeader(loaded); errors.Is(err, protocol.ErrOutsideTerm) {
-			return nil, fmt.Errorf("%w: the handovers exclude the latest stored batch: %w", client.ErrInvalidAnswer, err)
-		}
+	if err := s.store.checkLoadedTerm(staged); hasLostHandover && err != nil {
+		return nil, fmt.Errorf("%w: the handovers exclude the latest stored batch: %w", client.ErrInvalidAnswer, err)
 	}
 	if s.store.lacksKnownHandover(staged) {
 		return nil, cmp.Or(fetchErr, errHandoversEndEarly)
 	}
 	return staged, fetchErr
+}
+
+// checkLoadedTerm fails if the handovers of staged end the term of loadedHeader before it.
+func (s *store) checkLoadedTerm(staged *protocol.TrustStore) error {
+	if s.loadedHeader != nil {
+		if _, err := staged.CheckHeader(s.loadedHeader); errors.Is(err, protocol.ErrOutsideTerm) {
+			return err
+		}
+	}
+	return nil
+}
+
+// newStagingClient returns a client of the source that adds handovers to staged instead of the store.
+func (s *source) newStagingClient(staged *protocol.TrustStore) (*client.Client, error) {
+	stagingClient, err := client.New(staged, s.nodeURL)
+	if err == nil {
+		stagingClient.HTTPClient = s.client.HTTPClient
+	}
+	return stagingClient, err
+}
+
+// followHandovers adds the source's handovers to staged.
+func (s *source) followHandovers(ctx context.Context, staged *protocol.TrustStore) error {
+	stagingClient, err := s.newStagingClient(staged)
+	if err != nil {
+		return err
+	}
+	return stagingClient.FollowHandovers(ctx)
 }
 
 // addStagedHandovers trusts all handovers of staged, or none.

@@ -44,6 +44,8 @@ type source struct {
 
 	// searches belongs to the caller of repairGaps.
 	searches map[archive.Gap]*gapSearch
+	// isRefuted is set by importHandovers if the source serves a branch that the stored or pinned history excludes.
+	isRefuted bool
 
 	// status is the source's last report, which nothing proves. It is empty before the first.
 	status atomic.Pointer[document.Status]
