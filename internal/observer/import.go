@@ -83,11 +83,11 @@ func ImportHistory(ctx context.Context, config Config) (result ImportResult, err
 				return s.newNoBatchError()
 			}
 		}
-		if frontierErr != nil || openBatchErr != nil {
-			return nil
+		if frontierErr == nil && openBatchErr == nil {
+			// An expired segment keeps its gaps, and an export would start in it.
+			err = destination.archive.RemoveAllExpiredSegments(ctx)
 		}
-		// An expired segment keeps its gaps, and an export would start in it.
-		return destination.archive.RemoveAllExpiredSegments(ctx)
+		return err
 	})
 	return result, errors.Join(err, frontierErr, openBatchErr)
 }
