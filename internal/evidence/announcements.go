@@ -54,6 +54,10 @@ func (m *Machine) reviewAnnouncements() {
 
 // appendEntry appends to a log that all peers share.
 func (m *Machine) appendEntry(added entry) {
+	// These logs share one series of sequences, so that ClaimsRequest.StatementsStart is a cursor of both.
+	if added.log == LogStatements || added.log == LogDistantClaims {
+		m.logs[added.log].end = max(m.logs[LogStatements].end, m.logs[LogDistantClaims].end)
+	}
 	m.logs[added.log].appendEntry(added, m.proofs.isObsolete)
 	m.hasNewEntry = true
 }

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"slices"
 
 	"laketon.example/laketon/internal/protocol"
@@ -10,7 +11,7 @@ import (
 // A day of round certificates is too much to upload. Whatever conflicts with one is
 // announced, so a node without links reads each member's claims by query, and uploads only the answers.
 
-// ClaimsRequest is a query for the entries of LogClaims of the process Session from sequence Start, and of its LogStatements from StatementsStart.
+// ClaimsRequest is a query for the entries of LogClaims of the process Session from sequence Start, and of its LogStatements and LogDistantClaims from StatementsStart.
 // Any other process answers from its first entries.
 type ClaimsRequest struct{ Session, Start, StatementsStart uint64 }
 
@@ -35,22 +36,27 @@ func (response *ClaimsResponse) Transcode(c *codec.Codec) {
 	codec.Slice(c, &response.Claims, maxPageLengths[LogClaims])
 }
 
-// ListClaims returns one page of LogClaims and then LogStatements, oldest first.
+// ListClaims returns one page of LogClaims, and then of LogStatements merged with LogDistantClaims, oldest first.
 func (m *Machine) ListClaims(request ClaimsRequest) *ClaimsResponse {
 	if request.Session != m.config.Session {
 		request = ClaimsRequest{Session: m.config.Session}
 	}
 	response := &ClaimsResponse{Next: request}
-	addClaims := func(log *entryLog, start *uint64) {
-		entries := log.entries[log.countBefore(*start):]
+	addClaims := func(start *uint64, logs ...Log) {
+		var entries []entry
+		for _, log := range logs {
+			unread := m.logs[log].entries[m.logs[log].countBefore(*start):]
+			entries = append(entries, unread[:min(len(unread), maxPageLengths[LogClaims])]...)
+		}
+		slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.sequence, b.sequence) })
 		for _, e := range entries[:min(len(entries), maxPageLengths[LogClaims]-len(response.Claims))] {
 			if *start = e.sequence + 1; !m.proofs.isObsolete(&e) {
 				response.Claims = append(response.Claims, *e.claim)
 			}
 		}
 	}
-	addClaims(&m.logs[LogClaims], &response.Next.Start)
-	addClaims(&m.logs[LogStatements], &response.Next.StatementsStart)
+	addClaims(&response.Next.Start, LogClaims)
+	addClaims(&response.Next.StatementsStart, LogStatements, LogDistantClaims)
 	return response
 }
 
@@ -61,10 +67,11 @@ type ClaimAnswers struct {
 	Remaining []Claim
 }
 
-// AnswerClaims returns the statements that conflict with claims, which are unauthenticated, and that the node has not announced.
+// AnswerClaims returns the statements that conflict with claims, which are unauthenticated.
+// They include announced ones, whose upload the claimant may have missed, or discarded before it had the other half.
 func (m *Machine) AnswerClaims(claims []Claim) (answers ClaimAnswers) {
 	for _, claim := range claims {
-		halves, isComplete := m.findUnannouncedHalves(&claim)
+		halves, isComplete := m.findConflictingHalves(&claim)
 		if len(answers.Transfer.Statements)+len(halves) > maxTransferStatementCount {
 			halves, isComplete = nil, false
 		}
@@ -75,8 +82,8 @@ func (m *Machine) AnswerClaims(claims []Claim) (answers ClaimAnswers) {
 	return answers
 }
 
-// findUnannouncedHalves returns verified statements that each conflict with claim for a further signer, and queues the checks of the unverified ones.
-func (m *Machine) findUnannouncedHalves(claim *Claim) (halves []protocol.SignedStatement, isComplete bool) {
+// findConflictingHalves returns verified statements that each conflict with claim for a further signer, and queues the checks of the unverified ones.
+func (m *Machine) findConflictingHalves(claim *Claim) (halves []protocol.SignedStatement, isComplete bool) {
 	verifier := m.config.Trust.GetVerifier(claim.SetNumber)
 	if verifier == nil {
 		return nil, true
@@ -86,7 +93,7 @@ func (m *Machine) findUnannouncedHalves(claim *Claim) (halves []protocol.SignedS
 		return nil, true
 	}
 	isComplete = true
-	for _, half := range slices.DeleteFunc(m.findConflicts(verifier, statement, signers), isAnnounced) {
+	for _, half := range m.findConflicts(verifier, statement, signers) {
 		switch {
 		case len(halves) == maxTransferStatementCount || !m.proofs.provesConflict(half, statement, signers):
 		case half.verified == nil:

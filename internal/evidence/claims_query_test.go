@@ -72,3 +72,44 @@ func TestClaimsQueryListsGossipedProposalOnce(t *testing.T) {
 	require.Len(t, response.Claims, 1)
 	require.Empty(t, c.nodes[1].ListClaims(response.Next).Claims)
 }
+
+func TestDepartedMemberAnswersClaimWithAnnouncedHalf(t *testing.T) {
+	for name, distance := range map[string]uint64{"near round": 0, "distant round": 1000} {
+		t.Run(name, func(t *testing.T) {
+			c := newModelCluster(t, 4, 1)
+			departed, members := c.splitNodes(1)
+			c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round+distance, 1), departed...)
+			c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round+distance, 2), members[0])
+			c.runFor(proofTimeout)
+			require.Empty(t, members[0].listAccused())
+			claims := members[0].ListClaims(evidence.ClaimsRequest{}).Claims
+			for range 2 {
+				answers := departed[0].AnswerClaims(claims)
+				members[0].HandleTransfer(&answers.Transfer)
+				claims = answers.Remaining
+				c.runFor(time.Second)
+			}
+			require.Equal(t, []int{0}, members[0].listAccused())
+		})
+	}
+}
+
+func TestClaimsQueryListsInterleavedDistantClaimsAndProposalsOnce(t *testing.T) {
+	c := newModelCluster(t, 4, 1)
+	node, request := c.nodes[0], evidence.ClaimsRequest{}
+	readPage := func() int {
+		response := node.ListClaims(request)
+		request = response.Next
+		return len(response.Claims)
+	}
+	for offset := range uint64(4) {
+		c.sendDistantVotes(200, node)
+		c.runFor(2 * proofTimeout)
+		c.sendStatement(0, c.buildStatement(protocol.TypeProposal, c.round+offset, 1), node)
+		c.runFor(proofTimeout)
+		if offset == 0 {
+			require.Equal(t, 201, readPage())
+		}
+	}
+	require.Equal(t, []int{512, 3*201 - 512, 0}, []int{readPage(), readPage(), readPage()})
+}

@@ -1,15 +1,19 @@
 package node
 
 import (
+	"slices"
 	"sync"
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
 
-// rotatedAddressBook holds the address records under keys that took office after this node's member left.
+// maxLaterJoinerCount bounds the receivers that later handovers add, because leaked retired keys can forge any number of those.
+const maxLaterJoinerCount = protocol.MaxMemberCount
+
+// rotatedAddressBook holds the joiners, and the address records under keys, that took office after this node's member left.
 type rotatedAddressBook struct {
-	// trust is the node's own store. It gets no later handover, which would change the receivers of the uploads.
+	// trust is the node's own store. It gets no later handover, which would remove receivers of the uploads.
 	trust *protocol.TrustStore
 	// extendedTrust is nil until a directory has a later handover. It and updatedMembers belong to the caller of adoptDirectory.
 	extendedTrust *protocol.TrustStore
@@ -18,6 +22,8 @@ type rotatedAddressBook struct {
 
 	mutex     sync.Mutex
 	addresses map[protocol.MemberID]rotatedAddress
+	// joinerIDs only grows, so that a forged handover removes no receiver.
+	joinerIDs []protocol.MemberID
 }
 
 type rotatedAddress struct {
@@ -48,12 +54,18 @@ func (book *rotatedAddressBook) adoptDirectory(directory *wire.Directory) (err e
 		if handover.Update.Number != book.getSetNumber()+1 {
 			continue
 		}
+		firstJoinerID := book.extendedTrust.GetLatestVerifier().MemberSet.NextMemberID
 		if _, err := book.extendedTrust.AddHandover(&handover); err != nil {
 			return err
 		}
+		book.mutex.Lock()
 		for _, member := range handover.Update.Updated {
 			book.updatedMembers[member.ID] = member
+			if member.ID >= firstJoinerID && len(book.joinerIDs) < maxLaterJoinerCount {
+				book.joinerIDs = append(book.joinerIDs, member.ID)
+			}
 		}
+		book.mutex.Unlock()
 	}
 	book.mutex.Lock()
 	defer book.mutex.Unlock()
@@ -69,6 +81,13 @@ func (book *rotatedAddressBook) adoptDirectory(directory *wire.Directory) (err e
 		book.addresses[address.Member] = rotatedAddress{address.Record, member.KeySequence}
 	}
 	return nil
+}
+
+// listLaterJoiners returns the members that the verified handovers after set have admitted, including those that have left since.
+func (book *rotatedAddressBook) listLaterJoiners(set *protocol.MemberSet) []protocol.MemberID {
+	book.mutex.Lock()
+	defer book.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(book.joinerIDs), func(id protocol.MemberID) bool { return id < set.NextMemberID })
 }
 
 // findAddress returns "" unless member id has signed an address with a later key than the one in book.trust.

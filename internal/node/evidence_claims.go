@@ -72,8 +72,13 @@ func countRecentLeavers(trust *protocol.TrustStore, nowUnixMillis int64) int {
 // runClaimAnswers answers the claims of member id until ctx ends. It backs off while that member has no new ones.
 func (sender *evidenceSender) runClaimAnswers(ctx context.Context, id protocol.MemberID) {
 	var request evidence.ClaimsRequest
-	for interval := minTransferInterval; channels.WaitForDelay(ctx, interval); {
-		if next, err := sender.answerClaims(ctx, sender.getAddress(id), request); err == nil && next != request {
+	for interval, isReachable := minTransferInterval, false; channels.WaitForDelay(ctx, interval); {
+		next, err := sender.answerClaims(ctx, sender.getAddress(id), request)
+		// A half that the member has not announced is proved only by an upload.
+		if err == nil && !isReachable {
+			channels.SendSignal(sender.receiverReached)
+		}
+		if isReachable = err == nil; isReachable && next != request {
 			request, interval = next, minTransferInterval
 		} else {
 			leaverCount := countRecentLeavers(sender.service.trust, sender.service.clock.readInstant().GetUnixMillis())

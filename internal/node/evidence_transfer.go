@@ -47,12 +47,15 @@ type evidenceSender struct {
 	rotatedAddresses *rotatedAddressBook
 	// confirmed holds the hashes of the current transfers that each member has taken.
 	confirmed map[protocol.MemberID]map[protocol.Hash]bool
+	// receiverReached is signalled when a receiver answers a claims query for the first time, or after a failure.
+	receiverReached chan struct{}
 }
 
 func (n *node) newEvidenceSender() *evidenceSender {
 	membership, rotatedAddresses := n.services.membership, newRotatedAddressBook(n.trust)
 	return &evidenceSender{
 		service: n.services.evidence, membership: membership, rotatedAddresses: rotatedAddresses, confirmed: make(map[protocol.MemberID]map[protocol.Hash]bool),
+		receiverReached: make(chan struct{}, 1),
 		getAddress: func(id protocol.MemberID) string {
 			if address := rotatedAddresses.findAddress(id); address != "" {
 				return address
@@ -73,14 +76,11 @@ func (sender *evidenceSender) runTransfers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, evidence.RetentionTime)
 	defer cancel()
 	claimReaders.Go(func() { sender.runAddressQueries(ctx) })
-	hasClaimReader := make(map[protocol.MemberID]bool)
+	claimReaders.Go(func() { sender.runClaimReaders(ctx) })
 	startedAt, repeatAge := time.Now(), firstRepeatDelay
-	for interval, isFirstPass := minTransferInterval, true; channels.WaitForDelay(ctx, interval); isFirstPass = false {
-		for _, id := range sender.listReceivers(sender.service.trust.GetLatestVerifier().MemberSet) {
-			if !hasClaimReader[id] {
-				hasClaimReader[id] = true
-				claimReaders.Go(func() { sender.runClaimAnswers(ctx, id) })
-			}
+	for interval, isFirstPass := minTransferInterval, true; ; isFirstPass = false {
+		if interval = sender.waitForPass(ctx, interval); ctx.Err() != nil {
+			return
 		}
 		transfers, err := callEvidenceMachine(ctx, sender.service, func(machine *evidence.Machine) transferLists {
 			// The announced statements are verified before the more numerous others can delay them.
@@ -107,12 +107,40 @@ func (sender *evidenceSender) runTransfers(ctx context.Context) {
 	}
 }
 
-// runAddressQueries follows the members' moves until ctx ends. Later handovers only authenticate addresses, so the receivers stay the same.
+// waitForPass waits for interval and returns it. A signal on receiverReached ends the backoff, and the result is then minTransferInterval.
+func (sender *evidenceSender) waitForPass(ctx context.Context, interval time.Duration) time.Duration {
+	backoffContext, cancel := context.WithTimeout(ctx, interval)
+	defer cancel()
+	if channels.WaitForDelay(ctx, minTransferInterval) && interval > minTransferInterval && channels.WaitForSignal(backoffContext, sender.receiverReached) {
+		return minTransferInterval
+	}
+	return interval
+}
+
+// runClaimReaders answers the claims of each receiver until ctx ends. It does not wait for the uploads, whose passes can be a minute apart.
+func (sender *evidenceSender) runClaimReaders(ctx context.Context) {
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	for hasReader := make(map[protocol.MemberID]bool); channels.WaitForDelay(ctx, minTransferInterval); {
+		for _, id := range sender.listReceivers(sender.service.trust.GetLatestVerifier().MemberSet) {
+			if !hasReader[id] {
+				hasReader[id] = true
+				readers.Go(func() { sender.runClaimAnswers(ctx, id) })
+			}
+		}
+	}
+}
+
+// runAddressQueries follows the members' moves and the later handovers until ctx ends. Those add receivers, and remove none.
 func (sender *evidenceSender) runAddressQueries(ctx context.Context) {
 	for channels.WaitForDelay(ctx, baseClaimsInterval) {
 		request := codec.Encode(&wire.DirectoryRequest{SetNumber: sender.rotatedAddresses.getSetNumber(), HasNamedSet: true})
 		verifier := sender.service.trust.GetLatestVerifier()
 		source := verifier.MemberSet.Members[rand.N(verifier.GetMemberCount())].ID
+		// The joiners may outlast all those members. They get at most half of the queries, because they may be forged.
+		if joiners := sender.rotatedAddresses.listLaterJoiners(verifier.MemberSet); rand.N(len(joiners)+max(len(joiners), verifier.GetMemberCount())) < len(joiners) {
+			source = joiners[rand.N(len(joiners))]
+		}
 		encoded, err := transport.SendQuery(ctx, sender.getAddress(source), verifier.NetworkID, request)
 		if directory := new(wire.Directory); err == nil && codec.Decode(encoded, directory) == nil {
 			unlock := sender.membership.lockManager()
@@ -126,12 +154,12 @@ func (sender *evidenceSender) runAddressQueries(ctx context.Context) {
 	}
 }
 
-// listReceivers returns the members of set in random order, and then the others that left at its handover, which may hold a conflict's other half.
+// listReceivers returns the members of set in random order, and then the others that left at its handover and the later joiners, which may hold a conflict's other half.
 func (sender *evidenceSender) listReceivers(set *protocol.MemberSet) (ids []protocol.MemberID) {
 	for _, index := range rand.Perm(len(set.Members)) {
 		ids = append(ids, set.Members[index].ID)
 	}
-	return append(ids, sender.listOtherLeavers(set)...)
+	return slices.Concat(ids, sender.listOtherLeavers(set), sender.rotatedAddresses.listLaterJoiners(set))
 }
 
 // listOtherLeavers returns the members, other than this one, that left at the handover to set.
