@@ -110,6 +110,9 @@ func (client *Client) fetchEvidenceList(ctx context.Context, nodeURL string) (*d
 	call := newGetCall(nodeURL + "/v1/evidence")
 	call.maxResponseSize = document.MaxSize
 	list, err := exchangeDocument(ctx, client, call, func(trust *protocol.TrustStore, data []byte) (*document.EvidenceList, error) {
+		if err := checkEvidenceListShape(trust, data); err != nil {
+			return nil, err
+		}
 		return document.ParseServedEvidenceList(ctx, trust, data)
 	})
 	if errors.Is(err, ErrInvalidAnswer) && errors.Is(err, context.Canceled) {

@@ -68,12 +68,12 @@ func (client *Client) StampDigests(ctx context.Context, digests ...protocol.Hash
 	digests = slices.Clone(digests)
 	body := document.Encode(&document.StampRequest{Digests: digests})
 	verify := func(_ *protocol.TrustStore, data []byte) (*document.ReceiptList, error) {
+		if err := checkReceiptListShape(data, len(digests)); err != nil {
+			return nil, err
+		}
 		list, err := client.receipts.VerifyReceiptList(data)
 		if err != nil {
 			return nil, err
-		}
-		if len(list.Receipts) != len(digests) {
-			return nil, fmt.Errorf("receiptCount=%d, expected %d", len(list.Receipts), len(digests))
 		}
 		for index, receipt := range list.Receipts {
 			if !receipt.CoversDigest(digests[index]) {

@@ -2,6 +2,7 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { setImmediate } from 'node:timers/promises';
 import { InvalidAnswerError } from '../src/client/errors.js';
+import { Client } from '../src/client/index.js';
 import { NodePool } from '../src/client/node-pool.js';
 import { VerificationQueue } from '../src/client/verification-queue.js';
 import { watchBatches } from '../src/client/watch.js';
@@ -131,4 +132,47 @@ test('an answer that differs from the request in its type or numbering costs no 
     assert.ok(error instanceof InvalidAnswerError);
     assert.match(error.message, expectedError);
   }
+});
+
+test('a list with another receipt count or a second certificate costs no signature check', async (context) => {
+  const receipt = JSON.parse(readSample('receipt-digest'));
+  const variant = { ...receipt, encoded: receipt.encoded.replace(/.$/, (digit: string) => (digit === '0' ? '1' : '0')) };
+  let [checkCount, receipts] = [0, [receipt]];
+  context.mock.method(globalThis, 'fetch', async () => new Response(JSON.stringify({ type: 'receipts', receipts })));
+  const client = new Client(observeStore(() => checkCount++), ['http://node.invalid']);
+  const stampDigests = () => client.stampDigests([receipt, receipt].map(({ digest }) => Buffer.from(digest, 'hex')));
+  const cases: [object[], RegExp][] = [
+    [[receipt], /receipt count=1, expected 2/],
+    [[receipt, receipt, receipt], /receipt count=3, expected 2/],
+    [[receipt, variant], /receipts\[1\]: the certificate differs from that of receipts\[0\]/],
+  ];
+  for (const [answer, expectedError] of cases) {
+    receipts = answer;
+    const error = await stampDigests().catch((error) => error);
+    assert.equal(checkCount, 0, String(expectedError));
+    assert.match(error.message, expectedError);
+  }
+  receipts = [receipt, { ...receipt, encoded: receipt.encoded.toUpperCase() }];
+  assert.deepEqual(await stampDigests(), [receipt, receipt]);
+});
+
+test("a page without a requested handover neither extends another call's timeout nor causes another request", async (context) => {
+  let [now, pageCount] = [0, 0];
+  const page = JSON.stringify({ type: 'handovers', handovers: [], has_more: true });
+  context.mock.timers.enable({ apis: ['setTimeout'] });
+  context.mock.method(performance, 'now', () => now);
+  context.mock.method(globalThis, 'fetch', async (url: string) => new Response(url.includes('/v1/handovers') && pageCount++ === 0 ? page : new ReadableStream()));
+  const pool = new NodePool(stores.handovers, ['http://node.invalid'], { requestTimeoutMillis: 5000 });
+  // Processing the page takes 3000 ms, which pass when the pool assigns the verdict's store.
+  Object.defineProperty(pool, 'store', { get: () => stores.handovers, set: () => (now = 3000) });
+  const timedOutAt = pool.readResponse(pool.openSession(pool.nodes[0]), '/v1/stamps').catch(() => now);
+  const fetching = pool.fetchHandovers(pool.openSession(pool.nodes[0])).catch((error) => error);
+  while (now === 0) await setImmediate();
+  context.mock.timers.tick(now);
+  for (await setImmediate(); now < 20_000; await setImmediate()) {
+    now += 1000;
+    context.mock.timers.tick(1000);
+  }
+  assert.ok([5000, 6000].includes(Number(await timedOutAt)), `timedOutAt=${await timedOutAt}`);
+  assert.deepEqual([await fetching, pageCount], [undefined, 1]);
 });

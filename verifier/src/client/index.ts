@@ -175,8 +175,8 @@ export class Client {
     if (digests.length < 1 || digests.length > MAX_RECEIPT_COUNT) throw new RangeError(`digests.length=${digests.length}, expected 1 to ${MAX_RECEIPT_COUNT}`);
     const body = { digests: digests.map(formatDigest) };
     return this.#pool.askNodesPrivately(async (node) => {
-      const { receipts } = (await this.#pool.fetchDocument(node, 'receipts', '/v1/stamps', { method: 'POST', body, maxResponseSize: MAX_DOCUMENT_SIZE })).document;
-      requireAnswer('receipt count', receipts.length, digests.length);
+      const request = { method: 'POST', body, maxResponseSize: MAX_DOCUMENT_SIZE } as const;
+      const { receipts } = (await this.#pool.fetchDocument(node, 'receipts', '/v1/stamps', request, { receiptCount: body.digests.length })).document;
       receipts.forEach(({ digest }, index) => requireAnswer(`receipts[${index}].digest`, digest, body.digests[index]));
       return receipts;
     });

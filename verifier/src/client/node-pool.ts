@@ -3,7 +3,7 @@ import { type Acceptance, lacksMemberSet, MAX_DOCUMENT_SIZE, type TrustStore, ty
 import type { Header } from '../protocol/header.js';
 import type { Parameters } from '../protocol/member-set.js';
 import type { TrustedSet } from '../protocol/trust-store.js';
-import { requireAnswerShape } from './answer-shape.js';
+import { type ExpectedShape, requireAnswerShape } from './answer-shape.js';
 import type { Documents } from './documents.js';
 import { InconsistentHistoryError, InvalidAnswerError, NodesError, TimeoutError } from './errors.js';
 import { type ApiRequest, Deadline, NodeSession, recordBlockedTime, RemoteNode, sleepFor } from './node.js';
@@ -162,16 +162,16 @@ export class NodePool {
     return node.readResponse(path, request, this.computeRequestTimeout());
   }
 
-  async fetchDocument<Type extends keyof Documents>(node: NodeSession, type: Type, path: string, request?: ApiRequest): Promise<Verified<Type>> {
-    return this.verifyAnswer(type, await this.readResponse(node, path, request), node);
+  async fetchDocument<Type extends keyof Documents>(node: NodeSession, type: Type, path: string, request?: ApiRequest, shape?: ExpectedShape): Promise<Verified<Type>> {
+    return this.verifyAnswer(type, await this.readResponse(node, path, request), node, shape);
   }
 
   /** Verifies content. If it needs later handovers, they are fetched from node, or else from all nodes. */
-  async verifyAnswer<Type extends keyof Documents>(type: Type, content: Uint8Array, node?: NodeSession): Promise<Verified<Type>> {
-    const verdict = await this.#queueVerification(type, content);
+  async verifyAnswer<Type extends keyof Documents>(type: Type, content: Uint8Array, node?: NodeSession, shape?: ExpectedShape): Promise<Verified<Type>> {
+    const verdict = await this.#queueVerification(type, content, shape);
     if (!lacksMemberSet(verdict)) return parseVerified(type, content, verdict);
     await (node ? this.fetchHandovers(node, undefined, () => lacksMemberSet(verifyDocument(this.store, content))) : this.followHandovers());
-    return parseVerified(type, content, await this.#queueVerification(type, content));
+    return parseVerified(type, content, await this.#queueVerification(type, content, shape));
   }
 
   /**
@@ -179,7 +179,7 @@ export class NodePool {
    * It returns the result of readReplacement instead, if that arrives while another firm's node has not supplied the member set of content.
    */
   async verifyEvent(content: Uint8Array, node: NodeSession, readReplacement?: CertificateReader): Promise<Verified<'certificate'>> {
-    const verdict = await this.#queueVerification('certificate', content, this.#eventQueue);
+    const verdict = await this.#queueVerification('certificate', content, {}, this.#eventQueue);
     if (!lacksMemberSet(verdict)) return parseVerified('certificate', content, verdict);
     const isNeeded = () => lacksMemberSet(verifyDocument(this.store, content));
     const replacement = await this.#fetchWatchHandovers(node, isNeeded, readReplacement);
@@ -205,10 +205,10 @@ export class NodePool {
     }
   }
 
-  #queueVerification(type: keyof Documents, content: Uint8Array, queue = this.#verificationQueue): Promise<Verdict> {
+  #queueVerification(type: keyof Documents, content: Uint8Array, shape?: ExpectedShape, queue = this.#verificationQueue): Promise<Verdict> {
     return queue.runVerification(() => {
       this.options.signal?.throwIfAborted();
-      requireAnswerShape(content, type);
+      requireAnswerShape(content, type, shape);
       return verifyDocument(this.store, content);
     });
   }
@@ -240,7 +240,7 @@ export class NodePool {
   async #fetchHandoverPages(node: NodeSession, afterNumber = (this.store.sets.at(-1) as TrustedSet).number): Promise<void> {
     const content = await this.readResponse(node, `/v1/handovers?after=${afterNumber}`, { maxResponseSize: MAX_DOCUMENT_SIZE });
     const startedAt = performance.now();
-    requireAnswerShape(content, 'handovers', afterNumber);
+    requireAnswerShape(content, 'handovers', { afterNumber });
     const verdict = requireAcceptance(verifyDocument(this.store, content), 'handovers');
     this.store = verdict.store;
     const page = parseVerified('handovers', content, verdict).document;

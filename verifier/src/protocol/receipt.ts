@@ -15,8 +15,8 @@ export interface VerifiedReceipt {
 /** Verifies the encoding of a certificate. The receipts of a list share few certificates, so callers memoize it. */
 export type CertificateVerifier = (encoded: Uint8Array) => VerifiedCertificate;
 
-export function verifyReceipt(encoded: Uint8Array, verifyEncodedCertificate: CertificateVerifier): VerifiedReceipt {
-  const { leafKind, value, paths, certificate: [{ header }, encodedCertificate] } = decodeExactly(encoded, (reader) => {
+export function decodeReceipt(encoded: Uint8Array) {
+  return decodeExactly(encoded, (reader) => {
     reader.readPrefix('receipt');
     return {
       leafKind: reader.readU8(),
@@ -25,6 +25,10 @@ export function verifyReceipt(encoded: Uint8Array, verifyEncodedCertificate: Cer
       certificate: reader.captureBytes(() => readCertificate(reader)),
     };
   });
+}
+
+export function verifyReceipt(encoded: Uint8Array, verifyEncodedCertificate: CertificateVerifier): VerifiedReceipt {
+  const { leafKind, value, paths, certificate: [{ header }, encodedCertificate] } = decodeReceipt(encoded);
   requireRange('leaf_kind', leafKind, LEAF_KINDS.digest, LEAF_KINDS.nonce);
   const kind = leafKind === LEAF_KINDS.digest ? 'digest' : 'nonce';
   if (kind === 'digest') requireEqual('digest length', value.length, 32);
