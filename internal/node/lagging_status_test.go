@@ -32,3 +32,17 @@ func TestLaggingNodeReportsRecoveringAndCanVote(t *testing.T) {
 	require.Equal(t, document.StateRecovering, publishState(consensus.StateVoting, 109, true))
 	require.Equal(t, document.StateVoting, publishState(consensus.StateVoting, 109, false))
 }
+
+func TestIsolationDoesNotResetTheLagOfANode(t *testing.T) {
+	board := &statusBoard{clock: newClock(time.Now, func() time.Duration { return 0 })}
+	publishState := func(batch uint64, freshness headFreshness) document.State {
+		board.storeSnapshot(&statusSnapshot{Status: consensus.Status{State: consensus.StateVoting, Batch: batch, IsCatchingUp: freshness.isCatchingUp}, headFreshness: freshness})
+		return board.getStatus().State
+	}
+	require.Equal(t, document.StateVoting, publishState(100, headFreshness{}))
+	require.Equal(t, document.StateVoting, publishState(100, headFreshness{isIsolated: true}))
+	require.Equal(t, document.StateRecovering, publishState(108, headFreshness{isCatchingUp: true}))
+	require.Equal(t, document.StateRecovering, publishState(108, headFreshness{isIsolated: true}))
+	require.Equal(t, document.StateRecovering, publishState(109, headFreshness{isCatchingUp: true}))
+	require.Equal(t, document.StateVoting, publishState(109, headFreshness{}))
+}

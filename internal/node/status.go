@@ -34,7 +34,7 @@ type statusSnapshot struct {
 	// takenAt is a monotonic time. A snapshot that is older than pauseLimit
 	// dates from before a pause that the engine has not yet noticed.
 	takenAt, pauseLimit time.Duration
-	// lastCurrentBatch is the Batch of the latest snapshot without IsCatchingUp.
+	// lastCurrentBatch is the Batch of the latest snapshot with neither IsCatchingUp nor isIsolated.
 	lastCurrentBatch uint64
 }
 
@@ -68,7 +68,7 @@ func (board *statusBoard) getSnapshot() *statusSnapshot { return board.snapshot.
 
 // storeSnapshot sets snapshot.lastCurrentBatch. Only the voting loop calls it.
 func (board *statusBoard) storeSnapshot(snapshot *statusSnapshot) {
-	if snapshot.lastCurrentBatch = snapshot.Batch; snapshot.IsCatchingUp {
+	if snapshot.lastCurrentBatch = snapshot.Batch; snapshot.IsCatchingUp || snapshot.isIsolated {
 		snapshot.lastCurrentBatch = board.getSnapshot().lastCurrentBatch
 	}
 	board.snapshot.Store(snapshot)
