@@ -37,6 +37,9 @@ const (
 	stalePeriodCount = 4
 	// maxReportDelay is the age of a request beyond which its report no longer confirms the head.
 	maxReportDelay = 4 * surveyTimeout
+	// maxNonvoterReportAge is the age beyond which an overview waits for the successor of a report without CanVote. An open page never reaches it.
+	maxNonvoterReportAge = 2 * surveyInterval
+	reportPollInterval   = 10 * time.Millisecond
 )
 
 // healthSurvey learns which members can vote. A signature in the latest certificate shows that for a
@@ -101,6 +104,15 @@ func (peer *peerHealth) getTimeout() time.Duration {
 
 func (peer *peerHealth) isResponsive(now time.Duration) bool {
 	return !peer.isAwaited || now-peer.awaitedSince < peer.getTimeout()
+}
+
+func (peer *peerHealth) isPending(now time.Duration) bool {
+	return peer.isAwaited && peer.isResponsive(now)
+}
+
+// hasOutdatedNonvoterReport reports whether a report without CanVote was older than maxNonvoterReportAge at the unanswered request.
+func (peer *peerHealth) hasOutdatedNonvoterReport() bool {
+	return peer.isAwaited && peer.report != nil && !peer.report.CanVote && peer.awaitedSince-peer.reportAskedAt-peer.roundTrip > maxNonvoterReportAge
 }
 
 // isAhead reports whether the peer has a later batch than headBatch, which has had the time to arrive.
@@ -366,15 +378,27 @@ func (survey *healthSurvey) sendRequestsLocked(now time.Duration, maxCount int) 
 	}()
 }
 
-// listNonvoters implements api.OverviewSource. It does not wait: the answers to its requests serve the next call.
+// waitForReportsLocked waits at most timeout until no peer that satisfies isRequired is pending, and returns the monotonic time. It releases the mutex meanwhile.
+func (survey *healthSurvey) waitForReportsLocked(timeout time.Duration, isRequired func(*peerHealth) bool) time.Duration {
+	now := survey.clock.readMonotonic()
+	isPending := func(peer *peerHealth) bool { return isRequired(peer) && peer.isPending(now) }
+	for deadline := now + timeout; now < deadline && slices.ContainsFunc(slices.Collect(maps.Values(survey.peers)), isPending); now = survey.clock.readMonotonic() {
+		survey.mutex.Unlock()
+		time.Sleep(reportPollInterval)
+		survey.mutex.Lock()
+	}
+	return now
+}
+
+// listNonvoters implements api.OverviewSource. It waits only for peers with an outdated report that they cannot vote. The other answers to its requests serve the next call.
 func (survey *healthSurvey) listNonvoters() (ids []protocol.MemberID) {
 	if !survey.buildReport().CanVote {
 		ids = append(ids, survey.self)
 	}
 	survey.mutex.Lock()
 	defer survey.mutex.Unlock()
-	now := survey.clock.readMonotonic()
-	survey.surveyAllLocked(now)
+	survey.surveyAllLocked(survey.clock.readMonotonic())
+	now := survey.waitForReportsLocked(maxSurveyTimeout, (*peerHealth).hasOutdatedNonvoterReport)
 	for _, member := range survey.trust.GetLatestVerifier().MemberSet.Members {
 		if peer := survey.peers[member.ID]; member.ID != survey.self && (peer == nil || !peer.isResponsive(now) || peer.report != nil && !peer.report.CanVote) {
 			ids = append(ids, member.ID)
@@ -385,19 +409,11 @@ func (survey *healthSurvey) listNonvoters() (ids []protocol.MemberID) {
 
 // surveyMembers asks the peers, and waits at most surveyTimeout for their answers.
 func (survey *healthSurvey) surveyMembers() (health memberHealth) {
-	const pollInterval = 10 * time.Millisecond
 	own := &peerHealth{report: new(survey.buildReport()), isHistoryKnown: true}
 	survey.mutex.Lock()
 	defer survey.mutex.Unlock()
-	startedAt := survey.clock.readMonotonic()
-	survey.surveyAllLocked(startedAt)
-	now := startedAt
-	isPending := func(peer *peerHealth) bool { return peer.isAwaited && peer.isResponsive(now) }
-	for ; now < startedAt+surveyTimeout && slices.ContainsFunc(slices.Collect(maps.Values(survey.peers)), isPending); now = survey.clock.readMonotonic() {
-		survey.mutex.Unlock()
-		time.Sleep(pollInterval)
-		survey.mutex.Lock()
-	}
+	survey.surveyAllLocked(survey.clock.readMonotonic())
+	now := survey.waitForReportsLocked(surveyTimeout, func(*peerHealth) bool { return true })
 	for _, member := range survey.trust.GetLatestVerifier().MemberSet.Members {
 		peer := survey.peers[member.ID]
 		if member.ID == survey.self {
