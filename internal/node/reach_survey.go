@@ -83,6 +83,9 @@ func (survey *reachSurvey) runSurveys(ctx context.Context) {
 		case stallDuration > 0 && now.After(stalledDueAt) && (survey.shared.hasOtherNode.Load() || len(survey.nodeAddresses) > 0):
 			reach := survey.surveyNodes(ctx, status)
 			status.Session.ReportReach(reach)
+			if status.Role == remote.RoleHolder && !reach.HasQuorum && survey.shared.hasOtherNode.Load() {
+				survey.relayNodeAddresses(ctx, status.Session)
+			}
 			survey.addressFile.saveAddresses(survey.nodeAddresses)
 			stalledDueAt = time.Now().Add(min(stallDuration/2, maxStalledReachInterval))
 		case stallDuration == 0 && now.After(idleDueAt) && status.Role == remote.RoleStandby:
@@ -93,11 +96,10 @@ func (survey *reachSurvey) runSurveys(ctx context.Context) {
 	}
 }
 
-func (survey *reachSurvey) surveyNodes(ctx context.Context, status remote.Status) remote.Reach {
-	verifier := survey.trust.GetLatestVerifier()
-	targets := survey.listTargets(verifier.MemberSet)
+// queryTargets sets the answers of targets, and records the addresses in them.
+func (survey *reachSurvey) queryTargets(ctx context.Context, targets []reachTarget) {
 	var queries errgroup.Group
-	queries.SetLimit(max(maxQueryCount, verifier.GetMemberCount()-survey.links.countPeers()))
+	queries.SetLimit(max(maxQueryCount, survey.trust.GetLatestVerifier().GetMemberCount()-survey.links.countPeers()))
 	for _, index := range rand.Perm(len(targets)) {
 		queries.Go(func() error { return survey.queryTarget(ctx, &targets[index]) })
 		interval := idleQueryInterval
@@ -107,6 +109,24 @@ func (survey *reachSurvey) surveyNodes(ctx context.Context, status remote.Status
 		channels.WaitForDelay(ctx, interval)
 	}
 	_ = queries.Wait() // A failed query leaves its target without an answer.
+	for _, answer := range listAnswersWithStandby(targets) {
+		survey.nodeAddresses[answer.Member] = answer.Addresses
+	}
+}
+
+func listAnswersWithStandby(targets []reachTarget) (answers []wire.NodesResponse) {
+	for _, target := range targets {
+		if target.answer != nil && len(target.answer.Addresses) > 1 {
+			answers = append(answers, *target.answer)
+		}
+	}
+	return answers
+}
+
+func (survey *reachSurvey) surveyNodes(ctx context.Context, status remote.Status) remote.Reach {
+	verifier := survey.trust.GetLatestVerifier()
+	targets := survey.listTargets(verifier.MemberSet, readRelayedAddresses(status.Session, verifier.MemberSet))
+	survey.queryTargets(ctx, targets)
 
 	// isHolder has an entry for each member that was reached.
 	isHolder := map[protocol.MemberID]bool{survey.membership.identity.id: status.Role == remote.RoleHolder}
@@ -115,9 +135,7 @@ func (survey *reachSurvey) surveyNodes(ctx context.Context, status remote.Status
 	}
 	for _, target := range targets {
 		if answer := target.answer; answer != nil {
-			if isHolder[answer.Member] = isHolder[answer.Member] || answer.HasLinks; len(answer.Addresses) > 1 {
-				survey.nodeAddresses[answer.Member] = answer.Addresses
-			}
+			isHolder[answer.Member] = isHolder[answer.Member] || answer.HasLinks
 		}
 	}
 	reach := remote.Reach{Progress: status.Progress, LowestHolder: membership.NoMember}
@@ -136,10 +154,10 @@ func (survey *reachSurvey) surveyNodes(ctx context.Context, status remote.Status
 }
 
 // listTargets returns the known peer ports of the members without a link, this member's other nodes included.
-func (survey *reachSurvey) listTargets(set *protocol.MemberSet) (targets []reachTarget) {
+func (survey *reachSurvey) listTargets(set *protocol.MemberSet, relayedAddresses map[protocol.MemberID][]wire.NodeAddress) (targets []reachTarget) {
 	defer survey.membership.lockManager()()
 	for _, member := range set.Members {
-		addresses := append(slices.Clone(survey.nodeAddresses[member.ID]), wire.NodeAddress(survey.membership.manager.GetAddress(member.ID)))
+		addresses := append(slices.Concat(survey.nodeAddresses[member.ID], relayedAddresses[member.ID]), wire.NodeAddress(survey.membership.manager.GetAddress(member.ID)))
 		slices.Sort(addresses)
 		for _, address := range slices.Compact(addresses) {
 			if address != "" && address != survey.shared.address && !survey.links.isLinked(member.ID) {

@@ -2,12 +2,15 @@ package node
 
 import (
 	"net"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/signer/remote"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 )
@@ -34,4 +37,19 @@ func TestSurveyReachesMembersWithLocalKeysAndWithoutHead(t *testing.T) {
 	}
 	_, err := queryHandler(t, func(string, []byte) []byte { return nil })
 	require.Error(t, err, "a proxy without a node")
+}
+
+func TestLargestNodeAddressPageFitsInPage(t *testing.T) {
+	addresses := slices.Repeat([]wire.NodeAddress{wire.NodeAddress(strings.Repeat("a", protocol.MaxAddressLength))}, wire.MaxNodeCount)
+	page := slices.Repeat(nodeAddressPage{{Addresses: addresses}}, maxPageAnswerCount)
+	require.LessOrEqual(t, len(codec.Encode(&page)), remote.MaxPageSize)
+}
+
+func FuzzNodeAddressPage(f *testing.F) {
+	f.Add(codec.Encode(&nodeAddressPage{{Member: 1, Addresses: []wire.NodeAddress{"127.0.0.1:7000", "127.0.0.1:7001"}}}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if page := new(nodeAddressPage); codec.Decode(encoded, page) == nil {
+			require.Equal(t, encoded, codec.Encode(page))
+		}
+	})
 }

@@ -25,6 +25,7 @@ type Topic uint8
 const (
 	TopicMember Topic = iota
 	TopicEvidence
+	TopicNodeAddresses
 	topicCount
 )
 

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -194,22 +195,58 @@ func TestRestartedStandbysFindEachOther(t *testing.T) {
 	f.WaitForProgress(4, 5)
 }
 
+// Members 0 and 1 are linked and lack a quorum. Only the first node of member 1 names its standby, and it stops doing so before the standby of member 0 starts.
+func TestStandbyFindsStandbyThatOnlyItsHolderHasLearned(t *testing.T) {
+	t.Parallel()
+	f := createFixture(t, nodetest.GetParameters())
+	f.createSigner(0).startProcess()
+	f.createSigner(1).startProcess()
+	var isDeclining atomic.Bool
+	f.filterNodesRequests(1, func() bool { return !isDeclining.Load() })
+	f.StartAll()
+	standby, otherStandby := f.addStandby(0), f.addStandby(1)
+	getAddressFile := func(index int) string {
+		return filepath.Join(f.Members[index].Config.DataDirectory, "node-addresses.json")
+	}
+	waitForAddress := func(index int) {
+		t.Helper()
+		f.waitUntil(func() bool {
+			content, err := os.ReadFile(getAddressFile(index))
+			return err == nil && strings.Contains(string(content), strconv.Quote(f.Members[otherStandby].Config.AdvertisedAddress))
+		})
+	}
+	f.StartMember(standby)
+	f.StartMember(otherStandby)
+	f.stopMembers(2, 3)
+	waitForAddress(0)
+	f.StopMember(standby)
+	require.NoError(t, os.RemoveAll(getAddressFile(standby)))
+	isDeclining.Store(true)
+	f.StartMember(standby)
+	waitForAddress(standby)
+}
+
+// filterNodesRequests has the node at index decline each wire.NodesRequest for which admitRequest returns false.
+func (f *fixture) filterNodesRequests(index int, admitRequest func() bool) {
+	f.Members[index].Environment.OpenNetwork = func(configuration transport.Config) (transport.Network, error) {
+		answerQuery := configuration.AnswerQuery
+		configuration.AnswerQuery = func(callerHost string, request []byte) []byte {
+			if codec.Decode(request, new(wire.NodesRequest)) == nil && !admitRequest() {
+				return nil
+			}
+			return answerQuery(callerHost, request)
+		}
+		return transport.NewMesh(configuration)
+	}
+}
+
 // startStandbysOfAllMembers returns once each of four standbys has queried the four first nodes.
 func startStandbysOfAllMembers(t *testing.T) *fixture {
 	f := createFixture(t, nodetest.GetParameters())
 	var answerCount atomic.Int32
 	for index := range 4 {
 		f.createSigner(index).startProcess()
-		f.Members[index].Environment.OpenNetwork = func(configuration transport.Config) (transport.Network, error) {
-			answerQuery := configuration.AnswerQuery
-			configuration.AnswerQuery = func(callerHost string, request []byte) []byte {
-				if codec.Decode(request, new(wire.NodesRequest)) == nil {
-					answerCount.Add(1)
-				}
-				return answerQuery(callerHost, request)
-			}
-			return transport.NewMesh(configuration)
-		}
+		f.filterNodesRequests(index, func() bool { return answerCount.Add(1) > 0 })
 	}
 	f.StartAll()
 	for index := range 4 {
