@@ -49,6 +49,8 @@ type reachSurvey struct {
 	// nodeAddresses holds what each member has answered about its nodes. It only directs queries.
 	nodeAddresses map[protocol.MemberID][]wire.NodeAddress
 	addressFile   nodeAddressFile
+	// hasSurveyed is set once a survey of this process has ended.
+	hasSurveyed bool
 }
 
 // reachTarget is a peer port, and its answer or nil. The member of a bootstrap address is membership.NoMember.
@@ -96,19 +98,24 @@ func (survey *reachSurvey) runSurveys(ctx context.Context) {
 	}
 }
 
+// getQueryInterval gives the first survey the rate of a stall: until that survey ends, a partition can cut off the nodes that name the other standbys.
+func (survey *reachSurvey) getQueryInterval(stallDuration time.Duration) time.Duration {
+	if stallDuration > 0 || !survey.hasSurveyed {
+		return stalledQueryInterval
+	}
+	return idleQueryInterval
+}
+
 // queryTargets sets the answers of targets, and records the addresses in them.
 func (survey *reachSurvey) queryTargets(ctx context.Context, targets []reachTarget) {
 	var queries errgroup.Group
 	queries.SetLimit(max(maxQueryCount, survey.trust.GetLatestVerifier().GetMemberCount()-survey.links.countPeers()))
 	for _, index := range rand.Perm(len(targets)) {
 		queries.Go(func() error { return survey.queryTarget(ctx, &targets[index]) })
-		interval := idleQueryInterval
-		if survey.measureStall() > 0 {
-			interval = stalledQueryInterval
-		}
-		channels.WaitForDelay(ctx, interval)
+		channels.WaitForDelay(ctx, survey.getQueryInterval(survey.measureStall()))
 	}
 	_ = queries.Wait() // A failed query leaves its target without an answer.
+	survey.hasSurveyed = true
 	for _, answer := range listAnswersWithStandby(targets) {
 		survey.nodeAddresses[answer.Member] = answer.Addresses
 	}

@@ -39,6 +39,14 @@ func TestSurveyReachesMembersWithLocalKeysAndWithoutHead(t *testing.T) {
 	require.Error(t, err, "a proxy without a node")
 }
 
+func TestFirstSurveyQueriesAtRateOfStall(t *testing.T) {
+	survey := new(reachSurvey)
+	require.Equal(t, stalledQueryInterval, survey.getQueryInterval(0))
+	survey.hasSurveyed = true
+	require.Equal(t, idleQueryInterval, survey.getQueryInterval(0))
+	require.Equal(t, stalledQueryInterval, survey.getQueryInterval(minReachStallDuration))
+}
+
 func TestLargestNodeAddressPageFitsInPage(t *testing.T) {
 	addresses := slices.Repeat([]wire.NodeAddress{wire.NodeAddress(strings.Repeat("a", protocol.MaxAddressLength))}, wire.MaxNodeCount)
 	page := slices.Repeat(nodeAddressPage{{Addresses: addresses}}, maxPageAnswerCount)
