@@ -7,7 +7,7 @@ Found by a model testing the remote signer. A stall lasted although the standby 
 **Fix.** An isolated holder gives way to any standby after four stall timeouts.
 
 **What remains.** A holder that reaches more than `f` members but no quorum keeps the lease. Its standby reports the same as one on the holder's side of a partition,
-which would never become current, so a pass would [end the firm's leaderless reports](bug-lease-in-stall.md). Relaying the standbys' addresses through third members has not been tried.
+which would never become current, so a pass would [end the firm's leaderless reports](bug-lease-in-stall.md). The holder [relays the addresses](bug-new-standbys-count-no-quorum.md) that it can learn. Relaying them through third members has not been tried.
 
 **Tests.** `signer/remote.StallMovesLeaseByReach`, `KnownIssueUndercountingStandbyNeverGetsLease`.
 

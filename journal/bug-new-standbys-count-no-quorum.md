@@ -1,0 +1,25 @@
+# New standbys counted no quorum in a partition
+
+Found by a model testing `standby-on-both-sides` with 99 members: a gap of 22 s, which ended only when the signers lost power.
+
+**Cause.** A standby learned another standby's address only from that member's holder, at ten queries a second. The partition came 4 s after the standbys' start,
+when three that were logged knew 6 to 10 of 32 addresses. They counted no quorum, so the lease stayed.
+
+**Fix.** A node's first survey sends 100 queries a second. In a stall, a holder without a quorum also queries its linked members, and relays the answers to its standbys through the signer.
+
+| Build, one run each on 9 cores beside other jobs | Longest gap |
+| --- | --- |
+| neither part | 22.3 s |
+| the relay alone | 22.4 s; in a second run the standbys counted a quorum after 16.7 s, too late for the 6 s of comparison |
+| both | 12.7 s |
+
+The rest is 1.5 s to detect the stall, about 4 s for a survey with unreachable targets, and the 6 s of comparison.
+
+**Rejected.** Doubling the timeout for silence with each pass since the latest batch. It delays a failover that is promised after 1 s. With 99 members on 3 cores, batches stopped with and without it,
+and the unchanged build passed no lease for silence during the timeline.
+
+**Not rerun.** With 300 members on a saturated host the scenario had failed `progress`, with no batch for 40 to 65 s.
+
+**Tests.** `signer/remote.StandbyFindsStandbyThatOnlyItsHolderHasLearned`, `node.FirstSurveyQueriesAtRateOfStall`.
+
+**Cost.** In each survey of a stall without a quorum, a holder with a standby sends one more query to each linked member.
