@@ -7,13 +7,16 @@ when three that were logged knew 6 to 10 of 32 addresses. They counted no quorum
 
 **Fix.** A node's first survey sends 100 queries a second. In a stall, a holder without a quorum also queries its linked members, and relays the answers to its standbys through the signer.
 
-| Build, one run each on 9 cores beside other jobs | Longest gap |
+| Build, on 9 cores beside other jobs | Longest gap |
 | --- | --- |
 | neither part | 22.3 s |
 | the relay alone | 22.4 s; in a second run the standbys counted a quorum after 16.7 s, too late for the 6 s of comparison |
-| both | 12.7 s |
+| both | 12.7 s; 22.2 s in a second run, in which 31 of the 32 leases passed |
 
-The rest is 1.5 s to detect the stall, about 4 s for a survey with unreachable targets, and the 6 s of comparison.
+The 12.7 s are mostly 1.5 s to detect the stall, about 4 s for a survey with unreachable targets, and the 6 s of comparison.
+
+**What remains.** The scenario's quorum needs every standby, and in the second run one lease stayed for 22 s. The cause is not established.
+A holder counts each link as a reached member, and an idle link outlasts a partition, so one such link would give this holder of 65 members the quorum of 66 and twice the stall timeout.
 
 **Rejected.** Doubling the timeout for silence with each pass since the latest batch. It delays a failover that is promised after 1 s. With 99 members on 3 cores, batches stopped with and without it,
 and the unchanged build passed no lease for silence during the timeline.
