@@ -407,6 +407,20 @@ func (survey *healthSurvey) listNonvoters() (ids []protocol.MemberID) {
 	return ids
 }
 
+// listResponsivePeers asks the peers, and returns those that answer within maxSurveyTimeout. An idle link outlasts a partition by a minute or more.
+func (survey *healthSurvey) listResponsivePeers() (ids []protocol.MemberID) {
+	survey.mutex.Lock()
+	defer survey.mutex.Unlock()
+	survey.sendRequestsLocked(survey.clock.readMonotonic(), len(survey.peers))
+	now := survey.waitForReportsLocked(maxSurveyTimeout, func(*peerHealth) bool { return true })
+	for id, peer := range survey.peers {
+		if peer.isResponsive(now) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // surveyMembers asks the peers, and waits at most surveyTimeout for their answers.
 func (survey *healthSurvey) surveyMembers() (health memberHealth) {
 	own := &peerHealth{report: new(survey.buildReport()), isHistoryKnown: true}

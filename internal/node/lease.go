@@ -62,7 +62,7 @@ func (n *node) newLeaseService() *leaseService {
 		services: &n.services, router: n.newRouter(), openMesh: n.openMesh, watcher: headWatcher{trust: n.trust, membership: n.services.membership},
 		openStandbyPort: n.openStandbyPort,
 		reach: &reachSurvey{
-			trust: n.trust, client: n.signerClient, links: n.links, membership: n.services.membership, shared: n.services.shared,
+			trust: n.trust, client: n.signerClient, links: n.links, health: n.services.survey, membership: n.services.membership, shared: n.services.shared,
 			bootstrapAddresses: n.config.BootstrapAddresses, nodeAddresses: make(map[protocol.MemberID][]wire.NodeAddress),
 			addressFile: nodeAddressFile{path: filepath.Join(n.config.DataDirectory, nodeAddressFileName), logger: n.logger},
 		},

@@ -39,6 +39,7 @@ type reachSurvey struct {
 	trust              *protocol.TrustStore
 	client             *signerClient
 	links              *peerLinks
+	health             *healthSurvey
 	membership         *membershipService
 	shared             *sharedState
 	bootstrapAddresses []string
@@ -131,13 +132,18 @@ func listAnswersWithStandby(targets []reachTarget) (answers []wire.NodesResponse
 }
 
 func (survey *reachSurvey) surveyNodes(ctx context.Context, status remote.Status) remote.Reach {
+	return survey.measureReach(ctx, status, readRelayedAddresses(status.Session, survey.trust.GetLatestVerifier().MemberSet))
+}
+
+func (survey *reachSurvey) measureReach(ctx context.Context, status remote.Status, relayedAddresses map[protocol.MemberID][]wire.NodeAddress) remote.Reach {
 	verifier := survey.trust.GetLatestVerifier()
-	targets := survey.listTargets(verifier.MemberSet, readRelayedAddresses(status.Session, verifier.MemberSet))
+	peers := survey.health.listResponsivePeers()
+	targets := survey.listTargets(verifier.MemberSet, peers, relayedAddresses)
 	survey.queryTargets(ctx, targets)
 
 	// isHolder has an entry for each member that was reached.
 	isHolder := map[protocol.MemberID]bool{survey.membership.identity.id: status.Role == remote.RoleHolder}
-	for _, id := range survey.links.SamplePeers(math.MaxInt) {
+	for _, id := range peers {
 		isHolder[id] = true
 	}
 	for _, target := range targets {
@@ -160,14 +166,14 @@ func (survey *reachSurvey) surveyNodes(ctx context.Context, status remote.Status
 	return reach
 }
 
-// listTargets returns the known peer ports of the members without a link, this member's other nodes included.
-func (survey *reachSurvey) listTargets(set *protocol.MemberSet, relayedAddresses map[protocol.MemberID][]wire.NodeAddress) (targets []reachTarget) {
+// listTargets returns the known peer ports of the members outside peers, this member's other nodes included.
+func (survey *reachSurvey) listTargets(set *protocol.MemberSet, peers []protocol.MemberID, relayedAddresses map[protocol.MemberID][]wire.NodeAddress) (targets []reachTarget) {
 	defer survey.membership.lockManager()()
 	for _, member := range set.Members {
 		addresses := append(slices.Concat(survey.nodeAddresses[member.ID], relayedAddresses[member.ID]), wire.NodeAddress(survey.membership.manager.GetAddress(member.ID)))
 		slices.Sort(addresses)
 		for _, address := range slices.Compact(addresses) {
-			if address != "" && address != survey.shared.address && !survey.links.isLinked(member.ID) {
+			if address != "" && address != survey.shared.address && !slices.Contains(peers, member.ID) {
 				targets = append(targets, reachTarget{member: member.ID, address: string(address)})
 			}
 		}

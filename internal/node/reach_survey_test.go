@@ -5,9 +5,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer/remote"
@@ -60,4 +63,29 @@ func FuzzNodeAddressPage(f *testing.F) {
 			require.Equal(t, encoded, codec.Encode(page))
 		}
 	})
+}
+
+func TestIdleLinkAcrossPartitionCountsTowardsNoQuorum(t *testing.T) {
+	for _, answerCount := range []protocol.MemberID{3, 4} {
+		synctest.Test(t, func(t *testing.T) {
+			health, startedAt := newLinkedSurvey(7, protocol.GetDefaultParameters(), new(time.Duration)), time.Now()
+			health.clock = newClock(time.Now, func() time.Duration { return time.Since(startedAt) })
+			for id := range health.peers {
+				health.links.setLinked(id, true)
+			}
+			manager := membership.New(membership.Config{Trust: health.trust, Self: membership.NoMember}, health.clock.readInstant(), nil)
+			survey := &reachSurvey{
+				trust: health.trust, links: health.links, health: health, shared: new(sharedState),
+				membership: &membershipService{identity: new(identity), clock: health.clock, manager: manager},
+			}
+			time.AfterFunc(100*time.Millisecond, func() {
+				for id := range answerCount {
+					health.handleMessage(id+1, &wire.Message{Body: new(wire.HealthReport)})
+				}
+			})
+			reach := survey.measureReach(t.Context(), remote.Status{Role: remote.RoleHolder}, nil)
+			require.EqualValues(t, answerCount+1, reach.MemberCount)
+			require.Equal(t, answerCount == 4, reach.HasQuorum)
+		})
+	}
 }
