@@ -15,14 +15,15 @@ when three that were logged knew 6 to 10 of 32 addresses. They counted no quorum
 
 The 12.7 s are mostly 1.5 s to detect the stall, about 4 s for a survey with unreachable targets, and the 6 s of comparison.
 
-**What remains.** The scenario's quorum needs every standby, and in the second run one lease stayed for 22 s. The cause is not established.
-A holder counts each link as a reached member, and an idle link outlasts a partition, so one such link would give this holder of 65 members the quorum of 66 and twice the stall timeout.
+**Second cause.** The scenario's quorum needs every standby, and in the second run one lease stayed for 22 s. A holder counted each link as a reached member, and an idle link outlasts a partition.
+One such link gives a holder of 65 members the quorum of 66, and twice the stall timeout. The logs of that run do not show the count, so this is inferred; the test shows the miscount.
+A survey now sends a health request on each link, and queries the members that do not answer like unlinked ones. That delays a holder's survey by up to 1.5 s.
 
 **Rejected.** Doubling the timeout for silence with each pass since the latest batch. It delays a failover that is promised after 1 s. With 99 members on 3 cores, batches stopped with and without it,
 and the unchanged build passed no lease for silence during the timeline.
 
 **Not rerun.** With 300 members on a saturated host the scenario had failed `progress`, with no batch for 40 to 65 s.
 
-**Tests.** `signer/remote.StandbyFindsStandbyThatOnlyItsHolderHasLearned`, `node.FirstSurveyQueriesAtRateOfStall`.
+**Tests.** `signer/remote.StandbyFindsStandbyThatOnlyItsHolderHasLearned`, `node.FirstSurveyQueriesAtRateOfStall`, `node.IdleLinkAcrossPartitionCountsTowardsNoQuorum`.
 
 **Cost.** In each survey of a stall without a quorum, a holder with a standby sends one more query to each linked member.
