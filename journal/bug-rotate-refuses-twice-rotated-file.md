@@ -8,4 +8,4 @@ Found by a model testing key rotations. A key file was lost during a pending rot
 
 **Test.** `cli.RotateAcceptsRecreatedFileThatWasRotatedTwice`.
 
-**Cost.** `rotate` also adds keys to another member's rotated file if `--handovers` lists none of that file's keys. It removes no key there.
+**Cost.** That rule [accepted foreign files](bug-rotate-accepts-foreign-file.md), and a recorded holder has replaced it.

@@ -45,7 +45,7 @@ An encrypted key file keeps its passphrase, and a new one is encrypted if --pass
 			return err
 		}
 		defer unlock()
-		generation, err := addKeyGeneration(*keyPath, passphrase, owner.member, mapKeysToMembers(owner.trust))
+		generation, err := addKeyGeneration(*keyPath, passphrase, owner.member, owner.verifier.NetworkID, mapKeysToMembers(owner.trust))
 		if err != nil {
 			return err
 		}
@@ -75,19 +75,34 @@ func mapKeysToMembers(trust *protocol.TrustStore) map[protocol.PublicKey]protoco
 	return membersByKey
 }
 
-// mayBelongToMember reports whether the latest of generations that a member set lists is member id's.
-// If none is listed, it reports whether generations starts like a file that rotate has written in place of a lost one.
-func mayBelongToMember(generations []config.KeyGeneration, id protocol.MemberID, membersByKey map[protocol.PublicKey]protocol.MemberID) bool {
+// findCurrentGeneration returns the index of the generation with the current keys of member, or -1.
+func findCurrentGeneration(generations []config.KeyGeneration, member *protocol.Member) int {
+	return slices.IndexFunc(generations, func(held config.KeyGeneration) bool {
+		return signer.NewOnlineKeys(held.Seeds).GetIdentityKey() == member.IdentityKey
+	})
+}
+
+// mayBelongToMember reports whether generations can be the key file of member, whom holder identifies.
+// The latest generation that a member set lists, or that records its holder, decides.
+func mayBelongToMember(generations []config.KeyGeneration, member *protocol.Member, holder config.KeyHolder, membersByKey map[protocol.PublicKey]protocol.MemberID) bool {
+	if len(generations) == 0 || findCurrentGeneration(generations, member) >= 0 {
+		return true
+	}
 	for _, held := range slices.Backward(generations) {
 		if holderID, isListed := membersByKey[signer.NewOnlineKeys(held.Seeds).GetIdentityKey()]; isListed {
-			return holderID == id
+			return holderID == member.ID
+		}
+		if held.Holder != (config.KeyHolder{}) {
+			return held.Holder == holder
 		}
 	}
-	return len(generations) > 0 && generations[0].KeySequence > 0
+	// An earlier release may have rotated the file beyond the known member sets, or recreated it during a pending rotation.
+	hasCurrentSequence := slices.ContainsFunc(generations, func(held config.KeyGeneration) bool { return held.KeySequence == member.KeySequence })
+	return generations[0].KeySequence > 0 && (len(generations) == 1 || !hasCurrentSequence)
 }
 
 // addKeyGeneration makes new keys durable in the key file at path before any rotation names them.
-func addKeyGeneration(path string, flag *passphraseFlag, member *protocol.Member, membersByKey map[protocol.PublicKey]protocol.MemberID) (added config.KeyGeneration, err error) {
+func addKeyGeneration(path string, flag *passphraseFlag, member *protocol.Member, networkID protocol.Hash, membersByKey map[protocol.PublicKey]protocol.MemberID) (added config.KeyGeneration, err error) {
 	var generations []config.KeyGeneration
 	var passphrase string
 	_, statErr := os.Stat(path)
@@ -102,24 +117,19 @@ func addKeyGeneration(path string, flag *passphraseFlag, member *protocol.Member
 	if err != nil {
 		return added, err
 	}
-	added.KeySequence = member.KeySequence + 1
-	// A recreated or restored file can repeat the key sequence of a rotation that was pending when its keys were lost.
-	isOwnFile := mayBelongToMember(generations, member.ID, membersByKey)
-	isCurrent := func(held config.KeyGeneration) bool {
-		return signer.NewOnlineKeys(held.Seeds).GetIdentityKey() == member.IdentityKey
+	added.KeySequence, added.Holder = member.KeySequence+1, config.KeyHolder{NetworkID: networkID, MemberID: member.ID}
+	if !mayBelongToMember(generations, member, added.Holder, membersByKey) {
+		return added, MarkRefusal(fmt.Errorf("%s has other keys than member %d %q of this network: expected that member's key file; if that is lost, rename this file and run members rotate again",
+			path, member.ID, member.Name))
 	}
 	for _, held := range generations {
-		if !isOwnFile && held.KeySequence == member.KeySequence && !isCurrent(held) {
-			return added, MarkRefusal(fmt.Errorf("%s has other keys for key_sequence=%d than member %d %q: expected that member's key file; if that is lost, rename this file and run members rotate again",
-				path, held.KeySequence, member.ID, member.Name))
-		}
 		added.KeySequence = max(added.KeySequence, held.KeySequence+1)
 	}
 	if added.Seeds, err = signer.GenerateOnlineSeeds(rand.Reader); err != nil {
 		return added, err
 	}
 	// Keys are removed only from a file that holds the member's current keys.
-	if index := slices.IndexFunc(generations, isCurrent); index >= 0 {
+	if index := findCurrentGeneration(generations, member); index >= 0 {
 		generations = generations[index:]
 	}
 	target, err := atomicfile.ResolvePath(path)

@@ -12,7 +12,7 @@ import (
 
 func FuzzLoadSecrets(f *testing.F) {
 	seeds := signer.OnlineSeeds{Vote: signer.Seed{1}, Ticket: signer.Seed{2}, Identity: signer.Seed{3}}
-	f.Add(EncodeOnlineKeys([]KeyGeneration{{0, seeds}, {2, seeds}}))
+	f.Add(EncodeOnlineKeys([]KeyGeneration{{Seeds: seeds}, {2, seeds, KeyHolder{[32]byte{1}, 3}}}))
 	f.Add(encodeOwnerKey(seeds.Vote))
 	f.Add([]byte(byteOrderMark + "token-of-twenty-bytes\r\n"))
 	path := filepath.Join(f.TempDir(), "secret")

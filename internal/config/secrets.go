@@ -11,6 +11,7 @@ import (
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/hsm"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
 )
@@ -27,6 +28,14 @@ const (
 type KeyGeneration struct {
 	KeySequence uint32
 	Seeds       signer.OnlineSeeds
+	// Holder is zero unless a rotation has added the keys. Commit 4b3e426 and earlier ones do not record it.
+	Holder KeyHolder
+}
+
+// KeyHolder identifies the member for which keys were generated.
+type KeyHolder struct {
+	NetworkID protocol.Hash     `json:"network_id"`
+	MemberID  protocol.MemberID `json:"member_id"`
 }
 
 type keyFileHeader struct {
@@ -40,10 +49,11 @@ type onlineKeysFile struct {
 }
 
 type generationEntry struct {
-	KeySequence  uint32   `json:"key_sequence"`
-	VoteSeed     seedText `json:"vote_seed"`
-	TicketSeed   seedText `json:"ticket_seed"`
-	IdentitySeed seedText `json:"identity_seed"`
+	KeySequence  uint32    `json:"key_sequence"`
+	VoteSeed     seedText  `json:"vote_seed"`
+	TicketSeed   seedText  `json:"ticket_seed"`
+	IdentitySeed seedText  `json:"identity_seed"`
+	Holder       KeyHolder `json:"holder,omitzero"`
 }
 
 type ownerKeyFile struct {
@@ -73,7 +83,7 @@ func EncodeOnlineKeys(generations []KeyGeneration) []byte {
 	for _, generation := range generations {
 		seeds := generation.Seeds
 		file.Generations = append(file.Generations,
-			generationEntry{generation.KeySequence, seedText(seeds.Vote), seedText(seeds.Ticket), seedText(seeds.Identity)})
+			generationEntry{generation.KeySequence, seedText(seeds.Vote), seedText(seeds.Ticket), seedText(seeds.Identity), generation.Holder})
 	}
 	return document.EncodeIndented(file)
 }
@@ -114,7 +124,7 @@ func (unlocker *Unlocker) LoadOnlineKeys(path string) ([]KeyGeneration, error) {
 		}
 		generations[index] = KeyGeneration{entry.KeySequence, signer.OnlineSeeds{
 			Vote: signer.Seed(entry.VoteSeed), Ticket: signer.Seed(entry.TicketSeed), Identity: signer.Seed(entry.IdentitySeed),
-		}}
+		}, entry.Holder}
 	}
 	return generations, nil
 }

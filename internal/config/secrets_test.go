@@ -25,12 +25,12 @@ var onlineKeysVersion1 = `{"type": "online_keys", "version": 1, "generations": [
 var zeroDigits = strings.Repeat("0", 62)
 
 func TestLoadOnlineKeys(t *testing.T) {
-	expected := []KeyGeneration{{3, signer.OnlineSeeds{Vote: signer.Seed{10}, Ticket: signer.Seed{11}, Identity: signer.Seed{12}}}}
+	expected := []KeyGeneration{{KeySequence: 3, Seeds: signer.OnlineSeeds{Vote: signer.Seed{10}, Ticket: signer.Seed{11}, Identity: signer.Seed{12}}}}
 	actual, err := LoadOnlineKeys(writeSecretFile(t, byteOrderMark+onlineKeysVersion1+"\r\n"))
 	require.NoError(t, err)
 	assert.Equal(t, expected, actual)
 
-	expected = append(expected, KeyGeneration{4, signer.OnlineSeeds{Vote: signer.Seed{1}, Ticket: signer.Seed{2}, Identity: signer.Seed{3}}})
+	expected = append(expected, KeyGeneration{4, signer.OnlineSeeds{Vote: signer.Seed{1}, Ticket: signer.Seed{2}, Identity: signer.Seed{3}}, KeyHolder{[32]byte{1}, 3}})
 	actual, err = LoadOnlineKeys(writeSecretFile(t, string(EncodeOnlineKeys(expected))))
 	require.NoError(t, err)
 	assert.Equal(t, expected, actual)
