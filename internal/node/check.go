@@ -115,9 +115,8 @@ func checkMemberFiles(configuration *config.Config) *setupChecker {
 		c.runCheck("clock", c.checkClock)
 	}
 	c.runCheck("data_dir", func() (string, error) { return checkDirectory(configuration.DataDirectory, true) })
-	if configuration.Signer == nil {
-		c.runCheck("vote_log_file", func() (string, error) { return checkDirectory(filepath.Dir(configuration.VoteLogFile), false) })
-	}
+	// A node with a remote signer keeps member.set and the copy of its proofs in that directory.
+	c.runCheck("vote_log_file", func() (string, error) { return checkDirectory(filepath.Dir(configuration.VoteLogFile), false) })
 	return c
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,4 +39,18 @@ func TestCheckComparesHandoversWithSetNumberFile(t *testing.T) {
 	require.Equal(t, VerdictFailed, getVerdict(1, protocol.Hash{1}))
 	require.Equal(t, VerdictWarning, getVerdict(2, protocol.Hash{1}))
 	require.NoFileExists(t, filepath.Join(configuration.DataDirectory, handoverlog.LastRecordFileName))
+}
+
+func TestCheckOfNodeWithSignerNeedsDirectoryOfSetNumberFile(t *testing.T) {
+	t.Parallel()
+	directory := filepath.Join(t.TempDir(), "votes")
+	configuration := &config.Config{DataDirectory: t.TempDir(), VoteLogFile: filepath.Join(directory, "votes.log"), Signer: new(config.SignerClient)}
+	hasFailed := func() bool {
+		return slices.ContainsFunc(checkMemberFiles(configuration).results, func(result CheckResult) bool {
+			return result.Subject == "vote_log_file" && result.Verdict == VerdictFailed
+		})
+	}
+	require.True(t, hasFailed())
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	require.False(t, hasFailed())
 }
