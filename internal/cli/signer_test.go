@@ -16,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/signer/guard"
 	"laketon.example/laketon/internal/signer/remote/remotetest"
 )
 
@@ -88,9 +89,13 @@ func TestFirmJoinsWithRemoteSigner(t *testing.T) {
 	var err error
 	o.Members[4].Config, err = config.Load(configFile)
 	require.NoError(t, err)
-	o.startService("laketon signer --config signer/signer.toml")
+	o.startService("laketon signer --config signer/signer.toml 2>signer.log")
 	o.StartMember(4)
 	o.submitFiles(0, o.approveChange(3, "--join", memberFile, "--leave", "3")...)
 	o.waitForSet(func(set *protocol.MemberSet) bool { return set.FindMember(4) != nil })
 	o.requireVoteOf(4, 2)
+	signerLog, err := os.ReadFile(filepath.Join(o.directory, "signer.log"))
+	require.NoError(t, err)
+	require.Contains(t, string(signerLog), "node takes the lease")
+	require.NotContains(t, string(signerLog), guard.ErrNoHorizon.Error(), "the node must learn at the handover that its signer needs witnesses")
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"path/filepath"
@@ -29,11 +30,15 @@ const (
 	minSignerLagTimeout  = 5 * time.Second
 )
 
+// errGrantOutdated makes the holder of the lease request another grant in the same session.
+var errGrantOutdated = errors.New("the signer's grant precedes the admission of this member")
+
 // leaseService makes a node with a remote signer follow its role. The holder of the lease has links and signs. A standby has no
 // links, and gets its certificates from the signer. A node that cannot reach the signer keeps its links until it learns of another holder.
 type leaseService struct {
 	logger          *slog.Logger
 	trust           *protocol.TrustStore
+	self            protocol.MemberID
 	client          *signerClient
 	engine          *engineHandle
 	links           *peerLinks
@@ -58,7 +63,7 @@ type leaseService struct {
 
 func (n *node) newLeaseService() *leaseService {
 	return &leaseService{
-		logger: n.logger, trust: n.trust, client: n.signerClient, engine: n.engine, links: n.links, status: n.status, stamps: n.stamps,
+		logger: n.logger, trust: n.trust, self: n.identity.id, client: n.signerClient, engine: n.engine, links: n.links, status: n.status, stamps: n.stamps,
 		services: &n.services, router: n.newRouter(), openMesh: n.openMesh, watcher: headWatcher{trust: n.trust, membership: n.services.membership},
 		openStandbyPort: n.openStandbyPort,
 		reach: &reachSurvey{
@@ -97,7 +102,11 @@ func (service *leaseService) runSigner(ctx context.Context) {
 	for ctx.Err() == nil {
 		switch status := service.readSignerStatus(); status.Role {
 		case remote.RoleHolder:
-			status.Session.Close(service.holdLease(ctx, status.Session))
+			err := service.holdLease(ctx, status.Session)
+			for errors.Is(err, errGrantOutdated) {
+				err = service.holdLease(ctx, status.Session)
+			}
+			status.Session.Close(err)
 			service.suspendSigning(consensus.ReasonSignerUnreachable)
 		case remote.RoleStandby:
 			service.suspendSigning(consensus.ReasonStandby)
@@ -165,7 +174,7 @@ func (service *leaseService) loadChain(session *remote.Session) error {
 	return err
 }
 
-// holdLease returns when the lease or ctx has ended.
+// holdLease returns when the lease or ctx has ended, or with errGrantOutdated.
 func (service *leaseService) holdLease(ctx context.Context, session *remote.Session) error {
 	grant, progress, handoverCount, err := session.BeginLease(service.trust)
 	if err == nil {
@@ -179,9 +188,12 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 	service.status.areSignerKeysMissing.Store(false)
 	service.status.hasSignerClockStepped.Store(false)
 	service.services.membership.requestKeyReload()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	signing := &remoteSigning{
 		logger: service.logger, trust: service.trust, engine: service.engine, status: service.status, seals: service.services.seals, syncTimer: service.services.metrics.voteLogSync,
 		membership: service.services.membership, voteLog: &service.client.voteLog, session: session, probeNonce: grant.Probe.Nonce, handoverCount: handoverCount, sentProgress: progress,
+		self: service.self, renewGrant: func() { cancel(errGrantOutdated) },
 	}
 	service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) {
 		service.signing, service.client.voteLog = signing, grant.Log
@@ -195,8 +207,7 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 		channels.WaitForDelay(ctx, listenRetryInterval)
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer context.AfterFunc(session.Lifetime, cancel)()
+	defer context.AfterFunc(session.Lifetime, func() { cancel(nil) })()
 	var receipts sync.WaitGroup
 	if grant.Log.IsLost() || grant.Log.IsAwaitingWitnesses {
 		receipts.Go(func() { service.supplyReceipt(ctx, signing, protocol.NewNonceLeaf(grant.ReceiptNonce[:])) })
@@ -215,8 +226,10 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 		wereKeysMissing = areKeysMissing
 		channels.WaitForDelay(ctx, leaseCheckInterval)
 	}
-	cancel()
-	receipts.Wait()
+	cancel(nil)
+	if receipts.Wait(); errors.Is(context.Cause(ctx), errGrantOutdated) {
+		return errGrantOutdated
+	}
 	return nil
 }
 

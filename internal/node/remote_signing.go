@@ -32,6 +32,11 @@ type remoteSigning struct {
 
 	session    *remote.Session
 	probeNonce uint64
+	self       protocol.MemberID
+	// isGrantOutdated is set, and renewGrant called, once the signer has been sent the handover that admits self.
+	// It opens its vote log only then, so the grant describes no log.
+	isGrantOutdated bool
+	renewGrant      func()
 	// handoverCount and sentProgress describe the signer once it has performed the calls so far.
 	handoverCount int
 	sentProgress  wire.Progress
@@ -49,7 +54,7 @@ func (r *remoteSigning) requestSignatures(actions *consensus.Actions) {
 		}
 		r.sendCertificates(fromRound)
 	}
-	if actions.SignerHorizon != nil {
+	if actions.SignerHorizon != nil && !r.isGrantOutdated {
 		r.sendHorizon(*actions.SignerHorizon, actions.Horizon)
 	}
 	for _, report := range actions.RoundReports {
@@ -69,7 +74,12 @@ func (r *remoteSigning) requestSignatures(actions *consensus.Actions) {
 		r.sendUnlogged(request)
 	}
 	for _, request := range actions.SignRequests {
-		r.sendStatement(request)
+		if r.isGrantOutdated {
+			// The next grant must list every signed statement.
+			r.seals.handleSigned(&request, signer.Signed{}, remote.ErrDisconnected)
+		} else {
+			r.sendStatement(request)
+		}
 	}
 	// The signer checks a certificate while the node does. One of a later round could make it pass a prepare certificate that the node acts on.
 	for _, job := range actions.Jobs {
@@ -81,9 +91,15 @@ func (r *remoteSigning) requestSignatures(actions *consensus.Actions) {
 
 // sendCertificates brings the signer to the engine's state, given that it holds the round certificates before fromRound.
 func (r *remoteSigning) sendCertificates(fromRound uint64) {
+	isAdmitted := func() bool { return r.self < r.trust.GetVerifier(uint32(r.handoverCount)).MemberSet.NextMemberID }
+	wasAdmitted := isAdmitted()
 	for _, handover := range r.trust.ListHandovers()[r.handoverCount:] {
 		r.session.AddHandover(handover)
 		r.handoverCount++
+	}
+	if !wasAdmitted && isAdmitted() {
+		r.isGrantOutdated = true
+		defer r.renewGrant()
 	}
 	progress, known := r.engine.engine.GetProgress(), r.sentProgress
 	if reported := r.reportedProgress.Swap(nil); reported != nil {

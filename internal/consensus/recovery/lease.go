@@ -86,6 +86,11 @@ func (r *Recovery) followLease() (isWaiting bool) {
 		return false
 	default:
 		r.horizon, r.inherited, r.takenOverAt = r.inherited, nil, m.GetPosition()
+		if r.reports.requestCount > 0 && r.IsAboveHorizon(m.GetPosition()) {
+			// The signer's witnesses have given it a later horizon, up to which it signs only skip votes. A timeout for each would cost slots.
+			r.takeHorizon()
+			r.maySkip = true
+		}
 		m.Actions.SignRequests, r.loggedVotes = append(m.Actions.SignRequests, r.loggedVotes...), nil
 		r.AdvanceRecovery()
 	}

@@ -1,0 +1,48 @@
+package consensus_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/wire"
+)
+
+// A signer that has needed witnesses signs only skip votes in their round and the next, whatever horizon its node inherits.
+func TestNodeSkipsWitnessedRoundsWithoutTimeout(t *testing.T) {
+	for _, needsWitnesses := range []bool{true, false} {
+		network := testnet.New(4, 1, parameters)
+		m, summary := startWithLostLog(t, network), &signer.Summary{IsAwaitingWitnesses: needsWitnesses}
+		m.acceptRisk()
+		m.restartProcess()
+		m.engine = consensus.New(consensus.Config{Genesis: network.Verifier, Trust: m.trust, Signer: summary, Random: rand.New(rand.NewPCG(1, 0))}, m.now)
+		skipRound := func() (skip protocol.Statement) {
+			skip = protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: network.Verifier.MemberSetHash, Round: m.engine.GetStatus().Round}
+			m.deliverBody(1, &wire.Certificate{SignedStatement: *network.SignStatement(skip, 1, 2, 3)})
+			m.runFor(0)
+			return skip
+		}
+		for id := range protocol.MemberID(3) {
+			m.engine.HandleLinkState(m.now, id+1, 1)
+		}
+		m.upgradeLinks().runFor(0)
+		skipRound()
+		m.engine.ResumeSigning(m.now, consensus.Lease{Probe: wire.Probe{Nonce: 1}, Horizon: &signer.Position{Round: 1}})
+		m.runFor(0)
+		m.deliverReplies(true, 1, 2, 3)
+		summary.IsAwaitingWitnesses = false
+		m.runFor(0)
+		var expected []protocol.Statement
+		for needsWitnesses && len(expected) < 2 {
+			require.NotEqual(t, consensus.StateVoting, m.engine.GetStatus().State)
+			expected = append(expected, skipRound())
+		}
+		require.Equal(t, expected, m.signed)
+		require.Equal(t, consensus.StateVoting, m.engine.GetStatus().State)
+	}
+}
