@@ -16,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/guard"
 	"laketon.example/laketon/internal/signer/remote/remotetest"
 )
@@ -80,12 +81,25 @@ func TestDocumentedSignerRotatesKeysAndFailsOver(t *testing.T) {
 
 func TestFirmJoinsWithRemoteSigner(t *testing.T) {
 	t.Parallel()
+	joinWithRemoteSigner(t, true)
+}
+
+// The vote log of a signer on another machine than that of keygen is unconfirmed.
+func TestFirmJoinsWithUnconfirmedRemoteSigner(t *testing.T) {
+	t.Parallel()
+	joinWithRemoteSigner(t, false)
+}
+
+func joinWithRemoteSigner(t *testing.T, isLogConfirmed bool) {
 	o := newMemberOperator(t, 4)
 	memberFile := o.startApplicant()
 	o.StopMember(4)
 	configFile := filepath.Join(filepath.Dir(memberFile), config.ConfigFileName)
 	runShell(t, o.directory, fmt.Sprintf("cp %q zenith/", o.GenesisFile))
 	require.NoError(t, remotetest.MoveToSigner(configFile, filepath.Join(o.directory, "signer"), o.drawAddresses().Peer))
+	if !isLogConfirmed {
+		require.NoError(t, os.RemoveAll(filepath.Join(o.directory, "signer", signer.SentinelFileName)))
+	}
 	var err error
 	o.Members[4].Config, err = config.Load(configFile)
 	require.NoError(t, err)
