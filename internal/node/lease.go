@@ -219,7 +219,7 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 			// A signer opens its vote log only once it has the member's keys, so the node needs a new grant.
 			break
 		}
-		if lag.hasLagLasted(signing.reportedProgress.Load(), max(minSignerLagTimeout, signerLagPeriodCount*getPeriod(service.trust))) {
+		if lag.hasLagLasted(signing.getRepairableLag(), max(minSignerLagTimeout, signerLagPeriodCount*getPeriod(service.trust))) {
 			service.logger.Warn("the signer lacks certificates that this node has sent; the node reconnects and sends them again")
 			break
 		}

@@ -119,6 +119,15 @@ func (r *remoteSigning) sendCertificates(fromRound uint64) {
 	}
 }
 
+// getRepairableLag may run on any goroutine. It returns the progress of a signer that is behind, or nil while the engine
+// is in a retired member set. The signer refuses that set's certificates unless they lead to its handover, however often they are sent.
+func (r *remoteSigning) getRepairableLag() *wire.Progress {
+	if r.status.getSnapshot().SetNumber < r.trust.GetLatestVerifier().MemberSet.Number {
+		return nil
+	}
+	return r.reportedProgress.Load()
+}
+
 // lagWatcher notices a signer that stays behind its node. In a stall, no new certificate makes the node resend the
 // missing ones, and the engine does not repeat a refused vote.
 type lagWatcher struct {
