@@ -13,6 +13,6 @@ If it has had to collect round reports, it takes a new horizon and skips up to i
 **Rejected** (reasoned, not built). Reports from the old set, before the handover, would save both rounds. But holders of that set's retired keys could then give a restored signer
 a horizon that [reaches the next set](bug-retired-keys-horizon.md).
 
-**Tests.** `consensus.NodeSkipsWitnessedRoundsWithoutTimeout`, `cli.FirmJoinsWithRemoteSigner`.
+**Tests.** `consensus.NodeSkipsWitnessedRoundsWithoutTimeout`, `cli.FirmJoinsWithUnconfirmedRemoteSigner`.
 
 **Cost.** A quorum that needs such joiners still waits for the replies, the reports and two skipped rounds. Long round trips or slow syncs can make that exceed a period.
