@@ -33,7 +33,7 @@ func (service *membershipService) answerReadinessQuery(request *wire.ReadinessRe
 	}
 	if !service.manager.HasReachedNetwork() {
 		service.readinessWarnings.Do(func() {
-			service.logger.Warn("this node does not sign its readiness until it reaches a member; allow outbound connections, and list current members in bootstrap_addresses")
+			service.logger.Warn("this node does not sign its readiness until it reaches a member at its advertised address; allow outbound connections to those addresses, and list current members in bootstrap_addresses")
 		})
 	}
 	channels.SendSignal(service.events.wake)

@@ -44,6 +44,9 @@ func (n *node) openVoteLogs() (copies [2]signer.File, err error) {
 }
 
 func (n *node) trackSetNumber() (err error) {
+	n.handovers.ReportSetNumberError = func(err error) {
+		n.logger.Error("member.set write failed; retrying; make the directory of vote_log_file writable", "error", err)
+	}
 	n.minSetNumber, err = n.handovers.TrackSetNumber(filepath.Dir(n.config.VoteLogFile))
 	return err
 }

@@ -98,6 +98,9 @@ func ReadRecords(input *bufio.Reader) (handovers []*protocol.Handover, err error
 
 // Log keeps the file equal to a trust store's handovers. It is safe for concurrent use.
 type Log struct {
+	// ReportSetNumberError, if set before TrackSetNumber, gets the first of consecutive errors in writing SetNumberFileName.
+	ReportSetNumberError func(error)
+
 	directory string
 	trust     *protocol.TrustStore
 	// validationKey is nil if the log keeps no validation record.
@@ -110,8 +113,9 @@ type Log struct {
 	// checksumCount is the number of records whose checksums this process has written.
 	checksumCount int
 	// setNumberPath is empty until TrackSetNumber. setNumber is what that file holds.
-	setNumberPath string
-	setNumber     uint32
+	setNumberPath      string
+	setNumber          uint32
+	isSetNumberFailing bool
 }
 
 // Open verifies the handovers in dataDirectory and adds them to trust, which must have none yet.

@@ -76,8 +76,12 @@ func (log *Log) saveSetNumber() {
 		return
 	}
 	content := EncodeSetNumber(log.trust.GetLatestVerifier().NetworkID, number, log.trust.GetHandover(number).Certificate.Header.ComputeHash())
-	if atomicfile.WriteFile(log.setNumberPath, content, 0o644) == nil {
+	err := atomicfile.WriteFile(log.setNumberPath, content, 0o644)
+	if err == nil {
 		log.setNumber = number
 		log.saveLastRecord()
+	} else if !log.isSetNumberFailing && log.ReportSetNumberError != nil {
+		log.ReportSetNumberError(err)
 	}
+	log.isSetNumberFailing = err != nil
 }

@@ -82,3 +82,21 @@ func TestDamagedSetNumberIsReplaced(t *testing.T) {
 		require.Zero(t, trackSetNumber(t, log, directory), "bit=%d", bit)
 	}
 }
+
+func TestFailedSetNumberWriteIsReportedOnce(t *testing.T) {
+	network := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
+	log, err := Open(t.TempDir(), network.Trust)
+	require.NoError(t, err)
+	var reported []error
+	log.ReportSetNumberError = func(err error) { reported = append(reported, err) }
+	directory := filepath.Join(t.TempDir(), "missing")
+	trackSetNumber(t, log, directory)
+	network.HandOver(testnet.Edit{JoinCount: 1}, nil)
+	require.NoError(t, log.Sync())
+	require.NoError(t, log.Sync())
+	require.Len(t, reported, 1)
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	require.NoError(t, log.Sync())
+	require.FileExists(t, filepath.Join(directory, SetNumberFileName))
+	require.Len(t, reported, 1)
+}
