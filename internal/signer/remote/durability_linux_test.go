@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,9 +27,7 @@ func TestNodesWithFullDisksStopVotingBeforeSignersDropBatches(t *testing.T) {
 	isFull.Store(true)
 	// A signer's checkpoint follows every 16 batches.
 	maxBatch := f.WaitForStatus(0, func(*document.Status) bool { return true }).Batch + 20
-	// Two members that stop voting end the quorum. A member that synced one batch more than they did never reaches its limit.
-	f.WaitForStatus(0, func(*document.Status) bool {
-		fullCount := 0
+	checkBatchBound := func() (fullCount int) {
 		for index := range f.Members {
 			status := f.WaitForStatus(index, func(*document.Status) bool { return true })
 			require.Less(t, status.Batch, maxBatch, "member=%d", index)
@@ -36,8 +35,15 @@ func TestNodesWithFullDisksStopVotingBeforeSignersDropBatches(t *testing.T) {
 				fullCount++
 			}
 		}
-		return fullCount >= 2
-	})
+		return fullCount
+	}
+	// Two members that stop voting end the quorum. A member that synced one batch more than they did never reaches its limit.
+	f.WaitForStatus(0, func(*document.Status) bool { return checkBatchBound() >= 2 })
+	// Members that report vote_log_full but still vote exceed maxBatch within 40 periods. A busy machine only lowers their batch.
+	for range 40 {
+		time.Sleep(time.Duration(nodetest.GetParameters().PeriodMillis) * time.Millisecond)
+		checkBatchBound()
+	}
 
 	// Each node restarts with its archive of this instant, as after a kill.
 	crashImages := make([]string, len(signers))
