@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -186,6 +187,18 @@ func TestFloorConfirmsLogOnlyAcrossLaterHandover(t *testing.T) {
 	}
 }
 
+// rebootBeforeJoin reboots the guard with empty vote logs and the keys of member self, and returns a handover that admits member 4.
+func (f *fixture) rebootBeforeJoin(self int) (certificates []*protocol.LeaderCertificate, next *testnet.Network) {
+	certificates, next = f.network.HandOver(testnet.Edit{JoinCount: 1}, nil)
+	f.network.Keys = next.Keys[self:]
+	for index := range f.files {
+		f.files[index] = signertest.NewFile(nil)
+		require.NoError(f.t, signer.InitializeLog(f.files[index], signer.Options{}))
+	}
+	f.takeSnapshot()()
+	return certificates, next
+}
+
 func TestMemberAdmittedSinceStartNeedsOneReportLess(t *testing.T) {
 	for _, test := range []struct {
 		delay        time.Duration
@@ -195,18 +208,43 @@ func TestMemberAdmittedSinceStartNeedsOneReportLess(t *testing.T) {
 	}{{0, 4, 0, true}, {time.Hour, 4, 0, false}, {0, 0, 0, false}, {0, 4, 1, false}} {
 		f := startFixture(t)
 		f.minSetNumber = test.minSetNumber
-		certificates, next := f.network.HandOver(testnet.Edit{JoinCount: 1}, nil)
-		f.network.Keys = next.Keys[test.self:]
-		for index := range f.files {
-			f.files[index] = signertest.NewFile(nil)
-			require.NoError(t, signer.InitializeLog(f.files[index], signer.Options{}))
-		}
 		f.advanceClocks(test.delay - time.Hour)
-		f.takeSnapshot()()
-		f.addHandover(certificates, next)
+		f.addHandover(f.rebootBeforeJoin(test.self))
 		require.False(t, f.addReports(1, 2))
 		require.Equal(t, test.isComplete, f.addReports(3), "%+v", test)
 	}
+}
+
+// Expected failure: this test passes while the stall occurs (journal/bug-joining-signer-restart-stalls.md).
+func TestKnownIssueJoiningSignerRestartStallsBareQuorum(t *testing.T) {
+	// Members 1 to 3 and the joiner, member 4, are a bare quorum.
+	joinBareQuorum := func(isRestarted bool) *fixture {
+		f := startFixture(t)
+		f.advanceClocks(-time.Hour)
+		certificates, next := f.rebootBeforeJoin(4)
+		// Each step is below pauseLimit.
+		for f.instant.GetUnixMillis() < certificates[len(certificates)-1].Header.TimeUnixMillis {
+			f.advanceClocks(100 * time.Millisecond)
+			f.ReadClocks()
+		}
+		if isRestarted {
+			f.restartGuard(nil)
+		}
+		f.addHandover(certificates, next)
+		require.NoError(t, f.setHorizon(0))
+		require.Equal(t, 4, f.state.Verifier.QuorumSize)
+		f.addReports(1, 2, 3)
+		return f
+	}
+	control := joinBareQuorum(false)
+	control.requireResult(nil, control.buildAsked(protocol.TypeSkip, nil))
+
+	f := joinBareQuorum(true)
+	skip := f.buildAsked(protocol.TypeSkip, nil)
+	_, err := f.SignStatement(skip)
+	knownissue.RequireReproduced(t, errors.Is(err, ErrNoHorizon))
+	require.True(t, f.addReports(0))
+	f.requireResult(nil, skip)
 }
 
 // Holders of retired keys replay a rotation, so that a handover with a new time leads to the genuine next set.
