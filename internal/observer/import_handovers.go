@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
+	"sync/atomic"
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/client"
@@ -23,7 +25,7 @@ func importHandovers(ctx context.Context, destination *store, sources []*source)
 	chains := make([]*protocol.TrustStore, len(sources))
 	requestErr := queryAllSources(ctx, sources, destination.trust, func(index int, s *source) error {
 		staged, err := s.stageHandovers(ctx)
-		if chains[index] == nil || staged != nil && len(staged.ListHandovers()) > len(chains[index].ListHandovers()) {
+		if isLongerChain(staged, chains[index]) {
 			chains[index] = staged
 		}
 		if errors.Is(err, errHandoversEndEarly) {
@@ -35,35 +37,63 @@ func importHandovers(ctx context.Context, destination *store, sources []*source)
 	if requestErr != nil {
 		return requestErr
 	}
-	longest, longestURL := copyWithoutHooks(destination.trust, destination.trust.GetLatestVerifier().MemberSet.Number), ""
+	// Verifying a batch fetches the handovers that it needs. Those are compared too, and every batch is verified again with them.
+	for range maxEmptyPassCount {
+		longest, err := selectLongestChain(destination.trust, sources, chains)
+		if err != nil {
+			return err
+		}
+		if destination.lacksKnownHandover(longest) {
+			// No key counts as current, and the caller reports that.
+			destination.refusesHandovers = true
+			return nil
+		}
+		pinned := longest.CopyUpTo(max(destination.minSetNumber, destination.trust.GetLatestVerifier().MemberSet.Number))
+		var hasNewHandover atomic.Bool
+		// A source that lacks handovers may still hold a batch that longest cannot verify.
+		requestErr = queryAllSources(ctx, sources, pinned, func(index int, s *source) error {
+			staged := copyWithoutHooks(longest, math.MaxUint32)
+			err := s.verifyLatestBatch(ctx, staged)
+			if isLongerChain(staged, longest) && isLongerChain(staged, chains[index]) {
+				chains[index] = staged
+				hasNewHandover.Store(true)
+			}
+			s.isRefuted = errors.Is(err, protocol.ErrOutsideTerm) && errors.Is(s.verifyLatestBatch(ctx, copyWithoutHooks(pinned, math.MaxUint32)), protocol.ErrOutsideTerm)
+			return err
+		})
+		if requestErr != nil {
+			return requestErr
+		}
+		if !hasNewHandover.Load() {
+			err = destination.addStagedHandovers(longest)
+			destination.followHandovers()
+			return err
+		}
+	}
+	return fmt.Errorf("%w: the sources served new handovers in each of %d comparisons, so nothing is imported; repeat the import", ErrIncomplete, maxEmptyPassCount)
+}
+
+// selectLongestChain returns the longest of trust and the chains of the sources that are not refuted. It fails if two conflict.
+func selectLongestChain(trust *protocol.TrustStore, sources []*source, chains []*protocol.TrustStore) (*protocol.TrustStore, error) {
+	longest, longestURL := copyWithoutHooks(trust, math.MaxUint32), ""
 	for index, chain := range chains {
 		if chain == nil || sources[index].isRefuted {
 			continue
 		}
 		nodeURL := sources[index].client.GetFirstNodeURL()
 		if handover := findConflictingHandover(longest, chain); handover != nil {
-			return fmt.Errorf("%w: sources %s and %s have different handovers to member set %d, so nothing is imported; omit the untrusted source", ErrFork, longestURL, nodeURL, handover.Update.Number)
+			return nil, fmt.Errorf("%w: sources %s and %s have different handovers to member set %d, so nothing is imported; omit the untrusted source", ErrFork, longestURL, nodeURL, handover.Update.Number)
 		}
-		if len(chain.ListHandovers()) > len(longest.ListHandovers()) {
+		if isLongerChain(chain, longest) {
 			longest, longestURL = chain, nodeURL
 		}
 	}
-	if destination.lacksKnownHandover(longest) {
-		// No key counts as current, and the caller reports that.
-		return nil
-	}
-	pinned := longest.CopyUpTo(max(destination.minSetNumber, destination.trust.GetLatestVerifier().MemberSet.Number))
-	// A source that lacks handovers may still hold a batch that longest cannot verify.
-	requestErr = queryAllSources(ctx, sources, pinned, func(_ int, s *source) error {
-		err := s.verifyLatestBatch(ctx, longest)
-		s.isRefuted = errors.Is(err, protocol.ErrOutsideTerm) && errors.Is(s.verifyLatestBatch(ctx, pinned), protocol.ErrOutsideTerm)
-		return err
-	})
-	if requestErr != nil {
-		return requestErr
-	}
-	defer destination.followHandovers()
-	return destination.addStagedHandovers(longest)
+	return longest, nil
+}
+
+// isLongerChain reports whether chain has more handovers than other. Every chain is longer than nil.
+func isLongerChain(chain, other *protocol.TrustStore) bool {
+	return chain != nil && (other == nil || len(chain.ListHandovers()) > len(other.ListHandovers()))
 }
 
 // queryAllSources calls query for all sources at once, up to maxEmptyPassCount times each. It fails unless each call succeeds or its source is refuted.
@@ -93,9 +123,9 @@ func queryAllSources(ctx context.Context, sources []*source, pinned *protocol.Tr
 	return errors.Join(failures...)
 }
 
-// verifyLatestBatch verifies the batch in the source's status with a copy of trust, unless the source reports that it lacks it.
-func (s *source) verifyLatestBatch(ctx context.Context, trust *protocol.TrustStore) error {
-	stagingClient, err := s.newStagingClient(copyWithoutHooks(trust, trust.GetLatestVerifier().MemberSet.Number))
+// verifyLatestBatch verifies the batch in the source's status, unless the source reports that it lacks it. It adds the handovers that it fetches to staged.
+func (s *source) verifyLatestBatch(ctx context.Context, staged *protocol.TrustStore) error {
+	stagingClient, err := s.newStagingClient(staged)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package observer_test
 import (
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/observer"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
 
@@ -111,4 +114,51 @@ func TestOnlyPinnedHandoverRefutesLaterBatchOfItsMemberSet(t *testing.T) {
 	requireNoStoredHandover(t, configuration.Directory)
 	configuration.SetNumberDirectory = writeSetNumber(t, network, 1)
 	requireImport(t, configuration, observer.ImportResult{LatestBatch: epochLength + 3}, nil)
+}
+
+func TestImportComparesHandoversFetchedForLatestBatch(t *testing.T) {
+	t.Parallel()
+	for forgedCount, expectedErr := range []error{observer.ErrIncomplete, observer.ErrFork} {
+		t.Run(expectedErr.Error(), func(t *testing.T) {
+			t.Parallel()
+			network, honestURL := startRotatedSource(t, 1, allMembers...)
+			other := newNetwork()
+			forgedURL := startSource(t, other, other.BuildChain(epochLength+5, nil)).URL
+			if forgedCount > 0 {
+				_, forgedURL = startRotatedSource(t, forgedCount, 0)
+			}
+			honestURL = startFailingSource(t, honestURL, "/v1/handovers", 1, sendNoHandovers)
+			configuration := newConfig(t, apitest.BuildGenesis(network), startFailingSource(t, forgedURL, "/v1/handovers", 1, sendNoHandovers), honestURL)
+			requireImport(t, configuration, observer.ImportResult{}, expectedErr)
+			requireNoStoredHandover(t, configuration.Directory)
+			require.NoError(t, importFromSource(t, configuration, honestURL))
+		})
+	}
+}
+
+func TestImportStoresHandoversFetchedForLatestBatch(t *testing.T) {
+	t.Parallel()
+	network, nodeURL := startRotatedSource(t, 2, allMembers...)
+	configuration := newConfig(t, apitest.BuildGenesis(network), startFailingSource(t, nodeURL, "/v1/handovers", 1, sendNoHandovers))
+	requireImport(t, configuration, observer.ImportResult{LatestBatch: 2*epochLength + 3}, nil)
+}
+
+func TestImportRefusesPinnedHandoverServedAfterComparison(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	firstEpoch, pinnedSet := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)
+	// Both sources have the pinned handover, and differ in the next one.
+	startBranch := func(memberIDs ...protocol.MemberID) string {
+		branch := newNetwork()
+		_, retiredSet := branch.HandOver(testnet.Edit{Rotating: allMembers}, nil)
+		require.Equal(t, pinnedSet.Verifier.MemberSet, retiredSet.Verifier.MemberSet)
+		secondEpoch, latestSet := retiredSet.HandOver(testnet.Edit{Rotating: memberIDs}, nil)
+		return startFailingSource(t, startSource(t, branch, slices.Concat(firstEpoch, secondEpoch, latestSet.BuildChain(3, nil))).URL, "/v1/handovers", 1, sendNoHandovers)
+	}
+	honestURL := startBranch(allMembers...)
+	configuration := newConfig(t, apitest.BuildGenesis(network), startBranch(0), honestURL)
+	configuration.SetNumberDirectory = writeSetNumber(t, network, 1)
+	requireImport(t, configuration, observer.ImportResult{}, observer.ErrIncomplete)
+	requireNoStoredHandover(t, configuration.Directory)
+	require.NoError(t, importFromSource(t, configuration, honestURL))
 }

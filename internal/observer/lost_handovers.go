@@ -83,6 +83,9 @@ func (s *source) fetchHandovers(ctx context.Context) error {
 	if staged == nil {
 		return fetchErr
 	}
+	if s.store.refusesHandovers {
+		return fmt.Errorf("%w: source %s served its handovers only after the comparison; repeat the import", ErrIncomplete, s.client.GetFirstNodeURL())
+	}
 	if err := s.store.addStagedHandovers(staged); err != nil {
 		return fmt.Errorf("%w: %w", client.ErrInvalidAnswer, err)
 	}

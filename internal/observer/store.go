@@ -52,6 +52,8 @@ type store struct {
 	// checkPinnedHandover refuses every other handover of the former number, and is nil without one.
 	minSetNumber        uint32
 	checkPinnedHandover func([]*protocol.Handover) error
+	// refusesHandovers is set by importHandovers if no source served the lost handovers for the comparison.
+	refusesHandovers bool
 
 	// mutex serializes all additions.
 	mutex    sync.Mutex
