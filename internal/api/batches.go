@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/fairshare"
+	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/literal"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/internal/replica/feed"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 // maxSyncWait bounds the wait of a request for a certificate that the node has not synced.

@@ -10,7 +10,7 @@ import (
 
 	"laketon.example/laketon/internal/api/budget"
 	"laketon.example/laketon/internal/channels"
-	"laketon.example/laketon/internal/replica/feed"
+	"laketon.example/laketon/internal/feed"
 )
 
 // Waking a goroutine for each subscriber costs more than the write to its socket. So a few workers send the latest batch to the

@@ -13,8 +13,8 @@ import (
 
 	"laketon.example/laketon/internal/api/budget"
 	"laketon.example/laketon/internal/fairshare"
+	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/sse"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/feed"
 )
 
 const (

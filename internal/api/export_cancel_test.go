@@ -10,8 +10,8 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/feed"
 )
 
 // recomputingArchive disconnects the client while it builds a history path, and continues until it is cancelled.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/lab/knownissue"
-	"laketon.example/laketon/internal/replica/feed"
 )
 
 // Expected failure: an isolated node has the same status whether or not the other members form a quorum.

@@ -3,8 +3,8 @@ package api
 import (
 	"time"
 
+	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/feed"
 )
 
 // OverviewSource supplies the parts of the overview that the server does not hold. Its functions are called concurrently.

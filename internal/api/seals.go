@@ -8,9 +8,9 @@ import (
 	"net/url"
 	"time"
 
+	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/feed"
 )
 
 const maxSealBodySize = 4 << 10

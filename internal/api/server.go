@@ -24,10 +24,10 @@ import (
 
 	"laketon.example/laketon/internal/api/budget"
 	"laketon.example/laketon/internal/fairshare"
+	"laketon.example/laketon/internal/feed"
+	"laketon.example/laketon/internal/feed/accused"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/accused"
-	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/stamp"
 )
 

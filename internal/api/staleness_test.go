@@ -10,9 +10,9 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/feed"
 )
 
 var isolatedStatus = api.NodeStatus{State: document.StateStalled, Reason: "no_quorum", Round: 3, Batch: 2, LeaderlessReason: "no_quorum", IsIsolated: true}

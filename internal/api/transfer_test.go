@@ -19,8 +19,8 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/feed"
 )
 
 type unreadableArchive struct {

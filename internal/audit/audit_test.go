@@ -20,7 +20,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 const batchCount = 100

@@ -9,7 +9,7 @@ import (
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 // This file gives the external tests, which may import package samples, access to records.

@@ -16,9 +16,9 @@ import (
 	"laketon.example/laketon/internal/cli"
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/devnet"
-	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/storage/evidencelog"
 	"laketon.example/laketon/internal/transport"
 )
 

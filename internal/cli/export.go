@@ -12,7 +12,7 @@ import (
 	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 var bundleOutput = atomicfile.OutputKind{Name: "bundle", MatchesContent: audit.IsBundle}

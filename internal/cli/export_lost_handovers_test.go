@@ -16,8 +16,8 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
 func TestExportRefusesDirectoryThatLostValidatedHandovers(t *testing.T) {

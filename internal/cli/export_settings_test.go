@@ -18,8 +18,8 @@ import (
 	"laketon.example/laketon/internal/observer"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
 func TestExportRefusesObserverDirectoryThatLostAllHandovers(t *testing.T) {

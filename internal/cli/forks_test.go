@@ -16,7 +16,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 func (fixture *verdictFixture) exportBundle(name string, chain []*protocol.LeaderCertificate, source audit.Source) {

@@ -13,7 +13,7 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
 // addHandoverFiles adds the handovers in paths to trust. cache, if not nil, spares it files that it has read before.

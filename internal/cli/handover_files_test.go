@@ -12,7 +12,7 @@ import (
 	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
 // FuzzHandoverFile checks that no bundle, log or list of documents adds a false member set.

@@ -12,10 +12,10 @@ import (
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/node"
-	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/remote"
 	"laketon.example/laketon/internal/signer/remote/remotetest"
+	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
 // faultyIndex is the member whose keys these tests affect.

@@ -11,12 +11,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"laketon.example/laketon/internal/audit"
-	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/internal/replica/handoverlog"
-	"laketon.example/laketon/internal/replica/overflowlog"
+	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/evidencelog"
+	"laketon.example/laketon/internal/storage/handoverlog"
+	"laketon.example/laketon/internal/storage/overflowlog"
 )
 
 func newNodeCommands() []*cobra.Command {

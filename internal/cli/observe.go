@@ -22,7 +22,7 @@ import (
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/observer"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 // sourceFlags are the flags of the commands that copy history from other nodes.

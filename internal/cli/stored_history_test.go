@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/node/nodetest"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/evidencelog"
 )
 
 func TestCommandsOnStoredHistory(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
 // trustFlags name the files that a command verifies against.

@@ -7,7 +7,7 @@ import (
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
 // RecordValidatedGenesis calls [handoverlog.RecordValidatedGenesis] for the members with the given configuration files.

@@ -11,12 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
-	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/evidencelog"
+	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
 // buildDataFiles returns the files of a data directory, and the names of those that have content.

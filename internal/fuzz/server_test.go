@@ -21,15 +21,15 @@ import (
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/feed"
+	"laketon.example/laketon/internal/feed/accused"
 	"laketon.example/laketon/internal/lab/samples"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/accused"
-	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/sse"
 	"laketon.example/laketon/internal/stamp"
+	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/wire"
 )
 

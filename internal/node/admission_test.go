@@ -17,8 +17,8 @@ import (
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 func TestJoinedMemberRefusesGenesisOfAnotherNetwork(t *testing.T) {

@@ -14,9 +14,9 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/replica"
-	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
 const (

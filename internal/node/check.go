@@ -15,10 +15,10 @@ import (
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/descriptors"
-	"laketon.example/laketon/internal/evidence/evidencelog"
-	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/evidencelog"
+	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
 const (

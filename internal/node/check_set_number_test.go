@@ -13,7 +13,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
 func TestCheckComparesHandoversWithSetNumberFile(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica"
-	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/internal/replica/handoverlog"
-	"laketon.example/laketon/internal/replica/overflowlog"
+	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/handoverlog"
+	"laketon.example/laketon/internal/storage/overflowlog"
 )
 
 const (

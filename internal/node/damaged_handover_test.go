@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/node/nodetest"
-	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
 func TestClusterResumesAfterDamageToEveryLastHandoverRecord(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/handoverlog"
-	"laketon.example/laketon/internal/replica/overflowlog"
+	"laketon.example/laketon/internal/storage/handoverlog"
+	"laketon.example/laketon/internal/storage/overflowlog"
 )
 
 func TestFullDiskDeliversNoBatchBeyondOverflowLog(t *testing.T) {

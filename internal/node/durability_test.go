@@ -16,8 +16,8 @@ import (
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 func fetchBatchStatusCode(t *testing.T, member *nodetest.Member, batch any) int {

@@ -5,10 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/feed"
+	"laketon.example/laketon/internal/feed/accused"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/accused"
-	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/wire"
 )
 

@@ -13,12 +13,12 @@ import (
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/evidence/evidencelog"
+	"laketon.example/laketon/internal/feed"
+	"laketon.example/laketon/internal/feed/accused"
 	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/accused"
-	"laketon.example/laketon/internal/replica/feed"
+	"laketon.example/laketon/internal/storage/evidencelog"
 	"laketon.example/laketon/internal/wire"
 )
 

@@ -11,9 +11,9 @@ import (
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/storage/evidencelog"
 )
 
 // minFindingsInterval separates two replacements of the findings file, so that the proofs of a storm share their syncs.

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/storage/evidencelog"
 )
 
 func TestFailedWriteOfProofCopyIsRetried(t *testing.T) {

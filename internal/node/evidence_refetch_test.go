@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 func TestRefetchedBatchCountsAsRoundCertificate(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/storage/evidencelog"
 )
 
 // completeHandover changes a parameter, and returns once member 0 holds a batch of the next member set.

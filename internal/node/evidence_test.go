@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/storage/evidencelog"
 	"laketon.example/laketon/internal/transport"
 )
 

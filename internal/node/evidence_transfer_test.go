@@ -11,12 +11,12 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/evidencelog"
 )
 
 func TestDepartedMemberTransfersItsProof(t *testing.T) {

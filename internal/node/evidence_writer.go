@@ -10,7 +10,7 @@ import (
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/evidence/evidencelog"
+	"laketon.example/laketon/internal/storage/evidencelog"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/storage/evidencelog"
 )
 
 func TestEvidenceWriteWaitsForLoad(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/verify"
 )

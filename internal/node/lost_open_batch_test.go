@@ -10,7 +10,7 @@ import (
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 // Expected failure: the next header records the seal of a batch whose certificate is lost everywhere.

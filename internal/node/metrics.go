@@ -12,8 +12,8 @@ import (
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/version"
 	"laketon.example/laketon/internal/wire"
 )

@@ -11,8 +11,8 @@ import (
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/wire"
 )
 

@@ -1,6 +1,6 @@
 package node
 
-import "laketon.example/laketon/internal/replica/overflowlog"
+import "laketon.example/laketon/internal/storage/overflowlog"
 
 func (n *node) readOverflowLog() (overflowlog.Records, error) {
 	return overflowlog.ReadRecords(n.config.DataDirectory, n.getVerifier().NetworkID)

@@ -13,8 +13,8 @@ import (
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/handoverlog"
-	"laketon.example/laketon/internal/replica/overflowlog"
+	"laketon.example/laketon/internal/storage/handoverlog"
+	"laketon.example/laketon/internal/storage/overflowlog"
 )
 
 func writeOverflowLog(t *testing.T, cluster *nodetest.Cluster, records overflowlog.Records) {

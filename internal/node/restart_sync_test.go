@@ -11,7 +11,7 @@ import (
 
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 func TestRestartedNodeWithholdsLastBatchUntilSync(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/storage/handoverlog"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 )

@@ -6,7 +6,7 @@ import (
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/internal/replica/seallog"
+	"laketon.example/laketon/internal/storage/seallog"
 )
 
 // sealQueueLength bounds the seals that wait for a slow disk. Further ones stay only in memory.

@@ -7,7 +7,7 @@ import (
 	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica"
-	"laketon.example/laketon/internal/replica/overflowlog"
+	"laketon.example/laketon/internal/storage/overflowlog"
 	"laketon.example/laketon/internal/transport"
 )
 

@@ -10,7 +10,7 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
 // The recovery reads this limit from the signer. It applies between a new handover in the trust store and the engine's next SetCandidates.

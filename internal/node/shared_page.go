@@ -3,7 +3,7 @@ package node
 import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol/codec"
-	"laketon.example/laketon/internal/replica/seallog"
+	"laketon.example/laketon/internal/storage/seallog"
 	"laketon.example/laketon/internal/wire"
 )
 

@@ -16,8 +16,8 @@ import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
-	"laketon.example/laketon/internal/replica/seallog"
 	"laketon.example/laketon/internal/signer/remote"
+	"laketon.example/laketon/internal/storage/seallog"
 	"laketon.example/laketon/internal/wire"
 )
 

@@ -8,10 +8,10 @@ import (
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/feed"
+	"laketon.example/laketon/internal/feed/accused"
 	"laketon.example/laketon/internal/node/route"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/accused"
-	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/internal/wire"
 )

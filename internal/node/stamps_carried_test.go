@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/internal/wire"
 )

@@ -10,7 +10,7 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/transport"
 )
 

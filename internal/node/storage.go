@@ -9,8 +9,8 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 // ArchiveDirectoryName is the archive's directory inside the data directory.

@@ -7,9 +7,9 @@ import (
 
 	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/evidencelog"
 )
 
 // verifyProof returns the verifier of the member set in which proof is valid.

@@ -11,7 +11,7 @@ import (
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/wire"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/client"
-	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
 // maxEmptyPassCount consecutive passes over the sources without a new batch end an import.

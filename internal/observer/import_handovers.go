@@ -12,7 +12,7 @@ import (
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 // Any one source may be the only one that knows the latest trusted keys as retired. An import therefore stores nothing

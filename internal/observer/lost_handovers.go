@@ -8,7 +8,7 @@ import (
 
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
 // Retired keys can sign a replacement for a lost handover. Replacements are therefore

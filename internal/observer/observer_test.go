@@ -34,8 +34,8 @@ import (
 	"laketon.example/laketon/internal/observer"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 func newConfig(t testing.TB, genesis *document.Genesis, nodeURLs ...string) observer.Config {

@@ -11,7 +11,7 @@ import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 // The keys of a retired member set may have leaked, so its certificate is stored only if a hash links it to a later header,

@@ -14,7 +14,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/observer"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
 // startRotatedSource serves handoverCount handovers that rotate the keys of memberIDs, and three later batches.

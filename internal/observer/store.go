@@ -12,12 +12,12 @@ import (
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/channels"
-	"laketon.example/laketon/internal/evidence/evidencelog"
+	"laketon.example/laketon/internal/feed"
+	"laketon.example/laketon/internal/feed/accused"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/accused"
-	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/internal/replica/feed"
-	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/evidencelog"
+	"laketon.example/laketon/internal/storage/handoverlog"
 )
 
 const (

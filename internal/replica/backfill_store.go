@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 // maxSplitGapCount is the number of gaps from which none is split, so that Byzantine peers cannot fragment the archive up to its limit.

@@ -11,8 +11,8 @@ import (
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/internal/replica/handoverlog"
+	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/handoverlog"
 	"laketon.example/laketon/internal/wire"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/transparency-dev/merkle/compact"
 
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 func TestPruningNodeFetchesOnlyAuthenticFrontier(t *testing.T) {

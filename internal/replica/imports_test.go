@@ -10,6 +10,6 @@ import (
 func TestReplicaAndAPILinkNeitherVotingNorKeys(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "./...", "../api").Output()
 	require.NoError(t, err)
-	require.Contains(t, string(output), "/internal/replica/archive\n")
+	require.Contains(t, string(output), "/internal/storage/archive\n")
 	require.NotRegexp(t, `laketon/internal/(consensus|signer|node)\b`, string(output))
 }

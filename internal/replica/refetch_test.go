@@ -11,7 +11,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 func openVerifyingArchive(t testing.TB, directory string, trust *protocol.TrustStore) *archive.Archive {

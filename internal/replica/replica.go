@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/wire"
 )
 

@@ -14,13 +14,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/api"
+	"laketon.example/laketon/internal/feed"
+	"laketon.example/laketon/internal/feed/accused"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/accused"
-	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/internal/replica/feed"
 	"laketon.example/laketon/internal/stamp"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 // BuildGenesis returns the genesis document of network, with addresses that nothing listens on.

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/lab/scenario"
-	"laketon.example/laketon/internal/replica/archive"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 // injectDiskFault delays or fails a disk operation as the current conditions demand.

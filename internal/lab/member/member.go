@@ -21,7 +21,7 @@ import (
 	"laketon.example/laketon/internal/lab/wan"
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 // ReloadSignal makes a member read its settings file again. A process that has not yet installed

@@ -19,12 +19,12 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/api/apitest"
+	"laketon.example/laketon/internal/feed"
+	"laketon.example/laketon/internal/feed/accused"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/accused"
-	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/internal/replica/feed"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 const (

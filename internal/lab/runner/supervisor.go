@@ -14,12 +14,12 @@ import (
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/devnet"
-	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/member"
 	"laketon.example/laketon/internal/lab/scenario"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/storage/evidencelog"
 )
 
 // terminationTimeout is how long a member may take to exit after SIGTERM.

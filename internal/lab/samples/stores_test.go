@@ -14,14 +14,14 @@ import (
 	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/internal/signer"
+	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/evidencelog"
+	"laketon.example/laketon/internal/storage/handoverlog"
 	"laketon.example/laketon/internal/wire"
 )
 

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 // SetArchiveHook sets [archive.Options.FaultHook] from the member's next start on.

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/node/nodetest"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 func TestStartRestoresOverflowLogWithoutPeers(t *testing.T) {

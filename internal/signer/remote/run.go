@@ -24,9 +24,9 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/handoverlog"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/guard"
+	"laketon.example/laketon/internal/storage/handoverlog"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/version"
 )

@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/evidence/evidencelog"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/storage/evidencelog"
 	"laketon.example/laketon/internal/transport"
 )
 

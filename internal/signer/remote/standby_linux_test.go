@@ -21,7 +21,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/seallog"
+	"laketon.example/laketon/internal/storage/seallog"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 )

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/node/nodetest"
-	"laketon.example/laketon/internal/replica/archive"
-	"laketon.example/laketon/internal/replica/overflowlog"
+	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/overflowlog"
 )
 
 // runWithWriteError stops a node with a remote signer after its archive writes have failed with writeErr for 10 batches.

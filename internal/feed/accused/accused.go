@@ -7,9 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/feed"
 )
 
 // heldProof builds its document on first use.

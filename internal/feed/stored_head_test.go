@@ -8,7 +8,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 // A restarted node holds batches 1 to 3, and writes 4 and 5 before its first sync ends. Batch n has round n.

@@ -8,7 +8,7 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 func TestFindByTimeIgnoresPrunedRecordInMemory(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/replica/archive"
+	"laketon.example/laketon/internal/storage/archive"
 )
 
 // maxArchiveReaders limits concurrent archive reads, so that replaying clients
