@@ -192,6 +192,7 @@ paths:
       summary: The members that the node holds a proof against
       parameters:
         - {name: proofs, in: query, description: Whether to include the proofs., schema: {type: boolean, default: true}}
+        - {name: Prefer, in: header, description: "With provisional, proofs whose keys may have expired are included, and marked by Preference-Applied.", schema: {type: string}}
       responses:
         "200":
           description: The accused, in ascending order. A node that has lost the cluster answers 503 instead of an empty list.
@@ -203,6 +204,7 @@ paths:
       operationId: getEvidence
       summary: One proof against a member
       parameters:
+        - {name: Prefer, in: header, description: "With provisional, proofs whose keys may have expired are included, and marked by Preference-Applied.", schema: {type: string}}
         - {name: member, in: path, required: true, schema: {$ref: "#/components/schemas/MemberID"}}
       responses:
         "200":

@@ -17,7 +17,8 @@ func (server *Server) handleEvidenceList(response http.ResponseWriter, request *
 		return err
 	}
 	var body []byte
-	view, accused := server.getView(), server.config.Accused.ListAccused()
+	proofs := server.config.Accused.GetSnapshot(hasPreference(request, document.PreferProvisional))
+	view, accused := server.getView(), proofs.ListAccused()
 	switch value := query.Get("proofs"); {
 	case value != "true" && value != "false" && query.Has("proofs"):
 		err = newProblem(document.ProblemInvalidParameter, "proofs=%.80q, expected true or false", value)
@@ -26,9 +27,10 @@ func (server *Server) handleEvidenceList(response http.ResponseWriter, request *
 	case value == "false":
 		body = encodeLine(document.EvidenceList{Type: document.TypeEvidenceList, Accused: accused})
 	default:
-		body, err = server.config.Accused.GetListJSON()
+		body, err = proofs.GetListJSON()
 	}
 	if err == nil {
+		markProvisional(response, slices.ContainsFunc(accused, proofs.IsProvisional))
 		server.writeJSON(response, body)
 	}
 	return err
@@ -42,7 +44,8 @@ func (server *Server) handleEvidence(response http.ResponseWriter, request *http
 	if err != nil {
 		return err
 	}
-	proof, err := server.config.Accused.FindProof(protocol.MemberID(id))
+	proofs := server.config.Accused.GetSnapshot(hasPreference(request, document.PreferProvisional))
+	proof, err := proofs.FindProof(protocol.MemberID(id))
 	if err == nil && proof == nil || id > math.MaxUint32 {
 		if view := server.getView(); !view.isCurrent() || server.isConvicted(id) {
 			return view.explainUnavailable(fmt.Sprintf("evidence against member=%d", id))
@@ -50,9 +53,16 @@ func (server *Server) handleEvidence(response http.ResponseWriter, request *http
 		return newProblem(document.ProblemEvidenceNotFound, "this node holds no proof against member=%d, which does not show that none exists", id)
 	}
 	if err == nil {
+		markProvisional(response, proofs.IsProvisional(protocol.MemberID(id)))
 		server.writeJSON(response, encodeLine(proof))
 	}
 	return err
+}
+
+func markProvisional(response http.ResponseWriter, isProvisional bool) {
+	if isProvisional {
+		response.Header().Set(document.PreferenceAppliedHeader, document.PreferProvisional)
+	}
 }
 
 // hasConvictions reports whether the latest header convicts any member.

@@ -37,13 +37,21 @@ With --member it is 1 if no node presents a proof against that member.`,
 		if !command.Flags().Changed("member") {
 			return printEvidenceSurvey(command, output, nodeClient)
 		}
-		proof, err := nodeClient.GetEvidence(command.Context(), protocol.MemberID(*member))
+		proof, err := nodeClient.FindEvidence(command.Context(), protocol.MemberID(*member))
 		if err != nil {
 			return classifyClientError(explainMissingProof(command.Context(), nodeClient, protocol.MemberID(*member), err))
 		}
-		return output.PrintResult(proof, "%s", proof.FormatSummary())
+		if proof.IsProvisional {
+			printProvisionalCaveat(command, []protocol.MemberID{protocol.MemberID(*member)})
+		}
+		return output.PrintResult(proof.Evidence, "%s", proof.Evidence.FormatSummary())
 	}
 	return command
+}
+
+// printProvisionalCaveat writes to standard error, so that it appears with --json too.
+func printProvisionalCaveat(command *cobra.Command, ids []protocol.MemberID) {
+	command.PrintErrf("%s: the proofs against members %v are provisional: the nodes that hold them may be over a day behind, so the keys may have expired and leaked\n", command.CommandPath(), ids)
 }
 
 // explainMissingProof adds to cause, the failure to get a proof against member, what a refusal does and does not show.
@@ -67,6 +75,9 @@ func printEvidenceSurvey(command *cobra.Command, output *Output, nodeClient *cli
 	}
 	if err := survey.CheckEarlierConvictions(); err != nil {
 		command.PrintErrf("%s: %v\n", command.CommandPath(), err)
+	}
+	if len(survey.Provisional) > 0 {
+		printProvisionalCaveat(command, survey.Provisional)
 	}
 	comparison := "no node presented a header to compare it with"
 	if survey.Latest != nil {

@@ -34,10 +34,12 @@ func (client *Client) wrapNodeError(index int, err error) error {
 // apiCall is one HTTP request. body and token may be empty.
 type apiCall struct {
 	// preference is the value of the Prefer header, if any.
-	preference         string
-	method, url, token string
-	body               []byte
-	maxResponseSize    int
+	preference string
+	// isPreferenceApplied, unless nil, receives whether a response with status 200 confirms preference.
+	isPreferenceApplied *bool
+	method, url, token  string
+	body                []byte
+	maxResponseSize     int
 	// timeout, if not 0, replaces the client's.
 	timeout time.Duration
 }
@@ -108,6 +110,9 @@ func (client *Client) sendCall(ctx context.Context, call apiCall) (io.ReadCloser
 		return nil, err
 	}
 	if response.StatusCode == http.StatusOK {
+		if call.isPreferenceApplied != nil {
+			*call.isPreferenceApplied = slices.Contains(response.Header.Values(document.PreferenceAppliedHeader), call.preference)
+		}
 		return response.Body, nil
 	}
 	defer func() { _ = response.Body.Close() }()

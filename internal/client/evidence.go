@@ -52,11 +52,18 @@ type EvidenceSurvey struct {
 	Unproved []protocol.MemberID
 	// ConvictedBeforeCheckpoint lists those that the header of the trust store's checkpoint convicts too. Their proofs cannot be verified from it.
 	ConvictedBeforeCheckpoint []protocol.MemberID
+	// Provisional lists the unconvicted members of List that only provisional lists accuse. Their keys may have expired and leaked.
+	Provisional []protocol.MemberID
 	// AnswerCount is the number of nodes that presented a valid list, and Failures has the errors of the others.
 	AnswerCount int
 	Failures    []error
 
 	hasCheckpoint bool
+}
+
+// confirmAccusations removes ids from survey.Provisional.
+func (survey *EvidenceSurvey) confirmAccusations(ids []protocol.MemberID) {
+	survey.Provisional = slices.DeleteFunc(survey.Provisional, func(id protocol.MemberID) bool { return slices.Contains(ids, id) })
 }
 
 // CheckConvictions returns an error that wraps ErrMissingProof if survey.Unproved is not empty.
@@ -106,10 +113,10 @@ func isReinstatedSinceCheckpoint(trust *protocol.TrustStore, id protocol.MemberI
 	return slices.Contains(first.MemberSet.Reinstated, id) || trust.FindReinstatement(id, first.MemberSet.Number) != 0
 }
 
-func (client *Client) fetchEvidenceList(ctx context.Context, nodeURL string) (*document.EvidenceList, error) {
+func (client *Client) fetchEvidenceList(ctx context.Context, nodeURL, preference string) (list *document.EvidenceList, isProvisional bool, err error) {
 	call := newGetCall(nodeURL + "/v1/evidence")
-	call.maxResponseSize = document.MaxSize
-	list, err := exchangeDocument(ctx, client, call, func(trust *protocol.TrustStore, data []byte) (*document.EvidenceList, error) {
+	call.maxResponseSize, call.preference, call.isPreferenceApplied = document.MaxSize, preference, &isProvisional
+	list, err = exchangeDocument(ctx, client, call, func(trust *protocol.TrustStore, data []byte) (*document.EvidenceList, error) {
 		if err := checkEvidenceListShape(trust, data); err != nil {
 			return nil, err
 		}
@@ -117,29 +124,34 @@ func (client *Client) fetchEvidenceList(ctx context.Context, nodeURL string) (*d
 	})
 	if errors.Is(err, ErrInvalidAnswer) && errors.Is(err, context.Canceled) {
 		// The list was not decoded, so it may be valid.
-		return nil, context.Canceled
+		return nil, false, context.Canceled
 	}
-	return list, err
+	return list, isProvisional, err
 }
 
-// ListEvidence returns the list of [Client.SurveyEvidence]. If that omits a convicted member, it returns ErrMissingProof as well.
+// ListEvidence returns the list of [Client.SurveyEvidence] without provisional proofs. If that omits a convicted member, it returns ErrMissingProof as well.
 func (client *Client) ListEvidence(ctx context.Context) (*document.EvidenceList, error) {
-	survey, err := client.SurveyEvidence(ctx)
+	survey, err := client.surveyEvidence(ctx, "")
 	if err != nil {
 		return nil, err
 	}
 	return survey.List, errors.Join(survey.CheckConvictions(), survey.CheckEarlierConvictions())
 }
 
-// SurveyEvidence asks every node for its proofs, because any one can withhold some. It fails if no node presents a valid list.
+// SurveyEvidence asks every node for its proofs, provisional ones included, because any one can withhold some. It fails if no node presents a valid list.
 func (client *Client) SurveyEvidence(ctx context.Context) (*EvidenceSurvey, error) {
+	return client.surveyEvidence(ctx, document.PreferProvisional)
+}
+
+func (client *Client) surveyEvidence(ctx context.Context, preference string) (*EvidenceSurvey, error) {
+	isProvisional := make([]bool, len(client.nodeURLs))
 	certificates, lists := make([]*document.Certificate, len(client.nodeURLs)), make([]*document.EvidenceList, len(client.nodeURLs))
 	failures := client.askAllNodes(ctx, func(ctx context.Context, index int, nodeURL string) (err error) {
 		// The certificate comes first, so that the list is at least as recent.
 		if certificates[index], err = client.fetchLastHeldBatch(ctx, nodeURL); err != nil {
 			return err
 		}
-		lists[index], err = client.fetchEvidenceList(ctx, nodeURL)
+		lists[index], isProvisional[index], err = client.fetchEvidenceList(ctx, nodeURL, preference)
 		return err
 	})
 	if len(failures) == len(client.nodeURLs) {
@@ -147,6 +159,12 @@ func (client *Client) SurveyEvidence(ctx context.Context) (*EvidenceSurvey, erro
 	}
 	survey := &EvidenceSurvey{List: mergeEvidenceLists(client.trust, lists), AnswerCount: len(client.nodeURLs) - len(failures), Failures: failures}
 	survey.hasCheckpoint = client.trust.GetFirstSetNumber() > 0
+	survey.Provisional = slices.Clone(survey.List.Accused)
+	for index, list := range lists {
+		if list != nil && !isProvisional[index] {
+			survey.confirmAccusations(list.Accused)
+		}
+	}
 	for _, certificate := range certificates {
 		if certificate != nil && (survey.Latest == nil || certificate.Batch > survey.Latest.Batch) {
 			survey.Latest = certificate
@@ -161,7 +179,9 @@ func (client *Client) SurveyEvidence(ctx context.Context) (*EvidenceSurvey, erro
 		return nil, err
 	}
 	earlier := listCheckpointConvictions(client.trust)
-	for _, id := range verifier.MemberSet.ListIDs(header.Convicted) {
+	convicted := verifier.MemberSet.ListIDs(header.Convicted)
+	survey.confirmAccusations(convicted)
+	for _, id := range convicted {
 		switch {
 		case slices.Contains(survey.List.Accused, id) || client.trust.FindReinstatement(id, verifier.MemberSet.Number) != 0:
 		case slices.Contains(earlier, id):
@@ -210,20 +230,42 @@ func mergeEvidenceLists(trust *protocol.TrustStore, lists []*document.EvidenceLi
 // GetEvidence asks every node, and returns the verified proof against member from the latest member set, because a reinstatement
 // may have ended an earlier one. If no node has one, the error holds a *document.Problem of type document.ProblemEvidenceNotFound.
 func (client *Client) GetEvidence(ctx context.Context, member protocol.MemberID) (*document.Evidence, error) {
-	proofs := make([]*document.Evidence, len(client.nodeURLs))
+	proof, err := client.fetchEvidence(ctx, member, "")
+	return proof.Evidence, err
+}
+
+// ServedEvidence is a verified proof. With IsProvisional its keys may have expired and leaked.
+type ServedEvidence struct {
+	Evidence      *document.Evidence
+	IsProvisional bool
+}
+
+// FindEvidence is like GetEvidence, but returns a provisional proof if no node has an ordinary one of that member set.
+func (client *Client) FindEvidence(ctx context.Context, member protocol.MemberID) (ServedEvidence, error) {
+	return client.fetchEvidence(ctx, member, document.PreferProvisional)
+}
+
+func (client *Client) fetchEvidence(ctx context.Context, member protocol.MemberID, preference string) (latest ServedEvidence, err error) {
+	proofs := make([]ServedEvidence, len(client.nodeURLs))
 	failures := client.askAllNodes(ctx, func(ctx context.Context, index int, nodeURL string) error {
 		call := newGetCall(fmt.Sprintf("%s/v1/evidence/%d", nodeURL, member))
-		call.maxResponseSize = document.MaxSize
+		call.maxResponseSize, call.preference, call.isPreferenceApplied = document.MaxSize, preference, &proofs[index].IsProvisional
 		proof, err := exchangeDocument(ctx, client, call, document.VerifyServedEvidence)
 		if err == nil && !slices.Contains(proof.Accused, member) {
 			return fmt.Errorf("%w: accused=%v, expected to include %d", ErrInvalidAnswer, proof.Accused, member)
 		}
-		proofs[index] = proof
+		proofs[index].Evidence = proof
 		return err
 	})
 	if len(failures) == len(proofs) {
-		return nil, errors.Join(failures...)
+		return latest, errors.Join(failures...)
 	}
-	proofs = slices.DeleteFunc(proofs, func(proof *document.Evidence) bool { return proof == nil })
-	return slices.MaxFunc(proofs, func(a, b *document.Evidence) int { return cmp.Compare(a.MemberSetNumber, b.MemberSetNumber) }), nil
+	proofs = slices.DeleteFunc(proofs, func(proof ServedEvidence) bool { return proof.Evidence == nil })
+	latest = proofs[0]
+	for _, proof := range proofs {
+		if order := cmp.Compare(proof.Evidence.MemberSetNumber, latest.Evidence.MemberSetNumber); order > 0 || order == 0 && latest.IsProvisional {
+			latest = proof
+		}
+	}
+	return latest, nil
 }

@@ -64,7 +64,11 @@ type proofTable struct {
 	// proved is the union of heldProof.accused for each set number.
 	proved map[uint32]protocol.Bitmap
 	// accusations holds the proof that the node publishes against each member.
-	accusations             map[protocol.MemberID]*heldProof
+	accusations map[protocol.MemberID]*heldProof
+	// provisional holds the proofs that accuse nobody yet, because their keys may have expired.
+	provisional []Proof
+	// provedAge is the argument of [Machine.SetProvedAge].
+	provedAge               *time.Duration
 	needsReview, hasChanged bool
 }
 
@@ -169,9 +173,6 @@ func (m *Machine) RestoreProof(stored Proof) {
 
 // mayHaveExpired reports whether the node may still be catching up, and last knew verifier's member set in office over RetentionTime ago.
 func (m *Machine) mayHaveExpired(verifier *protocol.Verifier) bool {
-	computeAge := func(unixMillis int64) time.Duration {
-		return time.UnixMilli(m.config.ReadUnixMillis()).Sub(time.UnixMilli(unixMillis))
-	}
 	headTime := m.config.Trust.GetGenesis().StartTimeUnixMillis
 	if head := m.chain.getHead(); head != nil {
 		headTime = head.TimeUnixMillis
@@ -180,13 +181,25 @@ func (m *Machine) mayHaveExpired(verifier *protocol.Verifier) bool {
 	if !isRetired {
 		inOfficeAt = headTime
 	}
-	return m.now < m.chain.changedAt+catchUpTimeout && computeAge(headTime) >= time.Minute && computeAge(inOfficeAt) > RetentionTime
+	headAgeMillis := m.config.ReadUnixMillis() - headTime
+	if m.proofs.provedAge != nil {
+		headAgeMillis = min(headAgeMillis, m.proofs.provedAge.Milliseconds())
+	}
+	return m.now < m.chain.changedAt+catchUpTimeout && headAgeMillis >= time.Minute.Milliseconds() && headTime+headAgeMillis-inOfficeAt > RetentionTime.Milliseconds()
 }
+
+// SetProvedAge states that no header after the latest of [Machine.HandleCommit] was certified more than age ago.
+// It holds until the next call, and nil states nothing.
+func (m *Machine) SetProvedAge(age *time.Duration) { m.proofs.provedAge = age }
+
+// ListProvisionalProofs returns the proofs on which the node accuses nobody, because a header
+// that it lacks may have expired their keys. The caller must not modify the result.
+func (m *Machine) ListProvisionalProofs() []Proof { return m.proofs.provisional }
 
 // reviewProof deletes proof for the members for which it is void, and accuses the others on it. It publishes the accusations that previous lacks.
 func (m *Machine) reviewProof(proof *heldProof, previous map[protocol.MemberID]*heldProof) {
 	table, set := &m.proofs, proof.verifier.MemberSet
-	var added []protocol.MemberID
+	var added, withheld []protocol.MemberID
 	for index := range proof.accused.IterateIndexes() {
 		switch id := set.Members[index].ID; {
 		case table.isVoid(proof.verifier, id):
@@ -198,7 +211,12 @@ func (m *Machine) reviewProof(proof *heldProof, previous map[protocol.MemberID]*
 			table.accusations[id] = proof
 		case !m.mayHaveExpired(proof.verifier) || HasConvicted(table.trust, m.chain.getHead(), proof.verifier, id):
 			table.accusations[id], added = proof, append(added, id)
+		default:
+			withheld = append(withheld, id)
 		}
+	}
+	if len(withheld) > 0 {
+		table.provisional = append(table.provisional, Proof{Evidence: proof.evidence, Accused: withheld})
 	}
 	if len(added) > 0 {
 		m.output.Proofs = append(m.output.Proofs, Proof{Evidence: proof.evidence, Accused: added})
@@ -219,6 +237,7 @@ func (m *Machine) publishProofs() {
 		return
 	}
 	previous := table.accusations
+	table.provisional = nil
 	table.accusations, table.needsReview = make(map[protocol.MemberID]*heldProof, len(previous)), false
 	table.held = slices.DeleteFunc(table.held, func(proof *heldProof) bool {
 		m.reviewProof(proof, previous)

@@ -35,21 +35,3 @@ func TestKnownIssueSharedLimitDropsHalfWithinMembersLimits(t *testing.T) {
 	require.True(t, isProved(43*time.Second), "control: the flood stays below the shared limit")
 	knownissue.RequireReproduced(t, !isProved(46*time.Second))
 }
-
-// Expected failure: the node cannot tell whether a handover that it lacks has let the signer's keys expire.
-func TestKnownIssueMinorityAccusesNobodyAfterADayWithoutBatches(t *testing.T) {
-	t.Parallel()
-	isAccused := func(stallDuration time.Duration) bool {
-		c := newModelCluster(t, 13, 1)
-		minority, _ := c.splitNodes(2)
-		c.runFor(time.Second)
-		c.clockOffset = stallDuration
-		for variant, node := range minority {
-			c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round, uint64(variant)), node)
-		}
-		c.runFor(3 * proofTimeout)
-		return minority[0].accused[0] && minority[1].accused[0]
-	}
-	require.True(t, isAccused(23*time.Hour), "control: the stall is shorter than a day")
-	knownissue.RequireReproduced(t, !isAccused(25*time.Hour))
-}

@@ -26,7 +26,7 @@ func TestNewProofReplacesThatOfAReinstatedMember(t *testing.T) {
 		}
 		expected := protocol.NewEvidence(signVote(protocol.TypeCommit), signVote(protocol.TypeSkip))
 		s.addProof(expected)
-		served, err := s.accused.FindProof(0)
+		served, err := s.accused.GetSnapshot(false).FindProof(0)
 		require.NoError(t, err)
 		require.NotNil(t, served)
 		require.Equal(t, expected, served.GetDecoded())

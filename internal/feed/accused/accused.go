@@ -14,41 +14,49 @@ import (
 
 // heldProof builds its document on first use.
 type heldProof struct {
-	getDocument func() (*document.Evidence, error)
+	getDocument   func() (*document.Evidence, error)
+	isProvisional bool
 }
 
-// snapshot is an immutable state of a Table.
-type snapshot struct {
+// Snapshot is an immutable state of a Table.
+type Snapshot struct {
 	proofs      map[protocol.MemberID]*heldProof
 	getListJSON func() ([]byte, error)
 }
 
 // Table is safe for concurrent use. Its readers take no lock, so a client that requests the list never delays a peer's frame.
 type Table struct {
-	trust       *protocol.TrustStore
-	events      *feed.Feed
-	current     atomic.Pointer[snapshot]
+	trust  *protocol.TrustStore
+	events *feed.Feed
+	// extended is current with the provisional proofs.
+	current, extended atomic.Pointer[Snapshot]
+	retained          atomic.Pointer[[]*protocol.Evidence]
+
 	writerMutex sync.Mutex
-	retained    atomic.Pointer[[]*protocol.Evidence]
+	provisional map[protocol.MemberID]*heldProof
 }
 
 // NewTable returns an empty table that announces each proof in events.
 func NewTable(trust *protocol.TrustStore, events *feed.Feed) *Table {
 	table := &Table{trust: trust, events: events}
 	table.SetRetainedProofs(nil)
-	table.current.Store(newSnapshot(map[protocol.MemberID]*heldProof{}))
+	table.storeSnapshots(map[protocol.MemberID]*heldProof{})
 	return table
 }
 
-func newSnapshot(proofs map[protocol.MemberID]*heldProof) *snapshot {
-	s := &snapshot{proofs: proofs}
+func newSnapshot(proofs map[protocol.MemberID]*heldProof) *Snapshot {
+	s := &Snapshot{proofs: proofs}
 	s.getListJSON = sync.OnceValues(s.encodeList)
 	return s
 }
 
+func (table *Table) newHeldProof(evidence *protocol.Evidence) *heldProof {
+	return &heldProof{getDocument: sync.OnceValues(func() (*document.Evidence, error) { return document.NewEvidence(table.trust, evidence) })}
+}
+
 // PublishEvidence makes evidence, which is verified, the proof against each of accused, and sends one event. It never blocks.
 func (table *Table) PublishEvidence(evidence *protocol.Evidence, accused []protocol.MemberID) {
-	proof := &heldProof{sync.OnceValues(func() (*document.Evidence, error) { return document.NewEvidence(table.trust, evidence) })}
+	proof := table.newHeldProof(evidence)
 	table.updateProofs(accused, proof)
 	table.events.PublishRetainedEvent(document.EventEvidence, func() any {
 		built, _ := proof.getDocument() // Verified evidence belongs to a trusted member set.
@@ -74,7 +82,41 @@ func (table *Table) updateProofs(ids []protocol.MemberID, proof *heldProof) {
 			delete(proofs, id)
 		}
 	}
-	table.current.Store(newSnapshot(proofs))
+	table.storeSnapshots(proofs)
+}
+
+// SetProvisionalProofs replaces the verified proofs whose keys may have expired. They accuse nobody, and send no event.
+func (table *Table) SetProvisionalProofs(proofs map[*protocol.Evidence][]protocol.MemberID) {
+	table.writerMutex.Lock()
+	defer table.writerMutex.Unlock()
+	table.provisional = make(map[protocol.MemberID]*heldProof)
+	for evidence, ids := range proofs {
+		proof := table.newHeldProof(evidence)
+		proof.isProvisional = true
+		for _, id := range ids {
+			table.provisional[id] = proof
+		}
+	}
+	table.storeSnapshots(table.current.Load().proofs)
+}
+
+func (table *Table) storeSnapshots(proofs map[protocol.MemberID]*heldProof) {
+	current := newSnapshot(proofs)
+	extended := current
+	if len(table.provisional) > 0 {
+		extended = newSnapshot(maps.Clone(table.provisional))
+		maps.Copy(extended.proofs, proofs)
+	}
+	table.extended.Store(extended)
+	table.current.Store(current)
+}
+
+// GetSnapshot returns the published proofs and, with includesProvisional, those of SetProvisionalProofs.
+func (table *Table) GetSnapshot(includesProvisional bool) *Snapshot {
+	if includesProvisional {
+		return table.extended.Load()
+	}
+	return table.current.Load()
 }
 
 // IsAccused reports whether the table holds a proof against id.
@@ -83,11 +125,11 @@ func (table *Table) IsAccused(id protocol.MemberID) bool {
 }
 
 // ListAccused returns the members with a published proof, in ascending order. The result is not nil.
-func (table *Table) ListAccused() []protocol.MemberID { return table.current.Load().listAccused() }
+func (table *Table) ListAccused() []protocol.MemberID { return table.current.Load().ListAccused() }
 
 // FindProof returns the proof against id, or nil.
-func (table *Table) FindProof(id protocol.MemberID) (*document.Evidence, error) {
-	if proof := table.current.Load().proofs[id]; proof != nil {
+func (s *Snapshot) FindProof(id protocol.MemberID) (*document.Evidence, error) {
+	if proof := s.proofs[id]; proof != nil {
 		return proof.getDocument()
 	}
 	return nil, nil
@@ -101,14 +143,20 @@ func (table *Table) SetRetainedProofs(proofs []*protocol.Evidence) { table.retai
 func (table *Table) ListProofs() []*protocol.Evidence { return slices.Clip(*table.retained.Load()) }
 
 // GetListJSON returns a [document.EvidenceList] with its proofs on one line. Callers share the result.
-func (table *Table) GetListJSON() ([]byte, error) { return table.current.Load().getListJSON() }
+func (s *Snapshot) GetListJSON() ([]byte, error) { return s.getListJSON() }
 
-func (s *snapshot) listAccused() []protocol.MemberID {
+// IsProvisional reports whether the proof against id is a provisional one.
+func (s *Snapshot) IsProvisional(id protocol.MemberID) bool {
+	return s.proofs[id] != nil && s.proofs[id].isProvisional
+}
+
+// ListAccused is like [Table.ListAccused].
+func (s *Snapshot) ListAccused() []protocol.MemberID {
 	return append([]protocol.MemberID{}, slices.Sorted(maps.Keys(s.proofs))...)
 }
 
-func (s *snapshot) listProofs() (proofs []*heldProof) {
-	for _, id := range s.listAccused() {
+func (s *Snapshot) listProofs() (proofs []*heldProof) {
+	for _, id := range s.ListAccused() {
 		if !slices.Contains(proofs, s.proofs[id]) {
 			proofs = append(proofs, s.proofs[id])
 		}
@@ -116,8 +164,8 @@ func (s *snapshot) listProofs() (proofs []*heldProof) {
 	return proofs
 }
 
-func (s *snapshot) encodeList() ([]byte, error) {
-	list := document.EvidenceList{Type: document.TypeEvidenceList, Accused: s.listAccused(), Proofs: []*document.Evidence{}}
+func (s *Snapshot) encodeList() ([]byte, error) {
+	list := document.EvidenceList{Type: document.TypeEvidenceList, Accused: s.ListAccused(), Proofs: []*document.Evidence{}}
 	for _, held := range s.listProofs() {
 		proof, err := held.getDocument()
 		if err != nil {
