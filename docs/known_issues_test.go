@@ -34,23 +34,21 @@ func listKnownIssueTests(t *testing.T) (names []string) {
 	return names
 }
 
-func TestReadmeListsEveryKnownIssueTest(t *testing.T) {
-	content, err := os.ReadFile("../README.md")
+func TestPageListsEveryKnownIssueTest(t *testing.T) {
+	content, err := os.ReadFile("known-issues.md")
 	require.NoError(t, err)
-	_, section, hasSection := strings.Cut(string(content), "\n## Known issues\n")
-	require.True(t, hasSection, `README.md has no section "Known issues"`)
-	section, _, _ = strings.Cut(section, "\n## ")
 	var listedNames []string
-	for line := range strings.Lines(section) {
-		description, tests, isRow := strings.Cut(line, " | ")
-		if !isRow || description == "| Bug" || description == "| ---" {
+	for line := range strings.Lines(string(content)) {
+		cells := strings.Split(line, " | ")
+		if len(cells) == 1 || cells[0] == "| Precondition and effect" || cells[0] == "| ---" {
 			continue
 		}
-		references := codePattern.FindAllStringSubmatch(tests, -1)
+		require.Len(t, cells, 3, "expected a description, a remedy and tests: %s", line)
+		references := codePattern.FindAllStringSubmatch(cells[2], -1)
 		require.NotEmpty(t, references, "the row names no test: %s", line)
 		for _, reference := range references {
 			listedNames = append(listedNames, reference[1])
 		}
 	}
-	require.ElementsMatch(t, listKnownIssueTests(t), listedNames, `list A has the TestKnownIssue functions, and list B the names under "Known issues" in README.md`)
+	require.ElementsMatch(t, listKnownIssueTests(t), listedNames, "list A has the TestKnownIssue functions, and list B the names in known-issues.md")
 }

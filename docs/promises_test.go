@@ -22,7 +22,7 @@ func hasCheck(t *testing.T, reference string) bool {
 		return !info.IsDir()
 	}
 	directory, name, _ := strings.Cut(reference, ".")
-	for _, root := range []string{"..", "../internal", "../internal/lab", "../internal/replica", "../internal/evidence", "../internal/consensus"} {
+	for _, root := range []string{"..", "../internal", "../internal/lab", "../internal/storage", "../internal/node", "../internal/signer", "../internal/feed", "../internal/consensus"} {
 		paths, err := filepath.Glob(filepath.Join(root, directory, "*_test.go"))
 		require.NoError(t, err)
 		for _, path := range paths {

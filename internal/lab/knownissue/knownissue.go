@@ -8,6 +8,6 @@ func RequireReproduced(t testing.TB, isReproduced bool) {
 	t.Helper()
 	if !isReproduced {
 		t.Fatalf("%s no longer reproduces its bug. If the bug is fixed, invert this assertion, "+
-			"remove KnownIssue from the test's name, and delete its entry under \"Known issues\" in README.md", t.Name())
+			"remove KnownIssue from the test's name, and delete its row in docs/known-issues.md", t.Name())
 	}
 }
