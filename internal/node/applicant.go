@@ -36,7 +36,7 @@ func (service *membershipService) answerReadinessQuery(request *wire.ReadinessRe
 			service.logger.Warn("this node does not sign its readiness until it reaches a member at its advertised address; allow outbound connections to those addresses, and list current members in bootstrap_addresses")
 		})
 	}
-	channels.SendSignal(service.events.wake)
+	channels.SendSignal(service.events.Wake)
 	return nil
 }
 

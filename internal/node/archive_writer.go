@@ -11,6 +11,7 @@ import (
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/replica"
@@ -51,7 +52,7 @@ type archiveWriter struct {
 	signer    *signer.Signer
 	status    *statusBoard
 	commits   *commitWriter
-	syncTimer *syncTimer
+	syncTimer *core.SyncTimer
 	scrubWake chan struct{}
 	queue     chan archiveJob
 
@@ -97,7 +98,7 @@ func (writer *archiveWriter) followActions(engine *consensus.Engine, now consens
 	}
 	// The loop wakes in the middle of each slot in any case, so waiting for
 	// that costs no wake-up.
-	period := getPeriod(writer.trust)
+	period := core.GetPeriod(writer.trust)
 	if writer.isStarted && now.Monotonic < writer.pendingSince+period/4 {
 		actions.Deadline = min(actions.Deadline, writer.pendingSince+period*3/4)
 		return
@@ -222,9 +223,9 @@ func (writer *archiveWriter) writeJob(job archiveJob) error {
 		writer.unsynced = append(writer.unsynced, job)
 		return nil
 	}
-	writer.syncTimer.startWrite()
+	writer.syncTimer.StartWrite()
 	err := writer.archive.SaveCheckpoint(job.checkpoint)
-	writer.syncTimer.finishWrite(err)
+	writer.syncTimer.FinishWrite(err)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -37,8 +38,8 @@ type clockSample struct {
 // clock, so a step of the wall clock shows at once.
 type clockMonitor struct {
 	trust        *protocol.TrustStore
-	clock        *clock
-	links        *peerLinks
+	clock        *core.Clock
+	links        *core.Links
 	requestQuota *admission.Quota
 	// medianOriginUnixNanos is nil until a peer has replied.
 	medianOriginUnixNanos atomic.Pointer[int64]
@@ -68,7 +69,7 @@ type clockMonitor struct {
 	lateReplyAt time.Duration
 }
 
-func newClockMonitor(trust *protocol.TrustStore, clock *clock, links *peerLinks) *clockMonitor {
+func newClockMonitor(trust *protocol.TrustStore, clock *core.Clock, links *core.Links) *clockMonitor {
 	requestQuota := admission.NewQuota(admission.Rate{PerSecond: 4, Burst: 4}, admission.Rate{})
 	return &clockMonitor{
 		trust: trust, clock: clock, links: links, requestQuota: requestQuota,
@@ -79,8 +80,8 @@ func newClockMonitor(trust *protocol.TrustStore, clock *clock, links *peerLinks)
 func (monitor *clockMonitor) handleMessage(from protocol.MemberID, body wire.Body) {
 	switch body := body.(type) {
 	case *wire.ClockRequest:
-		if monitor.requestQuota.AdmitCost(monitor.clock.readMonotonic(), from, 1) {
-			monitor.links.SendMessage(&wire.Message{Body: &wire.ClockReply{Nonce: body.Nonce, UnixNanos: monitor.clock.readInstant().UnixNanos}}, from)
+		if monitor.requestQuota.AdmitCost(monitor.clock.ReadMonotonic(), from, 1) {
+			monitor.links.SendMessage(&wire.Message{Body: &wire.ClockReply{Nonce: body.Nonce, UnixNanos: monitor.clock.ReadInstant().UnixNanos}}, from)
 		}
 	case *wire.ClockReply:
 		monitor.recordSample(from, body)
@@ -132,7 +133,7 @@ func (monitor *clockMonitor) followActions(now consensus.Instant, actions *conse
 	if isSuspect != (monitor.suspectSince != 0) {
 		monitor.mutex.Lock()
 		if monitor.suspectSince = 0; isSuspect {
-			monitor.suspectSince, monitor.nextRequestAt = now.Monotonic, min(monitor.nextRequestAt, monitor.requestedAt+getPeriod(monitor.trust))
+			monitor.suspectSince, monitor.nextRequestAt = now.Monotonic, min(monitor.nextRequestAt, monitor.requestedAt+core.GetPeriod(monitor.trust))
 		}
 		monitor.isOutvoted.Store(false)
 		monitor.mutex.Unlock()
@@ -157,7 +158,7 @@ func (monitor *clockMonitor) followActions(now consensus.Instant, actions *conse
 		clear(monitor.maxOrigins)
 		monitor.maxOriginUnixNanos.Store(nil)
 	}
-	lacksSamples := monitor.missingSampleCount > 0 || monitor.areSamplesOutdated.Load() || len(monitor.samples) < min(clockBurstSize, monitor.links.countPeers())
+	lacksSamples := monitor.missingSampleCount > 0 || monitor.areSamplesOutdated.Load() || len(monitor.samples) < min(clockBurstSize, monitor.links.CountPeers())
 	requestCount := 1
 	if isSuspect && !monitor.isOutvoted.Load() {
 		requestCount = protocol.MaxMemberCount
@@ -170,7 +171,7 @@ func (monitor *clockMonitor) followActions(now consensus.Instant, actions *conse
 		monitor.nextRequestAt = now.Monotonic + period
 	}
 	request := &wire.ClockRequest{Nonce: rand.Uint64()}
-	monitor.nonce, monitor.awaited, monitor.requestedAt = request.Nonce, slices.Clone(recipients), monitor.clock.readMonotonic()
+	monitor.nonce, monitor.awaited, monitor.requestedAt = request.Nonce, slices.Clone(recipients), monitor.clock.ReadMonotonic()
 	monitor.missingSampleCount, monitor.isBurst, monitor.replyDeadline = (len(recipients)+1)/2, requestCount > 1, monitor.requestedAt+maxClockRoundTrip
 	monitor.mutex.Unlock()
 	monitor.links.SendMessage(&wire.Message{Body: request}, recipients...)
@@ -179,7 +180,7 @@ func (monitor *clockMonitor) followActions(now consensus.Instant, actions *conse
 func (monitor *clockMonitor) recordSample(from protocol.MemberID, reply *wire.ClockReply) {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	instant := monitor.clock.readInstant()
+	instant := monitor.clock.ReadInstant()
 	now := instant.Monotonic
 	index, roundTrip := slices.Index(monitor.awaited, from), now-monitor.requestedAt
 	if index < 0 || reply.Nonce != monitor.nonce {

@@ -16,12 +16,12 @@ func TestSlowClockWithoutSampleHidesNoLag(t *testing.T) {
 			parameters, now := protocol.GetDefaultParameters(), time.Minute
 			parameters.PeriodMillis = 1000
 			survey := newLinkedSurvey(4, parameters, &now)
-			survey.clock.readWallClock = func() time.Time { return time.Unix(0, int64(now+clockOffset)) }
+			survey.clock.ReadWallClock = func() time.Time { return time.Unix(0, int64(now+clockOffset)) }
 			monitor := newClockMonitor(survey.trust, survey.clock, survey.links)
 			survey.clockMonitor, monitor.awaited, monitor.requestedAt = monitor, []protocol.MemberID{1, 2, 3}, now
 			isRecent := func(age time.Duration) bool {
 				certificate := &protocol.LeaderCertificate{Header: protocol.Header{TimeUnixMillis: (now - age).Milliseconds()}}
-				return survey.isCertificateRecentLocked(survey.clock.readInstant(), certificate, parameters)
+				return survey.isCertificateRecentLocked(survey.clock.ReadInstant(), certificate, parameters)
 			}
 			assert.False(t, isRecent(6*time.Second), "clockOffset=%s without a reply", clockOffset)
 			now += inboundDelay
@@ -30,7 +30,7 @@ func TestSlowClockWithoutSampleHidesNoLag(t *testing.T) {
 			}
 			assert.False(t, isRecent(6*time.Second), "clockOffset=%s inboundDelay=%s", clockOffset, inboundDelay)
 			assert.True(t, isRecent(2*time.Second), "clockOffset=%s inboundDelay=%s", clockOffset, inboundDelay)
-			assert.Zero(t, monitor.getOffset(survey.clock.readInstant()), "a slow reply must not affect voting")
+			assert.Zero(t, monitor.getOffset(survey.clock.ReadInstant()), "a slow reply must not affect voting")
 		}
 	}
 }

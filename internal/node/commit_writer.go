@@ -59,7 +59,7 @@ func (n *node) newCommitWriter(replicaConfig replica.Config) *commitWriter {
 	return &commitWriter{
 		logger: n.logger, archive: n.archive, handovers: n.handovers, storeCertificate: replicaConfig.StoreCertificate,
 		overflow: n.services.overflow, restored: n.services.overflowCertificates,
-		checkGaps: n.services.backfill.CheckGaps, wakeLoop: n.engine.wakeLoop,
+		checkGaps: n.services.backfill.CheckGaps, wakeLoop: n.engine.WakeLoop,
 		writeWake: make(chan struct{}, 1), syncWake: make(chan struct{}, 1), syncDone: make(chan struct{}, 1),
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -54,7 +55,7 @@ func (n *node) newDurabilityGate() *durabilityGate {
 }
 
 func (gate *durabilityGate) getSyncTimeout() time.Duration {
-	return max(getPeriod(gate.trust), minSlowWriteDuration)
+	return max(core.GetPeriod(gate.trust), minSlowWriteDuration)
 }
 
 func (gate *durabilityGate) limitVotes(engine *consensus.Engine) {

@@ -17,6 +17,7 @@ import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/feed/accused"
 	"laketon.example/laketon/internal/hosttuning"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/storage/evidencelog"
@@ -43,10 +44,10 @@ type evidenceService struct {
 	self      protocol.MemberID
 	logger    *slog.Logger
 	trust     *protocol.TrustStore
-	clock     *clock
+	clock     *core.Clock
 	archive   *archive.Archive
-	links     *peerLinks
-	engine    *engineHandle
+	links     *core.Links
+	engine    *core.EngineHandle
 	status    *statusBoard
 	accused   *accused.Table
 	admission *admission.Controller
@@ -86,7 +87,7 @@ func (n *node) newEvidenceService() (*evidenceService, error) {
 	machineConfig := evidence.Config{
 		Trust: n.trust, Offenders: &n.admission.Offenders, Self: n.identity.id, Session: rand.Uint64() | 1,
 		ReadCertificates: service.readRoundCertificates, ReadAccepted: service.writer.statements.ReadAccepted,
-		ReadUnixMillis: func() int64 { return n.clock.readInstant().GetUnixMillis() },
+		ReadUnixMillis: func() int64 { return n.clock.ReadInstant().GetUnixMillis() },
 	}
 	_, _ = cryptorand.Read(machineConfig.Secret[:]) // It never returns an error.
 	service.machine = evidence.New(machineConfig)
@@ -193,7 +194,7 @@ func (service *evidenceService) restoreFindings() error {
 	if findings.Fork != nil {
 		// The API may answer before the voting loop has run.
 		service.status.snapshot.Store(&statusSnapshot{Status: consensus.Status{State: consensus.StateHalted, Reason: consensus.ReasonFork}})
-		service.engine.reportFork(&findings.Fork.First, &findings.Fork.Second)
+		service.engine.ReportFork(&findings.Fork.First, &findings.Fork.Second)
 	}
 	return nil
 }
@@ -244,7 +245,7 @@ func (service *evidenceService) runMachine(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-wake:
-			if delay := min(dueAt, passedAt+evidencePassInterval) - service.clock.readMonotonic(); delay > 0 {
+			if delay := min(dueAt, passedAt+evidencePassInterval) - service.clock.ReadMonotonic(); delay > 0 {
 				wake = nil
 				service.timer.SetDelay(delay)
 				continue
@@ -252,11 +253,11 @@ func (service *evidenceService) runMachine(ctx context.Context) {
 		case <-service.expiry:
 		}
 		deadline := service.advanceMachine()
-		for count := 1; count < maxEvidencePieceCount && deadline <= service.clock.readMonotonic(); count++ {
+		for count := 1; count < maxEvidencePieceCount && deadline <= service.clock.ReadMonotonic(); count++ {
 			runtime.Gosched()
 			deadline = service.advanceMachine()
 		}
-		wake, passedAt = service.wake, service.clock.readMonotonic()
+		wake, passedAt = service.wake, service.clock.ReadMonotonic()
 		dueAt = min(max(deadline, passedAt+minEvidenceSleep), passedAt+maxEvidenceSleep)
 		service.timer.SetDelay(dueAt - passedAt)
 	}
@@ -266,18 +267,18 @@ func (service *evidenceService) runMachine(ctx context.Context) {
 func (service *evidenceService) advanceMachine() time.Duration {
 	service.inbox.passInput(service.machine, service.clock)
 	service.exchangeTransfers()
-	now := service.clock.readInstant()
+	now := service.clock.ReadInstant()
 	if hosttuning.IsSharedHost() {
 		service.machine.PauseJobs(now.Monotonic + computeRoundDelay(service.trust, now, now.Monotonic-service.committedAt))
 	}
 	output := service.machine.AdvanceState(now.Monotonic)
 	service.writer.queueStatements(&output)
 	for _, send := range output.Sends {
-		service.links.sendFrame(transport.Frame{Lane: transport.LaneEvidence, Payload: send.Frame}, send.To)
+		service.links.SendFrame(transport.Frame{Lane: transport.LaneEvidence, Payload: send.Frame}, send.To)
 	}
 	service.followProofs(&output)
 	if fork := output.Fork; fork != nil && !service.status.getStatus().IsForked {
-		service.engine.reportFork(&fork.First, &fork.Second)
+		service.engine.ReportFork(&fork.First, &fork.Second)
 	}
 	service.statistics.Store(new(service.machine.GetStatistics()))
 	return output.Deadline
@@ -288,7 +289,7 @@ func (service *evidenceService) storeRemainder() error {
 	service.inbox.passInput(service.machine, service.clock)
 	service.exchangeTransfers()
 	service.writer.queueStatements(&evidence.Output{Records: service.machine.TakeUnstoredRecords()})
-	output := service.machine.AdvanceState(service.clock.readMonotonic())
+	output := service.machine.AdvanceState(service.clock.ReadMonotonic())
 	if service.writer.queueStatements(&output); output.HasProofChange {
 		service.writer.queueProofs(service.machine.ListProofs())
 	}

@@ -67,7 +67,7 @@ func (service *evidenceService) publishRetained(durable map[*protocol.Evidence]b
 func (service *evidenceService) publishAccusation(proof evidence.Proof) {
 	service.logger.Warn("members signed conflicting statements", "accused", proof.Accused, "first", proof.Evidence.First.Statement, "second", proof.Evidence.Second.Statement)
 	service.accused.PublishEvidence(proof.Evidence, proof.Accused)
-	service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) {
+	service.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) {
 		for _, id := range proof.Accused {
 			engine.AddConviction(now, id, proof.Evidence)
 		}

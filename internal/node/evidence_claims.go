@@ -81,7 +81,7 @@ func (sender *evidenceSender) runClaimAnswers(ctx context.Context, id protocol.M
 		if isReachable = err == nil; isReachable && next != request {
 			request, interval = next, minTransferInterval
 		} else {
-			leaverCount := countRecentLeavers(sender.service.trust, sender.service.clock.readInstant().GetUnixMillis())
+			leaverCount := countRecentLeavers(sender.service.trust, sender.service.clock.ReadInstant().GetUnixMillis())
 			interval = computeClaimsBackoff(interval, max(baseClaimsInterval, time.Duration(leaverCount)*claimsIntervalPerLeaver), err)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/transport"
@@ -70,7 +71,7 @@ func TestStandbyQueriesClaimsOfDepartedMember(t *testing.T) {
 	network.HandOver(testnet.Edit{Leaving: []protocol.MemberID{6}}, nil)
 	service.trust = network.Trust
 	for handoverAge, expectedCount := range map[time.Duration]int{time.Hour: 10, 2 * evidence.RetentionTime: 0} {
-		service.clock = newClock(func() time.Time { return time.UnixMilli(testnet.StartTimeUnixMillis).Add(handoverAge) }, readBootClock)
+		service.clock = core.NewClock(func() time.Time { return time.UnixMilli(testnet.StartTimeUnixMillis).Add(handoverAge) }, core.NewBootClockReader())
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 			defer cancel()

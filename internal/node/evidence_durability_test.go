@@ -17,6 +17,7 @@ import (
 	"laketon.example/laketon/internal/feed/accused"
 	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/storage/evidencelog"
 	"laketon.example/laketon/internal/wire"
@@ -26,7 +27,7 @@ import (
 func newIdleEvidenceService(t *testing.T) (*evidenceService, *testnet.Network) {
 	network, logger, wake := testnet.New(4, 1, protocol.GetDefaultParameters()), slog.New(slog.DiscardHandler), make(chan struct{}, 1)
 	service := &evidenceService{
-		logger: logger, trust: network.Trust, clock: newClock(time.Now, func() time.Duration { return 0 }), engine: &engineHandle{inbox: newInbox()},
+		logger: logger, trust: network.Trust, clock: core.NewClock(time.Now, func() time.Duration { return 0 }), engine: core.NewEngineHandle(),
 		accused: accused.NewTable(network.Trust, feed.New(network.Trust, emptyArchive{})), admission: admission.NewController(time.Second, 4),
 		writer: newEvidenceWriter(t.TempDir(), logger, wake), wake: wake, status: new(statusBoard),
 	}
@@ -49,7 +50,7 @@ func TestProofIsDurableBeforeClientsOrTheEngineGetIt(t *testing.T) {
 		service.advanceMachine()
 		require.Len(t, service.accused.ListAccused(), expected)
 		require.Len(t, service.accused.ListProofs(), expected)
-		require.Len(t, service.engine.inbox.events, expected)
+		require.Equal(t, expected, service.engine.Inbox.CountEvents())
 	}
 	service.machine.HandleProof(protocol.NewEvidence(signFirstRound(network, protocol.TypeCommit, 3), signFirstRound(network, protocol.TypeSkip, 3)))
 	requirePublishedCount(0)
@@ -89,12 +90,12 @@ func TestProofThatAVoteAwaitsIsSavedWithoutDelay(t *testing.T) {
 func TestBackgroundWorkWaitsForRoundsBeforeTheFirstDelivery(t *testing.T) {
 	network, uptime := testnet.New(4, 1, protocol.GetDefaultParameters()), time.Duration(0)
 	n := &node{
-		trust: network.Trust, engine: new(engineHandle), feed: feed.New(network.Trust, emptyArchive{}),
-		clock: newClock(func() time.Time { return time.UnixMilli(testnet.StartTimeUnixMillis + 1010) }, func() time.Duration { return uptime }),
+		trust: network.Trust, engine: new(core.EngineHandle), feed: feed.New(network.Trust, emptyArchive{}),
+		clock: core.NewClock(func() time.Time { return time.UnixMilli(testnet.StartTimeUnixMillis + 1010) }, func() time.Duration { return uptime }),
 	}
 	uptime = time.Second
 	require.Zero(t, n.computeBackgroundDelay())
-	n.engine.committedAt.Store(int64(600 * time.Millisecond))
+	n.engine.CommittedAt.Store(int64(600 * time.Millisecond))
 	require.Positive(t, n.computeBackgroundDelay())
 }
 

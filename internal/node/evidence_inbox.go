@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -43,7 +44,7 @@ func (inbox *evidenceInbox) pushReceived(received receivedEvidence, size int) (i
 	inbox.mutex.Lock()
 	defer inbox.mutex.Unlock()
 	if inbox.receivedSize < maxEvidenceInboxSize {
-		inbox.received, inbox.receivedSize = append(inbox.received, received), inbox.receivedSize+size+messageOverhead
+		inbox.received, inbox.receivedSize = append(inbox.received, received), inbox.receivedSize+size+core.MessageOverhead
 	}
 	switch received.body.(type) {
 	case *wire.Certificate, *wire.Chain:
@@ -58,7 +59,7 @@ func (inbox *evidenceInbox) pushReceived(received receivedEvidence, size int) (i
 }
 
 // passInput passes the calls first, so that machine does not hold the votes that a certificate contains.
-func (inbox *evidenceInbox) passInput(machine *evidence.Machine, clock *clock) {
+func (inbox *evidenceInbox) passInput(machine *evidence.Machine, clock *core.Clock) {
 	inbox.mutex.Lock()
 	calls, received := inbox.calls, inbox.received
 	inbox.calls, inbox.received, inbox.receivedSize, inbox.hasStatement = nil, nil, 0, false
@@ -66,7 +67,7 @@ func (inbox *evidenceInbox) passInput(machine *evidence.Machine, clock *clock) {
 	for _, call := range calls {
 		call(machine)
 	}
-	now := clock.readMonotonic()
+	now := clock.ReadMonotonic()
 	for _, next := range received {
 		if next.body != nil {
 			machine.HandleMessage(now, next.from, next.body)

@@ -146,7 +146,7 @@ func (sender *evidenceSender) runAddressQueries(ctx context.Context) {
 			unlock := sender.membership.lockManager()
 			sender.membership.manager.AdoptAddresses(directory.Addresses)
 			unlock()
-			channels.SendSignal(sender.membership.events.wake)
+			channels.SendSignal(sender.membership.events.Wake)
 			if err := sender.rotatedAddresses.adoptDirectory(directory); err != nil {
 				sender.service.logger.Debug("a member's directory is invalid", "source", source, "error", err)
 			}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer/remote"
@@ -65,7 +66,7 @@ func queryHead(ctx context.Context, address string, networkID protocol.Hash, aft
 func (watcher *headWatcher) watchProgress(status remote.Status) {
 	now := time.Now()
 	if status.Progress.Batch != watcher.batch || watcher.batchAt.IsZero() {
-		watcher.batch, watcher.batchAt, watcher.nextQueryAt = status.Progress.Batch, now, now.Add(getPeriod(watcher.trust)+minHeadQueryInterval/2)
+		watcher.batch, watcher.batchAt, watcher.nextQueryAt = status.Progress.Batch, now, now.Add(core.GetPeriod(watcher.trust)+minHeadQueryInterval/2)
 		watcher.answers = new(headAnswers)
 	}
 	if now.Before(watcher.nextQueryAt) {

@@ -9,6 +9,7 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/consensus/catchup"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -48,8 +49,8 @@ const (
 type healthSurvey struct {
 	self  protocol.MemberID
 	trust *protocol.TrustStore
-	clock *clock
-	links *peerLinks
+	clock *core.Clock
+	links *core.Links
 
 	clockMonitor *clockMonitor
 	// buildReport returns this member's own report.
@@ -168,7 +169,7 @@ func (survey *healthSurvey) handleMessage(from protocol.MemberID, message *wire.
 		survey.recordReport(from, body, message.Progress, true)
 	case *wire.ClockReply:
 		// A survey's nonce is the time of its request, and the clock monitor's is random.
-		if survey.links.getPath(from).Version < wire.Version2 && body.Nonce <= uint64(survey.clock.readMonotonic()) {
+		if survey.links.GetPath(from).Version < wire.Version2 && body.Nonce <= uint64(survey.clock.ReadMonotonic()) {
 			survey.recordReport(from, &wire.HealthReport{CanVote: true}, wire.Progress{Round: body.Nonce}, false)
 		}
 	}
@@ -181,7 +182,7 @@ func (survey *healthSurvey) recordReport(from protocol.MemberID, report *wire.He
 	defer survey.mutex.Unlock()
 	if peer := survey.peers[from]; peer != nil && (progress.Round == 0 || progress.Round >= uint64(peer.awaitedSince)) {
 		if peer.isAwaited {
-			peer.roundTrip = survey.clock.readMonotonic() - peer.awaitedSince
+			peer.roundTrip = survey.clock.ReadMonotonic() - peer.awaitedSince
 		}
 		peer.report, peer.isHistoryKnown, peer.isAwaited = report, isHistoryKnown, false
 		peer.reportedBatch, peer.reportAskedAt = progress.Batch, peer.awaitedSince
@@ -205,7 +206,7 @@ func (survey *healthSurvey) followActions(now consensus.Instant, actions *consen
 		survey.checkIsolation(now, actions, wasPaused)
 	}
 	// The engine schedules a pass in each StatusInterval.
-	freshness.validUntil = now.Monotonic + max((catchup.StatusInterval+1)*getPeriod(survey.trust), surveyTimeout)
+	freshness.validUntil = now.Monotonic + max((catchup.StatusInterval+1)*core.GetPeriod(survey.trust), surveyTimeout)
 	if freshness.isCatchingUp {
 		actions.Deadline = min(actions.Deadline, survey.nextCheckAt)
 	}
@@ -304,7 +305,7 @@ func (survey *healthSurvey) intersectsQuorumsLocked(verifier *protocol.Verifier,
 func (survey *healthSurvey) getCertificateAge() time.Duration {
 	survey.mutex.Lock()
 	defer survey.mutex.Unlock()
-	return survey.clock.readMonotonic() - survey.latestAt
+	return survey.clock.ReadMonotonic() - survey.latestAt
 }
 
 // isRecentSignerLocked reports whether id signed a certificate that arrived within the last two periods.
@@ -362,7 +363,7 @@ func (survey *healthSurvey) sendRequestsLocked(now time.Duration, maxCount int) 
 			}
 		}
 		peer.markAsked(now)
-		if survey.links.getPath(id).Version < wire.Version2 {
+		if survey.links.GetPath(id).Version < wire.Version2 {
 			version1Recipients = append(version1Recipients, id)
 		} else {
 			recipients = append(recipients, id)
@@ -380,9 +381,9 @@ func (survey *healthSurvey) sendRequestsLocked(now time.Duration, maxCount int) 
 
 // waitForReportsLocked waits at most timeout until no peer that satisfies isRequired is pending, and returns the monotonic time. It releases the mutex meanwhile.
 func (survey *healthSurvey) waitForReportsLocked(timeout time.Duration, isRequired func(*peerHealth) bool) time.Duration {
-	now := survey.clock.readMonotonic()
+	now := survey.clock.ReadMonotonic()
 	isPending := func(peer *peerHealth) bool { return isRequired(peer) && peer.isPending(now) }
-	for deadline := now + timeout; now < deadline && slices.ContainsFunc(slices.Collect(maps.Values(survey.peers)), isPending); now = survey.clock.readMonotonic() {
+	for deadline := now + timeout; now < deadline && slices.ContainsFunc(slices.Collect(maps.Values(survey.peers)), isPending); now = survey.clock.ReadMonotonic() {
 		survey.mutex.Unlock()
 		time.Sleep(reportPollInterval)
 		survey.mutex.Lock()
@@ -397,7 +398,7 @@ func (survey *healthSurvey) listNonvoters() (ids []protocol.MemberID) {
 	}
 	survey.mutex.Lock()
 	defer survey.mutex.Unlock()
-	survey.surveyAllLocked(survey.clock.readMonotonic())
+	survey.surveyAllLocked(survey.clock.ReadMonotonic())
 	now := survey.waitForReportsLocked(maxSurveyTimeout, (*peerHealth).hasOutdatedNonvoterReport)
 	for _, member := range survey.trust.GetLatestVerifier().MemberSet.Members {
 		if peer := survey.peers[member.ID]; member.ID != survey.self && (peer == nil || !peer.isResponsive(now) || peer.report != nil && !peer.report.CanVote) {
@@ -411,7 +412,7 @@ func (survey *healthSurvey) listNonvoters() (ids []protocol.MemberID) {
 func (survey *healthSurvey) listResponsivePeers() (ids []protocol.MemberID) {
 	survey.mutex.Lock()
 	defer survey.mutex.Unlock()
-	survey.sendRequestsLocked(survey.clock.readMonotonic(), len(survey.peers))
+	survey.sendRequestsLocked(survey.clock.ReadMonotonic(), len(survey.peers))
 	now := survey.waitForReportsLocked(maxSurveyTimeout, func(*peerHealth) bool { return true })
 	for id, peer := range survey.peers {
 		if peer.isResponsive(now) {
@@ -426,7 +427,7 @@ func (survey *healthSurvey) surveyMembers() (health memberHealth) {
 	own := &peerHealth{report: new(survey.buildReport()), isHistoryKnown: true}
 	survey.mutex.Lock()
 	defer survey.mutex.Unlock()
-	survey.surveyAllLocked(survey.clock.readMonotonic())
+	survey.surveyAllLocked(survey.clock.ReadMonotonic())
 	now := survey.waitForReportsLocked(surveyTimeout, func(*peerHealth) bool { return true })
 	for _, member := range survey.trust.GetLatestVerifier().MemberSet.Members {
 		peer := survey.peers[member.ID]

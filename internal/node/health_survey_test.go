@@ -10,6 +10,7 @@ import (
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -53,11 +54,11 @@ func TestDelayedCertificatesPostponeNoSurvey(t *testing.T) {
 // newLinkedSurvey returns the survey of member 0. Its monotonic clock and the peers' wall clocks read *now.
 func newLinkedSurvey(memberCount int, parameters protocol.Parameters, now *time.Duration) *healthSurvey {
 	survey := &healthSurvey{
-		trust: testnet.New(memberCount, 1, parameters).Trust, links: newPeerLinks(), peers: make(map[protocol.MemberID]*peerHealth),
-		clock: &clock{readBootClock: func() time.Duration { return *now }}, clockMonitor: new(clockMonitor),
+		trust: testnet.New(memberCount, 1, parameters).Trust, links: core.NewLinks(), peers: make(map[protocol.MemberID]*peerHealth),
+		clock: &core.Clock{ReadBootClock: func() time.Duration { return *now }}, clockMonitor: new(clockMonitor),
 	}
 	survey.clockMonitor.medianOriginUnixNanos.Store(new(int64))
-	survey.links.network, survey.links.admission = new(switchedNetwork), admission.NewController(parameters.GetPeriod(), memberCount)
+	survey.links.Network, survey.links.Admission = new(core.SwitchedNetwork), admission.NewController(parameters.GetPeriod(), memberCount)
 	for id := range protocol.MemberID(memberCount - 1) {
 		survey.handleLinkState(id+1, true)
 	}

@@ -16,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/membership"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
@@ -265,8 +266,8 @@ func (n *node) awaitAdmission(ctx context.Context, identityKey protocol.PublicKe
 	var searchedCount uint32
 	service.afterAdvance = func() {
 		// The owner may have rotated again. After an error the previous keys stay in use.
-		if now := n.clock.readMonotonic(); n.identity.keys == nil && now >= service.nextKeyFileRead {
-			service.nextKeyFileRead = now + keyFileInterval*getPeriod(n.trust)
+		if now := n.clock.ReadMonotonic(); n.identity.keys == nil && now >= service.nextKeyFileRead {
+			service.nextKeyFileRead = now + keyFileInterval*core.GetPeriod(n.trust)
 			if n.identity.loadKeys() == nil && n.identity.getNewestKeys().GetIdentityKey() != identityKey {
 				identityKey, searchedCount = n.identity.getNewestKeys().GetIdentityKey(), 0
 			}

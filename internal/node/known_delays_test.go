@@ -11,6 +11,7 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -25,7 +26,7 @@ func TestKnownIssueSlowSyncDeliversAfterSlot(t *testing.T) {
 	isDeliveredInSlot := func(syncDuration time.Duration) bool {
 		gate := &durabilityGate{trust: network.Trust, writer: new(commitWriter)}
 		gate.releaseActions(committedAt, &consensus.Actions{Commits: []consensus.Commit{commit}})
-		for now := committedAt; now < getPeriod(network.Trust); now += time.Millisecond {
+		for now := committedAt; now < core.GetPeriod(network.Trust); now += time.Millisecond {
 			if now >= committedAt+syncDuration {
 				gate.writer.syncedBatch.Store(1)
 			}
@@ -47,7 +48,7 @@ func measureClaimsInterval(t *testing.T, leaverCount int) (maxInterval time.Dura
 		edit.Leaving = append(edit.Leaving, protocol.MemberID(index))
 	}
 	network.HandOver(edit, nil)
-	service := &evidenceService{trust: network.Trust, clock: newClock(func() time.Time { return time.UnixMilli(testnet.StartTimeUnixMillis).Add(time.Hour) }, func() time.Duration { return 0 })}
+	service := &evidenceService{trust: network.Trust, clock: core.NewClock(func() time.Time { return time.UnixMilli(testnet.StartTimeUnixMillis).Add(time.Hour) }, func() time.Duration { return 0 })}
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()

@@ -9,6 +9,7 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -18,7 +19,7 @@ func TestKnownIssueLiarKeepsPartitionedNodeCurrent(t *testing.T) {
 	isCurrent := func(reportedBatch uint64) bool {
 		survey := &healthSurvey{
 			trust: testnet.New(4, 1, protocol.GetDefaultParameters()).Trust, peers: map[protocol.MemberID]*peerHealth{1: {}},
-			clock:         &clock{readBootClock: func() time.Duration { return time.Minute }},
+			clock:         &core.Clock{ReadBootClock: func() time.Duration { return time.Minute }},
 			latest:        &protocol.LeaderCertificate{Header: protocol.Header{Batch: 1}},
 			stallSurveyAt: time.Hour, nextSurveyAt: time.Hour, // The survey has no links, so the test marks the request as sent.
 		}

@@ -7,11 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol/document"
 )
 
 func TestLaggingNodeReportsRecoveringAndCanVote(t *testing.T) {
-	board := &statusBoard{clock: newClock(time.Now, func() time.Duration { return 0 })}
+	board := &statusBoard{clock: core.NewClock(time.Now, func() time.Duration { return 0 })}
 	publishState := func(state consensus.State, batch uint64, isCatchingUp bool) document.State {
 		board.storeSnapshot(&statusSnapshot{Status: consensus.Status{State: state, Batch: batch, IsCatchingUp: isCatchingUp}})
 		require.True(t, board.canVote(), "batch=%d", batch)
@@ -34,7 +35,7 @@ func TestLaggingNodeReportsRecoveringAndCanVote(t *testing.T) {
 }
 
 func TestIsolationDoesNotResetTheLagOfANode(t *testing.T) {
-	board := &statusBoard{clock: newClock(time.Now, func() time.Duration { return 0 })}
+	board := &statusBoard{clock: core.NewClock(time.Now, func() time.Duration { return 0 })}
 	publishState := func(batch uint64, freshness headFreshness) document.State {
 		board.storeSnapshot(&statusSnapshot{Status: consensus.Status{State: consensus.StateVoting, Batch: batch, IsCatchingUp: freshness.isCatchingUp}, headFreshness: freshness})
 		return board.getStatus().State

@@ -13,6 +13,7 @@ import (
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/remote"
@@ -40,8 +41,8 @@ type leaseService struct {
 	trust           *protocol.TrustStore
 	self            protocol.MemberID
 	client          *signerClient
-	engine          *engineHandle
-	links           *peerLinks
+	engine          *core.EngineHandle
+	links           *core.Links
 	status          *statusBoard
 	stamps          *stamp.Pool
 	services        *services
@@ -149,14 +150,14 @@ func (service *leaseService) readSignerStatus() remote.Status {
 }
 
 func (service *leaseService) suspendSigning(reason consensus.Reason) {
-	service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) {
+	service.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) {
 		service.signing = nil
 		engine.SuspendSigning(now, reason)
 	})
 }
 
 func (service *leaseService) haltSigning(reason consensus.Reason) {
-	service.engine.submitCall(func(engine *consensus.Engine, _ consensus.Instant) { engine.HaltSigning(reason) })
+	service.engine.SubmitCall(func(engine *consensus.Engine, _ consensus.Instant) { engine.HaltSigning(reason) })
 }
 
 func (service *leaseService) followSigner(status remote.Status) {
@@ -169,7 +170,7 @@ func (service *leaseService) followSigner(status remote.Status) {
 func (service *leaseService) loadChain(session *remote.Session) error {
 	chain, err := session.FollowChain(service.trust, service.status.getSnapshot().Batch)
 	if err == nil {
-		service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.FollowSigner(now, chain) })
+		service.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.FollowSigner(now, chain) })
 	}
 	return err
 }
@@ -195,7 +196,7 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 		membership: service.services.membership, voteLog: &service.client.voteLog, session: session, probeNonce: grant.Probe.Nonce, handoverCount: handoverCount, sentProgress: progress,
 		self: service.self, renewGrant: func() { cancel(errGrantOutdated) },
 	}
-	service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) {
+	service.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) {
 		service.signing, service.client.voteLog = signing, grant.Log
 		service.isReplaced.Store(false)
 		engine.ResumeSigning(now, consensus.Lease{Probe: grant.Probe, Horizon: grant.Horizon, Logged: grant.Log.ListRequests()})
@@ -219,7 +220,7 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 			// A signer opens its vote log only once it has the member's keys, so the node needs a new grant.
 			break
 		}
-		if lag.hasLagLasted(signing.getRepairableLag(), max(minSignerLagTimeout, signerLagPeriodCount*getPeriod(service.trust))) {
+		if lag.hasLagLasted(signing.getRepairableLag(), max(minSignerLagTimeout, signerLagPeriodCount*core.GetPeriod(service.trust))) {
 			service.logger.Warn("the signer lacks certificates that this node has sent; the node reconnects and sends them again")
 			break
 		}
@@ -237,7 +238,7 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 func (service *leaseService) supplyReceipt(ctx context.Context, signing *remoteSigning, leaf protocol.StampLeaf) {
 	pending, err := service.stamps.AddLeaves(leaf)
 	for ; err != nil; pending, err = service.stamps.AddLeaves(leaf) {
-		if !channels.WaitForDelay(ctx, getPeriod(service.trust)) {
+		if !channels.WaitForDelay(ctx, core.GetPeriod(service.trust)) {
 			return
 		}
 	}
@@ -257,7 +258,7 @@ func (service *leaseService) supplyReceipt(ctx context.Context, signing *remoteS
 func (service *leaseService) openLinks() error {
 	service.closeStandbyPort()
 	membership := service.services.membership
-	defer channels.SendSignal(membership.events.wake)
+	defer channels.SendSignal(membership.events.Wake)
 	// The mutex keeps a change of peers or keys from passing the new mesh by.
 	defer membership.lockManager()()
 	if !service.client.HasLinks.Load() {
@@ -265,7 +266,7 @@ func (service *leaseService) openLinks() error {
 		if err != nil {
 			return err
 		}
-		service.client.network.mesh.Store(&mesh)
+		service.client.network.Mesh.Store(&mesh)
 		service.client.HasLinks.Store(true)
 		service.logger.Info("this node holds the signer's lease, and opens its links")
 	}

@@ -5,13 +5,13 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/hosttuning"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/verify"
@@ -23,41 +23,16 @@ const (
 	shutdownPeriodCount = 2
 )
 
-// engineHandle is how other goroutines reach the engine, which belongs to the voting loop.
-type engineHandle struct {
-	inbox *inbox
-	// committedAt is the monotonic time of the engine's latest commit, which precedes its delivery by a sync. It is 0 before the first.
-	committedAt atomic.Int64
-	// engine and reportedFork belong to the voting loop, once that has started.
-	engine       *consensus.Engine
-	reportedFork *consensus.Fork
-}
-
-// submitCall schedules call on the voting loop. It is never dropped, so callers bound their own rate.
-func (handle *engineHandle) submitCall(call func(engine *consensus.Engine, now consensus.Instant)) {
-	handle.inbox.pushCall(func(now consensus.Instant) { call(handle.engine, now) })
-}
-
-func (handle *engineHandle) wakeLoop() { channels.SendSignal(handle.inbox.wake) }
-
-// reportFork halts the node on a fork that the engine has not seen.
-func (handle *engineHandle) reportFork(held, received *protocol.LeaderCertificate) {
-	handle.submitCall(func(engine *consensus.Engine, _ consensus.Instant) {
-		engine.HaltSigning(consensus.ReasonFork)
-		handle.reportedFork = &consensus.Fork{Held: held, Received: received}
-	})
-}
-
 // votingLoop passes events to the engine and performs its actions, on one goroutine.
 type votingLoop struct {
-	*engineHandle
+	*core.EngineHandle
 	self         protocol.MemberID
 	logger       *slog.Logger
 	trust        *protocol.TrustStore
-	clock        *clock
+	clock        *core.Clock
 	signer       *signer.Signer
 	verification *verify.Pool
-	links        *peerLinks
+	links        *core.Links
 	feed         *feed.Feed
 	status       *statusBoard
 	services     *services
@@ -67,18 +42,18 @@ type votingLoop struct {
 	trace      *roundTrace
 	idlePasses hosttuning.IdlePassDetector
 	// events is the storage of the previous pass.
-	events []event
+	events []core.Event
 	// stopNode is set once the node has been asked to stop.
 	stopNode context.CancelFunc
 }
 
 func (n *node) newVotingLoop() *votingLoop {
 	return &votingLoop{
-		engineHandle: n.engine, self: n.identity.id, logger: n.logger, trust: n.trust, clock: n.clock, signer: n.signer, links: n.links,
+		EngineHandle: n.engine, self: n.identity.id, logger: n.logger, trust: n.trust, clock: n.clock, signer: n.signer, links: n.links,
 		feed: n.feed, status: n.status, services: &n.services, stateLog: stateLog{logger: n.logger}, trace: newRoundTrace(n.logger, n.trust),
 		durability: n.newDurabilityGate(),
 		verification: verify.NewPool(func(job verify.Job) {
-			n.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleVerified(now, job) })
+			n.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleVerified(now, job) })
 		}),
 	}
 }
@@ -87,8 +62,8 @@ func (n *node) newVotingLoop() *votingLoop {
 func (loop *votingLoop) delayCancellation(ctx context.Context) (context.Context, context.CancelFunc) {
 	delayed, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() {
-		time.AfterFunc(shutdownPeriodCount*getPeriod(loop.trust), cancel)
-		loop.submitCall(func(engine *consensus.Engine, _ consensus.Instant) {
+		time.AfterFunc(shutdownPeriodCount*core.GetPeriod(loop.trust), cancel)
+		loop.SubmitCall(func(engine *consensus.Engine, _ consensus.Instant) {
 			loop.stopNode = cancel
 			engine.BeginShutdown()
 		})
@@ -99,11 +74,11 @@ func (loop *votingLoop) delayCancellation(ctx context.Context) (context.Context,
 func (loop *votingLoop) runPasses(ctx context.Context, timer *hosttuning.WakeTimer) {
 	// armedDeadline is the timer's expiry. Setting it is a system call, so a change within timerTolerance is ignored.
 	var armedDeadline time.Duration
-	for loop.wakeLoop(); ; {
+	for loop.WakeLoop(); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-loop.inbox.wake:
+		case <-loop.Inbox.Wake:
 		}
 		now, actions := loop.runPass()
 		for loop.computeResults(&actions) {
@@ -111,9 +86,9 @@ func (loop *votingLoop) runPasses(ctx context.Context, timer *hosttuning.WakeTim
 		}
 		if armedDeadline <= now.Monotonic || (actions.Deadline-armedDeadline).Abs() > timerTolerance {
 			armedDeadline = actions.Deadline
-			timer.SetDelay(armedDeadline - loop.clock.readMonotonic())
+			timer.SetDelay(armedDeadline - loop.clock.ReadMonotonic())
 		}
-		if loop.stopNode != nil && loop.engine.CanStop() {
+		if loop.stopNode != nil && loop.Engine.CanStop() {
 			loop.stopNode()
 		}
 	}
@@ -121,23 +96,23 @@ func (loop *votingLoop) runPasses(ctx context.Context, timer *hosttuning.WakeTim
 
 // runPass passes the queued events to the engine, and performs its actions except for UnloggedRequests and the Jobs that it returns.
 func (loop *votingLoop) runPass() (consensus.Instant, consensus.Actions) {
-	loop.events = loop.inbox.takeEvents(loop.events)
-	start := loop.clock.readInstant()
+	loop.events = loop.Inbox.TakeEvents(loop.events)
+	start := loop.clock.ReadInstant()
 	for _, next := range loop.events {
-		if next.call != nil {
-			next.call(start)
+		if next.Call != nil {
+			next.Call(start)
 		} else {
-			loop.trace.recordMessage(start.Monotonic, next.from, next.message)
-			loop.engine.HandleMessage(start, next.from, next.message)
+			loop.trace.recordMessage(start.Monotonic, next.From, next.Message)
+			loop.Engine.HandleMessage(start, next.From, next.Message)
 		}
 	}
-	now := loop.clock.readInstant()
-	loop.durability.limitVotes(loop.engine)
-	actions := loop.engine.AdvanceState(now)
-	actions.Fork, loop.reportedFork = cmp.Or(actions.Fork, loop.reportedFork), nil
+	now := loop.clock.ReadInstant()
+	loop.durability.limitVotes(loop.Engine)
+	actions := loop.Engine.AdvanceState(now)
+	actions.Fork = cmp.Or(actions.Fork, loop.TakeReportedFork())
 	loop.performActions(now, &actions)
 	if loop.trace != nil {
-		loop.trace.recordPass(now, loop.clock.readMonotonic()-start.Monotonic, &actions, &loop.status.getSnapshot().Status)
+		loop.trace.recordPass(now, loop.clock.ReadMonotonic()-start.Monotonic, &actions, &loop.status.getSnapshot().Status)
 	}
 	return now, actions
 }
@@ -146,12 +121,12 @@ func (loop *votingLoop) runPass() (consensus.Instant, consensus.Actions) {
 func (loop *votingLoop) computeResults(actions *consensus.Actions) (hasResult bool) {
 	for _, job := range actions.Jobs {
 		job.Run()
-		loop.engine.HandleVerified(loop.clock.readInstant(), job)
+		loop.Engine.HandleVerified(loop.clock.ReadInstant(), job)
 		hasResult = true
 	}
 	for _, request := range actions.UnloggedRequests {
 		if result, err := loop.signer.SignUnlogged(request); err == nil {
-			loop.engine.HandleUnlogged(loop.clock.readInstant(), result)
+			loop.Engine.HandleUnlogged(loop.clock.ReadInstant(), result)
 			hasResult = true
 		}
 	}
@@ -169,13 +144,13 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 		loop.verification.SubmitJob(job)
 		return true
 	})
-	loop.links.performSends(actions.Sends)
+	loop.links.PerformSends(actions.Sends)
 	if len(actions.Commits) > 0 {
-		loop.committedAt.Store(int64(now.Monotonic))
-		loop.links.admission.ResizeBudgets(getPeriod(loop.trust), loop.trust.GetLatestVerifier().GetMemberCount())
+		loop.CommittedAt.Store(int64(now.Monotonic))
+		loop.links.Admission.ResizeBudgets(core.GetPeriod(loop.trust), loop.trust.GetLatestVerifier().GetMemberCount())
 	}
 	if len(actions.Commits)+len(actions.Certificates) > 0 {
-		loop.links.admission.EnterRound(now.Monotonic, loop.self, loop.engine.ListCollectors())
+		loop.links.Admission.EnterRound(now.Monotonic, loop.self, loop.Engine.ListCollectors())
 	}
 	if fork := actions.Fork; fork != nil {
 		services.evidence.writer.saveFork(fork)
@@ -186,15 +161,15 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 	services.archive.commits.followActions(actions)
 	loop.publishActions(now, actions)
 	services.clockMonitor.followActions(now, actions)
-	services.archive.followActions(loop.engine, now, actions)
+	services.archive.followActions(loop.Engine, now, actions)
 	services.membership.followActions(now, actions)
 	services.evidence.followActions(now, actions)
 	services.stamps.followActions(actions)
-	isCollecting := loop.engine.IsCollecting()
-	loop.links.isCollecting.Store(isCollecting)
+	isCollecting := loop.Engine.IsCollecting()
+	loop.links.IsCollecting.Store(isCollecting)
 	services.threads.AdjustThreads(now.Monotonic, isCollecting)
 	actions.Deadline = services.monitorTicker.RecordPass(now.Monotonic, actions.Deadline)
-	if loop.idlePasses.RecordPass(now.Monotonic, getPeriod(loop.trust), len(actions.Commits) > 0) {
+	if loop.idlePasses.RecordPass(now.Monotonic, core.GetPeriod(loop.trust), len(actions.Commits) > 0) {
 		services.garbage.CheckHeap()
 		channels.SendSignal(services.evidence.wake)
 	}

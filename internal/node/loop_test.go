@@ -33,9 +33,9 @@ func BenchmarkRetransmittedVote(b *testing.B) {
 	configuration, err := config.Load(filepath.Join(directory, devnet.FormatMemberName(0, memberCount), config.ConfigFileName))
 	require.NoError(b, err)
 	n := newNode(configuration, Environment{Logger: slog.New(slog.DiscardHandler)})
-	n.links.network = discardingNetwork{}
+	n.links.Network = discardingNetwork{}
 	require.NoError(b, n.runSteps(n.lockDirectories, n.loadTrustStore, n.loadIdentity, n.openSigner, n.openArchive, n.createFeed, n.createEngine, n.createServices, func() error {
-		n.links.admission = n.admission
+		n.links.Admission = n.admission
 		loop, handler := n.newVotingLoop(), &router{logger: n.logger, links: n.links, engine: n.engine, services: &n.services}
 		vote := &wire.Vote{Statement: protocol.Statement{Type: protocol.TypePrepare, MemberSetHash: n.getVerifier().MemberSetHash, Round: 1}}
 		frame := codec.Encode(&wire.Message{Progress: wire.Progress{Round: 1}, Body: vote})

@@ -14,6 +14,7 @@ import (
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer/remote"
 )
@@ -43,9 +44,9 @@ type lotterySetting struct {
 	// versionPath is "" and shared is nil without a remote signer.
 	versionPath string
 	shared      *sharedState
-	clock       *clock
+	clock       *core.Clock
 	logger      *slog.Logger
-	engine      *engineHandle
+	engine      *core.EngineHandle
 
 	// mutex keeps the file and the engine in the same state.
 	mutex         sync.Mutex
@@ -75,7 +76,7 @@ func (n *node) loadLotterySetting() (*lotterySetting, error) {
 func (setting *lotterySetting) applySetting(isStandingOut bool) {
 	if setting.isStandingOut.Swap(isStandingOut) != isStandingOut {
 		setting.logger.Info("lottery setting changed", "standing_out", isStandingOut)
-		setting.engine.submitCall(func(engine *consensus.Engine, _ consensus.Instant) { engine.SetStandingOut(isStandingOut) })
+		setting.engine.SubmitCall(func(engine *consensus.Engine, _ consensus.Instant) { engine.SetStandingOut(isStandingOut) })
 	}
 }
 
@@ -91,7 +92,7 @@ func (setting *lotterySetting) SetStandingOut(isStandingOut bool) error {
 	setting.mutex.Lock()
 	defer setting.mutex.Unlock()
 	// The clock orders the settings of nodes that have not heard from each other.
-	return setting.storeStateLocked(lotteryState{max(setting.version+1, uint64(max(0, setting.clock.readInstant().GetUnixMillis()))), isStandingOut})
+	return setting.storeStateLocked(lotteryState{max(setting.version+1, uint64(max(0, setting.clock.ReadInstant().GetUnixMillis()))), isStandingOut})
 }
 
 // adoptState stores the setting of another node of this member if it is later. Among equal versions, standing out prevails.

@@ -18,6 +18,7 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/membership"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
@@ -38,15 +39,15 @@ const (
 type membershipService struct {
 	logger   *slog.Logger
 	trust    *protocol.TrustStore
-	clock    *clock
+	clock    *core.Clock
 	identity *identity
-	links    *peerLinks
-	engine   *engineHandle
+	links    *core.Links
+	engine   *core.EngineHandle
 	services *services
 
 	claimQuota *admission.Quota
 	// events bounds each peer's messages. Its calls run on the service's goroutine.
-	events *inbox
+	events *core.Inbox
 	head   atomic.Pointer[protocol.LeaderCertificate]
 	// handoverChain ends with the latest handover that has been the engine's head, or is nil.
 	handoverChain atomic.Pointer[wire.Chain]
@@ -83,7 +84,7 @@ func (n *node) newMembershipService(applicantKey *protocol.PublicKey, offenders 
 	service := &membershipService{
 		logger: n.logger, trust: n.trust, clock: n.clock, identity: &n.identity, links: n.links, engine: n.engine, services: &n.services,
 		claimQuota: admission.NewQuota(admission.Rate{PerSecond: claimRate, Burst: claimRate}, admission.Rate{}),
-		events:     newInbox(), queriedAddresses: make(map[reflect.Type]map[string]bool),
+		events:     core.NewInbox(), queriedAddresses: make(map[reflect.Type]map[string]bool),
 		applicantKey: applicantKey, readinessWarnings: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	service.failureReports.Interval = time.Second / claimRate
@@ -117,7 +118,7 @@ func (n *node) newMembershipService(applicantKey *protocol.PublicKey, offenders 
 			hasFailed = err != nil
 			return err
 		},
-	}, n.clock.readInstant(), state)
+	}, n.clock.ReadInstant(), state)
 	service.setNumber.Store(n.getVerifier().MemberSet.Number)
 	return service, nil
 }
@@ -129,7 +130,7 @@ func (n *node) startMembership() (*membershipService, error) {
 	}
 	service.linkKeys = service.chooseLinkKeys()
 	service.afterAdvance = service.watchKeyFile
-	n.engine.engine.SetCandidates(n.clock.readInstant(), service.manager.ListCandidates())
+	n.engine.Engine.SetCandidates(n.clock.ReadInstant(), service.manager.ListCandidates())
 	n.server.AddMembershipRoutes(service)
 	n.closers = append(n.closers, n.handovers.Sync)
 	return service, nil
@@ -137,8 +138,8 @@ func (n *node) startMembership() (*membershipService, error) {
 
 // observeProgress sees the claim in each message, on the goroutine that read it.
 func (service *membershipService) observeProgress(from protocol.MemberID, progress wire.Progress) {
-	if number := progress.SetNumber; number > service.setNumber.Load() && service.claimQuota.AdmitCost(service.clock.readMonotonic(), from, 1) {
-		service.events.pushCall(func(consensus.Instant) { service.manager.HandleClaim(from, number) })
+	if number := progress.SetNumber; number > service.setNumber.Load() && service.claimQuota.AdmitCost(service.clock.ReadMonotonic(), from, 1) {
+		service.events.PushCall(func(consensus.Instant) { service.manager.HandleClaim(from, number) })
 	}
 }
 
@@ -148,65 +149,65 @@ func (service *membershipService) observeChain(from protocol.MemberID, message *
 	if !isChain || len(chain.Commits) == 0 || message.Progress.SetNumber > service.setNumber.Load() {
 		return
 	}
-	if _, isKnown := service.trust.FindSetNumber(chain.Commits[0].Header.MemberSetHash); !isKnown && service.claimQuota.AdmitCost(service.clock.readMonotonic(), from, 1) {
-		service.events.pushCall(func(consensus.Instant) { service.manager.HandleForeignSet(from) })
+	if _, isKnown := service.trust.FindSetNumber(chain.Commits[0].Header.MemberSetHash); !isKnown && service.claimQuota.AdmitCost(service.clock.ReadMonotonic(), from, 1) {
+		service.events.PushCall(func(consensus.Instant) { service.manager.HandleForeignSet(from) })
 	}
 }
 
 // handleFailedHandshake implements transport.Config.HandleFailedHandshake.
 func (service *membershipService) handleFailedHandshake() {
 	service.failureReports.Do(func() {
-		service.events.pushCall(func(consensus.Instant) { service.manager.HandleFailedHandshake() })
+		service.events.PushCall(func(consensus.Instant) { service.manager.HandleFailedHandshake() })
 	})
 }
 
 func (service *membershipService) handleMessage(from protocol.MemberID, message *wire.Message, byteCount int) {
-	service.events.pushMessage(from, message, byteCount)
+	service.events.PushMessage(from, message, byteCount)
 }
 
 func (service *membershipService) handleLinkState(peer protocol.MemberID, isLinked bool) {
-	service.events.pushCall(func(consensus.Instant) { service.manager.HandleLinkState(peer, isLinked) })
+	service.events.PushCall(func(consensus.Instant) { service.manager.HandleLinkState(peer, isLinked) })
 }
 
 // followActions runs on the voting loop, and wakes the service only when a header names a set or hands over.
 func (service *membershipService) followActions(_ consensus.Instant, actions *consensus.Actions) {
 	if count := len(actions.Commits); count > 0 {
 		head := actions.Commits[count-1].Certificate
-		if chain := service.engine.engine.BuildHandoverChain(); chain != nil {
+		if chain := service.engine.Engine.BuildHandoverChain(); chain != nil {
 			service.handoverChain.Store(chain)
 		}
 		previous, latest := service.head.Swap(head), service.trust.GetLatestVerifier()
 		if previous == nil || previous.Header.NextMemberSetHash != head.Header.NextMemberSetHash ||
 			latest.MemberSet.Number != service.setNumber.Load() || latest.IsHandover(&head.Header) {
-			channels.SendSignal(service.events.wake)
+			channels.SendSignal(service.events.Wake)
 		}
 	}
 	if len(actions.Leaderless) > 0 {
-		service.events.pushCall(func(consensus.Instant) { service.manager.HandleLeaderlessRound() })
+		service.events.PushCall(func(consensus.Instant) { service.manager.HandleLeaderlessRound() })
 	}
 	if missing := actions.MissingSet; missing != nil {
-		service.events.pushCall(func(consensus.Instant) { service.manager.HandleMissingSet(*missing) })
+		service.events.PushCall(func(consensus.Instant) { service.manager.HandleMissingSet(*missing) })
 	}
 	if omitted := actions.OmittedSet; omitted != nil {
-		service.events.pushCall(func(consensus.Instant) { service.manager.HandleOmittedSet(*omitted) })
+		service.events.PushCall(func(consensus.Instant) { service.manager.HandleOmittedSet(*omitted) })
 	}
 }
 
 func (service *membershipService) runManager(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var events []event
+	var events []core.Event
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
-		case <-service.events.wake:
+		case <-service.events.Wake:
 		}
-		events = service.events.takeEvents(events)
+		events = service.events.TakeEvents(events)
 		deadline := service.advanceManager(ctx, events)
 		if timer.Stop(); deadline != membership.NoDeadline {
-			timer.Reset(deadline - service.clock.readMonotonic())
+			timer.Reset(deadline - service.clock.ReadMonotonic())
 		}
 	}
 }
@@ -214,23 +215,23 @@ func (service *membershipService) runManager(ctx context.Context) {
 // lockManager brings the manager's time and head up to date, and returns the function that unlocks it.
 func (service *membershipService) lockManager() (unlock func()) {
 	service.mutex.Lock()
-	service.manager.SetHead(service.clock.readInstant(), service.head.Load())
+	service.manager.SetHead(service.clock.ReadInstant(), service.head.Load())
 	return service.mutex.Unlock
 }
 
-func (service *membershipService) advanceManager(ctx context.Context, events []event) (deadline time.Duration) {
+func (service *membershipService) advanceManager(ctx context.Context, events []core.Event) (deadline time.Duration) {
 	defer service.lockManager()()
 	for _, next := range events {
-		if next.call != nil {
-			next.call(service.clock.readInstant())
+		if next.Call != nil {
+			next.Call(service.clock.ReadInstant())
 		} else {
-			service.manager.HandleMessage(next.from, next.message.Body)
+			service.manager.HandleMessage(next.From, next.Message.Body)
 		}
 	}
 	actions := service.manager.AdvanceState()
 	if set := service.trust.GetLatestVerifier().MemberSet; service.setNumber.Swap(set.Number) != set.Number {
 		service.logger.Info("member set changed", "member_set", set.Number, "member_count", len(set.Members))
-		channels.SendSignal(service.events.wake) // The engine may have added the set after SetHead.
+		channels.SendSignal(service.events.Wake) // The engine may have added the set after SetHead.
 	}
 	for _, query := range actions.Queries {
 		startQuery(ctx, service, query.Address, query.Request, func(directory *wire.Directory) { service.manager.HandleQueryResponse(query.Address, directory) })
@@ -241,7 +242,7 @@ func (service *membershipService) advanceManager(ctx context.Context, events []e
 	}
 	for _, query := range actions.ChainQueries {
 		startQuery(ctx, service, query.Address, query.Request, func(chain *wire.Chain) {
-			service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleHandoverChain(now, chain) })
+			service.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleHandoverChain(now, chain) })
 		})
 	}
 	for _, query := range actions.HandoverQueries {
@@ -258,10 +259,10 @@ func (service *membershipService) advanceManager(ctx context.Context, events []e
 	for _, notice := range actions.Notices {
 		service.logger.Warn("member set request has not taken effect", "request", notice.DescribeRequest(), "outcome", notice.Outcome, "reason", notice.Reason)
 	}
-	if service.links.network != nil {
-		service.links.performSends(actions.Sends)
+	if service.links.Network != nil {
+		service.links.PerformSends(actions.Sends)
 		if actions.ArePeersChanged {
-			service.links.network.SetPeers(service.listPeers())
+			service.links.Network.SetPeers(service.listPeers())
 		}
 		if actions.AreSetsChanged {
 			service.supplyCandidates()
@@ -275,7 +276,7 @@ func (service *membershipService) advanceManager(ctx context.Context, events []e
 
 func (service *membershipService) supplyCandidates() {
 	candidates := service.manager.ListCandidates()
-	service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.SetCandidates(now, candidates) })
+	service.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.SetCandidates(now, candidates) })
 }
 
 func (service *membershipService) listPeers() (peers []transport.Peer) {
@@ -316,19 +317,19 @@ func (service *membershipService) chooseLinkKeys() identitySigner {
 // requestKeyReload may run on any goroutine.
 func (service *membershipService) requestKeyReload() {
 	if !service.needsKeyReload.Swap(true) {
-		channels.SendSignal(service.events.wake)
+		channels.SendSignal(service.events.Wake)
 	}
 }
 
 // watchKeyFile reads the key file again while it lacks keys that the member has or is about to have.
 func (service *membershipService) watchKeyFile() {
 	isMissing := func() bool { return slices.Contains(service.listOwnKeys(), nil) }
-	if now := service.clock.readMonotonic(); now >= service.nextKeyFileRead && (service.needsKeyReload.Swap(false) || isMissing()) {
+	if now := service.clock.ReadMonotonic(); now >= service.nextKeyFileRead && (service.needsKeyReload.Swap(false) || isMissing()) {
 		err := service.identity.loadKeys()
-		service.nextKeyFileRead = now + keyFileInterval*getPeriod(service.trust)
+		service.nextKeyFileRead = now + keyFileInterval*core.GetPeriod(service.trust)
 		if service.supplyCandidates(); !isMissing() {
 			service.manager.RefreshOwnAddress()
-			channels.SendSignal(service.events.wake)
+			channels.SendSignal(service.events.Wake)
 		} else if !service.areKeysMissing {
 			service.logger.Error("key_file lacks this member's rotated keys; the node cannot vote with them until it has them", "key_file", service.identity.source, "error", err)
 		}
@@ -336,7 +337,7 @@ func (service *membershipService) watchKeyFile() {
 	service.areKeysMissing = isMissing()
 	if keys := service.chooseLinkKeys(); keys.GetIdentityKey() != service.linkKeys.GetIdentityKey() {
 		service.linkKeys = keys
-		service.links.network.SetIdentity(keys.GetLinkSigner())
+		service.links.Network.SetIdentity(keys.GetLinkSigner())
 	}
 }
 
@@ -364,7 +365,7 @@ func startQuery[T any, Response interface {
 				encoded, err = transport.SendQuery(ctx, address, service.trust.GetLatestVerifier().NetworkID, codec.Encode(next))
 			}
 		}
-		service.events.pushCall(func(consensus.Instant) {
+		service.events.PushCall(func(consensus.Instant) {
 			delete(queried, address)
 			if response := Response(new(T)); err == nil && codec.Decode(encoded, response) == nil {
 				handleResponse(response)
@@ -396,7 +397,7 @@ func (service *membershipService) answerQuery(callerHost string, encoded []byte)
 		return codec.Encode(service.manager.BuildDirectory(request))
 	}
 	if request := new(wire.HandoverRequest); codec.Decode(encoded, request) == nil {
-		channels.SendSignal(service.events.wake)
+		channels.SendSignal(service.events.Wake)
 		if response := service.manager.AnswerHandoverRequest(callerHost, request); response != nil {
 			return codec.Encode(response)
 		}
@@ -412,7 +413,7 @@ func (service *membershipService) answerQuery(callerHost string, encoded []byte)
 
 // SubmitRequests implements api.Membership.
 func (service *membershipService) SubmitRequests(requests *wire.SetRequests) error {
-	defer channels.SendSignal(service.events.wake)
+	defer channels.SendSignal(service.events.Wake)
 	defer service.lockManager()()
 	if service.manager.HasLeft() {
 		return api.ErrNotMember

@@ -13,6 +13,7 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/feed"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/version"
 	"laketon.example/laketon/internal/wire"
@@ -27,13 +28,13 @@ type nodeMetrics struct {
 	self     protocol.MemberID
 	config   *config.Config
 	trust    *protocol.TrustStore
-	clock    *clock
-	links    *peerLinks
+	clock    *core.Clock
+	links    *core.Links
 	status   *statusBoard
 	feed     *feed.Feed
 	services *services
 
-	voteLogSync, archiveSync *syncTimer
+	voteLogSync, archiveSync *core.SyncTimer
 
 	certifiedBatches, leaderlessRounds, ledBatches, voidBatches, missedSeals prometheus.Counter
 	certificateWait                                                          prometheus.Histogram
@@ -59,8 +60,8 @@ func (n *node) newMetrics() *nodeMetrics {
 	metrics := &nodeMetrics{
 		self: n.identity.id, config: n.config, trust: n.trust, clock: n.clock, links: n.links, status: n.status, feed: n.feed, services: &n.services,
 
-		voteLogSync:      &syncTimer{origin: time.Now(), durations: syncDurations.WithLabelValues("vote_log")},
-		archiveSync:      &syncTimer{origin: time.Now(), durations: syncDurations.WithLabelValues("archive")},
+		voteLogSync:      core.NewSyncTimer(syncDurations.WithLabelValues("vote_log")),
+		archiveSync:      core.NewSyncTimer(syncDurations.WithLabelValues("archive")),
 		certifiedBatches: newCounter("laketon_certified_batches_total", "Certificates that this process has followed, without back-filled history."),
 		leaderlessRounds: newCounter("laketon_leaderless_rounds_total", "Rounds that those certificates prove leaderless."),
 		ledBatches:       newCounter("laketon_led_batches_total", "Batches that this member led."),
@@ -130,35 +131,9 @@ func (metrics *nodeMetrics) countSecondProcessReports() (count int) {
 	metrics.mutex.Lock()
 	defer metrics.mutex.Unlock()
 	for _, reportedAt := range metrics.secondProcessReports {
-		if metrics.clock.readMonotonic()-reportedAt < secondProcessWindow {
+		if metrics.clock.ReadMonotonic()-reportedAt < secondProcessWindow {
 			count++
 		}
 	}
 	return count
-}
-
-// syncTimer times the durable writes of one goroutine. A write that never
-// returns reaches no histogram, so the timer also exposes the pending one.
-type syncTimer struct {
-	origin    time.Time
-	durations prometheus.Observer
-	// startedAt is the time since origin at which the pending write began, or 0.
-	startedAt atomic.Int64
-}
-
-func (timer *syncTimer) startWrite() { timer.startedAt.Store(int64(time.Since(timer.origin))) }
-
-// finishWrite records the pending write, unless err shows that it was refused or has failed.
-func (timer *syncTimer) finishWrite(err error) {
-	if err == nil {
-		timer.durations.Observe(timer.getPendingDuration().Seconds())
-	}
-	timer.startedAt.Store(0)
-}
-
-func (timer *syncTimer) getPendingDuration() time.Duration {
-	if startedAt := timer.startedAt.Load(); startedAt != 0 {
-		return time.Since(timer.origin) - time.Duration(startedAt)
-	}
-	return 0
 }

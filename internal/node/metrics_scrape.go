@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -84,8 +85,8 @@ func (metrics *nodeMetrics) collectStorage(samples scrape) {
 	writer := metrics.services.archive
 	samples.addGauge("laketon_archive_missing_batches", "Retained batches that the archive lacks.", float64(writer.archive.CountMissingBatches()))
 	samples.addGauge("laketon_archive_write_failing", "1 from a failed write of the archive until one succeeds.", convertFlag(writer.hasFailure()))
-	for file, timer := range map[string]*syncTimer{"vote_log": metrics.voteLogSync, "archive": metrics.archiveSync} {
-		samples.addGauge("laketon_sync_pending_seconds", "The age of the durable write in progress, or 0.", timer.getPendingDuration().Seconds(), "file", file)
+	for file, timer := range map[string]*core.SyncTimer{"vote_log": metrics.voteLogSync, "archive": metrics.archiveSync} {
+		samples.addGauge("laketon_sync_pending_seconds", "The age of the durable write in progress, or 0.", timer.GetPendingDuration().Seconds(), "file", file)
 	}
 	paths := map[string]string{"data_dir": metrics.config.DataDirectory}
 	if metrics.config.Signer == nil {
@@ -114,7 +115,7 @@ func (metrics *nodeMetrics) collectMembers(samples scrape) {
 }
 
 func (metrics *nodeMetrics) collectLinks(samples scrape) {
-	statistics := metrics.links.network.GetStatistics()
+	statistics := metrics.links.Network.GetStatistics()
 	samples.addGauge("laketon_linked_peers", "Peers with a link.", float64(statistics.LinkedPeerCount))
 	samples.addGauge("laketon_datagram_peers", "Linked peers with which datagrams pass in both directions.", float64(statistics.DatagramPeerCount))
 	samples.addGauge("laketon_datagram_blocked_peers", "Linked peers that support datagrams and answer none.", float64(statistics.DatagramBlockedPeerCount))

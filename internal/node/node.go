@@ -29,6 +29,7 @@ import (
 	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/feed/accused"
 	"laketon.example/laketon/internal/hosttuning"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
@@ -64,7 +65,7 @@ func (environment Environment) applyDefaults() Environment {
 		environment.ReadWallClock = time.Now
 	}
 	if environment.ReadBootClock == nil {
-		environment.ReadBootClock = newCachedBootClock().readTime
+		environment.ReadBootClock = core.NewBootClockReader()
 	}
 	if environment.OpenVoteLog == nil {
 		environment.OpenVoteLog = signer.OpenLogFile
@@ -86,7 +87,7 @@ type node struct {
 	config      *config.Config
 	environment Environment
 	logger      *slog.Logger
-	clock       *clock
+	clock       *core.Clock
 	credentials credentials
 
 	genesis   *document.Genesis
@@ -105,8 +106,8 @@ type node struct {
 	stamps       *stamp.Pool
 	admission    *admission.Controller
 
-	engine   *engineHandle
-	links    *peerLinks
+	engine   *core.EngineHandle
+	links    *core.Links
 	status   *statusBoard
 	services services
 	closers  []func() error
@@ -117,8 +118,8 @@ type node struct {
 func newNode(configuration *config.Config, environment Environment) *node {
 	environment = environment.applyDefaults()
 	return &node{
-		config: configuration, environment: environment, logger: environment.Logger, clock: newClock(environment.ReadWallClock, environment.ReadBootClock),
-		engine: &engineHandle{inbox: newInbox()}, links: newPeerLinks(), credentials: credentials{config: configuration},
+		config: configuration, environment: environment, logger: environment.Logger, clock: core.NewClock(environment.ReadWallClock, environment.ReadBootClock),
+		engine: core.NewEngineHandle(), links: core.NewLinks(), credentials: credentials{config: configuration},
 	}
 }
 
@@ -171,7 +172,7 @@ func (n *node) runSteps(steps ...func() error) (err error) {
 }
 
 func (n *node) runServices(ctx context.Context) error {
-	timer, err := hosttuning.NewWakeTimer(n.engine.inbox.wake)
+	timer, err := hosttuning.NewWakeTimer(n.engine.Inbox.Wake)
 	if err != nil {
 		return err
 	}
@@ -219,19 +220,19 @@ func (n *node) createEngine() error {
 	if _, err := cryptorand.Read(seed[:]); err != nil {
 		return fmt.Errorf("seed random generator: %w", err)
 	}
-	n.stamps, n.admission = n.newStampPool(), admission.NewController(getPeriod(n.trust), n.getVerifier().GetMemberCount())
+	n.stamps, n.admission = n.newStampPool(), admission.NewController(core.GetPeriod(n.trust), n.getVerifier().GetMemberCount())
 	var voteLog recovery.VoteLog = n.signer
 	if n.signerClient != nil {
 		voteLog = &n.signerClient.voteLog
 	}
-	n.engine.engine = consensus.New(consensus.Config{
+	n.engine.Engine = consensus.New(consensus.Config{
 		Genesis: n.trust.GetVerifier(0), Trust: n.trust, MinSetNumber: n.minSetNumber, SelectKeys: n.selectKeys, Offenders: &n.admission.Offenders,
 		Self: n.identity.id, Signer: voteLog, Stamps: n.stamps, Random: rand.New(rand.NewChaCha8(seed)), AsksQuorumFirst: hosttuning.IsSharedHost(),
-	}, n.clock.readInstant())
+	}, n.clock.ReadInstant())
 	if n.signerClient != nil {
-		n.engine.engine.SuspendSigning(n.clock.readInstant(), consensus.ReasonStandby)
+		n.engine.Engine.SuspendSigning(n.clock.ReadInstant(), consensus.ReasonStandby)
 	}
-	n.status = newStatusBoard(n.identity.id, n.clock, n.engine.engine)
+	n.status = newStatusBoard(n.identity.id, n.clock, n.engine.Engine)
 	n.services.seals = newSealService(n.engine)
 	n.accused = accused.NewTable(n.trust, n.feed)
 	apiConfig := n.buildAPIConfig(n.status.getStatus)
@@ -251,8 +252,3 @@ func (n *node) buildAPIConfig(getStatus func() api.NodeStatus) api.Config {
 
 // getVerifier returns the verifier of the newest authenticated member set.
 func (n *node) getVerifier() *protocol.Verifier { return n.trust.GetLatestVerifier() }
-
-// getPeriod returns the period of the newest member set in trust.
-func getPeriod(trust *protocol.TrustStore) time.Duration {
-	return trust.GetLatestVerifier().MemberSet.Parameters.GetPeriod()
-}

@@ -15,7 +15,7 @@ func TestOverviewRefreshesOutdatedReportsOfNonvoters(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const roundTrip = 100 * time.Millisecond
 		survey, startedAt := newLinkedSurvey(4, protocol.GetDefaultParameters(), nil), time.Now()
-		survey.clock.readBootClock = func() time.Duration { return time.Since(startedAt) }
+		survey.clock.ReadBootClock = func() time.Duration { return time.Since(startedAt) }
 		survey.buildReport = func() wire.HealthReport { return wire.HealthReport{CanVote: true} }
 		// A member without an entry in canVoteByID does not answer.
 		listNonvoters := func(canVoteByID map[protocol.MemberID]bool) ([]protocol.MemberID, time.Duration) {

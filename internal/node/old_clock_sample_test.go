@@ -30,11 +30,11 @@ func (scenario clockStepScenario) listFreshness() (isCurrent []bool) {
 	parameters, now, inFlight := protocol.GetDefaultParameters(), time.Duration(0), []delayedReply(nil)
 	parameters.PeriodMillis = uint32(scenario.period.Milliseconds())
 	survey := newLinkedSurvey(scenario.memberCount, parameters, &now)
-	survey.clock.readWallClock = func() time.Time { return time.Unix(0, int64(now)) }
+	survey.clock.ReadWallClock = func() time.Time { return time.Unix(0, int64(now)) }
 	monitor := newClockMonitor(survey.trust, survey.clock, survey.links)
 	survey.clockMonitor = monitor
 	for id := range survey.peers {
-		survey.links.linked[id] = struct{}{}
+		survey.links.SetLinked(id, true)
 	}
 	var delay, peerOffset time.Duration
 	for batch := range uint64(200) {
@@ -44,7 +44,7 @@ func (scenario clockStepScenario) listFreshness() (isCurrent []bool) {
 		case 180:
 			delay = 0
 		}
-		if monitor.followActions(survey.clock.readInstant(), new(consensus.Actions)); monitor.requestedAt == now {
+		if monitor.followActions(survey.clock.ReadInstant(), new(consensus.Actions)); monitor.requestedAt == now {
 			for _, id := range monitor.awaited {
 				if int(id) > scenario.silentCount {
 					inFlight = append(inFlight, delayedReply{id, now + delay, wire.ClockReply{Nonce: monitor.nonce, UnixNanos: int64(now + peerOffset)}})
@@ -58,7 +58,7 @@ func (scenario clockStepScenario) listFreshness() (isCurrent []bool) {
 			return delayed.arrivesAt <= now
 		})
 		certificate := &protocol.LeaderCertificate{Header: protocol.Header{Batch: batch + 1, TimeUnixMillis: (now - delay + peerOffset).Milliseconds()}}
-		freshness := survey.followActions(survey.clock.readInstant(), &consensus.Actions{Commits: []consensus.Commit{{Certificate: certificate}}})
+		freshness := survey.followActions(survey.clock.ReadInstant(), &consensus.Actions{Commits: []consensus.Commit{{Certificate: certificate}}})
 		isCurrent = append(isCurrent, !freshness.isIsolated && !freshness.isCatchingUp)
 	}
 	return isCurrent

@@ -12,6 +12,7 @@ import (
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/membership"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer/remote"
@@ -38,7 +39,7 @@ const (
 type reachSurvey struct {
 	trust              *protocol.TrustStore
 	client             *signerClient
-	links              *peerLinks
+	links              *core.Links
 	health             *healthSurvey
 	membership         *membershipService
 	shared             *sharedState
@@ -66,7 +67,7 @@ func (survey *reachSurvey) measureStall() time.Duration {
 	if progress := survey.client.GetStatus().Progress; progress != survey.progress || survey.progressAt.IsZero() {
 		survey.progress, survey.progressAt = progress, time.Now()
 	}
-	if duration := time.Since(survey.progressAt); duration >= max(minReachStallDuration, reachStallPeriodCount*getPeriod(survey.trust)) {
+	if duration := time.Since(survey.progressAt); duration >= max(minReachStallDuration, reachStallPeriodCount*core.GetPeriod(survey.trust)) {
 		return duration
 	}
 	return 0
@@ -110,7 +111,7 @@ func (survey *reachSurvey) getQueryInterval(stallDuration time.Duration) time.Du
 // queryTargets sets the answers of targets, and records the addresses in them.
 func (survey *reachSurvey) queryTargets(ctx context.Context, targets []reachTarget) {
 	var queries errgroup.Group
-	queries.SetLimit(max(maxQueryCount, survey.trust.GetLatestVerifier().GetMemberCount()-survey.links.countPeers()))
+	queries.SetLimit(max(maxQueryCount, survey.trust.GetLatestVerifier().GetMemberCount()-survey.links.CountPeers()))
 	for _, index := range rand.Perm(len(targets)) {
 		queries.Go(func() error { return survey.queryTarget(ctx, &targets[index]) })
 		channels.WaitForDelay(ctx, survey.getQueryInterval(survey.measureStall()))
@@ -216,5 +217,5 @@ func (survey *reachSurvey) queryTarget(ctx context.Context, target *reachTarget)
 
 // requestDirectory asks the peer port at address for the handovers and address records that this node lacks.
 func (service *membershipService) requestDirectory(address string) {
-	service.events.pushCall(func(consensus.Instant) { service.manager.QueryAddress(address) })
+	service.events.PushCall(func(consensus.Instant) { service.manager.QueryAddress(address) })
 }

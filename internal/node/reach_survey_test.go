@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/membership"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer/remote"
@@ -69,11 +70,11 @@ func TestIdleLinkAcrossPartitionCountsTowardsNoQuorum(t *testing.T) {
 	for _, answerCount := range []protocol.MemberID{3, 4} {
 		synctest.Test(t, func(t *testing.T) {
 			health, startedAt := newLinkedSurvey(7, protocol.GetDefaultParameters(), new(time.Duration)), time.Now()
-			health.clock = newClock(time.Now, func() time.Duration { return time.Since(startedAt) })
+			health.clock = core.NewClock(time.Now, func() time.Duration { return time.Since(startedAt) })
 			for id := range health.peers {
-				health.links.setLinked(id, true)
+				health.links.SetLinked(id, true)
 			}
-			manager := membership.New(membership.Config{Trust: health.trust, Self: membership.NoMember}, health.clock.readInstant(), nil)
+			manager := membership.New(membership.Config{Trust: health.trust, Self: membership.NoMember}, health.clock.ReadInstant(), nil)
 			survey := &reachSurvey{
 				trust: health.trust, links: health.links, health: health, shared: new(sharedState),
 				membership: &membershipService{identity: new(identity), clock: health.clock, manager: manager},

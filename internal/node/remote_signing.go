@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/guard"
@@ -23,11 +24,11 @@ const maxPendingProbeCount = 8
 type remoteSigning struct {
 	logger     *slog.Logger
 	trust      *protocol.TrustStore
-	engine     *engineHandle
+	engine     *core.EngineHandle
 	status     *statusBoard
 	seals      *sealService
 	membership *membershipService
-	syncTimer  *syncTimer
+	syncTimer  *core.SyncTimer
 	voteLog    *signer.Summary
 
 	session    *remote.Session
@@ -47,7 +48,7 @@ type remoteSigning struct {
 }
 
 func (r *remoteSigning) requestSignatures(actions *consensus.Actions) {
-	if len(actions.Certificates) > 0 || r.engine.engine.GetProgress() != r.sentProgress {
+	if len(actions.Certificates) > 0 || r.engine.Engine.GetProgress() != r.sentProgress {
 		fromRound := r.sentProgress.Round
 		for _, certificate := range actions.Certificates {
 			fromRound = min(fromRound, certificate.Round)
@@ -101,14 +102,14 @@ func (r *remoteSigning) sendCertificates(fromRound uint64) {
 		r.isGrantOutdated = true
 		defer r.renewGrant()
 	}
-	progress, known := r.engine.engine.GetProgress(), r.sentProgress
+	progress, known := r.engine.Engine.GetProgress(), r.sentProgress
 	if reported := r.reportedProgress.Swap(nil); reported != nil {
 		known, fromRound = *reported, 0
 	}
 	if r.sentProgress = progress; known.SetNumber != progress.SetNumber {
 		fromRound = 0
 	}
-	for _, chain := range r.engine.engine.ListChains(known.Batch, fromRound) {
+	for _, chain := range r.engine.Engine.ListChains(known.Batch, fromRound) {
 		r.session.AddChain(chain, func(reported wire.Progress) {
 			if reported.Batch < progress.Batch || reported.Round < progress.Round {
 				r.reportedProgress.Store(&reported)
@@ -210,10 +211,10 @@ func (r *remoteSigning) startTiming() (finish func(error)) {
 	if r.isTimingWrite.Swap(true) {
 		return func(error) {}
 	}
-	finishWatching := r.status.watchWrite(r.status.clock.readMonotonic(), getPeriod(r.trust))
-	r.syncTimer.startWrite()
+	finishWatching := r.status.watchWrite(r.status.clock.ReadMonotonic(), core.GetPeriod(r.trust))
+	r.syncTimer.StartWrite()
 	return func(err error) {
-		r.syncTimer.finishWrite(err)
+		r.syncTimer.FinishWrite(err)
 		finishWatching()
 		r.isTimingWrite.Store(false)
 	}
@@ -223,7 +224,7 @@ func (r *remoteSigning) startTiming() (finish func(error)) {
 func (r *remoteSigning) handleResult(err error, apply func(*consensus.Engine, consensus.Instant)) {
 	switch {
 	case err == nil:
-		r.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) {
+		r.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) {
 			if r.session.Lifetime.Err() == nil {
 				apply(engine, now)
 			}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -106,7 +107,7 @@ func (trace *roundTrace) recordPass(now consensus.Instant, passDuration time.Dur
 	for _, leaderless := range actions.Leaderless {
 		trace.recordEvent(now.Monotonic, fmt.Sprintf("leaderless %s.%d", leaderless.Reason, leaderless.Round))
 	}
-	if isRoundOver || len(trace.events) > 0 && now.Monotonic-trace.events[0].firstAt > maxTracePeriodCount*getPeriod(trace.trust) {
+	if isRoundOver || len(trace.events) > 0 && now.Monotonic-trace.events[0].firstAt > maxTracePeriodCount*core.GetPeriod(trace.trust) {
 		trace.logEvents(now, status)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/node/route"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/transport"
@@ -13,8 +14,8 @@ import (
 // router is the node's [transport.Handler]. It passes each frame to its service, on the goroutine that read it.
 type router struct {
 	logger   *slog.Logger
-	links    *peerLinks
-	engine   *engineHandle
+	links    *core.Links
+	engine   *core.EngineHandle
 	services *services
 }
 
@@ -35,7 +36,7 @@ func (r *router) HandleFrame(peer transport.PeerID, lane transport.Lane, frame [
 	r.services.membership.observeChain(from, message)
 	switch route.ClassifyMessage(message.Body) {
 	case route.ServiceEngine:
-		r.engine.inbox.pushMessage(from, message, len(frame))
+		r.engine.Inbox.PushMessage(from, message, len(frame))
 	case route.ServiceMembership:
 		r.services.membership.handleMessage(from, message, len(frame))
 	case route.ServiceHistory:
@@ -52,8 +53,8 @@ func (r *router) HandleFrame(peer transport.PeerID, lane transport.Lane, frame [
 // HandleLinkPath implements [transport.Handler].
 func (r *router) HandleLinkPath(peer transport.PeerID, path wire.Path) {
 	r.services.evidence.handleLinkPath(protocol.MemberID(peer), path)
-	r.links.setPath(protocol.MemberID(peer), path)
-	r.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) {
+	r.links.SetPath(protocol.MemberID(peer), path)
+	r.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) {
 		engine.HandleLinkPath(now, protocol.MemberID(peer), path)
 	})
 }
@@ -61,9 +62,9 @@ func (r *router) HandleLinkPath(peer transport.PeerID, path wire.Path) {
 // HandleLinkState implements [transport.Handler].
 func (r *router) HandleLinkState(peer transport.PeerID, processCount int) {
 	id, isLinked := protocol.MemberID(peer), processCount > 0
-	r.links.setLinked(id, isLinked)
+	r.links.SetLinked(id, isLinked)
 	r.services.survey.handleLinkState(id, isLinked)
 	r.services.membership.handleLinkState(id, isLinked)
 	r.services.evidence.handleLinkState(id, isLinked)
-	r.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleLinkState(now, id, processCount) })
+	r.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleLinkState(now, id, processCount) })
 }

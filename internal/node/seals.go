@@ -9,6 +9,7 @@ import (
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 )
@@ -16,7 +17,7 @@ import (
 // sealService passes the application's digests to the engine, one at a time, so
 // that they cannot displace votes in the signer's queue.
 type sealService struct {
-	engine *engineHandle
+	engine *core.EngineHandle
 	// turn has capacity 1 and is full while a request is with the engine or the signer.
 	turn    chan struct{}
 	current atomic.Pointer[sealJob]
@@ -33,7 +34,7 @@ type sealResult struct {
 	err       error
 }
 
-func newSealService(engine *engineHandle) *sealService {
+func newSealService(engine *core.EngineHandle) *sealService {
 	return &sealService{engine: engine, turn: make(chan struct{}, 1)}
 }
 
@@ -55,7 +56,7 @@ func (service *sealService) signSeal(ctx context.Context, batch uint64, digest p
 	}
 	job := &sealJob{batch: batch, digest: digest, result: make(chan sealResult, 1)}
 	service.current.Store(job)
-	service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) {
+	service.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) {
 		if err := engine.RequestSeal(now, batch, digest); err != nil {
 			channels.TrySend(job.result, sealResult{err: err})
 		}

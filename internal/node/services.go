@@ -46,12 +46,12 @@ func (n *node) createServices() (err error) {
 	s.survey = n.newHealthSurvey()
 	replicaConfig := replica.Config{
 		Trust: n.trust, Archive: n.archive, Peers: n.links, HasSpareCapacity: n.feed.IsOnPace,
-		IsAccused: n.accused.IsAccused, ReportFork: n.engine.reportFork, NotifyArchiveChanged: n.feed.NotifyArchiveChanged,
+		IsAccused: n.accused.IsAccused, ReportFork: n.engine.ReportFork, NotifyArchiveChanged: n.feed.NotifyArchiveChanged,
 		NotifyRefetched: func(newestBatch uint64) { s.evidence.handleRefetch(newestBatch) },
 	}
 	s.history, s.backfill = replica.NewHistoryServer(replicaConfig), replica.NewBackfill(replicaConfig)
 	s.archive = n.newArchiveWriter(replicaConfig)
-	n.closers = append(n.closers, func() error { return s.archive.writeRemainder(n.engine.engine) })
+	n.closers = append(n.closers, func() error { return s.archive.writeRemainder(n.engine.Engine) })
 	if s.sealWriter, err = n.openSealWriter(); err != nil {
 		return err
 	}
@@ -77,13 +77,13 @@ func (n *node) createServices() (err error) {
 	} else {
 		s.signing = n.newSigningService()
 	}
-	if s.threads, err = hosttuning.NewThreadScaler(n.engine.inbox.wake); err != nil {
+	if s.threads, err = hosttuning.NewThreadScaler(n.engine.Inbox.Wake); err != nil {
 		return err
 	}
 	s.garbage = hosttuning.NewGarbageScheduler()
 	s.monitorTicker = hosttuning.NewPassTicker(transport.MonitorInterval)
 	n.server.SetOverloadHandler(s.threads.ReportOverload)
-	n.server.AddPageRoutes(api.OverviewSource{IsLinked: n.links.isLinked, ListNonvoters: s.survey.listNonvoters, ReadWallClock: n.environment.ReadWallClock})
+	n.server.AddPageRoutes(api.OverviewSource{IsLinked: n.links.IsLinked, ListNonvoters: s.survey.listNonvoters, ReadWallClock: n.environment.ReadWallClock})
 	return nil
 }
 

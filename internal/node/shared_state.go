@@ -14,6 +14,7 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer/remote"
@@ -41,7 +42,7 @@ type sharedState struct {
 	logger   *slog.Logger
 	trust    *protocol.TrustStore
 	client   *signerClient
-	engine   *engineHandle
+	engine   *core.EngineHandle
 	services *services
 	address  wire.NodeAddress
 
@@ -164,7 +165,7 @@ func (state *sharedState) adoptMemberPage(page *sharedPage) {
 		state.addOtherAddress(page.nodeAddress)
 	}
 	if membership := state.services.membership; page.directory != nil || page.requests != nil {
-		defer channels.SendSignal(membership.events.wake)
+		defer channels.SendSignal(membership.events.Wake)
 		defer membership.lockManager()()
 		if page.directory != nil {
 			membership.manager.AdoptAddresses(page.directory.Addresses)
@@ -182,7 +183,7 @@ func (state *sharedState) adoptSeal(seal seallog.Seal) {
 		return
 	}
 	if verifier, err := state.trust.CheckHeader(seal.Header); err == nil && verifier.VerifySeal(seal.Header, &seal.Claim) == nil {
-		state.engine.submitCall(func(engine *consensus.Engine, _ consensus.Instant) { engine.RestoreSeal(consensus.VerifiedSeal(seal)) })
+		state.engine.SubmitCall(func(engine *consensus.Engine, _ consensus.Instant) { engine.RestoreSeal(consensus.VerifiedSeal(seal)) })
 	}
 }
 

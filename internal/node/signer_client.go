@@ -2,14 +2,12 @@ package node
 
 import (
 	"context"
-	"crypto"
 	"sync"
-	"sync/atomic"
 
 	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/remote"
-	"laketon.example/laketon/internal/transport"
 )
 
 // signerClient takes the place of the keys and the vote log in a node with a remote signer.
@@ -19,7 +17,7 @@ type signerClient struct {
 	changed chan struct{}
 	// voteLog belongs to the voting loop.
 	voteLog signer.Summary
-	network switchedNetwork
+	network core.SwitchedNetwork
 }
 
 // connectSigner returns once the signer, if the node has one, has listed its keys. Without them the node can open no link.
@@ -61,41 +59,4 @@ func (client *signerClient) readKeys() (keys []identitySigner, err error) {
 		keys = append(keys, identity)
 	}
 	return keys, err
-}
-
-// switchedNetwork is a [transport.Network] without peers while its mesh is closed.
-type switchedNetwork struct {
-	mesh atomic.Pointer[transport.Network]
-}
-
-func (network *switchedNetwork) Send(to []transport.PeerID, frame transport.Frame) {
-	if mesh := network.mesh.Load(); mesh != nil {
-		(*mesh).Send(to, frame)
-	}
-}
-
-func (network *switchedNetwork) SetPeers(peers []transport.Peer) {
-	if mesh := network.mesh.Load(); mesh != nil {
-		(*mesh).SetPeers(peers)
-	}
-}
-
-func (network *switchedNetwork) SetIdentity(identity crypto.Signer) {
-	if mesh := network.mesh.Load(); mesh != nil {
-		(*mesh).SetIdentity(identity)
-	}
-}
-
-func (network *switchedNetwork) GetStatistics() (statistics transport.Statistics) {
-	if mesh := network.mesh.Load(); mesh != nil {
-		statistics = (*mesh).GetStatistics()
-	}
-	return statistics
-}
-
-func (network *switchedNetwork) Close() error {
-	if mesh := network.mesh.Swap(nil); mesh != nil {
-		return (*mesh).Close()
-	}
-	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 )
@@ -43,11 +44,11 @@ type signingService struct {
 	logger    *slog.Logger
 	trust     *protocol.TrustStore
 	signer    *signer.Signer
-	engine    *engineHandle
-	clock     *clock
+	engine    *core.EngineHandle
+	clock     *core.Clock
 	status    *statusBoard
 	seals     *sealService
-	syncTimer *syncTimer
+	syncTimer *core.SyncTimer
 	queue     chan *signingJob
 	// pendingHorizon and queuedVotes belong to the voting loop.
 	pendingHorizon *signer.Position
@@ -67,11 +68,11 @@ func (service *signingService) requestSignatures(actions *consensus.Actions) {
 	if actions.Horizon != nil {
 		service.pendingHorizon = actions.Horizon
 	}
-	if service.pendingHorizon != nil && channels.TrySend(service.queue, &signingJob{horizon: service.pendingHorizon, queuedAt: service.clock.readMonotonic()}) {
+	if service.pendingHorizon != nil && channels.TrySend(service.queue, &signingJob{horizon: service.pendingHorizon, queuedAt: service.clock.ReadMonotonic()}) {
 		service.pendingHorizon = nil
 	}
 	service.queuedVotes = slices.DeleteFunc(service.queuedVotes, func(job *signingJob) bool {
-		job.isObsolete.Store(!service.engine.engine.IsVoteUseful(&job.request.Statement))
+		job.isObsolete.Store(!service.engine.Engine.IsVoteUseful(&job.request.Statement))
 		return job.isObsolete.Load() || job.isDone.Load()
 	})
 	for index := range actions.SignRequests {
@@ -83,7 +84,7 @@ func (service *signingService) requestSignatures(actions *consensus.Actions) {
 
 func (service *signingService) queueRequest(request *signer.Request) {
 	isDuplicate := slices.ContainsFunc(service.queuedVotes, func(queued *signingJob) bool { return queued.request.Statement == request.Statement })
-	job := &signingJob{request: request, queuedAt: service.clock.readMonotonic()}
+	job := &signingJob{request: request, queuedAt: service.clock.ReadMonotonic()}
 	if !isDuplicate && channels.TrySend(service.queue, job) && request.Statement.Type.IsVote() {
 		service.queuedVotes = append(service.queuedVotes, job)
 	}
@@ -107,7 +108,7 @@ func (service *signingService) runSigner(ctx context.Context) {
 		switch {
 		case errors.Is(err, signer.ErrLogFailed):
 			service.logger.Error("this node stops signing", "error", err)
-			service.engine.submitCall(func(engine *consensus.Engine, _ consensus.Instant) { engine.HaltSigning(consensus.ReasonDiskFailure) })
+			service.engine.SubmitCall(func(engine *consensus.Engine, _ consensus.Instant) { engine.HaltSigning(consensus.ReasonDiskFailure) })
 			return
 		case errors.Is(err, signer.ErrLogFull) && !service.status.isVoteLogFull.Swap(true):
 			service.logger.Error("this node does not vote until its archive and vote log are writable", "error", err)
@@ -124,7 +125,7 @@ func (board *statusBoard) watchWrite(requestedAt, period time.Duration) (finish 
 	deadline := requestedAt + limit
 	board.voteLogSlowFrom.Store(int64(deadline))
 	return func() {
-		if now := board.clock.readMonotonic(); now > deadline {
+		if now := board.clock.ReadMonotonic(); now > deadline {
 			board.voteLogSlowUntil.Store(int64(now + 2*limit))
 		}
 		board.voteLogSlowFrom.Store(0)
@@ -132,19 +133,19 @@ func (board *statusBoard) watchWrite(requestedAt, period time.Duration) (finish 
 }
 
 func (service *signingService) performSigningJob(job *signingJob) error {
-	defer service.status.watchWrite(job.queuedAt, getPeriod(service.trust))()
+	defer service.status.watchWrite(job.queuedAt, core.GetPeriod(service.trust))()
 	if job.isObsolete.Load() {
 		return nil
 	}
 	if job.horizon != nil {
 		return service.signer.RecordHorizon(*job.horizon)
 	}
-	service.syncTimer.startWrite()
+	service.syncTimer.StartWrite()
 	verifier, _ := service.trust.FindVerifier(job.request.Statement.MemberSetHash) // It is nil after an error.
 	signed, err := service.signer.SignInRound(*job.request, verifier)
-	service.syncTimer.finishWrite(err)
+	service.syncTimer.FinishWrite(err)
 	if err == nil {
-		service.engine.submitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleSigned(now, signed) })
+		service.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleSigned(now, signed) })
 	}
 	service.seals.handleSigned(job.request, signed, err)
 	return err

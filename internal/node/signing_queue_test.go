@@ -7,11 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/node/core"
 )
 
 func TestTimeInSigningQueueCountsAsSlowWrite(t *testing.T) {
 	var now time.Duration
-	board := &statusBoard{clock: newClock(time.Now, func() time.Duration { return now })}
+	board := &statusBoard{clock: core.NewClock(time.Now, func() time.Duration { return now })}
 	now = time.Minute
 	snapshot := &statusSnapshot{Status: consensus.Status{State: consensus.StateVoting}, takenAt: now}
 	board.watchWrite(now-time.Second/2, time.Second)()

@@ -10,6 +10,7 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/feed/accused"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/node/route"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/stamp"
@@ -34,7 +35,7 @@ func (n *node) newStampPool() *stamp.Pool {
 			_, _ = rand.Read(salt[:]) // It never fails.
 			return salt
 		},
-		WakeEngine: n.engine.wakeLoop,
+		WakeEngine: n.engine.WakeLoop,
 	})
 }
 
@@ -47,7 +48,7 @@ type delayedStampOutput struct {
 type stampService struct {
 	trust           *protocol.TrustStore
 	pool            *stamp.Pool
-	links           *peerLinks
+	links           *core.Links
 	feed            *feed.Feed
 	accused         *accused.Table
 	outputs, proofs chan delayedStampOutput
@@ -65,7 +66,7 @@ func (service *stampService) followActions(actions *consensus.Actions) {
 	if len(actions.StampResults) == 0 {
 		return
 	}
-	service.queueOutput(service.pool.HandleCommits(route.ListStampCommits(actions.StampResults)), getPeriod(service.trust)/receiptDelayDivisor)
+	service.queueOutput(service.pool.HandleCommits(route.ListStampCommits(actions.StampResults)), core.GetPeriod(service.trust)/receiptDelayDivisor)
 }
 
 func (service *stampService) queueOutput(output stamp.Output, delay time.Duration) {
@@ -102,7 +103,7 @@ func (service *stampService) runReceipts(ctx context.Context) {
 			service.sendMessages(output.Sends)
 			service.publishReceipts(ctx, output.Covered)
 			if len(output.Proofs) > 0 {
-				channels.TrySend(service.proofs, delayedStampOutput{Output: stamp.Output{Sends: output.Proofs}, dueAt: output.dueAt.Add(getPeriod(service.trust) / proofDelayDivisor)})
+				channels.TrySend(service.proofs, delayedStampOutput{Output: stamp.Output{Sends: output.Proofs}, dueAt: output.dueAt.Add(core.GetPeriod(service.trust) / proofDelayDivisor)})
 			}
 		}
 	}

@@ -83,7 +83,7 @@ func (standby *standbyClaims) startLeaverQueries(ctx context.Context) {
 	for standby.setNumber < service.trust.GetLatestVerifier().MemberSet.Number {
 		standby.setNumber++
 		handover := service.trust.GetHandover(standby.setNumber)
-		if handover == nil || service.clock.readInstant().GetUnixMillis()-handover.Certificate.Header.TimeUnixMillis > evidence.RetentionTime.Milliseconds() {
+		if handover == nil || service.clock.ReadInstant().GetUnixMillis()-handover.Certificate.Header.TimeUnixMillis > evidence.RetentionTime.Milliseconds() {
 			continue
 		}
 		for _, id := range standby.sender.listOtherLeavers(service.trust.GetVerifier(standby.setNumber).MemberSet) {

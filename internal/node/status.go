@@ -8,6 +8,7 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/storage/archive"
@@ -41,7 +42,7 @@ type statusSnapshot struct {
 // statusBoard holds the voting loop's latest snapshot, and the state of the vote log, for the other goroutines.
 type statusBoard struct {
 	self     protocol.MemberID
-	clock    *clock
+	clock    *core.Clock
 	snapshot atomic.Pointer[statusSnapshot]
 
 	// isVoteLogFull lasts from the signer's refusal until it signs again or the archive releases records.
@@ -58,7 +59,7 @@ type statusBoard struct {
 	voteLogSlowFrom, voteLogSlowUntil atomic.Int64
 }
 
-func newStatusBoard(self protocol.MemberID, clock *clock, engine *consensus.Engine) *statusBoard {
+func newStatusBoard(self protocol.MemberID, clock *core.Clock, engine *consensus.Engine) *statusBoard {
 	board := &statusBoard{self: self, clock: clock}
 	board.snapshot.Store(&statusSnapshot{Status: engine.GetStatus(), pauseLimit: engine.GetPauseLimit()})
 	return board
@@ -78,13 +79,13 @@ func (board *statusBoard) storeSnapshot(snapshot *statusSnapshot) {
 const snapshotLifetime = 50 * time.Millisecond
 
 func (loop *votingLoop) publishStatus(now consensus.Instant, freshness headFreshness) {
-	previous, status, isIsolated := loop.status.getSnapshot(), loop.engine.GetStatus(), freshness.isIsolated
+	previous, status, isIsolated := loop.status.getSnapshot(), loop.Engine.GetStatus(), freshness.isIsolated
 	status.IsCatchingUp = status.IsCatchingUp || freshness.isCatchingUp
 	status = loop.durability.adjustStatus(now.Monotonic, status)
 	if status == previous.Status && isIsolated == previous.isIsolated && now.Monotonic < previous.takenAt+snapshotLifetime {
 		return
 	}
-	current := &statusSnapshot{Status: status, peerCount: loop.links.countPeers(), headFreshness: freshness, takenAt: now.Monotonic, pauseLimit: loop.engine.GetPauseLimit()}
+	current := &statusSnapshot{Status: status, peerCount: loop.links.CountPeers(), headFreshness: freshness, takenAt: now.Monotonic, pauseLimit: loop.Engine.GetPauseLimit()}
 	current.clockOffset, current.isClockWrong = loop.services.clockMonitor.checkClock(now)
 	loop.status.storeSnapshot(current)
 	if current.State != previous.State || current.IsCatchingUp != previous.IsCatchingUp || current.Reason != previous.Reason || isIsolated != previous.isIsolated {
@@ -126,7 +127,7 @@ func (board *statusBoard) combineStatus(snapshot *statusSnapshot, now time.Durat
 
 // canVote reports whether the member would sign a valid proposal. A lagging node would, so this does not follow the reported state.
 func (board *statusBoard) canVote() bool {
-	state := board.combineStatus(board.getSnapshot(), board.clock.readMonotonic()).State
+	state := board.combineStatus(board.getSnapshot(), board.clock.ReadMonotonic()).State
 	return state == consensus.StateVoting || state == consensus.StateStalled
 }
 
@@ -141,7 +142,7 @@ func (board *statusBoard) computeReportedStatus(snapshot *statusSnapshot, now ti
 
 func (board *statusBoard) getStatus() api.NodeStatus {
 	snapshot := board.getSnapshot()
-	status := board.computeReportedStatus(snapshot, board.clock.readMonotonic())
+	status := board.computeReportedStatus(snapshot, board.clock.ReadMonotonic())
 	return api.NodeStatus{
 		State:             document.State(status.State),
 		Reason:            string(status.Reason),
@@ -159,13 +160,13 @@ func (board *statusBoard) getStatus() api.NodeStatus {
 }
 
 // newStatusCounter implements api.Config.AddStatusCounts. A count visits every link or gap, so it is reused for a second.
-func newStatusCounter(links *peerLinks, stored *archive.Archive, getServedBatch func() uint64) func(*document.Status) {
+func newStatusCounter(links *core.Links, stored *archive.Archive, getServedBatch func() uint64) func(*document.Status) {
 	refresh := rate.Sometimes{Interval: time.Second}
 	var linkStatistics atomic.Pointer[transport.Statistics]
 	var missingBatchCount atomic.Uint64
 	return func(status *document.Status) {
 		refresh.Do(func() {
-			linkStatistics.Store(new(links.network.GetStatistics()))
+			linkStatistics.Store(new(links.Network.GetStatistics()))
 			missingBatchCount.Store(stored.CountMissingBatches())
 		})
 		statistics := linkStatistics.Load()

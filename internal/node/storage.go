@@ -92,7 +92,7 @@ func (n *node) restoreEngine() (err error) {
 	for _, seal := range n.services.sealWriter.log.ListSeals() {
 		stored.Seals = append(stored.Seals, consensus.VerifiedSeal(seal))
 	}
-	if err := n.engine.engine.RestoreState(stored); err != nil {
+	if err := n.engine.Engine.RestoreState(stored); err != nil {
 		return fmt.Errorf("restore the state in %s: %w", n.config.DataDirectory, err)
 	}
 	return nil

@@ -1,4 +1,4 @@
-package node
+package core
 
 import "golang.org/x/sys/unix"
 

@@ -1,4 +1,4 @@
-package node
+package core
 
 import (
 	"fmt"
@@ -8,38 +8,25 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/internal/hosttuning"
-	"laketon.example/laketon/internal/protocol"
 )
 
-// clock reads the two clocks of a node. It is safe for concurrent use.
-type clock struct {
-	readWallClock func() time.Time
-	readBootClock func() time.Duration
+// Clock reads the two clocks of a node. It is safe for concurrent use.
+type Clock struct {
+	ReadWallClock func() time.Time
+	ReadBootClock func() time.Duration
 	origin        time.Duration
 }
 
-func newClock(readWallClock func() time.Time, readBootClock func() time.Duration) *clock {
-	return &clock{readWallClock: readWallClock, readBootClock: readBootClock, origin: readBootClock()}
+func NewClock(readWallClock func() time.Time, readBootClock func() time.Duration) *Clock {
+	return &Clock{ReadWallClock: readWallClock, ReadBootClock: readBootClock, origin: readBootClock()}
 }
 
-// readMonotonic returns the time since the node started. Unlike the monotonic clock of package time, it
+// ReadMonotonic returns the time since the node started. Unlike the monotonic clock of package time, it
 // includes a system suspend, which the engine must treat as a pause: a standby may have voted meanwhile.
-func (c *clock) readMonotonic() time.Duration { return c.readBootClock() - c.origin }
+func (c *Clock) ReadMonotonic() time.Duration { return c.ReadBootClock() - c.origin }
 
-func (c *clock) readInstant() consensus.Instant {
-	return consensus.Instant{Monotonic: c.readMonotonic(), UnixNanos: c.readWallClock().UnixNano()}
-}
-
-// computeRoundDelay applies [hosttuning.ComputeRoundDelay] to the slot that contains now.
-func computeRoundDelay(trust *protocol.TrustStore, now consensus.Instant, commitAge time.Duration) time.Duration {
-	period := getPeriod(trust)
-	// A longer period leaves room for the work anyway.
-	if period > time.Second {
-		return 0
-	}
-	slotAge := time.Duration(now.GetUnixMillis()-trust.GetLatestVerifier().ComputeSlotStart(now.GetUnixMillis())) * time.Millisecond
-	return hosttuning.ComputeRoundDelay(period, slotAge, commitAge)
+func (c *Clock) ReadInstant() consensus.Instant {
+	return consensus.Instant{Monotonic: c.ReadMonotonic(), UnixNanos: c.ReadWallClock().UnixNano()}
 }
 
 func readBootClock() time.Duration {
@@ -61,12 +48,14 @@ type cachedBootClock struct {
 
 type clockOffsets struct{ boot, wall, expiresAt time.Duration }
 
-func newCachedBootClock() *cachedBootClock {
+// NewBootClockReader returns a function that reads the time since boot, including suspended time.
+func NewBootClockReader() func() time.Duration {
 	origin := time.Now()
-	return &cachedBootClock{readBootClock: readBootClock, readProcessClocks: func() (wall, monotonic time.Duration) {
+	cached := &cachedBootClock{readBootClock: readBootClock, readProcessClocks: func() (wall, monotonic time.Duration) {
 		now := time.Now()
 		return time.Duration(now.UnixNano()), now.Sub(origin)
 	}}
+	return cached.readTime
 }
 
 func (c *cachedBootClock) readTime() time.Duration {
