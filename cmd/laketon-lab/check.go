@@ -21,14 +21,15 @@ as JSON and prints a summary. A check that has no data is reported as not exerci
 		Example: "  laketon-lab check /tmp/run/machine-a /tmp/run/machine-b",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	reportFile := command.Flags().String("out", "", "`file` for the report (default: report.json in the first DIR)")
 	output := cli.AddOutputFlag(command)
+	reportFile := output.AddFileFlag("`file` for the report (default: report.json in the first DIR)")
 	command.RunE = func(_ *cobra.Command, directories []string) error {
 		report, err := check.CheckDirectories(directories...)
 		if err != nil {
 			return err
 		}
-		err = errors.Join(output.PrintResult(report, "%s", report.FormatText()), report.WriteFile(cmp.Or(*reportFile, filepath.Join(directories[0], reportFileName))))
+		reportFile.Path = cmp.Or(reportFile.Path, filepath.Join(directories[0], reportFileName))
+		err = errors.Join(output.PrintResult(report, "%s", report.FormatText()), reportFile.WriteStream(check.ReportOutput.WriteStream, report.WriteJSON))
 		if err == nil && report.HasViolation() {
 			return cli.MarkRefusal(errors.New("the history violates a promise or an expectation"))
 		}

@@ -29,7 +29,7 @@ The file is trusted like the genesis. Make it yourself, or compare its header ha
 		Args: cobra.NoArgs,
 	}
 	flags, output := addClientFlags(command), AddOutputFlag(command)
-	outputPath := command.Flags().String("out", "", "`FILE` to create, or a checkpoint file to replace")
+	outputFile := output.AddFileFlag("`FILE` to create, or a checkpoint file to replace")
 	RequireFlags(command, "out")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		nodeClient, err := flags.newClient()
@@ -44,11 +44,11 @@ The file is trusted like the genesis. Make it yourself, or compare its header ha
 			return classifyClientError(err)
 		}
 		checkpoint := document.NewCheckpoint(nodeClient.GetTrustStore())
-		if err := checkpointOutput.WriteFile(*outputPath, document.EncodeIndented(checkpoint)); err != nil {
+		if err := outputFile.WriteContent(checkpointOutput.WriteFile, document.EncodeIndented(checkpoint)); err != nil {
 			return err
 		}
 		return output.PrintResult(checkpoint, "wrote member set %d to %s; it took office after batch %d, header hash %s",
-			checkpoint.MemberSetNumber, *outputPath, checkpoint.LastBatch, checkpoint.HeaderHash)
+			checkpoint.MemberSetNumber, outputFile, checkpoint.LastBatch, checkpoint.HeaderHash)
 	}
 	return command
 }

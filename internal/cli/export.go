@@ -18,9 +18,9 @@ import (
 var bundleOutput = atomicfile.OutputKind{Name: "bundle", MatchesContent: audit.IsBundle}
 
 type exportFlags struct {
-	nodeURL, caFile, dataDirectory, instant, outputPath string
-	request                                             document.ExportRequest
-	allowsMissingProofs                                 bool
+	nodeURL, caFile, dataDirectory, instant string
+	request                                 document.ExportRequest
+	allowsMissingProofs                     bool
 }
 
 func newExportCommand() *cobra.Command {
@@ -31,7 +31,8 @@ func newExportCommand() *cobra.Command {
 Without a range or an instant, the bundle has every retained batch. It is also linked to the 32
 latest batches, so the header hash of any of those can serve as the audit's checkpoint.
 
-It exits with status 1 and writes nothing if the source lacks the proof of a conviction.`,
+It exits with status 1 and creates no file if the source lacks the proof of a conviction.
+A pipe gets the bundle as it arrives, so its reader must check the exit status.`,
 		Example: `  laketon export --node http://127.0.0.1:7001 --out history.bundle
   laketon export --data-dir member-000/data --at 2027-01-01T09:30:00Z --out instant.bundle`,
 		Args: cobra.NoArgs,
@@ -44,9 +45,9 @@ It exits with status 1 and writes nothing if the source lacks the proof of a con
 	command.Flags().Uint64Var(&flags.request.ToBatch, "to", 0, "last batch `M` (default: the latest)")
 	command.Flags().StringVar(&flags.instant, "at", "", "export the batch that was the latest at `TIME`, in RFC 3339 with a time zone")
 	command.Flags().Uint64Var(&flags.request.CheckpointBatch, "checkpoint-batch", 0, "link the bundle to batch `N`, whose header hash the auditor has (default: the latest)")
-	command.Flags().StringVar(&flags.outputPath, "out", "", "`FILE` to create, or a bundle to replace")
 	command.Flags().BoolVar(&flags.allowsMissingProofs, "allow-missing-proofs", false, "write the bundle even if it lacks the proof of a conviction")
 	output := AddOutputFlag(command)
+	outputFile := output.AddFileFlag("`FILE` to create, or a bundle to replace")
 	RequireFlags(command, "out")
 	command.MarkFlagsOneRequired("node", "data-dir")
 	command.MarkFlagsMutuallyExclusive("node", "data-dir")
@@ -57,7 +58,7 @@ It exits with status 1 and writes nothing if the source lacks the proof of a con
 			return err
 		}
 		var extent *audit.Extent
-		err := bundleOutput.WriteStream(flags.outputPath, func(file io.Writer) error {
+		err := outputFile.WriteStream(bundleOutput.WriteStream, func(file io.Writer) error {
 			return flags.streamBundle(command.Context(), func(bundle io.Reader) (err error) {
 				if extent, err = audit.ReadExtent(io.TeeReader(bundle, file)); err != nil {
 					return err
@@ -81,7 +82,7 @@ It exits with status 1 and writes nothing if the source lacks the proof of a con
 			suffix = fmt.Sprintf("; convictions without a proof: %d", count)
 		}
 		return output.PrintResult(extent, "wrote batches %d to %d to %s (%d bytes); the header hash of a batch from %d to %d can serve as its checkpoint%s",
-			extent.FirstBatch, extent.LastBatch, flags.outputPath, extent.ByteCount, extent.FirstCheckpointBatch, extent.LastCheckpointBatch, suffix)
+			extent.FirstBatch, extent.LastBatch, outputFile, extent.ByteCount, extent.FirstCheckpointBatch, extent.LastCheckpointBatch, suffix)
 	}
 	return command
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"strconv"
 	"strings"
 
@@ -48,9 +49,32 @@ func normalizeDuration(text string) (string, error) {
 	return duration.String(), err
 }
 
-// installLiteralParsers makes package literal parse every integer and duration flag of command and its subcommands.
-func installLiteralParsers(command *cobra.Command) {
+// strictValue refuses the values that pflag or a command would ignore: an earlier one of a repeated
+// flag that holds only one, and an empty one, which an unset shell variable gives.
+type strictValue struct {
+	pflag.Value
+	isList, isSet bool
+}
+
+func (value *strictValue) Set(text string) error {
+	if text == "" {
+		return errors.New("the value is empty")
+	}
+	previous := value.String()
+	if err := value.Value.Set(text); err != nil {
+		return err
+	}
+	if value.isSet && !value.isList && value.String() != previous {
+		return errors.New("the flag already has another value, expected one: run the command once for each")
+	}
+	value.isSet = true
+	return nil
+}
+
+// installFlagParsers makes every flag of command and its subcommands a [strictValue], and has package literal parse integers and durations.
+func installFlagParsers(command *cobra.Command) {
 	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
+		_, isList := flag.Value.(pflag.SliceValue)
 		switch valueType := flag.Value.Type(); {
 		case strings.HasPrefix(valueType, "uint"):
 			flag.Value = normalizedValue{flag.Value, normalizeUnsigned}
@@ -58,15 +82,14 @@ func installLiteralParsers(command *cobra.Command) {
 			flag.Value = normalizedValue{flag.Value, normalizeSigned}
 		case strings.HasPrefix(valueType, "duration"):
 			flag.Value = normalizedValue{flag.Value, normalizeDuration}
-		default:
-			return
 		}
+		flag.Value = &strictValue{Value: flag.Value, isList: isList}
 		// pflag omits these zero defaults from the help text only for its own types.
 		if flag.DefValue == "0s" || flag.DefValue == "[]" {
 			flag.DefValue = ""
 		}
 	})
 	for _, subcommand := range command.Commands() {
-		installLiteralParsers(subcommand)
+		installFlagParsers(subcommand)
 	}
 }

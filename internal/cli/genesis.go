@@ -42,11 +42,13 @@ func addRoundTripFlag(command *cobra.Command, value *time.Duration, effect strin
 
 func newGenesisCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "genesis --out FILE MEMBER.json...",
+		Use:   "genesis --out FILE [--start-time TIME] MEMBER.json...",
 		Short: "Build a network's genesis from its members' files",
 		Long: `Genesis validates the members and parameters, writes the genesis, and prints them with its fingerprint.
-The same members and flags give the same bytes in any order and on any machine, so each firm
-builds its own copy and compares fingerprints. It never replaces a different file.`,
+The start time defaults to the present millisecond, so each run founds another network. The same members,
+parameters and --start-time give the same bytes in any order and on any machine, so every other firm
+builds its own copy with the printed --start-time and compares fingerprints. Never reuse the start time
+of a rehearsal. It never replaces a different file.`,
 		Example: "  laketon genesis --out acme/genesis.json members/*.json",
 		Args: func(_ *cobra.Command, memberFiles []string) error {
 			if count := len(memberFiles); count < protocol.MinMemberCount || count > protocol.MaxMemberCount {
@@ -55,13 +57,13 @@ builds its own copy and compares fingerprints. It never replaces a different fil
 			return nil
 		},
 	}
-	outputFile := command.Flags().String("out", "", "genesis `file` to write")
-	startTime := command.Flags().String("start-time", "1970-01-01T00:00:00Z", "RFC 3339 `time`, with a zone, at which the first slot starts")
+	output := AddOutputFlag(command)
+	outputFile := output.AddFileFlag("genesis `file` to write")
+	startTime := command.Flags().String("start-time", "", "RFC 3339 `time`, with a zone, at which the first slot starts (default: now)")
 	parameterValues := addParameterFlags(command)
 	addRoundTripFlag(command, &parameterValues.MaxRoundTrip, "; sizes the default of --max-time-error")
 	command.Flags().Uint32Var(&parameterValues.SealLag, "seal-lag", parameterValues.SealLag, "`number` of batches that a leader has to seal its batch; it never changes")
 	RequireFlags(command, "out")
-	output := AddOutputFlag(command)
 	command.RunE = func(_ *cobra.Command, memberFiles []string) error {
 		startTimeUnixMillis, err := parseStartTime(*startTime)
 		if err != nil {
@@ -87,17 +89,20 @@ builds its own copy and compares fingerprints. It never replaces a different fil
 		if err := checkParticipants(nil, participants); err != nil {
 			return MarkRefusal(err)
 		}
-		if err := writeGenesisFile(*outputFile, document.EncodeIndented(genesis)); err != nil {
+		if err := outputFile.WriteContent(writeGenesisFile, document.EncodeIndented(genesis)); err != nil {
 			return err
 		}
-		result := genesisResult{*outputFile, genesis.NetworkID, len(members), protocol.ComputeQuorumSize(len(members)), document.FormatTime(startTimeUnixMillis), parameters}
-		return output.PrintResult(result, "genesis of %d members, with a quorum of %d, starting at %s\n\n%s\n\n%s\n\nfingerprint %s", result.MemberCount, result.QuorumSize,
-			result.StartTime, formatParticipants(participants), formatValues(&trust.GetGenesis().MemberSet), result.Fingerprint)
+		result := genesisResult{outputFile.Path, genesis.NetworkID, len(members), protocol.ComputeQuorumSize(len(members)), document.FormatTime(startTimeUnixMillis), parameters}
+		return output.PrintResult(result, "genesis of %d members, with a quorum of %d, starting at %s\n\n%s\n\n%s\n\nevery firm builds this genesis with --start-time %[3]s\nfingerprint %[6]s",
+			result.MemberCount, result.QuorumSize, result.StartTime, formatParticipants(participants), formatValues(&trust.GetGenesis().MemberSet), result.Fingerprint)
 	}
 	return command
 }
 
 func parseStartTime(text string) (int64, error) {
+	if text == "" {
+		return time.Now().UnixMilli(), nil
+	}
 	timeUnixMillis, err := document.ParseTime(text)
 	if err != nil || timeUnixMillis < 0 {
 		return 0, fmt.Errorf("--start-time=%q, expected an RFC 3339 time with a zone, from 1970 on, such as 2027-01-04T09:00:00Z", text)
@@ -125,5 +130,5 @@ func writeGenesisFile(path string, content []byte) error {
 	if existing, err := config.ReadDocumentFile(path); err != nil || bytes.Equal(existing, content) {
 		return err
 	}
-	return fmt.Errorf("%s already exists with other content: remove it, or choose another --out", path)
+	return fmt.Errorf("%s already exists with other content: pass its --start-time and parameters to check it, or choose another --out", path)
 }

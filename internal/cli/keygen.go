@@ -46,9 +46,6 @@ the self-signed member.json, which is the only file to share. It never overwrite
 	RequireFlags(command, "dir", "name", "address")
 	output := AddOutputFlag(command)
 	command.RunE = func(*cobra.Command, []string) error {
-		if *directory == "" {
-			return errors.New("--dir is empty, expected a directory")
-		}
 		if !*encryptsKeys && (keyPassphrase.path != "" || ownerPassphrase.path != "" && *ownerKeyPath == "") {
 			return errors.New("a passphrase file is given, expected --encrypt with it")
 		}
@@ -76,7 +73,7 @@ the self-signed member.json, which is the only file to share. It never overwrite
 			OwnerKeyFile: cmp.Or(*ownerKeyPath, filepath.Join(*directory, config.OwnerKeyFileName)),
 			GenesisFile:  filepath.Join(*directory, config.GenesisFileName),
 		}
-		genesisStep := fmt.Sprintf("2. Send %s to the other members, and collect theirs.\n  3. Run: laketon genesis --out %s MEMBER.json...", result.MemberFile, result.GenesisFile)
+		genesisStep := fmt.Sprintf("2. Send %s to the other members, and collect theirs.\n  3. Run: laketon genesis --out %s --start-time AGREED_TIME MEMBER.json...", result.MemberFile, result.GenesisFile)
 		if options.IsJoining {
 			genesisStep = fmt.Sprintf("2. Send %s to a member, for: laketon members propose --join\n  3. Save the network's genesis as %s, and compare its fingerprint.", result.MemberFile, result.GenesisFile)
 		}

@@ -142,15 +142,12 @@ with the label, it generates one that cannot be extracted, or takes that of --im
 	flags.StringVar(&key.TokenLabel, "token-label", "", "the token's `LABEL`")
 	flags.StringVar(&key.KeyLabel, "key-label", "", "the key's `LABEL`")
 	importPath := flags.String("import", "", "owner key `FILE` to copy into the token")
-	outputPath := flags.String("out", "", "new `FILE` that names the key")
 	pinFlag, importPassphrase, output := addOwnerPassphraseFlag(command), addKeyPassphraseFlag(command), AddOutputFlag(command)
+	outputFile := output.AddFileFlag("new `FILE` that names the key")
 	RequireFlags(command, "module", "token-label", "key-label", "out")
 	command.RunE = func(*cobra.Command, []string) (err error) {
-		if key.Module == "" || key.TokenLabel == "" || key.KeyLabel == "" || *outputPath == "" || flags.Changed("import") && *importPath == "" {
-			return errors.New("--module, --token-label, --key-label, --import or --out is empty, expected a value")
-		}
-		if _, err := os.Lstat(*outputPath); err == nil {
-			return fmt.Errorf("--out: %s already exists and is never overwritten", *outputPath)
+		if err := outputFile.checkAbsent(); err != nil {
+			return err
 		}
 		if key.Module, err = filepath.Abs(key.Module); err != nil {
 			return err
@@ -169,12 +166,12 @@ with the label, it generates one that cannot be extracted, or takes that of --im
 		}
 		publicKey, err := installTokenKey(key, pin, seed)
 		if err == nil {
-			err = atomicfile.CreateFile(*outputPath, config.EncodeTokenReference(key), 0o600)
+			err = outputFile.createFile(config.EncodeTokenReference(key), 0o600)
 		}
 		if err != nil {
 			return err
 		}
-		return output.PrintResult(map[string]any{"owner_key": publicKey, "owner_key_file": *outputPath}, "wrote %s, which names owner key %x", *outputPath, publicKey[:])
+		return output.PrintResult(map[string]any{"owner_key": publicKey, "owner_key_file": outputFile.Path}, "wrote %s, which names owner key %x", outputFile.Path, publicKey[:])
 	}
 	return command
 }

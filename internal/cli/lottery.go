@@ -24,6 +24,9 @@ from the third batch after the latest. Without an argument, show it. Only the fi
 	tokenPath := command.Flags().String("token-file", "", "`FILE` with the node's bearer token")
 	allowsCleartext := command.Flags().Bool("allow-cleartext-token", false, "send the token over http to a host other than loopback")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *tokenPath != "" && len(arguments) == 0 {
+			return errors.New("--token-file is given, expected stand-out or take-part")
+		}
 		nodeClient, err := flags.newClient()
 		if err != nil {
 			return err

@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
@@ -34,7 +33,7 @@ firms rotate their keys, and ends when it expires or another change takes effect
 	}
 	var options proposeFlags
 	nodeFlags, output, flags := addClientFlags(command), AddOutputFlag(command), command.Flags()
-	outputPath := flags.String("out", "", "new `FILE` for the change")
+	outputFile := output.AddFileFlag("new `FILE` for the change")
 	flags.StringArrayVar(&options.joiningPaths, "join", nil, "member.json `FILE` of a firm that joins")
 	flags.UintSliceVar(&options.leaving, "leave", nil, "`ID` of a member that leaves")
 	flags.UintSliceVar(&options.reinstated, "reinstate", nil, "`ID` of a member whose conviction ends")
@@ -64,10 +63,10 @@ firms rotate their keys, and ends when it expires or another change takes effect
 		}
 		description += describeSharedAddresses(report, change)
 		result := document.NewChange(&protocol.ApprovedChange{Change: *change})
-		if err := atomicfile.CreateFile(*outputPath, document.EncodeIndented(result), 0o644); err != nil {
+		if err := outputFile.createFile(document.EncodeIndented(result), 0o644); err != nil {
 			return err
 		}
-		return output.PrintResult(result, "%s\nwrote %s; it needs approvals by %d owners", description, *outputPath, verifier.QuorumSize)
+		return output.PrintResult(result, "%s\nwrote %s; it needs approvals by %d owners", description, outputFile, verifier.QuorumSize)
 	}
 	return command
 }

@@ -2,13 +2,11 @@ package cli
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
@@ -17,8 +15,9 @@ import (
 // ownerFlags are the flags of the commands that use the owner key. None contacts a node.
 type ownerFlags struct {
 	trustFlags
-	ownerKeyPath, outputPath string
-	passphrase               *passphraseFlag
+	ownerKeyPath string
+	outputFile   *OutputFile
+	passphrase   *passphraseFlag
 }
 
 // ownerContext is a firm's owner key with its record in the latest known member set.
@@ -29,19 +28,18 @@ type ownerContext struct {
 	trust    *protocol.TrustStore
 }
 
-func addOwnerFlags(command *cobra.Command) *ownerFlags {
-	flags := new(ownerFlags)
+func addOwnerFlags(command *cobra.Command, output *Output) *ownerFlags {
+	flags := &ownerFlags{outputFile: output.AddFileFlag("new `FILE` for the signed result")}
 	addTrustFlags(command, &flags.trustFlags)
 	command.Flags().StringVar(&flags.ownerKeyPath, "owner-key", "", "`FILE` with the firm's owner key")
-	command.Flags().StringVar(&flags.outputPath, "out", "", "new `FILE` for the signed result")
 	flags.passphrase = addOwnerPassphraseFlag(command)
 	RequireFlags(command, "owner-key", "out")
 	return flags
 }
 
 func (flags *ownerFlags) loadOwner() (*ownerContext, error) {
-	if _, err := os.Lstat(flags.outputPath); err == nil {
-		return nil, fmt.Errorf("--out: %s already exists and is never overwritten", flags.outputPath)
+	if err := flags.outputFile.checkAbsent(); err != nil {
+		return nil, err
 	}
 	trust, err := flags.loadTrustStore()
 	if err != nil {
@@ -69,7 +67,8 @@ Read the output before you send the approval to whoever submits the change: it c
 		Example: "  laketon members approve --genesis genesis.json --handovers handovers.json --owner-key owner-key.json --out acme.json change.json",
 		Args:    cobra.ExactArgs(1),
 	}
-	flags, output := addOwnerFlags(command), AddOutputFlag(command)
+	output := AddOutputFlag(command)
+	flags := addOwnerFlags(command, output)
 	var maxRoundTrip time.Duration
 	addRoundTripFlag(command, &maxRoundTrip, "")
 	command.RunE = func(_ *cobra.Command, paths []string) error {
@@ -92,13 +91,13 @@ Read the output before you send the approval to whoever submits the change: it c
 		if err := owner.key.GetError(); err != nil {
 			return err
 		}
-		if err := atomicfile.CreateFile(flags.outputPath, document.EncodeIndented(approval), 0o644); err != nil {
+		if err := flags.outputFile.createFile(document.EncodeIndented(approval), 0o644); err != nil {
 			return err
 		}
 		if output.isJSON {
 			command.PrintErrln(description)
 		}
-		return output.PrintResult(approval, "%s\nwrote %s, the approval of member %d %q", description, flags.outputPath, owner.member.ID, owner.member.Name)
+		return output.PrintResult(approval, "%s\nwrote %s, the approval of member %d %q", description, flags.outputFile, owner.member.ID, owner.member.Name)
 	}
 	return command
 }

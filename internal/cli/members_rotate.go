@@ -31,7 +31,8 @@ An encrypted key file keeps its passphrase, and a new one is encrypted if --pass
 		Example: "  laketon members rotate --genesis genesis.json --handovers handovers.json --owner-key owner-key.json --key-file acme/online-keys.json --out rotation.json",
 		Args:    cobra.NoArgs,
 	}
-	flags, output := addOwnerFlags(command), AddOutputFlag(command)
+	output := AddOutputFlag(command)
+	flags := addOwnerFlags(command, output)
 	keyPath := command.Flags().String("key-file", "", "the node's online key `FILE`")
 	passphrase := addKeyPassphraseFlag(command)
 	RequireFlags(command, "key-file")
@@ -53,13 +54,13 @@ An encrypted key file keeps its passphrase, and a new one is encrypted if --pass
 		if err := owner.key.GetError(); err != nil {
 			return err
 		}
-		if err := atomicfile.CreateFile(flags.outputPath, document.EncodeIndented(rotation), 0o644); err != nil {
+		if err := flags.outputFile.createFile(document.EncodeIndented(rotation), 0o644); err != nil {
 			return err
 		}
 		return output.PrintResult(rotation, `added key sequence %d of member %d %q to %s
   1. Make sure that the node's key_file is that file.
   2. Run: laketon members submit --node URL --genesis %s --token-file FILE %s`,
-			generation.KeySequence, owner.member.ID, owner.member.Name, *keyPath, flags.genesisPath, flags.outputPath)
+			generation.KeySequence, owner.member.ID, owner.member.Name, *keyPath, flags.genesisPath, flags.outputFile)
 	}
 	return command
 }

@@ -16,7 +16,7 @@ import (
 // computeFileDigest returns the SHA-256 digest of the file at path, or of standard input for "-".
 func computeFileDigest(command *cobra.Command, path string) (protocol.Hash, error) {
 	source := command.InOrStdin()
-	if path != "-" {
+	if path != standardStreamPath {
 		file, err := os.Open(path)
 		if err != nil {
 			return protocol.Hash{}, err

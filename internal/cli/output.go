@@ -11,6 +11,8 @@ import (
 type Output struct {
 	command *cobra.Command
 	isJSON  bool
+	// isDataOnStdout reports that an [OutputFile] takes standard output.
+	isDataOnStdout bool
 }
 
 // AddOutputFlag defines --json on command and returns the printer that obeys it.
@@ -23,9 +25,13 @@ func AddOutputFlag(command *cobra.Command) *Output {
 // PrintResult prints one result and a newline: value as JSON under --json,
 // and otherwise the text that format and arguments give.
 func (output *Output) PrintResult(value any, format string, arguments ...any) error {
-	if output.isJSON {
-		return json.NewEncoder(output.command.OutOrStdout()).Encode(value)
+	stream := output.command.OutOrStdout()
+	if output.isDataOnStdout {
+		stream = output.command.ErrOrStderr()
 	}
-	_, err := fmt.Fprintf(output.command.OutOrStdout(), format+"\n", arguments...)
+	if output.isJSON {
+		return json.NewEncoder(stream).Encode(value)
+	}
+	_, err := fmt.Fprintf(stream, format+"\n", arguments...)
 	return err
 }

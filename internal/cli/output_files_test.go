@@ -17,13 +17,19 @@ import (
 	"laketon.example/laketon/internal/protocol/document"
 )
 
-func TestOutputFlagReplacesOnlyFileOfSameKind(t *testing.T) {
-	t.Parallel()
+// startNodeWithBatch returns a directory with the genesis.json of the node at nodeURL.
+func startNodeWithBatch(t *testing.T) (directory, nodeURL string) {
 	network, directory := testnet.New(4, 1, protocol.GetDefaultParameters()), t.TempDir()
 	node := apitest.StartNode(t, network, api.Limits{})
 	node.PublishCertificate(network.BuildChain(1, nil)[0])
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "genesis.json"), document.Encode(apitest.BuildGenesis(network)), 0o600))
-	export, checkpoint := "laketon export --node "+node.URL+" --out ", "laketon checkpoint --genesis genesis.json --node "+node.URL+" --out "
+	return directory, node.URL
+}
+
+func TestOutputFlagReplacesOnlyFileOfSameKind(t *testing.T) {
+	t.Parallel()
+	directory, nodeURL := startNodeWithBatch(t)
+	export, checkpoint := "laketon export --node "+nodeURL+" --out ", "laketon checkpoint --genesis genesis.json --node "+nodeURL+" --out "
 	runShell(t, directory, "laketon keygen --dir . --name a --address 127.0.0.1:7000; ln -s owner-key.json link; touch bundle checkpoint")
 	for range 2 {
 		runShell(t, directory, export+"bundle\n"+checkpoint+"checkpoint\n"+export+"/dev/null")
@@ -40,10 +46,43 @@ func TestOutputFlagReplacesOnlyFileOfSameKind(t *testing.T) {
 func TestConcurrentRotationsKeepEveryKey(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	runShell(t, directory, `for index in 1 2 3 4; do laketon keygen --dir m$index --name m$index --address 127.0.0.1:700$index; done
-laketon genesis --out genesis.json m*/member.json
+	runShell(t, directory, createMembersScript+`laketon genesis --out genesis.json m*/member.json
 seq 16 | xargs -P 16 -I INDEX laketon members rotate --genesis genesis.json --owner-key m1/owner-key.json --key-file m1/online-keys.json --out rotation-INDEX.json`)
 	generations, err := new(config.Unlocker).LoadOnlineKeys(filepath.Join(directory, "m1", config.OnlineKeysFileName))
 	require.NoError(t, err)
 	require.Equal(t, 17, len(generations))
+}
+
+const createMembersScript = "for index in 1 2 3 4; do laketon keygen --dir m$index --name m$index --address 127.0.0.1:700$index; done\n"
+
+func TestDataOnStandardOutputHasNoMessages(t *testing.T) {
+	t.Parallel()
+	directory, nodeURL := startNodeWithBatch(t)
+	runShell(t, directory, createMembersScript)
+	for _, command := range []string{
+		"export --node " + nodeURL, "export --json --node " + nodeURL, "checkpoint --genesis genesis.json --node " + nodeURL,
+		"genesis --start-time 2026-01-01T00:00:00Z m?/member.json",
+	} {
+		runShell(t, directory, "rm -f expected; laketon "+command+" --out expected")
+		for _, destination := range []string{"- | cat", "-", "/dev/stdout | cat", "/dev/fd/1", "actual"} {
+			runShell(t, directory, fmt.Sprintf("laketon %s 2>messages --out %s >actual; cmp expected actual; test -s messages; test ! -e ./-", command, destination))
+		}
+		output, err := executeShell(t, directory, "laketon "+command+" --out /dev/stderr >actual")
+		require.Error(t, err)
+		assert.Contains(t, output, "standard error carries messages")
+	}
+}
+
+func TestGenesisHasAnotherNetworkIDUnlessItsStartTimeIsRepeated(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	runShell(t, directory, createMembersScript+`laketon genesis --out rehearsal.json m?/member.json
+laketon genesis --out production.json m?/member.json >summary
+laketon genesis --out copy.json $(grep -o -e '--start-time .*' summary) m?/member.json
+cmp production.json copy.json`)
+	rehearsal, err := config.LoadGenesis(filepath.Join(directory, "rehearsal.json"))
+	require.NoError(t, err)
+	production, err := config.LoadGenesis(filepath.Join(directory, "production.json"))
+	require.NoError(t, err)
+	assert.NotEqual(t, rehearsal.NetworkID, production.NetworkID)
 }

@@ -80,7 +80,7 @@ func ExecuteCommand(root *cobra.Command) int {
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
-	installLiteralParsers(root)
+	installFlagParsers(root)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see '%s --help')", err, command.CommandPath())

@@ -38,6 +38,9 @@ The exit status is 0 only if the printed seal is final and, after sealing, has t
 		if *wait < 0 {
 			return fmt.Errorf("--wait=%s, expected at least 0s", *wait)
 		}
+		if *tokenPath != "" && len(paths) == 0 {
+			return errors.New("--token-file is given, expected a FILE to seal")
+		}
 		nodeClient, err := flags.newClient()
 		if err != nil {
 			return err

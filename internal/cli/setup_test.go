@@ -50,7 +50,7 @@ func TestSetUpWithHostNamesEditedFilesAndMarkupInNames(t *testing.T) {
 	}
 	for index := range names {
 		saveAsWindowsEditor(t, memberFiles[index])
-		getCommandOutput(t, append([]string{"genesis", "--period", "100ms", "--max-time-error", "2s", "--out", getPath(index, "genesis.json")}, memberFiles...)...)
+		getCommandOutput(t, append([]string{"genesis", "--start-time", "2026-01-01T00:00:00Z", "--period", "100ms", "--max-time-error", "2s", "--out", getPath(index, "genesis.json")}, memberFiles...)...)
 		for _, name := range []string{"genesis.json", "config.toml", "online-keys.json", "api-token"} {
 			saveAsWindowsEditor(t, getPath(index, name))
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -22,6 +23,9 @@ With --json it prints each receipt on one line. Keep it: nodes do not store rece
 	flags, output := addClientFlags(command), AddOutputFlag(command)
 	printHandovers := addWithHandoversFlag(command, output)
 	command.RunE = func(command *cobra.Command, allPaths []string) error {
+		if index := slices.Index(allPaths, standardStreamPath); index >= 0 && slices.Contains(allPaths[index+1:], standardStreamPath) {
+			return fmt.Errorf("%q is repeated, expected it once: standard input has one content", standardStreamPath)
+		}
 		nodeClient, err := flags.newClient()
 		if err != nil {
 			return err

@@ -155,11 +155,16 @@ func (fixture *verdictFixture) runProgram(program []string, arguments string) (o
 	return string(content), command.ProcessState.ExitCode()
 }
 
-func TestVerifiersGiveExpectedVerdicts(t *testing.T) {
-	fixture, programs := createVerdictFixture(t), [][]string{{"laketon", "verify"}}
+func listVerifierPrograms() [][]string {
+	programs := [][]string{{"laketon", "verify"}}
 	if *secondVerifierPath != "" {
 		programs = append(programs, []string{"node", *secondVerifierPath})
 	}
+	return programs
+}
+
+func TestVerifiersGiveExpectedVerdicts(t *testing.T) {
+	fixture, programs := createVerdictFixture(t), listVerifierPrograms()
 	for _, test := range []struct{ flags, documents, expectedValid, expectedOutput string }{
 		{"--file contract", "final-seal", "final-seal", "at 2027-01-01T00:00:04.001Z"},
 		{"--file contract", "open-seal", "", "not final"},
@@ -286,6 +291,17 @@ func TestErrorsOmitPasswordsAndSecretFiles(t *testing.T) {
 			for _, secret := range secrets {
 				assert.NotContains(t, output, secret[:8])
 			}
+		}
+	}
+}
+
+func TestVerifiersRefuseSecondValueOfFlag(t *testing.T) {
+	fixture := createVerdictFixture(t)
+	for _, program := range listVerifierPrograms() {
+		for _, arguments := range []string{"--file genesis --file contract final-seal", "--checkpoint " + strings.Repeat("ab", 32) + " CHECKPOINT --bundle 2.bundle receipt"} {
+			output, exitStatus := fixture.runProgram(program, arguments)
+			assert.Equal(t, exitFailure, exitStatus, output)
+			assert.Contains(t, output, "run the command once for each")
 		}
 	}
 }

@@ -63,13 +63,19 @@ async function loadRoot(genesisPath: string | undefined, checkpointPath: string 
 /** Returns whether every file is valid. */
 async function runCommand(): Promise<boolean> {
   const text = { type: 'string' } as const;
-  const { values, positionals } = parseArgs({
+  const { values, positionals, tokens } = parseArgs({
     allowPositionals: true,
+    tokens: true,
     options: { genesis: text, 'checkpoint-file': text, handovers: { ...text, multiple: true }, checkpoint: text, bundle: text, file: text, help: { type: 'boolean' } },
   });
   if (values.help) {
     console.log(USAGE);
     return true;
+  }
+  for (const token of tokens) {
+    if (token.kind === 'option' && typeof values[token.name] === 'string' && token.value !== values[token.name]) {
+      throw new Error(`--${token.name} has several values, expected one: run the command once for each`);
+    }
   }
   if (values.file !== undefined && positionals.length === 0) throw new Error('--file requires a DOCUMENT');
   if (values.checkpoint !== undefined && values.bundle === undefined && positionals.length === 0) throw new Error('--checkpoint requires --bundle or a DOCUMENT');

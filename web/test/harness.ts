@@ -50,7 +50,7 @@ export class Cluster {
     for (const [index, name] of names.entries()) {
       this.runCommand("keygen", "--dir", name, "--name", name, "--api-listen", addresses[2 * index]!, "--address", addresses[2 * index + 1]!);
     }
-    for (const name of names) this.runCommand("genesis", "--out", join(name, "genesis.json"), ...names.map((other) => join(other, "member.json")));
+    for (const name of names) this.runCommand("genesis", "--start-time", "1970-01-01T00:00:00Z", "--out", join(name, "genesis.json"), ...names.map((other) => join(other, "member.json")));
     for (const name of names) this.startMember(name);
     return `http://${addresses[0]}`;
   }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
@@ -148,16 +149,20 @@ func formatLine(label, format string, arguments ...any) string {
 	return fmt.Sprintf("%-15s", label) + fmt.Sprintf(format, arguments...)
 }
 
-var reportOutput = atomicfile.OutputKind{Name: "report", MatchesContent: func(content *bufio.Reader) bool {
+// ReportOutput replaces only reports.
+var ReportOutput = atomicfile.OutputKind{Name: "report", MatchesContent: func(content *bufio.Reader) bool {
 	var fields struct{ Promises json.RawMessage }
 	return json.NewDecoder(content).Decode(&fields) == nil && fields.Promises != nil
 }}
 
 // WriteFile writes report to path as JSON. It replaces only another report.
 func (report *Report) WriteFile(path string) error {
-	content, err := json.MarshalIndent(report, "", "  ")
-	if err != nil {
-		return err
-	}
-	return reportOutput.WriteFile(path, append(content, '\n'))
+	return ReportOutput.WriteStream(path, report.WriteJSON)
+}
+
+// WriteJSON writes report as indented JSON.
+func (report *Report) WriteJSON(output io.Writer) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(report)
 }
