@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/hosttuning"
@@ -153,7 +152,7 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 		loop.links.Admission.EnterRound(now.Monotonic, loop.self, loop.Engine.ListCollectors())
 	}
 	if fork := actions.Fork; fork != nil {
-		services.evidence.writer.saveFork(fork)
+		services.evidence.SaveFork(fork)
 		loop.logger.Error("two certified headers contradict each other, so more than a third of the members are faulty; this node stops serving",
 			"received_batch", fork.Received.Header.Batch, "received_header", fork.Received.Header.ComputeHash())
 	}
@@ -163,7 +162,7 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 	services.clockMonitor.followActions(now, actions)
 	services.archive.followActions(loop.Engine, now, actions)
 	services.membership.followActions(now, actions)
-	services.evidence.followActions(now, actions)
+	services.evidence.HandleActions(actions)
 	services.stamps.followActions(actions)
 	isCollecting := loop.Engine.IsCollecting()
 	loop.links.IsCollecting.Store(isCollecting)
@@ -171,7 +170,7 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 	actions.Deadline = services.monitorTicker.RecordPass(now.Monotonic, actions.Deadline)
 	if loop.idlePasses.RecordPass(now.Monotonic, core.GetPeriod(loop.trust), len(actions.Commits) > 0) {
 		services.garbage.CheckHeap()
-		channels.SendSignal(services.evidence.wake)
+		services.evidence.WakeMachine()
 	}
 }
 

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,11 +41,14 @@ func BenchmarkRetransmittedVote(b *testing.B) {
 		loop, handler := n.newVotingLoop(), &router{logger: n.logger, links: n.links, engine: n.engine, services: &n.services}
 		vote := &wire.Vote{Statement: protocol.Statement{Type: protocol.TypePrepare, MemberSetHash: n.getVerifier().MemberSetHash, Round: 1}}
 		frame := codec.Encode(&wire.Message{Progress: wire.Progress{Round: 1}, Body: vote})
+		var tasks sync.WaitGroup
+		defer tasks.Wait()
+		ctx, cancel := context.WithCancel(b.Context())
+		defer cancel()
+		tasks.Go(func() { n.services.evidence.RunTasks(ctx) })
 		for index := 0; b.Loop(); index++ {
 			handler.HandleFrame(transport.PeerID(1+index%senderCount), transport.LaneVoting, frame)
-			if loop.runPass(); index%1000 == 0 {
-				n.services.evidence.advanceMachine()
-			}
+			loop.runPass()
 		}
 		return nil
 	}))

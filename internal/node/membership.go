@@ -249,9 +249,7 @@ func (service *membershipService) advanceManager(ctx context.Context, events []c
 		startQuery(ctx, service, query.Address, query.Request, func(response *wire.HandoverResponse) { service.manager.HandleHandoverResponse(query, response) })
 	}
 	for _, fork := range actions.SuspectedForks {
-		service.services.evidence.inbox.pushCall(func(machine *evidence.Machine) {
-			machine.HandleSuspectedFork(&evidence.Fork{First: *fork.Held, Second: *fork.Received})
-		})
+		service.services.evidence.HandleSuspectedFork(&evidence.Fork{First: *fork.Held, Second: *fork.Received})
 	}
 	if hash := actions.LostSetHash; hash != nil {
 		service.logger.Error("no peer has supplied the named member set; unless one does, submit its change and rotations again, or batches end at its handover", "member_set_hash", *hash)

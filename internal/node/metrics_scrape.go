@@ -45,7 +45,7 @@ func (metrics *nodeMetrics) Collect(samples chan<- prometheus.Metric) {
 	metrics.collectMembers(samples)
 	metrics.collectStatus(samples)
 	metrics.collectConvictions(samples)
-	metrics.services.evidence.collectMetrics(samples)
+	metrics.collectEvidence(samples)
 	metrics.collectStorage(samples)
 	metrics.collectLinks(samples)
 }
@@ -127,4 +127,14 @@ func (metrics *nodeMetrics) collectLinks(samples scrape) {
 	samples.addCounter("laketon_peer_dropped_frames_total", "Frames dropped because a peer was down or its queue was full.", statistics.FramesDropped)
 	samples.addCounter("laketon_peer_refused_handshakes_total", "Inbound connections that did not authenticate.", statistics.HandshakesRefused)
 	samples.addCounter("laketon_peer_throttled_reads_total", "Pauses imposed on peers that exceeded their receive budget.", statistics.ReadsThrottled)
+}
+
+func (metrics *nodeMetrics) collectEvidence(samples scrape) {
+	statistics := metrics.services.evidence.GetStatistics()
+	samples.addGauge("laketon_accused_members", "Members against which this node holds a proof.", float64(statistics.AccusedCount))
+	samples.addGauge("laketon_self_accused", "1 if this node holds a proof against its own member.", convertFlag(statistics.IsSelfAccused))
+	samples.addGauge("laketon_evidence_statements", "Signed statements in memory that may become half of a proof.", float64(statistics.RecordCount))
+	samples.addCounter("laketon_evidence_checks_total", "Signature checks for evidence.", uint64(statistics.CheckCount))
+	samples.addCounter("laketon_evidence_sent_frames_total", "Frames sent on the evidence lane.", uint64(statistics.FrameCount))
+	samples.addCounter("laketon_evidence_sent_bytes_total", "Bytes sent on the evidence lane.", uint64(statistics.ByteCount))
 }

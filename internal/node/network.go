@@ -65,7 +65,7 @@ func (n *node) openMesh() (transport.Network, error) {
 		MaxAnonymousCount: n.descriptors.AnonymousCount,
 
 		HandleFailedHandshake: n.services.membership.handleFailedHandshake,
-		HandleUpload:          n.services.evidence.handleUpload,
+		HandleUpload:          n.services.evidence.HandleUpload,
 		AdmitFrame:            n.admitFrame,
 	})
 	if err != nil {

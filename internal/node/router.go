@@ -23,7 +23,7 @@ type router struct {
 func (r *router) HandleFrame(peer transport.PeerID, lane transport.Lane, frame []byte) {
 	from := protocol.MemberID(peer)
 	if lane == transport.LaneEvidence {
-		r.services.evidence.handleFrame(from, frame)
+		r.services.evidence.HandleFrame(from, frame)
 		return
 	}
 	message, err := wire.Decode(frame)
@@ -31,7 +31,7 @@ func (r *router) HandleFrame(peer transport.PeerID, lane transport.Lane, frame [
 		r.logger.Debug("dropped a malformed message", "from", from, "error", err)
 		return
 	}
-	r.services.evidence.observeMessage(from, message, len(frame))
+	r.services.evidence.ObserveMessage(from, message, len(frame))
 	r.services.membership.observeProgress(from, message.Progress)
 	r.services.membership.observeChain(from, message)
 	switch route.ClassifyMessage(message.Body) {
@@ -52,7 +52,7 @@ func (r *router) HandleFrame(peer transport.PeerID, lane transport.Lane, frame [
 
 // HandleLinkPath implements [transport.Handler].
 func (r *router) HandleLinkPath(peer transport.PeerID, path wire.Path) {
-	r.services.evidence.handleLinkPath(protocol.MemberID(peer), path)
+	r.services.evidence.HandleLinkPath(protocol.MemberID(peer), path)
 	r.links.SetPath(protocol.MemberID(peer), path)
 	r.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) {
 		engine.HandleLinkPath(now, protocol.MemberID(peer), path)
@@ -65,6 +65,6 @@ func (r *router) HandleLinkState(peer transport.PeerID, processCount int) {
 	r.links.SetLinked(id, isLinked)
 	r.services.survey.handleLinkState(id, isLinked)
 	r.services.membership.handleLinkState(id, isLinked)
-	r.services.evidence.handleLinkState(id, isLinked)
+	r.services.evidence.HandleLinkState(id, isLinked)
 	r.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleLinkState(now, id, processCount) })
 }

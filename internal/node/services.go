@@ -5,6 +5,7 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/hosttuning"
+	"laketon.example/laketon/internal/node/proofs"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica"
 	"laketon.example/laketon/internal/storage/overflowlog"
@@ -24,14 +25,13 @@ type services struct {
 	history      *replica.HistoryServer
 	backfill     *replica.Backfill
 	membership   *membershipService
-	evidence     *evidenceService
+	evidence     *proofs.Service
 	stamps       *stampService
 	lottery      *lotterySetting
 	threads      *hosttuning.ThreadScaler
 	garbage      *hosttuning.GarbageScheduler
 
-	evidenceSender *evidenceSender
-	monitorTicker  *hosttuning.PassTicker
+	monitorTicker *hosttuning.PassTicker
 	// overflowCertificates holds those that overflow had at the start.
 	overflowCertificates []*protocol.LeaderCertificate
 	// shared is nil without a remote signer.
@@ -47,7 +47,7 @@ func (n *node) createServices() (err error) {
 	replicaConfig := replica.Config{
 		Trust: n.trust, Archive: n.archive, Peers: n.links, HasSpareCapacity: n.feed.IsOnPace,
 		IsAccused: n.accused.IsAccused, ReportFork: n.engine.ReportFork, NotifyArchiveChanged: n.feed.NotifyArchiveChanged,
-		NotifyRefetched: func(newestBatch uint64) { s.evidence.handleRefetch(newestBatch) },
+		NotifyRefetched: func(newestBatch uint64) { s.evidence.HandleRefetch(newestBatch) },
 	}
 	s.history, s.backfill = replica.NewHistoryServer(replicaConfig), replica.NewBackfill(replicaConfig)
 	s.archive = n.newArchiveWriter(replicaConfig)
@@ -61,10 +61,6 @@ func (n *node) createServices() (err error) {
 	if s.evidence, err = n.newEvidenceService(); err != nil {
 		return err
 	}
-	if hosttuning.IsSharedHost() {
-		s.evidence.writer.getRoundDelay = n.computeBackgroundDelay
-	}
-	s.evidenceSender = n.newEvidenceSender()
 	if n.signerClient != nil {
 		s.shared = n.newSharedState()
 	}
@@ -99,9 +95,7 @@ func (s *services) listTasks() []func(context.Context) {
 		s.history.ServeRequests,
 		s.backfill.RepairGaps,
 		s.membership.runManager,
-		s.evidence.runMachine,
-		s.evidence.writer.runWrites,
-		s.evidenceSender.runTransfers,
+		s.evidence.RunTasks,
 		s.stamps.runReceipts,
 		s.stamps.runProofs,
 		s.garbage.RunCollections,

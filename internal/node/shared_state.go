@@ -13,8 +13,8 @@ import (
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/consensus/local"
-	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/node/core"
+	"laketon.example/laketon/internal/node/proofs"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer/remote"
@@ -28,8 +28,6 @@ const (
 	sharedSurveyInterval     = 5 * time.Second
 	// After rereadIntervalCount intervals a node reads all pages again, for those of a member set that the node lacked, or that it could not store.
 	rereadIntervalCount = 25
-	// maxAdoptedCount bounds sharedState.adopted.
-	maxAdoptedCount = 1 << 18
 )
 
 type pageKey struct {
@@ -48,8 +46,6 @@ type sharedState struct {
 
 	hasOtherNode atomic.Bool
 	holderHealth atomic.Pointer[sharedHealth]
-	// adopted holds the hashes of the proofs and statements that the evidence machine has been given. It belongs to runEvidenceExchange.
-	adopted map[protocol.Hash]bool
 
 	// mutex guards the fields below. Nothing blocks while it is held.
 	mutex sync.Mutex
@@ -63,7 +59,7 @@ type sharedState struct {
 func (n *node) newSharedState() *sharedState {
 	return &sharedState{
 		logger: n.logger, trust: n.trust, client: n.signerClient, engine: n.engine, services: &n.services,
-		address: wire.NodeAddress(n.config.AdvertisedAddress), adopted: make(map[protocol.Hash]bool),
+		address: wire.NodeAddress(n.config.AdvertisedAddress),
 	}
 }
 
@@ -156,7 +152,7 @@ func (state *sharedState) adoptMemberPage(page *sharedPage) {
 		}
 	}
 	if page.fork != nil {
-		state.services.evidence.inbox.pushCall(func(machine *evidence.Machine) { machine.HandleSuspectedFork(page.fork) })
+		state.services.evidence.HandleSuspectedFork(page.fork)
 	}
 	if page.health != nil {
 		state.holderHealth.Store(page.health)
@@ -224,74 +220,26 @@ func (state *sharedState) surveyMembers() memberHealth {
 }
 
 func (state *sharedState) runEvidenceExchange(ctx context.Context) {
-	claims := newStandbyClaims(state.services.evidenceSender, &state.client.HasLinks)
-	defer claims.workers.Wait()
+	exchange := state.services.evidence.NewExchange(&state.client.HasLinks)
+	defer exchange.WaitForWorkers()
 	state.runExchange(ctx, remote.TopicEvidence, evidenceExchangeInterval, func(page *sharedPage) {
-		state.adoptEvidencePage(page)
+		if page.transfer != nil {
+			exchange.AdoptTransfer(page.transfer)
+		}
 		for index := range page.claims {
-			claims.adoptClaims(ctx, page.nodeAddress, &page.claims[index])
+			exchange.AdoptClaims(ctx, page.nodeAddress, &page.claims[index])
 		}
-	}, func() {
-		state.publishTransfers(ctx)
-		state.publishClaims(ctx)
-		claims.startLeaverQueries(ctx)
-	})
+	}, func() { state.publishEvidence(exchange.CollectEvidence(ctx, state.hasOtherNode.Load())) })
 }
 
-// publishTransfers publishes the node's fork, its proofs and, while it has no links on which to announce them, its statements.
-func (state *sharedState) publishTransfers(ctx context.Context) {
-	// The call fails only once ctx has ended.
-	transfers, _ := callEvidenceMachine(ctx, state.services.evidence, func(machine *evidence.Machine) []evidence.Transfer {
-		if fork := machine.GetFork(); fork != nil {
-			state.publishPage(pageKey{remote.TopicMember, forkPage}, &sharedPage{fork: fork})
-		}
-		return machine.ListSharedTransfers(!state.client.HasLinks.Load())
-	})
-	for index := range transfers {
-		state.publishPage(pageKey{remote.TopicEvidence, uint16(index)}, &sharedPage{transfer: &transfers[index]})
+func (state *sharedState) publishEvidence(shared proofs.SharedEvidence) {
+	if shared.Fork != nil {
+		state.publishPage(pageKey{remote.TopicMember, forkPage}, &sharedPage{fork: shared.Fork})
 	}
-}
-
-// publishClaims gives the standbys the claims that the node has read or announced on its links.
-func (state *sharedState) publishClaims(ctx context.Context) {
-	if !state.hasOtherNode.Load() || !state.client.HasLinks.Load() {
-		return
+	for index := range shared.Transfers {
+		state.publishPage(pageKey{remote.TopicEvidence, uint16(index)}, &sharedPage{transfer: &shared.Transfers[index]})
 	}
-	// The call fails only once ctx has ended.
-	lists, _ := callEvidenceMachine(ctx, state.services.evidence, (*evidence.Machine).ListRecentClaims)
-	for index, chunk := range slices.Collect(slices.Chunk(lists, maxPageClaimantCount)) {
+	for index, chunk := range slices.Collect(slices.Chunk(shared.Claims, maxPageClaimantCount)) {
 		state.publishPage(pageKey{remote.TopicEvidence, firstClaimsPage + uint16(index)}, &sharedPage{nodeAddress: state.address, claims: chunk})
 	}
-}
-
-// adoptEvidencePage verifies on the caller's goroutine, so that a large page does not delay the evidence machine.
-func (state *sharedState) adoptEvidencePage(page *sharedPage) {
-	if page.transfer == nil {
-		return
-	}
-	for _, proof := range page.transfer.Proofs {
-		state.adoptEvidence(&proof, proof.First.MemberSetHash,
-			func(verifier *protocol.Verifier) bool {
-				return verifier.VerifyEvidenceBatch([]*protocol.Evidence{&proof})
-			},
-			func(machine *evidence.Machine) { machine.HandleProof(&proof) })
-	}
-	for _, signed := range page.transfer.Statements {
-		state.adoptEvidence(&signed, signed.MemberSetHash,
-			func(verifier *protocol.Verifier) bool { return verifier.VerifyStatement(&signed) == nil },
-			func(machine *evidence.Machine) { machine.AdoptStatement(&signed) })
-	}
-}
-
-func (state *sharedState) adoptEvidence(value codec.Value, memberSetHash protocol.Hash, isValid func(*protocol.Verifier) bool, apply func(*evidence.Machine)) {
-	hash := sha256.Sum256(codec.Encode(value))
-	if verifier, err := state.trust.FindVerifier(memberSetHash); state.adopted[hash] || err != nil || !isValid(verifier) {
-		return
-	}
-	if len(state.adopted) == maxAdoptedCount {
-		clear(state.adopted)
-	}
-	state.adopted[hash] = true
-	state.services.evidence.inbox.pushCall(apply)
-	channels.SendSignal(state.services.evidence.wake)
 }

@@ -13,7 +13,7 @@ import (
 // answerQuery implements transport.Config.AnswerQuery.
 func (s *services) answerQuery(callerHost string, encoded []byte) []byte {
 	if request := new(evidence.ClaimsRequest); codec.Decode(encoded, request) == nil {
-		return s.evidence.answerClaimsRequest(*request)
+		return s.evidence.AnswerClaimsRequest(*request)
 	}
 	if codec.Decode(encoded, new(wire.NodesRequest)) != nil {
 		return s.membership.answerQuery(callerHost, encoded)

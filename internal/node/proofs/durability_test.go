@@ -1,4 +1,4 @@
-package node
+package proofs
 
 import (
 	"log/slog"
@@ -15,7 +15,6 @@ import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/feed/accused"
-	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
@@ -23,17 +22,20 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-// newIdleEvidenceService returns a service whose passes and writes the test performs.
-func newIdleEvidenceService(t *testing.T) (*evidenceService, *testnet.Network) {
+// newIdleService returns a service whose passes and writes the test performs.
+func newIdleService(t *testing.T) (*Service, *testnet.Network) {
 	network, logger, wake := testnet.New(4, 1, protocol.GetDefaultParameters()), slog.New(slog.DiscardHandler), make(chan struct{}, 1)
-	service := &evidenceService{
-		logger: logger, trust: network.Trust, clock: core.NewClock(time.Now, func() time.Duration { return 0 }), engine: core.NewEngineHandle(),
-		accused: accused.NewTable(network.Trust, feed.New(network.Trust, emptyArchive{})), admission: admission.NewController(time.Second, 4),
-		writer: newEvidenceWriter(t.TempDir(), logger, wake), wake: wake, status: new(statusBoard),
+	service := &Service{
+		config: Config{
+			Logger: logger, Trust: network.Trust, Clock: core.NewClock(time.Now, func() time.Duration { return 0 }), Engine: core.NewEngineHandle(),
+			Accused: accused.NewTable(network.Trust, feed.New(network.Trust, emptyArchive{})), Admission: admission.NewController(time.Second, 4),
+			ReportWriteFault: func(bool, bool) {},
+		},
+		writer: newEvidenceWriter(t.TempDir(), logger, wake), wake: wake,
 	}
 	t.Cleanup(func() { require.NoError(t, service.writer.statements.Close()) })
 	service.machine = evidence.New(evidence.Config{
-		Trust: network.Trust, Offenders: &service.admission.Offenders, Session: 1, ReadAccepted: service.writer.statements.ReadAccepted,
+		Trust: network.Trust, Offenders: &service.config.Admission.Offenders, Session: 1, ReadAccepted: service.writer.statements.ReadAccepted,
 		ReadCertificates: func(uint32, uint64) []*protocol.SignedStatement { return nil }, ReadUnixMillis: func() int64 { return testnet.StartTimeUnixMillis },
 	})
 	return service, network
@@ -44,13 +46,13 @@ func signFirstRound(network *testnet.Network, statementType protocol.StatementTy
 }
 
 func TestProofIsDurableBeforeClientsOrTheEngineGetIt(t *testing.T) {
-	service, network := newIdleEvidenceService(t)
+	service, network := newIdleService(t)
 	requirePublishedCount := func(expected int) {
 		t.Helper()
 		service.advanceMachine()
-		require.Len(t, service.accused.ListAccused(), expected)
-		require.Len(t, service.accused.ListProofs(), expected)
-		require.Equal(t, expected, service.engine.Inbox.CountEvents())
+		require.Len(t, service.config.Accused.ListAccused(), expected)
+		require.Len(t, service.config.Accused.ListProofs(), expected)
+		require.Equal(t, expected, service.config.Engine.Inbox.CountEvents())
 	}
 	service.machine.HandleProof(protocol.NewEvidence(signFirstRound(network, protocol.TypeCommit, 3), signFirstRound(network, protocol.TypeSkip, 3)))
 	requirePublishedCount(0)
@@ -71,14 +73,15 @@ func TestProofIsDurableBeforeClientsOrTheEngineGetIt(t *testing.T) {
 
 func TestProofThatAVoteAwaitsIsSavedWithoutDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		service, network := newIdleEvidenceService(t)
-		service.writer.getRoundDelay = func() time.Duration { return time.Hour }
+		service, network := newIdleService(t)
 		go service.writer.runSaves(t.Context())
-		// The second proof arrives within minFindingsInterval, since no time passes.
+		service.writer.queueProofs(nil)
+		synctest.Wait()
+		// Each proof arrives within minFindingsInterval, since no time passes.
 		for savedCount, signerIndex := range []int{2, 3} {
 			proof := protocol.NewEvidence(signFirstRound(network, protocol.TypeCommit, signerIndex), signFirstRound(network, protocol.TypeSkip, signerIndex))
 			for index, actions := range []*consensus.Actions{{Proofs: []*protocol.Evidence{proof}}, {AwaitsProofSync: true}} {
-				service.followActions(consensus.Instant{}, actions)
+				service.HandleActions(actions)
 				service.advanceMachine()
 				synctest.Wait()
 				require.Len(t, service.writer.getDurableProofs(), savedCount+index)
@@ -87,31 +90,19 @@ func TestProofThatAVoteAwaitsIsSavedWithoutDelay(t *testing.T) {
 	})
 }
 
-func TestBackgroundWorkWaitsForRoundsBeforeTheFirstDelivery(t *testing.T) {
-	network, uptime := testnet.New(4, 1, protocol.GetDefaultParameters()), time.Duration(0)
-	n := &node{
-		trust: network.Trust, engine: new(core.EngineHandle), feed: feed.New(network.Trust, emptyArchive{}),
-		clock: core.NewClock(func() time.Time { return time.UnixMilli(testnet.StartTimeUnixMillis + 1010) }, func() time.Duration { return uptime }),
-	}
-	uptime = time.Second
-	require.Zero(t, n.computeBackgroundDelay())
-	n.engine.CommittedAt.Store(int64(600 * time.Millisecond))
-	require.Positive(t, n.computeBackgroundDelay())
-}
-
 func TestAccusationThatEndsBeforeItsSyncIsNeverPublished(t *testing.T) {
-	service, network := newIdleEvidenceService(t)
+	service, network := newIdleService(t)
 	service.machine.HandleProof(protocol.NewEvidence(signFirstRound(network, protocol.TypeCommit, 3), signFirstRound(network, protocol.TypeSkip, 3)))
 	service.advanceMachine()
-	service.followProofs(&evidence.Output{Released: []protocol.MemberID{3}})
+	service.handleProofs(&evidence.Output{Released: []protocol.MemberID{3}})
 	require.NoError(t, service.writer.saveFindings())
 	service.advanceMachine()
-	require.Empty(t, service.accused.ListAccused())
-	require.Len(t, service.accused.ListProofs(), 1)
+	require.Empty(t, service.config.Accused.ListAccused())
+	require.Len(t, service.config.Accused.ListProofs(), 1)
 }
 
 func TestOnlyAcceptedStatementsAreSyncedWithoutDelay(t *testing.T) {
-	service, network := newIdleEvidenceService(t)
+	service, network := newIdleService(t)
 	service.machine.HandleStatement(signFirstRound(network, protocol.TypeProposal, 1))
 	service.advanceMachine()
 	require.NoError(t, service.writer.statements.Append(service.writer.queued.records))
@@ -127,39 +118,38 @@ func TestOnlyAcceptedStatementsAreSyncedWithoutDelay(t *testing.T) {
 }
 
 func TestReceivedVoteStartsThePassThatWritesIt(t *testing.T) {
-	for _, collectorProcs := range []string{"", "2"} {
-		t.Setenv(hosttuning.CollectorProcsVariable, collectorProcs)
-		service, network := newIdleEvidenceService(t)
-		vote := &wire.Vote{Statement: signFirstRound(network, protocol.TypeSkip, 3).Statement}
-		service.observeMessage(3, &wire.Message{Body: vote}, 1)
-		require.Eventually(t, func() bool { return len(service.wake) == 1 }, 20*time.Second, time.Millisecond)
-		service.advanceMachine()
-		_, err := service.writer.writeQueued(false)
-		require.NoError(t, err)
-		var actual []evidence.Received
-		require.NoError(t, evidencelog.OpenStatements(service.writer.dataDirectory).LoadReceived(func(received *evidence.Received) { actual = append(actual, *received) }))
-		require.Equal(t, []evidence.Received{{From: 3, Statement: vote.Statement}}, actual)
-	}
+	service, network := newIdleService(t)
+	vote := &wire.Vote{Statement: signFirstRound(network, protocol.TypeSkip, 3).Statement}
+	service.ObserveMessage(3, &wire.Message{Body: vote}, 1)
+	require.Eventually(t, func() bool { return len(service.wake) == 1 }, 20*time.Second, time.Millisecond)
+	service.advanceMachine()
+	_, err := service.writer.writeQueued(false)
+	require.NoError(t, err)
+	var actual []evidence.Received
+	require.NoError(t, evidencelog.OpenStatements(service.writer.dataDirectory).LoadReceived(func(received *evidence.Received) { actual = append(actual, *received) }))
+	require.Equal(t, []evidence.Received{{From: 3, Statement: vote.Statement}}, actual)
 }
 
 func TestNodeThatCannotStoreAProofIsNotVoting(t *testing.T) {
-	service, network := newIdleEvidenceService(t)
-	voting := consensus.Status{State: consensus.StateVoting}
-	requireStatus := func(expected consensus.Status) {
+	service, network := newIdleService(t)
+	type fault struct{ isFailing, isSlow bool }
+	var actual fault
+	service.config.ReportWriteFault = func(isFailing, isSlow bool) { actual = fault{isFailing, isSlow} }
+	requireStatus := func(expected fault) {
 		t.Helper()
 		service.advanceMachine()
-		require.Equal(t, expected, service.status.combineStatus(&statusSnapshot{Status: voting}, 0))
+		require.Equal(t, expected, actual)
 	}
 	service.machine.HandleProof(protocol.NewEvidence(signFirstRound(network, protocol.TypeCommit, 3), signFirstRound(network, protocol.TypeSkip, 3)))
-	requireStatus(voting)
+	requireStatus(fault{})
 	service.writer.saveStartedAt = time.Now().Add(-2 * slowFindingsDuration)
-	requireStatus(consensus.Status{State: consensus.StateRecovering, Reason: reasonVoteLogSlow})
+	requireStatus(fault{isSlow: true})
 
 	directory := filepath.Join(service.writer.dataDirectory, evidencelog.DirectoryName)
 	require.NoError(t, os.WriteFile(directory, nil, 0o600))
 	require.Error(t, service.writer.saveFindings())
-	requireStatus(consensus.Status{State: consensus.StateRecovering, Reason: reasonVoteLogFull})
+	requireStatus(fault{isFailing: true})
 	require.NoError(t, os.Remove(directory))
 	require.NoError(t, service.writer.saveFindings())
-	requireStatus(voting)
+	requireStatus(fault{})
 }

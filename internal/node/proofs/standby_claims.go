@@ -1,4 +1,4 @@
-package node
+package proofs
 
 import (
 	"context"
@@ -41,7 +41,7 @@ type claimQueue struct {
 // only after a gap, because regular queries by all standbys would exceed a node's rate limit.
 // Its maps belong to the goroutine that calls adoptClaims.
 type standbyClaims struct {
-	sender     *evidenceSender
+	sender     *uploader
 	hasLinks   *atomic.Bool
 	readCounts map[claimSource]uint64
 	queues     map[claimantNode]*claimQueue
@@ -50,7 +50,7 @@ type standbyClaims struct {
 	setNumber uint32
 }
 
-func newStandbyClaims(sender *evidenceSender, hasLinks *atomic.Bool) *standbyClaims {
+func newStandbyClaims(sender *uploader, hasLinks *atomic.Bool) *standbyClaims {
 	return &standbyClaims{sender: sender, hasLinks: hasLinks, readCounts: make(map[claimSource]uint64), queues: make(map[claimantNode]*claimQueue)}
 }
 
@@ -60,7 +60,7 @@ func (standby *standbyClaims) adoptClaims(ctx context.Context, publisherAddress 
 		clear(standby.readCounts)
 	}
 	source, claimant := claimSource{recent.Session, recent.Claimant}, claimantNode{id: recent.Claimant}
-	if claimant.id == standby.sender.service.self {
+	if claimant.id == standby.sender.service.config.Self {
 		claimant.address = publisherAddress
 	}
 	queue := standby.queues[claimant]
@@ -80,13 +80,13 @@ func (standby *standbyClaims) adoptClaims(ctx context.Context, publisherAddress 
 // startLeaverQueries starts a worker for each member that has left within evidence.RetentionTime. The holder has no link on which to read its claims.
 func (standby *standbyClaims) startLeaverQueries(ctx context.Context) {
 	service := standby.sender.service
-	for standby.setNumber < service.trust.GetLatestVerifier().MemberSet.Number {
+	for standby.setNumber < service.config.Trust.GetLatestVerifier().MemberSet.Number {
 		standby.setNumber++
-		handover := service.trust.GetHandover(standby.setNumber)
-		if handover == nil || service.clock.ReadInstant().GetUnixMillis()-handover.Certificate.Header.TimeUnixMillis > evidence.RetentionTime.Milliseconds() {
+		handover := service.config.Trust.GetHandover(standby.setNumber)
+		if handover == nil || service.config.Clock.ReadInstant().GetUnixMillis()-handover.Certificate.Header.TimeUnixMillis > evidence.RetentionTime.Milliseconds() {
 			continue
 		}
-		for _, id := range standby.sender.listOtherLeavers(service.trust.GetVerifier(standby.setNumber).MemberSet) {
+		for _, id := range standby.sender.listOtherLeavers(service.config.Trust.GetVerifier(standby.setNumber).MemberSet) {
 			standby.workers.Go(func() { standby.runLeaverQueries(ctx, id) })
 		}
 	}
@@ -96,7 +96,7 @@ func (standby *standbyClaims) startLeaverQueries(ctx context.Context) {
 func (standby *standbyClaims) runLeaverQueries(ctx context.Context, id protocol.MemberID) {
 	ctx, cancel := context.WithTimeout(ctx, evidence.RetentionTime)
 	defer cancel()
-	interval := time.Duration(standby.sender.service.trust.GetLatestVerifier().GetMemberCount()) * claimsIntervalPerLeaver
+	interval := time.Duration(standby.sender.service.config.Trust.GetLatestVerifier().GetMemberCount()) * claimsIntervalPerLeaver
 	var request evidence.ClaimsRequest
 	for delay := rand.N(interval); channels.WaitForDelay(ctx, delay); delay = interval {
 		if standby.hasLinks.Load() {

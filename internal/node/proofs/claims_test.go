@@ -1,4 +1,4 @@
-package node
+package proofs
 
 import (
 	"context"
@@ -19,12 +19,12 @@ import (
 )
 
 func TestDepartedMemberRetriesClaimsQueryWithinThreeSeconds(t *testing.T) {
-	service, _ := newIdleEvidenceService(t)
+	service, _ := newIdleService(t)
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 301*time.Second)
 		defer cancel()
 		queryCount := 0
-		sender := &evidenceSender{service: service, getAddress: func(protocol.MemberID) string {
+		sender := &uploader{service: service, getAddress: func(protocol.MemberID) string {
 			queryCount++
 			return ""
 		}}
@@ -45,7 +45,7 @@ func TestOnlyLeaversOfTheLastDayLengthenClaimsInterval(t *testing.T) {
 func TestStandbyQueriesAllClaimsAfterAGap(t *testing.T) {
 	t.Parallel()
 	const lastSequence = 2
-	service, network := newIdleEvidenceService(t)
+	service, network := newIdleService(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	var hasRefused, hasReachedEnd atomic.Bool
@@ -57,26 +57,26 @@ func TestStandbyQueriesAllClaimsAfterAGap(t *testing.T) {
 		hasReachedEnd.Store(request.Start == lastSequence)
 		return codec.Encode(&evidence.ClaimsResponse{Next: evidence.ClaimsRequest{Start: min(request.Start+1, lastSequence)}})
 	})
-	standby := newStandbyClaims(&evidenceSender{service: service, getAddress: func(protocol.MemberID) string { return listener.Addr().String() }}, new(atomic.Bool))
+	standby := newStandbyClaims(&uploader{service: service, getAddress: func(protocol.MemberID) string { return listener.Addr().String() }}, new(atomic.Bool))
 	t.Cleanup(standby.workers.Wait)
 	standby.adoptClaims(t.Context(), "", &evidence.RecentClaims{Claimant: 1, TotalCount: 2, Claims: []evidence.Claim{{Type: protocol.TypeSkip, Number: 1}}})
 	require.Eventually(t, hasReachedEnd.Load, 30*time.Second, 20*time.Millisecond)
 }
 
 func TestStandbyQueriesClaimsOfDepartedMember(t *testing.T) {
-	service, _ := newIdleEvidenceService(t)
+	service, _ := newIdleService(t)
 	parameters := protocol.GetDefaultParameters()
 	parameters.EpochLength = 4
 	network := testnet.New(7, 1, parameters)
 	network.HandOver(testnet.Edit{Leaving: []protocol.MemberID{6}}, nil)
-	service.trust = network.Trust
+	service.config.Trust = network.Trust
 	for handoverAge, expectedCount := range map[time.Duration]int{time.Hour: 10, 2 * evidence.RetentionTime: 0} {
-		service.clock = core.NewClock(func() time.Time { return time.UnixMilli(testnet.StartTimeUnixMillis).Add(handoverAge) }, core.NewBootClockReader())
+		service.config.Clock = core.NewClock(func() time.Time { return time.UnixMilli(testnet.StartTimeUnixMillis).Add(handoverAge) }, core.NewBootClockReader())
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 			defer cancel()
 			queryCounts := make([]int, 7)
-			standby := newStandbyClaims(&evidenceSender{service: service, getAddress: func(id protocol.MemberID) string {
+			standby := newStandbyClaims(&uploader{service: service, getAddress: func(id protocol.MemberID) string {
 				queryCounts[id]++
 				return ""
 			}}, new(atomic.Bool))

@@ -1,4 +1,4 @@
-package node
+package proofs
 
 import (
 	"cmp"
@@ -33,8 +33,6 @@ type findingsWriter struct {
 	saved   chan<- struct{}
 	// urgent ends the delay before a replacement, because a vote waits for it.
 	urgent chan struct{}
-	// getRoundDelay, if set, postpones each replacement that is not urgent until it returns 0.
-	getRoundDelay func() time.Duration
 	// saveMutex orders the replacements of the file, and guards copyRetry.
 	saveMutex sync.Mutex
 	// copyRetry is nil unless the latest write of proofCopy has failed. It signals changed.
@@ -151,21 +149,10 @@ func (writer *findingsWriter) runSaves(ctx context.Context) {
 
 // waitUntilDue blocks until dueAt, unless a vote waits for the replacement or ctx is canceled.
 func (writer *findingsWriter) waitUntilDue(ctx context.Context, dueAt time.Time) {
-	for {
-		delay := time.Until(dueAt)
-		if delay <= 0 && writer.getRoundDelay != nil {
-			delay = writer.getRoundDelay()
-		}
-		if delay <= 0 {
-			return
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-writer.urgent:
-			return
-		case <-time.After(delay):
-		}
+	select {
+	case <-ctx.Done():
+	case <-writer.urgent:
+	case <-time.After(time.Until(dueAt)):
 	}
 }
 

@@ -1,4 +1,4 @@
-package node
+package proofs
 
 import (
 	"context"
@@ -32,13 +32,13 @@ func serveUploads(listener net.Listener, handleTransfer func(*evidence.Transfer)
 }
 
 // startUploads makes service that of a departed member, all of whose receivers pass their uploads to handleTransfer.
-func startUploads(t *testing.T, service *evidenceService, handleTransfer func(*evidence.Transfer)) {
+func startUploads(t *testing.T, service *Service, handleTransfer func(*evidence.Transfer)) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	context.AfterFunc(t.Context(), func() { _ = listener.Close() })
 	go serveUploads(listener, handleTransfer)
-	sender := &evidenceSender{
-		service: service, rotatedAddresses: newRotatedAddressBook(service.trust),
+	sender := &uploader{
+		service: service, rotatedAddresses: newRotatedAddressBook(service.config.Trust),
 		confirmed: make(map[protocol.MemberID]map[protocol.Hash]bool), getAddress: func(protocol.MemberID) string { return listener.Addr().String() },
 	}
 	service.departed = make(chan struct{}, 1)
@@ -48,7 +48,7 @@ func startUploads(t *testing.T, service *evidenceService, handleTransfer func(*e
 
 func TestDepartedMemberUploadsTheOldestStatementOfALongQueue(t *testing.T) {
 	t.Parallel()
-	service, network := newIdleEvidenceService(t)
+	service, network := newIdleService(t)
 	for round := range uint64(70) {
 		service.machine.AdoptStatement(network.SignStatement(protocol.Statement{Type: protocol.TypeProposal, MemberSetHash: network.Verifier.MemberSetHash, Round: 1 + round}, 3))
 	}
@@ -66,7 +66,7 @@ func TestDepartedMemberUploadsTheOldestStatementOfALongQueue(t *testing.T) {
 
 func TestDepartedMemberRepeatsUploadOfExpectedStatement(t *testing.T) {
 	t.Parallel()
-	service, network := newIdleEvidenceService(t)
+	service, network := newIdleService(t)
 	expected := signFirstRound(network, protocol.TypeSkip, 3)
 	service.machine.RestoreRecord(&evidence.Record{Statement: expected.Statement, Aggregate: expected, Class: evidence.ClassShared})
 	var uploadCount atomic.Int64

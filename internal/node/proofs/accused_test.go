@@ -1,4 +1,4 @@
-package node
+package proofs
 
 import (
 	"testing"
@@ -26,16 +26,16 @@ func TestAccusationThrottlesOnlyVotesAndWakeUpsUntilItEnds(t *testing.T) {
 	laterSetVote := &wire.Vote{Statement: protocol.Statement{MemberSetHash: protocol.Hash{1}}}
 	requireInput := func(from protocol.MemberID, isThrottled bool) {
 		t.Helper()
-		service := &evidenceService{trust: network.Trust, accused: table, wake: make(chan struct{}, 1)}
+		service := &Service{config: Config{Trust: network.Trust, Accused: table}, wake: make(chan struct{}, 1)}
 		var expected []receivedEvidence
 		for _, body := range []wire.Body{vote, laterSetVote, new(wire.Proposal), new(wire.ForwardedProposal), new(wire.Seal), &wire.Anchor{Anchor: protocol.Anchor{Seal: new(protocol.SealClaim)}}} {
-			if service.observeMessage(from, &wire.Message{Body: body}, 1); body != vote || !isThrottled {
+			if service.ObserveMessage(from, &wire.Message{Body: body}, 1); body != vote || !isThrottled {
 				expected = append(expected, receivedEvidence{from: from, body: body})
 			}
 		}
 		require.Len(t, service.wake, 1, "a statement is written at once")
 		<-service.wake
-		service.handleFrame(from, frame)
+		service.HandleFrame(from, frame)
 		require.Equal(t, append(expected, receivedEvidence{from: from, frame: frame}), service.inbox.received)
 		require.Equal(t, isThrottled, len(service.wake) == 0)
 	}

@@ -1,4 +1,4 @@
-package node
+package proofs
 
 import (
 	"context"
@@ -38,10 +38,9 @@ const (
 // transferLists holds the transfers of one pass.
 type transferLists struct{ latest, older []evidence.Transfer }
 
-// evidenceSender gives the members the evidence of a node whose own member has left, and which therefore has no link.
-type evidenceSender struct {
-	service    *evidenceService
-	membership *membershipService
+// uploader gives the members the evidence of a node whose own member has left, and which therefore has no link.
+type uploader struct {
+	service    *Service
 	getAddress func(protocol.MemberID) string
 	// rotatedAddresses takes precedence over the addresses of membership.
 	rotatedAddresses *rotatedAddressBook
@@ -51,23 +50,22 @@ type evidenceSender struct {
 	receiverReached chan struct{}
 }
 
-func (n *node) newEvidenceSender() *evidenceSender {
-	membership, rotatedAddresses := n.services.membership, newRotatedAddressBook(n.trust)
-	return &evidenceSender{
-		service: n.services.evidence, membership: membership, rotatedAddresses: rotatedAddresses, confirmed: make(map[protocol.MemberID]map[protocol.Hash]bool),
+func newUploader(service *Service) *uploader {
+	rotatedAddresses := newRotatedAddressBook(service.config.Trust)
+	return &uploader{
+		service: service, rotatedAddresses: rotatedAddresses, confirmed: make(map[protocol.MemberID]map[protocol.Hash]bool),
 		receiverReached: make(chan struct{}, 1),
 		getAddress: func(id protocol.MemberID) string {
 			if address := rotatedAddresses.findAddress(id); address != "" {
 				return address
 			}
-			defer membership.lockManager()()
-			return membership.manager.GetAddress(id)
+			return service.config.GetAddress(id)
 		},
 	}
 }
 
 // runTransfers waits for the member to leave, and then sends for as long as statements are retained.
-func (sender *evidenceSender) runTransfers(ctx context.Context) {
+func (sender *uploader) runTransfers(ctx context.Context) {
 	if !channels.WaitForSignal(ctx, sender.service.departed) {
 		return
 	}
@@ -82,7 +80,7 @@ func (sender *evidenceSender) runTransfers(ctx context.Context) {
 		if interval = sender.waitForPass(ctx, interval); ctx.Err() != nil {
 			return
 		}
-		transfers, err := callEvidenceMachine(ctx, sender.service, func(machine *evidence.Machine) transferLists {
+		transfers, err := callMachine(ctx, sender.service, func(machine *evidence.Machine) transferLists {
 			// The announced statements are verified before the more numerous others can delay them.
 			if isFirstPass {
 				return transferLists{latest: machine.ListTransfers()}
@@ -108,7 +106,7 @@ func (sender *evidenceSender) runTransfers(ctx context.Context) {
 }
 
 // waitForPass waits for interval and returns it. A signal on receiverReached ends the backoff, and the result is then minTransferInterval.
-func (sender *evidenceSender) waitForPass(ctx context.Context, interval time.Duration) time.Duration {
+func (sender *uploader) waitForPass(ctx context.Context, interval time.Duration) time.Duration {
 	backoffContext, cancel := context.WithTimeout(ctx, interval)
 	defer cancel()
 	if channels.WaitForDelay(ctx, minTransferInterval) && interval > minTransferInterval && channels.WaitForSignal(backoffContext, sender.receiverReached) {
@@ -118,11 +116,11 @@ func (sender *evidenceSender) waitForPass(ctx context.Context, interval time.Dur
 }
 
 // runClaimReaders answers the claims of each receiver until ctx ends. It does not wait for the uploads, whose passes can be a minute apart.
-func (sender *evidenceSender) runClaimReaders(ctx context.Context) {
+func (sender *uploader) runClaimReaders(ctx context.Context) {
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	for hasReader := make(map[protocol.MemberID]bool); channels.WaitForDelay(ctx, minTransferInterval); {
-		for _, id := range sender.listReceivers(sender.service.trust.GetLatestVerifier().MemberSet) {
+		for _, id := range sender.listReceivers(sender.service.config.Trust.GetLatestVerifier().MemberSet) {
 			if !hasReader[id] {
 				hasReader[id] = true
 				readers.Go(func() { sender.runClaimAnswers(ctx, id) })
@@ -132,10 +130,10 @@ func (sender *evidenceSender) runClaimReaders(ctx context.Context) {
 }
 
 // runAddressQueries follows the members' moves and the later handovers until ctx ends. Those add receivers, and remove none.
-func (sender *evidenceSender) runAddressQueries(ctx context.Context) {
+func (sender *uploader) runAddressQueries(ctx context.Context) {
 	for channels.WaitForDelay(ctx, baseClaimsInterval) {
 		request := codec.Encode(&wire.DirectoryRequest{SetNumber: sender.rotatedAddresses.getSetNumber(), HasNamedSet: true})
-		verifier := sender.service.trust.GetLatestVerifier()
+		verifier := sender.service.config.Trust.GetLatestVerifier()
 		source := verifier.MemberSet.Members[rand.N(verifier.GetMemberCount())].ID
 		// The joiners may outlast all those members. They get at most half of the queries, because they may be forged.
 		if joiners := sender.rotatedAddresses.listLaterJoiners(verifier.MemberSet); rand.N(len(joiners)+max(len(joiners), verifier.GetMemberCount())) < len(joiners) {
@@ -143,19 +141,16 @@ func (sender *evidenceSender) runAddressQueries(ctx context.Context) {
 		}
 		encoded, err := transport.SendQuery(ctx, sender.getAddress(source), verifier.NetworkID, request)
 		if directory := new(wire.Directory); err == nil && codec.Decode(encoded, directory) == nil {
-			unlock := sender.membership.lockManager()
-			sender.membership.manager.AdoptAddresses(directory.Addresses)
-			unlock()
-			channels.SendSignal(sender.membership.events.Wake)
+			sender.service.config.MergeAddresses(directory.Addresses)
 			if err := sender.rotatedAddresses.adoptDirectory(directory); err != nil {
-				sender.service.logger.Debug("a member's directory is invalid", "source", source, "error", err)
+				sender.service.config.Logger.Debug("a member's directory is invalid", "source", source, "error", err)
 			}
 		}
 	}
 }
 
 // listReceivers returns the members of set in random order, and then the others that left at its handover and the later joiners, which may hold a conflict's other half.
-func (sender *evidenceSender) listReceivers(set *protocol.MemberSet) (ids []protocol.MemberID) {
+func (sender *uploader) listReceivers(set *protocol.MemberSet) (ids []protocol.MemberID) {
 	for _, index := range rand.Perm(len(set.Members)) {
 		ids = append(ids, set.Members[index].ID)
 	}
@@ -163,9 +158,9 @@ func (sender *evidenceSender) listReceivers(set *protocol.MemberSet) (ids []prot
 }
 
 // listOtherLeavers returns the members, other than this one, that left at the handover to set.
-func (sender *evidenceSender) listOtherLeavers(set *protocol.MemberSet) (ids []protocol.MemberID) {
-	for _, member := range sender.service.trust.GetVerifier(max(set.Number, 1) - 1).MemberSet.Members {
-		if member.ID != sender.service.self && set.FindMember(member.ID) == nil {
+func (sender *uploader) listOtherLeavers(set *protocol.MemberSet) (ids []protocol.MemberID) {
+	for _, member := range sender.service.config.Trust.GetVerifier(max(set.Number, 1) - 1).MemberSet.Members {
+		if member.ID != sender.service.config.Self && set.FindMember(member.ID) == nil {
 			ids = append(ids, member.ID)
 		}
 	}
@@ -173,7 +168,7 @@ func (sender *evidenceSender) listOtherLeavers(set *protocol.MemberSet) (ids []p
 }
 
 // sendTransfers reports whether some receivers lack a transfer, although a quorum has all.
-func (sender *evidenceSender) sendTransfers(ctx context.Context, lists transferLists) (needsBackoff bool) {
+func (sender *uploader) sendTransfers(ctx context.Context, lists transferLists) (needsBackoff bool) {
 	transfers := slices.Concat(lists.latest, lists.older)
 	bodies, hashes, isCurrent := make([][]byte, len(transfers)), make([]protocol.Hash, len(transfers)), make(map[protocol.Hash]bool)
 	for index := range transfers {
@@ -181,7 +176,7 @@ func (sender *evidenceSender) sendTransfers(ctx context.Context, lists transferL
 		hashes[index] = sha256.Sum256(bodies[index])
 		isCurrent[hashes[index]] = true
 	}
-	verifier := sender.service.trust.GetLatestVerifier()
+	verifier := sender.service.config.Trust.GetLatestVerifier()
 	var uploads errgroup.Group
 	var failureCount atomic.Int64
 	var hasBacklog atomic.Bool
@@ -218,24 +213,24 @@ func (sender *evidenceSender) sendTransfers(ctx context.Context, lists transferL
 	}
 	err := uploads.Wait()
 	if err != nil {
-		sender.service.logger.Debug("some members have not taken this node's evidence", "member_count", failureCount.Load(), "error", err)
+		sender.service.config.Logger.Debug("some members have not taken this node's evidence", "member_count", failureCount.Load(), "error", err)
 	}
 	return err != nil && !hasBacklog.Load() && verifier.GetMemberCount()-int(failureCount.Load()) >= verifier.QuorumSize
 }
 
-// handleUpload implements transport.Config.HandleUpload.
-func (service *evidenceService) handleUpload(body []byte) (isTaken bool) {
+// HandleUpload implements transport.Config.HandleUpload.
+func (service *Service) HandleUpload(body []byte) (isTaken bool) {
 	transfer := new(evidence.Transfer)
 	defer channels.SendSignal(service.wake)
 	return codec.Decode(body, transfer) == nil && channels.TrySend(service.transfers, transfer)
 }
 
 // exchangeTransfers passes the received transfers to the machine, and starts the sender once the member has left.
-func (service *evidenceService) exchangeTransfers() {
+func (service *Service) exchangeTransfers() {
 	for range len(service.transfers) {
 		service.machine.HandleTransfer(<-service.transfers)
 	}
-	if set := service.trust.GetLatestVerifier().MemberSet; service.self < set.NextMemberID && set.FindMember(service.self) == nil {
+	if set := service.config.Trust.GetLatestVerifier().MemberSet; service.config.Self < set.NextMemberID && set.FindMember(service.config.Self) == nil {
 		channels.SendSignal(service.departed)
 	}
 }

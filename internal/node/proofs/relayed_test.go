@@ -1,4 +1,4 @@
-package node
+package proofs
 
 import (
 	"testing"
@@ -9,9 +9,9 @@ import (
 )
 
 func TestCertificateReachesEvidenceAndStartsAPassOnlyInAFlood(t *testing.T) {
-	service, network := newIdleEvidenceService(t)
+	service, network := newIdleService(t)
 	message := &wire.Message{Body: &wire.Certificate{SignedStatement: *network.BuildChain(1, nil)[0].BuildCommit()}}
-	service.observeMessage(3, message, 1)
+	service.ObserveMessage(3, message, 1)
 	require.False(t, service.inbox.hasStatement)
 	service.advanceMachine()
 	require.Len(t, service.writer.queued.received, 1)
@@ -19,6 +19,6 @@ func TestCertificateReachesEvidenceAndStartsAPassOnlyInAFlood(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, needsSync)
 
-	service.observeMessage(3, message, maxDeferredInputSize)
+	service.ObserveMessage(3, message, maxDeferredInputSize)
 	require.True(t, service.inbox.hasStatement)
 }

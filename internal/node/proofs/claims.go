@@ -1,4 +1,4 @@
-package node
+package proofs
 
 import (
 	"context"
@@ -24,8 +24,8 @@ const (
 // errClaimsQueryRefused results from a node's rate limit, or from a release without that query.
 var errClaimsQueryRefused = errors.New("claims query was refused")
 
-// callEvidenceMachine returns the result of call, which runs on the machine's goroutine.
-func callEvidenceMachine[T any](ctx context.Context, service *evidenceService, call func(*evidence.Machine) T) (result T, err error) {
+// callMachine returns the result of call, which runs on the machine's goroutine.
+func callMachine[T any](ctx context.Context, service *Service, call func(*evidence.Machine) T) (result T, err error) {
 	results := make(chan T, 1)
 	service.inbox.pushCall(func(machine *evidence.Machine) { results <- call(machine) })
 	channels.SendSignal(service.wake)
@@ -37,11 +37,11 @@ func callEvidenceMachine[T any](ctx context.Context, service *evidenceService, c
 	}
 }
 
-// answerClaimsRequest returns nil after claimsQueryTimeout.
-func (service *evidenceService) answerClaimsRequest(request evidence.ClaimsRequest) []byte {
+// AnswerClaimsRequest returns nil after claimsQueryTimeout.
+func (service *Service) AnswerClaimsRequest(request evidence.ClaimsRequest) []byte {
 	ctx, cancel := context.WithTimeout(context.Background(), claimsQueryTimeout)
 	defer cancel()
-	response, err := callEvidenceMachine(ctx, service, func(machine *evidence.Machine) *evidence.ClaimsResponse { return machine.ListClaims(request) })
+	response, err := callMachine(ctx, service, func(machine *evidence.Machine) *evidence.ClaimsResponse { return machine.ListClaims(request) })
 	if err != nil {
 		return nil
 	}
@@ -70,7 +70,7 @@ func countRecentLeavers(trust *protocol.TrustStore, nowUnixMillis int64) int {
 }
 
 // runClaimAnswers answers the claims of member id until ctx ends. It backs off while that member has no new ones.
-func (sender *evidenceSender) runClaimAnswers(ctx context.Context, id protocol.MemberID) {
+func (sender *uploader) runClaimAnswers(ctx context.Context, id protocol.MemberID) {
 	var request evidence.ClaimsRequest
 	for interval, isReachable := minTransferInterval, false; channels.WaitForDelay(ctx, interval); {
 		next, err := sender.answerClaims(ctx, sender.getAddress(id), request)
@@ -81,15 +81,15 @@ func (sender *evidenceSender) runClaimAnswers(ctx context.Context, id protocol.M
 		if isReachable = err == nil; isReachable && next != request {
 			request, interval = next, minTransferInterval
 		} else {
-			leaverCount := countRecentLeavers(sender.service.trust, sender.service.clock.ReadInstant().GetUnixMillis())
+			leaverCount := countRecentLeavers(sender.service.config.Trust, sender.service.config.Clock.ReadInstant().GetUnixMillis())
 			interval = computeClaimsBackoff(interval, max(baseClaimsInterval, time.Duration(leaverCount)*claimsIntervalPerLeaver), err)
 		}
 	}
 }
 
 // answerClaims reads one page of the claims of the node at address, and uploads all answers to that node.
-func (sender *evidenceSender) answerClaims(ctx context.Context, address string, request evidence.ClaimsRequest) (next evidence.ClaimsRequest, err error) {
-	encoded, err := transport.SendQuery(ctx, address, sender.service.trust.GetLatestVerifier().NetworkID, codec.Encode(&request))
+func (sender *uploader) answerClaims(ctx context.Context, address string, request evidence.ClaimsRequest) (next evidence.ClaimsRequest, err error) {
+	encoded, err := transport.SendQuery(ctx, address, sender.service.config.Trust.GetLatestVerifier().NetworkID, codec.Encode(&request))
 	if err != nil {
 		return next, err
 	}
@@ -101,11 +101,11 @@ func (sender *evidenceSender) answerClaims(ctx context.Context, address string, 
 }
 
 // uploadAnswers uploads the statements that conflict with claims to the node at address.
-func (sender *evidenceSender) uploadAnswers(ctx context.Context, address string, claims []evidence.Claim) error {
+func (sender *uploader) uploadAnswers(ctx context.Context, address string, claims []evidence.Claim) error {
 	for ; len(claims) > 0; channels.WaitForDelay(ctx, minTransferInterval) {
-		answers, err := callEvidenceMachine(ctx, sender.service, func(machine *evidence.Machine) evidence.ClaimAnswers { return machine.AnswerClaims(claims) })
+		answers, err := callMachine(ctx, sender.service, func(machine *evidence.Machine) evidence.ClaimAnswers { return machine.AnswerClaims(claims) })
 		if err == nil && len(answers.Transfer.Statements) > 0 {
-			err = transport.SendUpload(ctx, address, sender.service.trust.GetLatestVerifier().NetworkID, codec.Encode(&answers.Transfer))
+			err = transport.SendUpload(ctx, address, sender.service.config.Trust.GetLatestVerifier().NetworkID, codec.Encode(&answers.Transfer))
 		}
 		if err != nil {
 			return err

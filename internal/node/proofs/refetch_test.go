@@ -1,4 +1,4 @@
-package node
+package proofs
 
 import (
 	"testing"
@@ -10,15 +10,15 @@ import (
 )
 
 func TestRefetchedBatchCountsAsRoundCertificate(t *testing.T) {
-	service, network := newIdleEvidenceService(t)
+	service, network := newIdleService(t)
 	var err error
-	service.archive, err = archive.Open(t.TempDir(), archive.Options{NetworkID: network.Verifier.NetworkID})
+	service.config.Archive, err = archive.Open(t.TempDir(), archive.Options{NetworkID: network.Verifier.NetworkID})
 	require.NoError(t, err)
 	chain := network.BuildChain(4, nil)
 	for _, certificate := range []*protocol.LeaderCertificate{chain[3], chain[1]} {
-		require.NoError(t, service.archive.PutCertificate(certificate))
+		require.NoError(t, service.config.Archive.PutCertificate(certificate))
 	}
 	require.Equal(t, []*protocol.SignedStatement{chain[1].BuildCommit()}, service.readRoundCertificates(0, chain[1].VoteRound))
 	require.Empty(t, service.readRoundCertificates(0, chain[2].VoteRound))
-	require.NoError(t, service.archive.Close())
+	require.NoError(t, service.config.Archive.Close())
 }

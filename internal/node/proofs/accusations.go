@@ -1,4 +1,4 @@
-package node
+package proofs
 
 import (
 	"math/rand/v2"
@@ -10,8 +10,8 @@ import (
 	"laketon.example/laketon/internal/protocol"
 )
 
-// followProofs passes the machine's proofs to the writer, and to clients and the engine once they are durable.
-func (service *evidenceService) followProofs(output *evidence.Output) {
+// handleProofs passes the machine's proofs to the writer, and to clients and the engine once they are durable.
+func (service *Service) handleProofs(output *evidence.Output) {
 	if output.HasProofChange {
 		service.writer.queueProofs(service.machine.ListProofs())
 	}
@@ -23,7 +23,7 @@ func (service *evidenceService) followProofs(output *evidence.Output) {
 	// A restriction ends with the process, so it need not wait.
 	for _, proof := range output.Proofs {
 		for _, id := range proof.Accused {
-			service.admission.AddAccused(id, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+			service.config.Admission.AddAccused(id, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 		}
 	}
 	durable := service.writer.getDurableProofs()
@@ -37,14 +37,13 @@ func (service *evidenceService) followProofs(output *evidence.Output) {
 		return len(proof.Accused) == 0 || durable[proof.Evidence]
 	})
 	isFailing, isSlow := service.writer.getFault()
-	service.status.isProofWriteFailing.Store(isFailing && len(service.unpublished) > 0)
-	service.status.isProofWriteSlow.Store(isSlow && len(service.unpublished) > 0)
+	service.config.ReportWriteFault(isFailing && len(service.unpublished) > 0, isSlow && len(service.unpublished) > 0)
 }
 
-func (service *evidenceService) withdrawAccusations(released []protocol.MemberID) {
-	service.accused.WithdrawEvidence(released)
+func (service *Service) withdrawAccusations(released []protocol.MemberID) {
+	service.config.Accused.WithdrawEvidence(released)
 	for _, id := range released {
-		service.admission.RemoveAccused(id)
+		service.config.Admission.RemoveAccused(id)
 	}
 	for index := range service.unpublished {
 		proof := &service.unpublished[index]
@@ -52,7 +51,7 @@ func (service *evidenceService) withdrawAccusations(released []protocol.MemberID
 	}
 }
 
-func (service *evidenceService) publishRetained(durable map[*protocol.Evidence]bool) {
+func (service *Service) publishRetained(durable map[*protocol.Evidence]bool) {
 	var retained []*protocol.Evidence
 	proofs := service.machine.ListProofs()
 	for _, proof := range proofs {
@@ -60,14 +59,14 @@ func (service *evidenceService) publishRetained(durable map[*protocol.Evidence]b
 			retained = append(retained, proof.Evidence)
 		}
 	}
-	service.accused.SetRetainedProofs(retained)
+	service.config.Accused.SetRetainedProofs(retained)
 	service.hasUnsavedProof = len(retained) < len(proofs)
 }
 
-func (service *evidenceService) publishAccusation(proof evidence.Proof) {
-	service.logger.Warn("members signed conflicting statements", "accused", proof.Accused, "first", proof.Evidence.First.Statement, "second", proof.Evidence.Second.Statement)
-	service.accused.PublishEvidence(proof.Evidence, proof.Accused)
-	service.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) {
+func (service *Service) publishAccusation(proof evidence.Proof) {
+	service.config.Logger.Warn("members signed conflicting statements", "accused", proof.Accused, "first", proof.Evidence.First.Statement, "second", proof.Evidence.Second.Statement)
+	service.config.Accused.PublishEvidence(proof.Evidence, proof.Accused)
+	service.config.Engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) {
 		for _, id := range proof.Accused {
 			engine.AddConviction(now, id, proof.Evidence)
 		}

@@ -1,4 +1,4 @@
-package node
+package proofs
 
 import (
 	"context"
@@ -20,20 +20,20 @@ import (
 )
 
 // newLeaverSender returns the sender of member 4, which left together with member 5, and the network after that handover.
-func newLeaverSender(t *testing.T) (*evidenceSender, *testnet.Network) {
+func newLeaverSender(t *testing.T) (*uploader, *testnet.Network) {
 	parameters := protocol.GetDefaultParameters()
 	parameters.EpochLength = 4
 	_, network := testnet.New(6, 1, parameters).HandOver(testnet.Edit{Leaving: []protocol.MemberID{4, 5}}, nil)
 	trust, err := protocol.RestoreTrustStore(network.Trust.GetGenesis(), network.Trust.ListHandovers())
 	require.NoError(t, err)
-	return &evidenceSender{service: &evidenceService{trust: trust, self: 4}, rotatedAddresses: newRotatedAddressBook(trust)}, network
+	return &uploader{service: &Service{config: Config{Trust: trust, Self: 4}}, rotatedAddresses: newRotatedAddressBook(trust)}, network
 }
 
 // adoptHandover gives sender the handover of network for edit, and returns the next network and the sender's receivers.
-func adoptHandover(t *testing.T, sender *evidenceSender, network *testnet.Network, edit testnet.Edit) (*testnet.Network, []protocol.MemberID) {
+func adoptHandover(t *testing.T, sender *uploader, network *testnet.Network, edit testnet.Edit) (*testnet.Network, []protocol.MemberID) {
 	_, next := network.HandOver(edit, nil)
 	require.NoError(t, sender.rotatedAddresses.adoptDirectory(&wire.Directory{Handovers: []protocol.Handover{*next.Trust.GetHandover(next.Verifier.MemberSet.Number)}}))
-	return next, sender.listReceivers(sender.service.trust.GetLatestVerifier().MemberSet)
+	return next, sender.listReceivers(sender.service.config.Trust.GetLatestVerifier().MemberSet)
 }
 
 func TestLaterHandoversAddReceiversAndRemoveNone(t *testing.T) {
@@ -48,9 +48,9 @@ func TestLaterHandoversAddReceiversAndRemoveNone(t *testing.T) {
 	_, receivers = adoptHandover(t, sender, network, testnet.Edit{JoinCount: 1, Leaving: []protocol.MemberID{6}})
 	require.ElementsMatch(t, []protocol.MemberID{0, 1, 2, 3, 5, 6, 7}, receivers)
 
-	_, err := sender.service.trust.AddHandover(network.Trust.GetHandover(2))
+	_, err := sender.service.config.Trust.AddHandover(network.Trust.GetHandover(2))
 	require.NoError(t, err)
-	require.ElementsMatch(t, []protocol.MemberID{0, 1, 2, 3, 6, 7}, sender.listReceivers(sender.service.trust.GetLatestVerifier().MemberSet), "no receiver is listed twice")
+	require.ElementsMatch(t, []protocol.MemberID{0, 1, 2, 3, 6, 7}, sender.listReceivers(sender.service.config.Trust.GetLatestVerifier().MemberSet), "no receiver is listed twice")
 }
 
 func TestLaterJoinersAreBounded(t *testing.T) {
@@ -78,8 +78,8 @@ func TestKnownIssueForgedHandoverHidesJoinerFromLeaver(t *testing.T) {
 
 func TestDepartedMemberQueriesLaterJoinerDuringUploadBackoff(t *testing.T) {
 	sender, network := newLeaverSender(t)
-	service, _ := newIdleEvidenceService(t)
-	sender.service.clock = service.clock
+	service, _ := newIdleService(t)
+	sender.service.config.Clock = service.config.Clock
 	_, next := network.HandOver(testnet.Edit{JoinCount: 1}, nil)
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
@@ -99,7 +99,7 @@ func TestDepartedMemberQueriesLaterJoinerDuringUploadBackoff(t *testing.T) {
 
 func TestReachableReceiverEndsUploadBackoff(t *testing.T) {
 	t.Parallel()
-	service, network := newIdleEvidenceService(t)
+	service, network := newIdleService(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	var queryCount atomic.Int64
@@ -113,7 +113,7 @@ func TestReachableReceiverEndsUploadBackoff(t *testing.T) {
 	defer cancel()
 	// signalCounts[i] is the number of signals that follow query i.
 	var signalCounts []int
-	sender := &evidenceSender{service: service, receiverReached: make(chan struct{}, 1)}
+	sender := &uploader{service: service, receiverReached: make(chan struct{}, 1)}
 	sender.getAddress = func(protocol.MemberID) string {
 		if signalCounts = append(signalCounts, len(sender.receiverReached)); len(sender.receiverReached) > 0 {
 			<-sender.receiverReached
@@ -127,7 +127,7 @@ func TestReachableReceiverEndsUploadBackoff(t *testing.T) {
 	require.Equal(t, []int{0, 1, 0, 1, 0}, signalCounts)
 
 	synctest.Test(t, func(t *testing.T) {
-		sender, startedAt := &evidenceSender{receiverReached: make(chan struct{}, 1)}, time.Now()
+		sender, startedAt := &uploader{receiverReached: make(chan struct{}, 1)}, time.Now()
 		sender.receiverReached <- struct{}{}
 		require.Equal(t, minTransferInterval, sender.waitForPass(t.Context(), maxTransferInterval))
 		require.Equal(t, minTransferInterval, time.Since(startedAt))

@@ -1,0 +1,331 @@
+// Package proofs drives the evidence machine of a node. It stores the statements and proofs, and publishes
+// the accusations. It also uploads the evidence of a node that has no links.
+package proofs
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/feed/accused"
+	"laketon.example/laketon/internal/hosttuning"
+	"laketon.example/laketon/internal/node/core"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/evidencelog"
+	"laketon.example/laketon/internal/transport"
+	"laketon.example/laketon/internal/wire"
+)
+
+const (
+	// maxEvidenceSleep is the longest that input waits which does not wake the service. It exceeds
+	// the default period, so a healthy node runs the machine only when a statement or the voting loop wakes it.
+	maxEvidenceSleep = 625 * time.Millisecond
+	// After maxEvidencePieceCount pieces of work the service sleeps for minEvidenceSleep, so that a node with
+	// one thread polls its sockets. A sleep after each piece would cost a scheduling delay each on a busy host.
+	maxEvidencePieceCount = 4
+	minEvidenceSleep      = 200 * time.Microsecond
+	// Frames and statements that arrive within evidencePassInterval of the last pass share the next.
+	evidencePassInterval = 20 * time.Millisecond
+)
+
+// Config holds the dependencies of a [Service].
+type Config struct {
+	Self      protocol.MemberID
+	Logger    *slog.Logger
+	Trust     *protocol.TrustStore
+	Clock     *core.Clock
+	Archive   *archive.Archive
+	Links     *core.Links
+	Engine    *core.EngineHandle
+	Accused   *accused.Table
+	Admission *admission.Controller
+
+	DataDirectory, VoteLogFile string
+
+	// IsForked reports whether the engine has halted on a fork.
+	IsForked func() bool
+	// ReportStoredFork is called by New if an earlier process has halted on a fork.
+	ReportStoredFork func()
+	// ReportWriteFault receives whether a failing or slow disk withholds a proof.
+	ReportWriteFault func(isFailing, isSlow bool)
+	// GetAddress returns a member's peer address. MergeAddresses takes unverified address records.
+	GetAddress     func(protocol.MemberID) string
+	MergeAddresses func([]wire.MemberAddress)
+}
+
+// Service drives the evidence machine on a goroutine of its own.
+type Service struct {
+	config   Config
+	uploader *uploader
+
+	statistics atomic.Pointer[evidence.Statistics]
+	// The fields from machine to hasUnsavedProof belong to runMachine.
+	machine      *evidence.Machine
+	linkVersions map[protocol.MemberID]int
+	// awaitsProofSync is set from a [consensus.Actions] that has it until the end of the next pass.
+	awaitsProofSync bool
+	// unpublished holds the accusations whose proof is not yet durable.
+	unpublished     []evidence.Proof
+	hasUnsavedProof bool
+
+	inbox  evidenceInbox
+	writer *evidenceWriter
+	wake   chan struct{}
+	// timer signals expiry at the machine's deadline, which a healthy slot postpones. A runtime
+	// timer would still wake the process at the earlier deadline, in the next round.
+	timer  *hosttuning.WakeTimer
+	expiry chan struct{}
+	// transfers holds the evidence of members that have left, and departed is signalled once this one has.
+	transfers chan *evidence.Transfer
+	departed  chan struct{}
+}
+
+// New restores the stored proofs. It starts no goroutine. The caller must call Close.
+func New(config Config) (*Service, error) {
+	wake := make(chan struct{}, 1)
+	service := &Service{
+		config: config, linkVersions: make(map[protocol.MemberID]int),
+		writer: newEvidenceWriter(config.DataDirectory, config.Logger, wake), wake: wake, expiry: make(chan struct{}, 1),
+		transfers: make(chan *evidence.Transfer, maxQueuedTransferCount), departed: make(chan struct{}, 1),
+	}
+	service.writer.proofCopy = &evidencelog.ProofCopy{Path: config.VoteLogFile + evidencelog.ProofCopySuffix, NetworkID: config.Trust.GetLatestVerifier().NetworkID}
+	machineConfig := evidence.Config{
+		Trust: config.Trust, Offenders: &config.Admission.Offenders, Self: config.Self, Session: rand.Uint64() | 1,
+		ReadCertificates: service.readRoundCertificates, ReadAccepted: service.writer.statements.ReadAccepted,
+		ReadUnixMillis: func() int64 { return config.Clock.ReadInstant().GetUnixMillis() },
+	}
+	_, _ = cryptorand.Read(machineConfig.Secret[:]) // It never returns an error.
+	service.machine = evidence.New(machineConfig)
+	service.uploader = newUploader(service)
+	err := service.restoreFindings()
+	if err == nil {
+		service.timer, err = hosttuning.NewWakeTimer(service.expiry)
+	}
+	return service, err
+}
+
+// RunTasks runs the service until ctx ends.
+func (service *Service) RunTasks(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { service.writer.runWrites(ctx) })
+	tasks.Go(func() { service.uploader.runTransfers(ctx) })
+	service.runMachine(ctx)
+}
+
+// Close runs after RunTasks has returned.
+func (service *Service) Close() error {
+	return errors.Join(service.timer.Close(), service.storeRemainder())
+}
+
+// WakeMachine starts a pass over the queued input.
+func (service *Service) WakeMachine() { channels.SendSignal(service.wake) }
+
+// SaveFork returns once the halt on fork is durable, or its write has failed.
+func (service *Service) SaveFork(fork *consensus.Fork) { service.writer.saveFork(fork) }
+
+// HandleSuspectedFork passes fork to [evidence.Machine.HandleSuspectedFork].
+func (service *Service) HandleSuspectedFork(fork *evidence.Fork) {
+	service.inbox.pushCall(func(machine *evidence.Machine) { machine.HandleSuspectedFork(fork) })
+}
+
+// ObserveMessage sees each decoded message of size bytes, on the goroutine that read it.
+func (service *Service) ObserveMessage(from protocol.MemberID, message *wire.Message, size int) {
+	// Other messages of an accused member may cite another member's seal.
+	if vote, isVote := message.Body.(*wire.Vote); evidence.CarriesStatement(message.Body) && (!isVote || !service.isAccusedIn(from, vote.Statement.MemberSetHash)) {
+		if service.inbox.pushReceived(receivedEvidence{from: from, body: message.Body}, size) {
+			service.WakeMachine()
+		}
+	}
+}
+
+// isAccusedIn is false if the member set may have reinstated id, which this node learns late during a partition.
+func (service *Service) isAccusedIn(id protocol.MemberID, memberSetHash protocol.Hash) bool {
+	if !service.config.Accused.IsAccused(id) {
+		return false
+	}
+	number, isKnown := service.config.Trust.FindSetNumber(memberSetHash)
+	return isKnown && (number == 0 || service.config.Trust.FindReinstatement(id, number-1) != number)
+}
+
+// HandleFrame takes a frame of the evidence lane, on its link's goroutine. That of an accused member waits for the next pass.
+func (service *Service) HandleFrame(from protocol.MemberID, frame []byte) {
+	if service.inbox.pushReceived(receivedEvidence{from: from, frame: frame}, len(frame)); !service.config.Accused.IsAccused(from) {
+		channels.SendSignal(service.wake)
+	}
+}
+
+// HandleLinkPath precedes the HandleLinkState of each new link.
+func (service *Service) HandleLinkPath(id protocol.MemberID, path wire.Path) {
+	service.inbox.pushCall(func(*evidence.Machine) { service.linkVersions[id] = path.Version })
+}
+
+func (service *Service) HandleLinkState(id protocol.MemberID, isLinked bool) {
+	service.inbox.pushCall(func(machine *evidence.Machine) {
+		if !isLinked {
+			delete(service.linkVersions, id)
+		}
+		machine.HandleLinkState(id, service.linkVersions[id])
+	})
+	channels.SendSignal(service.wake)
+}
+
+// HandleRefetch implements replica.Config.NotifyRefetched.
+func (service *Service) HandleRefetch(newestBatch uint64) {
+	if newestBatch+archive.RetainedRoundCount >= service.config.Archive.GetLatestBatch() {
+		service.inbox.pushCall((*evidence.Machine).HandleRefetch)
+	}
+}
+
+// readRoundCertificates includes the commit votes of a refetched batch or a handover, which did not arrive as a round certificate.
+func (service *Service) readRoundCertificates(setNumber uint32, round uint64) (certificates []*protocol.SignedStatement) {
+	err := service.config.Archive.ReadRoundCertificates(setNumber, round, round, func(certificate *protocol.SignedStatement) error {
+		certificates = append(certificates, certificate)
+		return nil
+	})
+	if !slices.ContainsFunc(certificates, func(certificate *protocol.SignedStatement) bool { return certificate.Type != protocol.TypePrepare }) {
+		refetched, findErr := service.config.Archive.FindByVoteRound(round)
+		if err = errors.Join(err, findErr); refetched != nil && refetched.Header.MemberSetHash == service.config.Trust.GetVerifier(setNumber).MemberSetHash {
+			certificates = append(certificates, refetched.BuildCommit())
+		}
+	}
+	if handover := service.config.Trust.GetHandover(setNumber + 1); handover != nil && handover.Certificate.VoteRound == round {
+		certificates = append(certificates, handover.Certificate.BuildCommit())
+	}
+	if err != nil {
+		service.config.Logger.Debug("could not read a round's certificates", "round", round, "error", err)
+	}
+	return certificates
+}
+
+func (service *Service) restoreFindings() error {
+	findings, err := service.writer.loadFindings()
+	if err != nil {
+		return err
+	}
+	for _, stored := range findings.Proofs {
+		service.machine.RestoreProof(stored)
+	}
+	// Without a header the machine would withhold the restored accusations.
+	if head, _ := service.config.Archive.ReadCertificate(service.config.Archive.GetLatestBatch()); head != nil {
+		service.machine.HandleCommit(&head.Header)
+	}
+	service.advanceMachine()
+	if findings.Fork != nil {
+		service.config.ReportStoredFork()
+		service.config.Engine.ReportFork(&findings.Fork.First, &findings.Fork.Second)
+	}
+	return nil
+}
+
+// HandleActions runs on the voting loop.
+func (service *Service) HandleActions(actions *consensus.Actions) {
+	commits, certificates, statements, proofs, fork := actions.Commits, actions.Certificates, actions.Statements, actions.Proofs, actions.Fork
+	awaitsProofSync := actions.AwaitsProofSync
+	if len(commits)+len(certificates)+len(statements)+len(proofs) == 0 && fork == nil && !awaitsProofSync {
+		return
+	}
+	service.inbox.pushCall(func(machine *evidence.Machine) {
+		for _, certificate := range certificates {
+			machine.HandleCertificate(certificate.SignedStatement)
+		}
+		for _, commit := range commits {
+			machine.HandleCommit(&commit.Certificate.Header)
+		}
+		for _, statement := range statements {
+			machine.HandleStatement(statement)
+		}
+		for _, proof := range proofs {
+			machine.HandleProof(proof)
+		}
+		service.awaitsProofSync = service.awaitsProofSync || awaitsProofSync
+		if fork != nil && fork.Held != nil {
+			machine.HandleFork(&evidence.Fork{First: *fork.Held, Second: *fork.Received})
+		}
+	})
+	// The rest waits for the loop's pass between rounds.
+	if len(proofs)+len(statements) > 0 || awaitsProofSync || fork != nil {
+		channels.SendSignal(service.wake)
+	}
+}
+
+func (service *Service) runMachine(ctx context.Context) {
+	if err := service.writer.loadStatements(service.machine.RestoreRecord, service.machine.RestoreReceived); err != nil {
+		service.config.Logger.Warn("stored statements are unreadable", "error", err)
+	}
+	var passedAt, dueAt time.Duration
+	for wake := service.wake; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-wake:
+			if delay := min(dueAt, passedAt+evidencePassInterval) - service.config.Clock.ReadMonotonic(); delay > 0 {
+				wake = nil
+				service.timer.SetDelay(delay)
+				continue
+			}
+		case <-service.expiry:
+		}
+		deadline := service.advanceMachine()
+		for count := 1; count < maxEvidencePieceCount && deadline <= service.config.Clock.ReadMonotonic(); count++ {
+			runtime.Gosched()
+			deadline = service.advanceMachine()
+		}
+		wake, passedAt = service.wake, service.config.Clock.ReadMonotonic()
+		dueAt = min(max(deadline, passedAt+minEvidenceSleep), passedAt+maxEvidenceSleep)
+		service.timer.SetDelay(dueAt - passedAt)
+	}
+}
+
+// advanceMachine returns the machine's next deadline.
+func (service *Service) advanceMachine() time.Duration {
+	service.inbox.passInput(service.machine, service.config.Clock)
+	service.exchangeTransfers()
+	output := service.machine.AdvanceState(service.config.Clock.ReadMonotonic())
+	service.writer.queueStatements(&output)
+	for _, send := range output.Sends {
+		service.config.Links.SendFrame(transport.Frame{Lane: transport.LaneEvidence, Payload: send.Frame}, send.To)
+	}
+	service.handleProofs(&output)
+	if fork := output.Fork; fork != nil && !service.config.IsForked() {
+		service.config.Engine.ReportFork(&fork.First, &fork.Second)
+	}
+	service.statistics.Store(new(service.machine.GetStatistics()))
+	return output.Deadline
+}
+
+// storeRemainder runs after all goroutines have ended. It stores every statement that the node has received.
+func (service *Service) storeRemainder() error {
+	service.inbox.passInput(service.machine, service.config.Clock)
+	service.exchangeTransfers()
+	service.writer.queueStatements(&evidence.Output{Records: service.machine.TakeUnstoredRecords()})
+	output := service.machine.AdvanceState(service.config.Clock.ReadMonotonic())
+	if service.writer.queueStatements(&output); output.HasProofChange {
+		service.writer.queueProofs(service.machine.ListProofs())
+	}
+	return service.writer.writeRemainder()
+}
+
+// Statistics holds the figures of a service.
+type Statistics struct {
+	evidence.Statistics
+	AccusedCount  int
+	IsSelfAccused bool
+}
+
+// GetStatistics returns the figures of the latest pass.
+func (service *Service) GetStatistics() Statistics {
+	return Statistics{Statistics: *service.statistics.Load(), AccusedCount: len(service.config.Accused.ListAccused()), IsSelfAccused: service.config.Accused.IsAccused(service.config.Self)}
+}
