@@ -36,6 +36,7 @@ import (
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/storage/handoverlog"
+	"laketon.example/laketon/internal/storage/statefile"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/version"
 )
@@ -89,6 +90,7 @@ type node struct {
 	logger      *slog.Logger
 	clock       *core.Clock
 	credentials credentials
+	stateFiles  *statefile.Monitor
 
 	genesis   *document.Genesis
 	trust     *protocol.TrustStore
@@ -119,7 +121,7 @@ func newNode(configuration *config.Config, environment Environment) *node {
 	environment = environment.applyDefaults()
 	return &node{
 		config: configuration, environment: environment, logger: environment.Logger, clock: core.NewClock(environment.ReadWallClock, environment.ReadBootClock),
-		engine: core.NewEngineHandle(), links: core.NewLinks(), credentials: credentials{config: configuration},
+		engine: core.NewEngineHandle(), links: core.NewLinks(), credentials: credentials{config: configuration}, stateFiles: statefile.NewMonitor(environment.Logger),
 	}
 }
 
@@ -190,7 +192,7 @@ func (n *node) runServices(ctx context.Context) error {
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.server.ServeListeners(ctx, listeners) })
-	for _, task := range append(n.services.listTasks(), func(ctx context.Context) { loop.runPasses(ctx, timer) }) {
+	for _, task := range append(n.services.listTasks(), n.stateFiles.RunChecks, func(ctx context.Context) { loop.runPasses(ctx, timer) }) {
 		group.Go(func() error {
 			task(ctx)
 			return nil
