@@ -73,6 +73,8 @@ func buildCatalog() []entry {
 		{"valid_flood", groupFlood, covert, new(validFlooder)},
 		{"datagram_flood", groupFlood, covert, new(datagramFlooder)},
 		// Listed as provable, because a covert behaviour in the mix would keep a third of the coalition from equivocating.
+		{"consistent_statements", groupFlood, provable, new(consistentSigner)},
+		{"quota_filling_votes", groupFlood, provable, new(quotaFiller)},
 		{"consistent_votes", groupFlood, provable, new(consistentVoter)},
 		{"proof_flood", groupFlood, provable, new(proofFlooder)},
 

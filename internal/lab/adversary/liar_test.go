@@ -12,6 +12,7 @@ import (
 	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 )
@@ -96,6 +97,27 @@ func TestBehavioursChangeDuringRun(t *testing.T) {
 	require.Same(t, vote, output.Sends[0].Message.Body)
 	require.Equal(t, adversary.NoDeadline, output.Deadline)
 	require.Equal(t, map[string]int{"silence": 1}, liar.GetCounts())
+}
+
+func TestStatementFloodsAreDistinctAndNeverConflict(t *testing.T) {
+	for name, expectedTypeCount := range map[string]int{"consistent_statements": 4, "quota_filling_votes": 1} {
+		f := newFixture(t, 3)
+		liar := f.newLiar(0, name)
+		isSent, isTypeSent := make(map[protocol.Statement]bool), make(map[protocol.StatementType]bool)
+		for f.now.Monotonic < time.Second {
+			output := liar.AdvanceState(f.now)
+			require.Empty(t, output.Conflicts, name)
+			for _, send := range output.Sends {
+				decoded, err := wire.Decode(codec.Encode(send.Message))
+				require.NoError(t, err, name)
+				statement, _ := adversary.FindStatement(decoded.Body)
+				isSent[statement], isTypeSent[statement.Type] = true, true
+			}
+			f.now.Monotonic = output.Deadline
+		}
+		require.GreaterOrEqual(t, len(isSent), adversary.DefaultFloodRate/2, name)
+		require.Len(t, isTypeSent, expectedTypeCount, name)
+	}
 }
 
 func TestDelayedMessageLeavesAtDeadline(t *testing.T) {

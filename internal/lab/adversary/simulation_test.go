@@ -11,7 +11,8 @@ import (
 )
 
 // maxSeedCount bounds the search for a run in which a behaviour has its opportunity.
-const maxSeedCount = 200
+// In a mix, the rarest has it in 1 run of 100, so a search fails by chance once in 20,000 versions of the simulator.
+const maxSeedCount = 1000
 
 // buildScenario returns a run with random faults, the most liars that the
 // protocol tolerates, and epochs so short that they often coordinate. With an even seed, members rotate their keys.
