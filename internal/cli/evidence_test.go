@@ -125,7 +125,7 @@ func TestEquivocatorIsProvedConvictedAndRemembered(t *testing.T) {
 	for index := range equivocator {
 		cluster.StopMember(index)
 	}
-	findings, err := evidencelog.LoadFindings(witness.Config.DataDirectory)
+	findings, err := evidencelog.LoadFindings(nil, witness.Config.DataDirectory)
 	require.NoError(t, err)
 	require.Len(t, findings.Proofs, 1)
 	cluster.StartMember(2)

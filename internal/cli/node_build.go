@@ -64,7 +64,7 @@ func streamStoredBundle(ctx context.Context, dataDirectory string, request docum
 			return fmt.Errorf("%w: %s in %s has lost every handover; export from another node", archive.ErrIncomplete, handoverlog.FileName, dataDirectory)
 		}
 	}
-	findings, err := evidencelog.LoadFindings(dataDirectory)
+	findings, err := evidencelog.LoadFindings(nil, dataDirectory)
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ func TestCommandsOnStoredHistory(t *testing.T) {
 	})
 	t.Run("export refuses a recorded fork", func(t *testing.T) {
 		runShell(t, directory, "cp -a data forked")
-		require.NoError(t, evidencelog.SaveFindings(filepath.Join(directory, "forked"), evidencelog.Findings{Fork: &evidence.Fork{First: certificate, Second: certificate}}))
+		require.NoError(t, evidencelog.SaveFindings(nil, filepath.Join(directory, "forked"), evidencelog.Findings{Fork: &evidence.Fork{First: certificate, Second: certificate}}))
 		require.Regexp(t, `(?s)a fork at batch 1 is recorded.*status=1.*wrote batches 1 to 1`, runShell(t, directory, `laketon export --data-dir forked --out a.bundle || echo status=$?
 laketon export --data-dir forked --checkpoint-batch 1 --out a.bundle`))
 	})

@@ -63,7 +63,7 @@ func FuzzDamagedDataDirectory(f *testing.F) {
 		_, err := handoverlog.Open(directory, trust)
 		require.NoError(t, err)
 		require.Equal(t, history.Trust.GetVerifier(uint32(len(trust.ListHandovers()))).MemberSetHash, trust.GetLatestVerifier().MemberSetHash)
-		if findings, err := evidencelog.LoadFindings(directory); err == nil {
+		if findings, err := evidencelog.LoadFindings(nil, directory); err == nil {
 			require.Len(t, findings.Proofs, 1)
 			require.Equal(t, codec.Encode(history.Evidence), codec.Encode(findings.Proofs[0].Evidence))
 		}

@@ -185,7 +185,7 @@ func (c *setupChecker) checkVoteLog() (string, error) {
 }
 
 func (c *setupChecker) checkHistory() (string, error) {
-	if findings, err := evidencelog.LoadFindings(c.config.DataDirectory); err != nil {
+	if findings, err := evidencelog.LoadFindings(nil, c.config.DataDirectory); err != nil {
 		return "", warningError{err}
 	} else if findings.Fork != nil {
 		return "", errors.New("the node has recorded a fork, and stays halted")

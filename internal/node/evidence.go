@@ -12,7 +12,7 @@ func (n *node) newEvidenceService() (*proofs.Service, error) {
 	membership := n.services.membership
 	service, err := proofs.New(proofs.Config{
 		Self: n.identity.id, Logger: n.logger, Trust: n.trust, Clock: n.clock, Archive: n.archive, Links: n.links, Engine: n.engine,
-		Accused: n.accused, Admission: n.admission, DataDirectory: n.config.DataDirectory, VoteLogFile: n.config.VoteLogFile,
+		Accused: n.accused, Admission: n.admission, DataDirectory: n.config.DataDirectory, VoteLogFile: n.config.VoteLogFile, StateFiles: n.stateFiles,
 		IsForked: func() bool { return n.status.getStatus().IsForked },
 		ReportStoredFork: func() {
 			// The API may answer before the voting loop has run.

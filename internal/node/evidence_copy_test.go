@@ -28,7 +28,7 @@ func TestProofSurvivesItsLossInEveryDataDirectory(t *testing.T) {
 	first := cluster.CertifyHeader(&header).BuildCommit()
 	header.TimeUnixMillis++
 	proof := evidence.Proof{Evidence: protocol.NewEvidence(first, cluster.CertifyHeader(&header).BuildCommit()), Accused: []protocol.MemberID{accusedID}}
-	require.NoError(t, evidencelog.SaveFindings(cluster.Members[0].Config.DataDirectory, evidencelog.Findings{Proofs: []evidence.Proof{proof}}))
+	require.NoError(t, evidencelog.SaveFindings(nil, cluster.Members[0].Config.DataDirectory, evidencelog.Findings{Proofs: []evidence.Proof{proof}}))
 	cluster.StartMember(0)
 	waitForProof()
 

@@ -24,7 +24,7 @@ type forkLogWriter struct {
 
 func (writer *forkLogWriter) Write(line []byte) (int, error) {
 	if bytes.Contains(line, []byte("contradict each other")) {
-		findings, err := evidencelog.LoadFindings(writer.dataDirectory)
+		findings, err := evidencelog.LoadFindings(nil, writer.dataDirectory)
 		writer.wasStored.Store(err == nil && findings.Fork != nil)
 	}
 	return len(line), nil

@@ -30,7 +30,7 @@ func TestDepartedMemberTransfersItsProof(t *testing.T) {
 	first := cluster.CertifyHeader(&header).BuildCommit()
 	header.TimeUnixMillis++
 	proof := evidence.Proof{Evidence: protocol.NewEvidence(first, cluster.CertifyHeader(&header).BuildCommit()), Accused: []protocol.MemberID{accusedID}}
-	require.NoError(t, evidencelog.SaveFindings(leaver.Config.DataDirectory, evidencelog.Findings{Proofs: []evidence.Proof{proof}}))
+	require.NoError(t, evidencelog.SaveFindings(nil, leaver.Config.DataDirectory, evidencelog.Findings{Proofs: []evidence.Proof{proof}}))
 	cluster.StartMember(4)
 	cluster.WaitForStatus(0, func(*document.Status) bool {
 		_, err := cluster.Members[0].Client.GetEvidence(t.Context(), accusedID)

@@ -97,9 +97,9 @@ func (s *store) loadFiles(setNumberDirectory string) (err error) {
 		}
 		s.checkPinnedHandover = s.trust.Hooks.CheckHandovers
 	}
-	if s.findings, err = evidencelog.LoadFindings(s.directory); errors.Is(err, evidencelog.ErrDamaged) {
+	if s.findings, err = evidencelog.LoadFindings(nil, s.directory); errors.Is(err, evidencelog.ErrDamaged) {
 		s.logger.Warn("stored proofs are damaged, and are fetched again", "error", err)
-		err = evidencelog.SaveFindings(s.directory, s.findings)
+		err = evidencelog.SaveFindings(nil, s.directory, s.findings)
 	}
 	if err != nil {
 		return err

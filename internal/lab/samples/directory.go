@@ -31,7 +31,7 @@ func (h *History) WriteDataDirectory(directory string) error {
 		return err
 	}
 	proofs := []evidence.Proof{{Evidence: h.Evidence, Accused: []protocol.MemberID{ConvictedMember}}}
-	return errors.Join(log.Sync(), evidencelog.SaveFindings(directory, evidencelog.Findings{Proofs: proofs}))
+	return errors.Join(log.Sync(), evidencelog.SaveFindings(nil, directory, evidencelog.Findings{Proofs: proofs}))
 }
 
 // buildCheckpoint returns the state after the last batch, with every optional field present.

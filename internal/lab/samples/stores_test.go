@@ -124,7 +124,7 @@ func TestReadFrozenDataDirectory(t *testing.T) {
 	requireFrozenChain(t, snapshot)
 	_, err = handoverlog.Open(directory, trust)
 	require.NoError(t, err)
-	findings, err := evidencelog.LoadFindings(directory)
+	findings, err := evidencelog.LoadFindings(nil, directory)
 	require.NoError(t, err)
 	require.Len(t, findings.Proofs, 1)
 	var rounds []uint64

@@ -66,7 +66,7 @@ func TestProofIsDurableBeforeClientsOrTheEngineGetIt(t *testing.T) {
 	require.NoError(t, service.writer.saveFindings())
 	require.Len(t, service.wake, 1)
 	requirePublishedCount(1)
-	findings, err := evidencelog.LoadFindings(service.writer.dataDirectory)
+	findings, err := evidencelog.LoadFindings(nil, service.writer.dataDirectory)
 	require.NoError(t, err)
 	require.Equal(t, service.machine.ListProofs(), findings.Proofs)
 }

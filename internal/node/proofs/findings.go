@@ -14,6 +14,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/storage/evidencelog"
+	"laketon.example/laketon/internal/storage/statefile"
 )
 
 // minFindingsInterval separates two replacements of the findings file, so that the proofs of a storm share their syncs.
@@ -25,6 +26,7 @@ const slowFindingsDuration = 5 * time.Second
 // findingsWriter stores the proofs and the fork. It has its own goroutine, so that no flood of statements delays them.
 type findingsWriter struct {
 	dataDirectory string
+	stateFiles    *statefile.Monitor
 	logger        *slog.Logger
 	// proofCopy, unless nil, is the second file of the proofs, outside dataDirectory.
 	proofCopy *evidencelog.ProofCopy
@@ -50,7 +52,7 @@ type findingsWriter struct {
 
 // loadFindings runs before any other method. It returns what has survived any damage.
 func (writer *findingsWriter) loadFindings() (evidencelog.Findings, error) {
-	findings, err := evidencelog.LoadFindings(writer.dataDirectory)
+	findings, err := evidencelog.LoadFindings(writer.stateFiles, writer.dataDirectory)
 	if errors.Is(err, evidencelog.ErrDamaged) {
 		writer.logger.Warn("stored proofs are damaged; this node fetches them from its peers", "error", err)
 		writer.isDirty, err = true, nil
@@ -186,7 +188,7 @@ func (writer *findingsWriter) saveFindings() error {
 		}
 		return nil
 	}
-	err := evidencelog.SaveFindings(writer.dataDirectory, findings)
+	err := evidencelog.SaveFindings(writer.stateFiles, writer.dataDirectory, findings)
 	if writer.proofCopy != nil {
 		writer.saveProofCopy(findings.Proofs)
 	}

@@ -24,6 +24,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/storage/evidencelog"
+	"laketon.example/laketon/internal/storage/statefile"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 )
@@ -53,6 +54,7 @@ type Config struct {
 	Admission *admission.Controller
 
 	DataDirectory, VoteLogFile string
+	StateFiles                 *statefile.Monitor
 
 	// IsForked reports whether the engine has halted on a fork.
 	IsForked func() bool
@@ -100,7 +102,8 @@ func New(config Config) (*Service, error) {
 		writer: newEvidenceWriter(config.DataDirectory, config.Logger, wake), wake: wake, expiry: make(chan struct{}, 1),
 		transfers: make(chan *evidence.Transfer, maxQueuedTransferCount), departed: make(chan struct{}, 1),
 	}
-	service.writer.proofCopy = &evidencelog.ProofCopy{Path: config.VoteLogFile + evidencelog.ProofCopySuffix, NetworkID: config.Trust.GetLatestVerifier().NetworkID}
+	service.writer.stateFiles = config.StateFiles
+	service.writer.proofCopy = &evidencelog.ProofCopy{StateFiles: config.StateFiles, Path: config.VoteLogFile + evidencelog.ProofCopySuffix, NetworkID: config.Trust.GetLatestVerifier().NetworkID}
 	machineConfig := evidence.Config{
 		Trust: config.Trust, Offenders: &config.Admission.Offenders, Self: config.Self, Session: rand.Uint64() | 1,
 		ReadCertificates: service.readRoundCertificates, ReadAccepted: service.writer.statements.ReadAccepted,

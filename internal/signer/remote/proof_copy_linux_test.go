@@ -55,7 +55,7 @@ func countRestoredProofs(t *testing.T, configureHolder func(f *fixture, index in
 	require.True(t, isConvicted())
 	for index, member := range f.Members[:holderCount] {
 		f.StopMember(index)
-		findings, err := evidencelog.LoadFindings(member.Config.DataDirectory)
+		findings, err := evidencelog.LoadFindings(nil, member.Config.DataDirectory)
 		require.NoError(t, err)
 		proofCount += len(findings.Proofs)
 	}

@@ -80,14 +80,14 @@ func TestForkSurvivesDamageToEitherCopy(t *testing.T) {
 	for _, damageFile := range []func(*testing.T, string){truncateFile, makeUnreadable} {
 		for _, names := range [][2]string{{proofsFileName, forkFileName}, {forkFileName, proofsFileName}} {
 			directory := t.TempDir()
-			require.NoError(t, SaveFindings(directory, expected))
+			require.NoError(t, SaveFindings(nil, directory, expected))
 			damageFile(t, filepath.Join(directory, DirectoryName, names[0]))
-			actual, err := LoadFindings(directory)
+			actual, err := LoadFindings(nil, directory)
 			require.Equal(t, expected.Fork, actual.Fork)
 			require.Equal(t, names[0] == proofsFileName, errors.Is(err, ErrDamaged))
 
 			damageFile(t, filepath.Join(directory, DirectoryName, names[1]))
-			_, err = LoadFindings(directory)
+			_, err = LoadFindings(nil, directory)
 			require.ErrorContains(t, err, "a fork was recorded")
 			require.NotErrorIs(t, err, ErrDamaged)
 		}

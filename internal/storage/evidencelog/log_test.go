@@ -125,7 +125,7 @@ func TestFailedSyncStartsNewSegment(t *testing.T) {
 
 func TestFindingsSurviveAndDamageIsReported(t *testing.T) {
 	directory, network := t.TempDir(), testnet.New(4, 1, protocol.GetDefaultParameters())
-	actual, err := LoadFindings(directory)
+	actual, err := LoadFindings(nil, directory)
 	require.NoError(t, err)
 	require.Empty(t, actual)
 
@@ -134,8 +134,8 @@ func TestFindingsSurviveAndDamageIsReported(t *testing.T) {
 		Proofs: []evidence.Proof{{Evidence: protocol.NewEvidence(chain[0].BuildCommit(), chain[1].BuildCommit()), Accused: []protocol.MemberID{1, 2}}},
 		Fork:   &evidence.Fork{First: *chain[0], Second: *chain[1]},
 	}
-	require.NoError(t, SaveFindings(directory, expected))
-	actual, err = LoadFindings(directory)
+	require.NoError(t, SaveFindings(nil, directory, expected))
+	actual, err = LoadFindings(nil, directory)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 
@@ -145,7 +145,7 @@ func TestFindingsSurviveAndDamageIsReported(t *testing.T) {
 	for index := range content {
 		content[index] ^= 1
 		require.NoError(t, os.WriteFile(path, content, 0o600))
-		_, err = LoadFindings(directory)
+		_, err = LoadFindings(nil, directory)
 		require.ErrorIs(t, err, ErrDamaged, "index=%d", index)
 		content[index] ^= 1
 	}

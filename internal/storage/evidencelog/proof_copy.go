@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"math"
 
-	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/storage/statefile"
 )
 
 // ProofCopySuffix extends the path of the vote log outside the data directory to that of the [ProofCopy].
@@ -15,8 +15,9 @@ const ProofCopySuffix = ".proofs"
 
 // ProofCopy is a second file of the proofs. The vote log beside it restores convictions that the data directory has lost.
 type ProofCopy struct {
-	Path      string
-	NetworkID protocol.Hash
+	StateFiles *statefile.Monitor
+	Path       string
+	NetworkID  protocol.Hash
 }
 
 type proofCopyEntry struct {
@@ -33,7 +34,7 @@ func (entry *proofCopyEntry) Transcode(c *codec.Codec) {
 // LoadProofs returns nil if the file is missing, or belongs to another network.
 func (file *ProofCopy) LoadProofs() ([]evidence.Proof, error) {
 	var entry proofCopyEntry
-	if _, err := readEntryFile(file.Path, &entry); err != nil {
+	if _, err := readEntryFile(file.StateFiles, file.Path, &entry); err != nil {
 		return nil, fmt.Errorf("read proofs from %s: %w", file.Path, err)
 	}
 	if entry.networkID != file.NetworkID {
@@ -44,5 +45,5 @@ func (file *ProofCopy) LoadProofs() ([]evidence.Proof, error) {
 
 // SaveProofs durably replaces the file.
 func (file *ProofCopy) SaveProofs(proofs []evidence.Proof) error {
-	return atomicfile.WriteFile(file.Path, appendEntry(nil, &proofCopyEntry{file.NetworkID, proofs}), 0o600)
+	return file.StateFiles.WriteFile(file.Path, appendEntry(nil, &proofCopyEntry{file.NetworkID, proofs}), 0o600)
 }

@@ -9,7 +9,6 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"math"
-	"os"
 	"path/filepath"
 	"syscall"
 
@@ -17,6 +16,7 @@ import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/storage/statefile"
 )
 
 // DirectoryName is the directory of all files of this package inside the data directory.
@@ -71,8 +71,8 @@ func (findings *Findings) Transcode(c *codec.Codec) {
 }
 
 // readEntryFile fills value from a file of one entry, and reports whether that exists.
-func readEntryFile(path string, value codec.Value) (exists bool, err error) {
-	data, err := os.ReadFile(path)
+func readEntryFile(files *statefile.Monitor, path string, value codec.Value) (exists bool, err error) {
+	data, err := files.ReadFile(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return false, nil
@@ -86,10 +86,10 @@ func readEntryFile(path string, value codec.Value) (exists bool, err error) {
 
 // LoadFindings reads the findings in dataDirectory, also while its node runs. They are empty if there is no file.
 // With an error that wraps [ErrDamaged] the proofs are lost, but the result still has the fork.
-func LoadFindings(dataDirectory string) (Findings, error) {
+func LoadFindings(files *statefile.Monitor, dataDirectory string) (Findings, error) {
 	proofsPath, forkPath := filepath.Join(dataDirectory, DirectoryName, proofsFileName), filepath.Join(dataDirectory, DirectoryName, forkFileName)
 	var findings Findings
-	_, err := readEntryFile(proofsPath, &findings)
+	_, err := readEntryFile(files, proofsPath, &findings)
 	if err != nil {
 		findings, err = Findings{}, fmt.Errorf("read proofs from %s: %w", proofsPath, err)
 	}
@@ -97,7 +97,7 @@ func LoadFindings(dataDirectory string) (Findings, error) {
 		return findings, nil
 	}
 	var fork evidence.Fork
-	if exists, forkErr := readEntryFile(forkPath, &fork); forkErr != nil {
+	if exists, forkErr := readEntryFile(files, forkPath, &fork); forkErr != nil {
 		// The error omits ErrDamaged, on which callers continue.
 		return Findings{}, fmt.Errorf("a fork was recorded in %s, and no copy of it is readable: %s", forkPath, forkErr.Error())
 	} else if exists {
@@ -107,14 +107,14 @@ func LoadFindings(dataDirectory string) (Findings, error) {
 }
 
 // SaveFindings durably replaces the findings in dataDirectory.
-func SaveFindings(dataDirectory string, findings Findings) error {
+func SaveFindings(files *statefile.Monitor, dataDirectory string, findings Findings) error {
 	directory := filepath.Join(dataDirectory, DirectoryName)
 	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
 		return err
 	}
-	err := atomicfile.WriteFile(filepath.Join(directory, proofsFileName), appendEntry(nil, &findings), 0o600)
+	err := files.WriteFile(filepath.Join(directory, proofsFileName), appendEntry(nil, &findings), 0o600)
 	if findings.Fork != nil {
-		err = errors.Join(err, atomicfile.WriteFile(filepath.Join(directory, forkFileName), appendEntry(nil, findings.Fork), 0o600))
+		err = errors.Join(err, files.WriteFile(filepath.Join(directory, forkFileName), appendEntry(nil, findings.Fork), 0o600))
 	}
 	return err
 }

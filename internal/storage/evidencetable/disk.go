@@ -1,0 +1,228 @@
+package evidencetable
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/statefile"
+)
+
+const (
+	// minAvailableSize is the free space of the file system below which a table grows only up to minLimitSize.
+	minAvailableSize = 1 << 30
+	minLimitSize     = 16 << 20
+	// maxReserveSize limits the half of Options.MaxSize that is kept free, because a commit copies each page that it changes.
+	maxReserveSize = 256 << 20
+	// copySuffix names the file that is about to replace a table.
+	copySuffix = ".copy"
+)
+
+// Options holds the parameters of [Open].
+type Options struct {
+	Path string
+	// MaxSize is the size in bytes beyond which the file never grows.
+	MaxSize    int64
+	StateFiles *statefile.Monitor
+	// ReportDamage is called when a damaged file is deleted.
+	ReportDamage func(error)
+	// FaultHook, unless nil, precedes the writes and the syncs of each commit. Its error fails that commit.
+	FaultHook func(operation archive.Operation, path string) error
+}
+
+// Usage holds the sizes of a table, in bytes.
+type Usage struct {
+	// UsedSize is that of the pages in use, and FileSize includes the free ones.
+	UsedSize, FileSize int64
+	// LimitSize is the UsedSize at which the owner must delete as much as it adds.
+	LimitSize int64
+}
+
+// disk manages the file of a table: its creation, its size, and its loss or damage. It is safe for concurrent use.
+type disk struct {
+	options Options
+	usage   atomic.Pointer[Usage]
+	damage  atomic.Pointer[error]
+	// writeMutex orders commits and restorations. Replacing file takes readMutex as well.
+	writeMutex, readMutex sync.Mutex
+	// file is nil before the first commit.
+	file    *file
+	watched *statefile.File
+}
+
+func openDisk(options Options) (*disk, error) {
+	d := &disk{options: options}
+	d.usage.Store(&Usage{LimitSize: computeLimitSize(options.MaxSize, 0, minAvailableSize)})
+	if err := os.RemoveAll(options.Path + copySuffix); err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(options.Path); errors.Is(err, fs.ErrNotExist) {
+		return d, nil
+	}
+	err := d.openFile()
+	if errors.Is(err, ErrDamaged) {
+		err = d.deleteFile(err)
+	}
+	return d, err
+}
+
+// computeLimitSize returns Usage.LimitSize for a file of fileSize bytes on a file system with availableSize.
+func computeLimitSize(maxSize, fileSize, availableSize int64) int64 {
+	maxSize = min(maxSize, max(minLimitSize, fileSize+max(0, availableSize-minAvailableSize)))
+	return maxSize - min(maxSize/2, maxReserveSize) - computeGrowthSize(maxSize)
+}
+
+// openFile requires writeMutex, unless d is new.
+func (d *disk) openFile() error {
+	maxSize := d.options.MaxSize
+	// A file from before MaxSize was lowered needs room for the commits that delete its excess.
+	if status, err := os.Stat(d.options.Path); err == nil && status.Size() > maxSize {
+		maxSize = status.Size() + min(status.Size(), maxReserveSize)
+	}
+	opened, err := openFile(d.options.Path, maxSize)
+	if err != nil {
+		return err
+	}
+	d.readMutex.Lock()
+	previous := d.file
+	d.file = opened
+	d.readMutex.Unlock()
+	if previous == nil {
+		d.watched = d.options.StateFiles.WatchFile(d.options.Path, &d.writeMutex, d.rewriteFile)
+		return d.measureUsage()
+	}
+	d.watched.RecordState()
+	return cmp.Or(previous.database.Close(), d.measureUsage())
+}
+
+func (d *disk) measureUsage() error {
+	var fileSystem unix.Statfs_t
+	usedSize, fileSize, err := d.file.measureSizes()
+	if err := cmp.Or(err, unix.Statfs(d.options.Path, &fileSystem)); err != nil {
+		return err
+	}
+	availableSize := int64(fileSystem.Bavail * uint64(fileSystem.Bsize))
+	d.usage.Store(&Usage{UsedSize: usedSize, FileSize: fileSize, LimitSize: computeLimitSize(d.options.MaxSize, fileSize, availableSize)})
+	return nil
+}
+
+// rewriteFile copies the records of the open file to its path, without the free pages. It requires writeMutex.
+func (d *disk) rewriteFile() error {
+	copyPath := d.options.Path + copySuffix
+	err := d.file.copyRecords(copyPath)
+	if err == nil {
+		err = cmp.Or(os.Rename(copyPath, d.options.Path), atomicfile.SyncDirectory(filepath.Dir(copyPath)))
+	}
+	if err == nil {
+		err = d.openFile()
+	}
+	return d.recordDamage(cmp.Or(err, os.RemoveAll(copyPath)))
+}
+
+func (d *disk) recordDamage(err error) error {
+	if errors.Is(err, ErrDamaged) {
+		d.damage.CompareAndSwap(nil, &err)
+	}
+	return err
+}
+
+func (d *disk) getDamage() error {
+	if damage := d.damage.Load(); damage != nil {
+		return *damage
+	}
+	return nil
+}
+
+// readRecords is like [file.readRecords], and returns nothing of a damaged file.
+func (d *disk) readRecords(key []byte, isReverse bool, maxCount int) []record {
+	d.readMutex.Lock()
+	defer d.readMutex.Unlock()
+	if d.file == nil || d.getDamage() != nil {
+		return nil
+	}
+	records, err := d.file.readRecords(key, isReverse, maxCount)
+	if err != nil {
+		d.damage.CompareAndSwap(nil, new(fmt.Errorf("read %s: %w", d.options.Path, errors.Join(ErrDamaged, err))))
+		return nil
+	}
+	return records
+}
+
+func (d *disk) callFaultHook(operation archive.Operation) error {
+	if d.options.FaultHook == nil {
+		return nil
+	}
+	return d.options.FaultHook(operation, d.options.Path)
+}
+
+func (d *disk) writeChanges(changes []record) error {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	if err := cmp.Or(d.getDamage(), d.callFaultHook(archive.OperationWrite), d.callFaultHook(archive.OperationSync)); err != nil {
+		return err
+	}
+	prepareFile := d.watched.RestoreIfLost
+	if d.file == nil {
+		prepareFile = d.createFile
+	}
+	if err := prepareFile(); err != nil {
+		return err
+	}
+	if err := d.file.writeChanges(changes); err != nil {
+		return d.recordDamage(err)
+	}
+	// A loss during the write must not become the expected state.
+	if err := d.watched.RestoreIfLost(); err != nil {
+		return err
+	}
+	d.watched.RecordState()
+	err := d.measureUsage()
+	if usage := d.usage.Load(); err == nil && int64(d.file.database.MaxSize) > d.options.MaxSize && usage.UsedSize <= usage.LimitSize {
+		return d.rewriteFile()
+	}
+	return d.recordDamage(err)
+}
+
+// createFile removes what an earlier attempt has left.
+func (d *disk) createFile() error {
+	directory := filepath.Dir(d.options.Path)
+	if err := cmp.Or(atomicfile.MakeDirectory(directory, 0o700), os.RemoveAll(d.options.Path)); err != nil {
+		return err
+	}
+	if err := d.openFile(); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(directory)
+}
+
+func (d *disk) deleteFile(damage error) error {
+	d.options.ReportDamage(damage)
+	d.watched.StopWatching()
+	if d.file != nil {
+		d.file.discardContent()
+	}
+	d.file = nil
+	return os.RemoveAll(d.options.Path)
+}
+
+func (d *disk) closeFile() error {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	if damage := d.getDamage(); damage != nil {
+		return d.deleteFile(damage)
+	}
+	d.watched.StopWatching()
+	if d.file == nil {
+		return nil
+	}
+	return d.file.database.Close()
+}

@@ -1,0 +1,282 @@
+package evidencetable
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/bbolt"
+	bberrors "go.etcd.io/bbolt/errors"
+
+	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/statefile"
+	"laketon.example/laketon/internal/storage/statefile/statefiletest"
+)
+
+const testMaxSize = 64 << 20
+
+// fixture is a table whose owner and writer are the test's goroutine.
+type fixture struct {
+	*Table
+	t           *testing.T
+	options     Options
+	damageCount int
+}
+
+func newFixture(t *testing.T, maxSize int64) *fixture {
+	f := &fixture{t: t}
+	f.options = Options{
+		Path: filepath.Join(t.TempDir(), "evidence", "table"), MaxSize: maxSize, ReportDamage: func(error) { f.damageCount++ },
+		StateFiles: statefile.NewMonitor(slog.New(slog.DiscardHandler)),
+	}
+	f.openTable()
+	t.Cleanup(func() { require.NoError(t, f.Close()) })
+	return f
+}
+
+func (f *fixture) openTable() {
+	var err error
+	f.Table, err = Open(f.options)
+	require.NoError(f.t, err)
+}
+
+func (f *fixture) reopenTable() {
+	require.NoError(f.t, f.Close())
+	f.openTable()
+}
+
+func (f *fixture) commitChanges() error {
+	commit := f.BeginCommit()
+	err := commit.WriteChanges()
+	if err == nil {
+		f.FinishCommit(commit)
+	}
+	return err
+}
+
+func buildKey(number int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(number)) }
+
+func buildValue(number int) []byte { return bytes.Repeat(buildKey(number), 30) }
+
+func (f *fixture) storeRecords(count int) {
+	for number := range count {
+		f.PutValue(buildKey(number), buildValue(number))
+	}
+	require.NoError(f.t, f.commitChanges())
+}
+
+// countRecords fails the test on a record that storeRecords did not write.
+func (f *fixture) countRecords() (count int) {
+	for key, value := range f.ScanRange([]byte{0}, []byte{0xff}, false) {
+		require.True(f.t, bytes.Equal(bytes.Repeat(key, 30), value), "key=%x", key)
+		count++
+	}
+	return count
+}
+
+func TestTableAgreesWithMapAcrossCommitsAndCrashes(t *testing.T) {
+	const keyCount = 1000
+	f, random := newFixture(t, testMaxSize), rand.New(rand.NewPCG(1, 1))
+	expected, durable := make(map[int][]byte), make(map[int][]byte)
+	var commit *Commit
+	for step := range 20_000 {
+		number := random.IntN(keyCount)
+		switch choice := random.IntN(1000); {
+		case choice < 500:
+			expected[number] = buildValue(step)[:random.IntN(100)]
+			f.PutValue(buildKey(number), expected[number])
+		case choice < 800:
+			delete(expected, number)
+			f.DeleteValue(buildKey(number))
+		case choice < 900:
+			require.Equal(t, expected[number], f.GetValue(buildKey(number)), "step=%d", step)
+		case choice < 990:
+			end, isReverse := number+random.IntN(200), random.IntN(2) == 0
+			var expectedRecords, actualRecords []record
+			for next := number; next < end; next++ {
+				if expected[next] != nil {
+					expectedRecords = append(expectedRecords, record{buildKey(next), expected[next]})
+				}
+			}
+			if isReverse {
+				slices.Reverse(expectedRecords)
+			}
+			for key, value := range f.ScanRange(buildKey(number), buildKey(end), isReverse) {
+				actualRecords = append(actualRecords, record{key, value})
+			}
+			require.Equal(t, expectedRecords, actualRecords, "step=%d", step)
+		case choice == 999:
+			f.reopenTable()
+			expected, commit = maps.Clone(durable), nil
+		case commit == nil:
+			commit, durable = f.BeginCommit(), maps.Clone(expected)
+			require.NoError(t, commit.WriteChanges())
+		default:
+			f.FinishCommit(commit)
+			commit = nil
+		}
+	}
+	require.NoError(t, errors.Join(f.commitChanges(), f.GetFailure()))
+	require.False(t, f.HasChanges())
+	require.Zero(t, f.backlogSize)
+	require.Zero(t, f.damageCount)
+}
+
+func TestFailedCommitKeepsChangesUntilBacklogLimit(t *testing.T) {
+	f := newFixture(t, testMaxSize)
+	var fault error = syscall.ENOSPC
+	f.options.FaultHook = func(archive.Operation, string) error { return fault }
+	f.reopenTable()
+	f.PutValue(buildKey(0), buildValue(0))
+	require.ErrorIs(t, f.commitChanges(), fault)
+	fault = nil
+	require.NoError(t, f.commitChanges())
+
+	addChanges := func(firstNumber, count int) {
+		for number := range count {
+			f.PutValue(buildKey(firstNumber+number), make([]byte, maxBacklogSize/16))
+		}
+	}
+	addChanges(100, 15)
+	require.False(t, f.IsBacklogged())
+	addChanges(200, 1)
+	require.True(t, f.IsBacklogged())
+	addChanges(300, 16)
+	require.NoError(t, f.GetFailure())
+	addChanges(400, 1)
+	require.ErrorIs(t, f.GetFailure(), ErrBacklog)
+	f.reopenTable()
+	require.Equal(t, 1, f.countRecords())
+}
+
+func TestFileNeverExceedsMaxSize(t *testing.T) {
+	const maxSize = 1 << 20
+	f := newFixture(t, maxSize)
+	var err error
+	for number := 0; err == nil && number < maxSize; number++ {
+		f.PutValue(buildKey(number), buildValue(number))
+		if number%500 == 0 {
+			err = f.commitChanges()
+		}
+	}
+	require.ErrorIs(t, err, bberrors.ErrMaxSizeReached)
+	require.Greater(t, f.GetUsage().UsedSize, f.GetUsage().LimitSize)
+	status, err := os.Stat(f.options.Path)
+	require.NoError(t, err)
+	require.LessOrEqual(t, status.Size(), int64(maxSize))
+}
+
+func TestFileShrinksToLoweredMaxSize(t *testing.T) {
+	const recordCount, keptCount = 20_000, 1000
+	f := newFixture(t, testMaxSize)
+	f.storeRecords(recordCount)
+	f.options.MaxSize = 1 << 20
+	f.reopenTable()
+	for number := range recordCount {
+		if number%(recordCount/keptCount) != 0 {
+			f.DeleteValue(buildKey(number))
+		}
+	}
+	require.NoError(t, f.commitChanges())
+	status, err := os.Stat(f.options.Path)
+	require.NoError(t, err)
+	require.LessOrEqual(t, status.Size(), f.options.MaxSize)
+	f.options.StateFiles.CheckFiles()
+	require.Zero(t, f.options.StateFiles.CountLosses())
+	f.reopenTable()
+	require.Equal(t, keptCount, f.countRecords())
+}
+
+func TestLimitStaysBelowFileSizeOnAFullFileSystem(t *testing.T) {
+	const maxSize, fileSize = 4 << 30, 1 << 30
+	require.Greater(t, computeLimitSize(maxSize, fileSize, 10*minAvailableSize), int64(maxSize*7/8))
+	require.Less(t, computeLimitSize(maxSize, fileSize, minAvailableSize), int64(fileSize))
+	require.Equal(t, computeLimitSize(maxSize, fileSize, minAvailableSize), computeLimitSize(maxSize, fileSize, 0))
+	require.Greater(t, computeLimitSize(maxSize, 0, 0), int64(minLimitSize/4))
+}
+
+func TestDamagedFileYieldsNoWrongRecordAndIsReplaced(t *testing.T) {
+	const recordCount = 300
+	f, random := newFixture(t, testMaxSize), rand.New(rand.NewPCG(1, 1))
+	f.storeRecords(recordCount)
+	pageCount := int(f.GetUsage().FileSize / pageSize)
+	original, err := os.ReadFile(f.options.Path)
+	require.NoError(t, err)
+	for trial := range 300 {
+		require.NoError(t, f.Close())
+		content := slices.Clone(original)
+		offset := random.IntN(pageCount) * pageSize
+		switch trial % 6 {
+		case 0:
+			content = content[:offset+1]
+		case 1:
+			clear(content[offset:][:pageSize])
+		case 2:
+			content[offset+random.IntN(pageSize)] ^= 1 << random.IntN(8)
+		default:
+			content[offset+random.IntN(64)] ^= 1 << random.IntN(8)
+		}
+		require.NoError(t, os.WriteFile(f.options.Path, content, 0o600))
+		f.openTable()
+		f.countRecords()
+		f.PutValue(buildKey(0), buildValue(0))
+		if err := cmp.Or(f.GetFailure(), f.commitChanges()); err != nil {
+			require.ErrorIs(t, f.GetFailure(), ErrDamaged, "trial=%d: %v", trial, err)
+			f.reopenTable()
+			require.Zero(t, f.countRecords())
+			require.NoError(t, f.GetFailure())
+		}
+	}
+	require.Greater(t, f.damageCount, 150)
+}
+
+func TestCycleOfPagesIsDamage(t *testing.T) {
+	f := newFixture(t, testMaxSize)
+	f.storeRecords(300)
+	require.NoError(t, f.disk.file.runTransaction(false, func(bucket *bbolt.Bucket, _ *pageLoader) error {
+		rootID := uint64(bucket.Root())
+		_, err := f.disk.file.descriptor.WriteAt(binary.NativeEndian.AppendUint64(nil, rootID), int64(rootID*pageSize+pageHeaderSize+branchChildOffset))
+		return err
+	}))
+	require.Zero(t, f.countRecords())
+	require.ErrorIs(t, f.GetFailure(), ErrDamaged)
+}
+
+func TestFaultInMappingIsDamage(t *testing.T) {
+	f := newFixture(t, testMaxSize)
+	f.storeRecords(300)
+	err := f.disk.file.runTransaction(false, func(bucket *bbolt.Bucket, _ *pageLoader) error {
+		require.NoError(t, os.Truncate(f.options.Path, 0))
+		bucket.Get(buildKey(1))
+		return nil
+	})
+	require.ErrorIs(t, err, ErrDamaged)
+}
+
+func TestLostFileIsWrittenAgain(t *testing.T) {
+	statefiletest.RunLosses(t, func(t *testing.T, loseFile func(string)) {
+		f := newFixture(t, testMaxSize)
+		f.storeRecords(3000)
+		loseFile(f.options.Path)
+		f.options.StateFiles.CheckFiles()
+		require.EqualValues(t, 1, f.options.StateFiles.CountLosses())
+		f.reopenTable()
+		if strings.HasSuffix(t.Name(), "truncated") {
+			require.Equal(t, 1, f.damageCount)
+			f.storeRecords(3000)
+		}
+		require.Equal(t, 3000, f.countRecords())
+		require.Zero(t, f.options.StateFiles.CountUnrestored())
+	})
+}
