@@ -177,7 +177,8 @@ func (e *Engine) HandleVerified(now Instant, job verify.Job) {
 // HandleLinkPath records the path to a member: before the HandleLinkState of each new link, and when it changes.
 func (e *Engine) HandleLinkPath(now Instant, id protocol.MemberID, path wire.Path) {
 	if e.setTime(now); id != e.member.Self.ID {
-		e.member.EditPeer(id).Path = path
+		peer := e.member.EditPeer(id)
+		peer.Path, peer.IsPathKnown = path, true
 	}
 }
 

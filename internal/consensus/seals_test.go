@@ -23,7 +23,7 @@ func buildSeal(network *testnet.Network, certificate *protocol.LeaderCertificate
 
 func (m *testMember) upgradeLinks() *testMember {
 	for id := range protocol.MemberID(4) {
-		m.engine.HandleLinkPath(m.now, id+1, wire.Path{Version: wire.Version2})
+		m.engine.HandleLinkPath(m.now, id+1, wire.Path{})
 	}
 	return m
 }

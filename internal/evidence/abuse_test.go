@@ -105,7 +105,7 @@ func TestForgedForkHaltsNobody(t *testing.T) {
 	require.Nil(t, c.nodes[0].stored.Fork)
 }
 
-func TestProofFloodCostsOneProofForEachSender(t *testing.T) {
+func TestUnsolicitedProofsCostNoVerification(t *testing.T) {
 	c := newModelCluster(t, 7, 2)
 	forged := c.buildProof(0)
 	forged.First.Signers, forged.Second.Signers = protocol.NewBitmap(7, 6), protocol.NewBitmap(7, 6)
@@ -120,7 +120,6 @@ func TestProofFloodCostsOneProofForEachSender(t *testing.T) {
 	require.Zero(t, flood(func(proofs []protocol.Evidence) codec.Value {
 		return &evidence.Frame{Pages: []evidence.Page{{Log: evidence.LogProofs, PollNumber: 1, Proofs: proofs}}}
 	}), "pages that answer no poll")
-	require.Equal(t, 4, flood(func(proofs []protocol.Evidence) codec.Value { return &evidence.FrameV1{Proofs: proofs} }))
 }
 
 // The faulty members claim every conflict without end, so that honest nodes exhaust their shared quotas before and after the heal.
@@ -186,9 +185,6 @@ func FuzzFrame(f *testing.F) {
 	c := newModelCluster(f, 4, 1)
 	skip := c.signVotes(c.buildStatement(protocol.TypeSkip, 1, 0), 0)
 	proofs := []protocol.Evidence{{First: *skip, Second: *skip}}
-	f.Add(codec.Encode(&evidence.FrameV1{Session: 1, ToSequence: 1, Accused: []protocol.MemberID{2}, RequestedMembers: []protocol.MemberID{0}, Proofs: proofs}))
-	claims := []evidence.ClaimV1{{Type: protocol.TypeSkip, Number: 1, Signers: protocol.NewBitmap(4, 3)}, {Type: protocol.TypeSeal, SetNumber: 1, Number: 1 << 63}}
-	f.Add(codec.Encode(&evidence.FrameV1{Session: 1, ToSequence: 1, Claims: claims, RequestNumber: 1, RequestedClaims: claims}))
 	f.Add(codec.Encode(&evidence.Frame{
 		Polls: []evidence.Poll{{Log: evidence.LogConflicts, Cursor: evidence.Cursor{End: 9, Gaps: []evidence.Gap{{Start: 1, End: 5}}}}, {Log: evidence.LogProofs}},
 		Pages: []evidence.Page{
@@ -207,7 +203,6 @@ func FuzzFrame(f *testing.F) {
 			}
 		}
 		c.nodes[0].setLinked(0, true)
-		c.nodes[1].HandleLinkState(0, wire.Version1)
 		for _, node := range c.nodes {
 			node.inbox = append(node.inbox, delivery{0, encoded})
 		}

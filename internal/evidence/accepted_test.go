@@ -8,7 +8,6 @@ import (
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/wire"
 )
 
 // sendInvalid sends count statements of faulty member about number, each with another member's signature.
@@ -168,26 +167,4 @@ func TestRetransmittedVotesCostACollectorOneCheckForEachStatement(t *testing.T) 
 		}
 	}))
 	require.Equal(t, 10, collector.GetStatistics().CheckCount)
-}
-
-func TestProofsPassToAndFromAPeerOfVersion1(t *testing.T) {
-	c := newModelCluster(t, 10, 3)
-	const peer, session = 2, 77
-	node := c.nodes[0]
-	exchange := func(frame *evidence.FrameV1) []evidence.FrameV1 {
-		c.framesV1, frame.Session, frame.Accused = nil, session, []protocol.MemberID{0, 9}
-		node.receiveFrame(peer, frame)
-		c.runFor(2 * time.Second)
-		return c.framesV1
-	}
-	node.HandleLinkState(peer, wire.Version1)
-	request := exchange(&evidence.FrameV1{ToSequence: 5})[0]
-	require.Equal(t, []protocol.MemberID{0, 9}, request.RequestedMembers)
-	require.Equal(t, []uint64{session, 5}, []uint64{request.AcknowledgedSession, request.AcknowledgedSequence})
-
-	announcements := exchange(&evidence.FrameV1{Proofs: []protocol.Evidence{*c.buildProof(0)}})
-	c.requireProofs([]int{0})
-	require.Equal(t, []protocol.MemberID{0}, announcements[len(announcements)-1].Accused)
-	require.Empty(t, exchange(&evidence.FrameV1{Proofs: []protocol.Evidence{*c.buildProof(0)}}), "a useless answer must not cause another request")
-	require.Equal(t, []protocol.Evidence{*c.buildProof(0)}, exchange(&evidence.FrameV1{RequestedMembers: []protocol.MemberID{0}})[0].Proofs)
 }

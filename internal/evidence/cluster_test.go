@@ -69,8 +69,6 @@ type cluster struct {
 	// coordinator is named in every header, and headers holds them by hash.
 	coordinator int
 	headers     map[protocol.Hash]protocol.Header
-	// framesV1 holds the frames of version 1 that were sent.
-	framesV1 []evidence.FrameV1
 	// onStep, if set, is called before each step.
 	onStep func()
 	// onFaultyMemberFrame, if set, sees the frames that a faulty member receives.
@@ -135,11 +133,8 @@ func (c *cluster) createMachine(node *testNode) {
 }
 
 func (node *testNode) setLinked(peer protocol.MemberID, isLinked bool) {
-	if node.deadline = 0; isLinked {
-		node.HandleLinkState(peer, wire.Version2)
-	} else {
-		node.HandleLinkState(peer, 0)
-	}
+	node.deadline = 0
+	node.HandleLinkState(peer, isLinked)
 }
 
 func (node *testNode) isOffender(id protocol.MemberID) bool {
@@ -259,10 +254,6 @@ func (c *cluster) performOutput(node *testNode, output evidence.Output) {
 	for _, send := range output.Sends {
 		if receiver := c.getNode(send.To); receiver != nil && receiver.side == node.side {
 			receiver.inbox = append(receiver.inbox, delivery{node.id, send.Frame})
-		} else if receiver == nil && send.Frame[0] == wire.Version1 {
-			var frame evidence.FrameV1
-			require.NoError(c.t, codec.Decode(send.Frame, &frame))
-			c.framesV1 = append(c.framesV1, frame)
 		} else if receiver == nil && c.onFaultyMemberFrame != nil {
 			var frame evidence.Frame
 			require.NoError(c.t, codec.Decode(send.Frame, &frame))

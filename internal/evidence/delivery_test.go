@@ -9,7 +9,6 @@ import (
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/wire"
 )
 
 func (c *cluster) serveStatements(log evidence.Log, statements ...protocol.SignedStatement) {
@@ -111,11 +110,6 @@ func TestAccusedPeerGetsOnlyProofsAndThoseSlowly(t *testing.T) {
 	require.Empty(t, c.readPages(evidence.Poll{Log: evidence.LogClaims}, proofTimeout))
 	require.Len(t, c.readPages(evidence.Poll{Log: evidence.LogProofs}, proofTimeout), 2)
 	require.Empty(t, c.listPolls())
-
-	c.nodes[0].HandleLinkState(0, wire.Version1)
-	c.nodes[0].receiveFrame(0, &evidence.FrameV1{Proofs: []protocol.Evidence{*c.buildProof(98)}})
-	c.runFor(time.Second)
-	require.Zero(t, c.sumStatistics().CheckCount)
 }
 
 func TestBacklogOfClaimsIsReadWithoutAPause(t *testing.T) {
@@ -255,21 +249,4 @@ func TestAnswerOfAnUnknownMemberSetIsNoOffence(t *testing.T) {
 	signed.MemberSetHash = buildHash(1)
 	c.serveStatements(evidence.LogConflicts, *signed)
 	require.False(t, c.nodes[0].isOffender(0))
-}
-
-func TestPeerOfVersion1GetsOneAcknowledgementForEachAnnouncement(t *testing.T) {
-	c := newModelCluster(t, 4, 3)
-	c.nodes[0].HandleLinkState(0, wire.Version1)
-	for _, test := range []struct {
-		frame    evidence.FrameV1
-		expected int
-	}{
-		{evidence.FrameV1{Session: 1}, 0}, {evidence.FrameV1{Session: 1, FromSequence: 2, ToSequence: 2}, 1},
-		{evidence.FrameV1{Session: 1, FromSequence: 2, ToSequence: 2}, 0}, {evidence.FrameV1{Session: 1, FromSequence: 2, ToSequence: 3}, 1},
-	} {
-		c.framesV1 = nil
-		c.nodes[0].receiveFrame(0, &test.frame)
-		c.runFor(time.Second)
-		require.Len(t, c.framesV1, test.expected, "%+v", test.frame)
-	}
 }

@@ -3,7 +3,6 @@ package evidence
 import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
-	"laketon.example/laketon/internal/wire"
 )
 
 // Log names one of the append-only logs of a process.
@@ -40,7 +39,6 @@ type Frame struct {
 
 // Transcode implements [codec.Value].
 func (frame *Frame) Transcode(c *codec.Codec) {
-	c.Constant("version", wire.Version2)
 	c.Bool(&frame.IsPollRequested)
 	codec.Slice(c, &frame.Polls, int(logCount))
 	codec.Slice(c, &frame.Pages, int(logCount))
@@ -143,7 +141,17 @@ type Claim struct {
 
 // Transcode implements [codec.Value].
 func (claim *Claim) Transcode(c *codec.Codec) {
-	if (*ClaimV1)(claim).Transcode(c); claim.Signers.GetSize() == 0 {
+	c.Uint32(&claim.SetNumber)
+	c.Uint8((*uint8)(&claim.Type))
+	if claim.Type < protocol.TypePrepare || claim.Type > protocol.TypeSeal {
+		c.Fail("statementType=%d, expected %d to %d", claim.Type, protocol.TypePrepare, protocol.TypeSeal)
+	}
+	c.Uint64(&claim.Number)
+	if claim.Type != protocol.TypeSkip {
+		claim.Content.Transcode(c)
+	}
+	claim.Signers.Transcode(c)
+	if claim.Signers.GetSize() == 0 {
 		c.Uint16(&claim.SignerIndex)
 	}
 }

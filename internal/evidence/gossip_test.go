@@ -10,7 +10,6 @@ import (
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/wire"
 )
 
 const (
@@ -201,11 +200,10 @@ func TestSampleFollowsLinksAndDropsFaultyMembers(t *testing.T) {
 	require.Equal(t, sample, listSample())
 
 	node.HandleProof(c.buildProof(int(sample[0])))
-	node.HandleFrame(c.now, sample[1], []byte{wire.Version2})
-	node.HandleLinkState(sample[2], wire.Version1)
+	node.HandleFrame(c.now, sample[1], []byte{2})
 	actual := listSample()
-	require.Subset(t, actual, sample[3:])
-	for _, dropped := range sample[:3] {
+	require.Subset(t, actual, sample[2:])
+	for _, dropped := range sample[:2] {
 		require.NotContains(t, actual, dropped)
 	}
 }

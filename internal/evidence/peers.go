@@ -5,7 +5,6 @@ import (
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
-	"laketon.example/laketon/internal/wire"
 )
 
 // A node reads LogProofs and LogStatements from its sample: the first sampleSize peers, in a secret
@@ -36,8 +35,7 @@ type member struct {
 	id protocol.MemberID
 	// position is the index in [Machine.members].
 	position int
-	// version is that of the link, or 0.
-	version  int
+	isLinked bool
 	linkedAt time.Duration
 	// hasSpoken is set once the peer has sent a frame. The node polls no other peer outside its sample.
 	isSampled, hasSpoken bool
@@ -52,7 +50,6 @@ type member struct {
 	pollRequestAt    time.Duration
 	pollRequestCount int
 	needsPollRequest bool
-	exchangeV1       exchangeV1
 	recentClaims     RecentClaims
 	// notifiedProofEnd is the end of LogProofs at the last notice on this link. proofNoticeAt is the time of the next, or 0.
 	notifiedProofEnd uint64
@@ -83,15 +80,18 @@ func (m *Machine) getMember(id protocol.MemberID) *member {
 	return added
 }
 
-// HandleLinkState reports each new link to a peer with its version of the peer protocol, and the loss of the last one with version 0.
-func (m *Machine) HandleLinkState(id protocol.MemberID, version int) {
+// HandleLinkState reports each new link to a peer, and the loss of the last one.
+func (m *Machine) HandleLinkState(id protocol.MemberID, isLinked bool) {
 	if id == m.config.Self {
 		return
 	}
 	peer := m.getMember(id)
-	m.linkCount += min(version, 1) - min(peer.version, 1)
-	peer.version, peer.pollRequestAt, peer.pollRequestCount, m.isSampleCurrent = version, 0, 0, false
-	peer.exchangeV1.restartExchange()
+	if isLinked && !peer.isLinked {
+		m.linkCount++
+	} else if !isLinked && peer.isLinked {
+		m.linkCount--
+	}
+	peer.isLinked, peer.pollRequestAt, peer.pollRequestCount, m.isSampleCurrent = isLinked, 0, 0, false
 	peer.notifiedProofEnd, peer.proofNoticeAt, peer.hasPolledProofs = 0, 0, false
 	for log := range peer.readers {
 		peer.readers[log].isPolling, peer.readers[log].pollAt = false, 0
@@ -108,7 +108,7 @@ func (m *Machine) selectSample() {
 	sampledCount := 0
 	for _, peer := range m.sampleOrder {
 		wasSampled := peer.isSampled
-		if peer.isSampled = sampledCount < sampleSize && peer.version >= wire.Version2 && !m.proofs.isAccused(peer.id) && !m.isOffender(peer.id); peer.isSampled {
+		if peer.isSampled = sampledCount < sampleSize && peer.isLinked && !m.proofs.isAccused(peer.id) && !m.isOffender(peer.id); peer.isSampled {
 			sampledCount++
 		}
 		if peer.isSampled && !wasSampled {
@@ -124,7 +124,7 @@ func (m *Machine) wakeReaders() {
 		for log, poll := range peer.polls {
 			needsPoll := poll == nil && Log(log) >= LogClaims && len(m.logs[log].entries) > 0 && peer.exchangeJob.dueAt == 0
 			needsNotice := Log(log) == LogProofs && peer.notifiedProofEnd < m.logs[log].end && peer.proofNoticeAt == 0
-			if needsPoll || needsNotice || poll != nil && poll.Cursor.End < m.logs[log].end || peer.version == wire.Version1 {
+			if needsPoll || needsNotice || poll != nil && poll.Cursor.End < m.logs[log].end {
 				m.scheduler.addJob(&peer.exchangeJob)
 			}
 		}
@@ -133,21 +133,14 @@ func (m *Machine) wakeReaders() {
 
 // HandleFrame takes a frame that the link has authenticated as sent by from. It verifies no signature.
 func (m *Machine) HandleFrame(now time.Duration, from protocol.MemberID, encoded []byte) {
-	// A later format version is no offence.
-	if m.now = now; len(encoded) > 0 && encoded[0] > wire.Version2 {
-		return
-	}
+	m.now = now
 	peer := m.getMember(from)
 	var frame Frame
-	var frameV1 FrameV1
-	switch isV1 := len(encoded) > 0 && encoded[0] == wire.Version1; {
-	case isV1 && codec.Decode(encoded, &frameV1) == nil:
-		m.handleFrameV1(peer, &frameV1)
-	case !isV1 && codec.Decode(encoded, &frame) == nil:
+	if codec.Decode(encoded, &frame) == nil {
 		peer.hasSpoken = true
 		peer.storePolls(frame.Polls, m.config.Session)
 		m.handlePages(peer, &frame)
-	default:
+	} else {
 		m.addOffender(from)
 	}
 	m.scheduler.addJob(&peer.exchangeJob)
@@ -179,11 +172,8 @@ func (m *Machine) exchangeFrames(peer *member) (hasMore bool) {
 		peer.readers, peer.conflicts.entries = [logCount]reader{}, nil
 		return false
 	}
-	if hasMore = m.readMetered(peer); peer.version == wire.Version1 {
-		hasMore = m.prepareAnswerV1(peer) || hasMore
-		m.sendFrameV1(peer)
-	}
-	if peer.version < wire.Version2 {
+	hasMore = m.readMetered(peer)
+	if !peer.isLinked {
 		return hasMore
 	}
 	frame := Frame{}

@@ -248,7 +248,6 @@ func (m *Machine) publishProofs() {
 			m.output.Released = append(m.output.Released, id)
 			// The node has not read the logs of the accused, whose requests for a poll have backed off.
 			peer := m.getMember(id)
-			peer.exchangeV1.needsRewind = true
 			m.scheduler.addJob(&peer.exchangeJob)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/wire"
 )
 
 // isSampled reports whether a node reads log only from its sample, apart from notices.
@@ -77,12 +76,9 @@ func (m *Machine) addPolls(peer *member, frame *Frame) {
 // rewindReaders reads the logs again that had entries of a member set or round that the node had not reached.
 func (m *Machine) rewindReaders() {
 	for _, peer := range m.members {
-		if peer.version == wire.Version1 {
-			m.rewindClaimsV1(peer)
-		}
 		for log := range peer.readers {
 			if peer.readers[log].needsRewind {
-				peer.readers[log], peer.exchangeV1.isRequestDue = reader{isNotified: Log(log) == LogProofs}, true
+				peer.readers[log] = reader{isNotified: Log(log) == LogProofs}
 				m.scheduler.addJob(&peer.exchangeJob)
 			}
 		}
@@ -254,9 +250,5 @@ func (m *Machine) readClaim(peer *member, log Log, claim *Claim) {
 
 // deferClaim makes the node read claim again, whose member set or round it has not reached.
 func (m *Machine) deferClaim(peer *member, log Log, claim *Claim) {
-	if peer.version == wire.Version1 {
-		m.deferClaimV1(peer, claim)
-	} else {
-		peer.readers[log].needsRewind = true
-	}
+	peer.readers[log].needsRewind = true
 }

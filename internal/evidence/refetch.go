@@ -34,7 +34,6 @@ func (m *Machine) compareRefetched() {
 		for log := LogClaims; log < logCount; log++ {
 			peer.readers[log].needsRewind = peer.readers[log].page.Cursor.End > 0
 		}
-		peer.exchangeV1.requestAllClaims()
 		m.scheduler.addJob(&peer.exchangeJob)
 	}
 	m.rewindReaders()

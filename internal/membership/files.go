@@ -14,7 +14,7 @@ import (
 	"laketon.example/laketon/internal/protocol/codec"
 )
 
-// The state file has version 1, because the release of commit 0fbfac0 overwrites any other, and with it a named set.
+// Earlier releases stored a state of version 1 and its readiness in two files.
 const (
 	stateFileName     = "membership.state"
 	readinessFileName = "membership.readiness"
@@ -42,20 +42,10 @@ func ignoreMissingFile(err error) error {
 
 // WriteState makes encoded, an argument of Config.SaveState, durable in dataDirectory.
 func WriteState(dataDirectory string, encoded []byte) error {
-	var state storedState
-	if err := codec.Decode(encoded, &state); err != nil {
+	if err := atomicfile.WriteFile(filepath.Join(dataDirectory, stateFileName), encoded, 0o644); err != nil {
 		return err
 	}
-	readiness, readinessPath := state.readiness, filepath.Join(dataDirectory, readinessFileName)
-	state.readiness = nil
-	content := codec.Encode(&state)
-	if err := atomicfile.WriteFile(filepath.Join(dataDirectory, stateFileName), content, 0o644); err != nil {
-		return err
-	}
-	if len(readiness) == 0 {
-		return ignoreMissingFile(os.Remove(readinessPath))
-	}
-	return atomicfile.WriteFile(readinessPath, codec.Encode(&readinessFile{sha256.Sum256(content), readiness}), 0o644)
+	return ignoreMissingFile(os.Remove(filepath.Join(dataDirectory, readinessFileName)))
 }
 
 // readOptionalFile returns nil for a missing file. A file with an unreadable sector reads as truncated there, which decoding detects as damage.

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"crypto/sha256"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -102,7 +104,7 @@ func TestAcceptNamedChangeAfterItsExpiry(t *testing.T) {
 	require.NoError(t, m.SubmitRequests(change))
 }
 
-func TestStateFileHasVersion1AndVersion2OpensWhole(t *testing.T) {
+func TestStateOpensFromOneFileOrTwo(t *testing.T) {
 	c := newTestCluster(t, 0)
 	m, directory := c.running[0], t.TempDir()
 	require.NoError(t, m.SubmitRequests(&wire.SetRequests{Change: c.BuildSuccession(testnet.Edit{Leaving: idList{6}}).Change}))
@@ -122,13 +124,20 @@ func TestStateFileHasVersion1AndVersion2OpensWhole(t *testing.T) {
 
 	require.NoError(t, WriteState(directory, m.state))
 	requireState(m.state)
-	content, err := os.ReadFile(path)
-	require.NoError(t, err)
+
+	var state storedState
+	require.NoError(t, codec.Decode(m.state, &state))
+	readiness := state.readiness
+	state.readiness = nil
+	content := codec.Encode(&state)
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, readinessFileName), codec.Encode(&readinessFile{sha256.Sum256(content), readiness}), 0o600))
+	requireState(m.state)
 	require.EqualValues(t, 1, content[0])
 	require.Len(t, New(m.config, m.now, content).ListCandidates(), 1)
 
-	// An earlier release replaces the state file, and leaves the readiness file.
-	require.NoError(t, os.WriteFile(path, earlierState, 0o600))
+	// The readiness file does not apply to another state.
+	require.NoError(t, WriteState(directory, earlierState))
 	requireState(earlierState)
 }
 

@@ -50,7 +50,7 @@ func TestForkIsDurableBeforeItIsReported(t *testing.T) {
 	held := cluster.WaitForProgress(0, 0).GetDecoded()
 	sibling := held.Header
 	sibling.TimeUnixMillis++
-	frame := &evidence.FrameV1{Session: 1, Fork: &evidence.Fork{First: *held, Second: *cluster.CertifyHeader(&sibling)}}
+	frame := &evidence.Frame{Pages: []evidence.Page{{Log: evidence.LogProofs, Fork: &evidence.Fork{First: *held, Second: *cluster.CertifyHeader(&sibling)}}}}
 	(<-handlers).HandleFrame(1, transport.LaneEvidence, codec.Encode(frame))
 	cluster.WaitForStatus(0, hasReason("fork"))
 	require.True(t, log.wasStored.Load())

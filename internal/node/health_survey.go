@@ -95,8 +95,6 @@ type peerHealth struct {
 	reportAskedAt time.Duration
 	// roundTrip is how long the latest answer took.
 	roundTrip time.Duration
-	// isHistoryKnown is not set for a peer of wire.Version1, which sends no report.
-	isHistoryKnown bool
 }
 
 func (peer *peerHealth) getTimeout() time.Duration {
@@ -133,7 +131,7 @@ func (peer *peerHealth) markAsked(now time.Duration) {
 }
 
 // memberHealth counts members of the current set, this one included.
-type memberHealth struct{ voterCount, completeHistoryCount, unknownHistoryCount int }
+type memberHealth struct{ voterCount, completeHistoryCount int }
 
 func (n *node) newHealthSurvey() *healthSurvey {
 	status, stored := n.status, n.archive
@@ -166,25 +164,20 @@ func (survey *healthSurvey) handleMessage(from protocol.MemberID, message *wire.
 		survey.mutex.Unlock()
 		survey.links.SendMessage(&wire.Message{Progress: progress, Body: new(survey.buildReport())}, from)
 	case *wire.HealthReport:
-		survey.recordReport(from, body, message.Progress, true)
-	case *wire.ClockReply:
-		// A survey's nonce is the time of its request, and the clock monitor's is random.
-		if survey.links.GetPath(from).Version < wire.Version2 && body.Nonce <= uint64(survey.clock.ReadMonotonic()) {
-			survey.recordReport(from, &wire.HealthReport{CanVote: true}, wire.Progress{Round: body.Nonce}, false)
-		}
+		survey.recordReport(from, body, message.Progress)
 	}
 }
 
 // recordReport ignores the second answer to a repeated request, which would pass for a quick answer to the next one.
 // progress.Round returns the time of the request, or is 0 from a peer of an earlier release.
-func (survey *healthSurvey) recordReport(from protocol.MemberID, report *wire.HealthReport, progress wire.Progress, isHistoryKnown bool) {
+func (survey *healthSurvey) recordReport(from protocol.MemberID, report *wire.HealthReport, progress wire.Progress) {
 	survey.mutex.Lock()
 	defer survey.mutex.Unlock()
-	if peer := survey.peers[from]; peer != nil && (progress.Round == 0 || progress.Round >= uint64(peer.awaitedSince)) {
+	if peer := survey.peers[from]; peer != nil && progress.Round >= uint64(peer.awaitedSince) {
 		if peer.isAwaited {
 			peer.roundTrip = survey.clock.ReadMonotonic() - peer.awaitedSince
 		}
-		peer.report, peer.isHistoryKnown, peer.isAwaited = report, isHistoryKnown, false
+		peer.report, peer.isAwaited = report, false
 		peer.reportedBatch, peer.reportAskedAt = progress.Batch, peer.awaitedSince
 	}
 }
@@ -344,12 +337,12 @@ func (survey *healthSurvey) surveyAllLocked(now time.Duration) {
 
 // sendRequestsLocked asks up to maxCount peers, starting with those asked least recently.
 func (survey *healthSurvey) sendRequestsLocked(now time.Duration, maxCount int) {
-	var recipients, version1Recipients []protocol.MemberID
+	var recipients []protocol.MemberID
 	refreshCount := 0
 	for _, id := range slices.SortedFunc(maps.Keys(survey.peers), func(a, b protocol.MemberID) int {
 		return cmp.Compare(survey.peers[a].askedAt, survey.peers[b].askedAt)
 	}) {
-		if len(recipients)+len(version1Recipients) == maxCount {
+		if len(recipients) == maxCount {
 			break
 		}
 		peer := survey.peers[id]
@@ -363,19 +356,14 @@ func (survey *healthSurvey) sendRequestsLocked(now time.Duration, maxCount int) 
 			}
 		}
 		peer.markAsked(now)
-		if survey.links.GetPath(id).Version < wire.Version2 {
-			version1Recipients = append(version1Recipients, id)
-		} else {
-			recipients = append(recipients, id)
-		}
+		recipients = append(recipients, id)
 	}
-	if len(recipients)+len(version1Recipients) == 0 {
+	if len(recipients) == 0 {
 		return
 	}
 	// The fan-out takes milliseconds, and the voting loop needs the mutex.
 	go func() {
 		survey.links.SendMessage(&wire.Message{Progress: wire.Progress{Round: uint64(now)}, Body: new(wire.HealthRequest)}, recipients...)
-		survey.links.SendMessage(&wire.Message{Body: &wire.ClockRequest{Nonce: uint64(now)}}, version1Recipients...)
 	}()
 }
 
@@ -424,7 +412,7 @@ func (survey *healthSurvey) listResponsivePeers() (ids []protocol.MemberID) {
 
 // surveyMembers asks the peers, and waits at most surveyTimeout for their answers.
 func (survey *healthSurvey) surveyMembers() (health memberHealth) {
-	own := &peerHealth{report: new(survey.buildReport()), isHistoryKnown: true}
+	own := &peerHealth{report: new(survey.buildReport())}
 	survey.mutex.Lock()
 	defer survey.mutex.Unlock()
 	survey.surveyAllLocked(survey.clock.ReadMonotonic())
@@ -440,9 +428,7 @@ func (survey *healthSurvey) surveyMembers() (health memberHealth) {
 		if peer.report.CanVote {
 			health.voterCount++
 		}
-		if !peer.isHistoryKnown {
-			health.unknownHistoryCount++
-		} else if peer.report.HasCompleteHistory {
+		if peer.report.HasCompleteHistory {
 			health.completeHistoryCount++
 		}
 	}

@@ -238,7 +238,7 @@ func (service *membershipService) advanceManager(ctx context.Context, events []c
 	}
 	for _, query := range actions.ReadinessQueries {
 		request := &wire.ApplicantRequest{ReadinessRequest: *query.Request, Checksums: query.Checksums}
-		startQuery(ctx, service, query.Address, request, service.manager.HandleReadinessResponse, query.Request)
+		startQuery(ctx, service, query.Address, request, service.manager.HandleReadinessResponse)
 	}
 	for _, query := range actions.ChainQueries {
 		startQuery(ctx, service, query.Address, query.Request, func(chain *wire.Chain) {
@@ -345,7 +345,7 @@ func (service *membershipService) watchKeyFile() {
 func startQuery[T any, Response interface {
 	*T
 	codec.Value
-}](ctx context.Context, service *membershipService, address string, request codec.Value, handleResponse func(Response), fallbacks ...codec.Value) {
+}](ctx context.Context, service *membershipService, address string, request codec.Value, handleResponse func(Response)) {
 	queried := service.queriedAddresses[reflect.TypeFor[T]()]
 	if queried == nil {
 		queried = make(map[string]bool)
@@ -356,13 +356,7 @@ func startQuery[T any, Response interface {
 	}
 	queried[address] = true
 	go func() {
-		var encoded []byte
-		var err error
-		for _, next := range append([]codec.Value{request}, fallbacks...) {
-			if err == nil && len(encoded) == 0 {
-				encoded, err = transport.SendQuery(ctx, address, service.trust.GetLatestVerifier().NetworkID, codec.Encode(next))
-			}
-		}
+		encoded, err := transport.SendQuery(ctx, address, service.trust.GetLatestVerifier().NetworkID, codec.Encode(request))
 		service.events.PushCall(func(consensus.Instant) {
 			delete(queried, address)
 			if response := Response(new(T)); err == nil && codec.Decode(encoded, response) == nil {
@@ -399,9 +393,6 @@ func (service *membershipService) answerQuery(callerHost string, encoded []byte)
 		if response := service.manager.AnswerHandoverRequest(callerHost, request); response != nil {
 			return codec.Encode(response)
 		}
-	}
-	if request := new(wire.ReadinessRequest); codec.Decode(encoded, request) == nil {
-		return service.answerReadinessQuery(request, nil)
 	}
 	if request := new(wire.ApplicantRequest); codec.Decode(encoded, request) == nil {
 		return service.answerReadinessQuery(&request.ReadinessRequest, &request.Checksums)

@@ -111,7 +111,6 @@ func (metrics *nodeMetrics) collectMembers(samples scrape) {
 	samples.addGauge("laketon_quorum_margin", "Members that have just shown that they can vote, this one included, minus the quorum size.", float64(margin))
 	const help = "Members that report an archive with every batch, and members whose release does not report that."
 	samples.addGauge("laketon_archive_members", help, float64(health.completeHistoryCount), "history", "complete")
-	samples.addGauge("laketon_archive_members", help, float64(health.unknownHistoryCount), "history", "unknown")
 }
 
 func (metrics *nodeMetrics) collectLinks(samples scrape) {

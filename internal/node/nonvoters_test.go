@@ -22,7 +22,7 @@ func TestOverviewRefreshesOutdatedReportsOfNonvoters(t *testing.T) {
 			calledAt := time.Now()
 			time.AfterFunc(roundTrip, func() {
 				for id, canVote := range canVoteByID {
-					survey.recordReport(id, &wire.HealthReport{CanVote: canVote}, wire.Progress{}, true)
+					survey.recordReport(id, &wire.HealthReport{CanVote: canVote}, wire.Progress{})
 				}
 			})
 			return survey.listNonvoters(), time.Since(calledAt)

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -190,14 +189,8 @@ func queryNodes(ctx context.Context, target *reachTarget, networkID protocol.Has
 	if err != nil {
 		return nil, err
 	}
-	if answer := new(wire.NodesResponse); len(encoded) > 0 {
-		return answer, codec.Decode(encoded, answer)
-	}
-	// A node of an earlier release declines. So does a proxy without a node behind it, which has no directory.
-	if encoded, err = transport.SendQuery(ctx, target.address, networkID, codec.Encode(&wire.DirectoryRequest{SetNumber: math.MaxUint32, HasNamedSet: true})); err != nil {
-		return nil, err
-	}
-	return &wire.NodesResponse{Member: target.member, HasLinks: true, HasSigner: true}, codec.Decode(encoded, new(wire.Directory))
+	answer := new(wire.NodesResponse)
+	return answer, codec.Decode(encoded, answer)
 }
 
 func (survey *reachSurvey) queryTarget(ctx context.Context, target *reachTarget) error {

@@ -52,7 +52,6 @@ func (r *router) HandleFrame(peer transport.PeerID, lane transport.Lane, frame [
 
 // HandleLinkPath implements [transport.Handler].
 func (r *router) HandleLinkPath(peer transport.PeerID, path wire.Path) {
-	r.services.evidence.HandleLinkPath(protocol.MemberID(peer), path)
 	r.links.SetPath(protocol.MemberID(peer), path)
 	r.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) {
 		engine.HandleLinkPath(now, protocol.MemberID(peer), path)

@@ -55,7 +55,7 @@ type sharedHealth memberHealth
 
 // Transcode implements [codec.Value].
 func (health *sharedHealth) Transcode(c *codec.Codec) {
-	for _, field := range []*int{&health.voterCount, &health.completeHistoryCount, &health.unknownHistoryCount} {
+	for _, field := range []*int{&health.voterCount, &health.completeHistoryCount} {
 		count := uint16(*field)
 		if c.Uint16(&count); c.IsDecoding() {
 			*field = int(count)

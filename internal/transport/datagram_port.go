@@ -165,9 +165,6 @@ func (p *datagramPort) receivePacket(packet receivedPacket) (pause time.Duration
 // openPacket returns the link for which packet is authentic and new, or nil.
 func (p *peerState) openPacket(packet []byte) (*link, datagramKind, []byte) {
 	for _, l := range p.links.load() {
-		if l.session == nil {
-			continue
-		}
 		if kind, body, isValid := l.session.openDatagram(packet); isValid {
 			return l, kind, body
 		}

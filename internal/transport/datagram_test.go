@@ -84,7 +84,6 @@ func TestSelectDatagramOrStreamByDelivery(t *testing.T) {
 	nodes := startDatagramNodes(t, createConfigs(t, 2))
 	first := nodes[1].waitForDatagrams(t, 0, true)[0]
 	require.Zero(t, first.stateCount, "expected the path before the link state")
-	require.Equal(t, wire.Version2, first.Version)
 	require.Positive(t, first.RoundTrip)
 	var frameCount, datagramCount int
 	for _, test := range []struct {
@@ -99,7 +98,7 @@ func TestSelectDatagramOrStreamByDelivery(t *testing.T) {
 		{LaneVoting, wire.DeliveryRetransmission, wire.MaxDatagramSize + 2, 0, 0},
 		{LaneSync, wire.DeliveryDatagram, 102, 1, 0},
 	} {
-		nodes[1].Send([]PeerID{0}, Frame{Lane: test.lane, Payload: createPayload(test.size), Delivery: test.delivery, MinVersion: wire.Version2})
+		nodes[1].Send([]PeerID{0}, Frame{Lane: test.lane, Payload: createPayload(test.size), Delivery: test.delivery})
 		frameCount, datagramCount = frameCount+test.frameCount, datagramCount+test.datagramCount
 		if test.frameCount > 0 {
 			require.Equal(t, receivedFrame{1, test.lane, createPayload(test.size)}, nodes[0].waitForFrames(t, frameCount)[frameCount-1])
@@ -123,26 +122,6 @@ func TestFanOutAndFanInAcrossBatchesAndSockets(t *testing.T) {
 	}
 	resumeReading()
 	require.ElementsMatch(t, expected, center.waitForFrames(t, len(leaves)))
-}
-
-func TestSendNothingNewToVersion1Peer(t *testing.T) {
-	for previousIndex := range 2 {
-		configs := createConfigs(t, 2)
-		configs[0].Dial = dialUnreachable
-		peers := configs[0].Peers
-		configs[previousIndex].Peers = nil
-		previous := startNode(t, configs[previousIndex])
-		previous.identity.Load().tlsConfig.NextProtos = []string{formatProtocolName(wire.Version1, [32]byte{})}
-		previous.SetPeers(peers)
-		upgraded, to := startNode(t, configs[1-previousIndex]), []PeerID{previous.config.Self}
-		upgraded.waitForProcessCount(t, to[0], 1)
-		require.Equal(t, wire.Version1, upgraded.waitForDatagrams(t, to[0], false)[0].Version)
-		upgraded.Send(to, Frame{Payload: []byte("complaint"), MinVersion: wire.Version2})
-		upgraded.Send(to, Frame{Payload: []byte("copy"), Delivery: wire.DeliveryRetransmission})
-		upgraded.Send(to, Frame{Payload: []byte("vote"), Delivery: wire.DeliveryDatagram})
-		require.Equal(t, []byte("vote"), previous.waitForFrames(t, 1)[0].payload)
-		require.Zero(t, upgraded.GetStatistics().DatagramsSent)
-	}
 }
 
 func TestRejectDatagramOfEarlierLinkOrOtherPeer(t *testing.T) {

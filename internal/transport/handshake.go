@@ -15,8 +15,6 @@ import (
 	"slices"
 	"syscall"
 	"time"
-
-	"laketon.example/laketon/internal/wire"
 )
 
 // A connection becomes a link in three steps:
@@ -58,10 +56,6 @@ type hello struct {
 	// Sequence is assigned by the sequencer. Of two links between the same processes, both keep the higher one.
 	Sequence uint64
 }
-
-// paddedProbesFlag is set in the Sequence of a hello whose sender answers padded probes. Commit 4b3e426 does not know it,
-// and only compares the sequences of one process, which all have it.
-const paddedProbesFlag = 1 << 63
 
 func encodePreambleMessage(networkID [32]byte, from, to PeerID) []byte {
 	message := append([]byte(preambleDomain), networkID[:]...)
@@ -147,10 +141,6 @@ func (m *Mesh) establishLink(linkSocket *socket, peer *peerState, isDialer bool)
 	if err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
-	l.version = wire.Version1
-	if state.NegotiatedProtocol == formatProtocolName(wire.Version2, m.config.NetworkID) {
-		l.version = wire.Version2
-	}
 	if !m.isSequencerFor(peer) {
 		if err := l.writeHello(); err != nil {
 			return err
@@ -159,20 +149,15 @@ func (m *Mesh) establishLink(linkSocket *socket, peer *peerState, isDialer bool)
 	if err := binary.Read(l.connection, binary.BigEndian, &l.hello); err != nil {
 		return fmt.Errorf("read hello: %w", err)
 	}
-	if l.version >= wire.Version2 {
-		l.answersPaddedProbes, l.Sequence = l.Sequence&paddedProbesFlag != 0, l.Sequence&^paddedProbesFlag
-		var token uint32
-		if err := binary.Read(l.connection, binary.BigEndian, &token); err != nil {
-			return fmt.Errorf("read datagram token: %w", err)
-		}
-		if l.session, err = deriveDatagramSession(state, isDialer, m.config.Self, token); err != nil {
-			return fmt.Errorf("derive datagram keys: %w", err)
-		}
+	var token uint32
+	if err := binary.Read(l.connection, binary.BigEndian, &token); err != nil {
+		return fmt.Errorf("read datagram token: %w", err)
+	}
+	if l.session, err = deriveDatagramSession(state, isDialer, m.config.Self, token); err != nil {
+		return fmt.Errorf("derive datagram keys: %w", err)
 	}
 	l.path = newPathState(l.findListedAddress(isDialer), linkSocket.readTCPState().minRoundTrip, time.Since(startTime))
-	if l.answersPaddedProbes {
-		l.path.paddingInterval = max(confirmationLifetime, time.Duration(len(*m.peers.Load()))*paddingIntervalPerPeer)
-	}
+	l.path.paddingInterval = max(confirmationLifetime, time.Duration(len(*m.peers.Load()))*paddingIntervalPerPeer)
 	if err := connection.SetDeadline(time.Time{}); err != nil {
 		return err
 	}
@@ -184,11 +169,7 @@ func (m *Mesh) isSequencerFor(peer *peerState) bool { return m.config.Self < pee
 
 func (l *link) writeHello() error {
 	encoded := binary.BigEndian.AppendUint64(nil, l.mesh.instanceID)
-	if l.version >= wire.Version2 {
-		encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(encoded, l.Sequence|paddedProbesFlag), l.peer.token)
-	} else {
-		encoded = binary.BigEndian.AppendUint64(encoded, l.Sequence)
-	}
+	encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(encoded, l.Sequence), l.peer.token)
 	_, err := l.connection.Write(encoded)
 	return err
 }

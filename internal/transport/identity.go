@@ -13,8 +13,6 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
-
-	"laketon.example/laketon/internal/wire"
 )
 
 // formatProtocolName returns the ALPN name of a version of the peer protocol on one network.
@@ -70,7 +68,7 @@ func newIdentity(signer crypto.Signer, networkID [32]byte) (*identity, error) {
 		ClientAuth:   tls.RequireAnyClientCert,
 		// configureTLS replaces chain verification with a comparison to the pinned keys.
 		InsecureSkipVerify: true, //nolint:gosec
-		NextProtos:         []string{formatProtocolName(wire.Version2, networkID), formatProtocolName(wire.Version1, networkID)},
+		NextProtos:         []string{formatProtocolName(3, networkID)},
 		// The cheapest key exchange in this TLS library; see journal/peer-links.md.
 		CurvePreferences:            []tls.CurveID{tls.CurveP256},
 		SessionTicketsDisabled:      true,

@@ -62,10 +62,6 @@ type link struct {
 	// local is the identity that this end presented.
 	local *identity
 	hello
-	version int
-	// answersPaddedProbes is the paddedProbesFlag of the peer's hello.
-	answersPaddedProbes bool
-	// session is nil in wire.Version1.
 	session  *datagramSession
 	path     *pathState
 	activity linkActivity

@@ -139,7 +139,6 @@ func (m *Mesh) Send(to []PeerID, frame Frame) {
 		}
 		for _, l := range links {
 			switch destination := l.path.destination.Load(); {
-			case l.version < frame.MinVersion:
 			case prefersDatagram && destination != nil:
 				sender.addDatagram(l.session, *destination, kindFrame, frame.Payload)
 				datagramCount++

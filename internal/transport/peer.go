@@ -91,10 +91,10 @@ func (p *peerState) hasKey(identityKey [32]byte) bool {
 
 // describePath returns what holds for all of links, which are those of one peer, and whether datagrams fail on any.
 func describePath(links []*link) (path wire.Path, isBlocked bool) {
-	path = wire.Path{Version: wire.Version2, HasDatagrams: true}
+	path = wire.Path{HasDatagrams: true}
 	for _, l := range links {
 		roundTrip, isLinkBlocked := l.path.getMeasurements()
-		path.Version, path.RoundTrip = min(path.Version, l.version), max(path.RoundTrip, roundTrip)
+		path.RoundTrip = max(path.RoundTrip, roundTrip)
 		path.HasDatagrams = path.HasDatagrams && l.path.destination.Load() != nil
 		isBlocked = isBlocked || isLinkBlocked
 	}

@@ -46,9 +46,6 @@ func (l *link) findListedAddress(isDialer bool) netip.AddrPort {
 
 // probePath sends the probes that are due, and reports whether none will be while the link stays idle.
 func (l *link) probePath(isInUse bool) (isSettled bool) {
-	if l.session == nil {
-		return true
-	}
 	probes, isSettled := l.path.advanceState(time.Now(), isInUse)
 	l.sendProbes(probes)
 	if l.path.startStreamProbe(time.Now()) {

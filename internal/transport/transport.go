@@ -69,8 +69,6 @@ type Frame struct {
 	Payload []byte
 	// Delivery can select a datagram only on LaneVoting.
 	Delivery wire.Delivery
-	// MinVersion excludes the links that have negotiated a lower version.
-	MinVersion int
 }
 
 // Network is the interface through which a node reaches its peers. All methods are safe for concurrent use.

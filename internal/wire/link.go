@@ -2,20 +2,11 @@ package wire
 
 import "time"
 
-// The versions of the peer protocol. A link uses the highest that both ends offer.
-const (
-	// Version1 has neither datagrams nor the messages for which [Message.GetMinVersion] is higher.
-	Version1 = 1
-	Version2 = 2
-)
-
 // MaxDatagramSize is the largest encoded message that is sent as a datagram.
 const MaxDatagramSize = 1200
 
 // Path describes the link to a peer.
 type Path struct {
-	// Version is the negotiated version of the peer protocol.
-	Version int
 	// RoundTrip is the lowest recently measured round trip.
 	RoundTrip time.Duration
 	// HasDatagrams is set while datagrams are known to pass in both directions.

@@ -17,8 +17,6 @@ type bodyType struct {
 	reflect.Type
 	// isBulk marks messages that may be large and must not delay votes.
 	isBulk bool
-	// isVersion2 marks messages that a peer of Version1 cannot decode.
-	isVersion2 bool
 }
 
 // bodyTypes is indexed by a message's first byte. Entries are only ever appended.
@@ -52,22 +50,21 @@ var bodyTypes = []bodyType{
 	{Type: reflect.TypeFor[MemberAddress](), isBulk: true},
 	{Type: reflect.TypeFor[DirectoryRequest](), isBulk: true},
 	{Type: reflect.TypeFor[Directory](), isBulk: true},
-	{Type: reflect.TypeFor[Complaint](), isVersion2: true},
-	{Type: reflect.TypeFor[ComplaintCertificate](), isVersion2: true},
-	{Type: reflect.TypeFor[ForwardedProposal](), isVersion2: true},
-	{Type: reflect.TypeFor[ProofOffer](), isVersion2: true},
-	{Type: reflect.TypeFor[Citation](), isVersion2: true},
-	{Type: reflect.TypeFor[Subscription](), isVersion2: true},
-	{Type: reflect.TypeFor[ProposalRequest](), isVersion2: true},
-	{Type: reflect.TypeFor[SetReadiness](), isBulk: true, isVersion2: true},
-	{Type: reflect.TypeFor[HealthRequest](), isVersion2: true},
-	{Type: reflect.TypeFor[HealthReport](), isVersion2: true},
-	{Type: reflect.TypeFor[RelayedSeals](), isVersion2: true},
-	// A release that lacks these kinds drops them without a penalty.
-	{Type: reflect.TypeFor[ReportRequest](), isVersion2: true},
-	{Type: reflect.TypeFor[protocol.RoundReport](), isVersion2: true},
-	{Type: reflect.TypeFor[FrontierRequest](), isVersion2: true},
-	{Type: reflect.TypeFor[FrontierResponse](), isVersion2: true},
+	{Type: reflect.TypeFor[Complaint]()},
+	{Type: reflect.TypeFor[ComplaintCertificate]()},
+	{Type: reflect.TypeFor[ForwardedProposal]()},
+	{Type: reflect.TypeFor[ProofOffer]()},
+	{Type: reflect.TypeFor[Citation]()},
+	{Type: reflect.TypeFor[Subscription]()},
+	{Type: reflect.TypeFor[ProposalRequest]()},
+	{Type: reflect.TypeFor[SetReadiness](), isBulk: true},
+	{Type: reflect.TypeFor[HealthRequest]()},
+	{Type: reflect.TypeFor[HealthReport]()},
+	{Type: reflect.TypeFor[RelayedSeals]()},
+	{Type: reflect.TypeFor[ReportRequest]()},
+	{Type: reflect.TypeFor[protocol.RoundReport]()},
+	{Type: reflect.TypeFor[FrontierRequest]()},
+	{Type: reflect.TypeFor[FrontierResponse]()},
 }
 
 var bodyKinds = func() map[reflect.Type]uint8 {
@@ -102,14 +99,6 @@ type Message struct {
 // IsBulk reports whether the message belongs in the lane for large messages.
 func (message *Message) IsBulk() bool {
 	return bodyTypes[bodyKinds[reflect.TypeOf(message.Body)]].isBulk
-}
-
-// GetMinVersion returns the lowest [Path.Version] to which the message may be sent.
-func (message *Message) GetMinVersion() int {
-	if bodyTypes[bodyKinds[reflect.TypeOf(message.Body)]].isVersion2 {
-		return Version2
-	}
-	return Version1
 }
 
 // Transcode implements [codec.Value].

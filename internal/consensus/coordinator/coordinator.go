@@ -82,7 +82,7 @@ func (c *Coordinator) selectAnchors() (selected []protocol.Anchor, timeUnixMilli
 	// Some late odd attempts use it too, because in an order of even length the same members coordinate all even ones.
 	const minOddAttempt = 9
 	isEligible := rule.IsEvenAttempt || m.GetAttempt() >= minOddAttempt && m.GetAttempt()%3 == 0
-	usesAllowance := m.HasUpgradedQuorum && isEligible && (len(selected) < m.Verifier.QuorumSize || c.voter.HasFailedProposal)
+	usesAllowance := isEligible && (len(selected) < m.Verifier.QuorumSize || c.voter.HasFailedProposal)
 	if usesAllowance {
 		selected = selectWindow(submissions, getAnchorTime, rule.GetMaxSpan())
 	}
@@ -91,7 +91,7 @@ func (c *Coordinator) selectAnchors() (selected []protocol.Anchor, timeUnixMilli
 		_, latest := payload.FindTimeRange(selected)
 		timeUnixMillis = min(median+rule.AllowanceMillis, latest+c.pacemaker.GetProposalBound().Milliseconds())
 	}
-	if clock := m.Now.GetUnixMillis(); m.HasUpgradedQuorum && !safety.IsAtMostAfter(clock, median, m.GetEarlyAnchorLifetime().Milliseconds()) {
+	if clock := m.Now.GetUnixMillis(); !safety.IsAtMostAfter(clock, median, m.GetEarlyAnchorLifetime().Milliseconds()) {
 		timeUnixMillis = max(timeUnixMillis, min(clock, median+rule.AllowanceMillis))
 	}
 	timeUnixMillis = max(timeUnixMillis, m.Verifier.ComputeNextSlotStart(m.Head.Header))

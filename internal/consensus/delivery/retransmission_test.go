@@ -18,7 +18,7 @@ func newSenderWithDistantPeer(memberCount int) (*Sender, *local.Peer) {
 	network := testnet.New(memberCount, 1, protocol.GetDefaultParameters())
 	m := &local.Member{State: safety.NewState(network.Trust, nil), Peers: local.NewPeers(0, new(admission.Offenders))}
 	m.SetMembers(network.Verifier.MemberSet)
-	m.Members[1].Path = wire.Path{Version: wire.Version2, RoundTrip: 40 * time.Millisecond, HasDatagrams: true}
+	m.Members[1].Path = wire.Path{RoundTrip: 40 * time.Millisecond, HasDatagrams: true}
 	return NewSender(m), m.Members[1]
 }
 

@@ -120,7 +120,7 @@ func (t *Topology) appendCollectors(recipients []*local.Peer) []*local.Peer {
 		return recipients
 	}
 	for _, collector := range t.collectors {
-		if collector.IsLinked() && !collector.IsLegacy() && !slices.Contains(recipients, collector) {
+		if collector.IsLinked() && !slices.Contains(recipients, collector) {
 			recipients = append(recipients, collector)
 		}
 	}
@@ -194,7 +194,7 @@ func (t *Topology) IsServed(peer *local.Peer) bool {
 func (t *Topology) isInReach(peer *local.Peer) bool {
 	m := t.member
 	// A subscription also covers the last certificate of its epoch, with which the next epoch has begun.
-	return peer.IsLinked() && !peer.IsLegacy() && (peer.IsNear() && !m.IsLocalNetwork || t.peers.GetState(peer).servedEpoch >= m.Head.Header.EpochStart)
+	return peer.IsLinked() && (peer.IsNear() && !m.IsLocalNetwork || t.peers.GetState(peer).servedEpoch >= m.Head.Header.EpochStart)
 }
 
 // SendAnswer follows AdmitAnswer. The first answer takes the TLS link, because a path may drop every datagram of body's size.

@@ -88,16 +88,15 @@ func (m *Member) SendStream(body wire.Body, recipients ...*Peer) {
 	m.SendMessage(m.BuildMessage(body), wire.DeliveryStream, recipients, nil)
 }
 
-// SendMessage sends message to those recipients that can decode it and satisfy isSelected, which may be nil.
+// SendMessage sends message to those recipients that satisfy isSelected, which may be nil.
 func (m *Member) SendMessage(message *wire.Message, delivery wire.Delivery, recipients []*Peer, isSelected func(*Peer) bool) {
 	var ids []protocol.MemberID
-	isNew := message.GetMinVersion() > wire.Version1
 	for _, peer := range recipients {
 		switch {
 		case isSelected != nil && !isSelected(peer):
 		case peer == m.Self:
 			m.Loopback = append(m.Loopback, message)
-		case !isNew || !peer.IsLegacy():
+		default:
 			ids = append(slices.Grow(ids, len(recipients)-len(ids)), peer.ID)
 		}
 	}

@@ -26,6 +26,8 @@ type Peer struct {
 	LinkChangedAt time.Duration
 	// Path is that of the latest link, or zero.
 	wire.Path
+	// IsPathKnown is set once the transport has reported Path.
+	IsPathKnown bool
 	// sequence is the position in Peers.ordered.
 	sequence int
 }
@@ -39,9 +41,6 @@ func (peer *Peer) IsLinked() bool { return peer.ProcessCount > 0 }
 // IsNear reports whether the peer is in this member's region.
 func (peer *Peer) IsNear() bool { return peer.RoundTrip < maxNearRoundTrip }
 
-// IsLegacy reports whether the peer has not shown that it speaks wire.Version2.
-func (peer *Peer) IsLegacy() bool { return peer.Version < wire.Version2 }
-
 // Peers is the table of peers.
 type Peers struct {
 	Self *Peer
@@ -49,8 +48,6 @@ type Peers struct {
 	Members, Others []*Peer
 	// HasLinkedQuorum is set while a quorum of the members, this one included, is linked.
 	HasLinkedQuorum bool
-	// HasUpgradedQuorum is set once a quorum speaks wire.Version2. The audit of the others allows only the plain median time.
-	HasUpgradedQuorum bool
 	// IsLocalNetwork is set while nearly all members are near. Loss is then rare and cheap to repair, so datagrams and collectors gain nothing.
 	IsLocalNetwork bool
 	// quorumRoundTrip is the round trip to the most distant of the nearest quorum, and maxRoundTrip that to the most distant member.
@@ -68,7 +65,7 @@ type Peers struct {
 func NewPeers(self protocol.MemberID, offenders *admission.Offenders) Peers {
 	table := Peers{offenders: offenders, byID: make(map[protocol.MemberID]*Peer)}
 	table.Self = table.GetPeer(self)
-	table.Self.ProcessCount, table.Self.Version = 1, wire.Version2
+	table.Self.ProcessCount, table.Self.IsPathKnown = 1, true
 	return table
 }
 
@@ -108,17 +105,14 @@ func (table *Peers) RefreshSummary() {
 	if !table.isChanged {
 		return
 	}
-	var linkedCount, upgradedCount, knownCount, distantCount int
+	var linkedCount, knownCount, distantCount int
 	roundTrips := make([]time.Duration, len(table.Members))
 	for index, peer := range table.Members {
 		if peer.IsLinked() {
 			linkedCount++
 			roundTrips[index] = peer.RoundTrip
 		}
-		if !peer.IsLegacy() {
-			upgradedCount++
-		}
-		if peer.Version != 0 {
+		if peer.IsPathKnown {
 			knownCount++
 		}
 		if !peer.IsNear() {
@@ -126,7 +120,7 @@ func (table *Peers) RefreshSummary() {
 		}
 	}
 	quorumSize := protocol.ComputeQuorumSize(len(table.Members))
-	table.isChanged, table.HasLinkedQuorum, table.HasUpgradedQuorum = false, linkedCount >= quorumSize, upgradedCount >= quorumSize
+	table.isChanged, table.HasLinkedQuorum = false, linkedCount >= quorumSize
 	table.IsLocalNetwork = 100*(knownCount-distantCount) >= localNetworkPercent*knownCount
 	slices.Sort(roundTrips)
 	table.quorumRoundTrip, table.maxRoundTrip = roundTrips[quorumSize-1], roundTrips[len(roundTrips)-1]

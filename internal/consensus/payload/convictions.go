@@ -48,8 +48,7 @@ func (o *offer) isOverdue(m *local.Member) bool {
 	return o.coordinator == m.GetCoordinatorPeer() && m.Now.Monotonic > o.firstSentAt+max(minOfferAge, m.ScalePeriod(offerPeriodCount))
 }
 
-// findIncumbent returns the coordinator of the current round if it proposed the head and is linked, or nil. One of
-// wire.Version1 decodes no offer and gets proofs only as evidence. It is not exempt, because a peer chooses its version.
+// findIncumbent returns the coordinator of the current round if it proposed the head and is linked, or nil.
 func findIncumbent(m *local.Member) *local.Peer {
 	if peer := m.GetCoordinatorPeer(); peer.ID == m.Head.Header.Coordinator && peer != m.Self && peer.IsLinked() {
 		return peer

@@ -107,7 +107,7 @@ func (p *Payload) GetInputs() Inputs {
 // Otherwise a faulty member could show its ticket or seal only to those whose anchors arrive after the proposal, and they would all audit.
 func (p *Payload) SendCitation(slot *pacemaker.Slot) {
 	m, coordinator := p.member, p.member.GetCoordinatorPeer()
-	if slot.IsOpen || p.requiredAt == m.GetProgress() || coordinator.IsNear() || coordinator.IsLegacy() {
+	if slot.IsOpen || p.requiredAt == m.GetProgress() || coordinator.IsNear() {
 		return
 	}
 	if _, isDrawn := p.Tickets.GetLowest(); isDrawn && m.HasReached(max(slot.HoldEndsAt, slot.OpensAt-m.ScalePeriod(citationLead))) {

@@ -120,8 +120,7 @@ type proofFlooder struct {
 func (flooder *proofFlooder) sendFrame(l *Liar, to protocol.MemberID) {
 	index := l.random.IntN(proofPoolSize)
 	if batch := l.view.progress.Batch; flooder.pool[index] == nil || batch != flooder.latestBatch {
-		frame := &evidence.FrameV1{Session: 1, Proofs: []protocol.Evidence{*l.buildProof(index)}}
-		frame.Accused = slices.Sorted(slices.Values(slices.Concat(l.view.liars, l.view.honest)))
+		frame := &evidence.Frame{Pages: []evidence.Page{{Log: evidence.LogProofs, Proofs: []protocol.Evidence{*l.buildProof(index)}}}}
 		flooder.pool[index], flooder.latestBatch = codec.Encode(frame), batch
 	}
 	l.output.Frames = append(l.output.Frames, Frame{To: to, Lane: transport.LaneEvidence, Data: flooder.pool[index]})

@@ -173,7 +173,7 @@ func selectLane(message *wire.Message) transport.Lane {
 func (l *liar) performOutput(output *adversary.Output) {
 	for _, send := range output.Sends {
 		l.Network.Send(convertIDs[transport.PeerID](send.To), transport.Frame{
-			Lane: selectLane(send.Message), Payload: codec.Encode(send.Message), Delivery: send.Delivery, MinVersion: send.Message.GetMinVersion(),
+			Lane: selectLane(send.Message), Payload: codec.Encode(send.Message), Delivery: send.Delivery,
 		})
 	}
 	for _, frame := range output.Frames {

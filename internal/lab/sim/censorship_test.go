@@ -13,9 +13,6 @@ import (
 
 func TestCoordinatorCannotEvadeOffersThroughItsLinks(t *testing.T) {
 	for name, reportLink := range map[string]func(*consensus.Engine, consensus.Instant, protocol.MemberID){
-		"negotiates_version_1": func(engine *consensus.Engine, now consensus.Instant, id protocol.MemberID) {
-			engine.HandleLinkPath(now, id, wire.Path{Version: wire.Version1})
-		},
 		"renews_links": func(engine *consensus.Engine, now consensus.Instant, id protocol.MemberID) {
 			engine.HandleLinkState(now, id, 1)
 		},

@@ -101,7 +101,7 @@ func (service *evidenceService) passInput(handle func(*evidence.Machine)) {
 // handleLinkState reports version 2 for every link, because no simulated member runs the claim exchange of version 1.
 func (service *evidenceService) handleLinkState(peer protocol.MemberID, processCount int) {
 	service.passInput(func(machine *evidence.Machine) {
-		machine.HandleLinkState(peer, min(processCount, 1)*wire.Version2)
+		machine.HandleLinkState(peer, processCount > 0)
 	})
 }
 

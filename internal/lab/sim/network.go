@@ -67,12 +67,7 @@ func (s *Simulation) setConditions(conditions Conditions) {
 }
 
 func (s *Simulation) getPath(from, to protocol.MemberID) wire.Path {
-	lowerID := int(min(from, to))
-	path := wire.Path{Version: wire.Version1, RoundTrip: s.network.conditions.getRoundTrip(from, to) + minRoundTrip}
-	if lowerID >= s.scenario.Version1Count {
-		path.Version, path.HasDatagrams = wire.Version2, lowerID >= s.scenario.BlockedUDPCount
-	}
-	return path
+	return wire.Path{RoundTrip: s.network.conditions.getRoundTrip(from, to) + minRoundTrip, HasDatagrams: int(min(from, to)) >= s.scenario.BlockedUDPCount}
 }
 
 func (s *Simulation) refreshAllLinks(maxDelay time.Duration) {
@@ -160,12 +155,12 @@ func (p *process) transmitFrame(receivers []protocol.MemberID, frame []byte, del
 		s.writeTrace(p.id, "to=%v delivery=%d %+v %s", receivers, delivery, decoded.Progress, describeBody(decoded.Body))
 	}
 	s.oracle.checkMessage(p, decoded)
-	conditions, minVersion, recipientCount := &s.network.conditions, decoded.GetMinVersion(), 0
+	conditions, recipientCount := &s.network.conditions, 0
 	var sent *transmission
 	for _, id := range receivers {
 		path := s.getPath(p.id, id)
 		isDatagram := delivery != wire.DeliveryStream && path.HasDatagrams && len(frame) <= wire.MaxDatagramSize
-		if id == p.id || path.Version < minVersion || delivery == wire.DeliveryRetransmission && !isDatagram {
+		if id == p.id || delivery == wire.DeliveryRetransmission && !isDatagram {
 			continue
 		}
 		recipientCount++

@@ -38,8 +38,8 @@ type Scenario struct {
 	HasCancellingKeys bool
 
 	Network Conditions
-	// The members with an id below BlockedUDPCount have no datagrams, and those below Version1Count negotiate wire.Version1.
-	BlockedUDPCount, Version1Count int
+	// The members with an id below BlockedUDPCount have no datagrams.
+	BlockedUDPCount int
 	// CoreCount, unless 0, is the number of cores of an honest member, whose work then takes time.
 	CoreCount int
 	// AsksQuorumFirst is that of consensus.Config.
@@ -133,7 +133,7 @@ func GenerateScenario(seed uint64, memberCount int) Scenario {
 		scenario.Network.PacketLossRate, scenario.Network.BurstRate = pickOne(random, 0, 0.01, 0.05), pickOne(random, 0, 0.005, 0.05)
 	}
 	scenario.BlockedUDPCount = pickOne(random, 0, 0, 0, random.IntN(memberCount+1))
-	scenario.Version1Count = pickOne(random, 0, 0, 0, 0, 0, random.IntN(memberCount+1))
+	scenario.BlockedUDPCount = max(scenario.BlockedUDPCount, pickOne(random, 0, 0, 0, 0, 0, random.IntN(memberCount+1)))
 	scenario.AsksQuorumFirst = seed%4 == 0
 	scenario.CoreCount, scenario.MaxJobDelay = pickOne(random, 0, 1, 4), pickDuration(random, time.Millisecond, 0, 1, 10)
 	return scenario
@@ -149,7 +149,7 @@ func GenerateCombinedScenario(seed uint64, memberCount int) Scenario {
 		pickOne(random, "conflicting_seals", "unrequested_seals", "mislabelled_seals"),
 		pickOne(random, "conflicting_proposals", "masked_proposals", "conflicting_votes", "single_conflict"),
 	})
-	scenario.AreProofsShared, scenario.HasMemberChanges, scenario.ApplicantCount, scenario.Version1Count = true, true, 2, 0
+	scenario.AreProofsShared, scenario.HasMemberChanges, scenario.ApplicantCount = true, true, 2
 	scenario.Network.LossRate, scenario.Network.LateRate = 0, min(scenario.Network.LateRate, maxTolerableLossRate)
 	scenario.Parameters.EpochLength = min(scenario.Parameters.EpochLength, 8)
 	scenario.MeanChangeInterval, scenario.MeanAmendmentInterval = 3*time.Second, 5*time.Second

@@ -91,7 +91,7 @@ func (links *Links) SendMessage(message *wire.Message, recipients ...protocol.Me
 	links.Opening.Wait()
 	links.Admission.RecordSend(message.Body, recipients)
 	frame := encodeMessage(message, wire.DeliveryStream)
-	if _, isHistory := message.Body.(*wire.HistoryResponse); isHistory && links.GetPath(recipients[0]).Version >= wire.Version2 {
+	if _, isHistory := message.Body.(*wire.HistoryResponse); isHistory {
 		links.Admission.ExemptHistoryResponse(recipients[0], len(frame.Payload))
 	}
 	links.SendFrame(frame, recipients...)
@@ -102,7 +102,7 @@ func encodeMessage(message *wire.Message, delivery wire.Delivery) transport.Fram
 	if message.IsBulk() {
 		lane = transport.LaneSync
 	}
-	return transport.Frame{Lane: lane, Payload: codec.Encode(message), Delivery: delivery, MinVersion: message.GetMinVersion()}
+	return transport.Frame{Lane: lane, Payload: codec.Encode(message), Delivery: delivery}
 }
 
 func (links *Links) SendFrame(frame transport.Frame, recipients ...protocol.MemberID) {

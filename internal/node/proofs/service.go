@@ -74,8 +74,7 @@ type Service struct {
 
 	statistics atomic.Pointer[evidence.Statistics]
 	// The fields from machine to hasUnsavedProof belong to runMachine.
-	machine      *evidence.Machine
-	linkVersions map[protocol.MemberID]int
+	machine *evidence.Machine
 	// awaitsProofSync is set from a [consensus.Actions] that has it until the end of the next pass.
 	awaitsProofSync bool
 	// unpublished holds the accusations whose proof is not yet durable.
@@ -98,7 +97,7 @@ type Service struct {
 func New(config Config) (*Service, error) {
 	wake := make(chan struct{}, 1)
 	service := &Service{
-		config: config, linkVersions: make(map[protocol.MemberID]int),
+		config: config,
 		writer: newEvidenceWriter(config.DataDirectory, config.Logger, wake), wake: wake, expiry: make(chan struct{}, 1),
 		transfers: make(chan *evidence.Transfer, maxQueuedTransferCount), departed: make(chan struct{}, 1),
 	}
@@ -170,17 +169,9 @@ func (service *Service) HandleFrame(from protocol.MemberID, frame []byte) {
 	}
 }
 
-// HandleLinkPath precedes the HandleLinkState of each new link.
-func (service *Service) HandleLinkPath(id protocol.MemberID, path wire.Path) {
-	service.inbox.pushCall(func(*evidence.Machine) { service.linkVersions[id] = path.Version })
-}
-
 func (service *Service) HandleLinkState(id protocol.MemberID, isLinked bool) {
 	service.inbox.pushCall(func(machine *evidence.Machine) {
-		if !isLinked {
-			delete(service.linkVersions, id)
-		}
-		machine.HandleLinkState(id, service.linkVersions[id])
+		machine.HandleLinkState(id, isLinked)
 	})
 	channels.SendSignal(service.wake)
 }

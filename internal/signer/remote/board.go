@@ -1,8 +1,6 @@
 package remote
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 
 	"laketon.example/laketon/internal/protocol/codec"
@@ -95,16 +93,11 @@ func (b *board) findNextPage(reader *contender, afterVersion uint64) page {
 
 // PublishPage offers content, of at most MaxPageSize bytes, to the member's other nodes. It does not block, and does nothing with a signer of version 1.
 func (session *Session) PublishPage(topic Topic, number uint16, content []byte) {
-	if !session.isVersion1 {
-		session.startCall(&request{method: methodPublishPage, topic: topic, pageNumber: number, text: string(content)}, ignoreResponse)
-	}
+	session.startCall(&request{method: methodPublishPage, topic: topic, pageNumber: number, text: string(content)}, ignoreResponse)
 }
 
 // ReadPages passes the other sessions' pages after *version to handle, and advances *version. It reports whether the signer has another session.
 func (session *Session) ReadPages(topic Topic, version *uint64, handle func(content []byte)) (hasOtherSession bool, err error) {
-	if session.isVersion1 {
-		return false, fmt.Errorf("read pages from a signer of protocol version 1: %w", errors.ErrUnsupported)
-	}
 	for {
 		result, err := session.performCall(&request{method: methodReadPage, topic: topic, afterVersion: *version})
 		if err != nil || result.pageVersion == 0 {

@@ -26,12 +26,9 @@ const (
 	maxGenerationCount = 256
 )
 
-// version1Prefix names the protocol version that lacks the methods from methodSignRoundReport on.
-const version1Prefix = "laketon-signer/1/"
-
 // listProtocolNames returns the ALPN names, the preferred one first. They make a node of another network or of an unknown version fail the handshake.
 func listProtocolNames(networkID protocol.Hash) []string {
-	return []string{fmt.Sprintf("laketon-signer/2/%x", networkID[:]), fmt.Sprintf("%s%x", version1Prefix, networkID[:])}
+	return []string{fmt.Sprintf("laketon-signer/2/%x", networkID[:])}
 }
 
 type method uint8

@@ -2,7 +2,6 @@ package remote
 
 import (
 	"errors"
-	"strings"
 	"time"
 
 	"laketon.example/laketon/internal/signer"
@@ -92,10 +91,9 @@ func (s *server) handleHeartbeat(session *serverSession, call *request, result *
 
 // needsProposal reports whether session holds the lease, and can decode a chain with a proposal.
 func (s *server) needsProposal(session *serverSession) bool {
-	isVersion1 := strings.HasPrefix(session.connection.ConnectionState().NegotiatedProtocol, version1Prefix)
 	s.leaseMutex.Lock()
 	defer s.leaseMutex.Unlock()
-	return !isVersion1 && s.lease.holder == &session.contender
+	return s.lease.holder == &session.contender
 }
 
 // publishGuardState needs guardMutex.

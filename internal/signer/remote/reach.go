@@ -41,14 +41,10 @@ func (reach *Reach) isBetterThan(holder *Reach) bool {
 
 // ReportReach does not block, and does nothing with a signer of version 1.
 func (session *Session) ReportReach(reach Reach) {
-	if !session.isVersion1 {
-		session.startCall(&request{method: methodReportReach, reach: reach}, ignoreResponse)
-	}
+	session.startCall(&request{method: methodReportReach, reach: reach}, ignoreResponse)
 }
 
 // ReportQueryDuration tells the signer how long a standby's fastest query has taken, from which it estimates how long a new holder needs to link.
 func (session *Session) ReportQueryDuration(duration time.Duration) {
-	if !session.isVersion1 {
-		session.startCall(&request{method: methodReportQueryDuration, queryMillis: uint32(duration.Milliseconds())}, ignoreResponse)
-	}
+	session.startCall(&request{method: methodReportQueryDuration, queryMillis: uint32(duration.Milliseconds())}, ignoreResponse)
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
@@ -28,10 +27,9 @@ var ErrDisconnected = errors.New("the connection to the signer has ended")
 // A method with a handle parameter never blocks. The signer performs those calls in order, and handle gets the result on another goroutine or at once.
 type Session struct {
 	// Lifetime ends with the connection, and Close ends it.
-	Lifetime   context.Context
-	Close      context.CancelCauseFunc
-	frames     chan []byte
-	isVersion1 bool
+	Lifetime context.Context
+	Close    context.CancelCauseFunc
+	frames   chan []byte
 
 	mutex  sync.Mutex
 	lastID uint32
@@ -47,7 +45,6 @@ type pendingCall struct {
 
 func startSession(ctx context.Context, connection *tls.Conn) *Session {
 	session := &Session{frames: make(chan []byte, maxPendingCallCount), pending: make(map[uint32]pendingCall)}
-	session.isVersion1 = strings.HasPrefix(connection.ConnectionState().NegotiatedProtocol, version1Prefix)
 	session.Lifetime, session.Close = context.WithCancelCause(ctx)
 	context.AfterFunc(session.Lifetime, func() { _ = connection.NetConn().Close() })
 	go func() { session.Close(session.writeFrames(connection)) }()
@@ -258,10 +255,6 @@ func (session *Session) answerProbe(asked signer.UnloggedRequest, handle func(si
 }
 
 func (session *Session) signRoundReport(asked signer.UnloggedRequest, handle func(signer.UnloggedResult, error)) {
-	if session.isVersion1 {
-		handle(signer.UnloggedResult{}, fmt.Errorf("round report from a signer of protocol version 1: %w", errors.ErrUnsupported))
-		return
-	}
 	session.startCall(&request{method: methodSignRoundReport, report: *asked.RoundReport}, func(result *response, err error) {
 		result.unlogged.MemberSetHash = asked.MemberSetHash
 		handle(result.unlogged, err)

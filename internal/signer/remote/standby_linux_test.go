@@ -312,7 +312,7 @@ func TestStandbyHaltsOnForkThatOnlyHolderHasSeen(t *testing.T) {
 	held := f.WaitForBatch(0, 1).GetDecoded()
 	sibling := held.Header
 	sibling.TimeUnixMillis++
-	frame := &evidence.FrameV1{Session: 1, Fork: &evidence.Fork{First: *held, Second: *f.CertifyHeader(&sibling)}}
+	frame := &evidence.Frame{Pages: []evidence.Page{{Log: evidence.LogProofs, Fork: &evidence.Fork{First: *held, Second: *f.CertifyHeader(&sibling)}}}}
 	f.WaitForStatus(0, func(status *document.Status) bool { return status.PeerCount == 0 })
 	handler.Load().(transport.Handler).HandleFrame(1, transport.LaneEvidence, codec.Encode(frame))
 	f.waitForReason(0, "fork")
