@@ -47,6 +47,7 @@ func (n *node) trackSetNumber() (err error) {
 	n.handovers.ReportSetNumberError = func(err error) {
 		n.logger.Error("member.set write failed; retrying; make the directory of vote_log_file writable", "error", err)
 	}
+	n.handovers.WatchFiles(n.stateFiles)
 	n.minSetNumber, err = n.handovers.TrackSetNumber(filepath.Dir(n.config.VoteLogFile))
 	return err
 }
@@ -73,7 +74,7 @@ func (n *node) openSigner() error {
 
 func (n *node) openArchive() (err error) {
 	options := archive.Options{NetworkID: n.getVerifier().NetworkID, RetainedBatchCount: n.config.RetainedBatchCount, VerifyCertificates: n.trust.VerifySignatures, Logger: n.logger}
-	options.GenesisSetHash = n.trust.GetVerifier(0).MemberSetHash
+	options.GenesisSetHash, options.Monitor = n.trust.GetVerifier(0).MemberSetHash, n.stateFiles
 	if n.archive, err = n.environment.OpenArchive(filepath.Join(n.config.DataDirectory, ArchiveDirectoryName), options); err != nil {
 		return err
 	}

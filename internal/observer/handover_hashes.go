@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
-	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -25,7 +23,7 @@ func appendChecksum(hashes []byte) []byte {
 // loadHandoverHashes treats an unreadable or damaged file as empty.
 func (s *store) loadHandoverHashes() {
 	path := filepath.Join(s.directory, handoverHashFileName)
-	content, err := os.ReadFile(path)
+	content, err := s.stateFiles.ReadFile(path)
 	if hashes := content[:max(0, len(content)/sha256.Size-1)*sha256.Size]; bytes.Equal(content, appendChecksum(hashes)) {
 		s.loadedHashes, s.savedHashCount = hashes, len(hashes)/sha256.Size
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -44,7 +42,7 @@ func (s *store) saveHandoverHashes() error {
 		hash := handover.Certificate.Header.ComputeHash()
 		hashes = append(hashes, hash[:]...)
 	}
-	if err := atomicfile.WriteFile(filepath.Join(s.directory, handoverHashFileName), appendChecksum(hashes), 0o644); err != nil {
+	if err := s.stateFiles.WriteFile(filepath.Join(s.directory, handoverHashFileName), appendChecksum(hashes), 0o644); err != nil {
 		return fmt.Errorf("store handover hashes: %w", err)
 	}
 	s.savedHashCount = len(handovers)

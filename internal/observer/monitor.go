@@ -36,6 +36,7 @@ func runLagReports(ctx context.Context, destination *store, sources []*source) {
 func newRegistry(destination *store, sources []*source) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(destination.stateFiles.ListMetrics()...)
 	factory := promauto.With(registry)
 	addGauge := func(name, help string, labels prometheus.Labels, getValue func() uint64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(getValue()) })

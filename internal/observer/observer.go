@@ -64,7 +64,11 @@ func useStore(ctx context.Context, config Config, use func(context.Context, *sto
 	}
 	sources, err := newSources(config, destination)
 	if err == nil {
+		var checks sync.WaitGroup
+		checks.Go(func() { destination.stateFiles.RunChecks(ctx) })
 		err = use(ctx, destination, sources)
+		cancel()
+		checks.Wait()
 	}
 	return errors.Join(failure, err, destination.archive.Close())
 }

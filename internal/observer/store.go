@@ -18,6 +18,7 @@ import (
 	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/storage/evidencelog"
 	"laketon.example/laketon/internal/storage/handoverlog"
+	"laketon.example/laketon/internal/storage/statefile"
 )
 
 const (
@@ -31,13 +32,14 @@ const (
 
 // store holds what the sources have proved, in the layout of a member's data directory. It is safe for concurrent use.
 type store struct {
-	directory string
-	logger    *slog.Logger
-	trust     *protocol.TrustStore
-	handovers *handoverlog.Log
-	archive   *archive.Archive
-	feed      *feed.Feed
-	accused   *accused.Table
+	directory  string
+	logger     *slog.Logger
+	trust      *protocol.TrustStore
+	stateFiles *statefile.Monitor
+	handovers  *handoverlog.Log
+	archive    *archive.Archive
+	feed       *feed.Feed
+	accused    *accused.Table
 	// reportFailure receives an error of the disk, after which the store must be closed.
 	reportFailure func(error)
 	latest        atomic.Pointer[protocol.LeaderCertificate]
@@ -72,11 +74,11 @@ func openStore(config Config, reportFailure func(error)) (*store, error) {
 	if err := atomicfile.MakeDirectory(config.Directory, 0o700); err != nil {
 		return nil, err
 	}
-	s := &store{directory: config.Directory, logger: config.Logger, trust: trust, reportFailure: reportFailure}
+	s := &store{directory: config.Directory, logger: config.Logger, trust: trust, reportFailure: reportFailure, stateFiles: statefile.NewMonitor(config.Logger)}
 	// The archive is first, because it locks the directory and checks its network.
 	s.archive, err = archive.Open(filepath.Join(config.Directory, archive.DirectoryName), archive.Options{
 		NetworkID: config.Genesis.NetworkID, RetainedBatchCount: config.RetainedBatchCount, VerifyCertificates: trust.VerifySignatures, Logger: config.Logger,
-		GenesisSetHash: trust.GetVerifier(0).MemberSetHash,
+		GenesisSetHash: trust.GetVerifier(0).MemberSetHash, Monitor: s.stateFiles,
 	})
 	if err != nil {
 		return nil, err
@@ -97,6 +99,7 @@ func (s *store) loadFiles(setNumberDirectory string) (err error) {
 		}
 		s.checkPinnedHandover = s.trust.Hooks.CheckHandovers
 	}
+	s.handovers.WatchFiles(s.stateFiles)
 	if s.findings, err = evidencelog.LoadFindings(nil, s.directory); errors.Is(err, evidencelog.ErrDamaged) {
 		s.logger.Warn("stored proofs are damaged, and are fetched again", "error", err)
 		err = evidencelog.SaveFindings(nil, s.directory, s.findings)

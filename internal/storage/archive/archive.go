@@ -16,13 +16,13 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/gofrs/flock"
-
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/storage/statefile"
 )
 
 const (
@@ -77,6 +77,8 @@ type Options struct {
 	VerifyCertificates func([]protocol.LeaderCertificate) (validCount int, err error)
 	// Logger receives reports of damage. Nil discards them.
 	Logger *slog.Logger
+	// Monitor, if not nil, watches all files of a writable archive.
+	Monitor *statefile.Monitor
 	// FaultHook, if not nil, is called before each access to a segment, history
 	// or checkpoint file, possibly concurrently. If it returns an error, the
 	// operation fails with it.
@@ -89,7 +91,7 @@ type Options struct {
 // Archive is an open archive directory.
 type Archive struct {
 	options Options
-	lock    *flock.Flock
+	unlock  func() error
 	files   *fileStore
 	batches *table
 	rounds  *table
@@ -119,6 +121,9 @@ type Archive struct {
 	// unverified holds the batches whose signatures may be unchecked. It is replaced, never modified.
 	unverified intervalSet
 
+	// slotRecords holds the latest valid content of each checkpoint slot, or nil.
+	slotRecords [2]atomic.Pointer[[]byte]
+
 	// unwritten maps each batch of AddUnwritten that has no record yet to its encoded certificate.
 	unwritten sync.Map
 
@@ -132,11 +137,12 @@ func Open(directory string, options Options) (*Archive, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	a := &Archive{
 		options: options,
-		lock:    flock.New(filepath.Join(directory, "lock")),
+		unlock:  func() error { return nil },
 		files:   newFileStore(directory, options),
 	}
+	a.files.recoverContent = a.recoverContent
 	if err := a.loadDirectory(directory); err != nil {
-		return nil, errors.Join(fmt.Errorf("open archive %s: %w", directory, err), a.files.closeFiles(), a.lock.Unlock())
+		return nil, errors.Join(fmt.Errorf("open archive %s: %w", directory, err), a.files.closeFiles(), a.unlock())
 	}
 	return a, nil
 }
@@ -148,9 +154,13 @@ func (a *Archive) loadDirectory(directory string) error {
 				return err
 			}
 		}
-		if isLocked, err := a.lock.TryLock(); !isLocked {
-			return cmp.Or(err, ErrLocked)
+		unlock, err := a.options.Monitor.LockFile(filepath.Join(directory, "lock"))
+		if errors.Is(err, statefile.ErrLocked) {
+			return ErrLocked
+		} else if err != nil {
+			return err
 		}
+		a.unlock = unlock
 	}
 	stored, err := openIdentity(directory, a.options)
 	if err != nil {
@@ -163,6 +173,7 @@ func (a *Archive) loadDirectory(directory string) error {
 	if a.rounds, err = openTable(a.files, roundDirectory, stored.networkID, roundSegmentHeight); err != nil {
 		return err
 	}
+	a.files.watchFiles(slices.Concat(a.batches.listFileNames(), a.rounds.listFileNames(), []string{historyName, buildSlotName(0), buildSlotName(1)}))
 	if err := a.recoverState(); err != nil {
 		return err
 	}
@@ -194,5 +205,5 @@ func (a *Archive) Close() error {
 	}
 	a.writeMutex.Lock()
 	defer a.writeMutex.Unlock()
-	return errors.Join(err, a.files.closeFiles(), a.lock.Unlock())
+	return errors.Join(err, a.files.closeFiles(), a.unlock())
 }

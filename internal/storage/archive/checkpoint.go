@@ -169,6 +169,7 @@ func (a *Archive) writeCheckpoint(snapshot []byte) error {
 	if err := a.files.writeAt(name, record, 0, math.MaxInt64); err != nil {
 		return err
 	}
+	a.slotRecords[next.sequence%2].Store(&record)
 	a.files.markDirty(name, dirtyRange{end: int64(len(record))})
 	if err := a.files.syncFiles(); err != nil {
 		return err
@@ -198,6 +199,7 @@ func (a *Archive) readSlot(slotIndex uint64) (checkpoint, error) {
 		a.options.Logger.Warn("archive checkpoint is incomplete or damaged and is ignored", "path", a.files.getPath(name))
 		return checkpoint{}, nil
 	}
+	a.slotRecords[slotIndex].Store(&content)
 	return value, nil
 }
 

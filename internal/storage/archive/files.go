@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/storage/statefile"
 )
 
 const (
@@ -34,6 +35,10 @@ type fileStore struct {
 
 	// writeMutex serializes writes, so that preallocation and rewrites overwrite no record.
 	writeMutex sync.Mutex
+	// watched holds the files that Options.Monitor watches. It requires writeMutex.
+	watched map[string]*statefile.File
+	// recoverContent is called, with writeMutex held, after another program has changed the named file.
+	recoverContent func(name string) error
 
 	// batchSyncMutex serializes the syncs of the batch table, because the kernel reports a failure to only one.
 	batchSyncMutex sync.Mutex
@@ -67,6 +72,7 @@ func newFileStore(directory string, options Options) *fileStore {
 	return &fileStore{
 		directory:  directory,
 		options:    options,
+		watched:    map[string]*statefile.File{},
 		openFiles:  map[string]*openFile{},
 		dirtyFiles: map[string]dirtyRange{},
 		// A killed process may have created files without syncing their directories.
@@ -197,10 +203,17 @@ func (store *fileStore) writeAt(name string, data []byte, offset, preallocationL
 	if err := store.checkWritable(); err != nil {
 		return err
 	}
+	watched := store.watchFile(name)
+	if err := watched.RestoreIfLost(); err != nil {
+		return err
+	}
 	writeData := func(file *os.File) error {
 		size, err := file.Seek(0, io.SeekEnd)
 		if err != nil {
 			return err
+		}
+		if offset+int64(len(data)) > size {
+			defer watched.RecordState()
 		}
 		if _, err := file.WriteAt(data, offset); err != nil {
 			return err
@@ -338,6 +351,10 @@ func (store *fileStore) writeBuffer(name string, buffer []byte, offset int64) er
 
 // removeFile deletes the named file if it exists.
 func (store *fileStore) removeFile(name string) error {
+	store.writeMutex.Lock()
+	store.watched[name].StopWatching()
+	delete(store.watched, name)
+	store.writeMutex.Unlock()
 	if err := os.Remove(store.getPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -349,6 +366,7 @@ func (store *fileStore) removeFile(name string) error {
 
 // closeFiles makes all further accesses fail with ErrClosed.
 func (store *fileStore) closeFiles() error {
+	store.stopWatching()
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	store.isClosed = true

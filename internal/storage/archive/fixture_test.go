@@ -29,7 +29,7 @@ func openArchive(t testing.TB, directory string, options Options) *Archive {
 func abandonArchive(t testing.TB, a *Archive) {
 	t.Helper()
 	require.NoError(t, a.files.closeFiles())
-	require.NoError(t, a.lock.Unlock())
+	require.NoError(t, a.unlock())
 }
 
 func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }

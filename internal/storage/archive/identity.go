@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
 
-	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 )
@@ -48,7 +46,7 @@ func (value *identity) Transcode(c *codec.Codec) {
 func openIdentity(directory string, options Options) (identity, error) {
 	path := filepath.Join(directory, identityName)
 	value := identity{options.NetworkID, cmp.Or(options.segmentHeight, defaultSegmentHeight)}
-	content, err := os.ReadFile(path)
+	content, err := options.Monitor.ReadFile(path)
 	if err == nil {
 		err = decodeIdentity(content, &value)
 	} else if errors.Is(err, fs.ErrNotExist) && !options.ReadOnly || errors.Is(err, syscall.EIO) && hasValidCheckpoint(directory, options.NetworkID) {
@@ -62,7 +60,7 @@ func openIdentity(directory string, options Options) (identity, error) {
 	}
 	expected := bytes.Repeat(appendChecksum(0, codec.Append([]byte(identityMagic), &value)), 2)
 	if !options.ReadOnly && !bytes.Equal(content, expected) {
-		err = atomicfile.WriteFile(path, expected, 0o640)
+		err = options.Monitor.WriteFile(path, expected, 0o640)
 	}
 	return value, err
 }

@@ -3,9 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
-	"os"
 
-	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 )
@@ -27,7 +25,7 @@ func (value *settings) Transcode(c *codec.Codec) {
 
 // readSettings returns nil if the file is missing, damaged or unreadable.
 func (a *Archive) readSettings() *settings {
-	content, err := os.ReadFile(a.files.getPath(settingsName))
+	content, err := a.options.Monitor.ReadFile(a.files.getPath(settingsName))
 	payload, isValid := verifyChecksum(computeSeriesSeed(a.options.NetworkID, settingsName), content)
 	stored := new(settings)
 	if err != nil || !isValid || codec.Decode(payload, stored) != nil {
@@ -45,13 +43,13 @@ func (a *Archive) openSettings() {
 	a.settings = &expected
 	if err := a.saveSettings(); err != nil {
 		// With an outdated retainedBatchCount, a reader would take pruned batches for lost ones.
-		a.options.Logger.Warn("archive settings are not recorded until a later checkpoint", "error", errors.Join(err, a.files.removeFile(settingsName)))
+		a.options.Logger.Warn("archive settings are not recorded until a later checkpoint", "error", errors.Join(err, a.options.Monitor.RemoveFile(a.files.getPath(settingsName))))
 	}
 }
 
 func (a *Archive) saveSettings() error {
 	content := appendChecksum(computeSeriesSeed(a.options.NetworkID, settingsName), codec.Encode(a.settings))
-	err := atomicfile.WriteFile(a.files.getPath(settingsName), content, 0o640)
+	err := a.options.Monitor.WriteFile(a.files.getPath(settingsName), content, 0o640)
 	a.areSettingsUnsaved = err != nil
 	return err
 }

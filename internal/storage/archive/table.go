@@ -50,15 +50,7 @@ func openTable(files *fileStore, directory string, networkID protocol.Hash, heig
 		return nil, err
 	}
 	for _, entry := range entries {
-		fields := strings.Split(entry.Name(), ".")
-		if len(fields) != 3 {
-			continue
-		}
-		// A field that does not parse fails the comparison of the names.
-		index, _ := strconv.ParseUint(fields[0], 10, 64)
-		size, _ := strconv.Atoi(fields[2])
-		id := segmentID{fields[1], index}
-		if size > 0 && size <= maxPayloadSize && index <= MaxBatch>>height && t.buildFileName(id, size) == directory+"/"+entry.Name() {
+		if id, size, isValid := t.parseFileName(directory + "/" + entry.Name()); isValid {
 			t.payloadSizes[id] = append(t.payloadSizes[id], size)
 		}
 	}
@@ -84,6 +76,28 @@ func (t *table) listSegments() []segmentID {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return slices.Collect(maps.Keys(t.payloadSizes))
+}
+
+func (t *table) listFileNames() (names []string) {
+	for _, id := range t.listSegments() {
+		for _, payloadSize := range t.getPayloadSizes(id) {
+			names = append(names, t.buildFileName(id, payloadSize))
+		}
+	}
+	return names
+}
+
+// parseFileName is the inverse of buildFileName.
+func (t *table) parseFileName(name string) (id segmentID, payloadSize int, isValid bool) {
+	fields := strings.Split(strings.TrimPrefix(name, t.directory+"/"), ".")
+	if len(fields) != 3 {
+		return segmentID{}, 0, false
+	}
+	// A field that does not parse fails the comparison of the names.
+	index, _ := strconv.ParseUint(fields[0], 10, 64)
+	payloadSize, _ = strconv.Atoi(fields[2])
+	id = segmentID{fields[1], index}
+	return id, payloadSize, payloadSize > 0 && payloadSize <= maxPayloadSize && index <= MaxBatch>>t.height && t.buildFileName(id, payloadSize) == name
 }
 
 // readRun returns at most maxCount records from position on. It is empty only

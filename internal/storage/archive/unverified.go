@@ -4,11 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"syscall"
 
-	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 )
@@ -26,7 +24,7 @@ const (
 
 // loadMarks marks every batch if the file is damaged or unreadable.
 func (a *Archive) loadMarks() error {
-	content, err := os.ReadFile(a.files.getPath(unverifiedName))
+	content, err := a.options.Monitor.ReadFile(a.files.getPath(unverifiedName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil && !errors.Is(err, syscall.EIO) {
@@ -48,7 +46,7 @@ func (a *Archive) saveMarks(marks intervalSet) error {
 		return err
 	}
 	content := appendChecksum(computeSeriesSeed(a.options.NetworkID, unverifiedName), codec.Encode(&checkpoint{highestBatch: MaxBatch, stored: marks}))
-	if err := atomicfile.WriteFile(a.files.getPath(unverifiedName), content, 0o640); err != nil {
+	if err := a.options.Monitor.WriteFile(a.files.getPath(unverifiedName), content, 0o640); err != nil {
 		return err
 	}
 	a.setMarks(marks)

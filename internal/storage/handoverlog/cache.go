@@ -79,7 +79,7 @@ func (cache *Cache) SaveHandovers(verified []*protocol.Handover) error {
 	if err := atomicfile.WriteStream(filepath.Join(cache.directory, FileName), 0o600, func(file io.Writer) error { return writeRecords(file, verified) }); err != nil {
 		return err
 	}
-	return cache.key.saveRecord(cache.directory, verified)
+	return cache.key.saveRecord(nil, cache.directory, verified)
 }
 
 // buildSourceRecord states that the files with the given digest add exactly the headers of handovers to the genesis.

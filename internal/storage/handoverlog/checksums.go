@@ -39,7 +39,7 @@ func (log *Log) saveChecksums() {
 	}
 	stored := readChecksums(log.directory)
 	checksums = append(checksums, stored[min(len(stored), len(checksums)):]...)
-	if bytes.Equal(checksums, stored) || os.WriteFile(filepath.Join(log.directory, ChecksumFileName), appendChecksum(checksums, checksums), 0o644) == nil {
+	if bytes.Equal(checksums, stored) || log.monitor.WriteUnsyncedFile(filepath.Join(log.directory, ChecksumFileName), appendChecksum(checksums, checksums), 0o644) == nil {
 		log.checksumCount = log.recordCount
 	}
 }

@@ -24,6 +24,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/storage/statefile"
 )
 
 // FileName is the log's name inside the data directory.
@@ -107,6 +108,9 @@ type Log struct {
 	validationKey *validationKey
 
 	mutex sync.Mutex
+	// monitor and watched are nil until WatchFiles.
+	monitor *statefile.Monitor
+	watched *statefile.File
 	// The first recordCount handovers are durable, and take size bytes.
 	recordCount int
 	size        int64
@@ -173,7 +177,7 @@ func newLog(directory string, trust *protocol.TrustStore, handovers []*protocol.
 func (log *Log) saveValidationRecord() {
 	if log.validationKey != nil {
 		// After an error, the next start only takes longer.
-		_ = log.validationKey.saveRecord(log.directory, log.trust.ListHandovers()[:log.recordCount])
+		_ = log.validationKey.saveRecord(log.monitor, log.directory, log.trust.ListHandovers()[:log.recordCount])
 	}
 }
 
@@ -187,6 +191,10 @@ func (log *Log) Sync() error {
 	if len(added) == 0 {
 		return nil
 	}
+	if err := log.watched.RestoreIfLost(); err != nil {
+		return err
+	}
+	defer log.watched.RecordState()
 	var content []byte
 	for _, handover := range added {
 		content = appendRecord(content, handover)
@@ -198,9 +206,7 @@ func (log *Log) Sync() error {
 	}
 	if errors.Is(err, syscall.EIO) {
 		// A partial write of an unreadable sector fails every time, so a new file replaces this one.
-		err = atomicfile.WriteStream(filepath.Join(log.directory, FileName), 0o644, func(output io.Writer) error {
-			return writeRecords(output, log.trust.ListHandovers()[:log.recordCount+len(added)])
-		})
+		err = log.replaceFile(log.recordCount + len(added))
 	}
 	if err == nil && log.size == 0 {
 		err = atomicfile.SyncDirectory(log.directory)
@@ -211,4 +217,21 @@ func (log *Log) Sync() error {
 	log.recordCount, log.size = log.recordCount+len(added), log.size+int64(len(content))
 	log.saveValidationRecord()
 	return nil
+}
+
+func (log *Log) replaceFile(recordCount int) error {
+	return atomicfile.WriteStream(filepath.Join(log.directory, FileName), 0o644, func(output io.Writer) error {
+		return writeRecords(output, log.trust.ListHandovers()[:recordCount])
+	})
+}
+
+// WatchFiles makes monitor restore the log and the files beside it. It precedes TrackSetNumber.
+func (log *Log) WatchFiles(monitor *statefile.Monitor) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.monitor = monitor
+	log.watched = monitor.WatchClosedFile(filepath.Join(log.directory, FileName), &log.mutex, func() error { return log.replaceFile(len(log.trust.ListHandovers())) })
+	for _, name := range []string{ChecksumFileName, ValidationFileName, LastRecordFileName} {
+		_, _ = monitor.ReadFile(filepath.Join(log.directory, name)) // A missing or unreadable file is watched from its next write on.
+	}
 }

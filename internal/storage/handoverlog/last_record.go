@@ -38,6 +38,6 @@ func (log *Log) saveLastRecord() {
 	}
 	path, content := filepath.Join(log.directory, LastRecordFileName), codec.Encode(handover)
 	if stored, _ := os.ReadFile(path); !bytes.Equal(stored, content) {
-		_ = os.WriteFile(path, content, 0o644)
+		_ = log.monitor.WriteUnsyncedFile(path, content, 0o644)
 	}
 }

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"hash/crc32"
-	"os"
 	"path/filepath"
 
-	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -36,7 +34,7 @@ func (log *Log) LoadSetNumber(directory string) (uint32, error) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	path := filepath.Join(directory, SetNumberFileName)
-	content, _ := os.ReadFile(path)
+	content, _ := log.monitor.ReadFile(path)
 	networkID := log.trust.GetLatestVerifier().NetworkID
 	var headerHash []byte
 	_, err := fmt.Sscanf(string(content), networkID.String()+" %d %x", &log.setNumber, &headerHash)
@@ -76,7 +74,7 @@ func (log *Log) saveSetNumber() {
 		return
 	}
 	content := EncodeSetNumber(log.trust.GetLatestVerifier().NetworkID, number, log.trust.GetHandover(number).Certificate.Header.ComputeHash())
-	err := atomicfile.WriteFile(log.setNumberPath, content, 0o644)
+	err := log.monitor.WriteFile(log.setNumberPath, content, 0o644)
 	if err == nil {
 		log.setNumber = number
 		log.saveLastRecord()

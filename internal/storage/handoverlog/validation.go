@@ -13,6 +13,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/storage/statefile"
 )
 
 // ValidationFileName is the name of the validation record inside the data directory. The record
@@ -77,8 +78,8 @@ func findRecordedPrefix(path string, handovers []*protocol.Handover, buildRecord
 	return handovers, hmac.Equal(record, buildRecord(handovers))
 }
 
-func (key *validationKey) saveRecord(directory string, handovers []*protocol.Handover) error {
-	return os.WriteFile(filepath.Join(directory, ValidationFileName), key.buildRecord(handovers), 0o600)
+func (key *validationKey) saveRecord(monitor *statefile.Monitor, directory string, handovers []*protocol.Handover) error {
+	return monitor.WriteUnsyncedFile(filepath.Join(directory, ValidationFileName), key.buildRecord(handovers), 0o600)
 }
 
 // RecordValidatedGenesis saves a node from validating genesis at its first start. genesis must have passed
@@ -87,7 +88,7 @@ func RecordValidatedGenesis(dataDirectory string, secret []byte, genesis *docume
 	if _, err := os.Stat(filepath.Join(dataDirectory, ValidationFileName)); err == nil {
 		return nil
 	}
-	if err := newValidationKey(secret, genesis).saveRecord(dataDirectory, handovers); !errors.Is(err, fs.ErrNotExist) {
+	if err := newValidationKey(secret, genesis).saveRecord(nil, dataDirectory, handovers); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

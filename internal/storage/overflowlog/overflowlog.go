@@ -18,6 +18,7 @@ import (
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/storage/statefile"
 )
 
 // FileName is the log's name inside the data directory.
@@ -126,6 +127,8 @@ type Log struct {
 	isAllocated bool
 	// The first size bytes hold the certificates of hasBatch and the handovers to the member sets of hasSet.
 	size     int
+	content  []byte
+	watched  *statefile.File
 	hasBatch map[uint64]bool
 	hasSet   map[uint32]bool
 }
@@ -154,7 +157,7 @@ func IsDiskFullError(err error) bool {
 // loadFile opens, reads and allocates the file, unless it is open.
 func (log *Log) loadFile() error {
 	if log.file != nil {
-		return nil
+		return log.watched.RestoreIfLost()
 	}
 	file, err := log.openFile()
 	if err != nil {
@@ -165,6 +168,8 @@ func (log *Log) loadFile() error {
 		return errors.Join(err, file.Close())
 	}
 	log.addRecords(decodeRecords(content, log.networkID))
+	log.content = bytes.Clone(content[:log.size])
+	defer log.watched.RecordState()
 	// The write also fills the holes of a sparse copy. ReleaseAfterSync repeats a failed one.
 	_, err = file.WriteAt(content, 0)
 	log.file, log.isAllocated = file, err == nil && computeUsedSize(content) <= log.size
@@ -208,6 +213,7 @@ func (log *Log) PutRecords(records Records) error {
 	}
 	if err == nil {
 		log.addRecords(records, len(content))
+		log.content = append(log.content, content...)
 	} else {
 		log.isAllocated = false
 	}
@@ -242,7 +248,7 @@ func (log *Log) ReleaseAfterSync(isArchived func(batch uint64) bool, syncStores 
 			size = fileSize
 		}
 		_, err := log.file.WriteAt(make([]byte, size), 0)
-		log.size, log.isAllocated = 0, err == nil
+		log.size, log.content, log.isAllocated = 0, nil, err == nil
 		clear(log.hasBatch)
 		clear(log.hasSet)
 	}
@@ -253,8 +259,19 @@ func (log *Log) ReleaseAfterSync(isArchived func(batch uint64) bool, syncStores 
 func (log *Log) Close() error {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
+	log.watched.StopWatching()
 	if log.file == nil {
 		return nil
 	}
 	return log.file.Close()
+}
+
+// WatchFile makes monitor restore the file in dataDirectory.
+func (log *Log) WatchFile(monitor *statefile.Monitor, dataDirectory string) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.watched = monitor.WatchFile(filepath.Join(dataDirectory, FileName), &log.mutex, func() (err error) {
+		log.file, err = statefile.ReplaceOpenFile(log.file, append(bytes.Clone(log.content), make([]byte, fileSize-log.size)...))
+		return err
+	})
 }

@@ -13,10 +13,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/storage/statefile"
 )
 
 // FileName is the log's name inside the data directory.
@@ -44,9 +46,11 @@ func (seal *Seal) Transcode(c *codec.Codec) {
 	seal.Claim.Transcode(c)
 }
 
-// Log is an open seal log. It is not safe for concurrent use.
+// Log is an open seal log. It is safe for concurrent use.
 type Log struct {
-	file *os.File
+	mutex   sync.Mutex
+	watched *statefile.File
+	file    *os.File
 	// slots has a nil Header for a slot without a valid seal.
 	slots [slotCount]Seal
 }
@@ -85,6 +89,8 @@ func decodeSlot(trust *protocol.TrustStore, content []byte) (seal Seal, isValid 
 
 // ListSeals returns the stored seals in ascending order of batch.
 func (log *Log) ListSeals() []Seal {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
 	seals := slices.DeleteFunc(slices.Clone(log.slots[:]), func(seal Seal) bool { return seal.Header == nil })
 	slices.SortStableFunc(seals, func(a, b Seal) int { return cmp.Compare(a.Header.Batch, b.Header.Batch) })
 	return seals
@@ -92,12 +98,17 @@ func (log *Log) ListSeals() []Seal {
 
 // PutSeal writes and syncs seal.
 func (log *Log) PutSeal(seal Seal) error {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if err := log.watched.RestoreIfLost(); err != nil {
+		return err
+	}
+	defer log.watched.RecordState()
 	index := seal.Header.Batch * slotsPerBatch % slotCount
 	if first := log.slots[index]; first.Header != nil && first.Header.Batch == seal.Header.Batch && first.Claim != seal.Claim {
 		index++
 	}
-	encoded := codec.Encode(&seal)
-	if _, err := log.file.WriteAt(append(binary.BigEndian.AppendUint16(nil, uint16(len(encoded))), encoded...), int64(index)*slotSize); err != nil {
+	if _, err := log.file.WriteAt(encodeSlot(seal), int64(index)*slotSize); err != nil {
 		return fmt.Errorf("store seal of batch %d: %w", seal.Header.Batch, err)
 	}
 	log.slots[index] = seal
@@ -108,4 +119,30 @@ func (log *Log) PutSeal(seal Seal) error {
 }
 
 // Close closes the file.
-func (log *Log) Close() error { return log.file.Close() }
+func (log *Log) Close() error {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.watched.StopWatching()
+	return log.file.Close()
+}
+
+func encodeSlot(seal Seal) []byte {
+	encoded := codec.Encode(&seal)
+	return append(binary.BigEndian.AppendUint16(nil, uint16(len(encoded))), encoded...)
+}
+
+// WatchFile makes monitor restore the file.
+func (log *Log) WatchFile(monitor *statefile.Monitor) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.watched = monitor.WatchFile(log.file.Name(), &log.mutex, func() (err error) {
+		content := make([]byte, slotCount*slotSize)
+		for index, seal := range log.slots {
+			if seal.Header != nil {
+				copy(content[index*slotSize:], encodeSlot(seal))
+			}
+		}
+		log.file, err = statefile.ReplaceOpenFile(log.file, content)
+		return err
+	})
+}

@@ -137,3 +137,16 @@ func (file *File) RestoreIfLost() error {
 	}
 	return fmt.Errorf("restore %s: %w", file.path, err)
 }
+
+// ReplaceOpenFile durably gives the path of file a new inode with content, and returns its descriptor. After an error it returns file.
+func ReplaceOpenFile(file *os.File, content []byte) (*os.File, error) {
+	if err := atomicfile.WriteFile(file.Name(), content, 0o640); err != nil {
+		return file, err
+	}
+	reopened, err := os.OpenFile(file.Name(), os.O_RDWR, 0)
+	if err != nil {
+		return file, err
+	}
+	_ = file.Close()
+	return reopened, nil
+}
