@@ -16,7 +16,6 @@ import (
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/guard"
 	"laketon.example/laketon/internal/signer/remote/remotetest"
@@ -108,12 +107,6 @@ func joinWithRemoteSigner(t *testing.T, isLogConfirmed bool) {
 	o.StartMember(4)
 	o.submitFiles(0, o.approveChange(3, "--join", memberFile, "--leave", "3")...)
 	o.waitForSet(func(set *protocol.MemberSet) bool { return set.FindMember(4) != nil })
-	// A signer that started within the time bound of the handover needs all three other members as witnesses.
-	const joinerIndex = 3
-	o.WaitForStatus(0, func(*document.Status) bool {
-		certificate := o.WaitForProgress(0, 1).GetDecoded()
-		return certificate.Header.MemberSetHash == o.Trust.GetLatestVerifier().MemberSetHash && certificate.Signers.Contains(joinerIndex)
-	})
 	o.requireVoteOf(4, 2)
 	signerLog, err := os.ReadFile(filepath.Join(o.directory, "signer.log"))
 	require.NoError(t, err)

@@ -61,7 +61,7 @@ func (m *unusedMember) isStartConfirmed(userID int, markerDirectory string) bool
 	closeMarker := options.AttachMarkerFile(config.VoteLogFile, slog.New(slog.DiscardHandler))
 	opened, err := signer.Open(protocol.Hash{1}, nil, copies, options)
 	require.NoError(m.t, errors.Join(err, closeMarker(), copies[0].Close(), copies[1].Close()))
-	return opened.IsConfirmed(0)
+	return opened.MatchesMarker()
 }
 
 func TestRestoredUnusedLogIsUnconfirmedAfterStartWithOtherMarkerDirectory(t *testing.T) {

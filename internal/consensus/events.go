@@ -7,6 +7,7 @@ import (
 	"laketon.example/laketon/internal/consensus/catchup"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
@@ -44,6 +45,20 @@ func (e *Engine) routeMessage(sender *local.Peer, message *wire.Message) {
 	case *wire.RecoveryRequest:
 		// A member that is behind its own stores would understate its round.
 		e.recovery.HandleRequest(sender, body, !e.IsRestoring() && e.server.AdmitRequest(sender))
+	case *wire.ReportRequest:
+		if !e.IsRestoring() && e.server.AdmitRequest(sender) {
+			e.recovery.HandleReportRequest(sender, body)
+		}
+	case *wire.NonceAnnouncement:
+		if e.server.AdmitRequest(sender) {
+			e.recovery.HandleAnnouncement(sender, body)
+		}
+	case *wire.NonceStatus:
+		if body.Token == 0 || e.server.AdmitRequest(sender) {
+			e.recovery.HandleNonceStatus(sender, body)
+		}
+	case *wire.NonceRelease:
+		e.recovery.HandleNonceRelease(sender, body)
 	case *wire.Probe:
 		if body.ProcessID != e.recovery.Probe.ProcessID && e.server.AdmitRequest(sender) {
 			e.recovery.HandleProbe(sender, body)
@@ -108,10 +123,6 @@ func (e *Engine) routeMemberMessage(sender *local.Peer, message *wire.Message) {
 		e.payload.HandleAuditResponse(sender, body)
 	case *wire.RecoveryReply:
 		e.recovery.HandleReply(sender, message.Progress, body)
-	case *wire.ReportRequest:
-		if e.server.AdmitRequest(sender) {
-			e.recovery.HandleReportRequest(sender, body)
-		}
 	case *protocol.RoundReport:
 		e.recovery.HandleReport(sender, body)
 	case *wire.ClockNotice:
@@ -164,6 +175,12 @@ func (e *Engine) HandleUnlogged(now Instant, result signer.UnloggedResult) {
 	}
 }
 
+// HandleNonceBatch takes Actions.NonceBatch with its outcomes, or without them after a failure.
+func (e *Engine) HandleNonceBatch(now Instant, batch *restart.Batch) {
+	e.setTime(now)
+	e.recovery.HandleNonceBatch(batch)
+}
+
 // HandleVerified takes one of Actions.Jobs after it has run.
 func (e *Engine) HandleVerified(now Instant, job verify.Job) {
 	continuation := e.member.Continuations[job]
@@ -179,6 +196,7 @@ func (e *Engine) HandleLinkPath(now Instant, id protocol.MemberID, path wire.Pat
 	if e.setTime(now); id != e.member.Self.ID {
 		peer := e.member.EditPeer(id)
 		peer.Path, peer.IsPathKnown = path, true
+		e.recovery.HandleLinks(id, path.Links)
 	}
 }
 
@@ -188,6 +206,9 @@ func (e *Engine) HandleLinkState(now Instant, id protocol.MemberID, processCount
 		return
 	}
 	peer := e.member.EditPeer(id)
+	if processCount == 0 {
+		e.recovery.HandleLinks(id, wire.LinkSet{})
+	}
 	isNewLink := processCount > 0 && processCount >= peer.ProcessCount
 	if peer.ProcessCount, peer.LinkChangedAt = processCount, now.Monotonic; isNewLink {
 		e.recovery.HandleNewLink(peer)

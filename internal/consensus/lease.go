@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"laketon.example/laketon/internal/consensus/recovery"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -27,6 +29,23 @@ func (e *Engine) SuspendSigning(now Instant, reason Reason) {
 func (e *Engine) ResumeSigning(now Instant, lease Lease) {
 	e.setTime(now)
 	e.recovery.ResumeSigning(lease)
+}
+
+// SetSignerState follows the state of the remote signer's vote log during a lease.
+func (e *Engine) SetSignerState(now Instant, state restart.LogState) {
+	e.setTime(now)
+	e.recovery.SetSignerState(state)
+}
+
+// GetLogState returns what this process, or its remote signer, has learned about the vote log.
+func (e *Engine) GetLogState() restart.LogState { return e.recovery.GetLogState() }
+
+// FindNamedSet returns the candidate that the head names as the next member set, or nil.
+func (e *Engine) FindNamedSet() *protocol.MemberSet {
+	if candidate := e.payload.Successors.FindByHash(e.member.Head.Header.NextMemberSetHash); candidate != nil {
+		return candidate.Verifier.MemberSet
+	}
+	return nil
 }
 
 // FollowSigner applies a chain that this member's remote signer has verified. The caller has added its handovers to Config.Trust.

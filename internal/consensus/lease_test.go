@@ -9,15 +9,16 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 )
 
 // A signer that has needed witnesses signs only skip votes in their round and the next, whatever horizon its node inherits.
 func TestNodeSkipsWitnessedRoundsWithoutTimeout(t *testing.T) {
-	for _, needsWitnesses := range []bool{true, false} {
+	for state, needsWitnesses := range map[restart.LogState]bool{restart.LogWitnessed: true, restart.LogConfirmed: false} {
 		network := testnet.New(4, 1, parameters)
-		m, summary := startWithLostLog(t, network), &signer.Summary{IsAwaitingWitnesses: needsWitnesses}
+		m, summary := startWithLostLog(t, network), new(signer.Summary)
 		m.acceptRisk()
 		m.restartProcess()
 		m.engine = consensus.New(consensus.Config{Genesis: network.Verifier, Trust: m.trust, Signer: summary, Random: rand.New(rand.NewPCG(1, 0))}, m.now)
@@ -35,7 +36,7 @@ func TestNodeSkipsWitnessedRoundsWithoutTimeout(t *testing.T) {
 		m.engine.ResumeSigning(m.now, consensus.Lease{Probe: wire.Probe{Nonce: 1}, Horizon: &signer.Position{Round: 1}})
 		m.runFor(0)
 		m.deliverReplies(true, 1, 2, 3)
-		summary.IsAwaitingWitnesses = false
+		m.engine.SetSignerState(m.now, state)
 		m.runFor(0)
 		var expected []protocol.Statement
 		for needsWitnesses && len(expected) < 2 {

@@ -59,8 +59,6 @@ func (m *testMember) acceptRisk() {
 func (m *testMember) restartProcess() {
 	options := getSignerOptions()
 	options.Marker, options.MinSetNumber = &m.marker, m.minSetNumber
-	options.GetTrust = func() *protocol.TrustStore { return m.trust }
-	options.ReadWallClock = func() time.Time { return time.Unix(0, m.now.UnixNanos) }
 	var err error
 	m.signer, err = signer.Open(m.network.Verifier.NetworkID, m.network.Keys[0], m.logs, options)
 	require.NoError(m.t, err)

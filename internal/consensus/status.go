@@ -91,6 +91,8 @@ func (e *Engine) GetStatus() Status {
 		status.State, status.Reason = StateRecovering, e.recovery.Suspension
 	case e.lacksLatestKeys, m.Self.IsMember() && !m.HasKeys && (!isBehind || m.Verifier.MemberSet.Number >= latest.Number):
 		status.State, status.Reason = StateRecovering, ReasonKeysMissing
+	case e.recovery.IsRefused():
+		status.State, status.Reason = StateRecovering, ReasonSecondProcess
 	case isBehind:
 		status.State, status.Reason = StateRecovering, ReasonCatchingUp
 	case !m.Self.IsMember():

@@ -65,8 +65,11 @@ func (e *Engine) followChanges(source *local.Peer) {
 	}
 	for _, head := range changes.SetEntries {
 		// After a jump the head is in the new set, and so above every horizon of an earlier one.
-		if e.startSet(); !head.Verifier.IsHandover(head.Header) || head.Verifier.MemberSet.Number != e.progress.SetNumber || !e.recovery.DoesHorizonOutlast(head) {
+		e.startSet()
+		if !head.Verifier.IsHandover(head.Header) || head.Verifier.MemberSet.Number != e.progress.SetNumber {
 			e.recovery.StartRecovery()
+		} else {
+			e.recovery.FollowHandover(head.Header)
 		}
 	}
 	if changes.Fork != nil {

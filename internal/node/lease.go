@@ -193,13 +193,13 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 	defer cancel(nil)
 	signing := &remoteSigning{
 		logger: service.logger, trust: service.trust, engine: service.engine, status: service.status, seals: service.services.seals, syncTimer: service.services.metrics.voteLogSync,
-		membership: service.services.membership, voteLog: &service.client.voteLog, session: session, probeNonce: grant.Probe.Nonce, handoverCount: handoverCount, sentProgress: progress,
+		membership: service.services.membership, voteLog: &service.client.voteLog, session: session, probeNonce: grant.Probe.Nonce, logState: grant.LogState, handoverCount: handoverCount, sentProgress: progress,
 		self: service.self, renewGrant: func() { cancel(errGrantOutdated) },
 	}
 	service.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) {
 		service.signing, service.client.voteLog = signing, grant.Log
 		service.isReplaced.Store(false)
-		engine.ResumeSigning(now, consensus.Lease{Probe: grant.Probe, Horizon: grant.Horizon, Logged: grant.Log.ListRequests()})
+		engine.ResumeSigning(now, consensus.Lease{Probe: grant.Probe, Horizon: grant.Horizon, Logged: grant.Log.ListRequests(), LogState: grant.LogState, StartUnixMillis: grant.StartUnixMillis})
 		signing.sendCertificates(0)
 	})
 	if err := service.openLinks(); err != nil {
@@ -210,7 +210,7 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 	}
 	defer context.AfterFunc(session.Lifetime, func() { cancel(nil) })()
 	var receipts sync.WaitGroup
-	if grant.Log.IsLost() || grant.Log.IsAwaitingWitnesses {
+	if grant.Log.IsLost() {
 		receipts.Go(func() { service.supplyReceipt(ctx, signing, protocol.NewNonceLeaf(grant.ReceiptNonce[:])) })
 	}
 	var lag lagWatcher
@@ -234,7 +234,7 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 	return nil
 }
 
-// supplyReceipt has the network certify leaf, which shows a signer with a lost or unconfirmed vote log the current round.
+// supplyReceipt has the network certify leaf, which shows a signer with a lost vote log the current round.
 func (service *leaseService) supplyReceipt(ctx context.Context, signing *remoteSigning, leaf protocol.StampLeaf) {
 	pending, err := service.stamps.AddLeaves(leaf)
 	for ; err != nil; pending, err = service.stamps.AddLeaves(leaf) {

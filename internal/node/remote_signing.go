@@ -10,6 +10,7 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/guard"
 	"laketon.example/laketon/internal/signer/remote"
@@ -34,10 +35,11 @@ type remoteSigning struct {
 	session    *remote.Session
 	probeNonce uint64
 	self       protocol.MemberID
-	// isGrantOutdated is set, and renewGrant called, once the signer has been sent the handover that admits self.
-	// It opens its vote log only then, so the grant describes no log.
+	// isGrantOutdated is set, and renewGrant called, once a signer whose grant describes no vote log has a member set that admits self.
 	isGrantOutdated bool
 	renewGrant      func()
+	// logState is the latest that the signer has reported. It belongs to the session's reader.
+	logState restart.LogState
 	// handoverCount and sentProgress describe the signer once it has performed the calls so far.
 	handoverCount int
 	sentProgress  wire.Progress
@@ -59,7 +61,13 @@ func (r *remoteSigning) requestSignatures(actions *consensus.Actions) {
 		r.sendHorizon(*actions.SignerHorizon, actions.Horizon)
 	}
 	for _, report := range actions.RoundReports {
-		r.session.AddRoundReport(report, r.handleSummary)
+		r.session.AddRoundReport(report, r.handleLogState)
+	}
+	if batch := actions.NonceBatch; batch != nil {
+		r.session.RecordPresentations(batch.Presentations, func(outcomes []restart.Outcome, _ error) {
+			batch.Outcomes = outcomes // The signer logs its error, and the engine takes missing outcomes as one.
+			r.handleResult(nil, func(engine *consensus.Engine, now consensus.Instant) { engine.HandleNonceBatch(now, batch) })
+		})
 	}
 	if actions.ProbeReply != nil {
 		r.session.AddProbeReply(actions.ProbeReply)
@@ -98,7 +106,8 @@ func (r *remoteSigning) sendCertificates(fromRound uint64) {
 		r.session.AddHandover(handover)
 		r.handoverCount++
 	}
-	if !wasAdmitted && isAdmitted() {
+	hasLog := r.voteLog.GetLogNonce() != 0
+	if !hasLog && !wasAdmitted && isAdmitted() {
 		r.isGrantOutdated = true
 		defer r.renewGrant()
 	}
@@ -110,13 +119,36 @@ func (r *remoteSigning) sendCertificates(fromRound uint64) {
 		fromRound = 0
 	}
 	for _, chain := range r.engine.Engine.ListChains(known.Batch, fromRound) {
-		r.session.AddChain(chain, func(reported wire.Progress) {
+		r.session.AddChain(chain, func(reported wire.Progress, logState restart.LogState) {
+			r.handleLogState(logState, nil)
 			if reported.Batch < progress.Batch || reported.Round < progress.Round {
 				r.reportedProgress.Store(&reported)
 			} else {
 				r.reportedProgress.Store(nil)
 			}
 		})
+	}
+	if !hasLog && !isAdmitted() {
+		r.sendNamedSet()
+	}
+}
+
+// sendNamedSet lets a joiner's signer open and confirm its vote log before the handover.
+func (r *remoteSigning) sendNamedSet() {
+	if named := r.engine.Engine.FindNamedSet(); named != nil && named.FindMember(r.self) != nil {
+		r.session.AddNamedSet(named, func(err error) {
+			r.handleResult(err, func(*consensus.Engine, consensus.Instant) {
+				r.isGrantOutdated = true
+				r.renewGrant()
+			})
+		})
+	}
+}
+
+func (r *remoteSigning) handleLogState(state restart.LogState, err error) {
+	if err == nil && state != r.logState {
+		r.logState = state
+		r.handleResult(nil, func(engine *consensus.Engine, now consensus.Instant) { engine.SetSignerState(now, state) })
 	}
 }
 

@@ -53,12 +53,13 @@ func TestNodeDoesNotVoteBelowStoredSetNumber(t *testing.T) {
 	require.Equal(t, "catching_up", status.Reason)
 }
 
-func TestUnconfirmedNodeTakesRepliesOnlyFromCurrentKeys(t *testing.T) {
+// Member 0 has no restart marker, and member 1 has one.
+func TestNodeTakesRepliesOnlyFromCurrentKeys(t *testing.T) {
 	t.Parallel()
 	cluster, configurations := nodetest.CreateCluster(t, 4, nodetest.GetParameters()), make(chan transport.Config, 1)
 	members := cluster.Trust.GetVerifier(0).MemberSet.Members
 	require.NoError(t, signer.RemoveMarkerFile(members[0].OwnerKey))
-	for index, isConfirmed := range []bool{false, true} {
+	for index := range 2 {
 		cluster.Members[index].Environment.OpenNetwork = func(configuration transport.Config) (transport.Network, error) {
 			configurations <- configuration
 			return transport.NewMesh(configuration)
@@ -67,7 +68,7 @@ func TestUnconfirmedNodeTakesRepliesOnlyFromCurrentKeys(t *testing.T) {
 		admitFrame, reply := (<-configurations).AdmitFrame, codec.Encode(&wire.Message{Body: new(wire.RecoveryReply)})
 		require.NotNil(t, admitFrame)
 		require.True(t, admitFrame(2, members[2].IdentityKey, reply))
-		require.Equal(t, isConfirmed, admitFrame(2, [32]byte{1}, reply))
+		require.False(t, admitFrame(2, [32]byte{1}, reply))
 		require.True(t, admitFrame(2, [32]byte{1}, codec.Encode(&wire.Message{Body: new(wire.RecoveryRequest)})))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
 )
 
@@ -50,6 +52,8 @@ type signingService struct {
 	seals     *sealService
 	syncTimer *core.SyncTimer
 	queue     chan *signingJob
+	// nonceBatches has room for the one batch that the engine can have outstanding.
+	nonceBatches chan *restart.Batch
 	// pendingHorizon and queuedVotes belong to the voting loop.
 	pendingHorizon *signer.Position
 	queuedVotes    []*signingJob
@@ -58,12 +62,15 @@ type signingService struct {
 func (n *node) newSigningService() *signingService {
 	return &signingService{
 		logger: n.logger, trust: n.trust, signer: n.signer, engine: n.engine, clock: n.clock, status: n.status, seals: n.services.seals,
-		syncTimer: n.services.metrics.voteLogSync, queue: make(chan *signingJob, signingQueueLength),
+		syncTimer: n.services.metrics.voteLogSync, queue: make(chan *signingJob, signingQueueLength), nonceBatches: make(chan *restart.Batch, 1),
 	}
 }
 
 // requestSignatures runs on the voting loop.
 func (service *signingService) requestSignatures(actions *consensus.Actions) {
+	if actions.NonceBatch != nil {
+		service.nonceBatches <- actions.NonceBatch
+	}
 	// A horizon that does not fit is retried, because nothing may be signed before it.
 	if actions.Horizon != nil {
 		service.pendingHorizon = actions.Horizon
@@ -90,7 +97,28 @@ func (service *signingService) queueRequest(request *signer.Request) {
 	}
 }
 
+// runNonceWrites has a goroutine of its own, so that no vote waits for a sync of the nonce records.
+func (service *signingService) runNonceWrites(ctx context.Context) {
+	for wasFailing := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case batch := <-service.nonceBatches:
+			var err error
+			batch.Outcomes, err = restart.RecordPresentations(service.signer.GetNonceRecords(), batch.Presentations)
+			if err != nil && !wasFailing {
+				service.logger.Error("this node does not reply to restarted members until its nonce records are writable", "error", err)
+			}
+			wasFailing = err != nil
+			service.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleNonceBatch(now, batch) })
+		}
+	}
+}
+
 func (service *signingService) runSigner(ctx context.Context) {
+	var nonceWriter sync.WaitGroup
+	defer nonceWriter.Wait()
+	nonceWriter.Go(func() { service.runNonceWrites(ctx) })
 	for {
 		var job *signingJob
 		select {

@@ -8,7 +8,6 @@ import (
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/storage/archive"
 )
@@ -61,8 +60,11 @@ func (n *node) openSigner() error {
 		return err
 	}
 	options := signer.Options{OwnerKey: n.identity.ownerKey, FindKeys: n.findSetKeys, MinSetNumber: n.minSetNumber}
-	options.GetTrust, options.ReadWallClock = func() *protocol.TrustStore { return n.trust }, n.environment.ReadWallClock
-	n.closers = append(n.closers, options.AttachMarkerFile(n.config.VoteLogFile, n.logger))
+	options.IsJoiner = n.trust.GetVerifier(0).MemberSet.FindMember(n.identity.id) == nil
+	if options.NonceFile, err = signer.OpenNonceFile(n.config.VoteLogFile); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, options.NonceFile.Close, options.AttachMarkerFile(n.config.VoteLogFile, n.logger))
 	if n.signer, err = signer.Open(n.getVerifier().NetworkID, n.identity.keys.(localKeys).OnlineKeys, copies, options); err != nil {
 		return signer.DescribeLogError(err, n.config.GetVoteLogPaths())
 	}

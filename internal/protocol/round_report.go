@@ -10,6 +10,9 @@ type RoundReport struct {
 	Requester MemberID
 	Nonce     uint64
 	Round     uint64
+	// LogNonce identifies that signer's vote log. Member's durable record of Requester equals it if IsMatch is set, and is otherwise unknown.
+	LogNonce  uint64
+	IsMatch   bool
 	Signature Signature
 }
 
@@ -20,6 +23,8 @@ func (report *RoundReport) Transcode(c *codec.Codec) {
 	report.Requester.Transcode(c)
 	c.Uint64(&report.Nonce)
 	c.Uint64(&report.Round)
+	c.Uint64(&report.LogNonce)
+	c.Bool(&report.IsMatch)
 	report.Signature.Transcode(c)
 }
 

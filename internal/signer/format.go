@@ -23,8 +23,11 @@ import (
 // that the length counts. Every ring block starts with a prefix written by the
 // log, so no attachment can be mistaken for a record.
 const (
-	logMagic   = "laketon/vote-log"
-	logVersion = 1
+	logMagic = "laketon/vote-log"
+	// initialLogVersion is that of an unused log, and of one that only programs without abstentions and nonce records have opened.
+	// Those programs refuse logVersion, because they could commit after an abstention.
+	initialLogVersion = 1
+	logVersion        = 2
 
 	blockSize       = 4096
 	superblockCount = 2
@@ -91,6 +94,7 @@ func (identity *logIdentity) bindTo(found logIdentity) error {
 // superblock is a copy's initial record. It holds the state that changes rarely,
 // outside the ring, so that a full ring never prevents a recovery.
 type superblock struct {
+	version    uint8
 	blockCount uint32
 	identity   logIdentity
 	isLost     bool
@@ -104,7 +108,10 @@ type superblock struct {
 }
 
 func (s *superblock) Transcode(c *codec.Codec) {
-	c.Constant("logVersion", logVersion)
+	c.Uint8(&s.version)
+	if s.version != initialLogVersion && s.version != logVersion {
+		c.Fail("logVersion=%d, expected %d or %d", s.version, initialLogVersion, logVersion)
+	}
 	c.Uint32(&s.blockCount)
 	s.identity.Transcode(c)
 	c.Bool(&s.isLost)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"sync"
-	"time"
 
 	"laketon.example/laketon/internal/protocol"
 )
@@ -45,10 +44,12 @@ type Options struct {
 	Marker Marker
 	// reportRevokedRisk, if set, is called when Open undoes [AcceptRisk].
 	reportRevokedRisk func()
-	// GetTrust returns the member's trust store. If it is nil, a floor confirms the log for no later member set.
-	GetTrust func() *protocol.TrustStore
-	// ReadWallClock dates a floor. The default is [time.Now].
-	ReadWallClock func() time.Time
+	// FreshLogNonce, at least MinLogNonce, becomes the log nonce unless a marker that matches the log has one. The default is random.
+	FreshLogNonce uint64
+	// NonceFile holds the [NonceRecords]. If it is nil, as for a log that is only inspected, there are none, and the log keeps its version.
+	NonceFile File
+	// IsJoiner is set for a member that the genesis does not list.
+	IsJoiner bool
 	// MinSetNumber is a member set that is known to have taken office, although the trust store may lack it.
 	MinSetNumber uint32
 	// BlockCount is the size of a copy in 4 KiB blocks, or 0 for
@@ -73,7 +74,7 @@ func InitializeLog(file File, options Options) error {
 	if err != nil {
 		return err
 	}
-	return writeSuperblock(file, superblock{blockCount: blockCount}, 0)
+	return writeSuperblock(file, superblock{version: initialLogVersion, blockCount: blockCount}, 0)
 }
 
 // writeSuperblock replaces both superblocks of file, so that one is valid at
@@ -118,6 +119,9 @@ type voteLog struct {
 	records []*record
 	// unrepaired holds the scans of both copies until completeRepair succeeds. No other write may precede that.
 	unrepaired *[2]*scannedCopy
+	// nonceRecords is nil without Options.NonceFile. If isUpgrading is set, they must be durable before state.
+	nonceRecords *NonceRecords
+	isUpgrading  bool
 }
 
 func (log *voteLog) getRingBlockCount() uint64 { return uint64(log.state.blockCount) - superblockCount }

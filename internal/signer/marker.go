@@ -1,8 +1,10 @@
 package signer
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"io"
 
 	"laketon.example/laketon/internal/protocol"
@@ -22,30 +24,29 @@ type markerContent struct {
 	digest protocol.Hash
 	// position is the round below which that log refuses every new vote and proposal.
 	position Position
-	// floorTimeUnixMillis is the time at which that log's floor was recorded, or 0.
-	floorTimeUnixMillis int64
 	// networkID is zero if the writer did not know it.
 	networkID protocol.Hash
-	// floorSetHash is the hash of the member set in which that log's floor was recorded, or zero.
-	floorSetHash protocol.Hash
+	// logNonce is 0 until a start finds that the log matches digest.
+	logNonce uint64
 }
 
 // Transcode implements [codec.Value].
 func (content *markerContent) Transcode(c *codec.Codec) {
 	content.digest.Transcode(c)
 	content.position.TranscodeFields(c)
-	c.Int64(&content.floorTimeUnixMillis)
+	c.Int64(new(int64)) // Reserved, as is the hash below: earlier releases described the floor there.
 	content.networkID.Transcode(c)
-	content.floorSetHash.Transcode(c)
+	new(protocol.Hash).Transcode(c)
+	c.Uint64(&content.logNonce)
 }
 
 func newMemoryMarker() MemoryFile { return codec.Encode(new(markerContent)) }
 
-// readMarker returns the zero content if marker is nil, empty or unreadable.
+// readMarker returns the zero content if marker is nil, empty or unreadable. The fields that the shorter marker of an earlier release lacks are zero.
 func readMarker(marker Marker) (content markerContent) {
 	if marker != nil {
 		encoded := codec.Encode(&content)
-		if _, err := marker.ReadAt(encoded, 0); err != nil || codec.Decode(encoded, &content) != nil {
+		if _, err := marker.ReadAt(encoded, 0); err != nil && !errors.Is(err, io.EOF) || codec.Decode(encoded, &content) != nil {
 			return markerContent{}
 		}
 	}
@@ -84,23 +85,20 @@ func (log *voteLog) matchesDigest(digest protocol.Hash) bool {
 	return digest == computeLogDigest(log.state.floor, last) || previous.sequence+1 == last.sequence && digest == computeLogDigest(log.state.floor, previous)
 }
 
-// loadMarker decides whether the log opens confirmed.
+// loadMarker decides whether the log matches the marker, and if so takes its log nonce.
 func (s *Signer) loadMarker() error {
 	content := readMarker(s.marker)
 	if content.networkID != s.networkID && content.networkID != (protocol.Hash{}) {
 		content = markerContent{}
 	}
-	s.isConfirmed = s.marker == nil && s.IsRiskAccepted() || !s.history.isLost && s.log.matchesDigest(content.digest)
-	switch {
-	case !s.isConfirmed:
+	s.matchesMarker = s.marker == nil && s.IsRiskAccepted() || !s.history.isLost && s.log.matchesDigest(content.digest)
+	if !s.matchesMarker {
 		s.markerPosition = content.position
 		if err := s.revokeRisk(); err != nil {
 			return err
 		}
-	case s.IsRiskAccepted():
-		s.floorTimeUnixMillis = s.readWallClock().UnixMilli()
-	default:
-		s.floorTimeUnixMillis, s.floorSetHash = content.floorTimeUnixMillis, content.floorSetHash
+	} else if content.logNonce >= MinLogNonce {
+		s.logNonce = content.logNonce
 	}
 	return s.updateMarker()
 }
@@ -129,8 +127,8 @@ func (s *Signer) updateMarker() error {
 	if s.marker == nil || selectLater(content.position, last.Position).IsBefore(s.markerPosition) {
 		return nil
 	}
-	if s.markerPosition = (Position{}); s.isConfirmed {
-		content.digest, content.floorTimeUnixMillis, content.floorSetHash = computeLogDigest(s.history.floor, last), s.floorTimeUnixMillis, s.floorSetHash
+	if s.markerPosition = (Position{}); s.matchesMarker {
+		content.digest, content.logNonce = computeLogDigest(s.history.floor, last), s.logNonce
 	}
 	if err := writeMarker(s.marker, content); err != nil {
 		return s.stopSigning(err)
@@ -138,46 +136,22 @@ func (s *Signer) updateMarker() error {
 	return nil
 }
 
-// IsConfirmed reports whether the log is known to account for every statement that the member has signed in the member set
-// setNumber. [Options.Marker], RecordHorizon and [AcceptRisk] confirm a log. A floor confirms it for a later set
-// only if its own set was still in office, because holders of retired keys can supply a horizon in their set.
-func (s *Signer) IsConfirmed(setNumber uint32) bool {
-	isRiskAccepted := s.IsRiskAccepted()
+// MatchesMarker reports whether the log accounts for every statement that the member has signed on this machine, and for
+// all those before its floor was recorded. [Options.Marker], RecordHorizon and [AcceptRisk] make that true.
+func (s *Signer) MatchesMarker() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	floor := s.history.floor
-	return isRiskAccepted || s.isConfirmed && !s.isFloorSetForeign() && (floor == Position{} || floor.SetNumber >= setNumber || s.doesFloorPrecedeHandover())
+	return s.matchesMarker
 }
 
-// isFloorSetForeign reports whether the trust store has another member set under the floor's set number. Holders of retired keys can forge one.
-func (s *Signer) isFloorSetForeign() bool {
-	if s.floorSetHash == (protocol.Hash{}) || !s.hasMemberSet(s.history.floor.SetNumber) {
-		return false
-	}
-	_, isFound := s.getTrust().FindSetNumber(s.floorSetHash)
-	return !isFound
-}
+// GetLogNonce returns the nonce by which other members tell this log from any other log or copy. It lasts as long as the marker.
+func (s *Signer) GetLogNonce() uint64 { return s.logNonce }
 
-func (s *Signer) hasMemberSet(setNumber uint32) bool {
-	return s.getTrust != nil && setNumber <= s.getTrust().GetLatestVerifier().MemberSet.Number
-}
+// GetNonceRecords returns the content of [Options.NonceFile], or nil.
+func (s *Signer) GetNonceRecords() *NonceRecords { return s.log.nonceRecords }
 
-// doesFloorPrecedeHandover reports whether the floor's member set ended above the floor, and after it was recorded.
-func (s *Signer) doesFloorPrecedeHandover() bool {
-	if s.getTrust == nil || s.floorTimeUnixMillis == 0 {
-		return false
-	}
-	floor, trust := s.history.floor, s.getTrust()
-	handovers := trust.ListHandovers()
-	if int(floor.SetNumber) >= len(handovers) {
-		return false
-	}
-	header := &handovers[floor.SetNumber].Certificate.Header
-	return floor.Round < header.Round && !MayPrecedeTime(header, trust.GetVerifier(floor.SetNumber).MemberSet.Parameters, s.floorTimeUnixMillis)
-}
-
-// MayPrecedeTime reports whether header can have been certified before the local wall clock read unixMillis.
-// The margin covers the errors of the certified time and of the local clock.
-func MayPrecedeTime(header *protocol.Header, parameters protocol.Parameters, unixMillis int64) bool {
-	return header.TimeUnixMillis <= unixMillis+2*int64(parameters.MaxTimeErrorMillis)
+func drawLogNonce() uint64 {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // It never fails.
+	return max(MinLogNonce, binary.BigEndian.Uint64(random[:]))
 }

@@ -23,7 +23,7 @@ func TestMarkerFileIsPrivateAndOutlastsProcess(t *testing.T) {
 	marker, err := OpenMarkerFile(path)
 	require.NoError(t, err)
 	f := openWithMarker(t, newFixture(t).getContents(), marker)
-	require.True(t, f.IsConfirmed(0))
+	require.True(t, f.MatchesMarker())
 	require.NoError(t, marker.Close())
 	f.requireRefused(buildPrepare(1), ErrLogFailed)
 
@@ -52,7 +52,7 @@ func TestUnwritableMarkerLeavesLogUnconfirmed(t *testing.T) {
 	options := testOptions
 	copy(options.OwnerKey[:], rand.Text())
 	closeMarker := options.AttachMarkerFile(filepath.Join(t.TempDir(), LogFileName), slog.New(slog.DiscardHandler))
-	require.False(t, openWithMarker(t, newFixture(t).getContents(), options.Marker).IsConfirmed(0))
+	require.False(t, openWithMarker(t, newFixture(t).getContents(), options.Marker).MatchesMarker())
 	require.NoError(t, closeMarker())
 	require.NoFileExists(t, GetMarkerPath(options.OwnerKey))
 }

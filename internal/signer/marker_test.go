@@ -24,7 +24,7 @@ func TestMarkerConfirmsOnlyLatestLog(t *testing.T) {
 	snapshots := [][2][]byte{newFixture(t).getContents()}
 	for round := uint64(1); round < 2*MinBlockCount; round++ {
 		f := openWithMarker(t, snapshots[len(snapshots)-1], marker)
-		require.True(t, f.IsConfirmed(0), "round=%d", round)
+		require.True(t, f.MatchesMarker(), "round=%d", round)
 		if round%8 == 0 {
 			require.NoError(t, f.RecordHorizon(Position{Round: round}))
 		} else {
@@ -32,10 +32,10 @@ func TestMarkerConfirmsOnlyLatestLog(t *testing.T) {
 		}
 		require.NoError(t, InitializeMarker(marker))
 		for _, snapshot := range snapshots {
-			require.False(t, openWithMarker(t, snapshot, new(*marker)).IsConfirmed(0), "round=%d", round)
+			require.False(t, openWithMarker(t, snapshot, new(*marker)).MatchesMarker(), "round=%d", round)
 		}
 		snapshots = append(snapshots, f.getContents())
-		require.False(t, openWithMarker(t, f.getContents(), new(signertest.Marker)).IsConfirmed(0), "a reboot can hide a rollback")
+		require.False(t, openWithMarker(t, f.getContents(), new(signertest.Marker)).MatchesMarker(), "a reboot can hide a rollback")
 	}
 }
 
@@ -44,24 +44,23 @@ func TestKillBeforeMarkerWriteKeepsLogConfirmed(t *testing.T) {
 	require.NoError(t, InitializeMarker(marker))
 	f := openWithMarker(t, newFixture(t).getContents(), marker).signRounds(1, 3)
 	snapshot, killed := f.getContents(), *marker
-	require.True(t, openWithMarker(t, f.signRounds(4, 4).getContents(), &killed).IsConfirmed(0))
-	require.False(t, openWithMarker(t, snapshot, &killed).IsConfirmed(0), "the restarted process can have sent the last vote")
+	require.True(t, openWithMarker(t, f.signRounds(4, 4).getContents(), &killed).MatchesMarker())
+	require.False(t, openWithMarker(t, snapshot, &killed).MatchesMarker(), "the restarted process can have sent the last vote")
 }
 
 func TestUnconfirmedLogNeedsFloorOrAcceptedRisk(t *testing.T) {
 	marker := new(signertest.Marker)
 	f := openWithMarker(t, newFixture(t).getContents(), marker).signRounds(1, 3)
 	f = openWithMarker(t, f.getContents(), marker)
-	require.False(t, f.IsConfirmed(0))
+	require.False(t, f.MatchesMarker())
 	require.NoError(t, f.RecordHorizon(Position{Round: 5}))
 	f = openWithMarker(t, f.getContents(), marker)
-	require.True(t, f.IsConfirmed(0))
-	require.False(t, f.IsConfirmed(1))
+	require.True(t, f.MatchesMarker())
 
 	marker = new(signertest.Marker)
 	f.acceptRisk(marker)
 	f = openWithMarker(t, f.getContents(), marker).signRounds(6, 7)
-	require.True(t, openWithMarker(t, f.getContents(), marker).IsConfirmed(0))
+	require.True(t, openWithMarker(t, f.getContents(), marker).MatchesMarker())
 }
 
 func TestOlderLogInvalidatesMarkerOnlyOnceItCanConflict(t *testing.T) {
@@ -71,9 +70,9 @@ func TestOlderLogInvalidatesMarkerOnlyOnceItCanConflict(t *testing.T) {
 	snapshot := f.signRounds(1, 2).getContents()
 	latest := f.signRounds(3, 6).getContents()
 	restored := openWithMarker(t, snapshot, marker).signRounds(3, 5)
-	require.True(t, openWithMarker(t, latest, new(*marker)).IsConfirmed(0))
+	require.True(t, openWithMarker(t, latest, new(*marker)).MatchesMarker())
 	restored.requireSigned(buildRequest(protocol.TypeProposal, 6, 1))
-	require.False(t, openWithMarker(t, latest, marker).IsConfirmed(0))
+	require.False(t, openWithMarker(t, latest, marker).MatchesMarker())
 }
 
 func (f *fixture) acceptRisk(marker Marker) {
@@ -94,7 +93,7 @@ func TestSnapshotDoesNotKeepAcceptedRisk(t *testing.T) {
 		f.signRounds(4, 5)
 		for _, marker := range []Marker{marker, new(signertest.Marker)} {
 			restored := openWithMarker(t, snapshot, marker)
-			require.False(t, restored.IsConfirmed(0))
+			require.False(t, restored.MatchesMarker())
 			require.Equal(t, isLost, restored.IsLost())
 			require.NoError(t, restored.RecordHorizon(Position{Round: 6}))
 			openWithMarker(t, restored.getContents(), marker).requireRefused(buildRequest(protocol.TypeSkip, 5, 0), ErrStale)
@@ -109,7 +108,7 @@ func TestMarkerOfAnotherNetworkIsReplaced(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, former.RecordHorizon(Position{SetNumber: 1, Round: 100}))
 	f := openWithMarker(t, newFixture(t).getContents(), marker)
-	require.False(t, f.IsConfirmed(0))
+	require.False(t, f.MatchesMarker())
 	require.NoError(t, f.RecordHorizon(Position{Round: 2}))
-	require.True(t, openWithMarker(t, f.getContents(), marker).IsConfirmed(0))
+	require.True(t, openWithMarker(t, f.getContents(), marker).MatchesMarker())
 }

@@ -128,6 +128,7 @@ func (log *voteLog) mergeState(scanned *scannedCopy) error {
 	if scanned.state == nil {
 		return nil
 	}
+	log.state.version = max(log.state.version, scanned.state.version)
 	log.state.isLost = log.state.isLost || scanned.state.isLost
 	log.state.floor = selectLater(log.state.floor, scanned.state.floor)
 	log.state.gapSequence = max(log.state.gapSequence, scanned.state.gapSequence)
@@ -277,7 +278,7 @@ func recoverLog(identity logIdentity, copies [2]File, options Options) (*voteLog
 	if err != nil {
 		return nil, err
 	}
-	log := &voteLog{copies: copies, isSequential: options.IsSequential, state: superblock{blockCount: blockCount, identity: identity}}
+	log := &voteLog{copies: copies, isSequential: options.IsSequential, state: superblock{version: initialLogVersion, blockCount: blockCount, identity: identity}}
 	var scans [2]*scannedCopy
 	var scanErrors [2]error
 	_ = log.updateCopies(func() {}, func(index int, file File) error {
@@ -298,6 +299,12 @@ func recoverLog(identity logIdentity, copies [2]File, options Options) (*voteLog
 	}
 	if log.state.isLost {
 		log.state.gapSequence, log.state.riskSequence = log.getLastRecord().sequence, 0
+		log.state.version = logVersion // The lost part may have had it.
+	}
+	if options.NonceFile != nil {
+		if err := log.attachNonceRecords(options); err != nil {
+			return nil, err
+		}
 	}
 	log.unrepaired = &scans
 	return log, log.completeRepair()
@@ -305,6 +312,12 @@ func recoverLog(identity logIdentity, copies [2]File, options Options) (*voteLog
 
 // completeRepair returns nil once both copies durably equal log. After an error, the next call repeats every write.
 func (log *voteLog) completeRepair() error {
+	if log.isUpgrading {
+		if err := log.nonceRecords.Sync(); err != nil {
+			return err
+		}
+		log.isUpgrading = false
+	}
 	switch scans := log.unrepaired; {
 	case scans == nil:
 	case slices.ContainsFunc(scans[:], log.needsRepair):
@@ -327,7 +340,7 @@ var recreatedFloor = Position{Round: 1}
 
 // AcceptRisk repairs copies from what is readable and ends the lost state without
 // a horizon. The member may then contradict a statement that the log has lost.
-// It takes effect only while the log matches options.Marker. No Signer may have copies open.
+// It takes effect only while the log matches options.Marker, in which the next start puts a new log nonce. No Signer may have copies open.
 func AcceptRisk(copies [2]File, options Options) error {
 	log, err := recoverLog(logIdentity{}, copies, options)
 	if err != nil {

@@ -167,7 +167,7 @@ func TestRefuseIncompatibleLog(t *testing.T) {
 	}
 	require.Equal(t, expected, f.getContents())
 	copy(expected[1], encodeFrame(append([]byte(logMagic), logVersion+1)))
-	require.ErrorContains(t, loadFixture(t, expected).openSigner(), "logVersion=2, expected 1")
+	require.ErrorContains(t, loadFixture(t, expected).openSigner(), "logVersion=3, expected 1 or 2")
 }
 
 // TestRandomFaultsForgetNoStatement interleaves requests with power losses,

@@ -88,9 +88,9 @@ func TestSnapshotDoesNotKeepAcceptedRiskWithoutMarker(t *testing.T) {
 	host, restored, missingDirectory, delivery := newDeliveryHost(t), newDeliveryHost(t), filepath.Join(t.TempDir(), "missing"), new(RiskDelivery)
 	snapshot := host.recoverLostLog(missingDirectory, delivery)
 	require.NoError(t, os.CopyFS(filepath.Dir(restored.logPath), os.DirFS(filepath.Dir(host.logPath))))
-	require.True(t, host.startSigner(missingDirectory, snapshot).IsConfirmed(0))
+	require.True(t, host.startSigner(missingDirectory, snapshot).MatchesMarker())
 	require.NoError(t, delivery.WaitForStart(t.Context()))
-	require.False(t, restored.startSigner(missingDirectory, snapshot).IsConfirmed(0))
+	require.False(t, restored.startSigner(missingDirectory, snapshot).MatchesMarker())
 }
 
 func TestInterruptedWaitCancelsAcceptedRisk(t *testing.T) {

@@ -9,18 +9,17 @@
 //
 // Two faults cannot be detected from the files: the rollback of both copies, and
 // damage to the last record in both, which looks like a torn write. A [Marker]
-// excludes them until the next reboot. The caller asks its peers for a horizon at
-// every start, and needs more replies while the log is unconfirmed.
+// excludes them until the next reboot. Package restart has the rules that the caller applies at every start.
 package signer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -82,14 +81,13 @@ type Signer struct {
 	networkID protocol.Hash
 	findKeys  func(memberSetHash protocol.Hash) Keys
 	// initialKeys answer a probe while the node catches up through sets in which it has no keys.
-	initialKeys   Keys
-	marker        Marker
-	minSetNumber  uint32
-	getTrust      func() *protocol.TrustStore
-	readWallClock func() time.Time
-	isDiskFull    atomic.Bool
+	initialKeys  Keys
+	marker       Marker
+	minSetNumber uint32
+	logNonce     uint64
+	isDiskFull   atomic.Bool
 
-	// writeMutex serializes Sign and RecordHorizon, and guards the next five fields.
+	// writeMutex serializes Sign and RecordHorizon, and guards the fields of this group.
 	writeMutex sync.Mutex
 	// pendingRecord and pendingHorizon may be in either copy, but are not durable, because the disk was full.
 	pendingRecord  *record
@@ -98,17 +96,17 @@ type Signer struct {
 	precomputed    precomputedShare
 	// markerPosition is that of the marker while it describes another log.
 	markerPosition Position
+	// isFloorWitnessed is set by RecordHorizon.
+	isFloorWitnessed bool
 
-	// mutex guards the fields below and is never held during I/O. Changing log, history, isConfirmed,
-	// floorTimeUnixMillis or floorSetHash takes both mutexes, so either suffices for reading them.
-	mutex               sync.Mutex
-	log                 *voteLog
-	history             history
-	isConfirmed         bool
-	floorTimeUnixMillis int64
-	floorSetHash        protocol.Hash
-	releasedSequence    uint64
-	loggedRequests      []Request
+	// mutex guards the fields below and is never held during I/O. Changing log, history or
+	// matchesMarker takes both mutexes, so either suffices for reading them.
+	mutex            sync.Mutex
+	log              *voteLog
+	history          history
+	matchesMarker    bool
+	releasedSequence uint64
+	loggedRequests   []Request
 }
 
 // Open reads the union of copies and repairs both. A lost log is not an error.
@@ -122,19 +120,15 @@ func Open(networkID protocol.Hash, keys Keys, copies [2]File, options Options) (
 	if options.FindKeys == nil {
 		options.FindKeys = func(protocol.Hash) Keys { return keys }
 	}
-	if options.ReadWallClock == nil {
-		options.ReadWallClock = time.Now
-	}
 	s := &Signer{
-		networkID:     networkID,
-		findKeys:      options.FindKeys,
-		initialKeys:   keys,
-		marker:        options.Marker,
-		minSetNumber:  options.MinSetNumber,
-		getTrust:      options.GetTrust,
-		readWallClock: options.ReadWallClock,
-		log:           log,
-		history:       history{isLost: log.state.isLost, floor: log.state.floor, recycled: log.getLastRecord().recycled},
+		networkID:    networkID,
+		findKeys:     options.FindKeys,
+		initialKeys:  keys,
+		marker:       options.Marker,
+		minSetNumber: options.MinSetNumber,
+		logNonce:     cmp.Or(options.FreshLogNonce, drawLogNonce()),
+		log:          log,
+		history:      history{isLost: log.state.isLost, floor: log.state.floor, recycled: log.getLastRecord().recycled},
 	}
 	for _, logged := range log.records {
 		s.history.addEntry(logged.entry)
@@ -227,10 +221,6 @@ func (s *Signer) addRecord(written *record) error {
 	s.log.addRecord(written)
 	s.history.addEntry(written.entry)
 	s.history.recycleEntries(written.recycled)
-	if written.Statement.Type == protocol.TypePrepare {
-		// The floor precedes this vote, so a later floorTimeUnixMillis is from a clock that was ahead.
-		s.floorTimeUnixMillis = min(s.floorTimeUnixMillis, s.readWallClock().UnixMilli())
-	}
 	s.mutex.Unlock()
 	return s.updateMarker()
 }
@@ -322,12 +312,18 @@ func (s *Signer) stopSigning(cause error) error {
 	return s.failure
 }
 
-// RecordHorizon durably raises the floor to horizon, ends the lost state and confirms the log.
+// RecordHorizon durably raises the floor to horizon, ends the lost state and makes the log match its marker.
 // Nothing at or below the floor is signed again, even if it is logged, except for skip votes after AcceptRisk.
 // After ErrLogFull, the signer records horizon before its next signature.
-func (s *Signer) RecordHorizon(horizon Position) error {
+func (s *Signer) RecordHorizon(horizon Position) error { return s.recordFloor(horizon, true) }
+
+// RaiseFloor is RecordHorizon for a floor that does not follow a quorum of replies. Another log may then be in use, so it does not make this one match its marker.
+func (s *Signer) RaiseFloor(floor Position) error { return s.recordFloor(floor, false) }
+
+func (s *Signer) recordFloor(horizon Position, isWitnessed bool) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	s.isFloorWitnessed = s.isFloorWitnessed || isWitnessed
 	if s.pendingHorizon != nil {
 		horizon = selectLater(horizon, *s.pendingHorizon)
 	}
@@ -344,13 +340,7 @@ func (s *Signer) writeHorizon(horizon Position) error {
 		}
 	}
 	s.mutex.Lock()
-	if state != s.log.state || !s.isConfirmed {
-		s.floorTimeUnixMillis = max(s.floorTimeUnixMillis, s.readWallClock().UnixMilli())
-	}
-	if horizon.SetNumber == state.floor.SetNumber && s.hasMemberSet(horizon.SetNumber) {
-		s.floorSetHash = s.getTrust().GetVerifier(state.floor.SetNumber).MemberSetHash
-	}
-	s.log.state, s.history.isLost, s.history.floor, s.isConfirmed = state, false, state.floor, true
+	s.log.state, s.history.isLost, s.history.floor, s.matchesMarker = state, false, state.floor, s.matchesMarker || s.isFloorWitnessed
 	s.mutex.Unlock()
 	return s.updateMarker()
 }

@@ -14,8 +14,7 @@ const maxSummaryEntryCount = 2 * (DefaultBlockCount + retainedSealBatchCount)
 type Summary struct {
 	history        history
 	isRiskAccepted bool
-	// IsAwaitingWitnesses is set by a remote signer that signs nothing until it has a receipt or a quorum of round reports.
-	IsAwaitingWitnesses bool
+	logNonce       uint64
 }
 
 // BuildSummary returns the summary of the log.
@@ -23,7 +22,7 @@ func (s *Signer) BuildSummary() Summary {
 	isRiskAccepted := s.IsRiskAccepted()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	summary := Summary{history: s.buildReportedHistory(), isRiskAccepted: isRiskAccepted}
+	summary := Summary{history: s.buildReportedHistory(), isRiskAccepted: isRiskAccepted, logNonce: s.logNonce}
 	summary.history.entries = slices.Clone(s.history.entries)
 	return summary
 }
@@ -43,13 +42,9 @@ func (s *Signer) FindPosition(statement protocol.Statement) (position Position, 
 // Transcode implements [codec.Value].
 func (summary *Summary) Transcode(c *codec.Codec) {
 	h := &summary.history
-	// A lost log has no accepted risk, so the two flags together encode IsAwaitingWitnesses.
-	// A node of an earlier release takes that for a lost log, and supplies a receipt.
-	isRiskAccepted, isLost := summary.isRiskAccepted || summary.IsAwaitingWitnesses, h.isLost || summary.IsAwaitingWitnesses
-	c.Bool(&isRiskAccepted)
-	if c.Bool(&isLost); c.IsDecoding() {
-		summary.isRiskAccepted, h.isLost, summary.IsAwaitingWitnesses = isRiskAccepted && !isLost, isLost && !isRiskAccepted, isLost && isRiskAccepted
-	}
+	c.Uint64(&summary.logNonce)
+	c.Bool(&summary.isRiskAccepted)
+	c.Bool(&h.isLost)
 	h.floor.TranscodeFields(c)
 	h.recycled.position.TranscodeFields(c)
 	c.Uint64(&h.recycled.sealBatch)
@@ -94,8 +89,11 @@ func (summary *Summary) GetFloor() Position { return summary.history.floor }
 // IsRiskAccepted is as [Signer.IsRiskAccepted].
 func (summary *Summary) IsRiskAccepted() bool { return summary.isRiskAccepted }
 
-// IsConfirmed is true once a remote signer has its witnesses, because it applies the rules for an unconfirmed log itself.
-func (summary *Summary) IsConfirmed(uint32) bool { return !summary.IsAwaitingWitnesses }
+// MatchesMarker returns false, because only the remote signer confirms its log.
+func (*Summary) MatchesMarker() bool { return false }
+
+// GetLogNonce is as [Signer.GetLogNonce]. It returns 0 until the remote signer has opened its log.
+func (summary *Summary) GetLogNonce() uint64 { return summary.logNonce }
 
 // GetMinSetNumber returns 0, because a remote signer applies that limit itself.
 func (*Summary) GetMinSetNumber() uint32 { return 0 }

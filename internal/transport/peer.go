@@ -92,7 +92,9 @@ func (p *peerState) hasKey(identityKey [32]byte) bool {
 // describePath returns what holds for all of links, which are those of one peer, and whether datagrams fail on any.
 func describePath(links []*link) (path wire.Path, isBlocked bool) {
 	path = wire.Path{HasDatagrams: true}
-	for _, l := range links {
+	path.Links.IsKeyShared = len(links) == maxProcessCount && links[0].identityKey == links[1].identityKey
+	for index, l := range links {
+		path.Links.ProcessIDs[index] = max(l.InstanceID, 1)
 		roundTrip, isLinkBlocked := l.path.getMeasurements()
 		path.RoundTrip = max(path.RoundTrip, roundTrip)
 		path.HasDatagrams = path.HasDatagrams && l.path.destination.Load() != nil

@@ -1,6 +1,9 @@
 package wire
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // MaxDatagramSize is the largest encoded message that is sent as a datagram.
 const MaxDatagramSize = 1200
@@ -11,7 +14,19 @@ type Path struct {
 	RoundTrip time.Duration
 	// HasDatagrams is set while datagrams are known to pass in both directions.
 	HasDatagrams bool
+	Links        LinkSet
 }
+
+// LinkSet describes the open links of a peer, whether or not their processes respond.
+type LinkSet struct {
+	// ProcessIDs has a nonzero entry for each linked process, oldest first.
+	ProcessIDs [2]uint64
+	// IsKeyShared is set if two processes are linked under the same identity key.
+	IsKeyShared bool
+}
+
+// GetNewestID returns the entry of the process that linked last, or 0.
+func (links LinkSet) GetNewestID() uint64 { return cmp.Or(links.ProcessIDs[1], links.ProcessIDs[0]) }
 
 // Delivery selects how a message travels.
 type Delivery uint8

@@ -65,6 +65,9 @@ var bodyTypes = []bodyType{
 	{Type: reflect.TypeFor[protocol.RoundReport]()},
 	{Type: reflect.TypeFor[FrontierRequest]()},
 	{Type: reflect.TypeFor[FrontierResponse]()},
+	{Type: reflect.TypeFor[NonceAnnouncement]()},
+	{Type: reflect.TypeFor[NonceStatus]()},
+	{Type: reflect.TypeFor[NonceRelease]()},
 }
 
 var bodyKinds = func() map[reflect.Type]uint8 {

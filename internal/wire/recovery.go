@@ -23,6 +23,8 @@ type ProbeAnswer struct {
 	Nonce     uint64
 	ProcessID uint64
 	IsVoting  bool
+	// HasMarker is set if the vote log matches its restart marker.
+	HasMarker bool
 }
 
 // Transcode implements [codec.Value].
@@ -30,6 +32,7 @@ func (m *ProbeAnswer) Transcode(c *codec.Codec) {
 	c.Uint64(&m.Nonce)
 	c.Uint64(&m.ProcessID)
 	c.Bool(&m.IsVoting)
+	c.Bool(&m.HasMarker)
 }
 
 // ProbeReply is a signed answer, which the peer relays to the probing process.
@@ -47,12 +50,24 @@ func (m *ProbeReply) Transcode(c *codec.Codec) {
 }
 
 // RecoveryRequest asks how far the receiver has come, after a start or a pause.
-type RecoveryRequest struct{ Probe }
+type RecoveryRequest struct {
+	Probe
+	// LogNonce identifies the requester's vote log. It is 0 if the requester cannot sign, and then changes no record.
+	LogNonce uint64
+}
+
+// Transcode implements [codec.Value].
+func (m *RecoveryRequest) Transcode(c *codec.Codec) {
+	m.Probe.Transcode(c)
+	c.Uint64(&m.LogNonce)
+}
 
 // RecoveryReply answers a request. The message's Progress holds the replier's round.
 type RecoveryReply struct {
 	Nonce         uint64
 	IsPastHorizon bool
+	// IsMatch is set if the replier's durable record of the requester equals the request's LogNonce.
+	IsMatch bool
 	// LatestStatement is the latest vote or proposal that the replier received from the requester.
 	LatestStatement *protocol.SignedStatement
 }
@@ -61,11 +76,53 @@ type RecoveryReply struct {
 func (m *RecoveryReply) Transcode(c *codec.Codec) {
 	c.Uint64(&m.Nonce)
 	c.Bool(&m.IsPastHorizon)
+	c.Bool(&m.IsMatch)
 	codec.Optional(c, &m.LatestStatement)
 }
 
 // ReportRequest asks for a [protocol.RoundReport] on behalf of a remote signer whose vote log is unconfirmed.
-type ReportRequest struct{ Nonce uint64 }
+type ReportRequest struct{ Nonce, LogNonce uint64 }
 
 // Transcode implements [codec.Value].
-func (m *ReportRequest) Transcode(c *codec.Codec) { c.Uint64(&m.Nonce) }
+func (m *ReportRequest) Transcode(c *codec.Codec) {
+	c.Uint64(&m.Nonce)
+	c.Uint64(&m.LogNonce)
+}
+
+// NonceAnnouncement asks the receiver to record the nonce of a vote log that is confirmed for the member set MemberSetHash.
+type NonceAnnouncement struct {
+	MemberSetHash protocol.Hash
+	LogNonce      uint64
+	// Token is from the receiver's latest NonceStatus, or 0. Only an announcement with it replaces a record.
+	Token uint64
+}
+
+// Transcode implements [codec.Value].
+func (m *NonceAnnouncement) Transcode(c *codec.Codec) {
+	m.MemberSetHash.Transcode(c)
+	c.Uint64(&m.LogNonce)
+	c.Uint64(&m.Token)
+}
+
+// NonceStatus responds to an announcement, or to a request that gets no reply.
+type NonceStatus struct {
+	LogNonce uint64
+	// Token, unless 0, lets the next announcement replace the record.
+	Token uint64
+	// IsMatch is set if LogNonce is recorded, and IsRefused if another linked process of the member has the recorded nonce.
+	IsMatch, IsRefused bool
+}
+
+// Transcode implements [codec.Value].
+func (m *NonceStatus) Transcode(c *codec.Codec) {
+	c.Uint64(&m.LogNonce)
+	c.Uint64(&m.Token)
+	c.Bool(&m.IsMatch)
+	c.Bool(&m.IsRefused)
+}
+
+// NonceRelease says that the process with LogNonce has halted, so that its links block no other process.
+type NonceRelease struct{ LogNonce uint64 }
+
+// Transcode implements [codec.Value].
+func (m *NonceRelease) Transcode(c *codec.Codec) { c.Uint64(&m.LogNonce) }

@@ -5,6 +5,7 @@ import (
 
 	"laketon.example/laketon/internal/consensus/safety"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
@@ -21,6 +22,11 @@ type Instant struct {
 // GetUnixMillis returns the wall clock in the unit of anchors and headers.
 func (instant Instant) GetUnixMillis() int64 { return instant.UnixNanos / int64(time.Millisecond) }
 
+// ConvertToUnixMillis returns the wall time of an earlier monotonic time, by the present wall clock.
+func (instant Instant) ConvertToUnixMillis(monotonic time.Duration) int64 {
+	return instant.GetUnixMillis() - (instant.Monotonic - monotonic).Milliseconds()
+}
+
 // Actions is the work that the caller of Engine.AdvanceState must perform.
 type Actions struct {
 	// Horizon, if set, goes to Signer.RecordHorizon before SignRequests.
@@ -32,6 +38,8 @@ type Actions struct {
 	ProbeReply *wire.ProbeReply
 	// RoundReports are unverified, and go to the remote signer after Certificates.
 	RoundReports []*protocol.RoundReport
+	// NonceBatch, if set, goes to restart.RecordPresentations, and returns through Engine.HandleNonceBatch even after a failure.
+	NonceBatch *restart.Batch
 	// SignRequests go to Signer.Sign in order. Each result returns through
 	// Engine.HandleSigned; a refusal needs no event.
 	SignRequests []signer.Request

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 )
@@ -20,7 +21,10 @@ type Lease struct {
 	// Horizon is nil if the node has to find one.
 	Horizon *signer.Position
 	// Logged holds the statements that the vote log retains, oldest first.
-	Logged []signer.Request
+	Logged   []signer.Request
+	LogState restart.LogState
+	// StartUnixMillis is the time of the signer's start or latest pause.
+	StartUnixMillis int64
 }
 
 // IsCurrent reports whether the member has caught up with a quorum, and has followed it since.
@@ -41,7 +45,9 @@ func (r *Recovery) SuspendSigning(reason local.Reason) {
 
 // ResumeSigning begins a recovery on behalf of a remote signer.
 func (r *Recovery) ResumeSigning(lease Lease) {
-	r.hasLease, r.Probe = true, lease.Probe
+	r.hasLease, r.Probe, r.signerState, r.signerStartUnixMillis = true, lease.Probe, lease.LogState, lease.StartUnixMillis
+	r.announcements = announcements{}
+	r.registrar.ReloadRecords()
 	r.restartForLease("")
 	for _, request := range lease.Logged {
 		r.RestoreStatement(request)
@@ -55,7 +61,16 @@ func (r *Recovery) ResumeSigning(lease Lease) {
 		r.CheckStatement(m.Verifier, &certificate.SignedStatement)
 	}
 	if r.inherited = lease.Horizon; r.inherited != nil {
-		r.startedAt -= ProbeDelay
+		r.startedAt -= restart.ProbeDelay
+	}
+}
+
+// SetSignerState follows the state of the remote signer's log. A handover can make it unconfirmed again.
+func (r *Recovery) SetSignerState(state restart.LogState) {
+	isReset := state == restart.LogUnconfirmed && r.signerState != state
+	r.signerState = state
+	if isReset && r.fence.HasHorizon() {
+		r.StartRecovery()
 	}
 }
 
@@ -85,8 +100,9 @@ func (r *Recovery) followLease() (isWaiting bool) {
 		r.inherited = nil
 		return false
 	default:
-		r.horizon, r.inherited, r.takenOverAt = r.inherited, nil, m.GetPosition()
-		if r.reports.requestCount > 0 && r.IsAboveHorizon(m.GetPosition()) {
+		r.fence.AdoptHorizon(*r.inherited)
+		r.inherited, r.takenOverAt = nil, m.GetPosition()
+		if r.reports.requestCount > 0 && r.signerState == restart.LogWitnessed && r.fence.IsAboveHorizon(m.GetPosition()) {
 			// The signer's witnesses have given it a later horizon, up to which it signs only skip votes. A timeout for each would cost slots.
 			r.takeHorizon()
 			r.maySkip = true

@@ -6,6 +6,7 @@ import (
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 )
@@ -38,15 +39,23 @@ func (r *Recovery) NoteProposal(sender *local.Peer, proposal *wire.Proposal) {
 	r.peers.GetState(sender).proposal = proposal
 }
 
-// HandleRequest returns the probe of a recovering peer, and replies if isAdmitted.
+// HandleRequest returns the probe of a recovering peer. If isAdmitted, it replies once the peer's log nonce is recorded.
 func (r *Recovery) HandleRequest(sender *local.Peer, request *wire.RecoveryRequest, isAdmitted bool) {
-	m, record := r.member, r.peers.GetState(sender)
-	record.probe = &request.Probe
-	if r.ReturnProbe(sender, request.Probe); !isAdmitted {
-		return
+	r.peers.GetState(sender).probe = &request.Probe
+	r.ReturnProbe(sender, request.Probe)
+	switch {
+	case !isAdmitted:
+	case request.LogNonce < signer.MinLogNonce:
+		r.sendReply(sender, request, false)
+	default:
+		r.queueRequest(sender, request.LogNonce, request)
 	}
+}
+
+func (r *Recovery) sendReply(sender *local.Peer, request *wire.RecoveryRequest, isMatch bool) {
+	m, record := r.member, r.peers.GetState(sender)
 	// The other process under this key may have voted in later rounds than this one has reached.
-	message := &wire.RecoveryReply{Nonce: request.Nonce, IsPastHorizon: r.IsPast && m.HaltReason != local.ReasonSecondProcess}
+	message := &wire.RecoveryReply{Nonce: request.Nonce, IsMatch: isMatch, IsPastHorizon: r.IsPast && m.HaltReason != local.ReasonSecondProcess}
 	if vote := record.vote; vote != nil && vote.Statement.MemberSetHash == m.Verifier.MemberSetHash && sender.IsMember() {
 		message.LatestStatement = vote.BuildSigned(m.Verifier, sender.Index)
 	}
@@ -56,9 +65,6 @@ func (r *Recovery) HandleRequest(sender *local.Peer, request *wire.RecoveryReque
 	}
 	m.SendStream(message, sender)
 }
-
-// Two processes with one key do not link to each other, so a peer that is linked to both relays a probe from
-// one and the signed answer from the other. The peer is not trusted: only this member's key can answer a fresh nonce.
 
 // ReturnProbe sends a member's probe to all its processes, if it has more than one.
 func (r *Recovery) ReturnProbe(sender *local.Peer, probe wire.Probe) {
@@ -77,7 +83,7 @@ type routedAnswer struct {
 func (r *Recovery) HandleProbe(sender *local.Peer, probe *wire.Probe) {
 	if m := r.member; m.HaltReason == "" && r.Suspension == "" {
 		for _, verifier := range m.KeyedSets {
-			answer := &routedAnswer{wire.ProbeAnswer{Nonce: probe.Nonce, ProcessID: r.Probe.ProcessID, IsVoting: r.IsPast}, sender}
+			answer := &routedAnswer{wire.ProbeAnswer{Nonce: probe.Nonce, ProcessID: r.Probe.ProcessID, IsVoting: r.IsPast, HasMarker: r.log.MatchesMarker()}, sender}
 			m.Actions.UnloggedRequests = append(m.Actions.UnloggedRequests, signer.UnloggedRequest{MemberSetHash: verifier.MemberSetHash, ProbeAnswer: answer})
 		}
 	}
@@ -90,25 +96,11 @@ func (r *Recovery) SendProbeReply(result signer.UnloggedResult) {
 	}
 }
 
-// HasPrecedence reports whether own goes on when it meets other: a voting process before a recovering one, and among equals the lower process id.
-func HasPrecedence(own, other wire.ProbeAnswer) bool {
-	if own.IsVoting != other.IsVoting {
-		return own.IsVoting
-	}
-	return own.ProcessID < other.ProcessID
-}
-
-// VerifyProbeReply reports whether reply is signed with the key that member has in the set of verifier.
-func VerifyProbeReply(verifier *protocol.Verifier, member protocol.MemberID, reply *wire.ProbeReply) bool {
-	index, isMember := verifier.MemberSet.FindIndex(member)
-	return isMember && verifier.VerifyIdentitySignature(index, protocol.DomainProbe.BuildMessage(&verifier.NetworkID, &reply.Answer), reply.Signature)
-}
-
 // HandleProbeReply halts this process if the other one shares an unretired key with it and has precedence. A remote signer decides that for itself.
 func (r *Recovery) HandleProbeReply(sender *local.Peer, message *wire.ProbeReply) {
 	m, answer := r.member, &message.Answer
 	isRemote := r.hasLease || r.Suspension != ""
-	hasPrecedence := !isRemote && HasPrecedence(wire.ProbeAnswer{ProcessID: r.Probe.ProcessID, IsVoting: r.IsPast}, *answer)
+	hasPrecedence := !isRemote && !restart.MustHalt(wire.ProbeAnswer{Nonce: r.Probe.Nonce, ProcessID: r.Probe.ProcessID, IsVoting: r.IsPast, HasMarker: r.log.MatchesMarker()}, *answer)
 	switch {
 	case message.Member == sender.ID:
 		if sender.ProcessCount > 1 {
@@ -117,7 +109,7 @@ func (r *Recovery) HandleProbeReply(sender *local.Peer, message *wire.ProbeReply
 	case answer.Nonce != r.Probe.Nonce || answer.ProcessID == r.Probe.ProcessID || m.HaltReason != "" || m.IsOffender(sender) || hasPrecedence:
 	case isRemote && m.Now.Monotonic < r.nextRelayAt:
 	case !r.probeChecks.AdmitCost(m.Now.Monotonic, sender.ID, 1):
-	case !slices.ContainsFunc(m.KeyedSets, func(verifier *protocol.Verifier) bool { return VerifyProbeReply(verifier, m.Self.ID, message) }):
+	case !slices.ContainsFunc(m.KeyedSets, func(verifier *protocol.Verifier) bool { return restart.VerifyProbeReply(verifier, m.Self.ID, message) }):
 		// The other process may hold another generation of the keys, and an honest relay does not verify its answer.
 	case isRemote:
 		m.Actions.ProbeReply, r.nextRelayAt = message, m.Now.Monotonic+relayInterval

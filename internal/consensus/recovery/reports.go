@@ -5,6 +5,7 @@ import (
 
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 )
@@ -21,7 +22,7 @@ type reportCollection struct {
 }
 
 func (r *Recovery) isSignerAwaitingWitnesses() bool {
-	return r.hasLease && !r.log.IsConfirmed(r.member.Verifier.MemberSet.Number)
+	return r.hasLease && r.signerState == restart.LogUnconfirmed
 }
 
 func (r *Recovery) requestReports() {
@@ -29,19 +30,29 @@ func (r *Recovery) requestReports() {
 	if !m.HasReached(reports.nextRequestAt) {
 		return
 	}
+	maxCount := sampleSize
+	if reports.requestCount == 0 {
+		maxCount = len(m.Members)
+	}
 	if reports.requestCount%reportRenewalCount == 0 {
 		reports.isRelayed = make(map[*local.Peer]bool)
 	}
 	reports.requestCount, reports.nextRequestAt = reports.requestCount+1, m.ScheduleAfter(r.getAskInterval())
 	isMissing := func(peer *local.Peer) bool { return peer.IsMember() && !reports.isRelayed[peer] }
-	m.SendStream(&wire.ReportRequest{Nonce: r.Probe.Nonce}, m.SamplePeers(sampleSize, isMissing)...)
+	m.SendStream(&wire.ReportRequest{Nonce: r.Probe.Nonce, LogNonce: r.getLogNonce()}, m.SamplePeers(maxCount, isMissing)...)
 }
 
-// HandleReportRequest requests the signature of this member's round.
+// HandleReportRequest has the sender's log nonce recorded, and then this member's round signed.
 func (r *Recovery) HandleReportRequest(sender *local.Peer, request *wire.ReportRequest) {
+	if request.LogNonce >= signer.MinLogNonce {
+		r.queueRequest(sender, request.LogNonce, request)
+	}
+}
+
+func (r *Recovery) requestReportSignature(requester protocol.MemberID, request *wire.ReportRequest, isMatch bool) {
 	if m := r.member; m.HasKeys && m.HaltReason == "" && r.Suspension == "" {
 		m.RequestUnlogged(signer.UnloggedRequest{RoundReport: &protocol.RoundReport{
-			MemberSetHash: m.Verifier.MemberSetHash, Member: m.Self.ID, Requester: sender.ID, Nonce: request.Nonce, Round: m.Round,
+			MemberSetHash: m.Verifier.MemberSetHash, Member: m.Self.ID, Requester: requester, Nonce: request.Nonce, Round: m.Round, LogNonce: request.LogNonce, IsMatch: isMatch,
 		}})
 	}
 }

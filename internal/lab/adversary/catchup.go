@@ -112,7 +112,7 @@ func dropRecoveryReply(*Liar, packet, *wire.RecoveryReply) ([]packet, bool) { re
 
 // understateRecoveryReply invites a horizon below the rounds that the requester signed in.
 func understateRecoveryReply(_ *Liar, p packet, reply *wire.RecoveryReply) ([]packet, bool) {
-	p = p.replaceBody(&wire.RecoveryReply{Nonce: reply.Nonce, IsPastHorizon: true})
+	p = p.replaceBody(&wire.RecoveryReply{Nonce: reply.Nonce, IsPastHorizon: true, IsMatch: true})
 	p.message.Progress.Round, p.message.Progress.Batch = 1, 0
 	return []packet{p}, true
 }

@@ -69,7 +69,7 @@ func (source *messageSource) drawMessage(l *Liar) *wire.Message {
 	probe := wire.Probe{Nonce: l.random.Uint64(), ProcessID: l.random.Uint64()}
 	requests := []wire.Body{
 		&wire.SyncRequest{IsSubscription: true},
-		&wire.RecoveryRequest{Probe: probe},
+		&wire.RecoveryRequest{Probe: probe, LogNonce: probe.Nonce},
 		&wire.Status{Probe: probe},
 		&wire.AuditRequest{HeaderHash: l.view.headers[len(l.view.headers)-1].hash},
 		&wire.HistoryRequest{From: 1, To: l.view.progress.Batch},

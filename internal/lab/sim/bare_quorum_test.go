@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/signer/signertest"
 )
 
@@ -44,6 +45,10 @@ func TestBareQuorumResumesAfterPauseAndRestart(t *testing.T) {
 		moveBack := target.moveToNewMachine()
 		s.runFor(3 * time.Second)
 		moveBack()
+		// The target cannot know that the other machine got too few replies to sign.
+		s.runFor(5 * time.Second)
+		require.Equal(t, consensus.ReasonVoteLogUnconfirmed, target.processes[0].status.Reason)
+		target.acceptRisk()
 		requireProgress("abandoned move")
 		requireNoViolation(t, s)
 	}

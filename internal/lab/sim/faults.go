@@ -182,7 +182,7 @@ func (s faultInjector) injectDiskReplacement() {
 	}
 	m.disk = replacement
 	s.recordEvent(fmt.Sprintf("disk replacement: isEmpty=%t isWholeMachine=%t", isEmpty, isWholeMachine), m.id, nil)
-	if isEmpty || isWholeMachine || isIncomplete && m.openSigner(replacement.cloneContent(), nil).IsLost() {
+	if isEmpty || isWholeMachine || isIncomplete && m.openSigner(replacement.cloneContent()).IsLost() {
 		m.isBackupDivergent = true
 		s.oracle.recordLogLoss(m, !isEmpty && isWholeMachine)
 	}

@@ -29,9 +29,10 @@ type member struct {
 
 	// isLogIncomplete is set from the loss or rollback of the vote log until the member votes again with a head above its floor.
 	isLogIncomplete bool
-	// isUnconfirmed is set from a start without a marker until the log is confirmed, at confirmedAt on the member's clock.
+	// isUnconfirmed is set from a start without a marker until the log is confirmed.
 	isUnconfirmed bool
-	confirmedAt   time.Time
+	// openCount makes each log nonce of the member distinct.
+	openCount uint64
 	// isAtRisk is set once the member has met a fault that no protocol can mask.
 	// It then counts among the f, and its conflicting statements are no violation.
 	isAtRisk bool
@@ -57,10 +58,11 @@ func (m *member) getSignerOptions() signer.Options {
 	return signer.Options{OwnerKey: m.record.OwnerKey, Marker: &m.disk.marker, BlockCount: s.scenario.LogBlockCount, IsSequential: true}
 }
 
-func (m *member) openSigner(storage *disk, getTrust func() *protocol.TrustStore) *signer.Signer {
+func (m *member) openSigner(storage *disk) *signer.Signer {
 	options := m.getSignerOptions()
-	options.FindKeys, options.Marker, options.GetTrust = m.findKeys, &storage.marker, getTrust
-	options.ReadWallClock = m.readWallClock
+	options.FindKeys, options.Marker, options.NonceFile = m.findKeys, &storage.marker, storage.nonces
+	m.openCount++
+	options.FreshLogNonce, options.IsJoiner = signer.MinLogNonce+m.openCount, int(m.id) >= m.simulation.scenario.MemberCount
 	opened, err := signer.Open(m.simulation.verifier.NetworkID, m.keys, [2]signer.File{storage.logs[0], storage.logs[1]}, options)
 	requireSuccess(err)
 	return opened

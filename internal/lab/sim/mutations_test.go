@@ -28,6 +28,9 @@ const (
 	auditPath        = "internal/consensus/payload/audit.go"
 	payloadPath      = "internal/consensus/payload/payload.go"
 	recoveryPath     = "internal/consensus/recovery/recovery.go"
+	fencePath        = "internal/restart/fence.go"
+	recordsPath      = "internal/restart/records.go"
+	registrarPath    = "internal/restart/registrar.go"
 	votesPath        = "internal/consensus/safety/votes.go"
 	proposalsPath    = "internal/consensus/voter/proposals.go"
 	certificatesPath = "internal/verify/certificates.go"
@@ -98,15 +101,15 @@ var mutations = []mutation{
 	newMutation("audit_lowest_seal", "voided_seal", "none",
 		substitution{auditPath, "Inputs{Seal: anchor.Seal}", "Inputs{}"}),
 
-	newDirectedMutation("horizon_margin", "TestLostLogSignsOnlyAboveEarlierRounds", substitution{recoveryPath, "\thorizon.Round++\n", ""}),
+	newDirectedMutation("horizon_margin", "TestLostLogSignsOnlyAboveEarlierRounds", substitution{fencePath, "\thorizon.Round++\n", ""}),
 	newDirectedMutation("horizon_quorum", "TestLostLogSignsOnlyAboveEarlierRounds",
-		substitution{recoveryPath, "pastCount >= m.Verifier.QuorumSize", "pastCount >= 1"}, disableCondition(recoveryPath, "len(r.replies)+1 < r.member.Verifier.QuorumSize")),
+		substitution{fencePath, "pastCount >= f.state.Verifier.QuorumSize", "pastCount >= 1"}, disableCondition(fencePath, "len(f.replies)+1 < f.state.Verifier.QuorumSize")),
 	newDirectedMutation("rollback_witnesses", "TestRestoredMemberWaitsForWitnessOfLostBatches", substitution{recoveryPath, " && !r.IsAwaitingWitnesses()", ""}),
 	newMutation("horizon_catch_up", "", "disk_replacement,selective_loss",
-		substitution{recoveryPath, "if held.round <= r.member.Round", "if true"}),
+		substitution{fencePath, "stored.lowestRound <= f.state.Round", "true"}, substitution{fencePath, " && stored.Round <= f.state.Round", ""}),
 	// The engine and the signer each enforce the horizon, so both checks are removed.
 	newDirectedMutation("horizon_stops_signing", "TestLostLogSignsOnlyAboveEarlierRounds",
 		disableCondition(rulesPath, "!h.floor.IsBefore(candidate.Position)"),
-		substitution{recoveryPath, " && r.IsAboveHorizon(position)", ""}),
+		substitution{recoveryPath, " && r.fence.IsAboveHorizon(position)", ""}),
 	newDirectedMutation("second_process_halts", "TestSecondProcessNeverVotes", substitution{"internal/consensus/recovery/peers.go", "m.HaltReason = local.ReasonSecondProcess", ""}),
 }

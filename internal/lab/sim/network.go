@@ -95,7 +95,7 @@ func (p *process) refreshLinks() {
 // linkState holds what the transport reports: a change of the count, or the replacement of a process.
 type linkState struct {
 	processCount int
-	first        *process
+	links        wire.LinkSet
 }
 
 func (p *process) refreshLink(other *member) {
@@ -104,14 +104,16 @@ func (p *process) refreshLink(other *member) {
 		count = 0
 	}
 	state := linkState{processCount: count}
-	if count > 0 {
-		state.first = other.processes[0]
+	for index, linked := range other.processes[:count] {
+		state.links.ProcessIDs[index], state.links.IsKeyShared = linked.processID, index > 0
 	}
 	if other == p.member {
 		return
 	}
 	isChanged := state != p.linkStates[other.id]
-	if path := p.simulation.getPath(p.id, other.id); count > 0 && (isChanged || path.RoundTrip != p.roundTrips[other.id]) {
+	path := p.simulation.getPath(p.id, other.id)
+	path.Links = state.links
+	if count > 0 && (isChanged || path.RoundTrip != p.roundTrips[other.id]) {
 		if p.roundTrips[other.id] = path.RoundTrip; p.liar != nil {
 			p.liar.HandleLinkPath(other.id, path)
 		}

@@ -9,6 +9,7 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -389,8 +390,8 @@ func (o *oracle) isHeadAboveFloor(p *process) bool {
 }
 
 func (o *oracle) trackRecovery(p *process) {
-	if p.isUnconfirmed && p.storage == p.disk && p.signer.IsConfirmed(p.status.SetNumber) {
-		p.isUnconfirmed, p.confirmedAt = false, p.readWallClock()
+	if p.isUnconfirmed && p.storage == p.disk && p.engine.GetLogState() == restart.LogConfirmed {
+		p.isUnconfirmed = false
 	}
 	if past := &o.histories[p.id]; p.status.State == consensus.StateVoting && past.highestRound > past.lostRound {
 		// A later recovery does not excuse a conflict, even while the member still counts among the f.

@@ -10,8 +10,10 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/signertest"
+	"laketon.example/laketon/internal/wire"
 )
 
 // maxWakeDelay lets several events reach one call of AdvanceState.
@@ -26,11 +28,12 @@ type input struct {
 // process does for one engine and signer what the node does.
 type process struct {
 	*member
-	replies replyHistory
-	storage *disk
-	engine  *consensus.Engine
-	signer  *signer.Signer
-	stamps  *stampClients
+	processID uint64
+	replies   replyHistory
+	storage   *disk
+	engine    *consensus.Engine
+	signer    *signer.Signer
+	stamps    *stampClients
 	// unsynced is the archive as the next checkpoint writes it.
 	unsynced  archive
 	admission *admission.Controller
@@ -61,6 +64,8 @@ type process struct {
 
 	// signQueue[0] is being written.
 	signQueue []func()
+	// nonceBatch is being written.
+	nonceBatch *restart.Batch
 	// linkStates and roundTrips hold, by member id, what the engine was given.
 	linkStates          []linkState
 	roundTrips          []time.Duration
@@ -77,7 +82,8 @@ func (m *member) startProcess(storage *disk) *process {
 	p.roundTrips, p.wake = make([]time.Duration, len(s.members)), p.handleWake
 	p.admission, p.unreadUntil = admission.NewController(s.getPeriod(), len(s.members)), make([]time.Duration, len(s.members))
 	isMarkerMissing := storage.marker == signertest.Marker{}
-	p.signer = m.openSigner(storage, p.getTrustStore)
+	p.signer = m.openSigner(storage)
+	p.processID = m.openCount
 	m.isUnconfirmed = m.isUnconfirmed || storage == m.disk && isMarkerMissing
 	if p.signer.IsLost() && !m.isFaulty() {
 		s.reportViolation(PropertyDurability, "member=%d lost its vote log on an intact disk", m.id)
@@ -118,7 +124,14 @@ func (p *process) killProcess(isPowerLoss bool) {
 			file.LosePower(s.random)
 		}
 	}
-	if !isPowerLoss {
+	if p.nonceBatch != nil {
+		p.storage.nonces.FailAfter(s.random.IntN(3))
+		p.recordNonces()
+		p.storage.nonces.FailAfter(-1)
+	}
+	if isPowerLoss {
+		p.storage.nonces.LosePower(s.random)
+	} else {
 		p.flushCommits()
 	}
 	p.isKilled, p.killedAt = true, s.now
@@ -149,10 +162,18 @@ func (p *process) runAfter(delay time.Duration, run func()) {
 func (p *process) postEvent(handle func(consensus.Instant)) { p.postInput(input{handle: handle}) }
 
 func (p *process) postInput(posted input) {
-	if !p.isKilled {
-		p.inbox = append(p.inbox, posted)
-		p.scheduleWake()
+	if p.isKilled {
+		return
 	}
+	if posted.transmission != nil {
+		switch posted.message.Body.(type) {
+		case *wire.RecoveryRequest, *wire.NonceAnnouncement:
+			// The transport reports a link before its first frame, and the handling of these two depends on that.
+			p.refreshLink(p.simulation.members[posted.from])
+		}
+	}
+	p.inbox = append(p.inbox, posted)
+	p.scheduleWake()
 }
 
 func (p *process) scheduleWake() {
@@ -221,6 +242,10 @@ func (p *process) advanceEngine() {
 	if horizon := actions.Horizon; horizon != nil {
 		p.queueLogWrite(func() { p.handleLogError(p.signer.RecordHorizon(*horizon)) })
 	}
+	if actions.NonceBatch != nil {
+		p.nonceBatch = actions.NonceBatch
+		p.runAfter(s.drawDuration(s.scenario.MaxSyncDelay), p.recordNonces)
+	}
 	for _, request := range actions.SignRequests {
 		p.queueLogWrite(func() { p.signRequest(request) })
 	}
@@ -248,6 +273,13 @@ func (p *process) advanceEngine() {
 	}
 	p.deadline = p.startedAt + actions.Deadline
 	p.armTimer()
+}
+
+func (p *process) recordNonces() {
+	batch := p.nonceBatch
+	p.nonceBatch = nil
+	batch.Outcomes, _ = restart.RecordPresentations(p.signer.GetNonceRecords(), batch.Presentations) // The engine takes missing outcomes as the error.
+	p.postEvent(func(now consensus.Instant) { p.engine.HandleNonceBatch(now, batch) })
 }
 
 func (p *process) queueLogWrite(write func()) {

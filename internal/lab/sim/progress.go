@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/internal/signer"
 )
 
 const (
@@ -128,16 +127,7 @@ func (s *Simulation) scheduleOperators(deadline time.Duration) {
 
 // needsOperator reports whether p waits for the documented reason: too few members have replied since its reboot.
 func (p *process) needsOperator() bool {
-	if p.status.Reason != consensus.ReasonVoteLogUnconfirmed || p.replies.countReplies(p.replies.latest, p.status.Round) >= p.simulation.oracle.quorumSize {
-		return false
-	}
-	floor := p.signer.GetFloor()
-	if p.isUnconfirmed || floor.SetNumber >= p.status.SetNumber {
-		return p.isUnconfirmed
-	}
-	// A floor that may follow the handover of its set confirms the log for no later set.
-	trust := p.membership.trust
-	return signer.MayPrecedeTime(&trust.ListHandovers()[floor.SetNumber].Certificate.Header, trust.GetVerifier(floor.SetNumber).MemberSet.Parameters, p.confirmedAt.UnixMilli())
+	return p.isUnconfirmed && p.status.Reason == consensus.ReasonVoteLogUnconfirmed && p.replies.countReplies(p.replies.latest, p.status.Round) < p.simulation.oracle.quorumSize
 }
 
 func (m *member) isVotingAt(batch uint64) bool {

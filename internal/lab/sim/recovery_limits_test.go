@@ -1,33 +1,43 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/internal/lab/knownissue"
+	"laketon.example/laketon/internal/restart"
 )
 
 // startSecondProcess pauses the process of member 0 for pauseDuration, and starts another on a copy of its disk.
 func (s *Simulation) startSecondProcess(pauseDuration time.Duration) (first, second *process) {
 	m := s.members[0]
-	first, m.isAtRisk = m.processes[0], true
+	first = m.processes[0]
 	first.pausedAt, first.pausedUntil = s.now, s.now+pauseDuration
 	return first, m.startProcess(m.disk.cloneContent())
 }
 
-// Expected failure: a paused process answers no probe (journal/bug-second-process-beside-paused-node.md).
-func TestKnownIssueSecondProcessVotesWhileFirstIsPaused(t *testing.T) {
-	doesSecondProcessVote := func(pauseDuration time.Duration) bool {
+// A paused process answers no probe, but its open links keep the peers from replying to another.
+func TestSecondProcessWaitsWhileFirstIsPaused(t *testing.T) {
+	for _, isFirstKilled := range []bool{false, true} {
 		s := startHealthyCluster(t, 1, 4)
-		_, second := s.startSecondProcess(pauseDuration)
-		defer requireNoViolation(t, s)
-		return s.runUntil(4*time.Second, func() bool { return second.status.State == consensus.StateVoting })
+		first, second := s.startSecondProcess(30 * time.Second)
+		isVoting := func(p *process) func() bool { return func() bool { return p.status.State == consensus.StateVoting } }
+		require.False(t, s.runUntil(29*time.Second, isVoting(second)))
+		require.Equal(t, consensus.StateRecovering, second.status.State)
+		require.Equal(t, consensus.ReasonSecondProcess, second.status.Reason)
+		if isFirstKilled {
+			first.killProcess(true)
+			require.True(t, s.runUntil(2*time.Second, isVoting(second)))
+		} else {
+			s.runFor(4 * time.Second)
+			require.Equal(t, consensus.StateVoting, first.status.State)
+			require.Equal(t, consensus.StateHalted, second.status.State)
+		}
+		requireNoViolation(t, s)
 	}
-	require.False(t, doesSecondProcessVote(0))
-	knownissue.RequireReproduced(t, doesSecondProcessVote(4*time.Second))
 }
 
 func startRotatingCluster(t *testing.T, maxTimeErrorMillis uint32) *Simulation {
@@ -43,54 +53,48 @@ func completeRotation(t *testing.T, s *Simulation) {
 	s.runFor(2 * time.Second)
 }
 
-// detectUnconfirmedStall reports whether target's unconfirmed log stops batches for 20 s, and if so requires that endStall resumes them.
-func detectUnconfirmedStall(t *testing.T, target *member, endStall func()) (isStalled bool) {
-	s := target.simulation
+// requireResumption requires that members vote on further batches within 20 s, without an operator.
+func requireResumption(t *testing.T, members ...*member) {
+	t.Helper()
+	s := members[0].simulation
 	batch := s.oracle.getCommittedCount() + progressBatchCount
-	hasProgress := func() bool { return target.isVotingAt(batch) }
-	if isStalled = !s.runUntil(20*time.Second, hasProgress); isStalled {
-		require.Equal(t, consensus.ReasonVoteLogUnconfirmed, target.processes[0].status.Reason)
-		endStall()
-		require.True(t, s.runUntil(20*time.Second, hasProgress), s.describeMembers())
+	isWaiting := func(m *member) bool { return !m.isVotingAt(batch) }
+	if !s.runUntil(20*time.Second, func() bool { return !slices.ContainsFunc(members, isWaiting) }) {
+		requireNoViolation(t, s)
+		require.Fail(t, "batches did not resume", s.describeMembers())
 	}
 	requireNoViolation(t, s)
-	return isStalled
 }
 
-// Expected failure: the floor's time is within twice the time bound of the handover (journal/bug-handover-soon-after-reboot.md).
-func TestKnownIssueHandoverSoonAfterRebootUnconfirmsLog(t *testing.T) {
-	isStalled := func(rotationDelay time.Duration) bool {
+// After the shorter delay the handover is within twice the time bound of the reboot, so the member asks the new set.
+func TestBareQuorumPassesHandoverSoonAfterReboot(t *testing.T) {
+	for _, rotationDelay := range []time.Duration{40 * time.Second, 7 * time.Second} {
 		s := startRotatingCluster(t, 15_000)
 		target, absent := s.members[2], s.members[3]
 		target.killProcesses(true)
 		target.ensureProcess()
 		s.runFor(rotationDelay)
-		require.True(t, target.isVotingAt(0) && target.processes[0].signer.IsConfirmed(0))
+		require.True(t, target.isVotingAt(0) && target.processes[0].engine.GetLogState() == restart.LogConfirmed)
 		absent.killProcesses(false)
 		completeRotation(t, s)
-		return detectUnconfirmedStall(t, target, absent.ensureProcess)
+		requireResumption(t, target)
 	}
-	require.False(t, isStalled(40*time.Second))
-	knownissue.RequireReproduced(t, isStalled(7*time.Second))
 }
 
-// Expected failure: no prepare vote has corrected the floor's time (journal/bug-future-floor-time.md).
-func TestKnownIssueFutureClockAtRebootUnconfirmsLaterRestart(t *testing.T) {
-	isStalled := func(clockOffset time.Duration) bool {
+func TestFutureClockAtRebootDoesNotStallLaterRestart(t *testing.T) {
+	for _, clockOffset := range []time.Duration{0, 2 * time.Hour} {
 		s := startRotatingCluster(t, 250)
 		target, absent := s.members[2], s.members[3]
 		target.killProcesses(true)
 		target.setClockOffset(clockOffset)
 		target.ensureProcess()
 		s.runFor(8 * time.Second)
-		require.True(t, target.processes[0].signer.IsConfirmed(0))
+		require.Equal(t, restart.LogConfirmed, target.processes[0].engine.GetLogState())
 		target.killProcesses(false)
 		target.setClockOffset(0)
 		completeRotation(t, s)
 		absent.killProcesses(false)
 		target.ensureProcess()
-		return detectUnconfirmedStall(t, target, target.acceptRisk)
+		requireResumption(t, target)
 	}
-	require.False(t, isStalled(0))
-	knownissue.RequireReproduced(t, isStalled(2*time.Hour))
 }

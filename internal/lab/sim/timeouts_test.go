@@ -62,7 +62,9 @@ func TestLyingCoordinatorsLeaveNoStretchedTimeouts(t *testing.T) {
 	require.True(t, s.getCoordinator().isLiar)
 	for s.getCoordinator().isLiar {
 		require.Zero(t, measureService(t, s, 4).missCount)
-		s.getCoordinator().killProcesses(false)
+		if coordinator := s.getCoordinator(); coordinator.isLiar { // Its term may have ended.
+			coordinator.killProcesses(false)
+		}
 		s.runFor(s.getPeriod())
 	}
 	s.runFor(32 * s.getPeriod())

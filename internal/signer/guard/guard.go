@@ -9,13 +9,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
+	"sync/atomic"
 
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/consensus/safety"
 	"laketon.example/laketon/internal/consensus/voter"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 )
@@ -36,7 +37,7 @@ type Config struct {
 	Keyring *Keyring
 	// SyncHandovers makes the handovers in the keyring's trust store durable.
 	SyncHandovers func() error
-	// OpenLog opens the vote log. It is called once a member set holds a key of Keyring.
+	// OpenLog opens the vote log. It is called once a trusted or named member set holds a key of Keyring, and sets options.NonceFile.
 	OpenLog func(options signer.Options) (*signer.Signer, error)
 	// Checkpoint is the latest durable result of TakeCheckpoint, or nil.
 	Checkpoint []byte
@@ -47,9 +48,11 @@ type Config struct {
 type Guard struct {
 	config Config
 	state  *safety.State
-	// log is nil, and self undefined, until a member set admits this firm.
+	// log is nil, and self undefined, until a member set that admits this firm is named.
 	log  *signer.Signer
 	self protocol.MemberID
+	// nonceRecords are those of log.
+	nonceRecords atomic.Pointer[signer.NonceRecords]
 	// haltCause is nil, ErrSecondProcess or ErrFork.
 	haltCause error
 	now       local.Instant
@@ -88,26 +91,42 @@ func (g *Guard) restoreChain(encoded []byte) error {
 	return nil
 }
 
-func (g *Guard) openLogOnceAdmitted() (err error) {
-	if g.log != nil {
-		return g.restoreAttachments()
+func (g *Guard) openLogOnceAdmitted() error {
+	return g.openLog(g.config.Keyring.FindMember())
+}
+
+// AddNamedSet opens the vote log of a joiner that set admits, so that the log is confirmed before the handover. The head must name set.
+func (g *Guard) AddNamedSet(set *protocol.MemberSet) error {
+	if named := g.state.Head.Header.NextMemberSetHash; set.ComputeHash() != named {
+		return fmt.Errorf("%w: expected the member set with hash %s", signer.ErrStale, named)
 	}
-	member := g.config.Keyring.FindMember()
+	member := g.config.Keyring.findMemberIn(set)
 	if member == nil {
-		return nil
+		return signer.ErrKeysMissing
 	}
-	g.self = member.ID
-	findKeys := func(memberSetHash protocol.Hash) signer.Keys {
-		return g.config.Keyring.findSetKeys(memberSetHash, member.ID)
+	return g.openLog(member)
+}
+
+// openLog opens the log of member, unless it is open or member is nil.
+func (g *Guard) openLog(member *protocol.Member) (err error) {
+	if member != nil && g.log == nil {
+		options := signer.Options{
+			OwnerKey: member.OwnerKey, IsJoiner: g.state.Trust.GetVerifier(0).MemberSet.FindMember(member.ID) == nil,
+			FindKeys: func(memberSetHash protocol.Hash) signer.Keys {
+				return g.config.Keyring.findSetKeys(memberSetHash, g.self)
+			},
+		}
+		if g.log, err = g.config.OpenLog(options); err != nil {
+			return fmt.Errorf("%w: %w", signer.ErrLogFailed, err)
+		}
+		g.nonceRecords.Store(g.log.GetNonceRecords())
+		g.unrestored = append([]signer.Request{{Attachment: g.config.Checkpoint}}, g.log.TakeLoggedRequests()...)
 	}
-	options := signer.Options{
-		OwnerKey: member.OwnerKey, FindKeys: findKeys, GetTrust: func() *protocol.TrustStore { return g.state.Trust },
-		ReadWallClock: func() time.Time { return time.Unix(0, g.now.UnixNanos) },
+	// A joiner's id changes if its named set is replaced by another.
+	if member != nil && (g.restart.fence == nil || member.ID != g.self) {
+		g.self = member.ID
+		g.resetFence()
 	}
-	if g.log, err = g.config.OpenLog(options); err != nil {
-		return fmt.Errorf("%w: %w", signer.ErrLogFailed, err)
-	}
-	g.unrestored = append([]signer.Request{{Attachment: g.config.Checkpoint}}, g.log.TakeLoggedRequests()...)
 	return g.restoreAttachments()
 }
 
@@ -172,9 +191,9 @@ func (g *Guard) followChanges() {
 	if len(changes.Batches) > 0 {
 		g.ReadClocks()
 		g.clock.ConfirmClock(g.now, g.state.Head.Header.TimeUnixMillis)
-		g.confirmLog()
 	}
-	if horizon := g.restart.horizon; horizon != nil && g.coversHandover(*horizon) {
+	g.advanceFence()
+	if horizon := g.restart.horizon; horizon != nil && restart.CoversHandover(g.state, *horizon) {
 		g.restart.horizon = nil
 	}
 }

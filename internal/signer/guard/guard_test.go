@@ -13,6 +13,7 @@ import (
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/signertest"
 	"laketon.example/laketon/internal/verify"
@@ -22,10 +23,13 @@ import (
 // fixture is the guard of member 0 of four, with the keys of all.
 type fixture struct {
 	*Guard
-	t            *testing.T
-	network      *testnet.Network
-	files        [2]*signertest.File
-	marker       signertest.Marker
+	t         *testing.T
+	network   *testnet.Network
+	files     [2]*signertest.File
+	marker    signertest.Marker
+	nonceFile signertest.File
+	// peerRecords holds the other members' records of this one. A missing record is empty.
+	peerRecords  map[protocol.MemberID]uint64
 	minSetNumber uint32
 	instant      local.Instant
 }
@@ -33,6 +37,7 @@ type fixture struct {
 // startFixture returns a guard in round 1, without a horizon.
 func startFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, network: testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 8, SealLag: 2})}
+	f.peerRecords = make(map[protocol.MemberID]uint64)
 	f.instant.UnixNanos = time.UnixMilli(testnet.StartTimeUnixMillis).Add(time.Hour).UnixNano()
 	for index := range f.files {
 		f.files[index] = signertest.NewFile(nil)
@@ -57,7 +62,7 @@ func (f *fixture) restartGuard(checkpoint []byte) {
 		Keyring: NewKeyring(trust, f.network.Keys[:1]), SyncHandovers: func() error { return nil }, Checkpoint: checkpoint,
 		ReadClocks: func() local.Instant { return f.instant },
 		OpenLog: func(options signer.Options) (*signer.Signer, error) {
-			options.Marker, options.MinSetNumber = &f.marker, f.minSetNumber
+			options.Marker, options.MinSetNumber, options.NonceFile = &f.marker, f.minSetNumber, &f.nonceFile
 			return signer.Open(f.network.Verifier.NetworkID, nil, [2]signer.File{f.files[0], f.files[1]}, options)
 		},
 	})
@@ -71,6 +76,7 @@ func (f *fixture) setHorizon(lead uint64) error {
 }
 
 func (f *fixture) passHorizon() {
+	f.addReports(1, 2)
 	require.NoError(f.t, f.setHorizon(1))
 	f.endRound(protocol.TypeSkip, nil)
 	f.endRound(protocol.TypeSkip, nil)
@@ -265,6 +271,8 @@ func TestHorizonIsBoundedAndAllowsOnlySkipVotes(t *testing.T) {
 		require.ErrorIs(t, f.SetHorizon(f.restart.probe.Nonce, positions[0], positions[1]), ErrRefused)
 	}
 	require.NoError(t, f.setHorizon(1))
+	f.requireResult(ErrNoHorizon, f.buildAsked(protocol.TypeSkip, nil))
+	require.True(t, f.addReports(1, 2))
 	f.requireResult(nil, f.buildAsked(protocol.TypeSkip, nil))
 	f.endRound(protocol.TypeSkip, nil)
 	commit := f.buildAsked(protocol.TypeCommit, f.buildHeader(1))
@@ -275,11 +283,11 @@ func TestHorizonIsBoundedAndAllowsOnlySkipVotes(t *testing.T) {
 
 func TestHorizonOutlastsLeaseButNotPause(t *testing.T) {
 	f := startVoting(t)
-	f.advanceClocks(pauseLimit)
+	f.advanceClocks(restart.PauseLimit)
 	grant, err := f.BeginLease()
 	require.NoError(t, err)
 	require.Equal(t, &signer.Position{Round: 2}, grant.Horizon)
-	f.advanceClocks(pauseLimit + 1)
+	f.advanceClocks(restart.PauseLimit + 1)
 	f.requireResult(ErrNoHorizon, f.buildAsked(protocol.TypeSkip, nil))
 	require.ErrorIs(t, f.SetHorizon(grant.Probe.Nonce, signer.Position{Round: 4}, signer.Position{}), ErrNoHorizon)
 }
@@ -297,6 +305,9 @@ func TestHandoverIsVerifiedAndRetiresItsSet(t *testing.T) {
 		commits.Commits = append(commits.Commits, *certificate)
 	}
 	require.NoError(t, f.AddChain(commits))
+	// The handover is dated before the guard's start.
+	f.requireResult(ErrNoHorizon, f.buildAsked(protocol.TypeSkip, nil))
+	require.True(t, f.addReports(2, 3))
 	signed, err := f.SignStatement(f.buildAsked(protocol.TypeSkip, nil))
 	require.NoError(t, err)
 	require.Equal(t, signer.Position{SetNumber: 1, Round: 9}, signed.Position)
@@ -306,6 +317,7 @@ func TestHandoverIsVerifiedAndRetiresItsSet(t *testing.T) {
 	require.NoError(t, late.setHorizon(1))
 	require.NoError(t, late.AddHandover(handover))
 	require.NoError(t, late.AddChain(commits))
+	require.True(t, late.addReports(2, 3))
 	late.requireResult(ErrNoHorizon, late.buildAsked(protocol.TypeSkip, nil))
 }
 
@@ -327,6 +339,8 @@ func TestLostLogNeedsReceiptForFreshNonce(t *testing.T) {
 	require.ErrorIs(t, f.AddReceipt(buildReceipt(f.restart.receiptNonce, 1, 2)), ErrRefused)
 	require.NoError(t, f.AddReceipt(buildReceipt(f.restart.receiptNonce, 1, 2, 3)))
 	require.Equal(t, signer.Position{Round: 4}, f.log.GetFloor())
+	require.False(t, f.log.MatchesMarker(), "a receipt ends no record of another log's nonce")
+	require.True(t, f.addReports(1, 2, 3))
 	// A node that shows only old certificates gets no signature.
 	f.passHorizon()
 	f.requireResult(signer.ErrStale, f.buildAsked(protocol.TypePrepare, f.buildHeader(2)))
@@ -390,6 +404,7 @@ func TestRandomRequestsAndPowerLossesYieldNoConflict(t *testing.T) {
 		checkRandomRequests(t, 1500, func(f *fixture) {
 			f.restartGuard(nil)
 			require.NoError(t, f.setHorizon(0))
+			require.True(t, f.addReports(1, 2))
 		})
 	})
 	t.Run("without marker", func(t *testing.T) {

@@ -36,12 +36,19 @@ func (keyring *Keyring) SetKeys(generations []*signer.OnlineKeys) {
 
 // FindMember returns the entry with one of the keys in the latest member set that has one, or nil.
 func (keyring *Keyring) FindMember() *protocol.Member {
-	keys := *keyring.keys.Load()
 	for number := int64(keyring.trust.GetLatestVerifier().MemberSet.Number); number >= 0; number-- {
-		for _, member := range keyring.trust.GetVerifier(uint32(number)).MemberSet.Members {
-			if slices.ContainsFunc(keys, func(held *signer.OnlineKeys) bool { return held.GetIdentityKey() == member.IdentityKey }) {
-				return &member
-			}
+		if member := keyring.findMemberIn(keyring.trust.GetVerifier(uint32(number)).MemberSet); member != nil {
+			return member
+		}
+	}
+	return nil
+}
+
+func (keyring *Keyring) findMemberIn(set *protocol.MemberSet) *protocol.Member {
+	keys := *keyring.keys.Load()
+	for _, member := range set.Members {
+		if slices.ContainsFunc(keys, func(held *signer.OnlineKeys) bool { return held.GetIdentityKey() == member.IdentityKey }) {
+			return &member
 		}
 	}
 	return nil

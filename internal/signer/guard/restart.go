@@ -7,19 +7,16 @@ import (
 	"fmt"
 	"time"
 
-	"laketon.example/laketon/internal/consensus/recovery"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 )
 
-// pauseLimit is the interval between two calls of ReadClocks beyond which the guard assumes that its process was paused.
-const pauseLimit = 5 * time.Second
-
 // randomIDBitCount is the number of random bits below the time in a process id.
 const randomIDBitCount = 22
 
-// restartState keeps this process from contradicting an earlier or a second one. Package recovery explains the rules.
+// restartState keeps this process from contradicting an earlier or a second one. Package restart explains the rules.
 type restartState struct {
 	probe     wire.Probe
 	startedAt time.Duration
@@ -27,16 +24,20 @@ type restartState struct {
 	horizon *signer.Position
 	// receiptNonce is younger than every statement of an earlier process.
 	receiptNonce protocol.Hash
-	witnesses    witnessState
+	// fence holds the round reports. It is nil until the log is open.
+	fence *restart.Fence
 }
 
 // Grant is what a node needs in order to take over.
 type Grant struct {
 	Probe wire.Probe
 	// Horizon is nil if the node has to find one.
-	Horizon *signer.Position
-	Log     signer.Summary
-	// ReceiptNonce is what AddReceipt needs a receipt for, if the log is lost or awaits witnesses.
+	Horizon  *signer.Position
+	Log      signer.Summary
+	LogState restart.LogState
+	// StartUnixMillis is the time of the guard's start or latest pause.
+	StartUnixMillis int64
+	// ReceiptNonce is what AddReceipt needs a receipt for, if the log is lost.
 	ReceiptNonce protocol.Hash
 }
 
@@ -51,13 +52,14 @@ func drawUint64() uint64 { return binary.BigEndian.Uint64(new(drawHash())[:]) }
 // all that a restored snapshot of a machine shows, the guard needs a new horizon.
 func (g *Guard) ReadClocks() {
 	previous := g.now
-	if g.now = g.config.ReadClocks(); g.clock.ReadClocks(g.now) || g.now.Monotonic-previous.Monotonic > pauseLimit {
+	if g.now = g.config.ReadClocks(); g.clock.ReadClocks(g.now) || g.now.Monotonic-previous.Monotonic > restart.PauseLimit {
 		g.forgetHorizon()
 	}
 }
 
 func (g *Guard) forgetHorizon() {
 	g.restart = restartState{probe: wire.Probe{Nonce: drawUint64(), ProcessID: g.restart.probe.ProcessID}, startedAt: g.now.Monotonic, receiptNonce: drawHash()}
+	g.resetFence()
 }
 
 // BeginLease returns the grant of a new holder.
@@ -71,9 +73,10 @@ func (g *Guard) BeginLease() (Grant, error) {
 		// The lower id has precedence, so of two voting signers the one that began its recovery later halts.
 		g.restart.probe.ProcessID = uint64(g.now.GetUnixMillis())<<randomIDBitCount | drawUint64()>>(64-randomIDBitCount)
 	}
-	grant := Grant{Probe: g.restart.probe, Log: g.BuildSummary(), ReceiptNonce: g.restart.receiptNonce}
+	grant := Grant{Probe: g.restart.probe, Log: g.BuildSummary(), LogState: g.GetLogState(), ReceiptNonce: g.restart.receiptNonce}
+	grant.StartUnixMillis = g.now.ConvertToUnixMillis(g.restart.startedAt)
 	// A node that inherits the horizon does not wait for the answers to a probe.
-	if g.now.Monotonic >= g.restart.startedAt+recovery.ProbeDelay {
+	if g.now.Monotonic >= g.restart.startedAt+restart.ProbeDelay {
 		grant.Horizon = g.restart.horizon
 	}
 	return grant, nil
@@ -87,12 +90,6 @@ func (g *Guard) checkAboveHorizon(position signer.Position) error {
 		return fmt.Errorf("%w: position=%s, expected above horizon=%s", ErrRefused, position, horizon)
 	}
 	return nil
-}
-
-// coversHandover reports whether horizon is of an earlier member set and reaches its handover. An earlier process may then have signed in a later set.
-func (g *Guard) coversHandover(horizon signer.Position) bool {
-	s := g.state
-	return horizon.SetNumber < s.Verifier.MemberSet.Number && horizon.Round >= s.Trust.ListHandovers()[horizon.SetNumber].Certificate.Header.Round
 }
 
 // SetHorizon takes the horizon that a node has found with the probe nonce of its grant. Recovery replies are unsigned, so the guard can
@@ -111,7 +108,7 @@ func (g *Guard) SetHorizon(nonce uint64, horizon, floor signer.Position) error {
 	case held != nil && horizon.IsBefore(*held):
 		horizon = *held
 	}
-	if g.log != nil && !g.isLogUnconfirmed() {
+	if g.GetLogState() == restart.LogConfirmed {
 		if err := g.log.RecordHorizon(floor); err != nil {
 			return err
 		}
@@ -120,7 +117,7 @@ func (g *Guard) SetHorizon(nonce uint64, horizon, floor signer.Position) error {
 	return nil
 }
 
-// AddReceipt ends the lost state of the log, or its wait for witnesses. The receipt's header is younger than the grant's nonce, so no earlier
+// AddReceipt ends the lost state of the log. The receipt's header is younger than the grant's nonce, so no earlier
 // process held a certificate of that header's round, or signed beyond the round after it.
 func (g *Guard) AddReceipt(receipt *protocol.Receipt) error {
 	if err := g.checkSigningAllowed(); err != nil {
@@ -135,9 +132,7 @@ func (g *Guard) AddReceipt(receipt *protocol.Receipt) error {
 	case verifier.MemberSet.Number < g.log.GetMinSetNumber():
 		err = fmt.Errorf("%w: the receipt has setNumber=%d, expected at least %d", signer.ErrStale, verifier.MemberSet.Number, g.log.GetMinSetNumber())
 	case g.log.IsLost():
-		err = g.log.RecordHorizon(signer.Position{SetNumber: verifier.MemberSet.Number, Round: receipt.Certificate.Header.Round + 1})
-	case g.isAwaitingWitnesses():
-		g.raiseProvenHorizon(signer.Position{SetNumber: verifier.MemberSet.Number, Round: receipt.Certificate.Header.Round + 1})
+		err = g.log.RaiseFloor(signer.Position{SetNumber: verifier.MemberSet.Number, Round: receipt.Certificate.Header.Round + 1})
 	}
 	return err
 }
@@ -146,14 +141,13 @@ func (g *Guard) AddReceipt(receipt *protocol.Receipt) error {
 func (g *Guard) BuildSummary() (summary signer.Summary) {
 	if g.log != nil {
 		summary = g.log.BuildSummary()
-		summary.IsAwaitingWitnesses = g.isAwaitingWitnesses()
 	}
 	return summary
 }
 
 func (g *Guard) buildAnswer(nonce uint64) wire.ProbeAnswer {
-	isVoting := g.checkAboveHorizon(g.state.GetPosition()) == nil && g.now.Monotonic >= g.restart.startedAt+recovery.ProbeDelay
-	return wire.ProbeAnswer{Nonce: nonce, ProcessID: g.restart.probe.ProcessID, IsVoting: isVoting}
+	isVoting := g.GetLogState() != restart.LogUnconfirmed && g.checkAboveHorizon(g.state.GetPosition()) == nil && g.now.Monotonic >= g.restart.startedAt+restart.ProbeDelay
+	return wire.ProbeAnswer{Nonce: nonce, ProcessID: g.restart.probe.ProcessID, IsVoting: isVoting, HasMarker: g.log.MatchesMarker()}
 }
 
 // AnswerProbe returns this process's answer to the probe of another one.
@@ -172,9 +166,9 @@ func (g *Guard) AddProbeReply(reply *wire.ProbeReply) error {
 		return err
 	}
 	switch own, verifier := g.buildAnswer(g.restart.probe.Nonce), g.state.Trust.GetLatestVerifier(); {
-	case g.config.Keyring.findSetKeys(verifier.MemberSetHash, g.self) == nil || !recovery.VerifyProbeReply(verifier, g.self, reply):
+	case g.config.Keyring.findSetKeys(verifier.MemberSetHash, g.self) == nil || !restart.VerifyProbeReply(verifier, g.self, reply):
 		return fmt.Errorf("%w: the probe answer is not signed with this signer's key of member set %d", ErrRefused, verifier.MemberSet.Number)
-	case reply.Answer.Nonce == own.Nonce && reply.Answer.ProcessID != own.ProcessID && !recovery.HasPrecedence(own, reply.Answer):
+	case restart.MustHalt(own, reply.Answer):
 		g.haltCause = ErrSecondProcess
 	}
 	return g.haltCause

@@ -206,8 +206,7 @@ func (g *Guard) SignUnlogged(asked signer.UnloggedRequest) (result signer.Unlogg
 			err = fmt.Errorf("%w: batch=%d with seed=%s is not one of the two elections after batch %d", signer.ErrStale, input.Batch, asked.Ticket.Seed, s.Head.Header.Batch)
 		}
 	case asked.RoundReport != nil:
-		request.RoundReport = &protocol.RoundReport{MemberSetHash: asked.MemberSetHash, Member: g.self, Requester: asked.RoundReport.Requester, Nonce: asked.RoundReport.Nonce, Round: s.Round}
-		err = g.checkRound(asked.MemberSetHash, s.Round, 0)
+		request.RoundReport, err = g.buildRoundReport(asked.MemberSetHash, asked.RoundReport)
 	case asked.Complaint != nil:
 		request.Complaint = &protocol.Complaint{MemberSetHash: s.Verifier.MemberSetHash, Round: s.Round}
 		err = g.checkRound(asked.MemberSetHash, asked.Complaint.Round, 0)

@@ -3,121 +3,102 @@ package guard
 import (
 	"fmt"
 
-	"laketon.example/laketon/internal/consensus/recovery"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
 )
 
-// A confirmed vote log prevents every conflict, whatever horizon a node claims. For any other log the guard derives
-// a horizon from signatures of other members on a nonce of its own: a receipt, or a quorum of round reports.
+// A confirmed vote log prevents every conflict, whatever horizon a node claims. The guard confirms its log, or
+// derives a horizon for it, only from round reports that other members have signed for a nonce of its own.
 
-// witnessState holds what other members have signed since the guard's start or pause.
-type witnessState struct {
-	// horizon is zero until a receipt or a quorum of reports has arrived.
-	horizon signer.Position
-	// reporters are members of the set memberSetHash whose reported round the guard has reached.
-	reporters     map[protocol.MemberID]bool
-	memberSetHash protocol.Hash
-}
-
-// findProvenHorizon returns a position above which an unconfirmed log lacks no statement.
-func (g *Guard) findProvenHorizon() (horizon signer.Position, isFound bool) {
-	s, horizon := g.state, g.restart.witnesses.horizon
-	if floor := g.log.GetFloor(); horizon.IsBefore(floor) && g.log.IsConfirmed(floor.SetNumber) {
-		horizon = floor
+// GetLogState returns what the reports have shown. Until the guard opens its log it signs nothing, and so needs none.
+func (g *Guard) GetLogState() restart.LogState {
+	if g.log == nil {
+		return restart.LogWitnessed
 	}
-	if horizon == (signer.Position{}) || horizon.SetNumber < g.log.GetMinSetNumber() || g.coversHandover(horizon) {
-		return horizon, false
-	}
-	return horizon, horizon.SetNumber >= s.Verifier.MemberSet.Number || g.hasEndedSinceStart(horizon.SetNumber)
+	return g.restart.fence.GetLogState()
 }
 
-// hasEndedSinceStart reports whether the retired member set setNumber was in office at the guard's start or pause.
-func (g *Guard) hasEndedSinceStart(setNumber uint32) bool {
-	trust := g.state.Trust
-	// Its keys can have signed the handover again, with a later time.
-	return setNumber >= g.log.GetMinSetNumber() && !recovery.MayPrecedeStart(&trust.ListHandovers()[setNumber].Certificate.Header, trust.GetVerifier(setNumber).MemberSet.Parameters, g.now, g.restart.startedAt)
-}
-
-// countRequiredReports returns a quorum, less one if the member was admitted after the guard's start: no earlier process can then have signed.
-// If the guard's clock is wrong, those reports still include an honest witness unless f others lie.
-func (g *Guard) countRequiredReports() int {
-	s, number := g.state, g.state.Verifier.MemberSet.Number
-	if number > 0 && g.self >= s.Trust.GetVerifier(number-1).MemberSet.NextMemberID && g.hasEndedSinceStart(number-1) {
-		return s.Verifier.QuorumSize - 1
-	}
-	return s.Verifier.QuorumSize
-}
-
-func (g *Guard) isLogUnconfirmed() bool {
-	return g.log != nil && !g.log.IsLost() && !g.log.IsConfirmed(g.state.Verifier.MemberSet.Number)
-}
-
-func (g *Guard) isAwaitingWitnesses() bool {
-	if !g.isLogUnconfirmed() {
-		return false
-	}
-	_, isFound := g.findProvenHorizon()
-	return !isFound
-}
-
-// checkWitnesses returns nil if request cannot contradict a statement that an unconfirmed log lacks.
+// checkWitnesses returns nil if request cannot contradict a statement that the log lacks.
 func (g *Guard) checkWitnesses(request *signer.Request) error {
-	if !g.isLogUnconfirmed() {
-		return nil
-	}
-	lowest, isFound := g.findProvenHorizon()
-	if !isFound {
-		return fmt.Errorf("%w: the vote log is unconfirmed, and needs a receipt or a quorum of round reports", ErrNoHorizon)
-	}
-	if request.Statement.Type == protocol.TypeSkip {
-		// A stalled cluster needs a skip vote in the witnesses' own round.
-		lowest.Round = max(lowest.Round, 1) - 1
-	} else {
-		lowest.Round++
-	}
-	if request.IsBefore(lowest) {
-		return fmt.Errorf("%w: position=%s, expected at least %s with an unconfirmed vote log", signer.ErrStale, request.Position, lowest)
+	switch state := g.GetLogState(); {
+	case state == restart.LogUnconfirmed:
+		return fmt.Errorf("%w: the vote log is unconfirmed, and needs round reports", ErrNoHorizon)
+	case state == restart.LogWitnessed && !g.restart.fence.PermitsStatement(request.Statement.Type, request.Position):
+		return fmt.Errorf("%w: position=%s, expected a later round with an unconfirmed vote log", signer.ErrStale, request.Position)
 	}
 	return nil
 }
 
-func (g *Guard) raiseProvenHorizon(horizon signer.Position) {
-	if witnesses := &g.restart.witnesses; witnesses.horizon.IsBefore(horizon) {
-		witnesses.horizon = horizon
+// AddRoundReport counts report while the log is not confirmed.
+func (g *Guard) AddRoundReport(report *protocol.RoundReport) error {
+	if err := g.checkSigningAllowed(); err != nil || g.GetLogState() == restart.LogConfirmed {
+		return err
 	}
-}
-
-// AddRoundReport counts report, and returns whether it has completed the quorum that the guard was waiting for.
-func (g *Guard) AddRoundReport(report *protocol.RoundReport) (isComplete bool, err error) {
-	if err := g.checkSigningAllowed(); err != nil || !g.isAwaitingWitnesses() {
-		return false, err
-	}
-	s, witnesses := g.state, &g.restart.witnesses
+	s, fence := g.state, g.restart.fence
 	if err := g.checkRound(report.MemberSetHash, max(report.Round, s.Round), 0); err != nil {
-		return false, err
+		return err
 	}
 	index, isMember := s.Verifier.MemberSet.FindIndex(report.Member)
-	if !isMember || report.Member == g.self || report.Nonce != g.restart.probe.Nonce ||
-		!s.Verifier.VerifyIdentitySignature(index, report.BuildMessage(s.Verifier.NetworkID), report.Signature) {
-		return false, fmt.Errorf("%w: expected a round report that another member has signed for nonce %d", ErrRefused, g.restart.probe.Nonce)
+	isRequested := report.Requester == g.self && report.Nonce == g.restart.probe.Nonce && report.LogNonce == g.log.GetLogNonce()
+	if !isMember || report.Member == g.self || !isRequested || !s.Verifier.VerifyIdentitySignature(index, report.BuildMessage(s.Verifier.NetworkID), report.Signature) {
+		return fmt.Errorf("%w: expected a round report that another member has signed for nonce %d and this vote log", ErrRefused, g.restart.probe.Nonce)
 	}
-	if witnesses.memberSetHash != report.MemberSetHash {
-		witnesses.memberSetHash, witnesses.reporters = report.MemberSetHash, make(map[protocol.MemberID]bool)
+	fence.AddReply(report.Member, restart.Reply{Round: report.Round, IsMatch: report.IsMatch})
+	fence.UpdateConfirmation()
+	if !fence.HasHorizon() && fence.HasWitnesses() {
+		fence.TakeHorizon()
 	}
-	if witnesses.reporters[report.Member] = true; len(witnesses.reporters) >= g.countRequiredReports() {
-		g.raiseProvenHorizon(signer.Position{SetNumber: s.Verifier.MemberSet.Number, Round: s.Round + 1})
-	}
-	return !g.isAwaitingWitnesses(), nil
+	return nil
 }
 
-// confirmLog lets a restart on the same boot do without witnesses.
-func (g *Guard) confirmLog() {
-	if !g.isLogUnconfirmed() || g.haltCause != nil {
+// buildRoundReport returns the guard's version of asked, once the requester's log nonce has had its effect on the durable record.
+func (g *Guard) buildRoundReport(memberSetHash protocol.Hash, asked *protocol.RoundReport) (*protocol.RoundReport, error) {
+	record, isSynced := g.log.GetNonceRecords().GetSyncedRecord(asked.Requester)
+	_, outcome := restart.Presentation{LogNonce: asked.LogNonce, Kind: restart.KindRequest}.UpdateRecord(record)
+	if !isSynced || outcome.IsChanged {
+		return nil, fmt.Errorf("%w: the record of member %d does not reflect its request", signer.ErrStale, asked.Requester)
+	}
+	return &protocol.RoundReport{
+		MemberSetHash: memberSetHash, Member: g.self, Requester: asked.Requester, Nonce: asked.Nonce, Round: g.state.Round, LogNonce: asked.LogNonce, IsMatch: outcome.IsMatch,
+	}, g.checkRound(memberSetHash, g.state.Round, 0)
+}
+
+// RecordPresentations is [restart.RecordPresentations] for the guard's records. One call at a time may run concurrently with the other methods, so that no vote waits for its sync.
+func (g *Guard) RecordPresentations(presentations []restart.Presentation) ([]restart.Outcome, error) {
+	records := g.nonceRecords.Load()
+	if records == nil {
+		return nil, fmt.Errorf("%w: the vote log is not open", signer.ErrStale)
+	}
+	// A named member set adds at most protocol.MaxMemberCount ids.
+	idLimit := g.config.Keyring.trust.GetLatestVerifier().MemberSet.NextMemberID + protocol.MaxMemberCount
+	for _, presentation := range presentations {
+		if presentation.Member >= idLimit {
+			return nil, fmt.Errorf("%w: member=%d, expected less than %d", ErrRefused, presentation.Member, idLimit)
+		}
+	}
+	return restart.RecordPresentations(records, presentations)
+}
+
+func (g *Guard) resetFence() {
+	if g.log != nil {
+		g.restart.fence = restart.NewFence(g.state, g.log)
+		g.restart.fence.UpdateConfirmation()
+	}
+}
+
+// advanceFence follows the guard's certificates: a handover can end a confirmation, and batches above the horizon bring one.
+func (g *Guard) advanceFence() {
+	fence := g.restart.fence
+	if fence == nil || g.haltCause != nil {
 		return
 	}
-	horizon, isProven := g.findProvenHorizon()
-	if floor, isFound := recovery.FindConfirmingFloor(g.state, horizon); isProven && isFound {
+	if number := fence.GetSetNumber(); number < g.state.Verifier.MemberSet.Number {
+		fence.FollowHandover(&g.state.Trust.ListHandovers()[number].Certificate.Header, g.now.ConvertToUnixMillis(g.restart.startedAt))
+	}
+	floor, isDue := fence.TakeConfirmingFloor(g.self)
+	if isDue {
 		_ = g.log.RecordHorizon(floor) // The next statement completes the write or reports its error.
 	}
+	fence.UpdateConfirmation()
 }

@@ -1,7 +1,6 @@
 package guard
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/signertest"
 	"laketon.example/laketon/internal/wire"
@@ -25,19 +25,34 @@ func (f *fixture) takeSnapshot() (restore func()) {
 	}
 }
 
+// buildReport returns the response of member to the guard's request.
 func (f *fixture) buildReport(member protocol.MemberID, round uint64) *protocol.RoundReport {
-	report := &protocol.RoundReport{MemberSetHash: f.state.Verifier.MemberSetHash, Member: member, Nonce: f.restart.probe.Nonce, Round: round}
+	report := &protocol.RoundReport{
+		MemberSetHash: f.state.Verifier.MemberSetHash, Member: member, Requester: f.self, Nonce: f.restart.probe.Nonce, Round: round,
+		LogNonce: f.log.GetLogNonce(), IsMatch: f.presentNonce(restart.KindRequest, member),
+	}
 	report.Signature = f.network.Keys[member].SignIdentity(report.BuildMessage(f.state.Verifier.NetworkID))
 	return report
 }
 
+// presentNonce reports whether the last of members matches.
+func (f *fixture) presentNonce(kind restart.PresentationKind, members ...protocol.MemberID) bool {
+	var outcome restart.Outcome
+	for _, member := range members {
+		record, isStored := f.peerRecords[member]
+		if !isStored {
+			record = signer.RecordEmpty
+		}
+		f.peerRecords[member], outcome = restart.Presentation{LogNonce: f.log.GetLogNonce(), Kind: kind}.UpdateRecord(record)
+	}
+	return outcome.IsMatch
+}
+
 func (f *fixture) addReports(members ...protocol.MemberID) (isComplete bool) {
 	for _, member := range members {
-		var err error
-		isComplete, err = f.AddRoundReport(f.buildReport(member, f.state.Round))
-		require.NoError(f.t, err)
+		require.NoError(f.t, f.AddRoundReport(f.buildReport(member, f.state.Round)))
 	}
-	return isComplete
+	return f.GetLogState() != restart.LogUnconfirmed
 }
 
 // loseCommitVote returns a restored guard in the round of a commit vote that its log has lost.
@@ -62,13 +77,16 @@ func TestRestoredGuardTakesNoHorizonOnNodesWord(t *testing.T) {
 	replayed := f.buildReport(3, position.Round)
 	grant, err := f.BeginLease()
 	require.NoError(t, err)
-	require.True(t, grant.Log.IsAwaitingWitnesses)
+	require.Equal(t, restart.LogUnconfirmed, grant.LogState)
 	require.False(t, f.addReports(1, 2, 2))
 	understated := f.buildReport(3, position.Round+1)
 	understated.Round--
-	for index, report := range []*protocol.RoundReport{replayed, understated, f.buildReport(3, position.Round+1), f.buildReport(0, position.Round)} {
-		_, err := f.AddRoundReport(report)
-		require.ErrorIs(t, err, ErrRefused, "index=%d", index)
+	flipped, foreign := f.buildReport(3, position.Round), f.buildReport(3, position.Round)
+	flipped.IsMatch = !flipped.IsMatch
+	foreign.LogNonce++
+	foreign.Signature = f.network.Keys[3].SignIdentity(foreign.BuildMessage(f.state.Verifier.NetworkID))
+	for index, report := range []*protocol.RoundReport{replayed, understated, flipped, foreign, f.buildReport(3, position.Round+1), f.buildReport(0, position.Round)} {
+		require.ErrorIs(t, f.AddRoundReport(report), ErrRefused, "index=%d", index)
 	}
 	f.requireResult(ErrNoHorizon, skip)
 
@@ -82,22 +100,27 @@ func TestRestoredGuardTakesNoHorizonOnNodesWord(t *testing.T) {
 	}
 }
 
-func TestReceiptExcludesSkipVotesOfEarlierRounds(t *testing.T) {
+// A receipt ends no record of a former machine's nonce.
+func TestReceiptDoesNotReplaceReports(t *testing.T) {
 	f, lost := loseCommitVote(t)
 	leaf, header := protocol.NewNonceLeaf(f.restart.receiptNonce[:]), *lost.Header
 	header.Round, header.StampsRoot = header.Round+1, leaf.ComputeHash()
 	require.NoError(t, f.AddReceipt(&protocol.Receipt{Leaf: leaf, Paths: protocol.PathChain{{TreeSize: 1}}, Certificate: *f.network.CertifyHeader(&header, 1, 2, 3)}))
-	f.requireResult(signer.ErrStale, f.buildAsked(protocol.TypeSkip, nil))
+	f.requireResult(ErrNoHorizon, f.buildAsked(protocol.TypeSkip, nil))
 	f.endRound(protocol.TypeCommit, lost.Header)
-	f.requireResult(nil, f.buildAsked(protocol.TypeSkip, nil))
+	f.requireResult(ErrNoHorizon, f.buildAsked(protocol.TypeSkip, nil))
+	require.True(t, f.addReports(1, 2, 3))
 
 	for range 4 {
-		require.False(t, f.log.IsConfirmed(0))
+		require.False(t, f.log.MatchesMarker())
 		f.advanceClocks(time.Second)
 		f.endRound(protocol.TypeCommit, f.buildHeader(1))
 	}
+	require.Equal(t, restart.LogConfirmed, f.GetLogState())
+	f.presentNonce(restart.KindFreshAnnouncement, 1, 2)
 	f.restartGuard(nil)
-	require.False(t, f.BuildSummary().IsAwaitingWitnesses)
+	require.False(t, f.addReports(1))
+	require.True(t, f.addReports(2))
 }
 
 // Expected failure: this test passes while the conflict occurs (journal/bug-restored-snapshot.md).
@@ -141,18 +164,28 @@ func TestGuardSignsNothingBelowStoredSetNumber(t *testing.T) {
 	f.requireResult(signer.ErrStale, f.buildAsked(protocol.TypeSkip, nil))
 }
 
-func TestNodeCannotUnderstateReportedRound(t *testing.T) {
+func TestNodeCannotFalsifyReport(t *testing.T) {
 	f := startVoting(t)
-	expected := f.buildReport(0, f.state.Round)
-	result, err := f.SignUnlogged(signer.UnloggedRequest{MemberSetHash: expected.MemberSetHash, RoundReport: f.buildReport(2, 1)})
-	require.NoError(t, err)
-	require.Equal(t, expected.Signature, result.Signature)
+	for logNonce := uint64(7); logNonce <= 8; logNonce++ {
+		expected := protocol.RoundReport{MemberSetHash: f.state.Verifier.MemberSetHash, Requester: 2, Round: f.state.Round, LogNonce: logNonce, IsMatch: logNonce == 7}
+		asked := signer.UnloggedRequest{MemberSetHash: expected.MemberSetHash, RoundReport: &protocol.RoundReport{Member: 3, Requester: 2, Round: 1, LogNonce: logNonce, IsMatch: true}}
+		_, err := f.SignUnlogged(asked)
+		require.ErrorIs(t, err, signer.ErrStale, "the request has not reached the records")
+		_, err = f.RecordPresentations([]restart.Presentation{{Member: 2, LogNonce: logNonce}})
+		require.NoError(t, err)
+		result, err := f.SignUnlogged(asked)
+		require.NoError(t, err)
+		require.Equal(t, f.network.Keys[0].SignIdentity(expected.BuildMessage(f.state.Verifier.NetworkID)), result.Signature)
+	}
+	_, err := f.RecordPresentations([]restart.Presentation{{Member: 1 << 30, LogNonce: 7}})
+	require.ErrorIs(t, err, ErrRefused)
 }
 
 // Other members rely on a reported round being at least that of every logged vote.
 func TestLoggedRoundIsRestoredOnceLostHandoversArrive(t *testing.T) {
 	f := startVoting(t)
 	f.followHandover()
+	require.True(t, f.addReports(1, 2))
 	for range checkpointInterval {
 		f.endRound(protocol.TypeSkip, nil)
 		f.requireResult(nil, f.buildAsked(protocol.TypeSkip, nil))
@@ -161,7 +194,9 @@ func TestLoggedRoundIsRestoredOnceLostHandoversArrive(t *testing.T) {
 	f.restartGuard(nil)
 	checkpoint, _ := f.TakeCheckpoint()
 	require.Nil(t, checkpoint)
-	_, err := f.SignUnlogged(signer.UnloggedRequest{MemberSetHash: f.state.Verifier.MemberSetHash, RoundReport: new(protocol.RoundReport)})
+	_, err := f.RecordPresentations(nil)
+	require.NoError(t, err)
+	_, err = f.SignUnlogged(signer.UnloggedRequest{MemberSetHash: f.state.Verifier.MemberSetHash, RoundReport: new(protocol.RoundReport)})
 	require.ErrorIs(t, err, signer.ErrStale)
 	require.NoError(t, f.AddHandover(f.network.Trust.ListHandovers()[0]))
 	require.Equal(t, expected, f.GetProgress())
@@ -169,7 +204,7 @@ func TestLoggedRoundIsRestoredOnceLostHandoversArrive(t *testing.T) {
 	require.NotNil(t, checkpoint)
 }
 
-func TestFloorConfirmsLogOnlyAcrossLaterHandover(t *testing.T) {
+func TestMatchesConfirmLogOnlyAcrossLaterHandover(t *testing.T) {
 	for _, test := range []struct {
 		delay      time.Duration
 		floorRound uint64
@@ -179,72 +214,52 @@ func TestFloorConfirmsLogOnlyAcrossLaterHandover(t *testing.T) {
 		f.advanceClocks(test.delay - time.Hour)
 		f.takeSnapshot()()
 		require.NoError(t, f.log.RecordHorizon(signer.Position{Round: test.floorRound}))
-		f.advanceClocks(time.Hour)
 		f.restartGuard(nil)
+		require.True(t, f.addReports(1, 2))
 		require.NoError(t, f.setHorizon(0))
 		f.followHandover()
 		f.requireResult(test.expected, f.buildAsked(protocol.TypeSkip, nil))
 	}
 }
 
-// rebootBeforeJoin reboots the guard with empty vote logs and the keys of member self, and returns a handover that admits member 4.
-func (f *fixture) rebootBeforeJoin(self int) (certificates []*protocol.LeaderCertificate, next *testnet.Network) {
-	certificates, next = f.network.HandOver(testnet.Edit{JoinCount: 1}, nil)
-	f.network.Keys = next.Keys[self:]
-	for index := range f.files {
-		f.files[index] = signertest.NewFile(nil)
-		require.NoError(f.t, signer.InitializeLog(f.files[index], signer.Options{}))
-	}
-	f.takeSnapshot()()
-	return certificates, next
-}
-
-func TestMemberAdmittedSinceStartNeedsOneReportLess(t *testing.T) {
-	for _, test := range []struct {
-		delay        time.Duration
-		self         int
-		minSetNumber uint32
-		isComplete   bool
-	}{{0, 4, 0, true}, {time.Hour, 4, 0, false}, {0, 0, 0, false}, {0, 4, 1, false}} {
+// Members 1 to 3 and the joiner, member 4, are a bare quorum. The joiner's signer has no marker from keygen.
+func TestJoiningSignerRestartsInBareQuorum(t *testing.T) {
+	for _, isConfirmedEarly := range []bool{true, false} {
 		f := startFixture(t)
-		f.minSetNumber = test.minSetNumber
-		f.advanceClocks(test.delay - time.Hour)
-		f.addHandover(f.rebootBeforeJoin(test.self))
-		require.False(t, f.addReports(1, 2))
-		require.Equal(t, test.isComplete, f.addReports(3), "%+v", test)
-	}
-}
-
-// Expected failure: this test passes while the stall occurs (journal/bug-joining-signer-restart-stalls.md).
-func TestKnownIssueJoiningSignerRestartStallsBareQuorum(t *testing.T) {
-	// Members 1 to 3 and the joiner, member 4, are a bare quorum.
-	joinBareQuorum := func(isRestarted bool) *fixture {
-		f := startFixture(t)
-		f.advanceClocks(-time.Hour)
-		certificates, next := f.rebootBeforeJoin(4)
-		// Each step is below pauseLimit.
-		for f.instant.GetUnixMillis() < certificates[len(certificates)-1].Header.TimeUnixMillis {
-			f.advanceClocks(100 * time.Millisecond)
-			f.ReadClocks()
+		certificates, next := f.network.HandOver(testnet.Edit{JoinCount: 1}, nil)
+		currentKeys := f.network.Keys
+		f.network.Keys, f.marker = next.Keys[4:], signertest.Marker{}
+		for index := range f.files {
+			f.files[index] = signertest.NewFile(nil)
+			require.NoError(t, signer.InitializeLog(f.files[index], signer.Options{}))
 		}
-		if isRestarted {
-			f.restartGuard(nil)
+		f.restartGuard(nil)
+		require.ErrorIs(t, f.AddNamedSet(next.Verifier.MemberSet), signer.ErrStale, "no certificate names the set")
+		if isConfirmedEarly {
+			addBatch := func(index int) {
+				require.NoError(t, f.AddChain(&wire.Chain{Commits: []protocol.LeaderCertificate{*certificates[index]}}))
+			}
+			index := 0
+			for ; f.AddNamedSet(next.Verifier.MemberSet) != nil; index++ {
+				addBatch(index)
+			}
+			f.network.Keys = currentKeys
+			require.False(t, f.addReports(1, 2))
+			require.True(t, f.addReports(3))
+			for ; index < len(certificates)-1; index++ {
+				addBatch(index)
+			}
+			require.Equal(t, restart.LogConfirmed, f.GetLogState())
 		}
+		f.network.Keys = next.Keys[4:]
+		f.restartGuard(nil)
 		f.addHandover(certificates, next)
 		require.NoError(t, f.setHorizon(0))
 		require.Equal(t, 4, f.state.Verifier.QuorumSize)
-		f.addReports(1, 2, 3)
-		return f
+		require.Equal(t, isConfirmedEarly, f.addReports(1, 2, 3))
+		_, err := f.SignStatement(f.buildAsked(protocol.TypeSkip, nil))
+		require.Equal(t, isConfirmedEarly, err == nil, "err=%v", err)
 	}
-	control := joinBareQuorum(false)
-	control.requireResult(nil, control.buildAsked(protocol.TypeSkip, nil))
-
-	f := joinBareQuorum(true)
-	skip := f.buildAsked(protocol.TypeSkip, nil)
-	_, err := f.SignStatement(skip)
-	knownissue.RequireReproduced(t, errors.Is(err, ErrNoHorizon))
-	require.True(t, f.addReports(0))
-	f.requireResult(nil, skip)
 }
 
 // Holders of retired keys replay a rotation, so that a handover with a new time leads to the genuine next set.
@@ -258,12 +273,12 @@ func TestRedatedHandoverCarriesNoHorizonFromRetiredSet(t *testing.T) {
 		f.advanceClocks(-time.Hour)
 		f.restartGuard(nil)
 		for member := range protocol.MemberID(4) {
-			_, _ = f.AddRoundReport(f.buildReport(member, 1))
+			_ = f.AddRoundReport(f.buildReport(member, 1))
 		}
 		leaf, header := protocol.NewNonceLeaf(f.restart.receiptNonce[:]), f.buildHeader(1)
 		header.StampsRoot = leaf.ComputeHash()
 		receiptErr := f.AddReceipt(&protocol.Receipt{Leaf: leaf, Paths: protocol.PathChain{{TreeSize: 1}}, Certificate: *f.network.CertifyHeader(header, 1, 2, 3)})
-		require.Equal(t, !isLost, f.BuildSummary().IsAwaitingWitnesses, "a horizon would become a floor, which confirms the log")
+		require.Equal(t, restart.LogUnconfirmed, f.GetLogState(), "a horizon would become a floor, which confirms the log")
 		f.followHandover()
 		_ = f.setHorizon(0) // A lost log refuses it.
 		_, err := f.SignStatement(f.buildAsked(protocol.TypeSkip, nil))

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 )
@@ -18,7 +19,8 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(encodeFrame(&response{method: methodBeginLease}))
 	f.Add(encodeFrame(&response{failure: encodeError(signer.ErrConflict)}))
 	f.Add(encodeFrame(&request{method: methodAddRoundReport}))
-	f.Add(encodeFrame(&response{method: methodAddRoundReport, hasWitnesses: true, log: signer.Summary{IsAwaitingWitnesses: true}}))
+	f.Add(encodeFrame(&request{method: methodRecordNonces, presentations: []restart.Presentation{{Member: 1, LogNonce: 2}}}))
+	f.Add(encodeFrame(&response{method: methodAddRoundReport, logState: restart.LogConfirmed}))
 	f.Add(encodeFrame(&request{method: methodPublishPage, topic: TopicEvidence, text: "content"}))
 	f.Add(encodeFrame(&response{method: methodReadPage, pageVersion: 1, pageContent: "content"}))
 	f.Add(encodeFrame(&request{method: methodReportReach}))

@@ -10,10 +10,10 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/guard"
 	"laketon.example/laketon/internal/transport"
@@ -42,6 +42,7 @@ const (
 	methodSignPreamble
 	methodSignAddress
 	methodSignReadiness
+	methodRecordNonces
 	methodFollowChain
 	methodBeginLease
 	methodAddHandover
@@ -55,6 +56,7 @@ const (
 	methodAddProbeReply
 	methodSignRoundReport
 	methodAddRoundReport
+	methodAddNamedSet
 	methodPublishPage
 	methodReadPage
 	methodReportReach
@@ -97,6 +99,8 @@ type request struct {
 	receipt        *protocol.Receipt
 	probeReply     *wire.ProbeReply
 	report         protocol.RoundReport
+	memberSet      *protocol.MemberSet
+	presentations  []restart.Presentation
 }
 
 func transcodeProgress(c *codec.Codec, progress *wire.Progress) {
@@ -183,6 +187,10 @@ func (r *request) Transcode(c *codec.Codec) {
 		transcodeRequired(c, &r.probeReply)
 	case methodSignRoundReport, methodAddRoundReport:
 		r.report.Transcode(c)
+	case methodAddNamedSet:
+		transcodeRequired(c, &r.memberSet)
+	case methodRecordNonces:
+		codec.Slice(c, &r.presentations, restart.MaxBatchSize)
 	case methodPublishPage:
 		r.topic.Transcode(c)
 		c.Uint16(&r.pageNumber)
@@ -214,9 +222,10 @@ const (
 var errNotHolder = errors.New("this node does not hold the signer's lease")
 
 // knownErrors lists the errors that a node can test for. A response holds 0 for success, 1 for another error, or an index here plus 2.
+// An error precedes the one that it wraps.
 var knownErrors = []error{
 	signer.ErrConflict, signer.ErrStale, signer.ErrKeysMissing, signer.ErrLogLost, signer.ErrLogFull, signer.ErrLogFailed,
-	guard.ErrRefused, guard.ErrNoHorizon, guard.ErrSecondProcess, guard.ErrFork, errNotHolder,
+	guard.ErrClockStepped, guard.ErrRefused, guard.ErrNoHorizon, guard.ErrSecondProcess, guard.ErrFork, errNotHolder,
 }
 
 // callError is an error that the signer has returned.
@@ -228,11 +237,8 @@ type callError struct {
 func (err *callError) Error() string { return "signer: " + err.text }
 
 func (err *callError) Is(target error) bool {
-	// It has no code of its own, because a node of an earlier release must see guard.ErrRefused.
-	if errors.Is(target, guard.ErrClockStepped) {
-		return strings.HasSuffix(err.text, target.Error())
-	}
-	return err.code >= 2 && slices.Index(knownErrors, target) == int(err.code)-2
+	index := int(err.code) - 2
+	return index >= 0 && index < len(knownErrors) && errors.Is(knownErrors[index], target)
 }
 
 func encodeError(err error) callError {
@@ -278,8 +284,8 @@ type response struct {
 	signed     signer.Signed
 	unlogged   signer.UnloggedResult
 	probeReply *wire.ProbeReply
-	// hasWitnesses is set, with log, by the round report that completes a quorum.
-	hasWitnesses bool
+	logState   restart.LogState
+	outcomes   []restart.Outcome
 	// pageVersion is 0 if there is no further page.
 	pageVersion     uint64
 	pageContent     string
@@ -318,11 +324,16 @@ func (r *response) Transcode(c *codec.Codec) {
 		r.grant.Probe.Transcode(c)
 		transcodeOptional(c, &r.grant.Horizon, (*signer.Position).TranscodeFields)
 		r.grant.Log.Transcode(c)
+		c.Int64(&r.grant.StartUnixMillis)
+		c.Uint8((*uint8)(&r.grant.LogState))
 		r.grant.ReceiptNonce.Transcode(c)
 		transcodeProgress(c, &r.progress)
 		c.Uint32(&r.setNumber)
 	case methodAddChain:
 		transcodeProgress(c, &r.progress)
+		c.Uint8((*uint8)(&r.logState))
+	case methodRecordNonces:
+		codec.Slice(c, &r.outcomes, restart.MaxBatchSize)
 	case methodSetHorizon, methodAddReceipt:
 		r.log.Transcode(c)
 	case methodSignStatement:
@@ -341,9 +352,7 @@ func (r *response) Transcode(c *codec.Codec) {
 		transcodeRequired(c, &r.unlogged.RoundReport)
 		r.unlogged.Signature.Transcode(c)
 	case methodAddRoundReport:
-		if c.Bool(&r.hasWitnesses); r.hasWitnesses {
-			r.log.Transcode(c)
-		}
+		c.Uint8((*uint8)(&r.logState))
 	}
 }
 

@@ -52,6 +52,17 @@ func (s *server) performImmediate(session *serverSession, call *request, result 
 	return err
 }
 
+func (s *server) recordNonces(session *serverSession, call *request, result *response) (err error) {
+	s.noncesMutex.Lock()
+	defer s.noncesMutex.Unlock()
+	// The check is under noncesMutex, so that no announcement through the previous holder follows a request through the next.
+	if err := s.checkLease(session, call); err != nil {
+		return err
+	}
+	result.outcomes, err = s.guard.RecordPresentations(call.presentations)
+	return err
+}
+
 func (s *server) exchangeNodeState(session *serverSession, call *request, result *response) {
 	s.leaseMutex.Lock()
 	defer s.leaseMutex.Unlock()
@@ -132,7 +143,9 @@ func (s *server) performOrdered(session *serverSession, call *request, result *r
 		err = g.AddHandover(call.handover)
 	case methodAddChain:
 		err = g.AddChain(call.chain)
-		result.progress = g.GetProgress()
+		result.progress, result.logState = g.GetProgress(), g.GetLogState()
+	case methodAddNamedSet:
+		err = g.AddNamedSet(call.memberSet)
 	case methodSetHorizon:
 		err = g.SetHorizon(call.nonce, call.horizon, call.floor)
 		result.log = g.BuildSummary()
@@ -155,9 +168,8 @@ func (s *server) performOrdered(session *serverSession, call *request, result *r
 	case methodSignRoundReport:
 		result.unlogged, err = g.SignUnlogged(signer.UnloggedRequest{MemberSetHash: call.report.MemberSetHash, RoundReport: &call.report})
 	case methodAddRoundReport:
-		if result.hasWitnesses, err = g.AddRoundReport(&call.report); result.hasWitnesses {
-			result.log = g.BuildSummary()
-		}
+		err = g.AddRoundReport(&call.report)
+		result.logState = g.GetLogState()
 	case methodAddProbeReply:
 		err = g.AddProbeReply(call.probeReply)
 	}

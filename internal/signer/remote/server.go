@@ -50,6 +50,8 @@ type server struct {
 	// guardMutex is held during disk writes, and is taken before leaseMutex.
 	guardMutex sync.Mutex
 	guard      *guard.Guard
+	// noncesMutex is held in place of guardMutex while the nonce records are written.
+	noncesMutex sync.Mutex
 
 	// leaseMutex guards the fields below.
 	leaseMutex sync.Mutex
@@ -127,13 +129,17 @@ func (s *server) serveCalls(session *serverSession) error {
 			s.addPendingCalls(session, -1)
 		}
 	})
-	// Decrypting the key file can take longer than silenceTimeout.
-	keyCalls := make(chan *request, orderedQueueLength)
-	worker.Go(func() {
-		for call := range keyCalls {
-			s.answerCall(session, call, s.performImmediate)
-		}
-	})
+	startWorker := func(perform func(*serverSession, *request, *response) error) chan *request {
+		calls := make(chan *request, orderedQueueLength)
+		worker.Go(func() {
+			for call := range calls {
+				s.answerCall(session, call, perform)
+			}
+		})
+		return calls
+	}
+	// Decrypting the key file or syncing the nonce records can take longer than silenceTimeout.
+	keyCalls, nonceCalls := startWorker(s.performImmediate), startWorker(s.recordNonces)
 	defer func() {
 		s.leaseMutex.Lock()
 		s.lease.removeContender(time.Now(), &session.contender)
@@ -142,6 +148,7 @@ func (s *server) serveCalls(session *serverSession) error {
 		session.closeConnection()
 		close(ordered)
 		close(keyCalls)
+		close(nonceCalls)
 		worker.Wait()
 	}()
 	for reader := bufio.NewReader(session.connection); ; {
@@ -151,6 +158,10 @@ func (s *server) serveCalls(session *serverSession) error {
 		}
 		if call.method == methodListKeys || call.method == methodCheckApplicant {
 			keyCalls <- call
+			continue
+		}
+		if call.method == methodRecordNonces {
+			nonceCalls <- call
 			continue
 		}
 		if !call.method.isOrdered() {

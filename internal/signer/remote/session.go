@@ -11,6 +11,7 @@ import (
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/guard"
 	"laketon.example/laketon/internal/wire"
@@ -179,10 +180,10 @@ func (session *Session) AddHandover(handover *protocol.Handover) {
 }
 
 // AddChain calls [guard.Guard.AddChain]. handle, which may be nil, gets the signer's progress if chain is valid.
-func (session *Session) AddChain(chain *wire.Chain, handle func(wire.Progress)) {
+func (session *Session) AddChain(chain *wire.Chain, handle func(wire.Progress, restart.LogState)) {
 	session.startCall(&request{method: methodAddChain, chain: chain}, func(result *response, err error) {
 		if err == nil && handle != nil {
-			handle(result.progress)
+			handle(result.progress, result.logState)
 		}
 	})
 }
@@ -198,13 +199,19 @@ func (session *Session) AddReceipt(receipt *protocol.Receipt) (signer.Summary, e
 	return result.log, err
 }
 
-// AddRoundReport calls [guard.Guard.AddRoundReport]. handle gets the summary of the log if report completes a quorum.
-func (session *Session) AddRoundReport(report *protocol.RoundReport, handle func(signer.Summary, error)) {
-	session.startCall(&request{method: methodAddRoundReport, report: *report}, func(result *response, err error) {
-		if err != nil || result.hasWitnesses {
-			handle(result.log, err)
-		}
-	})
+// AddRoundReport calls [guard.Guard.AddRoundReport]. handle gets the state of the log after it.
+func (session *Session) AddRoundReport(report *protocol.RoundReport, handle func(restart.LogState, error)) {
+	session.startCall(&request{method: methodAddRoundReport, report: *report}, func(result *response, err error) { handle(result.logState, err) })
+}
+
+// AddNamedSet calls [guard.Guard.AddNamedSet].
+func (session *Session) AddNamedSet(set *protocol.MemberSet, handle func(error)) {
+	session.startCall(&request{method: methodAddNamedSet, memberSet: set}, func(_ *response, err error) { handle(err) })
+}
+
+// RecordPresentations calls [guard.Guard.RecordPresentations]. It is not ordered with the other calls.
+func (session *Session) RecordPresentations(presentations []restart.Presentation, handle func([]restart.Outcome, error)) {
+	session.startCall(&request{method: methodRecordNonces, presentations: presentations}, func(result *response, err error) { handle(result.outcomes, err) })
 }
 
 // NoteProposal calls [guard.Guard.NoteProposal] without blocking.

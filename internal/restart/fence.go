@@ -1,0 +1,214 @@
+// Package restart decides what a member may sign after a start, a pause or a handover. It does no I/O and reads no clock.
+// The engine applies it to local keys, and package guard to a remote signer.
+//
+// A member's disk may be empty or restored from a backup, so it finds a horizon: a round at or above any that it can have signed in.
+// If it signed in round x, it held a certificate for x-1, whose signers held one for x-2. Any quorum of other members includes
+// an honest such signer, which is in round x-1 or later. So one more than the highest round among a quorum of replies is at least x.
+//
+// A confirmed vote log holds every statement above its floor, and so needs one reply fewer. A restart marker shows that the log was
+// not rolled back, but not that the keys have signed nowhere else. So the marker holds a log nonce, of which each peer keeps a record.
+// A process with another log signs only after q replies, each of which has ended such a record. Among the n-1 other members, those q and any
+// q-1 that report a match have 2q-n in common, which is more than f. So q-1 matches confirm a log that matches its marker.
+package restart
+
+import (
+	"time"
+
+	"laketon.example/laketon/internal/consensus/safety"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/signer"
+)
+
+// PauseLimit is the interval without a reading of the clock beyond which a process needs a new [Fence].
+const PauseLimit = 5 * time.Second
+
+// VoteLog is what the rules need to know about a vote log. No method does I/O.
+type VoteLog interface {
+	IsLost() bool
+	IsRiskAccepted() bool
+	MatchesMarker() bool
+	GetFloor() signer.Position
+	GetMinSetNumber() uint32
+}
+
+// LogState is what a process has learned about its vote log since its start or pause.
+type LogState uint8
+
+const (
+	// LogUnconfirmed allows no statement.
+	LogUnconfirmed LogState = iota
+	// LogWitnessed means that the log may lack statements up to the horizon.
+	LogWitnessed
+	// LogConfirmed means that the log prevents every conflict.
+	LogConfirmed
+)
+
+// Reply is another member's response to a request that a process sent after its start or pause.
+type Reply struct {
+	Round         uint64
+	IsPastHorizon bool
+	// IsMatch is set if that member's record equals the log nonce of the request.
+	IsMatch bool
+}
+
+type storedReply struct {
+	Reply
+	// lowestRound is the lowest that the member has claimed.
+	lowestRound uint64
+}
+
+// Fence collects the replies since one start or pause, and derives from them the horizon and the confirmation of the vote log.
+type Fence struct {
+	state *safety.State
+	log   VoteLog
+	// setNumber is the member set of replies.
+	setNumber  uint32
+	replies    map[protocol.MemberID]storedReply
+	matchCount int
+	horizon    *signer.Position
+	// confirmingFloor is the latest result of TakeConfirmingFloor, or zero.
+	confirmingFloor signer.Position
+	isConfirmed     bool
+}
+
+// NewFence returns a fence without replies. The caller reports each later change of state's member set through FollowHandover.
+func NewFence(state *safety.State, log VoteLog) *Fence {
+	return &Fence{state: state, log: log, setNumber: state.Verifier.MemberSet.Number, replies: make(map[protocol.MemberID]storedReply)}
+}
+
+// GetSetNumber returns the member set whose replies count.
+func (f *Fence) GetSetNumber() uint32 { return f.setNumber }
+
+// AddReply counts the reply of another member of the current member set.
+func (f *Fence) AddReply(member protocol.MemberID, reply Reply) {
+	stored, hasReplied := f.replies[member]
+	if !hasReplied {
+		stored.lowestRound = reply.Round
+	}
+	if reply.IsMatch && !stored.IsMatch {
+		stored.IsMatch = true
+		f.matchCount++
+	}
+	// A later round does not replace a claim, or a member that is catching up would never reach one.
+	if !stored.IsPastHorizon || stored.Round > max(f.state.Round, reply.Round) {
+		stored.Round, stored.IsPastHorizon, stored.lowestRound = reply.Round, reply.IsPastHorizon, min(stored.lowestRound, reply.Round)
+	}
+	f.replies[member] = stored
+}
+
+// FindReply returns the reply that counts for member.
+func (f *Fence) FindReply(member protocol.MemberID) (reply Reply, isFound bool) {
+	stored, isFound := f.replies[member]
+	return stored.Reply, isFound
+}
+
+// isSetRetired reports whether the current member set is known to have handed over. Its keys may have leaked, so its replies do not count.
+func (f *Fence) isSetRetired() bool {
+	return f.state.End != nil || f.setNumber < f.log.GetMinSetNumber()
+}
+
+// CountReplies counts the replies whose claimed round the member has verified by reaching it, and those among
+// them from members past their own horizons. Both are 0 while fewer than q-1 members have replied.
+func (f *Fence) CountReplies() (replyCount, pastCount int) {
+	if f.isSetRetired() || len(f.replies)+1 < f.state.Verifier.QuorumSize {
+		return 0, 0
+	}
+	for _, stored := range f.replies {
+		if stored.lowestRound <= f.state.Round {
+			replyCount++
+		}
+		if stored.IsPastHorizon && stored.Round <= f.state.Round {
+			pastCount++
+		}
+	}
+	return replyCount, pastCount
+}
+
+// HasWitnesses reports whether a quorum of other members, voting or not, has replied. That gives an intact but unconfirmed log its horizon.
+func (f *Fence) HasWitnesses() bool {
+	replyCount, _ := f.CountReplies()
+	return replyCount >= f.state.Verifier.QuorumSize
+}
+
+// HasVotingWitnesses reports whether a quorum of other members that are past their horizons has replied. That gives any log its horizon.
+func (f *Fence) HasVotingWitnesses() bool {
+	_, pastCount := f.CountReplies()
+	return pastCount >= f.state.Verifier.QuorumSize
+}
+
+// TakeHorizon makes the round after the current one the horizon. The caller needs witnesses or a confirmed log.
+func (f *Fence) TakeHorizon() signer.Position {
+	horizon := f.state.GetPosition()
+	horizon.Round++
+	f.AdoptHorizon(horizon)
+	return horizon
+}
+
+// AdoptHorizon sets a horizon that the member's remote signer already has.
+func (f *Fence) AdoptHorizon(horizon signer.Position) { f.horizon = &horizon }
+
+// HasHorizon is true from TakeHorizon or AdoptHorizon until a handover ends the horizon.
+func (f *Fence) HasHorizon() bool { return f.horizon != nil }
+
+// IsAboveHorizon reports whether no earlier process can have signed at position.
+func (f *Fence) IsAboveHorizon(position signer.Position) bool {
+	return f.horizon != nil && f.horizon.IsBefore(position)
+}
+
+// PermitsStatement reports whether a new statement at position cannot contradict one that an unconfirmed log lacks.
+func (f *Fence) PermitsStatement(statementType protocol.StatementType, position signer.Position) bool {
+	if statementType == protocol.TypeSkip {
+		// A stalled cluster needs a skip vote in the witnesses' own round.
+		position.Round += 2
+	}
+	return f.IsAboveHorizon(position)
+}
+
+// UpdateConfirmation confirms the log once the matches, a durable confirming floor or the operator's accepted risk allow it.
+func (f *Fence) UpdateConfirmation() {
+	if f.isConfirmed {
+		return
+	}
+	floor := f.log.GetFloor()
+	hasMatches := f.matchCount+1 >= f.state.Verifier.QuorumSize && !f.isSetRetired()
+	hasFloor := f.confirmingFloor != signer.Position{} && !floor.IsBefore(f.confirmingFloor)
+	f.isConfirmed = f.log.IsRiskAccepted() || (hasMatches || hasFloor) && f.log.MatchesMarker() && !CoversHandover(f.state, floor)
+}
+
+// GetLogState returns the state as of the latest UpdateConfirmation.
+func (f *Fence) GetLogState() LogState {
+	switch {
+	case f.isConfirmed || f.log.IsRiskAccepted():
+		return LogConfirmed
+	case f.horizon != nil:
+		return LogWitnessed
+	default:
+		return LogUnconfirmed
+	}
+}
+
+// TakeConfirmingFloor returns, once, a floor that covers all that an earlier process of member self can have signed. The caller passes it to
+// [signer.Signer.RecordHorizon]. There is none until every batch that self may have to seal is above the horizon: a quorum has then
+// durably passed the floor, and no vote or seal below it is needed.
+func (f *Fence) TakeConfirmingFloor(self protocol.MemberID) (floor signer.Position, isDue bool) {
+	if f.GetLogState() != LogWitnessed || f.log.IsLost() {
+		return floor, false
+	}
+	openBatchCount := uint64(f.state.GetParameters().SealLag)
+	if isJoiner := self >= f.state.Verifier.MemberSet.NextMemberID; isJoiner {
+		openBatchCount = 1
+	}
+	oldest := f.state.FindBatch(f.state.Child.Batch - min(f.state.Child.Batch, openBatchCount))
+	if oldest == nil || !f.IsAboveHorizon(oldest.GetPosition()) {
+		return floor, false
+	}
+	floor = *f.horizon
+	if setNumber := oldest.GetPosition().SetNumber; setNumber > floor.SetNumber {
+		floor = signer.Position{SetNumber: setNumber}
+	}
+	if !f.confirmingFloor.IsBefore(floor) {
+		return floor, false
+	}
+	f.confirmingFloor = floor
+	return floor, true
+}

@@ -1,0 +1,59 @@
+package restart
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/consensus/safety"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/signer"
+)
+
+// fakeLog is an intact vote log.
+type fakeLog struct {
+	signer.Summary
+	hasMarker    bool
+	minSetNumber uint32
+}
+
+func (log *fakeLog) MatchesMarker() bool     { return log.hasMarker }
+func (log *fakeLog) GetMinSetNumber() uint32 { return log.minSetNumber }
+
+// newGenesisFence returns the fence of member 0 in round 1.
+func newGenesisFence(memberCount int, log *fakeLog) *Fence {
+	network := testnet.New(memberCount, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 8, SealLag: 2})
+	return NewFence(safety.NewState(network.Trust, func(protocol.Hash) *protocol.Verifier { return nil }), log)
+}
+
+// measureThresholds returns the numbers of matching replies at which a log with a marker has its witnesses, and is confirmed.
+func measureThresholds(memberCount int) (replyThreshold, matchThreshold int) {
+	fence := newGenesisFence(memberCount, &fakeLog{hasMarker: true})
+	for member := range protocol.MemberID(memberCount - 1) {
+		replyThreshold, matchThreshold = replyThreshold+countFlag(!fence.HasWitnesses()), matchThreshold+countFlag(fence.GetLogState() != LogConfirmed)
+		for range 2 {
+			fence.AddReply(member+1, Reply{Round: 1, IsMatch: true})
+		}
+		fence.UpdateConfirmation()
+	}
+	return replyThreshold, matchThreshold
+}
+
+func TestMatchesNeedOneReplyFewerThanWitnesses(t *testing.T) {
+	for memberCount, quorumSize := range map[int]int{4: 3, 6: 4, 7: 5, 30: 20} {
+		replyThreshold, matchThreshold := measureThresholds(memberCount)
+		require.Equal(t, [2]int{quorumSize, quorumSize - 1}, [2]int{replyThreshold, matchThreshold})
+	}
+}
+
+func TestMatchesConfirmOnlyLogWithMarkerInCurrentSet(t *testing.T) {
+	for log, expected := range map[*fakeLog]LogState{{hasMarker: true}: LogConfirmed, {}: LogUnconfirmed, {hasMarker: true, minSetNumber: 1}: LogUnconfirmed} {
+		fence := newGenesisFence(4, log)
+		for member := range protocol.MemberID(3) {
+			fence.AddReply(member+1, Reply{Round: 1, IsMatch: true})
+		}
+		fence.UpdateConfirmation()
+		require.Equal(t, expected, fence.GetLogState(), "%+v", log)
+	}
+}

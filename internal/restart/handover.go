@@ -1,0 +1,40 @@
+package restart
+
+import (
+	"laketon.example/laketon/internal/consensus/safety"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/signer"
+)
+
+// CoversHandover reports whether position, a horizon or a floor, is of an earlier member set than state's and reaches
+// that set's handover. An earlier process may then have signed in a later set.
+func CoversHandover(state *safety.State, position signer.Position) bool {
+	return position.SetNumber < state.Verifier.MemberSet.Number && position.Round >= state.Trust.ListHandovers()[position.SetNumber].Certificate.Header.Round
+}
+
+// FollowHandover moves the fence to the current member set. handover ended the set GetSetNumber, and startUnixMillis is the time of the
+// start or pause by the present wall clock. If that set may have retired before then, holders of its keys can have forged every reply, so nothing is kept.
+func (f *Fence) FollowHandover(handover *protocol.Header, startUnixMillis int64) {
+	// The margin covers the errors of the certified time and of the local clock.
+	marginMillis := 2 * int64(f.state.Trust.GetVerifier(f.setNumber).MemberSet.Parameters.MaxTimeErrorMillis)
+	// Below the minimum set number, retired keys can have signed the handover again with a later time.
+	wasInOffice := handover.TimeUnixMillis > startUnixMillis+marginMillis && f.setNumber >= f.log.GetMinSetNumber()
+	next := NewFence(f.state, f.log)
+	if wasInOffice {
+		next.isConfirmed = f.isConfirmed && !CoversHandover(f.state, f.log.GetFloor())
+		if f.IsAboveHorizon(signer.Position{SetNumber: f.setNumber, Round: handover.Round}) {
+			next.horizon, next.confirmingFloor = f.horizon, f.confirmingFloor
+		}
+	}
+	*f = *next
+}
+
+// IsReplyKeyValid reports whether an unsigned reply of member counts on a link with identityKey. named is the latest named member set, or nil.
+// A retired key keeps its link for a while after a handover, whose time its holders can forge.
+func IsReplyKeyValid(latest, named *protocol.Verifier, member protocol.MemberID, identityKey protocol.PublicKey) bool {
+	hasKey := func(verifier *protocol.Verifier) bool {
+		listed := verifier.MemberSet.FindMember(member)
+		return listed != nil && listed.IdentityKey == identityKey
+	}
+	return hasKey(latest) || named != nil && named.MemberSet.Number > latest.MemberSet.Number && hasKey(named)
+}

@@ -1,0 +1,175 @@
+package signer
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+)
+
+// NonceFileName is the name of the file of [NonceRecords], beside the outer copy of the vote log.
+const NonceFileName = "votes.nonces"
+
+// A record is a member's log nonce, or one of the values below MinLogNonce. Package restart has the rules.
+const (
+	// RecordUnknown matches no nonce. A missing or damaged record has this value.
+	RecordUnknown uint64 = iota
+	// RecordEmpty matches any nonce, because its member has never presented one.
+	RecordEmpty
+	MinLogNonce
+)
+
+// The file is an array of slots, indexed by member id: record(8) checksum(4) zero(4). The checksum is the CRC-32C of the
+// log's identity, the member id and the record. A write changes no byte of another slot, so a torn one damages only unsynced records.
+const (
+	nonceSlotSize = 16
+	// nonceFileSize is preallocated. The file grows for a higher member id, whose record starts unknown.
+	nonceFileSize = 8 * blockSize
+)
+
+// NonceRecords holds a member's records of the log nonces of the other members. It is safe for concurrent use, and only GetSyncedRecord never waits for the disk.
+type NonceRecords struct {
+	file             File
+	identityChecksum uint32
+
+	// writeMutex guards the next two fields, and is held during I/O.
+	writeMutex sync.Mutex
+	content    []byte
+	// isDirty starts true, because a killed process may have left records that are readable but not durable.
+	isDirty bool
+
+	mutex  sync.Mutex
+	synced []byte
+}
+
+// OpenNonceFile opens or creates the file of nonce records beside logPath, the outer copy of the vote log.
+func OpenNonceFile(logPath string) (File, error) {
+	directory := filepath.Dir(logPath)
+	file, err := os.OpenFile(filepath.Join(directory, NonceFileName), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("open nonce records: %w", err)
+	}
+	if err := atomicfile.SyncDirectory(directory); err != nil {
+		return nil, errors.Join(fmt.Errorf("open nonce records: %w", err), file.Close())
+	}
+	return diskFile{file}, nil
+}
+
+func readNonceRecords(file File, identity logIdentity) (*NonceRecords, error) {
+	records := &NonceRecords{file: file, identityChecksum: crc32.Checksum(codec.Encode(&identity), checksumTable), isDirty: true}
+	for {
+		chunk := make([]byte, nonceFileSize)
+		if _, err := readBlocks(file, chunk, int64(len(records.content))); err != nil {
+			return nil, fmt.Errorf("read nonce records: %w", err)
+		}
+		if len(records.content) > 0 && slices.Max(chunk) == 0 {
+			return records, nil
+		}
+		records.content = append(records.content, chunk...)
+	}
+}
+
+func (records *NonceRecords) encodeSlot(member protocol.MemberID, record uint64) (slot [nonceSlotSize]byte) {
+	binary.BigEndian.PutUint64(slot[:], record)
+	binary.BigEndian.PutUint32(slot[8:], uint32(member))
+	binary.BigEndian.PutUint32(slot[8:], crc32.Update(records.identityChecksum, checksumTable, slot[:12]))
+	return slot
+}
+
+func (records *NonceRecords) decodeSlot(content []byte, member protocol.MemberID) (record uint64, isValid bool) {
+	offset := int(member) * nonceSlotSize
+	if offset >= len(content) {
+		return RecordUnknown, false
+	}
+	record = binary.BigEndian.Uint64(content[offset:])
+	if records.encodeSlot(member, record) != [nonceSlotSize]byte(content[offset:]) {
+		return RecordUnknown, false
+	}
+	return record, true
+}
+
+// GetRecord returns the record of member, which may not be durable.
+func (records *NonceRecords) GetRecord(member protocol.MemberID) uint64 {
+	records.writeMutex.Lock()
+	defer records.writeMutex.Unlock()
+	record, _ := records.decodeSlot(records.content, member)
+	return record
+}
+
+// GetSyncedRecord returns the record of member as of the latest successful Sync. isSynced is false before the first.
+func (records *NonceRecords) GetSyncedRecord(member protocol.MemberID) (record uint64, isSynced bool) {
+	records.mutex.Lock()
+	defer records.mutex.Unlock()
+	record, _ = records.decodeSlot(records.synced, member)
+	return record, records.synced != nil
+}
+
+// SetRecord changes the record of member in memory. The caller bounds member, on which the size of the file depends.
+func (records *NonceRecords) SetRecord(member protocol.MemberID, record uint64) {
+	records.writeMutex.Lock()
+	defer records.writeMutex.Unlock()
+	if stored, _ := records.decodeSlot(records.content, member); record == stored {
+		return
+	}
+	offset, slot := int(member)*nonceSlotSize, records.encodeSlot(member, record)
+	for offset >= len(records.content) {
+		// A valid first slot tells the chunk from the end of the file.
+		chunk, first := make([]byte, nonceFileSize), records.encodeSlot(protocol.MemberID(len(records.content)/nonceSlotSize), RecordUnknown)
+		copy(chunk, first[:])
+		records.content = append(records.content, chunk...)
+	}
+	copy(records.content[offset:], slot[:])
+	records.isDirty = true
+}
+
+// Sync makes all records durable. It writes the whole file, so it does not rely on data that the kernel has dropped after a failed sync.
+func (records *NonceRecords) Sync() error {
+	records.writeMutex.Lock()
+	defer records.writeMutex.Unlock()
+	if !records.isDirty {
+		return nil
+	}
+	_, err := records.file.WriteAt(records.content, 0)
+	if err == nil {
+		err = records.file.Sync()
+	}
+	if err != nil {
+		return fmt.Errorf("write nonce records: %w", err)
+	}
+	records.mutex.Lock()
+	defer records.mutex.Unlock()
+	records.synced, records.isDirty = append(records.synced[:0], records.content...), false
+	return nil
+}
+
+// fillEmptyRecords makes each record empty that the file lacks.
+func (records *NonceRecords) fillEmptyRecords() {
+	for member := range protocol.MemberID(nonceFileSize / nonceSlotSize) {
+		if _, isValid := records.decodeSlot(records.content, member); !isValid {
+			records.SetRecord(member, RecordEmpty)
+		}
+	}
+}
+
+// attachNonceRecords reads the records, and prepares the upgrade of a log of initialLogVersion, which completeRepair makes durable.
+// No process has replied to a request with such a log, so its records start empty. Those of a member that joins later
+// start unknown, because the other members may have moved to another machine without asking it.
+func (log *voteLog) attachNonceRecords(options Options) (err error) {
+	if log.nonceRecords, err = readNonceRecords(options.NonceFile, log.state.identity); err != nil {
+		return err
+	}
+	if isNewJoiner := options.IsJoiner && len(log.records) == 0; log.state.version == initialLogVersion && !isNewJoiner {
+		log.nonceRecords.fillEmptyRecords()
+		log.isUpgrading = true
+	}
+	log.state.version = logVersion
+	return nil
+}
