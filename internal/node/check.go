@@ -15,6 +15,7 @@ import (
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/descriptors"
+	"laketon.example/laketon/internal/node/members"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/storage/evidencelog"
@@ -105,7 +106,7 @@ func checkMemberFiles(configuration *config.Config) *setupChecker {
 	c := &setupChecker{node: newNode(configuration, Environment{}), listenAddresses: map[string]*net.TCPAddr{}}
 	if c.runCheck("genesis", c.checkGenesis) {
 		if configuration.Signer == nil && c.runCheck("keys", c.checkKeys) {
-			if c.identity.keys != nil {
+			if c.identity.GetOnlineKeys() != nil {
 				c.runCheck("vote log", c.checkVoteLog)
 			} else if err := signer.CheckLogNetwork(c.getVerifier().NetworkID, configuration.GetVoteLogPaths()); err != nil {
 				c.results = append(c.results, CheckResult{"vote log", VerdictFailed, err.Error()})
@@ -133,7 +134,7 @@ func (c *setupChecker) checkGenesis() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	c.trust = trust
+	c.trust, c.identity = trust, members.NewIdentity(c.config, trust)
 	setNumber := c.getVerifier().MemberSet.Number
 	detail := fmt.Sprintf("fingerprint %s; member set %d has %d members", genesis.NetworkID, setNumber, c.getVerifier().GetMemberCount())
 	if setNumber < minSetNumber {
@@ -143,19 +144,19 @@ func (c *setupChecker) checkGenesis() (string, error) {
 }
 
 func (c *setupChecker) checkKeys() (string, error) {
-	err := c.loadIdentity()
-	if errors.Is(err, errNotMember) && c.mayAwaitAdmission() {
+	err := c.identity.FindMember()
+	if errors.Is(err, members.ErrNotMember) && c.identity.MayAwaitAdmission() {
 		return "", cmp.Or(c.checkApplicantKeys(), newWarning("no known member set has the keys in %s, so the node waits until one does", c.config.KeyFile))
 	} else if err != nil {
 		return "", err
 	}
-	if set := c.getVerifier().MemberSet; c.identity.findMemberKeys(set) == nil {
-		if member := set.FindMember(c.identity.id); member != nil && c.identity.findKeys(member.IdentityKey) != nil {
+	if set := c.getVerifier().MemberSet; c.identity.FindMemberKeys(set) == nil {
+		if member := set.FindMember(c.identity.ID); member != nil && c.identity.FindKeys(member.IdentityKey) != nil {
 			return "", fmt.Errorf("%s is damaged: vote_seed or ticket_seed of key_sequence=%d does not give the key in member set %d; restore the file or rotate the keys", c.config.KeyFile, member.KeySequence, set.Number)
 		}
-		return "", newWarning("member set %d has none of the keys in %s: member %d has left or rotated its keys", set.Number, c.config.KeyFile, c.identity.id)
+		return "", newWarning("member set %d has none of the keys in %s: member %d has left or rotated its keys", set.Number, c.config.KeyFile, c.identity.ID)
 	}
-	return fmt.Sprintf("member %d", c.identity.id), nil
+	return fmt.Sprintf("member %d", c.identity.ID), nil
 }
 
 func (c *setupChecker) checkVoteLog() (string, error) {
@@ -174,7 +175,7 @@ func (c *setupChecker) checkVoteLog() (string, error) {
 		}
 		copies[index] = signer.MemoryFile(content)
 	}
-	log, err := signer.Open(c.getVerifier().NetworkID, nil, copies, signer.Options{OwnerKey: c.identity.ownerKey})
+	log, err := signer.Open(c.getVerifier().NetworkID, nil, copies, signer.Options{OwnerKey: c.identity.OwnerKey})
 	if err != nil {
 		return "", signer.DescribeLogError(err, paths)
 	}
@@ -312,4 +313,12 @@ func (c *setupChecker) checkLimits() (string, error) {
 	fileLimit := descriptors.ReadLimit()
 	budget, err := descriptors.ComputeBudget(fileLimit, c.getVerifier().GetMemberCount())
 	return fmt.Sprintf("the open file limit of %d admits %d API connections", fileLimit, budget.ClientCount), err
+}
+
+// checkApplicantKeys compares the newest keys with the member file, if that lists them.
+func (c *setupChecker) checkApplicantKeys() error {
+	if err := c.identity.GetNewestKeys().CheckApplicant(nil); !errors.Is(err, config.ErrApplicantUnknown) {
+		return err
+	}
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/node/core"
+	"laketon.example/laketon/internal/node/members"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer/remote"
@@ -25,8 +26,9 @@ const (
 // headWatcher lets a standby find out that the network certifies batches without the holder of the lease.
 // It sends nothing while the signer gets a batch in every slot.
 type headWatcher struct {
+	self       protocol.MemberID
 	trust      *protocol.TrustStore
-	membership *membershipService
+	membership *members.Service
 
 	batch                uint64
 	batchAt, nextQueryAt time.Time
@@ -90,7 +92,7 @@ func (watcher *headWatcher) showHead(status remote.Status, address string, answe
 	}
 	showsLag, minDuration := answers.addAnswer(address, time.Since(startedAt), certificate.Header.Batch == status.Progress.Batch+1, protocol.ComputeFaultLimit(verifier.GetMemberCount()))
 	if _, isKnown := watcher.trust.FindSetNumber(certificate.Header.MemberSetHash); !isKnown {
-		watcher.membership.requestDirectory(address)
+		watcher.membership.RequestDirectory(address)
 	} else if showsLag {
 		status.Session.ReportQueryDuration(minDuration)
 		status.Session.ShowCertificate(certificate)
@@ -98,11 +100,10 @@ func (watcher *headWatcher) showHead(status remote.Status, address string, answe
 }
 
 func (watcher *headWatcher) sampleAddresses() (addresses []string) {
-	defer watcher.membership.lockManager()()
 	members := watcher.trust.GetLatestVerifier().MemberSet.Members
 	for _, index := range rand.Perm(len(members)) {
-		if id := members[index].ID; id != watcher.membership.identity.id && len(addresses) < headQueryCount {
-			addresses = append(addresses, watcher.membership.manager.GetAddress(id))
+		if id := members[index].ID; id != watcher.self && len(addresses) < headQueryCount {
+			addresses = append(addresses, watcher.membership.GetAddress(id))
 		}
 	}
 	return addresses

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/node/lottery"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/wire"
 )
@@ -25,7 +26,7 @@ func TestCertificateOfFaultyCoordinatorAloneShowsNoLag(t *testing.T) {
 func FuzzSharedPageAndNodesResponse(f *testing.F) {
 	f.Add(codec.Encode(&wire.NodesResponse{Addresses: []wire.NodeAddress{"127.0.0.1:7000"}}))
 	f.Add(codec.Encode(&sharedPage{
-		lottery: &lotteryState{1, true}, directory: new(wire.Directory), health: &sharedHealth{voterCount: 3}, requests: new(wire.SetRequests), transfer: new(evidence.Transfer),
+		lottery: new(lottery.State), directory: new(wire.Directory), health: &sharedHealth{VoterCount: 3}, requests: new(wire.SetRequests), transfer: new(evidence.Transfer),
 	}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		for _, value := range []codec.Value{new(sharedPage), new(wire.NodesResponse)} {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto"
 	"errors"
 	"log/slog"
 	"math"
@@ -14,6 +15,7 @@ import (
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/node/core"
+	"laketon.example/laketon/internal/node/health"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/remote"
@@ -43,11 +45,11 @@ type leaseService struct {
 	client          *signerClient
 	engine          *core.EngineHandle
 	links           *core.Links
-	status          *statusBoard
+	status          *health.Board
 	stamps          *stamp.Pool
 	services        *services
 	router          *router
-	openMesh        func() (transport.Network, error)
+	openMesh        func(crypto.Signer, []transport.Peer) (transport.Network, error)
 	openStandbyPort func() (closePort func(), err error)
 	// closePort is set while the node answers queries as a standby.
 	closePort func()
@@ -64,11 +66,11 @@ type leaseService struct {
 
 func (n *node) newLeaseService() *leaseService {
 	return &leaseService{
-		logger: n.logger, trust: n.trust, self: n.identity.id, client: n.signerClient, engine: n.engine, links: n.links, status: n.status, stamps: n.stamps,
-		services: &n.services, router: n.newRouter(), openMesh: n.openMesh, watcher: headWatcher{trust: n.trust, membership: n.services.membership},
+		logger: n.logger, trust: n.trust, self: n.identity.ID, client: n.signerClient, engine: n.engine, links: n.links, status: n.status, stamps: n.stamps,
+		services: &n.services, router: n.newRouter(), openMesh: n.openMesh, watcher: headWatcher{self: n.identity.ID, trust: n.trust, membership: n.services.membership},
 		openStandbyPort: n.openStandbyPort,
 		reach: &reachSurvey{
-			trust: n.trust, client: n.signerClient, links: n.links, health: n.services.survey, membership: n.services.membership, shared: n.services.shared,
+			self: n.identity.ID, trust: n.trust, client: n.signerClient, links: n.links, health: n.services.survey, membership: n.services.membership, shared: n.services.shared,
 			bootstrapAddresses: n.config.BootstrapAddresses, nodeAddresses: make(map[protocol.MemberID][]wire.NodeAddress),
 			addressFile: nodeAddressFile{path: filepath.Join(n.config.DataDirectory, nodeAddressFileName), logger: n.logger},
 		},
@@ -145,7 +147,7 @@ func (service *leaseService) closeStandbyPort() {
 
 func (service *leaseService) readSignerStatus() remote.Status {
 	status, parameters := service.client.GetStatus(), service.trust.GetLatestVerifier().MemberSet.Parameters
-	service.status.isSignerClockWrong.Store(status.MinClockOffset.Milliseconds() > int64(parameters.MaxTimeErrorMillis))
+	service.status.IsSignerClockWrong.Store(status.MinClockOffset.Milliseconds() > int64(parameters.MaxTimeErrorMillis))
 	return status
 }
 
@@ -168,7 +170,7 @@ func (service *leaseService) followSigner(status remote.Status) {
 
 // loadChain gives the engine the handovers and certificates that the signer has verified.
 func (service *leaseService) loadChain(session *remote.Session) error {
-	chain, err := session.FollowChain(service.trust, service.status.getSnapshot().Batch)
+	chain, err := session.FollowChain(service.trust, service.status.GetSnapshot().Batch)
 	if err == nil {
 		service.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.FollowSigner(now, chain) })
 	}
@@ -186,13 +188,13 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 	}
 	service.services.shared.loadMemberPages(ctx, session)
 	// The signer may have restarted with another key file.
-	service.status.areSignerKeysMissing.Store(false)
-	service.status.hasSignerClockStepped.Store(false)
-	service.services.membership.requestKeyReload()
+	service.status.AreSignerKeysMissing.Store(false)
+	service.status.HasSignerClockStepped.Store(false)
+	service.services.membership.RequestKeyReload()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	signing := &remoteSigning{
-		logger: service.logger, trust: service.trust, engine: service.engine, status: service.status, seals: service.services.seals, syncTimer: service.services.metrics.voteLogSync,
+		logger: service.logger, trust: service.trust, engine: service.engine, status: service.status, seals: service.services.seals, syncTimer: service.services.metrics.VoteLogSync,
 		membership: service.services.membership, voteLog: &service.client.voteLog, session: session, probeNonce: grant.Probe.Nonce, logState: grant.LogState, handoverCount: handoverCount, sentProgress: progress,
 		self: service.self, renewGrant: func() { cancel(errGrantOutdated) },
 	}
@@ -215,7 +217,7 @@ func (service *leaseService) holdLease(ctx context.Context, session *remote.Sess
 	}
 	var lag lagWatcher
 	for wereKeysMissing := false; service.readSignerStatus().Role == remote.RoleHolder && ctx.Err() == nil; {
-		areKeysMissing := service.status.getSnapshot().Reason == consensus.ReasonKeysMissing
+		areKeysMissing := service.status.GetSnapshot().Reason == consensus.ReasonKeysMissing
 		if wereKeysMissing && !areKeysMissing {
 			// A signer opens its vote log only once it has the member's keys, so the node needs a new grant.
 			break
@@ -257,22 +259,23 @@ func (service *leaseService) supplyReceipt(ctx context.Context, signing *remoteS
 
 func (service *leaseService) openLinks() error {
 	service.closeStandbyPort()
-	membership := service.services.membership
-	defer channels.SendSignal(membership.events.Wake)
-	// The mutex keeps a change of peers or keys from passing the new mesh by.
-	defer membership.lockManager()()
-	if !service.client.HasLinks.Load() {
-		mesh, err := service.openMesh()
+	err := service.services.membership.OpenLinks(func(linkKey crypto.Signer, peers []transport.Peer) error {
+		if service.client.HasLinks.Load() {
+			return nil
+		}
+		mesh, err := service.openMesh(linkKey, peers)
 		if err != nil {
 			return err
 		}
 		service.client.network.Mesh.Store(&mesh)
 		service.client.HasLinks.Store(true)
 		service.logger.Info("this node holds the signer's lease, and opens its links")
+		return nil
+	})
+	if err == nil {
+		service.services.membership.HandleTakeover()
 	}
-	membership.manager.RefreshOwnAddress()
-	membership.manager.RestartRepair()
-	return nil
+	return err
 }
 
 func (service *leaseService) closeLinks() {

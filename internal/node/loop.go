@@ -11,6 +11,8 @@ import (
 	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/node/core"
+	"laketon.example/laketon/internal/node/health"
+	"laketon.example/laketon/internal/node/trace"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/verify"
@@ -33,12 +35,11 @@ type votingLoop struct {
 	verification *verify.Pool
 	links        *core.Links
 	feed         *feed.Feed
-	status       *statusBoard
+	status       *health.Board
 	services     *services
-	durability   *durabilityGate
 
-	stateLog   stateLog
-	trace      *roundTrace
+	stateLog   health.StateLog
+	trace      *trace.Recorder
 	idlePasses hosttuning.IdlePassDetector
 	// events is the storage of the previous pass.
 	events []core.Event
@@ -48,9 +49,8 @@ type votingLoop struct {
 
 func (n *node) newVotingLoop() *votingLoop {
 	return &votingLoop{
-		EngineHandle: n.engine, self: n.identity.id, logger: n.logger, trust: n.trust, clock: n.clock, signer: n.signer, links: n.links,
-		feed: n.feed, status: n.status, services: &n.services, stateLog: stateLog{logger: n.logger}, trace: newRoundTrace(n.logger, n.trust),
-		durability: n.newDurabilityGate(),
+		EngineHandle: n.engine, self: n.identity.ID, logger: n.logger, trust: n.trust, clock: n.clock, signer: n.signer, links: n.links,
+		feed: n.feed, status: n.status, services: &n.services, stateLog: health.StateLog{Logger: n.logger}, trace: trace.NewRecorder(n.logger, n.trust),
 		verification: verify.NewPool(func(job verify.Job) {
 			n.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleVerified(now, job) })
 		}),
@@ -101,17 +101,17 @@ func (loop *votingLoop) runPass() (consensus.Instant, consensus.Actions) {
 		if next.Call != nil {
 			next.Call(start)
 		} else {
-			loop.trace.recordMessage(start.Monotonic, next.From, next.Message)
+			loop.trace.RecordMessage(start.Monotonic, next.From, next.Message)
 			loop.Engine.HandleMessage(start, next.From, next.Message)
 		}
 	}
 	now := loop.clock.ReadInstant()
-	loop.durability.limitVotes(loop.Engine)
+	loop.services.persistence.LimitVotes()
 	actions := loop.Engine.AdvanceState(now)
 	actions.Fork = cmp.Or(actions.Fork, loop.TakeReportedFork())
 	loop.performActions(now, &actions)
 	if loop.trace != nil {
-		loop.trace.recordPass(now, loop.clock.ReadMonotonic()-start.Monotonic, &actions, &loop.status.getSnapshot().Status)
+		loop.trace.RecordPass(now, loop.clock.ReadMonotonic()-start.Monotonic, &actions, &loop.status.GetSnapshot().Status)
 	}
 	return now, actions
 }
@@ -156,14 +156,12 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 		loop.logger.Error("two certified headers contradict each other, so more than a third of the members are faulty; this node stops serving",
 			"received_batch", fork.Received.Header.Batch, "received_header", fork.Received.Header.ComputeHash())
 	}
-	services.sealWriter.followActions(actions)
-	services.archive.commits.followActions(actions)
 	loop.publishActions(now, actions)
-	services.clockMonitor.followActions(now, actions)
-	services.archive.followActions(loop.Engine, now, actions)
-	services.membership.followActions(now, actions)
+	services.clockMonitor.FollowActions(now, actions)
+	services.persistence.StoreRoundCertificates(now, actions)
+	services.membership.FollowActions(now, actions)
 	services.evidence.HandleActions(actions)
-	services.stamps.followActions(actions)
+	services.stamps.FollowActions(actions)
 	isCollecting := loop.Engine.IsCollecting()
 	loop.links.IsCollecting.Store(isCollecting)
 	services.threads.AdjustThreads(now.Monotonic, isCollecting)
@@ -175,12 +173,12 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 }
 
 func (loop *votingLoop) publishActions(now consensus.Instant, actions *consensus.Actions) {
-	freshness := loop.services.survey.followActions(now, actions)
-	released := loop.durability.releaseActions(now.Monotonic, actions)
-	loop.feed.AnnounceBatch(loop.durability.headBatch)
+	freshness := loop.services.survey.FollowActions(now, actions)
+	released, headBatch := loop.services.persistence.StoreCommits(now.Monotonic, actions)
+	loop.feed.AnnounceBatch(headBatch)
 	// A client that holds a certificate must see its batch in the status. But the status
 	// may end a catch-up only after the certificates, or the API would deny their batches.
-	wasCatchingUp := loop.status.getSnapshot().IsCatchingUp
+	wasCatchingUp := loop.status.GetSnapshot().IsCatchingUp
 	if !wasCatchingUp {
 		loop.publishStatus(now, freshness)
 	}
@@ -196,5 +194,27 @@ func (loop *votingLoop) publishActions(now consensus.Instant, actions *consensus
 	for _, seal := range released.Seals {
 		loop.feed.PublishSeal(seal.Header.Batch, seal.Claim)
 	}
-	loop.services.metrics.followActions(now, &consensus.Actions{Commits: released.Commits, Sends: actions.Sends})
+	loop.services.metrics.FollowActions(now, &consensus.Actions{Commits: released.Commits, Sends: actions.Sends})
+}
+
+// snapshotLifetime is how long a snapshot is kept while the engine's status is unchanged.
+const snapshotLifetime = 50 * time.Millisecond
+
+func (loop *votingLoop) publishStatus(now consensus.Instant, freshness health.HeadFreshness) {
+	previous, status, isIsolated := loop.status.GetSnapshot(), loop.Engine.GetStatus(), freshness.IsIsolated
+	status.IsCatchingUp = status.IsCatchingUp || freshness.IsUnconfirmed
+	status = loop.services.persistence.AdjustStatus(now.Monotonic, status)
+	if status == previous.Status && isIsolated == previous.IsIsolated && now.Monotonic < previous.TakenAt+snapshotLifetime {
+		return
+	}
+	current := &health.Snapshot{Status: status, PeerCount: loop.links.CountPeers(), HeadFreshness: freshness, TakenAt: now.Monotonic, PauseLimit: loop.Engine.GetPauseLimit()}
+	current.ClockOffset, current.IsClockWrong = loop.services.clockMonitor.CheckClock(now)
+	loop.status.StoreSnapshot(current)
+	if current.State != previous.State || current.IsCatchingUp != previous.IsCatchingUp || current.Reason != previous.Reason || isIsolated != previous.IsIsolated {
+		loop.feed.NotifyArchiveChanged()
+		loop.logger.Debug("state changed", "state", current.State, "reason", current.Reason, "round", current.Round, "batch", current.Batch, "is_isolated", isIsolated)
+	}
+	logged := *current
+	logged.Status = loop.status.ComputeReportedStatus(current, now.Monotonic)
+	loop.stateLog.RecordStatus(&logged, loop.trust.GetLatestVerifier())
 }

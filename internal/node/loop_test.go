@@ -36,7 +36,7 @@ func BenchmarkRetransmittedVote(b *testing.B) {
 	require.NoError(b, err)
 	n := newNode(configuration, Environment{Logger: slog.New(slog.DiscardHandler)})
 	n.links.Network = discardingNetwork{}
-	require.NoError(b, n.runSteps(n.lockDirectories, n.loadTrustStore, n.loadIdentity, n.openSigner, n.openArchive, n.createFeed, n.createEngine, n.createServices, func() error {
+	require.NoError(b, n.runSteps(n.lockDirectories, n.loadTrustStore, n.identity.FindMember, n.openSigner, n.openArchive, n.createFeed, n.createEngine, n.createServices, func() error {
 		n.links.Admission = n.admission
 		loop, handler := n.newVotingLoop(), &router{logger: n.logger, links: n.links, engine: n.engine, services: &n.services}
 		vote := &wire.Vote{Statement: protocol.Statement{Type: protocol.TypePrepare, MemberSetHash: n.getVerifier().MemberSetHash, Round: 1}}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto"
 	"errors"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 	"laketon.example/laketon/internal/transport"
 )
 
-func (n *node) openNetwork() (err error) {
+func (n *node) openNetwork() error {
 	n.links.Admission = n.admission
 	if n.signerClient != nil {
 		n.links.Network = &n.signerClient.network
@@ -25,18 +26,20 @@ func (n *node) openNetwork() (err error) {
 	}
 	n.links.Opening.Add(1)
 	defer n.links.Opening.Done()
-	if n.links.Network, err = n.openMesh(); err == nil {
-		n.closers = append(n.closers, n.links.Network.Close)
-	}
-	return err
+	return n.services.membership.OpenLinks(func(linkKey crypto.Signer, peers []transport.Peer) (err error) {
+		n.links.Network, err = n.openMesh(linkKey, peers)
+		if err == nil {
+			n.closers = append(n.closers, n.links.Network.Close)
+		}
+		return err
+	})
 }
 
 func (n *node) newRouter() *router {
 	return &router{logger: n.logger, links: n.links, engine: n.engine, services: &n.services}
 }
 
-// openMesh needs the membership service's mutex once that runs.
-func (n *node) openMesh() (transport.Network, error) {
+func (n *node) openMesh(linkKey crypto.Signer, peers []transport.Peer) (transport.Network, error) {
 	redialRate, err := hosttuning.ReadRedialRate()
 	if err != nil {
 		return nil, err
@@ -46,12 +49,12 @@ func (n *node) openMesh() (transport.Network, error) {
 		return nil, err
 	}
 	mesh, err := n.environment.OpenNetwork(transport.Config{
-		Self:        transport.PeerID(n.identity.id),
-		Identity:    n.services.membership.linkKeys.GetLinkSigner(),
+		Self:        transport.PeerID(n.identity.ID),
+		Identity:    linkKey,
 		NetworkID:   n.getVerifier().NetworkID,
 		Listener:    listener,
-		Peers:       n.services.membership.listPeers(),
-		AnswerQuery: n.services.answerQuery,
+		Peers:       peers,
+		AnswerQuery: n.answerQuery,
 		Handler:     n.newRouter(),
 		Logger:      n.logger,
 		Period:      core.GetPeriod(n.trust),
@@ -64,7 +67,7 @@ func (n *node) openMesh() (transport.Network, error) {
 		NeedsAllLinks:     n.links.IsCollecting.Load,
 		MaxAnonymousCount: n.descriptors.AnonymousCount,
 
-		HandleFailedHandshake: n.services.membership.handleFailedHandshake,
+		HandleFailedHandshake: n.services.membership.HandleFailedHandshake,
 		HandleUpload:          n.services.evidence.HandleUpload,
 		AdmitFrame:            n.admitFrame,
 	})

@@ -30,12 +30,16 @@ import (
 	"laketon.example/laketon/internal/feed/accused"
 	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/node/core"
+	"laketon.example/laketon/internal/node/health"
+	"laketon.example/laketon/internal/node/members"
+	"laketon.example/laketon/internal/node/stamps"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/storage/handoverlog"
+	"laketon.example/laketon/internal/storage/overflowlog"
 	"laketon.example/laketon/internal/storage/statefile"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/version"
@@ -94,7 +98,7 @@ type node struct {
 
 	genesis   *document.Genesis
 	trust     *protocol.TrustStore
-	identity  identity
+	identity  *members.Identity
 	handovers *handoverlog.Log
 	// Exactly one of signer and signerClient is set.
 	signer       *signer.Signer
@@ -110,7 +114,7 @@ type node struct {
 
 	engine   *core.EngineHandle
 	links    *core.Links
-	status   *statusBoard
+	status   *health.Board
 	services services
 	closers  []func() error
 	// minSetNumber is a member set that took office before this start.
@@ -164,7 +168,7 @@ func (n *node) runSteps(steps ...func() error) (err error) {
 		err = nil
 	}
 	for _, closeResource := range slices.Backward(n.closers) {
-		if closeErr := closeResource(); isDiskFullError(closeErr) {
+		if closeErr := closeResource(); overflowlog.IsDiskFullError(closeErr) {
 			n.logger.Error("the disk is full, so the node stops without its last writes", "error", closeErr)
 		} else {
 			err = errors.Join(err, closeErr)
@@ -185,7 +189,7 @@ func (n *node) runServices(ctx context.Context) error {
 	}
 	// With the listener as the only descriptor, connections are refused as soon as the server stops.
 	_ = n.apiSocket.Close()
-	n.logger.Info("node started", "member", n.identity.id, "network_id", n.getVerifier().NetworkID, "api", apiURL, "version", version.ReadBuild().Version)
+	n.logger.Info("node started", "member", n.identity.ID, "network_id", n.getVerifier().NetworkID, "api", apiURL, "version", version.ReadBuild().Version)
 
 	loop := n.newVotingLoop()
 	ctx, cancel := loop.delayCancellation(ctx)
@@ -222,24 +226,24 @@ func (n *node) createEngine() error {
 	if _, err := cryptorand.Read(seed[:]); err != nil {
 		return fmt.Errorf("seed random generator: %w", err)
 	}
-	n.stamps, n.admission = n.newStampPool(), admission.NewController(core.GetPeriod(n.trust), n.getVerifier().GetMemberCount())
+	n.stamps, n.admission = stamps.NewPool(n.engine), admission.NewController(core.GetPeriod(n.trust), n.getVerifier().GetMemberCount())
 	var voteLog recovery.VoteLog = n.signer
 	if n.signerClient != nil {
 		voteLog = &n.signerClient.voteLog
 	}
 	n.engine.Engine = consensus.New(consensus.Config{
-		Genesis: n.trust.GetVerifier(0), Trust: n.trust, MinSetNumber: n.minSetNumber, SelectKeys: n.selectKeys, Offenders: &n.admission.Offenders,
-		Self: n.identity.id, Signer: voteLog, Stamps: n.stamps, Random: rand.New(rand.NewChaCha8(seed)), AsksQuorumFirst: hosttuning.IsSharedHost(),
+		Genesis: n.trust.GetVerifier(0), Trust: n.trust, MinSetNumber: n.minSetNumber, SelectKeys: n.identity.SelectKeys, Offenders: &n.admission.Offenders,
+		Self: n.identity.ID, Signer: voteLog, Stamps: n.stamps, Random: rand.New(rand.NewChaCha8(seed)), AsksQuorumFirst: hosttuning.IsSharedHost(),
 	}, n.clock.ReadInstant())
 	if n.signerClient != nil {
 		n.engine.Engine.SuspendSigning(n.clock.ReadInstant(), consensus.ReasonStandby)
 	}
-	n.status = newStatusBoard(n.identity.id, n.clock, n.engine.Engine)
+	n.status = health.NewBoard(n.identity.ID, n.clock, n.engine.Engine)
 	n.services.seals = newSealService(n.engine)
 	n.accused = accused.NewTable(n.trust, n.feed)
-	apiConfig := n.buildAPIConfig(n.status.getStatus)
+	apiConfig := n.buildAPIConfig(n.status.GetStatus)
 	apiConfig.GenesisDocument, apiConfig.Feed, apiConfig.Accused, apiConfig.Stamps = n.genesis, n.feed, n.accused, n.stamps
-	apiConfig.SignSeal, apiConfig.AddStatusCounts = n.services.seals.signSeal, newStatusCounter(n.links, n.archive, n.feed.GetLatestBatch)
+	apiConfig.SignSeal, apiConfig.AddStatusCounts = n.services.seals.signSeal, health.NewStatusCounter(n.links, n.archive, n.feed.GetLatestBatch)
 	n.server = api.NewServer(apiConfig)
 	return nil
 }

@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laketon.example/laketon/internal/channels"
-	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/membership"
 	"laketon.example/laketon/internal/node/core"
+	"laketon.example/laketon/internal/node/health"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer/remote"
@@ -26,21 +26,29 @@ const (
 	// The interval between them is half the stall's duration, up to maxStalledReachInterval.
 	maxStalledReachInterval = 10 * time.Second
 	// Without a stall a standby surveys only for the addresses: firstReachDelay after it became one, and then once in idleReachInterval.
-	firstReachDelay   = time.Second
-	idleReachInterval = time.Minute
+	firstReachDelay         = time.Second
+	idleReachInterval       = time.Minute
+	minConcurrentQueryCount = 64
 	// These are the intervals between the queries of one survey.
 	stalledQueryInterval = 10 * time.Millisecond
 	idleQueryInterval    = 100 * time.Millisecond
 )
 
+// addressDirectory is the part of the membership service that directs queries.
+type addressDirectory interface {
+	GetAddress(protocol.MemberID) string
+	RequestDirectory(address string)
+}
+
 // reachSurvey finds out which nodes of the other members this one can reach, so that the signer
 // can choose between its nodes in a stall, and so that standbys that take over together find each other.
 type reachSurvey struct {
+	self               protocol.MemberID
 	trust              *protocol.TrustStore
 	client             *signerClient
 	links              *core.Links
-	health             *healthSurvey
-	membership         *membershipService
+	health             *health.Survey
+	membership         addressDirectory
 	shared             *sharedState
 	bootstrapAddresses []string
 
@@ -110,7 +118,7 @@ func (survey *reachSurvey) getQueryInterval(stallDuration time.Duration) time.Du
 // queryTargets sets the answers of targets, and records the addresses in them.
 func (survey *reachSurvey) queryTargets(ctx context.Context, targets []reachTarget) {
 	var queries errgroup.Group
-	queries.SetLimit(max(maxQueryCount, survey.trust.GetLatestVerifier().GetMemberCount()-survey.links.CountPeers()))
+	queries.SetLimit(max(minConcurrentQueryCount, survey.trust.GetLatestVerifier().GetMemberCount()-survey.links.CountPeers()))
 	for _, index := range rand.Perm(len(targets)) {
 		queries.Go(func() error { return survey.queryTarget(ctx, &targets[index]) })
 		channels.WaitForDelay(ctx, survey.getQueryInterval(survey.measureStall()))
@@ -137,12 +145,12 @@ func (survey *reachSurvey) surveyNodes(ctx context.Context, status remote.Status
 
 func (survey *reachSurvey) measureReach(ctx context.Context, status remote.Status, relayedAddresses map[protocol.MemberID][]wire.NodeAddress) remote.Reach {
 	verifier := survey.trust.GetLatestVerifier()
-	peers := survey.health.listResponsivePeers()
+	peers := survey.health.ListResponsivePeers()
 	targets := survey.listTargets(verifier.MemberSet, peers, relayedAddresses)
 	survey.queryTargets(ctx, targets)
 
 	// isHolder has an entry for each member that was reached.
-	isHolder := map[protocol.MemberID]bool{survey.membership.identity.id: status.Role == remote.RoleHolder}
+	isHolder := map[protocol.MemberID]bool{survey.self: status.Role == remote.RoleHolder}
 	for _, id := range peers {
 		isHolder[id] = true
 	}
@@ -168,9 +176,8 @@ func (survey *reachSurvey) measureReach(ctx context.Context, status remote.Statu
 
 // listTargets returns the known peer ports of the members outside peers, this member's other nodes included.
 func (survey *reachSurvey) listTargets(set *protocol.MemberSet, peers []protocol.MemberID, relayedAddresses map[protocol.MemberID][]wire.NodeAddress) (targets []reachTarget) {
-	defer survey.membership.lockManager()()
 	for _, member := range set.Members {
-		addresses := append(slices.Concat(survey.nodeAddresses[member.ID], relayedAddresses[member.ID]), wire.NodeAddress(survey.membership.manager.GetAddress(member.ID)))
+		addresses := append(slices.Concat(survey.nodeAddresses[member.ID], relayedAddresses[member.ID]), wire.NodeAddress(survey.membership.GetAddress(member.ID)))
 		slices.Sort(addresses)
 		for _, address := range slices.Compact(addresses) {
 			if address != "" && address != survey.shared.address && !slices.Contains(peers, member.ID) {
@@ -200,15 +207,8 @@ func (survey *reachSurvey) queryTarget(ctx context.Context, target *reachTarget)
 		return err
 	}
 	target.answer = answer
-	unlock := survey.membership.lockManager()
-	hasMoved := answer.HasLinks && survey.membership.manager.GetAddress(answer.Member) != target.address
-	if unlock(); hasMoved {
-		survey.membership.requestDirectory(target.address)
+	if answer.HasLinks && survey.membership.GetAddress(answer.Member) != target.address {
+		survey.membership.RequestDirectory(target.address)
 	}
 	return nil
-}
-
-// requestDirectory asks the peer port at address for the handovers and address records that this node lacks.
-func (service *membershipService) requestDirectory(address string) {
-	service.events.PushCall(func(consensus.Instant) { service.manager.QueryAddress(address) })
 }

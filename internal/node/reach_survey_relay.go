@@ -27,11 +27,9 @@ func (page *nodeAddressPage) Transcode(c *codec.Codec) {
 func (survey *reachSurvey) relayNodeAddresses(ctx context.Context, session *remote.Session) {
 	var targets []reachTarget
 	peers := survey.links.SamplePeers(math.MaxInt)
-	unlock := survey.membership.lockManager()
 	for _, id := range peers {
-		targets = append(targets, reachTarget{member: id, address: survey.membership.manager.GetAddress(id)})
+		targets = append(targets, reachTarget{member: id, address: survey.membership.GetAddress(id)})
 	}
-	unlock()
 	survey.queryTargets(ctx, targets)
 	for index, page := range slices.Collect(slices.Chunk(nodeAddressPage(listAnswersWithStandby(targets)), maxPageAnswerCount)) {
 		session.PublishPage(remote.TopicNodeAddresses, uint16(index), codec.Encode(&page))

@@ -10,8 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/membership"
+	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/node/core"
+	"laketon.example/laketon/internal/node/health"
+	"laketon.example/laketon/internal/node/members"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer/remote"
@@ -26,20 +29,10 @@ func TestSurveyReachesMembersWithLocalKeysAndWithoutHead(t *testing.T) {
 		go transport.ServeQueries(t.Context(), listener, 4, protocol.Hash{}, handler)
 		return queryNodes(t.Context(), &reachTarget{member: 2, address: listener.Addr().String()}, protocol.Hash{})
 	}
-	for name, handler := range map[string]transport.QueryHandler{
-		"this release": (&services{membership: &membershipService{identity: &identity{id: 2}}}).answerQuery,
-		"earlier release": func(_ string, request []byte) []byte {
-			if codec.Decode(request, new(wire.DirectoryRequest)) != nil {
-				return nil
-			}
-			return codec.Encode(new(wire.Directory))
-		},
-	} {
-		actual, err := queryHandler(t, handler)
-		require.NoError(t, err, name)
-		require.Equal(t, codec.Encode(&wire.NodesResponse{Member: 2, HasLinks: true, HasSigner: true}), codec.Encode(actual), name)
-	}
-	_, err := queryHandler(t, func(string, []byte) []byte { return nil })
+	actual, err := queryHandler(t, (&node{identity: &members.Identity{ID: 2}}).answerQuery)
+	require.NoError(t, err)
+	require.Equal(t, codec.Encode(&wire.NodesResponse{Member: 2, HasLinks: true, HasSigner: true}), codec.Encode(actual))
+	_, err = queryHandler(t, func(string, []byte) []byte { return nil })
 	require.Error(t, err, "a proxy without a node")
 }
 
@@ -66,22 +59,25 @@ func FuzzNodeAddressPage(f *testing.F) {
 	})
 }
 
+type emptyDirectory struct{ addressDirectory }
+
+func (emptyDirectory) GetAddress(protocol.MemberID) string { return "" }
+
 func TestIdleLinkAcrossPartitionCountsTowardsNoQuorum(t *testing.T) {
 	for _, answerCount := range []protocol.MemberID{3, 4} {
 		synctest.Test(t, func(t *testing.T) {
-			health, startedAt := newLinkedSurvey(7, protocol.GetDefaultParameters(), new(time.Duration)), time.Now()
-			health.clock = core.NewClock(time.Now, func() time.Duration { return time.Since(startedAt) })
-			for id := range health.peers {
-				health.links.SetLinked(id, true)
+			trust, links, startedAt := testnet.New(7, 1, protocol.GetDefaultParameters()).Trust, core.NewLinks(), time.Now()
+			links.Network, links.Admission = new(core.SwitchedNetwork), admission.NewController(core.GetPeriod(trust), 7)
+			clock := core.NewClock(time.Now, func() time.Duration { return time.Since(startedAt) })
+			peers := health.NewSurvey(&health.Board{Clock: clock}, health.NewClockMonitor(trust, clock, links), nil)
+			for id := range protocol.MemberID(6) {
+				links.SetLinked(id+1, true)
+				peers.HandleLinkState(id+1, true)
 			}
-			manager := membership.New(membership.Config{Trust: health.trust, Self: membership.NoMember}, health.clock.ReadInstant(), nil)
-			survey := &reachSurvey{
-				trust: health.trust, links: health.links, health: health, shared: new(sharedState),
-				membership: &membershipService{identity: new(identity), clock: health.clock, manager: manager},
-			}
+			survey := &reachSurvey{trust: trust, links: links, health: peers, shared: new(sharedState), membership: emptyDirectory{}}
 			time.AfterFunc(100*time.Millisecond, func() {
 				for id := range answerCount {
-					health.handleMessage(id+1, &wire.Message{Body: new(wire.HealthReport)})
+					peers.HandleMessage(id+1, &wire.Message{Body: new(wire.HealthReport)})
 				}
 			})
 			reach := survey.measureReach(t.Context(), remote.Status{Role: remote.RoleHolder}, nil)

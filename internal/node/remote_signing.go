@@ -9,6 +9,8 @@ import (
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/node/core"
+	"laketon.example/laketon/internal/node/health"
+	"laketon.example/laketon/internal/node/members"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
@@ -26,9 +28,9 @@ type remoteSigning struct {
 	logger     *slog.Logger
 	trust      *protocol.TrustStore
 	engine     *core.EngineHandle
-	status     *statusBoard
+	status     *health.Board
 	seals      *sealService
-	membership *membershipService
+	membership *members.Service
 	syncTimer  *core.SyncTimer
 	voteLog    *signer.Summary
 
@@ -155,7 +157,7 @@ func (r *remoteSigning) handleLogState(state restart.LogState, err error) {
 // getRepairableLag may run on any goroutine. It returns the progress of a signer that is behind, or nil while the engine
 // is in a retired member set. The signer refuses that set's certificates unless they lead to its handover, however often they are sent.
 func (r *remoteSigning) getRepairableLag() *wire.Progress {
-	if r.status.getSnapshot().SetNumber < r.trust.GetLatestVerifier().MemberSet.Number {
+	if r.status.GetSnapshot().SetNumber < r.trust.GetLatestVerifier().MemberSet.Number {
 		return nil
 	}
 	return r.reportedProgress.Load()
@@ -202,7 +204,7 @@ func (r *remoteSigning) sendUnlogged(request signer.UnloggedRequest) {
 			r.recordKeyState(err)
 		}
 		if request.Anchor != nil && (err == nil || errors.Is(err, guard.ErrClockStepped)) {
-			r.status.hasSignerClockStepped.Store(err != nil)
+			r.status.HasSignerClockStepped.Store(err != nil)
 		}
 		r.handleResult(err, func(engine *consensus.Engine, now consensus.Instant) { engine.HandleUnlogged(now, result) })
 	})
@@ -218,7 +220,7 @@ func (r *remoteSigning) sendStatement(request signer.Request) {
 		finishTiming(err)
 		r.recordKeyState(err)
 		if err == nil || errors.Is(err, signer.ErrLogFull) {
-			r.status.isVoteLogFull.Store(err != nil)
+			r.status.IsVoteLogFull.Store(err != nil)
 		}
 		r.seals.handleSigned(&request, signed, err)
 	})
@@ -231,10 +233,10 @@ func (r *remoteSigning) sendStatement(request signer.Request) {
 // recordKeyState takes the result of a call that needs the keys of the current member set.
 func (r *remoteSigning) recordKeyState(err error) {
 	if errors.Is(err, signer.ErrKeysMissing) {
-		r.status.areSignerKeysMissing.Store(true)
-		r.membership.requestKeyReload()
+		r.status.AreSignerKeysMissing.Store(true)
+		r.membership.RequestKeyReload()
 	} else if err == nil {
-		r.status.areSignerKeysMissing.Store(false)
+		r.status.AreSignerKeysMissing.Store(false)
 	}
 }
 
@@ -243,7 +245,7 @@ func (r *remoteSigning) startTiming() (finish func(error)) {
 	if r.isTimingWrite.Swap(true) {
 		return func(error) {}
 	}
-	finishWatching := r.status.watchWrite(r.status.clock.ReadMonotonic(), core.GetPeriod(r.trust))
+	finishWatching := r.status.WatchWrite(r.status.Clock.ReadMonotonic(), core.GetPeriod(r.trust))
 	r.syncTimer.StartWrite()
 	return func(err error) {
 		r.syncTimer.FinishWrite(err)

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/node/health"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -13,8 +14,8 @@ import (
 func TestSignerLagInRetiredSetCausesNoReconnection(t *testing.T) {
 	t.Parallel()
 	network := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
-	signing, snapshot, reported := &remoteSigning{trust: network.Trust, status: new(statusBoard)}, new(statusSnapshot), &wire.Progress{Batch: 1}
-	signing.status.snapshot.Store(snapshot)
+	signing, snapshot, reported := &remoteSigning{trust: network.Trust, status: new(health.Board)}, new(health.Snapshot), &wire.Progress{Batch: 1}
+	signing.status.StoreSnapshot(snapshot)
 	signing.reportedProgress.Store(reported)
 	require.Same(t, reported, signing.getRepairableLag())
 	network.HandOver(testnet.Edit{JoinCount: 1}, nil)

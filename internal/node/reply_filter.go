@@ -9,5 +9,5 @@ import (
 
 // admitFrame implements transport.Config.AdmitFrame. A remote signer needs no filter, because it counts only signed replies.
 func (n *node) admitFrame(from transport.PeerID, identityKey [32]byte, frame []byte) bool {
-	return n.signer == nil || !wire.IsRecoveryReply(frame) || restart.IsReplyKeyValid(n.getVerifier(), n.services.membership.namedSet.Load(), protocol.MemberID(from), identityKey)
+	return n.signer == nil || !wire.IsRecoveryReply(frame) || restart.IsReplyKeyValid(n.getVerifier(), n.services.membership.GetNamedSet(), protocol.MemberID(from), identityKey)
 }

@@ -32,21 +32,21 @@ func (r *router) HandleFrame(peer transport.PeerID, lane transport.Lane, frame [
 		return
 	}
 	r.services.evidence.ObserveMessage(from, message, len(frame))
-	r.services.membership.observeProgress(from, message.Progress)
-	r.services.membership.observeChain(from, message)
+	r.services.membership.ObserveProgress(from, message.Progress)
+	r.services.membership.ObserveChain(from, message)
 	switch route.ClassifyMessage(message.Body) {
 	case route.ServiceEngine:
 		r.engine.Inbox.PushMessage(from, message, len(frame))
 	case route.ServiceMembership:
-		r.services.membership.handleMessage(from, message, len(frame))
+		r.services.membership.HandleMessage(from, message, len(frame))
 	case route.ServiceHistory:
 		r.services.history.HandleMessage(from, message.Body)
 		r.services.backfill.HandleMessage(from, message.Body)
 	case route.ServiceMonitoring:
-		r.services.clockMonitor.handleMessage(from, message.Body)
-		r.services.survey.handleMessage(from, message)
+		r.services.clockMonitor.HandleMessage(from, message.Body)
+		r.services.survey.HandleMessage(from, message)
 	case route.ServiceStamps:
-		r.services.stamps.handleMessage(from, message.Body)
+		r.services.stamps.HandleMessage(from, message.Body)
 	}
 }
 
@@ -62,8 +62,8 @@ func (r *router) HandleLinkPath(peer transport.PeerID, path wire.Path) {
 func (r *router) HandleLinkState(peer transport.PeerID, processCount int) {
 	id, isLinked := protocol.MemberID(peer), processCount > 0
 	r.links.SetLinked(id, isLinked)
-	r.services.survey.handleLinkState(id, isLinked)
-	r.services.membership.handleLinkState(id, isLinked)
+	r.services.survey.HandleLinkState(id, isLinked)
+	r.services.membership.HandleLinkState(id, isLinked)
 	r.services.evidence.HandleLinkState(id, isLinked)
 	r.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleLinkState(now, id, processCount) })
 }

@@ -3,9 +3,20 @@ package node
 import (
 	"context"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/evidence"
+
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/hosttuning"
+	"laketon.example/laketon/internal/node/health"
+	"laketon.example/laketon/internal/node/lottery"
+	"laketon.example/laketon/internal/node/members"
+	"laketon.example/laketon/internal/node/metrics"
+	"laketon.example/laketon/internal/node/persistence"
 	"laketon.example/laketon/internal/node/proofs"
+	"laketon.example/laketon/internal/node/stamps"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica"
 	"laketon.example/laketon/internal/storage/overflowlog"
@@ -14,20 +25,19 @@ import (
 
 // services holds what runs beside the engine. The router passes them messages, and the voting loop the engine's actions.
 type services struct {
-	metrics      *nodeMetrics
-	clockMonitor *clockMonitor
-	survey       *healthSurvey
-	sealWriter   *sealWriter
+	metrics      *metrics.Collector
+	clockMonitor *health.ClockMonitor
+	survey       *health.Survey
 	seals        *sealService
 	signing      signingBackend
-	archive      *archiveWriter
+	persistence  *persistence.Service
 	overflow     *overflowlog.Log
 	history      *replica.HistoryServer
 	backfill     *replica.Backfill
-	membership   *membershipService
+	membership   *members.Service
 	evidence     *proofs.Service
-	stamps       *stampService
-	lottery      *lotterySetting
+	stamps       *stamps.Service
+	lottery      *lottery.Setting
 	threads      *hosttuning.ThreadScaler
 	garbage      *hosttuning.GarbageScheduler
 
@@ -41,33 +51,44 @@ type services struct {
 // createServices starts no goroutine.
 func (n *node) createServices() (err error) {
 	s := &n.services
-	s.metrics = n.newMetrics()
-	s.clockMonitor = newClockMonitor(n.trust, n.clock, n.links)
-	s.survey = n.newHealthSurvey()
+	registry := prometheus.NewRegistry()
+	s.metrics = metrics.New(registry, metrics.Sources{
+		Self: n.identity.ID, Config: n.config, Trust: n.trust, Clock: n.clock, Links: n.links, Status: n.status, Feed: n.feed, Archive: n.archive,
+	})
+	n.server.AddMetricsRoute(registry)
+	s.clockMonitor = health.NewClockMonitor(n.trust, n.clock, n.links)
+	s.survey = health.NewSurvey(n.status, s.clockMonitor, n.archive)
 	replicaConfig := replica.Config{
 		Trust: n.trust, Archive: n.archive, Peers: n.links, HasSpareCapacity: n.feed.IsOnPace,
 		IsAccused: n.accused.IsAccused, ReportFork: n.engine.ReportFork, NotifyArchiveChanged: n.feed.NotifyArchiveChanged,
 		NotifyRefetched: func(newestBatch uint64) { s.evidence.HandleRefetch(newestBatch) },
 	}
 	s.history, s.backfill = replica.NewHistoryServer(replicaConfig), replica.NewBackfill(replicaConfig)
-	s.archive = n.newArchiveWriter(replicaConfig)
-	n.closers = append(n.closers, func() error { return s.archive.writeRemainder(n.engine.Engine) })
-	if s.sealWriter, err = n.openSealWriter(); err != nil {
+	s.persistence, err = persistence.New(persistence.Config{
+		Logger: n.logger, Trust: n.trust, Engine: n.engine, Status: n.status, SyncTimer: s.metrics.ArchiveSync, DataDirectory: n.config.DataDirectory,
+		Archive: n.archive, Handovers: n.handovers, Overflow: s.overflow, OverflowCertificates: s.overflowCertificates, Signer: n.signer,
+		DeliveredBatch: n.feed.GetLatestBatch(), StoreCertificate: replicaConfig.StoreCertificate, CheckGaps: s.backfill.CheckGaps,
+	})
+	if err != nil {
 		return err
 	}
+	n.closers = append(n.closers, s.persistence.Close)
 	if s.membership, err = n.startMembership(); err != nil {
 		return err
 	}
 	if s.evidence, err = n.newEvidenceService(); err != nil {
 		return err
 	}
+	settingConfig := lottery.Config{Logger: n.logger, Clock: n.clock, Engine: n.engine, DataDirectory: n.config.DataDirectory}
 	if n.signerClient != nil {
 		s.shared = n.newSharedState()
+		settingConfig.PublishState = s.shared.publishLottery
 	}
-	if s.lottery, err = n.loadLotterySetting(); err != nil {
+	if s.lottery, err = lottery.LoadSetting(settingConfig); err != nil {
 		return err
 	}
-	s.stamps = n.newStampService()
+	n.server.AddLotteryRoute(s.lottery)
+	s.stamps = stamps.New(n.trust, n.stamps, n.links, n.feed, n.accused)
 	if n.signerClient != nil {
 		s.signing = n.newLeaseService()
 	} else {
@@ -76,10 +97,15 @@ func (n *node) createServices() (err error) {
 	if s.threads, err = hosttuning.NewThreadScaler(n.engine.Inbox.Wake); err != nil {
 		return err
 	}
+	s.metrics.GetCertificateAge, s.metrics.SurveyMembers, s.metrics.Evidence = s.survey.GetCertificateAge, s.survey.SurveyMembers, s.evidence
+	s.metrics.IsStandingOut, s.metrics.IsArchiveFailing = s.lottery.IsStandingOut, s.persistence.IsFailing
+	if s.shared != nil {
+		s.metrics.SurveyMembers = s.shared.surveyMembers
+	}
 	s.garbage = hosttuning.NewGarbageScheduler()
 	s.monitorTicker = hosttuning.NewPassTicker(transport.MonitorInterval)
 	n.server.SetOverloadHandler(s.threads.ReportOverload)
-	n.server.AddPageRoutes(api.OverviewSource{IsLinked: n.links.IsLinked, ListNonvoters: s.survey.listNonvoters, ReadWallClock: n.environment.ReadWallClock})
+	n.server.AddPageRoutes(api.OverviewSource{IsLinked: n.links.IsLinked, ListNonvoters: s.survey.ListNonvoters, ReadWallClock: n.environment.ReadWallClock})
 	return nil
 }
 
@@ -87,17 +113,31 @@ func (n *node) createServices() (err error) {
 func (s *services) listTasks() []func(context.Context) {
 	return []func(context.Context){
 		s.signing.runSigner,
-		s.archive.commits.runWrites,
-		s.archive.commits.runSyncs,
-		s.archive.runWrites,
-		s.archive.runScrubs,
-		s.sealWriter.runWrites,
+		s.persistence.RunTasks,
 		s.history.ServeRequests,
 		s.backfill.RepairGaps,
-		s.membership.runManager,
+		s.membership.RunManager,
 		s.evidence.RunTasks,
-		s.stamps.runReceipts,
-		s.stamps.runProofs,
+		s.stamps.RunReceipts,
+		s.stamps.RunProofs,
 		s.garbage.RunCollections,
 	}
+}
+
+func (n *node) buildMembersConfig(offenders *admission.Offenders, canVote func() bool) members.Config {
+	return members.Config{
+		Logger: n.logger, Trust: n.trust, Clock: n.clock, Identity: n.identity, Links: n.links, Engine: n.engine, Handovers: n.handovers,
+		GenesisAddresses: n.genesis.ListAddresses(), Offenders: offenders, CanVote: canVote,
+		HandleSuspectedFork: func(fork *evidence.Fork) { n.services.evidence.HandleSuspectedFork(fork) },
+	}
+}
+
+func (n *node) startMembership() (*members.Service, error) {
+	service, err := members.New(n.buildMembersConfig(&n.admission.Offenders, n.status.CanVote))
+	if err != nil {
+		return nil, err
+	}
+	n.server.AddMembershipRoutes(service)
+	n.closers = append(n.closers, n.handovers.Sync)
+	return service, nil
 }

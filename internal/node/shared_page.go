@@ -2,6 +2,8 @@ package node
 
 import (
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/node/health"
+	"laketon.example/laketon/internal/node/lottery"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/storage/seallog"
 	"laketon.example/laketon/internal/wire"
@@ -26,7 +28,7 @@ const (
 // sharedPage is the content of a page that a node publishes through its signer. Every field is optional.
 type sharedPage struct {
 	seals   []seallog.Seal
-	lottery *lotteryState
+	lottery *lottery.State
 	// nodeAddress is the publisher's advertised address, and directory holds its address records.
 	nodeAddress wire.NodeAddress
 	directory   *wire.Directory
@@ -51,11 +53,11 @@ func (page *sharedPage) Transcode(c *codec.Codec) {
 }
 
 // sharedHealth is the result of the holder's survey, which a standby cannot take.
-type sharedHealth memberHealth
+type sharedHealth health.MemberHealth
 
 // Transcode implements [codec.Value].
 func (health *sharedHealth) Transcode(c *codec.Codec) {
-	for _, field := range []*int{&health.voterCount, &health.completeHistoryCount} {
+	for _, field := range []*int{&health.VoterCount, &health.CompleteHistoryCount} {
 		count := uint16(*field)
 		if c.Uint16(&count); c.IsDecoding() {
 			*field = int(count)

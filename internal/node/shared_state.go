@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"log/slog"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +13,8 @@ import (
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/node/core"
+	"laketon.example/laketon/internal/node/health"
+	"laketon.example/laketon/internal/node/lottery"
 	"laketon.example/laketon/internal/node/proofs"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -125,17 +126,18 @@ func (state *sharedState) runMemberExchange(ctx context.Context) {
 
 // loadMemberPages precedes a new holder's first signature, which could otherwise void a seal that its predecessor held.
 func (state *sharedState) loadMemberPages(ctx context.Context, session *remote.Session) {
-	// It fails only with a signer of version 1, or with a session that has ended.
+	// It fails only with a session that has ended.
 	_ = state.readPages(ctx, session, remote.TopicMember, new(uint64), state.adoptMemberPage)
+}
+
+func (state *sharedState) publishLottery(setting lottery.State) {
+	state.publishPage(pageKey{remote.TopicMember, lotteryPage}, &sharedPage{lottery: &setting})
 }
 
 func (state *sharedState) publishMemberPages() {
 	state.publishSeals(nil)
-	state.publishPage(pageKey{remote.TopicMember, lotteryPage}, &sharedPage{lottery: new(state.services.lottery.getState())})
-	membership := state.services.membership
-	unlock := membership.lockManager()
-	directory, pending := membership.manager.BuildDirectory(&wire.DirectoryRequest{SetNumber: math.MaxUint32, HasNamedSet: true}), membership.manager.ListSubmittedRequests()
-	unlock()
+	state.publishLottery(state.services.lottery.GetState())
+	directory, pending := state.services.membership.ExportState()
 	state.publishPage(pageKey{remote.TopicMember, addressesPage}, &sharedPage{nodeAddress: state.address, directory: directory})
 	for index := range pending {
 		state.publishPage(pageKey{remote.TopicMember, firstRequestPage + uint16(index)}, &sharedPage{requests: &pending[index]})
@@ -147,7 +149,7 @@ func (state *sharedState) adoptMemberPage(page *sharedPage) {
 		state.adoptSeal(seal)
 	}
 	if page.lottery != nil {
-		if err := state.services.lottery.adoptState(*page.lottery); err != nil {
+		if err := state.services.lottery.AdoptState(*page.lottery); err != nil {
 			state.logger.Error("could not adopt the lottery setting of this member's other node", "error", err)
 		}
 	}
@@ -160,15 +162,11 @@ func (state *sharedState) adoptMemberPage(page *sharedPage) {
 	if page.nodeAddress != "" && page.nodeAddress != state.address {
 		state.addOtherAddress(page.nodeAddress)
 	}
-	if membership := state.services.membership; page.directory != nil || page.requests != nil {
-		defer channels.SendSignal(membership.events.Wake)
-		defer membership.lockManager()()
-		if page.directory != nil {
-			membership.manager.AdoptAddresses(page.directory.Addresses)
-		}
-		if page.requests != nil {
-			membership.manager.AdoptRequests(page.requests)
-		}
+	if page.directory != nil {
+		state.services.membership.MergeAddresses(page.directory.Addresses)
+	}
+	if page.requests != nil {
+		state.services.membership.MergeRequests(page.requests)
 	}
 }
 
@@ -203,20 +201,20 @@ func (state *sharedState) runHealthSurveys(ctx context.Context) {
 	for channels.WaitForDelay(ctx, memberExchangeInterval) {
 		if state.hasOtherNode.Load() && state.client.HasLinks.Load() && time.Now().After(nextSurveyAt) {
 			nextSurveyAt = time.Now().Add(sharedSurveyInterval)
-			state.publishPage(pageKey{remote.TopicMember, healthPage}, &sharedPage{health: new(sharedHealth(state.services.survey.surveyMembers()))})
+			state.publishPage(pageKey{remote.TopicMember, healthPage}, &sharedPage{health: new(sharedHealth(state.services.survey.SurveyMembers()))})
 		}
 	}
 }
 
 // surveyMembers returns the holder's survey while this node has no links. It waits for the first one, as a holder waits for its peers.
-func (state *sharedState) surveyMembers() memberHealth {
-	const firstSurveyTimeout = surveyTimeout + 4*memberExchangeInterval
+func (state *sharedState) surveyMembers() health.MemberHealth {
+	const firstSurveyTimeout = health.SurveyTimeout + 4*memberExchangeInterval
 	for deadline := time.Now().Add(firstSurveyTimeout); state.client.GetStatus().Role == remote.RoleStandby && time.Now().Before(deadline); time.Sleep(leaseCheckInterval) {
-		if health := state.holderHealth.Load(); health != nil {
-			return memberHealth(*health)
+		if shared := state.holderHealth.Load(); shared != nil {
+			return health.MemberHealth(*shared)
 		}
 	}
-	return state.services.survey.surveyMembers()
+	return state.services.survey.SurveyMembers()
 }
 
 func (state *sharedState) runEvidenceExchange(ctx context.Context) {

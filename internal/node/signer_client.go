@@ -42,8 +42,9 @@ func (n *node) connectSigner(ctx context.Context) error {
 		sessions.Wait()
 		return nil
 	})
-	n.signerClient, n.identity.readKeys, n.identity.source = client, client.readKeys, "the key_file of the signer at "+n.config.Signer.Address
-	for n.identity.loadKeys() != nil {
+	n.signerClient = client
+	n.identity.UseRemoteKeys(client.Client)
+	for n.identity.LoadKeys() != nil {
 		select {
 		case <-ctx.Done():
 			return errStopped
@@ -51,12 +52,4 @@ func (n *node) connectSigner(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-func (client *signerClient) readKeys() (keys []identitySigner, err error) {
-	identities, err := client.ListIdentities()
-	for _, identity := range identities {
-		keys = append(keys, identity)
-	}
-	return keys, err
 }

@@ -12,6 +12,7 @@ import (
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/node/core"
+	"laketon.example/laketon/internal/node/health"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
@@ -20,9 +21,6 @@ import (
 // signingQueueLength bounds the requests that wait for a slow disk. Further ones
 // are dropped, which costs this member's vote and nothing else.
 const signingQueueLength = 64
-
-// minSlowWriteDuration keeps the readiness of a node from flapping at short periods.
-const minSlowWriteDuration = 500 * time.Millisecond
 
 // signingBackend performs the engine's requests for signatures, in this process or through a remote signer.
 type signingBackend interface {
@@ -48,7 +46,7 @@ type signingService struct {
 	signer    *signer.Signer
 	engine    *core.EngineHandle
 	clock     *core.Clock
-	status    *statusBoard
+	status    *health.Board
 	seals     *sealService
 	syncTimer *core.SyncTimer
 	queue     chan *signingJob
@@ -62,7 +60,7 @@ type signingService struct {
 func (n *node) newSigningService() *signingService {
 	return &signingService{
 		logger: n.logger, trust: n.trust, signer: n.signer, engine: n.engine, clock: n.clock, status: n.status, seals: n.services.seals,
-		syncTimer: n.services.metrics.voteLogSync, queue: make(chan *signingJob, signingQueueLength), nonceBatches: make(chan *restart.Batch, 1),
+		syncTimer: n.services.metrics.VoteLogSync, queue: make(chan *signingJob, signingQueueLength), nonceBatches: make(chan *restart.Batch, 1),
 	}
 }
 
@@ -131,14 +129,14 @@ func (service *signingService) runSigner(ctx context.Context) {
 		job.isDone.Store(true)
 		// A logged statement is signed again without a write, so only a new record shows that the log has room.
 		if service.signer.GetSequence() > sequence {
-			service.status.isVoteLogFull.Store(false)
+			service.status.IsVoteLogFull.Store(false)
 		}
 		switch {
 		case errors.Is(err, signer.ErrLogFailed):
 			service.logger.Error("this node stops signing", "error", err)
 			service.engine.SubmitCall(func(engine *consensus.Engine, _ consensus.Instant) { engine.HaltSigning(consensus.ReasonDiskFailure) })
 			return
-		case errors.Is(err, signer.ErrLogFull) && !service.status.isVoteLogFull.Swap(true):
+		case errors.Is(err, signer.ErrLogFull) && !service.status.IsVoteLogFull.Swap(true):
 			service.logger.Error("this node does not vote until its archive and vote log are writable", "error", err)
 		case err != nil:
 			service.logger.Debug("signer refused a request", "error", err)
@@ -146,22 +144,8 @@ func (service *signingService) runSigner(ctx context.Context) {
 	}
 }
 
-// watchWrite reports the vote log as slow once a period, which no round waits for, has passed since requestedAt,
-// and for two periods after the write. The caller calls finish when the write has returned.
-func (board *statusBoard) watchWrite(requestedAt, period time.Duration) (finish func()) {
-	limit := max(period, minSlowWriteDuration)
-	deadline := requestedAt + limit
-	board.voteLogSlowFrom.Store(int64(deadline))
-	return func() {
-		if now := board.clock.ReadMonotonic(); now > deadline {
-			board.voteLogSlowUntil.Store(int64(now + 2*limit))
-		}
-		board.voteLogSlowFrom.Store(0)
-	}
-}
-
 func (service *signingService) performSigningJob(job *signingJob) error {
-	defer service.status.watchWrite(job.queuedAt, core.GetPeriod(service.trust))()
+	defer service.status.WatchWrite(job.queuedAt, core.GetPeriod(service.trust))()
 	if job.isObsolete.Load() {
 		return nil
 	}

@@ -11,19 +11,20 @@ import (
 )
 
 // answerQuery implements transport.Config.AnswerQuery.
-func (s *services) answerQuery(callerHost string, encoded []byte) []byte {
+func (n *node) answerQuery(callerHost string, encoded []byte) []byte {
+	s := &n.services
 	if request := new(evidence.ClaimsRequest); codec.Decode(encoded, request) == nil {
 		return s.evidence.AnswerClaimsRequest(*request)
 	}
 	if codec.Decode(encoded, new(wire.NodesRequest)) != nil {
-		return s.membership.answerQuery(callerHost, encoded)
+		return s.membership.AnswerQuery(callerHost, encoded)
 	}
 	if s.shared == nil {
-		return codec.Encode(&wire.NodesResponse{Member: s.membership.identity.id, HasLinks: true, HasSigner: true})
+		return codec.Encode(&wire.NodesResponse{Member: n.identity.ID, HasLinks: true, HasSigner: true})
 	}
 	client := s.shared.client
 	return codec.Encode(&wire.NodesResponse{
-		Member: s.membership.identity.id, HasLinks: client.HasLinks.Load(), HasSigner: client.GetStatus().Session != nil, Addresses: s.shared.listNodeAddresses(),
+		Member: n.identity.ID, HasLinks: client.HasLinks.Load(), HasSigner: client.GetStatus().Session != nil, Addresses: s.shared.listNodeAddresses(),
 	})
 }
 
@@ -36,7 +37,7 @@ func (n *node) openStandbyPort() (closePort func(), err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var server sync.WaitGroup
 	server.Go(func() {
-		transport.ServeQueries(ctx, listener, n.descriptors.AnonymousCount, n.getVerifier().NetworkID, n.services.answerQuery)
+		transport.ServeQueries(ctx, listener, n.descriptors.AnonymousCount, n.getVerifier().NetworkID, n.answerQuery)
 	})
 	return func() {
 		cancel()

@@ -8,6 +8,7 @@ import (
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/node/members"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/storage/archive"
 )
@@ -59,13 +60,13 @@ func (n *node) openSigner() error {
 	if err != nil {
 		return err
 	}
-	options := signer.Options{OwnerKey: n.identity.ownerKey, FindKeys: n.findSetKeys, MinSetNumber: n.minSetNumber}
-	options.IsJoiner = n.trust.GetVerifier(0).MemberSet.FindMember(n.identity.id) == nil
+	options := signer.Options{OwnerKey: n.identity.OwnerKey, FindKeys: n.identity.FindSetKeys, MinSetNumber: n.minSetNumber}
+	options.IsJoiner = n.trust.GetVerifier(0).MemberSet.FindMember(n.identity.ID) == nil
 	if options.NonceFile, err = signer.OpenNonceFile(n.config.VoteLogFile); err != nil {
 		return err
 	}
 	n.closers = append(n.closers, options.NonceFile.Close, options.AttachMarkerFile(n.config.VoteLogFile, n.logger))
-	if n.signer, err = signer.Open(n.getVerifier().NetworkID, n.identity.keys.(localKeys).OnlineKeys, copies, options); err != nil {
+	if n.signer, err = signer.Open(n.getVerifier().NetworkID, n.identity.GetOnlineKeys(), copies, options); err != nil {
 		return signer.DescribeLogError(err, n.config.GetVoteLogPaths())
 	}
 	if n.signer.IsLost() {
@@ -85,15 +86,12 @@ func (n *node) openArchive() (err error) {
 }
 
 func (n *node) restoreEngine() (err error) {
-	stored := consensus.StoredState{Archive: n.archive}
+	stored := consensus.StoredState{Archive: n.archive, Seals: n.services.persistence.ListStoredSeals()}
 	if stored.Checkpoint, err = n.archive.LoadCheckpoint(); err != nil {
 		return err
 	}
 	if n.signer != nil {
 		stored.Logged = n.signer.TakeLoggedRequests()
-	}
-	for _, seal := range n.services.sealWriter.log.ListSeals() {
-		stored.Seals = append(stored.Seals, consensus.VerifiedSeal(seal))
 	}
 	if err := n.engine.Engine.RestoreState(stored); err != nil {
 		return fmt.Errorf("restore the state in %s: %w", n.config.DataDirectory, err)
@@ -111,7 +109,7 @@ func AcceptRisk(configuration *config.Config, delivery *signer.RiskDelivery) err
 	n := newNode(configuration, Environment{})
 	return n.runSteps(n.lockDirectories, n.loadTrustStore, func() error {
 		// A restored member may lack the handovers that list its keys.
-		if err := n.loadIdentity(); err != nil && (!errors.Is(err, errNotMember) || !n.mayAwaitAdmission()) {
+		if err := n.identity.FindMember(); err != nil && (!errors.Is(err, members.ErrNotMember) || !n.identity.MayAwaitAdmission()) {
 			return err
 		}
 		copies, err := n.openVoteLogs()

@@ -1,0 +1,211 @@
+package health
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/node/core"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
+)
+
+const (
+	// clockSampleInterval is the number of periods between requests. A sample is used for clockSampleLifetime periods.
+	clockSampleInterval = 8
+	clockSampleLifetime = 64 * clockSampleInterval
+	// clockBurstSize peers are asked at once while samples are few or the offset is large, and otherwise one.
+	clockBurstSize = 31
+	// maxClockRoundTrip bounds the error of a sample, which is half its round trip.
+	maxClockRoundTrip = time.Second
+)
+
+type clockSample struct {
+	// originUnixNanos is what the peer's wall clock read at this node's monotonic time 0.
+	originUnixNanos    int64
+	takenAt, roundTrip time.Duration
+}
+
+// ClockMonitor estimates the offset of this node's wall clock from the median of
+// its peers' clocks, by round trips as NTP does. An anchor cannot show that
+// offset: a member takes it when its own clock reads the slot's start, however
+// wrong that clock is (journal/operations.md). Samples refer to the monotonic
+// clock, so a step of the wall clock shows at once.
+type ClockMonitor struct {
+	trust        *protocol.TrustStore
+	clock        *core.Clock
+	links        *core.Links
+	requestQuota *admission.Quota
+	// medianOriginUnixNanos is nil until a peer has replied.
+	medianOriginUnixNanos atomic.Pointer[int64]
+	// maxOriginUnixNanos is the median of maxOrigins, or nil while that is empty.
+	maxOriginUnixNanos atomic.Pointer[int64]
+	// isOutvoted is set while so many clocks differ from this one by more than the time bound that the rest are no quorum.
+	isOutvoted atomic.Bool
+	// areSamplesOutdated is set while most peers reply too late for a sample, so that a step of their clocks would not show.
+	areSamplesOutdated atomic.Bool
+	// nextRequestAt and replyDeadline belong to the voting loop. replyDeadline is 0 once the latest request has been evaluated.
+	nextRequestAt, replyDeadline time.Duration
+
+	mutex sync.Mutex
+	// suspectSince is when the offset passed the time bound, or 0 while it is within. Only the voting loop writes it.
+	suspectSince time.Duration
+	nonce        uint64
+	requestedAt  time.Duration
+	// missingSampleCount is how many more recipients of the latest request must yield a sample for half of them to have done so.
+	missingSampleCount int
+	// isBurst is set if the latest request was meant for more than one peer.
+	isBurst bool
+	// awaited holds the peers that were asked, so that no peer can select itself for the sample.
+	awaited []protocol.MemberID
+	samples map[protocol.MemberID]clockSample
+	// maxOrigins bounds originUnixNanos from above by each peer's latest reply that was too slow for a sample.
+	maxOrigins  map[protocol.MemberID]int64
+	lateReplyAt time.Duration
+}
+
+func NewClockMonitor(trust *protocol.TrustStore, clock *core.Clock, links *core.Links) *ClockMonitor {
+	requestQuota := admission.NewQuota(admission.Rate{PerSecond: 4, Burst: 4}, admission.Rate{})
+	return &ClockMonitor{
+		trust: trust, clock: clock, links: links, requestQuota: requestQuota,
+		samples: make(map[protocol.MemberID]clockSample), maxOrigins: make(map[protocol.MemberID]int64),
+	}
+}
+
+func (monitor *ClockMonitor) HandleMessage(from protocol.MemberID, body wire.Body) {
+	switch body := body.(type) {
+	case *wire.ClockRequest:
+		if monitor.requestQuota.AdmitCost(monitor.clock.ReadMonotonic(), from, 1) {
+			monitor.links.SendMessage(&wire.Message{Body: &wire.ClockReply{Nonce: body.Nonce, UnixNanos: monitor.clock.ReadInstant().UnixNanos}}, from)
+		}
+	case *wire.ClockReply:
+		monitor.recordSample(from, body)
+	}
+}
+
+// getOffset returns how far the wall clock of now is ahead of the peers' median, or 0 without a sample.
+func (monitor *ClockMonitor) getOffset(now consensus.Instant) time.Duration {
+	return computeClockOffset(now, monitor.medianOriginUnixNanos.Load())
+}
+
+func computeClockOffset(now consensus.Instant, origin *int64) time.Duration {
+	if origin == nil {
+		return 0
+	}
+	return time.Duration(now.UnixNanos-*origin) - now.Monotonic
+}
+
+func (monitor *ClockMonitor) getTimeBound() time.Duration {
+	return time.Duration(monitor.trust.GetLatestVerifier().MemberSet.Parameters.MaxTimeErrorMillis) * time.Millisecond
+}
+
+// CheckClock returns the offset, and whether it keeps this member from voting. Byzantine
+// peers can dominate a small sample, so the median alone does not decide that.
+func (monitor *ClockMonitor) CheckClock(now consensus.Instant) (offset time.Duration, isWrong bool) {
+	offset = monitor.getOffset(now)
+	return offset, monitor.isOutvoted.Load() && offset.Abs() > monitor.getTimeBound()
+}
+
+// expireRequest runs at replyDeadline. One late peer causes a burst, and a burst with mostly late peers outdates the samples.
+func (monitor *ClockMonitor) expireRequest(now time.Duration) {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	switch monitor.replyDeadline = 0; {
+	case monitor.missingSampleCount <= 0:
+	case monitor.isBurst:
+		monitor.areSamplesOutdated.Store(true)
+	default:
+		monitor.nextRequestAt = now
+	}
+}
+
+// FollowActions requests samples in a wake-up that the voting loop has in any case, outside a round if it can.
+func (monitor *ClockMonitor) FollowActions(now consensus.Instant, actions *consensus.Actions) {
+	if monitor.replyDeadline != 0 && now.Monotonic > monitor.replyDeadline {
+		monitor.expireRequest(now.Monotonic)
+	}
+	isSuspect := monitor.getOffset(now).Abs() > monitor.getTimeBound()
+	if isSuspect != (monitor.suspectSince != 0) {
+		monitor.mutex.Lock()
+		if monitor.suspectSince = 0; isSuspect {
+			monitor.suspectSince, monitor.nextRequestAt = now.Monotonic, min(monitor.nextRequestAt, monitor.requestedAt+core.GetPeriod(monitor.trust))
+		}
+		monitor.isOutvoted.Store(false)
+		monitor.mutex.Unlock()
+	}
+	if now.Monotonic < monitor.nextRequestAt && len(actions.Commits) == 0 {
+		return
+	}
+	parameters := monitor.trust.GetLatestVerifier().MemberSet.Parameters
+	period := parameters.GetPeriod()
+	if len(actions.Commits) > 0 {
+		monitor.nextRequestAt = max(monitor.nextRequestAt, now.Monotonic+period/4)
+		return
+	}
+	// An earlier request would replace replyDeadline before it passes.
+	monitor.nextRequestAt = now.Monotonic + max(clockSampleInterval*period, maxClockRoundTrip+period)
+
+	monitor.mutex.Lock()
+	maps.DeleteFunc(monitor.samples, func(_ protocol.MemberID, sample clockSample) bool {
+		return now.Monotonic-sample.takenAt > clockSampleLifetime*period
+	})
+	if monitor.areSamplesOutdated.Load() && monitor.lateReplyAt < monitor.requestedAt {
+		clear(monitor.maxOrigins)
+		monitor.maxOriginUnixNanos.Store(nil)
+	}
+	lacksSamples := monitor.missingSampleCount > 0 || monitor.areSamplesOutdated.Load() || len(monitor.samples) < min(clockBurstSize, monitor.links.CountPeers())
+	requestCount := 1
+	if isSuspect && !monitor.isOutvoted.Load() {
+		requestCount = protocol.MaxMemberCount
+	} else if lacksSamples || monitor.getOffset(now).Abs().Milliseconds() > int64(parameters.MaxTimeErrorMillis/4) {
+		requestCount = clockBurstSize
+	}
+	recipients := monitor.links.SamplePeers(requestCount)
+	if len(recipients) == 0 {
+		// A node whose clock is wrong at its start must learn that about when it has a quorum of links.
+		monitor.nextRequestAt = now.Monotonic + period
+	}
+	request := &wire.ClockRequest{Nonce: rand.Uint64()}
+	monitor.nonce, monitor.awaited, monitor.requestedAt = request.Nonce, slices.Clone(recipients), monitor.clock.ReadMonotonic()
+	monitor.missingSampleCount, monitor.isBurst, monitor.replyDeadline = (len(recipients)+1)/2, requestCount > 1, monitor.requestedAt+maxClockRoundTrip
+	monitor.mutex.Unlock()
+	monitor.links.SendMessage(&wire.Message{Body: request}, recipients...)
+}
+
+func (monitor *ClockMonitor) recordSample(from protocol.MemberID, reply *wire.ClockReply) {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	instant := monitor.clock.ReadInstant()
+	now := instant.Monotonic
+	index, roundTrip := slices.Index(monitor.awaited, from), now-monitor.requestedAt
+	if index < 0 || reply.Nonce != monitor.nonce {
+		return
+	}
+	monitor.awaited = slices.Delete(monitor.awaited, index, index+1)
+	if roundTrip > maxClockRoundTrip {
+		monitor.maxOrigins[from], monitor.lateReplyAt = reply.UnixNanos-int64(monitor.requestedAt), now
+		monitor.maxOriginUnixNanos.Store(new(slices.Sorted(maps.Values(monitor.maxOrigins))[len(monitor.maxOrigins)/2]))
+		return
+	}
+	monitor.samples[from] = clockSample{originUnixNanos: reply.UnixNanos - int64(now-roundTrip/2), takenAt: now, roundTrip: roundTrip}
+	origins := make([]int64, 0, len(monitor.samples))
+	ownOrigin, verifier, distantCount := time.Unix(0, instant.UnixNanos-int64(now)), monitor.trust.GetLatestVerifier(), 0
+	for _, sample := range monitor.samples {
+		origins = append(origins, sample.originUnixNanos)
+		// An older sample may precede a step that all clocks took together.
+		if sample.takenAt >= monitor.suspectSince && ownOrigin.Sub(time.Unix(0, sample.originUnixNanos)).Abs() > monitor.getTimeBound()+sample.roundTrip/2 {
+			distantCount++
+		}
+	}
+	monitor.isOutvoted.Store(monitor.suspectSince != 0 && distantCount > verifier.GetMemberCount()-verifier.QuorumSize)
+	slices.Sort(origins)
+	monitor.medianOriginUnixNanos.Store(new(origins[len(origins)/2]))
+	if monitor.missingSampleCount--; monitor.missingSampleCount == 0 {
+		monitor.areSamplesOutdated.Store(false)
+	}
+}

@@ -1,0 +1,101 @@
+package health
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/lab/knownissue"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
+)
+
+// clockStepScenario has 120 healthy periods, 60 in which the node's input is inboundDelay late, and 20 without a delay.
+// The peers' clocks step by peerClockStep as the delay begins. They answer no survey, so only a recent certificate keeps the node current.
+type clockStepScenario struct {
+	memberCount, silentCount            int
+	period, inboundDelay, peerClockStep time.Duration
+}
+
+// listFreshness returns whether the node is current in each period.
+func (scenario clockStepScenario) listFreshness() (isCurrent []bool) {
+	type delayedReply struct {
+		from      protocol.MemberID
+		arrivesAt time.Duration
+		reply     wire.ClockReply
+	}
+	parameters, now, inFlight := protocol.GetDefaultParameters(), time.Duration(0), []delayedReply(nil)
+	parameters.PeriodMillis = uint32(scenario.period.Milliseconds())
+	survey := newLinkedSurvey(scenario.memberCount, parameters, &now)
+	survey.clock.ReadWallClock = func() time.Time { return time.Unix(0, int64(now)) }
+	monitor := NewClockMonitor(survey.trust, survey.clock, survey.links)
+	survey.clockMonitor = monitor
+	for id := range survey.peers {
+		survey.links.SetLinked(id, true)
+	}
+	var delay, peerOffset time.Duration
+	for batch := range uint64(200) {
+		switch now += scenario.period; batch {
+		case 120:
+			delay, peerOffset = scenario.inboundDelay, scenario.peerClockStep
+		case 180:
+			delay = 0
+		}
+		if monitor.FollowActions(survey.clock.ReadInstant(), new(consensus.Actions)); monitor.requestedAt == now {
+			for _, id := range monitor.awaited {
+				if int(id) > scenario.silentCount {
+					inFlight = append(inFlight, delayedReply{id, now + delay, wire.ClockReply{Nonce: monitor.nonce, UnixNanos: int64(now + peerOffset)}})
+				}
+			}
+		}
+		inFlight = slices.DeleteFunc(inFlight, func(delayed delayedReply) bool {
+			if delayed.arrivesAt <= now {
+				monitor.HandleMessage(delayed.from, &delayed.reply)
+			}
+			return delayed.arrivesAt <= now
+		})
+		certificate := &protocol.LeaderCertificate{Header: protocol.Header{Batch: batch + 1, TimeUnixMillis: (now - delay + peerOffset).Milliseconds()}}
+		freshness := survey.FollowActions(survey.clock.ReadInstant(), &consensus.Actions{Commits: []consensus.Commit{{Certificate: certificate}}})
+		isCurrent = append(isCurrent, !freshness.IsIsolated && !freshness.IsUnconfirmed)
+	}
+	return isCurrent
+}
+
+func TestOldClockSampleDoesNotKeepLaggingNodeCurrent(t *testing.T) {
+	for _, memberCount := range []int{4, 100} {
+		for _, period := range []time.Duration{500 * time.Millisecond, time.Second} {
+			for _, delay := range []time.Duration{8 * period, 20 * period} {
+				for _, step := range []time.Duration{0, delay} {
+					scenario := clockStepScenario{memberCount: memberCount, period: period, inboundDelay: delay, peerClockStep: step}
+					isCurrent := scenario.listFreshness()
+					assert.NotContains(t, isCurrent[10:120], false, "before the delay: %+v", scenario)
+					assert.NotContains(t, isCurrent[138:180], true, "during the delay: %+v", scenario)
+				}
+			}
+		}
+	}
+}
+
+func TestOldClockSampleIsDistrustedAtShortPeriod(t *testing.T) {
+	isCurrent := clockStepScenario{memberCount: 4, period: 100 * time.Millisecond, inboundDelay: 4 * time.Second, peerClockStep: 4 * time.Second}.listFreshness()
+	assert.NotContains(t, isCurrent[10:120], false)
+	assert.NotContains(t, isCurrent[175:180], true)
+}
+
+func TestClockSamplesAreTrustedAgainDespiteSilentMinority(t *testing.T) {
+	isCurrent := clockStepScenario{memberCount: 31, silentCount: 10, period: 500 * time.Millisecond, inboundDelay: 4 * time.Second}.listFreshness()
+	assert.NotContains(t, isCurrent[10:120], false)
+	assert.NotContains(t, isCurrent[190:], false)
+}
+
+// Expected failure: the node learns of the delay only from its next clock request.
+func TestKnownIssueSimultaneousClockStepBrieflyHidesLag(t *testing.T) {
+	const periodIndex = 127
+	scenario := clockStepScenario{memberCount: 100, period: 500 * time.Millisecond, inboundDelay: 4 * time.Second}
+	assert.False(t, scenario.listFreshness()[periodIndex], "control: peerClockStep=0")
+	scenario.peerClockStep = scenario.inboundDelay
+	knownissue.RequireReproduced(t, scenario.listFreshness()[periodIndex])
+}
