@@ -24,7 +24,7 @@ func TestKnownIssueLiarKeepsPartitionedNodeCurrent(t *testing.T) {
 			stallSurveyAt: time.Hour, nextSurveyAt: time.Hour, // The survey has no links, so the test marks the request as sent.
 		}
 		survey.peers[1].markAsked(time.Minute)
-		survey.HandleMessage(1, &wire.Message{Progress: wire.Progress{Batch: reportedBatch}, Body: &wire.HealthReport{CanVote: true}})
+		survey.HandleMessage(1, &wire.Message{Progress: wire.Progress{Round: uint64(survey.peers[1].awaitedSince), Batch: reportedBatch}, Body: &wire.HealthReport{CanVote: true}})
 		survey.checkIsolation(consensus.Instant{Monotonic: time.Minute + SurveyTimeout}, new(consensus.Actions), false)
 		return !survey.freshness.IsIsolated && !survey.freshness.IsUnconfirmed
 	}

@@ -22,7 +22,7 @@ func TestOverviewRefreshesOutdatedReportsOfNonvoters(t *testing.T) {
 			calledAt := time.Now()
 			time.AfterFunc(roundTrip, func() {
 				for id, canVote := range canVoteByID {
-					survey.recordReport(id, &wire.HealthReport{CanVote: canVote}, wire.Progress{})
+					survey.recordReport(id, &wire.HealthReport{CanVote: canVote}, wire.Progress{Round: uint64(survey.clock.ReadMonotonic())})
 				}
 			})
 			return survey.ListNonvoters(), time.Since(calledAt)
