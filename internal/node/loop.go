@@ -135,7 +135,7 @@ func (loop *votingLoop) computeResults(actions *consensus.Actions) (hasResult bo
 // performActions may lower actions.Deadline. It blocks only to store a fork, on which the node has halted.
 func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus.Actions) {
 	services := loop.services
-	services.signing.requestSignatures(actions)
+	services.signing.RequestSignatures(actions)
 	actions.Jobs = slices.DeleteFunc(actions.Jobs, func(job verify.Job) (isSubmitted bool) {
 		if chain, isChain := job.(*verify.ChainJob); isChain && len(chain.Commits)+len(chain.Certificates) == 1 && services.threads.IsSingleThreaded() {
 			return false

@@ -15,7 +15,7 @@ import (
 func (n *node) openNetwork() error {
 	n.links.Admission = n.admission
 	if n.signerClient != nil {
-		n.links.Network = &n.signerClient.network
+		n.links.Network = &n.signerClient.Network
 		n.closers = append(n.closers, n.links.Network.Close)
 		// A standby finds a wrong address now, and not when it has to take over.
 		listener, err := listenTCP("peer_listen_address", n.config.PeerListenAddress)

@@ -30,8 +30,10 @@ import (
 	"laketon.example/laketon/internal/feed/accused"
 	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/node/core"
+	"laketon.example/laketon/internal/node/failover"
 	"laketon.example/laketon/internal/node/health"
 	"laketon.example/laketon/internal/node/members"
+	"laketon.example/laketon/internal/node/signing"
 	"laketon.example/laketon/internal/node/stamps"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
@@ -102,7 +104,7 @@ type node struct {
 	handovers *handoverlog.Log
 	// Exactly one of signer and signerClient is set.
 	signer       *signer.Signer
-	signerClient *signerClient
+	signerClient *failover.SignerClient
 	archive      *archive.Archive
 	feed         *feed.Feed
 	accused      *accused.Table
@@ -229,7 +231,7 @@ func (n *node) createEngine() error {
 	n.stamps, n.admission = stamps.NewPool(n.engine), admission.NewController(core.GetPeriod(n.trust), n.getVerifier().GetMemberCount())
 	var voteLog recovery.VoteLog = n.signer
 	if n.signerClient != nil {
-		voteLog = &n.signerClient.voteLog
+		voteLog = &n.signerClient.VoteLog
 	}
 	n.engine.Engine = consensus.New(consensus.Config{
 		Genesis: n.trust.GetVerifier(0), Trust: n.trust, MinSetNumber: n.minSetNumber, SelectKeys: n.identity.SelectKeys, Offenders: &n.admission.Offenders,
@@ -239,11 +241,11 @@ func (n *node) createEngine() error {
 		n.engine.Engine.SuspendSigning(n.clock.ReadInstant(), consensus.ReasonStandby)
 	}
 	n.status = health.NewBoard(n.identity.ID, n.clock, n.engine.Engine)
-	n.services.seals = newSealService(n.engine)
+	n.services.seals = signing.NewSeals(n.engine)
 	n.accused = accused.NewTable(n.trust, n.feed)
 	apiConfig := n.buildAPIConfig(n.status.GetStatus)
 	apiConfig.GenesisDocument, apiConfig.Feed, apiConfig.Accused, apiConfig.Stamps = n.genesis, n.feed, n.accused, n.stamps
-	apiConfig.SignSeal, apiConfig.AddStatusCounts = n.services.seals.signSeal, health.NewStatusCounter(n.links, n.archive, n.feed.GetLatestBatch)
+	apiConfig.SignSeal, apiConfig.AddStatusCounts = n.services.seals.SignSeal, health.NewStatusCounter(n.links, n.archive, n.feed.GetLatestBatch)
 	n.server = api.NewServer(apiConfig)
 	return nil
 }

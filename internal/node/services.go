@@ -10,12 +10,14 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/hosttuning"
+	"laketon.example/laketon/internal/node/failover"
 	"laketon.example/laketon/internal/node/health"
 	"laketon.example/laketon/internal/node/lottery"
 	"laketon.example/laketon/internal/node/members"
 	"laketon.example/laketon/internal/node/metrics"
 	"laketon.example/laketon/internal/node/persistence"
 	"laketon.example/laketon/internal/node/proofs"
+	"laketon.example/laketon/internal/node/signing"
 	"laketon.example/laketon/internal/node/stamps"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica"
@@ -28,8 +30,8 @@ type services struct {
 	metrics      *metrics.Collector
 	clockMonitor *health.ClockMonitor
 	survey       *health.Survey
-	seals        *sealService
-	signing      signingBackend
+	seals        *signing.Seals
+	signing      signing.Backend
 	persistence  *persistence.Service
 	overflow     *overflowlog.Log
 	history      *replica.HistoryServer
@@ -44,8 +46,8 @@ type services struct {
 	monitorTicker *hosttuning.PassTicker
 	// overflowCertificates holds those that overflow had at the start.
 	overflowCertificates []*protocol.LeaderCertificate
-	// shared is nil without a remote signer.
-	shared *sharedState
+	// failover is nil without a remote signer.
+	failover *failover.Service
 }
 
 // createServices starts no goroutine.
@@ -81,26 +83,21 @@ func (n *node) createServices() (err error) {
 	}
 	settingConfig := lottery.Config{Logger: n.logger, Clock: n.clock, Engine: n.engine, DataDirectory: n.config.DataDirectory}
 	if n.signerClient != nil {
-		s.shared = n.newSharedState()
-		settingConfig.PublishState = s.shared.publishLottery
+		settingConfig.PublishState = func(state lottery.State) { s.failover.PublishLottery(state) }
 	}
 	if s.lottery, err = lottery.LoadSetting(settingConfig); err != nil {
 		return err
 	}
 	n.server.AddLotteryRoute(s.lottery)
 	s.stamps = stamps.New(n.trust, n.stamps, n.links, n.feed, n.accused)
-	if n.signerClient != nil {
-		s.signing = n.newLeaseService()
-	} else {
-		s.signing = n.newSigningService()
-	}
+	n.createSigningBackend()
 	if s.threads, err = hosttuning.NewThreadScaler(n.engine.Inbox.Wake); err != nil {
 		return err
 	}
 	s.metrics.GetCertificateAge, s.metrics.SurveyMembers, s.metrics.Evidence = s.survey.GetCertificateAge, s.survey.SurveyMembers, s.evidence
 	s.metrics.IsStandingOut, s.metrics.IsArchiveFailing = s.lottery.IsStandingOut, s.persistence.IsFailing
-	if s.shared != nil {
-		s.metrics.SurveyMembers = s.shared.surveyMembers
+	if s.failover != nil {
+		s.metrics.SurveyMembers = s.failover.SurveyMembers
 	}
 	s.garbage = hosttuning.NewGarbageScheduler()
 	s.monitorTicker = hosttuning.NewPassTicker(transport.MonitorInterval)
@@ -112,7 +109,7 @@ func (n *node) createServices() (err error) {
 // listTasks returns the functions that each run on a goroutine of their own until their context ends.
 func (s *services) listTasks() []func(context.Context) {
 	return []func(context.Context){
-		s.signing.runSigner,
+		s.signing.RunSigner,
 		s.persistence.RunTasks,
 		s.history.ServeRequests,
 		s.backfill.RepairGaps,

@@ -1,4 +1,4 @@
-package node
+package failover
 
 import (
 	"laketon.example/laketon/internal/evidence"

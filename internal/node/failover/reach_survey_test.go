@@ -1,4 +1,4 @@
-package node
+package failover
 
 import (
 	"net"
@@ -14,7 +14,6 @@ import (
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/node/health"
-	"laketon.example/laketon/internal/node/members"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer/remote"
@@ -22,16 +21,17 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-func TestSurveyReachesMembersWithLocalKeysAndWithoutHead(t *testing.T) {
+func TestSurveyReachesNodeButNoEmptyProxy(t *testing.T) {
 	queryHandler := func(t *testing.T, handler transport.QueryHandler) (*wire.NodesResponse, error) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		go transport.ServeQueries(t.Context(), listener, 4, protocol.Hash{}, handler)
 		return queryNodes(t.Context(), &reachTarget{member: 2, address: listener.Addr().String()}, protocol.Hash{})
 	}
-	actual, err := queryHandler(t, (&node{identity: &members.Identity{ID: 2}}).answerQuery)
+	expected := codec.Encode(&wire.NodesResponse{Member: 2, HasLinks: true, HasSigner: true})
+	actual, err := queryHandler(t, func(string, []byte) []byte { return expected })
 	require.NoError(t, err)
-	require.Equal(t, codec.Encode(&wire.NodesResponse{Member: 2, HasLinks: true, HasSigner: true}), codec.Encode(actual))
+	require.Equal(t, expected, codec.Encode(actual))
 	_, err = queryHandler(t, func(string, []byte) []byte { return nil })
 	require.Error(t, err, "a proxy without a node")
 }

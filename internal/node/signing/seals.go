@@ -1,4 +1,4 @@
-package node
+package signing
 
 import (
 	"context"
@@ -14,9 +14,9 @@ import (
 	"laketon.example/laketon/internal/signer"
 )
 
-// sealService passes the application's digests to the engine, one at a time, so
+// Seals passes the application's digests to the engine, one at a time, so
 // that they cannot displace votes in the signer's queue.
-type sealService struct {
+type Seals struct {
 	engine *core.EngineHandle
 	// turn has capacity 1 and is full while a request is with the engine or the signer.
 	turn    chan struct{}
@@ -34,20 +34,20 @@ type sealResult struct {
 	err       error
 }
 
-func newSealService(engine *core.EngineHandle) *sealService {
-	return &sealService{engine: engine, turn: make(chan struct{}, 1)}
+func NewSeals(engine *core.EngineHandle) *Seals {
+	return &Seals{engine: engine, turn: make(chan struct{}, 1)}
 }
 
-// handleSigned sees each result of the signer, on the signer's goroutine.
-func (service *sealService) handleSigned(request *signer.Request, signed signer.Signed, err error) {
+// HandleSigned sees each result of the signer, on the signer's goroutine.
+func (service *Seals) HandleSigned(request *signer.Request, signed signer.Signed, err error) {
 	statement := &request.Statement
 	if job := service.current.Load(); job != nil && statement.Type == protocol.TypeSeal && statement.Batch == job.batch && statement.Digest == job.digest {
 		channels.TrySend(job.result, sealResult{signed.Signature, err})
 	}
 }
 
-// signSeal returns once the seal is in the vote log. The engine then sends it to everyone.
-func (service *sealService) signSeal(ctx context.Context, batch uint64, digest protocol.Hash) (protocol.SealClaim, error) {
+// SignSeal returns once the seal is in the vote log. The engine then sends it to everyone.
+func (service *Seals) SignSeal(ctx context.Context, batch uint64, digest protocol.Hash) (protocol.SealClaim, error) {
 	select {
 	case service.turn <- struct{}{}:
 		defer func() { <-service.turn }()

@@ -1,4 +1,5 @@
-package node
+// Package signing performs the engine's requests for signatures, with local keys or through a remote signer.
+package signing
 
 import (
 	"context"
@@ -22,11 +23,11 @@ import (
 // are dropped, which costs this member's vote and nothing else.
 const signingQueueLength = 64
 
-// signingBackend performs the engine's requests for signatures, in this process or through a remote signer.
-type signingBackend interface {
-	// requestSignatures runs on the voting loop. It removes the UnloggedRequests that it takes from actions.
-	requestSignatures(actions *consensus.Actions)
-	runSigner(ctx context.Context)
+// Backend performs the engine's requests for signatures, in this process or through a remote signer.
+type Backend interface {
+	// RequestSignatures runs on the voting loop. It removes the UnloggedRequests that it takes from actions.
+	RequestSignatures(actions *consensus.Actions)
+	RunSigner(ctx context.Context)
 }
 
 type signingJob struct {
@@ -39,15 +40,15 @@ type signingJob struct {
 	isObsolete, isDone atomic.Bool
 }
 
-// signingService performs the signer's durable writes on a goroutine of its own.
-type signingService struct {
+// Local performs the signer's durable writes on a goroutine of its own.
+type Local struct {
 	logger    *slog.Logger
 	trust     *protocol.TrustStore
 	signer    *signer.Signer
 	engine    *core.EngineHandle
 	clock     *core.Clock
 	status    *health.Board
-	seals     *sealService
+	seals     *Seals
 	syncTimer *core.SyncTimer
 	queue     chan *signingJob
 	// nonceBatches has room for the one batch that the engine can have outstanding.
@@ -57,15 +58,29 @@ type signingService struct {
 	queuedVotes    []*signingJob
 }
 
-func (n *node) newSigningService() *signingService {
-	return &signingService{
-		logger: n.logger, trust: n.trust, signer: n.signer, engine: n.engine, clock: n.clock, status: n.status, seals: n.services.seals,
-		syncTimer: n.services.metrics.VoteLogSync, queue: make(chan *signingJob, signingQueueLength), nonceBatches: make(chan *restart.Batch, 1),
+// Config holds what both backends depend on.
+type Config struct {
+	Self      protocol.MemberID
+	Logger    *slog.Logger
+	Trust     *protocol.TrustStore
+	Engine    *core.EngineHandle
+	Clock     *core.Clock
+	Status    *health.Board
+	Seals     *Seals
+	SyncTimer *core.SyncTimer
+	// RequestKeyReload is called when a remote signer may hold other keys than it has listed.
+	RequestKeyReload func()
+}
+
+func NewLocal(config Config, voteLog *signer.Signer) *Local {
+	return &Local{
+		logger: config.Logger, trust: config.Trust, signer: voteLog, engine: config.Engine, clock: config.Clock, status: config.Status, seals: config.Seals,
+		syncTimer: config.SyncTimer, queue: make(chan *signingJob, signingQueueLength), nonceBatches: make(chan *restart.Batch, 1),
 	}
 }
 
-// requestSignatures runs on the voting loop.
-func (service *signingService) requestSignatures(actions *consensus.Actions) {
+// RequestSignatures runs on the voting loop.
+func (service *Local) RequestSignatures(actions *consensus.Actions) {
 	if actions.NonceBatch != nil {
 		service.nonceBatches <- actions.NonceBatch
 	}
@@ -87,7 +102,7 @@ func (service *signingService) requestSignatures(actions *consensus.Actions) {
 	}
 }
 
-func (service *signingService) queueRequest(request *signer.Request) {
+func (service *Local) queueRequest(request *signer.Request) {
 	isDuplicate := slices.ContainsFunc(service.queuedVotes, func(queued *signingJob) bool { return queued.request.Statement == request.Statement })
 	job := &signingJob{request: request, queuedAt: service.clock.ReadMonotonic()}
 	if !isDuplicate && channels.TrySend(service.queue, job) && request.Statement.Type.IsVote() {
@@ -96,7 +111,7 @@ func (service *signingService) queueRequest(request *signer.Request) {
 }
 
 // runNonceWrites has a goroutine of its own, so that no vote waits for a sync of the nonce records.
-func (service *signingService) runNonceWrites(ctx context.Context) {
+func (service *Local) runNonceWrites(ctx context.Context) {
 	for wasFailing := false; ; {
 		select {
 		case <-ctx.Done():
@@ -113,7 +128,7 @@ func (service *signingService) runNonceWrites(ctx context.Context) {
 	}
 }
 
-func (service *signingService) runSigner(ctx context.Context) {
+func (service *Local) RunSigner(ctx context.Context) {
 	var nonceWriter sync.WaitGroup
 	defer nonceWriter.Wait()
 	nonceWriter.Go(func() { service.runNonceWrites(ctx) })
@@ -144,7 +159,7 @@ func (service *signingService) runSigner(ctx context.Context) {
 	}
 }
 
-func (service *signingService) performSigningJob(job *signingJob) error {
+func (service *Local) performSigningJob(job *signingJob) error {
 	defer service.status.WatchWrite(job.queuedAt, core.GetPeriod(service.trust))()
 	if job.isObsolete.Load() {
 		return nil
@@ -159,6 +174,6 @@ func (service *signingService) performSigningJob(job *signingJob) error {
 	if err == nil {
 		service.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) { engine.HandleSigned(now, signed) })
 	}
-	service.seals.handleSigned(job.request, signed, err)
+	service.seals.HandleSigned(job.request, signed, err)
 	return err
 }

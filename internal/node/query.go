@@ -19,13 +19,10 @@ func (n *node) answerQuery(callerHost string, encoded []byte) []byte {
 	if codec.Decode(encoded, new(wire.NodesRequest)) != nil {
 		return s.membership.AnswerQuery(callerHost, encoded)
 	}
-	if s.shared == nil {
+	if s.failover == nil {
 		return codec.Encode(&wire.NodesResponse{Member: n.identity.ID, HasLinks: true, HasSigner: true})
 	}
-	client := s.shared.client
-	return codec.Encode(&wire.NodesResponse{
-		Member: n.identity.ID, HasLinks: client.HasLinks.Load(), HasSigner: client.GetStatus().Session != nil, Addresses: s.shared.listNodeAddresses(),
-	})
+	return codec.Encode(s.failover.DescribeNodes())
 }
 
 // openStandbyPort answers queries at the peer port until closePort is called.

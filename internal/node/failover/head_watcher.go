@@ -1,4 +1,4 @@
-package node
+package failover
 
 import (
 	"context"
@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/node/core"
-	"laketon.example/laketon/internal/node/members"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer/remote"
@@ -28,7 +27,7 @@ const (
 type headWatcher struct {
 	self       protocol.MemberID
 	trust      *protocol.TrustStore
-	membership *members.Service
+	membership addressDirectory
 
 	batch                uint64
 	batchAt, nextQueryAt time.Time

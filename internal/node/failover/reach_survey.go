@@ -1,4 +1,4 @@
-package node
+package failover
 
 import (
 	"context"
@@ -45,7 +45,7 @@ type addressDirectory interface {
 type reachSurvey struct {
 	self               protocol.MemberID
 	trust              *protocol.TrustStore
-	client             *signerClient
+	client             *SignerClient
 	links              *core.Links
 	health             *health.Survey
 	membership         addressDirectory

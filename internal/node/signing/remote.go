@@ -1,16 +1,14 @@
-package node
+package signing
 
 import (
 	"errors"
 	"log/slog"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/node/health"
-	"laketon.example/laketon/internal/node/members"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/signer"
@@ -23,16 +21,16 @@ import (
 // maxPendingProbeCount bounds the answers and round reports that peers can put ahead of a vote. Both kinds of request are repeated.
 const maxPendingProbeCount = 8
 
-// remoteSigning passes the engine's certificates and requests to the signer during one lease. Its methods run on the voting loop.
-type remoteSigning struct {
-	logger     *slog.Logger
-	trust      *protocol.TrustStore
-	engine     *core.EngineHandle
-	status     *health.Board
-	seals      *sealService
-	membership *members.Service
-	syncTimer  *core.SyncTimer
-	voteLog    *signer.Summary
+// Remote passes the engine's certificates and requests to the signer during one lease. Its methods run on the voting loop.
+type Remote struct {
+	logger           *slog.Logger
+	trust            *protocol.TrustStore
+	engine           *core.EngineHandle
+	status           *health.Board
+	seals            *Seals
+	requestKeyReload func()
+	syncTimer        *core.SyncTimer
+	voteLog          *signer.Summary
 
 	session    *remote.Session
 	probeNonce uint64
@@ -51,13 +49,35 @@ type remoteSigning struct {
 	pendingProbeCount atomic.Int32
 }
 
-func (r *remoteSigning) requestSignatures(actions *consensus.Actions) {
+// BeginLease requests a grant in session. renewGrant is called if that becomes outdated.
+func BeginLease(config Config, session *remote.Session, voteLog *signer.Summary, renewGrant func()) (*Remote, *guard.Grant, error) {
+	grant, progress, handoverCount, err := session.BeginLease(config.Trust)
+	if err != nil {
+		return nil, nil, err
+	}
+	return &Remote{
+		self: config.Self, logger: config.Logger, trust: config.Trust, engine: config.Engine, status: config.Status, seals: config.Seals,
+		syncTimer: config.SyncTimer, requestKeyReload: config.RequestKeyReload, voteLog: voteLog, session: session, renewGrant: renewGrant,
+		probeNonce: grant.Probe.Nonce, logState: grant.LogState, handoverCount: handoverCount, sentProgress: progress,
+	}, &grant, nil
+}
+
+// SupplyReceipt shows a signer with a lost vote log the current round.
+func (r *Remote) SupplyReceipt(receipt *protocol.Receipt) {
+	summary, err := r.session.AddReceipt(receipt)
+	r.handleSummary(summary, err)
+	if err != nil {
+		r.session.Close(err)
+	}
+}
+
+func (r *Remote) RequestSignatures(actions *consensus.Actions) {
 	if len(actions.Certificates) > 0 || r.engine.Engine.GetProgress() != r.sentProgress {
 		fromRound := r.sentProgress.Round
 		for _, certificate := range actions.Certificates {
 			fromRound = min(fromRound, certificate.Round)
 		}
-		r.sendCertificates(fromRound)
+		r.SendCertificates(fromRound)
 	}
 	if actions.SignerHorizon != nil && !r.isGrantOutdated {
 		r.sendHorizon(*actions.SignerHorizon, actions.Horizon)
@@ -87,7 +107,7 @@ func (r *remoteSigning) requestSignatures(actions *consensus.Actions) {
 	for _, request := range actions.SignRequests {
 		if r.isGrantOutdated {
 			// The next grant must list every signed statement.
-			r.seals.handleSigned(&request, signer.Signed{}, remote.ErrDisconnected)
+			r.seals.HandleSigned(&request, signer.Signed{}, remote.ErrDisconnected)
 		} else {
 			r.sendStatement(request)
 		}
@@ -100,8 +120,8 @@ func (r *remoteSigning) requestSignatures(actions *consensus.Actions) {
 	}
 }
 
-// sendCertificates brings the signer to the engine's state, given that it holds the round certificates before fromRound.
-func (r *remoteSigning) sendCertificates(fromRound uint64) {
+// SendCertificates brings the signer to the engine's state, given that it holds the round certificates before fromRound.
+func (r *Remote) SendCertificates(fromRound uint64) {
 	isAdmitted := func() bool { return r.self < r.trust.GetVerifier(uint32(r.handoverCount)).MemberSet.NextMemberID }
 	wasAdmitted := isAdmitted()
 	for _, handover := range r.trust.ListHandovers()[r.handoverCount:] {
@@ -136,7 +156,7 @@ func (r *remoteSigning) sendCertificates(fromRound uint64) {
 }
 
 // sendNamedSet lets a joiner's signer open and confirm its vote log before the handover.
-func (r *remoteSigning) sendNamedSet() {
+func (r *Remote) sendNamedSet() {
 	if named := r.engine.Engine.FindNamedSet(); named != nil && named.FindMember(r.self) != nil {
 		r.session.AddNamedSet(named, func(err error) {
 			r.handleResult(err, func(*consensus.Engine, consensus.Instant) {
@@ -147,49 +167,34 @@ func (r *remoteSigning) sendNamedSet() {
 	}
 }
 
-func (r *remoteSigning) handleLogState(state restart.LogState, err error) {
+func (r *Remote) handleLogState(state restart.LogState, err error) {
 	if err == nil && state != r.logState {
 		r.logState = state
 		r.handleResult(nil, func(engine *consensus.Engine, now consensus.Instant) { engine.SetSignerState(now, state) })
 	}
 }
 
-// getRepairableLag may run on any goroutine. It returns the progress of a signer that is behind, or nil while the engine
+// GetRepairableLag may run on any goroutine. It returns the progress of a signer that is behind, or nil while the engine
 // is in a retired member set. The signer refuses that set's certificates unless they lead to its handover, however often they are sent.
-func (r *remoteSigning) getRepairableLag() *wire.Progress {
+func (r *Remote) GetRepairableLag() *wire.Progress {
 	if r.status.GetSnapshot().SetNumber < r.trust.GetLatestVerifier().MemberSet.Number {
 		return nil
 	}
 	return r.reportedProgress.Load()
 }
 
-// lagWatcher notices a signer that stays behind its node. In a stall, no new certificate makes the node resend the
-// missing ones, and the engine does not repeat a refused vote.
-type lagWatcher struct {
-	reported   *wire.Progress
-	reportedAt time.Time
-}
-
-// hasLagLasted reports whether the same report of a lag has been outstanding for timeout.
-func (watcher *lagWatcher) hasLagLasted(reported *wire.Progress, timeout time.Duration) bool {
-	if reported != watcher.reported {
-		watcher.reported, watcher.reportedAt = reported, time.Now()
-	}
-	return reported != nil && time.Since(watcher.reportedAt) >= timeout
-}
-
-func (r *remoteSigning) sendHorizon(horizon signer.Position, floor *signer.Position) {
+func (r *Remote) sendHorizon(horizon signer.Position, floor *signer.Position) {
 	if floor == nil {
 		floor = new(signer.Position)
 	}
 	r.session.SetHorizon(r.probeNonce, horizon, *floor, r.handleSummary)
 }
 
-func (r *remoteSigning) handleSummary(summary signer.Summary, err error) {
+func (r *Remote) handleSummary(summary signer.Summary, err error) {
 	r.handleResult(err, func(*consensus.Engine, consensus.Instant) { *r.voteLog = summary })
 }
 
-func (r *remoteSigning) sendUnlogged(request signer.UnloggedRequest) {
+func (r *Remote) sendUnlogged(request signer.UnloggedRequest) {
 	isForPeer := request.ProbeAnswer != nil || request.RoundReport != nil
 	if isForPeer {
 		if r.pendingProbeCount.Load() >= maxPendingProbeCount {
@@ -210,7 +215,7 @@ func (r *remoteSigning) sendUnlogged(request signer.UnloggedRequest) {
 	})
 }
 
-func (r *remoteSigning) sendStatement(request signer.Request) {
+func (r *Remote) sendStatement(request signer.Request) {
 	finishTiming := r.startTiming()
 	r.session.SignStatement(request, func(signed signer.Signed, err error) {
 		r.handleResult(err, func(engine *consensus.Engine, now consensus.Instant) {
@@ -222,7 +227,7 @@ func (r *remoteSigning) sendStatement(request signer.Request) {
 		if err == nil || errors.Is(err, signer.ErrLogFull) {
 			r.status.IsVoteLogFull.Store(err != nil)
 		}
-		r.seals.handleSigned(&request, signed, err)
+		r.seals.HandleSigned(&request, signed, err)
 	})
 	if prepare, commit := request.Statement, request.Statement; prepare.Type == protocol.TypePrepare {
 		commit.Type = protocol.TypeCommit
@@ -231,17 +236,17 @@ func (r *remoteSigning) sendStatement(request signer.Request) {
 }
 
 // recordKeyState takes the result of a call that needs the keys of the current member set.
-func (r *remoteSigning) recordKeyState(err error) {
+func (r *Remote) recordKeyState(err error) {
 	if errors.Is(err, signer.ErrKeysMissing) {
 		r.status.AreSignerKeysMissing.Store(true)
-		r.membership.RequestKeyReload()
+		r.requestKeyReload()
 	} else if err == nil {
 		r.status.AreSignerKeysMissing.Store(false)
 	}
 }
 
 // startTiming counts a call as a write of the vote log, unless an earlier call is being timed.
-func (r *remoteSigning) startTiming() (finish func(error)) {
+func (r *Remote) startTiming() (finish func(error)) {
 	if r.isTimingWrite.Swap(true) {
 		return func(error) {}
 	}
@@ -255,7 +260,7 @@ func (r *remoteSigning) startTiming() (finish func(error)) {
 }
 
 // handleResult may run on any goroutine. It schedules apply if err is nil, unless the lease ends first.
-func (r *remoteSigning) handleResult(err error, apply func(*consensus.Engine, consensus.Instant)) {
+func (r *Remote) handleResult(err error, apply func(*consensus.Engine, consensus.Instant)) {
 	switch {
 	case err == nil:
 		r.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) {

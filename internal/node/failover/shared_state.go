@@ -1,4 +1,4 @@
-package node
+package failover
 
 import (
 	"context"
@@ -38,12 +38,12 @@ type pageKey struct {
 
 // sharedState exchanges, through the signer, what a member's nodes have accepted, so that it reaches the network from whichever holds the lease.
 type sharedState struct {
-	logger   *slog.Logger
-	trust    *protocol.TrustStore
-	client   *signerClient
-	engine   *core.EngineHandle
-	services *services
-	address  wire.NodeAddress
+	logger  *slog.Logger
+	trust   *protocol.TrustStore
+	client  *SignerClient
+	engine  *core.EngineHandle
+	config  *Config
+	address wire.NodeAddress
 
 	hasOtherNode atomic.Bool
 	holderHealth atomic.Pointer[sharedHealth]
@@ -55,13 +55,6 @@ type sharedState struct {
 	published      map[pageKey]protocol.Hash
 	seals          []seallog.Seal
 	otherAddresses []wire.NodeAddress
-}
-
-func (n *node) newSharedState() *sharedState {
-	return &sharedState{
-		logger: n.logger, trust: n.trust, client: n.signerClient, engine: n.engine, services: &n.services,
-		address: wire.NodeAddress(n.config.AdvertisedAddress),
-	}
 }
 
 func (state *sharedState) publishPage(key pageKey, page *sharedPage) {
@@ -136,8 +129,8 @@ func (state *sharedState) publishLottery(setting lottery.State) {
 
 func (state *sharedState) publishMemberPages() {
 	state.publishSeals(nil)
-	state.publishLottery(state.services.lottery.GetState())
-	directory, pending := state.services.membership.ExportState()
+	state.publishLottery(state.config.Lottery.GetState())
+	directory, pending := state.config.Members.ExportState()
 	state.publishPage(pageKey{remote.TopicMember, addressesPage}, &sharedPage{nodeAddress: state.address, directory: directory})
 	for index := range pending {
 		state.publishPage(pageKey{remote.TopicMember, firstRequestPage + uint16(index)}, &sharedPage{requests: &pending[index]})
@@ -149,12 +142,12 @@ func (state *sharedState) adoptMemberPage(page *sharedPage) {
 		state.adoptSeal(seal)
 	}
 	if page.lottery != nil {
-		if err := state.services.lottery.AdoptState(*page.lottery); err != nil {
+		if err := state.config.Lottery.AdoptState(*page.lottery); err != nil {
 			state.logger.Error("could not adopt the lottery setting of this member's other node", "error", err)
 		}
 	}
 	if page.fork != nil {
-		state.services.evidence.HandleSuspectedFork(page.fork)
+		state.config.Evidence.HandleSuspectedFork(page.fork)
 	}
 	if page.health != nil {
 		state.holderHealth.Store(page.health)
@@ -163,10 +156,10 @@ func (state *sharedState) adoptMemberPage(page *sharedPage) {
 		state.addOtherAddress(page.nodeAddress)
 	}
 	if page.directory != nil {
-		state.services.membership.MergeAddresses(page.directory.Addresses)
+		state.config.Members.MergeAddresses(page.directory.Addresses)
 	}
 	if page.requests != nil {
-		state.services.membership.MergeRequests(page.requests)
+		state.config.Members.MergeRequests(page.requests)
 	}
 }
 
@@ -201,7 +194,7 @@ func (state *sharedState) runHealthSurveys(ctx context.Context) {
 	for channels.WaitForDelay(ctx, memberExchangeInterval) {
 		if state.hasOtherNode.Load() && state.client.HasLinks.Load() && time.Now().After(nextSurveyAt) {
 			nextSurveyAt = time.Now().Add(sharedSurveyInterval)
-			state.publishPage(pageKey{remote.TopicMember, healthPage}, &sharedPage{health: new(sharedHealth(state.services.survey.SurveyMembers()))})
+			state.publishPage(pageKey{remote.TopicMember, healthPage}, &sharedPage{health: new(sharedHealth(state.config.Survey.SurveyMembers()))})
 		}
 	}
 }
@@ -214,11 +207,11 @@ func (state *sharedState) surveyMembers() health.MemberHealth {
 			return health.MemberHealth(*shared)
 		}
 	}
-	return state.services.survey.SurveyMembers()
+	return state.config.Survey.SurveyMembers()
 }
 
 func (state *sharedState) runEvidenceExchange(ctx context.Context) {
-	exchange := state.services.evidence.NewExchange(&state.client.HasLinks)
+	exchange := state.config.Evidence.NewExchange(&state.client.HasLinks)
 	defer exchange.WaitForWorkers()
 	state.runExchange(ctx, remote.TopicEvidence, evidenceExchangeInterval, func(page *sharedPage) {
 		if page.transfer != nil {
