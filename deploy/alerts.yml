@@ -55,7 +55,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The clock is {{ $value | humanizeDuration }} away from the other members' median."}
 
-      # A member in reserve writes no vote for up to an epoch, so the archive's checkpoints count too.
+      # A node that does not sign writes no vote, so the archive's checkpoints count too.
       # A checkpoint syncs several files, and no round waits for it.
       - alert: LaketonSlowSync
         expr: |

@@ -43,7 +43,7 @@ var (
 )
 
 // sendRates keep the bulk lanes below three quarters of the receiver's budget, so that it never stops reading an honest
-// peer, whose votes are on the same stream. A peer of [wire.Version1] has one budget for both, that of classResponse.
+// peer, whose votes are on the same stream.
 var sendRates = [classCount]Rate{ClassSync: {336 << 10, 4224 << 10}, ClassEvidence: {48 << 10, 384 << 10}}
 
 // minSendCosts is the least that a chunk counts against a send rate, which keeps the sender within the frame budget too.

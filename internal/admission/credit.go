@@ -51,7 +51,7 @@ func computeMaxResponseSize(request *wire.HistoryRequest) int {
 }
 
 // ExemptHistoryResponse lets the next byteCount bytes of ClassSync to a peer exceed the send rate. That peer must have
-// asked for history over a link of at least [wire.Version2].
+// asked for history.
 func (c *Controller) ExemptHistoryResponse(to protocol.MemberID, byteCount int) {
 	const chunkHeaderDivisor = 256
 	c.sendCredits.grantCredit(to, byteCount+byteCount/chunkHeaderDivisor)

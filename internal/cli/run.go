@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/logqueue"
 	"laketon.example/laketon/internal/node"
 )
@@ -44,7 +45,11 @@ func newRunCommand() *cobra.Command {
 		}
 		logger, closeLog := openServiceLog(command, configuration.LogLevel, configuration.LogsJSON)
 		defer closeLog()
-		return node.Run(command.Context(), configuration, node.Environment{Logger: logger, ReloadRequests: reloadRequests})
+		host, err := hosttuning.ReadSettings()
+		if err != nil {
+			return err
+		}
+		return node.Run(command.Context(), configuration, node.Environment{Host: host, Logger: logger, ReloadRequests: reloadRequests})
 	}
 	return command
 }

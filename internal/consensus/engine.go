@@ -62,10 +62,6 @@ type Config struct {
 	// Offenders is shared with the node's other services. It and Stamps may be nil.
 	Offenders *admission.Offenders
 	Stamps    payload.StampSource
-	// AsksQuorumFirst makes a coordinator on a local network ask only a quorum to vote, and the others if that is late. It saves
-	// a fifth of the CPU time where all members share one host. It is off by default, because any one slow voter then delays
-	// a batch, and a member with its own machine has CPU time to spare (journal/round-latency.md).
-	AsksQuorumFirst bool
 }
 
 // Engine is one member's state machine. It is not safe for concurrent use.
@@ -109,7 +105,7 @@ func New(config Config, now Instant) *Engine {
 	})
 	e.topology, e.payload, e.recovery = delivery.NewTopology(m, e.sender), payload.New(m, e.sender, config.Stamps), recovery.New(m, config.Signer)
 	e.voter = voter.New(m, e.sender, e.topology, e.pacemaker, e.payload, e.recovery)
-	e.coordinator = coordinator.New(m, e.sender, e.topology, e.pacemaker, e.payload, e.voter, config.AsksQuorumFirst)
+	e.coordinator = coordinator.New(m, e.sender, e.topology, e.pacemaker, e.payload, e.voter)
 	e.collector = coordinator.NewCollector(m, e.pacemaker, &e.payload.Convictions, e.acceptFormed)
 	e.intake, e.requester = catchup.NewIntake(m, e.pacemaker, e.acceptReceived), catchup.NewRequester(m, e.topology)
 	e.distributor = distributor{member: m, sender: e.sender, topology: e.topology, coordinator: e.coordinator}
@@ -192,7 +188,6 @@ func (e *Engine) advanceRound() {
 		}
 		e.resignIfUnable()
 	}
-	e.coordinator.AskReserves()
 	e.coordinator.Audits.SendResponses()
 	e.voter.ReadProposals()
 	e.voter.RequestRepeat()

@@ -1,3 +1,3 @@
-// Package hosttuning holds what only helps many nodes that share one host. Nothing here changes a
-// message or a promise. Each mechanism states its gain, by default at 300 processes, and names its journal entry.
+// Package hosttuning owns the settings of the Go runtime: threads, timers and garbage collection. It also paces the dials of many
+// nodes on one host. No rule of the round depends on it. Each mechanism states its gain, by default at 300 processes.
 package hosttuning

@@ -32,13 +32,8 @@ type ThreadScaler struct {
 }
 
 // NewThreadScaler returns a scaler that signals wake when it needs a call of [ThreadScaler.AdjustThreads].
-func NewThreadScaler(wake chan<- struct{}) (*ThreadScaler, error) {
-	scaler := &ThreadScaler{baseProcs: runtime.GOMAXPROCS(0), wake: wake}
-	var err error
-	if scaler.collectorProcs, err = readPositiveVariable(CollectorProcsVariable); err != nil {
-		return nil, err
-	}
-	return scaler, nil
+func NewThreadScaler(collectorProcs int, wake chan<- struct{}) *ThreadScaler {
+	return &ThreadScaler{baseProcs: runtime.GOMAXPROCS(0), collectorProcs: collectorProcs, wake: wake}
 }
 
 // ReportOverload may be called from any goroutine. It never blocks.

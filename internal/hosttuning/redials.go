@@ -18,9 +18,6 @@ func ComputeRedialRate(nodeCount, memberCount, coreCount int) int {
 	return max(handshakesPerCoreSecond*coreCount/nodeCount, memberCount/2/maxHealSeconds)
 }
 
-// ReadRedialRate returns the value of [RedialRateVariable], or 0 for no limit.
-func ReadRedialRate() (int, error) { return readPositiveVariable(RedialRateVariable) }
-
 // readPositiveVariable returns 0 if the environment variable name is unset.
 func readPositiveVariable(name string) (int, error) {
 	text := os.Getenv(name)

@@ -165,7 +165,6 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 	isCollecting := loop.Engine.IsCollecting()
 	loop.links.IsCollecting.Store(isCollecting)
 	services.threads.AdjustThreads(now.Monotonic, isCollecting)
-	actions.Deadline = services.monitorTicker.RecordPass(now.Monotonic, actions.Deadline)
 	if loop.idlePasses.RecordPass(now.Monotonic, core.GetPeriod(loop.trust), len(actions.Commits) > 0) {
 		services.garbage.CheckHeap()
 		services.evidence.WakeMachine()

@@ -40,10 +40,6 @@ func (n *node) newRouter() *router {
 }
 
 func (n *node) openMesh(linkKey crypto.Signer, peers []transport.Peer) (transport.Network, error) {
-	redialRate, err := hosttuning.ReadRedialRate()
-	if err != nil {
-		return nil, err
-	}
 	listener, err := listenTCP("peer_listen_address", n.config.PeerListenAddress)
 	if err != nil {
 		return nil, err
@@ -61,8 +57,7 @@ func (n *node) openMesh(linkKey crypto.Signer, peers []transport.Peer) (transpor
 		Admission:   n.admission,
 		ReadClock:   n.clock.ReadMonotonic,
 
-		MonitorTicks:      n.services.monitorTicker.GetTicks(),
-		RedialsPerSecond:  redialRate,
+		RedialsPerSecond:  n.environment.Host.RedialsPerSecond,
 		GetDialDelay:      n.computeBackgroundDelay,
 		NeedsAllLinks:     n.links.IsCollecting.Load,
 		MaxAnonymousCount: n.descriptors.AnonymousCount,
@@ -77,7 +72,7 @@ func (n *node) openMesh(linkKey crypto.Signer, peers []transport.Peer) (transpor
 	return mesh, nil
 }
 
-// computeBackgroundDelay keeps the handshakes and proof writes on a shared host between its rounds. While 68 of 300 members restarted
+// computeBackgroundDelay keeps the handshakes on a shared host between its rounds. While 68 of 300 members restarted
 // every 5 s, the share served under honest coordinators rose from 94% to over 99% (journal/one-host-faults.md).
 func (n *node) computeBackgroundDelay() time.Duration {
 	committedAt := time.Duration(n.engine.CommittedAt.Load())

@@ -50,6 +50,7 @@ import (
 // Environment is how a node reaches the outside world. A nil field selects the
 // operating system's facility.
 type Environment struct {
+	Host   hosttuning.Settings
 	Logger *slog.Logger
 	// ReadWallClock returns the time that anchors report. Timeouts do not use it.
 	ReadWallClock func() time.Time
@@ -235,7 +236,7 @@ func (n *node) createEngine() error {
 	}
 	n.engine.Engine = consensus.New(consensus.Config{
 		Genesis: n.trust.GetVerifier(0), Trust: n.trust, MinSetNumber: n.minSetNumber, SelectKeys: n.identity.SelectKeys, Offenders: &n.admission.Offenders,
-		Self: n.identity.ID, Signer: voteLog, Stamps: n.stamps, Random: rand.New(rand.NewChaCha8(seed)), AsksQuorumFirst: hosttuning.IsSharedHost(),
+		Self: n.identity.ID, Signer: voteLog, Stamps: n.stamps, Random: rand.New(rand.NewChaCha8(seed)),
 	}, n.clock.ReadInstant())
 	if n.signerClient != nil {
 		n.engine.Engine.SuspendSigning(n.clock.ReadInstant(), consensus.ReasonStandby)

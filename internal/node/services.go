@@ -22,7 +22,6 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica"
 	"laketon.example/laketon/internal/storage/overflowlog"
-	"laketon.example/laketon/internal/transport"
 )
 
 // services holds what runs beside the engine. The router passes them messages, and the voting loop the engine's actions.
@@ -43,7 +42,6 @@ type services struct {
 	threads      *hosttuning.ThreadScaler
 	garbage      *hosttuning.GarbageScheduler
 
-	monitorTicker *hosttuning.PassTicker
 	// overflowCertificates holds those that overflow had at the start.
 	overflowCertificates []*protocol.LeaderCertificate
 	// failover is nil without a remote signer.
@@ -91,16 +89,13 @@ func (n *node) createServices() (err error) {
 	n.server.AddLotteryRoute(s.lottery)
 	s.stamps = stamps.New(n.trust, n.stamps, n.links, n.feed, n.accused)
 	n.createSigningBackend()
-	if s.threads, err = hosttuning.NewThreadScaler(n.engine.Inbox.Wake); err != nil {
-		return err
-	}
+	s.threads = hosttuning.NewThreadScaler(n.environment.Host.CollectorProcs, n.engine.Inbox.Wake)
 	s.metrics.GetCertificateAge, s.metrics.SurveyMembers, s.metrics.Evidence = s.survey.GetCertificateAge, s.survey.SurveyMembers, s.evidence
 	s.metrics.IsStandingOut, s.metrics.IsArchiveFailing = s.lottery.IsStandingOut, s.persistence.IsFailing
 	if s.failover != nil {
 		s.metrics.SurveyMembers = s.failover.SurveyMembers
 	}
 	s.garbage = hosttuning.NewGarbageScheduler()
-	s.monitorTicker = hosttuning.NewPassTicker(transport.MonitorInterval)
 	n.server.SetOverloadHandler(s.threads.ReportOverload)
 	n.server.AddPageRoutes(api.OverviewSource{IsLinked: n.links.IsLinked, ListNonvoters: s.survey.ListNonvoters, ReadWallClock: n.environment.ReadWallClock})
 	return nil

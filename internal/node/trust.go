@@ -6,6 +6,7 @@ import (
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/descriptors"
+	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/node/members"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/storage/archive"
@@ -31,7 +32,7 @@ func (n *node) loadTrustStore() (err error) {
 	if err := n.loadOverflowHandovers(); err != nil {
 		return err
 	}
-	limitGarbage(len(n.trust.ListHandovers()))
+	hosttuning.LimitGarbage(len(n.trust.ListHandovers()))
 	n.descriptors, err = descriptors.ComputeBudget(descriptors.ReadLimit(), n.getVerifier().GetMemberCount())
 	return err
 }

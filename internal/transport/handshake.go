@@ -48,7 +48,7 @@ func isAccessDenied(err error) bool {
 	return isOperationErr && operationErr.Err.Error() == alertAccessDenied.Error()
 }
 
-// hello is the first message of each end inside TLS, as two big-endian integers. In wire.Version2 the
+// hello is the first message of each end inside TLS, as two big-endian integers. The
 // token for the receiver's datagrams follows.
 type hello struct {
 	// InstanceID is random and identifies the sending process.
@@ -139,7 +139,7 @@ func (m *Mesh) establishLink(linkSocket *socket, peer *peerState, isDialer bool)
 		peer.nextDialAt.Store(int64(now + m.config.Admission.ChargeDial(now, peer.getMemberID())))
 	}
 	if err != nil {
-		return fmt.Errorf("TLS handshake: %w", err)
+		return fmt.Errorf("TLS handshake with peer=%d for protocol=%s: %w", peer.id, formatProtocolName(m.config.NetworkID), err)
 	}
 	if !m.isSequencerFor(peer) {
 		if err := l.writeHello(); err != nil {

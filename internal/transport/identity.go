@@ -15,9 +15,9 @@ import (
 	"slices"
 )
 
-// formatProtocolName returns the ALPN name of a version of the peer protocol on one network.
-func formatProtocolName(version int, networkID [32]byte) string {
-	return fmt.Sprintf("laketon-link/%d/%x", version, networkID)
+// formatProtocolName returns the ALPN name of the peer protocol on one network.
+func formatProtocolName(networkID [32]byte) string {
+	return fmt.Sprintf("laketon-link/3/%x", networkID)
 }
 
 // identity is the local key with the TLS configuration that presents it, in either role.
@@ -68,7 +68,7 @@ func newIdentity(signer crypto.Signer, networkID [32]byte) (*identity, error) {
 		ClientAuth:   tls.RequireAnyClientCert,
 		// configureTLS replaces chain verification with a comparison to the pinned keys.
 		InsecureSkipVerify: true, //nolint:gosec
-		NextProtos:         []string{formatProtocolName(3, networkID)},
+		NextProtos:         []string{formatProtocolName(networkID)},
 		// The cheapest key exchange in this TLS library; see journal/peer-links.md.
 		CurvePreferences:            []tls.CurveID{tls.CurveP256},
 		SessionTicketsDisabled:      true,

@@ -9,9 +9,6 @@ import (
 	"laketon.example/laketon/internal/channels"
 )
 
-// MonitorInterval is the time between two inspections of a link.
-const MonitorInterval = monitorInterval
-
 const (
 	monitorInterval = 500 * time.Millisecond
 	// A link that has retransmitted twice, and received nothing for minSilence, is closed if its peer also accepts no new
@@ -85,22 +82,9 @@ func (monitor *linkMonitor) takeLinks(spare []*link) []*link {
 	return links
 }
 
-// waitForTick reports whether the mesh is still open.
-func (m *Mesh) waitForTick() bool {
-	if m.config.MonitorTicks == nil {
-		return channels.WaitForDelay(m.lifetime, monitorInterval)
-	}
-	select {
-	case <-m.lifetime.Done():
-		return false
-	case <-m.config.MonitorTicks:
-		return true
-	}
-}
-
 func (m *Mesh) runMonitor() {
 	var links []*link
-	for m.waitForTick() {
+	for channels.WaitForDelay(m.lifetime, monitorInterval) {
 		m.monitor.recordInspection(m.config.ReadClock())
 		links = m.monitor.takeLinks(links)
 		unreadAllowance := maxUnreadSize

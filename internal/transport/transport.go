@@ -163,6 +163,4 @@ type Config struct {
 	GetDialDelay func() time.Duration
 	// NeedsAllLinks, if set, lifts both while it returns true. It is called concurrently.
 	NeedsAllLinks func() bool
-	// MonitorTicks, if set, replaces the timer of the link monitor. The caller signals it at a mean interval of MonitorInterval.
-	MonitorTicks <-chan struct{}
 }

@@ -21,6 +21,7 @@ import (
 
 	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/fairshare"
+	"laketon.example/laketon/internal/hosttuning"
 )
 
 // The callers that hold the most leave these fractions of the limit free. So new connections are refused
@@ -108,7 +109,7 @@ func NewListener(ctx context.Context, listener net.Listener, config Config) (*Li
 		socketBuffers: fairshare.NewSemaphore(config.MaxSocketBufferSize), connections: fairshare.NewSemaphore(config.MaxConnections),
 		accepted: make(chan acceptResult), closed: make(chan struct{}), drained: make(chan struct{}),
 	}
-	collector.maxSize.Add(config.MaxHeapSize)
+	hosttuning.ClientMemory.AddMaxSize(config.MaxHeapSize)
 	go budgeted.acceptSockets(ctx)
 	return budgeted, nil
 }
@@ -127,7 +128,7 @@ func (listener *Listener) Accept() (net.Conn, error) {
 func (listener *Listener) Close() error {
 	listener.closeOnce.Do(func() {
 		close(listener.closed)
-		collector.maxSize.Add(-listener.config.MaxHeapSize)
+		hosttuning.ClientMemory.AddMaxSize(-listener.config.MaxHeapSize)
 	})
 	listener.idle.closeConnections()
 	return listener.Listener.Close()
@@ -179,7 +180,7 @@ func (listener *Listener) canGrow(growth int64) bool {
 
 func (listener *Listener) addSize(growth int64) {
 	listener.heapSize.Add(growth)
-	collector.addSize(growth)
+	hosttuning.ClientMemory.AddLeasedSize(growth)
 }
 
 // needsReserve reports whether one more connection for the caller of c would be part of the reserve for refusals.

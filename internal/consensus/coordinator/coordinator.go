@@ -22,10 +22,6 @@ type Coordinator struct {
 	topology  *delivery.Topology
 	pacemaker *pacemaker.Pacemaker
 	voter     *voter.Voter
-	// asksQuorumFirst is consensus.Config.AsksQuorumFirst.
-	asksQuorumFirst bool
-	// reservesResumeBatch is the first batch that may hold members in reserve again.
-	reservesResumeBatch uint64
 	// proposal is this member's latest, or nil.
 	proposal *ownProposal
 	// clockNoticeAt is the latest attempt for which a clock notice was sent.
@@ -33,10 +29,10 @@ type Coordinator struct {
 }
 
 // New returns the coordinator of member.
-func New(member *local.Member, sender *delivery.Sender, topology *delivery.Topology, timers *pacemaker.Pacemaker, content *payload.Payload, ownVoter *voter.Voter, asksQuorumFirst bool) *Coordinator {
+func New(member *local.Member, sender *delivery.Sender, topology *delivery.Topology, timers *pacemaker.Pacemaker, content *payload.Payload, ownVoter *voter.Voter) *Coordinator {
 	return &Coordinator{
 		anchorPool: anchorPool{member: member, payload: content}, Audits: AuditServer{member: member},
-		sender: sender, topology: topology, pacemaker: timers, voter: ownVoter, asksQuorumFirst: asksQuorumFirst,
+		sender: sender, topology: topology, pacemaker: timers, voter: ownVoter,
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/scenario"
 	"laketon.example/laketon/internal/lab/wan"
@@ -118,7 +119,11 @@ func Run(ctx context.Context, options Options) (err error) {
 			}
 		}
 	}
-	environment := node.Environment{Logger: m.logger, ReadWallClock: m.readWallClock, OpenNetwork: m.openNetwork}
+	host, err := hosttuning.ReadSettings()
+	if err != nil {
+		return err
+	}
+	environment := node.Environment{Host: host, Logger: m.logger, ReadWallClock: m.readWallClock, OpenNetwork: m.openNetwork}
 	if slices.Contains(m.settings.FaultyDiskMembers, m.id) {
 		environment.OpenVoteLog, environment.OpenArchive = m.openVoteLog, m.openArchive
 		// The overflow log is preallocated, so a full disk does not fail its writes.

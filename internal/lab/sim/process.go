@@ -90,7 +90,7 @@ func (m *member) startProcess(storage *disk) *process {
 	}
 	p.stamps = p.startStampClients()
 	config := consensus.Config{
-		Genesis: s.verifier, Self: m.id, Signer: p.signer, Stamps: p.stamps, AsksQuorumFirst: s.scenario.AsksQuorumFirst,
+		Genesis: s.verifier, Self: m.id, Signer: p.signer, Stamps: p.stamps,
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Offenders: &p.admission.Offenders,
 	}
 	p.membership = p.connectMembership(&config)

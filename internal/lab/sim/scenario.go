@@ -42,8 +42,6 @@ type Scenario struct {
 	BlockedUDPCount int
 	// CoreCount, unless 0, is the number of cores of an honest member, whose work then takes time.
 	CoreCount int
-	// AsksQuorumFirst is that of consensus.Config.
-	AsksQuorumFirst bool
 	// MaxJobDelay bounds a further delay of each verification job.
 	MaxJobDelay time.Duration
 	// MaxSyncDelay bounds the duration of a vote log write.
@@ -134,7 +132,6 @@ func GenerateScenario(seed uint64, memberCount int) Scenario {
 	}
 	scenario.BlockedUDPCount = pickOne(random, 0, 0, 0, random.IntN(memberCount+1))
 	scenario.BlockedUDPCount = max(scenario.BlockedUDPCount, pickOne(random, 0, 0, 0, 0, 0, random.IntN(memberCount+1)))
-	scenario.AsksQuorumFirst = seed%4 == 0
 	scenario.CoreCount, scenario.MaxJobDelay = pickOne(random, 0, 1, 4), pickDuration(random, time.Millisecond, 0, 1, 10)
 	return scenario
 }

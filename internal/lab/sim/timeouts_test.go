@@ -243,26 +243,6 @@ func TestSilentSuccessorCostsNoSlotAcrossRegions(t *testing.T) {
 	require.Less(t, measureService(t, s, 3, killed, paused).maxWait, 450*time.Millisecond)
 }
 
-// A reserve hears nothing until the commit certificate.
-func TestNewReserveOutwaitsTheCommitPhase(t *testing.T) {
-	t.Parallel()
-	scenario := NewHealthyScenario(1, 10)
-	scenario.AsksQuorumFirst = true
-	s := New(scenario)
-	delayMessages(s, map[string]time.Duration{"Anchor": 40 * time.Millisecond, "commit certificate": 100 * time.Millisecond})
-	s.runFor(80*s.getPeriod() + s.getPeriod()*9/10)
-	isLost := false
-	s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool {
-		isDropped := !isLost && getMessageKind(message) == "commit vote"
-		isLost = isLost || isDropped
-		return isDropped
-	}})
-	skipVoteCount := countMessages(s, "skip vote")
-	s.runFor(4 * s.getPeriod())
-	require.True(t, isLost)
-	require.Zero(t, *skipVoteCount)
-}
-
 // delayByRegion puts member i in region i mod 3, and adds the one-way delay between two regions to each message.
 func delayByRegion(s *Simulation, delays [3][3]time.Duration) {
 	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {

@@ -91,7 +91,7 @@ func (b *board) findNextPage(reader *contender, afterVersion uint64) page {
 	return page{}
 }
 
-// PublishPage offers content, of at most MaxPageSize bytes, to the member's other nodes. It does not block, and does nothing with a signer of version 1.
+// PublishPage offers content, of at most MaxPageSize bytes, to the member's other nodes. It does not block.
 func (session *Session) PublishPage(topic Topic, number uint16, content []byte) {
 	session.startCall(&request{method: methodPublishPage, topic: topic, pageNumber: number, text: string(content)}, ignoreResponse)
 }

@@ -80,7 +80,7 @@ func (client *Client) openSession(ctx context.Context) (*Session, error) {
 	defer cancel()
 	connection, err := (&tls.Dialer{Config: tlsConfig}).DialContext(dialContext, "tcp", client.Config.Address)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("protocol=%s: %w", protocolName, err)
 	}
 	return startSession(ctx, connection.(*tls.Conn)), nil
 }

@@ -68,7 +68,6 @@ func (identity *Identity) RequestReadiness(statement protocol.Readiness) (protoc
 }
 
 // CheckApplicant returns nil if the signer will be able to vote as the joining member with the expected checksums, which may be nil.
-// A signer of version 1 checks nothing.
 func (identity *Identity) CheckApplicant(expected *protocol.KeyChecksums) error {
 	_, err := identity.client.performCall(&request{method: methodCheckApplicant, identityKey: identity.identityKey, checksums: expected})
 	return err

@@ -39,7 +39,7 @@ type contender struct {
 	// pendingCount counts the ordered calls without a response. It has been above 0 since pendingAt.
 	pendingCount int
 	pendingAt    time.Time
-	// reach is nil until the node reports one, which a node of protocol version 1 never does.
+	// reach is nil until the node reports one.
 	reach         *Reach
 	queryDuration time.Duration
 	// These are the latest times at which the node's reach lacked a quorum, and was no better than the holder's.

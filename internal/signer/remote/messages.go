@@ -26,9 +26,11 @@ const (
 	maxGenerationCount = 256
 )
 
-// listProtocolNames returns the ALPN names, the preferred one first. They make a node of another network or of an unknown version fail the handshake.
+const protocolName = "laketon-signer/3"
+
+// listProtocolNames returns the ALPN name. It makes a node of another network or of another version fail the handshake.
 func listProtocolNames(networkID protocol.Hash) []string {
-	return []string{fmt.Sprintf("laketon-signer/2/%x", networkID[:])}
+	return []string{fmt.Sprintf("%s/%x", protocolName, networkID[:])}
 }
 
 type method uint8

@@ -39,7 +39,7 @@ func (reach *Reach) isBetterThan(holder *Reach) bool {
 	return reach.HasQuorum || holder.IsIsolated && reach.MemberCount > holder.MemberCount
 }
 
-// ReportReach does not block, and does nothing with a signer of version 1.
+// ReportReach does not block.
 func (session *Session) ReportReach(reach Reach) {
 	session.startCall(&request{method: methodReportReach, reach: reach}, ignoreResponse)
 }

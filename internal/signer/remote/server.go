@@ -85,7 +85,7 @@ func (s *server) acceptNodes(ctx context.Context, listener net.Listener, tlsConf
 		defer context.AfterFunc(ctx, session.closeConnection)()
 		err := s.admitSession(session)
 		if removeAnonymous(); err != nil {
-			reportError(fmt.Errorf("%s: %w", connection.RemoteAddr(), err))
+			reportError(fmt.Errorf("%s: handshake for protocol=%s: %w", connection.RemoteAddr(), protocolName, err))
 			return
 		}
 		limiter.IsComplete = true

@@ -1,4 +1,4 @@
-package budget
+package hosttuning
 
 import (
 	"math"
@@ -16,7 +16,7 @@ func TestHeapGoalStaysWithinBudgetAfterLoad(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
 	synctest.Test(t, func(t *testing.T) {
 		const maxSize = 128 << 20
-		var control collectorControl
+		var control MemoryLimiter
 		control.maxSize.Store(maxSize)
 		readGoalAfter := func(liveSize int, delay time.Duration) int64 {
 			live := make([]byte, liveSize)
@@ -31,10 +31,10 @@ func TestHeapGoalStaysWithinBudgetAfterLoad(t *testing.T) {
 			return readGoalAfter(0, time.Second)
 		}
 		runtime.GC()
-		control.addSize(maxSize)
+		control.AddLeasedSize(maxSize)
 		assert.Greater(t, readGoalDuring(maxSize/8), int64(maxSize/2), "a light load is collected rarely")
 		assert.Greater(t, readGoalDuring(2*maxSize), int64(2*maxSize+maxSize/8), "live memory beyond the budget leaves room for garbage")
-		control.addSize(-maxSize)
+		control.AddLeasedSize(-maxSize)
 		assert.Less(t, readGoalAfter(maxSize, time.Second), int64(maxSize*5/4), "the limit outlasts the leases")
 		assert.Less(t, readGoalAfter(maxSize, time.Minute), int64(maxSize/4))
 		assert.Equal(t, 100, readCollectionPercent())

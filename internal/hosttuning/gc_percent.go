@@ -1,4 +1,4 @@
-package node
+package hosttuning
 
 import (
 	"math"
@@ -19,9 +19,9 @@ func computeGCPercent(handoverCount int) int {
 	return 10 * int(math.Ceil(defaultGCPercent/10*workingHeapSize/liveSize))
 }
 
-// limitGarbage keeps the runtime from doubling the memory of the handovers, which never become garbage. An explicit GOGC turns it off.
+// LimitGarbage keeps the runtime from doubling the memory of the handovers, which never become garbage. An explicit GOGC turns it off.
 // It must precede the API's listeners, whose memory budget saves and restores the setting. See journal/old-networks.md.
-func limitGarbage(handoverCount int) {
+func LimitGarbage(handoverCount int) {
 	if percent := computeGCPercent(handoverCount); percent < defaultGCPercent && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(percent)
 	}

@@ -1,4 +1,4 @@
-package budget
+package hosttuning
 
 import (
 	"runtime/debug"
@@ -21,16 +21,21 @@ const (
 	garbageDivisor = 8
 )
 
-// collectorControl is shared by all listeners, as the garbage collector is.
-type collectorControl struct {
+// MemoryLimiter is shared by all listeners, as the garbage collector is.
+type MemoryLimiter struct {
 	// These are sums over the listeners.
 	leasedSize, maxSize atomic.Int64
 	isActive            atomic.Bool
 }
 
-var collector collectorControl
+// ClientMemory accounts for the memory of all API clients of this process.
+var ClientMemory MemoryLimiter
 
-func (control *collectorControl) addSize(growth int64) {
+// AddMaxSize changes the number of bytes that clients may lease.
+func (control *MemoryLimiter) AddMaxSize(growth int64) { control.maxSize.Add(growth) }
+
+// AddLeasedSize changes the number of bytes that clients have leased.
+func (control *MemoryLimiter) AddLeasedSize(growth int64) {
 	if control.leasedSize.Add(growth) >= minBusySize && !control.isActive.Load() && !control.isActive.Swap(true) {
 		// The last cycle precedes most of these leases. The process keeps the usual room for its own garbage.
 		usedSize, liveSize := readMemoryUse()
@@ -39,7 +44,7 @@ func (control *collectorControl) addSize(growth int64) {
 }
 
 // limitMemory returns once the listeners are idle. ownSize is the memory of the process without clients.
-func (control *collectorControl) limitMemory(ownSize int64) {
+func (control *MemoryLimiter) limitMemory(ownSize int64) {
 	defaultLimit, defaultPercent := debug.SetMemoryLimit(-1), readCollectionPercent()
 	debug.SetGCPercent(percentFactor * defaultPercent)
 	for limit, remainingTickCount := int64(0), idleTickCount; remainingTickCount > 0; remainingTickCount-- {
@@ -59,7 +64,7 @@ func (control *collectorControl) limitMemory(ownSize int64) {
 	debug.SetGCPercent(defaultPercent)
 	debug.SetMemoryLimit(defaultLimit)
 	control.isActive.Store(false)
-	control.addSize(0)
+	control.AddLeasedSize(0)
 }
 
 func computeMemoryLimit(ownSize, usedSize, maxLeasedSize int64) int64 {

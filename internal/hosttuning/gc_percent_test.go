@@ -1,4 +1,4 @@
-package node
+package hosttuning
 
 import (
 	"runtime/debug"
@@ -15,7 +15,7 @@ func TestHandoversLowerGCPercentUnlessItIsSet(t *testing.T) {
 		handoverCount, expectedPercent int
 	}{{"", 0, initialPercent}, {"", 1000, initialPercent}, {"", 12_000, 50}, {"", 1_000_000, 10}, {"123", 12_000, initialPercent}} {
 		t.Setenv("GOGC", test.variable)
-		limitGarbage(test.handoverCount)
+		LimitGarbage(test.handoverCount)
 		assert.Equal(t, test.expectedPercent, debug.SetGCPercent(initialPercent), "%+v", test)
 	}
 }
