@@ -121,7 +121,7 @@ type Manager struct {
 
 // New returns a manager that continues from state, a value of Config.SaveState, or nil.
 // It verifies state, and leaves out whatever is damaged or out of date.
-func New(config Config, now consensus.Instant, state []byte) *Manager {
+func New(config Config, now protocol.Instant, state []byte) *Manager {
 	if config.Checker == nil {
 		config.Checker = curveChecker{}
 	}
@@ -148,7 +148,7 @@ func New(config Config, now consensus.Instant, state []byte) *Manager {
 
 // SetHead supplies the engine's latest certificate. An idle manager needs it only
 // before other events, and when its NextMemberSetHash or its member set changes or ends.
-func (m *Manager) SetHead(now consensus.Instant, head *protocol.LeaderCertificate) {
+func (m *Manager) SetHead(now protocol.Instant, head *protocol.LeaderCertificate) {
 	m.now = now
 	if head != nil {
 		m.head = head

@@ -3,7 +3,6 @@ package membership
 import (
 	"time"
 
-	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/wire"
@@ -12,7 +11,7 @@ import (
 // sharedState is what all parts of a manager use: the time, the member sets, the peers and the pending actions.
 type sharedState struct {
 	config Config
-	now    consensus.Instant
+	now    protocol.Instant
 	// verifier is that of the latest trusted member set. previous is that of the set before it, or nil.
 	verifier, previous *protocol.Verifier
 	// head is the engine's latest certificate, or the genesis header.

@@ -2,8 +2,6 @@ package membership
 
 import (
 	"crypto/sha256"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -106,39 +104,25 @@ func TestAcceptNamedChangeAfterItsExpiry(t *testing.T) {
 
 func TestStateOpensFromOneFileOrTwo(t *testing.T) {
 	c := newTestCluster(t, 0)
-	m, directory := c.running[0], t.TempDir()
+	m := c.running[0]
 	require.NoError(t, m.SubmitRequests(&wire.SetRequests{Change: c.BuildSuccession(testnet.Edit{Leaving: idList{6}}).Change}))
 	earlierState := m.state
 	c.advancePeriods(refusalPeriodCount)
 	require.EqualValues(t, 2, m.state[0])
-	requireState := func(expected []byte) {
-		t.Helper()
-		actual, err := ReadState(directory)
-		require.NoError(t, err)
-		require.Equal(t, expected, actual)
-	}
-	path := filepath.Join(directory, stateFileName)
-	requireState(nil)
-	require.NoError(t, os.WriteFile(path, m.state, 0o600))
-	requireState(m.state)
-
-	require.NoError(t, WriteState(directory, m.state))
-	requireState(m.state)
+	require.Equal(t, m.state, MergeReadinessFile(m.state, nil))
 
 	var state storedState
 	require.NoError(t, codec.Decode(m.state, &state))
 	readiness := state.readiness
 	state.readiness = nil
 	content := codec.Encode(&state)
-	require.NoError(t, os.WriteFile(path, content, 0o600))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, readinessFileName), codec.Encode(&readinessFile{sha256.Sum256(content), readiness}), 0o600))
-	requireState(m.state)
+	readinessContent := codec.Encode(&readinessFile{sha256.Sum256(content), readiness})
+	require.Equal(t, m.state, MergeReadinessFile(content, readinessContent))
 	require.EqualValues(t, 1, content[0])
 	require.Len(t, New(m.config, m.now, content).ListCandidates(), 1)
 
 	// The readiness file does not apply to another state.
-	require.NoError(t, WriteState(directory, earlierState))
-	requireState(earlierState)
+	require.Equal(t, earlierState, MergeReadinessFile(earlierState, readinessContent))
 }
 
 func TestRestartedNodeRefusesChangeBesidePendingOne(t *testing.T) {

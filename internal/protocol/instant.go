@@ -1,5 +1,7 @@
 package protocol
 
+import "time"
+
 // ComputeEarliestTime returns the earliest time that the batch distance batches
 // after header can have. Each batch lies in a later slot than its parent, on the
 // slot grid of its own member set. isKnown is false if header hands over to a set
@@ -37,4 +39,20 @@ func (store *TrustStore) IsLastAt(header *Header, instantUnixMillis int64, getCh
 		err = CheckSameHistory(header, child)
 	}
 	return err == nil && child.Batch == header.Batch+1 && child.TimeUnixMillis > instantUnixMillis, err
+}
+
+// Instant is one reading of a member's two clocks.
+type Instant struct {
+	// Monotonic drives all timeouts. Its origin is arbitrary.
+	Monotonic time.Duration
+	// UnixNanos is the wall clock, which may be wrong and may step.
+	UnixNanos int64
+}
+
+// GetUnixMillis returns the wall clock in the unit of anchors and headers.
+func (instant Instant) GetUnixMillis() int64 { return instant.UnixNanos / int64(time.Millisecond) }
+
+// ConvertToUnixMillis returns the wall time of an earlier monotonic time, by the present wall clock.
+func (instant Instant) ConvertToUnixMillis(monotonic time.Duration) int64 {
+	return instant.GetUnixMillis() - (instant.Monotonic - monotonic).Milliseconds()
 }

@@ -12,20 +12,7 @@ import (
 )
 
 // Instant is one reading of a member's two clocks.
-type Instant struct {
-	// Monotonic drives all timeouts. Its origin is arbitrary.
-	Monotonic time.Duration
-	// UnixNanos is the wall clock, which may be wrong and may step.
-	UnixNanos int64
-}
-
-// GetUnixMillis returns the wall clock in the unit of anchors and headers.
-func (instant Instant) GetUnixMillis() int64 { return instant.UnixNanos / int64(time.Millisecond) }
-
-// ConvertToUnixMillis returns the wall time of an earlier monotonic time, by the present wall clock.
-func (instant Instant) ConvertToUnixMillis(monotonic time.Duration) int64 {
-	return instant.GetUnixMillis() - (instant.Monotonic - monotonic).Milliseconds()
-}
+type Instant = protocol.Instant
 
 // Actions is the work that the caller of Engine.AdvanceState must perform.
 type Actions struct {

@@ -24,6 +24,7 @@ import (
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/storage/handoverlog"
+	"laketon.example/laketon/internal/storage/membershipstate"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 )
@@ -108,7 +109,7 @@ func New(config Config) (*Service, error) {
 
 func newService(config Config, applicantKey *protocol.PublicKey) (*Service, error) {
 	settings := config.Identity.config
-	state, err := membership.ReadState(settings.DataDirectory)
+	state, err := membershipstate.ReadState(settings.DataDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -141,7 +142,7 @@ func newService(config Config, applicantKey *protocol.PublicKey) (*Service, erro
 		SaveState: func(state []byte) error {
 			err := config.Handovers.Sync()
 			if err == nil {
-				err = membership.WriteState(settings.DataDirectory, state)
+				err = membershipstate.WriteState(settings.DataDirectory, state)
 			}
 			if err != nil && !hasFailed {
 				config.Logger.Error("this node supports no new member set until its data directory is writable", "error", err)

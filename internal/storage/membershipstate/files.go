@@ -1,17 +1,15 @@
-package membership
+// Package membershipstate stores the state of package membership in a data directory.
+package membershipstate
 
 import (
-	"crypto/sha256"
 	"errors"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
 	"syscall"
 
 	"laketon.example/laketon/internal/atomicfile"
-	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/membership"
 )
 
 // Earlier releases stored a state of version 1 and its readiness in two files.
@@ -20,19 +18,6 @@ const (
 	readinessFileName = "membership.readiness"
 )
 
-// readinessFile holds what version 1 of storedState lacks.
-type readinessFile struct {
-	// stateHash is the SHA-256 of the state file to which readiness belongs.
-	stateHash protocol.Hash
-	readiness []storedReadiness
-}
-
-func (file *readinessFile) Transcode(c *codec.Codec) {
-	c.Constant("version", 1)
-	file.stateHash.Transcode(c)
-	codec.Slice(c, &file.readiness, math.MaxUint16)
-}
-
 func ignoreMissingFile(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -40,7 +25,7 @@ func ignoreMissingFile(err error) error {
 	return err
 }
 
-// WriteState makes encoded, an argument of Config.SaveState, durable in dataDirectory.
+// WriteState makes encoded, an argument of membership.Config.SaveState, durable in dataDirectory.
 func WriteState(dataDirectory string, encoded []byte) error {
 	if err := atomicfile.WriteFile(filepath.Join(dataDirectory, stateFileName), encoded, 0o644); err != nil {
 		return err
@@ -57,18 +42,12 @@ func readOptionalFile(path string) ([]byte, error) {
 	return content, ignoreMissingFile(err)
 }
 
-// ReadState returns the state for [New] that dataDirectory holds, or nil.
+// ReadState returns the state for [membership.New] that dataDirectory holds, or nil.
 func ReadState(dataDirectory string) ([]byte, error) {
 	content, stateErr := readOptionalFile(filepath.Join(dataDirectory, stateFileName))
 	readinessContent, readinessErr := readOptionalFile(filepath.Join(dataDirectory, readinessFileName))
 	if err := errors.Join(stateErr, readinessErr); err != nil {
 		return nil, err
 	}
-	var state storedState
-	var file readinessFile
-	if codec.Decode(readinessContent, &file) == nil && file.stateHash == sha256.Sum256(content) && codec.Decode(content, &state) == nil {
-		state.readiness = file.readiness
-		content = codec.Encode(&state)
-	}
-	return content, nil
+	return membership.MergeReadinessFile(content, readinessContent), nil
 }
