@@ -117,10 +117,11 @@ func (v *Verifier) VerifyIdentitySignature(signerIndex int, message []byte, sign
 }
 
 // VerifyQuorum returns nil if certificate is a vote signed by at least
-// QuorumSize distinct members.
+// the threshold of its type: QuorumSize distinct members, or one more for abstentions.
 func (v *Verifier) VerifyQuorum(certificate *SignedStatement) error {
-	if signerCount := certificate.Signers.CountMembers(); signerCount < v.QuorumSize {
-		return fmt.Errorf("%w: round=%d signerCount=%d, expected at least %d", ErrNoQuorum, certificate.Round, signerCount, v.QuorumSize)
+	threshold := certificate.Type.ComputeThreshold(v.GetMemberCount())
+	if signerCount := certificate.Signers.CountMembers(); signerCount < threshold {
+		return fmt.Errorf("%w: round=%d signerCount=%d, expected at least %d", ErrNoQuorum, certificate.Round, signerCount, threshold)
 	}
 	// A proposal or seal has one signer, so it fails here or above.
 	return v.VerifyStatement(certificate)
@@ -181,8 +182,9 @@ func (v *Verifier) BuildSignedSeal(header *Header, claim *SealClaim) (*SignedSta
 
 // VerifyEvidence returns the ids of the members that evidence proves faulty, in ascending order.
 func (v *Verifier) VerifyEvidence(evidence *Evidence) ([]MemberID, error) {
-	if !evidence.First.ConflictsWith(&evidence.Second.Statement) {
-		return nil, fmt.Errorf("verify evidence: %w: %s, and %s", ErrNoConflict, evidence.First.Statement, evidence.Second.Statement)
+	if first, second := &evidence.First, &evidence.Second; !first.FormsEvidenceWith(second) {
+		return nil, fmt.Errorf("verify evidence: %w: %s with signerCount=%d, and %s with signerCount=%d",
+			ErrNoConflict, first.Statement, first.Signers.CountMembers(), second.Statement, second.Signers.CountMembers())
 	}
 	accused := evidence.ComputeAccused()
 	if accused.CountMembers() == 0 {

@@ -44,7 +44,7 @@ func newStatement(signed protocol.SignedStatement) Statement {
 	} else {
 		statement.Round = &signed.Round
 	}
-	if signed.Type != protocol.TypeSkip {
+	if !signed.Type.SkipsRound() {
 		statement.HeaderHash = &signed.HeaderHash
 	}
 	return statement
