@@ -3,6 +3,7 @@
 package admission
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,9 +39,10 @@ type Controller struct {
 	Offenders Offenders
 
 	// flooders is separate, because their signatures are still worth verifying when others relay them.
-	flooders Offenders
-	budgets  atomic.Pointer[budgets]
-	roles    roleTable
+	flooders  Offenders
+	budgets   atomic.Pointer[budgets]
+	roles     roleTable
+	suspended atomic.Pointer[[]protocol.MemberID]
 
 	receiveCredits, sendCredits creditTable
 
@@ -66,6 +68,15 @@ func (c *Controller) ResizeBudgets(period time.Duration, memberCount int) {
 // IsExpelled reports whether id is an offender, has flooded or has exceeded its restriction. The caller closes its links, and opens none.
 func (c *Controller) IsExpelled(now time.Duration, id protocol.MemberID) bool {
 	return c.Offenders.ContainsMember(now, id) || c.flooders.ContainsMember(now, id) || c.roles.isExpelled(now, id)
+}
+
+// SuspendReads replaces the members whose input the node cannot take yet, because they have exceeded a rate that only a service can measure.
+func (c *Controller) SuspendReads(ids []protocol.MemberID) { c.suspended.Store(&ids) }
+
+// IsSuspended reports whether the caller must leave the links of id unread.
+func (c *Controller) IsSuspended(id protocol.MemberID) bool {
+	ids := c.suspended.Load()
+	return ids != nil && slices.Contains(*ids, id)
 }
 
 // DetectVotingFlood counts a frame of ClassVoting, and expels from if it floods. The caller omits the frames that have
@@ -159,6 +170,9 @@ func (c *Controller) ChargeDatagram(now time.Duration, from protocol.MemberID) D
 		if verdict = max(verdict, DatagramExcess); !b.excessDatagrams.AdmitCost(now, from, 1) {
 			verdict = DatagramFlood
 		}
+	}
+	if c.IsSuspended(from) {
+		verdict = max(verdict, DatagramExcess)
 	}
 	if verdict == DatagramFlood {
 		c.flooders.addMemberUntil(now+FloodPenalty, from)

@@ -41,13 +41,18 @@ const (
 	GenesisFileName    = "genesis.json"
 )
 
+// The default and the minimum of the key evidence_max_bytes.
+const DefaultEvidenceMaxBytes, MinEvidenceMaxBytes = 4 << 30, 1 << 20
+
 // Config is a node's validated configuration. Its paths are absolute.
 type Config struct {
 	GenesisFile   string
 	DataDirectory string
 	// RetainedBatchCount is the minimum number of latest batches that the archive keeps, or 0 for all.
 	RetainedBatchCount uint64
-	KeyFile            string
+	// EvidenceMaxBytes limits the file of the evidence table.
+	EvidenceMaxBytes int64
+	KeyFile          string
 	// VoteLogFile is the copy of the vote log outside DataDirectory.
 	VoteLogFile string
 	TokenFile   string
@@ -102,6 +107,7 @@ type configFile struct {
 	LogLevel             string   `toml:"log_level" comment:"One of debug, info, warn and error. The log goes to standard error."`
 
 	// A new file omits the keys below, so that an earlier release can read it.
+	EvidenceMaxBytes        *int64 `toml:"evidence_max_bytes,omitempty"`
 	LogFormat               string `toml:"log_format,omitempty"`
 	PrivilegedListenAddress string `toml:"privileged_listen_address,omitempty"`
 	MetricsListenAddress    string `toml:"metrics_listen_address,omitempty"`
@@ -165,6 +171,14 @@ func decodeFile[T any](path string, content []byte, file any, buildConfig func(d
 	return nil, fmt.Errorf("%s: %s is not set: %w", path, invalidKey, err)
 }
 
+func parseEvidenceMaxBytes(destination, configured *int64) error {
+	*destination = *cmp.Or(configured, new(int64(DefaultEvidenceMaxBytes)))
+	if *destination < MinEvidenceMaxBytes {
+		return fmt.Errorf("value=%d, expected at least %d", *destination, MinEvidenceMaxBytes)
+	}
+	return nil
+}
+
 // buildConfig validates file and resolves its paths against directory.
 func (file *configFile) buildConfig(directory string) (config *Config, invalidKey string, err error) {
 	config = &Config{
@@ -184,6 +198,7 @@ func (file *configFile) buildConfig(directory string) (config *Config, invalidKe
 		{"advertised_address", protocol.ValidateAddress(file.AdvertisedAddress)},
 		{"peer_listen_address", validateListenAddress(file.PeerListenAddress)},
 		{"api_listen_address", validateListenAddress(file.APIListenAddress)},
+		{"evidence_max_bytes", parseEvidenceMaxBytes(&config.EvidenceMaxBytes, file.EvidenceMaxBytes)},
 		{"log_level", parseLogLevel(&config.LogLevel, file.LogLevel)},
 		{"log_format", ParseLogFormat(&config.LogsJSON, file.LogFormat)},
 	}); err != nil {

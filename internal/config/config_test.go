@@ -27,6 +27,7 @@ func TestParseConfigAppliesDefaultsRelativeToFile(t *testing.T) {
 		AdvertisedAddress: "node.example:7000",
 		APIListenAddress:  "127.0.0.1:7001",
 		LogLevel:          slog.LevelWarn,
+		EvidenceMaxBytes:  4 << 30,
 	}
 	content := minimalConfig + "data_dir = '/var/lib/laketon/'\nkey_file = '../keys/online.json'\nlog_level = 'WARN'\n"
 	utf16Content := "\xff\xfe" + strings.Join(strings.Split(content, ""), "\x00") + "\x00"
@@ -54,6 +55,7 @@ func TestParseConfigNamesLineOfError(t *testing.T) {
 		"api_tls_certificate_file = 'api.pem'": `api_tls_key_file is not set: `,
 		"retained_batch_count = '5'":           `line 3: the value is a TOML string, expected type uint64`,
 		"api_allow_cleartext_token = 'yes'":    `line 3: `,
+		"evidence_max_bytes = 0":               `line 3: evidence_max_bytes: value=0, expected at least 1048576`,
 		"retained_batch_count = -1":            `line 3: `,
 		"data_dir = 5":                         `line 3: `,
 		"data_dir = true":                      `line 3: `,

@@ -35,6 +35,8 @@ type MemberOptions struct {
 	GenesisFile string
 	// IsJoining sets the configuration key join.
 	IsJoining bool
+	// EvidenceMaxBytes, unless nil, sets the configuration key evidence_max_bytes.
+	EvidenceMaxBytes *int64
 	// KeyPassphrase and OwnerPassphrase, unless empty, encrypt the online keys and the owner key.
 	KeyPassphrase, OwnerPassphrase string
 	// OwnerKey, if set, is used instead of a new key, and the directory gets no owner key file.
@@ -139,6 +141,7 @@ func (options MemberOptions) buildFile() configFile {
 		host = ""
 	}
 	file := newDefaultFile()
+	file.EvidenceMaxBytes = options.EvidenceMaxBytes
 	file.GenesisFile = cmp.Or(options.GenesisFile, file.GenesisFile)
 	file.AdvertisedAddress, file.IsJoining = options.AdvertisedAddress, options.IsJoining
 	file.PeerListenAddress = cmp.Or(options.PeerListenAddress, net.JoinHostPort(host, portText))

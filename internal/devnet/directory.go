@@ -23,6 +23,9 @@ import (
 // logFileName is the name of a node's log in its member directory.
 const logFileName = "node.log"
 
+// evidenceMaxBytes replaces the default of that key, because all members share one disk.
+const evidenceMaxBytes = 128 << 20
+
 // FormatMemberName pads index so that name order, which assigns the ids, is index order.
 func FormatMemberName(index, memberCount int) string {
 	return fmt.Sprintf("member-%0*d", max(3, len(strconv.Itoa(memberCount-1))), index)
@@ -55,6 +58,7 @@ func CreateDirectory(ctx context.Context, directory string, addresses []Addresse
 				AdvertisedAddress: address.Peer,
 				APIListenAddress:  address.API,
 				GenesisFile:       filepath.Join("..", config.GenesisFileName),
+				EvidenceMaxBytes:  new(int64(evidenceMaxBytes)),
 				CreateLog:         func(path string) error { return CreateAdjacentLog(directory, path) },
 			})
 			return err

@@ -152,33 +152,20 @@ func checkFalseClaims(t *testing.T, memberCount int) {
 	t.Log(c.healAndRequireProofs(c.faultyMembers))
 }
 
-func TestFarFutureVotesAreCappedAndDisplaceNoTimelyVote(t *testing.T) {
+func TestFarFutureVotesAreThrottledAndDisplaceNoEarlierVote(t *testing.T) {
+	const slotCount = 1200
 	c := newModelCluster(t, 4, 1)
 	west, east := c.splitHalves()
 	sendPair(protocol.TypeCommit, protocol.TypeSkip)(c, west, east)
-	for slot := range uint64(1200) {
-		for index := range uint64(50) {
-			c.sendStatement(0, c.buildStatement(protocol.TypePrepare, 1<<40+50*slot+index, 1), west[0], east[0])
+	for range slotCount {
+		for count := 0; count < 50 && !east[0].IsThrottled(c.now, 0); count++ {
+			c.sendDistantVotes(1, west[0], east[0])
 		}
 		c.runFor(period)
 	}
-	require.LessOrEqual(t, east[0].GetStatistics().RecordCount, evidence.MaxRecordCounts[evidence.ClassUntimely]+10)
-	require.Less(t, len(east[0].stored.Records), 1200*50/4, "the rate is not limited")
+	require.InDelta(t, 256+8*slotCount, east[0].GetStatistics().RecordCount, 10)
 	c.restartNode(east[0])
 	c.healAndRequireProofs(c.faultyMembers)
-}
-
-func TestStatementsExpireByRoundsAndNotByTime(t *testing.T) {
-	c := newModelCluster(t, 4, 1)
-	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, c.round, 0), c.nodes...)
-	c.runFor(3 * time.Second)
-	expected := c.sumStatistics().RecordCount
-	c.now, c.round = c.now+2*evidence.RetentionTime, c.round+100
-	c.commitRound(c.listQuorum(false), c.nodes)
-	require.Equal(t, expected, c.sumStatistics().RecordCount)
-	c.round += dayRoundCount
-	c.commitRound(c.listQuorum(false), c.nodes)
-	require.Zero(t, c.sumStatistics().RecordCount)
 }
 
 func FuzzFrame(f *testing.F) {

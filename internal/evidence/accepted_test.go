@@ -36,15 +36,16 @@ func TestAcceptedStatementsAreProvedWhateverElseTheirSignerSent(t *testing.T) {
 	}
 }
 
-func TestInvalidStatementsGiveWayAtTheLimitOfARound(t *testing.T) {
+func TestInvalidStatementsEndTheLinkAtTheLimitOfARound(t *testing.T) {
 	c := newModelCluster(t, 4, 1)
 	for index, node := range c.nodes[:2] {
 		c.sendInvalid(0, protocol.TypePrepare, c.round, 1000, node)
-		require.Less(t, node.GetStatistics().RecordCount, 20)
+		require.True(t, node.isOffender(0))
+		require.True(t, node.IsThrottled(c.now, 0))
 		c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round, uint64(index)), node)
 	}
 	c.requireProofs(c.faultyMembers)
-	require.Less(t, c.sumStatistics().CheckCount, 30)
+	require.Less(t, c.sumStatistics().CheckCount, 300, "the checks end with the proof")
 }
 
 func TestOffendersAreProvedWithinTheTimeout(t *testing.T) {
@@ -81,7 +82,6 @@ func TestConflictSurvivesTheImmediateRestartOfOneHolder(t *testing.T) {
 		},
 		"vote and a shutdown": func(c *cluster, node *testNode, variant uint64) {
 			c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round, variant), node)
-			node.stored.Records = append(node.stored.Records, node.TakeUnstoredRecords()...)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -101,7 +101,7 @@ func TestAcceptedProposalIsProvedAfterItHasLeftMemory(t *testing.T) {
 	west, east := c.splitHalves()
 	c.coordinator = 0
 	c.acceptStatement(0, c.buildStatement(protocol.TypeProposal, c.round, 1), east...)
-	c.runHealthyRounds(evidence.MaxRecordCounts[evidence.ClassAccepted]+10, west)
+	c.runHealthyRounds(200, west)
 	c.healAndRequireProofs(c.faultyMembers)
 }
 

@@ -20,17 +20,24 @@ func (chain *chainView) chooseLog(r *record) Log {
 
 // announceRecord verifies an offender's statement and a relayed certificate first, so that invalid ones cost peers nothing.
 func (m *Machine) announceRecord(r *record) {
+	if r.isRemoved {
+		return
+	}
 	if r.verified != nil || r.statement.Type.IsVote() && r.relayed == nil && !m.isOffender(r.getSignerID()) {
 		r.log, m.intake.announced = m.chain.chooseLog(r), append(m.intake.announced, r)
+		m.markAnnounced(r)
 	} else if !r.isAnnouncementDue {
 		r.isAnnouncementDue = true
 		m.queueVerification(m.getMember(r.getSignerID()), r)
 	}
 }
 
+// isWithdrawn reports whether r, which was announced, has left the logs in memory.
+func (r *record) isWithdrawn() bool { return r.isRemoved || !r.isListed }
+
 // appendAnnouncements gives the votes for one statement one entry.
 func (m *Machine) appendAnnouncements() {
-	for _, records := range groupByStatement(takeSlice(&m.intake.announced)) {
+	for _, records := range groupByStatement(slices.DeleteFunc(takeSlice(&m.intake.announced), (*record).isWithdrawn)) {
 		log, claim := records[0].log, buildClaim(records)
 		m.appendEntry(entry{log: log, records: records, claim: claim})
 		m.getMember(m.config.Self).recentClaims.addClaim(claim)
@@ -44,11 +51,11 @@ func (m *Machine) appendAnnouncements() {
 // its claim, and if the node has jumped past its round, because it was gossiped only inside a partition.
 func (m *Machine) reviewAnnouncements() {
 	m.intake.open = slices.DeleteFunc(m.intake.open, func(r *record) bool {
-		hasMoved := !r.isRemoved && m.chain.chooseLog(r) != r.log
+		hasMoved := !r.isWithdrawn() && m.chain.chooseLog(r) != r.log
 		if hasMoved {
 			m.announceRecord(r)
 		}
-		return hasMoved || r.isRemoved || m.chain.computeDistance(r.getSubject()) < -timelyDistance
+		return hasMoved || r.isWithdrawn() || m.chain.computeDistance(r.getSubject()) < -timelyDistance
 	})
 }
 
@@ -69,6 +76,9 @@ func (table *proofTable) isObsolete(e *entry) bool {
 		return e.proof != nil && findFirst(e.proof.accused) < 0
 	case LogConflicts:
 		return !table.canAccuseAny(e.records[0].verifier, e.records[0].verified.Signers)
+	case LogStoredClaims:
+		verifier := table.trust.GetVerifier(e.claim.SetNumber)
+		return verifier != nil && e.claim.listSigners(verifier).GetSize() == verifier.GetMemberCount() && !table.canAccuseAny(verifier, e.claim.listSigners(verifier))
 	default:
 		return !slices.ContainsFunc(e.records, func(r *record) bool {
 			return !r.isRemoved && r.log == e.log && (r.isSum() || table.canAccuse(r.verifier, r.signerIndex))

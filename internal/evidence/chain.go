@@ -46,7 +46,7 @@ type chainView struct {
 	// changedAt is the last time at which the head became datedHead, the process resumed, or the node had links to at most f members.
 	changedAt time.Duration
 	datedHead *protocol.Header
-	// stored caches Config.ReadCertificates and Config.ReadAccepted, and is ahead of the first for recent rounds.
+	// stored caches Config.ReadCertificates, and is ahead of it for recent rounds.
 	stored map[subject][]*record
 	// headers holds the latest certified headers in ascending order.
 	headers []*protocol.Header
@@ -121,16 +121,16 @@ func (m *Machine) HandleCertificate(certificate *protocol.SignedStatement) {
 	}
 	m.compareRecord(added)
 	if isLate := m.mayHaveMissedClaim(s); isLate || position >= 0 && !stored[position].includesSigned(certificate) {
-		m.store.addRecord(added)
-		m.storeRecord(added, isLate)
+		m.holdRecord(added)
+		m.classifyRecord(added, isLate)
 	}
 }
 
-// readStored returns the certificates, or the accepted proposal or seal, that are on disk for s.
+// readStored returns the certificates that the archive has for s.
 func (chain *chainView) readStored(s subject) []*record {
 	records, isCached := chain.stored[s]
-	// Recent accepted statements are in memory. The stored rounds of a process without a certificate are unknown.
-	if distance := chain.computeDistance(s); isCached || chain.round > 0 && (distance > 0 || !s.kind.IsVote() && distance > -recentDistance) {
+	// The stored rounds of a process without a certificate are unknown.
+	if isCached || !s.kind.IsVote() || chain.round > 0 && chain.computeDistance(s) > 0 {
 		return records
 	}
 	if len(chain.stored) >= maxCachedSubjectCount {
@@ -140,14 +140,8 @@ func (chain *chainView) readStored(s subject) []*record {
 	}
 	*chain.cost += readCost
 	verifier := chain.config.Trust.GetVerifier(s.setNumber)
-	if s.kind.IsVote() {
-		for _, certificate := range chain.config.ReadCertificates(s.setNumber, s.number) {
-			records = append(records, newVerifiedRecord(verifier, certificate, ClassAccepted))
-		}
-	} else if accepted := chain.config.ReadAccepted(s.kind, s.number); accepted != nil {
-		if r := accepted.buildRecord(verifier); r != nil {
-			records = append(records, r)
-		}
+	for _, certificate := range chain.config.ReadCertificates(s.setNumber, s.number) {
+		records = append(records, newVerifiedRecord(verifier, certificate, ClassAccepted))
 	}
 	chain.stored[s] = records
 	return records
@@ -190,11 +184,5 @@ func (m *Machine) isCovered(r *record) bool {
 			return findFirst(uncovered) < 0
 		}
 	}
-	return slices.ContainsFunc(m.chain.readStored(s), coversVotes) || slices.ContainsFunc(m.store.subjects[s].selectSigner(noSigner), coversVotes)
-}
-
-// isExpired reports whether r is a day's count of rounds behind the node, or can no longer convict its signer.
-func (m *Machine) isExpired(r *record) bool {
-	return m.chain.computeDistance(r.getSubject()) < -countRetainedBatches(m.proofs.latest.MemberSet.Parameters) ||
-		!r.isSum() && !m.proofs.canAccuse(r.verifier, r.signerIndex)
+	return slices.ContainsFunc(m.chain.readStored(s), coversVotes) || slices.ContainsFunc(m.store.getRecords(s).selectSigner(noSigner), coversVotes)
 }

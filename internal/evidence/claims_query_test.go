@@ -19,7 +19,7 @@ func TestDepartedMemberAnswersClaimsWithItsCertificates(t *testing.T) {
 		departed, members := c.splitNodes(1)
 		receiver := members[0]
 		// These claims fill the first page.
-		for round := range uint64(evidence.MaxRecordCounts[evidence.ClassUntimely] / 3) {
+		for round := range uint64(682) {
 			c.sendStatement(1, c.buildStatement(protocol.TypePrepare, c.round, 1+round), receiver)
 			c.commitRound(c.listQuorum(false), members[:1])
 		}

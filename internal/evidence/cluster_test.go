@@ -12,6 +12,7 @@ import (
 
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/lab/memorytable"
 	"laketon.example/laketon/internal/lab/sim/model"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
@@ -34,7 +35,7 @@ type testNode struct {
 	now  *time.Duration
 	// trust, if set, replaces that of the cluster.
 	trust        *protocol.TrustStore
-	accepted     map[[2]uint64]*evidence.Record
+	table        *memorytable.Table
 	certificates map[uint64][]*protocol.SignedStatement
 	// stored accumulates the outputs, and proofs is the stored result of ListProofs.
 	stored    evidence.Output
@@ -125,9 +126,7 @@ func (c *cluster) createMachine(node *testNode) {
 				return certificate.MemberSetHash != c.trust.GetVerifier(setNumber).MemberSetHash
 			})
 		},
-		ReadAccepted: func(statementType protocol.StatementType, number uint64) *evidence.Record {
-			return node.accepted[[2]uint64{uint64(statementType), number}]
-		},
+		Table:          node.table,
 		ReadUnixMillis: func() int64 { return c.verifier.StartTimeUnixMillis + (c.now + c.clockOffset).Milliseconds() },
 	})
 }
@@ -144,7 +143,7 @@ func (node *testNode) isOffender(id protocol.MemberID) bool {
 // emptyDisk makes the next restartNode of node start without data.
 func (node *testNode) emptyDisk() {
 	node.stored, node.proofs = evidence.Output{}, nil
-	node.certificates, node.accepted = map[uint64][]*protocol.SignedStatement{}, map[[2]uint64]*evidence.Record{}
+	node.certificates, node.table = map[uint64][]*protocol.SignedStatement{}, memorytable.New(4<<30)
 }
 
 func (c *cluster) reportLinks(node *testNode) {
@@ -154,23 +153,15 @@ func (c *cluster) reportLinks(node *testNode) {
 	}
 }
 
-// restartNode passes what node has stored through its encoding to a new machine.
+// restartNode passes what node has stored to a new machine.
 func (c *cluster) restartNode(node *testNode) {
+	node.FlushTable()
 	c.createMachine(node)
 	node.inbox = nil
 	for _, proof := range node.proofs {
 		node.RestoreProof(proof)
 	}
-	for _, stored := range node.stored.Records {
-		var record evidence.Record
-		require.NoError(c.t, codec.Decode(codec.Encode(&stored), &record))
-		node.RestoreRecord(&record)
-	}
-	for _, stored := range node.stored.Received {
-		var received evidence.Received
-		require.NoError(c.t, codec.Decode(codec.Encode(&stored), &received))
-		node.RestoreReceived(&received)
-	}
+	node.RestoreTable()
 	for round := c.round - 1; round > 0; round-- {
 		if certificates := node.certificates[round]; len(certificates) > 0 {
 			node.HandleCertificate(certificates[0])
@@ -225,11 +216,7 @@ func (c *cluster) runStep() {
 func (c *cluster) performOutput(node *testNode, output evidence.Output) {
 	stored := &node.stored
 	node.deadline = output.Deadline
-	stored.Proofs, stored.Records = append(stored.Proofs, output.Proofs...), append(stored.Records, output.Records...)
-	if output.ReplacesReceived {
-		stored.Received = nil
-	}
-	stored.Received = append(stored.Received, output.Received...)
+	stored.Proofs, stored.OverQuota = append(stored.Proofs, output.Proofs...), append(stored.OverQuota, output.OverQuota...)
 	stored.Released = append(stored.Released, output.Released...)
 	for _, id := range output.Released {
 		delete(node.accused, int(id))
@@ -238,11 +225,6 @@ func (c *cluster) performOutput(node *testNode, output evidence.Output) {
 		for _, id := range proof.Accused {
 			require.False(c.t, node.accused[int(id)], "second accusation of member=%d", id)
 			node.accused[int(id)] = true
-		}
-	}
-	for index, record := range output.Records {
-		if statement := &record.Statement; record.Class == evidence.ClassAccepted {
-			node.accepted[[2]uint64{uint64(statement.Type), statement.Round + statement.Batch}] = &output.Records[index]
 		}
 	}
 	if output.HasProofChange {

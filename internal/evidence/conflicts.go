@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// maxUnverifiedCount limits the records that wait for a check at one member's expense. The oldest without a counterpart gives way first.
+	// maxUnverifiedCount limits the records that wait for a check at one member's expense. Beyond it, the oldest
+	// that only a claim needs gives way. If there is none, the member is throttled.
 	maxUnverifiedCount = 1024
 	// maxRetainedClaimCount limits the claims that are retained about one round. A failed round has a few from each collector.
 	maxRetainedClaimCount = 256
@@ -18,7 +19,7 @@ const (
 // findConflicts returns the records that conflict with statement for one of signers against which a proof is needed.
 func (m *Machine) findConflicts(verifier *protocol.Verifier, statement *protocol.Statement, signers protocol.Bitmap) []*record {
 	s := getSubject(verifier, statement)
-	held := m.store.subjects[s]
+	held := m.store.getRecords(s)
 	relayed := held.selectSigner(relayedSigners)
 	m.scheduler.cost += time.Duration(len(relayed)) * entryCost
 	candidates := slices.Concat(m.chain.readStored(s), held.selectSigner(noSigner), relayed)
@@ -37,26 +38,11 @@ func (table *proofTable) provesConflict(r *record, statement *protocol.Statement
 	return r.statement.ConflictsWith(statement) && table.canAccuseAny(r.verifier, signers.Intersect(listSigners(r)))
 }
 
-// holdRecord compares r before it joins its queue, from which it may displace the other half.
+// holdRecord compares r before it joins its quota, from which it may displace the other half.
 func (m *Machine) holdRecord(r *record) {
 	m.compareRecord(r)
 	m.store.addRecord(r)
-}
-
-// compareExcess takes a statement beyond the quota of sender. It is not held, but it is checked if it conflicts with a record or a retained claim.
-func (m *Machine) compareExcess(sender *member, r *record) {
-	signers := listSigners(r)
-	conflicts := m.findConflicts(r.verifier, r.statement, signers)
-	r.isRemoved, r.isExcess = true, true
-	switch {
-	case len(conflicts) > 0 && !r.isCited:
-		m.compareRecord(r)
-	case len(conflicts) > 0:
-		r.counterpart = conflicts[0]
-		m.queueVerification(sender, r)
-	case slices.ContainsFunc(m.claims[r.getSubject()], func(claim retainedClaim) bool { return m.proofs.provesConflict(r, claim.statement, claim.signers) }):
-		m.queueVerification(sender, r)
-	}
+	m.enforceQuota(r.getOwnerID())
 }
 
 // addSuspect queues the check of half, which conflicts with other.
@@ -108,9 +94,13 @@ func (m *Machine) verifySuspect() (hasMore bool) {
 }
 
 func (m *Machine) queueVerification(payer *member, r *record) {
-	if len(payer.unverified) == maxUnverifiedCount {
-		position := max(0, slices.IndexFunc(payer.unverified, func(queued *record) bool { return !queued.hasCounterpart() }))
-		payer.unverified = slices.Delete(payer.unverified, position, position+1)
+	if len(payer.unverified) >= maxUnverifiedCount {
+		isOptional := func(queued *record) bool {
+			return queued == r || queued.getSignerID() != payer.id || !queued.needsCheck()
+		}
+		if position := slices.IndexFunc(payer.unverified[:maxUnverifiedCount], isOptional); position >= 0 {
+			payer.unverified = slices.Delete(payer.unverified, position, position+1)
+		}
 	}
 	payer.unverified = append(payer.unverified, r)
 	m.scheduler.addJob(&payer.verificationJob)
@@ -127,12 +117,12 @@ func (m *Machine) verifyQueued(payer *member) (hasMore bool) {
 
 // verifyRecord checks r if that is still of use. It checks a vote in one sum with the others for its statement, offenders excepted.
 func (m *Machine) verifyRecord(r *record) {
-	if r.isRemoved && !r.hasCounterpart() && !r.isExcess || r.isInvalid || r.verified != nil || !m.proofs.canAccuseAny(r.verifier, listSigners(r)) {
+	if r.isRemoved && !r.hasCounterpart() || r.isInvalid || r.verified != nil || !m.proofs.canAccuseAny(r.verifier, listSigners(r)) {
 		return
 	}
 	records := []*record{r}
 	if r.statement.Type.IsVote() && !r.isSum() && !m.isOffender(r.getSignerID()) {
-		for _, other := range m.store.subjects[r.getSubject()] {
+		for _, other := range m.store.getRecords(r.getSubject()) {
 			isNewSigner := !other.isSum() && other.signerIndex != r.signerIndex && other.signerIndex != records[len(records)-1].signerIndex
 			if other.verified == nil && isNewSigner && *other.statement == *r.statement && !m.isOffender(other.getSignerID()) {
 				records = append(records, other)
@@ -180,10 +170,14 @@ func (m *Machine) verifySignature(verifier *protocol.Verifier, signed *protocol.
 }
 
 func (m *Machine) handleVerified(r *record) {
-	m.compareRecord(r)
-	if r.isAnnouncementDue {
-		m.announceRecord(r)
+	current := m.store.resolveRecord(r)
+	if current != nil {
+		m.store.markChanged(current)
+		if r.isAnnouncementDue {
+			m.announceRecord(current)
+		}
 	}
+	m.compareRecord(r)
 	for position := 0; r.claimants != nil && position < r.claimants.BitLen(); position++ {
 		if r.claimants.Bit(position) == 1 {
 			m.answerClaim(m.members[position], r)

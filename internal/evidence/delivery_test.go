@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/lab/memorytable"
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -98,7 +99,7 @@ func TestPeerOutsideTheSampleIsPolledForClaimsOnly(t *testing.T) {
 	for _, poll := range c.listPolls() {
 		actual = append(actual, poll.Log)
 	}
-	require.Equal(t, []evidence.Log{evidence.LogConflicts, evidence.LogClaims, evidence.LogDistantClaims}, actual)
+	require.Equal(t, []evidence.Log{evidence.LogConflicts, evidence.LogClaims, evidence.LogDistantClaims, evidence.LogStoredClaims}, actual)
 }
 
 func TestAccusedPeerGetsOnlyProofsAndThoseSlowly(t *testing.T) {
@@ -144,7 +145,7 @@ func TestInvalidEntryMakesItsSenderAnOffenderAndEndsItsPage(t *testing.T) {
 		{Log: evidence.LogClaims, Claims: []evidence.Claim{{Type: protocol.TypeSkip, Number: 1, SignerIndex: 4}}},
 		{Log: evidence.LogClaims, Claims: []evidence.Claim{{Type: protocol.TypeSkip, Number: 1, Signers: otherSize.Signers}}},
 	} {
-		c.nodes[0].stored.Records = nil
+		c.nodes[0].table = memorytable.New(c.nodes[0].table.LimitSize)
 		c.restartNode(c.nodes[0])
 		c.servePage(0, c.nodes[0], page)
 		require.True(t, c.nodes[0].isOffender(0), "index=%d", index)
@@ -164,9 +165,10 @@ func TestMalformedFrameIsAnOffenceUnlessItsVersionIsLater(t *testing.T) {
 
 func TestGossipFarFromTheRoundIsLimited(t *testing.T) {
 	const currentRound = 3 * dayRoundCount
-	for firstRound, expected := range map[uint64]int{1: 0, currentRound - 1000: 256 + 3*16, currentRound + 100: 0} {
+	for firstRound, expected := range map[uint64]int{1: 256 + 3*16, currentRound - 1000: 256 + 3*16, currentRound + 100: 0} {
 		c := newModelCluster(t, 4, 3)
 		c.round = currentRound
+		before := c.sumStatistics().RecordCount
 		c.commitRound(c.listQuorum(false), c.nodes)
 		for pageIndex := range uint64(4) {
 			var proposals []protocol.SignedStatement
@@ -176,7 +178,7 @@ func TestGossipFarFromTheRoundIsLimited(t *testing.T) {
 			c.serveStatements(evidence.LogStatements, proposals...)
 		}
 		c.serveStatements(evidence.LogStatements, *c.signVotes(c.buildStatement(protocol.TypeSkip, c.round, 0), 1))
-		require.InDelta(t, expected, c.sumStatistics().RecordCount, float64(expected)/50, "firstRound=%d", firstRound)
+		require.InDelta(t, expected, c.sumStatistics().RecordCount-before, float64(expected)/50, "firstRound=%d", firstRound)
 	}
 }
 

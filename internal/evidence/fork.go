@@ -145,7 +145,10 @@ func (m *Machine) scanFork() {
 
 func (m *Machine) announceCertificate(certificate *protocol.SignedStatement) {
 	added := newVerifiedRecord(m.fork.verifier, certificate, ClassShared)
-	m.store.addRecord(added)
-	m.compareRecord(added)
+	if held := m.store.findVerified(added.getSubject(), certificate); held != nil {
+		added = held
+	} else {
+		m.holdRecord(added)
+	}
 	m.announceRecord(added)
 }

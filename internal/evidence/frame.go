@@ -20,11 +20,13 @@ const (
 	LogClaims
 	// LogDistantClaims holds claims about rounds far ahead, of which a Byzantine member can cause any number.
 	LogDistantClaims
+	// LogStoredClaims holds the claims that have left both for the table.
+	LogStoredClaims
 	logCount
 )
 
 // maxPageLengths limits the entries of one [Page] of each log.
-var maxPageLengths = [logCount]int{LogProofs: 32, LogConflicts: 32, LogStatements: 128, LogClaims: 512, LogDistantClaims: 64}
+var maxPageLengths = [logCount]int{LogProofs: 32, LogConflicts: 32, LogStatements: 128, LogClaims: 512, LogDistantClaims: 64, LogStoredClaims: 512}
 
 // maxGapCount limits [Cursor.Gaps]. Beyond it the two oldest merge, so that some entries are read again.
 const maxGapCount = 16

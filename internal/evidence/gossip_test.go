@@ -40,7 +40,7 @@ func TestProposalIsForwardedToEveryNodeOnlyNearItsRound(t *testing.T) {
 		currentRound - 60:                 nodeCount,
 		currentRound + 30:                 nodeCount,
 		currentRound - 70:                 1,
-		currentRound - dayRoundCount - 10: 0,
+		currentRound - dayRoundCount - 10: 1,
 		currentRound + 70:                 1,
 		1<<64 - 1:                         1,
 	} {

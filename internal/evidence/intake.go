@@ -7,6 +7,7 @@ import (
 
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -19,37 +20,44 @@ const (
 	// From minFoldCount late votes, their sum replaces them, unless their round has maxSumCount sums.
 	minFoldCount = 4
 	maxSumCount  = 4
-	// maxRetryCount limits one member's statements of member sets that the node has yet to learn.
-	maxRetryCount = 32
-	// maxUnclassifiedCount exceeds the accepted statements that can be pending when a process ends.
-	maxUnclassifiedCount = 4 * (protocol.MaxSealLag + pendingTickCount)
 )
 
-// untimelyRate admits one member's statements of ClassUntimely, and separately those of ClassRelayed.
-var untimelyRate = admission.Rate{PerSecond: 16, Burst: 256}
+// source is the way in which a statement has arrived.
+type source uint8
+
+const (
+	sourceLink source = iota
+	// sourceRequested counts against no rate of entries.
+	sourceRequested
+	// sourceRestored does neither, and is never late, because a new process reads all claims.
+	sourceRestored
+)
 
 // pendingRecord is not yet known to be expected or unexpected.
 type pendingRecord struct {
 	*record
 	dueTick uint64
 	// isLate makes the record unexpected whatever is certified.
-	isLate, isStored bool
+	isLate bool
 }
 
 // intake holds the records on their way into a log.
 type intake struct {
-	untimelyQuota, relayedQuota *admission.Quota
-	pending                     []pendingRecord
-	// restored holds the latest accepted records of the previous process, which may not have classified them.
-	restored []*record
+	// entryQuota and checkQuota are by sender, and forwardingQuota by signer.
+	entryQuota, checkQuota, forwardingQuota *admission.Quota
+	// source is that of the current call.
+	source  source
+	pending []pendingRecord
 	// announced holds the records for the next entries, and open those whose log may change with the node's round.
 	announced, open []*record
-	// unknown holds restored records of member sets that the node has yet to learn again.
-	unknown []restoredRecord
-	// receivedCount is the length of the log of received statements.
-	receivedCount int
-	// storedCount counts the restored and output records that are not routine, and scannedCount is its value at the last scan of rewriteRecords.
-	storedCount, scannedCount uint64
+	// announcedCount is the total length of [owner.announced].
+	announcedCount int
+	// scannedEnds holds, for each kind of subject, the number up to which announceNearBacklog has searched.
+	scannedEnds map[protocol.StatementType]uint64
+	// retriedSetNumber is the first member set that may have entries in unknownSetIndex.
+	retriedSetNumber uint32
+	// hasUnrestored is set if activeIndex has entries of a member set that the node has yet to learn again.
+	hasUnrestored bool
 }
 
 // CarriesStatement reports whether [Machine.HandleMessage] has a use for body.
@@ -69,7 +77,21 @@ func CarriesStatement(body wire.Body) bool {
 // HandleMessage takes a message that the link has authenticated as sent by from, and retains body.
 // It is cheapest after the certificates and the accepted statements of the message's round.
 func (m *Machine) HandleMessage(now time.Duration, from protocol.MemberID, body wire.Body) {
-	m.now = now
+	m.addMessage(now, sourceLink, from, body)
+}
+
+// HandleResponse is like HandleMessage for history that the node has requested, which throttles its sender only if it needs checks.
+func (m *Machine) HandleResponse(now time.Duration, from protocol.MemberID, body wire.Body) {
+	m.addMessage(now, sourceRequested, from, body)
+}
+
+// RestoreMessage is like HandleResponse for a message that an earlier process received.
+func (m *Machine) RestoreMessage(now time.Duration, from protocol.MemberID, body wire.Body) {
+	m.addMessage(now, sourceRestored, from, body)
+}
+
+func (m *Machine) addMessage(now time.Duration, source source, from protocol.MemberID, body wire.Body) {
+	m.now, m.intake.source = now, source
 	switch body := body.(type) {
 	case *wire.Vote:
 		m.addStatement(from, nil, &body.Statement, body.Share)
@@ -127,27 +149,40 @@ func (m *Machine) addStatement(from protocol.MemberID, citedSigner *protocol.Mem
 func (m *Machine) addReceived(received *Received) {
 	verifier, err := m.config.Trust.FindVerifier(received.Statement.MemberSetHash)
 	if err != nil {
-		m.addRetry(received)
-		m.logReceived(received)
+		m.addUnknown(received)
 		return
 	}
+	s := getSubject(verifier, &received.Statement)
+	_, isCached := m.store.subjects[s]
 	added := m.buildNewRecord(verifier, received)
-	if added == nil {
+	// The recent rounds are in memory, and hold few entries of each sender.
+	if !m.chain.isWithin(s, recentDistance) && (added != nil || !isCached) || added != nil && added.isCited {
+		m.chargeEntry(received.From)
+	}
+	if added != nil && !m.isCovered(added) {
+		m.admitRecord(added)
+	}
+}
+
+// addUnknown stores a statement of a member set that the node has yet to learn, unless it is a retransmission.
+func (m *Machine) addUnknown(received *Received) {
+	sender, encoded := m.getMember(received.From), string(codec.Encode(received))
+	if slices.Contains(sender.latestUnknown, encoded) {
 		return
 	}
-	if isMetered := added.class == ClassUntimely || added.isCited; isMetered && !m.intake.untimelyQuota.AdmitCost(m.now, received.From, 1) {
-		m.compareExcess(m.getMember(received.From), added)
-	} else if !m.isCovered(added) && m.admitRecord(added, false) {
-		m.logReceived(received)
+	sender.latestUnknown = appendBounded(sender.latestUnknown, encoded, maxSubjectRecordCount)
+	m.chargeEntry(received.From)
+	m.store.addUnknown(received)
+	m.enforceQuota(received.From)
+}
+
+func (m *Machine) chargeEntry(sender protocol.MemberID) {
+	if m.intake.source == sourceLink {
+		m.chargeSender(sender, m.intake.entryQuota, 1)
 	}
 }
 
-func (m *Machine) addRetry(received *Received) {
-	sender := m.getMember(received.From)
-	sender.retries = appendBounded(sender.retries, *received, maxRetryCount)
-}
-
-// buildNewRecord returns nil if received is in memory, or can prove nothing new against its signer.
+// buildNewRecord returns nil if received is held, or can prove nothing new against its signer.
 func (m *Machine) buildNewRecord(verifier *protocol.Verifier, received *Received) *record {
 	if received.Certificate != nil {
 		return m.buildRelayedRecord(verifier, received)
@@ -158,61 +193,73 @@ func (m *Machine) buildNewRecord(verifier *protocol.Verifier, received *Received
 	isHeld := func(r *record) bool {
 		return r.verified != nil && r.hasContent(statement) || r.signature == received.Signature && *r.statement == *statement
 	}
-	if !isMember || !m.proofs.canAccuse(verifier, index) || slices.ContainsFunc(m.store.subjects[s].selectSigner(index), isHeld) {
+	if !isMember || !m.proofs.canAccuse(verifier, index) || slices.ContainsFunc(m.store.getRecords(s).selectSigner(index), isHeld) {
 		return nil
 	}
-	built := &record{verifier: verifier, statement: statement, signerIndex: index, signature: received.Signature, isCited: received.CitedSigner != nil}
-	if !m.chain.isWithin(s, timelyDistance) {
-		built.class = ClassUntimely
-	}
-	return built
+	return &record{verifier: verifier, statement: statement, signerIndex: index, signature: received.Signature, isCited: received.CitedSigner != nil}
 }
 
 // admitRecord holds added, unless it is cited and invalid. That blames nobody, because an honest member may have forwarded it.
-func (m *Machine) admitRecord(added *record, isRestored bool) (isHeld bool) {
-	if added.relayed != nil {
-		m.admitRelayed(added, isRestored)
-		return true
-	}
+func (m *Machine) admitRecord(added *record) {
 	if added.isCited {
-		if added.verified, _ = sumSignatures([]*record{added}); !m.verifySignature(added.verifier, added.verified) {
-			return false
-		}
-	}
-	m.makeRoom(added.getSubject(), added.signerIndex)
-	m.addPending(added, m.mayHaveMissedClaim(added.getSubject()))
-	return true
-}
-
-// makeRoom verifies a member's statements about s once they reach their limit. That convicts
-// it or makes it an offender, whose oldest unverified statement then gives way without a check.
-func (m *Machine) makeRoom(s subject, signerIndex int) {
-	for held := m.store.subjects[s].selectSigner(signerIndex); len(held) >= maxSubjectRecordCount; held = m.store.subjects[s].selectSigner(signerIndex) {
-		position := slices.IndexFunc(held, func(r *record) bool { return r.verified == nil })
-		if position < 0 {
+		added.verified, _ = sumSignatures([]*record{added})
+		if !m.verifySignature(added.verifier, added.verified) {
 			return
 		}
-		if oldest := held[position]; m.isOffender(oldest.getSignerID()) || !m.proofs.canAccuse(oldest.verifier, signerIndex) {
-			m.store.removeRecord(oldest)
-		} else {
-			m.verifySum([]*record{oldest})
-		}
+	}
+	s := added.getSubject()
+	isLate := m.intake.source != sourceRestored && m.mayHaveMissedClaim(s)
+	if added.relayed == nil {
+		m.limitUnverified(m.store.getRecords(s).selectSigner(added.signerIndex), maxSubjectRecordCount)
+	} else {
+		m.limitUnverified(m.listRelayed(s, added.relayed.From), maxSubjectRelayedCount)
+		// The engine is about to verify a certificate that is ahead of the node, and the claims about its round are read again.
+		isLate = isLate && m.chain.computeDistance(s) <= timelyDistance
+	}
+	m.addPending(added, isLate)
+}
+
+// limitUnverified precedes a further entry beside held, which are one sender's about one subject. From maxCount on, it checks
+// the oldest unverified one at the sender's expense. An offender has lost its link, so its checks can wait.
+func (m *Machine) limitUnverified(held []*record, maxCount int) {
+	if len(held) < maxCount {
+		return
+	}
+	sender := held[0].getSignerID()
+	m.chargeEntry(sender)
+	position := slices.IndexFunc(held, func(r *record) bool { return r.verified == nil })
+	if position >= 0 && !m.isOffender(sender) {
+		m.chargeSender(sender, m.intake.checkQuota, int(pairingCost))
+		m.verifySum([]*record{held[position]})
 	}
 }
 
 func (m *Machine) addPending(added *record, isLate bool) {
 	m.holdRecord(added)
-	dueTick := m.tickCount + pendingTickCount
-	if parameters := added.verifier.MemberSet.Parameters; added.statement.Type == protocol.TypeSeal {
-		dueTick += uint64(time.Duration(parameters.SealLag) * parameters.GetPeriod() / minTickInterval)
-	}
-	if added.class == ClassUntimely {
-		dueTick = 0
-	}
-	m.intake.pending = append(m.intake.pending, pendingRecord{record: added, dueTick: dueTick, isLate: isLate})
+	m.queuePending(added, isLate)
 }
 
-// HandleStatement takes a verified proposal or seal that the node acts on. No quota applies to it, and the next output stores it.
+func (m *Machine) queuePending(r *record, isLate bool) {
+	dueTick := m.tickCount + pendingTickCount
+	if parameters := r.verifier.MemberSet.Parameters; r.statement.Type == protocol.TypeSeal {
+		dueTick += uint64(time.Duration(parameters.SealLag) * parameters.GetPeriod() / minTickInterval)
+	}
+	if r.state == stateAnnounced || isLate && r.class == ClassSigned && !m.chain.isWithin(r.getSubject(), timelyDistance) {
+		dueTick = 0
+	}
+	m.intake.pending = append(m.intake.pending, pendingRecord{record: r, dueTick: dueTick, isLate: isLate})
+}
+
+// classifyRecord ends the wait of r.
+func (m *Machine) classifyRecord(r *record, isUnexpected bool) {
+	if isUnexpected {
+		m.announceRecord(r)
+	} else {
+		m.store.setState(r, stateExpected)
+	}
+}
+
+// HandleStatement takes a verified proposal or seal that the node acts on. No sender can displace it.
 func (m *Machine) HandleStatement(signed *protocol.SignedStatement) {
 	verifier, err := m.config.Trust.FindVerifier(signed.MemberSetHash)
 	if err != nil {
@@ -227,39 +274,31 @@ func (m *Machine) HandleStatement(signed *protocol.SignedStatement) {
 		m.store.removeRecord(held)
 	}
 	// The message that carried signed may have arrived first.
-	for _, r := range slices.Clone(m.store.subjects[added.getSubject()].selectSigner(added.signerIndex)) {
+	for _, r := range slices.Clone(m.store.getRecords(added.getSubject()).selectSigner(added.signerIndex)) {
 		if r.claimants == nil && r.signature == added.signature && *r.statement == *added.statement {
 			m.store.removeRecord(r)
 		}
 	}
 	m.addPending(added, m.mayHaveMissedClaim(added.getSubject()))
-	m.storeRecord(added, false)
 }
 
 // classifyPending drops, stores or announces each statement that is expected, or whose wait has ended.
 func (m *Machine) classifyPending() {
-	for _, r := range takeSlice(&m.intake.restored) {
-		m.intake.pending = append(m.intake.pending, pendingRecord{record: r})
-	}
 	var lateVotes []*record
 	for _, pending := range takeSlice(&m.intake.pending) {
 		r, s := pending.record, pending.getSubject()
 		switch {
-		case r.isRemoved || r.log != 0 && (r.storedSequence != 0 || r.class == ClassAccepted):
-		case r.log != 0:
-			m.outputRecord(r, true)
+		case r.isRemoved || r.log != 0:
 		case m.isExpired(r) || m.isCovered(r):
 			m.store.removeRecord(r)
 		case m.tickCount < pending.dueTick && !m.chain.isExpected(s, r.statement):
 			m.intake.pending = append(m.intake.pending, pending)
-		case pending.isStored:
-			m.announceRecord(r)
-		case pending.isLate || !m.chain.isExpected(s, r.statement):
-			m.storeRecord(r, true)
+		case r.state == stateAnnounced || pending.isLate || !m.chain.isExpected(s, r.statement):
+			m.classifyRecord(r, true)
 		case s.kind.IsVote() && !r.isSum() && !m.isOffender(r.getSignerID()):
 			lateVotes = append(lateVotes, r)
 		case r.class != ClassAccepted:
-			m.storeRecord(r, false)
+			m.classifyRecord(r, false)
 		}
 	}
 	for _, votes := range groupByStatement(lateVotes) {
@@ -270,11 +309,11 @@ func (m *Machine) classifyPending() {
 // foldVotes stores expected votes for one statement that its certificate lacks, as their sum if there are several.
 func (m *Machine) foldVotes(votes []*record) {
 	first := votes[0]
-	if len(votes) >= minFoldCount && len(m.store.subjects[first.getSubject()].selectSigner(noSigner)) < maxSumCount {
+	if len(votes) >= minFoldCount && len(m.store.getRecords(first.getSubject()).selectSigner(noSigner)) < maxSumCount {
 		if m.verifyRecord(first); first.verified != nil {
 			sum := newVerifiedRecord(first.verifier, first.verified, ClassShared)
-			m.store.addRecord(sum)
-			m.storeRecord(sum, false)
+			m.holdRecord(sum)
+			m.classifyRecord(sum, false)
 			for _, r := range votes {
 				if sum.verified.Signers.Contains(r.signerIndex) {
 					m.store.removeRecord(r)
@@ -284,7 +323,7 @@ func (m *Machine) foldVotes(votes []*record) {
 	}
 	for _, r := range votes {
 		if !r.isRemoved {
-			m.storeRecord(r, false)
+			m.classifyRecord(r, false)
 		}
 	}
 }

@@ -38,7 +38,7 @@ func TestPrepareCertificateDoesNotReplaceACommitVote(t *testing.T) {
 func TestVotesInACertificateAreNeitherKeptNorAnnounced(t *testing.T) {
 	c := newModelCluster(t, 4, 1)
 	node, vote := c.nodes[0], c.buildStatement(protocol.TypePrepare, c.round, 0)
-	recordCount, storedCount := node.GetStatistics().RecordCount, len(node.stored.Records)
+	recordCount := node.GetStatistics().RecordCount
 	c.sendStatement(0, vote, node)
 	c.runFor(time.Second)
 	for range 2 {
@@ -47,14 +47,13 @@ func TestVotesInACertificateAreNeitherKeptNorAnnounced(t *testing.T) {
 	c.runFor(proofTimeout)
 	c.sendStatement(2, vote, node)
 	require.Equal(t, recordCount, node.GetStatistics().RecordCount)
-	require.Len(t, node.stored.Records, storedCount)
 }
 
 func TestLateVotesAreStoredSinglyOrAsAFewSums(t *testing.T) {
 	for groupSize, expected := range map[int]struct{ recordCount, checkCount int }{3: {15, 0}, 4: {4 + 4, 4}} {
 		c := newModelCluster(t, 100, 99)
 		node, vote := c.nodes[0], c.buildStatement(protocol.TypeCommit, c.round-1, 0)
-		recordCount, storedCount := node.GetStatistics().RecordCount, len(node.stored.Records)
+		recordCount := node.GetStatistics().RecordCount
 		for signer := range 5 * groupSize {
 			if c.sendStatement(signer, vote, node); (signer+1)%groupSize == 0 {
 				c.runFor(time.Second)
@@ -62,7 +61,6 @@ func TestLateVotesAreStoredSinglyOrAsAFewSums(t *testing.T) {
 		}
 		require.Equal(t, expected.checkCount, node.GetStatistics().CheckCount)
 		require.Equal(t, recordCount+expected.recordCount, node.GetStatistics().RecordCount)
-		require.Len(t, node.stored.Records, storedCount+expected.recordCount)
 	}
 }
 
@@ -106,11 +104,10 @@ func TestGossipedProposalIsStoredOnceWhenTheNodeActsOnIt(t *testing.T) {
 	c := newModelCluster(t, 4, 3)
 	node, proposal := c.nodes[0], c.buildStatement(protocol.TypeProposal, c.round, 0)
 	c.serveStatements(evidence.LogStatements, *c.signStatement(1, proposal))
-	recordCount, storedCount := node.GetStatistics().RecordCount, len(node.stored.Records)
+	recordCount := node.GetStatistics().RecordCount
 	c.acceptStatement(1, proposal, node, node)
 	c.commitRound(c.listQuorum(false), c.nodes)
 	require.Equal(t, recordCount, node.GetStatistics().RecordCount)
-	require.Len(t, node.stored.Records, storedCount+1)
 }
 
 func TestStatementsOfAnAccusedMemberAreDropped(t *testing.T) {
@@ -182,12 +179,11 @@ func TestIndexesDoNotGrowWithRounds(t *testing.T) {
 func TestInvalidCitedSealsCountAgainstTheRateOfTheirSender(t *testing.T) {
 	c := newModelCluster(t, 4, 3)
 	c.recordSeal(1, nil, c.nodes...)
-	expected := c.sumStatistics().RecordCount
-	for range 256 {
+	for range 257 {
+		require.False(t, c.nodes[0].IsThrottled(c.now, 1))
 		deliverMessage(1, &wire.Anchor{Anchor: protocol.Anchor{Batch: 3, Seal: new(protocol.SealClaim)}}, c.nodes...)
 	}
-	c.sendStatement(1, c.buildStatement(protocol.TypeSkip, 1000, 0), c.nodes...)
-	require.Equal(t, expected, c.sumStatistics().RecordCount)
+	require.True(t, c.nodes[0].IsThrottled(c.now, 1))
 }
 
 func TestVoteOfANonMemberIsDropped(t *testing.T) {

@@ -55,33 +55,3 @@ func TestKnownIssueRetiredKeysHaltClusterThroughLaggingNode(t *testing.T) {
 	require.Zero(t, countHalted(false), "control: every node has the handover")
 	knownissue.RequireReproduced(t, countHalted(true) == 3)
 }
-
-func TestKnownIssueKillBeforePassLosesStatement(t *testing.T) {
-	isProved := func(killDelay time.Duration) bool {
-		c := newModelCluster(t, 4, 1)
-		c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round, 0), c.nodes[0])
-		c.runFor(killDelay)
-		c.restartNode(c.nodes[0])
-		c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round, 1), c.nodes[1])
-		c.runFor(proofTimeout)
-		return c.nodes[1].accused[0]
-	}
-	require.True(t, isProved(stepLength), "control: the kill follows a pass")
-	knownissue.RequireReproduced(t, !isProved(0))
-}
-
-func TestKnownIssueHalvesOverADayApartProveNothing(t *testing.T) {
-	isProved := func(roundCount uint64) bool {
-		c := newModelCluster(t, 4, 1)
-		round := c.round
-		c.sendStatement(0, c.buildStatement(protocol.TypePrepare, round, 1), c.nodes[0])
-		c.runHealthyRounds(8, c.nodes)
-		c.round += roundCount
-		c.runHealthyRounds(200, c.nodes)
-		c.sendStatement(0, c.buildStatement(protocol.TypePrepare, round, 2), c.nodes[0])
-		c.runFor(proofTimeout)
-		return c.nodes[0].accused[0]
-	}
-	require.True(t, isProved(dayRoundCount-1000), "control: the halves are less than a day apart")
-	knownissue.RequireReproduced(t, !isProved(dayRoundCount))
-}

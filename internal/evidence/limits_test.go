@@ -30,21 +30,16 @@ func TestUnreadAnswersToRetainedClaimsAreBounded(t *testing.T) {
 	require.EqualValues(t, 1024, c.readPages(evidence.Poll{Log: evidence.LogConflicts}, time.Second)[0].Cursor.End)
 }
 
-func TestRestoredLogObeysTheLimits(t *testing.T) {
+func TestRestoredRecordsObeyTheQuotaAndAreHeldOnce(t *testing.T) {
 	c := newModelCluster(t, 4, 3)
-	c.round = 2 * dayRoundCount
-	c.runHealthyRounds(2, c.nodes)
 	node := c.nodes[0]
-	countRestored := func(class evidence.Class, firstRound, roundStep uint64) int {
-		before := node.GetStatistics().RecordCount
-		for variant := range uint64(3000) {
-			node.RestoreRecord(&evidence.Record{Statement: c.buildStatement(protocol.TypePrepare, firstRound+variant*roundStep, variant), Class: class})
+	senderQuota, before := c.limitTable(node), node.GetStatistics().RecordCount
+	for _, count := range []int{10, 10, 3 * senderQuota} {
+		for offset := range uint64(count) {
+			require.True(t, node.RestoreRecord(&evidence.Record{Statement: c.buildStatement(protocol.TypeSkip, c.round+offset, 0)}))
 		}
-		return node.GetStatistics().RecordCount - before
+		require.Equal(t, before+min(count, senderQuota), node.GetStatistics().RecordCount)
 	}
-	require.Equal(t, 8, countRestored(evidence.ClassTimely, c.round, 0), "invalid votes of one round")
-	require.Zero(t, countRestored(evidence.ClassTimely, 1, 1), "expired votes")
-	require.Equal(t, evidence.MaxRecordCounts[evidence.ClassUntimely], countRestored(evidence.ClassUntimely, c.round+100, 1), "one member's queue")
 }
 
 func TestSumTakesOneVoteOfEachSigner(t *testing.T) {

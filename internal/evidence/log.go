@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"iter"
 	"slices"
 	"sort"
 )
@@ -22,6 +23,26 @@ type entryLog struct {
 	// end is the sequence of the next entry.
 	end             uint64
 	compactedLength int
+	// scanStored, if set, replaces entries. It is like scanEntries.
+	scanStored func(start, end uint64) iter.Seq[*entry]
+}
+
+func (log *entryLog) isEmpty() bool {
+	return len(log.entries) == 0 && (log.scanStored == nil || log.end == 0)
+}
+
+// scanEntries yields the entries with a sequence from start up to, but excluding, end, newest first.
+func (log *entryLog) scanEntries(start, end uint64) iter.Seq[*entry] {
+	if log.scanStored != nil {
+		return log.scanStored(start, end)
+	}
+	return func(yield func(*entry) bool) {
+		for first, next := log.countBefore(start), log.countBefore(end); next > first; next-- {
+			if !yield(&log.entries[next-1]) {
+				return
+			}
+		}
+	}
 }
 
 // minCompactedLength is the length below which a log keeps obsolete entries.
@@ -48,11 +69,15 @@ func (log *entryLog) readEntries(cursor *Cursor, visit func(*entry) (needsMore b
 	}
 	for needsMore := true; needsMore && len(cursor.Gaps) > 0; {
 		gap := &cursor.Gaps[len(cursor.Gaps)-1]
-		first, next := log.countBefore(gap.Start), log.countBefore(gap.End)
-		for ; needsMore && next > first; next-- {
-			gap.End, needsMore = log.entries[next-1].sequence, visit(&log.entries[next-1])
+		isGapRead := true
+		for e := range log.scanEntries(gap.Start, gap.End) {
+			if !needsMore {
+				isGapRead = false
+				break
+			}
+			gap.End, needsMore = e.sequence, visit(e)
 		}
-		if next <= first {
+		if isGapRead {
 			start := min(gap.Start, gap.End)
 			if cursor.Gaps = cursor.Gaps[:len(cursor.Gaps)-1]; len(cursor.Gaps) > 0 {
 				// A forged cursor with overlapping gaps reads each entry once.

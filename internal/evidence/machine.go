@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"maps"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -30,8 +31,7 @@ type Config struct {
 	// ReadCertificates returns the stored prepare, commit and skip certificates
 	// of a round. They may lag HandleCertificate by recentDistance rounds.
 	ReadCertificates func(setNumber uint32, round uint64) []*protocol.SignedStatement
-	// ReadAccepted returns the stored record of ClassAccepted with the proposal of a round or the seal of a batch, or nil.
-	ReadAccepted func(statementType protocol.StatementType, number uint64) *Record
+	Table            Table
 	// ReadUnixMillis returns the wall clock. A wrong value loses nothing.
 	ReadUnixMillis func() int64
 }
@@ -50,12 +50,10 @@ type Output struct {
 	Proofs   []Proof
 	// HasProofChange means that the result of [Machine.ListProofs] is to be stored again.
 	HasProofChange bool
-	// Records and Fork are new, to be stored and passed to the next process.
-	Records []Record
-	Fork    *Fork
-	// Received is to be appended to the log of received statements, after Records are written. With ReplacesReceived it is the log's whole content.
-	Received         []Received
-	ReplacesReceived bool
+	// Fork is new, to be stored and passed to the next process.
+	Fork *Fork
+	// OverQuota holds the senders whose quota has displaced an entry of the last RetentionTime.
+	OverQuota []protocol.MemberID
 	// Deadline is the time of the next call, unless input comes first.
 	Deadline time.Duration
 }
@@ -64,8 +62,8 @@ type Output struct {
 type Statistics struct {
 	// CheckCount is the number of pairing checks.
 	CheckCount, FrameCount, ByteCount int
-	// RecordCount is the number of statements in memory.
-	RecordCount int
+	// RecordCount is the number of entries in the table. EarlyEvictionCount counts those that a quota displaced within RetentionTime.
+	RecordCount, EarlyEvictionCount int
 }
 
 // Machine is one node's state. It is not safe for concurrent use. Its time is monotonic, with the origin of Config.Offenders.
@@ -101,24 +99,31 @@ type Machine struct {
 	// uncompared holds the records that comparisonJob has yet to compare with refetched certificates.
 	uncompared    []*record
 	comparisonJob job
+	retryJob      job
 
 	statistics Statistics
 	output     Output
 }
 
-// New returns an empty machine.
+// New returns a machine without proofs.
 func New(config Config) *Machine {
 	m := &Machine{
 		config: config, tickStartedAt: -minTickInterval,
-		store:       store{subjects: make(map[subject]subjectRecords)},
 		claims:      make(map[subject][]retainedClaim),
-		intake:      intake{untimelyQuota: admission.NewQuota(untimelyRate, admission.Rate{}), relayedQuota: admission.NewQuota(untimelyRate, admission.Rate{})},
+		intake:      intake{checkQuota: newQuota(config.Trust), scannedEnds: make(map[protocol.StatementType]uint64)},
 		membersByID: make(map[protocol.MemberID]*member),
 	}
 	m.chain = chainView{config: &m.config, cost: &m.scheduler.cost, stored: make(map[subject][]*record)}
 	m.proofs = proofTable{trust: config.Trust, chain: &m.chain, proved: make(map[uint32]protocol.Bitmap)}
 	m.exchangeQuota, m.verificationQuota = newQuota(config.Trust), newQuota(config.Trust)
 	m.suspectJob.performStep, m.comparisonJob.performStep = m.verifySuspect, m.compareNextRecord
+	m.retryJob.performStep = m.retryUnknown
+	m.store = newStore(&m.config, &m.chain)
+	m.logs[LogStoredClaims].scanStored = m.scanBacklog
+	for newest := range m.scanBacklog(0, math.MaxUint64) {
+		m.logs[LogStoredClaims].end = newest.sequence + 1
+		break
+	}
 	m.followMemberSet()
 	return m
 }
@@ -145,9 +150,7 @@ func (m *Machine) AdvanceState(now time.Duration) Output {
 // GetStatistics returns the current figures.
 func (m *Machine) GetStatistics() Statistics {
 	statistics := m.statistics
-	for _, count := range m.store.counts {
-		statistics.RecordCount += count
-	}
+	statistics.RecordCount = m.store.entryCount
 	return statistics
 }
 
@@ -158,18 +161,19 @@ func (m *Machine) startTick() {
 	}
 	m.tickCount, m.tickStartedAt = m.tickCount+1, m.now
 	m.classifyPending()
-	m.compactReceived()
-	m.rewriteRecords()
 	m.compareRefetched()
 	m.reviewAnnouncements()
 	maps.DeleteFunc(m.claims, func(s subject, _ []retainedClaim) bool { return !m.chain.isWithin(s, recentDistance) })
 	if m.chain.round > m.chain.reviewedRound+timelyDistance/2 {
 		m.chain.reviewedRound = m.chain.round
-		m.store.expireRecords(m.isExpired)
+		m.expireEntries()
+		m.releaseOldAnnouncements()
 		m.rewindReaders()
 	}
 	m.proofs.needsReview = true
 	m.scanFork()
+	m.store.releaseSubjects()
+	m.announceNearBacklog()
 }
 
 func (m *Machine) followMemberSet() {
@@ -184,18 +188,18 @@ func (m *Machine) followMemberSet() {
 	if start := m.config.Trust.GetTerm(latest).Start; start != nil {
 		m.HandleCommit(&start.Certificate.Header)
 	}
-	for _, stored := range takeSlice(&m.intake.unknown) {
-		m.holdRestored(stored)
+	if m.intake.hasUnrestored {
+		m.RestoreTable()
 	}
+	m.scheduler.addJob(&m.retryJob)
+	period := latest.MemberSet.Parameters.GetPeriod()
+	m.intake.entryQuota, m.intake.forwardingQuota = newEntryQuota(period), newEntryQuota(period)
 	m.sampleOrder, m.isSampleCurrent = nil, false
 	for _, index := range rand.New(rand.NewChaCha8(m.config.Secret)).Perm(latest.GetMemberCount()) {
 		m.sampleOrder = append(m.sampleOrder, m.getMember(latest.MemberSet.Members[index].ID))
 	}
 	for _, sender := range m.members {
 		sender.isSampled = false
-		for _, retry := range takeSlice(&sender.retries) {
-			m.addReceived(&retry)
-		}
 	}
 	m.rewindReaders()
 }

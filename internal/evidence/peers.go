@@ -27,7 +27,8 @@ const (
 
 // exchangeIntervals spaces the pages and polls of a log that keeps growing. A backlog is read without a pause.
 var exchangeIntervals = [logCount]time.Duration{
-	LogProofs: time.Second, LogConflicts: time.Second / 2, LogStatements: 4 * time.Second, LogClaims: 3 * time.Second, LogDistantClaims: 6 * time.Second,
+	LogProofs: time.Second, LogConflicts: time.Second / 2, LogStatements: 4 * time.Second, LogClaims: 3 * time.Second,
+	LogDistantClaims: 6 * time.Second, LogStoredClaims: 6 * time.Second,
 }
 
 // member holds what the machine knows of one member, as a signer and as a peer.
@@ -57,8 +58,10 @@ type member struct {
 	// hasPolledProofs is set once a poll of LogProofs has arrived on this link.
 	hasPolledProofs bool
 
-	// retries holds the member's statements of unknown member sets.
-	retries []Received
+	// latestUnknown holds the encodings of the member's latest statements of unknown member sets.
+	latestUnknown []string
+	// readyAt is when the member's messages are within its rates again.
+	readyAt time.Duration
 	// unverified holds the records that verificationJob checks.
 	unverified                             []*record
 	proofJob, exchangeJob, verificationJob job
@@ -122,7 +125,7 @@ func (m *Machine) selectSample() {
 func (m *Machine) wakeReaders() {
 	for _, peer := range m.members {
 		for log, poll := range peer.polls {
-			needsPoll := poll == nil && Log(log) >= LogClaims && len(m.logs[log].entries) > 0 && peer.exchangeJob.dueAt == 0
+			needsPoll := poll == nil && Log(log) >= LogClaims && !m.logs[log].isEmpty() && peer.exchangeJob.dueAt == 0
 			needsNotice := Log(log) == LogProofs && peer.notifiedProofEnd < m.logs[log].end && peer.proofNoticeAt == 0
 			if needsPoll || needsNotice || poll != nil && poll.Cursor.End < m.logs[log].end {
 				m.scheduler.addJob(&peer.exchangeJob)
@@ -181,7 +184,7 @@ func (m *Machine) exchangeFrames(peer *member) (hasMore bool) {
 	for log := range logCount {
 		source := m.getLog(peer, log)
 		// An accused peer is one of the f, and needs only the proofs.
-		if len(source.entries) == 0 || log != LogProofs && m.proofs.isAccused(peer.id) {
+		if source.isEmpty() || log != LogProofs && m.proofs.isAccused(peer.id) {
 			continue
 		}
 		if poll := peer.polls[log]; poll != nil && (poll.Cursor.End < source.end || len(poll.Cursor.Gaps) > 0) && m.scheduler.hasReached(&peer.exchangeJob, peer.pageAt[log]) {
@@ -250,7 +253,7 @@ func (m *Machine) answerPoll(peer *member, source *entryLog, poll *Poll, frame *
 		peer.pollRequestAt = m.now + pollTimeout
 	}
 	// Except on a new link, a backlog of distant claims comes from a flood.
-	if poll.Log >= LogClaims && len(page.Cursor.Gaps) == 0 || poll.Log == LogDistantClaims && m.now > peer.linkedAt+pollTimeout {
+	if poll.Log >= LogClaims && len(page.Cursor.Gaps) == 0 || poll.Log == LogStoredClaims || poll.Log == LogDistantClaims && m.now > peer.linkedAt+pollTimeout {
 		peer.pageAt[poll.Log] = peer.computeNextExchange(m.now, poll.Log)
 	} else if m.proofs.isAccused(peer.id) {
 		peer.pageAt[poll.Log] = m.now + pollTimeout

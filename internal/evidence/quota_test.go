@@ -65,16 +65,67 @@ func TestForgedCitationBeyondTheRateBlamesNobody(t *testing.T) {
 	c.requireProofs(nil)
 }
 
-func TestFullQueueDisplacesNoHalfBeforeItsCheck(t *testing.T) {
-	c := newModelCluster(t, 4, 3)
-	c.sendStatement(0, c.buildStatement(protocol.TypeCommit, 1000, 0), c.nodes...)
-	for range evidence.MaxRecordCounts[evidence.ClassUntimely] - 1 {
-		c.now += time.Second
-		c.sendDistantVotes(1, c.nodes...)
+// limitTable gives node a small table, and returns the quota of each sender.
+func (c *cluster) limitTable(node *testNode) (senderQuota int) {
+	node.table.LimitSize = 1 << 18
+	senderQuota, _ = evidence.ComputeQuotas(node.table.LimitSize, len(c.keys))
+	return senderQuota
+}
+
+// The second half is compared before it displaces the first, and the check proceeds although both have left the table.
+func TestHalfIsHeldUntilItsSenderHasDeliveredAWholeQuota(t *testing.T) {
+	for excessCount, expected := range []bool{true, false} {
+		c := newModelCluster(t, 4, 3)
+		node := c.nodes[0]
+		senderQuota := c.limitTable(node)
+		c.sendStatement(0, c.buildStatement(protocol.TypeCommit, 1000, 0), node)
+		c.sendDistantVotes(senderQuota/2, node)
+		c.restartNode(node)
+		c.sendDistantVotes(senderQuota-senderQuota/2-1+excessCount, node)
+		c.runFor(time.Second)
+		require.Equal(t, excessCount, node.GetStatistics().EarlyEvictionCount)
+		require.Len(t, node.stored.OverQuota, excessCount)
+		c.sendStatement(0, c.buildStatement(protocol.TypeSkip, 1000, 0), node)
+		c.sendDistantVotes(senderQuota, node)
+		c.runFor(proofTimeout)
+		require.Equal(t, expected, node.accused[0], "excessCount=%d", excessCount)
 	}
-	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, 1000, 0), c.nodes...)
-	c.sendDistantVotes(10, c.nodes...)
-	c.requireProofs([]int{0})
+}
+
+func TestFullQuotasOfOtherSendersDisplaceNoHalf(t *testing.T) {
+	for _, isTableFull := range []bool{false, true} {
+		c := newModelCluster(t, 10, 9)
+		node := c.nodes[0]
+		senderQuota := c.limitTable(node)
+		c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round, 1), node)
+		expectedCount := node.GetStatistics().RecordCount + 8*senderQuota
+		for round := range uint64(3 * senderQuota) {
+			for _, sender := range c.faultyMembers[1:] {
+				c.sendStatement(sender, c.buildStatement(protocol.TypeSkip, 1<<40+round, 0), node)
+			}
+			if c.runStep(); isTableFull && round == 10 {
+				node.table.UsedSize, expectedCount = node.table.LimitSize+1, node.GetStatistics().RecordCount
+			}
+		}
+		c.restartNode(node)
+		require.Equal(t, expectedCount, node.GetStatistics().RecordCount, "isTableFull=%t", isTableFull)
+		c.sendStatement(0, c.buildStatement(protocol.TypePrepare, c.round, 2), node)
+		c.requireProofs([]int{0})
+	}
+}
+
+func TestNodeLosesTheOldestRoundsThatItActedOn(t *testing.T) {
+	for excessCount, expected := range []bool{true, false} {
+		c := newModelCluster(t, 4, 3)
+		node, round := c.nodes[0], c.round
+		c.limitTable(node)
+		_, nodeQuota := evidence.ComputeQuotas(node.table.LimitSize, len(c.keys))
+		c.coordinator = 0
+		c.runHealthyRounds(nodeQuota+excessCount, c.nodes)
+		c.sendStatement(0, c.buildStatement(protocol.TypeProposal, round, 1), node)
+		c.runFor(proofTimeout)
+		require.Equal(t, expected, node.accused[0], "excessCount=%d", excessCount)
+	}
 }
 
 func TestInvalidVotesDisplaceNoHalfThatConflictsWithACertificate(t *testing.T) {
@@ -85,27 +136,4 @@ func TestInvalidVotesDisplaceNoHalfThatConflictsWithACertificate(t *testing.T) {
 	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, round, 0), node)
 	c.sendInvalid(0, protocol.TypePrepare, round, 20, node)
 	c.requireProofs(c.faultyMembers)
-}
-
-func TestSharedLimitHidesNoConflictWithHeldStatement(t *testing.T) {
-	t.Parallel()
-	c := newModelCluster(t, 300, 299)
-	node := c.nodes[0]
-	expectedCount := node.GetStatistics().RecordCount + evidence.MaxClassRecordCount
-	c.sendStatement(0, c.buildStatement(protocol.TypeCommit, 1000, 0), node)
-	// No queue is longer than that of member 0, so its next statement displaces the commit vote.
-	const queueLength = 256
-	c.sendDistantVotes(queueLength-1, node)
-	for round := range uint64(queueLength) {
-		statement := c.buildStatement(protocol.TypeSkip, 1<<40+round, 0)
-		for _, faultyMember := range c.faultyMembers[1 : evidence.MaxClassRecordCount/queueLength] {
-			c.sendStatement(faultyMember, statement, node)
-		}
-	}
-	c.now += time.Second
-	require.Equal(t, expectedCount, node.GetStatistics().RecordCount)
-	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, 1000, 0), node)
-	require.Equal(t, expectedCount, node.GetStatistics().RecordCount)
-	c.runFor(proofTimeout)
-	require.True(t, node.accused[0])
 }

@@ -1,7 +1,6 @@
 package evidence
 
 import (
-	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
@@ -193,16 +192,16 @@ func (m *Machine) readMetered(peer *member) (hasMore bool) {
 	return false
 }
 
-// readStatement holds and forwards a proposal or seal. It is not stored, because its holders offer it to a new process again.
+// readStatement holds and forwards a proposal or seal.
 // A signer has one for each recent subject unless it is convicted, so those need no rate limit, which it could exhaust to hide one.
 func (m *Machine) readStatement(peer *member, signed *protocol.SignedStatement) {
 	verifier := m.findVerifier(peer, LogStatements, signed)
 	if verifier == nil || signed.Type.IsVote() || m.store.findVerified(getSubject(verifier, &signed.Statement), signed) != nil {
 		return
 	}
-	r := newVerifiedRecord(verifier, signed, ClassTimely)
+	r := newVerifiedRecord(verifier, signed, ClassSigned)
 	s := r.getSubject()
-	if m.isExpired(r) || m.isOffender(peer.id) || slices.ContainsFunc(m.chain.readStored(s), func(stored *record) bool { return stored.includesSigned(signed) }) {
+	if m.isExpired(r) || m.isOffender(peer.id) {
 		return
 	}
 	// An expected statement needs no forwarding, because a conflicting one is forwarded to its holders.
@@ -211,7 +210,8 @@ func (m *Machine) readStatement(peer *member, signed *protocol.SignedStatement) 
 		isNeeded = false
 		peer.readers[LogStatements].needsRewind = true
 	} else if distance < -recentDistance {
-		r.class, isNeeded = ClassUntimely, isNeeded && m.intake.untimelyQuota.AdmitCost(m.now, r.getSignerID(), 1)
+		// Its holder announces it to every peer by now.
+		isNeeded = isNeeded && m.intake.forwardingQuota.AdmitCost(m.now, r.getSignerID(), 1)
 	}
 	if !isNeeded && len(m.findConflicts(verifier, r.statement, signed.Signers)) == 0 {
 		return

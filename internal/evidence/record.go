@@ -1,14 +1,13 @@
 package evidence
 
 import (
-	"container/list"
 	"math/big"
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 )
 
-// Record is a statement that a node keeps across a restart.
+// Record is a statement that a node stores, other than a relayed certificate.
 type Record struct {
 	Statement protocol.Statement
 	// Aggregate is set for a verified sum of votes. Otherwise the record holds the signature
@@ -82,21 +81,25 @@ type record struct {
 	claimants *big.Int
 	// counterpart, while the record is unverified, is one that conflicts with it. It makes the check proceed although either has left the store.
 	counterpart *record
-	// storedSequence is the record's position among those on disk that are not routine, or 0.
-	storedSequence     uint64
-	isStoredUnexpected bool
+	// sequence orders the entries by arrival. It is 0 for a record that is not in the store.
+	sequence uint64
+	// state, backlogSequence and receivedAtUnixMillis are as in [storedEntry].
+	state                entryState
+	backlogSequence      uint64
+	receivedAtUnixMillis int64
+	// isWritten is set once the table has the record, and isChanged while it lacks its latest state.
+	isWritten, isChanged bool
+	// isListed is set while the record is in [owner.announced].
+	isListed bool
 	// isCited is set if the signer need not be the sender, so an invalid signature makes no offender.
 	isCited bool
 	class   Class
-	element *list.Element
 	// log is where the record was last announced, or 0.
 	log Log
 	// isAnnouncementDue is set while the record must be verified before it is announced.
 	isAnnouncementDue bool
 	// isSuspect is set once the record has been queued because it conflicts with another.
 	isSuspect, isRemoved, isInvalid bool
-	// isExcess marks a record that a quota has kept out of the store, but not from its check.
-	isExcess bool
 }
 
 func newVerifiedRecord(verifier *protocol.Verifier, signed *protocol.SignedStatement, class Class) *record {
@@ -113,6 +116,19 @@ func padSignature(signature protocol.Signature) (padded protocol.VoteShare) {
 }
 
 func (r *record) getSubject() subject { return getSubject(r.verifier, r.statement) }
+
+// getOwnerID returns the member whose quota holds r, or nodeOwner.
+func (r *record) getOwnerID() protocol.MemberID {
+	if r.class == ClassShared || r.class == ClassAccepted {
+		return nodeOwner
+	}
+	return r.getSignerID()
+}
+
+// needsCheck reports whether nothing would repeat the queued check of r.
+func (r *record) needsCheck() bool {
+	return r.verified == nil && !r.isInvalid && (r.hasCounterpart() || !r.isRemoved && (r.isSuspect || r.isAnnouncementDue))
+}
 
 func (r *record) hasCounterpart() bool { return r.counterpart != nil && !r.counterpart.isInvalid }
 

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"maps"
 	"slices"
 
 	"laketon.example/laketon/internal/protocol"
@@ -19,15 +20,8 @@ func (m *Machine) compareRefetched() {
 	chain.hasRefetched, chain.nextComparisonAt = false, m.now+exchangeIntervals[LogClaims]
 	chain.reloadCertificates()
 	m.uncompared = nil
-	for _, queue := range slices.Concat(m.store.queues[:]...) {
-		for element := queue.Front(); element != nil; element = element.Next() {
-			if r := element.Value.(*record); r.statement.Type.IsVote() && (r.log != 0 || r.isAnnouncementDue) {
-				m.uncompared = append(m.uncompared, r)
-			}
-		}
-	}
-	for _, pending := range m.intake.pending {
-		m.uncompared = append(m.uncompared, pending.record)
+	for _, sequence := range slices.Sorted(maps.Keys(m.store.active)) {
+		m.uncompared = append(m.uncompared, m.store.active[sequence])
 	}
 	m.scheduler.addJob(&m.comparisonJob)
 	for _, peer := range m.members {

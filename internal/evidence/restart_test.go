@@ -87,18 +87,16 @@ func TestRestartHoldsEachStatementOnceAndStoresNoneAgain(t *testing.T) {
 	c.runFor(proofTimeout)
 	expected := node.GetStatistics().RecordCount
 	outsider := evidence.Record{Statement: c.buildStatement(protocol.TypeSkip, c.round, 0), SignerIndex: 4}
-	node.stored.Records = append(node.stored.Records, outsider, evidence.Record{Statement: protocol.Statement{Type: protocol.TypeSkip, Round: 1}})
-	storedCount := len(node.stored.Records)
+	require.True(t, node.RestoreRecord(&outsider))
+	require.False(t, node.RestoreRecord(&evidence.Record{Statement: protocol.Statement{Type: protocol.TypeSkip, Round: 1}}))
 	c.restartNode(node)
 	c.runFor(proofTimeout)
 	require.Equal(t, expected, node.GetStatistics().RecordCount)
-	require.Len(t, node.stored.Records, storedCount)
 }
 
 func TestConflictAmongStoredStatementsIsProved(t *testing.T) {
 	c := newModelCluster(t, 4, 3)
 	sendPair(protocol.TypeCommit, protocol.TypeSkip)(c, c.nodes, c.nodes)
-	c.nodes[0].stored.Records = c.nodes[0].TakeUnstoredRecords()
 	c.restartNode(c.nodes[0])
 	c.requireProofs(c.faultyMembers)
 }

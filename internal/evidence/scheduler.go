@@ -14,9 +14,12 @@ const (
 	ed25519Cost = 50 * time.Microsecond
 	frameCost   = 25 * time.Microsecond
 	readCost    = 25 * time.Microsecond
-	entryCost   = 300 * time.Nanosecond
-	signerCost  = 50 * time.Nanosecond
-	byteCost    = 3 * time.Nanosecond
+	// scanCost is that of a search in the table, and decodeCost that of each entry found.
+	scanCost   = 10 * time.Microsecond
+	decodeCost = time.Microsecond
+	entryCost  = 300 * time.Nanosecond
+	signerCost = 50 * time.Nanosecond
+	byteCost   = 3 * time.Nanosecond
 	// stepCost is the cost at which a job's step ends, and so does AdvanceState.
 	stepCost = 500 * time.Microsecond
 )
@@ -59,11 +62,8 @@ type scheduler struct {
 	// cost is that of the current step so far.
 	cost time.Duration
 	// readyAt is when the peak rate allows more work.
-	readyAt, pausedUntil time.Duration
+	readyAt time.Duration
 }
-
-// PauseJobs postpones signature checks and frames until the given time. Input is still stored.
-func (m *Machine) PauseJobs(until time.Duration) { m.scheduler.pausedUntil = until }
 
 func newQuota(trust *protocol.TrustStore) *admission.Quota {
 	return admission.NewQuota(
@@ -122,7 +122,7 @@ func (s *scheduler) runJobs(now time.Duration, memberCount int) {
 	if s.now = now; now >= s.nextScanAt {
 		s.resumeJobs()
 	}
-	if now >= max(s.pausedUntil, s.readyAt) {
+	if now >= s.readyAt {
 		share := peakShare * float64(max(baseMemberCount, memberCount)) / baseMemberCount
 		cost := s.runQueue(&s.unmetered) + s.runQueue(&s.metered)
 		s.readyAt = max(s.readyAt, now-time.Duration(float64(peakBurst)/share)) + time.Duration(float64(cost)/share)
@@ -134,7 +134,7 @@ func (s *scheduler) findDeadline() time.Duration {
 	if len(s.unmetered)+len(s.metered) == 0 {
 		return s.nextScanAt
 	}
-	return max(s.now, s.pausedUntil, s.readyAt)
+	return max(s.now, s.readyAt)
 }
 
 func (s *scheduler) runQueue(queue *[]*job) (cost time.Duration) {

@@ -1,40 +1,34 @@
 package evidence
 
 import (
-	"container/list"
+	"encoding/binary"
+	"maps"
 	"slices"
+	"time"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
-// Class names the queue that holds a statement. A full queue drops its oldest.
+// Class says how a node obtained a statement, and so whose quota holds it.
 type Class uint8
 
-// The classes. Each member has a queue of the first two, so it can displace only its own statements.
+// The classes.
 const (
-	// ClassTimely holds statements that arrived near the node's own round.
-	ClassTimely Class = iota
-	// ClassUntimely holds the others, admitted at a limited rate.
-	ClassUntimely
-	// ClassShared holds sums of late votes.
+	// ClassSigned holds one member's signature, in that member's quota.
+	ClassSigned Class = iota
+	// Earlier releases also stored such a signature with this value.
+	_
+	// ClassShared holds verified sums of votes, in the node's quota.
 	ClassShared
-	// ClassAccepted holds the verified statements that the node acted on. Only the progress of rounds displaces
-	// them from memory, and [Config.ReadAccepted] still returns the proposals and seals after that.
+	// ClassAccepted holds the verified statements that the node acted on, in its quota.
 	ClassAccepted
-	// ClassRelayed holds the certificates that peers have sent, if they have a signer that the verified ones lack.
-	// Each sender has a queue. They are stored only as [Received].
+	// ClassRelayed holds the certificates that have a signer that the verified ones lack, in their sender's quota.
 	ClassRelayed
-	classCount
 )
 
-func (class Class) hasMemberQueues() bool { return class < ClassShared || class == ClassRelayed }
-
-// MaxRecordCounts holds the length of a queue of each class.
-var MaxRecordCounts = [classCount]int{ClassTimely: 8192, ClassUntimely: 2048, ClassShared: 8192, ClassAccepted: 4096, ClassRelayed: 8192}
-
-// MaxClassRecordCount limits all queues of one class together. Beyond it the longest drops its oldest.
-// Those of ClassRelayed together have the limit of one queue.
-const MaxClassRecordCount = 1 << 16
+// maxCachedRecordCount limits the records of subjects outside recentDistance that are loaded between two ticks.
+const maxCachedRecordCount = 1 << 15
 
 // subjectRecords holds the records of one subject in ascending order of signerIndex, and then of arrival.
 type subjectRecords []*record
@@ -54,66 +48,284 @@ func (records subjectRecords) selectSigner(signerIndex int) []*record {
 	return records[start:end]
 }
 
-// store indexes the records in memory, and limits their number.
+// store holds all records in the table. It caches whole subjects, and writes their changes back in flushChanges.
+//
+// A record that has left memory may still wait for a check. A later read then yields a second object with its sequence.
 type store struct {
+	table Table
+	trust *protocol.TrustStore
+	chain *chainView
+	// subjects holds all records of each cached subject, and active those whose state keeps them in memory, by sequence.
 	subjects map[subject]subjectRecords
-	// queues holds the records in order of arrival. It is indexed by member id, which counts from 0. ClassShared and ClassAccepted use only index 0.
-	queues [classCount][]*list.List
-	counts [classCount]int
+	active   map[uint64]*record
+	// loadedCount counts the subjects and records that were cached since releaseSubjects.
+	loadedCount int
+
+	nextSequence uint64
+	owners       map[protocol.MemberID]*owner
+	// ownerList makes iteration over owners deterministic.
+	ownerList  []*owner
+	entryCount int
+	// changedRecords and changedOwners hold what the table lacks.
+	changedRecords []*record
+	changedOwners  []*owner
 }
 
-func (s *store) getQueue(r *record) *list.List {
-	index := 0
-	if r.class.hasMemberQueues() {
-		index = int(r.getSignerID())
-	}
-	for len(s.queues[r.class]) <= index {
-		s.queues[r.class] = append(s.queues[r.class], list.New())
-	}
-	return s.queues[r.class][index]
+// owner is a member whose quota holds entries, or nodeOwner.
+type owner struct {
+	id         protocol.MemberID
+	entryCount int
+	isChanged  bool
+	// announced holds its records in stateAnnounced, oldest first, and some that were removed since.
+	announced []*record
 }
 
-func getOldest(queue *list.List) *record { return queue.Front().Value.(*record) }
+func newStore(config *Config, chain *chainView) store {
+	s := store{
+		table: config.Table, trust: config.Trust, chain: chain, nextSequence: 1,
+		subjects: make(map[subject]subjectRecords), active: make(map[uint64]*record), owners: make(map[protocol.MemberID]*owner),
+	}
+	if value := s.table.GetValue([]byte{sequenceIndex}); value != nil {
+		s.nextSequence = parseLastNumber(value)
+	}
+	for key, value := range scanPrefix(s.table, []byte{countIndex}) {
+		loaded := s.getOwner(protocol.MemberID(binary.BigEndian.Uint32(key[1:])))
+		loaded.entryCount = int(parseLastNumber(value))
+		s.entryCount += loaded.entryCount
+	}
+	return s
+}
 
+func (s *store) getOwner(id protocol.MemberID) *owner {
+	if s.owners[id] == nil {
+		s.owners[id] = &owner{id: id}
+		s.ownerList = append(s.ownerList, s.owners[id])
+	}
+	return s.owners[id]
+}
+
+func (s *store) addEntryCount(id protocol.MemberID, difference int) {
+	changed := s.getOwner(id)
+	changed.entryCount, s.entryCount = changed.entryCount+difference, s.entryCount+difference
+	if !changed.isChanged {
+		changed.isChanged, s.changedOwners = true, append(s.changedOwners, changed)
+	}
+}
+
+func (s *store) takeSequence() uint64 {
+	s.nextSequence++
+	return s.nextSequence - 1
+}
+
+// getRecords returns all records of key. The result is valid until the store changes.
+func (s *store) getRecords(key subject) subjectRecords {
+	records, isCached := s.subjects[key]
+	if isCached || s.trust.GetVerifier(key.setNumber) == nil {
+		return records
+	}
+	if s.loadedCount > maxCachedRecordCount {
+		s.releaseSubjects()
+	}
+	for entryKey, value := range scanPrefix(s.table, key.buildKey()) {
+		if r := s.decodeRecord(entryKey, value); r != nil {
+			records = append(records, r)
+		}
+	}
+	slices.SortStableFunc(records, func(a, b *record) int { return a.signerIndex - b.signerIndex })
+	*s.chain.cost += scanCost + time.Duration(len(records))*decodeCost
+	s.subjects[key], s.loadedCount = records, s.loadedCount+1+len(records)
+	return records
+}
+
+// decodeRecord returns nil for an entry of a member set that the node has yet to learn again.
+func (s *store) decodeRecord(entryKey, value []byte) *record {
+	sequence, entry := parseLastNumber(entryKey), new(storedEntry)
+	if r := s.active[sequence]; r != nil || codec.Decode(value, entry) != nil {
+		return r
+	}
+	r := entry.buildRecord(s.trust.GetVerifier(parseSubject(entryKey).setNumber))
+	if r != nil {
+		r.sequence, r.isWritten = sequence, true
+	}
+	return r
+}
+
+// findRecord returns the record of entryKey, or nil if it has none, as in unknownSetIndex.
+func (s *store) findRecord(entryKey []byte) *record {
+	if len(entryKey) == 0 || entryKey[0] != entryIndex {
+		return nil
+	}
+	records, sequence := s.getRecords(parseSubject(entryKey)), parseLastNumber(entryKey)
+	if position := slices.IndexFunc(records, func(r *record) bool { return r.sequence == sequence }); position >= 0 {
+		return records[position]
+	}
+	return nil
+}
+
+func (r *record) buildKey() []byte { return appendNumber(r.getSubject().buildKey(), r.sequence) }
+
+// releaseSubjects drops the cached subjects outside recentDistance.
+func (s *store) releaseSubjects() {
+	s.flushChanges()
+	s.loadedCount = 0
+	maps.DeleteFunc(s.subjects, func(key subject, _ subjectRecords) bool { return !s.chain.isWithin(key, recentDistance) })
+}
+
+// addRecord takes a record in statePending.
 func (s *store) addRecord(added *record) {
-	key, queue := added.getSubject(), s.getQueue(added)
-	_, end := s.subjects[key].findRange(added.signerIndex)
-	s.subjects[key], added.element = slices.Insert(s.subjects[key], end, added), queue.PushBack(added)
-	if s.counts[added.class]++; queue.Len() > MaxRecordCounts[added.class] {
-		s.removeRecord(getOldest(queue))
-	} else if s.counts[added.class] > MaxClassRecordCount || s.counts[ClassRelayed] > MaxRecordCounts[ClassRelayed] {
-		s.removeRecord(getOldest(slices.MaxFunc(s.queues[added.class], func(a, b *list.List) int { return a.Len() - b.Len() })))
+	key := added.getSubject()
+	records := s.getRecords(key)
+	_, end := records.findRange(added.signerIndex)
+	s.subjects[key] = slices.Insert(records, end, added)
+	added.sequence, added.receivedAtUnixMillis = s.takeSequence(), s.chain.config.ReadUnixMillis()
+	s.active[added.sequence] = added
+	s.addEntryCount(added.getOwnerID(), 1)
+	s.markChanged(added)
+}
+
+func (s *store) markChanged(r *record) {
+	if !r.isChanged && r.sequence != 0 {
+		r.isChanged, s.changedRecords = true, append(s.changedRecords, r)
 	}
+}
+
+// setState takes a record that is active, or was just read.
+func (s *store) setState(r *record, state entryState) {
+	if r.isRemoved || r.state == state {
+		return
+	}
+	r.state = state
+	delete(s.active, r.sequence)
+	if state.isActive() {
+		s.active[r.sequence] = r
+	}
+	s.markChanged(r)
+	// A later read of its subject must see the change.
+	if _, isCached := s.subjects[r.getSubject()]; !isCached {
+		s.flushChanges()
+	}
+}
+
+// resolveRecord returns the object that the store uses for r, with the result of r's check. It is nil if r has been removed.
+func (s *store) resolveRecord(r *record) *record {
+	current := s.active[r.sequence]
+	if current == nil && r.sequence != 0 && !r.isRemoved {
+		current = s.findRecord(r.buildKey())
+	}
+	if current != nil && r.verified != nil {
+		current.verified = r.verified
+	}
+	return current
 }
 
 func (s *store) removeRecord(removed *record) {
-	if removed.isRemoved {
-		return
-	}
-	key := removed.getSubject()
-	records := s.subjects[key]
-	position := slices.Index(records, removed)
-	if s.subjects[key] = slices.Delete(records, position, position+1); len(records) == 1 {
-		delete(s.subjects, key)
-	}
+	current := s.resolveRecord(removed)
 	removed.isRemoved = true
-	s.counts[removed.class]--
-	s.getQueue(removed).Remove(removed.element)
+	if current != nil {
+		s.removeEntry(current.getOwnerID(), current.buildKey())
+	}
 }
 
-// expireRecords removes the oldest records of each queue while isExpired holds for them.
-func (s *store) expireRecords(isExpired func(*record) bool) {
-	for _, queue := range slices.Concat(s.queues[:]...) {
-		for queue.Len() > 0 && isExpired(getOldest(queue)) {
-			s.removeRecord(getOldest(queue))
+// removeEntry takes a key in entryIndex or unknownSetIndex. It returns when that entry was received.
+func (s *store) removeEntry(ownerID protocol.MemberID, entryKey []byte) (receivedAtUnixMillis int64) {
+	sequence := parseLastNumber(entryKey)
+	held := s.active[sequence]
+	delete(s.active, sequence)
+	if records := s.subjects[parseSubject(entryKey)]; entryKey[0] == entryIndex {
+		if position := slices.IndexFunc(records, func(r *record) bool { return r.sequence == sequence }); position >= 0 {
+			held = records[position]
+			s.subjects[held.getSubject()] = slices.Delete(records, position, position+1)
 		}
 	}
+	s.addEntryCount(ownerID, -1)
+	if held != nil {
+		held.isRemoved = true
+		if !held.isWritten {
+			return held.receivedAtUnixMillis
+		}
+	}
+	receivedAtUnixMillis = s.deleteStateKey(entryKey).receivedAtUnixMillis
+	s.table.DeleteValue(entryKey)
+	s.table.DeleteValue(appendNumber(buildOwnerKey(orderIndex, ownerID), sequence))
+	return receivedAtUnixMillis
+}
+
+// deleteStateKey returns the written entry of entryKey.
+func (s *store) deleteStateKey(entryKey []byte) *storedEntry {
+	written := new(storedEntry)
+	if codec.Decode(s.table.GetValue(entryKey), written) == nil && written.state != stateExpected {
+		s.table.DeleteValue(written.buildStateKey(parseLastNumber(entryKey)))
+	}
+	return written
+}
+
+func (s *store) writeEntry(ownerID protocol.MemberID, entryKey []byte, entry *storedEntry, isWritten bool) {
+	sequence := parseLastNumber(entryKey)
+	if isWritten {
+		s.deleteStateKey(entryKey)
+	} else {
+		s.table.PutValue(appendNumber(buildOwnerKey(orderIndex, ownerID), sequence), entryKey)
+	}
+	if entry.state == stateBacklogged {
+		s.table.PutValue(entry.buildStateKey(sequence), codec.Encode(entry.claim))
+	} else if entry.state.isActive() {
+		s.table.PutValue(entry.buildStateKey(sequence), entryKey)
+	}
+	s.table.PutValue(entryKey, codec.Encode(entry))
+}
+
+// addUnknown stores a statement of a member set that the node has yet to learn, in its sender's quota.
+func (s *store) addUnknown(received *Received) {
+	entry := &storedEntry{state: stateExpected, receivedAtUnixMillis: s.chain.config.ReadUnixMillis(), received: received}
+	s.writeEntry(received.From, appendNumber(buildUnknownSetKey(received.Statement.MemberSetHash), s.takeSequence()), entry, false)
+	s.addEntryCount(received.From, 1)
+}
+
+func buildUnknownSetKey(memberSetHash protocol.Hash) []byte {
+	return append([]byte{unknownSetIndex}, memberSetHash[:]...)
+}
+
+// takeUnknown removes and returns the oldest statement that addUnknown has stored for memberSetHash, or nil.
+func (s *store) takeUnknown(memberSetHash protocol.Hash) *Received {
+	for key, value := range scanPrefix(s.table, buildUnknownSetKey(memberSetHash)) {
+		if entry := new(storedEntry); codec.Decode(value, entry) == nil && entry.received != nil {
+			s.removeEntry(entry.received.From, key)
+			return entry.received
+		}
+	}
+	return nil
+}
+
+func (s *store) flushChanges() {
+	if len(s.changedRecords)+len(s.changedOwners) > 0 {
+		s.table.PutValue([]byte{sequenceIndex}, appendNumber(nil, s.nextSequence))
+	}
+	for _, r := range takeSlice(&s.changedRecords) {
+		if !r.isRemoved {
+			s.writeEntry(r.getOwnerID(), r.buildKey(), r.buildEntry(), r.isWritten)
+		}
+		r.isChanged, r.isWritten = false, true
+	}
+	for _, changed := range takeSlice(&s.changedOwners) {
+		changed.isChanged = false
+		s.table.PutValue(buildOwnerKey(countIndex, changed.id), appendNumber(nil, uint64(changed.entryCount)))
+	}
+}
+
+// findOldestKey returns the key of the entry that ownerID delivered first, or nil.
+func (s *store) findOldestKey(ownerID protocol.MemberID) []byte {
+	s.flushChanges()
+	*s.chain.cost += scanCost
+	for _, entryKey := range scanPrefix(s.table, buildOwnerKey(orderIndex, ownerID)) {
+		return entryKey
+	}
+	return nil
 }
 
 // findVerified returns a record that can replace signed, whose subject is key, or nil.
 func (s *store) findVerified(key subject, signed *protocol.SignedStatement) *record {
 	for _, signerIndex := range []int{noSigner, findFirst(signed.Signers)} {
-		for _, r := range s.subjects[key].selectSigner(signerIndex) {
+		for _, r := range s.getRecords(key).selectSigner(signerIndex) {
 			if r.includesSigned(signed) {
 				return r
 			}

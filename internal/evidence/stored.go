@@ -2,116 +2,77 @@ package evidence
 
 import "slices"
 
-const (
-	// A record that is still held is stored again after rewriteDistance later ones, so that the deletion of the oldest
-	// segments on disk, which all members share, drops nothing that the per-member queues in memory keep.
-	rewriteDistance = 1 << 19
-	// One scan for such records follows every rewriteScanInterval records, and rewrites at most maxRewriteCount.
-	rewriteScanInterval = 1 << 14
-	maxRewriteCount     = rewriteScanInterval / 2
-	// maxHeldCount exceeds the records of all classes in memory.
-	maxHeldCount = 2*MaxClassRecordCount + rewriteScanInterval
-	// RetainedRecordCount is how many of the latest records the caller must keep to have all that the machine holds.
-	RetainedRecordCount = rewriteDistance + (maxHeldCount/maxRewriteCount+1)*rewriteScanInterval
-)
+// FlushTable writes everything that the machine has taken to Config.Table.
+func (m *Machine) FlushTable() { m.store.flushChanges() }
 
-// IsRoutine reports whether r is of a kind that the progress of rounds produces, and that no member can multiply.
-func (r *Record) IsRoutine() bool { return r.Class >= ClassShared && !r.IsUnexpected }
-
-// storeRecord asks the caller to keep r on disk, and announces r if isUnexpected is set.
-func (m *Machine) storeRecord(r *record, isUnexpected bool) {
-	if m.outputRecord(r, isUnexpected); isUnexpected {
-		m.announceRecord(r)
-	}
-}
-
-// outputRecord omits a relayed certificate, which stays in the log of received statements.
-func (m *Machine) outputRecord(r *record, isUnexpected bool) {
-	if r.relayed != nil {
-		return
-	}
-	stored := Record{Statement: *r.statement, Class: r.class, IsUnexpected: isUnexpected}
-	if r.signerIndex == noSigner {
-		stored.Aggregate = r.verified
-	} else {
-		stored.SignerIndex, stored.Signature = uint16(r.signerIndex), r.signature
-	}
-	if m.output.Records = append(m.output.Records, stored); !stored.IsRoutine() {
-		m.intake.storedCount++
-		r.storedSequence, r.isStoredUnexpected = m.intake.storedCount, isUnexpected
-	}
-}
-
-// rewriteRecords stores the held records again that are about to leave the disk.
-func (m *Machine) rewriteRecords() {
-	intake := &m.intake
-	if intake.storedCount < intake.scannedCount+rewriteScanInterval {
-		return
-	}
-	intake.scannedCount = intake.storedCount
-	for _, queue := range slices.Concat(m.store.queues[:]...) {
-		for element := queue.Front(); element != nil && intake.storedCount < intake.scannedCount+maxRewriteCount; element = element.Next() {
-			if r := element.Value.(*record); r.storedSequence != 0 && r.storedSequence+rewriteDistance < intake.scannedCount {
-				m.outputRecord(r, r.isStoredUnexpected)
-			}
+// RestoreTable resumes the classification and the announcement of the entries of earlier processes. It follows [Machine.RestoreProof].
+func (m *Machine) RestoreTable() {
+	m.store.flushChanges()
+	m.intake.hasUnrestored = false
+	for key, entryKey := range scanPrefix(m.config.Table, []byte{activeIndex}) {
+		if m.store.active[parseLastNumber(key)] != nil {
+			continue
 		}
+		r := m.store.findRecord(entryKey)
+		if r == nil {
+			m.intake.hasUnrestored = true
+			continue
+		}
+		m.store.active[r.sequence] = r
+		m.compareRecord(r)
+		// No restored record is late, because a new process reads all claims.
+		m.queuePending(r, false)
 	}
 }
 
-// TakeUnstoredRecords is for the end of the process. It ends every wait for a certificate, and returns the records that no output has had.
-func (m *Machine) TakeUnstoredRecords() []Record {
-	for index := range m.intake.pending {
-		m.intake.pending[index].dueTick = 0
-	}
-	m.classifyPending()
-	return takeSlice(&m.output.Records)
-}
-
-// RestoreRecord takes a record that an earlier process stored.
-func (m *Machine) RestoreRecord(stored *Record) {
-	restored := restoredRecord{Record: stored}
-	if !stored.IsRoutine() {
-		m.intake.storedCount++
-		restored.sequence = m.intake.storedCount
-	}
-	m.holdRestored(restored)
-}
-
-// restoredRecord is a record with its [record.storedSequence].
-type restoredRecord struct {
-	*Record
-	sequence uint64
-}
-
-func (m *Machine) holdRestored(stored restoredRecord) {
+// RestoreRecord takes a record that an earlier release stored, and counts it against no rate. It returns false if the member set is unknown.
+func (m *Machine) RestoreRecord(stored *Record) (isKnown bool) {
 	verifier, err := m.config.Trust.FindVerifier(stored.Statement.MemberSetHash)
 	if err != nil {
-		m.intake.unknown = appendBounded(m.intake.unknown, stored, maxHeldCount)
-		return
+		return false
 	}
-	r, intake := stored.buildRecord(verifier), &m.intake
+	r := stored.buildRecord(verifier)
 	if r == nil || m.isExpired(r) {
-		return
+		return true
 	}
-	held := m.store.subjects[r.getSubject()].selectSigner(r.signerIndex)
-	if position := slices.IndexFunc(held, func(other *record) bool {
-		return other.class == r.class && other.signature == r.signature && *other.statement == *r.statement && (r.signerIndex != noSigner || other.includesSigned(r.verified))
-	}); position >= 0 {
-		r = held[position]
-	} else {
-		m.makeRoom(r.getSubject(), r.signerIndex)
-		m.holdRecord(r)
+	isHeld := slices.ContainsFunc(m.store.getRecords(r.getSubject()).selectSigner(r.signerIndex), func(other *record) bool {
+		return other.signature == r.signature && *other.statement == *r.statement && (r.signerIndex != noSigner || other.includesSigned(r.verified))
+	})
+	if isHeld {
+		return true
 	}
-	if stored.sequence != 0 {
-		r.storedSequence, r.isStoredUnexpected = stored.sequence, stored.IsUnexpected
-	}
+	m.holdRecord(r)
 	if stored.IsUnexpected {
-		intake.pending = append(intake.pending, pendingRecord{record: r, isStored: true})
-		// A log on disk can hold many more records than the store.
-		if len(intake.pending) > 4*MaxClassRecordCount {
-			intake.pending = slices.DeleteFunc(intake.pending, func(pending pendingRecord) bool { return pending.isRemoved })
-		}
-	} else if r.class == ClassAccepted {
-		intake.restored = appendBounded(intake.restored, r, maxUnclassifiedCount)
+		m.store.setState(r, stateAnnounced)
 	}
+	// An accepted statement was stored before its classification. A seal can be classified only while its batch is recent.
+	if stored.IsUnexpected || r.class == ClassAccepted && m.chain.isWithin(r.getSubject(), recentDistance) {
+		m.queuePending(r, false)
+	} else {
+		m.store.setState(r, stateExpected)
+	}
+	return true
+}
+
+// RestoreReceived is like RestoreRecord for an entry of an earlier release's log of received statements.
+func (m *Machine) RestoreReceived(received *Received) {
+	m.intake.source = sourceRestored
+	m.addReceived(received)
+}
+
+// retryUnknown takes one statement of a member set that the node has learned since its arrival.
+func (m *Machine) retryUnknown() (hasMore bool) {
+	verifier := m.config.Trust.GetVerifier(m.intake.retriedSetNumber)
+	if verifier == nil {
+		return false
+	}
+	m.scheduler.cost += scanCost
+	received := m.store.takeUnknown(verifier.MemberSetHash)
+	if received == nil {
+		m.intake.retriedSetNumber++
+		return true
+	}
+	m.intake.source = sourceRequested
+	m.addReceived(received)
+	return true
 }

@@ -12,8 +12,8 @@ import (
 const (
 	maxTransferProofCount     = 64
 	maxTransferStatementCount = 128
-	// maxSignerTransferCount is how many statements of each of one member's queues precede the older ones of all members.
-	maxSignerTransferCount = 64
+	// maxSignerTransferCount is how many statements of one member's quota, and maxNodeTransferCount of the node's, precede the older ones.
+	maxSignerTransferCount, maxNodeTransferCount = 64, 8192
 )
 
 // Transfer holds evidence of a node that has no link, because its member has left or it is a standby. It verifies by itself, so anyone may send it.
@@ -40,26 +40,53 @@ func (m *Machine) ListTransfers() []Transfer {
 			proofs = append(proofs, *proof.evidence)
 		}
 	}
-	return buildTransfers(proofs, m.listStatements(0, maxSignerTransferCount, isAnnounced))
+	latest, _ := m.listAnnounced()
+	return buildTransfers(proofs, m.listVerified(latest, maxUnverifiedCount))
 }
 
-// ListExpectedTransfers is like ListTransfers for the statements that are not announced.
+// ListExpectedTransfers is like ListTransfers for the latest statements that are not announced.
 // It leaves certificates, and the statements that the node acted on, to [Machine.AnswerClaims].
 func (m *Machine) ListExpectedTransfers() []Transfer {
-	return buildTransfers(nil, m.listStatements(0, maxSignerTransferCount, isUnannounced))
+	m.store.flushChanges()
+	var records []*record
+	for _, o := range m.store.ownerList {
+		remainingCount, prefix := o.getTransferLimit(), buildOwnerKey(orderIndex, o.id)
+		for _, entryKey := range m.config.Table.ScanRange(prefix, appendNumber(prefix, math.MaxUint64), true) {
+			if remainingCount--; remainingCount < 0 {
+				break
+			}
+			if r := m.store.findRecord(entryKey); r != nil && !r.isListed && r.class < ClassAccepted {
+				records = append(records, r)
+			}
+		}
+	}
+	return buildTransfers(nil, m.listVerified(records, maxUnverifiedCount))
 }
 
-// ListOlderTransfers returns the statements beyond the limits of ListTransfers and ListExpectedTransfers.
+// ListOlderTransfers returns the announced statements beyond the limits of ListTransfers.
 func (m *Machine) ListOlderTransfers() []Transfer {
-	return buildTransfers(nil, append(m.listStatements(maxSignerTransferCount, math.MaxInt, isAnnounced), m.listStatements(maxSignerTransferCount, math.MaxInt, isUnannounced)...))
+	_, older := m.listAnnounced()
+	// The latest check goes first, so the older records must not fill the queue.
+	return buildTransfers(nil, m.listVerified(older, maxSignerTransferCount))
 }
 
-func isAnnounced(r *record) bool { return r.log != 0 }
+func (o *owner) getTransferLimit() int {
+	if o.id == nodeOwner {
+		return maxNodeTransferCount
+	}
+	return maxSignerTransferCount
+}
 
-func isUnannounced(r *record) bool { return isListed(r) && !isAnnounced(r) }
-
-// isListed reports whether a node without links uploads r unasked. Otherwise r only answers a claim.
-func isListed(r *record) bool { return isAnnounced(r) || r.class < ClassAccepted }
+// listAnnounced returns the announced records in memory, newest first for each owner.
+func (m *Machine) listAnnounced() (latest, older []*record) {
+	for _, o := range m.store.ownerList {
+		records := slices.DeleteFunc(slices.Clone(o.announced), (*record).isWithdrawn)
+		slices.Reverse(records)
+		count := min(len(records), o.getTransferLimit())
+		latest, older = append(latest, records[:count]...), append(older, records[count:]...)
+	}
+	return latest, older
+}
 
 // ListSharedTransfers returns, for the member's other nodes, all proofs and, if includesStatements is set, the announced statements.
 func (m *Machine) ListSharedTransfers(includesStatements bool) []Transfer {
@@ -70,7 +97,8 @@ func (m *Machine) ListSharedTransfers(includesStatements bool) []Transfer {
 	if !includesStatements {
 		return buildTransfers(proofs, nil)
 	}
-	return buildTransfers(proofs, m.listStatements(0, math.MaxInt, isAnnounced))
+	latest, older := m.listAnnounced()
+	return buildTransfers(proofs, m.listVerified(append(latest, older...), maxUnverifiedCount))
 }
 
 // GetFork returns the fork on which the node has halted, or nil.
@@ -90,15 +118,15 @@ func (m *Machine) AdoptStatement(signed *protocol.SignedStatement) {
 	}
 	if added.signerIndex != noSigner {
 		// It can then displace only its signer's statements.
-		added.class = ClassTimely
+		added.class = ClassSigned
 	}
 	switch held := m.store.findVerified(added.getSubject(), signed); {
 	case m.isExpired(added):
 	case held == nil:
 		m.holdRecord(added)
-		m.storeRecord(added, true)
+		m.classifyRecord(added, true)
 	case held.log == 0:
-		m.storeRecord(held, true)
+		m.classifyRecord(held, true)
 	}
 }
 
@@ -112,28 +140,16 @@ func buildTransfers(proofs []protocol.Evidence, statements []protocol.SignedStat
 	return transfers
 }
 
-// listStatements omits the newest skippedCount selected records of each member's queue, and ends with the newest maxQueueCount.
-// The shared queues are listed whole if skippedCount is 0.
-func (m *Machine) listStatements(skippedCount, maxQueueCount int, isSelected func(*record) bool) (statements []protocol.SignedStatement) {
+// listVerified returns the signatures of records. It queues the check of an unverified one, unless its signer has maxQueuedCount waiting.
+func (m *Machine) listVerified(records []*record, maxQueuedCount int) (statements []protocol.SignedStatement) {
 	isIncluded := make(map[*protocol.SignedStatement]bool)
-	for _, queue := range slices.Concat(m.store.queues[:]...) {
-		for element, count := queue.Back(), 0; element != nil && count < maxQueueCount; element = element.Prev() {
-			r := element.Value.(*record)
-			if !isSelected(r) || m.isExpired(r) {
-				continue
-			}
-			isSkipped := count < skippedCount
-			if r.class.hasMemberQueues() {
-				count++
-			}
-			switch {
-			case isSkipped || isIncluded[r.verified]:
-			case r.verified != nil:
-				isIncluded[r.verified], statements = true, append(statements, *r.verified)
-			// The latest check goes first, so the older records must not fill the queue.
-			case skippedCount == 0 || len(m.getMember(r.getSignerID()).unverified) < maxSignerTransferCount:
-				m.queueVerification(m.getMember(r.getSignerID()), r)
-			}
+	for _, r := range records {
+		switch {
+		case m.isExpired(r) || isIncluded[r.verified]:
+		case r.verified != nil:
+			isIncluded[r.verified], statements = true, append(statements, *r.verified)
+		case len(m.getMember(r.getSignerID()).unverified) < maxQueuedCount:
+			m.queueVerification(m.getMember(r.getSignerID()), r)
 		}
 	}
 	return statements

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/lab/samples"
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -23,9 +24,7 @@ import (
 func buildDataFiles(f *testing.F) (files fstest.MapFS, names []string) {
 	history, directory := getHistory(), f.TempDir()
 	require.NoError(f, history.WriteDataDirectory(directory))
-	statements := evidencelog.OpenStatements(directory)
-	require.NoError(f, statements.Append([]evidence.Record{{Aggregate: history.Chain[0].BuildCommit(), Class: evidence.ClassShared}}))
-	require.NoError(f, statements.Close())
+	require.NoError(f, evidencelog.WriteEarlierFile(directory, []evidence.Record{{Aggregate: history.Chain[0].BuildCommit(), Class: evidence.ClassShared}}))
 	files = fstest.MapFS{}
 	require.NoError(f, fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
@@ -67,9 +66,11 @@ func FuzzDamagedDataDirectory(f *testing.F) {
 			require.Len(t, findings.Proofs, 1)
 			require.Equal(t, codec.Encode(history.Evidence), codec.Encode(findings.Proofs[0].Evidence))
 		}
-		require.NoError(t, evidencelog.OpenStatements(directory).Load(func(record *evidence.Record) {
+		records, err := samples.ReadEarlierRecords(directory)
+		require.NoError(t, err)
+		for _, record := range records {
 			require.Equal(t, codec.Encode(history.Chain[0].BuildCommit()), codec.Encode(record.Aggregate))
-		}))
+		}
 		if store, err := archive.Open(filepath.Join(directory, node.ArchiveDirectoryName), archive.Options{NetworkID: history.Genesis.NetworkID}); err == nil {
 			checkArchive(t, store)
 			require.NoError(t, store.Close())

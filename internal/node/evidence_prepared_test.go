@@ -1,15 +1,16 @@
 package node_test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/storage/evidencelog"
 )
 
@@ -27,11 +28,8 @@ func TestPreparedProposalSurvivesLossOfUnsyncedEvidence(t *testing.T) {
 	cluster.WaitForProgress(0, 1)
 	cluster.StopMember(0)
 
-	var proposedHashes []protocol.Hash
-	require.NoError(t, evidencelog.OpenStatements(dataDirectory).Load(func(record *evidence.Record) {
-		if record.Statement.Type == protocol.TypeProposal {
-			proposedHashes = append(proposedHashes, record.Statement.HeaderHash)
-		}
-	}))
-	require.Contains(t, proposedHashes, header.ComputeHash())
+	table, err := os.ReadFile(filepath.Join(dataDirectory, evidencelog.DirectoryName, "table"))
+	require.NoError(t, err)
+	proposal := protocol.Statement{Type: protocol.TypeProposal, MemberSetHash: header.MemberSetHash, Round: header.Round, HeaderHash: header.ComputeHash()}
+	require.True(t, bytes.Contains(table, codec.Encode(&proposal)))
 }

@@ -53,14 +53,14 @@ func TestRestoredConflictOfRetiredSetIsProved(t *testing.T) {
 	}
 
 	// The log gets two conflicting commits of the retired set, and no proof is stored.
-	statements := evidencelog.OpenStatements(witness.Config.DataDirectory)
+	var records []evidence.Record
 	header.Round = 1 << 20
 	for range 2 {
 		header.TimeUnixMillis++
 		commit := cluster.CertifyHeader(&header).BuildCommit()
-		require.NoError(t, statements.Append([]evidence.Record{{Statement: commit.Statement, Aggregate: commit, Class: evidence.ClassShared}}))
+		records = append(records, evidence.Record{Aggregate: commit, Class: evidence.ClassShared})
 	}
-	require.NoError(t, statements.Close())
+	require.NoError(t, evidencelog.WriteEarlierFile(witness.Config.DataDirectory, records))
 
 	cluster.StartMember(0)
 	cluster.WaitForStatus(0, func(*document.Status) bool {

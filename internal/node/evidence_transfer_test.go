@@ -49,9 +49,8 @@ func TestHalvesOfTwoDepartedMembersAreProved(t *testing.T) {
 		cluster.WaitForStatus(index, func(status *document.Status) bool { return status.Reason == "not_a_member" && status.PeerCount == 0 })
 		cluster.StopMember(index)
 		header.TimeUnixMillis++
-		half, log := cluster.CertifyHeader(&header).BuildCommit(), evidencelog.OpenStatements(cluster.Members[index].Config.DataDirectory)
-		require.NoError(t, log.Append([]evidence.Record{{Statement: half.Statement, Aggregate: half, Class: evidence.ClassShared, IsUnexpected: true}}))
-		require.NoError(t, log.Close())
+		half := cluster.CertifyHeader(&header).BuildCommit()
+		require.NoError(t, evidencelog.WriteEarlierFile(cluster.Members[index].Config.DataDirectory, []evidence.Record{{Statement: half.Statement, Aggregate: half, Class: evidence.ClassShared, IsUnexpected: true}}))
 		cluster.StartMember(index)
 	}
 	cluster.WaitForStatus(0, func(*document.Status) bool {
@@ -70,9 +69,8 @@ func TestDepartedMemberUploadsRoundCertificateThatConflictsWithAClaim(t *testing
 	cluster.StopMember(0)
 
 	// Member 0 announces the votes for the certified header, and the leaver's archive has a skip certificate of that round.
-	announced, log := cluster.CertifyHeader(&header).BuildCommit(), evidencelog.OpenStatements(cluster.Members[0].Config.DataDirectory)
-	require.NoError(t, log.Append([]evidence.Record{{Statement: announced.Statement, Aggregate: announced, Class: evidence.ClassShared, IsUnexpected: true}}))
-	require.NoError(t, log.Close())
+	announced := cluster.CertifyHeader(&header).BuildCommit()
+	require.NoError(t, evidencelog.WriteEarlierFile(cluster.Members[0].Config.DataDirectory, []evidence.Record{{Statement: announced.Statement, Aggregate: announced, Class: evidence.ClassShared, IsUnexpected: true}}))
 	stored, err := archive.Open(getArchiveDirectory(leaver), archive.Options{NetworkID: cluster.Trust.GetVerifier(0).NetworkID})
 	require.NoError(t, err)
 	require.NoError(t, stored.PutRoundCertificate(0, cluster.SignVotes(protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: header.MemberSetHash, Round: announced.Round})))
@@ -125,9 +123,8 @@ func requireProofAfterMove(t *testing.T, beforeMove func(*nodetest.Cluster)) {
 	for _, index := range []int{0, 4} {
 		cluster.StopMember(index)
 		header.TimeUnixMillis++
-		half, log := cluster.CertifyHeader(&header).BuildCommit(), evidencelog.OpenStatements(cluster.Members[index].Config.DataDirectory)
-		require.NoError(t, log.Append([]evidence.Record{{Statement: half.Statement, Aggregate: half, Class: evidence.ClassShared, IsUnexpected: index == 4}}))
-		require.NoError(t, log.Close())
+		half := cluster.CertifyHeader(&header).BuildCommit()
+		require.NoError(t, evidencelog.WriteEarlierFile(cluster.Members[index].Config.DataDirectory, []evidence.Record{{Statement: half.Statement, Aggregate: half, Class: evidence.ClassShared, IsUnexpected: index == 4}}))
 	}
 	beforeMove(cluster)
 	addresses, err := devnet.AssignLoopbackAddresses(1, 0)

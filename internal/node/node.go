@@ -63,6 +63,8 @@ type Environment struct {
 	OpenNetwork    func(transport.Config) (transport.Network, error)
 	// OverflowSyncHook becomes the SyncHook of the overflow log.
 	OverflowSyncHook func(path string) error
+	// EvidenceFaultHook becomes the FaultHook of the evidence service.
+	EvidenceFaultHook func(operation archive.Operation, path string) error
 }
 
 func (environment Environment) applyDefaults() Environment {

@@ -278,6 +278,11 @@ func (l *link) receiveFrame(decoder *frameDecoder) error {
 // admitChunk blocks the reader while its peer is over budget.
 func (l *link) admitChunk(lane Lane, byteCount int, isFinal bool) error {
 	l.readOverhead = max(0, l.readOverhead-byteCount-2*minReadCost)
+	for l.mesh.config.Admission.IsSuspended(l.peer.getMemberID()) {
+		if err := l.pauseReading(l.mesh.config.Period); err != nil {
+			return err
+		}
+	}
 	controller, now := l.mesh.config.Admission, l.mesh.config.ReadClock()
 	isVotingFrame := laneClasses[lane] == admission.ClassVoting && isFinal
 	isExempt := isVotingFrame && controller.SpendRequestCredit(l.peer.getMemberID(), byteCount)

@@ -126,6 +126,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	environment := node.Environment{Host: host, Logger: m.logger, ReadWallClock: m.readWallClock, OpenNetwork: m.openNetwork}
 	if slices.Contains(m.settings.FaultyDiskMembers, m.id) {
 		environment.OpenVoteLog, environment.OpenArchive = m.openVoteLog, m.openArchive
+		environment.EvidenceFaultHook = m.injectDiskFault
 		// The overflow log is preallocated, so a full disk does not fail its writes.
 		environment.OverflowSyncHook = func(path string) error { return m.injectDiskFault(archive.OperationSync, path) }
 	}

@@ -48,3 +48,17 @@ func (h *History) buildCheckpoint() *wire.Chain {
 		Prepared:     &recent[1].Header,
 	}
 }
+
+// ReadEarlierRecords returns the records in the files of statements that an earlier release left in dataDirectory.
+func ReadEarlierRecords(dataDirectory string) (records []*evidence.Record, err error) {
+	paths, err := evidencelog.ListEarlierFiles(dataDirectory)
+	for _, path := range paths {
+		err = errors.Join(err, evidencelog.ReadEarlierFile(path, func(statements []evidencelog.EarlierStatement) error {
+			for _, statement := range statements {
+				records = append(records, statement.Record)
+			}
+			return nil
+		}))
+	}
+	return records, err
+}

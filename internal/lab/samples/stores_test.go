@@ -62,12 +62,10 @@ func buildMemberDirectory(t *testing.T) []byte {
 	voter, _, _ := openSigner(t, directory, history.Genesis.NetworkID)
 	_, err = voter.Sign(signer.Request{Position: signer.Position{SetNumber: 3, Round: frozenVote.Round}, Statement: frozenVote, Attachment: codec.Encode(history.buildCheckpoint())})
 	require.NoError(t, err)
-	statements := evidencelog.OpenStatements(dataDirectory)
-	require.NoError(t, statements.Append([]evidence.Record{
+	require.NoError(t, evidencelog.WriteEarlierFile(dataDirectory, []evidence.Record{
 		{Aggregate: history.Chain[0].BuildCommit(), Class: evidence.ClassShared},
 		{Statement: frozenVote, SignerIndex: 2, Signature: protocol.VoteShare{3}, IsUnexpected: true},
 	}))
-	require.NoError(t, statements.Close())
 
 	var content bytes.Buffer
 	writer := zip.NewWriter(&content)
@@ -128,7 +126,11 @@ func TestReadFrozenDataDirectory(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, findings.Proofs, 1)
 	var rounds []uint64
-	require.NoError(t, evidencelog.OpenStatements(directory).Load(func(record *evidence.Record) { rounds = append(rounds, record.Statement.Round) }))
+	records, err := ReadEarlierRecords(directory)
+	require.NoError(t, err)
+	for _, record := range records {
+		rounds = append(rounds, record.Statement.Round)
+	}
 	assert.ElementsMatch(t, []uint64{1, frozenVote.Round}, rounds)
 
 	source := audit.Source{History: history, Handovers: trust.ListHandovers(), Evidence: []*protocol.Evidence{findings.Proofs[0].Evidence}}

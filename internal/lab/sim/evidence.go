@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -10,12 +11,16 @@ import (
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/lab/memorytable"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
 
 // evidencePieceDuration is the time that one call of the evidence machine takes.
 const evidencePieceDuration = 2 * time.Millisecond
+
+// evidenceTableSize is the default of evidence_max_bytes.
+const evidenceTableSize = 4 << 30
 
 type roundKey struct {
 	setNumber uint32
@@ -26,11 +31,11 @@ type roundKey struct {
 type evidenceDisk struct {
 	certificates map[roundKey][]*protocol.SignedStatement
 	proofs       []evidence.Proof
-	records      []evidence.Record
+	table        *memorytable.Table
 }
 
 func (d *evidenceDisk) cloneContent() evidenceDisk {
-	return evidenceDisk{certificates: maps.Clone(d.certificates), proofs: slices.Clip(d.proofs), records: slices.Clip(d.records)}
+	return evidenceDisk{certificates: maps.Clone(d.certificates), proofs: slices.Clip(d.proofs), table: d.table.CloneContent()}
 }
 
 // dropReplicatedProofs deletes from m's disk each proof whose accusations other honest members have stored, so that m must fetch it again.
@@ -72,21 +77,20 @@ func (p *process) startEvidence(offenders *admission.Offenders) *evidenceService
 	if p.isLiar || !s.scenario.AreProofsShared {
 		return nil
 	}
+	stored.table = cmp.Or(stored.table, memorytable.New(evidenceTableSize))
 	service := &evidenceService{process: p, accused: make(map[protocol.MemberID]bool), wakeAt: math.MaxInt64}
 	service.machine = evidence.New(evidence.Config{
 		Trust: p.getTrustStore(), Offenders: offenders, Self: p.id, Session: s.random.Uint64() | 1, Secret: s.drawHash(),
 		ReadCertificates: func(setNumber uint32, round uint64) []*protocol.SignedStatement {
 			return stored.certificates[roundKey{setNumber, round}]
 		},
-		ReadAccepted:   stored.findAccepted,
+		Table:          stored.table,
 		ReadUnixMillis: func() int64 { return p.readClocks().GetUnixMillis() },
 	})
 	for _, proof := range stored.proofs {
 		service.machine.RestoreProof(proof)
 	}
-	for index := range stored.records {
-		service.machine.RestoreRecord(&stored.records[index])
-	}
+	service.machine.RestoreTable()
 	return service
 }
 
@@ -94,6 +98,8 @@ func (p *process) startEvidence(offenders *admission.Offenders) *evidenceService
 func (service *evidenceService) passInput(handle func(*evidence.Machine)) {
 	if service != nil {
 		handle(service.machine)
+		// A kill keeps the table as it is, so it must be consistent between events.
+		service.machine.FlushTable()
 		service.scheduleAt(service.simulation.now + service.simulation.getPeriod()/16)
 	}
 }
@@ -167,15 +173,6 @@ func (d *evidenceDisk) archiveCertificate(certificate consensus.RoundCertificate
 	}
 }
 
-func (d *evidenceDisk) findAccepted(statementType protocol.StatementType, number uint64) *evidence.Record {
-	for index := range d.records {
-		if r := &d.records[index]; r.Class == evidence.ClassAccepted && r.Statement.Type == statementType && r.Statement.Round+r.Statement.Batch == number {
-			return r
-		}
-	}
-	return nil
-}
-
 func (service *evidenceService) scheduleAt(wakeAt time.Duration) {
 	if wakeAt >= service.wakeAt {
 		return
@@ -197,7 +194,8 @@ func (service *evidenceService) advanceMachine() {
 	for _, send := range output.Sends {
 		service.transmitEvidence(send.To, send.Frame)
 	}
-	if stored.records = append(stored.records, output.Records...); output.HasProofChange {
+	service.machine.FlushTable()
+	if output.HasProofChange {
 		stored.proofs = service.machine.ListProofs()
 	}
 	for _, id := range output.Released {

@@ -1,6 +1,7 @@
 package proofs
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -20,6 +21,10 @@ func (service *Service) handleProofs(output *evidence.Output) {
 		channels.SendSignal(service.writer.urgent)
 	}
 	service.withdrawAccusations(output.Released)
+	// The successor of a machine repeats its accusations.
+	for index := range output.Proofs {
+		output.Proofs[index].Accused = slices.DeleteFunc(output.Proofs[index].Accused, service.config.Accused.IsAccused)
+	}
 	// A restriction ends with the process, so it need not wait.
 	for _, proof := range output.Proofs {
 		for _, id := range proof.Accused {
@@ -36,6 +41,7 @@ func (service *Service) handleProofs(output *evidence.Output) {
 		}
 		return len(proof.Accused) == 0 || durable[proof.Evidence]
 	})
+	service.publishProvisional(durable)
 	isFailing, isSlow := service.writer.getFault()
 	service.config.ReportWriteFault(isFailing && len(service.unpublished) > 0, isSlow && len(service.unpublished) > 0)
 }
@@ -61,6 +67,19 @@ func (service *Service) publishRetained(durable map[*protocol.Evidence]bool) {
 	}
 	service.config.Accused.SetRetainedProofs(retained)
 	service.hasUnsavedProof = len(retained) < len(proofs)
+}
+
+func (service *Service) publishProvisional(durable map[*protocol.Evidence]bool) {
+	provisional := make(map[*protocol.Evidence][]protocol.MemberID)
+	for _, proof := range service.machine.ListProvisionalProofs() {
+		if durable[proof.Evidence] {
+			provisional[proof.Evidence] = proof.Accused
+		}
+	}
+	if !maps.EqualFunc(provisional, service.provisional, slices.Equal) {
+		service.provisional = provisional
+		service.config.Accused.SetProvisionalProofs(provisional)
+	}
 }
 
 func (service *Service) publishAccusation(proof evidence.Proof) {

@@ -26,17 +26,22 @@ func TestAccusationThrottlesOnlyVotesAndWakeUpsUntilItEnds(t *testing.T) {
 	laterSetVote := &wire.Vote{Statement: protocol.Statement{MemberSetHash: protocol.Hash{1}}}
 	requireInput := func(from protocol.MemberID, isThrottled bool) {
 		t.Helper()
-		service := &Service{config: Config{Trust: network.Trust, Accused: table}, wake: make(chan struct{}, 1)}
-		var expected []receivedEvidence
+		service, _ := newIdleService(t)
+		service.config.Accused = table
+		var expected, actual []wire.Body
 		for _, body := range []wire.Body{vote, laterSetVote, new(wire.Proposal), new(wire.ForwardedProposal), new(wire.Seal), &wire.Anchor{Anchor: protocol.Anchor{Seal: new(protocol.SealClaim)}}} {
 			if service.ObserveMessage(from, &wire.Message{Body: body}, 1); body != vote || !isThrottled {
-				expected = append(expected, receivedEvidence{from: from, body: body})
+				expected = append(expected, body)
 			}
 		}
 		require.Len(t, service.wake, 1, "a statement is written at once")
 		<-service.wake
 		service.HandleFrame(from, frame)
-		require.Equal(t, append(expected, receivedEvidence{from: from, frame: frame}), service.inbox.received)
+		for _, received := range service.inbox.received[:len(service.inbox.received)-1] {
+			actual = append(actual, received.message.Body)
+		}
+		require.Equal(t, expected, actual)
+		require.Equal(t, frame, service.inbox.received[len(expected)].frame)
 		require.Equal(t, isThrottled, len(service.wake) == 0)
 	}
 	signVote := func(voteType protocol.StatementType) *protocol.SignedStatement {

@@ -1,7 +1,6 @@
 package proofs
 
 import (
-	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,36 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/feed"
-	"laketon.example/laketon/internal/feed/accused"
 	"laketon.example/laketon/internal/lab/testnet"
-	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/storage/evidencelog"
-	"laketon.example/laketon/internal/wire"
 )
-
-// newIdleService returns a service whose passes and writes the test performs.
-func newIdleService(t *testing.T) (*Service, *testnet.Network) {
-	network, logger, wake := testnet.New(4, 1, protocol.GetDefaultParameters()), slog.New(slog.DiscardHandler), make(chan struct{}, 1)
-	service := &Service{
-		config: Config{
-			Logger: logger, Trust: network.Trust, Clock: core.NewClock(time.Now, func() time.Duration { return 0 }), Engine: core.NewEngineHandle(),
-			Accused: accused.NewTable(network.Trust, feed.New(network.Trust, emptyArchive{})), Admission: admission.NewController(time.Second, 4),
-			ReportWriteFault: func(bool, bool) {},
-		},
-		writer: newEvidenceWriter(t.TempDir(), logger, wake), wake: wake,
-	}
-	t.Cleanup(func() { require.NoError(t, service.writer.statements.Close()) })
-	service.machine = evidence.New(evidence.Config{
-		Trust: network.Trust, Offenders: &service.config.Admission.Offenders, Session: 1, ReadAccepted: service.writer.statements.ReadAccepted,
-		ReadCertificates: func(uint32, uint64) []*protocol.SignedStatement { return nil }, ReadUnixMillis: func() int64 { return testnet.StartTimeUnixMillis },
-	})
-	return service, network
-}
 
 func signFirstRound(network *testnet.Network, statementType protocol.StatementType, signerIndex int) *protocol.SignedStatement {
 	return network.SignStatement(protocol.Statement{Type: statementType, MemberSetHash: network.Verifier.MemberSetHash, Round: 1}, signerIndex)
@@ -72,8 +47,10 @@ func TestProofIsDurableBeforeClientsOrTheEngineGetIt(t *testing.T) {
 }
 
 func TestProofThatAVoteAwaitsIsSavedWithoutDelay(t *testing.T) {
+	service, network := newIdleService(t)
+	defer func(writer *findingsWriter) { service.writer = writer }(service.writer)
 	synctest.Test(t, func(t *testing.T) {
-		service, network := newIdleService(t)
+		service.writer = newFindingsWriter(&service.config, service.wake)
 		go service.writer.runSaves(t.Context())
 		service.writer.queueProofs(nil)
 		synctest.Wait()
@@ -99,35 +76,6 @@ func TestAccusationThatEndsBeforeItsSyncIsNeverPublished(t *testing.T) {
 	service.advanceMachine()
 	require.Empty(t, service.config.Accused.ListAccused())
 	require.Len(t, service.config.Accused.ListProofs(), 1)
-}
-
-func TestOnlyAcceptedStatementsAreSyncedWithoutDelay(t *testing.T) {
-	service, network := newIdleService(t)
-	service.machine.HandleStatement(signFirstRound(network, protocol.TypeProposal, 1))
-	service.advanceMachine()
-	require.NoError(t, service.writer.statements.Append(service.writer.queued.records))
-	require.True(t, service.writer.statements.NeedsSync())
-	needsSync, err := service.writer.writeQueued(false)
-	require.NoError(t, err)
-	require.False(t, needsSync)
-
-	service.writer.queueStatements(&evidence.Output{Records: []evidence.Record{{Statement: protocol.Statement{Type: protocol.TypeSkip, Round: 1}}}})
-	needsSync, err = service.writer.writeQueued(false)
-	require.NoError(t, err)
-	require.True(t, needsSync)
-}
-
-func TestReceivedVoteStartsThePassThatWritesIt(t *testing.T) {
-	service, network := newIdleService(t)
-	vote := &wire.Vote{Statement: signFirstRound(network, protocol.TypeSkip, 3).Statement}
-	service.ObserveMessage(3, &wire.Message{Body: vote}, 1)
-	require.Eventually(t, func() bool { return len(service.wake) == 1 }, 20*time.Second, time.Millisecond)
-	service.advanceMachine()
-	_, err := service.writer.writeQueued(false)
-	require.NoError(t, err)
-	var actual []evidence.Received
-	require.NoError(t, evidencelog.OpenStatements(service.writer.dataDirectory).LoadReceived(func(received *evidence.Received) { actual = append(actual, *received) }))
-	require.Equal(t, []evidence.Received{{From: 3, Statement: vote.Statement}}, actual)
 }
 
 func TestNodeThatCannotStoreAProofIsNotVoting(t *testing.T) {

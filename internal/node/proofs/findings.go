@@ -28,7 +28,7 @@ type findingsWriter struct {
 	dataDirectory string
 	stateFiles    *statefile.Monitor
 	logger        *slog.Logger
-	// proofCopy, unless nil, is the second file of the proofs, outside dataDirectory.
+	// proofCopy is the second file of the proofs, outside dataDirectory.
 	proofCopy *evidencelog.ProofCopy
 	// changed wakes runSaves, which signals saved after each replacement of the file.
 	changed chan struct{}
@@ -50,6 +50,14 @@ type findingsWriter struct {
 	durable map[*protocol.Evidence]bool
 }
 
+// newFindingsWriter returns a writer that signals saved whenever further proofs may have become durable.
+func newFindingsWriter(config *Config, saved chan<- struct{}) *findingsWriter {
+	return &findingsWriter{
+		dataDirectory: config.DataDirectory, stateFiles: config.StateFiles, logger: config.Logger, changed: make(chan struct{}, 1), urgent: make(chan struct{}, 1), saved: saved,
+		proofCopy: &evidencelog.ProofCopy{StateFiles: config.StateFiles, Path: config.VoteLogFile + evidencelog.ProofCopySuffix, NetworkID: config.Trust.GetLatestVerifier().NetworkID},
+	}
+}
+
 // loadFindings runs before any other method. It returns what has survived any damage.
 func (writer *findingsWriter) loadFindings() (evidencelog.Findings, error) {
 	findings, err := evidencelog.LoadFindings(writer.stateFiles, writer.dataDirectory)
@@ -59,7 +67,7 @@ func (writer *findingsWriter) loadFindings() (evidencelog.Findings, error) {
 	}
 	// Saving replaces a damaged file, and a missing or damaged copy of the fork.
 	writer.findings, writer.isDirty, writer.durable = findings, writer.isDirty || findings.Fork != nil, buildProofSet(findings.Proofs)
-	if writer.proofCopy != nil && err == nil {
+	if err == nil {
 		writer.mergeProofCopy()
 	}
 	channels.SendSignal(writer.changed)
@@ -142,7 +150,7 @@ func (writer *findingsWriter) runSaves(ctx context.Context) {
 		}
 		if isFailing = err != nil; isFailing {
 			channels.SendSignal(writer.changed)
-			channels.WaitForDelay(ctx, evidenceSyncDelay)
+			channels.WaitForDelay(ctx, syncInterval)
 		} else {
 			dueAt = time.Now().Add(minFindingsInterval)
 		}
@@ -166,9 +174,9 @@ func (writer *findingsWriter) saveProofCopy(proofs []evidence.Proof) {
 		writer.copyRetry = nil
 	case writer.copyRetry == nil:
 		writer.logger.Warn("could not write the copy of the proofs; this node retries until it succeeds", "error", err)
-		writer.copyRetry = time.AfterFunc(evidenceSyncDelay, func() { channels.SendSignal(writer.changed) })
+		writer.copyRetry = time.AfterFunc(syncInterval, func() { channels.SendSignal(writer.changed) })
 	default:
-		writer.copyRetry.Reset(evidenceSyncDelay)
+		writer.copyRetry.Reset(syncInterval)
 	}
 }
 
@@ -189,9 +197,7 @@ func (writer *findingsWriter) saveFindings() error {
 		return nil
 	}
 	err := evidencelog.SaveFindings(writer.stateFiles, writer.dataDirectory, findings)
-	if writer.proofCopy != nil {
-		writer.saveProofCopy(findings.Proofs)
-	}
+	writer.saveProofCopy(findings.Proofs)
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	if writer.isFailing, writer.saveStartedAt = err != nil, (time.Time{}); err != nil {

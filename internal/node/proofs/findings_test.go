@@ -1,9 +1,7 @@
 package proofs
 
 import (
-	"log/slog"
 	"os"
-	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +11,6 @@ import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/storage/evidencelog"
 )
 
 func TestFailedWriteOfProofCopyIsRetried(t *testing.T) {
@@ -21,23 +18,23 @@ func TestFailedWriteOfProofCopyIsRetried(t *testing.T) {
 	proofs := []evidence.Proof{{
 		Evidence: protocol.NewEvidence(signFirstRound(network, protocol.TypeCommit, 3), signFirstRound(network, protocol.TypeSkip, 3)), Accused: []protocol.MemberID{3},
 	}}
+	config := buildConfig(t, network.Trust)
 	synctest.Test(t, func(t *testing.T) {
-		writer := newEvidenceWriter(t.TempDir(), slog.New(slog.DiscardHandler), make(chan struct{}, 1))
-		writer.proofCopy = &evidencelog.ProofCopy{Path: filepath.Join(t.TempDir(), evidencelog.ProofCopySuffix)}
+		writer := newFindingsWriter(&config, make(chan struct{}, 1))
 		require.NoError(t, os.Mkdir(writer.proofCopy.Path, 0o700))
 		go writer.runSaves(t.Context())
 		writer.queueProofs(proofs)
-		time.Sleep(5 * evidenceSyncDelay / 2)
+		time.Sleep(5 * syncInterval / 2)
 		require.Len(t, writer.getDurableProofs(), 1, "the failure must not withhold the proof")
 
 		require.NoError(t, os.Remove(writer.proofCopy.Path))
-		time.Sleep(evidenceSyncDelay)
+		time.Sleep(syncInterval)
 		copied, err := writer.proofCopy.LoadProofs()
 		require.NoError(t, err)
 		require.Equal(t, proofs, copied)
 
 		require.NoError(t, os.Remove(writer.proofCopy.Path))
-		time.Sleep(5 * evidenceSyncDelay)
+		time.Sleep(5 * syncInterval)
 		require.NoFileExists(t, writer.proofCopy.Path, "the retries must end after a success")
 	})
 }

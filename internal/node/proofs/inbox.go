@@ -2,77 +2,182 @@ package proofs
 
 import (
 	"sync"
+	"time"
 
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
 
-// maxEvidenceInboxSize bounds the peers' input while the service reads its disk. The
-// transport's budgets keep it far below that otherwise. The engine's input is never dropped.
-const maxEvidenceInboxSize = 16 << 20
+const (
+	// sharedQueueSize is the size in bytes up to which a queue takes any peer's input. Beyond it, each peer still has an equal share of as much again.
+	sharedQueueSize = 16 << 20
+	// maxDeferredInputSize is the size of the input from which a certificate starts a pass.
+	maxDeferredInputSize = sharedQueueSize / 16
+	// maxPostponedSize is the size of a throttled sender's messages from which its link is not read.
+	maxPostponedSize       = 32 << 10
+	postponedRetryInterval = 100 * time.Millisecond
+	// maxOpenRequestCount bounds the unthrottled responses that one peer can save up.
+	maxOpenRequestCount = 16
+)
 
-// maxDeferredInputSize is the size of the input from which a certificate starts a pass.
-const maxDeferredInputSize = maxEvidenceInboxSize / 16
-
-// receivedEvidence is a message that carries a statement or, if body is nil, a frame of the evidence lane.
-type receivedEvidence struct {
-	from  protocol.MemberID
-	body  wire.Body
-	frame []byte
+// memoryShares bounds a queue that waits for a disk. The transport's budgets keep it far smaller otherwise.
+type memoryShares struct {
+	sizes     map[protocol.MemberID]int
+	totalSize int
 }
 
-// evidenceInbox gathers the input of the evidence machine without waking its goroutine.
-type evidenceInbox struct {
-	mutex        sync.Mutex
-	calls        []func(*evidence.Machine)
-	received     []receivedEvidence
-	receivedSize int
-	hasStatement bool
+// reserveSize reports whether the queue has room for input of from, and if so counts size bytes.
+func (shares *memoryShares) reserveSize(from protocol.MemberID, size, memberCount int) bool {
+	if shares.totalSize >= sharedQueueSize && shares.sizes[from] >= sharedQueueSize/memberCount {
+		return false
+	}
+	if shares.sizes == nil {
+		shares.sizes = make(map[protocol.MemberID]int)
+	}
+	shares.sizes[from], shares.totalSize = shares.sizes[from]+size, shares.totalSize+size
+	return true
 }
 
-func (inbox *evidenceInbox) pushCall(call func(*evidence.Machine)) {
+func (shares *memoryShares) releaseInputs(inputs []input) {
+	for _, released := range inputs {
+		shares.sizes[released.from], shares.totalSize = shares.sizes[released.from]-released.size, shares.totalSize-released.size
+	}
+}
+
+// input is a message that carries a statement or, if message is nil, a frame of the evidence lane.
+type input struct {
+	from    protocol.MemberID
+	message *wire.Message
+	frame   []byte
+	size    int
+	// sequence counts from 1.
+	sequence uint64
+	// isResponse is set for history that the node has requested.
+	isResponse bool
+}
+
+// inbox gathers the input of the evidence machine without waking its goroutine. The engine's input is never dropped.
+type inbox struct {
+	mutex             sync.Mutex
+	calls             []func(*evidence.Machine)
+	received          []input
+	receivedSize      int
+	shares            memoryShares
+	lastSequence      uint64
+	hasStatement      bool
+	openRequestCounts map[protocol.MemberID]int
+}
+
+func (inbox *inbox) pushCall(call func(*evidence.Machine)) {
 	inbox.mutex.Lock()
 	defer inbox.mutex.Unlock()
 	inbox.calls = append(inbox.calls, call)
 }
 
-// pushReceived reports whether received is the first statement since the last pass. Each round has certificates,
-// which the engine stores, so they count only once they fill a part of the inbox.
-func (inbox *evidenceInbox) pushReceived(received receivedEvidence, size int) (isFirstStatement bool) {
+// recordRequest lets each of recipients respond with one [wire.Chain].
+func (inbox *inbox) recordRequest(recipients []protocol.MemberID) {
 	inbox.mutex.Lock()
 	defer inbox.mutex.Unlock()
-	if inbox.receivedSize < maxEvidenceInboxSize {
-		inbox.received, inbox.receivedSize = append(inbox.received, received), inbox.receivedSize+size+core.MessageOverhead
+	for _, id := range recipients {
+		inbox.openRequestCounts[id] = min(inbox.openRequestCounts[id]+1, maxOpenRequestCount)
 	}
-	switch received.body.(type) {
-	case *wire.Certificate, *wire.Chain:
-		if inbox.receivedSize < maxDeferredInputSize {
-			return false
-		}
+}
+
+// pushInput sets the sequence of added, and reports whether it is the first statement since the last pass.
+// Each round has certificates, which the engine stores, so they count only once they fill a part of the inbox.
+func (inbox *inbox) pushInput(added *input, memberCount int) (isFirstStatement bool) {
+	inbox.mutex.Lock()
+	defer inbox.mutex.Unlock()
+	inbox.lastSequence++
+	added.sequence = inbox.lastSequence
+	isUrgent := added.message != nil
+	if isUrgent {
+		_, isCertificate := added.message.Body.(*wire.Certificate)
+		_, isChain := added.message.Body.(*wire.Chain)
+		isUrgent = !isCertificate && !isChain || inbox.receivedSize+added.size >= maxDeferredInputSize
+		added.isResponse = isChain && inbox.openRequestCounts[added.from] > 0
 	}
-	if isFirstStatement = received.body != nil && !inbox.hasStatement; isFirstStatement {
-		inbox.hasStatement = true
+	if added.isResponse {
+		inbox.openRequestCounts[added.from]--
 	}
+	if inbox.shares.reserveSize(added.from, added.size, memberCount) {
+		inbox.received, inbox.receivedSize = append(inbox.received, *added), inbox.receivedSize+added.size
+	}
+	isFirstStatement = isUrgent && !inbox.hasStatement
+	inbox.hasStatement = inbox.hasStatement || isUrgent
 	return isFirstStatement
 }
 
-// passInput passes the calls first, so that machine does not hold the votes that a certificate contains.
-func (inbox *evidenceInbox) passInput(machine *evidence.Machine, clock *core.Clock) {
+func (inbox *inbox) takeInput() (calls []func(*evidence.Machine), received []input, lastSequence uint64) {
 	inbox.mutex.Lock()
-	calls, received := inbox.calls, inbox.received
+	defer inbox.mutex.Unlock()
+	calls, received = inbox.calls, inbox.received
 	inbox.calls, inbox.received, inbox.receivedSize, inbox.hasStatement = nil, nil, 0, false
-	inbox.mutex.Unlock()
+	return calls, received, inbox.lastSequence
+}
+
+func (inbox *inbox) releaseInputs(handled []input) {
+	inbox.mutex.Lock()
+	defer inbox.mutex.Unlock()
+	inbox.shares.releaseInputs(handled)
+}
+
+// postponedInput holds the messages that wait for a throttled sender's rate, or for a commit of a backlogged table.
+// The engine has received them already.
+type postponedInput struct {
+	// inputs is in ascending order of sequence.
+	inputs []input
+	// throttledSizes holds the size of each throttled sender's inputs.
+	throttledSizes map[protocol.MemberID]int
+	retryAt        time.Duration
+}
+
+// passInput passes the calls first, so that the machine does not hold the votes that a certificate contains.
+func (service *Service) passInput() {
+	calls, inputs, lastSequence := service.inbox.takeInput()
+	machine, postponed := service.machine, &service.postponed
 	for _, call := range calls {
 		call(machine)
 	}
-	now := clock.ReadMonotonic()
-	for _, next := range received {
-		if next.body != nil {
-			machine.HandleMessage(now, next.from, next.body)
-		} else {
+	now := service.config.Clock.ReadMonotonic()
+	if now >= postponed.retryAt {
+		inputs = append(postponed.inputs, inputs...)
+		*postponed = postponedInput{throttledSizes: make(map[protocol.MemberID]int), retryAt: now + postponedRetryInterval}
+	}
+	handled := inputs[:0]
+	for _, next := range inputs {
+		isThrottled := next.message != nil && !next.isResponse && (postponed.throttledSizes[next.from] > 0 || machine.IsThrottled(now, next.from))
+		if isThrottled {
+			postponed.throttledSizes[next.from] += next.size
+		}
+		switch {
+		case next.message == nil:
 			machine.HandleFrame(now, next.from, next.frame)
+		case isThrottled || service.table.IsBacklogged():
+			postponed.inputs = append(postponed.inputs, next)
+			continue
+		case next.isResponse:
+			machine.HandleResponse(now, next.from, next.message.Body)
+		default:
+			machine.HandleMessage(now, next.from, next.message.Body)
+		}
+		handled = append(handled, next)
+	}
+	service.inbox.releaseInputs(handled)
+	service.config.Admission.SuspendReads(postponed.listSuspended())
+	service.unhandledSequence = lastSequence + 1
+	if len(postponed.inputs) > 0 {
+		service.unhandledSequence = postponed.inputs[0].sequence
+	}
+}
+
+// listSuspended returns the senders whose links are not to be read. A slow disk suspends none.
+func (postponed *postponedInput) listSuspended() (ids []protocol.MemberID) {
+	for id, size := range postponed.throttledSizes {
+		if size >= maxPostponedSize {
+			ids = append(ids, id)
 		}
 	}
+	return ids
 }

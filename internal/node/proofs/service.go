@@ -4,10 +4,8 @@ package proofs
 
 import (
 	"context"
-	cryptorand "crypto/rand"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -23,7 +21,7 @@ import (
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/storage/archive"
-	"laketon.example/laketon/internal/storage/evidencelog"
+	"laketon.example/laketon/internal/storage/evidencetable"
 	"laketon.example/laketon/internal/storage/statefile"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
@@ -55,6 +53,10 @@ type Config struct {
 
 	DataDirectory, VoteLogFile string
 	StateFiles                 *statefile.Monitor
+	// MaxTableSize is evidence_max_bytes.
+	MaxTableSize int64
+	// FaultHook, unless nil, precedes each write and sync of statements, which its error fails.
+	FaultHook func(operation archive.Operation, path string) error
 
 	// IsForked reports whether the engine has halted on a fork.
 	IsForked func() bool
@@ -72,18 +74,30 @@ type Service struct {
 	config   Config
 	uploader *uploader
 
-	statistics atomic.Pointer[evidence.Statistics]
+	statistics atomic.Pointer[Statistics]
 	// The fields from machine to hasUnsavedProof belong to runMachine.
-	machine *evidence.Machine
+	machine   *evidence.Machine
+	table     *evidencetable.Table
+	commits   committer
+	postponed postponedInput
+	// unhandledSequence is the lowest of an input that the machine has yet to take.
+	unhandledSequence uint64
+	// isRestored is set once the machine has the received statements of earlier processes.
+	isRestored         bool
+	damageCount        int
+	nextQuotaWarningAt map[protocol.MemberID]time.Duration
+	// provisional is the argument of the latest SetProvisionalProofs.
+	provisional map[*protocol.Evidence][]protocol.MemberID
 	// awaitsProofSync is set from a [consensus.Actions] that has it until the end of the next pass.
 	awaitsProofSync bool
 	// unpublished holds the accusations whose proof is not yet durable.
 	unpublished     []evidence.Proof
 	hasUnsavedProof bool
 
-	inbox  evidenceInbox
-	writer *evidenceWriter
-	wake   chan struct{}
+	inbox    inbox
+	received *receivedWriter
+	writer   *findingsWriter
+	wake     chan struct{}
 	// timer signals expiry at the machine's deadline, which a healthy slot postpones. A runtime
 	// timer would still wake the process at the earlier deadline, in the next round.
 	timer  *hosttuning.WakeTimer
@@ -96,34 +110,37 @@ type Service struct {
 // New restores the stored proofs. It starts no goroutine. The caller must call Close.
 func New(config Config) (*Service, error) {
 	wake := make(chan struct{}, 1)
+	if config.FaultHook == nil {
+		config.FaultHook = func(archive.Operation, string) error { return nil }
+	}
+	received, err := newReceivedWriter(&config)
+	if err != nil {
+		return nil, err
+	}
 	service := &Service{
-		config: config,
-		writer: newEvidenceWriter(config.DataDirectory, config.Logger, wake), wake: wake, expiry: make(chan struct{}, 1),
+		config: config, received: received, writer: newFindingsWriter(&config, wake), wake: wake, expiry: make(chan struct{}, 1),
+		inbox: inbox{openRequestCounts: make(map[protocol.MemberID]int)}, nextQuotaWarningAt: make(map[protocol.MemberID]time.Duration),
+		commits:   committer{results: make(chan error, 1), failures: failureLog{logger: config.Logger, message: "evidence write failed; this node keeps it in memory"}},
 		transfers: make(chan *evidence.Transfer, maxQueuedTransferCount), departed: make(chan struct{}, 1),
 	}
-	service.writer.stateFiles = config.StateFiles
-	service.writer.proofCopy = &evidencelog.ProofCopy{StateFiles: config.StateFiles, Path: config.VoteLogFile + evidencelog.ProofCopySuffix, NetworkID: config.Trust.GetLatestVerifier().NetworkID}
-	machineConfig := evidence.Config{
-		Trust: config.Trust, Offenders: &config.Admission.Offenders, Self: config.Self, Session: rand.Uint64() | 1,
-		ReadCertificates: service.readRoundCertificates, ReadAccepted: service.writer.statements.ReadAccepted,
-		ReadUnixMillis: func() int64 { return config.Clock.ReadInstant().GetUnixMillis() },
-	}
-	_, _ = cryptorand.Read(machineConfig.Secret[:]) // It never returns an error.
-	service.machine = evidence.New(machineConfig)
 	service.uploader = newUploader(service)
-	err := service.restoreFindings()
-	if err == nil {
-		service.timer, err = hosttuning.NewWakeTimer(service.expiry)
+	if service.timer, err = hosttuning.NewWakeTimer(service.expiry); err != nil {
+		return nil, err
 	}
-	return service, err
+	if err := service.restoreFindings(); err != nil {
+		return nil, errors.Join(err, service.timer.Close())
+	}
+	return service, nil
 }
 
 // RunTasks runs the service until ctx ends.
 func (service *Service) RunTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { service.writer.runWrites(ctx) })
+	tasks.Go(func() { service.received.runWrites(ctx) })
+	tasks.Go(func() { service.writer.runSaves(ctx) })
 	tasks.Go(func() { service.uploader.runTransfers(ctx) })
+	tasks.Go(func() { service.runMigration(ctx) })
 	service.runMachine(ctx)
 }
 
@@ -147,9 +164,11 @@ func (service *Service) HandleSuspectedFork(fork *evidence.Fork) {
 func (service *Service) ObserveMessage(from protocol.MemberID, message *wire.Message, size int) {
 	// Other messages of an accused member may cite another member's seal.
 	if vote, isVote := message.Body.(*wire.Vote); evidence.CarriesStatement(message.Body) && (!isVote || !service.isAccusedIn(from, vote.Statement.MemberSetHash)) {
-		if service.inbox.pushReceived(receivedEvidence{from: from, body: message.Body}, size) {
+		added, memberCount := input{from: from, message: message, size: size + core.MessageOverhead}, service.config.Trust.GetLatestVerifier().GetMemberCount()
+		if service.inbox.pushInput(&added, memberCount) {
 			service.WakeMachine()
 		}
+		service.received.queueMessage(service.config.Clock.ReadMonotonic(), added, memberCount)
 	}
 }
 
@@ -164,11 +183,13 @@ func (service *Service) isAccusedIn(id protocol.MemberID, memberSetHash protocol
 
 // HandleFrame takes a frame of the evidence lane, on its link's goroutine. That of an accused member waits for the next pass.
 func (service *Service) HandleFrame(from protocol.MemberID, frame []byte) {
-	if service.inbox.pushReceived(receivedEvidence{from: from, frame: frame}, len(frame)); !service.config.Accused.IsAccused(from) {
+	service.inbox.pushInput(&input{from: from, frame: frame, size: len(frame) + core.MessageOverhead}, service.config.Trust.GetLatestVerifier().GetMemberCount())
+	if !service.config.Accused.IsAccused(from) {
 		channels.SendSignal(service.wake)
 	}
 }
 
+// HandleLinkState reports each new link to a peer, and the loss of the last one.
 func (service *Service) HandleLinkState(id protocol.MemberID, isLinked bool) {
 	service.inbox.pushCall(func(machine *evidence.Machine) {
 		machine.HandleLinkState(id, isLinked)
@@ -209,12 +230,8 @@ func (service *Service) restoreFindings() error {
 	if err != nil {
 		return err
 	}
-	for _, stored := range findings.Proofs {
-		service.machine.RestoreProof(stored)
-	}
-	// Without a header the machine would withhold the restored accusations.
-	if head, _ := service.config.Archive.ReadCertificate(service.config.Archive.GetLatestBatch()); head != nil {
-		service.machine.HandleCommit(&head.Header)
+	if err := service.openMachine(findings.Proofs); err != nil {
+		return err
 	}
 	service.advanceMachine()
 	if findings.Fork != nil {
@@ -226,6 +243,11 @@ func (service *Service) restoreFindings() error {
 
 // HandleActions runs on the voting loop.
 func (service *Service) HandleActions(actions *consensus.Actions) {
+	for _, send := range actions.Sends {
+		if _, isRequest := send.Message.Body.(*wire.SyncRequest); isRequest {
+			service.inbox.recordRequest(send.To)
+		}
+	}
 	commits, certificates, statements, proofs, fork := actions.Commits, actions.Certificates, actions.Statements, actions.Proofs, actions.Fork
 	awaitsProofSync := actions.AwaitsProofSync
 	if len(commits)+len(certificates)+len(statements)+len(proofs) == 0 && fork == nil && !awaitsProofSync {
@@ -256,9 +278,7 @@ func (service *Service) HandleActions(actions *consensus.Actions) {
 }
 
 func (service *Service) runMachine(ctx context.Context) {
-	if err := service.writer.loadStatements(service.machine.RestoreRecord, service.machine.RestoreReceived); err != nil {
-		service.config.Logger.Warn("stored statements are unreadable", "error", err)
-	}
+	service.restoreStatements()
 	var passedAt, dueAt time.Duration
 	for wake := service.wake; ; {
 		select {
@@ -285,10 +305,10 @@ func (service *Service) runMachine(ctx context.Context) {
 
 // advanceMachine returns the machine's next deadline.
 func (service *Service) advanceMachine() time.Duration {
-	service.inbox.passInput(service.machine, service.config.Clock)
+	service.passInput()
 	service.exchangeTransfers()
 	output := service.machine.AdvanceState(service.config.Clock.ReadMonotonic())
-	service.writer.queueStatements(&output)
+	service.warnOfFullQuotas(output.OverQuota)
 	for _, send := range output.Sends {
 		service.config.Links.SendFrame(transport.Frame{Lane: transport.LaneEvidence, Payload: send.Frame}, send.To)
 	}
@@ -296,30 +316,34 @@ func (service *Service) advanceMachine() time.Duration {
 	if fork := output.Fork; fork != nil && !service.config.IsForked() {
 		service.config.Engine.ReportFork(&fork.First, &fork.Second)
 	}
-	service.statistics.Store(new(service.machine.GetStatistics()))
+	service.advanceCommits()
+	service.statistics.Store(&Statistics{Statistics: service.machine.GetStatistics(), Usage: service.table.GetUsage(), DamageCount: service.damageCount})
 	return output.Deadline
 }
 
 // storeRemainder runs after all goroutines have ended. It stores every statement that the node has received.
 func (service *Service) storeRemainder() error {
-	service.inbox.passInput(service.machine, service.config.Clock)
+	service.passInput()
 	service.exchangeTransfers()
-	service.writer.queueStatements(&evidence.Output{Records: service.machine.TakeUnstoredRecords()})
-	output := service.machine.AdvanceState(service.config.Clock.ReadMonotonic())
-	if service.writer.queueStatements(&output); output.HasProofChange {
+	if service.machine.AdvanceState(service.config.Clock.ReadMonotonic()).HasProofChange {
 		service.writer.queueProofs(service.machine.ListProofs())
 	}
-	return service.writer.writeRemainder()
+	return errors.Join(service.writer.saveFindings(), service.closeTable(), service.received.closeLog())
 }
 
 // Statistics holds the figures of a service.
 type Statistics struct {
 	evidence.Statistics
+	evidencetable.Usage
+	// DamageCount counts the tables that were replaced by empty ones.
+	DamageCount   int
 	AccusedCount  int
 	IsSelfAccused bool
 }
 
 // GetStatistics returns the figures of the latest pass.
 func (service *Service) GetStatistics() Statistics {
-	return Statistics{Statistics: *service.statistics.Load(), AccusedCount: len(service.config.Accused.ListAccused()), IsSelfAccused: service.config.Accused.IsAccused(service.config.Self)}
+	statistics := *service.statistics.Load()
+	statistics.AccusedCount, statistics.IsSelfAccused = len(service.config.Accused.ListAccused()), service.config.Accused.IsAccused(service.config.Self)
+	return statistics
 }

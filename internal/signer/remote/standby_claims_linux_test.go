@@ -25,9 +25,7 @@ func TestUnannouncedHalfOnStandbyIsProved(t *testing.T) {
 			standby, handler := f.addStandby(0), f.captureHandler(claimant)
 			f.startStandby(standby)
 			f.StopMember(standby)
-			log := evidencelog.OpenStatements(f.Members[standby].Config.DataDirectory)
-			require.NoError(t, log.Append([]evidence.Record{{Statement: half.Statement, Aggregate: half, Class: evidence.ClassShared}}))
-			require.NoError(t, log.Close())
+			require.NoError(t, evidencelog.WriteEarlierFile(f.Members[standby].Config.DataDirectory, []evidence.Record{{Statement: half.Statement, Aggregate: half, Class: evidence.ClassShared}}))
 			f.StartMember(standby)
 
 			handler.Load().(transport.Handler).HandleFrame(transport.PeerID(f.Members[3].ID), transport.LaneVoting, f.BuildConflictingVotes(3)[1])

@@ -224,5 +224,7 @@ func (d *disk) closeFile() error {
 	if d.file == nil {
 		return nil
 	}
-	return d.file.database.Close()
+	closed := d.file
+	d.file = nil
+	return closed.database.Close()
 }

@@ -151,11 +151,14 @@ func (table *Table) takeRecords(remaining *keyRange, isReverse bool, maxCount in
 // IsBacklogged reports whether the owner must postpone its peers' input until a commit succeeds.
 func (table *Table) IsBacklogged() bool { return table.backlogSize >= maxBacklogSize }
 
-// HasChanges reports whether a commit is needed.
-func (table *Table) HasChanges() bool { return table.changes.Len() > 0 }
-
 // GetUsage returns the sizes after the latest commit.
 func (table *Table) GetUsage() Usage { return *table.disk.usage.Load() }
+
+// GetSizes implements evidence.Table.
+func (table *Table) GetSizes() (usedSize, limitSize int64) {
+	usage := table.GetUsage()
+	return usage.UsedSize, usage.LimitSize
+}
 
 // Commit is the state of a table at one instant.
 type Commit struct {
@@ -177,6 +180,9 @@ func (table *Table) BeginCommit() *Commit {
 
 // WriteChanges makes commit survive a power loss. It may run on any goroutine. After an error, the next commit includes the changes.
 func (commit *Commit) WriteChanges() error {
+	if len(commit.changes) == 0 {
+		return nil
+	}
 	if err := commit.disk.writeChanges(commit.changes); err != nil {
 		return fmt.Errorf("write the evidence table %s: %w", commit.disk.options.Path, err)
 	}

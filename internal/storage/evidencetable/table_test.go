@@ -128,7 +128,7 @@ func TestTableAgreesWithMapAcrossCommitsAndCrashes(t *testing.T) {
 		}
 	}
 	require.NoError(t, errors.Join(f.commitChanges(), f.GetFailure()))
-	require.False(t, f.HasChanges())
+	require.Zero(t, f.changes.Len())
 	require.Zero(t, f.backlogSize)
 	require.Zero(t, f.damageCount)
 }

@@ -6,15 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
 
-// Expected failure: the last certificate of the message has a commit vote of member 0, whose skip vote the node holds.
-func TestKnownIssueChainBeyondRateHidesConflict(t *testing.T) {
+// The last certificate of the message has a commit vote of member 0, whose skip vote the node holds.
+func TestChainBeyondRateHidesNoConflict(t *testing.T) {
 	isProved := func(precedingCount uint64) bool {
 		c := newModelCluster(t, 4, 1)
 		node, round, chain := c.nodes[0], c.round-1, new(wire.Chain)
@@ -28,17 +26,17 @@ func TestKnownIssueChainBeyondRateHidesConflict(t *testing.T) {
 		return node.accused[0]
 	}
 	require.True(t, isProved(256), "control: the conflicting certificate is the first beyond the rate")
-	knownissue.RequireReproduced(t, !isProved(257))
+	require.True(t, isProved(wire.MaxChainCertificateCount-1))
 }
 
-// Expected failure: in each case the node has dropped the first half when it could be compared with the second.
-func TestKnownIssueCountLimitsDropFirstHalf(t *testing.T) {
+func TestFloodWithinQuotaDropsNoFirstHalf(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
-		// maxCount is the highest number of other statements with which the conflict is proved.
-		maxCount int
-		run      func(t *testing.T, count int) *cluster
+		// count is the number of other statements.
+		count int
+		run   func(t *testing.T, count int) *cluster
 	}{
-		"queue length": {evidence.MaxRecordCounts[evidence.ClassUntimely] - 1, func(t *testing.T, count int) *cluster {
+		"queue length": {4000, func(t *testing.T, count int) *cluster {
 			c := newModelCluster(t, 4, 3)
 			c.sendStatement(0, c.buildStatement(protocol.TypeCommit, 1000, 0), c.nodes[0])
 			for range count {
@@ -48,14 +46,14 @@ func TestKnownIssueCountLimitsDropFirstHalf(t *testing.T) {
 			c.sendStatement(0, c.buildStatement(protocol.TypeSkip, 1000, 0), c.nodes[0])
 			return c
 		}},
-		"rate": {255, func(t *testing.T, count int) *cluster {
+		"rate": {1000, func(t *testing.T, count int) *cluster {
 			c := newModelCluster(t, 4, 1)
 			c.sendDistantVotes(count, c.nodes[0])
 			c.sendStatement(0, c.buildStatement(protocol.TypeCommit, 1000, 0), c.nodes[0])
 			c.sendStatement(0, c.buildStatement(protocol.TypeSkip, 1000, 0), c.nodes[0])
 			return c
 		}},
-		"unknown member set": {31, func(t *testing.T, count int) *cluster {
+		"unknown member set": {100, func(t *testing.T, count int) *cluster {
 			c, network := newCurveCluster(t, 4, 1)
 			_, next := network.HandOver(testnet.Edit{Reinstated: []protocol.MemberID{2}}, nil)
 			head := c.advanceHead(next, 0, 0)
@@ -66,7 +64,7 @@ func TestKnownIssueCountLimitsDropFirstHalf(t *testing.T) {
 			c.supplyHandovers(c.nodes[0], head)
 			return c
 		}},
-		"sums of late votes": {evidence.MaxRecordCounts[evidence.ClassShared] - 1, func(t *testing.T, count int) *cluster {
+		"sums of late votes": {9000, func(t *testing.T, count int) *cluster {
 			c := newModelCluster(t, 13, 12)
 			firstRound := c.round
 			for range count + 1 {
@@ -82,19 +80,14 @@ func TestKnownIssueCountLimitsDropFirstHalf(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			isProved := func(count int) bool {
-				c := test.run(t, count)
-				c.runFor(3 * proofTimeout)
-				return c.nodes[0].accused[0]
-			}
-			require.True(t, isProved(test.maxCount), "control: the first half is within the limit")
-			knownissue.RequireReproduced(t, !isProved(test.maxCount+1))
+			c := test.run(t, test.count)
+			c.runFor(proofTimeout)
+			require.True(t, c.nodes[0].accused[0])
 		})
 	}
 }
 
-// Expected failure: the oldest statement of an offender about one round is dropped unverified.
-func TestKnownIssueInvalidSignaturesDisplaceHalf(t *testing.T) {
+func TestInvalidSignaturesDisplaceNoHalf(t *testing.T) {
 	isProved := func(invalidCount int) bool {
 		c := newModelCluster(t, 4, 1)
 		node, round := c.nodes[0], c.round
@@ -107,5 +100,22 @@ func TestKnownIssueInvalidSignaturesDisplaceHalf(t *testing.T) {
 		return node.accused[0]
 	}
 	require.True(t, isProved(2), "control: the round's statements are within their limit")
-	knownissue.RequireReproduced(t, !isProved(20))
+	require.True(t, isProved(20))
+	require.True(t, isProved(600), "more checks wait than a queue holds")
+}
+
+func TestHalvesOverADayApartAreProved(t *testing.T) {
+	isProved := func(roundCount uint64) bool {
+		c := newModelCluster(t, 4, 1)
+		round := c.round
+		c.sendStatement(0, c.buildStatement(protocol.TypePrepare, round, 1), c.nodes[0])
+		c.runHealthyRounds(8, c.nodes)
+		c.round += roundCount
+		c.runHealthyRounds(200, c.nodes)
+		c.sendStatement(0, c.buildStatement(protocol.TypePrepare, round, 2), c.nodes[0])
+		c.runFor(proofTimeout)
+		return c.nodes[0].accused[0]
+	}
+	require.True(t, isProved(dayRoundCount-1000), "control: the halves are less than a day apart")
+	require.True(t, isProved(365*dayRoundCount))
 }

@@ -1,0 +1,172 @@
+package proofs
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"time"
+
+	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/storage/evidencelog"
+	"laketon.example/laketon/internal/storage/evidencetable"
+)
+
+// tableFileName is the evidence table in [evidencelog.DirectoryName].
+const tableFileName = "table"
+
+// quotaWarningInterval separates two warnings about one sender.
+const quotaWarningInterval = time.Hour
+
+// committer holds the state of the table's commits. It belongs to runMachine.
+type committer struct {
+	// running is nil unless a commit is being written. Its result arrives on results.
+	running *evidencetable.Commit
+	results chan error
+	// unhandledSequence is that of the service when running began.
+	unhandledSequence uint64
+	dueAt             time.Duration
+	// waiters are closed once everything before their addition is durable. running covers the first coveredCount.
+	waiters      []chan struct{}
+	coveredCount int
+	failures     failureLog
+}
+
+// openMachine opens the table, and creates a machine with proofs.
+func (service *Service) openMachine(proofs []evidence.Proof) error {
+	config := &service.config
+	table, err := evidencetable.Open(evidencetable.Options{
+		Path: filepath.Join(config.DataDirectory, evidencelog.DirectoryName, tableFileName), MaxSize: config.MaxTableSize, StateFiles: config.StateFiles, FaultHook: config.FaultHook,
+		ReportDamage: func(err error) {
+			service.damageCount++
+			config.Logger.Error("the evidence table is damaged; this node continues with an empty one", "error", err)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	machineConfig := evidence.Config{
+		Trust: config.Trust, Offenders: &config.Admission.Offenders, Self: config.Self, Session: rand.Uint64() | 1, Table: table,
+		ReadCertificates: service.readRoundCertificates, ReadUnixMillis: func() int64 { return config.Clock.ReadInstant().GetUnixMillis() },
+	}
+	_, _ = cryptorand.Read(machineConfig.Secret[:]) // It never returns an error.
+	service.table, service.machine = table, evidence.New(machineConfig)
+	for _, stored := range proofs {
+		service.machine.RestoreProof(stored)
+	}
+	// Without a header the machine would withhold the restored accusations.
+	if head, _ := config.Archive.ReadCertificate(config.Archive.GetLatestBatch()); head != nil {
+		service.machine.HandleCommit(&head.Header)
+	}
+	return nil
+}
+
+// restoreStatements precedes the first commit of a machine.
+func (service *Service) restoreStatements() {
+	service.isRestored = true
+	service.machine.RestoreTable()
+	err := evidencelog.ReadReceived(service.config.DataDirectory, func(received evidencelog.Received) {
+		service.machine.RestoreMessage(service.config.Clock.ReadMonotonic(), received.From, received.Message.Body)
+	})
+	if err != nil {
+		service.config.Logger.Warn("some received statements are unreadable", "error", err)
+	}
+}
+
+// replaceMachine continues after a failure of the table as a new process would.
+func (service *Service) replaceMachine() error {
+	previous := service.machine
+	if err := service.table.Close(); err != nil {
+		return err
+	}
+	if err := service.openMachine(previous.ListProofs()); err != nil {
+		return err
+	}
+	service.restoreStatements()
+	if fork := previous.GetFork(); fork != nil {
+		service.machine.HandleFork(fork)
+	}
+	for _, id := range service.config.Links.SamplePeers(protocol.MaxMemberCount) {
+		service.machine.HandleLinkState(id, true)
+	}
+	return nil
+}
+
+// advanceCommits finishes a commit that has been written, and begins the next when it is due. It waits for no write.
+func (service *Service) advanceCommits() {
+	commits, now := &service.commits, service.config.Clock.ReadMonotonic()
+	if len(commits.results) > 0 {
+		commits.failures.reportResult(service.finishCommit())
+	}
+	if !service.isRestored || commits.running != nil || now < commits.dueAt {
+		return
+	}
+	commits.dueAt = now + syncInterval
+	if failure := service.table.GetFailure(); failure != nil {
+		commits.failures.reportResult(errors.Join(failure, service.replaceMachine()))
+		return
+	}
+	service.beginCommit()
+}
+
+func (service *Service) beginCommit() {
+	commits := &service.commits
+	service.machine.FlushTable()
+	commit := service.table.BeginCommit()
+	commits.running, commits.unhandledSequence, commits.coveredCount = commit, service.unhandledSequence, len(commits.waiters)
+	go func() { commits.results <- commit.WriteChanges() }()
+}
+
+// finishCommit waits for the running commit.
+func (service *Service) finishCommit() error {
+	commits := &service.commits
+	commit, err := commits.running, <-commits.results
+	commits.running = nil
+	if err != nil {
+		return err
+	}
+	service.table.FinishCommit(commit)
+	service.received.uncommittedSequence.Store(commits.unhandledSequence)
+	for _, waiter := range commits.waiters[:commits.coveredCount] {
+		close(waiter)
+	}
+	commits.waiters = commits.waiters[commits.coveredCount:]
+	return nil
+}
+
+// waitForCommit reports whether the table has made all earlier input of machine durable. It is false if ctx ends or the machine is replaced.
+func (service *Service) waitForCommit(ctx context.Context, machine *evidence.Machine) bool {
+	committed := make(chan struct{})
+	service.inbox.pushCall(func(*evidence.Machine) { service.commits.waiters = append(service.commits.waiters, committed) })
+	if !channels.WaitForSignal(ctx, committed) {
+		return false
+	}
+	isCurrent, _ := callMachine(ctx, service, func(current *evidence.Machine) bool { return current == machine })
+	return isCurrent
+}
+
+// closeTable commits everything that the machine has taken.
+func (service *Service) closeTable() error {
+	if service.commits.running != nil {
+		_ = service.finishCommit() // The next commit repeats it.
+	}
+	// After a failure, the next process continues as replaceMachine does.
+	if !service.isRestored || service.table.GetFailure() != nil {
+		return service.table.Close()
+	}
+	service.beginCommit()
+	return errors.Join(service.finishCommit(), service.table.Close())
+}
+
+func (service *Service) warnOfFullQuotas(senders []protocol.MemberID) {
+	now := service.config.Clock.ReadMonotonic()
+	for _, id := range senders {
+		if now >= service.nextQuotaWarningAt[id] {
+			service.nextQuotaWarningAt[id] = now + quotaWarningInterval
+			service.config.Logger.Warn("a member has filled its quota of the evidence table within a day; its oldest statements are deleted", "sender", id)
+		}
+	}
+}

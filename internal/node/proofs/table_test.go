@@ -1,0 +1,243 @@
+package proofs
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/feed"
+	"laketon.example/laketon/internal/feed/accused"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/node/core"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/evidencelog"
+	"laketon.example/laketon/internal/wire"
+)
+
+const testTimeout = 30 * time.Second
+
+// buildConfig returns the configuration of member 0, whose clock advances only while a test runs its tasks.
+func buildConfig(t *testing.T, trust *protocol.TrustStore) Config {
+	stored, err := archive.Open(t.TempDir(), archive.Options{NetworkID: trust.GetLatestVerifier().NetworkID})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, stored.Close()) })
+	return Config{
+		Logger: slog.New(slog.DiscardHandler), Trust: trust, Engine: core.NewEngineHandle(), Links: core.NewLinks(), Archive: stored,
+		Clock:   core.NewClock(func() time.Time { return time.UnixMilli(trust.GetGenesis().StartTimeUnixMillis) }, func() time.Duration { return 0 }),
+		Accused: accused.NewTable(trust, feed.New(trust, emptyArchive{})), Admission: admission.NewController(time.Second, 4),
+		DataDirectory: t.TempDir(), VoteLogFile: filepath.Join(t.TempDir(), "votes.log"), MaxTableSize: 64 << 20, ReportWriteFault: func(bool, bool) {},
+	}
+}
+
+func newService(t *testing.T, config Config) *Service {
+	service, err := New(config)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, service.Close()) })
+	return service
+}
+
+// newIdleService returns a service whose passes and writes the test performs.
+func newIdleService(t *testing.T) (*Service, *testnet.Network) {
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	return newService(t, buildConfig(t, network.Trust)), network
+}
+
+func startTask(t *testing.T, task func(context.Context)) {
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { task(t.Context()) })
+}
+
+func startService(t *testing.T, config Config) *Service {
+	config.Clock = core.NewClock(config.Clock.ReadWallClock, core.NewBootClockReader())
+	service := newService(t, config)
+	startTask(t, service.RunTasks)
+	return service
+}
+
+func waitUntil(t *testing.T, condition func() bool) {
+	t.Helper()
+	require.Eventually(t, condition, testTimeout, 5*time.Millisecond)
+}
+
+// sendVote delivers a vote of member 3.
+func sendVote(service *Service, network *testnet.Network, voteType protocol.StatementType, round uint64) {
+	statement := protocol.Statement{Type: voteType, MemberSetHash: network.Verifier.MemberSetHash, Round: round}
+	service.ObserveMessage(3, &wire.Message{Body: &wire.Vote{Statement: statement, Share: network.Keys[3].SignVote(statement.BuildMessage(network.Verifier.NetworkID))}}, 1)
+}
+
+func countReceived(t *testing.T, dataDirectory string) (count int) {
+	require.NoError(t, evidencelog.ReadReceived(dataDirectory, func(evidencelog.Received) { count++ }))
+	return count
+}
+
+// requireProofAfterKill starts a service on a copy of the files of killed, and requires that it holds the commit vote of member 3 in round 1.
+func requireProofAfterKill(t *testing.T, killed *Service, network *testnet.Network) {
+	config := buildConfig(t, network.Trust)
+	require.NoError(t, os.CopyFS(config.DataDirectory, os.DirFS(killed.config.DataDirectory)))
+	sendVote(startService(t, config), network, protocol.TypeSkip, 1)
+	waitUntil(t, func() bool { return config.Accused.IsAccused(3) })
+}
+
+func TestKillBeforePassLosesNoStatement(t *testing.T) {
+	t.Parallel()
+	service, network := newIdleService(t)
+	startTask(t, service.received.runWrites)
+	sendVote(service, network, protocol.TypeCommit, 1)
+	waitUntil(t, func() bool { return countReceived(t, service.config.DataDirectory) == 1 })
+	requireProofAfterKill(t, service, network)
+}
+
+func TestShutdownMovesTheReceivedLogToTheTable(t *testing.T) {
+	t.Parallel()
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	service, err := New(buildConfig(t, network.Trust))
+	require.NoError(t, err)
+	service.restoreStatements()
+	sendVote(service, network, protocol.TypeCommit, 1)
+	require.NoError(t, service.Close())
+	require.Zero(t, countReceived(t, service.config.DataDirectory))
+	requireProofAfterKill(t, service, network)
+}
+
+func TestFaultyDiskStopsNoComparisonAndLosesNoStatement(t *testing.T) {
+	for name, fault := range map[string]error{"blocked": nil, "full": syscall.ENOSPC} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := testnet.New(4, 1, protocol.GetDefaultParameters())
+			config := buildConfig(t, network.Trust)
+			faulty, repairDisk := context.WithCancel(t.Context())
+			defer repairDisk()
+			var isLogSynced, hasTableFailed atomic.Bool
+			config.FaultHook = func(operation archive.Operation, path string) error {
+				isTable := filepath.Base(path) == tableFileName
+				hasTableFailed.CompareAndSwap(false, isTable)
+				if faulty.Err() == nil && fault != nil {
+					return fault
+				}
+				<-faulty.Done()
+				isLogSynced.CompareAndSwap(false, !isTable && operation == archive.OperationSync)
+				return nil
+			}
+			service := startService(t, config)
+			sendVote(service, network, protocol.TypeCommit, 1)
+			waitUntil(t, hasTableFailed.Load)
+			for _, voteType := range []protocol.StatementType{protocol.TypeCommit, protocol.TypeSkip} {
+				service.ObserveMessage(1, &wire.Message{Body: &wire.Certificate{SignedStatement: *signFirstRound(network, voteType, 2)}}, 1)
+			}
+			waitUntil(t, func() bool { return config.Accused.IsAccused(2) })
+			repairDisk()
+			waitUntil(t, func() bool {
+				return isLogSynced.Load() && countReceived(t, config.DataDirectory) == 3 && service.GetStatistics().UsedSize > 0
+			})
+		})
+	}
+}
+
+func TestThrottledSenderIsSuspendedAndLosesNoStatement(t *testing.T) {
+	t.Parallel()
+	network, uptime := testnet.New(4, 1, protocol.GetDefaultParameters()), time.Duration(0)
+	config := buildConfig(t, network.Trust)
+	config.Clock = core.NewClock(config.Clock.ReadWallClock, func() time.Duration { return uptime })
+	service := newService(t, config)
+	const voteCount = 400
+	for offset := range uint64(voteCount) {
+		sendVote(service, network, protocol.TypeSkip, 1000+offset)
+	}
+	service.advanceMachine()
+	require.True(t, config.Admission.IsSuspended(3))
+	require.False(t, config.Admission.IsSuspended(2))
+	require.Equal(t, admission.DatagramExcess, config.Admission.ChargeDatagram(uptime, 3))
+	require.EqualValues(t, service.GetStatistics().RecordCount+1, service.unhandledSequence, "the received log must keep the postponed votes")
+	for uptime < 10*time.Second {
+		uptime += time.Second
+		service.advanceMachine()
+	}
+	require.False(t, config.Admission.IsSuspended(3))
+	require.Equal(t, voteCount, service.GetStatistics().RecordCount)
+}
+
+func TestRequestedHistoryThrottlesNobody(t *testing.T) {
+	service, network := newIdleService(t)
+	chain, certificate := new(wire.Chain), signFirstRound(network, protocol.TypeSkip, 1)
+	for range 1000 {
+		certificate.Round++
+		chain.Certificates = append(chain.Certificates, wire.Certificate{SignedStatement: *certificate})
+	}
+	service.HandleActions(&consensus.Actions{Sends: []consensus.Send{{To: []protocol.MemberID{2}, Message: &wire.Message{Body: new(wire.SyncRequest)}}}})
+	for sender, expected := range map[protocol.MemberID]bool{2: false, 3: true} {
+		service.ObserveMessage(sender, &wire.Message{Body: chain}, 1)
+		service.advanceMachine()
+		require.Equal(t, expected, service.machine.IsThrottled(0, sender))
+	}
+}
+
+func TestCertificateStartsAPassOnlyInAFlood(t *testing.T) {
+	service, network := newIdleService(t)
+	message := &wire.Message{Body: &wire.Certificate{SignedStatement: *network.BuildChain(1, nil)[0].BuildCommit()}}
+	service.ObserveMessage(3, message, 1)
+	require.False(t, service.inbox.hasStatement)
+	service.ObserveMessage(3, message, maxDeferredInputSize)
+	require.True(t, service.inbox.hasStatement)
+}
+
+func TestFullQueueLeavesEachSenderItsShare(t *testing.T) {
+	var shares memoryShares
+	require.True(t, shares.reserveSize(1, sharedQueueSize, 4))
+	require.False(t, shares.reserveSize(1, 1, 4))
+	require.True(t, shares.reserveSize(2, sharedQueueSize/4, 4))
+	require.False(t, shares.reserveSize(2, 1, 4))
+	shares.releaseInputs([]input{{from: 1, size: sharedQueueSize}})
+	require.True(t, shares.reserveSize(2, 1, 4))
+}
+
+func TestDamagedTableIsReplacedWhileTheNodeRuns(t *testing.T) {
+	t.Parallel()
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	service := startService(t, buildConfig(t, network.Trust))
+	service.HandleActions(&consensus.Actions{Proofs: []*protocol.Evidence{protocol.NewEvidence(signFirstRound(network, protocol.TypeCommit, 2), signFirstRound(network, protocol.TypeSkip, 2))}})
+	sendVote(service, network, protocol.TypeCommit, 1)
+	waitUntil(t, func() bool { return service.GetStatistics().UsedSize > 0 })
+	require.NoError(t, os.Truncate(filepath.Join(service.config.DataDirectory, evidencelog.DirectoryName, tableFileName), 0))
+	sendVote(service, network, protocol.TypeSkip, 1000)
+	waitUntil(t, func() bool { return service.GetStatistics().DamageCount == 1 })
+	sendVote(service, network, protocol.TypeSkip, 1)
+	waitUntil(t, func() bool { return slices.Equal([]protocol.MemberID{2, 3}, service.config.Accused.ListAccused()) })
+}
+
+// The table stays within its limit although every commit both adds and deletes entries.
+func TestFullQuotasFitInTheSmallestTable(t *testing.T) {
+	t.Parallel()
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	config := buildConfig(t, network.Trust)
+	config.MaxTableSize = 1 << 20
+	service := newService(t, config)
+	for round := range uint64(4000) {
+		statement := protocol.Statement{Type: protocol.TypeCommit, MemberSetHash: network.Verifier.MemberSetHash, Round: 1000 + round*2654435761%(1<<32)}
+		for sender := range protocol.MemberID(4) {
+			service.machine.HandleResponse(0, sender, &wire.Vote{Statement: statement})
+		}
+		if round%64 == 0 {
+			service.beginCommit()
+			require.NoError(t, service.finishCommit())
+		}
+	}
+	usage := service.table.GetUsage()
+	senderQuota, _ := evidence.ComputeQuotas(usage.LimitSize, 4)
+	t.Logf("usage=%+v bytesPerEntry=%d", usage, usage.UsedSize/int64(service.machine.GetStatistics().RecordCount))
+	require.Equal(t, 4*senderQuota, service.machine.GetStatistics().RecordCount)
+	require.LessOrEqual(t, usage.UsedSize, usage.LimitSize)
+}

@@ -1,0 +1,203 @@
+package evidencelog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/wire"
+)
+
+const (
+	receivedPrefix = "received."
+	// maxSegmentSize ends a segment. A healthy node then replays a few minutes of messages after a crash.
+	maxSegmentSize = 1 << 20
+	// maxSegmentCount bounds the log while the table cannot commit.
+	maxSegmentCount = 32
+)
+
+// ErrLogFull reports a [ReceivedLog] that takes no entries before some are released.
+var ErrLogFull = errors.New("log of received statements is full")
+
+// Received is a message that carries statements, and the member that sent it.
+type Received struct {
+	From    protocol.MemberID
+	Message wire.Message
+}
+
+// Transcode implements [codec.Value].
+func (received *Received) Transcode(c *codec.Codec) {
+	received.From.Transcode(c)
+	received.Message.Transcode(c)
+}
+
+type segment struct {
+	path string
+	// lastSequence is that of the latest entry, or 0 if an earlier process wrote the segment.
+	lastSequence uint64
+}
+
+// ReceivedLog holds the received messages until the evidence table has committed them. It is not safe for concurrent use.
+// A process appends only to segments that it has created, so a torn entry is always the last of its file.
+type ReceivedLog struct {
+	directory string
+	faultHook func(archive.Operation, string) error
+	segments  []segment
+	// file is nil, or the last segment.
+	file                   *os.File
+	fileSize               int64
+	nextNumber             uint64
+	isSynced, isNameSynced bool
+}
+
+// listSegments returns the paths in directory of the files that are named prefix and a number, and a number above those.
+func listSegments(directory, prefix string) (paths []string, nextNumber uint64, err error) {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	for _, entry := range entries {
+		suffix, hasPrefix := strings.CutPrefix(entry.Name(), prefix)
+		if number, err := strconv.ParseUint(suffix, 10, 63); hasPrefix && err == nil {
+			paths, nextNumber = append(paths, filepath.Join(directory, entry.Name())), max(nextNumber, number+1)
+		}
+	}
+	return paths, nextNumber, err
+}
+
+// readSegment returns the entries at path before the first damaged one.
+func readSegment[T any, P codec.Pointer[T]](path string) (entries []T, err error) {
+	data, err := os.ReadFile(path)
+	for len(data) > 0 {
+		var entry T
+		rest, damage := decodeEntry(data, P(&entry))
+		if damage == nil {
+			entries = append(entries, entry)
+		}
+		data = rest
+	}
+	return entries, err
+}
+
+// OpenReceivedLog creates no file. faultHook precedes each write and sync, which its error fails.
+func OpenReceivedLog(dataDirectory string, faultHook func(archive.Operation, string) error) (*ReceivedLog, error) {
+	log := &ReceivedLog{directory: filepath.Join(dataDirectory, DirectoryName), faultHook: faultHook, isSynced: true}
+	paths, nextNumber, err := listSegments(log.directory, receivedPrefix)
+	for _, path := range paths {
+		log.segments = append(log.segments, segment{path: path})
+	}
+	log.nextNumber = nextNumber
+	return log, err
+}
+
+// ReadReceived passes the entries of the log in dataDirectory to visit, oldest first. It may run beside the log's writer.
+// It omits the rest of a segment after a damaged entry or a failed read, and continues with the next.
+func ReadReceived(dataDirectory string, visit func(Received)) error {
+	paths, _, err := listSegments(filepath.Join(dataDirectory, DirectoryName), receivedPrefix)
+	for _, path := range paths {
+		entries, readErr := readSegment[Received](path)
+		for _, entry := range entries {
+			visit(entry)
+		}
+		err = errors.Join(err, readErr)
+	}
+	return err
+}
+
+func (log *ReceivedLog) startSegment() (err error) {
+	if len(log.segments) >= maxSegmentCount {
+		return fmt.Errorf("%w: segmentCount=%d", ErrLogFull, len(log.segments))
+	}
+	if err := atomicfile.MakeDirectory(log.directory, 0o700); err != nil {
+		return err
+	}
+	path := filepath.Join(log.directory, fmt.Sprintf("%s%010d", receivedPrefix, log.nextNumber))
+	log.nextNumber++
+	if log.file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+		return err
+	}
+	log.segments, log.fileSize, log.isNameSynced = append(log.segments, segment{path: path}), 0, false
+	return nil
+}
+
+// AppendEntries writes entries, which then survive the end of the process. lastSequence numbers the last of them, and only grows.
+// After an error the caller may pass them again.
+func (log *ReceivedLog) AppendEntries(entries []Received, lastSequence uint64) error {
+	if log.file == nil {
+		if err := log.startSegment(); err != nil {
+			return err
+		}
+	}
+	var encoded []byte
+	for index := range entries {
+		encoded = appendEntry(encoded, &entries[index])
+	}
+	if err := log.faultHook(archive.OperationWrite, log.file.Name()); err != nil {
+		return err
+	}
+	if _, err := log.file.WriteAt(encoded, log.fileSize); err != nil {
+		return err
+	}
+	log.segments[len(log.segments)-1].lastSequence, log.fileSize, log.isSynced = lastSequence, log.fileSize+int64(len(encoded)), false
+	return nil
+}
+
+// SyncEntries makes the appended entries survive a power loss. A failure may leave a gap
+// that a second sync does not fill, so it ends the segment, as does maxSegmentSize.
+func (log *ReceivedLog) SyncEntries() error {
+	if log.isSynced {
+		return nil
+	}
+	err := log.faultHook(archive.OperationSync, log.file.Name())
+	if err == nil {
+		err = atomicfile.SyncData(log.file)
+	}
+	if err == nil && !log.isNameSynced {
+		err = atomicfile.SyncDirectory(log.directory)
+	}
+	log.isSynced, log.isNameSynced = true, true
+	if err = cmp.Or(err, log.checkSegment()); err != nil || log.fileSize >= maxSegmentSize {
+		return errors.Join(err, log.Close())
+	}
+	return nil
+}
+
+// checkSegment fails if another program has deleted, replaced or truncated the open segment. The table's next commit has its entries.
+func (log *ReceivedLog) checkSegment() error {
+	expected, err := log.file.Stat()
+	actual, pathErr := os.Stat(log.file.Name())
+	if err = cmp.Or(err, pathErr); err == nil && (!os.SameFile(expected, actual) || actual.Size() < log.fileSize) {
+		return fmt.Errorf("another program has replaced or truncated %s", log.file.Name())
+	}
+	return err
+}
+
+// ReleaseEntries deletes the closed segments of earlier processes, and those without an entry after sequence.
+func (log *ReceivedLog) ReleaseEntries(sequence uint64) error {
+	for len(log.segments) > 0 && log.segments[0].lastSequence <= sequence && (log.file == nil || len(log.segments) > 1) {
+		if err := os.RemoveAll(log.segments[0].path); err != nil {
+			return err
+		}
+		log.segments = log.segments[1:]
+	}
+	return nil
+}
+
+// Close ends the open segment without a sync. A later entry starts another.
+func (log *ReceivedLog) Close() error {
+	file := log.file
+	log.file, log.isSynced = nil, true
+	if file == nil {
+		return nil
+	}
+	return file.Close()
+}

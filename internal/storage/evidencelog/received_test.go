@@ -1,0 +1,96 @@
+package evidencelog
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/statefile/statefiletest"
+	"laketon.example/laketon/internal/wire"
+)
+
+func buildReceived(count uint64) (entries []Received) {
+	for round := range count {
+		entries = append(entries, Received{From: 3, Message: wire.Message{Body: &wire.Vote{Statement: protocol.Statement{Type: protocol.TypeSkip, Round: round + 1}}}})
+	}
+	return entries
+}
+
+func openLog(t *testing.T, directory string) *ReceivedLog {
+	log, err := OpenReceivedLog(directory, func(archive.Operation, string) error { return nil })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, log.Close()) })
+	return log
+}
+
+func readReceived(t *testing.T, directory string) (entries []Received) {
+	require.NoError(t, ReadReceived(directory, func(entry Received) { entries = append(entries, entry) }))
+	return entries
+}
+
+func TestTornEntryLosesOnlyItself(t *testing.T) {
+	directory, expected := t.TempDir(), buildReceived(3)
+	first := openLog(t, directory)
+	require.NoError(t, first.AppendEntries(expected[:2], 2))
+	require.NoError(t, openLog(t, directory).AppendEntries(expected[2:], 1))
+	require.Equal(t, expected, readReceived(t, directory))
+	content, err := os.ReadFile(first.file.Name())
+	require.NoError(t, err)
+	for size := len(content) / 2; size < len(content); size++ {
+		require.NoError(t, os.WriteFile(first.file.Name(), append(content[:size:size], make([]byte, size%2*300)...), 0o600))
+		require.Equal(t, []Received{expected[0], expected[2]}, readReceived(t, directory), "size=%d", size)
+	}
+}
+
+func TestOnlyClosedAndCommittedSegmentsAreDeleted(t *testing.T) {
+	directory, entries := t.TempDir(), buildReceived(maxSegmentSize/128)
+	log := openLog(t, directory)
+	for sequence := range uint64(maxSegmentCount) {
+		require.NoError(t, log.AppendEntries(entries, sequence+1))
+		require.NoError(t, log.SyncEntries())
+	}
+	require.ErrorIs(t, log.AppendEntries(entries, 100), ErrLogFull)
+	require.NoError(t, log.ReleaseEntries(maxSegmentCount-1))
+	require.NoError(t, log.AppendEntries(entries[:1], 100))
+	require.Len(t, readReceived(t, directory), len(entries)+1)
+	require.NoError(t, log.ReleaseEntries(100))
+	require.Equal(t, entries[:1], readReceived(t, directory))
+}
+
+func TestLostSegmentIsReportedAndEnded(t *testing.T) {
+	statefiletest.RunLosses(t, func(t *testing.T, loseFile func(string)) {
+		directory, entries := t.TempDir(), buildReceived(2)
+		log := openLog(t, directory)
+		require.NoError(t, log.AppendEntries(entries[:1], 1))
+		loseFile(log.file.Name())
+		require.Error(t, log.SyncEntries())
+		require.NoError(t, log.AppendEntries(entries[1:], 2))
+		require.Equal(t, entries[1:], readReceived(t, directory))
+	})
+}
+
+func TestReadEverySlotOfAnEarlierRing(t *testing.T) {
+	path := filepath.Join(t.TempDir(), acceptedFileName)
+	file, err := os.Create(path)
+	require.NoError(t, err)
+	expected := []uint64{1, maxSlotRunCount - 1, maxSlotRunCount, 1<<19 - 1}
+	for _, round := range expected {
+		record := evidence.Record{Statement: protocol.Statement{Type: protocol.TypeProposal, Round: round}, Class: evidence.ClassAccepted}
+		_, err := file.WriteAt(appendEntry(nil, &record), int64(round)*acceptedSlotSize)
+		require.NoError(t, err)
+	}
+	require.NoError(t, file.Close())
+	var actual []uint64
+	require.NoError(t, ReadEarlierFile(path, func(statements []EarlierStatement) error {
+		for _, statement := range statements {
+			actual = append(actual, statement.Record.Statement.Round)
+		}
+		return nil
+	}))
+	require.Equal(t, expected, actual)
+}
