@@ -51,7 +51,7 @@ func TestFirstStartAsRootCreatesNothingInDirectoryOfAnotherUser(t *testing.T) {
 		require.NoFileExists(t, path+signer.LockFileSuffix)
 	}
 
-	unlock, err := signer.LockDirectories(logPaths[0])
+	unlock, err := signer.LockDirectories(nil, logPaths[0])
 	require.NoError(t, err)
 	require.NoError(t, unlock())
 	require.NoError(t, checkMemberOwner(dataDirectory, logPaths), "a service that runs as root")

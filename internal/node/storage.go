@@ -26,7 +26,7 @@ func (n *node) lockDirectories() error {
 	if n.config.Signer != nil {
 		locked = locked[:1]
 	}
-	unlock, err := signer.LockDirectories(locked...)
+	unlock, err := signer.LockDirectories(n.stateFiles, locked...)
 	if err == nil {
 		n.closers = append(n.closers, unlock)
 	}
@@ -69,6 +69,7 @@ func (n *node) openSigner() error {
 	if n.signer, err = signer.Open(n.getVerifier().NetworkID, n.identity.GetOnlineKeys(), copies, options); err != nil {
 		return signer.DescribeLogError(err, n.config.GetVoteLogPaths())
 	}
+	n.closers = append(n.closers, n.signer.WatchFiles(n.stateFiles, n.config.GetVoteLogPaths(), n.environment.OpenVoteLog))
 	if n.signer.IsLost() {
 		n.logger.Warn("vote log is missing or damaged; this node votes again once a quorum of voting members has replied", "paths", n.config.GetVoteLogPaths())
 	}

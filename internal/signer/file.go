@@ -7,9 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/gofrs/flock"
-
 	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/storage/statefile"
 )
 
 // LogFileName is the name of each copy of the vote log.
@@ -43,25 +42,21 @@ func OpenLogFile(path string) (File, error) {
 // LockFileSuffix follows a vote log's path in that of its lock file, which the first start creates.
 const LockFileSuffix = ".lock"
 
-// LockDirectories keeps a second process away from the directories of logPaths until unlock is called.
-func LockDirectories(logPaths ...string) (unlock func() error, err error) {
-	var locks []*flock.Flock
+// LockDirectories keeps a second process away from the directories of logPaths until unlock is called. monitor may be nil.
+func LockDirectories(monitor *statefile.Monitor, logPaths ...string) (unlock func() error, err error) {
+	var unlockers []func() error
 	unlock = func() (err error) {
-		for _, lock := range locks {
-			err = errors.Join(err, lock.Close())
+		for _, unlockFile := range unlockers {
+			err = errors.Join(err, unlockFile())
 		}
 		return err
 	}
 	for _, path := range logPaths {
-		lock := flock.New(path + LockFileSuffix)
-		isLocked, err := lock.TryLock()
-		if err == nil && !isLocked {
-			err = errors.New("another laketon process is using it")
-		}
+		unlockFile, err := monitor.LockFile(path + LockFileSuffix)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("lock directory %s: %w", filepath.Dir(path), err), unlock())
 		}
-		locks = append(locks, lock)
+		unlockers = append(unlockers, unlockFile)
 	}
 	return unlock, nil
 }

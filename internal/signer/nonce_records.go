@@ -13,6 +13,7 @@ import (
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/storage/statefile"
 )
 
 // NonceFileName is the name of the file of [NonceRecords], beside the outer copy of the vote log.
@@ -37,11 +38,12 @@ const (
 
 // NonceRecords holds a member's records of the log nonces of the other members. It is safe for concurrent use, and only GetSyncedRecord never waits for the disk.
 type NonceRecords struct {
-	file             File
 	identityChecksum uint32
 
-	// writeMutex guards the next two fields, and is held during I/O.
+	// writeMutex guards the fields of this group, and is held during I/O.
 	writeMutex sync.Mutex
+	file       File
+	watched    *statefile.File
 	content    []byte
 	// isDirty starts true, because a killed process may have left records that are readable but not durable.
 	isDirty bool
@@ -50,14 +52,15 @@ type NonceRecords struct {
 	synced []byte
 }
 
+func getNoncePath(logPath string) string { return filepath.Join(filepath.Dir(logPath), NonceFileName) }
+
 // OpenNonceFile opens or creates the file of nonce records beside logPath, the outer copy of the vote log.
 func OpenNonceFile(logPath string) (File, error) {
-	directory := filepath.Dir(logPath)
-	file, err := os.OpenFile(filepath.Join(directory, NonceFileName), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(getNoncePath(logPath), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("open nonce records: %w", err)
 	}
-	if err := atomicfile.SyncDirectory(directory); err != nil {
+	if err := atomicfile.SyncDirectory(filepath.Dir(logPath)); err != nil {
 		return nil, errors.Join(fmt.Errorf("open nonce records: %w", err), file.Close())
 	}
 	return diskFile{file}, nil
@@ -137,13 +140,17 @@ func (records *NonceRecords) Sync() error {
 	if !records.isDirty {
 		return nil
 	}
-	_, err := records.file.WriteAt(records.content, 0)
+	err := records.watched.RestoreIfLost()
+	if err == nil {
+		_, err = records.file.WriteAt(records.content, 0)
+	}
 	if err == nil {
 		err = records.file.Sync()
 	}
 	if err != nil {
 		return fmt.Errorf("write nonce records: %w", err)
 	}
+	records.watched.RecordState()
 	records.mutex.Lock()
 	defer records.mutex.Unlock()
 	records.synced, records.isDirty = append(records.synced[:0], records.content...), false

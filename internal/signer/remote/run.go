@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -27,6 +26,7 @@ import (
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/guard"
 	"laketon.example/laketon/internal/storage/handoverlog"
+	"laketon.example/laketon/internal/storage/statefile"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/version"
 )
@@ -47,13 +47,14 @@ type Environment struct {
 // process holds the files of a signer.
 type process struct {
 	Environment
-	config    *config.SignerConfig
-	trust     *protocol.TrustStore
-	handovers *handoverlog.Log
-	keyring   *guard.Keyring
-	copies    [2]signer.File
-	closers   []func() error
-	channel   config.ChannelReloader
+	config     *config.SignerConfig
+	trust      *protocol.TrustStore
+	handovers  *handoverlog.Log
+	keyring    *guard.Keyring
+	copies     [2]signer.File
+	stateFiles *statefile.Monitor
+	closers    []func() error
+	channel    config.ChannelReloader
 
 	// keysMutex orders the reads of the key file, and guards onlineKeys and keys, which have the same order.
 	keysMutex  sync.Mutex
@@ -83,7 +84,7 @@ func newProcess(configuration *config.SignerConfig, environment Environment) *pr
 	if environment.OpenVoteLog == nil {
 		environment.OpenVoteLog = signer.OpenLogFile
 	}
-	return &process{Environment: environment, config: configuration}
+	return &process{Environment: environment, config: configuration, stateFiles: statefile.NewMonitor(environment.Logger)}
 }
 
 // runSteps runs steps until one fails, then closes what they opened in reverse order.
@@ -102,7 +103,7 @@ func (p *process) lockDirectories() error {
 		return fmt.Errorf("create data directory: %w", err)
 	}
 	paths := p.config.GetVoteLogPaths()
-	unlock, err := signer.LockDirectories(paths[:]...)
+	unlock, err := signer.LockDirectories(p.stateFiles, paths[:]...)
 	if err == nil {
 		p.closers = append(p.closers, unlock)
 	}
@@ -134,6 +135,7 @@ func (p *process) loadTrustStore() error {
 	if p.handovers, p.trust, err = handoverlog.OpenWithGenesis(p.config.DataDirectory, secret, genesis); err != nil {
 		return fmt.Errorf("%s: %w", p.config.GenesisFile, err)
 	}
+	p.handovers.WatchFiles(p.stateFiles)
 	if p.minSetNumber, err = p.handovers.TrackSetNumber(filepath.Dir(p.config.VoteLogFile)); err != nil {
 		return err
 	}
@@ -208,6 +210,7 @@ func (p *process) openLog(options signer.Options) (*signer.Signer, error) {
 	if err != nil {
 		return nil, signer.DescribeLogError(err, p.config.GetVoteLogPaths())
 	}
+	p.closers = append(p.closers, log.WatchFiles(p.stateFiles, p.config.GetVoteLogPaths(), p.OpenVoteLog))
 	if log.IsLost() {
 		p.Logger.Warn("vote log is missing or damaged; this signer votes again once the network has certified a nonce of its own", "paths", p.config.GetVoteLogPaths())
 	}
@@ -228,7 +231,7 @@ func (p *process) getCheckpointPath() string {
 
 // loadCheckpoint returns nil unless the file is intact. The vote log and the node hold the certificates too.
 func (p *process) loadCheckpoint() []byte {
-	content, err := os.ReadFile(p.getCheckpointPath())
+	content, err := p.stateFiles.ReadFile(p.getCheckpointPath())
 	chain := content[min(len(content), sha256.Size):]
 	if checksum := sha256.Sum256(chain); bytes.HasPrefix(content, checksum[:]) {
 		return chain
@@ -244,7 +247,7 @@ func (p *process) saveCheckpoint(chain []byte) error {
 		return err
 	}
 	checksum := sha256.Sum256(chain)
-	return atomicfile.WriteFile(p.getCheckpointPath(), append(checksum[:], chain...), 0o644)
+	return p.stateFiles.WriteFile(p.getCheckpointPath(), append(checksum[:], chain...), 0o644)
 }
 
 // loadTLSConfig reads the files for each connection, so that a renewed or withdrawn certificate needs no restart.
@@ -283,6 +286,7 @@ func (p *process) serveNodes(parent context.Context) error {
 	}
 	p.Logger.Info("signer started", "network_id", p.trust.GetLatestVerifier().NetworkID, "listen_address", listener.Addr(), "version", version.ReadBuild().Version)
 	var maintenance sync.WaitGroup
+	maintenance.Go(func() { p.stateFiles.RunChecks(ctx) })
 	maintenance.Go(func() { p.runMaintenance(ctx, s) })
 	s.acceptNodes(ctx, listener, &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: p.loadTLSConfig})
 	if maintenance.Wait(); errors.Is(context.Cause(ctx), signer.ErrLogFailed) {
