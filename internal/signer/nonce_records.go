@@ -33,7 +33,7 @@ const (
 const (
 	nonceSlotSize = 16
 	// nonceFileSize is preallocated. The file grows for a higher member id, whose record starts unknown.
-	nonceFileSize = 8 * blockSize
+	nonceFileSize = protocol.MaxMemberCount * nonceSlotSize
 )
 
 // NonceRecords holds a member's records of the log nonces of the other members. It is safe for concurrent use, and only GetSyncedRecord never waits for the disk.

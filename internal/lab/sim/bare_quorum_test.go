@@ -7,22 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/internal/signer/signertest"
 )
-
-// moveToNewMachine restarts m on a copy of its disk, without a marker. The former machine keeps its disk and marker.
-func (m *member) moveToNewMachine() (moveBack func()) {
-	m.killProcesses(false)
-	former := m.disk
-	m.disk = former.cloneContent()
-	m.disk.marker = signertest.Marker{}
-	m.ensureProcess()
-	return func() {
-		m.killProcesses(false)
-		m.disk = former
-		m.ensureProcess()
-	}
-}
 
 // The target gets only q-1 replies, so a rule that needs q after a pause or a restart stalls the cluster (journal/bug-stale-machine.md).
 func TestBareQuorumResumesAfterPauseAndRestart(t *testing.T) {

@@ -104,6 +104,7 @@ func TestSecondProcessNeverVotes(t *testing.T) {
 		s.runFor(5 * time.Second)
 		requireNoViolation(t, s)
 		require.Equal(t, consensus.ReasonSecondProcess, second.status.Reason)
+		require.Equal(t, consensus.StateHalted, second.status.State)
 		require.Equal(t, consensus.StateVoting, m.processes[0].status.State)
 	}
 }

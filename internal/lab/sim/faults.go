@@ -36,6 +36,8 @@ var allFaults = []Fault{
 	{"pause", 3, faultInjector.injectPause},
 	{"clock_step", 4, faultInjector.injectClockStep},
 	{"second_process", 1, faultInjector.injectSecondProcess},
+	{"machine_move", 3, faultInjector.injectMachineMove},
+	{"nonce_records_loss", 2, faultInjector.injectNonceRecordsLoss},
 }
 
 func listFaults(names ...string) []Fault {
@@ -192,6 +194,31 @@ func (s faultInjector) injectDiskReplacement() {
 			m.backup, m.isBackupDivergent = m.disk.cloneContent(), false
 		}
 	})
+}
+
+// injectMachineMove runs a member on another machine for a while. Its vote log and nonce records are then old, but its marker matches.
+func (s faultInjector) injectMachineMove() {
+	m := s.pickTarget()
+	if m.isFaulty() {
+		return
+	}
+	moveBack := m.moveToNewMachine()
+	s.scheduleBeforeHeal(2*s.drawOutage(), func() {
+		if m.isFaulty() || !s.hasFaultBudget(m) {
+			return
+		}
+		m.killProcesses(false)
+		m.isBackupDivergent = true
+		s.oracle.recordLogLoss(m, true)
+		moveBack()
+	})
+}
+
+func (s faultInjector) injectNonceRecordsLoss() {
+	for _, m := range s.pickTargets() {
+		m.loseNonceRecords()
+		s.schedule(s.drawOutage(), m.ensureProcess)
+	}
 }
 
 // injectDiskFailure makes writes or syncs fail until the operator restarts the machine.

@@ -96,6 +96,36 @@ func (m *member) killProcesses(isPowerLoss bool) {
 	}
 }
 
+// moveToNewMachine restarts m on a copy of its disk, without a marker. The former machine keeps its disk and marker.
+func (m *member) moveToNewMachine() (moveBack func()) {
+	m.killProcesses(false)
+	former := m.disk
+	m.disk = former.cloneContent()
+	m.ensureProcess()
+	return func() {
+		m.killProcesses(false)
+		m.disk = former
+		m.ensureProcess()
+	}
+}
+
+// loseNonceRecords stops m, and deletes its records of the other members.
+func (m *member) loseNonceRecords() {
+	m.killProcesses(false)
+	m.disk.nonces = signertest.NewFile(nil)
+}
+
+// isNonceRecorded reports whether every other running honest member in office would match the log nonce of p.
+func (p *process) isNonceRecorded() bool {
+	return !slices.ContainsFunc(p.simulation.members, func(peer *member) bool {
+		if peer == p.member || !peer.isHonest() || len(peer.processes) == 0 || !peer.isInOffice() {
+			return false
+		}
+		record := peer.processes[0].signer.GetNonceRecords().GetRecord(p.id)
+		return record != signer.RecordEmpty && record != p.signer.GetLogNonce()
+	})
+}
+
 // acceptRisk does what the command recover does.
 func (m *member) acceptRisk() {
 	m.simulation.recordEvent("accepted risk", m.id, nil)

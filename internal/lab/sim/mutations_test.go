@@ -111,5 +111,13 @@ var mutations = []mutation{
 	newDirectedMutation("horizon_stops_signing", "TestLostLogSignsOnlyAboveEarlierRounds",
 		disableCondition(rulesPath, "!h.floor.IsBefore(candidate.Position)"),
 		substitution{recoveryPath, " && r.fence.IsAboveHorizon(position)", ""}),
-	newDirectedMutation("second_process_halts", "TestSecondProcessNeverVotes", substitution{"internal/consensus/recovery/peers.go", "m.HaltReason = local.ReasonSecondProcess", ""}),
+	newDirectedMutation("nonce_matches", "TestStaleMachineWaitsForWitness", substitution{fencePath, "f.matchCount+1 >=", "f.matchCount+2 >="}),
+	newDirectedMutation("request_ends_record", "TestStaleMachineWaitsForWitness", substitution{recordsPath, "next = signer.RecordUnknown", "next = record"}),
+	newDirectedMutation("record_sync", "TestStaleMachineWaitsForWitness", substitution{recordsPath, "store.Sync()", "error(nil)"}),
+	newDirectedMutation("lost_record_is_unknown", "TestStaleMachineWaitsForWitness",
+		substitution{"internal/signer/nonce_records.go", "log.state.version == initialLogVersion && ", ""}),
+	newDirectedMutation("announcement_token", "TestStaleMachineWaitsForWitness", substitution{registrarPath, " && claim.Token != 0 && claim.Token == entry.token", ""}),
+	// The peers' refusal and the probe each stop a second process, so both checks are removed.
+	newDirectedMutation("second_process_halts", "TestSecondProcessNeverVotes", disableCondition(registrarPath, "entry.links.IsKeyShared"),
+		substitution{"internal/consensus/recovery/peers.go", "m.HaltReason = local.ReasonSecondProcess", ""}),
 }

@@ -125,9 +125,9 @@ func (s *Simulation) scheduleOperators(deadline time.Duration) {
 	})
 }
 
-// needsOperator reports whether p waits for the documented reason: too few members have replied since its reboot.
+// needsOperator reports whether p waits for the documented reason: too few members have replied since its reboot, or since a start whose nonce is not recorded.
 func (p *process) needsOperator() bool {
-	return p.isUnconfirmed && p.status.Reason == consensus.ReasonVoteLogUnconfirmed && p.replies.countReplies(p.replies.latest, p.status.Round) < p.simulation.oracle.quorumSize
+	return (p.isUnconfirmed || !p.isNonceRecorded()) && p.status.Reason == consensus.ReasonVoteLogUnconfirmed && p.replies.countReplies(p.replies.latest, p.status.Round) < p.simulation.oracle.quorumSize
 }
 
 func (m *member) isVotingAt(batch uint64) bool {

@@ -15,7 +15,7 @@ import (
 func (s *Simulation) startSecondProcess(pauseDuration time.Duration) (first, second *process) {
 	m := s.members[0]
 	first = m.processes[0]
-	first.pausedAt, first.pausedUntil = s.now, s.now+pauseDuration
+	first.pauseProcess(pauseDuration)
 	return first, m.startProcess(m.disk.cloneContent())
 }
 

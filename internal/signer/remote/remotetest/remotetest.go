@@ -43,9 +43,11 @@ func MoveToSigner(nodeConfigFile, directory, address string) error {
 	if err := errors.Join(loadErr, readErr, addressErr, os.MkdirAll(filepath.Join(directory, config.DataDirectoryName), 0o700)); err != nil {
 		return err
 	}
-	err := os.Rename(filepath.Join(filepath.Dir(node.VoteLogFile), signer.SentinelFileName), filepath.Join(directory, signer.SentinelFileName))
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
+	for _, name := range []string{signer.SentinelFileName, signer.NonceFileName} {
+		err := os.Rename(filepath.Join(filepath.Dir(node.VoteLogFile), name), filepath.Join(directory, name))
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
 	}
 	signerPrefix, nodePrefix := filepath.Join(directory, "signer"), filepath.Join(filepath.Dir(nodeConfigFile), "node")
 	return errors.Join(

@@ -1,0 +1,162 @@
+package signer
+
+import (
+	"archive/zip"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/signer/signertest"
+)
+
+// machine holds a member's two copies of the log, then its nonce records, and its marker.
+type machine struct {
+	files    [3]*signertest.File
+	marker   signertest.Marker
+	identity logIdentity
+}
+
+// loadReleasedMachine returns what a node of commit 24168be has left after a reboot, some votes and a stop.
+func loadReleasedMachine(t *testing.T) *machine {
+	stored, err := zip.OpenReader("testdata/log-of-24168be.zip")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, stored.Close()) }()
+	readFile := func(name string) []byte {
+		content, err := fs.ReadFile(stored, name)
+		require.NoError(t, err)
+		return content
+	}
+	m := &machine{files: [3]*signertest.File{signertest.NewFile(readFile("data/votes.log")), signertest.NewFile(readFile("votes.log")), {}}}
+	_, err = m.marker.WriteAt(readFile("marker"), 0)
+	require.NoError(t, err)
+	state, err := decodeSuperblock(m.files[0].GetContent())
+	require.NoError(t, err)
+	m.identity = state.identity
+	return m
+}
+
+func (m *machine) openSigner(options Options) (*Signer, error) {
+	options.OwnerKey = m.identity.ownerKey
+	return Open(m.identity.networkID, hashKeys(1), [2]File{m.files[0], m.files[1]}, options)
+}
+
+func (m *machine) getStartOptions() Options {
+	return Options{Marker: &m.marker, NonceFile: m.files[2], IsSequential: true}
+}
+
+func (m *machine) startSigner(t *testing.T) *Signer {
+	opened, err := m.openSigner(m.getStartOptions())
+	require.NoError(t, err)
+	return opened
+}
+
+// listVersions returns the version byte of each superblock.
+func (m *machine) listVersions() (versions []byte) {
+	for _, file := range m.files[:2] {
+		for block := range slices.Chunk(file.GetContent()[:superblockCount*blockSize], blockSize) {
+			versions = append(versions, block[frameHeaderSize+len(logMagic)])
+		}
+	}
+	return versions
+}
+
+func TestFirstStartUpgradesReleasedLog(t *testing.T) {
+	m := loadReleasedMachine(t)
+	inspected, err := m.openSigner(Options{})
+	require.NoError(t, err)
+	require.Equal(t, []byte{1, 1, 1, 1}, m.listVersions())
+
+	upgraded, expected := m.startSigner(t), inspected.TakeLoggedRequests()
+	require.NotEmpty(t, expected)
+	require.Equal(t, expected, upgraded.TakeLoggedRequests())
+	require.Equal(t, []byte{2, 2, 2, 2}, m.listVersions())
+	require.True(t, upgraded.MatchesMarker())
+	require.Equal(t, upgraded.GetLogNonce(), m.startSigner(t).GetLogNonce())
+
+	require.NoError(t, AcceptRisk([2]File{m.files[0], m.files[1]}, Options{Marker: &m.marker}))
+	recoveredNonce := m.startSigner(t).GetLogNonce()
+	require.NotEqual(t, upgraded.GetLogNonce(), recoveredNonce)
+	m.marker = signertest.Marker{}
+	require.NotEqual(t, recoveredNonce, m.startSigner(t).GetLogNonce())
+}
+
+func TestInterruptedUpgradeIsHarmless(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, isPowerLoss := range []bool{false, true} {
+		for fileIndex := range 3 {
+			for operationCount, isInterrupted := 0, true; isInterrupted; operationCount++ {
+				m := loadReleasedMachine(t)
+				m.files[fileIndex].FailAfter(operationCount)
+				_, err := m.openSigner(m.getStartOptions())
+				isInterrupted = err != nil
+				require.True(t, isInterrupted || operationCount >= 2)
+				for _, file := range m.files {
+					file.FailAfter(-1)
+					if isPowerLoss {
+						file.LosePower(random)
+					}
+				}
+				restarted := m.startSigner(t)
+				require.True(t, restarted.MatchesMarker())
+				require.Equal(t, []byte{2, 2, 2, 2}, m.listVersions())
+				for member := range protocol.MemberID(protocol.MaxMemberCount) {
+					require.Equal(t, RecordEmpty, restarted.GetNonceRecords().GetRecord(member))
+				}
+			}
+		}
+	}
+}
+
+// Member 1 has a recorded nonce. No loss may make its record empty again, because that matches a stale marker.
+func TestLostRecordIsUnknown(t *testing.T) {
+	const logNonce = 7
+	for name, test := range map[string]struct {
+		damage   func(m *machine)
+		expected uint64
+	}{
+		"deleted file":             {func(m *machine) { m.files[2] = new(signertest.File) }, RecordUnknown},
+		"flipped bits":             {func(m *machine) { _, _ = m.files[2].WriteAt([]byte{byte(RecordEmpty)}, nonceSlotSize+7) }, RecordUnknown},
+		"shifted slots":            {func(m *machine) { m.files[2] = signertest.NewFile(m.files[2].GetContent()[nonceSlotSize:]) }, RecordUnknown},
+		"old key directory":        {func(m *machine) { copy(m.files[1:], loadReleasedMachine(t).files[1:]) }, RecordUnknown},
+		"old data directory alone": {func(m *machine) { m.files = [3]*signertest.File{loadReleasedMachine(t).files[0], {}, {}} }, RecordUnknown},
+		"old logs":                 {func(m *machine) { copy(m.files[:2], loadReleasedMachine(t).files[:2]) }, logNonce},
+	} {
+		m := loadReleasedMachine(t)
+		records := m.startSigner(t).GetNonceRecords()
+		records.SetRecord(1, logNonce)
+		require.NoError(t, records.Sync())
+		test.damage(m)
+		require.Equal(t, test.expected, m.startSigner(t).GetNonceRecords().GetRecord(1), name)
+	}
+}
+
+func TestOnlyNewJoinerStartsWithUnknownRecords(t *testing.T) {
+	for f, expected := range map[*fixture]uint64{newFixture(t): RecordUnknown, newFixture(t).signRounds(1, 1): RecordEmpty} {
+		options := testOptions
+		options.NonceFile, options.IsJoiner = new(signertest.File), true
+		opened, err := Open(testNetworkID, hashKeys(1), f.getCopies(), options)
+		require.NoError(t, err)
+		require.Equal(t, expected, opened.GetNonceRecords().GetRecord(1))
+	}
+}
+
+func FuzzNonceRecords(f *testing.F) {
+	f.Add([]byte{}, uint16(1))
+	f.Add(make([]byte, 100), uint16(3*nonceFileSize/nonceSlotSize))
+	f.Fuzz(func(t *testing.T, content []byte, id uint16) {
+		file, member := signertest.NewFile(content), protocol.MemberID(id)
+		records, err := readNonceRecords(file, logIdentity{})
+		require.NoError(t, err)
+		records.SetRecord(member, 7)
+		require.NoError(t, records.Sync())
+		for identity, expected := range map[logIdentity]uint64{{}: 7, {networkID: testNetworkID}: RecordUnknown} {
+			reopened, err := readNonceRecords(file, identity)
+			require.NoError(t, err)
+			require.Equal(t, expected, reopened.GetRecord(member))
+		}
+	})
+}
