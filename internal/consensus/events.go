@@ -153,7 +153,9 @@ func (e *Engine) HandleSigned(now Instant, signed signer.Signed) {
 	case signed.Statement.Type == protocol.TypeProposal:
 		e.coordinator.SendProposal(signed)
 	default:
-		e.voter.SendVote(&wire.Vote{Statement: signed.Statement, Share: signed.Share})
+		vote := &wire.Vote{Statement: signed.Statement, Share: signed.Share}
+		e.member.Actions.Votes = append(e.member.Actions.Votes, e.member.BuildMessage(vote))
+		e.voter.SendVote(vote)
 	}
 }
 

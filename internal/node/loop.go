@@ -161,6 +161,7 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 	services.persistence.StoreRoundCertificates(now, actions)
 	services.membership.FollowActions(now, actions)
 	services.evidence.HandleActions(actions)
+	services.turnout.HandleActions(actions)
 	services.stamps.FollowActions(actions)
 	isCollecting := loop.Engine.IsCollecting()
 	loop.links.IsCollecting.Store(isCollecting)

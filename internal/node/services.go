@@ -19,6 +19,7 @@ import (
 	"laketon.example/laketon/internal/node/proofs"
 	"laketon.example/laketon/internal/node/signing"
 	"laketon.example/laketon/internal/node/stamps"
+	"laketon.example/laketon/internal/node/turnout"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/replica"
 	"laketon.example/laketon/internal/storage/overflowlog"
@@ -26,6 +27,7 @@ import (
 
 // services holds what runs beside the engine. The router passes them messages, and the voting loop the engine's actions.
 type services struct {
+	turnout      *turnout.Tracker
 	metrics      *metrics.Collector
 	clockMonitor *health.ClockMonitor
 	survey       *health.Survey
@@ -57,7 +59,8 @@ func (n *node) createServices() (err error) {
 	})
 	n.server.AddMetricsRoute(registry)
 	s.clockMonitor = health.NewClockMonitor(n.trust, n.clock, n.links)
-	s.survey = health.NewSurvey(n.status, s.clockMonitor, n.archive)
+	s.turnout = turnout.NewTracker(turnout.Config{Self: n.identity.ID, GetVerifier: n.trust.GetLatestVerifier, SendMessage: n.links.SendMessage})
+	s.survey = health.NewSurvey(n.status, s.clockMonitor, n.archive, s.turnout.IsVoteMissing)
 	replicaConfig := replica.Config{
 		Trust: n.trust, Archive: n.archive, Peers: n.links, HasSpareCapacity: n.feed.IsOnPace,
 		IsAccused: n.accused.IsAccused, ReportFork: n.engine.ReportFork, NotifyArchiveChanged: n.feed.NotifyArchiveChanged,
@@ -113,6 +116,7 @@ func (s *services) listTasks() []func(context.Context) {
 		s.stamps.RunReceipts,
 		s.stamps.RunProofs,
 		s.garbage.RunCollections,
+		s.turnout.RunSamples,
 	}
 }
 

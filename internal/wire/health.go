@@ -1,6 +1,9 @@
 package wire
 
-import "laketon.example/laketon/internal/protocol/codec"
+import (
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+)
 
 // HealthRequest asks a peer for a [HealthReport]. The exchange serves monitoring; no voting rule uses it.
 type HealthRequest struct{}
@@ -21,3 +24,6 @@ func (m *HealthReport) Transcode(c *codec.Codec) {
 	c.Bool(&m.CanVote)
 	c.Bool(&m.HasCompleteHistory)
 }
+
+// VoteSum is the sum of all commit or skip votes of a sampled round that have reached an aggregator. It serves monitoring.
+type VoteSum struct{ protocol.SignedStatement }

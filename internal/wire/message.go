@@ -68,6 +68,7 @@ var bodyTypes = []bodyType{
 	{Type: reflect.TypeFor[NonceAnnouncement]()},
 	{Type: reflect.TypeFor[NonceStatus]()},
 	{Type: reflect.TypeFor[NonceRelease]()},
+	{Type: reflect.TypeFor[VoteSum]()},
 }
 
 var bodyKinds = func() map[reflect.Type]uint8 {

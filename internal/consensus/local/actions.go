@@ -36,6 +36,8 @@ type Actions struct {
 	// Jobs run away from the engine's goroutine. Each returns through Engine.HandleVerified, in any order.
 	Jobs  []verify.Job
 	Sends []Send
+	// Votes holds the votes that this member has signed, including those that were too late to be sent.
+	Votes []*wire.Message
 	// Commits is in ascending order of batch, with a gap after a catch-up.
 	Commits []Commit
 	// StampResults repeats each of Commits with the outcome of this member's stamp root. That

@@ -39,7 +39,7 @@ func (survey *reachSurvey) relayNodeAddresses(ctx context.Context, session *remo
 // readRelayedAddresses returns, for members of set, the latest addresses that this member's other nodes have published.
 func readRelayedAddresses(session *remote.Session, set *protocol.MemberSet) map[protocol.MemberID][]wire.NodeAddress {
 	addresses := make(map[protocol.MemberID][]wire.NodeAddress)
-	// It fails only with a signer of version 1, or with a session that has ended.
+	// It fails only with a session that has ended.
 	_, _ = session.ReadPages(remote.TopicNodeAddresses, new(uint64), func(content []byte) {
 		var page nodeAddressPage
 		if codec.Decode(content, &page) != nil {

@@ -17,6 +17,7 @@ func TestOverviewRefreshesOutdatedReportsOfNonvoters(t *testing.T) {
 		survey, startedAt := newLinkedSurvey(4, protocol.GetDefaultParameters(), nil), time.Now()
 		survey.clock.ReadBootClock = func() time.Duration { return time.Since(startedAt) }
 		survey.buildReport = func() wire.HealthReport { return wire.HealthReport{CanVote: true} }
+		survey.isVoteMissing = func(protocol.MemberID) bool { return false }
 		// A member without an entry in canVoteByID does not answer.
 		listNonvoters := func(canVoteByID map[protocol.MemberID]bool) ([]protocol.MemberID, time.Duration) {
 			calledAt := time.Now()

@@ -54,6 +54,8 @@ type Survey struct {
 	links *core.Links
 
 	clockMonitor *ClockMonitor
+	// isVoteMissing overrides the claim of a member that it can vote.
+	isVoteMissing func(protocol.MemberID) bool
 	// buildReport returns this member's own report.
 	buildReport func() wire.HealthReport
 
@@ -91,7 +93,7 @@ type peerHealth struct {
 	isAwaited             bool
 	// report is nil until the peer has answered on its present link.
 	report *wire.HealthReport
-	// reportedBatch was the peer's latest at some time after reportAskedAt. A peer of an earlier release reports 0.
+	// reportedBatch was the peer's latest at some time after reportAskedAt.
 	reportedBatch uint64
 	reportAskedAt time.Duration
 	// roundTrip is how long the latest answer took.
@@ -134,9 +136,10 @@ func (peer *peerHealth) markAsked(now time.Duration) {
 // MemberHealth counts members of the current set, this one included.
 type MemberHealth struct{ VoterCount, CompleteHistoryCount int }
 
-func NewSurvey(status *Board, clockMonitor *ClockMonitor, stored *archive.Archive) *Survey {
+func NewSurvey(status *Board, clockMonitor *ClockMonitor, stored *archive.Archive, isVoteMissing func(protocol.MemberID) bool) *Survey {
 	return &Survey{
-		self: status.self, trust: clockMonitor.trust, clock: status.Clock, links: clockMonitor.links, clockMonitor: clockMonitor, peers: make(map[protocol.MemberID]*peerHealth),
+		isVoteMissing: isVoteMissing,
+		self:          status.self, trust: clockMonitor.trust, clock: status.Clock, links: clockMonitor.links, clockMonitor: clockMonitor, peers: make(map[protocol.MemberID]*peerHealth),
 		buildReport: func() wire.HealthReport {
 			current := status.GetStatus()
 			return wire.HealthReport{
@@ -169,7 +172,7 @@ func (survey *Survey) HandleMessage(from protocol.MemberID, message *wire.Messag
 }
 
 // recordReport ignores the second answer to a repeated request, which would pass for a quick answer to the next one.
-// progress.Round returns the time of the request, or is 0 from a peer of an earlier release.
+// progress.Round returns the time of the request.
 func (survey *Survey) recordReport(from protocol.MemberID, report *wire.HealthReport, progress wire.Progress) {
 	survey.mutex.Lock()
 	defer survey.mutex.Unlock()
@@ -381,7 +384,7 @@ func (survey *Survey) waitForReportsLocked(timeout time.Duration, isRequired fun
 
 // ListNonvoters implements api.OverviewSource. It waits only for peers with an outdated report that they cannot vote. The other answers to its requests serve the next call.
 func (survey *Survey) ListNonvoters() (ids []protocol.MemberID) {
-	if !survey.buildReport().CanVote {
+	if !survey.buildReport().CanVote || survey.isVoteMissing(survey.self) {
 		ids = append(ids, survey.self)
 	}
 	survey.mutex.Lock()
@@ -389,7 +392,7 @@ func (survey *Survey) ListNonvoters() (ids []protocol.MemberID) {
 	survey.surveyAllLocked(survey.clock.ReadMonotonic())
 	now := survey.waitForReportsLocked(maxSurveyTimeout, (*peerHealth).hasOutdatedNonvoterReport)
 	for _, member := range survey.trust.GetLatestVerifier().MemberSet.Members {
-		if peer := survey.peers[member.ID]; member.ID != survey.self && (peer == nil || !peer.isResponsive(now) || peer.report != nil && !peer.report.CanVote) {
+		if peer := survey.peers[member.ID]; member.ID != survey.self && (peer == nil || survey.isVoteMissing(member.ID) || !peer.isResponsive(now) || peer.report != nil && !peer.report.CanVote) {
 			ids = append(ids, member.ID)
 		}
 	}
@@ -425,7 +428,7 @@ func (survey *Survey) SurveyMembers() (health MemberHealth) {
 		if peer == nil || peer.report == nil || !peer.isResponsive(now) {
 			continue
 		}
-		if peer.report.CanVote {
+		if peer.report.CanVote && !survey.isVoteMissing(member.ID) {
 			health.VoterCount++
 		}
 		if peer.report.HasCompleteHistory {

@@ -103,7 +103,7 @@ func (metrics *Collector) collectStorage(samples scrape) {
 func (metrics *Collector) collectMembers(samples scrape) {
 	health := metrics.SurveyMembers()
 	margin := health.VoterCount - metrics.Trust.GetLatestVerifier().QuorumSize
-	samples.addGauge("laketon_quorum_margin", "Members that have just shown that they can vote, this one included, minus the quorum size.", float64(margin))
+	samples.addGauge("laketon_quorum_margin", "Members with a recent verified vote that still report that they can vote, this one included, minus the quorum size.", float64(margin))
 	const help = "Members that report an archive with every batch."
 	samples.addGauge("laketon_archive_members", help, float64(health.CompleteHistoryCount), "history", "complete")
 }

@@ -1,0 +1,124 @@
+// Package turnout learns which members vote, from verified signatures. It serves monitoring; no voting rule uses it.
+//
+// A certificate holds only the fastest quorum. So each member repeats its vote of a sampled round to a few aggregators,
+// however late it signed, and each aggregator sends everyone the sum. See journal/quorum-margin.md.
+package turnout
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
+)
+
+// Durations count ticks, so a pause of this process makes no vote overdue.
+const (
+	tickInterval = time.Second
+	// sampleTickCount is the time between two samples, unless the period is longer.
+	sampleTickCount = 10
+	// stallTickCount is the age at which this member's skip vote without a certificate means a stall.
+	stallTickCount = 3
+	// repeatTick and aggregateTick are the ages of a sample at which its votes and its sums are sent.
+	repeatTick, aggregateTick = 1, 4
+	// maxMissedSampleCount samples in a row without its vote make a member a nonvoter.
+	maxMissedSampleCount = 4
+)
+
+// Config holds the dependencies of a [Tracker].
+type Config struct {
+	Self        protocol.MemberID
+	GetVerifier func() *protocol.Verifier
+	SendMessage func(message *wire.Message, recipients ...protocol.MemberID)
+}
+
+type voteKey struct {
+	sender   protocol.MemberID
+	voteType protocol.StatementType
+}
+
+// Tracker is safe for concurrent use. Only [Tracker.RunSamples] verifies and sends; the other methods store a pointer.
+type Tracker struct {
+	config Config
+	// sample belongs to RunSamples, and is nil before the first.
+	sample *sample
+
+	mutex sync.Mutex
+	// votes holds each sender's latest skip vote and sampled commit vote, and sums its latest sum. Both are unverified.
+	votes map[voteKey]*wire.Message
+	sums  map[protocol.MemberID]*wire.VoteSum
+	// certificate is the verified one of the highest round, or nil.
+	certificate *protocol.SignedStatement
+	// skipAge is the number of ticks since this member's latest skip vote.
+	skipAge int
+	// missedCounts holds the number of samples that have begun since each member's latest verified vote.
+	missedCounts map[protocol.MemberID]int
+}
+
+// NewTracker returns a tracker. The caller runs [Tracker.RunSamples].
+func NewTracker(config Config) *Tracker {
+	return &Tracker{config: config, votes: make(map[voteKey]*wire.Message), sums: make(map[protocol.MemberID]*wire.VoteSum)}
+}
+
+// IsVoteMissing reports whether no vote of member id was verified during the last maxMissedSampleCount complete samples, or since.
+func (tracker *Tracker) IsVoteMissing(id protocol.MemberID) bool {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	return tracker.missedCounts[id] > maxMissedSampleCount
+}
+
+// ObserveMessage sees each message that a link has authenticated as sent by from.
+func (tracker *Tracker) ObserveMessage(from protocol.MemberID, message *wire.Message) {
+	switch body := message.Body.(type) {
+	case *wire.Vote:
+		statement := &body.Statement
+		if statement.Type == protocol.TypeSkip || statement.Type == protocol.TypeCommit && statement.Round%computeStride(tracker.config.GetVerifier()) == 0 {
+			tracker.mutex.Lock()
+			defer tracker.mutex.Unlock()
+			tracker.votes[voteKey{from, statement.Type}] = message
+			if from == tracker.config.Self && statement.Type == protocol.TypeSkip {
+				tracker.skipAge = 0
+			}
+		}
+	case *wire.VoteSum:
+		tracker.mutex.Lock()
+		defer tracker.mutex.Unlock()
+		tracker.sums[from] = body
+	}
+}
+
+// HandleActions runs on the voting loop.
+func (tracker *Tracker) HandleActions(actions *consensus.Actions) {
+	for _, message := range actions.Votes {
+		tracker.ObserveMessage(tracker.config.Self, message)
+	}
+	for _, certificate := range actions.Certificates {
+		tracker.recordCertificate(certificate.SignedStatement)
+	}
+}
+
+func (tracker *Tracker) recordCertificate(certificate *protocol.SignedStatement) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	if latest := tracker.certificate; latest == nil || latest.MemberSetHash != certificate.MemberSetHash || latest.Round <= certificate.Round {
+		tracker.certificate = certificate
+	}
+}
+
+// RunSamples samples rounds until ctx ends.
+func (tracker *Tracker) RunSamples(ctx context.Context) {
+	for channels.WaitForDelay(ctx, tickInterval) {
+		tracker.advanceTick()
+	}
+}
+
+func (tracker *Tracker) recordVoters(verifier *protocol.Verifier, signers protocol.Bitmap) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	for index := range signers.IterateIndexes() {
+		delete(tracker.missedCounts, verifier.MemberSet.Members[index].ID)
+	}
+}

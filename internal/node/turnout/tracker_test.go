@@ -1,0 +1,130 @@
+package turnout
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/wire"
+)
+
+// Members 0 to 6 sign the certificates. Member 7 is honest and distant, and 8 and 9 are faulty.
+const memberCount, honestCount = 10, 8
+
+type cluster struct {
+	*testnet.Network
+	trackers  []*Tracker
+	sentCount int
+}
+
+func newCluster(t *testing.T) *cluster {
+	c := &cluster{Network: testnet.New(memberCount, 1, protocol.GetDefaultParameters())}
+	for self := range protocol.MemberID(honestCount) {
+		c.trackers = append(c.trackers, NewTracker(Config{Self: self, GetVerifier: c.Trust.GetLatestVerifier, SendMessage: func(message *wire.Message, recipients ...protocol.MemberID) {
+			decoded, err := wire.Decode(codec.Encode(message))
+			require.NoError(t, err)
+			c.sentCount += len(recipients)
+			for _, id := range recipients {
+				if id < honestCount {
+					c.trackers[id].ObserveMessage(self, decoded)
+				}
+			}
+		}}))
+	}
+	return c
+}
+
+func (c *cluster) buildStatement(voteType protocol.StatementType, round uint64) protocol.Statement {
+	return protocol.Statement{Type: voteType, MemberSetHash: c.Verifier.MemberSetHash, Round: round}
+}
+
+func (c *cluster) signVote(statement protocol.Statement, index int) *wire.Message {
+	return &wire.Message{Body: &wire.Vote{Statement: statement, Share: c.Keys[index].SignVote(statement.BuildMessage(c.Verifier.NetworkID))}}
+}
+
+func (c *cluster) signHonestVotes(statement protocol.Statement) {
+	for index, tracker := range c.trackers {
+		tracker.ObserveMessage(protocol.MemberID(index), c.signVote(statement, index))
+	}
+}
+
+func (c *cluster) advanceTicks(tickCount int) {
+	for range tickCount {
+		for _, tracker := range c.trackers {
+			tracker.advanceTick()
+		}
+	}
+}
+
+// runSample certifies round. Each faulty member sends everyone the result of buildMessage.
+func (c *cluster) runSample(round uint64, buildMessage func(protocol.Statement, int) *wire.Message) {
+	statement := c.buildStatement(protocol.TypeCommit, round)
+	c.signHonestVotes(statement)
+	certificate := c.SignStatement(statement, c.ListQuorum()...)
+	for index := honestCount; index < memberCount; index++ {
+		message := buildMessage(statement, index)
+		for _, tracker := range c.trackers {
+			tracker.ObserveMessage(protocol.MemberID(index), message)
+			tracker.recordCertificate(certificate)
+		}
+	}
+	c.advanceTicks(sampleTickCount)
+}
+
+func (c *cluster) requireNonvoters(t *testing.T, expected ...protocol.MemberID) {
+	t.Helper()
+	for self, tracker := range c.trackers {
+		for id := range protocol.MemberID(memberCount) {
+			require.Equal(t, slices.Contains(expected, id), tracker.IsVoteMissing(id), "self=%d id=%d", self, id)
+		}
+	}
+}
+
+func TestOnlyVerifiedVotesOfSampledRoundsCount(t *testing.T) {
+	var c *cluster
+	for name, buildMessage := range map[string]func(protocol.Statement, int) *wire.Message{
+		"claim": func(protocol.Statement, int) *wire.Message {
+			return &wire.Message{Body: &wire.HealthReport{CanVote: true}}
+		},
+		"forged share": func(statement protocol.Statement, _ int) *wire.Message { return c.signVote(statement, 0) },
+		"forged sum": func(statement protocol.Statement, index int) *wire.Message {
+			sum := c.SignStatement(statement, c.ListQuorum()...)
+			sum.Signers.Add(index)
+			return &wire.Message{Body: &wire.VoteSum{SignedStatement: *sum}}
+		},
+		"sum that omits the distant member": func(statement protocol.Statement, _ int) *wire.Message {
+			return &wire.Message{Body: &wire.VoteSum{SignedStatement: *c.SignStatement(statement, c.ListQuorum()...)}}
+		},
+		"sum of another round": func(statement protocol.Statement, index int) *wire.Message {
+			statement.Round--
+			return &wire.Message{Body: &wire.VoteSum{SignedStatement: *c.SignStatement(statement, index)}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c = newCluster(t)
+			const sampleCount, stride = 5, 20
+			for number := range uint64(sampleCount) {
+				c.requireNonvoters(t)
+				c.runSample((number+1)*stride, buildMessage)
+			}
+			c.requireNonvoters(t, 8, 9)
+			require.LessOrEqual(t, c.sentCount, sampleCount*2*aggregatorCount*memberCount)
+			c.runSample((sampleCount+1)*stride, c.signVote)
+			c.requireNonvoters(t)
+		})
+	}
+}
+
+func TestSkipVotesCountInAStall(t *testing.T) {
+	c := newCluster(t)
+	c.runSample(20, c.signVote)
+	c.signHonestVotes(c.buildStatement(protocol.TypeSkip, 21))
+	for range 3 {
+		c.advanceTicks(55)
+		c.requireNonvoters(t, 8, 9)
+	}
+}
