@@ -10,13 +10,16 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/cli"
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/devnet"
+	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/storage/evidencelog"
 	"laketon.example/laketon/internal/transport"
@@ -130,4 +133,31 @@ func TestEquivocatorIsProvedConvictedAndRemembered(t *testing.T) {
 	require.Len(t, findings.Proofs, 1)
 	cluster.StartMember(2)
 	waitForProof(t, witness)
+}
+
+func TestLoneNodeServesProvisionalProofAfterADayWithoutBatches(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
+	witness := cluster.Members[0]
+	witness.Environment.ReadWallClock = func() time.Time { return time.Now().Add(25 * time.Hour) }
+	signVotes := func(voteType protocol.StatementType) *protocol.SignedStatement {
+		return cluster.SignVotes(protocol.Statement{Type: voteType, MemberSetHash: cluster.Trust.GetVerifier(0).MemberSetHash, Round: 1})
+	}
+	proof := evidence.Proof{Evidence: protocol.NewEvidence(signVotes(protocol.TypeCommit), signVotes(protocol.TypeSkip)), Accused: []protocol.MemberID{equivocator}}
+	require.NoError(t, evidencelog.SaveFindings(nil, witness.Config.DataDirectory, evidencelog.Findings{Proofs: []evidence.Proof{proof}}))
+	cluster.StartMember(0)
+	cluster.WaitForStatus(0, func(*document.Status) bool { return true })
+
+	_, err := witness.Client.GetEvidence(t.Context(), equivocator)
+	require.ErrorAs(t, err, new(*document.Problem), "a request without the preference gets no provisional proof")
+	for _, selection := range [][]string{nil, {"--member", "3"}} {
+		var output, errorOutput bytes.Buffer
+		root := cli.NewRootCommand()
+		root.SetOut(&output)
+		root.SetErr(&errorOutput)
+		root.SetArgs(append([]string{"evidence", "--node", witness.APIURL, "--genesis", cluster.GenesisFile}, selection...))
+		require.NoError(t, root.ExecuteContext(t.Context()))
+		require.Contains(t, output.String(), "skip vote in round 1")
+		require.Contains(t, errorOutput.String(), "the proofs against members [3] are provisional")
+	}
 }

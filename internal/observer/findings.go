@@ -65,7 +65,7 @@ func (s *store) recordFork(fork *archive.ForkError) {
 func (s *store) saveFindings() {
 	err := s.handovers.Sync()
 	if err == nil {
-		err = evidencelog.SaveFindings(nil, s.directory, s.findings)
+		err = evidencelog.SaveFindings(s.stateFiles, s.directory, s.findings)
 	}
 	if err != nil {
 		s.reportFailure(fmt.Errorf("store evidence: %w", err))

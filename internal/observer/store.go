@@ -100,9 +100,9 @@ func (s *store) loadFiles(setNumberDirectory string) (err error) {
 		s.checkPinnedHandover = s.trust.Hooks.CheckHandovers
 	}
 	s.handovers.WatchFiles(s.stateFiles)
-	if s.findings, err = evidencelog.LoadFindings(nil, s.directory); errors.Is(err, evidencelog.ErrDamaged) {
+	if s.findings, err = evidencelog.LoadFindings(s.stateFiles, s.directory); errors.Is(err, evidencelog.ErrDamaged) {
 		s.logger.Warn("stored proofs are damaged, and are fetched again", "error", err)
-		err = evidencelog.SaveFindings(nil, s.directory, s.findings)
+		err = evidencelog.SaveFindings(s.stateFiles, s.directory, s.findings)
 	}
 	if err != nil {
 		return err
