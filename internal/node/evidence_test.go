@@ -10,10 +10,8 @@ import (
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/node/nodetest"
-	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/storage/evidencelog"
-	"laketon.example/laketon/internal/transport"
 )
 
 // forkLogWriter notes whether the fork is on disk at the moment the node logs it, which precedes every other report.
@@ -35,12 +33,9 @@ func TestForkIsDurableBeforeItIsReported(t *testing.T) {
 	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
 	witness := cluster.Members[0]
 	log := &forkLogWriter{dataDirectory: witness.Config.DataDirectory}
-	handlers := make(chan transport.Handler, 2)
+	var sender nodetest.ForkSender
 	witness.Environment.Logger = slog.New(slog.NewTextHandler(log, nil))
-	witness.Environment.OpenNetwork = func(networkConfig transport.Config) (transport.Network, error) {
-		handlers <- networkConfig.Handler
-		return transport.NewMesh(networkConfig)
-	}
+	witness.Environment.OpenNetwork = sender.OpenNetwork
 	cluster.StartAll()
 	cluster.WaitForProgress(0, 1)
 	// Without peers nobody can tell the restarted node of the fork.
@@ -50,8 +45,8 @@ func TestForkIsDurableBeforeItIsReported(t *testing.T) {
 	held := cluster.WaitForProgress(0, 0).GetDecoded()
 	sibling := held.Header
 	sibling.TimeUnixMillis++
-	frame := &evidence.Frame{Pages: []evidence.Page{{Log: evidence.LogProofs, Fork: &evidence.Fork{First: *held, Second: *cluster.CertifyHeader(&sibling)}}}}
-	(<-handlers).HandleFrame(1, transport.LaneEvidence, codec.Encode(frame))
+	fork := &evidence.Fork{First: *held, Second: *cluster.CertifyHeader(&sibling)}
+	sender.SendFork(fork)
 	cluster.WaitForStatus(0, hasReason("fork"))
 	require.True(t, log.wasStored.Load())
 

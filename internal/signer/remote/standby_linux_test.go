@@ -304,7 +304,8 @@ func TestStandbyHaltsOnForkThatOnlyHolderHasSeen(t *testing.T) {
 	f := createFixture(t, nodetest.GetParameters())
 	// CertifyHeader reads each member's keys from its directory.
 	require.NoError(t, os.Link(f.createSigner(0).startProcess().config.KeyFile, filepath.Join(filepath.Dir(f.Members[0].ConfigFile), "online-keys.json")))
-	standby, handler := f.addStandby(0), f.captureHandler(0)
+	standby, sender := f.addStandby(0), new(nodetest.ForkSender)
+	f.Members[0].Environment.OpenNetwork = sender.OpenNetwork
 	f.startStandby(standby)
 	for index := 1; index < 4; index++ {
 		f.StopMember(index)
@@ -312,9 +313,9 @@ func TestStandbyHaltsOnForkThatOnlyHolderHasSeen(t *testing.T) {
 	held := f.WaitForBatch(0, 1).GetDecoded()
 	sibling := held.Header
 	sibling.TimeUnixMillis++
-	frame := &evidence.Frame{Pages: []evidence.Page{{Log: evidence.LogProofs, Fork: &evidence.Fork{First: *held, Second: *f.CertifyHeader(&sibling)}}}}
+	fork := &evidence.Fork{First: *held, Second: *f.CertifyHeader(&sibling)}
 	f.WaitForStatus(0, func(status *document.Status) bool { return status.PeerCount == 0 })
-	handler.Load().(transport.Handler).HandleFrame(1, transport.LaneEvidence, codec.Encode(frame))
+	sender.SendFork(fork)
 	f.waitForReason(0, "fork")
 	f.waitForReason(standby, "fork")
 }
