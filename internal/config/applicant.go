@@ -10,7 +10,7 @@ import (
 )
 
 // ErrApplicantUnknown reports that [CheckApplicant] has nothing to compare with.
-var ErrApplicantUnknown = fmt.Errorf("a readiness query of an earlier release needs this firm's %s beside key_file", MemberFileName)
+var ErrApplicantUnknown = fmt.Errorf("comparing the keys needs this firm's %s beside key_file", MemberFileName)
 
 // CheckApplicant returns nil if keys and the vote log can vote as the member whose record has the expected checksums.
 // If expected is nil, that record is the member file beside keyFile.

@@ -124,7 +124,6 @@ func TestJoinerWithoutMemberFileRefusesVoteLogOfAnotherOwner(t *testing.T) {
 	cluster.StartMember(0)
 	cluster.WaitForStatus(0, hasReason("not_a_member"))
 	require.False(t, cluster.QueryReadiness(member, &record))
-	require.False(t, cluster.QueryReadiness(member, nil))
 	record.OwnerKey = cluster.Trust.GetVerifier(0).MemberSet.Members[0].OwnerKey
 	require.True(t, cluster.QueryReadiness(member, &record), "a firm may rejoin with its owner key")
 }

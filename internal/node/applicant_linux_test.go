@@ -25,8 +25,9 @@ func TestJoinerWithoutFreeSpaceSignsNoReadiness(t *testing.T) {
 	defer cluster.StopMember(0)
 	cluster.WaitForStatus(0, hasReason("not_a_member"))
 
+	record := &other.Trust.GetVerifier(0).MemberSet.Members[0].MemberRecord
 	linkDataDirectory("/proc") // It reports no available block.
-	require.False(t, cluster.QueryReadiness(member, nil))
+	require.False(t, cluster.QueryReadiness(member, record))
 	linkDataDirectory(other.Members[0].Config.DataDirectory)
-	require.True(t, cluster.QueryReadiness(member, nil))
+	require.True(t, cluster.QueryReadiness(member, record))
 }

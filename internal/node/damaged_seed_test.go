@@ -21,7 +21,6 @@ func TestJoinerWithDamagedVoteSeedSignsNoReadiness(t *testing.T) {
 		defer cluster.StopMember(0)
 		cluster.WaitForStatus(0, hasReason("not_a_member"))
 		require.Equal(t, expected, cluster.QueryReadiness(member, &other.Trust.GetVerifier(0).MemberSet.Members[0].MemberRecord))
-		require.Equal(t, expected, cluster.QueryReadiness(member, nil))
 		require.Equal(t, expected, !hasFailedCheck(member))
 	}
 	requireReadiness(true)

@@ -28,6 +28,6 @@ func TestSignerHasStoredSetNumber(t *testing.T) {
 	writeSetNumber := func() error {
 		return os.WriteFile(filepath.Join(memberDirectory, handoverlog.SetNumberFileName), handoverlog.EncodeSetNumber(n.getVerifier().NetworkID, 2, protocol.Hash{1}), 0o600)
 	}
-	require.NoError(t, n.runSteps(n.loadTrustStore, writeSetNumber, n.trackSetNumber, n.identity.FindMember, n.openSigner))
+	require.NoError(t, n.runSteps(n.loadTrustStore, writeSetNumber, n.trackSetNumber, func() error { return n.identity.FindMember() }, n.openSigner))
 	require.EqualValues(t, 2, n.signer.GetMinSetNumber())
 }

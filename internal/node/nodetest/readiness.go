@@ -38,13 +38,10 @@ func (cluster *Cluster) answerDirectoryQueries() {
 	assert.Eventually(cluster.t, func() bool { return queryCount.Load() >= 2 }, Timeout, 10*time.Millisecond)
 }
 
-// QueryReadiness reports whether joiner signs its readiness to join the cluster as record. A nil record selects the query of an earlier release.
+// QueryReadiness reports whether joiner signs its readiness to join the cluster as record.
 func (cluster *Cluster) QueryReadiness(joiner *Member, record *protocol.MemberRecord) bool {
 	cluster.answerDirectoryQueries()
-	var request codec.Value = new(wire.ReadinessRequest)
-	if record != nil {
-		request = &wire.ApplicantRequest{Checksums: record.ComputeKeyChecksums()}
-	}
+	request := &wire.ApplicantRequest{Checksums: record.ComputeKeyChecksums()}
 	encoded, err := transport.SendQuery(cluster.t.Context(), joiner.Config.PeerListenAddress, cluster.Trust.GetLatestVerifier().NetworkID, codec.Encode(request))
 	var readiness wire.SetReadiness
 	return assert.NoError(cluster.t, err) && codec.Decode(encoded, &readiness) == nil && len(readiness.Signatures) == 1

@@ -32,7 +32,6 @@ func TestJoiningSignerSignsReadinessOnlyIfItCanVote(t *testing.T) {
 	isReady := func() bool { return joined.QueryReadiness(member, &members[0].MemberRecord) }
 	require.Eventually(t, isReady, nodetest.Timeout, 250*time.Millisecond)
 	require.False(t, joined.QueryReadiness(member, &members[1].MemberRecord))
-	require.False(t, joined.QueryReadiness(member, nil), "the signer has no member file")
 	require.NoError(t, os.WriteFile(process.config.VoteLogFile, make([]byte, signer.LogFileSize), 0o600))
 	require.False(t, isReady(), "the vote log is lost")
 

@@ -1,0 +1,92 @@
+# Design decisions
+
+Each entry has a problem, the options that were tried with their numbers, and the reason for the choice. Entries describe the code of their time;
+[the manual](../README.md#documentation) describes the present. The files named `bug-*.md` each record one fault and its fix.
+
+## The round
+
+- [The voting state machine](voting-state-machine.md)
+- [A coordinator apart from the leader](separate-coordinator.md)
+- [Aggregate certificates](aggregate-certificates.md)
+- [Which VRF](vrf-choice.md)
+- [Why voters check the median against their own clocks](time-check.md)
+- [The pacemaker and the time allowance](pacemaker.md)
+- [The cost of a failed round](retries.md)
+- [Delivering a round across regions](wide-area-round.md)
+- [Review of the rebuilt round](round-review.md)
+- [Other transports, other collectors, and CometBFT](alternatives.md)
+
+## Restarts and signers
+
+- [The vote log](vote-log.md)
+- [Restart and liveness](restart-and-liveness.md)
+- [Remote signer and hot standby](remote-signer.md)
+- [Switching to a new protocol](protocol-switch.md)
+
+## Evidence
+
+- [Finding conflicts that no single node sees](evidence-reconciliation.md)
+- [Who owns the delivery of evidence](evidence-delivery.md)
+- [The store of the evidence table](evidence-store.md)
+
+## Members and links
+
+- [Agreeing on the next member set](handover.md)
+- [Readiness and due requests](readiness-and-due-requests.md)
+- [Peer links](peer-links.md)
+- [Datagrams between peers](peer-datagrams.md)
+- [Admission](admission.md)
+- [Budgets by role, and what a node owes a proved member](budgets-by-role.md)
+
+## Storage and audits
+
+- [Archive layout](archive-layout.md)
+- [Repairing history](history-repair.md)
+- [The audit bundle](audit-bundle.md)
+- [Verifying many certificates](audit-batch-verification.md)
+- [The second verifier](second-verifier.md)
+- [An old network as quick as a new one](old-networks.md)
+- [Validation at start-up](start-up-validation.md)
+
+## Clients and operators
+
+- [Event stream without queues](event-stream.md)
+- [Stamp trees and carrying](stamp-trees.md)
+- [Answers that are final, and say no more than they prove](final-answers.md)
+- [When a node may call its view current](stale-nodes.md)
+- [Fair shares for unauthenticated callers](fair-shares.md)
+- [One memory budget for HTTP clients](api-memory.md)
+- [Voting under a flood of requests](request-overload.md)
+- [A keyless observer](observer.md)
+- [What the status page reads, and who measures it](status-page.md)
+- [Knowing who can vote](node-health.md)
+- [What an operator can see](operations.md)
+- [Commands that ignored a value, or mixed data with messages](command-values.md)
+- [One package for each service of the node](node-packages.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [Round latency with 300 processes on one host](round-latency.md)
+- [The cost of a pairing check](pairing-check.md)
+- [Wake-ups, system calls and bytes of a node](wake-ups.md)
+- [1,000 members, short periods, and what breaks at 10,000](scale.md)
+- [1,000 members with 333 liars](scale-under-attack.md)
+- [Why fault scenarios failed at 300 members](one-host-faults.md)
+- [Keeping the pace under faults at 300 processes](service-under-faults.md)
+- [The failed runs at scale, repeated](failed-runs-repeated.md)
+- [The cost of an observer's events and receipts](observer-load.md)
+- [Commands and routes on small and large input](command-timings.md)
+
+## Code and tests
+
+- [The simulator and its mutation check](simulator.md)
+- [A simulator that sees loss, CPU time and timed attacks](simulated-network-and-attacks.md)
+- [The fault lab](fault-lab.md)
+- [Real packets in the lab, and checks that need a case](packet-network.md)
+- [Two sequences of CI steps](continuous-integration.md)
+- [What the code assumes of its libraries and of Linux](library-assumptions.md)
+- [An independent check of the promises](independent-check.md)
+- [Reviews by models that had not written the code](independent-review.md)
+- [Review of tests that changed after a failure](review-changed-tests.md)
+- [Promises weakened after commit 0fbfac0](weakened-promises.md)
