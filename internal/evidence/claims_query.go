@@ -6,22 +6,14 @@ import (
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/wire"
 )
 
 // A day of round certificates is too much to upload. Whatever conflicts with one is
 // announced, so a node without links reads each member's claims by query, and uploads only the answers.
 
-// ClaimsRequest is a query for the entries of LogClaims of the process Session from sequence Start, and of its LogStatements and LogDistantClaims from StatementsStart.
-// Any other process answers from its first entries.
-type ClaimsRequest struct{ Session, Start, StatementsStart uint64 }
-
-// Transcode implements [codec.Value].
-func (request *ClaimsRequest) Transcode(c *codec.Codec) {
-	c.Constant("queryType", 'L')
-	c.Uint64(&request.Session)
-	c.Uint64(&request.Start)
-	c.Uint64(&request.StatementsStart)
-}
+// ClaimsRequest selects the entries of LogClaims from Start, and of LogStatements and LogDistantClaims from StatementsStart.
+type ClaimsRequest = wire.ClaimsRequest
 
 // ClaimsResponse answers a [ClaimsRequest].
 type ClaimsResponse struct {

@@ -14,6 +14,7 @@ import (
 	"laketon.example/laketon/internal/node/members"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/transport"
+	"laketon.example/laketon/internal/wire"
 )
 
 // loadOrAwaitIdentity is FindMember for a node that may have to learn its member set from its peers.
@@ -56,7 +57,13 @@ func (n *node) awaitAdmission(ctx context.Context) error {
 		return n.newWaitingServer().ServeListeners(waiting, listeners)
 	})
 	group.Go(func() error {
-		transport.ServeQueries(waiting, peerListener, n.descriptors.AnonymousCount, n.getVerifier().NetworkID, service.AnswerQuery)
+		transport.ServeQueries(waiting, peerListener, n.descriptors.AnonymousCount, n.getVerifier().NetworkID, func(callerHost string, encoded []byte) []byte {
+			request, err := wire.DecodeQuery(encoded)
+			if err != nil {
+				return nil
+			}
+			return service.AnswerQuery(callerHost, request)
+		})
 		return nil
 	})
 	service.RunManager(waiting)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 
-	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
@@ -12,17 +11,21 @@ import (
 
 // answerQuery implements transport.Config.AnswerQuery.
 func (n *node) answerQuery(callerHost string, encoded []byte) []byte {
-	s := &n.services
-	if request := new(evidence.ClaimsRequest); codec.Decode(encoded, request) == nil {
-		return s.evidence.AnswerClaimsRequest(*request)
+	request, err := wire.DecodeQuery(encoded)
+	if err != nil {
+		return nil
 	}
-	if codec.Decode(encoded, new(wire.NodesRequest)) != nil {
-		return s.membership.AnswerQuery(callerHost, encoded)
+	switch request := request.(type) {
+	case *wire.ClaimsRequest:
+		return n.services.evidence.AnswerClaimsRequest(*request)
+	case *wire.NodesRequest:
+		if n.services.failover == nil {
+			return codec.Encode(&wire.NodesResponse{Member: n.identity.ID, HasLinks: true, HasSigner: true})
+		}
+		return codec.Encode(n.services.failover.DescribeNodes())
+	default:
+		return n.services.membership.AnswerQuery(callerHost, request)
 	}
-	if s.failover == nil {
-		return codec.Encode(&wire.NodesResponse{Member: n.identity.ID, HasLinks: true, HasSigner: true})
-	}
-	return codec.Encode(s.failover.DescribeNodes())
 }
 
 // openStandbyPort answers queries at the peer port until closePort is called.

@@ -11,7 +11,7 @@ type HandoverChainRequest struct{ Batch uint64 }
 
 // Transcode implements [codec.Value].
 func (m *HandoverChainRequest) Transcode(c *codec.Codec) {
-	c.Constant("queryType", 'C')
+	c.Constant("queryType", queryHandoverChain)
 	c.Uint64(&m.Batch)
 }
 
@@ -27,7 +27,7 @@ type HandoverRequest struct {
 
 // Transcode implements [codec.Value].
 func (m *HandoverRequest) Transcode(c *codec.Codec) {
-	c.Constant("queryType", 'V')
+	c.Constant("queryType", queryHandover)
 	c.Uint32(&m.MaxNumber)
 	c.Uint32(&m.SenderSetNumber)
 	c.Uint16(&m.SenderPort)

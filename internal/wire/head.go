@@ -8,6 +8,6 @@ type HeadRequest struct{ AfterBatch uint64 }
 
 // Transcode implements [codec.Value].
 func (m *HeadRequest) Transcode(c *codec.Codec) {
-	c.Constant("queryType", 'H')
+	c.Constant("queryType", queryHead)
 	c.Uint64(&m.AfterBatch)
 }

@@ -52,7 +52,6 @@ func (m *SetReadiness) Transcode(c *codec.Codec) {
 }
 
 // ReadinessRequest is a query for the [SetReadiness] of a node that waits to be admitted.
-// Its size tells it from a [DirectoryRequest].
 type ReadinessRequest struct {
 	SetNumber uint32
 	Seed      protocol.Hash
@@ -64,7 +63,7 @@ func (m *ReadinessRequest) Transcode(c *codec.Codec) {
 	m.Seed.Transcode(c)
 }
 
-// ApplicantRequest is a [ReadinessRequest] that also identifies the record which the change admits. An earlier release declines it.
+// ApplicantRequest is a [ReadinessRequest] that also identifies the record which the change admits.
 type ApplicantRequest struct {
 	ReadinessRequest
 	Checksums protocol.KeyChecksums
@@ -72,7 +71,7 @@ type ApplicantRequest struct {
 
 // Transcode implements [codec.Value].
 func (m *ApplicantRequest) Transcode(c *codec.Codec) {
-	c.Constant("queryType", 'A')
+	c.Constant("queryType", queryApplicant)
 	m.ReadinessRequest.Transcode(c)
 	m.Checksums.Transcode(c)
 }
@@ -134,6 +133,7 @@ type DirectoryRequest struct {
 
 // Transcode implements [codec.Value].
 func (m *DirectoryRequest) Transcode(c *codec.Codec) {
+	c.Constant("queryType", queryDirectory)
 	c.Uint32(&m.SetNumber)
 	c.Bool(&m.HasNamedSet)
 	m.AddressDigest.Transcode(c)

@@ -82,22 +82,3 @@ func FuzzDecodeMessage(f *testing.F) {
 		}
 	})
 }
-
-func FuzzDecodeQuery(f *testing.F) {
-	listRequests := func() []codec.Value {
-		return []codec.Value{new(HeadRequest), new(ReadinessRequest), new(ApplicantRequest), new(DirectoryRequest)}
-	}
-	for _, request := range listRequests() {
-		f.Add(codec.Encode(request))
-	}
-	f.Fuzz(func(t *testing.T, query []byte) {
-		decodedCount := 0
-		for _, request := range listRequests() {
-			if codec.Decode(query, request) == nil {
-				require.Equal(t, query, codec.Encode(request))
-				decodedCount++
-			}
-		}
-		require.LessOrEqual(t, decodedCount, 1, "a node tells the queries apart by decoding")
-	})
-}

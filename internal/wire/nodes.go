@@ -12,7 +12,7 @@ const MaxNodeCount = 4
 type NodesRequest struct{}
 
 // Transcode implements [codec.Value].
-func (*NodesRequest) Transcode(c *codec.Codec) { c.Constant("queryType", 'N') }
+func (*NodesRequest) Transcode(c *codec.Codec) { c.Constant("queryType", queryNodes) }
 
 // NodeAddress is the advertised address of one of a member's nodes.
 type NodeAddress string

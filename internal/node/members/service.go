@@ -384,35 +384,31 @@ func startQuery[T any, Response interface {
 	}()
 }
 
-// AnswerQuery implements transport.Config.AnswerQuery.
-func (service *Service) AnswerQuery(callerHost string, encoded []byte) []byte {
-	if request := new(wire.HeadRequest); codec.Decode(encoded, request) == nil {
+// AnswerQuery returns the encoded response to a result of [wire.DecodeQuery], or nil to decline it.
+func (service *Service) AnswerQuery(callerHost string, request codec.Value) []byte {
+	switch request := request.(type) {
+	case *wire.HeadRequest:
 		if head := service.head.Load(); head != nil && head.Header.Batch > request.AfterBatch {
 			return codec.Encode(head)
 		}
-		return nil
-	}
-	if request := new(wire.HandoverChainRequest); codec.Decode(encoded, request) == nil {
+	case *wire.HandoverChainRequest:
 		if chain := service.handoverChain.Load(); chain != nil && chain.Commits[len(chain.Commits)-1].Header.Batch == request.Batch {
 			return codec.Encode(chain)
 		}
-		return nil
-	}
-	defer service.lockManager()()
-	if request := new(wire.DirectoryRequest); codec.Decode(encoded, request) == nil {
-		// Another joiner would take the answer for contact with the network.
-		if service.applicantKey != nil {
-			return nil
+	case *wire.DirectoryRequest:
+		defer service.lockManager()()
+		// Another joiner would take a joiner's response for contact with the network.
+		if service.applicantKey == nil {
+			return codec.Encode(service.manager.BuildDirectory(request))
 		}
-		return codec.Encode(service.manager.BuildDirectory(request))
-	}
-	if request := new(wire.HandoverRequest); codec.Decode(encoded, request) == nil {
+	case *wire.HandoverRequest:
+		defer service.lockManager()()
 		channels.SendSignal(service.events.Wake)
 		if response := service.manager.AnswerHandoverRequest(callerHost, request); response != nil {
 			return codec.Encode(response)
 		}
-	}
-	if request := new(wire.ApplicantRequest); codec.Decode(encoded, request) == nil {
+	case *wire.ApplicantRequest:
+		defer service.lockManager()()
 		return service.answerReadinessQuery(&request.ReadinessRequest, &request.Checksums)
 	}
 	return nil
