@@ -96,7 +96,7 @@ func (m *Machine) HandleCommit(header *protocol.Header) {
 	}
 }
 
-// HandleCertificate takes a verified prepare, commit or skip certificate. The archive
+// HandleCertificate takes a verified certificate of any vote type. The archive
 // stores the first of each type and round, and the machine any that has further signers.
 func (m *Machine) HandleCertificate(certificate *protocol.SignedStatement) {
 	verifier, err := m.config.Trust.FindVerifier(certificate.MemberSetHash)
@@ -150,7 +150,7 @@ func (chain *chainView) readStored(s subject) []*record {
 // subsumesStatement reports whether whatever conflicts with the vote or proposal statement
 // also conflicts with a vote for certified, or with its proposal.
 func subsumesStatement(certified, statement *protocol.Statement) bool {
-	if certified.Type == protocol.TypeSkip || statement.Type == protocol.TypeSkip {
+	if certified.Type.SkipsRound() || statement.Type.SkipsRound() {
 		return certified.Type == statement.Type
 	}
 	return certified.HeaderHash == statement.HeaderHash && (statement.Type != protocol.TypeCommit || certified.Type == protocol.TypeCommit)
@@ -166,6 +166,13 @@ func (chain *chainView) isExpected(s subject, statement *protocol.Statement) boo
 	return slices.ContainsFunc(chain.readStored(s), func(certificate *record) bool { return subsumesStatement(certificate.statement, statement) })
 }
 
+// hasRequiredThreshold reports whether sum has enough signers to cover a part of covered.
+// An abstention certificate is evidence only together with a commit certificate, so smaller sums replace neither.
+func hasRequiredThreshold(sum, covered *protocol.SignedStatement) bool {
+	needsThreshold := (covered.Type == protocol.TypeCommit || covered.Type == protocol.TypeAbstain) && covered.IsCertificate()
+	return !needsThreshold || sum.IsCertificate()
+}
+
 // isCovered reports whether certificates and sums of late votes can stand in for each vote of r in any proof.
 func (m *Machine) isCovered(r *record) bool {
 	s := r.getSubject()
@@ -178,7 +185,7 @@ func (m *Machine) isCovered(r *record) bool {
 	if r.relayed != nil {
 		uncovered := listSigners(r)
 		coversVotes = func(sum *record) bool {
-			if subsumesStatement(sum.statement, r.statement) {
+			if subsumesStatement(sum.statement, r.statement) && hasRequiredThreshold(sum.verified, r.relayed.Certificate) {
 				uncovered = uncovered.Subtract(sum.verified.Signers)
 			}
 			return findFirst(uncovered) < 0

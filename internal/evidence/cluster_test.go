@@ -265,7 +265,7 @@ func (c *cluster) buildStatement(statementType protocol.StatementType, round, va
 	switch statementType {
 	case protocol.TypeProposal:
 		c.headers[statement.HeaderHash] = header
-	case protocol.TypeSkip:
+	case protocol.TypeSkip, protocol.TypeAbstain:
 		statement.HeaderHash = protocol.Hash{}
 	case protocol.TypeSeal:
 		statement.Round, statement.Batch, statement.Digest = 0, round, buildHash(variant)

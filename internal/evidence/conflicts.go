@@ -35,7 +35,8 @@ func (table *proofTable) provesConflict(r *record, statement *protocol.Statement
 	if !r.isSum() {
 		return signers.Contains(r.signerIndex) && r.statement.ConflictsWith(statement) && table.canAccuse(r.verifier, r.signerIndex)
 	}
-	return r.statement.ConflictsWith(statement) && table.canAccuseAny(r.verifier, signers.Intersect(listSigners(r)))
+	sum := protocol.SignedStatement{Statement: *r.statement, Signers: listSigners(r)}
+	return sum.FormsEvidenceWith(&protocol.SignedStatement{Statement: *statement, Signers: signers}) && table.canAccuseAny(r.verifier, signers.Intersect(sum.Signers))
 }
 
 // holdRecord compares r before it joins its quota, from which it may displace the other half.

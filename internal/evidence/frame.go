@@ -145,11 +145,11 @@ type Claim struct {
 func (claim *Claim) Transcode(c *codec.Codec) {
 	c.Uint32(&claim.SetNumber)
 	c.Uint8((*uint8)(&claim.Type))
-	if claim.Type < protocol.TypePrepare || claim.Type > protocol.TypeSeal {
-		c.Fail("statementType=%d, expected %d to %d", claim.Type, protocol.TypePrepare, protocol.TypeSeal)
+	if claim.Type < protocol.TypePrepare || claim.Type > protocol.TypeAbstain {
+		c.Fail("statementType=%d, expected %d to %d", claim.Type, protocol.TypePrepare, protocol.TypeAbstain)
 	}
 	c.Uint64(&claim.Number)
-	if claim.Type != protocol.TypeSkip {
+	if !claim.Type.SkipsRound() {
 		claim.Content.Transcode(c)
 	}
 	claim.Signers.Transcode(c)

@@ -63,7 +63,9 @@ type intake struct {
 // CarriesStatement reports whether [Machine.HandleMessage] has a use for body.
 func CarriesStatement(body wire.Body) bool {
 	switch body := body.(type) {
-	case *wire.Vote, *wire.Proposal, *wire.ForwardedProposal, *wire.Seal, *wire.RelayedSeals, *wire.Certificate, *wire.Chain:
+	case *wire.Vote:
+		return body.Statement.Type != protocol.TypeAbstain
+	case *wire.Proposal, *wire.ForwardedProposal, *wire.Seal, *wire.RelayedSeals, *wire.Certificate, *wire.Chain:
 		return true
 	case *wire.Anchor:
 		return body.Seal != nil
@@ -147,6 +149,9 @@ func (m *Machine) addStatement(from protocol.MemberID, citedSigner *protocol.Mem
 }
 
 func (m *Machine) addReceived(received *Received) {
+	if received.isPartialAbstention() {
+		return
+	}
 	verifier, err := m.config.Trust.FindVerifier(received.Statement.MemberSetHash)
 	if err != nil {
 		m.addUnknown(received)

@@ -28,7 +28,7 @@ type Config struct {
 	Session uint64
 	// Secret is random. It determines the node's sample of peers.
 	Secret [32]byte
-	// ReadCertificates returns the stored prepare, commit and skip certificates
+	// ReadCertificates returns the archived certificates
 	// of a round. They may lag HandleCertificate by recentDistance rounds.
 	ReadCertificates func(setNumber uint32, round uint64) []*protocol.SignedStatement
 	Table            Table

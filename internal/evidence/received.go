@@ -17,6 +17,11 @@ type Received struct {
 	Certificate *protocol.SignedStatement
 }
 
+// isPartialAbstention reports whether received holds abstentions below their threshold, which are no evidence.
+func (received *Received) isPartialAbstention() bool {
+	return received.Statement.Type == protocol.TypeAbstain && (received.Certificate == nil || !received.Certificate.IsCertificate())
+}
+
 // The tags of an encoded [Received].
 const (
 	receivedFirstHand uint8 = iota

@@ -51,7 +51,7 @@ func (m *Machine) buildRelayedRecord(verifier *protocol.Verifier, received *Rece
 	uncovered := certificate.Signers
 	for _, r := range m.listRelayed(getSubject(verifier, &certificate.Statement), received.From) {
 		held := r.relayed.Certificate
-		if held.Statement == certificate.Statement && (r.verified != nil || held.VoteSignature == certificate.VoteSignature && held.Signers.Equal(certificate.Signers)) {
+		if held.Statement == certificate.Statement && (r.verified != nil && hasRequiredThreshold(held, certificate) || held.VoteSignature == certificate.VoteSignature && held.Signers.Equal(certificate.Signers)) {
 			uncovered = uncovered.Subtract(held.Signers)
 		}
 	}

@@ -324,11 +324,15 @@ func (s *store) findOldestKey(ownerID protocol.MemberID) []byte {
 
 // findVerified returns a record that can replace signed, whose subject is key, or nil.
 func (s *store) findVerified(key subject, signed *protocol.SignedStatement) *record {
-	for _, signerIndex := range []int{noSigner, findFirst(signed.Signers)} {
-		for _, r := range s.getRecords(key).selectSigner(signerIndex) {
-			if r.includesSigned(signed) {
-				return r
-			}
+	records := s.getRecords(key)
+	candidates := records.selectSigner(noSigner)
+	// The record of one vote is compared only for its own signer, even if it was verified in a sum.
+	if signed.Signers.CountMembers() == 1 {
+		candidates = slices.Concat(candidates, records.selectSigner(findFirst(signed.Signers)))
+	}
+	for _, r := range candidates {
+		if r.includesSigned(signed) {
+			return r
 		}
 	}
 	return nil
