@@ -1,6 +1,13 @@
 package evidence
 
-import "slices"
+import (
+	"slices"
+
+	"laketon.example/laketon/internal/admission"
+)
+
+// priorityRate is for one sender's claims in LogClaims about rounds outside recentDistance, each of which costs every peer a disk read.
+var priorityRate = admission.Rate{PerSecond: 1.0 / 16, Burst: 4}
 
 // chooseLog returns the log whose readers may hold a statement that conflicts with r.
 //
@@ -25,6 +32,10 @@ func (m *Machine) announceRecord(r *record) {
 	}
 	if r.verified != nil || r.statement.Type.IsVote() && r.relayed == nil && !m.isOffender(r.getSignerID()) {
 		r.log, m.intake.announced = m.chain.chooseLog(r), append(m.intake.announced, r)
+		isMetered := r.getOwnerID() != nodeOwner && m.chain.computeDistance(r.getSubject()) < -recentDistance
+		if isMetered && !m.intake.priorityQuota.AdmitCost(m.now, r.getOwnerID(), 1) {
+			r.log = LogExcessClaims
+		}
 		m.markAnnounced(r)
 	} else if !r.isAnnouncementDue {
 		r.isAnnouncementDue = true
@@ -41,7 +52,7 @@ func (m *Machine) appendAnnouncements() {
 		log, claim := records[0].log, buildClaim(records)
 		m.appendEntry(entry{log: log, records: records, claim: claim})
 		m.getMember(m.config.Self).recentClaims.addClaim(claim)
-		if log != LogClaims {
+		if log == LogStatements || log == LogDistantClaims {
 			m.intake.open = append(m.intake.open, records...)
 		}
 	}
@@ -61,9 +72,9 @@ func (m *Machine) reviewAnnouncements() {
 
 // appendEntry appends to a log that all peers share.
 func (m *Machine) appendEntry(added entry) {
-	// These logs share one series of sequences, so that ClaimsRequest.StatementsStart is a cursor of both.
-	if added.log == LogStatements || added.log == LogDistantClaims {
-		m.logs[added.log].end = max(m.logs[LogStatements].end, m.logs[LogDistantClaims].end)
+	// These logs share one series of sequences, so that ClaimsRequest.StatementsStart is a cursor of all three.
+	if added.log == LogStatements || added.log == LogExcessClaims || added.log == LogDistantClaims {
+		m.logs[added.log].end = max(m.logs[LogStatements].end, m.logs[LogExcessClaims].end, m.logs[LogDistantClaims].end)
 	}
 	m.logs[added.log].appendEntry(added, m.proofs.isObsolete)
 	m.hasNewEntry = true

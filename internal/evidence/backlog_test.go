@@ -68,3 +68,20 @@ func TestBackloggedClaimIsAnnouncedAgainOnceItsRoundIsNear(t *testing.T) {
 	c.commitRound(c.listQuorum(false), c.nodes)
 	c.requireProofs([]int{0})
 }
+
+// The flood exceeds the rate at which the other node compares claims about old rounds.
+func TestFloodOfClaimsDelaysNoProofAgainstAnotherSender(t *testing.T) {
+	t.Parallel()
+	c := newModelCluster(t, 4, 2)
+	c.round = 1 << 20
+	c.runHealthyRounds(1, c.nodes)
+	west, east := c.splitHalves()
+	c.sendStatement(1, c.buildStatement(protocol.TypeSkip, 1000, 0), west...)
+	east[0].certificates[1000] = []*protocol.SignedStatement{c.signVotes(c.buildStatement(protocol.TypeCommit, 1000, 0), 1, 2, 3)}
+	c.runFor(time.Second)
+	for offset := range uint64(60_000) {
+		c.sendStatement(0, c.buildStatement(protocol.TypeSkip, 2000+offset, 0), west...)
+	}
+	c.runFor(time.Second)
+	c.healAndRequireProofs([]int{1})
+}

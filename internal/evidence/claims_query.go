@@ -28,7 +28,7 @@ func (response *ClaimsResponse) Transcode(c *codec.Codec) {
 	codec.Slice(c, &response.Claims, maxPageLengths[LogClaims])
 }
 
-// ListClaims returns one page of LogClaims, and then of LogStatements merged with LogDistantClaims, oldest first.
+// ListClaims returns one page of LogClaims, and then of LogStatements merged with LogExcessClaims and LogDistantClaims, oldest first.
 func (m *Machine) ListClaims(request ClaimsRequest) *ClaimsResponse {
 	if request.Session != m.config.Session {
 		request = ClaimsRequest{Session: m.config.Session}
@@ -48,7 +48,7 @@ func (m *Machine) ListClaims(request ClaimsRequest) *ClaimsResponse {
 		}
 	}
 	addClaims(&response.Next.Start, LogClaims)
-	addClaims(&response.Next.StatementsStart, LogStatements, LogDistantClaims)
+	addClaims(&response.Next.StatementsStart, LogStatements, LogExcessClaims, LogDistantClaims)
 	return response
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 )
@@ -113,35 +112,4 @@ func TestClaimsQueryListsInterleavedDistantClaimsAndProposalsOnce(t *testing.T) 
 		}
 	}
 	require.Equal(t, []int{512, 3*201 - 512, 0}, []int{readPage(), readPage(), readPage()})
-}
-
-// Expected failure: the member has discarded the leaver's half, and announces no expected vote of a recent round.
-func TestKnownIssueExpectedHalfWaitsForRepeatedUpload(t *testing.T) {
-	isProved := func(laterRoundCount int) bool {
-		c := newModelCluster(t, 4, 1)
-		departed, members := c.splitNodes(1)
-		expected := c.buildStatement(protocol.TypeCommit, c.round, 0)
-		c.sendStatement(0, c.buildStatement(protocol.TypeSkip, c.round, 0), departed...)
-		c.runHealthyRounds(1+laterRoundCount, members)
-		uploadTransfers := func() {
-			for range 2 {
-				for _, transfer := range departed[0].ListTransfers() {
-					members[0].HandleTransfer(&transfer)
-				}
-				c.runFor(3 * time.Second)
-			}
-		}
-		uploadTransfers()
-		c.sendStatement(0, expected, members[0])
-		for range proofTimeout / time.Second {
-			members[0].HandleTransfer(new(departed[0].AnswerClaims(members[0].ListClaims(evidence.ClaimsRequest{}).Claims).Transfer))
-			c.runFor(time.Second)
-		}
-		isProvedInTime := members[0].accused[0]
-		uploadTransfers()
-		require.True(t, members[0].accused[0])
-		return isProvedInTime
-	}
-	require.True(t, isProved(40), "control: the vote is over 32 rounds late")
-	knownissue.RequireReproduced(t, !isProved(20))
 }

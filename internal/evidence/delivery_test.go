@@ -10,6 +10,7 @@ import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/lab/memorytable"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 func (c *cluster) serveStatements(log evidence.Log, statements ...protocol.SignedStatement) {
@@ -99,7 +100,7 @@ func TestPeerOutsideTheSampleIsPolledForClaimsOnly(t *testing.T) {
 	for _, poll := range c.listPolls() {
 		actual = append(actual, poll.Log)
 	}
-	require.Equal(t, []evidence.Log{evidence.LogConflicts, evidence.LogClaims, evidence.LogDistantClaims, evidence.LogStoredClaims}, actual)
+	require.Equal(t, []evidence.Log{evidence.LogConflicts, evidence.LogClaims, evidence.LogExcessClaims, evidence.LogDistantClaims, evidence.LogStoredClaims}, actual)
 }
 
 func TestAccusedPeerGetsOnlyProofsAndThoseSlowly(t *testing.T) {
@@ -155,8 +156,8 @@ func TestInvalidEntryMakesItsSenderAnOffenderAndEndsItsPage(t *testing.T) {
 	}
 }
 
-func TestMalformedFrameIsAnOffenceUnlessItsVersionIsLater(t *testing.T) {
-	for frame, expected := range map[string]bool{"": true, "\x01": true, "\x02": true, "\x03": false} {
+func TestMalformedFrameIsAnOffence(t *testing.T) {
+	for frame, expected := range map[string]bool{"": true, "\x01": true, "\x03": true, string(codec.Encode(new(evidence.Frame))): false} {
 		c := newModelCluster(t, 4, 3)
 		c.nodes[0].HandleFrame(c.now, 0, []byte(frame))
 		require.Equal(t, expected, c.nodes[0].isOffender(0), "frame=%x", frame)

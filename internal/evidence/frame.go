@@ -16,17 +16,21 @@ const (
 	LogConflicts
 	// LogStatements holds verified unexpected proposals and seals of recent rounds.
 	LogStatements
-	// LogClaims holds the claims of all other unexpected statements, except those of LogDistantClaims.
+	// LogClaims holds the claims of all other unexpected statements, except those of the following logs.
 	LogClaims
+	// LogExcessClaims holds claims about old rounds beyond their sender's priorityRate, so that a flood delays no other sender's proof.
+	LogExcessClaims
 	// LogDistantClaims holds claims about rounds far ahead, of which a Byzantine member can cause any number.
 	LogDistantClaims
-	// LogStoredClaims holds the claims that have left both for the table.
+	// LogStoredClaims holds the claims that have left those three for the table.
 	LogStoredClaims
 	logCount
 )
 
 // maxPageLengths limits the entries of one [Page] of each log.
-var maxPageLengths = [logCount]int{LogProofs: 32, LogConflicts: 32, LogStatements: 128, LogClaims: 512, LogDistantClaims: 64, LogStoredClaims: 512}
+var maxPageLengths = [logCount]int{
+	LogProofs: 32, LogConflicts: 32, LogStatements: 128, LogClaims: 512, LogExcessClaims: 512, LogDistantClaims: 64, LogStoredClaims: 512,
+}
 
 // maxGapCount limits [Cursor.Gaps]. Beyond it the two oldest merge, so that some entries are read again.
 const maxGapCount = 16

@@ -31,6 +31,8 @@ const (
 	sourceRequested
 	// sourceRestored does neither, and is never late, because a new process reads all claims.
 	sourceRestored
+	// sourceUploaded is like sourceRestored, because the leaver reads all claims.
+	sourceUploaded
 )
 
 // pendingRecord is not yet known to be expected or unexpected.
@@ -43,8 +45,8 @@ type pendingRecord struct {
 
 // intake holds the records on their way into a log.
 type intake struct {
-	// entryQuota and checkQuota are by sender, and forwardingQuota by signer.
-	entryQuota, checkQuota, forwardingQuota *admission.Quota
+	// entryQuota, checkQuota and priorityQuota are by sender, and forwardingQuota by signer.
+	entryQuota, checkQuota, priorityQuota, forwardingQuota *admission.Quota
 	// source is that of the current call.
 	source  source
 	pending []pendingRecord
@@ -213,7 +215,7 @@ func (m *Machine) admitRecord(added *record) {
 		}
 	}
 	s := added.getSubject()
-	isLate := m.intake.source != sourceRestored && m.mayHaveMissedClaim(s)
+	isLate := m.intake.source < sourceRestored && m.mayHaveMissedClaim(s)
 	if added.relayed == nil {
 		m.limitUnverified(m.store.getRecords(s).selectSigner(added.signerIndex), maxSubjectRecordCount)
 	} else {
@@ -302,7 +304,7 @@ func (m *Machine) classifyPending() {
 			m.classifyRecord(r, true)
 		case s.kind.IsVote() && !r.isSum() && !m.isOffender(r.getSignerID()):
 			lateVotes = append(lateVotes, r)
-		case r.class != ClassAccepted:
+		default:
 			m.classifyRecord(r, false)
 		}
 	}
@@ -333,14 +335,23 @@ func (m *Machine) foldVotes(votes []*record) {
 	}
 }
 
-// groupByStatement keeps the order of first occurrence. A proposal, seal or sum of votes is a group by itself.
+// groupByStatement groups the single votes for one statement and log, in order of first occurrence. Any other record is a group by itself.
 func groupByStatement(records []*record) (groups [][]*record) {
-	positions := make(map[protocol.Statement]int)
+	type groupKey struct {
+		statement protocol.Statement
+		log       Log
+	}
+	positions := make(map[groupKey]int)
 	for _, r := range records {
-		if position, isKnown := positions[*r.statement]; isKnown && !r.isSum() {
+		key := groupKey{*r.statement, r.log}
+		switch position, isKnown := positions[key]; {
+		case r.isSum() || !r.statement.Type.IsVote():
+			groups = append(groups, []*record{r})
+		case isKnown:
 			groups[position] = append(groups[position], r)
-		} else if groups = append(groups, []*record{r}); !r.isSum() && r.statement.Type.IsVote() {
-			positions[*r.statement] = len(groups) - 1
+		default:
+			positions[key] = len(groups)
+			groups = append(groups, []*record{r})
 		}
 	}
 	return groups

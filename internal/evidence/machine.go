@@ -110,7 +110,7 @@ func New(config Config) *Machine {
 	m := &Machine{
 		config: config, tickStartedAt: -minTickInterval,
 		claims:      make(map[subject][]retainedClaim),
-		intake:      intake{checkQuota: newQuota(config.Trust), scannedEnds: make(map[protocol.StatementType]uint64)},
+		intake:      intake{checkQuota: newQuota(config.Trust), priorityQuota: admission.NewQuota(priorityRate, admission.Rate{}), scannedEnds: make(map[protocol.StatementType]uint64)},
 		membersByID: make(map[protocol.MemberID]*member),
 	}
 	m.chain = chainView{config: &m.config, cost: &m.scheduler.cost, stored: make(map[subject][]*record)}

@@ -28,7 +28,7 @@ const (
 // exchangeIntervals spaces the pages and polls of a log that keeps growing. A backlog is read without a pause.
 var exchangeIntervals = [logCount]time.Duration{
 	LogProofs: time.Second, LogConflicts: time.Second / 2, LogStatements: 4 * time.Second, LogClaims: 3 * time.Second,
-	LogDistantClaims: 6 * time.Second, LogStoredClaims: 6 * time.Second,
+	LogExcessClaims: 3 * time.Second, LogDistantClaims: 6 * time.Second, LogStoredClaims: 6 * time.Second,
 }
 
 // member holds what the machine knows of one member, as a signer and as a peer.

@@ -243,7 +243,7 @@ func (m *Machine) readClaim(peer *member, log Log, claim *Claim) {
 	case len(m.claims[s]) == maxRetainedClaimCount:
 	case m.chain.isWithin(s, recentDistance):
 		m.claims[s] = append(m.claims[s], retainedClaim{statement, signers, peer})
-	case log == LogClaims && m.chain.computeDistance(s) > 0:
+	case log < LogDistantClaims && m.chain.computeDistance(s) > 0:
 		m.deferClaim(peer, log, claim)
 	}
 }

@@ -13,7 +13,7 @@ type Received struct {
 	Statement   protocol.Statement
 	// Signature is as in [Record].
 	Signature protocol.VoteShare
-	// Certificate, if set, is a certificate for Statement, and replaces CitedSigner and Signature.
+	// Certificate, if set, is a certificate or a leaver's upload of Statement, and replaces CitedSigner and Signature.
 	Certificate *protocol.SignedStatement
 }
 
@@ -54,9 +54,6 @@ func (received *Received) Transcode(c *codec.Codec) {
 		}
 		if received.Certificate.Transcode(c); c.IsDecoding() {
 			received.Statement = received.Certificate.Statement
-		}
-		if !received.Statement.Type.IsVote() {
-			c.Fail("statementType=%s in a certificate, expected a vote", received.Statement.Type)
 		}
 		return
 	default:

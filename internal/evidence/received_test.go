@@ -67,3 +67,10 @@ func TestStoredStatementsWaitForTheirMemberSet(t *testing.T) {
 		})
 	}
 }
+
+func TestExpectedProposalsLeaveMemory(t *testing.T) {
+	c := newModelCluster(t, 4, 3)
+	c.runHealthyRounds(100, c.nodes)
+	c.runFor(proofTimeout)
+	require.Zero(t, c.nodes[0].CountActiveRecords())
+}

@@ -3,6 +3,7 @@ package evidence
 import (
 	"math"
 	"slices"
+	"time"
 
 	"laketon.example/laketon/internal/curve"
 	"laketon.example/laketon/internal/protocol"
@@ -177,6 +178,16 @@ func (m *Machine) HandleTransfer(transfer *Transfer) {
 			return
 		}
 		m.compareRecord(newVerifiedRecord(verifier, &signed, ClassShared))
+	}
+}
+
+// HandleLeaverTransfer is like HandleTransfer for a transfer that the former member from has signed.
+// It also stores the statements in the quota of from, and announces the unexpected ones.
+func (m *Machine) HandleLeaverTransfer(now time.Duration, from protocol.MemberID, transfer *Transfer) {
+	m.now, m.intake.source = now, sourceUploaded
+	m.HandleTransfer(transfer)
+	for _, signed := range transfer.Statements {
+		m.addRelayed(from, signed)
 	}
 }
 

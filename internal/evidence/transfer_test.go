@@ -106,3 +106,58 @@ func TestDepartedMemberUploadsOlderStatementsLast(t *testing.T) {
 	}
 	require.True(t, members[0].accused[0])
 }
+
+// uploadOnce lets leaver verify its announced statements, and passes them to receiver.
+func (c *cluster) uploadOnce(leaver, receiver *testNode) {
+	c.runFor(3 * time.Second)
+	leaver.ListTransfers()
+	c.runFor(time.Second)
+	for _, transfer := range leaver.ListTransfers() {
+		receiver.HandleLeaverTransfer(c.now, leaver.id, &transfer)
+	}
+	c.runFor(3 * time.Second)
+}
+
+// The holder of the second statement need not be the receiver, as when a forged handover hides a joiner from the leaver.
+func TestOneUploadMeetsALaterExpectedStatementAtAnyMember(t *testing.T) {
+	for uploadedType, expectedType := range map[protocol.StatementType]protocol.StatementType{
+		protocol.TypeSkip: protocol.TypeCommit, protocol.TypeProposal: protocol.TypeProposal,
+	} {
+		for holderIndex := range 2 {
+			c := newModelCluster(t, 4, 1)
+			leavers, members := c.splitNodes(1)
+			expected := c.buildStatement(expectedType, c.round, 0)
+			c.sendStatement(0, c.buildStatement(uploadedType, c.round, 1), leavers...)
+			c.commitRound(c.listQuorum(false), members)
+			c.runHealthyRounds(20, members)
+			c.uploadOnce(leavers[0], members[0])
+			c.restartNode(members[0])
+			c.sendStatement(0, expected, members[holderIndex])
+			c.runFor(proofTimeout)
+			require.True(t, members[0].accused[0] && members[1].accused[0], "uploadedType=%s holderIndex=%d", uploadedType, holderIndex)
+		}
+	}
+}
+
+func TestSignerCannotDisplaceItsUploadedStatement(t *testing.T) {
+	c := newModelCluster(t, 4, 2)
+	leavers, members := c.splitNodes(1)
+	senderQuota := c.limitTable(members[0])
+	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, c.round, 0), leavers...)
+	c.uploadOnce(leavers[0], members[0])
+	c.sendDistantVotes(2*senderQuota, members...)
+	c.sendStatement(0, c.buildStatement(protocol.TypeCommit, c.round, 0), members...)
+	c.runFor(proofTimeout)
+	require.True(t, members[0].accused[0])
+}
+
+func TestForgedUploadExposesOnlyTheLeaver(t *testing.T) {
+	c := newModelCluster(t, 4, 1)
+	forged := *c.signStatement(0, c.buildStatement(protocol.TypeProposal, c.round-1, 1))
+	forged.Signers = protocol.NewBitmap(4, c.coordinator)
+	c.nodes[0].HandleLeaverTransfer(c.now, 0, &evidence.Transfer{Statements: []protocol.SignedStatement{forged}})
+	c.runFor(time.Second)
+	require.True(t, c.nodes[0].isOffender(0))
+	require.False(t, c.nodes[0].isOffender(protocol.MemberID(c.coordinator)))
+	c.requireProofs(nil)
+}
