@@ -16,7 +16,7 @@ const (
 	lateVoteDelay = 0.5
 	// unreachedRoundOffset leads to rounds in which the engine will not vote during a run.
 	unreachedRoundOffset = 1 << 32
-	// proofPoolSize is how many frames a proof flood draws from. One is replaced in each batch.
+	// proofPoolSize is how many proofs a flood draws from. One is replaced in each batch.
 	proofPoolSize = 12
 )
 
@@ -108,22 +108,46 @@ func (voter *consistentVoter) sendFrame(l *Liar, to protocol.MemberID) {
 	l.enqueuePackets(l.buildVote(protocol.TypePrepare, round, l.drawOwnVariant(round), []protocol.MemberID{to}))
 }
 
-// proofFlooder sends frames of version 1, whose proofs a node reads without having polled.
-// It puts one proof in each frame, and offers proofs against everyone
-// so that it is asked for more. A third of the coalition sends only valid
-// proofs, against itself, and so is never ignored.
+// HandleEvidenceFrame records the poll for proofs that encoded, a frame of the evidence lane, may contain.
+func (l *Liar) HandleEvidenceFrame(from protocol.MemberID, encoded []byte) {
+	var frame evidence.Frame
+	if codec.Decode(encoded, &frame) != nil {
+		return
+	}
+	for _, poll := range frame.Polls {
+		if poll.Log == evidence.LogProofs {
+			l.proofPollNumbers[from] = poll.Number
+		}
+	}
+}
+
+// proofFlooder responds to each poll with a full page whose cursor has a gap, so that it is polled again at once. Its
+// other frames are notifications with one proof. A third of the coalition sends only valid proofs, against itself.
 type proofFlooder struct {
-	pool        [proofPoolSize][]byte
+	pool        [proofPoolSize]*protocol.Evidence
 	latestBatch uint64
 }
 
-func (flooder *proofFlooder) sendFrame(l *Liar, to protocol.MemberID) {
+func (flooder *proofFlooder) drawProof(l *Liar) protocol.Evidence {
 	index := l.random.IntN(proofPoolSize)
 	if batch := l.view.progress.Batch; flooder.pool[index] == nil || batch != flooder.latestBatch {
-		frame := &evidence.Frame{Pages: []evidence.Page{{Log: evidence.LogProofs, Proofs: []protocol.Evidence{*l.buildProof(index)}}}}
-		flooder.pool[index], flooder.latestBatch = codec.Encode(frame), batch
+		flooder.pool[index], flooder.latestBatch = l.buildProof(index), batch
 	}
-	l.output.Frames = append(l.output.Frames, Frame{To: to, Lane: transport.LaneEvidence, Data: flooder.pool[index]})
+	return *flooder.pool[index]
+}
+
+func (flooder *proofFlooder) sendFrame(l *Liar, to protocol.MemberID) {
+	const fullPageLength = 32
+	page := evidence.Page{
+		Log: evidence.LogProofs, PollNumber: l.proofPollNumbers[to], Proofs: []protocol.Evidence{flooder.drawProof(l)},
+		Cursor: evidence.Cursor{Session: 1, End: 3, Gaps: []evidence.Gap{{Start: 1, End: 2}}},
+	}
+	delete(l.proofPollNumbers, to)
+	for page.PollNumber != 0 && len(page.Proofs) < fullPageLength {
+		page.Proofs = append(page.Proofs, flooder.drawProof(l))
+	}
+	frame := &evidence.Frame{Pages: []evidence.Page{page}}
+	l.output.Frames = append(l.output.Frames, Frame{To: to, Lane: transport.LaneEvidence, Data: codec.Encode(frame)})
 }
 
 // buildProof returns a new valid proof against the liar, or for two indexes in three a forgery that names an honest member.

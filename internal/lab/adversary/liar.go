@@ -111,6 +111,8 @@ type Liar struct {
 	sent     statementLog
 	// isUnlinked is set for each member whose last link has ended.
 	isUnlinked map[protocol.MemberID]bool
+	// proofPollNumbers holds the number of each peer's pending poll for proofs.
+	proofPollNumbers map[protocol.MemberID]uint64
 	// takeovers holds the latest rounds that the liar coordinates instead of its engine.
 	takeovers []*takeover
 	// queue is in ascending order of sendAt. No packet is held for more than a
@@ -129,12 +131,13 @@ func New(config Config) (*Liar, error) {
 	}
 	config.FloodRate = cmp.Or(config.FloodRate, DefaultFloodRate)
 	l := &Liar{
-		config:     config,
-		random:     rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
-		view:       newView(config.Genesis, config.Coalition),
-		counts:     make(map[string]int),
-		isUnlinked: make(map[protocol.MemberID]bool),
-		output:     Output{Deadline: NoDeadline},
+		config:           config,
+		random:           rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
+		proofPollNumbers: make(map[protocol.MemberID]uint64),
+		view:             newView(config.Genesis, config.Coalition),
+		counts:           make(map[string]int),
+		isUnlinked:       make(map[protocol.MemberID]bool),
+		output:           Output{Deadline: NoDeadline},
 	}
 	l.view.signJointVote = config.SignJointVote
 	if err := l.SetBehaviours(config.Behaviours); err != nil {

@@ -121,6 +121,9 @@ func (l *liar) Send(to []transport.PeerID, frame transport.Frame) {
 
 // HandleFrame implements [transport.Handler].
 func (l *liar) HandleFrame(from transport.PeerID, lane transport.Lane, payload []byte) {
+	if lane == transport.LaneEvidence {
+		l.submitCall(func(consensus.Instant) { l.adversary.HandleEvidenceFrame(protocol.MemberID(from), payload) })
+	}
 	l.submitMessage(lane, payload, func(now consensus.Instant, message *wire.Message) {
 		l.adversary.HandleIncoming(now, protocol.MemberID(from), message)
 	})

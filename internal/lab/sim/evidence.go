@@ -104,7 +104,6 @@ func (service *evidenceService) passInput(handle func(*evidence.Machine)) {
 	}
 }
 
-// handleLinkState reports version 2 for every link, because no simulated member runs the claim exchange of version 1.
 func (service *evidenceService) handleLinkState(peer protocol.MemberID, processCount int) {
 	service.passInput(func(machine *evidence.Machine) {
 		machine.HandleLinkState(peer, processCount > 0)
@@ -227,6 +226,9 @@ func (p *process) transmitEvidence(to protocol.MemberID, frame []byte) {
 	p.transmitOpaque(to, len(frame), func(receiver *process) {
 		// Senders pace this lane, so the charge only restricts an accused one.
 		receiver.admission.ChargeFrame(receiver.readClocks().Monotonic, p.id, admission.ClassEvidence, len(frame))
+		if receiver.liar != nil {
+			receiver.liar.HandleEvidenceFrame(p.id, frame)
+		}
 		receiver.evidence.passInput(func(machine *evidence.Machine) { machine.HandleFrame(receiver.readClocks().Monotonic, p.id, frame) })
 	})
 }
