@@ -220,8 +220,7 @@ tests:
       - {series: 'laketon_archive_missing_batches{instance="bad"}', values: 2x12}
       - {series: 'laketon_archive_missing_batches{instance="good"}', values: 9000-10x12}
       - {series: 'laketon_archive_members{instance="bad",history="complete"}', values: 99x12}
-      - {series: 'laketon_archive_members{instance="good",history="complete"}', values: 99x12}
-      - {series: 'laketon_archive_members{instance="good",history="unknown"}', values: 1x12}
+      - {series: 'laketon_archive_members{instance="good",history="complete"}', values: 100x12}
       - {series: 'laketon_datagram_blocked_peers{instance="bad"}', values: 100x12}
       - {series: 'laketon_datagram_blocked_peers{instance="good"}', values: 99x12}
       - {series: 'laketon_fault_limit{instance="bad"}', values: 99x12}

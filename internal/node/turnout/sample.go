@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// All aggregators of maxMissedSampleCount samples are faulty with probability 3^-16. A stall has one round, and so one draw.
-	aggregatorCount      = 4
-	stallAggregatorCount = aggregatorCount * maxMissedSampleCount
+	// With a third of the members faulty, they are half of a window's aggregators with probability below 1/1000.
+	aggregatorCount = 24
+	// A stall has one round, and so one draw.
+	stallAggregatorCount = aggregatorCount * windowLength
 )
 
 // sampledTypes lists the votes with which a member ends a round.
@@ -28,8 +29,9 @@ type sample struct {
 	age int
 	// pendingAggregators holds those aggregators whose sum has not arrived.
 	aggregators, pendingAggregators []protocol.MemberID
-	// voters is the union of the verified sums.
-	voters protocol.Bitmap
+	// sums holds the verified sums, and voteCounts the number of them that contain each member index.
+	sums       []*wire.VoteSum
+	voteCounts []int
 }
 
 func (current *sample) containsVote(statement *protocol.Statement) bool {
@@ -86,7 +88,7 @@ func (tracker *Tracker) startDueSample(verifier *protocol.Verifier) {
 	if certificate != nil && certificate.MemberSetHash == verifier.MemberSetHash {
 		certifiedRound = certificate.Round
 		if slices.Contains(sampledTypes, certificate.Type) {
-			tracker.recordVoters(verifier, certificate.Signers)
+			tracker.recordSigners(verifier, certificate.Signers)
 		}
 	}
 	previous := tracker.sample
@@ -106,16 +108,20 @@ func (tracker *Tracker) startDueSample(verifier *protocol.Verifier) {
 
 func (tracker *Tracker) startSample(verifier *protocol.Verifier, round uint64, count int) {
 	aggregators := drawAggregators(verifier, round, count)
+	previous := tracker.sample
 	tracker.sample = &sample{
-		verifier: verifier, round: round, aggregators: aggregators, pendingAggregators: slices.Clone(aggregators), voters: protocol.NewBitmap(verifier.GetMemberCount()),
+		verifier: verifier, round: round, aggregators: aggregators, pendingAggregators: slices.Clone(aggregators), voteCounts: make([]int, verifier.GetMemberCount()),
 	}
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	missedCounts := make(map[protocol.MemberID]int, verifier.GetMemberCount())
-	for _, member := range verifier.MemberSet.Members {
-		missedCounts[member.ID] = tracker.missedCounts[member.ID] + 1
+	if previous != nil {
+		tracker.window = append(tracker.window[max(0, len(tracker.window)+1-windowLength):], previous)
 	}
-	tracker.missedCounts = missedCounts
+	certificateAges := make(map[protocol.MemberID]int, verifier.GetMemberCount())
+	for _, member := range verifier.MemberSet.Members {
+		certificateAges[member.ID] = tracker.certificateAges[member.ID] + 1
+	}
+	tracker.certificateAges = certificateAges
 }
 
 func getVote(message *wire.Message) *wire.Vote { return message.Body.(*wire.Vote) }
@@ -158,19 +164,20 @@ func (tracker *Tracker) aggregateVotes(voteType protocol.StatementType) {
 	}
 }
 
-// processSum reports whether aggregator has sent a sum for the current sample. It verifies only a sum that adds a voter.
+// processSum reports whether aggregator has sent a sum for the current sample. It verifies equal sums once.
 func (tracker *Tracker) processSum(aggregator protocol.MemberID) bool {
 	tracker.mutex.Lock()
 	sum, current := tracker.sums[aggregator], tracker.sample
 	tracker.mutex.Unlock()
-	if sum == nil || !current.containsVote(&sum.Statement) || sum.Signers.GetSize() != current.voters.GetSize() {
+	if sum == nil || !current.containsVote(&sum.Statement) || sum.Signers.GetSize() != len(current.voteCounts) {
 		return false
 	}
-	if added := sum.Signers.Subtract(current.voters); added.CountMembers() > 0 && current.verifier.VerifyStatement(&sum.SignedStatement) == nil {
-		for index := range added.IterateIndexes() {
-			current.voters.Add(index)
+	isVerified := slices.ContainsFunc(current.sums, func(other *wire.VoteSum) bool { return other.Signers.Equal(sum.Signers) })
+	if isVerified || current.verifier.VerifyStatement(&sum.SignedStatement) == nil {
+		current.sums = append(current.sums, sum)
+		for index := range sum.Signers.IterateIndexes() {
+			current.voteCounts[index]++
 		}
-		tracker.recordVoters(current.verifier, added)
 	}
 	return true
 }

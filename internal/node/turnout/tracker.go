@@ -1,7 +1,8 @@
 // Package turnout learns which members vote, from verified signatures. It serves monitoring; no voting rule uses it.
 //
 // A certificate holds only the fastest quorum. So each member repeats its vote of a sampled round to a few aggregators,
-// however late it signed, and each aggregator sends everyone the sum. See journal/quorum-margin.md.
+// however late it signed, and each aggregator sends everyone the sum. Colluders can vote only to each other,
+// and omit honest votes, so a member counts if most sums contain it. See journal/quorum-margin.md.
 package turnout
 
 import (
@@ -24,8 +25,8 @@ const (
 	stallTickCount = 3
 	// repeatTick and aggregateTick are the ages of a sample at which its votes and its sums are sent.
 	repeatTick, aggregateTick = 1, 4
-	// maxMissedSampleCount samples in a row without its vote make a member a nonvoter.
-	maxMissedSampleCount = 4
+	// windowLength is the number of complete samples on which a result rests.
+	windowLength = 4
 )
 
 // Config holds the dependencies of a [Tracker].
@@ -54,8 +55,10 @@ type Tracker struct {
 	certificate *protocol.SignedStatement
 	// skipAge is the number of ticks since this member's latest skip vote.
 	skipAge int
-	// missedCounts holds the number of samples that have begun since each member's latest verified vote.
-	missedCounts map[protocol.MemberID]int
+	// certificateAges holds the number of samples that have begun since each member's latest vote in a certificate, or since it joined.
+	certificateAges map[protocol.MemberID]int
+	// window holds the latest complete samples, which no longer change.
+	window []*sample
 }
 
 // NewTracker returns a tracker. The caller runs [Tracker.RunSamples].
@@ -63,11 +66,17 @@ func NewTracker(config Config) *Tracker {
 	return &Tracker{config: config, votes: make(map[voteKey]*wire.Message), sums: make(map[protocol.MemberID]*wire.VoteSum)}
 }
 
-// IsVoteMissing reports whether no vote of member id was verified during the last maxMissedSampleCount complete samples, or since.
+// IsVoteMissing reports whether member id is in no recent certificate, and in at most half of the verified sums of the window.
 func (tracker *Tracker) IsVoteMissing(id protocol.MemberID) bool {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	return tracker.missedCounts[id] > maxMissedSampleCount
+	var voteCount, sumCount int
+	for _, complete := range tracker.window {
+		if index, isMember := complete.verifier.MemberSet.FindIndex(id); isMember {
+			voteCount, sumCount = voteCount+complete.voteCounts[index], sumCount+len(complete.sums)
+		}
+	}
+	return tracker.certificateAges[id] > windowLength && 2*voteCount <= sumCount
 }
 
 // ObserveMessage sees each message that a link has authenticated as sent by from.
@@ -115,10 +124,10 @@ func (tracker *Tracker) RunSamples(ctx context.Context) {
 	}
 }
 
-func (tracker *Tracker) recordVoters(verifier *protocol.Verifier, signers protocol.Bitmap) {
+func (tracker *Tracker) recordSigners(verifier *protocol.Verifier, signers protocol.Bitmap) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	for index := range signers.IterateIndexes() {
-		delete(tracker.missedCounts, verifier.MemberSet.Members[index].ID)
+		delete(tracker.certificateAges, verifier.MemberSet.Members[index].ID)
 	}
 }

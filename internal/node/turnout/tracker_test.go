@@ -17,8 +17,7 @@ const memberCount, honestCount = 10, 8
 
 type cluster struct {
 	*testnet.Network
-	trackers  []*Tracker
-	sentCount int
+	trackers []*Tracker
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -27,7 +26,6 @@ func newCluster(t *testing.T) *cluster {
 		c.trackers = append(c.trackers, NewTracker(Config{Self: self, GetVerifier: c.Trust.GetLatestVerifier, SendMessage: func(message *wire.Message, recipients ...protocol.MemberID) {
 			decoded, err := wire.Decode(codec.Encode(message))
 			require.NoError(t, err)
-			c.sentCount += len(recipients)
 			for _, id := range recipients {
 				if id < honestCount {
 					c.trackers[id].ObserveMessage(self, decoded)
@@ -99,6 +97,9 @@ func TestOnlyVerifiedVotesOfSampledRoundsCount(t *testing.T) {
 		"sum that omits the distant member": func(statement protocol.Statement, _ int) *wire.Message {
 			return &wire.Message{Body: &wire.VoteSum{SignedStatement: *c.SignStatement(statement, c.ListQuorum()...)}}
 		},
+		"valid sum of votes that only colluders received": func(statement protocol.Statement, _ int) *wire.Message {
+			return &wire.Message{Body: &wire.VoteSum{SignedStatement: *c.SignStatement(statement, 8, 9)}}
+		},
 		"sum of another round": func(statement protocol.Statement, index int) *wire.Message {
 			statement.Round--
 			return &wire.Message{Body: &wire.VoteSum{SignedStatement: *c.SignStatement(statement, index)}}
@@ -112,11 +113,22 @@ func TestOnlyVerifiedVotesOfSampledRoundsCount(t *testing.T) {
 				c.runSample((number+1)*stride, buildMessage)
 			}
 			c.requireNonvoters(t, 8, 9)
-			require.LessOrEqual(t, c.sentCount, sampleCount*2*aggregatorCount*memberCount)
-			c.runSample((sampleCount+1)*stride, c.signVote)
+			for number := range uint64(windowLength) {
+				c.runSample((sampleCount+1+number)*stride, c.signVote)
+			}
 			c.requireNonvoters(t)
 		})
 	}
+}
+
+func TestForgedSumIsNotCounted(t *testing.T) {
+	c := newCluster(t)
+	tracker, sum := c.trackers[0], c.SignStatement(c.buildStatement(protocol.TypeCommit, 20), 8)
+	tracker.startSample(c.Verifier, 20, aggregatorCount)
+	sum.Signers.Add(9)
+	tracker.ObserveMessage(8, &wire.Message{Body: &wire.VoteSum{SignedStatement: *sum}})
+	require.True(t, tracker.processSum(8))
+	require.Empty(t, tracker.sample.sums)
 }
 
 func TestSkipVotesCountInAStall(t *testing.T) {
