@@ -24,7 +24,7 @@ const (
 // layers lists the packages under internal/, lowest first. A package may import its own layer and earlier ones.
 // An unlisted package has the layer of its parent, and all packages outside internal/ have the last one.
 var layers = [][]string{
-	{"atomicfile", "channels", "curve", "descriptors", "fairshare", "hosttuning", "hsm", "literal", "logqueue", "sse", "storage/statefile"},
+	{"atomicfile", "backoff", "channels", "curve", "descriptors", "fairshare", "hosttuning", "hsm", "literal", "logqueue", "sse", "storage/statefile"},
 	{"protocol", "wire", "verify", "admission", "version"},
 	{"signer", "config"},
 	{"consensus/safety", "restart"},
@@ -35,7 +35,7 @@ var layers = [][]string{
 	{"replica", "audit", "feed"},
 	{"api", "client"},
 	{"node/core", "node/route"},
-	{"node/health", "node/lottery", "node/stamps", "node/trace"},
+	{"node/health", "node/lottery", "node/stamps", "node/trace", "node/turnout"},
 	{"node/persistence"},
 	{"node/members"},
 	{"node/proofs"},

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"laketon.example/laketon/internal/backoff"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/sse"
@@ -34,7 +35,7 @@ func (state *watchState) fetchEventHandovers(ctx context.Context, nodeURL string
 	if nodeURL != firstURL {
 		reader.Go(func() {
 			defer cancel()
-			for delay := minRetryDelay; data == nil && sleepUntil(fetchContext, time.Now().Add(delay)) == nil; delay = min(2*delay, maxRetryDelay) {
+			for delay := minRetryDelay; data == nil && sleepUntil(fetchContext, time.Now().Add(delay)) == nil; delay = backoff.DoubleDelay(delay, 0, maxRetryDelay) {
 				data = state.readFirstNodeCertificate(fetchContext)
 			}
 		})

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/audit"
+	"laketon.example/laketon/internal/backoff"
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/protocol"
@@ -195,7 +196,7 @@ func (s *source) fetchMissingProofs(ctx context.Context) error {
 func (s *source) runProofRepairs(ctx context.Context) {
 	for delay := maxRetryDelay; channels.WaitForDelay(ctx, delay); {
 		s.reportError(ctx, s.fetchMissingProofs(ctx))
-		if delay = min(2*delay, maxProofRetryDelay); s.store.missingProofCount.Load() == 0 {
+		if delay = backoff.DoubleDelay(delay, 0, maxProofRetryDelay); s.store.missingProofCount.Load() == 0 {
 			delay = maxRetryDelay
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"laketon.example/laketon/internal/audit"
+	"laketon.example/laketon/internal/backoff"
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/protocol/document"
@@ -107,7 +108,7 @@ func (s *source) reportError(ctx context.Context, err error) {
 
 // runFollower stores the source's new certificates and proofs until ctx ends.
 func (s *source) runFollower(ctx context.Context) {
-	for delay := time.Duration(0); channels.WaitForDelay(ctx, delay); delay = min(max(2*delay, minRetryDelay), maxRetryDelay) {
+	for delay := time.Duration(0); channels.WaitForDelay(ctx, delay); delay = backoff.DoubleDelay(delay, minRetryDelay, maxRetryDelay) {
 		previousBatch := s.latestBatch.Load()
 		err := s.fetchLatest(ctx)
 		if err == nil {

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"laketon.example/laketon/internal/backoff"
 	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/fairshare"
 )
@@ -144,7 +145,7 @@ func (s *socket) waitForWrite() {
 // waitUntilDrained reports whether the client acknowledged all output within the write timeout. If not, it resets the socket.
 func (s *socket) waitUntilDrained() bool {
 	deadline := time.Now().Add(s.listener.config.WriteTimeout)
-	for interval := time.Millisecond; s.readSendQueueSize() > 0; interval = min(2*interval, maxDrainPollInterval) {
+	for interval := time.Millisecond; s.readSendQueueSize() > 0; interval = backoff.DoubleDelay(interval, 0, maxDrainPollInterval) {
 		if time.Now().After(deadline) {
 			s.resetSocket()
 			return false

@@ -122,7 +122,8 @@ func (l *Liar) HandleEvidenceFrame(from protocol.MemberID, encoded []byte) {
 }
 
 // proofFlooder responds to each poll with a full page whose cursor has a gap, so that it is polled again at once. Its
-// other frames are notifications with one proof. A third of the coalition sends only valid proofs, against itself.
+// other frames are notifications with one proof. A third of the coalition sends only valid proofs, against
+// a colluder, and so is neither accused nor ignored.
 type proofFlooder struct {
 	pool        [proofPoolSize]*protocol.Evidence
 	latestBatch uint64
@@ -150,17 +151,22 @@ func (flooder *proofFlooder) sendFrame(l *Liar, to protocol.MemberID) {
 	l.output.Frames = append(l.output.Frames, Frame{To: to, Lane: transport.LaneEvidence, Data: codec.Encode(frame)})
 }
 
-// buildProof returns a new valid proof against the liar, or for two indexes in three a forgery that names an honest member.
+// buildProof returns a new valid proof against a liar, or for two indexes in three a forgery that names an honest member.
 func (l *Liar) buildProof(index int) *protocol.Evidence {
+	liarIndex, _ := slices.BinarySearch(l.view.liars, l.config.Self)
+	accused, isForger := l.config.Self, liarIndex%3 != 0
+	if !isForger {
+		accused = l.view.liars[min(liarIndex+1, len(l.view.liars)-1)]
+	}
 	var halves [2]*protocol.SignedStatement
 	for position := range halves {
 		var headerHash protocol.Hash
 		binary.BigEndian.PutUint64(headerHash[:], l.random.Uint64())
 		statement := l.view.buildStatement(protocol.TypePrepare, 2*unreachedRoundOffset+l.view.progress.Round, headerHash)
-		vote := wire.Vote{Statement: statement, Share: l.view.signVote(l.config.Self, statement)}
-		halves[position] = vote.BuildSigned(l.view.verifier, l.view.getIndex(l.config.Self))
+		vote := wire.Vote{Statement: statement, Share: l.view.signVote(accused, statement)}
+		halves[position] = vote.BuildSigned(l.view.verifier, l.view.getIndex(accused))
 	}
-	if position, _ := slices.BinarySearch(l.view.liars, l.config.Self); position%3 != 0 && index%3 != 0 {
+	if isForger && index%3 != 0 {
 		target := l.view.getIndex(l.view.honest[l.random.IntN(len(l.view.honest))])
 		for _, half := range halves {
 			if index%3 == 1 {
