@@ -11,7 +11,7 @@ func (n *node) newEvidenceService() (*proofs.Service, error) {
 		MaxTableSize: n.config.EvidenceMaxBytes, FaultHook: n.environment.EvidenceFaultHook,
 		IsForked:         func() bool { return n.status.GetStatus().IsForked },
 		ReportStoredFork: n.status.ReportStoredFork, ReportWriteFault: n.status.ReportProofWriteFault,
-		GetAddress: n.services.membership.GetAddress, MergeAddresses: n.services.membership.MergeAddresses,
+		GetAddress: n.services.membership.GetAddress, MergeAddresses: n.services.membership.MergeAddresses, SignUpload: n.identity.SignUpload,
 	})
 	if err == nil {
 		n.closers = append(n.closers, service.Close)

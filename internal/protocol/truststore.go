@@ -225,3 +225,16 @@ func (store *TrustStore) VerifyCertificate(certificate *LeaderCertificate) (*Ver
 	}
 	return verifier, verifier.VerifyCertificate(certificate)
 }
+
+// FindLastVerifier returns that of the latest member set that includes id, or nil.
+func (store *TrustStore) FindLastVerifier(id MemberID) *Verifier {
+	if latest := store.GetLatestVerifier(); latest.MemberSet.FindMember(id) != nil {
+		return latest
+	}
+	for _, handover := range slices.Backward(store.ListHandovers()) {
+		if slices.Contains(handover.Update.Removed, id) {
+			return store.GetVerifier(handover.Update.Number - 1)
+		}
+	}
+	return nil
+}

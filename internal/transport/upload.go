@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -16,11 +17,14 @@ const (
 	MaxUploadSize = 256 << 10
 )
 
+// ErrUploadUnconfirmed reports a node that was reached, and may confirm a repetition.
+var ErrUploadUnconfirmed = errors.New("upload is not confirmed")
+
 // SendUpload passes body to Config.HandleUpload of the node at address. It fails unless that node confirms it.
 func SendUpload(ctx context.Context, address string, networkID [32]byte, body []byte) error {
 	response, err := exchangeQuery(ctx, address, binary.BigEndian.AppendUint32(append(buildQueryPrefix(networkID), uploadMarker), uint32(len(body))), body)
 	if err == nil && len(response) != 1 {
-		err = fmt.Errorf("upload to %s: responseSize=%d, expected 1", address, len(response))
+		err = fmt.Errorf("%w by %s: responseSize=%d, expected 1", ErrUploadUnconfirmed, address, len(response))
 	}
 	return err
 }

@@ -23,6 +23,7 @@ type Keys interface {
 	GetLinkSigner() crypto.Signer
 	RequestAddress(address string, minSequence uint64) (protocol.AddressRecord, error)
 	RequestReadiness(statement protocol.Readiness) (protocol.Signature, error)
+	RequestUploadSignature(transferHash protocol.Hash) (protocol.Signature, error)
 	// CheckApplicant is [config.CheckApplicant].
 	CheckApplicant(expected *protocol.KeyChecksums) error
 }
@@ -43,6 +44,10 @@ func (keys localKeys) RequestAddress(address string, minSequence uint64) (protoc
 
 func (keys localKeys) RequestReadiness(statement protocol.Readiness) (protocol.Signature, error) {
 	return keys.SignReadiness(keys.networkID, statement), nil
+}
+
+func (keys localKeys) RequestUploadSignature(transferHash protocol.Hash) (protocol.Signature, error) {
+	return keys.SignIdentity(protocol.BuildUploadMessage(keys.networkID, transferHash)), nil
 }
 
 // Identity is the member that this node runs as.
@@ -78,6 +83,16 @@ func (own *Identity) UseRemoteKeys(client *remote.Client) {
 		}
 		return keys, err
 	}
+}
+
+// SignUpload signs transferHash with the member's identity key in the last member set that it belonged to.
+func (own *Identity) SignUpload(transferHash protocol.Hash) (protocol.Signature, error) {
+	if verifier := own.trust.FindLastVerifier(own.ID); verifier != nil {
+		if keys := own.FindMemberKeys(verifier.MemberSet); keys != nil {
+			return keys.RequestUploadSignature(transferHash)
+		}
+	}
+	return protocol.Signature{}, fmt.Errorf("%s lacks the last keys of member %d", own.Source, own.ID)
 }
 
 // GetOnlineKeys returns the keys with which a node without a remote signer starts, or nil while it is no member.

@@ -105,7 +105,7 @@ func (sender *uploader) uploadAnswers(ctx context.Context, address string, claim
 	for ; len(claims) > 0; channels.WaitForDelay(ctx, minTransferInterval) {
 		answers, err := callMachine(ctx, sender.service, func(machine *evidence.Machine) evidence.ClaimAnswers { return machine.AnswerClaims(claims) })
 		if err == nil && len(answers.Transfer.Statements) > 0 {
-			err = transport.SendUpload(ctx, address, sender.service.config.Trust.GetLatestVerifier().NetworkID, codec.Encode(&answers.Transfer))
+			err = transport.SendUpload(ctx, address, sender.service.config.Trust.GetLatestVerifier().NetworkID, codec.Encode(&upload{transfer: answers.Transfer}))
 		}
 		if err != nil {
 			return err

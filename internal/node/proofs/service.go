@@ -67,6 +67,8 @@ type Config struct {
 	// GetAddress returns a member's peer address. MergeAddresses takes unverified address records.
 	GetAddress     func(protocol.MemberID) string
 	MergeAddresses func([]wire.MemberAddress)
+	// SignUpload returns the identity key's signature of the message of [protocol.BuildUploadMessage].
+	SignUpload func(transferHash protocol.Hash) (protocol.Signature, error)
 }
 
 // Service drives the evidence machine on a goroutine of its own.
@@ -102,9 +104,10 @@ type Service struct {
 	// timer would still wake the process at the earlier deadline, in the next round.
 	timer  *hosttuning.WakeTimer
 	expiry chan struct{}
-	// transfers holds the evidence of members that have left, and departed is signalled once this one has.
-	transfers chan *evidence.Transfer
-	departed  chan struct{}
+	// uploads holds the evidence of members that have left, and departed is signalled once this one has.
+	uploads      chan *upload
+	uploadStates uploadStates
+	departed     chan struct{}
 }
 
 // New restores the stored proofs. It starts no goroutine. The caller must call Close.
@@ -120,8 +123,8 @@ func New(config Config) (*Service, error) {
 	service := &Service{
 		config: config, received: received, writer: newFindingsWriter(&config, wake), wake: wake, expiry: make(chan struct{}, 1),
 		inbox: inbox{openRequestCounts: make(map[protocol.MemberID]int)}, nextQuotaWarningAt: make(map[protocol.MemberID]time.Duration),
-		commits:   committer{results: make(chan error, 1), failures: failureLog{logger: config.Logger, message: "evidence write failed; this node keeps it in memory"}},
-		transfers: make(chan *evidence.Transfer, maxQueuedTransferCount), departed: make(chan struct{}, 1),
+		commits: committer{results: make(chan error, 1), failures: failureLog{logger: config.Logger, message: "evidence write failed; this node keeps it in memory"}},
+		uploads: make(chan *upload, maxQueuedTransferCount), departed: make(chan struct{}, 1),
 	}
 	service.uploader = newUploader(service)
 	if service.timer, err = hosttuning.NewWakeTimer(service.expiry); err != nil {

@@ -29,8 +29,8 @@ type committer struct {
 	// unhandledSequence is that of the service when running began.
 	unhandledSequence uint64
 	dueAt             time.Duration
-	// waiters are closed once everything before their addition is durable. running covers the first coveredCount.
-	waiters      []chan struct{}
+	// callbacks run once everything before their addition is durable. running covers the first coveredCount.
+	callbacks    []func()
 	coveredCount int
 	failures     failureLog
 }
@@ -116,7 +116,7 @@ func (service *Service) beginCommit() {
 	commits := &service.commits
 	service.machine.FlushTable()
 	commit := service.table.BeginCommit()
-	commits.running, commits.unhandledSequence, commits.coveredCount = commit, service.unhandledSequence, len(commits.waiters)
+	commits.running, commits.unhandledSequence, commits.coveredCount = commit, service.unhandledSequence, len(commits.callbacks)
 	go func() { commits.results <- commit.WriteChanges() }()
 }
 
@@ -130,17 +130,19 @@ func (service *Service) finishCommit() error {
 	}
 	service.table.FinishCommit(commit)
 	service.received.uncommittedSequence.Store(commits.unhandledSequence)
-	for _, waiter := range commits.waiters[:commits.coveredCount] {
-		close(waiter)
+	for _, callback := range commits.callbacks[:commits.coveredCount] {
+		callback()
 	}
-	commits.waiters = commits.waiters[commits.coveredCount:]
+	commits.callbacks = commits.callbacks[commits.coveredCount:]
 	return nil
 }
 
 // waitForCommit reports whether the table has made all earlier input of machine durable. It is false if ctx ends or the machine is replaced.
 func (service *Service) waitForCommit(ctx context.Context, machine *evidence.Machine) bool {
 	committed := make(chan struct{})
-	service.inbox.pushCall(func(*evidence.Machine) { service.commits.waiters = append(service.commits.waiters, committed) })
+	service.inbox.pushCall(func(*evidence.Machine) {
+		service.commits.callbacks = append(service.commits.callbacks, func() { close(committed) })
+	})
 	if !channels.WaitForSignal(ctx, committed) {
 		return false
 	}

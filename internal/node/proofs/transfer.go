@@ -1,8 +1,10 @@
 package proofs
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -25,8 +27,6 @@ const (
 	minTransferInterval = time.Second
 	maxTransferInterval = time.Minute
 	maxUploadCount      = 64
-	// firstRepeatDelay precedes the first repetition of all uploads. Each further one follows at twice the elapsed time.
-	firstRepeatDelay = 4 * time.Second
 	// uploadInterval keeps the uploads to one member within its rate of queries.
 	uploadInterval = 250 * time.Millisecond
 	// maxQueuedTransferCount bounds the received transfers that wait for the machine.
@@ -44,8 +44,10 @@ type uploader struct {
 	getAddress func(protocol.MemberID) string
 	// rotatedAddresses takes precedence over the addresses of membership.
 	rotatedAddresses *rotatedAddressBook
-	// confirmed holds the hashes of the current transfers that each member has taken.
+	// confirmed holds the hashes of the current transfers that each member has confirmed.
 	confirmed map[protocol.MemberID]map[protocol.Hash]bool
+	// origins holds the signatures of the current transfers, by their hashes.
+	origins map[protocol.Hash]*uploadOrigin
 	// receiverReached is signalled when a receiver answers a claims query for the first time, or after a failure.
 	receiverReached chan struct{}
 }
@@ -75,7 +77,6 @@ func (sender *uploader) runTransfers(ctx context.Context) {
 	defer cancel()
 	claimReaders.Go(func() { sender.runAddressQueries(ctx) })
 	claimReaders.Go(func() { sender.runClaimReaders(ctx) })
-	startedAt, repeatAge := time.Now(), firstRepeatDelay
 	for interval, isFirstPass := minTransferInterval, true; ; isFirstPass = false {
 		if interval = sender.waitForPass(ctx, interval); ctx.Err() != nil {
 			return
@@ -91,16 +92,8 @@ func (sender *uploader) runTransfers(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		// A receiver discards a statement whose counterpart or member set it does not have yet.
-		isRepeat := time.Since(startedAt) >= repeatAge
-		if isRepeat {
-			clear(sender.confirmed)
-		}
 		if interval = min(2*interval, maxTransferInterval); !sender.sendTransfers(ctx, transfers) {
 			interval = minTransferInterval
-		}
-		if isRepeat {
-			repeatAge = 2 * time.Since(startedAt)
 		}
 	}
 }
@@ -167,13 +160,32 @@ func (sender *uploader) listOtherLeavers(set *protocol.MemberSet) (ids []protoco
 	return ids
 }
 
+// encodeUploads leaves transfers unsigned while the signer is unreachable, so that their proofs and comparisons do not wait for it.
+func (sender *uploader) encodeUploads(transfers []evidence.Transfer) (bodies [][]byte) {
+	origins := make(map[protocol.Hash]*uploadOrigin)
+	var signingErr error
+	for index := range transfers {
+		hash := computeTransferHash(&transfers[index])
+		origins[hash] = sender.origins[hash]
+		if origins[hash] == nil && signingErr == nil {
+			origin := &uploadOrigin{id: sender.service.config.Self}
+			origin.signature, signingErr = sender.service.config.SignUpload(hash)
+			if signingErr == nil {
+				origins[hash] = origin
+			}
+		}
+		bodies = append(bodies, codec.Encode(&upload{transfer: transfers[index], origin: origins[hash]}))
+	}
+	sender.origins = origins
+	return bodies
+}
+
 // sendTransfers reports whether some receivers lack a transfer, although a quorum has all.
 func (sender *uploader) sendTransfers(ctx context.Context, lists transferLists) (needsBackoff bool) {
-	transfers := slices.Concat(lists.latest, lists.older)
-	bodies, hashes, isCurrent := make([][]byte, len(transfers)), make([]protocol.Hash, len(transfers)), make(map[protocol.Hash]bool)
-	for index := range transfers {
-		bodies[index] = codec.Encode(&transfers[index])
-		hashes[index] = sha256.Sum256(bodies[index])
+	bodies := sender.encodeUploads(slices.Concat(lists.latest, lists.older))
+	hashes, isCurrent := make([]protocol.Hash, len(bodies)), make(map[protocol.Hash]bool)
+	for index, body := range bodies {
+		hashes[index] = sha256.Sum256(body)
 		isCurrent[hashes[index]] = true
 	}
 	verifier := sender.service.config.Trust.GetLatestVerifier()
@@ -187,28 +199,30 @@ func (sender *uploader) sendTransfers(ctx context.Context, lists transferLists) 
 		}
 		confirmed := sender.confirmed[id]
 		maps.DeleteFunc(confirmed, func(hash protocol.Hash, _ bool) bool { return !isCurrent[hash] })
-		uploads.Go(func() error {
+		uploads.Go(func() (err error) {
 			olderCount := 0
 			for index, hash := range hashes {
 				if confirmed[hash] {
 					continue
 				}
 				if index >= len(lists.latest) {
-					if olderCount++; olderCount > maxOlderUploadCount {
-						hasBacklog.Store(true)
-						break
-					}
+					olderCount++
 				}
-				if err := transport.SendUpload(ctx, sender.getAddress(id), verifier.NetworkID, bodies[index]); err != nil {
-					if verifier.MemberSet.FindMember(id) != nil {
-						failureCount.Add(1)
-					}
-					return err
+				if olderCount > maxOlderUploadCount {
+					hasBacklog.CompareAndSwap(false, err == nil)
+					break
 				}
-				confirmed[hash] = true
+				uploadErr := transport.SendUpload(ctx, sender.getAddress(id), verifier.NetworkID, bodies[index])
+				confirmed[hash], err = uploadErr == nil, cmp.Or(uploadErr, err)
+				if uploadErr != nil && !errors.Is(uploadErr, transport.ErrUploadUnconfirmed) {
+					break
+				}
 				channels.WaitForDelay(ctx, uploadInterval)
 			}
-			return nil
+			if err != nil && verifier.MemberSet.FindMember(id) != nil {
+				failureCount.Add(1)
+			}
+			return err
 		})
 	}
 	err := uploads.Wait()
@@ -216,21 +230,4 @@ func (sender *uploader) sendTransfers(ctx context.Context, lists transferLists) 
 		sender.service.config.Logger.Debug("some members have not taken this node's evidence", "member_count", failureCount.Load(), "error", err)
 	}
 	return err != nil && !hasBacklog.Load() && verifier.GetMemberCount()-int(failureCount.Load()) >= verifier.QuorumSize
-}
-
-// HandleUpload implements transport.Config.HandleUpload.
-func (service *Service) HandleUpload(body []byte) (isTaken bool) {
-	transfer := new(evidence.Transfer)
-	defer channels.SendSignal(service.wake)
-	return codec.Decode(body, transfer) == nil && channels.TrySend(service.transfers, transfer)
-}
-
-// exchangeTransfers passes the received transfers to the machine, and starts the sender once the member has left.
-func (service *Service) exchangeTransfers() {
-	for range len(service.transfers) {
-		service.machine.HandleTransfer(<-service.transfers)
-	}
-	if set := service.config.Trust.GetLatestVerifier().MemberSet; service.config.Self < set.NextMemberID && set.FindMember(service.config.Self) == nil {
-		channels.SendSignal(service.departed)
-	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 )
@@ -23,9 +24,9 @@ func serveUploads(listener net.Listener, handleTransfer func(*evidence.Transfer)
 		var preamble [preambleSize]byte
 		_, _ = io.ReadFull(connection, preamble[:])
 		body, _ := io.ReadAll(io.LimitReader(connection, int64(binary.BigEndian.Uint32(preamble[bodySizeOffset:]))))
-		if transfer := new(evidence.Transfer); codec.Decode(body, transfer) == nil {
+		if received := new(upload); codec.Decode(body, received) == nil {
 			_, _ = connection.Write([]byte{1})
-			handleTransfer(transfer)
+			handleTransfer(&received.transfer)
 		}
 		_ = connection.Close()
 	}
@@ -41,6 +42,7 @@ func startUploads(t *testing.T, service *Service, handleTransfer func(*evidence.
 		service: service, rotatedAddresses: newRotatedAddressBook(service.config.Trust),
 		confirmed: make(map[protocol.MemberID]map[protocol.Hash]bool), getAddress: func(protocol.MemberID) string { return listener.Addr().String() },
 	}
+	service.config.SignUpload = func(protocol.Hash) (protocol.Signature, error) { return protocol.Signature{}, nil }
 	service.departed = make(chan struct{}, 1)
 	service.departed <- struct{}{}
 	go sender.runTransfers(t.Context())
@@ -64,7 +66,7 @@ func TestDepartedMemberUploadsTheOldestStatementOfALongQueue(t *testing.T) {
 	}, 30*time.Second, 20*time.Millisecond)
 }
 
-func TestDepartedMemberRepeatsUploadOfExpectedStatement(t *testing.T) {
+func TestDepartedMemberUploadsExpectedStatementUntilItIsConfirmed(t *testing.T) {
 	t.Parallel()
 	service, network := newIdleService(t)
 	expected := signFirstRound(network, protocol.TypeSkip, 3)
@@ -73,6 +75,59 @@ func TestDepartedMemberRepeatsUploadOfExpectedStatement(t *testing.T) {
 	startUploads(t, service, func(transfer *evidence.Transfer) { uploadCount.Add(int64(len(transfer.Statements))) })
 	require.Eventually(t, func() bool {
 		service.advanceMachine()
-		return int(uploadCount.Load()) >= 2*network.Verifier.GetMemberCount()
+		return int(uploadCount.Load()) >= network.Verifier.GetMemberCount()
 	}, 30*time.Second, 20*time.Millisecond)
+	// The uploader wakes the machine once in each pass.
+	for range 6 {
+		<-service.wake
+		service.advanceMachine()
+	}
+	require.EqualValues(t, network.Verifier.GetMemberCount(), uploadCount.Load())
+}
+
+func encodeSignedUpload(network *testnet.Network, originID protocol.MemberID, signerIndex int) []byte {
+	transfer := evidence.Transfer{Statements: []protocol.SignedStatement{*signFirstRound(network, protocol.TypeCommit, 3)}}
+	signature := network.Keys[signerIndex].SignIdentity(protocol.BuildUploadMessage(network.Verifier.NetworkID, computeTransferHash(&transfer)))
+	return codec.Encode(&upload{transfer: transfer, origin: &uploadOrigin{id: originID, signature: signature}})
+}
+
+func TestConfirmedUploadSurvivesAKillAndMeetsALaterHalf(t *testing.T) {
+	t.Parallel()
+	parameters := protocol.GetDefaultParameters()
+	parameters.EpochLength = 4
+	network := testnet.New(5, 1, parameters)
+	network.HandOver(testnet.Edit{Leaving: []protocol.MemberID{4}}, nil)
+	service, body := startService(t, buildConfig(t, network.Trust)), encodeSignedUpload(network, 4, 4)
+	require.False(t, service.HandleUpload(body))
+	waitUntil(t, func() bool { return service.HandleUpload(body) })
+	requireProofAfterKill(t, service, network)
+}
+
+func TestUploadInAnotherMembersNameIsRejected(t *testing.T) {
+	service, network := newIdleService(t)
+	for _, originID := range []protocol.MemberID{1, 4} {
+		require.False(t, service.HandleUpload(encodeSignedUpload(network, originID, 2)))
+	}
+	require.Empty(t, service.uploads)
+	service.HandleUpload(encodeSignedUpload(network, 2, 2))
+	require.Len(t, service.uploads, 1)
+}
+
+func TestTransferIsUploadedAgainOnceTheSignerReturns(t *testing.T) {
+	service, _ := newIdleService(t)
+	transfers, signingErr := make([]evidence.Transfer, 1), io.EOF
+	service.config.SignUpload = func(protocol.Hash) (protocol.Signature, error) { return protocol.Signature{}, signingErr }
+	require.Equal(t, [][]byte{codec.Encode(new(upload))}, service.uploader.encodeUploads(transfers))
+	for _, signingErr = range []error{nil, io.EOF} {
+		require.Equal(t, [][]byte{codec.Encode(&upload{origin: new(uploadOrigin)})}, service.uploader.encodeUploads(transfers))
+	}
+}
+
+func FuzzDecodeUpload(f *testing.F) {
+	f.Add(encodeSignedUpload(testnet.New(4, 1, protocol.GetDefaultParameters()), 1, 1))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if received := new(upload); codec.Decode(body, received) == nil {
+			require.Equal(t, body, codec.Encode(received))
+		}
+	})
 }

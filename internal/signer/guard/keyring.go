@@ -115,6 +115,15 @@ func (keyring *Keyring) SignAddress(identityKey protocol.PublicKey, address stri
 	return keys.SignAddress(address, max(sequence, minSequence)), nil
 }
 
+// SignUpload signs the message of [protocol.BuildUploadMessage].
+func (keyring *Keyring) SignUpload(identityKey protocol.PublicKey, transferHash protocol.Hash) (protocol.Signature, error) {
+	keys, err := keyring.findKeys(identityKey)
+	if err != nil {
+		return protocol.Signature{}, err
+	}
+	return keys.SignIdentity(protocol.BuildUploadMessage(keyring.trust.GetLatestVerifier().NetworkID, transferHash)), nil
+}
+
 // SignReadiness signs statement.
 func (keyring *Keyring) SignReadiness(identityKey protocol.PublicKey, statement protocol.Readiness) (protocol.Signature, error) {
 	keys, err := keyring.findKeys(identityKey)

@@ -67,6 +67,12 @@ func (identity *Identity) RequestReadiness(statement protocol.Readiness) (protoc
 	return result.signature, err
 }
 
+// RequestUploadSignature returns the signature of the message of [protocol.BuildUploadMessage].
+func (identity *Identity) RequestUploadSignature(transferHash protocol.Hash) (protocol.Signature, error) {
+	result, err := identity.client.performCall(&request{method: methodSignUpload, identityKey: identity.identityKey, transferHash: transferHash})
+	return result.signature, err
+}
+
 // CheckApplicant returns nil if the signer will be able to vote as the joining member with the expected checksums, which may be nil.
 func (identity *Identity) CheckApplicant(expected *protocol.KeyChecksums) error {
 	_, err := identity.client.performCall(&request{method: methodCheckApplicant, identityKey: identity.identityKey, checksums: expected})

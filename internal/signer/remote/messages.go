@@ -44,6 +44,7 @@ const (
 	methodSignPreamble
 	methodSignAddress
 	methodSignReadiness
+	methodSignUpload
 	methodRecordNonces
 	methodFollowChain
 	methodBeginLease
@@ -69,7 +70,7 @@ const (
 func (m method) isOrdered() bool { return m >= methodFollowChain && m < methodPublishPage }
 
 func (m method) needsLease() bool {
-	return m >= methodSignHandshake && m < methodPublishPage && m != methodFollowChain && m != methodAddHandover
+	return m >= methodSignHandshake && m < methodPublishPage && m != methodSignUpload && m != methodFollowChain && m != methodAddHandover
 }
 
 // request is a call. Its method selects the fields that are transmitted.
@@ -88,6 +89,7 @@ type request struct {
 	from, to       transport.PeerID
 	minSequence    uint64
 	readiness      protocol.Readiness
+	transferHash   protocol.Hash
 	checksums      *protocol.KeyChecksums
 	progress       wire.Progress
 	nonce          uint64
@@ -150,6 +152,9 @@ func (r *request) Transcode(c *codec.Codec) {
 		r.identityKey.Transcode(c)
 		c.String(&r.text, maxTextLength)
 		c.Uint64(&r.minSequence)
+	case methodSignUpload:
+		r.identityKey.Transcode(c)
+		r.transferHash.Transcode(c)
 	case methodSignReadiness:
 		r.identityKey.Transcode(c)
 		r.readiness.MemberSetHash.Transcode(c)
@@ -313,7 +318,7 @@ func (r *response) Transcode(c *codec.Codec) {
 		c.Bool(&r.hasOtherSession)
 	case methodListKeys:
 		codec.Slice(c, &r.keys, maxGenerationCount)
-	case methodSignHandshake, methodSignPreamble, methodSignReadiness:
+	case methodSignHandshake, methodSignPreamble, methodSignReadiness, methodSignUpload:
 		r.signature.Transcode(c)
 	case methodSignAddress:
 		r.address.Transcode(c)

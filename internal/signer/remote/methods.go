@@ -46,6 +46,8 @@ func (s *server) performImmediate(session *serverSession, call *request, result 
 		result.signature, err = s.keyring.SignPreamble(call.identityKey, call.from, call.to)
 	case methodSignAddress:
 		result.address, err = s.keyring.SignAddress(call.identityKey, call.text, call.minSequence, s.readWallClock())
+	case methodSignUpload:
+		result.signature, err = s.keyring.SignUpload(call.identityKey, call.transferHash)
 	case methodSignReadiness:
 		result.signature, err = s.keyring.SignReadiness(call.identityKey, call.readiness)
 	}
