@@ -20,6 +20,7 @@ type consistentSigner struct{ sentCount uint64 }
 func (signer *consistentSigner) sendFrame(l *Liar, to protocol.MemberID) {
 	signer.sentCount++
 	// The engine signs nothing about a distant number, and no proposal or seal in an honest member's role.
+	// A proposal for a distant round would make receivers ignore the engine's, as if the liar were a silent coordinator.
 	distant, recent := 3*unreachedRoundOffset+signer.sentCount, l.view.findBatch(l.view.progress.Batch)
 	hasRecent := recent != nil && recent.Batch > 0 && recent.MemberSetHash == l.view.verifier.MemberSetHash
 	var body wire.Body
@@ -29,7 +30,7 @@ func (signer *consistentSigner) sendFrame(l *Liar, to protocol.MemberID) {
 	case kind == 1 && hasRecent && !l.view.isLiar(recent.Leader):
 		body = l.buildOwnSeal(recent.Batch)
 	case kind == 2:
-		body = l.buildOwnProposal(distant)
+		body = l.buildVote(protocol.TypePrepare, distant, l.drawOwnVariant(distant), nil).message.Body
 	case kind == 3:
 		body = l.buildOwnSeal(distant)
 	case kind == 4:
