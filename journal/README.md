@@ -90,3 +90,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Reviews by models that had not written the code](independent-review.md)
 - [Review of tests that changed after a failure](review-changed-tests.md)
 - [Promises weakened after commit 0fbfac0](weakened-promises.md)
+
+## Structure of the code
+
+- [Layers of packages](package-layers.md)

@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
@@ -32,6 +35,14 @@ func (o *memberOperator) restartWithBootstrapAddress(index, bootstrapIndex int) 
 	o.StartMember(index)
 }
 
+func (o *memberOperator) buildApplicantRequest(t *testing.T, index int, setNumber uint32) *wire.ApplicantRequest {
+	content, err := os.ReadFile(filepath.Join(filepath.Dir(o.Members[index].Config.KeyFile), config.MemberFileName))
+	require.NoError(t, err)
+	member, err := document.ParseMember(content)
+	require.NoError(t, err)
+	return &wire.ApplicantRequest{ReadinessRequest: wire.ReadinessRequest{SetNumber: setNumber}, Checksums: member.ComputeKeyChecksums()}
+}
+
 func (o *memberOperator) queryJoiner(t *testing.T, index int, request codec.Value) []byte {
 	response, err := transport.SendQuery(t.Context(), o.Members[index].Config.AdvertisedAddress, o.Trust.GetLatestVerifier().NetworkID, codec.Encode(request))
 	assert.NoError(t, err)
@@ -51,12 +62,14 @@ func TestJoinersThatReachOnlyEachOtherAreNotReady(t *testing.T) {
 	// A joiner queries its bootstrap address at least every 4 periods.
 	o.WaitForProgress(0, 12)
 	for _, index := range []int{first, second} {
-		require.Empty(t, o.queryJoiner(t, index, new(wire.ReadinessRequest)), "joiner index=%d signed its readiness", index)
+		require.Empty(t, o.queryJoiner(t, index, o.buildApplicantRequest(t, index, 0)), "joiner index=%d signed its readiness", index)
 	}
 
 	o.restartWithBootstrapAddress(first, 0)
 	o.waitForReason(first, "not_a_member")
-	o.WaitForStatus(0, func(*document.Status) bool { return len(o.queryJoiner(t, first, new(wire.ReadinessRequest))) > 0 })
+	o.WaitForStatus(0, func(*document.Status) bool {
+		return len(o.queryJoiner(t, first, o.buildApplicantRequest(t, first, 0))) > 0
+	})
 	require.Empty(t, o.queryJoiner(t, first, new(wire.DirectoryRequest)), "an answer would renew another joiner's contact")
 
 	o.restartWithBootstrapAddress(second, 0)
@@ -97,7 +110,7 @@ func TestJoinerThatReachesOnlyLeaverIsNotReady(t *testing.T) {
 	o.waitForReason(leaverIndex, "not_a_member")
 	o.startApplicant()
 	o.WaitForProgress(0, 12)
-	request := &wire.ReadinessRequest{SetNumber: 1}
+	request := o.buildApplicantRequest(t, joinerIndex, 1)
 	require.Empty(t, o.queryJoiner(t, joinerIndex, request))
 
 	o.restartWithBootstrapAddress(joinerIndex, 0)
