@@ -51,6 +51,7 @@ var forbiddenImports = []struct{ importer, imported string }{
 	{"internal/client", "internal/consensus"},
 	{"internal/audit", "internal/consensus"},
 	{"internal/feed", "internal/consensus"},
+	{"internal/consensus", "internal/evidence"},
 }
 
 func isWithin(packagePath, parent string) bool { return strings.HasPrefix(packagePath+"/", parent+"/") }

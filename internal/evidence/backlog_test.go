@@ -67,6 +67,7 @@ func TestBackloggedClaimIsAnnouncedAgainOnceItsRoundIsNear(t *testing.T) {
 	c.sendStatement(0, c.buildStatement(protocol.TypeCommit, round, 0), c.nodes[1])
 	c.commitRound(c.listQuorum(false), c.nodes)
 	c.requireProofs([]int{0})
+	c.nodes[0].RequireConsistentTable(t)
 }
 
 // The flood exceeds the rate at which the other node compares claims about old rounds.

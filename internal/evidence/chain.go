@@ -39,8 +39,7 @@ func getSubject(verifier *protocol.Verifier, statement *protocol.Statement) subj
 
 // chainView holds the certified facts that decide what is expected.
 type chainView struct {
-	config *Config
-	cost   *time.Duration
+	*environment
 	// round is the highest round with a certificate or header.
 	round, reviewedRound uint64
 	// changedAt is the last time at which the head became datedHead, the process resumed, or the node had links to at most f members.
@@ -87,42 +86,10 @@ func (chain *chainView) isWithin(s subject, maxDistance int64) bool {
 	return -maxDistance <= distance && distance <= maxDistance
 }
 
-// HandleCommit takes a certified header. It ignores one that is not the latest.
-// The certificates of a catch-up go first, because they would otherwise count as late.
-func (m *Machine) HandleCommit(header *protocol.Header) {
-	if head := m.chain.getHead(); head == nil || header.Batch > head.Batch {
-		m.chain.headers = appendBounded(m.chain.headers, header, 2*recentDistance)
-		m.chain.round = max(m.chain.round, header.Round)
-	}
-}
-
-// HandleCertificate takes a verified certificate of any vote type. The archive
-// stores the first of each type and round, and the machine any that has further signers.
-func (m *Machine) HandleCertificate(certificate *protocol.SignedStatement) {
-	verifier, err := m.config.Trust.FindVerifier(certificate.MemberSetHash)
-	if err != nil {
-		return
-	}
-	chain, added := &m.chain, newVerifiedRecord(verifier, certificate, ClassAccepted)
-	s := added.getSubject()
-	if m.store.findVerified(s, certificate) != nil || slices.ContainsFunc(chain.stored[s], func(r *record) bool { return r.includesSigned(certificate) }) {
-		// The cache may have read it from the archive, which compares nothing.
-		m.compareRecord(added)
-		return
-	}
-	if s.number > chain.round {
-		chain.stored[s] = chain.readStored(s)
-		chain.round = s.number
-	}
-	stored := chain.readStored(s)
-	position := slices.IndexFunc(stored, func(r *record) bool { return r.statement.Type == certificate.Type })
-	if position < 0 {
-		chain.stored[s] = append(stored, newVerifiedRecord(verifier, certificate, ClassAccepted))
-	}
-	m.compareRecord(added)
-	if isLate := m.mayHaveMissedClaim(s); isLate || position >= 0 && !stored[position].includesSigned(certificate) {
-		m.holdRecord(added)
-		m.classifyRecord(added, isLate)
+func (chain *chainView) addHeader(header *protocol.Header) {
+	if head := chain.getHead(); head == nil || header.Batch > head.Batch {
+		chain.headers = appendBounded(chain.headers, header, 2*recentDistance)
+		chain.round = max(chain.round, header.Round)
 	}
 }
 
@@ -138,7 +105,7 @@ func (chain *chainView) readStored(s subject) []*record {
 			return len(held) == 0 || !chain.isWithin(cached, recentDistance)
 		})
 	}
-	*chain.cost += readCost
+	chain.scheduler.cost += readCost
 	verifier := chain.config.Trust.GetVerifier(s.setNumber)
 	for _, certificate := range chain.config.ReadCertificates(s.setNumber, s.number) {
 		records = append(records, newVerifiedRecord(verifier, certificate, ClassAccepted))
@@ -171,25 +138,4 @@ func (chain *chainView) isExpected(s subject, statement *protocol.Statement) boo
 func hasRequiredThreshold(sum, covered *protocol.SignedStatement) bool {
 	needsThreshold := (covered.Type == protocol.TypeCommit || covered.Type == protocol.TypeAbstain) && covered.IsCertificate()
 	return !needsThreshold || sum.IsCertificate()
-}
-
-// isCovered reports whether certificates and sums of late votes can stand in for each vote of r in any proof.
-func (m *Machine) isCovered(r *record) bool {
-	s := r.getSubject()
-	if !s.kind.IsVote() || r.signerIndex == noSigner {
-		return false
-	}
-	coversVotes := func(sum *record) bool {
-		return sum.verified.Signers.Contains(r.signerIndex) && subsumesStatement(sum.statement, r.statement)
-	}
-	if r.relayed != nil {
-		uncovered := listSigners(r)
-		coversVotes = func(sum *record) bool {
-			if subsumesStatement(sum.statement, r.statement) && hasRequiredThreshold(sum.verified, r.relayed.Certificate) {
-				uncovered = uncovered.Subtract(sum.verified.Signers)
-			}
-			return findFirst(uncovered) < 0
-		}
-	}
-	return slices.ContainsFunc(m.chain.readStored(s), coversVotes) || slices.ContainsFunc(m.store.getRecords(s).selectSigner(noSigner), coversVotes)
 }

@@ -12,7 +12,7 @@ import (
 // A day of round certificates is too much to upload. Whatever conflicts with one is
 // announced, so a node without links reads each member's claims by query, and uploads only the answers.
 
-// ClaimsRequest selects the entries of LogClaims from Start, and of LogStatements and LogDistantClaims from StatementsStart.
+// ClaimsRequest selects the entries of LogClaims from Start, and the other claims in memory from StatementsStart.
 type ClaimsRequest = wire.ClaimsRequest
 
 // ClaimsResponse answers a [ClaimsRequest].
@@ -28,21 +28,21 @@ func (response *ClaimsResponse) Transcode(c *codec.Codec) {
 	codec.Slice(c, &response.Claims, maxPageLengths[LogClaims])
 }
 
-// ListClaims returns one page of LogClaims, and then of LogStatements merged with LogExcessClaims and LogDistantClaims, oldest first.
-func (m *Machine) ListClaims(request ClaimsRequest) *ClaimsResponse {
-	if request.Session != m.config.Session {
-		request = ClaimsRequest{Session: m.config.Session}
+func (a *announcer) listClaims(request ClaimsRequest) *ClaimsResponse {
+	if request.Session != a.config.Session {
+		request = ClaimsRequest{Session: a.config.Session}
 	}
 	response := &ClaimsResponse{Next: request}
 	addClaims := func(start *uint64, logs ...Log) {
 		var entries []entry
 		for _, log := range logs {
-			unread := m.logs[log].entries[m.logs[log].countBefore(*start):]
+			unread := a.logs[log].entries[a.logs[log].countBefore(*start):]
 			entries = append(entries, unread[:min(len(unread), maxPageLengths[LogClaims])]...)
 		}
 		slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.sequence, b.sequence) })
 		for _, e := range entries[:min(len(entries), maxPageLengths[LogClaims]-len(response.Claims))] {
-			if *start = e.sequence + 1; !m.proofs.isObsolete(&e) {
+			*start = e.sequence + 1
+			if !a.proofs.isObsolete(&e) {
 				response.Claims = append(response.Claims, *e.claim)
 			}
 		}
@@ -59,15 +59,14 @@ type ClaimAnswers struct {
 	Remaining []Claim
 }
 
-// AnswerClaims returns the statements that conflict with claims, which are unauthenticated.
-// They include announced ones, whose upload the claimant may have missed, or discarded before it had the other half.
-func (m *Machine) AnswerClaims(claims []Claim) (answers ClaimAnswers) {
+func (x *transferExchange) answerClaims(claims []Claim) (answers ClaimAnswers) {
 	for _, claim := range claims {
-		halves, isComplete := m.findConflictingHalves(&claim)
+		halves, isComplete := x.findConflictingHalves(&claim)
 		if len(answers.Transfer.Statements)+len(halves) > maxTransferStatementCount {
 			halves, isComplete = nil, false
 		}
-		if answers.Transfer.Statements = append(answers.Transfer.Statements, halves...); !isComplete {
+		answers.Transfer.Statements = append(answers.Transfer.Statements, halves...)
+		if !isComplete {
 			answers.Remaining = append(answers.Remaining, claim)
 		}
 	}
@@ -75,8 +74,8 @@ func (m *Machine) AnswerClaims(claims []Claim) (answers ClaimAnswers) {
 }
 
 // findConflictingHalves returns verified statements that each conflict with claim for a further signer, and queues the checks of the unverified ones.
-func (m *Machine) findConflictingHalves(claim *Claim) (halves []protocol.SignedStatement, isComplete bool) {
-	verifier := m.config.Trust.GetVerifier(claim.SetNumber)
+func (x *transferExchange) findConflictingHalves(claim *Claim) (halves []protocol.SignedStatement, isComplete bool) {
+	verifier := x.config.Trust.GetVerifier(claim.SetNumber)
 	if verifier == nil {
 		return nil, true
 	}
@@ -85,12 +84,12 @@ func (m *Machine) findConflictingHalves(claim *Claim) (halves []protocol.SignedS
 		return nil, true
 	}
 	isComplete = true
-	for _, half := range m.findConflicts(verifier, statement, signers) {
+	for _, half := range x.detector.findConflicts(verifier, statement, signers) {
 		switch {
-		case len(halves) == maxTransferStatementCount || !m.proofs.provesConflict(half, statement, signers):
+		case len(halves) == maxTransferStatementCount || !x.proofs.provesConflict(half, statement, signers):
 		case half.verified == nil:
 			isComplete = false
-			m.queueVerification(m.getMember(half.getSignerID()), half)
+			x.detector.queueVerification(half.getSignerID(), half)
 		default:
 			halves, signers = append(halves, *half.verified), signers.Subtract(half.verified.Signers)
 		}

@@ -1,8 +1,6 @@
 package evidence
 
 import (
-	"time"
-
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 )
@@ -24,22 +22,29 @@ const scanRoundCount = 256
 // maxScanRoundCount is about a day of rounds, beyond which no certificates are stored.
 const maxScanRoundCount = 1 << 18
 
-// forkState drives the search for the culprits of a fork.
+// forkTracker verifies a fork, and drives the search for its culprits.
 //
 // Let r be the first round that committed a header of only one branch. The first
-// honest member to prepare a header of the other branch held a skip certificate
-// for r, or a certificate for another header in r, and two quorums share f+1
+// honest member to prepare a header of the other branch held a skip or abstention
+// certificate for r, or a certificate for another header in r, and two quorums share f+1
 // members. So each node announces its certificates, going back from the fork's
 // round, until it holds proofs against more than f members.
-type forkState struct {
+type forkTracker struct {
+	*environment
+	chain     *chainView
+	store     *store
+	proofs    *proofTable
+	detector  *detector
+	announcer *announcer
+
 	proof *Fork
 	// nextRound is the highest round that is not yet announced, and lastRound the lowest that will be.
 	nextRound, lastRound uint64
 	verifier             *protocol.Verifier
 	// suspected is a valid pair that leaked keys can explain so far, or nil.
 	suspected *Fork
-	// reporters holds, for each peer that has sent such a pair, the start of the link on which it did.
-	reporters map[*member]time.Duration
+	// reporters holds the peers that have sent such a pair on their present link.
+	reporters map[protocol.MemberID]bool
 }
 
 func (fork *Fork) sortHeaders() (lower, higher *protocol.Header) {
@@ -70,85 +75,70 @@ func (fork *Fork) IsConclusive(trust *protocol.TrustStore) bool {
 	return firstErr == nil && secondErr == nil && (first == latest && second == latest || fork.isSignedByCurrentKeys(first, second, latest))
 }
 
-// HandleFork takes two verified certificates that contradict each other, which
-// the node has found itself or an earlier process has stored.
-func (m *Machine) HandleFork(fork *Fork) {
-	verifier, err := m.config.Trust.FindVerifier(fork.First.Header.MemberSetHash)
-	if err != nil || m.fork.proof != nil {
+func (tracker *forkTracker) acceptFork(fork *Fork) {
+	verifier, err := tracker.config.Trust.FindVerifier(fork.First.Header.MemberSetHash)
+	if err != nil || tracker.proof != nil {
 		return
 	}
 	// The branches have parted by the end of the earlier member set.
-	if other, err := m.config.Trust.FindVerifier(fork.Second.Header.MemberSetHash); err == nil && other.MemberSet.Number < verifier.MemberSet.Number {
+	if other, err := tracker.config.Trust.FindVerifier(fork.Second.Header.MemberSetHash); err == nil && other.MemberSet.Number < verifier.MemberSet.Number {
 		verifier = other
 	}
 	round := max(fork.First.VoteRound, fork.Second.VoteRound)
-	m.fork = forkState{proof: fork, verifier: verifier, nextRound: round, lastRound: round - min(round-1, maxScanRoundCount)}
-	m.output.Fork = fork
-	m.appendEntry(entry{log: LogProofs, fork: fork})
+	tracker.proof, tracker.verifier, tracker.suspected = fork, verifier, nil
+	tracker.nextRound, tracker.lastRound = round, round-min(round-1, maxScanRoundCount)
+	tracker.output.Fork = fork
+	tracker.announcer.appendEntry(entry{log: LogProofs, fork: fork})
 	for _, certificate := range []*protocol.LeaderCertificate{&fork.First, &fork.Second} {
 		if certificate.Header.MemberSetHash == verifier.MemberSetHash {
-			m.announceCertificate(certificate.BuildCommit())
+			tracker.announceCertificate(certificate.BuildCommit())
 		}
 	}
 }
 
-// readFork takes the fork on which peer claims to have halted.
-func (m *Machine) readFork(peer *member, fork *Fork) {
-	latestHash := m.proofs.latest.MemberSetHash
-	if m.fork.proof == nil && (fork.First.Header.MemberSetHash != latestHash || fork.Second.Header.MemberSetHash != latestHash) {
-		peer.readers[LogProofs].needsRewind = true
-		m.addForkReporter(peer)
-	}
-	if !m.HandleSuspectedFork(fork) {
-		m.addOffender(peer.id)
-	}
-}
-
-// HandleSuspectedFork verifies fork, and passes it to [Machine.HandleFork] once it is
-// clear that leaked keys of a retired member set cannot explain it. It returns false if a certificate is invalid.
-func (m *Machine) HandleSuspectedFork(fork *Fork) bool {
-	first, firstErr := m.config.Trust.FindVerifier(fork.First.Header.MemberSetHash)
-	second, secondErr := m.config.Trust.FindVerifier(fork.Second.Header.MemberSetHash)
-	if m.fork.proof != nil || firstErr != nil || secondErr != nil || !fork.isContradiction() && !fork.continuesAfterHandover(first) {
+func (tracker *forkTracker) checkFork(fork *Fork) bool {
+	first, firstErr := tracker.config.Trust.FindVerifier(fork.First.Header.MemberSetHash)
+	second, secondErr := tracker.config.Trust.FindVerifier(fork.Second.Header.MemberSetHash)
+	if tracker.proof != nil || firstErr != nil || secondErr != nil || !fork.isContradiction() && !fork.continuesAfterHandover(first) {
 		return true
 	}
-	isConclusive := fork.IsConclusive(m.config.Trust)
-	if !isConclusive && m.fork.suspected != nil {
+	isConclusive := fork.IsConclusive(tracker.config.Trust)
+	if !isConclusive && tracker.suspected != nil {
 		return true
 	}
-	m.countChecks(2)
+	tracker.countChecks(2)
 	if first.VerifyCertificate(&fork.First) != nil || second.VerifyCertificate(&fork.Second) != nil {
 		return false
 	}
-	if m.fork.suspected = fork; isConclusive {
-		m.HandleFork(fork)
+	tracker.suspected = fork
+	if isConclusive {
+		tracker.acceptFork(fork)
 	}
 	return true
 }
 
-func (state *forkState) isScanActive(proofs *proofTable) bool {
-	return state.proof != nil && state.nextRound >= max(1, state.lastRound) && len(proofs.accusations) <= protocol.ComputeFaultLimit(state.verifier.GetMemberCount())
+func (tracker *forkTracker) isScanActive() bool {
+	return tracker.proof != nil && tracker.nextRound >= max(1, tracker.lastRound) && len(tracker.proofs.accusations) <= protocol.ComputeFaultLimit(tracker.verifier.GetMemberCount())
 }
 
-func (m *Machine) scanFork() {
-	state := &m.fork
-	if state.suspected != nil && m.isForkCorroborated() {
-		m.HandleFork(state.suspected)
+func (tracker *forkTracker) scanFork() {
+	if tracker.suspected != nil && tracker.isForkCorroborated() {
+		tracker.acceptFork(tracker.suspected)
 	}
-	for count := 0; count < scanRoundCount && m.fork.isScanActive(&m.proofs); count++ {
-		for _, certificate := range m.chain.readStored(subject{state.verifier.MemberSet.Number, protocol.TypePrepare, state.nextRound}) {
-			m.announceCertificate(certificate.verified)
+	for count := 0; count < scanRoundCount && tracker.isScanActive(); count++ {
+		for _, certificate := range tracker.chain.readStored(subject{tracker.verifier.MemberSet.Number, protocol.TypePrepare, tracker.nextRound}) {
+			tracker.announceCertificate(certificate.verified)
 		}
-		state.nextRound--
+		tracker.nextRound--
 	}
 }
 
-func (m *Machine) announceCertificate(certificate *protocol.SignedStatement) {
-	added := newVerifiedRecord(m.fork.verifier, certificate, ClassShared)
-	if held := m.store.findVerified(added.getSubject(), certificate); held != nil {
+func (tracker *forkTracker) announceCertificate(certificate *protocol.SignedStatement) {
+	added := newVerifiedRecord(tracker.verifier, certificate, ClassShared)
+	if held := tracker.store.findVerified(added.getSubject(), certificate); held != nil {
 		added = held
 	} else {
-		m.holdRecord(added)
+		tracker.detector.holdRecord(added)
 	}
-	m.announceRecord(added)
+	tracker.announcer.announceRecord(added)
 }

@@ -105,7 +105,8 @@ func (page *Page) countEntries() int {
 }
 
 func transcodePosition(c *codec.Codec, log *Log, pollNumber *uint64, cursor *Cursor) {
-	if c.Uint8((*uint8)(log)); *log >= logCount {
+	c.Uint8((*uint8)(log))
+	if *log >= logCount {
 		c.Fail("log=%d, expected less than %d", *log, logCount)
 		*log = 0
 	}

@@ -14,7 +14,7 @@ import (
 
 const (
 	sampleSize    = 32
-	dayRoundCount = uint64(evidence.RetentionTime / period)
+	dayRoundCount = uint64(protocol.RetentionTime / period)
 )
 
 // countNewHolders returns the nodes that hold more statements after run than before.

@@ -61,7 +61,7 @@ func TestConvictionAfterTheExpiryOfItsKeysRestsOnAnotherProof(t *testing.T) {
 		// The second member set is in office for over a day, or for 4 batches.
 		parameters := protocol.GetDefaultParameters()
 		parameters.PeriodMillis = 60_000
-		parameters.EpochLength = uint32(evidence.RetentionTime/parameters.GetPeriod()) + 2
+		parameters.EpochLength = uint32(protocol.RetentionTime/parameters.GetPeriod()) + 2
 		if !isExpired {
 			parameters.EpochLength = 4
 		}

@@ -79,7 +79,8 @@ func (log *entryLog) readEntries(cursor *Cursor, visit func(*entry) (needsMore b
 		}
 		if isGapRead {
 			start := min(gap.Start, gap.End)
-			if cursor.Gaps = cursor.Gaps[:len(cursor.Gaps)-1]; len(cursor.Gaps) > 0 {
+			cursor.Gaps = cursor.Gaps[:len(cursor.Gaps)-1]
+			if len(cursor.Gaps) > 0 {
 				// A forged cursor with overlapping gaps reads each entry once.
 				older := &cursor.Gaps[len(cursor.Gaps)-1]
 				older.End = min(older.End, start)

@@ -1,9 +1,6 @@
 package evidence
 
 import (
-	"maps"
-	"math"
-	"math/rand/v2"
 	"time"
 
 	"laketon.example/laketon/internal/admission"
@@ -52,7 +49,7 @@ type Output struct {
 	HasProofChange bool
 	// Fork is new, to be stored and passed to the next process.
 	Fork *Fork
-	// OverQuota holds the senders whose quota has displaced an entry of the last RetentionTime.
+	// OverQuota holds the senders whose quota has displaced an entry of the last protocol.RetentionTime.
 	OverQuota []protocol.MemberID
 	// Deadline is the time of the next call, unless input comes first.
 	Deadline time.Duration
@@ -62,85 +59,90 @@ type Output struct {
 type Statistics struct {
 	// CheckCount is the number of pairing checks.
 	CheckCount, FrameCount, ByteCount int
-	// RecordCount is the number of entries in the table. EarlyEvictionCount counts those that a quota displaced within RetentionTime.
+	// RecordCount is the number of entries in the table. EarlyEvictionCount counts those that a quota displaced within protocol.RetentionTime.
 	RecordCount, EarlyEvictionCount int
 }
 
 // Machine is one node's state. It is not safe for concurrent use. Its time is monotonic, with the origin of Config.Offenders.
 type Machine struct {
-	config             Config
-	now, tickStartedAt time.Duration
-	tickCount          uint64
+	*environment
+	tickStartedAt time.Duration
 
-	chain     chainView
-	store     store
-	intake    intake
-	claims    map[subject][]retainedClaim
-	proofs    proofTable
-	fork      forkState
-	scheduler scheduler
-	// logs[LogConflicts] is unused.
-	logs        [logCount]entryLog
-	hasNewEntry bool
-
-	// members makes iteration over membersByID deterministic.
-	members                          []*member
-	membersByID                      map[protocol.MemberID]*member
-	exchangeQuota, verificationQuota *admission.Quota
-	// sampleOrder is a secret permutation of the latest member set.
-	sampleOrder     []*member
-	isSampleCurrent bool
-	linkCount       int
-	pollCount       uint64
-
-	// suspects holds the unverified records that conflict with another, for suspectJob.
-	suspects   []*record
-	suspectJob job
-	// uncompared holds the records that comparisonJob has yet to compare with refetched certificates.
-	uncompared    []*record
-	comparisonJob job
-	retryJob      job
-
-	statistics Statistics
-	output     Output
+	// Each part refers only to earlier ones, apart from the three callbacks that New sets.
+	chain      *chainView
+	store      *store
+	proofs     *proofTable
+	retention  *retention
+	announcer  *announcer
+	detector   *detector
+	classifier *classifier
+	intake     *intake
+	forks      *forkTracker
+	reader     *pageReader
+	links      *linkExchange
+	transfers  *transferExchange
 }
 
 // New returns a machine without proofs.
 func New(config Config) *Machine {
-	m := &Machine{
-		config: config, tickStartedAt: -minTickInterval,
-		claims:      make(map[subject][]retainedClaim),
-		intake:      intake{checkQuota: newQuota(config.Trust), priorityQuota: admission.NewQuota(priorityRate, admission.Rate{}), scannedEnds: make(map[protocol.StatementType]uint64)},
-		membersByID: make(map[protocol.MemberID]*member),
+	env := &environment{config: config}
+	m := &Machine{environment: env, tickStartedAt: -minTickInterval}
+	m.chain = &chainView{environment: env, stored: make(map[subject][]*record)}
+	m.store = newStore(env, m.chain)
+	m.proofs = &proofTable{environment: env, chain: m.chain, proved: make(map[uint32]protocol.Bitmap)}
+	m.retention = &retention{environment: env, store: m.store, proofs: m.proofs}
+	m.announcer = newAnnouncer(env, m.chain, m.store, m.proofs)
+	m.detector = &detector{
+		environment: env, chain: m.chain, store: m.store, proofs: m.proofs, retention: m.retention, announcer: m.announcer,
+		claims: make(map[subject][]retainedClaim), checkQueues: make(map[protocol.MemberID]*checkQueue), checkQuota: newQuota(config.Trust),
 	}
-	m.chain = chainView{config: &m.config, cost: &m.scheduler.cost, stored: make(map[subject][]*record)}
-	m.proofs = proofTable{trust: config.Trust, chain: &m.chain, proved: make(map[uint32]protocol.Bitmap)}
-	m.exchangeQuota, m.verificationQuota = newQuota(config.Trust), newQuota(config.Trust)
-	m.suspectJob.performStep, m.comparisonJob.performStep = m.verifySuspect, m.compareNextRecord
-	m.retryJob.performStep = m.retryUnknown
-	m.store = newStore(&m.config, &m.chain)
-	m.logs[LogStoredClaims].scanStored = m.scanBacklog
-	for newest := range m.scanBacklog(0, math.MaxUint64) {
-		m.logs[LogStoredClaims].end = newest.sequence + 1
-		break
+	m.classifier = &classifier{environment: env, chain: m.chain, store: m.store, proofs: m.proofs, detector: m.detector, announcer: m.announcer}
+	m.intake = &intake{
+		environment: env, chain: m.chain, store: m.store, proofs: m.proofs, retention: m.retention, detector: m.detector, classifier: m.classifier,
+		checkQuota: newQuota(config.Trust), readyAt: make(map[protocol.MemberID]time.Duration), latestUnknown: make(map[protocol.MemberID][]string),
 	}
-	m.followMemberSet()
+	m.forks = &forkTracker{
+		environment: env, chain: m.chain, store: m.store, proofs: m.proofs, detector: m.detector, announcer: m.announcer, reporters: make(map[protocol.MemberID]bool),
+	}
+	m.reader = &pageReader{environment: env, chain: m.chain, store: m.store, proofs: m.proofs, detector: m.detector, announcer: m.announcer, forks: m.forks}
+	m.links = &linkExchange{
+		environment: env, proofs: m.proofs, announcer: m.announcer, reader: m.reader,
+		peersByID: make(map[protocol.MemberID]*peerState), exchangeQuota: newQuota(config.Trust),
+	}
+	m.transfers = &transferExchange{environment: env, chain: m.chain, store: m.store, proofs: m.proofs, detector: m.detector}
+
+	m.proofs.appendEntry = m.announcer.appendEntry
+	m.announcer.queueVerification = m.detector.queueVerification
+	m.detector.sendConflict = m.links.sendConflict
+
+	m.detector.suspectJob.performStep = m.detector.verifySuspect
+	m.detector.comparisonJob.performStep = m.detector.compareNextRecord
+	m.intake.retryJob.performStep = m.intake.retryUnknown
+	m.adoptMemberSet()
 	return m
 }
 
 // AdvanceState does a few milliseconds of work. The returned deadline is now while more can be done at once.
 func (m *Machine) AdvanceState(now time.Duration) Output {
 	m.now = now
-	m.followMemberSet()
+	m.adoptMemberSet()
 	if now >= m.tickStartedAt+minTickInterval {
 		m.startTick()
 	}
-	m.scheduler.runJobs(now, len(m.sampleOrder))
-	m.publishProofs()
-	m.selectSample()
-	if m.appendAnnouncements(); m.hasNewEntry {
-		m.hasNewEntry = false
-		m.wakeReaders()
+	m.scheduler.runJobs(now, m.proofs.latest.GetMemberCount())
+	if head := m.chain.getHead(); head != m.chain.datedHead || m.links.linkCount <= protocol.ComputeFaultLimit(m.proofs.latest.GetMemberCount()) {
+		m.chain.changedAt, m.chain.datedHead = now, head
+	}
+	m.proofs.publishProofs()
+	// The node has not read the logs of the accused, whose requests for a poll have backed off.
+	for _, id := range m.output.Released {
+		m.scheduler.addJob(&m.links.getPeer(id).exchangeJob)
+	}
+	m.links.selectSample()
+	m.announcer.appendAnnouncements()
+	if m.announcer.hasNewEntry {
+		m.announcer.hasNewEntry = false
+		m.links.wakeReaders()
 	}
 	output := m.output
 	output.Deadline, m.output = min(m.scheduler.findDeadline(), m.tickStartedAt+idleTickInterval), Output{}
@@ -160,90 +162,44 @@ func (m *Machine) startTick() {
 		m.chain.changedAt = m.now
 	}
 	m.tickCount, m.tickStartedAt = m.tickCount+1, m.now
-	m.classifyPending()
-	m.compareRefetched()
-	m.reviewAnnouncements()
-	maps.DeleteFunc(m.claims, func(s subject, _ []retainedClaim) bool { return !m.chain.isWithin(s, recentDistance) })
+	m.classifier.classifyPending()
+	if m.chain.hasRefetched && m.now >= m.chain.nextComparisonAt {
+		m.detector.compareRefetched()
+		m.links.rereadClaims()
+	}
+	m.announcer.reviewAnnouncements()
+	m.detector.releaseOldClaims()
 	if m.chain.round > m.chain.reviewedRound+timelyDistance/2 {
 		m.chain.reviewedRound = m.chain.round
-		m.expireEntries()
-		m.releaseOldAnnouncements()
-		m.rewindReaders()
+		m.retention.expireEntries()
+		m.announcer.releaseOldAnnouncements()
+		m.links.rewindReaders()
 	}
 	m.proofs.needsReview = true
-	m.scanFork()
+	m.forks.scanFork()
 	m.store.releaseSubjects()
-	m.announceNearBacklog()
+	m.announcer.announceNearBacklog()
 }
 
-func (m *Machine) followMemberSet() {
+// adoptMemberSet does nothing unless Config.Trust has a new member set.
+func (m *Machine) adoptMemberSet() {
 	latest := m.config.Trust.GetLatestVerifier()
 	if latest == m.proofs.latest {
 		return
 	}
 	m.proofs.latest, m.proofs.needsReview = latest, true
 	for _, stored := range takeSlice(&m.proofs.unknown) {
-		m.RestoreProof(stored)
+		m.proofs.restoreProof(stored)
 	}
 	if start := m.config.Trust.GetTerm(latest).Start; start != nil {
-		m.HandleCommit(&start.Certificate.Header)
+		m.chain.addHeader(&start.Certificate.Header)
 	}
-	if m.intake.hasUnrestored {
-		m.RestoreTable()
+	if m.classifier.hasUnrestored {
+		m.classifier.restoreTable()
 	}
-	m.scheduler.addJob(&m.retryJob)
+	m.scheduler.addJob(&m.intake.retryJob)
 	period := latest.MemberSet.Parameters.GetPeriod()
-	m.intake.entryQuota, m.intake.forwardingQuota = newEntryQuota(period), newEntryQuota(period)
-	m.sampleOrder, m.isSampleCurrent = nil, false
-	for _, index := range rand.New(rand.NewChaCha8(m.config.Secret)).Perm(latest.GetMemberCount()) {
-		m.sampleOrder = append(m.sampleOrder, m.getMember(latest.MemberSet.Members[index].ID))
-	}
-	for _, sender := range m.members {
-		sender.isSampled = false
-	}
-	m.rewindReaders()
-}
-
-func (m *Machine) isOffender(id protocol.MemberID) bool {
-	return m.config.Offenders.ContainsMember(m.now, id)
-}
-
-func (m *Machine) addOffender(id protocol.MemberID) {
-	m.config.Offenders.AddMember(m.now, id)
-	m.isSampleCurrent = false
-}
-
-// appendBounded drops the oldest element of queue beyond maxLength.
-func appendBounded[T any](queue []T, added T, maxLength int) []T {
-	return append(queue[max(0, len(queue)+1-maxLength):], added)
-}
-
-func takeSlice[T any](queue *[]T) []T {
-	taken := *queue
-	*queue = nil
-	return taken
-}
-
-// takeFirst removes the first element of queue, which is not empty, and releases the array after the last.
-func takeFirst[T any](queue *[]T) T {
-	first := (*queue)[0]
-	if *queue = (*queue)[1:]; len(*queue) == 0 {
-		*queue = nil
-	}
-	return first
-}
-
-func addAll(destination, source protocol.Bitmap) protocol.Bitmap {
-	for index := range source.IterateIndexes() {
-		destination.Add(index)
-	}
-	return destination
-}
-
-// findFirst returns the lowest index in bitmap, or -1.
-func findFirst(bitmap protocol.Bitmap) int {
-	for index := range bitmap.IterateIndexes() {
-		return index
-	}
-	return -1
+	m.intake.entryQuota, m.reader.forwardingQuota = newEntryQuota(period), newEntryQuota(period)
+	m.links.shuffleMembers(latest)
+	m.links.rewindReaders()
 }

@@ -46,13 +46,13 @@ func TestProofsFollowMemberSets(t *testing.T) {
 	c.serveProof(0, node, c.buildProof(1))
 	require.Equal(t, []int{1}, node.listAccused(), "expected no second proof against the reinstated member, and one on keys just retired")
 
-	c.advanceHead(next, evidence.RetentionTime, dayRoundCount, 1)
+	c.advanceHead(next, protocol.RetentionTime, dayRoundCount, 1)
 	c.serveProof(0, node, c.buildProof(2))
 	require.Equal(t, []int{1}, node.listAccused(), "expected no new proof on expired keys")
 
 	node.emptyDisk()
 	c.restartNode(node)
-	c.advanceHead(next, evidence.RetentionTime, dayRoundCount, 1)
+	c.advanceHead(next, protocol.RetentionTime, dayRoundCount, 1)
 	c.requireProofs([]int{1})
 }
 
@@ -61,7 +61,7 @@ func TestProofExpiresOnlyAfterADayOfBothTimeAndBatches(t *testing.T) {
 		age        time.Duration
 		batchCount uint64
 		expected   []int
-	}{{30 * evidence.RetentionTime, dayRoundCount - 1, []int{0}}, {evidence.RetentionTime - time.Second, 2 * dayRoundCount, []int{0}}, {evidence.RetentionTime, dayRoundCount, nil}} {
+	}{{30 * protocol.RetentionTime, dayRoundCount - 1, []int{0}}, {protocol.RetentionTime - time.Second, 2 * dayRoundCount, []int{0}}, {protocol.RetentionTime, dayRoundCount, nil}} {
 		c, network := newCurveCluster(t, 4, 1)
 		c.serveProof(0, c.nodes[0], c.buildProof(0))
 		_, next := network.HandOver(testnet.Edit{Reinstated: []protocol.MemberID{2}}, nil)
@@ -75,7 +75,7 @@ func TestProofAgainstRemovedMemberReturnsToAnEmptyDisk(t *testing.T) {
 	c, network := newCurveCluster(t, 10, 1)
 	c.serveProof(0, c.nodes[0], c.buildProof(0))
 	_, next := network.HandOver(testnet.Edit{Leaving: []protocol.MemberID{0}}, convictFirstMember)
-	head := c.advanceHead(next, 2*evidence.RetentionTime, 2*dayRoundCount)
+	head := c.advanceHead(next, 2*protocol.RetentionTime, 2*dayRoundCount)
 	c.nodes[3].emptyDisk()
 	c.restartNode(c.nodes[3])
 	c.nodes[3].HandleCommit(head)
@@ -93,7 +93,7 @@ func TestProofOfEachConvictionReturnsToAnEmptyDisk(t *testing.T) {
 		_, network = network.HandOver(testnet.Edit{Reinstated: []protocol.MemberID{0}}, convictFirstMember)
 		c.advanceHead(network, 0, 0)
 	}
-	head := c.advanceHead(network, 2*evidence.RetentionTime, 2*dayRoundCount)
+	head := c.advanceHead(network, 2*protocol.RetentionTime, 2*dayRoundCount)
 	// The new disk lacks the handovers too, so it first reads proofs that it cannot verify.
 	emptied := c.nodes[1]
 	c.restartWithoutHandovers(emptied)
@@ -136,7 +136,7 @@ func TestNodeThatIsCatchingUpAccusesNobodyOnExpiredKeys(t *testing.T) {
 	const target = 3
 	c, network := newCurveCluster(t, 4, 1)
 	_, next := network.HandOver(testnet.Edit{Reinstated: []protocol.MemberID{2}}, nil)
-	head, restored := c.advanceHead(next, 2*evidence.RetentionTime, 2*dayRoundCount), c.nodes[0]
+	head, restored := c.advanceHead(next, 2*protocol.RetentionTime, 2*dayRoundCount), c.nodes[0]
 	c.splitNodes(1)
 	c.restartWithoutHandovers(restored)
 	for variant := range uint64(2) {
@@ -156,7 +156,7 @@ func TestNodeThatIsCatchingUpAccusesNobodyOnExpiredKeys(t *testing.T) {
 
 func TestConflictIsProvedAfterAStallOfTwoDays(t *testing.T) {
 	c := newModelCluster(t, 4, 1)
-	c.clockOffset = 2 * evidence.RetentionTime
+	c.clockOffset = 2 * protocol.RetentionTime
 	sendPair(protocol.TypeCommit, protocol.TypeSkip)(c, c.nodes[:1], c.nodes[1:])
 	c.requireProofs(c.faultyMembers)
 }
@@ -198,10 +198,10 @@ func TestIsolatedNodeAccusesOnlyOnKeysThatCannotHaveExpired(t *testing.T) {
 	for _, test := range []struct {
 		headAge             time.Duration
 		convicted, expected []int
-	}{{time.Hour, nil, []int{0}}, {2 * evidence.RetentionTime, nil, nil}, {2 * evidence.RetentionTime, []int{0}, []int{0}}} {
+	}{{time.Hour, nil, []int{0}}, {2 * protocol.RetentionTime, nil, nil}, {2 * protocol.RetentionTime, []int{0}, []int{0}}} {
 		c, network := newCurveCluster(t, 4, 1)
 		isolated, _ := c.splitNodes(1)
-		c.advanceHead(network, 10*evidence.RetentionTime, 0, test.convicted...)
+		c.advanceHead(network, 10*protocol.RetentionTime, 0, test.convicted...)
 		c.clockOffset += test.headAge
 		isolated[0].HandleProof(c.buildProof(0))
 		c.runFor(proofTimeout)
@@ -211,7 +211,7 @@ func TestIsolatedNodeAccusesOnlyOnKeysThatCannotHaveExpired(t *testing.T) {
 
 func TestNodeAccusesNobodyWhileOldHeadersKeepArriving(t *testing.T) {
 	c := newModelCluster(t, 4, 3)
-	c.clockOffset = 2 * evidence.RetentionTime
+	c.clockOffset = 2 * protocol.RetentionTime
 	c.restartNode(c.nodes[0])
 	c.onStep = func() { c.recordSeal(uint64(c.now), nil, c.nodes...) }
 	c.nodes[0].HandleProof(c.buildProof(0))
@@ -232,7 +232,7 @@ func TestProofThatNoLongerAccusesIsServedAfterARestart(t *testing.T) {
 
 func TestResumedNodeAccusesNobodyOnExpiredKeys(t *testing.T) {
 	c := newModelCluster(t, 4, 1)
-	c.now += 2 * evidence.RetentionTime
+	c.now += 2 * protocol.RetentionTime
 	c.nodes[0].HandleProof(c.buildProof(0))
 	c.runFor(2 * time.Second)
 	require.Empty(t, c.nodes[0].listAccused(), "before the node can have learned a later header")

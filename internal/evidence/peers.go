@@ -1,8 +1,10 @@
 package evidence
 
 import (
+	"math/rand/v2"
 	"time"
 
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 )
@@ -31,11 +33,25 @@ var exchangeIntervals = [logCount]time.Duration{
 	LogExcessClaims: 3 * time.Second, LogDistantClaims: 6 * time.Second, LogStoredClaims: 6 * time.Second,
 }
 
-// member holds what the machine knows of one member, as a signer and as a peer.
-type member struct {
-	id protocol.MemberID
-	// position is the index in [Machine.members].
-	position int
+// linkExchange selects the sample of peers, and sends each linked peer the pages and polls that are due.
+type linkExchange struct {
+	*environment
+	proofs    *proofTable
+	announcer *announcer
+	reader    *pageReader
+
+	// peers makes iteration over peersByID deterministic.
+	peers         []*peerState
+	peersByID     map[protocol.MemberID]*peerState
+	exchangeQuota *admission.Quota
+	// sampleOrder is a secret permutation of the latest member set.
+	sampleOrder []*peerState
+	linkCount   int
+}
+
+// peerState is the state of the exchange with one member.
+type peerState struct {
+	id       protocol.MemberID
 	isLinked bool
 	linkedAt time.Duration
 	// hasSpoken is set once the peer has sent a frame. The node polls no other peer outside its sample.
@@ -43,7 +59,7 @@ type member struct {
 	// phase is random. It spreads the peers over each interval, and lets a page and a poll share a frame.
 	phase time.Duration
 
-	readers [logCount]reader
+	readers [logCount]logReader
 	// polls holds the peer's unanswered polls, and pageAt the earliest time of each answer.
 	pageAt           [logCount]time.Duration
 	polls            [logCount]*Poll
@@ -58,183 +74,189 @@ type member struct {
 	// hasPolledProofs is set once a poll of LogProofs has arrived on this link.
 	hasPolledProofs bool
 
-	// latestUnknown holds the encodings of the member's latest statements of unknown member sets.
-	latestUnknown []string
-	// readyAt is when the member's messages are within its rates again.
-	readyAt time.Duration
-	// unverified holds the records that verificationJob checks.
-	unverified                             []*record
-	proofJob, exchangeJob, verificationJob job
+	proofJob, exchangeJob job
 }
 
-func (peer *member) computeNextExchange(now time.Duration, log Log) time.Duration {
+func (peer *peerState) computeNextExchange(now time.Duration, log Log) time.Duration {
 	return now + exchangeIntervals[log] - (now+peer.phase)%exchangeIntervals[log]
 }
 
-func (m *Machine) getMember(id protocol.MemberID) *member {
-	if known := m.membersByID[id]; known != nil {
+func (x *linkExchange) getPeer(id protocol.MemberID) *peerState {
+	if known := x.peersByID[id]; known != nil {
 		return known
 	}
-	added := &member{id: id, position: len(m.members), phase: time.Duration((uint64(id)+m.config.Session)*0x9e3779b97f4a7c15>>40) * scanInterval}
-	added.proofJob = job{performStep: func() bool { return m.readUnmetered(added) }}
-	added.exchangeJob = job{owner: id, quota: m.exchangeQuota, performStep: func() bool { return m.exchangeFrames(added) }}
-	added.verificationJob = job{owner: id, quota: m.verificationQuota, performStep: func() bool { return m.verifyQueued(added) }}
-	m.membersByID[id], m.members = added, append(m.members, added)
+	added := &peerState{id: id, phase: time.Duration((uint64(id)+x.config.Session)*0x9e3779b97f4a7c15>>40) * scanInterval}
+	added.proofJob = job{performStep: func() bool { return x.reader.readUnmetered(added) }}
+	added.exchangeJob = job{owner: id, quota: x.exchangeQuota, performStep: func() bool { return x.exchangeFrames(added) }}
+	x.peersByID[id], x.peers = added, append(x.peers, added)
 	return added
 }
 
-// HandleLinkState reports each new link to a peer, and the loss of the last one.
-func (m *Machine) HandleLinkState(id protocol.MemberID, isLinked bool) {
-	if id == m.config.Self {
+func (x *linkExchange) setLinkState(id protocol.MemberID, isLinked bool) {
+	if id == x.config.Self {
 		return
 	}
-	peer := m.getMember(id)
+	peer := x.getPeer(id)
 	if isLinked && !peer.isLinked {
-		m.linkCount++
+		x.linkCount++
 	} else if !isLinked && peer.isLinked {
-		m.linkCount--
+		x.linkCount--
 	}
-	peer.isLinked, peer.pollRequestAt, peer.pollRequestCount, m.isSampleCurrent = isLinked, 0, 0, false
+	peer.isLinked, peer.pollRequestAt, peer.pollRequestCount, x.isSampleCurrent = isLinked, 0, 0, false
 	peer.notifiedProofEnd, peer.proofNoticeAt, peer.hasPolledProofs = 0, 0, false
 	for log := range peer.readers {
 		peer.readers[log].isPolling, peer.readers[log].pollAt = false, 0
 	}
 	// A poll of a process that has ended must not pass for that of its successor, which polls only if it is spoken to.
-	peer.needsPollRequest, peer.linkedAt, peer.pageAt = true, m.now, [logCount]time.Duration{}
-	m.scheduler.addJob(&peer.exchangeJob)
+	peer.needsPollRequest, peer.linkedAt, peer.pageAt = true, x.now, [logCount]time.Duration{}
+	x.scheduler.addJob(&peer.exchangeJob)
 }
 
-func (m *Machine) selectSample() {
-	if m.isSampleCurrent {
+// shuffleMembers draws the order from which the sample of the member set of latest is taken.
+func (x *linkExchange) shuffleMembers(latest *protocol.Verifier) {
+	x.sampleOrder, x.isSampleCurrent = nil, false
+	for _, index := range rand.New(rand.NewChaCha8(x.config.Secret)).Perm(latest.GetMemberCount()) {
+		x.sampleOrder = append(x.sampleOrder, x.getPeer(latest.MemberSet.Members[index].ID))
+	}
+	for _, peer := range x.peers {
+		peer.isSampled = false
+	}
+}
+
+func (x *linkExchange) selectSample() {
+	if x.isSampleCurrent {
 		return
 	}
 	sampledCount := 0
-	for _, peer := range m.sampleOrder {
+	for _, peer := range x.sampleOrder {
 		wasSampled := peer.isSampled
-		if peer.isSampled = sampledCount < sampleSize && peer.isLinked && !m.proofs.isAccused(peer.id) && !m.isOffender(peer.id); peer.isSampled {
+		peer.isSampled = sampledCount < sampleSize && peer.isLinked && !x.proofs.isAccused(peer.id) && !x.isOffender(peer.id)
+		if peer.isSampled {
 			sampledCount++
 		}
 		if peer.isSampled && !wasSampled {
-			m.scheduler.addJob(&peer.exchangeJob)
+			x.scheduler.addJob(&peer.exchangeJob)
 		}
 	}
-	m.isSampleCurrent = true
+	x.isSampleCurrent = true
 }
 
 // wakeReaders follows an append to a shared log.
-func (m *Machine) wakeReaders() {
-	for _, peer := range m.members {
+func (x *linkExchange) wakeReaders() {
+	for _, peer := range x.peers {
 		for log, poll := range peer.polls {
-			needsPoll := poll == nil && Log(log) >= LogClaims && !m.logs[log].isEmpty() && peer.exchangeJob.dueAt == 0
-			needsNotice := Log(log) == LogProofs && peer.notifiedProofEnd < m.logs[log].end && peer.proofNoticeAt == 0
-			if needsPoll || needsNotice || poll != nil && poll.Cursor.End < m.logs[log].end {
-				m.scheduler.addJob(&peer.exchangeJob)
+			needsPoll := poll == nil && Log(log) >= LogClaims && !x.announcer.logs[log].isEmpty() && peer.exchangeJob.dueAt == 0
+			needsNotice := Log(log) == LogProofs && peer.notifiedProofEnd < x.announcer.logs[log].end && peer.proofNoticeAt == 0
+			if needsPoll || needsNotice || poll != nil && poll.Cursor.End < x.announcer.logs[log].end {
+				x.scheduler.addJob(&peer.exchangeJob)
 			}
 		}
 	}
 }
 
-// HandleFrame takes a frame that the link has authenticated as sent by from. It verifies no signature.
-func (m *Machine) HandleFrame(now time.Duration, from protocol.MemberID, encoded []byte) {
-	m.now = now
-	peer := m.getMember(from)
+func (x *linkExchange) handleFrame(now time.Duration, from protocol.MemberID, encoded []byte) {
+	x.now = now
+	peer := x.getPeer(from)
 	var frame Frame
 	if codec.Decode(encoded, &frame) == nil {
 		peer.hasSpoken = true
-		peer.storePolls(frame.Polls, m.config.Session)
-		m.handlePages(peer, &frame)
+		peer.storePolls(frame.Polls, x.config.Session)
+		x.reader.handlePages(peer, &frame)
 	} else {
-		m.addOffender(from)
+		x.addOffender(from)
 	}
-	m.scheduler.addJob(&peer.exchangeJob)
+	x.scheduler.addJob(&peer.exchangeJob)
 }
 
-func (peer *member) storePolls(polls []Poll, session uint64) {
+func (peer *peerState) storePolls(polls []Poll, session uint64) {
 	for _, poll := range polls {
 		peer.hasPolledProofs = peer.hasPolledProofs || poll.Log == LogProofs
 		if poll.Cursor.Session != session {
 			poll.Cursor = Cursor{Session: session}
 		}
-		if peer.polls[poll.Log], peer.pollRequestCount = &poll, 0; poll.Log == LogConflicts {
+		peer.polls[poll.Log], peer.pollRequestCount = &poll, 0
+		if poll.Log == LogConflicts {
 			peer.conflicts.removeRead(&poll.Cursor)
 		}
 	}
 }
 
 // getLog returns the entries of log that peer reads.
-func (m *Machine) getLog(peer *member, log Log) *entryLog {
+func (x *linkExchange) getLog(peer *peerState, log Log) *entryLog {
 	if log == LogConflicts {
 		return &peer.conflicts
 	}
-	return &m.logs[log]
+	return &x.announcer.logs[log]
 }
 
 // exchangeFrames reads a part of peer's pages, and then sends the pages and polls that are due.
-func (m *Machine) exchangeFrames(peer *member) (hasMore bool) {
-	if m.isOffender(peer.id) {
-		peer.readers, peer.conflicts.entries = [logCount]reader{}, nil
+func (x *linkExchange) exchangeFrames(peer *peerState) (hasMore bool) {
+	if x.isOffender(peer.id) {
+		peer.readers, peer.conflicts.entries = [logCount]logReader{}, nil
 		return false
 	}
-	hasMore = m.readMetered(peer)
+	hasMore = x.reader.readMetered(peer)
 	if !peer.isLinked {
 		return hasMore
 	}
 	frame := Frame{}
 	lacksPoll, hasEntries := false, false
 	for log := range logCount {
-		source := m.getLog(peer, log)
+		source := x.getLog(peer, log)
 		// An accused peer is one of the f, and needs only the proofs.
-		if source.isEmpty() || log != LogProofs && m.proofs.isAccused(peer.id) {
+		if source.isEmpty() || log != LogProofs && x.proofs.isAccused(peer.id) {
 			continue
 		}
-		if poll := peer.polls[log]; poll != nil && (poll.Cursor.End < source.end || len(poll.Cursor.Gaps) > 0) && m.scheduler.hasReached(&peer.exchangeJob, peer.pageAt[log]) {
-			m.answerPoll(peer, source, poll, &frame)
+		if poll := peer.polls[log]; poll != nil && (poll.Cursor.End < source.end || len(poll.Cursor.Gaps) > 0) && x.scheduler.hasReached(&peer.exchangeJob, peer.pageAt[log]) {
+			x.answerPoll(peer, source, poll, &frame)
 		}
 		if !log.isSampled() {
 			hasEntries, lacksPoll = true, lacksPoll || peer.polls[log] == nil
 		}
 	}
-	if frame.IsPollRequested = hasEntries && peer.needsPollRequest || lacksPoll && m.scheduler.hasReached(&peer.exchangeJob, peer.pollRequestAt); frame.IsPollRequested {
-		peer.pollRequestAt = m.now + pollTimeout<<min(peer.pollRequestCount, maxBackoffCount)
+	frame.IsPollRequested = hasEntries && peer.needsPollRequest || lacksPoll && x.scheduler.hasReached(&peer.exchangeJob, peer.pollRequestAt)
+	if frame.IsPollRequested {
+		peer.pollRequestAt = x.now + pollTimeout<<min(peer.pollRequestCount, maxBackoffCount)
 		peer.pollRequestCount, peer.needsPollRequest = peer.pollRequestCount+1, false
-		m.scheduler.scheduleJob(&peer.exchangeJob, peer.pollRequestAt)
+		x.scheduler.scheduleJob(&peer.exchangeJob, peer.pollRequestAt)
 	}
-	m.addProofNotice(peer, &frame)
-	if m.addPolls(peer, &frame); frame.IsPollRequested || len(frame.Polls)+len(frame.Pages) > 0 {
-		m.sendFrame(peer, &frame)
+	x.addProofNotice(peer, &frame)
+	x.reader.addPolls(peer, &frame)
+	if frame.IsPollRequested || len(frame.Polls)+len(frame.Pages) > 0 {
+		x.sendFrame(peer, &frame)
 	}
 	return hasMore
 }
 
 // addProofNotice asks peer to read LogProofs once, so that no proof depends on the samples. The notice is a page with PollNumber 0.
-func (m *Machine) addProofNotice(peer *member, frame *Frame) {
-	end := m.logs[LogProofs].end
+func (x *linkExchange) addProofNotice(peer *peerState, frame *Frame) {
+	end := x.announcer.logs[LogProofs].end
 	if peer.notifiedProofEnd == end {
 		return
 	}
 	if peer.proofNoticeAt == 0 {
-		peer.proofNoticeAt = m.now + proofNoticeDelay
+		peer.proofNoticeAt = x.now + proofNoticeDelay
 	}
 	if len(frame.Pages) == int(logCount) {
-		peer.proofNoticeAt = max(peer.proofNoticeAt, m.now+scanInterval)
+		peer.proofNoticeAt = max(peer.proofNoticeAt, x.now+scanInterval)
 	}
-	if !m.scheduler.hasReached(&peer.exchangeJob, peer.proofNoticeAt) {
+	if !x.scheduler.hasReached(&peer.exchangeJob, peer.proofNoticeAt) {
 		return
 	}
 	// On a new link, the held poll may be that of a process that has ended.
-	if (peer.polls[LogProofs] == nil || !peer.hasPolledProofs) && !m.proofs.isAccused(peer.id) {
+	if (peer.polls[LogProofs] == nil || !peer.hasPolledProofs) && !x.proofs.isAccused(peer.id) {
 		frame.Pages = append(frame.Pages, Page{Log: LogProofs})
 	}
 	peer.notifiedProofEnd, peer.proofNoticeAt = end, 0
 }
 
 // answerPoll adds the newest unread entries of source to frame. If all are obsolete, it only advances the cursor of poll.
-func (m *Machine) answerPoll(peer *member, source *entryLog, poll *Poll, frame *Frame) {
+func (x *linkExchange) answerPoll(peer *peerState, source *entryLog, poll *Poll, frame *Frame) {
 	page := Page{Log: poll.Log, PollNumber: poll.Number}
 	source.readEntries(&poll.Cursor, func(e *entry) bool {
-		m.scheduler.cost += entryCost
+		x.scheduler.cost += entryCost
 		switch e.isSent = true; {
-		case m.proofs.isObsolete(e):
+		case x.proofs.isObsolete(e):
 		case e.fork != nil:
 			page.Fork = e.fork
 		case poll.Log >= LogClaims:
@@ -246,24 +268,51 @@ func (m *Machine) answerPoll(peer *member, source *entryLog, poll *Poll, frame *
 		}
 		return page.countEntries() < maxPageLengths[poll.Log]
 	})
-	if page.Cursor = poll.Cursor; page.countEntries() == 0 {
+	page.Cursor = poll.Cursor
+	if page.countEntries() == 0 {
 		return
 	}
-	if frame.Pages, peer.polls[poll.Log] = append(frame.Pages, page), nil; !poll.Log.isSampled() {
-		peer.pollRequestAt = m.now + pollTimeout
+	frame.Pages, peer.polls[poll.Log] = append(frame.Pages, page), nil
+	if !poll.Log.isSampled() {
+		peer.pollRequestAt = x.now + pollTimeout
 	}
 	// Except on a new link, a backlog of distant claims comes from a flood.
-	if poll.Log >= LogClaims && len(page.Cursor.Gaps) == 0 || poll.Log == LogStoredClaims || poll.Log == LogDistantClaims && m.now > peer.linkedAt+pollTimeout {
-		peer.pageAt[poll.Log] = peer.computeNextExchange(m.now, poll.Log)
-	} else if m.proofs.isAccused(peer.id) {
-		peer.pageAt[poll.Log] = m.now + pollTimeout
+	if poll.Log >= LogClaims && len(page.Cursor.Gaps) == 0 || poll.Log == LogStoredClaims || poll.Log == LogDistantClaims && x.now > peer.linkedAt+pollTimeout {
+		peer.pageAt[poll.Log] = peer.computeNextExchange(x.now, poll.Log)
+	} else if x.proofs.isAccused(peer.id) {
+		peer.pageAt[poll.Log] = x.now + pollTimeout
 	}
 }
 
-func (m *Machine) sendFrame(peer *member, frame codec.Value) {
+func (x *linkExchange) sendFrame(peer *peerState, frame codec.Value) {
 	encoded := codec.Encode(frame)
-	m.scheduler.cost += frameCost + time.Duration(len(encoded))*byteCost
-	m.statistics.FrameCount++
-	m.statistics.ByteCount += len(encoded)
-	m.output.Sends = append(m.output.Sends, Send{To: peer.id, Frame: encoded})
+	x.scheduler.cost += frameCost + time.Duration(len(encoded))*byteCost
+	x.statistics.FrameCount++
+	x.statistics.ByteCount += len(encoded)
+	x.output.Sends = append(x.output.Sends, Send{To: peer.id, Frame: encoded})
+}
+
+// sendConflict implements [detector.sendConflict].
+func (x *linkExchange) sendConflict(claimant protocol.MemberID, r *record) {
+	peer := x.getPeer(claimant)
+	// The records of one sum share an entry.
+	entries := peer.conflicts.entries
+	last := len(entries) - 1
+	isQueued := last >= 0 && !entries[last].isSent && entries[last].records[0].verified == r.verified
+	if !isQueued && len(entries) < maxConflictCount {
+		peer.conflicts.appendEntry(entry{log: LogConflicts, records: []*record{r}}, x.proofs.isObsolete)
+		x.scheduler.addJob(&peer.exchangeJob)
+	}
+}
+
+// rewindReaders reads the logs again that had entries of a member set or round that the node had not reached.
+func (x *linkExchange) rewindReaders() {
+	for _, peer := range x.peers {
+		for log := range peer.readers {
+			if peer.readers[log].needsRewind {
+				peer.readers[log] = logReader{isNotified: Log(log) == LogProofs}
+				x.scheduler.addJob(&peer.exchangeJob)
+			}
+		}
+	}
 }

@@ -8,26 +8,8 @@ import (
 	"laketon.example/laketon/internal/protocol/codec"
 )
 
-// RetentionTime is how long a statement is kept, and how long retired keys can convict, while batches are certified.
-const RetentionTime = 24 * time.Hour
-
 // catchUpTimeout is how long a node that is linked to an honest member takes to learn of a later header.
 const catchUpTimeout = 3 * time.Second
-
-func countRetainedBatches(parameters protocol.Parameters) int64 {
-	return int64(RetentionTime / parameters.GetPeriod())
-}
-
-// IsTermExpired reports whether head follows the end of term by more than RetentionTime and by more than
-// that time's count of batches. A shutdown or a wrong clock therefore expires no key.
-func IsTermExpired(term protocol.Term, head *protocol.Header) bool {
-	if term.End == nil {
-		return false
-	}
-	last := &term.End.Certificate.Header
-	return head.TimeUnixMillis-last.TimeUnixMillis > RetentionTime.Milliseconds() &&
-		head.Batch > last.Batch+uint64(countRetainedBatches(term.End.Update.Parameters))
-}
 
 // Proof is verified evidence.
 type Proof struct {
@@ -55,10 +37,12 @@ type heldProof struct {
 
 // proofTable holds one proof for each member and member set. It keeps those on which a header has convicted permanently.
 type proofTable struct {
-	trust  *protocol.TrustStore
-	chain  *chainView
-	latest *protocol.Verifier
-	held   []*heldProof
+	*environment
+	// appendEntry passes a proof to the peers.
+	appendEntry func(entry)
+	chain       *chainView
+	latest      *protocol.Verifier
+	held        []*heldProof
 	// unknown holds restored proofs of member sets that the node has yet to learn again.
 	unknown []Proof
 	// proved is the union of heldProof.accused for each set number.
@@ -82,7 +66,7 @@ func (table *proofTable) canAccuse(verifier *protocol.Verifier, index int) bool 
 	}
 	id := set.Members[index].ID
 	// A member gets no further proof in the sets that inherit its conviction.
-	if proof := table.accusations[id]; proof != nil && proof.verifier.MemberSet.Number < set.Number && isConvictedIn(table.trust, table.chain.getHead(), set.Number-1, id) {
+	if proof := table.accusations[id]; proof != nil && proof.verifier.MemberSet.Number < set.Number && isConvictedIn(table.config.Trust, table.chain.getHead(), set.Number-1, id) {
 		return table.isReinstated(proof.verifier, id)
 	}
 	return !table.isVoid(verifier, id)
@@ -99,14 +83,14 @@ func (table *proofTable) canAccuseAny(verifier *protocol.Verifier, indexes proto
 
 // isReinstated reports whether a member set after that of verifier has reinstated id.
 func (table *proofTable) isReinstated(verifier *protocol.Verifier, id protocol.MemberID) bool {
-	return table.trust.FindReinstatement(id, verifier.MemberSet.Number) != 0
+	return table.config.Trust.FindReinstatement(id, verifier.MemberSet.Number) != 0
 }
 
 // isVoid reports whether a proof in verifier's member set has not convicted id, and no longer can.
 func (table *proofTable) isVoid(verifier *protocol.Verifier, id protocol.MemberID) bool {
 	head := table.chain.getHead()
-	return verifier != table.latest && (table.isReinstated(verifier, id) || head != nil && IsTermExpired(table.trust.GetTerm(verifier), head)) &&
-		!HasConvicted(table.trust, head, verifier, id)
+	return verifier != table.latest && (table.isReinstated(verifier, id) || head != nil && protocol.IsTermExpired(table.config.Trust.GetTerm(verifier), head)) &&
+		!HasConvicted(table.config.Trust, head, verifier, id)
 }
 
 // isConvictedIn reports whether the last known header of a member set lists id as convicted.
@@ -124,7 +108,7 @@ func isConvictedIn(trust *protocol.TrustStore, head *protocol.Header, setNumber 
 func HasConvicted(trust *protocol.TrustStore, head *protocol.Header, verifier *protocol.Verifier, id protocol.MemberID) bool {
 	term, handovers := trust.GetTerm(verifier), trust.ListHandovers()
 	for number := verifier.MemberSet.Number; !isConvictedIn(trust, head, number, id); number++ {
-		if int(number) >= len(handovers) || slices.Contains(handovers[number].Update.Reinstated, id) || IsTermExpired(term, &handovers[number].Certificate.Header) {
+		if int(number) >= len(handovers) || slices.Contains(handovers[number].Update.Reinstated, id) || protocol.IsTermExpired(term, &handovers[number].Certificate.Header) {
 			return false
 		}
 	}
@@ -148,18 +132,18 @@ func (table *proofTable) addProof(verifier *protocol.Verifier, evidence *protoco
 
 func (table *proofTable) holdProof(verifier *protocol.Verifier, evidence *protocol.Evidence, accused protocol.Bitmap) {
 	number := verifier.MemberSet.Number
-	if accused = accused.Subtract(table.proved[number]); findFirst(accused) < 0 {
+	accused = accused.Subtract(table.proved[number])
+	if findFirst(accused) < 0 {
 		return
 	}
 	table.proved[number], table.hasChanged = addAll(accused.Clone(), table.proved[number]), true
 	table.held = append(table.held, &heldProof{evidence: evidence, verifier: verifier, accused: accused})
 }
 
-// RestoreProof takes a proof that an earlier process stored. It verifies nothing. The next output has its accusations.
-func (m *Machine) RestoreProof(stored Proof) {
-	verifier, err := m.config.Trust.FindVerifier(stored.Evidence.First.MemberSetHash)
+func (table *proofTable) restoreProof(stored Proof) {
+	verifier, err := table.config.Trust.FindVerifier(stored.Evidence.First.MemberSetHash)
 	if err != nil {
-		m.proofs.unknown = append(m.proofs.unknown, stored)
+		table.unknown = append(table.unknown, stored)
 		return
 	}
 	accused := protocol.NewBitmap(verifier.GetMemberCount())
@@ -168,37 +152,29 @@ func (m *Machine) RestoreProof(stored Proof) {
 			accused.Add(index)
 		}
 	}
-	m.proofs.holdProof(verifier, stored.Evidence, accused)
+	table.holdProof(verifier, stored.Evidence, accused)
 }
 
-// mayHaveExpired reports whether the node may still be catching up, and last knew verifier's member set in office over RetentionTime ago.
-func (m *Machine) mayHaveExpired(verifier *protocol.Verifier) bool {
-	headTime := m.config.Trust.GetGenesis().StartTimeUnixMillis
-	if head := m.chain.getHead(); head != nil {
+// mayHaveExpired reports whether the node may still be catching up, and last knew verifier's member set in office over protocol.RetentionTime ago.
+func (table *proofTable) mayHaveExpired(verifier *protocol.Verifier) bool {
+	headTime := table.config.Trust.GetGenesis().StartTimeUnixMillis
+	if head := table.chain.getHead(); head != nil {
 		headTime = head.TimeUnixMillis
 	}
-	inOfficeAt, isRetired := m.config.Trust.GetTerm(verifier).GetRetirementTime()
+	inOfficeAt, isRetired := table.config.Trust.GetTerm(verifier).GetRetirementTime()
 	if !isRetired {
 		inOfficeAt = headTime
 	}
-	headAgeMillis := m.config.ReadUnixMillis() - headTime
-	if m.proofs.provedAge != nil {
-		headAgeMillis = min(headAgeMillis, m.proofs.provedAge.Milliseconds())
+	headAgeMillis := table.config.ReadUnixMillis() - headTime
+	if table.provedAge != nil {
+		headAgeMillis = min(headAgeMillis, table.provedAge.Milliseconds())
 	}
-	return m.now < m.chain.changedAt+catchUpTimeout && headAgeMillis >= time.Minute.Milliseconds() && headTime+headAgeMillis-inOfficeAt > RetentionTime.Milliseconds()
+	return table.now < table.chain.changedAt+catchUpTimeout && headAgeMillis >= time.Minute.Milliseconds() && headTime+headAgeMillis-inOfficeAt > protocol.RetentionTime.Milliseconds()
 }
 
-// SetProvedAge states that no header after the latest of [Machine.HandleCommit] was certified more than age ago.
-// It holds until the next call, and nil states nothing.
-func (m *Machine) SetProvedAge(age *time.Duration) { m.proofs.provedAge = age }
-
-// ListProvisionalProofs returns the proofs on which the node accuses nobody, because a header
-// that it lacks may have expired their keys. The caller must not modify the result.
-func (m *Machine) ListProvisionalProofs() []Proof { return m.proofs.provisional }
-
 // reviewProof deletes proof for the members for which it is void, and accuses the others on it. It publishes the accusations that previous lacks.
-func (m *Machine) reviewProof(proof *heldProof, previous map[protocol.MemberID]*heldProof) {
-	table, set := &m.proofs, proof.verifier.MemberSet
+func (table *proofTable) reviewProof(proof *heldProof, previous map[protocol.MemberID]*heldProof) {
+	set := proof.verifier.MemberSet
 	var added, withheld []protocol.MemberID
 	for index := range proof.accused.IterateIndexes() {
 		switch id := set.Members[index].ID; {
@@ -209,7 +185,7 @@ func (m *Machine) reviewProof(proof *heldProof, previous map[protocol.MemberID]*
 		case table.isAccused(id) || table.isReinstated(proof.verifier, id):
 		case previous[id] == proof:
 			table.accusations[id] = proof
-		case !m.mayHaveExpired(proof.verifier) || HasConvicted(table.trust, m.chain.getHead(), proof.verifier, id):
+		case !table.mayHaveExpired(proof.verifier) || HasConvicted(table.config.Trust, table.chain.getHead(), proof.verifier, id):
 			table.accusations[id], added = proof, append(added, id)
 		default:
 			withheld = append(withheld, id)
@@ -219,20 +195,16 @@ func (m *Machine) reviewProof(proof *heldProof, previous map[protocol.MemberID]*
 		table.provisional = append(table.provisional, Proof{Evidence: proof.evidence, Accused: withheld})
 	}
 	if len(added) > 0 {
-		m.output.Proofs = append(m.output.Proofs, Proof{Evidence: proof.evidence, Accused: added})
+		table.output.Proofs = append(table.output.Proofs, Proof{Evidence: proof.evidence, Accused: added})
 	}
 	if !proof.isLogged || len(added) > 0 {
 		proof.isLogged = true
-		m.appendEntry(entry{log: LogProofs, proof: proof})
+		table.appendEntry(entry{log: LogProofs, proof: proof})
 	}
 }
 
 // publishProofs derives the accusations anew after each new proof, and once in a tick.
-func (m *Machine) publishProofs() {
-	table := &m.proofs
-	if head := m.chain.getHead(); head != m.chain.datedHead || m.linkCount <= protocol.ComputeFaultLimit(table.latest.GetMemberCount()) {
-		m.chain.changedAt, m.chain.datedHead = m.now, head
-	}
+func (table *proofTable) publishProofs() {
 	if !table.needsReview && !table.hasChanged {
 		return
 	}
@@ -240,34 +212,28 @@ func (m *Machine) publishProofs() {
 	table.provisional = nil
 	table.accusations, table.needsReview = make(map[protocol.MemberID]*heldProof, len(previous)), false
 	table.held = slices.DeleteFunc(table.held, func(proof *heldProof) bool {
-		m.reviewProof(proof, previous)
+		table.reviewProof(proof, previous)
 		return findFirst(proof.accused) < 0
 	})
 	for id, proof := range previous {
 		if table.accusations[id] != proof {
-			m.output.Released = append(m.output.Released, id)
-			// The node has not read the logs of the accused, whose requests for a poll have backed off.
-			peer := m.getMember(id)
-			m.scheduler.addJob(&peer.exchangeJob)
+			table.output.Released = append(table.output.Released, id)
 		}
 	}
-	m.isSampleCurrent = m.isSampleCurrent && len(m.output.Proofs)+len(m.output.Released) == 0
-	m.output.HasProofChange, table.hasChanged = table.hasChanged, false
+	slices.Sort(table.output.Released)
+	table.isSampleCurrent = table.isSampleCurrent && len(table.output.Proofs)+len(table.output.Released) == 0
+	table.output.HasProofChange, table.hasChanged = table.hasChanged, false
 }
 
-// HandleProof takes a verified proof that the node acts on.
-func (m *Machine) HandleProof(proof *protocol.Evidence) {
-	if verifier, err := m.config.Trust.FindVerifier(proof.First.MemberSetHash); err == nil {
-		m.proofs.addProof(verifier, proof)
-	}
-}
-
-// ListProofs returns all proofs that the node keeps, in order of arrival. They
-// include that of every conviction, also of members since removed or reinstated.
-func (m *Machine) ListProofs() []Proof {
-	proofs := make([]Proof, len(m.proofs.held))
-	for index, proof := range m.proofs.held {
+func (table *proofTable) listProofs() []Proof {
+	proofs := make([]Proof, len(table.held))
+	for index, proof := range table.held {
 		proofs[index] = Proof{Evidence: proof.evidence, Accused: proof.verifier.MemberSet.ListIDs(proof.accused)}
 	}
-	return append(proofs, m.proofs.unknown...)
+	return append(proofs, table.unknown...)
+}
+
+// isExpired reports whether each signer of r is proved faulty already, is reinstated, or signed with keys that have expired.
+func (table *proofTable) isExpired(r *record) bool {
+	return !table.canAccuseAny(r.verifier, listSigners(r))
 }

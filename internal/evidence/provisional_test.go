@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -47,8 +46,8 @@ func TestMinorityHasProvisionalProofAfterADayWithoutBatches(t *testing.T) {
 
 func TestProvedAgeWithinADayMakesProvisionalProofOrdinary(t *testing.T) {
 	c, minority := proveInMinority(t, 25*time.Hour)
-	minority[0].SetProvedAge(new(evidence.RetentionTime))
-	minority[1].SetProvedAge(new(evidence.RetentionTime + time.Millisecond))
+	minority[0].SetProvedAge(new(protocol.RetentionTime))
+	minority[1].SetProvedAge(new(protocol.RetentionTime + time.Millisecond))
 	c.runFor(time.Second)
 	require.True(t, minority[0].accused[0])
 	require.Empty(t, minority[0].ListProvisionalProofs())

@@ -25,31 +25,23 @@ func newEntryQuota(period time.Duration) *admission.Quota {
 	return admission.NewQuota(admission.Rate{PerSecond: entryRate.PerSecond * max(1, float64(referencePeriod)/float64(period)), Burst: entryRate.Burst}, admission.Rate{})
 }
 
-// chargeSender postpones the end of [Machine.IsThrottled] for id, if cost exceeds its share of quota.
-func (m *Machine) chargeSender(id protocol.MemberID, quota *admission.Quota, cost int) {
-	if delay := quota.ChargeCost(m.now, id, cost); delay > 0 {
-		sender := m.getMember(id)
-		sender.readyAt = max(sender.readyAt, m.now+delay)
-	}
-}
-
-// IsThrottled reports whether the caller must postpone the messages of sender id, which
-// has exceeded its rate or has too many checks waiting. The machine itself refuses no message.
-func (m *Machine) IsThrottled(now time.Duration, id protocol.MemberID) bool {
-	sender := m.getMember(id)
-	return now < sender.readyAt || len(sender.unverified) > maxUnverifiedCount
-}
-
 // ComputeQuotas returns how many entries a table of limitSize bytes holds for each of memberCount senders, and for the node.
 func ComputeQuotas(limitSize int64, memberCount int) (senderQuota, nodeQuota int) {
 	nodeQuota = int(limitSize / int64(entrySize+memberCount/8) / 4)
 	return max(1, 3*nodeQuota/memberCount), max(1, nodeQuota)
 }
 
+// retention deletes the entries that exceed a quota, or can convict nobody.
+type retention struct {
+	*environment
+	store  *store
+	proofs *proofTable
+}
+
 // enforceQuota follows the addition of an entry of id. It deletes up to two, so that a table above a lowered limit shrinks.
-func (m *Machine) enforceQuota(id protocol.MemberID) {
-	usedSize, limitSize := m.config.Table.GetSizes()
-	senderQuota, nodeQuota := ComputeQuotas(limitSize, m.proofs.latest.GetMemberCount())
+func (policy *retention) enforceQuota(id protocol.MemberID) {
+	usedSize, limitSize := policy.config.Table.GetSizes()
+	senderQuota, nodeQuota := ComputeQuotas(limitSize, policy.proofs.latest.GetMemberCount())
 	computeLoad := func(o *owner) float64 {
 		if o.id == nodeOwner {
 			return float64(o.entryCount) / float64(nodeQuota)
@@ -58,47 +50,42 @@ func (m *Machine) enforceQuota(id protocol.MemberID) {
 	}
 	// usedSize lags the deletions, so only a clear excess causes the second.
 	for _, maxUsedSize := range []int64{limitSize, limitSize + limitSize/64} {
-		loser := m.store.getOwner(id)
+		loser := policy.store.getOwner(id)
 		if computeLoad(loser) <= 1 {
 			if usedSize <= maxUsedSize {
 				return
 			}
 			// Former members, large entries or sparse pages have filled the table, although each owner is within its quota.
-			loser = slices.MaxFunc(m.store.ownerList, func(a, b *owner) int { return cmp.Compare(computeLoad(a), computeLoad(b)) })
+			loser = slices.MaxFunc(policy.store.ownerList, func(a, b *owner) int { return cmp.Compare(computeLoad(a), computeLoad(b)) })
 		}
-		m.evictOldest(loser.id)
+		policy.evictOldest(loser.id)
 	}
 }
 
-func (m *Machine) evictOldest(id protocol.MemberID) {
-	key := m.store.findOldestKey(id)
+func (policy *retention) evictOldest(id protocol.MemberID) {
+	key := policy.store.findOldestKey(id)
 	if key == nil {
 		return
 	}
-	receivedAtUnixMillis := m.store.removeEntry(id, key)
-	if m.config.ReadUnixMillis()-receivedAtUnixMillis >= RetentionTime.Milliseconds() {
+	receivedAtUnixMillis := policy.store.removeEntry(id, key)
+	if policy.config.ReadUnixMillis()-receivedAtUnixMillis >= protocol.RetentionTime.Milliseconds() {
 		return
 	}
-	m.statistics.EarlyEvictionCount++
-	if id != nodeOwner && !slices.Contains(m.output.OverQuota, id) {
-		m.output.OverQuota = append(m.output.OverQuota, id)
+	policy.statistics.EarlyEvictionCount++
+	if id != nodeOwner && !slices.Contains(policy.output.OverQuota, id) {
+		policy.output.OverQuota = append(policy.output.OverQuota, id)
 	}
 }
 
 // expireEntries deletes the oldest entries of each owner while they can convict nobody.
-func (m *Machine) expireEntries() {
-	for _, o := range m.store.ownerList {
+func (policy *retention) expireEntries() {
+	for _, o := range policy.store.ownerList {
 		for count := 0; count < maxExpiredCount && o.entryCount > 0; count++ {
-			oldest := m.store.findRecord(m.store.findOldestKey(o.id))
-			if oldest == nil || !m.isExpired(oldest) {
+			oldest := policy.store.findRecord(policy.store.findOldestKey(o.id))
+			if oldest == nil || !policy.proofs.isExpired(oldest) {
 				break
 			}
-			m.store.removeRecord(oldest)
+			policy.store.removeRecord(oldest)
 		}
 	}
-}
-
-// isExpired reports whether each signer of r is proved faulty already, is reinstated, or signed with keys that have expired.
-func (m *Machine) isExpired(r *record) bool {
-	return !m.proofs.canAccuseAny(r.verifier, listSigners(r))
 }

@@ -137,3 +137,18 @@ func TestInvalidVotesDisplaceNoHalfThatConflictsWithACertificate(t *testing.T) {
 	c.sendInvalid(0, protocol.TypePrepare, round, 20, node)
 	c.requireProofs(c.faultyMembers)
 }
+
+func TestForwardedProposalsDisplaceNothingThatTheirSignerDelivered(t *testing.T) {
+	c := newModelCluster(t, 4, 3)
+	node := c.nodes[0]
+	senderQuota := c.limitTable(node)
+	c.sendStatement(0, c.buildStatement(protocol.TypeCommit, 1000, 0), node)
+	for offset := range uint64(2 * senderQuota) {
+		proposal := c.buildMessage(0, c.buildStatement(protocol.TypeProposal, 2000+offset, 0)).(*wire.Proposal)
+		deliverMessage(1, &wire.ForwardedProposal{Coordinator: 0, Proposal: *proposal}, node)
+	}
+	c.restartNode(node)
+	node.RequireConsistentTable(t)
+	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, 1000, 0), node)
+	c.requireProofs([]int{0})
+}

@@ -38,7 +38,8 @@ func (received *Received) Transcode(c *codec.Codec) {
 	} else if received.CitedSigner != nil {
 		tag = receivedCited
 	}
-	if c.Uint8(&tag); c.IsDecoding() {
+	c.Uint8(&tag)
+	if c.IsDecoding() {
 		*received = Received{From: received.From}
 	}
 	switch tag {
@@ -52,7 +53,8 @@ func (received *Received) Transcode(c *codec.Codec) {
 		if c.IsDecoding() {
 			received.Certificate = new(protocol.SignedStatement)
 		}
-		if received.Certificate.Transcode(c); c.IsDecoding() {
+		received.Certificate.Transcode(c)
+		if c.IsDecoding() {
 			received.Statement = received.Certificate.Statement
 		}
 		return

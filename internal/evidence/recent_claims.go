@@ -1,8 +1,6 @@
 package evidence
 
 import (
-	"slices"
-
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 )
@@ -35,14 +33,4 @@ func (recent *RecentClaims) ListUnread(readCount uint64) (claims []Claim, hasGap
 
 func (recent *RecentClaims) addClaim(claim *Claim) {
 	recent.TotalCount, recent.Claims = recent.TotalCount+1, appendBounded(recent.Claims, *claim, maxRecentClaimCount)
-}
-
-// ListRecentClaims returns an element for each member that has made a claim.
-func (m *Machine) ListRecentClaims() (lists []RecentClaims) {
-	for _, claimant := range m.members {
-		if recent := claimant.recentClaims; recent.TotalCount > 0 {
-			lists = append(lists, RecentClaims{Session: m.config.Session, Claimant: claimant.id, TotalCount: recent.TotalCount, Claims: slices.Clone(recent.Claims)})
-		}
-	}
-	return lists
 }

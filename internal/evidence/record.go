@@ -77,7 +77,7 @@ type record struct {
 	relayed *Received
 	// verified, once set, is a valid signature of statement that includes the signer. Records that were verified as a sum share it.
 	verified *protocol.SignedStatement
-	// claimants has a bit for the position of each peer whose claim conflicts with the record while it is unverified.
+	// claimants has a bit for the id of each peer whose claim conflicts with the record while it is unverified.
 	claimants *big.Int
 	// counterpart, while the record is unverified, is one that conflicts with it. It makes the check proceed although either has left the store.
 	counterpart *record
@@ -91,9 +91,7 @@ type record struct {
 	isWritten, isChanged bool
 	// isListed is set while the record is in [owner.announced].
 	isListed bool
-	// isCited is set if the signer need not be the sender, so an invalid signature makes no offender.
-	isCited bool
-	class   Class
+	class    Class
 	// log is where the record was last announced, or 0.
 	log Log
 	// isAnnouncementDue is set while the record must be verified before it is announced.

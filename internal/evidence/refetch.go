@@ -7,39 +7,38 @@ import (
 	"laketon.example/laketon/internal/protocol"
 )
 
-// HandleRefetch reports that [Config.ReadCertificates] has further certificates of past rounds.
-func (m *Machine) HandleRefetch() { m.chain.hasRefetched = true }
-
-// compareRefetched compares all held statements and all peers' claims with the archive again. A certificate is expected,
+// compareRefetched compares all held statements with the archive again. A certificate is expected,
 // so whatever conflicts with it is announced. Announcing a day of certificates instead would displace the accepted statements.
-func (m *Machine) compareRefetched() {
-	chain := &m.chain
-	if !chain.hasRefetched || m.now < chain.nextComparisonAt {
-		return
-	}
-	chain.hasRefetched, chain.nextComparisonAt = false, m.now+exchangeIntervals[LogClaims]
+func (d *detector) compareRefetched() {
+	chain := d.chain
+	chain.hasRefetched, chain.nextComparisonAt = false, d.now+exchangeIntervals[LogClaims]
 	chain.reloadCertificates()
-	m.uncompared = nil
-	for _, sequence := range slices.Sorted(maps.Keys(m.store.active)) {
-		m.uncompared = append(m.uncompared, m.store.active[sequence])
+	d.uncompared = nil
+	for _, sequence := range slices.Sorted(maps.Keys(d.store.active)) {
+		d.uncompared = append(d.uncompared, d.store.active[sequence])
 	}
-	m.scheduler.addJob(&m.comparisonJob)
-	for _, peer := range m.members {
+	d.scheduler.addJob(&d.comparisonJob)
+}
+
+// rereadClaims reads all peers' claims from the start.
+func (x *linkExchange) rereadClaims() {
+	for _, peer := range x.peers {
 		for log := LogClaims; log < logCount; log++ {
 			peer.readers[log].needsRewind = peer.readers[log].page.Cursor.End > 0
 		}
-		m.scheduler.addJob(&peer.exchangeJob)
+		x.scheduler.addJob(&peer.exchangeJob)
 	}
-	m.rewindReaders()
+	x.rewindReaders()
 }
 
-func (m *Machine) compareNextRecord() (hasMore bool) {
-	if m.scheduler.cost += entryCost; len(m.uncompared) > 0 {
-		if r := takeFirst(&m.uncompared); !r.isRemoved {
-			m.compareRecord(r)
+func (d *detector) compareNextRecord() (hasMore bool) {
+	d.scheduler.cost += entryCost
+	if len(d.uncompared) > 0 {
+		if r := takeFirst(&d.uncompared); !r.isRemoved {
+			d.compareRecord(r)
 		}
 	}
-	return len(m.uncompared) > 0
+	return len(d.uncompared) > 0
 }
 
 // reloadCertificates drops the cached certificates, except for those of recent rounds, which the archive may still lack.

@@ -1,8 +1,6 @@
 package evidence
 
 import (
-	"slices"
-
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -13,23 +11,23 @@ import (
 // maxSubjectRelayedCount limits one sender's unverified certificates of one round. An honest member has one of each vote type.
 const maxSubjectRelayedCount = 4
 
-func (m *Machine) addChain(from protocol.MemberID, chain *wire.Chain) {
+func (in *intake) addChain(from protocol.MemberID, chain *wire.Chain) {
 	for index := range chain.Commits {
-		m.addRelayed(from, *chain.Commits[index].BuildCommit())
+		in.addRelayed(from, *chain.Commits[index].BuildCommit())
 	}
 	for index := range chain.Certificates {
-		m.addRelayed(from, chain.Certificates[index].SignedStatement)
+		in.addRelayed(from, chain.Certificates[index].SignedStatement)
 	}
 }
 
 // addRelayed takes an unverified certificate by value, so that it does not retain the message.
-func (m *Machine) addRelayed(from protocol.MemberID, certificate protocol.SignedStatement) {
-	m.addReceived(&Received{From: from, Statement: certificate.Statement, Certificate: &certificate})
+func (in *intake) addRelayed(from protocol.MemberID, certificate protocol.SignedStatement) {
+	in.addReceived(&Received{From: from, Statement: certificate.Statement, Certificate: &certificate})
 }
 
 // listRelayed returns the certificates about s that the node holds from sender, oldest first.
-func (m *Machine) listRelayed(s subject, sender protocol.MemberID) (records []*record) {
-	for _, r := range m.store.getRecords(s).selectSigner(relayedSigners) {
+func (in *intake) listRelayed(s subject, sender protocol.MemberID) (records []*record) {
+	for _, r := range in.store.getRecords(s).selectSigner(relayedSigners) {
 		if r.relayed.From == sender {
 			records = append(records, r)
 		}
@@ -43,30 +41,20 @@ func newRelayedRecord(verifier *protocol.Verifier, received *Received) *record {
 
 // buildRelayedRecord returns nil if the certificate in received is malformed, or adds nothing to its sender's others.
 // Those of another sender do not replace it, because that sender could displace them.
-func (m *Machine) buildRelayedRecord(verifier *protocol.Verifier, received *Received) *record {
+func (in *intake) buildRelayedRecord(verifier *protocol.Verifier, received *Received) *record {
 	certificate := received.Certificate
 	if certificate.Signers.GetSize() != verifier.GetMemberCount() {
 		return nil
 	}
 	uncovered := certificate.Signers
-	for _, r := range m.listRelayed(getSubject(verifier, &certificate.Statement), received.From) {
+	for _, r := range in.listRelayed(getSubject(verifier, &certificate.Statement), received.From) {
 		held := r.relayed.Certificate
 		if held.Statement == certificate.Statement && (r.verified != nil && hasRequiredThreshold(held, certificate) || held.VoteSignature == certificate.VoteSignature && held.Signers.Equal(certificate.Signers)) {
 			uncovered = uncovered.Subtract(held.Signers)
 		}
 	}
-	if !m.proofs.canAccuseAny(verifier, uncovered) {
+	if !in.proofs.canAccuseAny(verifier, uncovered) {
 		return nil
 	}
 	return newRelayedRecord(verifier, received)
-}
-
-// hasDecisiveCheck reports whether the checks of the relayed certificate r and of a conflicting record
-// convict a member or expose an offender. The sender of r need not be the member that has caused the conflict.
-func (m *Machine) hasDecisiveCheck(r *record) bool {
-	signers := listSigners(r)
-	isDecisive := func(other *record) bool {
-		return (other.verified != nil || !m.isOffender(other.getSignerID())) && m.proofs.provesConflict(other, r.statement, signers)
-	}
-	return r.hasCounterpart() && isDecisive(r.counterpart) || slices.ContainsFunc(m.findConflicts(r.verifier, r.statement, signers), isDecisive)
 }

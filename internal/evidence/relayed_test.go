@@ -149,3 +149,15 @@ func TestCertificateFloodIsBoundedAndDisplacesNoOtherSender(t *testing.T) {
 	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, round, 0), c.nodes[1])
 	c.requireProofs([]int{0})
 }
+
+func TestForgedCertificateCoversNoValidOne(t *testing.T) {
+	c := newModelCluster(t, 4, 3)
+	valid, skip := c.signCurrentRound(protocol.TypeCommit, 0, 1, 2), c.buildStatement(protocol.TypeSkip, c.round, 0)
+	forged := c.signCurrentRound(protocol.TypeCommit, 0)
+	forged.Signers = valid.Signers
+	c.runHealthyRounds(1, c.nodes)
+	relaySum(forged, c.nodes...)
+	relaySum(valid, c.nodes...)
+	c.sendStatement(0, skip, c.nodes...)
+	c.requireProofs([]int{0})
+}

@@ -1,8 +1,6 @@
 package evidence
 
 import (
-	"time"
-
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -43,26 +41,22 @@ func (fork *Fork) isSignedByCurrentKeys(first, second, latest *protocol.Verifier
 }
 
 // addForkReporter ignores a peer whose link may be under a retired key. Its log is read again later.
-func (m *Machine) addForkReporter(peer *member) {
-	trust, latest := m.config.Trust, m.config.Trust.GetLatestVerifier()
-	if start := trust.GetTerm(latest).Start; start != nil && !hasCurrentKeys(latest, trust.GetVerifier(latest.MemberSet.Number-1).MemberSet.FindMember(peer.id)) &&
-		m.config.ReadUnixMillis()-start.Certificate.Header.TimeUnixMillis < retiredLinkPeriodCount*int64(latest.MemberSet.Parameters.PeriodMillis) {
+func (tracker *forkTracker) addForkReporter(id protocol.MemberID) {
+	trust, latest := tracker.config.Trust, tracker.config.Trust.GetLatestVerifier()
+	if start := trust.GetTerm(latest).Start; start != nil && !hasCurrentKeys(latest, trust.GetVerifier(latest.MemberSet.Number-1).MemberSet.FindMember(id)) &&
+		tracker.config.ReadUnixMillis()-start.Certificate.Header.TimeUnixMillis < retiredLinkPeriodCount*int64(latest.MemberSet.Parameters.PeriodMillis) {
 		return
 	}
-	if m.fork.reporters == nil {
-		m.fork.reporters = make(map[*member]time.Duration)
-	}
-	m.fork.reporters[peer] = peer.linkedAt
+	tracker.reporters[id] = true
 }
 
 // isForkCorroborated reports whether more than f members have reported a fork on their present link, or are proved faulty under their current keys.
-func (m *Machine) isForkCorroborated() bool {
-	latest, count := m.config.Trust.GetLatestVerifier(), 0
+func (tracker *forkTracker) isForkCorroborated() bool {
+	latest, count := tracker.config.Trust.GetLatestVerifier(), 0
 	for index := range latest.MemberSet.Members {
-		peer := m.getMember(latest.MemberSet.Members[index].ID)
-		linkedAt, hasReported := m.fork.reporters[peer]
-		proof := m.proofs.accusations[peer.id]
-		if hasReported && linkedAt == peer.linkedAt || proof != nil && hasCurrentKeys(latest, proof.verifier.MemberSet.FindMember(peer.id)) {
+		id := latest.MemberSet.Members[index].ID
+		proof := tracker.proofs.accusations[id]
+		if tracker.reporters[id] || proof != nil && hasCurrentKeys(latest, proof.verifier.MemberSet.FindMember(id)) {
 			count++
 		}
 	}

@@ -110,7 +110,8 @@ func (s *scheduler) resumeJobs() {
 	s.nextScanAt = math.MaxInt64
 	for _, waiting := range takeSlice(&s.waiting) {
 		dueAt := waiting.dueAt
-		if waiting.dueAt = 0; s.hasReached(waiting, dueAt) {
+		waiting.dueAt = 0
+		if s.hasReached(waiting, dueAt) {
 			waiting.repayDebt(s.now)
 			s.addJob(waiting)
 		}
@@ -119,7 +120,8 @@ func (s *scheduler) resumeJobs() {
 
 // runJobs spends about stepCost on each queue.
 func (s *scheduler) runJobs(now time.Duration, memberCount int) {
-	if s.now = now; now >= s.nextScanAt {
+	s.now = now
+	if now >= s.nextScanAt {
 		s.resumeJobs()
 	}
 	if now >= s.readyAt {
@@ -146,7 +148,8 @@ func (s *scheduler) runQueue(queue *[]*job) (cost time.Duration) {
 			current.debt = min(current.debt+s.cost, maxDebt)
 			current.repayDebt(s.now)
 		}
-		if current.isQueued = false; hasMore {
+		current.isQueued = false
+		if hasMore {
 			s.addJob(current)
 		}
 	}

@@ -23,7 +23,7 @@ const (
 	ClassShared
 	// ClassAccepted holds the verified statements that the node acted on, in its quota.
 	ClassAccepted
-	// ClassRelayed holds the certificates that have a signer that the verified ones lack, in their sender's quota.
+	// ClassRelayed holds the certificates, uploads and distant forwarded statements of other signers, in their sender's quota.
 	ClassRelayed
 )
 
@@ -52,6 +52,7 @@ func (records subjectRecords) selectSigner(signerIndex int) []*record {
 //
 // A record that has left memory may still wait for a check. A later read then yields a second object with its sequence.
 type store struct {
+	*environment
 	table Table
 	trust *protocol.TrustStore
 	chain *chainView
@@ -80,9 +81,9 @@ type owner struct {
 	announced []*record
 }
 
-func newStore(config *Config, chain *chainView) store {
-	s := store{
-		table: config.Table, trust: config.Trust, chain: chain, nextSequence: 1,
+func newStore(env *environment, chain *chainView) *store {
+	s := &store{
+		environment: env, table: env.config.Table, trust: env.config.Trust, chain: chain, nextSequence: 1,
 		subjects: make(map[subject]subjectRecords), active: make(map[uint64]*record), owners: make(map[protocol.MemberID]*owner),
 	}
 	if value := s.table.GetValue([]byte{sequenceIndex}); value != nil {
@@ -132,7 +133,7 @@ func (s *store) getRecords(key subject) subjectRecords {
 		}
 	}
 	slices.SortStableFunc(records, func(a, b *record) int { return a.signerIndex - b.signerIndex })
-	*s.chain.cost += scanCost + time.Duration(len(records))*decodeCost
+	s.scheduler.cost += scanCost + time.Duration(len(records))*decodeCost
 	s.subjects[key], s.loadedCount = records, s.loadedCount+1+len(records)
 	return records
 }
@@ -177,7 +178,7 @@ func (s *store) addRecord(added *record) {
 	records := s.getRecords(key)
 	_, end := records.findRange(added.signerIndex)
 	s.subjects[key] = slices.Insert(records, end, added)
-	added.sequence, added.receivedAtUnixMillis = s.takeSequence(), s.chain.config.ReadUnixMillis()
+	added.sequence, added.receivedAtUnixMillis = s.takeSequence(), s.config.ReadUnixMillis()
 	s.active[added.sequence] = added
 	s.addEntryCount(added.getOwnerID(), 1)
 	s.markChanged(added)
@@ -276,7 +277,7 @@ func (s *store) writeEntry(ownerID protocol.MemberID, entryKey []byte, entry *st
 
 // addUnknown stores a statement of a member set that the node has yet to learn, in its sender's quota.
 func (s *store) addUnknown(received *Received) {
-	entry := &storedEntry{state: stateExpected, receivedAtUnixMillis: s.chain.config.ReadUnixMillis(), received: received}
+	entry := &storedEntry{state: stateExpected, receivedAtUnixMillis: s.config.ReadUnixMillis(), received: received}
 	s.writeEntry(received.From, appendNumber(buildUnknownSetKey(received.Statement.MemberSetHash), s.takeSequence()), entry, false)
 	s.addEntryCount(received.From, 1)
 }
@@ -315,7 +316,7 @@ func (s *store) flushChanges() {
 // findOldestKey returns the key of the entry that ownerID delivered first, or nil.
 func (s *store) findOldestKey(ownerID protocol.MemberID) []byte {
 	s.flushChanges()
-	*s.chain.cost += scanCost
+	s.scheduler.cost += scanCost
 	for _, entryKey := range scanPrefix(s.table, buildOwnerKey(orderIndex, ownerID)) {
 		return entryKey
 	}

@@ -3,9 +3,7 @@ package evidence
 import (
 	"math"
 	"slices"
-	"time"
 
-	"laketon.example/laketon/internal/curve"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 )
@@ -30,45 +28,50 @@ func (transfer *Transfer) Transcode(c *codec.Codec) {
 	codec.Slice(c, &transfer.Statements, maxTransferStatementCount)
 }
 
-// ListTransfers returns the proofs that accuse and have not convicted, and then the announced statements.
-// It queues the checks of those that are unverified, which a later result includes.
-func (m *Machine) ListTransfers() []Transfer {
+// transferExchange exchanges evidence with the nodes that have no link to this one.
+type transferExchange struct {
+	*environment
+	chain    *chainView
+	store    *store
+	proofs   *proofTable
+	detector *detector
+}
+
+func (x *transferExchange) listTransfers() []Transfer {
 	var proofs []protocol.Evidence
-	for _, proof := range m.proofs.held {
+	for _, proof := range x.proofs.held {
 		if slices.ContainsFunc(proof.verifier.MemberSet.ListIDs(proof.accused), func(id protocol.MemberID) bool {
-			return m.proofs.accusations[id] == proof && !HasConvicted(m.config.Trust, m.chain.getHead(), proof.verifier, id)
+			return x.proofs.accusations[id] == proof && !HasConvicted(x.config.Trust, x.chain.getHead(), proof.verifier, id)
 		}) {
 			proofs = append(proofs, *proof.evidence)
 		}
 	}
-	latest, _ := m.listAnnounced()
-	return buildTransfers(proofs, m.listVerified(latest, maxUnverifiedCount))
+	latest, _ := x.listAnnounced()
+	return buildTransfers(proofs, x.listVerified(latest, maxUnverifiedCount))
 }
 
-// ListExpectedTransfers is like ListTransfers for the latest statements that are not announced.
-// It leaves certificates, and the statements that the node acted on, to [Machine.AnswerClaims].
-func (m *Machine) ListExpectedTransfers() []Transfer {
-	m.store.flushChanges()
+func (x *transferExchange) listExpectedTransfers() []Transfer {
+	x.store.flushChanges()
 	var records []*record
-	for _, o := range m.store.ownerList {
+	for _, o := range x.store.ownerList {
 		remainingCount, prefix := o.getTransferLimit(), buildOwnerKey(orderIndex, o.id)
-		for _, entryKey := range m.config.Table.ScanRange(prefix, appendNumber(prefix, math.MaxUint64), true) {
-			if remainingCount--; remainingCount < 0 {
+		for _, entryKey := range x.config.Table.ScanRange(prefix, appendNumber(prefix, math.MaxUint64), true) {
+			remainingCount--
+			if remainingCount < 0 {
 				break
 			}
-			if r := m.store.findRecord(entryKey); r != nil && !r.isListed && r.class < ClassAccepted {
+			if r := x.store.findRecord(entryKey); r != nil && !r.isListed && r.class < ClassAccepted {
 				records = append(records, r)
 			}
 		}
 	}
-	return buildTransfers(nil, m.listVerified(records, maxUnverifiedCount))
+	return buildTransfers(nil, x.listVerified(records, maxUnverifiedCount))
 }
 
-// ListOlderTransfers returns the announced statements beyond the limits of ListTransfers.
-func (m *Machine) ListOlderTransfers() []Transfer {
-	_, older := m.listAnnounced()
+func (x *transferExchange) listOlderTransfers() []Transfer {
+	_, older := x.listAnnounced()
 	// The latest check goes first, so the older records must not fill the queue.
-	return buildTransfers(nil, m.listVerified(older, maxSignerTransferCount))
+	return buildTransfers(nil, x.listVerified(older, maxSignerTransferCount))
 }
 
 func (o *owner) getTransferLimit() int {
@@ -79,8 +82,8 @@ func (o *owner) getTransferLimit() int {
 }
 
 // listAnnounced returns the announced records in memory, newest first for each owner.
-func (m *Machine) listAnnounced() (latest, older []*record) {
-	for _, o := range m.store.ownerList {
+func (x *transferExchange) listAnnounced() (latest, older []*record) {
+	for _, o := range x.store.ownerList {
 		records := slices.DeleteFunc(slices.Clone(o.announced), (*record).isWithdrawn)
 		slices.Reverse(records)
 		count := min(len(records), o.getTransferLimit())
@@ -89,46 +92,16 @@ func (m *Machine) listAnnounced() (latest, older []*record) {
 	return latest, older
 }
 
-// ListSharedTransfers returns, for the member's other nodes, all proofs and, if includesStatements is set, the announced statements.
-func (m *Machine) ListSharedTransfers(includesStatements bool) []Transfer {
-	proofs := make([]protocol.Evidence, len(m.proofs.held))
-	for index, proof := range m.proofs.held {
+func (x *transferExchange) listSharedTransfers(includesStatements bool) []Transfer {
+	proofs := make([]protocol.Evidence, len(x.proofs.held))
+	for index, proof := range x.proofs.held {
 		proofs[index] = *proof.evidence
 	}
 	if !includesStatements {
 		return buildTransfers(proofs, nil)
 	}
-	latest, older := m.listAnnounced()
-	return buildTransfers(proofs, m.listVerified(append(latest, older...), maxUnverifiedCount))
-}
-
-// GetFork returns the fork on which the node has halted, or nil.
-func (m *Machine) GetFork() *Fork { return m.fork.proof }
-
-// AdoptStatement stores and announces a verified statement that another node of this member cannot announce.
-func (m *Machine) AdoptStatement(signed *protocol.SignedStatement) {
-	verifier := m.findSignersVerifier(signed)
-	if verifier == nil {
-		return
-	}
-	added := newVerifiedRecord(verifier, signed, ClassShared)
-	if signed.Type.IsVote() && signed.Signers.CountMembers() == 1 {
-		if points, isDecoded := curve.DecodeSignatures(signed.VoteSignature); isDecoded {
-			added.signerIndex, added.signature = findFirst(signed.Signers), points[0].RawBytes()
-		}
-	}
-	if added.signerIndex != noSigner {
-		// It can then displace only its signer's statements.
-		added.class = ClassSigned
-	}
-	switch held := m.store.findVerified(added.getSubject(), signed); {
-	case m.isExpired(added):
-	case held == nil:
-		m.holdRecord(added)
-		m.classifyRecord(added, true)
-	case held.log == 0:
-		m.classifyRecord(held, true)
-	}
+	latest, older := x.listAnnounced()
+	return buildTransfers(proofs, x.listVerified(append(latest, older...), maxUnverifiedCount))
 }
 
 func buildTransfers(proofs []protocol.Evidence, statements []protocol.SignedStatement) (transfers []Transfer) {
@@ -142,59 +115,41 @@ func buildTransfers(proofs []protocol.Evidence, statements []protocol.SignedStat
 }
 
 // listVerified returns the signatures of records. It queues the check of an unverified one, unless its signer has maxQueuedCount waiting.
-func (m *Machine) listVerified(records []*record, maxQueuedCount int) (statements []protocol.SignedStatement) {
+func (x *transferExchange) listVerified(records []*record, maxQueuedCount int) (statements []protocol.SignedStatement) {
 	isIncluded := make(map[*protocol.SignedStatement]bool)
 	for _, r := range records {
 		switch {
-		case m.isExpired(r) || isIncluded[r.verified]:
+		case x.proofs.isExpired(r) || isIncluded[r.verified]:
 		case r.verified != nil:
 			isIncluded[r.verified], statements = true, append(statements, *r.verified)
-		case len(m.getMember(r.getSignerID()).unverified) < maxQueuedCount:
-			m.queueVerification(m.getMember(r.getSignerID()), r)
+		case len(x.detector.getCheckQueue(r.getSignerID()).records) < maxQueuedCount:
+			x.detector.queueVerification(r.getSignerID(), r)
 		}
 	}
 	return statements
 }
 
-// HandleTransfer takes a transfer from an unauthenticated sender. It verifies only what would prove a further member faulty, and stops at the first invalid entry.
-func (m *Machine) HandleTransfer(transfer *Transfer) {
+func (x *transferExchange) handleTransfer(transfer *Transfer) {
 	for _, proof := range transfer.Proofs {
-		verifier := m.findSignersVerifier(&proof.First)
-		if verifier == nil || findFirst(m.proofs.selectAccusable(verifier, &proof)) < 0 {
+		verifier := x.findSignersVerifier(&proof.First)
+		if verifier == nil || findFirst(x.proofs.selectAccusable(verifier, &proof)) < 0 {
 			continue
 		}
-		if m.countChecks(2); !verifier.VerifyEvidenceBatch([]*protocol.Evidence{&proof}) {
+		x.countChecks(2)
+		if !verifier.VerifyEvidenceBatch([]*protocol.Evidence{&proof}) {
 			return
 		}
-		m.proofs.addProof(verifier, &proof)
+		x.proofs.addProof(verifier, &proof)
 	}
 	for _, signed := range transfer.Statements {
-		verifier := m.findSignersVerifier(&signed)
+		verifier := x.findSignersVerifier(&signed)
 		needsCounterpart := func(half *record) bool { return half.counterpart == nil || half.counterpart.verified == nil }
-		if verifier == nil || !slices.ContainsFunc(m.findConflicts(verifier, &signed.Statement, signed.Signers), needsCounterpart) {
+		if verifier == nil || !slices.ContainsFunc(x.detector.findConflicts(verifier, &signed.Statement, signed.Signers), needsCounterpart) {
 			continue
 		}
-		if !m.verifySignature(verifier, &signed) {
+		if !x.verifySignature(verifier, &signed) {
 			return
 		}
-		m.compareRecord(newVerifiedRecord(verifier, &signed, ClassShared))
+		x.detector.compareRecord(newVerifiedRecord(verifier, &signed, ClassShared))
 	}
-}
-
-// HandleLeaverTransfer is like HandleTransfer for a transfer that the former member from has signed.
-// It also stores the statements in the quota of from, and announces the unexpected ones.
-func (m *Machine) HandleLeaverTransfer(now time.Duration, from protocol.MemberID, transfer *Transfer) {
-	m.now, m.intake.source = now, sourceUploaded
-	m.HandleTransfer(transfer)
-	for _, signed := range transfer.Statements {
-		m.addRelayed(from, signed)
-	}
-}
-
-// findSignersVerifier returns nil if the member set of signed is unknown, or its signers do not fit that set.
-func (m *Machine) findSignersVerifier(signed *protocol.SignedStatement) *protocol.Verifier {
-	if verifier, err := m.config.Trust.FindVerifier(signed.MemberSetHash); err == nil && signed.Signers.GetSize() == verifier.GetMemberCount() {
-		return verifier
-	}
-	return nil
 }

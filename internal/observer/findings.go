@@ -82,8 +82,8 @@ func (s *store) isAdmissible(verifier *protocol.Verifier, id protocol.MemberID) 
 	}
 	head := &latest.Header
 	// No header follows a fork.
-	isRecent := s.isForked.Load() || time.Since(time.UnixMilli(head.TimeUnixMillis)) <= evidence.RetentionTime
-	return isRecent && !evidence.IsTermExpired(s.trust.GetTerm(verifier), head) || evidence.HasConvicted(s.trust, head, verifier, id)
+	isRecent := s.isForked.Load() || time.Since(time.UnixMilli(head.TimeUnixMillis)) <= protocol.RetentionTime
+	return isRecent && !protocol.IsTermExpired(s.trust.GetTerm(verifier), head) || evidence.HasConvicted(s.trust, head, verifier, id)
 }
 
 // updateAccused derives the accused members and the missing proofs from the stored proofs.

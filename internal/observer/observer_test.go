@@ -27,7 +27,6 @@ import (
 	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/config"
-	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/node/nodetest"
@@ -301,7 +300,7 @@ func backdateHeaders(age time.Duration) func(*protocol.Header) {
 
 func TestProofNeedsRecentHeaderAndSurvivesRestart(t *testing.T) {
 	t.Parallel()
-	for age, expectedProofCount := range map[time.Duration]int{time.Hour: 1, evidence.RetentionTime + time.Hour: 0} {
+	for age, expectedProofCount := range map[time.Duration]int{time.Hour: 1, protocol.RetentionTime + time.Hour: 0} {
 		network := testnet.New(4, 1, nodetest.GetParameters())
 		epoch, next := network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{1}}, backdateHeaders(age))
 		source := apitest.StartNode(t, network, api.Limits{})

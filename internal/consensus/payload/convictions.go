@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus/local"
-	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
@@ -127,7 +126,7 @@ func (c *Convictions) IsProvedFaulty(id protocol.MemberID) bool {
 // findCurrentVerifier returns nil if members that lack proof now refuse it, and with it a header that convicts on it.
 func (c *Convictions) findCurrentVerifier(proof *protocol.Evidence) *protocol.Verifier {
 	verifier, err := c.member.Trust.FindVerifier(proof.First.MemberSetHash)
-	if err != nil || evidence.IsTermExpired(c.member.Trust.GetTerm(verifier), c.member.Head.Header) {
+	if err != nil || protocol.IsTermExpired(c.member.Trust.GetTerm(verifier), c.member.Head.Header) {
 		return nil
 	}
 	return verifier

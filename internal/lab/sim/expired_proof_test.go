@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -23,7 +22,7 @@ func TestExpiredProofFailsNoRound(t *testing.T) {
 	for _, m := range s.members[:3] {
 		m.killProcesses(false)
 	}
-	s.runFor(evidence.RetentionTime + 8*s.getPeriod() + s.getPeriod()/2)
+	s.runFor(protocol.RetentionTime + 8*s.getPeriod() + s.getPeriod()/2)
 	signed := protocol.SignedStatement{Statement: protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: s.verifier.MemberSetHash}, Signers: protocol.NewBitmap(10)}
 	signed.Signers.Add(1)
 	accused, proof := s.members[1], &protocol.Evidence{First: signed, Second: signed}

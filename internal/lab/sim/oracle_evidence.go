@@ -62,7 +62,7 @@ func (s *Simulation) recordFirstHand(holder *process, from protocol.MemberID, bo
 	if certificate, isCertificate := body.(*wire.Certificate); isCertificate {
 		if verifier := s.oracle.verifiers[certificate.MemberSetHash]; verifier != nil && s.oracle.isValidStatement(verifier, &certificate.SignedStatement) {
 			// The simulated disk lacks the log of received statements, so any kill loses it.
-			s.oracle.recordStatement(heldStatement{holder, s.now, evidence.RetentionTime}, &certificate.SignedStatement)
+			s.oracle.recordStatement(heldStatement{holder, s.now, protocol.RetentionTime}, &certificate.SignedStatement)
 		}
 	}
 }

@@ -56,12 +56,12 @@ func computeClaimsBackoff(interval, maxInterval time.Duration, err error) time.D
 	return min(2*interval, maxInterval, maxTransferInterval)
 }
 
-// countRecentLeavers counts the members that left at a handover within evidence.RetentionTime before nowUnixMillis.
+// countRecentLeavers counts the members that left at a handover within protocol.RetentionTime before nowUnixMillis.
 func countRecentLeavers(trust *protocol.TrustStore, nowUnixMillis int64) int {
 	latest := trust.GetLatestVerifier().MemberSet
 	number := latest.Number
 	for ; number > 0; number-- {
-		if handover := trust.GetHandover(number); handover == nil || nowUnixMillis-handover.Certificate.Header.TimeUnixMillis > evidence.RetentionTime.Milliseconds() {
+		if handover := trust.GetHandover(number); handover == nil || nowUnixMillis-handover.Certificate.Header.TimeUnixMillis > protocol.RetentionTime.Milliseconds() {
 			break
 		}
 	}

@@ -39,7 +39,7 @@ func TestOnlyLeaversOfTheLastDayLengthenClaimsInterval(t *testing.T) {
 	network := testnet.New(7, 1, parameters)
 	network.HandOver(testnet.Edit{Leaving: []protocol.MemberID{5, 6}}, nil)
 	require.Equal(t, 2, countRecentLeavers(network.Trust, testnet.StartTimeUnixMillis+time.Hour.Milliseconds()))
-	require.Zero(t, countRecentLeavers(network.Trust, testnet.StartTimeUnixMillis+2*evidence.RetentionTime.Milliseconds()))
+	require.Zero(t, countRecentLeavers(network.Trust, testnet.StartTimeUnixMillis+2*protocol.RetentionTime.Milliseconds()))
 }
 
 func TestStandbyQueriesAllClaimsAfterAGap(t *testing.T) {
@@ -70,7 +70,7 @@ func TestStandbyQueriesClaimsOfDepartedMember(t *testing.T) {
 	network := testnet.New(7, 1, parameters)
 	network.HandOver(testnet.Edit{Leaving: []protocol.MemberID{6}}, nil)
 	service.config.Trust = network.Trust
-	for handoverAge, expectedCount := range map[time.Duration]int{time.Hour: 10, 2 * evidence.RetentionTime: 0} {
+	for handoverAge, expectedCount := range map[time.Duration]int{time.Hour: 10, 2 * protocol.RetentionTime: 0} {
 		service.config.Clock = core.NewClock(func() time.Time { return time.UnixMilli(testnet.StartTimeUnixMillis).Add(handoverAge) }, core.NewBootClockReader())
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)

@@ -77,13 +77,13 @@ func (standby *standbyClaims) adoptClaims(ctx context.Context, publisherAddress 
 	}
 }
 
-// startLeaverQueries starts a worker for each member that has left within evidence.RetentionTime. The holder has no link on which to read its claims.
+// startLeaverQueries starts a worker for each member that has left within protocol.RetentionTime. The holder has no link on which to read its claims.
 func (standby *standbyClaims) startLeaverQueries(ctx context.Context) {
 	service := standby.sender.service
 	for standby.setNumber < service.config.Trust.GetLatestVerifier().MemberSet.Number {
 		standby.setNumber++
 		handover := service.config.Trust.GetHandover(standby.setNumber)
-		if handover == nil || service.config.Clock.ReadInstant().GetUnixMillis()-handover.Certificate.Header.TimeUnixMillis > evidence.RetentionTime.Milliseconds() {
+		if handover == nil || service.config.Clock.ReadInstant().GetUnixMillis()-handover.Certificate.Header.TimeUnixMillis > protocol.RetentionTime.Milliseconds() {
 			continue
 		}
 		for _, id := range standby.sender.listOtherLeavers(service.config.Trust.GetVerifier(standby.setNumber).MemberSet) {
@@ -94,7 +94,7 @@ func (standby *standbyClaims) startLeaverQueries(ctx context.Context) {
 
 // runLeaverQueries reads one page of claims in each interval, which keeps a standby of every member within a quarter of the leaver's rate of queries.
 func (standby *standbyClaims) runLeaverQueries(ctx context.Context, id protocol.MemberID) {
-	ctx, cancel := context.WithTimeout(ctx, evidence.RetentionTime)
+	ctx, cancel := context.WithTimeout(ctx, protocol.RetentionTime)
 	defer cancel()
 	interval := time.Duration(standby.sender.service.config.Trust.GetLatestVerifier().GetMemberCount()) * claimsIntervalPerLeaver
 	var request evidence.ClaimsRequest

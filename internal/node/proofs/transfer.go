@@ -73,7 +73,7 @@ func (sender *uploader) runTransfers(ctx context.Context) {
 	}
 	var claimReaders sync.WaitGroup
 	defer claimReaders.Wait()
-	ctx, cancel := context.WithTimeout(ctx, evidence.RetentionTime)
+	ctx, cancel := context.WithTimeout(ctx, protocol.RetentionTime)
 	defer cancel()
 	claimReaders.Go(func() { sender.runAddressQueries(ctx) })
 	claimReaders.Go(func() { sender.runClaimReaders(ctx) })

@@ -102,7 +102,7 @@ func (service *Service) verifyOrigin(received *upload) (isValid, isExpired bool)
 	}
 	identityKey, message := verifier.MemberSet.FindMember(received.origin.id).IdentityKey, protocol.BuildUploadMessage(verifier.NetworkID, computeTransferHash(&received.transfer))
 	head, _ := service.config.Archive.ReadCertificate(service.config.Archive.GetLatestBatch())
-	return protocol.VerifySignature(identityKey, message, received.origin.signature), head != nil && evidence.IsTermExpired(trust.GetTerm(verifier), &head.Header)
+	return protocol.VerifySignature(identityKey, message, received.origin.signature), head != nil && protocol.IsTermExpired(trust.GetTerm(verifier), &head.Header)
 }
 
 // exchangeTransfers passes the received uploads to the machine, and starts the uploader once the member has left.
