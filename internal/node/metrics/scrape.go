@@ -129,7 +129,7 @@ func (metrics *Collector) collectEvidence(samples scrape) {
 	samples.addGauge("laketon_self_accused", "1 if this node holds a proof against its own member.", convertFlag(statistics.IsSelfAccused))
 	samples.addGauge("laketon_evidence_statements", "Entries of the evidence table: signed statements that may become half of a proof.", float64(statistics.RecordCount))
 	samples.addGauge("laketon_evidence_table_bytes", "Bytes in use in the evidence table.", float64(statistics.UsedSize))
-	samples.addGauge("laketon_evidence_table_limit_bytes", "Bytes that evidence_max_bytes and the free disk space allow the evidence table to use.", float64(statistics.LimitSize))
+	samples.addGauge("laketon_evidence_table_limit_bytes", "Bytes that evidence_max_bytes allows the evidence table to use.", float64(statistics.LimitSize))
 	samples.addCounter("laketon_evidence_early_evictions_total", "Entries under a day old that a full quota has displaced.", uint64(statistics.EarlyEvictionCount))
 	samples.addCounter("laketon_evidence_table_resets_total", "Damaged evidence tables that were replaced by empty ones.", uint64(statistics.DamageCount))
 	samples.addCounter("laketon_evidence_checks_total", "Signature checks for evidence.", uint64(statistics.CheckCount))

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	bberrors "go.etcd.io/bbolt/errors"
 	"golang.org/x/sys/unix"
 
 	"laketon.example/laketon/internal/atomicfile"
@@ -45,6 +46,8 @@ type Usage struct {
 	UsedSize, FileSize int64
 	// LimitSize is the UsedSize at which the owner must delete as much as it adds.
 	LimitSize int64
+	// availableSize is the free space of the file system.
+	availableSize int64
 }
 
 // disk manages the file of a table: its creation, its size, and its loss or damage. It is safe for concurrent use.
@@ -61,7 +64,7 @@ type disk struct {
 
 func openDisk(options Options) (*disk, error) {
 	d := &disk{options: options}
-	d.usage.Store(&Usage{LimitSize: computeLimitSize(options.MaxSize, 0, minAvailableSize)})
+	d.usage.Store(&Usage{LimitSize: computeLimitSize(options.MaxSize)})
 	if err := os.RemoveAll(options.Path + copySuffix); err != nil {
 		return nil, err
 	}
@@ -75,10 +78,16 @@ func openDisk(options Options) (*disk, error) {
 	return d, err
 }
 
-// computeLimitSize returns Usage.LimitSize for a file of fileSize bytes on a file system with availableSize.
-func computeLimitSize(maxSize, fileSize, availableSize int64) int64 {
-	maxSize = min(maxSize, max(minLimitSize, fileSize+max(0, availableSize-minAvailableSize)))
+func computeLimitSize(maxSize int64) int64 {
 	return maxSize - min(maxSize/2, maxReserveSize) - computeGrowthSize(maxSize)
+}
+
+// computeEffectiveSize returns UsedSize, or more than LimitSize while the table must not grow for another reason.
+func (usage Usage) computeEffectiveSize() int64 {
+	if usage.availableSize < minAvailableSize && usage.UsedSize > minLimitSize {
+		return max(usage.UsedSize, usage.LimitSize+1)
+	}
+	return usage.UsedSize
 }
 
 // openFile requires writeMutex, unless d is new.
@@ -111,7 +120,7 @@ func (d *disk) measureUsage() error {
 		return err
 	}
 	availableSize := int64(fileSystem.Bavail * uint64(fileSystem.Bsize))
-	d.usage.Store(&Usage{UsedSize: usedSize, FileSize: fileSize, LimitSize: computeLimitSize(d.options.MaxSize, fileSize, availableSize)})
+	d.usage.Store(&Usage{UsedSize: usedSize, FileSize: fileSize, LimitSize: computeLimitSize(d.options.MaxSize), availableSize: availableSize})
 	return nil
 }
 
@@ -178,6 +187,11 @@ func (d *disk) writeChanges(changes []record) error {
 		return err
 	}
 	if err := d.file.writeChanges(changes); err != nil {
+		// The owner then deletes more than it adds, until the changes fit.
+		if usage := *d.usage.Load(); errors.Is(err, bberrors.ErrMaxSizeReached) {
+			usage.UsedSize = d.options.MaxSize
+			d.usage.Store(&usage)
+		}
 		return d.recordDamage(err)
 	}
 	// A loss during the write must not become the expected state.

@@ -157,7 +157,7 @@ func (table *Table) GetUsage() Usage { return *table.disk.usage.Load() }
 // GetSizes implements evidence.Table.
 func (table *Table) GetSizes() (usedSize, limitSize int64) {
 	usage := table.GetUsage()
-	return usage.UsedSize, usage.LimitSize
+	return usage.computeEffectiveSize(), usage.LimitSize
 }
 
 // Commit is the state of a table at one instant.

@@ -198,12 +198,16 @@ func TestFileShrinksToLoweredMaxSize(t *testing.T) {
 	require.Equal(t, keptCount, f.countRecords())
 }
 
-func TestLimitStaysBelowFileSizeOnAFullFileSystem(t *testing.T) {
-	const maxSize, fileSize = 4 << 30, 1 << 30
-	require.Greater(t, computeLimitSize(maxSize, fileSize, 10*minAvailableSize), int64(maxSize*7/8))
-	require.Less(t, computeLimitSize(maxSize, fileSize, minAvailableSize), int64(fileSize))
-	require.Equal(t, computeLimitSize(maxSize, fileSize, minAvailableSize), computeLimitSize(maxSize, fileSize, 0))
-	require.Greater(t, computeLimitSize(maxSize, 0, 0), int64(minLimitSize/4))
+func TestTableCountsAsFullWhileTheFileSystemIs(t *testing.T) {
+	const limitSize = 4 << 30
+	for usage, expected := range map[Usage]int64{
+		{UsedSize: minLimitSize + 1, availableSize: minAvailableSize}:     minLimitSize + 1,
+		{UsedSize: minLimitSize + 1, availableSize: minAvailableSize - 1}: limitSize + 1,
+		{UsedSize: minLimitSize}: minLimitSize,
+	} {
+		usage.LimitSize = limitSize
+		require.Equal(t, expected, usage.computeEffectiveSize())
+	}
 }
 
 func TestDamagedFileYieldsNoWrongRecordAndIsReplaced(t *testing.T) {
