@@ -2,7 +2,9 @@ package consensus_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,5 +47,26 @@ func TestNodeSkipsWitnessedRoundsWithoutTimeout(t *testing.T) {
 		}
 		require.Equal(t, expected, m.signed)
 		require.Equal(t, consensus.StateVoting, m.engine.GetStatus().State)
+	}
+}
+
+// A quorum of reports can include denials by faulty members, while the last match is still missing.
+func TestNodeCollectsReportsUntilSignerIsConfirmed(t *testing.T) {
+	for state, expected := range map[restart.LogState]bool{restart.LogWitnessed: true, restart.LogConfirmed: false} {
+		network := testnet.New(4, 1, parameters)
+		m := startWithLostLog(t, network)
+		m.engine = consensus.New(consensus.Config{Genesis: network.Verifier, Trust: m.trust, Signer: new(signer.Summary), Random: rand.New(rand.NewPCG(1, 0))}, m.now)
+		m.engine.HandleLinkState(m.now, 3, 1)
+		m.engine.ResumeSigning(m.now, consensus.Lease{Probe: wire.Probe{Nonce: 1}})
+		m.runFor(0)
+		m.deliverReplies(false, 1, 2, 3)
+		m.engine.SetSignerState(m.now, state)
+		m.now.Monotonic += time.Second
+		require.Equal(t, expected, slices.ContainsFunc(m.engine.AdvanceState(m.now).Sends, func(send consensus.Send) bool {
+			_, isRequest := send.Message.Body.(*wire.ReportRequest)
+			return isRequest
+		}))
+		m.engine.HandleMessage(m.now, 3, &wire.Message{Body: &protocol.RoundReport{MemberSetHash: network.Verifier.MemberSetHash, Nonce: 1, Round: 1}})
+		require.Equal(t, expected, len(m.engine.AdvanceState(m.now).RoundReports) == 1)
 	}
 }

@@ -45,8 +45,9 @@ type NonceRecords struct {
 	file       File
 	watched    *statefile.File
 	content    []byte
-	// isDirty starts true, because a killed process may have left records that are readable but not durable.
-	isDirty bool
+	// dirtySize is the length of the prefix of content that holds every unsynced record. At first that is all of
+	// content, because a killed process may have left records that are readable but not durable.
+	dirtySize int
 
 	mutex  sync.Mutex
 	synced []byte
@@ -67,13 +68,14 @@ func OpenNonceFile(logPath string) (File, error) {
 }
 
 func readNonceRecords(file File, identity logIdentity) (*NonceRecords, error) {
-	records := &NonceRecords{file: file, identityChecksum: crc32.Checksum(codec.Encode(&identity), checksumTable), isDirty: true}
+	records := &NonceRecords{file: file, identityChecksum: crc32.Checksum(codec.Encode(&identity), checksumTable)}
 	for {
 		chunk := make([]byte, nonceFileSize)
 		if _, err := readBlocks(file, chunk, int64(len(records.content))); err != nil {
 			return nil, fmt.Errorf("read nonce records: %w", err)
 		}
 		if len(records.content) > 0 && slices.Max(chunk) == 0 {
+			records.dirtySize = len(records.content)
 			return records, nil
 		}
 		records.content = append(records.content, chunk...)
@@ -128,21 +130,22 @@ func (records *NonceRecords) SetRecord(member protocol.MemberID, record uint64) 
 		chunk, first := make([]byte, nonceFileSize), records.encodeSlot(protocol.MemberID(len(records.content)/nonceSlotSize), RecordUnknown)
 		copy(chunk, first[:])
 		records.content = append(records.content, chunk...)
+		records.dirtySize = len(records.content)
 	}
 	copy(records.content[offset:], slot[:])
-	records.isDirty = true
+	records.dirtySize = max(records.dirtySize, (offset/blockSize+1)*blockSize)
 }
 
-// Sync makes all records durable. It writes the whole file, so it does not rely on data that the kernel has dropped after a failed sync.
+// Sync makes all records durable. After a failure it writes them again, because the kernel may have dropped the data.
 func (records *NonceRecords) Sync() error {
 	records.writeMutex.Lock()
 	defer records.writeMutex.Unlock()
-	if !records.isDirty {
+	if records.dirtySize == 0 {
 		return nil
 	}
 	err := records.watched.RestoreIfLost()
 	if err == nil {
-		_, err = records.file.WriteAt(records.content, 0)
+		_, err = records.file.WriteAt(records.content[:records.dirtySize], 0)
 	}
 	if err == nil {
 		err = records.file.Sync()
@@ -153,7 +156,7 @@ func (records *NonceRecords) Sync() error {
 	records.watched.RecordState()
 	records.mutex.Lock()
 	defer records.mutex.Unlock()
-	records.synced, records.isDirty = append(records.synced[:0], records.content...), false
+	records.synced, records.dirtySize = append(records.synced[:0], records.content...), 0
 	return nil
 }
 

@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"laketon.example/laketon/internal/wire"
 )
 
 func TestDeliverFramesUpToLaneLimits(t *testing.T) {
@@ -102,6 +104,20 @@ func TestReportSecondProcessAndRefuseThird(t *testing.T) {
 	require.Empty(t, third.getStates(0))
 	require.NoError(t, second.Close())
 	nodes[0].waitForProcessCount(t, 1, 1)
+}
+
+func TestReportOpenLinkOfPausedProcess(t *testing.T) {
+	configs := createConfigs(t, 2)
+	nodes := startLinkedNodes(t, configs)
+	nodes[1].pauseReading(t)
+	nodes[0].Send([]PeerID{1}, Frame{Lane: LaneVoting, Payload: []byte("vote")})
+	second := startAtNewAddress(t, configs[1])
+	second.waitForProcessCount(t, 0, 1)
+	second.Send([]PeerID{0}, Frame{Lane: LaneVoting, Payload: []byte("request")})
+	nodes[0].waitForFrames(t, 1)
+	paths := nodes[0].waitForDatagrams(t, 1, true)
+	require.Equal(t, wire.LinkSet{ProcessIDs: [2]uint64{nodes[1].instanceID, second.instanceID}, IsKeyShared: true}, paths[len(paths)-1].Links)
+	require.Equal(t, []int{1}, nodes[0].getStates(1))
 }
 
 // halfOpenConnection behaves like a host that lost power and restarted: it sends no FIN when it is closed, and

@@ -290,6 +290,9 @@ func (r *Recovery) AdvanceRecovery() {
 	if r.followLease() {
 		return
 	}
+	if r.HasQuorum && r.needsReports() {
+		r.requestReports()
+	}
 	if !r.fence.HasHorizon() && r.fence.HasVotingWitnesses() {
 		horizon := r.takeHorizon()
 		if !r.isLogTrusted() && m.HaltReason == "" {

@@ -25,6 +25,11 @@ func (r *Recovery) isSignerAwaitingWitnesses() bool {
 	return r.hasLease && r.signerState == restart.LogUnconfirmed
 }
 
+// needsReports stays true after a quorum of reports, because faulty members can deny the matches that confirm the signer's log.
+func (r *Recovery) needsReports() bool {
+	return r.hasLease && !r.IsPast && r.signerState != restart.LogConfirmed
+}
+
 func (r *Recovery) requestReports() {
 	m, reports := r.member, &r.reports
 	if !m.HasReached(reports.nextRequestAt) {
@@ -67,7 +72,7 @@ func (r *Recovery) SendReport(result signer.UnloggedResult) {
 // HandleReport relays a requested report to the remote signer, if this member has reached its round.
 func (r *Recovery) HandleReport(sender *local.Peer, report *protocol.RoundReport) {
 	m, isRelayed := r.member, r.reports.isRelayed
-	if isRelayed != nil && !isRelayed[sender] && r.isSignerAwaitingWitnesses() &&
+	if isRelayed != nil && !isRelayed[sender] && r.needsReports() &&
 		report.Nonce == r.Probe.Nonce && report.MemberSetHash == m.Verifier.MemberSetHash && report.Round <= m.Round {
 		isRelayed[sender], m.Actions.RoundReports = true, append(m.Actions.RoundReports, report)
 	}
