@@ -231,6 +231,25 @@ paths:
         "404": {$ref: "#/components/responses/BatchNotFound"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/frontier:
+    get:
+      operationId: getFrontier
+      summary: A stored batch with the frontier of the history tree before it, from which a restored node continues
+      parameters:
+        - {name: batch, in: query, description: The highest batch to return. The default is the latest that the node stores., schema: {type: integer, format: int64, minimum: 1}}
+      responses:
+        "200":
+          description: The history root in the certificate's header authenticates the frontier.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [certificate, encoded_frontier]
+                properties:
+                  certificate: {$ref: "#/components/schemas/Certificate"}
+                  encoded_frontier: {type: string, pattern: "^([0-9a-f]{2})+$"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/handovers:
     get:
       operationId: listHandovers

@@ -190,7 +190,7 @@ func (description *apiDescription) checkCluster(cluster *nodetest.Cluster) {
 			{path: "/v1/batches/{batch}", pathValue: "1"}, {path: "/v1/batches/{batch}/seal", pathValue: "1"},
 			{path: "/v1/rounds/{round}", pathValue: "1"}, {path: "/v1/rounds/{round}", pathValue: fmt.Sprint(first.Round)},
 			{path: "/v1/rounds/{round}", pathValue: "999999"},
-			{path: "/v1/handovers"}, {path: "/v1/members"}, {path: "/v1/evidence"}, {path: "/v1/export", query: "from=1&to=2"},
+			{path: "/v1/handovers"}, {path: "/v1/frontier", query: "batch=2"}, {path: "/v1/members"}, {path: "/v1/evidence"}, {path: "/v1/export", query: "from=1&to=2"},
 		},
 		http.StatusBadRequest:   {{path: "/v1/batches/{batch}", pathValue: "x"}, {method: http.MethodPost, path: "/v1/stamps", body: `{"digests": []}`}},
 		http.StatusUnauthorized: {{method: http.MethodPut, path: "/v1/batches/{batch}/seal", pathValue: "1", body: sealBody}},

@@ -127,6 +127,7 @@ func NewServer(config Config) *Server {
 	server.addRoutes("/v1/evidence", routes{http.MethodGet: server.handleEvidenceList})
 	server.addRoutes("/v1/evidence/{member}", routes{http.MethodGet: server.handleEvidence})
 	server.addRoutes("/v1/handovers", routes{http.MethodGet: server.handleHandovers})
+	server.addRoutes("/v1/frontier", routes{http.MethodGet: server.handleFrontier})
 	server.addRoutes("/v1/genesis", routes{http.MethodGet: server.handleGenesis})
 	server.addRoutes("/healthz", routes{http.MethodGet: server.handleHealth})
 	server.addRoutes("/readyz", routes{http.MethodGet: server.handleReadiness})

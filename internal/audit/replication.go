@@ -23,8 +23,6 @@ type Visitor struct {
 	// VisitCertificate receives certificates in ascending order. Each header authenticates the one before by a hash.
 	VisitCertificate func(*protocol.LeaderCertificate) error
 	VisitEvidence    func(*protocol.Evidence) error
-	// visitHistoryProof, if not nil, receives a verified path and the hash of its header, before the certificate that it leads to.
-	visitHistoryProof func(*protocol.Path, protocol.Hash)
 }
 
 // ReadBundle passes the records of input to visitor, and stops at the first error.
@@ -54,9 +52,6 @@ func (visitor Visitor) visitRecord(chain *auditor, current record) error {
 		headerHash, err := protocol.DecodeCertificate(current.payload, certificate)
 		if err := cmp.Or(err, chain.checkLink(&certificate.Header)); err != nil {
 			return err
-		}
-		if chain.path != nil && visitor.visitHistoryProof != nil {
-			visitor.visitHistoryProof(chain.path, chain.previousHash)
 		}
 		chain.previous, chain.previousHash, chain.path = &certificate.Header, headerHash, nil
 		if chain.report.LatestBatch = certificate.Header.Batch; visitor.VisitCertificate != nil {

@@ -160,6 +160,7 @@ func (e *Engine) applyRules() {
 		e.recovery.AdvanceRecovery()
 	}
 	e.payload.Stamps.ExpireResult()
+	e.payload.Seals.RetryPending()
 	if !m.IsAwaitingSet {
 		e.advanceRound()
 	}

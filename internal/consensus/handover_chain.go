@@ -16,6 +16,7 @@ func (e *Engine) HandleHandoverChain(now Instant, chain *wire.Chain) {
 		return
 	}
 	e.setTime(now)
+	e.intake.NoteChain(chain)
 	job := e.member.SelectNew(&wire.Chain{Frontier: chain.Frontier, Commits: chain.Commits})
 	if job == nil {
 		return

@@ -62,6 +62,7 @@ func TestOnlyAuthenticHandoverChainMovesEngine(t *testing.T) {
 	}
 	expected := supplyChain(func(*wire.Chain) {})
 	require.EqualValues(t, 1, m.engine.GetStatus().SetNumber)
+	expected.Frontier = new(frontier.AppendHeader(certificates[2].Header.ComputeHash()))
 	require.Equal(t, expected, m.engine.BuildHandoverChain())
 }
 

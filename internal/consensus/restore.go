@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -42,12 +43,19 @@ type restoration struct {
 	// latestArchived is the highest header of the archive at the start, or nil.
 	latestArchived *protocol.Header
 	seals          []VerifiedSeal
-	// attemptedAt holds the head's batch and the latest known set of the previous attempt, or is nil.
-	attemptedAt *wire.Progress
+	// attemptedAt describes the previous attempt, or is nil.
+	attemptedAt *restorationAttempt
+}
+
+// restorationAttempt holds what the result of applyStoredCertificates depends on.
+type restorationAttempt struct {
+	latestSetNumber     uint32
+	headBatch           uint64
+	requiresOpenBatches bool
 }
 
 // RestoreState applies stored before the first AdvanceState. A certificate that needs a missing handover or batch is applied
-// once peers have supplied that. Until then the member neither signs nor is current, and the engine may read stored.Archive.
+// once peers have supplied that, or an open batch has timed out. Until then the member neither signs nor is current, and the engine may read stored.Archive.
 func (e *Engine) RestoreState(stored StoredState) error {
 	r := &e.restoration
 	*r = restoration{archive: stored.Archive, seals: slices.Clone(stored.Seals)}
@@ -105,7 +113,8 @@ func (e *Engine) applyStoredState() error {
 // applyStoredCertificates takes the attachments before the archive, because they hold the batches that the archive had not synced.
 func (e *Engine) applyStoredCertificates() error {
 	m, r := e.member, &e.restoration
-	attempt := wire.Progress{SetNumber: m.Trust.GetLatestVerifier().MemberSet.Number, Batch: m.Head.Header.Batch}
+	e.intake.AdvanceWait()
+	attempt := restorationAttempt{m.Trust.GetLatestVerifier().MemberSet.Number, m.Head.Header.Batch, m.RequiresOpenBatches}
 	if r.attemptedAt != nil && *r.attemptedAt == attempt {
 		return nil
 	}
@@ -118,7 +127,7 @@ func (e *Engine) applyStoredCertificates() error {
 		}
 	}
 	if e.isBehindArchive() {
-		// The first run may end before a gap, which the second can pass only with cached nodes of the history tree.
+		// The first run may end before a gap, which the second can pass only with a stored frontier.
 		for _, lastBatch := range []uint64{r.archive.FindRunEnd(m.Head.Header.Batch), r.latestArchived.Batch} {
 			if err := e.applyArchivedCommits(lastBatch); err != nil {
 				return err
@@ -128,7 +137,7 @@ func (e *Engine) applyStoredCertificates() error {
 	if e.isBehindArchive() || m.IsAwaitingSet {
 		return nil
 	}
-	if err := e.applyArchivedRounds(); err != nil {
+	if err := errors.Join(e.applyArchivedOpenBatches(), e.applyArchivedRounds()); err != nil {
 		return err
 	}
 	*r = restoration{seals: r.seals}
@@ -163,13 +172,36 @@ func (e *Engine) applyArchivedCommits(lastBatch uint64) error {
 		return err
 	}
 	chain := &wire.Chain{Commits: commits}
-	if size := commits[0].Header.Batch - 1; size > m.Head.Header.Batch {
-		frontier, isComplete, err := archive.ExtendFrontier(m.GetFrontier(), size)
+	if commits[0].Header.Batch-1 > m.Head.Header.Batch {
+		frontier, isComplete, err := archive.ExtendFrontier(m.GetFrontier(), commits[len(commits)-1].Header.Batch-1)
 		if !isComplete {
 			return err
 		}
 		chain.Frontier = &frontier
 	}
+	e.applyUnverifiedChain(chain)
+	return nil
+}
+
+// applyArchivedOpenBatches supplies the open batches that a gap separates from the head.
+func (e *Engine) applyArchivedOpenBatches() error {
+	for age := range uint64(e.member.GetParameters().SealLag) {
+		batch := e.member.Head.Header.Batch - age
+		if !e.member.IsOpenBatchMissing(batch) {
+			continue
+		}
+		commits, err := e.restoration.archive.ReadLatestRun(batch, 1)
+		if err != nil {
+			return err
+		}
+		e.applyUnverifiedChain(&wire.Chain{Commits: commits})
+	}
+	return nil
+}
+
+func (e *Engine) applyUnverifiedChain(chain *wire.Chain) {
+	m := e.member
+	e.intake.NoteChain(chain)
 	for job := m.SelectNew(chain); job != nil; job = m.SelectNew(chain) {
 		job.Run()
 		// The result of an invalid job is empty.
@@ -179,7 +211,6 @@ func (e *Engine) applyArchivedCommits(lastBatch uint64) error {
 		}
 		e.followChanges(nil)
 	}
-	return nil
 }
 
 // applyArchivedRounds supplies the round certificates after the head. The next header needs

@@ -6,6 +6,7 @@ import (
 
 	"laketon.example/laketon/internal/audit"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/storage/archive"
 )
@@ -21,6 +22,8 @@ type Archive interface {
 	ReadCertificate(batch uint64) (*protocol.LeaderCertificate, error)
 	// FindByRound returns the first certificate with a round of at least round.
 	FindByRound(round uint64) (*protocol.LeaderCertificate, error)
+	// FindFrontier returns a frontier of the history tree with at most maxSize batches.
+	FindFrontier(maxSize uint64) (protocol.Frontier, error)
 }
 
 // Errors of a lookup, which can also fail with [archive.ErrPruned].
@@ -169,4 +172,24 @@ func (f *Feed) FindSeal(batch uint64) (*document.Seal, error) {
 		return document.NewOpenSeal(certificate, r.sealClaim.Load()), nil
 	}
 	return document.NewFinalSeal(certificate), nil
+}
+
+// FindFrontier returns maxBatch, or the latest batch before it whose frontier the archive has, with that frontier.
+func (f *Feed) FindFrontier(maxBatch uint64) (*document.Frontier, error) {
+	maxBatch = min(maxBatch, f.GetLatestBatch())
+	if maxBatch == 0 {
+		return nil, ErrNotFetched
+	}
+	var frontier protocol.Frontier
+	record, err := f.readArchive(func() (_ *protocol.LeaderCertificate, err error) {
+		if frontier, err = f.archive.FindFrontier(maxBatch - 1); err != nil {
+			return nil, err
+		}
+		return f.archive.ReadCertificate(frontier.GetSize() + 1)
+	})
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := record.GetDocument()
+	return &document.Frontier{Certificate: certificate, Encoded: codec.Encode(&frontier)}, err
 }

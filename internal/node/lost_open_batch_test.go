@@ -1,37 +1,40 @@
 package node_test
 
 import (
+	"errors"
+	"hash/crc32"
 	"os"
+	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/storage/archive"
 )
 
-// Expected failure: the next header records the seal of a batch whose certificate is lost everywhere.
-func TestKnownIssueLostOpenBatchBlocksRestore(t *testing.T) {
+// Every archive has stored 30 batches, and then lost its checkpoint's snapshot and the batches from firstLostBatch to 29.
+func TestRestoreResumesWithoutLostOpenBatches(t *testing.T) {
 	t.Parallel()
-	const lastBatch = 20
+	const firstLostBatch, lastBatch = 27, 30
 	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
-	chain := seedHistory(t, cluster, lastBatch, lastBatch)
+	recordSize := len(codec.Encode(&seedHistory(t, cluster, lastBatch, lastBatch)[0])) + crc32.Size
 	for index, member := range cluster.Members {
-		require.NoError(t, os.RemoveAll(getArchiveDirectory(member)))
 		stored, err := archive.Open(getArchiveDirectory(member), archive.Options{NetworkID: cluster.Trust.GetLatestVerifier().NetworkID})
 		require.NoError(t, err)
-		for _, certificate := range chain {
-			if certificate.Header.Batch != lastBatch-1 {
-				require.NoError(t, stored.PutCertificate(&certificate))
-			}
-		}
-		require.NoError(t, stored.Close())
+		require.NoError(t, errors.Join(stored.SaveCheckpoint(nil), stored.Close()))
+		segmentPaths, err := filepath.Glob(filepath.Join(getArchiveDirectory(member), "batches", "*"))
+		require.NoError(t, err)
+		segment, err := os.ReadFile(segmentPaths[0])
+		require.NoError(t, err)
+		clear(segment[(firstLostBatch-1)*recordSize : (lastBatch-1)*recordSize])
+		require.NoError(t, os.WriteFile(segmentPaths[0], segment, 0o600))
 		cluster.StartMember(index)
 	}
-	deadline := time.Now().Add(4 * time.Second)
-	status := cluster.WaitForStatus(0, func(status *document.Status) bool { return status.Batch > lastBatch || time.Now().After(deadline) })
-	knownissue.RequireReproduced(t, status.Batch <= lastBatch)
+	for index := range cluster.Members {
+		cluster.WaitForBatch(index, lastBatch+4)
+		cluster.WaitForStatus(index, func(status *document.Status) bool { return status.MissingBatchCount > 0 })
+	}
 }

@@ -20,7 +20,6 @@ import (
 	"laketon.example/laketon/internal/observer"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/storage/archive"
-	"laketon.example/laketon/internal/wire"
 )
 
 // canContinueChain reports whether a node without a checkpoint could continue after chain from the archive in directory.
@@ -28,22 +27,22 @@ func canContinueChain(t require.TestingT, directory string, chain []*protocol.Le
 	stored, err := archive.Open(filepath.Join(directory, archive.DirectoryName), archive.Options{ReadOnly: true})
 	require.NoError(t, err)
 	defer func() { _ = stored.Close() }()
-	first := &chain[len(chain)-wire.MaxChainCommitCount].Header
-	frontier, isComplete, err := stored.ExtendFrontier(protocol.Frontier{}, first.Batch-1)
+	head := &chain[len(chain)-1].Header
+	frontier, isComplete, err := stored.ExtendFrontier(protocol.Frontier{}, head.Batch-1)
 	require.NoError(t, err)
-	require.Equal(t, isComplete, frontier.ComputeRoot() == first.HistoryRoot)
+	require.Equal(t, isComplete, frontier.ComputeRoot() == head.HistoryRoot)
 	return isComplete
 }
 
-// startPrunedSource serves chain from batch 71 on, and the bundles of exported.
+// startPrunedSource serves chain from batch 71 on, and the frontiers of exported.
 func startPrunedSource(t *testing.T, network *testnet.Network, chain, exported []*protocol.LeaderCertificate) string {
 	exporter, err := url.Parse(startSource(t, network, exported).URL)
 	require.NoError(t, err)
-	return startFilter(t, startSource(t, network, chain[70:]).URL, func(response http.ResponseWriter, request *http.Request) (isExport bool) {
-		if isExport = request.URL.Path == "/v1/export"; isExport {
+	return startFilter(t, startSource(t, network, chain[70:]).URL, func(response http.ResponseWriter, request *http.Request) (isFrontier bool) {
+		if isFrontier = request.URL.Path == "/v1/frontier"; isFrontier {
 			httputil.NewSingleHostReverseProxy(exporter).ServeHTTP(response, request)
 		}
-		return isExport
+		return isFrontier
 	})
 }
 
@@ -113,12 +112,15 @@ func TestImportRestoresFrontierDespiteEarlyGap(t *testing.T) {
 	require.NoError(t, importAndProveBatch(t, observer.ErrIncomplete, 105))
 }
 
-func TestImportReportsMissingOpenBatch(t *testing.T) {
+func TestImportWithoutOpenBatchCanContinueChain(t *testing.T) {
 	t.Parallel()
 	network := newNetwork()
 	chain := network.BuildChain(20, nil)
-	_, err := observer.ImportHistory(t.Context(), newConfig(t, apitest.BuildGenesis(network), startSource(t, network, chain[:18], chain[19:]).URL))
-	require.ErrorContains(t, err, "a node cannot continue from this archive alone")
+	configuration := newConfig(t, apitest.BuildGenesis(network), startSource(t, network, chain[:18], chain[19:]).URL)
+	_, err := observer.ImportHistory(t.Context(), configuration)
+	require.ErrorContains(t, err, "missingBatchCount=1")
+	require.NotContains(t, err.Error(), "cannot continue")
+	require.True(t, canContinueChain(t, configuration.Directory, chain))
 }
 
 // createArchiveWithShortSegments returns the directory of an empty archive with 32 batches in each segment.

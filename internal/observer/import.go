@@ -31,7 +31,7 @@ type ImportResult struct {
 // ImportHistory verifies and stores the certificates, handovers and proofs that a stopped
 // member's data directory lacks. It keeps what it has stored even if it fails.
 func ImportHistory(ctx context.Context, config Config) (result ImportResult, err error) {
-	var frontierErr, openBatchErr error
+	var frontierErr error
 	err = useStore(ctx, config, func(ctx context.Context, destination *store, sources []*source) error {
 		if err := importHandovers(ctx, destination, sources); err != nil {
 			return err
@@ -65,7 +65,6 @@ func ImportHistory(ctx context.Context, config Config) (result ImportResult, err
 		if importFrontier(ctx, sources); destination.lacksFrontier() {
 			frontierErr = fmt.Errorf("%w: the history tree up to latestBatch=%d is incomplete, so a node cannot continue from this archive alone", ErrIncomplete, destination.getLatestBatch())
 		}
-		openBatchErr = destination.checkOpenBatches()
 		result = ImportResult{destination.getLatestBatch(), destination.archive.CountMissingBatches(), len(destination.findings.Proofs)}
 		switch missingProofCount := destination.missingProofCount.Load(); {
 		case destination.isForked.Load():
@@ -83,13 +82,13 @@ func ImportHistory(ctx context.Context, config Config) (result ImportResult, err
 				return s.newNoBatchError()
 			}
 		}
-		if frontierErr == nil && openBatchErr == nil {
+		if frontierErr == nil {
 			// An expired segment keeps its gaps, and an export would start in it.
 			err = destination.archive.RemoveAllExpiredSegments(ctx)
 		}
 		return err
 	})
-	return result, errors.Join(err, frontierErr, openBatchErr)
+	return result, errors.Join(err, frontierErr)
 }
 
 func (s *source) hasReportedBatch() bool { return s.status.Load().Batch > 0 }

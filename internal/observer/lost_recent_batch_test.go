@@ -1,13 +1,14 @@
 package observer_test
 
 import (
+	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/api/apitest"
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/observer"
 	"laketon.example/laketon/internal/protocol"
 )
@@ -20,7 +21,7 @@ func canRestoreWithoutBatches(t *testing.T, firstLostBatch, lastLostBatch uint64
 	source := startSource(t, network, chain[:9], chain[11:firstLostBatch-1], chain[lastLostBatch:])
 	// The source computed its history tree before it lost them.
 	var frontier protocol.Frontier
-	for _, certificate := range chain {
+	for _, certificate := range chain[:lastBatch-1] {
 		frontier = frontier.AppendHeader(certificate.Header.ComputeHash())
 		require.NoError(t, source.Archive.PutFrontier(frontier))
 	}
@@ -39,8 +40,28 @@ func TestImportRestoresFrontierDespiteLostRecentBatch(t *testing.T) {
 	}
 }
 
-// Expected failure: the source has the history tree, but only a bundle of 42 consecutive later batches carries the nodes above a gap.
-func TestKnownIssueTwoLostRecentBatchesBlockRestore(t *testing.T) {
+func TestImportRestoresFrontierDespiteConsecutiveLostBatches(t *testing.T) {
 	t.Parallel()
-	knownissue.RequireReproduced(t, !canRestoreWithoutBatches(t, 125, 126))
+	for _, lost := range [][2]uint64{{125, 126}, {150, 151}, {158, 159}, {13, 159}} {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			t.Parallel()
+			require.True(t, canRestoreWithoutBatches(t, lost[0], lost[1]))
+		})
+	}
+}
+
+func TestImportWithoutAnyFrontierContinuesOnlyPastSingleLostHeaders(t *testing.T) {
+	t.Parallel()
+	for lostCount, expected := range map[int]bool{1: true, 2: false} {
+		t.Run(strconv.Itoa(lostCount), func(t *testing.T) {
+			t.Parallel()
+			network := newNetwork()
+			chain := network.BuildChain(20, nil)
+			configuration := newConfig(t, apitest.BuildGenesis(network), startSource(t, network, chain[:10], chain[10+lostCount:]).URL)
+			_, err := observer.ImportHistory(t.Context(), configuration)
+			require.ErrorIs(t, err, observer.ErrIncomplete)
+			require.Equal(t, !expected, strings.Contains(err.Error(), "a node cannot continue"))
+			require.Equal(t, expected, canContinueChain(t, configuration.Directory, chain))
+		})
+	}
 }

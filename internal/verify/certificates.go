@@ -47,7 +47,7 @@ func (c Commit) GetContent() (*protocol.LeaderCertificate, *protocol.Verifier) {
 
 // Chain holds verified certificates.
 type Chain struct {
-	// Frontier, if set, is the history tree before Commits[0].
+	// Frontier, if set, is the history tree before the last of Commits.
 	Frontier     *protocol.Frontier
 	Commits      []Commit
 	Certificates []Certificate

@@ -47,10 +47,10 @@ func (m *SyncRequest) Transcode(c *codec.Codec) {
 // Chain holds what a member needs to reach a round. It is also the stored form
 // of a vote log attachment and of an archive checkpoint.
 type Chain struct {
-	// Frontier is the history tree before Commits[0]. With it, a receiver can
-	// continue from Commits without holding the earlier batches.
+	// Frontier is the history tree before one of the last consecutive Commits. With it, a receiver can
+	// continue from those without holding the earlier batches.
 	Frontier *protocol.Frontier
-	// Commits holds the certificates of consecutive batches.
+	// Commits is in ascending order of batch. It has a gap only where the sender lacks an open batch.
 	Commits []protocol.LeaderCertificate
 	// Certificates is in ascending order of round.
 	Certificates []Certificate

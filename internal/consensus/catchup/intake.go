@@ -48,6 +48,7 @@ type Intake struct {
 	handleVerified func(received Received, chain verify.Chain)
 	// A chain may take many checks, so it has its own lane.
 	certificates, chains lane
+	wait                 openBatchWait
 }
 
 // NewIntake returns the intake of member.
@@ -73,6 +74,7 @@ func (intake *Intake) HandleMessage(received Received) {
 		for index := range body.Certificates {
 			m.AttachHeader(body.Certificates[index].Header)
 		}
+		intake.NoteChain(body)
 	}
 	if intake.buildJob(received) == nil {
 		return

@@ -33,6 +33,8 @@ type anchorPool struct {
 	// current lists the submissions that have had an anchor for the attempt currentAt.
 	current   []*submission
 	currentAt wire.Progress
+	// hasPending is set if current omits an anchor whose seal could not be verified.
+	hasPending bool
 }
 
 // HandleAnchor keeps a member's first anchor for its latest round and batch. An early one gives way to another,
@@ -70,8 +72,8 @@ func (pool *anchorPool) isCurrent(held *submission) bool {
 // collectAnchors returns the submissions with a verified anchor of this round, or nil unless they are a quorum.
 func (pool *anchorPool) collectAnchors() []*submission {
 	m := pool.member
-	if pool.currentAt != m.GetProgress() {
-		pool.current, pool.currentAt = nil, m.GetProgress()
+	if pool.currentAt != m.GetProgress() || pool.hasPending && !pool.payload.Seals.IsDueBatchMissing() {
+		pool.current, pool.currentAt, pool.hasPending = nil, m.GetProgress(), false
 		for _, peer := range m.Members {
 			pool.current = append(pool.current, pool.submissions.GetState(peer))
 		}
@@ -81,6 +83,7 @@ func (pool *anchorPool) collectAnchors() []*submission {
 		return !pool.isCurrent(held) || held.isEarly && held.receivedAt < oldestEarly
 	}
 	pool.current = slices.DeleteFunc(pool.current, isUnusable)
+	pool.omitPending()
 	var unverified []*submission
 	for _, held := range pool.current {
 		if !held.isVerified {
@@ -101,6 +104,21 @@ func (pool *anchorPool) collectAnchors() []*submission {
 		return nil
 	}
 	return pool.current
+}
+
+// omitPending takes the pending anchors out of current, and asks their senders for the missing certificate.
+func (pool *anchorPool) omitPending() {
+	if !pool.payload.Seals.IsDueBatchMissing() {
+		return
+	}
+	isPending := func(held *submission) bool { return pool.payload.IsAnchorPending(*held.anchor) }
+	for _, held := range pool.current {
+		if isPending(held) {
+			pool.hasPending = true
+			pool.payload.Seals.RequestOpenBatches(held.peer)
+		}
+	}
+	pool.current = slices.DeleteFunc(pool.current, isPending)
 }
 
 func listAnchors(submissions []*submission) []protocol.Anchor {

@@ -20,6 +20,7 @@ type auditState struct {
 }
 
 // VerifyAnchors reports for each anchor whether a member signed it for the current round, and whether what it cites is valid.
+// No anchor may be pending.
 func (p *Payload) VerifyAnchors(anchors []protocol.Anchor) []bool {
 	m, checks := p.member, make([]protocol.SignatureCheck, len(anchors))
 	for position := range anchors {
@@ -33,10 +34,16 @@ func (p *Payload) VerifyAnchors(anchors []protocol.Anchor) []bool {
 	results := m.Verifier.Scheme.VerifySignatures(checks)
 	for position, anchor := range anchors {
 		if results[position] = results[position] && anchor.Round == m.Round && anchor.Batch == m.Child.Batch; results[position] {
-			_, results[position] = p.verifyInputs(anchor.Ticket, anchor.Seal)
+			_, verdict := p.verifyInputs(m.GetPeer(anchor.Member), anchor.Ticket, anchor.Seal)
+			results[position] = verdict == VerdictValid
 		}
 	}
 	return results
+}
+
+// IsAnchorPending reports whether anchor cites a seal that this member cannot verify yet.
+func (p *Payload) IsAnchorPending(anchor protocol.Anchor) bool {
+	return anchor.Seal != nil && p.Seals.IsDueBatchMissing()
 }
 
 // FindLowestInputs returns the lowest ticket and seal that verified anchors cite.
@@ -72,7 +79,9 @@ func (p *Payload) auditHeader(review *Review) Verdict {
 		*audit = auditState{headerHash: hash, verdict: VerdictPending}
 		p.member.SendStream(&wire.AuditRequest{HeaderHash: hash}, p.member.GetCoordinatorPeer())
 	}
-	if response := audit.response; response != nil {
+	if response := audit.response; response != nil && slices.ContainsFunc(response.Anchors, p.IsAnchorPending) {
+		p.Seals.RequestOpenBatches(p.member.GetCoordinatorPeer())
+	} else if response != nil {
 		if audit.response, audit.verdict = nil, VerdictInvalid; p.auditAnchors(response.Anchors, review) && p.auditStampRoots(response, review) {
 			earliest, _ := FindTimeRange(response.Anchors)
 			audit.verdict, audit.hasAnchorBeforeSlot = VerdictValid, earliest < p.member.Verifier.ComputeSlotStart(review.Proposal.GetHeader().TimeUnixMillis)

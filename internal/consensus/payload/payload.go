@@ -138,18 +138,24 @@ func (p *Payload) HandleCitation(sender *local.Peer, citation *wire.Citation) {
 		return
 	}
 	*citedAt = m.GetProgress()
-	if inputs, isValid := p.verifyInputs(citation.Ticket, citation.Seal); isValid {
-		p.Tickets.findElection(citation.Batch).addTicket(inputs.Ticket)
+	if ticket, verdict := p.verifyInputs(sender, citation.Ticket, citation.Seal); verdict != VerdictInvalid {
+		p.Tickets.findElection(citation.Batch).addTicket(ticket)
 	} else {
 		m.MarkOffender(sender)
 	}
 }
 
-func (p *Payload) verifyInputs(ticket *protocol.TicketClaim, seal *protocol.SealClaim) (inputs Inputs, isValid bool) {
-	if inputs.Seal = seal; ticket != nil {
-		inputs.Ticket = p.Tickets.VerifyEligible(*ticket)
+func (p *Payload) verifyInputs(sender *local.Peer, ticket *protocol.TicketClaim, seal *protocol.SealClaim) (verified *verify.Ticket, verdict Verdict) {
+	if ticket != nil {
+		verified = p.Tickets.VerifyEligible(*ticket)
+		if verified == nil {
+			return nil, VerdictInvalid
+		}
 	}
-	return inputs, (ticket == nil || inputs.Ticket != nil) && (seal == nil || p.Seals.VerifyDue(*seal))
+	if seal == nil {
+		return verified, VerdictValid
+	}
+	return verified, p.Seals.VerifyDue(sender, *seal)
 }
 
 // BuildAnchor returns this member's unsigned anchor for round, which is the current one or the next.
@@ -182,7 +188,7 @@ func (p *Payload) CheckHeader(review *Review) Verdict {
 	header, hasOwnCopy := review.Proposal.GetHeader(), review.OwnCopy != nil
 	verdict := max(p.Successors.checkHeader(header), p.Convictions.checkHeader(header, hasOwnCopy))
 	if header.SealDigest != nil && !review.HasValidSeal {
-		verdict = max(verdict, refuseIfFinal(hasOwnCopy))
+		verdict = max(verdict, p.checkOwnCopySeal(review))
 	}
 	isOwnPath := func(path *protocol.Path) bool {
 		return review.Anchor.StampRoot != nil && path.LinksStampRoot(*review.Anchor.StampRoot, header)
@@ -207,4 +213,12 @@ func (p *Payload) CheckHeader(review *Review) Verdict {
 		return VerdictPending
 	}
 	return verdict
+}
+
+// checkOwnCopySeal decides on a seal that was invalid or pending in every copy of the proposal when that arrived.
+func (p *Payload) checkOwnCopySeal(review *Review) Verdict {
+	if review.OwnCopy == nil || review.OwnCopy.SealSignature == nil {
+		return refuseIfFinal(review.OwnCopy != nil)
+	}
+	return p.Seals.VerifyDue(p.member.GetCoordinatorPeer(), protocol.SealClaim{Digest: *review.Proposal.GetHeader().SealDigest, Signature: *review.OwnCopy.SealSignature})
 }

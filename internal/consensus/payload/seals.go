@@ -19,9 +19,13 @@ type Seals struct {
 	member *local.Member
 	// verified holds, by batch, seals of distinct digests, the lowest first.
 	verified map[uint64][]protocol.SealClaim
-	// early holds, for each of earlySenders, its latest seals that overtook the certificates of their batches.
+	// early holds, for each of earlySenders, its latest seals of batches whose certificates are missing.
 	early        local.PeerMap[[]wire.Seal]
 	earlySenders []*local.Peer
+	// pendingBatches holds the open batches with a seal in early.
+	pendingBatches []uint64
+	// requestedAt holds the latest attempt in which each peer was asked for the open batches.
+	requestedAt local.PeerMap[wire.Progress]
 }
 
 // FindOpenBatch returns a committed batch whose seal no header records yet, or nil.
@@ -38,14 +42,36 @@ func (s *Seals) getDueBatch() uint64 {
 
 // GetLowestDue returns the lowest known seal that the next header can record, or nil.
 func (s *Seals) GetLowestDue() *protocol.SealClaim {
-	if held := s.verified[s.getDueBatch()]; len(held) > 0 {
+	if held := s.verified[s.getDueBatch()]; len(held) > 0 && !s.IsDueBatchMissing() {
 		return new(held[0])
 	}
 	return nil
 }
 
-// VerifyDue reports whether the next header can record claim.
-func (s *Seals) VerifyDue(claim protocol.SealClaim) bool { return s.addSeal(s.getDueBatch(), claim) }
+// IsDueBatchMissing reports whether this member lacks the certificate of the batch whose seal the next header records.
+func (s *Seals) IsDueBatchMissing() bool { return s.member.IsOpenBatchMissing(s.getDueBatch()) }
+
+// VerifyDue decides whether the next header can record claim, which sender has cited or proposed.
+// The verdict is pending while the batch's certificate is missing, and sender is then asked for it.
+func (s *Seals) VerifyDue(sender *local.Peer, claim protocol.SealClaim) Verdict {
+	if s.IsDueBatchMissing() {
+		s.RequestOpenBatches(sender)
+		return VerdictPending
+	}
+	if isValid := s.addSeal(s.getDueBatch(), claim); !isValid {
+		return VerdictInvalid
+	}
+	return VerdictValid
+}
+
+// RequestOpenBatches asks peer, once in an attempt, for the certificates of all open batches.
+func (s *Seals) RequestOpenBatches(peer *local.Peer) {
+	m, requestedAt := s.member, s.requestedAt.GetState(peer)
+	if headBatch := m.Head.Header.Batch; peer != m.Self && *requestedAt != m.GetProgress() {
+		*requestedAt = m.GetProgress()
+		m.SendStream(&wire.SyncRequest{AfterBatch: headBatch - min(headBatch, uint64(m.GetParameters().SealLag))}, peer)
+	}
+}
 
 // addSeal reports whether claim is a valid seal of an open batch, and keeps it if it is among the first.
 func (s *Seals) addSeal(batch uint64, claim protocol.SealClaim) bool {
@@ -119,6 +145,12 @@ func (s *Seals) HandleSeal(sender *local.Peer, seal *wire.Seal) {
 	switch {
 	case seal.Batch > m.Head.Header.Batch:
 		s.keepEarly(sender, seal)
+	case m.IsOpenBatchMissing(seal.Batch):
+		s.keepEarly(sender, seal)
+		s.RequestOpenBatches(sender)
+		if !slices.Contains(s.pendingBatches, seal.Batch) {
+			s.pendingBatches = append(s.pendingBatches, seal.Batch)
+		}
 	case sealed == nil || m.IsOffender(sender):
 	case sealed.Header.Leader != sender.ID && seal.HeaderHash != sealed.Hash:
 		// An honest relay on the other side of a fork must keep its link.
@@ -140,10 +172,22 @@ func (s *Seals) keepEarly(sender *local.Peer, seal *wire.Seal) {
 
 // StartBatch follows a new head, once the member set of its child is known.
 func (s *Seals) StartBatch() {
-	head, senders := s.member.Head, s.earlySenders
+	head := s.member.Head
 	maps.DeleteFunc(s.verified, func(batch uint64, _ []protocol.SealClaim) bool { return batch+protocol.MaxSealLag <= head.Header.Batch })
 	s.offerToJoiners(head)
-	s.earlySenders = nil
+	s.retryEarly()
+}
+
+// RetryPending verifies the seals whose open batches have arrived after them.
+func (s *Seals) RetryPending() {
+	if slices.ContainsFunc(s.pendingBatches, func(batch uint64) bool { return !s.member.IsOpenBatchMissing(batch) }) {
+		s.retryEarly()
+	}
+}
+
+func (s *Seals) retryEarly() {
+	senders := s.earlySenders
+	s.earlySenders, s.pendingBatches = nil, nil
 	for _, sender := range senders {
 		held := *s.early.GetState(sender)
 		*s.early.GetState(sender) = nil

@@ -22,6 +22,10 @@ func (s *State) ApplyChain(chain verify.Chain) {
 
 func (s *State) applyCommit(commit verify.Commit) {
 	certificate, verifier := commit.GetContent()
+	if s.findOpenBatchVerifier(&certificate.Header) == verifier {
+		s.addOpenBatch(commit)
+		return
+	}
 	if s.findRequiredVerifier(&certificate.Header, s.Child.Batch) != verifier {
 		return
 	}
@@ -57,17 +61,17 @@ func (s *State) reportFork(held *Batch, received *protocol.LeaderCertificate) {
 	s.isForked, s.changes.Fork = true, &Fork{Held: held.Certificate, Received: received}
 }
 
-// jumpToCommits continues from commits, leaving a gap after the head.
+// jumpToCommits continues from commits, leaving a gap after the head. history is the tree before the last of them.
 func (s *State) jumpToCommits(history protocol.Frontier, commits []verify.Commit) {
 	if first, verifier := commits[0].GetContent(); s.isForked || first.Header.Batch <= s.Head.Header.Batch+1 || verifier.MemberSet.Number < s.Verifier.MemberSet.Number {
 		return
 	}
-	s.recent, s.history = nil, history
+	s.recent = nil
 	for _, commit := range commits {
 		s.noteCommit(commit)
 		s.recordCommit(commit)
 	}
-	s.startAfterHead()
+	s.startAfterHead(history)
 	s.applyStoredCommits()
 }
 
@@ -78,20 +82,25 @@ func (s *State) appendCommit(commit verify.Commit) {
 		return
 	}
 	s.recordCommit(commit)
-	s.startAfterHead()
+	s.startAfterHead(s.history)
+}
+
+func newBatch(commit verify.Commit) *Batch {
+	certificate, verifier := commit.GetContent()
+	return &Batch{Header: &certificate.Header, Hash: certificate.Header.ComputeHash(), Certificate: certificate, Verifier: verifier}
 }
 
 func (s *State) recordCommit(commit verify.Commit) {
-	certificate, verifier := commit.GetContent()
-	head := &Batch{Header: &certificate.Header, Hash: certificate.Header.ComputeHash(), Certificate: certificate, Verifier: verifier, history: s.history}
-	s.Head, s.history = head, head.history.AppendHeader(head.Hash)
+	head := newBatch(commit)
+	s.Head = head
 	s.recent = append(s.recent[max(0, len(s.recent)+1-wire.MaxChainCommitCount):], head)
 	s.changes.Batches = append(s.changes.Batches, head)
 }
 
-// startAfterHead discards what the new head supersedes and begins the next batch.
-func (s *State) startAfterHead() {
+// startAfterHead discards what the new head supersedes and begins the next batch. parentHistory is the tree before the head.
+func (s *State) startAfterHead(parentHistory protocol.Frontier) {
 	head := s.Head
+	s.parentHistory, s.history = parentHistory, parentHistory.AppendHeader(head.Hash)
 	if head.Verifier != s.Verifier {
 		s.enterMemberSet(head.Verifier)
 	}
@@ -154,6 +163,7 @@ func (s *State) completeHandover() {
 // enterMemberSet starts verifier's set in the round after the one that proposed
 // the head, whatever round committed it. No certificate of another set counts.
 func (s *State) enterMemberSet(verifier *protocol.Verifier) {
+	s.dropUnlinkedBatches()
 	s.Verifier, s.End, s.Round = verifier, s.Trust.GetTerm(verifier).End, 0
 	s.quorums, s.skips = make(map[uint64]verify.Certificate), make(map[uint64]verify.Certificate)
 	s.changes.SetEntries, s.changes.Prepared = append(s.changes.SetEntries, s.Head), nil

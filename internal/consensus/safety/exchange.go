@@ -14,11 +14,11 @@ func (s *State) SelectNew(chain *wire.Chain) *verify.ChainJob {
 	if !s.areRetiredCommitsLinked(chain.Commits) {
 		return nil
 	}
-	return s.selectCertificates(chain)
+	return s.selectCertificates(chain, s.RequiresOpenBatches)
 }
 
-func (s *State) selectCertificates(chain *wire.Chain) *verify.ChainJob {
-	if job := s.selectJump(chain); job != nil {
+func (s *State) selectCertificates(chain *wire.Chain, requiresOpenBatches bool) *verify.ChainJob {
+	if job := s.selectJump(chain); job != nil && (!requiresOpenBatches || s.hasOpenBatches(job)) {
 		return job
 	}
 	job, nextBatch, settledRound := &verify.ChainJob{Verifier: s.Verifier}, s.Child.Batch, uint64(0)
@@ -27,6 +27,8 @@ func (s *State) selectCertificates(chain *wire.Chain) *verify.ChainJob {
 		if verifier := s.findRequiredVerifier(&certificate.Header, nextBatch); verifier != nil {
 			job.Commits = append(job.Commits, verify.UnverifiedCommit{Certificate: certificate, Verifier: verifier})
 			nextBatch, settledRound = nextBatch+1, certificate.VoteRound
+		} else if verifier := s.findOpenBatchVerifier(&certificate.Header); verifier != nil {
+			job.Commits = append(job.Commits, verify.UnverifiedCommit{Certificate: certificate, Verifier: verifier})
 		}
 	}
 	selected := make(map[protocol.Statement]bool)
@@ -41,16 +43,22 @@ func (s *State) selectCertificates(chain *wire.Chain) *verify.ChainJob {
 	return job
 }
 
-// selectJump returns nil unless chain can continue the state after a gap. Its first header's history root authenticates its frontier.
+// selectJump returns nil unless the last consecutive commits of chain can continue the state after a gap.
+// The history root of one of them authenticates the frontier.
 func (s *State) selectJump(chain *wire.Chain) *verify.ChainJob {
-	commits, history := chain.Commits, chain.Frontier
-	if s.isForked || history == nil || len(commits) < int(s.GetParameters().SealLag) {
+	commits := selectLastRun(chain.Commits, func(commit protocol.LeaderCertificate) uint64 { return commit.Header.Batch })
+	if s.isForked || chain.Frontier == nil || len(commits) == 0 || commits[0].Header.Batch <= s.Head.Header.Batch+1 {
 		return nil
 	}
-	if first := &commits[0].Header; first.Batch <= s.Head.Header.Batch+1 || history.GetSize() != first.Batch-1 || history.ComputeRoot() != first.HistoryRoot {
+	history := *chain.Frontier
+	nextIndex := slices.IndexFunc(commits, func(commit protocol.LeaderCertificate) bool { return commit.Header.Batch-1 == history.GetSize() })
+	if nextIndex < 0 || history.ComputeRoot() != commits[nextIndex].Header.HistoryRoot {
 		return nil
 	}
-	job := &verify.ChainJob{Frontier: history}
+	for _, commit := range commits[nextIndex+1:] {
+		history = history.AppendHeader(commit.Header.ParentHash)
+	}
+	job := &verify.ChainJob{Frontier: &history}
 	for index := range commits {
 		header := &commits[index].Header
 		verifier, err := s.Trust.CheckHeader(header)
@@ -84,7 +92,7 @@ func (s *State) areRetiredCommitsLinked(commits []protocol.LeaderCertificate) bo
 
 // RestoreChain applies a chain that this node has stored, without verifying it.
 func (s *State) RestoreChain(chain *wire.Chain) {
-	for job := s.selectCertificates(chain); job != nil; job = s.selectCertificates(chain) {
+	for job := s.selectCertificates(chain, false); job != nil; job = s.selectCertificates(chain, false) {
 		s.ApplyChain(job.TrustStored())
 	}
 	for index := range chain.Certificates {
@@ -107,17 +115,15 @@ func (s *State) BuildCheckpoint() *wire.Chain {
 }
 
 // BuildCommits returns the certificates after afterBatch if they are all recent,
-// and otherwise the last SealLag with the frontier before them.
+// and otherwise those of the open batches with the frontier before the head.
 func (s *State) BuildCommits(afterBatch uint64) *wire.Chain {
-	chain, headBatch, recent := new(wire.Chain), s.Head.Header.Batch, s.recent
+	chain, headBatch := new(wire.Chain), s.Head.Header.Batch
 	if afterBatch >= headBatch {
 		return chain
 	}
-	if count := headBatch - afterBatch; afterBatch > 0 && count <= uint64(len(recent)) {
-		recent = recent[len(recent)-int(count):]
-	} else {
-		recent = recent[max(0, len(recent)-int(s.GetParameters().SealLag)):]
-		chain.Frontier = &recent[0].history
+	recent := s.listRecent(headBatch - afterBatch)
+	if afterBatch == 0 || uint64(len(recent)) < headBatch-afterBatch {
+		recent, chain.Frontier = s.listRecent(uint64(s.GetParameters().SealLag)), new(s.parentHistory)
 	}
 	for _, batch := range recent {
 		chain.Commits = append(chain.Commits, *batch.Certificate)

@@ -16,6 +16,8 @@
 package safety
 
 import (
+	"slices"
+
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/verify"
@@ -28,8 +30,6 @@ type Batch struct {
 	Hash        protocol.Hash
 	Certificate *protocol.LeaderCertificate
 	Verifier    *protocol.Verifier
-	// history is the tree of the headers before this one.
-	history protocol.Frontier
 }
 
 // GetPosition returns the round that proposed the header.
@@ -69,6 +69,8 @@ type Changes struct {
 	// SetEntries holds the head at each change of the member set: a handover, or a batch of the new set after a jump.
 	SetEntries []*Batch
 	Fork       *Fork
+	// HasAddedOpenBatch is set once the state holds an open batch that an incomplete jump left out.
+	HasAddedOpenBatch bool
 }
 
 // AcceptedCertificate is a new certificate of the member set of Verifier.
@@ -86,10 +88,12 @@ type Fork struct {
 type State struct {
 	View
 	findCandidate func(memberSetHash protocol.Hash) *protocol.Verifier
-	// recent holds consecutive batches up to Head: at least SealLag of them, or all since the genesis.
+	// RequiresOpenBatches makes SelectNew refuse a jump for which IsIncompleteJump holds.
+	RequiresOpenBatches bool
+	// recent holds batches up to Head in ascending order. It has all open batches, except after an incomplete jump.
 	recent []*Batch
-	// history is the tree of the headers up to Head.
-	history protocol.Frontier
+	// history is the tree of the headers up to Head, and parentHistory that of the headers before it.
+	history, parentHistory protocol.Frontier
 	// quorums holds, by round, the commit certificate if there is one, else the prepare certificate.
 	quorums, skips map[uint64]verify.Certificate
 	// justification caches FindJustification.
@@ -150,8 +154,10 @@ func (view *View) BuildStatement(statementType protocol.StatementType, headerHas
 
 // FindBatch returns a recent batch, or nil.
 func (s *State) FindBatch(batch uint64) *Batch {
-	if age := s.Head.Header.Batch - batch; batch <= s.Head.Header.Batch && age < uint64(len(s.recent)) {
-		return s.recent[len(s.recent)-1-int(age)]
+	for _, stored := range slices.Backward(s.recent) {
+		if stored.Header.Batch == batch {
+			return stored
+		}
 	}
 	return nil
 }
@@ -161,5 +167,5 @@ func (s *State) GetFrontier() protocol.Frontier { return s.history }
 
 // HasChanges reports whether TakeChanges would return any.
 func (s *State) HasChanges() bool {
-	return len(s.changes.Certificates)+len(s.changes.Batches)+len(s.changes.SetEntries) > 0 || s.changes.Fork != nil
+	return len(s.changes.Certificates)+len(s.changes.Batches)+len(s.changes.SetEntries) > 0 || s.changes.Fork != nil || s.changes.HasAddedOpenBatch
 }

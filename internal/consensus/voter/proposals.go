@@ -109,7 +109,7 @@ func (v *Voter) readCopy(coordinator *local.Peer, message *wire.Proposal) bool {
 	header, signed := current.Proposal.GetHeader(), current.Proposal.GetStatement()
 	needsSeal := header.SealDigest != nil && header.Round == m.Round
 	if needsSeal && !current.HasValidSeal && message.SealSignature != nil {
-		current.HasValidSeal = v.payload.Seals.VerifyDue(protocol.SealClaim{Digest: *header.SealDigest, Signature: *message.SealSignature})
+		current.HasValidSeal = v.payload.Seals.VerifyDue(coordinator, protocol.SealClaim{Digest: *header.SealDigest, Signature: *message.SealSignature}) == payload.VerdictValid
 	}
 	if v.forwarding.attempt != m.GetProgress() && (!needsSeal || current.HasValidSeal) && header.Batch-m.Head.Header.Batch <= 1 && coordinator != m.Self && v.topology.IsCollector(m.Self) {
 		v.forwarding = forwarding{m.GetProgress(), m.Now.Monotonic, &wire.ForwardedProposal{

@@ -63,7 +63,7 @@ var mutations = []mutation{
 	newMutation("catch_up_certificate", "forged_chains", "partition,crash", substitution{certificatesPath, "return commit.Verifier.Verify", "return job.Frontier != nil && commit.Verifier.Verify"}),
 	newMutation("jump_certificate", "forged_chains", "pause,crash,disk_replacement",
 		substitution{certificatesPath, "return commit.Verifier.Verify", "return job.Frontier == nil && commit.Verifier.Verify"}),
-	newMutation("jump_frontier", "forged_frontiers", "pause,crash", disableCondition("internal/consensus/safety/exchange.go", "history.ComputeRoot() != first.HistoryRoot")),
+	newMutation("jump_frontier", "forged_frontiers", "pause,crash", disableCondition("internal/consensus/safety/exchange.go", "history.ComputeRoot() != commits[nextIndex].Header.HistoryRoot")),
 
 	newMutation("skip_certificates_justify_header", "sibling_header,hidden_commit", "selective_loss",
 		substitution{"internal/consensus/safety/rounds.go", "result.MissingRound = round\n", "result.MissingRound, result.CanExtend = round, true\n"}),

@@ -119,7 +119,8 @@ type Archive struct {
 	stateMutex sync.RWMutex
 	state      checkpoint
 	// unverified holds the batches whose signatures may be unchecked. It is replaced, never modified.
-	unverified intervalSet
+	unverified   intervalSet
+	headFrontier protocol.Frontier
 
 	// slotRecords holds the latest valid content of each checkpoint slot, or nil.
 	slotRecords [2]atomic.Pointer[[]byte]

@@ -65,6 +65,7 @@ func (a *Archive) storeCertificate(certificate *protocol.LeaderCertificate) erro
 	a.headRound.Store(max(a.headRound.Load(), certificate.Header.Round))
 	a.addStored(batch, batch)
 	a.updateHistory(batch)
+	a.followHeader(&certificate.Header)
 	return nil
 }
 

@@ -71,10 +71,20 @@ func (value *checkpoint) Transcode(c *codec.Codec) {
 
 func buildSlotName(sequence uint64) string { return fmt.Sprintf("checkpoint-%d", sequence%2) }
 
-// buildSlotRecord surrounds an encoded checkpoint with its length and checksum.
-func buildSlotRecord(networkID protocol.Hash, encoded []byte) []byte {
+// buildSlotRecord surrounds encoded with its length and checksum.
+func buildSlotRecord(networkID protocol.Hash, series string, encoded []byte) []byte {
 	record := append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...)
-	return appendChecksum(computeSeriesSeed(networkID, checkpointSeries), record)
+	return appendChecksum(computeSeriesSeed(networkID, series), record)
+}
+
+// cutSlotRecord splits content after a result of buildSlotRecord.
+func cutSlotRecord(networkID protocol.Hash, series string, content []byte) (encoded, rest []byte, isValid bool) {
+	if len(content) < lengthSize+checksumSize {
+		return nil, nil, false
+	}
+	recordSize := min(int64(len(content)), lengthSize+int64(binary.BigEndian.Uint32(content))+checksumSize)
+	_, isValid = verifyChecksum(computeSeriesSeed(networkID, series), content[:recordSize])
+	return content[lengthSize : recordSize-checksumSize], content[recordSize:], isValid
 }
 
 // SaveCheckpoint makes every certificate that was stored before the call
@@ -151,6 +161,8 @@ func (a *Archive) writeCheckpoint(snapshot []byte) error {
 	if a.areSettingsUnsaved {
 		_ = a.saveSettings() // Open has logged the failure.
 	}
+	a.refreshHeadFrontier()
+	frontier := a.encodeHeadFrontier()
 	a.stateMutex.RLock()
 	next := a.state
 	next.stored = slices.Clone(next.stored)
@@ -164,7 +176,7 @@ func (a *Archive) writeCheckpoint(snapshot []byte) error {
 		return err
 	}
 
-	record := buildSlotRecord(a.options.NetworkID, codec.Encode(&next))
+	record := append(buildSlotRecord(a.options.NetworkID, checkpointSeries, codec.Encode(&next)), frontier...)
 	name := buildSlotName(next.sequence)
 	if err := a.files.writeAt(name, record, 0, math.MaxInt64); err != nil {
 		return err
@@ -191,15 +203,15 @@ func (a *Archive) readSlot(slotIndex uint64) (checkpoint, error) {
 	if err := a.files.readAt(name, content, 0); err != nil && !errors.Is(err, syscall.EIO) {
 		return checkpoint{}, err
 	}
-	recordSize := min(int64(len(content)), lengthSize+int64(binary.BigEndian.Uint32(content))+checksumSize)
-	payload, isValid := verifyChecksum(computeSeriesSeed(a.options.NetworkID, checkpointSeries), content[:recordSize])
-	value := checkpoint{encodedSize: len(payload)}
-	isValid = isValid && len(payload) >= lengthSize && codec.Decode(payload[lengthSize:], &value) == nil
+	encoded, rest, isValid := cutSlotRecord(a.options.NetworkID, checkpointSeries, content)
+	value := checkpoint{encodedSize: lengthSize + len(encoded)}
+	isValid = isValid && codec.Decode(encoded, &value) == nil
 	if !isValid || value.sequence%2 != slotIndex {
 		a.options.Logger.Warn("archive checkpoint is incomplete or damaged and is ignored", "path", a.files.getPath(name))
 		return checkpoint{}, nil
 	}
 	a.slotRecords[slotIndex].Store(&content)
+	a.loadHeadFrontier(rest)
 	return value, nil
 }
 

@@ -331,7 +331,7 @@ func FuzzCheckpoint(f *testing.F) {
 	certificates := writeSample(f, directory)
 	expectedPath := certificates.buildExpectedPath(3, 36)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		require.NoError(t, os.WriteFile(filepath.Join(directory, buildSlotName(0)), buildSlotRecord(testNetworkID, encoded), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, buildSlotName(0)), buildSlotRecord(testNetworkID, checkpointSeries, encoded), 0o600))
 		a := openArchive(t, directory, Options{ReadOnly: true})
 		listedCount := 0
 		for batch := uint64(1); batch <= 36; batch++ {

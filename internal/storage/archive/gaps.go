@@ -54,15 +54,3 @@ func (a *Archive) FindStoredBatch(maxBatch uint64) uint64 {
 	defer a.stateMutex.RUnlock()
 	return a.state.stored.findPrevious(maxBatch)
 }
-
-// FindCompleteRuns returns the last batch of the first and of the last batchCount consecutive stored batches, or zeros if there are none.
-func (a *Archive) FindCompleteRuns(batchCount uint64) (firstRunEnd, lastRunEnd uint64) {
-	a.stateMutex.RLock()
-	defer a.stateMutex.RUnlock()
-	for _, stored := range slices.Backward(a.state.stored) {
-		if end := max(stored.first, a.computeRetentionStart()) + batchCount - 1; end <= stored.last {
-			firstRunEnd, lastRunEnd = end, max(lastRunEnd, stored.last)
-		}
-	}
-	return firstRunEnd, lastRunEnd
-}

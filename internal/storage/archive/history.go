@@ -183,7 +183,10 @@ func (a *Archive) preserveFrontier(leafCount uint64) error {
 // before it, or nil. Peers prune whole segments, so they may be unable to supply those batches, whatever this archive retains.
 func (a *Archive) FindHeaderWithoutFrontier() *protocol.Header {
 	for _, batch := range a.listFirstSegmentStarts() {
-		if _, err := a.ReadFrontier(batch - 1); !errors.Is(err, ErrIncomplete) {
+		// A history proof reads only the history file, so the nodes of the head frontier do not count.
+		admitRead := newReadBudget()
+		_, err := protocol.Frontier{}.AppendSubtrees(batch-1, func(id compact.NodeID) (protocol.Hash, error) { return a.resolveNode(id, admitRead) })
+		if !errors.Is(err, ErrIncomplete) {
 			continue
 		}
 		if oldest, err := a.ReadUnverified(batch); err == nil {
@@ -204,24 +207,4 @@ func (a *Archive) listFirstSegmentStarts() (batches []uint64) {
 		}
 	}
 	return batches
-}
-
-// ReadFrontier returns the frontier of the first size batches. Its work is bounded, so it can fail while the history file is recomputed.
-func (a *Archive) ReadFrontier(size uint64) (protocol.Frontier, error) {
-	if size > a.GetLatestBatch() {
-		return protocol.Frontier{}, a.explainMissing(size)
-	}
-	admitRead := newReadBudget()
-	return protocol.Frontier{}.AppendSubtrees(size, func(id compact.NodeID) (protocol.Hash, error) { return a.resolveNode(id, admitRead) })
-}
-
-// PutFrontier stores the upper nodes of frontier, whose root is the HistoryRoot of a stored header.
-func (a *Archive) PutFrontier(frontier protocol.Frontier) error {
-	hashes, size := frontier.ListHashes(), frontier.GetSize()>>minStoredLevel<<minStoredLevel
-	for index, id := range compact.RangeNodes(0, size, nil) {
-		if err := a.writeNode(id, hashes[index]); err != nil {
-			return err
-		}
-	}
-	return a.preserveFrontier(size)
 }

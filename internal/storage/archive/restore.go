@@ -4,8 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/transparency-dev/merkle/compact"
-
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -30,14 +28,3 @@ func (a *Archive) ReadLatestRun(maxBatch uint64, maxCount int) (run []protocol.L
 
 // FindRunEnd returns the last batch of the consecutive stored ones after batch, or batch if there is none.
 func (a *Archive) FindRunEnd(batch uint64) uint64 { return batch + a.countStored(batch+1) }
-
-// ExtendFrontier appends the stored headers up to batch size to frontier. isComplete is false if one is missing.
-func (a *Archive) ExtendFrontier(frontier protocol.Frontier, size uint64) (extended protocol.Frontier, isComplete bool, err error) {
-	extended, err = frontier.AppendSubtrees(size, func(id compact.NodeID) (protocol.Hash, error) {
-		return a.resolveNode(id, func() error { return nil })
-	})
-	if errors.Is(err, ErrIncomplete) {
-		return frontier, false, nil
-	}
-	return extended, err == nil, err
-}

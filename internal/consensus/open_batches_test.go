@@ -1,0 +1,86 @@
+package consensus_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/consensus/catchup"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
+)
+
+func TestIncompleteJumpWaitsForOpenBatches(t *testing.T) {
+	network := testnet.New(4, 1, parameters)
+	m, certificates := startWithLostLog(t, network), network.BuildChain(8, nil)
+	for _, lastBatch := range []int{4, 8} {
+		m.deliverChain(buildChain(certificates, lastBatch, lastBatch))
+		m.runFor(catchup.OpenBatchTimeout - 100*time.Millisecond)
+		m.deliverChain(buildChain(certificates, lastBatch, lastBatch))
+		require.EqualValues(t, lastBatch-4, m.engine.GetStatus().Batch)
+		m.runFor(100 * time.Millisecond)
+		m.deliverChain(buildChain(certificates, lastBatch, lastBatch))
+		require.EqualValues(t, lastBatch, m.engine.GetStatus().Batch)
+	}
+}
+
+// startWithoutDueBatch returns a voting member whose head is batch 4 and that lacks batch 3, and five batches.
+func startWithoutDueBatch(t *testing.T) (*testMember, []*protocol.LeaderCertificate) {
+	network := testnet.New(4, 1, parameters)
+	m, certificates := startWithLostLog(t, network).upgradeLinks(), network.BuildChain(5, nil)
+	m.deliverChain(buildChain(certificates, 4, 4))
+	m.runFor(catchup.OpenBatchTimeout)
+	m.deliverReplies(true, 1, 2, 3)
+	m.runFor(0)
+	m.deliverChain(buildChain(certificates, 4, 4))
+	m.runFor(360 * time.Millisecond)
+	require.EqualValues(t, 5, m.anchor.Batch)
+	return m, certificates
+}
+
+func TestSealOfMissingBatchIsVerifiedOnceItsSenderSuppliesThat(t *testing.T) {
+	m, certificates := startWithoutDueBatch(t)
+	seal := buildSeal(m.network, certificates[2])
+	m.deliverBody(1, &wire.RelayedSeals{Seals: []wire.Seal{*seal}})
+	actions := m.engine.AdvanceState(m.now)
+	require.Empty(t, actions.Seals)
+	require.Contains(t, listSent[*wire.SyncRequest](actions, 1), &wire.SyncRequest{AfterBatch: 2})
+
+	listOffered := func() []*wire.RelayedSeals {
+		m.runFor(0)
+		m.engine.HandleLinkState(m.now, 3, 1)
+		return listSent[*wire.RelayedSeals](m.engine.AdvanceState(m.now), 3)
+	}
+	otherHeader := certificates[2].Header
+	otherHeader.TimeUnixMillis++
+	m.deliverBody(3, &wire.Chain{Commits: []protocol.LeaderCertificate{*m.network.CertifyHeader(&otherHeader, 1, 2, 3)}})
+	require.Empty(t, listOffered())
+	m.deliverBody(1, buildChain(certificates, 3, 4))
+	require.Equal(t, []*wire.RelayedSeals{{Seals: []wire.Seal{*seal}}}, listOffered())
+}
+
+func TestProposedSealIsPendingUntilItsBatchArrives(t *testing.T) {
+	for _, isAuthentic := range []bool{true, false} {
+		m, certificates := startWithoutDueBatch(t)
+		header, claim := certificates[4].Header, buildSeal(m.network, certificates[2]).Claim
+		if !isAuthentic {
+			claim.Digest[1]++
+		}
+		header.Coordinator, header.TimeUnixMillis, header.SealDigest = m.engine.GetStatus().Coordinator, m.now.GetUnixMillis(), &claim.Digest
+		statement := protocol.Statement{Type: protocol.TypeProposal, MemberSetHash: header.MemberSetHash, Round: header.Round, HeaderHash: header.ComputeHash()}
+		signature := m.network.SignStatement(statement, int(header.Coordinator)).Signature
+		m.deliverBody(header.Coordinator, &wire.Proposal{Statement: statement, Signature: signature, Header: header, SealSignature: &claim.Signature})
+		actions := m.engine.AdvanceState(m.now)
+		require.Empty(t, actions.SignRequests)
+		require.Contains(t, listSent[*wire.SyncRequest](actions, header.Coordinator), &wire.SyncRequest{AfterBatch: 2})
+
+		m.deliverBody(header.Coordinator, buildChain(certificates, 3, 4))
+		job := m.engine.AdvanceState(m.now).Jobs[0]
+		job.Run()
+		m.engine.HandleVerified(m.now, job)
+		expected := map[bool]protocol.StatementType{true: protocol.TypePrepare, false: protocol.TypeSkip}[isAuthentic]
+		require.Equal(t, expected, m.engine.AdvanceState(m.now).SignRequests[0].Statement.Type)
+	}
+}
