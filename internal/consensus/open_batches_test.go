@@ -35,7 +35,14 @@ func startWithoutDueBatch(t *testing.T) (*testMember, []*protocol.LeaderCertific
 	m.deliverReplies(true, 1, 2, 3)
 	m.runFor(0)
 	m.deliverChain(buildChain(certificates, 4, 4))
-	m.runFor(360 * time.Millisecond)
+	m.runFor(3 * time.Second)
+	for round := uint64(5); round < 8 || m.engine.GetStatus().Coordinator == 0; round++ {
+		skip := protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: network.Verifier.MemberSetHash, Round: round}
+		m.deliverBody(1, &wire.Certificate{SignedStatement: *network.SignStatement(skip, 1, 2, 3)})
+		m.runFor(0)
+		certificates[4].Header.Round++
+	}
+	m.runFor(20 * time.Millisecond)
 	require.EqualValues(t, 5, m.anchor.Batch)
 	return m, certificates
 }

@@ -26,6 +26,7 @@ func (n *node) openOverflowLog() error {
 	if err != nil {
 		return err
 	}
+	log.WatchFile(n.stateFiles, n.config.DataDirectory)
 	log.SyncHook = n.environment.OverflowSyncHook
 	n.services.overflow, n.services.overflowCertificates, n.closers = log, records.Certificates, append(n.closers, log.Close)
 	// A killed process may have left records that are readable but not durable.

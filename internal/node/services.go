@@ -68,7 +68,8 @@ func (n *node) createServices() (err error) {
 	}
 	s.history, s.backfill = replica.NewHistoryServer(replicaConfig), replica.NewBackfill(replicaConfig)
 	s.persistence, err = persistence.New(persistence.Config{
-		Logger: n.logger, Trust: n.trust, Engine: n.engine, Status: n.status, SyncTimer: s.metrics.ArchiveSync, DataDirectory: n.config.DataDirectory,
+		StateFiles: n.stateFiles,
+		Logger:     n.logger, Trust: n.trust, Engine: n.engine, Status: n.status, SyncTimer: s.metrics.ArchiveSync, DataDirectory: n.config.DataDirectory,
 		Archive: n.archive, Handovers: n.handovers, Overflow: s.overflow, OverflowCertificates: s.overflowCertificates, Signer: n.signer,
 		DeliveredBatch: n.feed.GetLatestBatch(), StoreCertificate: replicaConfig.StoreCertificate, CheckGaps: s.backfill.CheckGaps,
 	})
@@ -82,7 +83,7 @@ func (n *node) createServices() (err error) {
 	if s.evidence, err = n.newEvidenceService(); err != nil {
 		return err
 	}
-	settingConfig := lottery.Config{Logger: n.logger, Clock: n.clock, Engine: n.engine, DataDirectory: n.config.DataDirectory}
+	settingConfig := lottery.Config{Logger: n.logger, Clock: n.clock, Engine: n.engine, DataDirectory: n.config.DataDirectory, StateFiles: n.stateFiles}
 	if n.signerClient != nil {
 		settingConfig.PublishState = func(state lottery.State) { s.failover.PublishLottery(state) }
 	}

@@ -55,7 +55,8 @@ func (n *node) createSigningBackend() {
 		return
 	}
 	s.failover = failover.New(failover.Config{
-		Signing: backendConfig, Settings: n.config, Client: n.signerClient, Links: n.links, Stamps: n.stamps, Members: s.membership, Evidence: s.evidence,
+		StateFiles: n.stateFiles,
+		Signing:    backendConfig, Settings: n.config, Client: n.signerClient, Links: n.links, Stamps: n.stamps, Members: s.membership, Evidence: s.evidence,
 		Survey: s.survey, Lottery: s.lottery, OpenMesh: n.openMesh, OpenStandbyPort: n.openStandbyPort, HandleLinkState: n.newRouter().HandleLinkState,
 	})
 	s.signing = s.failover

@@ -26,6 +26,7 @@ import (
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/remote"
 	"laketon.example/laketon/internal/stamp"
+	"laketon.example/laketon/internal/storage/statefile"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 )
@@ -67,16 +68,17 @@ type Service struct {
 
 // Config holds the dependencies of a [Service].
 type Config struct {
-	Signing  signing.Config
-	Settings *config.Config
-	Client   *SignerClient
-	Links    *core.Links
-	Stamps   *stamp.Pool
-	Members  *members.Service
-	Evidence *proofs.Service
-	Survey   *health.Survey
-	Lottery  *lottery.Setting
-	OpenMesh func(crypto.Signer, []transport.Peer) (transport.Network, error)
+	StateFiles *statefile.Monitor
+	Signing    signing.Config
+	Settings   *config.Config
+	Client     *SignerClient
+	Links      *core.Links
+	Stamps     *stamp.Pool
+	Members    *members.Service
+	Evidence   *proofs.Service
+	Survey     *health.Survey
+	Lottery    *lottery.Setting
+	OpenMesh   func(crypto.Signer, []transport.Peer) (transport.Network, error)
 	// OpenStandbyPort answers queries at the peer port until closePort is called.
 	OpenStandbyPort func() (closePort func(), err error)
 	HandleLinkState func(peer transport.PeerID, processCount int)
@@ -91,7 +93,7 @@ func New(config Config) *Service {
 		reach: &reachSurvey{
 			self: self, trust: trust, client: config.Client, links: config.Links, health: config.Survey, membership: config.Members, shared: shared,
 			bootstrapAddresses: config.Settings.BootstrapAddresses, nodeAddresses: make(map[protocol.MemberID][]wire.NodeAddress),
-			addressFile: nodeAddressFile{path: filepath.Join(config.Settings.DataDirectory, nodeAddressFileName), logger: logger},
+			addressFile: nodeAddressFile{path: filepath.Join(config.Settings.DataDirectory, nodeAddressFileName), logger: logger, stateFiles: config.StateFiles},
 		},
 	}
 }

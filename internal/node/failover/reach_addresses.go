@@ -7,10 +7,9 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"os"
 
-	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/storage/statefile"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -18,8 +17,9 @@ const nodeAddressFileName = "node-addresses.json"
 
 // nodeAddressFile keeps the addresses of other members' nodes across a restart. In a stall, the nodes that could name them may be unreachable.
 type nodeAddressFile struct {
-	path   string
-	logger *slog.Logger
+	path       string
+	logger     *slog.Logger
+	stateFiles *statefile.Monitor
 	// content is what the file holds.
 	content []byte
 }
@@ -28,7 +28,7 @@ type nodeAddressFile struct {
 func (file *nodeAddressFile) loadAddresses(addresses map[protocol.MemberID][]wire.NodeAddress) {
 	var stored map[protocol.MemberID][]wire.NodeAddress
 	var err error
-	if file.content, err = os.ReadFile(file.path); err == nil {
+	if file.content, err = file.stateFiles.ReadFile(file.path); err == nil {
 		err = json.Unmarshal(file.content, &stored)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -43,7 +43,7 @@ func (file *nodeAddressFile) saveAddresses(addresses map[protocol.MemberID][]wir
 	if len(addresses) == 0 || bytes.Equal(content, file.content) {
 		return
 	}
-	if err := atomicfile.WriteFile(file.path, content, 0o600); err != nil {
+	if err := file.stateFiles.WriteFile(file.path, content, 0o600); err != nil {
 		file.logger.Warn("could not store the addresses of standbys", "error", err)
 		return
 	}

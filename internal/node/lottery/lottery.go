@@ -7,16 +7,15 @@ import (
 	"io/fs"
 	"log/slog"
 	"math"
-	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
 	"sync/atomic"
 
-	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/storage/statefile"
 )
 
 const (
@@ -40,7 +39,8 @@ func (state *State) Transcode(c *codec.Codec) {
 
 // Setting implements api.Lottery.
 type Setting struct {
-	path string
+	path       string
+	stateFiles *statefile.Monitor
 	// versionPath is "" and publishState is nil without a remote signer.
 	versionPath  string
 	publishState func(State)
@@ -56,6 +56,7 @@ type Setting struct {
 
 // Config holds the dependencies of a [Setting].
 type Config struct {
+	StateFiles    *statefile.Monitor
 	Logger        *slog.Logger
 	Clock         *core.Clock
 	Engine        *core.EngineHandle
@@ -66,9 +67,9 @@ type Config struct {
 
 func LoadSetting(config Config) (*Setting, error) {
 	setting := &Setting{
-		path: filepath.Join(config.DataDirectory, standingOutFileName), logger: config.Logger, engine: config.Engine, clock: config.Clock, publishState: config.PublishState,
+		path: filepath.Join(config.DataDirectory, standingOutFileName), stateFiles: config.StateFiles, logger: config.Logger, engine: config.Engine, clock: config.Clock, publishState: config.PublishState,
 	}
-	if _, err := os.Stat(setting.path); err == nil {
+	if _, err := setting.stateFiles.ReadFile(setting.path); err == nil {
 		setting.applySetting(true)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -76,7 +77,7 @@ func LoadSetting(config Config) (*Setting, error) {
 	if config.PublishState != nil {
 		setting.versionPath = filepath.Join(config.DataDirectory, lotteryVersionFileName)
 		// With a missing or damaged file the version is 0, so the setting of any other node prevails.
-		content, _ := os.ReadFile(setting.versionPath)
+		content, _ := setting.stateFiles.ReadFile(setting.versionPath)
 		if version, err := strconv.ParseUint(string(content), 10, 63); err == nil {
 			setting.version = version
 		}
@@ -119,15 +120,15 @@ func (setting *Setting) AdoptState(state State) error {
 
 func (setting *Setting) storeStateLocked(state State) (err error) {
 	if state.isStandingOut {
-		err = atomicfile.WriteFile(setting.path, nil, 0o644)
-	} else if err = os.RemoveAll(setting.path); err == nil {
-		err = atomicfile.SyncDirectory(filepath.Dir(setting.path))
+		err = setting.stateFiles.WriteFile(setting.path, nil, 0o644)
+	} else {
+		err = setting.stateFiles.RemoveFile(setting.path)
 	}
 	if err == nil {
 		setting.applySetting(state.isStandingOut)
 	}
 	if err == nil && setting.versionPath != "" {
-		err = atomicfile.WriteFile(setting.versionPath, strconv.AppendUint(nil, state.version, 10), 0o644)
+		err = setting.stateFiles.WriteFile(setting.versionPath, strconv.AppendUint(nil, state.version, 10), 0o644)
 	}
 	if err != nil {
 		return fmt.Errorf("store the lottery setting: %w", err)

@@ -40,6 +40,8 @@ type archiveJob struct {
 	// checkpoint, if set, covers the vote log up to voteLogSequence.
 	checkpoint      []byte
 	voteLogSequence uint64
+	// frontier is that of checkpoint, or nil.
+	frontier *protocol.Frontier
 }
 
 // archiveWriter keeps round certificates and checkpoints out of the voting phase: the voting
@@ -124,7 +126,8 @@ func (writer *archiveWriter) addCheckpoint(engine *consensus.Engine) {
 	if writer.signer != nil {
 		writer.pending.voteLogSequence = writer.signer.GetSequence()
 	}
-	writer.pending.checkpoint = codec.Encode(engine.BuildCheckpoint())
+	checkpoint := engine.BuildCheckpoint()
+	writer.pending.checkpoint, writer.pending.frontier = codec.Encode(checkpoint), checkpoint.Frontier
 }
 
 func (writer *archiveWriter) runWrites(ctx context.Context) {
@@ -218,6 +221,9 @@ func (writer *archiveWriter) writeJob(job archiveJob) error {
 	}
 	if err := writer.storeCertificates(job); err != nil {
 		return err
+	}
+	if job.frontier != nil {
+		writer.archive.AdvanceHeadFrontier(*job.frontier)
 	}
 	if job.checkpoint == nil {
 		writer.unsynced = append(writer.unsynced, job)

@@ -25,6 +25,7 @@ func openSealWriter(config *Config) (*sealWriter, error) {
 	if err != nil {
 		return nil, err
 	}
+	log.WatchFile(config.StateFiles)
 	return &sealWriter{logger: config.Logger, log: log, queue: make(chan consensus.VerifiedSeal, sealQueueLength)}, nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/storage/handoverlog"
 	"laketon.example/laketon/internal/storage/overflowlog"
+	"laketon.example/laketon/internal/storage/statefile"
 )
 
 // Config holds the dependencies of a [Service].
@@ -25,6 +26,7 @@ type Config struct {
 	Status        *health.Board
 	SyncTimer     *core.SyncTimer
 	DataDirectory string
+	StateFiles    *statefile.Monitor
 	Archive       *archive.Archive
 	Handovers     *handoverlog.Log
 	Overflow      *overflowlog.Log
