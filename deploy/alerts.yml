@@ -101,6 +101,16 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The archive cannot be written, so the node will stop voting."}
 
+      - alert: LaketonStateFileChanged
+        expr: increase(laketon_state_file_losses_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Another program has deleted, replaced or truncated a state file."}
+
+      - alert: LaketonStateFileLost
+        expr: laketon_unrestored_state_files > 0
+        labels: {severity: critical}
+        annotations: {summary: "A lost state file cannot be written again, so a stop would lose its content."}
+
       # A repair that makes progress does not alert. A standby repairs its archive once it has links.
       - alert: LaketonHistoryMissing
         expr: |

@@ -214,6 +214,25 @@ tests:
           - exp_labels: {severity: critical, instance: bad}
             exp_annotations: {summary: "The archive cannot be written, so the node will stop voting."}
 
+  - name: state files
+    interval: 1m
+    input_series:
+      - {series: 'laketon_state_file_losses_total{instance="bad"}', values: 0 1 1}
+      - {series: 'laketon_state_file_losses_total{instance="good"}', values: 1 1 1}
+      - {series: 'laketon_unrestored_state_files{instance="bad"}', values: 0 1 1}
+      - {series: 'laketon_unrestored_state_files{instance="good"}', values: 1 0 0}
+    alert_rule_test:
+      - alertname: LaketonStateFileChanged
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: bad}
+            exp_annotations: {summary: "Another program has deleted, replaced or truncated a state file."}
+      - alertname: LaketonStateFileLost
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: bad}
+            exp_annotations: {summary: "A lost state file cannot be written again, so a stop would lose its content."}
+
   - name: history and datagrams
     interval: 1m
     input_series:

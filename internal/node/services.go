@@ -57,6 +57,7 @@ func (n *node) createServices() (err error) {
 	s.metrics = metrics.New(registry, metrics.Sources{
 		Self: n.identity.ID, Config: n.config, Trust: n.trust, Clock: n.clock, Links: n.links, Status: n.status, Feed: n.feed, Archive: n.archive,
 	})
+	registry.MustRegister(n.stateFiles.ListMetrics()...)
 	n.server.AddMetricsRoute(registry)
 	s.clockMonitor = health.NewClockMonitor(n.trust, n.clock, n.links)
 	s.turnout = turnout.NewTracker(turnout.Config{Self: n.identity.ID, GetVerifier: n.trust.GetLatestVerifier, SendMessage: n.links.SendMessage})
@@ -123,7 +124,8 @@ func (s *services) listTasks() []func(context.Context) {
 
 func (n *node) buildMembersConfig(offenders *admission.Offenders, canVote func() bool) members.Config {
 	return members.Config{
-		Logger: n.logger, Trust: n.trust, Clock: n.clock, Identity: n.identity, Links: n.links, Engine: n.engine, Handovers: n.handovers,
+		StateFiles: n.stateFiles,
+		Logger:     n.logger, Trust: n.trust, Clock: n.clock, Identity: n.identity, Links: n.links, Engine: n.engine, Handovers: n.handovers,
 		GenesisAddresses: n.genesis.ListAddresses(), Offenders: offenders, CanVote: canVote,
 		HandleSuspectedFork: func(fork *evidence.Fork) { n.services.evidence.HandleSuspectedFork(fork) },
 	}

@@ -25,6 +25,7 @@ import (
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/storage/handoverlog"
 	"laketon.example/laketon/internal/storage/membershipstate"
+	"laketon.example/laketon/internal/storage/statefile"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 )
@@ -80,6 +81,7 @@ type Service struct {
 
 // Config holds the dependencies of a [Service].
 type Config struct {
+	StateFiles       *statefile.Monitor
 	Logger           *slog.Logger
 	Trust            *protocol.TrustStore
 	Clock            *core.Clock
@@ -109,7 +111,7 @@ func New(config Config) (*Service, error) {
 
 func newService(config Config, applicantKey *protocol.PublicKey) (*Service, error) {
 	settings := config.Identity.config
-	state, err := membershipstate.ReadState(settings.DataDirectory)
+	state, err := membershipstate.ReadState(config.StateFiles, settings.DataDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -142,7 +144,7 @@ func newService(config Config, applicantKey *protocol.PublicKey) (*Service, erro
 		SaveState: func(state []byte) error {
 			err := config.Handovers.Sync()
 			if err == nil {
-				err = membershipstate.WriteState(settings.DataDirectory, state)
+				err = membershipstate.WriteState(config.StateFiles, settings.DataDirectory, state)
 			}
 			if err != nil && !hasFailed {
 				config.Logger.Error("this node supports no new member set until its data directory is writable", "error", err)

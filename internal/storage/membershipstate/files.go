@@ -4,12 +4,11 @@ package membershipstate
 import (
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"syscall"
 
-	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/membership"
+	"laketon.example/laketon/internal/storage/statefile"
 )
 
 // Earlier releases stored a state of version 1 and its readiness in two files.
@@ -26,16 +25,16 @@ func ignoreMissingFile(err error) error {
 }
 
 // WriteState makes encoded, an argument of membership.Config.SaveState, durable in dataDirectory.
-func WriteState(dataDirectory string, encoded []byte) error {
-	if err := atomicfile.WriteFile(filepath.Join(dataDirectory, stateFileName), encoded, 0o644); err != nil {
+func WriteState(monitor *statefile.Monitor, dataDirectory string, encoded []byte) error {
+	if err := monitor.WriteFile(filepath.Join(dataDirectory, stateFileName), encoded, 0o644); err != nil {
 		return err
 	}
-	return ignoreMissingFile(os.Remove(filepath.Join(dataDirectory, readinessFileName)))
+	return monitor.RemoveFile(filepath.Join(dataDirectory, readinessFileName))
 }
 
 // readOptionalFile returns nil for a missing file. A file with an unreadable sector reads as truncated there, which decoding detects as damage.
-func readOptionalFile(path string) ([]byte, error) {
-	content, err := os.ReadFile(path)
+func readOptionalFile(monitor *statefile.Monitor, path string) ([]byte, error) {
+	content, err := monitor.ReadFile(path)
 	if errors.Is(err, syscall.EIO) {
 		return content, nil
 	}
@@ -43,9 +42,9 @@ func readOptionalFile(path string) ([]byte, error) {
 }
 
 // ReadState returns the state for [membership.New] that dataDirectory holds, or nil.
-func ReadState(dataDirectory string) ([]byte, error) {
-	content, stateErr := readOptionalFile(filepath.Join(dataDirectory, stateFileName))
-	readinessContent, readinessErr := readOptionalFile(filepath.Join(dataDirectory, readinessFileName))
+func ReadState(monitor *statefile.Monitor, dataDirectory string) ([]byte, error) {
+	content, stateErr := readOptionalFile(monitor, filepath.Join(dataDirectory, stateFileName))
+	readinessContent, readinessErr := readOptionalFile(monitor, filepath.Join(dataDirectory, readinessFileName))
 	if err := errors.Join(stateErr, readinessErr); err != nil {
 		return nil, err
 	}

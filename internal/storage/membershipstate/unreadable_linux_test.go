@@ -14,7 +14,7 @@ func TestUnreadableStateCountsAsDamaged(t *testing.T) {
 		// A read of address 0 fails with EIO.
 		require.NoError(t, os.Symlink("/proc/self/mem", filepath.Join(directory, name)))
 	}
-	state, err := ReadState(directory)
+	state, err := ReadState(nil, directory)
 	require.NoError(t, err)
 	require.Empty(t, state)
 }
