@@ -60,6 +60,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A keyless observer](observer.md)
 - [What the status page reads, and who measures it](status-page.md)
 - [Knowing who can vote](node-health.md)
+- [A quorum margin from verified votes](quorum-margin.md)
 - [What an operator can see](operations.md)
 - [Commands that ignored a value, or mixed data with messages](command-values.md)
 - [One package for each service of the node](node-packages.md)
@@ -68,6 +69,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 
 - [The baseline](baseline.md)
 - [Round latency with 300 processes on one host](round-latency.md)
+- [One round on every host, and one version on every link](one-round-on-every-host.md)
 - [The cost of a pairing check](pairing-check.md)
 - [Wake-ups, system calls and bytes of a node](wake-ups.md)
 - [1,000 members, short periods, and what breaks at 10,000](scale.md)
