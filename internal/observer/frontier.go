@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"laketon.example/laketon/internal/backoff"
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/protocol/document"
@@ -45,7 +46,7 @@ func (s *source) fetchFrontier(ctx context.Context, maxBatch uint64) error {
 
 // runFrontierRepairs asks the sources in turn while the frontier is missing, until ctx ends.
 func runFrontierRepairs(ctx context.Context, sources []*source) {
-	for delay := maxRetryDelay; channels.WaitForDelay(ctx, delay); delay = min(2*delay, maxProofRetryDelay) {
+	for delay := maxRetryDelay; channels.WaitForDelay(ctx, delay); delay = backoff.DoubleDelay(delay, 0, maxProofRetryDelay) {
 		importFrontier(ctx, sources)
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"laketon.example/laketon/internal/backoff"
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
@@ -92,7 +93,7 @@ func (sender *uploader) runTransfers(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		if interval = min(2*interval, maxTransferInterval); !sender.sendTransfers(ctx, transfers) {
+		if interval = backoff.DoubleDelay(interval, 0, maxTransferInterval); !sender.sendTransfers(ctx, transfers) {
 			interval = minTransferInterval
 		}
 	}
