@@ -23,8 +23,16 @@ Pebble reads with `pread` and has checksums. It was not built: it has no hard si
 
 ## Commits
 
-The machine's changes go to an ordered map in memory, and another goroutine commits them every 2 s. A vote that a certificate covers by then never reaches the file.
-A node makes three syncs in 2 s: two for the table and one for the log of received messages. It made four before, one for each proposal.
+The machine's changes go to an ordered map in memory, and another goroutine commits them. A vote that a certificate covers by then never reaches the file.
+
+The first version committed every 2 s, read the file for each new round, and ran the machine for each statement. Its three goroutines took 8.2% of a healthy node's samples,
+0.7 ms a slot (`perf` on `laketon devnet --members 31`, one run on four busy cores). Three changes together brought that to 5.3%, 0.4 ms; they were not timed apart:
+
+| Change | Share before |
+| --- | --- |
+| Commit every 30 s while the log has all input and under 64 KiB has changed. That leaves 1.1 syncs in 2 s; the segments had 4. | 1.9% |
+| Remember the last eight key ranges that the file lacks. | 1.3% |
+| Run the machine once between rounds. The log no longer depends on it. | part of the machine's other 2.7% |
 
 A commit copies each page that it changes, so deleting needs free space too. The table therefore uses at most `evidence_max_bytes` less a reserve of half, or 256 MiB.
 The first guess was 130 bytes an entry. With its two indexes, an uncompressed vote and partly filled pages it takes 450 to 520 (`TestFullQuotasFitInTheSmallestTable`).

@@ -34,8 +34,7 @@ func TestAccusationThrottlesOnlyVotesAndWakeUpsUntilItEnds(t *testing.T) {
 				expected = append(expected, body)
 			}
 		}
-		require.Len(t, service.wake, 1, "a statement is written at once")
-		<-service.wake
+		require.Len(t, service.received.wake, 1, "a statement is written at once")
 		service.HandleFrame(from, frame)
 		for _, received := range service.inbox.received[:len(service.inbox.received)-1] {
 			actual = append(actual, received.message.Body)

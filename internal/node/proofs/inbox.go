@@ -12,7 +12,7 @@ import (
 const (
 	// sharedQueueSize is the size in bytes up to which a queue takes any peer's input. Beyond it, each peer still has an equal share of as much again.
 	sharedQueueSize = 16 << 20
-	// maxDeferredInputSize is the size of the input from which a certificate starts a pass.
+	// maxDeferredInputSize is the size of the input from which a message starts a pass. Less waits for the one between two rounds.
 	maxDeferredInputSize = sharedQueueSize / 16
 	// maxPostponedSize is the size of a throttled sender's messages from which its link is not read.
 	maxPostponedSize       = 32 << 10
@@ -65,7 +65,6 @@ type inbox struct {
 	receivedSize      int
 	shares            memoryShares
 	lastSequence      uint64
-	hasStatement      bool
 	openRequestCounts map[protocol.MemberID]int
 }
 
@@ -84,19 +83,14 @@ func (inbox *inbox) recordRequest(recipients []protocol.MemberID) {
 	}
 }
 
-// pushInput sets the sequence of added, and reports whether it is the first statement since the last pass.
-// Each round has certificates, which the engine stores, so they count only once they fill a part of the inbox.
-func (inbox *inbox) pushInput(added *input, memberCount int) (isFirstStatement bool) {
+// pushInput sets the sequence of added, and reports whether the input since the last pass needs another at once.
+func (inbox *inbox) pushInput(added *input, memberCount int) (needsPass bool) {
 	inbox.mutex.Lock()
 	defer inbox.mutex.Unlock()
 	inbox.lastSequence++
 	added.sequence = inbox.lastSequence
-	isUrgent := added.message != nil
-	if isUrgent {
-		_, isCertificate := added.message.Body.(*wire.Certificate)
-		_, isChain := added.message.Body.(*wire.Chain)
-		isUrgent = !isCertificate && !isChain || inbox.receivedSize+added.size >= maxDeferredInputSize
-		added.isResponse = isChain && inbox.openRequestCounts[added.from] > 0
+	if added.message != nil && inbox.openRequestCounts[added.from] > 0 {
+		_, added.isResponse = added.message.Body.(*wire.Chain)
 	}
 	if added.isResponse {
 		inbox.openRequestCounts[added.from]--
@@ -104,16 +98,14 @@ func (inbox *inbox) pushInput(added *input, memberCount int) (isFirstStatement b
 	if inbox.shares.reserveSize(added.from, added.size, memberCount) {
 		inbox.received, inbox.receivedSize = append(inbox.received, *added), inbox.receivedSize+added.size
 	}
-	isFirstStatement = isUrgent && !inbox.hasStatement
-	inbox.hasStatement = inbox.hasStatement || isUrgent
-	return isFirstStatement
+	return inbox.receivedSize >= maxDeferredInputSize
 }
 
 func (inbox *inbox) takeInput() (calls []func(*evidence.Machine), received []input, lastSequence uint64) {
 	inbox.mutex.Lock()
 	defer inbox.mutex.Unlock()
 	calls, received = inbox.calls, inbox.received
-	inbox.calls, inbox.received, inbox.receivedSize, inbox.hasStatement = nil, nil, 0, false
+	inbox.calls, inbox.received, inbox.receivedSize = nil, nil, 0
 	return calls, received, inbox.lastSequence
 }
 

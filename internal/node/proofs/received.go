@@ -34,6 +34,8 @@ type receivedWriter struct {
 	lastSequence uint64
 	// uncommittedSequence is the lowest that the table may lack. It is 0 until the table has the entries of earlier processes.
 	uncommittedSequence atomic.Uint64
+	// hasUnlogged is set when only the table can make a message durable.
+	hasUnlogged atomic.Bool
 
 	mutex  sync.Mutex
 	queued []input
@@ -48,6 +50,7 @@ func newReceivedWriter(config *Config) (*receivedWriter, error) {
 // queueMessage never waits for the disk.
 func (writer *receivedWriter) queueMessage(now time.Duration, received input, memberCount int) {
 	if !writer.quota.AdmitCost(now, received.from, received.size) {
+		writer.hasUnlogged.Store(true)
 		return
 	}
 	writer.mutex.Lock()
@@ -55,6 +58,8 @@ func (writer *receivedWriter) queueMessage(now time.Duration, received input, me
 	if writer.shares.reserveSize(received.from, received.size, memberCount) {
 		writer.queued = append(writer.queued, received)
 		channels.SendSignal(writer.wake)
+	} else {
+		writer.hasUnlogged.Store(true)
 	}
 }
 
@@ -112,6 +117,7 @@ func (writer *receivedWriter) runWrites(ctx context.Context) {
 		// Each retry encodes all queued messages again, so only the timer repeats it.
 		if err != nil {
 			wake = nil
+			writer.hasUnlogged.Store(true)
 		}
 		if syncDue == nil {
 			syncDue = time.After(syncInterval)

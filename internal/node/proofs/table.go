@@ -18,6 +18,9 @@ import (
 // tableFileName is the evidence table in [evidencelog.DirectoryName].
 const tableFileName = "table"
 
+// A commit is postponed for up to maxCommitInterval while the log of received statements has all input, and the changes are below minCommitSize bytes.
+const maxCommitInterval, minCommitSize = 30 * time.Second, 64 << 10
+
 // quotaWarningInterval separates two warnings about one sender.
 const quotaWarningInterval = time.Hour
 
@@ -28,7 +31,7 @@ type committer struct {
 	results chan error
 	// unhandledSequence is that of the service when running began.
 	unhandledSequence uint64
-	dueAt             time.Duration
+	dueAt, begunAt    time.Duration
 	// callbacks run once everything before their addition is durable. running covers the first coveredCount.
 	callbacks    []func()
 	coveredCount int
@@ -109,7 +112,11 @@ func (service *Service) advanceCommits() {
 		commits.failures.reportResult(errors.Join(failure, service.replaceMachine()))
 		return
 	}
-	service.beginCommit()
+	hasUnloggedInput := service.received.hasUnlogged.Swap(false)
+	if hasUnloggedInput || commits.failures.isFailing || len(commits.callbacks) > 0 || service.table.GetBacklogSize() >= minCommitSize || now >= commits.begunAt+maxCommitInterval {
+		commits.begunAt = now
+		service.beginCommit()
+	}
 }
 
 func (service *Service) beginCommit() {

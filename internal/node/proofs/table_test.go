@@ -113,6 +113,21 @@ func TestShutdownMovesTheReceivedLogToTheTable(t *testing.T) {
 	requireProofAfterKill(t, service, network)
 }
 
+func TestOnlyInputThatTheLogLacksHastensTheCommit(t *testing.T) {
+	network, uptime := testnet.New(4, 1, protocol.GetDefaultParameters()), time.Duration(0)
+	config := buildConfig(t, network.Trust)
+	config.Clock = core.NewClock(config.Clock.ReadWallClock, func() time.Duration { return uptime })
+	service := newService(t, config)
+	service.restoreStatements()
+	message := &wire.Message{Body: &wire.Certificate{SignedStatement: *signFirstRound(network, protocol.TypeSkip, 1)}}
+	for _, size := range []int{1, loggedByteRate.Burst} {
+		uptime += syncInterval
+		service.ObserveMessage(3, message, size)
+		service.advanceMachine()
+		require.Equal(t, size > 1, service.commits.running != nil)
+	}
+}
+
 func TestFaultyDiskStopsNoComparisonAndLosesNoStatement(t *testing.T) {
 	for name, fault := range map[string]error{"blocked": nil, "full": syscall.ENOSPC} {
 		t.Run(name, func(t *testing.T) {
@@ -134,6 +149,7 @@ func TestFaultyDiskStopsNoComparisonAndLosesNoStatement(t *testing.T) {
 			}
 			service := startService(t, config)
 			sendVote(service, network, protocol.TypeCommit, 1)
+			go service.waitForCommit(t.Context(), nil)
 			waitUntil(t, hasTableFailed.Load)
 			for _, voteType := range []protocol.StatementType{protocol.TypeCommit, protocol.TypeSkip} {
 				service.ObserveMessage(1, &wire.Message{Body: &wire.Certificate{SignedStatement: *signFirstRound(network, voteType, 2)}}, 1)
@@ -189,9 +205,9 @@ func TestCertificateStartsAPassOnlyInAFlood(t *testing.T) {
 	service, network := newIdleService(t)
 	message := &wire.Message{Body: &wire.Certificate{SignedStatement: *network.BuildChain(1, nil)[0].BuildCommit()}}
 	service.ObserveMessage(3, message, 1)
-	require.False(t, service.inbox.hasStatement)
+	require.Empty(t, service.wake)
 	service.ObserveMessage(3, message, maxDeferredInputSize)
-	require.True(t, service.inbox.hasStatement)
+	require.Len(t, service.wake, 1)
 }
 
 func TestFullQueueLeavesEachSenderItsShare(t *testing.T) {
@@ -210,7 +226,7 @@ func TestDamagedTableIsReplacedWhileTheNodeRuns(t *testing.T) {
 	service := startService(t, buildConfig(t, network.Trust))
 	service.HandleActions(&consensus.Actions{Proofs: []*protocol.Evidence{protocol.NewEvidence(signFirstRound(network, protocol.TypeCommit, 2), signFirstRound(network, protocol.TypeSkip, 2))}})
 	sendVote(service, network, protocol.TypeCommit, 1)
-	waitUntil(t, func() bool { return service.GetStatistics().UsedSize > 0 })
+	service.waitForCommit(t.Context(), nil)
 	require.NoError(t, os.Truncate(filepath.Join(service.config.DataDirectory, evidencelog.DirectoryName, tableFileName), 0))
 	sendVote(service, network, protocol.TypeSkip, 1000)
 	waitUntil(t, func() bool { return service.GetStatistics().DamageCount == 1 })

@@ -41,6 +41,7 @@ type Table struct {
 	disk *disk
 	// changes holds what the file does not, or may not.
 	changes      *btree.BTreeG[change]
+	gaps         gapCache
 	backlogSize  int64
 	commitNumber uint64
 	failure      error
@@ -131,8 +132,7 @@ func (table *Table) takeRecords(remaining *keyRange, isReverse bool, maxCount in
 		first, iterate, order = remaining.end, table.changes.DescendLessOrEqual, -1
 	}
 	iterate(change{record: record{key: first}}, visit)
-	stored := table.disk.readRecords(first, isReverse, maxCount)
-	records = append(records, slices.DeleteFunc(stored, func(r record) bool { return !remaining.containsKey(r.key) })...)
+	records = append(records, table.readStored(*remaining, isReverse, maxCount)...)
 	// A change precedes the stored record of its key, and so replaces it.
 	slices.SortStableFunc(records, func(a, b record) int { return order * bytes.Compare(a.key, b.key) })
 	records = slices.CompactFunc(records, func(a, b record) bool { return bytes.Equal(a.key, b.key) })
@@ -147,6 +147,24 @@ func (table *Table) takeRecords(remaining *keyRange, isReverse bool, maxCount in
 	}
 	return records[:maxCount]
 }
+
+// readStored returns the first maxCount records of the file in r.
+func (table *Table) readStored(r keyRange, isReverse bool, maxCount int) (stored []record) {
+	switch {
+	case table.gaps.containsRange(r):
+	case isReverse:
+		stored = table.disk.readRecords(r.end, true, maxCount)
+	default:
+		stored = table.disk.readRecords(r.start, false, maxCount)
+		if len(stored) > 0 && !r.containsKey(stored[0].key) {
+			table.gaps.addGap(keyRange{r.start, stored[0].key})
+		}
+	}
+	return slices.DeleteFunc(stored, func(next record) bool { return !r.containsKey(next.key) })
+}
+
+// GetBacklogSize returns the memory in bytes that the uncommitted changes take.
+func (table *Table) GetBacklogSize() int64 { return table.backlogSize }
 
 // IsBacklogged reports whether the owner must postpone its peers' input until a commit succeeds.
 func (table *Table) IsBacklogged() bool { return table.backlogSize >= maxBacklogSize }
@@ -192,6 +210,9 @@ func (commit *Commit) WriteChanges() error {
 // FinishCommit releases the memory of commit, which has been written.
 func (table *Table) FinishCommit(commit *Commit) {
 	for _, written := range commit.changes {
+		if written.value != nil {
+			table.gaps.excludeKey(written.key)
+		}
 		if latest, isHeld := table.changes.Get(change{record: written}); isHeld && latest.commitNumber <= commit.number {
 			table.changes.Delete(latest)
 			table.backlogSize -= latest.computeSize()

@@ -102,7 +102,7 @@ func TestTableAgreesWithMapAcrossCommitsAndCrashes(t *testing.T) {
 		case choice < 900:
 			require.Equal(t, expected[number], f.GetValue(buildKey(number)), "step=%d", step)
 		case choice < 990:
-			end, isReverse := number+random.IntN(200), random.IntN(2) == 0
+			end, isReverse := number+random.IntN(1<<random.IntN(9)), random.IntN(2) == 0
 			var expectedRecords, actualRecords []record
 			for next := number; next < end; next++ {
 				if expected[next] != nil {
