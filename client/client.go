@@ -25,7 +25,7 @@ type Client client.Client
 type (
 	// Event is one item of a watch: a Certificate with the final Seal that it records, a Leaderless round, or Evidence.
 	Event = client.Event
-	// WatchOptions has the optional FromBatch, StallTimeout and OnRetry.
+	// WatchOptions has the optional FromBatch, StallTimeout, OnRetry and OnStatus.
 	WatchOptions = client.WatchOptions
 	// TimeAnswer is a receipt of the client's own nonce, with the local times of the request and the response.
 	TimeAnswer = client.TimeAnswer
@@ -138,8 +138,8 @@ func (c *Client) GetStatus(ctx context.Context) (*document.Status, error) {
 	return (*client.Client)(c).GetStatus(ctx)
 }
 
-// FollowHandovers adds the handovers of all nodes that answer. Other calls fetch them when they need them.
-// Calling it first also makes the client refuse what retired keys have signed since.
+// FollowHandovers adds the handovers of all nodes that answer, and fails unless one is of the client's network.
+// Other calls fetch them when they need them. Calling it first also makes the client refuse what retired keys have signed since.
 func (c *Client) FollowHandovers(ctx context.Context) error {
 	return (*client.Client)(c).FollowHandovers(ctx)
 }

@@ -18,6 +18,7 @@ paths:
       responses:
         "200":
           description: The status.
+          headers: {Laketon-Current: {$ref: "#/components/headers/Current"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -28,6 +29,8 @@ paths:
       parameters:
         - {name: at, in: query, required: true, schema: {type: string, format: date-time}}
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/MaxAge"
       responses:
         "200": {$ref: "#/components/responses/Certificate"}
         "404": {$ref: "#/components/responses/BatchNotFound"}
@@ -36,9 +39,11 @@ paths:
   /v1/batches/latest:
     get:
       operationId: getLatestBatch
-      summary: The node's latest certificate; 503 while the node may be behind the cluster
+      summary: The node's latest certificate; 503 while the node is stale
       parameters:
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/MaxAge"
       responses:
         "200": {$ref: "#/components/responses/Certificate"}
         "404": {$ref: "#/components/responses/BatchNotFound"}
@@ -51,6 +56,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Batch"
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/MaxAge"
       responses:
         "200": {$ref: "#/components/responses/Certificate"}
         "404": {$ref: "#/components/responses/BatchNotFound"}
@@ -64,6 +71,8 @@ paths:
       summary: A batch's digest, or void
       parameters:
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/MaxAge"
       responses:
         "200": {$ref: "#/components/responses/Seal"}
         "404": {$ref: "#/components/responses/BatchNotFound"}
@@ -97,6 +106,8 @@ paths:
       parameters:
         - {name: round, in: path, required: true, schema: {type: integer, format: int64, minimum: 1}}
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/MaxAge"
       responses:
         "200":
           description: The outcome. Only a final one proves anything.
@@ -113,11 +124,11 @@ paths:
         - {name: Prefer, in: header, description: With omit-seals the stream has no seal events., schema: {type: string}}
       responses:
         "200":
-          description: Server-sent events. x-events gives the schema of each event's data. The stream ends if the node loses the cluster.
+          description: Server-sent events. x-events gives the schema of each event's data. The stream stays open in an outage.
           content:
             text/event-stream:
               schema: {type: string}
-              x-events: {certificate: Certificate, leaderless: Round, seal: Seal, evidence: Evidence}
+              x-events: {certificate: Certificate, leaderless: Round, seal: Seal, evidence: Evidence, status: StreamStatus}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/time:
@@ -125,6 +136,7 @@ paths:
       operationId: getTime
       summary: A time that is certified after the request arrived
       parameters:
+        - $ref: "#/components/parameters/StampWait"
         - {name: nonce, in: query, description: The node chooses one by default., schema: {$ref: "#/components/schemas/Hex"}}
       responses:
         "200":
@@ -136,6 +148,8 @@ paths:
     post:
       operationId: stampDigests
       summary: Certify that SHA-256 digests exist
+      parameters:
+        - $ref: "#/components/parameters/StampWait"
       requestBody:
         required: true
         content:
@@ -162,6 +176,8 @@ paths:
     post:
       operationId: stampRoot
       summary: Certify the root of an observer's stamp tree
+      parameters:
+        - $ref: "#/components/parameters/StampWait"
       requestBody:
         required: true
         content:
@@ -192,10 +208,11 @@ paths:
       summary: The members that the node holds a proof against
       parameters:
         - {name: proofs, in: query, description: Whether to include the proofs., schema: {type: boolean, default: true}}
+        - $ref: "#/components/parameters/AllowStale"
         - {name: Prefer, in: header, description: "With provisional, proofs whose keys may have expired are included, and marked by Preference-Applied.", schema: {type: string}}
       responses:
         "200":
-          description: The accused, in ascending order. A node that has lost the cluster answers 503 instead of an empty list.
+          description: The accused, in ascending order. A stale node answers 503 instead of an empty list.
           content: {application/json: {schema: {$ref: "#/components/schemas/EvidenceList"}}}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -204,6 +221,7 @@ paths:
       operationId: getEvidence
       summary: One proof against a member
       parameters:
+        - $ref: "#/components/parameters/AllowStale"
         - {name: Prefer, in: header, description: "With provisional, proofs whose keys may have expired are included, and marked by Preference-Applied.", schema: {type: string}}
         - {name: member, in: path, required: true, schema: {$ref: "#/components/schemas/MemberID"}}
       responses:
@@ -391,6 +409,9 @@ components:
 
   parameters:
     Batch: {name: batch, in: path, required: true, schema: {type: integer, format: int64, minimum: 1}}
+    AllowStale: {name: allow_stale, in: query, description: Answer from what the node holds even if it is stale., schema: {type: boolean, default: false}}
+    MaxAge: {name: max_age, in: query, description: "The largest proved age of an answer about the present, such as 2s.", schema: {type: string}}
+    StampWait: {name: wait, in: query, description: "How long to wait for a header, up to 60s. The default is 2.6s, or 5.2 periods if that is longer.", schema: {type: string}}
     Wait:
       name: wait
       in: query
@@ -402,6 +423,7 @@ components:
       description: The node's setting, which lasts across restarts.
       content: {application/json: {schema: {$ref: "#/components/schemas/Lottery"}}}
     Certificate:
+      headers: {Laketon-Current: {$ref: "#/components/headers/Current"}, Laketon-Age-Ms: {$ref: "#/components/headers/Age"}}
       description: The leader certificate.
       content: {application/json: {schema: {$ref: "#/components/schemas/Certificate"}}}
     Seal:
@@ -428,7 +450,17 @@ components:
       description: A refusal. Status 503 has Retry-After.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
+  headers:
+    Current: {description: False while the node is stale. Every answer about the present has it., schema: {type: boolean}}
+    Age: {description: The proved age in milliseconds. It answers max_age., schema: {type: integer, format: int64}}
+
   schemas:
+    StreamStatus:
+      type: object
+      required: [current, batch]
+      properties:
+        current: {type: boolean}
+        batch: {type: integer, format: int64, minimum: 0}
     Lottery:
       type: object
       required: [standing_out]

@@ -53,7 +53,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Event stream without queues](event-stream.md)
 - [Stamp trees and carrying](stamp-trees.md)
 - [Answers that are final, and say no more than they prove](final-answers.md)
-- [When a node may call its view current](stale-nodes.md)
+- [When a node may call its view current](stale-nodes.md), replaced by [one rule for stale answers](stale-answers.md)
 - [Fair shares for unauthenticated callers](fair-shares.md)
 - [One memory budget for HTTP clients](api-memory.md)
 - [Voting under a flood of requests](request-overload.md)

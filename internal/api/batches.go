@@ -50,7 +50,7 @@ func (server *Server) handleBatch(response http.ResponseWriter, request *http.Re
 func (server *Server) handleLatestBatch(response http.ResponseWriter, request *http.Request) error {
 	return server.serveLookup(response, request, nil, func(status nodeView, _ url.Values) answer {
 		r, err := server.config.Feed.GetLatestRecord()
-		if !status.isCurrent() {
+		if !status.mayAnswer() {
 			err = feed.ErrNotFetched
 		}
 		return server.buildCertificateAnswer(r, err, status, "batch=latest")
@@ -84,7 +84,8 @@ func (server *Server) handleRound(response http.ResponseWriter, request *http.Re
 	return server.serveLookup(response, request, nil, func(status nodeView, _ url.Values) answer {
 		claims := server.config.Feed.GetSnapshot().Claims
 		r, err := server.config.Feed.FindByRound(round)
-		if errors.Is(err, feed.ErrNotCertified) && status.isCurrent() {
+		isLeaderless := status.LeaderlessReason != "" && round <= status.Round && !status.exceedsMaxAge
+		if errors.Is(err, feed.ErrNotCertified) && (status.mayAnswer() || isLeaderless) {
 			return answer{body: encodeLine(buildOpenRound(round, status, claims)), isProvisional: true}
 		}
 		if err != nil {
@@ -128,7 +129,7 @@ func (server *Server) buildCertificateAnswer(r *feed.Record, lookupErr error, st
 // that is not current never says that a batch does not exist.
 func (server *Server) buildErrorAnswer(err error, status nodeView, subject string) answer {
 	switch isNotCertified := errors.Is(err, feed.ErrNotCertified); {
-	case isNotCertified && status.isCurrent():
+	case isNotCertified && status.mayAnswer():
 		err = newProblem(document.ProblemBatchNotFound, "%s is not certified yet: the latest batch is %d", subject, server.config.Feed.GetLatestBatch())
 	case isNotCertified || errors.Is(err, feed.ErrNotFetched):
 		err = status.explainUnavailable(subject)
@@ -152,18 +153,20 @@ func (server *Server) awaitView(ctx context.Context) nodeView {
 	defer cancel()
 	isDelivered := server.config.Feed.WaitForBatch(ctx, server.config.Feed.GetAnnouncedBatch())
 	view := server.getView()
-	view.IsCatchingUp = view.IsCatchingUp || !isDelivered
+	if !isDelivered {
+		view.IsCatchingUp, view.LeaderlessReason = true, ""
+	}
 	return view
 }
 
-// serveLookup sends the answer of lookUp. While that is provisional and the
-// request's ?wait= has not expired, it repeats the lookup after each change, unless the node has lost the cluster.
+// serveLookup sends the answer of lookUp. While that is provisional and the request's wait has not expired,
+// it repeats the lookup after each change, unless the node is detached. Without wait, a request waits only for a proved age.
 func (server *Server) serveLookup(response http.ResponseWriter, request *http.Request, parameterNames []string, lookUp func(nodeView, url.Values) answer) error {
-	query, err := parseQuery(request, append(parameterNames, "wait")...)
+	query, freshness, err := parseFreshnessQuery(request, append(parameterNames, "wait", "max_age")...)
 	if err != nil {
 		return err
 	}
-	wait, err := parseWait(query)
+	wait, err := parseWait(query, server.getRequestTimeout())
 	if err != nil {
 		return err
 	}
@@ -171,19 +174,20 @@ func (server *Server) serveLookup(response http.ResponseWriter, request *http.Re
 	defer cancel()
 	for isWaiting := false; ; isWaiting = true {
 		changed := server.config.Feed.GetSnapshot().Changed
-		status := server.getView()
+		status := server.applyFreshness(response, server.getView(), freshness)
 		if err := checkFork(status.NodeStatus); err != nil {
 			return err
 		}
 		isSyncPending := server.config.Feed.GetAnnouncedBatch() > server.config.Feed.GetLatestBatch()
 		result := lookUp(status, query)
-		if result.isProvisional && isSyncPending && ctx.Err() != nil {
-			result = lookUp(server.awaitView(request.Context()), query)
+		mayWait := ctx.Err() == nil && !status.IsDetached && (query.Has("wait") || status.exceedsMaxAge)
+		if result.isProvisional && isSyncPending && !mayWait {
+			result = lookUp(server.applyFreshness(response, server.awaitView(request.Context()), freshness), query)
 		}
 		if result.isProvisional && fairshare.IsRevoked(ctx) {
 			return errRevoked
 		}
-		if !result.isProvisional || ctx.Err() != nil || status.isStale && !status.IsCatchingUp {
+		if !result.isProvisional || !mayWait {
 			if result.err == nil {
 				server.writeJSON(response, result.body)
 			}
@@ -200,7 +204,6 @@ func (server *Server) serveLookup(response http.ResponseWriter, request *http.Re
 		}
 		select {
 		case <-changed:
-		case <-status.watchStaleness():
 		case <-ctx.Done():
 		}
 	}

@@ -85,7 +85,7 @@ type broadcast struct {
 
 func (server *Server) prepareBroadcast(current *feed.Snapshot, isTick bool) *broadcast {
 	status := server.getView()
-	b := &broadcast{Snapshot: current, isTick: isTick, isRoutine: current.Latest != nil && !status.IsForked && status.staleAt.IsZero()}
+	b := &broadcast{Snapshot: current, isTick: isTick, isRoutine: current.Latest != nil && !status.IsForked && status.IsCurrent()}
 	if b.isRoutine {
 		b.chunk, b.chunkWithoutSeal = encodeChunk(current.Latest.GetEvents), encodeChunk(current.Latest.GetEventsWithoutSeal)
 	}
@@ -133,7 +133,7 @@ func (b *broadcast) updateSubscriber(s *subscriber) (isCurrent bool) {
 	if b.isTick {
 		s.silentTickCount++
 	}
-	if !b.isRoutine || s.isAwaitingCatchUp || s.needsFlush || s.silentTickCount >= heartbeatTickCount {
+	if !b.isRoutine || s.isAwaitingCatchUp || s.isReportedStale || s.needsFlush || s.silentTickCount >= heartbeatTickCount {
 		return false
 	}
 	chunk, latestBatch := b.chunk, b.Latest.Header.Batch

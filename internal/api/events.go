@@ -79,6 +79,10 @@ type subscriber struct {
 	isAwaitingCatchUp bool
 	// claimSequence is that of the last claim sent.
 	claimSequence uint64
+	// claimedRound is the highest round that was sent as leaderless and not final.
+	claimedRound uint64
+	// isReportedStale is set if the last status event was that of a stale node.
+	isReportedStale bool
 	// retainedIndex is the index of the next retained event.
 	retainedIndex int
 }
@@ -92,11 +96,11 @@ func (server *Server) handleEvents(response http.ResponseWriter, request *http.R
 	if err := checkFork(status.NodeStatus); err != nil {
 		return err
 	}
-	// A stale node still replays the batches that it holds.
-	if status.isStale && (firstBatch == 0 || firstBatch > server.config.Feed.GetLatestBatch()) {
+	// A detached node still replays the batches that it holds.
+	if status.IsDetached && (firstBatch == 0 || firstBatch > server.config.Feed.GetLatestBatch()) {
 		return status.explainUnavailable("the next batch")
 	}
-	if status.isStale || firstBatch > 0 && firstBatch < server.config.Feed.GetOldestBatch() {
+	if status.IsDetached || firstBatch > 0 && firstBatch < server.config.Feed.GetOldestBatch() {
 		if _, err := server.config.Feed.GetRecord(firstBatch); err != nil {
 			return server.buildErrorAnswer(err, status, fmt.Sprintf("batch=%d", firstBatch)).err
 		}
@@ -114,6 +118,7 @@ func (server *Server) handleEvents(response http.ResponseWriter, request *http.R
 		s.retainedIndex = len(server.config.Feed.GetSnapshot().RetainedEvents)
 	}
 	setStreamHeaders(response, "text/event-stream")
+	setCurrentHeader(response, status.NodeStatus)
 	if request.Method == http.MethodHead {
 		return nil
 	}
@@ -132,7 +137,7 @@ func (server *Server) handleEvents(response http.ResponseWriter, request *http.R
 	return nil
 }
 
-// streamEvents sends events until ctx ends, a write fails, the node is forked, or it is stale and has no further event.
+// streamEvents sends events until ctx ends, a write fails, the node is forked, or it is detached and has no further event.
 func (s *subscriber) streamEvents(ctx context.Context) error {
 	// Encoding the response header would double the stack of this goroutine to 16 KiB, for the stream's lifetime.
 	headerErr := make(chan error)
@@ -158,14 +163,17 @@ func (s *subscriber) streamEvents(ctx context.Context) error {
 			events = current.RetainedEvents[s.retainedIndex]()
 			s.retainedIndex++
 		}
+		if events == nil && s.isReportedStale == status.IsCurrent() {
+			events = s.takeStatusEvent(status)
+		}
 		if events != nil {
 			err = s.writeEvents(events, ownedSize)
 			continue
 		}
-		if status.isStale {
+		if status.IsDetached {
 			return nil
 		}
-		err = s.waitForChange(ctx, cmp.Or(s.wake, current.Changed), status)
+		err = s.waitForChange(ctx, cmp.Or(s.wake, current.Changed))
 	}
 	return err
 }
@@ -183,7 +191,7 @@ func (s *subscriber) waitForReplayTurn(ctx context.Context) bool {
 }
 
 // waitForChange lets the broadcaster use the stream meanwhile.
-func (s *subscriber) waitForChange(ctx context.Context, changed <-chan struct{}, status nodeView) error {
+func (s *subscriber) waitForChange(ctx context.Context, changed <-chan struct{}) error {
 	var heartbeats <-chan time.Time
 	if s.heartbeatTimer != nil {
 		heartbeats = s.heartbeatTimer.C
@@ -192,7 +200,6 @@ func (s *subscriber) waitForChange(ctx context.Context, changed <-chan struct{},
 	s.mutex.Unlock()
 	select {
 	case <-changed:
-	case <-status.watchStaleness():
 	case <-ctx.Done():
 	case <-heartbeats:
 		isTimedOut = true
@@ -202,9 +209,17 @@ func (s *subscriber) waitForChange(ctx context.Context, changed <-chan struct{},
 	case s.needsFlush:
 		return s.writeEvents(nil, 0)
 	case isTimedOut || s.silentTickCount >= heartbeatTickCount:
+		if s.isReportedStale {
+			return s.writeEvents(s.takeStatusEvent(s.server.getView()), 0)
+		}
 		return s.writeEvents(heartbeatComment, 0)
 	}
 	return nil
+}
+
+func (s *subscriber) takeStatusEvent(status nodeView) []byte {
+	s.isReportedStale = !status.IsCurrent()
+	return sse.AppendEvent(nil, document.EventStatus, document.Encode(document.StreamStatus{IsCurrent: status.IsCurrent(), Batch: s.server.config.Feed.GetLatestBatch()}))
 }
 
 // coalesceEvents joins the results of takeEvents while the stream is behind the latest batch. It copies none that is alone.
@@ -246,18 +261,29 @@ func (s *subscriber) takeEvents(current *feed.Snapshot, status nodeView) ([]byte
 		return nil, nil
 	case !errors.Is(err, feed.ErrNotCertified):
 		return nil, err
-	case !status.isCurrent() || s.nextBatch-1 != s.server.config.Feed.GetSnapshotBatch(current):
+	case !status.IsCurrent() && status.LeaderlessReason == "" || s.nextBatch-1 != s.server.config.Feed.GetSnapshotBatch(current):
 		// A certificate that the cluster or the subscriber holds may have decided the claims.
 		return nil, nil
 	}
-	var events []byte
+	return s.takeClaims(current, status), nil
+}
+
+// takeClaims returns the leaderless events that the stream lacks. A stale node reports its round even if that has not timed out.
+func (s *subscriber) takeClaims(current *feed.Snapshot, status nodeView) (events []byte) {
+	appendClaim := func(round uint64, reason string) {
+		s.claimedRound = max(s.claimedRound, round)
+		events = sse.AppendEvent(events, document.EventLeaderless, document.Encode(document.NewOpenRound(round, document.RoundLeaderless, reason)))
+	}
 	for _, c := range current.Claims {
 		if c.Sequence > s.claimSequence {
-			events = sse.AppendEvent(events, document.EventLeaderless, document.Encode(document.NewOpenRound(c.Round, document.RoundLeaderless, c.Reason)))
+			appendClaim(c.Round, c.Reason)
 		}
 	}
 	s.claimSequence = current.LastSequence
-	return events, nil
+	if status.IsStale && status.Round > s.claimedRound {
+		appendClaim(status.Round, status.LeaderlessReason)
+	}
+	return events
 }
 
 // writeEvents sends events, of which only this stream holds ownedSize bytes.

@@ -143,6 +143,7 @@ func TestStreamWithoutPositionOmitsCatchUp(t *testing.T) {
 	node := apitest.StartNode(t, network, api.Limits{})
 	node.SetStatus(api.NodeStatus{IsCatchingUp: true})
 	events := subscribeEvents(t, node, "", "")
+	requireEvents(t, events, `status: {"current":false,"batch":0}`)
 	node.PublishCertificates(chain[0], chain[8])
 	node.SetStatus(api.NodeStatus{})
 	node.PublishCertificates(chain[9])

@@ -12,19 +12,21 @@ import (
 
 // handleEvidenceList answers also on a node that has detected a fork, as does handleEvidence.
 func (server *Server) handleEvidenceList(response http.ResponseWriter, request *http.Request) error {
-	query, err := parseQuery(request, "proofs")
+	query, freshness, err := parseFreshnessQuery(request, "proofs")
+	if err != nil {
+		return err
+	}
+	includesProofs, err := parseBool(query, "proofs", true)
 	if err != nil {
 		return err
 	}
 	var body []byte
 	proofs := server.config.Accused.GetSnapshot(hasPreference(request, document.PreferProvisional))
-	view, accused := server.getView(), proofs.ListAccused()
-	switch value := query.Get("proofs"); {
-	case value != "true" && value != "false" && query.Has("proofs"):
-		err = newProblem(document.ProblemInvalidParameter, "proofs=%.80q, expected true or false", value)
-	case len(accused) == 0 && !view.IsForked && (!view.isCurrent() || server.hasConvictions()):
+	view, accused := server.applyFreshness(response, server.getView(), freshness), proofs.ListAccused()
+	switch {
+	case len(accused) == 0 && !view.IsForked && (!view.mayAnswer() || server.hasConvictions()):
 		err = view.explainUnavailable("the list of accused members")
-	case value == "false":
+	case !includesProofs:
 		body = encodeLine(document.EvidenceList{Type: document.TypeEvidenceList, Accused: accused})
 	default:
 		body, err = proofs.GetListJSON()
@@ -37,7 +39,8 @@ func (server *Server) handleEvidenceList(response http.ResponseWriter, request *
 }
 
 func (server *Server) handleEvidence(response http.ResponseWriter, request *http.Request) error {
-	if _, err := parseQuery(request); err != nil {
+	_, freshness, err := parseFreshnessQuery(request)
+	if err != nil {
 		return err
 	}
 	id, err := parseNumber("member", request.PathValue("member"), 0)
@@ -45,9 +48,10 @@ func (server *Server) handleEvidence(response http.ResponseWriter, request *http
 		return err
 	}
 	proofs := server.config.Accused.GetSnapshot(hasPreference(request, document.PreferProvisional))
+	view := server.applyFreshness(response, server.getView(), freshness)
 	proof, err := proofs.FindProof(protocol.MemberID(id))
 	if err == nil && proof == nil || id > math.MaxUint32 {
-		if view := server.getView(); !view.isCurrent() || server.isConvicted(id) {
+		if !view.mayAnswer() || server.isConvicted(id) {
 			return view.explainUnavailable(fmt.Sprintf("evidence against member=%d", id))
 		}
 		return newProblem(document.ProblemEvidenceNotFound, "this node holds no proof against member=%d, which does not show that none exists", id)

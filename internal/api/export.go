@@ -85,7 +85,7 @@ func (server *Server) handleExport(response http.ResponseWriter, request *http.R
 	switch {
 	case lease.Context.Err() != nil:
 		panic(http.ErrAbortHandler)
-	case errors.Is(err, audit.ErrInvalidRange) && status.isCurrent():
+	case errors.Is(err, audit.ErrInvalidRange) && status.mayAnswer():
 		return newProblem(document.ProblemBatchNotFound, "%v", err)
 	case errors.Is(err, audit.ErrInvalidRange):
 		err = feed.ErrNotFetched

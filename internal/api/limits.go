@@ -14,7 +14,6 @@ import (
 
 // Fixed limits of the server.
 const (
-	maxWait     = time.Minute
 	readTimeout = 10 * time.Second
 	idleTimeout = 2 * time.Minute
 	// maxHeadSize limits the request line and headers.

@@ -269,6 +269,7 @@ func (description *apiDescription) checkEvidence() {
 	commit := protocol.Statement{Type: protocol.TypeCommit, MemberSetHash: network.Verifier.MemberSetHash, Round: 1, HeaderHash: protocol.Hash{1}}
 	skip := protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: commit.MemberSetHash, Round: 1}
 	node.PublishEvidence(protocol.NewEvidence(network.SignStatement(commit, 2), network.SignStatement(skip, 2)), []protocol.MemberID{2})
+	node.SetStatus(api.NodeStatus{IsStale: true})
 	for _, call := range []exchange{
 		{path: "/v1/evidence"}, {path: "/v1/evidence", query: "proofs=false"}, {path: "/v1/evidence/{member}", pathValue: "2"},
 		{path: "/v1/events", query: "from_batch=1"},

@@ -26,7 +26,7 @@ func (server *Server) servePlainRequest(ctx context.Context, request budget.Plai
 		return false
 	case string(request.Route) == "GET "+timePath && len(request.Body) == 0:
 		summary.method, summary.path = http.MethodGet, timePath
-	case string(request.Route) == "POST "+stampsPath && len(request.Query) == 0:
+	case string(request.Route) == "POST "+stampsPath:
 		summary.method, summary.path = http.MethodPost, stampsPath
 	default:
 		return false
@@ -61,9 +61,12 @@ func (server *Server) sendPlainReceipts(ctx context.Context, request budget.Plai
 	defer admitted.lease.Release()
 	var leaves []protocol.StampLeaf
 	if summary.path == timePath {
-		leaves, err = parseTimeQuery(string(request.Query))
+		leaves, err = server.parseTimeQuery(&admitted, string(request.Query))
 	} else {
-		leaves, err = server.parseStampBody(admitted, request.Body)
+		_, err = server.parseStampQuery(&admitted, string(request.Query))
+		if err == nil {
+			leaves, err = server.parseStampBody(admitted, request.Body)
+		}
 	}
 	if err != nil {
 		return err

@@ -42,13 +42,24 @@ func parseNumber(name, text string, minimum uint64) (uint64, error) {
 	return number, nil
 }
 
-func parseWait(query url.Values) (time.Duration, error) {
+func parseBool(query url.Values, name string, defaultValue bool) (bool, error) {
+	switch value := query.Get(name); {
+	case !query.Has(name):
+		return defaultValue, nil
+	case value == "true" || value == "false":
+		return value == "true", nil
+	default:
+		return false, newProblem(document.ProblemInvalidParameter, "%s=%.80q, expected true or false", name, value)
+	}
+}
+
+func parseWait(query url.Values, defaultWait time.Duration) (time.Duration, error) {
 	if !query.Has("wait") {
-		return 0, nil
+		return defaultWait, nil
 	}
 	wait, err := literal.ParseDuration(query.Get("wait"))
-	if err != nil || wait < 0 || wait > maxWait {
-		return 0, newProblem(document.ProblemInvalidParameter, "wait=%.80q, expected a duration from 0s to %s, such as 5s", query.Get("wait"), maxWait)
+	if err != nil || wait < 0 || wait > document.MaxWait {
+		return 0, newProblem(document.ProblemInvalidParameter, "wait=%.80q, expected a duration from 0s to %s, such as 5s", query.Get("wait"), document.MaxWait)
 	}
 	return wait, nil
 }
@@ -76,6 +87,10 @@ func parseBody[T any](request *http.Request, maxSize int64, parse func([]byte) (
 	if _, err := parseQuery(request); err != nil {
 		return body, err
 	}
+	return decodeBody(request, maxSize, parse)
+}
+
+func decodeBody[T any](request *http.Request, maxSize int64, parse func([]byte) (T, error)) (body T, err error) {
 	data, err := readBody(request, maxSize)
 	if err == nil {
 		body, err = parse(data)

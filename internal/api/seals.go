@@ -28,7 +28,7 @@ func (server *Server) handleGetSeal(response http.ResponseWriter, request *http.
 	}
 	return server.serveLookup(response, request, nil, func(status nodeView, _ url.Values) answer {
 		seal, err := server.config.Feed.FindSeal(batch)
-		if err == nil && !seal.IsFinal && !status.isCurrent() {
+		if err == nil && !seal.IsFinal && !status.mayAnswer() {
 			err = feed.ErrNotFetched
 		}
 		if err != nil {
@@ -58,8 +58,8 @@ func (server *Server) handlePutSeal(response http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
-	// Delayed certificates keep a lagging node from becoming stale. It has still signed, because the cluster may be late too.
-	if status := server.getView(); status.IsCatchingUp && !seal.IsFinal && server.isSealOverdue(seal, status.ClockOffsetMillis) {
+	// A node that may be behind has still signed, because the cluster may be late too.
+	if status := server.getView(); !seal.IsFinal && (status.IsStale || status.IsCatchingUp && server.isSealOverdue(seal, status.ClockOffsetMillis)) {
 		return status.explainUnavailable(fmt.Sprintf("the outcome of batch=%d", batch))
 	}
 	server.writeJSON(response, encodeLine(seal))
@@ -92,7 +92,7 @@ func (server *Server) sealBatch(ctx context.Context, batch uint64, digest protoc
 		return nil, server.buildErrorAnswer(err, status, fmt.Sprintf("batch=%d", batch)).err
 	case r.Header.Leader != status.Member:
 		return nil, newProblem(document.ProblemNotLeader, "batch=%d has leader=%d, and this node is member %d", batch, r.Header.Leader, status.Member)
-	case status.isStale && !seal.IsFinal:
+	case status.IsDetached && !seal.IsFinal:
 		return nil, status.explainUnavailable(fmt.Sprintf("the seal of batch=%d", batch))
 	case seal.CoversDigest(digest):
 		return seal, nil

@@ -43,11 +43,15 @@ type NodeStatus struct {
 	ClockOffsetMillis int64
 	// IsCatchingUp means that batches after the node's latest may already exist.
 	IsCatchingUp bool
+	// IsStale is the result of package freshness. Each change of it, or of IsDetached, wakes the readers of the feed.
+	IsStale bool
+	// IsDetached means that the node is stale, and would not serve the next batch even if one were certified. It ends streams and waits.
+	IsDetached bool
 	// IsIsolated means that a quorum can form without this node and the members that it hears from.
 	IsIsolated bool
 	// IsForked stops all serving of certificates.
 	IsForked bool
-	// LeaderlessReason is a snake_case code if Round has timed out, and otherwise empty.
+	// LeaderlessReason is a snake_case code if the node reports Round as leaderless, and otherwise empty.
 	LeaderlessReason string
 }
 
@@ -62,6 +66,8 @@ type Config struct {
 	GetStatus func() NodeStatus
 	// AddStatusCounts, if set, fills the fields of /v1/status that are too expensive for GetStatus. It is called concurrently.
 	AddStatusCounts func(*document.Status)
+	// RequestProvedAge is that of freshness.Tracker. If it is nil, no age is ever proved.
+	RequestProvedAge func() (age time.Duration, isProved bool)
 	// TLS is nil for clear text.
 	TLS *tls.Config
 	// AllowsCleartextToken admits an Authorization header without TLS from beyond loopback.
@@ -103,6 +109,9 @@ func NewServer(config Config) *Server {
 	config.Limits = config.Limits.applyDefaults()
 	if config.GetCredential == nil {
 		config.GetCredential = func(Privilege) Credential { return Credential{} }
+	}
+	if config.RequestProvedAge == nil {
+		config.RequestProvedAge = func() (time.Duration, bool) { return 0, false }
 	}
 	server := &Server{
 		recorder:        newRequestRecorder(config.Logger),

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"net/http"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -67,6 +68,8 @@ type admittedRequest struct {
 	revoked revocation
 	// isRelayed marks the root of an observer.
 	isRelayed bool
+	// timeout is how long the request waits for a header.
+	timeout time.Duration
 }
 
 // revocation is apart from its request, which a lease must not keep in memory after it has ended.
@@ -113,8 +116,17 @@ func (server *Server) admitStampRequests(handle func(http.ResponseWriter, *http.
 	}
 }
 
-func parseTimeQuery(rawQuery string) ([]protocol.StampLeaf, error) {
-	query, err := parseRawQuery(rawQuery, "nonce")
+// parseStampQuery sets request.timeout.
+func (server *Server) parseStampQuery(request *admittedRequest, rawQuery string, otherNames ...string) (url.Values, error) {
+	query, err := parseRawQuery(rawQuery, append(otherNames, "wait")...)
+	if err == nil {
+		request.timeout, err = parseWait(query, server.getRequestTimeout())
+	}
+	return query, err
+}
+
+func (server *Server) parseTimeQuery(request *admittedRequest, rawQuery string) ([]protocol.StampLeaf, error) {
+	query, err := server.parseStampQuery(request, rawQuery, "nonce")
 	if err != nil {
 		return nil, err
 	}
@@ -146,7 +158,7 @@ func (server *Server) parseStampBody(request admittedRequest, data []byte) ([]pr
 }
 
 func (server *Server) handleTime(response http.ResponseWriter, request *http.Request, admitted admittedRequest) error {
-	leaves, err := parseTimeQuery(request.URL.RawQuery)
+	leaves, err := server.parseTimeQuery(&admitted, request.URL.RawQuery)
 	if err != nil {
 		return err
 	}
@@ -154,7 +166,10 @@ func (server *Server) handleTime(response http.ResponseWriter, request *http.Req
 }
 
 func (server *Server) handleStamps(response http.ResponseWriter, request *http.Request, admitted admittedRequest) error {
-	leaves, err := parseBody(request, maxStampBodySize, func(data []byte) ([]protocol.StampLeaf, error) { return server.parseStampBody(admitted, data) })
+	if _, err := server.parseStampQuery(&admitted, request.URL.RawQuery); err != nil {
+		return err
+	}
+	leaves, err := decodeBody(request, maxStampBodySize, func(data []byte) ([]protocol.StampLeaf, error) { return server.parseStampBody(admitted, data) })
 	if err != nil {
 		return err
 	}
@@ -162,11 +177,14 @@ func (server *Server) handleStamps(response http.ResponseWriter, request *http.R
 }
 
 func (server *Server) handleRoot(response http.ResponseWriter, request *http.Request, admitted admittedRequest) error {
-	body, err := parseBody(request, maxRootBodySize, document.ParseRootRequest)
+	if _, err := server.parseStampQuery(&admitted, request.URL.RawQuery); err != nil {
+		return err
+	}
+	body, err := decodeBody(request, maxRootBodySize, document.ParseRootRequest)
 	if err != nil {
 		return err
 	}
-	server.extendWriteDeadline(response, server.getRequestTimeout())
+	server.extendWriteDeadline(response, admitted.timeout)
 	admitted.isRelayed = request.Header.Get("Prefer") == document.PreferMembersOnly
 	pending, err := server.waitForInclusion(admitted, []protocol.StampLeaf{{Kind: protocol.LeafRoot, Value: string(body.Root[:])}})
 	if err != nil {
@@ -178,7 +196,7 @@ func (server *Server) handleRoot(response http.ResponseWriter, request *http.Req
 }
 
 func (server *Server) serveReceipts(response http.ResponseWriter, request admittedRequest, leaves []protocol.StampLeaf) error {
-	server.extendWriteDeadline(response, server.getRequestTimeout())
+	server.extendWriteDeadline(response, request.timeout)
 	return server.sendReceipts(request, leaves, func(body *[]byte) error {
 		server.writeJSON(response, *body)
 		return nil
@@ -238,13 +256,14 @@ func (server *Server) getReceiptEncoder(inclusion *stamp.Inclusion) (*document.R
 }
 
 func (server *Server) waitForInclusion(request admittedRequest, leaves []protocol.StampLeaf) (stamp.Request, error) {
-	status, timeout := server.config.GetStatus(), server.getRequestTimeout()
+	status, timeout := server.config.GetStatus(), request.timeout
 	if err := checkStampState(status); err != nil {
 		return stamp.Request{}, err
 	}
+	idleDuration := server.config.Feed.ReadClock().Monotonic - server.config.Feed.GetSnapshot().AdvancedAt
 	// The requests of the last timeout got no receipt, and nothing suggests that this one would.
-	if status.State != document.StateVoting && time.Since(server.config.Feed.GetSnapshot().AdvancedAt) > timeout {
-		return stamp.Request{}, explainMissingReceipt(status, timeout)
+	if status.State != document.StateVoting && status.Reason != reasonNetworkDelay && idleDuration > max(timeout, server.getRequestTimeout()) {
+		return stamp.Request{}, explainMissingReceipt(status, status.Batch, timeout)
 	}
 	lease := server.stampAdmission.leaves.getValue(request.ctx).TryAcquireWithCallback(request.revoked.sendSignal, request.caller, int64(len(leaves)))
 	if lease == nil {
@@ -269,7 +288,7 @@ func (server *Server) waitForInclusion(request admittedRequest, leaves []protoco
 	case <-timer.C:
 		lease.Release()
 		server.config.Stamps.CancelRequest(pending)
-		return pending, explainMissingReceipt(server.config.GetStatus(), timeout)
+		return pending, explainMissingReceipt(server.config.GetStatus(), status.Batch, timeout)
 	case <-request.revoked:
 		err = errRevoked
 	case <-request.ctx.Done():
@@ -301,14 +320,16 @@ func checkStampState(status NodeStatus) error {
 	return nil
 }
 
-func explainMissingReceipt(status NodeStatus, timeout time.Duration) error {
+// explainMissingReceipt returns the refusal of a request that arrived after firstBatch.
+func explainMissingReceipt(status NodeStatus, firstBatch uint64, timeout time.Duration) error {
 	if err := checkStampState(status); err != nil {
 		return err
 	}
-	switch status.State {
-	case document.StateStalled:
+	switch {
+	// On a slow network, batches continue although most rounds fail.
+	case status.State == document.StateStalled && status.Batch == firstBatch && status.Reason != reasonNetworkDelay:
 		return newProblem(document.ProblemNoQuorum, "reason=%q: batch %d was not certified within %s", status.Reason, status.Batch+1, timeout)
-	case document.StateRecovering:
+	case status.State == document.StateRecovering:
 		return newProblem(document.ProblemNotVoting, "state=%s reason=%q: no header covered the request within %s", status.State, status.Reason, timeout)
 	default:
 		return newProblem(document.ProblemNotIncluded, "no header up to batch %d covered the request within %s", status.Batch, timeout)

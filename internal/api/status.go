@@ -9,8 +9,9 @@ import (
 // The values of NodeStatus.Reason that change an answer.
 const (
 	// reasonNoQuorum is also that of a failed round whose own reason is no longer in memory.
-	reasonNoQuorum  = "no_quorum"
-	reasonNotMember = "not_a_member"
+	reasonNoQuorum     = "no_quorum"
+	reasonNetworkDelay = "network_delay"
+	reasonNotMember    = "not_a_member"
 )
 
 func (server *Server) handleStatus(response http.ResponseWriter, _ *http.Request) error {
@@ -29,6 +30,7 @@ func (server *Server) handleStatus(response http.ResponseWriter, _ *http.Request
 	if server.config.AddStatusCounts != nil {
 		server.config.AddStatusCounts(report)
 	}
+	setCurrentHeader(response, status)
 	server.writeJSON(response, encodeLine(report))
 	return nil
 }

@@ -36,11 +36,7 @@ The file is trusted like the genesis. Make it yourself, or compare its header ha
 		if err != nil {
 			return err
 		}
-		// The status names the node's network, which an empty list of handovers does not.
-		if _, err = nodeClient.GetStatus(command.Context()); err == nil {
-			err = nodeClient.FollowHandovers(command.Context())
-		}
-		if err != nil {
+		if err := nodeClient.FollowHandovers(command.Context()); err != nil {
 			return classifyClientError(err)
 		}
 		checkpoint := document.NewCheckpoint(nodeClient.GetTrustStore())

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,7 @@ type clientFlags struct {
 	nodeURLs []string
 	trustFlags
 	caFile, certificateFile, keyFile string
+	requestTimeout                   time.Duration
 }
 
 func addClientFlags(command *cobra.Command) *clientFlags {
@@ -28,7 +30,17 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 	return flags
 }
 
+// addReceiptFlags is addClientFlags for a command that waits for a receipt.
+func addReceiptFlags(command *cobra.Command) *clientFlags {
+	flags := addClientFlags(command)
+	command.Flags().DurationVar(&flags.requestTimeout, "timeout", 0, "wait up to `DURATION` at each node, for a network whose batches are slow (at most 1m)")
+	return flags
+}
+
 func (flags *clientFlags) newClient() (*client.Client, error) {
+	if flags.requestTimeout < 0 || flags.requestTimeout > document.MaxWait {
+		return nil, fmt.Errorf("--timeout=%s, expected 0s to %s", flags.requestTimeout, document.MaxWait)
+	}
 	trust, err := flags.loadTrustStore()
 	if err != nil {
 		return nil, err
@@ -37,6 +49,7 @@ func (flags *clientFlags) newClient() (*client.Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--node: %w", err)
 	}
+	nodeClient.RequestTimeout = flags.requestTimeout
 	nodeClient.HTTPClient.Transport, err = flags.newTransport()
 	return nodeClient, err
 }

@@ -20,7 +20,7 @@ With --json it prints each receipt on one line. Keep it: nodes do not store rece
   laketon verify --genesis genesis.json --file contract.pdf receipt.json`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	flags, output := addClientFlags(command), AddOutputFlag(command)
+	flags, output := addReceiptFlags(command), AddOutputFlag(command)
 	printHandovers := addWithHandoversFlag(command, output)
 	command.RunE = func(command *cobra.Command, allPaths []string) error {
 		if index := slices.Index(allPaths, standardStreamPath); index >= 0 && slices.Contains(allPaths[index+1:], standardStreamPath) {

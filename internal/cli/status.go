@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +15,8 @@ import (
 // statusResult is a node's report with the verified certificate of the batch that it names.
 type statusResult struct {
 	*document.Status
+	// IsCurrent is false if batches after Certificate may exist.
+	IsCurrent bool `json:"current"`
 	// Certificate is nil before batch 1, and if the node refuses to serve it.
 	Certificate *document.Certificate `json:"certificate"`
 }
@@ -37,7 +40,7 @@ The state is the node's own report and carries no signature. The exit status is 
 		if err != nil {
 			return classifyClientError(err)
 		}
-		result, latest := statusResult{Status: status}, "none"
+		result, latest := statusResult{Status: status, IsCurrent: !status.IsStale}, "none"
 		if status.Batch > 0 {
 			result.Certificate, err = nodeClient.GetBatch(command.Context(), status.Batch)
 			var problem *document.Problem
@@ -49,6 +52,10 @@ The state is the node's own report and carries no signature. The exit status is 
 			default:
 				return classifyClientError(err)
 			}
+		}
+		batch := strconv.FormatUint(status.Batch, 10)
+		if status.IsStale {
+			batch += " (stale: later batches may exist)"
 		}
 		state := string(status.State)
 		if status.Reason != "" {
@@ -66,17 +73,17 @@ The state is the node's own report and carries no signature. The exit status is 
 			return cmp.Or(output.PrintResult(result, `member        none: this is an observer
 state         %s
 round         %d
-batch         %d
-verified      %s`, state, status.Round, status.Batch, latest), refusal)
+batch         %s
+verified      %s`, state, status.Round, batch, latest), refusal)
 		}
 		return cmp.Or(output.PrintResult(result, `member        %d
 state         %s
 round         %d
-batch         %d
+batch         %s
 coordinator   %d
 peer count    %d
 clock offset  %d ms
-verified      %s`, status.Member, state, status.Round, status.Batch, status.Coordinator, status.PeerCount, status.ClockOffsetMillis, latest), refusal)
+verified      %s`, status.Member, state, status.Round, batch, status.Coordinator, status.PeerCount, status.ClockOffsetMillis, latest), refusal)
 	}
 	return command
 }

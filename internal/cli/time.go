@@ -17,7 +17,7 @@ members' median clock now. With --json it prints the receipt, which laketon veri
 		Example: "  laketon time --node http://127.0.0.1:7001 --genesis genesis.json",
 		Args:    cobra.NoArgs,
 	}
-	flags, output := addClientFlags(command), AddOutputFlag(command)
+	flags, output := addReceiptFlags(command), AddOutputFlag(command)
 	printHandovers := addWithHandoversFlag(command, output)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		nodeClient, err := flags.newClient()

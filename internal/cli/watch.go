@@ -3,10 +3,12 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 var errCountReached = errors.New("the requested number of batches is printed")
@@ -17,7 +19,8 @@ func newWatchCommand() *cobra.Command {
 		Short: "Print each verified batch and each leaderless round",
 		Long: `Print each batch's verified leader and time, in order and without gaps, and each leaderless round.
 At least one node must answer at the start. After that, a node that fails, stalls or sends
-an invalid certificate is replaced by the next, and the stream resumes where it stopped.`,
+an invalid certificate is replaced by the next, and the stream resumes where it stopped.
+A node that reports being stale is kept until another has a later batch. Such reports go to standard error.`,
 		Example: `  laketon watch --node http://127.0.0.1:7001 --genesis genesis.json
   laketon watch --node http://127.0.0.1:7001 --node http://127.0.0.1:7003 --genesis genesis.json --from-batch 1 --count 10 --json`,
 		Args: cobra.NoArgs,
@@ -37,6 +40,9 @@ an invalid certificate is replaced by the next, and the stream resumes where it 
 		options := client.WatchOptions{
 			FromBatch: *fromBatch,
 			OnRetry:   func(err error) { command.PrintErrf("%s: reconnecting: %v\n", command.CommandPath(), err) },
+			OnStatus: func(status document.StreamStatus) {
+				command.PrintErrf("%s: %s\n", command.CommandPath(), formatStreamStatus(status))
+			},
 		}
 		var batchCount uint64
 		err = nodeClient.Watch(command.Context(), options, func(event client.Event) error {
@@ -59,6 +65,13 @@ an invalid certificate is replaced by the next, and the stream resumes where it 
 		return classifyClientError(err)
 	}
 	return command
+}
+
+func formatStreamStatus(status document.StreamStatus) string {
+	if status.IsCurrent {
+		return fmt.Sprintf("current again at batch %d", status.Batch)
+	}
+	return fmt.Sprintf("the node is stale after batch %d: later batches may exist", status.Batch)
 }
 
 // printEvent prints one line. Under --json it is the document, as laketon verify reads it.

@@ -31,7 +31,7 @@ func (client *Client) fetchBatch(ctx context.Context, nodeURL string, batch uint
 func (client *Client) GetLatestBatch(ctx context.Context) (*document.Certificate, error) {
 	minimumBatch := client.raiseLatestBatch(0)
 	return askNodes(ctx, client, func(ctx context.Context, nodeURL string) (*document.Certificate, error) {
-		certificate, err := fetchDocument(ctx, client, nodeURL+"/v1/batches/latest", document.VerifyCertificate)
+		certificate, err := client.fetchLatestBatch(ctx, nodeURL)
 		if err != nil {
 			return nil, err
 		}
@@ -41,6 +41,10 @@ func (client *Client) GetLatestBatch(ctx context.Context) (*document.Certificate
 		client.raiseLatestBatch(certificate.Batch)
 		return certificate, nil
 	})
+}
+
+func (client *Client) fetchLatestBatch(ctx context.Context, nodeURL string) (*document.Certificate, error) {
+	return fetchDocument(ctx, client, nodeURL+"/v1/batches/latest", document.VerifyCertificate)
 }
 
 func (client *Client) raiseLatestBatch(batch uint64) uint64 {

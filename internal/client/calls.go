@@ -35,11 +35,11 @@ func (client *Client) wrapNodeError(index int, err error) error {
 type apiCall struct {
 	// preference is the value of the Prefer header, if any.
 	preference string
-	// isPreferenceApplied, unless nil, receives whether a response with status 200 confirms preference.
-	isPreferenceApplied *bool
-	method, url, token  string
-	body                []byte
-	maxResponseSize     int
+	// responseHeader, unless nil, receives the header of a response with status 200.
+	responseHeader     *http.Header
+	method, url, token string
+	body               []byte
+	maxResponseSize    int
 	// timeout, if not 0, replaces the client's.
 	timeout time.Duration
 }
@@ -110,8 +110,8 @@ func (client *Client) sendCall(ctx context.Context, call apiCall) (io.ReadCloser
 		return nil, err
 	}
 	if response.StatusCode == http.StatusOK {
-		if call.isPreferenceApplied != nil {
-			*call.isPreferenceApplied = slices.Contains(response.Header.Values(document.PreferenceAppliedHeader), call.preference)
+		if call.responseHeader != nil {
+			*call.responseHeader = response.Header
 		}
 		return response.Body, nil
 	}

@@ -38,6 +38,7 @@ type Client struct {
 	HTTPClient *http.Client
 	// RequestTimeout limits how long one call waits for one node, over all its requests. 0, the default, means 5 s,
 	// or more if the current period is so long that a time request can take more than 3 s.
+	// A node holds a time or stamp request beyond its default only if this is set or the call's context has a deadline.
 	RequestTimeout time.Duration
 	// Token is the bearer token of the first node. Only SealBatch, SubmitChange and SubmitRotation need it.
 	// It may be the unmodified content of a token file.
@@ -115,9 +116,17 @@ func (client *Client) addNode(nodeURL string) error {
 
 // GetStatus returns a node's report about itself. It is unsigned; only its network id and form are checked.
 func (client *Client) GetStatus(ctx context.Context) (*document.Status, error) {
-	return askNodes(ctx, client, func(ctx context.Context, nodeURL string) (*document.Status, error) {
-		return fetchDocument(ctx, client, nodeURL+"/v1/status", parseStatus)
-	})
+	return askNodes(ctx, client, client.fetchStatus)
+}
+
+func (client *Client) fetchStatus(ctx context.Context, nodeURL string) (*document.Status, error) {
+	call := newGetCall(nodeURL + "/v1/status")
+	call.responseHeader = new(http.Header)
+	status, err := exchangeDocument(ctx, client, call, parseStatus)
+	if err == nil {
+		status.IsStale = call.responseHeader.Get(document.CurrentHeader) == "false"
+	}
+	return status, err
 }
 
 func parseStatus(trust *protocol.TrustStore, data []byte) (*document.Status, error) {

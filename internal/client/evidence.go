@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"laketon.example/laketon/internal/protocol"
@@ -113,10 +114,16 @@ func isReinstatedSinceCheckpoint(trust *protocol.TrustStore, id protocol.MemberI
 	return slices.Contains(first.MemberSet.Reinstated, id) || trust.FindReinstatement(id, first.MemberSet.Number) != 0
 }
 
+// fetchProofs is fetchDocument for evidence. isProvisional reports that the node has applied preference.
+func fetchProofs[T any](ctx context.Context, client *Client, documentURL, preference string, verify func(*protocol.TrustStore, []byte) (*T, error)) (proofs *T, isProvisional bool, err error) {
+	call := newGetCall(documentURL)
+	call.maxResponseSize, call.preference, call.responseHeader = document.MaxSize, preference, new(http.Header)
+	proofs, err = exchangeDocument(ctx, client, call, verify)
+	return proofs, slices.Contains(call.responseHeader.Values(document.PreferenceAppliedHeader), preference), err
+}
+
 func (client *Client) fetchEvidenceList(ctx context.Context, nodeURL, preference string) (list *document.EvidenceList, isProvisional bool, err error) {
-	call := newGetCall(nodeURL + "/v1/evidence")
-	call.maxResponseSize, call.preference, call.isPreferenceApplied = document.MaxSize, preference, &isProvisional
-	list, err = exchangeDocument(ctx, client, call, func(trust *protocol.TrustStore, data []byte) (*document.EvidenceList, error) {
+	list, isProvisional, err = fetchProofs(ctx, client, nodeURL+"/v1/evidence", preference, func(trust *protocol.TrustStore, data []byte) (*document.EvidenceList, error) {
 		if err := checkEvidenceListShape(trust, data); err != nil {
 			return nil, err
 		}
@@ -196,7 +203,7 @@ func (client *Client) surveyEvidence(ctx context.Context, preference string) (*E
 // fetchLastHeldBatch returns the certificate that a node's status names, which even a stalled node serves.
 // It is nil before batch 1 and if the node does not present it, as after a fork, when its evidence still counts.
 func (client *Client) fetchLastHeldBatch(ctx context.Context, nodeURL string) (*document.Certificate, error) {
-	status, err := fetchDocument(ctx, client, nodeURL+"/v1/status", parseStatus)
+	status, err := client.fetchStatus(ctx, nodeURL)
 	if err != nil || status.Batch == 0 {
 		return nil, err
 	}
@@ -248,13 +255,11 @@ func (client *Client) FindEvidence(ctx context.Context, member protocol.MemberID
 func (client *Client) fetchEvidence(ctx context.Context, member protocol.MemberID, preference string) (latest ServedEvidence, err error) {
 	proofs := make([]ServedEvidence, len(client.nodeURLs))
 	failures := client.askAllNodes(ctx, func(ctx context.Context, index int, nodeURL string) error {
-		call := newGetCall(fmt.Sprintf("%s/v1/evidence/%d", nodeURL, member))
-		call.maxResponseSize, call.preference, call.isPreferenceApplied = document.MaxSize, preference, &proofs[index].IsProvisional
-		proof, err := exchangeDocument(ctx, client, call, document.VerifyServedEvidence)
+		proof, isProvisional, err := fetchProofs(ctx, client, fmt.Sprintf("%s/v1/evidence/%d", nodeURL, member), preference, document.VerifyServedEvidence)
 		if err == nil && !slices.Contains(proof.Accused, member) {
 			return fmt.Errorf("%w: accused=%v, expected to include %d", ErrInvalidAnswer, proof.Accused, member)
 		}
-		proofs[index].Evidence = proof
+		proofs[index].Evidence, proofs[index].IsProvisional = proof, isProvisional
 		return err
 	})
 	if len(failures) == len(proofs) {

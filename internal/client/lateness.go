@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/protocol/document"
 )
 
 // latenessMeter sums how long a watch has waited for certificates that the client knew to exist.
@@ -44,6 +43,6 @@ func (meter *latenessMeter) endWait(batch uint64, receivedAt time.Time) {
 func (client *Client) pollOtherNodes(ctx context.Context, streamNodeURL string, rule timeoutRule) {
 	others := slices.DeleteFunc(slices.Clone(client.nodeURLs[1:]), func(nodeURL string) bool { return nodeURL == streamNodeURL })
 	for index := 0; len(others) > 0 && sleepUntil(ctx, time.Now().Add(client.computeTimeout(rule))) == nil; index++ {
-		_, _ = fetchDocument(ctx, client, others[index%len(others)]+"/v1/batches/latest", document.VerifyCertificate) // Success records the batch.
+		_, _ = client.fetchLatestBatch(ctx, others[index%len(others)]) // Success records the batch.
 	}
 }

@@ -14,13 +14,29 @@ import (
 // GetTrustStore returns the store that the client verifies against and adds handovers to.
 func (client *Client) GetTrustStore() *protocol.TrustStore { return client.trust }
 
-// FollowHandovers adds the handovers of all nodes that answer, and fails if none does. Other calls fetch them
+// FollowHandovers adds the handovers of all nodes that answer, and fails unless one is of the client's network. Other calls fetch them
 // by themselves when an answer needs it. Calling it first also makes the client
 // refuse certificates that are forged with the keys that those handovers retire.
 func (client *Client) FollowHandovers(ctx context.Context) error {
-	_, err := askNodes(ctx, client, func(ctx context.Context, nodeURL string) (*struct{}, error) {
-		return nil, client.fetchHandovers(ctx, nodeURL, nil)
+	known := client.trust.GetLatestVerifier()
+	return client.collectHandovers(ctx, func(ctx context.Context, nodeURL string) error {
+		err := client.fetchHandovers(ctx, nodeURL, nil)
+		if err == nil && client.trust.GetLatestVerifier() == known {
+			// The status names the node's network, which an empty list of handovers does not.
+			_, err = client.fetchStatus(ctx, nodeURL)
+		}
+		return err
 	})
+}
+
+// FetchHandovers is FollowHandovers for a caller that checks the nodes' network itself.
+func (client *Client) FetchHandovers(ctx context.Context) error {
+	return client.collectHandovers(ctx, func(ctx context.Context, nodeURL string) error { return client.fetchHandovers(ctx, nodeURL, nil) })
+}
+
+// collectHandovers fetches the handovers of all nodes once fetchFirst has succeeded for one.
+func (client *Client) collectHandovers(ctx context.Context, fetchFirst func(ctx context.Context, nodeURL string) error) error {
+	_, err := askNodes(ctx, client, func(ctx context.Context, nodeURL string) (*struct{}, error) { return nil, fetchFirst(ctx, nodeURL) })
 	if err == nil && len(client.nodeURLs) > 1 {
 		// That node may have withheld later ones. Asking it first spares verifying the others' copies.
 		client.askAllNodes(ctx, func(ctx context.Context, _ int, nodeURL string) error {

@@ -21,7 +21,7 @@ func (client *Client) RelayRoot(ctx context.Context, root protocol.Hash) (*docum
 func (client *Client) stampRoot(ctx context.Context, root protocol.Hash, preference string) (*document.VerifiedRoot, error) {
 	body := document.Encode(&document.RootRequest{Type: document.TypeRootRequest, Root: &root})
 	return askNodes(ctx, client, func(ctx context.Context, nodeURL string) (*document.VerifiedRoot, error) {
-		call := apiCall{preference: preference, method: http.MethodPost, url: nodeURL + "/v1/stamps/roots", body: body, maxResponseSize: MaxResponseSize}
+		call := apiCall{preference: preference, method: http.MethodPost, url: nodeURL + "/v1/stamps/roots" + client.formatStampWait(ctx, "?"), body: body, maxResponseSize: MaxResponseSize}
 		return exchangeDocument(ctx, client, call, func(_ *protocol.TrustStore, data []byte) (*document.VerifiedRoot, error) {
 			return client.receipts.VerifyRootInclusion(root, data)
 		})

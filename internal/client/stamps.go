@@ -26,6 +26,20 @@ type TimeAnswer struct {
 	RequestedAt, ReceivedAt time.Time
 }
 
+// formatStampWait returns separator and the wait parameter that passes the caller's deadline to a node: the earlier of that
+// of ctx and the request timeout, less one period for the response. It is empty without a deadline, and if the node's default is longer.
+func (client *Client) formatStampWait(ctx context.Context, separator string) string {
+	timeout, parameters := client.RequestTimeout, client.getParameters()
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(client.getRequestTimeout(), time.Until(deadline))
+	}
+	wait := min(timeout-parameters.GetPeriod(), document.MaxWait)
+	if wait <= parameters.GetStampTimeout() {
+		return ""
+	}
+	return fmt.Sprintf("%swait=%dms", separator, wait.Milliseconds())
+}
+
 // GetTime returns a time that was certified after the call began. It is later
 // than that of every call that returned before this one began.
 func (client *Client) GetTime(ctx context.Context) (*TimeAnswer, error) {
@@ -34,7 +48,7 @@ func (client *Client) GetTime(ctx context.Context) (*TimeAnswer, error) {
 		requestedAt, nonce := time.Now(), make([]byte, nonceSize)
 		_, _ = rand.Read(nonce) // It never fails.
 		var receivedAt time.Time
-		receipt, err := fetchDocument(ctx, client, nodeURL+"/v1/time?nonce="+hex.EncodeToString(nonce), func(_ *protocol.TrustStore, data []byte) (*document.Receipt, error) {
+		receipt, err := fetchDocument(ctx, client, nodeURL+"/v1/time?nonce="+hex.EncodeToString(nonce)+client.formatStampWait(ctx, "&"), func(_ *protocol.TrustStore, data []byte) (*document.Receipt, error) {
 			// A second call follows the fetching of handovers, which must not widen the interval.
 			receivedAt = cmp.Or(receivedAt, time.Now())
 			return client.receipts.VerifyReceipt(data)
@@ -82,9 +96,9 @@ func (client *Client) StampDigests(ctx context.Context, digests ...protocol.Hash
 		}
 		return list, nil
 	}
-	list, err := askNodesPrivately(ctx, client, func(ctx context.Context, nodeURL string) (*document.ReceiptList, error) {
-		call := apiCall{method: http.MethodPost, url: nodeURL + "/v1/stamps", body: body, maxResponseSize: min(len(digests)*MaxResponseSize, document.MaxSize)}
-		return exchangeDocument(ctx, client, call, verify)
+	list, err := askNodesPrivately(ctx, client, func(requestContext context.Context, nodeURL string) (*document.ReceiptList, error) {
+		call := apiCall{method: http.MethodPost, url: nodeURL + "/v1/stamps" + client.formatStampWait(ctx, "?"), body: body, maxResponseSize: min(len(digests)*MaxResponseSize, document.MaxSize)}
+		return exchangeDocument(requestContext, client, call, verify)
 	})
 	if err != nil {
 		return nil, err

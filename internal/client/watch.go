@@ -64,12 +64,14 @@ type WatchOptions struct {
 	StallTimeout time.Duration
 	// OnRetry, if set, receives the cause of each reconnection.
 	OnRetry func(error)
+	// OnStatus, if set, is called when the watched node reports that it is stale, and when the watch is current again.
+	OnStatus func(document.StreamStatus)
 }
 
 // Watch calls handleEvent for every batch from options.FromBatch on, in order,
 // exactly once and without gaps. When a stream fails it resumes on the next node.
 // It then also reads the first node's stream, takes each certificate from the earlier of the two, and
-// closes the other stream once the first node's is timely again.
+// closes the other stream once the first node's is timely again. It keeps the stream of a stale node until another node has a later batch.
 //
 // Watch never returns nil. It returns the error of ctx or of handleEvent,
 // ErrInconsistentHistory, or the errors of all nodes once each in succession has failed
@@ -78,6 +80,7 @@ func (client *Client) Watch(ctx context.Context, options WatchOptions, handleEve
 	state := &watchState{
 		client:       client,
 		handleEvent:  handleEvent,
+		onStatus:     options.OnStatus,
 		stallTimeout: timeoutRule{options.StallTimeout, computeStallTimeout},
 		nextBatch:    options.FromBatch,
 		decoders:     map[string]eventDecoder{},
@@ -105,6 +108,9 @@ func (client *Client) Watch(ctx context.Context, options WatchOptions, handleEve
 		if options.OnRetry != nil {
 			options.OnRetry(err)
 		}
+		if later, isLater := errors.AsType[*laterBatchError](err); isLater {
+			index = later.nodeIndex - 1
+		}
 		if errors.Is(err, errFailback) {
 			client.preferredIndex.Store(0)
 			index = -1
@@ -121,6 +127,7 @@ func (client *Client) Watch(ctx context.Context, options WatchOptions, handleEve
 type watchState struct {
 	client       *Client
 	handleEvent  func(Event) error
+	onStatus     func(document.StreamStatus)
 	stallTimeout timeoutRule
 	decoders     map[string]eventDecoder
 
@@ -132,7 +139,9 @@ type watchState struct {
 	backlog []*document.Certificate
 	// lastClaim is the last leaderless round delivered that was not final.
 	lastClaim document.Round
-	failback  failbackCounter
+	// isReportedStale is the last status that onStatus received.
+	isReportedStale bool
+	failback        failbackCounter
 	// fatalErr ends the watch.
 	fatalErr error
 }

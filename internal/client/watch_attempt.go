@@ -17,6 +17,7 @@ import (
 //     comes from whichever has it earlier. So another firm's node cannot delay the wins of the caller's member.
 //  2. The next node is selected if the selected stream fails, or if the certificates of both together stall or keep arriving late.
 //  3. The selected stream is closed for a failback only after the first node's has had a delay that rule 2 tolerates.
+//  4. During an outage, a stall selects another node only if that has a later batch.
 type watchAttempt struct {
 	*watchState
 	selected *eventStream
@@ -26,19 +27,28 @@ type watchAttempt struct {
 	timer    lagTimer
 	// firstStreamTimer ends the additional stream of the first node if that delivers no certificate.
 	firstStreamTimer *time.Timer
+	// isSelectedStale is the last status of the selected stream.
+	isSelectedStale bool
+	// stopOutagePolls is nil except during an outage.
+	stopOutagePolls context.CancelFunc
+	polledBatches   chan *laterBatchError
 }
 
 // readStream consumes the event stream of the node at nodeURL until the watch has to select another.
 func (state *watchState) readStream(ctx context.Context, nodeURL string) error {
 	client := state.client
-	attempt := &watchAttempt{watchState: state, groups: make(chan eventGroup), meter: latenessMeter{client: client}}
+	attempt := &watchAttempt{watchState: state, groups: make(chan eventGroup), polledBatches: make(chan *laterBatchError), meter: latenessMeter{client: client}}
 	defer attempt.readers.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	attempt.selected = newEventStream(nodeURL, state.nextBatch, cancel)
 	attempt.meter.startWait()
 	attempt.timer.startTimer = func(startedAt time.Time) func() {
-		return client.startTimer(ctx, nodeURL, state.stallTimeout, startedAt, func(timeout time.Duration) {
+		rule := state.stallTimeout
+		if attempt.stopOutagePolls != nil {
+			rule.fixed, startedAt = state.computeSilenceTimeout(), time.Now()
+		}
+		return client.startTimer(ctx, nodeURL, rule, startedAt, func(timeout time.Duration) {
 			client.closeIdleConnections()
 			cancel(fmt.Errorf("%w: stallTimeout=%s", ErrStalled, timeout))
 		})
@@ -64,6 +74,10 @@ func (state *watchState) readStream(ctx context.Context, nodeURL string) error {
 			}
 		case err := <-readErr:
 			cancel(err)
+		case polled := <-attempt.polledBatches:
+			if polled.batch >= state.nextBatch {
+				cancel(polled)
+			}
 		case <-firstStreamDone:
 			firstStreamDone = nil
 		case <-ctx.Done():
@@ -113,6 +127,8 @@ func (attempt *watchAttempt) deliverStreamEvent(ctx context.Context, group event
 		return attempt.deliverTimedCertificate(ctx, group, event.Data)
 	case event.Name == document.EventLeaderless && group.stream == attempt.selected:
 		return attempt.deliverClaim(event.Data, time.Now())
+	case event.Name == document.EventStatus:
+		return attempt.handleStatus(ctx, group.stream, event.Data)
 	case decode != nil:
 		return attempt.deliverDecoded(ctx, group.stream.nodeURL, decode, event.Data, time.Now())
 	}
@@ -141,7 +157,14 @@ func (attempt *watchAttempt) deliverTimedCertificate(ctx context.Context, group 
 	} else {
 		timer.lag = max(0, timer.lag+*handoverWait-time.Duration(attempt.parent.TimeUnixMillis-parent.TimeUnixMillis)*time.Millisecond)
 	}
-	if timeout := client.computeTimeout(attempt.stallTimeout); attempt.meter.lateness > timeout && len(client.nodeURLs) > 1 {
+	timeout := client.computeTimeout(attempt.stallTimeout)
+	if !attempt.isSelectedStale {
+		attempt.reportStatus(document.StreamStatus{IsCurrent: true, Batch: attempt.parent.Batch})
+		if timer.lag < timeout {
+			attempt.endOutage()
+		}
+	}
+	if attempt.meter.lateness > timeout && len(client.nodeURLs) > 1 {
 		attempt.selected.cancel(fmt.Errorf("%w: the stream trails other answers: stallTimeout=%s", ErrStalled, timeout))
 	}
 	return nil

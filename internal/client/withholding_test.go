@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/api"
+	"laketon.example/laketon/internal/api/apitest"
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/lab/samples"
 	"laketon.example/laketon/internal/lab/testnet"
@@ -184,4 +186,12 @@ func TestConvictionAfterCheckpointWithEarlierProof(t *testing.T) {
 		_, err = nodes.ListEvidence(t.Context())
 		assert.ErrorContains(t, err, row.expected)
 	}
+}
+
+func TestForeignNodeSuppliesNoHandovers(t *testing.T) {
+	foreign := apitest.StartNode(t, testnet.New(4, 2, protocol.GetDefaultParameters()), api.Limits{})
+	err := newClient(t, foreign.URL).FollowHandovers(t.Context())
+	require.ErrorIs(t, err, client.ErrInvalidAnswer)
+	assert.ErrorContains(t, err, "another network")
+	assert.NoError(t, newClient(t, foreign.URL, startHonestNode(t).URL).FollowHandovers(t.Context()))
 }

@@ -36,8 +36,8 @@ type Claim struct {
 type Snapshot struct {
 	// Latest is the last published record. It is nil until one has reached the stored head.
 	Latest *Record
-	// AdvancedAt is when Latest was published, or else when the feed was created.
-	AdvancedAt time.Time
+	// AdvancedAt is the monotonic time at which Latest was published, or else the feed was created.
+	AdvancedAt time.Duration
 	// Claims is in ascending order of Sequence and has only rounds after that of the latest batch.
 	Claims       []Claim
 	LastSequence uint64
@@ -57,6 +57,8 @@ type Feed struct {
 	// storedHead is the argument of SetStoredHead, or nil.
 	storedHead *protocol.Header
 
+	readClock func() protocol.Instant
+
 	current atomic.Pointer[Snapshot]
 	// recent is indexed by batch modulo recentRecordCount.
 	recent [recentRecordCount]atomic.Pointer[Record]
@@ -69,9 +71,22 @@ type Feed struct {
 // New returns a feed that answers from archive until a certificate is published.
 func New(trust *protocol.TrustStore, archive Archive) *Feed {
 	f := &Feed{trust: trust, archive: archive, archiveReaders: make(chan struct{}, maxArchiveReaders)}
-	f.current.Store(&Snapshot{AdvancedAt: time.Now(), Changed: make(chan struct{})})
+	createdAt := time.Now()
+	f.SetClock(func() protocol.Instant {
+		now := time.Now()
+		return protocol.Instant{Monotonic: now.Sub(createdAt), UnixNanos: now.UnixNano()}
+	})
 	return f
 }
+
+// SetClock replaces the clocks of package time. The call precedes every other use of the feed.
+func (f *Feed) SetClock(readClock func() protocol.Instant) {
+	f.readClock = readClock
+	f.current.Store(&Snapshot{AdvancedAt: readClock().Monotonic, Changed: make(chan struct{})})
+}
+
+// ReadClock returns the present on the clock of Snapshot.AdvancedAt.
+func (f *Feed) ReadClock() protocol.Instant { return f.readClock() }
 
 // SetStoredHead makes header the latest batch until PublishCertificate reaches it, whatever the archive gains meanwhile.
 // header is the archive's highest, or zero if that is empty. The call precedes every other use of the feed.
@@ -105,7 +120,7 @@ func (f *Feed) PublishCertificate(certificate *protocol.LeaderCertificate) {
 		if next.Latest == nil && f.storedHead != nil && r.Header.Batch < f.storedHead.Batch && f.trust.MayBeAuthentic(f.storedHead) {
 			return
 		}
-		next.Latest, next.AdvancedAt = r, time.Now()
+		next.Latest, next.AdvancedAt = r, f.readClock().Monotonic
 		next.Claims = slices.DeleteFunc(slices.Clone(next.Claims), func(c Claim) bool { return c.Round <= r.Header.Round })
 	})
 }

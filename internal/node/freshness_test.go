@@ -1,15 +1,19 @@
 package node_test
 
 import (
+	"context"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/node/route"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 )
@@ -33,28 +37,87 @@ func requireUnavailable(t *testing.T, url string, duration time.Duration) {
 	}
 }
 
-func TestNodeIsNotCurrentAfterShortPauseUntilPeersReport(t *testing.T) {
+func fetchHeader(t *testing.T, url string) http.Header {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+	require.NoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	return response.Header
+}
+
+func TestNodeIsNotCurrentAfterShortPauseUntilNextBatch(t *testing.T) {
 	t.Parallel()
 	cluster, bootTime := nodetest.CreateCluster(t, 4, nodetest.GetParameters()), time.Now()
 	member := cluster.Members[0]
 	var pauseDuration atomic.Int64
-	var isDiscarding atomic.Bool
 	member.Environment.ReadBootClock = func() time.Duration { return time.Since(bootTime) + time.Duration(pauseDuration.Load()) }
-	setFrameFilter(member, func([]byte) bool { return isDiscarding.Load() })
 	cluster.StartAll()
 	cluster.WaitForProgress(0, 1)
 	cluster.StopMember(2)
 	cluster.StopMember(3)
 	cluster.WaitForStatus(0, hasReason("no_quorum"))
 
-	isDiscarding.Store(true)
 	pauseDuration.Store(int64(2 * time.Second))
 	requireUnavailable(t, member.APIURL+"/v1/batches/latest", 500*time.Millisecond)
-	// No certificate can follow, so only the report of member 1 makes the node current.
-	cluster.StopMember(1)
-	isDiscarding.Store(false)
-	cluster.StartMember(1)
+	cluster.StartMember(2)
+	cluster.StartMember(3)
 	waitForStatusCode(t, member.APIURL+"/v1/batches/latest", http.StatusOK)
+}
+
+func TestOutageKeepsStreamsOpenAndLabelsAnswers(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.StartCluster(t, 4, nodetest.GetParameters())
+	member, url := cluster.Members[0], cluster.Members[0].APIURL+"/v1/batches/latest"
+	header := fetchHeader(t, url+"?max_age=5s&wait=1m")
+	require.Equal(t, "true", header.Get(document.CurrentHeader))
+	require.Regexp(t, `^\d{1,4}$`, header.Get(document.AgeHeader))
+	for index := 1; index < 4; index++ {
+		cluster.StopMember(index)
+	}
+	waitForStatusCode(t, url, http.StatusServiceUnavailable)
+	require.Equal(t, "false", fetchHeader(t, url+"?allow_stale=true").Get(document.CurrentHeader))
+	cluster.WaitForStatus(0, func(status *document.Status) bool { return status.IsStale })
+
+	ctx, cancel := context.WithTimeout(t.Context(), nodetest.Timeout)
+	defer cancel()
+	restartOthers := sync.OnceFunc(func() {
+		for index := 1; index < 4; index++ {
+			cluster.StartMember(index)
+		}
+	})
+	err := member.Client.Watch(ctx, client.WatchOptions{
+		StallTimeout: nodetest.Timeout,
+		OnRetry:      func(err error) { t.Errorf("the stream has ended: %v", err) },
+		OnStatus: func(status document.StreamStatus) {
+			if status.IsCurrent {
+				cancel()
+			}
+		},
+	}, func(event client.Event) error {
+		if event.Leaderless != nil {
+			restartOthers()
+		}
+		return nil
+	})
+	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestNodeWithWrongClockIsCurrentByProvedAge(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.CreateCluster(t, 7, nodetest.GetSealingParameters())
+	for index, offset := range []time.Duration{-time.Hour, 25 * time.Hour} {
+		cluster.Members[index].Environment.ReadWallClock = func() time.Time { return time.Now().Add(offset) }
+	}
+	for index := range cluster.Members {
+		cluster.StartMember(index)
+	}
+	for index, member := range cluster.Members[:2] {
+		cluster.WaitForStatus(index, hasReason("clock_offset"))
+		waitForStatusCode(t, member.APIURL+"/v1/batches/latest", http.StatusOK)
+	}
 }
 
 func TestNodeIsNotCurrentWhilePeersReportLaterBatches(t *testing.T) {

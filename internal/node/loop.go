@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/hosttuning"
@@ -41,6 +42,8 @@ type votingLoop struct {
 	stateLog   health.StateLog
 	trace      *trace.Recorder
 	idlePasses hosttuning.IdlePassDetector
+	// reportedStatus is the status after the latest snapshot.
+	reportedStatus api.NodeStatus
 	// events is the storage of the previous pass.
 	events []core.Event
 	// stopNode is set once the node has been asked to stop.
@@ -156,8 +159,8 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 		loop.logger.Error("two certified headers contradict each other, so more than a third of the members are faulty; this node stops serving",
 			"received_batch", fork.Received.Header.Batch, "received_header", fork.Received.Header.ComputeHash())
 	}
-	loop.publishActions(now, actions)
 	services.clockMonitor.FollowActions(now, actions)
+	loop.publishActions(now, actions)
 	services.persistence.StoreRoundCertificates(now, actions)
 	services.membership.FollowActions(now, actions)
 	services.evidence.HandleActions(actions)
@@ -173,20 +176,20 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 }
 
 func (loop *votingLoop) publishActions(now consensus.Instant, actions *consensus.Actions) {
-	freshness := loop.services.survey.FollowActions(now, actions)
+	isIsolated := loop.services.survey.FollowActions(now.Monotonic, actions)
 	released, headBatch := loop.services.persistence.StoreCommits(now.Monotonic, actions)
 	loop.feed.AnnounceBatch(headBatch)
 	// A client that holds a certificate must see its batch in the status. But the status
 	// may end a catch-up only after the certificates, or the API would deny their batches.
-	wasCatchingUp := loop.status.GetSnapshot().IsCatchingUp
+	wasCatchingUp := loop.status.GetSnapshot().MayLackBatch()
 	if !wasCatchingUp {
-		loop.publishStatus(now, freshness)
+		loop.publishStatus(now, isIsolated)
 	}
 	for _, commit := range released.Commits {
 		loop.feed.PublishCertificate(commit.Certificate)
 	}
 	if wasCatchingUp {
-		loop.publishStatus(now, freshness)
+		loop.publishStatus(now, isIsolated)
 	}
 	for _, leaderless := range released.Leaderless {
 		loop.feed.PublishLeaderless(leaderless.Round, string(leaderless.Reason))
@@ -200,21 +203,20 @@ func (loop *votingLoop) publishActions(now consensus.Instant, actions *consensus
 // snapshotLifetime is how long a snapshot is kept while the engine's status is unchanged.
 const snapshotLifetime = 50 * time.Millisecond
 
-func (loop *votingLoop) publishStatus(now consensus.Instant, freshness health.HeadFreshness) {
-	previous, status, isIsolated := loop.status.GetSnapshot(), loop.Engine.GetStatus(), freshness.IsIsolated
-	status.IsCatchingUp = status.IsCatchingUp || freshness.IsUnconfirmed
-	status = loop.services.persistence.AdjustStatus(now.Monotonic, status)
-	if status == previous.Status && isIsolated == previous.IsIsolated && now.Monotonic < previous.TakenAt+snapshotLifetime {
+func (loop *votingLoop) publishStatus(now consensus.Instant, isIsolated bool) {
+	previous, status := loop.status.GetSnapshot(), loop.Engine.GetStatus()
+	state := health.LoopState{Status: status, Delivery: loop.services.persistence.DescribeDelivery(now.Monotonic, status), IsIsolated: isIsolated}
+	if state == previous.LoopState && now.Monotonic < previous.TakenAt+snapshotLifetime {
 		return
 	}
-	current := &health.Snapshot{Status: status, PeerCount: loop.links.CountPeers(), HeadFreshness: freshness, TakenAt: now.Monotonic, PauseLimit: loop.Engine.GetPauseLimit()}
-	current.ClockOffset, current.IsClockWrong = loop.services.clockMonitor.CheckClock(now)
-	loop.status.StoreSnapshot(current)
-	if current.State != previous.State || current.IsCatchingUp != previous.IsCatchingUp || current.Reason != previous.Reason || isIsolated != previous.IsIsolated {
+	snapshot := &health.Snapshot{LoopState: state, PeerCount: loop.links.CountPeers(), TakenAt: now.Monotonic, PauseLimit: loop.Engine.GetPauseLimit()}
+	snapshot.ClockOffset, snapshot.IsClockWrong = loop.services.clockMonitor.CheckClock(now)
+	loop.status.StoreSnapshot(snapshot)
+	last, current := loop.reportedStatus, loop.status.GetStatus()
+	loop.reportedStatus = current
+	if current.State != last.State || current.Reason != last.Reason || current.IsCatchingUp != last.IsCatchingUp || current.IsDetached != last.IsDetached {
 		loop.feed.NotifyArchiveChanged()
 		loop.logger.Debug("state changed", "state", current.State, "reason", current.Reason, "round", current.Round, "batch", current.Batch, "is_isolated", isIsolated)
 	}
-	logged := *current
-	logged.Status = loop.status.ComputeReportedStatus(current, now.Monotonic)
-	loop.stateLog.RecordStatus(&logged, loop.trust.GetLatestVerifier())
+	loop.stateLog.RecordStatus(now.Monotonic, current, loop.trust.GetLatestVerifier())
 }

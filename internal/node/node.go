@@ -28,6 +28,7 @@ import (
 	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/feed"
 	"laketon.example/laketon/internal/feed/accused"
+	"laketon.example/laketon/internal/freshness"
 	"laketon.example/laketon/internal/hosttuning"
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/node/failover"
@@ -222,6 +223,7 @@ func (n *node) createFeed() error {
 		header = latest[0].Header
 	}
 	n.feed = feed.New(n.trust, n.archive)
+	n.feed.SetClock(n.clock.ReadInstant)
 	n.feed.SetStoredHead(header)
 	return err
 }
@@ -243,12 +245,17 @@ func (n *node) createEngine() error {
 	if n.signerClient != nil {
 		n.engine.Engine.SuspendSigning(n.clock.ReadInstant(), consensus.ReasonStandby)
 	}
-	n.status = health.NewBoard(n.identity.ID, n.clock, n.engine.Engine)
+	n.services.clockMonitor = health.NewClockMonitor(n.trust, n.clock, n.links)
+	n.services.freshness = freshness.NewTracker(freshness.Config{
+		Trust: n.trust, Feed: n.feed, Stamps: n.stamps, IsClockSuspect: n.services.clockMonitor.IsClockSuspect,
+	})
+	n.status = health.NewBoard(n.identity.ID, n.clock, n.engine.Engine, n.services.freshness)
 	n.services.seals = signing.NewSeals(n.engine)
 	n.accused = accused.NewTable(n.trust, n.feed)
 	apiConfig := n.buildAPIConfig(n.status.GetStatus)
 	apiConfig.GenesisDocument, apiConfig.Feed, apiConfig.Accused, apiConfig.Stamps = n.genesis, n.feed, n.accused, n.stamps
 	apiConfig.SignSeal, apiConfig.AddStatusCounts = n.services.seals.SignSeal, health.NewStatusCounter(n.links, n.archive, n.feed.GetLatestBatch)
+	apiConfig.RequestProvedAge = n.services.freshness.RequestProvedAge
 	n.server = api.NewServer(apiConfig)
 	return nil
 }

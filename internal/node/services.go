@@ -7,6 +7,7 @@ import (
 
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/evidence"
+	"laketon.example/laketon/internal/freshness"
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/hosttuning"
@@ -30,6 +31,7 @@ type services struct {
 	turnout      *turnout.Tracker
 	metrics      *metrics.Collector
 	clockMonitor *health.ClockMonitor
+	freshness    *freshness.Tracker
 	survey       *health.Survey
 	seals        *signing.Seals
 	signing      signing.Backend
@@ -59,9 +61,8 @@ func (n *node) createServices() (err error) {
 	})
 	registry.MustRegister(n.stateFiles.ListMetrics()...)
 	n.server.AddMetricsRoute(registry)
-	s.clockMonitor = health.NewClockMonitor(n.trust, n.clock, n.links)
 	s.turnout = turnout.NewTracker(turnout.Config{Self: n.identity.ID, GetVerifier: n.trust.GetLatestVerifier, SendMessage: n.links.SendMessage})
-	s.survey = health.NewSurvey(n.status, s.clockMonitor, n.archive, s.turnout.IsVoteMissing)
+	s.survey = health.NewSurvey(n.status, n.trust, n.links, n.archive, s.turnout.IsVoteMissing)
 	replicaConfig := replica.Config{
 		Trust: n.trust, Archive: n.archive, Peers: n.links, HasSpareCapacity: n.feed.IsOnPace,
 		IsAccused: n.accused.IsAccused, ReportFork: n.engine.ReportFork, NotifyArchiveChanged: n.feed.NotifyArchiveChanged,
@@ -115,6 +116,7 @@ func (s *services) listTasks() []func(context.Context) {
 		s.backfill.RepairGaps,
 		s.membership.RunManager,
 		s.evidence.RunTasks,
+		s.freshness.RunTasks,
 		s.stamps.RunReceipts,
 		s.stamps.RunProofs,
 		s.garbage.RunCollections,

@@ -77,7 +77,7 @@ func (s *store) contradictsHeader(header *protocol.Header) bool {
 func (s *source) fetchHandovers(ctx context.Context) error {
 	defer s.store.followHandovers()
 	if !s.store.hasLostHandover() {
-		return s.client.FollowHandovers(ctx)
+		return s.client.FetchHandovers(ctx)
 	}
 	staged, fetchErr := s.stageHandovers(ctx)
 	if staged == nil {
@@ -139,7 +139,7 @@ func (s *source) followHandovers(ctx context.Context, staged *protocol.TrustStor
 	if err != nil {
 		return err
 	}
-	return stagingClient.FollowHandovers(ctx)
+	return stagingClient.FetchHandovers(ctx)
 }
 
 // addStagedHandovers trusts all handovers of staged, or none.

@@ -18,6 +18,7 @@ import (
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/descriptors"
+	"laketon.example/laketon/internal/freshness"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/stamp"
@@ -25,7 +26,7 @@ import (
 )
 
 const (
-	// maxLagPeriodCount is how far a source, or the latest certificate, may be behind before it is reported.
+	// maxLagPeriodCount is how far a source may be behind before it is reported.
 	maxLagPeriodCount = 4
 
 	reasonFork                = "fork"
@@ -81,8 +82,10 @@ func Run(ctx context.Context, config Config, listener net.Listener, tlsConfig *t
 			return errors.Join(err, errors.New(config.Directory+" holds a member's checkpoint, expected an empty directory or that of an observer"))
 		}
 		stamps := newRelay(destination, sources)
+		tracker := freshness.NewTracker(freshness.Config{Trust: destination.trust, Feed: destination.feed, Stamps: stamps.pool})
 		server := api.NewServer(api.Config{
-			Trust: destination.trust, GenesisDocument: config.Genesis, Feed: destination.feed, Accused: destination.accused, GetStatus: destination.getStatus,
+			Trust: destination.trust, GenesisDocument: config.Genesis, Feed: destination.feed, Accused: destination.accused,
+			GetStatus: func() api.NodeStatus { return destination.computeStatus(tracker.GetState()) }, RequestProvedAge: tracker.RequestProvedAge,
 			AddStatusCounts: func(status *document.Status) { status.MissingBatchCount = destination.archive.CountMissingBatches() },
 			Stamps:          stamps.pool, TLS: tlsConfig, Logger: config.Logger, Limits: computeLimits(len(sources)),
 		})
@@ -94,6 +97,7 @@ func Run(ctx context.Context, config Config, listener net.Listener, tlsConfig *t
 		defer tasks.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
+		tasks.Go(func() { tracker.RunTasks(ctx) })
 		tasks.Go(func() { destination.runSyncs(ctx) })
 		tasks.Go(func() {
 			fetchHandovers(ctx, sources)
@@ -123,18 +127,17 @@ func computeLimits(sourceCount int) api.Limits {
 	}
 }
 
-// getStatus judges the latest certificate by the local clock, because a source can deliver old ones at the normal rate.
-func (s *store) getStatus() api.NodeStatus {
-	status := api.NodeStatus{State: document.StateFollowing, Member: document.NoMember, Coordinator: document.NoMember}
-	latest, parameters := s.latest.Load(), s.getParameters()
-	if latest != nil {
+func (s *store) computeStatus(state freshness.State) api.NodeStatus {
+	status := api.NodeStatus{State: document.StateFollowing, Member: document.NoMember, Coordinator: document.NoMember, IsStale: state.IsStale}
+	if latest := s.latest.Load(); latest != nil {
 		status.Batch, status.Round = latest.Header.Batch, latest.VoteRound+1
 	}
-	maxAge := maxLagPeriodCount*parameters.GetPeriod() + time.Duration(parameters.MaxTimeErrorMillis)*time.Millisecond
 	switch {
 	case s.isForked.Load():
 		status.State, status.Reason, status.IsForked = document.StateHalted, reasonFork, true
-	case latest == nil || time.Since(time.UnixMilli(latest.Header.TimeUnixMillis)) > maxAge:
+	case state.IsIdle && status.Batch == state.Batch:
+		status.State, status.Reason, status.LeaderlessReason = document.StateStalled, reasonNoRecentCertificate, reasonNoRecentCertificate
+	case state.IsStale:
 		status.State, status.Reason, status.IsCatchingUp = document.StateStalled, reasonNoRecentCertificate, true
 	}
 	return status

@@ -25,7 +25,7 @@ const rootsPath = "/v1/stamps/roots"
 func TestPaddedPathsDoNotDenyChainedReceipts(t *testing.T) {
 	t.Parallel()
 	network := testnet.New(4, 1, protocol.Parameters{PeriodMillis: 10_000, MaxTimeErrorMillis: 250, EpochLength: epochLength, SealLag: 2})
-	setTime := backdateHeaders(0)
+	setTime := backdateHeaders(time.Second)
 	source := startSource(t, network, network.BuildChain(1, setTime))
 	const paddingCount = 5
 	paddedSent := make(chan struct{})

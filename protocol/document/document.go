@@ -27,6 +27,8 @@ type (
 	EvidenceList = document.EvidenceList
 	// Status is a node's unsigned report about itself.
 	Status = document.Status
+	// StreamStatus is a node's unsigned report of whether it IsCurrent, with its latest Batch.
+	StreamStatus = document.StreamStatus
 	// Result is the outcome of [Verify]. Its Proof is the document, such as a *Certificate.
 	Result = document.Result
 )

@@ -65,6 +65,28 @@ test('an answer to another request is refused, and a provisional one is no resul
   assert.equal(await (await createClient('seal-open')).getSeal(2), undefined);
 });
 
+test('a node of another network supplies no handovers', async (context) => {
+  const [foreignUrl, ownUrl] = await Promise.all([new Uint8Array(32), stores.genesis.networkId].map((networkId) => startNode(context, ({ url }, response) => {
+    response.end(JSON.stringify(url === '/v1/status' ? { network_id: Buffer.from(networkId).toString('hex') } : { type: 'handovers', handovers: [], has_more: false }));
+  }))) as [string, string];
+  await assert.rejects(new Client(stores.genesis, [foreignUrl]).followHandovers(), /another network/);
+  await new Client(stores.genesis, [foreignUrl, ownUrl]).followHandovers();
+});
+
+test('time and stamp requests pass a long request timeout to the node', async (context) => {
+  const actual: (string | null)[] = [];
+  const url = await startNode(context, (request, response) => {
+    actual.push(new URL(request.url ?? '', url).searchParams.get('wait'));
+    serveProblem(503, 'not-included')(request, response);
+  });
+  for (const [requestTimeoutMillis, expected] of [[undefined, null], [3000, null], [20_000, '19500ms'], [100_000, '60000ms']] as const) {
+    const client = new Client(stores.genesis, [url], { requestTimeoutMillis });
+    await assert.rejects(client.getTime(), /not-included/);
+    await assert.rejects(client.stampDigests([new Uint8Array(32)]), /not-included/);
+    assert.deepEqual(actual.splice(0), [expected, expected]);
+  }
+});
+
 test('a watch leaves a silent node, refuses a gap, and ends when every node fails permanently', async (context) => {
   const urls = await Promise.all(['certificate', 'certificate-handover'].map((name) => startNode(context, serveDocument(parseSample(name)))));
   const [batches, causes]: [number[], string[]] = [[], []];

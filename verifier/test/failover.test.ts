@@ -5,6 +5,7 @@ import { setFlagsFromString } from 'node:v8';
 import { runInNewContext } from 'node:vm';
 import { TimeoutError } from '../src/client/errors.js';
 import { NodePool } from '../src/client/node-pool.js';
+import type { NodeSession } from '../src/client/node.js';
 import { watchBatches } from '../src/client/watch.js';
 import { loadStores, readSample, SAMPLE_DIRECTORY } from './support.js';
 
@@ -76,6 +77,35 @@ for (let seed = 0; seed < 15; seed++) {
     assert.equal(causes.filter((cause) => cause.includes('returning to the first node')).length, Number(ownDelayMillis <= PERIOD_MILLIS / 4 && downtimeMillis > 0));
   });
 }
+
+/** The first node delivers batch 1 and then reports that it is stale until silentAt. The third node presents batch 2 from availableAt on. */
+async function traceOutage(context: TestContext, silentAt: number, availableAt: number): Promise<string[]> {
+  const pool = new NodePool(store, [OWN_URL, 'http://second.invalid', 'http://third.invalid'], {});
+  const network = simulateNetwork(context, pool, 0, (isOwn, batch) => (isOwn && batch > 1) || batch > 2 ? Infinity : 0);
+  context.mock.method(pool, 'recordSeenBatch', () => {});
+  context.mock.method(pool, 'fetchLatestBatch', async ({ remote }: NodeSession) => ({ batch: remote === pool.nodes[2] && network.now >= availableAt ? 2 : 1 }));
+  const events = 'event: status\ndata: {"current":false,"batch":1}\n\nevent: leaderless\ndata: {"round":2,"final":false,"reason":"no_quorum"}\n\n';
+  for (let sentAt = 1000; sentAt < silentAt; sentAt += 5000) {
+    setTimeout(() => network.streams.forEach(({ isOwn, controller }) => isOwn && controller.enqueue(Buffer.from(events))), sentAt);
+  }
+  const trace: string[] = [];
+  const appendLine = (text: string) => trace.push(`${Math.floor(network.now / 1000)}s ${text}`);
+  for await (const { certificate } of watchBatches(pool, {
+    fromBatch: 1, onRetry: () => appendLine('retry'), onStatus: ({ current }) => appendLine(`current=${current}`), onLeaderless: ({ round }) => appendLine(`leaderless=${round}`),
+  })) {
+    appendLine(`batch=${certificate.batch}`);
+    if (certificate.batch === 2) break;
+  }
+  return [...trace, new URL(String((fetch as Mock<typeof fetch>).mock.calls[1]?.arguments[0])).host];
+}
+
+test('a watch keeps a stale stream until another node has a later batch', async (context) => {
+  assert.deepEqual(await traceOutage(context, 30_000, 20_000), ['0s batch=1', '1s current=false', '1s leaderless=2', '20s retry', '20s current=true', '20s batch=2', 'third.invalid']);
+});
+
+test('a watch leaves a stale stream that falls silent', async (context) => {
+  assert.deepEqual(await traceOutage(context, 2000, Infinity), ['0s batch=1', '1s current=false', '1s leaderless=2', '8s retry', '8s current=true', '8s batch=2', 'second.invalid']);
+});
 
 test('private calls wait for a silent node at most once while another answers, and reach no partner before the first node fails', async (context) => {
   let now = 0;

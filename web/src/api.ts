@@ -17,6 +17,8 @@ export interface Status {
   datagram_blocked_peer_count: number;
   missing_batch_count: number;
   network_id: string;
+  /** From the response header: batches after batch may exist. */
+  isStale: boolean;
 }
 
 export interface Member {
@@ -65,11 +67,20 @@ export interface Evidence {
 
 const REQUEST_TIMEOUT_MS = 10_000;
 
-/** Returns the body of a successful answer. A relative url also works behind a proxy that adds a path prefix. */
-export async function fetchBody(url: string, timeoutMs = REQUEST_TIMEOUT_MS): Promise<Blob> {
+/** Returns a successful response. A relative url also works behind a proxy that adds a path prefix. */
+async function fetchResponse(url: string, timeoutMs: number): Promise<Response> {
   const response = await fetch(url, { signal: AbortSignal.timeout(timeoutMs) });
   if (!response.ok) throw new Error(`GET ${url}: status ${response.status}, expected 200`);
-  return response.blob();
+  return response;
+}
+
+export async function fetchBody(url: string, timeoutMs = REQUEST_TIMEOUT_MS): Promise<Blob> {
+  return (await fetchResponse(url, timeoutMs)).blob();
+}
+
+export async function fetchStatus(): Promise<Status> {
+  const response = await fetchResponse("v1/status", REQUEST_TIMEOUT_MS);
+  return { ...(await response.json()), isStale: response.headers.get("Laketon-Current") === "false" };
 }
 
 export async function fetchJSON<Answer>(url: string, timeoutMs = REQUEST_TIMEOUT_MS): Promise<Answer> {

@@ -12,8 +12,8 @@ function renderFigure(id: string, value: string, isWarning: boolean, ...note: (N
 
 export function renderBatch(status: Status, latest: Certificate | undefined): void {
   if (latest) {
-    renderFigure("batch", formatInteger(latest.batch), false, "led by\u00a0", createMemberLabel(latest.leader_name, latest.leader));
-    renderFigure("time", formatTimeOfDay(latest.time), false, `${latest.time.slice(0, 10)} · ±${formatDuration(latest.max_time_error_ms)}`);
+    renderFigure("batch", formatInteger(latest.batch), status.isStale, `${status.isStale ? "stale · " : ""}led by\u00a0`, createMemberLabel(latest.leader_name, latest.leader));
+    renderFigure("time", formatTimeOfDay(latest.time), status.isStale, `${latest.time.slice(0, 10)} · ±${formatDuration(latest.max_time_error_ms)}`);
   } else {
     renderFigure("batch", status.batch > 0 ? formatInteger(status.batch) : "–", false, status.batch > 0 ? "certificate not served" : "none yet");
     renderFigure("time", "–", false);

@@ -1,4 +1,4 @@
-import { type Certificate, fetchJSON, NO_MEMBER, type Overview, type Status } from "./api.ts";
+import { type Certificate, fetchJSON, fetchStatus, NO_MEMBER, type Overview, type Status } from "./api.ts";
 import { createName, getElement, setContent } from "./dom.ts";
 import { EvidenceList } from "./evidence.ts";
 import { renderBatch, renderFigures } from "./figures.ts";
@@ -69,7 +69,7 @@ async function updatePage(): Promise<void> {
   const releaseTimer = setTimeout(() => rounds.closeStream(), STREAM_RELEASE_DELAY_MS);
   let overviewFailure = "";
   const [status, overview] = await Promise.all([
-    fetchJSON<Status>("v1/status"),
+    fetchStatus(),
     document.hidden ? undefined : fetchJSON<Overview>("v1/overview").catch((error) => void (overviewFailure = formatError(error))),
   ]).finally(() => [timer, releaseTimer].forEach((id) => clearTimeout(id)));
   answeredAt = performance.now();

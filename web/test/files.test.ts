@@ -132,6 +132,11 @@ testInBrowsers("verifying files", async (context, page) => {
     assert.deepEqual(await listOutcomes({ "later.json": certificate }), ["failed"]);
   });
 
+  await context.test("a node of another network does not show that no keys were retired", async () => {
+    assert.deepEqual(await listOutcomes({ "foreign.json": readSample("genesis.json"), "votes.json": readSample("evidence-votes.json") }), ["loaded", "valid"]);
+    assert.match(await page.locator("#verdict-summary").innerText(), /no handovers of this network, so keys that were retired since would still count/);
+  });
+
   const offlineFiles = Object.fromEntries(["certificate-later-set.json", "handovers.json", "../instant.bundle", "genesis.json"].map((name) => [name.replace("../", ""), readSample(name)]));
   await context.test("the user's genesis needs no answer from a frozen node", () => cluster.freezeProcess("Acme", async () => {
     assert.deepEqual(await listOutcomes(offlineFiles), ["valid", "valid", "valid", "loaded"]);

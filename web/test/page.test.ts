@@ -149,6 +149,7 @@ testInBrowsers("the page of an honest cluster", async (context, page) => {
     await page.locator("#notice", { hasText: "no_quorum" }).waitFor();
     await page.locator("#margin", { hasText: "−1" }).waitFor();
     await page.locator("#rounds", { hasText: "No leader so far" }).waitFor();
+    await page.locator("#batch-note", { hasText: "stale" }).waitFor();
     await page.locator("#plot .late").first().waitFor();
     await waitForText(page, "#state-badge", /^Stalled for \d+ s$/);
     await page.setViewportSize({ width: 390, height: 844 });

@@ -24,6 +24,8 @@ type Scenario struct {
 	Parameters      protocol.Parameters
 	// AreStampsGuaranteed makes it a violation if an honest member that votes refuses a time request.
 	AreStampsGuaranteed bool
+	// StampWait is the wait parameter of each time request, or 0 for the default.
+	StampWait time.Duration
 	// HasMemberChanges runs the membership manager. It needs the model.
 	HasMemberChanges bool
 	// ApplicantCount further members may each replace one, so the member count stays the same.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -54,7 +55,7 @@ func (clients *stampClients) scheduleRequest() {
 		requireSuccess(err)
 		clients.waiting = append(clients.waiting, request)
 		isAnswerRequired := s.scenario.AreStampsGuaranteed && p.isHonest() && p.status.State == consensus.StateVoting
-		timeout := s.scenario.Parameters.GetStampTimeout()
+		timeout := cmp.Or(s.scenario.StampWait, s.scenario.Parameters.GetStampTimeout())
 		p.runAfter(timeout, func() { clients.expireRequest(request, timeout, isAnswerRequired) })
 	})
 }

@@ -69,7 +69,7 @@ func TestIdleLinkAcrossPartitionCountsTowardsNoQuorum(t *testing.T) {
 			trust, links, startedAt := testnet.New(7, 1, protocol.GetDefaultParameters()).Trust, core.NewLinks(), time.Now()
 			links.Network, links.Admission = new(core.SwitchedNetwork), admission.NewController(core.GetPeriod(trust), 7)
 			clock := core.NewClock(time.Now, func() time.Duration { return time.Since(startedAt) })
-			peers := health.NewSurvey(&health.Board{Clock: clock}, health.NewClockMonitor(trust, clock, links), nil, nil)
+			peers := health.NewSurvey(&health.Board{Clock: clock}, trust, links, nil, nil)
 			for id := range protocol.MemberID(6) {
 				links.SetLinked(id+1, true)
 				peers.HandleLinkState(id+1, true)

@@ -10,6 +10,7 @@ import (
 
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/freshness"
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
@@ -43,14 +44,14 @@ type ClockMonitor struct {
 	requestQuota *admission.Quota
 	// medianOriginUnixNanos is nil until a peer has replied.
 	medianOriginUnixNanos atomic.Pointer[int64]
-	// maxOriginUnixNanos is the median of maxOrigins, or nil while that is empty.
-	maxOriginUnixNanos atomic.Pointer[int64]
 	// isOutvoted is set while so many clocks differ from this one by more than the time bound that the rest are no quorum.
 	isOutvoted atomic.Bool
 	// areSamplesOutdated is set while most peers reply too late for a sample, so that a step of their clocks would not show.
 	areSamplesOutdated atomic.Bool
 	// nextRequestAt and replyDeadline belong to the voting loop. replyDeadline is 0 once the latest request has been evaluated.
 	nextRequestAt, replyDeadline time.Duration
+	// stallCheckAt is when a lack of new batches causes a request, or 0. A delay may have begun together with a step of the peers' clocks.
+	stallCheckAt time.Duration
 
 	mutex sync.Mutex
 	// suspectSince is when the offset passed the time bound, or 0 while it is within. Only the voting loop writes it.
@@ -64,16 +65,13 @@ type ClockMonitor struct {
 	// awaited holds the peers that were asked, so that no peer can select itself for the sample.
 	awaited []protocol.MemberID
 	samples map[protocol.MemberID]clockSample
-	// maxOrigins bounds originUnixNanos from above by each peer's latest reply that was too slow for a sample.
-	maxOrigins  map[protocol.MemberID]int64
-	lateReplyAt time.Duration
 }
 
 func NewClockMonitor(trust *protocol.TrustStore, clock *core.Clock, links *core.Links) *ClockMonitor {
 	requestQuota := admission.NewQuota(admission.Rate{PerSecond: 4, Burst: 4}, admission.Rate{})
 	return &ClockMonitor{
 		trust: trust, clock: clock, links: links, requestQuota: requestQuota,
-		samples: make(map[protocol.MemberID]clockSample), maxOrigins: make(map[protocol.MemberID]int64),
+		samples: make(map[protocol.MemberID]clockSample),
 	}
 }
 
@@ -90,10 +88,7 @@ func (monitor *ClockMonitor) HandleMessage(from protocol.MemberID, body wire.Bod
 
 // getOffset returns how far the wall clock of now is ahead of the peers' median, or 0 without a sample.
 func (monitor *ClockMonitor) getOffset(now consensus.Instant) time.Duration {
-	return computeClockOffset(now, monitor.medianOriginUnixNanos.Load())
-}
-
-func computeClockOffset(now consensus.Instant, origin *int64) time.Duration {
+	origin := monitor.medianOriginUnixNanos.Load()
 	if origin == nil {
 		return 0
 	}
@@ -109,6 +104,12 @@ func (monitor *ClockMonitor) getTimeBound() time.Duration {
 func (monitor *ClockMonitor) CheckClock(now consensus.Instant) (offset time.Duration, isWrong bool) {
 	offset = monitor.getOffset(now)
 	return offset, monitor.isOutvoted.Load() && offset.Abs() > monitor.getTimeBound()
+}
+
+// IsClockSuspect implements freshness.Config.IsClockSuspect. A slow clock hides an equal lag of the batches.
+// Lying peers can only make the node prove its age.
+func (monitor *ClockMonitor) IsClockSuspect(now consensus.Instant) bool {
+	return monitor.areSamplesOutdated.Load() || monitor.getOffset(now) < -freshness.ComputeClockAllowance(monitor.trust.GetLatestVerifier().MemberSet.Parameters)
 }
 
 // expireRequest runs at replyDeadline. One late peer causes a burst, and a burst with mostly late peers outdates the samples.
@@ -138,32 +139,35 @@ func (monitor *ClockMonitor) FollowActions(now consensus.Instant, actions *conse
 		monitor.isOutvoted.Store(false)
 		monitor.mutex.Unlock()
 	}
-	if now.Monotonic < monitor.nextRequestAt && len(actions.Commits) == 0 {
+	isStalled := monitor.stallCheckAt != 0 && now.Monotonic >= monitor.stallCheckAt && (monitor.replyDeadline == 0 || !monitor.isBurst)
+	if now.Monotonic < monitor.nextRequestAt && len(actions.Commits) == 0 && !isStalled {
 		return
 	}
 	parameters := monitor.trust.GetLatestVerifier().MemberSet.Parameters
 	period := parameters.GetPeriod()
 	if len(actions.Commits) > 0 {
 		monitor.nextRequestAt = max(monitor.nextRequestAt, now.Monotonic+period/4)
+		monitor.stallCheckAt = now.Monotonic + freshness.ComputeStaleTimeout(parameters)/2
 		return
 	}
 	// An earlier request would replace replyDeadline before it passes.
 	monitor.nextRequestAt = now.Monotonic + max(clockSampleInterval*period, maxClockRoundTrip+period)
+	if isStalled {
+		monitor.stallCheckAt = 0
+	}
 
 	monitor.mutex.Lock()
 	maps.DeleteFunc(monitor.samples, func(_ protocol.MemberID, sample clockSample) bool {
 		return now.Monotonic-sample.takenAt > clockSampleLifetime*period
 	})
-	if monitor.areSamplesOutdated.Load() && monitor.lateReplyAt < monitor.requestedAt {
-		clear(monitor.maxOrigins)
-		monitor.maxOriginUnixNanos.Store(nil)
-	}
 	lacksSamples := monitor.missingSampleCount > 0 || monitor.areSamplesOutdated.Load() || len(monitor.samples) < min(clockBurstSize, monitor.links.CountPeers())
 	requestCount := 1
 	if isSuspect && !monitor.isOutvoted.Load() {
 		requestCount = protocol.MaxMemberCount
 	} else if lacksSamples || monitor.getOffset(now).Abs().Milliseconds() > int64(parameters.MaxTimeErrorMillis/4) {
 		requestCount = clockBurstSize
+	} else if isStalled {
+		requestCount = stallSampleSize
 	}
 	recipients := monitor.links.SamplePeers(requestCount)
 	if len(recipients) == 0 {
@@ -188,8 +192,6 @@ func (monitor *ClockMonitor) recordSample(from protocol.MemberID, reply *wire.Cl
 	}
 	monitor.awaited = slices.Delete(monitor.awaited, index, index+1)
 	if roundTrip > maxClockRoundTrip {
-		monitor.maxOrigins[from], monitor.lateReplyAt = reply.UnixNanos-int64(monitor.requestedAt), now
-		monitor.maxOriginUnixNanos.Store(new(slices.Sorted(maps.Values(monitor.maxOrigins))[len(monitor.maxOrigins)/2]))
 		return
 	}
 	monitor.samples[from] = clockSample{originUnixNanos: reply.UnixNanos - int64(now-roundTrip/2), takenAt: now, roundTrip: roundTrip}

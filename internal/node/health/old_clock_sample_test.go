@@ -8,16 +8,16 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/internal/lab/knownissue"
+	"laketon.example/laketon/internal/freshness"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
 
 // clockStepScenario has 120 healthy periods, 60 in which the node's input is inboundDelay late, and 20 without a delay.
-// The peers' clocks step by peerClockStep as the delay begins. They answer no survey, so only a recent certificate keeps the node current.
+// The peers' clocks step by peerClockStep as the delay begins. The node proves no age, so only its clock keeps the node current.
 type clockStepScenario struct {
-	memberCount, silentCount            int
-	period, inboundDelay, peerClockStep time.Duration
+	memberCount, silentCount                               int
+	period, inboundDelay, peerClockStep, initialPeerOffset time.Duration
 }
 
 // listFreshness returns whether the node is current in each period.
@@ -32,11 +32,11 @@ func (scenario clockStepScenario) listFreshness() (isCurrent []bool) {
 	survey := newLinkedSurvey(scenario.memberCount, parameters, &now)
 	survey.clock.ReadWallClock = func() time.Time { return time.Unix(0, int64(now)) }
 	monitor := NewClockMonitor(survey.trust, survey.clock, survey.links)
-	survey.clockMonitor = monitor
 	for id := range survey.peers {
 		survey.links.SetLinked(id, true)
 	}
-	var delay, peerOffset time.Duration
+	var delay, peerOffset, learnedAt, certifiedTime time.Duration
+	peerOffset = scenario.initialPeerOffset
 	for batch := range uint64(200) {
 		switch now += scenario.period; batch {
 		case 120:
@@ -57,22 +57,29 @@ func (scenario clockStepScenario) listFreshness() (isCurrent []bool) {
 			}
 			return delayed.arrivesAt <= now
 		})
-		certificate := &protocol.LeaderCertificate{Header: protocol.Header{Batch: batch + 1, TimeUnixMillis: (now - delay + peerOffset).Milliseconds()}}
-		freshness := survey.FollowActions(survey.clock.ReadInstant(), &consensus.Actions{Commits: []consensus.Commit{{Certificate: certificate}}})
-		isCurrent = append(isCurrent, !freshness.IsIsolated && !freshness.IsUnconfirmed)
+		// No batch arrives until the first delayed one does.
+		if batch < 120 || now >= 121*scenario.period+delay {
+			learnedAt, certifiedTime = now, now-delay+peerOffset
+			monitor.FollowActions(survey.clock.ReadInstant(), &consensus.Actions{Commits: make([]consensus.Commit, 1)})
+		}
+		ages := freshness.Ages{Learned: now - learnedAt, Certified: now - certifiedTime, Proved: freshness.UnknownAge}
+		if monitor.IsClockSuspect(survey.clock.ReadInstant()) {
+			ages.Certified = freshness.UnknownAge
+		}
+		isCurrent = append(isCurrent, !freshness.ComputeState(parameters, ages).IsStale)
 	}
 	return isCurrent
 }
 
-func TestOldClockSampleDoesNotKeepLaggingNodeCurrent(t *testing.T) {
+func TestSimultaneousClockStepHidesNoLag(t *testing.T) {
 	for _, memberCount := range []int{4, 100} {
 		for _, period := range []time.Duration{500 * time.Millisecond, time.Second} {
-			for _, delay := range []time.Duration{8 * period, 20 * period} {
+			for _, delay := range []time.Duration{5 * period, 8 * period, 20 * period} {
 				for _, step := range []time.Duration{0, delay} {
 					scenario := clockStepScenario{memberCount: memberCount, period: period, inboundDelay: delay, peerClockStep: step}
 					isCurrent := scenario.listFreshness()
 					assert.NotContains(t, isCurrent[10:120], false, "before the delay: %+v", scenario)
-					assert.NotContains(t, isCurrent[138:180], true, "during the delay: %+v", scenario)
+					assert.NotContains(t, isCurrent[123:180], true, "during the delay: %+v", scenario)
 				}
 			}
 		}
@@ -82,7 +89,7 @@ func TestOldClockSampleDoesNotKeepLaggingNodeCurrent(t *testing.T) {
 func TestOldClockSampleIsDistrustedAtShortPeriod(t *testing.T) {
 	isCurrent := clockStepScenario{memberCount: 4, period: 100 * time.Millisecond, inboundDelay: 4 * time.Second, peerClockStep: 4 * time.Second}.listFreshness()
 	assert.NotContains(t, isCurrent[10:120], false)
-	assert.NotContains(t, isCurrent[175:180], true)
+	assert.NotContains(t, isCurrent[129:180], true)
 }
 
 func TestClockSamplesAreTrustedAgainDespiteSilentMinority(t *testing.T) {
@@ -91,11 +98,7 @@ func TestClockSamplesAreTrustedAgainDespiteSilentMinority(t *testing.T) {
 	assert.NotContains(t, isCurrent[190:], false)
 }
 
-// Expected failure: the node learns of the delay only from its next clock request.
-func TestKnownIssueSimultaneousClockStepBrieflyHidesLag(t *testing.T) {
-	const periodIndex = 127
-	scenario := clockStepScenario{memberCount: 100, period: 500 * time.Millisecond, inboundDelay: 4 * time.Second}
-	assert.False(t, scenario.listFreshness()[periodIndex], "control: peerClockStep=0")
-	scenario.peerClockStep = scenario.inboundDelay
-	knownissue.RequireReproduced(t, scenario.listFreshness()[periodIndex])
+func TestSlowClockHidesNoLag(t *testing.T) {
+	isCurrent := clockStepScenario{memberCount: 4, period: 500 * time.Millisecond, inboundDelay: 4 * time.Second, initialPeerOffset: 4 * time.Second, peerClockStep: 4 * time.Second}.listFreshness()
+	assert.NotContains(t, isCurrent, true)
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/node/core"
 )
 
@@ -14,9 +13,8 @@ func TestTimeInSigningQueueCountsAsSlowWrite(t *testing.T) {
 	var now time.Duration
 	board := &Board{Clock: core.NewClock(time.Now, func() time.Duration { return now })}
 	now = time.Minute
-	snapshot := &Snapshot{Status: consensus.Status{State: consensus.StateVoting}, TakenAt: now}
 	board.WatchWrite(now-time.Second/2, time.Second)()
-	require.Equal(t, consensus.StateVoting, board.combineStatus(snapshot, now).State)
+	require.False(t, board.isVoteLogSlow(now))
 	board.WatchWrite(now-2*time.Second, time.Second)()
-	require.Equal(t, ReasonVoteLogSlow, board.combineStatus(snapshot, now).Reason)
+	require.True(t, board.isVoteLogSlow(now))
 }

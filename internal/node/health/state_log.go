@@ -4,8 +4,10 @@ import (
 	"log/slog"
 	"time"
 
+	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 const (
@@ -22,35 +24,34 @@ const (
 type StateLog struct {
 	Logger *slog.Logger
 	// state has held since stateSince.
-	state          consensus.State
+	state          document.State
 	stateSince     time.Duration
 	nextWarningAt  time.Duration
 	isVotingLogged bool
-	haltReason     consensus.Reason
+	haltReason     string
 }
 
-func (log *StateLog) RecordStatus(status *Snapshot, verifier *protocol.Verifier) {
-	now := status.TakenAt
+func (log *StateLog) RecordStatus(now time.Duration, status api.NodeStatus, verifier *protocol.Verifier) {
 	if status.State != log.state {
 		log.state, log.stateSince = status.State, now
 	}
 	period := verifier.MemberSet.Parameters.GetPeriod()
 	delay := stalledWarningDelay * period
 	switch status.State {
-	case consensus.StateVoting:
+	case document.StateVoting:
 		if !log.isVotingLogged {
 			log.isVotingLogged = true
 			log.Logger.Info("node is voting", "round", status.Round, "batch", status.Batch)
 		}
 		return
-	case consensus.StateHalted:
+	case document.StateHalted:
 		if status.Reason != log.haltReason {
 			log.haltReason = status.Reason
 			log.Logger.Error("node has halted and signs nothing", "reason", status.Reason, "round", status.Round, "batch", status.Batch)
 		}
 		return
-	case consensus.StateRecovering:
-		if status.Reason == consensus.ReasonStandby {
+	case document.StateRecovering:
+		if status.Reason == string(consensus.ReasonStandby) {
 			log.stateSince, log.isVotingLogged = now, false
 			return
 		}
@@ -59,6 +60,6 @@ func (log *StateLog) RecordStatus(status *Snapshot, verifier *protocol.Verifier)
 	if now >= log.nextWarningAt && now-log.stateSince >= delay {
 		log.nextWarningAt, log.isVotingLogged = now+stateWarningInterval, false
 		log.Logger.Warn("node is "+string(status.State), "reason", status.Reason, "duration", (now - log.stateSince).Round(time.Second),
-			"round", status.Round, "batch", status.Batch, "peer_count", status.PeerCount, "quorum_size", verifier.QuorumSize, "clock_offset_ms", status.ClockOffset.Milliseconds())
+			"round", status.Round, "batch", status.Batch, "peer_count", status.PeerCount, "quorum_size", verifier.QuorumSize, "clock_offset_ms", status.ClockOffsetMillis)
 	}
 }

@@ -8,8 +8,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // logStates returns the log of a node whose state at each multiple of 100 ms up to duration is getState.
@@ -18,7 +20,7 @@ func logStates(duration time.Duration, getState func(time.Duration) consensus.St
 	log := StateLog{Logger: slog.New(slog.NewTextHandler(&output, nil))}
 	verifier := &protocol.Verifier{MemberSet: &protocol.MemberSet{Parameters: protocol.GetDefaultParameters()}}
 	for now := time.Duration(0); now < duration; now += 100 * time.Millisecond {
-		log.RecordStatus(&Snapshot{Status: consensus.Status{State: getState(now), Reason: "reason"}, TakenAt: now}, verifier)
+		log.RecordStatus(now, api.NodeStatus{State: document.State(getState(now)), Reason: "reason"}, verifier)
 	}
 	return output.String()
 }

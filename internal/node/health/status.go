@@ -9,6 +9,7 @@ import (
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/freshness"
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
@@ -16,35 +17,12 @@ import (
 	"laketon.example/laketon/internal/transport"
 )
 
-// The reasons for the state recovering that lie outside the engine.
-const (
-	ReasonVoteLogFull consensus.Reason = "vote_log_full"
-	ReasonVoteLogSlow consensus.Reason = "vote_log_slow"
-	reasonClockOffset consensus.Reason = "clock_offset"
-)
-
-// laggingBatchCount batches within one catch-up make a voting node report the state recovering.
-// At a long round trip, a current node counts as catching up for a while after each batch, which must not change its readiness.
-const laggingBatchCount = 8
-
-type Snapshot struct {
-	consensus.Status
-	HeadFreshness
-	PeerCount    int
-	ClockOffset  time.Duration
-	IsClockWrong bool
-	// TakenAt is a monotonic time. A snapshot that is older than pauseLimit
-	// dates from before a pause that the engine has not yet noticed.
-	TakenAt, PauseLimit time.Duration
-	// lastCurrentBatch is the Batch of the latest snapshot with neither IsCatchingUp nor isIsolated.
-	lastCurrentBatch uint64
-}
-
 // Board holds the voting loop's latest snapshot, and the state of the vote log, for the other goroutines.
 type Board struct {
-	self     protocol.MemberID
-	Clock    *core.Clock
-	snapshot atomic.Pointer[Snapshot]
+	self      protocol.MemberID
+	Clock     *core.Clock
+	Freshness *freshness.Tracker
+	snapshot  atomic.Pointer[Snapshot]
 
 	// IsVoteLogFull lasts from the signer's refusal until it signs again or the archive releases records.
 	IsVoteLogFull atomic.Bool
@@ -60,82 +38,47 @@ type Board struct {
 	voteLogSlowFrom, voteLogSlowUntil atomic.Int64
 }
 
-func NewBoard(self protocol.MemberID, clock *core.Clock, engine *consensus.Engine) *Board {
-	board := &Board{self: self, Clock: clock}
-	board.snapshot.Store(&Snapshot{Status: engine.GetStatus(), PauseLimit: engine.GetPauseLimit()})
+func NewBoard(self protocol.MemberID, clock *core.Clock, engine *consensus.Engine, tracker *freshness.Tracker) *Board {
+	board := &Board{self: self, Clock: clock, Freshness: tracker}
+	board.snapshot.Store(&Snapshot{LoopState: LoopState{Status: engine.GetStatus()}, PauseLimit: engine.GetPauseLimit()})
 	return board
 }
 
 func (board *Board) GetSnapshot() *Snapshot { return board.snapshot.Load() }
 
-// StoreSnapshot sets snapshot.lastCurrentBatch. Only the voting loop calls it.
-func (board *Board) StoreSnapshot(snapshot *Snapshot) {
-	if snapshot.lastCurrentBatch = snapshot.Batch; snapshot.IsCatchingUp || snapshot.IsIsolated {
-		snapshot.lastCurrentBatch = board.GetSnapshot().lastCurrentBatch
-	}
-	board.snapshot.Store(snapshot)
+// StoreSnapshot is called only by the voting loop.
+func (board *Board) StoreSnapshot(snapshot *Snapshot) { board.snapshot.Store(snapshot) }
+
+func (board *Board) isVoteLogSlow(now time.Duration) bool {
+	slowFrom := time.Duration(board.voteLogSlowFrom.Load())
+	return slowFrom != 0 && now > slowFrom || now < time.Duration(board.voteLogSlowUntil.Load())
 }
 
-// combineStatus adds the reasons not to sign that the engine does not know.
-func (board *Board) combineStatus(snapshot *Snapshot, now time.Duration) consensus.Status {
-	status, slowFrom := snapshot.Status, time.Duration(board.voteLogSlowFrom.Load())
-	status.IsCatchingUp = status.IsCatchingUp || now > snapshot.validUntil
-	switch {
-	case status.State == consensus.StateHalted:
-		return status
-	case now-snapshot.TakenAt > snapshot.PauseLimit:
-		status.Reason, status.IsCatchingUp = consensus.ReasonCatchingUp, true
-	case status.Reason == consensus.ReasonNotMember, status.Reason == consensus.ReasonStandby, status.Reason == consensus.ReasonSignerUnreachable:
-		return status
-	case board.AreSignerKeysMissing.Load():
-		status.Reason = consensus.ReasonKeysMissing
-	case board.IsVoteLogFull.Load() || board.isProofWriteFailing.Load():
-		status.Reason = ReasonVoteLogFull
-	case slowFrom != 0 && now > slowFrom || now < time.Duration(board.voteLogSlowUntil.Load()) || board.isProofWriteSlow.Load():
-		status.Reason = ReasonVoteLogSlow
-	case (snapshot.IsClockWrong || board.IsSignerClockWrong.Load()) && status.State != consensus.StateRecovering:
-		status.Reason = reasonClockOffset
-	case board.HasSignerClockStepped.Load() && status.State != consensus.StateRecovering:
-		status.Reason = consensus.ReasonClockStep
-	default:
-		return status
+func (board *Board) readConditions() conditions {
+	// The freshness is read first, so that the snapshot has every batch that it covers.
+	state := board.Freshness.GetState()
+	snapshot, now := board.GetSnapshot(), board.Clock.ReadMonotonic()
+	return conditions{
+		Snapshot: *snapshot, self: board.self, freshness: state, lastTimelyBatch: board.Freshness.GetLastTimelyBatch(),
+		isPaused:              now-snapshot.TakenAt > snapshot.PauseLimit,
+		isVoteLogFull:         board.IsVoteLogFull.Load() || board.isProofWriteFailing.Load(),
+		isVoteLogSlow:         board.isVoteLogSlow(now) || board.isProofWriteSlow.Load(),
+		areSignerKeysMissing:  board.AreSignerKeysMissing.Load(),
+		isSignerClockWrong:    board.IsSignerClockWrong.Load(),
+		hasSignerClockStepped: board.HasSignerClockStepped.Load(),
 	}
-	status.State = consensus.StateRecovering
-	return status
 }
 
-// CanVote reports whether the member would sign a valid proposal. A lagging node would, so this does not follow the reported state.
+// CanVote reports whether the member would sign a valid proposal.
 func (board *Board) CanVote() bool {
-	state := board.combineStatus(board.GetSnapshot(), board.Clock.ReadMonotonic()).State
-	return state == consensus.StateVoting || state == consensus.StateStalled
+	current := board.readConditions()
+	return current.canVote()
 }
 
-// ComputeReportedStatus is combineStatus for clients, metrics and the log, to which a lagging node is recovering.
-func (board *Board) ComputeReportedStatus(snapshot *Snapshot, now time.Duration) consensus.Status {
-	status := board.combineStatus(snapshot, now)
-	if status.State == consensus.StateVoting && snapshot.Batch >= snapshot.lastCurrentBatch+laggingBatchCount {
-		status.State, status.Reason = consensus.StateRecovering, consensus.ReasonCatchingUp
-	}
-	return status
-}
-
+// GetStatus implements api.Config.GetStatus.
 func (board *Board) GetStatus() api.NodeStatus {
-	snapshot := board.GetSnapshot()
-	status := board.ComputeReportedStatus(snapshot, board.Clock.ReadMonotonic())
-	return api.NodeStatus{
-		State:             document.State(status.State),
-		Reason:            string(status.Reason),
-		Member:            board.self,
-		Round:             status.Round,
-		Batch:             status.Batch,
-		Coordinator:       status.Coordinator,
-		PeerCount:         snapshot.PeerCount,
-		ClockOffsetMillis: snapshot.ClockOffset.Milliseconds(),
-		IsCatchingUp:      status.IsCatchingUp,
-		IsIsolated:        snapshot.IsIsolated,
-		IsForked:          status.Reason == consensus.ReasonFork,
-		LeaderlessReason:  string(status.LeaderlessReason),
-	}
+	current := board.readConditions()
+	return current.computeStatus()
 }
 
 // NewStatusCounter implements api.Config.AddStatusCounts. A count visits every link or gap, so it is reused for a second.
@@ -175,7 +118,7 @@ const MinSlowWriteDuration = 500 * time.Millisecond
 
 // ReportStoredFork halts the status before the voting loop has run, because the API may answer earlier.
 func (board *Board) ReportStoredFork() {
-	board.snapshot.Store(&Snapshot{Status: consensus.Status{State: consensus.StateHalted, Reason: consensus.ReasonFork}})
+	board.snapshot.Store(&Snapshot{LoopState: LoopState{Status: consensus.Status{State: consensus.StateHalted, Reason: consensus.ReasonFork}}})
 }
 
 func (board *Board) ReportProofWriteFault(isFailing, isSlow bool) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/internal/consensus/catchup"
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/storage/archive"
@@ -18,13 +17,9 @@ import (
 const (
 	// SurveyTimeout is how long a peer may take to answer before it counts as unresponsive.
 	SurveyTimeout = time.Second
-	// A slow path extends that to its last round trip and roundTripMargin. Beyond maxSurveyTimeout, the delay could hide stalePeriodCount default periods.
+	// A slow path extends that to its last round trip and roundTripMargin.
 	roundTripMargin  = 250 * time.Millisecond
 	maxSurveyTimeout = 1500 * time.Millisecond
-	// maxClockAllowance is the part of the time bound by which a recent certificate may seem older than it is.
-	maxClockAllowance = 250 * time.Millisecond
-	// maxClockSampleWait is how long after its start a node with peers trusts its wall clock without a sample of theirs.
-	maxClockSampleWait = 5 * time.Second
 	// surveyInterval is the shortest time between two surveys, and surveyRetryInterval that before an unanswered request is repeated.
 	surveyInterval         = time.Second
 	surveyRetryInterval    = 10 * time.Second
@@ -35,10 +30,6 @@ const (
 	firstStallSurveyDelay  = 2
 	maxStallSurveyInterval = 64
 	stallSampleSize        = 8
-	// stalePeriodCount periods after its last recent certificate, a node needs its peers' reports in order to be current.
-	stalePeriodCount = 4
-	// maxReportDelay is the age of a request beyond which its report no longer confirms the head.
-	maxReportDelay = 4 * SurveyTimeout
 	// maxNonvoterReportAge is the age beyond which an overview waits for the successor of a report without CanVote. An open page never reaches it.
 	maxNonvoterReportAge = 2 * surveyInterval
 	reportPollInterval   = 10 * time.Millisecond
@@ -53,7 +44,8 @@ type Survey struct {
 	clock *core.Clock
 	links *core.Links
 
-	clockMonitor *ClockMonitor
+	// isCurrent reports that the latest certificate is young.
+	isCurrent func() bool
 	// isVoteMissing overrides the claim of a member that it can vote.
 	isVoteMissing func(protocol.MemberID) bool
 	// buildReport returns this member's own report.
@@ -61,30 +53,13 @@ type Survey struct {
 
 	// These three fields belong to the voting loop.
 	stallSurveyAt, nextCheckAt time.Duration
-	freshness                  HeadFreshness
+	isIsolated                 bool
 
 	mutex sync.Mutex
 	// peers holds the linked peers.
 	peers                  map[protocol.MemberID]*peerHealth
 	latest                 *protocol.LeaderCertificate
 	latestAt, nextSurveyAt time.Duration
-	// recentAt is the arrival of the last certificate whose certified time was recent, and recentUntil is stalePeriodCount periods later.
-	recentAt, recentUntil time.Duration
-	// isUnconfirmed lasts from a pause or an isolation, at unconfirmedSince, until a recent certificate or enough new reports.
-	isUnconfirmed    bool
-	unconfirmedSince time.Duration
-	// Until pauseGraceEndsAt, an isolated node counts as catching up, because the API's grace period for it excludes a system suspend.
-	pauseGraceEndsAt time.Duration
-}
-
-// HeadFreshness describes whether the cluster may have certified batches after the node's latest.
-type HeadFreshness struct {
-	// IsIsolated means that a quorum could certify batches without this node and the members that answer it.
-	IsIsolated bool
-	// IsUnconfirmed means that the node hears from peers again, but has no evidence yet that it has reached their batch.
-	IsUnconfirmed bool
-	// validUntil is a monotonic time. Without a pass of the voting loop by then, the process has been paused.
-	validUntil time.Duration
 }
 
 type peerHealth struct {
@@ -93,8 +68,7 @@ type peerHealth struct {
 	isAwaited             bool
 	// report is nil until the peer has answered on its present link.
 	report *wire.HealthReport
-	// reportedBatch was the peer's latest at some time after reportAskedAt.
-	reportedBatch uint64
+	// reportAskedAt is the time of the request that report answers.
 	reportAskedAt time.Duration
 	// roundTrip is how long the latest answer took.
 	roundTrip time.Duration
@@ -117,16 +91,6 @@ func (peer *peerHealth) hasOutdatedNonvoterReport() bool {
 	return peer.isAwaited && peer.report != nil && !peer.report.CanVote && peer.awaitedSince-peer.reportAskedAt-peer.roundTrip > maxNonvoterReportAge
 }
 
-// isAhead reports whether the peer has a later batch than headBatch, which has had the time to arrive.
-func (peer *peerHealth) isAhead(now time.Duration, headBatch uint64) bool {
-	return peer.reportedBatch > headBatch && now-peer.reportAskedAt >= SurveyTimeout
-}
-
-// confirmsHead reports whether the peer had no later batch than headBatch after minAskedAt. One that is behind and cannot vote may have lost its data.
-func (peer *peerHealth) confirmsHead(minAskedAt time.Duration, headBatch uint64) bool {
-	return peer.report != nil && peer.reportAskedAt >= minAskedAt && (peer.reportedBatch == headBatch || peer.reportedBatch < headBatch && peer.report.CanVote)
-}
-
 func (peer *peerHealth) markAsked(now time.Duration) {
 	if peer.askedAt = now; !peer.isAwaited {
 		peer.isAwaited, peer.awaitedSince = true, now
@@ -136,10 +100,11 @@ func (peer *peerHealth) markAsked(now time.Duration) {
 // MemberHealth counts members of the current set, this one included.
 type MemberHealth struct{ VoterCount, CompleteHistoryCount int }
 
-func NewSurvey(status *Board, clockMonitor *ClockMonitor, stored *archive.Archive, isVoteMissing func(protocol.MemberID) bool) *Survey {
+func NewSurvey(status *Board, trust *protocol.TrustStore, links *core.Links, stored *archive.Archive, isVoteMissing func(protocol.MemberID) bool) *Survey {
 	return &Survey{
 		isVoteMissing: isVoteMissing,
-		self:          status.self, trust: clockMonitor.trust, clock: status.Clock, links: clockMonitor.links, clockMonitor: clockMonitor, peers: make(map[protocol.MemberID]*peerHealth),
+		self:          status.self, trust: trust, clock: status.Clock, links: links, peers: make(map[protocol.MemberID]*peerHealth),
+		isCurrent: func() bool { return !status.Freshness.GetState().IsStale },
 		buildReport: func() wire.HealthReport {
 			current := status.GetStatus()
 			return wire.HealthReport{
@@ -162,9 +127,7 @@ func (survey *Survey) HandleMessage(from protocol.MemberID, message *wire.Messag
 	switch body := message.Body.(type) {
 	case *wire.HealthRequest:
 		// Admission bounds the rate of requests, and a report is about as small.
-		survey.mutex.Lock()
-		progress := wire.Progress{Round: message.Progress.Round, Batch: survey.getHeadBatchLocked()}
-		survey.mutex.Unlock()
+		progress := wire.Progress{Round: message.Progress.Round}
 		survey.links.SendMessage(&wire.Message{Progress: progress, Body: new(survey.buildReport())}, from)
 	case *wire.HealthReport:
 		survey.recordReport(from, body, message.Progress)
@@ -181,121 +144,38 @@ func (survey *Survey) recordReport(from protocol.MemberID, report *wire.HealthRe
 			peer.roundTrip = survey.clock.ReadMonotonic() - peer.awaitedSince
 		}
 		peer.report, peer.isAwaited = report, false
-		peer.reportedBatch, peer.reportAskedAt = progress.Batch, peer.awaitedSince
+		peer.reportAskedAt = peer.awaitedSince
 	}
 }
 
-func (survey *Survey) getHeadBatchLocked() uint64 {
-	if survey.latest == nil {
-		return 0
-	}
-	return survey.latest.Header.Batch
-}
-
-// FollowActions runs on the voting loop, and may lower actions.Deadline.
-func (survey *Survey) FollowActions(now consensus.Instant, actions *consensus.Actions) HeadFreshness {
-	freshness := &survey.freshness
-	wasPaused := now.Monotonic > freshness.validUntil
+// FollowActions runs on the voting loop. It reports whether a quorum could certify batches without this node and the members that answer it.
+func (survey *Survey) FollowActions(now time.Duration, actions *consensus.Actions) (isIsolated bool) {
 	// A check visits every peer, and a collector has thousands of passes a second.
-	if wasPaused || len(actions.Commits) > 0 || now.Monotonic >= survey.nextCheckAt {
-		survey.nextCheckAt = now.Monotonic + isolationCheckInterval
-		survey.checkIsolation(now, actions, wasPaused)
+	if len(actions.Commits) == 0 && now < survey.nextCheckAt {
+		return survey.isIsolated
 	}
-	// The engine schedules a pass in each StatusInterval.
-	freshness.validUntil = now.Monotonic + max((catchup.StatusInterval+1)*core.GetPeriod(survey.trust), SurveyTimeout)
-	if freshness.IsUnconfirmed {
-		actions.Deadline = min(actions.Deadline, survey.nextCheckAt)
-	}
-	return *freshness
-}
-
-// isCertificateRecentLocked is false for a certificate that a socket buffer or a faulty peer has held back, and if the node cannot tell its age.
-// The measured clock offset corrects a slow clock fully. It corrects a fast one only within the time bound, which limits what lying peers gain by distorting it.
-func (survey *Survey) isCertificateRecentLocked(now consensus.Instant, certificate *protocol.LeaderCertificate, parameters protocol.Parameters) bool {
-	timeBound := time.Duration(parameters.MaxTimeErrorMillis) * time.Millisecond
-	allowance, maxDelay := min(timeBound, maxClockAllowance), max(firstStallSurveyDelay*parameters.GetPeriod(), SurveyTimeout)
-	origin := survey.clockMonitor.medianOriginUnixNanos.Load()
-	if survey.clockMonitor.areSamplesOutdated.Load() {
-		origin = nil
-	}
-	// With a long period, round trips above maxClockRoundTrip can be healthy. Their bound can only overstate the age.
-	if origin == nil && maxDelay > maxClockRoundTrip {
-		origin = survey.clockMonitor.maxOriginUnixNanos.Load()
-	}
-	// The lack of an origin shows long round trips, which a slow clock could hide.
-	if origin == nil && len(survey.peers) > 0 && now.Monotonic > maxClockSampleWait {
-		return false
-	}
-	age := time.Unix(0, now.UnixNanos).Add(-min(computeClockOffset(now, origin), timeBound-allowance)).Sub(time.UnixMilli(certificate.Header.TimeUnixMillis))
-	return age >= -maxDelay-timeBound && age <= maxDelay+allowance
-}
-
-// checkIsolation updates survey.freshness.
-func (survey *Survey) checkIsolation(instant consensus.Instant, actions *consensus.Actions, wasPaused bool) {
-	now, verifier := instant.Monotonic, survey.trust.GetLatestVerifier()
+	verifier := survey.trust.GetLatestVerifier()
 	period := verifier.MemberSet.Parameters.GetPeriod()
 	survey.mutex.Lock()
 	defer survey.mutex.Unlock()
 	if count := len(actions.Commits); count > 0 {
-		survey.latest, survey.latestAt = actions.Commits[count-1].Certificate, now
-		if survey.isCertificateRecentLocked(instant, survey.latest, verifier.MemberSet.Parameters) {
-			// A stale node stays so for this pass, which the durability gate extends until the batch is delivered.
-			survey.freshness = HeadFreshness{IsUnconfirmed: wasPaused || survey.isUnconfirmed && now >= survey.recentUntil}
-			survey.recentAt, survey.stallSurveyAt = now, now+firstStallSurveyDelay*period
-			survey.recentUntil, survey.isUnconfirmed, survey.nextCheckAt = now+stalePeriodCount*period, false, now
-			return
-		}
-		// With clocks that are far apart, every certificate seems delayed, and only the peers can show a lag.
-		survey.stallSurveyAt = min(survey.stallSurveyAt, now+max(stalePeriodCount*period, surveyInterval))
-	}
-	if !wasPaused && !survey.isUnconfirmed && now+(stalePeriodCount-firstStallSurveyDelay)*period < survey.recentUntil {
-		survey.freshness = HeadFreshness{}
-		return
+		survey.latest, survey.latestAt, survey.isIsolated = actions.Commits[count-1].Certificate, now, false
+		survey.stallSurveyAt = now + firstStallSurveyDelay*period
+		survey.nextCheckAt = survey.stallSurveyAt
+		return false
 	}
 	if survey.latest != nil && now >= survey.stallSurveyAt {
-		survey.stallSurveyAt = now + min(now-survey.recentAt, maxStallSurveyInterval*period)
+		survey.stallSurveyAt = now + min(now-survey.latestAt, maxStallSurveyInterval*period)
 		survey.sendRequestsLocked(now, survey.sizeStallSurveyLocked(now))
 	}
-	headBatch := survey.getHeadBatchLocked()
-	isIsolated := !survey.intersectsQuorumsLocked(verifier, func(peer *peerHealth) bool { return peer.isResponsive(now) })
-	hasOnlyDelayedCertificates := now >= survey.recentUntil && now-survey.latestAt < stalePeriodCount*period
-	isBehind := isIsolated || !survey.intersectsQuorumsLocked(verifier, func(peer *peerHealth) bool {
-		return peer.isResponsive(now) && !peer.isAhead(now, headBatch) && (!hasOnlyDelayedCertificates || peer.roundTrip <= maxSurveyTimeout)
-	})
-	if wasPaused && survey.freshness.validUntil > 0 {
-		survey.pauseGraceEndsAt = now + stalePeriodCount*period
-	}
-	if wasPaused || isBehind && !survey.isUnconfirmed {
-		survey.isUnconfirmed, survey.unconfirmedSince = true, now
-	}
-	if survey.isUnconfirmed && !isIsolated {
-		survey.isUnconfirmed = !survey.intersectsQuorumsLocked(verifier, func(peer *peerHealth) bool {
-			maxDelay := maxReportDelay
-			if hasOnlyDelayedCertificates {
-				// A report that is as delayed as the certificates always matches the head.
-				maxDelay = peer.getTimeout()
-			}
-			return peer.confirmsHead(max(survey.unconfirmedSince, now-maxDelay), headBatch)
-		})
-		if survey.isUnconfirmed {
-			survey.surveyAllLocked(now)
-		}
-	}
-	survey.freshness = HeadFreshness{IsIsolated: isIsolated, IsUnconfirmed: survey.isUnconfirmed && (!isIsolated || now < survey.pauseGraceEndsAt || hasOnlyDelayedCertificates)}
-}
-
-// intersectsQuorumsLocked reports whether every quorum includes this member or a peer that satisfies isCounted.
-func (survey *Survey) intersectsQuorumsLocked(verifier *protocol.Verifier, isCounted func(*peerHealth) bool) bool {
-	otherCount := verifier.GetMemberCount() - 1
+	silentCount := verifier.GetMemberCount() - 1
 	for id, peer := range survey.peers {
-		if otherCount < verifier.QuorumSize {
-			break
-		}
-		if isCounted(peer) && verifier.MemberSet.FindMember(id) != nil {
-			otherCount--
+		if peer.isResponsive(now) && verifier.MemberSet.FindMember(id) != nil {
+			silentCount--
 		}
 	}
-	return otherCount < verifier.QuorumSize
+	survey.isIsolated, survey.nextCheckAt = silentCount >= verifier.QuorumSize, now+isolationCheckInterval
+	return survey.isIsolated
 }
 
 func (survey *Survey) GetCertificateAge() time.Duration {
@@ -309,7 +189,7 @@ func (survey *Survey) isRecentSignerLocked(now time.Duration, id protocol.Member
 	verifier := survey.trust.GetLatestVerifier()
 	index, isMember := verifier.MemberSet.FindIndex(id)
 	return isMember && survey.latest != nil && survey.latest.Header.MemberSetHash == verifier.MemberSetHash &&
-		now-survey.recentAt < firstStallSurveyDelay*verifier.MemberSet.Parameters.GetPeriod() && survey.latest.Signers.Contains(index)
+		now-survey.latestAt < firstStallSurveyDelay*verifier.MemberSet.Parameters.GetPeriod() && survey.latest.Signers.Contains(index) && survey.isCurrent()
 }
 
 // sizeStallSurveyLocked returns how many peers to ask. All nodes stall together, and requests from all to all would
@@ -317,7 +197,7 @@ func (survey *Survey) isRecentSignerLocked(now time.Duration, id protocol.Member
 func (survey *Survey) sizeStallSurveyLocked(now time.Duration) int {
 	askedCount, silentCount := 0, 0
 	for _, peer := range survey.peers {
-		if peer.askedAt > max(survey.recentAt, survey.latestAt-maxReportDelay) {
+		if peer.askedAt > survey.latestAt {
 			if askedCount++; !peer.isResponsive(now) {
 				silentCount++
 			}
@@ -353,7 +233,7 @@ func (survey *Survey) sendRequestsLocked(now time.Duration, maxCount int) {
 			continue
 		}
 		// A signer whose last report was good has nothing urgent to add.
-		if !survey.isUnconfirmed && peer.report != nil && peer.report.CanVote && survey.isRecentSignerLocked(now, id) {
+		if peer.report != nil && peer.report.CanVote && survey.isRecentSignerLocked(now, id) {
 			if refreshCount++; refreshCount > surveyRefreshCount {
 				continue
 			}

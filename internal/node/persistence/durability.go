@@ -97,23 +97,15 @@ func (gate *durabilityGate) releaseActions(now time.Duration, actions *consensus
 	return released
 }
 
-// adjustStatus describes the delivered batches in place of the engine's. It follows each releaseActions.
-func (gate *durabilityGate) adjustStatus(now time.Duration, status consensus.Status) consensus.Status {
+// describeDelivery follows each releaseActions.
+func (gate *durabilityGate) describeDelivery(now time.Duration, status consensus.Status) health.Delivery {
 	if status.IsCatchingUp || gate.wasCatchingUp {
 		gate.catchUpBatch, gate.wasCatchingUp = status.Batch, status.IsCatchingUp
 	}
-	isBehind := gate.deliveredBatch < gate.catchUpBatch ||
-		len(gate.withheld) > 0 && now > gate.withheld[0].committedAt+maxWithheldTimeoutCount*gate.getSyncTimeout()
 	isBlocked := status.Batch >= gate.syncedBatch+gate.maxPreparedLead
-	switch {
-	case status.State != consensus.StateVoting && status.State != consensus.StateStalled:
-	case isBlocked && gate.isSyncFailing:
-		status.State, status.Reason = consensus.StateRecovering, health.ReasonVoteLogFull
-	case isBlocked && gate.isSyncLate:
-		status.State, status.Reason = consensus.StateRecovering, health.ReasonVoteLogSlow
-	case isBehind:
-		status.State, status.Reason = consensus.StateRecovering, consensus.ReasonCatchingUp
+	return health.Delivery{
+		Batch: gate.deliveredBatch, IsBehind: gate.deliveredBatch < gate.catchUpBatch,
+		IsStuck:       len(gate.withheld) > 0 && now > gate.withheld[0].committedAt+maxWithheldTimeoutCount*gate.getSyncTimeout(),
+		IsSyncFailing: isBlocked && gate.isSyncFailing, IsSyncLate: isBlocked && gate.isSyncLate,
 	}
-	status.Batch, status.IsCatchingUp = min(status.Batch, gate.deliveredBatch), status.IsCatchingUp || isBehind
-	return status
 }

@@ -66,7 +66,7 @@ func TestBlockedDiskDeliversNoUnsyncedBatch(t *testing.T) {
 		gate.releaseActions(time.Duration(index)*time.Second, &consensus.Actions{Commits: []consensus.Commit{{Certificate: certificate}}})
 	}
 	require.EqualValues(t, 2, gate.deliveredBatch)
-	require.True(t, gate.adjustStatus(8*time.Second, consensus.Status{Batch: 8}).IsCatchingUp)
+	require.True(t, gate.describeDelivery(8*time.Second, consensus.Status{Batch: 8}).IsStuck)
 }
 
 func TestOverflowLogReceivesUnsyncedHandover(t *testing.T) {

@@ -94,9 +94,9 @@ func (service *Service) StoreRoundCertificates(now consensus.Instant, actions *c
 	service.archive.followActions(service.engine.Engine, now, actions)
 }
 
-// AdjustStatus describes the delivered batches in place of the engine's. It follows each StoreCommits.
-func (service *Service) AdjustStatus(now time.Duration, status consensus.Status) consensus.Status {
-	return service.gate.adjustStatus(now, status)
+// DescribeDelivery follows each StoreCommits.
+func (service *Service) DescribeDelivery(now time.Duration, status consensus.Status) health.Delivery {
+	return service.gate.describeDelivery(now, status)
 }
 
 // IsFailing reports whether a write of the archive is being retried. Any goroutine may call it.

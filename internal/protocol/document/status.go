@@ -41,4 +41,6 @@ type Status struct {
 	DatagramBlockedPeerCount int `json:"datagram_blocked_peer_count"`
 	// MissingBatchCount counts the retained batches that the node's archive lacks.
 	MissingBatchCount uint64 `json:"missing_batch_count"`
+	// IsStale is set by a client if the response has [CurrentHeader] with the value false.
+	IsStale bool `json:"-"`
 }

@@ -12,10 +12,11 @@ import type { Certificate, Receipt, Round, Seal } from './documents.js';
 import { hasProblemCode, InconsistentHistoryError, InvalidAnswerError, isPermanent, NodesError } from './errors.js';
 import { type ConnectionOptions, NodePool, requireAnswer, type Verified } from './node-pool.js';
 import { type NodeSession, parseUnverified, sleepFor } from './node.js';
+import type { LeaderlessClaim, StreamStatus } from './outage.js';
 import { type BatchEvent, MIN_RETRY_DELAY_MILLIS, watchBatches, type WatchOptions } from './watch.js';
 
 export { InconsistentHistoryError, InvalidAnswerError, NodesError, ProblemError, TimeoutError } from './errors.js';
-export type { BatchEvent, Certificate, Interval, Receipt, Round, Seal, WatchOptions };
+export type { BatchEvent, Certificate, Interval, LeaderlessClaim, Receipt, Round, Seal, StreamStatus, WatchOptions };
 
 export interface ClientOptions extends ConnectionOptions {
   /** The bearer token of the first node, which only sealBatch needs. It may be the unmodified text of a token file. */
@@ -48,8 +49,8 @@ function formatDigest(digest: Uint8Array): string {
   return bytesToHex(digest);
 }
 
-function formatWait(waitMillis: number): string {
-  return `?wait=${Math.floor(Math.min(waitMillis, MAX_WAIT_MILLIS))}ms`;
+function formatWait(waitMillis: number, separator = '?'): string {
+  return `${separator}wait=${Math.floor(Math.min(waitMillis, MAX_WAIT_MILLIS))}ms`;
 }
 
 export class Client {
@@ -75,7 +76,7 @@ export class Client {
     return this.#pool.store;
   }
 
-  /** Adds the handovers of all nodes that answer. Other calls fetch them when an answer needs it. */
+  /** Adds the handovers of all nodes that answer, and fails unless one is of the client's network. Other calls fetch them when an answer needs it. */
   followHandovers(): Promise<void> {
     return this.#pool.followHandovers();
   }
@@ -95,10 +96,9 @@ export class Client {
   getLatestBatch(): Promise<Certificate> {
     const minimumBatch = this.#latestBatch;
     return this.#pool.askNodes(async (node) => {
-      const { document } = await this.#pool.fetchDocument(node, 'certificate', '/v1/batches/latest');
+      const document = await this.#pool.fetchLatestBatch(node);
       if (document.batch < minimumBatch) throw new InvalidAnswerError(`latest batch=${document.batch}, expected at least ${minimumBatch}`);
       this.#latestBatch = Math.max(this.#latestBatch, document.batch);
-      this.#pool.recordSeenBatch(document.batch);
       return document;
     });
   }
@@ -176,7 +176,7 @@ export class Client {
     const body = { digests: digests.map(formatDigest) };
     return this.#pool.askNodesPrivately(async (node) => {
       const request = { method: 'POST', body, maxResponseSize: MAX_DOCUMENT_SIZE } as const;
-      const { receipts } = (await this.#pool.fetchDocument(node, 'receipts', '/v1/stamps', request, { receiptCount: body.digests.length })).document;
+      const { receipts } = (await this.#pool.fetchDocument(node, 'receipts', `/v1/stamps${this.#formatStampWait('?')}`, request, { receiptCount: body.digests.length })).document;
       receipts.forEach(({ digest }, index) => requireAnswer(`receipts[${index}].digest`, digest, body.digests[index]));
       return receipts;
     });
@@ -187,7 +187,7 @@ export class Client {
     const previous = this.#clock.latest?.receipt;
     const answer = await this.#pool.askNodes(async (node) => {
       const [getMaxAge, nonce] = [startStopwatch(), bytesToHex(randomBytes(NONCE_SIZE))];
-      const content = await this.#pool.readResponse(node, `/v1/time?nonce=${nonce}`);
+      const content = await this.#pool.readResponse(node, `/v1/time?nonce=${nonce}${this.#formatStampWait('&')}`);
       // Fetching handovers must not widen the interval.
       const [receivedAt, latencyMillis] = [performance.now(), node.waitedMillis];
       const { document } = await this.#pool.verifyAnswer('receipt', content, node);
@@ -244,6 +244,12 @@ export class Client {
       }));
     }
     return [...handovers, ...documents].map((document) => `${JSON.stringify(document)}\n`).join('');
+  }
+
+  /** Passes options.requestTimeoutMillis to a node, less one period for the response, unless the node's default is longer. */
+  #formatStampWait(separator: string): string {
+    const waitMillis = Math.min((this.#options.requestTimeoutMillis ?? 0) - this.#pool.getParameters().periodMillis, MAX_WAIT_MILLIS);
+    return waitMillis > this.#pool.computeStampTimeout() ? formatWait(waitMillis, separator) : '';
   }
 
   #computeTimeAgeLimit(): number {

@@ -32,8 +32,8 @@ export async function pollOtherNodes(pool: NodePool, streamNode: RemoteNode, com
   while (otherNodes.length > 0 && !signal.aborted) {
     for (const node of otherNodes) {
       await sleepFor(computeIntervalMillis(), signal)
-        .then(() => pool.fetchDocument(new NodeSession(node, signal), 'certificate', '/v1/batches/latest'))
-        .then(({ document }) => pool.recordSeenBatch(document.batch), () => undefined);
+        .then(() => pool.fetchLatestBatch(new NodeSession(node, signal)))
+        .catch(() => undefined);
     }
   }
 }

@@ -1,3 +1,4 @@
+import { bytesToHex } from '@noble/hashes/utils.js';
 import { decodeText } from '../document/text.js';
 import { type Acceptance, lacksMemberSet, MAX_DOCUMENT_SIZE, type TrustStore, type Verdict, verifyDocument } from '../index.js';
 import type { Header } from '../protocol/header.js';
@@ -6,7 +7,7 @@ import type { TrustedSet } from '../protocol/trust-store.js';
 import { type ExpectedShape, requireAnswerShape } from './answer-shape.js';
 import type { Documents } from './documents.js';
 import { InconsistentHistoryError, InvalidAnswerError, NodesError, TimeoutError } from './errors.js';
-import { type ApiRequest, Deadline, NodeSession, recordBlockedTime, RemoteNode, sleepFor } from './node.js';
+import { type ApiRequest, Deadline, NodeSession, parseUnverified, recordBlockedTime, RemoteNode, sleepFor } from './node.js';
 import { VerificationQueue } from './verification-queue.js';
 
 export interface ConnectionOptions {
@@ -166,6 +167,12 @@ export class NodePool {
     return this.verifyAnswer(type, await this.readResponse(node, path, request), node, shape);
   }
 
+  async fetchLatestBatch(node: NodeSession): Promise<Documents['certificate']> {
+    const { document } = await this.fetchDocument(node, 'certificate', '/v1/batches/latest');
+    this.recordSeenBatch(document.batch);
+    return document;
+  }
+
   /** Verifies content. If it needs later handovers, they are fetched from node, or else from all nodes. */
   async verifyAnswer<Type extends keyof Documents>(type: Type, content: Uint8Array, node?: NodeSession, shape?: ExpectedShape): Promise<Verified<Type>> {
     const verdict = await this.#queueVerification(type, content, shape);
@@ -215,9 +222,20 @@ export class NodePool {
 
   async followHandovers(): Promise<void> {
     const failures = new Map<RemoteNode, unknown>();
-    for (const node of this.listNodes()) await this.fetchHandovers(this.openSession(node)).catch((error) => failures.set(node, error));
+    for (const node of this.listNodes()) await this.#followNodeHandovers(this.openSession(node)).catch((error) => failures.set(node, error));
     this.options.signal?.throwIfAborted();
     if (failures.size === this.nodes.length) throw new NodesError(failures);
+  }
+
+  async #followNodeHandovers(node: NodeSession): Promise<void> {
+    const setCount = this.store.sets.length;
+    await this.fetchHandovers(node);
+    if (this.store.sets.length > setCount) return;
+    // The status names the node's network, which an empty list of handovers does not.
+    const expected = bytesToHex(this.store.networkId);
+    if (parseUnverified(await this.readResponse(node, '/v1/status')).network_id !== expected) {
+      throw new InvalidAnswerError(`the node runs another network's genesis, expected network_id=${expected}`);
+    }
   }
 
   /** One fetch at a time runs at a node, which limits the memory for its pages. isNeeded is called after another has extended the store. */

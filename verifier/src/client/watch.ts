@@ -9,6 +9,7 @@ import { FailbackCounter, FailbackError } from './failback.js';
 import { LatenessMeter, pollOtherNodes } from './lateness.js';
 import { type NodePool, requireAnswer, type Verified } from './node-pool.js';
 import { Deadline, MAX_RESPONSE_SIZE, NodeSession, readChunks, type RemoteNode, sleepFor } from './node.js';
+import { LaterBatchError, type LeaderlessClaim, parseLeaderlessClaim, parseStreamStatus, startOutagePolls, STATUS_INTERVAL_MILLIS, type StreamStatus } from './outage.js';
 
 export interface WatchOptions {
   /** The first batch. Without it, the first node that delivers a certificate chooses it. */
@@ -17,6 +18,10 @@ export interface WatchOptions {
   readonly stallTimeoutMillis?: number | undefined;
   /** Receives the cause of each reconnection. */
   readonly onRetry?: ((error: NodesError) => void) | undefined;
+  /** Is called when the watched node reports that it is stale, and when the watch is current again. */
+  readonly onStatus?: ((status: StreamStatus) => void) | undefined;
+  /** Receives the watched node's reports of undecided rounds without a quorum. */
+  readonly onLeaderless?: ((claim: LeaderlessClaim) => void) | undefined;
 }
 
 export interface BatchEvent {
@@ -41,12 +46,18 @@ function deriveSeal(store: TrustStore, { header, document }: Verified<'certifica
   return batch < 1 ? undefined : { type: 'seal', batch, ...outcome, final: true, certificate_batch: document.batch, encoded: FINAL_SEAL_PREFIX + document.encoded };
 }
 
-async function* readCertificateEvents(response: Response, signal: AbortSignal): AsyncGenerator<Uint8Array> {
-  const events: Uint8Array[] = [];
+/** An unverified server-sent event. */
+interface StreamEvent {
+  readonly name: 'certificate' | 'status' | 'leaderless';
+  readonly content: Uint8Array;
+}
+
+async function* readEvents(response: Response, signal: AbortSignal): AsyncGenerator<StreamEvent> {
+  const events: StreamEvent[] = [];
   const decoder = new TextDecoder();
   const parser = createParser({
     maxBufferSize: MAX_EVENT_SIZE,
-    onEvent: ({ event, data }) => event === 'certificate' && events.push(utf8ToBytes(data)),
+    onEvent: ({ event: name, data }) => (name === 'certificate' || name === 'status' || name === 'leaderless') && events.push({ name, content: utf8ToBytes(data) }),
     onError: ({ type }) => {
       if (type === 'max-buffer-size-exceeded') throw new InvalidAnswerError(`an event exceeds the limit of ${MAX_EVENT_SIZE} characters`);
     },
@@ -61,13 +72,26 @@ async function* readCertificateEvents(response: Response, signal: AbortSignal): 
 interface Position {
   nextBatch: number | undefined;
   parent?: Header;
+  /** The last values that onStatus and onLeaderless received. */
+  status?: StreamStatus;
+  claim?: LeaderlessClaim;
   readonly failback: FailbackCounter;
 }
 
-/** An unverified certificate event. */
-interface Delivery {
+function reportStatus(position: Position, options: WatchOptions, status: StreamStatus): void {
+  if (status.current !== (position.status?.current ?? true)) options.onStatus?.(status);
+  position.status = status;
+}
+
+/** Omits a claim that is repeated or already decided. */
+function reportClaim(position: Position, options: WatchOptions, claim: LeaderlessClaim | undefined): void {
+  if (!claim || claim.round <= (position.parent?.round ?? 0) || (claim.round === position.claim?.round && claim.reason === position.claim.reason)) return;
+  position.claim = claim;
+  options.onLeaderless?.(claim);
+}
+
+interface Delivery extends StreamEvent {
   readonly node: RemoteNode;
-  readonly content: Uint8Array;
   /** The batch that the event's index in its stream implies. */
   readonly batch: number | undefined;
   readonly receivedAt: number;
@@ -98,17 +122,17 @@ class PendingReads {
   }
 }
 
-/** Yields the certificate events of one connection from position.nextBatch on, and throws when it ends. */
+/** Yields the events of one connection from position.nextBatch on, and throws when it ends. */
 async function* readDeliveries(node: RemoteNode, position: Position, signal: AbortSignal): AsyncGenerator<Delivery, never> {
   let batch = position.nextBatch;
-  for await (const content of readCertificateEvents(await node.sendRequest(`/v1/events${batch === undefined ? '' : `?from_batch=${batch}`}`, {}, signal), signal)) {
-    yield { node, content, batch, receivedAt: performance.now() };
-    batch = batch === undefined ? position.nextBatch : batch + 1;
+  for await (const event of readEvents(await node.sendRequest(`/v1/events${batch === undefined ? '' : `?from_batch=${batch}`}`, {}, signal), signal)) {
+    yield { ...event, node, batch, receivedAt: performance.now() };
+    if (event.name === 'certificate') batch = batch === undefined ? position.nextBatch : batch + 1;
   }
   throw new Error('the event stream ended');
 }
 
-/** Is readDeliveries for the first node. Until signal is aborted, it reconnects after a failure, a timeout, or a delivery that next(true) reports as invalid. */
+/** Is readDeliveries for the first node's certificates. Until signal is aborted, it reconnects after a failure, a timeout, or a delivery that next(true) reports as invalid. */
 async function* readFirstNode(pool: NodePool, position: Position, computeTimeout: () => number, signal: AbortSignal): AsyncGenerator<Delivery, never, boolean> {
   for (;;) {
     const [deadline, retryAt] = [new Deadline(signal), performance.now() + MAX_RETRY_DELAY_MILLIS];
@@ -116,9 +140,10 @@ async function* readFirstNode(pool: NodePool, position: Position, computeTimeout
     try {
       deadline.startTimer(computeTimeout());
       for await (const delivery of readDeliveries(pool.nodes[0], position, deadline.signal)) {
+        if (delivery.name === 'leaderless') continue;
         deadline.stopTimer();
-        if (yield delivery) break;
-        deadline.startTimer(computeTimeout());
+        if (delivery.name === 'certificate' && (yield delivery)) break;
+        deadline.startTimer(computeTimeout() + (delivery.name === 'status' ? STATUS_INTERVAL_MILLIS : 0));
       }
     } catch {
       // The stream of the selected node goes on.
@@ -134,10 +159,12 @@ async function readFirstNodeCertificate(pool: NodePool, position: Position, sign
     await sleepFor(delayMillis, signal);
     const deadline = new Deadline(signal);
     try {
-      const { value: delivery } = await readDeliveries(pool.nodes[0], position, deadline.signal).next();
-      const verified = await pool.verifyEvent(delivery.content, new NodeSession(delivery.node, deadline.signal));
-      requireAnswer('batch', verified.document.batch, delivery.batch ?? verified.document.batch);
-      return verified;
+      for await (const delivery of readDeliveries(pool.nodes[0], position, deadline.signal)) {
+        if (delivery.name !== 'certificate') continue;
+        const verified = await pool.verifyEvent(delivery.content, new NodeSession(delivery.node, deadline.signal));
+        requireAnswer('batch', verified.document.batch, delivery.batch ?? verified.document.batch);
+        return verified;
+      }
     } catch {
       // The selected node may still supply its handovers.
     } finally {
@@ -152,6 +179,7 @@ async function readFirstNodeCertificate(pool: NodePool, position: Position, sign
  *    whichever has it earlier. So another firm's node cannot delay the wins of the caller's member.
  * 2. The next node is selected if the stream of node fails, or if the certificates of both together stall or keep arriving late.
  * 3. The stream of node is closed for a failback only after the first node's has had a delay that rule 2 tolerates.
+ * 4. During an outage, a stall selects another node only if that has a later batch.
  */
 async function* readStream(pool: NodePool, node: RemoteNode, position: Position, options: WatchOptions): AsyncGenerator<BatchEvent> {
   const deadline = new Deadline(pool.options.signal);
@@ -160,6 +188,14 @@ async function* readStream(pool: NodePool, node: RemoteNode, position: Position,
   const [selectedStream, firstStream] = [readDeliveries(node, position, deadline.signal), readFirstNode(pool, position, computeTimeout, deadline.signal)];
   const pendingReads = new PendingReads();
   let [lagMillis, isFirstStreamInvalid, areHandoversLate] = [0, false, false];
+  let isSelectedStale = false;
+  let outagePolls: Deadline | undefined;
+
+  const acceptStatus = (status: StreamStatus): void => {
+    isSelectedStale = !status.current;
+    if (isSelectedStale) outagePolls ??= startOutagePolls(pool, node, computeTimeout(), (batch) => batch >= (position.nextBatch ?? 0), deadline);
+    reportStatus(position, options, status);
+  };
 
   const acceptDelivery = async ({ node: sender, content }: Delivery): Promise<BatchEvent> => {
     const session = pool.openSession(sender);
@@ -173,6 +209,11 @@ async function* readStream(pool: NodePool, node: RemoteNode, position: Position,
     lagMillis = parent ? Math.max(0, lagMillis + session.waitedMillis - Number(header.time - parent.time)) : 0;
     [position.parent, position.nextBatch] = [header, nextBatch + 1];
     pool.recordSeenBatch(certificate.batch);
+    if (!isSelectedStale) reportStatus(position, options, { current: true, batch: certificate.batch });
+    if (!isSelectedStale && lagMillis < computeTimeout()) {
+      outagePolls?.releaseResources();
+      outagePolls = undefined;
+    }
     return { certificate, seal: deriveSeal(pool.store, verified), leaderlessRoundCount: Number(header.round - header.parentRound) - 1 };
   };
 
@@ -183,11 +224,19 @@ async function* readStream(pool: NodePool, node: RemoteNode, position: Position,
       if (!pendingReads.nodes.has(pool.nodes[0]) && position.nextBatch !== undefined) pendingReads.addRead(pool.nodes[0], firstStream.next(isFirstStreamInvalid));
       // The time that verification and the consumer take is no lag.
       const [timeoutMillis, resumedAt] = [computeTimeout(), performance.now()];
-      deadline.startTimer(Math.max(0, timeoutMillis - lagMillis), `no timely certificate: stallTimeoutMillis=${timeoutMillis}`);
+      const stallMessage = `no timely certificate: stallTimeoutMillis=${timeoutMillis}`;
+      deadline.startTimer(outagePolls ? timeoutMillis + STATUS_INTERVAL_MILLIS : Math.max(0, timeoutMillis - lagMillis), stallMessage);
       const delivery = await pendingReads.takeDelivery();
       deadline.stopTimer();
       deadline.signal.throwIfAborted();
       [lagMillis, isFirstStreamInvalid] = [lagMillis + performance.now() - resumedAt, false];
+      if (delivery.name !== 'certificate') {
+        if (delivery.name === 'status') acceptStatus(parseStreamStatus(delivery.content));
+        else reportClaim(position, options, parseLeaderlessClaim(delivery.content));
+        // Each event restarts the timer, so a flood of them would keep it from expiring.
+        if (!outagePolls && lagMillis > timeoutMillis) throw new TimeoutError(stallMessage);
+        continue;
+      }
       if (delivery.batch === position.nextBatch) {
         meter.endWait(position.nextBatch ?? Infinity);
         const event = await acceptDelivery(delivery).catch((error) => {
@@ -225,6 +274,7 @@ export async function* watchBatches(pool: NodePool, options: WatchOptions): Asyn
         if (!isPermanent(error)) permanentFailures.clear();
         else if (permanentFailures.set(node, error).size === pool.nodes.length) throw new NodesError(permanentFailures);
         options.onRetry?.(new NodesError(new Map([[node, error]])));
+        if (error instanceof LaterBatchError) remainingNodes = pool.listNodes(pool.nodes.indexOf(error.node));
         if (error instanceof FailbackError) {
           pool.preferFirstNode();
           remainingNodes = [...pool.nodes];

@@ -82,5 +82,5 @@ export async function verifyFiles(trust: Trust, files: File[], isNodeReachable: 
     else if (verdict.outcome === "refused" && mayHaveOriginal && kinds.get(file) === "other") verdict.text += `\nIt is no Laketon document. ${NO_COMPARISON_NOTE}`;
     verdicts.push(verdict);
   }
-  return { verdicts, caveat: hasHandovers ? "" : "(the node supplied no handovers, so keys that were retired since would still count)" };
+  return { verdicts, caveat: hasHandovers ? "" : "(the node supplied no handovers of this network, so keys that were retired since would still count)" };
 }

@@ -1,0 +1,137 @@
+package freshness_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/feed"
+	"laketon.example/laketon/internal/freshness"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/stamp"
+)
+
+func TestRuleAtEachThreshold(t *testing.T) {
+	const ms, unknown = time.Millisecond, freshness.UnknownAge
+	for _, row := range []struct {
+		learned, certified, proved time.Duration
+		expected                   freshness.State
+	}{
+		{0, 50 * ms, unknown, freshness.State{ValidFor: 2000 * ms}},
+		{1999 * ms, 2049 * ms, unknown, freshness.State{ValidFor: ms}},
+		{2000 * ms, 2000 * ms, 0, freshness.State{IsStale: true, IsIdle: true}},
+		{0, 1250 * ms, unknown, freshness.State{ValidFor: 1000 * ms}},
+		{0, 2249 * ms, unknown, freshness.State{NeedsProof: true, ValidFor: ms}},
+		{0, 2250 * ms, unknown, freshness.State{IsStale: true, NeedsProof: true, ValidFor: 2000 * ms}},
+		{500 * ms, 250 * ms, unknown, freshness.State{ValidFor: 1500 * ms}},
+		{500 * ms, 249 * ms, unknown, freshness.State{IsStale: true, NeedsProof: true, ValidFor: 1500 * ms}},
+		{0, unknown, 1999 * ms, freshness.State{NeedsProof: true, ValidFor: ms}},
+		{0, unknown, 2000 * ms, freshness.State{IsStale: true, NeedsProof: true, ValidFor: 2000 * ms}},
+	} {
+		// A larger time bound must not hide a larger lag.
+		for _, timeBoundMillis := range []uint32{250, 4000} {
+			parameters := protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: timeBoundMillis}
+			assert.Equal(t, row.expected, freshness.ComputeState(parameters, freshness.Ages{Learned: row.learned, Certified: row.certified, Proved: row.proved}), "%+v", row)
+		}
+	}
+}
+
+// trackedNode runs a tracker on a simulated clock.
+type trackedNode struct {
+	*freshness.Tracker
+	feed        *feed.Feed
+	pool        *stamp.Pool
+	clockOffset atomic.Int64
+	batch       uint64
+}
+
+func runTrackedNode(t *testing.T, test func(*testing.T, *trackedNode)) {
+	trust := testnet.New(4, 1, protocol.GetDefaultParameters()).Trust
+	synctest.Test(t, func(t *testing.T) {
+		node := &trackedNode{feed: feed.New(trust, nil), pool: stamp.NewPool(stamp.Config{WakeEngine: func() {}, DrawSalt: func() protocol.Hash { return protocol.Hash{} }})}
+		startedAt := time.Now()
+		node.feed.SetClock(func() protocol.Instant {
+			return protocol.Instant{Monotonic: time.Since(startedAt), UnixNanos: time.Now().UnixNano() + node.clockOffset.Load()}
+		})
+		node.feed.SetStoredHead(protocol.Header{})
+		node.Tracker = freshness.NewTracker(freshness.Config{Trust: trust, Feed: node.feed, Stamps: node.pool})
+		go node.RunTasks(t.Context())
+		test(t, node)
+	})
+}
+
+// runSlots certifies a batch in each of slotCount periods, which the node gets after delay. It returns the number of batches that cover a nonce.
+func (node *trackedNode) runSlots(slotCount int, delay time.Duration) (coveringCount int) {
+	for range slotCount {
+		time.Sleep(490 * time.Millisecond)
+		node.batch++
+		certificate := &protocol.LeaderCertificate{Header: protocol.Header{Batch: node.batch, TimeUnixMillis: time.Now().UnixMilli()}}
+		tree := node.pool.CutRelayTree(false)
+		if tree != nil {
+			coveringCount++
+		}
+		time.AfterFunc(delay+time.Millisecond, func() {
+			node.feed.PublishCertificate(certificate)
+			if tree != nil {
+				node.pool.CoverRelayTree(tree, certificate, nil)
+			}
+		})
+		time.Sleep(10 * time.Millisecond)
+	}
+	synctest.Wait()
+	return coveringCount
+}
+
+// A liar withholds the batches from a partitioned node, and then replays them.
+func TestLiarCannotKeepPartitionedNodeCurrent(t *testing.T) {
+	runTrackedNode(t, func(t *testing.T, node *trackedNode) {
+		require.True(t, node.GetState().IsStale, "before batch 1")
+		require.Zero(t, node.runSlots(4, 0), "a healthy node stamps no nonce")
+		require.False(t, node.GetState().IsStale)
+		changed := node.feed.GetSnapshot()
+		node.runSlots(4, 8*time.Second)
+		require.NotSame(t, changed, node.feed.GetSnapshot(), "the feed's readers must wake")
+		for range 40 {
+			require.True(t, node.GetState().IsStale)
+			node.runSlots(1, 8*time.Second)
+		}
+		node.clockOffset.Store(int64(-8 * time.Second))
+		for range 40 {
+			age, _ := node.RequestProvedAge()
+			require.Greater(t, age, 8*time.Second, "a clock that is slow by the delay must not lower the proved age")
+			node.runSlots(1, 8*time.Second)
+		}
+	})
+}
+
+func TestNodeWithWrongClockStaysCurrentByProof(t *testing.T) {
+	for _, offset := range []time.Duration{-25 * time.Hour, -time.Second, 2 * time.Second, 25 * time.Hour} {
+		runTrackedNode(t, func(t *testing.T, node *trackedNode) {
+			node.clockOffset.Store(int64(offset))
+			node.runSlots(2, 0)
+			for range 20 {
+				state := node.GetState()
+				require.True(t, !state.IsStale && state.ValidFor > 500*time.Millisecond, "offset=%s state=%+v", offset, state)
+				node.runSlots(1, 0)
+			}
+		})
+	}
+}
+
+func TestNoncesFollowRequestForOneMinute(t *testing.T) {
+	runTrackedNode(t, func(t *testing.T, node *trackedNode) {
+		_, isProved := node.RequestProvedAge()
+		require.False(t, isProved)
+		assert.Equal(t, 60, node.runSlots(140, 0))
+		age, _ := node.RequestProvedAge()
+		assert.Equal(t, 11*time.Second, age)
+		node.clockOffset.Store(int64(time.Hour))
+		age, _ = node.RequestProvedAge()
+		assert.Equal(t, time.Hour+11*time.Second, age, "the wall clock has advanced further")
+	})
+}

@@ -1,0 +1,161 @@
+package freshness
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/feed"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/stamp"
+)
+
+const (
+	// noncePeriodCount is the number of periods between two nonces.
+	noncePeriodCount = 2
+	// requestLifetime is how long nonces are stamped after a call of RequestProvedAge.
+	requestLifetime = time.Minute
+	// nonceTimeoutFactor times the stamp timeout passes before a nonce that no header covers is replaced.
+	nonceTimeoutFactor = 4
+)
+
+// Config holds the dependencies of a Tracker.
+type Config struct {
+	Trust *protocol.TrustStore
+	// Feed supplies the latest batch and the clocks.
+	Feed   *feed.Feed
+	Stamps *stamp.Pool
+	// IsClockSuspect, if set, reports that the wall clock may be slow. It is called concurrently and must not block.
+	IsClockSuspect func(now protocol.Instant) bool
+}
+
+// Tracker measures the ages of a node's latest batch. It is safe for concurrent use.
+type Tracker struct {
+	config Config
+	// provedAt is when the latest nonce that a served header covers was drawn, or nil.
+	// That header and its descendants did not exist then.
+	provedAt atomic.Pointer[protocol.Instant]
+	// requestedUntil is the monotonic time until which a caller needs a proved age.
+	requestedUntil atomic.Int64
+	// lastTimelyBatch is the latest batch with which the node was current or idle.
+	lastTimelyBatch atomic.Uint64
+	wakeProofs      chan struct{}
+}
+
+// NewTracker starts no goroutine.
+func NewTracker(config Config) *Tracker {
+	return &Tracker{config: config, wakeProofs: make(chan struct{}, 1)}
+}
+
+func (tracker *Tracker) getParameters() protocol.Parameters {
+	return tracker.config.Trust.GetLatestVerifier().MemberSet.Parameters
+}
+
+// GetState applies the rule now, so its result is right directly after a pause. It takes no lock.
+func (tracker *Tracker) GetState() State {
+	snapshot, now := tracker.config.Feed.GetSnapshot(), tracker.config.Feed.ReadClock()
+	ages := Ages{Learned: now.Monotonic - snapshot.AdvancedAt, Certified: UnknownAge, Proved: tracker.measureProvedAge(now)}
+	if snapshot.Latest != nil && (tracker.config.IsClockSuspect == nil || !tracker.config.IsClockSuspect(now)) {
+		ages.Certified = time.Unix(0, now.UnixNanos).Sub(time.UnixMilli(snapshot.Latest.Header.TimeUnixMillis))
+	}
+	state := ComputeState(tracker.getParameters(), ages)
+	state.NeedsProof = state.NeedsProof && snapshot.Latest != nil
+	state.Batch = tracker.config.Feed.GetSnapshotBatch(snapshot)
+	return state
+}
+
+// GetLastTimelyBatch returns the latest batch with which the node was current or idle. Later ones arrived steadily, but late.
+func (tracker *Tracker) GetLastTimelyBatch() uint64 { return tracker.lastTimelyBatch.Load() }
+
+// measureProvedAge uses the clock that has advanced further, because a frozen virtual machine stops only the boot clock.
+func (tracker *Tracker) measureProvedAge(now protocol.Instant) time.Duration {
+	provedAt := tracker.provedAt.Load()
+	if provedAt == nil {
+		return UnknownAge
+	}
+	return max(0, now.Monotonic-provedAt.Monotonic, time.Duration(now.UnixNanos-provedAt.UnixNanos))
+}
+
+// RequestProvedAge returns a bound on how long a batch after the feed's latest has been certified, and has
+// the bound renewed for the next minute. The caller reads the feed afterwards. It never blocks.
+func (tracker *Tracker) RequestProvedAge() (age time.Duration, isProved bool) {
+	now := tracker.config.Feed.ReadClock()
+	tracker.requestedUntil.Store(int64(now.Monotonic + requestLifetime))
+	channels.SendSignal(tracker.wakeProofs)
+	age = tracker.measureProvedAge(now)
+	return age, age != UnknownAge
+}
+
+// RunTasks stamps the nonces, and wakes the feed's readers at each change of the state, until ctx ends.
+func (tracker *Tracker) RunTasks(ctx context.Context) {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { tracker.runProofs(ctx) })
+	tracker.runNotifications(ctx)
+	tasks.Wait()
+}
+
+func (tracker *Tracker) runNotifications(ctx context.Context) {
+	source, timer := tracker.config.Feed, time.NewTimer(time.Hour)
+	defer timer.Stop()
+	for previous := tracker.GetState(); ctx.Err() == nil; {
+		snapshot, state := source.GetSnapshot(), tracker.GetState()
+		if !state.IsStale || state.IsIdle {
+			tracker.lastTimelyBatch.Store(state.Batch)
+		}
+		if state.NeedsProof {
+			channels.SendSignal(tracker.wakeProofs)
+		}
+		if state.IsStale != previous.IsStale || state.IsIdle != previous.IsIdle {
+			source.NotifyArchiveChanged()
+		}
+		previous = state
+		if !state.IsIdle {
+			timer.Reset(state.ValidFor)
+		}
+		select {
+		case <-snapshot.Changed:
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (tracker *Tracker) isProofNeeded() bool {
+	return tracker.config.Feed.ReadClock().Monotonic < time.Duration(tracker.requestedUntil.Load()) || tracker.GetState().NeedsProof
+}
+
+func (tracker *Tracker) runProofs(ctx context.Context) {
+	for channels.WaitForSignal(ctx, tracker.wakeProofs) {
+		for ctx.Err() == nil && tracker.isProofNeeded() {
+			interval := time.After(noncePeriodCount * tracker.getParameters().GetPeriod())
+			tracker.stampNonce(ctx)
+			select {
+			case <-interval:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// stampNonce advances provedAt if the feed serves a header that covers a new nonce before the timeout.
+func (tracker *Tracker) stampNonce(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, nonceTimeoutFactor*tracker.getParameters().GetStampTimeout())
+	defer cancel()
+	source := tracker.config.Feed
+	drawnAt := source.ReadClock()
+	request, err := tracker.config.Stamps.AddLeaves(protocol.NewNonceLeaf([]byte(rand.Text())))
+	if err != nil {
+		return
+	}
+	if !channels.WaitForSignal(ctx, request.GetPublished()) {
+		tracker.config.Stamps.CancelRequest(request)
+		return
+	}
+	if source.WaitForBatch(ctx, request.GetInclusion().Certificate.Header.Batch) {
+		tracker.provedAt.Store(&drawnAt)
+		source.NotifyArchiveChanged()
+	}
+}
