@@ -12,3 +12,5 @@ A current `member.set` also [excludes the forged set](bug-forged-history-kept.md
 Skipping such certificates (reasoned, not built) would equally skip the genuine ones of a node that is being shown the forgery.
 
 **Test.** `guard.FloorConfirmsLogOnlyForItsOwnMemberSet`. **Cost.** 32 bytes in the marker.
+
+**Later.** [Log nonces](log-nonces.md) now cover this case.

@@ -17,3 +17,5 @@ A repeated header has no such check. Exploiting that takes a quorum of retired k
 - Storing the time since boot, and converting it with the current clock, trusts that clock before any quorum has checked it. One that is behind dates a floor from retired keys before the handover.
 
 **Test.** `guard.PrepareVoteCorrectsFloorTimeOfFutureClock`. **Cost.** One clock reading for each prepare vote.
+
+**Later.** [Log nonces](log-nonces.md) now cover this case.

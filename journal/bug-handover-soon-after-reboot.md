@@ -1,6 +1,6 @@
 # A handover soon after a reboot unconfirms a voting node
 
-Open. Found by a model testing handovers. With a time bound of 15 s, one of four members rebooted and voted for 14 s, and another stopped.
+Fixed by [log nonces](log-nonces.md). Found by a model testing handovers. With a time bound of 15 s, one of four members rebooted and voted for 14 s, and another stopped.
 At the next handover the first reported `vote_log_unconfirmed`, and batches stopped. The stopped member's return ends the stall, and so does `recover`.
 
 **Cause.** A floor [confirms a log for the next set](bug-restart-across-handover-stalls.md) only if the handover is dated over twice the time bound later: 0.5 s by default.

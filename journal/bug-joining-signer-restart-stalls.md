@@ -1,6 +1,6 @@
 # A joiner's signer that restarts at its handover stalls a bare quorum
 
-Open. Found by a model testing member changes. One of four members was stopped, and the joiner's signer restarted at the handover, on the same boot and with an intact disk.
+Fixed by [log nonces](log-nonces.md). Found by a model testing member changes. One of four members was stopped, and the joiner's signer restarted at the handover, on the same boot and with an intact disk.
 The joiner reported `vote_log_unconfirmed`, and no batch followed until the stopped member returned (2 of 2 runs). A signer outage from 3 s before the handover until 3 s after it also stalled (1 of 1).
 Commit 4b3e426 resumed within 3 s of the signer's return in both cases. Without the restart, batches continue.
 

@@ -15,3 +15,5 @@ The next start then has the inputs of a true first one. Only dropping the token 
 **Tests.** `config.RestoredUnusedLogIsUnconfirmedAfterStartWithOtherMarkerDirectory`, `KeysOfRootConfirmOnlyFirstStartOfAnotherUser`.
 
 **Cost.** A first start needs a quorum of others if its files were copied, if `votes.log` was moved without `votes.unused`, or if the file system reports no birth times.
+
+**Later.** [Log nonces](log-nonces.md) now cover this case.

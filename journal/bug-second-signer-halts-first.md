@@ -13,3 +13,5 @@ Answering "not voting" until the first vote (reasoned, not built) would let two 
 **Tests.** `guard.SignerThatRecoveredLaterHalts`, `ResumedSignerYieldsToItsReplacement`, `KnownIssueSecondSignerHaltsVotingSigner`.
 
 **Cost.** None.
+
+**Later.** [Log nonces](log-nonces.md) now cover this case.

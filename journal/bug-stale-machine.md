@@ -1,6 +1,6 @@
 # A stale machine with its marker contradicts its votes
 
-Found by a model reasoning about the [restart marker](bug-restored-snapshot.md). Open: `guard.KnownIssueStaleMachineWithMarkerContradictsVote`.
+Found by a model reasoning about the [restart marker](bug-restored-snapshot.md). [Log nonces](log-nonces.md) later fixed all but the memory snapshot.
 
 **Cause.** A memory snapshot includes the marker, and a marker says nothing about votes on another machine. The stale log counts as confirmed, so `q - 1` replies suffice.
 
