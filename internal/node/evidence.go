@@ -12,6 +12,7 @@ func (n *node) newEvidenceService() (*proofs.Service, error) {
 		IsForked:         func() bool { return n.status.GetStatus().IsForked },
 		ReportStoredFork: n.status.ReportStoredFork, ReportWriteFault: n.status.ReportProofWriteFault,
 		GetAddress: n.services.membership.GetAddress, MergeAddresses: n.services.membership.MergeAddresses, SignUpload: n.identity.SignUpload,
+		RequestProvedAge: n.services.freshness.RequestProvedAge,
 	})
 	if err == nil {
 		n.closers = append(n.closers, service.Close)

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/consensus"
@@ -67,6 +68,18 @@ func (service *Service) publishRetained(durable map[*protocol.Evidence]bool) {
 	}
 	service.config.Accused.SetRetainedProofs(retained)
 	service.hasUnsavedProof = len(retained) < len(proofs)
+}
+
+// requestProvedAge returns nil without a provisional proof, because each request keeps the node stamping nonces.
+func (service *Service) requestProvedAge() *time.Duration {
+	if len(service.machine.ListProvisionalProofs()) == 0 {
+		return nil
+	}
+	age, isProved := service.config.RequestProvedAge()
+	if !isProved {
+		return nil
+	}
+	return &age
 }
 
 func (service *Service) publishProvisional(durable map[*protocol.Evidence]bool) {

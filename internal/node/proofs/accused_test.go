@@ -2,6 +2,7 @@ package proofs
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -51,4 +52,26 @@ func TestAccusationThrottlesOnlyVotesAndWakeUpsUntilItEnds(t *testing.T) {
 	requireInput(otherID, false)
 	table.WithdrawEvidence([]protocol.MemberID{accusedID})
 	requireInput(accusedID, false)
+}
+
+func TestProvisionalProofReachesTheEngineOnlyWithAProvedAge(t *testing.T) {
+	network, isProved := testnet.New(4, 1, protocol.GetDefaultParameters()), false
+	config := buildConfig(t, network.Trust)
+	config.Clock.ReadWallClock = func() time.Time { return time.UnixMilli(testnet.StartTimeUnixMillis).Add(25 * time.Hour) }
+	config.RequestProvedAge = func() (time.Duration, bool) { return time.Second, isProved }
+	service := newService(t, config)
+	service.machine.HandleProof(protocol.NewEvidence(signFirstRound(network, protocol.TypeCommit, 3), signFirstRound(network, protocol.TypeSkip, 3)))
+	service.advanceMachine()
+	require.Empty(t, config.Accused.GetSnapshot(true).ListAccused(), "the proof is not durable")
+	require.NoError(t, service.writer.saveFindings())
+	service.advanceMachine()
+	require.True(t, config.Accused.GetSnapshot(true).IsProvisional(3))
+	require.False(t, config.Accused.IsAccused(3))
+	require.Zero(t, config.Engine.Inbox.CountEvents())
+
+	isProved, config.Clock.ReadBootClock = true, func() time.Duration { return time.Second }
+	service.advanceMachine()
+	require.False(t, config.Accused.GetSnapshot(true).IsProvisional(3))
+	require.True(t, config.Accused.IsAccused(3))
+	require.Equal(t, 1, config.Engine.Inbox.CountEvents())
 }

@@ -67,6 +67,8 @@ type Config struct {
 	// GetAddress returns a member's peer address. MergeAddresses takes unverified address records.
 	GetAddress     func(protocol.MemberID) string
 	MergeAddresses func([]wire.MemberAddress)
+	// RequestProvedAge is that of freshness.Tracker.
+	RequestProvedAge func() (age time.Duration, isProved bool)
 	// SignUpload returns the identity key's signature of the message of [protocol.BuildUploadMessage].
 	SignUpload func(transferHash protocol.Hash) (protocol.Signature, error)
 }
@@ -308,6 +310,8 @@ func (service *Service) runMachine(ctx context.Context) {
 
 // advanceMachine returns the machine's next deadline.
 func (service *Service) advanceMachine() time.Duration {
+	// The age is that of a header that passInput gives the machine, or of an earlier one.
+	service.machine.SetProvedAge(service.requestProvedAge())
 	service.passInput()
 	service.exchangeTransfers()
 	output := service.machine.AdvanceState(service.config.Clock.ReadMonotonic())
