@@ -22,7 +22,7 @@ import (
 // createDataDirectory returns a new data directory that has archived in its archive and logged in its overflow log.
 func createDataDirectory(t *testing.T, networkID protocol.Hash, archived, logged []*protocol.LeaderCertificate) string {
 	directory := t.TempDir()
-	log, err := overflowlog.Open(directory, networkID)
+	log, err := overflowlog.Open(directory, networkID, nil)
 	require.NoError(t, err)
 	require.NoError(t, log.PutRecords(overflowlog.Records{Certificates: logged}))
 	require.NoError(t, log.Close())

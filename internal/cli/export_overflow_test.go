@@ -21,7 +21,7 @@ func TestExportIncludesHandoverThatOnlyOverflowLogHolds(t *testing.T) {
 	directory, network := t.TempDir(), testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 4, SealLag: 2})
 	_, next := network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{0}}, nil)
 	handovers, certificates := network.Trust.ListHandovers(), next.BuildChain(3, nil)
-	log, err := overflowlog.Open(directory, network.Verifier.NetworkID)
+	log, err := overflowlog.Open(directory, network.Verifier.NetworkID, nil)
 	require.NoError(t, err)
 	require.NoError(t, log.PutRecords(overflowlog.Records{Certificates: certificates, Handovers: handovers}))
 	require.NoError(t, log.Close())

@@ -17,7 +17,8 @@ import (
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/diskfault"
+	"laketon.example/laketon/internal/storage/overflowlog"
 )
 
 func fetchBatchStatusCode(t *testing.T, member *nodetest.Member, batch any) int {
@@ -66,8 +67,8 @@ func TestNodeNeitherDeliversNorDeniesUnsyncedLatestBatch(t *testing.T) {
 	unblocked := make(chan struct{})
 	unblockSyncs := sync.OnceFunc(func() { close(unblocked) })
 	defer unblockSyncs()
-	member.SetArchiveHook(func(operation archive.Operation, _ string) error {
-		if operation == archive.OperationSync && isBlocked.Load() {
+	member.SetArchiveHook(func(operation diskfault.Operation, _ string) error {
+		if operation == diskfault.OperationSync && isBlocked.Load() {
 			<-unblocked
 		}
 		return nil
@@ -91,14 +92,14 @@ func TestNodeDeliversNoBatchWhileArchiveAndOverflowLogFailToSync(t *testing.T) {
 	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
 	member := cluster.Members[0]
 	var isArchiveFailing, isOverflowFailing atomic.Bool
-	member.SetArchiveHook(func(operation archive.Operation, _ string) error {
-		if operation == archive.OperationSync && isArchiveFailing.Load() {
+	member.SetArchiveHook(func(operation diskfault.Operation, _ string) error {
+		if operation == diskfault.OperationSync && isArchiveFailing.Load() {
 			return syscall.EIO
 		}
 		return nil
 	})
-	member.Environment.OverflowSyncHook = func(string) error {
-		if isOverflowFailing.Load() {
+	member.Environment.FaultHook = func(operation diskfault.Operation, path string) error {
+		if isOverflowFailing.Load() && operation == diskfault.OperationSync && filepath.Base(path) == overflowlog.FileName {
 			return syscall.EIO
 		}
 		return nil
@@ -129,8 +130,8 @@ func TestRestartedNodeDoesNotDeliverUnsyncedBatchFromArchive(t *testing.T) {
 	unblocked := make(chan struct{})
 	unblockSyncs := sync.OnceFunc(func() { close(unblocked) })
 	defer unblockSyncs()
-	member.SetArchiveHook(func(operation archive.Operation, path string) error {
-		if operation == archive.OperationSync && filepath.Base(filepath.Dir(path)) == "batches" {
+	member.SetArchiveHook(func(operation diskfault.Operation, path string) error {
+		if operation == diskfault.OperationSync && filepath.Base(filepath.Dir(path)) == "batches" {
 			<-unblocked
 		}
 		return nil
@@ -159,9 +160,9 @@ func TestFullDiskDeletesExpiredSegments(t *testing.T) {
 		return len(paths) > 0
 	}
 	require.True(t, hasExpiredSegment())
-	member.SetArchiveHook(func(operation archive.Operation, path string) error {
+	member.SetArchiveHook(func(operation diskfault.Operation, path string) error {
 		// The other files have allocated space.
-		if operation == archive.OperationWrite && filepath.Base(filepath.Dir(path)) == "rounds" && hasExpiredSegment() {
+		if operation == diskfault.OperationWrite && filepath.Base(filepath.Dir(path)) == "rounds" && hasExpiredSegment() {
 			return syscall.ENOSPC
 		}
 		return nil

@@ -32,6 +32,7 @@ import (
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 )
@@ -216,8 +217,8 @@ func TestCheckpointAfterFailedSyncCoversNoLostRecord(t *testing.T) {
 	var hasFailed atomic.Bool
 	var syncedContent []byte
 	member.Environment.OpenArchive = func(directory string, options archive.Options) (*archive.Archive, error) {
-		options.FaultHook = func(operation archive.Operation, path string) (err error) {
-			if operation != archive.OperationSync || !strings.Contains(path, ".leader.") {
+		options.FaultHook = func(operation diskfault.Operation, path string) (err error) {
+			if operation != diskfault.OperationSync || !strings.Contains(path, ".leader.") {
 				return nil
 			}
 			// One sync of batches fails, and the kernel drops its pages.

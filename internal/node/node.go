@@ -41,6 +41,7 @@ import (
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/stamp"
 	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/handoverlog"
 	"laketon.example/laketon/internal/storage/overflowlog"
 	"laketon.example/laketon/internal/storage/statefile"
@@ -62,10 +63,8 @@ type Environment struct {
 	OpenVoteLog    func(path string) (signer.File, error)
 	OpenArchive    func(directory string, options archive.Options) (*archive.Archive, error)
 	OpenNetwork    func(transport.Config) (transport.Network, error)
-	// OverflowSyncHook becomes the SyncHook of the overflow log.
-	OverflowSyncHook func(path string) error
-	// EvidenceFaultHook becomes the FaultHook of the evidence service.
-	EvidenceFaultHook func(operation archive.Operation, path string) error
+	// FaultHook receives the writes and syncs of the overflow log and of received statements.
+	FaultHook diskfault.Hook
 }
 
 func (environment Environment) applyDefaults() Environment {

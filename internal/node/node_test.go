@@ -13,6 +13,7 @@ import (
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -145,8 +146,8 @@ func TestFetchMissedBatchesDuringSlowCheckpoint(t *testing.T) {
 	lastMissedBatch := cluster.WaitForProgress(0, wire.MaxChainCommitCount+4).Batch
 	member := cluster.Members[3]
 	member.Environment.OpenArchive = func(directory string, options archive.Options) (*archive.Archive, error) {
-		options.FaultHook = func(operation archive.Operation, _ string) error {
-			if operation == archive.OperationSync {
+		options.FaultHook = func(operation diskfault.Operation, _ string) error {
+			if operation == diskfault.OperationSync {
 				<-t.Context().Done()
 			}
 			return nil

@@ -22,12 +22,11 @@ func (n *node) openOverflowLog() error {
 	if err != nil {
 		return err
 	}
-	log, err := overflowlog.Open(n.config.DataDirectory, n.getVerifier().NetworkID)
+	log, err := overflowlog.Open(n.config.DataDirectory, n.getVerifier().NetworkID, n.environment.FaultHook)
 	if err != nil {
 		return err
 	}
-	log.WatchFile(n.stateFiles, n.config.DataDirectory)
-	log.SyncHook = n.environment.OverflowSyncHook
+	log.WatchFile(n.stateFiles)
 	n.services.overflow, n.services.overflowCertificates, n.closers = log, records.Certificates, append(n.closers, log.Close)
 	// A killed process may have left records that are readable but not durable.
 	isDurable := len(records.Certificates) > 0 && log.PutRecords(records) == nil

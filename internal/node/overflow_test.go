@@ -18,7 +18,7 @@ import (
 )
 
 func writeOverflowLog(t *testing.T, cluster *nodetest.Cluster, records overflowlog.Records) {
-	log, err := overflowlog.Open(cluster.Members[0].Config.DataDirectory, cluster.Trust.GetLatestVerifier().NetworkID)
+	log, err := overflowlog.Open(cluster.Members[0].Config.DataDirectory, cluster.Trust.GetLatestVerifier().NetworkID, nil)
 	require.NoError(t, err)
 	require.NoError(t, log.PutRecords(records))
 	require.NoError(t, log.Close())

@@ -11,7 +11,7 @@ import (
 
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol/document"
-	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/diskfault"
 )
 
 func TestRestartedNodeWithholdsLastBatchUntilSync(t *testing.T) {
@@ -32,8 +32,8 @@ func TestRestartedNodeWithholdsLastBatchUntilSync(t *testing.T) {
 	unblocked := make(chan struct{})
 	unblockSyncs := sync.OnceFunc(func() { close(unblocked) })
 	defer unblockSyncs()
-	member.SetArchiveHook(func(operation archive.Operation, path string) error {
-		if operation == archive.OperationSync && filepath.Base(filepath.Dir(path)) == "batches" {
+	member.SetArchiveHook(func(operation diskfault.Operation, path string) error {
+		if operation == diskfault.OperationSync && filepath.Base(filepath.Dir(path)) == "batches" {
 			<-unblocked
 		}
 		return nil

@@ -14,12 +14,14 @@ import (
 	"laketon.example/laketon/internal/lab/scenario"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/diskfault"
+	"laketon.example/laketon/internal/storage/overflowlog"
 )
 
 // injectDiskFault delays or fails a disk operation as the current conditions demand.
-func (m *member) injectDiskFault(operation archive.Operation, path string) error {
+func (m *member) injectDiskFault(operation diskfault.Operation, path string) error {
 	current := m.conditions.Load()
-	for ; current.diskFault == scenario.ActionBlockedDisk && operation == archive.OperationSync; current = m.conditions.Load() {
+	for ; current.diskFault == scenario.ActionBlockedDisk && operation == diskfault.OperationSync; current = m.conditions.Load() {
 		select {
 		case <-current.replaced:
 		case <-m.lifetime.Done():
@@ -27,11 +29,12 @@ func (m *member) injectDiskFault(operation archive.Operation, path string) error
 		}
 	}
 	switch {
-	case current.diskFault == scenario.ActionFullDisk && operation == archive.OperationWrite:
+	// The overflow log is preallocated, so a full disk does not fail its writes.
+	case current.diskFault == scenario.ActionFullDisk && operation == diskfault.OperationWrite && filepath.Base(path) != overflowlog.FileName:
 		return &fs.PathError{Op: "write", Path: path, Err: syscall.ENOSPC}
-	case current.diskFault == scenario.ActionFailingFsync && operation == archive.OperationSync:
+	case current.diskFault == scenario.ActionFailingFsync && operation == diskfault.OperationSync:
 		return &fs.PathError{Op: "sync", Path: path, Err: syscall.EIO}
-	case operation == archive.OperationSync:
+	case operation == diskfault.OperationSync:
 		time.Sleep(current.syncDelay)
 	}
 	return nil
@@ -58,7 +61,7 @@ type faultyFile struct {
 }
 
 func (file *faultyFile) WriteAt(data []byte, offset int64) (int, error) {
-	if err := file.member.injectDiskFault(archive.OperationWrite, file.path); err != nil {
+	if err := file.member.injectDiskFault(diskfault.OperationWrite, file.path); err != nil {
 		return 0, err
 	}
 	return file.File.WriteAt(data, offset)
@@ -68,7 +71,7 @@ func (file *faultyFile) Sync() error {
 	if file.skipsSync {
 		return nil
 	}
-	if err := file.member.injectDiskFault(archive.OperationSync, file.path); err != nil {
+	if err := file.member.injectDiskFault(diskfault.OperationSync, file.path); err != nil {
 		return err
 	}
 	return file.File.Sync()
@@ -109,7 +112,7 @@ func (file *volatileFile) Close() error { return errors.Join(file.flushBlocks(),
 func (m *member) openArchive(directory string, options archive.Options) (*archive.Archive, error) {
 	isVolatile := slices.Contains(m.settings.VolatileDiskMembers, m.id)
 	var mutex sync.Mutex
-	options.FaultHook = func(operation archive.Operation, path string) error {
+	options.FaultHook = func(operation diskfault.Operation, path string) error {
 		if err := m.injectDiskFault(operation, path); err != nil || !isVolatile {
 			return err
 		}
@@ -123,12 +126,12 @@ func (m *member) openArchive(directory string, options archive.Options) (*archiv
 // syncedSuffix marks the copy of an archive file from before its first unsynced write.
 const syncedSuffix = ".synced"
 
-func trackSyncedContent(operation archive.Operation, path string) error {
+func trackSyncedContent(operation diskfault.Operation, path string) error {
 	syncedPath := path + syncedSuffix
-	if operation == archive.OperationSync {
+	if operation == diskfault.OperationSync {
 		return os.RemoveAll(syncedPath)
 	}
-	if _, err := os.Stat(syncedPath); operation != archive.OperationWrite || !errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(syncedPath); operation != diskfault.OperationWrite || !errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	content, err := os.ReadFile(path)

@@ -22,7 +22,6 @@ import (
 	"laketon.example/laketon/internal/lab/wan"
 	"laketon.example/laketon/internal/node"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/storage/archive"
 )
 
 // ReloadSignal makes a member read its settings file again. A process that has not yet installed
@@ -126,9 +125,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	environment := node.Environment{Host: host, Logger: m.logger, ReadWallClock: m.readWallClock, OpenNetwork: m.openNetwork}
 	if slices.Contains(m.settings.FaultyDiskMembers, m.id) {
 		environment.OpenVoteLog, environment.OpenArchive = m.openVoteLog, m.openArchive
-		environment.EvidenceFaultHook = m.injectDiskFault
-		// The overflow log is preallocated, so a full disk does not fail its writes.
-		environment.OverflowSyncHook = func(path string) error { return m.injectDiskFault(archive.OperationSync, path) }
+		environment.FaultHook = m.injectDiskFault
 	}
 	return node.Run(ctx, m.config, environment)
 }

@@ -23,7 +23,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/signer"
-	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/transport"
 	"laketon.example/laketon/internal/wire"
 )
@@ -149,11 +149,11 @@ func TestVoteLogFaults(t *testing.T) {
 func TestPowerLossReturnsArchiveFilesToTheirLastSync(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "segment")
 	writeContent := func(content string) {
-		require.NoError(t, errors.Join(trackSyncedContent(archive.OperationWrite, path), os.WriteFile(path, []byte(content), 0o600)))
+		require.NoError(t, errors.Join(trackSyncedContent(diskfault.OperationWrite, path), os.WriteFile(path, []byte(content), 0o600)))
 	}
 	writeContent("first")
 	writeContent("synced")
-	require.NoError(t, trackSyncedContent(archive.OperationSync, path))
+	require.NoError(t, trackSyncedContent(diskfault.OperationSync, path))
 	writeContent("unsynced")
 	writeContent("also unsynced")
 	require.NoError(t, DropUnsyncedWrites(filepath.Dir(path)))

@@ -5,10 +5,11 @@ import (
 	"syscall"
 
 	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/diskfault"
 )
 
 // SetArchiveHook sets [archive.Options.FaultHook] from the member's next start on.
-func (member *Member) SetArchiveHook(hook func(operation archive.Operation, path string) error) {
+func (member *Member) SetArchiveHook(hook diskfault.Hook) {
 	member.Environment.OpenArchive = func(directory string, options archive.Options) (*archive.Archive, error) {
 		options.FaultHook = hook
 		return archive.Open(directory, options)
@@ -17,8 +18,8 @@ func (member *Member) SetArchiveHook(hook func(operation archive.Operation, path
 
 // InjectFullDisk makes the member's archive writes fail while isFull is set.
 func (member *Member) InjectFullDisk(isFull *atomic.Bool) {
-	member.SetArchiveHook(func(operation archive.Operation, _ string) error {
-		if isFull.Load() && operation == archive.OperationWrite {
+	member.SetArchiveHook(func(operation diskfault.Operation, _ string) error {
+		if isFull.Load() && operation == diskfault.OperationWrite {
 			return syscall.ENOSPC
 		}
 		return nil

@@ -30,7 +30,7 @@ func TestFullDiskDeliversNoBatchBeyondOverflowLog(t *testing.T) {
 func openFailingWriter(t *testing.T, network *testnet.Network, directory string) *commitWriter {
 	handovers, err := handoverlog.Open(directory, network.Trust)
 	require.NoError(t, err)
-	overflow, err := overflowlog.Open(directory, network.Verifier.NetworkID)
+	overflow, err := overflowlog.Open(directory, network.Verifier.NetworkID, nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = overflow.Close() })
 	writer := &commitWriter{logger: slog.New(slog.DiscardHandler), handovers: handovers, overflow: overflow, wakeLoop: func() {}}

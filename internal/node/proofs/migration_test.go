@@ -17,7 +17,7 @@ import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/evidencelog"
 )
 
@@ -96,7 +96,7 @@ func TestKillBeforeTheCommitRepeatsTheMigration(t *testing.T) {
 	serviceConfig, half := buildConfig(t, network.Trust), signFirstRound(network, protocol.TypeCommit, 3)
 	require.NoError(t, evidencelog.WriteEarlierFile(serviceConfig.DataDirectory, []evidence.Record{{Aggregate: half, Class: evidence.ClassShared}}))
 	var isBlocked atomic.Bool
-	serviceConfig.FaultHook = func(archive.Operation, string) error {
+	serviceConfig.FaultHook = func(diskfault.Operation, string) error {
 		isBlocked.Store(true)
 		<-t.Context().Done()
 		return nil

@@ -21,6 +21,7 @@ import (
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/evidencetable"
 	"laketon.example/laketon/internal/storage/statefile"
 	"laketon.example/laketon/internal/transport"
@@ -56,7 +57,7 @@ type Config struct {
 	// MaxTableSize is evidence_max_bytes.
 	MaxTableSize int64
 	// FaultHook, unless nil, precedes each write and sync of statements, which its error fails.
-	FaultHook func(operation archive.Operation, path string) error
+	FaultHook diskfault.Hook
 
 	// IsForked reports whether the engine has halted on a fork.
 	IsForked func() bool
@@ -115,9 +116,6 @@ type Service struct {
 // New restores the stored proofs. It starts no goroutine. The caller must call Close.
 func New(config Config) (*Service, error) {
 	wake := make(chan struct{}, 1)
-	if config.FaultHook == nil {
-		config.FaultHook = func(archive.Operation, string) error { return nil }
-	}
 	received, err := newReceivedWriter(&config)
 	if err != nil {
 		return nil, err

@@ -23,6 +23,7 @@ import (
 	"laketon.example/laketon/internal/node/core"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/evidencelog"
 	"laketon.example/laketon/internal/wire"
 )
@@ -137,14 +138,14 @@ func TestFaultyDiskStopsNoComparisonAndLosesNoStatement(t *testing.T) {
 			faulty, repairDisk := context.WithCancel(t.Context())
 			defer repairDisk()
 			var isLogSynced, hasTableFailed atomic.Bool
-			config.FaultHook = func(operation archive.Operation, path string) error {
+			config.FaultHook = func(operation diskfault.Operation, path string) error {
 				isTable := filepath.Base(path) == tableFileName
 				hasTableFailed.CompareAndSwap(false, isTable)
 				if faulty.Err() == nil && fault != nil {
 					return fault
 				}
 				<-faulty.Done()
-				isLogSynced.CompareAndSwap(false, !isTable && operation == archive.OperationSync)
+				isLogSynced.CompareAndSwap(false, !isTable && operation == diskfault.OperationSync)
 				return nil
 			}
 			service := startService(t, config)

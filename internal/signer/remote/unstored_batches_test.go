@@ -10,6 +10,7 @@ import (
 
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/overflowlog"
 )
 
@@ -18,8 +19,8 @@ func runWithWriteError(t *testing.T, writeErr error) (storedBatch, deliveredBatc
 	f := createFixture(t, nodetest.GetParameters())
 	var isFailing atomic.Bool
 	f.createSigner(0).startProcess()
-	f.Members[0].SetArchiveHook(func(operation archive.Operation, path string) error {
-		if isFailing.Load() && operation == archive.OperationWrite && filepath.Base(filepath.Dir(path)) == "batches" {
+	f.Members[0].SetArchiveHook(func(operation diskfault.Operation, path string) error {
+		if isFailing.Load() && operation == diskfault.OperationWrite && filepath.Base(filepath.Dir(path)) == "batches" {
 			return writeErr
 		}
 		return nil

@@ -22,6 +22,7 @@ import (
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/statefile"
 )
 
@@ -50,16 +51,6 @@ var (
 	ErrTooManyGaps  = errors.New("archive has too many gaps")
 )
 
-// Operation is a kind of file access.
-type Operation string
-
-// The operations that are passed to Options.FaultHook.
-const (
-	OperationRead  Operation = "read"
-	OperationWrite Operation = "write"
-	OperationSync  Operation = "sync"
-)
-
 // Options configures Open.
 type Options struct {
 	// NetworkID must equal the id that the archive was created with. With
@@ -79,10 +70,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Monitor, if not nil, watches all files of a writable archive.
 	Monitor *statefile.Monitor
-	// FaultHook, if not nil, is called before each access to a segment, history
-	// or checkpoint file, possibly concurrently. If it returns an error, the
-	// operation fails with it.
-	FaultHook func(operation Operation, path string) error
+	// FaultHook receives each access to a segment, history or checkpoint file.
+	FaultHook diskfault.Hook
 
 	// segmentHeight replaces defaultSegmentHeight in a new archive.
 	segmentHeight uint8

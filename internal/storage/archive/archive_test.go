@@ -16,6 +16,7 @@ import (
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/storage/diskfault"
 )
 
 var shouldWriteSample = flag.Bool("write-sample", false, "write the sample archive of the current format version")
@@ -245,8 +246,8 @@ func TestReadAndWriteDuringBlockedSync(t *testing.T) {
 	options, certificates := getTestOptions(), buildChain(3, 80)
 	syncStarted, syncAllowed := make(chan struct{}), make(chan struct{})
 	blockFirstSync := sync.OnceFunc(func() { close(syncStarted); <-syncAllowed })
-	options.FaultHook = func(operation Operation, _ string) error {
-		if operation == OperationSync {
+	options.FaultHook = func(operation diskfault.Operation, _ string) error {
+		if operation == diskfault.OperationSync {
 			blockFirstSync()
 		}
 		return nil

@@ -20,6 +20,7 @@ import (
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/storage/diskfault"
 )
 
 func readFiles(t testing.TB, directory string) map[string][]byte {
@@ -41,14 +42,14 @@ type diskModel struct {
 	remainingOperationCount int
 }
 
-func (disk *diskModel) handleOperation(operation Operation, path string) error {
-	if operation == OperationRead {
+func (disk *diskModel) handleOperation(operation diskfault.Operation, path string) error {
+	if operation == diskfault.OperationRead {
 		return nil
 	}
 	if disk.remainingOperationCount--; disk.remainingOperationCount < 0 {
 		return syscall.ENOSPC
 	}
-	if operation == OperationWrite {
+	if operation == diskfault.OperationWrite {
 		return nil
 	}
 	entries, err := os.ReadDir(path)
@@ -136,8 +137,8 @@ func TestSurvivePowerLossKillAndFullDisk(t *testing.T) {
 func TestFirstBatchSyncOverlapsThatOfItsDirectory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		options, syncedPaths := getTestOptions(), make(chan string, 8)
-		options.FaultHook = func(operation Operation, path string) error {
-			if operation == OperationSync {
+		options.FaultHook = func(operation diskfault.Operation, path string) error {
+			if operation == diskfault.OperationSync {
 				time.Sleep(time.Second)
 				syncedPaths <- path
 			}
@@ -166,11 +167,11 @@ func TestRecoverBatchesStoredAfterCheckpoint(t *testing.T) {
 
 func TestRewriteRecordsAfterFailedSync(t *testing.T) {
 	options, shouldFail := getTestOptions(), true
-	var operations []Operation
-	options.FaultHook = func(operation Operation, path string) error {
-		if !strings.Contains(filepath.Base(path), leaderSeries) || operation == OperationRead {
+	var operations []diskfault.Operation
+	options.FaultHook = func(operation diskfault.Operation, path string) error {
+		if !strings.Contains(filepath.Base(path), leaderSeries) || operation == diskfault.OperationRead {
 			return nil
-		} else if operation == OperationSync && shouldFail {
+		} else if operation == diskfault.OperationSync && shouldFail {
 			return syscall.EIO
 		}
 		operations = append(operations, operation)
@@ -181,15 +182,15 @@ func TestRewriteRecordsAfterFailedSync(t *testing.T) {
 	require.ErrorIs(t, a.SaveCheckpoint(nil), syscall.EIO)
 	shouldFail, operations = false, nil
 	require.NoError(t, a.SaveCheckpoint(nil))
-	require.Equal(t, []Operation{OperationWrite, OperationSync}, operations)
+	require.Equal(t, []diskfault.Operation{diskfault.OperationWrite, diskfault.OperationSync}, operations)
 }
 
 func TestSyncLoadedSlotBeforeOverwritingTheOther(t *testing.T) {
 	directory, options := t.TempDir(), getTestOptions()
 	writeSample(t, directory)
 	var accesses []string
-	options.FaultHook = func(operation Operation, path string) error {
-		if name := filepath.Base(path); strings.HasPrefix(name, checkpointSeries) && operation != OperationRead {
+	options.FaultHook = func(operation diskfault.Operation, path string) error {
+		if name := filepath.Base(path); strings.HasPrefix(name, checkpointSeries) && operation != diskfault.OperationRead {
 			accesses = append(accesses, fmt.Sprint(operation, " ", name))
 		}
 		return nil
@@ -201,7 +202,7 @@ func TestSyncLoadedSlotBeforeOverwritingTheOther(t *testing.T) {
 func TestOnlyMediaErrorsBecomeGaps(t *testing.T) {
 	options := getTestOptions()
 	var readError error
-	options.FaultHook = func(Operation, string) error { return readError }
+	options.FaultHook = func(diskfault.Operation, string) error { return readError }
 	a := openArchive(t, t.TempDir(), options)
 	buildChain(1, 2).putRange(t, a, 1, 2)
 	readError = syscall.EMFILE
@@ -378,15 +379,15 @@ func TestRewriteRecoveredRecordsBeforeTheirFirstSync(t *testing.T) {
 	require.NoError(t, a.SaveCheckpoint(nil))
 	certificates.putRange(t, a, 2, 2)
 	abandonArchive(t, a)
-	var operations []Operation
-	options.FaultHook = func(operation Operation, path string) error {
-		if strings.Contains(filepath.Base(path), leaderSeries) && operation != OperationRead {
+	var operations []diskfault.Operation
+	options.FaultHook = func(operation diskfault.Operation, path string) error {
+		if strings.Contains(filepath.Base(path), leaderSeries) && operation != diskfault.OperationRead {
 			operations = append(operations, operation)
 		}
 		return nil
 	}
 	require.NoError(t, openArchive(t, directory, options).SaveCheckpoint(nil))
-	require.Equal(t, []Operation{OperationWrite, OperationSync}, operations)
+	require.Equal(t, []diskfault.Operation{diskfault.OperationWrite, diskfault.OperationSync}, operations)
 }
 
 // FuzzUnverifiedMarks stores arbitrary marks under a valid checksum. They may cost signature checks, but no batch.

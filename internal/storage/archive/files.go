@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/statefile"
 )
 
@@ -94,19 +95,16 @@ func (store *fileStore) checkWritable() error {
 	return nil
 }
 
-func (store *fileStore) callFaultHook(operation Operation, name string) error {
-	if store.options.FaultHook == nil {
-		return nil
-	}
-	return store.options.FaultHook(operation, store.getPath(name))
+func (store *fileStore) callFaultHook(operation diskfault.Operation, name string) error {
+	return store.options.FaultHook.InjectFault(operation, store.getPath(name))
 }
 
-// accessFile passes the named file to access. OperationWrite creates a missing file.
-func (store *fileStore) accessFile(operation Operation, name string, access func(*os.File) error) error {
+// accessFile passes the named file to access. diskfault.OperationWrite creates a missing file.
+func (store *fileStore) accessFile(operation diskfault.Operation, name string, access func(*os.File) error) error {
 	if err := store.callFaultHook(operation, name); err != nil {
 		return err
 	}
-	file, err := store.acquireFile(name, operation == OperationWrite)
+	file, err := store.acquireFile(name, operation == diskfault.OperationWrite)
 	if err != nil {
 		return err
 	}
@@ -173,7 +171,7 @@ func (store *fileStore) evictFile(name string) error {
 // readAt fills buffer, which must be zeroed. A missing file, and bytes past the
 // end of a file, read as zero.
 func (store *fileStore) readAt(name string, buffer []byte, offset int64) error {
-	err := store.accessFile(OperationRead, name, func(file *os.File) error {
+	err := store.accessFile(diskfault.OperationRead, name, func(file *os.File) error {
 		_, err := file.ReadAt(buffer, offset)
 		return err
 	})
@@ -224,9 +222,9 @@ func (store *fileStore) writeAt(name string, data []byte, offset, preallocationL
 		}
 		return nil
 	}
-	err := store.accessFile(OperationWrite, name, writeData)
+	err := store.accessFile(diskfault.OperationWrite, name, writeData)
 	if errors.Is(err, syscall.EIO) && store.zeroUnreadablePages(name, offset, int64(len(data))) {
-		return store.accessFile(OperationWrite, name, writeData)
+		return store.accessFile(diskfault.OperationWrite, name, writeData)
 	}
 	return err
 }
@@ -305,7 +303,7 @@ func (store *fileStore) syncSelected(isSelected func(name string) bool) error {
 		}
 	}
 	for name := range directories {
-		err := store.callFaultHook(OperationSync, name)
+		err := store.callFaultHook(diskfault.OperationSync, name)
 		if err == nil {
 			err = atomicfile.SyncDirectory(store.getPath(name))
 		}
@@ -325,7 +323,7 @@ func (store *fileStore) syncFile(name string, dirty dirtyRange) error {
 			return err
 		}
 	}
-	return store.accessFile(OperationSync, name, atomicfile.SyncData)
+	return store.accessFile(diskfault.OperationSync, name, atomicfile.SyncData)
 }
 
 func (store *fileStore) rewriteRange(name string, offset, size int64) error {
@@ -343,7 +341,7 @@ func (store *fileStore) rewriteRange(name string, offset, size int64) error {
 }
 
 func (store *fileStore) writeBuffer(name string, buffer []byte, offset int64) error {
-	return store.accessFile(OperationWrite, name, func(file *os.File) error {
+	return store.accessFile(diskfault.OperationWrite, name, func(file *os.File) error {
 		_, err := file.WriteAt(buffer, offset)
 		return err
 	})

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/storage/diskfault"
 )
 
 const longHistoryBatchCount = 40_000
@@ -20,8 +22,8 @@ func openWithoutHistoryFile(t *testing.T, retainedBatchCount uint64, onRead func
 	require.NoError(t, a.Close())
 	require.NoError(t, os.Remove(filepath.Join(directory, historyName)))
 	var isOpen atomic.Bool
-	options.RetainedBatchCount, options.FaultHook = retainedBatchCount, func(operation Operation, _ string) error {
-		if operation == OperationRead && isOpen.Load() {
+	options.RetainedBatchCount, options.FaultHook = retainedBatchCount, func(operation diskfault.Operation, _ string) error {
+		if operation == diskfault.OperationRead && isOpen.Load() {
 			onRead()
 		}
 		return nil

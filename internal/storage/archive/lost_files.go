@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/statefile"
 )
 
@@ -39,7 +40,7 @@ func (store *fileStore) stopWatching() {
 // deleted or replaced. It requires store.writeMutex.
 func (store *fileStore) restoreFile(name string) error {
 	err := atomicfile.WriteStream(store.getPath(name), 0o640, func(output io.Writer) error {
-		err := store.accessFile(OperationRead, name, func(file *os.File) error {
+		err := store.accessFile(diskfault.OperationRead, name, func(file *os.File) error {
 			_, err := io.Copy(output, io.NewSectionReader(file, 0, math.MaxInt64))
 			return err
 		})

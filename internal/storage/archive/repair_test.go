@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/storage/diskfault"
 )
 
 func TestLostSegmentStaysGapAfterKill(t *testing.T) {
@@ -31,12 +33,12 @@ func TestWriteReplacesUnreadablePage(t *testing.T) {
 	// The first page fails each read, and the first write, for as long as it starts with its old bytes.
 	var oldContent []byte
 	hasWriteFailed := false
-	options.FaultHook = func(operation Operation, path string) error {
+	options.FaultHook = func(operation diskfault.Operation, path string) error {
 		content, _ := os.ReadFile(path)
-		if oldContent == nil || !strings.HasPrefix(string(content), string(oldContent[:100])) || operation == OperationWrite && hasWriteFailed {
+		if oldContent == nil || !strings.HasPrefix(string(content), string(oldContent[:100])) || operation == diskfault.OperationWrite && hasWriteFailed {
 			return nil
 		}
-		hasWriteFailed = hasWriteFailed || operation == OperationWrite
+		hasWriteFailed = hasWriteFailed || operation == diskfault.OperationWrite
 		return syscall.EIO
 	}
 	a := openArchive(t, directory, options)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/storage/diskfault"
 )
 
 func TestExtendFrontierNeedsOnlyLaterBatches(t *testing.T) {
@@ -37,8 +38,8 @@ func TestExtendFrontierNeedsOnlyLaterBatches(t *testing.T) {
 
 func TestSyncBatchesReportsFailureThatCheckpointSaw(t *testing.T) {
 	options, isFailing := getTestOptions(), true
-	options.FaultHook = func(operation Operation, path string) error {
-		if isFailing && operation == OperationSync && strings.Contains(path, ".leader.") {
+	options.FaultHook = func(operation diskfault.Operation, path string) error {
+		if isFailing && operation == diskfault.OperationSync && strings.Contains(path, ".leader.") {
 			return syscall.EIO
 		}
 		return nil

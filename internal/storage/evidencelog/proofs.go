@@ -3,7 +3,6 @@
 package evidencelog
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -16,6 +15,7 @@ import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/storage/recordlog"
 	"laketon.example/laketon/internal/storage/statefile"
 )
 
@@ -26,36 +26,34 @@ const (
 	proofsFileName = "proofs"
 	// forkFileName holds a second copy of the fork. Lost proofs return from peers, but a node would vote before a lost fork does.
 	forkFileName = "fork"
-	// entryOverhead is the size of an entry's length and checksum.
-	entryOverhead = 8
 )
 
 // ErrDamaged reports a file that fails its checksum, or has an unreadable sector.
-var ErrDamaged = errors.New("damaged entry")
+var ErrDamaged = recordlog.ErrDamaged
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// appendEntry appends a length, the format version and value, and the CRC-32C of those.
+// entryFormat has the format version and a value as its payload.
+var entryFormat = recordlog.Format{LengthSize: 4, ComputeChecksum: func(length, payload []byte) uint32 {
+	return crc32.Update(crc32.Checksum(length, castagnoliTable), castagnoliTable, payload)
+}}
+
 func appendEntry(buffer []byte, value codec.Value) []byte {
-	start := len(buffer)
-	buffer = codec.Append(append(buffer, 0, 0, 0, 0, protocol.Version), value)
-	binary.BigEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-4))
-	return binary.BigEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoliTable))
+	return entryFormat.AppendRecord(buffer, codec.Append([]byte{protocol.Version}, value))
 }
 
 // decodeEntry fills value from the first entry of data, and returns the rest.
 func decodeEntry(data []byte, value codec.Value) (rest []byte, err error) {
-	if len(data) <= entryOverhead || int64(binary.BigEndian.Uint32(data)) > int64(len(data)-entryOverhead) {
-		return nil, fmt.Errorf("%w: truncated with remainingByteCount=%d", ErrDamaged, len(data))
+	payload, rest, err := entryFormat.CutRecord(data)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(payload) == 0:
+		return nil, fmt.Errorf("%w: payloadSize=0, expected at least 1", ErrDamaged)
+	case payload[0] != protocol.Version:
+		return nil, fmt.Errorf("version=%d, expected %d", payload[0], protocol.Version)
 	}
-	end := 4 + int(binary.BigEndian.Uint32(data))
-	if end == 4 || binary.BigEndian.Uint32(data[end:]) != crc32.Checksum(data[:end], castagnoliTable) {
-		return nil, fmt.Errorf("%w: checksum mismatch", ErrDamaged)
-	}
-	if data[4] != protocol.Version {
-		return nil, fmt.Errorf("version=%d, expected %d", data[4], protocol.Version)
-	}
-	return data[end+4:], codec.Decode(data[5:end], value)
+	return rest, codec.Decode(payload[1:], value)
 }
 
 // Findings holds every proof that a node has accepted, oldest first, and the fork that halted it, if any.

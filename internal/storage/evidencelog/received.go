@@ -13,7 +13,7 @@ import (
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
-	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -50,7 +50,7 @@ type segment struct {
 // A process appends only to segments that it has created, so a torn entry is always the last of its file.
 type ReceivedLog struct {
 	directory string
-	faultHook func(archive.Operation, string) error
+	faultHook diskfault.Hook
 	segments  []segment
 	// file is nil, or the last segment.
 	file                   *os.File
@@ -89,7 +89,7 @@ func readSegment[T any, P codec.Pointer[T]](path string) (entries []T, err error
 }
 
 // OpenReceivedLog creates no file. faultHook precedes each write and sync, which its error fails.
-func OpenReceivedLog(dataDirectory string, faultHook func(archive.Operation, string) error) (*ReceivedLog, error) {
+func OpenReceivedLog(dataDirectory string, faultHook diskfault.Hook) (*ReceivedLog, error) {
 	log := &ReceivedLog{directory: filepath.Join(dataDirectory, DirectoryName), faultHook: faultHook, isSynced: true}
 	paths, nextNumber, err := listSegments(log.directory, receivedPrefix)
 	for _, path := range paths {
@@ -141,7 +141,7 @@ func (log *ReceivedLog) AppendEntries(entries []Received, lastSequence uint64) e
 	for index := range entries {
 		encoded = appendEntry(encoded, &entries[index])
 	}
-	if err := log.faultHook(archive.OperationWrite, log.file.Name()); err != nil {
+	if err := log.faultHook.InjectFault(diskfault.OperationWrite, log.file.Name()); err != nil {
 		return err
 	}
 	if _, err := log.file.WriteAt(encoded, log.fileSize); err != nil {
@@ -157,7 +157,7 @@ func (log *ReceivedLog) SyncEntries() error {
 	if log.isSynced {
 		return nil
 	}
-	err := log.faultHook(archive.OperationSync, log.file.Name())
+	err := log.faultHook.InjectFault(diskfault.OperationSync, log.file.Name())
 	if err == nil {
 		err = atomicfile.SyncData(log.file)
 	}

@@ -9,7 +9,7 @@ import (
 
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/statefile/statefiletest"
 	"laketon.example/laketon/internal/wire"
 )
@@ -22,7 +22,7 @@ func buildReceived(count uint64) (entries []Received) {
 }
 
 func openLog(t *testing.T, directory string) *ReceivedLog {
-	log, err := OpenReceivedLog(directory, func(archive.Operation, string) error { return nil })
+	log, err := OpenReceivedLog(directory, func(diskfault.Operation, string) error { return nil })
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, log.Close()) })
 	return log

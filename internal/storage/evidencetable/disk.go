@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laketon.example/laketon/internal/atomicfile"
-	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/statefile"
 )
 
@@ -37,7 +37,7 @@ type Options struct {
 	// ReportDamage is called when a damaged file is deleted.
 	ReportDamage func(error)
 	// FaultHook, unless nil, precedes the writes and the syncs of each commit. Its error fails that commit.
-	FaultHook func(operation archive.Operation, path string) error
+	FaultHook diskfault.Hook
 }
 
 // Usage holds the sizes of a table, in bytes.
@@ -166,17 +166,14 @@ func (d *disk) readRecords(key []byte, isReverse bool, maxCount int) []record {
 	return records
 }
 
-func (d *disk) callFaultHook(operation archive.Operation) error {
-	if d.options.FaultHook == nil {
-		return nil
-	}
-	return d.options.FaultHook(operation, d.options.Path)
+func (d *disk) callFaultHook(operation diskfault.Operation) error {
+	return d.options.FaultHook.InjectFault(operation, d.options.Path)
 }
 
 func (d *disk) writeChanges(changes []record) error {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
-	if err := cmp.Or(d.getDamage(), d.callFaultHook(archive.OperationWrite), d.callFaultHook(archive.OperationSync)); err != nil {
+	if err := cmp.Or(d.getDamage(), d.callFaultHook(diskfault.OperationWrite), d.callFaultHook(diskfault.OperationSync)); err != nil {
 		return err
 	}
 	prepareFile := d.watched.RestoreIfLost

@@ -19,7 +19,7 @@ import (
 	"go.etcd.io/bbolt"
 	bberrors "go.etcd.io/bbolt/errors"
 
-	"laketon.example/laketon/internal/storage/archive"
+	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/statefile"
 	"laketon.example/laketon/internal/storage/statefile/statefiletest"
 )
@@ -136,7 +136,7 @@ func TestTableAgreesWithMapAcrossCommitsAndCrashes(t *testing.T) {
 func TestFailedCommitKeepsChangesUntilBacklogLimit(t *testing.T) {
 	f := newFixture(t, testMaxSize)
 	var fault error = syscall.ENOSPC
-	f.options.FaultHook = func(archive.Operation, string) error { return fault }
+	f.options.FaultHook = func(diskfault.Operation, string) error { return fault }
 	f.reopenTable()
 	f.PutValue(buildKey(0), buildValue(0))
 	require.ErrorIs(t, f.commitChanges(), fault)

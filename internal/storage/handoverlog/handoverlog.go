@@ -9,21 +9,19 @@ package handoverlog
 
 import (
 	"bufio"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"syscall"
 
-	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/storage/recordlog"
 	"laketon.example/laketon/internal/storage/statefile"
 )
 
@@ -37,10 +35,10 @@ const (
 	ioBufferSize  = 64 << 10
 )
 
+var recordFormat = recordlog.Format{LengthSize: lengthSize}
+
 func appendRecord(content []byte, handover *protocol.Handover) []byte {
-	codec.UseEncoding(func(encoded []byte) {
-		content = append(binary.BigEndian.AppendUint32(content, uint32(len(encoded))), encoded...)
-	}, handover)
+	codec.UseEncoding(func(encoded []byte) { content = recordFormat.AppendRecord(content, encoded) }, handover)
 	return content
 }
 
@@ -73,22 +71,16 @@ func IsLog(input *bufio.Reader) bool {
 
 // ReadRecords returns the handovers in input, unverified. At a torn or malformed record it returns those before it, and [codec.ErrMalformed].
 func ReadRecords(input *bufio.Reader) (handovers []*protocol.Handover, err error) {
-	var record []byte
 	for {
-		prefix, err := input.Peek(lengthSize)
-		if len(prefix) == 0 && errors.Is(err, io.EOF) {
-			return handovers, nil
-		}
+		payload, err := recordFormat.ReadRecord(input, lengthSize+maxRecordSize)
 		handover := new(protocol.Handover)
-		if err == nil {
-			size := lengthSize + int(min(binary.BigEndian.Uint32(prefix), maxRecordSize))
-			record = slices.Grow(record[:0], size)[:size]
-			_, err = io.ReadFull(input, record)
-		}
-		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		switch {
+		case errors.Is(err, io.EOF):
+			return handovers, nil
+		case errors.Is(err, recordlog.ErrDamaged):
 			err = fmt.Errorf("%w: the record is cut off", codec.ErrMalformed)
-		} else if err == nil {
-			err = codec.Decode(record[lengthSize:], handover)
+		case err == nil:
+			err = codec.Decode(payload, handover)
 		}
 		if err != nil {
 			return handovers, fmt.Errorf("record %d: %w", len(handovers), err)
@@ -108,9 +100,9 @@ type Log struct {
 	validationKey *validationKey
 
 	mutex sync.Mutex
-	// monitor and watched are nil until WatchFiles.
+	file  recordlog.File
+	// monitor is nil until WatchFiles.
 	monitor *statefile.Monitor
-	watched *statefile.File
 	// The first recordCount handovers are durable, and take size bytes.
 	recordCount int
 	size        int64
@@ -161,6 +153,7 @@ func OpenWithGenesis(directory string, secret []byte, genesis *document.Genesis)
 // others may be only in the page cache, after a failed sync, so the next Sync writes them again.
 func newLog(directory string, trust *protocol.TrustStore, handovers []*protocol.Handover, durableCount int) *Log {
 	log := &Log{directory: directory, trust: trust, recordCount: durableCount}
+	log.file = recordlog.File{Path: filepath.Join(directory, FileName), Mode: 0o644, WriteContent: func(output io.Writer) error { return writeRecords(output, trust.ListHandovers()) }}
 	for index, handover := range handovers {
 		if index < durableCount {
 			codec.UseEncoding(func(encoded []byte) { log.size += int64(lengthSize + len(encoded)) }, handover)
@@ -191,27 +184,15 @@ func (log *Log) Sync() error {
 	if len(added) == 0 {
 		return nil
 	}
-	if err := log.watched.RestoreIfLost(); err != nil {
-		return err
-	}
-	defer log.watched.RecordState()
 	var content []byte
 	for _, handover := range added {
 		content = appendRecord(content, handover)
 	}
-	file, err := os.OpenFile(filepath.Join(log.directory, FileName), os.O_WRONLY|os.O_CREATE, 0o644)
+	err := log.file.WriteLastRecords(content, log.size)
 	if err == nil {
-		_, err = file.WriteAt(content, log.size)
-		err = errors.Join(err, file.Truncate(log.size+int64(len(content))), file.Sync(), file.Close())
+		err = log.file.SyncRecords()
 	}
-	if errors.Is(err, syscall.EIO) {
-		// A partial write of an unreadable sector fails every time, so a new file replaces this one.
-		err = log.replaceFile(log.recordCount + len(added))
-	}
-	if err == nil && log.size == 0 {
-		err = atomicfile.SyncDirectory(log.directory)
-	}
-	if err != nil {
+	if err := errors.Join(err, log.file.Close()); err != nil {
 		return fmt.Errorf("store handovers: %w", err)
 	}
 	log.recordCount, log.size = log.recordCount+len(added), log.size+int64(len(content))
@@ -219,18 +200,12 @@ func (log *Log) Sync() error {
 	return nil
 }
 
-func (log *Log) replaceFile(recordCount int) error {
-	return atomicfile.WriteStream(filepath.Join(log.directory, FileName), 0o644, func(output io.Writer) error {
-		return writeRecords(output, log.trust.ListHandovers()[:recordCount])
-	})
-}
-
 // WatchFiles makes monitor restore the log and the files beside it. It precedes TrackSetNumber.
 func (log *Log) WatchFiles(monitor *statefile.Monitor) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	log.monitor = monitor
-	log.watched = monitor.WatchClosedFile(filepath.Join(log.directory, FileName), &log.mutex, func() error { return log.replaceFile(len(log.trust.ListHandovers())) })
+	log.file.StartWatching(monitor, &log.mutex)
 	for _, name := range []string{ChecksumFileName, ValidationFileName, LastRecordFileName} {
 		_, _ = monitor.ReadFile(filepath.Join(log.directory, name)) // A missing or unreadable file is watched from its next write on.
 	}

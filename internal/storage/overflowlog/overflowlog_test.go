@@ -2,7 +2,6 @@ package overflowlog
 
 import (
 	"bytes"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +12,7 @@ import (
 
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/storage/diskfault"
 )
 
 func buildRecords() (Records, protocol.Hash) {
@@ -22,7 +22,7 @@ func buildRecords() (Records, protocol.Hash) {
 }
 
 func openLog(t *testing.T, directory string, networkID protocol.Hash) *Log {
-	log, err := Open(directory, networkID)
+	log, err := Open(directory, networkID, nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, log.Close()) })
 	return log
@@ -50,20 +50,15 @@ func TestFileCreationIsDeferredOnFullDisk(t *testing.T) {
 	records, networkID := buildRecords()
 	path := filepath.Join(t.TempDir(), FileName)
 	var openErr error = syscall.EACCES
-	openFile := func() (*os.File, error) {
-		if openErr != nil {
-			return nil, openErr
-		}
-		return os.Create(path)
-	}
-	_, err := newLog(networkID, openFile)
+	faultHook := func(diskfault.Operation, string) error { return openErr }
+	_, err := Open(filepath.Dir(path), networkID, faultHook)
 	require.ErrorIs(t, err, syscall.EACCES)
 
 	openErr = syscall.ENOSPC
-	log, err := newLog(networkID, openFile)
+	log, err := Open(filepath.Dir(path), networkID, faultHook)
 	require.NoError(t, err)
 	require.NoError(t, log.Close())
-	log, err = newLog(networkID, openFile)
+	log, err = Open(filepath.Dir(path), networkID, faultHook)
 	require.NoError(t, err)
 	require.ErrorIs(t, log.PutRecords(records), syscall.ENOSPC)
 	for _, openErr = range []error{syscall.ENOSPC, nil} {
@@ -107,7 +102,7 @@ func TestAppendKeepsRecordsAfterDamagedOne(t *testing.T) {
 	records, networkID := buildRecords()
 	log := openLog(t, directory, networkID)
 	require.NoError(t, log.PutRecords(records))
-	_, err := log.file.WriteAt([]byte{1}, 0)
+	err := log.file.WriteRecords([]byte{1}, 0)
 	require.NoError(t, err)
 	require.NoError(t, openLog(t, directory, networkID).PutRecords(Records{Handovers: records.Handovers}))
 	stored, err := ReadRecords(directory, networkID)
@@ -125,19 +120,11 @@ func TestReleaseErasesDamagedTail(t *testing.T) {
 	require.Zero(t, stored)
 }
 
-type unreadableFirstPage struct{ io.ReaderAt }
-
-func (file unreadableFirstPage) ReadAt(content []byte, offset int64) (int, error) {
-	if offset < pageSize {
-		return 0, syscall.EIO
-	}
-	return file.ReaderAt.ReadAt(content, offset)
-}
+const pageSize = 4096
 
 func TestUnreadablePageHidesNoLaterRecord(t *testing.T) {
 	records, networkID := buildRecords()
-	content, err := readContent(unreadableFirstPage{bytes.NewReader(appendRecord(make([]byte, pageSize+3), networkID, records.Certificates[0]))})
-	require.NoError(t, err)
+	content := appendRecord(append(bytes.Repeat([]byte{0xff}, pageSize), 0, 0, 0), networkID, records.Certificates[0])
 	stored, _ := decodeRecords(content, networkID)
 	require.Equal(t, Records{Certificates: records.Certificates[:1]}, stored)
 }

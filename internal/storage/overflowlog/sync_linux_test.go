@@ -2,6 +2,7 @@ package overflowlog
 
 import (
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -11,7 +12,9 @@ import (
 // The null device accepts every write, and fails every sync with EINVAL.
 func TestPutRecordsSyncsBeforeItReturns(t *testing.T) {
 	records, networkID := buildRecords()
-	log, err := newLog(networkID, func() (*os.File, error) { return os.OpenFile(os.DevNull, os.O_RDWR, 0) })
+	directory := t.TempDir()
+	require.NoError(t, os.Symlink(os.DevNull, filepath.Join(directory, FileName)))
+	log, err := Open(directory, networkID, nil)
 	require.NoError(t, err)
 	require.ErrorIs(t, log.PutRecords(records), syscall.EINVAL)
 	require.NoError(t, log.Close())

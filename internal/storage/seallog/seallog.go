@@ -7,17 +7,15 @@ package seallog
 
 import (
 	"cmp"
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"os"
+	"io"
 	"path/filepath"
 	"slices"
 	"sync"
 
-	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/storage/recordlog"
 	"laketon.example/laketon/internal/storage/statefile"
 )
 
@@ -26,10 +24,11 @@ const FileName = "seals.log"
 
 const (
 	slotSize      = 4096
-	lengthSize    = 2
 	slotsPerBatch = 2
 	slotCount     = slotsPerBatch * 2 * protocol.MaxSealLag
 )
+
+var recordFormat = recordlog.Format{LengthSize: 2}
 
 // Seal is a leader's claim for the batch of Header.
 type Seal struct {
@@ -48,27 +47,26 @@ func (seal *Seal) Transcode(c *codec.Codec) {
 
 // Log is an open seal log. It is safe for concurrent use.
 type Log struct {
-	mutex   sync.Mutex
-	watched *statefile.File
-	file    *os.File
+	mutex sync.Mutex
+	file  recordlog.File
 	// slots has a nil Header for a slot without a valid seal.
 	slots [slotCount]Seal
 }
 
 // Open opens or creates the log in dataDirectory. It ignores the slots that trust does not verify.
 func Open(dataDirectory string, trust *protocol.TrustStore) (*Log, error) {
-	file, err := os.OpenFile(filepath.Join(dataDirectory, FileName), os.O_RDWR|os.O_CREATE, 0o640)
+	log := new(Log)
+	log.file = recordlog.File{Path: filepath.Join(dataDirectory, FileName), Mode: 0o640, WriteContent: log.writeSlots}
+	content, err := recordlog.ReadFile(log.file.Path, slotCount*slotSize)
+	if err == nil {
+		err = log.file.Open()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open seal log: %w", err)
 	}
-	if err := atomicfile.SyncDirectory(dataDirectory); err != nil {
-		return nil, errors.Join(fmt.Errorf("open seal log: %w", err), file.Close())
-	}
-	log, content := &Log{file: file}, make([]byte, slotSize)
 	for index := range log.slots {
 		// An unreadable slot is ignored like a damaged one: the leader's vote log holds the seal too.
-		byteCount, _ := file.ReadAt(content, int64(index)*slotSize)
-		if seal, isValid := decodeSlot(trust, content[:byteCount]); isValid {
+		if seal, isValid := decodeSlot(trust, content[index*slotSize:][:slotSize]); isValid {
 			log.slots[index] = seal
 		}
 	}
@@ -76,11 +74,7 @@ func Open(dataDirectory string, trust *protocol.TrustStore) (*Log, error) {
 }
 
 func decodeSlot(trust *protocol.TrustStore, content []byte) (seal Seal, isValid bool) {
-	if len(content) < lengthSize {
-		return seal, false
-	}
-	end := lengthSize + int(binary.BigEndian.Uint16(content))
-	if end > len(content) || codec.Decode(content[lengthSize:end], &seal) != nil {
+	if payload, _, err := recordFormat.CutRecord(content); err != nil || codec.Decode(payload, &seal) != nil {
 		return seal, false
 	}
 	verifier, err := trust.CheckHeader(seal.Header)
@@ -100,19 +94,15 @@ func (log *Log) ListSeals() []Seal {
 func (log *Log) PutSeal(seal Seal) error {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	if err := log.watched.RestoreIfLost(); err != nil {
-		return err
-	}
-	defer log.watched.RecordState()
 	index := seal.Header.Batch * slotsPerBatch % slotCount
 	if first := log.slots[index]; first.Header != nil && first.Header.Batch == seal.Header.Batch && first.Claim != seal.Claim {
 		index++
 	}
-	if _, err := log.file.WriteAt(encodeSlot(seal), int64(index)*slotSize); err != nil {
+	if err := log.file.WriteRecords(encodeSlot(seal), int64(index)*slotSize); err != nil {
 		return fmt.Errorf("store seal of batch %d: %w", seal.Header.Batch, err)
 	}
 	log.slots[index] = seal
-	if err := atomicfile.SyncData(log.file); err != nil {
+	if err := log.file.SyncRecords(); err != nil {
 		return fmt.Errorf("sync seal of batch %d: %w", seal.Header.Batch, err)
 	}
 	return nil
@@ -122,27 +112,21 @@ func (log *Log) PutSeal(seal Seal) error {
 func (log *Log) Close() error {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	log.watched.StopWatching()
 	return log.file.Close()
 }
 
-func encodeSlot(seal Seal) []byte {
-	encoded := codec.Encode(&seal)
-	return append(binary.BigEndian.AppendUint16(nil, uint16(len(encoded))), encoded...)
+func encodeSlot(seal Seal) []byte { return recordFormat.AppendRecord(nil, codec.Encode(&seal)) }
+
+func (log *Log) writeSlots(output io.Writer) error {
+	content := make([]byte, slotCount*slotSize)
+	for index, seal := range log.slots {
+		if seal.Header != nil {
+			copy(content[index*slotSize:], encodeSlot(seal))
+		}
+	}
+	_, err := output.Write(content)
+	return err
 }
 
-// WatchFile makes monitor restore the file.
-func (log *Log) WatchFile(monitor *statefile.Monitor) {
-	log.mutex.Lock()
-	defer log.mutex.Unlock()
-	log.watched = monitor.WatchFile(log.file.Name(), &log.mutex, func() (err error) {
-		content := make([]byte, slotCount*slotSize)
-		for index, seal := range log.slots {
-			if seal.Header != nil {
-				copy(content[index*slotSize:], encodeSlot(seal))
-			}
-		}
-		log.file, err = statefile.ReplaceOpenFile(log.file, content)
-		return err
-	})
-}
+// WatchFile makes monitor restore the file. It precedes all concurrent use.
+func (log *Log) WatchFile(monitor *statefile.Monitor) { log.file.StartWatching(monitor, &log.mutex) }

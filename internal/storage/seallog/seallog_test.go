@@ -39,7 +39,7 @@ func TestLatestSealsSurviveKillAndDamageToOneSlot(t *testing.T) {
 	}
 	require.Equal(t, seals[4:], openLog().ListSeals())
 
-	_, err := log.file.WriteAt([]byte("damage"), 5*slotsPerBatch*slotSize+100)
+	err := log.file.WriteRecords([]byte("damage"), 5*slotsPerBatch*slotSize+100)
 	require.NoError(t, err)
 	require.Equal(t, seals[5:], openLog().ListSeals())
 }

@@ -44,9 +44,9 @@ func (monitor *Monitor) WatchFile(path string, ownerLock sync.Locker, restore fu
 	return monitor.addFile(&File{path: path, ownerLock: ownerLock, restore: restore})
 }
 
-// WatchClosedFile is WatchFile for an owner that keeps no descriptor, so that the inode number may be reused. The owner
-// calls RecordState after every write, and a file with another modification time counts as replaced.
-func (monitor *Monitor) WatchClosedFile(path string, ownerLock sync.Locker, restore func() error) *File {
+// WatchContent is WatchFile for an owner that calls RecordState after every write. A file with another modification
+// time then counts as replaced, which also detects an overwrite in place and a reused inode number.
+func (monitor *Monitor) WatchContent(path string, ownerLock sync.Locker, restore func() error) *File {
 	return monitor.addFile(&File{path: path, ownerLock: ownerLock, restore: restore, recordsEveryWrite: true})
 }
 
@@ -136,17 +136,4 @@ func (file *File) RestoreIfLost() error {
 		logger.Error("state file is not restored; retrying; keep this process running", "path", file.path, "error", err)
 	}
 	return fmt.Errorf("restore %s: %w", file.path, err)
-}
-
-// ReplaceOpenFile durably gives the path of file a new inode with content, and returns its descriptor. After an error it returns file.
-func ReplaceOpenFile(file *os.File, content []byte) (*os.File, error) {
-	if err := atomicfile.WriteFile(file.Name(), content, 0o640); err != nil {
-		return file, err
-	}
-	reopened, err := os.OpenFile(file.Name(), os.O_RDWR, 0)
-	if err != nil {
-		return file, err
-	}
-	_ = file.Close()
-	return reopened, nil
 }

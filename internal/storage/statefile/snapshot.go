@@ -34,7 +34,7 @@ func (monitor *Monitor) lockSnapshot(path string) *snapshot {
 // watchSnapshot requires stored.mutex.
 func (monitor *Monitor) watchSnapshot(stored *snapshot, path string, content []byte, mode fs.FileMode) {
 	stored.file.StopWatching()
-	stored.file = monitor.WatchClosedFile(path, &stored.mutex, func() error { return atomicfile.WriteFile(path, content, mode) })
+	stored.file = monitor.WatchContent(path, &stored.mutex, func() error { return atomicfile.WriteFile(path, content, mode) })
 }
 
 // ReadFile is [os.ReadFile], after which the monitor keeps path at that content. The caller must not modify it.
