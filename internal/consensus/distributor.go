@@ -33,13 +33,13 @@ func (d *distributor) isDistributing(peer *local.Peer) bool {
 func (d *distributor) distributeCertificate(source *local.Peer, certificate *wire.Certificate, isLate bool) {
 	m := d.member
 	d.sentAt = m.Now.Monotonic
-	beginsRetry := certificate.Type == protocol.TypeSkip || certificate.Header != nil && certificate.Header.Round != certificate.Round && certificate.HeaderHash == m.Head.Hash
+	beginsRetry := certificate.Type.SkipsRound() || certificate.Header != nil && certificate.Header.Round != certificate.Round && certificate.HeaderHash == m.Head.Hash
 	switch {
 	case d.coordinator.HasProposed(&certificate.Statement):
 		d.coordinator.SendCertificate(certificate)
 	case beginsRetry && certificate.Round+1 == m.Round && m.GetCoordinatorPeer() == m.Self:
 		d.sender.SendOnce(certificate, d.topology.ListEveryone()...)
-	case m.IsLocalNetwork && certificate.Type != protocol.TypeSkip && (!isLate || certificate.Header != nil && certificate.Header.Coordinator == source.ID):
+	case m.IsLocalNetwork && !certificate.Type.SkipsRound() && (!isLate || certificate.Header != nil && certificate.Header.Coordinator == source.ID):
 		// A healthy round on a local network costs no push.
 		d.forwardCertificate(source, certificate, func(peer *local.Peer) bool {
 			return certificate.Type == protocol.TypeCommit && d.topology.IsRelaySubscriber(peer)

@@ -210,6 +210,9 @@ func (e *Engine) advanceRound() {
 	if decision.SkipNumber > 0 {
 		e.voter.SkipRound(decision.SkipNumber)
 	}
+	if decision.AbstentionNumber > 0 {
+		e.voter.AbstainFromRound(decision.AbstentionNumber)
+	}
 	if slot.IsOpen && m.HasReached(max(slot.OpensAt+m.ScalePeriod(1), e.pacemaker.GetRoundStart()+2*m.GetBaseDelayBound())) {
 		e.reportLeaderless()
 	}

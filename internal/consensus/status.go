@@ -104,7 +104,7 @@ func (e *Engine) GetStatus() Status {
 		status.State, status.Reason = StateRecovering, ReasonClockStep
 	case e.recovery.IsLogLost():
 		status.State, status.Reason = StateRecovering, ReasonVoteLogLost
-	case e.recovery.IsAwaitingWitnesses():
+	case e.recovery.IsAwaitingWitnesses(), e.recovery.MustAbstain():
 		status.State, status.Reason = StateRecovering, ReasonVoteLogUnconfirmed
 	case !e.recovery.IsPast:
 		status.State, status.Reason = StateRecovering, ReasonAwaitingHorizon

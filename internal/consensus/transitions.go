@@ -55,7 +55,7 @@ func (e *Engine) followChanges(source *local.Peer) {
 	for index, certificate := range changes.Certificates {
 		m.Actions.Certificates = append(m.Actions.Certificates, RoundCertificate{SetNumber: certificate.Verifier.MemberSet.Number, SignedStatement: &certificate.SignedStatement})
 		e.recovery.CheckStatement(certificate.Verifier, &certificate.SignedStatement)
-		if certificate.Type == protocol.TypeSkip && certificate.Round == e.progress.Round && len(changes.Batches) == 0 {
+		if certificate.Type.SkipsRound() && certificate.Round == e.progress.Round && len(changes.Batches) == 0 {
 			e.reportLeaderless()
 		}
 		// Of the certificates of a catch-up, only the last can be news to anyone.

@@ -3,6 +3,7 @@ package protocol
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"laketon.example/laketon/internal/protocol/codec"
 )
@@ -22,6 +23,9 @@ const (
 	TypeAbstain
 )
 
+// VoteTypes lists the types that the vote key signs.
+var VoteTypes = [...]StatementType{TypePrepare, TypeCommit, TypeSkip, TypeAbstain}
+
 var statementTypeNames = map[StatementType]string{
 	TypePrepare: "prepare", TypeCommit: "commit", TypeSkip: "skip", TypeProposal: "proposal", TypeSeal: "seal", TypeAbstain: "abstain",
 }
@@ -30,7 +34,7 @@ var statementTypeNames = map[StatementType]string{
 func (t StatementType) String() string { return statementTypeNames[t] }
 
 // IsVote reports whether t is prepare, commit, skip or abstain.
-func (t StatementType) IsVote() bool { return t == TypePrepare || t == TypeCommit || t.SkipsRound() }
+func (t StatementType) IsVote() bool { return slices.Contains(VoteTypes[:], t) }
 
 // SkipsRound reports whether t is skip or abstain. Such a vote names no header, and its certificate proves that its round has no commit certificate.
 func (t StatementType) SkipsRound() bool { return t == TypeSkip || t == TypeAbstain }

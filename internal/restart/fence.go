@@ -157,8 +157,12 @@ func (f *Fence) IsAboveHorizon(position signer.Position) bool {
 
 // PermitsStatement reports whether a new statement at position cannot contradict one that an unconfirmed log lacks.
 func (f *Fence) PermitsStatement(statementType protocol.StatementType, position signer.Position) bool {
-	if statementType == protocol.TypeSkip {
-		// A stalled cluster needs a skip vote in the witnesses' own round.
+	switch statementType {
+	case protocol.TypeSkip:
+		// A commit vote in the horizon's round needs a quorum in that round, and one of its members is a witness.
+		position.Round++
+	case protocol.TypeAbstain:
+		// The log may have lost a commit vote in the witnesses' own round, which a stalled cluster must still end.
 		position.Round += 2
 	}
 	return f.IsAboveHorizon(position)

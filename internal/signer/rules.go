@@ -54,21 +54,20 @@ type history struct {
 }
 
 // checkEntry returns nil if candidate may be signed. If isLogged is false, it
-// must be logged first. isRiskAccepted admits skip votes up to the floor, without which a stalled cluster cannot pass it.
+// must be logged first. isRiskAccepted admits skip votes and abstentions up to the floor, without which a stalled cluster cannot pass it.
 func (h *history) checkEntry(candidate *entry, isRiskAccepted bool) (isLogged bool, err error) {
 	statement := &candidate.Statement
 	if h.isLost {
 		return false, ErrLogLost
 	}
-	if isExempt := isRiskAccepted && statement.Type == protocol.TypeSkip; !isExempt && !h.floor.IsBefore(candidate.Position) {
+	if isExempt := isRiskAccepted && statement.Type.SkipsRound(); !isExempt && !h.floor.IsBefore(candidate.Position) {
 		return false, fmt.Errorf("%w: position=%s, expected above floor=%s", ErrStale, candidate.Position, h.floor)
 	}
 	if h.containsStatement(statement) {
 		return true, nil
 	}
 	for index := range h.entries {
-		// The signer refuses exactly the pairs that would be evidence against it.
-		if logged := &h.entries[index].Statement; statement.ConflictsWith(logged) {
+		if logged := &h.entries[index].Statement; statement.IsExclusiveWith(logged) {
 			return false, fmt.Errorf("%w: %s", ErrConflict, logged)
 		}
 	}

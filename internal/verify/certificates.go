@@ -7,7 +7,7 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
-// Certificate is a valid prepare, commit or skip certificate. Its header, if present, is the one voted for.
+// Certificate is a valid prepare, commit, skip or abstention certificate. Its header, if present, is the one voted for.
 // The zero value is no certificate.
 type Certificate struct{ message *wire.Certificate }
 

@@ -42,7 +42,7 @@ func (job *AggregationJob) GetThreshold() int {
 	if job.Complaint != nil {
 		return ComputeComplaintThreshold(job.Verifier.GetMemberCount())
 	}
-	return job.Verifier.QuorumSize
+	return job.Vote.Type.ComputeThreshold(job.Verifier.GetMemberCount())
 }
 
 // Run implements [Job].

@@ -59,7 +59,7 @@ func (m *Proposal) BuildSigned(verifier *protocol.Verifier, signerIndex int) *pr
 	return &protocol.SignedStatement{Statement: m.Statement, Signers: signers, Signature: m.Signature}
 }
 
-// Vote carries the sender's prepare, commit or skip vote to a collector.
+// Vote carries the sender's vote to a collector.
 type Vote struct {
 	Statement protocol.Statement
 	Share     protocol.VoteShare
@@ -89,7 +89,7 @@ func requireVote(c *codec.Codec, statementType protocol.StatementType) {
 	}
 }
 
-// Certificate is a prepare, commit or skip certificate.
+// Certificate is a prepare, commit, skip or abstention certificate.
 type Certificate struct {
 	protocol.SignedStatement
 	// Header is the header voted for. A coordinator omits it, having proposed it.

@@ -11,6 +11,8 @@
 //  3. Skip a round that has no prepare certificate 2*D after its start. In a long stall, GetProposalBound
 //     and the longest round trip limit the wait that follows the proposal.
 //  4. Skip at once on a complaint certificate, or if the coordinator is known to have failed.
+//  5. Abstain where the vote log allows no skip vote. After a skip vote, also abstain once the member has spent
+//     four periods in the round, because the round may need members that can only abstain.
 //
 // A skip vote forbids a commit vote, so while f members are silent two needless ones cost a repeat. A complaint costs nothing.
 package pacemaker
@@ -26,6 +28,9 @@ import (
 // drainDelay is the time that a process needs to read its sockets after a suspension.
 const drainDelay = 2 * time.Millisecond
 
+// abstentionDelay, in periods, is the wait of rule 5.
+const abstentionDelay = 4
+
 // Observation is what the member has seen of its current round.
 type Observation struct {
 	HasProposal bool
@@ -36,14 +41,16 @@ type Observation struct {
 	HasFailed bool
 	// IsVerifying is set while a certificate that may end the round is being verified.
 	IsVerifying bool
+	// HasSkipped is set once the member has requested its skip vote, and MustAbstain while it may sign only an abstention.
+	HasSkipped, MustAbstain bool
 }
 
 // Decision is what the member is to do now.
 type Decision struct {
 	Complain bool
-	// RequestNumber and SkipNumber, unless 0, ask for the late certificates and for the skip vote
-	// to be sent. Each counts such requests in this round.
-	RequestNumber, SkipNumber int
+	// RequestNumber, SkipNumber and AbstentionNumber, unless 0, ask for the late certificates and for the skip vote
+	// or the abstention to be sent. Each counts such requests in this round.
+	RequestNumber, SkipNumber, AbstentionNumber int
 }
 
 // retrySchedule repeats an action at intervals that double from an eighth of a period to one period.
@@ -76,7 +83,7 @@ type Pacemaker struct {
 	Slot   Slot
 	// enteredAt and commitWaitEndsAt are equal unless the member entered its round on a prepare certificate.
 	enteredAt, commitWaitEndsAt time.Duration
-	skips                       retrySchedule
+	skips, abstentions          retrySchedule
 	timeouts
 	// complaint is that of the latest complaint certificate.
 	complaint protocol.Complaint
@@ -90,7 +97,7 @@ func New(member *local.Member) *Pacemaker { return &Pacemaker{member: member} }
 // StartRound follows the entry of a round.
 func (p *Pacemaker) StartRound() {
 	p.skipLatencies = [2]time.Duration{p.skipLatencies[1], p.member.Now.Monotonic - cmp.Or(p.skips.firstAt, p.member.Now.Monotonic)}
-	p.enteredAt, p.skips, p.timeouts = p.member.Now.Monotonic, retrySchedule{}, timeouts{}
+	p.enteredAt, p.skips, p.abstentions, p.timeouts = p.member.Now.Monotonic, retrySchedule{}, retrySchedule{}, timeouts{}
 	p.commitWaitEndsAt = p.enteredAt + p.member.GetBaseDelayBound()*5/4
 }
 
@@ -178,6 +185,9 @@ func (p *Pacemaker) ApplyRules(observed Observation) (decision Decision) {
 		isLate = isLate || isProposalLate || isExpired
 		if p.skips.count > 0 || isExpired || observed.HasFailed || p.isCoordinatorRejected(start) {
 			decision.SkipNumber = p.skips.takeTurn(m)
+		}
+		if observed.MustAbstain || observed.HasSkipped && m.HasReached(p.enteredAt+m.ScalePeriod(abstentionDelay)) {
+			decision.AbstentionNumber = p.abstentions.takeTurn(m)
 		}
 	}
 	if isLate {

@@ -24,7 +24,7 @@ const (
 	sampleSize      = 64
 	maxBackoffCount = 3
 	// resentVoteCount is how many of the latest logged votes a stalled cluster may need.
-	resentVoteCount = 3
+	resentVoteCount = 4
 )
 
 // VoteLog is what a recovery needs to know about the signer's log. No method does I/O.
@@ -52,7 +52,7 @@ type progress struct {
 	pending signer.Position
 	// IsPast is set once the member's round is above the horizon.
 	IsPast bool
-	// maySkip allows skip votes up to the horizon, as far as the vote log permits them.
+	// maySkip allows skip votes and abstentions up to the horizon, as far as the vote log permits them.
 	maySkip bool
 	// inherited is the horizon that a remote signer already has.
 	inherited *signer.Position
@@ -129,7 +129,15 @@ func (r *Recovery) MaySignAt(position signer.Position) bool {
 
 // MaySign reports whether the member may sign a new statement of the given type in its current round.
 func (r *Recovery) MaySign(statementType protocol.StatementType) bool {
-	return r.member.HasKeys && (r.MaySignAt(r.member.GetPosition()) || statementType == protocol.TypeSkip && r.maySkip && r.isSigningAllowed())
+	position := r.member.GetPosition()
+	mayEndRound := statementType.SkipsRound() && r.maySkip && r.isSigningAllowed() &&
+		(r.GetLogState() == restart.LogConfirmed || r.fence.PermitsStatement(statementType, position))
+	return r.member.HasKeys && (r.MaySignAt(position) || mayEndRound)
+}
+
+// MustAbstain reports whether the member can help to end its current round only by an abstention.
+func (r *Recovery) MustAbstain() bool {
+	return r.MaySign(protocol.TypeAbstain) && !r.MaySign(protocol.TypeSkip)
 }
 
 func (r *Recovery) buildRequest() *wire.RecoveryRequest {

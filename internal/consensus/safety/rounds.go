@@ -50,7 +50,7 @@ func (s *State) IsNew(vote *protocol.Statement) bool {
 	if vote.MemberSetHash != s.Verifier.MemberSetHash || vote.Round <= s.BaseRound || s.IsAwaitingSet || s.End != nil || s.isForked {
 		return false
 	}
-	if vote.Type == protocol.TypeSkip {
+	if vote.Type.SkipsRound() {
 		return s.skips[vote.Round].GetMessage() == nil
 	}
 	held := s.quorums[vote.Round].GetMessage()
@@ -74,7 +74,7 @@ func (s *State) acceptCertificate(verified verify.Certificate) {
 		s.changes.Prepared = &certificate
 	}
 	s.Round = max(s.Round, certificate.Round+1)
-	if certificate.Type == protocol.TypeSkip {
+	if certificate.Type.SkipsRound() {
 		s.skips[certificate.Round] = verified
 		return
 	}

@@ -12,6 +12,9 @@
 // The signer refuses a second prepare, and a commit together with a skip, in one round. A commit certificate
 // for r therefore excludes a skip certificate for r, and every header prepared later is that header or descends from it.
 //
+// An abstention certificate counts as a skip certificate. It has one more signer than a quorum, so it shares 2q-n+1 with a commit
+// certificate. The signer refuses that pair too, so both exist only if the faulty members and rolled-back vote logs exceed 2q-n.
+//
 // Unlike in Simplex, a prepared header is repeated until it has a commit certificate of its own, so every batch is verifiable alone.
 package safety
 
@@ -95,6 +98,7 @@ type State struct {
 	// history is the tree of the headers up to Head, and parentHistory that of the headers before it.
 	history, parentHistory protocol.Frontier
 	// quorums holds, by round, the commit certificate if there is one, else the prepare certificate.
+	// skips holds the first skip or abstention certificate.
 	quorums, skips map[uint64]verify.Certificate
 	// justification caches FindJustification.
 	justification *Justification

@@ -68,9 +68,9 @@ func (s *State) BuildPrepareRequest(proposal verify.Proposal) signer.Request {
 // GetPreparedProposal returns the latest proposal that this member asked to prepare, in this or an earlier process, or nil.
 func (s *State) GetPreparedProposal() *protocol.SignedStatement { return s.preparedProposal }
 
-// BuildSkipRequest returns the skip vote of the current round.
-func (s *State) BuildSkipRequest() signer.Request {
-	return s.buildRequest(s.BuildStatement(protocol.TypeSkip, protocol.Hash{}), nil)
+// BuildSkipRequest returns the skip vote or the abstention of the current round.
+func (s *State) BuildSkipRequest(voteType protocol.StatementType) signer.Request {
+	return s.buildRequest(s.BuildStatement(voteType, protocol.Hash{}), nil)
 }
 
 // BuildProposalRequest returns the proposal of header in the current round.

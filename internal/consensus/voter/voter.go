@@ -35,7 +35,9 @@ type attempt struct {
 type roundVotes struct {
 	// preparedIn is the attempt in which the member asked for its prepare vote.
 	preparedIn *attempt
-	skip       *wire.Vote
+	// logged holds the skip vote and the abstention, by type.
+	logged          [protocol.TypeAbstain + 1]*wire.Vote
+	isSkipRequested bool
 }
 
 // Voter holds one member's progress in its current round.
@@ -121,7 +123,7 @@ func (v *Voter) SendAnchor(result signer.UnloggedResult) {
 		// Only the coordinator's own copy has this member's stamp path, which is of use until shortly after the round.
 		v.sender.SendUntil(func() bool {
 			isDecided := v.attempt != current || v.votes.preparedIn != nil || current.refusal != ""
-			return v.hasOwnCopy(coordinator, message.Round) || v.votes.skip != nil || isDecided && message.StampRoot == nil || m.Now.Monotonic > current.endedAt+m.GetBaseDelayBound()
+			return v.hasOwnCopy(coordinator, message.Round) || v.votes.logged[protocol.TypeSkip] != nil || isDecided && message.StampRoot == nil || m.Now.Monotonic > current.endedAt+m.GetBaseDelayBound()
 		}, message, coordinator)
 		v.requestProposal()
 	}
@@ -139,7 +141,9 @@ func (v *Voter) RequestRepeat() {
 // requestProposal asks recipients and the nearest collectors for the current round's proposal, from when it is due until it arrives.
 func (v *Voter) requestProposal(recipients ...*local.Peer) {
 	m, current, coordinator := v.member, v.attempt, v.member.GetCoordinatorPeer()
-	isSuperseded := func() bool { return v.attempt != current || v.votes.skip != nil || current.Proposal.GetHeader() != nil }
+	isSuperseded := func() bool {
+		return v.attempt != current || v.votes.logged[protocol.TypeSkip] != nil || current.Proposal.GetHeader() != nil
+	}
 	recipients = append(recipients, local.FilterPeers(v.topology.ListNearestCollectors(), func(peer *local.Peer) bool { return peer != coordinator })...)
 	v.sender.RetransmitUntil(min(coordinator.RoundTrip, m.GetBaseDelayBound()/2), isSuperseded, &wire.ProposalRequest{Round: m.Round}, recipients...)
 }
@@ -159,11 +163,11 @@ func (v *Voter) SendVote(vote *wire.Vote) {
 	isSuperseded := func() bool { return !m.IsVoteUseful(&vote.Statement) }
 	switch {
 	case isSuperseded():
-	case vote.Statement.Type != protocol.TypeSkip:
+	case !vote.Statement.Type.SkipsRound():
 		// The commit votes of a run of repeats all stay useful. Retransmitting more than the latest would exceed the recipients' datagram budgets.
 		v.sender.SendUntil(func() bool { return isSuperseded() || m.Round > round+1 }, vote, v.topology.ListVoteRecipients(round)...)
-	case round == m.Round && v.votes.skip == nil:
-		v.votes.skip = vote
+	case round == m.Round && v.votes.logged[vote.Statement.Type] == nil:
+		v.votes.logged[vote.Statement.Type] = vote
 		v.sender.SendUntil(isSuperseded, vote, v.topology.ListSkipRecipients(0)...)
 	}
 }
@@ -175,23 +179,41 @@ const maxRetransmittedSkipNumber = 4
 // coordinator can propose as soon as it has the skip certificate, which saves the retry a round trip.
 func (v *Voter) SkipRound(skipNumber int) {
 	m := v.member
-	if !v.recovery.MaySign(protocol.TypeSkip) || v.IsArchiveFailing && m.Child.Batch > v.MaxPreparedBatch {
+	if !v.maySkipWith(protocol.TypeSkip) {
 		return
 	}
-	if v.votes.skip == nil {
-		// The request is repeated while it is unanswered, because a full vote log refuses it.
-		m.RequestSignature(m.BuildSkipRequest())
-	} else {
-		// The first recipients get retransmissions anyway.
-		first := local.FilterPeers(v.topology.ListSkipRecipients(0), v.sender.UsesDatagrams)
-		isUncovered := func(peer *local.Peer) bool {
-			return !slices.Contains(first, peer) || skipNumber > maxRetransmittedSkipNumber
-		}
-		v.sender.SendOnce(v.votes.skip, local.FilterPeers(v.topology.ListSkipRecipients(max(0, skipNumber-2)), isUncovered)...)
-	}
+	v.votes.isSkipRequested = true
+	v.requestOrRepeatVote(protocol.TypeSkip, skipNumber)
 	if next := m.GetPeer(m.GetCoordinator(m.Round + 1)); v.attempt.Anchor != nil && v.mayAnchor() && next.IsLinked() && !m.IsConvicted(next.ID) {
 		m.RequestUnlogged(signer.UnloggedRequest{Anchor: v.payload.BuildAnchor(m.Round + 1)})
 	}
+}
+
+// AbstainFromRound requests or repeats the abstention.
+func (v *Voter) AbstainFromRound(abstentionNumber int) {
+	if v.maySkipWith(protocol.TypeAbstain) {
+		v.requestOrRepeatVote(protocol.TypeAbstain, abstentionNumber)
+	}
+}
+
+func (v *Voter) maySkipWith(voteType protocol.StatementType) bool {
+	return v.recovery.MaySign(voteType) && (!v.IsArchiveFailing || v.member.Child.Batch <= v.MaxPreparedBatch)
+}
+
+// requestOrRepeatVote sends the skip vote or the abstention to more recipients as retryNumber grows.
+func (v *Voter) requestOrRepeatVote(voteType protocol.StatementType, retryNumber int) {
+	vote := v.votes.logged[voteType]
+	if vote == nil {
+		// The request is repeated while it is unanswered, because a full vote log refuses it.
+		v.member.RequestSignature(v.member.BuildSkipRequest(voteType))
+		return
+	}
+	// The first recipients get retransmissions anyway.
+	first := local.FilterPeers(v.topology.ListSkipRecipients(0), v.sender.UsesDatagrams)
+	isUncovered := func(peer *local.Peer) bool {
+		return !slices.Contains(first, peer) || retryNumber > maxRetransmittedSkipNumber
+	}
+	v.sender.SendOnce(vote, local.FilterPeers(v.topology.ListSkipRecipients(max(0, retryNumber-2)), isUncovered)...)
 }
 
 // RequestComplaint complains of the current round.
@@ -212,9 +234,10 @@ func (v *Voter) SendComplaint(result signer.UnloggedResult) {
 func (v *Voter) BuildObservation() pacemaker.Observation {
 	// A member that has prepared a repeat, whose batch has been certified since, can vote for no new header in that round.
 	hasUsedVote := v.votes.preparedIn != nil && v.votes.preparedIn != v.attempt
-	mayOnlySkip := v.recovery.MaySign(protocol.TypeSkip) && !v.recovery.MaySign(protocol.TypePrepare)
+	mayOnlySkip := v.recovery.MaySign(protocol.TypeAbstain) && !v.recovery.MaySign(protocol.TypePrepare)
 	return pacemaker.Observation{
 		HasProposal: v.attempt.Proposal.GetHeader() != nil, ClockWait: v.attempt.clockWait,
-		HasFailed: v.attempt.refusal != "" || hasUsedVote || mayOnlySkip,
+		HasFailed:  v.attempt.refusal != "" || hasUsedVote || mayOnlySkip,
+		HasSkipped: v.votes.isSkipRequested, MustAbstain: v.recovery.MustAbstain(),
 	}
 }

@@ -61,7 +61,7 @@ func contradictLatePrepare(l *Liar, p packet, vote *wire.Vote) ([]packet, bool) 
 
 func commitAndSkipOnce(l *Liar, p packet, vote *wire.Vote) ([]packet, bool) {
 	round, headerHash := vote.Statement.Round, vote.Statement.HeaderHash
-	if vote.Statement.Type == protocol.TypeSkip {
+	if vote.Statement.Type.SkipsRound() {
 		headerHash = l.drawOwnVariant(round)
 	}
 	return []packet{

@@ -122,7 +122,7 @@ func (l *Liar) interceptOutgoing(p packet) bool {
 // isRevealingTakeover reports whether p would give honest members a vote, proposal or certificate of a round that a colluder has taken over.
 func (l *Liar) isRevealingTakeover(p packet) bool {
 	number, hasRound := findRound(p.message.Body)
-	if statement, _ := FindStatement(p.message.Body); !hasRound || statement.Type == protocol.TypeSkip {
+	if statement, _ := FindStatement(p.message.Body); !hasRound || statement.Type.SkipsRound() {
 		return false
 	}
 	round, chosen := l.view.getRound(number), l.chooseBehaviour(groupCoordinator, p.message.Body).behaviour
@@ -157,7 +157,7 @@ func (l *Liar) interceptIncoming(from protocol.MemberID, message *wire.Message) 
 	switch body := message.Body.(type) {
 	case *wire.Vote:
 		current := l.findTakeover(body.Statement)
-		if current != nil && body.Statement.Type != protocol.TypeSkip {
+		if current != nil && !body.Statement.Type.SkipsRound() {
 			l.countVote(current, from, body)
 			return true
 		}

@@ -68,14 +68,14 @@ func (plan timingPlan) rewritePacket(l *Liar, p packet) ([]packet, bool) {
 	statement, _ := FindStatement(p.message.Body)
 	switch p.message.Body.(type) {
 	case *wire.Proposal, *wire.Certificate:
-		planned = [...]release{protocol.TypeProposal: plan.proposal, protocol.TypePrepare: plan.prepare, protocol.TypeCommit: plan.commit, protocol.TypeSkip: plan.skip}[statement.Type]
+		planned = [...]release{protocol.TypeProposal: plan.proposal, protocol.TypePrepare: plan.prepare, protocol.TypeCommit: plan.commit, protocol.TypeSkip: plan.skip, protocol.TypeAbstain: plan.skip}[statement.Type]
 	case *wire.Vote, *wire.ForwardedProposal, *wire.Complaint, *wire.ComplaintCertificate, *wire.Chain, *wire.Resignation:
 	default:
 		return nil, false
 	}
 	colluders, honest := splitMembers(p.to, l.view.isLiar)
 	packets := []packet{p.replaceReceivers(colluders...)}
-	if planned == (release{}) || round.coordinator != l.config.Self && statement.Type != protocol.TypeSkip {
+	if planned == (release{}) || round.coordinator != l.config.Self && !statement.Type.SkipsRound() {
 		return packets, true
 	}
 	var offset uint64

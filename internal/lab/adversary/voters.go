@@ -116,7 +116,7 @@ func (voter *commitAndSkipVoter) rewritePacket(l *Liar, p packet) ([]packet, boo
 		return nil, false
 	}
 	round, headerHash := vote.Statement.Round, vote.Statement.HeaderHash
-	if vote.Statement.Type == protocol.TypeSkip {
+	if vote.Statement.Type.SkipsRound() {
 		headerHash = l.drawVariant(round, 0)
 	}
 	return []packet{

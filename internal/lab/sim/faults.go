@@ -138,7 +138,7 @@ func (s faultInjector) injectSelectiveLoss() {
 	isLost := map[string]bool{"Chain": s.drawChance(0.6)}
 	for range 1 + s.random.IntN(2) {
 		isLost[pickOne(s.random, "prepare vote", "commit vote", "skip vote", "prepare certificate", "commit certificate",
-			"skip certificate", "Ticket", "Anchor", "Proposal", "Seal", "AuditResponse", "RecoveryReply")] = true
+			"skip certificate", "abstain vote", "abstain certificate", "Ticket", "Anchor", "Proposal", "Seal", "AuditResponse", "RecoveryReply")] = true
 	}
 	receivers, isEveryone := s.drawSubset(), s.drawChance(0.3)
 	s.schedule(s.drawOutage(), s.addFilter(filter{isDropped: func(_, to protocol.MemberID, message *wire.Message) bool {

@@ -40,7 +40,7 @@ const (
 )
 
 var mutations = []mutation{
-	newMutation("signer_conflict_check", "", "", disableCondition(rulesPath, "statement.ConflictsWith(logged)")),
+	newMutation("signer_conflict_check", "", "", disableCondition(rulesPath, "statement.IsExclusiveWith(logged)")),
 	newMutation("commit_excludes_skip", "", "", disableCondition(statementPath, "lower == TypeCommit")),
 	newMutation("one_header_per_round", "conflicting_proposals", "none",
 		substitution{statementPath, "default:\n\t\treturn s.HeaderHash != other.HeaderHash", "default:\n\t\treturn false"}),
@@ -54,7 +54,7 @@ var mutations = []mutation{
 
 	newMutation("quorum_size", "", "",
 		substitution{"internal/protocol/memberset.go", "ComputeFaultLimit(memberCount))/2 + 1", "ComputeFaultLimit(memberCount)) / 2"}),
-	newMutation("signer_count", "subquorum_certificates", "none", disableCondition("internal/protocol/verifier.go", "signerCount < v.QuorumSize")),
+	newMutation("signer_count", "subquorum_certificates", "none", disableCondition("internal/protocol/verifier.go", "signerCount < threshold")),
 	newMutation("certificate_signature", "forged_certificates", "none",
 		disableCondition(certificatesPath, "job.Verifier.VerifyQuorum(&certificate.SignedStatement) != nil")),
 	newMutation("certificate_header", "swapped_headers", "selective_loss", disableCondition(certificatesPath, "certificate.Header.ComputeHash() != certificate.HeaderHash")),

@@ -78,10 +78,6 @@ type history struct {
 	// lostRound is highestRound at the time when the log was lost or rolled back.
 	lostRound    uint64
 	isRolledBack bool
-	// durableRound is the round in which the vote log restarts the member.
-	durableRound uint64
-	// witnessRounds holds, by member id, durableRound at the time of the rollback.
-	witnessRounds []uint64
 }
 
 type proposedHeader struct {
@@ -143,30 +139,6 @@ func (o *oracle) getCommittedCount() uint64 { return uint64(len(o.chain) - 1) }
 func (o *oracle) recordLogLoss(m *member, isRolledBack bool) {
 	past := &o.histories[m.id]
 	m.isLogIncomplete, past.lostRound, past.isRolledBack = true, past.highestRound, isRolledBack
-	past.durableRound, past.witnessRounds = 0, make([]uint64, len(o.histories))
-	for id := range o.histories {
-		other := &o.histories[id]
-		if past.witnessRounds[id] = other.durableRound; other.witnessRounds != nil {
-			other.witnessRounds[m.id] = 0
-		}
-	}
-}
-
-// isUnwitnessedCommitSkipped reports whether statement skips a round in which a rolled-back log has lost a commit vote, and
-// a quorum of others can reply without having left that round. The member cannot tell that from a power loss before the commit vote.
-func (o *oracle) isUnwitnessedCommitSkipped(p *process, statement protocol.Statement) bool {
-	past, round := &o.histories[p.id], o.getRound(statement)
-	isCommit := func(earlier protocol.Statement) bool { return earlier.Type == protocol.TypeCommit }
-	if !past.isRolledBack || round > past.lostRound || statement.Type != protocol.TypeSkip || !slices.ContainsFunc(past.statements[round], isCommit) {
-		return false
-	}
-	unawareCount := 0
-	for _, other := range o.verifiers[statement.MemberSetHash].MemberSet.Members {
-		if other.ID != p.id && (o.simulation.members[other.ID].isFaulty() || past.witnessRounds[other.ID] <= round) {
-			unawareCount++
-		}
-	}
-	return unawareCount >= o.quorumSize && o.hasReplyQuorum(p, statement.Round) && o.isFallbackDue(p)
 }
 
 func (o *oracle) checkDurability(p *process, statement protocol.Statement) {
@@ -197,14 +169,10 @@ func (o *oracle) checkStatement(p *process, statement protocol.Statement) {
 	if statement.Type == protocol.TypeSeal {
 		o.seals[statement] = true
 	}
-	if o.isUnwitnessedCommitSkipped(p, statement) {
-		o.simulation.recordEvent("skip of an unwitnessed commit vote", p.id, nil)
-		p.isAtRisk = true
-	}
-	// Up to its horizon, a member with an old log repeats logged votes and skips. checkConsistency covers those.
+	// Up to its horizon, a member with an old log repeats logged votes, skips and abstains. checkConsistency covers those.
 	// A kill between the write and the return leaves a vote that is logged, but not in past.statements.
 	isLogged := slices.Contains(past.statements[round], statement) || slices.Contains(p.observed.restored, statement)
-	isAllowed := past.isRolledBack && o.isFallbackDue(p) && (statement.Type == protocol.TypeSkip || isLogged)
+	isAllowed := past.isRolledBack && o.isFallbackDue(p) && (statement.Type == protocol.TypeSkip || statement.Type == protocol.TypeAbstain || isLogged)
 	if p.isLogIncomplete && !p.isAtRisk && !isAllowed && statement.Type != protocol.TypeSeal && round <= past.lostRound {
 		o.reportViolation(PropertyHorizon, "member=%d signed a %s, expected a round above lostRound=%d", p.id, statement, past.lostRound)
 	}
@@ -212,13 +180,10 @@ func (o *oracle) checkStatement(p *process, statement protocol.Statement) {
 		return
 	}
 	if !p.isAtRisk {
-		o.checkConsistency(p.id, statement)
+		o.checkConsistency(p, statement)
 	}
 	past.statements[round] = append(past.statements[round], statement)
-	past.highestRound, past.durableRound = max(past.highestRound, round), max(past.durableRound, round)
-	if statement.Type == protocol.TypeCommit {
-		past.durableRound = max(past.durableRound, round+1)
-	}
+	past.highestRound = max(past.highestRound, round)
 	if !statement.Type.IsVote() {
 		return
 	}
@@ -228,15 +193,45 @@ func (o *oracle) checkStatement(p *process, statement protocol.Statement) {
 		o.voters[statement], o.liarCounts[statement.MemberSetHash] = voters, o.countLiars(statement.MemberSetHash)
 	}
 	voters.Add(int(p.id))
-	if voters.CountMembers() == o.quorumSize-o.liarCounts[statement.MemberSetHash] {
+	if voters.CountMembers() == o.computeHonestThreshold(statement) {
 		o.checkQuorum(statement)
 	}
 }
 
-func (o *oracle) checkConsistency(id protocol.MemberID, statement protocol.Statement) {
-	for _, earlier := range o.histories[id].statements[o.getRound(statement)] {
+func (o *oracle) computeThreshold(voteType protocol.StatementType) int {
+	if voteType == protocol.TypeAbstain {
+		return o.quorumSize + 1
+	}
+	return o.quorumSize
+}
+
+// computeHonestThreshold returns the number of honest votes from which the lying members can complete a certificate.
+func (o *oracle) computeHonestThreshold(vote protocol.Statement) int {
+	return o.computeThreshold(vote.Type) - o.liarCounts[vote.MemberSetHash]
+}
+
+func (o *oracle) hasCertificate(vote protocol.Statement) bool {
+	return o.voters[vote].CountMembers() >= o.computeHonestThreshold(vote)
+}
+
+// checkAbstention requires that the round of vote does not have both a commit and an abstention certificate.
+func (o *oracle) checkAbstention(vote protocol.Statement) {
+	commit := protocol.Statement{Type: protocol.TypeCommit, MemberSetHash: vote.MemberSetHash, Round: vote.Round, HeaderHash: o.headersByRound[o.getRound(vote)]}
+	if o.hasCertificate(commit) && o.hasCertificate(protocol.Statement{Type: protocol.TypeAbstain, MemberSetHash: vote.MemberSetHash, Round: vote.Round}) {
+		o.reportViolation(PropertyAgreement, "round=%d has a commit and an abstention certificate", vote.Round)
+	}
+}
+
+func (o *oracle) checkConsistency(p *process, statement protocol.Statement) {
+	past, round := &o.histories[p.id], o.getRound(statement)
+	for _, earlier := range past.statements[round] {
+		// An abstention covers only the logged votes. checkAbstention covers a lost commit vote.
+		isLost := past.isRolledBack && round <= past.lostRound && !slices.Contains(p.observed.restored, earlier)
+		if isLost && statement.Type == protocol.TypeAbstain {
+			continue
+		}
 		if isConflict(statement, earlier) || isConflict(earlier, statement) {
-			o.reportViolation(PropertyNoConflict, "member=%d signed a %s and a %s", id, earlier, statement)
+			o.reportViolation(PropertyNoConflict, "member=%d signed a %s and a %s", p.id, earlier, statement)
 		}
 	}
 }
@@ -244,7 +239,7 @@ func (o *oracle) checkConsistency(id protocol.MemberID, statement protocol.State
 // isConflict restates the rules for two statements of one round, or two seals, in one order.
 func isConflict(a, b protocol.Statement) bool {
 	switch [2]protocol.StatementType{a.Type, b.Type} {
-	case [2]protocol.StatementType{protocol.TypeCommit, protocol.TypeSkip}:
+	case [2]protocol.StatementType{protocol.TypeCommit, protocol.TypeSkip}, [2]protocol.StatementType{protocol.TypeCommit, protocol.TypeAbstain}:
 		return true
 	case [2]protocol.StatementType{protocol.TypeSeal, protocol.TypeSeal}:
 		return a.Batch == b.Batch && a.Digest != b.Digest
@@ -257,7 +252,8 @@ func isConflict(a, b protocol.Statement) bool {
 // checkQuorum is called when the lying members could complete a certificate for vote.
 func (o *oracle) checkQuorum(vote protocol.Statement) {
 	o.simulation.counts[vote.Type.String()+" quorum"]++
-	if vote.Type == protocol.TypeSkip {
+	o.checkAbstention(vote)
+	if vote.Type == protocol.TypeSkip || vote.Type == protocol.TypeAbstain {
 		return
 	}
 	if other, isKnown := o.headersByRound[o.getRound(vote)]; isKnown && other != vote.HeaderHash {
@@ -405,7 +401,7 @@ func (o *oracle) checkCertificate(p *process, certificate *protocol.SignedStatem
 		return
 	}
 	signers, verifier := certificate.Signers, o.verifiers[certificate.MemberSetHash]
-	if signers.GetSize() != o.verifier.GetMemberCount() || signers.CountMembers() < o.quorumSize || verifier == nil ||
+	if signers.GetSize() != o.verifier.GetMemberCount() || signers.CountMembers() < o.computeThreshold(certificate.Type) || verifier == nil ||
 		!verifier.Scheme.VerifyAggregate(certificate.BuildMessage(o.verifier.NetworkID), signers, certificate.VoteSignature) {
 		o.reportViolation(PropertyCertificate, "member=%d accepted an invalid certificate of a %s with signerCount=%d", p.id, certificate.Statement, signers.CountMembers())
 	}

@@ -51,16 +51,6 @@ func (h *replyHistory) countReplies(key recoveryKey, maxRound uint64) (count int
 	return count
 }
 
-// hasReplyQuorum reports whether a quorum of others has answered any one recovery of p from rounds up to maxRound.
-func (o *oracle) hasReplyQuorum(p *process, maxRound uint64) bool {
-	for key := range p.replies.lowestRounds {
-		if p.replies.countReplies(key, maxRound) >= o.quorumSize {
-			return true
-		}
-	}
-	return false
-}
-
 // isFallbackDue takes the period from the member's own set, because a repeated vote can belong to an earlier one.
 func (o *oracle) isFallbackDue(p *process) bool {
 	return o.simulation.now-p.startedAt >= fallbackPeriodCount*p.getTrustStore().GetVerifier(p.status.SetNumber).MemberSet.Parameters.GetPeriod()

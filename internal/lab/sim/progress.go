@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
 )
 
 const (
@@ -125,9 +126,14 @@ func (s *Simulation) scheduleOperators(deadline time.Duration) {
 	})
 }
 
-// needsOperator reports whether p waits for the documented reason: too few members have replied since its reboot, or since a start whose nonce is not recorded.
+// needsOperator reports whether p waits for the documented reason: since its reboot, or since a start whose nonce
+// is not recorded, fewer than a quorum of others have replied, or have abstained with it.
 func (p *process) needsOperator() bool {
-	return (p.isUnconfirmed || !p.isNonceRecorded()) && p.status.Reason == consensus.ReasonVoteLogUnconfirmed && p.replies.countReplies(p.replies.latest, p.status.Round) < p.simulation.oracle.quorumSize
+	o := p.simulation.oracle
+	abstention := protocol.Statement{Type: protocol.TypeAbstain, MemberSetHash: p.getTrustStore().GetVerifier(p.status.SetNumber).MemberSetHash, Round: p.status.Round}
+	lacksReplies := p.replies.countReplies(p.replies.latest, p.status.Round) < o.quorumSize
+	lacksAbstentions := o.voters[abstention].Contains(int(p.id)) && o.voters[abstention].CountMembers() <= o.quorumSize
+	return (p.isUnconfirmed || !p.isNonceRecorded()) && p.status.Reason == consensus.ReasonVoteLogUnconfirmed && (lacksReplies || lacksAbstentions)
 }
 
 func (m *member) isVotingAt(batch uint64) bool {

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -64,6 +63,11 @@ func TestRestoredMemberWaitsForWitnessOfLostBatches(t *testing.T) {
 	}
 }
 
+// hasSigned reports whether m has signed a vote of voteType in a round of the genesis set.
+func (m *member) hasSigned(voteType protocol.StatementType, round uint64) bool {
+	return slices.ContainsFunc(m.simulation.oracle.histories[m.id].statements[round], func(signed protocol.Statement) bool { return signed.Type == voteType })
+}
+
 // loseCommitVote restores the returned target to before a commit vote whose prepare certificate only it and the coordinator hold.
 func loseCommitVote(t *testing.T, s *Simulation) (target *member) {
 	coordinator := s.getCoordinator()
@@ -72,7 +76,7 @@ func loseCommitVote(t *testing.T, s *Simulation) (target *member) {
 	removeFilter := s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
 		return (from == target.id || from == coordinator.id) && to != target.id && to != coordinator.id && getMessageKind(message) != "Proposal"
 	}})
-	require.True(t, s.runUntil(time.Second, func() bool { return s.oracle.histories[target.id].durableRound > round }))
+	require.True(t, s.runUntil(time.Second, func() bool { return target.hasSigned(protocol.TypeCommit, round) }))
 	s.isolateMembers(coordinator)
 	restore()
 	removeFilter()
@@ -90,18 +94,21 @@ func TestRestoredMemberDoesNotSkipRoundOfLostCommitVote(t *testing.T) {
 	}
 }
 
-// Expected failure: this test passes while the conflict occurs. The target has the same inputs as after a
-// power loss before its commit vote, after which the cluster needs its skip vote (journal/bug-restored-snapshot.md).
-func TestKnownIssueRestoredMemberSkipsUnwitnessedCommitVote(t *testing.T) {
+// The target has the same inputs as after a power loss before its commit vote, after which the cluster may need it to end the round.
+func TestRestoredMemberAbstainsAfterUnwitnessedCommitVote(t *testing.T) {
 	s := startHealthyCluster(t, 1, 7)
+	round := s.getCoordinator().processes[0].status.Round
 	target := loseCommitVote(t, s)
 	s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool {
 		return getMessageKind(message) == "skip vote"
 	}})
 	s.runFor(10 * time.Second)
 	requireNoViolation(t, s)
-	require.True(t, target.isAtRisk)
-	knownissue.RequireReproduced(t, s.counts["skip of an unwitnessed commit vote"] == 1)
+	require.True(t, target.hasSigned(protocol.TypeAbstain, round))
+	require.False(t, target.hasSigned(protocol.TypeSkip, round))
+	require.Greater(t, target.processes[0].status.Round, round, "expected an abstention certificate")
+	s.checkProgress()
+	requireNoViolation(t, s)
 }
 
 func TestOnlyRebootNeedsQuorumOfOthers(t *testing.T) {

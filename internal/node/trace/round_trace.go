@@ -97,7 +97,7 @@ func (trace *Recorder) RecordPass(now consensus.Instant, passDuration time.Durat
 	isRoundOver := len(actions.Commits) > 0
 	for _, certificate := range actions.Certificates {
 		trace.recordEvent(now.Monotonic, "hold "+describeStatement(&certificate.Statement))
-		isRoundOver = isRoundOver || certificate.Type == protocol.TypeSkip
+		isRoundOver = isRoundOver || certificate.Type.SkipsRound()
 	}
 	for index := range actions.SignRequests {
 		trace.recordEvent(now.Monotonic, "sign "+describeStatement(&actions.SignRequests[index].Statement))

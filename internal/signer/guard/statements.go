@@ -85,9 +85,9 @@ func (g *Guard) buildRequest(asked signer.Request) (request signer.Request, err 
 	if err := g.checkRound(statement.MemberSetHash, statement.Round, 0); err != nil {
 		return request, err
 	}
-	if statement.Type == protocol.TypeSkip {
-		// Up to the horizon, the log alone decides on a skip vote. Otherwise a cluster could not resume after a power loss everywhere.
-		return s.BuildSkipRequest(), nil
+	if statement.Type.SkipsRound() {
+		// Up to the horizon, the log and the fence decide on these. Otherwise a cluster could not resume after a power loss everywhere.
+		return s.BuildSkipRequest(statement.Type), nil
 	}
 	proposal, err := g.checkProposal(asked)
 	switch {

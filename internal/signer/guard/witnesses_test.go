@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/restart"
@@ -123,12 +122,13 @@ func TestReceiptDoesNotReplaceReports(t *testing.T) {
 	require.True(t, f.addReports(2))
 }
 
-// Expected failure: this test passes while the conflict occurs (journal/bug-restored-snapshot.md).
-func TestKnownIssueRestoredGuardSkipsUnwitnessedCommitVote(t *testing.T) {
+func TestRestoredGuardAbstainsAfterUnwitnessedCommitVote(t *testing.T) {
 	f, lost := loseCommitVote(t)
 	require.True(t, f.addReports(1, 2, 3))
-	signed, err := f.SignStatement(f.buildAsked(protocol.TypeSkip, nil))
-	knownissue.RequireReproduced(t, err == nil && signed.Statement.ConflictsWith(&lost.Statement))
+	skip := f.buildAsked(protocol.TypeSkip, nil)
+	require.True(t, skip.Statement.ConflictsWith(&lost.Statement))
+	f.requireResult(signer.ErrStale, skip)
+	f.requireResult(nil, f.buildAsked(protocol.TypeAbstain, nil))
 }
 
 func (f *fixture) followHandover() {

@@ -37,7 +37,7 @@ func (a *Archive) computeFirstRoundSegment() uint64 {
 	return min(max(a.rounds.findHighestIndex(), olderSegmentCount)-olderSegmentCount, a.headRound.Load()>>roundSegmentHeight)
 }
 
-// PutRoundCertificate stores a verified prepare, commit or skip certificate of
+// PutRoundCertificate stores a verified certificate of
 // member set setNumber. It is durable after the next SaveCheckpoint. The first
 // certificate of each type and round is kept; a later one for another header
 // gives a *RoundConflictError. One that is no longer retained is ignored.
@@ -84,7 +84,7 @@ func (a *Archive) readRoundCertificate(series string, round uint64) (*protocol.S
 // then by type. It omits damaged ones, and stops at the first error of visit.
 func (a *Archive) ReadRoundCertificates(setNumber uint32, fromRound, toRound uint64, visit func(*protocol.SignedStatement) error) error {
 	var allSeries []string
-	for voteType := protocol.TypePrepare; voteType.IsVote(); voteType++ {
+	for _, voteType := range protocol.VoteTypes {
 		allSeries = append(allSeries, buildRoundSeries(setNumber, voteType))
 	}
 	fromRound = max(fromRound, a.computeFirstRoundSegment()<<roundSegmentHeight)

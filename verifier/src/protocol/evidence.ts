@@ -1,8 +1,9 @@
 import { equalBytes } from '@noble/curves/utils.js';
 import { requireCondition, runInContext } from '../refusal.js';
 import type { VerifiedMember } from './member.js';
+import { computeQuorum } from './member-set.js';
 import { decodeExactly } from './reader.js';
-import { readSignedStatement, type SignedStatement, type Statement, verifyStatement } from './statement.js';
+import { readSignedStatement, type SignedStatement, verifyStatement } from './statement.js';
 import { getTrustedSet, type TrustedSet, type TrustStore } from './trust-store.js';
 
 export interface VerifiedEvidence {
@@ -17,7 +18,12 @@ function areDifferent(first: Uint8Array | null, second: Uint8Array | null): bool
   return first !== null && second !== null && !equalBytes(first, second);
 }
 
-export function areConflicting(first: Statement, second: Statement): boolean {
+/** verifyStatement checks that signers.size is the member count. */
+function isCertificate({ type, signers }: SignedStatement): boolean {
+  return signers.indexes.length >= computeQuorum(signers.size) + (type === 'abstain' ? 1 : 0);
+}
+
+function areConflicting(first: SignedStatement, second: SignedStatement): boolean {
   if (!equalBytes(first.memberSetHash, second.memberSetHash) || first.position !== second.position) return false;
   switch ([first.type, second.type].sort().join(' ')) {
     case 'prepare prepare':
@@ -27,6 +33,8 @@ export function areConflicting(first: Statement, second: Statement): boolean {
       return areDifferent(first.headerHash, second.headerHash);
     case 'commit skip':
       return true;
+    case 'abstain commit':
+      return isCertificate(first) && isCertificate(second);
     case 'seal seal':
       return areDifferent(first.digest, second.digest);
     default:

@@ -8,14 +8,14 @@ import type { Bitmap, Reader } from './reader.js';
 import { getTrustedSet, type TrustStore } from './trust-store.js';
 
 /** In the order of their codes, from 1. */
-const STATEMENT_TYPES = ['prepare', 'commit', 'skip', 'proposal', 'seal'] as const;
+const STATEMENT_TYPES = ['prepare', 'commit', 'skip', 'proposal', 'seal', 'abstain'] as const;
 
 export interface Statement {
   readonly type: (typeof STATEMENT_TYPES)[number];
   readonly memberSetHash: Uint8Array;
   /** The batch of a seal statement, and the round of any other. */
   readonly position: bigint;
-  /** null in a skip statement. */
+  /** null in a skip or abstain statement. */
   readonly headerHash: Uint8Array | null;
   /** null except in a seal statement. */
   readonly digest: Uint8Array | null;
@@ -38,7 +38,7 @@ export function readSignedStatement(reader: Reader): SignedStatement {
     type,
     memberSetHash: reader.readHash(),
     position: reader.readU64(),
-    headerHash: type === 'skip' ? null : reader.readHash(),
+    headerHash: type === 'skip' || type === 'abstain' ? null : reader.readHash(),
     digest: type === 'seal' ? reader.readHash() : null,
     signers: reader.readBitmap(),
     signature: reader.readBytes(isVote(type) ? 48 : 64),
