@@ -595,7 +595,7 @@ components:
       description: Fields that its type does not use are null.
       required: [type, round, header_hash, batch, digest, signer_count]
       properties:
-        type: {type: string, enum: [prepare, commit, skip, proposal, seal]}
+        type: {type: string, enum: [prepare, commit, skip, proposal, seal, abstain]}
         round: {type: integer, format: int64, minimum: 0, nullable: true}
         header_hash: {$ref: "#/components/schemas/NullableHash"}
         batch: {type: integer, format: int64, minimum: 0, nullable: true}

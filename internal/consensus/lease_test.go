@@ -45,6 +45,9 @@ func TestNodeSkipsWitnessedRoundsWithoutTimeout(t *testing.T) {
 			require.NotEqual(t, consensus.StateVoting, m.engine.GetStatus().State)
 			expected = append(expected, skipRound())
 		}
+		if needsWitnesses {
+			expected[0].Type = protocol.TypeAbstain
+		}
 		require.Equal(t, expected, m.signed)
 		require.Equal(t, consensus.StateVoting, m.engine.GetStatus().State)
 	}

@@ -307,6 +307,6 @@ func TestRecoveringMemberVotesForNoHeaderUpToHorizon(t *testing.T) {
 	m.runFor(4 * time.Second)
 	require.NotEmpty(t, m.signed)
 	for _, signed := range m.signed {
-		require.Equal(t, protocol.TypeSkip, signed.Type, "round=%d", signed.Round)
+		require.True(t, signed.Type.SkipsRound(), "signed a %s", signed)
 	}
 }

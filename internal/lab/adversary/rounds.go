@@ -25,7 +25,7 @@ type roundView struct {
 	// anchoredAt is when the first anchor was taken, and preparedAt when honest members first receive the prepare certificate.
 	anchoredAt, preparedAt time.Duration
 	// arrivalTimes holds the planned arrival of the proposal and of each certificate, by statement type and trigger.
-	arrivalTimes [protocol.TypeSeal + 1][atSlotStart + 1]time.Duration
+	arrivalTimes [protocol.TypeAbstain + 1][atSlotStart + 1]time.Duration
 	// ranks caches rankHonest.
 	ranks             map[protocol.MemberID]int
 	nonForwarderCount int

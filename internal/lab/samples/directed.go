@@ -151,8 +151,8 @@ func (b *corpusBuilder) addEvidenceCases() {
 			s.MemberSetHash, s.HeaderHash[0], s.Digest[0] = b.Networks[2].Verifier.MemberSetHash, 1, 1
 		},
 	}
-	for firstType := protocol.TypePrepare; firstType <= protocol.TypeSeal; firstType++ {
-		for secondType := protocol.TypePrepare; secondType <= protocol.TypeSeal; secondType++ {
+	for firstType := protocol.TypePrepare; firstType <= protocol.TypeAbstain; firstType++ {
+		for secondType := protocol.TypePrepare; secondType <= protocol.TypeAbstain; secondType++ {
 			for _, name := range listSortedKeys(edits) {
 				first := protocol.Statement{Type: firstType, MemberSetHash: network.Verifier.MemberSetHash, Round: 12, Batch: 10}
 				second := first
@@ -163,6 +163,29 @@ func (b *corpusBuilder) addEvidenceCases() {
 					b.addValue(fmt.Sprintf("evidence: %s by %v, %s by %v, %s", firstType, signers[0], secondType, signers[1], name), TrustHandovers, evidence)
 				}
 			}
+		}
+	}
+	b.addAbstentionCases()
+}
+
+// addAbstentionCases pairs abstentions with each vote type, with signer counts on both sides of both thresholds.
+func (b *corpusBuilder) addAbstentionCases() {
+	network := b.Networks[1]
+	quorumSize := network.Verifier.QuorumSize
+	signers := append(network.ListQuorum(), quorumSize)
+	signVote := func(voteType protocol.StatementType, round uint64, signerCount int) protocol.SignedStatement {
+		return *network.SignStatement(protocol.Statement{Type: voteType, MemberSetHash: network.Verifier.MemberSetHash, Round: round}, signers[:signerCount]...)
+	}
+	others := []protocol.SignedStatement{signVote(protocol.TypeCommit, 12, quorumSize-1), signVote(protocol.TypeCommit, 13, quorumSize)}
+	for _, voteType := range protocol.VoteTypes {
+		others = append(others, signVote(voteType, 12, quorumSize))
+	}
+	for _, abstentionCount := range []int{quorumSize, quorumSize + 1} {
+		abstentions := signVote(protocol.TypeAbstain, 12, abstentionCount)
+		for _, other := range others {
+			name := fmt.Sprintf("evidence: %d abstentions in round 12, %d %s votes in round %d", abstentionCount, other.Signers.CountMembers(), other.Type, other.Round)
+			b.addValue(name, TrustHandovers, &protocol.Evidence{First: abstentions, Second: other})
+			b.addValue(name+", reversed", TrustHandovers, &protocol.Evidence{First: other, Second: abstentions})
 		}
 	}
 }

@@ -19,6 +19,8 @@ func (h *History) BuildDocuments() map[string]any {
 	evidence := requireValue(document.NewEvidence(h.Trust, h.Evidence))
 	commit := h.Chain[9].BuildCommit()
 	skip := h.Networks[1].SignStatement(protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: commit.MemberSetHash, Round: commit.Round}, 1, 4, 7)
+	abstention := protocol.Statement{Type: protocol.TypeAbstain, MemberSetHash: commit.MemberSetHash, Round: commit.Round}
+	abstentions := h.Networks[1].SignStatement(abstention, append(h.Networks[1].ListQuorum(), h.Networks[1].Verifier.QuorumSize)...)
 	signSeal := func(digest protocol.Hash) *protocol.SignedStatement {
 		return h.Networks[0].SignStatement(h.Chain[1].Header.BuildSealStatement(digest), int(h.Chain[1].Header.Leader))
 	}
@@ -40,6 +42,7 @@ func (h *History) BuildDocuments() map[string]any {
 		"seal-void":             document.NewFinalSeal(renderBatch(5)),
 		"evidence-votes":        evidence,
 		"evidence-aggregates":   requireValue(document.NewEvidence(h.Trust, protocol.NewEvidence(commit, skip))),
+		"evidence-abstentions":  requireValue(document.NewEvidence(h.Trust, protocol.NewEvidence(commit, abstentions))),
 		"evidence-seals":        requireValue(document.NewEvidence(h.Trust, protocol.NewEvidence(seal, signSeal(protocol.Hash{9})))),
 		"evidence-list":         &document.EvidenceList{Type: document.TypeEvidenceList, Accused: evidence.Accused, Proofs: []*document.Evidence{evidence}},
 	}

@@ -97,7 +97,7 @@ func (f *fixture) buildHeader(leader protocol.MemberID) *protocol.Header {
 
 // buildAsked returns a request of the current round, with the coordinator's signature of header.
 func (f *fixture) buildAsked(statementType protocol.StatementType, header *protocol.Header) signer.Request {
-	if statementType == protocol.TypeSkip {
+	if statementType.SkipsRound() {
 		return signer.Request{Statement: f.state.BuildStatement(statementType, protocol.Hash{})}
 	}
 	proposal := f.network.SignStatement(f.state.BuildStatement(protocol.TypeProposal, header.ComputeHash()), int(f.state.GetCoordinator(f.state.Round)))

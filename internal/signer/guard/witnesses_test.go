@@ -92,9 +92,10 @@ func TestRestoredGuardTakesNoHorizonOnNodesWord(t *testing.T) {
 	f.endRound(protocol.TypeCommit, lost.Header)
 	require.True(t, f.addReports(3))
 	f.advanceClocks(time.Second)
-	for _, expected := range []error{signer.ErrStale, signer.ErrStale, nil} {
-		f.requireResult(expected, f.buildAsked(protocol.TypePrepare, f.buildHeader(1)))
-		f.requireResult(nil, f.buildAsked(protocol.TypeSkip, nil))
+	for _, expected := range []struct{ prepare, skip error }{{signer.ErrStale, signer.ErrStale}, {signer.ErrStale, nil}, {nil, nil}} {
+		f.requireResult(expected.prepare, f.buildAsked(protocol.TypePrepare, f.buildHeader(1)))
+		f.requireResult(expected.skip, f.buildAsked(protocol.TypeSkip, nil))
+		f.requireResult(nil, f.buildAsked(protocol.TypeAbstain, nil))
 		f.endRound(protocol.TypeSkip, nil)
 	}
 }
