@@ -168,6 +168,18 @@ func (f *Fence) PermitsStatement(statementType protocol.StatementType, position 
 	return f.IsAboveHorizon(position)
 }
 
+// IsCoveredByFloor reports whether the vote log refuses a skip vote at position, because it was recreated and may lack any vote there.
+func (f *Fence) IsCoveredByFloor(position signer.Position) bool {
+	return !f.log.GetFloor().IsBefore(position) && !f.log.IsRiskAccepted()
+}
+
+// PermitsLastAbstention reports whether a member whose log is known to be incomplete may abstain in the current round, in which abstentionCount
+// members have. It only completes a certificate, so a quorum of intact logs or faulty members still signs each, however many logs are lost.
+// Without it, such a member and a rebooted one would wait for each other where a quorum is all but f members.
+func (f *Fence) PermitsLastAbstention(abstentionCount int) bool {
+	return abstentionCount >= f.state.Verifier.QuorumSize && !f.isSetRetired()
+}
+
 // UpdateConfirmation confirms the log once the matches, a durable confirming floor or the operator's accepted risk allow it.
 func (f *Fence) UpdateConfirmation() {
 	if f.isConfirmed {

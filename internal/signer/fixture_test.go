@@ -40,7 +40,7 @@ func buildRequest(statementType protocol.StatementType, round uint64, value byte
 	switch statementType {
 	case protocol.TypeSeal:
 		statement.Batch, statement.Digest = round, protocol.Hash{value}
-	case protocol.TypeSkip:
+	case protocol.TypeSkip, protocol.TypeAbstain:
 		statement.Round = round
 	default:
 		statement.Round, statement.HeaderHash = round, protocol.Hash{value}

@@ -53,14 +53,16 @@ type history struct {
 	entries     []entry
 }
 
-// checkEntry returns nil if candidate may be signed. If isLogged is false, it
-// must be logged first. isRiskAccepted admits skip votes and abstentions up to the floor, without which a stalled cluster cannot pass it.
+// checkEntry returns nil if candidate may be signed. If isLogged is false, it must be logged first.
+// isRiskAccepted admits skip votes up to the floor, without which a stalled cluster cannot pass it.
+// An abstention needs no record where the lost state or the floor already prevents a commit vote.
 func (h *history) checkEntry(candidate *entry, isRiskAccepted bool) (isLogged bool, err error) {
 	statement := &candidate.Statement
-	if h.isLost {
+	isAbstention, isAtMostFloor := statement.Type == protocol.TypeAbstain, !h.floor.IsBefore(candidate.Position)
+	if h.isLost && !isAbstention {
 		return false, ErrLogLost
 	}
-	if isExempt := isRiskAccepted && statement.Type.SkipsRound(); !isExempt && !h.floor.IsBefore(candidate.Position) {
+	if isExempt := isAbstention || isRiskAccepted && statement.Type == protocol.TypeSkip; isAtMostFloor && !isExempt {
 		return false, fmt.Errorf("%w: position=%s, expected above floor=%s", ErrStale, candidate.Position, h.floor)
 	}
 	if h.containsStatement(statement) {
@@ -70,6 +72,9 @@ func (h *history) checkEntry(candidate *entry, isRiskAccepted bool) (isLogged bo
 		if logged := &h.entries[index].Statement; statement.IsExclusiveWith(logged) {
 			return false, fmt.Errorf("%w: %s", ErrConflict, logged)
 		}
+	}
+	if isAbstention && (h.isLost || isAtMostFloor) {
+		return true, nil
 	}
 	if h.recycled.coversEntry(candidate) {
 		return false, fmt.Errorf("%w: the log has recycled records up to position=%s and sealBatch=%d", ErrStale, h.recycled.position, h.recycled.sealBatch)

@@ -110,6 +110,14 @@ func (c *Collector) CountSkipVotes() int {
 	return 0
 }
 
+// CountAbstentions returns how many members have sent an abstention for the current round.
+func (c *Collector) CountAbstentions() int {
+	if abstentions := c.ballots[c.member.BuildStatement(protocol.TypeAbstain, protocol.Hash{})]; abstentions != nil {
+		return abstentions.voters.CountMembers()
+	}
+	return 0
+}
+
 // IsSearching reports whether a search for invalid shares is under way.
 func (c *Collector) IsSearching() bool { return c.running != nil && c.running.isSearching }
 

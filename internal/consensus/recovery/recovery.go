@@ -70,6 +70,8 @@ type Recovery struct {
 	// Probe identifies this process and its current recovery.
 	Probe wire.Probe
 	progress
+	// AbstentionCount is the number of members that have sent this one an abstention of its current round.
+	AbstentionCount int
 	// isLogContradicted is set by a valid statement of this member that its vote log lacks.
 	isLogContradicted bool
 	// loggedVotes and loggedSeals hold the latest from before the start.
@@ -129,10 +131,23 @@ func (r *Recovery) MaySignAt(position signer.Position) bool {
 
 // MaySign reports whether the member may sign a new statement of the given type in its current round.
 func (r *Recovery) MaySign(statementType protocol.StatementType) bool {
-	position := r.member.GetPosition()
-	mayEndRound := statementType.SkipsRound() && r.maySkip && r.isSigningAllowed() &&
-		(r.GetLogState() == restart.LogConfirmed || r.fence.PermitsStatement(statementType, position))
-	return r.member.HasKeys && (r.MaySignAt(position) || mayEndRound)
+	switch position := r.member.GetPosition(); {
+	case !r.member.HasKeys:
+		return false
+	case !statementType.SkipsRound():
+		return r.MaySignAt(position)
+	case r.fence.IsCoveredByFloor(position), !r.MaySignAt(position) && !r.maySkip:
+		return statementType == protocol.TypeAbstain && r.maySignLastAbstention()
+	default:
+		return r.isSigningAllowed() && (r.GetLogState() == restart.LogConfirmed || r.fence.PermitsStatement(statementType, position))
+	}
+}
+
+// maySignLastAbstention excludes a remote signer without a horizon, which signs nothing.
+func (r *Recovery) maySignLastAbstention() bool {
+	isIncomplete := !r.isLogTrusted() || r.fence.IsCoveredByFloor(r.member.GetPosition())
+	isSignerReady := r.member.HaltReason == "" && r.Suspension == "" && (!r.hasLease || r.fence.HasHorizon())
+	return isIncomplete && isSignerReady && r.HasQuorum && r.fence.PermitsLastAbstention(r.AbstentionCount)
 }
 
 // MustAbstain reports whether the member can help to end its current round only by an abstention.

@@ -10,6 +10,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/restart"
+	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -142,6 +143,10 @@ func (o *oracle) recordLogLoss(m *member, isRolledBack bool) {
 }
 
 func (o *oracle) checkDurability(p *process, statement protocol.Statement) {
+	position := signer.Position{SetNumber: o.verifiers[statement.MemberSetHash].MemberSet.Number, Round: statement.Round}
+	if statement.Type == protocol.TypeAbstain && (p.signer.IsLost() || !p.signer.GetFloor().IsBefore(position)) {
+		return // It has no record. checkConsistency still reports a later commit vote.
+	}
 	encoded := codec.Encode(&statement)
 	for index, file := range p.storage.logs {
 		if !file.isDurable(encoded) && !slices.Contains(o.histories[p.id].statements[o.getRound(statement)], statement) {
@@ -173,7 +178,8 @@ func (o *oracle) checkStatement(p *process, statement protocol.Statement) {
 	// A kill between the write and the return leaves a vote that is logged, but not in past.statements.
 	isLogged := slices.Contains(past.statements[round], statement) || slices.Contains(p.observed.restored, statement)
 	isAllowed := past.isRolledBack && o.isFallbackDue(p) && (statement.Type == protocol.TypeSkip || statement.Type == protocol.TypeAbstain || isLogged)
-	if p.isLogIncomplete && !p.isAtRisk && !isAllowed && statement.Type != protocol.TypeSeal && round <= past.lostRound {
+	isLastAbstention := statement.Type == protocol.TypeAbstain && o.voters[statement].CountMembers()+1 >= o.computeHonestThreshold(statement)
+	if p.isLogIncomplete && !p.isAtRisk && !isAllowed && !isLastAbstention && statement.Type != protocol.TypeSeal && round <= past.lostRound {
 		o.reportViolation(PropertyHorizon, "member=%d signed a %s, expected a round above lostRound=%d", p.id, statement, past.lostRound)
 	}
 	if !p.isHonest() || slices.Contains(past.statements[round], statement) {
