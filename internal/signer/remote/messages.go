@@ -70,7 +70,7 @@ const (
 func (m method) isOrdered() bool { return m >= methodFollowChain && m < methodPublishPage }
 
 func (m method) needsLease() bool {
-	return m >= methodSignHandshake && m < methodPublishPage && m != methodSignUpload && m != methodFollowChain && m != methodAddHandover
+	return m >= methodSignHandshake && m < methodPublishPage && m != methodFollowChain && m != methodAddHandover
 }
 
 // request is a call. Its method selects the fields that are transmitted.
