@@ -122,7 +122,7 @@ func (service *evidenceService) handleMessage(from protocol.MemberID, body wire.
 func (service *evidenceService) handleActions(actions *consensus.Actions) {
 	for _, certificate := range actions.Certificates {
 		service.passInput(func(machine *evidence.Machine) {
-			service.simulation.recordHeld(service.process, certificate.SignedStatement)
+			service.simulation.oracle.recordStatement(service.process, certificate.SignedStatement)
 			machine.HandleCertificate(certificate.SignedStatement)
 			service.storage.evidence.archiveCertificate(certificate)
 		})

@@ -26,17 +26,7 @@ const (
 	// lossyProofTimeout applies after frames were lost on links that stayed up, which TCP does not do. Retries then back off.
 	lossyProofTimeout = 2 * time.Minute
 	convictionTimeout = time.Minute
-	// durabilityDelay is how long a process must run after it has received a statement, to be sure to
-	// have stored it. actedDurabilityDelay applies if it has acted on the statement.
-	durabilityDelay      = 8 * time.Second
-	actedDurabilityDelay = 500 * time.Millisecond
 )
-
-// heldStatement is a liar's validly signed statement that an honest process has received.
-type heldStatement struct {
-	holder                      *process
-	receivedAt, durabilityDelay time.Duration
-}
 
 // heldKey groups the statements that can conflict.
 type heldKey struct {
@@ -50,19 +40,31 @@ type heldVersion struct {
 	copies []heldCopy
 }
 
+// heldCopy is a valid signature that an honest process has received.
 type heldCopy struct {
-	heldStatement
+	holder  *process
 	signers protocol.Bitmap
 }
 
 func (s *Simulation) recordFirstHand(holder *process, from protocol.MemberID, body wire.Body) {
 	if signed := s.oracle.verifyLyingStatement(from, body); signed != nil {
-		s.recordHeld(holder, signed)
+		s.oracle.recordStatement(holder, signed)
 	}
-	if certificate, isCertificate := body.(*wire.Certificate); isCertificate {
-		if verifier := s.oracle.verifiers[certificate.MemberSetHash]; verifier != nil && s.oracle.isValidStatement(verifier, &certificate.SignedStatement) {
-			// The simulated disk lacks the log of received statements, so any kill loses it.
-			s.oracle.recordStatement(heldStatement{holder, s.now, protocol.RetentionTime}, &certificate.SignedStatement)
+	var certificates []*protocol.SignedStatement
+	switch body := body.(type) {
+	case *wire.Certificate:
+		certificates = append(certificates, &body.SignedStatement)
+	case *wire.Chain:
+		for index := range body.Commits {
+			certificates = append(certificates, body.Commits[index].BuildCommit())
+		}
+		for index := range body.Certificates {
+			certificates = append(certificates, &body.Certificates[index].SignedStatement)
+		}
+	}
+	for _, certificate := range certificates {
+		if verifier := s.oracle.verifiers[certificate.MemberSetHash]; verifier != nil && s.oracle.isValidStatement(verifier, certificate) {
+			s.oracle.recordStatement(holder, certificate)
 		}
 	}
 }
@@ -92,35 +94,30 @@ func (o *oracle) isValidStatement(verifier *protocol.Verifier, signed *protocol.
 	return verifier.VerifyStatement(signed) == nil
 }
 
-func (s *Simulation) recordHeld(holder *process, signed *protocol.SignedStatement) {
-	s.oracle.recordStatement(heldStatement{holder, s.now, durabilityDelay}, signed)
-}
-
-func (o *oracle) recordStatement(held heldStatement, signed *protocol.SignedStatement) {
+func (o *oracle) recordStatement(holder *process, signed *protocol.SignedStatement) {
 	key := heldKey{signed.MemberSetHash, signed.Round, signed.Batch}
 	index := slices.IndexFunc(o.held[key], func(version heldVersion) bool { return version.Statement == signed.Statement })
 	if index < 0 {
 		index, o.held[key] = len(o.held[key]), append(o.held[key], heldVersion{Statement: signed.Statement})
 	}
 	version := &o.held[key][index]
-	version.copies = append(version.copies, heldCopy{held, signed.Signers})
+	version.copies = append(version.copies, heldCopy{holder, signed.Signers})
 }
 
 // recordActedOn notes the certificates that p accepted, the seals that it published and the proposals that it prepared.
 // It does not rely on Actions.Statements, which is the engine's own account of those.
 func (o *oracle) recordActedOn(p *process, actions *consensus.Actions) {
-	held := heldStatement{p, o.simulation.now, actedDurabilityDelay}
 	for _, certificate := range actions.Certificates {
-		o.recordStatement(held, certificate.SignedStatement)
+		o.recordStatement(p, certificate.SignedStatement)
 	}
 	for _, seal := range actions.Seals {
-		o.recordStatement(held, o.attributeStatement(seal.Header.BuildSealStatement(seal.Claim.Digest), seal.Header.Leader))
+		o.recordStatement(p, o.attributeStatement(seal.Header.BuildSealStatement(seal.Claim.Digest), seal.Header.Leader))
 	}
 	for _, request := range actions.SignRequests {
 		proposal := request.Statement
 		proposal.Type = protocol.TypeProposal
 		if proposer, isLying := o.lyingProposers[proposal]; isLying && request.Statement.Type == protocol.TypePrepare && !slices.Contains(p.observed.restored, request.Statement) {
-			o.recordStatement(held, o.attributeStatement(proposal, proposer))
+			o.recordStatement(p, o.attributeStatement(proposal, proposer))
 		}
 	}
 }
@@ -131,11 +128,9 @@ func (o *oracle) attributeStatement(statement protocol.Statement, signer protoco
 	return &protocol.SignedStatement{Statement: statement, Signers: protocol.NewBitmap(len(set.Members), index)}
 }
 
-// isLost reports whether a fault may have destroyed the statement, or its holder is one of the f or no member.
-func (held *heldStatement) isLost() bool {
-	holder := held.holder
-	return holder.isAtRisk || holder.storage != holder.disk || !holder.isInOffice() ||
-		holder.isKilled && holder.killedAt < max(held.receivedAt, holder.pausedUntil)+held.durabilityDelay
+// isLost reports whether the holder's disk was replaced, or the holder is one of the f or no member. A kill loses nothing.
+func (held *heldCopy) isLost() bool {
+	return held.holder.isAtRisk || held.holder.storage != held.holder.disk || !held.holder.isInOffice()
 }
 
 // listSigners returns the members whose signature of the statement honest members still hold.
