@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 )
@@ -62,6 +63,8 @@ func TestStoredStatementsWaitForTheirMemberSet(t *testing.T) {
 			c.restartNode(node)
 			c.runFor(time.Second)
 			c.supplyHandovers(node, head)
+			c.runFor(3 * time.Second)
+			require.Len(t, node.ListClaims(evidence.ClaimsRequest{}).Claims, 1)
 			c.sendStatement(1, c.buildStatement(protocol.TypePrepare, head.Round, 2), node)
 			c.requireProofs([]int{1})
 		})

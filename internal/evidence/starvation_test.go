@@ -125,6 +125,12 @@ func TestChecksStayWithinThePeakRate(t *testing.T) {
 	c := newModelCluster(t, 300, 299)
 	node := c.nodes[0]
 	sendPair(protocol.TypeCommit, protocol.TypeSkip)(c, c.nodes, c.nodes)
+	// Input causes calls before the deadline.
+	c.onStep = func() {
+		for range 10 {
+			c.performOutput(node, node.AdvanceState(c.now))
+		}
+	}
 	c.runFor(time.Second)
 	require.InDelta(t, 170, node.GetStatistics().CheckCount, 20)
 }

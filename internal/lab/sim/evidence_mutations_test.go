@@ -33,7 +33,6 @@ var evidenceMutations = []struct{ name, fileName, format, original, testName str
 	{"relayed certificates and an offender's vote", "detector.go", forcedTrue, "d.hasDecisiveCheck(r)", "TestInvalidVoteOfAnOffenderCausesNoCheckOfACertificate"},
 	{"stored records of an unknown set", "machine.go", omittedCall, "m.classifier.restoreTable()", "TestStoredStatementsWaitForTheirMemberSet"},
 	{"displaced halves", "detector.go", forcedTrue, "!r.hasCounterpart()", "TestHalfIsHeldUntilItsSenderHasDeliveredAWholeQuota"},
-	{"displaced halves of an offender", "detector.go", forcedTrue, "!r.hasCounterpart()", "TestInvalidVotesDisplaceNoHalfThatConflictsWithACertificate"},
 	{"refetched certificates and own votes", "refetch.go", omittedCall, "d.compareRecord(r)", "TestRefetchedCertificateIsEvidence"},
 	{"refetched certificates and claims", "refetch.go", omittedCall, "x.rewindReaders()", "TestRefetchedCertificateIsEvidence"},
 	{"polls of a released member", "machine.go", omittedCall, "m.scheduler.addJob(&m.links.getPeer(id).exchangeJob)", "TestReinstatedPeerOutsideTheSampleIsPolledAtOnce"},

@@ -44,9 +44,9 @@ type process struct {
 	// liar is nil for an honest member.
 	liar *adversary.Liar
 	// evidence is nil unless the member exchanges evidence.
-	evidence            *evidenceService
-	startedAt, killedAt time.Duration
-	isKilled            bool
+	evidence  *evidenceService
+	startedAt time.Duration
+	isKilled  bool
 
 	// inbox holds the inputs that wait for the next wake-up, and spareInbox the buffer for those after it.
 	inbox, spareInbox []input
@@ -134,7 +134,7 @@ func (p *process) killProcess(isPowerLoss bool) {
 	} else {
 		p.flushCommits()
 	}
-	p.isKilled, p.killedAt = true, s.now
+	p.isKilled = true
 	p.countLies()
 	p.processes = slices.DeleteFunc(p.processes, func(other *process) bool { return other == p })
 	s.announceProcessChange(p.member)
