@@ -172,14 +172,13 @@ func (s *store) releaseSubjects() {
 	maps.DeleteFunc(s.subjects, func(key subject, _ subjectRecords) bool { return !s.chain.isWithin(key, recentDistance) })
 }
 
-// addRecord takes a record in statePending.
 func (s *store) addRecord(added *record) {
 	key := added.getSubject()
 	records := s.getRecords(key)
 	_, end := records.findRange(added.signerIndex)
 	s.subjects[key] = slices.Insert(records, end, added)
 	added.sequence, added.receivedAtUnixMillis = s.takeSequence(), s.config.ReadUnixMillis()
-	s.active[added.sequence] = added
+	added.state, s.active[added.sequence] = statePending, added
 	s.addEntryCount(added.getOwnerID(), 1)
 	s.markChanged(added)
 }
