@@ -1,0 +1,49 @@
+# One table with a quota for each sender
+
+**Problem.** Statements lived in queues with thirteen limits. Expected-failure tests showed five ways to hide half of a conflict:
+wait a day, exceed a queue (112 s), surround the half with invalid signatures, put it late in a chain, or fill the shared limit with 99 liars (45 s).
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Larger queues | Each way only takes longer, and the shared limit remains. |
+| Verify and relay every unexpected statement at every node | Liars that never conflict would cost 26 of 32 cores at 300 nodes, and 6 GB a day at each (computed). |
+| Refuse early statements beyond an allowance | A liar fills it once with far-future rounds, and a lagging node then never records it. |
+| A table on disk, a quota for each sender, and back pressure instead of refusal | Chosen. Claims stay, so a vote is verified only where it conflicts. [The store](evidence-store.md) is bbolt. |
+
+Some limit must remain. Let the honest nodes have `S` bits, and a liar sign skips for a subset of more than `S` rounds. Two subsets leave the same state,
+and the liar then commits in a round that only one contains. Likewise, finding a conflict between two sides is set disjointness, so no deadline holds after any flood.
+
+The estimate of 80,000 entries and 40 minutes for a quota was wrong. An entry takes about 500 bytes, not 130, so a quota is 19,400.
+Gossip adds a third rate of 16 entries a second to the two of the link, which gives under 7 minutes.
+
+## What a second reading found
+
+Each was shown by a failing test first.
+
+| Defect | Measurement | Fix |
+| --- | --- | --- |
+| An expected proposal stayed in memory, and every start would load it. | 104 records after 104 rounds | It is classified like any other. |
+| A forwarded proposal counted against its signer, so 99 forwarders could fill that quota together. | The signer's first half was lost. | A distant one counts against the forwarder. A recent one does not, because 300 members cite the same seal. |
+| Claims were read newest first, whoever caused them. | 60,000 claims of one sender delayed the proof against another beyond 10 s. | See below. |
+
+`TestRandomHistoriesProveExactlyTheirEquivocators` compares the machines with a pairwise comparison of all delivered statements, across restarts and partitions, and rebuilds the table's indexes.
+
+## Fairness among claims
+
+Taking claims from the senders in turn needs a cursor for each sender in every poll, or that state for every reader. Neither was built.
+Instead, a sender's claims about old rounds beyond a low rate go to a second log, which readers process later but at the same pace.
+Claims about recent rounds need no such rule, because their comparison reads no disk.
+Claims about far-future rounds still share one log. A flood can delay those until their round is near.
+
+## Leavers
+
+An anonymous upload could be verified and stored in its signer's quota. Anybody could then replay statements to displace others,
+and a leaver's 8,192 sums would cost each receiver 8 s of checks (computed). A signed upload is an ordinary relayed entry, and needs neither.
+An expected upload is not announced although it is late, because 300 receivers would each verify and announce all those sums.
+
+## Parts
+
+`Machine` had over 120 methods on shared state. It now connects twelve types of at most 20 methods. Three upward calls remain, as callbacks:
+a new proof goes to a log, an announcement may need a check first, and a conflicting record goes to its claimant.
