@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -18,6 +19,8 @@ const (
 	unreachedRoundOffset = 1 << 32
 	// proofPoolSize is how many proofs a flood draws from. One is replaced in each batch.
 	proofPoolSize = 12
+	// unaccusedBatchCount is how long the senders of valid proofs accuse only others.
+	unaccusedBatchCount = 30
 )
 
 // oneTimeRewriter calls rewrite for the engine's votes until it returns true, and is honest from then on.
@@ -123,16 +126,17 @@ func (l *Liar) HandleEvidenceFrame(from protocol.MemberID, encoded []byte) {
 
 // proofFlooder responds to each poll with a full page whose cursor has a gap, so that it is polled again at once. Its
 // other frames are notifications with one proof. A third of the coalition sends only valid proofs, against
-// a colluder, and so is neither accused nor ignored.
+// its colluders, and so is neither accused nor ignored. Later it proves itself too, so that every liar has a proof to deliver.
 type proofFlooder struct {
-	pool        [proofPoolSize]*protocol.Evidence
-	latestBatch uint64
+	pool                    [proofPoolSize]*protocol.Evidence
+	firstBatch, latestBatch uint64
 }
 
 func (flooder *proofFlooder) drawProof(l *Liar) protocol.Evidence {
+	flooder.firstBatch = cmp.Or(flooder.firstBatch, l.view.progress.Batch)
 	index := l.random.IntN(proofPoolSize)
 	if batch := l.view.progress.Batch; flooder.pool[index] == nil || batch != flooder.latestBatch {
-		flooder.pool[index], flooder.latestBatch = l.buildProof(index), batch
+		flooder.pool[index], flooder.latestBatch = l.buildProof(index, batch < flooder.firstBatch+unaccusedBatchCount), batch
 	}
 	return *flooder.pool[index]
 }
@@ -152,11 +156,11 @@ func (flooder *proofFlooder) sendFrame(l *Liar, to protocol.MemberID) {
 }
 
 // buildProof returns a new valid proof against a liar, or for two indexes in three a forgery that names an honest member.
-func (l *Liar) buildProof(index int) *protocol.Evidence {
+func (l *Liar) buildProof(index int, accusesColluder bool) *protocol.Evidence {
 	liarIndex, _ := slices.BinarySearch(l.view.liars, l.config.Self)
 	accused, isForger := l.config.Self, liarIndex%3 != 0
-	if !isForger {
-		accused = l.view.liars[min(liarIndex+1, len(l.view.liars)-1)]
+	if !isForger && accusesColluder {
+		accused = l.view.liars[min(liarIndex+1+index%2, len(l.view.liars)-1)]
 	}
 	var halves [2]*protocol.SignedStatement
 	for position := range halves {
