@@ -86,7 +86,7 @@ groups:
         expr: |
           laketon_second_process_reports > laketon_fault_limit
           or
-          max without (state, reason) (laketon_state{state="halted",reason="second_process"})
+          max without (state, reason) (laketon_state{reason="second_process"})
         labels: {severity: critical}
         annotations: {summary: Another process is running with this member's keys.}
 

@@ -164,6 +164,8 @@ tests:
       - {series: 'laketon_fault_limit{instance="bad"}', values: "99"}
       - {series: 'laketon_fault_limit{instance="good"}', values: "99"}
       - {series: 'laketon_state{instance="halted",state="halted",reason="second_process"}', values: "1"}
+      - {series: 'laketon_state{instance="waiting",state="recovering",reason="second_process"}', values: "1"}
+      - {series: 'laketon_state{instance="rebooted",state="recovering",reason="vote_log_unconfirmed"}', values: "1"}
     alert_rule_test:
       - alertname: LaketonSecondProcess
         eval_time: 0s
@@ -171,6 +173,8 @@ tests:
           - exp_labels: {severity: critical, instance: bad}
             exp_annotations: &second {summary: Another process is running with this member's keys.}
           - exp_labels: {severity: critical, instance: halted}
+            exp_annotations: *second
+          - exp_labels: {severity: critical, instance: waiting}
             exp_annotations: *second
 
   - name: disk space
