@@ -9,4 +9,4 @@ After SIGCONT both voted for up to 0.2 s, and in 11 runs the first halted. No ru
 
 **Not tried.** The same with a flag on the wire that exempts lease holders. A shorter pause limit than 5 s, after which the first process would recover again; that turns every hiccup of a busy host into two lost rounds.
 
-**Test.** `sim.KnownIssueSecondProcessVotesWhileFirstIsPaused`.
+**Test.** `sim.SecondProcessWaitsWhileFirstIsPaused`.

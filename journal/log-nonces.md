@@ -28,6 +28,10 @@ It assumes the horizon, and one process at a time. With `-large`, 6 and 7 member
 - **A joiner's signer lost its shortcut** of `q - 1` reports of any kind. Two groups of `q - 1` share only `f` members. It confirms its log under the outgoing set instead.
 - **Every log asks again** at a handover that may precede its start, not only one with a floor. Otherwise retired keys could supply a stale machine's matches.
 - **A receipt no longer puts a nonce in the marker,** because it ends no record.
+- **A halted second process ended the records later.** Its refused request was queued again when the first process's link closed, and a bare quorum stalled. Its release now drops its claims.
+- **A hung holder blocked its rebooted signer** for as long as it hung (90 s observed). A peer cannot tell that from a second signer, and a standby may never have known the old nonce, so it cannot release it.
+  The link of a node with a remote signer now blocks for 6 s. By then it has answered the probe, or must recover before it votes.
+- **A joiner that first links after the others' restarts** has unknown records, and stalls a bare quorum. Empty ones would confirm a stale machine, so that stays.
 
 ## What remains
 

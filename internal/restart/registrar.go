@@ -18,6 +18,9 @@ const (
 	changeInterval = 500 * time.Millisecond
 	// maxQueuedClaimCount bounds the claims of one member that wait. A further one displaces the oldest, whose sender repeats it.
 	maxQueuedClaimCount = 4
+	// maxLeasedRefusalDuration is how long the link of a node with a remote signer blocks another nonce. That node may be hung while
+	// its signer has rebooted. After this time it has either answered the other process's probe, or must recover before it votes.
+	maxLeasedRefusalDuration = PauseLimit + time.Second
 	// MaxBatchSize is the limit on len(Batch.Presentations).
 	MaxBatchSize = protocol.MaxMemberCount
 )
@@ -28,6 +31,8 @@ type Claim struct {
 	Presentation
 	// Token is that of an announcement.
 	Token uint64
+	// HasRemoteSigner is set if the nonce is that of the sender's remote signer.
+	HasRemoteSigner bool
 	// Message is for the caller.
 	Message wire.Body
 }
@@ -50,13 +55,16 @@ type registration struct {
 	links wire.LinkSet
 	// ownerID identifies the link on which ownerNonce, the recorded nonce, was presented. It is 0 if there is none.
 	ownerID, ownerNonce uint64
+	// hasRemoteSigner is from the latest claim with ownerNonce.
+	hasRemoteSigner bool
 	// successorID is the newest link at the latest presentation of ownerNonce. A restarted process can link before its old link closes.
 	successorID uint64
 	// token is younger than the member's latest request and fresh announcement, or 0. An announcement that repeats it is younger too.
 	token uint64
 	queue []Claim
-	// refused is the latest request that the owner's link has kept from a reply.
-	refused *Claim
+	// refused is the latest request that the owner's link has kept from a reply, and refusedAt the time of the first one with its nonce.
+	refused   *Claim
+	refusedAt time.Duration
 	// changedUntil advances by changeInterval with each change of the record.
 	changedUntil time.Duration
 }
@@ -91,7 +99,7 @@ func (r *Registrar) SetLinks(member protocol.MemberID, links wire.LinkSet) {
 	switch {
 	case !slices.Contains(links.ProcessIDs[:], entry.ownerID):
 		logNonce := entry.ownerNonce
-		r.ReleaseNonce(member, logNonce)
+		r.removeOwner(entry)
 		if logNonce != 0 && entry.successorID != 0 && slices.Contains(links.ProcessIDs[:], entry.successorID) {
 			entry.ownerID, entry.ownerNonce = entry.successorID, logNonce
 		}
@@ -100,12 +108,24 @@ func (r *Registrar) SetLinks(member protocol.MemberID, links wire.LinkSet) {
 	}
 }
 
-// ReleaseNonce lets other processes of member present their nonces, although the link of the one with logNonce may stay open.
+// ReleaseNonce follows the halt of the process of member with logNonce. It drops that process's claims, and its link blocks no other.
 func (r *Registrar) ReleaseNonce(member protocol.MemberID, logNonce uint64) {
 	entry := r.getRegistration(member)
-	if entry.ownerNonce != logNonce {
-		return
+	entry.queue = slices.DeleteFunc(entry.queue, func(claim Claim) bool { return claim.LogNonce == logNonce })
+	r.removeEmptyQueues()
+	if entry.refused != nil && entry.refused.LogNonce == logNonce {
+		entry.refused = nil
 	}
+	if entry.ownerNonce == logNonce {
+		r.removeOwner(entry)
+	}
+}
+
+func (r *Registrar) removeEmptyQueues() {
+	r.waiting = slices.DeleteFunc(r.waiting, func(entry *registration) bool { return len(entry.queue) == 0 })
+}
+
+func (r *Registrar) removeOwner(entry *registration) {
 	if entry.refused != nil {
 		r.AddClaim(*entry.refused)
 	}
@@ -129,7 +149,7 @@ func (r *Registrar) ReloadRecords() {
 		entry := r.members[member]
 		entry.token = 0
 		if entry.ownerID != 0 {
-			r.AddClaim(Claim{Presentation: Presentation{member, entry.ownerNonce, KindAnnouncement}})
+			r.AddClaim(Claim{Presentation: Presentation{member, entry.ownerNonce, KindAnnouncement}, HasRemoteSigner: entry.hasRemoteSigner})
 		}
 	}
 }
@@ -150,9 +170,14 @@ func (r *Registrar) TakeBatch(now time.Duration) (batch *Batch, refusals []Respo
 		claim := entry.queue[0]
 		entry.queue = entry.queue[1:]
 		if entry.links.IsKeyShared && entry.ownerID != 0 && claim.LogNonce != entry.ownerNonce {
+			if entry.refused == nil || entry.refused.LogNonce != claim.LogNonce {
+				entry.refusedAt = now
+			}
 			entry.refused = &claim
-			refusals = append(refusals, Response{claim, wire.NonceStatus{LogNonce: claim.LogNonce, IsRefused: true}})
-			continue
+			if !entry.hasRemoteSigner || now < entry.refusedAt+maxLeasedRefusalDuration {
+				refusals = append(refusals, Response{claim, wire.NonceStatus{LogNonce: claim.LogNonce, IsRefused: true}})
+				continue
+			}
 		}
 		presentation := claim.Presentation
 		if claim.Kind == KindAnnouncement && claim.Token != 0 && claim.Token == entry.token {
@@ -163,7 +188,7 @@ func (r *Registrar) TakeBatch(now time.Duration) (batch *Batch, refusals []Respo
 		}
 		batch.claims, batch.Presentations = append(batch.claims, claim), append(batch.Presentations, presentation)
 	}
-	r.waiting = slices.DeleteFunc(r.waiting, func(entry *registration) bool { return len(entry.queue) == 0 })
+	r.removeEmptyQueues()
 	if len(batch.claims) == 0 {
 		r.nextBatchAt = now + syncInterval
 		return nil, refusals
@@ -186,13 +211,13 @@ func (r *Registrar) FinishBatch(now time.Duration, batch *Batch) (responses []Re
 		entry, outcome := r.members[claim.Member], batch.Outcomes[index]
 		if outcome.IsChanged {
 			entry.changedUntil, r.nextBatchAt = max(entry.changedUntil, now)+changeInterval, now+syncInterval
-			entry.ownerID, entry.ownerNonce = 0, 0
+			entry.ownerID, entry.ownerNonce, entry.refused = 0, 0, nil
 		}
 		status := wire.NonceStatus{LogNonce: claim.LogNonce, IsMatch: outcome.IsMatch}
 		switch {
 		case outcome.IsMatch:
 			// A process presents its nonce as soon as it links, so the sender is taken to be the newest one.
-			entry.successorID = entry.links.GetNewestID()
+			entry.successorID, entry.hasRemoteSigner = entry.links.GetNewestID(), claim.HasRemoteSigner
 			entry.ownerID, entry.ownerNonce = cmp.Or(entry.ownerID, entry.successorID), claim.LogNonce
 		case !outcome.IsMatch && claim.Kind == KindAnnouncement:
 			if entry.token == 0 {

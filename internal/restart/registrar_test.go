@@ -123,6 +123,38 @@ func TestSecondProcessIsRefusedWhileFirstIsLinked(t *testing.T) {
 	}
 }
 
+func TestHaltedProcessEndsNoRecord(t *testing.T) {
+	peer := newTestPeer()
+	peer.SetLinks(0, wire.LinkSet{ProcessIDs: [2]uint64{1}})
+	peer.presentNonce(KindRequest, 7, 0)
+	peer.SetLinks(0, wire.LinkSet{ProcessIDs: [2]uint64{1, 2}, IsKeyShared: true})
+	require.True(t, peer.presentNonce(KindRequest, 8, 0).IsRefused)
+	peer.AddClaim(Claim{Presentation: Presentation{LogNonce: 8}})
+	peer.ReleaseNonce(0, 8)
+	peer.SetLinks(0, wire.LinkSet{ProcessIDs: [2]uint64{2}})
+	require.Empty(t, peer.advanceClock(time.Second))
+	require.True(t, peer.presentNonce(KindRequest, 7, 0).IsMatch)
+}
+
+func TestHungNodeBlocksItsRebootedSignerOnlyUntilItMustRecover(t *testing.T) {
+	for _, hasRemoteSigner := range []bool{false, true} {
+		peer := newTestPeer()
+		peer.SetLinks(0, wire.LinkSet{ProcessIDs: [2]uint64{1}})
+		peer.AddClaim(Claim{Presentation: Presentation{LogNonce: 7}, HasRemoteSigner: hasRemoteSigner})
+		peer.advanceClock(time.Second)
+		peer.ReloadRecords()
+		peer.SetLinks(0, wire.LinkSet{ProcessIDs: [2]uint64{1, 2}, IsKeyShared: true})
+		// Each new nonce waits for the whole duration.
+		for _, logNonce := range []uint64{8, 9} {
+			peer.advanceClock(time.Minute)
+			for range 1 + PauseLimit/time.Second {
+				require.True(t, peer.presentNonce(KindRequest, logNonce, 0).IsRefused)
+			}
+		}
+		require.Equal(t, wire.NonceStatus{LogNonce: 9, IsRefused: !hasRemoteSigner}, peer.presentNonce(KindRequest, 9, 0))
+	}
+}
+
 func TestProcessWithNextKeysIsNotRefused(t *testing.T) {
 	peer := newTestPeer()
 	peer.SetLinks(0, wire.LinkSet{ProcessIDs: [2]uint64{1}})

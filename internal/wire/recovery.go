@@ -54,12 +54,15 @@ type RecoveryRequest struct {
 	Probe
 	// LogNonce identifies the requester's vote log. It is 0 if the requester cannot sign, and then changes no record.
 	LogNonce uint64
+	// HasRemoteSigner is set if the log is a remote signer's, whose process can end while the requester's links stay open.
+	HasRemoteSigner bool
 }
 
 // Transcode implements [codec.Value].
 func (m *RecoveryRequest) Transcode(c *codec.Codec) {
 	m.Probe.Transcode(c)
 	c.Uint64(&m.LogNonce)
+	c.Bool(&m.HasRemoteSigner)
 }
 
 // RecoveryReply answers a request. The message's Progress holds the replier's round.
@@ -95,6 +98,8 @@ type NonceAnnouncement struct {
 	LogNonce      uint64
 	// Token is from the receiver's latest NonceStatus, or 0. Only an announcement with it replaces a record.
 	Token uint64
+	// HasRemoteSigner is as in a RecoveryRequest.
+	HasRemoteSigner bool
 }
 
 // Transcode implements [codec.Value].
@@ -102,6 +107,7 @@ func (m *NonceAnnouncement) Transcode(c *codec.Codec) {
 	m.MemberSetHash.Transcode(c)
 	c.Uint64(&m.LogNonce)
 	c.Uint64(&m.Token)
+	c.Bool(&m.HasRemoteSigner)
 }
 
 // NonceStatus responds to an announcement, or to a request that gets no reply.

@@ -49,7 +49,7 @@ func (r *Recovery) sendAnnouncement(peer *local.Peer, token uint64) {
 	m, state := r.member, r.announcements.peers.GetState(peer)
 	state.nextAt = m.Now.Monotonic + announcementInterval<<min(state.sentCount, maxAnnouncementBackoffCount)
 	state.sentCount++
-	m.SendStream(&wire.NonceAnnouncement{MemberSetHash: m.Verifier.MemberSetHash, LogNonce: r.getLogNonce(), Token: token}, peer)
+	m.SendStream(&wire.NonceAnnouncement{MemberSetHash: m.Verifier.MemberSetHash, LogNonce: r.getLogNonce(), Token: token, HasRemoteSigner: r.hasLease}, peer)
 }
 
 // announceOnNewLink tells a peer, which may have restarted or lost its records, which link has the log nonce.
@@ -87,15 +87,16 @@ func (r *Recovery) exchangeNonces() {
 	}
 }
 
-func (r *Recovery) queueRequest(sender *local.Peer, logNonce uint64, request wire.Body) {
-	r.registrar.AddClaim(restart.Claim{Presentation: restart.Presentation{Member: sender.ID, LogNonce: logNonce, Kind: restart.KindRequest}, Message: request})
+func (r *Recovery) queueRequest(sender *local.Peer, logNonce uint64, hasRemoteSigner bool, request wire.Body) {
+	presentation := restart.Presentation{Member: sender.ID, LogNonce: logNonce, Kind: restart.KindRequest}
+	r.registrar.AddClaim(restart.Claim{Presentation: presentation, HasRemoteSigner: hasRemoteSigner, Message: request})
 }
 
 // HandleAnnouncement ignores an announcement for another member set, because holders of retired keys can confirm a log for theirs.
 func (r *Recovery) HandleAnnouncement(sender *local.Peer, message *wire.NonceAnnouncement) {
 	if message.MemberSetHash == r.member.Trust.GetLatestVerifier().MemberSetHash {
 		presentation := restart.Presentation{Member: sender.ID, LogNonce: message.LogNonce, Kind: restart.KindAnnouncement}
-		r.registrar.AddClaim(restart.Claim{Presentation: presentation, Token: message.Token})
+		r.registrar.AddClaim(restart.Claim{Presentation: presentation, Token: message.Token, HasRemoteSigner: message.HasRemoteSigner})
 	}
 }
 

@@ -156,7 +156,7 @@ func (r *Recovery) MustAbstain() bool {
 }
 
 func (r *Recovery) buildRequest() *wire.RecoveryRequest {
-	return &wire.RecoveryRequest{Probe: r.Probe, LogNonce: r.getLogNonce()}
+	return &wire.RecoveryRequest{Probe: r.Probe, LogNonce: r.getLogNonce(), HasRemoteSigner: r.hasLease}
 }
 
 // GetLogState returns what this process, or its remote signer, has learned about the vote log.

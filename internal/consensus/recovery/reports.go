@@ -50,7 +50,7 @@ func (r *Recovery) requestReports() {
 // HandleReportRequest has the sender's log nonce recorded, and then this member's round signed.
 func (r *Recovery) HandleReportRequest(sender *local.Peer, request *wire.ReportRequest) {
 	if request.LogNonce >= signer.MinLogNonce {
-		r.queueRequest(sender, request.LogNonce, request)
+		r.queueRequest(sender, request.LogNonce, true, request)
 	}
 }
 
