@@ -42,6 +42,9 @@ Each entry has a problem, the options that were tried with their numbers, and th
 
 - [Archive layout](archive-layout.md)
 - [Repairing history](history-repair.md)
+- [Restoring without recent batches](lost-open-batches.md)
+- [State files that change under a running process](state-files.md)
+- [One implementation for the record logs](record-log.md)
 - [The audit bundle](audit-bundle.md)
 - [Verifying many certificates](audit-batch-verification.md)
 - [The second verifier](second-verifier.md)

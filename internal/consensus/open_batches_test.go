@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/consensus/catchup"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
@@ -27,7 +28,7 @@ func TestIncompleteJumpWaitsForOpenBatches(t *testing.T) {
 }
 
 // startWithoutDueBatch returns a voting member whose head is batch 4 and that lacks batch 3, and five batches.
-func startWithoutDueBatch(t *testing.T) (*testMember, []*protocol.LeaderCertificate) {
+func startWithoutDueBatch(t *testing.T, isCoordinator bool) (*testMember, []*protocol.LeaderCertificate) {
 	network := testnet.New(4, 1, parameters)
 	m, certificates := startWithLostLog(t, network).upgradeLinks(), network.BuildChain(5, nil)
 	m.deliverReplies(true, 1, 2, 3)
@@ -35,7 +36,7 @@ func startWithoutDueBatch(t *testing.T) (*testMember, []*protocol.LeaderCertific
 	m.runFor(time.Minute) // The first reading of the clock counts as a step, which no certified time confirms here.
 	m.deliverChain(buildChain(certificates, 4, 4))
 	m.runFor(3 * time.Second)
-	for round := uint64(5); round < 8 || m.engine.GetStatus().Coordinator == 0; round++ {
+	for round := uint64(5); round < 8 || (m.engine.GetStatus().Coordinator == 0) != isCoordinator; round++ {
 		skip := protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: network.Verifier.MemberSetHash, Round: round}
 		m.deliverBody(1, &wire.Certificate{SignedStatement: *network.SignStatement(skip, 1, 2, 3)})
 		m.runFor(0)
@@ -47,7 +48,7 @@ func startWithoutDueBatch(t *testing.T) (*testMember, []*protocol.LeaderCertific
 }
 
 func TestSealOfMissingBatchIsVerifiedOnceItsSenderSuppliesThat(t *testing.T) {
-	m, certificates := startWithoutDueBatch(t)
+	m, certificates := startWithoutDueBatch(t, false)
 	seal := buildSeal(m.network, certificates[2])
 	m.deliverBody(1, &wire.RelayedSeals{Seals: []wire.Seal{*seal}})
 	actions := m.engine.AdvanceState(m.now)
@@ -69,7 +70,7 @@ func TestSealOfMissingBatchIsVerifiedOnceItsSenderSuppliesThat(t *testing.T) {
 
 func TestProposedSealIsPendingUntilItsBatchArrives(t *testing.T) {
 	for _, isAuthentic := range []bool{true, false} {
-		m, certificates := startWithoutDueBatch(t)
+		m, certificates := startWithoutDueBatch(t, false)
 		header, claim := certificates[4].Header, buildSeal(m.network, certificates[2]).Claim
 		if !isAuthentic {
 			claim.Digest[1]++
@@ -82,11 +83,40 @@ func TestProposedSealIsPendingUntilItsBatchArrives(t *testing.T) {
 		require.Empty(t, actions.SignRequests)
 		require.Contains(t, listSent[*wire.SyncRequest](actions, header.Coordinator), &wire.SyncRequest{AfterBatch: 2})
 
-		m.deliverBody(header.Coordinator, buildChain(certificates, 3, 4))
-		job := m.engine.AdvanceState(m.now).Jobs[0]
-		job.Run()
-		m.engine.HandleVerified(m.now, job)
 		expected := map[bool]protocol.StatementType{true: protocol.TypePrepare, false: protocol.TypeSkip}[isAuthentic]
-		require.Equal(t, expected, m.engine.AdvanceState(m.now).SignRequests[0].Statement.Type)
+		require.Equal(t, expected, m.supplyOpenBatches(header.Coordinator, certificates).SignRequests[0].Statement.Type)
 	}
+}
+
+func TestCoordinatorFetchesBatchOfCitedSeal(t *testing.T) {
+	m, certificates := startWithoutDueBatch(t, true)
+	claim, progress := buildSeal(m.network, certificates[2]).Claim, m.engine.GetProgress()
+	for id := protocol.MemberID(1); id <= 3; id++ {
+		anchor := protocol.Anchor{Member: id, Batch: 5, Round: progress.Round, TimeUnixMillis: m.now.GetUnixMillis(), Seal: &claim}
+		anchor.Signature = m.network.Keys[id].SignIdentity(anchor.BuildMessage(m.network.Verifier.NetworkID, m.network.Verifier.MemberSetHash))
+		m.engine.HandleMessage(m.now, id, &wire.Message{Progress: progress, Body: &wire.Anchor{Anchor: anchor}})
+	}
+	actions := m.engine.AdvanceState(m.now)
+	require.Empty(t, listSent[*wire.Proposal](actions, 1))
+	require.Contains(t, listSent[*wire.SyncRequest](actions, 1), &wire.SyncRequest{AfterBatch: 2})
+
+	proposals := listSent[*wire.Proposal](m.supplyOpenBatches(1, certificates), 1)
+	require.NotEmpty(t, proposals)
+	require.Equal(t, &claim.Digest, proposals[0].Header.SealDigest)
+}
+
+// supplyOpenBatches returns the sign requests that follow batches 3 and 4 from sender, and the messages that follow their signatures.
+func (m *testMember) supplyOpenBatches(sender protocol.MemberID, certificates []*protocol.LeaderCertificate) consensus.Actions {
+	m.deliverBody(sender, buildChain(certificates, 3, 4))
+	job := m.engine.AdvanceState(m.now).Jobs[0]
+	job.Run()
+	m.engine.HandleVerified(m.now, job)
+	actions := m.engine.AdvanceState(m.now)
+	for _, request := range actions.SignRequests {
+		signed, err := m.signer.Sign(request)
+		require.NoError(m.t, err)
+		m.engine.HandleSigned(m.now, signed)
+	}
+	actions.Sends = m.engine.AdvanceState(m.now).Sends
+	return actions
 }

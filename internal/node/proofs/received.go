@@ -43,7 +43,7 @@ type receivedWriter struct {
 }
 
 func newReceivedWriter(config *Config) (*receivedWriter, error) {
-	log, err := evidencelog.OpenReceivedLog(config.DataDirectory, config.FaultHook)
+	log, err := evidencelog.OpenReceivedLog(config.DataDirectory, config.StateFiles, config.FaultHook)
 	return &receivedWriter{log: log, logger: config.Logger, quota: admission.NewQuota(loggedByteRate, admission.Rate{}), wake: make(chan struct{}, 1)}, err
 }
 

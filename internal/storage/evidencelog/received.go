@@ -9,11 +9,13 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 
 	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/storage/diskfault"
+	"laketon.example/laketon/internal/storage/statefile"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -57,6 +59,12 @@ type ReceivedLog struct {
 	fileSize               int64
 	nextNumber             uint64
 	isSynced, isNameSynced bool
+
+	monitor *statefile.Monitor
+	// watchMutex guards watched, which is file, and isSegmentLost.
+	watchMutex    sync.Mutex
+	watched       *statefile.File
+	isSegmentLost bool
 }
 
 // listSegments returns the paths in directory of the files that are named prefix and a number, and a number above those.
@@ -89,8 +97,8 @@ func readSegment[T any, P codec.Pointer[T]](path string) (entries []T, err error
 }
 
 // OpenReceivedLog creates no file. faultHook precedes each write and sync, which its error fails.
-func OpenReceivedLog(dataDirectory string, faultHook diskfault.Hook) (*ReceivedLog, error) {
-	log := &ReceivedLog{directory: filepath.Join(dataDirectory, DirectoryName), faultHook: faultHook, isSynced: true}
+func OpenReceivedLog(dataDirectory string, monitor *statefile.Monitor, faultHook diskfault.Hook) (*ReceivedLog, error) {
+	log := &ReceivedLog{directory: filepath.Join(dataDirectory, DirectoryName), monitor: monitor, faultHook: faultHook, isSynced: true}
 	paths, nextNumber, err := listSegments(log.directory, receivedPrefix)
 	for _, path := range paths {
 		log.segments = append(log.segments, segment{path: path})
@@ -126,12 +134,21 @@ func (log *ReceivedLog) startSegment() (err error) {
 		return err
 	}
 	log.segments, log.fileSize, log.isNameSynced = append(log.segments, segment{path: path}), 0, false
+	log.watchMutex.Lock()
+	defer log.watchMutex.Unlock()
+	log.watched, log.isSegmentLost = log.monitor.WatchFile(path, &log.watchMutex, func() error {
+		log.isSegmentLost = true
+		return atomicfile.WriteFile(path, nil, 0o600)
+	}), false
 	return nil
 }
 
 // AppendEntries writes entries, which then survive the end of the process. lastSequence numbers the last of them, and only grows.
 // After an error the caller may pass them again.
 func (log *ReceivedLog) AppendEntries(entries []Received, lastSequence uint64) error {
+	if err := log.checkSegment(); err != nil {
+		return errors.Join(err, log.Close())
+	}
 	if log.file == nil {
 		if err := log.startSegment(); err != nil {
 			return err
@@ -148,6 +165,7 @@ func (log *ReceivedLog) AppendEntries(entries []Received, lastSequence uint64) e
 		return err
 	}
 	log.segments[len(log.segments)-1].lastSequence, log.fileSize, log.isSynced = lastSequence, log.fileSize+int64(len(encoded)), false
+	_ = log.checkSegment() // It records the new size. SyncEntries returns a loss.
 	return nil
 }
 
@@ -173,12 +191,13 @@ func (log *ReceivedLog) SyncEntries() error {
 
 // checkSegment fails if another program has deleted, replaced or truncated the open segment. The table's next commit has its entries.
 func (log *ReceivedLog) checkSegment() error {
-	expected, err := log.file.Stat()
-	actual, pathErr := os.Stat(log.file.Name())
-	if err = cmp.Or(err, pathErr); err == nil && (!os.SameFile(expected, actual) || actual.Size() < log.fileSize) {
-		return fmt.Errorf("another program has replaced or truncated %s", log.file.Name())
+	log.watchMutex.Lock()
+	defer log.watchMutex.Unlock()
+	if err := log.watched.RestoreIfLost(); err != nil || log.isSegmentLost {
+		return cmp.Or(err, fmt.Errorf("another program has deleted, replaced or truncated %s", log.file.Name()))
 	}
-	return err
+	log.watched.RecordState()
+	return nil
 }
 
 // ReleaseEntries deletes the closed segments of earlier processes, and those without an entry after sequence.
@@ -194,6 +213,10 @@ func (log *ReceivedLog) ReleaseEntries(sequence uint64) error {
 
 // Close ends the open segment without a sync. A later entry starts another.
 func (log *ReceivedLog) Close() error {
+	log.watchMutex.Lock()
+	log.watched.StopWatching()
+	log.watched, log.isSegmentLost = nil, false
+	log.watchMutex.Unlock()
 	file := log.file
 	log.file, log.isSynced = nil, true
 	if file == nil {

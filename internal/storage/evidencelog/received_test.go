@@ -1,6 +1,7 @@
 package evidencelog
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/storage/diskfault"
+	"laketon.example/laketon/internal/storage/statefile"
 	"laketon.example/laketon/internal/storage/statefile/statefiletest"
 	"laketon.example/laketon/internal/wire"
 )
@@ -22,7 +24,7 @@ func buildReceived(count uint64) (entries []Received) {
 }
 
 func openLog(t *testing.T, directory string) *ReceivedLog {
-	log, err := OpenReceivedLog(directory, func(diskfault.Operation, string) error { return nil })
+	log, err := OpenReceivedLog(directory, statefile.NewMonitor(slog.New(slog.DiscardHandler)), func(diskfault.Operation, string) error { return nil })
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, log.Close()) })
 	return log

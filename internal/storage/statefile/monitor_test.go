@@ -145,3 +145,13 @@ func TestChecksAreBoundedAndCoverAllFilesAtShutdown(t *testing.T) {
 		require.EqualValues(t, fileCount, monitor.CountLosses())
 	})
 }
+
+func BenchmarkCheckFiles(b *testing.B) {
+	monitor, directory := newMonitor(), b.TempDir()
+	for index := range 256 {
+		require.NoError(b, monitor.WriteUnsyncedFile(filepath.Join(directory, strconv.Itoa(index)), nil, 0o600))
+	}
+	for b.Loop() {
+		monitor.CheckFiles()
+	}
+}
