@@ -39,6 +39,7 @@ func buildCatalog() []entry {
 		{"partitioned_conflict", groupVotes, provable, new(partitionedEquivocator)},
 		{"withheld_votes", groupVotes, covert, withholdVotes(protocol.TypePrepare, protocol.TypeCommit)},
 		{"withheld_commit_votes", groupVotes, covert, withholdVotes(protocol.TypeCommit)},
+		{"eager_abstentions", groupVotes, covert, new(eagerAbstainer)},
 		{"alternating_votes", groupVotes, covert, rewriteBody[*wire.Vote](alternateVotes)},
 
 		{"conflicting_seals", groupSeals, provable, rewriteBody[*wire.Seal](sealTwice)},
@@ -86,6 +87,7 @@ func buildCatalog() []entry {
 		{"endless_repeats", groupCoordinator, covert, endlessRepeater{}},
 		{"forged_certificates", groupCoordinator, forging, rewriteBody[*wire.Proposal](forgeCommit)},
 		{"hidden_commit", groupCoordinator, covert, planFunc(hideCommit)},
+		{"commit_and_abstain", groupCoordinator, covert, abstainingCoordinator{}},
 		{"late_certificates", groupCoordinator, provable, planFunc(delayPastTimeout)},
 		{"sibling_header", groupCoordinator, covert, planFunc(proposeSibling)},
 		{"unjustified_repeat", groupCoordinator, covert, editFunc(repeatWithoutCertificate)},

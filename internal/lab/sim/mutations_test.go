@@ -111,6 +111,12 @@ var mutations = []mutation{
 	newDirectedMutation("horizon_stops_signing", "TestLostLogSignsOnlyAboveEarlierRounds",
 		disableCondition(rulesPath, "!h.floor.IsBefore(candidate.Position)"),
 		substitution{recoveryPath, " && r.fence.IsAboveHorizon(position)", ""}),
+	newDirectedMutation("abstention_replaces_skip", "TestRestoredMemberAbstainsAfterUnwitnessedCommitVote", substitution{fencePath, "position.Round++", "position.Round += 2"}),
+	newMutation("abstention_threshold", "", "power_loss", substitution{statementPath, "ComputeQuorumSize(memberCount) + 1", "ComputeQuorumSize(memberCount)"}),
+	// An engine abstains only after a skip vote or below its horizon, so that condition is removed with the signer's rule.
+	newMutation("commit_excludes_abstention", "", "none", disableCondition(statementPath, "isCommitAndAbstention && s.MemberSetHash == other.MemberSetHash"),
+		substitution{"internal/consensus/pacemaker/pacemaker.go", "if observed.MustAbstain ||", "if observed.HasProposal || observed.MustAbstain ||"}),
+	newDirectedMutation("lost_log_abstains_last", "TestLostLogOnlyCompletesAbstentionCertificate", substitution{fencePath, "return abstentionCount >=", "return abstentionCount+1 >="}),
 	newDirectedMutation("nonce_matches", "TestStaleMachineWaitsForWitness", substitution{fencePath, "f.matchCount+1 >=", "f.matchCount+2 >="}),
 	newDirectedMutation("request_ends_record", "TestStaleMachineWaitsForWitness", substitution{recordsPath, "next = signer.RecordUnknown", "next = record"}),
 	newDirectedMutation("record_sync", "TestStaleMachineWaitsForWitness", substitution{recordsPath, "store.Sync()", "error(nil)"}),

@@ -150,3 +150,94 @@ func TestWitnessesConfirmLogForLaterRestarts(t *testing.T) {
 	require.True(t, s.runUntil(20*time.Second, func() bool { return target.isVotingAt(batch) }), s.describeMembers())
 	requireNoViolation(t, s)
 }
+
+// A bare quorum certifies batches. Then some of its members deny them, as liars or on old disks, its others are delayed, and the
+// rest reboot. Above 2q-n, those that are connected have the inputs of a power loss before those batches, and so must resume.
+func TestLiarsAndOldDisksForkOnlyAboveBound(t *testing.T) {
+	for _, memberCount := range []int{4, 6, 7, 30} {
+		for _, excessCount := range []int{0, 1} {
+			s := startHealthyCluster(t, 1, memberCount)
+			quorumSize := s.oracle.quorumSize
+			denierCount, behind := 2*quorumSize-memberCount+excessCount, s.members[quorumSize:]
+			removeFilter := s.isolateMembers(behind...)
+			var restores []func()
+			for _, m := range s.members[:denierCount] {
+				restores, m.isAtRisk = append(restores, m.takeSnapshot()), excessCount > 0
+			}
+			batch := s.oracle.getCommittedCount() + 3
+			require.True(t, s.runUntil(time.Minute, func() bool { return s.members[0].isVotingAt(batch) }))
+			s.isolateMembers(s.members[denierCount:quorumSize]...)
+			s.runFor(time.Second)
+			for _, restore := range restores {
+				restore()
+			}
+			for _, m := range behind {
+				m.killProcesses(true)
+				m.ensureProcess()
+			}
+			removeFilter()
+			s.runFor(20 * time.Second)
+			if excessCount == 0 {
+				requireNoViolation(t, s)
+				continue
+			}
+			require.NotNil(t, s.violation, "memberCount=%d", memberCount)
+			require.Equal(t, PropertyAgreement, s.violation.Property, "memberCount=%d: %v", memberCount, s.violation)
+		}
+	}
+}
+
+// Of 4 members, all must abstain. The one with a lost log does so last, and never with a second lost log.
+func TestLostLogOnlyCompletesAbstentionCertificate(t *testing.T) {
+	for _, lostCount := range []int{1, 2} {
+		s := startHealthyCluster(t, 1, 4)
+		round, batch := s.members[0].processes[0].status.Round, s.oracle.getCommittedCount()+progressBatchCount
+		for index, m := range s.members {
+			m.killProcesses(true)
+			if index < lostCount {
+				m.disk = newEmptyDisk()
+				s.oracle.recordLogLoss(m, false)
+			}
+			m.ensureProcess()
+		}
+		isResumed := s.runUntil(20*time.Second, func() bool { return s.members[0].isVotingAt(batch) })
+		requireNoViolation(t, s)
+		require.Equal(t, lostCount == 1, isResumed, "lostCount=%d", lostCount)
+		require.Equal(t, lostCount == 1, s.members[0].hasSigned(protocol.TypeAbstain, round), "lostCount=%d", lostCount)
+	}
+}
+
+func TestForkByAbstentionsProvesOverAThird(t *testing.T) {
+	t.Parallel()
+	scenario := newLyingScenario(1, 30)
+	scenario.LiarCount, scenario.LyingCoordinatorCount, scenario.AreProofsShared = 16, new(1), true
+	s := startCluster(t, scenario)
+	honest := s.listMembers((*member).isHonest)
+	var west []protocol.MemberID
+	for _, m := range honest[:len(honest)/2] {
+		west = append(west, m.id)
+	}
+	for _, m := range s.listMembers(func(m *member) bool { return m.isLiar }) {
+		m.processes[0].liar.SetSides(west)
+	}
+	s.schedule(10*time.Second, s.addFilter(filter{isPartition: true, isDropped: func(from, to protocol.MemberID, _ *wire.Message) bool {
+		return s.members[from].isHonest() && s.members[to].isHonest() && slices.Contains(west, from) != slices.Contains(west, to)
+	}}))
+	setBehaviours(t, s, "commit_and_abstain")
+	isForked := false
+	for end := s.now + 20*time.Second; s.now < end; s.violation = nil {
+		s.runFor(end - s.now)
+		isForked = isForked || s.violation != nil && s.violation.Property == PropertyAgreement
+	}
+	require.True(t, isForked)
+	for _, m := range honest {
+		require.NotEmpty(t, m.disk.evidence.proofs, "member=%d", m.id)
+		for _, proof := range m.disk.evidence.proofs {
+			require.Equal(t, protocol.TypeAbstain, proof.Evidence.Second.Type)
+			accused, err := s.verifier.VerifyEvidence(proof.Evidence)
+			require.NoError(t, err)
+			require.Greater(t, 3*len(accused), scenario.MemberCount)
+			require.False(t, slices.ContainsFunc(accused, func(id protocol.MemberID) bool { return s.members[id].isHonest() }))
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The member count is a multiple of 3, so the honest members are one more than a quorum, and no operator acts.
+func TestHonestMembersResumeWhileLiarsAreSilent(t *testing.T) {
+	rebootMember := func(m *member) {
+		m.killProcesses(true)
+		m.ensureProcess()
+	}
+	pauseMember := func(m *member) {
+		p := m.processes[0]
+		p.pausedAt, p.pausedUntil = m.simulation.now, m.simulation.now+30*time.Second
+	}
+	for name, test := range map[string]struct {
+		inject                func(*member)
+		groupSize, groupCount int
+		outage, timeout       time.Duration
+	}{
+		"one reboots":    {rebootMember, 1, 1, 0, time.Minute},
+		"two reboot":     {rebootMember, 2, 1, 0, time.Minute},
+		"all reboot":     {rebootMember, selectScale(21, 201), 1, 0, time.Minute},
+		"two pause":      {pauseMember, 2, 1, 30 * time.Second, time.Minute},
+		"rolling reboot": {rebootMember, 1, 8, 0, time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			scenario := newLyingScenario(1, selectScale(30, 300))
+			scenario.LyingCoordinatorCount = new(0)
+			s := startCluster(t, scenario)
+			setBehaviours(t, s, "silence")
+			s.runFor(2 * time.Second)
+			var longest time.Duration
+			for targets := range slices.Chunk(s.listMembers((*member).isHonest)[:test.groupSize*test.groupCount], test.groupSize) {
+				for _, m := range targets {
+					test.inject(m)
+				}
+				s.runFor(test.outage)
+				startedAt, batch := s.now, s.oracle.getCommittedCount()+1
+				isResumed := s.runUntil(test.timeout, func() bool {
+					return !slices.ContainsFunc(targets, func(m *member) bool { return !m.isVotingAt(batch) })
+				})
+				requireNoViolation(t, s)
+				require.True(t, isResumed, "timeout=%s", test.timeout)
+				longest = max(longest, s.now-startedAt)
+			}
+			t.Logf("%s: longest=%s", name, longest)
+		})
+	}
+}
