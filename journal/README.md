@@ -20,6 +20,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 
 - [The vote log](vote-log.md)
 - [Restart and liveness](restart-and-liveness.md)
+- [Abstentions](abstentions.md)
 - [Remote signer and hot standby](remote-signer.md)
 - [Switching to a new protocol](protocol-switch.md)
 

@@ -185,6 +185,12 @@ var mutations = []mutation{
 	{name: "commit and skip", expected: []string{"no_conflicting_statements"}, editRun: func(f *fixture) {
 		f.addSent(getInstant(20), 1, f.buildVote(protocol.TypeSkip, 3, protocol.Hash{}))
 	}},
+	{name: "abstention after a commit vote", editRun: func(f *fixture) {
+		f.addSent(getInstant(20), 1, f.buildVote(protocol.TypeAbstain, 3, protocol.Hash{}))
+	}},
+	{name: "commit vote after an abstention", expected: []string{"no_conflicting_statements"}, editRun: func(f *fixture) {
+		f.addSent(getInstant(0), 1, f.buildVote(protocol.TypeAbstain, 3, protocol.Hash{}))
+	}},
 	{name: "two seals", expected: []string{"no_conflicting_statements"}, editRun: func(f *fixture) {
 		for digest := range uint64(2) {
 			f.addSent(getInstant(20), 1, f.certificates[1].GetDecoded().Header.BuildSealStatement(getDigest(digest)))

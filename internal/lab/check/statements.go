@@ -32,7 +32,7 @@ func (c *statementChecker) checkSentStatements(result *Result) {
 		if slices.ContainsFunc(earlier[key], func(other *history.Record) bool { return other.Sent.Statement == statement }) {
 			continue
 		}
-		if position := slices.IndexFunc(earlier[key], func(other *history.Record) bool { return other.Sent.Statement.ConflictsWith(statement) }); position >= 0 {
+		if position := slices.IndexFunc(earlier[key], func(other *history.Record) bool { return other.Sent.Statement.ForbidsLater(statement) }); position >= 0 {
 			other := earlier[key][position]
 			result.judgeCase(false, "member=%d sent a %s at %s and a %s at %s", key.signer,
 				protocol.Statement(other.Sent.Statement), c.formatInstant(other.At), protocol.Statement(statement), c.formatInstant(record.At))

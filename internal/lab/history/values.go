@@ -70,6 +70,11 @@ func (statement Statement) ConflictsWith(other Statement) bool {
 	return (*protocol.Statement)(&statement).ConflictsWith((*protocol.Statement)(&other))
 }
 
+// ForbidsLater reports whether no honest member signs later after statement. One on an old disk may abstain after a commit vote, but not the reverse.
+func (statement Statement) ForbidsLater(later Statement) bool {
+	return later.Type != protocol.TypeAbstain && (*protocol.Statement)(&statement).IsExclusiveWith((*protocol.Statement)(&later))
+}
+
 // MarshalText returns the type, the member set, the round, and the header hash; for a seal, the batch and the digest.
 func (statement Statement) MarshalText() ([]byte, error) {
 	number, hash := statement.Round, statement.HeaderHash

@@ -9,6 +9,7 @@ import (
 )
 
 // The member count is a multiple of 3, so the honest members are one more than a quorum, and no operator acts.
+// Each timeout is the simulated time that skip votes alone take (journal/abstentions.md).
 func TestHonestMembersResumeWhileLiarsAreSilent(t *testing.T) {
 	rebootMember := func(m *member) {
 		m.killProcesses(true)
@@ -23,11 +24,11 @@ func TestHonestMembersResumeWhileLiarsAreSilent(t *testing.T) {
 		groupSize, groupCount int
 		outage, timeout       time.Duration
 	}{
-		"one reboots":    {rebootMember, 1, 1, 0, time.Minute},
-		"two reboot":     {rebootMember, 2, 1, 0, time.Minute},
-		"all reboot":     {rebootMember, selectScale(21, 201), 1, 0, time.Minute},
-		"two pause":      {pauseMember, 2, 1, 30 * time.Second, time.Minute},
-		"rolling reboot": {rebootMember, 1, 8, 0, time.Minute},
+		"one reboots":    {rebootMember, 1, 1, 0, 770 * time.Millisecond},
+		"two reboot":     {rebootMember, 2, 1, 0, 2570 * time.Millisecond},
+		"all reboot":     {rebootMember, selectScale(21, 201), 1, 0, 2500 * time.Millisecond},
+		"two pause":      {pauseMember, 2, 1, 30 * time.Second, 2640 * time.Millisecond},
+		"rolling reboot": {rebootMember, 1, 8, 0, 1010 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -56,7 +56,7 @@ func ProveConflict(trust *protocol.TrustStore, first, second [][]byte) (*Evidenc
 	}
 	for _, a := range firstStatements {
 		for _, b := range secondStatements {
-			if a.ConflictsWith(&b.Statement) && a.Signers.Intersect(b.Signers).CountMembers() > 0 {
+			if a.FormsEvidenceWith(b) && a.Signers.Intersect(b.Signers).CountMembers() > 0 {
 				return NewEvidence(branches.ListStores(a.MemberSetHash)[0], protocol.NewEvidence(a, b))
 			}
 		}

@@ -208,8 +208,9 @@ func TestRoundCertificatesKeepOrderAndWindow(t *testing.T) {
 	a := openArchive(t, directory, getTestOptions())
 	expected := []*protocol.SignedStatement{
 		buildRoundCertificate(protocol.TypePrepare, 4095), buildRoundCertificate(protocol.TypeSkip, 4095), buildRoundCertificate(protocol.TypeCommit, 4096),
+		buildRoundCertificate(protocol.TypeAbstain, 4097),
 	}
-	for _, index := range []int{2, 1, 0, 0} {
+	for _, index := range []int{3, 2, 1, 0, 0} {
 		require.NoError(t, a.PutRoundCertificate(1, expected[index]))
 	}
 	conflicting := *expected[0]

@@ -118,7 +118,7 @@ func (c chain) requirePath(t testing.TB, a *Archive, batch, treeSize uint64) {
 
 func buildRoundCertificate(voteType protocol.StatementType, round uint64) *protocol.SignedStatement {
 	certificate := &protocol.SignedStatement{Statement: protocol.Statement{Type: voteType, Round: round}, Signers: protocol.NewBitmap(300, 1, 2, 3)}
-	if voteType != protocol.TypeSkip {
+	if !voteType.SkipsRound() {
 		certificate.HeaderHash = protocol.Hash{7}
 	}
 	return certificate
