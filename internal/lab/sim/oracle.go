@@ -179,6 +179,9 @@ func (o *oracle) checkStatement(p *process, statement protocol.Statement) {
 	isLogged := slices.Contains(past.statements[round], statement) || slices.Contains(p.observed.restored, statement)
 	isAllowed := past.isRolledBack && o.isFallbackDue(p) && (statement.Type == protocol.TypeSkip || statement.Type == protocol.TypeAbstain || isLogged)
 	isLastAbstention := statement.Type == protocol.TypeAbstain && o.voters[statement].CountMembers()+1 >= o.computeHonestThreshold(statement)
+	if p.isHonest() && p.signer.IsLost() && !isLastAbstention {
+		o.reportViolation(PropertyHorizon, "member=%d signed a %s with a lost log, expected only an abstention after a quorum of others", p.id, statement)
+	}
 	if p.isLogIncomplete && !p.isAtRisk && !isAllowed && !isLastAbstention && statement.Type != protocol.TypeSeal && round <= past.lostRound {
 		o.reportViolation(PropertyHorizon, "member=%d signed a %s, expected a round above lostRound=%d", p.id, statement, past.lostRound)
 	}
