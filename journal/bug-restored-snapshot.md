@@ -55,3 +55,5 @@ At `3f + 1` and `3f + 2` members, a rebooted member waits for its operator while
 
 `TestRestoredMemberWaitsForWitnessOfLostBatches` and `TestRestoredMemberDoesNotSkipRoundOfLostCommitVote` report a commit and a skip vote in one round without the fix.
 `TestOnlyRebootNeedsQuorumOfOthers` and `TestWitnessesConfirmLogForLaterRestarts` pin the cost, and `TestMarkerConfirmsOnlyLatestLog` the marker.
+
+[Abstentions](abstentions.md) have since closed the skip of an unwitnessed commit vote.

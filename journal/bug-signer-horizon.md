@@ -36,3 +36,5 @@ It now keeps them until the handovers arrive, and until then signs no report and
 After a kill of all of them and the loss of their markers, five of the six certified three more batches within 4.4 s.
 
 A healthy round costs nothing more. In a stall, a rebooted signer needs an upgraded node and `q` upgraded other members, or `recover`.
+
+[Abstentions](abstentions.md) have since closed the skip of an unwitnessed commit vote.

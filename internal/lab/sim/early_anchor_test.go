@@ -41,7 +41,7 @@ func TestAuditRefusesReplayedEarlyAnchor(t *testing.T) {
 		}
 		return false
 	}})
-	restoreVotes := dropMessages(s, "skip vote")
+	restoreVotes := dropMessages(s, "skip vote", "abstain vote")
 	s.runFor(2 * s.getPeriod())
 
 	parent := s.oracle.chain[s.oracle.getCommittedCount()].header

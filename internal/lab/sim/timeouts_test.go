@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -30,8 +31,10 @@ func delayMessages(s *Simulation, delays map[string]time.Duration) {
 }
 
 // dropMessages drops all messages of one kind until remove is called.
-func dropMessages(s *Simulation, kind string) (remove func()) {
-	return s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool { return getMessageKind(message) == kind }})
+func dropMessages(s *Simulation, kinds ...string) (remove func()) {
+	return s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool {
+		return slices.Contains(kinds, getMessageKind(message))
+	}})
 }
 
 // The prepare certificate takes 330 ms, just under the skip timeout.
