@@ -20,7 +20,9 @@ import (
 	"laketon.example/laketon/internal/consensus/recovery"
 	"laketon.example/laketon/internal/consensus/safety"
 	"laketon.example/laketon/internal/consensus/voter"
+	"laketon.example/laketon/internal/pause"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/restart"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
 )
@@ -41,9 +43,6 @@ type (
 
 // MaxStampCutCount is the number of latest cuts of one batch to which a stamp path may belong.
 const MaxStampCutCount = payload.MaxStampCutCount
-
-// minPauseLimit is the shortest pause after which a member recovers again.
-const minPauseLimit = 5 * time.Second
 
 // Config holds what an engine needs for its whole life.
 type Config struct {
@@ -90,6 +89,7 @@ type Engine struct {
 	// lacksLatestKeys is set if the latest trusted member set lists keys for this member that the node lacks. Its peers then refuse its links.
 	lacksLatestKeys bool
 	minSetNumber    uint32
+	pauses          pause.Detector
 }
 
 // New returns an engine at the genesis. The caller supplies stored state through
@@ -110,22 +110,29 @@ func New(config Config, now Instant) *Engine {
 	e.intake, e.requester = catchup.NewIntake(m, e.pacemaker, e.acceptReceived), catchup.NewRequester(m, e.topology)
 	e.distributor = distributor{member: m, sender: e.sender, topology: e.topology, coordinator: e.coordinator}
 	e.startSet()
+	e.pauses = pause.NewDetector(now.Monotonic, e.getPauseLimit())
 	e.startAttempt(true, true)
 	e.recovery.StartRecovery()
 	return e
 }
 
-// GetPauseLimit returns the interval between calls beyond which the engine assumes that its process was paused.
-func (e *Engine) GetPauseLimit() time.Duration {
-	return max(minPauseLimit, e.member.ScalePeriod(2*catchup.StatusInterval))
+// GetPauseDetector returns a copy of the detector by which the engine decides that it must recover again.
+func (e *Engine) GetPauseDetector() pause.Detector { return e.pauses }
+
+// getPauseLimit covers two intervals between the calls of an idle engine.
+func (e *Engine) getPauseLimit() time.Duration {
+	return max(restart.PauseLimit, e.member.ScalePeriod(2*catchup.StatusInterval))
 }
 
 // setTime treats a step of the wall clock like a pause, because a restored snapshot of a machine shows only that.
 func (e *Engine) setTime(now Instant) {
-	if previous := e.member.Now; now != previous {
-		if e.member.Now = now; e.voter.Clock.ReadClocks(now) || now.Monotonic-previous.Monotonic > e.GetPauseLimit() {
-			e.recovery.StartRecovery()
-		}
+	if now == e.member.Now {
+		return
+	}
+	e.member.Now, e.pauses.Limit = now, e.getPauseLimit()
+	hasStepped, wasPaused := e.voter.Clock.ReadClocks(now), e.pauses.RecordIteration(now.Monotonic)
+	if hasStepped || wasPaused {
+		e.recovery.StartRecovery()
 	}
 }
 

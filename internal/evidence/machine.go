@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/pause"
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -67,6 +68,7 @@ type Statistics struct {
 type Machine struct {
 	*environment
 	tickStartedAt time.Duration
+	pauses        pause.Detector
 
 	// Each part refers only to earlier ones, apart from the three callbacks that New sets.
 	chain      *chainView
@@ -86,7 +88,7 @@ type Machine struct {
 // New returns a machine without proofs.
 func New(config Config) *Machine {
 	env := &environment{config: config}
-	m := &Machine{environment: env, tickStartedAt: -minTickInterval}
+	m := &Machine{environment: env, tickStartedAt: -minTickInterval, pauses: pause.NewDetector(0, catchUpTimeout)}
 	m.chain = &chainView{environment: env, stored: make(map[subject][]*record)}
 	m.store = newStore(env, m.chain)
 	m.proofs = &proofTable{environment: env, chain: m.chain, proved: make(map[uint32]protocol.Bitmap)}
@@ -158,7 +160,8 @@ func (m *Machine) GetStatistics() Statistics {
 
 func (m *Machine) startTick() {
 	// A process that was paused has learned no header meanwhile, whatever its links.
-	if m.now >= m.tickStartedAt+catchUpTimeout {
+	wasPaused := m.pauses.RecordIteration(m.now)
+	if wasPaused {
 		m.chain.changedAt = m.now
 	}
 	m.tickCount, m.tickStartedAt = m.tickCount+1, m.now

@@ -209,7 +209,7 @@ func (loop *votingLoop) publishStatus(now consensus.Instant, isIsolated bool) {
 	if state == previous.LoopState && now.Monotonic < previous.TakenAt+snapshotLifetime {
 		return
 	}
-	snapshot := &health.Snapshot{LoopState: state, PeerCount: loop.links.CountPeers(), TakenAt: now.Monotonic, PauseLimit: loop.Engine.GetPauseLimit()}
+	snapshot := &health.Snapshot{LoopState: state, PeerCount: loop.links.CountPeers(), TakenAt: now.Monotonic, Pauses: loop.Engine.GetPauseDetector()}
 	snapshot.ClockOffset, snapshot.IsClockWrong = loop.services.clockMonitor.CheckClock(now)
 	loop.status.StoreSnapshot(snapshot)
 	last, current := loop.reportedStatus, loop.status.GetStatus()

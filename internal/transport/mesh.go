@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"laketon.example/laketon/internal/admission"
+	"laketon.example/laketon/internal/pause"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -107,7 +108,7 @@ func NewMesh(config Config) (*Mesh, error) {
 	m.lifetime, m.cancel = context.WithCancel(context.Background())
 	m.identity.Store(local)
 	m.peers.Store(&map[PeerID]*peerState{})
-	m.monitor.inspectedAt.Store(int64(config.ReadClock()))
+	m.monitor.pauses.Store(new(pause.NewDetector(config.ReadClock(), minPauseDuration)))
 	m.datagrams.mesh = m
 	if err := m.datagrams.openSockets(); err != nil {
 		config.Logger.Error("datagrams are unavailable, so all messages use TLS", "error", err)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/pause"
 )
 
 const (
@@ -40,27 +41,22 @@ type linkActivity struct {
 
 // linkMonitor inspects the links that have sent lately, or wait for something. An idle link costs nothing.
 type linkMonitor struct {
-	// inspectedAt and backlogEndsAt are readings of Config.ReadClock.
-	inspectedAt, backlogEndsAt atomic.Int64
+	// pauses takes readings of Config.ReadClock. The monitor's goroutine replaces it, and the links' readers load it.
+	pauses atomic.Pointer[pause.Detector]
 
 	mutex   sync.Mutex
 	watched []*link
 }
 
-func (monitor *linkMonitor) isOverdue(now time.Duration) bool {
-	return now-time.Duration(monitor.inspectedAt.Load()) >= minPauseDuration
-}
-
 func (monitor *linkMonitor) recordInspection(now time.Duration) {
-	if monitor.isOverdue(now) {
-		monitor.backlogEndsAt.Store(int64(now + backlogDuration))
-	}
-	monitor.inspectedAt.Store(int64(now))
+	pauses := *monitor.pauses.Load()
+	pauses.RecordIteration(now)
+	monitor.pauses.Store(&pauses)
 }
 
 // mayHaveBacklog reports whether this process was lately paused, so that honest peers' frames arrive in a burst.
 func (monitor *linkMonitor) mayHaveBacklog(now time.Duration) bool {
-	return monitor.isOverdue(now) || now < time.Duration(monitor.backlogEndsAt.Load())
+	return monitor.pauses.Load().WasPausedWithin(now, backlogDuration)
 }
 
 // watchLink schedules one inspection of l.

@@ -7,6 +7,7 @@ import (
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/consensus"
 	"laketon.example/laketon/internal/freshness"
+	"laketon.example/laketon/internal/pause"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
@@ -50,9 +51,10 @@ type Snapshot struct {
 	PeerCount    int
 	ClockOffset  time.Duration
 	IsClockWrong bool
-	// TakenAt is a monotonic time. A snapshot that is older than PauseLimit
-	// dates from before a pause that the engine has not yet noticed.
-	TakenAt, PauseLimit time.Duration
+	// TakenAt is a monotonic time.
+	TakenAt time.Duration
+	// Pauses is a copy of the engine's detector, so it shows a pause before the engine has run again.
+	Pauses pause.Detector
 }
 
 // conditions holds everything that a member's status depends on.

@@ -40,7 +40,7 @@ type Board struct {
 
 func NewBoard(self protocol.MemberID, clock *core.Clock, engine *consensus.Engine, tracker *freshness.Tracker) *Board {
 	board := &Board{self: self, Clock: clock, Freshness: tracker}
-	board.snapshot.Store(&Snapshot{LoopState: LoopState{Status: engine.GetStatus()}, PauseLimit: engine.GetPauseLimit()})
+	board.snapshot.Store(&Snapshot{LoopState: LoopState{Status: engine.GetStatus()}, Pauses: engine.GetPauseDetector()})
 	return board
 }
 
@@ -60,7 +60,7 @@ func (board *Board) readConditions() conditions {
 	snapshot, now := board.GetSnapshot(), board.Clock.ReadMonotonic()
 	return conditions{
 		Snapshot: *snapshot, self: board.self, freshness: state, lastTimelyBatch: board.Freshness.GetLastTimelyBatch(),
-		isPaused:              now-snapshot.TakenAt > snapshot.PauseLimit,
+		isPaused:              snapshot.Pauses.IsPaused(now),
 		isVoteLogFull:         board.IsVoteLogFull.Load() || board.isProofWriteFailing.Load(),
 		isVoteLogSlow:         board.isVoteLogSlow(now) || board.isProofWriteSlow.Load(),
 		areSignerKeysMissing:  board.AreSignerKeysMissing.Load(),

@@ -14,6 +14,7 @@ import (
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/consensus/safety"
 	"laketon.example/laketon/internal/consensus/voter"
+	"laketon.example/laketon/internal/pause"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/restart"
@@ -57,6 +58,7 @@ type Guard struct {
 	haltCause error
 	now       local.Instant
 	clock     voter.ClockGuard
+	pauses    pause.Detector
 	restart   restartState
 	// prepared is the latest prepare certificate on which the guard left a round.
 	prepared *safety.AcceptedCertificate
@@ -71,6 +73,7 @@ type Guard struct {
 func New(config Config) (*Guard, error) {
 	g := &Guard{config: config, now: config.ReadClocks(), state: safety.NewState(config.Keyring.trust, func(protocol.Hash) *protocol.Verifier { return nil })}
 	g.clock, g.restart.probe.ProcessID = voter.NewClockGuard(g.now), drawUint64()
+	g.pauses = pause.NewDetector(g.now.Monotonic, restart.PauseLimit)
 	g.forgetHorizon()
 	if err := g.restoreChain(config.Checkpoint); err != nil {
 		return nil, err

@@ -51,8 +51,9 @@ func drawUint64() uint64 { return binary.BigEndian.Uint64(new(drawHash())[:]) }
 // ReadClocks must be called about once a second. After a pause or a step of the wall clock, which is
 // all that a restored snapshot of a machine shows, the guard needs a new horizon.
 func (g *Guard) ReadClocks() {
-	previous := g.now
-	if g.now = g.config.ReadClocks(); g.clock.ReadClocks(g.now) || g.now.Monotonic-previous.Monotonic > restart.PauseLimit {
+	g.now = g.config.ReadClocks()
+	hasStepped, wasPaused := g.clock.ReadClocks(g.now), g.pauses.RecordIteration(g.now.Monotonic)
+	if hasStepped || wasPaused {
 		g.forgetHorizon()
 	}
 }
