@@ -4,6 +4,7 @@ package backoff
 import "time"
 
 // DoubleDelay returns twice delay, within minDelay and maxDelay. If those conflict, maxDelay applies.
-func DoubleDelay(delay, minDelay, maxDelay time.Duration) time.Duration {
+// A float64 is a number of periods.
+func DoubleDelay[Delay time.Duration | float64](delay, minDelay, maxDelay Delay) Delay {
 	return min(max(2*delay, minDelay), maxDelay)
 }

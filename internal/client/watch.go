@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"laketon.example/laketon/internal/backoff"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/sse"
@@ -118,7 +119,7 @@ func (client *Client) Watch(ctx context.Context, options WatchOptions, handleEve
 			if err := sleepUntil(ctx, time.Now().Add(retryDelay/2+rand.N(retryDelay))); err != nil {
 				return err
 			}
-			retryDelay = min(2*retryDelay, maxRetryDelay)
+			retryDelay = backoff.DoubleDelay(retryDelay, minRetryDelay, maxRetryDelay)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/backoff"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/wire"
@@ -114,7 +115,8 @@ func (r *directoryRequester) advanceRepair() {
 		r.followContact(unlinked, hasQuorum)
 		return
 	}
-	if r.repairInterval = min(2*r.repairInterval, maxRepairInterval); r.config.Self == NoMember || !hasQuorum && r.discovery.isSearching() {
+	r.repairInterval = backoff.DoubleDelay(r.repairInterval, 0, maxRepairInterval)
+	if r.config.Self == NoMember || !hasQuorum && r.discovery.isSearching() {
 		r.repairInterval = min(r.repairInterval, maxJoinInterval)
 	}
 	r.repairedAt, r.nextRepairAt = r.now.Monotonic, r.scheduleAfter(r.repairInterval)

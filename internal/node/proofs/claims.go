@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"laketon.example/laketon/internal/backoff"
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/evidence"
 	"laketon.example/laketon/internal/protocol"
@@ -53,7 +54,7 @@ func computeClaimsBackoff(interval, maxInterval time.Duration, err error) time.D
 	if errors.Is(err, errClaimsQueryRefused) {
 		maxInterval = maxTransferInterval
 	}
-	return min(2*interval, maxInterval, maxTransferInterval)
+	return backoff.DoubleDelay(interval, 0, min(maxInterval, maxTransferInterval))
 }
 
 // countRecentLeavers counts the members that left at a handover within protocol.RetentionTime before nowUnixMillis.
