@@ -106,7 +106,7 @@ type configFile struct {
 	AllowsCleartextToken bool     `toml:"api_allow_cleartext_token" comment:"Accept the bearer token without TLS from other machines. Anyone who can read that traffic can then\nseal this member's batches: set it only behind a TLS proxy on a private link."`
 	LogLevel             string   `toml:"log_level" comment:"One of debug, info, warn and error. The log goes to standard error."`
 
-	// A new file omits the keys below, so that an earlier release can read it.
+	// The keys below are optional, and a new file omits them.
 	EvidenceMaxBytes        *int64 `toml:"evidence_max_bytes,omitempty"`
 	LogFormat               string `toml:"log_format,omitempty"`
 	PrivilegedListenAddress string `toml:"privileged_listen_address,omitempty"`

@@ -62,7 +62,8 @@ type scheduler struct {
 	// cost is that of the current step so far.
 	cost time.Duration
 	// readyAt is when the peak rate allows more work.
-	readyAt time.Duration
+	readyAt   time.Duration
+	peakPacer admission.Pacer
 }
 
 func newQuota(trust *protocol.TrustStore) *admission.Quota {
@@ -127,7 +128,8 @@ func (s *scheduler) runJobs(now time.Duration, memberCount int) {
 	if now >= s.readyAt {
 		share := peakShare * float64(max(baseMemberCount, memberCount)) / baseMemberCount
 		cost := s.runQueue(&s.unmetered) + s.runQueue(&s.metered)
-		s.readyAt = max(s.readyAt, now-time.Duration(float64(peakBurst)/share)) + time.Duration(float64(cost)/share)
+		s.peakPacer.ChargeCost(now, time.Duration(float64(cost)/share))
+		s.readyAt = now + s.peakPacer.GetBacklog(now) - time.Duration(float64(peakBurst)/share)
 	}
 }
 

@@ -89,8 +89,8 @@ type Actions struct {
 type peer struct {
 	id       protocol.MemberID
 	isLinked bool
-	// servedUntil advances with each byte that the peer is sent on request.
-	servedUntil time.Duration
+	// responsePacer is charged for each byte that the peer is sent on request.
+	responsePacer admission.Pacer
 	// claimedSet is the peer's latest claim of a member set number that has not been followed up.
 	claimedSet uint32
 	// nextComparisonAt limits the comparisons of handovers that the peer can start.

@@ -86,11 +86,11 @@ func (s *sharedState) markOffender(entry *peer) {
 
 // serveResponse sends the result of buildBodies unless recipient is over a period ahead of its budget.
 func (s *sharedState) serveResponse(recipient *peer, buildBodies func() []wire.Body) {
-	if s.now.Monotonic+s.scalePeriod(1) < recipient.servedUntil {
+	if recipient.responsePacer.GetBacklog(s.now.Monotonic) > s.scalePeriod(1) {
 		return
 	}
 	for _, body := range buildBodies() {
-		recipient.servedUntil = max(recipient.servedUntil, s.now.Monotonic) + s.scalePeriod(float64(len(codec.Encode(body)))/servedBytesPerPeriod)
+		recipient.responsePacer.ChargeCost(s.now.Monotonic, s.scalePeriod(float64(len(codec.Encode(body)))/servedBytesPerPeriod))
 		s.actions.sendMessage(body, recipient.id)
 	}
 }

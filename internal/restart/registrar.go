@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -65,8 +66,8 @@ type registration struct {
 	// refused is the latest request that the owner's link has kept from a reply, and refusedAt the time of the first one with its nonce.
 	refused   *Claim
 	refusedAt time.Duration
-	// changedUntil advances by changeInterval with each change of the record.
-	changedUntil time.Duration
+	// changePacer is charged changeInterval for each change of the record.
+	changePacer admission.Pacer
 }
 
 // Registrar decides which requests and announcements of other members reach the records, and when. It is not safe for concurrent use.
@@ -164,7 +165,7 @@ func (r *Registrar) GetDeadline() (deadline time.Duration, isSet bool) {
 func (r *Registrar) TakeBatch(now time.Duration) (batch *Batch, refusals []Response) {
 	batch = new(Batch)
 	for _, entry := range r.waiting {
-		if entry.changedUntil > now+changeInterval || len(batch.claims) == MaxBatchSize {
+		if entry.changePacer.GetBacklog(now) > changeInterval || len(batch.claims) == MaxBatchSize {
 			continue
 		}
 		claim := entry.queue[0]
@@ -210,7 +211,8 @@ func (r *Registrar) FinishBatch(now time.Duration, batch *Batch) (responses []Re
 	for index, claim := range batch.claims {
 		entry, outcome := r.members[claim.Member], batch.Outcomes[index]
 		if outcome.IsChanged {
-			entry.changedUntil, r.nextBatchAt = max(entry.changedUntil, now)+changeInterval, now+syncInterval
+			entry.changePacer.ChargeCost(now, changeInterval)
+			r.nextBatchAt = now + syncInterval
 			entry.ownerID, entry.ownerNonce, entry.refused = 0, 0, nil
 		}
 		status := wire.NonceStatus{LogNonce: claim.LogNonce, IsMatch: outcome.IsMatch}

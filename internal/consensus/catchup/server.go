@@ -3,6 +3,7 @@ package catchup
 import (
 	"time"
 
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/consensus/safety"
 	"laketon.example/laketon/internal/wire"
@@ -22,8 +23,8 @@ const (
 // StatusInterval is the longest time, in periods, between two status messages.
 const StatusInterval = 2
 
-// usage advances with each request that is answered, and with each certificate that is sent.
-type usage struct{ requestedUntil, servedUntil time.Duration }
+// usage is charged for each request that is answered, and for each certificate that is sent.
+type usage struct{ requests, certificates admission.Pacer }
 
 // Server answers peers that are behind.
 type Server struct {
@@ -39,17 +40,17 @@ func NewServer(member *local.Member) *Server { return &Server{member: member} }
 func (s *Server) AdmitRequest(sender *local.Peer) bool {
 	m, used := s.member, s.usages.GetState(sender)
 	cost := m.ScalePeriod(float64(len(m.Members)) / requestRate)
-	if used.requestedUntil >= m.Now.Monotonic+max(m.ScalePeriod(1), minRequestBurst*cost) || m.IsOffender(sender) {
+	if used.requests.GetBacklog(m.Now.Monotonic) >= max(m.ScalePeriod(1), minRequestBurst*cost) || m.IsOffender(sender) {
 		return false
 	}
-	used.requestedUntil = max(used.requestedUntil, m.Now.Monotonic) + cost
+	used.requests.ChargeCost(m.Now.Monotonic, cost)
 	return true
 }
 
 // HandleRequest sends the certificates that a peer at progress asks for, unless it has used up its share.
 func (s *Server) HandleRequest(sender *local.Peer, progress wire.Progress, request *wire.SyncRequest) {
 	m, used := s.member, s.usages.GetState(sender)
-	if used.servedUntil > m.Now.Monotonic+m.ScalePeriod(1) || !s.AdmitRequest(sender) {
+	if used.certificates.GetBacklog(m.Now.Monotonic) > m.ScalePeriod(1) || !s.AdmitRequest(sender) {
 		return
 	}
 	chain, fromRound := m.BuildCommits(request.AfterBatch), progress.Round
@@ -60,7 +61,7 @@ func (s *Server) HandleRequest(sender *local.Peer, progress wire.Progress, reque
 	}
 	chain.Certificates = append(chain.Certificates, m.ListCertificates(fromRound, m.Round, maxSyncCertificateCount)...)
 	if count := len(chain.Commits) + len(chain.Certificates); count > 0 {
-		used.servedUntil = max(used.servedUntil, m.Now.Monotonic) + m.ScalePeriod(float64(count)/servedCertificateRate)
+		used.certificates.ChargeCost(m.Now.Monotonic, m.ScalePeriod(float64(count)/servedCertificateRate))
 		m.SendStream(chain, sender)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
@@ -27,7 +28,7 @@ type AuditServer struct {
 	requesters    protocol.Bitmap
 	pending       []*local.Peer
 	requestCounts local.PeerMap[int]
-	busyUntil     time.Duration
+	pacer         admission.Pacer
 }
 
 func (s *AuditServer) setResponse(response *wire.AuditResponse) {
@@ -55,10 +56,11 @@ func (s *AuditServer) HandleRequest(sender *local.Peer, request *wire.AuditReque
 
 // SendResponses sends the responses that are due as one message, because each message is encoded once.
 func (s *AuditServer) SendResponses() {
-	m, count := s.member, 0
-	for s.attempt == m.GetProgress() && count < len(s.pending) && (m.GetAttempt() > 1 || m.HasReached(s.busyUntil-auditBurst)) {
-		if count++; m.GetAttempt() == 1 {
-			s.busyUntil = max(s.busyUntil, m.Now.Monotonic) + time.Duration(len(s.response.Anchors))*time.Second/auditAnchorRate
+	m, now, count := s.member, s.member.Now.Monotonic, 0
+	for s.attempt == m.GetProgress() && count < len(s.pending) && (m.GetAttempt() > 1 || m.HasReached(now+s.pacer.GetBacklog(now)-auditBurst)) {
+		count++
+		if m.GetAttempt() == 1 {
+			s.pacer.ChargeCost(now, time.Duration(len(s.response.Anchors))*time.Second/auditAnchorRate)
 		}
 	}
 	if count > 0 {

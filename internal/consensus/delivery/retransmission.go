@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/wire"
 )
@@ -37,10 +38,9 @@ type transmission struct {
 
 // Sender sends one member's messages.
 type Sender struct {
-	member        *local.Member
-	transmissions []*transmission
-	// budgetSpentUntil holds when each peer's datagram budget is full again.
-	budgetSpentUntil local.PeerMap[time.Duration]
+	member         *local.Member
+	transmissions  []*transmission
+	datagramPacers local.PeerMap[admission.Pacer]
 }
 
 // NewSender returns the sender of member.
@@ -58,11 +58,11 @@ func (s *Sender) UsesDatagrams(peer *local.Peer) bool {
 // admitDatagram reports whether peer gets datagrams and has budget for another, and then charges for it.
 // Whatever the parameters and the outages, this member thus stays below the rate at which a peer expels it.
 func (s *Sender) admitDatagram(peer *local.Peer) bool {
-	now, spentUntil := s.member.Now.Monotonic, s.budgetSpentUntil.GetState(peer)
-	if !s.UsesDatagrams(peer) || *spentUntil >= now+datagramBurstDuration {
+	now, pacer := s.member.Now.Monotonic, s.datagramPacers.GetState(peer)
+	if !s.UsesDatagrams(peer) || pacer.GetBacklog(now) >= datagramBurstDuration {
 		return false
 	}
-	*spentUntil = max(*spentUntil, now) + time.Duration(float64(s.getInterval())/datagramsPerInterval)
+	pacer.ChargeCost(now, time.Duration(float64(s.getInterval())/datagramsPerInterval))
 	return true
 }
 

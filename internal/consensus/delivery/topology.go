@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/wire"
 )
@@ -40,7 +41,7 @@ type peerState struct {
 	servedEpoch, subscribedEpoch uint64
 	// pushUntil ends the peer's subscription to this member as its relay.
 	pushUntil    time.Duration
-	nextAnswerAt [answerKindCount]time.Duration
+	answerPacers [answerKindCount]admission.Pacer
 	// streamedAt holds when an answer last took the TLS link.
 	streamedAt [answerKindCount]time.Duration
 }
@@ -214,11 +215,11 @@ func (t *Topology) AdmitAnswer(peer *local.Peer, kind AnswerKind, sentAt time.Du
 	if !t.sender.UsesDatagrams(peer) || now < sentAt+peer.RoundTrip+interval/4 {
 		return false
 	}
-	nextAt := &t.peers.GetState(peer).nextAnswerAt[kind]
-	if now < *nextAt {
+	pacer := &t.peers.GetState(peer).answerPacers[kind]
+	// Jitter must not push every second retransmission out.
+	if pacer.GetBacklog(now) > interval/2 {
 		return false
 	}
-	// Jitter must not push every second retransmission out.
-	*nextAt = max(*nextAt, now-interval/2) + interval
+	pacer.ChargeCost(now, interval)
 	return true
 }
