@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"storage"},
 	{"transport"},
 	{"signer/guard", "signer/remote"},
-	{"replica", "audit", "feed"},
+	{"replica", "audit", "feed", "freshness"},
 	{"api", "client"},
 	{"node/core", "node/route"},
 	{"node/health", "node/lottery", "node/stamps", "node/trace", "node/turnout"},

@@ -12,7 +12,7 @@ import (
 )
 
 // stateMachines, with their subpackages, do no I/O, read no clock and start no goroutine, so that the simulator can replay them from a seed.
-var stateMachines = []string{"internal/consensus", "internal/restart", "internal/evidence", "internal/membership"}
+var stateMachines = []string{"internal/consensus", "internal/restart", "internal/evidence", "internal/membership", "internal/pause", "internal/backoff"}
 
 // allowedImports holds what state machines may import besides each other.
 var allowedImports = []string{
