@@ -1,20 +1,35 @@
-# Review of tests that changed after a failure
+# Review of the tests that changed since 24168be
 
-A model that wrote none of these changes checked whether each new test is as strict as the old one.
+A model that had written none of the changes compared each test declaration with its version at 24168be. Of 217 that differed, it read the 83 that had lost a number or an assertion, or belong to the lab.
+It also read the changes to scenarios, CI steps, promises and the checker. Removed tests were matched with their replacements by name, and only the eight named below were read.
 
-| Change | Verdict | Evidence |
+## Strictness restored
+
+| Test | What was lost | Now |
 | --- | --- | --- |
-| Oracle, combined seed 801 | The old check was wrong. | The member repeated its votes after 1,339 ms in a set with a period of 300 ms. Halving the product's delay causes 6 violations under either oracle. |
-| Oracle, combined seed 1784 | The old check was wrong, but the new one trusted the signer's list of logged votes. | The kill came 0.5 ms after the member's proposal. `checkRestoredVotes` now compares that list with the bytes on disk, and reports a signer that invents a vote. |
-| `keepKeyDirectory` | Weaker; repaired. | Peers that send no proof to a restarted member caused 61 violations in 300 seeds before it, and none after it. `dropReplicatedProofs` keeps a proof only at its last holder: 52 violations, and seed 4565 passes. |
-| Four parallel tests in `signer/remote` | Read only. | No assertion or timeout changed, and a retry was removed. The tests do get less incidental load. No mutation was run. |
-| A liar's conflict goes to linked members | As strict by reading; not shown by mutation. | The transport drops a frame without a link, and the scenario still requires every liar to be accused. `evidence-once` passes at 22 members, but also does so without `RestoreRecord` at a start. That mutant was not run with the earlier liar. |
-| `ReportLostNamedSetOnce` | As strict. | It catches a report without links, no report and a repeated one. Another test covers a node that is linked from its start. |
-| `PruningNodeFetchesOnlyAuthenticFrontier` | As strict. | Its old text passes, and the new one catches an unchecked root and an unstored frontier. |
-| Disk faults skipped `overflow.log` | No verdict depended on it; repaired. | At 12 members `disk-faults` passes with and without the hook, as at 4b3e426. `signer-outage` misses its limit with and without it (82.5% at the slow members), and passes at 4b3e426. `node.NodeDeliversNoBatchWhileArchiveAndOverflowLogFailToSync` fails without the hook. |
-| Expired timers in the client | Tests added. | `client.ElapsedTimeoutCreatesNoExpiredTimer` and `ZeroHedgeDelayCreatesNoExpiredTimer` fail without the fix. They force the cause, not the crash. |
-| Reproduction of the stranded conflict | The bug is gone. | It waited for a stall to pass the lease, which no longer happens. With a paused holder instead, 4b3e426 had no proof after 40 s, and today's code had three after 0.1 s, in one run each. |
-| `RecoveredNodesContinueAfterArchiveWithoutCheckpoint` | The old assertion was wrong, but the new test did not check the status's batch. | It now allows one withheld batch, and waits for the status to reach the last. It passes with syncs of 200 ms, and fails if a start ignores the archive. |
+| `sim.ProvedEquivocatorsLoseMostLinksAndStillFollowTheChain` | The limit rose from 54 to 65 of 108 links. | 54 again; the added limit on the sum stays. The counts are 37 to 53, of which 24 to 34 are drawn exemptions, so the margin is thin. Ending the exemptions left 25 to 39 links after 10 s, so a binomial bound alone does not describe them. |
+| `evidence.ProofFloodCostsOneProofForEachSender` | Only unsolicited pages were still tested. | `PolledProofFloodCostsOneProofForEachSender` requires the same 4 checks. |
+| `evidence.CertificateFloodIsBoundedAndDisplacesNoOtherSender` | The limit on archive reads doubled to 2,000. | At most 1,000, one for each round. It was below 1,000 while the rate dropped certificates. |
+| `consensus.RecoveringMemberVotesForNoHeaderUpToHorizon` | Abstentions alone would have passed. | The first vote must be a skip vote. |
+| `proofs.NodeThatCannotStoreAProofIsNotVoting`, `health.TimeInSigningQueueCountsAsSlowWrite` | After the split of `node`, neither reached the status. | `health.WriteFaultsAndPauseReachConditions` connects them to `StatusFollowsConditions`. |
+| `sim.LyingCoordinatorsLeaveNoStretchedTimeouts` | It rightly spares an honest coordinator, but could then kill nobody. | It requires a killed liar. Its limits are unchanged. |
 
-A recovery that allows every statement type below its horizon, not only skips, passed the sampled seeds and directed tests under both oracles.
-It passed the engine's unit tests too. `consensus.RecoveringMemberSignsOnlySkipVotesUpToHorizon` and `RecoveringMemberVotesForNoHeaderUpToHorizon` now fail with it, on an anchor and on a prepare vote.
+## Weaker, because the product is
+
+| Test | Change |
+| --- | --- |
+| `sim.BareQuorumResumesAfterPauseAndRestart` | An abandoned move needs `recover`. That is the cost of [log nonces](log-nonces.md). The pause and the restart are unchanged. |
+| `guard.MemberAdmittedSinceStartNeedsOneReportLess` | Removed with its unsafe rule. `JoiningSignerRestartsInBareQuorum` requires the refusal that its other cases did, and progress only for a signer that ran before the handover. |
+| `freshness.KnownIssueLongRoundTripMakesCurrentNodeStale` | The former control, a round trip of 1.2 s, now reproduces the issue. The known issues say so. |
+| `evidence.CertificateFloodIsBoundedAndDisplacesNoOtherSender`, `GossipFarFromTheRoundIsLimited`, `ProposalIsForwardedToEveryNodeOnlyNearItsRound` | More records are allowed, because the table drops no delivered statement and has no expiry by rounds. |
+| `scenarios/hosts-combined.json` | A rolling restart replaces the rolling upgrade, at the same times, because the releases do not link. `.ci/steps/switch` covers the old data, but with 7 members and no liars. |
+| The promise on durable evidence | It no longer names a power loss, although `node.PreparedProposalSurvivesLossOfUnsyncedEvidence` remains. |
+
+## As strict
+
+- `adversary.maxSeedCount` rose from 200 to 1,000. It bounds a search for coverage, and every searched seed must pass the oracle.
+- `cli.joinWithRemoteSigner` stops a member, so that progress needs the joiner's votes. `evidence.UselessEntriesCostBoundedArchiveReads` has a lower upper limit.
+- `LaggingNodeReportsRecoveringAndCanVote` became rows of `health.StatusFollowsConditions`, with the same threshold. `ReceiptExcludesSkipVotesOfEarlierRounds` became the stricter `ReceiptDoesNotReplaceReports`.
+- `FailedSyncIsRepeatedWithItsWrite` and `FailedSyncStartsNewSegment` became `evidencetable.FailedCommitKeepsChangesUntilBacklogLimit`, which injects an error but drops no pages.
+- `EvidenceWriteWaitsForLoad` and `PassTickerKeepsItsRateInBusyAndIdleLoops` tested deleted mechanisms.
+- `evidence-flood` gained an expectation, and the operations step a switch. The checker's report changed only its writer.

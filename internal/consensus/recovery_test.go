@@ -306,6 +306,7 @@ func TestRecoveringMemberVotesForNoHeaderUpToHorizon(t *testing.T) {
 	m.deliverBody(status.Coordinator, &wire.Proposal{Statement: statement, Signature: network.SignStatement(statement, int(status.Coordinator)).Signature, Header: header})
 	m.runFor(4 * time.Second)
 	require.NotEmpty(t, m.signed)
+	require.Equal(t, protocol.TypeSkip, m.signed[0].Type, "an accepted risk permits a skip vote before any abstention")
 	for _, signed := range m.signed {
 		require.True(t, signed.Type.SkipsRound(), "signed a %s", signed)
 	}

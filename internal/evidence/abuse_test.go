@@ -123,6 +123,30 @@ func TestUnsolicitedProofsCostNoVerification(t *testing.T) {
 }
 
 // The faulty members claim every conflict without end, so that honest nodes exhaust their shared quotas before and after the heal.
+func TestPolledProofFloodCostsOneProofForEachSender(t *testing.T) {
+	c := newModelCluster(t, 7, 2)
+	node, forged := c.nodes[0], c.buildProof(0)
+	forged.First.Signers, forged.Second.Signers = protocol.NewBitmap(7, 6), protocol.NewBitmap(7, 6)
+	proofs, pageCounts := [2]protocol.Evidence{*forged, *c.buildProof(0)}, [2]int{}
+	c.onFaultyMemberFrame = func(sender protocol.MemberID, poller *testNode, frame *evidence.Frame) {
+		// A cursor with a gap requests another poll at once.
+		page := evidence.Page{Log: evidence.LogProofs, Cursor: evidence.Cursor{Gaps: []evidence.Gap{{End: 1}}}, Proofs: slices.Repeat(proofs[sender:sender+1], 10)}
+		if response := answerPolls(frame, page); poller == node && len(response.Pages) > 0 {
+			pageCounts[sender]++
+			for range 100 {
+				node.receiveFrame(sender, response)
+			}
+		}
+	}
+	node.setLinked(0, true)
+	node.setLinked(1, true)
+	c.runFor(proofTimeout)
+	require.Equal(t, 4, node.GetStatistics().CheckCount)
+	require.True(t, node.isOffender(0))
+	require.Greater(t, pageCounts[1], 1, "pages of duplicates")
+	require.Equal(t, []int{0}, node.listAccused())
+}
+
 func TestFalseClaimsDelayNoProofBeyondTheTimeout(t *testing.T) {
 	checkFalseClaims(t, 100)
 }

@@ -143,7 +143,7 @@ func TestCertificateFloodIsBoundedAndDisplacesNoOtherSender(t *testing.T) {
 		require.LessOrEqual(t, node.GetStatistics().RecordCount, recordCount+len(c.faultyMembers[1:])*chainLength, "one message exhausts the rate")
 		c.runFor(time.Second)
 	}
-	require.LessOrEqual(t, node.readCount, 2*chainLength)
+	require.LessOrEqual(t, node.readCount, chainLength, "one read for each round, whatever the number of senders")
 	require.Less(t, node.GetStatistics().CheckCount, secondCount*160)
 	c.restartNode(node)
 	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, round, 0), c.nodes[1])

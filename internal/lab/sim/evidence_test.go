@@ -71,12 +71,11 @@ func TestProvedEquivocatorsLoseMostLinksAndStillFollowTheChain(t *testing.T) {
 	require.Nil(t, s.violation)
 	expected := s.oracle.getCommittedCount() + 1
 	s.runFor(4 * time.Second)
-	// Each honest member exempts an equivocator at random, so that keeps 45 links on average, with a standard deviation of 5.
 	totalLinkCount := 0
 	for _, equivocator := range s.listMembers(func(m *member) bool { return m.isLiar }) {
 		linked := s.listMembers(func(m *member) bool { return !m.isLiar && !m.processes[0].hasExpelled(equivocator.id) })
 		totalLinkCount += len(linked)
-		require.Less(t, len(linked), 65)
+		require.Less(t, len(linked), (scenario.MemberCount-scenario.LiarCount)/2)
 		require.GreaterOrEqual(t, equivocator.processes[0].status.Batch, expected)
 	}
 	require.Less(t, totalLinkCount, 50*scenario.LiarCount)

@@ -70,6 +70,7 @@ func TestLyingCoordinatorsLeaveNoStretchedTimeouts(t *testing.T) {
 		}
 		s.runFor(s.getPeriod())
 	}
+	require.NotEmpty(t, s.listMembers(func(m *member) bool { return m.isLiar && len(m.processes) == 0 }), "no liar passed the role on")
 	s.runFor(32 * s.getPeriod())
 	s.network.getExtraDelay = nil
 	paused := s.getCoordinator()
