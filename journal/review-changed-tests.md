@@ -23,7 +23,7 @@ It also read the changes to scenarios, CI steps, promises and the checker. Remov
 | `freshness.KnownIssueLongRoundTripMakesCurrentNodeStale` | The former control, a round trip of 1.2 s, now reproduces the issue. The known issues say so. |
 | `evidence.CertificateFloodIsBoundedAndDisplacesNoOtherSender`, `GossipFarFromTheRoundIsLimited`, `ProposalIsForwardedToEveryNodeOnlyNearItsRound` | More records are allowed, because the table drops no delivered statement and has no expiry by rounds. |
 | `scenarios/hosts-combined.json` | A rolling restart replaces the rolling upgrade, at the same times, because the releases do not link. `.ci/steps/switch` covers the old data, but with 7 members and no liars. |
-| The promise on durable evidence | It no longer names a power loss, although `node.PreparedProposalSurvivesLossOfUnsyncedEvidence` remains. |
+| The promise on durable evidence | It no longer names a power loss. Only a proposal that the node votes for is synced at once; the sync of any other statement starts 2 s later. |
 
 ## As strict
 

@@ -13,7 +13,7 @@ import (
 
 func TestPendingAuditIsRequestedAgainOnNewLink(t *testing.T) {
 	network := testnet.New(4, 1, parameters)
-	m, certificates := startWithLostLog(t, network).upgradeLinks(), network.BuildChain(5, nil)
+	m, certificates := startWithLostLog(t, network).reportLinkPaths(), network.BuildChain(5, nil)
 	m.deliverReplies(true, 1, 2, 3)
 	m.runFor(1500 * time.Millisecond)
 	m.deliverChain(buildChain(certificates, 1, 4))

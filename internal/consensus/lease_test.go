@@ -33,7 +33,7 @@ func TestNodeSkipsWitnessedRoundsWithoutTimeout(t *testing.T) {
 		for id := range protocol.MemberID(3) {
 			m.engine.HandleLinkState(m.now, id+1, 1)
 		}
-		m.upgradeLinks().runFor(0)
+		m.reportLinkPaths().runFor(0)
 		skipRound()
 		m.engine.ResumeSigning(m.now, consensus.Lease{Probe: wire.Probe{Nonce: 1}, Horizon: &signer.Position{Round: 1}})
 		m.runFor(0)

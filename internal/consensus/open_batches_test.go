@@ -30,7 +30,7 @@ func TestIncompleteJumpWaitsForOpenBatches(t *testing.T) {
 // startWithoutDueBatch returns a voting member whose head is batch 4 and that lacks batch 3, and five batches.
 func startWithoutDueBatch(t *testing.T, isCoordinator bool) (*testMember, []*protocol.LeaderCertificate) {
 	network := testnet.New(4, 1, parameters)
-	m, certificates := startWithLostLog(t, network).upgradeLinks(), network.BuildChain(5, nil)
+	m, certificates := startWithLostLog(t, network).reportLinkPaths(), network.BuildChain(5, nil)
 	m.deliverReplies(true, 1, 2, 3)
 	m.deliverChain(buildChain(certificates, 4, 4))
 	m.runFor(time.Minute) // The first reading of the clock counts as a step, which no certified time confirms here.

@@ -274,10 +274,10 @@ func TestTimeoutAfterResentSkipVote(t *testing.T) {
 // An earlier process may have signed in any round up to the horizon, and a rolled-back vote log does not show that.
 func TestRecoveringMemberSignsOnlySkipVotesUpToHorizon(t *testing.T) {
 	network := testnet.New(4, 1, parameters)
-	m := startWithLostLog(t, network).upgradeLinks()
+	m := startWithLostLog(t, network).reportLinkPaths()
 	m.acceptRisk()
 	m.restartProcess()
-	m.upgradeLinks().deliverReplies(false, 1, 2, 3)
+	m.reportLinkPaths().deliverReplies(false, 1, 2, 3)
 	horizonRound := m.engine.GetStatus().Round + 1
 	for round := horizonRound - 1; round <= horizonRound+1; round++ {
 		m.runFor(4 * time.Second)
@@ -295,7 +295,7 @@ func TestRecoveringMemberVotesForNoHeaderUpToHorizon(t *testing.T) {
 	m, header := startWithLostLog(t, network), network.BuildChain(1, nil)[0].Header
 	m.acceptRisk()
 	m.restartProcess()
-	m.upgradeLinks().deliverReplies(false, 1, 2, 3)
+	m.reportLinkPaths().deliverReplies(false, 1, 2, 3)
 	m.runFor(4 * time.Second)
 	statement := protocol.Statement{Type: protocol.TypePrepare, MemberSetHash: header.MemberSetHash, Round: header.Round, HeaderHash: header.ComputeHash()}
 	m.deliverBody(1, &wire.Certificate{SignedStatement: *network.SignStatement(statement, 1, 2, 3), Header: &header})

@@ -21,7 +21,7 @@ func buildSeal(network *testnet.Network, certificate *protocol.LeaderCertificate
 	}
 }
 
-func (m *testMember) upgradeLinks() *testMember {
+func (m *testMember) reportLinkPaths() *testMember {
 	for id := range protocol.MemberID(4) {
 		m.engine.HandleLinkPath(m.now, id+1, wire.Path{})
 	}
@@ -40,7 +40,7 @@ func listSent[T wire.Body](actions consensus.Actions, recipient protocol.MemberI
 
 func TestOpenSealsAreOfferedOnEachNewLink(t *testing.T) {
 	network := testnet.New(4, 1, parameters)
-	m, certificates := startWithLostLog(t, network).upgradeLinks(), network.BuildChain(4, nil)
+	m, certificates := startWithLostLog(t, network).reportLinkPaths(), network.BuildChain(4, nil)
 	own, other := buildSeal(network, certificates[0]), buildSeal(network, certificates[1])
 	m.deliverChain(buildChain(certificates, 1, 2))
 	m.deliverBody(1, &wire.RelayedSeals{Seals: []wire.Seal{*own}})
@@ -59,7 +59,7 @@ func TestOpenSealsAreOfferedOnEachNewLink(t *testing.T) {
 
 func TestEarlySealsOfSeveralBatchesSurviveAFlood(t *testing.T) {
 	network := testnet.New(4, 1, parameters)
-	m, certificates := startWithLostLog(t, network).upgradeLinks(), network.BuildChain(2, nil)
+	m, certificates := startWithLostLog(t, network).reportLinkPaths(), network.BuildChain(2, nil)
 	m.deliverBody(2, &wire.RelayedSeals{Seals: []wire.Seal{*buildSeal(network, certificates[0]), *buildSeal(network, certificates[1])}})
 	for variant := range byte(100) {
 		forged := buildSeal(network, certificates[1])
@@ -75,7 +75,7 @@ func TestEarlySealsOfSeveralBatchesSurviveAFlood(t *testing.T) {
 
 func TestRelayOfAnotherHeadersSealIsNoOffender(t *testing.T) {
 	network := testnet.New(4, 1, parameters)
-	m, certificates := startWithLostLog(t, network).upgradeLinks(), network.BuildChain(2, nil)
+	m, certificates := startWithLostLog(t, network).reportLinkPaths(), network.BuildChain(2, nil)
 	m.deliverChain(buildChain(certificates, 1, 2))
 	forked := *certificates[1]
 	forked.Header.TimeUnixMillis++
@@ -85,7 +85,7 @@ func TestRelayOfAnotherHeadersSealIsNoOffender(t *testing.T) {
 
 func TestOpenSealsAreOfferedToJoiners(t *testing.T) {
 	m, certificates := startBeforeHandover(t)
-	m.upgradeLinks()
+	m.reportLinkPaths()
 	before, after := buildSeal(m.network, certificates[2]), buildSeal(m.network, certificates[3])
 	m.deliverChain(buildChain(certificates, 1, 3))
 	m.deliverBody(2, before)
@@ -111,7 +111,7 @@ func TestOldAnchorsCannotVoidSealInPostdatedFirstAttempt(t *testing.T) {
 func checkOmittedSeal(t *testing.T, parameters protocol.Parameters, minRound uint64) {
 	for _, anchorAge := range []time.Duration{0, time.Second} {
 		network := testnet.New(4, 1, parameters)
-		m, certificates := startWithLostLog(t, network).upgradeLinks(), network.BuildChain(5, nil)
+		m, certificates := startWithLostLog(t, network).reportLinkPaths(), network.BuildChain(5, nil)
 		verifier, header := network.Verifier, certificates[4].Header
 		m.deliverReplies(true, 1, 2, 3)
 		m.deliverChain(buildChain(certificates, 1, 4))
@@ -139,7 +139,7 @@ func checkOmittedSeal(t *testing.T, parameters protocol.Parameters, minRound uin
 func TestAuditOfFirstAttemptLimitsSpanOfAnchors(t *testing.T) {
 	for _, spanMillis := range []int64{375, 376} {
 		network := testnet.New(4, 1, parameters)
-		m, certificates := startWithLostLog(t, network).upgradeLinks(), network.BuildChain(5, nil)
+		m, certificates := startWithLostLog(t, network).reportLinkPaths(), network.BuildChain(5, nil)
 		m.deliverReplies(true, 1, 2, 3)
 		m.runFor(1500 * time.Millisecond)
 		m.deliverChain(buildChain(certificates, 1, 4))
