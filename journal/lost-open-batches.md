@@ -24,6 +24,8 @@ For the frontier, a file of its own would cost a sync at each checkpoint. Reader
 - A coordinator does not count an anchor whose seal is pending, and asks its sender. A faulty member thus loses only its own anchor.
 - The first version recomputed the frontier at each checkpoint with the usual read budget. Without the history file a checkpoint then made 3,161 reads, over
   the test's limit of 2,579. It now uses only cached nodes, and leaves the rest to the scrub.
+- Testing on real processes by another model found a fork, also at 24168be. One member had imported a history with a gap, and served the batches before that gap.
+  The other members then had a batch, stopped waiting for its reply, and certified the rest again. A member that is behind its own archive now serves nothing to a member without a batch.
 
 ## Result
 

@@ -37,6 +37,10 @@ func (e *Engine) routeMessage(sender *local.Peer, message *wire.Message) {
 		e.recovery.ReturnProbe(sender, body.Probe)
 		e.server.HandleStatus(sender, message.Progress, body, e.recovery.Probe)
 	case *wire.SyncRequest:
+		// After a restore, a member without a batch waits for everyone's reply. With part of the history, it would certify the rest again.
+		if body.AfterBatch == 0 && e.isBehindArchive() {
+			return
+		}
 		if e.server.HandleRequest(sender, message.Progress, body); body.IsSubscription {
 			e.topology.HandleRelaySubscription(sender)
 		}

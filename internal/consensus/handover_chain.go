@@ -2,9 +2,9 @@ package consensus
 
 import "laketon.example/laketon/internal/wire"
 
-// BuildHandoverChain returns what the next member set needs to continue from the head, or nil unless the head is a handover.
+// BuildHandoverChain returns what the next member set needs to continue from the head, or nil unless the latest stored batch is a handover.
 func (e *Engine) BuildHandoverChain() *wire.Chain {
-	if head := e.member.Head; !head.Verifier.IsHandover(head.Header) {
+	if head := e.member.Head; !head.Verifier.IsHandover(head.Header) || e.isBehindArchive() {
 		return nil
 	}
 	return e.member.BuildCommits(0)

@@ -49,8 +49,10 @@ type restoration struct {
 
 // restorationAttempt holds what the result of applyStoredCertificates depends on.
 type restorationAttempt struct {
-	latestSetNumber     uint32
-	headBatch           uint64
+	latestSetNumber uint32
+	headBatch       uint64
+	// runEndBatch grows when the back-fill closes the gap after the head.
+	runEndBatch         uint64
 	requiresOpenBatches bool
 }
 
@@ -114,7 +116,7 @@ func (e *Engine) applyStoredState() error {
 func (e *Engine) applyStoredCertificates() error {
 	m, r := e.member, &e.restoration
 	e.intake.AdvanceWait()
-	attempt := restorationAttempt{m.Trust.GetLatestVerifier().MemberSet.Number, m.Head.Header.Batch, m.RequiresOpenBatches}
+	attempt := restorationAttempt{m.Trust.GetLatestVerifier().MemberSet.Number, m.Head.Header.Batch, r.archive.FindRunEnd(m.Head.Header.Batch), m.RequiresOpenBatches}
 	if r.attemptedAt != nil && *r.attemptedAt == attempt {
 		return nil
 	}

@@ -63,3 +63,5 @@ func TestKnownIssueVoteInForgedSetBlocksRestoration(t *testing.T) {
 	require.False(t, isRestoring(false), "control: the logged member set is genuine")
 	knownissue.RequireReproduced(t, isRestoring(true))
 }
+
+func (emptyArchive) FindRunEnd(batch uint64) uint64 { return batch }

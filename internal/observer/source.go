@@ -113,7 +113,10 @@ func (s *source) runFollower(ctx context.Context) {
 		err := s.fetchLatest(ctx)
 		if err == nil {
 			// The first batch is already stored, so a source on another branch contradicts it.
-			err = s.streamBatches(ctx, max(1, s.store.getLatestBatch()), archive.MaxBatch, s.storeEvent)
+			err = s.streamBatches(ctx, max(1, s.store.getLatestBatch()), archive.MaxBatch, func(event client.Event) error {
+				defer s.fetchMissingHandover(ctx)
+				return s.storeEvent(event)
+			})
 		}
 		if s.reportError(ctx, err); s.latestBatch.Load() > previousBatch && !errors.Is(err, client.ErrInvalidAnswer) {
 			delay = 0
@@ -134,9 +137,7 @@ func (s *source) fetchLatest(ctx context.Context) error {
 		}
 	}
 	batchErr := s.fetchHighestBatch(ctx, min(status.Batch, archive.MaxBatch))
-	if latest := s.store.latest.Load(); latest != nil && lacksHandover(s.store.trust, &latest.Header) {
-		fetchHandovers(ctx, []*source{s})
-	}
+	s.fetchMissingHandover(ctx)
 	survey, err := s.client.SurveyEvidence(ctx)
 	if hasProblemType(err, document.ProblemCatchingUp) {
 		// A source refuses its list of accused members only if that is empty.
@@ -148,6 +149,13 @@ func (s *source) fetchLatest(ctx context.Context) error {
 		s.store.addProof(proof.GetDecoded())
 	}
 	return batchErr
+}
+
+// fetchMissingHandover fetches the member set to which the latest batch hands over. No later batch may follow, and a restore needs that set.
+func (s *source) fetchMissingHandover(ctx context.Context) {
+	if latest := s.store.latest.Load(); latest != nil && lacksHandover(s.store.trust, &latest.Header) {
+		fetchHandovers(ctx, []*source{s})
+	}
 }
 
 // fetchHighestBatch stores latestBatch, unless that is 0. If the source has lost it, it stores an earlier batch, and still fails.

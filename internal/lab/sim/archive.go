@@ -75,10 +75,15 @@ func (a *archive) FindRunEnd(batch uint64) uint64 {
 func (a *archive) ExtendFrontier(frontier protocol.Frontier, size uint64) (extended protocol.Frontier, isComplete bool, err error) {
 	for frontier.GetSize() < size {
 		index, isStored := a.findCommit(frontier.GetSize() + 1)
-		if !isStored {
+		_, hasChild := a.findCommit(frontier.GetSize() + 2)
+		switch {
+		case isStored:
+			frontier = frontier.AppendHeader(a.commits[index].Header.ComputeHash())
+		case hasChild:
+			frontier = frontier.AppendHeader(a.commits[index].Header.ParentHash)
+		default:
 			return frontier, false, nil
 		}
-		frontier = frontier.AppendHeader(a.commits[index].Header.ComputeHash())
 	}
 	return frontier, true, nil
 }
