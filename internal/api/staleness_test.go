@@ -149,6 +149,19 @@ func TestTimeRequestWaitsAsLongAsRequestedOnSlowNetwork(t *testing.T) {
 	})
 }
 
+func TestTimeRequestWithLongWaitOutlastsShorterOutage(t *testing.T) {
+	runWithStatus(t, isolatedStatus, func(t *testing.T, node *simulatedNode) {
+		assert.Contains(t, node.startGet("/v1/time")(), "no-quorum")
+		advanceClock(5 * time.Second)
+		assert.Contains(t, node.startGet("/v1/time?wait=4s")(), "no-quorum")
+		getResponse := node.startGet("/v1/time?wait=30s")
+		advanceClock(29 * time.Second)
+		require.Equal(t, "blocked", getResponse())
+		advanceClock(time.Second)
+		assert.Contains(t, getResponse(), "no-quorum")
+	})
+}
+
 func TestTimeRequestIsRefusedAtOnceInLongStall(t *testing.T) {
 	for expected, status := range map[string]api.NodeStatus{
 		"no-quorum.*clock_disagreement": {State: document.StateStalled, Reason: "clock_disagreement"},

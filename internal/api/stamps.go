@@ -262,7 +262,9 @@ func (server *Server) waitForInclusion(request admittedRequest, leaves []protoco
 	}
 	idleDuration := server.config.Feed.ReadClock().Monotonic - server.config.Feed.GetSnapshot().AdvancedAt
 	// The requests of the last timeout got no receipt, and nothing suggests that this one would.
-	if status.State != document.StateVoting && status.Reason != reasonNetworkDelay && idleDuration > max(timeout, server.getRequestTimeout()) {
+	isLongStall := status.State != document.StateVoting && status.Reason != reasonNetworkDelay && idleDuration > max(timeout, server.getRequestTimeout())
+	// Only a caller that has raised its wait prefers the end of an outage to another node.
+	if isLongStall || lacksQuorum(status) && timeout <= server.getRequestTimeout() {
 		return stamp.Request{}, explainMissingReceipt(status, status.Batch, timeout)
 	}
 	lease := server.stampAdmission.leaves.getValue(request.ctx).TryAcquireWithCallback(request.revoked.sendSignal, request.caller, int64(len(leaves)))
@@ -305,6 +307,10 @@ func (server *Server) getRequestTimeout() time.Duration {
 	return server.getParameters().GetStampTimeout()
 }
 
+func lacksQuorum(status NodeStatus) bool {
+	return status.State == document.StateStalled && status.Reason == reasonNoQuorum
+}
+
 // checkStampState refuses at once if waiting cannot succeed, so that the client can ask another node.
 func checkStampState(status NodeStatus) error {
 	switch {
@@ -314,8 +320,6 @@ func checkStampState(status NodeStatus) error {
 		return newProblem(document.ProblemCatchingUp, "reason=%q: the node has not yet learned the current batch from a quorum of its peers", status.Reason)
 	case status.State == document.StateHalted || status.Reason == reasonNotMember:
 		return newProblem(document.ProblemNotVoting, "state=%s reason=%q: the node takes no part in rounds", status.State, status.Reason)
-	case status.State == document.StateStalled && status.Reason == reasonNoQuorum:
-		return newProblem(document.ProblemNoQuorum, "reason=%q: round %d has no quorum at peerCount=%d", status.Reason, status.Round, status.PeerCount)
 	}
 	return nil
 }
@@ -326,6 +330,8 @@ func explainMissingReceipt(status NodeStatus, firstBatch uint64, timeout time.Du
 		return err
 	}
 	switch {
+	case lacksQuorum(status):
+		return newProblem(document.ProblemNoQuorum, "reason=%q: round %d has no quorum at peerCount=%d", status.Reason, status.Round, status.PeerCount)
 	// On a slow network, batches continue although most rounds fail.
 	case status.State == document.StateStalled && status.Batch == firstBatch && status.Reason != reasonNetworkDelay:
 		return newProblem(document.ProblemNoQuorum, "reason=%q: batch %d was not certified within %s", status.Reason, status.Batch+1, timeout)

@@ -63,8 +63,8 @@ type Status struct {
 	// IsCatchingUp is set while Batch may be far from the cluster's latest batch, or below one
 	// that this member delivered before a restart.
 	IsCatchingUp bool
-	// IsHeadBlocked is set while the member holds a certificate that it cannot follow without a batch or member set from a peer.
-	IsHeadBlocked bool
+	// IsAwaitingSet is set while the member holds a handover, but lacks the member set that it names.
+	IsAwaitingSet bool
 	// LeaderlessReason is set while the current round has outlasted its slot.
 	LeaderlessReason Reason
 }
@@ -79,7 +79,7 @@ func (e *Engine) GetStatus() Status {
 	status := Status{
 		State: StateVoting, SetNumber: m.Verifier.MemberSet.Number, Round: m.Round, Batch: m.Head.Header.Batch,
 		Coordinator: m.GetCoordinator(m.Round), IsCatchingUp: isBehind || e.recovery.MayLackDeliveredBatch(),
-		IsHeadBlocked: m.IsAwaitingSet || e.recovery.IsPendingRoundOpen(),
+		IsAwaitingSet: m.IsAwaitingSet,
 	}
 	if e.reportedAt == e.progress {
 		status.LeaderlessReason = e.findLeaderlessReason()

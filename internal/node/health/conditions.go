@@ -115,12 +115,13 @@ func (c *conditions) computeStatus() api.NodeStatus {
 		IsForked: reason == consensus.ReasonFork,
 	}
 	isOutsideRounds := state == consensus.StateHalted || reason == consensus.ReasonNotMember || reason == consensus.ReasonStandby
-	status.IsDetached = c.freshness.IsIdle && (isOutsideRounds || c.Delivery.IsStuck || c.IsHeadBlocked)
+	hasUnservedBatch := c.Batch > c.freshness.Batch
+	status.IsDetached = c.freshness.IsIdle && (isOutsideRounds || c.Delivery.IsStuck || c.IsAwaitingSet && !hasUnservedBatch)
 	switch {
 	case status.IsCurrent():
 		status.LeaderlessReason = string(c.LeaderlessReason)
 	// A node that receives old batches, or holds one that it has not delivered, knows that its round may be decided.
-	case !c.freshness.IsIdle || status.IsDetached || c.Batch > c.freshness.Batch || reason == consensus.ReasonNotStarted:
+	case !c.freshness.IsIdle || status.IsDetached || hasUnservedBatch || reason == consensus.ReasonNotStarted:
 	default:
 		status.LeaderlessReason = string(cmp.Or(c.LeaderlessReason, consensus.ReasonNoQuorum))
 	}
