@@ -1,8 +1,12 @@
 package node
 
 import (
+	"context"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,4 +25,11 @@ func TestWaitingNodeFollowsCleartextTokenSetting(t *testing.T) {
 		n.newWaitingServer().ServeHTTP(response, request)
 		require.Equal(t, expected, response.Code)
 	}
+}
+
+func TestWaitingNodeRestoresItsStateFiles(t *testing.T) {
+	n, path := newNode(new(config.Config), Environment{Logger: slog.New(slog.DiscardHandler)}), filepath.Join(t.TempDir(), "state")
+	require.NoError(t, n.stateFiles.WriteFile(path, nil, 0o600))
+	require.NoError(t, n.runSteps(n.addFileChecks(t.Context(), func(context.Context) error { return os.Remove(path) })))
+	require.FileExists(t, path)
 }

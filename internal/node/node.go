@@ -140,7 +140,7 @@ func Run(ctx context.Context, configuration *config.Config, environment Environm
 	n := newNode(configuration, environment)
 	return n.runSteps(
 		n.lockDirectories, n.credentials.loadFiles, n.startReloads, n.loadTrustStore, n.trackSetNumber,
-		func() error { return n.connectSigner(ctx) }, func() error { return n.loadOrAwaitIdentity(ctx) },
+		n.addFileChecks(ctx, n.connectSigner), n.addFileChecks(ctx, n.loadOrAwaitIdentity),
 		n.openSigner, n.openArchive, n.openOverflowLog, n.createFeed, n.createEngine, n.createServices, n.restoreEngine, n.openNetwork,
 		func() error { return n.runServices(ctx) },
 	)

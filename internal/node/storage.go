@@ -1,10 +1,12 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/consensus"
@@ -119,4 +121,16 @@ func AcceptRisk(configuration *config.Config, delivery *signer.RiskDelivery) err
 		}
 		return delivery.AcceptRisk(copies, n.config.VoteLogFile)
 	})
+}
+
+// addFileChecks returns a step that checks the state files during wait, which may last for days.
+func (n *node) addFileChecks(ctx context.Context, wait func(context.Context) error) func() error {
+	return func() error {
+		var checks sync.WaitGroup
+		defer checks.Wait()
+		checkContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		checks.Go(func() { n.stateFiles.RunChecks(checkContext) })
+		return wait(ctx)
+	}
 }
