@@ -19,6 +19,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 ## Restarts and signers
 
 - [The vote log](vote-log.md)
+- [Peers record a nonce of each vote log](log-nonces.md)
 - [Restart and liveness](restart-and-liveness.md)
 - [Abstentions](abstentions.md)
 - [Remote signer and hot standby](remote-signer.md)
@@ -100,3 +101,4 @@ Each entry has a problem, the options that were tried with their numbers, and th
 ## Structure of the code
 
 - [Layers of packages](package-layers.md)
+- [One pause detector, and library rate limiters](pause-and-rate-limits.md)
