@@ -107,7 +107,7 @@ func (r *Recovery) followLease() (isWaiting bool) {
 			r.takeHorizon()
 			r.maySkip = true
 		}
-		m.Actions.SignRequests, r.loggedVotes = append(m.Actions.SignRequests, r.loggedVotes...), nil
+		r.repeatLoggedVotes()
 		r.AdvanceRecovery()
 	}
 	return true

@@ -120,6 +120,16 @@ func (r *Recovery) RestoreStatement(request signer.Request) {
 	}
 }
 
+// repeatLoggedVotes requests, once, the logged votes above the floor.
+func (r *Recovery) repeatLoggedVotes() {
+	for _, request := range r.loggedVotes {
+		if !r.fence.IsCoveredByFloor(request.Position) {
+			r.member.Actions.SignRequests = append(r.member.Actions.SignRequests, request)
+		}
+	}
+	r.loggedVotes = nil
+}
+
 func (r *Recovery) isSigningAllowed() bool {
 	return r.member.HaltReason == "" && r.fence.HasHorizon() && r.member.Now.Monotonic >= r.startedAt+restart.ProbeDelay
 }
@@ -329,7 +339,7 @@ func (r *Recovery) AdvanceRecovery() {
 			r.takeHorizon()
 		}
 		if m.HaltReason == "" {
-			m.Actions.SignRequests, r.loggedVotes = append(m.Actions.SignRequests, r.loggedVotes...), nil
+			r.repeatLoggedVotes()
 		}
 	}
 	if r.needsReplies() {
