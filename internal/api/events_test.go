@@ -148,7 +148,11 @@ func TestStreamWithoutPositionOmitsCatchUp(t *testing.T) {
 	node.SetStatus(api.NodeStatus{})
 	node.PublishCertificates(chain[9])
 	// The stream starts at the batch that ended the catch-up, or the one after.
-	assert.Contains(t, listEvents(9, 10), <-events)
+	first := <-events
+	if first == `status: {"current":true,"batch":9}` || first == `status: {"current":true,"batch":10}` {
+		first = <-events
+	}
+	assert.Contains(t, listEvents(9, 10), first)
 }
 
 func TestStreamReportsOpenLeaderlessRounds(t *testing.T) {
@@ -188,15 +192,14 @@ func TestStreamResumedAheadOfNodeGetsNoDecidedRound(t *testing.T) {
 }
 
 func TestStreamWithholdsOpenRoundsUntilNodeIsCurrent(t *testing.T) {
-	parameters := protocol.GetDefaultParameters()
-	parameters.PeriodMillis = 20_000 // The stream of a node that is catching up ends after four periods.
-	node := apitest.StartNode(t, testnet.New(4, 1, parameters), api.Limits{})
+	node := apitest.StartNode(t, network, api.Limits{})
 	node.SetStatus(api.NodeStatus{IsCatchingUp: true})
 	node.PublishLeaderless(1, "no_quorum")
 	events := subscribeEvents(t, node, "?from_batch=1", "")
+	requireEvents(t, events, `status: {"current":false,"batch":0}`)
 	requireNoPendingEvent(t, node, events)
 	node.SetStatus(api.NodeStatus{})
-	requireEvents(t, events, "leaderless: round 1 leaderless final=false no_quorum")
+	requireEvents(t, events, "leaderless: round 1 leaderless final=false no_quorum", `status: {"current":true,"batch":0}`)
 }
 
 func TestStreamEndsOnForkAndShutdown(t *testing.T) {
