@@ -43,6 +43,15 @@ An anonymous upload could be verified and stored in its signer's quota. Anybody 
 and a leaver's 8,192 sums would cost each receiver 8 s of checks (computed). A signed upload is an ordinary relayed entry, and needs neither.
 An expected upload is not announced although it is late, because 300 receivers would each verify and announce all those sums.
 
+## Pages of forged proofs
+
+Once the flooding liar answered polls with full pages, `evidence-flood` at 31 members on 4 cores delayed the slot in which the flood began.
+Each forger cost each node a batch of up to 8 proofs before its expulsion. In alternating runs of 16 s, the p99 wait was 398, 249 and 217 ms
+with batches of 8, and 117, 110 and 102 ms with single proofs, against 76 to 94 ms before the flood.
+Single proofs cost a storm up to 16 checks instead of 9. A peer's batch is therefore as large as its count of valid proofs, which adds about 3 checks for each peer.
+In full runs, whose flood begins with a round, that lowered the p99 from 375, 312 and 261 ms to 188, 228 and 197 ms, against about 96 ms before the flood.
+Two of the last three still exceed the scenario's factor of 2. The likely cause, not measured, is that checks no longer wait for the end of a round on a shared host.
+
 ## Parts
 
 `Machine` had over 120 methods on shared state. It now connects twelve types of at most 20 methods. Three upward calls remain, as callbacks:

@@ -73,6 +73,8 @@ type peerState struct {
 	proofNoticeAt    time.Duration
 	// hasPolledProofs is set once a poll of LogProofs has arrived on this link.
 	hasPolledProofs bool
+	// validProofCount counts the new proofs that the peer has delivered.
+	validProofCount int
 
 	proofJob, exchangeJob job
 }

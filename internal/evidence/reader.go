@@ -130,7 +130,7 @@ func (reader *pageReader) readUnmetered(peer *peerState) (hasMore bool) {
 	return hasMore
 }
 
-// maxProofBatchSize bounds one step, and what an offender's one invalid batch costs.
+// maxProofBatchSize bounds one step.
 const maxProofBatchSize = 8
 
 // readProofs verifies together the first proofs of page that belong to one member set and each accuse another member.
@@ -138,7 +138,9 @@ func (reader *pageReader) readProofs(peer *peerState, page *Page) {
 	var batch []*protocol.Evidence
 	var verifier *protocol.Verifier
 	var covered protocol.Bitmap
-	for len(page.Proofs) > 0 && len(batch) < maxProofBatchSize && (verifier == nil || page.Proofs[0].First.MemberSetHash == verifier.MemberSetHash) {
+	// An offender's one invalid batch costs at most one proof, or as much as its valid proofs did.
+	earnedSize := max(1, peer.validProofCount)
+	for len(page.Proofs) > 0 && len(batch) < maxProofBatchSize && len(batch) < earnedSize && (verifier == nil || page.Proofs[0].First.MemberSetHash == verifier.MemberSetHash) {
 		proof := takeFirst(&page.Proofs)
 		reader.scheduler.cost += entryCost
 		if found := reader.findVerifier(peer, LogProofs, &proof.First); found != nil {
@@ -155,6 +157,7 @@ func (reader *pageReader) readProofs(peer *peerState, page *Page) {
 		reader.addOffender(peer.id)
 		return
 	}
+	peer.validProofCount += len(batch)
 	for _, proof := range batch {
 		reader.proofs.addProof(verifier, proof)
 	}

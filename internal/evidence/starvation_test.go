@@ -1,6 +1,7 @@
 package evidence_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -193,12 +194,15 @@ func TestInvalidLateVotesDoNotStopOtherWork(t *testing.T) {
 }
 
 func TestProofsOfOnePageAreVerifiedInBatches(t *testing.T) {
-	c := newModelCluster(t, 17, 16)
-	page := evidence.Page{Log: evidence.LogProofs}
-	for _, accused := range c.faultyMembers {
-		page.Proofs = append(page.Proofs, *c.buildProof(accused), *c.buildProof(accused))
+	// The batches have 1, 1, 2, 4 and then 8 proofs. Each costs one check, and one for each proof.
+	for accusedCount, batchCount := range map[int]int{16: 5, 32: 7} {
+		c := newModelCluster(t, accusedCount+1, accusedCount)
+		page := evidence.Page{Log: evidence.LogProofs}
+		for _, accused := range c.faultyMembers {
+			page.Proofs = append(page.Proofs, slices.Repeat([]protocol.Evidence{*c.buildProof(accused)}, 32/accusedCount)...)
+		}
+		c.servePage(0, c.nodes[0], page)
+		require.Equal(t, c.faultyMembers, c.nodes[0].listAccused())
+		require.Equal(t, accusedCount+batchCount, c.nodes[0].GetStatistics().CheckCount)
 	}
-	c.servePage(0, c.nodes[0], page)
-	require.Equal(t, c.faultyMembers, c.nodes[0].listAccused())
-	require.Equal(t, 2*(1+8), c.nodes[0].GetStatistics().CheckCount)
 }

@@ -76,6 +76,7 @@ var evidenceMutations = []struct{ name, fileName, format, original, testName str
 	{"poll of another process", "reader.go", forcedFalse, "page.PollNumber-reader.config.Session > reader.pollCount", "TestTwoProcessesOfOneMemberBothReadALog"},
 	{"rewind", "reader.go", forcedFalse, "log < LogDistantClaims && reader.chain.computeDistance(s) > 0", "TestNodeThatHasCaughtUpReadsTheClaimsAgain"},
 	{"proofs in batches", "reader.go", forcedTrue, "len(batch) < maxProofBatchSize", "TestProofsOfOnePageAreVerifiedInBatches"},
+	{"small first batches", "reader.go", forcedTrue, "len(batch) < earnedSize", "TestProofsOfOnePageAreVerifiedInBatches"},
 	{"redundant proofs", "reader.go", forcedTrue, "findFirst(accused.Subtract(covered)) >= 0", "TestProofsOfOnePageAreVerifiedInBatches"},
 	{"debt for useless answers", "reader.go", forcedFalse, "len(reader.proofs.held) == proofCount", "TestUselessEntriesCostBoundedArchiveReads"},
 	{"unread answers", "reader.go", forcedTrue, "(log == LogStatements || len(peer.conflicts.entries) < maxUnreadConflictCount)", "TestClaimsWaitWhileTheirAnswersAreUnread"},
