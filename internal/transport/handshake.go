@@ -31,21 +31,31 @@ const (
 	// maxHandshakeSize is about three times what a peer sends in its TLS handshake.
 	maxHandshakeSize = 6 << 10
 
-	alertAccessDenied tls.AlertError = 49
-	// deniedRedialInterval can be long, because a peer dials by itself when its penalty for this member ends.
+	alertAccessDenied          tls.AlertError = 49
+	alertNoApplicationProtocol tls.AlertError = 120
+	// deniedRedialInterval can be long, because a peer dials by itself when its penalty for this member ends, or when it starts another release.
 	deniedRedialInterval = 2 * time.Minute
 )
 
 // errReachabilityTest ends a connection on which nothing was sent, as from a load balancer or a peer's link monitor.
 var errReachabilityTest = errors.New("connection is a reachability test")
 
-// accessDeniedRecord is a fatal TLS alert (RFC 8446, section 6). It answers the preamble of an expelled peer.
+// accessDeniedRecord is a fatal TLS alert (RFC 8446, section 6). It answers an expelled peer, and one of another protocol.
 var accessDeniedRecord = []byte{21, 3, 3, 0, 2, 2, byte(alertAccessDenied)}
 
 func isAccessDenied(err error) bool {
 	// Outside QUIC, crypto/tls reports an alert in an unexported type.
 	operationErr, isOperationErr := errors.AsType[*net.OpError](err)
-	return isOperationErr && operationErr.Err.Error() == alertAccessDenied.Error()
+	return isOperationErr && (operationErr.Err.Error() == alertAccessDenied.Error() || operationErr.Err.Error() == alertNoApplicationProtocol.Error())
+}
+
+// checkOfferedProtocols denies access to a peer of another protocol, so that it does not redial every second until it switches.
+func (i *identity) checkOfferedProtocols(offer *tls.ClientHelloInfo) (*tls.Config, error) {
+	if slices.Contains(offer.SupportedProtos, i.tlsConfig.NextProtos[0]) {
+		return nil, nil
+	}
+	_, err := offer.Conn.Write(accessDeniedRecord)
+	return nil, errors.Join(fmt.Errorf("the peer offers the protocols %q", offer.SupportedProtos), err)
 }
 
 // hello is the first message of each end inside TLS, as two big-endian integers. The
@@ -127,6 +137,7 @@ func (m *Mesh) establishLink(linkSocket *socket, peer *peerState, isDialer bool)
 		}
 		l.connection = tls.Client(limiter, config)
 	} else {
+		config.GetConfigForClient = local.checkOfferedProtocols
 		l.connection = tls.Server(limiter, config)
 	}
 	err := l.connection.Handshake()

@@ -52,7 +52,7 @@ type peerState struct {
 	verifiedPreamble atomic.Pointer[[preambleSize]byte]
 	// nextDialAt is the reading of Config.ReadClock at which the budget for outbound handshakes allows another.
 	nextDialAt atomic.Int64
-	// deniedUntil delays the next dial likewise, after the peer has said that this member is expelled.
+	// deniedUntil delays the next dial likewise, after the peer has said that this member is expelled or has another protocol.
 	deniedUntil atomic.Int64
 	resolution  atomic.Pointer[resolution]
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -20,14 +21,33 @@ func (log *versionLog) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
+func isDialDelayed(dialer *Mesh, peer PeerID) bool {
+	return time.Duration((*dialer.peers.Load())[peer].deniedUntil.Load()) >= time.Minute
+}
+
 func TestRefuseAndLogEarlierProtocolVersion(t *testing.T) {
-	configs, log := createConfigs(t, 2), new(versionLog)
+	configs, log := createConfigs(t, 3), new(versionLog)
 	configs[0].Dial, configs[0].Logger = dialUnreachable, slog.New(slog.NewTextHandler(log, nil))
-	configs[1].Peers = nil
-	current, earlier := startNode(t, configs[0]), startNode(t, configs[1])
-	earlier.identity.Load().tlsConfig.NextProtos = []string{fmt.Sprintf("laketon-link/2/%x", configs[1].NetworkID)}
-	earlier.SetPeers(configs[0].Peers)
+	current := startNode(t, configs[0])
+	for _, config := range configs[1:] {
+		config.Peers = nil
+		earlier := startNode(t, config)
+		earlier.identity.Load().tlsConfig.NextProtos = []string{fmt.Sprintf("laketon-link/2/%x", config.NetworkID)}
+		earlier.SetPeers(configs[0].Peers[:1])
+		waitUntil(t, func() bool { return isDialDelayed(earlier.Mesh, 0) })
+	}
 	waitUntil(t, func() bool { return current.GetStatistics().HandshakesRefused >= 2 && log.lineCount.Load() > 0 })
 	require.EqualValues(t, 1, log.lineCount.Load())
 	require.Zero(t, current.GetStatistics().HandshakesCompleted)
+}
+
+func TestRedialRarelyAfterProtocolAlert(t *testing.T) {
+	configs := createConfigs(t, 2)
+	dialer := startNode(t, configs[0])
+	connection, err := configs[1].Listener.Accept()
+	require.NoError(t, err)
+	defer func() { _ = connection.Close() }()
+	_, err = connection.Write([]byte{21, 3, 3, 0, 2, 2, byte(alertNoApplicationProtocol)})
+	require.NoError(t, err)
+	waitUntil(t, func() bool { return isDialDelayed(dialer.Mesh, 1) })
 }
