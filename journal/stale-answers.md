@@ -18,7 +18,9 @@ a peer that was never asked counted as responsive, so a minority partition serve
   A delay that grows as gradually as the clocks drift apart, or liars that also forge clock replies, still needs `max_age` until a sample shows it.
 - **Allowing for the whole time bound** would call a node current that lags by 6 s at a bound of 4 s. The allowance is at most 250 ms.
 - **Four periods of 100 ms** are within a busy host's scheduling delay, so the timeout is at least 1 s.
-- **A stale node still signs a seal.** It cannot tell an outage from a partition, and in an outage the seal is still useful. It answers 503 afterwards.
+- **A stale node still signs a seal.** It cannot tell an outage from a partition, and in an outage the seal is still useful. The first version then answered 503 at once.
+  That failed `laketon seal` after any short stall, and lost the seal of the first batch after one if the caller had learned it from another node, because clients wait only after a 404.
+  The node now holds the request until it is current. Retries in the clients would have left out released programs and `curl`.
 
 A wrong guess: that a member with a wrong clock must ask others at once to carry its nonce. Of 7 members at the default period, two with offsets of -1 h and 25 h
 were current in 500 of 500 samples with that request and without it, so it was dropped.

@@ -54,16 +54,46 @@ func (server *Server) handlePutSeal(response http.ResponseWriter, request *http.
 	server.extendWriteDeadline(response, server.getRequestTimeout())
 	ctx, cancel := context.WithTimeout(request.Context(), server.getRequestTimeout())
 	defer cancel()
-	seal, err := server.sealBatch(ctx, batch, body.Digest)
+	seal, err := server.sealAndAwaitCurrent(ctx, batch, body.Digest)
 	if err != nil {
 		return err
 	}
-	// A node that may be behind has still signed, because the cluster may be late too.
-	if status := server.getView(); !seal.IsFinal && (status.IsStale || status.IsCatchingUp && server.isSealOverdue(seal, status.ClockOffsetMillis)) {
-		return status.explainUnavailable(fmt.Sprintf("the outcome of batch=%d", batch))
-	}
 	server.writeJSON(response, encodeLine(seal))
 	return nil
+}
+
+// sealAndAwaitCurrent delays a stale node's refusal until ctx ends. After a stall, the caller may have
+// learned the first batch from another node, and an immediate refusal would leave that batch void.
+func (server *Server) sealAndAwaitCurrent(ctx context.Context, batch uint64, digest protocol.Hash) (*document.Seal, error) {
+	for {
+		changed := server.config.Feed.GetSnapshot().Changed
+		wasStale := server.getView().IsStale
+		seal, err := server.sealAndCheckCurrent(ctx, batch, digest)
+		problem, isProblem := errors.AsType[*document.Problem](err)
+		status := server.getView()
+		mayWait := (wasStale || status.IsStale) && !status.IsDetached
+		if !isProblem || problem.Type != document.ProblemCatchingUp || !mayWait {
+			return seal, err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
+}
+
+// sealAndCheckCurrent is sealBatch, but refuses to call a seal open that may already be final.
+func (server *Server) sealAndCheckCurrent(ctx context.Context, batch uint64, digest protocol.Hash) (*document.Seal, error) {
+	seal, err := server.sealBatch(ctx, batch, digest)
+	if err != nil {
+		return nil, err
+	}
+	// A node that may be behind has still signed, because the cluster may be late too.
+	if status := server.getView(); !seal.IsFinal && (status.IsStale || status.IsCatchingUp && server.isSealOverdue(seal, status.ClockOffsetMillis)) {
+		return nil, status.explainUnavailable(fmt.Sprintf("the outcome of batch=%d", batch))
+	}
+	return seal, nil
 }
 
 // isSealOverdue reports whether the batch that records an open seal is due by the wall clock or, if that is slow, by the peers' clocks.

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,6 +22,27 @@ func TestStaleNodeDoesNotCallRepeatedSealOpen(t *testing.T) {
 	node.SetStatus(isolatedStatus)
 	require.Equal(t, "503 catching-up", getAnswer(t, node, "/v1/batches/1/seal?wait=1m"))
 	require.Equal(t, "503", putSeal(t, node, 1, protocol.Hash{1}, "Bearer "+apitest.Token))
+}
+
+func TestStaleNodeHoldsSealRequestUntilCurrent(t *testing.T) {
+	for name, heldCount := range map[string]int{"missing_batch": 0, "held_batch": 1} {
+		t.Run(name, func(t *testing.T) {
+			node := apitest.StartNode(t, network, api.Limits{})
+			var signatureCount atomic.Int32
+			node.SignSeal = func(ctx context.Context, batch uint64, digest protocol.Hash) (protocol.SealClaim, error) {
+				signatureCount.Add(1)
+				return signFirstSeal(ctx, batch, digest)
+			}
+			node.PublishCertificates(chain[:heldCount]...)
+			node.SetStatus(isolatedStatus)
+			defer time.AfterFunc(200*time.Millisecond, func() {
+				node.PublishCertificates(chain[heldCount:1]...)
+				node.SetStatus(api.NodeStatus{})
+			}).Stop()
+			require.Equal(t, "open", putSeal(t, node, 1, protocol.Hash{1}, "Bearer "+apitest.Token))
+			require.EqualValues(t, 1, signatureCount.Load())
+		})
+	}
 }
 
 func TestLaggingNodeDoesNotCallOverdueSealOpen(t *testing.T) {

@@ -54,7 +54,11 @@ The exit status is 0 only if the printed seal is final and, after sealing, has t
 		}
 		seal := signed
 		if seal == nil && *wait == 0 {
-			if seal, err = nodeClient.GetSeal(command.Context(), *batch); err != nil {
+			seal, err = nodeClient.GetSeal(command.Context(), *batch)
+			// A stale node refuses an open seal, for which the default wait applies too.
+			problem, isProblem := errors.AsType[*document.Problem](err)
+			mayWait := isProblem && problem.Type == document.ProblemCatchingUp && !command.Flags().Changed("wait")
+			if err != nil && !mayWait {
 				return classifyClientError(err)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/node/nodetest"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // TestStampScripts runs testdata/stamps/*.txtar against a cluster whose batches stay open for 4 s.
@@ -43,4 +44,16 @@ func TestReceiptCarriesItsHandovers(t *testing.T) {
 	path := o.newPath()
 	require.NoError(t, os.WriteFile(path, []byte(o.runCommand(0, "stamp", "--node", o.Members[0].APIURL, "--with-handovers", o.GenesisFile)), 0o600))
 	require.Regexp(t, "document 1: valid handovers.*\n.*document 2: valid receipt.* matches", o.runCommand(0, "verify", "--file", o.GenesisFile, path))
+}
+
+func TestSealCommandWaitsForStaleNode(t *testing.T) {
+	t.Parallel()
+	o := newMemberOperator(t, 4)
+	o.WaitForProgress(0, 1)
+	o.StopMember(2)
+	o.StopMember(3)
+	status := o.WaitForStatus(0, func(status *document.Status) bool { return status.IsStale && status.Reason == "no_quorum" })
+	arguments := []string{"seal", "--node", o.Members[0].APIURL, "--batch", fmt.Sprint(status.Batch)}
+	require.NotContains(t, o.runCommand(1, append(arguments, "--wait", "0s")...), "is not final")
+	require.Contains(t, o.runCommand(1, arguments...), "is not final after --wait=10s")
 }
