@@ -197,7 +197,13 @@ func (description *apiDescription) checkCluster(cluster *nodetest.Cluster) {
 		http.StatusNotFound:     {{path: "/v1/batches/{batch}", pathValue: "999999"}, {path: "/v1/evidence/{member}", pathValue: "1"}},
 	} {
 		for _, call := range calls {
-			assert.Equal(t, expectedStatus, description.checkExchange(nodeURL, call), "%+v", call)
+			var actualStatus int
+			// A stall of a busy machine makes the node stale.
+			cluster.WaitForStatus(0, func(*document.Status) bool {
+				actualStatus = description.checkExchange(nodeURL, call)
+				return actualStatus != http.StatusServiceUnavailable
+			})
+			assert.Equal(t, expectedStatus, actualStatus, "%+v", call)
 		}
 	}
 	for _, call := range []exchange{

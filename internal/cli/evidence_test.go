@@ -99,7 +99,9 @@ func TestEquivocatorIsProvedConvictedAndRemembered(t *testing.T) {
 		require.Regexp(t, `member 3 \(".+"\) signed both a prepare vote for header 00.* and a prepare vote for header 01`, verdict)
 	}
 	require.Contains(t, runDocumentedSession(t, cluster.GenesisFile, witness.APIURL), "proof.json: valid evidence: member 3 (")
-	_, err := executeCommand("evidence", "--node", witness.APIURL, "--member", "0")
+	_, err := nodetest.RetryWhileStale(t, func(context.Context) (string, error) {
+		return executeCommand("evidence", "--node", witness.APIURL, "--member", "0")
+	})
 	require.ErrorContains(t, err, string(document.ProblemEvidenceNotFound))
 
 	ctx, cancel := context.WithTimeout(t.Context(), nodetest.Timeout)

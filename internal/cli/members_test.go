@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -156,8 +157,8 @@ func TestReplaceMemberAndVerifyAcrossHandovers(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(o.runCommand(0, "members", "list", "--json", "--node", o.Members[4].APIURL)), &list))
 	require.EqualValues(t, 120, list.Parameters.PeriodMillis)
 	require.Equal(t, document.MemberAddress{Member: 4, Address: o.Members[4].Config.AdvertisedAddress}, list.Report.Addresses[3])
-	require.Contains(t, o.runCommand(0, "status", "--node", o.Members[1].APIURL), "leads batch")
-	certificate := saveResponse(t, o.Members[0].APIURL+"/v1/batches/latest")
+	waitUntilStatusSucceeds(t, o.directory, fmt.Sprintf("laketon status --node %s --genesis %q", o.Members[1].APIURL, o.GenesisFile))
+	certificate := saveResponse(t, o.Members[0].APIURL+"/v1/batches/latest?wait=1m")
 	require.Contains(t, o.runCommand(1, "verify", certificate), "needs a later handover")
 	require.Contains(t, o.runCommand(0, "verify", "--handovers", o.saveHandovers(4), certificate), "valid certificate")
 

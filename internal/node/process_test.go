@@ -137,7 +137,7 @@ func TestRestartOfAllNodesVoidsNoSealThatTheyHeld(t *testing.T) {
 				certificate := cluster.WaitForProgress(0, 1)
 				leader, batch := int(certificate.GetDecoded().Header.Leader), certificate.Batch
 				cluster.WaitForBatch(leader, batch)
-				_, err := cluster.NewSealingClient(leader).SealBatch(t.Context(), batch, protocol.Hash{byte(batch)})
+				_, err := cluster.SealBatch(leader, batch, protocol.Hash{byte(batch)})
 				require.NoError(t, err)
 				batches = append(batches, batch)
 				for _, member := range cluster.Members {

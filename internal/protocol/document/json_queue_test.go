@@ -42,7 +42,7 @@ func startPaddingNode(t *testing.T, paddingSize int) *client.Client {
 // runWithLargeDocuments runs test for each call that decodes a document of largeSize.
 func runWithLargeDocuments(t *testing.T, test func(t *testing.T, call func(context.Context) error)) {
 	nodeClient := startPaddingNode(t, largeSize)
-	t.Run("handovers", func(t *testing.T) { test(t, nodeClient.FollowHandovers) })
+	t.Run("handovers", func(t *testing.T) { test(t, nodeClient.FetchHandovers) })
 	t.Run("proofs", func(t *testing.T) {
 		test(t, func(ctx context.Context) error {
 			_, err := nodeClient.SurveyEvidence(ctx)

@@ -151,7 +151,7 @@ func TestSealOfFormerHolderIsRecorded(t *testing.T) {
 	leader := int(led.Leader)
 	holder := (leader + 1) % 4
 	f.WaitForBatch(leader, led.Batch)
-	expected, err := f.NewSealingClient(leader).SealBatch(t.Context(), led.Batch, protocol.Hash{1})
+	expected, err := f.SealBatch(leader, led.Batch, protocol.Hash{1})
 	require.NoError(t, err)
 	f.waitUntil(func() bool {
 		seal, err := f.Members[holder].Client.GetSeal(t.Context(), led.Batch)
