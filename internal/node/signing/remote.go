@@ -168,7 +168,9 @@ func (r *Remote) sendNamedSet() {
 }
 
 func (r *Remote) handleLogState(state restart.LogState, err error) {
-	if err == nil && state != r.logState {
+	if err != nil {
+		r.handleResult(err, nil)
+	} else if state != r.logState {
 		r.logState = state
 		r.handleResult(nil, func(engine *consensus.Engine, now consensus.Instant) { engine.SetSignerState(now, state) })
 	}

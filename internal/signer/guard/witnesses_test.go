@@ -84,7 +84,8 @@ func TestRestoredGuardTakesNoHorizonOnNodesWord(t *testing.T) {
 	flipped.IsMatch = !flipped.IsMatch
 	foreign.LogNonce++
 	foreign.Signature = f.network.Keys[3].SignIdentity(foreign.BuildMessage(f.state.Verifier.NetworkID))
-	for index, report := range []*protocol.RoundReport{replayed, understated, flipped, foreign, f.buildReport(3, position.Round+1), f.buildReport(0, position.Round)} {
+	require.ErrorIs(t, f.AddRoundReport(replayed), ErrNoHorizon, "expected the error on which a node renews its grant")
+	for index, report := range []*protocol.RoundReport{understated, flipped, foreign, f.buildReport(3, position.Round+1), f.buildReport(0, position.Round)} {
 		require.ErrorIs(t, f.AddRoundReport(report), ErrRefused, "index=%d", index)
 	}
 	f.requireResult(ErrNoHorizon, skip)
