@@ -239,7 +239,8 @@ func (o *oracle) checkConsistency(p *process, statement protocol.Statement) {
 		if isLost && statement.Type == protocol.TypeAbstain {
 			continue
 		}
-		if isConflict(statement, earlier) || isConflict(earlier, statement) {
+		isCommitAndAbstention := min(statement.Type, earlier.Type) == protocol.TypeCommit && max(statement.Type, earlier.Type) == protocol.TypeAbstain
+		if isCommitAndAbstention || isConflict(statement, earlier) || isConflict(earlier, statement) {
 			o.reportViolation(PropertyNoConflict, "member=%d signed a %s and a %s", p.id, earlier, statement)
 		}
 	}
@@ -248,7 +249,7 @@ func (o *oracle) checkConsistency(p *process, statement protocol.Statement) {
 // isConflict restates the rules for two statements of one round, or two seals, in one order.
 func isConflict(a, b protocol.Statement) bool {
 	switch [2]protocol.StatementType{a.Type, b.Type} {
-	case [2]protocol.StatementType{protocol.TypeCommit, protocol.TypeSkip}, [2]protocol.StatementType{protocol.TypeCommit, protocol.TypeAbstain}:
+	case [2]protocol.StatementType{protocol.TypeCommit, protocol.TypeSkip}:
 		return true
 	case [2]protocol.StatementType{protocol.TypeSeal, protocol.TypeSeal}:
 		return a.Batch == b.Batch && a.Digest != b.Digest
