@@ -37,6 +37,9 @@ The first version committed every 2 s, read the file for each new round, and ran
 A commit copies each page that it changes, so deleting needs free space too. The table therefore uses at most `evidence_max_bytes` less a reserve of half, or 256 MiB.
 The first guess was 130 bytes an entry. With its two indexes, an uncompressed vote and partly filled pages it takes 450 to 520 (`TestFullQuotasFitInTheSmallestTable`).
 
+A power loss could then take a seal that the node had acted on up to 2 s earlier. Such a statement now starts a sync of the log at once, as it did in the segments,
+so the saving in syncs is gone. If the log may lack its message, it also starts a commit.
+
 ## The log of received messages
 
 Before, the machine chose what to log, so a statement waited for a pass: 20 ms, and 100 ms on a shared host. Now the link's goroutine queues the whole message for the writer.

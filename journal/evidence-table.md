@@ -27,6 +27,8 @@ Each was shown by a failing test first.
 | An expected proposal stayed in memory, and every start would load it. | 104 records after 104 rounds | It is classified like any other. |
 | A forwarded proposal counted against its signer, so 99 forwarders could fill that quota together. | The signer's first half was lost. | A distant one counts against the forwarder. A recent one does not, because 300 members cite the same seal. |
 | Claims were read newest first, whoever caused them. | 60,000 claims of one sender delayed the proof against another beyond 10 s. | See below. |
+| A replay of the received log stored statements of an unknown member set again. | 120 of them and one kill displaced a half from a quota of 192. | An index by digest. |
+| Claims that were read during the migration missed the statements migrated later. | None of 3 proofs after 60 s | The claims are read again, as after a refetch. |
 
 `TestRandomHistoriesProveExactlyTheirEquivocators` compares the machines with a pairwise comparison of all delivered statements, across restarts and partitions, and rebuilds the table's indexes.
 

@@ -49,8 +49,8 @@ type chainView struct {
 	stored map[subject][]*record
 	// headers holds the latest certified headers in ascending order.
 	headers []*protocol.Header
-	// hasRefetched is set until compareRefetched runs, which it does not before nextComparisonAt.
-	hasRefetched     bool
+	// needsComparison is set until compareRefetched runs, which it does not before nextComparisonAt.
+	needsComparison  bool
 	nextComparisonAt time.Duration
 }
 

@@ -34,6 +34,7 @@ func (m *Machine) RequireConsistentTable(t testing.TB) {
 		var ownerID protocol.MemberID
 		if key[0] == unknownSetIndex {
 			ownerID = stored.received.From
+			expected[string(stored.received.buildDigestKey())] = string(key)
 		} else {
 			r := m.store.findRecord(key)
 			ownerID, stored = r.getOwnerID(), r.buildEntry()

@@ -7,7 +7,6 @@ import (
 
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/protocol"
-	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -43,8 +42,6 @@ type intake struct {
 	entryQuota, checkQuota *admission.Quota
 	// readyAt holds when each sender's messages are within its rates again.
 	readyAt map[protocol.MemberID]time.Duration
-	// latestUnknown holds the encodings of each sender's latest statements of unknown member sets.
-	latestUnknown map[protocol.MemberID][]string
 	// source is that of the current call.
 	source source
 	// retriedSetNumber is the first member set that may have entries in unknownSetIndex, which retryJob reads.
@@ -148,14 +145,12 @@ func (in *intake) addReceived(received *Received) {
 	}
 }
 
-// addUnknown stores a statement of a member set that the node has yet to learn, unless it is a retransmission.
+// addUnknown stores a statement of a member set that the node has yet to learn, unless the table has it already.
 func (in *intake) addUnknown(received *Received) {
-	encoded := string(codec.Encode(received))
-	if slices.Contains(in.latestUnknown[received.From], encoded) {
+	in.chargeEntry(received.From)
+	if in.config.Table.GetValue(received.buildDigestKey()) != nil {
 		return
 	}
-	in.latestUnknown[received.From] = appendBounded(in.latestUnknown[received.From], encoded, maxSubjectRecordCount)
-	in.chargeEntry(received.From)
 	in.store.addUnknown(received)
 	in.retention.enforceQuota(received.From)
 }

@@ -101,7 +101,7 @@ func New(config Config) *Machine {
 	m.classifier = &classifier{environment: env, chain: m.chain, store: m.store, proofs: m.proofs, detector: m.detector, announcer: m.announcer}
 	m.intake = &intake{
 		environment: env, chain: m.chain, store: m.store, proofs: m.proofs, retention: m.retention, detector: m.detector, classifier: m.classifier,
-		checkQuota: newQuota(config.Trust), readyAt: make(map[protocol.MemberID]time.Duration), latestUnknown: make(map[protocol.MemberID][]string),
+		checkQuota: newQuota(config.Trust), readyAt: make(map[protocol.MemberID]time.Duration),
 	}
 	m.forks = &forkTracker{
 		environment: env, chain: m.chain, store: m.store, proofs: m.proofs, detector: m.detector, announcer: m.announcer, reporters: make(map[protocol.MemberID]bool),
@@ -166,7 +166,7 @@ func (m *Machine) startTick() {
 	}
 	m.tickCount, m.tickStartedAt = m.tickCount+1, m.now
 	m.classifier.classifyPending()
-	if m.chain.hasRefetched && m.now >= m.chain.nextComparisonAt {
+	if m.chain.needsComparison && m.now >= m.chain.nextComparisonAt {
 		m.detector.compareRefetched()
 		m.links.rereadClaims()
 	}

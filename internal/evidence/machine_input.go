@@ -80,7 +80,7 @@ func (m *Machine) HandleProof(proof *protocol.Evidence) {
 }
 
 // HandleRefetch reports that [Config.ReadCertificates] has further certificates of past rounds.
-func (m *Machine) HandleRefetch() { m.chain.hasRefetched = true }
+func (m *Machine) HandleRefetch() { m.chain.needsComparison = true }
 
 // FlushTable writes everything that the machine has taken to Config.Table.
 func (m *Machine) FlushTable() { m.store.flushChanges() }
@@ -91,12 +91,15 @@ func (m *Machine) RestoreTable() {
 }
 
 // RestoreRecord takes a record that an earlier release stored, and counts it against no rate. It returns false if the member set is unknown.
+// The machine then reads the peers' claims again, because they may have preceded it.
 func (m *Machine) RestoreRecord(stored *Record) (isKnown bool) {
+	m.chain.needsComparison = true
 	return m.classifier.restoreRecord(stored)
 }
 
 // RestoreReceived is like RestoreRecord for an entry of an earlier release's log of received statements.
 func (m *Machine) RestoreReceived(received *Received) {
+	m.chain.needsComparison = true
 	m.intake.source = sourceRestored
 	m.intake.addReceived(received)
 }

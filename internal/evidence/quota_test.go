@@ -152,3 +152,17 @@ func TestForwardedProposalsDisplaceNothingThatTheirSignerDelivered(t *testing.T)
 	c.sendStatement(0, c.buildStatement(protocol.TypeSkip, 1000, 0), node)
 	c.requireProofs([]int{0})
 }
+
+func TestReplayedStatementsOfAnUnknownSetAreStoredOnce(t *testing.T) {
+	c := newModelCluster(t, 4, 3)
+	node := c.nodes[0]
+	senderQuota, initialCount := c.limitTable(node), node.GetStatistics().RecordCount
+	for _, count := range []int{senderQuota / 2, senderQuota / 2, senderQuota + 1} {
+		c.restartNode(node)
+		for round := range uint64(count) {
+			node.RestoreMessage(c.now, 0, c.buildMessage(0, protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: buildHash(1), Round: 1 + round}))
+		}
+		require.Equal(t, initialCount+min(count, senderQuota), node.GetStatistics().RecordCount)
+		node.RequireConsistentTable(t)
+	}
+}

@@ -11,7 +11,7 @@ import (
 // so whatever conflicts with it is announced. Announcing a day of certificates instead would displace the accepted statements.
 func (d *detector) compareRefetched() {
 	chain := d.chain
-	chain.hasRefetched, chain.nextComparisonAt = false, d.now+exchangeIntervals[LogClaims]
+	chain.needsComparison, chain.nextComparisonAt = false, d.now+exchangeIntervals[LogClaims]
 	chain.reloadCertificates()
 	d.uncompared = nil
 	for _, sequence := range slices.Sorted(maps.Keys(d.store.active)) {

@@ -100,3 +100,19 @@ func TestConflictAmongStoredStatementsIsProved(t *testing.T) {
 	c.restartNode(c.nodes[0])
 	c.requireProofs(c.faultyMembers)
 }
+
+func TestMigratedExpectedStatementMeetsAnEarlierClaim(t *testing.T) {
+	for _, isRecord := range []bool{true, false} {
+		c := newModelCluster(t, 4, 2)
+		c.runHealthyRounds(100, c.nodes)
+		c.sendStatement(0, c.buildStatement(protocol.TypeSkip, 1, 0), c.nodes[1])
+		c.runFor(proofTimeout)
+		commit := c.buildStatement(protocol.TypeCommit, 1, 0)
+		if isRecord {
+			c.nodes[0].RestoreRecord(&evidence.Record{Statement: commit, Signature: c.signShare(0, commit)})
+		} else {
+			c.nodes[0].RestoreReceived(&evidence.Received{Statement: commit, Signature: c.signShare(0, commit)})
+		}
+		c.requireProofs([]int{0})
+	}
+}

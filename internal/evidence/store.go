@@ -244,10 +244,13 @@ func (s *store) removeEntry(ownerID protocol.MemberID, entryKey []byte) (receive
 			return held.receivedAtUnixMillis
 		}
 	}
-	receivedAtUnixMillis = s.deleteStateKey(entryKey).receivedAtUnixMillis
+	written := s.deleteStateKey(entryKey)
+	if entryKey[0] == unknownSetIndex && written.received != nil {
+		s.table.DeleteValue(written.received.buildDigestKey())
+	}
 	s.table.DeleteValue(entryKey)
 	s.table.DeleteValue(appendNumber(buildOwnerKey(orderIndex, ownerID), sequence))
-	return receivedAtUnixMillis
+	return written.receivedAtUnixMillis
 }
 
 // deleteStateKey returns the written entry of entryKey.
@@ -277,7 +280,9 @@ func (s *store) writeEntry(ownerID protocol.MemberID, entryKey []byte, entry *st
 // addUnknown stores a statement of a member set that the node has yet to learn, in its sender's quota.
 func (s *store) addUnknown(received *Received) {
 	entry := &storedEntry{state: stateExpected, receivedAtUnixMillis: s.config.ReadUnixMillis(), received: received}
-	s.writeEntry(received.From, appendNumber(buildUnknownSetKey(received.Statement.MemberSetHash), s.takeSequence()), entry, false)
+	key := appendNumber(buildUnknownSetKey(received.Statement.MemberSetHash), s.takeSequence())
+	s.writeEntry(received.From, key, entry, false)
+	s.table.PutValue(received.buildDigestKey(), key)
 	s.addEntryCount(received.From, 1)
 }
 

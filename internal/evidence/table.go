@@ -3,6 +3,7 @@ package evidence
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"iter"
 	"math"
@@ -33,6 +34,8 @@ const (
 	unknownSetIndex = 'u'
 	// orderIndex holds the keys of both by owner and sequence.
 	orderIndex = 'o'
+	// digestIndex holds the keys of unknownSetIndex by the SHA-256 of their [Received].
+	digestIndex = 'd'
 	// activeIndex holds the keys of the pending and announced entries, which a new process loads.
 	activeIndex = 'a'
 	// backlogIndex holds the claims of LogStoredClaims.
@@ -57,6 +60,11 @@ func buildOwnerKey(index byte, owner protocol.MemberID) []byte {
 
 func (s subject) buildKey() []byte {
 	return appendNumber(append(binary.BigEndian.AppendUint32([]byte{entryIndex}, s.setNumber), byte(s.kind)), s.number)
+}
+
+func (received *Received) buildDigestKey() []byte {
+	digest := sha256.Sum256(codec.Encode(received))
+	return append([]byte{digestIndex}, digest[:]...)
 }
 
 func parseSubject(entryKey []byte) subject {

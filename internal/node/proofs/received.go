@@ -30,12 +30,16 @@ type receivedWriter struct {
 	logger *slog.Logger
 	quota  *admission.Quota
 	wake   chan struct{}
+	// syncRequested starts a sync without syncInterval.
+	syncRequested chan struct{}
 	// lastSequence is the highest that was written.
 	lastSequence uint64
 	// uncommittedSequence is the lowest that the table may lack. It is 0 until the table has the entries of earlier processes.
 	uncommittedSequence atomic.Uint64
 	// hasUnlogged is set when only the table can make a message durable.
 	hasUnlogged atomic.Bool
+	// incompleteUntil is maxCommitInterval after the latest message that was not queued.
+	incompleteUntil atomic.Int64
 
 	mutex  sync.Mutex
 	queued []input
@@ -44,13 +48,16 @@ type receivedWriter struct {
 
 func newReceivedWriter(config *Config) (*receivedWriter, error) {
 	log, err := evidencelog.OpenReceivedLog(config.DataDirectory, config.StateFiles, config.FaultHook)
-	return &receivedWriter{log: log, logger: config.Logger, quota: admission.NewQuota(loggedByteRate, admission.Rate{}), wake: make(chan struct{}, 1)}, err
+	return &receivedWriter{
+		log: log, logger: config.Logger, quota: admission.NewQuota(loggedByteRate, admission.Rate{}),
+		wake: make(chan struct{}, 1), syncRequested: make(chan struct{}, 1),
+	}, err
 }
 
 // queueMessage never waits for the disk.
 func (writer *receivedWriter) queueMessage(now time.Duration, received input, memberCount int) {
 	if !writer.quota.AdmitCost(now, received.from, received.size) {
-		writer.hasUnlogged.Store(true)
+		writer.markUnlogged(now)
 		return
 	}
 	writer.mutex.Lock()
@@ -59,8 +66,13 @@ func (writer *receivedWriter) queueMessage(now time.Duration, received input, me
 		writer.queued = append(writer.queued, received)
 		channels.SendSignal(writer.wake)
 	} else {
-		writer.hasUnlogged.Store(true)
+		writer.markUnlogged(now)
 	}
+}
+
+func (writer *receivedWriter) markUnlogged(now time.Duration) {
+	writer.hasUnlogged.Store(true)
+	writer.incompleteUntil.Store(int64(now + maxCommitInterval))
 }
 
 // writeQueued keeps the messages after an error.
@@ -106,6 +118,11 @@ func (writer *receivedWriter) runWrites(ctx context.Context) {
 		case <-wake:
 			time.Sleep(minWriteInterval - time.Since(writtenAt))
 			err, writtenAt = writer.writeQueued(), time.Now()
+		case <-writer.syncRequested:
+			// After a failure only the timer retries.
+			if wake != nil {
+				syncDue = time.After(0)
+			}
 		case <-syncDue:
 			syncDue, wake = nil, writer.wake
 			err = errors.Join(writer.writeQueued(), writer.syncLog())

@@ -274,6 +274,9 @@ func (service *Service) HandleActions(actions *consensus.Actions) {
 			machine.HandleFork(&evidence.Fork{First: *fork.Held, Second: *fork.Received})
 		}
 	})
+	if len(statements) > 0 {
+		service.syncAccepted()
+	}
 	// The rest waits for the loop's pass between rounds.
 	if len(proofs)+len(statements) > 0 || awaitsProofSync || fork != nil {
 		channels.SendSignal(service.wake)

@@ -127,6 +127,17 @@ func (service *Service) beginCommit() {
 	go func() { commits.results <- commit.WriteChanges() }()
 }
 
+// syncAccepted starts to make the statements durable that the engine has acted on. It waits for no write.
+func (service *Service) syncAccepted() {
+	channels.SendSignal(service.received.syncRequested)
+	if int64(service.config.Clock.ReadMonotonic()) < service.received.incompleteUntil.Load() {
+		service.inbox.pushCall(func(*evidence.Machine) {
+			service.received.hasUnlogged.Store(true)
+			service.commits.dueAt = 0
+		})
+	}
+}
+
 // finishCommit waits for the running commit.
 func (service *Service) finishCommit() error {
 	commits := &service.commits

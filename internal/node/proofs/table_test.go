@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -257,4 +258,43 @@ func TestFullQuotasFitInTheSmallestTable(t *testing.T) {
 	t.Logf("usage=%+v bytesPerEntry=%d", usage, usage.UsedSize/int64(service.machine.GetStatistics().RecordCount))
 	require.Equal(t, 4*senderQuota, service.machine.GetStatistics().RecordCount)
 	require.LessOrEqual(t, usage.UsedSize, usage.LimitSize)
+}
+
+func TestOnlyAcceptedStatementsAreSyncedWithoutDelay(t *testing.T) {
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	config := buildConfig(t, network.Trust)
+	var syncCount atomic.Int64
+	config.FaultHook = func(operation diskfault.Operation, _ string) error {
+		if operation == diskfault.OperationSync {
+			syncCount.Add(1)
+		}
+		return nil
+	}
+	synctest.Test(t, func(t *testing.T) {
+		writer, err := newReceivedWriter(&config)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, writer.closeLog()) })
+		startTask(t, writer.runWrites)
+		service := &Service{config: config, received: writer}
+		sendVote(service, network, protocol.TypeSkip, 1)
+		time.Sleep(syncInterval / 2)
+		require.Zero(t, syncCount.Load())
+		service.HandleActions(&consensus.Actions{Statements: []*protocol.SignedStatement{signFirstRound(network, protocol.TypeProposal, 1)}})
+		synctest.Wait()
+		require.Positive(t, syncCount.Load())
+	})
+}
+
+func TestAcceptedStatementStartsACommitIfTheLogMayLackIt(t *testing.T) {
+	for _, isLogIncomplete := range []bool{false, true} {
+		service, network := newIdleService(t)
+		service.restoreStatements()
+		service.commits.dueAt = syncInterval
+		if isLogIncomplete {
+			service.received.queueMessage(0, input{from: 1, size: loggedByteRate.Burst + 1}, 4)
+		}
+		service.HandleActions(&consensus.Actions{Statements: []*protocol.SignedStatement{signFirstRound(network, protocol.TypeProposal, 1)}})
+		service.advanceMachine()
+		require.Equal(t, isLogIncomplete, service.commits.running != nil)
+	}
 }
