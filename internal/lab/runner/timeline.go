@@ -210,16 +210,17 @@ func (r *runner) requestRole(ctx context.Context, apiURL, role string) (holder p
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
+	status, err := nodeClient.GetStatus(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
 	if role == scenario.TargetLeader {
-		certificate, err := nodeClient.GetLatestBatch(ctx)
+		// In a stall every member is stale, and serves its latest batch only by number.
+		certificate, err := nodeClient.GetBatch(ctx, status.Batch)
 		if err != nil {
 			return 0, 0, err
 		}
 		return certificate.Leader, certificate.Round, nil
-	}
-	status, err := nodeClient.GetStatus(ctx)
-	if err != nil {
-		return 0, 0, err
 	}
 	return status.Coordinator, status.Round, nil
 }
