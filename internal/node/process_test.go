@@ -134,11 +134,7 @@ func TestRestartOfAllNodesVoidsNoSealThatTheyHeld(t *testing.T) {
 			sendTimeRequests(t, cluster)
 			var batches []uint64
 			for cluster.WaitForProgress(0, 2); len(batches) < 3; {
-				certificate := cluster.WaitForProgress(0, 1)
-				leader, batch := int(certificate.GetDecoded().Header.Leader), certificate.Batch
-				cluster.WaitForBatch(leader, batch)
-				_, err := cluster.SealBatch(leader, batch, protocol.Hash{byte(batch)})
-				require.NoError(t, err)
+				batch := cluster.SealNextBatch(protocol.Hash{1, byte(len(batches))}).Batch
 				batches = append(batches, batch)
 				for _, member := range cluster.Members {
 					require.Eventually(t, func() bool {
@@ -152,9 +148,9 @@ func TestRestartOfAllNodesVoidsNoSealThatTheyHeld(t *testing.T) {
 				_ = command.Wait()
 			}
 			startProcesses(t, cluster, t.Output())
-			for _, batch := range batches {
+			for index, batch := range batches {
 				recording := cluster.WaitForBatch(0, batch+protocol.MaxSealLag).GetDecoded()
-				assert.Equal(t, &protocol.Hash{byte(batch)}, recording.Header.SealDigest, "batch=%d", batch)
+				assert.Equal(t, &protocol.Hash{1, byte(index)}, recording.Header.SealDigest, "batch=%d", batch)
 			}
 		})
 	}

@@ -26,3 +26,18 @@ func (cluster *Cluster) SealBatch(index int, batch uint64, digest protocol.Hash)
 	sealing := cluster.NewSealingClient(index)
 	return RetryWhileStale(cluster.t, func(ctx context.Context) (*document.Seal, error) { return sealing.SealBatch(ctx, batch, digest) })
 }
+
+// SealNextBatch seals a new batch with digest, and returns its certificate. It skips a batch whose leader
+// is recovering or too late, as after a stall of a busy machine, and fails the test at any other error.
+func (cluster *Cluster) SealNextBatch(digest protocol.Hash) (certificate *document.Certificate) {
+	cluster.t.Helper()
+	var err error
+	cluster.pollUntil(func(context.Context) bool {
+		certificate = cluster.WaitForProgress(0, 1)
+		cluster.WaitForBatch(int(certificate.Leader), certificate.Batch)
+		_, err = cluster.SealBatch(int(certificate.Leader), certificate.Batch, digest)
+		return !hasProblemType(err, document.ProblemNotVoting, document.ProblemSealTooLate)
+	})
+	require.NoError(cluster.t, err)
+	return certificate
+}

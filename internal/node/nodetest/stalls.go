@@ -3,6 +3,7 @@ package nodetest
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 
 	"laketon.example/laketon/internal/devnet"
@@ -16,8 +17,12 @@ func RetryWhileStale[T any](t testing.TB, call func(context.Context) (T, error))
 	defer cancel()
 	_ = devnet.PollUntil(ctx, func() bool {
 		result, err = call(t.Context())
-		problem, isProblem := errors.AsType[*document.Problem](err)
-		return !isProblem || problem.Type != document.ProblemCatchingUp
+		return !hasProblemType(err, document.ProblemCatchingUp)
 	})
 	return result, err
+}
+
+func hasProblemType(err error, expected ...document.ProblemType) bool {
+	problem, isProblem := errors.AsType[*document.Problem](err)
+	return isProblem && slices.Contains(expected, problem.Type)
 }

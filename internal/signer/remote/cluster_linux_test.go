@@ -226,22 +226,20 @@ func TestStandbyCannotSealBatchWithSecondDigest(t *testing.T) {
 		f.createSigner(index).startProcess()
 	}
 	f.StartAll()
-	led := f.WaitForProgress(0, 2)
+	expected := protocol.Hash{1}
+	led := f.SealNextBatch(expected)
 	leader := int(led.Leader)
-	f.WaitForBatch(leader, led.Batch)
-	expected, err := f.SealBatch(leader, led.Batch, protocol.Hash{1})
-	require.NoError(t, err)
 	// The cluster stalls until the standby has taken over, so the batch stays open.
 	f.StopMember((leader + 1) % 4)
 	f.StopMember(leader)
 	standby := f.addStandby(leader)
 	f.StartMember(standby)
 	f.WaitForStatus(standby, func(status *document.Status) bool { return status.State != document.StateRecovering })
-	_, err = f.SealBatch(standby, led.Batch, protocol.Hash{2})
+	_, err := f.SealBatch(standby, led.Batch, protocol.Hash{2})
 	require.ErrorContains(t, err, "409")
-	actual, err := f.SealBatch(standby, led.Batch, protocol.Hash{1})
+	actual, err := f.SealBatch(standby, led.Batch, expected)
 	require.NoError(t, err)
-	require.Equal(t, expected.Digest, actual.Digest)
+	require.Equal(t, &expected, actual.Digest)
 }
 
 func (process *signerProcess) deleteVoteLog() {

@@ -147,12 +147,10 @@ func TestSealOfFormerHolderIsRecorded(t *testing.T) {
 		f.createSigner(index).startProcess()
 	}
 	f.StartAll()
-	led := f.WaitForProgress(0, 2)
+	expected := protocol.Hash{1}
+	led := f.SealNextBatch(expected)
 	leader := int(led.Leader)
 	holder := (leader + 1) % 4
-	f.WaitForBatch(leader, led.Batch)
-	expected, err := f.SealBatch(leader, led.Batch, protocol.Hash{1})
-	require.NoError(t, err)
 	f.waitUntil(func() bool {
 		seal, err := f.Members[holder].Client.GetSeal(t.Context(), led.Batch)
 		return err == nil && seal.Digest != nil
@@ -168,7 +166,7 @@ func TestSealOfFormerHolderIsRecorded(t *testing.T) {
 		require.NoError(t, os.RemoveAll(filepath.Join(f.Members[index].Config.DataDirectory, seallog.FileName)))
 		f.StartMember(index)
 	}
-	require.Equal(t, expected.Digest, f.WaitForBatch(standby, led.Batch+protocol.MaxSealLag).GetDecoded().Header.SealDigest)
+	require.Equal(t, &expected, f.WaitForBatch(standby, led.Batch+protocol.MaxSealLag).GetDecoded().Header.SealDigest)
 }
 
 func TestStandbysOfAllMembersFindEachOther(t *testing.T) {
