@@ -178,7 +178,12 @@ func (service *Service) closeTable() error {
 		return service.table.Close()
 	}
 	service.beginCommit()
-	return errors.Join(service.finishCommit(), service.table.Close())
+	err := service.finishCommit()
+	// The table has reported the damage, and Close deletes its file.
+	if errors.Is(err, evidencetable.ErrDamaged) {
+		err = nil
+	}
+	return errors.Join(err, service.table.Close())
 }
 
 func (service *Service) warnOfFullQuotas(senders []protocol.MemberID) {

@@ -298,3 +298,22 @@ func TestAcceptedStatementStartsACommitIfTheLogMayLackIt(t *testing.T) {
 		require.Equal(t, isLogIncomplete, service.commits.running != nil)
 	}
 }
+
+func TestDamageThatTheLastCommitFindsFailsNoShutdown(t *testing.T) {
+	t.Parallel()
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	service, err := New(buildConfig(t, network.Trust))
+	require.NoError(t, err)
+	service.restoreStatements()
+	for round := range uint64(2) {
+		service.beginCommit()
+		require.NoError(t, service.finishCommit())
+		sendVote(service, network, protocol.TypeCommit, 2-round)
+		service.passInput()
+	}
+	service.machine.FlushTable()
+	require.NoError(t, os.Truncate(filepath.Join(service.config.DataDirectory, evidencelog.DirectoryName, tableFileName), 0))
+	require.NoError(t, service.Close())
+	require.Equal(t, 1, service.damageCount)
+	requireProofAfterKill(t, service, network)
+}
