@@ -208,10 +208,15 @@ func (service *evidenceService) advanceMachine() {
 	service.scheduleAt(max(service.startedAt+output.Deadline, s.now+evidencePieceDuration))
 }
 
+// newExemptionRandom returns the source of the draw that exempts the accused member id from restriction.
+func (service *evidenceService) newExemptionRandom(id protocol.MemberID) *rand.Rand {
+	return rand.New(rand.NewPCG(service.simulation.scenario.Seed, uint64(service.id)<<32|uint64(id)))
+}
+
 func (service *evidenceService) publishProof(proof *protocol.Evidence, accused []protocol.MemberID) {
 	for _, id := range accused {
 		service.accused[id] = true
-		service.admission.AddAccused(id, rand.New(rand.NewPCG(service.simulation.scenario.Seed, uint64(service.id)<<32|uint64(id))))
+		service.admission.AddAccused(id, service.newExemptionRandom(id))
 		service.postEvent(func(now consensus.Instant) { service.engine.AddConviction(now, id, proof) })
 	}
 }

@@ -75,10 +75,18 @@ func TestProvedEquivocatorsLoseMostLinksAndStillFollowTheChain(t *testing.T) {
 	for _, equivocator := range s.listMembers(func(m *member) bool { return m.isLiar }) {
 		linked := s.listMembers(func(m *member) bool { return !m.isLiar && !m.processes[0].hasExpelled(equivocator.id) })
 		totalLinkCount += len(linked)
-		require.Less(t, len(linked), (scenario.MemberCount-scenario.LiarCount)/2)
 		require.GreaterOrEqual(t, equivocator.processes[0].status.Batch, expected)
 	}
 	require.Less(t, totalLinkCount, 50*scenario.LiarCount)
+	// A node's pool of restricted frames admits any two of them. Only collectors keep more.
+	const unrestrictedLinkCount, pooledLiarCount, maxCollectorCount = 32, 2, 18
+	exceeding := s.listMembers(func(m *member) bool {
+		p := m.processes[0]
+		return !m.isLiar && pooledLiarCount < len(s.listMembers(func(peer *member) bool {
+			return peer.isLiar && !p.hasExpelled(peer.id) && p.evidence.newExemptionRandom(peer.id).IntN(scenario.MemberCount) >= unrestrictedLinkCount
+		}))
+	})
+	require.LessOrEqual(t, len(exceeding), maxCollectorCount)
 }
 
 // The other copy of the vote log restores the convicting header, so its proof must survive too.
