@@ -68,7 +68,8 @@ func openDisk(options Options) (*disk, error) {
 	if err := os.RemoveAll(options.Path + copySuffix); err != nil {
 		return nil, err
 	}
-	if _, err := os.Stat(options.Path); errors.Is(err, fs.ErrNotExist) {
+	// A full disk leaves a new file empty, and bbolt writes when it opens an empty file. The first commit replaces it.
+	if status, err := os.Stat(options.Path); errors.Is(err, fs.ErrNotExist) || err == nil && status.Size() == 0 {
 		return d, nil
 	}
 	err := d.openFile()

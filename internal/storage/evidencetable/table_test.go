@@ -284,3 +284,22 @@ func TestLostFileIsWrittenAgain(t *testing.T) {
 		require.Zero(t, f.options.StateFiles.CountUnrestored())
 	})
 }
+
+// A full disk interrupts the creation of the file, and would fail any write of the next start as well.
+func TestOpenWritesNothingAfterInterruptedCreation(t *testing.T) {
+	const initialPageCount = 4
+	for pageCount := range initialPageCount + 1 {
+		f := newFixture(t, testMaxSize)
+		require.NoError(t, f.disk.createFile())
+		require.NoError(t, f.Close())
+		require.NoError(t, os.Truncate(f.options.Path, int64(pageCount*pageSize)))
+		f.openTable()
+		if status, err := os.Stat(f.options.Path); !errors.Is(err, os.ErrNotExist) {
+			require.NoError(t, err)
+			require.EqualValues(t, pageCount*pageSize, status.Size(), "pageCount=%d", pageCount)
+		}
+		f.storeRecords(10)
+		f.reopenTable()
+		require.Equal(t, 10, f.countRecords(), "pageCount=%d", pageCount)
+	}
+}
