@@ -33,8 +33,9 @@ We had assumed that a member that can reply can also abstain.
 | Let a lost log abstain like an old one | With many lost logs, few intact ones could end a committed round. At 300 members it gains no progress. |
 | Let a lost log abstain after `q` others (chosen) | Every certificate still starts from `q` intact logs or liars, as a skip certificate did. |
 
-That abstention has no record, because the lost state and then the floor already prevent a commit vote. A remote signer with a lost log still signs nothing, and in a large
-network the member may not be among the recipients of abstentions. If the member count is no multiple of 3 and exactly `f` members cannot abstain, those cases need `recover`.
+That abstention has no record, because the lost state and then the floor already prevent a commit vote. Remote signers were left out at first, and an independent test on real processes
+stalled four running members that way. A signer now abstains after `q` round reports, and takes the count of abstentions from its node.
+In a large network the member may not be among the recipients of abstentions. If the member count is no multiple of 3 and exactly `f` members cannot abstain, that case needs `recover`.
 
 A first draft abstained at the sixth repetition of the skip vote. Repetitions are a period apart by then, so the pacemaker has a separate timer.
 

@@ -153,10 +153,9 @@ func (r *Recovery) MaySign(statementType protocol.StatementType) bool {
 	}
 }
 
-// maySignLastAbstention excludes a remote signer without a horizon, which signs nothing.
 func (r *Recovery) maySignLastAbstention() bool {
 	isIncomplete := !r.isLogTrusted() || r.fence.IsCoveredByFloor(r.member.GetPosition())
-	isSignerReady := r.member.HaltReason == "" && r.Suspension == "" && (!r.hasLease || r.fence.HasHorizon())
+	isSignerReady := r.member.HaltReason == "" && r.Suspension == "" && !r.isSignerAwaitingWitnesses()
 	return isIncomplete && isSignerReady && r.HasQuorum && r.fence.PermitsLastAbstention(r.AbstentionCount)
 }
 

@@ -67,12 +67,14 @@ func (g *Guard) SignStatement(asked signer.Request) (signer.Signed, error) {
 
 func (g *Guard) buildRequest(asked signer.Request) (request signer.Request, err error) {
 	s, statement := g.state, asked.Statement
+	// A node finds no horizon for an incomplete log, which may still abstain. checkWitnesses then requires the guard's own.
+	needsCompleteLog := statement.Type != protocol.TypeAbstain
 	switch {
-	case g.log.IsLost():
+	case g.log.IsLost() && needsCompleteLog:
 		return request, signer.ErrLogLost
 	case s.Verifier.MemberSet.Number < g.log.GetMinSetNumber():
 		return request, fmt.Errorf("%w: setNumber=%d, expected at least %d", signer.ErrStale, s.Verifier.MemberSet.Number, g.log.GetMinSetNumber())
-	case g.restart.horizon == nil:
+	case g.restart.horizon == nil && needsCompleteLog:
 		return request, ErrNoHorizon
 	case statement.Type == protocol.TypeSeal:
 		return g.buildSealRequest(statement)

@@ -133,6 +133,23 @@ func TestRestoredGuardAbstainsAfterUnwitnessedCommitVote(t *testing.T) {
 	f.requireResult(nil, f.buildAsked(protocol.TypeAbstain, nil))
 }
 
+func TestIncompleteLogAbstainsWithReportsAlone(t *testing.T) {
+	for isLost, expected := range map[bool]error{false: ErrNoHorizon, true: signer.ErrLogLost} {
+		f := startFixture(t)
+		f.takeSnapshot()()
+		if isLost {
+			f.files = [2]*signertest.File{signertest.NewFile(nil), signertest.NewFile(nil)}
+		}
+		f.restartGuard(nil)
+		abstention := f.buildAsked(protocol.TypeAbstain, nil)
+		require.False(t, f.addReports(1, 2))
+		f.requireResult(ErrNoHorizon, abstention)
+		require.True(t, f.addReports(3))
+		f.requireResult(expected, f.buildAsked(protocol.TypeSkip, nil))
+		f.requireResult(nil, abstention)
+	}
+}
+
 func (f *fixture) followHandover() {
 	f.addHandover(f.network.HandOver(testnet.Edit{Rotating: []protocol.MemberID{1}}, nil))
 }
