@@ -50,8 +50,11 @@ With several --laketon binaries, it alternates between them. Times are in millis
 			for runIndex := range *repeatCount * len(*binaries) {
 				binaryIndex := runIndex % len(*binaries)
 				name := fmt.Sprintf("%s/%d/%d", strings.TrimSuffix(filepath.Base(path), ".json"), binaryIndex+1, runIndex/len(*binaries)+1)
-				arguments := append(listChangedFlags(command, "out", "laketon", "repeats"), "--laketon", (*binaries)[binaryIndex], "--", path)
-				report, failures, err := runChild(command.Context(), filepath.Join(*outputDirectory, name), arguments)
+				arguments := listChangedFlags(command, "out", "laketon", "repeats")
+				if binary := (*binaries)[binaryIndex]; binary != "" {
+					arguments = append(arguments, "--laketon", binary)
+				}
+				report, failures, err := runChild(command.Context(), filepath.Join(*outputDirectory, name), append(arguments, "--", path))
 				if err == nil {
 					_, err = fmt.Fprint(output, formatTableRow(name, &report.Figures, failures))
 				}
