@@ -23,6 +23,7 @@ import (
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/storage/statefile"
 )
 
 // Errors of the vote log.
@@ -92,8 +93,10 @@ type Signer struct {
 	// pendingRecord and pendingHorizon may be in either copy, but are not durable, because the disk was full.
 	pendingRecord  *record
 	pendingHorizon *Position
-	failure        error
-	precomputed    precomputedShare
+	// watchedCopies holds nil until WatchFiles.
+	watchedCopies [2]*statefile.File
+	failure       error
+	precomputed   precomputedShare
 	// markerPosition is that of the marker while it describes another log.
 	markerPosition Position
 	// isFloorWitnessed is set by RecordHorizon.
@@ -208,6 +211,7 @@ func (s *Signer) logAndSign(request *Request, duringSync func()) (signed Signed,
 	if err != nil {
 		return Signed{}, err
 	}
+	s.restoreCopiesBefore(next)
 	if err := s.log.writeRecord(next, duringSync, func() { signed = s.computeSignature(keys, &candidate) }); err != nil {
 		s.pendingRecord = next
 		return Signed{}, s.handleWriteError(err)

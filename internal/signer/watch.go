@@ -31,7 +31,7 @@ func (s *Signer) WatchFiles(monitor *statefile.Monitor, paths [2]string, openCop
 		})
 	}
 	for index, path := range paths {
-		watchFile(path, &s.writeMutex, func() (io.Closer, error) {
+		s.watchedCopies[index] = watchFile(path, &s.writeMutex, func() (io.Closer, error) {
 			return replaceFile(&s.log.copies[index], path, s.log.buildImage(), openCopy)
 		})
 	}
@@ -56,6 +56,17 @@ func (s *Signer) WatchFiles(monitor *statefile.Monitor, paths [2]string, openCop
 			}
 		}
 		return err
+	}
+}
+
+// restoreCopiesBefore checks both copies if next includes the ring's last block, whose write would give a truncated copy its full size.
+func (s *Signer) restoreCopiesBefore(next *record) {
+	ringBlockCount := s.log.getRingBlockCount()
+	if next.getEndBlock()/ringBlockCount == next.startBlock/ringBlockCount {
+		return
+	}
+	for _, watched := range s.watchedCopies {
+		_ = watched.RestoreIfLost() // It logs its error, and the monitor retries.
 	}
 }
 

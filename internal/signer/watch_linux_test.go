@@ -33,12 +33,16 @@ func openOnDisk(t *testing.T, paths [2]string, markerPath string) *fixture {
 	return &fixture{Signer: opened, t: t}
 }
 
+func createMarkerPath(t *testing.T) string {
+	markerDirectory, err := os.MkdirTemp("/dev/shm", "laketon-test-") //nolint:usetesting // A marker must be in a tmpfs.
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(markerDirectory)) })
+	return filepath.Join(markerDirectory, "marker")
+}
+
 func TestLostFilesAreRestored(t *testing.T) {
 	statefiletest.RunLosses(t, func(t *testing.T, loseFile func(string)) {
-		markerDirectory, err := os.MkdirTemp("/dev/shm", "laketon-test-") //nolint:usetesting // A marker must be in a tmpfs.
-		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, os.RemoveAll(markerDirectory)) })
-		paths, markerPath := [2]string{filepath.Join(t.TempDir(), LogFileName), filepath.Join(t.TempDir(), LogFileName)}, filepath.Join(markerDirectory, "marker")
+		paths, markerPath := [2]string{filepath.Join(t.TempDir(), LogFileName), filepath.Join(t.TempDir(), LogFileName)}, createMarkerPath(t)
 		f, monitor := openOnDisk(t, paths, markerPath), statefile.NewMonitor(slog.New(slog.DiscardHandler))
 		closeRestored := f.WatchFiles(monitor, paths, OpenLogFile)
 		require.NoError(t, f.RecordHorizon(Position{Round: 2}))
@@ -67,4 +71,20 @@ func TestLostFilesAreRestored(t *testing.T) {
 			restarted.requireRefused(buildRequest(protocol.TypePrepare, round, 2), ErrConflict)
 		}
 	})
+}
+
+func TestWriteOfLastBlockHidesNoTruncation(t *testing.T) {
+	paths := [2]string{filepath.Join(t.TempDir(), LogFileName), filepath.Join(t.TempDir(), LogFileName)}
+	markerPath := createMarkerPath(t)
+	f, monitor := openOnDisk(t, paths, markerPath), statefile.NewMonitor(slog.New(slog.DiscardHandler))
+	closeRestored := f.WatchFiles(monitor, paths, OpenLogFile)
+	require.NoError(t, f.RecordHorizon(Position{Round: 2}))
+	require.NoError(t, os.Truncate(paths[0], 0))
+	for round := uint64(3); f.log.getLastRecord().getEndBlock() < f.log.getRingBlockCount(); round++ {
+		f.signRounds(round, round)
+	}
+	monitor.CheckFiles()
+	require.EqualValues(t, 1, monitor.CountLosses())
+	require.NoError(t, closeRestored())
+	require.False(t, openOnDisk(t, paths, markerPath).IsLost())
 }
