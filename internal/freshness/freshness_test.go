@@ -123,15 +123,28 @@ func TestNodeWithWrongClockStaysCurrentByProof(t *testing.T) {
 	}
 }
 
+func TestNonceLatencyAboveTwoPeriodsKeepsNodeCurrent(t *testing.T) {
+	runTrackedNode(t, func(t *testing.T, node *trackedNode) {
+		const delay = 600 * time.Millisecond
+		node.clockOffset.Store(int64(time.Hour))
+		node.runSlots(8, delay)
+		for range 20 {
+			state := node.GetState()
+			require.True(t, !state.IsStale && state.ValidFor >= 500*time.Millisecond, "state=%+v", state)
+			node.runSlots(1, delay)
+		}
+	})
+}
+
 func TestNoncesFollowRequestForOneMinute(t *testing.T) {
 	runTrackedNode(t, func(t *testing.T, node *trackedNode) {
 		_, isProved := node.RequestProvedAge()
 		require.False(t, isProved)
-		assert.Equal(t, 60, node.runSlots(140, 0))
+		assert.Equal(t, 120, node.runSlots(140, 0))
 		age, _ := node.RequestProvedAge()
-		assert.Equal(t, 11*time.Second, age)
+		assert.Equal(t, 10500*time.Millisecond, age)
 		node.clockOffset.Store(int64(time.Hour))
 		age, _ = node.RequestProvedAge()
-		assert.Equal(t, time.Hour+11*time.Second, age, "the wall clock has advanced further")
+		assert.Equal(t, time.Hour+10500*time.Millisecond, age, "the wall clock has advanced further")
 	})
 }

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// noncePeriodCount is the number of periods between two nonces.
-	noncePeriodCount = 2
 	// requestLifetime is how long nonces are stamped after a call of RequestProvedAge.
 	requestLifetime = time.Minute
 	// nonceTimeoutFactor times the stamp timeout passes before a nonce that no header covers is replaced.
@@ -38,6 +36,8 @@ type Tracker struct {
 	// provedAt is when the latest nonce that a served header covers was drawn, or nil.
 	// That header and its descendants did not exist then.
 	provedAt atomic.Pointer[protocol.Instant]
+	// proofMutex serializes the writers of provedAt.
+	proofMutex sync.Mutex
 	// requestedUntil is the monotonic time until which a caller needs a proved age.
 	requestedUntil atomic.Int64
 	// lastTimelyBatch is the latest batch with which the node was current or idle.
@@ -127,15 +127,14 @@ func (tracker *Tracker) isProofNeeded() bool {
 	return tracker.config.Feed.ReadClock().Monotonic < time.Duration(tracker.requestedUntil.Load()) || tracker.GetState().NeedsProof
 }
 
+// runProofs draws a nonce in each period, also while earlier ones are pending, so the proved age peaks at one period plus a nonce's latency.
 func (tracker *Tracker) runProofs(ctx context.Context) {
+	var pending sync.WaitGroup
+	defer pending.Wait()
 	for channels.WaitForSignal(ctx, tracker.wakeProofs) {
 		for ctx.Err() == nil && tracker.isProofNeeded() {
-			interval := time.After(noncePeriodCount * tracker.getParameters().GetPeriod())
-			tracker.stampNonce(ctx)
-			select {
-			case <-interval:
-			case <-ctx.Done():
-			}
+			pending.Go(func() { tracker.stampNonce(ctx) })
+			channels.WaitForDelay(ctx, tracker.getParameters().GetPeriod())
 		}
 	}
 }
@@ -155,7 +154,16 @@ func (tracker *Tracker) stampNonce(ctx context.Context) {
 		return
 	}
 	if source.WaitForBatch(ctx, request.GetInclusion().Certificate.Header.Batch) {
-		tracker.provedAt.Store(&drawnAt)
+		tracker.advanceProvedAt(drawnAt)
 		source.NotifyArchiveChanged()
+	}
+}
+
+// advanceProvedAt keeps the later instant, because one header can cover several nonces.
+func (tracker *Tracker) advanceProvedAt(drawnAt protocol.Instant) {
+	tracker.proofMutex.Lock()
+	defer tracker.proofMutex.Unlock()
+	if previous := tracker.provedAt.Load(); previous == nil || previous.Monotonic < drawnAt.Monotonic {
+		tracker.provedAt.Store(&drawnAt)
 	}
 }
