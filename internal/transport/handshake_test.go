@@ -20,6 +20,8 @@ func TestRefuseNonMember(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		modifyConfig func(*Config)
 		modifyNode   func(*testing.T, *testNode)
+		// isDenied means that the next attempt follows only after deniedRedialInterval.
+		isDenied bool
 	}{
 		"unlisted key":  {modifyConfig: func(config *Config) { config.Identity = deriveKey("stranger") }},
 		"unlisted ID":   {modifyConfig: func(config *Config) { config.Self = 9 }},
@@ -32,6 +34,7 @@ func TestRefuseNonMember(t *testing.T) {
 		},
 		"valid preamble, other TLS network": {
 			modifyNode: func(t *testing.T, node *testNode) { setTLSIdentity(t, node, 1, [32]byte{1}) },
+			isDenied:   true,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -46,8 +49,12 @@ func TestRefuseNonMember(t *testing.T) {
 			}
 			nonMember.SetPeers(configs[0].Peers[:1])
 			member := startNode(t, configs[0])
+			expectedCount := uint64(2)
+			if testCase.isDenied {
+				expectedCount = 1
+			}
 			for _, node := range []*testNode{member, nonMember} {
-				waitUntil(t, func() bool { return node.GetStatistics().HandshakesRefused >= 2 })
+				waitUntil(t, func() bool { return node.GetStatistics().HandshakesRefused >= expectedCount })
 			}
 			require.Zero(t, member.GetStatistics().HandshakesCompleted)
 			require.Zero(t, nonMember.GetStatistics().HandshakesCompleted)
