@@ -20,6 +20,7 @@ a peer that was never asked counted as responsive, so a minority partition serve
 - **Four periods of 100 ms** are within a busy host's scheduling delay, so the timeout is at least 1 s.
 - **One nonce at a time, every two periods,** let the proved age reach four periods once a nonce took over two. With round trips of 40 to 80 ms and 1% loss,
   members with wrong clocks were briefly stale. A node now draws one in each period without waiting for the last, which allows a latency of three.
+  Rounds that are a second late still make such a member stale before the others: 2 or 3 times in 100 s, for up to 1 s, with 13 members on two cores.
 - **A stale node still signs a seal.** It cannot tell an outage from a partition, and in an outage the seal is still useful. The first version then answered 503 at once.
   That failed `laketon seal` after any short stall, and lost the seal of the first batch after one if the caller had learned it from another node, because clients wait only after a 404.
   The node now holds the request until it is current. Retries in the clients would have left out released programs and `curl`.
