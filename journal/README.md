@@ -15,14 +15,15 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Delivering a round across regions](wide-area-round.md)
 - [Review of the rebuilt round](round-review.md)
 - [Other transports, other collectors, and CometBFT](alternatives.md)
+- [One round on every host, and one version on every link](one-round-on-every-host.md)
 
 ## Restarts and signers
 
 - [The vote log](vote-log.md)
-- [Peers record a nonce of each vote log](log-nonces.md)
 - [Restart and liveness](restart-and-liveness.md)
-- [Abstentions](abstentions.md)
 - [Remote signer and hot standby](remote-signer.md)
+- [Abstentions](abstentions.md)
+- [Peers record a nonce of each vote log](log-nonces.md)
 - [Switching to a new protocol](protocol-switch.md)
 
 ## Evidence
@@ -30,6 +31,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Finding conflicts that no single node sees](evidence-reconciliation.md)
 - [Who owns the delivery of evidence](evidence-delivery.md)
 - [The store of the evidence table](evidence-store.md)
+- [One table with a quota for each sender](evidence-table.md)
 
 ## Members and links
 
@@ -44,37 +46,37 @@ Each entry has a problem, the options that were tried with their numbers, and th
 
 - [Archive layout](archive-layout.md)
 - [Repairing history](history-repair.md)
-- [Restoring without recent batches](lost-open-batches.md)
-- [State files that change under a running process](state-files.md)
-- [One implementation for the record logs](record-log.md)
 - [The audit bundle](audit-bundle.md)
 - [Verifying many certificates](audit-batch-verification.md)
 - [The second verifier](second-verifier.md)
 - [An old network as quick as a new one](old-networks.md)
 - [Validation at start-up](start-up-validation.md)
+- [One implementation for the record logs](record-log.md)
+- [State files that change under a running process](state-files.md)
 
 ## Clients and operators
 
 - [Event stream without queues](event-stream.md)
 - [Stamp trees and carrying](stamp-trees.md)
 - [Answers that are final, and say no more than they prove](final-answers.md)
-- [When a node may call its view current](stale-nodes.md), replaced by [one rule for stale answers](stale-answers.md)
+- [When a node may call its view current](stale-nodes.md)
 - [Fair shares for unauthenticated callers](fair-shares.md)
 - [One memory budget for HTTP clients](api-memory.md)
 - [Voting under a flood of requests](request-overload.md)
 - [A keyless observer](observer.md)
 - [What the status page reads, and who measures it](status-page.md)
 - [Knowing who can vote](node-health.md)
-- [A quorum margin from verified votes](quorum-margin.md)
 - [What an operator can see](operations.md)
 - [Commands that ignored a value, or mixed data with messages](command-values.md)
 - [One package for each service of the node](node-packages.md)
+- [Layers of packages](package-layers.md)
+- [A quorum margin from verified votes](quorum-margin.md)
+- [One rule for stale answers](stale-answers.md)
 
 ## Measurements
 
 - [The baseline](baseline.md)
 - [Round latency with 300 processes on one host](round-latency.md)
-- [One round on every host, and one version on every link](one-round-on-every-host.md)
 - [The cost of a pairing check](pairing-check.md)
 - [Wake-ups, system calls and bytes of a node](wake-ups.md)
 - [1,000 members, short periods, and what breaks at 10,000](scale.md)
@@ -84,6 +86,8 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The failed runs at scale, repeated](failed-runs-repeated.md)
 - [The cost of an observer's events and receipts](observer-load.md)
 - [Commands and routes on small and large input](command-timings.md)
+- [What one round for all hosts, the evidence table and the switch cost](costs-after-24168be.md)
+- [Runs of 300 and 1,000 members, up to commit 24168be](figures-until-24168be.md)
 
 ## Code and tests
 
@@ -95,10 +99,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [What the code assumes of its libraries and of Linux](library-assumptions.md)
 - [An independent check of the promises](independent-check.md)
 - [Reviews by models that had not written the code](independent-review.md)
-- [Review of tests that changed after a failure](review-changed-tests.md)
+- [Review of the tests that changed since 24168be](review-changed-tests.md)
 - [Promises weakened after commit 0fbfac0](weakened-promises.md)
-
-## Structure of the code
-
-- [Layers of packages](package-layers.md)
+- [Restoring a network whose recent batches are lost](lost-open-batches.md)
 - [One pause detector, and library rate limiters](pause-and-rate-limits.md)
