@@ -24,7 +24,7 @@ func (server *Server) handleEvidenceList(response http.ResponseWriter, request *
 	proofs := server.config.Accused.GetSnapshot(hasPreference(request, document.PreferProvisional))
 	view, accused := server.applyFreshness(response, server.getView(), freshness), proofs.ListAccused()
 	switch {
-	case len(accused) == 0 && !view.IsForked && (!view.mayAnswer() || server.hasConvictions()):
+	case len(accused) == 0 && !view.IsForked && (!view.mayAnswer() || view.HasUnstoredProof || server.hasConvictions()):
 		err = view.explainUnavailable("the list of accused members")
 	case !includesProofs:
 		body = encodeLine(document.EvidenceList{Type: document.TypeEvidenceList, Accused: accused})
@@ -51,7 +51,7 @@ func (server *Server) handleEvidence(response http.ResponseWriter, request *http
 	view := server.applyFreshness(response, server.getView(), freshness)
 	proof, err := proofs.FindProof(protocol.MemberID(id))
 	if err == nil && proof == nil || id > math.MaxUint32 {
-		if !view.mayAnswer() || server.isConvicted(id) {
+		if !view.mayAnswer() || view.HasUnstoredProof || server.isConvicted(id) {
 			return view.explainUnavailable(fmt.Sprintf("evidence against member=%d", id))
 		}
 		return newProblem(document.ProblemEvidenceNotFound, "this node holds no proof against member=%d, which does not show that none exists", id)

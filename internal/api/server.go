@@ -49,6 +49,8 @@ type NodeStatus struct {
 	IsDetached bool
 	// IsIsolated means that a quorum can form without this node and the members that it hears from.
 	IsIsolated bool
+	// HasUnstoredProof means that a failing or slow disk keeps the node from serving a proof that it holds.
+	HasUnstoredProof bool
 	// IsForked stops all serving of certificates.
 	IsForked bool
 	// LeaderlessReason is a snake_case code if the node reports Round as leaderless, and otherwise empty.

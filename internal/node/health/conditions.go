@@ -67,6 +67,7 @@ type conditions struct {
 
 	isVoteLogFull, isVoteLogSlow                                    bool
 	areSignerKeysMissing, isSignerClockWrong, hasSignerClockStepped bool
+	hasUnstoredProof                                                bool
 }
 
 // findObstacle returns the first reason not to sign that takes precedence over the engine's state, or "".
@@ -112,7 +113,8 @@ func (c *conditions) computeStatus() api.NodeStatus {
 		Member: c.self, Round: c.Round, Batch: min(c.Batch, c.Delivery.Batch), Coordinator: c.Coordinator,
 		PeerCount: c.PeerCount, ClockOffsetMillis: c.ClockOffset.Milliseconds(), IsIsolated: c.IsIsolated,
 		IsStale: c.freshness.IsStale, IsCatchingUp: c.MayLackBatch() || c.isPaused,
-		IsForked: reason == consensus.ReasonFork,
+		HasUnstoredProof: c.hasUnstoredProof,
+		IsForked:         reason == consensus.ReasonFork,
 	}
 	isOutsideRounds := state == consensus.StateHalted || reason == consensus.ReasonNotMember || reason == consensus.ReasonStandby
 	hasUnservedBatch := c.Batch > c.freshness.Batch

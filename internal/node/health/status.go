@@ -61,6 +61,7 @@ func (board *Board) readConditions() conditions {
 	return conditions{
 		Snapshot: *snapshot, self: board.self, freshness: state, lastTimelyBatch: board.Freshness.GetLastTimelyBatch(),
 		isPaused:              snapshot.Pauses.IsPaused(now),
+		hasUnstoredProof:      board.isProofWriteFailing.Load() || board.isProofWriteSlow.Load(),
 		isVoteLogFull:         board.IsVoteLogFull.Load() || board.isProofWriteFailing.Load(),
 		isVoteLogSlow:         board.isVoteLogSlow(now) || board.isProofWriteSlow.Load(),
 		areSignerKeysMissing:  board.AreSignerKeysMissing.Load(),

@@ -29,6 +29,7 @@ func TestWriteFaultsAndPauseReachConditions(t *testing.T) {
 		board.ReportProofWriteFault(fault.isFailing, fault.isSlow)
 		require.Equal(t, fault.isFailing, board.readConditions().isVoteLogFull)
 		require.Equal(t, fault.isSlow, board.readConditions().isVoteLogSlow)
+		require.Equal(t, fault.isFailing || fault.isSlow, board.GetStatus().HasUnstoredProof)
 	}
 	board.WatchWrite(now-2*time.Second, time.Second)()
 	require.True(t, board.readConditions().isVoteLogSlow)
