@@ -82,8 +82,11 @@ func (r *Remote) RequestSignatures(actions *consensus.Actions) {
 	if actions.SignerHorizon != nil && !r.isGrantOutdated {
 		r.sendHorizon(*actions.SignerHorizon, actions.Horizon)
 	}
-	for _, report := range actions.RoundReports {
-		r.session.AddRoundReport(report, r.handleLogState)
+	// A signer that opens its vote log issues a new grant with another nonce, and a report for the old one would end the session.
+	if !r.isGrantOutdated && r.voteLog.GetLogNonce() != 0 {
+		for _, report := range actions.RoundReports {
+			r.session.AddRoundReport(report, r.handleLogState)
+		}
 	}
 	if batch := actions.NonceBatch; batch != nil {
 		r.session.RecordPresentations(batch.Presentations, func(outcomes []restart.Outcome, _ error) {
