@@ -51,3 +51,9 @@ Simulated seconds until the affected members vote and hold a new batch, with 99 
 | All 201 reboot | 2.494 | 2.029 |
 | Two pause for 30 s | 2.638 | 2.636 |
 | Eight reboot in turn, the slowest | 0.999 | 1.000 |
+
+## A lost log in the oracle
+
+Seed 9242 of 10,000 in `TestHandoverSeeds` reported a commit vote and an abstention by one member. Its disk had been emptied in between, and it completed an
+abstention certificate, as the rule for incomplete logs intends. The oracle allowed that pair only after a rollback. It now also does after a lost log, and still reports
+a round that has both certificates.

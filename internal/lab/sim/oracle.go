@@ -235,7 +235,7 @@ func (o *oracle) checkConsistency(p *process, statement protocol.Statement) {
 	past, round := &o.histories[p.id], o.getRound(statement)
 	for _, earlier := range past.statements[round] {
 		// An abstention covers only the logged votes. checkAbstention covers a lost commit vote.
-		isLost := past.isRolledBack && round <= past.lostRound && !slices.Contains(p.observed.restored, earlier)
+		isLost := (past.isRolledBack || p.isLogIncomplete) && round <= past.lostRound && !slices.Contains(p.observed.restored, earlier)
 		if isLost && statement.Type == protocol.TypeAbstain {
 			continue
 		}
