@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/client"
@@ -37,9 +38,8 @@ func requireUnavailable(t *testing.T, url string, duration time.Duration) {
 	}
 }
 
-func fetchHeader(t *testing.T, url string) http.Header {
-	t.Helper()
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+func fetchHeader(ctx context.Context, t require.TestingT, url string) http.Header {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	require.NoError(t, err)
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
@@ -71,14 +71,18 @@ func TestOutageKeepsStreamsOpenAndLabelsAnswers(t *testing.T) {
 	t.Parallel()
 	cluster := nodetest.StartCluster(t, 4, nodetest.GetParameters())
 	member, url := cluster.Members[0], cluster.Members[0].APIURL+"/v1/batches/latest"
-	header := fetchHeader(t, url+"?max_age=5s&wait=1m")
+	// A node that cannot deliver, as on a busy disk, ends the wait with 503.
+	var header http.Header
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+		header = fetchHeader(t.Context(), attempt, url+"?max_age=5s&wait=1m")
+	}, nodetest.Timeout, 20*time.Millisecond)
 	require.Equal(t, "true", header.Get(document.CurrentHeader))
 	require.Regexp(t, `^\d{1,4}$`, header.Get(document.AgeHeader))
 	for index := 1; index < 4; index++ {
 		cluster.StopMember(index)
 	}
 	waitForStatusCode(t, url, http.StatusServiceUnavailable)
-	require.Equal(t, "false", fetchHeader(t, url+"?allow_stale=true").Get(document.CurrentHeader))
+	require.Equal(t, "false", fetchHeader(t.Context(), t, url+"?allow_stale=true").Get(document.CurrentHeader))
 	cluster.WaitForStatus(0, func(status *document.Status) bool { return status.IsStale })
 
 	ctx, cancel := context.WithTimeout(t.Context(), nodetest.Timeout)

@@ -41,6 +41,8 @@ func (service *Service) migrateFiles(ctx context.Context, paths []string) error 
 	if len(paths) == 0 {
 		return nil
 	}
+	service.isMigrating.Store(true)
+	defer service.isMigrating.Store(false)
 	machine, err := callMachine(ctx, service, func(machine *evidence.Machine) *evidence.Machine { return machine })
 	var migrated []string
 	for _, path := range paths {

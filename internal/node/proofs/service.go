@@ -111,6 +111,8 @@ type Service struct {
 	uploads      chan *upload
 	uploadStates uploadStates
 	departed     chan struct{}
+	// isMigrating defers the comparisons of a standby, which compares each claim only once.
+	isMigrating atomic.Bool
 }
 
 // New restores the stored proofs. It starts no goroutine. The caller must call Close.

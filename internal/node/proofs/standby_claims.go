@@ -99,7 +99,7 @@ func (standby *standbyClaims) runLeaverQueries(ctx context.Context, id protocol.
 	interval := time.Duration(standby.sender.service.config.Trust.GetLatestVerifier().GetMemberCount()) * claimsIntervalPerLeaver
 	var request evidence.ClaimsRequest
 	for delay := rand.N(interval); channels.WaitForDelay(ctx, delay); delay = interval {
-		if standby.hasLinks.Load() {
+		if standby.hasLinks.Load() || standby.sender.service.isMigrating.Load() {
 			continue
 		}
 		if next, err := standby.sender.answerClaims(ctx, standby.sender.getAddress(id), request); err == nil {
@@ -138,7 +138,7 @@ func (standby *standbyClaims) runGapQueries(ctx context.Context, claimant claima
 // retryWithoutLinks calls attempt until it succeeds or ctx ends. It waits while the node has links, on which it reads all claims itself.
 func (standby *standbyClaims) retryWithoutLinks(ctx context.Context, claimant claimantNode, attempt func(address string) error) {
 	for interval, isRunning := minTransferInterval, true; isRunning; isRunning = channels.WaitForDelay(ctx, interval) {
-		if standby.hasLinks.Load() {
+		if standby.hasLinks.Load() || standby.sender.service.isMigrating.Load() {
 			interval = minTransferInterval
 			continue
 		}
