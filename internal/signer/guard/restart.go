@@ -26,6 +26,8 @@ type restartState struct {
 	receiptNonce protocol.Hash
 	// fence holds the round reports. It is nil until the log is open.
 	fence *restart.Fence
+	// isNonceGranted is set once a node has been given probe.Nonce in a grant.
+	isNonceGranted bool
 }
 
 // Grant is what a node needs in order to take over.
@@ -69,7 +71,7 @@ func (g *Guard) BeginLease() (Grant, error) {
 	if err := g.openLogOnceAdmitted(); err != nil {
 		return Grant{}, err
 	}
-	g.restart.probe.Nonce = drawUint64()
+	g.restart.probe.Nonce, g.restart.isNonceGranted = drawUint64(), true
 	if g.restart.horizon == nil {
 		// The lower id has precedence, so of two voting signers the one that began its recovery later halts.
 		g.restart.probe.ProcessID = uint64(g.now.GetUnixMillis())<<randomIDBitCount | drawUint64()>>(64-randomIDBitCount)

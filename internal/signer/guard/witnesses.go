@@ -35,15 +35,16 @@ func (g *Guard) AddRoundReport(report *protocol.RoundReport) error {
 	if err := g.checkSigningAllowed(); err != nil || g.GetLogState() == restart.LogConfirmed {
 		return err
 	}
-	if report.Nonce != g.restart.probe.Nonce {
-		return fmt.Errorf("%w: report nonce=%d, expected %d since its latest pause or lease", ErrNoHorizon, report.Nonce, g.restart.probe.Nonce)
+	// A report for an earlier grant may still be in flight, and is only refused. After a pause the node needs another grant.
+	if report.Nonce != g.restart.probe.Nonce && !g.restart.isNonceGranted {
+		return fmt.Errorf("%w: report nonce=%d, expected %d since its latest pause", ErrNoHorizon, report.Nonce, g.restart.probe.Nonce)
 	}
 	s, fence := g.state, g.restart.fence
 	if err := g.checkRound(report.MemberSetHash, max(report.Round, s.Round), 0); err != nil {
 		return err
 	}
 	index, isMember := s.Verifier.MemberSet.FindIndex(report.Member)
-	isRequested := report.Requester == g.self && report.LogNonce == g.log.GetLogNonce()
+	isRequested := report.Requester == g.self && report.Nonce == g.restart.probe.Nonce && report.LogNonce == g.log.GetLogNonce()
 	if !isMember || report.Member == g.self || !isRequested || !s.Verifier.VerifyIdentitySignature(index, report.BuildMessage(s.Verifier.NetworkID), report.Signature) {
 		return fmt.Errorf("%w: expected a round report that another member has signed for nonce %d and this vote log", ErrRefused, g.restart.probe.Nonce)
 	}

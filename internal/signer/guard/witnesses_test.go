@@ -84,8 +84,7 @@ func TestRestoredGuardTakesNoHorizonOnNodesWord(t *testing.T) {
 	flipped.IsMatch = !flipped.IsMatch
 	foreign.LogNonce++
 	foreign.Signature = f.network.Keys[3].SignIdentity(foreign.BuildMessage(f.state.Verifier.NetworkID))
-	require.ErrorIs(t, f.AddRoundReport(replayed), ErrNoHorizon, "expected the error on which a node renews its grant")
-	for index, report := range []*protocol.RoundReport{understated, flipped, foreign, f.buildReport(3, position.Round+1), f.buildReport(0, position.Round)} {
+	for index, report := range []*protocol.RoundReport{replayed, understated, flipped, foreign, f.buildReport(3, position.Round+1), f.buildReport(0, position.Round)} {
 		require.ErrorIs(t, f.AddRoundReport(report), ErrRefused, "index=%d", index)
 	}
 	f.requireResult(ErrNoHorizon, skip)
@@ -304,4 +303,14 @@ func TestRedatedHandoverCarriesNoHorizonFromRetiredSet(t *testing.T) {
 		require.Error(t, err, "isLost=%t", isLost)
 		require.ErrorIs(t, receiptErr, signer.ErrStale)
 	}
+}
+
+func TestOnlyPauseMakesOutdatedReportRenewGrant(t *testing.T) {
+	f, _ := loseCommitVote(t)
+	report := f.buildReport(1, f.state.Round)
+	_, err := f.BeginLease()
+	require.NoError(t, err)
+	require.ErrorIs(t, f.AddRoundReport(report), ErrRefused)
+	f.forgetHorizon()
+	require.ErrorIs(t, f.AddRoundReport(report), ErrNoHorizon)
 }
