@@ -18,13 +18,18 @@ import (
 // to seal batch with digest. No other node is sent the token. It may be repeated
 // with the same digest. Only a final seal is safe to settle on; see WaitForSeal.
 func (client *Client) SealBatch(ctx context.Context, batch uint64, digest protocol.Hash) (*document.Seal, error) {
+	return client.SealBatchWithAvailability(ctx, batch, digest, nil)
+}
+
+// SealBatchWithAvailability is SealBatch with the certificate that a member set with max_batch_mib > 0 requires.
+func (client *Client) SealBatchWithAvailability(ctx context.Context, batch uint64, digest protocol.Hash, availability *protocol.Availability) (*document.Seal, error) {
 	nodeURL, err := client.getTokenNodeURL()
 	if err != nil {
 		return nil, err
 	}
 	call := apiCall{
 		method: http.MethodPut, url: buildSealURL(nodeURL, batch), token: client.Token,
-		body: document.Encode(&document.SealRequest{Digest: digest}), maxResponseSize: MaxResponseSize,
+		body: document.Encode(&document.SealRequest{Digest: digest, Availability: availability}), maxResponseSize: MaxResponseSize,
 	}
 	ctx = startNodeWait(ctx)
 	seal, err := exchangeDocument(ctx, client, call, document.ParseSeal)

@@ -15,6 +15,8 @@ type StampRequest struct {
 // SealRequest is the body of a request to seal a batch.
 type SealRequest struct {
 	Digest protocol.Hash `json:"digest"`
+	// Availability is required if the batch's member set has max_batch_mib > 0.
+	Availability *protocol.Availability `json:"availability,omitempty"`
 }
 
 // ParseStampRequest decodes data, which must name 1 to MaxDigestCount digests.
