@@ -65,7 +65,9 @@ until a handover; with --wait, the command exits 0 only once that handover has v
 		}
 		set := nodeClient.GetTrustStore().GetLatestVerifier().MemberSet
 		result := appliedRequest{set.Number}
-		if rotation := request.rotation; rotation != nil && !slices.Contains(set.Members, protocol.Member{ID: rotation.Member, MemberRecord: rotation.Record}) {
+		if rotation := request.rotation; rotation != nil && !slices.ContainsFunc(set.Members, func(member protocol.Member) bool {
+			return member.ID == rotation.Member && member.MemberRecord == rotation.Record
+		}) {
 			return output.PrintResult(result, "%s took effect; its keys are retired in member set %d", paths[0], result.MemberSetNumber)
 		}
 		return output.PrintResult(result, "%s is in effect in member set %d", paths[0], result.MemberSetNumber)

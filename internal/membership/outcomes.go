@@ -26,7 +26,7 @@ func FindChangeOutcome(trust *protocol.TrustStore, change *protocol.Change) (isA
 	previous, actual := trust.GetVerifier(number-1), trust.GetVerifier(number).MemberSet
 	// The same handover may have rotated the keys of members that stay.
 	isSameMember := func(a, b protocol.Member) bool {
-		return a == b || a.ID == b.ID && a.ID < previous.MemberSet.NextMemberID
+		return a == b || a.ID == b.ID && a.Site == b.Site && a.ID < previous.MemberSet.NextMemberID
 	}
 	if expected, err := previous.BuildNextSet(change, nil); err == nil && expected.Parameters == actual.Parameters &&
 		slices.Equal(expected.Reinstated, actual.Reinstated) && slices.EqualFunc(expected.Members, actual.Members, isSameMember) {

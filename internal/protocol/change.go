@@ -47,6 +47,16 @@ type Change struct {
 	Leaving, Reinstated []MemberID
 	// Parameters is nil if they stay the same.
 	Parameters *Parameters
+	// Sites is in ascending order of member id. It must be empty unless GetFormat returns FormatV2.
+	Sites []SiteAssignment
+}
+
+// GetFormat returns the format of change's encoding: that of its parameters, or FormatV1 without them.
+func (change *Change) GetFormat() Format {
+	if change.Parameters == nil {
+		return FormatV1
+	}
+	return change.Parameters.Format
 }
 
 // Transcode implements [codec.Value].
@@ -58,6 +68,9 @@ func (change *Change) Transcode(c *codec.Codec) {
 	codec.Slice(c, &change.Leaving, MaxMemberCount)
 	codec.Slice(c, &change.Reinstated, MaxMemberCount)
 	codec.Optional(c, &change.Parameters)
+	if change.GetFormat() != FormatV1 {
+		codec.Slice(c, &change.Sites, MaxMemberCount)
+	}
 }
 
 // ComputeHash returns the fingerprint that owners compare and approve.
@@ -201,10 +214,31 @@ func (v *Verifier) BuildNextSet(change *Change, rotations []*Rotation) (*MemberS
 		if slices.Contains(update.Removed, rotation.Member) || position > 0 && rotation.Member <= rotations[position-1].Member {
 			return nil, fmt.Errorf("%w: rotation of member=%d, expected ascending ids of members that stay", ErrInvalidChange, rotation.Member)
 		}
-		update.Updated = append(update.Updated, Member{ID: rotation.Member, MemberRecord: rotation.Record})
+		update.Updated = append(update.Updated, Member{ID: rotation.Member, MemberRecord: rotation.Record, Site: set.FindMember(rotation.Member).Site})
 	}
 	next := v.buildUpdatedSet(&update)
+	if change != nil {
+		if err := change.assignSites(next); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalidChange, err)
+		}
+	}
 	return next, v.checkSuccessor(next)
+}
+
+func (change *Change) assignSites(next *MemberSet) error {
+	for position, assignment := range change.Sites {
+		member := next.FindMember(assignment.Member)
+		switch {
+		case change.GetFormat() == FormatV1:
+			return errors.New("it assigns sites, expected parameters of version 2")
+		case member == nil || position > 0 && assignment.Member <= change.Sites[position-1].Member:
+			return fmt.Errorf("site of member=%d, expected ascending ids of members that stay or join", assignment.Member)
+		case member.Site == assignment.Site:
+			return fmt.Errorf("member %d already has site=%q", member.ID, member.Site)
+		}
+		member.Site = assignment.Site
+	}
+	return nil
 }
 
 func (v *Verifier) applyChange(change *Change, update *SetUpdate) error {
@@ -222,7 +256,7 @@ func (v *Verifier) applyChange(change *Change, update *SetUpdate) error {
 	if change.Parameters != nil {
 		update.Parameters = *change.Parameters
 	}
-	if len(change.Joining)+len(change.Leaving)+len(change.Reinstated) == 0 && update.Parameters == v.MemberSet.Parameters {
+	if len(change.Joining)+len(change.Leaving)+len(change.Reinstated)+len(change.Sites) == 0 && update.Parameters == v.MemberSet.Parameters {
 		return errors.New("it has no effect")
 	}
 	for _, applicant := range change.Joining {

@@ -10,6 +10,7 @@ import (
 // the genesis member set. The header is in no history tree and has no certificate.
 func (v *Verifier) BuildGenesisHeader() *Header {
 	return &Header{
+		Format:            v.MemberSet.Parameters.Format,
 		ParentHash:        v.NetworkID,
 		TimeUnixMillis:    v.StartTimeUnixMillis - 1,
 		EpochStart:        1,
@@ -44,6 +45,7 @@ func (v *Verifier) CanNameNextSet(h *Header) bool {
 // The caller sets HistoryRoot, which needs the history tree.
 func (v *Verifier) DeriveChild(parent *Header, previous *Verifier) *Header {
 	child := &Header{
+		Format:            v.MemberSet.Parameters.Format,
 		Batch:             parent.Batch + 1,
 		ParentRound:       parent.Round,
 		ParentHash:        parent.ComputeHash(),

@@ -37,7 +37,7 @@ type SetUpdate struct {
 	Parameters    Parameters
 	// Removed lists the members that leave, in ascending order.
 	Removed []MemberID
-	// Updated lists the members that join or have a new record, in ascending order of id.
+	// Updated lists the members that join or have a new record or site, in ascending order of id.
 	Updated    []Member
 	Reinstated []MemberID
 }
@@ -49,7 +49,7 @@ func (update *SetUpdate) Transcode(c *codec.Codec) {
 	update.NextMemberID.Transcode(c)
 	update.Parameters.Transcode(c)
 	codec.Slice(c, &update.Removed, MaxMemberCount)
-	codec.Slice(c, &update.Updated, MaxMemberCount)
+	transcodeMembers(c, &update.Updated, update.Parameters.Format)
 	codec.Slice(c, &update.Reinstated, MaxMemberCount)
 }
 
@@ -123,18 +123,20 @@ func applyMemberEdits[M any](members []M, removed []MemberID, updated []M, getID
 
 // validateSuccessor checks the rules that relate next, whose structure is valid, to set.
 func (set *MemberSet) validateSuccessor(next *MemberSet) error {
-	if next.Parameters.SealLag != set.Parameters.SealLag {
-		return fmt.Errorf("seal_lag=%d, expected %d: it is fixed at genesis", next.Parameters.SealLag, set.Parameters.SealLag)
+	if err := set.Parameters.validateSuccessor(next.Parameters); err != nil {
+		return err
 	}
-	nextID := set.NextMemberID
+	nextID, hasSiteChange := set.NextMemberID, false
 	for index := range next.Members {
 		member := &next.Members[index]
-		switch previous := set.FindMember(member.ID); {
+		previous := set.FindMember(member.ID)
+		hasSiteChange = hasSiteChange || previous != nil && previous.Site != member.Site
+		switch {
 		case previous == nil && member.ID != nextID:
 			return fmt.Errorf("joining member %q has id=%d, expected %d: ids are consecutive and never reused", member.Name, member.ID, nextID)
 		case previous == nil:
 			nextID++
-		case *previous != *member:
+		case previous.MemberRecord != member.MemberRecord:
 			if err := previous.validateReplacement(&member.MemberRecord); err != nil {
 				return err
 			}
@@ -149,7 +151,7 @@ func (set *MemberSet) validateSuccessor(next *MemberSet) error {
 		}
 	}
 	expectedCounter := set.ChangeCounter
-	if nextID != set.NextMemberID || len(next.Members) != len(set.Members) || len(next.Reinstated) > 0 || next.Parameters != set.Parameters {
+	if nextID != set.NextMemberID || len(next.Members) != len(set.Members) || len(next.Reinstated) > 0 || next.Parameters != set.Parameters || hasSiteChange {
 		expectedCounter++
 	} else if slices.Equal(next.Members, set.Members) {
 		return errors.New("the set equals its predecessor, expected a change or a rotation")

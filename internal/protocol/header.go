@@ -7,7 +7,9 @@ import (
 // Header names one batch's leader and time. Its hash is the identity of every
 // certificate for it.
 type Header struct {
-	Batch uint64
+	// Format is that of the member set.
+	Format Format
+	Batch  uint64
 	// Round is the round that proposed the header. The rounds strictly between
 	// ParentRound and Round are leaderless.
 	Round          uint64
@@ -40,11 +42,14 @@ type Header struct {
 	Excluded Bitmap
 	// SealDigest is the sealed digest of batch Batch-SealLag, or nil if that batch is void.
 	SealDigest *Hash
+	// ParentSeal is the sealed digest of batch Batch-1, which is then final and is the next
+	// header's SealDigest. If it is nil, that header decides. See [Parameters.AllowsParentSeal].
+	ParentSeal *Hash
 }
 
-// Transcode implements [codec.Value]. The size depends only on the member count.
+// Transcode implements [codec.Value]. The size depends only on the format and the member count.
 func (h *Header) Transcode(c *codec.Codec) {
-	c.Constant("version", Version)
+	h.Format.Transcode(c)
 	c.Uint64(&h.Batch)
 	c.Uint64(&h.Round)
 	c.Uint64(&h.ParentRound)
@@ -63,8 +68,16 @@ func (h *Header) Transcode(c *codec.Codec) {
 	h.StampsRoot.Transcode(c)
 	h.Convicted.Transcode(c)
 	h.Excluded.Transcode(c)
-	codec.Optional(c, &h.SealDigest)
-	if h.SealDigest == nil {
+	transcodePaddedDigest(c, &h.SealDigest)
+	if h.Format != FormatV1 {
+		transcodePaddedDigest(c, &h.ParentSeal)
+	}
+}
+
+// transcodePaddedDigest transcodes a presence byte and a hash, which is zero if *digest is nil.
+func transcodePaddedDigest(c *codec.Codec, digest **Hash) {
+	codec.Optional(c, digest)
+	if *digest == nil {
 		var padding Hash
 		padding.Transcode(c)
 		if !padding.IsZero() {

@@ -5,73 +5,19 @@ import (
 	"encoding"
 	"fmt"
 	"slices"
-	"time"
 
 	"laketon.example/laketon/internal/protocol/codec"
 )
-
-// Limits on [Parameters].
-const (
-	MinPeriodMillis = 20
-	MaxPeriodMillis = 3_600_000
-	MinEpochLength  = 4
-	MaxSealLag      = 8
-)
-
-// Parameters are the constants that a member set agrees on.
-type Parameters struct {
-	// PeriodMillis is the length of a slot. A slot has at most one batch.
-	PeriodMillis uint32 `json:"period_ms"`
-	// MaxTimeErrorMillis bounds the distance between a certified time and the
-	// median clock of the honest members.
-	MaxTimeErrorMillis uint32 `json:"max_time_error_ms"`
-	// EpochLength is the number of batches with one seed and coordinator order.
-	EpochLength uint32 `json:"epoch_length"`
-	// SealLag is the distance from a batch to the header that records its seal.
-	SealLag uint32 `json:"seal_lag"`
-}
-
-// GetDefaultParameters returns a 500 ms period, a 250 ms time bound, epochs of
-// 1,024 batches and a seal lag of 2.
-func GetDefaultParameters() Parameters {
-	return Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 1024, SealLag: 2}
-}
-
-// Transcode implements [codec.Value].
-func (p *Parameters) Transcode(c *codec.Codec) {
-	c.Uint32(&p.PeriodMillis)
-	c.Uint32(&p.MaxTimeErrorMillis)
-	c.Uint32(&p.EpochLength)
-	c.Uint32(&p.SealLag)
-}
-
-// GetPeriod returns PeriodMillis as a duration.
-func (p Parameters) GetPeriod() time.Duration {
-	return time.Duration(p.PeriodMillis) * time.Millisecond
-}
-
-// Validate returns nil if every parameter is within its limits.
-func (p Parameters) Validate() error {
-	switch {
-	case p.PeriodMillis < MinPeriodMillis || p.PeriodMillis > MaxPeriodMillis:
-		return fmt.Errorf("period_ms=%d, expected %d to %d", p.PeriodMillis, MinPeriodMillis, MaxPeriodMillis)
-	case p.MaxTimeErrorMillis < 1 || p.MaxTimeErrorMillis > MaxPeriodMillis:
-		return fmt.Errorf("max_time_error_ms=%d, expected 1 to %d", p.MaxTimeErrorMillis, MaxPeriodMillis)
-	case p.EpochLength < MinEpochLength:
-		return fmt.Errorf("epoch_length=%d, expected at least %d", p.EpochLength, MinEpochLength)
-	case p.SealLag < 1 || p.SealLag > min(MaxSealLag, p.EpochLength):
-		return fmt.Errorf("seal_lag=%d, expected 1 to %d", p.SealLag, min(MaxSealLag, p.EpochLength))
-	}
-	return nil
-}
 
 // Member is a record with its permanent id.
 type Member struct {
 	ID MemberID `json:"id"`
 	MemberRecord
+	// Site is a label that nearby members share, or empty. Only a quorum changes it. It is empty in FormatV1.
+	Site string `json:"site,omitempty"`
 }
 
-// Transcode implements [codec.Value].
+// Transcode implements [codec.Value]. It omits Site, which follows the list of members.
 func (member *Member) Transcode(c *codec.Codec) {
 	member.ID.Transcode(c)
 	member.MemberRecord.Transcode(c)
@@ -96,13 +42,17 @@ type MemberSet struct {
 
 // Transcode implements [codec.Value].
 func (set *MemberSet) Transcode(c *codec.Codec) {
-	c.Constant("version", Version)
+	format := set.Parameters.Format
+	format.Transcode(c)
 	c.Uint32(&set.Number)
 	set.PreviousHash.Transcode(c)
 	c.Uint32(&set.ChangeCounter)
 	set.NextMemberID.Transcode(c)
 	set.Parameters.Transcode(c)
-	codec.Slice(c, &set.Members, MaxMemberCount)
+	if format != set.Parameters.Format {
+		c.Fail("parameters have version=%s, expected the member set's version %s", set.Parameters.Format, format)
+	}
+	transcodeMembers(c, &set.Members, format)
 	codec.Slice(c, &set.Reinstated, MaxMemberCount)
 }
 
@@ -157,6 +107,7 @@ func (set *MemberSet) validateStructure() error {
 		}
 		names[member.Name] = true
 		if err := cmp.Or(
+			member.validateSite(set.Parameters.Format),
 			claimKey(set, edwardsHolders, member.OwnerKey, index), claimKey(set, edwardsHolders, member.IdentityKey, index),
 			claimKey(set, edwardsHolders, member.TicketKey, index), claimKey(set, voteHolders, member.VoteKey, index),
 		); err != nil {

@@ -16,7 +16,7 @@ import (
 	"laketon.example/laketon/internal/protocol/codec"
 )
 
-// Version is the format version of every signed, hashed and stored structure.
+// Version is the format version of every signed, hashed and stored structure that has no [Format].
 const Version = 1
 
 // Limits on the size of a member set.

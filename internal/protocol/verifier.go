@@ -148,12 +148,25 @@ func (v *Verifier) VerifyCertificate(certificate *LeaderCertificate) error {
 	if err == nil {
 		_, err = v.VerifyTicket(header.Seed, header.Batch, TicketClaim{Member: header.Leader, Proof: header.TicketProof})
 	}
-	if err == nil && (header.Convicted.GetSize() != v.GetMemberCount() || header.Excluded.GetSize() != v.GetMemberCount()) {
-		err = fmt.Errorf("%w: header bitmap sizes are %d and %d, expected %d",
-			ErrMalformed, header.Convicted.GetSize(), header.Excluded.GetSize(), v.GetMemberCount())
+	if err == nil {
+		err = v.checkHeaderLayout(header)
 	}
 	if err != nil {
 		return fmt.Errorf("verify certificate of batch %d: %w", header.Batch, err)
+	}
+	return nil
+}
+
+// checkHeaderLayout returns nil if header has the format, the bitmap sizes and only the fields that v's member set allows.
+func (v *Verifier) checkHeaderLayout(header *Header) error {
+	switch parameters := v.MemberSet.Parameters; {
+	case header.Format != parameters.Format:
+		return fmt.Errorf("%w: header has version=%s, expected the member set's version %s", ErrMalformed, header.Format, parameters.Format)
+	case header.Convicted.GetSize() != v.GetMemberCount() || header.Excluded.GetSize() != v.GetMemberCount():
+		return fmt.Errorf("%w: header bitmap sizes are %d and %d, expected %d",
+			ErrMalformed, header.Convicted.GetSize(), header.Excluded.GetSize(), v.GetMemberCount())
+	case header.ParentSeal != nil && (!parameters.AllowsParentSeal() || header.Batch < 2):
+		return fmt.Errorf("%w: parent_seal with batch=%d seal_lag=%d, expected a batch above 1 and a seal lag of 2", ErrMalformed, header.Batch, parameters.SealLag)
 	}
 	return nil
 }

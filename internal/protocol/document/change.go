@@ -22,22 +22,23 @@ type Change struct {
 	Type    Type `json:"type"`
 	Version int  `json:"version"`
 	// Fingerprint is the hash of all other fields but Approvals.
-	Fingerprint   protocol.Hash        `json:"fingerprint"`
-	NetworkID     protocol.Hash        `json:"network_id"`
-	ChangeCounter uint32               `json:"change_counter"`
-	Expiry        string               `json:"expiry"`
-	Joining       []protocol.Applicant `json:"joining"`
-	Leaving       []protocol.MemberID  `json:"leaving"`
-	Reinstated    []protocol.MemberID  `json:"reinstated"`
-	Parameters    *protocol.Parameters `json:"parameters"`
-	Approvals     []protocol.Approval  `json:"approvals"`
+	Fingerprint   protocol.Hash             `json:"fingerprint"`
+	NetworkID     protocol.Hash             `json:"network_id"`
+	ChangeCounter uint32                    `json:"change_counter"`
+	Expiry        string                    `json:"expiry"`
+	Joining       []protocol.Applicant      `json:"joining"`
+	Leaving       []protocol.MemberID       `json:"leaving"`
+	Reinstated    []protocol.MemberID       `json:"reinstated"`
+	Parameters    *protocol.Parameters      `json:"parameters"`
+	Sites         []protocol.SiteAssignment `json:"sites,omitempty"`
+	Approvals     []protocol.Approval       `json:"approvals"`
 }
 
 // NewChange returns the document for change.
 func NewChange(change *protocol.ApprovedChange) *Change {
 	return &Change{
-		Type: TypeChange, Version: protocol.Version, Fingerprint: change.ComputeHash(), NetworkID: change.NetworkID,
-		ChangeCounter: change.ChangeCounter, Expiry: FormatTime(change.ExpiryUnixMillis), Parameters: change.Parameters,
+		Type: TypeChange, Version: change.GetFormat().GetVersion(), Fingerprint: change.ComputeHash(), NetworkID: change.NetworkID,
+		ChangeCounter: change.ChangeCounter, Expiry: FormatTime(change.ExpiryUnixMillis), Parameters: change.Parameters, Sites: change.Sites,
 		Joining:    append([]protocol.Applicant{}, change.Joining...),
 		Leaving:    append([]protocol.MemberID{}, change.Leaving...),
 		Reinstated: append([]protocol.MemberID{}, change.Reinstated...),
@@ -57,13 +58,19 @@ func ParseChange(data []byte) (*protocol.ApprovedChange, error) {
 			err = protocol.ValidateAddress(actual.Joining[index].AddressRecord.Address)
 		}
 	}
+	for index := 0; err == nil && index < len(actual.Sites); index++ {
+		err = protocol.ValidateSite(actual.Sites[index].Site)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: change: %w", ErrInvalidDocument, err)
 	}
 	change := &protocol.ApprovedChange{Approvals: actual.Approvals, Change: protocol.Change{
 		NetworkID: actual.NetworkID, ChangeCounter: actual.ChangeCounter, ExpiryUnixMillis: expiry,
-		Joining: actual.Joining, Leaving: actual.Leaving, Reinstated: actual.Reinstated, Parameters: actual.Parameters,
+		Joining: actual.Joining, Leaving: actual.Leaving, Reinstated: actual.Reinstated, Parameters: actual.Parameters, Sites: actual.Sites,
 	}}
+	if format := change.GetFormat(); actual.Version != format.GetVersion() || format == protocol.FormatV1 && len(change.Sites) > 0 {
+		return nil, fmt.Errorf("%w: change: version=%d siteCount=%d, expected version %s, and sites only in version 2", ErrInvalidDocument, actual.Version, len(change.Sites), format)
+	}
 	if expected := change.ComputeHash(); actual.Fingerprint != expected {
 		return nil, fmt.Errorf("change is altered: %w: fingerprint=%s, expected %s", ErrFieldMismatch, actual.Fingerprint, expected)
 	}

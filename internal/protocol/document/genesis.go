@@ -1,6 +1,7 @@
 package document
 
 import (
+	"cmp"
 	"fmt"
 
 	"laketon.example/laketon/internal/protocol"
@@ -32,15 +33,23 @@ type GenesisMember struct {
 // NewGenesis returns the same document for every order of members. It validates
 // nothing; [Genesis.NewTrustStore] does.
 func NewGenesis(startTimeUnixMillis int64, parameters protocol.Parameters, members []*Member) *Genesis {
+	return NewGenesisWithSites(startTimeUnixMillis, parameters, members, nil)
+}
+
+// NewGenesisWithSites is [NewGenesis] with the site of each member whose name is a key of sitesByName.
+func NewGenesisWithSites(startTimeUnixMillis int64, parameters protocol.Parameters, members []*Member, sitesByName map[string]string) *Genesis {
 	records := make([]protocol.MemberRecord, len(members))
 	addresses := make(map[protocol.MemberRecord]protocol.AddressRecord, len(members))
 	for index, member := range members {
 		records[index], addresses[member.MemberRecord] = member.MemberRecord, member.AddressRecord
 	}
 	decoded := protocol.NewGenesis(startTimeUnixMillis, parameters, records)
+	for index, member := range decoded.MemberSet.Members {
+		decoded.MemberSet.Members[index].Site = sitesByName[member.Name]
+	}
 	genesis := &Genesis{
 		Type:       TypeGenesis,
-		Version:    protocol.Version,
+		Version:    parameters.Format.GetVersion(),
 		NetworkID:  decoded.ComputeNetworkID(),
 		StartTime:  FormatTime(startTimeUnixMillis),
 		Parameters: parameters,
@@ -63,14 +72,17 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: genesis: start_%w", ErrInvalidDocument, err)
 	}
-	members := make([]*Member, len(actual.Members))
+	members, sitesByName := make([]*Member, len(actual.Members)), make(map[string]string)
 	for index, member := range actual.Members {
-		if err := protocol.ValidateName(member.Name); err != nil {
+		if err := cmp.Or(protocol.ValidateName(member.Name), protocol.ValidateSite(member.Site)); err != nil {
 			return nil, fmt.Errorf("%w: genesis: members[%d]: %w", ErrInvalidDocument, index, err)
 		}
-		members[index] = NewMember(member.MemberRecord, member.AddressRecord)
+		members[index], sitesByName[member.Name] = NewMember(member.MemberRecord, member.AddressRecord), member.Site
 	}
-	expected := NewGenesis(startTimeUnixMillis, actual.Parameters, members)
+	if actual.Parameters.Format == protocol.FormatV1 {
+		sitesByName = nil // The network id does not cover them, so the comparison must refuse them.
+	}
+	expected := NewGenesisWithSites(startTimeUnixMillis, actual.Parameters, members, sitesByName)
 	actual.StartTime = expected.StartTime // Any RFC 3339 form of the instant is equivalent.
 	if err := compareFields(&actual, expected); err != nil {
 		return nil, fmt.Errorf("genesis is altered: %w", err)

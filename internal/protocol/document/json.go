@@ -130,14 +130,28 @@ func decodeStrictlyContext(ctx context.Context, data []byte, expectedType Type, 
 	if actualType, _ := actual["type"].(string); Type(actualType) != expectedType {
 		return fmt.Errorf("%w: type=%.80q, expected %q", ErrInvalidDocument, actualType, expectedType)
 	}
-	if version, isPresent := actual["version"].(json.Number); isPresent && version.String() != fmt.Sprint(protocol.Version) {
-		return fmt.Errorf("%w: version=%.20s, expected %d", ErrInvalidDocument, version, protocol.Version)
+	if version, isPresent := actual["version"].(json.Number); isPresent {
+		if err := checkVersion(expectedType, version.String()); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalidDocument, err)
+		}
 	}
 	if err = json.Unmarshal(text, destination); err == nil {
 		err = compareValues("", actual, convertToTree(destination), false)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrInvalidDocument, expectedType, err)
+	}
+	return nil
+}
+
+// checkVersion returns nil if documents of documentType exist in version. A genesis or change has the version of its parameters.
+func checkVersion(documentType Type, version string) error {
+	if documentType == TypeGenesis || documentType == TypeChange {
+		_, err := protocol.ParseFormat(version)
+		return err
+	}
+	if version != fmt.Sprint(protocol.Version) {
+		return fmt.Errorf("version=%.20s, expected %d", version, protocol.Version)
 	}
 	return nil
 }
