@@ -214,7 +214,7 @@ func TestCheckpointAfterFailedSyncCoversNoLostRecord(t *testing.T) {
 	t.Parallel()
 	cluster := nodetest.CreateCluster(t, 4, nodetest.GetParameters())
 	member := cluster.Members[0]
-	var hasFailed atomic.Bool
+	var isArmed, hasFailed atomic.Bool
 	var syncedContent []byte
 	member.Environment.OpenArchive = func(directory string, options archive.Options) (*archive.Archive, error) {
 		options.FaultHook = func(operation diskfault.Operation, path string) (err error) {
@@ -222,7 +222,7 @@ func TestCheckpointAfterFailedSyncCoversNoLostRecord(t *testing.T) {
 				return nil
 			}
 			// One sync of batches fails, and the kernel drops its pages.
-			if syncedContent != nil && !hasFailed.Swap(true) {
+			if isArmed.Load() && !hasFailed.Swap(true) {
 				return errors.Join(syscall.EIO, os.WriteFile(path, syncedContent, 0o600))
 			}
 			syncedContent, err = os.ReadFile(path)
@@ -239,6 +239,11 @@ func TestCheckpointAfterFailedSyncCoversNoLostRecord(t *testing.T) {
 		return transport.NewMesh(networkConfig)
 	}
 	cluster.StartAll()
+	// The failure follows the sync of any back-filled batch, which only peers could supply again.
+	cluster.WaitForStatus(0, func(status *document.Status) bool { return status.Batch > 0 && status.MissingBatchCount == 0 })
+	cluster.WaitForBatch(0, 1)
+	cluster.WaitForProgress(0, 3)
+	isArmed.Store(true)
 	require.Eventually(t, hasFailed.Load, nodetest.Timeout, 20*time.Millisecond)
 	const series = `laketon_sync_duration_seconds_count{file="archive"}`
 	waitForSample(t, member, series, scrapeMetrics(t, member)[series]+1, unbounded)

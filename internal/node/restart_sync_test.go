@@ -11,6 +11,7 @@ import (
 
 	"laketon.example/laketon/internal/node/nodetest"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/storage/archive"
 	"laketon.example/laketon/internal/storage/diskfault"
 )
 
@@ -21,8 +22,13 @@ func TestRestartedNodeWithholdsLastBatchUntilSync(t *testing.T) {
 	for index := 1; index < 4; index++ {
 		cluster.StopMember(index)
 	}
-	member, batch := cluster.Members[0], cluster.WaitForStatus(0, hasReason("no_quorum")).Batch
 	cluster.StopMember(0)
+	// A status lacks the batches whose sync has not ended.
+	member := cluster.Members[0]
+	stored, err := archive.Open(getArchiveDirectory(member), archive.Options{ReadOnly: true})
+	require.NoError(t, err)
+	batch := stored.GetLatestBatch()
+	require.NoError(t, stored.Close())
 	// As after a kill, no checkpoint covers the last batches.
 	paths, err := filepath.Glob(filepath.Join(getArchiveDirectory(member), "checkpoint-*"))
 	require.NoError(t, err)

@@ -98,6 +98,8 @@ type Archive struct {
 	checkpointMutex sync.Mutex
 	// unreportedSyncErr is the failure of a sync outside SaveCheckpoint, whose caller must learn of it.
 	unreportedSyncErr error
+	// checkedSyncCount counts the failed syncs whose lost records have become gaps.
+	checkedSyncCount uint64
 	// areSettingsUnsaved makes the next checkpoint write the settings file.
 	areSettingsUnsaved bool
 
@@ -107,6 +109,8 @@ type Archive struct {
 	// stateMutex guards state. It is never held during I/O.
 	stateMutex sync.RWMutex
 	state      checkpoint
+	// unlisted holds the batches that were stored since the last checkpoint.
+	unlisted intervalSet
 	// unverified holds the batches whose signatures may be unchecked. It is replaced, never modified.
 	unverified   intervalSet
 	headFrontier protocol.Frontier

@@ -240,6 +240,7 @@ func (a *Archive) addStored(first, last uint64) {
 	a.stateMutex.Lock()
 	defer a.stateMutex.Unlock()
 	a.state.stored.addInterval(first, last)
+	a.unlisted.addInterval(first, last)
 	a.state.highestBatch = max(a.state.highestBatch, last)
 }
 

@@ -163,8 +163,9 @@ func (a *Archive) writeCheckpoint(snapshot []byte) error {
 	}
 	a.refreshHeadFrontier()
 	frontier := a.encodeHeadFrontier()
+	failedSyncCount := a.files.failedSyncCount.Load()
 	a.stateMutex.RLock()
-	next := a.state
+	next, unlisted := a.state, slices.Clone(a.unlisted)
 	next.stored = slices.Clone(next.stored)
 	a.stateMutex.RUnlock()
 	for batch := range a.unwritten.Range {
@@ -174,6 +175,11 @@ func (a *Archive) writeCheckpoint(snapshot []byte) error {
 	next.snapshot = snapshot
 	if err := a.files.syncFiles(); err != nil {
 		return err
+	}
+	if a.files.failedSyncCount.Load() > a.checkedSyncCount {
+		if err := a.discardLostRecords(unlisted, &next.stored); err != nil {
+			return err
+		}
 	}
 
 	record := append(buildSlotRecord(a.options.NetworkID, checkpointSeries, codec.Encode(&next)), frontier...)
@@ -189,6 +195,27 @@ func (a *Archive) writeCheckpoint(snapshot []byte) error {
 	a.stateMutex.Lock()
 	defer a.stateMutex.Unlock()
 	a.state.sequence, a.state.snapshot = next.sequence, snapshot
+	a.checkedSyncCount = failedSyncCount
+	for _, listed := range unlisted {
+		a.unlisted.removeInterval(listed.first, listed.last)
+	}
+	return nil
+}
+
+// discardLostRecords turns those of batches whose pages a failed sync dropped into gaps, and removes them from listed.
+// Back-fill keeps no copy that it could store again, so it must fetch them.
+func (a *Archive) discardLostRecords(batches intervalSet, listed *intervalSet) error {
+	for _, written := range batches {
+		for batch := written.first; batch <= written.last; {
+			run, err := a.readStoredRun(batch, written.last-batch+1)
+			if errors.Is(err, ErrNotFound) || errors.Is(err, ErrPruned) {
+				listed.removeInterval(batch, batch)
+			} else if err != nil {
+				return err
+			}
+			batch += uint64(max(1, len(run)))
+		}
+	}
 	return nil
 }
 

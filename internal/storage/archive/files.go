@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -45,6 +46,7 @@ type fileStore struct {
 	batchSyncMutex sync.Mutex
 	// unreportedBatchErr is a failure of such a sync that syncBatches has not returned yet.
 	unreportedBatchErr error
+	failedSyncCount    atomic.Uint64
 
 	// mutex guards the remaining fields. It is never held during a read, write or sync.
 	mutex            sync.Mutex
@@ -299,6 +301,7 @@ func (store *fileStore) syncSelected(isSelected func(name string) bool) error {
 		if err := store.syncFile(name, dirty); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			dirty.needsRewrite = true
 			store.markDirty(name, dirty)
+			store.failedSyncCount.Add(1)
 			failures = append(failures, err)
 		}
 	}

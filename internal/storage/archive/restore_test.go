@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"errors"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -50,4 +52,32 @@ func TestSyncBatchesReportsFailureThatCheckpointSaw(t *testing.T) {
 	isFailing = false
 	require.ErrorIs(t, a.SyncBatches(), syscall.EIO)
 	require.NoError(t, a.SyncBatches())
+}
+
+func TestCheckpointListsNoRecordThatFailedSyncLost(t *testing.T) {
+	directory, options := t.TempDir(), getTestOptions()
+	var syncedContent []byte
+	var isFailing bool
+	options.FaultHook = func(operation diskfault.Operation, path string) (err error) {
+		if operation != diskfault.OperationSync || !strings.Contains(path, ".leader.") {
+			return nil
+		} else if isFailing {
+			return errors.Join(syscall.EIO, os.WriteFile(path, syncedContent, 0o600))
+		}
+		syncedContent, err = os.ReadFile(path)
+		return err
+	}
+	a, certificates := openArchive(t, directory, options), buildChain(1, 6)
+	certificates.putRange(t, a, 4, 6)
+	require.NoError(t, a.SyncBatches())
+	certificates.putRange(t, a, 1, 3)
+	isFailing = true
+	require.ErrorIs(t, a.SyncBatches(), syscall.EIO)
+	isFailing = false
+	require.NoError(t, a.SaveCheckpoint(nil))
+	require.Zero(t, a.FindStoredBatch(3))
+	abandonArchive(t, a)
+	a = openArchive(t, directory, options)
+	require.Zero(t, a.FindStoredBatch(3))
+	require.NoError(t, a.CheckRange(4, 6))
 }
