@@ -24,13 +24,17 @@ require golang.zx2c4.com/wireguard v0.0.0-20261024220952-b3bc704ef0ee
 require (
 	filippo.io/age v1.4.0
 	github.com/google/btree v1.1.3
+	github.com/klauspost/reedsolomon v1.14.2
 	github.com/miekg/pkcs11 v1.1.2
 	github.com/mtibben/confusables v0.0.0-20210201002637-9d1b0723b659
 	go.etcd.io/bbolt v1.5.0
 	golang.org/x/net v0.63.0
 )
 
-require filippo.io/hpke v0.4.0 // indirect
+require (
+	filippo.io/hpke v0.4.0 // indirect
+	github.com/klauspost/cpuid/v2 v2.3.0 // indirect
+)
 
 require (
 	github.com/getkin/kin-openapi v0.153.0

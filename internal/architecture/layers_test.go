@@ -25,7 +25,7 @@ const (
 // An unlisted package has the layer of its parent, and all packages outside internal/ have the last one.
 var layers = [][]string{
 	{"atomicfile", "backoff", "channels", "curve", "descriptors", "fairshare", "hosttuning", "hsm", "literal", "logqueue", "pause", "sse", "storage/statefile"},
-	{"protocol", "wire", "verify", "admission", "version"},
+	{"protocol", "wire", "verify", "admission", "version", "gateway/entry", "gateway/erasure", "gateway/stream"},
 	{"signer", "config"},
 	{"consensus/safety", "restart"},
 	{"consensus", "evidence", "membership", "stamp"},

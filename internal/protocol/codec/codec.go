@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 )
 
@@ -200,6 +201,17 @@ func (c *Codec) String(field *string, maxLength int) {
 		c.buffer = append(c.buffer, *field...)
 	} else if consumed, ok := c.consumeBytes(length); ok {
 		*field = string(consumed)
+	}
+}
+
+// Bytes transcodes a four-byte length and that many bytes. The caller bounds the size of the input.
+func (c *Codec) Bytes(field *[]byte) {
+	length := uint32(len(*field))
+	c.Uint32(&length)
+	if !c.isDecoding {
+		c.buffer = append(c.buffer, *field...)
+	} else if consumed, ok := c.consumeBytes(int(min(length, math.MaxInt32))); ok {
+		*field = append([]byte(nil), consumed...)
 	}
 }
 

@@ -19,6 +19,8 @@ func ListCertificates(proof Proof) (certificates []*protocol.LeaderCertificate) 
 		return ListCertificates(proof.certificate)
 	case *Seal:
 		return ListCertificates(proof.certificate)
+	case *EntryProof:
+		return ListCertificates(proof.certificate)
 	case *Handover:
 		return append(certificates, proof.certificate)
 	case *ReceiptList:

@@ -1,0 +1,108 @@
+package stream
+
+import (
+	"cmp"
+	"slices"
+
+	"laketon.example/laketon/internal/gateway/entry"
+)
+
+// failureWindow is the number of decided runs for which a failure makes a member send overlapping runs.
+const failureWindow = 16
+
+// ComputeMaxRunSize returns the size limit of a run in a batch of at most maxBatchSize bytes.
+func ComputeMaxRunSize(maxBatchSize int) int { return maxBatchSize / 4 }
+
+// SelectRuns returns the runs that a leader includes: the smallest first, up to capacity bytes.
+// With n members, each run of at most capacity/n is therefore included.
+func SelectRuns(runs []*entry.Run, capacity int) []*entry.Run {
+	sorted := slices.SortedFunc(slices.Values(runs), func(a, b *entry.Run) int { return cmp.Compare(len(a.Encoded), len(b.Encoded)) })
+	for index, run := range sorted {
+		if capacity -= len(run.Encoded); capacity < 0 {
+			return sorted[:index]
+		}
+	}
+	return sorted
+}
+
+// Reply is a leader's answer to a run.
+type Reply int
+
+// A leader that is unreachable says nothing about the size of a run.
+const (
+	ReplyPending Reply = iota
+	ReplyAccepted
+	ReplyRefused
+	ReplyUnreachable
+)
+
+type sentRun struct {
+	batch, firstSequence, endSequence uint64
+	reply                             Reply
+}
+
+// SendWindow chooses the part of a member's queue for each run. Its choices affect only latency and bandwidth,
+// because the cursor rule discards repeated entries and runs after a gap. The zero value is ready for use.
+type SendWindow struct {
+	// sizeLimit is in bytes of entries. It is 0 before the first run.
+	sizeLimit int
+	undecided []sentRun
+	// overlapCount is the number of runs that must still succeed before runs stop overlapping.
+	overlapCount int
+}
+
+// SelectEntries returns the run for batch, which may be empty. pending is the queue after appliedBatch, and starts at cursor.
+func (window *SendWindow) SelectEntries(batch, appliedBatch, cursor uint64, pending []entry.Entry, maxRunSize int) (firstSequence uint64, entries []entry.Entry) {
+	window.decideRuns(appliedBatch, cursor)
+	window.sizeLimit = min(cmp.Or(window.sizeLimit, maxRunSize), maxRunSize-entry.RunOverhead)
+	firstSequence = cursor
+	if window.overlapCount == 0 || countFitting(pending, window.sizeLimit) < len(pending) {
+		firstSequence = min(window.predictCursor(cursor), cursor+uint64(len(pending)))
+	}
+	entries = pending[firstSequence-cursor:]
+	if entries = entries[:countFitting(entries, window.sizeLimit)]; len(entries) > 0 {
+		window.undecided = append(window.undecided, sentRun{batch: batch, firstSequence: firstSequence, endSequence: firstSequence + uint64(len(entries))})
+	}
+	return firstSequence, entries
+}
+
+func (window *SendWindow) decideRuns(appliedBatch, cursor uint64) {
+	for ; len(window.undecided) > 0 && window.undecided[0].batch <= appliedBatch; window.undecided = window.undecided[1:] {
+		if window.overlapCount = max(0, window.overlapCount-1); window.undecided[0].endSequence > cursor {
+			window.overlapCount = failureWindow
+		}
+	}
+}
+
+// predictCursor returns the cursor after the undecided runs, if their leaders include those that they have not refused.
+func (window *SendWindow) predictCursor(cursor uint64) uint64 {
+	for _, run := range window.undecided {
+		if (run.reply == ReplyAccepted || run.reply == ReplyPending) && run.firstSequence <= cursor {
+			cursor = max(cursor, run.endSequence)
+		}
+	}
+	return cursor
+}
+
+// RecordReply doubles the size limit if the run for batch was accepted, and halves it if that was refused.
+func (window *SendWindow) RecordReply(batch uint64, reply Reply) {
+	if index := slices.IndexFunc(window.undecided, func(run sentRun) bool { return run.batch == batch }); index >= 0 {
+		window.undecided[index].reply = reply
+	}
+	switch reply {
+	case ReplyAccepted:
+		window.sizeLimit *= 2
+	case ReplyRefused:
+		window.sizeLimit = max(1, window.sizeLimit/2)
+	}
+}
+
+// countFitting returns the length of the longest prefix of entries within sizeLimit. The first entry always fits.
+func countFitting(entries []entry.Entry, sizeLimit int) int {
+	for index := range entries {
+		if sizeLimit -= len(entries[index]); sizeLimit < 0 {
+			return max(1, index)
+		}
+	}
+	return len(entries)
+}

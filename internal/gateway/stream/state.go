@@ -1,0 +1,147 @@
+// Package stream holds the rules of the entry stream: what a batch delivers, what a leader includes,
+// and what a member sends. It performs no I/O and reads no clock.
+//
+// Each outcome depends only on certified headers and sealed content, so all honest gateways derive the same stream.
+package stream
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/erasure"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+)
+
+// State is the stream after Batch.
+type State struct {
+	Batch      uint64
+	StreamHash protocol.Hash
+	Cursors    entry.Cursors
+}
+
+// Transcode implements [codec.Value].
+func (state *State) Transcode(c *codec.Codec) {
+	c.Uint64(&state.Batch)
+	state.StreamHash.Transcode(c)
+	state.Cursors.Transcode(c)
+}
+
+// NewInitialState returns the state after a batch that precedes the stream. verifier is that of its member set.
+func NewInitialState(verifier *protocol.Verifier, batch uint64) State {
+	return State{Batch: batch, StreamHash: verifier.NetworkID, Cursors: copyCursors(nil, verifier.MemberSet)}
+}
+
+// copyCursors returns a cursor for each member of set. That of a member who joins is 0.
+func copyCursors(previous entry.Cursors, set *protocol.MemberSet) entry.Cursors {
+	cursors := make(entry.Cursors, len(set.Members))
+	for index := range set.Members {
+		member := set.Members[index].ID
+		cursors[index] = entry.Cursor{Member: member, NextSequence: previous.GetNextSequence(member)}
+	}
+	return cursors
+}
+
+// MatchesDescriptor reports whether descriptor commits to state.
+func (state *State) MatchesDescriptor(descriptor *entry.Descriptor) bool {
+	return descriptor.StreamHash == state.StreamHash && descriptor.CursorsHash == state.Cursors.ComputeHash()
+}
+
+// Outcome describes one applied batch, with the state after it.
+type Outcome struct {
+	State
+	// Link has no Root, and is not in the stream hash, if its EntryCount is 0.
+	Link entry.Link
+	// Descriptor is nil for a void batch.
+	Descriptor *entry.Descriptor
+	IsInvalid  bool
+}
+
+// Transcode implements [codec.Value].
+func (outcome *Outcome) Transcode(c *codec.Codec) {
+	outcome.State.Transcode(c)
+	outcome.Link.Transcode(c)
+	codec.Optional(c, &outcome.Descriptor)
+	c.Bool(&outcome.IsInvalid)
+}
+
+// Content is a batch's body after the checks that do not depend on earlier batches.
+type Content struct {
+	Body *erasure.Body
+	Runs []*entry.Run
+	// Violation, unless it is nil, is why the batch is invalid and has no Runs.
+	Violation error
+}
+
+// CheckContent applies [VerifyRuns] to body, which has been built or verified with the code of the member set of verifier.
+func CheckContent(verifier *protocol.Verifier, body *erasure.Body) *Content {
+	if len(body.InvalidShards) > 0 {
+		return &Content{Body: body, Violation: errors.New("shards are not a codeword")}
+	}
+	runs, err := VerifyRuns(verifier, body.Descriptor.Batch, body.Content)
+	return &Content{Body: body, Runs: runs, Violation: err}
+}
+
+// VerifyRuns returns the runs of content if each is well-formed and signed for batch by a different member of verifier.
+func VerifyRuns(verifier *protocol.Verifier, batch uint64, content []byte) ([]*entry.Run, error) {
+	runs, err := entry.ParseRuns(content)
+	if len(runs) == 0 {
+		return nil, err
+	}
+	senders, checks := protocol.NewBitmap(verifier.GetMemberCount()), make([]protocol.SignatureCheck, len(runs))
+	for runIndex, run := range runs {
+		memberIndex, isMember := verifier.MemberSet.FindIndex(run.Member)
+		if !isMember || senders.Contains(memberIndex) {
+			return nil, fmt.Errorf("%w: run %d has member=%d, expected a member without an earlier run", protocol.ErrMalformed, runIndex, run.Member)
+		}
+		senders.Add(memberIndex)
+		message := protocol.GatewayRun.BuildMessage(verifier.NetworkID, batch, run.ComputeDigest())
+		checks[runIndex] = protocol.SignatureCheck{SignerIndex: memberIndex, Message: message, Signature: run.GetSignature()}
+	}
+	if index := slices.Index(verifier.Scheme.VerifySignatures(checks), false); index >= 0 {
+		return nil, fmt.Errorf("%w: run of member=%d for batch=%d", protocol.ErrInvalidSignature, runs[index].Member, batch)
+	}
+	return runs, nil
+}
+
+// SelectDeliveries returns the entries of runs from each member's cursor on. A run that starts above its cursor delivers nothing.
+func SelectDeliveries(cursors entry.Cursors, runs []*entry.Run) []entry.Delivery {
+	var maxCount int
+	for _, run := range runs {
+		maxCount += len(run.Entries)
+	}
+	deliveries := make([]entry.Delivery, 0, maxCount)
+	for _, run := range runs {
+		sequence := cursors.GetNextSequence(run.Member)
+		for ; run.FirstSequence <= sequence && sequence-run.FirstSequence < uint64(len(run.Entries)); sequence++ {
+			deliveries = append(deliveries, entry.Delivery{Member: run.Member, Sequence: sequence, Entry: run.Entries[sequence-run.FirstSequence]})
+		}
+	}
+	return deliveries
+}
+
+// ApplyBatch returns the outcome and the entries of the batch after state, which has header and set. content is nil if it is void.
+func (state *State) ApplyBatch(set *protocol.MemberSet, header *protocol.Header, content *Content) (*Outcome, []entry.Delivery) {
+	outcome := &Outcome{
+		State: State{Batch: header.Batch, StreamHash: state.StreamHash, Cursors: copyCursors(state.Cursors, set)},
+		Link:  entry.Link{Batch: header.Batch, TimeUnixMillis: header.TimeUnixMillis},
+	}
+	if content == nil {
+		return outcome, nil
+	}
+	outcome.Descriptor, outcome.IsInvalid = new(content.Body.Descriptor), content.Violation != nil
+	deliveries := SelectDeliveries(state.Cursors, content.Runs)
+	for index, delivery := range deliveries {
+		if isLastOfRun := index+1 == len(deliveries) || deliveries[index+1].Member != delivery.Member; isLastOfRun {
+			memberIndex, _ := set.FindIndex(delivery.Member)
+			outcome.Cursors[memberIndex].NextSequence = delivery.Sequence + 1
+		}
+	}
+	if len(deliveries) > 0 {
+		outcome.Link.EntryCount, outcome.Link.Root = uint32(len(deliveries)), entry.BuildTree(deliveries).GetRoot()
+		outcome.StreamHash = outcome.Link.ExtendStream(state.StreamHash)
+	}
+	return outcome, deliveries
+}

@@ -1,0 +1,96 @@
+package document
+
+import "laketon.example/laketon/internal/protocol"
+
+// The limits of one [EntriesRequest]. The size is that of its JSON, in bytes.
+const (
+	MaxEntryCount         = 4096
+	MaxEntriesRequestSize = 8 << 20
+)
+
+// The causes of a refusal that only a gateway gives.
+const (
+	ProblemEntryNotFound ProblemType = "urn:laketon:problem:entry-not-found"
+	ProblemKeyConflict   ProblemType = "urn:laketon:problem:key-conflict"
+	ProblemKeyExpired    ProblemType = "urn:laketon:problem:key-expired"
+)
+
+// EntriesRequest is the body of a gateway's POST /v1/entries.
+type EntriesRequest struct {
+	Entries []PostedEntry `json:"entries"`
+	// FirstAttemptBatch is the gateway's applied batch before any of Entries was first posted.
+	FirstAttemptBatch *uint64 `json:"first_attempt_batch,omitempty"`
+}
+
+// PostedEntry is opaque data with its idempotency key.
+type PostedEntry struct {
+	Key  string   `json:"key"`
+	Data HexBytes `json:"data"`
+}
+
+// EntriesResponse has one element for each entry of an [EntriesRequest], in its order.
+type EntriesResponse struct {
+	Entries []EntryState `json:"entries"`
+}
+
+// The values of EntryState.Status.
+const (
+	EntryPending = "pending"
+	EntryFinal   = "final"
+)
+
+// EntryState is a gateway's unsigned report on an entry of its own firm. Batch and Index are nil while that is pending.
+type EntryState struct {
+	Key    string  `json:"key"`
+	Status string  `json:"status"`
+	Batch  *uint64 `json:"batch"`
+	Index  *uint32 `json:"index"`
+}
+
+// The types of the lines of a gateway's GET /v1/stream.
+const (
+	TypeStreamEntry Type = "entry"
+	TypeStreamBatch Type = "batch"
+)
+
+// StreamEntry is the line of one final entry.
+type StreamEntry struct {
+	Type     Type              `json:"type"`
+	Batch    uint64            `json:"batch"`
+	Index    uint32            `json:"index"`
+	Member   protocol.MemberID `json:"member"`
+	Sequence uint64            `json:"sequence"`
+	Key      string            `json:"key"`
+	Data     HexBytes          `json:"data"`
+}
+
+// SealInvalid is the status, in a stream, of a sealed batch whose content violates the rules. It has no entries.
+const SealInvalid SealStatus = "invalid"
+
+// StreamBatch is the line that ends a batch.
+type StreamBatch struct {
+	Type       Type          `json:"type"`
+	Batch      uint64        `json:"batch"`
+	Time       string        `json:"time"`
+	Status     SealStatus    `json:"status"`
+	EntryCount uint32        `json:"entry_count"`
+	StreamHash protocol.Hash `json:"stream_hash"`
+}
+
+// The values of GatewayStatus.State. Only a gateway that is ready accepts entries.
+const (
+	GatewayCatchingUp = "catching-up"
+	GatewayReady      = "ready"
+	GatewayLeft       = "left"
+)
+
+// GatewayStatus is a gateway's unsigned report about itself. Readers ignore unknown fields.
+type GatewayStatus struct {
+	State         string            `json:"state"`
+	Member        protocol.MemberID `json:"member"`
+	AppliedBatch  uint64            `json:"applied_batch"`
+	FirstBatch    uint64            `json:"first_batch"`
+	KeyFloorBatch uint64            `json:"key_floor_batch"`
+	PendingCount  int               `json:"pending_count"`
+	PeerCount     int               `json:"peer_count"`
+}
