@@ -67,8 +67,10 @@ func TestCheckpointListsNoRecordThatFailedSyncLost(t *testing.T) {
 		syncedContent, err = os.ReadFile(path)
 		return err
 	}
-	a, certificates := openArchive(t, directory, options), buildChain(1, 6)
-	certificates.putRange(t, a, 4, 6)
+	// Below a stored node of the history tree, a checkpoint has no other reason to read a record.
+	const batchCount = 2 << minStoredLevel
+	a, certificates := openArchive(t, directory, options), buildChain(1, batchCount)
+	certificates.putRange(t, a, 4, batchCount)
 	require.NoError(t, a.SyncBatches())
 	certificates.putRange(t, a, 1, 3)
 	isFailing = true
@@ -79,5 +81,5 @@ func TestCheckpointListsNoRecordThatFailedSyncLost(t *testing.T) {
 	abandonArchive(t, a)
 	a = openArchive(t, directory, options)
 	require.Zero(t, a.FindStoredBatch(3))
-	require.NoError(t, a.CheckRange(4, 6))
+	require.NoError(t, a.CheckRange(4, batchCount))
 }
