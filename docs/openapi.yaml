@@ -91,12 +91,45 @@ paths:
               required: [digest]
               properties:
                 digest: {$ref: "#/components/schemas/Hash"}
+                availability:
+                  allOf: [{$ref: "#/components/schemas/Hex"}]
+                  description: The gateway's availability certificate. Required if max_batch_mib is not 0, and refused otherwise.
       responses:
         "200": {$ref: "#/components/responses/Seal"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403":
           description: This member is not the batch's leader, or the token came from another machine without TLS.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/gateway/signatures:
+    post:
+      operationId: signForGateway
+      summary: Sign a statement of the firm's gateway
+      description: Only `laketon gateway` needs this. A second digest of one kind and batch gets 409, and a batch that is no longer open 410.
+      security: [{token: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [kind, batch, digest]
+              properties:
+                kind: {type: string, enum: [storage, run, record]}
+                batch: {$ref: "#/components/schemas/Number"}
+                digest: {$ref: "#/components/schemas/Hash"}
+      responses:
+        "200":
+          description: The vote key's 96 bytes for storage, and the identity key's 64 bytes otherwise.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [signature]
+                properties:
+                  signature: {$ref: "#/components/schemas/Hex"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/rounds/{round}:

@@ -284,6 +284,14 @@ func (description *apiDescription) checkEvidence() {
 	}
 }
 
+func (description *apiDescription) checkGatewaySignatures() {
+	cluster := nodetest.StartCluster(description.t, 4, nodetest.GetGatewayParameters())
+	description.retryExchange(func() (string, exchange) {
+		body := fmt.Sprintf(`{"kind": "run", "batch": %d, "digest": "%s"}`, cluster.WaitForProgress(0, 1).Batch, protocol.Hash{1})
+		return cluster.Members[0].APIURL, exchange{method: http.MethodPost, path: "/v1/gateway/signatures", body: body, token: cluster.NewSealingClient(0).Token}
+	})
+}
+
 func TestOpenAPIDescriptionMatchesServer(t *testing.T) {
 	t.Parallel()
 	description := loadDescription(t)
@@ -291,6 +299,7 @@ func TestOpenAPIDescriptionMatchesServer(t *testing.T) {
 	description.checkCluster(cluster)
 	description.checkMembership(cluster)
 	description.checkEvidence()
+	description.checkGatewaySignatures()
 	for path, item := range description.Paths.Map() {
 		for method, operation := range item.Operations() {
 			assert.True(t, description.succeeded[operation], "no exchange has validated a 200 response of %s %s", method, path)

@@ -54,7 +54,7 @@ func (server *Server) handlePutSeal(response http.ResponseWriter, request *http.
 	server.extendWriteDeadline(response, server.getRequestTimeout())
 	ctx, cancel := context.WithTimeout(request.Context(), server.getRequestTimeout())
 	defer cancel()
-	seal, err := server.sealAndAwaitCurrent(ctx, batch, body.Digest)
+	seal, err := server.sealAndAwaitCurrent(ctx, batch, body.Digest, body.Availability)
 	if err != nil {
 		return err
 	}
@@ -64,11 +64,11 @@ func (server *Server) handlePutSeal(response http.ResponseWriter, request *http.
 
 // sealAndAwaitCurrent delays a stale node's refusal until ctx ends. After a stall, the caller may have
 // learned the first batch from another node, and an immediate refusal would leave that batch void.
-func (server *Server) sealAndAwaitCurrent(ctx context.Context, batch uint64, digest protocol.Hash) (*document.Seal, error) {
+func (server *Server) sealAndAwaitCurrent(ctx context.Context, batch uint64, digest protocol.Hash, availability *protocol.Availability) (*document.Seal, error) {
 	for {
 		changed := server.config.Feed.GetSnapshot().Changed
 		wasStale := server.getView().IsStale
-		seal, err := server.sealAndCheckCurrent(ctx, batch, digest)
+		seal, err := server.sealAndCheckCurrent(ctx, batch, digest, availability)
 		problem, isProblem := errors.AsType[*document.Problem](err)
 		status := server.getView()
 		mayWait := (wasStale || status.IsStale) && !status.IsDetached
@@ -84,8 +84,8 @@ func (server *Server) sealAndAwaitCurrent(ctx context.Context, batch uint64, dig
 }
 
 // sealAndCheckCurrent is sealBatch, but refuses to call a seal open that may already be final.
-func (server *Server) sealAndCheckCurrent(ctx context.Context, batch uint64, digest protocol.Hash) (*document.Seal, error) {
-	seal, err := server.sealBatch(ctx, batch, digest)
+func (server *Server) sealAndCheckCurrent(ctx context.Context, batch uint64, digest protocol.Hash, availability *protocol.Availability) (*document.Seal, error) {
+	seal, err := server.sealBatch(ctx, batch, digest, availability)
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +103,7 @@ func (server *Server) isSealOverdue(seal *document.Seal, clockOffsetMillis int64
 }
 
 // sealBatch reaches the signer only for an open batch without a known seal.
-func (server *Server) sealBatch(ctx context.Context, batch uint64, digest protocol.Hash) (*document.Seal, error) {
+func (server *Server) sealBatch(ctx context.Context, batch uint64, digest protocol.Hash, availability *protocol.Availability) (*document.Seal, error) {
 	status := server.getView()
 	// The sync of a later batch could outlast the time for the seal.
 	if _, err := server.config.Feed.GetRecord(batch); err != nil {
@@ -131,15 +131,24 @@ func (server *Server) sealBatch(ctx context.Context, batch uint64, digest protoc
 	case seal.IsFinal:
 		return nil, newProblem(document.ProblemSealTooLate, "batch=%d is void: the header of batch %d records no seal", batch, seal.CertificateBatch)
 	}
-	claim, err := server.config.SignSeal(ctx, batch, digest)
-	switch {
-	case errors.Is(err, ErrSealConflict):
-		return nil, newProblem(document.ProblemSealConflict, "%v", err)
-	case errors.Is(err, ErrSealTooLate):
-		return nil, newProblem(document.ProblemSealTooLate, "%v", err)
-	case err != nil:
-		return nil, newProblem(document.ProblemNotVoting, "state=%s reason=%q: %v", status.State, status.Reason, err)
+	if err := server.checkAvailability(r.Header, digest, availability); err != nil {
+		return nil, err
+	}
+	claim, err := server.config.SignSeal(ctx, batch, digest, availability)
+	if err != nil {
+		return nil, explainSigningError(err, status)
 	}
 	server.config.Feed.PublishSeal(batch, claim)
 	return document.NewOpenSeal(seal.GetCertificate(), &claim), nil
+}
+
+// explainSigningError returns the problem for an error of [Config.SignSeal] or a [GatewaySigner].
+func explainSigningError(err error, status nodeView) error {
+	switch {
+	case errors.Is(err, ErrSealConflict):
+		return newProblem(document.ProblemSealConflict, "%v", err)
+	case errors.Is(err, ErrSealTooLate):
+		return newProblem(document.ProblemSealTooLate, "%v", err)
+	}
+	return newProblem(document.ProblemNotVoting, "state=%s reason=%q: %v", status.State, status.Reason, err)
 }

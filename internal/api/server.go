@@ -78,7 +78,7 @@ type Config struct {
 	Stamps *stamp.Pool
 	// SignSeal returns this member's seal of batch once it is in the vote log. Its error is shown
 	// to the client, and wraps [ErrSealConflict] or [ErrSealTooLate] if a retry cannot succeed.
-	SignSeal func(ctx context.Context, batch uint64, digest protocol.Hash) (protocol.SealClaim, error)
+	SignSeal func(ctx context.Context, batch uint64, digest protocol.Hash, availability *protocol.Availability) (protocol.SealClaim, error)
 	// GetCredential is called concurrently. If it is nil, nobody is authorized.
 	GetCredential func(Privilege) Credential
 	// Logger defaults to slog.Default().

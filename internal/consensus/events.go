@@ -103,7 +103,7 @@ func (e *Engine) routeMemberMessage(sender *local.Peer, message *wire.Message) {
 			e.distributor.answerRetransmission(sender, message.Progress.Batch, body.Complaint.Round)
 		}
 	case *wire.Anchor:
-		if e.coordinator.HandleAnchor(sender, &body.Anchor, message.Progress.Round); !e.coordinator.AnswerRequest(sender, body.Batch, body.Round) {
+		if e.coordinator.HandleAnchor(sender, body, message.Progress.Round); !e.coordinator.AnswerRequest(sender, body.Batch, body.Round) {
 			e.distributor.answerRetransmission(sender, message.Progress.Batch, message.Progress.Round)
 		}
 	case *wire.ProposalRequest:
@@ -273,7 +273,7 @@ func (e *Engine) RestoreVote(request signer.Request) { e.recovery.RestoreStateme
 
 // RestoreSeal supplies one of the Actions.Seals of an earlier process, after RestoreChain.
 func (e *Engine) RestoreSeal(seal VerifiedSeal) {
-	e.payload.Seals.HandleSeal(e.member.GetPeer(seal.Header.Leader), &wire.Seal{Batch: seal.Header.Batch, Claim: seal.Claim})
+	e.payload.Seals.HandleSeal(e.member.GetPeer(seal.Header.Leader), &wire.Seal{Batch: seal.Header.Batch, Claim: seal.Claim, Availability: seal.Availability})
 }
 
 // BuildCheckpoint returns the state that RestoreChain needs. Once it is durable, the vote log's earlier attachments are not needed.
@@ -288,7 +288,8 @@ var (
 )
 
 // RequestSeal asks the signer to seal batch with digest. The signer refuses a second digest; a signed seal goes to everyone.
-func (e *Engine) RequestSeal(now Instant, batch uint64, digest protocol.Hash) error {
+// The error is [protocol.ErrNoAvailability] if the member set of batch requires availability and it is nil or invalid.
+func (e *Engine) RequestSeal(now Instant, batch uint64, digest protocol.Hash, availability *protocol.Availability) error {
 	e.setTime(now)
 	headBatch, committed := e.member.Head.Header.Batch, e.payload.Seals.FindOpenBatch(batch)
 	var refusal error
@@ -302,8 +303,10 @@ func (e *Engine) RequestSeal(now Instant, batch uint64, digest protocol.Hash) er
 	case !e.recovery.MaySignAt(committed.GetPosition()):
 		refusal = ErrCannotSign
 	default:
-		e.member.RequestSignature(signer.Request{Position: committed.GetPosition(), Statement: committed.Header.BuildSealStatement(digest)})
-		return nil
+		if refusal = e.payload.Seals.AddAvailability(committed, digest, availability); refusal == nil {
+			e.member.RequestSignature(signer.Request{Position: committed.GetPosition(), Statement: committed.Header.BuildSealStatement(digest)})
+			return nil
+		}
 	}
 	return fmt.Errorf("seal batch %d: latestBatch=%d: %w", batch, headBatch, refusal)
 }

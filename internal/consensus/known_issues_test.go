@@ -23,7 +23,7 @@ func TestKnownIssueRestartedLeaderCannotSeal(t *testing.T) {
 		}
 		m.runFor(4 * time.Second)
 		require.EqualValues(t, 5, m.engine.GetStatus().Batch)
-		return m.engine.RequestSeal(m.now, 5, protocol.Hash{1})
+		return m.engine.RequestSeal(m.now, 5, protocol.Hash{1}, nil)
 	}
 	require.NoError(t, requestSeal(false), "control: no restart")
 	knownissue.RequireReproduced(t, errors.Is(requestSeal(true), consensus.ErrCannotSign))

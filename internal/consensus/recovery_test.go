@@ -221,9 +221,9 @@ func passHorizon(t *testing.T) *testMember {
 
 func TestSealWaitsUntilSecondProcessWouldBeFound(t *testing.T) {
 	m := passHorizon(t)
-	require.ErrorIs(t, m.engine.RequestSeal(m.now, 5, protocol.Hash{1}), consensus.ErrCannotSign)
+	require.ErrorIs(t, m.engine.RequestSeal(m.now, 5, protocol.Hash{1}, nil), consensus.ErrCannotSign)
 	m.runFor(500 * time.Millisecond)
-	require.NoError(t, m.engine.RequestSeal(m.now, 5, protocol.Hash{1}))
+	require.NoError(t, m.engine.RequestSeal(m.now, 5, protocol.Hash{1}, nil))
 }
 
 // The first process may have voted in later rounds than the second has seen.

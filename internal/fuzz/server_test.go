@@ -92,7 +92,7 @@ func newServer(store *archive.Archive, status api.NodeStatus) *api.Server {
 	server := api.NewServer(api.Config{
 		Trust: history.Trust, GenesisDocument: history.Genesis, Feed: events, Accused: proofs, Stamps: pool, GetCredential: apitest.GetCredential,
 		GetStatus: func() api.NodeStatus { return status }, Logger: slog.New(slog.DiscardHandler),
-		SignSeal: func(_ context.Context, batch uint64, digest protocol.Hash) (protocol.SealClaim, error) {
+		SignSeal: func(_ context.Context, batch uint64, digest protocol.Hash, _ *protocol.Availability) (protocol.SealClaim, error) {
 			leaderIndex, _ := network.Verifier.MemberSet.FindIndex(last.Leader)
 			signed := network.SignStatement(history.Chain[batch-1].Header.BuildSealStatement(digest), leaderIndex)
 			return protocol.SealClaim{Digest: digest, Signature: signed.Signature}, nil

@@ -95,6 +95,7 @@ func (n *node) createServices() (err error) {
 	n.server.AddLotteryRoute(s.lottery)
 	s.stamps = stamps.New(n.trust, n.stamps, n.links, n.feed, n.accused)
 	n.createSigningBackend()
+	n.server.AddGatewayRoute(signing.NewGateway(n.engine, s.signing).SignStatement)
 	s.threads = hosttuning.NewThreadScaler(n.environment.Host.CollectorProcs, n.engine.Inbox.Wake)
 	s.metrics.GetCertificateAge, s.metrics.SurveyMembers, s.metrics.Evidence = s.survey.GetCertificateAge, s.survey.SurveyMembers, s.evidence
 	s.metrics.IsStandingOut, s.metrics.IsArchiveFailing = s.lottery.IsStandingOut, s.persistence.IsFailing

@@ -16,6 +16,7 @@ type UnloggedRequest struct {
 	Ticket        *TicketInput
 	Complaint     *protocol.Complaint
 	RoundReport   *protocol.RoundReport
+	Gateway       *protocol.GatewayStatement
 	// ProbeAnswer is signed in protocol.DomainProbe.
 	ProbeAnswer codec.Value
 }
@@ -29,7 +30,7 @@ type TicketInput struct {
 // UnloggedResult is a request with its signature.
 type UnloggedResult struct {
 	UnloggedRequest
-	// Signature is set for an anchor, a round report or a probe answer, Proof for a ticket and Share for a complaint.
+	// Proof is set for a ticket, Share for a complaint or a storage statement, and Signature otherwise.
 	Signature protocol.Signature
 	Proof     protocol.TicketProof
 	Share     protocol.VoteShare
@@ -52,6 +53,10 @@ func (s *Signer) SignUnlogged(request UnloggedRequest) (UnloggedResult, error) {
 		result.Share = keys.SignVote(request.Complaint.BuildMessage(networkID))
 	case request.RoundReport != nil:
 		result.Signature = keys.SignIdentity(request.RoundReport.BuildMessage(networkID))
+	case request.Gateway != nil && request.Gateway.Kind == protocol.GatewayStorage:
+		result.Share = keys.SignVote(request.Gateway.BuildMessage(networkID))
+	case request.Gateway != nil && request.Gateway.Kind.IsValid():
+		result.Signature = keys.SignIdentity(request.Gateway.BuildMessage(networkID))
 	case request.ProbeAnswer != nil:
 		result.Signature = keys.SignIdentity(protocol.DomainProbe.BuildMessage(&networkID, request.ProbeAnswer))
 	default:

@@ -26,6 +26,8 @@ type Citation struct {
 	Batch  uint64
 	Ticket *protocol.TicketClaim
 	Seal   *protocol.SealClaim
+	// Availability belongs to Seal.
+	Availability *protocol.Availability
 }
 
 // Transcode implements [codec.Value].
@@ -33,6 +35,7 @@ func (m *Citation) Transcode(c *codec.Codec) {
 	c.Uint64(&m.Batch)
 	codec.Optional(c, &m.Ticket)
 	codec.Optional(c, &m.Seal)
+	codec.Optional(c, &m.Availability)
 }
 
 // Subscription asks a collector that is not near the sender to serve it in the epoch that starts with batch EpochStart.

@@ -25,7 +25,17 @@ func (m *Ticket) Transcode(c *codec.Codec) {
 }
 
 // Anchor carries the sender's anchor to the coordinator.
-type Anchor struct{ protocol.Anchor }
+type Anchor struct {
+	protocol.Anchor
+	// Availability belongs to the cited seal, and is not signed.
+	Availability *protocol.Availability
+}
+
+// Transcode implements [codec.Value].
+func (m *Anchor) Transcode(c *codec.Codec) {
+	m.Anchor.Transcode(c)
+	codec.Optional(c, &m.Availability)
+}
 
 // Proposal is a coordinator's signed header.
 type Proposal struct {
@@ -34,6 +44,8 @@ type Proposal struct {
 	Header    protocol.Header
 	// SealSignature is the leader's signature of Header.SealDigest.
 	SealSignature *protocol.Signature
+	// Availability belongs to Header.SealDigest.
+	Availability *protocol.Availability
 	// Evidence proves the header's new convictions.
 	Evidence []protocol.Evidence
 	// StampPath leads from the receiver's stamp root to Header.StampsRoot.
@@ -49,6 +61,7 @@ func (m *Proposal) Transcode(c *codec.Codec) {
 	m.Signature.Transcode(c)
 	m.Header.Transcode(c)
 	codec.Optional(c, &m.SealSignature)
+	codec.Optional(c, &m.Availability)
 	codec.Slice(c, &m.Evidence, MaxNewConvictionCount)
 	codec.Optional(c, &m.StampPath)
 }
@@ -125,6 +138,7 @@ type Seal struct {
 	// MemberSetHash and HeaderHash complete the statement for a receiver that lacks the header.
 	MemberSetHash, HeaderHash protocol.Hash
 	Claim                     protocol.SealClaim
+	Availability              *protocol.Availability
 }
 
 // Transcode implements [codec.Value].
@@ -133,6 +147,13 @@ func (m *Seal) Transcode(c *codec.Codec) {
 	m.MemberSetHash.Transcode(c)
 	m.HeaderHash.Transcode(c)
 	m.Claim.Transcode(c)
+	codec.Optional(c, &m.Availability)
+}
+
+// HasSameStatement reports whether m and other are equal in all fields but Availability.
+func (m *Seal) HasSameStatement(other Seal) bool {
+	other.Availability = m.Availability
+	return *m == other
 }
 
 // BuildSigned returns the seal as a statement of the member at signerIndex.

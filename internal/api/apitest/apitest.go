@@ -74,7 +74,7 @@ func StartNode(t testing.TB, network *testnet.Network, limits api.Limits) *Node 
 		Logger:          slog.New(slog.NewTextHandler(t.Output(), nil)),
 		Stamps:          node.Stamps,
 		GetCredential:   GetCredential,
-		SignSeal: func(ctx context.Context, batch uint64, digest protocol.Hash) (protocol.SealClaim, error) {
+		SignSeal: func(ctx context.Context, batch uint64, digest protocol.Hash, _ *protocol.Availability) (protocol.SealClaim, error) {
 			return node.SignSeal(ctx, batch, digest)
 		},
 		Limits: limits,

@@ -17,9 +17,10 @@ const anchorBatchSize = 32
 
 // submission holds the latest anchor and stamp root of one peer.
 type submission struct {
-	peer       *local.Peer
-	anchor     *protocol.Anchor
-	receivedAt time.Duration
+	peer         *local.Peer
+	anchor       *protocol.Anchor
+	availability *protocol.Availability
+	receivedAt   time.Duration
 	// isEarly marks an anchor that was sent from the previous round.
 	isEarly, isVerified bool
 	stampRoot           *wire.StampRoot
@@ -39,7 +40,8 @@ type anchorPool struct {
 
 // HandleAnchor keeps a member's first anchor for its latest round and batch. An early one gives way to another,
 // but once verified only to one from the round itself. So a member causes at most two checks in an attempt.
-func (pool *anchorPool) HandleAnchor(sender *local.Peer, anchor *protocol.Anchor, senderRound uint64) {
+func (pool *anchorPool) HandleAnchor(sender *local.Peer, message *wire.Anchor, senderRound uint64) {
+	anchor := &message.Anchor
 	m, held, isEarly := pool.member, pool.submissions.GetState(sender), senderRound < anchor.Round
 	if anchor.Member != sender.ID || anchor.Batch <= m.Head.Header.Batch || anchor.Batch == m.Child.Batch && anchor.Round < m.Round {
 		return
@@ -54,7 +56,7 @@ func (pool *anchorPool) HandleAnchor(sender *local.Peer, anchor *protocol.Anchor
 			return
 		}
 	}
-	*held = submission{peer: sender, anchor: anchor, receivedAt: m.Now.Monotonic, isEarly: isEarly, stampRoot: held.stampRoot}
+	*held = submission{peer: sender, anchor: anchor, availability: message.Availability, receivedAt: m.Now.Monotonic, isEarly: isEarly, stampRoot: held.stampRoot}
 	if pool.currentAt == m.GetProgress() && pool.isCurrent(held) && !slices.Contains(pool.current, held) {
 		pool.current = append(pool.current, held)
 	}
@@ -91,7 +93,11 @@ func (pool *anchorPool) collectAnchors() []*submission {
 		}
 	}
 	if len(unverified) >= anchorBatchSize || len(unverified) > 0 && len(pool.current) >= m.Verifier.QuorumSize {
-		for position, isValid := range pool.payload.VerifyAnchors(listAnchors(unverified)) {
+		availabilities := make([]*protocol.Availability, len(unverified))
+		for position, held := range unverified {
+			availabilities[position] = held.availability
+		}
+		for position, isValid := range pool.payload.VerifyAnchors(listAnchors(unverified), availabilities) {
 			held := unverified[position]
 			if held.isVerified = isValid; !isValid {
 				held.anchor = nil

@@ -141,6 +141,7 @@ func (c *Coordinator) buildNewProposal() *ownProposal {
 	header.Convicted, proposal.message.Evidence = c.payload.Convictions.ChooseConvictions()
 	if inputs.Seal != nil {
 		header.SealDigest, proposal.message.SealSignature = &inputs.Seal.Digest, &inputs.Seal.Signature
+		proposal.message.Availability = c.payload.Seals.FindDueAvailability(inputs.Seal)
 	}
 	proposal.message.Header = header
 	c.Audits.setResponse(&wire.AuditResponse{HeaderHash: header.ComputeHash(), Anchors: anchors, StampRoots: stampRoots})

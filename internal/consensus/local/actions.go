@@ -99,6 +99,8 @@ type RoundCertificate struct {
 type VerifiedSeal struct {
 	Header *protocol.Header
 	Claim  protocol.SealClaim
+	// Availability is nil unless the member set of Header requires it.
+	Availability *protocol.Availability
 }
 
 // LeaderlessRound is a report that is not final: a header that was prepared in

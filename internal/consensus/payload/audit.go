@@ -20,8 +20,8 @@ type auditState struct {
 }
 
 // VerifyAnchors reports for each anchor whether a member signed it for the current round, and whether what it cites is valid.
-// No anchor may be pending.
-func (p *Payload) VerifyAnchors(anchors []protocol.Anchor) []bool {
+// No anchor may be pending. availabilities holds what came with each anchor, and is nil in an audit.
+func (p *Payload) VerifyAnchors(anchors []protocol.Anchor, availabilities []*protocol.Availability) []bool {
 	m, checks := p.member, make([]protocol.SignatureCheck, len(anchors))
 	for position := range anchors {
 		anchor := &anchors[position]
@@ -34,8 +34,14 @@ func (p *Payload) VerifyAnchors(anchors []protocol.Anchor) []bool {
 	results := m.Verifier.Scheme.VerifySignatures(checks)
 	for position, anchor := range anchors {
 		if results[position] = results[position] && anchor.Round == m.Round && anchor.Batch == m.Child.Batch; results[position] {
-			_, verdict := p.verifyInputs(m.GetPeer(anchor.Member), anchor.Ticket, anchor.Seal)
-			results[position] = verdict == VerdictValid
+			citer := m.GetPeer(anchor.Member)
+			if availabilities == nil {
+				_, verdict := p.verifyInputs(citer, anchor.Ticket, nil, nil)
+				results[position] = verdict == VerdictValid && (anchor.Seal == nil || p.Seals.verifyAudited(citer, *anchor.Seal))
+			} else {
+				_, verdict := p.verifyInputs(citer, anchor.Ticket, anchor.Seal, availabilities[position])
+				results[position] = verdict == VerdictValid
+			}
 		}
 	}
 	return results
@@ -92,7 +98,7 @@ func (p *Payload) auditHeader(review *Review) Verdict {
 
 func (p *Payload) auditAnchors(anchors []protocol.Anchor, review *Review) bool {
 	header, rule := review.Proposal.GetHeader(), p.member.GetTimeRule()
-	if len(anchors) < p.member.Verifier.QuorumSize || !hasAscendingMembers(anchors) || slices.Contains(p.VerifyAnchors(anchors), false) {
+	if len(anchors) < p.member.Verifier.QuorumSize || !hasAscendingMembers(anchors) || slices.Contains(p.VerifyAnchors(anchors, nil), false) {
 		return false
 	}
 	// A member signs early anchors throughout a stall. An old one would hide what reached the member since.

@@ -79,14 +79,16 @@ type Payload struct {
 
 // New returns the payload of member. source may be nil.
 func New(member *local.Member, sender *delivery.Sender, source StampSource) *Payload {
-	return &Payload{
+	p := &Payload{
 		member: member, sender: sender,
 		Tickets:     Tickets{member: member, sender: sender, elections: make(map[uint64]*election)},
-		Seals:       Seals{member: member, verified: make(map[uint64][]protocol.SealClaim)},
+		Seals:       Seals{member: member, verified: make(map[uint64][]protocol.SealClaim), available: make(map[sealKey]*protocol.Availability)},
 		Stamps:      Stamps{member: member, sender: sender, source: source},
 		Convictions: Convictions{member: member, proofs: make(map[protocol.MemberID]*heldProof)},
 		Successors:  Successors{member: member},
 	}
+	p.Tickets.seals = &p.Seals
+	return p
 }
 
 // OfferOmitted follows a new head. If its coordinator stays, it is offered what the head had room for.
@@ -128,7 +130,7 @@ func (p *Payload) listCoordinators(firstRound uint64) (coordinators []*local.Pee
 }
 
 func (p *Payload) buildCitation(inputs Inputs) *wire.Citation {
-	return &wire.Citation{Batch: p.member.Child.Batch, Ticket: inputs.Ticket.GetClaim(), Seal: inputs.Seal}
+	return &wire.Citation{Batch: p.member.Child.Batch, Ticket: inputs.Ticket.GetClaim(), Seal: inputs.Seal, Availability: p.Seals.FindDueAvailability(inputs.Seal)}
 }
 
 // HandleCitation takes one citation from each member in a round, if this member coordinates that round or one of the next.
@@ -138,14 +140,14 @@ func (p *Payload) HandleCitation(sender *local.Peer, citation *wire.Citation) {
 		return
 	}
 	*citedAt = m.GetProgress()
-	if ticket, verdict := p.verifyInputs(sender, citation.Ticket, citation.Seal); verdict != VerdictInvalid {
+	if ticket, verdict := p.verifyInputs(sender, citation.Ticket, citation.Seal, citation.Availability); verdict != VerdictInvalid {
 		p.Tickets.findElection(citation.Batch).addTicket(ticket)
 	} else {
 		m.MarkOffender(sender)
 	}
 }
 
-func (p *Payload) verifyInputs(sender *local.Peer, ticket *protocol.TicketClaim, seal *protocol.SealClaim) (verified *verify.Ticket, verdict Verdict) {
+func (p *Payload) verifyInputs(sender *local.Peer, ticket *protocol.TicketClaim, seal *protocol.SealClaim, availability *protocol.Availability) (verified *verify.Ticket, verdict Verdict) {
 	if ticket != nil {
 		verified = p.Tickets.VerifyEligible(*ticket)
 		if verified == nil {
@@ -155,7 +157,7 @@ func (p *Payload) verifyInputs(sender *local.Peer, ticket *protocol.TicketClaim,
 	if seal == nil {
 		return verified, VerdictValid
 	}
-	return verified, p.Seals.VerifyDue(sender, *seal)
+	return verified, p.Seals.VerifyDue(sender, *seal, availability)
 }
 
 // BuildAnchor returns this member's unsigned anchor for round, which is the current one or the next.
@@ -220,5 +222,6 @@ func (p *Payload) checkOwnCopySeal(review *Review) Verdict {
 	if review.OwnCopy == nil || review.OwnCopy.SealSignature == nil {
 		return refuseIfFinal(review.OwnCopy != nil)
 	}
-	return p.Seals.VerifyDue(p.member.GetCoordinatorPeer(), protocol.SealClaim{Digest: *review.Proposal.GetHeader().SealDigest, Signature: *review.OwnCopy.SealSignature})
+	claim := protocol.SealClaim{Digest: *review.Proposal.GetHeader().SealDigest, Signature: *review.OwnCopy.SealSignature}
+	return p.Seals.VerifyDue(p.member.GetCoordinatorPeer(), claim, review.OwnCopy.Availability)
 }

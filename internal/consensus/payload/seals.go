@@ -19,6 +19,10 @@ type Seals struct {
 	member *local.Member
 	// verified holds, by batch, seals of distinct digests, the lowest first.
 	verified map[uint64][]protocol.SealClaim
+	// available holds the verified availability certificates of recent batches, among them that of each seal in verified that needs one.
+	available map[sealKey]*protocol.Availability
+	// GatewayBatch is the latest batch for which this member has signed a statement of its gateway, or 0.
+	GatewayBatch uint64
 	// early holds, for each of earlySenders, its latest seals of batches whose certificates are missing.
 	early        local.PeerMap[[]wire.Seal]
 	earlySenders []*local.Peer
@@ -53,15 +57,24 @@ func (s *Seals) IsDueBatchMissing() bool { return s.member.IsOpenBatchMissing(s.
 
 // VerifyDue decides whether the next header can record claim, which sender has cited or proposed.
 // The verdict is pending while the batch's certificate is missing, and sender is then asked for it.
-func (s *Seals) VerifyDue(sender *local.Peer, claim protocol.SealClaim) Verdict {
+func (s *Seals) VerifyDue(sender *local.Peer, claim protocol.SealClaim, availability *protocol.Availability) Verdict {
 	if s.IsDueBatchMissing() {
 		s.RequestOpenBatches(sender)
 		return VerdictPending
 	}
-	if isValid := s.addSeal(s.getDueBatch(), claim); !isValid {
+	if isValid := s.addSeal(sender, s.getDueBatch(), claim, availability); !isValid {
 		return VerdictInvalid
 	}
 	return VerdictValid
+}
+
+// verifyAudited is VerifyDue for a claim in an audited anchor, which comes without availability. If it needs one, only the
+// signature is checked and the claim is not kept: it can make the audit refuse a header, but never make a header valid.
+func (s *Seals) verifyAudited(citer *local.Peer, claim protocol.SealClaim) bool {
+	if sealed := s.FindOpenBatch(s.getDueBatch()); sealed != nil && sealed.Verifier.MemberSet.Parameters.HasGateway() {
+		return slices.Contains(s.verified[sealed.Header.Batch], claim) || sealed.Verifier.VerifySeal(sealed.Header, &claim) == nil
+	}
+	return s.VerifyDue(citer, claim, nil) == VerdictValid
 }
 
 // RequestOpenBatches asks peer, once in an attempt, for the certificates of all open batches.
@@ -73,8 +86,8 @@ func (s *Seals) RequestOpenBatches(peer *local.Peer) {
 	}
 }
 
-// addSeal reports whether claim is a valid seal of an open batch, and keeps it if it is among the first.
-func (s *Seals) addSeal(batch uint64, claim protocol.SealClaim) bool {
+// addSeal reports whether claim is a valid seal of an open batch with the availability that its member set requires, and keeps it if it is among the first.
+func (s *Seals) addSeal(sender *local.Peer, batch uint64, claim protocol.SealClaim, availability *protocol.Availability) bool {
 	m, sealed, held := s.member, s.FindOpenBatch(batch), s.verified[batch]
 	if slices.Contains(held, claim) {
 		return true
@@ -83,7 +96,7 @@ func (s *Seals) addSeal(batch uint64, claim protocol.SealClaim) bool {
 		return false
 	}
 	signed, err := sealed.Verifier.BuildSignedSeal(sealed.Header, &claim)
-	if err != nil || sealed.Verifier.VerifyStatement(signed) != nil {
+	if err != nil || sealed.Verifier.VerifyStatement(signed) != nil || !s.checkAvailability(sender, sealed, claim.Digest, availability) {
 		return false
 	}
 	if len(held) < maxSealCount && (len(held) == 0 || held[0].Digest != claim.Digest) {
@@ -92,18 +105,25 @@ func (s *Seals) addSeal(batch uint64, claim protocol.SealClaim) bool {
 		}
 		s.verified[batch] = held
 		m.Actions.Statements = append(m.Actions.Statements, signed)
-		m.Actions.Seals = append(m.Actions.Seals, local.VerifiedSeal{Header: sealed.Header, Claim: claim})
+		m.Actions.Seals = append(m.Actions.Seals, local.VerifiedSeal{Header: sealed.Header, Claim: claim, Availability: s.FindAvailability(batch, claim.Digest)})
 		s.offerToJoiners(sealed)
 	}
 	return true
 }
 
-// SendSeal sends this member's logged seal to every member.
+// SendSeal sends this member's logged seal to every member, unless a restart has lost the availability that it needs.
 func (s *Seals) SendSeal(signed signer.Signed) {
 	if m, statement := s.member, &signed.Statement; statement.Batch > m.Head.Header.Batch || s.FindOpenBatch(statement.Batch) != nil {
 		seal := &wire.Seal{
 			Batch: statement.Batch, MemberSetHash: statement.MemberSetHash, HeaderHash: statement.HeaderHash,
-			Claim: protocol.SealClaim{Digest: statement.Digest, Signature: signed.Signature},
+			Claim: protocol.SealClaim{Digest: statement.Digest, Signature: signed.Signature}, Availability: s.FindAvailability(statement.Batch, statement.Digest),
+		}
+		verifier, err := m.Trust.FindVerifier(statement.MemberSetHash)
+		if err != nil {
+			verifier = m.Trust.GetLatestVerifier()
+		}
+		if verifier.MemberSet.Parameters.HasGateway() && seal.Availability == nil {
+			return
 		}
 		m.SendStream(seal, m.Others...)
 		s.HandleSeal(m.Self, seal)
@@ -119,7 +139,7 @@ func (s *Seals) OfferSeals(recipients ...*local.Peer) {
 			continue
 		}
 		for _, claim := range s.verified[batch] {
-			seal := wire.Seal{Batch: batch, MemberSetHash: sealed.Header.MemberSetHash, HeaderHash: sealed.Hash, Claim: claim}
+			seal := wire.Seal{Batch: batch, MemberSetHash: sealed.Header.MemberSetHash, HeaderHash: sealed.Hash, Claim: claim, Availability: s.FindAvailability(batch, claim.Digest)}
 			if sealed.Header.Leader == m.Self.ID {
 				m.SendStream(&seal, recipients...)
 			} else {
@@ -155,7 +175,7 @@ func (s *Seals) HandleSeal(sender *local.Peer, seal *wire.Seal) {
 	case sealed.Header.Leader != sender.ID && seal.HeaderHash != sealed.Hash:
 		// An honest relay on the other side of a fork must keep its link.
 	case len(held) >= maxSealCount || len(held) > 0 && held[0].Digest == seal.Claim.Digest:
-	case !s.addSeal(seal.Batch, seal.Claim):
+	case !s.addSeal(sender, seal.Batch, seal.Claim, seal.Availability):
 		m.MarkOffender(sender)
 	}
 }
@@ -165,7 +185,7 @@ func (s *Seals) keepEarly(sender *local.Peer, seal *wire.Seal) {
 	if len(*held) == 0 {
 		s.earlySenders = append(s.earlySenders, sender)
 	}
-	if !slices.Contains(*held, *seal) {
+	if !slices.ContainsFunc(*held, seal.HasSameStatement) {
 		*held = local.AppendBounded(*held, *seal, wire.MaxOpenSealCount)
 	}
 }
@@ -174,6 +194,9 @@ func (s *Seals) keepEarly(sender *local.Peer, seal *wire.Seal) {
 func (s *Seals) StartBatch() {
 	head := s.member.Head
 	maps.DeleteFunc(s.verified, func(batch uint64, _ []protocol.SealClaim) bool { return batch+protocol.MaxSealLag <= head.Header.Batch })
+	maps.DeleteFunc(s.available, func(key sealKey, _ *protocol.Availability) bool {
+		return key.batch+protocol.MaxSealLag <= head.Header.Batch
+	})
 	s.offerToJoiners(head)
 	s.retryEarly()
 }

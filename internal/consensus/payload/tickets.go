@@ -52,6 +52,7 @@ type earlyTicket struct {
 type Tickets struct {
 	member    *local.Member
 	sender    *delivery.Sender
+	seals     *Seals
 	elections map[uint64]*election
 	// early holds, for each peer, a ticket for an even and for an odd batch.
 	early local.PeerMap[[2]earlyTicket]
@@ -175,7 +176,7 @@ func (t *Tickets) HandleProof(result signer.UnloggedResult) {
 		current.cache[claim] = verify.TrustOwnTicket(m.Verifier, claim)
 	}
 	if current.own, current.isDrawn = t.verifyClaim(current, claim), true; current.own != nil && !m.IsConvicted(m.Self.ID) {
-		if t.verifiedKeySet = result.MemberSetHash; !t.IsStandingOut {
+		if t.verifiedKeySet = result.MemberSetHash; !t.IsStandingOut && !t.seals.isGatewayAbsent() {
 			current.addTicket(current.own)
 		}
 	}

@@ -73,7 +73,7 @@ func (v *Voter) FindHeader(sender *local.Peer, hash protocol.Hash) *protocol.Hea
 func (v *Voter) ReadProposals() {
 	m, current, coordinator := v.member, v.attempt, v.member.GetCoordinatorPeer()
 	if own := *v.ownCopies.GetState(coordinator); own != nil && current.OwnCopy == nil && own.Statement.Round == m.Round && v.hasOwnCopy(coordinator, m.Round) {
-		if current.OwnCopy = own; !v.readCopy(coordinator, own) {
+		if current.OwnCopy = own; !v.readCopy(coordinator, coordinator, own) {
 			current.refusal = ReasonInvalidProposal
 		}
 		for index := range own.Evidence {
@@ -85,15 +85,15 @@ func (v *Voter) ReadProposals() {
 		if statement.Round != m.Round || held.Coordinator != coordinator.ID || statement.MemberSetHash != m.Verifier.MemberSetHash {
 			return statement.Round < m.Round
 		}
-		if current.refusal == "" && !m.IsOffender(held.collector) && !v.readCopy(coordinator, &held.Proposal) {
+		if current.refusal == "" && !m.IsOffender(held.collector) && !v.readCopy(coordinator, held.collector, &held.Proposal) {
 			m.MarkOffender(held.collector)
 		}
 		return true
 	})
 }
 
-// readCopy fails if the coordinator has not signed message.
-func (v *Voter) readCopy(coordinator *local.Peer, message *wire.Proposal) bool {
+// readCopy fails if the coordinator has not signed message, which sender has sent.
+func (v *Voter) readCopy(coordinator, sender *local.Peer, message *wire.Proposal) bool {
 	m, current := v.member, v.attempt
 	if held := current.Proposal.GetStatement(); held == nil || held.HeaderHash != message.Statement.HeaderHash {
 		proposal, isValid := verify.CheckProposal(m.Verifier, coordinator.Index, message)
@@ -109,7 +109,11 @@ func (v *Voter) readCopy(coordinator *local.Peer, message *wire.Proposal) bool {
 	header, signed := current.Proposal.GetHeader(), current.Proposal.GetStatement()
 	needsSeal := header.SealDigest != nil && header.Round == m.Round
 	if needsSeal && !current.HasValidSeal && message.SealSignature != nil {
-		current.HasValidSeal = v.payload.Seals.VerifyDue(coordinator, protocol.SealClaim{Digest: *header.SealDigest, Signature: *message.SealSignature}) == payload.VerdictValid
+		if claim := (protocol.SealClaim{Digest: *header.SealDigest, Signature: *message.SealSignature}); v.payload.Seals.IsDueBatchMissing() {
+			v.payload.Seals.RequestOpenBatches(coordinator)
+		} else {
+			current.HasValidSeal = v.payload.Seals.VerifyDue(sender, claim, message.Availability) == payload.VerdictValid
+		}
 	}
 	if v.forwarding.attempt != m.GetProgress() && (!needsSeal || current.HasValidSeal) && header.Batch-m.Head.Header.Batch <= 1 && coordinator != m.Self && v.topology.IsCollector(m.Self) {
 		v.forwarding = forwarding{m.GetProgress(), m.Now.Monotonic, &wire.ForwardedProposal{
@@ -117,6 +121,7 @@ func (v *Voter) readCopy(coordinator *local.Peer, message *wire.Proposal) bool {
 		}}
 		if needsSeal {
 			v.forwarding.message.Proposal.SealSignature = message.SealSignature
+			v.forwarding.message.Proposal.Availability = v.payload.Seals.FindDueAvailability(&protocol.SealClaim{Digest: *header.SealDigest})
 		}
 		v.sender.SendOnce(v.forwarding.message, v.topology.ListServed()...)
 	}

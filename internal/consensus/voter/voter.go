@@ -110,7 +110,7 @@ func (v *Voter) mayAnchor() bool {
 
 // SendAnchor sends a signed anchor of the current round, or an early one of the next.
 func (v *Voter) SendAnchor(result signer.UnloggedResult) {
-	m, current, message := v.member, v.attempt, &wire.Anchor{Anchor: *result.Anchor}
+	m, current, message := v.member, v.attempt, &wire.Anchor{Anchor: *result.Anchor, Availability: v.payload.Seals.FindCitedAvailability(result.Anchor)}
 	message.Signature = result.Signature
 	coordinator := m.GetPeer(m.GetCoordinator(message.Round))
 	switch {

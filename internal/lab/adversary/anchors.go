@@ -6,7 +6,11 @@ import (
 )
 
 func (l *Liar) replaceAnchor(p packet, anchor protocol.Anchor) ([]packet, bool) {
-	return []packet{p.replaceBody(&wire.Anchor{Anchor: l.view.signAnchor(anchor)})}, true
+	replacement := &wire.Anchor{Anchor: l.view.signAnchor(anchor)}
+	if original, isAnchor := p.message.Body.(*wire.Anchor); isAnchor {
+		replacement.Availability = original.Availability
+	}
+	return []packet{p.replaceBody(replacement)}, true
 }
 
 // skewAnchor moves the time of the whole coalition in one direction.

@@ -27,6 +27,8 @@ func newDirectedMutation(name, test string, substitutions ...substitution) mutat
 const (
 	auditPath        = "internal/consensus/payload/audit.go"
 	payloadPath      = "internal/consensus/payload/payload.go"
+	sealsPath        = "internal/consensus/payload/seals.go"
+	availabilityPath = "internal/protocol/availability.go"
 	recoveryPath     = "internal/consensus/recovery/recovery.go"
 	fencePath        = "internal/restart/fence.go"
 	recordsPath      = "internal/restart/records.go"
@@ -75,6 +77,12 @@ var mutations = []mutation{
 	newMutation("next_set_approval", "unapproved_member_set", "none", substitution{payloadPath, "p.Successors.checkHeader(header)", "VerdictValid"}),
 	newMutation("conviction_proof", "unproven_conviction", "none", substitution{payloadPath, "p.Convictions.checkHeader(header, hasOwnCopy)", "VerdictValid"}),
 	enlargeCluster(newMutation("convictions_persist", "cleared_convictions,conflicting_votes", "none", disableCondition(votesPath, "inherited.Subtract(proposed).CountMembers() > 0"))),
+	newDirectedMutation("seal_availability", "TestUnavailableSealIsNeverRecorded",
+		disableCondition(sealsPath, "!s.checkAvailability(sender, sealed, claim.Digest, availability)")),
+	newDirectedMutation("availability_threshold", "TestUnavailableSealIsNeverRecorded",
+		substitution{availabilityPath, "signers.CountMembers() < threshold", "signers.CountMembers() < threshold-1"}),
+	newDirectedMutation("availability_signature", "TestUnavailableSealIsNeverRecorded",
+		substitution{availabilityPath, "case !v.Scheme.VerifyAggregate(", "case false && !v.Scheme.VerifyAggregate("}),
 	newMutation("seal_signature", "forged_seal", "none", disableCondition(payloadPath, "!review.HasValidSeal")),
 
 	newMutation("later_slot", "parent_slot_time", "none",
@@ -93,7 +101,7 @@ var mutations = []mutation{
 	newDirectedMutation("audit_stamp_roots", "TestLyingCoordinatorCannotKeepStampsOut", substitution{auditPath, " && p.auditStampRoots(response, review)", ""}),
 	newMutation("audit_anchor_count", "forged_audit", "none", disableCondition(auditPath, "len(anchors) < p.member.Verifier.QuorumSize")),
 	newMutation("audit_distinct_anchors", "forged_audit", "none", disableCondition(auditPath, "!hasAscendingMembers(anchors)")),
-	newMutation("audit_anchor_signatures", "forged_audit", "none", disableCondition(auditPath, "slices.Contains(p.VerifyAnchors(anchors), false)")),
+	newMutation("audit_anchor_signatures", "forged_audit", "none", disableCondition(auditPath, "slices.Contains(p.VerifyAnchors(anchors, nil), false)")),
 	// The anchors' span and the header's slot each exclude the replayed anchor, so both checks are removed.
 	newDirectedMutation("audit_anchor_window", "TestAuditRefusesReplayedEarlyAnchor",
 		substitution{auditPath, "rule.GetMaxSpan()", "1<<60"}, disableCondition(payloadPath, "p.audit.hasAnchorBeforeSlot")),

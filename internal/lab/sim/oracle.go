@@ -60,6 +60,8 @@ type oracle struct {
 	// validAggregates caches the signatures that have been verified.
 	validAggregates map[string]bool
 	anchors         map[anchorKey][]takenAnchor
+	// storedDigests holds the digest whose shard each honest gateway stores.
+	storedDigests map[storerKey]protocol.Hash
 	// seals holds every seal statement that a leader released.
 	seals   map[protocol.Statement]bool
 	tickets map[ticketKey]ticketHistory
@@ -113,6 +115,7 @@ func newOracle(s *Simulation) *oracle {
 		headersByRound:  make(map[uint64]protocol.Hash),
 		validAggregates: make(map[string]bool),
 		anchors:         make(map[anchorKey][]takenAnchor),
+		storedDigests:   make(map[storerKey]protocol.Hash),
 		seals:           make(map[protocol.Statement]bool),
 		tickets:         make(map[ticketKey]ticketHistory),
 		sets:            []*protocol.MemberSet{s.verifier.MemberSet},

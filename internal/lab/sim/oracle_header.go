@@ -219,6 +219,8 @@ func (o *oracle) checkSeal(header *protocol.Header) {
 		o.reportViolation(PropertySeal, "batch=%d records a seal, expected none up to sealLag=%d", header.Batch, lag)
 	} else if due := o.chain[header.Batch-lag].header; o.simulation.members[due.Leader].isHonest() && !o.seals[due.BuildSealStatement(*header.SealDigest)] {
 		o.reportViolation(PropertySeal, "batch=%d records digest=%s, which leader=%d did not seal", header.Batch, header.SealDigest, due.Leader)
+	} else {
+		o.checkAvailability(due, *header.SealDigest)
 	}
 }
 

@@ -65,7 +65,7 @@ func (o *oracle) checkLowestTicket(header *protocol.Header, convicted protocol.B
 	input, limit := verifier.BuildTicketInput(header.Seed, header.Batch), math.MaxUint64/uint64(max(verifier.GetMemberCount(), announcerCount))*announcerCount
 	lowest, lowerCount, isLowestSilenced, isAnyAnnounced := winner, 0, false, false
 	for index, holder := range verifier.MemberSet.Members {
-		if s.members[holder.ID].isLiar || convicted.Contains(index) {
+		if s.members[holder.ID].isLiar || convicted.Contains(index) || !s.hasGateway(holder.ID) {
 			continue
 		}
 		ticket, _ := verifier.Scheme.ReadTicket(s.owners.keys[holder.IdentityKey].ProveTicket(input))

@@ -270,6 +270,7 @@ func (p *process) advanceEngine() {
 	p.stamps.handleCommits(actions.StampResults)
 	for _, commit := range actions.Commits {
 		p.scheduleSeal(&commit.Certificate.Header)
+		p.signForGateway(&commit.Certificate.Header)
 	}
 	p.deadline = p.startedAt + actions.Deadline
 	p.armTimer()
@@ -337,7 +338,7 @@ func (p *process) scheduleSeal(header *protocol.Header) {
 		digest := s.drawHash()
 		p.runAfter(s.drawDuration(pickDuration(s.random, s.getPeriod(), 1, 3)), func() {
 			p.postEvent(func(now consensus.Instant) {
-				if p.engine.RequestSeal(now, header.Batch, digest) != nil {
+				if p.engine.RequestSeal(now, header.Batch, digest, s.collectAvailability(header, digest)) != nil {
 					s.counts["refused seal"]++
 				}
 			})

@@ -22,6 +22,8 @@ type Scenario struct {
 	// AreProofsShared runs the evidence machine in each honest member.
 	AreProofsShared bool
 	Parameters      protocol.Parameters
+	// The members with an id below AbsentGatewayCount run no gateway.
+	AbsentGatewayCount int
 	// AreStampsGuaranteed makes it a violation if an honest member that votes refuses a time request.
 	AreStampsGuaranteed bool
 	// StampWait is the wait parameter of each time request, or 0 for the default.

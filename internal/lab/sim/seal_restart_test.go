@@ -26,5 +26,5 @@ func TestRestartedLeaderDoesNotSealEarlierBatch(t *testing.T) {
 	leader.ensureProcess()
 	restarted := leader.processes[0]
 	require.True(t, s.runUntil(5*time.Second, func() bool { return restarted.status.Batch == header.Batch }), s.describeMembers())
-	require.ErrorIs(t, restarted.engine.RequestSeal(restarted.readClocks(), header.Batch, protocol.Hash{1}), consensus.ErrCannotSign)
+	require.ErrorIs(t, restarted.engine.RequestSeal(restarted.readClocks(), header.Batch, protocol.Hash{1}, nil), consensus.ErrCannotSign)
 }

@@ -169,7 +169,7 @@ func (state *sharedState) adoptSeal(seal seallog.Seal) {
 	if state.mutex.Unlock(); isHeld {
 		return
 	}
-	if verifier, err := state.trust.CheckHeader(seal.Header); err == nil && verifier.VerifySeal(seal.Header, &seal.Claim) == nil {
+	if seal.IsValid(state.trust) {
 		state.engine.SubmitCall(func(engine *consensus.Engine, _ consensus.Instant) { engine.RestoreSeal(consensus.VerifiedSeal(seal)) })
 	}
 }

@@ -41,3 +41,10 @@ func (cluster *Cluster) SealNextBatch(digest protocol.Hash) (certificate *docume
 	require.NoError(cluster.t, err)
 	return certificate
 }
+
+// GetGatewayParameters returns [GetSealingParameters] with a period of 200 ms, no lead and batches of up to 8 MiB.
+func GetGatewayParameters() protocol.Parameters {
+	parameters := GetSealingParameters().UpgradeFormat(protocol.DefaultMaxRoundTripMillis)
+	parameters.PeriodMillis, parameters.RoundLeadMillis, parameters.MaxBatchMiB = 200, 0, 8
+	return parameters
+}

@@ -27,6 +27,8 @@ const signingQueueLength = 64
 type Backend interface {
 	// RequestSignatures runs on the voting loop. It removes the UnloggedRequests that it takes from actions.
 	RequestSignatures(actions *consensus.Actions)
+	// SignForGateway runs on the voting loop, and does not block. It calls handleResult once, on any goroutine.
+	SignForGateway(request signer.UnloggedRequest, handleResult func(signer.UnloggedResult, error))
 	RunSigner(ctx context.Context)
 }
 

@@ -47,7 +47,7 @@ func (service *Seals) HandleSigned(request *signer.Request, signed signer.Signed
 }
 
 // SignSeal returns once the seal is in the vote log. The engine then sends it to everyone.
-func (service *Seals) SignSeal(ctx context.Context, batch uint64, digest protocol.Hash) (protocol.SealClaim, error) {
+func (service *Seals) SignSeal(ctx context.Context, batch uint64, digest protocol.Hash, availability *protocol.Availability) (protocol.SealClaim, error) {
 	select {
 	case service.turn <- struct{}{}:
 		defer func() { <-service.turn }()
@@ -57,7 +57,7 @@ func (service *Seals) SignSeal(ctx context.Context, batch uint64, digest protoco
 	job := &sealJob{batch: batch, digest: digest, result: make(chan sealResult, 1)}
 	service.current.Store(job)
 	service.engine.SubmitCall(func(engine *consensus.Engine, now consensus.Instant) {
-		if err := engine.RequestSeal(now, batch, digest); err != nil {
+		if err := engine.RequestSeal(now, batch, digest, availability); err != nil {
 			channels.TrySend(job.result, sealResult{err: err})
 		}
 	})

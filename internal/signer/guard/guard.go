@@ -66,7 +66,8 @@ type Guard struct {
 	// checkpointSequence is the log's sequence at the latest TakeCheckpoint.
 	checkpointSequence uint64
 	// unrestored holds the log's records while the trust store lacks the member set of one of them.
-	unrestored []signer.Request
+	unrestored     []signer.Request
+	gatewayResults signer.GatewayResults
 }
 
 // New returns a guard at the state that config.Checkpoint and the vote log describe.

@@ -36,7 +36,11 @@ type fixture struct {
 
 // startFixture returns a guard in round 1, without a horizon.
 func startFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, network: testnet.New(4, 1, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 8, SealLag: 2})}
+	return startFixtureWithParameters(t, protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 250, EpochLength: 8, SealLag: 2})
+}
+
+func startFixtureWithParameters(t *testing.T, parameters protocol.Parameters) *fixture {
+	f := &fixture{t: t, network: testnet.New(4, 1, parameters)}
 	f.peerRecords = make(map[protocol.MemberID]uint64)
 	f.instant.UnixNanos = time.UnixMilli(testnet.StartTimeUnixMillis).Add(time.Hour).UnixNano()
 	for index := range f.files {

@@ -186,13 +186,15 @@ func (g *Guard) checkTime(proposal verify.Proposal) error {
 	return nil
 }
 
-// SignUnlogged signs an anchor, a ticket, a complaint or a round report. In the result, the anchor has the guard's time and the report its round.
+// SignUnlogged signs an anchor, a ticket, a complaint, a gateway's statement or a round report. In the result, the anchor has the guard's time and the report its round.
 func (g *Guard) SignUnlogged(asked signer.UnloggedRequest) (result signer.UnloggedResult, err error) {
 	if err := g.checkSigningAllowed(); err != nil {
 		return result, err
 	}
 	s, request := g.state, signer.UnloggedRequest{MemberSetHash: asked.MemberSetHash}
 	switch {
+	case asked.Gateway != nil:
+		return g.signForGateway(*asked.Gateway)
 	case asked.Anchor != nil && g.clock.HasStepped():
 		err = ErrClockStepped
 	case asked.Anchor != nil:

@@ -184,6 +184,7 @@ func (r *request) Transcode(c *codec.Codec) {
 		r.unlogged.MemberSetHash.Transcode(c)
 		codec.Optional(c, &r.unlogged.Anchor)
 		codec.Optional(c, &r.unlogged.Complaint)
+		codec.Optional(c, &r.unlogged.Gateway)
 		transcodeOptional(c, &r.unlogged.Ticket, func(input *signer.TicketInput, c *codec.Codec) {
 			input.Seed.Transcode(c)
 			c.Uint64(&input.Batch)

@@ -2,7 +2,7 @@
 //
 // The file is a ring of slots of 4,096 bytes. Batch b has slots 2(b mod 16) and the next, for the two seals
 // that a node keeps of an equivocating leader. A slot holds a two-byte big-endian length, and the canonical
-// encodings of the sealed header and of the claim. The leader's signature covers both, so a slot needs no checksum.
+// encodings of the sealed header, the claim and the optional availability. Signatures cover them all, so a slot needs no checksum.
 package seallog
 
 import (
@@ -34,6 +34,8 @@ var recordFormat = recordlog.Format{LengthSize: 2}
 type Seal struct {
 	Header *protocol.Header
 	Claim  protocol.SealClaim
+	// Availability is nil unless the member set of Header requires it.
+	Availability *protocol.Availability
 }
 
 // Transcode implements [codec.Value].
@@ -43,6 +45,14 @@ func (seal *Seal) Transcode(c *codec.Codec) {
 	}
 	seal.Header.Transcode(c)
 	seal.Claim.Transcode(c)
+	codec.Optional(c, &seal.Availability)
+}
+
+// IsValid reports whether trust verifies the claim of seal and the availability that its member set requires.
+func (seal *Seal) IsValid(trust *protocol.TrustStore) bool {
+	verifier, err := trust.CheckHeader(seal.Header)
+	return err == nil && verifier.VerifySeal(seal.Header, &seal.Claim) == nil &&
+		(!verifier.MemberSet.Parameters.HasGateway() || verifier.VerifyAvailability(seal.Header.Batch, seal.Claim.Digest, seal.Availability) == nil)
 }
 
 // Log is an open seal log. It is safe for concurrent use.
@@ -74,11 +84,10 @@ func Open(dataDirectory string, trust *protocol.TrustStore) (*Log, error) {
 }
 
 func decodeSlot(trust *protocol.TrustStore, content []byte) (seal Seal, isValid bool) {
-	if payload, _, err := recordFormat.CutRecord(content); err != nil || codec.Decode(payload, &seal) != nil {
-		return seal, false
-	}
-	verifier, err := trust.CheckHeader(seal.Header)
-	return seal, err == nil && verifier.VerifySeal(seal.Header, &seal.Claim) == nil
+	payload, _, err := recordFormat.CutRecord(content)
+	// A slot of an earlier release ends before the presence byte of Availability.
+	isDecoded := err == nil && (codec.Decode(payload, &seal) == nil || codec.Decode(slices.Concat(payload, []byte{0}), &seal) == nil)
+	return seal, isDecoded && seal.IsValid(trust)
 }
 
 // ListSeals returns the stored seals in ascending order of batch.

@@ -55,3 +55,24 @@ func FuzzDecodeSlot(f *testing.F) {
 		}
 	})
 }
+
+func TestSlotWithoutPresenceByteOpens(t *testing.T) {
+	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	expected := buildSeal(network, network.BuildChain(1, nil)[0], protocol.Hash{1})
+	actual, isValid := decodeSlot(network.Trust, recordFormat.AppendRecord(nil, codec.Append(codec.Encode(expected.Header), &expected.Claim)))
+	require.True(t, isValid)
+	require.Equal(t, expected, actual)
+}
+
+func TestSlotOfGatewayBatchNeedsValidAvailability(t *testing.T) {
+	parameters := protocol.GetDefaultParameters().UpgradeFormat(protocol.DefaultMaxRoundTripMillis)
+	parameters.MaxBatchMiB = 8
+	network := testnet.New(4, 1, parameters)
+	seal, threshold := buildSeal(network, network.BuildChain(1, nil)[0], protocol.Hash{1}), protocol.ComputeStorerThreshold(4)
+	for signerCount, expected := range map[int]bool{threshold - 1: false, threshold: true} {
+		seal.Availability = network.SignAvailability(1, seal.Claim.Digest, signerCount)
+		actual, isValid := decodeSlot(network.Trust, encodeSlot(seal))
+		require.Equal(t, expected, isValid)
+		require.Equal(t, seal, actual)
+	}
+}
