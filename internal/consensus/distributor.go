@@ -34,6 +34,9 @@ func (d *distributor) distributeCertificate(source *local.Peer, certificate *wir
 	m := d.member
 	d.sentAt = m.Now.Monotonic
 	beginsRetry := certificate.Type.SkipsRound() || certificate.Header != nil && certificate.Header.Round != certificate.Round && certificate.HeaderHash == m.Head.Hash
+	if certificate.Type == protocol.TypePrepare && !isLate && !d.coordinator.HasProposed(&certificate.Statement) {
+		d.sender.SendOnce(certificate, d.topology.ListSharingRecipients(source, certificate.Round)...)
+	}
 	switch {
 	case d.coordinator.HasProposed(&certificate.Statement):
 		d.coordinator.SendCertificate(certificate)

@@ -17,8 +17,8 @@ import (
 
 const (
 	minRetransmissionInterval = 20 * time.Millisecond
-	// secondCopyLead sends a distant recipient its second copy that much sooner. That repairs a single loss, and the later copies a burst.
-	secondCopyLead = 15 * time.Millisecond
+	// secondCopyDelay precedes a distant recipient's second copy. That repairs a single loss, and the later copies a burst.
+	secondCopyDelay = 5 * time.Millisecond
 	// maxFanInRate is the number of retransmissions a second that all members together send to one collector.
 	maxFanInRate = 15_000
 	// A receiver delivers datagramsPerInterval of one sender's datagrams, and a burst of those of datagramBurstDuration.
@@ -87,7 +87,7 @@ func (s *Sender) SendAgain(body wire.Body, recipients ...*local.Peer) {
 // SendUntil sends body now, and retransmits it until isSuperseded or the next message of its kind.
 func (s *Sender) SendUntil(isSuperseded func() bool, body wire.Body, recipients ...*local.Peer) {
 	s.SendOnce(body, recipients...)
-	s.addTransmission(s.getInterval()-secondCopyLead, isSuperseded, body, recipients)
+	s.addTransmission(secondCopyDelay, isSuperseded, body, recipients)
 }
 
 // RetransmitUntil is SendUntil without the first copy, and without any before minDelay.

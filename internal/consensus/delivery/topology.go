@@ -142,6 +142,19 @@ func (t *Topology) ListVoteRecipients(round uint64) []*local.Peer {
 	return t.appendCollectors([]*local.Peer{t.member.GetPeer(t.member.GetCoordinator(round))})
 }
 
+// ListSharingRecipients returns the collectors that get a prepare certificate of round, which this member has from source.
+// The certificate ends the retransmission of votes that they may lack, and a held commit vote does not reveal that.
+func (t *Topology) ListSharingRecipients(source *local.Peer, round uint64) []*local.Peer {
+	m := t.member
+	recipients := local.FilterPeers(t.ListVoteRecipients(round), func(peer *local.Peer) bool {
+		return peer != m.Self && peer != source && (source == m.Self && !peer.IsNear() || source != m.Self && t.IsCollector(peer))
+	})
+	if source == m.Self || len(recipients) == 0 {
+		return recipients
+	}
+	return []*local.Peer{recipients[m.Random.IntN(len(recipients))]}
+}
+
 // ListSkipRecipients returns the recipients of the current round's skip vote, after retryCount retries.
 func (t *Topology) ListSkipRecipients(retryCount int) []*local.Peer {
 	m := t.member
