@@ -56,15 +56,15 @@ func TestSyncBatchesReportsFailureThatCheckpointSaw(t *testing.T) {
 
 func TestCheckpointListsNoRecordThatFailedSyncLost(t *testing.T) {
 	directory, options := t.TempDir(), getTestOptions()
-	var syncedContent []byte
+	syncedContent := map[string][]byte{}
 	var isFailing bool
 	options.FaultHook = func(operation diskfault.Operation, path string) (err error) {
 		if operation != diskfault.OperationSync || !strings.Contains(path, ".leader.") {
 			return nil
 		} else if isFailing {
-			return errors.Join(syscall.EIO, os.WriteFile(path, syncedContent, 0o600))
+			return errors.Join(syscall.EIO, os.WriteFile(path, syncedContent[path], 0o600))
 		}
-		syncedContent, err = os.ReadFile(path)
+		syncedContent[path], err = os.ReadFile(path)
 		return err
 	}
 	// Below a stored node of the history tree, a checkpoint has no other reason to read a record.
