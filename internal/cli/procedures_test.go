@@ -158,7 +158,7 @@ laketon verify --genesis genesis.json --file batch.csv seal.json`, batch)
 func TestDocumentedFilesSufficeForCompleteAudit(t *testing.T) {
 	t.Parallel()
 	c := startOldCluster(t)
-	c.runScript(0, "%s", c.listExamples("Checkpoint files")[0])
+	waitUntilStatusSucceeds(t, c.directory, fmt.Sprintf("NODE=%s\n%s", c.Manifest.Members[0].APIURL, c.listExamples("Checkpoint files")[0]))
 	last := c.sealNextBatch()
 	c.runScript(0, `laketon seal --node "$NODE" --genesis genesis.json --batch %d --json > seal.json
 echo terms > contract.pdf
