@@ -32,6 +32,9 @@ var problemTemplates = map[document.ProblemType]document.Problem{
 	document.ProblemSealConflict:     {Status: http.StatusConflict, Title: "Batch is sealed with another digest"},
 	document.ProblemSealTooLate:      {Status: http.StatusGone, Title: "Too late to seal"},
 	document.ProblemOverloaded:       {Status: http.StatusServiceUnavailable, Title: "Limit reached"},
+	document.ProblemEntryNotFound:    {Status: http.StatusNotFound, Title: "Entry not found"},
+	document.ProblemKeyConflict:      {Status: http.StatusConflict, Title: "Key is in use with other data"},
+	document.ProblemKeyExpired:       {Status: http.StatusConflict, Title: "Key may no longer be remembered"},
 }
 
 func newProblem(problemType document.ProblemType, format string, arguments ...any) *document.Problem {

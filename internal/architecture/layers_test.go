@@ -41,6 +41,9 @@ var layers = [][]string{
 	{"node/proofs"},
 	{"node/signing"},
 	{"node/failover", "node/metrics"},
+	{"gateway/chain", "gateway/httpserve", "gateway/peer", "gateway/queue", "gateway/store"},
+	{"gateway/core", "gateway/fetch"},
+	{"gateway"},
 	{"node", "observer", "devnet", "cli"},
 	{"lab", "fuzz", "api/apitest"},
 }

@@ -11,6 +11,9 @@ import (
 	"laketon.example/laketon/internal/protocol/codec"
 )
 
+// MaxShardOverhead exceeds the encoded size of a descriptor and a path, in bytes.
+const MaxShardOverhead = 1024
+
 // DescribedShard is what a leader sends to a storer, and a storer to a reader.
 type DescribedShard struct {
 	Descriptor entry.Descriptor
@@ -21,6 +24,11 @@ type DescribedShard struct {
 func (described *DescribedShard) Transcode(c *codec.Codec) {
 	described.Descriptor.Transcode(c)
 	described.Shard.Transcode(c)
+}
+
+// Encode is codec.Encode with one allocation.
+func (described *DescribedShard) Encode() []byte {
+	return codec.Append(make([]byte, 0, len(described.Shard.Data)+MaxShardOverhead), described)
 }
 
 // Body is what a gateway keeps of a sealed batch. It verifies against the sealed digest, so any one peer can supply it.

@@ -26,14 +26,14 @@ func SelectRuns(runs []*entry.Run, capacity int) []*entry.Run {
 }
 
 // Reply is a leader's answer to a run.
-type Reply int
+type Reply string
 
 // A leader that is unreachable says nothing about the size of a run.
 const (
-	ReplyPending Reply = iota
-	ReplyAccepted
-	ReplyRefused
-	ReplyUnreachable
+	ReplyPending     Reply = ""
+	ReplyAccepted    Reply = "accepted"
+	ReplyRefused     Reply = "refused"
+	ReplyUnreachable Reply = "unreachable"
 )
 
 type sentRun struct {

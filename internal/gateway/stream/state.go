@@ -13,6 +13,7 @@ import (
 	"laketon.example/laketon/internal/gateway/erasure"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // State is the stream after Batch.
@@ -65,6 +66,16 @@ func (outcome *Outcome) Transcode(c *codec.Codec) {
 	outcome.Link.Transcode(c)
 	codec.Optional(c, &outcome.Descriptor)
 	c.Bool(&outcome.IsInvalid)
+}
+
+// GetStatus returns sealed, void or invalid.
+func (outcome *Outcome) GetStatus() document.SealStatus {
+	if outcome.Descriptor == nil {
+		return document.SealVoid
+	} else if outcome.IsInvalid {
+		return document.SealInvalid
+	}
+	return document.SealSealed
 }
 
 // Content is a batch's body after the checks that do not depend on earlier batches.
@@ -144,4 +155,16 @@ func (state *State) ApplyBatch(set *protocol.MemberSet, header *protocol.Header,
 		outcome.StreamHash = outcome.Link.ExtendStream(state.StreamHash)
 	}
 	return outcome, deliveries
+}
+
+// SealedState is a state with the descriptor that commits to it.
+type SealedState struct {
+	Descriptor entry.Descriptor
+	State      State
+}
+
+// Transcode implements [codec.Value].
+func (sealed *SealedState) Transcode(c *codec.Codec) {
+	sealed.Descriptor.Transcode(c)
+	sealed.State.Transcode(c)
 }

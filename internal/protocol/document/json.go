@@ -86,9 +86,9 @@ type HexBytes []byte
 // MarshalText returns lower-case hex.
 func (value HexBytes) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, value), nil }
 
-// UnmarshalText accepts hex in either case.
+// UnmarshalText accepts hex in either case. Its result is never nil, unlike that of a missing field.
 func (value *HexBytes) UnmarshalText(text []byte) (err error) {
-	*value, err = hex.AppendDecode(nil, text)
+	*value, err = hex.AppendDecode([]byte{}, text)
 	return err
 }
 

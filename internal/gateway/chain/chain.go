@@ -1,0 +1,192 @@
+// Package chain follows the certified batches through the firm's own node.
+package chain
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/erasure"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+)
+
+const (
+	cachedBatchCount = 64
+	// minRequestTimeout keeps a short period from failing every request on a slow network.
+	minRequestTimeout = 5 * time.Second
+)
+
+// Batch is a certified batch with its member set. It is immutable.
+type Batch struct {
+	Number      uint64
+	Header      *protocol.Header
+	Certificate *protocol.LeaderCertificate
+	Verifier    *protocol.Verifier
+	Parameters  protocol.Parameters
+	Code        erasure.Code
+	ReceivedAt  time.Time
+}
+
+// ComputeStateBatch returns the batch whose state is in the descriptor of the batch with the given number.
+func ComputeStateBatch(number uint64, parameters protocol.Parameters) uint64 {
+	stateLag := entry.ComputeStateLag(parameters)
+	return max(number, stateLag) - stateLag
+}
+
+// GetStateBatch is [ComputeStateBatch] for batch.
+func (batch *Batch) GetStateBatch() uint64 { return ComputeStateBatch(batch.Number, batch.Parameters) }
+
+// GetRecordingBatch returns the batch whose header records batch as sealed or void.
+func (batch *Batch) GetRecordingBatch() uint64 {
+	return batch.Number + uint64(batch.Parameters.SealLag)
+}
+
+// GetRequestTimeout returns a duration that exceeds the time for which batch is open, unless consensus stalls.
+func (batch *Batch) GetRequestTimeout() time.Duration {
+	return max(minRequestTimeout, time.Duration(batch.Parameters.SealLag+1)*batch.Parameters.GetPeriod())
+}
+
+// HasMember reports whether member is in the member set of batch.
+func (batch *Batch) HasMember(member protocol.MemberID) bool {
+	return batch.Verifier.MemberSet.FindMember(member) != nil
+}
+
+// Chain is safe for concurrent use.
+type Chain struct {
+	Node Node
+
+	latestNumber channels.Watermark
+	latest       atomic.Pointer[Batch]
+	// A replay of old batches fills fetched, so that it does not evict the open ones from watched.
+	watched, fetched [cachedBatchCount]atomic.Pointer[Batch]
+}
+
+// FollowNode publishes each new certificate until the watch fails.
+func (chain *Chain) FollowNode(ctx context.Context) error {
+	return chain.Node.WatchCertificates(ctx, func(certificate *protocol.LeaderCertificate) {
+		if certificate.Header.Batch <= chain.GetLatestNumber() {
+			return
+		}
+		batch := chain.newBatch(certificate)
+		chain.watched[batch.Number%cachedBatchCount].Store(batch)
+		chain.latest.Store(batch)
+		chain.latestNumber.RaiseValue(batch.Number)
+	})
+}
+
+func (chain *Chain) newBatch(certificate *protocol.LeaderCertificate) *Batch {
+	verifier := chain.FindVerifier(certificate.Header.Batch)
+	return &Batch{
+		Number: certificate.Header.Batch, Header: &certificate.Header, Certificate: certificate, Verifier: verifier,
+		Parameters: verifier.MemberSet.Parameters, Code: erasure.NewCode(verifier.GetMemberCount()), ReceivedAt: time.Now(),
+	}
+}
+
+// FindVerifier returns the verifier of the member set of a certified batch.
+func (chain *Chain) FindVerifier(number uint64) *protocol.Verifier {
+	return entry.FindBatchVerifier(chain.Node.GetTrustStore(), number)
+}
+
+// FindStreamStart returns the first batch whose member set has gateways. The latest set must have them.
+func (chain *Chain) FindStreamStart() uint64 {
+	trust := chain.Node.GetTrustStore()
+	if trust.GetGenesis().MemberSet.Parameters.HasGateway() {
+		return 1
+	}
+	handovers := trust.ListHandovers()
+	index := slices.IndexFunc(handovers, func(handover *protocol.Handover) bool { return handover.Update.Parameters.HasGateway() })
+	return handovers[index].Certificate.Header.Batch + 1
+}
+
+// GetLatestNumber returns the highest certified batch, or 0.
+func (chain *Chain) GetLatestNumber() uint64 { return chain.latestNumber.GetValue() }
+
+// GetLatest returns the highest certified batch, or nil.
+func (chain *Chain) GetLatest() *Batch { return chain.latest.Load() }
+
+// WaitForLatest returns the highest certified batch, once that is at least minNumber.
+func (chain *Chain) WaitForLatest(ctx context.Context, minNumber uint64) (*Batch, error) {
+	if err := chain.latestNumber.WaitForValue(ctx, max(1, minNumber)); err != nil {
+		return nil, fmt.Errorf("wait for the certificate of batch=%d: %w", minNumber, err)
+	}
+	return chain.latest.Load(), nil
+}
+
+// IterateLatest yields the highest certified batch whenever that has changed, until ctx ends.
+func (chain *Chain) IterateLatest(ctx context.Context) iter.Seq[*Batch] {
+	return func(yield func(*Batch) bool) {
+		batch, err := chain.WaitForLatest(ctx, 0)
+		for err == nil && ctx.Err() == nil && yield(batch) {
+			batch, err = chain.WaitForLatest(ctx, batch.Number+1)
+		}
+	}
+}
+
+// WaitForBatch returns a batch once it is certified.
+func (chain *Chain) WaitForBatch(ctx context.Context, number uint64) (*Batch, error) {
+	if _, err := chain.WaitForLatest(ctx, number); err != nil {
+		return nil, err
+	}
+	index := number % cachedBatchCount
+	for _, cached := range []*Batch{chain.watched[index].Load(), chain.fetched[index].Load()} {
+		if cached != nil && cached.Number == number {
+			return cached, nil
+		}
+	}
+	certificate, err := chain.Node.GetCertificate(ctx, number)
+	if err != nil {
+		return nil, fmt.Errorf("get the certificate of batch=%d: %w", number, err)
+	}
+	batch := chain.newBatch(certificate)
+	chain.fetched[index].Store(batch)
+	return batch, nil
+}
+
+// IsOpen reports whether batch has gateways and can still be sealed.
+func (chain *Chain) IsOpen(batch *Batch) bool {
+	return batch.Parameters.HasGateway() && chain.GetLatestNumber() < batch.GetRecordingBatch()
+}
+
+// WaitForOpenBatch is WaitForBatch for a peer's request, which can overtake the certificate. It refuses a batch that is not open.
+func (chain *Chain) WaitForOpenBatch(ctx context.Context, number uint64) (*Batch, error) {
+	latest, err := chain.WaitForLatest(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	if batch := chain.watched[number%cachedBatchCount].Load(); batch != nil && batch.Number == number && chain.IsOpen(batch) {
+		return batch, nil
+	}
+	return nil, fmt.Errorf("batch=%d is not open at latestBatch=%d", number, latest.Number)
+}
+
+// WaitForSeal returns the first batch whose header makes the given one final, and the sealed digest, which is nil for void.
+func (chain *Chain) WaitForSeal(ctx context.Context, number uint64) (recording *Batch, digest *protocol.Hash, err error) {
+	child, err := chain.WaitForBatch(ctx, number+1)
+	if err != nil {
+		return nil, nil, err
+	} else if child.Header.ParentSeal != nil {
+		return child, child.Header.ParentSeal, nil
+	}
+	if recording, err = chain.WaitForBatch(ctx, number+uint64(child.Parameters.SealLag)); err != nil {
+		return nil, nil, err
+	}
+	return recording, recording.Header.SealDigest, nil
+}
+
+// SignWithIdentity returns the member's signature of a run or a record.
+func (chain *Chain) SignWithIdentity(ctx context.Context, kind protocol.GatewayKind, batch uint64, digest protocol.Hash) (signature protocol.Signature, err error) {
+	encoded, err := chain.Node.SignForGateway(ctx, kind, batch, digest)
+	if err == nil {
+		err = codec.Decode(encoded, &signature)
+	}
+	if err != nil {
+		return signature, fmt.Errorf("sign %s for batch=%d: %w", kind, batch, err)
+	}
+	return signature, nil
+}

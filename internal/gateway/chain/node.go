@@ -1,0 +1,67 @@
+package chain
+
+import (
+	"context"
+
+	"laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/protocol"
+)
+
+// Node is the firm's own node. Every certificate that it returns has been verified against its trust store.
+type Node interface {
+	GetTrustStore() *protocol.TrustStore
+	GetMember(ctx context.Context) (protocol.MemberID, error)
+	// WatchCertificates passes consecutive certificates to handleCertificate, from the latest one on, until it fails.
+	WatchCertificates(ctx context.Context, handleCertificate func(*protocol.LeaderCertificate)) error
+	GetCertificate(ctx context.Context, batch uint64) (*protocol.LeaderCertificate, error)
+	// GetFreshBatch returns a batch that was provably certified after the call began.
+	GetFreshBatch(ctx context.Context) (uint64, error)
+	SignForGateway(ctx context.Context, kind protocol.GatewayKind, batch uint64, digest protocol.Hash) ([]byte, error)
+	SubmitSeal(ctx context.Context, batch uint64, digest protocol.Hash, availability *protocol.Availability) error
+}
+
+// ClientNode implements [Node] over HTTP. The Token of its client is the node's.
+type ClientNode struct{ *client.Client }
+
+// GetMember implements [Node].
+func (node ClientNode) GetMember(ctx context.Context) (protocol.MemberID, error) {
+	status, err := node.GetStatus(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return status.Member, nil
+}
+
+// WatchCertificates implements [Node].
+func (node ClientNode) WatchCertificates(ctx context.Context, handleCertificate func(*protocol.LeaderCertificate)) error {
+	return node.Watch(ctx, client.WatchOptions{}, func(event client.Event) error {
+		if event.Certificate != nil {
+			handleCertificate(event.Certificate.GetDecoded())
+		}
+		return nil
+	})
+}
+
+// GetCertificate implements [Node].
+func (node ClientNode) GetCertificate(ctx context.Context, batch uint64) (*protocol.LeaderCertificate, error) {
+	certificate, err := node.GetBatch(ctx, batch)
+	if err != nil {
+		return nil, err
+	}
+	return certificate.GetDecoded(), nil
+}
+
+// GetFreshBatch implements [Node].
+func (node ClientNode) GetFreshBatch(ctx context.Context) (uint64, error) {
+	answer, err := node.GetTime(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return answer.Batch, nil
+}
+
+// SubmitSeal implements [Node].
+func (node ClientNode) SubmitSeal(ctx context.Context, batch uint64, digest protocol.Hash, availability *protocol.Availability) error {
+	_, err := node.SealBatchWithAvailability(ctx, batch, digest, availability)
+	return err
+}

@@ -1,0 +1,114 @@
+// Package core holds what the roles of one gateway share: the chain, the peers, the stores and the metrics.
+package core
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"laketon.example/laketon/internal/backoff"
+	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/gateway/chain"
+	"laketon.example/laketon/internal/gateway/peer"
+	"laketon.example/laketon/internal/gateway/queue"
+	"laketon.example/laketon/internal/gateway/store"
+	"laketon.example/laketon/internal/gateway/stream"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+const (
+	minRetryDelay   = 50 * time.Millisecond
+	maxRetryDelay   = time.Second
+	warningInterval = 10 * time.Second
+)
+
+// Services is safe for concurrent use. Its exported fields do not change once a role has started.
+type Services struct {
+	Member protocol.MemberID
+	// UploadBytesPerSecond is the gateway's share of the uplink. It may be infinite.
+	UploadBytesPerSecond float64
+
+	Chain   *chain.Chain
+	Peers   *peer.Network
+	Queue   *queue.Queue
+	Batches *store.Batches
+	Shards  *store.Shards
+	Metrics *Metrics
+	Logger  *slog.Logger
+
+	// Lifetime ends when the gateway stops. It then waits for Goroutines before it closes the stores.
+	Lifetime   context.Context
+	Goroutines sync.WaitGroup
+	// FenceBatch was certified after this process started, or is 0. A run is valid only in its
+	// own batch, so once FenceBatch is applied, every run of an earlier process is decided.
+	FenceBatch atomic.Uint64
+
+	// warnings maps an Operation to its *rate.Sometimes.
+	warnings sync.Map
+}
+
+// GetState returns the State of a [document.GatewayStatus].
+func (services *Services) GetState() string {
+	if services.Chain.Node.GetTrustStore().GetLatestVerifier().MemberSet.FindMember(services.Member) == nil {
+		return document.GatewayLeft
+	} else if !services.HasPassedFence() {
+		return document.GatewayCatchingUp
+	}
+	return document.GatewayReady
+}
+
+// HasPassedFence reports whether the gateway may take and send entries.
+func (services *Services) HasPassedFence() bool {
+	fenceBatch := services.FenceBatch.Load()
+	return fenceBatch > 0 && services.Batches.GetAppliedBatch() >= fenceBatch
+}
+
+// WaitForState returns the synced state that the descriptor of batch must hold.
+func (services *Services) WaitForState(ctx context.Context, batch *chain.Batch) (*stream.State, error) {
+	if err := services.Batches.WaitForBatch(ctx, batch.GetStateBatch()); err != nil {
+		return nil, fmt.Errorf("appliedBatch=%d, expected at least %d: %w", services.Batches.GetAppliedBatch(), batch.GetStateBatch(), err)
+	}
+	return services.ReadState(batch.GetStateBatch())
+}
+
+// ReadState returns the state after a batch that is applied or precedes the stream.
+func (services *Services) ReadState(batch uint64) (*stream.State, error) {
+	if batch < services.Chain.FindStreamStart() {
+		return new(stream.NewInitialState(services.Chain.FindVerifier(batch), batch)), nil
+	}
+	outcome, err := services.Batches.ReadOutcome(batch)
+	if err != nil {
+		return nil, err
+	}
+	return &outcome.State, nil
+}
+
+// ReportFailure counts a failure of operation, and logs it unless that was done recently. It ignores nil, and the errors of a shutdown.
+func (services *Services) ReportFailure(operation Operation, err error) {
+	if err == nil || services.Lifetime.Err() != nil {
+		return
+	}
+	services.Metrics.failures.WithLabelValues(string(operation)).Inc()
+	limiter, _ := services.warnings.LoadOrStore(operation, &rate.Sometimes{Interval: warningInterval})
+	limiter.(*rate.Sometimes).Do(func() { services.Logger.Warn("gateway operation failed", "operation", operation, "error", err) })
+}
+
+// RetryOperation calls attempt until that succeeds, and returns false if ctx ends first.
+func (services *Services) RetryOperation(ctx context.Context, operation Operation, attempt func() error) bool {
+	for delay := minRetryDelay; ctx.Err() == nil; delay = backoff.DoubleDelay(delay, minRetryDelay, maxRetryDelay) {
+		err := attempt()
+		if err == nil {
+			return true
+		} else if ctx.Err() == nil {
+			services.ReportFailure(operation, err)
+		}
+		channels.WaitForDelay(ctx, delay)
+	}
+	return false
+}

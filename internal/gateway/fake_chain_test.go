@@ -1,0 +1,169 @@
+package gateway_test
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+
+	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+)
+
+// fakeChain certifies one batch in each period, and applies the node's rules for gateway signatures and seals with real keys.
+type fakeChain struct {
+	latest channels.Watermark
+
+	mutex sync.Mutex
+	// sets[i] holds the keys of member set i, and handovers[i] retires it.
+	sets         []*testnet.Network
+	handovers    []*protocol.Handover
+	certificates []*protocol.LeaderCertificate
+	random       *rand.Rand
+	seals        map[uint64]*protocol.Hash
+	signed       map[signatureKey]protocol.Hash
+}
+
+type signatureKey struct {
+	member protocol.MemberID
+	kind   protocol.GatewayKind
+	batch  uint64
+}
+
+// newFakeChain returns a chain that applies one of edits after each epoch. The header of a handover is fixed in advance, and records no seal.
+func newFakeChain(memberCount int, seed uint64, parameters protocol.Parameters, edits []testnet.Edit) *fakeChain {
+	chain := &fakeChain{
+		sets: []*testnet.Network{testnet.New(memberCount, 1, parameters)}, random: rand.New(rand.NewPCG(seed, 1)),
+		seals: map[uint64]*protocol.Hash{}, signed: map[signatureKey]protocol.Hash{},
+	}
+	for index, edit := range edits {
+		_, next := chain.sets[index].HandOver(edit, nil)
+		chain.sets = append(chain.sets, next)
+	}
+	chain.handovers = chain.sets[0].Trust.ListHandovers()
+	return chain
+}
+
+func (chain *fakeChain) findSetNumber(batch uint64) int {
+	return min(len(chain.handovers), int(batch-1)/int(chain.sets[0].Verifier.MemberSet.Parameters.EpochLength))
+}
+
+func (chain *fakeChain) findHandover(batch uint64) *protocol.Handover {
+	if number := chain.findSetNumber(batch); number != chain.findSetNumber(batch+1) {
+		return chain.handovers[number]
+	}
+	return nil
+}
+
+func (chain *fakeChain) certifyBatch() {
+	chain.mutex.Lock()
+	defer chain.mutex.Unlock()
+	batch := uint64(len(chain.certificates) + 1)
+	defer chain.latest.RaiseValue(batch)
+	if handover := chain.findHandover(batch); handover != nil {
+		chain.certificates = append(chain.certificates, &handover.Certificate)
+		return
+	}
+	set := chain.sets[chain.findSetNumber(batch)]
+	verifier, leaderIndex, parameters := set.Verifier, chain.random.IntN(len(set.Keys)), set.Verifier.MemberSet.Parameters
+	header := verifier.BuildGenesisHeader()
+	header.Batch, header.Round, header.TimeUnixMillis = batch, batch, testnet.StartTimeUnixMillis+int64(batch-1)*parameters.GetPeriod().Milliseconds()+1
+	header.Leader, header.TicketProof = verifier.MemberSet.Members[leaderIndex].ID, set.Keys[leaderIndex].ProveTicket(verifier.BuildTicketInput(header.Seed, batch))
+	header.SealDigest = chain.seals[batch-uint64(parameters.SealLag)]
+	if parameters.AllowsParentSeal() && chain.findHandover(batch+1) == nil && chain.random.IntN(2) == 0 {
+		header.ParentSeal = chain.seals[batch-1]
+	}
+	chain.certificates = append(chain.certificates, set.CertifyHeader(header, set.ListQuorum()...))
+}
+
+// fakeNode is one member's view of a fakeChain.
+type fakeNode struct {
+	*fakeChain
+	member protocol.MemberID
+	trust  *protocol.TrustStore
+}
+
+func (chain *fakeChain) newNode(member protocol.MemberID) *fakeNode {
+	return &fakeNode{chain, member, protocol.NewTrustStoreWithVerifier(chain.sets[0].Genesis, chain.sets[0].Verifier)}
+}
+
+func (node *fakeNode) GetTrustStore() *protocol.TrustStore { return node.trust }
+
+func (node *fakeNode) GetMember(context.Context) (protocol.MemberID, error) { return node.member, nil }
+
+func (node *fakeNode) WatchCertificates(ctx context.Context, handleCertificate func(*protocol.LeaderCertificate)) error {
+	for batch := max(1, node.latest.GetValue()); node.latest.WaitForValue(ctx, batch) == nil; batch++ {
+		certificate, err := node.GetCertificate(ctx, batch)
+		if err != nil {
+			return err
+		}
+		handleCertificate(certificate)
+	}
+	return ctx.Err()
+}
+
+func (node *fakeNode) GetCertificate(_ context.Context, batch uint64) (*protocol.LeaderCertificate, error) {
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	for number := len(node.trust.ListHandovers()); number < node.findSetNumber(batch); number++ {
+		if _, err := node.trust.AddHandover(node.handovers[number]); err != nil {
+			return nil, err
+		}
+	}
+	return node.certificates[batch-1], nil
+}
+
+func (node *fakeNode) GetFreshBatch(ctx context.Context) (uint64, error) {
+	batch := node.latest.GetValue() + 1
+	return batch, node.latest.WaitForValue(ctx, batch)
+}
+
+func (node *fakeNode) findOpenSet(batch uint64) (*testnet.Network, error) {
+	set, latest := node.sets[node.findSetNumber(batch)], node.latest.GetValue()
+	if parameters := set.Verifier.MemberSet.Parameters; !parameters.HasGateway() || batch > latest || latest >= batch+uint64(parameters.SealLag) {
+		return nil, errors.New("batch is not open")
+	}
+	return set, nil
+}
+
+func (node *fakeNode) SignForGateway(_ context.Context, kind protocol.GatewayKind, batch uint64, digest protocol.Hash) ([]byte, error) {
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	set, err := node.findOpenSet(batch)
+	if err != nil {
+		return nil, err
+	}
+	index, isMember := set.Verifier.MemberSet.FindIndex(node.member)
+	key := signatureKey{node.member, kind, batch}
+	if signed, isSigned := node.signed[key]; !isMember || isSigned && signed != digest {
+		return nil, errors.New("member is not in the set, or has signed another digest")
+	}
+	node.signed[key] = digest
+	message := kind.BuildMessage(set.Verifier.NetworkID, batch, digest)
+	if kind == protocol.GatewayStorage {
+		return new(set.Keys[index].SignVote(message))[:], nil
+	}
+	return new(set.Keys[index].SignIdentity(message))[:], nil
+}
+
+func (node *fakeNode) SubmitSeal(_ context.Context, batch uint64, digest protocol.Hash, availability *protocol.Availability) error {
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	set, err := node.findOpenSet(batch)
+	if err != nil {
+		return err
+	} else if sealed := node.seals[batch]; node.certificates[batch-1].Header.Leader != node.member || sealed != nil && *sealed != digest {
+		return errors.New("member is not the leader, or has sealed another digest")
+	} else if err := set.Verifier.VerifyAvailability(batch, digest, availability); err != nil {
+		return err
+	}
+	node.seals[batch] = &digest
+	return nil
+}
+
+func (chain *fakeChain) getLeader(batch uint64) protocol.MemberID {
+	chain.mutex.Lock()
+	defer chain.mutex.Unlock()
+	return chain.certificates[batch-1].Header.Leader
+}

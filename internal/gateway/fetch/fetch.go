@@ -1,0 +1,164 @@
+// Package fetch gets the content of a batch from peers, and verifies it against the sealed digest.
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/gateway/chain"
+	"laketon.example/laketon/internal/gateway/core"
+	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/erasure"
+	"laketon.example/laketon/internal/gateway/peer"
+	"laketon.example/laketon/internal/gateway/store"
+	"laketon.example/laketon/internal/gateway/stream"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+)
+
+// A timeout divided by these gives the hedge delays: 156 and 625 ms at first.
+const (
+	shardHedgeDivisor = 32
+	batchHedgeDivisor = 8
+)
+
+const maxSealedStateSize = 1024 + 12*protocol.MaxMemberCount
+
+// prefetch is an attempt that began before its batch was final. content is set, or stays nil, before done is closed.
+type prefetch struct {
+	digest  protocol.Hash
+	content *stream.Content
+	done    chan struct{}
+}
+
+// Fetcher is safe for concurrent use.
+type Fetcher struct {
+	*core.Services
+	latencies latencyTable
+
+	mutex      sync.Mutex
+	prefetches map[uint64]*prefetch
+}
+
+// NewFetcher returns a fetcher that knows no latencies.
+func NewFetcher(services *core.Services) *Fetcher {
+	return &Fetcher{Services: services, latencies: latencyTable{samples: map[protocol.MemberID]latencySample{}}, prefetches: map[uint64]*prefetch{}}
+}
+
+// StartPrefetch rebuilds an open batch in the background, so that it can be applied as soon as it is final.
+func (fetcher *Fetcher) StartPrefetch(batch *chain.Batch, descriptor *entry.Descriptor) {
+	fetcher.mutex.Lock()
+	defer fetcher.mutex.Unlock()
+	if fetcher.prefetches[batch.Number] != nil {
+		return
+	}
+	maps.DeleteFunc(fetcher.prefetches, func(number uint64, _ *prefetch) bool { return number <= fetcher.Batches.GetAppliedBatch() })
+	started := &prefetch{digest: descriptor.ComputeDigest(), done: make(chan struct{})}
+	fetcher.prefetches[batch.Number] = started
+	fetcher.Goroutines.Go(func() {
+		defer close(started.done)
+		if empty := (&erasure.Body{Descriptor: *descriptor}); batch.Code.VerifyBody(empty, started.digest) == nil {
+			started.content = stream.CheckContent(batch.Verifier, empty)
+		} else if body, err := fetcher.fetchShards(batch, started.digest, batch.GetRequestTimeout()); err == nil {
+			started.content = stream.CheckContent(batch.Verifier, body)
+		}
+	})
+}
+
+// FetchContent makes one attempt to get batch, which is sealed with digest. timeout applies to each request.
+// The error is a *peer.PrunedError if no peer has served the batch and an honest one has pruned it.
+func (fetcher *Fetcher) FetchContent(ctx context.Context, batch *chain.Batch, digest protocol.Hash, timeout time.Duration) (*stream.Content, error) {
+	fetcher.mutex.Lock()
+	started := fetcher.prefetches[batch.Number]
+	fetcher.mutex.Unlock()
+	if started != nil && started.digest == digest && channels.WaitForSignal(ctx, started.done) && started.content != nil {
+		return started.content, nil
+	}
+	sources := []func() (*erasure.Body, error){
+		func() (*erasure.Body, error) { return fetcher.fetchShards(batch, digest, timeout) },
+		func() (*erasure.Body, error) { return fetcher.fetchBody(ctx, batch, digest, timeout) },
+	}
+	if batch.Number+store.ShardRetention <= fetcher.Chain.GetLatestNumber() {
+		slices.Reverse(sources)
+	}
+	var failures error
+	for _, fetchBody := range sources {
+		body, err := fetchBody()
+		if err == nil {
+			return stream.CheckContent(batch.Verifier, body), nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return nil, failures
+}
+
+// fetchShards lets surplus requests finish, because canceling one would close its connection.
+func (fetcher *Fetcher) fetchShards(batch *chain.Batch, digest protocol.Hash, timeout time.Duration) (*erasure.Body, error) {
+	answers, err := query[*erasure.DescribedShard]{
+		set: batch.Verifier.MemberSet, route: peer.GetShard, batch: batch.Number, answerCount: batch.Code.DataCount,
+		maxAnswerSize: batch.GetMaxShardMessageSize(), hedgeDelay: timeout / shardHedgeDivisor, timeout: timeout,
+		verifyAnswer: func(sender protocol.MemberID, encoded []byte) (*erasure.DescribedShard, error) {
+			described, err := batch.DecodeShard(encoded, sender)
+			if err == nil && described.Descriptor.ComputeDigest() != digest {
+				return nil, fmt.Errorf("shard has digest=%s, expected %s", described.Descriptor.ComputeDigest(), digest)
+			}
+			return described, err
+		},
+	}.collectAnswers(fetcher.Lifetime, fetcher)
+	if err != nil {
+		return nil, err
+	}
+	shards := make([]erasure.Shard, len(answers))
+	for index, answer := range answers {
+		shards[index] = answer.Shard
+	}
+	return batch.Code.BuildBody(&answers[0].Descriptor, shards), nil
+}
+
+func (fetcher *Fetcher) fetchBody(ctx context.Context, batch *chain.Batch, digest protocol.Hash, timeout time.Duration) (*erasure.Body, error) {
+	maxSize := batch.Code.DataCount * batch.GetMaxShardMessageSize()
+	return fetchFromAny(ctx, fetcher, peer.GetBatch, batch.Number, maxSize, timeout, func(body *erasure.Body) error { return batch.Code.VerifyBody(body, digest) })
+}
+
+// FetchState is like FetchContent for the state in the descriptor of batch.
+func (fetcher *Fetcher) FetchState(ctx context.Context, batch *chain.Batch, digest protocol.Hash) (*stream.State, error) {
+	sealed, err := fetchFromAny(ctx, fetcher, peer.GetState, batch.Number, maxSealedStateSize, batch.GetRequestTimeout(), func(sealed *stream.SealedState) error {
+		if sealed.Descriptor.ComputeDigest() != digest || !sealed.State.MatchesDescriptor(&sealed.Descriptor) || sealed.State.Batch != batch.GetStateBatch() {
+			return fmt.Errorf("state does not match digest=%s", digest)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &sealed.State, nil
+}
+
+// fetchFromAny returns the first answer of a present member that passes verifyAnswer, and cancels the other requests.
+func fetchFromAny[Answer any, Pointer codec.Pointer[Answer]](
+	ctx context.Context, fetcher *Fetcher, route peer.Route, batch uint64, maxSize int, timeout time.Duration, verifyAnswer func(Pointer) error,
+) (Pointer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers, err := query[Pointer]{
+		set: fetcher.Chain.Node.GetTrustStore().GetLatestVerifier().MemberSet, route: route, batch: batch, answerCount: 1,
+		maxAnswerSize: maxSize, hedgeDelay: timeout / batchHedgeDivisor, timeout: timeout,
+		verifyAnswer: func(_ protocol.MemberID, encoded []byte) (Pointer, error) {
+			answer := Pointer(new(Answer))
+			if err := codec.Decode(encoded, answer); err != nil {
+				return nil, err
+			}
+			return answer, verifyAnswer(answer)
+		},
+	}.collectAnswers(ctx, fetcher)
+	if err != nil {
+		return nil, err
+	}
+	return answers[0], nil
+}

@@ -1,0 +1,139 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"laketon.example/laketon/internal/gateway/peer"
+	"laketon.example/laketon/internal/protocol"
+)
+
+// latencyHalfLife lets a peer that was slow or failed be tried again.
+const latencyHalfLife = 30 * time.Second
+
+// latencyTable holds the duration of each peer's last answer. It is safe for concurrent use.
+type latencyTable struct {
+	mutex   sync.Mutex
+	samples map[protocol.MemberID]latencySample
+}
+
+type latencySample struct {
+	latency    time.Duration
+	measuredAt time.Time
+}
+
+func (table *latencyTable) recordLatency(member protocol.MemberID, latency time.Duration) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.samples[member] = latencySample{latency, time.Now()}
+}
+
+// sortMembers returns the members of set: first self, then those without a sample in random order, and then the fastest.
+func (table *latencyTable) sortMembers(set *protocol.MemberSet, self protocol.MemberID) (members []protocol.MemberID) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	now, scores, indexes := time.Now(), make([]float64, len(set.Members)), rand.Perm(len(set.Members))
+	for index := range set.Members {
+		if member := set.Members[index].ID; member == self {
+			scores[index] = -1
+		} else if sample, exists := table.samples[member]; exists {
+			scores[index] = sample.latency.Seconds() * math.Exp2(-now.Sub(sample.measuredAt).Seconds()/latencyHalfLife.Seconds())
+		}
+	}
+	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(scores[a], scores[b]) })
+	for _, index := range indexes {
+		members = append(members, set.Members[index].ID)
+	}
+	return members
+}
+
+// query asks the members of set for answerCount valid answers.
+type query[Answer any] struct {
+	set           *protocol.MemberSet
+	route         peer.Route
+	batch         uint64
+	answerCount   int
+	maxAnswerSize int
+	// verifyAnswer may run concurrently.
+	verifyAnswer func(sender protocol.MemberID, encoded []byte) (Answer, error)
+	// After each hedgeDelay, twice the missing number of further members are asked.
+	hedgeDelay, timeout time.Duration
+}
+
+// collectAnswers replaces each failed request at once. Requests outlive it until ctx ends. Its error
+// is a *peer.PrunedError if more than f members claim that, with a batch that an honest one has pruned up to.
+func (query query[Answer]) collectAnswers(ctx context.Context, fetcher *Fetcher) (answers []Answer, err error) {
+	type reply struct {
+		answer Answer
+		err    error
+	}
+	unasked := fetcher.latencies.sortMembers(query.set, fetcher.Member)
+	replies := make(chan reply, len(unasked))
+	askMembers := func(count int) {
+		for ; count > 0 && len(unasked) > 0; count, unasked = count-1, unasked[1:] {
+			member := unasked[0]
+			fetcher.Goroutines.Go(func() {
+				answer, err := query.askMember(ctx, fetcher, member)
+				replies <- reply{answer, err}
+			})
+		}
+	}
+	hedges := time.NewTicker(query.hedgeDelay)
+	defer hedges.Stop()
+	var failures []error
+	for askMembers(query.answerCount); len(answers) < query.answerCount; {
+		select {
+		case <-hedges.C:
+			askMembers(2 * (query.answerCount - len(answers)))
+		case reply := <-replies:
+			if reply.err == nil {
+				answers = append(answers, reply.answer)
+			} else if failures = append(failures, reply.err); len(query.set.Members)-len(failures) < query.answerCount {
+				return nil, query.summarizeFailures(failures)
+			} else {
+				askMembers(1)
+			}
+		}
+	}
+	return answers, nil
+}
+
+func (query query[Answer]) askMember(ctx context.Context, fetcher *Fetcher, member protocol.MemberID) (answer Answer, err error) {
+	ctx, cancel := context.WithTimeout(ctx, query.timeout)
+	defer cancel()
+	// Until it has given a valid answer, the member counts as timed out, so concurrent queries prefer others.
+	fetcher.latencies.recordLatency(member, query.timeout)
+	startTime := time.Now()
+	encoded, err := fetcher.Peers.CallMember(ctx, member, query.route, query.batch, nil, query.maxAnswerSize)
+	if err != nil {
+		return answer, err
+	}
+	latency := time.Since(startTime)
+	if answer, err = query.verifyAnswer(member, encoded); err == nil {
+		fetcher.latencies.recordLatency(member, latency)
+	}
+	return answer, err
+}
+
+func (query query[Answer]) summarizeFailures(failures []error) error {
+	var firstBatches []uint64
+	for _, failure := range failures {
+		if pruned, isPruned := errors.AsType[*peer.PrunedError](failure); isPruned {
+			firstBatches = append(firstBatches, pruned.FirstBatch)
+		}
+	}
+	if honestCount := len(firstBatches) - protocol.ComputeFaultLimit(len(query.set.Members)); honestCount > 0 {
+		slices.Sort(firstBatches)
+		return &peer.PrunedError{FirstBatch: firstBatches[honestCount-1]}
+	}
+	// The last failure is not wrapped, because one peer's claim of pruning must not count.
+	return fmt.Errorf("fetch batch=%d: %d of %d gateways failed, expected %d answers; last failure: %s",
+		query.batch, len(failures), len(query.set.Members), query.answerCount, failures[len(failures)-1].Error())
+}

@@ -1,0 +1,251 @@
+// Package gateway runs the process that takes a firm's entries, gets them into sealed and available batches,
+// and serves the resulting stream. It constructs and connects its subpackages; docs/gateway-protocol.md has the rules.
+//
+// A gateway holds no key of its member and takes no part in voting. It asks its node for each signature.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/gateway/chain"
+	"laketon.example/laketon/internal/gateway/core"
+	"laketon.example/laketon/internal/gateway/fetch"
+	"laketon.example/laketon/internal/gateway/httpapi"
+	"laketon.example/laketon/internal/gateway/leader"
+	"laketon.example/laketon/internal/gateway/peer"
+	"laketon.example/laketon/internal/gateway/queue"
+	"laketon.example/laketon/internal/gateway/reader"
+	"laketon.example/laketon/internal/gateway/sender"
+	"laketon.example/laketon/internal/gateway/store"
+	"laketon.example/laketon/internal/gateway/storer"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/storage/diskfault"
+	"laketon.example/laketon/internal/storage/statefile"
+)
+
+const (
+	// DefaultRetainedBatchCount is one day at a period of 500 ms.
+	DefaultRetainedBatchCount = 172_800
+
+	identityFileName = "identity"
+	lockFileName     = "gateway.lock"
+)
+
+// ErrForeignDirectory reports a data directory of another network or member.
+var ErrForeignDirectory = errors.New("data directory belongs to another gateway")
+
+// Config configures [Run].
+type Config struct {
+	// Node has a trust store that starts at the genesis.
+	Node          chain.Node
+	DataDirectory string
+	// Run closes both listeners.
+	APIListener, PeerListener net.Listener
+	// PeerAddress is the HOST:PORT at which other gateways reach PeerListener.
+	PeerAddress        string
+	BootstrapAddresses []string
+	// Token is the bearer token of the gateway's API.
+	Token string
+	// MaxUploadMbit limits the batches that this member leads, and the traffic to peers that catch up. 0 is unlimited.
+	MaxUploadMbit int
+	// RetainedBatchCount counts sealed batches. 0 selects DefaultRetainedBatchCount.
+	RetainedBatchCount uint64
+	// DiscardPending receives each pending key whose outcome peers have pruned. If it is nil, Run fails instead.
+	DiscardPending func(key string)
+	Logger         *slog.Logger
+	Testing        TestOptions
+}
+
+// TestOptions injects faults and lowers limits. Its zero value is for production.
+type TestOptions struct {
+	FaultHook                   diskfault.Hook
+	DialContext                 func(ctx context.Context, network, address string) (net.Conn, error)
+	AlterProposal               func(*leader.Proposal)
+	WrapHandler                 func(peer.Route, peer.Handler) peer.Handler
+	MaxPendingSize, MaxKeyCount int
+	SegmentSize                 int64
+	ReplayBatchCount            uint64
+}
+
+// NewNode returns the Node of a [Config]. nodeClient has the firm's own node first, and that node's token.
+func NewNode(nodeClient *client.Client) chain.Node { return chain.ClientNode{Client: nodeClient} }
+
+type gateway struct {
+	*core.Services
+	config   Config
+	identity *identity
+	server   *httpapi.Server
+	// closers run in reverse order, after every goroutine has returned.
+	closers []func() error
+}
+
+// Run returns nil once ctx ends, or the error that needs an operator. It outlasts failures of the node, the peers and the disk.
+func Run(ctx context.Context, config Config) (err error) {
+	lifetime, stop := context.WithCancel(ctx)
+	gateway := &gateway{config: config, Services: &core.Services{
+		UploadBytesPerSecond: cmp.Or(float64(config.MaxUploadMbit)*1e6/8, math.Inf(1)),
+		Chain:                &chain.Chain{Node: config.Node}, Metrics: core.NewMetrics(), Logger: config.Logger, Lifetime: lifetime,
+	}}
+	var serveErr error
+	defer func() {
+		stop()
+		gateway.Goroutines.Wait()
+		_, _ = config.APIListener.Close(), config.PeerListener.Close() // Either may be closed already.
+		for _, closeStore := range slices.Backward(gateway.closers) {
+			err = errors.Join(err, closeStore())
+		}
+		err = errors.Join(err, serveErr)
+	}()
+	if err := config.validate(); err != nil {
+		return err
+	}
+	gateway.server = httpapi.NewServer(gateway.Services, config.Token)
+	gateway.Goroutines.Go(func() {
+		defer stop()
+		serveErr = gateway.server.ServeRequests(lifetime, config.APIListener)
+	})
+	if err := gateway.openDirectory(lifetime); err != nil || lifetime.Err() != nil {
+		return err
+	}
+	return gateway.runRoles(lifetime)
+}
+
+func (config *Config) validate() error {
+	if config.Token == "" {
+		return errors.New("the gateway's token is empty")
+	} else if number := config.Node.GetTrustStore().GetFirstSetNumber(); number > 0 {
+		return fmt.Errorf("trust starts at member set %d, expected the genesis", number)
+	}
+	return protocol.ValidateAddress(config.PeerAddress)
+}
+
+func (gateway *gateway) getPath(name string) string {
+	return filepath.Join(gateway.config.DataDirectory, name)
+}
+
+// openDirectory sets the member and the stores, unless ctx ends first.
+func (gateway *gateway) openDirectory(ctx context.Context) error {
+	config := &gateway.config
+	if err := atomicfile.MakeDirectory(config.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	unlock, err := statefile.NewMonitor(config.Logger).LockFile(gateway.getPath(lockFileName))
+	if err != nil {
+		return fmt.Errorf("lock data_dir=%s: %w", config.DataDirectory, err)
+	}
+	gateway.closers = append(gateway.closers, unlock)
+	if gateway.identity, err = loadIdentity(gateway.getPath(identityFileName), config.Node.GetTrustStore().GetLatestVerifier().NetworkID); err != nil {
+		return err
+	}
+	if !gateway.waitForNode(ctx) {
+		return nil
+	} else if owner := gateway.identity.record.Member; owner != gateway.Member {
+		return fmt.Errorf("%w: data_dir=%s has member=%d, expected %d, that of the node", ErrForeignDirectory, config.DataDirectory, owner, gateway.Member)
+	}
+	return gateway.openStores()
+}
+
+// waitForNode returns true once the node has named its member, the network has gateways, and the identity has a record.
+func (gateway *gateway) waitForNode(ctx context.Context) bool {
+	gateway.server.SetStartError(errors.New("the node has not reported a certificate"))
+	gateway.Goroutines.Go(func() {
+		gateway.RetryOperation(ctx, core.OperationNode, func() error { return gateway.Chain.FollowNode(ctx) })
+	})
+	return gateway.RetryOperation(ctx, core.OperationNode, func() error {
+		err := gateway.identifyMember(ctx)
+		if err != nil {
+			gateway.server.SetStartError(err)
+		}
+		return err
+	})
+}
+
+func (gateway *gateway) identifyMember(ctx context.Context) error {
+	latest, err := gateway.Chain.WaitForLatest(ctx, 0)
+	if err != nil {
+		return err
+	} else if !latest.Parameters.HasGateway() {
+		return fmt.Errorf("member set %d has max_batch_mib=0, expected at least 1", latest.Verifier.MemberSet.Number)
+	}
+	if gateway.Member, err = gateway.Chain.Node.GetMember(ctx); err != nil || gateway.identity.record != nil {
+		return err
+	}
+	return gateway.signRecord(ctx, gateway.Member, latest)
+}
+
+func (gateway *gateway) openStores() (err error) {
+	config, testing := &gateway.config, &gateway.config.Testing
+	if gateway.Queue, err = queue.Open(queue.Options{
+		Directory: config.DataDirectory, Member: gateway.Member,
+		MaxPendingSize: testing.MaxPendingSize, MaxKeyCount: testing.MaxKeyCount, SegmentSize: testing.SegmentSize, FaultHook: testing.FaultHook,
+	}); err != nil {
+		return fmt.Errorf("open the queue: %w; if it is damaged, move data_dir away and post again what the stream has not shown", err)
+	}
+	gateway.closers = append(gateway.closers, gateway.Queue.Close)
+	options := store.Options{
+		Directory: config.DataDirectory, RetainedBatchCount: cmp.Or(config.RetainedBatchCount, DefaultRetainedBatchCount),
+		SegmentSize: testing.SegmentSize, FaultHook: testing.FaultHook,
+	}
+	if gateway.Batches, err = store.OpenBatches(options); err != nil {
+		return err
+	}
+	gateway.closers = append(gateway.closers, gateway.Batches.Close)
+	if gateway.Shards, err = store.OpenShards(options); err != nil {
+		return err
+	}
+	gateway.closers = append(gateway.closers, gateway.Shards.Close)
+	return nil
+}
+
+func (gateway *gateway) runRoles(ctx context.Context) error {
+	config, services := &gateway.config, gateway.Services
+	services.Peers = peer.NewNetwork(peer.Options{
+		Trust: config.Node.GetTrustStore(), Member: services.Member, TLSKey: gateway.identity.getTLSKey(), BootstrapAddresses: config.BootstrapAddresses,
+		GetAppliedBatch: services.Batches.GetAppliedBatch, GetRequestTimeout: func() time.Duration { return services.Chain.GetLatest().GetRequestTimeout() },
+		DialContext: config.Testing.DialContext, WrapHandler: config.Testing.WrapHandler, Logger: config.Logger,
+	})
+	if err := services.Peers.SetRecord(*gateway.identity.record); err != nil {
+		return err
+	}
+	gateway.closers = append(gateway.closers, func() error { services.Peers.CloseConnections(); return nil })
+	fetcher, batchLeader := fetch.NewFetcher(services), leader.NewLeader(services, config.Testing.AlterProposal)
+	storer.RegisterHandlers(services, fetcher)
+	services.RegisterGauges()
+	gateway.server.SetStartError(nil)
+
+	services.Goroutines.Go(func() { services.Peers.ServePeers(ctx, config.PeerListener) })
+	services.Goroutines.Go(func() { services.Peers.RunGossip(ctx) })
+	services.Goroutines.Go(func() { services.Queue.RunWriter(ctx) })
+	services.Goroutines.Go(func() { gateway.renewRecords(ctx) })
+	services.Goroutines.Go(func() { gateway.passFence(ctx) })
+	services.Goroutines.Go(func() { batchLeader.LeadBatches(ctx) })
+	services.Goroutines.Go(func() { sender.SendRuns(ctx, services) })
+	streamReader := &reader.Reader{
+		Services: services, Fetcher: fetcher, DiscardPending: config.DiscardPending, ReplayBatchCount: cmp.Or(config.Testing.ReplayBatchCount, reader.DefaultReplayBatchCount),
+	}
+	return streamReader.ReadBatches(ctx)
+}
+
+func (gateway *gateway) passFence(ctx context.Context) {
+	var fenceBatch uint64
+	if !gateway.RetryOperation(ctx, core.OperationNode, func() (err error) {
+		fenceBatch, err = gateway.Chain.Node.GetFreshBatch(ctx)
+		return err
+	}) {
+		return
+	}
+	if gateway.FenceBatch.Store(fenceBatch); gateway.Batches.WaitForBatch(ctx, fenceBatch) == nil {
+		gateway.Logger.Info("gateway has caught up", "member", gateway.Member, "state", gateway.GetState(), "applied_batch", fenceBatch)
+	}
+}

@@ -1,0 +1,131 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"laketon.example/laketon/internal/api"
+	"laketon.example/laketon/internal/gateway/core"
+	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/queue"
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+// syncTimeout bounds the wait for a disk that has stalled.
+const syncTimeout = 10 * time.Second
+
+func (server *Server) postEntries(response http.ResponseWriter, request *http.Request) error {
+	bodySize := request.ContentLength
+	if bodySize > document.MaxEntriesRequestSize {
+		return errBodyTooLarge
+	} else if bodySize < 0 {
+		bodySize = document.MaxEntriesRequestSize
+	}
+	body := http.MaxBytesReader(response, request.Body, bodySize)
+	// A client that is still sending would see a reset connection instead of a refusal.
+	defer func() { _, _ = io.Copy(io.Discard, body) }()
+	if _, err := api.ParseQuery(request); err != nil {
+		return err
+	} else if err := server.checkReady(); err != nil {
+		return err
+	} else if !server.bodyMemory.TryAcquire(bodySize) {
+		return api.NewProblem(document.ProblemOverloaded, "concurrent request bodies exceed %d bytes", maxBodyMemory)
+	}
+	defer server.bodyMemory.Release(bodySize)
+	posted, entries, err := parseEntries(body)
+	if err != nil {
+		return err
+	}
+	positions, err := server.queueEntries(request.Context(), entries, posted.FirstAttemptBatch)
+	if err != nil {
+		return err
+	}
+	answer := &document.EntriesResponse{Entries: make([]document.EntryState, len(positions))}
+	for index := range positions {
+		answer.Entries[index] = buildEntryState(posted.Entries[index].Key, &positions[index])
+	}
+	return writeJSON(response, answer)
+}
+
+var errBodyTooLarge = api.NewProblem(document.ProblemRequestTooLarge, "the body exceeds the limit of %d bytes", document.MaxEntriesRequestSize)
+
+// parseEntries decodes and validates body, and gives each entry a random salt. Its error is a problem.
+func parseEntries(body io.Reader) (posted document.EntriesRequest, entries []entry.Entry, err error) {
+	decoder := json.NewDecoder(body)
+	decoder.DisallowUnknownFields()
+	if err = decoder.Decode(&posted); err == nil {
+		if _, trailingErr := decoder.Token(); !errors.Is(trailingErr, io.EOF) {
+			err = cmp.Or(trailingErr, errors.New("more follows the JSON object"))
+		}
+	}
+	switch {
+	case errors.As(err, new(*http.MaxBytesError)):
+		return posted, nil, errBodyTooLarge
+	case err != nil:
+		return posted, nil, api.NewProblem(document.ProblemInvalidParameter, `request body: %.400v; expected {"entries": [{"key": TEXT, "data": HEX}]}`, err)
+	case len(posted.Entries) == 0:
+		return posted, nil, api.NewProblem(document.ProblemInvalidParameter, "entries is empty or missing, expected 1 to %d elements", document.MaxEntryCount)
+	case len(posted.Entries) > document.MaxEntryCount:
+		return posted, nil, api.NewProblem(document.ProblemRequestTooLarge, "entries has %d elements, expected at most %d", len(posted.Entries), document.MaxEntryCount)
+	}
+	salts := make([]byte, entry.SaltSize*len(posted.Entries))
+	_, _ = rand.Read(salts) // It never fails.
+	for index, element := range posted.Entries {
+		if err := entry.Validate(element.Key, element.Data); len(element.Data) > entry.MaxDataSize {
+			return posted, nil, api.NewProblem(document.ProblemRequestTooLarge, "entries[%d]: %v", index, err)
+		} else if err != nil {
+			return posted, nil, api.NewProblem(document.ProblemInvalidParameter, "entries[%d]: %v", index, err)
+		} else if element.Data == nil {
+			return posted, nil, api.NewProblem(document.ProblemInvalidParameter, "entries[%d]: data is null or missing, expected hex", index)
+		}
+		entries = append(entries, entry.New([entry.SaltSize]byte(salts[index*entry.SaltSize:]), element.Key, element.Data))
+	}
+	return posted, entries, nil
+}
+
+func (server *Server) queueEntries(ctx context.Context, entries []entry.Entry, firstAttemptBatch *uint64) ([]queue.Position, error) {
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	startTime := time.Now()
+	positions, err := server.Queue.AddEntries(ctx, entries, firstAttemptBatch)
+	if errors.Is(err, queue.ErrNotSynced) && !errors.Is(err, context.Canceled) {
+		server.ReportFailure(core.OperationDisk, err)
+		return nil, api.NewProblem(document.ProblemOverloaded, "%v; repeat the request", err)
+	} else if err == nil {
+		server.Metrics.PostedEntries.Add(float64(len(entries)))
+		server.Metrics.PostDuration.Observe(time.Since(startTime).Seconds())
+	}
+	return positions, err
+}
+
+func buildEntryState(key string, position *queue.Position) document.EntryState {
+	if position.Batch == 0 {
+		return document.EntryState{Key: key, Status: document.EntryPending}
+	}
+	return document.EntryState{Key: key, Status: document.EntryFinal, Batch: &position.Batch, Index: &position.Index}
+}
+
+// getEntry answers only after the fence, because an old disk may call a final entry pending or unknown.
+func (server *Server) getEntry(response http.ResponseWriter, request *http.Request) error {
+	query, err := api.ParseQuery(request, "key")
+	if err := cmp.Or(err, server.checkStarted()); err != nil {
+		return err
+	}
+	key := query.Get("key")
+	if err := entry.Validate(key, nil); err != nil {
+		return api.NewProblem(document.ProblemInvalidParameter, "%v", err)
+	} else if err := server.checkReady(); err != nil && !server.HasPassedFence() {
+		return err
+	}
+	position, isKnown := server.Queue.FindKey(key)
+	if !isKnown {
+		return api.NewProblem(document.ProblemEntryNotFound, "key=%q is neither pending nor final since key_floor_batch=%d", key, server.Queue.GetSnapshot().KeyFloorBatch)
+	}
+	return writeJSON(response, buildEntryState(key, &position))
+}

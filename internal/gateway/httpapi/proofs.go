@@ -1,0 +1,76 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+
+	"laketon.example/laketon/internal/api"
+	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/stream"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+func (server *Server) getProof(response http.ResponseWriter, request *http.Request) error {
+	query, queryErr := api.ParseQuery(request, "wait")
+	wait, waitErr := api.ParseWait(query, 0)
+	number, numberErr := api.ParseNumber("batch", request.PathValue("batch"), 1)
+	index, indexErr := api.ParseNumber("index", request.PathValue("index"), 0)
+	if err := cmp.Or(queryErr, waitErr, numberErr, indexErr, server.checkStreamStarted()); err != nil {
+		return err
+	} else if !server.proofReads.TryAcquire(1) {
+		return errTooManyReads
+	}
+	defer server.proofReads.Release(1)
+	ctx, cancel := context.WithTimeout(request.Context(), wait)
+	defer cancel()
+	proof, err := server.buildInclusion(ctx, number, index)
+	if err != nil {
+		return err
+	}
+	recording, err := server.Chain.WaitForBatch(request.Context(), proof.Descriptor.Batch+uint64(server.Chain.GetLatest().Parameters.SealLag))
+	if err != nil {
+		return api.NewProblem(document.ProblemCatchingUp, "the node did not supply the seal: %v", err)
+	}
+	proof.Seal = protocol.SealProof{IsFinal: true, Certificate: *recording.Certificate}
+	return writeJSON(response, document.NewEntryProof(proof))
+}
+
+// buildInclusion returns a proof without its Seal. It ends at the first sealed descriptor whose state includes the batch with the given number.
+func (server *Server) buildInclusion(ctx context.Context, number, index uint64) (*entry.Proof, error) {
+	outcome, err := server.waitForOutcome(ctx, number)
+	if err != nil {
+		return nil, err
+	} else if index >= uint64(outcome.Link.EntryCount) {
+		return nil, api.NewProblem(document.ProblemEntryNotFound, "index=%d, expected less than %d, the entry_count of batch %d", index, outcome.Link.EntryCount, number)
+	}
+	proof, stateLag := new(entry.Proof), entry.ComputeStateLag(server.Chain.FindVerifier(number).MemberSet.Parameters)
+	for outcome.Batch < number+stateLag || outcome.Descriptor == nil {
+		if outcome.Link.EntryCount > 0 {
+			proof.Links = append(proof.Links, outcome.Link)
+		}
+		if outcome, err = server.waitForOutcome(ctx, outcome.Batch+1); err != nil {
+			return nil, err
+		}
+	}
+	proof.Descriptor = *outcome.Descriptor
+	proof.Links = slices.DeleteFunc(proof.Links, func(link entry.Link) bool { return link.Batch+stateLag > outcome.Batch })
+	batch, batchErr := server.Batches.ReadBatch(number)
+	previous, previousErr := server.ReadState(number - 1)
+	if err := cmp.Or(batchErr, previousErr); err != nil {
+		return nil, err
+	}
+	proof.Delivery, proof.Path, proof.PreviousHash = batch.Deliveries[index], batch.GetTree().BuildPath(int(index)), previous.StreamHash
+	return proof, nil
+}
+
+func (server *Server) waitForOutcome(ctx context.Context, number uint64) (*stream.Outcome, error) {
+	if server.Batches.WaitForBatch(ctx, number) != nil {
+		return nil, api.NewProblem(document.ProblemEntryNotFound, "the proof needs batch %d, but applied_batch=%d; repeat the request with wait=5s", number, server.Batches.GetAppliedBatch())
+	} else if err := server.Batches.CheckRetained(number); err != nil {
+		return nil, err
+	}
+	return server.Batches.ReadOutcome(number)
+}

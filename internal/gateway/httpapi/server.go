@@ -1,0 +1,171 @@
+// Package httpapi serves a gateway's HTTP API to the firm's applications.
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/semaphore"
+
+	"laketon.example/laketon/internal/api"
+	"laketon.example/laketon/internal/gateway/core"
+	"laketon.example/laketon/internal/gateway/httpserve"
+	"laketon.example/laketon/internal/gateway/queue"
+	"laketon.example/laketon/internal/gateway/store"
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+const (
+	// ioTimeout bounds the reading of a request, and each write of a response.
+	ioTimeout   = 30 * time.Second
+	idleTimeout = 2 * time.Minute
+	// maxBodyMemory bounds the total size of the bodies of concurrent requests, in bytes.
+	maxBodyMemory = 256 << 20
+	// maxReadCount bounds the concurrent streams, and separately the proof requests. Each can hold a batch in memory.
+	maxReadCount  = 256
+	maxHeaderSize = 16 << 10
+)
+
+var problemTypes = map[error]document.ProblemType{
+	queue.ErrKeyConflict: document.ProblemKeyConflict,
+	queue.ErrKeyExpired:  document.ProblemKeyExpired,
+	queue.ErrFull:        document.ProblemOverloaded,
+	store.ErrPruned:      document.ProblemBatchPruned,
+}
+
+type handler func(http.ResponseWriter, *http.Request) error
+
+// Server is safe for concurrent use.
+type Server struct {
+	*core.Services
+	token                           string
+	bodyMemory, streams, proofReads *semaphore.Weighted
+	// startError is why the gateway has not started. Until it is nil, only the Metrics, Logger and Lifetime of Services are set.
+	startError atomic.Pointer[error]
+}
+
+// NewServer returns a server that requires token, and answers catching-up until SetStartError receives nil.
+func NewServer(services *core.Services, token string) *Server {
+	server := &Server{
+		Services: services, token: token,
+		bodyMemory: semaphore.NewWeighted(maxBodyMemory), streams: semaphore.NewWeighted(maxReadCount), proofReads: semaphore.NewWeighted(maxReadCount),
+	}
+	server.SetStartError(errors.New("loading the data directory"))
+	return server
+}
+
+// SetStartError records what the gateway is waiting for, or nil once all of its services are set.
+func (server *Server) SetStartError(err error) { server.startError.Store(&err) }
+
+func (server *Server) checkStarted() error {
+	if err := *server.startError.Load(); err != nil {
+		return api.NewProblem(document.ProblemCatchingUp, "gateway is starting: %v", err)
+	}
+	return nil
+}
+
+func (server *Server) checkReady() error {
+	if err := server.checkStarted(); err != nil {
+		return err
+	}
+	if state := server.GetState(); state != document.GatewayReady {
+		return api.NewProblem(document.ProblemCatchingUp, "gateway has state=%s applied_batch=%d, expected %s", state, server.Batches.GetAppliedBatch(), document.GatewayReady)
+	}
+	return nil
+}
+
+// ServeRequests serves listener until ctx ends. It then closes listener and its connections, and waits for the handlers.
+func (server *Server) ServeRequests(ctx context.Context, listener net.Listener) error {
+	routes := http.NewServeMux()
+	for pattern, handlers := range map[string]map[string]handler{
+		"/v1/entries": {http.MethodPost: server.postEntries, http.MethodGet: server.getEntry},
+		"/v1/stream":  {http.MethodGet: server.streamEntries},
+		"/v1/status":  {http.MethodGet: server.getStatus},
+		"/v1/batches/{batch}/entries/{index}/proof": {http.MethodGet: server.getProof},
+		"/healthz": {http.MethodGet: func(http.ResponseWriter, *http.Request) error { return nil }},
+		"/readyz":  {http.MethodGet: func(http.ResponseWriter, *http.Request) error { return server.checkReady() }},
+		"/":        nil,
+	} {
+		routes.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
+			if err := server.dispatchRequest(handlers, response, request); err != nil && request.Context().Err() == nil {
+				server.writeError(response, err)
+			} else if err != nil {
+				panic(http.ErrAbortHandler) // A return would send 200 to a client that is still connected.
+			}
+		})
+	}
+	routes.Handle("GET /metrics", promhttp.HandlerFor(server.Metrics.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
+	return httpserve.ServeUntilCanceled(ctx, listener, &http.Server{
+		Handler: routes, ReadTimeout: ioTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(server.Logger.Handler(), slog.LevelWarn),
+	})
+}
+
+func (server *Server) dispatchRequest(handlers map[string]handler, response http.ResponseWriter, request *http.Request) error {
+	switch {
+	case handlers == nil:
+		return api.NewProblem(document.ProblemUnknownRoute, "%.200q is not a route of a gateway", request.URL.Path)
+	case strings.HasPrefix(request.Pattern, "/v1/") && !api.HasToken(request, server.token):
+		response.Header().Set("WWW-Authenticate", "Bearer")
+		return api.NewProblem(document.ProblemUnauthorized, "expected the header \"Authorization: Bearer TOKEN\" with the content of the gateway's token file")
+	case handlers[request.Method] == nil:
+		allowed := strings.Join(slices.Sorted(maps.Keys(handlers)), ", ")
+		response.Header().Set("Allow", allowed)
+		return api.NewProblem(document.ProblemMethodNotAllowed, "method=%.20s, expected %s", request.Method, allowed)
+	}
+	return handlers[request.Method](response, request)
+}
+
+func (server *Server) writeError(response http.ResponseWriter, err error) {
+	problem, _ := errors.AsType[*document.Problem](err)
+	for cause, problemType := range problemTypes {
+		if errors.Is(err, cause) {
+			problem = api.NewProblem(problemType, "%v", err)
+		}
+	}
+	if problem == nil {
+		server.Logger.Error("HTTP request failed", "error", err)
+		problem = api.NewProblem(document.ProblemInternal, "the gateway's log has the cause")
+	}
+	if problem.Status == http.StatusServiceUnavailable {
+		response.Header().Set("Retry-After", "1")
+	}
+	server.Metrics.Refusals.WithLabelValues(strings.TrimPrefix(string(problem.Type), "urn:laketon:problem:")).Inc()
+	writeResponse(response, problem.Status, document.ProblemMediaType, problem)
+}
+
+func writeJSON(response http.ResponseWriter, body any) error {
+	writeResponse(response, http.StatusOK, "application/json", body)
+	return nil
+}
+
+func writeResponse(response http.ResponseWriter, status int, contentType string, body any) {
+	line := append(document.Encode(body), '\n')
+	_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(ioTimeout))
+	response.Header().Set("Content-Type", contentType)
+	response.Header().Set("Content-Length", strconv.Itoa(len(line)))
+	response.WriteHeader(status)
+	_, _ = response.Write(line) // After a failure, net/http closes the connection.
+}
+
+func (server *Server) getStatus(response http.ResponseWriter, request *http.Request) error {
+	if _, err := api.ParseQuery(request); err != nil {
+		return err
+	} else if err := server.checkStarted(); err != nil {
+		return err
+	}
+	queued := server.Queue.GetSnapshot()
+	return writeJSON(response, &document.GatewayStatus{
+		State: server.GetState(), Member: server.Member, AppliedBatch: server.Batches.GetAppliedBatch(), FirstBatch: server.Batches.GetFirstBatch(),
+		KeyFloorBatch: queued.KeyFloorBatch, PendingCount: len(queued.Pending), PeerCount: server.Peers.CountPeers(),
+	})
+}

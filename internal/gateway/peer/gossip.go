@@ -1,0 +1,122 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"laketon.example/laketon/internal/backoff"
+	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+)
+
+const (
+	minGossipDelay = 100 * time.Millisecond
+	maxGossipDelay = 5 * time.Second
+	// connectInterval spreads the handshakes with hundreds of peers over seconds.
+	connectInterval = 20 * time.Millisecond
+)
+
+// RunGossip exchanges records, and keeps a connection to every known gateway so that a leader needs no handshakes, until ctx ends.
+func (network *Network) RunGossip(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for delay := time.Duration(0); ctx.Err() == nil; {
+		records := network.directory.listRecords()
+		rand.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
+		if addresses := network.options.BootstrapAddresses; len(addresses) > 0 && network.CountPeers()+1 < network.options.Trust.GetLatestVerifier().GetMemberCount() {
+			calls.Go(func() { network.exchangeWithAddress(ctx, addresses[rand.IntN(len(addresses))], records) })
+		}
+		for index, record := range records {
+			link := network.getLink(record.Member)
+			if record.Member == network.options.Member || index > 0 && link.outboundCount.Load() > 0 || link.isConnecting.Swap(true) {
+				continue
+			}
+			var sent recordList
+			if index == 0 {
+				sent = records
+			}
+			calls.Go(func() {
+				defer link.isConnecting.Store(false)
+				network.exchangeRecords(ctx, link.transport, record.Address, sent)
+			})
+			channels.WaitForDelay(ctx, connectInterval)
+		}
+		delay = network.waitForGossip(ctx, delay)
+	}
+}
+
+// waitForGossip waits for minGossipDelay, and then for delay or a new record. It returns the next delay.
+func (network *Network) waitForGossip(ctx context.Context, delay time.Duration) time.Duration {
+	channels.WaitForDelay(ctx, minGossipDelay)
+	ctx, cancel := context.WithTimeout(ctx, delay)
+	defer cancel()
+	if channels.WaitForSignal(ctx, network.directory.changed) {
+		return 0
+	}
+	return backoff.DoubleDelay(delay, minGossipDelay/16, maxGossipDelay)
+}
+
+// exchangeWithAddress is exchangeRecords with a gateway whose member is not known.
+func (network *Network) exchangeWithAddress(ctx context.Context, address string, records recordList) {
+	transport := network.newTransport(func(*connection) error { return nil })
+	defer transport.CloseIdleConnections()
+	network.exchangeRecords(ctx, transport, address, records)
+}
+
+func (network *Network) exchangeRecords(ctx context.Context, transport *http.Transport, address string, records recordList) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	answer, err := callAddress(ctx, transport, address, postRecords, 0, codec.Encode(&records), maxRecordListSize)
+	if err == nil {
+		_, err = network.addRecords(answer)
+	}
+	if err != nil {
+		network.options.Logger.Debug("exchange gateway records", "address", address, "error", err)
+	}
+}
+
+// addRecords stops at the first invalid signature, so that a list costs at most one needless verification.
+func (network *Network) addRecords(encoded []byte) (records recordList, err error) {
+	if err := codec.Decode(encoded, &records); err != nil {
+		return nil, err
+	}
+	isListed := make(map[protocol.MemberID]bool, len(records))
+	for _, record := range records {
+		if isListed[record.Member] {
+			return nil, fmt.Errorf("%w: member=%d has two records", protocol.ErrMalformed, record.Member)
+		}
+		isListed[record.Member] = true
+		if err := network.directory.addRecord(record); errors.Is(err, protocol.ErrInvalidSignature) {
+			return nil, err
+		}
+	}
+	return records, nil
+}
+
+func (network *Network) handleRecords(_ context.Context, request *Request) ([]byte, error) {
+	// An empty list only opens a connection, whose handshake has exchanged the two records that matter.
+	if empty := codec.Encode(&recordList{}); request.BodySize <= len(empty) || !network.getLink(request.Sender).gossipRate.Allow() {
+		return empty, nil
+	}
+	encoded, err := request.ReadBody(maxRecordListSize)
+	if err != nil {
+		return nil, err
+	}
+	received, err := network.addRecords(encoded)
+	if err != nil {
+		return nil, err
+	}
+	isReceived := make(map[Record]bool, len(received))
+	for _, record := range received {
+		isReceived[record] = true
+	}
+	missing := slices.DeleteFunc(network.directory.listRecords(), func(record Record) bool { return isReceived[record] })
+	return codec.Encode(&missing), nil
+}

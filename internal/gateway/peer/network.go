@@ -1,0 +1,167 @@
+// Package peer connects gateways by HTTP over mutual TLS 1.3.
+//
+// A gateway has a TLS key of its own, because the member's identity key would open voting links. Its certificate
+// carries the [Record] in which the member vouches for that key, so a handshake needs no earlier contact.
+package peer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/big"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/transport"
+)
+
+const (
+	protocolName     = "laketon-gateway/1"
+	handshakeTimeout = 10 * time.Second
+	maxHandshakeSize = 16 << 10
+)
+
+// Route is a method and a path under /peer/, to which a request appends its batch.
+type Route struct{ method, name string }
+
+// The routes. Bodies are in the canonical binary encoding.
+var (
+	// PutRun sends a run to the leader, which answers once it has included or refused it.
+	PutRun = Route{http.MethodPut, "runs"}
+	// PutShard sends an erasure.DescribedShard to its storer, which answers with its signature.
+	PutShard = Route{http.MethodPut, "shards"}
+	GetShard = Route{http.MethodGet, "shards"}
+	// GetBatch returns an erasure.Body.
+	GetBatch = Route{http.MethodGet, "batches"}
+	// GetState returns a stream.SealedState.
+	GetState = Route{http.MethodGet, "states"}
+	// postRecords sends records. Unless there are none, it returns those that the sender lacks.
+	postRecords = Route{http.MethodPost, "records"}
+)
+
+// Options configures a [Network].
+type Options struct {
+	// Trust starts at the genesis.
+	Trust  *protocol.TrustStore
+	Member protocol.MemberID
+	TLSKey ed25519.PrivateKey
+	// BootstrapAddresses are those of any gateways. They are not trusted.
+	BootstrapAddresses []string
+	GetAppliedBatch    func() uint64
+	// GetRequestTimeout returns how long a handler may wait, or read a body.
+	GetRequestTimeout func() time.Duration
+	// DialContext is nil for TCP.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// WrapHandler is nil, except to test a faulty gateway.
+	WrapHandler func(Route, Handler) Handler
+	Logger      *slog.Logger
+}
+
+// Network is one gateway's server and client. It is safe for concurrent use after the calls of SetHandler and the first of SetRecord.
+type Network struct {
+	options     Options
+	directory   *directory
+	handlers    map[Route]Handler
+	certificate atomic.Pointer[tls.Certificate]
+
+	mutex sync.Mutex
+	links map[protocol.MemberID]*link
+}
+
+// NewNetwork returns a network without handlers.
+func NewNetwork(options Options) *Network {
+	if options.DialContext == nil {
+		options.DialContext = (&net.Dialer{Timeout: handshakeTimeout}).DialContext
+	}
+	network := &Network{
+		options: options, handlers: map[Route]Handler{}, links: map[protocol.MemberID]*link{},
+		directory: &directory{trust: options.Trust, getAppliedBatch: options.GetAppliedBatch, changed: make(chan struct{}, 1), records: map[protocol.MemberID]*verifiedRecord{}},
+	}
+	network.SetHandler(postRecords, network.handleRecords)
+	return network
+}
+
+// SetHandler makes handler serve route.
+func (network *Network) SetHandler(route Route, handler Handler) {
+	if network.options.WrapHandler != nil {
+		handler = network.options.WrapHandler(route, handler)
+	}
+	network.handlers[route] = handler
+}
+
+// SetRecord presents record, the member's own, in later handshakes, and makes RunGossip repeat those.
+func (network *Network) SetRecord(record Record) error {
+	if err := network.directory.addRecord(record); err != nil {
+		return err
+	}
+	key := network.options.TLSKey
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: hex.EncodeToString(codec.Encode(&record))}}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, &x509.Certificate{}, key.Public(), key)
+	if err == nil {
+		network.certificate.Store(&tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key})
+		network.CloseConnections()
+	}
+	return err
+}
+
+// connection is an authenticated TLS connection.
+type connection struct {
+	net.Conn
+	raw    net.Conn
+	record Record
+	// handleClose runs at the first call of Close.
+	handleClose func()
+	closeOnce   sync.Once
+}
+
+// Close implements [net.Conn].
+func (connection *connection) Close() error {
+	connection.closeOnce.Do(connection.handleClose)
+	return connection.Conn.Close()
+}
+
+// performHandshake authenticates raw, or closes it. newTLSConnection is tls.Client or tls.Server.
+func (network *Network) performHandshake(ctx context.Context, raw net.Conn, newTLSConnection func(net.Conn, *tls.Config) *tls.Conn) (*connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	authenticated, limiter := &connection{raw: raw, handleClose: func() {}}, &transport.HandshakeLimiter{Conn: raw, MaxSize: maxHandshakeSize}
+	secured := newTLSConnection(limiter, &tls.Config{
+		MinVersion: tls.VersionTLS13, NextProtos: []string{protocolName}, Certificates: []tls.Certificate{*network.certificate.Load()},
+		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+		// VerifyConnection replaces the verification of a chain of authorities, on both sides.
+		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return network.verifyCertificate(state.PeerCertificates[0], &authenticated.record)
+		},
+	})
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = raw.Close()
+		return nil, fmt.Errorf("handshake with %s: %w", raw.RemoteAddr(), err)
+	}
+	authenticated.Conn, limiter.IsComplete = secured, true
+	return authenticated, nil
+}
+
+// verifyCertificate decodes the record of certificate into record, and returns nil if that authorizes the certificate's key.
+func (network *Network) verifyCertificate(certificate *x509.Certificate, record *Record) error {
+	encoded, err := hex.DecodeString(certificate.Subject.CommonName)
+	if err != nil || codec.Decode(encoded, record) != nil || !ed25519.PublicKey(record.TLSKey[:]).Equal(certificate.PublicKey) {
+		return errors.New("certificate has no gateway record for its key")
+	}
+	if err := network.directory.addRecord(*record); err != nil {
+		return err
+	}
+	return network.directory.authorizeKey(record.Member, record.TLSKey)
+}

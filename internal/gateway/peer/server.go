@@ -1,0 +1,143 @@
+package peer
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"laketon.example/laketon/internal/descriptors"
+	"laketon.example/laketon/internal/gateway/httpserve"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/transport"
+)
+
+// TransferTimeout bounds the download of one whole batch.
+const TransferTimeout = 2 * time.Minute
+
+// Request comes from the authenticated gateway of Sender.
+type Request struct {
+	Sender protocol.MemberID
+	Batch  uint64
+	// BodySize is negative if the sender has not stated it.
+	BodySize int
+
+	body io.Reader
+}
+
+// ReadBody returns the body, unless that exceeds maxSize bytes.
+func (request *Request) ReadBody(maxSize int) ([]byte, error) {
+	return readBody(request.body, request.BodySize, maxSize)
+}
+
+// Handler returns the answer to request. The sender receives the text of an error.
+type Handler func(ctx context.Context, request *Request) ([]byte, error)
+
+type connectionKey struct{}
+
+// authenticatedListener yields the connections that have completed their handshakes.
+type authenticatedListener struct {
+	net.Listener
+	connections chan net.Conn
+}
+
+// Accept implements [net.Listener].
+func (listener *authenticatedListener) Accept() (net.Conn, error) {
+	if accepted, isOpen := <-listener.connections; isOpen {
+		return accepted, nil
+	}
+	return nil, net.ErrClosed
+}
+
+// ServePeers serves listener until ctx ends. It then closes listener and its connections, and waits for the handlers.
+func (network *Network) ServePeers(ctx context.Context, listener net.Listener) {
+	routes := http.NewServeMux()
+	for route, handler := range network.handlers {
+		routes.HandleFunc(route.method+" /peer/"+route.name+"/{batch}", func(response http.ResponseWriter, request *http.Request) {
+			answer, err := network.serveRequest(handler, response, request)
+			writeAnswer(response, answer, err)
+		})
+	}
+	var goroutines sync.WaitGroup
+	server := &http.Server{
+		Handler: routes, MaxHeaderBytes: maxHeaderSize,
+		ErrorLog: slog.NewLogLogger(network.options.Logger.Handler(), slog.LevelError),
+		ConnContext: func(ctx context.Context, accepted net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, accepted)
+		},
+	}
+	authenticated := &authenticatedListener{Listener: listener, connections: make(chan net.Conn)}
+	goroutines.Go(func() { _ = httpserve.ServeUntilCanceled(ctx, authenticated, server) })
+	reportError := func(err error) { network.options.Logger.Warn("accept gateway connection", "error", err) }
+	transport.AcceptConnections(ctx, listener, descriptors.MaxAnonymousCount, reportError, func(raw net.Conn, removeAnonymous func()) {
+		defer removeAnonymous()
+		if accepted, err := network.performHandshake(ctx, raw, tls.Server); err != nil {
+			network.options.Logger.Debug("refused gateway connection", "error", err)
+		} else {
+			_ = accepted.SetDeadline(time.Time{})
+			network.addInbound(accepted)
+			authenticated.connections <- accepted
+		}
+	})
+	close(authenticated.connections)
+	goroutines.Wait()
+}
+
+// addInbound closes the member's oldest connection beyond maxInboundCount.
+func (network *Network) addInbound(accepted *connection) {
+	link := network.getLink(accepted.record.Member)
+	accepted.handleClose = func() {
+		network.mutex.Lock()
+		defer network.mutex.Unlock()
+		link.inbound = slices.DeleteFunc(link.inbound, func(held *connection) bool { return held == accepted })
+	}
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	if link.inbound = append(link.inbound, accepted); len(link.inbound) > maxInboundCount {
+		_ = link.inbound[0].raw.Close()
+		link.inbound = link.inbound[1:]
+	}
+}
+
+func (network *Network) serveRequest(handler Handler, response http.ResponseWriter, request *http.Request) ([]byte, error) {
+	timeout := network.options.GetRequestTimeout()
+	if request.ContentLength != 0 {
+		_ = http.NewResponseController(response).SetReadDeadline(time.Now().Add(timeout))
+	} else if request.Method == http.MethodGet {
+		timeout = TransferTimeout
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), timeout)
+	defer cancel()
+	sender := &ctx.Value(connectionKey{}).(*connection).record
+	if err := network.directory.authorizeKey(sender.Member, sender.TLSKey); err != nil {
+		response.Header().Set("Connection", "close")
+		return nil, err
+	}
+	batch, err := strconv.ParseUint(request.PathValue("batch"), 10, 62)
+	if err := cmp.Or(network.getLink(sender.Member).requestRate.Wait(ctx), err); err != nil {
+		return nil, err
+	}
+	return handler(ctx, &Request{Sender: sender.Member, Batch: batch, BodySize: int(request.ContentLength), body: request.Body})
+}
+
+func writeAnswer(response http.ResponseWriter, answer []byte, err error) {
+	status := http.StatusOK
+	if pruned, isPruned := errors.AsType[*PrunedError](err); isPruned {
+		status, answer = http.StatusGone, strconv.AppendUint(nil, pruned.FirstBatch, 10)
+	} else if err != nil {
+		status, answer = http.StatusConflict, []byte(err.Error())
+	}
+	header := response.Header()
+	header["Date"], header["Content-Type"], header["Content-Length"] = nil, nil, []string{strconv.Itoa(len(answer))}
+	_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(TransferTimeout))
+	response.WriteHeader(status)
+	_, _ = response.Write(answer) // After a failure, net/http closes the connection.
+}

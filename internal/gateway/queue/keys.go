@@ -1,0 +1,96 @@
+package queue
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/protocol/codec"
+)
+
+// fingerprint is a truncated SHA-256. Only the firm itself chooses the inputs, so only it could arrange a collision.
+type fingerprint [16]byte
+
+func computeFingerprint(input []byte) fingerprint {
+	hash := sha256.Sum256(input)
+	return fingerprint(hash[:])
+}
+
+// deliveredKey is what remains of a final entry. It has no pointer, so the garbage collector does not scan millions of them.
+type deliveredKey struct {
+	key, data fingerprint
+	position  Position
+}
+
+// keyRecord holds the member's entries in one batch, which is the number of its record in the key log.
+type keyRecord struct {
+	batch, firstSequence uint64
+	// floorBatch and firstPendingSerial are those of the queue before these keys.
+	floorBatch, firstPendingSerial uint64
+	keys                           []deliveredKey
+}
+
+func (record *keyRecord) addEntry(delivered entry.Entry, index int) {
+	position := Position{Batch: record.batch, Index: uint32(index)}
+	record.keys = append(record.keys, deliveredKey{computeFingerprint(delivered.GetKey()), computeFingerprint(delivered.GetData()), position})
+}
+
+// Transcode implements [codec.Value]. The log's checksum protects the count.
+func (record *keyRecord) Transcode(c *codec.Codec) {
+	keyCount := uint32(len(record.keys))
+	c.Uint64(&record.batch)
+	c.Uint64(&record.firstSequence)
+	c.Uint64(&record.floorBatch)
+	c.Uint64(&record.firstPendingSerial)
+	if c.Uint32(&keyCount); c.IsDecoding() {
+		record.keys = slices.Repeat([]deliveredKey{{position: Position{Batch: record.batch}}}, int(keyCount))
+	}
+	for index := range record.keys {
+		key := &record.keys[index]
+		c.Fixed(key.key[:])
+		c.Fixed(key.data[:])
+		c.Uint32(&key.position.Index)
+	}
+}
+
+// keyIndex holds the last maxCount keys that the stream has delivered for the member.
+type keyIndex struct {
+	maxCount int
+	// keys is in the order of delivery, and ends before the sequence cursor.
+	keys      []deliveredKey
+	sequences map[fingerprint]uint64
+	cursor    uint64
+	// floorBatch is the batch from which keys is complete.
+	floorBatch uint64
+}
+
+// addRecord appends the keys of record. If that starts after a gap, it replaces all earlier keys.
+func (index *keyIndex) addRecord(record *keyRecord) {
+	if record.firstSequence != index.cursor {
+		index.keys, index.sequences, index.cursor = nil, map[fingerprint]uint64{}, record.firstSequence
+	}
+	index.floorBatch = max(index.floorBatch, record.floorBatch)
+	for _, delivered := range record.keys {
+		if len(index.keys) == index.maxCount {
+			index.evictOldestKey()
+		}
+		index.keys, index.sequences[delivered.key] = append(index.keys, delivered), index.cursor
+		index.cursor++
+	}
+}
+
+func (index *keyIndex) evictOldestKey() {
+	oldest := index.keys[0]
+	if isReused := index.sequences[oldest.key] != index.cursor-uint64(len(index.keys)); !isReused {
+		delete(index.sequences, oldest.key)
+	}
+	index.keys, index.floorBatch = index.keys[1:], max(index.floorBatch, oldest.position.Batch+1)
+}
+
+func (index *keyIndex) findKey(key []byte) *deliveredKey {
+	sequence, isDelivered := index.sequences[computeFingerprint(key)]
+	if !isDelivered {
+		return nil
+	}
+	return &index.keys[uint64(len(index.keys))-(index.cursor-sequence)]
+}

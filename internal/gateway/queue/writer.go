@@ -1,0 +1,132 @@
+package queue
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/storage/segmentlog"
+)
+
+// maxAdditionCount bounds the calls of AddEntries that wait for the next sync. Further calls get ErrFull.
+const maxAdditionCount = 4096
+
+// The refusals of [Queue.AddEntries].
+var (
+	ErrKeyConflict = errors.New("key is in use with other data")
+	ErrKeyExpired  = errors.New("keys of the first attempt are no longer remembered")
+	ErrFull        = errors.New("queue is full")
+	// ErrNotSynced reports a disk that is full, failing or stalled. The entries may still become final.
+	ErrNotSynced = errors.New("entries are not synced")
+)
+
+// addition is one call of AddEntries. The writer sets positions and err, and then closes done.
+type addition struct {
+	entries           []entry.Entry
+	firstAttemptBatch *uint64
+	positions         []Position
+	err               error
+	done              chan struct{}
+}
+
+// commitGroup holds the new entries of the additions that share one sync.
+type commitGroup struct {
+	entries []entry.Entry
+	byKey   map[string]entry.Entry
+	size    int
+}
+
+// AddEntries queues those of entries whose keys are new, and returns the position of each after the sync. It queues all or none.
+// firstAttemptBatch may be nil; otherwise a new key requires it to be at least the key floor.
+func (queue *Queue) AddEntries(ctx context.Context, entries []entry.Entry, firstAttemptBatch *uint64) ([]Position, error) {
+	added := &addition{entries: entries, firstAttemptBatch: firstAttemptBatch, positions: make([]Position, len(entries)), done: make(chan struct{})}
+	if !channels.TrySend(queue.additions, added) {
+		return nil, fmt.Errorf("%w: %d requests are waiting for the disk", ErrFull, maxAdditionCount)
+	}
+	if !channels.WaitForSignal(ctx, added.done) {
+		return nil, fmt.Errorf("%w: %w", ErrNotSynced, ctx.Err())
+	}
+	return added.positions, added.err
+}
+
+// RunWriter serves AddEntries until ctx ends. Calls that arrive during one sync share the next.
+func (queue *Queue) RunWriter(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case first := <-queue.additions:
+			additions := []*addition{first}
+			for range len(queue.additions) {
+				additions = append(additions, <-queue.additions)
+			}
+			queue.commitAdditions(additions)
+		}
+	}
+}
+
+func (queue *Queue) commitAdditions(additions []*addition) {
+	group := &commitGroup{byKey: map[string]entry.Entry{}}
+	for _, added := range additions {
+		before := *group
+		if added.err = queue.stageAddition(group, added); added.err != nil {
+			for _, staged := range group.entries[len(before.entries):] {
+				delete(group.byKey, string(staged.GetKey()))
+			}
+			*group = before
+		}
+	}
+	err := queue.writeEntries(group.entries)
+	for _, added := range additions {
+		added.err = cmp.Or(added.err, err)
+		close(added.done)
+	}
+}
+
+// stageAddition adds the new entries of added to group. After an error the caller removes them again.
+func (queue *Queue) stageAddition(group *commitGroup, added *addition) error {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	for index, posted := range added.entries {
+		key, hasSameData := posted.GetKey(), true
+		if staged, isStaged := group.byKey[string(key)]; isStaged {
+			hasSameData = bytes.Equal(staged.GetData(), posted.GetData())
+		} else if pending, isPending := queue.pendingByKey[string(key)]; isPending {
+			hasSameData = bytes.Equal(pending.GetData(), posted.GetData())
+		} else if delivered := queue.delivered.findKey(key); delivered != nil {
+			hasSameData, added.positions[index] = delivered.data == computeFingerprint(posted.GetData()), delivered.position
+		} else if batch := added.firstAttemptBatch; batch != nil && *batch < queue.delivered.floorBatch {
+			return fmt.Errorf("%w: key=%q first_attempt_batch=%d, expected at least key_floor_batch=%d", ErrKeyExpired, key, *batch, queue.delivered.floorBatch)
+		} else {
+			group.entries, group.byKey[string(key)], group.size = append(group.entries, posted), posted, group.size+len(posted)
+		}
+		if !hasSameData {
+			return fmt.Errorf("%w: key=%q", ErrKeyConflict, key)
+		}
+	}
+	if size := queue.pendingSize + group.size; size > queue.options.MaxPendingSize {
+		return fmt.Errorf("%w: pending entries would take %d bytes, expected at most %d", ErrFull, size, queue.options.MaxPendingSize)
+	}
+	return nil
+}
+
+func (queue *Queue) writeEntries(entries []entry.Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	if err := queue.pendingLog.AppendRecords(segmentlog.Record{Number: queue.nextSerial, Payload: slices.Concat(entries...)}); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotSynced, err)
+	}
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	for _, added := range entries {
+		queue.addPending(added, queue.nextSerial)
+		queue.nextSerial++
+	}
+	return nil
+}

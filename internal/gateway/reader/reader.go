@@ -1,0 +1,132 @@
+// Package reader applies the final batches in order. It waits for a batch that it cannot get, and never skips one.
+package reader
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"laketon.example/laketon/internal/backoff"
+	"laketon.example/laketon/internal/gateway/chain"
+	"laketon.example/laketon/internal/gateway/core"
+	"laketon.example/laketon/internal/gateway/erasure"
+	"laketon.example/laketon/internal/gateway/fetch"
+	"laketon.example/laketon/internal/gateway/peer"
+	"laketon.example/laketon/internal/gateway/stream"
+	"laketon.example/laketon/internal/protocol"
+)
+
+// lookaheadCount is the number of batches that are fetched concurrently.
+const lookaheadCount = 8
+
+// Reader is the only writer of the stream.
+type Reader struct {
+	*core.Services
+	Fetcher *fetch.Fetcher
+	// ReplayBatchCount is [DefaultReplayBatchCount] except in tests.
+	ReplayBatchCount uint64
+	// DiscardPending, unless it is nil, receives each pending key whose outcome peers have pruned, and lets the reader discard it.
+	DiscardPending func(key string)
+}
+
+// finalBatch is the result of loading one batch. content is nil if the batch is void or pruned.
+type finalBatch struct {
+	batch   *chain.Batch
+	content *stream.Content
+	pruned  *peer.PrunedError
+	finalAt time.Time
+}
+
+// ReadBatches returns nil once ctx ends, or [ErrUndecidedEntries].
+func (reader *Reader) ReadBatches(ctx context.Context) error {
+	if state := reader.Batches.GetState(); state == nil {
+		if err := reader.restoreState(ctx, 0); err != nil {
+			return err
+		}
+	} else if err := reader.alignQueue(ctx, state); err != nil {
+		return err
+	}
+	for ctx.Err() == nil {
+		if pruned := reader.applyBatches(ctx); pruned != nil {
+			if err := reader.restoreState(ctx, pruned.FirstBatch); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// applyBatches returns nil once ctx ends, or the refusal of a batch that peers have pruned.
+func (reader *Reader) applyBatches(ctx context.Context) *peer.PrunedError {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var loads []chan finalBatch
+	for number := reader.Batches.GetAppliedBatch() + 1; ; number++ {
+		load := make(chan finalBatch, 1)
+		reader.Goroutines.Go(func() { load <- reader.loadBatch(ctx, number) })
+		if loads = append(loads, load); len(loads) < lookaheadCount {
+			continue
+		}
+		reader.ReportFailure(core.OperationDisk, errors.Join(reader.Batches.PruneBatches(), reader.Shards.PruneShards(reader.Batches.GetAppliedBatch())))
+		final := <-loads[0]
+		if loads = loads[1:]; ctx.Err() != nil {
+			return nil
+		} else if final.pruned != nil {
+			return final.pruned
+		}
+		reader.applyBatch(ctx, final)
+	}
+}
+
+// loadBatch waits until a batch is final and fetches it. The result is incomplete if ctx has ended.
+func (reader *Reader) loadBatch(ctx context.Context, number uint64) (final finalBatch) {
+	batch, digest := reader.waitForSeal(ctx, number)
+	if final.batch, final.finalAt = batch, time.Now(); digest == nil {
+		return final
+	}
+	var timeout time.Duration
+	reader.RetryOperation(ctx, core.OperationFetch, func() (err error) {
+		// Only an attempt that has timed out suggests a slow link. A longer timeout also lets a silent peer delay the next attempt.
+		startTime := time.Now()
+		timeout = max(timeout, batch.GetRequestTimeout())
+		if final.content, err = reader.Fetcher.FetchContent(ctx, batch, *digest, timeout); time.Since(startTime) >= timeout {
+			timeout = backoff.DoubleDelay(timeout, 0, peer.TransferTimeout)
+		}
+		if errors.As(err, &final.pruned) {
+			return nil
+		}
+		return err
+	})
+	return final
+}
+
+// waitForSeal returns a batch and its final digest. digest is nil if the batch is void or ctx has ended.
+func (reader *Reader) waitForSeal(ctx context.Context, number uint64) (batch *chain.Batch, digest *protocol.Hash) {
+	reader.RetryOperation(ctx, core.OperationNode, func() (err error) {
+		if batch, err = reader.Chain.WaitForBatch(ctx, number); err == nil {
+			_, digest, err = reader.Chain.WaitForSeal(ctx, number)
+		}
+		return err
+	})
+	return batch, digest
+}
+
+func (reader *Reader) applyBatch(ctx context.Context, final finalBatch) {
+	outcome, deliveries := reader.Batches.GetState().ApplyBatch(final.batch.Verifier.MemberSet, final.batch.Header, final.content)
+	var body *erasure.Body
+	if final.content != nil {
+		body = final.content.Body
+	}
+	if outcome.IsInvalid {
+		reader.Logger.Warn("leader sealed an invalid batch", "batch", outcome.Batch, "leader", final.batch.Header.Leader, "violation", final.content.Violation)
+	}
+	reader.RetryOperation(ctx, core.OperationDisk, func() error {
+		if err := reader.Queue.ApplyBatch(outcome.Batch, deliveries); err != nil {
+			return err
+		}
+		return reader.Batches.AppendBatch(outcome, body, deliveries)
+	})
+	reader.Metrics.Batches.WithLabelValues(string(outcome.GetStatus())).Inc()
+	reader.Metrics.DeliveredEntries.Add(float64(len(deliveries)))
+	reader.Metrics.ApplyDelay.Observe(time.Since(final.finalAt).Seconds())
+}

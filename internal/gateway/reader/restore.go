@@ -1,0 +1,91 @@
+package reader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"laketon.example/laketon/internal/gateway/chain"
+	"laketon.example/laketon/internal/gateway/core"
+	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/peer"
+	"laketon.example/laketon/internal/gateway/stream"
+	"laketon.example/laketon/internal/protocol"
+)
+
+// DefaultReplayBatchCount is how far back an empty disk starts, so that it learns the keys that a client may still repeat.
+const DefaultReplayBatchCount = 1200
+
+// ErrUndecidedEntries reports pending entries that may have become final in batches that the gateway cannot get.
+var ErrUndecidedEntries = errors.New("pending entries may already be final")
+
+// restoreState replaces the stored batches by a sealed state from a peer. Peers have pruned the batches before firstRetained.
+func (reader *Reader) restoreState(ctx context.Context, firstRetained uint64) error {
+	var state *stream.State
+	if !reader.RetryOperation(ctx, core.OperationRestore, func() (err error) {
+		state, err = reader.fetchStartState(ctx, firstRetained)
+		if pruned, isPruned := errors.AsType[*peer.PrunedError](err); isPruned {
+			firstRetained = max(firstRetained, pruned.FirstBatch) + 1
+		}
+		return cmp.Or(ctx.Err(), err)
+	}) {
+		return nil
+	}
+	if err := reader.alignQueue(ctx, state); err != nil {
+		return err
+	}
+	if reader.RetryOperation(ctx, core.OperationDisk, func() error { return reader.Batches.ResetState(*state) }) {
+		reader.Logger.Info("stream starts", "first_batch", state.Batch+1)
+	}
+	return nil
+}
+
+// fetchStartState returns the latest sealed state that is ReplayBatchCount back, or else the first that peers retain.
+// The gateway chooses the batch from certificates, so a peer cannot shorten the replay.
+func (reader *Reader) fetchStartState(ctx context.Context, firstRetained uint64) (*stream.State, error) {
+	latest, err := reader.Chain.WaitForLatest(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	minNumber := reader.Chain.FindStreamStart()
+	if firstRetained > 0 {
+		minNumber = max(firstRetained, reader.Batches.GetAppliedBatch()) + entry.ComputeStateLag(latest.Parameters)
+	}
+	target := max(latest.Number, minNumber-1+reader.ReplayBatchCount) - reader.ReplayBatchCount
+	var batch *chain.Batch
+	var digest *protocol.Hash
+	for number := target; number >= minNumber && digest == nil && ctx.Err() == nil; number-- {
+		batch, digest = reader.waitForSeal(ctx, number)
+	}
+	if digest == nil && firstRetained == 0 {
+		return new(stream.NewInitialState(reader.Chain.FindVerifier(target), target)), nil
+	}
+	for number := target + 1; digest == nil; number++ {
+		if batch, digest = reader.waitForSeal(ctx, number); ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+	if streamStart := reader.Chain.FindStreamStart(); batch.GetStateBatch() < streamStart {
+		return reader.ReadState(streamStart - 1)
+	}
+	return reader.Fetcher.FetchState(ctx, batch, *digest)
+}
+
+// alignQueue advances the queue to state. If the member's cursor has not moved, every pending entry is still undelivered, and stays.
+func (reader *Reader) alignQueue(ctx context.Context, state *stream.State) error {
+	snapshot, cursor := reader.Queue.GetSnapshot(), state.Cursors.GetNextSequence(reader.Member)
+	if cursor <= snapshot.Cursor {
+		return nil
+	}
+	if len(snapshot.Pending) > 0 && reader.DiscardPending == nil {
+		return fmt.Errorf("%w: pending_count=%d, and %d entries of this member became final in unavailable batches up to %d; "+
+			"restore a newer data directory, or start with --discard-pending to print and discard the pending keys",
+			ErrUndecidedEntries, len(snapshot.Pending), cursor-snapshot.Cursor, state.Batch)
+	}
+	for _, pending := range snapshot.Pending {
+		reader.DiscardPending(string(pending.GetKey()))
+	}
+	reader.RetryOperation(ctx, core.OperationDisk, func() error { return reader.Queue.SkipToCursor(state.Batch, cursor) })
+	return nil
+}

@@ -1,0 +1,90 @@
+// Package sender sends the firm's pending entries to the leader of each batch.
+package sender
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"laketon.example/laketon/internal/gateway/chain"
+	"laketon.example/laketon/internal/gateway/core"
+	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/peer"
+	"laketon.example/laketon/internal/gateway/stream"
+	"laketon.example/laketon/internal/protocol"
+)
+
+// applyWaitDivisor divides the period into the time for which a run waits for the batch that its certificate has made final.
+const applyWaitDivisor = 10
+
+type sender struct {
+	*core.Services
+	mutex  sync.Mutex
+	window stream.SendWindow
+}
+
+// SendRuns sends at most one run for each batch after the fence, until ctx ends.
+func SendRuns(ctx context.Context, services *core.Services) {
+	sender := &sender{Services: services}
+	for batch := range services.Chain.IterateLatest(ctx) {
+		if !services.HasPassedFence() || !batch.HasMember(services.Member) {
+			continue
+		}
+		sender.waitForFinalBatches(ctx, batch)
+		if run := sender.buildRun(batch); run != nil {
+			services.Goroutines.Go(func() { sender.recordReply(batch, sender.sendRun(ctx, batch, run)) })
+		}
+	}
+}
+
+// waitForFinalBatches lets the run for batch repeat the entries that a leader has just omitted.
+func (sender *sender) waitForFinalBatches(ctx context.Context, batch *chain.Batch) {
+	finalBatch := batch.Number - uint64(batch.Parameters.SealLag)
+	if batch.Header.ParentSeal != nil {
+		finalBatch = batch.Number - 1
+	}
+	ctx, cancel := context.WithDeadline(ctx, batch.ReceivedAt.Add(batch.Parameters.GetPeriod()/applyWaitDivisor))
+	defer cancel()
+	_ = sender.Batches.WaitForBatch(ctx, finalBatch) // After a timeout, the window predicts the cursor.
+}
+
+func (sender *sender) buildRun(batch *chain.Batch) *entry.Run {
+	sender.mutex.Lock()
+	defer sender.mutex.Unlock()
+	queued, maxRunSize := sender.Queue.GetSnapshot(), stream.ComputeMaxRunSize(batch.Parameters.GetMaxBatchBytes())
+	firstSequence, entries := sender.window.SelectEntries(batch.Number, queued.AppliedBatch, queued.Cursor, queued.Pending, maxRunSize)
+	if len(entries) == 0 {
+		return nil
+	}
+	return entry.NewRun(sender.Member, firstSequence, entries)
+}
+
+func (sender *sender) sendRun(ctx context.Context, batch *chain.Batch, run *entry.Run) error {
+	ctx, cancel := context.WithTimeout(ctx, batch.GetRequestTimeout())
+	defer cancel()
+	signature, err := sender.Chain.SignWithIdentity(ctx, protocol.GatewayRun, batch.Number, run.ComputeDigest())
+	if err != nil {
+		return err
+	}
+	run.SetSignature(signature)
+	_, err = sender.Peers.CallMember(ctx, batch.Header.Leader, peer.PutRun, batch.Number, run.Encoded, 0)
+	return err
+}
+
+func (sender *sender) recordReply(batch *chain.Batch, err error) {
+	reply := stream.ReplyAccepted
+	if errors.Is(err, peer.ErrUnreachable) {
+		reply = stream.ReplyUnreachable
+	} else if err != nil {
+		// A leader that refuses a large run without reading it resets the connection, so its answer may be lost.
+		reply = stream.ReplyRefused
+	}
+	if err != nil {
+		sender.ReportFailure(core.OperationSend, fmt.Errorf("batch=%d leader=%d: %w", batch.Number, batch.Header.Leader, err))
+	}
+	sender.Metrics.Runs.WithLabelValues(string(reply)).Inc()
+	sender.mutex.Lock()
+	defer sender.mutex.Unlock()
+	sender.window.RecordReply(batch.Number, reply)
+}

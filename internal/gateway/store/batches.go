@@ -1,0 +1,267 @@
+// Package store keeps a gateway's applied batches and its shards of recent ones on disk. Peers can replace both.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/erasure"
+	"laketon.example/laketon/internal/gateway/stream"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/storage/diskfault"
+	"laketon.example/laketon/internal/storage/recordlog"
+	"laketon.example/laketon/internal/storage/segmentlog"
+)
+
+const (
+	batchSegmentSize = 64 << 20
+	// cachedBatchCount covers the batches between finality and the first possible proof.
+	cachedBatchCount = 6
+	// minStateCount exceeds the greatest state lag, so that pruning leaves the states that descriptors need.
+	minStateCount = 16
+)
+
+// ErrPruned reports a batch before the first retained one.
+var ErrPruned = errors.New("batch is not retained")
+
+// Options configures both stores.
+type Options struct {
+	Directory string
+	// RetainedBatchCount counts sealed batches, so that an outage prunes nothing. It is at least 1.
+	RetainedBatchCount uint64
+	// SegmentSize, unless it is 0, replaces the default file sizes.
+	SegmentSize int64
+	FaultHook   diskfault.Hook
+}
+
+func (options Options) openLog(name string, segmentSize int64) (*segmentlog.Log, error) {
+	return segmentlog.Open(segmentlog.Options{
+		Directory: filepath.Join(options.Directory, name), SegmentSize: cmp.Or(options.SegmentSize, segmentSize), IsReplaceable: true, FaultHook: options.FaultHook,
+	})
+}
+
+// outcomeRecord follows the record of a batch's body, if that has one, and makes the batch applied.
+type outcomeRecord struct {
+	stream.Outcome
+	// sealedCount counts the sealed batches since the store was empty.
+	sealedCount uint64
+	// firstBatch is the first retained batch. The outcome before it is retained too.
+	firstBatch uint64
+}
+
+// Transcode implements [codec.Value].
+func (record *outcomeRecord) Transcode(c *codec.Codec) {
+	record.Outcome.Transcode(c)
+	c.Uint64(&record.sealedCount)
+	c.Uint64(&record.firstBatch)
+}
+
+func computeBodyNumber(batch uint64) uint64    { return 2 * batch }
+func computeOutcomeNumber(batch uint64) uint64 { return 2*batch + 1 }
+
+// Batch is an applied batch with its entries. It is immutable.
+type Batch struct {
+	*stream.Outcome
+	Deliveries []entry.Delivery
+	// GetTree returns the tree over Deliveries, which it builds at the first call.
+	GetTree func() *protocol.Tree
+}
+
+func newBatch(outcome *stream.Outcome, deliveries []entry.Delivery) *Batch {
+	return &Batch{Outcome: outcome, Deliveries: deliveries, GetTree: sync.OnceValue(func() *protocol.Tree { return entry.BuildTree(deliveries) })}
+}
+
+// Batches is the applied part of the stream. One goroutine writes it, and any may read it.
+type Batches struct {
+	log                *segmentlog.Log
+	retainedBatchCount uint64
+	// last is nil while the store is empty.
+	last         atomic.Pointer[outcomeRecord]
+	appliedBatch channels.Watermark
+	cache        [cachedBatchCount]atomic.Pointer[Batch]
+}
+
+// OpenBatches loads or creates the batches in options.Directory.
+func OpenBatches(options Options) (*Batches, error) {
+	log, err := options.openLog("batches", batchSegmentSize)
+	if err != nil {
+		return nil, err
+	}
+	batches := &Batches{log: log, retainedBatchCount: options.RetainedBatchCount}
+	if maxNumber := log.GetMaxNumber(); maxNumber > 0 {
+		last, err := batches.readRecord((maxNumber - 1) / 2)
+		if err != nil {
+			return nil, errors.Join(err, log.Close())
+		}
+		batches.publishRecord(last)
+	}
+	return batches, nil
+}
+
+func (batches *Batches) publishRecord(record *outcomeRecord) {
+	batches.last.Store(record)
+	batches.appliedBatch.RaiseValue(record.Batch)
+}
+
+// GetState returns the state after the last applied batch, or nil before the first ResetState.
+func (batches *Batches) GetState() *stream.State {
+	if last := batches.last.Load(); last != nil {
+		return &last.State
+	}
+	return nil
+}
+
+// GetAppliedBatch returns the last batch that is synced, or 0.
+func (batches *Batches) GetAppliedBatch() uint64 { return batches.appliedBatch.GetValue() }
+
+// GetFirstBatch returns the first retained batch, or 0 before the first ResetState.
+func (batches *Batches) GetFirstBatch() uint64 {
+	if last := batches.last.Load(); last != nil {
+		return last.firstBatch
+	}
+	return 0
+}
+
+// WaitForBatch returns nil once batch is applied, or the error of ctx.
+func (batches *Batches) WaitForBatch(ctx context.Context, batch uint64) error {
+	return batches.appliedBatch.WaitForValue(ctx, batch)
+}
+
+// ResetState discards all batches and continues after state, which is not before the applied batch.
+func (batches *Batches) ResetState(state stream.State) error {
+	record := &outcomeRecord{Outcome: stream.Outcome{State: state}, firstBatch: state.Batch + 1}
+	if err := batches.log.DeleteAll(); err != nil {
+		return err
+	}
+	if err := batches.log.AppendRecords(segmentlog.Record{Number: computeOutcomeNumber(state.Batch), Payload: codec.Encode(record)}); err != nil {
+		return err
+	}
+	batches.publishRecord(record)
+	return nil
+}
+
+// AppendBatch syncs and publishes the batch after the applied one. body is nil if it is void.
+func (batches *Batches) AppendBatch(outcome *stream.Outcome, body *erasure.Body, deliveries []entry.Delivery) error {
+	record := *batches.last.Load()
+	record.Outcome = *outcome
+	var records []segmentlog.Record
+	if body != nil {
+		record.sealedCount++
+		encoded := codec.Append(make([]byte, 0, len(body.Content)+erasure.MaxShardOverhead), body)
+		records = append(records, segmentlog.Record{Number: computeBodyNumber(outcome.Batch), Payload: encoded})
+	}
+	if err := batches.log.AppendRecords(append(records, segmentlog.Record{Number: computeOutcomeNumber(outcome.Batch), Payload: codec.Encode(&record)})...); err != nil {
+		return err
+	}
+	batches.cache[outcome.Batch%cachedBatchCount].Store(newBatch(outcome, deliveries))
+	batches.publishRecord(&record)
+	return nil
+}
+
+// PruneBatches advances the first batch until at most the configured number of sealed batches remains, and deletes whole files before it.
+// It writes nothing, so a lower number frees a full disk.
+func (batches *Batches) PruneBatches() error {
+	record := *batches.last.Load()
+	for ; record.Batch+1-record.firstBatch > batches.retainedBatchCount; record.firstBatch++ {
+		// An unreadable outcome was deleted before a restart, or is damaged. Either way the batch after it cannot be served.
+		previous, err := batches.readRecord(record.firstBatch - 1)
+		if err != nil && !errors.Is(err, segmentlog.ErrNotFound) && !errors.Is(err, recordlog.ErrDamaged) {
+			return err
+		} else if err == nil && record.sealedCount-previous.sealedCount <= batches.retainedBatchCount {
+			break
+		}
+	}
+	batches.publishRecord(&record)
+	return batches.log.DeleteBefore(computeOutcomeNumber(min(record.firstBatch-1, max(record.Batch, minStateCount)-minStateCount)))
+}
+
+func (batches *Batches) readRecord(batch uint64) (*outcomeRecord, error) {
+	encoded, err := batches.log.ReadRecord(computeOutcomeNumber(batch))
+	if err != nil {
+		return nil, err
+	}
+	record := new(outcomeRecord)
+	return record, codec.Decode(encoded, record)
+}
+
+// CheckRetained returns an error that wraps ErrPruned if batch precedes the first retained batch.
+func (batches *Batches) CheckRetained(batch uint64) error {
+	if firstBatch := batches.GetFirstBatch(); batch < firstBatch {
+		return fmt.Errorf("%w: batch=%d, expected at least first_batch=%d", ErrPruned, batch, firstBatch)
+	}
+	return nil
+}
+
+// ReadOutcome returns the outcome of an applied batch. Of the batch before the first retained one, only the State is meaningful.
+func (batches *Batches) ReadOutcome(batch uint64) (*stream.Outcome, error) {
+	if cached := batches.findCached(batch); cached != nil {
+		return cached.Outcome, nil
+	}
+	record, err := batches.readRecord(batch)
+	if err != nil {
+		return nil, cmp.Or(batches.CheckRetained(batch), err)
+	}
+	return &record.Outcome, nil
+}
+
+// ReadBody returns the encoded erasure.Body of an applied, sealed batch.
+func (batches *Batches) ReadBody(batch uint64) ([]byte, error) {
+	if err := batches.CheckRetained(batch); err != nil {
+		return nil, err
+	}
+	encoded, err := batches.log.ReadRecord(computeBodyNumber(batch))
+	return encoded, cmp.Or(batches.CheckRetained(batch), err)
+}
+
+func (batches *Batches) findCached(batch uint64) *Batch {
+	if cached := batches.cache[batch%cachedBatchCount].Load(); cached != nil && cached.Batch == batch {
+		return cached
+	}
+	return nil
+}
+
+// ReadBatch returns an applied batch.
+func (batches *Batches) ReadBatch(batch uint64) (*Batch, error) {
+	if cached, err := batches.findCached(batch), batches.CheckRetained(batch); cached != nil || err != nil {
+		return cached, err
+	}
+	outcome, err := batches.ReadOutcome(batch)
+	if err != nil || outcome.Link.EntryCount == 0 {
+		return newBatch(outcome, nil), err
+	}
+	deliveries, err := batches.readDeliveries(batch)
+	if err != nil {
+		return nil, err
+	}
+	loaded := newBatch(outcome, deliveries)
+	batches.cache[batch%cachedBatchCount].Store(loaded)
+	return loaded, nil
+}
+
+func (batches *Batches) readDeliveries(batch uint64) ([]entry.Delivery, error) {
+	previous, err := batches.ReadOutcome(batch - 1)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := batches.ReadBody(batch)
+	if err != nil {
+		return nil, err
+	}
+	var body erasure.Body
+	if err := codec.Decode(encoded, &body); err != nil {
+		return nil, err
+	}
+	runs, err := entry.ParseRuns(body.Content)
+	return stream.SelectDeliveries(previous.Cursors, runs), err
+}
+
+// Close closes the files.
+func (batches *Batches) Close() error { return batches.log.Close() }

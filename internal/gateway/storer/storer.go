@@ -1,0 +1,164 @@
+// Package storer keeps and signs for the member's shard of each batch, and serves shards, batches and states to readers.
+package storer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"laketon.example/laketon/internal/gateway/chain"
+	"laketon.example/laketon/internal/gateway/core"
+	"laketon.example/laketon/internal/gateway/fetch"
+	"laketon.example/laketon/internal/gateway/peer"
+	"laketon.example/laketon/internal/gateway/stream"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
+)
+
+const (
+	// bulkUploadShare is the part of the uplink for peers that catch up or repeat requests.
+	bulkUploadShare = 0.25
+	// bulkChunkSize is the number of bytes that a request reserves at a time.
+	bulkChunkSize = 1 << 20
+)
+
+// readerState limits what one peer downloads.
+type readerState struct {
+	// lastShardBatch is the highest batch whose shard the peer has received.
+	lastShardBatch atomic.Uint64
+	// bulkSlot admits one bulk request at a time, so peers share bulkRate equally.
+	bulkSlot *semaphore.Weighted
+}
+
+type storer struct {
+	*core.Services
+	fetcher  *fetch.Fetcher
+	bulkRate *rate.Limiter
+	// readers maps a member to its *readerState.
+	readers sync.Map
+}
+
+// RegisterHandlers serves the routes of a storer. Each stored shard starts a prefetch in fetcher.
+func RegisterHandlers(services *core.Services, fetcher *fetch.Fetcher) {
+	storer := &storer{Services: services, fetcher: fetcher, bulkRate: rate.NewLimiter(min(rate.Inf, rate.Limit(bulkUploadShare*services.UploadBytesPerSecond)), bulkChunkSize)}
+	services.Peers.SetHandler(peer.PutShard, storer.handleShard)
+	services.Peers.SetHandler(peer.GetShard, storer.serveShard)
+	services.Peers.SetHandler(peer.GetBatch, storer.serveBatch)
+	services.Peers.SetHandler(peer.GetState, storer.serveState)
+}
+
+func (storer *storer) handleShard(ctx context.Context, request *peer.Request) ([]byte, error) {
+	batch, err := storer.Chain.WaitForOpenBatch(ctx, request.Batch)
+	if err != nil {
+		return nil, err
+	} else if request.Sender != batch.Header.Leader {
+		return nil, fmt.Errorf("sender=%d, expected %d, the leader of batch %d", request.Sender, batch.Header.Leader, batch.Number)
+	}
+	signature, err := storer.storeShard(ctx, batch, request)
+	if err != nil {
+		storer.ReportFailure(core.OperationStore, fmt.Errorf("batch=%d leader=%d: %w", batch.Number, request.Sender, err))
+	}
+	return signature, err
+}
+
+// storeShard returns the storage signature, which states that the shard is synced and that the descriptor has this gateway's synced state.
+func (storer *storer) storeShard(ctx context.Context, batch *chain.Batch, request *peer.Request) ([]byte, error) {
+	encoded, err := request.ReadBody(batch.GetMaxShardMessageSize())
+	if err != nil {
+		return nil, err
+	}
+	described, err := batch.DecodeShard(encoded, storer.Member)
+	if err != nil {
+		return nil, err
+	}
+	descriptor := new(described.Descriptor)
+	if state, err := storer.WaitForState(ctx, batch); err != nil {
+		return nil, err
+	} else if !state.MatchesDescriptor(descriptor) {
+		return nil, fmt.Errorf("descriptor has streamHash=%s cursorsHash=%s, expected %s and %s", descriptor.StreamHash, descriptor.CursorsHash, state.StreamHash, state.Cursors.ComputeHash())
+	}
+	if err := storer.Shards.SaveShard(batch.Number, encoded); err != nil {
+		return nil, err
+	}
+	storer.fetcher.StartPrefetch(batch, descriptor)
+	return storer.Chain.Node.SignForGateway(ctx, protocol.GatewayStorage, batch.Number, descriptor.ComputeDigest())
+}
+
+// serveShard waits for the shard of an open batch, because a reader asks as soon as it has its own.
+func (storer *storer) serveShard(ctx context.Context, request *peer.Request) ([]byte, error) {
+	parameters := storer.Chain.Node.GetTrustStore().GetLatestVerifier().MemberSet.Parameters
+	var maxWait time.Duration
+	if request.Batch+uint64(parameters.SealLag) > storer.Chain.GetLatestNumber() {
+		maxWait = time.Duration(parameters.SealLag) * parameters.GetPeriod()
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	shard := storer.Shards.WaitForShard(waitCtx, request.Batch)
+	if shard == nil {
+		return nil, fmt.Errorf("no shard of batch=%d is stored", request.Batch)
+	}
+	lastShardBatch := &storer.getReader(request.Sender).lastShardBatch
+	if last := lastShardBatch.Load(); request.Batch > last && lastShardBatch.CompareAndSwap(last, request.Batch) {
+		return shard, nil
+	}
+	return storer.serveBulk(ctx, request.Sender, func() ([]byte, error) { return shard, nil })
+}
+
+func (storer *storer) getReader(member protocol.MemberID) *readerState {
+	state, _ := storer.readers.LoadOrStore(member, &readerState{bulkSlot: semaphore.NewWeighted(1)})
+	return state.(*readerState)
+}
+
+// serveBulk returns the result of readAnswer once bulkRate allows its size.
+func (storer *storer) serveBulk(ctx context.Context, member protocol.MemberID, readAnswer func() ([]byte, error)) ([]byte, error) {
+	slot := storer.getReader(member).bulkSlot
+	if err := slot.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer slot.Release(1)
+	answer, err := readAnswer()
+	for size := len(answer); size > 0 && err == nil; size -= bulkChunkSize {
+		err = storer.bulkRate.WaitN(ctx, min(size, bulkChunkSize))
+	}
+	return answer, err
+}
+
+// checkStored returns nil if the batches from first to last are applied and retained.
+func (storer *storer) checkStored(first, last uint64) error {
+	if firstBatch := storer.Batches.GetFirstBatch(); first < firstBatch {
+		return &peer.PrunedError{FirstBatch: firstBatch}
+	} else if appliedBatch := storer.Batches.GetAppliedBatch(); last > appliedBatch {
+		return fmt.Errorf("batch=%d, expected at most appliedBatch=%d", last, appliedBatch)
+	}
+	return nil
+}
+
+func (storer *storer) serveBatch(ctx context.Context, request *peer.Request) ([]byte, error) {
+	if err := storer.checkStored(request.Batch, request.Batch); err != nil {
+		return nil, err
+	}
+	return storer.serveBulk(ctx, request.Sender, func() ([]byte, error) { return storer.Batches.ReadBody(request.Batch) })
+}
+
+func (storer *storer) serveState(ctx context.Context, request *peer.Request) ([]byte, error) {
+	stateBatch := chain.ComputeStateBatch(request.Batch, storer.Chain.FindVerifier(request.Batch).MemberSet.Parameters)
+	if err := storer.checkStored(stateBatch+1, request.Batch); err != nil {
+		return nil, err
+	}
+	return storer.serveBulk(ctx, request.Sender, func() ([]byte, error) {
+		outcome, outcomeErr := storer.Batches.ReadOutcome(request.Batch)
+		state, stateErr := storer.ReadState(stateBatch)
+		if err := errors.Join(outcomeErr, stateErr); err != nil {
+			return nil, err
+		} else if outcome.Descriptor == nil {
+			return nil, fmt.Errorf("batch=%d is void", request.Batch)
+		}
+		return codec.Encode(&stream.SealedState{Descriptor: *outcome.Descriptor, State: *state}), nil
+	})
+}
