@@ -23,6 +23,7 @@ require golang.zx2c4.com/wireguard v0.0.0-20261024220952-b3bc704ef0ee
 
 require (
 	filippo.io/age v1.4.0
+	github.com/go-json-experiment/json v1.27.2
 	github.com/google/btree v1.1.3
 	github.com/klauspost/reedsolomon v1.14.2
 	github.com/miekg/pkcs11 v1.1.2

@@ -4,11 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/gateway/core"
@@ -57,14 +58,8 @@ var errBodyTooLarge = api.NewProblem(document.ProblemRequestTooLarge, "the body 
 
 // parseEntries decodes and validates body, and gives each entry a random salt. Its error is a problem.
 func parseEntries(body io.Reader) (posted document.EntriesRequest, entries []entry.Entry, err error) {
-	decoder := json.NewDecoder(body)
-	decoder.DisallowUnknownFields()
-	if err = decoder.Decode(&posted); err == nil {
-		if _, trailingErr := decoder.Token(); !errors.Is(trailingErr, io.EOF) {
-			err = cmp.Or(trailingErr, errors.New("more follows the JSON object"))
-		}
-	}
-	switch {
+	// Unlike encoding/json, this refuses a repeated name, which would silently drop entries.
+	switch err := json.UnmarshalRead(body, &posted, json.RejectUnknownMembers(true)); {
 	case errors.As(err, new(*http.MaxBytesError)):
 		return posted, nil, errBodyTooLarge
 	case err != nil:

@@ -1,0 +1,116 @@
+package queue_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/queue"
+)
+
+func openQueue(t *testing.T, options queue.Options) *queue.Queue {
+	opened, err := queue.Open(options)
+	require.NoError(t, err)
+	go opened.RunWriter(t.Context())
+	t.Cleanup(func() { require.NoError(t, opened.Close()) })
+	return opened
+}
+
+func newEntry(key, data string) entry.Entry {
+	return entry.New([entry.SaltSize]byte{}, key, []byte(data))
+}
+
+func TestQueueMatchesModelAcrossRestartsAndEvictions(t *testing.T) {
+	options := queue.Options{Directory: t.TempDir(), Member: 1, MaxKeyCount: 8, SegmentSize: 200}
+	random, opened := rand.New(rand.NewPCG(1, 2)), openQueue(t, options)
+	var posted []entry.Entry
+	var positions []queue.Position
+	for batch := uint64(1); batch < 100; batch++ {
+		for range random.IntN(4) {
+			posted = append(posted, newEntry(fmt.Sprint(len(posted)), "data"))
+			_, err := opened.AddEntries(t.Context(), posted[max(0, len(posted)-3):], nil)
+			require.NoError(t, err)
+		}
+		deliveries := []entry.Delivery{{Member: 2, Entry: newEntry(fmt.Sprint(len(positions)), "other firm")}}
+		for range min(random.IntN(5), len(posted)-len(positions)) {
+			deliveries = append(deliveries, entry.Delivery{Member: 1, Sequence: uint64(len(positions)), Entry: posted[len(positions)]})
+			positions = append(positions, queue.Position{Batch: batch, Index: uint32(len(deliveries) - 1)})
+		}
+		for range 1 + random.IntN(2) {
+			require.NoError(t, opened.ApplyBatch(batch, deliveries))
+			if random.IntN(3) == 0 {
+				opened = openQueue(t, options)
+			}
+		}
+		snapshot, expectedFloor := opened.GetSnapshot(), uint64(1)
+		require.Equal(t, uint64(len(positions)), snapshot.Cursor)
+		require.Equal(t, slices.Concat(posted[len(positions):]...), slices.Concat(snapshot.Pending...), "batch=%d", batch)
+		require.Len(t, slices.Concat(snapshot.Pending...), snapshot.PendingSize)
+		for sequence, expected := range positions {
+			if sequence < len(positions)-options.MaxKeyCount {
+				expectedFloor, expected = expected.Batch+1, queue.Position{}
+			}
+			actual, isKnown := opened.FindKey(fmt.Sprint(sequence))
+			require.Equal(t, expected, actual)
+			require.Equal(t, expected.Batch > 0, isKnown)
+		}
+		require.Equal(t, expectedFloor, snapshot.KeyFloorBatch)
+	}
+	segments, err := filepath.Glob(filepath.Join(options.Directory, "*", "*"))
+	require.NoError(t, err)
+	require.Less(t, len(segments), 10)
+}
+
+func TestRefusedRequestQueuesNothing(t *testing.T) {
+	first, second := newEntry("a", "1"), newEntry("b", "1")
+	opened := openQueue(t, queue.Options{Directory: t.TempDir(), MaxPendingSize: 2 * len(first)})
+	_, err := opened.AddEntries(t.Context(), []entry.Entry{first}, nil)
+	require.NoError(t, err)
+	for _, test := range []struct {
+		last              entry.Entry
+		firstAttemptBatch uint64
+		expected          error
+	}{
+		{newEntry("a", "2"), 1, queue.ErrKeyConflict},
+		{newEntry("b", "2"), 1, queue.ErrKeyConflict},
+		{newEntry("c", "1"), 1, queue.ErrFull},
+		{first, 0, queue.ErrKeyExpired},
+		{second, 1, nil},
+	} {
+		require.Equal(t, []entry.Entry{first}, opened.GetSnapshot().Pending)
+		_, err := opened.AddEntries(t.Context(), []entry.Entry{second, test.last}, &test.firstAttemptBatch)
+		require.ErrorIs(t, err, test.expected)
+	}
+	require.Equal(t, []entry.Entry{first, second}, opened.GetSnapshot().Pending)
+}
+
+func TestConcurrentRepeatsQueueEachKeyOnce(t *testing.T) {
+	opened := openQueue(t, queue.Options{Directory: t.TempDir()})
+	var callers sync.WaitGroup
+	for index := range 200 {
+		callers.Go(func() {
+			_, err := opened.AddEntries(t.Context(), []entry.Entry{newEntry(fmt.Sprint(index/4), "data")}, nil)
+			assert.NoError(t, err)
+		})
+	}
+	callers.Wait()
+	require.Len(t, opened.GetSnapshot().Pending, 50)
+}
+
+func TestOldDiskRemovesKeysDeliveredInAnotherOrder(t *testing.T) {
+	options, entries := queue.Options{Directory: t.TempDir()}, []entry.Entry{newEntry("a", ""), newEntry("b", ""), newEntry("c", "")}
+	opened := openQueue(t, options)
+	_, err := opened.AddEntries(t.Context(), entries, nil)
+	require.NoError(t, err)
+	require.NoError(t, opened.ApplyBatch(1, []entry.Delivery{{Entry: newEntry("new", "")}, {Sequence: 1, Entry: entries[1]}}))
+	for _, actual := range []*queue.Queue{opened, openQueue(t, options)} {
+		require.Equal(t, []entry.Entry{entries[0], entries[2]}, actual.GetSnapshot().Pending)
+	}
+}

@@ -1,0 +1,60 @@
+package stream_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/stream"
+)
+
+const entrySize = 100
+
+func buildEntries(count int) []entry.Entry {
+	return slices.Repeat([]entry.Entry{entry.New([entry.SaltSize]byte{}, "k", make([]byte, entrySize-21))}, count)
+}
+
+func TestRunDeliversOnlyFromCursor(t *testing.T) {
+	for firstSequence, expected := range map[uint64][]uint64{0: nil, 2: nil, 3: {5}, 5: {5, 6, 7}, 6: nil, math.MaxUint64: nil} {
+		var actual []uint64
+		for _, delivery := range stream.SelectDeliveries(entry.Cursors{{Member: 1, NextSequence: 5}}, []*entry.Run{entry.NewRun(1, firstSequence, buildEntries(3))}) {
+			actual = append(actual, delivery.Sequence)
+		}
+		require.Equal(t, expected, actual, "firstSequence=%d", firstSequence)
+	}
+}
+
+func TestLeaderIncludesSmallestRunsUpToCapacity(t *testing.T) {
+	large, small, medium := entry.NewRun(0, 0, buildEntries(3)), entry.NewRun(1, 0, buildEntries(1)), entry.NewRun(2, 0, buildEntries(2))
+	runs, capacity := []*entry.Run{large, small, medium}, len(small.Encoded)+len(medium.Encoded)
+	require.Equal(t, []*entry.Run{small, medium}, stream.SelectRuns(runs, capacity))
+	require.Equal(t, []*entry.Run{small}, stream.SelectRuns(runs, capacity-1))
+}
+
+func TestSendWindowPipelinesAndRepeatsAfterFailures(t *testing.T) {
+	var window stream.SendWindow
+	for index, step := range []struct {
+		reason                     string
+		cursor, queueEnd           uint64
+		expectedStart, expectedEnd uint64
+		reply                      stream.Reply
+	}{
+		{"first run", 0, 2, 0, 2, stream.ReplyAccepted},
+		{"after an undecided run", 0, 4, 2, 4, stream.ReplyAccepted},
+		{"after a success", 2, 6, 4, 6, stream.ReplyAccepted},
+		{"after an omitted run", 2, 8, 2, 8, stream.ReplyAccepted},
+		{"overlapping after a failure", 2, 9, 2, 9, stream.ReplyAccepted},
+		{"backlog exceeds the limit", 8, 40, 9, 17, stream.ReplyRefused},
+		{"halved limit", 9, 40, 9, 13, stream.ReplyUnreachable},
+		{"unchanged limit", 9, 40, 9, 13, stream.ReplyAccepted},
+		{"doubled limit", 9, 40, 13, 21, stream.ReplyAccepted},
+	} {
+		batch := uint64(index + 10)
+		start, entries := window.SelectEntries(batch, batch-2, step.cursor, buildEntries(int(step.queueEnd-step.cursor)), entry.RunOverhead+8*entrySize)
+		require.Equal(t, []uint64{step.expectedStart, step.expectedEnd}, []uint64{start, start + uint64(len(entries))}, step.reason)
+		window.RecordReply(batch, step.reply)
+	}
+}
