@@ -60,7 +60,10 @@ func (app *application) settleEntries(ctx context.Context) error {
 		options.FromBatch = slices.Min(slices.Collect(maps.Keys(app.ledger.open)))
 	}
 	err := app.client.Watch(ctx, options, func(event client.Event) error {
-		if err := app.handleSeal(event.Seal); err != nil || event.Certificate == nil || event.Certificate.Leader != app.member {
+		if err := app.handleSeal(event.Seal); err != nil {
+			return err
+		}
+		if err := app.handleSeal(event.EarlySeal); err != nil || event.Certificate == nil || event.Certificate.Leader != app.member {
 			return err
 		}
 		return app.leadBatch(ctx, event.Certificate)

@@ -61,6 +61,10 @@ func (report *Report) WriteText(output io.Writer, listBatches BatchLister) (err 
 	}
 	printFact(report.getAuthenticator(report.FirstBatch), "parameters         period_ms %d, max_time_error_ms %d, epoch_length %d, seal_lag %d at batch %d",
 		report.Parameters.PeriodMillis, report.Parameters.MaxTimeErrorMillis, report.Parameters.EpochLength, report.Parameters.SealLag, report.FirstBatch)
+	if parameters := report.Parameters; parameters.Format != protocol.FormatV1 {
+		printFact(report.getAuthenticator(report.FirstBatch), "format             version %s, max_round_trip_ms %d, round_lead_ms %d, max_batch_mib %d at batch %d",
+			parameters.Format, parameters.MaxRoundTripMillis, parameters.RoundLeadMillis, parameters.MaxBatchMiB, report.FirstBatch)
+	}
 	printLine("authenticated by   %s", report.describeTrust())
 	printLine("signatures checked %d", report.VerifiedSignatureCount)
 	printFact(report.LatestHeaderAuthenticatedBy, "latest header      %s of batch %d", report.LatestHeaderHash, report.LatestBatch)

@@ -93,6 +93,8 @@ type reportBuilder struct {
 	convictions *convictionTracker
 	// recentTimes holds the times of the last headers, indexed by batch modulo its length.
 	recentTimes [protocol.MaxSealLag]int64
+	// lastFinalBatch is the last batch whose outcome is counted.
+	lastFinalBatch uint64
 	// visitHeader, if not nil, receives each header of the bundle's certificates.
 	visitHeader func(*protocol.Header)
 
@@ -135,8 +137,11 @@ func (builder *reportBuilder) addHeader(verifier *protocol.Verifier, header *pro
 	}
 	builder.convictions.addHeader(verifier.MemberSet, header)
 	report.LatestBatch, report.LatestHeaderHash = header.Batch, headerHash
-	if batch, exists := verifier.FindRecordedBatch(header); exists && report.containsBatch(batch) {
-		builder.addSeal(batch, header)
+	if batch, exists := verifier.FindRecordedBatch(header); exists {
+		builder.addSeal(batch, header.SealDigest, header)
+	}
+	if header.ParentSeal != nil {
+		builder.addSeal(header.Batch-1, header.ParentSeal, header)
 	}
 	builder.recentTimes[header.Batch%protocol.MaxSealLag] = header.TimeUnixMillis
 	if !report.containsBatch(header.Batch) {
@@ -164,10 +169,14 @@ func (builder *reportBuilder) addHeader(verifier *protocol.Verifier, header *pro
 	}
 }
 
-// addSeal adds the outcome of batch, which header records.
-func (builder *reportBuilder) addSeal(batch uint64, header *protocol.Header) {
+// addSeal adds the outcome of batch, which header records, unless an earlier header has. digest is nil for a void batch.
+func (builder *reportBuilder) addSeal(batch uint64, digest *protocol.Hash, header *protocol.Header) {
 	report, status := builder.report, document.SealVoid
-	if header.SealDigest != nil {
+	if !report.containsBatch(batch) || batch <= builder.lastFinalBatch {
+		return
+	}
+	builder.lastFinalBatch = batch
+	if digest != nil {
 		status = document.SealSealed
 		delayMillis := header.TimeUnixMillis - builder.recentTimes[batch%protocol.MaxSealLag]
 		if report.LongestSealDelay == nil || delayMillis > report.LongestSealDelay.DelayMillis {
@@ -177,7 +186,7 @@ func (builder *reportBuilder) addSeal(batch uint64, header *protocol.Header) {
 	report.SealCounts[status]++
 	for _, entry := range builder.unsealed {
 		if entry.Batch == batch {
-			entry.SealStatus, entry.SealDigest = status, header.SealDigest
+			entry.SealStatus, entry.SealDigest = status, digest
 			entry.SealBatch, entry.SealTime = header.Batch, document.FormatTime(header.TimeUnixMillis)
 		}
 	}

@@ -301,9 +301,11 @@ func (a *auditor) checkCertificate(certificate *protocol.LeaderCertificate, head
 	}
 	// The report indexes the member set by these, possibly before the signature is checked.
 	leader := verifier.MemberSet.FindMember(header.Leader)
-	if leader == nil || header.Convicted.GetSize() != verifier.GetMemberCount() || header.Excluded.GetSize() != verifier.GetMemberCount() {
-		return nil, fmt.Errorf("leader=%d or the bitmap sizes %d and %d do not fit member set %d",
-			header.Leader, header.Convicted.GetSize(), header.Excluded.GetSize(), verifier.MemberSet.Number)
+	if leader == nil {
+		return nil, fmt.Errorf("leader=%d is not in member set %d", header.Leader, verifier.MemberSet.Number)
+	}
+	if err := verifier.CheckHeaderLayout(header); err != nil {
+		return nil, err
 	}
 	if err := a.checkInstant(header); err != nil {
 		return nil, err
@@ -334,6 +336,8 @@ func (a *auditor) checkLink(header *protocol.Header) error {
 		return fmt.Errorf("batch %d or %d is changed: parentHash=%s, expected %s", parent.Batch, header.Batch, header.ParentHash, a.previousHash)
 	case header.ParentRound != parent.Round || header.TimeUnixMillis <= parent.TimeUnixMillis:
 		return fmt.Errorf("parentRound=%d time=%d, expected %d and more than %d", header.ParentRound, header.TimeUnixMillis, parent.Round, parent.TimeUnixMillis)
+	case !header.RepeatsParentSeal(parent):
+		return fmt.Errorf("seal_digest=%v, expected %s, the parent_seal of batch %d", header.SealDigest, parent.ParentSeal, parent.Batch)
 	}
 	return nil
 }

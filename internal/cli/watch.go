@@ -44,10 +44,14 @@ A node that reports being stale is kept until another has a later batch. Such re
 				command.PrintErrf("%s: %s\n", command.CommandPath(), formatStreamStatus(status))
 			},
 		}
-		var batchCount uint64
+		var batchCount, lastSealedBatch uint64
 		err = nodeClient.Watch(command.Context(), options, func(event client.Event) error {
-			if *printsSeals && event.Seal != nil {
-				if err := output.PrintResult(event.Seal, "%s", event.Seal.FormatSummary()); err != nil {
+			for _, seal := range []*document.Seal{event.Seal, event.EarlySeal} {
+				if !*printsSeals || seal == nil || seal.Batch <= lastSealedBatch {
+					continue
+				}
+				lastSealedBatch = seal.Batch
+				if err := output.PrintResult(seal, "%s", seal.FormatSummary()); err != nil {
 					return err
 				}
 			}

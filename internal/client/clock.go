@@ -41,9 +41,9 @@ func (answer *TimeAnswer) computeMaxAge(now time.Time) time.Duration {
 	return max(now.Sub(answer.RequestedAt), now.Round(0).Sub(answer.RequestedAt.Round(0)))
 }
 
-// computeMaxTimeLatency returns how long a time request takes if no round fails and no node delays it: 1 s by default.
+// computeMaxTimeLatency returns how long a time request takes if no round fails and no node delays it: 1 s plus the lead by default.
 func computeMaxTimeLatency(parameters protocol.Parameters) time.Duration {
-	return parameters.GetPeriod() + max(parameters.GetPeriod()/2, 500*time.Millisecond)
+	return parameters.GetRoundLead() + parameters.GetPeriod() + max(parameters.GetPeriod()/2, 500*time.Millisecond)
 }
 
 // computeExcessLatency returns the part of the latency of answer beyond computeMaxTimeLatency.
@@ -135,7 +135,7 @@ func (client *Client) RefreshTime(ctx context.Context, onError func(error)) {
 
 // ConfirmCurrent tells a current certificate from a replayed one, which verifies
 // just as well. It returns false if the client has seen the batch that records
-// the certificate's seal, if that batch's slot has certainly begun, or if only
+// the certificate's seal, if that batch has certainly opened (its slot less the lead), or if only
 // delayed time answers suggest that it has not. Unless it holds a recent time
 // answer that decides this, it requests one, which takes about a period.
 func (client *Client) ConfirmCurrent(ctx context.Context, certificate *document.Certificate) (bool, error) {
@@ -157,9 +157,10 @@ func (client *Client) checkCurrent(certificate *document.Certificate) (isCurrent
 	}
 	parameters := client.getParameters()
 	recordingSlotUnixMillis, _ := client.trust.ComputeEarliestTime(&certificate.GetDecoded().Header, uint64(parameters.SealLag))
+	deadlineUnixMillis := recordingSlotUnixMillis - int64(parameters.RoundLeadMillis)
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
-	if client.seenBatch >= certificate.Batch+uint64(parameters.SealLag) || interval.Earliest.UnixMilli() >= recordingSlotUnixMillis {
+	if client.seenBatch >= certificate.Batch+uint64(parameters.SealLag) || interval.Earliest.UnixMilli() >= deadlineUnixMillis {
 		return false, true
 	}
 	// A node that holds an answer back lowers its Earliest by that delay.
@@ -168,6 +169,6 @@ func (client *Client) checkCurrent(certificate *document.Certificate) (isCurrent
 		answer = client.timelyTime
 	}
 	excess := answer.computeExcessLatency(parameters)
-	isCurrent = answer.ComputeInterval(now).Earliest.Add(excess).UnixMilli() < recordingSlotUnixMillis
+	isCurrent = answer.ComputeInterval(now).Earliest.Add(excess).UnixMilli() < deadlineUnixMillis
 	return isCurrent, isCurrent || excess == 0
 }

@@ -30,13 +30,16 @@ const (
 	maxRetryDelay = time.Second
 )
 
-// Event is one item of a watch. It is about one document, except that Seal accompanies Certificate.
+// Event is one item of a watch. It is about one document, except that Seal and EarlySeal accompany Certificate.
 type Event struct {
 	// Certificate is verified and extends the previous one.
 	Certificate *document.Certificate
 	// Seal is the final outcome of the earlier batch that Certificate records.
 	// It comes from that header, so a node cannot omit it.
 	Seal *document.Seal
+	// EarlySeal, if not nil, is the final seal of the batch directly before Certificate. Apply it
+	// after Seal. The next certificate's Seal repeats that outcome.
+	EarlySeal *document.Seal
 	// Leaderless is either final, and then precedes the event of the certificate
 	// that proves it, or one node's claim that a round has no quorum so far.
 	Leaderless *document.Round
@@ -193,7 +196,7 @@ func (state *watchState) deliverCertificate(ctx context.Context, nodeURL string,
 			return err
 		}
 	}
-	return state.deliverEvent(Event{Certificate: certificate, Seal: document.NewFinalSeal(certificate), ReceivedAt: receivedAt})
+	return state.deliverEvent(Event{Certificate: certificate, Seal: document.NewFinalSeal(certificate), EarlySeal: document.NewEarlySeal(certificate), ReceivedAt: receivedAt})
 }
 
 func checkChain(parent, child *document.Certificate) error {
@@ -205,6 +208,9 @@ func checkChain(parent, child *document.Certificate) error {
 	}
 	if child.TimeUnixMillis <= parent.TimeUnixMillis {
 		return fmt.Errorf("%w: batch=%d has time=%s, expected later than %s", ErrInconsistentHistory, child.Batch, child.Time, parent.Time)
+	}
+	if previous := &parent.GetDecoded().Header; !child.GetDecoded().Header.RepeatsParentSeal(previous) {
+		return fmt.Errorf("%w: batch=%d does not record digest=%s, which batch %d made final", ErrInconsistentHistory, child.Batch, previous.ParentSeal, parent.Batch)
 	}
 	return nil
 }

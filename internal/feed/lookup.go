@@ -153,8 +153,11 @@ func TranslateArchiveError(err error) error {
 	return err
 }
 
-// FindSeal returns the seal of batch, which is open until a later header records it.
+// FindSeal returns the seal of batch, which is open until a later header records it. It prefers the earliest such header.
 func (f *Feed) FindSeal(batch uint64) (*document.Seal, error) {
+	if seal := f.findEarlySeal(batch); seal != nil {
+		return seal, nil
+	}
 	sealLag := uint64(f.trust.GetLatestVerifier().MemberSet.Parameters.SealLag)
 	r, err := f.GetRecord(batch + sealLag)
 	isOpen := errors.Is(err, ErrNotCertified)
@@ -172,6 +175,22 @@ func (f *Feed) FindSeal(batch uint64) (*document.Seal, error) {
 		return document.NewOpenSeal(certificate, r.sealClaim.Load()), nil
 	}
 	return document.NewFinalSeal(certificate), nil
+}
+
+// findEarlySeal returns nil also if the next batch is unreadable, because the one after it repeats the seal.
+func (f *Feed) findEarlySeal(batch uint64) *document.Seal {
+	if !f.trust.GetLatestVerifier().MemberSet.Parameters.AllowsParentSeal() {
+		return nil
+	}
+	child, err := f.GetRecord(batch + 1)
+	if err != nil {
+		return nil
+	}
+	certificate, err := child.GetDocument()
+	if err != nil {
+		return nil
+	}
+	return document.NewEarlySeal(certificate)
 }
 
 // FindFrontier returns maxBatch, or the latest batch before it whose frontier the archive has, with that frontier.

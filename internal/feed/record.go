@@ -20,7 +20,7 @@ type Record struct {
 	GetDocument func() (*document.Certificate, error)
 	// GetJSON returns the document on one line, with its line end.
 	GetJSON func() ([]byte, error)
-	// GetEvents returns the events of the leaderless rounds and the seal that the certificate proves, then its own.
+	// GetEvents returns the events of the leaderless rounds and the seals that the certificate proves, then its own.
 	GetEvents            func() ([]byte, error)
 	GetEventsWithoutSeal func() ([]byte, error)
 	// sealClaim is the leader's signature of the batch's digest, once the node knows one.
@@ -58,6 +58,9 @@ func (r *Record) encodeEvents(includesSeal bool) ([]byte, error) {
 	if includesSeal {
 		if seal := document.NewFinalSeal(certificate); seal != nil {
 			events = sse.AppendEvent(events, document.EventSeal, document.Encode(seal))
+		}
+		if seal := document.NewEarlySeal(certificate); seal != nil {
+			events = sse.AppendEvent(events, document.EventEarlySeal, document.Encode(seal))
 		}
 	}
 	line, err := r.GetJSON()

@@ -8,7 +8,9 @@ import (
 type SealProof struct {
 	// IsFinal means that Certificate belongs to the batch SealLag later, whose
 	// header records the digest or void. Otherwise it belongs to the batch itself.
-	IsFinal     bool
+	IsFinal bool
+	// IsEarly, which needs IsFinal, means that Certificate instead belongs to the next batch, whose ParentSeal is the digest.
+	IsEarly     bool
 	Certificate LeaderCertificate
 	// Claim is the leader's signature, if one is known. A final proof has none.
 	Claim *SealClaim
@@ -17,7 +19,18 @@ type SealProof struct {
 // Transcode implements [codec.Value].
 func (proof *SealProof) Transcode(c *codec.Codec) {
 	KindSeal.TranscodePrefix(c)
-	c.Bool(&proof.IsFinal)
+	const openForm, recordedForm, earlyForm = 0, 1, 2
+	form := uint8(openForm)
+	if proof.IsEarly {
+		form = earlyForm
+	} else if proof.IsFinal {
+		form = recordedForm
+	}
+	if c.Uint8(&form); form > earlyForm {
+		c.Fail("sealForm=%d, expected 0 to %d", form, earlyForm)
+	} else if c.IsDecoding() {
+		proof.IsFinal, proof.IsEarly = form != openForm, form == earlyForm
+	}
 	proof.Certificate.Transcode(c)
 	if !proof.IsFinal {
 		codec.Optional(c, &proof.Claim)
@@ -31,4 +44,9 @@ func (v *Verifier) FindRecordedBatch(header *Header) (batch uint64, exists bool)
 		return header.Batch - sealLag, true
 	}
 	return 0, false
+}
+
+// RepeatsParentSeal reports whether h, the child of parent, records the digest that parent made final, if any.
+func (h *Header) RepeatsParentSeal(parent *Header) bool {
+	return parent.ParentSeal == nil || h.SealDigest != nil && *h.SealDigest == *parent.ParentSeal
 }

@@ -60,9 +60,10 @@ type storedSet struct {
 
 // SetSummary is what a trust store knows of a member set without building its verifier.
 type SetSummary struct {
-	MemberCount  int
-	NextMemberID MemberID
-	Parameters   Parameters
+	MemberCount   int
+	ChangeCounter uint32
+	NextMemberID  MemberID
+	Parameters    Parameters
 }
 
 // setChain holds consecutive member sets. It is only appended to, so a copy of the slice needs no lock.
@@ -72,7 +73,7 @@ func newSetChain(root *Verifier, start *Handover) setChain {
 	set := root.MemberSet
 	return setChain{{
 		hash: root.MemberSetHash, start: start, snapshot: newStoredMembers(set.Members), verifier: weak.Make(root), pinned: root,
-		summary: SetSummary{MemberCount: len(set.Members), NextMemberID: set.NextMemberID, Parameters: set.Parameters},
+		summary: SetSummary{MemberCount: len(set.Members), ChangeCounter: set.ChangeCounter, NextMemberID: set.NextMemberID, Parameters: set.Parameters},
 	}}
 }
 
@@ -82,7 +83,7 @@ func (chain setChain) appendSet(handover *Handover, verifier *Verifier) setChain
 	memberCount := previous.MemberCount + int(update.NextMemberID-previous.NextMemberID) - len(update.Removed)
 	set := &storedSet{
 		hash: handover.Certificate.Header.NextMemberSetHash, start: handover, updated: newStoredMembers(update.Updated), verifier: weak.Make(verifier),
-		summary: SetSummary{MemberCount: memberCount, NextMemberID: update.NextMemberID, Parameters: update.Parameters},
+		summary: SetSummary{MemberCount: memberCount, ChangeCounter: update.ChangeCounter, NextMemberID: update.NextMemberID, Parameters: update.Parameters},
 	}
 	if verifier != nil && !verifier.hasCurveScheme() {
 		set.pinned = verifier

@@ -149,7 +149,7 @@ func (v *Verifier) VerifyCertificate(certificate *LeaderCertificate) error {
 		_, err = v.VerifyTicket(header.Seed, header.Batch, TicketClaim{Member: header.Leader, Proof: header.TicketProof})
 	}
 	if err == nil {
-		err = v.checkHeaderLayout(header)
+		err = v.CheckHeaderLayout(header)
 	}
 	if err != nil {
 		return fmt.Errorf("verify certificate of batch %d: %w", header.Batch, err)
@@ -157,8 +157,8 @@ func (v *Verifier) VerifyCertificate(certificate *LeaderCertificate) error {
 	return nil
 }
 
-// checkHeaderLayout returns nil if header has the format, the bitmap sizes and only the fields that v's member set allows.
-func (v *Verifier) checkHeaderLayout(header *Header) error {
+// CheckHeaderLayout returns nil if header has the format, the bitmap sizes and only the fields that v's member set allows.
+func (v *Verifier) CheckHeaderLayout(header *Header) error {
 	switch parameters := v.MemberSet.Parameters; {
 	case header.Format != parameters.Format:
 		return fmt.Errorf("%w: header has version=%s, expected the member set's version %s", ErrMalformed, header.Format, parameters.Format)

@@ -6,7 +6,7 @@ import { concatBytes } from '@noble/hashes/utils.js';
 import { decodeCertificate, verifyCertificate } from '../src/protocol/certificate.js';
 import { encodeList, encodeString, encodeU32 } from '../src/protocol/encoding.js';
 import { verifyHandover } from '../src/protocol/handover.js';
-import { encodeParameters } from '../src/protocol/member-set.js';
+import { encodeParameters } from '../src/protocol/parameters.js';
 import { encodeMember } from '../src/protocol/member.js';
 import { decodeExactly } from '../src/protocol/reader.js';
 import { verifyReceipt } from '../src/protocol/receipt.js';

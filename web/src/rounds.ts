@@ -71,10 +71,11 @@ export class RoundTable {
       this.#addRound(certificate);
       this.onCertificate();
     });
-    source.addEventListener("seal", (event) => {
+    const handleSeal = (event: MessageEvent) => {
       const seal: Seal = JSON.parse(event.data);
       for (const round of this.#rounds) if ("batch" in round && round.batch === seal.batch) round.sealStatus = seal.status;
-    });
+    };
+    for (const name of ["seal", "early_seal"]) source.addEventListener(name, handleSeal);
     return source;
   }
 

@@ -26,11 +26,12 @@ import (
 // BuildGenesis returns the genesis document of network, with addresses that nothing listens on.
 func BuildGenesis(network *testnet.Network) *document.Genesis {
 	set := &network.Genesis.MemberSet
-	members := make([]*document.Member, len(set.Members))
+	members, sitesByName := make([]*document.Member, len(set.Members)), make(map[string]string)
 	for index, member := range set.Members {
+		sitesByName[member.Name] = member.Site
 		members[index] = document.NewMember(member.MemberRecord, network.Keys[index].SignAddress(fmt.Sprintf("member-%d.invalid:7000", index), 0))
 	}
-	return document.NewGenesis(network.Genesis.StartTimeUnixMillis, set.Parameters, members)
+	return document.NewGenesisWithSites(network.Genesis.StartTimeUnixMillis, set.Parameters, members, sitesByName)
 }
 
 // Token is the bearer token of every Node.

@@ -94,6 +94,7 @@ var eventTypes = map[string]document.Type{
 	"":                       document.TypeCertificate,
 	document.EventLeaderless: document.TypeRound,
 	document.EventSeal:       document.TypeSeal,
+	document.EventEarlySeal:  document.TypeSeal,
 	document.EventEvidence:   document.TypeEvidence,
 }
 

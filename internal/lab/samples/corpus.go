@@ -45,15 +45,16 @@ type corpusBuilder struct {
 }
 
 // BuildCorpus returns the valid documents, the directed cases and mutantCount
-// random mutants, each with the verdict of package document.
+// random mutants, each with the verdict of package document. h must come from BuildUpgradedHistory.
 func (h *History) BuildCorpus(points InvalidPoints, seed uint64, mutantCount int) []Case {
 	b := &corpusBuilder{History: h, points: points, random: rand.New(rand.NewPCG(seed, 0))}
 	documents := h.BuildDocuments()
+	maps.Copy(documents, h.BuildVersion2Documents())
 	names := listSortedKeys(documents)
 	for _, name := range names {
 		content := document.EncodeIndented(documents[name])
 		b.addCase(name, selectTrust(name), content)
-		if name != "genesis" {
+		if selectTrust(name) != TrustNone {
 			b.addCase(name+": without handovers", TrustGenesis, content)
 		}
 		b.addFileEncodings(name, content)
@@ -70,7 +71,7 @@ func (h *History) BuildCorpus(points InvalidPoints, seed uint64, mutantCount int
 
 func selectTrust(name string) TrustLevel {
 	switch name {
-	case "genesis":
+	case "genesis", "genesis-with-sites":
 		return TrustNone
 	case "handover", "handovers":
 		return TrustGenesis

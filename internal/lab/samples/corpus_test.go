@@ -15,8 +15,8 @@ func TestCorpusIsDeterministicAndHasExpectedVerdicts(t *testing.T) {
 	require.NoError(t, err)
 	var points InvalidPoints
 	require.NoError(t, json.Unmarshal(content, &points))
-	cases := BuildHistory(32).BuildCorpus(points, 1, 300)
-	require.Equal(t, cases, BuildHistory(32).BuildCorpus(points, 1, 300))
+	cases := BuildUpgradedHistory().BuildCorpus(points, 1, 300)
+	require.Equal(t, cases, BuildUpgradedHistory().BuildCorpus(points, 1, 300))
 
 	verdicts := map[string]bool{}
 	for _, entry := range cases {
@@ -29,6 +29,14 @@ func TestCorpusIsDeterministicAndHasExpectedVerdicts(t *testing.T) {
 	for name := range BuildHistory(32).BuildDocuments() {
 		assert.Equal(t, name != "seal-open", verdicts[name] && verdicts[name+": UTF-16BE"], name)
 	}
+	for name := range BuildUpgradedHistory().BuildVersion2Documents() {
+		assert.True(t, verdicts[name], name)
+	}
+	for name, isValid := range verdicts {
+		if strings.HasPrefix(name, "version 2") {
+			assert.Equal(t, strings.Contains(name, ": valid "), isValid, name)
+		}
+	}
 	for name, expected := range map[string]bool{
 		"certificate: 5 signers in member set 0":           true,
 		"certificate: 4 signers in member set 0":           false,
@@ -36,6 +44,7 @@ func TestCorpusIsDeterministicAndHasExpectedVerdicts(t *testing.T) {
 		"certificate: batch 27 with the year 10000":        false,
 		"seal: final in the year 10000":                    false,
 		"genesis: start time 2027-01-01 01:00 +01":         true,
+		"version 2 handover: valid site removal":           true,
 		"receipt: 8 nested trees":                          true,
 		"receipt: 9 nested trees":                          false,
 		"handover: four members remain":                    true,

@@ -22,11 +22,12 @@ func (b *corpusBuilder) addDirectedCases() {
 	b.addEvidenceCases()
 	b.addHandoverCases()
 	b.addGenesisCases()
+	b.addVersion2Cases()
 }
 
 // certifyEdited returns the header of batch after edit, signed by a quorum of its member set.
 func (b *corpusBuilder) certifyEdited(batch int, edit func(*protocol.Header)) *protocol.LeaderCertificate {
-	header, network := cloneValue(&b.Chain[batch-1].Header), b.Networks[min((batch-1)/8, 3)]
+	header, network := cloneValue(&b.Chain[batch-1].Header), b.Networks[min((batch-1)/8, len(b.Networks)-1)]
 	edit(header)
 	return network.CertifyHeader(header, network.ListQuorum()...)
 }

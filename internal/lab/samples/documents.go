@@ -70,7 +70,9 @@ func (h *History) renderEncoded(encoded []byte) any {
 		return h.renderCertified(&seal.Certificate, func(rendered *document.Certificate) any {
 			if !seal.IsFinal {
 				return document.NewOpenSeal(rendered, seal.Claim)
-			} else if final := document.NewFinalSeal(rendered); final != nil {
+			} else if early := document.NewEarlySeal(rendered); early != nil && seal.IsEarly {
+				return early
+			} else if final := document.NewFinalSeal(rendered); final != nil && !seal.IsEarly {
 				return final
 			}
 			return &document.Seal{Type: document.TypeSeal, Status: document.SealVoid, IsFinal: true, CertificateBatch: rendered.Batch, Encoded: encoded}

@@ -97,3 +97,28 @@ func TestReadFrozenRequests(t *testing.T) {
 	_, err = loadFrozenGenesis(t).GetVerifier(0).BuildNextSet(&change.Change, []*protocol.Rotation{rotation})
 	require.NoError(t, err)
 }
+
+func TestVerifyFrozenDocumentsOfVersion2(t *testing.T) {
+	const directory = "../version-2/"
+	history := BuildUpgradedHistory()
+	documents := history.BuildVersion2Documents()
+	documents["handovers"] = document.NewHandovers(history.Trust, 0)
+	documents["change"] = document.NewChange(history.Networks[3].BuildSuccession(listUpgradeEdits(history.Networks[3].Verifier.MemberSet.Parameters)[0]).Change)
+	for name, value := range documents {
+		addSample(t, directory+name+".json", func() []byte { return document.EncodeIndented(value) })
+	}
+	trust := loadFrozenGenesis(t)
+	_, err := document.Verify(trust, readSample(t, directory+"handovers.json"))
+	require.NoError(t, err)
+	for name := range documents {
+		switch content := readSample(t, directory+name+".json"); name {
+		case "genesis-with-sites":
+			_, _, err = config.LoadTrustStore(filepath.Join(frozenDirectory, directory, name+".json"))
+		case "change":
+			_, err = document.ParseChange(content)
+		default:
+			_, err = document.Verify(trust, content)
+		}
+		require.NoError(t, err, name)
+	}
+}

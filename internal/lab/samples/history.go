@@ -79,6 +79,9 @@ func addEvents(header *protocol.Header) {
 	if header.Batch > 2 {
 		header.SealDigest = ComputeSealDigest(header.Batch - 2)
 	}
+	if header.Format != protocol.FormatV1 && header.Batch%4 != 0 {
+		header.ParentSeal = ComputeSealDigest(header.Batch - 1)
+	}
 	switch header.Batch {
 	case RetriedBatch:
 		header.Round += 2

@@ -15,6 +15,8 @@ type Edit struct {
 	// The lists are in ascending order.
 	Leaving, Rotating, Reinstated []protocol.MemberID
 	Parameters                    *protocol.Parameters
+	// Sites needs Parameters of version 2.
+	Sites []protocol.SiteAssignment
 }
 
 // Succession is a valid request for a next member set, with that set's secret keys.
@@ -47,7 +49,7 @@ func (network *Network) BuildSuccession(edit Edit) *Succession {
 	}
 	change := &protocol.Change{
 		NetworkID: verifier.NetworkID, ChangeCounter: verifier.MemberSet.ChangeCounter, ExpiryUnixMillis: 2 * StartTimeUnixMillis,
-		Leaving: edit.Leaving, Reinstated: edit.Reinstated, Parameters: edit.Parameters,
+		Leaving: edit.Leaving, Reinstated: edit.Reinstated, Parameters: edit.Parameters, Sites: edit.Sites,
 	}
 	for index := range edit.JoinCount {
 		owner, keys := signer.NewOwnerKey(requireValue(signer.GenerateSeed(random))), generateKeys()

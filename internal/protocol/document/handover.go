@@ -41,6 +41,8 @@ type Handover struct {
 	Left        []protocol.MemberID `json:"left"`
 	Rotated     []protocol.MemberID `json:"rotated"`
 	Reinstated  []protocol.MemberID `json:"reinstated"`
+	// Sites lists the members whose site changes, and those that join with one.
+	Sites []protocol.SiteAssignment `json:"sites,omitempty"`
 	// Encoded is the canonical encoding of a protocol.Handover.
 	Encoded HexBytes `json:"encoded"`
 
@@ -69,11 +71,20 @@ func NewHandover(trust *protocol.TrustStore, handover *protocol.Handover) *Hando
 		certificate:        &handover.Certificate,
 		previousParameters: previous.Parameters,
 	}
+	// Only an approved change of version 2 can assign sites. Other handovers need no verifier, which is slow to build.
+	previousSet := new(protocol.MemberSet)
+	if update.Parameters.Format != protocol.FormatV1 && update.ChangeCounter != previous.ChangeCounter {
+		previousSet = trust.GetVerifier(update.Number - 1).MemberSet
+	}
 	for _, member := range update.Updated {
+		replaced := cmp.Or(previousSet.FindMember(member.ID), &protocol.Member{Site: member.Site})
 		if member.ID >= previous.NextMemberID {
-			result.Joined = append(result.Joined, member.ID)
-		} else {
+			result.Joined, replaced = append(result.Joined, member.ID), new(protocol.Member)
+		} else if replaced.MemberRecord != member.MemberRecord {
 			result.Rotated = append(result.Rotated, member.ID)
+		}
+		if replaced.Site != member.Site {
+			result.Sites = append(result.Sites, protocol.SiteAssignment{Member: member.ID, Site: member.Site})
 		}
 	}
 	return result
@@ -130,6 +141,9 @@ func (handover *Handover) FormatSummary() string {
 	for _, change := range handover.ListParameterChanges() {
 		summary += fmt.Sprintf(", %s from %d to %d", change.Name, change.OldValue, change.NewValue)
 	}
+	for _, assignment := range handover.Sites {
+		summary += fmt.Sprintf(", member %d at site %q", assignment.Member, assignment.Site)
+	}
 	return summary
 }
 
@@ -146,9 +160,13 @@ type ParameterChange struct {
 func (handover *Handover) ListParameterChanges() []ParameterChange {
 	previous, next := handover.previousParameters, handover.Parameters
 	return slices.DeleteFunc([]ParameterChange{
+		{handover.LastBatch, "version", uint32(previous.Format.GetVersion()), uint32(next.Format.GetVersion())},
 		{handover.LastBatch, "period_ms", previous.PeriodMillis, next.PeriodMillis},
 		{handover.LastBatch, "max_time_error_ms", previous.MaxTimeErrorMillis, next.MaxTimeErrorMillis},
 		{handover.LastBatch, "epoch_length", previous.EpochLength, next.EpochLength},
+		{handover.LastBatch, "max_round_trip_ms", previous.MaxRoundTripMillis, next.MaxRoundTripMillis},
+		{handover.LastBatch, "round_lead_ms", previous.RoundLeadMillis, next.RoundLeadMillis},
+		{handover.LastBatch, "max_batch_mib", previous.MaxBatchMiB, next.MaxBatchMiB},
 	}, func(change ParameterChange) bool { return change.OldValue == change.NewValue })
 }
 

@@ -14,8 +14,11 @@ const TypeSeal Type = "seal"
 // EventSeal is the name of the server-sent event whose data is a final [Seal].
 const EventSeal = "seal"
 
+// EventEarlySeal is like EventSeal for a result of [NewEarlySeal]. The same outcome follows as EventSeal one batch later.
+const EventEarlySeal = "early_seal"
+
 // PreferOmitSeals is a value of the Prefer header (RFC 7240) that removes the seal events from a
-// stream, and so half of its bytes. [NewFinalSeal] derives each from the certificate that follows it.
+// stream, and so half of its bytes. Each can be derived from the certificate that follows it.
 const PreferOmitSeals = "omit-seals"
 
 func init() { registerType(TypeSeal, VerifySeal) }
@@ -82,6 +85,19 @@ func NewFinalSeal(certificate *Certificate) *Seal {
 	return seal
 }
 
+// NewEarlySeal returns the final seal of the batch before that of certificate, or nil if its header has no parent_seal.
+func NewEarlySeal(certificate *Certificate) *Seal {
+	digest := certificate.decoded.Header.ParentSeal
+	if digest == nil {
+		return nil
+	}
+	return &Seal{
+		Type: TypeSeal, Batch: certificate.Batch - 1, Status: SealSealed, IsFinal: true, Digest: new(*digest), CertificateBatch: certificate.Batch,
+		Encoded:     codec.Encode(&protocol.SealProof{IsFinal: true, IsEarly: true, Certificate: *certificate.decoded}),
+		certificate: certificate,
+	}
+}
+
 // ParseSeal decodes data and verifies its certificate and signature. That a
 // batch is still open is only a node's claim.
 func ParseSeal(trust *protocol.TrustStore, data []byte) (*Seal, error) {
@@ -107,6 +123,12 @@ func deriveSeal(trust *protocol.TrustStore, encoded []byte) (*Seal, error) {
 	certificate, err := verifyLeaderCertificate(trust, &proof.Certificate)
 	if err != nil {
 		return nil, err
+	}
+	if proof.IsEarly {
+		if seal := NewEarlySeal(certificate); seal != nil {
+			return seal, nil
+		}
+		return nil, fmt.Errorf("%w: the header of batch=%d has no parent_seal", ErrNoProof, certificate.Batch)
 	}
 	if proof.IsFinal {
 		if seal := NewFinalSeal(certificate); seal != nil {

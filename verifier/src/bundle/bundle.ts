@@ -5,7 +5,7 @@ import type { Conclusion } from '../document/conclusion.js';
 import { type Certificate, checkHeader, decodeCertificate, verifyCertificate } from '../protocol/certificate.js';
 import { decodeEvidence, verifyEvidence } from '../protocol/evidence.js';
 import { readHandover, verifyHandover } from '../protocol/handover.js';
-import { buildGenesisHeader, type Header } from '../protocol/header.js';
+import { buildGenesisHeader, type Header, repeatsParentSeal } from '../protocol/header.js';
 import { isHandover } from '../protocol/history.js';
 import { decodeExactly, type Reader } from '../protocol/reader.js';
 import { getTrustedSet, type TrustedSet, type TrustStore } from '../protocol/trust-store.js';
@@ -24,6 +24,7 @@ function requireChild(header: Header, parent: Header | undefined, firstBatch: bi
   requireEqual('parent_hash', bytesToHex(header.parentHash), bytesToHex(parent.hash));
   requireEqual('parent_round', header.parentRound, parent.round);
   requireCondition(header.time > parent.time, `time=${header.time}, expected more than ${parent.time}`);
+  requireCondition(repeatsParentSeal(header, parent), `seal_digest differs from the parent_seal of batch ${parent.batch}`);
 }
 
 function requireDescendant(header: Header, ancestor: Header, path: MerklePath): void {

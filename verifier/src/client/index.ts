@@ -220,7 +220,7 @@ export class Client {
 
   /**
    * Tells a current certificate from a replayed one. It returns false if the client has seen the batch that records
-   * its seal, if that batch's slot has certainly begun, or if only delayed time answers suggest that it has not.
+   * its seal, if that batch has certainly opened (its slot less the lead), or if only delayed time answers suggest that it has not.
    * Without a recent time that decides this, it requests one.
    */
   async confirmCurrent(certificate: Certificate): Promise<boolean> {
@@ -258,8 +258,8 @@ export class Client {
 
   /** Returns undefined if a new time answer could show that certificate is current. */
   #checkCurrent(certificate: Certificate): boolean | undefined {
-    const { sealLag, periodMillis } = this.#pool.getParameters();
-    return this.#pool.seen.batch < certificate.batch + sealLag && this.#clock.isBefore(certificate.slot_start_unix_ms + sealLag * periodMillis, this.#computeTimeAgeLimit());
+    const { sealLag, periodMillis, roundLeadMillis } = this.#pool.getParameters();
+    return this.#pool.seen.batch < certificate.batch + sealLag && this.#clock.isBefore(certificate.slot_start_unix_ms + sealLag * periodMillis - roundLeadMillis, this.#computeTimeAgeLimit());
   }
 
   async #fetchBatch(node: NodeSession, batch: number): Promise<Verified<'certificate'>> {

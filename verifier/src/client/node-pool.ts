@@ -2,7 +2,7 @@ import { bytesToHex } from '@noble/hashes/utils.js';
 import { decodeText } from '../document/text.js';
 import { type Acceptance, lacksMemberSet, MAX_DOCUMENT_SIZE, type TrustStore, type Verdict, verifyDocument } from '../index.js';
 import type { Header } from '../protocol/header.js';
-import type { Parameters } from '../protocol/member-set.js';
+import type { Parameters } from '../protocol/parameters.js';
 import type { TrustedSet } from '../protocol/trust-store.js';
 import { type ExpectedShape, requireAnswerShape } from './answer-shape.js';
 import type { Documents } from './documents.js';
@@ -86,8 +86,8 @@ export class NodePool {
 
   /** Returns how long a time request takes if no round fails and no node delays it. */
   computeMaxTimeLatency(): number {
-    const { periodMillis } = this.getParameters();
-    return periodMillis + Math.max(periodMillis / 2, 500);
+    const { periodMillis, roundLeadMillis } = this.getParameters();
+    return roundLeadMillis + periodMillis + Math.max(periodMillis / 2, 500);
   }
 
   computeStallTimeout(): number {

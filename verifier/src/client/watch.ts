@@ -1,6 +1,6 @@
 import { bytesToHex, utf8ToBytes } from '@noble/hashes/utils.js';
 import { createParser } from 'eventsource-parser';
-import type { Header } from '../protocol/header.js';
+import { type Header, repeatsParentSeal } from '../protocol/header.js';
 import { areConsistent } from '../protocol/history.js';
 import { getTrustedSet, type TrustStore } from '../protocol/trust-store.js';
 import type { Certificate, Seal } from './documents.js';
@@ -29,6 +29,8 @@ export interface BatchEvent {
   readonly certificate: Certificate;
   /** The final seal of the earlier batch that certificate records. It comes from that header, so a node cannot omit it. */
   readonly seal: Seal | undefined;
+  /** The final seal of the batch directly before certificate, if its header has one. Apply it after seal. The next event's seal repeats that outcome. */
+  readonly earlySeal?: Seal;
   /** The number of leaderless rounds directly before the certificate's. */
   readonly leaderlessRoundCount: number;
 }
@@ -37,13 +39,19 @@ export const MIN_RETRY_DELAY_MILLIS = 50;
 const MAX_RETRY_DELAY_MILLIS = 1000;
 /** It admits an evidence event that names thousands of members. */
 const MAX_EVENT_SIZE = 64 * MAX_RESPONSE_SIZE;
-/** The document kind, the version and is_final, which the certificate follows. */
-const FINAL_SEAL_PREFIX = '040101';
+/** The document kind, the version and the form, which the certificate follows. */
+const [FINAL_SEAL_PREFIX, EARLY_SEAL_PREFIX] = ['040101', '040102'];
 
-function deriveSeal(store: TrustStore, { header, document }: Verified<'certificate'>): Seal | undefined {
-  const batch = document.batch - getTrustedSet(store, header.memberSetHash).parameters.sealLag;
-  const outcome = header.hasSeal ? { status: 'sealed' as const, digest: bytesToHex(header.sealDigest) } : { status: 'void' as const, digest: null };
-  return batch < 1 ? undefined : { type: 'seal', batch, ...outcome, final: true, certificate_batch: document.batch, encoded: FINAL_SEAL_PREFIX + document.encoded };
+function deriveSeals(store: TrustStore, { header, document }: Verified<'certificate'>): Pick<BatchEvent, 'seal' | 'earlySeal'> {
+  const buildSeal = (prefix: string, batch: number, digest: Uint8Array | null): Seal => {
+    const outcome = digest ? { status: 'sealed' as const, digest: bytesToHex(digest) } : { status: 'void' as const, digest: null };
+    return { type: 'seal', batch, ...outcome, final: true, certificate_batch: document.batch, encoded: prefix + document.encoded };
+  };
+  const dueBatch = document.batch - getTrustedSet(store, header.memberSetHash).parameters.sealLag;
+  return {
+    seal: dueBatch < 1 ? undefined : buildSeal(FINAL_SEAL_PREFIX, dueBatch, header.sealDigest),
+    ...(header.parentSeal && { earlySeal: buildSeal(EARLY_SEAL_PREFIX, document.batch - 1, header.parentSeal) }),
+  };
 }
 
 /** An unverified server-sent event. */
@@ -205,7 +213,7 @@ async function* readStream(pool: NodePool, node: RemoteNode, position: Position,
     const { header, document: certificate } = verified;
     const { parent, nextBatch = certificate.batch } = position;
     requireAnswer('batch', certificate.batch, nextBatch);
-    if (parent && !areConsistent(parent, header)) throw new InconsistentHistoryError(`batch ${header.batch} does not extend batch ${parent.batch}`);
+    if (parent && !(areConsistent(parent, header) && repeatsParentSeal(header, parent))) throw new InconsistentHistoryError(`batch ${header.batch} does not extend batch ${parent.batch}`);
     lagMillis = parent ? Math.max(0, lagMillis + session.waitedMillis - Number(header.time - parent.time)) : 0;
     [position.parent, position.nextBatch] = [header, nextBatch + 1];
     pool.recordSeenBatch(certificate.batch);
@@ -214,7 +222,7 @@ async function* readStream(pool: NodePool, node: RemoteNode, position: Position,
       outagePolls?.releaseResources();
       outagePolls = undefined;
     }
-    return { certificate, seal: deriveSeal(pool.store, verified), leaderlessRoundCount: Number(header.round - header.parentRound) - 1 };
+    return { certificate, ...deriveSeals(pool.store, verified), leaderlessRoundCount: Number(header.round - header.parentRound) - 1 };
   };
 
   try {

@@ -3,9 +3,10 @@ import { type AddressRecord, verifyAddressRecord } from '../protocol/address.js'
 import { computeQuorum } from '../protocol/member-set.js';
 import { type Member, type VerifiedMember } from '../protocol/member.js';
 import { createTrustStore, type TrustStore } from '../protocol/trust-store.js';
-import { quoteText, runInContext } from '../refusal.js';
+import { quoteText, requireCondition, requireRange, runInContext } from '../refusal.js';
 import type { Conclusion } from './conclusion.js';
 import { convertObject, convertText, type Fields } from './fields.js';
+import { readParameterFields } from './parameters.js';
 import { parseTime } from './time.js';
 
 interface Entry {
@@ -13,7 +14,9 @@ interface Entry {
   readonly addressRecord: AddressRecord;
 }
 
-function readEntry(fields: Fields): Entry {
+function readEntry(fields: Fields, version: number): Entry {
+  const site = version > 1 && fields.hasKey('site') ? fields.readText('site') : undefined;
+  requireCondition(site !== '', 'site is empty, expected no such key');
   return {
     member: {
       id: fields.readU32('id'),
@@ -25,6 +28,7 @@ function readEntry(fields: Fields): Entry {
       voteKey: fields.readHex('vote_key', 96),
       possession: fields.readHex('possession', 48),
       ownerSignature: fields.readHex('owner_signature', 64),
+      site: site ?? '',
     },
     addressRecord: fields.readObject('address_record', (record) => ({
       identityKey: record.readHex('identity_key', 32),
@@ -44,16 +48,13 @@ function verifyAddressRecords(entries: readonly Entry[], members: readonly Verif
 }
 
 export function verifyGenesisDocument(fields: Fields): Conclusion & { store: TrustStore } {
-  fields.requireValues({ type: 'genesis', version: 1 });
+  fields.requireValues({ type: 'genesis' });
+  requireRange('version', fields.readU32('version'), 1, 2);
   const networkId = fields.readHex('network_id', 32);
   const startTime = fields.readValue('start_time', (value) => parseTime(convertText(value)));
-  const parameters = fields.readObject('parameters', (values) => ({
-    periodMillis: values.readU32('period_ms'),
-    maxTimeErrorMillis: values.readU32('max_time_error_ms'),
-    epochLength: values.readU32('epoch_length'),
-    sealLag: values.readU32('seal_lag'),
-  }));
-  const entries = fields.readList('members', (value) => convertObject(value, readEntry));
+  const parameters = fields.readObject('parameters', readParameterFields);
+  fields.requireValues({ version: parameters.version });
+  const entries = fields.readList('members', (value) => convertObject(value, (entry) => readEntry(entry, parameters.version)));
   // Refuse an unknown key before the signatures, which take seconds in a large genesis.
   fields.requireEnd();
   const store = createTrustStore({ networkId, startTime, parameters, members: entries.map(({ member }) => member) });

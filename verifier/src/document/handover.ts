@@ -1,21 +1,19 @@
 import { verifyHandover } from '../protocol/handover.js';
-import type { Parameters } from '../protocol/member-set.js';
+import { deriveParameterFields } from '../protocol/parameters.js';
 import { getTrustedSet, type TrustedSet, type TrustStore } from '../protocol/trust-store.js';
 import type { Conclusion } from './conclusion.js';
 import { convertObject, convertU32, type Fields } from './fields.js';
+import { readParameterFields } from './parameters.js';
 import { formatTime } from './time.js';
-
-function deriveParameterFields({ periodMillis, maxTimeErrorMillis, epochLength, sealLag }: Parameters): Record<string, number> {
-  return { period_ms: periodMillis, max_time_error_ms: maxTimeErrorMillis, epoch_length: epochLength, seal_lag: sealLag };
-}
 
 export function verifyHandoverDocument(fields: Fields, previousStore: TrustStore): Conclusion & { store: TrustStore } {
   fields.requireValues({ type: 'handover' });
-  const { store, header, set, joined, left, rotated } = verifyHandover(previousStore, fields.readHex('encoded'));
+  const { store, header, set, joined, left, rotated, sites } = verifyHandover(previousStore, fields.readHex('encoded'));
   const parameters = deriveParameterFields(set.parameters);
   const changes = { joined, left, rotated, reinstated: set.reinstated };
   fields.requireValues({
     ...changes,
+    ...(sites.length > 0 && { sites }),
     member_set_number: set.number,
     member_set_hash: set.hash,
     member_count: set.members.length,
@@ -24,9 +22,10 @@ export function verifyHandoverDocument(fields: Fields, previousStore: TrustStore
     time: formatTime(header.time),
   });
   const details = Object.entries(changes).filter(([, ids]) => ids.length > 0).map(([change, ids]) => `; ${change}: ${ids.join(', ')}`);
-  for (const [name, oldValue] of Object.entries(deriveParameterFields(getTrustedSet(store, header.memberSetHash).parameters))) {
+  for (const [name, oldValue] of Object.entries(deriveParameterFields(getTrustedSet(store, header.memberSetHash).parameters, set.parameters.version))) {
     if (oldValue !== parameters[name]) details.push(`; ${name} from ${oldValue} to ${parameters[name]}`);
   }
+  details.push(...sites.map(({ member, site }) => `; member ${member} at site "${site}"`));
   return {
     store,
     headers: [header],
@@ -44,7 +43,8 @@ export function verifyUncoveredHandover(fields: Fields, store: TrustStore): Conc
   fields.readHex('encoded');
   fields.readU32('member_count');
   fields.readU64('last_batch');
-  fields.readObject('parameters', (nested) => Object.keys(deriveParameterFields(root.parameters)).map((key) => nested.readU32(key)));
+  fields.readObject('parameters', readParameterFields);
+  if (fields.hasKey('sites')) fields.readList('sites', (value) => convertObject(value, (nested) => [nested.readU32('member'), nested.readText('site')]));
   for (const key of ['joined', 'left', 'rotated', 'reinstated']) fields.readList(key, convertU32);
   return { store, summary: `The checkpoint file stands for the handover to member set ${number}.` };
 }

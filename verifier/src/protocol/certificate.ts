@@ -46,6 +46,11 @@ export function requireTerm(header: Header, { number, namedBy, retiredBy }: Pick
 /** Checks the rules about header that need no curve arithmetic, and returns its set and leader. */
 export function checkHeader(store: TrustStore, header: Header): { set: TrustedSet; leader: VerifiedMember } {
   const set = getTrustedSet(store, header.memberSetHash);
+  requireEqual('header version', header.version, set.parameters.version);
+  requireCondition(
+    !header.parentSeal || (header.batch > 1n && set.parameters.sealLag === 2),
+    `parent_seal with batch=${header.batch} seal_lag=${set.parameters.sealLag}, expected a batch above 1 and a seal lag of 2`,
+  );
   requireEqual('size of convicted', header.convicted.size, set.members.length);
   requireEqual('size of excluded', header.excluded.size, set.members.length);
   requireRange('time', header.time, MIN_TIME, MAX_TIME);

@@ -3,12 +3,14 @@ import { bytesToHex } from '@noble/hashes/utils.js';
 import { requireAscending, requireCondition, requireEqual } from '../refusal.js';
 import { type Certificate, readCertificate, verifyCertificate } from './certificate.js';
 import type { Header } from './header.js';
-import { encodeParameters, hashMemberSet, type MemberSet, readParameters, validateMemberSet } from './member-set.js';
-import { type Member, readMember, verifyMembers } from './member.js';
+import { hashMemberSet, type MemberSet, validateMemberSet } from './member-set.js';
+import { encodeMember, type Member, readMembers, verifyMembers } from './member.js';
+import { encodeParameters, readParameters, validateParameterChange } from './parameters.js';
 import { decodeExactly, MAX_MEMBER_COUNT, type Reader } from './reader.js';
 import { findTrustedSet, type TrustedSet, type TrustStore } from './trust-store.js';
 
 type SetUpdate = ReturnType<typeof readSetUpdate>;
+type SiteAssignment = { readonly member: number; readonly site: string };
 
 export interface VerifiedHandover {
   /** The store that has accepted the handover. */
@@ -18,24 +20,29 @@ export interface VerifiedHandover {
   readonly joined: readonly number[];
   readonly left: readonly number[];
   readonly rotated: readonly number[];
+  /** The members whose site changes, and those that join with one. */
+  readonly sites: readonly SiteAssignment[];
 }
 
 function readSetUpdate(reader: Reader) {
-  return {
+  const prefix = {
     number: reader.readU32(),
     changeCounter: reader.readU32(),
     nextMemberId: reader.readU32(),
     parameters: readParameters(reader),
+  };
+  return {
+    ...prefix,
     removed: reader.readList(MAX_MEMBER_COUNT, () => reader.readU32()),
-    updated: reader.readList(MAX_MEMBER_COUNT, () => readMember(reader)),
+    updated: readMembers(reader, prefix.parameters.version),
     reinstated: reader.readList(MAX_MEMBER_COUNT, () => reader.readU32()),
   };
 }
 
-/** Checks that update is a permitted change of oldSet, and returns the ids that join and rotate. */
-function validateUpdate(oldSet: MemberSet, update: SetUpdate): { joined: number[]; rotated: number[] } {
+/** Checks that update is a permitted change of oldSet, and returns its effects on the members. */
+function validateUpdate(oldSet: MemberSet, update: SetUpdate): Pick<VerifiedHandover, 'joined' | 'rotated' | 'sites'> {
   requireEqual('member set number', update.number, oldSet.number + 1);
-  requireEqual('seal_lag', update.parameters.sealLag, oldSet.parameters.sealLag);
+  validateParameterChange(oldSet.parameters, update.parameters);
   requireAscending('removed', update.removed);
   requireAscending('updated', update.updated.map(({ id }) => id));
   requireAscending('reinstated', update.reinstated);
@@ -46,8 +53,14 @@ function validateUpdate(oldSet: MemberSet, update: SetUpdate): { joined: number[
 
   const joined: number[] = [];
   const rotated: number[] = [];
-  for (const { id, name, ownerKey, keySequence } of update.updated) {
+  const sites: SiteAssignment[] = [];
+  for (const member of update.updated) {
+    const { id, name, site, ownerKey, keySequence } = member;
     const previous = remainingMembers.get(id);
+    if (site !== (previous?.site ?? '')) {
+      sites.push({ member: id, site });
+      if (previous && equalBytes(encodeMember(member), encodeMember(previous))) continue;
+    }
     if (previous) {
       requireCondition(name === previous.name && equalBytes(ownerKey, previous.ownerKey), `member ${id} changes its name or owner_key`);
       requireCondition(keySequence > previous.keySequence, `member ${id} has key_sequence=${keySequence}, expected more than ${previous.keySequence}`);
@@ -60,11 +73,11 @@ function validateUpdate(oldSet: MemberSet, update: SetUpdate): { joined: number[
   }
   requireEqual('next_member_id', update.nextMemberId, oldSet.nextMemberId + joined.length);
 
-  const isChange = joined.length + update.removed.length + update.reinstated.length > 0
+  const isChange = joined.length + update.removed.length + update.reinstated.length + sites.length > 0
     || !equalBytes(encodeParameters(update.parameters), encodeParameters(oldSet.parameters));
   requireEqual('change_counter', update.changeCounter, oldSet.changeCounter + Number(isChange));
   requireCondition(isChange || rotated.length > 0, 'the update changes nothing');
-  return { joined, rotated };
+  return { joined, rotated, sites };
 }
 
 function applyUpdate<M extends Member>(oldMembers: readonly M[], oldHash: Uint8Array, update: SetUpdate, updated: readonly M[]): MemberSet<M> {
@@ -88,13 +101,13 @@ export function verifyHandover(store: TrustStore, encoded: Uint8Array): Verified
     !oldSet.retiredBy || equalBytes(oldSet.retiredBy.hash, header.hash),
     `member set ${oldSet.number} was retired by another header, of batch ${oldSet.retiredBy?.batch}`,
   );
-  const { joined, rotated } = validateUpdate(oldSet, update);
+  const effects = validateUpdate(oldSet, update);
   const unverifiedSet = applyUpdate<Member>(oldSet.members, oldSet.hash, update, update.updated);
   validateMemberSet(unverifiedSet);
   const hash = hashMemberSet(unverifiedSet);
   requireEqual('hash of the new member set', bytesToHex(hash), bytesToHex(header.nextMemberSetHash));
 
-  const changes = { header, joined, left: update.removed, rotated };
+  const changes = { ...effects, header, left: update.removed };
   // A repeated handover keeps the known set, which a later handover may have retired.
   const knownSet = findTrustedSet(store, update.number);
   if (knownSet) return { ...changes, store, set: knownSet };

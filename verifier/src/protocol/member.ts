@@ -3,11 +3,12 @@ import { concatBytes, utf8ToBytes } from '@noble/hashes/utils.js';
 import { type BlsKey, decodeBlsKey, decodeBlsSignature, findInvalidClaim, POSSESSION_TAG } from '../crypto/bls.js';
 import { isValidEdwardsKey, verifyEd25519 } from '../crypto/edwards.js';
 import { quoteText, requireCondition, requireRange, runInContext } from '../refusal.js';
-import { buildMessage, encodeString, encodeU32 } from './encoding.js';
+import { buildMessage, encodeList, encodeString, encodeU32 } from './encoding.js';
 import { hasOnlyNameCharacters } from './name-characters.js';
-import type { Reader } from './reader.js';
+import { MAX_MEMBER_COUNT, type Reader } from './reader.js';
 
 const MAX_NAME_LENGTH = 128;
+const MAX_SITE_LENGTH = 32;
 
 export interface MemberRecord {
   readonly name: string;
@@ -22,6 +23,8 @@ export interface MemberRecord {
 
 export interface Member extends MemberRecord {
   readonly id: number;
+  /** A label that nearby members share, or empty. */
+  readonly site: string;
 }
 
 /** Only verifyMembers and a trusted checkpoint create this type, so votePoint always has a verified possession proof. */
@@ -40,7 +43,14 @@ export function readMember(reader: Reader): Member {
     voteKey: reader.readBytes(96),
     possession: reader.readBytes(48),
     ownerSignature: reader.readBytes(64),
+    site: '',
   };
+}
+
+/** Reads a list of members and, from version 2 on, the site of each. */
+export function readMembers(reader: Reader, version: number): Member[] {
+  const members = reader.readList(MAX_MEMBER_COUNT, () => readMember(reader));
+  return version === 1 ? members : members.map((member) => ({ ...member, site: String.fromCharCode(...reader.readString(MAX_SITE_LENGTH)) }));
 }
 
 function decodeName(encoded: Uint8Array): string {
@@ -65,6 +75,10 @@ function encodeUnsignedRecord(record: MemberRecord): Uint8Array {
 
 export function encodeMember(member: Member): Uint8Array {
   return concatBytes(encodeU32(member.id), encodeUnsignedRecord(member), member.ownerSignature);
+}
+
+export function encodeMembers(members: readonly Member[], version: number): Uint8Array {
+  return concatBytes(encodeList(members.map(encodeMember)), ...(version === 1 ? [] : members.map(({ site }) => encodeString(utf8ToBytes(site)))));
 }
 
 /** Verifies each member record, with the possession proofs in batches. */

@@ -2,7 +2,8 @@ import { bytesToHex, utf8ToBytes } from '@noble/hashes/utils.js';
 import { requireCondition, requireEqual } from '../refusal.js';
 import { computeDigest, encodeInteger64 } from './encoding.js';
 import type { Header } from './header.js';
-import { encodeMemberSet, hashMemberSet, type MemberSet, type Parameters, validateMemberSet } from './member-set.js';
+import { encodeMemberSet, hashMemberSet, type MemberSet, validateMemberSet } from './member-set.js';
+import type { Parameters } from './parameters.js';
 import { type Member, type VerifiedMember, verifyMembers } from './member.js';
 
 export interface TrustedSet extends MemberSet<VerifiedMember> {
