@@ -161,7 +161,7 @@ paths:
           content:
             text/event-stream:
               schema: {type: string}
-              x-events: {certificate: Certificate, leaderless: Round, seal: Seal, evidence: Evidence, status: StreamStatus}
+              x-events: {certificate: Certificate, leaderless: Round, seal: Seal, early_seal: Seal, evidence: Evidence, status: StreamStatus}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/time:
@@ -657,12 +657,17 @@ components:
 
     Parameters:
       type: object
+      description: Format version 1 has only the required keys, and version 2 has all.
       required: [period_ms, max_time_error_ms, epoch_length, seal_lag]
       properties:
         period_ms: {$ref: "#/components/schemas/Number"}
         max_time_error_ms: {$ref: "#/components/schemas/Number"}
         epoch_length: {$ref: "#/components/schemas/Number"}
         seal_lag: {$ref: "#/components/schemas/Number"}
+        version: {type: integer, enum: [2]}
+        max_round_trip_ms: {$ref: "#/components/schemas/Number"}
+        round_lead_ms: {$ref: "#/components/schemas/Number"}
+        max_batch_mib: {$ref: "#/components/schemas/Number"}
 
     AddressRecord:
       type: object
@@ -678,7 +683,7 @@ components:
       required: [type, version, network_id, start_time, parameters, members]
       properties:
         type: {type: string, enum: [genesis]}
-        version: {type: integer, enum: [1]}
+        version: {type: integer, enum: [1, 2]}
         network_id: {$ref: "#/components/schemas/Hash"}
         start_time: {$ref: "#/components/schemas/Time"}
         parameters: {$ref: "#/components/schemas/Parameters"}
@@ -698,7 +703,15 @@ components:
         vote_key: {$ref: "#/components/schemas/Hex"}
         possession: {$ref: "#/components/schemas/Hex"}
         owner_signature: {$ref: "#/components/schemas/Hex"}
+        site: {type: string}
         address_record: {$ref: "#/components/schemas/AddressRecord"}
+
+    SiteAssignment:
+      type: object
+      required: [member, site]
+      properties:
+        member: {$ref: "#/components/schemas/MemberID"}
+        site: {type: string}
 
     Handover:
       type: object
@@ -715,6 +728,7 @@ components:
         left: {$ref: "#/components/schemas/MemberIDs"}
         rotated: {$ref: "#/components/schemas/MemberIDs"}
         reinstated: {$ref: "#/components/schemas/MemberIDs"}
+        sites: {type: array, items: {$ref: "#/components/schemas/SiteAssignment"}}
         encoded: {$ref: "#/components/schemas/Hex"}
 
     Handovers:
@@ -766,7 +780,7 @@ components:
       required: [type, version, fingerprint, network_id, change_counter, expiry, joining, leaving, reinstated, parameters, approvals]
       properties:
         type: {type: string, enum: [change]}
-        version: {type: integer, enum: [1]}
+        version: {type: integer, enum: [1, 2]}
         fingerprint: {$ref: "#/components/schemas/Hash"}
         network_id: {$ref: "#/components/schemas/Hash"}
         change_counter: {$ref: "#/components/schemas/Number"}
@@ -774,6 +788,7 @@ components:
         joining: {type: array, items: {$ref: "#/components/schemas/Member"}}
         leaving: {$ref: "#/components/schemas/MemberIDs"}
         reinstated: {$ref: "#/components/schemas/MemberIDs"}
+        sites: {type: array, items: {$ref: "#/components/schemas/SiteAssignment"}}
         parameters: {type: object, nullable: true, allOf: [{$ref: "#/components/schemas/Parameters"}]}
         approvals: {type: array, items: {$ref: "#/components/schemas/Approval"}}
 

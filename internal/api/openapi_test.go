@@ -269,9 +269,14 @@ func (description *apiDescription) checkMembership(cluster *nodetest.Cluster) {
 
 // checkEvidence uses a server without a cluster, because honest nodes produce no proof.
 func (description *apiDescription) checkEvidence() {
-	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	network := testnet.New(4, 1, protocol.GetDefaultParameters().UpgradeFormat(protocol.DefaultMaxRoundTripMillis))
 	node := apitest.StartNode(description.t, network, api.Limits{})
-	node.PublishCertificates(network.BuildChain(4, apitest.FailRoundsBefore(network, 2, 1))...)
+	failRound := apitest.FailRoundsBefore(network, 2, 1)
+	node.PublishCertificates(network.BuildChain(4, func(header *protocol.Header) {
+		if failRound(header); header.Batch == 4 {
+			header.ParentSeal = &protocol.Hash{3}
+		}
+	})...)
 	commit := protocol.Statement{Type: protocol.TypeCommit, MemberSetHash: network.Verifier.MemberSetHash, Round: 1, HeaderHash: protocol.Hash{1}}
 	skip := protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: commit.MemberSetHash, Round: 1}
 	node.PublishEvidence(protocol.NewEvidence(network.SignStatement(commit, 2), network.SignStatement(skip, 2)), []protocol.MemberID{2})

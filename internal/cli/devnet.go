@@ -100,7 +100,7 @@ func (run *devnetRun) validateFlags() (protocol.Parameters, error) {
 	if run.duration < 0 {
 		return protocol.Parameters{}, fmt.Errorf("--duration=%s, expected a positive duration such as 10s", run.duration)
 	}
-	return run.parameterValues.BuildParameters()
+	return run.parameterValues.buildParameters()
 }
 
 func (run *devnetRun) executeCluster(ctx context.Context, parameters protocol.Parameters) error {
@@ -196,6 +196,10 @@ func (run *devnetRun) checkReuse(genesis *document.Genesis, manifest *devnet.Man
 		{"period", genesis.Parameters.GetPeriod()},
 		{"max-time-error", time.Duration(genesis.Parameters.MaxTimeErrorMillis) * time.Millisecond},
 		{"epoch-length", genesis.Parameters.EpochLength},
+		{"format-version", genesis.Parameters.Format},
+		{"max-round-trip", genesis.Parameters.GetMaxRoundTrip()},
+		{"round-lead", genesis.Parameters.GetRoundLead()},
+		{"max-batch-mib", genesis.Parameters.MaxBatchMiB},
 	} {
 		if flag := run.command.Flag(existing.flagName); flag.Changed && flag.Value.String() != fmt.Sprint(existing.value) {
 			return fmt.Errorf("--%s=%s, but the cluster in %s has %v: omit the flag, or choose another --dir", flag.Name, flag.Value, run.directory, existing.value)

@@ -24,22 +24,6 @@ type genesisResult struct {
 	Parameters  protocol.Parameters `json:"parameters"`
 }
 
-// parameterFlags are the flags that genesis and devnet share.
-type parameterFlags struct{ config.ParameterOptions }
-
-func addParameterFlags(command *cobra.Command) *parameterFlags {
-	values, defaults, flags := &parameterFlags{}, protocol.GetDefaultParameters(), command.Flags()
-	values.SealLag = defaults.SealLag
-	flags.DurationVar(&values.Period, "period", defaults.GetPeriod(), "length of a slot, which has at most one batch")
-	flags.DurationVar(&values.MaxTimeError, "max-time-error", 0, "bound on the error of a certified time (default: half the period)")
-	flags.Uint32Var(&values.EpochLength, "epoch-length", defaults.EpochLength, "`number` of batches with one seed and coordinator order")
-	return values
-}
-
-func addRoundTripFlag(command *cobra.Command, value *time.Duration, effect string) {
-	command.Flags().DurationVar(value, "max-round-trip", 0, "longest round trip between two members, which the parameters must support"+effect)
-}
-
 func newGenesisCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "genesis --out FILE [--start-time TIME] MEMBER.json...",
@@ -61,15 +45,15 @@ of a rehearsal. It never replaces a different file.`,
 	outputFile := output.AddFileFlag("genesis `file` to write")
 	startTime := command.Flags().String("start-time", "", "RFC 3339 `time`, with a zone, at which the first slot starts (default: now)")
 	parameterValues := addParameterFlags(command)
-	addRoundTripFlag(command, &parameterValues.MaxRoundTrip, "; sizes the default of --max-time-error")
-	command.Flags().Uint32Var(&parameterValues.SealLag, "seal-lag", parameterValues.SealLag, "`number` of batches that a leader has to seal its batch; it never changes")
+	sites := addSiteFlag(command)
+	command.Flags().Uint32Var(&parameterValues.options.SealLag, "seal-lag", parameterValues.options.SealLag, "`number` of batches that a leader has to seal its batch; it never changes")
 	RequireFlags(command, "out")
 	command.RunE = func(_ *cobra.Command, memberFiles []string) error {
 		startTimeUnixMillis, err := parseStartTime(*startTime)
 		if err != nil {
 			return err
 		}
-		parameters, err := parameterValues.BuildParameters()
+		parameters, err := parameterValues.buildParameters()
 		if err != nil {
 			return err
 		}
@@ -77,7 +61,15 @@ of a rehearsal. It never replaces a different file.`,
 		if err != nil {
 			return err
 		}
-		genesis := document.NewGenesis(startTimeUnixMillis, parameters, members)
+		memberNames := make([]string, len(members))
+		for index, member := range members {
+			memberNames[index] = member.Name
+		}
+		sitesByName, err := sites.parseSites(parameters.Format, memberNames)
+		if err != nil {
+			return err
+		}
+		genesis := document.NewGenesisWithSites(startTimeUnixMillis, parameters, members, sitesByName)
 		trust, err := genesis.NewTrustStore()
 		if err != nil {
 			return MarkRefusal(err)
@@ -130,5 +122,5 @@ func writeGenesisFile(path string, content []byte) error {
 	if existing, err := config.ReadDocumentFile(path); err != nil || bytes.Equal(existing, content) {
 		return err
 	}
-	return fmt.Errorf("%s already exists with other content: pass its --start-time and parameters to check it, or choose another --out", path)
+	return fmt.Errorf("%s already exists with other content: pass its --start-time, --format-version and parameters to check it, or choose another --out", path)
 }

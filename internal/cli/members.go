@@ -89,17 +89,22 @@ Addresses and pending requests are the node's own report.`,
 			if index := slices.IndexFunc(report.Addresses, func(entry document.MemberAddress) bool { return entry.Member == member.ID }); index >= 0 {
 				address = report.Addresses[index].Address
 			}
-			rows = append(rows, []string{fmt.Sprint(member.ID), strconv.Quote(member.Name), fmt.Sprint(member.KeySequence), strconv.Quote(address), fmt.Sprintf("%x", member.OwnerKey[:])})
+			rows = append(rows, []string{fmt.Sprint(member.ID), strconv.Quote(member.Name), fmt.Sprint(member.KeySequence), strconv.Quote(address), fmt.Sprintf("%x", member.OwnerKey[:]), member.Site})
 		}
 		return output.PrintResult(memberList{set.Number, verifier.MemberSetHash, set.ChangeCounter, verifier.QuorumSize, set.Parameters, set.Members, report},
 			"member set %d (%s): %d members, quorum %d, %s\n%s\n%s",
-			set.Number, verifier.MemberSetHash, len(set.Members), verifier.QuorumSize, formatParameters(set.Parameters), formatTable(rows), formatPending(report))
+			set.Number, verifier.MemberSetHash, len(set.Members), verifier.QuorumSize, formatParameters(set.Parameters), formatMemberTable(rows), formatPending(report))
 	}
 	return command
 }
 
 func formatParameters(parameters protocol.Parameters) string {
-	return fmt.Sprintf("period %d ms, max time error %d ms, epoch length %d", parameters.PeriodMillis, parameters.MaxTimeErrorMillis, parameters.EpochLength)
+	text := fmt.Sprintf("period %d ms, max time error %d ms, epoch length %d", parameters.PeriodMillis, parameters.MaxTimeErrorMillis, parameters.EpochLength)
+	if parameters.Format != protocol.FormatV1 {
+		text += fmt.Sprintf("\nformat version %s, max round trip %d ms, round lead %d ms, max batch size %d MiB",
+			parameters.Format, parameters.MaxRoundTripMillis, parameters.RoundLeadMillis, parameters.MaxBatchMiB)
+	}
+	return text
 }
 
 func formatPending(report *document.Membership) string {

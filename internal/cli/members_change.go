@@ -20,6 +20,8 @@ type proposeFlags struct {
 	period, maxTimeError, maxRoundTrip time.Duration
 	epochLength                        uint32
 	lifetime                           time.Duration
+	format                             *formatFlags
+	sites                              *siteFlag
 }
 
 func newProposeCommand() *cobra.Command {
@@ -42,6 +44,7 @@ firms rotate their keys, and ends when it expires or another change takes effect
 	flags.Uint32Var(&options.epochLength, "epoch-length", 0, "new number of batches in an epoch")
 	flags.DurationVar(&options.lifetime, "expires-in", 14*24*time.Hour, "time that owners have to approve and submit")
 	addRoundTripFlag(command, &options.maxRoundTrip, "; raises the time bound to fit, unless --max-time-error is set")
+	options.format, options.sites = addFormatFlags(command, "unchanged"), addSiteFlag(command)
 	RequireFlags(command, "out")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		for _, name := range []string{"period", "max-time-error", "epoch-length"} {
@@ -81,7 +84,7 @@ func (options *proposeFlags) buildChange(verifier *protocol.Verifier) (*protocol
 		return nil, err
 	}
 	change := &protocol.Change{NetworkID: verifier.NetworkID, ChangeCounter: verifier.MemberSet.ChangeCounter, ExpiryUnixMillis: time.Now().Add(options.lifetime).UnixMilli()}
-	if parameters != current {
+	if parameters != current || len(*options.sites) > 0 {
 		change.Parameters = &parameters
 	}
 	if change.Leaving, err = convertMemberIDs(verifier.MemberSet, "--leave", options.leaving); err != nil {
@@ -97,19 +100,48 @@ func (options *proposeFlags) buildChange(verifier *protocol.Verifier) (*protocol
 		}
 		change.Joining = append(change.Joining, protocol.Applicant{MemberRecord: member.MemberRecord, AddressRecord: member.AddressRecord})
 	}
-	return change, nil
+	change.Sites, err = options.buildSiteAssignments(verifier.MemberSet, change)
+	return change, err
+}
+
+// buildSiteAssignments returns the sites that differ from those of the members that stay in set or join it under change.
+func (options *proposeFlags) buildSiteAssignments(set *protocol.MemberSet, change *protocol.Change) (assignments []protocol.SiteAssignment, err error) {
+	members := slices.DeleteFunc(slices.Clone(set.Members), func(member protocol.Member) bool { return slices.Contains(change.Leaving, member.ID) })
+	for index, applicant := range change.Joining {
+		members = append(members, protocol.Member{ID: set.NextMemberID + protocol.MemberID(index), MemberRecord: applicant.MemberRecord})
+	}
+	memberNames := make([]string, len(members))
+	for index, member := range members {
+		memberNames[index] = member.Name
+	}
+	sitesByName, err := options.sites.parseSites(change.GetFormat(), memberNames)
+	for _, member := range members {
+		if site, isListed := sitesByName[member.Name]; isListed && site != member.Site {
+			assignments = append(assignments, protocol.SiteAssignment{Member: member.ID, Site: site})
+		}
+	}
+	return assignments, err
 }
 
 // buildParameters leaves current unchecked unless a flag concerns it.
 func (options *proposeFlags) buildParameters(current protocol.Parameters) (protocol.Parameters, error) {
-	if options.period == 0 && options.maxTimeError == 0 && options.epochLength == 0 && options.maxRoundTrip == 0 {
+	if options.period == 0 && options.maxTimeError == 0 && options.epochLength == 0 && options.maxRoundTrip == 0 && !options.format.isAnyChanged() {
 		return current, nil
 	}
 	bound := max(time.Duration(current.MaxTimeErrorMillis)*time.Millisecond, config.ComputeTimeBound(options.maxRoundTrip))
-	return config.ParameterOptions{
+	next := config.ParameterOptions{
 		Period: cmp.Or(options.period, current.GetPeriod()), MaxTimeError: cmp.Or(options.maxTimeError, bound), MaxRoundTrip: options.maxRoundTrip,
-		EpochLength: cmp.Or(options.epochLength, current.EpochLength), SealLag: current.SealLag,
-	}.BuildParameters()
+		EpochLength: cmp.Or(options.epochLength, current.EpochLength), SealLag: current.SealLag, Format: current.Format, MaxBatchMiB: current.MaxBatchMiB,
+	}
+	if current.Format != protocol.FormatV1 || options.format.version == protocol.FormatV2.String() {
+		// The members stay as far apart as the current parameters state or imply.
+		next.MaxRoundTrip = cmp.Or(next.MaxRoundTrip, config.ComputeSupportedRoundTrip(current))
+	}
+	// A default lead follows the period and the round trip. Any other is kept.
+	if current.Format != protocol.FormatV1 && current != current.UpgradeFormat(current.MaxRoundTripMillis) {
+		next.RoundLead = new(current.GetRoundLead())
+	}
+	return options.format.buildParameters(next)
 }
 
 func convertMemberIDs(set *protocol.MemberSet, flagName string, values []uint) (ids []protocol.MemberID, err error) {
@@ -147,6 +179,15 @@ func describeChange(verifier *protocol.Verifier, change *protocol.Change, maxRou
 	}
 	for _, id := range change.Reinstated {
 		lines = append(lines, fmt.Sprintf("  reinstates %d %q", id, set.FindMember(id).Name))
+	}
+	for _, assignment := range change.Sites {
+		lines = append(lines, fmt.Sprintf("  locates    %d %q at site %q", assignment.Member, next.FindMember(assignment.Member).Name, assignment.Site))
+	}
+	if next.Parameters.Format != set.Parameters.Format {
+		lines = append(lines, "  upgrades   to format version 2, permanently: clients and verifiers of earlier releases refuse all later batches")
+	}
+	if next.Parameters.HasGateway() && !set.Parameters.HasGateway() {
+		lines = append(lines, "  requires   gateways, permanently: a seal without proof of availability is refused")
 	}
 	return strings.Join(append(lines, "", formatValueChanges(set, next), ""), "\n"), nil
 }

@@ -80,7 +80,15 @@ func formatTable(rows [][]string) string {
 func formatParticipants(participants []participant) string {
 	rows := [][]string{{"id", "name", "address", "owner key"}}
 	for _, entry := range participants {
-		rows = append(rows, []string{fmt.Sprint(entry.ID), strconv.Quote(entry.Name), entry.address, fmt.Sprintf("%x", entry.OwnerKey[:])})
+		rows = append(rows, []string{fmt.Sprint(entry.ID), strconv.Quote(entry.Name), entry.address, fmt.Sprintf("%x", entry.OwnerKey[:]), entry.Site})
+	}
+	return formatMemberTable(rows)
+}
+
+// formatMemberTable is formatTable for member rows that end in the site. It adds that heading unless no member has one.
+func formatMemberTable(rows [][]string) string {
+	if slices.ContainsFunc(rows[1:], func(row []string) bool { return row[len(row)-1] != "" }) {
+		rows[0] = append(rows[0], "site")
 	}
 	return formatTable(rows)
 }
@@ -98,6 +106,10 @@ func listValues(set *protocol.MemberSet) [][]string {
 		{"max time error", (time.Duration(parameters.MaxTimeErrorMillis) * time.Millisecond).String()},
 		{"epoch length", fmt.Sprintf("%d batches", parameters.EpochLength)},
 		{"seal lag", fmt.Sprintf("%d batches", parameters.SealLag)},
+		{"format version", parameters.Format.String()},
+		{"max round trip", parameters.GetMaxRoundTrip().String()},
+		{"round lead", parameters.GetRoundLead().String()},
+		{"max batch size", fmt.Sprintf("%d MiB", parameters.MaxBatchMiB)},
 		{"round trip at full pace", fullPace},
 		{"round trip for fair elections", "up to " + config.ComputeMaxRoundTrip(parameters).String()},
 	}

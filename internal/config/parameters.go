@@ -26,6 +26,10 @@ type ParameterOptions struct {
 	// MaxRoundTrip is the longest round trip between two members, or 0 if it is not stated.
 	MaxRoundTrip         time.Duration
 	EpochLength, SealLag uint32
+	Format               protocol.Format
+	// RoundLead is nil for the default of the round trip. FormatV1 ignores it and MaxBatchMiB.
+	RoundLead   *time.Duration
+	MaxBatchMiB uint32
 }
 
 // ComputeTimeBound returns the time bound whose delay bound, 0.7 of it, covers roundTrip and processing. It is 0 for 0.
@@ -62,18 +66,26 @@ func (options ParameterOptions) BuildParameters() (protocol.Parameters, error) {
 	parameters := protocol.Parameters{
 		PeriodMillis: uint32(period.Milliseconds()), MaxTimeErrorMillis: uint32(bound.Milliseconds()), EpochLength: options.EpochLength, SealLag: options.SealLag,
 	}
+	if options.Format != protocol.FormatV1 {
+		var err error
+		if parameters, err = options.upgradeFormat(parameters); err != nil {
+			return parameters, err
+		}
+	}
 	return parameters, CheckParameters(parameters, options.MaxRoundTrip)
 }
 
 // CheckParameters returns nil if parameters are valid, and can work for members that are up to maxRoundTrip apart.
 func CheckParameters(parameters protocol.Parameters, maxRoundTrip time.Duration) error {
+	if maxRoundTrip < 0 || maxRoundTrip > protocol.RoundTripLimitMillis*time.Millisecond {
+		return fmt.Errorf("max round trip is %s, expected 0 to 1m", maxRoundTrip)
+	}
 	if err := parameters.Validate(); err != nil {
 		return err
 	}
+	maxRoundTrip = max(maxRoundTrip, time.Duration(parameters.MaxRoundTripMillis)*time.Millisecond)
 	period, bound := parameters.GetPeriod(), time.Duration(parameters.MaxTimeErrorMillis)*time.Millisecond
 	switch maxEpochLength := int64(maxEpochDuration / period); {
-	case maxRoundTrip < 0 || maxRoundTrip > time.Minute:
-		return fmt.Errorf("max round trip is %s, expected 0 to 1m", maxRoundTrip)
 	case maxRoundTrip > ComputeMaxRoundTrip(parameters):
 		roundTripMillis := (maxRoundTrip + time.Millisecond - 1).Milliseconds()
 		return fmt.Errorf("period is %s, expected at least %s for a round trip of %s: with a shorter one, a coordinator can choose the leader",
@@ -85,5 +97,5 @@ func CheckParameters(parameters protocol.Parameters, maxRoundTrip time.Duration)
 		return fmt.Errorf("epoch_length=%d, expected at most %d, which is 7 days at a period of %s: changes and key rotations take up to two epochs",
 			parameters.EpochLength, maxEpochLength, period)
 	}
-	return nil
+	return checkSealWindow(parameters)
 }

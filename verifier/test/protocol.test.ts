@@ -50,7 +50,9 @@ test('refuses batch 0, an unknown leader and a digest without has_seal', () => {
   assert.throws(() => verifyCertificate(genesis, { ...decoded, header: { ...decoded.header, batch: 0n } }), /batch=0, expected at least 1/);
   assert.throws(() => verifyCertificate(genesis, { ...decoded, header: { ...decoded.header, leader: 7 } }), /leader=7 is not in/);
   const mutant = Buffer.from(certificate);
-  decodeCertificate(mutant).header.sealDigest.fill(1);
+  // seal_digest precedes vote_round, the bitmap of seven signers and the signature.
+  const digestEnd = mutant.length - (8 + 3 + 48);
+  mutant.fill(1, digestEnd - 32, digestEnd);
   assert.throws(() => decodeCertificate(mutant), /seal_digest is not zero/);
 });
 

@@ -40,8 +40,8 @@ func TestCorpusIsDeterministicAndHasExpectedVerdicts(t *testing.T) {
 	for name, expected := range map[string]bool{
 		"certificate: 5 signers in member set 0":           true,
 		"certificate: 4 signers in member set 0":           false,
-		"certificate: batch 27 with the last time of 9999": true,
-		"certificate: batch 27 with the year 10000":        false,
+		"certificate: batch 43 with the last time of 9999": true,
+		"certificate: batch 43 with the year 10000":        false,
 		"seal: final in the year 10000":                    false,
 		"genesis: start time 2027-01-01 01:00 +01":         true,
 		"version 2 handover: valid site removal":           true,

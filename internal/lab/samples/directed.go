@@ -58,7 +58,7 @@ func (b *corpusBuilder) addCertificateCases() {
 		"coordinator is not a member": func(h *protocol.Header) { h.Coordinator = 99 },
 	}
 	for _, name := range listSortedKeys(edits) {
-		for _, batch := range []int{3, 8, 11, 27} {
+		for _, batch := range []int{3, 8, 11, 43} {
 			b.addValue(fmt.Sprintf("certificate: batch %d with %s", batch, name), TrustHandovers, b.certifyEdited(batch, edits[name]))
 		}
 		b.addValue("certificate: before any handover with "+name, TrustGenesis, b.certifyEdited(3, edits[name]))
@@ -116,7 +116,7 @@ func (b *corpusBuilder) addAnswerCases() {
 	for batch := 1; batch <= 3; batch++ {
 		b.addValue(fmt.Sprintf("seal: final from batch %d", batch), TrustHandovers, &protocol.SealProof{IsFinal: true, Certificate: *b.Chain[batch-1]})
 	}
-	late := b.certifyEdited(27, func(h *protocol.Header) { h.TimeUnixMillis = year10000UnixMillis })
+	late := b.certifyEdited(43, func(h *protocol.Header) { h.TimeUnixMillis = year10000UnixMillis })
 	b.addValue("seal: final in the year 10000", TrustHandovers, &protocol.SealProof{IsFinal: true, Certificate: *late})
 	sealed := b.Chain[9]
 	b.addValue("seal: open without a digest", TrustHandovers, &protocol.SealProof{Certificate: *sealed})

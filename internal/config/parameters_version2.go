@@ -1,0 +1,45 @@
+package config
+
+import (
+	"fmt"
+	"time"
+
+	"laketon.example/laketon/internal/protocol"
+)
+
+// upgradeFormat returns parameters in version 2, with the values of options that only it has.
+func (options ParameterOptions) upgradeFormat(parameters protocol.Parameters) (protocol.Parameters, error) {
+	roundTrip := options.MaxRoundTrip
+	if roundTrip == 0 {
+		roundTrip = min(protocol.DefaultMaxRoundTripMillis*time.Millisecond, ComputeSupportedRoundTrip(parameters))
+	}
+	parameters = parameters.UpgradeFormat(uint32((roundTrip + time.Millisecond - 1).Milliseconds()))
+	if lead := options.RoundLead; lead != nil {
+		if *lead < 0 || *lead >= options.Period || *lead%time.Millisecond != 0 {
+			return parameters, fmt.Errorf("round lead is %s, expected whole milliseconds from 0 to less than the period of %s", lead, options.Period)
+		}
+		parameters.RoundLeadMillis = uint32(lead.Milliseconds())
+	}
+	parameters.MaxBatchMiB = options.MaxBatchMiB
+	return parameters, nil
+}
+
+// ComputeSupportedRoundTrip returns the round trip that parameters state or imply, limited to what their period allows.
+func ComputeSupportedRoundTrip(parameters protocol.Parameters) time.Duration {
+	return min(parameters.GetMaxRoundTrip(), ComputeMaxRoundTrip(parameters))
+}
+
+// checkSealWindow returns nil unless parameters turn gateways on and leave a leader too little time to seal.
+func checkSealWindow(parameters protocol.Parameters) error {
+	// storageTime is a shard's sync and the storers' signatures.
+	const storageTime = 20 * time.Millisecond
+	period, roundTrip := parameters.GetPeriod(), parameters.GetMaxRoundTrip()
+	// The certificate takes one trip to the leader, and the seal one to the members, before the recording batch opens.
+	window := time.Duration(parameters.SealLag)*period - parameters.GetRoundLead() - roundTrip
+	// A leader collects for up to 0.4 periods, and disperses for as long.
+	if required := period*4/5 + roundTrip + storageTime; parameters.HasGateway() && window < required {
+		return fmt.Errorf("seal window is %s with seal_lag=%d round_lead_ms=%d max_round_trip_ms=%d, expected at least %s for max_batch_mib=%d: choose a shorter lead, a longer period or, at genesis, a higher seal lag",
+			window, parameters.SealLag, parameters.RoundLeadMillis, parameters.MaxRoundTripMillis, required, parameters.MaxBatchMiB)
+	}
+	return nil
+}
