@@ -1,0 +1,166 @@
+package entryload
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"hash/maphash"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/devnet"
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+// postInterval is the least time between the requests of one firm. An entry's latency includes its wait for the next request.
+const postInterval = 20 * time.Millisecond
+
+// firm posts at a constant rate, whatever its gateway's answers take.
+type firm struct {
+	run     *loadRun
+	member  devnet.Member
+	gateway *client.Gateway
+	token   string
+	// Entry i of entryCount is due (i + phase) / rate seconds after the start.
+	rate, phase float64
+	entryCount  int
+
+	// latencies has an element for each of the firm's entries in its stream, the last of which is lastEntry.
+	latencies []time.Duration
+	lastEntry document.StreamEntry
+	batches   []streamedBatch
+}
+
+type streamedBatch struct {
+	document.StreamBatch
+	// linesHash covers every line up to the end of the batch.
+	linesHash uint64
+}
+
+func (f *firm) getDueOffset(index int) time.Duration {
+	return time.Duration((float64(index) + f.phase) / f.rate * float64(time.Second))
+}
+
+func (f *firm) countDueEntries(offset time.Duration) int {
+	return int(math.Ceil(offset.Seconds()*f.rate - f.phase))
+}
+
+func (f *firm) getNextBatch() uint64 { return f.run.firstBatch + uint64(len(f.batches)) }
+
+// buildEntry returns incompressible data that no other run, firm or index has.
+func (f *firm) buildEntry(index int) document.PostedEntry {
+	random := rand.NewPCG(maphash.Comparable(f.run.hashSeed, f.member.ID), uint64(index))
+	data := make([]byte, 0, f.run.EntrySize+8)
+	for len(data) < f.run.EntrySize {
+		data = binary.LittleEndian.AppendUint64(data, random.Uint64())
+	}
+	return document.PostedEntry{Key: f.run.keyPrefix + strconv.Itoa(index), Data: data[:f.run.EntrySize]}
+}
+
+func (f *firm) postEntries(ctx context.Context) error {
+	const maxFramingSize = 128
+	maxCount := min(document.MaxEntryCount, document.MaxEntriesRequestSize/(2*f.run.EntrySize+maxFramingSize))
+	for index, earliest := 0, time.Duration(0); index < f.entryCount; {
+		if err := devnet.SleepFor(ctx, max(earliest, f.getDueOffset(index))-time.Since(f.run.startedAt)); err != nil {
+			return err
+		}
+		var request document.EntriesRequest
+		offset := time.Since(f.run.startedAt)
+		for end := min(max(index+1, f.countDueEntries(offset)), f.entryCount, index+maxCount); index < end; index++ {
+			request.Entries = append(request.Entries, f.buildEntry(index))
+		}
+		if _, err := f.gateway.PostEntries(ctx, request); err != nil {
+			return fmt.Errorf("post to %s: %w", f.member.Name, err)
+		}
+		earliest = offset + postInterval
+	}
+	return nil
+}
+
+// readStream returns only with an error.
+func (f *firm) readStream(ctx context.Context, progress sync.Locker) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprint(f.member.GatewayURL, "/v1/stream?from_batch=", f.run.firstBatch), nil)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+f.token)
+	response, err := f.run.httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("status=%d, expected 200", response.StatusCode)
+	}
+	return f.checkLines(response.Body, progress)
+}
+
+// checkLines decodes only the firm's own entries and the ends of batches. The hashes show that the other firms have checked the rest.
+func (f *firm) checkLines(stream io.Reader, progress sync.Locker) error {
+	ownMarker, batchMarker := fmt.Appendf(nil, `"member":%d,`, f.member.ID), []byte(`{"type":"batch"`)
+	const maxMarkerEnd = 128
+	var hash maphash.Hash
+	hash.SetSeed(f.run.hashSeed)
+	for lines := bufio.NewReaderSize(stream, 256<<10); ; {
+		line, err := lines.ReadSlice('\n')
+		if err != nil {
+			return err
+		}
+		_, _ = hash.Write(line) // It never fails.
+		if isBatch := bytes.HasPrefix(line, batchMarker); isBatch || bytes.Contains(line[:min(len(line), maxMarkerEnd)], ownMarker) {
+			progress.Lock()
+			if isBatch {
+				err = f.recordBatch(line, hash.Sum64())
+			} else {
+				err = f.recordOwnEntry(line)
+			}
+			progress.Unlock()
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrViolation, err)
+		}
+	}
+}
+
+func (f *firm) recordBatch(line []byte, linesHash uint64) error {
+	batch := streamedBatch{linesHash: linesHash}
+	if err := json.Unmarshal(line, &batch.StreamBatch); err != nil {
+		return err
+	} else if batch.Batch != f.getNextBatch() {
+		return fmt.Errorf("batch=%d, expected %d", batch.Batch, f.getNextBatch())
+	}
+	f.batches = append(f.batches, batch)
+	return nil
+}
+
+// recordOwnEntry ignores the entries of other programs and of earlier runs.
+func (f *firm) recordOwnEntry(line []byte) error {
+	var actual document.StreamEntry
+	if err := json.Unmarshal(line, &actual); err != nil || !strings.HasPrefix(actual.Key, f.run.keyPrefix) {
+		return err
+	}
+	index := len(f.latencies)
+	if expected := f.buildEntry(index); actual.Key != expected.Key || !bytes.Equal(actual.Data, expected.Data) {
+		return fmt.Errorf("entry %d of batch %d has key=%q, expected %q with its posted data", actual.Index, actual.Batch, actual.Key, expected.Key)
+	}
+	f.latencies, f.lastEntry = append(f.latencies, time.Since(f.run.startedAt)-f.getDueOffset(index)), actual
+	return nil
+}
+
+func (f *firm) checkLastProof(ctx context.Context) error {
+	proof, err := f.gateway.GetProof(ctx, f.lastEntry.Batch, f.lastEntry.Index, f.run.DrainTimeout)
+	if err == nil && (proof.Member != f.member.ID || proof.Key != f.lastEntry.Key || !bytes.Equal(proof.Data, f.lastEntry.Data)) {
+		return fmt.Errorf("%w: the proof has member=%d key=%q, expected %d and %q with its posted data", ErrViolation, proof.Member, proof.Key, f.member.ID, f.lastEntry.Key)
+	}
+	return err
+}
