@@ -5,6 +5,7 @@ global:
 
 rule_files:
   - alerts.yml
+  # - gateway-alerts.yml
 
 scrape_configs:
   - job_name: laketon
@@ -13,3 +14,7 @@ scrape_configs:
     # tls_config: {ca_file: ca.pem}
     static_configs:
       - targets: ["127.0.0.1:7001"]
+  # For a gateway, with the second rule file:
+  # - job_name: laketon-gateway
+  #   static_configs:
+  #     - targets: ["127.0.0.1:7003"]

@@ -98,3 +98,21 @@ func TestGoExamplesSealBatch(t *testing.T) {
 	})
 	require.ErrorIs(t, err, context.Canceled)
 }
+
+func settleThroughGateway(ctx context.Context, nodes *client.Client, gatewayURL, token string, payment []byte, settleEntries func(uint64, []document.StreamEntry) error) error {
+	const firstUnsettledBatch = 1
+	gateway, err := nodes.NewGateway(gatewayURL, token) // the content of the gateway's token file
+	if err != nil {
+		return err
+	}
+	request := document.EntriesRequest{Entries: []document.PostedEntry{{Key: "payment-1", Data: payment}}}
+	if _, err := gateway.PostEntries(ctx, request); err != nil {
+		return err
+	}
+	return gateway.ReadStream(ctx, firstUnsettledBatch, func(batch *client.EntryBatch) error {
+		return settleEntries(batch.Batch, batch.Entries)
+	})
+}
+
+// The calls of this example run against real gateways in package cli.
+var _ = settleThroughGateway

@@ -5,12 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/lab/history"
 	"laketon.example/laketon/internal/lab/measure"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
 )
 
-// Report holds the figures of one load. A latency runs from the instant at which an entry is due until its firm's stream shows it.
+// Report holds the figures of one load. A latency runs from the instant at which an entry is due until its firm's stream shows it,
+// and is rounded up by at most 1/32.
 type Report struct {
 	GatewayCount int `json:"gateway_count"`
 	EntryCount   int `json:"entry_count"`
@@ -50,20 +52,23 @@ func compareStreams(firms []*firm) error {
 
 func (run *loadRun) buildReport(firms []*firm, verifier *protocol.Verifier) *Report {
 	report := &Report{GatewayCount: len(firms), BatchCount: len(firms[0].batches)}
-	var latencies []time.Duration
+	latencies := history.Histogram{}
 	for _, f := range firms {
+		measured := history.Histogram{}
 		for index, latency := range f.latencies {
+			if f.getDueOffset(index) >= run.Warmup {
+				measured.AddLatency(latency)
+			}
 			if arrival := f.getDueOffset(index) + latency; run.Warmup <= arrival && arrival < run.Warmup+run.Duration {
 				report.DeliveredRate += 1 / run.Duration.Seconds()
 			}
 		}
-		measured := slices.Sorted(slices.Values(f.latencies[f.countDueEntries(run.Warmup):]))
-		latencies, report.WorstFirmP99Millis = append(latencies, measured...), max(report.WorstFirmP99Millis, measure.ComputePercentileMillis(measured, 99))
+		latencies.AddHistogram(measured)
+		report.WorstFirmP99Millis = max(report.WorstFirmP99Millis, computePercentileMillis(measured, 99))
 	}
-	slices.Sort(latencies)
-	report.EntryCount, report.OfferedRate = len(latencies), float64(len(latencies))/run.Duration.Seconds()
-	report.P50Millis, report.P99Millis = measure.ComputePercentileMillis(latencies, 50), measure.ComputePercentileMillis(latencies, 99)
-	report.MaxMillis = measure.ComputePercentileMillis(latencies, 100)
+	report.EntryCount, report.OfferedRate = latencies.CountSamples(), float64(latencies.CountSamples())/run.Duration.Seconds()
+	report.P50Millis, report.P99Millis = computePercentileMillis(latencies, 50), computePercentileMillis(latencies, 99)
+	report.MaxMillis = computePercentileMillis(latencies, 100)
 	var slotStarts []int64
 	for _, batch := range firms[0].batches {
 		if batch.Status != document.SealSealed {
@@ -74,4 +79,8 @@ func (run *loadRun) buildReport(firms []*firm, verifier *protocol.Verifier) *Rep
 	}
 	report.MissedSlotCount = int((slices.Max(slotStarts)-slices.Min(slotStarts))/int64(verifier.MemberSet.Parameters.PeriodMillis)) + 1 - len(slotStarts)
 	return report
+}
+
+func computePercentileMillis(latencies history.Histogram, percent int) float64 {
+	return measure.ConvertToMillis(latencies.ComputePercentile(percent))
 }

@@ -1,0 +1,38 @@
+# Prometheus alert rules for a Laketon gateway. docs/gateway.md says what to do about each.
+groups:
+  - name: laketon-gateway
+    rules:
+      - alert: LaketonGatewayDown
+        expr: up{job="laketon-gateway"} == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: The gateway does not answer scrapes.}
+
+      # A gateway that waits for its node exports no gauge yet.
+      - alert: LaketonGatewayNotReady
+        expr: up{job="laketon-gateway"} == 1 unless laketon_gateway_ready == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: The gateway refuses entries.}
+
+      - alert: LaketonGatewayBehind
+        expr: laketon_gateway_certified_batch - laketon_gateway_applied_batch > 20
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: The stream trails the node.}
+
+      - alert: LaketonGatewayNothingSealed
+        expr: laketon_gateway_ready == 1 unless ignoring (status) increase(laketon_gateway_batches_total{status="sealed"}[1m]) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: No entry can become final.}
+
+      - alert: LaketonGatewayQueueFilling
+        expr: laketon_gateway_pending_bytes > 128 * 2^20
+        labels: {severity: warning}
+        annotations: {summary: The queue is over half full.}
+
+      - alert: LaketonGatewayDiskFailing
+        expr: sum without (operation) (increase(laketon_gateway_failures_total{operation="disk"}[5m])) > 0
+        labels: {severity: critical}
+        annotations: {summary: Writes to the data directory fail.}

@@ -1,0 +1,202 @@
+openapi: 3.0.3
+info:
+  title: Laketon gateway API
+  version: "1"
+  description: A firm's applications post entries and read all firms' final entries. gateway.md describes the semantics, errors and limits.
+servers:
+  - url: http://127.0.0.1:7003
+security: [{token: []}]
+
+paths:
+  /v1/entries:
+    post:
+      operationId: postEntries
+      summary: Queue entries atomically and durably
+      description: The same keys and data may be posted again. The body has at most 8 MiB.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/EntriesRequest"}}}
+      responses:
+        "200":
+          description: The entries are on the gateway's disk.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EntriesResponse"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getEntry
+      summary: The state of one of this firm's entries
+      parameters:
+        - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Key"}}
+      responses:
+        "200":
+          description: The state.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EntryState"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/stream:
+    get:
+      operationId: readStream
+      summary: All firms' final entries, in order
+      parameters:
+        - {name: from_batch, in: query, description: The default is the next batch., schema: {type: integer, format: int64, minimum: 1}}
+        - {name: from_index, in: query, description: It needs from_batch., schema: {$ref: "#/components/schemas/Number"}}
+      responses:
+        "200":
+          description: Lines without end. Each batch is its StreamEntry lines and then one StreamBatch line.
+          content:
+            application/x-ndjson:
+              schema: {type: string}
+              x-lines: {entry: StreamEntry, batch: StreamBatch}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/batches/{batch}/entries/{index}/proof:
+    get:
+      operationId: getProof
+      summary: The portable proof of a final entry
+      parameters:
+        - {name: batch, in: path, required: true, schema: {type: integer, format: int64, minimum: 1}}
+        - {name: index, in: path, required: true, schema: {$ref: "#/components/schemas/Number"}}
+        - {name: wait, in: query, description: "How long to wait until the proof exists, up to 60s.", schema: {type: string, example: 5s}}
+      responses:
+        "200":
+          description: A document for laketon verify.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EntryProof"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: The gateway's report about itself
+      responses:
+        "200":
+          description: The status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Whether the process serves requests
+      security: []
+      responses:
+        "200": {description: It does.}
+
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Whether the gateway accepts entries
+      security: []
+      responses:
+        "200": {description: It does.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Prometheus metrics
+      security: []
+      responses:
+        "200":
+          description: The text format.
+          content: {text/plain: {schema: {type: string}}}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: The content of the gateway's token file.}
+
+  responses:
+    Problem:
+      description: A refusal. Status 503 has Retry-After.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+
+  schemas:
+    Number: {type: integer, format: int64, minimum: 0}
+    Key: {type: string, pattern: "^[ -~]{1,64}$"}
+    Data: {type: string, maxLength: 32768, pattern: "^([0-9a-fA-F]{2})*$"}
+
+    Problem:
+      type: object
+      description: An RFC 9457 problem document.
+      required: [type, title, status, detail]
+      properties:
+        type: {type: string, pattern: "^urn:laketon:problem:[a-z-]+$"}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+
+    PostedEntry:
+      type: object
+      required: [key, data]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        data: {$ref: "#/components/schemas/Data"}
+
+    EntriesRequest:
+      type: object
+      required: [entries]
+      properties:
+        entries: {type: array, minItems: 1, maxItems: 4096, items: {$ref: "#/components/schemas/PostedEntry"}}
+        first_attempt_batch: {type: integer, format: int64, minimum: 0, description: The applied_batch from before any of the entries was first posted.}
+
+    EntryState:
+      type: object
+      required: [key, status, batch, index]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        status: {type: string, enum: [pending, final]}
+        batch: {type: integer, format: int64, nullable: true}
+        index: {type: integer, format: int64, nullable: true}
+
+    EntriesResponse:
+      type: object
+      required: [entries]
+      properties:
+        entries: {type: array, items: {$ref: "#/components/schemas/EntryState"}}
+
+    StreamEntry:
+      type: object
+      required: [type, batch, index, member, sequence, key, data]
+      properties:
+        type: {type: string, enum: [entry]}
+        batch: {$ref: "#/components/schemas/Number"}
+        index: {$ref: "#/components/schemas/Number"}
+        member: {$ref: "#/components/schemas/Number"}
+        sequence: {$ref: "#/components/schemas/Number"}
+        key: {$ref: "#/components/schemas/Key"}
+        data: {$ref: "#/components/schemas/Data"}
+
+    StreamBatch:
+      type: object
+      required: [type, batch, time, status, entry_count, stream_hash]
+      properties:
+        type: {type: string, enum: [batch]}
+        batch: {$ref: "#/components/schemas/Number"}
+        time: {type: string, format: date-time}
+        status: {type: string, enum: [sealed, void, invalid]}
+        entry_count: {$ref: "#/components/schemas/Number"}
+        stream_hash: {type: string, pattern: "^[0-9a-f]{64}$"}
+
+    EntryProof:
+      type: object
+      required: [type, batch, index, time, member, sequence, key, data, encoded]
+      properties:
+        type: {type: string, enum: [entry_proof]}
+        batch: {$ref: "#/components/schemas/Number"}
+        index: {$ref: "#/components/schemas/Number"}
+        time: {type: string, format: date-time}
+        member: {$ref: "#/components/schemas/Number"}
+        sequence: {$ref: "#/components/schemas/Number"}
+        key: {$ref: "#/components/schemas/Key"}
+        data: {$ref: "#/components/schemas/Data"}
+        encoded: {type: string, pattern: "^([0-9a-f]{2})+$"}
+
+    Status:
+      type: object
+      required: [state, member, applied_batch, first_batch, key_floor_batch, pending_count, peer_count]
+      properties:
+        state: {type: string, enum: [catching-up, ready, left]}
+        member: {$ref: "#/components/schemas/Number"}
+        applied_batch: {$ref: "#/components/schemas/Number"}
+        first_batch: {$ref: "#/components/schemas/Number"}
+        key_floor_batch: {$ref: "#/components/schemas/Number"}
+        pending_count: {$ref: "#/components/schemas/Number"}
+        peer_count: {$ref: "#/components/schemas/Number"}
