@@ -43,9 +43,11 @@ type apiDescription struct {
 	succeeded map[*openapi3.Operation]bool
 }
 
-// loadDescription also forbids properties that the file does not describe, which a client must tolerate.
-func loadDescription(t *testing.T) *apiDescription {
-	description, err := openapi3.NewLoader().LoadFromFile("../../docs/openapi.yaml")
+func loadDescription(t *testing.T) *apiDescription { return loadDescriptionFile(t, "openapi.yaml") }
+
+// loadDescriptionFile also forbids properties that the file does not describe, which a client must tolerate.
+func loadDescriptionFile(t *testing.T, name string) *apiDescription {
+	description, err := openapi3.NewLoader().LoadFromFile("../../docs/" + name)
 	require.NoError(t, err)
 	require.NoError(t, description.Validate(t.Context()))
 	for _, schema := range description.Components.Schemas {
@@ -65,13 +67,13 @@ func forbidUnknownProperties(reference *openapi3.SchemaRef) {
 	forbidUnknownProperties(reference.Value.Items)
 }
 
-// exchange is one request. pathValue replaces the parameter in path.
+// exchange is one request. pathValue replaces the parameter in path, but {index} is always 0.
 type exchange struct {
 	method, path, pathValue, query, body, token string
 }
 
 func (call exchange) buildRequest(t *testing.T, nodeURL string) *http.Request {
-	url := nodeURL + pathParameter.ReplaceAllString(call.path, call.pathValue) + "?" + call.query
+	url := nodeURL + pathParameter.ReplaceAllString(strings.Replace(call.path, "{index}", "0", 1), call.pathValue) + "?" + call.query
 	ctx, cancel := context.WithTimeout(t.Context(), nodetest.Timeout)
 	t.Cleanup(cancel)
 	request, err := http.NewRequestWithContext(ctx, call.method, url, strings.NewReader(call.body))
@@ -98,7 +100,7 @@ func (description *apiDescription) checkExchange(nodeURL string, call exchange) 
 		Options: &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc},
 	}
 	if match := pathParameter.FindStringSubmatch(call.path); match != nil {
-		input.PathParams = map[string]string{match[1]: call.pathValue}
+		input.PathParams = map[string]string{match[1]: call.pathValue, "index": "0"}
 	}
 	if response.StatusCode == http.StatusOK {
 		description.succeeded[input.Route.Operation] = true
@@ -107,6 +109,10 @@ func (description *apiDescription) checkExchange(nodeURL string, call exchange) 
 	mediaType := input.Route.Operation.Responses.Status(http.StatusOK).Value.Content.Get(response.Header.Get("Content-Type"))
 	if mediaType != nil && mediaType.Extensions["x-events"] != nil {
 		description.checkEvents(response.Body, mediaType.Extensions["x-events"].(map[string]any))
+		return response.StatusCode
+	}
+	if mediaType != nil && mediaType.Extensions["x-lines"] != nil {
+		description.checkLines(response.Body, mediaType.Extensions["x-lines"].(map[string]any))
 		return response.StatusCode
 	}
 	assert.NoError(t, openapi3filter.ValidateResponse(t.Context(), &openapi3filter.ResponseValidationInput{
@@ -305,6 +311,11 @@ func TestOpenAPIDescriptionMatchesServer(t *testing.T) {
 	description.checkMembership(cluster)
 	description.checkEvidence()
 	description.checkGatewaySignatures()
+	description.requireAllSucceeded()
+}
+
+func (description *apiDescription) requireAllSucceeded() {
+	t := description.t
 	for path, item := range description.Paths.Map() {
 		for method, operation := range item.Operations() {
 			assert.True(t, description.succeeded[operation], "no exchange has validated a 200 response of %s %s", method, path)

@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"crypto/tls"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -14,13 +15,13 @@ import (
 func newCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check --config FILE",
-		Short: "Check a node's or a signer's set-up without starting it",
+		Short: "Check the set-up of a node, signer or gateway without starting it",
 		Long: `Check examines the configuration, genesis, keys, vote log, history, clock, directories, credentials, ports and limits.
 It writes no file and contacts nobody. Run it as the service's user. The exit status is 1 if a check fails; a warning does not count.`,
 		Example: "  laketon check --config acme/config.toml",
 		Args:    cobra.NoArgs,
 	}
-	configFile := command.Flags().String("config", "", "configuration `file` of a node or a signer")
+	configFile := command.Flags().String("config", "", "configuration `file` of a node, signer or gateway")
 	passphrase, output := addKeyPassphraseFlag(command), AddOutputFlag(command)
 	RequireFlags(command, "config")
 	command.RunE = func(*cobra.Command, []string) error {
@@ -43,6 +44,16 @@ It writes no file and contacts nobody. Run it as the service's user. The exit st
 }
 
 func checkSetup(configFile string, unlocker *config.Unlocker) ([]node.CheckResult, error) {
+	if config.IsGatewayFile(configFile) {
+		configuration, err := config.LoadGateway(configFile)
+		if err != nil {
+			return nil, err
+		}
+		return node.CheckGatewaySetup(configuration, func() (*tls.Config, error) {
+			_, apiTLS, err := loadGatewayOptions(configuration)
+			return apiTLS, err
+		}), nil
+	}
 	if config.IsSignerFile(configFile) {
 		configuration, err := config.LoadSigner(configFile)
 		if err != nil {

@@ -36,6 +36,7 @@ type devnetRun struct {
 	memberCount, basePort  int
 	duration, readyTimeout time.Duration
 	parameterValues        *parameterFlags
+	hasGateways            bool
 	// hasStartedNodes means that directory holds logs.
 	hasStartedNodes bool
 }
@@ -57,6 +58,7 @@ It stops its nodes when it exits. It does not restart a node that dies.`,
 	flags.IntVar(&run.memberCount, "members", 7, "`number` of members")
 	flags.StringVar(&run.directory, "dir", "", "`directory` to create or reuse (default: a temporary one, removed on exit)")
 	flags.IntVar(&run.basePort, "base-port", 7000, "first `port`; member i has peer port base+2i and API port base+2i+1; 0 chooses a free range")
+	flags.BoolVar(&run.hasGateways, "gateways", false, "also run each member's gateway, on the ports after the nodes'; --max-batch-mib then defaults to 8")
 	flags.DurationVar(&run.duration, "duration", 0, "how long to run once every node is ready (default: until interrupted)")
 	flags.DurationVar(&run.readyTimeout, "ready-timeout", 5*time.Minute, "how long the nodes may take to become ready")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -100,7 +102,14 @@ func (run *devnetRun) validateFlags() (protocol.Parameters, error) {
 	if run.duration < 0 {
 		return protocol.Parameters{}, fmt.Errorf("--duration=%s, expected a positive duration such as 10s", run.duration)
 	}
-	return run.parameterValues.buildParameters()
+	if run.hasGateways {
+		run.parameterValues.options.MaxBatchMiB = devnetMaxBatchMiB
+	}
+	parameters, err := run.parameterValues.buildParameters()
+	if err == nil && run.hasGateways && !parameters.HasGateway() {
+		err = errors.New("--max-batch-mib=0, expected at least 1 with --gateways")
+	}
+	return parameters, err
 }
 
 func (run *devnetRun) executeCluster(ctx context.Context, parameters protocol.Parameters) error {
@@ -133,13 +142,25 @@ func (run *devnetRun) executeCluster(ctx context.Context, parameters protocol.Pa
 	if err := cluster.WaitUntilReady(readyCtx); err != nil {
 		return err
 	}
+	clusters := []*devnet.Cluster{cluster}
+	if run.hasGateways {
+		gateways, err := run.startGateways(ctx, manifest)
+		if err != nil {
+			return err
+		}
+		defer gateways.Terminate()
+		if err := gateways.WaitUntilReady(readyCtx); err != nil {
+			return err
+		}
+		clusters = append(clusters, gateways)
+	}
 	if err := manifest.WriteFile(manifestFile); err != nil {
 		return err
 	}
 	run.progress.Printf("ready after %s, with a quorum of %d; %s lists the members, and %s serves %s/v1/batches/latest",
 		time.Since(startedAt).Round(100*time.Millisecond), trust.GetLatestVerifier().QuorumSize,
 		manifestFile, manifest.Members[0].Name, manifest.Members[0].APIURL)
-	return run.printRounds(ctx, cluster, trust)
+	return run.printRounds(ctx, clusters, trust)
 }
 
 // prepareDirectory creates the cluster's files, or checks the existing ones against the flags.
@@ -183,6 +204,9 @@ func (run *devnetRun) createDirectory(ctx context.Context, parameters protocol.P
 
 // checkReuse refuses a flag that contradicts the existing cluster, and a cluster that this machine cannot run now.
 func (run *devnetRun) checkReuse(genesis *document.Genesis, manifest *devnet.Manifest) error {
+	if run.hasGateways && !genesis.Parameters.HasGateway() {
+		return fmt.Errorf("--gateways, but the genesis in %s has max_batch_mib=0: omit the flag, or choose another --dir", run.directory)
+	}
 	_, basePort, _ := net.SplitHostPort(manifest.Members[0].PeerAddress)
 	if run.basePort == 0 {
 		basePort = "0"
@@ -208,17 +232,19 @@ func (run *devnetRun) checkReuse(genesis *document.Genesis, manifest *devnet.Man
 	return errors.Join(devnet.CheckLimits(len(genesis.Members)), devnet.CheckAddressesFree(manifest.ListAddresses()))
 }
 
-// printRounds prints verified rounds and node exits until ctx or the duration ends.
-func (run *devnetRun) printRounds(ctx context.Context, cluster *devnet.Cluster, trust *protocol.TrustStore) error {
+// printRounds prints verified rounds and process exits until ctx or the duration ends. clusters[0] holds the nodes.
+func (run *devnetRun) printRounds(ctx context.Context, clusters []*devnet.Cluster, trust *protocol.TrustStore) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if run.duration > 0 {
 		defer time.AfterFunc(run.duration, cancel).Stop()
 	}
-	cluster.WatchExits(ctx, func(member devnet.Member, description string) {
-		run.progress.Printf("%s exited and is not restarted: %s", member.Name, description)
-	})
-	nodes, err := client.New(trust, cluster.Manifest.ListAPIURLs()...)
+	for _, cluster := range clusters {
+		cluster.WatchExits(ctx, func(member devnet.Member, description string) {
+			run.progress.Printf("%s exited and is not restarted: %s", member.Name, description)
+		})
+	}
+	nodes, err := client.New(trust, clusters[0].Manifest.ListAPIURLs()...)
 	if err != nil {
 		return err
 	}

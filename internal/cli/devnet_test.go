@@ -31,11 +31,11 @@ type testDevnet struct {
 	logFile  string
 }
 
-func startDevnet(t *testing.T, directory string) *testDevnet {
+func startDevnet(t *testing.T, directory string, flags ...string) *testDevnet {
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, devnet.ManifestFileName)))
 	cluster := &testDevnet{t: t, logFile: filepath.Join(t.TempDir(), "devnet.log")}
 	var err error
-	cluster.process, err = devnet.StartProcess([]string{"laketon", "devnet", "--members", "4", "--base-port", "0", "--dir", directory}, nil, cluster.logFile)
+	cluster.process, err = devnet.StartProcess(append([]string{"laketon", "devnet", "--members", "4", "--base-port", "0", "--dir", directory}, flags...), nil, cluster.logFile)
 	require.NoError(t, err)
 	t.Cleanup(func() { cluster.process.Terminate(clusterTimeout) })
 	cluster.waitForOutput("ready after")

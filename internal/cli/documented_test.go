@@ -67,7 +67,7 @@ func TestDocumentedClientCommandsSucceed(t *testing.T) {
 	leader := cluster.Members[led.Leader]
 	runShell(t, directory, fmt.Sprintf("cp %q genesis.json; cp %q api-token; echo payment | tee batch.csv contract.pdf", cluster.GenesisFile, leader.Config.TokenFile))
 	variables := fmt.Sprintf("NODE=%s BATCH=%d\n", leader.APIURL, led.Batch)
-	runShell(t, directory, variables+strings.Join(listShellExamples(t, "integrating.md", ""), ""))
+	runShell(t, directory, variables+strings.Join(listShellExamples(t, "integrating.md", "## Seals"), ""))
 
 	var receipt struct{ Batch uint64 }
 	require.NoError(t, json.Unmarshal([]byte(runShell(t, directory, "cat receipt.json")), &receipt))

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
@@ -61,6 +62,7 @@ func TestHelpExamplesSucceed(t *testing.T) {
 	o.runOfflineExamples()
 	o.runEvidenceExample()
 	o.runClientExamples()
+	o.runGatewayExample()
 	o.runMemberChangeExamples()
 	o.runServiceExamples()
 	require.Empty(t, o.unusedExamples, "no test runs these examples")
@@ -101,6 +103,19 @@ func (o *helpOperator) runClientExamples() {
 	o.runLines(o.takeExample("export", "member-000", "acme", "2027-01-01T09:30:00Z", fmt.Sprint(led.Time)), "cp history.bundle batch.bundle")
 	output := o.runLines("HEADER_HASH="+checkpoint.HeaderHash.String(), o.takeExample("audit"), o.takeExample("verify"))
 	require.Contains(o.t, output, "linked to the checkpoint; matches contract.pdf")
+}
+
+// The cluster has max_batch_mib=0, so the gateway waits and gives that reason.
+func (o *helpOperator) runGatewayExample() {
+	addresses := o.drawAddresses()
+	content := fmt.Sprintf("node_url=%q\nnode_token_file=%q\ntoken_file=%[2]q\ngenesis_file=%q\napi_address=%q\npeer_address=%q\npeer_listen_address=%[5]q",
+		o.Members[0].APIURL, "api-token", o.GenesisFile, addresses.API, addresses.Peer)
+	o.runLines("echo '" + content + "' > acme/gateway.toml")
+	defer o.startService(o.takeExample("gateway"))()
+	require.Eventually(o.t, func() bool {
+		output, _ := executeShell(o.t, o.directory, "curl -s http://"+addresses.API+"/readyz")
+		return strings.Contains(output, "max_batch_mib=0")
+	}, nodetest.Timeout, 100*time.Millisecond)
 }
 
 func (o *helpOperator) runMemberChangeExamples() {

@@ -40,6 +40,10 @@ type Member struct {
 	// Command starts the node.
 	Command     []string `json:"command"`
 	IsByzantine bool     `json:"byzantine,omitempty"`
+	// These are set if the member has a gateway, whose token is also in TokenFile.
+	GatewayURL       string   `json:"gateway_url,omitempty"`
+	GatewayProcessID int      `json:"gateway_pid,omitempty"`
+	GatewayCommand   []string `json:"gateway_command,omitempty"`
 }
 
 // LoadManifest reads the manifest at path.

@@ -12,7 +12,7 @@ const USAGE = `Usage: laketon-verifier [--genesis FILE] [--checkpoint-file FILE]
 Verifies each DOCUMENT against the genesis, the handovers and the audit bundle, or only those if there is no DOCUMENT.
 Documents that cannot belong to one history are refused. With --checkpoint, each must be in the history of that header.
 A trusted --checkpoint-file from laketon checkpoint stands for the genesis and all earlier handovers.
-With --file, each DOCUMENT must hold a receipt or final seal of the SHA-256 of ORIGINAL.
+With --file, each DOCUMENT must hold a receipt or final seal of the SHA-256 of ORIGINAL, or the proof of an entry with that data.
 The exit status is 0 if all are valid, 1 if one is refused, and 2 after a usage or read error.`;
 
 /** Reads at most one byte beyond maxSize, which suffices for a refusal. */

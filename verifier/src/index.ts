@@ -10,6 +10,7 @@ import { verifyCertificateDocument, verifyRoundDocument } from './document/certi
 import { loadCheckpointDocument } from './document/checkpoint.js';
 import type { Conclusion } from './document/conclusion.js';
 import { createConsistencyCheck, createLinkCheck, type DocumentSet } from './document/document-set.js';
+import { verifyEntryProofDocument } from './document/entry-proof.js';
 import { summarizeEvidence, verifyEvidenceDocument, verifyEvidenceList } from './document/evidence.js';
 import { convertObject, Fields } from './document/fields.js';
 import { verifyGenesisDocument } from './document/genesis.js';
@@ -67,6 +68,7 @@ const VERIFIERS = new Map<string, (fields: Fields, store: TrustStore) => Conclus
   ['receipt', verifyReceiptDocument],
   ['receipts', verifyReceiptList],
   ['seal', verifySealDocument],
+  ['entry_proof', verifyEntryProofDocument],
   ['evidence', verifyEvidenceDocument],
   ['evidence_list', verifyEvidenceList],
   ['handover', verifyHandoverDocument],

@@ -111,7 +111,9 @@ func (run *loadRun) loadFirms(ctx context.Context, firms []*firm) error {
 	var progress sync.RWMutex
 	for _, f := range firms {
 		group.Go(func() error { return f.postEntries(groupCtx) })
-		group.Go(func() error { return fmt.Errorf("stream of %s: %w", f.member.Name, f.readStream(groupCtx, progress.RLocker())) })
+		group.Go(func() error {
+			return fmt.Errorf("stream of %s: %w", f.member.Name, f.readStream(groupCtx, progress.RLocker()))
+		})
 	}
 	group.Go(func() error {
 		return errors.Join(errComplete, devnet.PollUntil(groupCtx, func() bool {

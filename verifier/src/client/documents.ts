@@ -29,6 +29,18 @@ export type Outcome = { readonly batch: number } & ({ readonly status: 'sealed';
 
 export type Seal = Outcome & { readonly type: 'seal'; readonly final: true; readonly certificate_batch: number; readonly encoded: string };
 
+export interface EntryProof {
+  readonly type: 'entry_proof';
+  readonly batch: number;
+  readonly index: number;
+  readonly time: string;
+  readonly member: number;
+  readonly sequence: number;
+  readonly key: string;
+  readonly data: string;
+  readonly encoded: string;
+}
+
 export interface Round {
   readonly type: 'round';
   readonly round: number;
@@ -51,6 +63,7 @@ export interface Documents {
   receipt: Receipt;
   receipts: { readonly receipts: readonly Receipt[] };
   seal: Seal;
+  entry_proof: EntryProof;
   round: Round;
   handovers: { readonly handovers: readonly Handover[] | null; readonly has_more: boolean };
 }

@@ -10,18 +10,21 @@ import { RefusalError } from '../refusal.js';
 import { type Interval, LocalClock, startStopwatch } from './clock.js';
 import type { Certificate, Receipt, Round, Seal } from './documents.js';
 import { hasProblemCode, InconsistentHistoryError, InvalidAnswerError, isPermanent, NodesError } from './errors.js';
+import { Gateway } from './gateway.js';
 import { type ConnectionOptions, NodePool, requireAnswer, type Verified } from './node-pool.js';
-import { type NodeSession, parseUnverified, sleepFor } from './node.js';
+import { type NodeSession, parseUnverified, RemoteNode, sleepFor } from './node.js';
 import type { LeaderlessClaim, StreamStatus } from './outage.js';
 import { type BatchEvent, MIN_RETRY_DELAY_MILLIS, watchBatches, type WatchOptions } from './watch.js';
 
 export { InconsistentHistoryError, InvalidAnswerError, NodesError, ProblemError, TimeoutError } from './errors.js';
+export type { EntryProof } from './documents.js';
+export type { EntryBatch, EntryState, Gateway, GatewayStatus, PostedEntry, StreamEntry } from './gateway.js';
 export type { BatchEvent, Certificate, Interval, LeaderlessClaim, Receipt, Round, Seal, StreamStatus, WatchOptions };
 
 export interface ClientOptions extends ConnectionOptions {
   /** The bearer token of the first node, which only sealBatch needs. It may be the unmodified text of a token file. */
   readonly token?: string | undefined;
-  /** Lets sealBatch use http with a host other than loopback. */
+  /** Lets sealBatch and openGateway use http with a host other than loopback. */
   readonly allowsCleartextToken?: boolean | undefined;
 }
 
@@ -154,12 +157,7 @@ export class Client {
   async sealBatch(batch: number, digest: Uint8Array): Promise<void> {
     requireNumber('batch', batch);
     const [node] = this.#pool.nodes;
-    const token = this.#options.token?.trim() ?? '';
-    // fetch would quote a token that is no valid header value.
-    if (!/^[!-~]+$/.test(token)) throw new RangeError("options.token: expected the text of the first node's token file");
-    if (!node.isConfidential && !this.#options.allowsCleartextToken) {
-      throw new RangeError(`node ${node.url} would receive the token in clear text, expected https or a loopback host`);
-    }
+    const token = this.#checkToken(node, this.#options.token ?? '', "options.token: expected the text of the first node's token file");
     const session = this.#pool.openSession(node);
     const sendSeal = () => this.#pool.readResponse(session, `/v1/batches/${batch}/seal`, { method: 'PUT', token, body: { digest: formatDigest(digest) } });
     await sendSeal().catch(async (error) => {
@@ -244,6 +242,22 @@ export class Client {
       }));
     }
     return [...handovers, ...documents].map((document) => `${JSON.stringify(document)}\n`).join('');
+  }
+
+  /** Returns a client of the firm's gateway at url. token may be the unmodified text of the gateway's token file. */
+  openGateway(url: string, token: string): Gateway {
+    const remote = new RemoteNode(url);
+    return new Gateway(this.#pool, remote, this.#checkToken(remote, token, "token: expected the text of the gateway's token file"));
+  }
+
+  /** Returns the token in text, if node may receive it. */
+  #checkToken(node: RemoteNode, text: string, syntaxMessage: string): string {
+    // fetch would quote a token that is no valid header value.
+    if (!/^[!-~]+$/.test(text.trim())) throw new RangeError(syntaxMessage);
+    if (!node.isConfidential && !this.#options.allowsCleartextToken) {
+      throw new RangeError(`node ${node.url} would receive the token in clear text, expected https or a loopback host`);
+    }
+    return text.trim();
   }
 
   /** Passes options.requestTimeoutMillis to a node, less one period for the response, unless the node's default is longer. */

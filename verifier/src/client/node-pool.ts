@@ -27,7 +27,7 @@ export interface Verified<Type extends keyof Documents> {
 const [MAX_PAGE_HANDOVER_COUNT, MAX_PAGE_BYTE_COUNT] = [512, 1 << 20];
 const PRIVATE_FAILOVER_MILLIS = 30_000;
 const HANDOVER_POLL_MILLIS = 50;
-const HEX_KEYS = new Set(['header_hash', 'digest', 'nonce', 'encoded']);
+const HEX_KEYS = new Set(['header_hash', 'digest', 'nonce', 'data', 'encoded']);
 
 export function requireAnswer<T>(field: string, actual: T, expected: T): void {
   if (actual !== expected) throw new InvalidAnswerError(`${field}=${actual}, expected ${expected}`);

@@ -5,7 +5,7 @@ import { requireCondition, requireEqual, requireRange } from '../refusal.js';
 export const MAX_MEMBER_COUNT = 4096;
 
 /** The first byte of a portable structure. */
-export const KINDS = { certificate: 1, evidence: 2, receipt: 3, seal: 4, handover: 5, checkpoint: 6 } as const;
+export const KINDS = { certificate: 1, evidence: 2, receipt: 3, seal: 4, handover: 5, checkpoint: 6, entry_proof: 7 } as const;
 
 export interface Bitmap {
   readonly size: number;
@@ -25,6 +25,10 @@ export class Reader {
     const bytes = this.input.subarray(this.offset, end);
     this.offset = end;
     return bytes;
+  }
+
+  readRemainder(): Uint8Array {
+    return this.readBytes(this.input.length - this.offset);
   }
 
   readHash(): Uint8Array {

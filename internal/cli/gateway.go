@@ -1,0 +1,121 @@
+//go:build cgo && unix
+
+package cli
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/gateway"
+)
+
+func newGatewayCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "gateway --config FILE",
+		Short: "Take a firm's entries and serve the stream of all final entries",
+		Long: `Gateway queues the firm's entries, sends them to each leader, stores a shard of every batch and serves the stream.
+It needs the firm's node and a network with max_batch_mib above 0, and stops on SIGINT or SIGTERM. Run one for each firm.`,
+		Example: "  laketon gateway --config acme/gateway.toml",
+		Args:    cobra.NoArgs,
+	}
+	configFile := command.Flags().String("config", "", "the gateway's configuration `file`")
+	discardsPending := command.Flags().Bool("discard-pending", false, "if peers have pruned the batches after data_dir's last one, print the pending keys and drop their entries")
+	RequireFlags(command, "config")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		signal.Ignore(syscall.SIGHUP)
+		configuration, err := config.LoadGateway(*configFile)
+		if err != nil {
+			return err
+		}
+		options, apiTLS, err := loadGatewayOptions(configuration)
+		if err != nil {
+			return err
+		}
+		if *discardsPending {
+			options.DiscardPending = func(key string) { _, _ = fmt.Fprintln(command.OutOrStdout(), key) }
+		}
+		if options.PeerListener, err = net.Listen("tcp", configuration.PeerListenAddress); err != nil {
+			return fmt.Errorf("peer_listen_address: %w", err)
+		}
+		if options.APIListener, err = net.Listen("tcp", configuration.APIAddress); err != nil {
+			return errors.Join(fmt.Errorf("api_address: %w", err), options.PeerListener.Close())
+		}
+		if apiTLS != nil {
+			options.APIListener = tls.NewListener(options.APIListener, apiTLS)
+		}
+		logger, closeLog := openServiceLog(command, configuration.LogLevel, configuration.LogsJSON)
+		defer closeLog()
+		options.Logger = logger
+		return gateway.Run(command.Context(), options)
+	}
+	return command
+}
+
+// loadGatewayOptions reads every file that configuration names, and opens no socket. apiTLS is nil for plain HTTP.
+func loadGatewayOptions(configuration *config.GatewayConfig) (options gateway.Config, apiTLS *tls.Config, err error) {
+	nodeClient, err := newGatewayNodeClient(configuration)
+	if err != nil {
+		return options, nil, err
+	}
+	options = gateway.Config{
+		Node: gateway.NewNode(nodeClient), DataDirectory: configuration.DataDirectory,
+		PeerAddress: configuration.PeerAddress, BootstrapAddresses: configuration.BootstrapAddresses,
+		MaxUploadMbit: int(configuration.MaxUploadMbit), RetainedBatchCount: configuration.RetainedBatchCount,
+	}
+	if options.Token, err = config.LoadToken(configuration.TokenFile); err != nil {
+		return options, nil, fmt.Errorf("token_file: %w", err)
+	}
+	if configuration.APICertificateFile == "" {
+		return options, nil, nil
+	}
+	certificate, err := config.LoadKeyPair("api_tls_certificate_file", configuration.APICertificateFile, "api_tls_key_file", configuration.APIKeyFile)
+	return options, &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}}, err
+}
+
+func newGatewayNodeClient(configuration *config.GatewayConfig) (*client.Client, error) {
+	_, trust, err := config.LoadTrustStore(configuration.GenesisFile)
+	if err != nil {
+		return nil, err
+	}
+	nodeClient, err := client.New(trust, configuration.NodeURL)
+	if err != nil {
+		return nil, fmt.Errorf("node_url: %w", err)
+	}
+	nodeClient.AllowsCleartextToken = configuration.AllowsCleartextToken
+	if err := nodeClient.CheckTokenTransport(); err != nil {
+		return nil, fmt.Errorf("node_url: %w, or allow_cleartext_token", err)
+	}
+	if nodeClient.Token, err = config.LoadToken(configuration.NodeTokenFile); err != nil {
+		return nil, fmt.Errorf("node_token_file: %w", err)
+	}
+	nodeClient.HTTPClient.Transport, err = newGatewayNodeTransport(configuration)
+	return nodeClient, err
+}
+
+// gatewayNodeConnectionCount exceeds the concurrent calls of one batch, so that none of them has to connect.
+const gatewayNodeConnectionCount = 8
+
+func newGatewayNodeTransport(configuration *config.GatewayConfig) (transport *http.Transport, err error) {
+	transport = http.DefaultTransport.(*http.Transport).Clone()
+	transport.TLSClientConfig, transport.MaxIdleConnsPerHost = new(tls.Config), gatewayNodeConnectionCount
+	if configuration.NodeCAFile != "" {
+		if transport.TLSClientConfig.RootCAs, err = config.LoadCertificatePool(configuration.NodeCAFile); err != nil {
+			return nil, fmt.Errorf("node_ca_file: %w", err)
+		}
+	}
+	if configuration.NodeCertificateFile == "" {
+		return transport, nil
+	}
+	certificate, err := config.LoadKeyPair("node_client_certificate_file", configuration.NodeCertificateFile, "node_client_key_file", configuration.NodeKeyFile)
+	transport.TLSClientConfig.Certificates = []tls.Certificate{certificate}
+	return transport, err
+}
