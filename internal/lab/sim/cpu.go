@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/lab/sites"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/verify"
 )
@@ -20,6 +21,20 @@ const (
 	batchSetupCost     = 25 * time.Microsecond
 	batchSignatureCost = 14 * time.Microsecond
 	verifyTicketCost   = 73 * time.Microsecond
+)
+
+// The CPU time outside those operations, fitted to the totals of real processes in each role.
+const (
+	// passCost is one pass of the voting loop, and wakeCost the work of the Go scheduler and the kernel for it.
+	passCost = 15 * time.Microsecond
+	wakeCost = 55 * time.Microsecond
+	// readCost is the system call, decryption and decoding of a received frame.
+	readCost = 12 * time.Microsecond
+	syncCost = 140 * time.Microsecond
+	// commitCost is the storage and publication of a batch, with the periodic tasks of its slot.
+	commitCost = 1500 * time.Microsecond
+	// commitSyncCount is the number of the archive's syncs for one batch.
+	commitSyncCount = 2
 )
 
 // meteredScheme adds the cost of each verification to spentNanos.
@@ -62,14 +77,50 @@ func (s *Simulation) takeVerificationCost() time.Duration {
 
 // chargeLoop occupies the voting loop for cost, which delays its sends and its next wake-up. Liars have unlimited CPU.
 func (p *process) chargeLoop(cost time.Duration) {
-	p.busyUntil = max(p.busyUntil, p.simulation.now) + p.scaleCost(cost)
+	cost = p.scaleCost(cost)
+	p.busyUntil = max(p.busyUntil, p.simulation.now) + cost
+	p.occupyCores(cost)
+}
+
+// chargeBackground charges the work of another goroutine. It delays verification jobs, and on a single core also the voting loop.
+func (p *process) chargeBackground(cost time.Duration) {
+	if p.simulation.scenario.CoreCount == 1 {
+		p.chargeLoop(cost)
+	} else {
+		p.occupyCores(p.scaleCost(cost))
+	}
+}
+
+func (p *process) chargeWake() {
+	p.workload.wakeCount++
+	p.chargeLoop(passCost)
+	p.chargeBackground(wakeCost)
+}
+
+func (p *process) chargeSyncs(syncCount int) {
+	p.workload.syncCount += syncCount
+	p.chargeBackground(time.Duration(syncCount) * syncCost)
+}
+
+func (p *process) chargeCommit() {
+	p.chargeSyncs(commitSyncCount)
+	p.chargeBackground(commitCost)
+}
+
+// occupyCores divides scaledCost among the member's cores.
+func (p *process) occupyCores(scaledCost time.Duration) {
+	p.workload.cpuTime += scaledCost
+	p.workersBusyUntil = max(p.workersBusyUntil, p.simulation.now) + scaledCost/time.Duration(max(1, p.simulation.scenario.CoreCount))
 }
 
 func (p *process) scaleCost(cost time.Duration) time.Duration {
 	if p.simulation.scenario.CoreCount == 0 || p.isLiar {
 		return 0
 	}
-	return cost
+	if p.simulation.hasImpairment(p.id, sites.LimitedCPU) {
+		cost *= limitedCPUFactor
+	}
+	return scaleDuration(cost, p.simulation.limits.CPUFactor)
 }
 
 // runJob returns job to the engine once the member's cores have done it and the jobs before it.
@@ -79,7 +130,8 @@ func (p *process) runJob(job verify.Job) {
 	s.takeVerificationCost()
 	job.Run()
 	cost, startTime := p.scaleCost(s.takeVerificationCost()), max(s.now, p.workersBusyUntil)
-	p.workersBusyUntil = startTime + cost/time.Duration(max(1, s.scenario.CoreCount))
+	p.occupyCores(cost)
+	p.workload.verificationTime += cost
 	endTime := max(p.workersBusyUntil, startTime+min(cost, pairingCost)) + s.drawDuration(s.scenario.MaxJobDelay)
 	p.runAfter(endTime-s.now, func() {
 		p.postEvent(func(now consensus.Instant) { p.engine.HandleVerified(now, job) })

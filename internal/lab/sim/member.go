@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/lab/sites"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/signer/signertest"
@@ -26,6 +27,9 @@ type member struct {
 	isBackupDivergent bool
 	// processes holds the running processes: two while the key runs twice.
 	processes []*process
+	workload  workload
+	// packetQueueEnd is when the machine has passed the packets that wait at its cap.
+	packetQueueEnd time.Duration
 
 	// isLogIncomplete is set from the loss or rollback of the vote log until the member votes again with a head above its floor.
 	isLogIncomplete bool
@@ -40,6 +44,9 @@ type member struct {
 
 func (s *Simulation) newMember(id protocol.MemberID, keys signer.Keys, record protocol.MemberRecord) *member {
 	m := &member{simulation: s, id: id, keys: keys, record: record, clockOffset: s.drawClockSkew(), disk: newEmptyDisk()}
+	if s.hasImpairment(id, sites.WrongClock) {
+		m.clockOffset = s.drawDuration(2*sites.MaxClockError) - sites.MaxClockError
+	}
 	m.clockHistory = []clockChange{{offset: m.clockOffset}}
 	for _, file := range m.disk.logs {
 		requireSuccess(signer.InitializeLog(file, m.getSignerOptions()))

@@ -67,7 +67,7 @@ func (s *Simulation) setConditions(conditions Conditions) {
 }
 
 func (s *Simulation) getPath(from, to protocol.MemberID) wire.Path {
-	return wire.Path{RoundTrip: s.network.conditions.getRoundTrip(from, to) + minRoundTrip, HasDatagrams: int(min(from, to)) >= s.scenario.BlockedUDPCount}
+	return wire.Path{RoundTrip: s.network.conditions.getRoundTrip(from, to) + minRoundTrip, HasDatagrams: s.hasDatagrams(from) && s.hasDatagrams(to)}
 }
 
 func (s *Simulation) refreshAllLinks(maxDelay time.Duration) {
@@ -195,7 +195,7 @@ func (p *process) sendCopy(receiver *process, sent *transmission) {
 	arrival, delay := event{receiver: receiver, transmission: sent}, s.drawMessageDelay(sent, receiver.id)
 	if !sent.isDatagram {
 		p.sendOnStream(receiver.id, sent.size, delay, arrival)
-	} else if departure := p.occupyUplink(sent.size); !s.isPacketLost(p.id, receiver.id, departure) {
+	} else if departure, isDropped := p.occupyUplink(sent.size, true); !isDropped && !s.isPacketLost(p.id, receiver.id, departure) {
 		arrival.time = departure + delay
 		s.queue.pushEvent(arrival)
 	}
@@ -212,10 +212,14 @@ func (p *process) transmitOpaque(to protocol.MemberID, size int, handleArrival f
 		if !s.drawChance(s.network.conditions.LossRate) {
 			readFrame := func() {
 				if !receiver.enforceExpulsion(p.id) {
+					receiver.chargeBackground(receiveCost + readCost)
 					handleArrival(receiver)
 				}
 			}
-			p.sendOnStream(to, size, s.drawDelay(p.id, to), event{run: func() { receiver.runAfter(0, readFrame) }})
+			p.chargeBackground(sendCost)
+			p.sendOnStream(to, size, s.drawDelay(p.id, to), event{run: func() {
+				receiver.receiveFrame(&transmission{from: p.id, size: size}, func(*process, *transmission) { receiver.runAfter(0, readFrame) })
+			}})
 		}
 	}
 }
@@ -255,6 +259,7 @@ func (p *process) routeMessage(now consensus.Instant, received *transmission) {
 		return
 	}
 	p.chargeLoop(receiveCost)
+	p.chargeBackground(readCost)
 	p.simulation.oracle.recordDelivery(p, from, message)
 	switch route.ClassifyMessage(message.Body) {
 	case route.ServiceStamps:

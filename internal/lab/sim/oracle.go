@@ -96,6 +96,8 @@ type committedHeader struct {
 	hash   protocol.Hash
 	// voteRound is the lowest round with a commit quorum.
 	voteRound uint64
+	// certifiedAt is when the liars could first complete a certificate.
+	certifiedAt time.Duration
 	// history is the tree of the headers up to this one.
 	history protocol.Frontier
 	// lastInstantUnixMillis is the latest instant for which an honest member has named this header.
@@ -293,7 +295,7 @@ func (o *oracle) commitHeader(header *protocol.Header, hash protocol.Hash, voteR
 	if header.Batch > o.getCommittedCount() {
 		o.simulation.counts["batch"]++
 		maps.DeleteFunc(o.anchors, func(key anchorKey, _ []takenAnchor) bool { return key.batch+retainedBatchCount < header.Batch })
-		o.chain = append(o.chain, committedHeader{header: header, hash: hash, voteRound: voteRound, history: o.chain[header.Batch-1].history.AppendHeader(hash)})
+		o.chain = append(o.chain, committedHeader{header: header, hash: hash, voteRound: voteRound, certifiedAt: o.simulation.now, history: o.chain[header.Batch-1].history.AppendHeader(hash)})
 		o.recordConvictions(header)
 		o.checkAnswers(header.Batch - 1)
 		if next := o.getCurrentVerifier(); next.MemberSetHash != header.MemberSetHash {

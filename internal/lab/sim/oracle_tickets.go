@@ -52,7 +52,7 @@ func (m *member) canVote() bool {
 func (o *oracle) isElectionUndisturbed(header *protocol.Header) bool {
 	const precedingBatchCount = 3
 	s, conditions := o.simulation, &o.simulation.network.conditions
-	roundTrip, period := 2*(conditions.MinDelay+conditions.Jitter)+slices.Max(conditions.RoundTrips[:]), o.getParameters(header).GetPeriod()
+	roundTrip, period := 2*(conditions.MinDelay+conditions.Jitter)+conditions.getMaxRoundTrip(), o.getParameters(header).GetPeriod()
 	return header.Batch > precedingBatchCount && s.disturbedUntil < o.proposals[o.chain[header.Batch-precedingBatchCount].hash].proposedAt &&
 		roundTrip*3/2 <= period*7/10 && roundTrip/2+2*s.scenario.MaxClockSkew <= period*3/10 &&
 		!slices.ContainsFunc(s.members, func(m *member) bool { return m.isHonest() && !m.canVote() && m.isInOffice() })

@@ -3,8 +3,10 @@ package sim
 import (
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/lab/sites"
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -19,6 +21,8 @@ const (
 	packetOverhead = 70
 )
 
+var regionNames = [regionCount]string{"region-0", "region-1", "region-2"}
+
 // Topology describes the IP packets below the messages. Member id is in region id%3.
 // With the zero value, stream messages are as independent of each other as datagrams.
 type Topology struct {
@@ -30,18 +34,39 @@ type Topology struct {
 	BurstRate float64
 	// UplinkBytesPerSecond, unless 0, limits what each member sends.
 	UplinkBytesPerSecond int
+	// HasSixSites replaces the regions and RoundTrips with those of package sites.
+	HasSixSites bool
+	// RoundTripFactor, unless 0, multiplies the round trips.
+	RoundTripFactor float64
+}
+
+// getSiteName returns the name of the site or region of member id.
+func (topology *Topology) getSiteName(id protocol.MemberID) string {
+	if topology.HasSixSites {
+		return sites.GetSite(int(id)).String()
+	}
+	return regionNames[id%regionCount]
+}
+
+func (topology *Topology) getMaxRoundTrip() time.Duration {
+	if topology.HasSixSites {
+		return scaleDuration(sites.MaxRoundTrip, topology.RoundTripFactor)
+	}
+	return scaleDuration(slices.Max(topology.RoundTrips[:]), topology.RoundTripFactor)
 }
 
 // getDelay returns the propagation delay between two members.
 func (topology *Topology) getDelay(from, to protocol.MemberID) time.Duration {
-	switch first, second := from%regionCount, to%regionCount; second {
-	case first:
-		return 0
-	case (first + 1) % regionCount:
-		return topology.RoundTrips[first] / 2
-	default:
-		return topology.RoundTrips[second] / 2
+	var roundTrip time.Duration
+	switch first, second := from%regionCount, to%regionCount; {
+	case topology.HasSixSites:
+		roundTrip = sites.GetRoundTrip(sites.GetSite(int(from)), sites.GetSite(int(to)))
+	case second == (first+1)%regionCount:
+		roundTrip = topology.RoundTrips[first]
+	case second != first:
+		roundTrip = topology.RoundTrips[second]
 	}
+	return scaleDuration(roundTrip, topology.RoundTripFactor) / 2
 }
 
 // isInBurst reports whether the uplink (direction 0) or downlink (1) of member id is down at instant.
@@ -54,7 +79,7 @@ func (s *Simulation) isInBurst(id protocol.MemberID, direction uint64, instant t
 // isPacketLost draws the fate of a packet that is sent at departure.
 func (s *Simulation) isPacketLost(from, to protocol.MemberID, departure time.Duration) bool {
 	topology := &s.network.conditions.Topology
-	isLost := from%regionCount != to%regionCount && s.drawChance(topology.PacketLossRate) ||
+	isLost := topology.getSiteName(from) != topology.getSiteName(to) && s.drawChance(topology.PacketLossRate) ||
 		topology.BurstRate > 0 && (s.isInBurst(from, 0, departure) || s.isInBurst(to, 1, departure+topology.getDelay(from, to)))
 	if isLost {
 		if s.recordPathDisturbance(from, to, 0); s.Trace != nil {
@@ -64,16 +89,18 @@ func (s *Simulation) isPacketLost(from, to protocol.MemberID, departure time.Dur
 	return isLost
 }
 
-// occupyUplink returns the time at which a message of size bytes has left the member.
-func (p *process) occupyUplink(size int) time.Duration {
+// occupyUplink returns the time at which a message of size bytes has left the member. Only a datagram is dropped.
+func (p *process) occupyUplink(size int, isDatagram bool) (departure time.Duration, isDropped bool) {
 	s := p.simulation
-	departure := max(s.now, p.busyUntil)
+	p.workload.sentCount++
+	queueDelay, isDropped := p.queuePackets(size, isDatagram)
+	departure = max(s.now, p.busyUntil)
 	if rate := s.network.conditions.UplinkBytesPerSecond; rate > 0 {
 		size += (1 + size/segmentSize) * packetOverhead
 		departure = max(departure, p.uplinkBusyUntil) + time.Duration(size)*time.Second/time.Duration(rate)
 		p.uplinkBusyUntil = departure
 	}
-	return departure
+	return max(departure, s.now+queueDelay), isDropped
 }
 
 // stream is one direction of a TCP connection.
@@ -85,7 +112,8 @@ type stream struct {
 
 // sendOnStream schedules arrival for the time at which member to can read a message of size bytes.
 func (p *process) sendOnStream(to protocol.MemberID, size int, delay time.Duration, arrival event) {
-	s, departure := p.simulation, p.occupyUplink(size)
+	s := p.simulation
+	departure, _ := p.occupyUplink(size, false)
 	if s.network.conditions.Topology == (Topology{}) {
 		arrival.time = departure + delay
 		s.queue.pushEvent(arrival)

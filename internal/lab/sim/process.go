@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -61,6 +62,8 @@ type process struct {
 	busyUntil, workersBusyUntil, uplinkBusyUntil time.Duration
 	// streams is indexed by the receiver's id.
 	streams []stream
+	// streamQueueEnds holds, by sender id, when the latest frame of its stream has passed the packet cap.
+	streamQueueEnds []time.Duration
 
 	// signQueue[0] is being written.
 	signQueue []func()
@@ -217,6 +220,7 @@ func (p *process) advanceEngine() {
 	s, now, inbox := p.simulation, p.readClocks(), p.inbox
 	p.inbox, p.spareInbox, p.isWakeScheduled = p.spareInbox[:0], inbox, false
 	s.takeVerificationCost()
+	p.chargeWake()
 	for _, next := range inbox {
 		if next.handle != nil {
 			next.handle(now)
@@ -244,7 +248,8 @@ func (p *process) advanceEngine() {
 	}
 	if actions.NonceBatch != nil {
 		p.nonceBatch = actions.NonceBatch
-		p.runAfter(s.drawDuration(s.scenario.MaxSyncDelay), p.recordNonces)
+		p.chargeSyncs(1)
+		p.runAfter(p.drawSyncDelay(), p.recordNonces)
 	}
 	for _, request := range actions.SignRequests {
 		p.queueLogWrite(func() { p.signRequest(request) })
@@ -269,6 +274,7 @@ func (p *process) advanceEngine() {
 	}
 	p.stamps.handleCommits(actions.StampResults)
 	for _, commit := range actions.Commits {
+		p.chargeCommit()
 		p.scheduleSeal(&commit.Certificate.Header)
 		p.signForGateway(&commit.Certificate.Header)
 	}
@@ -290,8 +296,9 @@ func (p *process) queueLogWrite(write func()) {
 }
 
 func (p *process) startLogWrite() {
-	s := p.simulation
-	p.runAfter(max(p.scaleCost(signVoteCost), s.drawDuration(s.scenario.MaxSyncDelay)), func() {
+	p.chargeSyncs(len(p.storage.logs))
+	p.chargeBackground(signVoteCost)
+	p.runAfter(max(p.scaleCost(signVoteCost), p.drawSyncDelay()), func() {
 		p.signQueue[0]()
 		if p.signQueue = p.signQueue[1:]; len(p.signQueue) > 0 {
 			p.startLogWrite()
@@ -334,9 +341,13 @@ func (p *process) scheduleSeal(header *protocol.Header) {
 	if header.Leader != p.id {
 		return
 	}
-	for range pickOne(s.random, 0, 1, 1, 2) {
+	sealCount := 1
+	if s.scenario.SealDelay == 0 {
+		sealCount = pickOne(s.random, 0, 1, 1, 2)
+	}
+	for range sealCount {
 		digest := s.drawHash()
-		p.runAfter(s.drawDuration(pickDuration(s.random, s.getPeriod(), 1, 3)), func() {
+		p.runAfter(cmp.Or(s.scenario.SealDelay, s.drawDuration(pickDuration(s.random, s.getPeriod(), 1, 3))), func() {
 			p.postEvent(func(now consensus.Instant) {
 				if p.engine.RequestSeal(now, header.Batch, digest, s.collectAvailability(header, digest)) != nil {
 					s.counts["refused seal"]++

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"laketon.example/laketon/internal/lab/adversary"
+	"laketon.example/laketon/internal/lab/sites"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 )
@@ -46,6 +47,10 @@ type Scenario struct {
 	BlockedUDPCount int
 	// CoreCount, unless 0, is the number of cores of an honest member, whose work then takes time.
 	CoreCount int
+	// HasImpairments gives a fifth of the members the defects of [sites.GetImpairment].
+	HasImpairments bool
+	// SealDelay, if set, is when every leader seals after its certificate. Otherwise leaders seal at random.
+	SealDelay time.Duration
 	// MaxJobDelay bounds a further delay of each verification job.
 	MaxJobDelay time.Duration
 	// MaxSyncDelay bounds the duration of a vote log write.
@@ -80,6 +85,13 @@ func NewRegionalScenario(seed uint64, memberCount int) Scenario {
 	scenario := NewHealthyScenario(seed, memberCount)
 	scenario.Network.RoundTrips = [regionCount]time.Duration{40 * time.Millisecond, 60 * time.Millisecond, 80 * time.Millisecond}
 	scenario.Network.UplinkBytesPerSecond, scenario.CoreCount = 125_000_000, 4
+	return scenario
+}
+
+// NewWorldwideScenario is NewRegionalScenario at the six sites of package sites, with their loss and impairments.
+func NewWorldwideScenario(seed uint64, memberCount int) Scenario {
+	scenario := NewRegionalScenario(seed, memberCount)
+	scenario.Network.HasSixSites, scenario.Network.PacketLossRate, scenario.HasImpairments = true, sites.LossShare, true
 	return scenario
 }
 

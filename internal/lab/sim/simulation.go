@@ -69,6 +69,7 @@ type Simulation struct {
 	// members is indexed by member id.
 	members   []*member
 	network   network
+	limits    Limits
 	oracle    *oracle
 	coalition coalition
 	owners    owners
@@ -77,6 +78,8 @@ type Simulation struct {
 	disturbedUntil time.Duration
 	// onDelivery, if set, is called for each certificate that an honest member delivers.
 	onDelivery func(*member, *protocol.Header)
+	// onTimeRequest, if set, is called when a time request is answered or times out.
+	onTimeRequest func(m *member, latency time.Duration, isAnswered bool)
 }
 
 // New returns a simulation whose members are about to start.
@@ -182,7 +185,7 @@ func (s *Simulation) runUntil(timeout time.Duration, isDone func() bool) bool {
 		if s.now = next.time; next.run != nil {
 			next.run()
 		} else {
-			next.receiver.receiveMessage(next.transmission)
+			next.receiver.receiveFrame(next.transmission, (*process).receiveMessage)
 		}
 	}
 	return false

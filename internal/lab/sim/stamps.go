@@ -27,6 +27,7 @@ type stampRequest struct {
 	leaf protocol.StampLeaf
 	// committedCount is the number of batches that were committed anywhere before the request.
 	committedCount uint64
+	requestedAt    time.Duration
 }
 
 func (p *process) startStampClients() *stampClients {
@@ -49,7 +50,7 @@ func (clients *stampClients) scheduleRequest() {
 	p.runAfter(s.drawDuration(maxStampIntervalPeriods*s.getPeriod()), func() {
 		clients.scheduleRequest()
 		// Every client uses one nonce, so that only the pool can make an answer fresh.
-		request := &stampRequest{leaf: protocol.NewNonceLeaf([]byte{1}), committedCount: s.oracle.getCommittedCount()}
+		request := &stampRequest{leaf: protocol.NewNonceLeaf([]byte{1}), committedCount: s.oracle.getCommittedCount(), requestedAt: s.now}
 		var err error
 		request.Request, err = clients.AddLeaves(request.leaf)
 		requireSuccess(err)
@@ -68,6 +69,9 @@ func (clients *stampClients) expireRequest(request *stampRequest, timeout time.D
 	}
 	clients.waiting = slices.Delete(clients.waiting, index, index+1)
 	clients.CancelRequest(request.Request)
+	if s.onTimeRequest != nil {
+		s.onTimeRequest(p.member, timeout, false)
+	}
 	if s.counts["refused time request"]++; isAnswerRequired {
 		s.reportViolation(PropertyStamp, "member=%d has no receipt after timeout=%s and %d further batches",
 			p.id, timeout, s.oracle.getCommittedCount()-request.committedCount)
@@ -123,6 +127,9 @@ func (clients *stampClients) checkReceipt(request *stampRequest) bool {
 	receipt := protocol.Receipt{Leaf: request.leaf, Paths: append(protocol.PathChain{request.BuildPath(0)}, inclusion.Paths...), Certificate: *inclusion.Certificate}
 	if batch := receipt.Certificate.Header.Batch; receipt.VerifyInclusion() != nil || batch <= request.committedCount {
 		s.reportViolation(PropertyStamp, "member=%d gave a receipt in batch=%d, expected valid paths and a batch after %d", p.id, batch, request.committedCount)
+	}
+	if s.onTimeRequest != nil {
+		s.onTimeRequest(p.member, s.now-request.requestedAt, true)
 	}
 	if s.counts["receipt"]++; len(receipt.Paths) > 3 {
 		s.counts["carried receipt"]++
