@@ -26,13 +26,13 @@ const (
 // The CPU time outside those operations, fitted to the totals of real processes in each role.
 const (
 	// passCost is one pass of the voting loop, and wakeCost the work of the Go scheduler and the kernel for it.
-	passCost = 15 * time.Microsecond
-	wakeCost = 55 * time.Microsecond
+	passCost = 11 * time.Microsecond
+	wakeCost = 25 * time.Microsecond
 	// readCost is the system call, decryption and decoding of a received frame.
 	readCost = 12 * time.Microsecond
 	syncCost = 140 * time.Microsecond
 	// commitCost is the storage and publication of a batch, with the periodic tasks of its slot.
-	commitCost = 1500 * time.Microsecond
+	commitCost = 1700 * time.Microsecond
 	// commitSyncCount is the number of the archive's syncs for one batch.
 	commitSyncCount = 2
 )

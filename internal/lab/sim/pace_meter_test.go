@@ -3,144 +3,243 @@ package sim
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
 
-// paceReport holds the measurements of one or more runs.
-type paceReport struct {
-	// waitCounts counts (slot, member) pairs by their wait in milliseconds. A slot without a batch waits for the next batch.
-	waitCounts                              map[int64]int
-	pairCount, servedCount                  int
-	slotCount, batchCount, failedRoundCount int
-	lyingBatchCount                         int
-	// maxGap is the longest time between two deliveries at one member.
-	maxGap time.Duration
-	// messageCounts counts what honest members sent, by kind and for each recipient.
-	messageCounts map[string]int
-	byteCount     int
-	lateSlots     []string
-	// eventCounts holds the simulation's counts.
-	eventCounts map[string]int
+// paceMeter measures the slots from firstSlot up to endSlot.
+type paceMeter struct {
+	simulation         *Simulation
+	report             *paceReport
+	firstSlot, endSlot int
+	// maxCatchUpTime is how long a member stays left out after an outage, unless it is served sooner.
+	maxCatchUpTime time.Duration
+	// isArchiveSyncTimed adds the archive's sync, before which a node withholds a batch, to each wait.
+	isArchiveSyncTimed bool
+	// members is indexed by id, and nil for a member that does not count.
+	members []*meteredMember
 }
 
-func newPaceReport() *paceReport {
-	return &paceReport{waitCounts: make(map[int64]int), messageCounts: make(map[string]int), eventCounts: make(map[string]int)}
+type meteredMember struct {
+	*member
+	nextSlot int
+	// deliveredAt is the time of the latest delivery, and servedAt that of the latest one within its slot.
+	deliveredAt, servedAt time.Duration
+	cutOffUntil           time.Duration
+	waits                 histogram
+}
+
+// getOutageEnd returns the end of the latest time in which m is stopped, paused or cut off.
+func (m *meteredMember) getOutageEnd() time.Duration {
+	if len(m.processes) == 0 {
+		return math.MaxInt64
+	}
+	return max(m.cutOffUntil, m.processes[0].startedAt, m.processes[0].pausedUntil)
+}
+
+func newPaceMeter(s *Simulation, slotCount int, isCounted func(*member) bool) *paceMeter {
+	firstSlot := int(s.now/s.getPeriod()) + 1
+	meter := &paceMeter{simulation: s, report: newPaceReport(), firstSlot: firstSlot, endSlot: firstSlot + slotCount, members: make([]*meteredMember, len(s.members))}
+	for _, m := range s.listMembers(func(m *member) bool { return m.isHonest() && isCounted(m) }) {
+		meter.members[m.id] = &meteredMember{member: m, nextSlot: firstSlot, deliveredAt: meter.getSlotStart(firstSlot), servedAt: s.now, waits: make(histogram)}
+	}
+	return meter
 }
 
 // measurePace runs slotCount slots, from the next one on, and measures the honest members for which isCounted holds.
 // The slots in which a member was stopped or paused do not count for it.
 func measurePace(s *Simulation, slotCount int, isCounted func(*member) bool) *paceReport {
-	report, period := newPaceReport(), s.getPeriod()
-	firstSlot := int(s.now/period) + 1
-	endSlot := firstSlot + slotCount
-	getSlot := func(header *protocol.Header) int { return int(s.oracle.convertTime(header.TimeUnixMillis) / period) }
-	nextSlots, deliveryTimes, lateCounts := make([]int, len(s.members)), make([]time.Duration, len(s.members)), make(map[int]int)
-	counted := s.listMembers(func(m *member) bool { return m.isHonest() && isCounted(m) })
-	for _, m := range counted {
-		nextSlots[m.id], deliveryTimes[m.id] = firstSlot, time.Duration(firstSlot)*period
-	}
-	pendingCount := slotCount * len(counted)
-	recordDelivery := func(m *member, slot int) {
-		for next := &nextSlots[m.id]; *next > 0 && *next <= slot && *next < endSlot; *next++ {
-			if pendingCount--; len(m.processes) == 0 || max(m.processes[0].startedAt, m.processes[0].pausedUntil) > time.Duration(*next)*period {
-				deliveryTimes[m.id] = s.now
-				continue
-			}
-			wait := max(0, s.now-time.Duration(*next)*period)
-			report.maxGap, deliveryTimes[m.id] = max(report.maxGap, s.now-deliveryTimes[m.id]), s.now
-			report.waitCounts[wait.Milliseconds()]++
-			if report.pairCount++; wait < period && *next == slot {
-				report.servedCount++
-			} else {
-				lateCounts[*next]++
-			}
-		}
-	}
-	s.onDelivery = func(m *member, header *protocol.Header) { recordDelivery(m, getSlot(header)) }
-	s.runFor(time.Duration(firstSlot)*period - s.now)
+	return newPaceMeter(s, slotCount, isCounted).runSlots()
+}
+
+func (meter *paceMeter) getSlotStart(slot int) time.Duration {
+	return time.Duration(slot) * meter.simulation.getPeriod()
+}
+
+func (meter *paceMeter) getSlot(header *protocol.Header) int {
+	return int(meter.simulation.oracle.convertTime(header.TimeUnixMillis) / meter.simulation.getPeriod())
+}
+
+func (meter *paceMeter) isMeasured(header *protocol.Header) bool {
+	return meter.firstSlot <= meter.getSlot(header) && meter.getSlot(header) < meter.endSlot
+}
+
+func (meter *paceMeter) runSlots() *paceReport {
+	s, report := meter.simulation, meter.report
+	s.onDelivery = meter.recordDelivery
+	s.runFor(meter.getSlotStart(meter.firstSlot) - s.now)
+	s.onTimeRequest = meter.recordTimeRequest
 	s.network.onSend = func(sender *process, message *wire.Message, size, recipientCount int) {
 		if sender.isHonest() {
 			report.messageCounts[getMessageKind(message)] += recipientCount
 			report.byteCount += size * recipientCount
 		}
 	}
-	s.runFor(time.Duration(endSlot)*period - s.now)
-	s.network.onSend = nil
-	s.runUntil(baseProgressTimeout, func() bool { return pendingCount == 0 })
-	s.onDelivery, report.slotCount, report.eventCounts = nil, slotCount, s.counts
+	s.runFor(meter.getSlotStart(meter.endSlot) - s.now)
+	s.network.onSend, s.onTimeRequest = nil, nil
+	counted := slices.DeleteFunc(slices.Clone(meter.members), func(m *meteredMember) bool { return m == nil })
+	pending := counted
+	s.runUntil(baseProgressTimeout, func() bool {
+		for len(pending) > 0 && (pending[0].nextSlot == meter.endSlot || len(pending[0].processes) == 0) {
+			pending = pending[1:]
+		}
+		return len(pending) == 0
+	})
+	s.onDelivery, report.slotCount, report.eventCounts = nil, meter.endSlot-meter.firstSlot, s.counts
 	for _, m := range counted {
-		recordDelivery(m, endSlot)
+		meter.recordWaits(m, meter.endSlot, s.now)
+		report.worstMemberWait = max(report.worstMemberWait, m.waits.computeQuantile(0.99))
 	}
 	for _, committed := range s.oracle.chain[1:] {
-		if header := committed.header; getSlot(header) >= firstSlot && getSlot(header) < endSlot {
-			report.batchCount++
-			report.failedRoundCount += int(header.Round - header.ParentRound - 1)
-			if s.members[header.Coordinator].isLiar {
-				report.lyingBatchCount++
-			}
+		if meter.isMeasured(committed.header) {
+			meter.recordBatch(committed)
 		}
 	}
-	for _, slot := range slices.Sorted(maps.Keys(lateCounts)) {
-		report.lateSlots = append(report.lateSlots, fmt.Sprintf("%d/%d:%d", s.scenario.Seed, slot, lateCounts[slot]))
+	for _, slot := range slices.Sorted(maps.Keys(report.lateCounts)) {
+		report.lateSlots = append(report.lateSlots, fmt.Sprintf("%d/%d:%d", s.scenario.Seed, slot, report.lateCounts[slot]))
 	}
 	return report
 }
 
-func (report *paceReport) addReport(other *paceReport) {
-	for wait, count := range other.waitCounts {
-		report.waitCounts[wait] += count
+func (meter *paceMeter) recordDelivery(receiver *member, header *protocol.Header) {
+	s, m, deliveredAt := meter.simulation, meter.members[receiver.id], meter.simulation.now
+	if m == nil {
+		return
 	}
-	for kind, count := range other.messageCounts {
-		report.messageCounts[kind] += count
+	if meter.isArchiveSyncTimed {
+		deliveredAt += m.drawSyncDelay()
 	}
-	for name, count := range other.eventCounts {
-		report.eventCounts[name] += count
+	if !meter.recordWaits(m, meter.getSlot(header), deliveredAt) {
+		return
 	}
-	report.pairCount += other.pairCount
-	report.servedCount += other.servedCount
-	report.slotCount += other.slotCount
-	report.batchCount += other.batchCount
-	report.failedRoundCount += other.failedRoundCount
-	report.lyingBatchCount += other.lyingBatchCount
-	report.byteCount += other.byteCount
-	report.maxGap, report.lateSlots = max(report.maxGap, other.maxGap), append(report.lateSlots, other.lateSlots...)
+	meter.report.addLatency("age", deliveredAt-s.oracle.convertTime(header.TimeUnixMillis))
+	for _, batch := range meter.listNewlySealed(header) {
+		meter.report.addLatency("seal", deliveredAt-meter.getSlotStart(meter.getSlot(s.oracle.chain[batch].header)))
+	}
 }
 
-func (report *paceReport) getServedShare() float64 {
-	return float64(report.servedCount) / float64(report.pairCount)
+// listNewlySealed returns the batches whose seals header makes final.
+func (meter *paceMeter) listNewlySealed(header *protocol.Header) (batches []uint64) {
+	s := meter.simulation
+	if header.ParentSeal != nil {
+		batches = append(batches, header.Batch-1)
+	}
+	if header.SealDigest != nil && s.oracle.chain[header.Batch-1].header.ParentSeal == nil {
+		batches = append(batches, header.Batch-uint64(s.scenario.Parameters.SealLag))
+	}
+	return batches
 }
 
-func (report *paceReport) computeWait(quantile float64) time.Duration {
-	remaining := quantile * float64(report.pairCount)
-	for _, wait := range slices.Sorted(maps.Keys(report.waitCounts)) {
-		if remaining -= float64(report.waitCounts[wait]); remaining <= 0 {
-			return time.Duration(wait) * time.Millisecond
+// recordWaits ends the waits of m for the slots up to slot, and reports whether the last of them counts.
+func (meter *paceMeter) recordWaits(m *meteredMember, slot int, deliveredAt time.Duration) (isCounted bool) {
+	s, report := meter.simulation, meter.report
+	outageEnd := m.getOutageEnd()
+	for ; m.nextSlot <= slot && m.nextSlot < meter.endSlot; m.nextSlot++ {
+		start := meter.getSlotStart(m.nextSlot)
+		wait, gap := max(0, deliveredAt-start), deliveredAt-m.deliveredAt
+		isServed := wait < s.getPeriod() && m.nextSlot == slot
+		if m.deliveredAt = deliveredAt; isServed {
+			if m.servedAt < outageEnd && outageEnd <= deliveredAt {
+				report.addLatency("catchUp", deliveredAt-outageEnd)
+			}
+			m.servedAt = deliveredAt
+		}
+		isCatchingUp := m.servedAt < outageEnd && start-meter.maxCatchUpTime < outageEnd
+		if isCounted = outageEnd <= start && !isCatchingUp; !isCounted {
+			report.totals["left-out pair"]++
+			continue
+		}
+		report.maxGap = max(report.maxGap, gap)
+		report.waitCounts[wait.Milliseconds()]++
+		m.waits[wait.Milliseconds()]++
+		report.addLatency("site "+s.network.conditions.getSiteName(m.id), wait)
+		if !s.members[s.getHead().Coordinator].isLiar && s.getHead().Round == s.getHead().ParentRound+1 {
+			report.addLatency("honest coordinator", wait)
+		}
+		if report.pairCount++; isServed {
+			report.servedCount++
+		} else {
+			report.lateCounts[m.nextSlot]++
 		}
 	}
-	return 0
+	return isCounted
 }
 
-func (report *paceReport) String() string {
-	const maxListedSlotCount = 30
-	var kinds []string
-	messageCount, counts := 0, report.eventCounts
-	for _, kind := range slices.Sorted(maps.Keys(report.messageCounts)) {
-		count := report.messageCounts[kind]
-		if messageCount += count; count >= report.slotCount {
-			kinds = append(kinds, fmt.Sprintf("%s=%d", kind, count/report.slotCount))
+func (meter *paceMeter) recordTimeRequest(m *member, latency time.Duration, isAnswered bool) {
+	if metered := meter.members[m.id]; metered != nil && metered.getOutageEnd() <= meter.simulation.now-latency {
+		if meter.report.addLatency("timeRequest", latency); isAnswered {
+			meter.report.totals["answered request"]++
 		}
 	}
-	return fmt.Sprintf("served=%.3f%% p50=%s p99=%s maxWait=%s maxGap=%s batches=%d/%d lyingBatches=%d failedRounds=%d\n"+
-		"in all: audits=%d passedOverTickets=%d convictions=%d refusedTimeRequests=%d honestMessagesOverBudget=%d\n"+
-		"per slot: messages=%d kB=%d (%s)\nlateSlots=%d, as seed/slot:members: %s",
-		100*report.getServedShare(), report.computeWait(0.5), report.computeWait(0.99), report.computeWait(1), report.maxGap.Round(time.Millisecond),
-		report.batchCount, report.slotCount, report.lyingBatchCount, report.failedRoundCount,
-		counts["audit"], counts["passed-over ticket"], counts["conviction"], counts["refused time request"], counts["honest message over budget"],
-		messageCount/report.slotCount, report.byteCount/report.slotCount/1000, strings.Join(kinds, ", "),
-		len(report.lateSlots), strings.Join(report.lateSlots[:min(len(report.lateSlots), maxListedSlotCount)], " "))
+}
+
+func (meter *paceMeter) recordBatch(committed committedHeader) {
+	s, report, header := meter.simulation, meter.report, committed.header
+	report.batchCount++
+	report.failedRoundCount += int(header.Round - header.ParentRound - 1)
+	report.totals["sealed batch"] += len(meter.listNewlySealed(header))
+	report.totals["site "+s.network.conditions.getSiteName(header.Leader)]++
+	if s.members[header.Coordinator].isLiar {
+		report.lyingBatchCount++
+	}
+	var offsets []time.Duration
+	for _, m := range s.listMembers((*member).isHonest) {
+		offsets = append(offsets, m.clockOffset)
+	}
+	if slices.Sort(offsets); committed.certifiedAt+offsets[len(offsets)/2] < s.oracle.convertTime(header.TimeUnixMillis) {
+		report.totals["early batch"]++
+	}
+}
+
+// sampleWorkloads adds the workload of each honest member in each slot to its role. A sample ends
+// a quarter of the way through the next slot, so that it holds one round at any lead.
+func (meter *paceMeter) sampleWorkloads() {
+	s := meter.simulation
+	for slot := meter.firstSlot; slot < meter.endSlot; slot++ {
+		s.schedule(meter.getSlotStart(slot)+s.getPeriod()/4-s.now, func() {
+			for _, m := range s.listMembers((*member).isHonest) {
+				if slot > meter.firstSlot && len(m.processes) > 0 {
+					meter.report.addWorkload(getRole(m), &m.workload, 1)
+					meter.report.maxFrameCount = max(meter.report.maxFrameCount, m.workload.sentCount+m.workload.receivedCount)
+					meter.report.maxCPUTime = max(meter.report.maxCPUTime, m.workload.cpuTime)
+				}
+				m.workload = workload{receivedCounts: make(map[string]int)}
+			}
+		})
+	}
+}
+
+func getRole(m *member) string {
+	switch {
+	case m.id == m.simulation.getHead().Coordinator:
+		return "coordinator"
+	case slices.Contains(m.processes[0].engine.ListCollectors(), m.id):
+		return "collector"
+	default:
+		return "member"
+	}
+}
+
+// sampleProofs records, for each liar that gets proved, the time from the first honest member's proof until every running one has it.
+func (meter *paceMeter) sampleProofs() {
+	s, firstProofTimes, isComplete := meter.simulation, make(map[protocol.MemberID]time.Duration), make(map[protocol.MemberID]bool)
+	for at := meter.getSlotStart(meter.firstSlot); s.scenario.AreProofsShared && at <= meter.getSlotStart(meter.endSlot); at += s.getPeriod() / 2 {
+		s.schedule(at-s.now, func() {
+			holders := s.listMembers(func(m *member) bool { return m.isHonest() && len(m.processes) > 0 })
+			for _, liar := range s.listMembers(func(m *member) bool { return m.isLiar && !isComplete[m.id] }) {
+				hasProof := func(m *member) bool { return m.processes[0].evidence.accused[liar.id] }
+				if firstProofTimes[liar.id] == 0 && slices.ContainsFunc(holders, hasProof) {
+					firstProofTimes[liar.id] = s.now
+					meter.report.totals["proved liar"]++
+				}
+				if isComplete[liar.id] = !slices.ContainsFunc(holders, func(m *member) bool { return !hasProof(m) }); isComplete[liar.id] {
+					meter.report.addLatency("proof", s.now-firstProofTimes[liar.id])
+				}
+			}
+		})
+	}
 }

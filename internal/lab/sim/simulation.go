@@ -119,6 +119,12 @@ func (s *Simulation) generateKeys() (keys []signer.Keys) {
 		modelKeys = model.NewScheme(set)
 		verifier = protocol.NewVerifierWithScheme(genesis, set, model.Scheme(modelKeys))
 	}
+	if topology := &s.scenario.Network.Topology; s.scenario.Parameters.Format != protocol.FormatV1 && topology.getMaxRoundTrip() > 0 {
+		for index := range genesis.MemberSet.Members {
+			genesis.MemberSet.Members[index].Site = topology.getSiteName(protocol.MemberID(index))
+		}
+		verifier = protocol.NewVerifierWithScheme(genesis, &genesis.MemberSet, verifier.Scheme)
+	}
 	if s.scenario.CoreCount > 0 {
 		verifier = protocol.NewVerifierWithScheme(genesis, &genesis.MemberSet, meteredScheme{verifier.Scheme, &s.verificationNanos})
 	}

@@ -33,7 +33,7 @@ const (
 )
 
 var (
-	names       = [Count]string{"london", "new_york", "frankfurt", "singapore", "tokyo", "sydney"}
+	names       = [Count]string{"london", "new-york", "frankfurt", "singapore", "tokyo", "sydney"}
 	percentages = [Count]int{31, 25, 19, 13, 6, 6}
 	// roundTripMillis holds Azure's published medians, and 2 inside a site.
 	roundTripMillis = [Count][Count]time.Duration{
