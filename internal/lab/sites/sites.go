@@ -36,7 +36,7 @@ var (
 	names       = [Count]string{"london", "new-york", "frankfurt", "singapore", "tokyo", "sydney"}
 	percentages = [Count]int{31, 25, 19, 13, 6, 6}
 	// roundTripMillis holds Azure's published medians, and 2 inside a site.
-	roundTripMillis = [Count][Count]time.Duration{
+	roundTripMillis = [Count][Count]int{
 		{2, 80, 17, 167, 229, 260},
 		{80, 2, 95, 235, 172, 199},
 		{17, 95, 2, 167, 235, 265},
@@ -64,7 +64,9 @@ func buildAssignments() (assigned [100]Site) {
 func GetSite(index int) Site { return assignments[index%len(assignments)] }
 
 // GetRoundTrip returns the round trip between two sites.
-func GetRoundTrip(from, to Site) time.Duration { return roundTripMillis[from][to] * time.Millisecond }
+func GetRoundTrip(from, to Site) time.Duration {
+	return time.Duration(roundTripMillis[from][to]) * time.Millisecond
+}
 
 func (site Site) String() string { return names[site] }
 
