@@ -30,7 +30,11 @@ func TestIncompleteJumpWaitsForOpenBatches(t *testing.T) {
 // startWithoutDueBatch returns a voting member whose head is batch 4 and that lacks batch 3, and five batches.
 func startWithoutDueBatch(t *testing.T, isCoordinator bool) (*testMember, []*protocol.LeaderCertificate) {
 	network := testnet.New(4, 1, parameters)
-	m, certificates := startWithLostLog(t, network).reportLinkPaths(), network.BuildChain(5, nil)
+	return resumeWithoutDueBatch(t, network, network.BuildChain(5, nil), isCoordinator)
+}
+
+func resumeWithoutDueBatch(t *testing.T, network *testnet.Network, certificates []*protocol.LeaderCertificate, isCoordinator bool) (*testMember, []*protocol.LeaderCertificate) {
+	m := startWithLostLog(t, network).reportLinkPaths()
 	m.deliverReplies(true, 1, 2, 3)
 	m.deliverChain(buildChain(certificates, 4, 4))
 	m.runFor(time.Minute) // The first reading of the clock counts as a step, which no certified time confirms here.
@@ -85,6 +89,26 @@ func TestProposedSealIsPendingUntilItsBatchArrives(t *testing.T) {
 
 		expected := map[bool]protocol.StatementType{true: protocol.TypePrepare, false: protocol.TypeSkip}[isAuthentic]
 		require.Equal(t, expected, m.supplyOpenBatches(header.Coordinator, certificates).SignRequests[0].Statement.Type)
+	}
+}
+
+func TestEarlySealOfMissingBatchIsRepeatedWithoutIt(t *testing.T) {
+	version2, final := parameters.UpgradeFormat(protocol.DefaultMaxRoundTripMillis), &protocol.Hash{3}
+	version2.RoundLeadMillis = 0
+	for recorded, expected := range map[*protocol.Hash]protocol.StatementType{final: protocol.TypePrepare, {4}: protocol.TypeSkip, nil: protocol.TypeSkip} {
+		network := testnet.New(4, 1, version2)
+		m, certificates := resumeWithoutDueBatch(t, network, network.BuildChain(5, func(header *protocol.Header) {
+			if header.Batch == 4 {
+				header.ParentSeal = final
+			}
+		}), false)
+		header := certificates[4].Header
+		header.Coordinator, header.TimeUnixMillis, header.SealDigest = m.engine.GetStatus().Coordinator, m.now.GetUnixMillis(), recorded
+		statement := protocol.Statement{Type: protocol.TypeProposal, MemberSetHash: header.MemberSetHash, Round: header.Round, HeaderHash: header.ComputeHash()}
+		m.deliverBody(header.Coordinator, &wire.Proposal{Statement: statement, Signature: network.SignStatement(statement, int(header.Coordinator)).Signature, Header: header})
+		requests := m.engine.AdvanceState(m.now).SignRequests
+		require.NotEmpty(t, requests, "recorded=%v", recorded)
+		require.Equal(t, expected, requests[0].Statement.Type, "recorded=%v", recorded)
 	}
 }
 

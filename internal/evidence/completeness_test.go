@@ -189,7 +189,7 @@ func TestInvalidSignaturesDoNotHideAValidOne(t *testing.T) {
 }
 
 func TestSealCitedInAnAnchorOrProposalIsAStatement(t *testing.T) {
-	for bodyIndex := range 4 {
+	for bodyIndex := range 5 {
 		c := newModelCluster(t, 7, 2)
 		header := &protocol.Header{Batch: 5, MemberSetHash: c.verifier.MemberSetHash}
 		buildSeal := func(variant uint64) *wire.Seal {
@@ -205,6 +205,7 @@ func TestSealCitedInAnAnchorOrProposalIsAStatement(t *testing.T) {
 			&wire.Proposal{Header: protocol.Header{Batch: 7, SealDigest: &cited.Digest}, SealSignature: &cited.Signature},
 			&wire.RelayedSeals{Seals: []wire.Seal{*buildSeal(2)}},
 			&wire.Citation{Batch: 7, Seal: &cited},
+			&wire.Proposal{Header: protocol.Header{Format: protocol.FormatV2, Batch: 6, ParentSeal: &cited.Digest}, ParentSealSignature: &cited.Signature},
 		}[bodyIndex]
 		require.True(t, evidence.CarriesStatement(body))
 		deliverMessage(1, body, c.nodes[1])

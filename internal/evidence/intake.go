@@ -107,6 +107,9 @@ func (in *intake) addProposal(from protocol.MemberID, citedSigner *protocol.Memb
 		sealedBatch := header.Batch - uint64(in.proofs.latest.MemberSet.Parameters.SealLag)
 		in.addCitedSeal(from, sealedBatch, &protocol.SealClaim{Digest: *header.SealDigest, Signature: *proposal.SealSignature})
 	}
+	if header := &proposal.Header; header.ParentSeal != nil && proposal.ParentSealSignature != nil {
+		in.addCitedSeal(from, header.Batch-1, &protocol.SealClaim{Digest: *header.ParentSeal, Signature: *proposal.ParentSealSignature})
+	}
 }
 
 // addCitedSeal takes claim as a seal of the certified header of batch, as the voting rules do.

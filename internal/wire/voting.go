@@ -46,6 +46,9 @@ type Proposal struct {
 	SealSignature *protocol.Signature
 	// Availability belongs to Header.SealDigest.
 	Availability *protocol.Availability
+	// ParentSealSignature and ParentAvailability are the same for Header.ParentSeal.
+	ParentSealSignature *protocol.Signature
+	ParentAvailability  *protocol.Availability
 	// Evidence proves the header's new convictions.
 	Evidence []protocol.Evidence
 	// StampPath leads from the receiver's stamp root to Header.StampsRoot.
@@ -62,6 +65,8 @@ func (m *Proposal) Transcode(c *codec.Codec) {
 	m.Header.Transcode(c)
 	codec.Optional(c, &m.SealSignature)
 	codec.Optional(c, &m.Availability)
+	codec.Optional(c, &m.ParentSealSignature)
+	codec.Optional(c, &m.ParentAvailability)
 	codec.Slice(c, &m.Evidence, MaxNewConvictionCount)
 	codec.Optional(c, &m.StampPath)
 }

@@ -139,10 +139,7 @@ func (c *Coordinator) buildNewProposal() *ownProposal {
 	header.TimeUnixMillis, header.AnchorsRoot, header.StampsRoot = timeUnixMillis, protocol.ComputeAnchorsRoot(anchors), proposal.stampsTree.GetRoot()
 	header.NextMemberSetHash = c.payload.Successors.ChooseNextSet(timeUnixMillis)
 	header.Convicted, proposal.message.Evidence = c.payload.Convictions.ChooseConvictions()
-	if inputs.Seal != nil {
-		header.SealDigest, proposal.message.SealSignature = &inputs.Seal.Digest, &inputs.Seal.Signature
-		proposal.message.Availability = c.payload.Seals.FindDueAvailability(inputs.Seal)
-	}
+	c.payload.Seals.RecordSeals(&header, &proposal.message, inputs.Seal)
 	proposal.message.Header = header
 	c.Audits.setResponse(&wire.AuditResponse{HeaderHash: header.ComputeHash(), Anchors: anchors, StampRoots: stampRoots})
 	return proposal

@@ -56,6 +56,9 @@ func (p *Payload) IsAnchorPending(anchor protocol.Anchor) bool {
 func (p *Payload) FindLowestInputs(anchors []protocol.Anchor) (lowest Inputs) {
 	for _, anchor := range anchors {
 		cited := Inputs{Seal: anchor.Seal}
+		if p.Seals.isDueSealFinal() {
+			cited.Seal = nil
+		}
 		if anchor.Ticket != nil {
 			cited.Ticket = p.Tickets.VerifyEligible(*anchor.Ticket)
 		}

@@ -178,7 +178,7 @@ type Review struct {
 	Winner   *verify.Ticket
 	// Anchor is this member's.
 	Anchor *protocol.Anchor
-	// HasValidSeal means that a copy of the proposal had the leader's signature of the recorded digest.
+	// HasValidSeal means that a copy of the proposal had the proofs of the header's seals.
 	HasValidSeal bool
 	// OwnCopy is the coordinator's message to this member, if it has arrived. A collector may have removed
 	// the unsigned parts of another copy, so only their absence from this one counts against the coordinator.
@@ -189,7 +189,10 @@ type Review struct {
 func (p *Payload) CheckHeader(review *Review) Verdict {
 	header, hasOwnCopy := review.Proposal.GetHeader(), review.OwnCopy != nil
 	verdict := max(p.Successors.checkHeader(header), p.Convictions.checkHeader(header, hasOwnCopy))
-	if header.SealDigest != nil && !review.HasValidSeal {
+	if p.Seals.isDueSealFinal() {
+		p.required.Seal = nil // The anchor may be older than the head.
+	}
+	if p.Seals.NeedsProof(header) && !review.HasValidSeal {
 		verdict = max(verdict, p.checkOwnCopySeal(review))
 	}
 	isOwnPath := func(path *protocol.Path) bool {
@@ -219,9 +222,8 @@ func (p *Payload) CheckHeader(review *Review) Verdict {
 
 // checkOwnCopySeal decides on a seal that was invalid or pending in every copy of the proposal when that arrived.
 func (p *Payload) checkOwnCopySeal(review *Review) Verdict {
-	if review.OwnCopy == nil || review.OwnCopy.SealSignature == nil {
-		return refuseIfFinal(review.OwnCopy != nil)
+	if review.OwnCopy == nil {
+		return VerdictPending
 	}
-	claim := protocol.SealClaim{Digest: *review.Proposal.GetHeader().SealDigest, Signature: *review.OwnCopy.SealSignature}
-	return p.Seals.VerifyDue(p.member.GetCoordinatorPeer(), claim, review.OwnCopy.Availability)
+	return p.Seals.VerifyProofs(p.member.GetCoordinatorPeer(), review.Proposal.GetHeader(), review.OwnCopy)
 }

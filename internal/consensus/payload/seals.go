@@ -44,25 +44,27 @@ func (s *Seals) getDueBatch() uint64 {
 	return s.member.Child.Batch - uint64(s.member.GetParameters().SealLag)
 }
 
-// GetLowestDue returns the lowest known seal that the next header can record, or nil.
+// GetLowestDue returns the lowest known seal that the next header can be the first to record, or nil.
 func (s *Seals) GetLowestDue() *protocol.SealClaim {
-	if held := s.verified[s.getDueBatch()]; len(held) > 0 && !s.IsDueBatchMissing() {
+	if held := s.verified[s.getDueBatch()]; len(held) > 0 && !s.IsDueBatchMissing() && !s.isDueSealFinal() {
 		return new(held[0])
 	}
 	return nil
 }
 
-// IsDueBatchMissing reports whether this member lacks the certificate of the batch whose seal the next header records.
-func (s *Seals) IsDueBatchMissing() bool { return s.member.IsOpenBatchMissing(s.getDueBatch()) }
+// IsDueBatchMissing reports whether this member lacks the certificate of the batch whose seal the next header decides.
+func (s *Seals) IsDueBatchMissing() bool {
+	return !s.isDueSealFinal() && s.member.IsOpenBatchMissing(s.getDueBatch())
+}
 
-// VerifyDue decides whether the next header can record claim, which sender has cited or proposed.
+// VerifyDue decides whether sender may cite claim for the next header. Once the seal is final, a claim is ignored unverified.
 // The verdict is pending while the batch's certificate is missing, and sender is then asked for it.
 func (s *Seals) VerifyDue(sender *local.Peer, claim protocol.SealClaim, availability *protocol.Availability) Verdict {
 	if s.IsDueBatchMissing() {
 		s.RequestOpenBatches(sender)
 		return VerdictPending
 	}
-	if isValid := s.addSeal(sender, s.getDueBatch(), claim, availability); !isValid {
+	if isValid := s.isDueSealFinal() || s.addSeal(sender, s.getDueBatch(), claim, availability); !isValid {
 		return VerdictInvalid
 	}
 	return VerdictValid
@@ -71,7 +73,7 @@ func (s *Seals) VerifyDue(sender *local.Peer, claim protocol.SealClaim, availabi
 // verifyAudited is VerifyDue for a claim in an audited anchor, which comes without availability. If it needs one, only the
 // signature is checked and the claim is not kept: it can make the audit refuse a header, but never make a header valid.
 func (s *Seals) verifyAudited(citer *local.Peer, claim protocol.SealClaim) bool {
-	if sealed := s.FindOpenBatch(s.getDueBatch()); sealed != nil && sealed.Verifier.MemberSet.Parameters.HasGateway() {
+	if sealed := s.FindOpenBatch(s.getDueBatch()); sealed != nil && sealed.Verifier.MemberSet.Parameters.HasGateway() && !s.isDueSealFinal() {
 		return slices.Contains(s.verified[sealed.Header.Batch], claim) || sealed.Verifier.VerifySeal(sealed.Header, &claim) == nil
 	}
 	return s.VerifyDue(citer, claim, nil) == VerdictValid

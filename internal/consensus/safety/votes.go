@@ -40,7 +40,7 @@ func (view *View) FindTicketInput(batch uint64) (input signer.TicketInput, isOpe
 }
 
 // IsChild reports whether proposal can be the head's child, with winner as its ticket. The caller
-// checks what the coordinator chooses: the time, the seal, the next member set and the new convictions.
+// checks what the coordinator chooses: the time, the new seals, the next member set and the new convictions.
 func (view *View) IsChild(proposal verify.Proposal, winner *verify.Ticket) bool {
 	actual, expected := proposal.GetHeader(), view.DeriveHeader(winner)
 	if actual.TimeUnixMillis < view.Verifier.ComputeNextSlotStart(view.Head.Header) {
@@ -50,6 +50,10 @@ func (view *View) IsChild(proposal verify.Proposal, winner *verify.Ticket) bool 
 		inherited.Subtract(proposed).CountMembers() > 0 || proposed.Subtract(inherited).CountMembers() > wire.MaxNewConvictionCount {
 		return false
 	}
+	if !actual.RepeatsParentSeal(view.Head.Header) || view.Verifier.CheckHeaderLayout(actual) != nil {
+		return false
+	}
+	expected.ParentSeal = actual.ParentSeal
 	expected.TimeUnixMillis, expected.AnchorsRoot, expected.StampsRoot = actual.TimeUnixMillis, actual.AnchorsRoot, actual.StampsRoot
 	expected.NextMemberSetHash, expected.Convicted, expected.SealDigest = actual.NextMemberSetHash, actual.Convicted, actual.SealDigest
 	return expected.ComputeHash() == proposal.GetStatement().HeaderHash

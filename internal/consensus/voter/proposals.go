@@ -107,21 +107,16 @@ func (v *Voter) readCopy(coordinator, sender *local.Peer, message *wire.Proposal
 		current.Proposal = proposal
 	}
 	header, signed := current.Proposal.GetHeader(), current.Proposal.GetStatement()
-	needsSeal := header.SealDigest != nil && header.Round == m.Round
-	if needsSeal && !current.HasValidSeal && message.SealSignature != nil {
-		if claim := (protocol.SealClaim{Digest: *header.SealDigest, Signature: *message.SealSignature}); v.payload.Seals.IsDueBatchMissing() {
-			v.payload.Seals.RequestOpenBatches(coordinator)
-		} else {
-			current.HasValidSeal = v.payload.Seals.VerifyDue(sender, claim, message.Availability) == payload.VerdictValid
-		}
+	needsSeal := header.Round == m.Round && v.payload.Seals.NeedsProof(header)
+	if needsSeal && !current.HasValidSeal {
+		current.HasValidSeal = v.payload.Seals.VerifyProofs(sender, header, message) == payload.VerdictValid
 	}
 	if v.forwarding.attempt != m.GetProgress() && (!needsSeal || current.HasValidSeal) && header.Batch-m.Head.Header.Batch <= 1 && coordinator != m.Self && v.topology.IsCollector(m.Self) {
 		v.forwarding = forwarding{m.GetProgress(), m.Now.Monotonic, &wire.ForwardedProposal{
 			Coordinator: coordinator.ID, Proposal: wire.Proposal{Statement: signed.Statement, Signature: signed.Signature, Header: *header},
 		}}
 		if needsSeal {
-			v.forwarding.message.Proposal.SealSignature = message.SealSignature
-			v.forwarding.message.Proposal.Availability = v.payload.Seals.FindDueAvailability(&protocol.SealClaim{Digest: *header.SealDigest})
+			v.payload.Seals.CopyProofs(header, &v.forwarding.message.Proposal, message)
 		}
 		v.sender.SendOnce(v.forwarding.message, v.topology.ListServed()...)
 	}

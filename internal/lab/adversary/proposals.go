@@ -243,7 +243,7 @@ func forgeAudit(l *Liar, d draft) bool {
 		Round: header.Round, Batch: header.Batch, TimeUnixMillis: header.TimeUnixMillis,
 		Ticket: &protocol.TicketClaim{Member: header.Leader, Proof: header.TicketProof},
 	}
-	if header.SealDigest != nil {
+	if header.SealDigest != nil && d.proposal.SealSignature != nil {
 		forged.Seal = &protocol.SealClaim{Digest: *header.SealDigest, Signature: *d.proposal.SealSignature}
 	}
 	var anchors []protocol.Anchor

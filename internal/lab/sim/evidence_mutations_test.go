@@ -20,6 +20,7 @@ var evidenceMutations = []struct{ name, fileName, format, original, testName str
 	{"forwarded proposals", "intake.go", omittedCall, "in.addProposal(from, new(body.Coordinator), &body.Proposal)", "TestForwardedProposalIsAStatement"},
 	{"mislabelled seals", "intake.go", omittedCall, "in.addCitedSeal(from, body.Batch, &body.Claim)", "TestMislabelledSealCountsForTheCertifiedHeader"},
 	{"seals cited in a proposal", "intake.go", omittedCall, "in.addCitedSeal(from, sealedBatch, &protocol.SealClaim{Digest: *header.SealDigest, Signature: *proposal.SealSignature})", "TestSealCitedInAnAnchorOrProposalIsAStatement"},
+	{"parent seals in a proposal", "intake.go", omittedCall, "in.addCitedSeal(from, header.Batch-1, &protocol.SealClaim{Digest: *header.ParentSeal, Signature: *proposal.ParentSealSignature})", "TestSealCitedInAnAnchorOrProposalIsAStatement"},
 	{"wait for a certificate", "classifier.go", forcedFalse, "c.tickCount < pending.dueTick && !c.chain.isExpected(s, r.statement)", "TestSealIsAnnouncedUnlessAHeaderRecordsIt"},
 	{"late statements", "classifier.go", forcedFalse, "pending.isLate", "TestExpectedHalfThatArrivesVeryLateIsAnnounced"},
 	{"sums of late votes", "classifier.go", forcedFalse, "len(votes) >= minFoldCount", "TestLateVotesAreStoredSinglyOrAsAFewSums"},

@@ -83,6 +83,10 @@ var mutations = []mutation{
 		substitution{availabilityPath, "signers.CountMembers() < threshold", "signers.CountMembers() < threshold-1"}),
 	newDirectedMutation("availability_signature", "TestUnavailableSealIsNeverRecorded",
 		substitution{availabilityPath, "case !v.Scheme.VerifyAggregate(", "case false && !v.Scheme.VerifyAggregate("}),
+	newDirectedMutation("parent_seal_signature", "TestEarlySealIsAuthenticAndFinal",
+		substitution{"internal/consensus/payload/recording.go", "case header.ParentSeal != nil &&", "case false &&"}),
+	newDirectedMutation("parent_seal_repetition", "TestEarlySealIsAuthenticAndFinal", disableCondition(votesPath, "!actual.RepeatsParentSeal(view.Head.Header)")),
+	newDirectedMutation("parent_seal_lag", "TestEarlySealIsAuthenticAndFinal", disableCondition(votesPath, "view.Verifier.CheckHeaderLayout(actual) != nil")),
 	newMutation("seal_signature", "forged_seal", "none", disableCondition(payloadPath, "!review.HasValidSeal")),
 
 	newMutation("later_slot", "parent_slot_time", "none",

@@ -172,6 +172,7 @@ func (o *oracle) checkHeader(proposed *proposedHeader, vote protocol.Statement) 
 	expected.SeedMix = o.verifier.ComputeSeedMix(expected, ticket)
 	expected.TimeUnixMillis, expected.Leader, expected.TicketProof = header.TimeUnixMillis, header.Leader, header.TicketProof
 	expected.AnchorsRoot, expected.StampsRoot, expected.Convicted, expected.SealDigest = header.AnchorsRoot, header.StampsRoot, header.Convicted, header.SealDigest
+	expected.ParentSeal = header.ParentSeal
 	if expected.NextMemberSetHash == expected.MemberSetHash && header.NextMemberSetHash != expected.MemberSetHash && header.MemberSetHash == expected.MemberSetHash {
 		o.checkNextSet(header)
 		expected.NextMemberSetHash = header.NextMemberSetHash
@@ -183,6 +184,7 @@ func (o *oracle) checkHeader(proposed *proposedHeader, vote protocol.Statement) 
 	o.checkTime(proposed, parent.header)
 	o.checkElection(header, ticket)
 	o.checkLowestTicket(header, inherited, ticket)
+	o.checkParentSeal(header, parent.header)
 	o.checkSeal(header)
 	o.checkConvictions(header, inherited)
 }
@@ -217,10 +219,31 @@ func (o *oracle) checkSeal(header *protocol.Header) {
 	lag := uint64(o.verifier.MemberSet.Parameters.SealLag)
 	if header.Batch <= lag {
 		o.reportViolation(PropertySeal, "batch=%d records a seal, expected none up to sealLag=%d", header.Batch, lag)
-	} else if due := o.chain[header.Batch-lag].header; o.simulation.members[due.Leader].isHonest() && !o.seals[due.BuildSealStatement(*header.SealDigest)] {
-		o.reportViolation(PropertySeal, "batch=%d records digest=%s, which leader=%d did not seal", header.Batch, header.SealDigest, due.Leader)
 	} else {
-		o.checkAvailability(due, *header.SealDigest)
+		o.checkSealedDigest(o.chain[header.Batch-lag].header, *header.SealDigest)
+	}
+}
+
+// checkParentSeal checks that header keeps the outcome that parent made final, and may make the parent's own final.
+func (o *oracle) checkParentSeal(header, parent *protocol.Header) {
+	if final := parent.ParentSeal; final != nil && (header.SealDigest == nil || *header.SealDigest != *final) {
+		o.reportViolation(PropertySeal, "batch=%d records digest=%v, expected %s, which is already final", header.Batch, header.SealDigest, final)
+	}
+	if header.ParentSeal == nil {
+		return
+	}
+	o.simulation.counts["early seal"]++
+	if lag := o.verifier.MemberSet.Parameters.SealLag; lag != 2 || parent.Batch == 0 {
+		o.reportViolation(PropertySeal, "batch=%d has a parent_seal with sealLag=%d, expected a batch above 1 and a lag of 2", header.Batch, lag)
+	}
+	o.checkSealedDigest(parent, *header.ParentSeal)
+}
+
+func (o *oracle) checkSealedDigest(sealed *protocol.Header, digest protocol.Hash) {
+	if o.simulation.members[sealed.Leader].isHonest() && !o.seals[sealed.BuildSealStatement(digest)] {
+		o.reportViolation(PropertySeal, "batch=%d is recorded with digest=%s, which leader=%d did not seal", sealed.Batch, digest, sealed.Leader)
+	} else {
+		o.checkAvailability(sealed, digest)
 	}
 }
 
