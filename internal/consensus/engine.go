@@ -226,3 +226,6 @@ func (e *Engine) advanceRound() {
 	}
 	e.requester.RequestMissing()
 }
+
+// GetPhaseTimeout returns the measured time that one trip to or from a quorum may take in a batch's first attempt.
+func (e *Engine) GetPhaseTimeout() time.Duration { return e.member.GetPhaseTimeout(1) }

@@ -159,6 +159,8 @@ func (e *Engine) HandleSigned(now Instant, signed signer.Signed) {
 	default:
 		vote := &wire.Vote{Statement: signed.Statement, Share: signed.Share}
 		e.member.Actions.Votes = append(e.member.Actions.Votes, e.member.BuildMessage(vote))
+		e.pacemaker.NoteSigned(&vote.Statement)
+		e.pacemaker.NoteSent(&vote.Statement)
 		e.voter.SendVote(vote)
 	}
 }

@@ -82,7 +82,7 @@ func (e *Engine) followChanges(source *local.Peer) {
 		m.Actions.Commits = append(m.Actions.Commits, Commit{Certificate: batch.Certificate})
 		e.payload.Stamps.HandleBatch(batch)
 	}
-	wasSlow := len(changes.Batches) == 1 && !m.IsAwaitingSet && e.pacemaker.WasHeadSlow()
+	wasSlow := len(changes.Batches) == 1 && !m.IsAwaitingSet && e.pacemaker.MeasureHead()
 	isNewSet := len(changes.SetEntries) > 0
 	if m.GetProgress() != e.progress {
 		e.startAttempt(isNewSet || m.Round != e.progress.Round, isNewSet || len(changes.Batches) > 0)

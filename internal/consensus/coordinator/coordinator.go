@@ -72,25 +72,13 @@ func (c *Coordinator) selectAnchors() (selected []protocol.Anchor, timeUnixMilli
 	if submissions == nil {
 		return nil, 0
 	}
-	// The allowance makes the certified time less exact, so it is used only on a sign that the plain
-	// median fails: anchors that are far apart, a proposal that has failed, or a median that is already old.
+	// Anchors that are further apart make the certified time less exact, so closer ones get a phase timeout to arrive.
 	selected = selectWindow(submissions, getAnchorTime, rule.MaxErrorMillis)
-	// Some late odd attempts use it too, because in an order of even length the same members coordinate all even ones.
-	const minOddAttempt = 9
-	isEligible := rule.IsEvenAttempt || m.GetAttempt() >= minOddAttempt && m.GetAttempt()%3 == 0
-	usesAllowance := isEligible && (len(selected) < m.Verifier.QuorumSize || c.voter.HasFailedProposal)
-	if usesAllowance {
+	if len(selected) < m.Verifier.QuorumSize && m.HasReached(c.pacemaker.GetRoundStart()+m.GetPhaseTimeout(1)) {
 		selected = selectWindow(submissions, getAnchorTime, rule.GetMaxSpan())
 	}
 	median := protocol.ComputeMedianTime(selected)
-	if timeUnixMillis = median; usesAllowance {
-		_, latest := payload.FindTimeRange(selected)
-		timeUnixMillis = min(median+rule.AllowanceMillis, latest+c.pacemaker.GetProposalBound().Milliseconds())
-	}
-	if clock := m.Now.GetUnixMillis(); !safety.IsAtMostAfter(clock, median, m.GetEarlyAnchorLifetime().Milliseconds()) {
-		timeUnixMillis = max(timeUnixMillis, min(clock, median+rule.AllowanceMillis))
-	}
-	timeUnixMillis = max(timeUnixMillis, m.Verifier.ComputeNextSlotStart(m.Head.Header))
+	timeUnixMillis = c.chooseTime(median, rule)
 	isUsable := len(selected) >= m.Verifier.QuorumSize && rule.FitsMedian(timeUnixMillis, median)
 	// Among the first quorum, faulty members and one wrong clock can set the median. If it is far from this member's anchor,
 	// more anchors correct it. A time that this member's clock has passed since is not far: in a retry it enters the round first.
@@ -99,13 +87,23 @@ func (c *Coordinator) selectAnchors() (selected []protocol.Anchor, timeUnixMilli
 		(safety.IsAtMostAfter(median, own.TimeUnixMillis, rule.MaxErrorMillis/2) || median <= m.Now.GetUnixMillis())
 	switch {
 	case isUsable && isPlausible:
-	case !m.HasReached(c.pacemaker.GetRoundStart() + m.GetBaseDelayBound()/2):
+	case !m.HasReached(c.pacemaker.GetRoundStart() + m.GetPhaseTimeout(1)):
 		return nil, 0
 	case !isUsable:
 		c.sendClockNotice(submissions, rule)
 		return nil, 0
 	}
 	return selected, timeUnixMillis
+}
+
+// chooseTime returns the earliest time from median on that is still fresh when the header arrives, one phase timeout from now.
+// It leaves half the time bound for the voters' clocks, unless that alone would leave the slot of median without a batch.
+func (c *Coordinator) chooseTime(median int64, rule safety.TimeRule) (timeUnixMillis int64) {
+	m := c.member
+	minFreshTime := m.Now.GetUnixMillis() + m.GetPhaseTimeout(m.GetAttempt()).Milliseconds() - rule.MaxErrorMillis
+	slotEnd := m.Verifier.ComputeSlotStart(median) + int64(m.GetParameters().PeriodMillis) - 1
+	freshTime := max(minFreshTime, min(minFreshTime+rule.MaxErrorMillis/2, slotEnd))
+	return max(m.Verifier.ComputeNextSlotStart(m.Head.Header), median, min(freshTime, median+rule.AllowanceMillis))
 }
 
 // sendClockNotice tells everyone, once in a round, if clocks and not delays keep the anchors apart.

@@ -133,7 +133,7 @@ func (s *Sender) RetransmitMessages() {
 			continue
 		}
 		age, delivery := m.Now.Monotonic-t.startedAt, wire.DeliveryRetransmission
-		if !t.hasUsedStream && isDistantDue && age >= m.GetBaseDelayBound() {
+		if !t.hasUsedStream && isDistantDue && age >= m.GetRetransmissionBound() {
 			t.hasUsedStream, isNearDue, delivery = true, true, wire.DeliveryStream
 		}
 		m.SendMessage(t.message, delivery, t.recipients, func(peer *local.Peer) bool {
@@ -144,7 +144,7 @@ func (s *Sender) RetransmitMessages() {
 			return m.ScheduleAfter(max(interval, min(delay, m.ScalePeriod(1))))
 		}
 		if isNearDue {
-			t.nextNearAt = scheduleCopy(time.Duration(float64(interval) * float64(age) / float64(m.GetBaseDelayBound())))
+			t.nextNearAt = scheduleCopy(time.Duration(float64(interval) * float64(age) / float64(m.GetRetransmissionBound())))
 		}
 		if isDistantDue {
 			t.nextDistantAt = scheduleCopy(age)

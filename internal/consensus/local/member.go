@@ -21,8 +21,9 @@ const Never = time.Duration(math.MaxInt64 / 2)
 type Member struct {
 	*safety.State
 	Peers
-	Now    Instant
-	Random *rand.Rand
+	Now       Instant
+	Random    *rand.Rand
+	Latencies Latencies
 	// HasKeys is set while this node has the keys that the current member set lists for it.
 	HasKeys bool
 	// KeyedSets holds, for each unretired generation of keys that this node has, the latest trusted member set or a candidate that lists it.

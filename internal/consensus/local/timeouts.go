@@ -1,17 +1,46 @@
 package local
 
 import (
+	"slices"
 	"time"
 
 	"laketon.example/laketon/internal/consensus/safety"
+	"laketon.example/laketon/internal/protocol"
 )
 
 const (
-	// From longStallAttempt on, an unestimated attempt allows for the longest round trip to any member, because a quorum may need it
-	// while nearer members are linked but do not vote. A faulty member chooses its round trip, so it counts only up to maxUnconfirmedRoundTrip.
-	longStallAttempt        = 16
+	// phaseMargin is the least time that a phase gets beyond its trip, for processing, a sync and a retransmission.
+	phaseMargin = 50 * time.Millisecond
+	// headroomPercent is the phase timeout as a percentage of the measured latencies.
+	headroomPercent = 140
+	// A faulty member chooses its round trip, so the longest one counts only up to maxUnconfirmedRoundTrip.
 	maxUnconfirmedRoundTrip = 3 * time.Second
 )
+
+// LatencyWindow holds the latest samples of one latency. The zero value is empty.
+type LatencyWindow struct {
+	samples     [8]time.Duration
+	sampleCount int
+	// Estimate is the second largest sample, so that one outage does not change it.
+	Estimate time.Duration
+}
+
+// AddSample replaces the oldest sample with latency.
+func (window *LatencyWindow) AddSample(latency time.Duration) {
+	window.samples[window.sampleCount%len(window.samples)] = latency
+	window.sampleCount++
+	sorted := window.samples
+	slices.Sort(sorted[:])
+	window.Estimate = sorted[len(sorted)-2]
+}
+
+// Latencies holds the inputs of the phase timeout. The pacemaker writes them, and they outlast batches and member sets.
+type Latencies struct {
+	// Signing runs from the request for a vote until it is synced, and Quorum from its sending until its certificate.
+	Signing, Quorum LatencyWindow
+	// BackoffEndBatch is the first batch whose phase timeout may again be under half a period.
+	BackoffEndBatch uint64
+}
 
 // IsUnestimatedAttempt selects the one attempt in eight whose timeouts ignore the estimates that faulty members can lower.
 // Those attempts follow no cycle, which could match that of the coordinators.
@@ -20,25 +49,63 @@ func IsUnestimatedAttempt(attempt uint64) bool {
 	return attempt*goldenRatioFraction>>61 == 0
 }
 
-// GetMaxRoundTrip returns the round trip to the most distant member, up to maxUnconfirmedRoundTrip.
-func (m *Member) GetMaxRoundTrip() time.Duration { return min(m.maxRoundTrip, maxUnconfirmedRoundTrip) }
-
+// buildTimeRule allows for the most distant member in an unestimated attempt, because a quorum may need it while nearer ones do not vote.
 func (m *Member) buildTimeRule(attempt uint64) safety.TimeRule {
 	roundTrip := m.quorumRoundTrip
-	if attempt >= longStallAttempt && IsUnestimatedAttempt(attempt) {
-		roundTrip = max(roundTrip, m.GetMaxRoundTrip())
+	if IsUnestimatedAttempt(attempt) {
+		roundTrip = max(roundTrip, min(m.maxRoundTrip, maxUnconfirmedRoundTrip))
 	}
-	return safety.NewTimeRule(m.GetParameters(), attempt, roundTrip)
+	rule := safety.NewTimeRule(m.GetParameters(), attempt, roundTrip)
+	// Anchors are a round trip old when their header arrives.
+	rule.AllowanceMillis = max(rule.AllowanceMillis, m.quorumRoundTrip.Milliseconds())
+	return rule
 }
 
 // GetTimeRule returns the rule of the current attempt, with an allowance that can grow to cover the measured round trips.
 func (m *Member) GetTimeRule() safety.TimeRule { return m.buildTimeRule(m.GetAttempt()) }
 
-// GetDelayBound returns the time that one phase may take in a batch's attempt: 1.4 allowances.
-// Nothing is kept from batch to batch, so faulty members cannot train it.
-func (m *Member) GetDelayBound(attempt uint64) time.Duration {
-	return time.Duration(m.buildTimeRule(attempt).AllowanceMillis) * time.Millisecond * 14 / 10
+// computeCoveredDelay returns the longest trip for which the allowance of rule is meant.
+func computeCoveredDelay(rule safety.TimeRule) time.Duration {
+	return time.Duration(rule.AllowanceMillis) * time.Millisecond * 7 / 10
 }
 
-// GetBaseDelayBound returns the delay bound of a batch's first attempts.
-func (m *Member) GetBaseDelayBound() time.Duration { return m.GetDelayBound(1) }
+// ComputeDeclaredPhaseTimeout returns the lower limit of the phase timeout, on which all members agree.
+// Version 1 declares its network's delay only through the time bound.
+func ComputeDeclaredPhaseTimeout(parameters protocol.Parameters) time.Duration {
+	if parameters.Format == protocol.FormatV1 {
+		return computeCoveredDelay(safety.NewTimeRule(parameters, 1, 0))
+	}
+	return parameters.GetMaxRoundTrip()/2 + phaseMargin
+}
+
+// getEstimateLimit limits the share of Latencies.Quorum in the phase timeout of attempt, because faulty members can raise that estimate.
+func (m *Member) getEstimateLimit(attempt uint64) time.Duration {
+	return max(m.ScalePeriod(0.5), computeCoveredDelay(m.buildTimeRule(attempt)))
+}
+
+// GetMeasuredPhaseTimeout returns the phase timeout of attempt without the backoff.
+func (m *Member) GetMeasuredPhaseTimeout(attempt uint64) time.Duration {
+	limit := m.getEstimateLimit(attempt)
+	measured := min(m.Latencies.Signing.Estimate*headroomPercent/100, 2*limit) + min(m.Latencies.Quorum.Estimate*headroomPercent/100, limit)
+	return max(ComputeDeclaredPhaseTimeout(m.GetParameters()), m.quorumRoundTrip/2+phaseMargin, measured)
+}
+
+// GetPhaseTimeout returns the time that one trip to or from a quorum may take in attempt, with its processing and sync.
+func (m *Member) GetPhaseTimeout(attempt uint64) time.Duration {
+	timeout := m.GetMeasuredPhaseTimeout(attempt)
+	switch {
+	case IsUnestimatedAttempt(attempt):
+		return max(timeout, m.getEstimateLimit(attempt))
+	case m.Head.Header.Batch+1 < m.Latencies.BackoffEndBatch:
+		return max(timeout, m.getEstimateLimit(1))
+	}
+	return timeout
+}
+
+// GetBaseDelayBound returns the time that a request and its response may take: two phase timeouts of a first attempt.
+func (m *Member) GetBaseDelayBound() time.Duration { return 2 * m.GetPhaseTimeout(1) }
+
+// GetRetransmissionBound returns the age from which retransmissions back off. It is constant, so that a slow network does not multiply them.
+func (m *Member) GetRetransmissionBound() time.Duration {
+	return 2 * computeCoveredDelay(safety.NewTimeRule(m.GetParameters(), 1, 0))
+}

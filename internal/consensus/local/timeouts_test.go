@@ -13,7 +13,7 @@ import (
 	"laketon.example/laketon/internal/protocol"
 )
 
-func TestMostDistantMemberExtendsOnlyUnestimatedAttemptsOfLongStall(t *testing.T) {
+func TestMostDistantMemberExtendsOnlyUnestimatedAttempts(t *testing.T) {
 	network := testnet.New(4, 1, protocol.GetDefaultParameters())
 	m := &Member{State: safety.NewState(network.Trust, nil), Peers: NewPeers(0, new(admission.Offenders))}
 	m.SetMembers(network.Verifier.MemberSet)
@@ -27,7 +27,7 @@ func TestMostDistantMemberExtendsOnlyUnestimatedAttemptsOfLongStall(t *testing.T
 		maxRoundTrip   time.Duration
 		expectedMillis int64
 	}{
-		{13, true, time.Minute, 2400},
+		{5, true, time.Minute, 1200},
 		{20, false, time.Minute, 2400},
 		{26, true, 2 * time.Second, 4000},
 		{26, true, time.Minute, 6000},

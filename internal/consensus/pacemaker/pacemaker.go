@@ -1,15 +1,13 @@
 // Package pacemaker decides when a member stops waiting for a coordinator. Safety does not depend on it.
 //
-// D is the attempt's delay bound, and D0 that of a first attempt. A round starts at the latest of
-// its entry, the opening of its slot, and the end of rule 1.
+// U is the phase timeout, [local.Member.GetPhaseTimeout]. A round starts at the latest of
+// its entry, the opening of its batch, and the end of rule 1.
 //
-//  1. After a prepare certificate, wait D0 for the commit certificate, ask the relays for D0/4, and then
-//     accept a repeat. The other rules apply only after this wait.
-//  2. Complain of a round that has no proposal D after its start, or when its coordinator's link is lost. Complain of the next round if
-//     a first attempt was certified over 2*D0 after its slot opened, or dated into a slot
-//     that began over D0 after it, and the coordinator stays.
-//  3. Skip a round that has no prepare certificate 2*D after its start. In a long stall, GetProposalBound
-//     and the longest round trip limit the wait that follows the proposal.
+//  1. After a prepare certificate, wait for the commit certificate until four declared phase timeouts after the opening, but for
+//     U to 2.5*U, and 2.5*U after a repeat. Ask the relays for the last U/4, and then accept a repeat. The other rules apply only after this wait.
+//  2. Complain of a round that has no proposal after 2*U or no prepare certificate after 3*U, or when its coordinator's link is lost.
+//     Complain of the next round if the coordinator stays, and its first attempt took over 4*U or was dated into a later slot.
+//  3. Skip a round after 5*U.
 //  4. Skip at once on a complaint certificate, or if the coordinator is known to have failed.
 //  5. Abstain where the vote log allows no skip vote. After a skip vote, also abstain once the member has spent
 //     four periods in the round, because the round may need members that can only abstain.
@@ -25,6 +23,17 @@ import (
 	"laketon.example/laketon/internal/protocol"
 )
 
+// The deadlines of a round, in phase timeouts from its start.
+const (
+	proposalPhaseCount = 2
+	preparePhaseCount  = 3
+	commitPhaseCount   = 4
+	skipPhaseCount     = 5
+)
+
+// maxRetryCredit, in periods, shortens a round whose coordinator need not wait for anchors.
+const maxRetryCredit = 1.0 / 6
+
 // drainDelay is the time that a process needs to read its sockets after a suspension.
 const drainDelay = 2 * time.Millisecond
 
@@ -34,8 +43,8 @@ const abstentionDelay = 4
 // Observation is what the member has seen of its current round.
 type Observation struct {
 	HasProposal bool
-	// ClockWait is how long the member must wait for its clock to near the proposed time.
-	ClockWait time.Duration
+	// HasAnchoredEarly is set if the member sent its anchor with the previous round's skip vote.
+	HasAnchoredEarly bool
 	// HasFailed is set if the coordinator has resigned, has made an invalid proposal or is
 	// proved faulty, or if this member cannot prepare in the round.
 	HasFailed bool
@@ -72,33 +81,48 @@ func (schedule *retrySchedule) takeTurn(m *local.Member) int {
 
 // timeouts is reset by a new round and by a new head.
 type timeouts struct {
-	hasComplained                 bool
-	proposalSeenAt, skipExpiresAt time.Duration
-	requests                      retrySchedule
+	hasComplained bool
+	skipExpiresAt time.Duration
+	requests      retrySchedule
 }
 
 // Pacemaker holds one member's timers.
 type Pacemaker struct {
-	member *local.Member
-	Slot   Slot
+	sampler
+	Slot Slot
 	// enteredAt and commitWaitEndsAt are equal unless the member entered its round on a prepare certificate.
 	enteredAt, commitWaitEndsAt time.Duration
 	skips, abstentions          retrySchedule
 	timeouts
 	// complaint is that of the latest complaint certificate.
 	complaint protocol.Complaint
-	// skipLatencies holds how long the last two rounds lasted after this member's skip vote, while a quorum was linked.
-	skipLatencies [2]time.Duration
+	// failedRound is the latest round that this member skipped although its coordinator was linked.
+	failedRound uint64
 }
 
 // New returns the pacemaker of member.
-func New(member *local.Member) *Pacemaker { return &Pacemaker{member: member} }
+func New(member *local.Member) *Pacemaker { return &Pacemaker{sampler: sampler{member: member}} }
 
 // StartRound follows the entry of a round.
 func (p *Pacemaker) StartRound() {
-	p.skipLatencies = [2]time.Duration{p.skipLatencies[1], p.member.Now.Monotonic - cmp.Or(p.skips.firstAt, p.member.Now.Monotonic)}
-	p.enteredAt, p.skips, p.abstentions, p.timeouts = p.member.Now.Monotonic, retrySchedule{}, retrySchedule{}, timeouts{}
-	p.commitWaitEndsAt = p.enteredAt + p.member.GetBaseDelayBound()*5/4
+	m, ended := p.member, p.member.FindCertificate(p.member.Round-1)
+	switch {
+	case ended == nil:
+	case ended.Type == protocol.TypePrepare:
+		p.noteRequested(protocol.TypeCommit, ended.Round)
+	case ended.Type == protocol.TypeSkip:
+		// Every genesis skips rounds.
+		if p.noteCertificate(protocol.TypeSkip, ended.Round); p.failedRound == ended.Round && m.Head.Certificate != nil {
+			p.noteFailedRound()
+		}
+	}
+	p.enteredAt, p.skips, p.abstentions, p.timeouts = m.Now.Monotonic, retrySchedule{}, retrySchedule{}, timeouts{}
+	// A multiple of the measured timeout would multiply the difference between the members and the coordinator of the repeat.
+	timeout, roundEnd := m.GetPhaseTimeout(1), p.Slot.OpensAt+commitPhaseCount*local.ComputeDeclaredPhaseTimeout(m.GetParameters())
+	if ended != nil && ended.Header != nil && ended.Header.Round != ended.Round {
+		roundEnd = local.Never
+	}
+	p.commitWaitEndsAt = max(p.enteredAt+timeout, min(roundEnd, p.enteredAt+timeout*5/2))
 }
 
 // IsCommitWaitOver applies rule 1.
@@ -121,16 +145,14 @@ func (p *Pacemaker) GetRoundStart() time.Duration {
 	return max(p.Slot.OpensAt, p.Slot.HeadAt+trip, p.commitWaitEndsAt)
 }
 
-// GetProposalBound returns the delay bound, or less in a stall whose rounds are skipped so quickly that no delay explains it.
-// After a long stall, each silent coordinator would otherwise cost the largest bound. Faulty members can hasten skip
-// certificates, or delay each coordinator in turn by a flood, so one attempt in eight keeps the whole bound.
-func (p *Pacemaker) GetProposalBound() time.Duration {
-	const stallAttempt = 8
-	m, attempt := p.member, p.member.GetAttempt()
-	if attempt < stallAttempt || local.IsUnestimatedAttempt(attempt) {
-		return m.GetDelayBound(attempt)
+// getDeadline returns the end of the first phaseCount phases of the current round.
+func (p *Pacemaker) getDeadline(observed Observation, phaseCount int) time.Duration {
+	m, start := p.member, p.GetRoundStart()
+	timeout := m.GetPhaseTimeout(m.GetAttempt())
+	if observed.HasAnchoredEarly || !m.FindJustification().CanExtend {
+		start = max(p.Slot.OpensAt, start-min(timeout, m.ScalePeriod(maxRetryCredit)))
 	}
-	return min(m.GetDelayBound(attempt), m.GetBaseDelayBound()+3*min(p.skipLatencies[0], p.skipLatencies[1]))
+	return start + time.Duration(phaseCount)*timeout
 }
 
 // GetSkipCount returns how often the skip vote of this round has been due.
@@ -139,11 +161,14 @@ func (p *Pacemaker) GetSkipCount() int { return p.skips.count }
 // GetFirstSkipTime returns when the skip vote of this round was first due.
 func (p *Pacemaker) GetFirstSkipTime() time.Duration { return p.skips.firstAt }
 
-// WasHeadSlow applies the second part of rule 2. It precedes the StartBatch of a head that follows the previous one.
-func (p *Pacemaker) WasHeadSlow() bool {
+// MeasureHead samples the commit phase of a head that follows the previous one, and reports whether the second part of rule 2
+// applies. It precedes StartBatch. The backoff alone does not excuse a batch that outlasts its slot, but measured slowness does.
+func (p *Pacemaker) MeasureHead() (isSlow bool) {
 	m, head := p.member, p.member.Head.Certificate
-	isPostdated := m.Head.Verifier.ComputeSlotStart(head.Header.TimeUnixMillis) > p.Slot.opensAtUnixMillis+m.GetBaseDelayBound().Milliseconds()
-	return p.Slot.IsOpen && (isPostdated || m.Now.Monotonic > p.Slot.OpensAt+2*m.GetBaseDelayBound()) &&
+	p.noteCertificate(protocol.TypeCommit, head.VoteRound)
+	limit := max(commitPhaseCount*m.GetMeasuredPhaseTimeout(1), min(commitPhaseCount*m.GetPhaseTimeout(1), m.ScalePeriod(1)))
+	isPostdated := m.Head.Verifier.ComputeSlotStart(head.Header.TimeUnixMillis) > p.Slot.opensAtUnixMillis+proposalPhaseCount*m.GetMeasuredPhaseTimeout(1).Milliseconds()
+	return p.Slot.IsOpen && (isPostdated || m.Now.Monotonic > p.Slot.OpensAt+limit) &&
 		head.VoteRound == head.Header.ParentRound+1 && m.Round == head.VoteRound+1 && m.GetCoordinator(m.Round) == head.Header.Coordinator
 }
 
@@ -159,32 +184,31 @@ func (p *Pacemaker) AcceptComplaint(complaint protocol.Complaint) { p.complaint 
 
 // ApplyRules returns what the rules require now.
 func (p *Pacemaker) ApplyRules(observed Observation) (decision Decision) {
-	m := p.member
-	isWaitOver, delayBound := p.IsCommitWaitOver(), m.GetDelayBound(m.GetAttempt())
+	m, isWaitOver := p.member, p.IsCommitWaitOver()
 	if !m.HasLinkedQuorum {
 		p.skips.firstAt = 0
+		p.discardPending()
 	}
 	if observed.IsVerifying {
 		return decision
 	}
-	isLate := p.isAwaitingCommit() && m.HasReached(p.enteredAt+m.GetBaseDelayBound())
+	isLate := p.isAwaitingCommit() && m.HasReached(p.commitWaitEndsAt-m.GetPhaseTimeout(1)/4)
 	if isWaitOver {
 		start := p.GetRoundStart()
-		isProposalLate := !observed.HasProposal && m.HasReached(start+p.GetProposalBound())
+		isOverdue := !observed.HasProposal && m.HasReached(p.getDeadline(observed, proposalPhaseCount)) || m.HasReached(p.getDeadline(observed, preparePhaseCount))
 		coordinator := m.GetCoordinatorPeer()
 		// A link that was lost just before start prompts a skip vote, but the members that lose theirs just after start need the complaint.
 		isLinkLost := m.HasLinkedQuorum && !coordinator.IsLinked() && coordinator.LinkChangedAt > start-m.GetBaseDelayBound()
-		isComplaintDue := isProposalLate || !observed.HasProposal && isLinkLost
+		isComplaintDue := isOverdue || !observed.HasProposal && isLinkLost
 		decision.Complain, p.hasComplained = isComplaintDue && !p.hasComplained, isComplaintDue || p.hasComplained
-		skipDeadline := start + 2*delayBound
-		if observed.HasProposal {
-			p.proposalSeenAt = cmp.Or(p.proposalSeenAt, m.Now.Monotonic)
-			skipDeadline = min(skipDeadline, max(start, p.proposalSeenAt)+2*(p.GetProposalBound()+m.GetMaxRoundTrip()))
+		isExpired := p.hasTimedOut(p.getDeadline(observed, skipPhaseCount))
+		if isLate = isLate || isOverdue; p.skips.count == 0 && (isExpired || p.complaint.Round == m.Round) {
+			p.noteRequested(protocol.TypeSkip, m.Round)
 		}
-		isExpired := p.hasTimedOut(skipDeadline + observed.ClockWait)
-		isLate = isLate || isProposalLate || isExpired
 		if p.skips.count > 0 || isExpired || observed.HasFailed || p.isCoordinatorRejected(start) {
-			decision.SkipNumber = p.skips.takeTurn(m)
+			if decision.SkipNumber = p.skips.takeTurn(m); coordinator.IsLinked() {
+				p.failedRound = m.Round
+			}
 		}
 		if observed.MustAbstain || observed.HasSkipped && m.HasReached(p.enteredAt+m.ScalePeriod(abstentionDelay)) {
 			decision.AbstentionNumber = p.abstentions.takeTurn(m)

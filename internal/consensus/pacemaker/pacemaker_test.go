@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// delayBound is that of the first attempts with the default parameters.
-	delayBound = 175 * time.Millisecond
-	commitWait = delayBound * 5 / 4
+	// phase is the declared phase timeout of the fixture, and credit what a repeat or an early anchor takes from a round.
+	phase      = 90 * time.Millisecond
+	credit     = 500 * time.Millisecond / 6
+	commitWait = phase * 5 / 2
 	never      = local.Never
 )
 
@@ -30,8 +31,14 @@ type fixture struct {
 	observed pacemaker.Observation
 }
 
+func buildParameters() protocol.Parameters {
+	parameters := protocol.GetDefaultParameters().UpgradeFormat(80)
+	parameters.RoundLeadMillis = 0
+	return parameters
+}
+
 func newFixture() *fixture {
-	network := testnet.New(4, 1, protocol.GetDefaultParameters())
+	network := testnet.New(4, 1, buildParameters())
 	m := &local.Member{State: safety.NewState(network.Trust, nil), Peers: local.NewPeers(0, new(admission.Offenders))}
 	m.Now.UnixNanos = time.UnixMilli(testnet.StartTimeUnixMillis).Add(-time.Second).UnixNano()
 	m.SetMembers(network.Verifier.MemberSet)
@@ -87,56 +94,79 @@ func (f *fixture) unlinkCoordinator() {
 	coordinator.ProcessCount, coordinator.LinkChangedAt = 0, f.member.Now.Monotonic
 }
 
-func (f *fixture) failAttempts(count uint64, duration time.Duration) {
+// failAttempts ends count rounds by a complaint certificate, and a skip certificate skipLatency later.
+func (f *fixture) failAttempts(count uint64, skipLatency time.Duration) {
 	for range count {
-		f.runFor(duration)
+		f.acceptComplaint(f.member.Round)
+		f.ApplyRules(f.observed)
+		f.NoteSent(new(f.member.BuildStatement(protocol.TypeSkip, protocol.Hash{})))
+		f.runFor(skipLatency)
 		f.applyCertificate(protocol.TypeSkip, f.member.Round)
 	}
 }
 
+// commitBatch certifies the next batch in the current round.
+func (f *fixture) commitBatch(signingLatency, quorumLatency time.Duration) {
+	vote := f.member.BuildStatement(protocol.TypeCommit, protocol.Hash{})
+	f.applyCertificate(protocol.TypePrepare, vote.Round)
+	f.runFor(signingLatency)
+	f.NoteSigned(&vote)
+	f.NoteSent(&vote)
+	f.runFor(quorumLatency)
+	f.applyCertificate(protocol.TypeCommit, vote.Round)
+	f.MeasureHead()
+	f.StartBatch(true)
+}
+
 func TestRulesFireAtTheirDeadlines(t *testing.T) {
 	const step = time.Millisecond
-	silent := timeline{delayBound, delayBound, 2 * delayBound}
-	rejected := timeline{delayBound, delayBound, 0}
+	buildSilent := func(timeout time.Duration) timeline { return timeline{2 * timeout, 2 * timeout, 5 * timeout} }
+	silent, rejected := buildSilent(phase), timeline{2 * phase, 2 * phase, 0}
 	for name, test := range map[string]struct {
 		setUp    func(*fixture)
 		expected timeline
 	}{
-		"1: late commit certificate": {func(f *fixture) { f.applyCertificate(protocol.TypePrepare, 1) }, timeline{delayBound, commitWait + delayBound, commitWait + 2*delayBound}},
+		"1: late commit certificate": {
+			func(f *fixture) { f.applyCertificate(protocol.TypePrepare, 1) },
+			timeline{commitWait - phase/4, commitWait - credit + 2*phase, commitWait - credit + 5*phase},
+		},
+		"1: late prepare certificate": {func(f *fixture) {
+			f.runFor(3 * phase)
+			f.applyCertificate(protocol.TypePrepare, 1)
+		}, timeline{phase * 3 / 4, 3*phase - credit, 6*phase - credit}},
 		"1: precedes rule 4": {func(f *fixture) {
 			f.applyCertificate(protocol.TypePrepare, 1)
 			f.observed.HasFailed = true
-		}, timeline{delayBound, commitWait + delayBound, commitWait}},
+		}, timeline{commitWait - phase/4, commitWait - credit + 2*phase, commitWait}},
 		"1: ends on a skip certificate": {func(f *fixture) {
 			f.applyCertificate(protocol.TypePrepare, 1)
-			f.runFor(delayBound / 2)
+			f.runFor(phase)
 			f.applyCertificate(protocol.TypeSkip, 1)
 		}, silent},
-		"2: no proposal":                      {func(*fixture) {}, silent},
-		"2: fourth attempt":                   {func(f *fixture) { f.failAttempts(3, time.Second) }, silent},
-		"2: fifth attempt":                    {func(f *fixture) { f.failAttempts(4, time.Second) }, timeline{2 * delayBound, 2 * delayBound, 4 * delayBound}},
-		"2: fifth attempt after a quick skip": {func(f *fixture) { f.failAttempts(4, 2*delayBound+step) }, timeline{2 * delayBound, 2 * delayBound, 4 * delayBound}},
-		"2: eighth attempt after a quick skip": {func(f *fixture) {
-			f.observed.HasFailed = true
-			f.failAttempts(7, step)
-			f.observed.HasFailed = false
-		}, timeline{delayBound + 3*step, delayBound + 3*step, never}},
-		"3: no prepare certificate": {func(f *fixture) { f.observed.HasProposal = true }, timeline{2 * delayBound, never, 2 * delayBound}},
-		"3: waits for the clock": {
-			func(f *fixture) { f.observed = pacemaker.Observation{HasProposal: true, ClockWait: delayBound} }, timeline{3 * delayBound, never, 3 * delayBound},
-		},
+		"2: no proposal":            {func(*fixture) {}, silent},
+		"2: no prepare certificate": {func(f *fixture) { f.observed.HasProposal = true }, timeline{3 * phase, 3 * phase, 5 * phase}},
+		"2: early anchor": {func(f *fixture) {
+			f.failAttempts(1, time.Second)
+			f.observed.HasAnchoredEarly = true
+		}, timeline{2*phase - credit, 2*phase - credit, 5*phase - credit}},
+		"one slow sample":                {func(f *fixture) { f.failAttempts(1, time.Second) }, silent},
+		"two slow samples":               {func(f *fixture) { f.failAttempts(2, 100*step) }, buildSilent(140 * step)},
+		"limit of a fourth attempt":      {func(f *fixture) { f.failAttempts(3, time.Second) }, buildSilent(250 * step)},
+		"limit of a sixth attempt":       {func(f *fixture) { f.failAttempts(5, time.Second) }, buildSilent(350 * step)},
+		"unestimated fifth attempt":      {func(f *fixture) { f.failAttempts(4, step) }, buildSilent(250 * step)},
+		"quick skips of a stall":         {func(f *fixture) { f.failAttempts(7, step) }, silent},
 		"4: complaint certificate":       {func(f *fixture) { f.acceptComplaint(1) }, rejected},
 		"4: complaint of the next round": {func(f *fixture) { f.acceptComplaint(2) }, silent},
 		"4: failed coordinator":          {func(f *fixture) { f.observed.HasFailed = true }, rejected},
-		"4: unlinked at the start":       {(*fixture).unlinkCoordinator, timeline{delayBound, 0, 0}},
+		"4: unlinked at the start":       {(*fixture).unlinkCoordinator, timeline{2 * phase, 0, 0}},
 		"4: unlinked long before the start": {func(f *fixture) {
 			f.unlinkCoordinator()
-			f.member.GetCoordinatorPeer().LinkChangedAt -= delayBound
+			f.member.GetCoordinatorPeer().LinkChangedAt -= 2 * phase
 		}, rejected},
 		"4: unlinked after the start": {func(f *fixture) {
 			f.runFor(step)
 			f.unlinkCoordinator()
-		}, timeline{delayBound - step, 0, 2*delayBound - step}},
+		}, timeline{2*phase - step, 0, 5*phase - step}},
 		"4: unlinked from a quorum": {func(f *fixture) {
 			f.unlinkCoordinator()
 			f.member.HasLinkedQuorum = false
@@ -145,21 +175,62 @@ func TestRulesFireAtTheirDeadlines(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture()
 			test.setUp(f)
-			require.Equal(t, test.expected, f.runFor(time.Second))
+			require.Equal(t, test.expected, f.runFor(2*time.Second))
 		})
 	}
 }
 
-func TestOnlyFirstAttemptOverTwoDelayBoundsIsSlow(t *testing.T) {
+func TestOnlyFirstAttemptOverFourPhaseTimeoutsIsSlow(t *testing.T) {
+	const period = 500 * time.Millisecond
+	measured, backoff := local.Latencies{}, local.Latencies{BackoffEndBatch: 100}
+	for range 2 {
+		measured.Quorum.AddSample(150 * time.Millisecond)
+	}
 	for _, test := range []struct {
+		latencies local.Latencies
 		delay     time.Duration
 		voteRound uint64
 		expected  bool
-	}{{2 * delayBound, 1, false}, {2*delayBound + 1, 1, true}, {time.Second, 2, false}} {
+	}{
+		{local.Latencies{}, 4 * phase, 1, false}, {local.Latencies{}, 4*phase + 1, 1, true}, {local.Latencies{}, time.Second, 2, false},
+		{backoff, period, 1, false}, {backoff, period + 1, 1, true},
+		{measured, 840 * time.Millisecond, 1, false}, {measured, 840*time.Millisecond + 1, 1, true},
+	} {
 		f := newFixture()
+		f.member.Latencies = test.latencies
 		f.runFor(test.delay)
 		f.applyCertificate(protocol.TypeCommit, test.voteRound)
-		require.Equal(t, test.expected, f.WasHeadSlow(), "%+v", test)
+		require.Equal(t, test.expected, f.MeasureHead(), "%+v", test)
+	}
+}
+
+func TestCommitVotesSetPhaseTimeout(t *testing.T) {
+	const latency = 100 * time.Millisecond
+	for name, test := range map[string]struct {
+		isLocalNetwork                          bool
+		signingLatency, quorumLatency, expected time.Duration
+	}{
+		"slow quorum":                         {false, 0, latency, latency * 14 / 10},
+		"slow quorum and signer":              {false, latency, latency, latency * 28 / 10},
+		"limits":                              {false, time.Minute, time.Minute, 750 * time.Millisecond},
+		"slow signer on a local network":      {true, latency, 0, latency * 14 / 10},
+		"slow coordinator on a local network": {true, 0, latency, phase},
+	} {
+		f := newFixture()
+		f.member.IsLocalNetwork = test.isLocalNetwork
+		for range 2 {
+			f.commitBatch(test.signingLatency, test.quorumLatency)
+		}
+		require.Equal(t, test.expected, f.member.GetPhaseTimeout(1), name)
+	}
+}
+
+func TestFourFailedRoundsStartBackoff(t *testing.T) {
+	for failureCount, expected := range map[uint64]time.Duration{3: phase, 4: 250 * time.Millisecond} {
+		f := newFixture()
+		f.commitBatch(0, 0)
+		f.failAttempts(failureCount, time.Millisecond)
+		require.Equal(t, expected, f.member.GetPhaseTimeout(1), "failureCount=%d", failureCount)
 	}
 }
 
@@ -174,7 +245,7 @@ func TestSlotOpensAfterTicketHold(t *testing.T) {
 		f.applyCertificate(protocol.TypeCommit, 2)
 		f.StartBatch(areTicketsKnown)
 		require.False(t, f.Slot.IsOpen)
-		require.Equal(t, expected+delayBound, f.runFor(time.Second).complaint)
+		require.Equal(t, expected+2*phase, f.runFor(time.Second).complaint)
 		require.Equal(t, expected, f.Slot.OpensAt-f.Slot.HeadAt)
 	}
 }

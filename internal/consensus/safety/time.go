@@ -27,8 +27,6 @@ type TimeRule struct {
 	// AllowanceMillis is how far the time may lie after the median of its anchors.
 	// It makes progress independent of the network's delay, and has no effect on the bound.
 	AllowanceMillis int64
-	// IsEvenAttempt marks the attempts in which an honest coordinator may use the allowance.
-	IsEvenAttempt bool
 }
 
 // NewTimeRule returns the rule of a batch's attempt, counted from 1, on a network with roundTrip.
@@ -36,7 +34,7 @@ func NewTimeRule(parameters protocol.Parameters, attempt uint64, roundTrip time.
 	maxError, period := int64(parameters.MaxTimeErrorMillis), int64(parameters.PeriodMillis)
 	base, doublingCount := max(maxError, period/2)/2, min(max(attempt, baseAttemptCount)-baseAttemptCount, maxDoublingCount)
 	return TimeRule{
-		MaxErrorMillis: maxError, IsEvenAttempt: attempt%2 == 0,
+		MaxErrorMillis:  maxError,
 		AllowanceMillis: min(base<<doublingCount, max(base, maxAllowancePeriodCount*period, maxAllowanceRoundTripCount*roundTrip.Milliseconds())),
 	}
 }
@@ -61,11 +59,7 @@ func (rule TimeRule) IsReached(proposed, clock int64) bool {
 
 // FitsAnchor holds proposed against this member's anchor of the round, which limits the wait for IsReached.
 func (rule TimeRule) FitsAnchor(proposed, anchor int64) bool {
-	lead := rule.AllowanceMillis
-	if rule.IsEvenAttempt {
-		lead *= 2
-	}
-	return IsAtMostAfter(anchor, proposed, rule.MaxErrorMillis) && IsAtMostAfter(proposed, anchor, rule.MaxErrorMillis+lead)
+	return IsAtMostAfter(anchor, proposed, rule.MaxErrorMillis) && IsAtMostAfter(proposed, anchor, rule.MaxErrorMillis+2*rule.AllowanceMillis)
 }
 
 // FitsMedian holds proposed against the median of the selected anchors.

@@ -43,7 +43,7 @@ func TestTimeRuleMatchesReferenceAtEveryLimit(t *testing.T) {
 				isAtMost := func(limit int64) bool { return lead.Cmp(big.NewInt(limit)) <= 0 }
 				expected := []bool{
 					isAtLeast(-maxError), isAtMost(maxError),
-					isAtLeast(-maxError) && isAtMost(maxError+allowance*int64(2-attempt%2)), isAtLeast(0) && isAtMost(allowance),
+					isAtLeast(-maxError) && isAtMost(maxError+2*allowance), isAtLeast(0) && isAtMost(allowance),
 				}
 				actual := []bool{rule.IsFresh(proposed, reading), rule.IsReached(proposed, reading), rule.FitsAnchor(proposed, reading), rule.FitsMedian(proposed, reading)}
 				require.Equal(t, expected, actual, "attempt=%d proposed=%d reading=%d", attempt, proposed, reading)

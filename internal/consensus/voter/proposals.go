@@ -200,7 +200,7 @@ func (v *Voter) checkTime(current *attempt, proposed int64) local.Reason {
 		default:
 			return ReasonNetworkDelay
 		}
-		current.isFresh, current.clockWait = true, max(0, remaining)
+		current.isFresh = true
 	}
 	// A late reading is beyond the bound too, but only a forward step lets the clock get there without passing through it.
 	origin := computeOrigin(m.Now)

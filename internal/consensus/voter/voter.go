@@ -23,7 +23,6 @@ type attempt struct {
 	isAnchorRequested, isRepeatRequested, isOwnCopyRequested bool
 	// isFresh and isReached record the two readings of the wall clock, neither of which is repeated.
 	isFresh, isReached bool
-	clockWait          time.Duration
 	// clockOrigin is the wall time of the monotonic clock's zero at the latest reading.
 	clockOrigin time.Time
 	// refusal is set when the member will not prepare this coordinator's proposal.
@@ -64,6 +63,8 @@ type Voter struct {
 	ownCopies  local.PeerMap[*wire.Proposal]
 	forwarded  []forwardedCopy
 	forwarding forwarding
+	// earlyAnchorRound is the latest round that this member anchored with a skip vote.
+	earlyAnchorRound uint64
 }
 
 // New returns the voter of member.
@@ -185,6 +186,7 @@ func (v *Voter) SkipRound(skipNumber int) {
 	v.votes.isSkipRequested = true
 	v.requestOrRepeatVote(protocol.TypeSkip, skipNumber)
 	if next := m.GetPeer(m.GetCoordinator(m.Round + 1)); v.attempt.Anchor != nil && v.mayAnchor() && next.IsLinked() && !m.IsConvicted(next.ID) {
+		v.earlyAnchorRound = m.Round + 1
 		m.RequestUnlogged(signer.UnloggedRequest{Anchor: v.payload.BuildAnchor(m.Round + 1)})
 	}
 }
@@ -236,7 +238,7 @@ func (v *Voter) BuildObservation() pacemaker.Observation {
 	hasUsedVote := v.votes.preparedIn != nil && v.votes.preparedIn != v.attempt
 	mayOnlySkip := v.recovery.MaySign(protocol.TypeAbstain) && !v.recovery.MaySign(protocol.TypePrepare)
 	return pacemaker.Observation{
-		HasProposal: v.attempt.Proposal.GetHeader() != nil, ClockWait: v.attempt.clockWait,
+		HasProposal: v.attempt.Proposal.GetHeader() != nil, HasAnchoredEarly: v.earlyAnchorRound == v.member.Round,
 		HasFailed:  v.attempt.refusal != "" || hasUsedVote || mayOnlySkip,
 		HasSkipped: v.votes.isSkipRequested, MustAbstain: v.recovery.MustAbstain(),
 	}

@@ -83,7 +83,7 @@ func hideCommit(l *Liar, template *wire.Proposal) []*ballot {
 // their skip votes, to obtain a commit and a skip certificate for one round.
 func delayPastTimeout(l *Liar, template *wire.Proposal) []*ballot {
 	ballots := hideCommit(l, template)
-	ballots[0].prepareAt = l.now.Monotonic + 2*l.view.getDelayBound()
+	ballots[0].prepareAt = l.computeDeadlines(l.view.getRound(template.Statement.Round), &template.Header).skipAt
 	return ballots
 }
 

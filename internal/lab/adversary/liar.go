@@ -35,6 +35,8 @@ const DefaultFloodRate = 200
 
 // Config describes one liar. All fields but Self are the same in a coalition.
 type Config struct {
+	// GetPhaseTimeout, if set, returns the phase timeout after which enough honest members complain. The default is the declared one.
+	GetPhaseTimeout func() time.Duration
 	// Genesis is the verifier of the genesis member set.
 	Genesis *protocol.Verifier
 	Self    protocol.MemberID

@@ -47,10 +47,9 @@ func setParentSlotTime(l *Liar, d draft) bool {
 	return true
 }
 
-// postdateProposal chooses nearly the latest time that the anchors allow, for which the voters have to wait.
+// postdateProposal chooses nearly the latest time for which the voters wait before they complain.
 func postdateProposal(l *Liar, d draft) bool {
-	allowanceMillis := l.view.getDelayBound().Milliseconds() * 10 / 14
-	d.header.TimeUnixMillis += l.view.scaleBoundMillis(0.95) + allowanceMillis*int64(2-(d.header.Round-d.header.ParentRound)%2)
+	d.header.TimeUnixMillis += l.view.scaleBoundMillis(0.95) + l.getPhaseTimeout().Milliseconds()
 	return true
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -26,6 +27,8 @@ type roundView struct {
 	anchoredAt, preparedAt time.Duration
 	// arrivalTimes holds the planned arrival of the proposal and of each certificate, by statement type and trigger.
 	arrivalTimes [protocol.TypeAbstain + 1][atSlotStart + 1]time.Duration
+	// header is that of the liar's proposal, or nil.
+	header *protocol.Header
 	// ranks caches rankHonest.
 	ranks             map[protocol.MemberID]int
 	nonForwarderCount int
@@ -63,9 +66,12 @@ func findRound(body wire.Body) (round uint64, isFound bool) {
 	}
 }
 
-// getDelayBound returns the pacemaker's delay bound in a batch's first attempts.
-func (v *view) getDelayBound() time.Duration {
-	return max(time.Duration(v.scaleBoundMillis(1))*time.Millisecond, v.scalePeriod(0.5)) * 7 / 10
+// getPhaseTimeout returns the phase timeout of the honest members in a batch's first attempts.
+func (l *Liar) getPhaseTimeout() time.Duration {
+	if l.config.GetPhaseTimeout != nil {
+		return l.config.GetPhaseTimeout()
+	}
+	return local.ComputeDeclaredPhaseTimeout(l.view.verifier.MemberSet.Parameters)
 }
 
 // getOrder returns the coordinator order of the latest known header's epoch.

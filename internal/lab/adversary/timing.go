@@ -1,6 +1,10 @@
 package adversary
 
 import (
+	"cmp"
+	"time"
+
+	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -17,6 +21,7 @@ const (
 	afterSkip
 	// beforeSlowLimit lets the round end just before the recipient complains of a slow coordinator.
 	beforeSlowLimit
+	afterSlowLimit
 	// beforeRequest is just before the recipient asks its relays for the commit certificate.
 	beforeRequest
 	beforeRepeat
@@ -78,6 +83,9 @@ func (plan timingPlan) rewritePacket(l *Liar, p packet) ([]packet, bool) {
 	if planned == (release{}) || round.coordinator != l.config.Self && !statement.Type.SkipsRound() {
 		return packets, true
 	}
+	if proposal, isProposal := p.message.Body.(*wire.Proposal); isProposal {
+		round.header = &proposal.Header
+	}
 	var offset uint64
 	if plan.isRotating {
 		offset = 97 * number
@@ -92,29 +100,50 @@ func (plan timingPlan) rewritePacket(l *Liar, p packet) ([]packet, bool) {
 	return append(packets, l.holdUntilTrigger(p.replaceReceivers(others...), planned.others, round, statement.Type)...), true
 }
 
+// deadlines holds the monotonic times at which the pacemaker's rules fire at an honest member.
+type deadlines struct{ complaintAt, skipAt, slowAt, requestAt, repeatAt time.Duration }
+
+// computeDeadlines returns the deadlines of round, in which the liar proposes header. header may be nil.
+func (l *Liar) computeDeadlines(round *roundView, header *protocol.Header) deadlines {
+	timeout, parameters := l.getPhaseTimeout(), l.view.verifier.MemberSet.Parameters
+	start := cmp.Or(round.anchoredAt, l.now.Monotonic)
+	repeatAt := round.preparedAt + timeout
+	if header != nil && round.number > header.ParentRound+1 {
+		start -= min(timeout, l.view.scalePeriod(1.0/6))
+	} else {
+		repeatAt = max(repeatAt, start+4*local.ComputeDeclaredPhaseTimeout(parameters))
+	}
+	return deadlines{
+		// The skip votes follow the complaints after the shortest trip between two regions.
+		complaintAt: start + 2*timeout, skipAt: start + 3*timeout + l.view.maxDelay/2,
+		slowAt: start + min(4*timeout, l.view.scalePeriod(1)), requestAt: repeatAt - timeout/4, repeatAt: repeatAt,
+	}
+}
+
 func (l *Liar) holdUntilTrigger(p packet, moment trigger, round *roundView, statementType protocol.StatementType) []packet {
-	bound, arrivalTime := l.view.getDelayBound(), l.now.Monotonic
-	margin := bound / 12
+	due, arrivalTime, margin := l.computeDeadlines(round, round.header), l.now.Monotonic, l.getPhaseTimeout()/6
 	switch moment {
 	case never:
 		return nil
 	case immediately:
 	case beforeComplaint:
-		arrivalTime = round.anchoredAt + bound - margin
+		arrivalTime = due.complaintAt - margin
 	case beforeSkip:
-		arrivalTime = round.anchoredAt + 2*bound - margin
+		arrivalTime = due.skipAt - margin
 	case afterSkip:
-		arrivalTime = round.anchoredAt + 2*bound + margin
+		arrivalTime = due.skipAt + margin
 	case beforeSlowLimit:
-		if arrivalTime = round.anchoredAt + 2*bound - margin; statementType == protocol.TypePrepare {
-			arrivalTime -= 2*l.view.maxDelay + margin
+		if arrivalTime = due.slowAt - margin; statementType == protocol.TypePrepare {
+			arrivalTime = min(arrivalTime-2*l.view.maxDelay-margin, due.skipAt-margin)
 		}
+	case afterSlowLimit:
+		arrivalTime = due.slowAt + margin
 	case beforeRequest:
-		arrivalTime = round.preparedAt + bound - margin
+		arrivalTime = due.requestAt - margin
 	case beforeRepeat:
-		arrivalTime = round.preparedAt + bound*5/4 - margin
+		arrivalTime = due.repeatAt - margin
 	case afterRepeat:
-		arrivalTime = round.preparedAt + bound*5/4 + l.view.maxDelay + margin
+		arrivalTime = due.repeatAt + l.view.maxDelay + margin
 	case atSlotStart:
 		arrivalTime = l.getNextSlotStart() - margin/2
 	}
@@ -143,7 +172,7 @@ func listTimingPlans() []entry {
 	buildEntry := func(name string, plan timingPlan) entry { return entry{name, groupCoordinator, covert, plan} }
 	return []entry{
 		buildEntry("delayed_certificates", timingPlan{proposal: releaseToAll(immediately), prepare: releaseToAll(beforeSlowLimit), commit: releaseToAll(beforeSlowLimit)}),
-		buildEntry("overdue_certificates", timingPlan{proposal: releaseToAll(immediately), prepare: releaseToAll(beforeSlowLimit), commit: releaseToAll(afterSkip)}),
+		buildEntry("overdue_certificates", timingPlan{proposal: releaseToAll(immediately), prepare: releaseToAll(beforeSlowLimit), commit: releaseToAll(afterSlowLimit)}),
 		buildEntry("late_proposal", timingPlan{proposal: lateProposal, prepare: releaseToAll(immediately), commit: releaseToAll(beforeSlowLimit)}),
 		buildEntry("late_steps", timingPlan{proposal: lateProposal, prepare: latePrepare, commit: lateCommit, headers: postdated}),
 		buildEntry("alternating_delay", timingPlan{proposal: dueProposal, prepare: latePrepare, commit: lateCommit, isAlternating: true}),

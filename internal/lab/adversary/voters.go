@@ -12,11 +12,11 @@ type silentMember struct{}
 
 func (silentMember) rewritePacket(*Liar, packet) ([]packet, bool) { return nil, true }
 
-// slowMember delays every message by nine tenths of the pacemaker's delay bound.
+// slowMember delays every message by a little less than the pacemaker's default wait for a proposal.
 type slowMember struct{}
 
 func (slowMember) rewritePacket(l *Liar, p packet) ([]packet, bool) {
-	p.sendAt = max(p.sendAt, l.now.Monotonic+l.view.getDelayBound()*9/10)
+	p.sendAt = max(p.sendAt, l.now.Monotonic+l.view.scalePeriod(0.315))
 	return []packet{p}, true
 }
 

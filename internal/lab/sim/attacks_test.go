@@ -37,21 +37,14 @@ func holdMessage(s *Simulation, deliveryTime time.Duration, from, to protocol.Me
 	s.schedule(deliveryTime-s.now, func() { s.members[to].processes[0].scheduleDelivery(from, message) })
 }
 
-// Two lying coordinators postpone reading their votes, so that batch n ends 720 ms after its slot starts, and n+1
-// as the slot of n+2 starts. Anchors for n+2 that preceded the tickets would let the coordinator choose the leader.
+// A run of lying coordinators postpones reading the commit votes, so that batch n ends 720 ms after it opens, and n+1
+// as n+2 opens. Anchors for n+2 that preceded the tickets would let the coordinator choose the leader.
 func TestLateBatchesDoNotLetCoordinatorChooseLeader(t *testing.T) {
-	type step struct {
-		roundOffset uint64
-		voteType    protocol.StatementType
-	}
-	readMillis := map[step]int{
-		{0, protocol.TypePrepare}: 150, {1, protocol.TypePrepare}: 782, {1, protocol.TypeCommit}: 60_000,
-		{2, protocol.TypePrepare}: 1100, {2, protocol.TypeCommit}: 1218, {3, protocol.TypePrepare}: 1390, {3, protocol.TypeCommit}: 1490,
-	}
+	readDelays := map[uint64]time.Duration{2: 1218 * time.Millisecond, 3: 1490 * time.Millisecond}
 	for trial := range uint64(6) {
 		t.Run(fmt.Sprint(trial), func(t *testing.T) {
 			t.Parallel()
-			s := startWithLyingCoordinators(t, getClusterSize(), 2, Conditions{MinDelay: 5 * time.Millisecond, Jitter: time.Millisecond})
+			s := startWithLyingCoordinators(t, getClusterSize(), 8, Conditions{MinDelay: 5 * time.Millisecond, Jitter: time.Millisecond})
 			// A round trip under 10 ms leaves the coordinator as the only collector.
 			s.setConditions(Conditions{MinDelay: 4900 * time.Microsecond, Jitter: time.Millisecond})
 			s.runFor(time.Duration(4+trial) * s.getPeriod())
@@ -62,21 +55,22 @@ func TestLateBatchesDoNotLetCoordinatorChooseLeader(t *testing.T) {
 				case *wire.Resignation:
 					return s.members[from].isLiar
 				case *wire.Vote:
-					if millis, isPostponed := readMillis[step{body.Statement.Round - head.Round - 1, body.Statement.Type}]; isPostponed && s.members[to].isLiar {
-						holdMessage(s, firstSlotStart+time.Duration(millis)*time.Millisecond, from, to, message)
+					if readAt := firstSlotStart + readDelays[message.Progress.Batch+1-head.Batch]; body.Statement.Type == protocol.TypeCommit && s.now < readAt && s.members[to].isLiar {
+						holdMessage(s, readAt, from, to, message)
 						return true
 					}
 				case *wire.Anchor:
 					if body.Batch == targetBatch && !isChoosing {
 						isChoosing = true
+						require.True(t, s.members[to].isLiar, "the first coordinator of batch n+2")
 						setBehaviours(t, s, "chosen_leader")
 					}
 				}
 				return false
 			}})
-			checkedCount := s.counts["undisturbed election"]
-			s.runUntil(10*time.Second, func() bool { return s.getHead().Batch == targetBatch-1 })
-			require.InDelta(t, (firstSlotStart + 3*s.getPeriod()).Seconds(), s.now.Seconds(), 0.15, "the time of the commit quorum of batch n+1")
+			checkedCount, observer := s.counts["undisturbed election"], s.listMembers((*member).isHonest)[0].processes[0]
+			s.runUntil(10*time.Second, func() bool { return observer.status.Batch == targetBatch-1 })
+			require.InDelta(t, (firstSlotStart + 3*s.getPeriod()).Seconds(), s.now.Seconds(), 0.15, "the time of the certificate of batch n+1")
 			s.runUntil(10*time.Second, func() bool { return s.getHead().Batch == targetBatch })
 			requireNoViolation(t, s)
 			require.GreaterOrEqual(t, s.counts["undisturbed election"], checkedCount+4)

@@ -73,7 +73,7 @@ func TestLinksLostOnBothSidesOfRoundStartCostNoSlot(t *testing.T) {
 
 func TestKnownIssueKilledCoordinatorCostsSlotWithSlowSyncs(t *testing.T) {
 	t.Parallel()
-	const maxSyncDelay, offset = 40 * time.Millisecond, 150 * time.Millisecond
+	const maxSyncDelay, offset = 40 * time.Millisecond, 250 * time.Millisecond
 	assert.Zero(t, countMissedSlots(t, maxSyncDelay, offset, false))
 	knownissue.RequireReproduced(t, countMissedSlots(t, maxSyncDelay, offset, true) > 0)
 }

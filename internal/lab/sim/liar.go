@@ -44,9 +44,22 @@ func (s *Simulation) appointLiars() {
 func (s *Simulation) newLiar(id protocol.MemberID) *adversary.Liar {
 	liar, err := adversary.New(adversary.Config{
 		Genesis: s.verifier, Self: id, Coalition: s.coalition.keys, Seed: s.scenario.Seed, Behaviours: s.scenario.Behaviours, FloodRate: floodRate,
+		GetPhaseTimeout: s.computeHonestPhaseTimeout,
 	})
 	requireSuccess(err)
 	return liar
+}
+
+// computeHonestPhaseTimeout returns the phase timeout after which honest members that are half of all members have complained.
+func (s *Simulation) computeHonestPhaseTimeout() time.Duration {
+	timeouts := []time.Duration{0}
+	for _, m := range s.members {
+		if !m.isLiar && len(m.processes) > 0 && m.processes[0].engine != nil {
+			timeouts = append(timeouts, m.processes[0].engine.GetPhaseTimeout())
+		}
+	}
+	slices.Sort(timeouts)
+	return timeouts[min(len(timeouts)-1, (s.scenario.MemberCount+1)/2)]
 }
 
 // advanceLiar passes the engine's sends through the liar, and returns the liar's deadline.

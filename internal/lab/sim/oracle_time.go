@@ -69,9 +69,9 @@ func (p *process) observeRoundTrip(peer protocol.MemberID, roundTrip time.Durati
 }
 
 // computeVoterRoundTrip returns the longest round trip that p could apply to header at an instant from start until now.
-// That is the one to its nearest quorum or, in an unestimated attempt of a long stall, the capped one to its most distant member.
+// That is the one to its nearest quorum or, in an unestimated attempt, the capped one to its most distant member.
 func (o *oracle) computeVoterRoundTrip(p *process, header *protocol.Header, start time.Duration) (longest time.Duration) {
-	const longStallAttempt, maxUnconfirmedRoundTrip = 16, 3 * time.Second
+	const maxUnconfirmedRoundTrip = 3 * time.Second
 	verifier, attempt, changes := o.verifiers[header.MemberSetHash], header.Round-header.ParentRound, p.observed.roundTripChanges
 	roundTrips := make([]time.Duration, verifier.GetMemberCount())
 	for changeIndex, change := range changes {
@@ -83,7 +83,7 @@ func (o *oracle) computeVoterRoundTrip(p *process, header *protocol.Header, star
 		}
 		sorted := slices.Sorted(slices.Values(roundTrips))
 		longest = max(longest, sorted[verifier.QuorumSize-1])
-		if attempt >= longStallAttempt && local.IsUnestimatedAttempt(attempt) {
+		if local.IsUnestimatedAttempt(attempt) {
 			longest = max(longest, min(sorted[len(sorted)-1], maxUnconfirmedRoundTrip))
 		}
 	}
@@ -99,7 +99,7 @@ func (o *oracle) computeAllowance(header *protocol.Header, roundTrip time.Durati
 	for attempt := uint64(constantAttemptCount); attempt < header.Round-header.ParentRound && allowance < maxAllowance; attempt++ {
 		allowance = min(2*allowance, maxAllowance)
 	}
-	return allowance
+	return max(allowance, roundTrip)
 }
 
 // checkVoterClock is called when p asks for a prepare vote. For a new header with time T, the voter's clock must
@@ -116,7 +116,7 @@ func (o *oracle) checkVoterClock(p *process, vote protocol.Statement) {
 	}
 	roundTrip := o.computeVoterRoundTrip(p, header, arrivedAt)
 	proposed.maxVoterRoundTrip = max(proposed.maxVoterRoundTrip, roundTrip)
-	maxLead := o.computeAllowance(header, roundTrip) * time.Duration(2-(header.Round-header.ParentRound)%2)
+	maxLead := 2 * o.computeAllowance(header, roundTrip)
 	if anchored := o.convertTime(p.observed.anchors[vote.Round%2].TimeUnixMillis); certified < anchored-tolerance || certified > anchored+tolerance+maxLead {
 		o.reportViolation(PropertyTime, "member=%d prepared time=%s with anchorTime=%s and maxLead=%s", p.id, certified, anchored, maxLead)
 	}

@@ -119,7 +119,8 @@ func TestStallNamesItsTrueReason(t *testing.T) {
 	})
 	t.Run("delay", func(t *testing.T) {
 		s := startHealthyCluster(t, 1, 7)
-		s.setConditions(Conditions{MinDelay: 200 * time.Millisecond})
+		// The measured round trips do not show this delay, so the allowance does not cover it.
+		s.network.getExtraDelay = func(protocol.MemberID, *wire.Message) time.Duration { return 200 * time.Millisecond }
 		reasons := listStallReasons(s)
 		require.Contains(t, reasons, consensus.Reason("network_delay"))
 		require.Subset(t, []consensus.Reason{"network_delay", consensus.ReasonTimeout}, reasons)

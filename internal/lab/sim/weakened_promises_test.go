@@ -9,21 +9,18 @@ import (
 	"laketon.example/laketon/internal/lab/knownissue"
 )
 
-// Expected failure: the round trip, the clock spread and the syncs add up to less than the default time bound of 250 ms.
-func TestKnownIssueRoundTripWithinTimeBoundCostsSlots(t *testing.T) {
+func TestRoundTripAroundTimeBoundCostsNoSlot(t *testing.T) {
 	t.Parallel()
-	countMissedSlotsAt := func(roundTrip time.Duration) uint64 {
+	for _, roundTrip := range []time.Duration{220 * time.Millisecond, 230 * time.Millisecond, 240 * time.Millisecond} {
 		scenario := NewHealthyScenario(1, 7)
 		scenario.Network.MinDelay = roundTrip / 2
 		s := New(scenario)
 		s.runFor(15 * time.Second)
-		return countMissedSlotsSince(t, s, s.getHead())
+		require.Zero(t, countMissedSlotsSince(t, s, s.getHead()), "roundTrip=%s", roundTrip)
 	}
-	require.Zero(t, countMissedSlotsAt(220*time.Millisecond), "control: roundTrip=220ms")
-	knownissue.RequireReproduced(t, countMissedSlotsAt(230*time.Millisecond) > 0)
 }
 
-// Expected failure: members complain only of a batch that takes over twice the delay bound.
+// Expected failure: members complain only of a batch that takes over four phase timeouts.
 func TestKnownIssueSlowCoordinatorKeepsItsRole(t *testing.T) {
 	t.Parallel()
 	measureMedianWait := func(behaviour string) time.Duration {

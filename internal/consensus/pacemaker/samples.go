@@ -1,0 +1,85 @@
+package pacemaker
+
+import (
+	"time"
+
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/protocol"
+)
+
+// After backoffFailureCount failed rounds within failureWindowBatchCount batches, the backoff lasts for backoffBatchCount batches.
+// It covers the delays that no sample shows, such as the coordinator's own work.
+const (
+	backoffFailureCount     = 4
+	failureWindowBatchCount = 16
+	backoffBatchCount       = 1024
+)
+
+// voteTimes holds when this member's vote of round was requested and sent. sentAt is [local.Never] until then.
+type voteTimes struct {
+	round               uint64
+	requestedAt, sentAt time.Duration
+}
+
+// sampler writes [local.Latencies]. It times commit and skip votes, whose certificates collectors form without the coordinator.
+type sampler struct {
+	member *local.Member
+	// commits is indexed by the round modulo its length, because a commit certificate can arrive during a repeat.
+	commits [4]voteTimes
+	// skip is set only by a complaint certificate or a timeout. A coordinator chooses when and where the other causes occur.
+	skip voteTimes
+	// failedBatches holds the batch of each of the latest failed rounds.
+	failedBatches []uint64
+}
+
+func (s *sampler) getEntry(voteType protocol.StatementType, round uint64) *voteTimes {
+	switch voteType {
+	case protocol.TypeCommit:
+		return &s.commits[round%uint64(len(s.commits))]
+	case protocol.TypeSkip:
+		return &s.skip
+	}
+	return new(voteTimes)
+}
+
+func (s *sampler) noteRequested(voteType protocol.StatementType, round uint64) {
+	*s.getEntry(voteType, round) = voteTimes{round, s.member.Now.Monotonic, local.Never}
+}
+
+// NoteSigned samples the signing latency of this member's vote.
+func (s *sampler) NoteSigned(vote *protocol.Statement) {
+	if m, entry := s.member, s.getEntry(vote.Type, vote.Round); entry.round == vote.Round && entry.sentAt == local.Never {
+		m.Latencies.Signing.AddSample(m.Now.Monotonic - entry.requestedAt)
+	}
+}
+
+// NoteSent starts the sample of the quorum latency of this member's vote.
+func (s *sampler) NoteSent(vote *protocol.Statement) {
+	if entry := s.getEntry(vote.Type, vote.Round); entry.round == vote.Round {
+		entry.sentAt = min(entry.sentAt, s.member.Now.Monotonic)
+	}
+}
+
+func (s *sampler) noteCertificate(voteType protocol.StatementType, round uint64) {
+	m, entry := s.member, s.getEntry(voteType, round)
+	if entry.round != round {
+		return
+	}
+	latency := max(0, m.Now.Monotonic-entry.sentAt)
+	if voteType == protocol.TypeCommit && m.IsLocalNetwork {
+		// Only the coordinator collects commit votes there, so it must not raise the estimate.
+		latency = min(latency, m.Latencies.Quorum.Estimate)
+	}
+	m.Latencies.Quorum.AddSample(latency)
+}
+
+// discardPending keeps an outage out of the samples.
+func (s *sampler) discardPending() { s.commits, s.skip = [len(s.commits)]voteTimes{}, voteTimes{} }
+
+func (s *sampler) noteFailedRound() {
+	batch := s.member.Head.Header.Batch + 1
+	s.failedBatches = local.AppendBounded(s.failedBatches, batch, backoffFailureCount)
+	if len(s.failedBatches) == backoffFailureCount && batch < s.failedBatches[0]+failureWindowBatchCount {
+		s.member.Latencies.BackoffEndBatch = batch + backoffBatchCount
+	}
+}
