@@ -26,14 +26,15 @@ func (server *Server) AddGatewayRoute(signStatement GatewaySigner) {
 			return err
 		}
 		server.extendWriteDeadline(response, server.getRequestTimeout())
-		ctx, cancel := context.WithTimeout(request.Context(), server.getRequestTimeout())
+		// A gateway that abandons its requests must not get further ones into the signer's queue.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), server.getRequestTimeout())
 		defer cancel()
 		signature, err := signStatement(ctx, *statement)
 		if err != nil {
 			return explainSigningError(err, server.getView())
 		}
 		// A gateway makes several calls for each batch, so only its refusals are logged.
-		response.(*budgetedResponse).outcome.isPrivileged = false
+		response.(*budgetedResponse).outcome.isAuthorized = false
 		server.writeJSON(response, encodeLine(&document.GatewaySignature{Signature: signature}))
 		return nil
 	}})

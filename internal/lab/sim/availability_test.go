@@ -87,6 +87,36 @@ func TestMembersWithoutGatewayStandOut(t *testing.T) {
 	}
 }
 
+// The last batches of the old member set need no availability, although headers of the new one record their seals.
+// The oracle fails if a timely one of those ends void.
+func TestChangeEnablesAvailabilityFromItsFirstBatch(t *testing.T) {
+	t.Parallel()
+	boundarySealCount := 0
+	for seed := range uint64(6) {
+		scenario := enableGateways(NewHealthyScenario(seed, 7))
+		scenario.Parameters.EpochLength, scenario.HasMemberChanges = 8, true
+		scenario.LiarCount, scenario.Behaviours = 2, adversary.ListAvailabilityBehaviours()
+		enabled := scenario.Parameters
+		scenario.Parameters.MaxBatchMiB = 0
+		s := New(scenario)
+		s.scheduleBeforeHeal(3*time.Second, func() {
+			s.listMembers((*member).isHonest)[0].submitRequests(s.approveChange(func(change *protocol.Change) {
+				change.Parameters, change.ExpiryUnixMillis = &enabled, s.verifier.StartTimeUnixMillis+time.Hour.Milliseconds()
+			}))
+		})
+		_, err := s.Run()
+		require.NoError(t, err, "seed=%d", seed)
+		sealed, _ := listOutcomes(s, 1)
+		require.True(t, s.oracle.getParameters(sealed[len(sealed)-1]).HasGateway(), "seed=%d", seed)
+		for _, header := range sealed {
+			if header.MemberSetHash != s.oracle.chain[header.Batch+uint64(enabled.SealLag)].header.MemberSetHash {
+				boundarySealCount++
+			}
+		}
+	}
+	require.NotZero(t, boundarySealCount)
+}
+
 // Even seeds add member changes to the faults.
 func TestGatewaySeeds(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*gatewaySeedCount; seed++ {

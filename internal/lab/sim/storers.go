@@ -50,7 +50,7 @@ func (s *Simulation) hasGateway(id protocol.MemberID) bool {
 
 // signForGateway acts as the gateway of p, which asks for a signature in each batch.
 func (p *process) signForGateway(header *protocol.Header) {
-	if s := p.simulation; s.scenario.Parameters.HasGateway() && s.hasGateway(p.id) {
+	if s := p.simulation; s.oracle.verifiers[header.MemberSetHash].MemberSet.Parameters.HasGateway() && s.hasGateway(p.id) {
 		p.postEvent(func(consensus.Instant) {
 			if _, err := p.engine.AdmitGatewayStatement(protocol.GatewayStatement{Kind: protocol.GatewayRun, Batch: header.Batch}); err != nil {
 				s.counts["refused gateway statement"]++
