@@ -11,8 +11,6 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
-
-	"laketon.example/laketon/internal/atomicfile"
 )
 
 // A batch ends at either limit, so that it is sealed in time whatever the backlog.
@@ -46,11 +44,11 @@ func (l *ledger) readEntries(path string) ([]entry, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	// Only a user who may list the directory can sync it. If the file's name is lost, the comparison with the ledger fails.
-	if err := atomicfile.SyncDirectory(filepath.Dir(path)); err != nil && !errors.Is(err, os.ErrPermission) {
+	if err := syncDirectory(filepath.Dir(path)); err != nil && !errors.Is(err, os.ErrPermission) {
 		return nil, err
 	}
 	// SyncDirectory syncs any path without write access.
-	return entries, atomicfile.SyncDirectory(path)
+	return entries, syncDirectory(path)
 }
 
 // scanEntries reads input from l.scanStart, and compares the lines that a batch holds with the ledger.

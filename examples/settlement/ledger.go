@@ -13,7 +13,6 @@ import (
 	"github.com/gofrs/flock"
 
 	"laketon.example/laketon/client"
-	"laketon.example/laketon/internal/atomicfile"
 	"laketon.example/laketon/protocol"
 	"laketon.example/laketon/protocol/document"
 )
@@ -59,7 +58,7 @@ type ledger struct {
 // openLedger locks directory and derives the state from its files.
 // nodes verifies the stored seals, and fetches the handovers that they need.
 func openLedger(ctx context.Context, directory string, nodes *client.Client) (*ledger, error) {
-	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
+	if err := makeDirectory(directory); err != nil {
 		return nil, err
 	}
 	l := &ledger{directory: directory, lock: flock.New(filepath.Join(directory, "lock")), open: map[uint64]openBatch{}, holderCounts: map[int]int{}, takenTexts: map[int]string{}}
@@ -129,7 +128,7 @@ func (l *ledger) cutBatch(certificate *document.Certificate, entriesPath string)
 		return nil
 	}
 	content := document.EncodeIndented(cut)
-	if err := atomicfile.CreateFile(l.buildPath(cut.Batch, ".json"), content, 0o600); err != nil {
+	if err := writeDurably(l.buildPath(cut.Batch, ".json"), content, 0o600, os.Link); err != nil {
 		return err
 	}
 	l.takeEntries(cut, content)
@@ -138,7 +137,7 @@ func (l *ledger) cutBatch(certificate *document.Certificate, entriesPath string)
 
 // recordSeal stores seal, the final one of an open batch, and applies it.
 func (l *ledger) recordSeal(seal *document.Seal) error {
-	if err := atomicfile.CreateFile(l.buildPath(seal.Batch, ".seal.json"), document.EncodeIndented(seal), 0o600); err != nil {
+	if err := writeDurably(l.buildPath(seal.Batch, ".seal.json"), document.EncodeIndented(seal), 0o600, os.Link); err != nil {
 		return err
 	}
 	return l.applySeal(seal)

@@ -7,8 +7,6 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
-
-	"laketon.example/laketon/internal/atomicfile"
 )
 
 // publishBatch returns nil once the content at path is durable in each of directories, under the name of its digest.
@@ -21,7 +19,7 @@ func publishBatch(path string, directories []string) error {
 	var writes errgroup.Group
 	for _, directory := range directories {
 		writes.Go(func() error {
-			return atomicfile.WriteFile(filepath.Join(directory, fmt.Sprintf("%x.json", sha256.Sum256(content))), content, 0o644)
+			return writeDurably(filepath.Join(directory, fmt.Sprintf("%x.json", sha256.Sum256(content))), content, 0o644, os.Rename)
 		})
 	}
 	return writes.Wait()
