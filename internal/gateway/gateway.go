@@ -178,8 +178,11 @@ func (gateway *gateway) identifyMember(ctx context.Context) error {
 	} else if !latest.Parameters.HasGateway() {
 		return fmt.Errorf("member set %d has max_batch_mib=0, expected at least 1", latest.Verifier.MemberSet.Number)
 	}
-	if gateway.Member, err = gateway.Chain.Node.GetMember(ctx); err != nil || gateway.identity.record != nil {
+	if gateway.Member, err = gateway.Chain.Node.GetMember(ctx); err != nil {
 		return err
+	}
+	if record := gateway.identity.record; record != nil && (record.Member != gateway.Member || record.VerifySignature(gateway.Chain.FindVerifier(record.Batch)) == nil) {
+		return nil
 	}
 	return gateway.signRecord(ctx, gateway.Member, latest)
 }

@@ -30,11 +30,12 @@ func (server *Server) getProof(response http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	recording, err := server.Chain.WaitForBatch(request.Context(), proof.Descriptor.Batch+uint64(server.Chain.GetLatest().Parameters.SealLag))
+	recording, _, err := server.Chain.WaitForSeal(request.Context(), proof.Descriptor.Batch)
 	if err != nil {
 		return api.NewProblem(document.ProblemCatchingUp, "the node did not supply the seal: %v", err)
 	}
-	proof.Seal = protocol.SealProof{IsFinal: true, Certificate: *recording.Certificate}
+	isEarly := recording.Number < proof.Descriptor.Batch+uint64(recording.Parameters.SealLag)
+	proof.Seal = protocol.SealProof{IsFinal: true, IsEarly: isEarly, Certificate: *recording.Certificate}
 	return writeJSON(response, document.NewEntryProof(proof))
 }
 

@@ -106,7 +106,11 @@ func (log *Log) openLastSegment() error {
 	if log.file != nil || len(log.segments) == 0 {
 		return nil
 	}
-	file, err := os.OpenFile(log.segments[len(log.segments)-1].path, os.O_WRONLY|os.O_CREATE, 0o600)
+	flags := os.O_WRONLY
+	if log.size == 0 {
+		flags |= os.O_CREATE
+	}
+	file, err := os.OpenFile(log.segments[len(log.segments)-1].path, flags, 0o600)
 	if err != nil {
 		return err
 	}
@@ -163,7 +167,17 @@ func (log *Log) writeSynced(path string, encoded []byte) error {
 	if err := log.options.FaultHook.InjectFault(diskfault.OperationSync, path); err != nil {
 		return err
 	}
-	return atomicfile.SyncData(log.file)
+	return errors.Join(atomicfile.SyncData(log.file), checkSameFile(log.file, path))
+}
+
+// checkSameFile returns nil if file is still at path. A deleted file accepts writes and syncs, but keeps nothing.
+func checkSameFile(file *os.File, path string) error {
+	expected, fileErr := file.Stat()
+	actual, pathErr := os.Stat(path)
+	if err := errors.Join(fileErr, pathErr); err != nil || os.SameFile(expected, actual) {
+		return err
+	}
+	return fmt.Errorf("%s was replaced while in use", path)
 }
 
 func (log *Log) getSegments() []*segment {
@@ -207,9 +221,13 @@ func (log *Log) GetMaxNumber() uint64 {
 
 // DeleteBefore deletes the segments in which every record is below number, except the last segment.
 func (log *Log) DeleteBefore(number uint64) error {
+	isFirstObsolete := func(segments []*segment) bool { return len(segments) > 1 && segments[1].firstNumber <= number }
+	if !isFirstObsolete(log.getSegments()) {
+		return nil // The usual call does not wait for a concurrent sync.
+	}
 	log.writeMutex.Lock()
 	defer log.writeMutex.Unlock()
-	for len(log.segments) > 1 && log.segments[1].firstNumber <= number {
+	for isFirstObsolete(log.segments) {
 		if err := log.deleteFirstSegment(); err != nil {
 			return err
 		}

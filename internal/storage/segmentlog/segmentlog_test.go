@@ -126,3 +126,12 @@ func FuzzOpen(f *testing.F) {
 		require.Equal(t, expected, listNumbers(t, openLog(t, options)))
 	})
 }
+
+func TestAppendFailsOnceSegmentIsDeleted(t *testing.T) {
+	options := writeSegment(t, buildSegment(t))
+	log := openLog(t, options)
+	require.NoError(t, os.Remove(filepath.Join(options.Directory, firstSegmentName)))
+	for range 2 {
+		require.ErrorIs(t, log.AppendRecords(segmentlog.Record{Number: 4}), os.ErrNotExist)
+	}
+}

@@ -1,0 +1,28 @@
+package leader
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/gateway/chain"
+	"laketon.example/laketon/internal/lab/testnet"
+	"laketon.example/laketon/internal/protocol"
+)
+
+func TestFloodOfLargeRunsLeavesEqualShare(t *testing.T) {
+	const memberCount, maxBatchSize = 8, 1 << 20
+	parameters := protocol.GetDefaultParameters().UpgradeFormat(80)
+	parameters.MaxBatchMiB = 1
+	runs := newCollection(&chain.Batch{Verifier: testnet.New(memberCount, 1, parameters).Verifier, Parameters: parameters})
+	require.ErrorContains(t, runs.admitRun(0, maxBatchSize/4+1), "expected at most 262144")
+	for member := range protocol.MemberID(4) {
+		require.NoError(t, runs.admitRun(member, maxBatchSize/4))
+	}
+	require.ErrorContains(t, runs.admitRun(0, 100), "earlier run")
+	require.ErrorContains(t, runs.admitRun(memberCount, 100), "expected a member")
+	require.ErrorContains(t, runs.admitRun(4, maxBatchSize/memberCount+1), "expected at most 131072")
+	require.NoError(t, runs.admitRun(4, maxBatchSize/memberCount))
+	runs.buildContent(maxBatchSize)
+	require.ErrorIs(t, runs.admitRun(5, 100), errCollectionClosed)
+}
