@@ -121,11 +121,8 @@ func applyMemberEdits[M any](members []M, removed []MemberID, updated []M, getID
 	return members
 }
 
-// validateSuccessor checks the rules that relate next, whose structure is valid, to set.
+// validateSuccessor checks the rules that relate the members and counters of next, whose structure is valid, to set.
 func (set *MemberSet) validateSuccessor(next *MemberSet) error {
-	if err := set.Parameters.validateSuccessor(next.Parameters); err != nil {
-		return err
-	}
 	nextID, hasSiteChange := set.NextMemberID, false
 	for index := range next.Members {
 		member := &next.Members[index]

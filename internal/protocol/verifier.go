@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -65,7 +66,7 @@ func (v *Verifier) checkSuccessor(set *MemberSet) error {
 		return fmt.Errorf("%w: number=%d previousHash=%s, expected %d and %s",
 			ErrInvalidMemberSet, set.Number, set.PreviousHash, v.MemberSet.Number+1, v.MemberSetHash)
 	}
-	err := set.validateStructure()
+	err := cmp.Or(v.MemberSet.Parameters.validateSuccessor(set.Parameters), set.validateStructure())
 	if err == nil {
 		err = v.MemberSet.validateSuccessor(set)
 	}

@@ -207,3 +207,18 @@ test('digests go to the first node although another answered the last lookup', a
   await client.stampDigests(expected.receipts.map(({ digest }: { digest: string }) => Buffer.from(digest, 'hex')));
   assert.deepEqual(partnerPaths, ['/v1/batches/1']);
 });
+
+test('a watch derives both seals of a header of version 2', async (context) => {
+  const parseVersion2Sample = (name: string) => JSON.parse(readFileSync(join(SAMPLE_DIRECTORY, '../../version-2', `${name}.json`), 'utf8'));
+  const serveCertificate = serveDocument(parseVersion2Sample('certificate-parent-seal'));
+  const url = await startNode(context, (request, response) => {
+    if (request.url?.startsWith('/v1/handovers')) response.end(JSON.stringify(parseVersion2Sample('handovers')));
+    else serveCertificate(request, response);
+  });
+  const actual = [];
+  for await (const { seal, earlySeal } of new Client(stores.genesis, [url]).watchBatches()) {
+    actual.push(seal, earlySeal);
+    break;
+  }
+  assert.deepEqual(actual, ['seal-beside-early', 'seal-early'].map(parseVersion2Sample));
+});

@@ -94,7 +94,11 @@ func (c *evidenceChecker) listReceipts() (receipts []history.Record) {
 		case record.Sent != nil && sealsToPrepare[record.Sent.Statement] != nil:
 			header := sealsToPrepare[record.Sent.Statement]
 			delete(sealsToPrepare, record.Sent.Statement)
-			addSeal(record.Sent.Member, header.Batch-uint64(c.parameters.SealLag), header.SealDigest)
+			addSeal(record.Sent.Member, header.Batch-1, header.ParentSeal)
+			// The repetition of an early seal comes without a signature.
+			if parent := c.byBatch[header.Batch-1]; header.Format == protocol.FormatV1 || parent != nil && parent.ParentSeal == nil {
+				addSeal(record.Sent.Member, header.Batch-uint64(c.parameters.SealLag), header.SealDigest)
+			}
 		}
 	}
 	return receipts
