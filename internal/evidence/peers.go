@@ -13,8 +13,13 @@ import (
 // order, that are linked and not known to be faulty. All of them are faulty with probability 3^-32.
 const sampleSize = 32
 
-// proofNoticeDelay lets the samples spread a proof before the node notifies the peers that do not poll its LogProofs.
-const proofNoticeDelay = 5 * time.Second
+const (
+	// proofNoticeDelay lets the samples spread a proof before the node notifies the peers that do not poll its LogProofs.
+	proofNoticeDelay = 5 * time.Second
+	// Once minProofReaderCount peers have polled LogProofs, the notices are sentNoticeInterval apart on average, at any member count.
+	minProofReaderCount = sampleSize / 4
+	sentNoticeInterval  = 100 * time.Millisecond
+)
 
 const (
 	// A node that has entries for a peer and lacks its poll requests it at once on a new link. It does so again after
@@ -47,6 +52,8 @@ type linkExchange struct {
 	// sampleOrder is a secret permutation of the latest member set.
 	sampleOrder []*peerState
 	linkCount   int
+	// proofReaderCount is the number of peers with hasPolledProofs at the latest append to a shared log.
+	proofReaderCount int
 }
 
 // peerState is the state of the exchange with one member.
@@ -80,7 +87,12 @@ type peerState struct {
 }
 
 func (peer *peerState) computeNextExchange(now time.Duration, log Log) time.Duration {
-	return now + exchangeIntervals[log] - (now+peer.phase)%exchangeIntervals[log]
+	return peer.computeNextTurn(now, exchangeIntervals[log])
+}
+
+// computeNextTurn returns the peer's first instant after now, of which it has one in each interval.
+func (peer *peerState) computeNextTurn(now, interval time.Duration) time.Duration {
+	return now + interval - (now+peer.phase)%interval
 }
 
 func (x *linkExchange) getPeer(id protocol.MemberID) *peerState {
@@ -145,7 +157,11 @@ func (x *linkExchange) selectSample() {
 
 // wakeReaders follows an append to a shared log.
 func (x *linkExchange) wakeReaders() {
+	x.proofReaderCount = 0
 	for _, peer := range x.peers {
+		if peer.hasPolledProofs {
+			x.proofReaderCount++
+		}
 		for log, poll := range peer.polls {
 			needsPoll := poll == nil && Log(log) >= LogClaims && !x.announcer.logs[log].isEmpty() && peer.exchangeJob.dueAt == 0
 			needsNotice := Log(log) == LogProofs && peer.notifiedProofEnd < x.announcer.logs[log].end && peer.proofNoticeAt == 0
@@ -237,7 +253,9 @@ func (x *linkExchange) addProofNotice(peer *peerState, frame *Frame) {
 		return
 	}
 	if peer.proofNoticeAt == 0 {
-		peer.proofNoticeAt = x.now + proofNoticeDelay
+		if peer.proofNoticeAt = x.now + proofNoticeDelay; x.proofReaderCount >= minProofReaderCount {
+			peer.proofNoticeAt = peer.computeNextTurn(peer.proofNoticeAt, time.Duration(len(x.peers))*sentNoticeInterval)
+		}
 	}
 	if len(frame.Pages) == int(logCount) {
 		peer.proofNoticeAt = max(peer.proofNoticeAt, x.now+scanInterval)

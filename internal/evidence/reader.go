@@ -10,6 +10,13 @@ import (
 // isSampled reports whether a node reads log only from its sample, apart from notices.
 func (log Log) isSampled() bool { return log == LogProofs || log == LogStatements }
 
+// A notice can cost a failed check. Beyond a burst of followedNoticeBurst, each waits for its
+// sender's turn, and the turns are followedNoticeInterval apart on average, at any member count.
+const (
+	followedNoticeInterval = 500 * time.Millisecond
+	followedNoticeBurst    = 2
+)
+
 // pageReader polls the peers' logs, and passes each entry of their pages to the part that uses it.
 type pageReader struct {
 	*environment
@@ -20,7 +27,8 @@ type pageReader struct {
 	announcer *announcer
 	forks     *forkTracker
 
-	pollCount uint64
+	pollCount   uint64
+	noticePacer admission.Pacer
 	// forwardingQuota limits, by signer, the gossiped statements about old rounds that the node forwards.
 	forwardingQuota *admission.Quota
 }
@@ -37,8 +45,18 @@ type logReader struct {
 	pollAt time.Duration
 	// needsRewind is set if an entry was too far ahead of the node to be used.
 	needsRewind bool
-	// isNotified is set from a notice until LogProofs is read to its end.
-	isNotified bool
+	// isNotified is set from a notice until LogProofs is read to its end. That begins at noticeDueAt.
+	isNotified  bool
+	noticeDueAt time.Duration
+}
+
+// scheduleNotice returns when a notice of peer is followed by a poll.
+func (reader *pageReader) scheduleNotice(peer *peerState) time.Duration {
+	if reader.noticePacer.GetBacklog(reader.now) > (followedNoticeBurst-1)*followedNoticeInterval {
+		return peer.computeNextTurn(reader.now, time.Duration(reader.proofs.latest.GetMemberCount())*followedNoticeInterval)
+	}
+	reader.noticePacer.ChargeCost(reader.now, followedNoticeInterval)
+	return reader.now
 }
 
 // handlePages drops the pages that answer no poll of this process.
@@ -51,7 +69,9 @@ func (reader *pageReader) handlePages(peer *peerState, frame *Frame) {
 			r.isPolling, r.pollAt = false, peer.computeNextExchange(reader.now, page.Log)
 		}
 		if !isAnswer {
-			r.isNotified = r.isNotified || page.Log == LogProofs && page.PollNumber == 0
+			if page.Log == LogProofs && page.PollNumber == 0 && !r.isNotified {
+				r.isNotified, r.noticeDueAt = true, reader.scheduleNotice(peer)
+			}
 			continue
 		}
 		r.isNotified = r.isNotified && len(page.Cursor.Gaps) > 0
@@ -72,7 +92,8 @@ func (reader *pageReader) handlePages(peer *peerState, frame *Frame) {
 func (reader *pageReader) addPolls(peer *peerState, frame *Frame) {
 	for log := range logCount {
 		r := &peer.readers[log]
-		isRead := peer.isSampled || (r.isNotified || !log.isSampled() && (peer.hasSpoken || frame.IsPollRequested)) && !reader.proofs.isAccused(peer.id)
+		isNoticeDue := r.isNotified && reader.scheduler.hasReached(&peer.exchangeJob, r.noticeDueAt)
+		isRead := peer.isSampled || (isNoticeDue || !log.isSampled() && (peer.hasSpoken || frame.IsPollRequested)) && !reader.proofs.isAccused(peer.id)
 		if !isRead || r.isPolling || r.page.countEntries() > 0 || (log < LogClaims || len(frame.Pages) == 0) && !reader.scheduler.hasReached(&peer.exchangeJob, r.pollAt) {
 			continue
 		}

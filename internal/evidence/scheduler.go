@@ -42,6 +42,11 @@ const (
 	maxDebt       = 10 * time.Millisecond
 )
 
+// ComputePeakShare returns the share of a core that evidence may use in a network of memberCount members.
+func ComputePeakShare(memberCount int) float64 {
+	return peakShare * float64(max(baseMemberCount, memberCount)) / baseMemberCount
+}
+
 // job is one kind of work for one member.
 type job struct {
 	owner protocol.MemberID
@@ -126,7 +131,7 @@ func (s *scheduler) runJobs(now time.Duration, memberCount int) {
 		s.resumeJobs()
 	}
 	if now >= s.readyAt {
-		share := peakShare * float64(max(baseMemberCount, memberCount)) / baseMemberCount
+		share := ComputePeakShare(memberCount)
 		cost := s.runQueue(&s.unmetered) + s.runQueue(&s.metered)
 		s.peakPacer.ChargeCost(now, time.Duration(float64(cost)/share))
 		s.readyAt = now + s.peakPacer.GetBacklog(now) - time.Duration(float64(peakBurst)/share)

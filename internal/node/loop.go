@@ -163,6 +163,7 @@ func (loop *votingLoop) performActions(now consensus.Instant, actions *consensus
 	loop.publishActions(now, actions)
 	services.persistence.StoreRoundCertificates(now, actions)
 	services.membership.FollowActions(now, actions)
+	services.evidence.FollowBatch(now.Monotonic, loop.Engine.IsBatchOpen(), len(actions.Commits) > 0)
 	services.evidence.HandleActions(actions)
 	services.turnout.HandleActions(actions)
 	services.stamps.FollowActions(actions)

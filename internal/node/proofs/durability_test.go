@@ -39,7 +39,7 @@ func TestProofIsDurableBeforeClientsOrTheEngineGetIt(t *testing.T) {
 
 	require.NoError(t, os.Remove(directory))
 	require.NoError(t, service.writer.saveFindings())
-	require.Len(t, service.wake, 1)
+	require.Len(t, service.urgentWake, 1)
 	requirePublishedCount(1)
 	findings, err := evidencelog.LoadFindings(nil, service.writer.dataDirectory)
 	require.NoError(t, err)
@@ -50,7 +50,7 @@ func TestProofThatAVoteAwaitsIsSavedWithoutDelay(t *testing.T) {
 	service, network := newIdleService(t)
 	defer func(writer *findingsWriter) { service.writer = writer }(service.writer)
 	synctest.Test(t, func(t *testing.T) {
-		service.writer = newFindingsWriter(&service.config, service.wake)
+		service.writer = newFindingsWriter(&service.config, service.urgentWake)
 		go service.writer.runSaves(t.Context())
 		service.writer.queueProofs(nil)
 		synctest.Wait()

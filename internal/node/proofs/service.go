@@ -102,7 +102,9 @@ type Service struct {
 	inbox    inbox
 	received *receivedWriter
 	writer   *findingsWriter
-	wake     chan struct{}
+	// A pass after wake waits for gate and for its share of the time. One after urgentWake does not.
+	wake, urgentWake chan struct{}
+	gate             roundGate
 	// timer signals expiry at the machine's deadline, which a healthy slot postpones. A runtime
 	// timer would still wake the process at the earlier deadline, in the next round.
 	timer  *hosttuning.WakeTimer
@@ -117,13 +119,14 @@ type Service struct {
 
 // New restores the stored proofs. It starts no goroutine. The caller must call Close.
 func New(config Config) (*Service, error) {
-	wake := make(chan struct{}, 1)
+	urgentWake := make(chan struct{}, 1)
 	received, err := newReceivedWriter(&config)
 	if err != nil {
 		return nil, err
 	}
 	service := &Service{
-		config: config, received: received, writer: newFindingsWriter(&config, wake), wake: wake, expiry: make(chan struct{}, 1),
+		config: config, received: received, writer: newFindingsWriter(&config, urgentWake),
+		wake: make(chan struct{}, 1), urgentWake: urgentWake, expiry: make(chan struct{}, 1),
 		inbox: inbox{openRequestCounts: make(map[protocol.MemberID]int)}, nextQuotaWarningAt: make(map[protocol.MemberID]time.Duration),
 		commits: committer{results: make(chan error, 1), failures: failureLog{logger: config.Logger, message: "evidence write failed; this node keeps it in memory"}},
 		uploads: make(chan *upload, maxQueuedTransferCount), departed: make(chan struct{}, 1),
@@ -154,7 +157,12 @@ func (service *Service) Close() error {
 	return errors.Join(service.timer.Close(), service.storeRemainder())
 }
 
-// WakeMachine starts a pass over the queued input.
+// FollowBatch runs after each pass of the voting loop, so that the machine's passes can avoid the round.
+func (service *Service) FollowBatch(now time.Duration, isBatchOpen, hasCommit bool) {
+	service.gate.followBatch(now, core.GetPeriod(service.config.Trust), isBatchOpen, hasCommit)
+}
+
+// WakeMachine requests a pass over the queued input.
 func (service *Service) WakeMachine() { channels.SendSignal(service.wake) }
 
 // SaveFork returns once the halt on fork is durable, or its write has failed.
@@ -280,34 +288,41 @@ func (service *Service) HandleActions(actions *consensus.Actions) {
 		service.syncAccepted()
 	}
 	// The rest waits for the loop's pass between rounds.
-	if len(proofs)+len(statements) > 0 || awaitsProofSync || fork != nil {
-		channels.SendSignal(service.wake)
+	if len(proofs) > 0 || awaitsProofSync || fork != nil {
+		channels.SendSignal(service.urgentWake)
 	}
 }
 
 func (service *Service) runMachine(ctx context.Context) {
 	service.restoreStatements()
-	var passedAt, dueAt time.Duration
-	for wake := service.wake; ; {
+	var pacer passPacer
+	clock := service.config.Clock
+	var passedAt time.Duration
+	for wake, dueAt := service.wake, clock.ReadMonotonic(); ; service.timer.SetDelay(dueAt - clock.ReadMonotonic()) {
+		isUrgent := false
 		select {
 		case <-ctx.Done():
 			return
+		case <-service.urgentWake:
+			isUrgent, dueAt = true, clock.ReadMonotonic()
 		case <-wake:
-			if delay := min(dueAt, passedAt+evidencePassInterval) - service.config.Clock.ReadMonotonic(); delay > 0 {
-				wake = nil
-				service.timer.SetDelay(delay)
-				continue
-			}
+			wake, dueAt = nil, min(dueAt, max(clock.ReadMonotonic(), passedAt+evidencePassInterval))
 		case <-service.expiry:
 		}
+		if !isUrgent {
+			dueAt = max(dueAt, pacer.readyAt, time.Duration(service.gate.closedUntil.Load()))
+		}
+		if dueAt > clock.ReadMonotonic() {
+			continue
+		}
 		deadline := service.advanceMachine()
-		for count := 1; count < maxEvidencePieceCount && deadline <= service.config.Clock.ReadMonotonic(); count++ {
+		for count := 1; count < maxEvidencePieceCount && deadline <= clock.ReadMonotonic() && !isUrgent; count++ {
 			runtime.Gosched()
 			deadline = service.advanceMachine()
 		}
-		wake, passedAt = service.wake, service.config.Clock.ReadMonotonic()
-		dueAt = min(max(deadline, passedAt+minEvidenceSleep), passedAt+maxEvidenceSleep)
-		service.timer.SetDelay(dueAt - passedAt)
+		wake, passedAt = service.wake, clock.ReadMonotonic()
+		pacer.chargePass(dueAt, passedAt, service.config.Trust.GetLatestVerifier().GetMemberCount())
+		dueAt = max(min(max(deadline, passedAt+minEvidenceSleep), passedAt+maxEvidenceSleep), pacer.readyAt)
 	}
 }
 

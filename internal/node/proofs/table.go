@@ -135,6 +135,7 @@ func (service *Service) syncAccepted() {
 			service.received.hasUnlogged.Store(true)
 			service.commits.dueAt = 0
 		})
+		channels.SendSignal(service.urgentWake)
 	}
 }
 
