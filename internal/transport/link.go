@@ -96,7 +96,7 @@ func (l *link) sendFrame(lane Lane, frame queuedFrame) {
 }
 
 func (l *link) resumeWritingLocked() {
-	defer l.mesh.monitor.watchLink(l)
+	defer l.mesh.monitor.watchStream(l)
 	if !l.isFlushing && l.writeChunksLocked(maxInlineChunkCount) {
 		l.isFlushing = true
 		l.mesh.goroutines.Go(l.runFlusher)
@@ -232,7 +232,7 @@ func (l *link) runReader() {
 	if !l.mesh.isSequencerFor(l.peer) { // Only this end knows that the other has added the link.
 		l.probePath(false)
 	}
-	l.mesh.monitor.watchLink(l)
+	l.mesh.monitor.watchStream(l)
 	decoder := frameDecoder{reader: l.connection, reassembler: l.mesh.reassembler, admitChunk: l.admitChunk}
 	var err error
 	for err == nil {

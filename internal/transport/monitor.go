@@ -33,6 +33,8 @@ const (
 // linkActivity is the monitor's state for one link.
 type linkActivity struct {
 	isWatched, hasSentDatagram, isTestingReachability atomic.Bool
+	// mayHaveUnacknowledged is set from a write to the stream until the peer has acknowledged it.
+	mayHaveUnacknowledged atomic.Bool
 
 	// The monitor's goroutine owns these. The durations grow by monitorInterval, so a pause of this process adds nothing.
 	retransmittingDuration, unreadDuration time.Duration
@@ -68,6 +70,12 @@ func (monitor *linkMonitor) watchLink(l *link) {
 	}
 }
 
+// watchStream is watchLink for a link whose TCP state needs a system call to inspect.
+func (monitor *linkMonitor) watchStream(l *link) {
+	l.activity.mayHaveUnacknowledged.Store(true)
+	monitor.watchLink(l)
+}
+
 // takeLinks returns the watched links, and reuses the storage of spare.
 func (monitor *linkMonitor) takeLinks(spare []*link) []*link {
 	clear(spare)
@@ -89,9 +97,12 @@ func (m *Mesh) runMonitor() {
 			if l.isClosed() || m.enforceExpulsion(m.config.ReadClock(), l.peer) {
 				continue
 			}
-			isAcknowledged, isFlushed := l.inspectTCP(), l.inspectBacklog(&unreadAllowance)
+			isAcknowledged := !l.activity.mayHaveUnacknowledged.Swap(false) || l.inspectTCP()
+			isFlushed := l.inspectBacklog(&unreadAllowance)
 			isSettled := l.probePath(l.activity.hasSentDatagram.Swap(false) || rand.N(streamProbeDivisor) == 0)
-			if !isAcknowledged || !isFlushed || !isSettled {
+			if !isAcknowledged || !isFlushed {
+				m.monitor.watchStream(l)
+			} else if !isSettled {
 				m.monitor.watchLink(l)
 			}
 			m.reportLinkState(l.peer)

@@ -29,7 +29,7 @@ var errClaimsQueryRefused = errors.New("claims query was refused")
 func callMachine[T any](ctx context.Context, service *Service, call func(*evidence.Machine) T) (result T, err error) {
 	results := make(chan T, 1)
 	service.inbox.pushCall(func(machine *evidence.Machine) { results <- call(machine) })
-	channels.SendSignal(service.urgentWake)
+	channels.SendSignal(service.wake)
 	select {
 	case <-ctx.Done():
 		return result, ctx.Err()

@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/evidence"
 )
 
@@ -45,15 +44,14 @@ func (gate *roundGate) followBatch(now, period time.Duration, isBatchOpen, hasCo
 // passPacer limits the passes to the machine's peak share of the elapsed time. The machine counts only nominal costs.
 // The elapsed time includes the wait for a core, so the passes slow down as soon as they compete with voting for one.
 type passPacer struct {
-	pacer admission.Pacer
-	// readyAt is the earliest time of the next pass.
-	readyAt time.Duration
+	// The passes so far are within their share from repaidAt on. readyAt is the earliest time of the next.
+	repaidAt, readyAt time.Duration
 }
 
 // chargePass takes a pass that was due at dueAt and has ended at now.
 func (p *passPacer) chargePass(dueAt, now time.Duration, memberCount int) {
 	share := evidence.ComputePeakShare(memberCount)
 	burst := time.Duration(float64(maxPassBurst) / share)
-	p.pacer.ChargeCost(dueAt, min(time.Duration(float64(now-dueAt)/share), max(0, now-dueAt+burst+maxPassPause-p.pacer.GetBacklog(dueAt))))
-	p.readyAt = now + p.pacer.GetBacklog(now) - burst
+	p.repaidAt = min(max(p.repaidAt, dueAt)+time.Duration(float64(now-dueAt)/share), now+burst+maxPassPause)
+	p.readyAt = p.repaidAt - burst
 }

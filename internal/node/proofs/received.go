@@ -75,6 +75,11 @@ func (writer *receivedWriter) markUnlogged(now time.Duration) {
 	writer.incompleteUntil.Store(int64(now + maxCommitInterval))
 }
 
+// isIncomplete reports whether only the table may be able to make an earlier message durable.
+func (writer *receivedWriter) isIncomplete(now time.Duration) bool {
+	return int64(now) < writer.incompleteUntil.Load()
+}
+
 // writeQueued keeps the messages after an error.
 func (writer *receivedWriter) writeQueued() error {
 	writer.mutex.Lock()
@@ -107,37 +112,37 @@ func (writer *receivedWriter) syncLog() error {
 }
 
 func (writer *receivedWriter) runWrites(ctx context.Context) {
-	var syncDue <-chan time.Time
+	// One timer is reused, because each abandoned one would still wake the process.
+	syncTimer, isSyncScheduled := time.NewTimer(syncInterval), true
+	defer syncTimer.Stop()
 	var writtenAt time.Time
 	failures := failureLog{logger: writer.logger, message: "write of received statements failed; this node keeps them in memory"}
-	for wake := writer.wake; ; {
-		var err error
+	for wake, syncRequested := writer.wake, writer.syncRequested; ; {
+		isSyncDue := true
 		select {
 		case <-ctx.Done():
 			return
 		case <-wake:
+			isSyncDue = false
 			time.Sleep(minWriteInterval - time.Since(writtenAt))
-			err, writtenAt = writer.writeQueued(), time.Now()
-		case <-writer.syncRequested:
-			// After a failure only the timer retries.
-			if wake != nil {
-				syncDue = time.After(0)
-			}
-		case <-syncDue:
-			syncDue, wake = nil, writer.wake
-			err = errors.Join(writer.writeQueued(), writer.syncLog())
+		case <-syncRequested:
+		case <-syncTimer.C:
+		}
+		err := writer.writeQueued()
+		if writtenAt = time.Now(); isSyncDue {
+			syncTimer.Stop()
+			err, isSyncScheduled = errors.Join(err, writer.syncLog()), false
 			failures.reportResult(err)
-			if err == nil {
-				continue
-			}
+			wake, syncRequested = writer.wake, writer.syncRequested
 		}
 		// Each retry encodes all queued messages again, so only the timer repeats it.
 		if err != nil {
-			wake = nil
+			wake, syncRequested = nil, nil
 			writer.hasUnlogged.Store(true)
 		}
-		if syncDue == nil {
-			syncDue = time.After(syncInterval)
+		if !isSyncScheduled && (!isSyncDue || err != nil) {
+			isSyncScheduled = true
+			syncTimer.Reset(syncInterval)
 		}
 	}
 }

@@ -100,6 +100,7 @@ type Service struct {
 	hasUnsavedProof bool
 
 	inbox    inbox
+	verified recentCertificates
 	received *receivedWriter
 	writer   *findingsWriter
 	// A pass after wake waits for gate and for its share of the time. One after urgentWake does not.
@@ -175,6 +176,10 @@ func (service *Service) HandleSuspectedFork(fork *evidence.Fork) {
 
 // ObserveMessage sees each decoded message of size bytes, on the goroutine that read it.
 func (service *Service) ObserveMessage(from protocol.MemberID, message *wire.Message, size int) {
+	// The first copy is in the log of received statements, unless that is incomplete.
+	if service.verified.isCopy(message.Body) && !service.received.isIncomplete(service.config.Clock.ReadMonotonic()) {
+		return
+	}
 	// Other messages of an accused member may cite another member's seal.
 	if vote, isVote := message.Body.(*wire.Vote); evidence.CarriesStatement(message.Body) && (!isVote || !service.isAccusedIn(from, vote.Statement.MemberSetHash)) {
 		added, memberCount := input{from: from, message: message, size: size + core.MessageOverhead}, service.config.Trust.GetLatestVerifier().GetMemberCount()
@@ -284,7 +289,7 @@ func (service *Service) HandleActions(actions *consensus.Actions) {
 			machine.HandleFork(&evidence.Fork{First: *fork.Held, Second: *fork.Received})
 		}
 	})
-	if len(statements) > 0 {
+	if service.verified.addCertificates(certificates); len(statements) > 0 {
 		service.syncAccepted()
 	}
 	// The rest waits for the loop's pass between rounds.

@@ -130,7 +130,7 @@ func (service *Service) beginCommit() {
 // syncAccepted starts to make the statements durable that the engine has acted on. It waits for no write.
 func (service *Service) syncAccepted() {
 	channels.SendSignal(service.received.syncRequested)
-	if int64(service.config.Clock.ReadMonotonic()) < service.received.incompleteUntil.Load() {
+	if service.received.isIncomplete(service.config.Clock.ReadMonotonic()) {
 		service.inbox.pushCall(func(*evidence.Machine) {
 			service.received.hasUnlogged.Store(true)
 			service.commits.dueAt = 0

@@ -317,3 +317,24 @@ func TestDamageThatTheLastCommitFindsFailsNoShutdown(t *testing.T) {
 	require.Equal(t, 1, service.damageCount)
 	requireProofAfterKill(t, service, network)
 }
+
+func TestOnlyAnIdenticalCopyOfAVerifiedCertificateIsDropped(t *testing.T) {
+	service, network := newIdleService(t)
+	verified := network.BuildChain(1, nil)[0].BuildCommit()
+	countQueued := func(certificate protocol.SignedStatement) int {
+		service.ObserveMessage(3, &wire.Message{Body: &wire.Certificate{SignedStatement: certificate}}, 1)
+		_, queued, _ := service.inbox.takeInput()
+		return len(queued)
+	}
+	require.Equal(t, 1, countQueued(*verified))
+	service.HandleActions(&consensus.Actions{Certificates: []consensus.RoundCertificate{{SignedStatement: verified}}})
+	require.Zero(t, countQueued(*verified))
+
+	otherSigners, otherSignature, otherRound := *verified, *verified, *verified
+	otherSigners.Signers = protocol.NewBitmap(verified.Signers.GetSize())
+	otherSignature.VoteSignature[1]++
+	otherRound.Round++
+	require.Equal(t, 3, countQueued(otherSigners)+countQueued(otherSignature)+countQueued(otherRound))
+	service.received.markUnlogged(service.config.Clock.ReadMonotonic())
+	require.Equal(t, 1, countQueued(*verified), "the first copy may be missing from the log")
+}

@@ -23,6 +23,8 @@ const (
 	receivedPrefix = "received."
 	// maxSegmentSize ends a segment. A healthy node then replays a few minutes of messages after a crash.
 	maxSegmentSize = 1 << 20
+	// preallocationSize lasts a healthy member for about 30 slots.
+	preallocationSize = 32 << 10
 	// maxSegmentCount bounds the log while the table cannot commit.
 	maxSegmentCount = 32
 )
@@ -55,10 +57,11 @@ type ReceivedLog struct {
 	faultHook diskfault.Hook
 	segments  []segment
 	// file is nil, or the last segment.
-	file                   *os.File
-	fileSize               int64
-	nextNumber             uint64
-	isSynced, isNameSynced bool
+	file *os.File
+	// Zeros fill the segment from fileSize to allocatedSize.
+	fileSize, allocatedSize int64
+	nextNumber              uint64
+	isSynced, isNameSynced  bool
 
 	monitor *statefile.Monitor
 	// watchMutex guards watched, which is file, and isSegmentLost.
@@ -133,7 +136,7 @@ func (log *ReceivedLog) startSegment() (err error) {
 	if log.file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
 		return err
 	}
-	log.segments, log.fileSize, log.isNameSynced = append(log.segments, segment{path: path}), 0, false
+	log.segments, log.fileSize, log.allocatedSize, log.isNameSynced = append(log.segments, segment{path: path}), 0, 0, false
 	log.watchMutex.Lock()
 	defer log.watchMutex.Unlock()
 	log.watched, log.isSegmentLost = log.monitor.WatchFile(path, &log.watchMutex, func() error {
@@ -146,9 +149,6 @@ func (log *ReceivedLog) startSegment() (err error) {
 // AppendEntries writes entries, which then survive the end of the process. lastSequence numbers the last of them, and only grows.
 // After an error the caller may pass them again.
 func (log *ReceivedLog) AppendEntries(entries []Received, lastSequence uint64) error {
-	if err := log.checkSegment(); err != nil {
-		return errors.Join(err, log.Close())
-	}
 	if log.file == nil {
 		if err := log.startSegment(); err != nil {
 			return err
@@ -161,11 +161,30 @@ func (log *ReceivedLog) AppendEntries(entries []Received, lastSequence uint64) e
 	if err := log.faultHook.InjectFault(diskfault.OperationWrite, log.file.Name()); err != nil {
 		return err
 	}
-	if _, err := log.file.WriteAt(encoded, log.fileSize); err != nil {
+	if err := log.writeBytes(encoded); err != nil {
 		return err
 	}
 	log.segments[len(log.segments)-1].lastSequence, log.fileSize, log.isSynced = lastSequence, log.fileSize+int64(len(encoded)), false
-	_ = log.checkSegment() // It records the new size. SyncEntries returns a loss.
+	return nil
+}
+
+// writeBytes writes after the last entry. If that extends the segment, zeros follow, so
+// that the next writes change no metadata and their syncs commit no file system journal.
+func (log *ReceivedLog) writeBytes(encoded []byte) error {
+	end := log.fileSize + int64(len(encoded))
+	isExtending := end >= log.allocatedSize
+	// Only an extension could hide a truncation from SyncEntries.
+	if isExtending {
+		if err := log.checkSegment(false); err != nil {
+			return errors.Join(err, log.Close())
+		}
+	}
+	if _, err := log.file.WriteAt(encoded, log.fileSize); err != nil || !isExtending {
+		return err
+	}
+	zeroCount, _ := log.file.WriteAt(make([]byte, preallocationSize), end) // The entries are stored even if the disk is now full.
+	log.allocatedSize = end + int64(zeroCount)
+	_ = log.checkSegment(true) // SyncEntries returns a loss.
 	return nil
 }
 
@@ -183,20 +202,22 @@ func (log *ReceivedLog) SyncEntries() error {
 		err = atomicfile.SyncDirectory(log.directory)
 	}
 	log.isSynced, log.isNameSynced = true, true
-	if err = cmp.Or(err, log.checkSegment()); err != nil || log.fileSize >= maxSegmentSize {
+	if err = cmp.Or(err, log.checkSegment(false)); err != nil || log.fileSize >= maxSegmentSize {
 		return errors.Join(err, log.Close())
 	}
 	return nil
 }
 
 // checkSegment fails if another program has deleted, replaced or truncated the open segment. The table's next commit has its entries.
-func (log *ReceivedLog) checkSegment() error {
+func (log *ReceivedLog) checkSegment(hasGrown bool) error {
 	log.watchMutex.Lock()
 	defer log.watchMutex.Unlock()
 	if err := log.watched.RestoreIfLost(); err != nil || log.isSegmentLost {
 		return cmp.Or(err, fmt.Errorf("another program has deleted, replaced or truncated %s", log.file.Name()))
 	}
-	log.watched.RecordState()
+	if hasGrown {
+		log.watched.RecordState()
+	}
 	return nil
 }
 

@@ -43,6 +43,7 @@ func TestTornEntryLosesOnlyItself(t *testing.T) {
 	require.Equal(t, expected, readReceived(t, directory))
 	content, err := os.ReadFile(first.file.Name())
 	require.NoError(t, err)
+	content = content[:first.fileSize]
 	for size := len(content) / 2; size < len(content); size++ {
 		require.NoError(t, os.WriteFile(first.file.Name(), append(content[:size:size], make([]byte, size%2*300)...), 0o600))
 		require.Equal(t, []Received{expected[0], expected[2]}, readReceived(t, directory), "size=%d", size)
