@@ -79,7 +79,9 @@ func (s *Simulation) takeVerificationCost() time.Duration {
 func (p *process) chargeLoop(cost time.Duration) {
 	cost = p.scaleCost(cost)
 	p.busyUntil = max(p.busyUntil, p.simulation.now) + cost
-	p.occupyCores(cost)
+	if p.occupyCores(cost); p.simulation.limits.IsCoreShared && cost > 0 {
+		p.busyUntil = p.workersBusyUntil
+	}
 }
 
 // chargeBackground charges the work of another goroutine. It delays verification jobs, and on a single core also the voting loop.
@@ -110,6 +112,11 @@ func (p *process) chargeCommit() {
 // occupyCores divides scaledCost among the member's cores.
 func (p *process) occupyCores(scaledCost time.Duration) {
 	p.workload.cpuTime += scaledCost
+	if s := p.simulation; s.limits.IsCoreShared && scaledCost > 0 {
+		s.sharedCoreBusyUntil = max(s.sharedCoreBusyUntil, s.now) + scaledCost
+		p.workersBusyUntil = s.sharedCoreBusyUntil
+		return
+	}
 	p.workersBusyUntil = max(p.workersBusyUntil, p.simulation.now) + scaledCost/time.Duration(max(1, p.simulation.scenario.CoreCount))
 }
 

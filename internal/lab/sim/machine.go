@@ -22,6 +22,8 @@ type Limits struct {
 	PacketsPerSecond int
 	// MachineCount puts member id, liars too, on machine id%MachineCount for that cap.
 	MachineCount int
+	// IsCoreShared queues the work of all honest members on one core, in the order of its arrival.
+	IsCoreShared bool
 }
 
 // workload is what a member has done since a meter last reset it.

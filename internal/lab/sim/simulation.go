@@ -67,13 +67,15 @@ type Simulation struct {
 	verifier *protocol.Verifier
 	trust    *protocol.TrustStore
 	// members is indexed by member id.
-	members   []*member
-	network   network
-	limits    Limits
-	oracle    *oracle
-	coalition coalition
-	owners    owners
-	isHealed  bool
+	members []*member
+	network network
+	limits  Limits
+	// sharedCoreBusyUntil is the end of the queued work under Limits.IsCoreShared.
+	sharedCoreBusyUntil time.Duration
+	oracle              *oracle
+	coalition           coalition
+	owners              owners
+	isHealed            bool
 	// disturbedUntil is the end of the latest fault at or between honest members.
 	disturbedUntil time.Duration
 	// onDelivery, if set, is called for each certificate that an honest member delivers.

@@ -19,11 +19,11 @@ func TestRoundGateDefersPassesUntilDelivery(t *testing.T) {
 
 func TestRoundGateIsOpenForAThirdOfTheTimeAtAnyRoundDuration(t *testing.T) {
 	const period, duration = 500 * time.Millisecond, time.Minute
-	for _, roundMillis := range []time.Duration{10, 100, 290, 450, 500, 700, 100_000} {
+	for _, roundMillis := range []int64{10, 100, 290, 450, 500, 700, 100_000} {
 		var gate roundGate
 		var openDuration time.Duration
 		for now := time.Second; now < time.Second+duration; now += time.Millisecond {
-			if gate.followBatch(now, period, true, now%(roundMillis*time.Millisecond) == 0); int64(now) >= gate.closedUntil.Load() {
+			if gate.followBatch(now, period, true, now.Milliseconds()%roundMillis == 0); int64(now) >= gate.closedUntil.Load() {
 				openDuration += time.Millisecond
 			}
 		}

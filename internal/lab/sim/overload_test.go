@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/protocol"
+)
+
+var isOverloadSwept = flag.Bool("sweep-overload", false, "run TestOverloadSweep")
+
+// overloadCase leaves a cluster capacityPercent of the CPU time or the packets that its healthy slots need.
+type overloadCase struct {
+	isPacketCap, isOneSite, hasSilentThird bool
+	capacityPercent                        int
+}
+
+func (c overloadCase) String() string {
+	return fmt.Sprintf("packetCap=%t,oneSite=%t,silent=%t,capacity=%d", c.isPacketCap, c.isOneSite, c.hasSilentThird, c.capacityPercent)
+}
+
+type overloadResult struct {
+	// goodputShare is the batch count divided by the ideal one. frameRatio compares the frames of a slot with a healthy one.
+	goodputShare, frameRatio float64
+	overloaded, recovered    *paceReport
+}
+
+func (c overloadCase) buildScenario(seed uint64, memberCount int) Scenario {
+	scenario := NewRegionalScenario(seed, memberCount)
+	scenario.CoreCount, scenario.SealDelay = 1, 50*time.Millisecond
+	scenario.Parameters = protocol.GetDefaultParameters().UpgradeFormat(80)
+	if c.isOneSite {
+		setRoundTrips(&scenario, 0, 0, 0)
+	}
+	if c.hasSilentThird {
+		scenario.LiarCount, scenario.Behaviours = protocol.ComputeFaultLimit(memberCount), []string{"silence"}
+	}
+	return scenario
+}
+
+// takeWorkloads returns the CPU time and the frames of all honest members since the previous call, and the frames of the busiest.
+func takeWorkloads(s *Simulation) (cpuTime time.Duration, frameCount, maxFrameCount int) {
+	for _, m := range s.listMembers((*member).isHonest) {
+		cpuTime, frameCount = cpuTime+m.workload.cpuTime, frameCount+m.workload.sentCount
+		maxFrameCount, m.workload = max(maxFrameCount, m.workload.sentCount+m.workload.receivedCount), workload{}
+	}
+	return cpuTime, frameCount, maxFrameCount
+}
+
+// measureOverload begins and ends the overload abruptly.
+func (c overloadCase) measureOverload(t *testing.T, seed uint64, memberCount, slotCount int) (result overloadResult) {
+	const healthySlotCount, recoveryTime = 10, 3 * time.Second
+	s := New(c.buildScenario(seed, memberCount))
+	s.runFor(paceWarmUp)
+	takeWorkloads(s)
+	healthyTime, capacity := healthySlotCount*s.getPeriod(), float64(c.capacityPercent)/100
+	s.runFor(healthyTime)
+	cpuTime, healthyFrameCount, maxFrameCount := takeWorkloads(s)
+	s.limits = Limits{IsCoreShared: true, CPUFactor: float64(healthyTime) / float64(cpuTime) / capacity}
+	if c.isPacketCap {
+		s.limits = Limits{PacketsPerSecond: int(capacity * float64(maxFrameCount) / healthyTime.Seconds())}
+	}
+	s.recordDisturbance(longShutdownDuration)
+	if *tracedSlot > 0 {
+		s.Trace = os.Stdout
+	}
+	batchCount, duration := s.oracle.getCommittedCount(), time.Duration(slotCount+1)*s.getPeriod()
+	recoveredAt := s.now + duration + recoveryTime
+	s.schedule(duration, func() {
+		_, frameCount, _ := takeWorkloads(s)
+		result.goodputShare = float64(s.oracle.getCommittedCount()-batchCount) / float64(slotCount+1) / min(1, capacity)
+		s.limits, result.frameRatio = Limits{}, float64(frameCount)/duration.Seconds()/float64(healthyFrameCount)*healthyTime.Seconds()
+	})
+	result.overloaded = measurePace(s, slotCount, isAnyMember)
+	require.LessOrEqual(t, s.now, recoveredAt, "the first batch after the overload is late")
+	s.runFor(max(0, recoveredAt-s.now-time.Millisecond))
+	result.recovered = measurePace(s, healthySlotCount, isAnyMember)
+	requireNoViolation(t, s)
+	return result
+}
+
+// TestOverloadSweep is a benchmark. It prints one line for each case.
+func TestOverloadSweep(t *testing.T) {
+	if !*isOverloadSwept {
+		t.Skip("needs -sweep-overload")
+	}
+	for _, c := range []overloadCase{{isOneSite: true}, {isOneSite: true, hasSilentThird: true}, {}, {hasSilentThird: true}, {isPacketCap: true}, {isPacketCap: true, hasSilentThird: true}} {
+		for _, c.capacityPercent = range []int{120, 90, 70, 50, 30} {
+			t.Run(c.String(), c.reportOverload)
+		}
+	}
+}
+
+func (c overloadCase) reportOverload(t *testing.T) {
+	t.Parallel()
+	result := c.measureOverload(t, *firstSeed, cmp.Or(*memberCount, 60), cmp.Or(*paceSlotCount, 60))
+	t.Logf("%s: goodput=%.2f frames=%.2f failedRounds=%d servedAfterwards=%d/%d %v", c, result.goodputShare, result.frameRatio,
+		result.overloaded.failedRoundCount, result.recovered.servedCount, result.recovered.pairCount, result.overloaded.messageCounts)
+}
