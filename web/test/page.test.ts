@@ -56,8 +56,12 @@ testInBrowsers("the page of an honest cluster", async (context, page) => {
   });
 
   await context.test("long names differ when shortened, and move nothing", async () => {
-    const geometries = new Set<string>();
-    for (const name of [...LONG_NAMES, "Acme Clearing"]) {
+    const names = [...LONG_NAMES, "Acme Clearing"];
+    const geometries = new Map<string, string>();
+    const isUniform = () => geometries.size === names.length && new Set(geometries.values()).size === 1;
+    // The notice of a late batch also moves the figures, so a name is measured up to three times.
+    for (const name of [...names, ...names, ...names]) {
+      if (isUniform()) break;
       await retryUntilSuccess(async () => {
         const { title, isEndVisible, geometry } = await page.evaluate(() => {
           const label = document.querySelector<HTMLElement>("#batch-note .member-label")!;
@@ -65,10 +69,10 @@ testInBrowsers("the page of an honest cluster", async (context, page) => {
           return { title: label.title, isEndVisible: end.scrollWidth <= end.clientWidth, geometry: JSON.stringify(document.querySelector("#figures")!.getBoundingClientRect()) };
         });
         assert.deepEqual({ title, isEndVisible }, { title: name, isEndVisible: true });
-        geometries.add(geometry);
+        geometries.set(name, geometry);
       });
     }
-    assert.equal(geometries.size, 1);
+    assert.ok(isUniform(), JSON.stringify([...geometries]));
   });
 
   await context.test("a link under the pointer or in focus stays in place, and Tab leaves the table", async () => {
