@@ -28,6 +28,7 @@ type Attribution struct {
 	HonestPairCount       int     `json:"pair_count_under_honest"`
 	HonestServedPairCount int     `json:"served_pair_count_under_honest"`
 	HonestServedShare     float64 `json:"served_share_under_honest"`
+	HonestWait            Latency `json:"wait_under_honest"`
 }
 
 // LateSlot is a slot that some member was not served in.
@@ -40,6 +41,7 @@ type LateSlot struct {
 	// Batch ended the wait, after Rounds. It is 0 if none did.
 	Batch  uint64  `json:"batch"`
 	Rounds []Round `json:"rounds"`
+	waits  []time.Duration
 }
 
 // Term is a run of slots that waited for rounds of Byzantine coordinators.
@@ -59,6 +61,7 @@ func summarizeSlots(window measure.Window, histories []measure.History) []LateSl
 		for _, pair := range measure.ListPairs(window, entry) {
 			slot := &slots[pair.SlotIndex]
 			slot.WaitMaxMillis = max(slot.WaitMaxMillis, measure.ConvertToMillis(pair.Wait))
+			slot.waits = append(slot.waits, pair.Wait)
 			if slot.PairCount++; pair.IsServed {
 				slot.ServedPairCount++
 			}
@@ -81,6 +84,7 @@ func (c *meter) findAwaitedRounds(start history.Instant) (batch uint64, rounds [
 }
 
 func (c *meter) attributeSlots(window measure.Window, histories []measure.History) (result Attribution) {
+	var honestWaits []time.Duration
 	isInTerm := false
 	for index, slot := range summarizeSlots(window, histories) {
 		start := window.GetSlotStart(index)
@@ -93,7 +97,7 @@ func (c *meter) attributeSlots(window measure.Window, histories []measure.Histor
 		if first < 0 {
 			result.HonestPairCount += slot.PairCount
 			result.HonestServedPairCount += slot.ServedPairCount
-			isInTerm = false
+			honestWaits, isInTerm = append(honestWaits, slot.waits...), false
 			continue
 		}
 		if !isInTerm || !slices.Contains(result.ByzantineTerms[len(result.ByzantineTerms)-1].Coordinators, slot.Rounds[first].Coordinator) {
@@ -104,6 +108,7 @@ func (c *meter) attributeSlots(window measure.Window, histories []measure.Histor
 	for _, term := range result.ByzantineTerms {
 		result.MaxTermCostMillis = max(result.MaxTermCostMillis, term.CostMillis)
 	}
+	result.HonestWait = summarizeLatencies(honestWaits)
 	result.HonestServedShare = computeShare(result.HonestServedPairCount, result.HonestPairCount)
 	return result
 }

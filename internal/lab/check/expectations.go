@@ -27,6 +27,7 @@ func (c *meter) checkExpectation(expectation *history.Expectation) []*Result {
 		e.members = expectation.Members
 	}
 	e.checkWaits()
+	e.checkCompanions()
 	e.checkCatchUp()
 	e.checkReasons()
 	e.checkRequests()
@@ -75,13 +76,16 @@ func (e *expectationCheck) checkWaits() {
 			"%.0f ms in %d terms", waits.MaxTermCostMillis, len(waits.ByzantineTerms))
 	}
 	judgeWait := func(name string, limit history.Duration, actualMillis float64) {
-		if limit != 0 {
-			e.judgeFigure(name, limit, waits.PairCount, actualMillis <= measure.ConvertToMillis(time.Duration(limit)), "%.1f ms", actualMillis)
-		}
+		e.judgeLatency(name, limit, Latency{SampleCount: waits.PairCount, P99Millis: actualMillis})
 	}
 	judgeWait("max_wait_p99", e.MaxWaitP99, waits.WaitP99Millis)
 	judgeWait("max_wait", e.MaxWait, waits.WaitMaxMillis)
 	judgeWait("max_gap", e.MaxGap, waits.LongestGapMillis)
+	judgeWait("max_member_wait_p99", e.MaxMemberWaitP99, waits.WorstMemberP99Millis)
+	e.judgeLatency("max_wait_p99_under_honest", e.MaxHonestWaitP99, waits.HonestWait)
+	if limit := e.MaxRecoveryPairCount; limit != nil {
+		e.judgeFigure("max_recovery_pairs", *limit, waits.PairCount, waits.RecoveryPairCount <= *limit, "%d pairs", waits.RecoveryPairCount)
+	}
 	if e.MaxWaitP99Ratio != 0 {
 		quiet := e.computeWaits(e.getWindow(e.QuietFrom, e.QuietTo), e.members)
 		e.judgeFigure("max_wait_p99_ratio", e.MaxWaitP99Ratio, min(waits.PairCount, quiet.PairCount), waits.WaitP99Millis <= e.MaxWaitP99Ratio*quiet.WaitP99Millis,
@@ -186,6 +190,13 @@ func (e *expectationCheck) checkUsage() {
 	if e.MaxCoreShare != 0 {
 		e.judgeFigure("max_core_share", e.MaxCoreShare, usage.MemberCount, usage.CoreShare.Max <= e.MaxCoreShare, "%.3f at member=%d", usage.CoreShare.Max, usage.BusiestMember)
 	}
+	judgeRate := func(name string, limit float64, rates slotRates) {
+		if rate := rates.computeSpread(); limit != 0 {
+			e.judgeFigure(name, limit, len(rates), rate.Max <= limit, "%.1f at the busiest member", rate.Max)
+		}
+	}
+	judgeRate("max_frames_per_slot", e.MaxFramesPerSlot, e.computeSlotRates(e.members, readFrameCount))
+	judgeRate("max_syncs_per_slot", e.MaxSyncsPerSlot, e.computeSlotRates(e.members, readSyncCount))
 	if limit := e.MaxResidentMegabytes; limit != 0 {
 		e.judgeFigure("max_rss_mb", limit, usage.MemberCount, usage.ResidentMegabytes.Max <= float64(limit), "%.0f MB", usage.ResidentMegabytes.Max)
 	}

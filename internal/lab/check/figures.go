@@ -15,6 +15,12 @@ import (
 // Figures describes the whole run.
 type Figures struct {
 	Waits
+	Companions
+	// ReceiptShare is the share of the time and stamp requests that got a receipt.
+	ReceiptShare float64 `json:"receipt_share"`
+	// FramesPerSlot counts both directions. The spreads are over honest members.
+	FramesPerSlot  measure.Spread                        `json:"frames_per_slot"`
+	SyncsPerSlot   measure.Spread                        `json:"syncs_per_slot"`
 	Roles          Roles                                 `json:"roles"`
 	Requests       map[history.RequestKind]RequestFigure `json:"requests"`
 	Usage          Usage                                 `json:"usage"`
@@ -62,7 +68,10 @@ type meter struct {
 func (c *meter) computeFigures() Figures {
 	window, members := c.getWindow(0, c.run.Duration), c.listObservedMembers()
 	figures := Figures{Waits: c.computeWaits(window, members), Roles: c.countRoles(), Requests: c.computeRequestFigures()}
-	figures.Usage = c.computeUsage(window, members)
+	figures.Usage, figures.Companions = c.computeUsage(window, members), c.computeCompanions(window, members)
+	figures.FramesPerSlot, figures.SyncsPerSlot = c.computeSlotRates(members, readFrameCount).computeSpread(), c.computeSlotRates(members, readSyncCount).computeSpread()
+	sums := c.sumTallies(window, receiptKinds...)
+	figures.ReceiptShare = computeShare(sums[history.OutcomeOK].CountSamples(), sums.countRequests())
 	figures.SentFrames = c.computeFrameRates(func(frames *history.Frames) map[string]uint64 { return frames.Sent })
 	figures.ReceivedFrames = c.computeFrameRates(func(frames *history.Frames) map[string]uint64 { return frames.Received })
 	for _, entry := range c.listCatchUps(window, members) {
@@ -143,7 +152,16 @@ func (f *Figures) formatLines() []string {
 		formatLine("roles", "liars led %d of %d batches (%.1f%%) and coordinated %d of %d rounds; %d rounds leaderless; %d batches sealed",
 			f.Roles.LiarLeaderCount, f.Roles.BatchCount, 100*f.Roles.LiarLeaderShare, f.Roles.LiarCoordinatorRoundCount, f.Roles.RoundCount, f.Roles.LeaderlessRoundCount, f.SealedBatchCount),
 	}
-	lines = append(lines, f.Attribution.formatLines()...)
+	lines = slices.Concat(lines, f.Companions.formatLines(), f.Attribution.formatLines())
+	if len(f.ByzantineTerms) > 0 {
+		lines = append(lines, formatLine("honest rounds", "wait %s", f.HonestWait))
+	}
+	if f.ReceiptShare > 0 {
+		lines = append(lines, formatLine("receipts", "for %.3f%% of the time and stamp requests", 100*f.ReceiptShare))
+	}
+	if frames, syncs := f.FramesPerSlot, f.SyncsPerSlot; frames.Max+syncs.Max > 0 {
+		lines = append(lines, formatLine("per slot", "mean/max over members: %.0f/%.0f frames in and out, %.1f/%.1f syncs", frames.Mean, frames.Max, syncs.Mean, syncs.Max))
+	}
 	if usage := f.Usage; usage.MemberCount > 0 {
 		lines = append(lines, formatLine("honest node", "CPU mean %.1f%% of a core, max %.1f%% (member %d); peak memory mean %.0f MB, max %.0f MB",
 			100*usage.CoreShare.Mean, 100*usage.CoreShare.Max, usage.BusiestMember, usage.ResidentMegabytes.Mean, usage.ResidentMegabytes.Max))

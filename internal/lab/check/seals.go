@@ -20,7 +20,7 @@ func formatSeal(digest *protocol.Hash) string {
 type sealChecker struct{ *availability }
 
 // findRecordingHeader returns the header that records the seal of batch, or nil if no client saw it.
-func (c *sealChecker) findRecordingHeader(batch uint64) *certifiedHeader {
+func (c *chainIndex) findRecordingHeader(batch uint64) *certifiedHeader {
 	return c.byBatch[batch+uint64(c.parameters.SealLag)]
 }
 
@@ -38,6 +38,12 @@ func (c *sealChecker) checkSealAgreement(result *Result) {
 			result.judgeCase(actual == outcomes[seal.Batch], "batch=%d ended as %s and, at %s, as %s", seal.Batch, outcomes[seal.Batch], c.formatInstant(record.At), actual)
 		}
 	}
+	for _, child := range c.batches {
+		if recording := c.findRecordingHeader(child.Batch - 1); child.ParentSeal != nil && recording != nil {
+			result.judgeCase(formatSeal(recording.SealDigest) == formatSeal(child.ParentSeal),
+				"batch=%d was final as %s, and ended as %s", child.Batch-1, child.ParentSeal, formatSeal(recording.SealDigest))
+		}
+	}
 	if len(submitted) == 0 {
 		return
 	}
@@ -51,7 +57,7 @@ func (c *sealChecker) checkSealAgreement(result *Result) {
 	}
 }
 
-// checkTimelySeals calls a seal timely if it was answered half a period before the first slot whose anchors may cite it.
+// checkTimelySeals calls a seal timely if it was answered half a period before the opening of the batch that must record it.
 func (c *sealChecker) checkTimelySeals(result *Result) {
 	for _, record := range c.Records {
 		answer := record.Answer
@@ -63,7 +69,8 @@ func (c *sealChecker) checkTimelySeals(result *Result) {
 			continue
 		}
 		period := min(c.getParameters(header.Header).GetPeriod(), c.getParameters(recording.Header).GetPeriod())
-		deadline := convertMillis(header.certificate.SlotStartUnixMillis).Add(time.Duration(c.parameters.SealLag)*period - period/2 - c.clock.getOffset(record.At))
+		lead := max(c.getParameters(header.Header).GetRoundLead(), c.getParameters(recording.Header).GetRoundLead())
+		deadline := convertMillis(header.certificate.SlotStartUnixMillis).Add(time.Duration(c.parameters.SealLag)*period - lead - period/2 - c.clock.getOffset(record.At))
 		if record.At > deadline || uniteSpans(c.listExclusions(answer.Member), c.faults.listFaults(answer.Member, linkFaults...), c.faults.partitioned).overlaps(span{answer.Start, recording.firstSeen.Add(faultDelay)}) {
 			continue
 		}

@@ -58,6 +58,43 @@ func (c *meter) computeUsage(window span, members []protocol.MemberID) Usage {
 	return usage
 }
 
+// slotRates holds each member's mean count of some event per slot, over the whole run.
+type slotRates map[protocol.MemberID]float64
+
+func (rates slotRates) computeSpread() measure.Spread { return computeSpread(rates, len(rates)) }
+
+// computeSlotRates sums the counts that readCount finds in the records.
+func (c *meter) computeSlotRates(members []protocol.MemberID, readCount func(*history.Record) *history.Count) slotRates {
+	rates, durations := make(slotRates), make(map[protocol.MemberID]time.Duration)
+	for index := range c.Records {
+		if count := readCount(&c.Records[index]); count != nil && c.Records[index].At > count.Start && slices.Contains(members, count.Member) {
+			rates[count.Member] += float64(count.Count)
+			durations[count.Member] += c.Records[index].At.Sub(count.Start)
+		}
+	}
+	for member, duration := range durations {
+		rates[member] *= float64(c.period) / float64(duration)
+	}
+	return rates
+}
+
+func readSyncCount(record *history.Record) *history.Count { return record.Syncs }
+
+// readFrameCount adds the sent and the received frames of all kinds.
+func readFrameCount(record *history.Record) *history.Count {
+	frames := record.Frames
+	if frames == nil {
+		return nil
+	}
+	total := &history.Count{Member: frames.Member, Start: frames.Start}
+	for _, counts := range []map[string]uint64{frames.Sent, frames.Received} {
+		for _, count := range counts {
+			total.Count += count
+		}
+	}
+	return total
+}
+
 // FrameRates holds, by kind of message, the frames per slot of an honest member.
 type FrameRates map[string]measure.Spread
 

@@ -36,6 +36,19 @@ type Expectation struct {
 	// MaxCatchUp limits the time from each heal, restart or resumption in the window until each
 	// member that it made available delivers a certificate of that slot or a later one.
 	MaxCatchUp Duration `json:"max_catch_up,omitempty"`
+	// MaxRecoveryPairCount limits the pairs that are left out between the end of an outage and the member's next current certificate.
+	MaxRecoveryPairCount *int `json:"max_recovery_pairs,omitempty"`
+	// These limit the p99 wait of each site, of each member, and of the slots in which no Byzantine coordinator had a part.
+	MaxSiteWaitP99   Duration `json:"max_site_wait_p99,omitempty"`
+	MaxMemberWaitP99 Duration `json:"max_member_wait_p99,omitempty"`
+	MaxHonestWaitP99 Duration `json:"max_wait_p99_under_honest,omitempty"`
+	// MaxAgeP99 limits the time from a certified time to its delivery, and MaxSealP99 that from a slot to the finality of its prompt seal.
+	MaxAgeP99  Duration `json:"max_age_p99,omitempty"`
+	MaxSealP99 Duration `json:"max_seal_p99,omitempty"`
+	// MinSealedShare is the least share of the honest leaders' batches that are not void.
+	MinSealedShare float64 `json:"min_sealed_share,omitempty"`
+	// HasProportionalLeaders requires that no site leads fewer batches than chance explains.
+	HasProportionalLeaders bool `json:"proportional_leaders,omitempty"`
 
 	// LeaderlessReason must be reported by some member in the window, in an event or in its status.
 	LeaderlessReason string `json:"leaderless_reason,omitempty"`
@@ -62,13 +75,16 @@ type Expectation struct {
 
 	// MaxCoreShare limits the mean CPU use of each of Members, as a share of one core.
 	MaxCoreShare float64 `json:"max_core_share,omitempty"`
+	// MaxFramesPerSlot and MaxSyncsPerSlot limit the mean of each of Members over the whole run.
+	MaxFramesPerSlot float64 `json:"max_frames_per_slot,omitempty"`
+	MaxSyncsPerSlot  float64 `json:"max_syncs_per_slot,omitempty"`
 	// MaxResidentMegabytes limits the peak memory of each of Members.
 	MaxResidentMegabytes int `json:"max_rss_mb,omitempty"`
 }
 
 // Validate returns nil if the windows lie within a run of runDuration and the shares are at most 1.
 func (expectation *Expectation) Validate(runDuration Duration) error {
-	shares := []float64{expectation.MinServedShare, expectation.MinHonestServedShare, expectation.MinBatchShare, expectation.MinReceiptShare}
+	shares := []float64{expectation.MinServedShare, expectation.MinHonestServedShare, expectation.MinBatchShare, expectation.MinReceiptShare, expectation.MinSealedShare}
 	switch {
 	case expectation.From < 0 || expectation.From >= expectation.GetEnd(runDuration) || expectation.To > runDuration:
 		return fmt.Errorf("expectation from=%s to=%s, expected a window within the run's duration=%s", expectation.From, expectation.To, runDuration)

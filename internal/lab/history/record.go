@@ -27,7 +27,9 @@ type Record struct {
 	Partition *Partition   `json:"partition,omitempty"`
 	Clock     *ClockOffset `json:"clock,omitempty"`
 	Usage     *Usage       `json:"usage,omitempty"`
-	Change    *Change      `json:"change,omitempty"`
+	// Syncs counts the syncs that a member reports in its metrics.
+	Syncs  *Count  `json:"syncs,omitempty"`
+	Change *Change `json:"change,omitempty"`
 
 	// Honest members write these.
 	Sent     *MemberStatement `json:"sent,omitempty"`
@@ -56,6 +58,8 @@ type Run struct {
 	Byzantine []protocol.MemberID `json:"byzantine"`
 	// Shipped lists the honest members that run the laketon binary itself, and so record nothing.
 	Shipped []protocol.MemberID `json:"shipped,omitempty"`
+	// Sites holds the name of each member's site by id, or nothing.
+	Sites []string `json:"sites,omitempty"`
 	// Start is the origin of the scenario's timeline. The slots from Start to Start+Duration are measured.
 	Start        Instant       `json:"start"`
 	Duration     Duration      `json:"duration"`
@@ -143,11 +147,14 @@ type Change struct {
 	Parameters protocol.Parameters `json:"parameters,omitzero"`
 }
 
-// MergeParameters returns current with the values that change replaces.
+// MergeParameters returns current with the values that change replaces. A higher version has its default lead.
 func (change *Change) MergeParameters(current protocol.Parameters) protocol.Parameters {
 	current.PeriodMillis = cmp.Or(change.Parameters.PeriodMillis, current.PeriodMillis)
 	current.MaxTimeErrorMillis = cmp.Or(change.Parameters.MaxTimeErrorMillis, current.MaxTimeErrorMillis)
 	current.EpochLength = cmp.Or(change.Parameters.EpochLength, current.EpochLength)
+	if change.Parameters.Format > current.Format {
+		return current.UpgradeFormat(cmp.Or(change.Parameters.MaxRoundTripMillis, protocol.DefaultMaxRoundTripMillis))
+	}
 	return current
 }
 
@@ -158,6 +165,13 @@ type Usage struct {
 	CPUMillis []int64             `json:"cpu_ms"`
 	// ResidentMegabytes is the peak since the process started, in units of 10^6 bytes. It includes pages that processes share.
 	ResidentMegabytes []int `json:"rss_mb"`
+}
+
+// Count is the number of some events at Member from Start until Record.At.
+type Count struct {
+	Member protocol.MemberID `json:"member"`
+	Start  Instant           `json:"start"`
+	Count  uint64            `json:"count"`
 }
 
 // Frames counts the frames and datagrams of Member from Start until Record.At, by kind of message and once for each recipient.

@@ -29,13 +29,14 @@ func (g *generator) handleSeals(ctx context.Context, m *member, certificate *doc
 		return
 	}
 	g.group.Go(func() {
-		sealLag := time.Duration(g.trust.GetLatestVerifier().MemberSet.Parameters.SealLag) * period
+		parameters := g.trust.GetLatestVerifier().MemberSet.Parameters
+		sealWindow := time.Duration(parameters.SealLag)*period - parameters.GetRoundLead()
 		random := g.newRandom(1<<63 | certificate.Batch)
 		switch choice := random.Float64(); {
 		case choice < mix.NeverShare:
 		case choice < mix.NeverShare+mix.LateShare:
 			// The delays lie on both sides of the deadline, where the outcome is a race.
-			if devnet.SleepFor(ctx, sealLag-period/2+time.Duration(random.Int64N(int64(period)))) == nil {
+			if devnet.SleepFor(ctx, sealWindow-period/2+time.Duration(random.Int64N(int64(period)))) == nil {
 				g.putSeal(ctx, m, certificate.Batch)
 			}
 		default:

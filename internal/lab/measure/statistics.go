@@ -154,7 +154,7 @@ func ComputeStatistics(window Window, histories []History) Statistics {
 			}
 		}
 		allWaits = append(allWaits, waits...)
-		if p99 := computePercentileMillis(waits, 99); p99 > statistics.WorstMemberP99Millis {
+		if p99 := ComputePercentileMillis(waits, 99); p99 > statistics.WorstMemberP99Millis {
 			statistics.WorstMember, statistics.WorstMemberP99Millis = history.Member, p99
 		}
 		statistics.LongestGapMillis = max(statistics.LongestGapMillis, ConvertToMillis(computeLongestGap(window, history)))
@@ -162,13 +162,13 @@ func ComputeStatistics(window Window, histories []History) Statistics {
 	if statistics.PairCount = len(allWaits); statistics.PairCount > 0 {
 		statistics.ServedShare = float64(statistics.ServedPairCount) / float64(statistics.PairCount)
 	}
-	statistics.WaitP50Millis = computePercentileMillis(allWaits, 50)
-	statistics.WaitP99Millis = computePercentileMillis(allWaits, 99)
-	statistics.WaitMaxMillis = computePercentileMillis(allWaits, 100)
+	statistics.WaitP50Millis = ComputePercentileMillis(allWaits, 50)
+	statistics.WaitP99Millis = ComputePercentileMillis(allWaits, 99)
+	statistics.WaitMaxMillis = ComputePercentileMillis(allWaits, 100)
 	timeErrors := computeTimeErrors(window, histories)
 	statistics.BatchCount = len(timeErrors)
-	statistics.TimeErrorP50Millis = computePercentileMillis(timeErrors, 50)
-	statistics.TimeErrorMaxMillis = computePercentileMillis(timeErrors, 100)
+	statistics.TimeErrorP50Millis = ComputePercentileMillis(timeErrors, 50)
+	statistics.TimeErrorMaxMillis = ComputePercentileMillis(timeErrors, 100)
 	return statistics
 }
 
@@ -241,8 +241,8 @@ func computeTimeErrors(window Window, histories []History) (timeErrors []time.Du
 	return timeErrors
 }
 
-// computePercentileMillis sorts durations and returns the value at the nearest rank, or 0 if there is none.
-func computePercentileMillis(durations []time.Duration, percent int) float64 {
+// ComputePercentileMillis sorts durations and returns the value at the nearest rank, or 0 if there is none.
+func ComputePercentileMillis(durations []time.Duration, percent int) float64 {
 	if len(durations) == 0 {
 		return 0
 	}

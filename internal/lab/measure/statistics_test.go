@@ -58,8 +58,8 @@ func TestPercentileUsesNearestRank(t *testing.T) {
 	for value := 200; value > 0; value-- {
 		durations = append(durations, time.Duration(value)*time.Millisecond)
 	}
-	assert.Equal(t, 100.0, computePercentileMillis(durations, 50))
-	assert.Equal(t, 198.0, computePercentileMillis(durations, 99))
+	assert.Equal(t, 100.0, ComputePercentileMillis(durations, 50))
+	assert.Equal(t, 198.0, ComputePercentileMillis(durations, 99))
 }
 
 func TestWindowStartsOnSlotGrid(t *testing.T) {
