@@ -20,23 +20,26 @@ type externalFault struct {
 	Hosts     []int   `json:"hosts,omitempty"`
 	Sides     [][]int `json:"sides,omitempty"`
 	IsOneWay  bool    `json:"one_way,omitempty"`
+	// Factor multiplies the layout's round trips from BeginMillis on. It includes the earlier steps of a ramp.
+	Factor float64 `json:"factor,omitempty"`
 }
 
 func newExternalFaultsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "external-faults SCENARIO.json",
 		Short: "Print the faults that a scenario's operator must apply",
-		Long: `External-faults prints the scenario's sizes and its external faults as JSON, with the indexes of their
+		Long: `External-faults prints the scenario's sizes, its sites and its external faults as JSON, with the indexes of their
 machines and their times in milliseconds after --start-at. Give it the same scaling flags as "host".`,
 		Example: "  laketon-lab external-faults scenarios/hosts-power-loss.json --duration 60s",
 	}
-	setPlanAction(command, func(plan *scenario.Plan) error {
+	hostCount := command.Flags().Int("host-count", 0, "`number` of machines with members, for a scenario without the key hosts")
+	setPlanAction(command, func() int { return *hostCount }, func(plan *scenario.Plan) error {
 		if plan.HostCount == 0 {
-			return fmt.Errorf("scenario %s lacks the key hosts: start it with 'laketon-lab run'", plan.Name)
+			return fmt.Errorf("scenario %s lacks the key hosts: give --host-count, or start it with 'laketon-lab run'", plan.Name)
 		}
 		faults := []externalFault{}
 		for _, occurrence := range plan.Occurrences {
-			if occurrence.IsExternal {
+			if occurrence.IsExternal || occurrence.Action == scenario.ActionSlowNetwork {
 				fault, err := describeExternalFault(plan, occurrence)
 				if err != nil {
 					return fmt.Errorf("scenario %s: external %s at %s: %w", plan.Name, occurrence.Action, occurrence.Begin, err)
@@ -44,7 +47,7 @@ machines and their times in milliseconds after --start-at. Give it the same scal
 				faults = append(faults, fault)
 			}
 		}
-		return json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"member_count": plan.MemberCount, "host_count": plan.HostCount, "faults": faults})
+		return json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"member_count": plan.MemberCount, "host_count": plan.HostCount, "layout": plan.Layout, "faults": faults})
 	})
 	return command
 }
@@ -53,6 +56,9 @@ func describeExternalFault(plan *scenario.Plan, occurrence scenario.Occurrence) 
 	fault = externalFault{Action: occurrence.Action, BeginMillis: occurrence.Begin.Milliseconds(), IsOneWay: occurrence.IsOneWay}
 	if occurrence.End <= plan.Duration {
 		fault.EndMillis = new(occurrence.End.Milliseconds())
+	}
+	if occurrence.Action == scenario.ActionSlowNetwork {
+		fault.Factor = plan.ComputeDelayFactor(occurrence.Begin)
 	}
 	if occurrence.Role != "" {
 		return fault, fmt.Errorf("target=%s, expected whole hosts", occurrence.Role)

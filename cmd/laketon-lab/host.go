@@ -35,7 +35,7 @@ Anyone who knows the seed knows the keys, and members accept peers on all interf
 	isMachineShared := flags.Bool("shared-machine", false, "all hosts run on this machine: choose the members' thread counts as \"run\" does")
 	loadHostCount := flags.Int("load-hosts", 0, "this `number` of machines at the end of --hosts run no members, and send the time requests, stamps and additional subscriptions")
 	cli.RequireFlags(command, "hosts", "index", "start-at", "data")
-	setScenarioAction(command, func(options runner.Options) (err error) {
+	setScenarioAction(command, func() int { return max(len(*hosts)-*loadHostCount, 0) }, func(options runner.Options) (err error) {
 		hostCount := len(*hosts) - *loadHostCount
 		switch plan := options.Plan; {
 		case *loadHostCount < 0 || hostCount < 1:

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log"
@@ -36,14 +37,14 @@ A scenario that delays or drops packets runs in network namespaces of its own, a
 		Example: "  laketon-lab run scenarios/lying-members.json --members 31 --duration 30s --out /tmp/lying-members",
 	}
 	basePort := command.Flags().Int("base-port", 0, "first `port`; each member has two; 0 chooses a free range")
-	setScenarioAction(command, func(options runner.Options) (err error) {
+	setScenarioAction(command, func() int { return 0 }, func(options runner.Options) (err error) {
 		if options.Plan.HostCount > 0 {
 			return fmt.Errorf("scenario %s has hosts=%d: start it with 'laketon-lab host' on each machine", options.Plan.Name, options.Plan.HostCount)
 		}
 		options.HostCount, options.DataDirectory = 1, filepath.Join(options.OutputDirectory, clusterDirectoryName)
 		switch options.HasRouter = options.Plan.NeedsRouter(); {
 		case options.HasRouter && !wan.HasPrivateNetwork():
-			return repeatInPrivateNetwork(command, options.Binaries.Lab)
+			return repeatInPrivateNetwork(command)
 		case options.HasRouter:
 			options.Addresses = runner.AssignRoutedAddresses(options.Plan.MemberCount)
 		default:
@@ -91,9 +92,13 @@ func isViolationExit(err error) bool {
 }
 
 // repeatInPrivateNetwork executes command again, in a process with a network namespace of its own.
-func repeatInPrivateNetwork(command *cobra.Command, executable string) error {
+func repeatInPrivateNetwork(command *cobra.Command) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
 	arguments := slices.Concat([]string{executable, command.Name()}, listChangedFlags(command), []string{"--"}, command.Flags().Args())
-	err := wan.RunInPrivateNetwork(command.Context(), arguments, command.OutOrStdout(), command.ErrOrStderr())
+	err = wan.RunInPrivateNetwork(command.Context(), arguments, command.OutOrStdout(), command.ErrOrStderr())
 	if err == nil {
 		return nil
 	}
@@ -109,6 +114,8 @@ func addOverrideFlags(flags *pflag.FlagSet) *scenario.Overrides {
 	flags.IntVar(&overrides.MemberCount, "members", 0, "scale the scenario's groups and load to this `number` of members")
 	flags.DurationVar(&overrides.Duration, "duration", 0, "scale the scenario's timeline to this length")
 	flags.Uint64Var(&overrides.Seed, "seed", 0, "replace the scenario's seed by this positive `number`")
+	flags.IntVar(&overrides.FormatVersion, "format-version", 0, "replace the `version` of the genesis by 1 or 2")
+	flags.Duration("round-lead", 0, "replace the round lead of the genesis")
 	return overrides
 }
 
@@ -117,7 +124,8 @@ func addPromisesOnlyFlag(flags *pflag.FlagSet) *bool {
 }
 
 // setPlanAction defines the argument and flags that select a plan, and makes command call execute with it.
-func setPlanAction(command *cobra.Command, execute func(*scenario.Plan) error) {
+// getHostCount returns the number of machines for a scenario that states none, or 0 for one machine.
+func setPlanAction(command *cobra.Command, getHostCount func() int, execute func(*scenario.Plan) error) {
 	flags := command.Flags()
 	overrides := addOverrideFlags(flags)
 	isPromisesOnly := addPromisesOnlyFlag(flags)
@@ -127,6 +135,10 @@ func setPlanAction(command *cobra.Command, execute func(*scenario.Plan) error) {
 		if err != nil {
 			return err
 		}
+		if lead, err := flags.GetDuration("round-lead"); err == nil && flags.Changed("round-lead") {
+			overrides.RoundLead = &lead
+		}
+		overrides.HostCount = getHostCount()
 		plan, err := loaded.BuildPlan(*overrides)
 		if err != nil {
 			return err
@@ -139,18 +151,21 @@ func setPlanAction(command *cobra.Command, execute func(*scenario.Plan) error) {
 }
 
 // setScenarioAction is [setPlanAction] for a command that runs the plan. It adds the flags for the output and the binaries.
-func setScenarioAction(command *cobra.Command, execute func(runner.Options) error) {
+func setScenarioAction(command *cobra.Command, getHostCount func() int, execute func(runner.Options) error) {
 	outputDirectory := command.Flags().String("out", "", "`directory` for the results")
 	cli.RequireFlags(command, "out")
 	var binaries runner.Binaries
 	command.Flags().StringVar(&binaries.Shipped, "laketon", "", "`path` of a laketon binary for the honest members that have no clock, disk or socket fault")
 	command.Flags().StringVar(&binaries.Previous, "previous-laketon", "", "`path` of the laketon binary that members run until their upgrade")
+	command.Flags().StringVar(&binaries.Lab, "lab", "", "`path` of another release's laketon-lab binary, which all members then run")
 	var logLevel slog.Level
 	command.Flags().TextVar(&logLevel, "log-level", slog.LevelInfo, "`level` of the members' logs; debug adds a trace of each round")
-	setPlanAction(command, func(plan *scenario.Plan) (err error) {
-		if binaries.Lab, err = os.Executable(); err != nil {
+	setPlanAction(command, getHostCount, func(plan *scenario.Plan) (err error) {
+		executable, err := os.Executable()
+		if err != nil {
 			return err
 		}
+		binaries.Lab = cmp.Or(binaries.Lab, executable)
 		err = execute(runner.Options{Plan: plan, Binaries: binaries, LogLevel: logLevel, OutputDirectory: *outputDirectory, Progress: log.New(command.ErrOrStderr(), "", 0)})
 		if errors.Is(err, runner.ErrUnexpectedExit) {
 			return cli.MarkRefusal(err)

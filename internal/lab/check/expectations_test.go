@@ -13,6 +13,24 @@ import (
 	"laketon.example/laketon/internal/protocol"
 )
 
+type expectationCase struct {
+	expectation string
+	expected    check.Status
+}
+
+func (f *fixture) judgeExpectations(tests []expectationCase) *check.Report {
+	f.run.Expectations = make([]history.Expectation, len(tests))
+	for index, test := range tests {
+		require.NoError(f.t, json.Unmarshal([]byte(test.expectation), &f.run.Expectations[index]))
+	}
+	report := f.checkHistory()
+	require.Len(f.t, report.Expectations, len(tests))
+	for index, test := range tests {
+		assert.Equal(f.t, test.expected, report.Expectations[index].Status, "%s: %s", test.expectation, report.Expectations[index].Note)
+	}
+	return report
+}
+
 func TestJudgeEachExpectationAtItsLimit(t *testing.T) {
 	t.Parallel()
 	// Member 1 gets the batches of 15 s and 15.5 s at 16 s, and the last slot has none.
@@ -26,10 +44,7 @@ func TestJudgeEachExpectationAtItsLimit(t *testing.T) {
 	f.addRecord(getInstant(11), history.Record{Refusals: &history.Refusals{Member: 3, Start: getInstant(3), Count: 9, Outcome: "no-quorum"}})
 	f.addAnswer(getInstant(18), history.Answer{Kind: history.RequestStatus, Member: 4, State: "halted", Reason: "fork"})
 	f.addRecord(getInstant(2), history.Record{Usage: &history.Usage{Start: getInstant(0), Members: []protocol.MemberID{0, 1}, CPUMillis: []int64{100, 400}, ResidentMegabytes: []int{150, 90}}})
-	tests := []struct {
-		expectation string
-		expected    check.Status
-	}{
+	tests := []expectationCase{
 		{`{"from": "14s", "to": "24s", "min_served_share": 0.98}`, check.StatusPassed},
 		{`{"from": "14s", "to": "24s", "min_served_share": 0.981}`, check.StatusFailed},
 		{`{"from": "14s", "to": "24s", "members": [0], "min_served_share": 1}`, check.StatusPassed},
@@ -82,15 +97,7 @@ func TestJudgeEachExpectationAtItsLimit(t *testing.T) {
 		{`{"min_accused_count": 2}`, check.StatusFailed},
 		{`{"to": "13s", "min_accused_count": 1}`, check.StatusFailed},
 	}
-	f.run.Expectations = make([]history.Expectation, len(tests))
-	for index, test := range tests {
-		require.NoError(t, json.Unmarshal([]byte(test.expectation), &f.run.Expectations[index]))
-	}
-	report := f.checkHistory()
-	require.Len(t, report.Expectations, len(tests))
-	for index, test := range tests {
-		assert.Equal(t, test.expected, report.Expectations[index].Status, "%s: %s", test.expectation, report.Expectations[index].Note)
-	}
+	report := f.judgeExpectations(tests)
 	assert.Empty(t, listNames(report.Promises, check.StatusFailed))
 	assert.True(t, report.HasViolation())
 }

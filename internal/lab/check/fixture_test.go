@@ -89,7 +89,11 @@ func newEmptyFixture(t *testing.T, network *testnet.Network) *fixture {
 
 // newFixture returns the valid run, after editHeader, which may be nil, has changed its headers.
 func newFixture(t *testing.T, editHeader func(*protocol.Header)) *fixture {
-	f := newEmptyFixture(t, getNetwork())
+	return newFixtureOnNetwork(t, getNetwork(), editHeader)
+}
+
+func newFixtureOnNetwork(t *testing.T, network *testnet.Network, editHeader func(*protocol.Header)) *fixture {
+	f := newEmptyFixture(t, network)
 	f.run.Byzantine, f.run.Duration = []protocol.MemberID{5, equivocator}, convertSeconds(24)
 	f.addRecord(getInstant(25), history.Record{Observed: &history.Observed{Members: honestMembers, Start: getInstant(-1)}})
 	f.addRecord(getInstant(5), history.Record{Partition: &history.Partition{Sides: [][]protocol.MemberID{{0, 1, 2}, {3, 4, 5, 6}}}})

@@ -27,9 +27,7 @@ type Record struct {
 	Partition *Partition   `json:"partition,omitempty"`
 	Clock     *ClockOffset `json:"clock,omitempty"`
 	Usage     *Usage       `json:"usage,omitempty"`
-	// Syncs counts the syncs that a member reports in its metrics.
-	Syncs  *Count  `json:"syncs,omitempty"`
-	Change *Change `json:"change,omitempty"`
+	Change    *Change      `json:"change,omitempty"`
 
 	// Honest members write these.
 	Sent     *MemberStatement `json:"sent,omitempty"`
@@ -38,6 +36,7 @@ type Record struct {
 	// LogCheck is written after each comparison of a reopened vote log with the statements sent before.
 	LogCheck *LogCheck `json:"log_check,omitempty"`
 	Frames   *Frames   `json:"frames,omitempty"`
+	Syncs    *Count    `json:"syncs,omitempty"`
 
 	// Clients write these.
 	Observed *Observed `json:"observed,omitempty"`

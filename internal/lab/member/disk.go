@@ -35,6 +35,9 @@ func (m *member) injectDiskFault(operation diskfault.Operation, path string) err
 	case current.diskFault == scenario.ActionFailingFsync && operation == diskfault.OperationSync:
 		return &fs.PathError{Op: "sync", Path: path, Err: syscall.EIO}
 	case operation == diskfault.OperationSync:
+		if filepath.Base(path) != signer.LogFileName {
+			m.frames.syncCount.Add(1)
+		}
 		time.Sleep(current.syncDelay)
 	}
 	return nil

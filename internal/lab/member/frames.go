@@ -49,15 +49,19 @@ func formatKind(index int) string {
 	return reflect.TypeOf(message.Body).Elem().Name()
 }
 
+const voteLogCount = 2
+
 type frameCounter struct {
 	sent, received kindCounts
+	// syncCount counts the syncs that pass a fault hook, and one of each vote log for each sent statement.
+	syncCount atomic.Uint64
 
 	mutex sync.Mutex
 	// start is 0 unless a measurement is in progress.
 	start history.Instant
 }
 
-// setMeasuring begins a measurement of the member's frames, or ends and records it.
+// setMeasuring begins a measurement of the member's frames and syncs, or ends and records it.
 func (m *member) setMeasuring(isMeasuring bool) {
 	counter := &m.frames
 	counter.mutex.Lock()
@@ -66,8 +70,10 @@ func (m *member) setMeasuring(isMeasuring bool) {
 		return
 	}
 	frames := &history.Frames{Member: m.id, Start: counter.start, Sent: counter.sent.takeCounts(), Received: counter.received.takeCounts()}
+	syncs := &history.Count{Member: m.id, Start: counter.start, Count: counter.syncCount.Swap(0)}
 	if counter.start = history.ReadClock(); !isMeasuring {
 		counter.start = 0
 		m.history.WriteRecord(history.Record{Frames: frames})
+		m.history.WriteRecord(history.Record{Syncs: syncs})
 	}
 }

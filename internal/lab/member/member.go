@@ -123,9 +123,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	environment := node.Environment{Host: host, Logger: m.logger, ReadWallClock: m.readWallClock, OpenNetwork: m.openNetwork}
+	environment.OpenArchive, environment.FaultHook = m.openArchive, m.injectDiskFault
 	if slices.Contains(m.settings.FaultyDiskMembers, m.id) {
-		environment.OpenVoteLog, environment.OpenArchive = m.openVoteLog, m.openArchive
-		environment.FaultHook = m.injectDiskFault
+		environment.OpenVoteLog = m.openVoteLog
 	}
 	return node.Run(ctx, m.config, environment)
 }

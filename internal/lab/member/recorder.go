@@ -120,6 +120,7 @@ func (r *recorder) recordSent(statement protocol.Statement) bool {
 		return false
 	}
 	r.recentSent = appendRecent(r.recentSent, statement)
+	r.member.frames.syncCount.Add(voteLogCount)
 	r.member.history.WriteRecord(history.Record{At: sentAt, Sent: &history.MemberStatement{Member: r.member.id, Statement: history.Statement(statement), ProposalAge: proposalAge}})
 	return true
 }

@@ -64,7 +64,13 @@ func (r *runner) deriveGenesis() *document.Genesis {
 		record := runkeys.DeriveOwnerKey(r.Plan.Seed, id).SignMemberRecord(devnet.FormatMemberName(index, len(members)), 0, keys)
 		members[index] = document.NewMember(record, keys.SignAddress(r.Addresses[index].Peer, 0))
 	}
-	return document.NewGenesis(0, r.Plan.Parameters, members)
+	sitesByName := make(map[string]string)
+	if r.Plan.Parameters.Format != protocol.FormatV1 {
+		for index, site := range r.Plan.Sites {
+			sitesByName[members[index].Name] = site
+		}
+	}
+	return document.NewGenesisWithSites(0, r.Plan.Parameters, members, sitesByName)
 }
 
 // selectMarkerDirectory gives this process and its children an empty directory for restart markers.

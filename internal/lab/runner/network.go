@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -50,6 +51,8 @@ func (network *routedNetwork) applyFaults(faults []*scenario.Occurrence) error {
 			switch {
 			case fault.Action == scenario.ActionPartition && !fault.IsOneWay:
 				access.Side = fault.FindSide(id)
+			case fault.Action == scenario.ActionSlowNetwork:
+				access.DelayFactor = cmp.Or(access.DelayFactor, 1) * fault.Factor
 			case !fault.HasMember(id):
 			case fault.Action == scenario.ActionSecondProcess && host >= network.memberCount:
 				ownSide = fault.Side

@@ -309,7 +309,7 @@ func (r *runner) recordRun() error {
 	}
 	roundTrip, lossShare := r.Plan.FindWorstPath()
 	r.history.WriteRecord(history.Record{Run: &history.Run{
-		Name: r.Plan.Name, Seed: r.Plan.Seed, Genesis: genesis, Byzantine: r.Plan.Liars, Shipped: r.assignment.shipped,
+		Name: r.Plan.Name, Seed: r.Plan.Seed, Genesis: genesis, Byzantine: r.Plan.Liars, Shipped: r.assignment.shipped, Sites: r.Plan.Sites,
 		Start: history.NewInstant(r.Start), Duration: history.Duration(r.Plan.Duration), Expectations: r.Plan.Expectations,
 		HasDefaultLimits: r.Plan.HasDefaultLimits, Exercises: r.Plan.Exercises, RoundTrip: roundTrip, LossShare: lossShare,
 	}})

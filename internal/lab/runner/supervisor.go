@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -114,22 +115,27 @@ func (s *supervisor) scheduleProcess() {
 		s.stopThrottle()
 		s.stopThrottle = nil
 	}
-	limitIndex := slices.IndexFunc(s.faults, func(fault *scenario.Occurrence) bool { return fault.Action == scenario.ActionCPULimit })
+	cpuShare, throttlePeriod := 1.0, defaultThrottlePeriod
+	for _, fault := range s.faults {
+		if fault.Action == scenario.ActionCPULimit {
+			cpuShare, throttlePeriod = cpuShare*fault.CPUShare, cmp.Or(time.Duration(fault.CPUPeriod), throttlePeriod)
+		}
+	}
 	switch {
 	case s.recorded[history.FaultPaused]:
 		s.process.sendSignal(syscall.SIGSTOP)
-	case limitIndex >= 0 && s.process != nil:
-		s.stopThrottle = s.process.startThrottle(s.faults[limitIndex].CPUShare)
+	case cpuShare < 1 && s.process != nil:
+		s.stopThrottle = s.process.startThrottle(cpuShare, throttlePeriod)
 	default:
 		s.process.sendSignal(syscall.SIGCONT)
 	}
 }
 
-// throttlePeriod is the default period of a control group's CPU quota.
-const throttlePeriod = 100 * time.Millisecond
+// defaultThrottlePeriod is the default period of a control group's CPU quota.
+const defaultThrottlePeriod = 100 * time.Millisecond
 
 // startThrottle lets the process run only for share of each throttlePeriod, until it exits or stop is called.
-func (process *child) startThrottle(share float64) (stop func()) {
+func (process *child) startThrottle(share float64, throttlePeriod time.Duration) (stop func()) {
 	stopping := make(chan struct{})
 	holdSignal := func(signal os.Signal, share float64) bool {
 		process.SendSignal(signal)

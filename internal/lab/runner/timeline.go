@@ -115,7 +115,7 @@ func (r *runner) performStep(ctx context.Context, next step) error {
 		r.active = slices.DeleteFunc(r.active, func(other *scenario.Occurrence) bool { return other == fault })
 	}
 	r.recordOccurrence(0, fault, isBegin)
-	if isAppliedByMember(fault) || r.HasRouter && fault.NeedsRouter() {
+	if isAppliedByMember(fault) || r.HasRouter && (fault.NeedsRouter() || fault.Action == scenario.ActionSlowNetwork) {
 		if err := r.publishFaults(); err != nil {
 			return err
 		}

@@ -58,6 +58,9 @@ const (
 	ActionBandwidthLimit Action = "bandwidth_limit"
 )
 
+// ActionSlowNetwork multiplies all round trips. A router applies it, and on separate machines the operator does.
+const ActionSlowNetwork Action = "slow_network"
+
 // The actions that request a new member set. They have no duration.
 const (
 	ActionRotateKeys    Action = "rotate_keys"
@@ -82,14 +85,15 @@ var actionKeys = map[Action][]string{
 	ActionOldDisk:         {"target", "both_vote_logs", "backup_at"},
 	ActionPowerLoss:       {"target", "external"},
 	ActionSecondProcess:   {"target", "side"},
-	ActionCPULimit:        {"target", "cpu_share"},
+	ActionCPULimit:        {"target", "cpu_share", "cpu_period", "ramp"},
+	ActionSlowNetwork:     {"factor", "ramp"},
 	ActionUpgrade:         {"target"},
 	ActionBlockedUDP:      {"target"},
 	ActionLinkDelay:       {"target", "delay", "external"},
 	ActionBandwidthLimit:  {"target", "megabits_per_second", "external"},
 	ActionClockStep:       {"target", "offset", "spread"},
 	ActionPartition:       {"sides", "one_way", "external"},
-	ActionSlowDisk:        {"target", "delay"},
+	ActionSlowDisk:        {"target", "delay", "ramp"},
 	ActionBlockedDisk:     {"target"},
 	ActionFailingFsync:    {"target"},
 	ActionFullDisk:        {"target"},
@@ -148,6 +152,10 @@ type Effect struct {
 	Side int `json:"side,omitempty"`
 	// CPUShare is the share of the time in which a process may run.
 	CPUShare float64 `json:"cpu_share,omitempty"`
+	// CPUPeriod is the interval in which it gets that share.
+	CPUPeriod Duration `json:"cpu_period,omitempty"`
+	// Factor multiplies the round trips.
+	Factor float64 `json:"factor,omitempty"`
 	// MegabitsPerSecond limits a member's peer traffic, each way.
 	MegabitsPerSecond float64 `json:"megabits_per_second,omitempty"`
 	// Parameters has 0 for each value that stays.
@@ -172,6 +180,8 @@ type Fault struct {
 	// Duration is how long the fault lasts. If it is 0, a restart, an empty or old disk and a
 	// power loss start the process again at once, and any other fault lasts until the end of the run.
 	Duration Duration `json:"duration"`
+	// Ramp is the time over which the effect grows linearly to its stated size.
+	Ramp Duration `json:"ramp"`
 	// Every repeats the fault while that is before Until.
 	Every Duration `json:"every"`
 	// IsRolling applies the fault to one member after another, evenly from At to Until.
@@ -224,6 +234,7 @@ func (fault *Fault) validateKeys() error {
 		"target": !fault.Target.isEmpty(), "sides": fault.Sides != nil, "external": fault.IsExternal, "one_way": fault.IsOneWay,
 		"offset": fault.Offset != 0, "spread": fault.Spread != 0, "delay": fault.Delay != 0, "behaviours": fault.Behaviours != nil,
 		"both_vote_logs": fault.HasBothVoteLogs, "backup_at": fault.BackupAt != 0, "side": fault.Side != 0,
+		"cpu_period": fault.CPUPeriod != 0, "factor": fault.Factor != 0, "ramp": fault.Ramp != 0,
 		"cpu_share": fault.CPUShare != 0, "megabits_per_second": fault.MegabitsPerSecond != 0, "parameters": fault.Parameters != protocol.Parameters{},
 	} {
 		if isSet && !slices.Contains(allowed, key) {
@@ -236,11 +247,15 @@ func (fault *Fault) validateKeys() error {
 	case fault.Action.IsMemberChange() && fault.Duration != 0:
 		return fmt.Errorf("action %s does not use duration", fault.Action)
 	case fault.Action == ActionSetParameters && (fault.Parameters == protocol.Parameters{} || fault.Parameters.SealLag != 0):
-		return fmt.Errorf("parameters=%+v, expected some of period_ms, max_time_error_ms and epoch_length", fault.Parameters)
+		return fmt.Errorf("parameters=%+v, expected some of version, period_ms, max_time_error_ms and epoch_length", fault.Parameters)
 	case fault.Side < 0:
 		return fmt.Errorf("side=%d, expected at least 1", fault.Side)
 	case fault.Action == ActionCPULimit && (fault.CPUShare <= 0 || fault.CPUShare >= 1):
 		return fmt.Errorf("cpu_share=%g, expected more than 0 and less than 1", fault.CPUShare)
+	case fault.CPUPeriod != 0 && fault.CPUPeriod < minRepeatInterval:
+		return fmt.Errorf("cpu_period=%s, expected at least %s", fault.CPUPeriod, minRepeatInterval)
+	case fault.Action == ActionSlowNetwork && (fault.Factor <= 1 || fault.Factor > maxDelayFactor):
+		return fmt.Errorf("factor=%g, expected more than 1 and at most %d", fault.Factor, maxDelayFactor)
 	case fault.Action == ActionBandwidthLimit && fault.MegabitsPerSecond <= 0:
 		return fmt.Errorf("megabits_per_second=%g, expected a positive rate", fault.MegabitsPerSecond)
 	case (fault.Action == ActionSlowDisk || fault.Action == ActionLinkDelay) && fault.Delay <= 0:
@@ -258,6 +273,8 @@ func (fault *Fault) validateTimes(runDuration Duration) error {
 		return errors.New("at, duration, every or backup_at is negative")
 	case fault.At >= runDuration:
 		return fmt.Errorf("at=%s, expected less than the run's duration %s", fault.At, runDuration)
+	case fault.Ramp < 0 || fault.Ramp > 0 && (isRepeated || fault.Ramp > cmp.Or(fault.Duration, runDuration-fault.At)):
+		return fmt.Errorf("ramp=%s, expected a time within the fault's duration, and neither every nor rolling", fault.Ramp)
 	case fault.BackupAt > fault.At:
 		return fmt.Errorf("backup_at=%s, expected at most at=%s", fault.BackupAt, fault.At)
 	case fault.Every != 0 && (fault.IsRolling || fault.Every < minRepeatInterval):
@@ -270,14 +287,42 @@ func (fault *Fault) validateTimes(runDuration Duration) error {
 	return nil
 }
 
-const minRepeatInterval = Duration(10 * time.Millisecond)
+const (
+	minRepeatInterval = Duration(10 * time.Millisecond)
+	maxDelayFactor    = 100
+	rampStepCount     = 10
+)
+
+// splitIntoSteps returns overlapping occurrences that begin within ramp, and together have the effect of whole. Delays add up; factors and shares multiply.
+func splitIntoSteps(whole Occurrence, ramp time.Duration) (steps []Occurrence) {
+	for index := range rampStepCount {
+		computeIncrease := func(final float64) float64 {
+			return (rampStepCount + (final-1)*float64(index+1)) / (rampStepCount + (final-1)*float64(index))
+		}
+		step := whole
+		step.Begin += ramp * time.Duration(index) / rampStepCount
+		switch whole.Action {
+		case ActionSlowNetwork:
+			step.Factor = computeIncrease(whole.Factor)
+		case ActionCPULimit:
+			step.CPUShare = 1 / computeIncrease(1/whole.CPUShare)
+		default:
+			step.Delay /= rampStepCount
+		}
+		steps = append(steps, step)
+	}
+	return steps
+}
 
 // expandFault returns the occurrences of fault. A repeated fault keeps its interval and duration when the timeline is scaled.
 func (b *planBuilder) expandFault(fault Fault) ([]Occurrence, error) {
+	if fault.Action == ActionSlowNetwork && len(b.plan.Routes) == 0 {
+		return nil, errors.New("action slow_network needs the key network or regions")
+	}
 	if fault.Until == 0 {
 		b.scaleTimes(&fault.Duration)
 	}
-	b.scaleTimes(&fault.At, &fault.Until, &fault.BackupAt)
+	b.scaleTimes(&fault.At, &fault.Until, &fault.BackupAt, &fault.Ramp)
 	at, until, duration := time.Duration(fault.At), time.Duration(max(fault.Until, fault.At+1)), time.Duration(fault.Duration)
 	if duration == 0 && fault.Action != ActionSignerPowerLoss && (!fault.Action.IsStopping() || fault.Action == ActionKill) {
 		duration = Never
@@ -303,6 +348,9 @@ func (b *planBuilder) expandFault(fault Fault) ([]Occurrence, error) {
 			addOccurrence(Occurrence{Effect: fault.Effect, Members: []protocol.MemberID{id}}, at+(until-at)*time.Duration(index)/time.Duration(len(occurrence.Members)))
 		}
 	}
+	if fault.Ramp > 0 {
+		return splitIntoSteps(occurrences[0], time.Duration(fault.Ramp)), nil
+	}
 	return occurrences, nil
 }
 
@@ -311,7 +359,7 @@ func (r *resolver) resolveFault(fault Fault) (occurrence Occurrence, err error) 
 	switch {
 	case fault.Action == ActionPartition:
 		occurrence.Sides, err = r.resolveSides(fault.Sides)
-	case fault.Action == ActionSetParameters:
+	case fault.Action == ActionSetParameters || fault.Action == ActionSlowNetwork:
 	case isRole(fault.Target.Group) && (fault.Action.IsMemberChange() || fault.Action == ActionUpgrade):
 		err = fmt.Errorf("target=%s, expected definite members for %s", fault.Target.Group, fault.Action)
 	case isRole(fault.Target.Group) && fault.Target.RandomCount == 0:

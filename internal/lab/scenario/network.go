@@ -15,11 +15,14 @@ const (
 	defaultBurstWindow = Duration(30 * time.Millisecond)
 )
 
-// Network describes three regions. On one machine, member i is in region i mod 3. On separate
+// Network describes three regions or six sites. On one machine, member i is in region i mod 3. On separate
 // machines, host i is in region i mod 3, and the operator supplies all but the bursts.
 type Network struct {
 	// RoundTrips is empty, or holds those between regions 0 and 1, 0 and 2, and 1 and 2.
 	RoundTrips []Duration `json:"round_trips"`
+	// HasSixSites selects the sites of package sites in place of the regions, and HasImpairments its defective machines.
+	HasSixSites    bool `json:"six_sites"`
+	HasImpairments bool `json:"impairments"`
 	// Jitter and LossShare apply between regions, as in a [RegionPair].
 	Jitter    Duration `json:"jitter"`
 	LossShare float64  `json:"loss_share"`
@@ -59,19 +62,18 @@ func (b *planBuilder) resolveNetwork() error {
 		return fmt.Errorf("network.burst_share=%g burst_window=%s, expected a share of 0 to 1 and no negative window", network.BurstShare, network.BurstWindow)
 	}
 	b.plan.Bursts = wan.Bursts{Share: network.BurstShare, Window: time.Duration(cmp.Or(network.BurstWindow, defaultBurstWindow))}
-	if len(network.RoundTrips) == 0 && network.Jitter == 0 && network.LossShare == 0 {
-		return nil
-	}
-	if len(network.RoundTrips) != regionCount {
-		return fmt.Errorf("network.round_trips has %d entries, expected %d", len(network.RoundTrips), regionCount)
-	}
-	var regions [regionCount][]protocol.MemberID
-	for _, id := range b.groups[GroupAll] {
-		regions[id%regionCount] = append(regions[id%regionCount], id)
-	}
-	for index, ends := range [][2][]protocol.MemberID{{regions[0], regions[1]}, {regions[0], regions[2]}, {regions[1], regions[2]}} {
-		if err := b.addRoute(RegionPair{RoundTrip: network.RoundTrips[index], Jitter: network.Jitter, LossShare: network.LossShare}, ends); err != nil {
-			return fmt.Errorf("network: %w", err)
+	layout := b.plan.Layout
+	for from, name := range layout.Names {
+		for to := from; to < len(layout.Names); to++ {
+			pair := RegionPair{RoundTrip: layout.RoundTrips[from][to]}
+			if from != to {
+				pair.Jitter, pair.LossShare = network.Jitter, network.LossShare
+			} else if pair.RoundTrip == 0 {
+				continue
+			}
+			if err := b.addRoute(pair, [2][]protocol.MemberID{b.groups[name], b.groups[layout.Names[to]]}); err != nil {
+				return fmt.Errorf("network: %w", err)
+			}
 		}
 	}
 	return nil
@@ -107,10 +109,25 @@ func (plan *Plan) NeedsPacketModel() bool {
 
 // FindWorstPath returns the longest round trip and the highest loss between two members.
 func (plan *Plan) FindWorstPath() (roundTrip Duration, lossShare float64) {
+	maxFactor := 1.0
 	for _, route := range plan.Routes {
 		roundTrip, lossShare = max(roundTrip, Duration(2*(route.Delay+route.Jitter))), max(lossShare, route.LossShare)
 	}
-	return roundTrip, lossShare + 2*plan.Bursts.Share
+	for _, fault := range plan.Occurrences {
+		maxFactor = max(maxFactor, plan.ComputeDelayFactor(fault.Begin))
+	}
+	return Duration(float64(roundTrip) * maxFactor), lossShare + 2*plan.Bursts.Share
+}
+
+// ComputeDelayFactor returns the factor on all round trips at the offset at.
+func (plan *Plan) ComputeDelayFactor(at time.Duration) float64 {
+	factor := 1.0
+	for _, fault := range plan.Occurrences {
+		if fault.Action == ActionSlowNetwork && fault.Begin <= at && at < fault.End {
+			factor *= fault.Factor
+		}
+	}
+	return factor
 }
 
 // BuildPaths returns the paths of a [wan.Model] whose host i runs a process of member hostMembers[i].

@@ -34,6 +34,11 @@ type Overrides struct {
 	// Duration scales the timeline.
 	Duration time.Duration
 	Seed     uint64
+	// HostCount applies to a scenario without the key hosts.
+	HostCount int
+	// FormatVersion and RoundLead replace those of the genesis.
+	FormatVersion int
+	RoundLead     *time.Duration
 }
 
 // Plan is a validated scenario with definite members and times. Every machine computes the same one.
@@ -43,6 +48,9 @@ type Plan struct {
 	Duration               time.Duration
 	Parameters             protocol.Parameters
 	Setup
+	Layout Layout
+	// Sites holds the name of each member's site by id, or nothing.
+	Sites  []string
 	Routes []Route
 	Bursts wan.Bursts
 	// Occurrences is in ascending order of Begin.
@@ -75,13 +83,13 @@ func FindHost(id protocol.MemberID, hostCount int) int { return int(id) % hostCo
 // BuildPlan validates the scenario and resolves it.
 func (scenario *Scenario) BuildPlan(overrides Overrides) (*Plan, error) {
 	plan := &Plan{
-		Name: scenario.Name, HostCount: scenario.HostCount, Parameters: scenario.Parameters, HasDefaultLimits: true, Exercises: scenario.Exercises,
+		Name: scenario.Name, HostCount: cmp.Or(scenario.HostCount, overrides.HostCount), Parameters: scenario.Parameters, HasDefaultLimits: true, Exercises: scenario.Exercises,
 		MemberCount: cmp.Or(overrides.MemberCount, scenario.MemberCount),
 		Duration:    cmp.Or(overrides.Duration, time.Duration(scenario.Duration)),
 		Setup:       Setup{Seed: cmp.Or(overrides.Seed, scenario.Seed), Behaviours: scenario.Liars.Behaviours, FloodRate: scenario.Liars.FloodRate},
 	}
-	b := &planBuilder{scenario: scenario, plan: plan, timeScale: float64(plan.Duration) / float64(scenario.Duration)}
-	for _, step := range []func() error{b.validateSettings, b.resolveGroups, b.resolveNetwork, b.resolveRoutes, b.resolveTimeline, b.resolveDisks, b.resolveSigners, b.resolveClients} {
+	b := &planBuilder{scenario: scenario, overrides: overrides, plan: plan, timeScale: float64(plan.Duration) / float64(scenario.Duration)}
+	for _, step := range []func() error{b.validateSettings, b.resolveGroups, b.resolveNetwork, b.resolveRoutes, b.resolveParameters, b.resolveTimeline, b.resolveDisks, b.resolveSigners, b.resolveClients} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("scenario %s: %w", scenario.Name, err)
 		}
@@ -92,6 +100,7 @@ func (scenario *Scenario) BuildPlan(overrides Overrides) (*Plan, error) {
 type planBuilder struct {
 	*resolver
 	scenario  *Scenario
+	overrides Overrides
 	plan      *Plan
 	timeScale float64
 }
@@ -119,14 +128,14 @@ func (b *planBuilder) validateSettings() error {
 		}
 	}
 	switch {
-	case scenario.HostCount < 0 || scenario.HostCount > b.plan.MemberCount:
-		return fmt.Errorf("hosts=%d, expected at most one for each of the %d members", scenario.HostCount, b.plan.MemberCount)
+	case b.plan.HostCount < 0 || b.plan.HostCount > b.plan.MemberCount:
+		return fmt.Errorf("hosts=%d, expected at most one for each of the %d members", b.plan.HostCount, b.plan.MemberCount)
 	case scenario.Liars.Count < 0 || scenario.Liars.Count >= scenario.MemberCount:
 		return fmt.Errorf("liars.count=%d, expected 0 to %d", scenario.Liars.Count, scenario.MemberCount-1)
 	case scenario.Liars.FloodRate < 0:
 		return fmt.Errorf("liars.flood_rate=%d, expected at least 0", scenario.Liars.FloodRate)
 	}
-	return errors.Join(scenario.Parameters.Validate(), adversary.ValidateBehaviours(scenario.Liars.Behaviours), scenario.Load.Validate(), check.ValidatePromiseNames(scenario.Exercises))
+	return errors.Join(adversary.ValidateBehaviours(scenario.Liars.Behaviours), scenario.Load.Validate(), check.ValidatePromiseNames(scenario.Exercises))
 }
 
 func (b *planBuilder) resolveGroups() error {
@@ -137,6 +146,9 @@ func (b *planBuilder) resolveGroups() error {
 			return FindHost(id, b.plan.HostCount) != index
 		}))
 	}
+	if err := b.resolveSites(); err != nil {
+		return err
+	}
 	return visitEach("groups", b.scenario.Groups, b.addGroup)
 }
 
@@ -144,6 +156,9 @@ func (b *planBuilder) resolveTimeline() error {
 	plan := b.plan
 	if b.scenario.Liars.IsDead {
 		plan.Occurrences = []Occurrence{{Effect: Effect{Action: ActionKill}, Members: plan.Liars, Begin: BeforeStart, End: Never}}
+	}
+	if b.scenario.Network.HasImpairments {
+		plan.Occurrences = append(plan.Occurrences, b.listImpairments()...)
 	}
 	err := visitEach("clocks", b.scenario.Clocks, func(clock Clock) error {
 		ids, err := b.resolveSelector(clock.Target)

@@ -87,6 +87,7 @@ func Load(path string) (*Scenario, error) {
 func Parse(name string, content []byte) (*Scenario, error) {
 	content = document.DecodeText(content)
 	scenario := &Scenario{Name: name, Parameters: protocol.GetDefaultParameters()}
+	scenario.Parameters.Format, scenario.Parameters.RoundLeadMillis = protocol.FormatV2, unsetLeadMillis
 	err := decodeStrictly(content, scenario)
 	if syntaxError, isSyntaxError := errors.AsType[*json.SyntaxError](err); isSyntaxError {
 		return nil, fmt.Errorf("line %d: %w", 1+bytes.Count(content[:syntaxError.Offset], []byte("\n")), err)

@@ -1,6 +1,7 @@
 package scenario_test
 
 import (
+	"cmp"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -111,6 +112,10 @@ func TestInvalidScenarioNamesTheCause(t *testing.T) {
 		`"faults": [{"action": "power_loss", "target": "all", "external": true}]`: "needs the key hosts",
 		`"faults": [` + partition + `, ` + partition + `]`:                        "one at a time",
 		`"regions": [{"between": ["all"], "round_trip": "1ms"}]`:                  "regions[0]: between has 1",
+		`"faults": [{"action": "slow_network", "factor": 2}]`:                     "needs the key network",
+		`"faults": [{"action": "slow_network"}]`:                                  "factor=0",
+		`"faults": [{"action": "slow_network", "factor": 2, "ramp": "2m"}]`:       "ramp=2m",
+		`"network": {"six_sites": true, "round_trips": ["1ms"]}`:                  "expected one of them",
 		`"expect": [{"to": "2m"}]`:                                                "expect[0]",
 	} {
 		_, err := buildPlan(keys, scenario.Overrides{})
@@ -127,4 +132,54 @@ func TestOnlyDelayAndLossNeedThePacketModel(t *testing.T) {
 		require.True(t, plan.NeedsRouter(), name)
 		require.Equal(t, expected, plan.NeedsPacketModel(), name)
 	}
+}
+
+func TestGenesisDeclaresTheNetwork(t *testing.T) {
+	const regions = `"network": {"round_trips": ["40ms", "100ms", "80ms"]}`
+	version1 := protocol.GetDefaultParameters()
+	withoutLead := version1.UpgradeFormat(100)
+	withoutLead.RoundLeadMillis = 0
+	for _, test := range []struct {
+		keys      string
+		overrides scenario.Overrides
+		expected  protocol.Parameters
+	}{
+		{`"seed": 1`, scenario.Overrides{}, version1.UpgradeFormat(protocol.DefaultMaxRoundTripMillis)},
+		{regions, scenario.Overrides{}, version1.UpgradeFormat(100)},
+		{`"network": {"six_sites": true}`, scenario.Overrides{}, version1.UpgradeFormat(265)},
+		{regions + `, "parameters": {"max_round_trip_ms": 30}`, scenario.Overrides{}, version1.UpgradeFormat(30)},
+		{regions + `, "parameters": {"round_lead_ms": 0}`, scenario.Overrides{}, withoutLead},
+		{regions, scenario.Overrides{RoundLead: new(time.Duration)}, withoutLead},
+		{regions + `, "parameters": {"version": 1}`, scenario.Overrides{}, version1},
+		{regions, scenario.Overrides{FormatVersion: 1}, version1},
+	} {
+		plan, err := buildPlan(test.keys, test.overrides)
+		require.NoError(t, err, test.keys)
+		require.Equal(t, test.expected, plan.Parameters, test.keys)
+	}
+}
+
+func TestMemberIsAtTheSiteOfItsMachine(t *testing.T) {
+	plan, err := buildPlan(`"network": {"six_sites": true}, "faults": [{"action": "kill", "target": "london"}]`, scenario.Overrides{HostCount: 30})
+	require.NoError(t, err)
+	require.Equal(t, plan.Sites[:270], plan.Sites[30:])
+	require.Len(t, plan.Occurrences[0].Members, 90)
+	paths := plan.BuildPaths([]protocol.MemberID{protocol.MemberID(slices.Index(plan.Sites, "tokyo")), plan.Occurrences[0].Members[0]})
+	require.Equal(t, 229*time.Millisecond, paths[0][1].Delay+paths[1][0].Delay)
+}
+
+func TestRampGrowsLinearlyToTheStatedEffect(t *testing.T) {
+	const timing = `"at": "10s", "ramp": "20s", "duration": "40s"`
+	plan, err := buildPlan(`"network": {"six_sites": true}, "faults": [{"action": "slow_network", "factor": 3, `+timing+`},
+		{"action": "cpu_limit", "target": "all", "cpu_share": 0.25, `+timing+`}, {"action": "slow_disk", "target": "all", "delay": "20ms", `+timing+`}]`, scenario.Overrides{})
+	require.NoError(t, err)
+	for seconds, expected := range map[int]float64{9: 1, 10: 1.2, 19: 2, 30: 3, 50: 1} {
+		require.InDelta(t, expected, plan.ComputeDelayFactor(time.Duration(seconds)*time.Second), 1e-9, "seconds=%d", seconds)
+	}
+	cpuShare, syncDelay := 1.0, time.Duration(0)
+	for _, fault := range plan.Occurrences {
+		cpuShare, syncDelay = cpuShare*cmp.Or(fault.CPUShare, 1), syncDelay+time.Duration(fault.Delay)
+	}
+	require.InDelta(t, 0.25, cpuShare, 1e-9)
+	require.Equal(t, 20*time.Millisecond, syncDelay)
 }

@@ -3,6 +3,7 @@
 package wan
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -59,6 +60,8 @@ type Access struct {
 	IsUDPBlocked bool
 	// Delay is added to each packet that the host sends.
 	Delay time.Duration
+	// DelayFactor, unless 0, multiplies the delay of each path from the host.
+	DelayFactor float64
 	// BitsPerSecond, if positive, limits the uplink and the downlink.
 	BitsPerSecond float64
 }
@@ -113,7 +116,7 @@ func (model *Model) schedulePacket(header packetHeader, now time.Time) (arrival 
 		return now, false
 	}
 	// The downlink's queue comes before the propagation delay, so that it sees packets in the order of time.
-	delay := from.Delay + path.Delay + time.Duration(random.Int64N(int64(path.Jitter)+1))
+	delay := from.Delay + time.Duration(float64(path.Delay)*cmp.Or(from.DelayFactor, 1)) + time.Duration(random.Int64N(int64(path.Jitter)+1))
 	arrival, isDelivered = model.queuePacket(getDownlink(header.destination), to, header.byteCount, now)
 	if arrival = arrival.Add(delay); !isDelivered || model.bursts.isLinkDown(getDownlink(header.destination), arrival) {
 		return now, false
