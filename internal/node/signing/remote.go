@@ -223,10 +223,7 @@ func (r *Remote) sendUnlogged(request signer.UnloggedRequest) {
 func (r *Remote) sendStatement(request signer.Request) {
 	finishTiming := r.startTiming()
 	r.session.SignStatement(request, func(signed signer.Signed, err error) {
-		r.handleResult(err, func(engine *consensus.Engine, now consensus.Instant) {
-			r.voteLog.AddSigned(signed)
-			engine.HandleSigned(now, signed)
-		})
+		r.handleSigned(&request, signed, err)
 		finishTiming(err)
 		r.recordKeyState(err)
 		if err == nil || errors.Is(err, signer.ErrLogFull) {

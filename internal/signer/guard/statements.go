@@ -40,8 +40,7 @@ func (g *Guard) checkSigningAllowed() error {
 	return g.haltCause
 }
 
-// SignStatement logs and signs asked.Statement. It ignores the position and attachment of asked, and derives its own.
-func (g *Guard) SignStatement(asked signer.Request) (signer.Signed, error) {
+func (g *Guard) logStatement(asked signer.Request) (signer.Signed, error) {
 	if err := g.checkSigningAllowed(); err != nil {
 		return signer.Signed{}, err
 	}

@@ -35,7 +35,7 @@ func listProtocolNames(networkID protocol.Hash) []string {
 
 type method uint8
 
-// The signer answers the methods before methodFollowChain, and those from methodPublishPage on, at once. It performs the others in order, and they may wait for its disk.
+// The signer answers the methods before methodFollowChain, and those from methodPublishPage on, out of order. It performs the others in order, and they may wait for its disk.
 const (
 	methodHeartbeat method = iota
 	methodListKeys
@@ -46,6 +46,7 @@ const (
 	methodSignReadiness
 	methodSignUpload
 	methodRecordNonces
+	methodAwaitRelease
 	methodFollowChain
 	methodBeginLease
 	methodAddHandover
@@ -176,7 +177,7 @@ func (r *request) Transcode(c *codec.Codec) {
 		transcodeRequired(c, &r.receipt)
 	case methodNoteProposal:
 		r.headerHash.Transcode(c)
-	case methodSignStatement:
+	case methodSignStatement, methodAwaitRelease:
 		r.statement.Statement.Transcode(c)
 		codec.Optional(c, &r.statement.Header)
 		r.statement.HeaderSignature.Transcode(c)
@@ -233,7 +234,7 @@ var errNotHolder = errors.New("this node does not hold the signer's lease")
 // An error precedes the one that it wraps.
 var knownErrors = []error{
 	signer.ErrConflict, signer.ErrStale, signer.ErrKeysMissing, signer.ErrLogLost, signer.ErrLogFull, signer.ErrLogFailed,
-	guard.ErrClockStepped, guard.ErrRefused, guard.ErrNoHorizon, guard.ErrSecondProcess, guard.ErrFork, errNotHolder,
+	guard.ErrClockStepped, guard.ErrRefused, guard.ErrNoHorizon, guard.ErrSecondProcess, guard.ErrFork, errNotHolder, guard.ErrHeld,
 }
 
 // callError is an error that the signer has returned.
@@ -344,7 +345,7 @@ func (r *response) Transcode(c *codec.Codec) {
 		codec.Slice(c, &r.outcomes, restart.MaxBatchSize)
 	case methodSetHorizon, methodAddReceipt:
 		r.log.Transcode(c)
-	case methodSignStatement:
+	case methodSignStatement, methodAwaitRelease:
 		r.signed.TranscodeFields(c)
 		r.signed.Statement.Transcode(c)
 		c.Fixed(r.signed.Share[:])

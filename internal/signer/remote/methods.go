@@ -156,7 +156,7 @@ func (s *server) performOrdered(session *serverSession, call *request, result *r
 		result.log = g.BuildSummary()
 	case methodNoteProposal:
 		g.NoteProposal(call.headerHash)
-	case methodSignStatement:
+	case methodSignStatement, methodAwaitRelease:
 		result.signed, err = g.SignStatement(call.statement)
 		// The node has waited for its own clock, which may be slightly ahead of this one.
 		if early, isEarly := errors.AsType[*guard.EarlyError](err); isEarly && early.Delay <= min(s.getPeriod()/2, silenceTimeout) {

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"laketon.example/laketon/internal/protocol"
@@ -140,6 +141,8 @@ func (s *server) serveCalls(session *serverSession) error {
 	}
 	// Decrypting the key file or syncing the nonce records can take longer than silenceTimeout.
 	keyCalls, nonceCalls := startWorker(s.performImmediate), startWorker(s.recordNonces)
+	var releaseCalls errgroup.Group
+	releaseCalls.SetLimit(orderedQueueLength)
 	defer func() {
 		s.leaseMutex.Lock()
 		s.lease.removeContender(time.Now(), &session.contender)
@@ -150,6 +153,7 @@ func (s *server) serveCalls(session *serverSession) error {
 		close(keyCalls)
 		close(nonceCalls)
 		worker.Wait()
+		_ = releaseCalls.Wait() // No task fails.
 	}()
 	for reader := bufio.NewReader(session.connection); ; {
 		call := new(request)
@@ -162,6 +166,13 @@ func (s *server) serveCalls(session *serverSession) error {
 		}
 		if call.method == methodRecordNonces {
 			nonceCalls <- call
+			continue
+		}
+		if call.method == methodAwaitRelease {
+			releaseCalls.Go(func() error {
+				s.answerCall(session, call, s.awaitRelease)
+				return nil
+			})
 			continue
 		}
 		if !call.method.isOrdered() {
@@ -191,7 +202,7 @@ func (s *server) answerCall(session *serverSession, call *request, perform func(
 		session.closeConnection()
 	}
 	switch {
-	case err == nil:
+	case err == nil, errors.Is(err, guard.ErrHeld):
 	case errors.Is(err, signer.ErrLogFailed):
 		s.stopProcess(err)
 	case errors.Is(err, signer.ErrStale), errors.Is(err, signer.ErrConflict), errors.Is(err, errNotHolder), call.method == methodAddChain, call.method == methodShowCertificate:
