@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/lab/runkeys"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
@@ -18,8 +19,6 @@ import (
 const (
 	// judgedTicketRank is below the expected rank up to which a member announces its ticket.
 	judgedTicketRank = 6
-	// ticketHoldShare of a period must hold 1.5 round trips for the promise on tickets to apply.
-	ticketHoldShare = 0.7
 	// falseAlarmProbability bounds the chance that a statistical check fails on a correct run.
 	falseAlarmProbability = 1e-5
 )
@@ -87,7 +86,7 @@ func (c *electionChecker) listTimelyTickets(member protocol.MemberID) map[uint64
 }
 
 func (c *electionChecker) checkTickets(result *Result) {
-	if roundTrip := time.Duration(c.run.RoundTrip); 1.5*roundTrip.Seconds() > ticketHoldShare*c.period.Seconds() {
+	if roundTrip := time.Duration(c.run.RoundTrip); roundTrip > config.ComputeMaxRoundTrip(c.parameters) {
 		result.Status, result.Note = StatusNotApplicable, fmt.Sprintf("the round trip of %s is too long for the period", roundTrip)
 		return
 	}
