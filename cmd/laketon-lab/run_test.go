@@ -154,7 +154,7 @@ func TestKilledHostResumesItsRun(t *testing.T) {
 }
 
 func TestRunDelaysAndDropsRealPackets(t *testing.T) {
-	path := writeScenario(t, `{"members": 4, "duration": "8s", "network": {"round_trips": ["40ms", "40ms", "40ms"], "loss_share": 0.01, "burst_share": 0.005}}`)
+	path := writeScenario(t, `{"members": 4, "duration": "8s", "parameters": {"round_lead_ms": 0}, "network": {"round_trips": ["40ms", "40ms", "40ms"], "loss_share": 0.01, "burst_share": 0.005}}`)
 	probe := []string{"sh", "-c", "command -v nsenter && ip tuntap add mode tun && ip link add type veth"}
 	if err := wan.RunInPrivateNetwork(t.Context(), probe, io.Discard, t.Output()); err != nil {
 		t.Skipf("this machine allows no network namespace with a tunnel: %v", err)
