@@ -34,8 +34,9 @@ func (d *distributor) distributeCertificate(source *local.Peer, certificate *wir
 	m := d.member
 	d.sentAt = m.Now.Monotonic
 	beginsRetry := certificate.Type.SkipsRound() || certificate.Header != nil && certificate.Header.Round != certificate.Round && certificate.HeaderHash == m.Head.Hash
-	if certificate.Type == protocol.TypePrepare && !isLate && !d.coordinator.HasProposed(&certificate.Statement) {
-		d.sender.SendOnce(certificate, d.topology.ListSharingRecipients(source, certificate.Round)...)
+	d.topology.NoteCertificate(source, &certificate.Statement)
+	if !certificate.Type.SkipsRound() && !d.coordinator.HasProposed(&certificate.Statement) {
+		d.sender.SendOnce(certificate, d.topology.ListSharingRecipients(source, &certificate.Statement)...)
 	}
 	switch {
 	case d.coordinator.HasProposed(&certificate.Statement):
@@ -72,7 +73,8 @@ func (d *distributor) forwardCertificate(source *local.Peer, certificate wire.Bo
 // answerRetransmission sends what has superseded a message for round, from a member whose head was headBatch.
 func (d *distributor) answerRetransmission(sender *local.Peer, headBatch, round uint64) {
 	m := d.member
-	if !d.sender.UsesDatagrams(sender) || !d.topology.IsServed(sender) && m.GetCoordinator(round) != m.Self.ID && m.GetCoordinatorPeer() != m.Self {
+	isServed := d.topology.IsServed(sender) || d.topology.HasGroups() && d.topology.IsCollector(sender)
+	if !d.sender.UsesDatagrams(sender) || !isServed && m.GetCoordinator(round) != m.Self.ID && m.GetCoordinatorPeer() != m.Self {
 		return
 	}
 	hasComplaint := d.complaint != nil && d.complaint.Complaint == protocol.Complaint{MemberSetHash: m.Verifier.MemberSetHash, Round: round}

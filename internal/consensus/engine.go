@@ -106,7 +106,7 @@ func New(config Config, now Instant) *Engine {
 	e.topology, e.payload, e.recovery = delivery.NewTopology(m, e.sender), payload.New(m, e.sender, config.Stamps), recovery.New(m, config.Signer)
 	e.voter = voter.New(m, e.sender, e.topology, e.pacemaker, e.payload, e.recovery)
 	e.coordinator = coordinator.New(m, e.sender, e.topology, e.pacemaker, e.payload, e.voter)
-	e.collector = coordinator.NewCollector(m, e.pacemaker, &e.payload.Convictions, e.acceptFormed)
+	e.collector = coordinator.NewCollector(m, e.topology, e.pacemaker, &e.payload.Convictions, e.voter.IsProposed, e.acceptFormed)
 	e.intake, e.requester = catchup.NewIntake(m, e.pacemaker, e.acceptReceived), catchup.NewRequester(m, e.topology)
 	e.distributor = distributor{member: m, sender: e.sender, topology: e.topology, coordinator: e.coordinator}
 	e.startSet()
@@ -175,6 +175,7 @@ func (e *Engine) applyRules() {
 		e.requester.FollowClaims()
 	}
 	e.server.SendStatus(e.recovery.Probe, false)
+	e.topology.SendFallbackVote()
 	e.sender.RetransmitMessages()
 }
 

@@ -98,6 +98,12 @@ func (e *Engine) routeMemberMessage(sender *local.Peer, message *wire.Message) {
 		if e.recovery.NoteVote(sender, body); !e.collector.HandleVote(sender, body) {
 			e.distributor.answerRetransmission(sender, message.Progress.Batch, body.Statement.Round)
 		}
+	case *wire.GroupSum:
+		if !e.collector.HandleSum(sender, body) {
+			e.distributor.answerRetransmission(sender, message.Progress.Batch, body.Round)
+		}
+	case *wire.VoteRequest:
+		e.sender.HandleVoteRequest(sender)
 	case *wire.Complaint:
 		if !e.collector.HandleComplaint(sender, body) {
 			e.distributor.answerRetransmission(sender, message.Progress.Batch, body.Complaint.Round)

@@ -113,6 +113,14 @@ func (*voteKeys) AggregateShares(shares []VoteShare) (VoteSignature, bool) {
 	return new(curve.SumG1(points)).Bytes(), true
 }
 
+func (*voteKeys) ExpandSignature(signature VoteSignature) (VoteShare, bool) {
+	points, isValid := curve.DecodeSignatures(signature)
+	if !isValid {
+		return VoteShare{}, false
+	}
+	return points[0].RawBytes(), true
+}
+
 // computeLines prepares key, a point of G2, for verifyPairing. It returns nil
 // for the identity, which valid keys can sum to.
 func computeLines(key *curve.G2) *millerLines {

@@ -26,6 +26,8 @@ type Scheme interface {
 	// AggregateShares adds shares. It fails if there is none or one is not a
 	// canonical, non-identity curve point. VerifyAggregate checks the subgroup.
 	AggregateShares(shares []VoteShare) (VoteSignature, bool)
+	// ExpandSignature returns signature in the encoding of a share. It fails if signature is not a point that VerifyAggregate accepts.
+	ExpandSignature(signature VoteSignature) (VoteShare, bool)
 	// VerifyAggregate reports whether signature is the sum of the signatures of
 	// message by signers. A valid sum does not imply valid shares.
 	VerifyAggregate(message []byte, signers Bitmap, signature VoteSignature) bool

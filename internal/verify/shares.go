@@ -16,8 +16,16 @@ const (
 	shareGroupSize = 4
 )
 
-// AggregationJob adds the shares of distinct members for Vote, or for Complaint if that is set.
-// It verifies only their sum. If that is invalid, it removes the invalid shares of one block.
+// PartialSum is a sum of votes that the member at SenderIndex has made.
+type PartialSum struct {
+	*protocol.SignedStatement
+	SenderIndex int
+	// isValid is set once a job has verified the sum alone.
+	isValid bool
+}
+
+// AggregationJob adds the shares of distinct members for Vote, or for Complaint if that is set. It verifies only
+// their sum. If that is invalid, it finds the invalid ones of Sums, or else removes the invalid shares of one block.
 type AggregationJob struct {
 	Verifier  *protocol.Verifier
 	Vote      protocol.Statement
@@ -25,8 +33,12 @@ type AggregationJob struct {
 	// Shares loses the invalid ones in Run. The sum of the first ValidCount, which Run raises, is known to be valid.
 	Shares     []protocol.MemberShare
 	ValidCount int
-	// OmitsSearch makes Run change nothing if the sum is invalid.
+	// Sums are added too. They have no signer in common with each other or with Shares. Run copies the invalid ones to InvalidSums.
+	Sums, InvalidSums []*PartialSum
+	// OmitsSearch makes Run leave Shares unchanged if the sum is invalid.
 	OmitsSearch bool
+	// IsPartial asks for GetSum after a search too, however few the valid shares are.
+	IsPartial bool
 	// Invalid holds the removed shares. Shares whose errors cancel may remain, so those are valid only together.
 	Invalid []protocol.MemberShare
 	result  *aggregate
@@ -47,11 +59,15 @@ func (job *AggregationJob) GetThreshold() int {
 
 // Run implements [Job].
 func (job *AggregationJob) Run() {
-	if job.result = job.addShares(job.Shares); job.result != nil {
+	if job.result = job.addShares(job.Shares, job.Sums...); job.result != nil {
 		job.ValidCount = len(job.Shares)
 		return
 	}
-	if job.OmitsSearch {
+	job.InvalidSums = selectInvalid(job.Sums, func(sum *PartialSum) bool {
+		sum.isValid = sum.isValid || job.addShares(nil, sum) != nil
+		return sum.isValid
+	})
+	if job.OmitsSearch || len(job.InvalidSums) > 0 {
 		return
 	}
 	// In this order, the members that a search for another statement has cleared fill whole blocks.
@@ -64,19 +80,33 @@ func (job *AggregationJob) Run() {
 		job.ValidCount += len(block) - len(job.Invalid)
 	}
 	job.Shares = slices.DeleteFunc(job.Shares, func(share protocol.MemberShare) bool { return slices.Contains(job.Invalid, share) })
-	if job.ValidCount >= job.GetThreshold() {
+	if job.ValidCount+job.CountSummed() >= job.GetThreshold() {
 		job.Shares = job.Shares[:job.ValidCount]
-		job.result = job.addShares(job.Shares)
+		job.result = job.addShares(job.Shares, job.Sums...)
+	} else if job.IsPartial {
+		job.result = job.addShares(job.Shares[:job.ValidCount])
 	}
 }
 
-// addShares returns nil unless the sum of shares is valid.
-func (job *AggregationJob) addShares(shares []protocol.MemberShare) *aggregate {
+// CountSummed returns the number of signers of Sums.
+func (job *AggregationJob) CountSummed() (count int) {
+	for _, sum := range job.Sums {
+		count += sum.Signers.CountMembers()
+	}
+	return count
+}
+
+// addShares returns nil unless the sum of shares and sums is valid.
+func (job *AggregationJob) addShares(shares []protocol.MemberShare, sums ...*PartialSum) *aggregate {
 	buildMessage := job.Vote.BuildMessage
 	if job.Complaint != nil {
 		buildMessage = job.Complaint.BuildMessage
 	}
-	signers, signature, isValid := job.Verifier.AggregateShares(buildMessage(job.Verifier.NetworkID), shares)
+	statements := make([]*protocol.SignedStatement, len(sums))
+	for index, sum := range sums {
+		statements[index] = sum.SignedStatement
+	}
+	signers, signature, isValid := job.Verifier.AggregateShares(buildMessage(job.Verifier.NetworkID), shares, statements...)
 	if !isValid {
 		return nil
 	}
@@ -85,23 +115,40 @@ func (job *AggregationJob) addShares(shares []protocol.MemberShare) *aggregate {
 
 func (job *AggregationJob) selectInvalidGroups(shares []protocol.MemberShare, groupSize int) []protocol.MemberShare {
 	groups := slices.Collect(slices.Chunk(shares, groupSize))
+	return slices.Concat(selectInvalid(groups, func(group []protocol.MemberShare) bool { return job.addShares(group) != nil })...)
+}
+
+// selectInvalid calls isValid for all items concurrently.
+func selectInvalid[T any](items []T, isValid func(T) bool) (invalid []T) {
+	results := make([]bool, len(items))
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for index, group := range groups {
+	for index, item := range items {
 		workers.Go(func() error {
-			if job.addShares(group) != nil {
-				groups[index] = nil
-			}
+			results[index] = isValid(item)
 			return nil
 		})
 	}
 	_ = workers.Wait() // No worker returns an error.
-	return slices.Concat(groups...)
+	for index, item := range items {
+		if !results[index] {
+			invalid = append(invalid, item)
+		}
+	}
+	return invalid
 }
 
 // IsComplete reports whether Run has produced a certificate.
 func (job *AggregationJob) IsComplete() bool {
-	return job.result != nil && len(job.Shares) >= job.GetThreshold()
+	return job.result != nil && job.result.signers.CountMembers() >= job.GetThreshold()
+}
+
+// GetSum returns the valid sum of votes that Run has produced, or nil.
+func (job *AggregationJob) GetSum() *protocol.SignedStatement {
+	if job.result == nil {
+		return nil
+	}
+	return &protocol.SignedStatement{Statement: job.Vote, Signers: job.result.signers, VoteSignature: job.result.signature}
 }
 
 // GetCertificate returns the certificate for Vote, or the zero value.
@@ -109,7 +156,7 @@ func (job *AggregationJob) GetCertificate() Certificate {
 	if !job.IsComplete() || job.Complaint != nil {
 		return Certificate{}
 	}
-	return Certificate{&wire.Certificate{SignedStatement: protocol.SignedStatement{Statement: job.Vote, Signers: job.result.signers, VoteSignature: job.result.signature}}}
+	return Certificate{&wire.Certificate{SignedStatement: *job.GetSum()}}
 }
 
 // GetComplaintCertificate returns the certificate for Complaint of a complete job.

@@ -69,6 +69,8 @@ var bodyTypes = []bodyType{
 	{Type: reflect.TypeFor[NonceStatus]()},
 	{Type: reflect.TypeFor[NonceRelease]()},
 	{Type: reflect.TypeFor[VoteSum]()},
+	{Type: reflect.TypeFor[GroupSum]()},
+	{Type: reflect.TypeFor[VoteRequest]()},
 }
 
 var bodyKinds = func() map[reflect.Type]uint8 {

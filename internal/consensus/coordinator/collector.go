@@ -2,8 +2,10 @@ package coordinator
 
 import (
 	"slices"
+	"sort"
 	"time"
 
+	"laketon.example/laketon/internal/consensus/delivery"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/consensus/pacemaker"
 	"laketon.example/laketon/internal/consensus/payload"
@@ -27,19 +29,62 @@ type tally struct {
 	// are a quorum without them. An invalid share cannot be proved to others, so each new collector would search for the same forgers.
 	deferred      []protocol.MemberShare
 	deferredUntil time.Duration
+	// isPartial marks the tally of a group, which yields sums.
+	isPartial bool
+	// sums holds the largest sum of each collector, in descending order of size, and covered the shares that the selected sums contain.
+	sums    []receivedSum
+	covered []protocol.MemberShare
 }
 
-// ballot holds the tallies of one round and type. A member counts in one of them, which bounds their number.
+type receivedSum struct {
+	*verify.PartialSum
+	group, signerCount int
+}
+
+// selectSums returns the largest sum of each group, which has at least as many signers as that of an honest collector.
+func (votes *tally) selectSums(m *local.Member) (selected []*verify.PartialSum) {
+	var groups []int
+	for _, sum := range votes.sums {
+		if !slices.Contains(groups, sum.group) && !m.IsOffender(m.Members[sum.SenderIndex]) {
+			groups, selected = append(groups, sum.group), append(selected, sum.PartialSum)
+		}
+	}
+	return selected
+}
+
+// setCovered leaves in shares exactly those that sums do not contain.
+func (votes *tally) setCovered(sums []*verify.PartialSum) {
+	shares := append(votes.shares, votes.covered...)
+	votes.shares, votes.covered = shares[:0], nil
+	for position, share := range shares {
+		if !slices.ContainsFunc(sums, func(sum *verify.PartialSum) bool { return sum.Signers.Contains(share.SignerIndex) }) {
+			votes.shares = append(votes.shares, share)
+		} else if votes.covered = append(votes.covered, share); position < votes.validCount {
+			votes.validCount = 0
+		}
+	}
+}
+
+// ballot holds the tallies of one round and type. A member's vote counts in one of them, and so do its sums, which bounds their number.
 type ballot struct {
-	voters  protocol.Bitmap
-	tallies map[protocol.Hash]*tally
+	voters, sumSenders protocol.Bitmap
+	tallies            map[protocol.Hash]*tally
 }
 
-// Collector turns the votes and complaints that reach this member into certificates.
+func (current *ballot) getTally(statement protocol.Statement) *tally {
+	if current.tallies[statement.HeaderHash] == nil {
+		current.tallies[statement.HeaderHash] = &tally{statement: statement}
+	}
+	return current.tallies[statement.HeaderHash]
+}
+
+// Collector turns the votes, sums and complaints that reach this member into certificates.
 type Collector struct {
 	member      *local.Member
 	pacemaker   *pacemaker.Pacemaker
 	convictions *payload.Convictions
+	topology    *delivery.Topology
+	group       groupAggregator
 	// handleFormed takes each job that has produced a certificate.
 	handleFormed func(*verify.AggregationJob)
 	// ballots is indexed by a statement without a header hash.
@@ -51,9 +96,12 @@ type Collector struct {
 	deferring []*tally
 }
 
-// NewCollector returns the collector of member.
-func NewCollector(member *local.Member, timers *pacemaker.Pacemaker, convictions *payload.Convictions, handleFormed func(*verify.AggregationJob)) *Collector {
-	return &Collector{member: member, pacemaker: timers, convictions: convictions, handleFormed: handleFormed, ballots: make(map[protocol.Statement]*ballot)}
+// NewCollector returns the collector of member. isProposed reports whether the current round's verified proposal has a header hash.
+func NewCollector(member *local.Member, topology *delivery.Topology, timers *pacemaker.Pacemaker, convictions *payload.Convictions, isProposed func(protocol.Hash) bool, handleFormed func(*verify.AggregationJob)) *Collector {
+	return &Collector{
+		member: member, topology: topology, pacemaker: timers, convictions: convictions, handleFormed: handleFormed,
+		group: groupAggregator{member: member, topology: topology, isProposed: isProposed}, ballots: make(map[protocol.Statement]*ballot),
+	}
 }
 
 func (c *Collector) isUseful(statement *protocol.Statement) bool {
@@ -78,34 +126,57 @@ func (c *Collector) HandleComplaint(sender *local.Peer, message *wire.Complaint)
 	return c.HandleVote(sender, &wire.Vote{Statement: statement, Share: message.Share})
 }
 
+// findBallot returns nil unless a certificate for statement is still needed.
+func (c *Collector) findBallot(statement protocol.Statement) *ballot {
+	if statement.HeaderHash = (protocol.Hash{}); !c.isUseful(&statement) {
+		return nil
+	}
+	if memberCount := len(c.member.Members); c.ballots[statement] == nil {
+		c.ballots[statement] = &ballot{voters: protocol.NewBitmap(memberCount), sumSenders: protocol.NewBitmap(memberCount), tallies: make(map[protocol.Hash]*tally)}
+	}
+	return c.ballots[statement]
+}
+
 // HandleVote counts a vote, and reports whether its certificate is still needed. A retransmission costs no verification.
 func (c *Collector) HandleVote(sender *local.Peer, vote *wire.Vote) bool {
-	key := vote.Statement
-	if key.HeaderHash = (protocol.Hash{}); !c.isUseful(&key) {
-		return false
+	isSummed := vote.Statement.Type != typeComplaint && c.topology.NoteVote(sender)
+	if isSummed {
+		c.group.noteVoter(sender)
 	}
-	current := c.ballots[key]
-	if current == nil {
-		current = &ballot{voters: protocol.NewBitmap(len(c.member.Members)), tallies: make(map[protocol.Hash]*tally)}
-		c.ballots[key] = current
+	current := c.findBallot(vote.Statement)
+	if current == nil || current.voters.Contains(sender.Index) {
+		return current != nil
 	}
-	if current.voters.Contains(sender.Index) {
-		return true
+	if current.voters.Add(sender.Index); isSummed {
+		c.group.addVote(sender, vote)
 	}
-	current.voters.Add(sender.Index)
-	votes := current.tallies[vote.Statement.HeaderHash]
-	if votes == nil {
-		votes = &tally{statement: vote.Statement}
-		current.tallies[vote.Statement.HeaderHash] = votes
-	}
+	votes := current.getTally(vote.Statement)
 	votes.shares, c.changed = append(votes.shares, protocol.MemberShare{SignerIndex: sender.Index, Share: vote.Share}), append(c.changed, votes)
+	return true
+}
+
+// HandleSum keeps the largest sum of each collector, and reports whether its certificate is still needed.
+// A sum is verified alone only if it has spoiled a certificate, and its sender is then an offender.
+func (c *Collector) HandleSum(sender *local.Peer, message *wire.GroupSum) bool {
+	current := c.findBallot(message.Statement)
+	group, isAccepted := c.topology.FindSumGroup(sender, message.Signers)
+	if current == nil || !isAccepted || current.sumSenders.Contains(sender.Index) && current.tallies[message.HeaderHash] == nil {
+		return current != nil
+	}
+	current.sumSenders.Add(sender.Index)
+	votes, added := current.getTally(message.Statement), receivedSum{&verify.PartialSum{SignedStatement: &message.SignedStatement, SenderIndex: sender.Index}, group, message.Signers.CountMembers()}
+	isFromSender := func(sum receivedSum) bool { return sum.SenderIndex == sender.Index }
+	position := sort.Search(len(votes.sums), func(index int) bool { return votes.sums[index].signerCount < added.signerCount })
+	if !slices.ContainsFunc(votes.sums[:position], isFromSender) {
+		votes.sums, c.changed = slices.Insert(slices.DeleteFunc(votes.sums, isFromSender), position, added), append(c.changed, votes)
+	}
 	return true
 }
 
 // CountSkipVotes returns how many members have sent a skip vote for the current round.
 func (c *Collector) CountSkipVotes() int {
 	if skips := c.ballots[c.member.BuildStatement(protocol.TypeSkip, protocol.Hash{})]; skips != nil {
-		return len(skips.tallies[protocol.Hash{}].shares)
+		return skips.voters.CountMembers()
 	}
 	return 0
 }
@@ -136,18 +207,27 @@ func (c *Collector) releaseDeferred(votes *tally) (isReleased bool) {
 // that an offender is searched for only once, and a search ends when its certificate is no longer needed.
 func (c *Collector) AggregateShares() {
 	c.deferring = slices.DeleteFunc(c.deferring, c.releaseDeferred)
+	// Other groups wait for a sum, so it precedes this group's certificate.
+	c.changed = slices.Insert(c.changed, 0, c.group.advanceTallies()...)
 	for m := c.member; c.running == nil && len(c.changed) > 0; {
 		votes := c.changed[0]
 		c.changed = slices.DeleteFunc(c.changed, func(other *tally) bool { return other == votes })
-		job := &verify.AggregationJob{Verifier: m.Verifier, Vote: votes.statement, ValidCount: votes.validCount}
+		if !c.isUseful(&votes.statement) {
+			continue
+		}
+		job := &verify.AggregationJob{Verifier: m.Verifier, Vote: votes.statement, Sums: votes.selectSums(m), IsPartial: votes.isPartial}
 		if votes.statement.Type == typeComplaint {
 			job.Complaint = &protocol.Complaint{MemberSetHash: votes.statement.MemberSetHash, Round: votes.statement.Round}
 		}
-		isDue := func() bool {
-			return len(votes.shares) > votes.validCount && (votes.isSearching || len(votes.shares) >= job.GetThreshold())
-		}
-		if !isDue() || !c.isUseful(&votes.statement) {
+		requiredCount := job.GetThreshold() - job.CountSummed()
+		if !votes.isPartial && !votes.isSearching && len(votes.shares)+len(votes.covered) < requiredCount {
 			continue
+		}
+		votes.setCovered(job.Sums)
+		job.ValidCount = votes.validCount
+		isDue := func() bool {
+			hasUnverified := len(votes.shares) > votes.validCount
+			return hasUnverified && (votes.isPartial || votes.isSearching) || len(votes.shares) >= requiredCount && (hasUnverified || len(job.Sums) > 0)
 		}
 		unverified := slices.DeleteFunc(votes.shares[votes.validCount:], func(share protocol.MemberShare) bool {
 			isDeferred := m.Now.Monotonic < votes.deferredUntil && c.isFromProvedMember(share)
@@ -169,6 +249,12 @@ func (c *Collector) finishJob(job *verify.AggregationJob) {
 	for _, share := range job.Invalid {
 		m.MarkOffender(m.GetPeer(job.Verifier.MemberSet.Members[share.SignerIndex].ID))
 	}
+	for _, sum := range job.InvalidSums {
+		m.MarkOffender(m.GetPeer(job.Verifier.MemberSet.Members[sum.SenderIndex].ID))
+	}
+	if sum := job.GetSum(); votes.isPartial && sum != nil && c.isUseful(&votes.statement) {
+		c.topology.SendSum(&wire.GroupSum{SignedStatement: *sum})
+	}
 	if c.running = nil; job.IsComplete() {
 		c.handleFormed(job)
 		votes.validCount, votes.isSearching = 0, false
@@ -178,5 +264,7 @@ func (c *Collector) finishJob(job *verify.AggregationJob) {
 	if job.OmitsSearch && votes.isSearching {
 		votes.isSearching, votes.deferredUntil, c.deferring = false, m.Now.Monotonic+m.GetBaseDelayBound()/2, append(c.deferring, votes)
 	}
-	c.changed = append(c.changed, votes)
+	if !votes.isPartial || job.ValidCount < len(job.Shares) {
+		c.changed = append(c.changed, votes)
+	}
 }

@@ -54,7 +54,11 @@ func (c *Coordinator) SendProposal(signed signer.Signed) {
 		proposal.compact = compact
 		c.sender.SendOnce(compact, slices.Concat(collectors, c.topology.ListServed())...)
 	}
-	c.sendCopies(append([]*local.Peer{m.Self}, proposal.voters...))
+	// A collector's copy has neither a stamp path nor evidence.
+	c.sendCopies(append([]*local.Peer{m.Self}, local.FilterPeers(proposal.voters, func(peer *local.Peer) bool {
+		_, hasRoot := proposal.leafIndexes[peer]
+		return hasRoot || len(proposal.message.Evidence) > 0 || c.topology.IsServedDirectly(peer)
+	})...))
 	// One burst on this member's uplink can take every copy, and retransmitted anchors would show that only a round trip later.
 	isSuperseded := func() bool {
 		return m.Now.Monotonic > proposal.sentAt+m.GetBaseDelayBound()/2 || m.BaseRound >= signed.Round
@@ -101,5 +105,5 @@ func (c *Coordinator) SendCertificate(certificate *wire.Certificate) {
 	if m.IsLocalNetwork && !slices.ContainsFunc(proposal.voters, c.sender.UsesDatagrams) {
 		certificate = &wire.Certificate{SignedStatement: certificate.SignedStatement}
 	}
-	c.sender.SendOnce(certificate, proposal.voters...)
+	c.sender.SendOnce(certificate, local.FilterPeers(proposal.voters, c.topology.IsServedDirectly)...)
 }

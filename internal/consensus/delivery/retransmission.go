@@ -12,6 +12,7 @@ import (
 
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
 
@@ -24,6 +25,8 @@ const (
 	// A receiver delivers datagramsPerInterval of one sender's datagrams, and a burst of those of datagramBurstDuration.
 	datagramsPerInterval  = 1.5
 	datagramBurstDuration = 4 * time.Second / 3
+	// maxBudgetInterval is the interval from which that budget shrinks no further.
+	maxBudgetInterval = 100 * time.Millisecond
 )
 
 type transmission struct {
@@ -62,7 +65,7 @@ func (s *Sender) admitDatagram(peer *local.Peer) bool {
 	if !s.UsesDatagrams(peer) || pacer.GetBacklog(now) >= datagramBurstDuration {
 		return false
 	}
-	pacer.ChargeCost(now, time.Duration(float64(s.getInterval())/datagramsPerInterval))
+	pacer.ChargeCost(now, time.Duration(float64(min(s.getInterval(), maxBudgetInterval))/datagramsPerInterval))
 	return true
 }
 
@@ -87,28 +90,54 @@ func (s *Sender) SendAgain(body wire.Body, recipients ...*local.Peer) {
 // SendUntil sends body now, and retransmits it until isSuperseded or the next message of its kind.
 func (s *Sender) SendUntil(isSuperseded func() bool, body wire.Body, recipients ...*local.Peer) {
 	s.SendOnce(body, recipients...)
-	s.addTransmission(secondCopyDelay, isSuperseded, body, recipients)
+	s.addTransmission(0, secondCopyDelay, isSuperseded, body, recipients)
 }
 
 // RetransmitUntil is SendUntil without the first copy, and without any before minDelay.
 func (s *Sender) RetransmitUntil(minDelay time.Duration, isSuperseded func() bool, body wire.Body, recipients ...*local.Peer) {
-	s.addTransmission(max(minDelay, s.getInterval()), isSuperseded, body, recipients)
+	s.addTransmission(minDelay, max(minDelay, s.getInterval()), isSuperseded, body, recipients)
 }
 
-// isSameKind tells the types of votes apart.
+// isSameKind tells the types of votes apart, and those of sums.
 func isSameKind(first, second wire.Body) bool {
-	firstVote, isFirstVote := first.(*wire.Vote)
-	if secondVote, isSecondVote := second.(*wire.Vote); isFirstVote && isSecondVote {
-		return firstVote.Statement.Type == secondVote.Statement.Type
-	}
-	return reflect.TypeOf(first) == reflect.TypeOf(second)
+	return reflect.TypeOf(first) == reflect.TypeOf(second) && getVoteType(first) == getVoteType(second)
 }
 
-func (s *Sender) addTransmission(firstDelay time.Duration, isSuperseded func() bool, body wire.Body, recipients []*local.Peer) {
+func getVoteType(body wire.Body) protocol.StatementType {
+	switch body := body.(type) {
+	case *wire.Vote:
+		return body.Statement.Type
+	case *wire.GroupSum:
+		return body.Type
+	default:
+		return 0
+	}
+}
+
+func (s *Sender) addTransmission(nearDelay, distantDelay time.Duration, isSuperseded func() bool, body wire.Body, recipients []*local.Peer) {
 	s.transmissions = slices.DeleteFunc(s.transmissions, func(t *transmission) bool { return isSameKind(t.message.Body, body) })
 	t := &transmission{message: s.member.BuildMessage(body), recipients: recipients, isSuperseded: isSuperseded, startedAt: s.member.Now.Monotonic, nextNearAt: local.Never, nextDistantAt: local.Never}
 	if s.transmissions = append(s.transmissions, t); slices.ContainsFunc(recipients, s.UsesDatagrams) {
-		t.nextNearAt, t.nextDistantAt = s.member.ScheduleAfter(max(firstDelay, s.getInterval())), s.member.ScheduleAfter(firstDelay)
+		t.nextNearAt, t.nextDistantAt = s.member.ScheduleAfter(max(nearDelay, s.getInterval())), s.member.ScheduleAfter(distantDelay)
+	}
+}
+
+// addRecipient sends peer body, which is being retransmitted, and its further copies.
+func (s *Sender) addRecipient(body wire.Body, peer *local.Peer) {
+	s.SendOnce(body, peer)
+	for _, t := range s.transmissions {
+		if t.message.Body == body {
+			t.recipients, t.nextDistantAt = append(slices.Clip(t.recipients), peer), s.member.ScheduleAfter(secondCopyDelay)
+		}
+	}
+}
+
+// HandleVoteRequest sends peer another copy of the messages that are not yet superseded.
+func (s *Sender) HandleVoteRequest(peer *local.Peer) {
+	for _, t := range s.transmissions {
+		if slices.Contains(t.recipients, peer) && !t.isSuperseded() {
+			s.member.SendMessage(t.message, wire.DeliveryRetransmission, []*local.Peer{peer}, s.admitDatagram)
+		}
 	}
 }
 

@@ -8,14 +8,15 @@ import (
 
 	"laketon.example/laketon/internal/admission"
 	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
 
 const (
-	// collectorCount is the number of unconvicted members, from the start of the epoch's order, that collect votes.
-	collectorCount = 16
 	// nearestCount is the number of collectors that serve a member at least.
 	nearestCount = 4
+	// sharingCount is the number of each other group's collectors with which a collector shares a certificate.
+	sharingCount = 2
 	// relayCount is the number of members that push certificates to each member.
 	relayCount = 12
 	// relaySubscriptionLength is for how many periods a relay on a local network pushes every commit certificate.
@@ -39,6 +40,9 @@ const (
 type peerState struct {
 	// servedEpoch is the epoch for which the peer has subscribed to this member, and subscribedEpoch the reverse.
 	servedEpoch, subscribedEpoch uint64
+	// voteRound is this member's round when the peer's latest vote arrived.
+	voteRound   uint64
+	isCollector bool
 	// pushUntil ends the peer's subscription to this member as its relay.
 	pushUntil    time.Duration
 	answerPacers [answerKindCount]admission.Pacer
@@ -51,8 +55,13 @@ type Topology struct {
 	member *local.Member
 	sender *Sender
 	peers  local.PeerMap[peerState]
-	// collectors is in the epoch's order, and nearest holds the usable ones with the lowest round trips.
-	collectors, nearest []*local.Peer
+	groups *Groups
+	// group is this member's, and groupMembers lists it. A node that is no member takes the first.
+	group        int
+	groupMembers []*local.Peer
+	// collectors holds those of allCollectors that are in group, and nearest the usable ones with the lowest round trips.
+	allCollectors, collectors, nearest []*local.Peer
+	fallback                           fallback
 	// Relays push certificates to this member, and this member pushes them to RelayTargets.
 	Relays, RelayTargets []*local.Peer
 	// everyone caches ListEveryone for one batch.
@@ -64,10 +73,14 @@ func NewTopology(member *local.Member, sender *Sender) *Topology {
 	return &Topology{member: member, sender: sender}
 }
 
-// StartSet draws the same distances from a member to its relays at every member of the new set.
+// StartSet forms the same groups, and draws the same distances from a member to its relays, at every member of the new set.
 func (t *Topology) StartSet() {
 	m := t.member
-	t.Relays, t.RelayTargets = nil, nil
+	t.Relays, t.RelayTargets, t.fallback = nil, nil, fallback{}
+	if t.groups, t.group = NewGroups(m.Verifier.MemberSet), 0; m.Self.IsMember() {
+		t.group = t.groups.GetGroup(m.Self.Index)
+	}
+	t.groupMembers = slices.Clone(local.FilterPeers(m.Members, t.isInGroup))
 	generator, count := rand.NewChaCha8(m.Verifier.MemberSetHash), len(m.Members)
 	for m.Self.IsMember() && len(t.Relays) < min(relayCount, count-1) {
 		offset := 1 + int(generator.Uint64()%uint64(count-1))
@@ -80,12 +93,14 @@ func (t *Topology) StartSet() {
 // SelectCollectors follows a new head or a stall. It subscribes to those of the nearest that do not serve this member unasked.
 func (t *Topology) SelectCollectors() {
 	m := t.member
-	t.collectors, t.everyone = nil, nil
-	for index := 0; index < len(m.Order) && len(t.collectors) < collectorCount; index++ {
-		if !m.IsConvicted(m.Order[index]) {
-			t.collectors = append(t.collectors, m.GetPeer(m.Order[index]))
-		}
+	for _, collector := range t.allCollectors {
+		t.peers.GetState(collector).isCollector = false
 	}
+	t.allCollectors, t.everyone = nil, nil
+	for _, index := range t.groups.SelectCollectors(m.Verifier.MemberSet, m.Order, m.Child.Convicted) {
+		t.allCollectors, t.peers.GetState(m.Members[index]).isCollector = append(t.allCollectors, m.Members[index]), true
+	}
+	t.collectors = local.FilterPeers(t.allCollectors, t.isInGroup)
 	t.nearest = t.appendCollectors(nil)
 	slices.SortStableFunc(t.nearest, func(a, b *local.Peer) int { return cmp.Compare(a.RoundTrip, b.RoundTrip) })
 	t.nearest = t.nearest[:min(len(t.nearest), nearestCount)]
@@ -131,28 +146,54 @@ func (t *Topology) appendCollectors(recipients []*local.Peer) []*local.Peer {
 
 func compareDistantFirst(a, b *local.Peer) int { return cmp.Compare(b.RoundTrip, a.RoundTrip) }
 
-// IsCollector reports whether peer collects votes for the next batch.
-func (t *Topology) IsCollector(peer *local.Peer) bool { return slices.Contains(t.collectors, peer) }
+// IsCollector reports whether peer collects the votes of any group for the next batch.
+func (t *Topology) IsCollector(peer *local.Peer) bool { return t.peers.GetState(peer).isCollector }
+
+// HasGroups reports whether there is more than one group.
+func (t *Topology) HasGroups() bool { return t.groups.GetCount() > 1 }
+
+// ListGroup returns the members of this member's group.
+func (t *Topology) ListGroup() []*local.Peer { return t.groupMembers }
+
+func (t *Topology) isInGroup(peer *local.Peer) bool {
+	return peer.IsMember() && t.groups.GetGroup(peer.Index) == t.group
+}
 
 // ListNearestCollectors returns collectors that serve this member.
 func (t *Topology) ListNearestCollectors() []*local.Peer { return t.nearest }
 
-// ListVoteRecipients returns the recipients of a prepare or commit vote of round.
-func (t *Topology) ListVoteRecipients(round uint64) []*local.Peer {
-	return t.appendCollectors([]*local.Peer{t.member.GetPeer(t.member.GetCoordinator(round))})
+// ListSharingRecipients returns the collectors that get a prepare or commit certificate, which this member has from source.
+// The certificate ends the retransmission of votes and sums that they may lack, and a held commit vote does not reveal that.
+func (t *Topology) ListSharingRecipients(source *local.Peer, statement *protocol.Statement) (recipients []*local.Peer) {
+	switch m := t.member; {
+	case m.IsLocalNetwork:
+	case t.HasGroups() && t.IsCollector(m.Self):
+		if t.isInGroup(source) {
+			return t.sampleOtherCollectors()
+		}
+	case statement.Type != protocol.TypePrepare:
+	case source == m.Self:
+		return local.FilterPeers(t.ListVoteRecipients(statement.Round), func(peer *local.Peer) bool { return !peer.IsNear() })
+	default:
+		if others := local.FilterPeers(t.collectors, func(peer *local.Peer) bool { return peer.IsLinked() && peer != m.Self && peer != source }); len(others) > 0 {
+			return []*local.Peer{others[m.Random.IntN(len(others))]}
+		}
+	}
+	return nil
 }
 
-// ListSharingRecipients returns the collectors that get a prepare certificate of round, which this member has from source.
-// The certificate ends the retransmission of votes that they may lack, and a held commit vote does not reveal that.
-func (t *Topology) ListSharingRecipients(source *local.Peer, round uint64) []*local.Peer {
-	m := t.member
-	recipients := local.FilterPeers(t.ListVoteRecipients(round), func(peer *local.Peer) bool {
-		return peer != m.Self && peer != source && (source == m.Self && !peer.IsNear() || source != m.Self && t.IsCollector(peer))
+// sampleOtherCollectors returns sharingCount random collectors of each other group.
+func (t *Topology) sampleOtherCollectors() []*local.Peer {
+	collectors, counts := slices.Clone(t.allCollectors), make([]int, t.groups.GetCount())
+	t.member.Random.Shuffle(len(collectors), func(a, b int) { collectors[a], collectors[b] = collectors[b], collectors[a] })
+	return local.FilterPeers(collectors, func(peer *local.Peer) bool {
+		if !peer.IsLinked() || !peer.IsMember() || t.isInGroup(peer) {
+			return false
+		}
+		group := t.groups.GetGroup(peer.Index)
+		counts[group]++
+		return counts[group] <= sharingCount
 	})
-	if source == m.Self || len(recipients) == 0 {
-		return recipients
-	}
-	return []*local.Peer{recipients[m.Random.IntN(len(recipients))]}
 }
 
 // ListSkipRecipients returns the recipients of the current round's skip vote, after retryCount retries.
@@ -195,7 +236,7 @@ func (t *Topology) ListServed() []*local.Peer {
 		return nil
 	}
 	// Each collector of a region begins with other members, so together they reach all in a fraction of one fan-out.
-	served := local.FilterPeers(t.member.Others, t.isInReach)
+	served := local.FilterPeers(t.groupMembers, t.isInReach)
 	t.member.Random.Shuffle(len(served), func(a, b int) { served[a], served[b] = served[b], served[a] })
 	return served
 }
@@ -208,7 +249,7 @@ func (t *Topology) IsServed(peer *local.Peer) bool {
 func (t *Topology) isInReach(peer *local.Peer) bool {
 	m := t.member
 	// A subscription also covers the last certificate of its epoch, with which the next epoch has begun.
-	return peer.IsLinked() && (peer.IsNear() && !m.IsLocalNetwork || t.peers.GetState(peer).servedEpoch >= m.Head.Header.EpochStart)
+	return peer.IsLinked() && peer != m.Self && t.isInGroup(peer) && (peer.IsNear() && !m.IsLocalNetwork || t.peers.GetState(peer).servedEpoch >= m.Head.Header.EpochStart)
 }
 
 // SendAnswer follows AdmitAnswer. The first answer takes the TLS link, because a path may drop every datagram of body's size.

@@ -63,10 +63,15 @@ func (v *Voter) FindHeader(sender *local.Peer, hash protocol.Hash) *protocol.Hea
 	if held := *v.ownCopies.GetState(sender); held != nil && held.Statement.HeaderHash == hash {
 		return &held.Header
 	}
-	if proposal := v.attempt.Proposal; proposal.GetHeader() != nil && proposal.GetStatement().HeaderHash == hash {
-		return proposal.GetHeader()
+	if v.IsProposed(hash) {
+		return v.attempt.Proposal.GetHeader()
 	}
 	return nil
+}
+
+// IsProposed reports whether the current round's verified proposal has headerHash.
+func (v *Voter) IsProposed(headerHash protocol.Hash) bool {
+	return v.attempt.Proposal.GetHeader() != nil && v.attempt.Proposal.GetStatement().HeaderHash == headerHash
 }
 
 // ReadProposals verifies the copies of the current round's proposal that have arrived. A collector forwards the first complete one.

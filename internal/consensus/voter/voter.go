@@ -166,7 +166,7 @@ func (v *Voter) SendVote(vote *wire.Vote) {
 	case isSuperseded():
 	case !vote.Statement.Type.SkipsRound():
 		// The commit votes of a run of repeats all stay useful. Retransmitting more than the latest would exceed the recipients' datagram budgets.
-		v.sender.SendUntil(func() bool { return isSuperseded() || m.Round > round+1 }, vote, v.topology.ListVoteRecipients(round)...)
+		v.topology.SendVote(func() bool { return isSuperseded() || m.Round > round+1 }, vote)
 	case round == m.Round && v.votes.logged[vote.Statement.Type] == nil:
 		v.votes.logged[vote.Statement.Type] = vote
 		v.sender.SendUntil(isSuperseded, vote, v.topology.ListSkipRecipients(0)...)

@@ -110,6 +110,12 @@ func (Scheme) AggregateShares(shares []protocol.VoteShare) (protocol.VoteSignatu
 	return encodeAggregate(sum), len(shares) > 0
 }
 
+// ExpandSignature implements protocol.Scheme.
+func (Scheme) ExpandSignature(signature protocol.VoteSignature) (protocol.VoteShare, bool) {
+	value := binary.BigEndian.Uint64(signature[:])
+	return encodeShare(value), value != 0 && signature == encodeAggregate(value)
+}
+
 // VerifyAggregate implements protocol.Scheme.
 func (scheme Scheme) VerifyAggregate(message []byte, signers protocol.Bitmap, signature protocol.VoteSignature) bool {
 	var key uint64
