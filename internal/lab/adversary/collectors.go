@@ -14,10 +14,10 @@ const (
 	skipCollectorCount = 4
 )
 
-// isForwarding reports whether p passes on a proposal or certificate of a round that the liar does not coordinate.
+// isForwarding reports whether p passes on a proposal, sum or certificate of a round that the liar does not coordinate.
 func (l *Liar) isForwarding(p packet) bool {
 	switch p.message.Body.(type) {
-	case *wire.ForwardedProposal, *wire.Certificate, *wire.ComplaintCertificate:
+	case *wire.ForwardedProposal, *wire.Certificate, *wire.ComplaintCertificate, *wire.GroupSum:
 		number, _ := findRound(p.message.Body)
 		round := l.view.getRound(number)
 		return !round.isLying || round.coordinator != l.config.Self
@@ -81,7 +81,7 @@ func complainFalsely(l *Liar, p packet, anchor *wire.Anchor) ([]packet, bool) {
 	complaint := &wire.Complaint{Complaint: protocol.Complaint{MemberSetHash: l.view.verifier.MemberSetHash, Round: anchor.Round}}
 	complaint.Share = l.view.keys[l.config.Self].SignVote(complaint.Complaint.BuildMessage(l.view.verifier.NetworkID))
 	order := l.view.getOrder()
-	collectors := slices.Clone(order[:min(len(order), collectorCount)])
+	collectors := slices.Clone(l.view.getCollectors().ids)
 	for offset := range uint64(1 + skipCollectorCount) {
 		collectors = append(collectors, order.GetCoordinator(anchor.Batch, anchor.Round+offset))
 	}

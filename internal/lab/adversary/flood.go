@@ -87,8 +87,11 @@ func (source *validFlooder) sendFrame(l *Liar, to protocol.MemberID) {
 type datagramFlooder struct{ messageSource }
 
 func (source *datagramFlooder) sendFrame(l *Liar, to protocol.MemberID) {
-	progress, order := l.view.progress, l.view.getOrder()
-	for _, target := range []protocol.MemberID{order[progress.Batch%uint64(min(len(order), collectorCount))], order.GetCoordinator(progress.Batch+1, progress.Round)} {
+	progress, order, collectors := l.view.progress, l.view.getOrder(), l.view.getCollectors().ids
+	if len(collectors) == 0 {
+		collectors = order
+	}
+	for _, target := range []protocol.MemberID{collectors[progress.Batch%uint64(len(collectors))], order.GetCoordinator(progress.Batch+1, progress.Round)} {
 		if !l.view.isLiar(target) {
 			to = target
 		}

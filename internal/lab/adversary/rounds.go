@@ -11,8 +11,6 @@ import (
 
 const (
 	retainedRoundCount = 8
-	// collectorCount is the number of members at the start of an epoch's order that receive every vote.
-	collectorCount = 16
 	// delayResolution rounds one-way delays, so that a timed message needs few packets.
 	delayResolution = 5 * time.Millisecond
 )
@@ -57,6 +55,8 @@ func findRound(body wire.Body) (round uint64, isFound bool) {
 		return body.Round, true
 	case *wire.ForwardedProposal:
 		return body.Proposal.Statement.Round, true
+	case *wire.GroupSum:
+		return body.Round, true
 	case *wire.Complaint:
 		return body.Complaint.Round, true
 	case *wire.ComplaintCertificate:
@@ -91,7 +91,7 @@ func (v *view) rankHonest(round *roundView, offset uint64) map[protocol.MemberID
 	order := v.getOrder()
 	successor := order.GetCoordinator(v.progress.Batch+1, round.number+1)
 	forwarders, others := splitMembers(v.honest, func(id protocol.MemberID) bool {
-		return id == successor || slices.Contains(order[:min(len(order), collectorCount)], id)
+		return id == successor || slices.Contains(v.getCollectors().ids, id)
 	})
 	offset %= uint64(max(1, len(others)))
 	round.ranks, round.nonForwarderCount = make(map[protocol.MemberID]int, len(v.honest)), len(others)

@@ -43,8 +43,9 @@ type view struct {
 	anchors map[protocol.MemberID]*protocol.Anchor
 	rounds  [retainedRoundCount]roundView
 	// order caches getOrder for the epoch of orderSeed.
-	order     protocol.CoordinatorOrder
-	orderSeed protocol.Hash
+	order      protocol.CoordinatorOrder
+	orderSeed  protocol.Hash
+	collectors collectorView
 	// delays holds the one-way delay to each member, and maxDelay the longest so far.
 	delays   map[protocol.MemberID]time.Duration
 	maxDelay time.Duration
