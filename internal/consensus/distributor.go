@@ -11,6 +11,13 @@ import (
 	"laketon.example/laketon/internal/wire"
 )
 
+// A member pushes a certificate to pushCount others, which shows whether a coordinator or collector has left members out.
+// One that has it from any other source was left out, and pushes it to repairPushCount.
+const (
+	pushCount       = 2
+	repairPushCount = 8
+)
+
 // distributor passes on verified certificates, so that honest members enter a round together.
 type distributor struct {
 	member      *local.Member
@@ -45,28 +52,41 @@ func (d *distributor) distributeCertificate(source *local.Peer, certificate *wir
 		d.sender.SendOnce(certificate, d.topology.ListEveryone()...)
 	case m.IsLocalNetwork && !certificate.Type.SkipsRound() && (!isLate || certificate.Header != nil && certificate.Header.Coordinator == source.ID):
 		// A healthy round on a local network costs no push.
-		d.forwardCertificate(source, certificate, func(peer *local.Peer) bool {
+		d.forwardCertificate(source, certificate, local.FilterPeers(d.topology.RelayTargets, func(peer *local.Peer) bool {
 			return certificate.Type == protocol.TypeCommit && d.topology.IsRelaySubscriber(peer)
-		})
+		}))
+	case certificate.Type == protocol.TypePrepare && !isLate:
+		d.forwardCertificate(source, certificate, nil)
 	default:
-		d.forwardCertificate(source, certificate, func(*local.Peer) bool { return certificate.Type != protocol.TypePrepare || isLate })
+		d.forwardCertificate(source, certificate, d.samplePushTargets(source))
 	}
 }
 
 func (d *distributor) distributeComplaint(source *local.Peer, certificate *wire.ComplaintCertificate) {
 	d.complaint, d.sentAt = certificate, d.member.Now.Monotonic
-	d.forwardCertificate(source, certificate, (*local.Peer).IsLinked)
+	d.forwardCertificate(source, certificate, d.samplePushTargets(source))
 }
 
-// forwardCertificate sends certificate to the members that this one serves, and to those whose relay
-// it is and that satisfy isPushed. One that it has formed without being a collector goes to everyone.
-func (d *distributor) forwardCertificate(source *local.Peer, certificate wire.Body, isPushed func(*local.Peer) bool) {
+// samplePushTargets returns some of the members whose relay this one is.
+func (d *distributor) samplePushTargets(source *local.Peer) []*local.Peer {
+	count := repairPushCount
+	if source == d.member.Self || d.isDistributing(source) {
+		count = pushCount
+	}
+	targets := local.FilterPeers(d.topology.RelayTargets, func(peer *local.Peer) bool { return peer != source && peer.IsLinked() })
+	d.member.Random.Shuffle(len(targets), func(a, b int) { targets[a], targets[b] = targets[b], targets[a] })
+	return targets[:min(len(targets), count)]
+}
+
+// forwardCertificate sends certificate to the members that this one serves, and to pushTargets.
+// One that it has formed without being a collector goes to everyone.
+func (d *distributor) forwardCertificate(source *local.Peer, certificate wire.Body, pushTargets []*local.Peer) {
 	m, served := d.member, d.topology.ListServed()
 	if source == m.Self && (m.IsLocalNetwork || !d.topology.IsCollector(m.Self)) {
 		served = d.topology.ListEveryone()
 	}
-	d.sender.SendOnce(certificate, slices.Concat(served, local.FilterPeers(d.topology.RelayTargets, func(peer *local.Peer) bool {
-		return peer != source && isPushed(peer) && !slices.Contains(served, peer)
+	d.sender.SendOnce(certificate, slices.Concat(served, local.FilterPeers(pushTargets, func(peer *local.Peer) bool {
+		return peer != source && !slices.Contains(served, peer)
 	}))...)
 }
 
