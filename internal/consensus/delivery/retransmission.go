@@ -117,6 +117,9 @@ func getVoteType(body wire.Body) protocol.StatementType {
 func (s *Sender) addTransmission(nearDelay, distantDelay time.Duration, isSuperseded func() bool, body wire.Body, recipients []*local.Peer) {
 	s.transmissions = slices.DeleteFunc(s.transmissions, func(t *transmission) bool { return isSameKind(t.message.Body, body) })
 	t := &transmission{message: s.member.BuildMessage(body), recipients: recipients, isSuperseded: isSuperseded, startedAt: s.member.Now.Monotonic, nextNearAt: local.Never, nextDistantAt: local.Never}
+	if !slices.ContainsFunc(recipients, func(peer *local.Peer) bool { return !peer.IsNear() }) {
+		distantDelay = max(distantDelay, s.member.GetRetransmissionBound())
+	}
 	if s.transmissions = append(s.transmissions, t); slices.ContainsFunc(recipients, s.UsesDatagrams) {
 		t.nextNearAt, t.nextDistantAt = s.member.ScheduleAfter(max(nearDelay, s.getInterval())), s.member.ScheduleAfter(distantDelay)
 	}
@@ -150,8 +153,8 @@ func (s *Sender) HandleNewLink(peer *local.Peer) {
 	}
 }
 
-// RetransmitMessages sends the copies that are due. Near recipients answer at once, so they get one in each interval,
-// which grows after a delay bound. Copies to distant ones only repair loss, so their interval doubles. One copy
+// RetransmitMessages sends the copies that are due. Near recipients answer at once, so their interval grows
+// by half. Copies to distant ones only repair loss, so their interval doubles. One copy
 // of a message that has gone unanswered for a delay bound takes the TLS link, in case datagrams no longer pass.
 func (s *Sender) RetransmitMessages() {
 	m, interval := s.member, s.getInterval()
@@ -173,7 +176,7 @@ func (s *Sender) RetransmitMessages() {
 			return m.ScheduleAfter(max(interval, min(delay, m.ScalePeriod(1))))
 		}
 		if isNearDue {
-			t.nextNearAt = scheduleCopy(time.Duration(float64(interval) * float64(age) / float64(m.GetRetransmissionBound())))
+			t.nextNearAt = scheduleCopy(age / 2)
 		}
 		if isDistantDue {
 			t.nextDistantAt = scheduleCopy(age)
