@@ -118,3 +118,49 @@ func TestChainWithOneInvalidCertificateHasNoResult(t *testing.T) {
 		require.Equal(t, name == "valid", isValid, name)
 	}
 }
+
+func TestAggregationBlamesOnlyInvalidSumsAndShares(t *testing.T) {
+	network := testnet.New(31, 1, protocol.GetDefaultParameters())
+	verifier := network.Verifier
+	vote := protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: verifier.MemberSetHash, Round: 1}
+	for name, test := range map[string]struct {
+		signerCount                      int
+		invalidIndexes                   []int
+		isSecondSumMalformed             bool
+		expectedSenders, expectedSigners []int
+		isComplete                       bool
+	}{
+		"quorum":           {signerCount: 21, isComplete: true},
+		"one below":        {signerCount: 20},
+		"invalid sum":      {signerCount: 21, invalidIndexes: []int{3}, expectedSenders: []int{0}},
+		"malformed sum":    {signerCount: 21, isSecondSumMalformed: true, expectedSenders: []int{8}},
+		"invalid share":    {signerCount: 21, invalidIndexes: []int{17}, expectedSigners: []int{17}},
+		"a quorum remains": {signerCount: 22, invalidIndexes: []int{17}, expectedSigners: []int{17}, isComplete: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			shares := signShares(network, vote.BuildMessage(verifier.NetworkID), test.signerCount, test.invalidIndexes...)
+			job := &verify.AggregationJob{Verifier: verifier, Vote: vote, Shares: shares[16:]}
+			for group := range slices.Chunk(shares[:16], 8) {
+				sum, _ := verifier.AggregateVotes(vote, group)
+				job.Sums = append(job.Sums, &verify.PartialSum{SignedStatement: sum, SenderIndex: group[0].SignerIndex})
+			}
+			if test.isSecondSumMalformed {
+				job.Sums[1].VoteSignature = protocol.VoteSignature{1}
+			}
+			job.Run()
+			var senders, signers []int
+			for _, sum := range job.InvalidSums {
+				senders = append(senders, sum.SenderIndex)
+			}
+			for _, share := range job.Invalid {
+				signers = append(signers, share.SignerIndex)
+			}
+			require.Equal(t, test.expectedSenders, senders)
+			require.Equal(t, test.expectedSigners, signers)
+			certificate := job.GetCertificate().GetMessage()
+			if require.Equal(t, test.isComplete, certificate != nil); test.isComplete {
+				require.NoError(t, verifier.VerifyQuorum(&certificate.SignedStatement))
+			}
+		})
+	}
+}

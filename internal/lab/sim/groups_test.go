@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/consensus/delivery"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
+)
+
+// groupedMemberCount is 3f+1 with f=19, which covers the 18 collectors of three groups.
+const groupedMemberCount = 58
+
+func newGroupedScenario(seed uint64) Scenario {
+	scenario := NewRegionalScenario(seed, groupedMemberCount)
+	scenario.Parameters = scenario.Parameters.UpgradeFormat(protocol.DefaultMaxRoundTripMillis)
+	return scenario
+}
+
+// listCollectors returns those of the first epoch.
+func listCollectors(s *Simulation) (collectors []*member) {
+	set, genesis := s.verifier.MemberSet, s.verifier.BuildGenesisHeader()
+	for _, index := range delivery.NewGroups(set).SelectCollectors(set, s.verifier.ComputeCoordinatorOrder(genesis), genesis.Convicted) {
+		collectors = append(collectors, s.members[index])
+	}
+	return collectors
+}
+
+// startWithLyingCollectors leaves honestCount collectors of each group honest. The rest of the f liars are last in the coordinator order.
+func startWithLyingCollectors(t *testing.T, scenario Scenario, honestCount int) *Simulation {
+	s, honestCounts := New(scenario), make(map[string]int)
+	collectors := listCollectors(s)
+	liars := slices.DeleteFunc(slices.Clone(collectors), func(m *member) bool {
+		site := s.verifier.MemberSet.Members[m.id].Site
+		honestCounts[site]++
+		return honestCounts[site] <= honestCount
+	})
+	for _, id := range slices.Backward(s.verifier.ComputeCoordinatorOrder(s.verifier.BuildGenesisHeader())) {
+		if !slices.Contains(collectors, s.members[id]) {
+			liars = append(liars, s.members[id])
+		}
+	}
+	s.scenario.LiarCount = protocol.ComputeFaultLimit(scenario.MemberCount)
+	for _, m := range liars[:s.scenario.LiarCount] {
+		m.isLiar, s.coalition.keys[m.id] = true, m.keys
+	}
+	s.runFor(4*time.Second + s.getPeriod()/2)
+	requireNoViolation(t, s)
+	return s
+}
+
+// countDirectVotes counts the prepare and commit votes that honest members send to the coordinator from now on.
+func countDirectVotes(s *Simulation) *int {
+	count, coordinator := new(int), s.getHead().Coordinator
+	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+		if vote, isVote := message.Body.(*wire.Vote); isVote && to == coordinator && !s.members[from].isLiar && !vote.Statement.Type.SkipsRound() {
+			*count++
+		}
+		return false
+	}})
+	return count
+}
+
+// Every quorum needs all honest members.
+func TestOneHonestCollectorServesItsGroup(t *testing.T) {
+	for _, names := range []string{"silence", "forged_forwarding,withheld_votes", "altered_forwarding,withheld_votes", "selective_collector,alternating_votes", "invalid_shares", "cancelling_shares"} {
+		t.Run(names, func(t *testing.T) {
+			t.Parallel()
+			s := startWithLyingCollectors(t, newGroupedScenario(1), 1)
+			directVoteCount, skipCount := countDirectVotes(s), s.counts["skip quorum"]
+			setBehaviours(t, s, strings.Split(names, ",")...)
+			require.Zero(t, measureService(t, s, 8).missCount)
+			require.Zero(t, *directVoteCount)
+			require.Equal(t, skipCount, s.counts["skip quorum"])
+			require.Equal(t, strings.Contains(names, "forged") || strings.Contains(names, "shares"), s.counts["expulsion"] > 0)
+		})
+	}
+}
+
+func TestCoordinatorServesEveryoneIfAllCollectorsLie(t *testing.T) {
+	for _, name := range []string{"silence", "silent_collector", "selective_collector", "forged_forwarding", "altered_forwarding"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startWithLyingCollectors(t, newGroupedScenario(2), 0)
+			setBehaviours(t, s, name)
+			require.LessOrEqual(t, measureService(t, s, 4).missedSlotCount, 1)
+			require.Zero(t, measureService(t, s, 12).missCount)
+		})
+	}
+}
+
+func TestDoubleVotesAreProvedIfAllCollectorsLie(t *testing.T) {
+	t.Parallel()
+	scenario := newGroupedScenario(3)
+	scenario.AreProofsShared = true
+	s := startWithLyingCollectors(t, scenario, 0)
+	setBehaviours(t, s, "silent_collector", "single_conflict")
+	require.True(t, s.runUntil(30*time.Second, func() bool { return s.getHead().Convicted.CountMembers() == s.scenario.LiarCount }))
+	requireNoViolation(t, s)
+}
+
+func TestCollectorsRequestLostVotes(t *testing.T) {
+	t.Parallel()
+	s := startWithLyingCollectors(t, newGroupedScenario(4), 1)
+	setBehaviours(t, s, "silence")
+	s.runFor(4 * s.getPeriod())
+	expected, collectors := measureService(t, s, 4), listCollectors(s)
+	type copyKey struct {
+		from, to  protocol.MemberID
+		statement protocol.Statement
+	}
+	isSent := make(map[copyKey]bool)
+	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+		vote, isVote := message.Body.(*wire.Vote)
+		if !isVote || from >= 9 || slices.Contains(collectors, s.members[from]) || isSent[copyKey{from, to, vote.Statement}] {
+			return false
+		}
+		isSent[copyKey{from, to, vote.Statement}] = true
+		return true
+	}})
+	// A member's own retransmission would take 60 ms in each phase.
+	require.Less(t, measureService(t, s, 4).maxWait, expected.maxWait+40*time.Millisecond)
+	require.NotEmpty(t, isSent)
+}
+
+func TestMisstatedSitesCostNoSlot(t *testing.T) {
+	t.Parallel()
+	scenario := newGroupedScenario(5)
+	scenario.MisstatedSiteCount = groupedMemberCount / 2
+	s := startWithLyingCollectors(t, scenario, 1)
+	setBehaviours(t, s, "silence")
+	require.Zero(t, measureService(t, s, 10).missCount)
+}
+
+func TestGroupedSeeds(t *testing.T) {
+	for seed := range selectScale[uint64](8, 400) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			scenario := GenerateScenario(seed, 17+int(seed%9))
+			if scenario.Network.RoundTrips[0] == 0 {
+				scenario.Network.MinDelay, scenario.Network.Topology = 0, newGroupedScenario(seed).Network.Topology
+			}
+			scenario.Parameters, scenario.MisstatedSiteCount = scenario.Parameters.UpgradeFormat(protocol.DefaultMaxRoundTripMillis), int(seed%4*3)
+			if seed%3 == 0 {
+				scenario.HasMemberChanges, scenario.MeanChangeInterval = true, 3*time.Second
+			}
+			_, err := New(scenario).Run()
+			require.NoError(t, err)
+		})
+	}
+}
