@@ -45,6 +45,8 @@ type Scenario struct {
 	Network Conditions
 	// The members with an id below BlockedUDPCount have no datagrams.
 	BlockedUDPCount int
+	// The members with an id below MisstatedSiteCount state the site of the next member.
+	MisstatedSiteCount int
 	// CoreCount, unless 0, is the number of cores of an honest member, whose work then takes time.
 	CoreCount int
 	// HasImpairments gives a fifth of the members the defects of [sites.GetImpairment].

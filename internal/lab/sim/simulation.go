@@ -123,7 +123,11 @@ func (s *Simulation) generateKeys() (keys []signer.Keys) {
 	}
 	if topology := &s.scenario.Network.Topology; s.scenario.Parameters.Format != protocol.FormatV1 && topology.getMaxRoundTrip() > 0 {
 		for index := range genesis.MemberSet.Members {
-			genesis.MemberSet.Members[index].Site = topology.getSiteName(protocol.MemberID(index))
+			id := protocol.MemberID(index)
+			if index < s.scenario.MisstatedSiteCount {
+				id++
+			}
+			genesis.MemberSet.Members[index].Site = topology.getSiteName(id)
 		}
 		verifier = protocol.NewVerifierWithScheme(genesis, &genesis.MemberSet, verifier.Scheme)
 	}
