@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	// A certificate is overdue at overdueMargin after the longest trip. At fallbackMargin after the longest round trip, a vote also goes to the coordinator.
-	overdueMargin  = 20 * time.Millisecond
-	fallbackMargin = 50 * time.Millisecond
+	// A vote or sum is repeated from overdueLead before the phase timeout. One trip after that timeout, a vote also goes to the coordinator.
+	overdueLead = 30 * time.Millisecond
 	// A member whose collectors have failed it votes to the coordinator for minDirectLength periods, and four times as long after each further failure.
 	minDirectLength = 32
 	// directRoundCount is for how many rounds after a direct vote the coordinator serves its sender directly.
@@ -31,8 +30,10 @@ type fallback struct {
 	epochStart                uint64
 }
 
-func (t *Topology) getOverdueDelay() time.Duration {
-	return t.member.GetParameters().GetMaxRoundTrip()/2 + overdueMargin
+func (t *Topology) getOverdueDelay() time.Duration { return t.member.GetPhaseTimeout(1) - overdueLead }
+
+func (t *Topology) getFallbackDelay() time.Duration {
+	return t.member.GetPhaseTimeout(1) + t.member.GetParameters().GetMaxRoundTrip()/2
 }
 
 // ListVoteRecipients returns the recipients of a prepare or commit vote of round.
@@ -57,7 +58,7 @@ func (t *Topology) SendVote(isSuperseded func() bool, vote *wire.Vote) {
 	t.sender.SendOnce(vote, recipients...)
 	t.sender.addTransmission(t.getOverdueDelay(), secondCopyDelay, isSuperseded, vote, recipients)
 	if !slices.Contains(recipients, m.GetPeer(m.GetCoordinator(vote.Statement.Round))) {
-		t.fallback.vote, t.fallback.isSuperseded, t.fallback.dueAt = vote, isSuperseded, m.ScheduleAfter(m.GetParameters().GetMaxRoundTrip()+fallbackMargin)
+		t.fallback.vote, t.fallback.isSuperseded, t.fallback.dueAt = vote, isSuperseded, m.ScheduleAfter(t.getFallbackDelay())
 	}
 }
 

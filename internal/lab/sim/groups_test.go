@@ -100,7 +100,11 @@ func TestDoubleVotesAreProvedIfAllCollectorsLie(t *testing.T) {
 	scenario := newGroupedScenario(3)
 	scenario.AreProofsShared = true
 	s := startWithLyingCollectors(t, scenario, 0)
-	setBehaviours(t, s, "silent_collector", "single_conflict")
+	s.addFilter(filter{isDropped: func(from, _ protocol.MemberID, message *wire.Message) bool {
+		_, isVote := message.Body.(*wire.Vote)
+		return s.members[from].isLiar && !isVote
+	}})
+	setBehaviours(t, s, "single_conflict")
 	require.True(t, s.runUntil(30*time.Second, func() bool { return s.getHead().Convicted.CountMembers() == s.scenario.LiarCount }))
 	requireNoViolation(t, s)
 }
