@@ -73,7 +73,11 @@ func TestLinksLostOnBothSidesOfRoundStartCostNoSlot(t *testing.T) {
 
 func TestKnownIssueKilledCoordinatorCostsSlotWithSlowSyncs(t *testing.T) {
 	t.Parallel()
-	const maxSyncDelay, offset = 40 * time.Millisecond, 250 * time.Millisecond
-	assert.Zero(t, countMissedSlots(t, maxSyncDelay, offset, false))
-	knownissue.RequireReproduced(t, countMissedSlots(t, maxSyncDelay, offset, true) > 0)
+	const maxSyncDelay = 40 * time.Millisecond
+	isMissed := false
+	for offset := time.Duration(0); offset < 500*time.Millisecond && !isMissed; offset += 10 * time.Millisecond {
+		assert.Zero(t, countMissedSlots(t, maxSyncDelay, offset, false))
+		isMissed = countMissedSlots(t, maxSyncDelay, offset, true) > 0
+	}
+	knownissue.RequireReproduced(t, isMissed)
 }
