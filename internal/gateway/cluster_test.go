@@ -50,6 +50,7 @@ type firm struct {
 	exited  chan error
 	// acknowledged holds the distinct entries that the gateway has acknowledged, in order.
 	acknowledged []document.PostedEntry
+	isIdle       bool
 }
 
 type clusterOptions struct {
@@ -203,7 +204,7 @@ func (f *firm) postNewEntries(entryCount, dataSize int) document.ProblemType {
 func (c *cluster) postForPeriods(periodCount int) {
 	for range 2 * periodCount {
 		for _, f := range c.firms {
-			if f.stopRun != nil {
+			if f.stopRun != nil && !f.isIdle {
 				require.Contains(c, []document.ProblemType{"", document.ProblemCatchingUp}, f.postNewEntries(1+int(f.member)%3, 40))
 			}
 		}

@@ -38,7 +38,7 @@ func TestRandomFaultsLoseAndRepeatNoEntry(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runCluster(t, clusterOptions{memberCount: 4, seed: seed}, func(c *cluster) {
 				random := rand.New(rand.NewPCG(seed, 2))
-				c.firms[3].config.Testing.AlterProposal, c.firms[3].config.Testing.WrapHandler = censorRuns, claimPruning
+				c.corruptMembers("censoring", "censoring", "false_pruning")
 				c.startAndWait(c.firms...)
 				oldDisks := make([][]string, len(c.firms))
 				for range 12 {
@@ -91,7 +91,8 @@ func TestFenceDecidesRunOfLostDiskBeforeNewEntries(t *testing.T) {
 func TestEmptyDiskStartsFromSealedStateAndRefusesExpiredKeys(t *testing.T) {
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		f := c.firms[1]
-		c.firms[3].config.Testing.WrapHandler, f.config.Testing.ReplayBatchCount = corruptAnswers, 4
+		c.corruptMembers("corrupt_answers")
+		f.config.Testing.ReplayBatchCount = 4
 		c.startAndWait(c.firms...)
 		firstAttemptBatch := f.getStatus().AppliedBatch
 		c.postForPeriods(14)

@@ -73,6 +73,8 @@ type TestOptions struct {
 	DialContext                 func(ctx context.Context, network, address string) (net.Conn, error)
 	AlterProposal               func(*leader.Proposal)
 	WrapHandler                 func(peer.Route, peer.Handler) peer.Handler
+	RunExtraRole                func(context.Context, *core.Services)
+	AlwaysRelays                bool
 	MaxPendingSize, MaxKeyCount int
 	SegmentSize                 int64
 	ReplayBatchCount            uint64
@@ -222,7 +224,7 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 		return err
 	}
 	gateway.closers = append(gateway.closers, func() error { services.Peers.CloseConnections(); return nil })
-	fetcher, batchLeader := fetch.NewFetcher(services), leader.NewLeader(services, config.Testing.AlterProposal)
+	fetcher, batchLeader := fetch.NewFetcher(services, config.Testing.AlwaysRelays), leader.NewLeader(services, config.Testing.AlterProposal)
 	storer.RegisterHandlers(services, fetcher)
 	services.RegisterGauges()
 	gateway.server.SetStartError(nil)
@@ -234,6 +236,9 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	services.Goroutines.Go(func() { gateway.passFence(ctx) })
 	services.Goroutines.Go(func() { batchLeader.LeadBatches(ctx) })
 	services.Goroutines.Go(func() { sender.SendRuns(ctx, services) })
+	if runRole := config.Testing.RunExtraRole; runRole != nil {
+		services.Goroutines.Go(func() { runRole(ctx, services) })
+	}
 	streamReader := &reader.Reader{
 		Services: services, Fetcher: fetcher, DiscardPending: config.DiscardPending, ReplayBatchCount: cmp.Or(config.Testing.ReplayBatchCount, reader.DefaultReplayBatchCount),
 	}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"laketon.example/laketon/internal/channels"
@@ -32,23 +33,31 @@ const maxSealedStateSize = 1024 + 12*protocol.MaxMemberCount
 
 // prefetch is an attempt that began before its batch was final. content is set, or stays nil, before done is closed.
 type prefetch struct {
-	digest  protocol.Hash
-	content *stream.Content
-	done    chan struct{}
+	batch         *chain.Batch
+	descriptor    *entry.Descriptor
+	content       *stream.Content
+	done          chan struct{}
+	servedMembers sync.Map
 }
 
 // Fetcher is safe for concurrent use.
 type Fetcher struct {
 	*core.Services
-	latencies latencyTable
+	alwaysRelays bool
+	latencies    latencyTable
+	// medianShardLatency is the time.Duration in which the last batch got half of its shards.
+	medianShardLatency atomic.Int64
 
 	mutex      sync.Mutex
 	prefetches map[uint64]*prefetch
 }
 
-// NewFetcher returns a fetcher that knows no latencies.
-func NewFetcher(services *core.Services) *Fetcher {
-	return &Fetcher{Services: services, latencies: latencyTable{samples: map[protocol.MemberID]latencySample{}}, prefetches: map[uint64]*prefetch{}}
+// NewFetcher returns a fetcher that knows no latencies. alwaysRelays lets a test use relays in a small network.
+func NewFetcher(services *core.Services, alwaysRelays bool) *Fetcher {
+	return &Fetcher{
+		Services: services, alwaysRelays: alwaysRelays,
+		latencies: latencyTable{samples: map[protocol.MemberID]latencySample{}}, prefetches: map[uint64]*prefetch{},
+	}
 }
 
 // StartPrefetch rebuilds an open batch in the background, so that it can be applied as soon as it is final.
@@ -59,29 +68,45 @@ func (fetcher *Fetcher) StartPrefetch(batch *chain.Batch, descriptor *entry.Desc
 		return
 	}
 	maps.DeleteFunc(fetcher.prefetches, func(number uint64, _ *prefetch) bool { return number <= fetcher.Batches.GetAppliedBatch() })
-	started := &prefetch{digest: descriptor.ComputeDigest(), done: make(chan struct{})}
+	started := &prefetch{batch: batch, descriptor: descriptor, done: make(chan struct{})}
 	fetcher.prefetches[batch.Number] = started
 	fetcher.Goroutines.Go(func() {
 		defer close(started.done)
-		if empty := (&erasure.Body{Descriptor: *descriptor}); batch.Code.VerifyBody(empty, started.digest) == nil {
-			started.content = stream.CheckContent(batch.Verifier, empty)
-		} else if body, err := fetcher.fetchShards(batch, started.digest, batch.GetRequestTimeout()); err == nil {
+		if body := fetcher.prefetchBody(batch, descriptor); body != nil {
 			started.content = stream.CheckContent(batch.Verifier, body)
 		}
 	})
 }
 
+func (fetcher *Fetcher) prefetchBody(batch *chain.Batch, descriptor *entry.Descriptor) (body *erasure.Body) {
+	digest := descriptor.ComputeDigest()
+	if empty := (&erasure.Body{Descriptor: *descriptor}); batch.Code.VerifyBody(empty, digest) == nil {
+		return empty
+	}
+	if relay := fetcher.findRelay(batch, descriptor.ContentSize, fetcher.Member); relay != fetcher.Member {
+		body = fetcher.fetchFromRelay(relay, batch, descriptor)
+	}
+	if body == nil && batch.Number > fetcher.Batches.GetAppliedBatch() {
+		body, _ = fetcher.fetchShards(fetcher.Lifetime, batch, digest, batch.GetRequestTimeout()) // FetchContent tries again if the batch is sealed.
+	}
+	return body
+}
+
+func (fetcher *Fetcher) findPrefetch(number uint64) *prefetch {
+	fetcher.mutex.Lock()
+	defer fetcher.mutex.Unlock()
+	return fetcher.prefetches[number]
+}
+
 // FetchContent makes one attempt to get batch, which is sealed with digest. timeout applies to each request.
 // The error is a *peer.PrunedError if no peer has served the batch and an honest one has pruned it.
 func (fetcher *Fetcher) FetchContent(ctx context.Context, batch *chain.Batch, digest protocol.Hash, timeout time.Duration) (*stream.Content, error) {
-	fetcher.mutex.Lock()
-	started := fetcher.prefetches[batch.Number]
-	fetcher.mutex.Unlock()
-	if started != nil && started.digest == digest && channels.WaitForSignal(ctx, started.done) && started.content != nil {
+	started := fetcher.findPrefetch(batch.Number)
+	if started != nil && started.descriptor.ComputeDigest() == digest && channels.WaitForSignal(ctx, started.done) && started.content != nil {
 		return started.content, nil
 	}
 	sources := []func() (*erasure.Body, error){
-		func() (*erasure.Body, error) { return fetcher.fetchShards(batch, digest, timeout) },
+		func() (*erasure.Body, error) { return fetcher.fetchShards(ctx, batch, digest, timeout) },
 		func() (*erasure.Body, error) { return fetcher.fetchBody(ctx, batch, digest, timeout) },
 	}
 	if batch.Number+store.ShardRetention <= fetcher.Chain.GetLatestNumber() {
@@ -98,11 +123,12 @@ func (fetcher *Fetcher) FetchContent(ctx context.Context, batch *chain.Batch, di
 	return nil, failures
 }
 
-// fetchShards lets surplus requests finish, because canceling one would close its connection.
-func (fetcher *Fetcher) fetchShards(batch *chain.Batch, digest protocol.Hash, timeout time.Duration) (*erasure.Body, error) {
+func (fetcher *Fetcher) fetchShards(ctx context.Context, batch *chain.Batch, digest protocol.Hash, timeout time.Duration) (*erasure.Body, error) {
+	// Hedging at a fixed delay would triple the requests exactly when all gateways are overloaded.
+	hedgeDelay := min(max(timeout/shardHedgeDivisor, 2*time.Duration(fetcher.medianShardLatency.Load())), timeout/batchHedgeDivisor)
 	answers, err := query[*erasure.DescribedShard]{
 		set: batch.Verifier.MemberSet, route: peer.GetShard, batch: batch.Number, answerCount: batch.Code.DataCount,
-		maxAnswerSize: batch.GetMaxShardMessageSize(), hedgeDelay: timeout / shardHedgeDivisor, timeout: timeout,
+		maxAnswerSize: batch.GetMaxShardMessageSize(), hedgeDelay: hedgeDelay, timeout: timeout, medianLatency: &fetcher.medianShardLatency,
 		verifyAnswer: func(sender protocol.MemberID, encoded []byte) (*erasure.DescribedShard, error) {
 			described, err := batch.DecodeShard(encoded, sender)
 			if err == nil && described.Descriptor.ComputeDigest() != digest {
@@ -110,7 +136,7 @@ func (fetcher *Fetcher) fetchShards(batch *chain.Batch, digest protocol.Hash, ti
 			}
 			return described, err
 		},
-	}.collectAnswers(fetcher.Lifetime, fetcher)
+	}.collectAnswers(ctx, fetcher)
 	if err != nil {
 		return nil, err
 	}
@@ -140,12 +166,10 @@ func (fetcher *Fetcher) FetchState(ctx context.Context, batch *chain.Batch, dige
 	return &sealed.State, nil
 }
 
-// fetchFromAny returns the first answer of a present member that passes verifyAnswer, and cancels the other requests.
+// fetchFromAny returns the first answer of a present member that passes verifyAnswer.
 func fetchFromAny[Answer any, Pointer codec.Pointer[Answer]](
 	ctx context.Context, fetcher *Fetcher, route peer.Route, batch uint64, maxSize int, timeout time.Duration, verifyAnswer func(Pointer) error,
 ) (Pointer, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	answers, err := query[Pointer]{
 		set: fetcher.Chain.Node.GetTrustStore().GetLatestVerifier().MemberSet, route: route, batch: batch, answerCount: 1,
 		maxAnswerSize: maxSize, hedgeDelay: timeout / batchHedgeDivisor, timeout: timeout,

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"laketon.example/laketon/internal/gateway/peer"
@@ -65,15 +66,20 @@ type query[Answer any] struct {
 	verifyAnswer func(sender protocol.MemberID, encoded []byte) (Answer, error)
 	// After each hedgeDelay, twice the missing number of further members are asked.
 	hedgeDelay, timeout time.Duration
+	// medianLatency, unless it is nil, receives the time until half of the answers had arrived.
+	medianLatency *atomic.Int64
 }
 
-// collectAnswers replaces each failed request at once. Requests outlive it until ctx ends. Its error
+// collectAnswers replaces each failed request at once. Its error
 // is a *peer.PrunedError if more than f members claim that, with a batch that an honest one has pruned up to.
 func (query query[Answer]) collectAnswers(ctx context.Context, fetcher *Fetcher) (answers []Answer, err error) {
 	type reply struct {
 		answer Answer
 		err    error
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	startTime := time.Now()
 	unasked := fetcher.latencies.sortMembers(query.set, fetcher.Member)
 	replies := make(chan reply, len(unasked))
 	askMembers := func(count int) {
@@ -94,7 +100,9 @@ func (query query[Answer]) collectAnswers(ctx context.Context, fetcher *Fetcher)
 			askMembers(2 * (query.answerCount - len(answers)))
 		case reply := <-replies:
 			if reply.err == nil {
-				answers = append(answers, reply.answer)
+				if answers = append(answers, reply.answer); query.medianLatency != nil && len(answers) == (query.answerCount+1)/2 {
+					query.medianLatency.Store(int64(time.Since(startTime)))
+				}
 			} else if failures = append(failures, reply.err); len(query.set.Members)-len(failures) < query.answerCount {
 				return nil, query.summarizeFailures(failures)
 			} else {

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -19,11 +20,13 @@ import (
 
 // The limits for each peer.
 const (
-	maxOutboundCount = 8
-	// maxInboundCount leaves room for the connections that a peer has abandoned. It also bounds the peer's concurrent requests.
-	maxInboundCount      = 3 * maxOutboundCount
-	maxIdleCount         = 3
+	// maxInboundCount leaves room for an exchange of records and for a connection that the peer has abandoned.
+	maxInboundCount      = 3
+	maxStreamCount       = 32
+	maxFrameSize         = 64 << 10
+	receiveWindowSize    = 2 << 20
 	maxRequestsPerSecond = 500
+	silenceTimeout       = 4 * time.Second
 	maxHeaderSize        = 4 << 10
 	maxGossipBurst       = 32
 	maxRefusalSize       = 400
@@ -42,7 +45,7 @@ func (pruned *PrunedError) Error() string {
 // link is the state that the network keeps for one other member.
 type link struct {
 	transport               *http.Transport
-	outboundCount           atomic.Int32
+	outbound                atomic.Pointer[connection]
 	isConnecting            atomic.Bool
 	requestRate, gossipRate *rate.Limiter
 	// inbound is in the order of arrival. The network's mutex guards it.
@@ -58,8 +61,10 @@ func (network *Network) getLink(member protocol.MemberID) *link {
 			if dialed.record.Member != member {
 				return fmt.Errorf("gateway at %s has member=%d, expected %d", dialed.RemoteAddr(), dialed.record.Member, member)
 			}
-			added.outboundCount.Add(1)
-			dialed.handleClose = func() { added.outboundCount.Add(-1) }
+			dialed.handleClose = func() { added.outbound.CompareAndSwap(dialed, nil) }
+			if previous := added.outbound.Swap(dialed); previous != nil {
+				_ = previous.raw.Close()
+			}
 			return nil
 		})
 		network.links[member] = added
@@ -69,8 +74,9 @@ func (network *Network) getLink(member protocol.MemberID) *link {
 
 // newTransport returns a pool of connections to authorized gateways, each of which has passed admitConnection.
 func (network *Network) newTransport(admitConnection func(*connection) error) *http.Transport {
+	protocols, settings := newHTTP2Settings()
 	return &http.Transport{
-		MaxConnsPerHost: maxOutboundCount, MaxIdleConnsPerHost: maxIdleCount, MaxIdleConns: maxIdleCount, MaxResponseHeaderBytes: maxHeaderSize, DisableCompression: true,
+		Protocols: protocols, HTTP2: settings, MaxConnsPerHost: 1, MaxResponseHeaderBytes: maxHeaderSize, DisableCompression: true,
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			raw, err := network.options.DialContext(ctx, "tcp", address)
 			if err != nil {
@@ -89,18 +95,29 @@ func (network *Network) newTransport(admitConnection func(*connection) error) *h
 }
 
 // CallMember sends a request to the gateway of member, which may be this one, and returns an answer of at most maxAnswerSize bytes.
-// If ctx ends first, the connection is lost, so a caller that no longer needs the answer should still let it arrive.
 func (network *Network) CallMember(ctx context.Context, member protocol.MemberID, route Route, batch uint64, body []byte, maxAnswerSize int) ([]byte, error) {
 	if member == network.options.Member {
 		return network.handlers[route](ctx, &Request{Sender: member, Batch: batch, BodySize: len(body), body: bytes.NewReader(body)})
 	}
-	record, transport := network.directory.findRecord(member), network.getLink(member).transport
+	record, link := network.directory.findRecord(member), network.getLink(member)
 	if record == nil {
 		return nil, fmt.Errorf("%w: member=%d has no known record", ErrUnreachable, member)
-	} else if network.directory.isRetired(record) {
-		transport.CloseIdleConnections() // A new handshake fails unless it presents a renewed record.
 	}
-	return callAddress(ctx, transport, record.Address, route, batch, body, maxAnswerSize)
+	if outbound := link.outbound.Load(); outbound != nil && network.directory.authorizeKey(member, outbound.record.TLSKey) != nil {
+		_ = outbound.raw.Close()
+	} else if outbound != nil {
+		outbound.unansweredSince.CompareAndSwap(nil, new(time.Now()))
+		defer outbound.closeIfSilent()
+	}
+	return callAddress(ctx, link.transport, record.Address, route, batch, body, maxAnswerSize)
+}
+
+// closeIfSilent closes a connection on which nothing has arrived for silenceTimeout after a request.
+// After a partition or a power loss, a new connection succeeds long before TCP's next retransmission.
+func (connection *connection) closeIfSilent() {
+	if since := connection.unansweredSince.Load(); since != nil && time.Since(*since) >= silenceTimeout {
+		_ = connection.raw.Close()
+	}
 }
 
 func callAddress(ctx context.Context, transport *http.Transport, address string, route Route, batch uint64, body []byte, maxAnswerSize int) ([]byte, error) {
@@ -140,7 +157,9 @@ func (network *Network) CountPeers() (peerCount int) {
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	for _, link := range network.links {
-		peerCount += min(1, int(link.outboundCount.Load()))
+		if link.outbound.Load() != nil {
+			peerCount++
+		}
 	}
 	return peerCount
 }

@@ -35,7 +35,7 @@ func (network *Network) RunGossip(ctx context.Context) {
 		}
 		for index, record := range records {
 			link := network.getLink(record.Member)
-			if record.Member == network.options.Member || index > 0 && link.outboundCount.Load() > 0 || link.isConnecting.Swap(true) {
+			if record.Member == network.options.Member || index > 0 && link.outbound.Load() != nil || link.isConnecting.Swap(true) {
 				continue
 			}
 			var sent recordList

@@ -1,4 +1,4 @@
-// Package peer connects gateways by HTTP over mutual TLS 1.3.
+// Package peer connects gateways by HTTP/2 over mutual TLS 1.3.
 //
 // A gateway has a TLS key of its own, because the member's identity key would open voting links. Its certificate
 // carries the [Record] in which the member vouches for that key, so a handshake needs no earlier contact.
@@ -43,6 +43,8 @@ var (
 	// PutShard sends an erasure.DescribedShard to its storer, which answers with its signature.
 	PutShard = Route{http.MethodPut, "shards"}
 	GetShard = Route{http.MethodGet, "shards"}
+	// GetContent returns the content of an open batch from a relay.
+	GetContent = Route{http.MethodGet, "contents"}
 	// GetBatch returns an erasure.Body.
 	GetBatch = Route{http.MethodGet, "batches"}
 	// GetState returns a stream.SealedState.
@@ -124,6 +126,25 @@ type connection struct {
 	// handleClose runs at the first call of Close.
 	handleClose func()
 	closeOnce   sync.Once
+	// unansweredSince is when the first request after the last input began, or nil.
+	unansweredSince atomic.Pointer[time.Time]
+}
+
+// Read implements [net.Conn].
+func (connection *connection) Read(buffer []byte) (int, error) {
+	defer connection.unansweredSince.Store(nil)
+	return connection.Conn.Read(buffer)
+}
+
+// newHTTP2Settings returns the settings of both ends. To net/http the connections are unencrypted, because they are already inside TLS.
+// With HTTP/1.1, each delayed answer would cost another connection and handshake, so that overload would sustain itself.
+func newHTTP2Settings() (*http.Protocols, *http.HTTP2Config) {
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	return protocols, &http.HTTP2Config{
+		MaxConcurrentStreams: maxStreamCount, StrictMaxConcurrentRequests: true,
+		MaxReadFrameSize: maxFrameSize, MaxReceiveBufferPerConnection: receiveWindowSize, MaxReceiveBufferPerStream: receiveWindowSize,
+	}
 }
 
 // Close implements [net.Conn].

@@ -67,8 +67,9 @@ func (network *Network) ServePeers(ctx context.Context, listener net.Listener) {
 		})
 	}
 	var goroutines sync.WaitGroup
+	protocols, settings := newHTTP2Settings()
 	server := &http.Server{
-		Handler: routes, MaxHeaderBytes: maxHeaderSize,
+		Protocols: protocols, HTTP2: settings, Handler: routes, MaxHeaderBytes: maxHeaderSize,
 		ErrorLog: slog.NewLogLogger(network.options.Logger.Handler(), slog.LevelError),
 		ConnContext: func(ctx context.Context, accepted net.Conn) context.Context {
 			return context.WithValue(ctx, connectionKey{}, accepted)

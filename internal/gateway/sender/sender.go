@@ -77,7 +77,6 @@ func (sender *sender) recordReply(batch *chain.Batch, err error) {
 	if errors.Is(err, peer.ErrUnreachable) {
 		reply = stream.ReplyUnreachable
 	} else if err != nil {
-		// A leader that refuses a large run without reading it resets the connection, so its answer may be lost.
 		reply = stream.ReplyRefused
 	}
 	if err != nil {

@@ -49,6 +49,7 @@ func RegisterHandlers(services *core.Services, fetcher *fetch.Fetcher) {
 	storer := &storer{Services: services, fetcher: fetcher, bulkRate: rate.NewLimiter(min(rate.Inf, rate.Limit(bulkUploadShare*services.UploadBytesPerSecond)), bulkChunkSize)}
 	services.Peers.SetHandler(peer.PutShard, storer.handleShard)
 	services.Peers.SetHandler(peer.GetShard, storer.serveShard)
+	services.Peers.SetHandler(peer.GetContent, storer.serveContent)
 	services.Peers.SetHandler(peer.GetBatch, storer.serveBatch)
 	services.Peers.SetHandler(peer.GetState, storer.serveState)
 }
@@ -83,15 +84,15 @@ func (storer *storer) storeShard(ctx context.Context, batch *chain.Batch, reques
 	} else if !state.MatchesDescriptor(descriptor) {
 		return nil, fmt.Errorf("descriptor has streamHash=%s cursorsHash=%s, expected %s and %s", descriptor.StreamHash, descriptor.CursorsHash, state.StreamHash, state.Cursors.ComputeHash())
 	}
+	storer.fetcher.StartPrefetch(batch, descriptor)
 	if err := storer.Shards.SaveShard(batch.Number, encoded); err != nil {
 		return nil, err
 	}
-	storer.fetcher.StartPrefetch(batch, descriptor)
 	return storer.Chain.Node.SignForGateway(ctx, protocol.GatewayStorage, batch.Number, descriptor.ComputeDigest())
 }
 
-// serveShard waits for the shard of an open batch, because a reader asks as soon as it has its own.
-func (storer *storer) serveShard(ctx context.Context, request *peer.Request) ([]byte, error) {
+// waitForShard waits for the shard of an open batch, because a reader asks as soon as it has its own.
+func (storer *storer) waitForShard(ctx context.Context, request *peer.Request) []byte {
 	parameters := storer.Chain.Node.GetTrustStore().GetLatestVerifier().MemberSet.Parameters
 	var maxWait time.Duration
 	if request.Batch+uint64(parameters.SealLag) > storer.Chain.GetLatestNumber() {
@@ -99,7 +100,16 @@ func (storer *storer) serveShard(ctx context.Context, request *peer.Request) ([]
 	}
 	waitCtx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
-	shard := storer.Shards.WaitForShard(waitCtx, request.Batch)
+	return storer.Shards.WaitForShard(waitCtx, request.Batch)
+}
+
+func (storer *storer) serveContent(ctx context.Context, request *peer.Request) ([]byte, error) {
+	storer.waitForShard(ctx, request)
+	return storer.fetcher.ServeContent(ctx, request)
+}
+
+func (storer *storer) serveShard(ctx context.Context, request *peer.Request) ([]byte, error) {
+	shard := storer.waitForShard(ctx, request)
 	if shard == nil {
 		return nil, fmt.Errorf("no shard of batch=%d is stored", request.Batch)
 	}
