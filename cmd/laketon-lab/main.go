@@ -36,6 +36,7 @@ Exit status: 0 success, 1 a violation was found, 2 usage or I/O error.`,
 		newHostCommand(),
 		newExternalFaultsCommand(),
 		newMemberCommand(),
+		newGatewayCommand(),
 	)
 	return root
 }

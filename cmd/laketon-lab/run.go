@@ -48,7 +48,7 @@ A scenario that delays or drops packets runs in network namespaces of its own, a
 		case options.HasRouter:
 			options.Addresses = runner.AssignRoutedAddresses(options.Plan.MemberCount)
 		default:
-			if options.Addresses, err = runner.AssignLoopbackAddresses(options.Plan.MemberCount, *basePort); err != nil {
+			if options.Addresses, err = runner.AssignLoopbackAddresses(options.Plan.CountAddressPairs(), *basePort); err != nil {
 				return err
 			}
 		}

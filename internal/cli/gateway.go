@@ -19,6 +19,11 @@ import (
 )
 
 func newGatewayCommand() *cobra.Command {
+	return NewGatewayCommand(func(*gateway.Config) error { return nil })
+}
+
+// NewGatewayCommand returns the gateway command. editOptions lets the lab inject faults.
+func NewGatewayCommand(editOptions func(*gateway.Config) error) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "gateway --config FILE",
 		Short: "Take a firm's entries and serve the stream of all final entries",
@@ -38,6 +43,9 @@ It needs the firm's node and a network with max_batch_mib above 0, and stops on 
 		}
 		options, apiTLS, err := loadGatewayOptions(configuration)
 		if err != nil {
+			return err
+		}
+		if err := editOptions(&options); err != nil {
 			return err
 		}
 		if *discardsPending {

@@ -123,7 +123,7 @@ func TestOldDiskBeyondRetentionRequiresDiscardPending(t *testing.T) {
 		require.Empty(c, f.postNewEntries(1, 10))
 		oldDisk := f.copyDisk()
 		c.postForPeriods(24)
-		require.Equal(c, f.getStatus().AppliedBatch-11, f.getFirstBatch())
+		require.Equal(c, f.getFirstBatch()+11, f.getStatus().AppliedBatch)
 		f.stopGateway()
 		f.config.DataDirectory = oldDisk
 		f.startGateway()

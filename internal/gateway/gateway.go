@@ -12,7 +12,9 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -20,6 +22,7 @@ import (
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/gateway/chain"
 	"laketon.example/laketon/internal/gateway/core"
+	"laketon.example/laketon/internal/gateway/erasure"
 	"laketon.example/laketon/internal/gateway/fetch"
 	"laketon.example/laketon/internal/gateway/httpapi"
 	"laketon.example/laketon/internal/gateway/leader"
@@ -117,10 +120,21 @@ func Run(ctx context.Context, config Config) (err error) {
 		defer stop()
 		serveErr = gateway.server.ServeRequests(lifetime, config.APIListener)
 	})
+	prepareErasureCode(config.Node.GetTrustStore().GetLatestVerifier().GetMemberCount())
 	if err := gateway.openDirectory(lifetime); err != nil || lifetime.Err() != nil {
 		return err
 	}
 	return gateway.runRoles(lifetime)
+}
+
+// prepareErasureCode builds the code's tables, which would otherwise delay the first batch. For more than
+// 256 shards they take 74 MB, so it also keeps the collector from allowing as much garbage again, unless GOGC is set.
+func prepareErasureCode(memberCount int) {
+	const maxSmallFieldShardCount, gcPercent = 256, 35
+	erasure.NewCode(memberCount).EncodeContent(nil)
+	if memberCount > maxSmallFieldShardCount && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 }
 
 func (config *Config) validate() error {

@@ -62,7 +62,7 @@ func (code Code) VerifyBody(body *Body, digest protocol.Hash) error {
 		return fmt.Errorf("descriptor has digest=%s, expected %s", actual, digest)
 	}
 	if len(body.InvalidShards) == 0 {
-		if len(body.Content) != int(descriptor.ContentSize) || code.EncodeContent(body.Content).GetRoot() != descriptor.ShardRoot {
+		if len(body.Content) != int(descriptor.ContentSize) || code.computeRoot(body.Content) != descriptor.ShardRoot {
 			return fmt.Errorf("content of %d bytes does not match contentSize=%d shardRoot=%s", len(body.Content), descriptor.ContentSize, descriptor.ShardRoot)
 		}
 		return nil

@@ -95,10 +95,23 @@ func (encoding *Encoding) GetShard(index int) Shard {
 
 // EncodeContent pads content with zeros to DataCount shards and adds the parity shards.
 func (code Code) EncodeContent(content []byte) *Encoding {
+	return code.encodeInBuffer(content, new([]byte))
+}
+
+// rootBuffers spares each reader an allocation of several times the size of each batch.
+var rootBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (code Code) computeRoot(content []byte) protocol.Hash {
+	buffer := rootBuffers.Get().(*[]byte)
+	defer rootBuffers.Put(buffer)
+	return code.encodeInBuffer(content, buffer).GetRoot()
+}
+
+func (code Code) encodeInBuffer(content []byte, buffer *[]byte) *Encoding {
 	shardSize := code.ComputeShardSize(len(content))
-	buffer := make([]byte, code.ShardCount*shardSize)
-	copy(buffer, content)
-	shards := slices.Collect(slices.Chunk(buffer, shardSize))
+	*buffer = slices.Grow((*buffer)[:0], code.ShardCount*shardSize)[:code.ShardCount*shardSize]
+	clear((*buffer)[copy(*buffer, content) : code.DataCount*shardSize])
+	shards := slices.Collect(slices.Chunk(*buffer, shardSize))
 	requireSuccess(code.getEncoder().Encode(shards))
 	return NewEncoding(shards)
 }
@@ -126,7 +139,7 @@ func (code Code) DecodeShards(descriptor *entry.Descriptor, shards []Shard) (con
 	}
 	requireSuccess(code.getEncoder().ReconstructData(indexed))
 	content = bytes.Join(indexed[:code.DataCount], nil)[:descriptor.ContentSize]
-	if code.EncodeContent(content).GetRoot() != descriptor.ShardRoot {
+	if code.computeRoot(content) != descriptor.ShardRoot {
 		return nil, false
 	}
 	return content, true

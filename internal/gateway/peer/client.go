@@ -23,7 +23,7 @@ const (
 	// maxInboundCount leaves room for an exchange of records and for a connection that the peer has abandoned.
 	maxInboundCount      = 3
 	maxStreamCount       = 32
-	maxFrameSize         = 64 << 10
+	maxFrameSize         = 32 << 10
 	receiveWindowSize    = 2 << 20
 	maxRequestsPerSecond = 500
 	silenceTimeout       = 4 * time.Second

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"laketon.example/laketon/internal/backoff"
@@ -26,12 +27,16 @@ const (
 // RunGossip exchanges records, and keeps a connection to every known gateway so that a leader needs no handshakes, until ctx ends.
 func (network *Network) RunGossip(ctx context.Context) {
 	var calls sync.WaitGroup
+	var isBootstrapping atomic.Bool
 	defer calls.Wait()
 	for delay := time.Duration(0); ctx.Err() == nil; {
 		records := network.directory.listRecords()
 		rand.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
-		if addresses := network.options.BootstrapAddresses; len(addresses) > 0 && network.CountPeers()+1 < network.options.Trust.GetLatestVerifier().GetMemberCount() {
-			calls.Go(func() { network.exchangeWithAddress(ctx, addresses[rand.IntN(len(addresses))], records) })
+		if addresses := network.options.BootstrapAddresses; len(addresses) > 0 && network.needsBootstrap() && !isBootstrapping.Swap(true) {
+			calls.Go(func() {
+				defer isBootstrapping.Store(false)
+				network.exchangeWithAddress(ctx, addresses[rand.IntN(len(addresses))], records)
+			})
 		}
 		for index, record := range records {
 			link := network.getLink(record.Member)
@@ -50,6 +55,11 @@ func (network *Network) RunGossip(ctx context.Context) {
 		}
 		delay = network.waitForGossip(ctx, delay)
 	}
+}
+
+// needsBootstrap is false once the gateway is connected to a quorum. Any two such gateways share an honest peer, through which records spread.
+func (network *Network) needsBootstrap() bool {
+	return network.CountPeers()+1 < network.options.Trust.GetLatestVerifier().QuorumSize
 }
 
 // waitForGossip waits for minGossipDelay, and then for delay or a new record. It returns the next delay.

@@ -22,6 +22,7 @@ type checkers struct {
 	chain      *chainChecker
 	clients    *clientChecker
 	election   *electionChecker
+	entries    *entryChecker
 	evidence   *evidenceChecker
 	membership *membershipChecker
 	progress   *progressChecker
@@ -35,6 +36,7 @@ func newCheckers(available *availability) checkers {
 		chain: &chainChecker{available}, clients: &clientChecker{available}, election: &electionChecker{available},
 		evidence: newEvidenceChecker(available), membership: &membershipChecker{available.chainIndex}, progress: &progressChecker{available},
 		seals: &sealChecker{available}, statements: &statementChecker{available.recording}, time: &timeChecker{available},
+		entries: newEntryChecker(available),
 	}
 }
 
@@ -65,6 +67,11 @@ func (c checkers) listPromises() []promise {
 		{"lying_node_masked", "A client that asks a lying node first still gets an honest node's answer.", true, c.clients.checkFailover},
 		{"one_seal", "Each batch ends as one digest or void at all members, and an honest leader's digest is its application's.", true, c.seals.checkSealAgreement},
 		{"timely_seals", "A connected honest leader's timely seal is accepted and never voided.", true, c.seals.checkTimelySeals},
+		{"identical_entry_streams", "Honest gateways serve every batch once and in order, with identical lines.", true, c.entries.checkIdenticalStreams},
+		{"stream_follows_seals", "A batch is void in a stream exactly if its seal is, and invalid only if its leader lies.", true, c.entries.checkStatuses},
+		{"entries_once_in_order", "An honest firm's entries are in the stream once, unchanged and in its order.", true, c.entries.checkOrder},
+		{"acknowledged_entries_final", "Streams go on, and each acknowledged entry reaches its firm's stream.", true, c.entries.checkCompleteness},
+		{"entry_proofs", "Each entry proof verifies and matches the stream.", true, c.entries.checkProofs},
 	}
 }
 

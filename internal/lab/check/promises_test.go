@@ -326,6 +326,8 @@ func TestValidRunPassesEveryPromiseAndEachHasAMutation(t *testing.T) {
 	for _, result := range report.Promises {
 		if result.Name == "member_changes" {
 			continue // TestJudgeMemberChanges has a run with a handover.
+		} else if slices.Contains(entryPromises, result.Name) {
+			continue // TestFindExactlyThePlantedEntryViolation has runs with gateways.
 		}
 		assert.Equal(t, check.StatusPassed, result.Status, "%s: %v", result.Name, result.Examples)
 		assert.True(t, slices.ContainsFunc(mutations, func(test mutation) bool { return slices.Contains(test.expected, result.Name) }), result.Name)

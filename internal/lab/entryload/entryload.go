@@ -75,12 +75,8 @@ func (run *loadRun) connectFirms(ctx context.Context, nodes *client.Client, mani
 	if len(members) == 0 {
 		return nil, errors.New("no member has a gateway_url, expected the manifest of laketon devnet --gateways")
 	}
-	totalWeight := 0.0
-	for index := range members {
-		totalWeight += 1 / float64(index+1)
-	}
 	for index, member := range members {
-		f := &firm{run: run, member: member, rate: run.Rate / totalWeight / float64(index+1), phase: float64(index) / float64(len(members))}
+		f := &firm{run: run, member: member, rate: run.Rate * ComputeShare(index, len(members)), phase: float64(index) / float64(len(members))}
 		f.entryCount = f.countDueEntries(run.Warmup + run.Duration)
 		if f.token, err = config.LoadToken(member.TokenFile); err != nil {
 			return nil, err

@@ -1,17 +1,13 @@
 package entryload
 
 import (
-	"bufio"
 	"bytes"
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"hash/maphash"
 	"io"
 	"math"
-	"math/rand/v2"
-	"net/http"
 	"strconv"
 	"strings"
 	"sync"
@@ -59,12 +55,7 @@ func (f *firm) getNextBatch() uint64 { return f.run.firstBatch + uint64(len(f.ba
 
 // buildEntry returns incompressible data that no other run, firm or index has.
 func (f *firm) buildEntry(index int) document.PostedEntry {
-	random := rand.NewPCG(maphash.Comparable(f.run.hashSeed, f.member.ID), uint64(index))
-	data := make([]byte, 0, f.run.EntrySize+8)
-	for len(data) < f.run.EntrySize {
-		data = binary.LittleEndian.AppendUint64(data, random.Uint64())
-	}
-	return document.PostedEntry{Key: f.run.keyPrefix + strconv.Itoa(index), Data: data[:f.run.EntrySize]}
+	return document.PostedEntry{Key: f.run.keyPrefix + strconv.Itoa(index), Data: buildData(maphash.Comparable(f.run.hashSeed, f.member.ID), index, f.run.EntrySize)}
 }
 
 func (f *firm) postEntries(ctx context.Context) error {
@@ -89,47 +80,25 @@ func (f *firm) postEntries(ctx context.Context) error {
 
 // readStream returns only with an error.
 func (f *firm) readStream(ctx context.Context, progress sync.Locker) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprint(f.member.GatewayURL, "/v1/stream?from_batch=", f.run.firstBatch), nil)
+	stream, err := openStream(ctx, f.run.httpClient, f.member.GatewayURL, f.token, f.run.firstBatch)
 	if err != nil {
 		return err
 	}
-	request.Header.Set("Authorization", "Bearer "+f.token)
-	response, err := f.run.httpClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("status=%d, expected 200", response.StatusCode)
-	}
-	return f.checkLines(response.Body, progress)
+	defer func() { _ = stream.Close() }()
+	return f.checkLines(stream, progress)
 }
 
-// checkLines decodes only the firm's own entries and the ends of batches. The hashes show that the other firms have checked the rest.
 func (f *firm) checkLines(stream io.Reader, progress sync.Locker) error {
-	ownMarker, batchMarker := fmt.Appendf(nil, `"member":%d,`, f.member.ID), []byte(`{"type":"batch"`)
-	const maxMarkerEnd = 128
 	var hash maphash.Hash
 	hash.SetSeed(f.run.hashSeed)
-	for lines := bufio.NewReaderSize(stream, 256<<10); ; {
-		line, err := lines.ReadSlice('\n')
-		if err != nil {
-			return err
+	return scanLines(stream, f.member.ID, &hash, func(line []byte, isBatch bool) error {
+		progress.Lock()
+		defer progress.Unlock()
+		if isBatch {
+			return f.recordBatch(line, hash.Sum64())
 		}
-		_, _ = hash.Write(line) // It never fails.
-		if isBatch := bytes.HasPrefix(line, batchMarker); isBatch || bytes.Contains(line[:min(len(line), maxMarkerEnd)], ownMarker) {
-			progress.Lock()
-			if isBatch {
-				err = f.recordBatch(line, hash.Sum64())
-			} else {
-				err = f.recordOwnEntry(line)
-			}
-			progress.Unlock()
-		}
-		if err != nil {
-			return fmt.Errorf("%w: %w", ErrViolation, err)
-		}
-	}
+		return f.recordOwnEntry(line)
+	})
 }
 
 func (f *firm) recordBatch(line []byte, linesHash uint64) error {
@@ -158,9 +127,5 @@ func (f *firm) recordOwnEntry(line []byte) error {
 }
 
 func (f *firm) checkLastProof(ctx context.Context) error {
-	proof, err := f.gateway.GetProof(ctx, f.lastEntry.Batch, f.lastEntry.Index, f.run.DrainTimeout)
-	if err == nil && (proof.Member != f.member.ID || proof.Key != f.lastEntry.Key || !bytes.Equal(proof.Data, f.lastEntry.Data)) {
-		return fmt.Errorf("%w: the proof has member=%d key=%q, expected %d and %q with its posted data", ErrViolation, proof.Member, proof.Key, f.member.ID, f.lastEntry.Key)
-	}
-	return err
+	return checkProof(ctx, f.gateway, f.lastEntry, f.run.DrainTimeout)
 }

@@ -45,6 +45,7 @@ type Record struct {
 	Receipts *Receipts `json:"receipts,omitempty"`
 	Refusals *Refusals `json:"refusals,omitempty"`
 	Tally    *Tally    `json:"tally,omitempty"`
+	Entries  *Entries  `json:"entries,omitempty"`
 }
 
 // Run describes a run. A history has exactly one.

@@ -127,6 +127,7 @@ func RunPlan(ctx context.Context, options Options) (err error) {
 	defer r.abort(nil)
 	err = r.runCluster(ctx, lastWriteAt)
 	r.runOnAll(func(s *supervisor) error {
+		stopProcess(&s.gatewayProcess, terminationTimeout)
 		stopProcess(&s.process, terminationTimeout)
 		stopProcess(&s.secondProcess, terminationTimeout)
 		stopProcess(&s.signerProcess, terminationTimeout)
@@ -265,6 +266,7 @@ func (r *runner) runCluster(ctx context.Context, lastWriteAt time.Time) error {
 		}
 	})
 	r.clients.Go(func() { r.recordUsage(clientContext) })
+	r.startApplications(clientContext)
 	err := r.runTimeline(clientContext, steps)
 	if err == nil {
 		err = devnet.SleepFor(ctx, time.Until(r.Start.Add(r.Plan.Duration+drainDuration)))

@@ -42,9 +42,9 @@ type supervisor struct {
 	// lastOperation is closed once every queued operation is done. It belongs to the timeline.
 	lastOperation chan struct{}
 
-	process, secondProcess, signerProcess *child
-	// signerIndex is the position of the signer in the manifest, or 0 before its first start.
-	signerIndex int
+	process, secondProcess, signerProcess, gatewayProcess *child
+	// signerIndex and gatewayIndex are positions in the manifest, or 0 before the first start.
+	signerIndex, gatewayIndex int
 	// faults holds the faults in force.
 	faults []*scenario.Occurrence
 	// hasFailedWrite lasts until the next start, because a node stops signing after a failed write or sync.
@@ -106,7 +106,7 @@ func (s *supervisor) reconcileProcesses() (err error) {
 		stopProcess(&s.secondProcess, 0)
 	}
 	s.recordState(history.FaultStandby, s.secondProcess != nil && s.runner.hasSigner(s.entry.ID))
-	return nil
+	return s.reconcileGateway()
 }
 
 // scheduleProcess pauses, throttles or resumes the first process.
@@ -179,6 +179,9 @@ func stopProcess(process **child, timeout time.Duration) {
 
 func (s *supervisor) beginFault(fault *scenario.Occurrence) (err error) {
 	s.faults = append(s.faults, fault)
+	if err := s.stopGateway(fault); err != nil {
+		return err
+	}
 	switch {
 	case fault.Action == scenario.ActionRestart || fault.Action == scenario.ActionUpgrade:
 		s.isUpgradePending = s.isUpgradePending && fault.Action != scenario.ActionUpgrade

@@ -99,7 +99,7 @@ func (plan *Plan) NeedsRouter() bool {
 	hasStandby := slices.ContainsFunc(plan.Occurrences, func(fault Occurrence) bool {
 		return fault.Action == ActionSecondProcess && slices.ContainsFunc(plan.SignerMembers, fault.MayAffectMember)
 	})
-	return hasStandby || plan.NeedsPacketModel() || slices.ContainsFunc(plan.Occurrences, Occurrence.NeedsRouter)
+	return hasStandby || plan.partitionsGateways() || plan.NeedsPacketModel() || slices.ContainsFunc(plan.Occurrences, Occurrence.NeedsRouter)
 }
 
 // NeedsPacketModel reports whether that router must delay packets or drop them at random, as a [wan.Model] does.

@@ -57,6 +57,7 @@ type Plan struct {
 	Occurrences  []Occurrence
 	Load         load.Config
 	Expectations []history.Expectation
+	Gateways     *Gateways
 	// HasDefaultLimits and Exercises are as in [history.Run].
 	HasDefaultLimits bool
 	Exercises        []string
@@ -89,7 +90,7 @@ func (scenario *Scenario) BuildPlan(overrides Overrides) (*Plan, error) {
 		Setup:       Setup{Seed: cmp.Or(overrides.Seed, scenario.Seed), Behaviours: scenario.Liars.Behaviours, FloodRate: scenario.Liars.FloodRate},
 	}
 	b := &planBuilder{scenario: scenario, overrides: overrides, plan: plan, timeScale: float64(plan.Duration) / float64(scenario.Duration)}
-	for _, step := range []func() error{b.validateSettings, b.resolveGroups, b.resolveNetwork, b.resolveRoutes, b.resolveParameters, b.resolveTimeline, b.resolveDisks, b.resolveSigners, b.resolveClients} {
+	for _, step := range []func() error{b.validateSettings, b.resolveGroups, b.resolveNetwork, b.resolveRoutes, b.resolveParameters, b.resolveTimeline, b.resolveDisks, b.resolveSigners, b.resolveGateways, b.resolveClients} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("scenario %s: %w", scenario.Name, err)
 		}

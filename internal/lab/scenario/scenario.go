@@ -42,6 +42,8 @@ type Scenario struct {
 	Load         load.Config   `json:"load"`
 	Faults       []Fault       `json:"faults"`
 	Expectations []Expectation `json:"expect"`
+	// Gateways is nil in a run without them.
+	Gateways *Gateways `json:"gateways"`
 	// Exercises names the promises for which a run must have a case.
 	Exercises []string `json:"exercises"`
 }

@@ -1,0 +1,139 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"laketon.example/laketon/internal/atomicfile"
+	"laketon.example/laketon/internal/client"
+	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/lab/entryload"
+	"laketon.example/laketon/internal/lab/member"
+	"laketon.example/laketon/internal/lab/scenario"
+)
+
+// gatewayBootstrapCount is the number of honest gateways from which the others learn all addresses.
+const gatewayBootstrapCount = 4
+
+// shiftToGateway returns the gateway's address that corresponds to a valid address of its node.
+func (r *runner) shiftToGateway(address string) string {
+	host, portText, _ := net.SplitHostPort(address)
+	port, _ := strconv.Atoi(portText)
+	return net.JoinHostPort(host, strconv.Itoa(port+2*r.Plan.MemberCount))
+}
+
+func (s *supervisor) writeGatewayConfig() error {
+	r, gateway, addresses := s.runner, config.NewGatewayConfig(), s.runner.Addresses[s.entry.ID]
+	_, nodePort, _ := net.SplitHostPort(addresses.API)
+	gateway.NodeURL, gateway.GenesisFile, gateway.NodeTokenFile, gateway.TokenFile = "http://127.0.0.1:"+nodePort, r.getGenesisFile(), s.entry.TokenFile, s.entry.TokenFile
+	gateway.APIAddress, gateway.PeerAddress, gateway.PeerListenAddress = r.shiftToGateway(addresses.APIListen), r.shiftToGateway(addresses.Peer), r.shiftToGateway(addresses.PeerListen)
+	gateway.AllowsCleartextToken = true
+	honestMembers := r.listHonestMembers()
+	for _, id := range honestMembers[:min(gatewayBootstrapCount, len(honestMembers))] {
+		gateway.BootstrapAddresses = append(gateway.BootstrapAddresses, r.shiftToGateway(r.Addresses[id].Peer))
+	}
+	content, err := gateway.EncodeFile()
+	if err != nil {
+		return err
+	}
+	return atomicfile.WriteFile(s.entry.GetGatewayConfigFile(), content, 0o644)
+}
+
+func (s *supervisor) buildGatewayCommand() []string {
+	r := s.runner
+	command := []string{r.Binaries.Lab, "gateway", "--config", s.entry.GetGatewayConfigFile()}
+	if slices.Contains(r.assignment.shipped, s.entry.ID) {
+		command[0] = r.Binaries.Shipped
+	} else if slices.Contains(r.Plan.VolatileDiskMembers, s.entry.ID) {
+		command = append(command, "--volatile-disk")
+	}
+	if s.entry.IsByzantine {
+		command = append(command, "--behaviours="+strings.Join(r.Plan.Gateways.Behaviours, ","))
+		for _, id := range r.Plan.Liars {
+			command = append(command, fmt.Sprint("--coalition=", id))
+		}
+	}
+	if r.HasRouter {
+		return r.network.WrapCommand(r.network.findHost(s.entry.ID, false), command)
+	}
+	return command
+}
+
+// reconcileGateway starts, pauses and resumes the member's gateway together with its node.
+func (s *supervisor) reconcileGateway() (err error) {
+	if s.runner.Plan.Gateways == nil || s.process == nil {
+		return nil
+	}
+	if s.gatewayIndex == 0 {
+		if err := s.writeGatewayConfig(); err != nil {
+			return err
+		}
+		entry := s.entry
+		entry.Name, entry.LogFile, entry.APIURL = entry.Name+"-gateway", filepath.Join(s.getDirectory(), "gateway.log"), s.getGatewayURL()
+		s.gatewayIndex = s.runner.addProcess(entry)
+	}
+	if s.gatewayProcess == nil {
+		s.gatewayProcess, err = s.runner.startProcess(s.gatewayIndex, s.buildGatewayCommand())
+	}
+	if s.hasAction(scenario.ActionPause) {
+		s.gatewayProcess.sendSignal(syscall.SIGSTOP)
+	} else {
+		s.gatewayProcess.sendSignal(syscall.SIGCONT)
+	}
+	return err
+}
+
+func (s *supervisor) getGatewayURL() string {
+	return "http://" + s.runner.shiftToGateway(s.runner.Addresses[s.entry.ID].API)
+}
+
+// stopGateway kills the gateway for a fault that stops the member, and applies that to its files.
+func (s *supervisor) stopGateway(fault *scenario.Occurrence) error {
+	if s.gatewayIndex == 0 || !fault.Action.IsStopping() {
+		return nil
+	}
+	stopProcess(&s.gatewayProcess, 0)
+	name := config.NewGatewayConfig().DataDirectory
+	switch directory := filepath.Join(s.getDirectory(), name); fault.Action {
+	case scenario.ActionPowerLoss:
+		return member.TearUnsyncedAppends(s.getDirectory())
+	case scenario.ActionEmptyDisk:
+		return os.RemoveAll(directory)
+	case scenario.ActionOldDisk:
+		return replaceTree(filepath.Join(s.getBackupDirectory(fault.BackupAt), name), directory)
+	}
+	return nil
+}
+
+// startApplications drives the gateway of each honest member of this machine until ctx ends.
+func (r *runner) startApplications(ctx context.Context) {
+	honestMembers := r.listHonestMembers()
+	for _, s := range r.supervisors {
+		if index := slices.Index(honestMembers, s.entry.ID); index >= 0 && r.Plan.Gateways != nil {
+			r.clients.Go(func() {
+				if err := s.runApplication(ctx, r.Plan.Gateways.EntriesPerSecond*entryload.ComputeShare(index, len(honestMembers))); err != nil {
+					r.abort(fmt.Errorf("record entries: %w", err))
+				}
+			})
+		}
+	}
+}
+
+func (s *supervisor) runApplication(ctx context.Context, rate float64) error {
+	nodes, err := client.New(s.runner.trust, s.entry.APIURL)
+	if err != nil {
+		return err
+	}
+	nodes.HTTPClient.Transport, nodes.AllowsCleartextToken = new(http.Transport), true
+	application := &entryload.Application{Member: s.entry, Nodes: nodes, Rate: rate, Start: s.runner.Start, History: s.runner.history}
+	application.Member.GatewayURL = s.getGatewayURL()
+	return application.RecordEntries(ctx)
+}
