@@ -181,10 +181,10 @@ func (e *Engine) applyRules() {
 
 func (e *Engine) advanceRound() {
 	m, slot := e.member, &e.pacemaker.Slot
+	e.voter.ReleaseCommits()
 	e.pacemaker.AdvanceSlot()
 	if e.recovery.MaySign(protocol.TypePrepare) {
 		e.server.SendStatus(e.recovery.Probe, e.payload.Tickets.AnnounceTickets(slot))
-		e.payload.SendCitation(slot)
 	}
 	if m.HasKeys && m.HaltReason == "" {
 		e.payload.Stamps.SendRoot(slot, e.pacemaker.GetSkipCount() > 0)
@@ -222,7 +222,7 @@ func (e *Engine) advanceRound() {
 	if decision.AbstentionNumber > 0 {
 		e.voter.AbstainFromRound(decision.AbstentionNumber)
 	}
-	if slot.IsOpen && m.HasReached(max(slot.OpensAt+m.ScalePeriod(1), e.pacemaker.GetRoundStart()+2*m.GetBaseDelayBound())) {
+	if slot.IsOpen && m.HasReached(max(e.pacemaker.GetSlotEnd(), e.pacemaker.GetRoundStart()+2*m.GetBaseDelayBound())) {
 		e.reportLeaderless()
 	}
 	e.requester.RequestMissing()

@@ -166,8 +166,7 @@ func (e *Engine) HandleSigned(now Instant, signed signer.Signed) {
 		vote := &wire.Vote{Statement: signed.Statement, Share: signed.Share}
 		e.member.Actions.Votes = append(e.member.Actions.Votes, e.member.BuildMessage(vote))
 		e.pacemaker.NoteSigned(&vote.Statement)
-		e.pacemaker.NoteSent(&vote.Statement)
-		e.voter.SendVote(vote)
+		e.voter.HandleLoggedVote(vote)
 	}
 }
 

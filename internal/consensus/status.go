@@ -78,7 +78,7 @@ func (e *Engine) GetStatus() Status {
 	isBehind, latest := !e.recovery.IsCurrent() || m.IsAwaitingSet, m.Trust.GetLatestVerifier().MemberSet
 	status := Status{
 		State: StateVoting, SetNumber: m.Verifier.MemberSet.Number, Round: m.Round, Batch: m.Head.Header.Batch,
-		Coordinator: m.GetCoordinator(m.Round), IsCatchingUp: isBehind || e.recovery.MayLackDeliveredBatch(),
+		Coordinator: m.GetCoordinator(e.pacemaker.GetActiveRound()), IsCatchingUp: isBehind || e.recovery.MayLackDeliveredBatch(),
 		IsAwaitingSet: m.IsAwaitingSet,
 	}
 	if e.reportedAt == e.progress {
@@ -110,7 +110,7 @@ func (e *Engine) GetStatus() Status {
 		status.State, status.Reason = StateRecovering, ReasonAwaitingHorizon
 	case m.Head.Certificate == nil && slot.DueAt > m.Now.Monotonic+m.ScalePeriod(1):
 		status.State, status.Reason = StateStalled, ReasonNotStarted
-	case slot.IsOpen && m.Now.Monotonic >= slot.OpensAt+m.ScalePeriod(1):
+	case slot.IsOpen && m.Now.Monotonic >= e.pacemaker.GetSlotEnd():
 		status.State, status.Reason = StateStalled, e.findLeaderlessReason()
 	case status.IsCatchingUp:
 		status.State, status.Reason = StateRecovering, ReasonCatchingUp

@@ -48,6 +48,8 @@ type Requester struct {
 	justifiedAt wire.Progress
 	// fetchedBatch is the latest head that came from another member than its coordinator.
 	fetchedBatch uint64
+	// subscribedBatch is the head at the latest subscription that a claim prompted.
+	subscribedBatch uint64
 }
 
 // NewRequester returns the requester of member.
@@ -98,6 +100,11 @@ func (r *Requester) FollowClaims() {
 			*r.claims.GetState(peer) = claim{ignoredUntil: m.Now.Monotonic + m.ScalePeriod(float64(len(m.Members))/emptyClaimRate)}
 		}
 		m.SendStream(&wire.SyncRequest{AfterBatch: own.Batch}, ahead...)
+		// The next batch's tickets can precede every timeout, so only this subscribes a member that its coordinator keeps leaving out.
+		if m.IsLocalNetwork && r.fetchedBatch == own.Batch && r.subscribedBatch != own.Batch {
+			r.subscribedBatch = own.Batch
+			r.RequestLate(1)
+		}
 	}
 	r.nextClaimAt, r.claimedAt = m.ScheduleAfter(m.ScalePeriod(claimDelay)), own
 }

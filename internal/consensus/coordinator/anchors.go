@@ -46,8 +46,9 @@ func (pool *anchorPool) HandleAnchor(sender *local.Peer, message *wire.Anchor, s
 	if anchor.Member != sender.ID || anchor.Batch <= m.Head.Header.Batch || anchor.Batch == m.Child.Batch && anchor.Round < m.Round {
 		return
 	}
-	if previous := held.anchor; previous != nil {
-		order := cmp.Or(cmp.Compare(anchor.Batch, previous.Batch), cmp.Compare(anchor.Round, previous.Round))
+	if previous := held.anchor; previous != nil && previous.Batch > m.Head.Header.Batch {
+		// The round decides first, because the parent of a chained anchor may be replaced in a later round.
+		order := cmp.Or(cmp.Compare(anchor.Round, previous.Round), cmp.Compare(anchor.Batch, previous.Batch))
 		if order == 0 && previous.Signature == anchor.Signature {
 			held.isEarly = held.isEarly && isEarly
 			return
@@ -143,8 +144,9 @@ func getClockOffset(held *submission) int64 {
 }
 
 // selectWindow returns the anchors of the largest subset of submissions whose values of getMillis differ
-// by at most widthMillis, in ascending order of member id. It reorders submissions.
-func selectWindow(submissions []*submission, getMillis func(*submission) int64, widthMillis int64) []protocol.Anchor {
+// by at most widthMillis, in ascending order of member id. It reorders submissions. Beyond maxCount,
+// it leaves out the lowest and highest values alike, which keeps the median and bounds the size of an audit.
+func selectWindow(submissions []*submission, getMillis func(*submission) int64, widthMillis int64, maxCount int) []protocol.Anchor {
 	slices.SortStableFunc(submissions, func(a, b *submission) int { return cmp.Compare(getMillis(a), getMillis(b)) })
 	var largest []*submission
 	start := 0
@@ -155,6 +157,9 @@ func selectWindow(submissions []*submission, getMillis func(*submission) int64, 
 		if end+1-start > len(largest) {
 			largest = submissions[start : end+1]
 		}
+	}
+	if excess := len(largest) - maxCount; excess > 0 {
+		largest = largest[excess/2:][:maxCount]
 	}
 	return listAnchors(slices.SortedFunc(slices.Values(largest), func(a, b *submission) int { return cmp.Compare(a.peer.ID, b.peer.ID) }))
 }

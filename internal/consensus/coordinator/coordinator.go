@@ -3,6 +3,7 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"laketon.example/laketon/internal/consensus/delivery"
 	"laketon.example/laketon/internal/consensus/local"
@@ -66,16 +67,23 @@ func (c *Coordinator) ProposeHeader() {
 	}
 }
 
+// getAnchorDeadline returns until when a quorum of anchors waits for the others. Their stamps would otherwise wait for another slot, and a
+// faulty member could show its ticket or seal only to their signers, who would all audit.
+func (c *Coordinator) getAnchorDeadline() time.Duration {
+	const clockMargin = 10 * time.Millisecond
+	return max(c.pacemaker.Slot.DueAt, c.pacemaker.Slot.HoldEndsAt) + c.member.GetLongestTrip() + clockMargin
+}
+
 // selectAnchors returns a quorum of anchors with a time that voters can accept, or nil.
 func (c *Coordinator) selectAnchors() (selected []protocol.Anchor, timeUnixMillis int64) {
 	m, rule, submissions := c.member, c.member.GetTimeRule(), c.collectAnchors()
-	if submissions == nil {
+	if submissions == nil || len(submissions) < m.LinkedCount && !m.HasReached(c.getAnchorDeadline()) {
 		return nil, 0
 	}
 	// Anchors that are further apart make the certified time less exact, so closer ones get a phase timeout to arrive.
-	selected = selectWindow(submissions, getAnchorTime, rule.MaxErrorMillis)
+	selected = selectWindow(submissions, getAnchorTime, rule.MaxErrorMillis, m.Verifier.QuorumSize)
 	if len(selected) < m.Verifier.QuorumSize && m.HasReached(c.pacemaker.GetRoundStart()+m.GetPhaseTimeout(1)) {
-		selected = selectWindow(submissions, getAnchorTime, rule.GetMaxSpan())
+		selected = selectWindow(submissions, getAnchorTime, rule.GetMaxSpan(), m.Verifier.QuorumSize)
 	}
 	median := protocol.ComputeMedianTime(selected)
 	timeUnixMillis = c.chooseTime(median, rule)
@@ -114,7 +122,7 @@ func (c *Coordinator) sendClockNotice(submissions []*submission, rule safety.Tim
 	isAhead := func(held *submission) bool {
 		return !safety.IsAtMostAfter(getClockOffset(held), ownOffset, rule.MaxErrorMillis/2)
 	}
-	if c.clockNoticeAt != m.GetProgress() && slices.ContainsFunc(submissions, isAhead) && len(selectWindow(submissions, getClockOffset, rule.MaxErrorMillis)) < m.Verifier.QuorumSize {
+	if c.clockNoticeAt != m.GetProgress() && slices.ContainsFunc(submissions, isAhead) && len(selectWindow(submissions, getClockOffset, rule.MaxErrorMillis, m.Verifier.QuorumSize)) < m.Verifier.QuorumSize {
 		c.clockNoticeAt = m.GetProgress()
 		m.SendStream(&wire.ClockNotice{Round: m.Round}, m.Members...)
 	}
@@ -126,7 +134,7 @@ func (c *Coordinator) buildNewProposal() *ownProposal {
 	if anchors == nil {
 		return nil
 	}
-	inputs := c.payload.FindLowestInputs(anchors)
+	inputs := c.payload.FindLowestInputs(listAnchors(c.current))
 	if inputs.AddInputs(c.payload.GetInputs()); inputs.Ticket == nil {
 		return nil
 	}

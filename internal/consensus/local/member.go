@@ -55,6 +55,12 @@ func (m *Member) ScheduleAfter(delay time.Duration) time.Duration {
 	return m.Now.Monotonic + delay
 }
 
+// ConvertToMonotonic returns when the wall clock shows unixMillis, but at most two periods from now.
+func (m *Member) ConvertToMonotonic(unixMillis int64) time.Duration {
+	remaining, limit := time.UnixMilli(unixMillis).Sub(time.Unix(0, m.Now.UnixNanos)), m.ScalePeriod(2)
+	return m.Now.Monotonic + max(-limit, min(remaining, limit))
+}
+
 // ScalePeriod returns factor periods.
 func (m *Member) ScalePeriod(factor float64) time.Duration {
 	return time.Duration(factor * float64(m.GetParameters().GetPeriod()))

@@ -48,6 +48,7 @@ type Peers struct {
 	Members, Others []*Peer
 	// HasLinkedQuorum is set while a quorum of the members, this one included, is linked.
 	HasLinkedQuorum bool
+	LinkedCount     int
 	// IsLocalNetwork is set while nearly all members are near. Loss is then rare and cheap to repair, so datagrams and collectors gain nothing.
 	IsLocalNetwork bool
 	// quorumRoundTrip is the round trip to the most distant of the nearest quorum, and maxRoundTrip that to the most distant member.
@@ -120,7 +121,7 @@ func (table *Peers) RefreshSummary() {
 		}
 	}
 	quorumSize := protocol.ComputeQuorumSize(len(table.Members))
-	table.isChanged, table.HasLinkedQuorum = false, linkedCount >= quorumSize
+	table.isChanged, table.LinkedCount, table.HasLinkedQuorum = false, linkedCount, linkedCount >= quorumSize
 	table.IsLocalNetwork = 100*(knownCount-distantCount) >= localNetworkPercent*knownCount
 	slices.Sort(roundTrips)
 	table.quorumRoundTrip, table.maxRoundTrip = roundTrips[quorumSize-1], roundTrips[len(roundTrips)-1]

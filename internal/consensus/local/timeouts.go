@@ -58,6 +58,7 @@ func (m *Member) buildTimeRule(attempt uint64) safety.TimeRule {
 	rule := safety.NewTimeRule(m.GetParameters(), attempt, roundTrip)
 	// Anchors are a round trip old when their header arrives.
 	rule.AllowanceMillis = max(rule.AllowanceMillis, m.quorumRoundTrip.Milliseconds())
+	rule.SlotStartUnixMillis = m.Verifier.ComputeNextSlotStart(m.Head.Header)
 	return rule
 }
 
@@ -108,4 +109,9 @@ func (m *Member) GetBaseDelayBound() time.Duration { return 2 * m.GetPhaseTimeou
 // GetRetransmissionBound returns the age from which retransmissions back off. It is constant, so that a slow network does not multiply them.
 func (m *Member) GetRetransmissionBound() time.Duration {
 	return 2 * computeCoveredDelay(safety.NewTimeRule(m.GetParameters(), 1, 0))
+}
+
+// GetLongestTrip returns the one-way delay to the most distant member, but at most the declared one or that to a quorum, because a faulty member chooses its own.
+func (m *Member) GetLongestTrip() time.Duration {
+	return min(m.maxRoundTrip, max(m.quorumRoundTrip, m.GetParameters().GetMaxRoundTrip())) / 2
 }

@@ -4,7 +4,7 @@
 // its entry, the opening of its batch, and the end of rule 1.
 //
 //  1. After a prepare certificate, wait for the commit certificate until four declared phase timeouts after the opening, but for
-//     U to 2.5*U, and 2.5*U after a repeat. Ask the relays for the last U/4, and then accept a repeat. The other rules apply only after this wait.
+//     U to 2.5*U from the commit vote's release, and 2.5*U after a repeat. Ask the relays for the last U/4, and then accept a repeat. The other rules apply only after this wait.
 //  2. Complain of a round that has no proposal after 2*U or no prepare certificate after 3*U, or when its coordinator's link is lost.
 //     Complain of the next round if the coordinator stays, and its first attempt took over 4*U or was dated into a later slot.
 //  3. Skip a round after 5*U.
@@ -105,11 +105,11 @@ func New(member *local.Member) *Pacemaker { return &Pacemaker{sampler: sampler{m
 
 // StartRound follows the entry of a round.
 func (p *Pacemaker) StartRound() {
-	m, ended := p.member, p.member.FindCertificate(p.member.Round-1)
-	switch {
+	m := p.member
+	switch ended := m.FindCertificate(m.Round - 1); {
 	case ended == nil:
 	case ended.Type == protocol.TypePrepare:
-		p.noteRequested(protocol.TypeCommit, ended.Round)
+		p.NoteRequested(protocol.TypeCommit, ended.Round)
 	case ended.Type == protocol.TypeSkip:
 		// Every genesis skips rounds.
 		if p.noteCertificate(protocol.TypeSkip, ended.Round); p.failedRound == ended.Round && m.Head.Certificate != nil {
@@ -119,10 +119,13 @@ func (p *Pacemaker) StartRound() {
 	p.enteredAt, p.skips, p.abstentions, p.timeouts = m.Now.Monotonic, retrySchedule{}, retrySchedule{}, timeouts{}
 	// A multiple of the measured timeout would multiply the difference between the members and the coordinator of the repeat.
 	timeout, roundEnd := m.GetPhaseTimeout(1), p.Slot.OpensAt+commitPhaseCount*local.ComputeDeclaredPhaseTimeout(m.GetParameters())
-	if ended != nil && ended.Header != nil && ended.Header.Round != ended.Round {
-		roundEnd = local.Never
+	releasedAt := p.enteredAt
+	if header := m.FindPreparedHeader(m.Round - 1); header != nil {
+		if releasedAt = max(releasedAt, m.ConvertToMonotonic(header.TimeUnixMillis)); header.Round != m.Round-1 {
+			roundEnd = local.Never
+		}
 	}
-	p.commitWaitEndsAt = max(p.enteredAt+timeout, min(roundEnd, p.enteredAt+timeout*5/2))
+	p.commitWaitEndsAt = max(releasedAt+timeout, min(roundEnd, releasedAt+timeout*5/2))
 }
 
 // IsCommitWaitOver applies rule 1.
@@ -138,11 +141,22 @@ func (p *Pacemaker) isAwaitingCommit() bool {
 	return missingRound != 0 && missingRound == p.member.Round-1
 }
 
+// GetActiveRound returns the previous round during the wait of rule 1, when the next coordinator is only on standby, and otherwise the current one.
+func (p *Pacemaker) GetActiveRound() uint64 {
+	if m := p.member; !m.IsAwaitingSet && m.Now.Monotonic < p.commitWaitEndsAt && p.isAwaitingCommit() {
+		return m.Round - 1
+	}
+	return p.member.Round
+}
+
 // GetRoundStart returns the start of the current round, which may lie ahead. The coordinator can
 // learn the head up to one trip later than this member, which matters if the slot had begun by then.
 func (p *Pacemaker) GetRoundStart() time.Duration {
 	trip := min(p.member.GetCoordinatorPeer().RoundTrip, p.member.GetBaseDelayBound()) / 2
-	return max(p.Slot.OpensAt, p.Slot.HeadAt+trip, p.commitWaitEndsAt)
+	// No member prepares a header before its clock is within the time bound of it, however long the lead is.
+	parameters := p.member.GetParameters()
+	preparableAt := p.Slot.DueAt + parameters.GetRoundLead() - time.Duration(parameters.MaxTimeErrorMillis)*time.Millisecond
+	return max(p.Slot.OpensAt, p.Slot.HeadAt+trip, p.commitWaitEndsAt, preparableAt-local.ComputeDeclaredPhaseTimeout(parameters))
 }
 
 // getDeadline returns the end of the first phaseCount phases of the current round.
@@ -166,9 +180,10 @@ func (p *Pacemaker) GetFirstSkipTime() time.Duration { return p.skips.firstAt }
 func (p *Pacemaker) MeasureHead() (isSlow bool) {
 	m, head := p.member, p.member.Head.Certificate
 	p.noteCertificate(protocol.TypeCommit, head.VoteRound)
-	limit := max(commitPhaseCount*m.GetMeasuredPhaseTimeout(1), min(commitPhaseCount*m.GetPhaseTimeout(1), m.ScalePeriod(1)))
-	isPostdated := m.Head.Verifier.ComputeSlotStart(head.Header.TimeUnixMillis) > p.Slot.opensAtUnixMillis+proposalPhaseCount*m.GetMeasuredPhaseTimeout(1).Milliseconds()
-	return p.Slot.IsOpen && (isPostdated || m.Now.Monotonic > p.Slot.OpensAt+limit) &&
+	measured, opensAt := m.GetMeasuredPhaseTimeout(1), p.Slot.OpensAt
+	deadline := max(opensAt+commitPhaseCount*measured, opensAt+m.GetParameters().GetRoundLead()+measured*3/2, min(opensAt+commitPhaseCount*m.GetPhaseTimeout(1), p.GetSlotEnd()))
+	isPostdated := m.Head.Verifier.ComputeSlotStart(head.Header.TimeUnixMillis) > p.Slot.opensAtUnixMillis+proposalPhaseCount*measured.Milliseconds()
+	return p.Slot.IsOpen && (isPostdated || m.Now.Monotonic > deadline) &&
 		head.VoteRound == head.Header.ParentRound+1 && m.Round == head.VoteRound+1 && m.GetCoordinator(m.Round) == head.Header.Coordinator
 }
 
@@ -203,7 +218,7 @@ func (p *Pacemaker) ApplyRules(observed Observation) (decision Decision) {
 		decision.Complain, p.hasComplained = isComplaintDue && !p.hasComplained, isComplaintDue || p.hasComplained
 		isExpired := p.hasTimedOut(p.getDeadline(observed, skipPhaseCount))
 		if isLate = isLate || isOverdue; p.skips.count == 0 && (isExpired || p.complaint.Round == m.Round) {
-			p.noteRequested(protocol.TypeSkip, m.Round)
+			p.NoteRequested(protocol.TypeSkip, m.Round)
 		}
 		if p.skips.count > 0 || isExpired || observed.HasFailed || p.isCoordinatorRejected(start) {
 			if decision.SkipNumber = p.skips.takeTurn(m); coordinator.IsLinked() {

@@ -46,9 +46,11 @@ func newFixture() *fixture {
 		peer.ProcessCount = 1
 	}
 	m.RefreshSummary()
-	f := &fixture{Pacemaker: pacemaker.New(m), member: m, chain: network.BuildChain(2, func(header *protocol.Header) { header.Coordinator = m.GetCoordinator(1) })}
+	f := &fixture{Pacemaker: pacemaker.New(m), member: m, chain: network.BuildChain(2, func(header *protocol.Header) {
+		header.Coordinator, header.TimeUnixMillis = m.GetCoordinator(1), network.Verifier.ComputeSlotStart(header.TimeUnixMillis)
+	})}
 	f.StartRound()
-	f.StartBatch(false)
+	f.StartBatch(0)
 	f.runFor(time.Second)
 	return f
 }
@@ -107,15 +109,17 @@ func (f *fixture) failAttempts(count uint64, skipLatency time.Duration) {
 
 // commitBatch certifies the next batch in the current round.
 func (f *fixture) commitBatch(signingLatency, quorumLatency time.Duration) {
-	vote := f.member.BuildStatement(protocol.TypeCommit, protocol.Hash{})
-	f.applyCertificate(protocol.TypePrepare, vote.Round)
+	vote := f.member.BuildStatement(protocol.TypePrepare, protocol.Hash{})
+	f.NoteRequested(vote.Type, vote.Round)
 	f.runFor(signingLatency)
 	f.NoteSigned(&vote)
+	f.applyCertificate(protocol.TypePrepare, vote.Round)
+	vote.Type = protocol.TypeCommit
 	f.NoteSent(&vote)
 	f.runFor(quorumLatency)
 	f.applyCertificate(protocol.TypeCommit, vote.Round)
 	f.MeasureHead()
-	f.StartBatch(true)
+	f.StartBatch(0)
 }
 
 func TestRulesFireAtTheirDeadlines(t *testing.T) {
@@ -234,18 +238,14 @@ func TestFourFailedRoundsStartBackoff(t *testing.T) {
 	}
 }
 
-// Both batches end long after their slots, so only the ticket hold delays the third.
+// The batch ends long after its slot, so only the ticket hold delays the next.
 func TestSlotOpensAfterTicketHold(t *testing.T) {
-	for areTicketsKnown, expected := range map[bool]time.Duration{true: 250 * time.Millisecond, false: 350 * time.Millisecond} {
-		f := newFixture()
-		f.runFor(2 * time.Second)
-		f.applyCertificate(protocol.TypeCommit, 1)
-		f.StartBatch(true)
-		f.runFor(100 * time.Millisecond)
-		f.applyCertificate(protocol.TypeCommit, 2)
-		f.StartBatch(areTicketsKnown)
-		require.False(t, f.Slot.IsOpen)
-		require.Equal(t, expected+2*phase, f.runFor(time.Second).complaint)
-		require.Equal(t, expected, f.Slot.OpensAt-f.Slot.HeadAt)
-	}
+	const hold = 250 * time.Millisecond
+	f := newFixture()
+	f.runFor(2 * time.Second)
+	f.applyCertificate(protocol.TypeCommit, 1)
+	f.StartBatch(f.member.Now.Monotonic + hold)
+	require.False(t, f.Slot.IsOpen)
+	require.Equal(t, hold+2*phase, f.runFor(time.Second).complaint)
+	require.Equal(t, hold, f.Slot.OpensAt-f.Slot.HeadAt)
 }

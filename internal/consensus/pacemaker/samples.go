@@ -21,9 +21,11 @@ type voteTimes struct {
 	requestedAt, sentAt time.Duration
 }
 
-// sampler writes [local.Latencies]. It times commit and skip votes, whose certificates collectors form without the coordinator.
+// sampler writes [local.Latencies]. It times the quorums of commit and skip votes, whose certificates collectors form
+// without the coordinator, and the signing of prepare and skip votes, which no signer holds.
 type sampler struct {
-	member *local.Member
+	member  *local.Member
+	prepare voteTimes
 	// commits is indexed by the round modulo its length, because a commit certificate can arrive during a repeat.
 	commits [4]voteTimes
 	// skip is set only by a complaint certificate or a timeout. A coordinator chooses when and where the other causes occur.
@@ -36,19 +38,22 @@ func (s *sampler) getEntry(voteType protocol.StatementType, round uint64) *voteT
 	switch voteType {
 	case protocol.TypeCommit:
 		return &s.commits[round%uint64(len(s.commits))]
+	case protocol.TypePrepare:
+		return &s.prepare
 	case protocol.TypeSkip:
 		return &s.skip
 	}
 	return new(voteTimes)
 }
 
-func (s *sampler) noteRequested(voteType protocol.StatementType, round uint64) {
+// NoteRequested starts the samples of this member's vote.
+func (s *sampler) NoteRequested(voteType protocol.StatementType, round uint64) {
 	*s.getEntry(voteType, round) = voteTimes{round, s.member.Now.Monotonic, local.Never}
 }
 
 // NoteSigned samples the signing latency of this member's vote.
 func (s *sampler) NoteSigned(vote *protocol.Statement) {
-	if m, entry := s.member, s.getEntry(vote.Type, vote.Round); entry.round == vote.Round && entry.sentAt == local.Never {
+	if m, entry := s.member, s.getEntry(vote.Type, vote.Round); vote.Type != protocol.TypeCommit && entry.round == vote.Round && entry.sentAt == local.Never {
 		m.Latencies.Signing.AddSample(m.Now.Monotonic - entry.requestedAt)
 	}
 }

@@ -6,16 +6,12 @@ import (
 	"laketon.example/laketon/internal/consensus/local"
 )
 
-// ticketHold, in periods, is the least time from learning a batch's seed to anchoring it. Tickets
-// are announced meanwhile, so a coordinator cannot get anchors without them by ending batches late.
-const ticketHold = 0.7
-
 // Slot says when the member may anchor the next batch. Its times are monotonic.
 type Slot struct {
 	// HeadAt is when the head's certificate arrived.
 	HeadAt time.Duration
-	// DueAt is when the wall clock enters the first slot after the head's time, or one period
-	// after HeadAt if that is sooner, so a slow clock cannot hold a member back.
+	// DueAt is one lead before the wall clock enters the first slot after the head's time. The head's certificate proves that its
+	// own slot had begun, so that slot counts as beginning at most one period after HeadAt, and a slow clock cannot hold a member back.
 	DueAt time.Duration
 	// HoldEndsAt ends the ticket hold.
 	HoldEndsAt time.Duration
@@ -26,14 +22,9 @@ type Slot struct {
 	opensAtUnixMillis int64
 }
 
-// StartBatch follows a new head. areTicketsKnown means that the election could begin with the previous head.
-func (p *Pacemaker) StartBatch(areTicketsKnown bool) {
-	now := p.member.Now.Monotonic
-	electionStart := now
-	if areTicketsKnown {
-		electionStart = p.Slot.HeadAt
-	}
-	p.Slot = Slot{HeadAt: now, HoldEndsAt: electionStart + p.member.ScalePeriod(ticketHold), OpensAt: local.Never}
+// StartBatch follows a new head, whose child may not be anchored before holdEndsAt.
+func (p *Pacemaker) StartBatch(holdEndsAt time.Duration) {
+	p.Slot = Slot{HeadAt: p.member.Now.Monotonic, HoldEndsAt: holdEndsAt, OpensAt: local.Never}
 	p.timeouts = timeouts{}
 	p.AdvanceSlot()
 }
@@ -44,12 +35,16 @@ func (p *Pacemaker) AdvanceSlot() {
 	if slot.IsOpen {
 		return
 	}
-	period, startUnixMillis := m.ScalePeriod(1), m.Verifier.ComputeNextSlotStart(m.Head.Header)
-	remaining := time.UnixMilli(startUnixMillis).Sub(time.Unix(0, m.Now.UnixNanos))
-	slot.DueAt = m.Now.Monotonic + max(-period, min(remaining, 2*period))
+	lead, startUnixMillis := m.GetParameters().GetRoundLead(), m.Verifier.ComputeNextSlotStart(m.Head.Header)
+	slot.DueAt = max(m.Now.Monotonic-m.ScalePeriod(1), m.ConvertToMonotonic(startUnixMillis-lead.Milliseconds()))
 	if m.Head.Certificate != nil {
-		slot.DueAt = min(slot.DueAt, slot.HeadAt+period)
+		slot.DueAt = min(slot.DueAt, slot.HeadAt+m.ScalePeriod(1)-lead)
 	}
 	slot.OpensAt = max(slot.HeadAt, slot.DueAt, slot.HoldEndsAt)
 	slot.IsOpen, slot.opensAtUnixMillis = m.HasReached(slot.OpensAt), max(startUnixMillis, m.Now.GetUnixMillis())
+}
+
+// GetSlotEnd returns when an open batch has outlasted the slot for which it opened.
+func (p *Pacemaker) GetSlotEnd() time.Duration {
+	return p.Slot.OpensAt + p.member.GetParameters().GetRoundLead() + p.member.ScalePeriod(1)
 }

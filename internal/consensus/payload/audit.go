@@ -15,7 +15,7 @@ type auditState struct {
 	headerHash protocol.Hash
 	response   *wire.AuditResponse
 	verdict    Verdict
-	// hasAnchorBeforeSlot is set if the anchors are valid, and one is older than the header's slot.
+	// hasAnchorBeforeSlot is set if the anchors are valid, and one is older than the opening of the header's slot.
 	hasAnchorBeforeSlot bool
 }
 
@@ -93,10 +93,15 @@ func (p *Payload) auditHeader(review *Review) Verdict {
 	} else if response != nil {
 		if audit.response, audit.verdict = nil, VerdictInvalid; p.auditAnchors(response.Anchors, review) && p.auditStampRoots(response, review) {
 			earliest, _ := FindTimeRange(response.Anchors)
-			audit.verdict, audit.hasAnchorBeforeSlot = VerdictValid, earliest < p.member.Verifier.ComputeSlotStart(review.Proposal.GetHeader().TimeUnixMillis)
+			audit.verdict, audit.hasAnchorBeforeSlot = VerdictValid, earliest < p.computeOpeningTime(review.Proposal.GetHeader())
 		}
 	}
 	return audit.verdict
+}
+
+// computeOpeningTime returns the time from which an anchor belongs to the slot of header.
+func (p *Payload) computeOpeningTime(header *protocol.Header) (unixMillis int64) {
+	return p.member.Verifier.ComputeSlotStart(header.TimeUnixMillis) - int64(p.member.GetParameters().RoundLeadMillis)
 }
 
 func (p *Payload) auditAnchors(anchors []protocol.Anchor, review *Review) bool {

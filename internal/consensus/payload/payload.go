@@ -7,14 +7,10 @@ import (
 
 	"laketon.example/laketon/internal/consensus/delivery"
 	"laketon.example/laketon/internal/consensus/local"
-	"laketon.example/laketon/internal/consensus/pacemaker"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/verify"
 	"laketon.example/laketon/internal/wire"
 )
-
-// citationLead is how many periods before the slot a member sends its citation.
-const citationLead = 0.1
 
 // forwardedRoundCount is the number of following rounds whose coordinators get the inputs that a refused header has omitted.
 const forwardedRoundCount = 4
@@ -69,9 +65,8 @@ type Payload struct {
 	Convictions Convictions
 	Successors  Successors
 
-	// required is what this member holds against the proposal of requiredAt.
-	required   Inputs
-	requiredAt wire.Progress
+	// required is what this member holds against the current round's proposal, for an even and for an odd batch.
+	required [2]Inputs
 	// citedAt holds the round of each peer's latest citation.
 	citedAt local.PeerMap[wire.Progress]
 	audit   auditState
@@ -103,20 +98,6 @@ func (p *Payload) OfferOmitted() {
 func (p *Payload) GetInputs() Inputs {
 	lowest, _ := p.Tickets.GetLowest()
 	return Inputs{lowest, p.Seals.GetLowestDue()}
-}
-
-// SendCitation gives a distant coordinator this member's inputs ahead of the slot, and requires no later ones in this round.
-// Otherwise a faulty member could show its ticket or seal only to those whose anchors arrive after the proposal, and they would all audit.
-func (p *Payload) SendCitation(slot *pacemaker.Slot) {
-	m, coordinator := p.member, p.member.GetCoordinatorPeer()
-	if slot.IsOpen || p.requiredAt == m.GetProgress() || coordinator.IsNear() {
-		return
-	}
-	if _, isDrawn := p.Tickets.GetLowest(); isDrawn && m.HasReached(max(slot.HoldEndsAt, slot.OpensAt-m.ScalePeriod(citationLead))) {
-		p.required, p.requiredAt = p.GetInputs(), m.GetProgress()
-		isSuperseded := func() bool { return slot.IsOpen || p.requiredAt != m.GetProgress() }
-		p.sender.SendUntil(isSuperseded, p.buildCitation(p.required), coordinator)
-	}
 }
 
 // listCoordinators returns the coordinators of the rounds from firstRound to forwardedRoundCount after the current one.
@@ -162,13 +143,32 @@ func (p *Payload) verifyInputs(sender *local.Peer, ticket *protocol.TicketClaim,
 
 // BuildAnchor returns this member's unsigned anchor for round, which is the current one or the next.
 func (p *Payload) BuildAnchor(round uint64) *protocol.Anchor {
-	m, inputs := p.member, p.GetInputs()
-	if round == m.Round && p.requiredAt != m.GetProgress() {
-		p.required, p.requiredAt = inputs, m.GetProgress()
+	return p.buildAnchor(p.member.Child.Batch, round, p.GetInputs(), p.Stamps.GetRoot(round))
+}
+
+// BuildChainedAnchor returns this member's unsigned anchor for the batch after the next, in the current round.
+// It is nil until that batch's ticket hold has ended and the member has drawn its ticket.
+func (p *Payload) BuildChainedAnchor() *protocol.Anchor {
+	m, batch := p.member, p.member.Child.Batch+1
+	following := p.Tickets.findElection(batch)
+	if following == nil || !m.HasReached(following.holdEndsAt) || !following.isDrawn || following.lowest == nil {
+		return nil
+	}
+	inputs, dueBatch := Inputs{Ticket: following.lowest}, p.Seals.getDueBatch()+1
+	if held := p.Seals.verified[dueBatch]; len(held) > 0 && !m.IsOpenBatchMissing(dueBatch) {
+		inputs.Seal = new(held[0])
+	}
+	return p.buildAnchor(batch, m.Round, inputs, p.Stamps.cutChainedTree())
+}
+
+func (p *Payload) buildAnchor(batch, round uint64, inputs Inputs, stampRoot *protocol.Hash) *protocol.Anchor {
+	m := p.member
+	if round == m.Round {
+		p.required[batch%2] = inputs
 	}
 	return &protocol.Anchor{
-		Member: m.Self.ID, Round: round, Batch: m.Child.Batch, TimeUnixMillis: m.Now.GetUnixMillis(),
-		Ticket: inputs.Ticket.GetClaim(), Seal: inputs.Seal, StampRoot: p.Stamps.GetRoot(round),
+		Member: m.Self.ID, Round: round, Batch: batch, TimeUnixMillis: m.Now.GetUnixMillis(),
+		Ticket: inputs.Ticket.GetClaim(), Seal: inputs.Seal, StampRoot: stampRoot,
 	}
 }
 
@@ -187,10 +187,11 @@ type Review struct {
 
 // CheckHeader decides on the fields that the coordinator has chosen, other than the time.
 func (p *Payload) CheckHeader(review *Review) Verdict {
+	required := &p.required[p.member.Child.Batch%2]
 	header, hasOwnCopy := review.Proposal.GetHeader(), review.OwnCopy != nil
 	verdict := max(p.Successors.checkHeader(header), p.Convictions.checkHeader(header, hasOwnCopy))
 	if p.Seals.isDueSealFinal() {
-		p.required.Seal = nil // The anchor may be older than the head.
+		required.Seal = nil // The anchor may be older than the head.
 	}
 	if p.Seals.NeedsProof(header) && !review.HasValidSeal {
 		verdict = max(verdict, p.checkOwnCopySeal(review))
@@ -201,16 +202,16 @@ func (p *Payload) CheckHeader(review *Review) Verdict {
 	lacksPath := p.Stamps.next.isCarrying && !slices.ContainsFunc(p.Stamps.next.paths, isOwnPath)
 	m, slotStart := p.member, p.member.Verifier.ComputeSlotStart(header.TimeUnixMillis)
 	isLate := m.GetAttempt() > 1 || slotStart > m.Verifier.ComputeNextSlotStart(m.Head.Header)
-	if isLate && review.Anchor.TimeUnixMillis < slotStart {
-		p.required = p.GetInputs()
+	if isLate && review.Anchor.TimeUnixMillis < p.computeOpeningTime(header) {
+		*required = p.GetInputs()
 	}
 	// A faulty leader can sign ever lower seals, so any of them will do.
-	isHidden := p.required.Ticket.IsLower(review.Winner) || p.required.Seal != nil && header.SealDigest == nil
+	isHidden := required.Ticket.IsLower(review.Winner) || required.Seal != nil && header.SealDigest == nil
 	switch {
 	case verdict == VerdictInvalid:
-	case p.required.areOmitted(header, review.Winner) || lacksPath && hasOwnCopy:
+	case required.areOmitted(header, review.Winner) || lacksPath && hasOwnCopy:
 		if verdict = max(verdict, p.auditHeader(review)); isHidden && isLate && p.audit.hasAnchorBeforeSlot {
-			// Such anchors do not show what a quorum held when the slot began. The coordinator may be honest, so its successors get the inputs.
+			// Such anchors do not show what a quorum held when the slot's batch opened. The coordinator may be honest, so its successors get the inputs.
 			m.SendStream(p.buildCitation(p.GetInputs()), p.listCoordinators(m.Round+1)...)
 			return VerdictInvalid
 		}

@@ -21,7 +21,7 @@ type StampSource interface {
 	// it is empty. isCarrying is true if the tree holds a root whose owner
 	// requires an audit; this member then does not prepare a header that
 	// drops its own root, unless an audit shows that its anchor was not selected.
-	// It is called shortly before the slot and again for each retry,
+	// It is called as the batch opens and again for each retry,
 	// so a batch that takes many rounds covers the requests that are still waiting.
 	CutTree(batch uint64) (root *protocol.Hash, isCarrying bool)
 }
@@ -29,11 +29,10 @@ type StampSource interface {
 // MaxStampCutCount is the number of latest cuts of one batch to which a stamp path may belong.
 const MaxStampCutCount = 8
 
-// A member cuts its tree minStampLead periods before the slot. Each time that
-// its root misses a proposal, as with a slow clock or a distant coordinator, the
-// lead grows by that much; stampLeadDecayCount timely roots undo one such step.
+// A member cuts its tree with its anchor. Each time that its root misses a proposal, as with a slow clock, it cuts and sends
+// it stampLeadStep periods earlier, up to maxStampLead; stampLeadDecayCount timely roots undo one such step.
 const (
-	minStampLead        = 0.1
+	stampLeadStep       = 0.1
 	maxStampLead        = 0.6
 	stampLeadDecayCount = 256
 )
@@ -48,10 +47,12 @@ type batchStamps struct {
 	round      uint64
 	cutAt      time.Duration
 	isCarrying bool
-	// earlyRound is the round for which root was sent ahead of the slot, or 0.
+	// earlyRound is the round for which root was sent by the batch's opening, or 0.
 	earlyRound uint64
 	// hadFullLead means that it was sent when the lead required, not later.
 	hadFullLead bool
+	// isAwaitingCut is set while requests wait for the batch to open.
+	isAwaitingCut bool
 	// roots holds the roots of the latest cuts, and paths lead from those to the stamps roots of the latest proposals.
 	roots []protocol.Hash
 	paths []*protocol.Path
@@ -86,31 +87,33 @@ type Stamps struct {
 	sender *delivery.Sender
 	// source may be nil.
 	source StampSource
-	// extraLead is added to minStampLead.
-	extraLead float64
+	// lead is in periods.
+	lead      float64
 	next      batchStamps
 	certified *certifiedStamps
+	// chained holds the cuts for chainedBatch that precede its parent's certificate.
+	chained      batchStamps
+	chainedBatch uint64
 }
 
-// SendRoot sends the stamp root ahead of the anchor: before the slot, and to the next coordinator when a round is being
-// skipped. A third of the anchors arrive after the proposal, and their stamps would otherwise wait another slot.
+// SendRoot sends the stamp root ahead of the anchor: by the member's lead before the batch opens, and to the next coordinator when a round
+// is being skipped. In a retry, a third of the anchors arrive after the proposal, and their stamps would otherwise wait another slot.
 func (s *Stamps) SendRoot(slot *pacemaker.Slot, isSkipping bool) {
 	m, stamps, round := s.member, &s.next, s.member.Round
-	if slot.IsOpen {
+	if stamps.isAwaitingCut = !slot.IsOpen && stamps.round == 0 && s.hasPending(); slot.IsOpen {
 		round++
 	}
 	if stamps.round >= round || slot.IsOpen && !isSkipping || !s.hasPending() {
 		return
 	}
 	if !slot.IsOpen {
-		dueAt := slot.OpensAt - m.ScalePeriod(minStampLead+s.extraLead)
-		// A member whose clock is slow can hold the prepare certificate before its slot opens.
-		if !m.HasReached(dueAt) || stamps.earlyRound != 0 && !m.FindJustification().CanExtend {
+		// A member whose clock is slow can hold the prepare certificate before its batch opens.
+		if !m.HasReached(slot.OpensAt-m.ScalePeriod(s.lead)) || stamps.earlyRound != 0 && !m.FindJustification().CanExtend {
 			return
 		}
-		stamps.earlyRound, stamps.hadFullLead = round, m.Now.Monotonic < dueAt+m.ScalePeriod(minStampLead/2)
+		s.noteTimelyCut(slot)
 	}
-	if s.cutTree(round); stamps.root == nil {
+	if s.cutTree(stamps, m.Child.Batch, round); stamps.root == nil {
 		return
 	}
 	message, coordinator := &wire.StampRoot{Batch: m.Child.Batch, Root: *stamps.root}, m.GetPeer(m.GetCoordinator(round))
@@ -124,11 +127,29 @@ func (s *Stamps) SendRoot(slot *pacemaker.Slot, isSkipping bool) {
 
 func (s *Stamps) hasPending() bool { return s.source != nil && s.source.HasPending() }
 
-func (s *Stamps) cutTree(round uint64) {
+func (s *Stamps) noteTimelyCut(slot *pacemaker.Slot) {
+	s.next.earlyRound, s.next.hadFullLead = s.member.Round, s.member.Now.Monotonic < slot.OpensAt+s.member.ScalePeriod(stampLeadStep/2-s.lead)
+}
+
+// NoteAnchor follows the anchor of the current round. A coordinator waits for those that are taken as their batch falls due.
+func (s *Stamps) NoteAnchor(slot *pacemaker.Slot) {
+	if m := s.member; s.next.root != nil && s.next.earlyRound != m.Round && m.Now.Monotonic < slot.DueAt+m.ScalePeriod(stampLeadStep/2) {
+		s.noteTimelyCut(slot)
+	}
+}
+
+// cutChainedTree returns the root for a chained anchor, or nil.
+func (s *Stamps) cutChainedTree() *protocol.Hash {
+	if s.chained, s.chainedBatch = (batchStamps{}), s.member.Child.Batch+1; s.hasPending() {
+		s.cutTree(&s.chained, s.chainedBatch, s.member.Round)
+	}
+	return s.chained.root
+}
+
+func (s *Stamps) cutTree(stamps *batchStamps, batch, round uint64) {
 	s.reportResult()
-	stamps := &s.next
-	stamps.round, stamps.cutAt = round, s.member.Now.Monotonic
-	if stamps.root, stamps.isCarrying = s.source.CutTree(s.member.Child.Batch); stamps.root != nil {
+	stamps.round, stamps.cutAt, stamps.isAwaitingCut = round, s.member.Now.Monotonic, false
+	if stamps.root, stamps.isCarrying = s.source.CutTree(batch); stamps.root != nil {
 		stamps.roots = local.AppendBounded(stamps.roots, *stamps.root, MaxStampCutCount)
 	}
 }
@@ -136,7 +157,7 @@ func (s *Stamps) cutTree(round uint64) {
 // GetRoot returns the root for the anchor of round, or nil. It cuts the tree unless a recent one exists.
 func (s *Stamps) GetRoot(round uint64) *protocol.Hash {
 	if (s.next.round < round || s.member.Now.Monotonic > s.next.cutAt+s.member.ScalePeriod(1)) && s.hasPending() {
-		s.cutTree(round)
+		s.cutTree(&s.next, s.member.Child.Batch, round)
 	}
 	return s.next.root
 }
@@ -163,7 +184,9 @@ func (s *Stamps) HandleBatch(batch *safety.Batch) {
 		batch.Verifier.ComputeSlotStart(header.TimeUnixMillis) == batch.Verifier.ComputeNextSlotStart(parent.Header) &&
 		m.Now.GetUnixMillis() < header.TimeUnixMillis+m.ScalePeriod(maxRecentHeaderAge).Milliseconds()
 	stamps := &certifiedStamps{s.next, batch, local.Commit{Certificate: batch.Certificate, IsOnSchedule: isOnSchedule}, m.Now.Monotonic + m.GetBaseDelayBound()}
-	s.next, s.certified = batchStamps{}, stamps
+	if s.next, s.certified = (batchStamps{}), stamps; s.chainedBatch == header.Batch+1 {
+		s.next = s.chained
+	}
 	if len(stamps.roots) == 0 || stamps.answeredHash == batch.Hash || !s.sender.UsesDatagrams(m.GetPeer(header.Coordinator)) {
 		s.reportResult()
 	}
@@ -187,9 +210,9 @@ func (s *Stamps) reportResult() {
 	result.IsPathFromAudit = result.StampPath != nil && result.StampPath == stamps.auditedPath
 	result.IsStampRootIgnored = result.StampPath == nil && stamps.earlyRound == header.Round && result.Certificate.VoteRound == header.Round
 	if result.StampPath != nil {
-		s.extraLead = max(0, s.extraLead-minStampLead/stampLeadDecayCount)
-	} else if stamps.earlyRound >= header.Round && result.Certificate.VoteRound == header.Round && stamps.hadFullLead {
-		s.extraLead = min(s.extraLead+minStampLead, maxStampLead-minStampLead)
+		s.lead = max(0, s.lead-stampLeadStep/stampLeadDecayCount)
+	} else if stamps.earlyRound >= header.Round && result.Certificate.VoteRound == header.Round && stamps.hadFullLead || stamps.isAwaitingCut && result.IsOnSchedule {
+		s.lead = min(s.lead+stampLeadStep, maxStampLead)
 	}
 	s.certified, s.member.Actions.StampResults = nil, append(s.member.Actions.StampResults, result)
 }

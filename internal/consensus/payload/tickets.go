@@ -18,18 +18,28 @@ import (
 // announced. With probability e^-10 there is none, and anchors cite their own.
 const announcerCount = 10
 
-// The lowest possible ticket is announced announcementLead periods before its slot, and the highest announcementWindow
-// later. A datagram is sent announcementCopyCount times, at intervals of announcementSpacing, while its ticket is the lowest.
+// The lowest possible ticket is announced announcementWindow periods before the highest. A datagram is sent
+// announcementCopyCount times, at intervals of announcementSpacing, while its ticket is the lowest.
 const (
-	announcementLead      = 0.6
 	announcementWindow    = 0.2
 	announcementSpacing   = 0.08
 	announcementCopyCount = 3
 )
 
+// getTicketHold returns the least time from learning a batch's seed to anchoring it. Tickets are announced
+// meanwhile, so a coordinator cannot get anchors without them by ending batches late.
+func (t *Tickets) getTicketHold() time.Duration { return t.member.ScalePeriod(0.7) }
+
+// getAnnouncementLead returns how long before its batch opens the lowest possible ticket is announced.
+func (t *Tickets) getAnnouncementLead() time.Duration {
+	return t.member.ScalePeriod(announcementWindow + 0.3)
+}
+
 // election holds the tickets for one batch.
 type election struct {
 	input signer.TicketInput
+	// holdEndsAt is when the batch may first be anchored.
+	holdEndsAt time.Duration
 	// lowest is the lowest known ticket of a member that was unconvicted on its arrival.
 	lowest, own *verify.Ticket
 	// cache maps each checked claim to its ticket, or to nil if it is invalid.
@@ -73,20 +83,20 @@ func (t *Tickets) findElection(batch uint64) *election {
 		return nil
 	}
 	t.elections[batch] = &election{
-		input: input,
+		input: input, holdEndsAt: m.Now.Monotonic + t.getTicketHold(),
 		cache: make(map[protocol.TicketClaim]*verify.Ticket), announcers: protocol.NewBitmap(len(m.Members)),
 	}
 	return t.elections[batch]
 }
 
-// StartBatch follows a new head, and reports whether the next batch's election was already under way.
-// It begins anew if the head convicts the holder of its lowest ticket, which has silenced the others.
-func (t *Tickets) StartBatch() (areTicketsKnown bool) {
+// StartBatch follows a new head, and returns the end of the next batch's ticket hold.
+// Its election begins anew if the head convicts the holder of its lowest ticket, which has silenced the others.
+func (t *Tickets) StartBatch() (holdEndsAt time.Duration) {
 	m := t.member
 	maps.DeleteFunc(t.elections, func(batch uint64, held *election) bool {
 		return batch <= m.Head.Header.Batch || held.lowest != nil && m.IsConvicted(held.lowest.GetClaim().Member)
 	})
-	areTicketsKnown = t.elections[m.Child.Batch] != nil
+	holdEndsAt = t.findElection(m.Child.Batch).holdEndsAt
 	t.findElection(m.Child.Batch + 1)
 	for _, peer := range m.Others {
 		for index, early := range t.early.GetState(peer) {
@@ -96,7 +106,7 @@ func (t *Tickets) StartBatch() (areTicketsKnown bool) {
 			}
 		}
 	}
-	return areTicketsKnown
+	return holdEndsAt
 }
 
 func (t *Tickets) verifyClaim(current *election, claim protocol.TicketClaim) *verify.Ticket {
@@ -184,10 +194,10 @@ func (t *Tickets) HandleProof(result signer.UnloggedResult) {
 
 // AnnounceTickets draws this member's tickets ahead of their slots, and announces one if it is low. It reports whether it has begun a draw.
 func (t *Tickets) AnnounceTickets(slot *pacemaker.Slot) (isDrawing bool) {
-	m, lead := t.member, t.member.ScalePeriod(announcementLead)
+	m, lead := t.member, t.getAnnouncementLead()
 	// An election that starts late has only the ticket hold, so its tickets go out at once.
 	nextStart, followingStart := slot.DueAt-lead, slot.DueAt+m.ScalePeriod(1)-lead
-	if slot.HoldEndsAt > slot.DueAt-m.ScalePeriod(citationLead) {
+	if slot.HoldEndsAt > slot.DueAt {
 		nextStart = -local.Never
 	}
 	if slot.HeadAt > slot.DueAt {

@@ -27,6 +27,8 @@ type TimeRule struct {
 	// AllowanceMillis is how far the time may lie after the median of its anchors.
 	// It makes progress independent of the network's delay, and has no effect on the bound.
 	AllowanceMillis int64
+	// SlotStartUnixMillis is the earliest time that the header may have. Only that time may lie a further LeadMillis after the anchors.
+	SlotStartUnixMillis, LeadMillis int64
 }
 
 // NewTimeRule returns the rule of a batch's attempt, counted from 1, on a network with roundTrip.
@@ -34,7 +36,7 @@ func NewTimeRule(parameters protocol.Parameters, attempt uint64, roundTrip time.
 	maxError, period := int64(parameters.MaxTimeErrorMillis), int64(parameters.PeriodMillis)
 	base, doublingCount := max(maxError, period/2)/2, min(max(attempt, baseAttemptCount)-baseAttemptCount, maxDoublingCount)
 	return TimeRule{
-		MaxErrorMillis:  maxError,
+		MaxErrorMillis: maxError, LeadMillis: int64(parameters.RoundLeadMillis),
 		AllowanceMillis: min(base<<doublingCount, max(base, maxAllowancePeriodCount*period, maxAllowanceRoundTripCount*roundTrip.Milliseconds())),
 	}
 }
@@ -59,12 +61,28 @@ func (rule TimeRule) IsReached(proposed, clock int64) bool {
 
 // FitsAnchor holds proposed against this member's anchor of the round, which limits the wait for IsReached.
 func (rule TimeRule) FitsAnchor(proposed, anchor int64) bool {
-	return IsAtMostAfter(anchor, proposed, rule.MaxErrorMillis) && IsAtMostAfter(proposed, anchor, rule.MaxErrorMillis+2*rule.AllowanceMillis)
+	return IsAtMostAfter(anchor, proposed, rule.MaxErrorMillis) && IsAtMostAfter(proposed, anchor, rule.MaxErrorMillis+2*rule.AllowanceMillis+rule.getLeadMillis(proposed))
 }
 
 // FitsMedian holds proposed against the median of the selected anchors.
 func (rule TimeRule) FitsMedian(proposed, median int64) bool {
-	return median <= proposed && IsAtMostAfter(proposed, median, rule.AllowanceMillis)
+	return median <= proposed && IsAtMostAfter(proposed, median, rule.AllowanceMillis+rule.getLeadMillis(proposed))
+}
+
+func (rule TimeRule) getLeadMillis(proposed int64) int64 {
+	if proposed != rule.SlotStartUnixMillis {
+		return 0
+	}
+	return rule.LeadMillis
+}
+
+// GetMaxAdvanceMillis returns how far proposed may be ahead of the clock at the prepare vote, which limits the hold of a postdated header.
+// It is at most MaxErrorMillis.
+func (rule TimeRule) GetMaxAdvanceMillis(proposed int64) int64 {
+	if proposed == rule.SlotStartUnixMillis {
+		return rule.MaxErrorMillis
+	}
+	return min(rule.MaxErrorMillis, rule.AllowanceMillis)
 }
 
 // GetMaxSpan returns how far apart the selected anchors may be.

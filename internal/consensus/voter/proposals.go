@@ -157,6 +157,7 @@ func (v *Voter) PrepareProposal() (isUnjustified bool) {
 	isAccepted := header.Round == m.Round && v.checkNewHeader(current) || header.Round != m.Round && v.pacemaker.IsCommitWaitOver()
 	if isAccepted && header.Batch <= max(v.MaxPreparedBatch, m.Head.Header.Batch) {
 		v.votes.preparedIn = current
+		v.pacemaker.NoteRequested(protocol.TypePrepare, m.Round)
 		m.RequestSignature(m.BuildPrepareRequest(current.Proposal))
 	}
 	return false
@@ -186,7 +187,7 @@ func (v *Voter) checkNewHeader(current *attempt) bool {
 	// The vote waits for the unsigned parts of a lost copy, and the anchor's retransmissions have backed off by now.
 	if verdict == payload.VerdictPending && current.OwnCopy == nil && !current.isOwnCopyRequested {
 		current.isOwnCopyRequested = true
-		isSuperseded := func() bool { return v.attempt != current || current.OwnCopy != nil || v.votes != roundVotes{} }
+		isSuperseded := func() bool { return v.attempt != current || current.OwnCopy != nil || v.votes.hasVoted() }
 		v.sender.RetransmitUntil(0, isSuperseded, &wire.ProposalRequest{Round: m.Round}, m.GetCoordinatorPeer())
 	}
 	return verdict == payload.VerdictValid && current.isReached
@@ -195,7 +196,7 @@ func (v *Voter) checkNewHeader(current *attempt) bool {
 // checkTime takes the readings of the wall clock that are still due, and returns the reason if one refuses proposed.
 func (v *Voter) checkTime(current *attempt, proposed int64) local.Reason {
 	m, rule, clock := v.member, v.member.GetTimeRule(), v.member.Now.GetUnixMillis()
-	remaining := time.UnixMilli(proposed - rule.MaxErrorMillis).Sub(time.Unix(0, m.Now.UnixNanos))
+	remaining := time.UnixMilli(proposed - rule.GetMaxAdvanceMillis(proposed)).Sub(time.Unix(0, m.Now.UnixNanos))
 	if !current.isFresh {
 		switch anchor := current.Anchor.TimeUnixMillis; {
 		case rule.FitsAnchor(proposed, min(anchor, clock)) && rule.IsFresh(proposed, max(anchor, clock)):
@@ -213,7 +214,7 @@ func (v *Voter) checkTime(current *attempt, proposed int64) local.Reason {
 		return ReasonClockDisagreement
 	}
 	current.clockOrigin = origin
-	if current.isReached = current.isReached || rule.IsReached(proposed, clock); !current.isReached {
+	if current.isReached = current.isReached || rule.IsReached(proposed, clock) && remaining <= 0; !current.isReached {
 		m.ScheduleAfter(min(remaining, m.ScalePeriod(1)))
 	}
 	return ""

@@ -37,6 +37,13 @@ type roundVotes struct {
 	// logged holds the skip vote and the abstention, by type.
 	logged          [protocol.TypeAbstain + 1]*wire.Vote
 	isSkipRequested bool
+	// chainedBatch is the batch of the round's chained anchor, or 0, and chained is that anchor once it is signed.
+	chainedBatch uint64
+	chained      *signer.UnloggedResult
+}
+
+func (votes *roundVotes) hasVoted() bool {
+	return votes.preparedIn != nil || votes.isSkipRequested || votes.logged != [len(votes.logged)]*wire.Vote{}
 }
 
 // Voter holds one member's progress in its current round.
@@ -65,6 +72,8 @@ type Voter struct {
 	forwarding forwarding
 	// earlyAnchorRound is the latest round that this member anchored with a skip vote.
 	earlyAnchorRound uint64
+	// heldCommits holds the logged commit votes whose headers are unknown or ahead of the wall clock.
+	heldCommits []*wire.Vote
 }
 
 // New returns the voter of member.
@@ -96,12 +105,18 @@ func (v *Voter) GetRefusal() local.Reason { return v.attempt.refusal }
 
 // TakeAnchor requests this member's anchor, once in each round that allows a new header.
 func (v *Voter) TakeAnchor() {
+	v.takeChainedAnchor()
 	if v.attempt.isAnchorRequested || !v.pacemaker.Slot.IsOpen || !v.member.FindJustification().CanExtend || !v.mayAnchor() {
 		return
 	}
-	if _, isDrawn := v.payload.Tickets.GetLowest(); isDrawn {
+	if v.votes.chainedBatch == v.member.Child.Batch {
+		if v.attempt.isAnchorRequested = true; v.votes.chained != nil {
+			v.SendAnchor(*v.votes.chained)
+		}
+	} else if _, isDrawn := v.payload.Tickets.GetLowest(); isDrawn {
 		v.attempt.isAnchorRequested = true
 		v.member.RequestUnlogged(signer.UnloggedRequest{Anchor: v.payload.BuildAnchor(v.member.Round)})
+		v.payload.Stamps.NoteAnchor(&v.pacemaker.Slot)
 	}
 }
 
@@ -109,12 +124,15 @@ func (v *Voter) mayAnchor() bool {
 	return v.recovery.MaySign(protocol.TypePrepare) && !v.Clock.HasStepped() && !v.recovery.IsTakingOver()
 }
 
-// SendAnchor sends a signed anchor of the current round, or an early one of the next.
+// SendAnchor sends a signed anchor of the current round, which may be a chained one, or an early one of the next.
 func (v *Voter) SendAnchor(result signer.UnloggedResult) {
 	m, current, message := v.member, v.attempt, &wire.Anchor{Anchor: *result.Anchor, Availability: v.payload.Seals.FindCitedAvailability(result.Anchor)}
 	message.Signature = result.Signature
 	coordinator := m.GetPeer(m.GetCoordinator(message.Round))
 	switch {
+	case message.Batch == m.Child.Batch+1 && message.Round == m.Round:
+		v.votes.chained = &result
+		v.sender.SendUntil(func() bool { return v.attempt != current }, message, m.GetPeer(m.Order.GetCoordinator(message.Batch, message.Round)))
 	case message.Batch != m.Child.Batch:
 	case message.Round == m.Round+1:
 		expiresAt := m.Now.Monotonic + m.GetEarlyAnchorLifetime()
@@ -158,8 +176,8 @@ func (v *Voter) RequestCommit(prepared *safety.AcceptedCertificate) {
 	}
 }
 
-// SendVote sends a logged vote until a certificate supersedes it.
-func (v *Voter) SendVote(vote *wire.Vote) {
+// sendVote sends a logged vote until a certificate supersedes it.
+func (v *Voter) sendVote(vote *wire.Vote) {
 	m, round := v.member, vote.Statement.Round
 	isSuperseded := func() bool { return !m.IsVoteUseful(&vote.Statement) }
 	switch {

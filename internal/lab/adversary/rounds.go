@@ -115,8 +115,9 @@ func (l *Liar) scheduleArrival(p packet, arrivalTime time.Duration) []packet {
 	return packets
 }
 
-// getNextSlotStart returns the monotonic time at which the next slot starts.
+// getNextSlotStart returns the monotonic time at which the next batch opens.
 func (l *Liar) getNextSlotStart() time.Duration {
-	slotStart := time.Duration(l.view.verifier.ComputeSlotStart(l.now.GetUnixMillis())) * time.Millisecond
+	lead := l.view.verifier.MemberSet.Parameters.GetRoundLead()
+	slotStart := time.Duration(l.view.verifier.ComputeSlotStart(l.now.GetUnixMillis()+lead.Milliseconds()))*time.Millisecond - lead
 	return l.now.Monotonic + slotStart + l.view.scalePeriod(1) - time.Duration(l.now.UnixNanos)
 }

@@ -107,16 +107,18 @@ type deadlines struct{ complaintAt, skipAt, slowAt, requestAt, repeatAt time.Dur
 func (l *Liar) computeDeadlines(round *roundView, header *protocol.Header) deadlines {
 	timeout, parameters := l.getPhaseTimeout(), l.view.verifier.MemberSet.Parameters
 	start := cmp.Or(round.anchoredAt, l.now.Monotonic)
-	repeatAt := round.preparedAt + timeout
-	if header != nil && round.number > header.ParentRound+1 {
-		start -= min(timeout, l.view.scalePeriod(1.0/6))
-	} else {
-		repeatAt = max(repeatAt, start+4*local.ComputeDeclaredPhaseTimeout(parameters))
+	releasedAt, roundEnd := round.preparedAt, start+4*local.ComputeDeclaredPhaseTimeout(parameters)
+	if header != nil {
+		releasedAt = max(releasedAt, l.now.Monotonic+time.UnixMilli(header.TimeUnixMillis).Sub(time.Unix(0, l.now.UnixNanos)))
+		if round.number > header.ParentRound+1 {
+			start, roundEnd = start-min(timeout, l.view.scalePeriod(1.0/6)), 0
+		}
 	}
+	repeatAt := max(releasedAt+timeout, min(roundEnd, releasedAt+timeout*5/2))
 	return deadlines{
 		// The skip votes follow the complaints after the shortest trip between two regions.
 		complaintAt: start + 2*timeout, skipAt: start + 3*timeout + l.view.maxDelay/2,
-		slowAt: start + min(4*timeout, l.view.scalePeriod(1)), requestAt: repeatAt - timeout/4, repeatAt: repeatAt,
+		slowAt: start + min(4*timeout, parameters.GetRoundLead()+l.view.scalePeriod(1)), requestAt: repeatAt - timeout/4, repeatAt: repeatAt,
 	}
 }
 

@@ -37,7 +37,7 @@ func TestRoundTripBeyondFourPeriodsCostsOnlyPace(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
 			scenario := NewHealthyScenario(1, test.memberCount)
-			scenario.Parameters.PeriodMillis = test.periodMillis
+			setPeriod(&scenario.Parameters, test.periodMillis)
 			s := New(scenario)
 			s.runFor(5 * time.Second)
 			s.setConditions(Conditions{MinDelay: test.roundTrip / 2})
@@ -52,7 +52,7 @@ func TestRoundTripBeyondFourPeriodsCostsOnlyPace(t *testing.T) {
 func TestBatchesContinueIfQuorumNeedsDistantMember(t *testing.T) {
 	t.Parallel()
 	scenario := NewHealthyScenario(1, 7)
-	scenario.Parameters.PeriodMillis = 100
+	setPeriod(&scenario.Parameters, 100)
 	s := New(scenario)
 	s.runFor(5 * time.Second)
 	s.setConditions(Conditions{Topology: Topology{RoundTrips: [regionCount]time.Duration{0, 2800 * time.Millisecond, 2800 * time.Millisecond}}})

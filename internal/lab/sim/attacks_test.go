@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/lab/adversary"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
@@ -48,7 +49,7 @@ func TestLateBatchesDoNotLetCoordinatorChooseLeader(t *testing.T) {
 			// A round trip under 10 ms leaves the coordinator as the only collector.
 			s.setConditions(Conditions{MinDelay: 4900 * time.Microsecond, Jitter: time.Millisecond})
 			s.runFor(time.Duration(4+trial) * s.getPeriod())
-			head, firstSlotStart := s.getHead(), (s.now + s.getPeriod()).Truncate(s.getPeriod())
+			head, firstSlotStart := s.getHead(), s.now-s.getPhase()+s.getPeriod()
 			targetBatch, isChoosing := head.Batch+4, false
 			s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
 				switch body := message.Body.(type) {
@@ -98,7 +99,7 @@ func TestLateHandoverDoesNotLetCoordinatorChooseLeader(t *testing.T) {
 			return head.NextMemberSetHash != head.MemberSetHash && head.Batch == head.EpochStart+2
 		})
 		s.runFor(s.getPeriod() / 2)
-		handoverBatch, deliveryTime := s.getHead().Batch+1, s.now.Truncate(s.getPeriod())+2*s.getPeriod()
+		handoverBatch, deliveryTime := s.getHead().Batch+1, s.now-s.getPhase()+2*s.getPeriod()
 		removeFilter := s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
 			vote, isVote := message.Body.(*wire.Vote)
 			isHeld := isVote && vote.Statement.Type == protocol.TypeCommit
@@ -179,7 +180,7 @@ func TestForcedAuditsDoNotStallBatches(t *testing.T) {
 	}
 }
 
-// The coordinator becomes slow for one third of the honest members after another, by more than twice the delay bound.
+// The coordinator becomes slow for one third of the honest members after another, by more than four phase timeouts.
 func TestCoordinatorThatIsSlowForOneGroupAfterAnotherLosesItsRole(t *testing.T) {
 	t.Parallel()
 	s := startWithLyingCoordinators(t, getClusterSize(), 1, localArea)
@@ -195,9 +196,9 @@ func TestCoordinatorThatIsSlowForOneGroupAfterAnotherLosesItsRole(t *testing.T) 
 		step := int(certificate.Round - firstRound)
 		offsetMillis := min(90+50*step, 240)
 		if certificate.Type == protocol.TypeCommit && step >= 4+slices.Index(honest, s.members[to])%3 {
-			offsetMillis = min(270+20*(step-4), 355)
+			offsetMillis = min(270+20*(step-4), 4*int(local.ComputeDeclaredPhaseTimeout(s.scenario.Parameters).Milliseconds())+5)
 		}
-		holdMessage(s, s.now.Truncate(s.getPeriod())+time.Duration(offsetMillis)*time.Millisecond, from, to, message)
+		holdMessage(s, s.now-s.getPhase()+time.Duration(offsetMillis)*time.Millisecond, from, to, message)
 		return true
 	}})
 	s.runFor(40 * s.getPeriod())
@@ -285,8 +286,8 @@ func TestBurstThatTakesTheProposalCostsNoRoundTrip(t *testing.T) {
 	}
 }
 
-// Byzantine members show their tickets only to one distant member, whose anchors and first citations are lost.
-func TestLostCitationCausesNoAudit(t *testing.T) {
+// Byzantine members show their tickets only to one distant member, whose first anchors are lost.
+func TestLostAnchorCausesNoAudit(t *testing.T) {
 	t.Parallel()
 	s := startInRegions(t, 1, func(scenario *Scenario) { scenario.Behaviours = []string{"selective_tickets"} }, 40, 60, 80)
 	distant := s.listMembers(func(m *member) bool { return m.isHonest() && m.id%regionCount != s.getHead().Coordinator%regionCount })[0].id
@@ -296,8 +297,6 @@ func TestLostCitationCausesNoAudit(t *testing.T) {
 		case *wire.Ticket:
 			return s.members[from].isLiar && to != distant
 		case *wire.Anchor:
-			return from == distant
-		case *wire.Citation:
 			if from == distant && citedBatch != body.Batch && s.members[body.Ticket.Member].isLiar {
 				citedBatch, lostCount = body.Batch, lostCount+1
 				return true

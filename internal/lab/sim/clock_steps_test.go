@@ -16,7 +16,7 @@ func TestClockThatStepsAcrossTimeBoundPreparesNothing(t *testing.T) {
 	// measureMinError returns the least distance of any clock from the certified time, from the proposal to the commit.
 	measureMinError := func(finalOffset time.Duration) time.Duration {
 		scenario := NewHealthyScenario(1, 4)
-		scenario.Network.MinDelay = 10 * time.Millisecond
+		scenario.Network.MinDelay, scenario.Parameters.RoundLeadMillis = 10*time.Millisecond, 0
 		s := New(scenario)
 		// The anchors of this slot are in transit.
 		s.runFor(10*time.Second + 5*time.Millisecond)
@@ -51,7 +51,7 @@ func TestClockStepsDuringVoteWidenTimeBoundByTheirSum(t *testing.T) {
 	t.Parallel()
 	const slowOffset = -500 * time.Millisecond
 	scenario := NewHealthyScenario(1, 4)
-	scenario.Network.MinDelay = 10 * time.Millisecond
+	scenario.Network.MinDelay, scenario.Parameters.RoundLeadMillis = 10*time.Millisecond, 0
 	s := New(scenario)
 	// The anchors of this slot are in transit.
 	s.runFor(10*time.Second + 5*time.Millisecond)

@@ -100,7 +100,11 @@ func TestHastenedSkipCertificatesDoNotStopSlowNetwork(t *testing.T) {
 func TestRepeatedRequestsGetBoundedAnswers(t *testing.T) {
 	t.Parallel()
 	const requestInterval, retransmissionInterval = 5 * time.Millisecond, 20 * time.Millisecond
-	s := startAttackedCluster(t, 0, func(scenario *Scenario) { setRoundTrips(scenario, 40, 60, 80) })
+	s := startAttackedCluster(t, 0, func(scenario *Scenario) {
+		// Without a lead, the coordinator has both answers for most of the period.
+		scenario.Parameters = protocol.GetDefaultParameters()
+		setRoundTrips(scenario, 40, 60, 80)
+	})
 	coordinator, sender, counts := s.getHead().Coordinator, s.listByzantine()[0], make(map[string]int)
 	var proposal *wire.Proposal
 	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
@@ -128,14 +132,18 @@ func TestRepeatedRequestsGetBoundedAnswers(t *testing.T) {
 }
 
 // The time bound and the allowance together exceed the period, so a header can be dated into the slot after that
-// of its anchors. The coordinator ends each batch as that slot starts, within two delay bounds of the anchors.
+// of its anchors. The coordinator ends each batch as that slot starts, within four phase timeouts of the anchors.
 func TestCoordinatorThatPostdatesIntoNextSlotLosesItsRole(t *testing.T) {
 	t.Parallel()
-	s := startAttackedCluster(t, 1, func(scenario *Scenario) { scenario.Parameters.MaxTimeErrorMillis = 400 })
+	s := startAttackedCluster(t, 1, func(scenario *Scenario) {
+		// No header can be dated that far after anchors that are a round lead older.
+		scenario.Parameters = protocol.GetDefaultParameters()
+		scenario.Parameters.MaxTimeErrorMillis = 400
+	})
 	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
 		isHeld := s.members[to].isLiar && getMessageKind(message) == "commit vote"
 		if isHeld {
-			holdMessage(s, (s.now + s.getPeriod()).Truncate(s.getPeriod()), from, to, message)
+			holdMessage(s, s.now-s.getPhase()+s.getPeriod(), from, to, message)
 		}
 		return isHeld
 	}})
@@ -179,7 +187,7 @@ func TestResignationBeforeTicketsDoesNotLetSuccessorChooseLeader(t *testing.T) {
 	}})
 	for range resignationCount {
 		parent := s.getHead()
-		s.runUntil(2*s.getPeriod(), func() bool { return s.getHead() != parent })
+		s.runUntil(2*s.getPeriod(), func() bool { return s.listMembers((*member).isHonest)[0].isVotingAt(parent.Batch + 1) })
 		require.Len(t, citedTickets, 1, "batch=%d", parent.Batch+1)
 		s.runFor(s.getPeriod() / 50)
 		clear(citedTickets)

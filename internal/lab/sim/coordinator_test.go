@@ -142,14 +142,18 @@ func TestSyncResponsesAreBoundedForEachPeer(t *testing.T) {
 // The process exits as soon as the engine allows it.
 func TestStoppingCoordinatorCostsNoTimeout(t *testing.T) {
 	t.Parallel()
+	var offsets []time.Duration
 	for offset := -2 * time.Millisecond; offset < 16*time.Millisecond; offset += time.Millisecond {
+		offsets = append(offsets, offset, offset-healthyParameters.GetRoundLead())
+	}
+	for _, offset := range offsets {
 		s := startHealthyCluster(t, 1, 7)
 		stopping, meter := s.getCoordinator(), startMeter(s)
 		p := stopping.processes[0]
 		s.runFor(s.getPeriod()/2 + offset)
 		p.engine.BeginShutdown()
 		p.scheduleWake()
-		require.True(t, s.runUntil(s.getPeriod()/4, p.engine.CanStop), "offset=%s", offset)
+		require.True(t, s.runUntil(s.getLead()+s.getPeriod()/4, p.engine.CanStop), "offset=%s", offset)
 		stopping.killProcesses(false)
 		s.runFor(3 * s.getPeriod())
 		requireNoViolation(t, s)

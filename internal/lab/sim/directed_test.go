@@ -29,6 +29,11 @@ func startCluster(t *testing.T, scenario Scenario) *Simulation {
 	return s
 }
 
+func (s *Simulation) getLead() time.Duration { return s.scenario.Parameters.GetRoundLead() }
+
+// getPhase returns the time since a timely batch last opened.
+func (s *Simulation) getPhase() time.Duration { return (s.now + s.getLead()) % s.getPeriod() }
+
 func requireNoViolation(t *testing.T, s *Simulation) {
 	t.Helper()
 	if s.violation != nil {

@@ -19,7 +19,7 @@ func TestAuditRefusesReplayedEarlyAnchor(t *testing.T) {
 	t.Parallel()
 	s := startHealthyCluster(t, 1, 4)
 	dropMessages(s, "Ticket")
-	s.runFor(4*s.getPeriod() - s.now%s.getPeriod() - s.getPeriod()/10)
+	s.runFor(4*s.getPeriod() - s.getPhase() - s.getPeriod()/10)
 	liar := s.getSuccessor(s.getCoordinator())
 	liar.isLiar = true
 
@@ -73,7 +73,7 @@ func TestAuditRefusesReplayedEarlyAnchor(t *testing.T) {
 	selected := []protocol.Anchor{forged, anchors[uninformed.id], earlyAnchors[replayed.id]}
 	slices.SortFunc(selected, func(a, b protocol.Anchor) int { return cmp.Compare(a.Member, b.Member) })
 	original, _ := template.Body.(*wire.Proposal)
-	proposal := &wire.Proposal{Statement: original.Statement, Header: original.Header, SealSignature: original.SealSignature}
+	proposal := &wire.Proposal{Statement: original.Statement, Header: original.Header, SealSignature: original.SealSignature, ParentSealSignature: original.ParentSealSignature}
 	header := &proposal.Header
 	claim, ticket := drawTicket(uninformed)
 	header.Leader, header.TicketProof, header.SeedMix = claim.Member, claim.Proof, s.verifier.ComputeSeedMix(child, ticket)

@@ -17,7 +17,8 @@ func TestEveryEquivocationInAPartitionIsProvedAndConvicted(t *testing.T) {
 		t.Run(behaviour, func(t *testing.T) {
 			t.Parallel()
 			scenario := NewHealthyScenario(1, 13)
-			scenario.LiarCount, scenario.AreProofsShared = 4, true
+			// Two of the behaviours need an honest coordinator.
+			scenario.LiarCount, scenario.LyingCoordinatorCount, scenario.AreProofsShared = 4, new(0), true
 			s := startCluster(t, scenario)
 			honest := s.listMembers((*member).isHonest)
 			lastWest := honest[len(honest)/2].id

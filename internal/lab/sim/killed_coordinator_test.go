@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"laketon.example/laketon/internal/consensus"
-	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 )
 
@@ -45,7 +44,9 @@ func countMissedSlotsSince(t *testing.T, s *Simulation, first *protocol.Header) 
 func TestKilledCoordinatorCostsNoSlotAtLongRoundTrip(t *testing.T) {
 	t.Parallel()
 	for offset := time.Duration(0); offset < 500*time.Millisecond; offset += 10 * time.Millisecond {
-		assert.Zero(t, countMissedSlots(t, 25*time.Millisecond, offset, true), "offset=%s", offset)
+		for _, maxSyncDelay := range []time.Duration{25 * time.Millisecond, 40 * time.Millisecond} {
+			assert.Zero(t, countMissedSlots(t, maxSyncDelay, offset, true), "maxSyncDelay=%s offset=%s", maxSyncDelay, offset)
+		}
 	}
 }
 
@@ -69,15 +70,4 @@ func TestLinksLostOnBothSidesOfRoundStartCostNoSlot(t *testing.T) {
 		coordinator.killProcesses(false)
 		assert.Zero(t, countMissedSlotsSince(t, s, first), "earlyMask=%03b", earlyMask)
 	}
-}
-
-func TestKnownIssueKilledCoordinatorCostsSlotWithSlowSyncs(t *testing.T) {
-	t.Parallel()
-	const maxSyncDelay = 40 * time.Millisecond
-	isMissed := false
-	for offset := time.Duration(0); offset < 500*time.Millisecond && !isMissed; offset += 10 * time.Millisecond {
-		assert.Zero(t, countMissedSlots(t, maxSyncDelay, offset, false))
-		isMissed = countMissedSlots(t, maxSyncDelay, offset, true) > 0
-	}
-	knownissue.RequireReproduced(t, isMissed)
 }

@@ -67,7 +67,7 @@ func TestCarrierRequestsLostStampPath(t *testing.T) {
 	scenario.AreStampsGuaranteed = true
 	setRoundTrips(&scenario, 80, 80, 80)
 	s := New(scenario)
-	s.runFor(10 * time.Second)
+	s.runFor(10*time.Second - s.getLead())
 	carrierID, omittedBatch := (s.getHead().Coordinator+1)%regionCount+regionCount, s.getHead().Batch+4
 	var copyTimes []time.Duration
 	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
@@ -106,8 +106,8 @@ func TestLostStampRootOfCarrierCausesNoAudit(t *testing.T) {
 		switch body := message.Body.(type) {
 		case *wire.AuditRequest:
 			auditCount++
-		case *wire.StampRoot:
-			if body.Batch > latestBatches[from] {
+		case *wire.Anchor:
+			if body.StampRoot != nil && body.Batch > latestBatches[from] {
 				latestBatches[from] = body.Batch
 				lostCount++
 				return true

@@ -111,7 +111,7 @@ func TestPowerLossEverywhereAroundHandover(t *testing.T) {
 	for step := range 24 {
 		s := startChangingCluster(t, uint64(step), 0)
 		runUntilBeforeHandover(t, s)
-		s.runFor(s.getPeriod() - s.now%s.getPeriod() + time.Duration(step%12)*time.Millisecond + time.Duration(step/12)*s.getPeriod())
+		s.runFor(s.getPeriod() - s.getPhase() + time.Duration(step%12)*time.Millisecond + time.Duration(step/12)*s.getPeriod())
 		for _, m := range s.members {
 			m.killProcesses(true)
 		}

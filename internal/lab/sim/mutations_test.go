@@ -89,6 +89,7 @@ var mutations = []mutation{
 	newDirectedMutation("parent_seal_lag", "TestEarlySealIsAuthenticAndFinal", disableCondition(votesPath, "view.Verifier.CheckHeaderLayout(actual) != nil")),
 	newMutation("seal_signature", "forged_seal", "none", disableCondition(payloadPath, "!review.HasValidSeal")),
 
+	newMutation("held_commit_vote", "", "none", disableCondition("internal/consensus/voter/early.go", "hold > 0")),
 	newMutation("later_slot", "parent_slot_time", "none",
 		disableCondition(votesPath, "actual.TimeUnixMillis < view.Verifier.ComputeNextSlotStart(view.Head.Header)")),
 	newMutation("own_anchor", "future_proposal", "clock_step", substitution{proposalsPath, "rule.FitsAnchor(proposed, min(anchor, clock)) && ", ""}),
@@ -98,7 +99,7 @@ var mutations = []mutation{
 	newMutation("ticket_proof", "forged_ticket", "none",
 		disableCondition("internal/verify/proposals.go", "err != nil")),
 	enlargeCluster(newMutation("convicted_ticket", "convicted_leader,conflicting_votes", "none", disableCondition("internal/consensus/payload/tickets.go", "t.member.IsConvicted(claim.Member)"))),
-	newDirectedMutation("ticket_hold", "TestLateHandoverDoesNotLetCoordinatorChooseLeader", substitution{"internal/consensus/pacemaker/slot.go", "ScalePeriod(ticketHold)", "ScalePeriod(0)"}),
+	newDirectedMutation("ticket_hold", "TestLateHandoverDoesNotLetCoordinatorChooseLeader", substitution{"internal/consensus/payload/tickets.go", " + t.getTicketHold()", ""}),
 	newMutation("audit_for_lower_ticket", "dropped_tickets", "none", disableCondition(payloadPath, "inputs.Ticket.IsLower(winner)")),
 	newMutation("audit_for_seal", "voided_seal", "none", disableCondition(payloadPath, "inputs.Seal != nil")),
 	newDirectedMutation("audit_for_carried_root", "TestLyingCoordinatorCannotKeepStampsOut", disableCondition(payloadPath, "p.Stamps.next.isCarrying")),

@@ -40,7 +40,7 @@ func (s *Simulation) scheduleAmendments() {
 				return
 			}
 			change.Parameters = new(verifier.MemberSet.Parameters)
-			change.Parameters.PeriodMillis = pickOne[uint32](s.random, 300, 500, 700, 1000)
+			setPeriod(change.Parameters, pickOne[uint32](s.random, 300, 500, 700, 1000))
 		}))
 	})
 }

@@ -84,9 +84,13 @@ type history struct {
 }
 
 type proposedHeader struct {
-	header     *protocol.Header
-	proposedAt time.Duration
-	isPrepared bool
+	// commitSenders holds the honest members that have sent a commit vote, until certifiedAt.
+	commitSenders []protocol.MemberID
+	// certifiedAt is when the liars could first complete a commit certificate, or 0.
+	certifiedAt time.Duration
+	header      *protocol.Header
+	proposedAt  time.Duration
+	isPrepared  bool
 	// maxVoterRoundTrip is the longest round trip on which a prepare voter could base its allowance.
 	maxVoterRoundTrip time.Duration
 }
@@ -96,8 +100,6 @@ type committedHeader struct {
 	hash   protocol.Hash
 	// voteRound is the lowest round with a commit quorum.
 	voteRound uint64
-	// certifiedAt is when the liars could first complete a certificate.
-	certifiedAt time.Duration
 	// history is the tree of the headers up to this one.
 	history protocol.Frontier
 	// lastInstantUnixMillis is the latest instant for which an honest member has named this header.
@@ -295,7 +297,7 @@ func (o *oracle) commitHeader(header *protocol.Header, hash protocol.Hash, voteR
 	if header.Batch > o.getCommittedCount() {
 		o.simulation.counts["batch"]++
 		maps.DeleteFunc(o.anchors, func(key anchorKey, _ []takenAnchor) bool { return key.batch+retainedBatchCount < header.Batch })
-		o.chain = append(o.chain, committedHeader{header: header, hash: hash, voteRound: voteRound, certifiedAt: o.simulation.now, history: o.chain[header.Batch-1].history.AppendHeader(hash)})
+		o.chain = append(o.chain, committedHeader{header: header, hash: hash, voteRound: voteRound, history: o.chain[header.Batch-1].history.AppendHeader(hash)})
 		o.recordConvictions(header)
 		o.checkAnswers(header.Batch - 1)
 		if next := o.getCurrentVerifier(); next.MemberSetHash != header.MemberSetHash {
@@ -366,6 +368,7 @@ func (o *oracle) checkActions(p *process, actions *consensus.Actions) {
 	}
 	for _, certificate := range actions.Certificates {
 		o.checkCertificate(p, certificate.SignedStatement)
+		o.checkNotEarly(certificate.Statement)
 	}
 	for _, commit := range actions.Commits {
 		o.checkCommit(p, commit)
@@ -379,8 +382,8 @@ func (o *oracle) checkActions(p *process, actions *consensus.Actions) {
 		}
 	}
 	for _, send := range actions.Sends {
-		if citation, isCitation := send.Message.Body.(*wire.Citation); isCitation {
-			o.recordCitation(p, send.Message.Progress.Round, citation)
+		if vote, isVote := send.Message.Body.(*wire.Vote); isVote && vote.Statement.Type == protocol.TypeCommit {
+			o.checkCommitRelease(p, vote.Statement)
 		}
 	}
 	if o.simulation.scenario.AreProofsShared {

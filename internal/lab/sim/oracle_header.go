@@ -16,13 +16,10 @@ type observations struct {
 	tickets    []announcedTicket
 	seals      []*wire.Seal
 	stampRoots []stampRoot
-	// anchors holds the latest anchors for an even and an odd round.
-	anchors [2]protocol.Anchor
+	// anchors holds the latest anchors for an even and an odd round and batch.
+	anchors [2][2]protocol.Anchor
 	// proposals holds the first arrival of each proposal.
 	proposals []proposalArrival
-	// citation holds what had reached the member when it sent its citation for citedAt. Only that binds a proposal of that round.
-	citation takenAnchor
-	citedAt  anchorKey
 	// restored holds the statements that the vote log held at the start.
 	restored []protocol.Statement
 	// roundTripChanges lists the round trips that the engine was given, oldest first.
@@ -111,22 +108,12 @@ func (o *oracle) listInputs(p *process, batch uint64, ticket *protocol.TicketCla
 	return taken
 }
 
-// recordCitation ignores a retransmission, which cannot cite what has arrived since the first copy.
-func (o *oracle) recordCitation(p *process, round uint64, citation *wire.Citation) {
-	if key := (anchorKey{round, citation.Batch}); key != p.observed.citedAt {
-		p.observed.citation, p.observed.citedAt = o.listInputs(p, citation.Batch, citation.Ticket, citation.Seal), key
-	}
-}
-
 func (o *oracle) recordAnchor(p *process, anchor *protocol.Anchor) {
 	if !p.isHonest() {
 		return
 	}
-	p.observed.anchors[anchor.Round%2] = *anchor
-	key, taken := anchorKey{anchor.Round, anchor.Batch}, p.observed.citation
-	if key != p.observed.citedAt {
-		taken = o.listInputs(p, anchor.Batch, anchor.Ticket, anchor.Seal)
-	}
+	p.observed.anchors[anchor.Round%2][anchor.Batch%2] = *anchor
+	key, taken := anchorKey{anchor.Round, anchor.Batch}, o.listInputs(p, anchor.Batch, anchor.Ticket, anchor.Seal)
 	taken.timeUnixMillis = anchor.TimeUnixMillis
 	o.anchors[key] = append(o.anchors[key], taken)
 }
@@ -137,6 +124,7 @@ func (o *oracle) isBlockingSet(header *protocol.Header, isCounted func(takenAnch
 	counted, avoidable := protocol.NewBitmap(len(o.histories)), protocol.NewBitmap(len(o.histories))
 	allowanceMillis := o.computeAllowance(header, o.proposals[header.ComputeHash()].maxVoterRoundTrip).Milliseconds()
 	spanMillis := int64(o.getParameters(header).MaxTimeErrorMillis) + allowanceMillis
+	allowanceMillis += o.getLead(header).Milliseconds()
 	for _, anchor := range o.anchors[anchorKey{header.Round, header.Batch}] {
 		if !o.simulation.members[anchor.member].isAtRisk && isCounted(anchor) {
 			counted.Add(int(anchor.member))

@@ -41,7 +41,10 @@ var plantedViolations = []struct {
 	plant    func(*testing.T, *Simulation)
 }{
 	{"announcements_are_ignored", PropertyLowestTicket, func(_ *testing.T, s *Simulation) {
-		s.addFilter(filter{isDropped: func(_, _ protocol.MemberID, message *wire.Message) bool { return getMessageKind(message) == "Ticket" }})
+		unheard := s.listMembers((*member).isHonest)[0].id
+		s.addFilter(filter{isDropped: func(from, _ protocol.MemberID, message *wire.Message) bool {
+			return getMessageKind(message) == "Ticket" || getMessageKind(message) == "Anchor" && from == unheard
+		}})
 		// The oracle does not learn of the filter.
 		s.network.onSend = func(*process, *wire.Message, int, int) { s.disturbedUntil = 0 }
 		s.runFor(time.Minute)

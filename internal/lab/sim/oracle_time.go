@@ -38,6 +38,12 @@ func (o *oracle) convertTime(unixMillis int64) time.Duration {
 	return time.UnixMilli(unixMillis).Sub(time.UnixMilli(o.verifier.StartTimeUnixMillis))
 }
 
+func (o *oracle) listHonestMembers(header *protocol.Header) []*member {
+	return o.simulation.listMembers(func(m *member) bool {
+		return m.isHonest() && o.verifiers[header.MemberSetHash].MemberSet.FindMember(m.id) != nil
+	})
+}
+
 // checkTime requires a later slot than the parent's, and a majority of honest members whose clocks were within the bound
 // between the proposal and now. Unless clocks stepped meanwhile, the honest median was then within it at some instant.
 func (o *oracle) checkTime(proposed *proposedHeader, parent *protocol.Header) {
@@ -46,9 +52,7 @@ func (o *oracle) checkTime(proposed *proposedHeader, parent *protocol.Header) {
 	if (certified+period)/period <= (o.convertTime(parent.TimeUnixMillis)+period)/period {
 		o.reportViolation(PropertyTime, "batch=%d has time=%d, expected a later slot than parentTime=%d", header.Batch, header.TimeUnixMillis, parent.TimeUnixMillis)
 	}
-	honest := o.simulation.listMembers(func(m *member) bool {
-		return m.isHonest() && o.verifiers[header.MemberSetHash].MemberSet.FindMember(m.id) != nil
-	})
+	honest := o.listHonestMembers(header)
 	agreeing := slices.DeleteFunc(slices.Clone(honest), func(m *member) bool {
 		return !isWithinBound(m.clockHistory, proposed.proposedAt, o.simulation.now, certified, tolerance)
 	})
@@ -116,8 +120,8 @@ func (o *oracle) checkVoterClock(p *process, vote protocol.Statement) {
 	}
 	roundTrip := o.computeVoterRoundTrip(p, header, arrivedAt)
 	proposed.maxVoterRoundTrip = max(proposed.maxVoterRoundTrip, roundTrip)
-	maxLead := 2 * o.computeAllowance(header, roundTrip)
-	if anchored := o.convertTime(p.observed.anchors[vote.Round%2].TimeUnixMillis); certified < anchored-tolerance || certified > anchored+tolerance+maxLead {
+	maxLead := 2*o.computeAllowance(header, roundTrip) + o.getLead(header)
+	if anchored := o.convertTime(p.observed.anchors[vote.Round%2][header.Batch%2].TimeUnixMillis); certified < anchored-tolerance || certified > anchored+tolerance+maxLead {
 		o.reportViolation(PropertyTime, "member=%d prepared time=%s with anchorTime=%s and maxLead=%s", p.id, certified, anchored, maxLead)
 	}
 	if !isWithinBound(p.clockHistory, arrivedAt, o.simulation.now, certified, tolerance) {

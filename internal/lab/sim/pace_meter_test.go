@@ -190,7 +190,7 @@ func (meter *paceMeter) recordBatch(committed committedHeader) {
 	for _, m := range s.listMembers((*member).isHonest) {
 		offsets = append(offsets, m.clockOffset)
 	}
-	if slices.Sort(offsets); committed.certifiedAt+offsets[len(offsets)/2] < s.oracle.convertTime(header.TimeUnixMillis) {
+	if slices.Sort(offsets); s.oracle.proposals[committed.hash].certifiedAt+offsets[len(offsets)/2] < s.oracle.convertTime(header.TimeUnixMillis) {
 		report.totals["early batch"]++
 	}
 }

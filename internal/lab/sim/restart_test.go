@@ -48,7 +48,7 @@ func TestSecondProcessHaltsAtEveryPeriod(t *testing.T) {
 	for _, periodMillis := range []uint32{protocol.MinPeriodMillis, 500, 10_000} {
 		for _, isStalled := range []bool{false, true} {
 			scenario := NewHealthyScenario(1, 7)
-			scenario.Parameters.PeriodMillis = periodMillis
+			setPeriod(&scenario.Parameters, periodMillis)
 			s := New(scenario)
 			s.runFor(time.Second + 10*s.getPeriod())
 			// At the shortest period a round can outlast its slot, and no member then names the coordinator.

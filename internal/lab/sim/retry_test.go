@@ -70,7 +70,7 @@ func TestResumedMemberReadsMessagesBeforeItTimesOut(t *testing.T) {
 	s.runFor(20 * s.getPeriod())
 	coordinator, skipVoteCount := s.getCoordinator(), countMessages(s, "skip vote")
 	suspended := s.getSuccessor(s.getSuccessor(coordinator))
-	s.runFor(s.getPeriod() - s.now%s.getPeriod() + time.Millisecond)
+	s.runFor(s.getPeriod() - s.getPhase() + time.Millisecond)
 	resumeAt := s.now + 320*time.Millisecond
 	suspended.processes[0].pausedUntil = resumeAt
 	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {

@@ -97,10 +97,18 @@ func NewWorldwideScenario(seed uint64, memberCount int) Scenario {
 	return scenario
 }
 
+// healthyParameters are those of a new network, unless the tests' flags change the version or the lead.
+var healthyParameters = protocol.GetDefaultParameters().UpgradeFormat(protocol.DefaultMaxRoundTripMillis)
+
+// setPeriod sets the period of parameters, and shortens a lead that is too long for it.
+func setPeriod(parameters *protocol.Parameters, periodMillis uint32) {
+	parameters.PeriodMillis, parameters.RoundLeadMillis = periodMillis, min(parameters.RoundLeadMillis, periodMillis*4/5)
+}
+
 // NewHealthyScenario returns a LAN cluster with default parameters and no fault.
 func NewHealthyScenario(seed uint64, memberCount int) Scenario {
 	return Scenario{
-		Seed: seed, MemberCount: memberCount, Parameters: protocol.GetDefaultParameters(),
+		Seed: seed, MemberCount: memberCount, Parameters: healthyParameters,
 		Network:      Conditions{MinDelay: 200 * time.Microsecond, Jitter: 2 * time.Millisecond},
 		MaxSyncDelay: time.Millisecond, LogBlockCount: signer.MinBlockCount, MaxClockSkew: 2 * time.Millisecond,
 		FaultDuration: 20 * time.Second,
@@ -151,6 +159,12 @@ func GenerateScenario(seed uint64, memberCount int) Scenario {
 	scenario.BlockedUDPCount = pickOne(random, 0, 0, 0, random.IntN(memberCount+1))
 	scenario.BlockedUDPCount = max(scenario.BlockedUDPCount, pickOne(random, 0, 0, 0, 0, 0, random.IntN(memberCount+1)))
 	scenario.CoreCount, scenario.MaxJobDelay = pickOne(random, 0, 1, 4), pickDuration(random, time.Millisecond, 0, 1, 10)
+	if parameters := &scenario.Parameters; parameters.RoundLeadMillis > 0 {
+		parameters.RoundLeadMillis = pickOne(random, 0, 0, parameters.RoundLeadMillis, parameters.RoundLeadMillis, parameters.RoundLeadMillis, 400)
+	}
+	if parameters := &scenario.Parameters; parameters.RoundLeadMillis == 0 && random.IntN(2) == 0 {
+		parameters.Format, parameters.MaxRoundTripMillis = protocol.FormatV1, 0
+	}
 	return scenario
 }
 

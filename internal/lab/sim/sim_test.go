@@ -32,6 +32,11 @@ var (
 // TestMain sets a lower limit on the heap's size. Small runs would otherwise spend half their time in garbage collection and page faults.
 func TestMain(m *testing.M) {
 	untouched := make([]byte, 256<<20)
+	if flag.Parse(); *paceVersion == 1 {
+		healthyParameters = protocol.GetDefaultParameters()
+	} else if *paceLead >= 0 {
+		healthyParameters.RoundLeadMillis = uint32(paceLead.Milliseconds())
+	}
 	m.Run()
 	runtime.KeepAlive(untouched)
 }

@@ -55,7 +55,7 @@ func TestWithholdingCoordinatorCannotSuppressSubscriptions(t *testing.T) {
 	t.Parallel()
 	for _, hasLateCopy := range []bool{true, false} {
 		s := startHealthyCluster(t, 1, 30)
-		s.runFor(20*s.getPeriod() + s.getPeriod()*9/10 - s.now%s.getPeriod())
+		s.runFor(20*s.getPeriod() + s.getPeriod()*9/10 - s.getPhase())
 		coordinator := s.getCoordinator()
 		standby := s.getSuccessor(coordinator)
 		isTarget := func(m *member) bool { return m.id < 10 && m != coordinator && m != standby }

@@ -11,7 +11,7 @@ func TestTimeRequestsWithWaitOutlastSlowBatches(t *testing.T) {
 	t.Parallel()
 	countAnswers := func(wait time.Duration) (receiptCount, refusalCount int) {
 		scenario := NewHealthyScenario(1, 4)
-		scenario.Network.MinDelay, scenario.StampWait = 225*time.Millisecond, wait
+		scenario.Network.MinDelay, scenario.StampWait = 450*time.Millisecond, wait
 		s := New(scenario)
 		s.runFor(15 * time.Second)
 		receiptCount, refusalCount = s.counts["receipt"], s.counts["refused time request"]

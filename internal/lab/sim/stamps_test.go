@@ -95,12 +95,15 @@ func TestFalseCarryRequestsFailNoRound(t *testing.T) {
 func TestSlowClockNeedsNoLastingCarrying(t *testing.T) {
 	scenario := NewHealthyScenario(1, 7)
 	scenario.Network, scenario.AreStampsGuaranteed = Conditions{MinDelay: 30 * time.Millisecond}, true
+	// With a round lead, the head's arrival keeps such a member within one trip of the others.
+	scenario.Parameters.RoundLeadMillis = 0
 	s := New(scenario)
 	s.runFor(5 * time.Second)
 	s.listMembers(func(m *member) bool { return m != s.getCoordinator() })[0].setClockOffset(-200 * time.Millisecond)
+	earlyRootCount := countMessages(s, "StampRoot")
 	s.runFor(20 * time.Second)
 	carriedCount := s.counts["carried receipt"]
-	require.NotZero(t, carriedCount)
+	require.NotZero(t, *earlyRootCount)
 	s.runFor(30 * time.Second)
 	requireNoViolation(t, s)
 	require.Equal(t, carriedCount, s.counts["carried receipt"])

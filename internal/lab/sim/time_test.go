@@ -43,7 +43,7 @@ func TestInvalidAnchorsDoNotMoveTime(t *testing.T) {
 				// The coordinator has closed every link, so the anchors of a header of its own would be the unsigned ones.
 				require.NotEqual(t, coordinator.id, header.Coordinator)
 			}
-			require.InDelta(t, s.oracle.proposals[header.ComputeHash()].proposedAt, s.oracle.convertTime(header.TimeUnixMillis), float64(20*time.Millisecond))
+			require.InDelta(t, max(slotStart, s.oracle.proposals[header.ComputeHash()].proposedAt), s.oracle.convertTime(header.TimeUnixMillis), float64(20*time.Millisecond))
 		})
 	}
 }

@@ -189,7 +189,7 @@ func TestRepeatThatComesToNothingCostsNoTimeout(t *testing.T) {
 	const memberCount = 31
 	for _, repeaterCount := range []int{memberCount / 2, memberCount} {
 		s := startHealthyCluster(t, 1, memberCount)
-		s.runFor(20*s.getPeriod() - s.now%s.getPeriod() - s.getPeriod()/10)
+		s.runFor(20*s.getPeriod() - s.getPhase() - s.getPeriod()/10)
 		slow, repeatVoteCount := s.getCoordinator(), 0
 		standby := s.getSuccessor(slow)
 		delayMessages(s, map[string]time.Duration{"commit certificate": 260 * time.Millisecond})
@@ -201,7 +201,7 @@ func TestRepeatThatComesToNothingCostsNoTimeout(t *testing.T) {
 			}
 			return kind == "Chain" && from == slow.id || kind == "Proposal" && from == standby.id && int(to) >= repeaterCount
 		}})
-		s.runFor(s.getPeriod() * 7 / 10)
+		s.runFor(s.getLead() + s.getPeriod()*7/10)
 		require.Greater(t, repeatVoteCount, memberCount-s.verifier.QuorumSize)
 		removeFilter()
 		delayMessages(s, nil)
@@ -239,7 +239,7 @@ func TestSilentSuccessorCostsNoSlotAcrossRegions(t *testing.T) {
 	scenario := NewHealthyScenario(1, 31)
 	scenario.Network = Conditions{MinDelay: 28 * time.Millisecond, Jitter: 10 * time.Millisecond}
 	s := startCluster(t, scenario)
-	s.runFor(60*s.getPeriod() - s.now%s.getPeriod() + s.getPeriod()*6/10)
+	s.runFor(60*s.getPeriod() - s.getPhase() + s.getPeriod()*6/10)
 	killed := s.getCoordinator()
 	paused := s.getSuccessor(killed)
 	killed.killProcesses(false)

@@ -30,7 +30,7 @@ func TestKnownIssueSlowCoordinatorKeepsItsRole(t *testing.T) {
 		return measureService(t, s, 10).medianWait
 	}
 	require.Less(t, measureMedianWait("overdue_certificates"), 50*time.Millisecond, "control: a slower coordinator loses its role")
-	knownissue.RequireReproduced(t, measureMedianWait("delayed_certificates") > 250*time.Millisecond)
+	knownissue.RequireReproduced(t, measureMedianWait("delayed_certificates") > 250*time.Millisecond-healthyParameters.GetRoundLead())
 }
 
 // Expected failure: the clocks still agree, but no member prepares a new header for 60 s.
