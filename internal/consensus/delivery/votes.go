@@ -70,6 +70,8 @@ func (t *Topology) SendFallbackVote() {
 	} else if m.HasReached(pending.dueAt) {
 		t.sender.addRecipient(pending.vote, m.GetPeer(m.GetCoordinator(pending.vote.Statement.Round)))
 		pending.sent, pending.vote = pending.vote.Statement, nil
+		// A second such delay would cost the next batch its slot.
+		pending.directUntil = max(pending.directUntil, m.Now.Monotonic+m.ScalePeriod(1))
 	}
 }
 
