@@ -79,7 +79,7 @@ func runCluster(t *testing.T, options clusterOptions, test func(*cluster)) {
 		for member := range c.chain.sets[len(options.edits)].Verifier.MemberSet.NextMemberID {
 			added := &firm{cluster: c, member: member, config: gateway.Config{
 				DataDirectory: t.TempDir(), PeerAddress: fmt.Sprintf("peer%d:1", member), BootstrapAddresses: []string{"peer0:1", "peer1:1", "peer2:1"}, Token: token,
-				Logger:  slog.New(slog.NewTextHandler(t.Output(), nil)).With("gateway", member),
+				Logger:  slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("gateway", member),
 				Testing: gateway.TestOptions{DialContext: c.network.dialAddress, SegmentSize: 16 << 10},
 			}}
 			c.firms = append(c.firms, added)
@@ -143,6 +143,7 @@ func (c *cluster) startAndWait(firms ...*firm) {
 	}
 	for _, f := range firms {
 		c.waitUntil(fmt.Sprintf("gateway %d is ready", f.member), f.isReady)
+		c.waitUntil(fmt.Sprintf("gateway %d is connected", f.member), func() bool { return f.getStatus().PeerCount >= len(firms)-1 })
 	}
 }
 

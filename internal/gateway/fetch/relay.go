@@ -39,12 +39,16 @@ func (fetcher *Fetcher) findRelay(batch *chain.Batch, contentSize uint32, reader
 func (fetcher *Fetcher) fetchFromRelay(relay protocol.MemberID, batch *chain.Batch, descriptor *entry.Descriptor) *erasure.Body {
 	ctx, cancel := context.WithTimeout(fetcher.Lifetime, batch.Parameters.GetPeriod())
 	defer cancel()
-	body := new(erasure.Body)
 	encoded, err := fetcher.Peers.CallMember(ctx, relay, peer.GetContent, batch.Number, nil, int(descriptor.ContentSize))
-	if body.Descriptor, body.Content = *descriptor, encoded; err == nil && batch.Code.VerifyBody(body, descriptor.ComputeDigest()) == nil {
-		return body
+	body := &erasure.Body{Descriptor: *descriptor, Content: encoded}
+	if err == nil {
+		err = batch.Code.VerifyBody(body, descriptor.ComputeDigest())
 	}
-	return nil
+	if err != nil {
+		fetcher.Logger.Debug("relay did not supply the batch", "batch", batch.Number, "relay", relay, "error", err)
+		return nil
+	}
+	return body
 }
 
 // ServeContent returns the content of a batch whose prefetch has started, once to each member whose relay this gateway is.
