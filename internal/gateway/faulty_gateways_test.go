@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -94,6 +95,9 @@ func TestOnlyRelayRequestsShardsOfSmallBatch(t *testing.T) {
 			}
 		}
 		c.startAndWait(c.firms...)
+		// A gateway that was not yet connected to an earlier leader requests shards once that batch is final.
+		time.Sleep(3 * period)
+		shardRequestCount.Store(0)
 		c.postForPeriods(periodCount)
 		nonEmpty := slices.DeleteFunc(c.checkStreams(), func(batch streamBatch) bool { return batch.EntryCount == 0 })
 		require.EqualValues(c, len(nonEmpty)*protocol.ComputeDataShardCount(len(c.firms)), shardRequestCount.Load())
