@@ -111,7 +111,10 @@ func (m *Member) GetRetransmissionBound() time.Duration {
 	return 2 * computeCoveredDelay(safety.NewTimeRule(m.GetParameters(), 1, 0))
 }
 
-// GetLongestTrip returns the one-way delay to the most distant member, but at most the declared one or that to a quorum, because a faulty member chooses its own.
-func (m *Member) GetLongestTrip() time.Duration {
-	return min(m.maxRoundTrip, max(m.quorumRoundTrip, m.GetParameters().GetMaxRoundTrip())) / 2
+// GetAssumedTrip returns the declared one-way delay, or that to the nearest quorum if it is longer. Faulty members can change neither at will.
+func (m *Member) GetAssumedTrip() time.Duration {
+	return max(m.quorumRoundTrip, m.GetParameters().GetMaxRoundTrip()) / 2
 }
+
+// GetLongestTrip returns the one-way delay to the most distant member, but at most GetAssumedTrip, because a faulty member chooses its own.
+func (m *Member) GetLongestTrip() time.Duration { return min(m.maxRoundTrip/2, m.GetAssumedTrip()) }

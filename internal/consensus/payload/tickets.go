@@ -8,6 +8,7 @@ import (
 	"laketon.example/laketon/internal/consensus/delivery"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/consensus/pacemaker"
+	"laketon.example/laketon/internal/consensus/safety"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/signer"
 	"laketon.example/laketon/internal/verify"
@@ -28,11 +29,16 @@ const (
 
 // getTicketHold returns the least time from learning a batch's seed to anchoring it. Tickets are announced
 // meanwhile, so a coordinator cannot get anchors without them by ending batches late.
-func (t *Tickets) getTicketHold() time.Duration { return t.member.ScalePeriod(0.7) }
+// The certificate that reveals the seed takes up to two trips to an announcer, and its ticket one more.
+func (t *Tickets) getTicketHold() time.Duration {
+	return max(t.member.ScalePeriod(0.7), 3*t.member.GetAssumedTrip())
+}
 
 // getAnnouncementLead returns how long before its batch opens the lowest possible ticket is announced.
+// The highest then still has time for a trip and its announcer's clock lag.
 func (t *Tickets) getAnnouncementLead() time.Duration {
-	return t.member.ScalePeriod(announcementWindow + 0.3)
+	const maxClockLag = 0.2
+	return t.member.ScalePeriod(announcementWindow+maxClockLag) + max(t.member.ScalePeriod(0.1), t.member.GetAssumedTrip())
 }
 
 // election holds the tickets for one batch.
@@ -58,21 +64,21 @@ type earlyTicket struct {
 	message   *wire.Ticket
 }
 
-// Tickets runs the elections of the next two batches.
+// Tickets runs the elections of the next [safety.OpenElectionCount] batches.
 type Tickets struct {
 	member    *local.Member
 	sender    *delivery.Sender
 	seals     *Seals
 	elections map[uint64]*election
-	// early holds, for each peer, a ticket for an even and for an odd batch.
-	early local.PeerMap[[2]earlyTicket]
+	// early holds, for each peer, tickets by their batch modulo the array's length.
+	early local.PeerMap[[safety.OpenElectionCount]earlyTicket]
 	// verifiedKeySet is the member set in which a proof by the signer has verified.
 	verifiedKeySet protocol.Hash
 	// IsStandingOut keeps the tickets that this member draws from now on out of their elections.
 	IsStandingOut bool
 }
 
-// findElection returns nil unless batch is one of the next two and in the current member set.
+// findElection returns nil unless the election of batch is open.
 func (t *Tickets) findElection(batch uint64) *election {
 	m := t.member
 	if existing := t.elections[batch]; existing != nil {
@@ -97,7 +103,9 @@ func (t *Tickets) StartBatch() (holdEndsAt time.Duration) {
 		return batch <= m.Head.Header.Batch || held.lowest != nil && m.IsConvicted(held.lowest.GetClaim().Member)
 	})
 	holdEndsAt = t.findElection(m.Child.Batch).holdEndsAt
-	t.findElection(m.Child.Batch + 1)
+	for offset := range uint64(safety.OpenElectionCount) {
+		t.findElection(m.Child.Batch + offset)
+	}
 	for _, peer := range m.Others {
 		for index, early := range t.early.GetState(peer) {
 			if early.message != nil {
@@ -149,7 +157,7 @@ func (current *election) addTicket(ticket *verify.Ticket) {
 func (t *Tickets) HandleTicket(sender *local.Peer, setNumber uint32, message *wire.Ticket) {
 	m, current := t.member, t.findElection(message.Batch)
 	if message.Batch > m.Head.Header.Batch && (current == nil || setNumber > m.Verifier.MemberSet.Number) {
-		t.early.GetState(sender)[message.Batch%2] = earlyTicket{setNumber, message}
+		t.early.GetState(sender)[message.Batch%safety.OpenElectionCount] = earlyTicket{setNumber, message}
 		return
 	}
 	if current == nil || !sender.IsMember() || current.announcers.Contains(sender.Index) || m.IsConvicted(sender.ID) || m.IsOffender(sender) {
@@ -157,7 +165,7 @@ func (t *Tickets) HandleTicket(sender *local.Peer, setNumber uint32, message *wi
 	}
 	if message.Prefix > t.getAnnouncementLimit() || current.lowest != nil && message.Prefix > current.lowest.GetPrefix() {
 		// It counts if the next head convicts the holder of the lowest.
-		t.early.GetState(sender)[message.Batch%2] = earlyTicket{setNumber, message}
+		t.early.GetState(sender)[message.Batch%safety.OpenElectionCount] = earlyTicket{setNumber, message}
 		return
 	}
 	current.announcers.Add(sender.Index)
@@ -194,17 +202,14 @@ func (t *Tickets) HandleProof(result signer.UnloggedResult) {
 
 // AnnounceTickets draws this member's tickets ahead of their slots, and announces one if it is low. It reports whether it has begun a draw.
 func (t *Tickets) AnnounceTickets(slot *pacemaker.Slot) (isDrawing bool) {
-	m, lead := t.member, t.getAnnouncementLead()
-	// An election that starts late has only the ticket hold, so its tickets go out at once.
-	nextStart, followingStart := slot.DueAt-lead, slot.DueAt+m.ScalePeriod(1)-lead
-	if slot.HoldEndsAt > slot.DueAt {
-		nextStart = -local.Never
+	m, parameters := t.member, t.member.GetParameters()
+	dueUnixMillis := m.Verifier.ComputeNextSlotStart(m.Head.Header) - int64(parameters.RoundLeadMillis)
+	for offset := range int64(safety.OpenElectionCount) {
+		// This is the earliest opening, however late the batches before it end.
+		dueAt := min(m.ConvertToMonotonic(dueUnixMillis+offset*int64(parameters.PeriodMillis)), slot.DueAt+m.ScalePeriod(float64(offset)))
+		isDrawing = t.announceTicket(m.Child.Batch+uint64(offset), dueAt-t.getAnnouncementLead()) || isDrawing
 	}
-	if slot.HeadAt > slot.DueAt {
-		followingStart = -local.Never
-	}
-	isDrawing = t.announceTicket(m.Child.Batch, nextStart)
-	return t.announceTicket(m.Child.Batch+1, followingStart) || isDrawing
+	return isDrawing
 }
 
 // announceTicket sends lower tickets earlier. They silence the higher ones, so a local network carries about one announcement for each batch.

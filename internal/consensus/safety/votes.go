@@ -30,10 +30,14 @@ func (view *View) DeriveHeader(winner *verify.Ticket) protocol.Header {
 	return header
 }
 
-// FindTicketInput fails unless batch is one of the next two and in the current member set.
+// OpenElectionCount is the number of batches after the head whose tickets can be drawn. The seed and the member set of the
+// last are known even in the shortest epoch, because only the first half of an epoch affects them.
+const OpenElectionCount = protocol.MinEpochLength/2 + 1
+
+// FindTicketInput fails unless batch is one of the next OpenElectionCount and in the current member set.
 func (view *View) FindTicketInput(batch uint64) (input signer.TicketInput, isOpen bool) {
 	header := view.Child
-	if batch == header.Batch+1 && !view.Verifier.IsHandover(header) {
+	for header.Batch < batch && batch-view.Child.Batch < OpenElectionCount && !view.Verifier.IsHandover(header) {
 		header = view.Verifier.DeriveChild(header, view.Verifier)
 	}
 	return signer.TicketInput{Seed: header.Seed, Batch: batch}, batch == header.Batch && !view.IsAwaitingSet
