@@ -128,15 +128,17 @@ func (options *proposeFlags) buildParameters(current protocol.Parameters) (proto
 	if options.period == 0 && options.maxTimeError == 0 && options.epochLength == 0 && options.maxRoundTrip == 0 && !options.format.isAnyChanged() {
 		return current, nil
 	}
-	bound := max(time.Duration(current.MaxTimeErrorMillis)*time.Millisecond, config.ComputeTimeBound(options.maxRoundTrip))
 	next := config.ParameterOptions{
-		Period: cmp.Or(options.period, current.GetPeriod()), MaxTimeError: cmp.Or(options.maxTimeError, bound), MaxRoundTrip: options.maxRoundTrip,
+		Period: cmp.Or(options.period, current.GetPeriod()), MaxRoundTrip: options.maxRoundTrip,
 		EpochLength: cmp.Or(options.epochLength, current.EpochLength), SealLag: current.SealLag, Format: current.Format, MaxBatchMiB: current.MaxBatchMiB,
 	}
+	format := protocol.FormatV1
 	if current.Format != protocol.FormatV1 || options.format.version == protocol.FormatV2.String() {
+		format = protocol.FormatV2
 		// The members stay as far apart as the current parameters state or imply.
 		next.MaxRoundTrip = cmp.Or(next.MaxRoundTrip, config.ComputeSupportedRoundTrip(current))
 	}
+	next.MaxTimeError = cmp.Or(options.maxTimeError, max(time.Duration(current.MaxTimeErrorMillis)*time.Millisecond, config.ComputeTimeBound(format, options.maxRoundTrip)))
 	// A default lead follows the period and the round trip. Any other is kept.
 	if current.Format != protocol.FormatV1 && current != current.UpgradeFormat(current.MaxRoundTripMillis) {
 		next.RoundLead = new(current.GetRoundLead())

@@ -21,7 +21,7 @@ const (
 // ParameterOptions describes new parameters.
 type ParameterOptions struct {
 	Period time.Duration
-	// MaxTimeError is 0 for the larger of half the period and ComputeTimeBound(MaxRoundTrip).
+	// MaxTimeError is 0 for the larger of half the period and ComputeTimeBound.
 	MaxTimeError time.Duration
 	// MaxRoundTrip is the longest round trip between two members, or 0 if it is not stated.
 	MaxRoundTrip         time.Duration
@@ -32,24 +32,36 @@ type ParameterOptions struct {
 	MaxBatchMiB uint32
 }
 
-// ComputeTimeBound returns the time bound whose delay bound, 0.7 of it, covers roundTrip and processing. It is 0 for 0.
-func ComputeTimeBound(roundTrip time.Duration) time.Duration {
+// ComputeTimeBound returns the least time bound with which format keeps its pace at roundTrip. It is 0 for 0.
+// Version 1 derives its timeouts from 0.7 of the bound. Version 2 only needs a prepare vote to arrive within it.
+func ComputeTimeBound(format protocol.Format, roundTrip time.Duration) time.Duration {
 	if roundTrip == 0 {
 		return 0
+	}
+	if format != protocol.FormatV1 {
+		return (roundTrip/2 + processingTime).Truncate(time.Millisecond)
 	}
 	return ((roundTrip + processingTime) * 10 / 7).Truncate(time.Millisecond)
 }
 
 // ComputeFullPaceRoundTrip returns the longest round trip at which every slot has a batch. It may be negative.
 func ComputeFullPaceRoundTrip(parameters protocol.Parameters) time.Duration {
+	if parameters.Format != protocol.FormatV1 {
+		return computeRoundTripCapacity(parameters)
+	}
 	delayBound := (time.Duration(parameters.MaxTimeErrorMillis) * time.Millisecond * 7 / 10).Round(time.Millisecond)
 	return min(delayBound-processingTime, ComputeMaxRoundTrip(parameters))
 }
 
 // ComputeMaxRoundTrip returns the longest round trip at which no coordinator can pass over a ticket:
-// 1.5 round trips must fit in the 0.7 periods for which members hold their anchors.
+// members hold their anchors for 1.5 declared round trips, and at least 0.7 periods.
 func ComputeMaxRoundTrip(parameters protocol.Parameters) time.Duration {
-	return (parameters.GetPeriod() * 7 / 15).Truncate(time.Millisecond)
+	return max((parameters.GetPeriod() * 7 / 15).Truncate(time.Millisecond), time.Duration(parameters.MaxRoundTripMillis)*time.Millisecond)
+}
+
+// computeRoundTripCapacity returns the longest round trip at which a batch's three trips fit in 0.9 periods.
+func computeRoundTripCapacity(parameters protocol.Parameters) time.Duration {
+	return (parameters.GetPeriod() * 3 / 5).Truncate(time.Millisecond)
 }
 
 // BuildParameters returns parameters that have passed [CheckParameters].
@@ -59,7 +71,7 @@ func (options ParameterOptions) BuildParameters() (protocol.Parameters, error) {
 	if period < minPeriod || period > maxDuration || period%time.Millisecond != 0 {
 		return protocol.Parameters{}, fmt.Errorf("period is %s, expected whole milliseconds from %s to %s", period, minPeriod, maxDuration)
 	}
-	bound := cmp.Or(options.MaxTimeError, max((period/2).Truncate(time.Millisecond), min(ComputeTimeBound(options.MaxRoundTrip), maxDuration)))
+	bound := cmp.Or(options.MaxTimeError, max((period/2).Truncate(time.Millisecond), min(ComputeTimeBound(options.Format, options.MaxRoundTrip), maxDuration)))
 	if bound < 0 || bound > maxDuration || bound%time.Millisecond != 0 {
 		return protocol.Parameters{}, fmt.Errorf("max time error is %s, expected whole milliseconds from %s to %s", bound, minTimeBound, maxDuration)
 	}
@@ -85,14 +97,22 @@ func CheckParameters(parameters protocol.Parameters, maxRoundTrip time.Duration)
 	}
 	maxRoundTrip = max(maxRoundTrip, time.Duration(parameters.MaxRoundTripMillis)*time.Millisecond)
 	period, bound := parameters.GetPeriod(), time.Duration(parameters.MaxTimeErrorMillis)*time.Millisecond
+	roundTripMillis, minBound := (maxRoundTrip + time.Millisecond - 1).Milliseconds(), max(minTimeBound, maxRoundTrip)
+	if parameters.Format != protocol.FormatV1 {
+		minBound = max(minTimeBound, maxRoundTrip/2)
+	}
 	switch maxEpochLength := int64(maxEpochDuration / period); {
+	case parameters.Format != protocol.FormatV1 && maxRoundTrip > computeRoundTripCapacity(parameters):
+		return fmt.Errorf("period is %s, expected at least %s for a round trip of %s: a batch takes three one-way trips",
+			period, time.Duration((roundTripMillis*5+2)/3)*time.Millisecond, maxRoundTrip)
+	case parameters.Format != protocol.FormatV1 && maxRoundTrip > ComputeMaxRoundTrip(parameters):
+		return fmt.Errorf("max_round_trip_ms=%d, expected at least %d: with less, a coordinator can choose the leader", parameters.MaxRoundTripMillis, roundTripMillis)
 	case maxRoundTrip > ComputeMaxRoundTrip(parameters):
-		roundTripMillis := (maxRoundTrip + time.Millisecond - 1).Milliseconds()
 		return fmt.Errorf("period is %s, expected at least %s for a round trip of %s: with a shorter one, a coordinator can choose the leader",
 			period, time.Duration((roundTripMillis*15+6)/7)*time.Millisecond, maxRoundTrip)
-	case bound < max(minTimeBound, maxRoundTrip):
+	case bound < minBound:
 		return fmt.Errorf("max time error is %s, expected at least %s: a proposal would be older than that when it arrives, and every batch would need retries",
-			bound, max(minTimeBound, maxRoundTrip))
+			bound, minBound)
 	case int64(parameters.EpochLength) > maxEpochLength:
 		return fmt.Errorf("epoch_length=%d, expected at most %d, which is 7 days at a period of %s: changes and key rotations take up to two epochs",
 			parameters.EpochLength, maxEpochLength, period)
