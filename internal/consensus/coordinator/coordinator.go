@@ -70,8 +70,10 @@ func (c *Coordinator) ProposeHeader() {
 // getAnchorDeadline returns until when a quorum of anchors waits for the others. Their stamps would otherwise wait for another slot, and a
 // faulty member could show its ticket or seal only to their signers, who would all audit.
 func (c *Coordinator) getAnchorDeadline() time.Duration {
-	const clockMargin = 10 * time.Millisecond
-	return max(c.pacemaker.Slot.DueAt, c.pacemaker.Slot.HoldEndsAt) + c.member.GetLongestTrip() + clockMargin
+	// The margin is for slow clocks and machines, which are likelier among distant members.
+	const minMargin = 10 * time.Millisecond
+	trip := c.member.GetLongestTrip()
+	return max(c.pacemaker.Slot.DueAt, c.pacemaker.Slot.HoldEndsAt) + trip + max(minMargin, trip/2-minMargin)
 }
 
 // selectAnchors returns a quorum of anchors with a time that voters can accept, or nil.

@@ -112,8 +112,9 @@ func (m *Member) GetRetransmissionBound() time.Duration {
 }
 
 // GetAssumedTrip returns the declared one-way delay, or that to the nearest quorum if it is longer. Faulty members can change neither at will.
+// A wide time bound of version 1 implies a round trip that no batch could fit, so it counts only up to 0.6 periods.
 func (m *Member) GetAssumedTrip() time.Duration {
-	return max(m.quorumRoundTrip, m.GetParameters().GetMaxRoundTrip()) / 2
+	return max(m.quorumRoundTrip, min(m.GetParameters().GetMaxRoundTrip(), m.ScalePeriod(0.6))) / 2
 }
 
 // GetLongestTrip returns the one-way delay to the most distant member, but at most GetAssumedTrip, because a faulty member chooses its own.

@@ -109,10 +109,9 @@ func (v *Voter) TakeAnchor() {
 	if v.attempt.isAnchorRequested || !v.pacemaker.Slot.IsOpen || !v.member.FindJustification().CanExtend || !v.mayAnchor() {
 		return
 	}
-	if v.votes.chainedBatch == v.member.Child.Batch {
-		if v.attempt.isAnchorRequested = true; v.votes.chained != nil {
-			v.SendAnchor(*v.votes.chained)
-		}
+	if v.votes.chained != nil && v.votes.chainedBatch == v.member.Child.Batch {
+		v.attempt.isAnchorRequested = true
+		v.SendAnchor(*v.votes.chained)
 	} else if _, isDrawn := v.payload.Tickets.GetLowest(); isDrawn {
 		v.attempt.isAnchorRequested = true
 		v.member.RequestUnlogged(signer.UnloggedRequest{Anchor: v.payload.BuildAnchor(v.member.Round)})

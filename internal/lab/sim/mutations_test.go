@@ -100,6 +100,8 @@ var mutations = []mutation{
 		disableCondition("internal/verify/proposals.go", "err != nil")),
 	enlargeCluster(newMutation("convicted_ticket", "convicted_leader,conflicting_votes", "none", disableCondition("internal/consensus/payload/tickets.go", "t.member.IsConvicted(claim.Member)"))),
 	newDirectedMutation("ticket_hold", "TestLateHandoverDoesNotLetCoordinatorChooseLeader", substitution{"internal/consensus/payload/tickets.go", " + t.getTicketHold()", ""}),
+	newDirectedMutation("announcement_lead", "TestLowestTicketWinsAtWorldwideRoundTrip",
+		substitution{"internal/consensus/payload/tickets.go", "dueAt-t.getAnnouncementLead()", "dueAt-t.getAnnouncementLead()/3"}),
 	newMutation("audit_for_lower_ticket", "dropped_tickets", "none", disableCondition(payloadPath, "inputs.Ticket.IsLower(winner)")),
 	newMutation("audit_for_seal", "voided_seal", "none", disableCondition(payloadPath, "inputs.Seal != nil")),
 	newDirectedMutation("audit_for_carried_root", "TestLyingCoordinatorCannotKeepStampsOut", disableCondition(payloadPath, "p.Stamps.next.isCarrying")),

@@ -53,7 +53,7 @@ func (o *oracle) isElectionUndisturbed(header *protocol.Header) bool {
 	const precedingBatchCount = 3
 	s, conditions := o.simulation, &o.simulation.network.conditions
 	roundTrip, period := 2*(conditions.MinDelay+conditions.Jitter)+conditions.getMaxRoundTrip(), o.getParameters(header).GetPeriod()
-	declared := o.getParameters(header).GetMaxRoundTrip()
+	declared := min(o.getParameters(header).GetMaxRoundTrip(), period*3/5)
 	return header.Batch > precedingBatchCount && s.disturbedUntil < o.proposals[o.chain[header.Batch-precedingBatchCount].hash].proposedAt &&
 		roundTrip*3/2 <= max(period*7/10, declared*3/2) && roundTrip/2+2*s.scenario.MaxClockSkew <= period/5+max(period/10, declared/2) &&
 		!slices.ContainsFunc(s.members, func(m *member) bool { return m.isHonest() && !m.canVote() && m.isInOffice() })

@@ -245,12 +245,12 @@ func TestUnloggedStatementsAreBuiltFromOwnState(t *testing.T) {
 	expected := &protocol.Anchor{Round: 4, Batch: 1, TimeUnixMillis: f.instant.GetUnixMillis()}
 	require.Equal(t, expected, result.Anchor)
 	require.True(t, f.state.Verifier.VerifyIdentitySignature(0, expected.BuildMessage(f.state.Verifier.NetworkID, setHash), result.Signature))
-	_, err = f.SignUnlogged(signer.UnloggedRequest{MemberSetHash: setHash, Ticket: &signer.TicketInput{Seed: seed, Batch: 2}})
+	_, err = f.SignUnlogged(signer.UnloggedRequest{MemberSetHash: setHash, Ticket: &signer.TicketInput{Seed: seed, Batch: 3}})
 	require.NoError(t, err)
 	for index, asked := range []signer.UnloggedRequest{
 		{Anchor: &protocol.Anchor{Round: 5, Batch: 1}},
 		{Anchor: &protocol.Anchor{Round: 3, Batch: 2}},
-		{Ticket: &signer.TicketInput{Seed: seed, Batch: 3}},
+		{Ticket: &signer.TicketInput{Seed: seed, Batch: 4}},
 		{Ticket: &signer.TicketInput{Batch: 1}},
 		{Complaint: &protocol.Complaint{MemberSetHash: setHash, Round: 4}},
 		{ProbeAnswer: &wire.ProbeAnswer{IsVoting: true}},

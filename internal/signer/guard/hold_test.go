@@ -71,3 +71,16 @@ func TestCommitVoteIsHeldWhileNodeWithholdsHeader(t *testing.T) {
 	require.NoError(t, f.addCertificate(prepare.Statement, header, 1, 2, 3))
 	f.requireHold(200*time.Millisecond, commit)
 }
+
+func TestChainedAnchorNeedsPreparedParent(t *testing.T) {
+	for endType, expected := range map[protocol.StatementType]error{protocol.TypePrepare: nil, protocol.TypeSkip: signer.ErrStale} {
+		f := startVoting(t)
+		var header *protocol.Header
+		if endType == protocol.TypePrepare {
+			header = f.buildHeader(1)
+		}
+		f.endRound(endType, header)
+		_, err := f.SignUnlogged(signer.UnloggedRequest{MemberSetHash: f.state.Verifier.MemberSetHash, Anchor: &protocol.Anchor{Round: f.state.Round, Batch: 2}})
+		require.ErrorIs(t, err, expected)
+	}
+}

@@ -199,14 +199,15 @@ func (g *Guard) SignUnlogged(asked signer.UnloggedRequest) (result signer.Unlogg
 	case asked.Anchor != nil:
 		request.Anchor = new(*asked.Anchor)
 		request.Anchor.Member, request.Anchor.TimeUnixMillis = g.self, g.now.GetUnixMillis()
-		// An early anchor is for the next round.
-		if err = g.checkRound(asked.MemberSetHash, asked.Anchor.Round, 1); err == nil && asked.Anchor.Batch != s.Child.Batch {
+		// An early anchor is for the next round, and a chained one for the child of a prepared header.
+		isChained := asked.Anchor.Batch == s.Child.Batch+1 && asked.Anchor.Round == s.Round && len(s.FindJustification().Repeatable) > 0
+		if err = g.checkRound(asked.MemberSetHash, asked.Anchor.Round, 1); err == nil && asked.Anchor.Batch != s.Child.Batch && !isChained {
 			err = fmt.Errorf("%w: batch=%d, expected %d", signer.ErrStale, asked.Anchor.Batch, s.Child.Batch)
 		}
 	case asked.Ticket != nil:
 		input, isOpen := s.FindTicketInput(asked.Ticket.Batch)
 		if request.Ticket, err = &input, g.checkRound(asked.MemberSetHash, s.Round, 0); !isOpen || input != *asked.Ticket {
-			err = fmt.Errorf("%w: batch=%d with seed=%s is not one of the two elections after batch %d", signer.ErrStale, input.Batch, asked.Ticket.Seed, s.Head.Header.Batch)
+			err = fmt.Errorf("%w: batch=%d with seed=%s is not an open election after batch %d", signer.ErrStale, input.Batch, asked.Ticket.Seed, s.Head.Header.Batch)
 		}
 	case asked.RoundReport != nil:
 		request.RoundReport, err = g.buildRoundReport(asked.MemberSetHash, asked.RoundReport)
