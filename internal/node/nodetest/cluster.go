@@ -24,9 +24,9 @@ import (
 // Timeout bounds every wait. It is far above the expected time, so that a busy machine passes.
 const Timeout = time.Minute
 
-// GetParameters returns a short period with a time bound that a busy machine meets.
+// GetParameters returns a short period with a time bound that a busy machine meets. Its lead fits the shortest period.
 func GetParameters() protocol.Parameters {
-	return protocol.Parameters{PeriodMillis: 100, MaxTimeErrorMillis: 2000, EpochLength: 16, SealLag: 2}
+	return protocol.Parameters{Format: protocol.FormatV2, PeriodMillis: 100, MaxTimeErrorMillis: 2000, EpochLength: 16, SealLag: 2, MaxRoundTripMillis: 2, RoundLeadMillis: 15}
 }
 
 // GetSealingParameters returns the default period, at which a busy machine rarely stalls, and keeps each batch open for 4 s.
