@@ -52,6 +52,7 @@ func (c checkers) listPromises() []promise {
 		{"leaderless_consistent", "A round reported as finally leaderless has no leader, and an open report is for an undecided round.", true, c.chain.checkLeaderless},
 		{"time_increases", "Each batch has a time in a later slot than its predecessor.", true, c.time.checkTimeOrder},
 		{"time_bound", "Each certified time was within the bound of the honest median between its proposal and its certificate.", true, c.time.checkTimeBound},
+		{"never_early", "No certificate existed before the honest median had reached its time.", true, c.time.checkNeverEarly},
 		{"time_answers", "Each time answer and stamp was within the bound of the honest median between request and response.", true, c.time.checkTimeAnswers},
 		{"client_time_order", "One client's successive time answers never decrease.", true, c.time.checkClientTimeOrder},
 		{"no_conflicting_statements", "No two statements that one honest member sent conflict.", false, c.statements.checkSentStatements},

@@ -44,6 +44,15 @@ func setProposalAge(age time.Duration) func(*fixture) {
 	}
 }
 
+func delayCommitVotes(round uint64, members ...protocol.MemberID) func(*fixture) {
+	return func(f *fixture) {
+		f.editRecords(func(record history.Record) bool {
+			sent := record.Sent
+			return sent != nil && sent.Statement.Round == round && sent.Statement.Type == protocol.TypeCommit && slices.Contains(members, sent.Member)
+		}, func(record *history.Record) { record.At = record.At.Add(period / 5) })
+	}
+}
+
 func addLateAnswer(buildAnswer func(*fixture) history.Answer) func(*fixture) {
 	return func(f *fixture) { f.addAnswer(getInstant(23.9), buildAnswer(f)) }
 }
@@ -124,7 +133,7 @@ var mutations = []mutation{
 		f.addEvent(getInstant(7), 1, document.EventLeaderless, round)
 	}},
 	{name: "two leaders of one batch", expected: []string{"one_leader"}, editRun: serveFork(3, func(header *protocol.Header) { header.Leader = 0 })},
-	{name: "two batches of one round", expected: []string{"one_leader"}, editRun: serveFork(batchCount, func(header *protocol.Header) {
+	{name: "two batches of one round", expected: []string{"one_leader", "never_early"}, editRun: serveFork(batchCount, func(header *protocol.Header) {
 		header.Batch, header.TimeUnixMillis = batchCount+1, header.TimeUnixMillis+499
 		header.SealDigest = nil
 	})},
@@ -157,8 +166,15 @@ var mutations = []mutation{
 		f.addFault(history.FaultDown, 3.1, 3.3, 1)
 	}},
 	{name: "two batches in one slot", expected: []string{"time_increases"}, editHeader: shiftTime(3, -2)},
-	{name: "time ahead of the bound", expected: []string{"time_bound"}, editHeader: shiftTime(3, 271)},
-	{name: "time at the bound", editHeader: shiftTime(3, 269)},
+	{name: "time ahead of the bound", expected: []string{"time_bound", "never_early"}, editHeader: shiftTime(3, 271)},
+	{name: "time at the bound", expected: []string{"never_early"}, editHeader: shiftTime(3, 269)},
+	{name: "commit votes at the header's time", editHeader: shiftTime(3, 20)},
+	{name: "commit votes before the header's time", expected: []string{"never_early"}, editHeader: shiftTime(3, 21)},
+	{name: "early votes that liars cannot complete", editHeader: shiftTime(3, 30), editRun: delayCommitVotes(3, 2, 3, 4)},
+	{name: "early votes that liars can complete", expected: []string{"never_early"}, editHeader: shiftTime(3, 30), editRun: delayCommitVotes(3, 3, 4)},
+	{name: "early delivery without recorded votes", expected: []string{"never_early"}, editHeader: shiftTime(3, 41), editRun: delayCommitVotes(3, honestMembers...)},
+	{name: "honest median behind", expected: []string{"never_early"}, editRun: func(f *fixture) { f.addClockStep(-2, -30*time.Millisecond, 0, 1, 2) }},
+	{name: "honest minority behind", editRun: func(f *fixture) { f.addClockStep(-2, -30*time.Millisecond, 0, 1, 5, 6) }},
 	{name: "old time after an outage", expected: []string{"no_leader_without_quorum", "time_bound", "time_answers"}, editHeader: shiftTime(11, -3000)},
 	{name: "votes for an old proposal", expected: []string{"time_bound"}, editHeader: shiftTime(1, -1000), editRun: setProposalAge(700 * time.Millisecond)},
 	{name: "votes after an unscheduled disk stall", editHeader: shiftTime(1, -1000), editRun: setProposalAge(800 * time.Millisecond)},
