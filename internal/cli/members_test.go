@@ -28,7 +28,7 @@ type memberOperator struct {
 }
 
 func newMemberOperator(t *testing.T, memberCount int) *memberOperator {
-	return newOperatorOfCluster(t, nodetest.StartCluster(t, memberCount, nodetest.GetParameters()))
+	return newOperatorOfCluster(t, nodetest.StartCluster(t, memberCount, nodetest.GetVersion1Parameters()))
 }
 
 func newOperatorOfCluster(t *testing.T, cluster *nodetest.Cluster) *memberOperator {

@@ -24,9 +24,17 @@ import (
 // Timeout bounds every wait. It is far above the expected time, so that a busy machine passes.
 const Timeout = time.Minute
 
-// GetParameters returns a short period with a time bound that a busy machine meets. Its lead fits the shortest period.
+// GetParameters returns a short period with a time bound and a declared round trip that a busy machine meets. Its lead fits the shortest period.
 func GetParameters() protocol.Parameters {
-	return protocol.Parameters{Format: protocol.FormatV2, PeriodMillis: 100, MaxTimeErrorMillis: 2000, EpochLength: 16, SealLag: 2, MaxRoundTripMillis: 2, RoundLeadMillis: 15}
+	parameters := GetVersion1Parameters()
+	parameters = parameters.UpgradeFormat(uint32(parameters.GetMaxRoundTrip().Milliseconds()))
+	parameters.RoundLeadMillis = 15
+	return parameters
+}
+
+// GetVersion1Parameters is [GetParameters] in format version 1.
+func GetVersion1Parameters() protocol.Parameters {
+	return protocol.Parameters{PeriodMillis: 100, MaxTimeErrorMillis: 2000, EpochLength: 16, SealLag: 2}
 }
 
 // GetSealingParameters returns the default period, at which a busy machine rarely stalls, and keeps each batch open for 4 s.
