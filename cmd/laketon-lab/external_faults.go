@@ -47,7 +47,11 @@ machines and their times in milliseconds after --start-at. Give it the same scal
 				faults = append(faults, fault)
 			}
 		}
-		return json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"member_count": plan.MemberCount, "host_count": plan.HostCount, "layout": plan.Layout, "faults": faults})
+		description := map[string]any{"member_count": plan.MemberCount, "host_count": plan.HostCount, "faults": faults}
+		if len(plan.Sites) > 0 {
+			description["layout"] = plan.Layout
+		}
+		return json.NewEncoder(command.OutOrStdout()).Encode(description)
 	})
 	return command
 }
