@@ -77,7 +77,7 @@ func New(member *local.Member, sender *delivery.Sender, source StampSource) *Pay
 	p := &Payload{
 		member: member, sender: sender,
 		Tickets:     Tickets{member: member, sender: sender, elections: make(map[uint64]*election)},
-		Seals:       Seals{member: member, verified: make(map[uint64][]protocol.SealClaim), available: make(map[sealKey]*protocol.Availability)},
+		Seals:       Seals{member: member, sender: sender, verified: make(map[uint64][]protocol.SealClaim), available: make(map[sealKey]*protocol.Availability)},
 		Stamps:      Stamps{member: member, sender: sender, source: source},
 		Convictions: Convictions{member: member, proofs: make(map[protocol.MemberID]*heldProof)},
 		Successors:  Successors{member: member},

@@ -13,6 +13,16 @@ import (
 // then stands for the leader's signature, the availability and the due batch's certificate, and no other claim matters.
 func (s *Seals) isDueSealFinal() bool { return s.member.Head.Header.ParentSeal != nil }
 
+// sendToCoordinator repeats this member's seal of the head by datagram for half a period, because a
+// stream's retransmission of a lost packet would miss the next proposal.
+func (s *Seals) sendToCoordinator(seal *wire.Seal) {
+	m := s.member
+	if coordinator := m.GetCoordinatorPeer(); m.GetParameters().AllowsParentSeal() && seal.Batch == m.Head.Header.Batch && coordinator != m.Self {
+		endsAt := m.Now.Monotonic + m.ScalePeriod(0.5)
+		s.sender.SendUntil(func() bool { return m.Now.Monotonic >= endsAt || m.Head.Header.Batch > seal.Batch }, seal, coordinator)
+	}
+}
+
 // RecordSeals sets the seals of header, the head's child, and adds their proofs to proposal. due is the lowest claim of the due batch, or nil.
 func (s *Seals) RecordSeals(header *protocol.Header, proposal *wire.Proposal, due *protocol.SealClaim) {
 	head := s.member.Head.Header

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"laketon.example/laketon/internal/consensus/delivery"
 	"laketon.example/laketon/internal/consensus/local"
 	"laketon.example/laketon/internal/consensus/safety"
 	"laketon.example/laketon/internal/protocol"
@@ -17,6 +18,7 @@ const maxSealCount = 2
 // Seals holds the seals that no header records yet, and offers them to each member that may have missed them.
 type Seals struct {
 	member *local.Member
+	sender *delivery.Sender
 	// verified holds, by batch, seals of distinct digests, the lowest first.
 	verified map[uint64][]protocol.SealClaim
 	// available holds the verified availability certificates of recent batches, among them that of each seal in verified that needs one.
@@ -127,6 +129,7 @@ func (s *Seals) SendSeal(signed signer.Signed) {
 		if verifier.MemberSet.Parameters.HasGateway() && seal.Availability == nil {
 			return
 		}
+		s.sendToCoordinator(seal)
 		m.SendStream(seal, m.Others...)
 		s.HandleSeal(m.Self, seal)
 	}
