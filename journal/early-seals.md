@@ -30,5 +30,12 @@ unless the client fetched the previous header.
 | --- | --- | --- |
 | healthy | version 1 | 1,103 / 1,115 |
 | | early seals alone (`-lead 0`) | 604 / 615 |
+| | with the default lead | 530 / 541 |
+| 99 silent, both losses | seals only on streams | 549 / 1,048 |
+| | also repeated to the coordinator by datagram, about 6 more messages a slot | 549 / 568 |
+| six sites instead | the same | 558 / 1,124 |
+
+At six sites more than 1% of the seals miss the next header; the cause is not traced.
+With 60 members, seals after 250 ms were still early, those after 700 ms were recorded a header later, and those after 850 ms were void.
 
 `TestEarlySealSeeds` passed 300 seeds with four lying coordinator behaviours. Removing the signature check, the repetition or the lag rule each makes the oracle report a violation.
