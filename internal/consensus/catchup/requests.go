@@ -71,7 +71,7 @@ func (r *Requester) NoteClaim(sender *local.Peer, claimed wire.Progress) {
 	m, own := r.member, r.member.GetProgress()
 	if held := r.claims.GetState(sender); claimed.IsAhead(own) && m.Now.Monotonic >= held.ignoredUntil {
 		if held.progress = claimed; r.nextClaimAt == 0 {
-			r.nextClaimAt, r.claimedAt = m.Now.Monotonic+m.ScalePeriod(claimDelay), own
+			r.nextClaimAt, r.claimedAt = m.Now.Monotonic+m.ScalePeriod(claimDelay)+m.GetQueueingDelay(), own
 		}
 	}
 }
@@ -106,7 +106,7 @@ func (r *Requester) FollowClaims() {
 			r.RequestLate(1)
 		}
 	}
-	r.nextClaimAt, r.claimedAt = m.ScheduleAfter(m.ScalePeriod(claimDelay)), own
+	r.nextClaimAt, r.claimedAt = m.ScheduleAfter(m.ScalePeriod(claimDelay)+m.GetQueueingDelay()), own
 }
 
 func (r *Requester) sendRequest(recipients ...*local.Peer) {
@@ -118,7 +118,7 @@ func (r *Requester) sendRequest(recipients ...*local.Peer) {
 // RequestMissing fetches the certificates between the head and the current round, if the member has jumped over them or lacks a header.
 func (r *Requester) RequestMissing() {
 	if m, allowed := r.member, r.member.FindJustification(); !allowed.CanExtend && len(allowed.Repeatable) == 0 && m.HasReached(r.nextMissingAt) {
-		r.nextMissingAt = m.ScheduleAfter(m.ScalePeriod(missingInterval))
+		r.nextMissingAt = m.ScheduleAfter(m.ScalePeriod(missingInterval) + m.GetQueueingDelay())
 		r.sendRequest(sampleSources(m, sampleSize)...)
 	}
 }

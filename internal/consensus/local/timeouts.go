@@ -62,8 +62,12 @@ func (m *Member) buildTimeRule(attempt uint64) safety.TimeRule {
 	return rule
 }
 
-// GetTimeRule returns the rule of the current attempt, with an allowance that can grow to cover the measured round trips.
-func (m *Member) GetTimeRule() safety.TimeRule { return m.buildTimeRule(m.GetAttempt()) }
+// GetTimeRule returns the rule of the current attempt, with an allowance that can grow to cover the measured round trips and queues.
+func (m *Member) GetTimeRule() safety.TimeRule {
+	rule := m.buildTimeRule(m.GetAttempt())
+	rule.AllowanceMillis = max(rule.AllowanceMillis, m.GetQueuedAnchorAge().Milliseconds())
+	return rule
+}
 
 // computeCoveredDelay returns the longest trip for which the allowance of rule is meant.
 func computeCoveredDelay(rule safety.TimeRule) time.Duration {
@@ -86,10 +90,19 @@ func (m *Member) getEstimateLimit(attempt uint64) time.Duration {
 
 // GetMeasuredPhaseTimeout returns the phase timeout of attempt without the backoff.
 func (m *Member) GetMeasuredPhaseTimeout(attempt uint64) time.Duration {
-	limit := m.getEstimateLimit(attempt)
-	measured := min(m.Latencies.Signing.Estimate*headroomPercent/100, 2*limit) + min(m.Latencies.Quorum.Estimate*headroomPercent/100, limit)
-	return max(ComputeDeclaredPhaseTimeout(m.GetParameters()), m.quorumRoundTrip/2+phaseMargin, measured)
+	signingLimit, quorumLimit := 2*m.getEstimateLimit(attempt), m.getEstimateLimit(attempt)
+	if m.isBackingOff() {
+		quorumLimit = max(quorumLimit, m.ScalePeriod(1))
+	}
+	measured := min(m.Latencies.Signing.Estimate*headroomPercent/100, signingLimit) + min(m.Latencies.Quorum.Estimate*headroomPercent/100, quorumLimit)
+	return max(m.getUnloadedPhaseTimeout(), measured)
 }
+
+func (m *Member) getUnloadedPhaseTimeout() time.Duration {
+	return max(ComputeDeclaredPhaseTimeout(m.GetParameters()), m.quorumRoundTrip/2+phaseMargin)
+}
+
+func (m *Member) isBackingOff() bool { return m.Head.Header.Batch+1 < m.Latencies.BackoffEndBatch }
 
 // GetPhaseTimeout returns the time that one trip to or from a quorum may take in attempt, with its processing and sync.
 func (m *Member) GetPhaseTimeout(attempt uint64) time.Duration {
@@ -97,7 +110,7 @@ func (m *Member) GetPhaseTimeout(attempt uint64) time.Duration {
 	switch {
 	case IsUnestimatedAttempt(attempt):
 		return max(timeout, m.getEstimateLimit(attempt))
-	case m.Head.Header.Batch+1 < m.Latencies.BackoffEndBatch:
+	case m.isBackingOff():
 		return max(timeout, m.getEstimateLimit(1))
 	}
 	return timeout

@@ -62,7 +62,7 @@ type Decision struct {
 	RequestNumber, SkipNumber, AbstentionNumber int
 }
 
-// retrySchedule repeats an action at intervals that double from an eighth of a period to one period.
+// retrySchedule repeats an action at intervals that double from an eighth of a period to one period, plus two queueing delays.
 type retrySchedule struct {
 	count           int
 	firstAt, nextAt time.Duration
@@ -73,7 +73,7 @@ func (schedule *retrySchedule) takeTurn(m *local.Member) int {
 	if !m.HasReached(schedule.nextAt) {
 		return 0
 	}
-	schedule.nextAt = m.ScheduleAfter(m.ScalePeriod(1) >> max(0, 3-schedule.count))
+	schedule.nextAt = m.ScheduleAfter(m.ScalePeriod(1)>>max(0, 3-schedule.count) + 2*m.GetQueueingDelay())
 	schedule.firstAt = cmp.Or(schedule.firstAt, m.Now.Monotonic)
 	schedule.count++
 	return schedule.count

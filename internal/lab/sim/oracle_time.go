@@ -118,7 +118,7 @@ func (o *oracle) checkVoterClock(p *process, vote protocol.Statement) {
 	if index := p.observed.findArrival(vote.HeaderHash); index >= 0 && p.id != header.Coordinator {
 		arrivedAt = p.observed.proposals[index].arrivedAt
 	}
-	roundTrip := o.computeVoterRoundTrip(p, header, arrivedAt)
+	roundTrip := max(o.computeVoterRoundTrip(p, header, arrivedAt), p.engine.GetQueuedAnchorAge())
 	proposed.maxVoterRoundTrip = max(proposed.maxVoterRoundTrip, roundTrip)
 	maxLead := 2*o.computeAllowance(header, roundTrip) + o.getLead(header)
 	if anchored := o.convertTime(p.observed.anchors[vote.Round%2][header.Batch%2].TimeUnixMillis); certified < anchored-tolerance || certified > anchored+tolerance+maxLead {

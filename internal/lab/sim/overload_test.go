@@ -85,13 +85,26 @@ func (c overloadCase) measureOverload(t *testing.T, seed uint64, memberCount, sl
 	return result
 }
 
+func TestOverloadCostsOnlyItsShare(t *testing.T) {
+	for _, c := range []overloadCase{{capacityPercent: 50}, {isOneSite: true, hasSilentThird: true, capacityPercent: 50}, {isPacketCap: true, capacityPercent: 70}} {
+		t.Run(c.String(), func(t *testing.T) {
+			t.Parallel()
+			result := c.measureOverload(t, 1, 40, 60)
+			require.GreaterOrEqual(t, result.goodputShare, 0.7)
+			require.LessOrEqual(t, result.frameRatio, 1.3)
+			require.Positive(t, result.recovered.pairCount)
+			require.Equal(t, result.recovered.pairCount, result.recovered.servedCount)
+		})
+	}
+}
+
 // TestOverloadSweep is a benchmark. It prints one line for each case.
 func TestOverloadSweep(t *testing.T) {
 	if !*isOverloadSwept {
 		t.Skip("needs -sweep-overload")
 	}
 	for _, c := range []overloadCase{{isOneSite: true}, {isOneSite: true, hasSilentThird: true}, {}, {hasSilentThird: true}, {isPacketCap: true}, {isPacketCap: true, hasSilentThird: true}} {
-		for _, c.capacityPercent = range []int{120, 90, 70, 50, 30} {
+		for _, c.capacityPercent = range []int{90, 70, 50, 30} {
 			t.Run(c.String(), c.reportOverload)
 		}
 	}
