@@ -96,7 +96,7 @@ func (a *groupAggregator) advanceTallies() (due []*tally) {
 			continue
 		}
 		if votes.hasNewVote && m.HasReached(votes.nextSumAt) {
-			votes.hasNewVote, votes.nextSumAt = false, m.Now.Monotonic+min(firstSumDelay<<min(votes.sumCount, 16), m.ScalePeriod(0.25))+m.GetQueueingDelay()/2
+			votes.hasNewVote, votes.nextSumAt = false, m.Now.Monotonic+min(firstSumDelay<<min(votes.sumCount, 16), m.ScalePeriod(0.25))+m.GetCongestionDelay()/2
 			votes.sumCount++
 			due = append(due, &votes.tally)
 		}
@@ -111,13 +111,13 @@ func (a *groupAggregator) followMissing(votes *groupTally) bool {
 		if !votes.voters.Contains(m.Self.Index) && votes.voters.CountMembers() < len(missing) {
 			return false
 		}
-		votes.isStarted, votes.nextSumAt, votes.nextRequestAt = true, m.Now.Monotonic+firstSumDelay+m.GetQueueingDelay()/4, m.Now.Monotonic+voteRequestInterval+m.GetQueueingDelay()/2
+		votes.isStarted, votes.nextSumAt, votes.nextRequestAt = true, m.Now.Monotonic+firstSumDelay+m.GetCongestionDelay()/4, m.Now.Monotonic+voteRequestInterval+m.GetCongestionDelay()/2
 	}
 	if votes.isComplete = len(missing) == 0; votes.isComplete {
 		votes.nextSumAt = m.Now.Monotonic
 	} else if votes.requestCount < maxVoteRequestTurns && m.HasReached(votes.nextRequestAt) {
 		votes.requestCount++
-		votes.nextRequestAt = m.ScheduleAfter(voteRequestInterval + m.GetQueueingDelay()/2)
+		votes.nextRequestAt = m.ScheduleAfter(voteRequestInterval + m.GetCongestionDelay()/2)
 		a.requestVotes(missing)
 	}
 	return true

@@ -121,7 +121,7 @@ func (s *Sender) addTransmission(nearDelay, distantDelay time.Duration, isSupers
 		distantDelay = max(distantDelay, s.member.GetRetransmissionBound())
 	}
 	if s.transmissions = append(s.transmissions, t); slices.ContainsFunc(recipients, s.UsesDatagrams) {
-		t.nextNearAt, t.nextDistantAt = s.member.ScheduleAfter(max(nearDelay, s.getInterval()+s.member.GetQueueingDelay())), s.member.ScheduleAfter(max(distantDelay, s.member.GetQueueingDelay()))
+		t.nextNearAt, t.nextDistantAt = s.member.ScheduleAfter(max(nearDelay, s.getInterval()+s.member.GetCongestionDelay())), s.member.ScheduleAfter(max(distantDelay, s.member.GetCongestionDelay()))
 	}
 }
 
@@ -157,7 +157,7 @@ func (s *Sender) HandleNewLink(peer *local.Peer) {
 // by half. Copies to distant ones only repair loss, so their interval doubles. One copy
 // of a message that has gone unanswered for a delay bound takes the TLS link, in case datagrams no longer pass.
 func (s *Sender) RetransmitMessages() {
-	m, interval := s.member, s.getInterval()+s.member.GetQueueingDelay()
+	m, interval := s.member, s.getInterval()+s.member.GetCongestionDelay()
 	s.transmissions = slices.DeleteFunc(s.transmissions, func(t *transmission) bool { return t.isSuperseded() })
 	for _, t := range s.transmissions {
 		isNearDue, isDistantDue := m.HasReached(t.nextNearAt), m.HasReached(t.nextDistantAt)

@@ -40,6 +40,8 @@ type Latencies struct {
 	Signing, Quorum LatencyWindow
 	// BackoffEndBatch is the first batch whose phase timeout may again be under half a period.
 	BackoffEndBatch uint64
+	// CongestionEndBatch is the first head at which the latest batch that outlasted its slot no longer counts.
+	CongestionEndBatch uint64
 }
 
 // IsUnestimatedAttempt selects the one attempt in eight whose timeouts ignore the estimates that faulty members can lower.

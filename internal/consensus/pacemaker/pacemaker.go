@@ -179,7 +179,9 @@ func (p *Pacemaker) GetFirstSkipTime() time.Duration { return p.skips.firstAt }
 // applies. It precedes StartBatch. The backoff alone does not excuse a batch that outlasts its slot, but measured slowness does.
 func (p *Pacemaker) MeasureHead() (isSlow bool) {
 	m, head := p.member, p.member.Head.Certificate
-	p.noteCertificate(protocol.TypeCommit, head.VoteRound)
+	if p.noteCertificate(protocol.TypeCommit, head.VoteRound); p.Slot.IsOpen && m.Now.Monotonic > p.Slot.DueAt+m.GetParameters().GetRoundLead()+m.ScalePeriod(1) {
+		m.Latencies.CongestionEndBatch = head.Header.Batch + failureWindowBatchCount
+	}
 	measured, opensAt := m.GetMeasuredPhaseTimeout(1), p.Slot.OpensAt
 	deadline := max(opensAt+commitPhaseCount*measured, opensAt+m.GetParameters().GetRoundLead()+measured*3/2, min(opensAt+commitPhaseCount*m.GetPhaseTimeout(1), p.GetSlotEnd()))
 	isPostdated := m.Head.Verifier.ComputeSlotStart(head.Header.TimeUnixMillis) > p.Slot.opensAtUnixMillis+proposalPhaseCount*measured.Milliseconds()

@@ -232,7 +232,7 @@ func (t *Tickets) announceTicket(batch uint64, windowStart time.Duration) (isDra
 				send = t.sender.SendOnce
 			}
 			send(&wire.Ticket{Batch: batch, Prefix: prefix, Proof: current.own.GetClaim().Proof}, m.Others...)
-			current.copyCount, current.nextCopyAt = current.copyCount+1, m.ScheduleAfter(m.ScalePeriod(announcementSpacing)+m.GetQueueingDelay())
+			current.copyCount, current.nextCopyAt = current.copyCount+1, m.ScheduleAfter(m.ScalePeriod(announcementSpacing)+m.GetCongestionDelay())
 		}
 	}
 	return false
