@@ -4,7 +4,8 @@
 // its entry, the opening of its batch, and the end of rule 1.
 //
 //  1. After a prepare certificate, wait for the commit certificate until four declared phase timeouts after the opening, but for
-//     U to 2.5*U from the commit vote's release, and 2.5*U after a repeat. Ask the relays for the last U/4, and then accept a repeat. The other rules apply only after this wait.
+//     U to 2.5*U from the commit vote's release, and 2.5*U after a repeat, plus the queueing delay.
+//     Ask the relays for the last U/4, and then accept a repeat. The other rules apply only after this wait.
 //  2. Complain of a round that has no proposal after 2*U or no prepare certificate after 3*U, or when its coordinator's link is lost.
 //     Complain of the next round if the coordinator stays, and its first attempt took over 4*U or was dated into a later slot.
 //  3. Skip a round after 5*U.
@@ -125,7 +126,7 @@ func (p *Pacemaker) StartRound() {
 			roundEnd = local.Never
 		}
 	}
-	p.commitWaitEndsAt = max(releasedAt+timeout, min(roundEnd, releasedAt+timeout*5/2))
+	p.commitWaitEndsAt = max(releasedAt+timeout, min(roundEnd, releasedAt+timeout*5/2)) + m.GetQueueingDelay()
 }
 
 // IsCommitWaitOver applies rule 1.
@@ -219,10 +220,11 @@ func (p *Pacemaker) ApplyRules(observed Observation) (decision Decision) {
 		isComplaintDue := isOverdue || !observed.HasProposal && isLinkLost
 		decision.Complain, p.hasComplained = isComplaintDue && !p.hasComplained, isComplaintDue || p.hasComplained
 		isExpired := p.hasTimedOut(p.getDeadline(observed, skipPhaseCount))
-		if isLate = isLate || isOverdue; p.skips.count == 0 && (isExpired || p.complaint.Round == m.Round) {
-			p.NoteRequested(protocol.TypeSkip, m.Round)
-		}
-		if p.skips.count > 0 || isExpired || observed.HasFailed || p.isCoordinatorRejected(start) {
+		if isLate = isLate || isOverdue; p.skips.count > 0 || isExpired || observed.HasFailed || p.isCoordinatorRejected(start) {
+			if p.skips.count == 0 {
+				p.NoteRequested(protocol.TypeSkip, m.Round)
+				p.isSkipQuorumTimed = isExpired || p.complaint.Round == m.Round
+			}
 			if decision.SkipNumber = p.skips.takeTurn(m); coordinator.IsLinked() {
 				p.failedRound = m.Round
 			}

@@ -28,8 +28,9 @@ type sampler struct {
 	prepare voteTimes
 	// commits is indexed by the round modulo its length, because a commit certificate can arrive during a repeat.
 	commits [4]voteTimes
-	// skip is set only by a complaint certificate or a timeout. A coordinator chooses when and where the other causes occur.
-	skip voteTimes
+	// isSkipQuorumTimed is set only by a complaint certificate or a timeout. A coordinator chooses when and where the other causes of skip occur.
+	skip              voteTimes
+	isSkipQuorumTimed bool
 	// failedBatches holds the batch of each of the latest failed rounds.
 	failedBatches []uint64
 }
@@ -67,7 +68,7 @@ func (s *sampler) NoteSent(vote *protocol.Statement) {
 
 func (s *sampler) noteCertificate(voteType protocol.StatementType, round uint64) {
 	m, entry := s.member, s.getEntry(voteType, round)
-	if entry.round != round {
+	if entry.round != round || voteType == protocol.TypeSkip && !s.isSkipQuorumTimed {
 		return
 	}
 	latency := max(0, m.Now.Monotonic-entry.sentAt)
