@@ -77,6 +77,7 @@ func (x *transferExchange) answerClaims(claims []Claim) (answers ClaimAnswers) {
 func (x *transferExchange) findConflictingHalves(claim *Claim) (halves []protocol.SignedStatement, isComplete bool) {
 	verifier := x.config.Trust.GetVerifier(claim.SetNumber)
 	if verifier == nil {
+		x.hasUnknownSetClaim = true
 		return nil, true
 	}
 	statement, signers := new(claim.buildStatement(verifier)), claim.listSigners(verifier)

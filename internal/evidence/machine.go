@@ -52,6 +52,8 @@ type Output struct {
 	Fork *Fork
 	// OverQuota holds the senders whose quota has displaced an entry of the last protocol.RetentionTime.
 	OverQuota []protocol.MemberID
+	// NeedsClaimReread means that an earlier result of [Machine.AnswerClaims] may lack a half that the node now holds and does not announce.
+	NeedsClaimReread bool
 	// Deadline is the time of the next call, unless input comes first.
 	Deadline time.Duration
 }
@@ -169,6 +171,7 @@ func (m *Machine) startTick() {
 	if m.chain.needsComparison && m.now >= m.chain.nextComparisonAt {
 		m.detector.compareRefetched()
 		m.links.rereadClaims()
+		m.output.NeedsClaimReread = true
 	}
 	m.announcer.reviewAnnouncements()
 	m.detector.releaseOldClaims()
@@ -199,6 +202,9 @@ func (m *Machine) adoptMemberSet() {
 	}
 	if m.classifier.hasUnrestored {
 		m.classifier.restoreTable()
+	}
+	if m.transfers.hasUnknownSetClaim {
+		m.transfers.hasUnknownSetClaim, m.chain.needsComparison = false, true
 	}
 	m.scheduler.addJob(&m.intake.retryJob)
 	period := latest.MemberSet.Parameters.GetPeriod()

@@ -35,6 +35,8 @@ type transferExchange struct {
 	store    *store
 	proofs   *proofTable
 	detector *detector
+	// hasUnknownSetClaim is set from a claim that names an unknown member set until the next set is adopted.
+	hasUnknownSetClaim bool
 }
 
 func (x *transferExchange) listTransfers() []Transfer {

@@ -25,6 +25,12 @@ const (
 // errClaimsQueryRefused results from a node's rate limit, or from a release without that query.
 var errClaimsQueryRefused = errors.New("claims query was refused")
 
+// claimsCursor is the position in one member's claims. It is valid only while generation equals Service.claimsGeneration.
+type claimsCursor struct {
+	request    evidence.ClaimsRequest
+	generation uint64
+}
+
 // callMachine returns the result of call, which runs on the machine's goroutine.
 func callMachine[T any](ctx context.Context, service *Service, call func(*evidence.Machine) T) (result T, err error) {
 	results := make(chan T, 1)
@@ -72,15 +78,15 @@ func countRecentLeavers(trust *protocol.TrustStore, nowUnixMillis int64) int {
 
 // runClaimAnswers answers the claims of member id until ctx ends. It backs off while that member has no new ones.
 func (sender *uploader) runClaimAnswers(ctx context.Context, id protocol.MemberID) {
-	var request evidence.ClaimsRequest
+	var cursor claimsCursor
 	for interval, isReachable := minTransferInterval, false; channels.WaitForDelay(ctx, interval); {
-		next, err := sender.answerClaims(ctx, sender.getAddress(id), request)
+		next, err := sender.answerClaims(ctx, sender.getAddress(id), cursor)
 		// A half that the member has not announced is proved only by an upload.
 		if err == nil && !isReachable {
 			channels.SendSignal(sender.receiverReached)
 		}
-		if isReachable = err == nil; isReachable && next != request {
-			request, interval = next, minTransferInterval
+		if isReachable = err == nil; isReachable && next != cursor {
+			cursor, interval = next, minTransferInterval
 		} else {
 			leaverCount := countRecentLeavers(sender.service.config.Trust, sender.service.config.Clock.ReadInstant().GetUnixMillis())
 			interval = computeClaimsBackoff(interval, max(baseClaimsInterval, time.Duration(leaverCount)*claimsIntervalPerLeaver), err)
@@ -89,8 +95,11 @@ func (sender *uploader) runClaimAnswers(ctx context.Context, id protocol.MemberI
 }
 
 // answerClaims reads one page of the claims of the node at address, and uploads all answers to that node.
-func (sender *uploader) answerClaims(ctx context.Context, address string, request evidence.ClaimsRequest) (next evidence.ClaimsRequest, err error) {
-	encoded, err := transport.SendQuery(ctx, address, sender.service.config.Trust.GetLatestVerifier().NetworkID, codec.Encode(&request))
+func (sender *uploader) answerClaims(ctx context.Context, address string, cursor claimsCursor) (next claimsCursor, err error) {
+	if generation := sender.service.claimsGeneration.Load(); generation != cursor.generation {
+		cursor = claimsCursor{generation: generation}
+	}
+	encoded, err := transport.SendQuery(ctx, address, sender.service.config.Trust.GetLatestVerifier().NetworkID, codec.Encode(&cursor.request))
 	if err != nil {
 		return next, err
 	}
@@ -98,7 +107,7 @@ func (sender *uploader) answerClaims(ctx context.Context, address string, reques
 	if err := codec.Decode(encoded, &response); err != nil {
 		return next, errors.Join(errClaimsQueryRefused, err)
 	}
-	return response.Next, sender.uploadAnswers(ctx, address, response.Claims)
+	return claimsCursor{response.Next, cursor.generation}, sender.uploadAnswers(ctx, address, response.Claims)
 }
 
 // uploadAnswers uploads the statements that conflict with claims to the node at address.

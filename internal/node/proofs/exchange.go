@@ -41,9 +41,10 @@ func (service *Service) NewExchange(hasLinks *atomic.Bool) *Exchange {
 // WaitForWorkers returns once the contexts of all earlier calls have ended.
 func (exchange *Exchange) WaitForWorkers() { exchange.claims.workers.Wait() }
 
-// CollectEvidence returns nothing once ctx has ended. It also starts the queries to new leavers.
+// CollectEvidence returns nothing once ctx has ended. It also starts the queries to new leavers, and for claims that need another comparison.
 func (exchange *Exchange) CollectEvidence(ctx context.Context, hasOtherNode bool) SharedEvidence {
 	exchange.claims.startLeaverQueries(ctx)
+	exchange.claims.rereadOutdatedClaims()
 	hasLinks := exchange.hasLinks.Load()
 	shared, _ := callMachine(ctx, exchange.service, func(machine *evidence.Machine) SharedEvidence {
 		shared := SharedEvidence{Fork: machine.GetFork(), Transfers: machine.ListSharedTransfers(!hasLinks)}

@@ -26,12 +26,10 @@ var errUnknownMemberSet = errors.New("a statement belongs to a member set that t
 func (service *Service) runMigration(ctx context.Context) {
 	failures := failureLog{logger: service.config.Logger, message: "could not move the statements of an earlier release to the evidence table; retrying"}
 	for isRunning := true; isRunning; isRunning = channels.WaitForDelay(ctx, migrationRetryInterval) {
-		service.isMigrating.Store(true)
 		paths, err := evidencelog.ListEarlierFiles(service.config.DataDirectory)
 		if err == nil {
 			err = service.migrateFiles(ctx, paths)
 		}
-		service.isMigrating.Store(false)
 		if err == nil || ctx.Err() != nil {
 			return
 		}

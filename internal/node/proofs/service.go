@@ -114,8 +114,8 @@ type Service struct {
 	uploads      chan *upload
 	uploadStates uploadStates
 	departed     chan struct{}
-	// isMigrating defers the comparisons of a standby, which compares each claim only once.
-	isMigrating atomic.Bool
+	// claimsGeneration increases whenever a node without links must compare all claims again.
+	claimsGeneration atomic.Uint64
 }
 
 // New restores the stored proofs. It starts no goroutine. The caller must call Close.
@@ -338,6 +338,9 @@ func (service *Service) advanceMachine() time.Duration {
 	service.passInput()
 	service.exchangeTransfers()
 	output := service.machine.AdvanceState(service.config.Clock.ReadMonotonic())
+	if output.NeedsClaimReread {
+		service.claimsGeneration.Add(1)
+	}
 	service.warnOfFullQuotas(output.OverQuota)
 	for _, send := range output.Sends {
 		service.config.Links.SendFrame(transport.Frame{Lane: transport.LaneEvidence, Payload: send.Frame}, send.To)

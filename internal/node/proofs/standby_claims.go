@@ -48,6 +48,8 @@ type standbyClaims struct {
 	workers    sync.WaitGroup
 	// setNumber is that of the latest member set that startLeaverQueries has seen.
 	setNumber uint32
+	// generation is the latest Service.claimsGeneration that rereadOutdatedClaims has seen.
+	generation uint64
 }
 
 func newStandbyClaims(sender *uploader, hasLinks *atomic.Bool) *standbyClaims {
@@ -77,6 +79,19 @@ func (standby *standbyClaims) adoptClaims(ctx context.Context, publisherAddress 
 	}
 }
 
+// rereadOutdatedClaims treats all claims of an earlier generation as unread. It does not block.
+func (standby *standbyClaims) rereadOutdatedClaims() {
+	generation := standby.sender.service.claimsGeneration.Load()
+	if generation == standby.generation {
+		return
+	}
+	standby.generation = generation
+	clear(standby.readCounts)
+	for _, queue := range standby.queues {
+		channels.SendSignal(queue.gap)
+	}
+}
+
 // startLeaverQueries starts a worker for each member that has left within protocol.RetentionTime. The holder has no link on which to read its claims.
 func (standby *standbyClaims) startLeaverQueries(ctx context.Context) {
 	service := standby.sender.service
@@ -97,13 +112,13 @@ func (standby *standbyClaims) runLeaverQueries(ctx context.Context, id protocol.
 	ctx, cancel := context.WithTimeout(ctx, protocol.RetentionTime)
 	defer cancel()
 	interval := time.Duration(standby.sender.service.config.Trust.GetLatestVerifier().GetMemberCount()) * claimsIntervalPerLeaver
-	var request evidence.ClaimsRequest
+	var cursor claimsCursor
 	for delay := rand.N(interval); channels.WaitForDelay(ctx, delay); delay = interval {
-		if standby.hasLinks.Load() || standby.sender.service.isMigrating.Load() {
+		if standby.hasLinks.Load() {
 			continue
 		}
-		if next, err := standby.sender.answerClaims(ctx, standby.sender.getAddress(id), request); err == nil {
-			request = next
+		if next, err := standby.sender.answerClaims(ctx, standby.sender.getAddress(id), cursor); err == nil {
+			cursor = next
 		}
 	}
 }
@@ -121,12 +136,12 @@ func (standby *standbyClaims) runAnswers(ctx context.Context, claimant claimantN
 
 // runGapQueries reads the claimant's log to its end after each signal on gap.
 func (standby *standbyClaims) runGapQueries(ctx context.Context, claimant claimantNode, gap chan struct{}) {
-	var request evidence.ClaimsRequest
+	var cursor claimsCursor
 	for channels.WaitForSignal(ctx, gap) {
 		standby.retryWithoutLinks(ctx, claimant, func(address string) error {
-			next, err := standby.sender.answerClaims(ctx, address, request)
-			if err == nil && next != request {
-				request = next
+			next, err := standby.sender.answerClaims(ctx, address, cursor)
+			if err == nil && next != cursor {
+				cursor = next
 				channels.SendSignal(gap)
 			}
 			return err
@@ -138,7 +153,7 @@ func (standby *standbyClaims) runGapQueries(ctx context.Context, claimant claima
 // retryWithoutLinks calls attempt until it succeeds or ctx ends. It waits while the node has links, on which it reads all claims itself.
 func (standby *standbyClaims) retryWithoutLinks(ctx context.Context, claimant claimantNode, attempt func(address string) error) {
 	for interval, isRunning := minTransferInterval, true; isRunning; isRunning = channels.WaitForDelay(ctx, interval) {
-		if standby.hasLinks.Load() || standby.sender.service.isMigrating.Load() {
+		if standby.hasLinks.Load() {
 			interval = minTransferInterval
 			continue
 		}

@@ -89,6 +89,7 @@ func (service *Service) replaceMachine() error {
 		return err
 	}
 	service.restoreStatements()
+	service.claimsGeneration.Add(1)
 	if fork := previous.GetFork(); fork != nil {
 		service.machine.HandleFork(fork)
 	}

@@ -27,11 +27,6 @@ func TestUnannouncedHalfOnStandbyIsProved(t *testing.T) {
 			f.StopMember(standby)
 			require.NoError(t, evidencelog.WriteEarlierFile(f.Members[standby].Config.DataDirectory, []evidence.Record{{Statement: half.Statement, Aggregate: half, Class: evidence.ClassShared}}))
 			f.StartMember(standby)
-			// The standby holds the half only once it has migrated that file.
-			f.waitUntil(func() bool {
-				paths, err := evidencelog.ListEarlierFiles(f.Members[standby].Config.DataDirectory)
-				return err == nil && len(paths) == 0
-			})
 
 			handler.Load().(transport.Handler).HandleFrame(transport.PeerID(f.Members[3].ID), transport.LaneVoting, f.BuildConflictingVotes(3)[1])
 			f.waitUntil(func() bool {
