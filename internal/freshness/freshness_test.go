@@ -48,6 +48,8 @@ type trackedNode struct {
 	pool        *stamp.Pool
 	clockOffset atomic.Int64
 	batch       uint64
+	// areNoncesLost keeps pending nonces out of the batches.
+	areNoncesLost bool
 }
 
 func runTrackedNode(t *testing.T, test func(*testing.T, *trackedNode)) {
@@ -71,7 +73,10 @@ func (node *trackedNode) runSlots(slotCount int, delay time.Duration) (coveringC
 		time.Sleep(490 * time.Millisecond)
 		node.batch++
 		certificate := &protocol.LeaderCertificate{Header: protocol.Header{Batch: node.batch, TimeUnixMillis: time.Now().UnixMilli()}}
-		tree := node.pool.CutRelayTree(false)
+		var tree *stamp.RelayTree
+		if !node.areNoncesLost {
+			tree = node.pool.CutRelayTree(false)
+		}
 		if tree != nil {
 			coveringCount++
 		}
@@ -142,9 +147,47 @@ func TestNoncesFollowRequestForOneMinute(t *testing.T) {
 		require.False(t, isProved)
 		assert.Equal(t, 120, node.runSlots(140, 0))
 		age, _ := node.RequestProvedAge()
-		assert.Equal(t, 10500*time.Millisecond, age)
+		assert.Equal(t, 10062500*time.Microsecond, age)
 		node.clockOffset.Store(int64(time.Hour))
 		age, _ = node.RequestProvedAge()
-		assert.Equal(t, time.Hour+10500*time.Millisecond, age, "the wall clock has advanced further")
+		assert.Equal(t, time.Hour+10062500*time.Microsecond, age, "the wall clock has advanced further")
+	})
+}
+
+func TestDeclaredRoundTripKeepsNodeCurrentUntilNextBatch(t *testing.T) {
+	const roundTrip = 1200 * time.Millisecond
+	parameters := protocol.Parameters{PeriodMillis: 500, MaxTimeErrorMillis: 4000}.UpgradeFormat(uint32(roundTrip.Milliseconds()))
+	state := freshness.ComputeState(parameters, freshness.Ages{Certified: 2 * roundTrip, Proved: freshness.UnknownAge})
+	require.False(t, state.IsStale)
+	require.Greater(t, state.ValidFor, 3*roundTrip)
+	require.True(t, freshness.ComputeState(parameters, freshness.Ages{Learned: 6 * roundTrip}).IsStale)
+}
+
+// Loss keeps the node's nonces out of six batches in a row, which arrive 700 ms late.
+func TestLateNoncesLeaveNodeWithWrongClockCurrent(t *testing.T) {
+	runTrackedNode(t, func(t *testing.T, node *trackedNode) {
+		node.clockOffset.Store(int64(time.Hour))
+		for range 10 {
+			node.areNoncesLost = false
+			node.runSlots(6, 700*time.Millisecond)
+			node.areNoncesLost = true
+			for range 6 {
+				node.runSlots(1, 700*time.Millisecond)
+				require.False(t, node.GetState().IsStale)
+			}
+		}
+		node.runSlots(40, 700*time.Millisecond)
+		require.True(t, node.GetState().IsStale, "the calibration must expire")
+	})
+}
+
+func TestCalibratedClockHidesNoLag(t *testing.T) {
+	runTrackedNode(t, func(t *testing.T, node *trackedNode) {
+		node.clockOffset.Store(int64(time.Hour))
+		for delay := time.Duration(0); delay < 5*time.Second; delay += 50 * time.Millisecond {
+			node.runSlots(1, delay)
+			age := time.Since(time.UnixMilli(node.feed.GetSnapshot().Latest.Header.TimeUnixMillis))
+			require.True(t, age < 2250*time.Millisecond || node.GetState().IsStale, "age=%s", age)
+		}
 	})
 }

@@ -36,7 +36,9 @@ type Tracker struct {
 	// provedAt is when the latest nonce that a served header covers was drawn, or nil.
 	// That header and its descendants did not exist then.
 	provedAt atomic.Pointer[protocol.Instant]
-	// proofMutex serializes the writers of provedAt.
+	// calibration is the most precise recent one, or nil.
+	calibration atomic.Pointer[calibration]
+	// proofMutex serializes the writers of provedAt and calibration.
 	proofMutex sync.Mutex
 	// requestedUntil is the monotonic time until which a caller needs a proved age.
 	requestedUntil atomic.Int64
@@ -61,6 +63,9 @@ func (tracker *Tracker) GetState() State {
 	if snapshot.Latest != nil && (tracker.config.IsClockSuspect == nil || !tracker.config.IsClockSuspect(now)) {
 		ages.Certified = time.Unix(0, now.UnixNanos).Sub(time.UnixMilli(snapshot.Latest.Header.TimeUnixMillis))
 	}
+	if held := tracker.calibration.Load(); snapshot.Latest != nil && held.isValid(now, tracker.getParameters()) {
+		ages.Proved = min(ages.Proved, held.computeBatchAge(now, snapshot.Latest.Header.TimeUnixMillis, ages.Learned, ComputeClockAllowance(tracker.getParameters())))
+	}
 	state := ComputeState(tracker.getParameters(), ages)
 	state.NeedsProof = state.NeedsProof && snapshot.Latest != nil
 	state.Batch = tracker.config.Feed.GetSnapshotBatch(snapshot)
@@ -70,13 +75,12 @@ func (tracker *Tracker) GetState() State {
 // GetLastTimelyBatch returns the latest batch with which the node was current or idle. Later ones arrived steadily, but late.
 func (tracker *Tracker) GetLastTimelyBatch() uint64 { return tracker.lastTimelyBatch.Load() }
 
-// measureProvedAge uses the clock that has advanced further, because a frozen virtual machine stops only the boot clock.
 func (tracker *Tracker) measureProvedAge(now protocol.Instant) time.Duration {
 	provedAt := tracker.provedAt.Load()
 	if provedAt == nil {
 		return UnknownAge
 	}
-	return max(0, now.Monotonic-provedAt.Monotonic, time.Duration(now.UnixNanos-provedAt.UnixNanos))
+	return measureElapsed(*provedAt, now)
 }
 
 // RequestProvedAge returns a bound on how long a batch after the feed's latest has been certified, and has
@@ -134,7 +138,8 @@ func (tracker *Tracker) runProofs(ctx context.Context) {
 	for channels.WaitForSignal(ctx, tracker.wakeProofs) {
 		for ctx.Err() == nil && tracker.isProofNeeded() {
 			pending.Go(func() { tracker.stampNonce(ctx) })
-			channels.WaitForDelay(ctx, tracker.getParameters().GetPeriod())
+			// The phase shifts, so one nonce in eight closely precedes its header, and calibrates precisely.
+			channels.WaitForDelay(ctx, tracker.getParameters().GetPeriod()*7/8)
 		}
 	}
 }
@@ -153,17 +158,22 @@ func (tracker *Tracker) stampNonce(ctx context.Context) {
 		tracker.config.Stamps.CancelRequest(request)
 		return
 	}
-	if source.WaitForBatch(ctx, request.GetInclusion().Certificate.Header.Batch) {
-		tracker.advanceProvedAt(drawnAt)
+	if header := &request.GetInclusion().Certificate.Header; source.WaitForBatch(ctx, header.Batch) {
+		tracker.recordProof(drawnAt, header.TimeUnixMillis)
 		source.NotifyArchiveChanged()
 	}
 }
 
-// advanceProvedAt keeps the later instant, because one header can cover several nonces.
-func (tracker *Tracker) advanceProvedAt(drawnAt protocol.Instant) {
+// recordProof keeps the later instant, because one header can cover several nonces.
+func (tracker *Tracker) recordProof(drawnAt protocol.Instant, certifiedUnixMillis int64) {
 	tracker.proofMutex.Lock()
 	defer tracker.proofMutex.Unlock()
 	if previous := tracker.provedAt.Load(); previous == nil || previous.Monotonic < drawnAt.Monotonic {
 		tracker.provedAt.Store(&drawnAt)
+	}
+	// The replacement at half the lifetime leaves the other half for a run of late nonces.
+	held := tracker.calibration.Load()
+	if held == nil || measureElapsed(held.drawnAt, drawnAt) >= computeCalibrationLifetime(tracker.getParameters())/2 || held.measureSince(drawnAt, certifiedUnixMillis) >= 0 {
+		tracker.calibration.Store(&calibration{drawnAt, certifiedUnixMillis})
 	}
 }
