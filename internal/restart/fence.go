@@ -136,6 +136,11 @@ func (f *Fence) HasVotingWitnesses() bool {
 	return pastCount >= f.state.Verifier.QuorumSize
 }
 
+// HasMatches reports whether the records of q-1 other members equal the log nonce.
+func (f *Fence) HasMatches() bool {
+	return f.matchCount+1 >= f.state.Verifier.QuorumSize && !f.isSetRetired()
+}
+
 // TakeHorizon makes the round after the current one the horizon. The caller needs witnesses or a confirmed log.
 func (f *Fence) TakeHorizon() signer.Position {
 	horizon := f.state.GetPosition()
@@ -186,9 +191,8 @@ func (f *Fence) UpdateConfirmation() {
 		return
 	}
 	floor := f.log.GetFloor()
-	hasMatches := f.matchCount+1 >= f.state.Verifier.QuorumSize && !f.isSetRetired()
 	hasFloor := f.confirmingFloor != signer.Position{} && !floor.IsBefore(f.confirmingFloor)
-	f.isConfirmed = f.log.IsRiskAccepted() || (hasMatches || hasFloor) && f.log.MatchesMarker() && !CoversHandover(f.state, floor)
+	f.isConfirmed = f.log.IsRiskAccepted() || (f.HasMatches() || hasFloor) && f.log.MatchesMarker() && !CoversHandover(f.state, floor)
 }
 
 // GetLogState returns the state as of the latest UpdateConfirmation.

@@ -1,7 +1,7 @@
 // Package recovery exchanges the messages that package restart needs after a start or a pause, and applies its rules to the engine.
 //
-// The member takes its horizon from a quorum of voting members. If the cluster cannot advance without it, it takes one after
-// fallbackDelay from a confirmed vote log or a quorum of any members, and helps to end the rounds up to that horizon.
+// The member takes its horizon from a quorum of voting members. If the cluster cannot advance without it, it takes one at the deadline
+// of a restart.Fallback from a confirmed vote log or a quorum of any members, and helps to end the rounds up to that horizon.
 package recovery
 
 import (
@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// fallbackDelay, in periods, is how long a member waits before it trusts its vote log.
-	fallbackDelay = 4
 	// sampleSize is how many peers are asked again in each period, or each restart.ProbeDelay if that is longer.
 	// While the round stays the same, as when all members start, the interval doubles up to maxBackoffCount times.
 	sampleSize      = 64
@@ -41,6 +39,7 @@ type progress struct {
 	askedRound uint64
 	askCount   int
 	fence      *restart.Fence
+	fallback   restart.Fallback
 	// refusers holds the members that are linked to another process with the recorded log nonce.
 	refusers map[*local.Peer]bool
 	// verifying holds the peers whose reply waits for a signature check.
@@ -333,7 +332,8 @@ func (r *Recovery) AdvanceRecovery() {
 	}
 	// At genesis, after a power loss everywhere, or while faulty members do not reply, the cluster cannot advance without this member.
 	r.maySkip = r.maySkip && r.isLogTrusted()
-	if !r.maySkip && m.HasReached(r.startedAt+max(restart.ProbeDelay, m.ScalePeriod(fallbackDelay))) && r.HasQuorum && r.isLogTrusted() && !r.IsAwaitingWitnesses() && len(r.verifying) == 0 {
+	r.fallback.ObserveReplies(m.Now.Monotonic, r.fence, r.GetLogState())
+	if !r.maySkip && m.HasReached(r.fallback.ComputeDeadline(r.startedAt, m.ScalePeriod(1))) && r.HasQuorum && r.isLogTrusted() && !r.IsAwaitingWitnesses() && len(r.verifying) == 0 {
 		if r.maySkip = true; !r.fence.HasHorizon() {
 			r.takeHorizon()
 		}
