@@ -55,6 +55,8 @@ type reachSurvey struct {
 	// The signer has reported progress since progressAt.
 	progress   wire.Progress
 	progressAt time.Time
+	// quickSurveyAt is when the latest quick survey was due.
+	quickSurveyAt time.Time
 	// nodeAddresses holds what each member has answered about its nodes. It only directs queries.
 	nodeAddresses map[protocol.MemberID][]wire.NodeAddress
 	addressFile   nodeAddressFile
@@ -84,13 +86,15 @@ func (survey *reachSurvey) runSurveys(ctx context.Context) {
 	survey.addressFile.loadAddresses(survey.nodeAddresses)
 	var previous remote.Status
 	var idleDueAt, stalledDueAt time.Time
-	for channels.WaitForDelay(ctx, memberExchangeInterval) {
+	for channels.WaitForDelay(ctx, leaseCheckInterval) {
 		status, stallDuration, now := survey.client.GetStatus(), survey.measureStall(), time.Now()
 		if status.Session != previous.Session || status.Role != previous.Role {
 			previous, idleDueAt, stalledDueAt = status, now.Add(firstReachDelay), time.Time{}
 		}
 		switch {
 		case status.Session == nil:
+		case survey.takeQuickSurvey(now) && survey.shared.hasOtherNode.Load():
+			status.Session.ReportReach(survey.measureQuickReach(ctx, status))
 		case stallDuration > 0 && now.After(stalledDueAt) && (survey.shared.hasOtherNode.Load() || len(survey.nodeAddresses) > 0):
 			reach := survey.surveyNodes(ctx, status)
 			status.Session.ReportReach(reach)
@@ -148,7 +152,11 @@ func (survey *reachSurvey) measureReach(ctx context.Context, status remote.Statu
 	peers := survey.health.ListResponsivePeers()
 	targets := survey.listTargets(verifier.MemberSet, peers, relayedAddresses)
 	survey.queryTargets(ctx, targets)
+	return survey.computeReach(status, peers, targets)
+}
 
+func (survey *reachSurvey) computeReach(status remote.Status, peers []protocol.MemberID, targets []reachTarget) remote.Reach {
+	verifier := survey.trust.GetLatestVerifier()
 	// isHolder has an entry for each member that was reached.
 	isHolder := map[protocol.MemberID]bool{survey.self: status.Role == remote.RoleHolder}
 	for _, id := range peers {

@@ -86,3 +86,14 @@ func TestIdleLinkAcrossPartitionCountsTowardsNoQuorum(t *testing.T) {
 		})
 	}
 }
+
+func TestQuickSurveyIsDueOnceInStallAndAtBoundedRate(t *testing.T) {
+	survey := &reachSurvey{trust: testnet.New(4, 1, protocol.GetDefaultParameters()).Trust}
+	for _, step := range []struct {
+		progressMillis, nowMillis int64
+		expected                  bool
+	}{{0, 999, false}, {0, 1000, true}, {0, 1050, false}, {2000, 3000, false}, {10_000, 11_000, true}, {10_000, 60_000, false}} {
+		survey.progressAt = time.UnixMilli(step.progressMillis)
+		require.Equal(t, step.expected, survey.takeQuickSurvey(time.UnixMilli(step.nowMillis)), "%+v", step)
+	}
+}

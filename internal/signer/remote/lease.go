@@ -122,6 +122,14 @@ func (l *lease) compareReach(now time.Time, standby *contender) {
 	}
 }
 
+// isPartitionedFromQuorum reports whether the holder lacked a quorum at the start of this stall, and candidate has reached one throughout.
+// No heal lies between those two results, so settleDuration does not apply.
+func (l *lease) isPartitionedFromQuorum(candidate *contender) bool {
+	reach, holderReach := l.findReach(candidate), l.findReach(l.holder)
+	return reach != nil && holderReach != nil && holderReach.IsQuick && !holderReach.HasQuorum && reach.HasQuorum &&
+		!candidate.lackedQuorumAt.After(l.progressAt) && !candidate.connectedAt.After(l.progressAt) && !l.changedAt.After(l.progressAt)
+}
+
 // computeStallDelay returns after how long a stall without a known cause moves the lease to candidate.
 func (l *lease) computeStallDelay(candidate *contender, period time.Duration) time.Duration {
 	reach, holderReach := l.findReach(candidate), l.findReach(l.holder)
@@ -163,6 +171,8 @@ func (l *lease) findPassReason(now time.Time, candidate *contender, period time.
 	case !hasHadTimeToLink:
 	case isNext && l.shownBatch > l.progress.Batch && min(unblockedDuration, now.Sub(l.shownAt)) >= lagTimeout:
 		return reasonLag
+	case unblockedDuration >= silenceTimeout && l.isPartitionedFromQuorum(candidate):
+		return "rounds have stalled, and only the standby reaches a quorum"
 	case min(heldDuration, unblockedDuration, now.Sub(candidate.noBetterAt)) >= settleDuration:
 		return "rounds have stalled, and the standby is better connected"
 	case min(heldDuration, unblockedDuration, now.Sub(l.progressAt)) >= l.computeStallDelay(candidate, period) && l.findNextStandby(now, true) == candidate:

@@ -19,6 +19,8 @@ type Reach struct {
 	IsIsolated bool
 	// LowestHolder is the lowest id of a member whose lease is with this node or with one that has answered.
 	LowestHolder protocol.MemberID
+	// IsQuick marks the survey that all of a member's nodes take together at the start of a stall.
+	IsQuick bool
 }
 
 // Transcode implements [codec.Value].
@@ -27,6 +29,7 @@ func (reach *Reach) Transcode(c *codec.Codec) {
 	c.Uint32(&reach.MemberCount)
 	c.Bool(&reach.HasQuorum)
 	c.Bool(&reach.IsIsolated)
+	c.Bool(&reach.IsQuick)
 	reach.LowestHolder.Transcode(c)
 }
 

@@ -80,3 +80,18 @@ func TestNewHolderGetsTimeToLink(t *testing.T) {
 		require.Equal(t, expected, f.runUntilPass(time.Minute, &f.standby, &f.primary))
 	}
 }
+
+func TestQuickSurveyMovesLeaseAtOnceOnlyInNewPartition(t *testing.T) {
+	minority, majority := Reach{MemberCount: 2, IsQuick: true}, Reach{MemberCount: 3, HasQuorum: true, IsQuick: true}
+	f := startLease(t)
+	f.setReaches(minority, majority)
+	require.Equal(t, heartbeatInterval, f.runUntilPass(time.Minute, &f.standby, &f.primary))
+	f.setReaches(majority, minority)
+	require.Equal(t, settleDuration, f.runUntilPass(time.Minute, &f.standby, &f.primary), "second pass in one stall")
+
+	f = startLease(t)
+	f.setReaches(minority, minority)
+	require.Zero(t, f.runUntilPass(time.Second, &f.standby, &f.primary))
+	f.setReaches(minority, majority)
+	require.Equal(t, settleDuration, f.runUntilPass(time.Minute, &f.standby, &f.primary), "after a heal")
+}
