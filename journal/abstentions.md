@@ -35,7 +35,8 @@ We had assumed that a member that can reply can also abstain.
 
 That abstention has no record, because the lost state and then the floor already prevent a commit vote. Remote signers were left out at first, and an independent test on real processes
 stalled four running members that way. A signer now abstains after `q` round reports, and takes the count of abstentions from its node.
-In a large network the member may not be among the recipients of abstentions. If the member count is no multiple of 3 and exactly `f` members cannot abstain, that case needs `recover`.
+In a large network the member may not be among the recipients of abstentions, which stalled 70 simulated members. From its fifth repetition an abstention therefore also goes to 16 further members in turn,
+while a quorum is linked. That reaches all of 300 in 19 periods. A request from the member would be quicker, but needs a message that liars could send too.
 
 A first draft abstained at the sixth repetition of the skip vote. Repetitions are a period apart by then, so the pacemaker has a separate timer.
 

@@ -31,7 +31,9 @@ It assumes the horizon, and one process at a time. With `-large`, 6 and 7 member
 - **A halted second process ended the records later.** Its refused request was queued again when the first process's link closed, and a bare quorum stalled. Its release now drops its claims.
 - **A hung holder blocked its rebooted signer** for as long as it hung (90 s observed). A peer cannot tell that from a second signer, and a standby may never have known the old nonce, so it cannot release it.
   The link of a node with a remote signer now blocks for 6 s. By then it has answered the probe, or must recover before it votes.
-- **A joiner that first links after the others' restarts** has unknown records, and stalls a bare quorum. Empty ones would confirm a stale machine, so that stays.
+- **A joiner that first links after the others' restarts** has unknown records, and stalls a bare quorum. Empty ones would confirm a stale machine; the model finds that run.
+  They now start as `joined`, which matches only a log whose marker shows that it was confirmed in a set with that joiner: any later machine has asked such a set.
+  A member that was down at the handover has the inputs of a machine that was abandoned before it, and still needs `q` replies.
 
 ## What remains
 

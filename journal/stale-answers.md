@@ -28,6 +28,14 @@ a peer that was never asked counted as responsive, so a minority partition serve
 A wrong guess: that a member with a wrong clock must ask others at once to carry its nonce. Of 7 members at the default period, two with offsets of -1 h and 25 h
 were current in 500 of 500 samples with that request and without it, so it was dropped.
 
+## Slow networks and late nonces
+
+- **At a round trip of 1.2 s** a batch is older than four periods on arrival. The timeout now covers six declared round trips, which changes nothing up to 333 ms.
+  The round trip that format version 1 implies does not count: a bound that is large for the clocks' sake would hide a lag.
+- **A proved age grows by a nonce's whole latency,** so loss made a member with a wrong clock stale before the others. A covered nonce also shows that certified time at its draw was at most the header's.
+  The boot clock carries that forward for eight timeouts, and judges batches as a right wall clock would. `max_age` still uses only the proved age, which assumes nothing about certified time.
+  Nonces are drawn every 7/8 of a period, because a fixed phase could leave that clock a whole period ahead.
+
 ## Clients
 
 A stale report suspends a watch's stall timeout. If it also reset the lag, a liar could alternate reports and deliver at any pace.

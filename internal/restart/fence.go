@@ -29,6 +29,7 @@ type VoteLog interface {
 	MatchesMarker() bool
 	GetFloor() signer.Position
 	GetMinSetNumber() uint32
+	SetConfirmedSet(memberSetHash protocol.Hash)
 }
 
 // LogState is what a process has learned about its vote log since its start or pause.
@@ -187,12 +188,16 @@ func (f *Fence) PermitsLastAbstention(abstentionCount int) bool {
 
 // UpdateConfirmation confirms the log once the matches, a durable confirming floor or the operator's accepted risk allow it.
 func (f *Fence) UpdateConfirmation() {
-	if f.isConfirmed {
-		return
+	f.isConfirmed = f.isConfirmed || f.canConfirmLog()
+	if f.isConfirmed && f.setNumber == f.state.Verifier.MemberSet.Number {
+		f.log.SetConfirmedSet(f.state.Verifier.MemberSetHash)
 	}
+}
+
+func (f *Fence) canConfirmLog() bool {
 	floor := f.log.GetFloor()
 	hasFloor := f.confirmingFloor != signer.Position{} && !floor.IsBefore(f.confirmingFloor)
-	f.isConfirmed = f.log.IsRiskAccepted() || (f.HasMatches() || hasFloor) && f.log.MatchesMarker() && !CoversHandover(f.state, floor)
+	return f.log.IsRiskAccepted() || (f.HasMatches() || hasFloor) && f.log.MatchesMarker() && !CoversHandover(f.state, floor)
 }
 
 // GetLogState returns the state as of the latest UpdateConfirmation.

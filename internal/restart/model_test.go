@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,6 +45,8 @@ type modelMachine struct {
 	// marker is a nonce, or 0. isComplete means that the log and its floor cover every signature of the member.
 	marker     uint8
 	isComplete bool
+	// hasConfirmedSet means that the marker names the current member set.
+	hasConfirmedSet bool
 }
 
 type modelState struct {
@@ -54,10 +57,13 @@ type modelState struct {
 	hasHorizon, isConfirmed bool
 }
 
+// hasJoiners selects a start in which every honest peer has joined after the member left its second machine, which keeps a stale marker.
+func (c modelCase) hasJoiners() bool { return strings.HasPrefix(c.mutation, "joiners") }
+
 // deliverMessage applies message to peer, and reports whether it matched.
 func (c modelCase) deliverMessage(peer *modelPeer, message modelMessage) bool {
 	next, outcome := Presentation{LogNonce: uint64(message.nonce), Kind: message.kind}.UpdateRecord(uint64(peer.record))
-	switch isRequest := message.kind == KindRequest; {
+	switch isRequest := message.kind == KindRequest || message.kind == KindContinuingRequest; {
 	case isRequest && c.mutation == "record_is_not_durable":
 	case isRequest && c.mutation == "request_stores_other_nonce":
 		peer.record = message.nonce
@@ -94,6 +100,9 @@ func (c modelCase) visitPeerSuccessors(s modelState, index int, visit func(model
 		return
 	}
 	request := modelMessage{s.nonce, KindRequest}
+	if s.machines[0].hasConfirmedSet || c.mutation == "joiners_match_any_request" {
+		request.kind = KindContinuingRequest
+	}
 	visitEdited(func(peer *modelPeer) {
 		isMatch := c.deliverMessage(peer, request)
 		peer.hasReplied, peer.hasMatch = true, peer.hasMatch || isMatch
@@ -130,6 +139,11 @@ func (c modelCase) visitProcessSuccessors(s modelState, replyThreshold, matchThr
 	}
 	visit(modelState{peers: s.peers, machines: s.machines, drawnNonce: s.drawnNonce})
 	signed.machines[1].isComplete = false
+	if c.hasJoiners() && s.isConfirmed {
+		marked := signed
+		marked.machines[0].hasConfirmedSet = true
+		visit(marked)
+	}
 	if matchCount >= matchThreshold && (s.machines[0].marker == s.nonce || c.mutation == "matches_count_without_marker") {
 		confirmed := signed
 		confirmed.isConfirmed, isViolated = true, !s.machines[0].isComplete
@@ -138,7 +152,7 @@ func (c modelCase) visitProcessSuccessors(s modelState, replyThreshold, matchThr
 	if replyCount >= replyThreshold {
 		signed.hasHorizon = true
 		visit(signed)
-		signed.machines[0], signed.hasHorizon, signed.isConfirmed = modelMachine{s.nonce, true}, false, true
+		signed.machines[0], signed.hasHorizon, signed.isConfirmed = modelMachine{marker: s.nonce, isComplete: true}, false, true
 		visit(signed)
 	}
 	return isViolated
@@ -168,9 +182,15 @@ func (c modelCase) reduceState(s modelState, peerCount int) modelState {
 func (c modelCase) searchStates() (isSafe bool, stateCount int) {
 	peerCount := c.memberCount - 1 - c.liarCount
 	replyThreshold, matchThreshold := measureThresholds(c.memberCount)
-	initial := modelState{machines: [2]modelMachine{{firstNonce, true}, {0, true}}, drawnNonce: firstNonce}
+	initial := modelState{machines: [2]modelMachine{{marker: firstNonce, isComplete: true}, {isComplete: true}}, drawnNonce: firstNonce}
 	for index := range peerCount {
 		initial.peers[index].record = uint8(signer.RecordEmpty)
+	}
+	if c.hasJoiners() {
+		initial.machines[0].hasConfirmedSet, initial.machines[1], initial.drawnNonce = true, modelMachine{marker: firstNonce + 1}, firstNonce+1
+		for index := range peerCount {
+			initial.peers[index].record = uint8(signer.RecordJoined)
+		}
 	}
 	switch c.mutation {
 	case "one_reply_fewer":
@@ -202,13 +222,13 @@ func (c modelCase) searchStates() (isSafe bool, stateCount int) {
 }
 
 func TestModelConfirmsOnlyCompleteLog(t *testing.T) {
-	cases := []modelCase{{4, 1, 0, "", true}, {4, 1, 1, "", false}}
+	cases := []modelCase{{4, 1, 0, "", true}, {4, 1, 1, "", false}, {4, 1, 0, "joiners", true}}
 	if *hasLargeModels {
 		cases = append(cases, []modelCase{{4, 0, 1, "", true}, {5, 1, 1, "", true}, {6, 1, 0, "", true}, {7, 2, 0, "", true}}...)
 	}
 	for _, mutation := range []string{
 		"lost_file_is_empty", "announcement_before_floor", "announcement_needs_no_token", "record_is_not_durable", "request_stores_other_nonce",
-		"one_reply_fewer", "one_match_fewer", "matches_count_without_marker", "stale_marker_before_records",
+		"one_reply_fewer", "one_match_fewer", "matches_count_without_marker", "stale_marker_before_records", "joiners_match_any_request",
 	} {
 		cases = append(cases, modelCase{4, 1, 0, mutation, false})
 	}

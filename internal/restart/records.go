@@ -16,6 +16,9 @@ const (
 	KindAnnouncement
 	// KindFreshAnnouncement replaces the record. Its sender had a confirmed log after the latest request.
 	KindFreshAnnouncement
+	// KindContinuingRequest is a request for a log that was confirmed in a member set with the receiver. It also matches
+	// signer.RecordJoined, because any later process with another log has needed a quorum of replies from such a set.
+	KindContinuingRequest
 )
 
 // Presentation is a log nonce that a process of Member has sent.
@@ -48,7 +51,9 @@ func (presentation Presentation) UpdateRecord(record uint64) (next uint64, outco
 		return record, outcome
 	case record == signer.RecordEmpty || record == presentation.LogNonce || presentation.Kind == KindFreshAnnouncement:
 		next = presentation.LogNonce
-	case presentation.Kind == KindRequest:
+	case record == signer.RecordJoined && presentation.Kind == KindContinuingRequest:
+		next = presentation.LogNonce
+	case presentation.Kind == KindRequest || presentation.Kind == KindContinuingRequest:
 		next = signer.RecordUnknown
 	default:
 		next = record

@@ -28,6 +28,8 @@ type markerContent struct {
 	networkID protocol.Hash
 	// logNonce is 0 until a start finds that the log matches digest.
 	logNonce uint64
+	// confirmedSet is the hash of the latest member set in which the log was confirmed, or zero.
+	confirmedSet protocol.Hash
 }
 
 // Transcode implements [codec.Value].
@@ -38,6 +40,7 @@ func (content *markerContent) Transcode(c *codec.Codec) {
 	content.networkID.Transcode(c)
 	new(protocol.Hash).Transcode(c)
 	c.Uint64(&content.logNonce)
+	content.confirmedSet.Transcode(c)
 }
 
 func newMemoryMarker() MemoryFile { return codec.Encode(new(markerContent)) }
@@ -98,7 +101,7 @@ func (s *Signer) loadMarker() error {
 			return err
 		}
 	} else if content.logNonce >= MinLogNonce {
-		s.logNonce = content.logNonce
+		s.logNonce, s.confirmedSet = content.logNonce, content.confirmedSet
 	}
 	return s.updateMarker()
 }
@@ -129,6 +132,7 @@ func (s *Signer) updateMarker() error {
 	}
 	if s.markerPosition = (Position{}); s.matchesMarker {
 		content.digest, content.logNonce = computeLogDigest(s.history.floor, last), s.logNonce
+		content.confirmedSet = s.GetConfirmedSet()
 	}
 	if err := writeMarker(s.marker, content); err != nil {
 		return s.stopSigning(err)
@@ -146,6 +150,20 @@ func (s *Signer) MatchesMarker() bool {
 
 // GetLogNonce returns the nonce by which other members tell this log from any other log or copy. It lasts as long as the marker.
 func (s *Signer) GetLogNonce() uint64 { return s.logNonce }
+
+// SetConfirmedSet notes that the log is confirmed in the member set memberSetHash. It does no I/O: the next write of the log puts that in the marker.
+func (s *Signer) SetConfirmedSet(memberSetHash protocol.Hash) {
+	s.confirmedSetMutex.Lock()
+	defer s.confirmedSetMutex.Unlock()
+	s.confirmedSet = memberSetHash
+}
+
+// GetConfirmedSet returns the latest argument of SetConfirmedSet, or zero. It lasts as long as the marker.
+func (s *Signer) GetConfirmedSet() protocol.Hash {
+	s.confirmedSetMutex.Lock()
+	defer s.confirmedSetMutex.Unlock()
+	return s.confirmedSet
+}
 
 // GetNonceRecords returns the content of [Options.NonceFile], or nil.
 func (s *Signer) GetNonceRecords() *NonceRecords { return s.log.nonceRecords }

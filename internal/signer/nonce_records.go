@@ -25,6 +25,8 @@ const (
 	RecordUnknown uint64 = iota
 	// RecordEmpty matches any nonce, because its member has never presented one.
 	RecordEmpty
+	// RecordJoined is a joiner's record of a member that has presented no nonce to it, but may have to the earlier members.
+	RecordJoined
 	MinLogNonce
 )
 
@@ -160,24 +162,28 @@ func (records *NonceRecords) Sync() error {
 	return nil
 }
 
-// fillEmptyRecords makes each record empty that the file lacks.
-func (records *NonceRecords) fillEmptyRecords() {
+// fillMissingRecords sets each record that the file lacks to initial.
+func (records *NonceRecords) fillMissingRecords(initial uint64) {
 	for member := range protocol.MemberID(nonceFileSize / nonceSlotSize) {
 		if _, isValid := records.decodeSlot(records.content, member); !isValid {
-			records.SetRecord(member, RecordEmpty)
+			records.SetRecord(member, initial)
 		}
 	}
 }
 
 // attachNonceRecords reads the records, and prepares the upgrade of a log of initialLogVersion, which completeRepair makes durable.
 // No process has replied to a request with such a log, so its records start empty. Those of a member that joins later
-// start unknown, because the other members may have moved to another machine without asking it.
+// start as RecordJoined, because the other members may have moved to another machine without asking it.
 func (log *voteLog) attachNonceRecords(options Options) (err error) {
 	if log.nonceRecords, err = readNonceRecords(options.NonceFile, log.state.identity); err != nil {
 		return err
 	}
-	if isNewJoiner := options.IsJoiner && len(log.records) == 0; log.state.version == initialLogVersion && !isNewJoiner {
-		log.nonceRecords.fillEmptyRecords()
+	if log.state.version == initialLogVersion {
+		initial := RecordEmpty
+		if options.IsJoiner && len(log.records) == 0 {
+			initial = RecordJoined
+		}
+		log.nonceRecords.fillMissingRecords(initial)
 		log.isUpgrading = true
 	}
 	log.state.version = logVersion

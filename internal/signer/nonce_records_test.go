@@ -134,8 +134,8 @@ func TestLostRecordIsUnknown(t *testing.T) {
 	}
 }
 
-func TestOnlyNewJoinerStartsWithUnknownRecords(t *testing.T) {
-	for f, expected := range map[*fixture]uint64{newFixture(t): RecordUnknown, newFixture(t).signRounds(1, 1): RecordEmpty} {
+func TestOnlyNewJoinerStartsWithJoinedRecords(t *testing.T) {
+	for f, expected := range map[*fixture]uint64{newFixture(t): RecordJoined, newFixture(t).signRounds(1, 1): RecordEmpty} {
 		options := testOptions
 		options.NonceFile, options.IsJoiner = new(signertest.File), true
 		opened, err := Open(testNetworkID, hashKeys(1), f.getCopies(), options)

@@ -79,6 +79,9 @@ type Signed struct {
 
 // Signer is safe for concurrent use. Only Sign, PrecomputeVote and RecordHorizon wait for the disk.
 type Signer struct {
+	confirmedSetMutex sync.Mutex
+	confirmedSet      protocol.Hash
+
 	networkID protocol.Hash
 	findKeys  func(memberSetHash protocol.Hash) Keys
 	// initialKeys answer a probe while the node catches up through sets in which it has no keys.

@@ -15,6 +15,7 @@ type Summary struct {
 	history        history
 	isRiskAccepted bool
 	logNonce       uint64
+	confirmedSet   protocol.Hash
 }
 
 // BuildSummary returns the summary of the log.
@@ -22,7 +23,7 @@ func (s *Signer) BuildSummary() Summary {
 	isRiskAccepted := s.IsRiskAccepted()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	summary := Summary{history: s.buildReportedHistory(), isRiskAccepted: isRiskAccepted, logNonce: s.logNonce}
+	summary := Summary{history: s.buildReportedHistory(), isRiskAccepted: isRiskAccepted, logNonce: s.logNonce, confirmedSet: s.GetConfirmedSet()}
 	summary.history.entries = slices.Clone(s.history.entries)
 	return summary
 }
@@ -43,6 +44,7 @@ func (s *Signer) FindPosition(statement protocol.Statement) (position Position, 
 func (summary *Summary) Transcode(c *codec.Codec) {
 	h := &summary.history
 	c.Uint64(&summary.logNonce)
+	summary.confirmedSet.Transcode(c)
 	c.Bool(&summary.isRiskAccepted)
 	c.Bool(&h.isLost)
 	h.floor.TranscodeFields(c)
@@ -94,6 +96,12 @@ func (*Summary) MatchesMarker() bool { return false }
 
 // GetLogNonce is as [Signer.GetLogNonce]. It returns 0 until the remote signer has opened its log.
 func (summary *Summary) GetLogNonce() uint64 { return summary.logNonce }
+
+// GetConfirmedSet is as [Signer.GetConfirmedSet].
+func (summary *Summary) GetConfirmedSet() protocol.Hash { return summary.confirmedSet }
+
+// SetConfirmedSet does nothing, because only the remote signer confirms its log.
+func (*Summary) SetConfirmedSet(protocol.Hash) {}
 
 // GetMinSetNumber returns 0, because a remote signer applies that limit itself.
 func (*Summary) GetMinSetNumber() uint32 { return 0 }

@@ -56,11 +56,14 @@ type RecoveryRequest struct {
 	LogNonce uint64
 	// HasRemoteSigner is set if the log is a remote signer's, whose process can end while the requester's links stay open.
 	HasRemoteSigner bool
+	// ConfirmedIDLimit is the NextMemberID of the latest member set in which the log was confirmed, or 0.
+	ConfirmedIDLimit protocol.MemberID
 }
 
 // Transcode implements [codec.Value].
 func (m *RecoveryRequest) Transcode(c *codec.Codec) {
 	m.Probe.Transcode(c)
+	m.ConfirmedIDLimit.Transcode(c)
 	c.Uint64(&m.LogNonce)
 	c.Bool(&m.HasRemoteSigner)
 }
@@ -84,10 +87,15 @@ func (m *RecoveryReply) Transcode(c *codec.Codec) {
 }
 
 // ReportRequest asks for a [protocol.RoundReport] on behalf of a remote signer whose vote log is unconfirmed.
-type ReportRequest struct{ Nonce, LogNonce uint64 }
+type ReportRequest struct {
+	Nonce, LogNonce uint64
+	// ConfirmedIDLimit is as in [RecoveryRequest].
+	ConfirmedIDLimit protocol.MemberID
+}
 
 // Transcode implements [codec.Value].
 func (m *ReportRequest) Transcode(c *codec.Codec) {
+	m.ConfirmedIDLimit.Transcode(c)
 	c.Uint64(&m.Nonce)
 	c.Uint64(&m.LogNonce)
 }

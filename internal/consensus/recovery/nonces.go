@@ -39,6 +39,14 @@ func (r *Recovery) getLogNonce() uint64 {
 	return r.log.GetLogNonce()
 }
 
+func (r *Recovery) getConfirmedIDLimit() protocol.MemberID {
+	verifier, err := r.member.Trust.FindVerifier(r.log.GetConfirmedSet())
+	if err != nil {
+		return 0
+	}
+	return verifier.MemberSet.NextMemberID
+}
+
 // mayAnnounce excludes the machine that lacks the current keys, of two that run side by side during a rotation.
 func (r *Recovery) mayAnnounce() bool {
 	m := r.member
@@ -87,8 +95,11 @@ func (r *Recovery) exchangeNonces() {
 	}
 }
 
-func (r *Recovery) queueRequest(sender *local.Peer, logNonce uint64, hasRemoteSigner bool, request wire.Body) {
+func (r *Recovery) queueRequest(sender *local.Peer, logNonce uint64, confirmedIDLimit protocol.MemberID, hasRemoteSigner bool, request wire.Body) {
 	presentation := restart.Presentation{Member: sender.ID, LogNonce: logNonce, Kind: restart.KindRequest}
+	if r.member.Self.ID < confirmedIDLimit {
+		presentation.Kind = restart.KindContinuingRequest
+	}
 	r.registrar.AddClaim(restart.Claim{Presentation: presentation, HasRemoteSigner: hasRemoteSigner, Message: request})
 }
 

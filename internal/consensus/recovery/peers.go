@@ -48,7 +48,7 @@ func (r *Recovery) HandleRequest(sender *local.Peer, request *wire.RecoveryReque
 	case request.LogNonce < signer.MinLogNonce:
 		r.sendReply(sender, request, false)
 	default:
-		r.queueRequest(sender, request.LogNonce, request.HasRemoteSigner, request)
+		r.queueRequest(sender, request.LogNonce, request.ConfirmedIDLimit, request.HasRemoteSigner, request)
 	}
 }
 

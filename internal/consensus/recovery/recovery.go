@@ -29,6 +29,7 @@ const (
 type VoteLog interface {
 	restart.VoteLog
 	GetLogNonce() uint64
+	GetConfirmedSet() protocol.Hash
 	Contains(position signer.Position, statement protocol.Statement) bool
 }
 
@@ -164,7 +165,7 @@ func (r *Recovery) MustAbstain() bool {
 }
 
 func (r *Recovery) buildRequest() *wire.RecoveryRequest {
-	return &wire.RecoveryRequest{Probe: r.Probe, LogNonce: r.getLogNonce(), HasRemoteSigner: r.hasLease}
+	return &wire.RecoveryRequest{Probe: r.Probe, LogNonce: r.getLogNonce(), HasRemoteSigner: r.hasLease, ConfirmedIDLimit: r.getConfirmedIDLimit()}
 }
 
 // GetLogState returns what this process, or its remote signer, has learned about the vote log.

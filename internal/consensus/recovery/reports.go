@@ -44,13 +44,13 @@ func (r *Recovery) requestReports() {
 	}
 	reports.requestCount, reports.nextRequestAt = reports.requestCount+1, m.ScheduleAfter(r.getAskInterval())
 	isMissing := func(peer *local.Peer) bool { return peer.IsMember() && !reports.isRelayed[peer] }
-	m.SendStream(&wire.ReportRequest{Nonce: r.Probe.Nonce, LogNonce: r.getLogNonce()}, m.SamplePeers(maxCount, isMissing)...)
+	m.SendStream(&wire.ReportRequest{Nonce: r.Probe.Nonce, LogNonce: r.getLogNonce(), ConfirmedIDLimit: r.getConfirmedIDLimit()}, m.SamplePeers(maxCount, isMissing)...)
 }
 
 // HandleReportRequest has the sender's log nonce recorded, and then this member's round signed.
 func (r *Recovery) HandleReportRequest(sender *local.Peer, request *wire.ReportRequest) {
 	if request.LogNonce >= signer.MinLogNonce {
-		r.queueRequest(sender, request.LogNonce, true, request)
+		r.queueRequest(sender, request.LogNonce, request.ConfirmedIDLimit, true, request)
 	}
 }
 

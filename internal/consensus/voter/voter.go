@@ -212,6 +212,7 @@ func (v *Voter) SkipRound(skipNumber int) {
 func (v *Voter) AbstainFromRound(abstentionNumber int) {
 	if v.maySkipWith(protocol.TypeAbstain) {
 		v.requestOrRepeatVote(protocol.TypeAbstain, abstentionNumber)
+		v.rotateAbstention(abstentionNumber)
 	}
 }
 

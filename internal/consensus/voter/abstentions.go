@@ -1,0 +1,28 @@
+package voter
+
+import (
+	"slices"
+
+	"laketon.example/laketon/internal/consensus/local"
+	"laketon.example/laketon/internal/protocol"
+)
+
+// rotatingRecipientCount bounds the extra frames of one repetition.
+const rotatingRecipientCount = 16
+
+// rotateAbstention sends a repeated abstention to all members in turn. One with an incomplete
+// vote log abstains only after it has received a quorum of abstentions, and the round may need it.
+func (v *Voter) rotateAbstention(abstentionNumber int) {
+	m, vote := v.member, v.votes.logged[protocol.TypeAbstain]
+	if vote == nil || abstentionNumber <= maxRetransmittedSkipNumber || !m.HasLinkedQuorum {
+		return
+	}
+	var recipients []*local.Peer
+	regular := v.topology.ListSkipRecipients(abstentionNumber - 2)
+	for offset := range min(rotatingRecipientCount, len(m.Others)) {
+		if peer := m.Others[(m.Self.Index+abstentionNumber*rotatingRecipientCount+offset)%len(m.Others)]; !slices.Contains(regular, peer) {
+			recipients = append(recipients, peer)
+		}
+	}
+	v.sender.SendOnce(vote, recipients...)
+}
