@@ -136,7 +136,7 @@ var mutations = []mutation{
 	newDirectedMutation("request_ends_record", "TestStaleMachineWaitsForWitness", substitution{recordsPath, "next = signer.RecordUnknown", "next = record"}),
 	newDirectedMutation("record_sync", "TestStaleMachineWaitsForWitness", substitution{recordsPath, "store.Sync()", "error(nil)"}),
 	newDirectedMutation("lost_record_is_unknown", "TestStaleMachineWaitsForWitness",
-		substitution{"internal/signer/nonce_records.go", "log.state.version == initialLogVersion && ", ""}),
+		substitution{"internal/signer/nonce_records.go", "if log.state.version == initialLogVersion {", "if true {"}),
 	newDirectedMutation("announcement_token", "TestStaleMachineWaitsForWitness", substitution{registrarPath, " && claim.Token != 0 && claim.Token == entry.token", ""}),
 	// The peers' refusal and the probe each stop a second process, so both checks are removed.
 	newDirectedMutation("second_process_halts", "TestSecondProcessNeverVotes", disableCondition(registrarPath, "entry.links.IsKeyShared"),

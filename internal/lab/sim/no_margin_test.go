@@ -35,13 +35,21 @@ func TestLateJoinerConfirmsOnlyLogsThatWereConfirmedInItsSet(t *testing.T) {
 		scenario.HasMemberChanges, scenario.ApplicantCount, scenario.Parameters.EpochLength = true, 1, 16
 		s := New(scenario)
 		joiner, target, restarted := s.members[10], s.members[9], s.members[4:10]
-		reconnectJoiner := s.addFilter(filter{isPartition: true, isDropped: func(from, to protocol.MemberID, _ *wire.Message) bool { return from == joiner.id || to == joiner.id }})
+		// The simulator links an applicant from the start. A real one receives no log nonce before its set is named.
+		reconnectJoiner := s.addFilter(filter{isDropped: func(_, to protocol.MemberID, message *wire.Message) bool {
+			return to == joiner.id && slices.Contains([]string{"RecoveryRequest", "NonceAnnouncement"}, getMessageKind(message))
+		}})
 		s.runFor(s.getPeriod())
 		requireResumption(t, s.members[:10]...)
 		if hasMissedHandover {
 			target.killProcesses(false)
 		}
 		s.members[1].submitRequests(s.approveLastingReplacement(0))
+		require.True(t, s.runUntil(time.Minute, func() bool {
+			head := s.oracle.chain[len(s.oracle.chain)-1].header
+			return head.NextMemberSetHash != head.MemberSetHash
+		}))
+		joiner.killProcesses(false)
 		waitUntilChanged(t, s, 4)
 		requireResumption(t, s.members[1:9]...)
 		for _, m := range s.members {

@@ -82,7 +82,7 @@ func (r *Remote) RequestSignatures(actions *consensus.Actions) {
 	if actions.SignerHorizon != nil && !r.isGrantOutdated {
 		r.sendHorizon(*actions.SignerHorizon, actions.Horizon)
 	}
-	// A signer that opens its vote log issues a new grant with another nonce, and a report for the old one would end the session.
+	// A signer that opens its vote log issues a new grant with another nonce, and would refuse a report for the old one.
 	if !r.isGrantOutdated && r.voteLog.GetLogNonce() != 0 {
 		for _, report := range actions.RoundReports {
 			r.session.AddRoundReport(report, r.handleLogState)
