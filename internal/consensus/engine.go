@@ -175,7 +175,7 @@ func (e *Engine) applyRules() {
 		e.requester.FollowClaims()
 	}
 	e.server.SendStatus(e.recovery.Probe, false)
-	e.topology.SendFallbackVote()
+	e.topology.SendFallbacks()
 	e.sender.RetransmitMessages()
 }
 
@@ -190,6 +190,7 @@ func (e *Engine) advanceRound() {
 		e.payload.Stamps.SendRoot(slot, e.pacemaker.GetSkipCount() > 0)
 	}
 	e.voter.TakeAnchor()
+	e.coordinator.SendBundle()
 	coordinating := m.GetCoordinatorPeer()
 	if coordinating == m.Self {
 		if e.recovery.MaySign(protocol.TypeProposal) {

@@ -102,8 +102,8 @@ func (e *Engine) routeMemberMessage(sender *local.Peer, message *wire.Message) {
 		if !e.collector.HandleSum(sender, body) {
 			e.distributor.answerRetransmission(sender, message.Progress.Batch, body.Round)
 		}
-	case *wire.VoteRequest:
-		e.sender.HandleVoteRequest(sender)
+	case *wire.RepeatRequest:
+		e.sender.HandleRepeatRequest(sender)
 	case *wire.Complaint:
 		if !e.collector.HandleComplaint(sender, body) {
 			e.distributor.answerRetransmission(sender, message.Progress.Batch, body.Complaint.Round)
@@ -112,6 +112,8 @@ func (e *Engine) routeMemberMessage(sender *local.Peer, message *wire.Message) {
 		if e.coordinator.HandleAnchor(sender, body, message.Progress.Round); !e.coordinator.AnswerRequest(sender, body.Batch, body.Round) {
 			e.distributor.answerRetransmission(sender, message.Progress.Batch, message.Progress.Round)
 		}
+	case *wire.AnchorBundle:
+		e.coordinator.HandleBundle(sender, body)
 	case *wire.ProposalRequest:
 		isOwn := body.Round == m.Round && e.coordinator.AnswerRequest(sender, message.Progress.Batch+1, body.Round)
 		if !isOwn && !e.voter.AnswerRequest(sender, body) {

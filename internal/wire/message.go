@@ -70,7 +70,8 @@ var bodyTypes = []bodyType{
 	{Type: reflect.TypeFor[NonceRelease]()},
 	{Type: reflect.TypeFor[VoteSum]()},
 	{Type: reflect.TypeFor[GroupSum]()},
-	{Type: reflect.TypeFor[VoteRequest]()},
+	{Type: reflect.TypeFor[RepeatRequest]()},
+	{Type: reflect.TypeFor[AnchorBundle]()},
 }
 
 var bodyKinds = func() map[reflect.Type]uint8 {

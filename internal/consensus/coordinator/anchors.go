@@ -36,11 +36,13 @@ type anchorPool struct {
 	currentAt wire.Progress
 	// hasPending is set if current omits an anchor whose seal could not be verified.
 	hasPending bool
+	// bundles holds the unread ones.
+	bundles []receivedBundle
 }
 
-// HandleAnchor keeps a member's first anchor for its latest round and batch. An early one gives way to another,
+// addAnchor keeps a member's first anchor for its latest round and batch. An early one gives way to another,
 // but once verified only to one from the round itself. So a member causes at most two checks in an attempt.
-func (pool *anchorPool) HandleAnchor(sender *local.Peer, message *wire.Anchor, senderRound uint64) {
+func (pool *anchorPool) addAnchor(sender *local.Peer, message *wire.Anchor, senderRound uint64) {
 	anchor := &message.Anchor
 	m, held, isEarly := pool.member, pool.submissions.GetState(sender), senderRound < anchor.Round
 	if anchor.Member != sender.ID || anchor.Batch <= m.Head.Header.Batch || anchor.Batch == m.Child.Batch && anchor.Round < m.Round {
@@ -58,7 +60,11 @@ func (pool *anchorPool) HandleAnchor(sender *local.Peer, message *wire.Anchor, s
 		}
 	}
 	*held = submission{peer: sender, anchor: anchor, availability: message.Availability, receivedAt: m.Now.Monotonic, isEarly: isEarly, stampRoot: held.stampRoot}
-	if pool.currentAt == m.GetProgress() && pool.isCurrent(held) && !slices.Contains(pool.current, held) {
+	pool.addCurrent(held)
+}
+
+func (pool *anchorPool) addCurrent(held *submission) {
+	if pool.currentAt == pool.member.GetProgress() && pool.isCurrent(held) && !slices.Contains(pool.current, held) {
 		pool.current = append(pool.current, held)
 	}
 }
@@ -81,6 +87,7 @@ func (pool *anchorPool) collectAnchors() []*submission {
 			pool.current = append(pool.current, pool.submissions.GetState(peer))
 		}
 	}
+	pool.readBundles()
 	oldestEarly := m.Now.Monotonic - m.GetEarlyAnchorLifetime()
 	isUnusable := func(held *submission) bool {
 		return !pool.isCurrent(held) || held.isEarly && held.receivedAt < oldestEarly
@@ -94,23 +101,31 @@ func (pool *anchorPool) collectAnchors() []*submission {
 		}
 	}
 	if len(unverified) >= anchorBatchSize || len(unverified) > 0 && len(pool.current) >= m.Verifier.QuorumSize {
-		availabilities := make([]*protocol.Availability, len(unverified))
-		for position, held := range unverified {
-			availabilities[position] = held.availability
-		}
-		for position, isValid := range pool.payload.VerifyAnchors(listAnchors(unverified), availabilities) {
-			held := unverified[position]
-			if held.isVerified = isValid; !isValid {
-				held.anchor = nil
-				m.MarkOffender(held.peer)
-			}
-		}
+		pool.verifySubmissions(unverified, nil)
 		pool.current = slices.DeleteFunc(pool.current, isUnusable)
 	}
 	if len(pool.current) < m.Verifier.QuorumSize {
 		return nil
 	}
 	return pool.current
+}
+
+// verifySubmissions removes each invalid anchor. It blames collector, or the anchor's member if that is nil.
+func (pool *anchorPool) verifySubmissions(submissions []*submission, collector *local.Peer) {
+	if len(submissions) == 0 {
+		return
+	}
+	availabilities := make([]*protocol.Availability, len(submissions))
+	for position, held := range submissions {
+		availabilities[position] = held.availability
+	}
+	for position, isValid := range pool.payload.VerifyAnchors(listAnchors(submissions), availabilities) {
+		held := submissions[position]
+		if held.isVerified = isValid; !isValid {
+			held.anchor = nil
+			pool.member.MarkOffender(cmp.Or(collector, held.peer))
+		}
+	}
 }
 
 // omitPending takes the pending anchors out of current, and asks their senders for the missing certificate.

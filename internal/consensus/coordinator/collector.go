@@ -100,7 +100,7 @@ type Collector struct {
 func NewCollector(member *local.Member, topology *delivery.Topology, timers *pacemaker.Pacemaker, convictions *payload.Convictions, isProposed func(protocol.Hash) bool, handleFormed func(*verify.AggregationJob)) *Collector {
 	return &Collector{
 		member: member, topology: topology, pacemaker: timers, convictions: convictions, handleFormed: handleFormed,
-		group: groupAggregator{member: member, topology: topology, isProposed: isProposed}, ballots: make(map[protocol.Statement]*ballot),
+		group: groupAggregator{groupScheduler: groupScheduler{member: member, topology: topology}, isProposed: isProposed}, ballots: make(map[protocol.Statement]*ballot),
 	}
 }
 
@@ -141,7 +141,7 @@ func (c *Collector) findBallot(statement protocol.Statement) *ballot {
 func (c *Collector) HandleVote(sender *local.Peer, vote *wire.Vote) bool {
 	isSummed := vote.Statement.Type != typeComplaint && c.topology.NoteVote(sender)
 	if isSummed {
-		c.group.noteVoter(sender)
+		c.group.noteSender(sender)
 	}
 	current := c.findBallot(vote.Statement)
 	if current == nil || current.voters.Contains(sender.Index) {

@@ -19,6 +19,7 @@ import (
 type Coordinator struct {
 	anchorPool
 	Audits    AuditServer
+	bundler   anchorBundler
 	sender    *delivery.Sender
 	topology  *delivery.Topology
 	pacemaker *pacemaker.Pacemaker
@@ -34,6 +35,7 @@ func New(member *local.Member, sender *delivery.Sender, topology *delivery.Topol
 	return &Coordinator{
 		anchorPool: anchorPool{member: member, payload: content}, Audits: AuditServer{member: member},
 		sender: sender, topology: topology, pacemaker: timers, voter: ownVoter,
+		bundler: anchorBundler{groupScheduler: groupScheduler{member: member, topology: topology}},
 	}
 }
 

@@ -2,10 +2,10 @@ package delivery
 
 import (
 	"maps"
-	"math"
 	"slices"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
 )
 
 const (
@@ -16,11 +16,9 @@ const (
 	// A site has its own groups if it has minSiteSize members and 1/maxSiteCount of the set.
 	minSiteSize  = 4
 	maxSiteCount = 32
-	// A group of a set of n members has at most groupSizeFactor * collectorCount * sqrt(n) members. That balances
-	// a collector's frames for its members against those for the other collectors.
-	groupSizeFactor = 0.7
-	// minSplitSize times the collector count is the size up to which a group is never divided.
-	minSplitSize = 24
+	// maxSiteGroupSize lets a group's anchors fit the initial congestion window of TCP.
+	maxSiteGroupSize  = wire.MaxAnchorRunLength
+	maxMixedGroupSize = 384
 )
 
 // Groups is the partition of a member set within which votes are added. It depends only on
@@ -48,12 +46,11 @@ func NewGroups(set *protocol.MemberSet) *Groups {
 	}
 	groups := &Groups{groupIndexes: make([]int, memberCount)}
 	for _, site := range slices.Sorted(maps.Keys(bySite)) {
-		collectorCount := siteCollectorCount
+		collectorCount, maxSize := siteCollectorCount, maxSiteGroupSize
 		if site == "" {
-			collectorCount = mixedCollectorCount
+			collectorCount, maxSize = mixedCollectorCount, maxMixedGroupSize
 		}
-		maxSize := float64(collectorCount) * max(minSplitSize, groupSizeFactor*math.Sqrt(float64(memberCount)))
-		first, count := len(groups.members), int(math.Ceil(float64(len(bySite[site]))/maxSize))
+		first, count := len(groups.members), (len(bySite[site])+maxSize-1)/maxSize
 		for range count {
 			groups.members, groups.collectorCounts = append(groups.members, protocol.NewBitmap(memberCount)), append(groups.collectorCounts, collectorCount)
 		}
@@ -70,6 +67,10 @@ func (groups *Groups) GetCount() int { return len(groups.members) }
 
 // GetGroup returns the group of the member at memberIndex.
 func (groups *Groups) GetGroup(memberIndex int) int { return groups.groupIndexes[memberIndex] }
+
+func (groups *Groups) hasSite(group int) bool {
+	return groups.collectorCounts[group] == siteCollectorCount
+}
 
 // GetMembers returns the member indexes of group. The caller must not modify them.
 func (groups *Groups) GetMembers(group int) protocol.Bitmap { return groups.members[group] }

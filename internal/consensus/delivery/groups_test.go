@@ -34,7 +34,7 @@ func TestGroupsPartitionTheMemberSet(t *testing.T) {
 		"smallest with groups": {17, assignSites(3), 3, 17},
 		"three sites":          {300, assignSites(3), 3, 18},
 		"large sites":          {1000, assignSites(3), 9, 54},
-		"largest sites":        {3000, assignSites(3), 15, 90},
+		"largest sites":        {3000, assignSites(3), 24, 144},
 		"too many sites":       {300, assignSites(50), 1, 16},
 		"a site for each of f": {300, func(index int) string { return fmt.Sprint("site-", min(index, 99)) }, 3, 28},
 	} {

@@ -135,8 +135,8 @@ func (s *Sender) addRecipient(body wire.Body, peer *local.Peer) {
 	}
 }
 
-// HandleVoteRequest sends peer another copy of the messages that are not yet superseded.
-func (s *Sender) HandleVoteRequest(peer *local.Peer) {
+// HandleRepeatRequest sends peer another copy of the messages that are not yet superseded.
+func (s *Sender) HandleRepeatRequest(peer *local.Peer) {
 	for _, t := range s.transmissions {
 		if slices.Contains(t.recipients, peer) && !t.isSuperseded() {
 			s.member.SendMessage(t.message, wire.DeliveryRetransmission, []*local.Peer{peer}, s.admitDatagram)

@@ -62,6 +62,7 @@ type Topology struct {
 	// collectors holds those of allCollectors that are in group, and nearest the usable ones with the lowest round trips.
 	allCollectors, collectors, nearest []*local.Peer
 	fallback                           fallback
+	anchors                            anchorRoute
 	// Relays push certificates to this member, and this member pushes them to RelayTargets.
 	Relays, RelayTargets []*local.Peer
 	// everyone caches ListEveryone for one batch.

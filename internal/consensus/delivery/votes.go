@@ -12,22 +12,51 @@ import (
 const (
 	// A vote or sum is repeated from overdueLead before the phase timeout. One trip after that timeout, a vote also goes to the coordinator.
 	overdueLead = 30 * time.Millisecond
-	// A member whose collectors have failed it votes to the coordinator for minDirectLength periods, and four times as long after each further failure.
+	// A member whose collectors have failed it bypasses them for minDirectLength periods, and four times as long after each further failure.
 	minDirectLength = 32
 	// directRoundCount is for how many rounds after a direct vote the coordinator serves its sender directly.
 	directRoundCount = 2
 )
 
-// fallback takes a member's votes to the coordinator if the collectors of some group fail.
-type fallback struct {
-	// vote, unless nil, has gone only to collectors. It goes to the coordinator at dueAt, and its statement then becomes sent.
-	vote         *wire.Vote
+// deferredCopy is the coordinator's copy of a message that has gone only to collectors. The zero value is none.
+type deferredCopy struct {
+	body         wire.Body
+	coordinator  *local.Peer
 	isSuperseded func() bool
 	dueAt        time.Duration
-	sent         protocol.Statement
-	// Until directUntil, which was set directLength ahead in the epoch that begins with epochStart, votes go to the coordinator at once.
+}
+
+// sendIfDue reports whether it has sent the copy.
+func (deferred *deferredCopy) sendIfDue(sender *Sender) (isSent bool) {
+	if deferred.body == nil || deferred.isSuperseded() {
+		deferred.body = nil
+	} else if isSent = sender.member.HasReached(deferred.dueAt); isSent {
+		sender.addRecipient(deferred.body, deferred.coordinator)
+		deferred.body = nil
+	}
+	return isSent
+}
+
+// fallback takes a member's votes to the coordinator if the collectors of some group fail.
+type fallback struct {
+	// vote is for the statement deferred, which becomes sent when the copy is.
+	vote           deferredCopy
+	deferred, sent protocol.Statement
+	bypass
+}
+
+// bypass sends a kind of message to the coordinator at once until directUntil, which was set directLength ahead in the epoch that begins with epochStart.
+type bypass struct {
 	directUntil, directLength time.Duration
 	epochStart                uint64
+}
+
+func (state *bypass) bypassCollectors(m *local.Member) {
+	if state.epochStart != m.Child.EpochStart {
+		state.epochStart, state.directLength = m.Child.EpochStart, 0
+	}
+	state.directLength = min(max(4*state.directLength, m.ScalePeriod(minDirectLength)), m.ScalePeriod(float64(m.GetParameters().EpochLength)))
+	state.directUntil = m.Now.Monotonic + state.directLength
 }
 
 func (t *Topology) getOverdueDelay() time.Duration { return t.member.GetPhaseTimeout(1) - overdueLead }
@@ -57,35 +86,28 @@ func (t *Topology) SendVote(isSuperseded func() bool, vote *wire.Vote) {
 	}
 	t.sender.SendOnce(vote, recipients...)
 	t.sender.addTransmission(t.getOverdueDelay(), secondCopyDelay, isSuperseded, vote, recipients)
-	if !slices.Contains(recipients, m.GetPeer(m.GetCoordinator(vote.Statement.Round))) {
-		t.fallback.vote, t.fallback.isSuperseded, t.fallback.dueAt = vote, isSuperseded, m.ScheduleAfter(t.getFallbackDelay())
+	if coordinator := m.GetPeer(m.GetCoordinator(vote.Statement.Round)); !slices.Contains(recipients, coordinator) {
+		t.fallback.vote, t.fallback.deferred = deferredCopy{vote, coordinator, isSuperseded, m.ScheduleAfter(t.getFallbackDelay())}, vote.Statement
 	}
 }
 
-// SendFallbackVote sends the coordinator a vote for which the collectors have delivered no certificate in time.
-func (t *Topology) SendFallbackVote() {
-	m, pending := t.member, &t.fallback
-	if pending.vote == nil || pending.isSuperseded() {
-		pending.vote = nil
-	} else if m.HasReached(pending.dueAt) {
-		t.sender.addRecipient(pending.vote, m.GetPeer(m.GetCoordinator(pending.vote.Statement.Round)))
-		pending.sent, pending.vote = pending.vote.Statement, nil
+// SendFallbacks sends the coordinator a vote or an anchor that the collectors have not answered in time.
+func (t *Topology) SendFallbacks() {
+	if t.fallback.vote.sendIfDue(t.sender) {
+		t.fallback.sent = t.fallback.deferred
 		// A second such delay would cost the next batch its slot.
-		pending.directUntil = max(pending.directUntil, m.Now.Monotonic+m.ScalePeriod(1))
+		t.fallback.directUntil = max(t.fallback.directUntil, t.member.Now.Monotonic+t.member.ScalePeriod(1))
+	}
+	if t.anchors.deferred.sendIfDue(t.sender) && !t.anchors.hasProposal() {
+		t.anchors.bypassCollectors(t.member)
 	}
 }
 
 // NoteCertificate takes the source of each new certificate. A slow round also causes a fallback, but then the collectors deliver first.
 func (t *Topology) NoteCertificate(source *local.Peer, statement *protocol.Statement) {
-	m, state := t.member, &t.fallback
-	if *statement != state.sent || source.ID != m.GetCoordinator(statement.Round) {
-		return
+	if *statement == t.fallback.sent && source.ID == t.member.GetCoordinator(statement.Round) {
+		t.fallback.bypassCollectors(t.member)
 	}
-	if state.epochStart != m.Child.EpochStart {
-		state.epochStart, state.directLength = m.Child.EpochStart, 0
-	}
-	state.directLength = min(max(4*state.directLength, m.ScalePeriod(minDirectLength)), m.ScalePeriod(float64(m.GetParameters().EpochLength)))
-	state.directUntil = m.Now.Monotonic + state.directLength
 }
 
 // NoteVote records that sender has sent this member a vote, and reports whether that is for the sum of their group.
@@ -119,7 +141,7 @@ func (t *Topology) FindSumGroup(sender *local.Peer, signers protocol.Bitmap) (gr
 	return group, t.HasGroups() && t.IsCollector(sender) && signers.GetSize() == members.GetSize() && signers.Subtract(members).CountMembers() == 0
 }
 
-// RequestVotes asks members of this collector's group to repeat their messages.
-func (t *Topology) RequestVotes(members []*local.Peer) {
-	t.sender.SendAgain(new(wire.VoteRequest), members...)
+// RequestRepeats asks members of this collector's group to repeat their messages.
+func (t *Topology) RequestRepeats(members []*local.Peer) {
+	t.sender.SendAgain(new(wire.RepeatRequest), members...)
 }

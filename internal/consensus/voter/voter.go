@@ -139,10 +139,10 @@ func (v *Voter) SendAnchor(result signer.UnloggedResult) {
 	case message.Round == m.Round && current.Anchor == nil && v.mayAnchor():
 		current.Anchor = &message.Anchor
 		// Only the coordinator's own copy has this member's stamp path, which is of use until shortly after the round.
-		v.sender.SendUntil(func() bool {
+		v.topology.SendAnchor(func() bool {
 			isDecided := v.attempt != current || v.votes.preparedIn != nil || current.refusal != ""
 			return v.hasOwnCopy(coordinator, message.Round) || v.votes.logged[protocol.TypeSkip] != nil || isDecided && message.StampRoot == nil || m.Now.Monotonic > current.endedAt+m.GetBaseDelayBound()
-		}, message, coordinator)
+		}, func() bool { return current.Proposal.GetHeader() != nil }, message)
 		v.requestProposal()
 	}
 }
@@ -163,7 +163,12 @@ func (v *Voter) requestProposal(recipients ...*local.Peer) {
 		return v.attempt != current || v.votes.logged[protocol.TypeSkip] != nil || current.Proposal.GetHeader() != nil
 	}
 	recipients = append(recipients, local.FilterPeers(v.topology.ListNearestCollectors(), func(peer *local.Peer) bool { return peer != coordinator })...)
-	v.sender.RetransmitUntil(min(coordinator.RoundTrip, m.GetBaseDelayBound()/2), isSuperseded, &wire.ProposalRequest{Round: m.Round}, recipients...)
+	delay := min(coordinator.RoundTrip, m.GetBaseDelayBound()/2)
+	if v.topology.HasGroups() {
+		// A collector that misses this member's vote prompts an earlier request.
+		delay = m.GetPhaseTimeout(1) + delay/2
+	}
+	v.sender.RetransmitUntil(delay, isSuperseded, &wire.ProposalRequest{Round: m.Round}, recipients...)
 }
 
 // RequestCommit asks for the commit vote as the member leaves a round on its prepare certificate.

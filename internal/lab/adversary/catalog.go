@@ -55,8 +55,8 @@ func buildCatalog() []entry {
 
 		{"silent_collector", groupCollector, covert, silentCollector{}},
 		{"selective_collector", groupCollector, covert, selectiveCollector{}},
-		{"forged_forwarding", groupCollector, forging, lyingCollector{forgeForwardedProposal, forgeSum}},
-		{"altered_forwarding", groupCollector, covert, lyingCollector{alterUnsignedParts, omitHonestVotes}},
+		{"forged_forwarding", groupCollector, forging, lyingCollector{forgeForwardedProposal, forgeSum, forgeBundle}},
+		{"altered_forwarding", groupCollector, covert, lyingCollector{alterUnsignedParts, omitHonestVotes, omitHonestAnchors}},
 
 		{"forged_complaints", groupComplaints, forging, &oncePerRound{rewrite: forgeComplaintCertificate}},
 		{"false_complaints", groupComplaints, covert, &oncePerRound{rewrite: complainFalsely}},

@@ -14,10 +14,10 @@ const (
 	skipCollectorCount = 4
 )
 
-// isForwarding reports whether p passes on a proposal, sum or certificate of a round that the liar does not coordinate.
+// isForwarding reports whether p passes on anchors, a proposal, a sum or a certificate of a round that the liar does not coordinate.
 func (l *Liar) isForwarding(p packet) bool {
 	switch p.message.Body.(type) {
-	case *wire.ForwardedProposal, *wire.Certificate, *wire.ComplaintCertificate, *wire.GroupSum:
+	case *wire.ForwardedProposal, *wire.Certificate, *wire.ComplaintCertificate, *wire.GroupSum, *wire.AnchorBundle:
 		number, _ := findRound(p.message.Body)
 		round := l.view.getRound(number)
 		return !round.isLying || round.coordinator != l.config.Self

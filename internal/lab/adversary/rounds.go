@@ -55,6 +55,8 @@ func findRound(body wire.Body) (round uint64, isFound bool) {
 		return body.Round, true
 	case *wire.ForwardedProposal:
 		return body.Proposal.Statement.Round, true
+	case *wire.AnchorBundle:
+		return body.Round, true
 	case *wire.GroupSum:
 		return body.Round, true
 	case *wire.Complaint:

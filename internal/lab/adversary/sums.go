@@ -1,6 +1,8 @@
 package adversary
 
 import (
+	"slices"
+
 	"laketon.example/laketon/internal/consensus/delivery"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
@@ -29,15 +31,19 @@ func (v *view) getCollectors() *collectorView {
 	return cached
 }
 
-// lyingCollector rewrites the proposals that a collector forwards, and its sums.
+// lyingCollector rewrites the proposals that a collector forwards, its sums and its bundles of anchors.
 type lyingCollector struct {
 	rewriteProposal rewriteBody[*wire.ForwardedProposal]
 	rewriteSum      rewriteBody[*wire.GroupSum]
+	rewriteBundle   rewriteBody[*wire.AnchorBundle]
 }
 
 func (collector lyingCollector) rewritePacket(l *Liar, p packet) ([]packet, bool) {
 	if sum, isSum := p.message.Body.(*wire.GroupSum); isSum && sum.MemberSetHash == l.view.verifier.MemberSetHash {
 		return collector.rewriteSum(l, p, sum)
+	}
+	if bundle, isBundle := p.message.Body.(*wire.AnchorBundle); isBundle {
+		return collector.rewriteBundle(l, p, bundle)
 	}
 	return collector.rewriteProposal.rewritePacket(l, p)
 }
@@ -72,4 +78,22 @@ func omitHonestVotes(l *Liar, p packet, sum *wire.GroupSum) ([]packet, bool) {
 		return nil, true
 	}
 	return []packet{p.replaceBody(&wire.GroupSum{SignedStatement: *partial})}, true
+}
+
+// forgeBundle changes the time of every anchor under its old signature.
+func forgeBundle(_ *Liar, p packet, bundle *wire.AnchorBundle) ([]packet, bool) {
+	anchors := bundle.ListAnchors()
+	for index := range anchors {
+		anchors[index].TimeUnixMillis++
+	}
+	return []packet{p.replaceBody(wire.BuildAnchorBundle(anchors))}, true
+}
+
+// omitHonestAnchors keeps only the coalition's anchors in a bundle.
+func omitHonestAnchors(l *Liar, p packet, bundle *wire.AnchorBundle) ([]packet, bool) {
+	anchors := slices.DeleteFunc(bundle.ListAnchors(), func(anchor wire.Anchor) bool { return !l.view.isLiar(anchor.Member) })
+	if len(anchors) == 0 {
+		return nil, true
+	}
+	return []packet{p.replaceBody(wire.BuildAnchorBundle(anchors))}, true
 }

@@ -118,6 +118,10 @@ func (v *view) splitHonest() {
 
 func (v *view) noteMessage(now consensus.Instant, from protocol.MemberID, message *wire.Message) {
 	switch body := message.Body.(type) {
+	case *wire.AnchorBundle:
+		for _, anchor := range body.ListAnchors() {
+			v.noteMessage(now, anchor.Member, &wire.Message{Progress: message.Progress, Body: &anchor})
+		}
 	case *wire.Anchor:
 		if !v.isLiar(from) {
 			v.anchors[from] = &body.Anchor

@@ -34,12 +34,12 @@ func listCollectors(s *Simulation) (collectors []*member) {
 
 // startWithLyingCollectors leaves honestCount collectors of each group honest. The rest of the f liars are last in the coordinator order.
 func startWithLyingCollectors(t *testing.T, scenario Scenario, honestCount int) *Simulation {
-	s, honestCounts := New(scenario), make(map[string]int)
-	collectors := listCollectors(s)
+	s, honestCounts := New(scenario), make(map[int]int)
+	collectors, groups := listCollectors(s), delivery.NewGroups(s.verifier.MemberSet)
 	liars := slices.DeleteFunc(slices.Clone(collectors), func(m *member) bool {
-		site := s.verifier.MemberSet.Members[m.id].Site
-		honestCounts[site]++
-		return honestCounts[site] <= honestCount
+		group := groups.GetGroup(int(m.id))
+		honestCounts[group]++
+		return honestCounts[group] <= honestCount
 	})
 	for _, id := range slices.Backward(s.verifier.ComputeCoordinatorOrder(s.verifier.BuildGenesisHeader())) {
 		if !slices.Contains(collectors, s.members[id]) {
@@ -140,6 +140,30 @@ func TestMisstatedSitesCostNoSlot(t *testing.T) {
 	s := startWithLyingCollectors(t, scenario, 1)
 	setBehaviours(t, s, "silence")
 	require.Zero(t, measureService(t, s, 10).missCount)
+}
+
+// The member count is the smallest of 3f+1 at which anchors go through the collectors.
+func TestAnchorsReachCoordinatorPastLyingCollectors(t *testing.T) {
+	t.Parallel()
+	scenario := newGroupedScenario(6)
+	scenario.MemberCount = 385
+	s := startWithLyingCollectors(t, scenario, 1)
+	coordinator, counts, areBundlesDropped := s.getHead().Coordinator, make(map[string]int), false
+	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+		if to == coordinator && !s.members[from].isLiar {
+			counts[getMessageKind(message)]++
+		}
+		_, isBundle := message.Body.(*wire.AnchorBundle)
+		return isBundle && areBundlesDropped
+	}})
+	setBehaviours(t, s, "forged_forwarding", "altered_forwarding", "invalid_anchors")
+	require.Zero(t, measureService(t, s, 3).missCount)
+	require.Positive(t, counts["AnchorBundle"])
+	require.Zero(t, counts["Anchor"])
+
+	areBundlesDropped = true
+	require.Zero(t, measureService(t, s, 3).missCount)
+	require.Positive(t, counts["Anchor"])
 }
 
 func TestGroupedSeeds(t *testing.T) {
