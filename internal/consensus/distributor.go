@@ -12,11 +12,8 @@ import (
 )
 
 // A member pushes a certificate to pushCount others, which shows whether a coordinator or collector has left members out.
-// One that has it from any other source was left out, and pushes it to repairPushCount.
-const (
-	pushCount       = 2
-	repairPushCount = 8
-)
+// One that has it from any other source was left out, and pushes it to all members whose relay it is.
+const pushCount = 2
 
 // distributor passes on verified certificates, so that honest members enter a round together.
 type distributor struct {
@@ -69,7 +66,7 @@ func (d *distributor) distributeComplaint(source *local.Peer, certificate *wire.
 
 // samplePushTargets returns some of the members whose relay this one is.
 func (d *distributor) samplePushTargets(source *local.Peer) []*local.Peer {
-	count := repairPushCount
+	count := len(d.topology.RelayTargets)
 	if source == d.member.Self || d.isDistributing(source) {
 		count = pushCount
 	}
