@@ -70,6 +70,13 @@ type Fence struct {
 	// confirmingFloor is the latest result of TakeConfirmingFloor, or zero.
 	confirmingFloor signer.Position
 	isConfirmed     bool
+	// counts caches CountReplies until the next reply or round. It may be nil.
+	counts *replyCounts
+}
+
+type replyCounts struct {
+	round                 uint64
+	replyCount, pastCount int
 }
 
 // NewFence returns a fence without replies. The caller reports each later change of state's member set through FollowHandover.
@@ -94,7 +101,7 @@ func (f *Fence) AddReply(member protocol.MemberID, reply Reply) {
 	if !stored.IsPastHorizon || stored.Round > max(f.state.Round, reply.Round) {
 		stored.Round, stored.IsPastHorizon, stored.lowestRound = reply.Round, reply.IsPastHorizon, min(stored.lowestRound, reply.Round)
 	}
-	f.replies[member] = stored
+	f.replies[member], f.counts = stored, nil
 }
 
 // FindReply returns the reply that counts for member.
@@ -114,6 +121,9 @@ func (f *Fence) CountReplies() (replyCount, pastCount int) {
 	if f.isSetRetired() || len(f.replies)+1 < f.state.Verifier.QuorumSize {
 		return 0, 0
 	}
+	if f.counts != nil && f.counts.round == f.state.Round {
+		return f.counts.replyCount, f.counts.pastCount
+	}
 	for _, stored := range f.replies {
 		if stored.lowestRound <= f.state.Round {
 			replyCount++
@@ -122,6 +132,7 @@ func (f *Fence) CountReplies() (replyCount, pastCount int) {
 			pastCount++
 		}
 	}
+	f.counts = &replyCounts{f.state.Round, replyCount, pastCount}
 	return replyCount, pastCount
 }
 
