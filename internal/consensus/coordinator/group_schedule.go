@@ -68,7 +68,7 @@ func (s *groupScheduler) takeFlush(phase *groupPhase) bool {
 	if !phase.isStarted || !phase.hasUnflushed || !m.HasReached(phase.nextFlushAt) {
 		return false
 	}
-	phase.hasUnflushed, phase.nextFlushAt = false, m.Now.Monotonic+min(firstFlushDelay<<min(phase.flushCount, 16), m.ScalePeriod(0.25))
+	phase.hasUnflushed, phase.nextFlushAt = false, m.Now.Monotonic+min(firstFlushDelay<<min(phase.flushCount, 16), m.ScalePeriod(0.25))+m.GetCongestionDelay()/2
 	phase.flushCount++
 	return true
 }
@@ -82,13 +82,13 @@ func (s *groupScheduler) followMissing(phase *groupPhase) {
 		if !phase.senders.Contains(m.Self.Index) && phase.senders.CountMembers() < len(missing) {
 			return
 		}
-		phase.isStarted, phase.nextFlushAt, phase.nextRequestAt = true, m.Now.Monotonic+firstFlushDelay, m.Now.Monotonic+repeatRequestInterval
+		phase.isStarted, phase.nextFlushAt, phase.nextRequestAt = true, m.Now.Monotonic+firstFlushDelay+m.GetCongestionDelay()/4, m.Now.Monotonic+repeatRequestInterval+m.GetCongestionDelay()/2
 	}
 	if phase.isComplete = len(missing) == 0; phase.isComplete {
 		phase.nextFlushAt = m.Now.Monotonic
 	} else if phase.requestCount < maxRepeatRequestTurns && m.HasReached(phase.nextRequestAt) {
 		phase.requestCount++
-		phase.nextRequestAt = m.ScheduleAfter(repeatRequestInterval)
+		phase.nextRequestAt = m.ScheduleAfter(repeatRequestInterval + m.GetCongestionDelay()/2)
 		s.requestRepeats(missing)
 	}
 }

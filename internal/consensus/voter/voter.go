@@ -164,7 +164,7 @@ func (v *Voter) requestProposal(recipients ...*local.Peer) {
 	}
 	recipients = append(recipients, local.FilterPeers(v.topology.ListNearestCollectors(), func(peer *local.Peer) bool { return peer != coordinator })...)
 	delay := min(coordinator.RoundTrip, m.GetBaseDelayBound()/2)
-	if v.topology.HasGroups() {
+	if v.topology.HasGroups() && m.GetAttempt() == 1 {
 		// A collector that misses this member's vote prompts an earlier request.
 		delay = m.GetPhaseTimeout(1) + delay/2
 	}
