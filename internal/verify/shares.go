@@ -39,7 +39,7 @@ type AggregationJob struct {
 	OmitsSearch bool
 	// IsPartial asks for GetSum after a search too, however few the valid shares are.
 	IsPartial bool
-	// Invalid holds the removed shares. Shares whose errors cancel may remain, so those are valid only together.
+	// Invalid holds the shares that the latest Run removed. Shares whose errors cancel may remain, so those are valid only together.
 	Invalid []protocol.MemberShare
 	result  *aggregate
 }
@@ -57,8 +57,9 @@ func (job *AggregationJob) GetThreshold() int {
 	return job.Vote.Type.ComputeThreshold(job.Verifier.GetMemberCount())
 }
 
-// Run implements [Job].
+// Run implements [Job]. A further call continues the search.
 func (job *AggregationJob) Run() {
+	job.Invalid = nil
 	if job.result = job.addShares(job.Shares, job.Sums...); job.result != nil {
 		job.ValidCount = len(job.Shares)
 		return

@@ -164,3 +164,12 @@ func TestAggregationBlamesOnlyInvalidSumsAndShares(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedRunsSearchEveryBlock(t *testing.T) {
+	network := testnet.New(130, 1, protocol.GetDefaultParameters())
+	vote := protocol.Statement{Type: protocol.TypeSkip, MemberSetHash: network.Verifier.MemberSetHash, Round: 1}
+	job := &verify.AggregationJob{Verifier: network.Verifier, Vote: vote, Shares: signShares(network, vote.BuildMessage(network.Verifier.NetworkID), 70, 0, 69)}
+	job.Run()
+	job.Run()
+	require.Equal(t, []int{68, 68}, []int{len(job.Shares), job.ValidCount})
+}
