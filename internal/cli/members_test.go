@@ -226,7 +226,7 @@ func TestMoveTwoNodesAtOnce(t *testing.T) {
 func TestPendingChangeBlocksAnother(t *testing.T) {
 	t.Parallel()
 	// A change blocks others only until it has missed a naming window, so the first one must outlast the test.
-	parameters := nodetest.GetParameters()
+	parameters := nodetest.GetVersion1Parameters()
 	parameters.EpochLength = 1 << 14
 	o := newOperatorOfCluster(t, nodetest.StartCluster(t, 4, parameters))
 	admission, periodChange := o.approveChange(3, "--join", o.startApplicant()), o.approveChange(3, "--period", "120ms")
