@@ -41,6 +41,9 @@ The wrong guess was that HTTP/1.1 is better because a request costs less. That h
 Relays apply only up to 1 MiB of content. Above that the bytes dominate, and a withholding relay would cost its group one period.
 The largest remaining cost is 25% for the 300 run signatures of each batch, which every gateway must verify.
 
+The goal at 300 is still missed. On an otherwise idle host, three runs of the last version had 11 to 19 batches in 60 slots, with under 4% of the CPU idle, while 150 firms met the goal.
+A lower priority for the gateways changed nothing. One amplifier is likely but untested: once relays take over a period, every reader requests shards again.
+
 [performance.md](../docs/performance.md#entries) has the present figures.
 
 ## Testing
