@@ -46,11 +46,12 @@ The waits at six sites did not change (139 and 171 ms). Announcements now follow
 | A member with pending stamps and no cut sends its root earlier. | Requests that the previous batch covered counted too, and the stamp lead grew to its limit. | Only those that wait as the batch ends count. |
 | Only a timeout subscribes a member to its relays. | The next tickets now arrive before it, so a member that was left out waited 79 ms in every slot. | A second fetched certificate subscribes too. |
 | Each vote falls back to the coordinator separately. | When all collectors began to lie, two slots were missed. | A fallback lasts for a period. |
+| A local network waits for a killed coordinator to collect the held votes. | With a kill every 5 s, the wait's p99 was 177 ms. | Its lost link starts the repeat within the lead: 11 ms. |
 
 ## What remains
 
 - With a third silent and clocks up to 80 ms wrong, the slowest needed clock sets the wait: p99 166 ms at 300 members.
-- Of 11 timing plans with three lying coordinators in a row, one made one slot late (543 ms). None left a slot without a batch. One liar alone caused at most 153 ms (60 members).
+- Of 11 timing plans with three lying coordinators in a row, two made one slot late (543 and 612 ms). None left a slot without a batch. One liar alone caused at most 153 ms (60 members).
 - A liar that withholds its own copies of the proposal keeps its role, and a time request's p99 is then 1.5 s.
 
 ## Changed tests

@@ -35,6 +35,21 @@ Simulator, `TestPace/silent_both_losses -members 102 -slots 100 -lead 0s`, one s
 | The date always leaves half the bound for clocks. | A retry 2 ms before a slot's end was dated into the next, which lost a slot. | The margin gives way at a slot's end. |
 | The allowance grows only from the fifth attempt. | At six times the round trips, every header was stale: 5 batches in 40 slots. | It covers the round trip to a quorum from the start: 23 batches. |
 
+## Abrupt slowdowns
+
+With 30 processes, round trips that tripled at once made 5 of 60 slots late. In the simulator's trace, the commit wait ended just before the certificate, a third of the members prepared the repeat,
+and the next round had no quorum. Failed rounds in 32 seeds of 12 slots, with 30 members, a third silent and both losses:
+
+| Rule | × 3 | × 4 |
+| --- | --- | --- |
+| neither of the following | 10 | 19 |
+| the latest sample counts at once | 6 | 13 |
+| **a first commit wait of twice the prepare phase, within `2.5U`** | 4 | 12 |
+| both | 3 | 8 |
+
+The latest sample was rejected, because it lets an outage stretch the next timeouts, and three recovery tests then missed their limits.
+Liars can stretch the commit wait: three in a row that withhold the commit certificate cost 612 ms instead of 418. The process run was not repeated.
+
 ## What remains
 
 Beyond capacity, headers often skip a slot. A ticket or seal that reaches a member between the anchors and such a header fails that round, by the rule against old anchors.

@@ -126,15 +126,25 @@ func (p *Pacemaker) StartRound() {
 			roundEnd = local.Never
 		}
 	}
+	if p.prepare.round == m.Round-1 && m.GetAttempt() == 2 {
+		// After an abrupt slowdown, a batch's first prepare phase is the only sample. A premature repeat would split the next round's votes.
+		roundEnd = max(roundEnd, releasedAt+2*(p.enteredAt-p.prepare.requestedAt))
+	}
 	p.commitWaitEndsAt = max(releasedAt+timeout, min(roundEnd, releasedAt+timeout*5/2)) + m.GetQueueingDelay()
 }
 
 // IsCommitWaitOver applies rule 1.
 func (p *Pacemaker) IsCommitWaitOver() bool {
-	if !p.isAwaitingCommit() {
+	if !p.isAwaitingCommit() || p.isOnlyCollectorLost() {
 		p.commitWaitEndsAt = min(p.commitWaitEndsAt, p.member.Now.Monotonic)
 	}
 	return p.member.HasReached(p.commitWaitEndsAt)
+}
+
+// isOnlyCollectorLost reports whether the held commit votes of a local network will find no recipient. A repeat then still fits in the lead.
+func (p *Pacemaker) isOnlyCollectorLost() bool {
+	m, header := p.member, p.member.FindPreparedHeader(p.member.Round-1)
+	return m.IsLocalNetwork && m.HasLinkedQuorum && header != nil && m.Now.GetUnixMillis() < header.TimeUnixMillis && !m.GetPeer(m.GetCoordinator(m.Round-1)).IsLinked()
 }
 
 func (p *Pacemaker) isAwaitingCommit() bool {

@@ -57,3 +57,16 @@ func TestLowestTicketWinsAtWorldwideRoundTrip(t *testing.T) {
 		})
 	}
 }
+
+// On a local network, only the coordinator collects the held votes.
+func TestCoordinatorKilledDuringHoldCostsNoTimeout(t *testing.T) {
+	t.Parallel()
+	scenario := NewHealthyScenario(1, 7)
+	scenario.Parameters = protocol.GetDefaultParameters().UpgradeFormat(protocol.DefaultMaxRoundTripMillis)
+	s := startCluster(t, scenario)
+	s.runFor(s.getPeriod() - s.getPhase() + s.getLead()/2)
+	killed := s.getCoordinator()
+	killed.killProcesses(false)
+	requireFastSlots(t, s, killed)
+	require.Positive(t, s.counts["repeat"])
+}
