@@ -77,7 +77,7 @@ func loadGatewayOptions(configuration *config.GatewayConfig) (options gateway.Co
 	options = gateway.Config{
 		Node: gateway.NewNode(nodeClient), DataDirectory: configuration.DataDirectory,
 		PeerAddress: configuration.PeerAddress, BootstrapAddresses: configuration.BootstrapAddresses,
-		MaxUploadMbit: int(configuration.MaxUploadMbit), RetainedBatchCount: configuration.RetainedBatchCount,
+		MaxUploadMbit: int(configuration.MaxUploadMbit), RetainedBatchCount: configuration.RetainedBatchCount, ReplayBatchCount: configuration.ReplayBatchCount,
 	}
 	if options.Token, err = config.LoadToken(configuration.TokenFile); err != nil {
 		return options, nil, fmt.Errorf("token_file: %w", err)

@@ -30,6 +30,7 @@ type GatewayConfig struct {
 	// MaxUploadMbit is 0 for no limit.
 	MaxUploadMbit      uint32 `toml:"max_upload_mbit"`
 	RetainedBatchCount uint64 `toml:"retained_batch_count"`
+	ReplayBatchCount   uint64 `toml:"replay_batch_count"`
 
 	// PeerListenAddress defaults to the port of PeerAddress on all interfaces.
 	PeerListenAddress  string `toml:"peer_listen_address,omitempty"`
@@ -47,12 +48,18 @@ type GatewayConfig struct {
 	LogsJSON bool       `toml:"-"`
 }
 
-// minGatewayRetainedBatchCount is twice the number of batches that a gateway with an empty disk replays from its peers.
-const minGatewayRetainedBatchCount = 2400
+const (
+	// minGatewayReplayBatchCount is the default number of batches that a gateway with an empty disk replays from its peers.
+	minGatewayReplayBatchCount   = 1200
+	minGatewayRetainedBatchCount = 2 * minGatewayReplayBatchCount
+)
 
 // NewGatewayConfig returns the defaults.
 func NewGatewayConfig() *GatewayConfig {
-	return &GatewayConfig{GenesisFile: GenesisFileName, DataDirectory: "gateway-data", APIAddress: "127.0.0.1:7003", MaxUploadMbit: 1000, RetainedBatchCount: 172_800}
+	return &GatewayConfig{
+		GenesisFile: GenesisFileName, DataDirectory: "gateway-data", APIAddress: "127.0.0.1:7003", MaxUploadMbit: 1000,
+		RetainedBatchCount: 172_800, ReplayBatchCount: minGatewayReplayBatchCount,
+	}
 }
 
 // EncodeFile returns the TOML document of config.
@@ -95,6 +102,7 @@ func (config *GatewayConfig) resolveKeys(directory string) (*GatewayConfig, stri
 		{"peer_address", protocol.ValidateAddress(config.PeerAddress)},
 		{"peer_listen_address", validateListenAddress(config.PeerListenAddress)},
 		{"retained_batch_count", config.checkRetention()},
+		{"replay_batch_count", config.checkReplay()},
 		{"api_tls_certificate_file", resolvePaired(&config.APICertificateFile, config.APIKeyFile)},
 		{"api_tls_key_file", resolvePaired(&config.APIKeyFile, config.APICertificateFile)},
 		{"api_address", cmp.Or(validateListenAddress(config.APIAddress), config.checkTokenTransport())},
@@ -122,6 +130,13 @@ func (config *GatewayConfig) checkNodeURL() error {
 func (config *GatewayConfig) checkRetention() error {
 	if config.RetainedBatchCount < minGatewayRetainedBatchCount {
 		return fmt.Errorf("value=%d, expected at least %d", config.RetainedBatchCount, minGatewayRetainedBatchCount)
+	}
+	return nil
+}
+
+func (config *GatewayConfig) checkReplay() error {
+	if config.ReplayBatchCount < minGatewayReplayBatchCount || config.ReplayBatchCount > config.RetainedBatchCount {
+		return fmt.Errorf("value=%d, expected from %d to retained_batch_count=%d", config.ReplayBatchCount, minGatewayReplayBatchCount, config.RetainedBatchCount)
 	}
 	return nil
 }

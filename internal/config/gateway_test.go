@@ -24,6 +24,8 @@ func TestLoadGatewayAppliesDefaultsAndNamesInvalidKey(t *testing.T) {
 		minimal + "api_address=':7003'":          "line 5: api_address: address=\":7003\" would receive the token in clear text",
 		minimal + "api_tls_certificate_file='c'": "api_tls_key_file is not set",
 		minimal + "retained_batch_count=2399":    "expected at least 2400",
+		minimal + "replay_batch_count=1199":      "expected from 1200",
+		minimal + "replay_batch_count=172801":    "to retained_batch_count=172800",
 		minimal + "bootstrap_addresses=['host']": "line 5: bootstrap_addresses",
 		minimal + "max_upload_mbit=-1":           "line 5",
 		minimal + "max_upload=1":                 "max_upload",

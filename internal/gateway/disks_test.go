@@ -92,7 +92,7 @@ func TestEmptyDiskStartsFromSealedStateAndRefusesExpiredKeys(t *testing.T) {
 	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
 		f := c.firms[1]
 		c.corruptMembers("corrupt_answers")
-		f.config.Testing.ReplayBatchCount = 4
+		f.config.ReplayBatchCount = 4
 		c.startAndWait(c.firms...)
 		firstAttemptBatch := f.getStatus().AppliedBatch
 		c.postForPeriods(14)
@@ -110,6 +110,13 @@ func TestEmptyDiskStartsFromSealedStateAndRefusesExpiredKeys(t *testing.T) {
 		require.Equal(c, document.ProblemBatchPruned, f.callAPI(http.MethodGet, "/v1/stream?from_batch=1", nil, nil))
 		c.postForPeriods(2)
 		f.checkProofs(c.checkStreams()[status.FirstBatch-1:])
+
+		f.stopGateway()
+		f.config.DataDirectory, f.config.ReplayBatchCount = c.TempDir(), gateway.DefaultRetainedBatchCount
+		c.startAndWait(f)
+		require.Equal(c, uint64(1), f.getStatus().FirstBatch)
+		require.Empty(c, f.callAPI(http.MethodPost, "/v1/entries", repeated, &answer))
+		require.Equal(c, document.EntryFinal, answer.Entries[0].Status)
 	})
 }
 

@@ -64,6 +64,8 @@ type Config struct {
 	MaxUploadMbit int
 	// RetainedBatchCount counts sealed batches. 0 selects DefaultRetainedBatchCount.
 	RetainedBatchCount uint64
+	// ReplayBatchCount is the minimum number of batches that an empty DataDirectory replays. 0 selects [reader.DefaultReplayBatchCount].
+	ReplayBatchCount uint64
 	// DiscardPending receives each pending key whose outcome peers have pruned. If it is nil, Run fails instead.
 	DiscardPending func(key string)
 	Logger         *slog.Logger
@@ -80,7 +82,6 @@ type TestOptions struct {
 	AlwaysRelays                bool
 	MaxPendingSize, MaxKeyCount int
 	SegmentSize                 int64
-	ReplayBatchCount            uint64
 }
 
 // NewNode returns the Node of a [Config]. nodeClient has the firm's own node first, and that node's token.
@@ -254,7 +255,7 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 		services.Goroutines.Go(func() { runRole(ctx, services) })
 	}
 	streamReader := &reader.Reader{
-		Services: services, Fetcher: fetcher, DiscardPending: config.DiscardPending, ReplayBatchCount: cmp.Or(config.Testing.ReplayBatchCount, reader.DefaultReplayBatchCount),
+		Services: services, Fetcher: fetcher, DiscardPending: config.DiscardPending, ReplayBatchCount: cmp.Or(config.ReplayBatchCount, reader.DefaultReplayBatchCount),
 	}
 	return streamReader.ReadBatches(ctx)
 }

@@ -23,7 +23,7 @@ const lookaheadCount = 8
 type Reader struct {
 	*core.Services
 	Fetcher *fetch.Fetcher
-	// ReplayBatchCount is [DefaultReplayBatchCount] except in tests.
+	// ReplayBatchCount is the minimum number of batches that an empty store replays.
 	ReplayBatchCount uint64
 	// DiscardPending, unless it is nil, receives each pending key whose outcome peers have pruned, and lets the reader discard it.
 	DiscardPending func(key string)
