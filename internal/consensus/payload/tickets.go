@@ -27,6 +27,10 @@ const (
 	announcementCopyCount = 3
 )
 
+// sealHold, in periods, is the least time from a batch's certificate to anchoring the second batch after it,
+// which can void it. A coordinator therefore cannot void a prompt seal by ending its batch late.
+const sealHold = 0.7
+
 // getTicketHold returns the least time from learning a batch's seed to anchoring it. Tickets are announced
 // meanwhile, so a coordinator cannot get anchors without them by ending batches late.
 // The certificate that reveals the seed takes up to two trips to an announcer, and its ticket one more.
@@ -105,6 +109,9 @@ func (t *Tickets) StartBatch() (holdEndsAt time.Duration) {
 	holdEndsAt = t.findElection(m.Child.Batch).holdEndsAt
 	for offset := range uint64(safety.OpenElectionCount) {
 		t.findElection(m.Child.Batch + offset)
+	}
+	if following := t.findElection(m.Child.Batch + 1); following != nil {
+		following.holdEndsAt = max(following.holdEndsAt, m.Now.Monotonic+m.ScalePeriod(sealHold))
 	}
 	for _, peer := range m.Others {
 		for index, early := range t.early.GetState(peer) {

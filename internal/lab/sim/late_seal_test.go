@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
+)
+
+// The commit votes of one batch arrive late, as under a run of lying coordinators, so the next two batches are due at once.
+// The leader, which seals sealDelay after its certificate, must not get a void batch.
+func TestLateCertificateDoesNotVoidPromptSeal(t *testing.T) {
+	const sealDelay = 250 * time.Millisecond
+	for delay := 500 * time.Millisecond; delay < 1500*time.Millisecond; delay += 60 * time.Millisecond {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			t.Parallel()
+			scenario := NewHealthyScenario(1, 7)
+			scenario.SealDelay = sealDelay
+			s := startCluster(t, scenario)
+			s.runFor(4*s.getPeriod() - s.now%s.getPeriod() + s.getPeriod()/4)
+			lateBatch, deliveryTime := s.getHead().Batch+1, s.now.Truncate(s.getPeriod())+s.getPeriod()+delay
+			s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
+				isHeld := s.now < deliveryTime && getMessageKind(message) == "commit vote"
+				if isHeld {
+					holdMessage(s, deliveryTime, from, to, message)
+				}
+				return isHeld
+			}})
+			recordingBatch := lateBatch + uint64(scenario.Parameters.SealLag)
+			require.True(t, s.runUntil(10*time.Second, func() bool { return s.getHead().Batch == recordingBatch }))
+			requireNoViolation(t, s)
+			require.Greater(t, s.now, deliveryTime)
+			require.NotNil(t, s.getHead().SealDigest, "batch=%d is void %s after its commit votes arrived", lateBatch, s.now-deliveryTime)
+		})
+	}
+}
