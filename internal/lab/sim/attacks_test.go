@@ -50,7 +50,7 @@ func TestLateBatchesDoNotLetCoordinatorChooseLeader(t *testing.T) {
 			s.setConditions(Conditions{MinDelay: 4900 * time.Microsecond, Jitter: time.Millisecond})
 			s.runFor(time.Duration(4+trial) * s.getPeriod())
 			head, firstSlotStart := s.getHead(), s.now-s.getPhase()+s.getPeriod()
-			targetBatch, isChoosing := head.Batch+4, false
+			targetBatch, isChoosing, citedMembers := head.Batch+4, false, make(map[protocol.MemberID]bool)
 			s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
 				switch body := message.Body.(type) {
 				case *wire.Resignation:
@@ -61,6 +61,9 @@ func TestLateBatchesDoNotLetCoordinatorChooseLeader(t *testing.T) {
 						return true
 					}
 				case *wire.Anchor:
+					if body.Batch == targetBatch && s.members[from].isHonest() {
+						citedMembers[body.Ticket.Member] = true
+					}
 					if body.Batch == targetBatch && !isChoosing {
 						isChoosing = true
 						require.True(t, s.members[to].isLiar, "the first coordinator of batch n+2")
@@ -75,6 +78,7 @@ func TestLateBatchesDoNotLetCoordinatorChooseLeader(t *testing.T) {
 			s.runUntil(10*time.Second, func() bool { return s.getHead().Batch == targetBatch })
 			requireNoViolation(t, s)
 			require.GreaterOrEqual(t, s.counts["undisturbed election"], checkedCount+4)
+			require.Len(t, citedMembers, 1, "the holders of the tickets that honest anchors cite for batch n+2")
 		})
 	}
 }

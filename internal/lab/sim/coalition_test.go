@@ -132,21 +132,14 @@ func TestRepeatedRequestsGetBoundedAnswers(t *testing.T) {
 }
 
 // The time bound and the allowance together exceed the period, so a header can be dated into the slot after that
-// of its anchors. The coordinator ends each batch as that slot starts, within four phase timeouts of the anchors.
+// of its anchors. Voters release their commit votes at that time, which a long declared round trip keeps within four phase timeouts.
 func TestCoordinatorThatPostdatesIntoNextSlotLosesItsRole(t *testing.T) {
 	t.Parallel()
 	s := startAttackedCluster(t, 1, func(scenario *Scenario) {
-		// No header can be dated that far after anchors that are a round lead older.
+		// Version 1 derives that round trip from the time bound.
 		scenario.Parameters = protocol.GetDefaultParameters()
 		scenario.Parameters.MaxTimeErrorMillis = 400
 	})
-	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
-		isHeld := s.members[to].isLiar && getMessageKind(message) == "commit vote"
-		if isHeld {
-			holdMessage(s, s.now-s.getPhase()+s.getPeriod(), from, to, message)
-		}
-		return isHeld
-	}})
 	setBehaviours(t, s, "postdated_proposal")
 	report := measurePace(s, 40, isAnyMember)
 	requireNoViolation(t, s)
