@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -70,10 +71,13 @@ func startLoadedProcess(t testing.TB, serverTLS *tls.Config, commandPrefix ...st
 		log, _ := os.ReadFile(loaded.LogFile)
 		t.Logf("member 1: %s\nmember 0: %.8000s", regexp.MustCompile(`laketon_sync_duration.*vote_log.*\n`).FindAll(exposition, -1), log)
 	})
-	require.Eventually(t, func() bool {
-		status, _, _ := fetchBody(http.DefaultClient, manifest.Members[1].APIURL+"/v1/batches/2")
-		return status == http.StatusOK
-	}, testTimeout, 50*time.Millisecond)
+	// A member that starts late with a new vote log needs a quorum of the others.
+	for _, member := range manifest.Members {
+		require.Eventually(t, func() bool {
+			log, _ := os.ReadFile(member.LogFile)
+			return bytes.Contains(log, []byte("node is voting"))
+		}, testTimeout, 50*time.Millisecond)
+	}
 	require.NoError(t, manifest.Members[3].SendSignal(syscall.SIGTERM))
 
 	process := &loadedProcess{address: addresses[0].API, processID: loaded.ProcessID}
