@@ -51,3 +51,15 @@ func TestTimeRuleMatchesReferenceAtEveryLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlySlotStartMayUseLead(t *testing.T) {
+	const slotStart, maxError, allowance = 10_000, 250, 125
+	rule := safety.TimeRule{MaxErrorMillis: maxError, AllowanceMillis: allowance, SlotStartUnixMillis: slotStart, LeadMillis: 200}
+	for proposed, lead := range map[int64]int64{slotStart: rule.LeadMillis, slotStart + 1: 0, slotStart + 500: 0} {
+		for excess, expected := range []bool{true, false} {
+			median := proposed - allowance - lead - int64(excess)
+			require.Equal(t, expected, rule.FitsMedian(proposed, median), "proposed=%d excess=%d", proposed, excess)
+			require.Equal(t, expected, rule.FitsAnchor(proposed, median-allowance-maxError), "proposed=%d excess=%d", proposed, excess)
+		}
+	}
+}

@@ -202,14 +202,18 @@ func (s faultInjector) injectMachineMove() {
 	if m.isFaulty() {
 		return
 	}
-	moveBack := m.moveToNewMachine()
+	past := &s.oracle.histories[m.id]
+	statementCount, moveBack := past.countStatements(), m.moveToNewMachine()
 	s.scheduleBeforeHeal(2*s.drawOutage(), func() {
 		if m.isFaulty() || !s.hasFaultBudget(m) {
 			return
 		}
 		m.killProcesses(false)
 		m.isBackupDivergent = true
-		s.oracle.recordLogLoss(m, true)
+		if s.oracle.recordLogLoss(m, true); past.countStatements() == statementCount {
+			// Only the nonce records are old, so matches may confirm the log.
+			past.lostRound = 0
+		}
 		moveBack()
 	})
 }

@@ -144,6 +144,13 @@ func (o *oracle) reportViolation(property Property, format string, arguments ...
 
 func (o *oracle) getCommittedCount() uint64 { return uint64(len(o.chain) - 1) }
 
+func (past *history) countStatements() (statementCount int) {
+	for _, statements := range past.statements {
+		statementCount += len(statements)
+	}
+	return statementCount
+}
+
 func (o *oracle) recordLogLoss(m *member, isRolledBack bool) {
 	past := &o.histories[m.id]
 	m.isLogIncomplete, past.lostRound, past.isRolledBack = true, past.highestRound, isRolledBack

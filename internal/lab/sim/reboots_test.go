@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"laketon.example/laketon/internal/protocol"
 )
 
 // The member count is a multiple of 3, so the honest members are one more than a quorum, and no operator acts.
@@ -35,8 +33,7 @@ func TestHonestMembersResumeWhileLiarsAreSilent(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			scenario := newLyingScenario(1, selectScale(30, 300))
-			// The timeouts hold for the coordinator order of this genesis.
-			scenario.Parameters, scenario.LyingCoordinatorCount = protocol.GetDefaultParameters(), new(0)
+			scenario.LyingCoordinatorCount = new(0)
 			s := startCluster(t, scenario)
 			setBehaviours(t, s, "silence")
 			s.runFor(2 * time.Second)
