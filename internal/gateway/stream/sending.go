@@ -10,6 +10,13 @@ import (
 // failureWindow is the number of decided runs for which a failure makes a member send overlapping runs.
 const failureWindow = 16
 
+const (
+	// congestedRunCount is the number of consecutive accepted but undelivered runs that suggests batches too large to be sealed in time.
+	congestedRunCount = 6
+	// minCongestionLimit is in bytes.
+	minCongestionLimit = 2 << 10
+)
+
 // ComputeMaxRunSize returns the size limit of a run in a batch of at most maxBatchSize bytes.
 func ComputeMaxRunSize(maxBatchSize int) int { return maxBatchSize / 4 }
 
@@ -38,6 +45,7 @@ const (
 
 type sentRun struct {
 	batch, firstSequence, endSequence uint64
+	size                              int
 	reply                             Reply
 }
 
@@ -49,19 +57,28 @@ type SendWindow struct {
 	undecided []sentRun
 	// overlapCount is the number of runs that must still succeed before runs stop overlapping.
 	overlapCount int
+	// undeliveredCount is the number of accepted runs that were not delivered since the last one that was.
+	undeliveredCount int
+	// congestionLimit caps sizeLimit unless it is 0. Without it, a backlog that the links cannot carry would void every batch.
+	congestionLimit int
 }
 
 // SelectEntries returns the run for batch, which may be empty. pending is the queue after appliedBatch, and starts at cursor.
 func (window *SendWindow) SelectEntries(batch, appliedBatch, cursor uint64, pending []entry.Entry, maxRunSize int) (firstSequence uint64, entries []entry.Entry) {
 	window.decideRuns(appliedBatch, cursor)
-	window.sizeLimit = min(cmp.Or(window.sizeLimit, maxRunSize), maxRunSize-entry.RunOverhead)
+	window.congestionLimit = min(window.congestionLimit, maxRunSize)
+	window.sizeLimit = min(cmp.Or(window.sizeLimit, maxRunSize), cmp.Or(window.congestionLimit, maxRunSize), maxRunSize-entry.RunOverhead)
 	firstSequence = cursor
 	if window.overlapCount == 0 || countFitting(pending, window.sizeLimit) < len(pending) {
 		firstSequence = min(window.predictCursor(cursor), cursor+uint64(len(pending)))
 	}
 	entries = pending[firstSequence-cursor:]
 	if entries = entries[:countFitting(entries, window.sizeLimit)]; len(entries) > 0 {
-		window.undecided = append(window.undecided, sentRun{batch: batch, firstSequence: firstSequence, endSequence: firstSequence + uint64(len(entries))})
+		run := sentRun{batch: batch, firstSequence: firstSequence, endSequence: firstSequence + uint64(len(entries))}
+		for _, selected := range entries {
+			run.size += len(selected)
+		}
+		window.undecided = append(window.undecided, run)
 	}
 	return firstSequence, entries
 }
@@ -70,6 +87,19 @@ func (window *SendWindow) decideRuns(appliedBatch, cursor uint64) {
 	for ; len(window.undecided) > 0 && window.undecided[0].batch <= appliedBatch; window.undecided = window.undecided[1:] {
 		if window.overlapCount = max(0, window.overlapCount-1); window.undecided[0].endSequence > cursor {
 			window.overlapCount = failureWindow
+		}
+		window.updateCongestionLimit(window.undecided[0], cursor)
+	}
+}
+
+// updateCongestionLimit raises the limit by half for a delivered run. From congestedRunCount undelivered ones, it is half the size of run.
+func (window *SendWindow) updateCongestionLimit(run sentRun, cursor uint64) {
+	if run.endSequence <= cursor {
+		window.undeliveredCount = 0
+		window.congestionLimit += window.congestionLimit / 2
+	} else if run.reply == ReplyAccepted {
+		if window.undeliveredCount++; window.undeliveredCount >= congestedRunCount {
+			window.congestionLimit = max(minCongestionLimit, run.size/2)
 		}
 	}
 }

@@ -1,0 +1,32 @@
+package gateway_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/channels"
+	"laketon.example/laketon/internal/gateway/peer"
+)
+
+func TestBacklogDrainsOverLinksTooSlowForFullRuns(t *testing.T) {
+	const shardBytesPerPeriod = 16 << 10
+	delayShards := func(route peer.Route, handler peer.Handler) peer.Handler {
+		return func(ctx context.Context, request *peer.Request) ([]byte, error) {
+			if route == peer.PutShard {
+				channels.WaitForDelay(ctx, period*time.Duration(request.BodySize)/shardBytesPerPeriod)
+			}
+			return handler(ctx, request)
+		}
+	}
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		for _, f := range c.firms {
+			f.config.Testing.WrapHandler = delayShards
+		}
+		c.startAndWait(c.firms...)
+		require.Empty(c, c.firms[0].postNewEntries(100, 1000))
+		c.checkStreams()
+	})
+}
