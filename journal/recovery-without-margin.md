@@ -1,0 +1,28 @@
+# Recovery without a quorum margin
+
+## Restarts
+
+With `f` members down, two that restarted waited four periods for a voting quorum that could not exist.
+A member now stops waiting 0.5 s after `q - 1` matches confirm its log, unless `q` voting members have replied.
+With 5 of 18 processes dead, three restarts of two members cost 2, 1 and 1 slots, against 4, 4 and 5.
+
+The wait also gave a probe time to find a second process. `restart.ModelDetectsSecondProcessBeforeEarlyFallback` searches the arrival times of all replies at 4 to 7 members.
+
+| Rule | A second process with a copied marker |
+| --- | --- |
+| 0.5 s from the start | signs unnoticed if its links open late |
+| 0.5 s from the last of `q - 2` matches | signs unnoticed |
+| 0.5 s from the last of `q - 1` matches (chosen) | is found, if that member counts among the `f` |
+
+We first expected that to hold beside `f` liars too. The model refuted it: two groups of `q - 1` can share only liars.
+
+## A standby across a partition
+
+The lease waited 1.5 s for a stall, 1.5 s for the links' answers, 3 s for dials to time out, and 6 s in case a heal explained the result.
+Now all of a member's nodes query together 1 s into a stall, with a timeout of 0.6 s. If only the standby reaches a quorum, the lease passes at once, one time in a stall.
+Shortening the 6 s instead would move leases at every heal, because queries succeed before links return.
+
+With 30 members, a third of them with a node on each side, the longest gap was 2.17, 2.13 and 2.11 s, against 12.47, 12.19 and 12.26 s. The standbys had run for 12 s.
+
+`standby-on-both-sides` at 300 members still failed its limit in one run on a busy host: its logs show no pass by reach, and 86% were served after the heal.
+Its standbys start 5 s before the partition, and may not have learned each other's addresses. That cause is unconfirmed.
