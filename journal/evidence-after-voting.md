@@ -1,0 +1,38 @@
+# Voting before evidence
+
+## Problem
+
+`evidence-flood` at 300 members on one host missed [3 to 14 slots](costs-after-24168be.md). The run queue of its 32 cores held up to 800 threads.
+
+- Each node limited evidence to 15% of a core at nominal costs. That is 45 cores in all, and nothing reacted to a wait for a core.
+- A node followed every notice of a proof with a poll and a check. So each of 66 forgers cost each of 300 nodes a pairing, although a node samples only 32 peers.
+- Each holder of a new proof notified all peers at the same instant.
+
+## Changes
+
+They apply on every host.
+
+1. Passes of the evidence machine wait from a batch's opening until its delivery, for at most 300 ms and two thirds of the time. A proof or fork that the engine acts on does not wait.
+2. The 15% also limits the elapsed time of the passes, from when each was due.
+3. A node follows 2 notices a second at once, and 2 more in turn. It sends 10 a second, unless fewer than 8 peers read its proofs. Neither rate depends on the member count.
+4. An accepted proposal no longer wakes the machine. An identical copy of a verified certificate is not logged.
+5. The log of received statements is preallocated, so its sync commits no file system journal, and an append makes one system call instead of five.
+6. The link monitor reads the TCP state only of links whose stream was written.
+
+Single runs, on a host where other jobs kept the load average near 30. They do not separate the changes.
+
+| Build | Slots missed | Wait p99 in the flood; before it, ms | Evidence frames that a node sends in a slot | Last proof, polled every 5 s |
+| --- | --- | --- | --- | --- |
+| 929a8fa | 14 | 4,395; 258 | 21.3 | 11.2 s |
+| 1 to 3 | 12 | 3,871; 436 | 10.9 | 11.6 s |
+| all, with the early round and [the queueing delay](overload.md) | 0 | 450; 71 | 7.7 | 9.6 s |
+
+So pacing alone did not save the slots on that host. The scenario's limit of twice the earlier p99 is still missed.
+
+## Quadratic traffic that remains
+
+**Carry requests cannot go to a verifiable sample.** A coordinator chooses `q` anchors, so it can leave out any known sample of up to `n - q` members. A secret sample fails too:
+the selected anchors and the prepare votes may share only one honest member, and only that carrier is certain to get a path. Every carrier therefore still replies, once for each peer and batch.
+
+**Claims still go to every peer,** in one frame for each peer and 3 s. The other half of a conflict may be an expected vote that one node holds and never announces, so a claim must reach every node.
+A constant number of partners would need relays that forward unsigned claims, with a quota for each origin. That was not built.
