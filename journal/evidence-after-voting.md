@@ -27,7 +27,16 @@ Single runs, on a host where other jobs kept the load average near 30. They do n
 | 1 to 3 | 12 | 3,871; 436 | 10.9 | 11.6 s |
 | all, with the early round and [the queueing delay](overload.md) | 0 | 450; 71 | 7.7 | 9.6 s |
 
-So pacing alone did not save the slots on that host. The scenario's limit of twice the earlier p99 is still missed.
+So pacing alone did not save the slots on that host. Three runs of 5a3d1ac on an otherwise idle machine of 32 cores followed, each after `laketon-lab bench --members 300 --duration 15s`.
+**All miss the scenario's limit of twice the earlier p99.**
+
+| Steal, core-seconds in 170 s | Slots missed | Wait p99 in the flood; before it, ms | Last proof | Benchmark: p50, p99 and CPU per member and slot, ms |
+| --- | --- | --- | --- | --- |
+| 426 | 5 | 2,212; 62 | 9.6 s | 93, 366, 14.2 |
+| 373 | 5 | 2,601; 157 | 10.6 s | 36, 63, 9.9 |
+| 52 | 0 | 157; 47 | 9.7 s | 34, 58, 9.5 |
+
+With 60 members in three regions, the mean CPU time of all roles was 14.5, 14 and 12.5 ms a slot, against 18.5, 16 and 16.5 for 929a8fa. That includes group collectors and the early round.
 
 ## Quadratic traffic that remains
 

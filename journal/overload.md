@@ -23,7 +23,7 @@ certificates that collectors form without the coordinator. So no message of a co
 | retransmitted datagrams and tickets; group sums and vote requests | `Q` more; `Q/4` to `Q/2` more. Only in the backoff, after a failed round, or for 16 batches after a missed slot. |
 | limit on the measured quorum latency | a period during the backoff, otherwise half of one |
 
-## Results
+## Simulated results
 
 `go test ./internal/lab/sim -v -run TestOverloadSweep -sweep-overload -members 40 -seed N`. The overload begins and ends abruptly, and lasts 61 slots. *Capacity* is the share of a healthy slot's
 CPU time that the one shared core supplies, or of the busiest member's packets that each member may pass. Cells give the batches as a percentage of capacity times slots:
@@ -52,6 +52,12 @@ The changes were added in groups, with seed 1. These are the rows "CPU; three re
 | the commit wait, and a signing sample from every skip vote | 92 | 98 |
 
 The commit wait alone took the failed rounds of 16 members at one site, with syncs of up to 150 ms, from 8 to 2 in 2,000 slots.
+
+## Real processes
+
+**They miss the goal.** 120 processes of the shipped binary were confined to one core with `taskset` for 20 s, in three alternating runs of each commit. 929a8fa certified 1, 1 and 1 of
+the 40 slots, and 5a3d1ac 4, 5 and 4. Both had their full pace 3 s afterwards. A healthy slot took at least 1.2 s of CPU time on 32 cores, so the ideal is about 16, or more if one core
+works more efficiently. These runs were not traced. The simulator's core serves work in order of arrival, whereas Linux gives the coordinator only an equal share: one of its passes took 1.5 s in the first trace.
 
 ## Costs and rejected options
 
