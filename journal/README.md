@@ -100,6 +100,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [An independent check of the promises](independent-check.md)
 - [Reviews by models that had not written the code](independent-review.md)
 - [Review of the tests that changed since 24168be](review-changed-tests.md)
+- [Review of the early round and its tests](review-early-round.md)
 - [Promises weakened after commit 0fbfac0](weakened-promises.md)
 - [Restoring a network whose recent batches are lost](lost-open-batches.md)
 - [One pause detector, and library rate limiters](pause-and-rate-limits.md)

@@ -7,7 +7,6 @@ It also read the changes to scenarios, CI steps, promises and the checker. Remov
 
 | Test | What was lost | Now |
 | --- | --- | --- |
-| `sim.ProvedEquivocatorsLoseMostLinksAndStillFollowTheChain` | The limit rose from 54 to 65 of 108 links. | 54 again; the added limit on the sum stays. The counts are 37 to 53, of which 24 to 34 are drawn exemptions, so the margin is thin. Ending the exemptions left 25 to 39 links after 10 s, so a binomial bound alone does not describe them. |
 | `evidence.ProofFloodCostsOneProofForEachSender` | Only unsolicited pages were still tested. | `PolledProofFloodCostsOneProofForEachSender` requires the same 4 checks. |
 | `evidence.CertificateFloodIsBoundedAndDisplacesNoOtherSender` | The limit on archive reads doubled to 2,000. | At most 1,000, one for each round. It was below 1,000 while the rate dropped certificates. |
 | `consensus.RecoveringMemberVotesForNoHeaderUpToHorizon` | Abstentions alone would have passed. | The first vote must be a skip vote. |
@@ -18,6 +17,7 @@ It also read the changes to scenarios, CI steps, promises and the checker. Remov
 
 | Test | Change |
 | --- | --- |
+| `sim.ProvedEquivocatorsLoseMostLinksAndStillFollowTheChain` | It has no limit for each liar. This review restored the limit of 54 of 108 links, and 1c24f554 removed it, because it failed on 7 of 8 seeds. The test requires a mean below 50, and that at most 18 nodes keep more than two restricted liars. |
 | `sim.BareQuorumResumesAfterPauseAndRestart` | An abandoned move needs `recover`. That is the cost of [log nonces](log-nonces.md). The pause and the restart are unchanged. |
 | `guard.MemberAdmittedSinceStartNeedsOneReportLess` | Removed with its unsafe rule. `JoiningSignerRestartsInBareQuorum` requires the refusal that its other cases did, and progress only for a signer that ran before the handover. |
 | `freshness.KnownIssueLongRoundTripMakesCurrentNodeStale` | The former control, a round trip of 1.2 s, now reproduces the issue. The known issues say so. |
