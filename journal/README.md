@@ -16,6 +16,12 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Review of the rebuilt round](round-review.md)
 - [Other transports, other collectors, and CometBFT](alternatives.md)
 - [One round on every host, and one version on every link](one-round-on-every-host.md)
+- [One measured timeout](measured-timeout.md)
+- [The early round](early-round.md)
+- [Recording a seal in the next header](early-seals.md)
+- [Format version 2](format-version-2.md)
+- [Group collectors](group-collectors.md)
+- [Overload that costs only its share](overload.md)
 
 ## Restarts and signers
 
@@ -25,6 +31,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Abstentions](abstentions.md)
 - [Peers record a nonce of each vote log](log-nonces.md)
 - [Switching to a new protocol](protocol-switch.md)
+- [A remote signer holds the commit vote](signer-hold.md)
 
 ## Evidence
 
@@ -72,6 +79,8 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Layers of packages](package-layers.md)
 - [A quorum margin from verified votes](quorum-margin.md)
 - [One rule for stale answers](stale-answers.md)
+- [Availability certificates](availability-certificates.md)
+- [The gateway process](gateway-process.md)
 
 ## Measurements
 
@@ -88,6 +97,9 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Commands and routes on small and large input](command-timings.md)
 - [What one round for all hosts, the evidence table and the switch cost](costs-after-24168be.md)
 - [Runs of 300 and 1,000 members, up to commit 24168be](figures-until-24168be.md)
+- [Checking "never early", and comparing with an old release](companion-figures.md)
+- [The simulator's CPU model and packet caps](simulator-calibration.md)
+- [The early round on separate machines](early-round-on-machines.md)
 
 ## Code and tests
 
