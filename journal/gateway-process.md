@@ -49,3 +49,20 @@ A lower priority for the gateways changed nothing. One amplifier is likely but u
 ## Testing
 
 Whole networks run under `testing/synctest`, with real TLS, files and keys, a fake chain and pipes for sockets. They use the real period, and take under a second each.
+
+## Run sizes after an outage
+
+A lab run of 10 members at six sites, with 1% loss, 300 entries a second and a power loss 25 s before its end, left acknowledged entries pending.
+It led to two defects, each with a test in `internal/gateway/backlog_test.go` that fails without its fix:
+
+1. A void batch never shrank a run, so a backlog too large for the links voided every later batch.
+2. Each late run halved the size limit, so a firm that is distant from most leaders fell to one entry in each run.
+
+| Version, one run each on a busy host | Final entries of the worst firm, of 1,034 | Void batches |
+| --- | --- | --- |
+| neither fix | 249 | 81 of 211 |
+| the first | 263 | 95 of 208 |
+| both | 866 | 102 of 213 |
+
+The guess that the first defect explained the run was wrong. With both fixes, two firms still have pending entries at its end.
+Whether the additional void batches are noise or a cost of the larger runs was not measured.

@@ -30,3 +30,23 @@ func TestBacklogDrainsOverLinksTooSlowForFullRuns(t *testing.T) {
 		c.checkStreams()
 	})
 }
+
+func TestBacklogDrainsIfRunsReachMostLeadersLate(t *testing.T) {
+	delayRuns := func(route peer.Route, handler peer.Handler) peer.Handler {
+		return func(ctx context.Context, request *peer.Request) ([]byte, error) {
+			if route == peer.PutRun && request.Batch%4 != 0 {
+				channels.WaitForDelay(ctx, period/2)
+			}
+			return handler(ctx, request)
+		}
+	}
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		for _, f := range c.firms {
+			f.config.Testing.WrapHandler = delayRuns
+		}
+		c.startAndWait(c.firms...)
+		c.postForPeriods(40)
+		require.Empty(c, c.firms[0].postNewEntries(200, 100))
+		c.checkStreams()
+	})
+}

@@ -3,7 +3,6 @@ package leader
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -11,11 +10,10 @@ import (
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/gateway/chain"
 	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/gateway/stream"
 	"laketon.example/laketon/internal/protocol"
 )
-
-var errCollectionClosed = errors.New("run arrived after the leader had built the batch")
 
 // collection holds the runs for one batch. It is safe for concurrent use.
 type collection struct {
@@ -43,7 +41,7 @@ func (collection *collection) admitRun(sender protocol.MemberID, size int) error
 	equalShare := maxBatchSize / collection.batch.Verifier.GetMemberCount()
 	switch maxSize := max(equalShare, min(stream.ComputeMaxRunSize(maxBatchSize), maxBatchSize-collection.largeRunSize)); {
 	case collection.isClosed:
-		return errCollectionClosed
+		return peer.ErrLateRun
 	case collection.senders[sender] || !collection.batch.HasMember(sender):
 		return fmt.Errorf("sender=%d, expected a member without an earlier run", sender)
 	case size > maxSize:
@@ -59,7 +57,7 @@ func (collection *collection) addRun(run *entry.Run) error {
 	collection.mutex.Lock()
 	defer collection.mutex.Unlock()
 	if collection.isClosed {
-		return errCollectionClosed
+		return peer.ErrLateRun
 	}
 	if collection.runs = append(collection.runs, run); len(collection.runs) == collection.batch.Verifier.GetMemberCount() {
 		close(collection.complete)

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"laketon.example/laketon/internal/gateway/chain"
+	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
 )
@@ -24,5 +25,5 @@ func TestFloodOfLargeRunsLeavesEqualShare(t *testing.T) {
 	require.ErrorContains(t, runs.admitRun(4, maxBatchSize/memberCount+1), "expected at most 131072")
 	require.NoError(t, runs.admitRun(4, maxBatchSize/memberCount))
 	runs.buildContent(maxBatchSize)
-	require.ErrorIs(t, runs.admitRun(5, 100), errCollectionClosed)
+	require.ErrorIs(t, runs.admitRun(5, 100), peer.ErrLateRun)
 }

@@ -35,6 +35,9 @@ const (
 // ErrUnreachable reports a call for which there is no connection.
 var ErrUnreachable = errors.New("gateway is unreachable")
 
+// ErrLateRun is the refusal of a run after the end of the leader's collection.
+var ErrLateRun = errors.New("run arrived after the leader had built the batch")
+
 // PrunedError is the refusal of a batch before FirstBatch, the first that the peer claims to retain.
 type PrunedError struct{ FirstBatch uint64 }
 
@@ -139,6 +142,8 @@ func callAddress(ctx context.Context, transport *http.Transport, address string,
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalSize))
 	if firstBatch, err := strconv.ParseUint(string(reason), 10, 64); err == nil && response.StatusCode == http.StatusGone {
 		return nil, &PrunedError{FirstBatch: firstBatch}
+	} else if response.StatusCode == http.StatusRequestTimeout {
+		return nil, ErrLateRun
 	}
 	return nil, fmt.Errorf("refused by %s: %q", address, reason)
 }

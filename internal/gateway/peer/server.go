@@ -133,6 +133,8 @@ func writeAnswer(response http.ResponseWriter, answer []byte, err error) {
 	status := http.StatusOK
 	if pruned, isPruned := errors.AsType[*PrunedError](err); isPruned {
 		status, answer = http.StatusGone, strconv.AppendUint(nil, pruned.FirstBatch, 10)
+	} else if errors.Is(err, ErrLateRun) {
+		status, answer = http.StatusRequestTimeout, nil
 	} else if err != nil {
 		status, answer = http.StatusConflict, []byte(err.Error())
 	}

@@ -18,6 +18,9 @@ import (
 // applyWaitDivisor divides the period into the time for which a run waits for the batch that its certificate has made final.
 const applyWaitDivisor = 10
 
+// initialWindowSize is TCP's initial congestion window in bytes. A run that fits it is late because of the distance, not its size.
+const initialWindowSize = 14_000
+
 type sender struct {
 	*core.Services
 	mutex  sync.Mutex
@@ -33,7 +36,7 @@ func SendRuns(ctx context.Context, services *core.Services) {
 		}
 		sender.waitForFinalBatches(ctx, batch)
 		if run := sender.buildRun(batch); run != nil {
-			services.Goroutines.Go(func() { sender.recordReply(batch, sender.sendRun(ctx, batch, run)) })
+			services.Goroutines.Go(func() { sender.recordReply(batch, run, sender.sendRun(ctx, batch, run)) })
 		}
 	}
 }
@@ -72,9 +75,9 @@ func (sender *sender) sendRun(ctx context.Context, batch *chain.Batch, run *entr
 	return err
 }
 
-func (sender *sender) recordReply(batch *chain.Batch, err error) {
+func (sender *sender) recordReply(batch *chain.Batch, run *entry.Run, err error) {
 	reply := stream.ReplyAccepted
-	if errors.Is(err, peer.ErrUnreachable) {
+	if errors.Is(err, peer.ErrUnreachable) || errors.Is(err, peer.ErrLateRun) && len(run.Encoded) <= initialWindowSize {
 		reply = stream.ReplyUnreachable
 	} else if err != nil {
 		reply = stream.ReplyRefused

@@ -35,7 +35,7 @@ func SelectRuns(runs []*entry.Run, capacity int) []*entry.Run {
 // Reply is a leader's answer to a run.
 type Reply string
 
-// A leader that is unreachable says nothing about the size of a run.
+// A leader that is unreachable, or too distant to reach in time, says nothing about the size of a run.
 const (
 	ReplyPending     Reply = ""
 	ReplyAccepted    Reply = "accepted"
