@@ -5,7 +5,7 @@
 Every member sent each vote to the coordinator and 16 collectors, two or three times. At 300 members in three regions a member handled 135 frames a slot,
 a collector 1,870 and the coordinator 4,060. Both grew with `n`, and every collector searched all shares for forgers.
 
-All figures are from `TestPace` in the simulator, one seed and 10 to 30 slots each. They show frame counts and typical waits, and cannot show 99.9%.
+All figures are from `TestPace` in the simulator, one seed and 10 to 60 slots each. They show frame counts and typical waits, and cannot show 99.9%.
 Frames are in and out together, as the mean of a role in a slot.
 
 ## Decision
@@ -25,6 +25,17 @@ with groups of up to 384 and 16 collectors, so a version 1 set of 300 has one gr
 "After" has groups, 2 pushes instead of 12, and backoff for near recipients. They were not run separately. By message kind, the pushes are 20 of the 80 frames
 that a healthy member saves, and the groups nearly all the rest. With the lead of 200 ms, the three cases have a p99 of 41, 77 and 140 ms.
 
+The topology alone, with that lead and all other changes in every row:
+
+| 300 members | Topology | Wait p50 / p99, ms | Member | Collector | Coordinator |
+| --- | --- | --- | --- | --- | --- |
+| healthy | one group, 16 collectors | 28 / 39 | 119 | 1,951 | 3,613 |
+| | one group, 8 collectors | 29 / 39 | 75 | 2,114 | 3,568 |
+| | three groups | 30 / 41 | 50 | 533 | 1,300 |
+| 99 silent, both losses | one group, 16 collectors | 48 / 88 | 150 | 1,821 | 3,170 |
+| | one group, 8 collectors | 49 / 88 | 99 | 2,049 | 3,100 |
+| | three groups | 49 / 76 | 59 | 562 | 1,057 |
+
 A released commit vote takes one wide-area hop, two local hops and three sequential pairings: the sum, the certificate and the member's check.
 That is one local hop and one pairing more than before. An unverified sum would save the pairing, but a forger could then get an honest collector blamed.
 
@@ -39,6 +50,7 @@ That is one local hop and one pairing more than before. An unverified sum would 
 
 A bundle exceeds a datagram, so it takes TLS, where a lost segment costs over a round trip. In the lossy run the members fell back to direct anchors,
 which cost one slow slot; the cause was not traced. Bundles also cost a member 4 frames. So they are used only above 384 members.
+At 390, with a third silent and both losses, most slots had direct anchors again, and the wait was 50 / 120 ms.
 The coordinator still sends each member with a stamp root its own path: 399 copies in the run at 1,000, and up to 1,000 under full load.
 
 At 1,000 healthy members the wait was 31 / 49 ms, with 54 frames at a member and 976 at a collector. With 333 liars and an honest first coordinator, all 20 slots were served at 48 / 53 ms,
@@ -48,7 +60,7 @@ and the coordinator handled 2,528 frames. The highest count of one node in one s
 
 | Option | Why |
 | --- | --- |
-| Simply fewer collectors | Each still gets `n` votes. A prototype with 8 saved a third of the frames and cost 5 ms. It was not run again. |
+| Simply fewer collectors | Each still gets `n` votes. With `f` liars, a region of three has no honest one of 8 in a computed 13% of epochs, against 2% with 16. |
 | Groups that members choose by round trip | It needs no sites, but a liar that votes in two groups makes their sums overlap. |
 | Repeating a vote to one collector in turn | Two lost votes reach different collectors, so no sum is complete. Collectors ask for missing votes instead. |
 | Groups of about `4√n` | At 3,000 a bundle exceeds TCP's initial window, which costs a round trip. |
