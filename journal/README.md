@@ -78,6 +78,8 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [One package for each service of the node](node-packages.md)
 - [Layers of packages](package-layers.md)
 - [A quorum margin from verified votes](quorum-margin.md)
+- [Recovery without a quorum margin](recovery-without-margin.md)
+- [Voting before evidence](evidence-after-voting.md)
 - [One rule for stale answers](stale-answers.md)
 - [Availability certificates](availability-certificates.md)
 - [The gateway process](gateway-process.md)

@@ -34,3 +34,8 @@ that depended on the host. The new flood is also heavier, and these runs do not 
 With 99 of 300 members left on 24168be, `scripts/rehearse-switch` did not finish within 150 s in three runs, and the host's cores were full. Each side redialed the other after every refused handshake.
 The new program now answers another protocol with the alert `access_denied`, after which the released program already waits up to two minutes, and it waits as long
 after `no_application_protocol`. A member that switches dials everyone by itself. The gap is then about 10 s.
+
+## With the early round
+
+Three alternating runs of 3bdff448 and 24168be, 300 members on one host: a healthy p99 of 76, 49 and 46 ms against 88, 87 and 99, and with 99 dead 39, 36 and 38 against 81, 85 and 72.
+A member still takes 9.3 to 10.7 ms of CPU a slot against 6.0 to 6.3, and the busiest 87 to 98 against 66. So the wait fell because the round starts earlier, not because it does less.
