@@ -43,7 +43,7 @@ var layers = [][]string{
 	{"node/failover", "node/metrics"},
 	{"gateway/chain", "gateway/httpserve", "gateway/peer", "gateway/queue", "gateway/store"},
 	{"gateway/core", "gateway/fetch"},
-	{"gateway"},
+	{"gateway", "tsa"},
 	{"node", "observer", "devnet", "cli"},
 	{"lab", "fuzz", "api/apitest"},
 }

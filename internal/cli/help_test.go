@@ -54,8 +54,8 @@ func TestHelpExamplesSucceed(t *testing.T) {
 	parameters.EpochLength = protocol.MaxSealLag
 	o := &helpOperator{newOperatorOfCluster(t, nodetest.StartCluster(t, 4, parameters)), map[string]string{}}
 	o.collectExamples(NewRootCommand())
-	// These need fixed ports, a token or a terminal, so .ci/steps/lab-examples and .ci/steps/keys run them.
-	for _, name := range []string{"devnet", "keys token", "keys encrypt", "keys decrypt"} {
+	// These need fixed ports, a token or a terminal, so the CI steps lab-examples, keys and time-stamps run them.
+	for _, name := range []string{"devnet", "tsa", "keys token", "keys encrypt", "keys decrypt"} {
 		o.takeExample(name)
 	}
 	o.runLines(fmt.Sprintf("ln -s %q acme; ln -s acme/api-token acme/owner-key.json %q .", filepath.Dir(o.Members[0].ConfigFile), o.GenesisFile))

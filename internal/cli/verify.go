@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"laketon.example/laketon/internal/audit"
-	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/tsa"
 )
 
 // verifyResult is the verdict on one document.
@@ -30,6 +30,8 @@ type verifyResult struct {
 	Error    string         `json:"error,omitempty"`
 
 	isUnreadable bool
+	// token is set if Document is the receipt of a valid RFC 3161 token.
+	token *tsa.Token
 }
 
 func (result *verifyResult) formatLocation() string {
@@ -48,7 +50,7 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify --genesis FILE [--handovers FILE] [--checkpoint HASH] [--bundle FILE] DOCUMENT...",
 		Short: "Check saved documents offline, from public keys alone",
 		Long: `Check receipts, certificates, evidence, handovers, and final seals and round answers, saved as the API or a command
-printed them. No node is contacted. Documents that cannot belong to one history are refused.
+printed them, and tokens from 'laketon tsa'. No node is contacted. Documents that cannot belong to one history are refused.
 
 Keys that were retired long ago may have leaked. With --checkpoint, a document is valid only if it is in that header's
 history. A --bundle that has the document's batch proves that, and also supplies the handovers.
@@ -71,9 +73,6 @@ Every document is checked. The exit status is 2 if one is unreadable, and otherw
 		if set.Trust, err = flags.loadTrustStore(); err != nil {
 			return err
 		}
-		if err := original.readDigest(command); err != nil {
-			return err
-		}
 		if command.Flags().Changed("bundle") {
 			file, err := os.Open(*bundlePath)
 			if err != nil {
@@ -89,6 +88,9 @@ Every document is checked. The exit status is 2 if one is unreadable, and otherw
 			return err
 		}
 		flags.trust = verified // The cache saves only signature checks, so it may hold refused handovers.
+		if err := original.readDigests(command, slices.Concat(results...)); err != nil {
+			return err
+		}
 		for _, fileResults := range results {
 			original.checkResults(fileResults)
 		}
@@ -111,10 +113,11 @@ func attachBundle(ctx context.Context, set *audit.DocumentSet, file *os.File) (e
 // verifyFiles returns the verdicts of set on the documents in each of paths, and a store with the handovers that are worth caching.
 func verifyFiles(ctx context.Context, set *audit.DocumentSet, paths []string) ([][]*verifyResult, *protocol.TrustStore, error) {
 	results, documents := make([][]*verifyResult, len(paths)), make([][][]byte, len(paths))
+	tokens := make([]*tsa.Token, len(paths))
 	for fileIndex, path := range paths {
 		var err error
-		if documents[fileIndex], err = config.ListDocuments(path); err != nil {
-			results[fileIndex] = []*verifyResult{{File: path, Error: err.Error(), isUnreadable: true}}
+		if documents[fileIndex], tokens[fileIndex], err = readVerifyInput(path); err != nil {
+			results[fileIndex] = []*verifyResult{{File: path, Error: err.Error(), isUnreadable: !errors.As(err, new(refusalError))}}
 		}
 	}
 	verdicts, branches, err := set.VerifyFiles(ctx, documents)
@@ -123,6 +126,9 @@ func verifyFiles(ctx context.Context, set *audit.DocumentSet, paths []string) ([
 	}
 	for fileIndex, path := range paths {
 		results[fileIndex] = append(results[fileIndex], buildResults(path, verdicts[fileIndex], documents[fileIndex])...)
+		if tokens[fileIndex] != nil {
+			results[fileIndex][0].applyToken(tokens[fileIndex])
+		}
 	}
 	return results, branches.Stores[0], nil
 }

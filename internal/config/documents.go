@@ -69,6 +69,11 @@ func ListDocuments(path string) (documents [][]byte, err error) {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
+	return CollectDocuments(path, file)
+}
+
+// CollectDocuments is [ListDocuments] for file, the open file at path.
+func CollectDocuments(path string, file io.Reader) (documents [][]byte, err error) {
 	input := &io.LimitedReader{R: file, N: maxListedByteCount + 1}
 	err = ReadDocuments(input, func(data []byte) error {
 		documents = append(documents, data)

@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"laketon.example/laketon/internal/config"
+	"laketon.example/laketon/internal/protocol/document"
+	"laketon.example/laketon/internal/tsa"
+)
+
+// derSequenceTag begins every RFC 3161 token, and no JSON document.
+const derSequenceTag = 0x30
+
+// readVerifyInput returns the documents in the file at path. If that is an RFC 3161 token, its receipt is the only one.
+func readVerifyInput(path string) (documents [][]byte, token *tsa.Token, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() { _ = file.Close() }()
+	input := bufio.NewReader(file)
+	if head, _ := input.Peek(1); len(head) == 0 || head[0] != derSequenceTag {
+		documents, err = config.CollectDocuments(path, input)
+		return documents, nil, err
+	}
+	data, err := io.ReadAll(io.LimitReader(input, tsa.MaxTokenSize+1))
+	if err != nil {
+		return nil, nil, err
+	}
+	if token, err = tsa.ParseToken(data); err != nil {
+		return nil, nil, MarkRefusal(fmt.Errorf("%s: %w", path, err))
+	}
+	return [][]byte{token.Receipt}, token, nil
+}
+
+// applyToken turns the verdict on the receipt of token into the verdict on token.
+func (result *verifyResult) applyToken(token *tsa.Token) {
+	if !result.IsValid {
+		return
+	}
+	receipt, isReceipt := result.Document.(*document.Receipt)
+	if !isReceipt {
+		result.setRefusal(errors.New("the token's extension holds another document than a receipt"))
+	} else if err := token.CheckReceipt(receipt); err != nil {
+		result.setRefusal(err)
+	} else {
+		result.token = token
+		result.Summary = fmt.Sprintf("the RFC 3161 token's %s imprint %x existed at %s (within %d ms), certified in batch %d%s",
+			token.Algorithm, token.Imprint, receipt.Time, receipt.MaxTimeErrorMillis, receipt.Batch, strings.TrimPrefix(result.Summary, receipt.FormatSummary()))
+	}
+}

@@ -1,0 +1,172 @@
+package tsa
+
+import (
+	"bytes"
+	"context"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"errors"
+	"log/slog"
+	"math/big"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/digitorus/timestamp"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
+)
+
+var certifiedTime = time.Date(2027, 1, 2, 3, 4, 5, 970e6, time.UTC)
+
+func createKeyPair(t testing.TB, editTemplate func(*x509.Certificate)) tls.Certificate {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	require.NoError(t, err)
+	usage, err := asn1.Marshal([]asn1.ObjectIdentifier{{1, 3, 6, 1, 5, 5, 7, 3, 8}})
+	require.NoError(t, err)
+	template := &x509.Certificate{NotAfter: certifiedTime.AddDate(100, 0, 0), ExtraExtensions: []pkix.Extension{{Id: extendedKeyUsageOID, Critical: true, Value: usage}}}
+	editTemplate(template)
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	require.NoError(t, err)
+	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}
+}
+
+func buildReceipts(_ context.Context, digests ...protocol.Hash) (receipts []*document.Receipt, _ error) {
+	for _, digest := range digests {
+		receipts = append(receipts, &document.Receipt{Digest: &digest, TimeUnixMillis: certifiedTime.UnixMilli(), MaxTimeErrorMillis: 1250})
+	}
+	return receipts, nil
+}
+
+func newTestAuthority(t testing.TB, stampDigests StampFunction, editTemplate func(*x509.Certificate)) *authority {
+	signer, err := NewSigner(createKeyPair(t, editTemplate), certifiedTime.Add(-time.Hour))
+	require.NoError(t, err)
+	return &authority{signer: signer, batcher: newBatcher(context.Background(), stampDigests), logger: slog.New(slog.DiscardHandler)}
+}
+
+func (server *authority) exchangeRequest(t testing.TB, request timestamp.Request) []byte {
+	body, err := request.Marshal()
+	require.NoError(t, err)
+	encoded, err := asn1.Marshal(server.buildResponse(t.Context(), body))
+	require.NoError(t, err)
+	return encoded
+}
+
+func buildRequest(algorithm crypto.Hash) timestamp.Request {
+	return timestamp.Request{HashAlgorithm: algorithm, HashedMessage: bytes.Repeat([]byte{7}, algorithm.Size()), Certificates: true, Nonce: big.NewInt(0)}
+}
+
+func keepTemplate(*x509.Certificate) {}
+
+func TestTokenHasCertifiedMillisecondsAndBindsEachField(t *testing.T) {
+	server := newTestAuthority(t, buildReceipts, keepTemplate)
+	for algorithm := range algorithmOIDs {
+		encoded := server.exchangeRequest(t, buildRequest(algorithm))
+		parsed, err := timestamp.ParseResponse(encoded)
+		require.NoError(t, err)
+		assert.Equal(t, certifiedTime, parsed.Time)
+		assert.Equal(t, 1250*time.Millisecond, parsed.Accuracy)
+		assert.Equal(t, "0", parsed.Nonce.String())
+
+		token, err := ParseToken(encoded)
+		require.NoError(t, err)
+		bare, err := ParseToken(parsed.RawToken)
+		require.NoError(t, err)
+		assert.Equal(t, token, bare)
+		receipts, _ := buildReceipts(t.Context(), token.computeDigest())
+		assert.Equal(t, document.Encode(receipts[0]), token.Receipt)
+		require.NoError(t, token.CheckReceipt(receipts[0]))
+
+		repeated, err := ParseToken(server.exchangeRequest(t, buildRequest(algorithm)))
+		require.NoError(t, err)
+		require.ErrorContains(t, repeated.CheckReceipt(receipts[0]), "not for", "a replayed receipt of the same imprint")
+		for expected, editToken := range map[string]func(*Token){
+			"not for":   func(token *Token) { token.Imprint = make([]byte, algorithm.Size()) },
+			"time=":     func(token *Token) { token.Time = token.Time.Add(-time.Millisecond) },
+			"accuracy=": func(token *Token) { token.Accuracy -= time.Millisecond },
+		} {
+			forged := *token
+			editToken(&forged)
+			assert.ErrorContains(t, forged.CheckReceipt(receipts[0]), expected)
+		}
+	}
+}
+
+func TestRefusalsNameTheirFailure(t *testing.T) {
+	requireRefusal := func(server *authority, request timestamp.Request, expected timestamp.FailureInfo) {
+		_, err := timestamp.ParseResponse(server.exchangeRequest(t, request))
+		require.ErrorContains(t, err, expected.String())
+		assert.NotContains(t, err.Error(), "internal-host")
+	}
+	server, valid := newTestAuthority(t, buildReceipts, keepTemplate), buildRequest(crypto.SHA256)
+	truncated, otherPolicy, extended := valid, valid, valid
+	truncated.HashedMessage, otherPolicy.TSAPolicyOID, extended.ExtraExtensions = []byte{1}, receiptOID, []pkix.Extension{{Id: receiptOID}}
+	requireRefusal(server, buildRequest(crypto.SHA1), timestamp.BadAlgorithm)
+	requireRefusal(server, truncated, timestamp.BadAlgorithm)
+	requireRefusal(server, timestamp.Request{HashAlgorithm: crypto.SHA256}, timestamp.BadDataFormat)
+	requireRefusal(server, otherPolicy, timestamp.UnacceptedPolicy)
+	requireRefusal(server, extended, timestamp.UnacceptedExtension)
+	requireRefusal(newTestAuthority(t, func(context.Context, ...protocol.Hash) ([]*document.Receipt, error) {
+		return nil, errors.New("internal-host has no quorum")
+	}, keepTemplate), valid, timestamp.TimeNotAvailable)
+	requireRefusal(newTestAuthority(t, buildReceipts, func(c *x509.Certificate) { c.NotAfter = certifiedTime.Add(-time.Second) }), valid, timestamp.SystemFailure)
+}
+
+func TestUnusableCertificateIsRefusedAtStart(t *testing.T) {
+	for expected, editTemplate := range map[string]func(*x509.Certificate){
+		"extendedKeyUsage": func(c *x509.Certificate) { c.ExtraExtensions[0].Critical = false },
+		"no keyUsage":      func(c *x509.Certificate) { c.KeyUsage = x509.KeyUsageKeyEncipherment },
+		"valid only from":  func(c *x509.Certificate) { c.NotBefore = certifiedTime.Add(time.Hour) },
+	} {
+		_, err := NewSigner(createKeyPair(t, editTemplate), certifiedTime)
+		assert.ErrorContains(t, err, expected)
+	}
+}
+
+func TestBatcherCombinesDigestsAndRefusesPastItsLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var callCount atomic.Int64
+		b := newBatcher(t.Context(), func(ctx context.Context, digests ...protocol.Hash) ([]*document.Receipt, error) {
+			callCount.Add(1)
+			return buildReceipts(ctx, digests...)
+		})
+		var group sync.WaitGroup
+		for index := range maxWaitingCount {
+			group.Go(func() {
+				digest := protocol.Hash{byte(index), byte(index >> 8)}
+				receipt, err := b.stampDigest(t.Context(), digest)
+				assert.True(t, err == nil && receipt.CoversDigest(digest))
+			})
+		}
+		synctest.Wait()
+		_, err := b.stampDigest(t.Context(), protocol.Hash{})
+		require.ErrorIs(t, err, errOverloaded)
+		group.Wait()
+		assert.EqualValues(t, maxWaitingCount/document.MaxDigestCount, callCount.Load())
+		_, err = b.stampDigest(t.Context(), protocol.Hash{})
+		require.NoError(t, err)
+	})
+}
+
+func FuzzParseToken(f *testing.F) {
+	server, request := newTestAuthority(f, buildReceipts, keepTemplate), buildRequest(crypto.SHA384)
+	f.Add(server.exchangeRequest(f, request))
+	request.Certificates = false
+	f.Add(server.exchangeRequest(f, request))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if token, err := ParseToken(data); err == nil {
+			require.Len(t, token.Imprint, token.Algorithm.New().Size())
+		}
+	})
+}
