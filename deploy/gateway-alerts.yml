@@ -15,6 +15,17 @@ groups:
         labels: {severity: critical}
         annotations: {summary: The gateway refuses entries.}
 
+      - alert: LaketonGatewaySuperseded
+        expr: laketon_gateway_superseded == 1
+        labels: {severity: critical}
+        annotations: {summary: A second gateway of this firm has started.}
+
+      - alert: LaketonGatewayLeavingWithEntries
+        expr: laketon_gateway_leaving == 1 and laketon_gateway_pending_entries > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: The firm leaves and has entries that are not final.}
+
       - alert: LaketonGatewayBehind
         expr: laketon_gateway_certified_batch - laketon_gateway_applied_batch > 20
         for: 1m

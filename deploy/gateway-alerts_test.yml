@@ -75,3 +75,23 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: laketon-gateway, instance: bad}
             exp_annotations: {summary: Writes to the data directory fail.}
+
+  - interval: 5s
+    input_series:
+      - {series: 'laketon_gateway_superseded{job="laketon-gateway",instance="bad"}', values: 1x10}
+      - {series: 'laketon_gateway_superseded{job="laketon-gateway",instance="good"}', values: 0x10}
+      - {series: 'laketon_gateway_leaving{job="laketon-gateway",instance="bad"}', values: 1x10}
+      - {series: 'laketon_gateway_leaving{job="laketon-gateway",instance="good"}', values: 1x10}
+      - {series: 'laketon_gateway_pending_entries{job="laketon-gateway",instance="bad"}', values: 1x10}
+      - {series: 'laketon_gateway_pending_entries{job="laketon-gateway",instance="good"}', values: 1x4 0x5}
+    alert_rule_test:
+      - alertname: LaketonGatewaySuperseded
+        eval_time: 5s
+        exp_alerts:
+          - exp_labels: {severity: critical, job: laketon-gateway, instance: bad}
+            exp_annotations: {summary: A second gateway of this firm has started.}
+      - alertname: LaketonGatewayLeavingWithEntries
+        eval_time: 30s
+        exp_alerts:
+          - exp_labels: {severity: critical, job: laketon-gateway, instance: bad}
+            exp_annotations: {summary: The firm leaves and has entries that are not final.}

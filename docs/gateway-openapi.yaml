@@ -32,6 +32,18 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/EntryState"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/queue:
+    get:
+      operationId: listQueue
+      summary: This gateway's acknowledged entries that are not final, in order
+      parameters:
+        - {name: offset, in: query, description: The number of entries to skip., schema: {$ref: "#/components/schemas/Number"}}
+      responses:
+        "200":
+          description: At most 250 entries.
+          content: {application/json: {schema: {$ref: "#/components/schemas/QueuePage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/stream:
     get:
       operationId: readStream
@@ -142,7 +154,7 @@ components:
       required: [key, status, batch, index]
       properties:
         key: {$ref: "#/components/schemas/Key"}
-        status: {type: string, enum: [pending, final]}
+        status: {type: string, enum: [pending, final, dropped]}
         batch: {type: integer, format: int64, nullable: true}
         index: {type: integer, format: int64, nullable: true}
 
@@ -151,6 +163,14 @@ components:
       required: [entries]
       properties:
         entries: {type: array, items: {$ref: "#/components/schemas/EntryState"}}
+
+    QueuePage:
+      type: object
+      required: [status, total_count, entries]
+      properties:
+        status: {type: string, enum: [pending, dropped]}
+        total_count: {$ref: "#/components/schemas/Number"}
+        entries: {type: array, maxItems: 250, items: {$ref: "#/components/schemas/PostedEntry"}}
 
     StreamEntry:
       type: object
@@ -193,7 +213,7 @@ components:
       type: object
       required: [state, member, applied_batch, first_batch, key_floor_batch, pending_count, peer_count]
       properties:
-        state: {type: string, enum: [catching-up, ready, left]}
+        state: {type: string, enum: [catching-up, ready, superseded, leaving, left]}
         member: {$ref: "#/components/schemas/Number"}
         applied_batch: {$ref: "#/components/schemas/Number"}
         first_batch: {$ref: "#/components/schemas/Number"}

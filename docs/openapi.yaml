@@ -752,6 +752,7 @@ components:
       properties:
         member_set_number: {$ref: "#/components/schemas/Number"}
         next_member_set_hash: {$ref: "#/components/schemas/NullableHash"}
+        leaving_members: {type: array, items: {type: integer, minimum: 0}, description: The members that the named set removes. Only a network with gateways reports them.}
         pending_changes: {type: array, items: {$ref: "#/components/schemas/Hash"}}
         pending_rotations: {$ref: "#/components/schemas/MemberIDs"}
         addresses: {type: array, items: {$ref: "#/components/schemas/MemberAddress"}}

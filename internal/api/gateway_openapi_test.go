@@ -75,7 +75,7 @@ func TestGatewayOpenAPIDescriptionMatchesServer(t *testing.T) {
 		return err == nil && state.Status == document.EntryFinal
 	}))
 	for _, call := range []exchange{
-		{path: "/v1/entries", query: "key=a"}, {path: "/v1/stream", query: "from_batch=1"}, {path: "/v1/status"}, {path: "/healthz"}, {path: "/readyz"}, {path: "/metrics"},
+		{path: "/v1/entries", query: "key=a"}, {path: "/v1/stream", query: "from_batch=1"}, {path: "/v1/queue"}, {path: "/v1/status"}, {path: "/healthz"}, {path: "/readyz"}, {path: "/metrics"},
 		{path: "/v1/batches/{batch}/entries/{index}/proof", pathValue: fmt.Sprint(*state.Batch), query: "wait=5s"},
 	} {
 		exchangeUntilAccepted(call)

@@ -35,6 +35,8 @@ var problemTemplates = map[document.ProblemType]document.Problem{
 	document.ProblemEntryNotFound:    {Status: http.StatusNotFound, Title: "Entry not found"},
 	document.ProblemKeyConflict:      {Status: http.StatusConflict, Title: "Key is in use with other data"},
 	document.ProblemKeyExpired:       {Status: http.StatusConflict, Title: "Key may no longer be remembered"},
+	document.ProblemSuperseded:       {Status: http.StatusServiceUnavailable, Title: "Gateway is superseded"},
+	document.ProblemMemberLeaving:    {Status: http.StatusGone, Title: "Member leaves the network"},
 }
 
 func newProblem(problemType document.ProblemType, format string, arguments ...any) *document.Problem {

@@ -45,12 +45,16 @@ type firm struct {
 	*cluster
 	member protocol.MemberID
 	config gateway.Config
+	// lastNodeBatch is the lastBatch of its fakeNode.
+	lastNodeBatch uint64
 	// stopRun is nil while the gateway is down, and exited receives the result of gateway.Run.
 	stopRun context.CancelFunc
 	exited  chan error
 	// acknowledged holds the distinct entries that the gateway has acknowledged, in order.
 	acknowledged []document.PostedEntry
 	isIdle       bool
+	// expectedRefusal is a further problem that postForPeriods accepts.
+	expectedRefusal document.ProblemType
 }
 
 type clusterOptions struct {
@@ -95,9 +99,9 @@ func runCluster(t *testing.T, options clusterOptions, test func(*cluster)) {
 }
 
 func (f *firm) startGateway() {
-	config := f.config
-	config.Node = f.chain.newNode(f.member)
-	config.APIListener, config.PeerListener = f.network.openListener(fmt.Sprintf("api%d:80", f.member)), f.network.openListener(config.PeerAddress)
+	config, node := f.config, f.chain.newNode(f.member)
+	config.Node, node.lastBatch = node, f.lastNodeBatch
+	config.APIListener, config.PeerListener = f.network.openListener("api."+config.PeerAddress), f.network.openListener(config.PeerAddress)
 	ctx, cancel := context.WithCancel(f.Context())
 	f.stopRun, f.exited = cancel, make(chan error, 1)
 	go func() { f.exited <- gateway.Run(ctx, config) }()
@@ -149,7 +153,7 @@ func (c *cluster) startAndWait(firms ...*firm) {
 
 func (f *firm) sendRequest(method, path string, body []byte) *http.Response {
 	f.Helper()
-	request, err := http.NewRequest(method, fmt.Sprintf("http://api%d%s", f.member, path), bytes.NewReader(body))
+	request, err := http.NewRequest(method, "http://api."+f.config.PeerAddress+path, bytes.NewReader(body))
 	require.NoError(f, err)
 	request.Header.Set("Authorization", "Bearer "+f.config.Token)
 	response, err := f.client.Do(request)
@@ -206,7 +210,7 @@ func (c *cluster) postForPeriods(periodCount int) {
 	for range 2 * periodCount {
 		for _, f := range c.firms {
 			if f.stopRun != nil && !f.isIdle {
-				require.Contains(c, []document.ProblemType{"", document.ProblemCatchingUp}, f.postNewEntries(1+int(f.member)%3, 40))
+				require.Contains(c, []document.ProblemType{"", document.ProblemCatchingUp, f.expectedRefusal}, f.postNewEntries(1+int(f.member)%3, 40))
 			}
 		}
 		time.Sleep(period / 2)

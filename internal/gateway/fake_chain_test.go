@@ -1,8 +1,10 @@
 package gateway_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"sync"
 
@@ -70,6 +72,10 @@ func (chain *fakeChain) certifyBatch() {
 	header := verifier.BuildGenesisHeader()
 	header.Batch, header.Round, header.TimeUnixMillis = batch, batch, testnet.StartTimeUnixMillis+int64(batch-1)*parameters.GetPeriod().Milliseconds()+1
 	header.Leader, header.TicketProof = verifier.MemberSet.Members[leaderIndex].ID, set.Keys[leaderIndex].ProveTicket(verifier.BuildTicketInput(header.Seed, batch))
+	header.EpochStart = batch - (batch-1)%uint64(parameters.EpochLength)
+	if number := chain.findSetNumber(batch); number < len(chain.handovers) {
+		header.NextMemberSetHash = chain.sets[number+1].Verifier.MemberSetHash
+	}
 	header.SealDigest = chain.seals[batch-uint64(parameters.SealLag)]
 	if parameters.AllowsParentSeal() && chain.findHandover(batch+1) == nil && chain.random.IntN(2) == 0 {
 		header.ParentSeal = chain.seals[batch-1]
@@ -82,10 +88,12 @@ type fakeNode struct {
 	*fakeChain
 	member protocol.MemberID
 	trust  *protocol.TrustStore
+	// lastBatch, unless it is 0, is the last certificate that the node receives, as after its member has left.
+	lastBatch uint64
 }
 
 func (chain *fakeChain) newNode(member protocol.MemberID) *fakeNode {
-	return &fakeNode{chain, member, protocol.NewTrustStoreWithVerifier(chain.sets[0].Genesis, chain.sets[0].Verifier)}
+	return &fakeNode{fakeChain: chain, member: member, trust: protocol.NewTrustStoreWithVerifier(chain.sets[0].Genesis, chain.sets[0].Verifier)}
 }
 
 func (node *fakeNode) GetTrustStore() *protocol.TrustStore { return node.trust }
@@ -93,7 +101,7 @@ func (node *fakeNode) GetTrustStore() *protocol.TrustStore { return node.trust }
 func (node *fakeNode) GetMember(context.Context) (protocol.MemberID, error) { return node.member, nil }
 
 func (node *fakeNode) WatchCertificates(ctx context.Context, handleCertificate func(*protocol.LeaderCertificate)) error {
-	for batch := max(1, node.latest.GetValue()); node.latest.WaitForValue(ctx, batch) == nil; batch++ {
+	for batch := min(max(1, node.latest.GetValue()), cmp.Or(node.lastBatch, math.MaxUint64)); node.waitForBatch(ctx, batch) == nil; batch++ {
 		certificate, err := node.GetCertificate(ctx, batch)
 		if err != nil {
 			return err
@@ -116,7 +124,19 @@ func (node *fakeNode) GetCertificate(_ context.Context, batch uint64) (*protocol
 
 func (node *fakeNode) GetFreshBatch(ctx context.Context) (uint64, error) {
 	batch := node.latest.GetValue() + 1
-	return batch, node.latest.WaitForValue(ctx, batch)
+	return batch, node.waitForBatch(ctx, batch)
+}
+
+func (node *fakeNode) waitForBatch(ctx context.Context, batch uint64) error {
+	if node.lastBatch > 0 && batch > node.lastBatch {
+		batch = math.MaxUint64
+	}
+	return node.latest.WaitForValue(ctx, batch)
+}
+
+func (node *fakeNode) IsLeaving(_ context.Context, member protocol.MemberID, nextSetHash protocol.Hash) (bool, error) {
+	number, _ := node.sets[0].Trust.FindSetNumber(nextSetHash)
+	return node.sets[number].Verifier.MemberSet.FindMember(member) == nil, nil
 }
 
 func (node *fakeNode) findOpenSet(batch uint64) (*testnet.Network, error) {

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -33,6 +34,7 @@ import (
 	"laketon.example/laketon/internal/gateway/store"
 	"laketon.example/laketon/internal/gateway/storer"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/storage/diskfault"
 	"laketon.example/laketon/internal/storage/statefile"
 )
@@ -89,9 +91,10 @@ func NewNode(nodeClient *client.Client) chain.Node { return chain.ClientNode{Cli
 
 type gateway struct {
 	*core.Services
-	config   Config
-	identity *identity
-	server   *httpapi.Server
+	config    Config
+	identity  *identity
+	processID uint64
+	server    *httpapi.Server
 	// closers run in reverse order, after every goroutine has returned.
 	closers []func() error
 }
@@ -99,7 +102,7 @@ type gateway struct {
 // Run returns nil once ctx ends, or the error that needs an operator. It outlasts failures of the node, the peers and the disk.
 func Run(ctx context.Context, config Config) (err error) {
 	lifetime, stop := context.WithCancel(ctx)
-	gateway := &gateway{config: config, Services: &core.Services{
+	gateway := &gateway{config: config, processID: rand.Uint64(), Services: &core.Services{
 		UploadBytesPerSecond: cmp.Or(float64(config.MaxUploadMbit)*1e6/8, math.Inf(1)),
 		Chain:                &chain.Chain{Node: config.Node}, Metrics: core.NewMetrics(), Logger: config.Logger, Lifetime: lifetime,
 	}}
@@ -201,7 +204,11 @@ func (gateway *gateway) identifyMember(ctx context.Context) error {
 	if record := gateway.identity.record; record != nil && (record.Member != gateway.Member || record.VerifySignature(gateway.Chain.FindVerifier(record.Batch)) == nil) {
 		return nil
 	}
-	return gateway.signRecord(ctx, gateway.Member, latest)
+	record, err := gateway.signRecord(ctx, latest, peer.RoleActive)
+	if err != nil {
+		return err
+	}
+	return gateway.storeRecord(record)
 }
 
 func (gateway *gateway) openStores() (err error) {
@@ -248,6 +255,7 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	services.Goroutines.Go(func() { services.Peers.RunGossip(ctx) })
 	services.Goroutines.Go(func() { services.Queue.RunWriter(ctx) })
 	services.Goroutines.Go(func() { gateway.renewRecords(ctx) })
+	services.Goroutines.Go(func() { gateway.watchMembership(ctx) })
 	services.Goroutines.Go(func() { gateway.passFence(ctx) })
 	services.Goroutines.Go(func() { batchLeader.LeadBatches(ctx) })
 	services.Goroutines.Go(func() { sender.SendRuns(ctx, services) })
@@ -263,7 +271,9 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 func (gateway *gateway) passFence(ctx context.Context) {
 	var fenceBatch uint64
 	if !gateway.RetryOperation(ctx, core.OperationNode, func() (err error) {
-		fenceBatch, err = gateway.Chain.Node.GetFreshBatch(ctx)
+		if gateway.GetState() != document.GatewayLeft {
+			fenceBatch, err = gateway.Chain.Node.GetFreshBatch(ctx)
+		}
 		return err
 	}) {
 		return

@@ -48,12 +48,13 @@ func TestStreamStartsAtApprovedChangeAndContinuesAcrossHandovers(t *testing.T) {
 	edits := []testnet.Edit{{Parameters: new(buildParameters())}, {JoinCount: 2, Rotating: []protocol.MemberID{1}}, {Leaving: []protocol.MemberID{2}}}
 	runCluster(t, clusterOptions{memberCount: 4, edits: edits, editParameters: func(parameters *protocol.Parameters) { parameters.MaxBatchMiB = 0 }}, func(c *cluster) {
 		rotated, leaver, joiner := c.firms[1], c.firms[2], c.firms[4]
+		leaver.expectedRefusal = document.ProblemMemberLeaving
 		joiner.startGateway()
 		c.startAndWait(c.firms[:4]...)
 		c.postForPeriods(16)
 		c.startAndWait(c.firms[5])
 		c.waitUntil("the member has left", func() bool { return leaver.getStatus().State == document.GatewayLeft })
-		require.Equal(c, document.ProblemCatchingUp, leaver.postNewEntries(1, 1))
+		require.Equal(c, document.ProblemMemberLeaving, leaver.postNewEntries(1, 1))
 		time.Sleep(70 * period)
 		leaverBatch := leaver.getStatus().AppliedBatch
 		c.postForPeriods(4)

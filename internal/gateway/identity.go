@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -9,8 +8,6 @@ import (
 	"os"
 
 	"laketon.example/laketon/internal/atomicfile"
-	"laketon.example/laketon/internal/gateway/chain"
-	"laketon.example/laketon/internal/gateway/core"
 	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
@@ -53,15 +50,8 @@ func (identity *identity) getTLSKey() ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(identity.tlsSeed[:])
 }
 
-// signRecord has the node sign the record of member for batch, and stores it.
-func (gateway *gateway) signRecord(ctx context.Context, member protocol.MemberID, batch *chain.Batch) (err error) {
-	tlsKey := gateway.identity.getTLSKey().Public().(ed25519.PublicKey)
-	record := &peer.Record{Member: member, Batch: batch.Number, TLSKey: protocol.PublicKey(tlsKey), Address: gateway.config.PeerAddress}
-	if record.Signature, err = gateway.Chain.SignWithIdentity(ctx, protocol.GatewayRecord, batch.Number, record.ComputeDigest()); err != nil {
-		return err
-	} else if err := record.VerifySignature(batch.Verifier); err != nil {
-		return err
-	}
+// storeRecord makes record the one with which the next process starts.
+func (gateway *gateway) storeRecord(record *peer.Record) error {
 	renewed := *gateway.identity
 	renewed.record = record
 	if err := atomicfile.WriteFile(gateway.getPath(identityFileName), codec.Encode(&renewed), 0o600); err != nil {
@@ -69,22 +59,4 @@ func (gateway *gateway) signRecord(ctx context.Context, member protocol.MemberID
 	}
 	gateway.identity = &renewed
 	return nil
-}
-
-// renewRecords signs a record now, which supersedes that of any earlier process, and again after each key rotation, until ctx ends.
-func (gateway *gateway) renewRecords(ctx context.Context) {
-	var signingKey protocol.PublicKey
-	for batch := range gateway.Chain.IterateLatest(ctx) {
-		member := batch.Verifier.MemberSet.FindMember(gateway.Member)
-		if member == nil || member.IdentityKey == signingKey {
-			continue
-		}
-		err := gateway.signRecord(ctx, gateway.Member, batch)
-		if err == nil {
-			err = gateway.Peers.SetRecord(*gateway.identity.record)
-		}
-		if gateway.ReportFailure(core.OperationNode, err); err == nil {
-			signingKey = member.IdentityKey
-		}
-	}
 }

@@ -87,3 +87,30 @@ func (connection *bufferedConnection) Close() error {
 	}
 	return err
 }
+
+// interceptDials returns a function that closes and refuses the gateway's outbound connections, or allows them again.
+func (f *firm) interceptDials() (setConnected func(bool)) {
+	var mutex sync.Mutex
+	var dialed []net.Conn
+	var isPartitioned bool
+	f.config.Testing.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := f.network.dialAddress(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if dialed = append(dialed, connection); isPartitioned {
+			_ = connection.Close()
+		}
+		return connection, nil
+	}
+	return func(isConnected bool) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, connection := range dialed {
+			_ = connection.Close()
+		}
+		dialed, isPartitioned = nil, !isConnected
+	}
+}

@@ -166,6 +166,9 @@ func (m *Manager) BuildReport() *document.Membership {
 	if m.named != nil {
 		report.NextMemberSetHash = &m.named.Header.NextMemberSetHash
 	}
+	if named := m.GetNamedSet(); named != nil && set.Parameters.HasGateway() {
+		report.LeavingMembers = append([]protocol.MemberID{}, set.ComputeUpdate(named.MemberSet).Removed...)
+	}
 	for _, change := range m.negotiator.pool.changes {
 		report.PendingChanges = append(report.PendingChanges, change.hash)
 	}

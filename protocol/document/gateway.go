@@ -25,12 +25,15 @@ type (
 const (
 	EntryPending = document.EntryPending
 	EntryFinal   = document.EntryFinal
+	EntryDropped = document.EntryDropped
 
 	SealInvalid = document.SealInvalid
 
 	ProblemEntryNotFound = document.ProblemEntryNotFound
 	ProblemKeyConflict   = document.ProblemKeyConflict
 	ProblemKeyExpired    = document.ProblemKeyExpired
+	ProblemSuperseded    = document.ProblemSuperseded
+	ProblemMemberLeaving = document.ProblemMemberLeaving
 )
 
 // VerifyEntryProof is [Verify] for the proof of an entry.

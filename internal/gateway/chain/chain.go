@@ -47,6 +47,14 @@ func (batch *Batch) GetRecordingBatch() uint64 {
 	return batch.Number + uint64(batch.Parameters.SealLag)
 }
 
+// GetHandoverBatch returns the last batch of the member set of batch, or 0 if its header names no successor.
+func (batch *Batch) GetHandoverBatch() uint64 {
+	if batch.Header.NextMemberSetHash == batch.Header.MemberSetHash {
+		return 0
+	}
+	return batch.Header.EpochStart + uint64(batch.Parameters.EpochLength) - 1
+}
+
 // GetRequestTimeout returns a duration that exceeds the time for which batch is open, unless consensus stalls.
 func (batch *Batch) GetRequestTimeout() time.Duration {
 	return max(minRequestTimeout, time.Duration(batch.Parameters.SealLag+1)*batch.Parameters.GetPeriod())

@@ -2,6 +2,8 @@ package chain
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/protocol"
@@ -16,6 +18,8 @@ type Node interface {
 	GetCertificate(ctx context.Context, batch uint64) (*protocol.LeaderCertificate, error)
 	// GetFreshBatch returns a batch that was provably certified after the call began.
 	GetFreshBatch(ctx context.Context) (uint64, error)
+	// IsLeaving reports whether member is absent from the member set with nextSetHash, which a certified header has named.
+	IsLeaving(ctx context.Context, member protocol.MemberID, nextSetHash protocol.Hash) (bool, error)
 	SignForGateway(ctx context.Context, kind protocol.GatewayKind, batch uint64, digest protocol.Hash) ([]byte, error)
 	SubmitSeal(ctx context.Context, batch uint64, digest protocol.Hash, availability *protocol.Availability) error
 }
@@ -58,6 +62,21 @@ func (node ClientNode) GetFreshBatch(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	return answer.Batch, nil
+}
+
+// IsLeaving implements [Node].
+func (node ClientNode) IsLeaving(ctx context.Context, member protocol.MemberID, nextSetHash protocol.Hash) (bool, error) {
+	report, err := node.GetMembership(ctx)
+	if err == nil && report.LeavingMembers != nil && report.NextMemberSetHash != nil && *report.NextMemberSetHash == nextSetHash {
+		return slices.Contains(report.LeavingMembers, member), nil
+	} else if err := node.FollowHandovers(ctx); err != nil {
+		return false, err
+	}
+	number, isKnown := node.GetTrustStore().FindSetNumber(nextSetHash)
+	if !isKnown {
+		return false, fmt.Errorf("the node has not reported the members of next_member_set_hash=%s", nextSetHash)
+	}
+	return node.GetTrustStore().GetVerifier(number).MemberSet.FindMember(member) == nil, nil
 }
 
 // SubmitSeal implements [Node].

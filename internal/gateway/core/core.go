@@ -3,6 +3,7 @@ package core
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -28,6 +29,12 @@ const (
 	warningInterval = 10 * time.Second
 )
 
+// The reasons for which a gateway permanently refuses new keys.
+var (
+	ErrSuperseded    = errors.New("a newer gateway of this member has started")
+	ErrMemberLeaving = errors.New("an approved change removes this member")
+)
+
 // Services is safe for concurrent use. Its exported fields do not change once a role has started.
 type Services struct {
 	Member protocol.MemberID
@@ -48,6 +55,12 @@ type Services struct {
 	// FenceBatch was certified after this process started, or is 0. A run is valid only in its
 	// own batch, so once FenceBatch is applied, every run of an earlier process is decided.
 	FenceBatch atomic.Uint64
+	// IsSuperseded is set, until the process ends, once a later gateway of Member has started.
+	IsSuperseded atomic.Bool
+	// RetainingHandoverBatch is the latest scheduled handover that is known to keep Member.
+	RetainingHandoverBatch atomic.Uint64
+	// LastRunBatch is the last batch that can deliver entries of Member, or nil unless that is leaving.
+	LastRunBatch atomic.Pointer[uint64]
 
 	// warnings maps an Operation to its *rate.Sometimes.
 	warnings sync.Map
@@ -55,10 +68,15 @@ type Services struct {
 
 // GetState returns the State of a [document.GatewayStatus].
 func (services *Services) GetState() string {
-	if services.Chain.Node.GetTrustStore().GetLatestVerifier().MemberSet.FindMember(services.Member) == nil {
+	switch lastRunBatch := services.LastRunBatch.Load(); {
+	case lastRunBatch != nil && services.Batches.GetAppliedBatch() >= *lastRunBatch:
 		return document.GatewayLeft
-	} else if !services.HasPassedFence() {
+	case services.IsSuperseded.Load():
+		return document.GatewaySuperseded
+	case !services.HasPassedFence():
 		return document.GatewayCatchingUp
+	case lastRunBatch != nil:
+		return document.GatewayLeaving
 	}
 	return document.GatewayReady
 }

@@ -71,10 +71,15 @@ func (services *Services) RegisterGauges() {
 	addGauge("pending_entries", "Acknowledged entries that are not final.", func() uint64 { return uint64(len(services.Queue.GetSnapshot().Pending)) })
 	addGauge("pending_bytes", "Encoded size of the pending entries.", func() uint64 { return uint64(services.Queue.GetSnapshot().PendingSize) })
 	addGauge("peers", "Other members' gateways with a connection.", func() uint64 { return uint64(services.Peers.CountPeers()) })
-	addGauge("ready", "1 if the gateway accepts entries.", func() uint64 {
-		if services.GetState() == document.GatewayReady {
-			return 1
-		}
-		return 0
-	})
+	addFlag := func(name, help string, isSet func() bool) {
+		addGauge(name, help, func() uint64 {
+			if isSet() {
+				return 1
+			}
+			return 0
+		})
+	}
+	addFlag("ready", "1 if the gateway accepts entries.", func() bool { return services.GetState() == document.GatewayReady })
+	addFlag("superseded", "1 once a later gateway of this member has started.", services.IsSuperseded.Load)
+	addFlag("leaving", "1 once a header has named a member set without this member.", func() bool { return services.LastRunBatch.Load() != nil })
 }

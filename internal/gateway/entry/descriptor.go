@@ -18,12 +18,15 @@ const (
 type Cursor struct {
 	Member       protocol.MemberID
 	NextSequence uint64
+	// LastTag is that of the last delivered entry of Member, or 0.
+	LastTag uint64
 }
 
 // Transcode implements [codec.Value].
 func (cursor *Cursor) Transcode(c *codec.Codec) {
 	cursor.Member.Transcode(c)
 	c.Uint64(&cursor.NextSequence)
+	c.Uint64(&cursor.LastTag)
 }
 
 // Cursors has one element for each member of a member set, in the order of that set.
@@ -37,13 +40,13 @@ func (cursors *Cursors) Transcode(c *codec.Codec) {
 // ComputeHash returns the CursorsHash of a [Descriptor].
 func (cursors Cursors) ComputeHash() protocol.Hash { return domainCursors.ComputeHash(&cursors) }
 
-// GetNextSequence returns the cursor of member, which is 0 if it is not listed.
-func (cursors Cursors) GetNextSequence(member protocol.MemberID) uint64 {
+// GetCursor returns the cursor of member, which is at 0 if it is not listed.
+func (cursors Cursors) GetCursor(member protocol.MemberID) Cursor {
 	index, isListed := slices.BinarySearchFunc(cursors, member, func(cursor Cursor, id protocol.MemberID) int { return cmp.Compare(cursor.Member, id) })
 	if !isListed {
-		return 0
+		return Cursor{Member: member}
 	}
-	return cursors[index].NextSequence
+	return cursors[index]
 }
 
 // Link commits to the entries that one batch delivered. Only a batch with entries extends the stream hash.

@@ -66,6 +66,9 @@ func CutEntry(encoded []byte) (entry Entry, rest []byte, err error) {
 	return entry, encoded[size:], nil
 }
 
+// GetTag returns the first 8 bytes of the salt. They identify one acknowledgement of the entry, by one gateway.
+func (entry Entry) GetTag() uint64 { return binary.BigEndian.Uint64(entry) }
+
 // GetKey returns the sender's idempotency key.
 func (entry Entry) GetKey() []byte {
 	return entry[SaltSize+lengthSize:][:binary.BigEndian.Uint16(entry[SaltSize:])]

@@ -21,7 +21,7 @@ func TestValidateEnforcesKeyAndDataLimits(t *testing.T) {
 }
 
 func FuzzParseRuns(f *testing.F) {
-	run := entry.NewRun(3, 9, []entry.Entry{entry.New([entry.SaltSize]byte{1}, "a", nil), entry.New([entry.SaltSize]byte{2}, "b", []byte("data"))})
+	run := entry.NewRun(3, 9, 7, []entry.Entry{entry.New([entry.SaltSize]byte{1}, "a", nil), entry.New([entry.SaltSize]byte{2}, "b", []byte("data"))})
 	for size := range len(run.Encoded) + 1 {
 		f.Add(append(bytes.Clone(run.Encoded), run.Encoded[:size]...))
 	}
@@ -33,7 +33,7 @@ func FuzzParseRuns(f *testing.F) {
 		}
 		var actual []byte
 		for _, parsed := range runs {
-			rebuilt := entry.NewRun(parsed.Member, parsed.FirstSequence, parsed.Entries)
+			rebuilt := entry.NewRun(parsed.Member, parsed.FirstSequence, parsed.PreviousTag, parsed.Entries)
 			rebuilt.SetSignature(parsed.GetSignature())
 			actual = append(actual, rebuilt.Encoded...)
 			for _, parsedEntry := range parsed.Entries {

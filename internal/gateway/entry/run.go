@@ -10,7 +10,8 @@ import (
 
 const (
 	runBodyOffset    = 4
-	runCountOffset   = runBodyOffset + 8
+	runTagOffset     = runBodyOffset + 8
+	runCountOffset   = runTagOffset + 8
 	runEntriesOffset = runCountOffset + 4
 	signatureSize    = len(protocol.Signature{})
 
@@ -22,23 +23,34 @@ const (
 type Run struct {
 	Member        protocol.MemberID
 	FirstSequence uint64
-	Entries       []Entry
+	// PreviousTag is that of the entry before Entries in the sender's order, or 0 if there is none.
+	PreviousTag uint64
+	Entries     []Entry
 	// Encoded is the whole run. The content of a batch is a concatenation of these.
 	Encoded []byte
 }
 
 // NewRun returns a run whose signature is zero until SetSignature.
-func NewRun(member protocol.MemberID, firstSequence uint64, entries []Entry) *Run {
+func NewRun(member protocol.MemberID, firstSequence, previousTag uint64, entries []Entry) *Run {
 	size := RunOverhead
 	for _, entry := range entries {
 		size += len(entry)
 	}
 	encoded := binary.BigEndian.AppendUint32(make([]byte, 0, size), uint32(member))
-	encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(encoded, firstSequence), uint32(len(entries)))
+	encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, firstSequence), previousTag)
+	encoded = binary.BigEndian.AppendUint32(encoded, uint32(len(entries)))
 	for _, entry := range entries {
 		encoded = append(encoded, entry...)
 	}
-	return &Run{Member: member, FirstSequence: firstSequence, Entries: entries, Encoded: encoded[:size]}
+	return &Run{Member: member, FirstSequence: firstSequence, PreviousTag: previousTag, Entries: entries, Encoded: encoded[:size]}
+}
+
+// GetLastTag returns the tag of the last of entries, or previousTag if there is none.
+func GetLastTag(previousTag uint64, entries []Entry) uint64 {
+	if len(entries) == 0 {
+		return previousTag
+	}
+	return entries[len(entries)-1].GetTag()
 }
 
 // ComputeDigest returns the hash that the member signs.
@@ -82,6 +94,7 @@ func parseFirstRun(content []byte) (run *Run, err error) {
 	run = &Run{
 		Member:        protocol.MemberID(binary.BigEndian.Uint32(content)),
 		FirstSequence: binary.BigEndian.Uint64(content[runBodyOffset:]),
+		PreviousTag:   binary.BigEndian.Uint64(content[runTagOffset:]),
 		Entries:       make([]Entry, entryCount),
 	}
 	for index := range run.Entries {

@@ -29,7 +29,7 @@ const (
 	batchHedgeDivisor = 8
 )
 
-const maxSealedStateSize = 1024 + 12*protocol.MaxMemberCount
+const maxSealedStateSize = 1024 + 20*protocol.MaxMemberCount
 
 // prefetch is an attempt that began before its batch was final. content is set, or stays nil, before done is closed.
 type prefetch struct {

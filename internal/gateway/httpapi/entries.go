@@ -33,7 +33,7 @@ func (server *Server) postEntries(response http.ResponseWriter, request *http.Re
 	defer func() { _, _ = io.Copy(io.Discard, body) }()
 	if _, err := api.ParseQuery(request); err != nil {
 		return err
-	} else if err := server.checkReady(); err != nil {
+	} else if err := server.checkQueueDecided(); err != nil {
 		return err
 	} else if !server.bodyMemory.TryAcquire(bodySize) {
 		return api.NewProblem(document.ProblemOverloaded, "concurrent request bodies exceed %d bytes", maxBodyMemory)
@@ -43,13 +43,14 @@ func (server *Server) postEntries(response http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
+	queuedStatus := server.getQueuedStatus()
 	positions, err := server.queueEntries(request.Context(), entries, posted.FirstAttemptBatch)
 	if err != nil {
 		return err
 	}
 	answer := &document.EntriesResponse{Entries: make([]document.EntryState, len(positions))}
 	for index := range positions {
-		answer.Entries[index] = buildEntryState(posted.Entries[index].Key, &positions[index])
+		answer.Entries[index] = buildEntryState(posted.Entries[index].Key, &positions[index], queuedStatus)
 	}
 	return writeJSON(response, answer)
 }
@@ -99,14 +100,21 @@ func (server *Server) queueEntries(ctx context.Context, entries []entry.Entry, f
 	return positions, err
 }
 
-func buildEntryState(key string, position *queue.Position) document.EntryState {
+// getQueuedStatus returns the status of each entry that is in the queue after this call.
+func (server *Server) getQueuedStatus() string {
+	if server.GetState() == document.GatewayLeft {
+		return document.EntryDropped
+	}
+	return document.EntryPending
+}
+
+func buildEntryState(key string, position *queue.Position, queuedStatus string) document.EntryState {
 	if position.Batch == 0 {
-		return document.EntryState{Key: key, Status: document.EntryPending}
+		return document.EntryState{Key: key, Status: queuedStatus}
 	}
 	return document.EntryState{Key: key, Status: document.EntryFinal, Batch: &position.Batch, Index: &position.Index}
 }
 
-// getEntry answers only after the fence, because an old disk may call a final entry pending or unknown.
 func (server *Server) getEntry(response http.ResponseWriter, request *http.Request) error {
 	query, err := api.ParseQuery(request, "key")
 	if err := cmp.Or(err, server.checkStarted()); err != nil {
@@ -115,12 +123,32 @@ func (server *Server) getEntry(response http.ResponseWriter, request *http.Reque
 	key := query.Get("key")
 	if err := entry.Validate(key, nil); err != nil {
 		return api.NewProblem(document.ProblemInvalidParameter, "%v", err)
-	} else if err := server.checkReady(); err != nil && !server.HasPassedFence() {
+	} else if err := server.checkQueueDecided(); err != nil {
 		return err
 	}
+	queuedStatus := server.getQueuedStatus()
 	position, isKnown := server.Queue.FindKey(key)
 	if !isKnown {
 		return api.NewProblem(document.ProblemEntryNotFound, "key=%q is neither pending nor final since key_floor_batch=%d", key, server.Queue.GetSnapshot().KeyFloorBatch)
 	}
-	return writeJSON(response, buildEntryState(key, &position))
+	return writeJSON(response, buildEntryState(key, &position, queuedStatus))
+}
+
+// listQueue returns one page of the acknowledged entries that are not final, in their order.
+func (server *Server) listQueue(response http.ResponseWriter, request *http.Request) error {
+	var offset uint64
+	query, err := api.ParseQuery(request, "offset")
+	if err == nil && query.Has("offset") {
+		offset, err = api.ParseNumber("offset", query.Get("offset"), 0)
+	}
+	if err := cmp.Or(err, server.checkQueueDecided()); err != nil {
+		return err
+	}
+	page := &document.QueuePage{Status: server.getQueuedStatus(), Entries: []document.PostedEntry{}}
+	pending := server.Queue.GetSnapshot().Pending
+	page.TotalCount, pending = len(pending), pending[min(offset, uint64(len(pending))):]
+	for _, queued := range pending[:min(len(pending), document.MaxQueuePageCount)] {
+		page.Entries = append(page.Entries, document.PostedEntry{Key: string(queued.GetKey()), Data: queued.GetData()})
+	}
+	return writeJSON(response, page)
 }

@@ -37,10 +37,19 @@ const (
 )
 
 var problemTypes = map[error]document.ProblemType{
-	queue.ErrKeyConflict: document.ProblemKeyConflict,
-	queue.ErrKeyExpired:  document.ProblemKeyExpired,
-	queue.ErrFull:        document.ProblemOverloaded,
-	store.ErrPruned:      document.ProblemBatchPruned,
+	queue.ErrKeyConflict:  document.ProblemKeyConflict,
+	queue.ErrKeyExpired:   document.ProblemKeyExpired,
+	queue.ErrFull:         document.ProblemOverloaded,
+	core.ErrSuperseded:    document.ProblemSuperseded,
+	core.ErrMemberLeaving: document.ProblemMemberLeaving,
+	store.ErrPruned:       document.ProblemBatchPruned,
+}
+
+var stateProblems = map[string]document.ProblemType{
+	document.GatewayCatchingUp: document.ProblemCatchingUp,
+	document.GatewaySuperseded: document.ProblemSuperseded,
+	document.GatewayLeaving:    document.ProblemMemberLeaving,
+	document.GatewayLeft:       document.ProblemMemberLeaving,
 }
 
 type handler func(http.ResponseWriter, *http.Request) error
@@ -79,9 +88,17 @@ func (server *Server) checkReady() error {
 		return err
 	}
 	if state := server.GetState(); state != document.GatewayReady {
-		return api.NewProblem(document.ProblemCatchingUp, "gateway has state=%s applied_batch=%d, expected %s", state, server.Batches.GetAppliedBatch(), document.GatewayReady)
+		return api.NewProblem(stateProblems[state], "gateway has state=%s applied_batch=%d, expected %s", state, server.Batches.GetAppliedBatch(), document.GatewayReady)
 	}
 	return nil
+}
+
+// checkQueueDecided returns nil once every run of an earlier process is decided. Before that, an old disk may call a final entry pending or unknown.
+func (server *Server) checkQueueDecided() error {
+	if err := server.checkStarted(); err != nil || server.HasPassedFence() || server.GetState() == document.GatewayLeft {
+		return err
+	}
+	return api.NewProblem(document.ProblemCatchingUp, "gateway has applied_batch=%d, expected a batch from after its start", server.Batches.GetAppliedBatch())
 }
 
 // ServeRequests serves listener until ctx ends. It then closes listener and its connections, and waits for the handlers.
@@ -89,6 +106,7 @@ func (server *Server) ServeRequests(ctx context.Context, listener net.Listener) 
 	routes := http.NewServeMux()
 	for pattern, handlers := range map[string]map[string]handler{
 		"/v1/entries": {http.MethodPost: server.postEntries, http.MethodGet: server.getEntry},
+		"/v1/queue":   {http.MethodGet: server.listQueue},
 		"/v1/stream":  {http.MethodGet: server.streamEntries},
 		"/v1/status":  {http.MethodGet: server.getStatus},
 		"/v1/batches/{batch}/entries/{index}/proof": {http.MethodGet: server.getProof},

@@ -52,6 +52,8 @@ func (leader *Leader) waitForCollection(ctx context.Context, number uint64) (*co
 		return nil, err
 	} else if batch.Header.Leader != leader.Member {
 		return nil, fmt.Errorf("batch %d has leader=%d, expected %d", number, batch.Header.Leader, leader.Member)
+	} else if leader.IsSuperseded.Load() {
+		return nil, core.ErrSuperseded
 	}
 	leader.mutex.Lock()
 	defer leader.mutex.Unlock()

@@ -16,12 +16,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 )
 
 // The limits for each peer.
 const (
-	// maxInboundCount leaves room for an exchange of records and for a connection that the peer has abandoned.
-	maxInboundCount      = 3
+	// maxInboundCount leaves room for a secondary gateway, an exchange of records and a connection that the peer has abandoned.
+	maxInboundCount      = 4
 	maxStreamCount       = 32
 	maxFrameSize         = 32 << 10
 	receiveWindowSize    = 2 << 20
@@ -89,7 +90,10 @@ func (network *Network) newTransport(admitConnection func(*connection) error) *h
 			if err != nil {
 				return nil, err
 			}
-			if err := admitConnection(dialed); err != nil {
+			if err = network.directory.authorizeKey(dialed.record.Member, dialed.record.TLSKey); err == nil {
+				err = admitConnection(dialed)
+			}
+			if err != nil {
 				return nil, errors.Join(err, dialed.Close())
 			}
 			return dialed, nil
@@ -102,7 +106,7 @@ func (network *Network) CallMember(ctx context.Context, member protocol.MemberID
 	if member == network.options.Member {
 		return network.handlers[route](ctx, &Request{Sender: member, Batch: batch, BodySize: len(body), body: bytes.NewReader(body)})
 	}
-	record, link := network.directory.findRecord(member), network.getLink(member)
+	record, link := network.directory.findRecord(recordKey{member: member}), network.getLink(member)
 	if record == nil {
 		return nil, fmt.Errorf("%w: member=%d has no known record", ErrUnreachable, member)
 	}
@@ -112,7 +116,7 @@ func (network *Network) CallMember(ctx context.Context, member protocol.MemberID
 		outbound.unansweredSince.CompareAndSwap(nil, new(time.Now()))
 		defer outbound.closeIfSilent()
 	}
-	return callAddress(ctx, link.transport, record.Address, route, batch, body, maxAnswerSize)
+	return network.callAddress(ctx, link.transport, record.Address, route, batch, body, maxAnswerSize)
 }
 
 // closeIfSilent closes a connection on which nothing has arrived for silenceTimeout after a request.
@@ -123,7 +127,7 @@ func (connection *connection) closeIfSilent() {
 	}
 }
 
-func callAddress(ctx context.Context, transport *http.Transport, address string, route Route, batch uint64, body []byte, maxAnswerSize int) ([]byte, error) {
+func (network *Network) callAddress(ctx context.Context, transport *http.Transport, address string, route Route, batch uint64, body []byte, maxAnswerSize int) ([]byte, error) {
 	// The scheme is http because the transport's connections are already encrypted.
 	request, err := http.NewRequestWithContext(ctx, route.method, fmt.Sprintf("http://gateway/peer/%s/%d", route.name, batch), bytes.NewReader(body))
 	if err != nil {
@@ -144,6 +148,8 @@ func callAddress(ctx context.Context, transport *http.Transport, address string,
 		return nil, &PrunedError{FirstBatch: firstBatch}
 	} else if response.StatusCode == http.StatusRequestTimeout {
 		return nil, ErrLateRun
+	} else if superseded := new(supersededError); response.StatusCode == http.StatusForbidden && codec.Decode(reason, &superseded.active) == nil {
+		return nil, errors.Join(superseded, network.directory.addRecord(superseded.active))
 	}
 	return nil, fmt.Errorf("refused by %s: %q", address, reason)
 }

@@ -40,7 +40,7 @@ func (network *Network) RunGossip(ctx context.Context) {
 		}
 		for index, record := range records {
 			link := network.getLink(record.Member)
-			if record.Member == network.options.Member || index > 0 && link.outbound.Load() != nil || link.isConnecting.Swap(true) {
+			if record.Member == network.options.Member || record.Role != RoleActive || index > 0 && link.outbound.Load() != nil || link.isConnecting.Swap(true) {
 				continue
 			}
 			var sent recordList
@@ -83,7 +83,7 @@ func (network *Network) exchangeWithAddress(ctx context.Context, address string,
 func (network *Network) exchangeRecords(ctx context.Context, transport *http.Transport, address string, records recordList) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	answer, err := callAddress(ctx, transport, address, postRecords, 0, codec.Encode(&records), maxRecordListSize)
+	answer, err := network.callAddress(ctx, transport, address, postRecords, 0, codec.Encode(&records), maxRecordListSize)
 	if err == nil {
 		_, err = network.addRecords(answer)
 	}
@@ -97,12 +97,12 @@ func (network *Network) addRecords(encoded []byte) (records recordList, err erro
 	if err := codec.Decode(encoded, &records); err != nil {
 		return nil, err
 	}
-	isListed := make(map[protocol.MemberID]bool, len(records))
+	isListed := make(map[recordKey]bool, len(records))
 	for _, record := range records {
-		if isListed[record.Member] {
+		if isListed[record.getKey()] {
 			return nil, fmt.Errorf("%w: member=%d has two records", protocol.ErrMalformed, record.Member)
 		}
-		isListed[record.Member] = true
+		isListed[record.getKey()] = true
 		if err := network.directory.addRecord(record); errors.Is(err, protocol.ErrInvalidSignature) {
 			return nil, err
 		}

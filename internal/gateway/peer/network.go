@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/transport"
@@ -89,7 +90,7 @@ func NewNetwork(options Options) *Network {
 	}
 	network := &Network{
 		options: options, handlers: map[Route]Handler{}, links: map[protocol.MemberID]*link{},
-		directory: &directory{trust: options.Trust, getAppliedBatch: options.GetAppliedBatch, changed: make(chan struct{}, 1), records: map[protocol.MemberID]*verifiedRecord{}},
+		directory: &directory{trust: options.Trust, getAppliedBatch: options.GetAppliedBatch, changed: make(chan struct{}, 1), records: map[recordKey]*verifiedRecord{}},
 	}
 	network.SetHandler(postRecords, network.handleRecords)
 	return network
@@ -176,6 +177,7 @@ func (network *Network) performHandshake(ctx context.Context, raw net.Conn, newT
 }
 
 // verifyCertificate decodes the record of certificate into record, and returns nil if that authorizes the certificate's key.
+// It also admits a gateway whose only defect is that it is superseded. Each of its requests is then refused with the newer record.
 func (network *Network) verifyCertificate(certificate *x509.Certificate, record *Record) error {
 	encoded, err := hex.DecodeString(certificate.Subject.CommonName)
 	if err != nil || codec.Decode(encoded, record) != nil || !ed25519.PublicKey(record.TLSKey[:]).Equal(certificate.PublicKey) {
@@ -184,5 +186,8 @@ func (network *Network) verifyCertificate(certificate *x509.Certificate, record 
 	if err := network.directory.addRecord(*record); err != nil {
 		return err
 	}
-	return network.directory.authorizeKey(record.Member, record.TLSKey)
+	if err := network.directory.authorizeKey(record.Member, record.TLSKey); !errors.As(err, new(*supersededError)) {
+		return err
+	}
+	return record.VerifySignature(entry.FindBatchVerifier(network.directory.trust, record.Batch))
 }

@@ -17,6 +17,7 @@ import (
 	"laketon.example/laketon/internal/descriptors"
 	"laketon.example/laketon/internal/gateway/httpserve"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/codec"
 	"laketon.example/laketon/internal/transport"
 )
 
@@ -92,7 +93,7 @@ func (network *Network) ServePeers(ctx context.Context, listener net.Listener) {
 	goroutines.Wait()
 }
 
-// addInbound closes the member's oldest connection beyond maxInboundCount.
+// addInbound closes the member's oldest connection beyond maxInboundCount. A superseded key cannot displace an authorized one.
 func (network *Network) addInbound(accepted *connection) {
 	link := network.getLink(accepted.record.Member)
 	accepted.handleClose = func() {
@@ -103,8 +104,11 @@ func (network *Network) addInbound(accepted *connection) {
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	if link.inbound = append(link.inbound, accepted); len(link.inbound) > maxInboundCount {
-		_ = link.inbound[0].raw.Close()
-		link.inbound = link.inbound[1:]
+		index := max(0, slices.IndexFunc(link.inbound, func(held *connection) bool {
+			return network.directory.authorizeKey(held.record.Member, held.record.TLSKey) != nil
+		}))
+		_ = link.inbound[index].raw.Close()
+		link.inbound = slices.Delete(link.inbound, index, index+1)
 	}
 }
 
@@ -133,6 +137,8 @@ func writeAnswer(response http.ResponseWriter, answer []byte, err error) {
 	status := http.StatusOK
 	if pruned, isPruned := errors.AsType[*PrunedError](err); isPruned {
 		status, answer = http.StatusGone, strconv.AppendUint(nil, pruned.FirstBatch, 10)
+	} else if superseded, isSuperseded := errors.AsType[*supersededError](err); isSuperseded {
+		status, answer = http.StatusForbidden, codec.Encode(&superseded.active)
 	} else if errors.Is(err, ErrLateRun) {
 		status, answer = http.StatusRequestTimeout, nil
 	} else if err != nil {

@@ -25,23 +25,39 @@ type deliveredKey struct {
 // keyRecord holds the member's entries in one batch, which is the number of its record in the key log.
 type keyRecord struct {
 	batch, firstSequence uint64
-	// floorBatch and firstPendingSerial are those of the queue before these keys.
+	// lastTag is that of the member's cursor after these keys.
+	lastTag uint64
+	// floorBatch, firstPendingSerial and removedSerials are those of the queue before these keys.
 	floorBatch, firstPendingSerial uint64
-	keys                           []deliveredKey
+	// removedSerials holds the entries after firstPendingSerial whose keys another gateway has delivered.
+	removedSerials []serialRange
+	keys           []deliveredKey
 }
 
+// serialRange holds the serial numbers from start to end-1.
+type serialRange struct{ start, end uint64 }
+
 func (record *keyRecord) addEntry(delivered entry.Entry, index int) {
+	record.lastTag = delivered.GetTag()
 	position := Position{Batch: record.batch, Index: uint32(index)}
 	record.keys = append(record.keys, deliveredKey{computeFingerprint(delivered.GetKey()), computeFingerprint(delivered.GetData()), position})
 }
 
-// Transcode implements [codec.Value]. The log's checksum protects the count.
+// Transcode implements [codec.Value]. The log's checksum protects the counts.
 func (record *keyRecord) Transcode(c *codec.Codec) {
-	keyCount := uint32(len(record.keys))
+	rangeCount, keyCount := uint32(len(record.removedSerials)), uint32(len(record.keys))
 	c.Uint64(&record.batch)
 	c.Uint64(&record.firstSequence)
+	c.Uint64(&record.lastTag)
 	c.Uint64(&record.floorBatch)
 	c.Uint64(&record.firstPendingSerial)
+	if c.Uint32(&rangeCount); c.IsDecoding() {
+		record.removedSerials = make([]serialRange, rangeCount)
+	}
+	for index := range record.removedSerials {
+		c.Uint64(&record.removedSerials[index].start)
+		c.Uint64(&record.removedSerials[index].end)
+	}
 	if c.Uint32(&keyCount); c.IsDecoding() {
 		record.keys = slices.Repeat([]deliveredKey{{position: Position{Batch: record.batch}}}, int(keyCount))
 	}
@@ -57,9 +73,9 @@ func (record *keyRecord) Transcode(c *codec.Codec) {
 type keyIndex struct {
 	maxCount int
 	// keys is in the order of delivery, and ends before the sequence cursor.
-	keys      []deliveredKey
-	sequences map[fingerprint]uint64
-	cursor    uint64
+	keys            []deliveredKey
+	sequences       map[fingerprint]uint64
+	cursor, lastTag uint64
 	// floorBatch is the batch from which keys is complete.
 	floorBatch uint64
 }
@@ -69,7 +85,7 @@ func (index *keyIndex) addRecord(record *keyRecord) {
 	if record.firstSequence != index.cursor {
 		index.keys, index.sequences, index.cursor = nil, map[fingerprint]uint64{}, record.firstSequence
 	}
-	index.floorBatch = max(index.floorBatch, record.floorBatch)
+	index.floorBatch, index.lastTag = max(index.floorBatch, record.floorBatch), record.lastTag
 	for _, delivered := range record.keys {
 		if len(index.keys) == index.maxCount {
 			index.evictOldestKey()

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sort"
 	"sync"
 
 	"laketon.example/laketon/internal/gateway/entry"
@@ -45,9 +46,9 @@ type Position struct {
 // Snapshot is the state of a queue after AppliedBatch.
 type Snapshot struct {
 	AppliedBatch uint64
-	// Cursor is the sequence of Pending[0].
-	Cursor  uint64
-	Pending []entry.Entry
+	// Cursor is the sequence of Pending[0], and LastTag is the tag of the delivered entry before it.
+	Cursor, LastTag uint64
+	Pending         []entry.Entry
 	// PendingSize is in bytes.
 	PendingSize   int
 	KeyFloorBatch uint64
@@ -73,6 +74,8 @@ type Queue struct {
 	nextSerial   uint64
 	delivered    keyIndex
 	appliedBatch uint64
+	// refusal, unless it is nil, is the answer to a new key.
+	refusal error
 }
 
 // Open loads or creates the queue in options.Directory.
@@ -82,10 +85,11 @@ func Open(options Options) (queue *Queue, err error) {
 		options: options, additions: make(chan *addition, maxAdditionCount), pendingByKey: map[string]pendingEntry{},
 		delivered: keyIndex{maxCount: cmp.Or(options.MaxKeyCount, defaultMaxKeyCount), sequences: map[fingerprint]uint64{}, floorBatch: 1},
 	}
-	if queue.keyLog, err = queue.openLog("keys", queue.replayKeys); err != nil {
+	var last keyRecord
+	if queue.keyLog, err = queue.openLog("keys", func(stored segmentlog.Record) error { return queue.replayKeys(stored, &last) }); err != nil {
 		return nil, err
 	}
-	if queue.pendingLog, err = queue.openLog("pending", queue.replayPending); err != nil {
+	if queue.pendingLog, err = queue.openLog("pending", func(stored segmentlog.Record) error { return queue.replayPending(stored, last.removedSerials) }); err != nil {
 		return nil, errors.Join(err, queue.keyLog.Close())
 	}
 	return queue, nil
@@ -104,23 +108,24 @@ func (queue *Queue) openLog(name string, replayRecord func(segmentlog.Record) er
 	return log, nil
 }
 
-func (queue *Queue) replayKeys(stored segmentlog.Record) error {
-	var record keyRecord
-	if err := codec.Decode(stored.Payload, &record); err != nil {
+func (queue *Queue) replayKeys(stored segmentlog.Record, record *keyRecord) error {
+	if err := codec.Decode(stored.Payload, record); err != nil {
 		return err
 	}
-	queue.delivered.addRecord(&record)
+	queue.delivered.addRecord(record)
 	queue.nextSerial = record.firstPendingSerial
 	return nil
 }
 
-func (queue *Queue) replayPending(stored segmentlog.Record) error {
+func (queue *Queue) replayPending(stored segmentlog.Record, removedSerials []serialRange) error {
 	for serial, encoded := stored.Number, stored.Payload; len(encoded) > 0; serial++ {
 		logged, rest, err := entry.CutEntry(encoded)
 		if err != nil {
 			return err
 		}
-		if encoded = rest; serial >= queue.nextSerial && queue.delivered.findKey(logged.GetKey()) == nil {
+		index := sort.Search(len(removedSerials), func(index int) bool { return removedSerials[index].end > serial })
+		isRemoved := serial < queue.nextSerial || index < len(removedSerials) && removedSerials[index].start <= serial
+		if encoded = rest; !isRemoved {
 			queue.addPending(slices.Clone(logged), serial)
 		}
 		queue.nextSerial = max(queue.nextSerial, serial+1)
@@ -128,7 +133,11 @@ func (queue *Queue) replayPending(stored segmentlog.Record) error {
 	return nil
 }
 
+// addPending ignores a final key. Another gateway of the member can deliver it while added is being synced.
 func (queue *Queue) addPending(added entry.Entry, serial uint64) {
+	if queue.delivered.findKey(added.GetKey()) != nil {
+		return
+	}
 	queue.pending, queue.pendingByKey[string(added.GetKey())] = append(queue.pending, added), pendingEntry{added, serial}
 	queue.pendingSize += len(added)
 }
@@ -155,7 +164,7 @@ func (queue *Queue) GetSnapshot() Snapshot {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	return Snapshot{
-		AppliedBatch: queue.appliedBatch, Cursor: queue.delivered.cursor,
+		AppliedBatch: queue.appliedBatch, Cursor: queue.delivered.cursor, LastTag: queue.delivered.lastTag,
 		Pending: slices.Clip(queue.pending), PendingSize: queue.pendingSize, KeyFloorBatch: queue.delivered.floorBatch,
 	}
 }
@@ -200,10 +209,10 @@ func (queue *Queue) ApplyBatch(batch uint64, deliveries []entry.Delivery) error 
 
 // SkipToCursor continues after batch, at a cursor above the queue's own. The keys in between are
 // unknown, and may include pending ones, so it discards the pending entries and raises the key floor.
-func (queue *Queue) SkipToCursor(batch, cursor uint64) error {
+func (queue *Queue) SkipToCursor(batch uint64, cursor entry.Cursor) error {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	record := &keyRecord{batch: batch, firstSequence: cursor, floorBatch: batch + 1, firstPendingSerial: queue.nextSerial}
+	record := &keyRecord{batch: batch, firstSequence: cursor.NextSequence, lastTag: cursor.LastTag, floorBatch: batch + 1, firstPendingSerial: queue.nextSerial}
 	if err := queue.writeKeyRecord(record); err != nil {
 		return err
 	}
@@ -215,11 +224,28 @@ func (queue *Queue) SkipToCursor(batch, cursor uint64) error {
 func (queue *Queue) newKeyRecord(batch uint64) *keyRecord {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	record := &keyRecord{batch: batch, firstSequence: queue.delivered.cursor, floorBatch: queue.delivered.floorBatch, firstPendingSerial: queue.nextSerial}
+	record := &keyRecord{
+		batch: batch, firstSequence: queue.delivered.cursor, lastTag: queue.delivered.lastTag, floorBatch: queue.delivered.floorBatch, firstPendingSerial: queue.nextSerial,
+	}
 	if len(queue.pending) > 0 {
 		record.firstPendingSerial = queue.pendingByKey[string(queue.pending[0].GetKey())].serial
 	}
+	if record.firstPendingSerial+uint64(len(queue.pending)) < queue.nextSerial {
+		record.removedSerials = queue.listRemovedSerials(record.firstPendingSerial)
+	}
 	return record
+}
+
+// listRemovedSerials returns the serial numbers from start on that are not pending.
+func (queue *Queue) listRemovedSerials(start uint64) (removed []serialRange) {
+	for _, pending := range queue.pending {
+		serial := queue.pendingByKey[string(pending.GetKey())].serial
+		if start < serial {
+			removed = append(removed, serialRange{start, serial})
+		}
+		start = serial + 1
+	}
+	return append(removed, serialRange{start, queue.nextSerial})
 }
 
 // writeKeyRecord syncs record, and deletes the segments that it makes obsolete.
@@ -228,7 +254,8 @@ func (queue *Queue) writeKeyRecord(record *keyRecord) error {
 		return err
 	}
 	// The record is durable, so it must not be written again. The next one repeats a failed deletion.
-	_, _ = queue.keyLog.DeleteBefore(record.floorBatch), queue.pendingLog.DeleteBefore(record.firstPendingSerial)
+	// The batch before the floor may still have remembered keys.
+	_, _ = queue.keyLog.DeleteBefore(record.floorBatch-1), queue.pendingLog.DeleteBefore(record.firstPendingSerial)
 	return nil
 }
 

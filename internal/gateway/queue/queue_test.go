@@ -13,6 +13,7 @@ import (
 
 	"laketon.example/laketon/internal/gateway/entry"
 	"laketon.example/laketon/internal/gateway/queue"
+	"laketon.example/laketon/internal/storage/diskfault"
 )
 
 func openQueue(t *testing.T, options queue.Options) *queue.Queue {
@@ -113,4 +114,29 @@ func TestOldDiskRemovesKeysDeliveredInAnotherOrder(t *testing.T) {
 	for _, actual := range []*queue.Queue{opened, openQueue(t, options)} {
 		require.Equal(t, []entry.Entry{entries[0], entries[2]}, actual.GetSnapshot().Pending)
 	}
+}
+
+func TestKeyDeliveredDuringItsSyncIsNotQueued(t *testing.T) {
+	var opened *queue.Queue
+	posted := newEntry("a", "")
+	opened = openQueue(t, queue.Options{Directory: t.TempDir(), FaultHook: func(operation diskfault.Operation, path string) error {
+		if operation == diskfault.OperationSync && filepath.Base(filepath.Dir(path)) == "pending" {
+			return opened.ApplyBatch(1, []entry.Delivery{{Entry: posted}})
+		}
+		return nil
+	}})
+	_, err := opened.AddEntries(t.Context(), []entry.Entry{posted}, nil)
+	require.NoError(t, err)
+	require.Empty(t, opened.GetSnapshot().Pending)
+}
+
+func TestRestartDoesNotQueueDeliveredEntryWhoseKeyWasEvicted(t *testing.T) {
+	options := queue.Options{Directory: t.TempDir(), MaxKeyCount: 2}
+	opened, entries := openQueue(t, options), []entry.Entry{newEntry("a", ""), newEntry("b", ""), newEntry("c", ""), newEntry("d", "")}
+	_, err := opened.AddEntries(t.Context(), entries, nil)
+	require.NoError(t, err)
+	for index, key := range []string{"b", "d", "x", "y", "z"} {
+		require.NoError(t, opened.ApplyBatch(uint64(index+1), []entry.Delivery{{Sequence: uint64(index), Entry: newEntry(key, "")}}))
+	}
+	require.Equal(t, []entry.Entry{entries[0], entries[2]}, openQueue(t, options).GetSnapshot().Pending)
 }

@@ -54,6 +54,13 @@ func (queue *Queue) AddEntries(ctx context.Context, entries []entry.Entry, first
 	return added.positions, added.err
 }
 
+// RefuseNewKeys makes AddEntries fail with reason unless every key is pending or final, so that a retry still learns its outcome.
+func (queue *Queue) RefuseNewKeys(reason error) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	queue.refusal = reason
+}
+
 // RunWriter serves AddEntries until ctx ends. Calls that arrive during one sync share the next.
 func (queue *Queue) RunWriter(ctx context.Context) {
 	for {
@@ -100,6 +107,8 @@ func (queue *Queue) stageAddition(group *commitGroup, added *addition) error {
 			hasSameData = bytes.Equal(pending.GetData(), posted.GetData())
 		} else if delivered := queue.delivered.findKey(key); delivered != nil {
 			hasSameData, added.positions[index] = delivered.data == computeFingerprint(posted.GetData()), delivered.position
+		} else if queue.refusal != nil {
+			return fmt.Errorf("%w; key=%q is new", queue.refusal, key)
 		} else if batch := added.firstAttemptBatch; batch != nil && *batch < queue.delivered.floorBatch {
 			return fmt.Errorf("%w: key=%q first_attempt_batch=%d, expected at least key_floor_batch=%d", ErrKeyExpired, key, *batch, queue.delivered.floorBatch)
 		} else {

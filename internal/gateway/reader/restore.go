@@ -74,14 +74,14 @@ func (reader *Reader) fetchStartState(ctx context.Context, firstRetained uint64)
 
 // alignQueue advances the queue to state. If the member's cursor has not moved, every pending entry is still undelivered, and stays.
 func (reader *Reader) alignQueue(ctx context.Context, state *stream.State) error {
-	snapshot, cursor := reader.Queue.GetSnapshot(), state.Cursors.GetNextSequence(reader.Member)
-	if cursor <= snapshot.Cursor {
+	snapshot, cursor := reader.Queue.GetSnapshot(), state.Cursors.GetCursor(reader.Member)
+	if cursor.NextSequence <= snapshot.Cursor {
 		return nil
 	}
 	if len(snapshot.Pending) > 0 && reader.DiscardPending == nil {
 		return fmt.Errorf("%w: pending_count=%d, and %d entries of this member became final in unavailable batches up to %d; "+
 			"restore a newer data directory, or start with --discard-pending to print and discard the pending keys",
-			ErrUndecidedEntries, len(snapshot.Pending), cursor-snapshot.Cursor, state.Batch)
+			ErrUndecidedEntries, len(snapshot.Pending), cursor.NextSequence-snapshot.Cursor, state.Batch)
 	}
 	for _, pending := range snapshot.Pending {
 		reader.DiscardPending(string(pending.GetKey()))

@@ -31,7 +31,7 @@ type sender struct {
 func SendRuns(ctx context.Context, services *core.Services) {
 	sender := &sender{Services: services}
 	for batch := range services.Chain.IterateLatest(ctx) {
-		if !services.HasPassedFence() || !batch.HasMember(services.Member) {
+		if !services.HasPassedFence() || !sender.canLearnOutcome(batch) || !sender.hasTurn(batch) {
 			continue
 		}
 		sender.waitForFinalBatches(ctx, batch)
@@ -39,6 +39,22 @@ func SendRuns(ctx context.Context, services *core.Services) {
 			services.Goroutines.Go(func() { sender.recordReply(batch, run, sender.sendRun(ctx, batch, run)) })
 		}
 	}
+}
+
+// canLearnOutcome reports whether the member is certain to be in the set until batch is final. Its node receives no later certificate.
+func (sender *sender) canLearnOutcome(batch *chain.Batch) bool {
+	handoverBatch := batch.GetHandoverBatch()
+	return batch.HasMember(sender.Member) && (handoverBatch == 0 || batch.GetRecordingBatch() <= handoverBatch || handoverBatch == sender.RetainingHandoverBatch.Load())
+}
+
+// hasTurn divides the batches between an active and a draining gateway, whose concurrent runs would invalidate each other.
+// A turn is long enough to apply the other gateway's last run and then send several. Only progress depends on this.
+func (sender *sender) hasTurn(batch *chain.Batch) bool {
+	if _, secondary := sender.Peers.FindOwnRecords(); secondary == nil || secondary.Role != peer.RoleDraining {
+		return true
+	}
+	isSecondaryTurn := batch.Number/(2*entry.ComputeStateLag(batch.Parameters))%2 == 1
+	return isSecondaryTurn == sender.IsSuperseded.Load()
 }
 
 // waitForFinalBatches lets the run for batch repeat the entries that a leader has just omitted.
@@ -60,7 +76,7 @@ func (sender *sender) buildRun(batch *chain.Batch) *entry.Run {
 	if len(entries) == 0 {
 		return nil
 	}
-	return entry.NewRun(sender.Member, firstSequence, entries)
+	return entry.NewRun(sender.Member, firstSequence, entry.GetLastTag(queued.LastTag, queued.Pending[:firstSequence-queued.Cursor]), entries)
 }
 
 func (sender *sender) sendRun(ctx context.Context, batch *chain.Batch, run *entry.Run) error {

@@ -39,8 +39,7 @@ func NewInitialState(verifier *protocol.Verifier, batch uint64) State {
 func copyCursors(previous entry.Cursors, set *protocol.MemberSet) entry.Cursors {
 	cursors := make(entry.Cursors, len(set.Members))
 	for index := range set.Members {
-		member := set.Members[index].ID
-		cursors[index] = entry.Cursor{Member: member, NextSequence: previous.GetNextSequence(member)}
+		cursors[index] = previous.GetCursor(set.Members[index].ID)
 	}
 	return cursors
 }
@@ -117,7 +116,17 @@ func VerifyRuns(verifier *protocol.Verifier, batch uint64, content []byte) ([]*e
 	return runs, nil
 }
 
-// SelectDeliveries returns the entries of runs from each member's cursor on. A run that starts above its cursor delivers nothing.
+// selectNewEntries returns the entries of run from cursor on, if run has the last delivered entry directly before them.
+// Its sender has then deduplicated them against exactly the keys that the stream has delivered, whichever gateways sent those.
+func selectNewEntries(cursor entry.Cursor, run *entry.Run) []entry.Entry {
+	offset := cursor.NextSequence - run.FirstSequence
+	if run.FirstSequence > cursor.NextSequence || offset >= uint64(len(run.Entries)) || entry.GetLastTag(run.PreviousTag, run.Entries[:offset]) != cursor.LastTag {
+		return nil
+	}
+	return run.Entries[offset:]
+}
+
+// SelectDeliveries returns the entries of runs that continue their members' cursors.
 func SelectDeliveries(cursors entry.Cursors, runs []*entry.Run) []entry.Delivery {
 	var maxCount int
 	for _, run := range runs {
@@ -125,9 +134,9 @@ func SelectDeliveries(cursors entry.Cursors, runs []*entry.Run) []entry.Delivery
 	}
 	deliveries := make([]entry.Delivery, 0, maxCount)
 	for _, run := range runs {
-		sequence := cursors.GetNextSequence(run.Member)
-		for ; run.FirstSequence <= sequence && sequence-run.FirstSequence < uint64(len(run.Entries)); sequence++ {
-			deliveries = append(deliveries, entry.Delivery{Member: run.Member, Sequence: sequence, Entry: run.Entries[sequence-run.FirstSequence]})
+		cursor := cursors.GetCursor(run.Member)
+		for index, delivered := range selectNewEntries(cursor, run) {
+			deliveries = append(deliveries, entry.Delivery{Member: run.Member, Sequence: cursor.NextSequence + uint64(index), Entry: delivered})
 		}
 	}
 	return deliveries
@@ -147,7 +156,7 @@ func (state *State) ApplyBatch(set *protocol.MemberSet, header *protocol.Header,
 	for index, delivery := range deliveries {
 		if isLastOfRun := index+1 == len(deliveries) || deliveries[index+1].Member != delivery.Member; isLastOfRun {
 			memberIndex, _ := set.FindIndex(delivery.Member)
-			outcome.Cursors[memberIndex].NextSequence = delivery.Sequence + 1
+			outcome.Cursors[memberIndex] = entry.Cursor{Member: delivery.Member, NextSequence: delivery.Sequence + 1, LastTag: delivery.Entry.GetTag()}
 		}
 	}
 	if len(deliveries) > 0 {

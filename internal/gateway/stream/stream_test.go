@@ -20,15 +20,25 @@ func buildEntries(count int) []entry.Entry {
 func TestRunDeliversOnlyFromCursor(t *testing.T) {
 	for firstSequence, expected := range map[uint64][]uint64{0: nil, 2: nil, 3: {5}, 5: {5, 6, 7}, 6: nil, math.MaxUint64: nil} {
 		var actual []uint64
-		for _, delivery := range stream.SelectDeliveries(entry.Cursors{{Member: 1, NextSequence: 5}}, []*entry.Run{entry.NewRun(1, firstSequence, buildEntries(3))}) {
+		for _, delivery := range stream.SelectDeliveries(entry.Cursors{{Member: 1, NextSequence: 5}}, []*entry.Run{entry.NewRun(1, firstSequence, 0, buildEntries(3))}) {
 			actual = append(actual, delivery.Sequence)
 		}
 		require.Equal(t, expected, actual, "firstSequence=%d", firstSequence)
 	}
 }
 
+func TestRunDeliversOnlyAfterLastDeliveredEntry(t *testing.T) {
+	first, second := entry.New([entry.SaltSize]byte{7: 2}, "a", nil), entry.New([entry.SaltSize]byte{7: 3}, "b", nil)
+	runs := []*entry.Run{entry.NewRun(0, 5, 1, []entry.Entry{first, second})}
+	for cursor, expectedCount := range map[entry.Cursor]int{
+		{NextSequence: 5, LastTag: 1}: 2, {NextSequence: 5, LastTag: 2}: 0, {NextSequence: 6, LastTag: 2}: 1, {NextSequence: 6, LastTag: 1}: 0, {NextSequence: 6, LastTag: 3}: 0,
+	} {
+		require.Len(t, stream.SelectDeliveries(entry.Cursors{cursor}, runs), expectedCount, "cursor=%+v", cursor)
+	}
+}
+
 func TestLeaderIncludesSmallestRunsUpToCapacity(t *testing.T) {
-	large, small, medium := entry.NewRun(0, 0, buildEntries(3)), entry.NewRun(1, 0, buildEntries(1)), entry.NewRun(2, 0, buildEntries(2))
+	large, small, medium := entry.NewRun(0, 0, 0, buildEntries(3)), entry.NewRun(1, 0, 0, buildEntries(1)), entry.NewRun(2, 0, 0, buildEntries(2))
 	runs, capacity := []*entry.Run{large, small, medium}, len(small.Encoded)+len(medium.Encoded)
 	require.Equal(t, []*entry.Run{small, medium}, stream.SelectRuns(runs, capacity))
 	require.Equal(t, []*entry.Run{small}, stream.SelectRuns(runs, capacity-1))

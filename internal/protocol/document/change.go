@@ -138,6 +138,8 @@ type Membership struct {
 	MemberSetNumber uint32 `json:"member_set_number"`
 	// NextMemberSetHash is the set that takes office at the end of this epoch, or nil.
 	NextMemberSetHash *protocol.Hash `json:"next_member_set_hash"`
+	// LeavingMembers are absent from that set. It is nil unless the network has gateways and the node has that set.
+	LeavingMembers []protocol.MemberID `json:"leaving_members,omitzero"`
 	// PendingChanges holds fingerprints, and PendingRotations member ids.
 	PendingChanges   []protocol.Hash     `json:"pending_changes"`
 	PendingRotations []protocol.MemberID `json:"pending_rotations"`

@@ -13,6 +13,8 @@ const (
 	ProblemEntryNotFound ProblemType = "urn:laketon:problem:entry-not-found"
 	ProblemKeyConflict   ProblemType = "urn:laketon:problem:key-conflict"
 	ProblemKeyExpired    ProblemType = "urn:laketon:problem:key-expired"
+	ProblemSuperseded    ProblemType = "urn:laketon:problem:superseded"
+	ProblemMemberLeaving ProblemType = "urn:laketon:problem:member-leaving"
 )
 
 // EntriesRequest is the body of a gateway's POST /v1/entries.
@@ -37,14 +39,27 @@ type EntriesResponse struct {
 const (
 	EntryPending = "pending"
 	EntryFinal   = "final"
+	// EntryDropped was still pending when its firm left, and will never be final.
+	EntryDropped = "dropped"
 )
 
-// EntryState is a gateway's unsigned report on an entry of its own firm. Batch and Index are nil while that is pending.
+// EntryState is a gateway's unsigned report on an entry of its own firm. Batch and Index are nil unless that is final.
 type EntryState struct {
 	Key    string  `json:"key"`
 	Status string  `json:"status"`
 	Batch  *uint64 `json:"batch"`
 	Index  *uint32 `json:"index"`
+}
+
+// MaxQueuePageCount limits the Entries of a [QueuePage].
+const MaxQueuePageCount = 250
+
+// QueuePage is the answer of a gateway's GET /v1/queue: a part of the TotalCount acknowledged entries that are not final.
+type QueuePage struct {
+	// Status is EntryPending or EntryDropped.
+	Status     string        `json:"status"`
+	TotalCount int           `json:"total_count"`
+	Entries    []PostedEntry `json:"entries"`
 }
 
 // The types of the lines of a gateway's GET /v1/stream.
@@ -77,10 +92,12 @@ type StreamBatch struct {
 	StreamHash protocol.Hash `json:"stream_hash"`
 }
 
-// The values of GatewayStatus.State. Only a gateway that is ready accepts entries.
+// The values of GatewayStatus.State. Only a gateway that is ready accepts new keys.
 const (
 	GatewayCatchingUp = "catching-up"
 	GatewayReady      = "ready"
+	GatewaySuperseded = "superseded"
+	GatewayLeaving    = "leaving"
 	GatewayLeft       = "left"
 )
 
