@@ -36,6 +36,7 @@ var (
 	paceSyncDelay     = flag.Duration("sync-delay", 0, "TestPace: longest sync")
 	paceClockSkew     = flag.Duration("clock-skew", 0, "TestPace: largest offset of a correct clock")
 	paceSealDelay     = flag.Duration("seal-delay", 50*time.Millisecond, "TestPace: time from a leader's certificate to its seal")
+	paceStealShare    = flag.Float64("steal", 0, "TestPace: share of the time in which a fifth of the members are suspended, for up to 40 ms at once")
 	paceCoreCount     = flag.Int("cores", 0, "TestPace: number of cores of each member")
 	isArchiveTimed    = flag.Bool("archive-sync", true, "TestPace: add one sync to each wait, as a node does before it delivers a batch")
 	paceTripFactor    = flag.Float64("trip-factor", 0, "TestPace slowdown: factor on the round trips")
@@ -211,6 +212,21 @@ func (selected *paceCase) scheduleSlowdown(s *Simulation) {
 	}
 }
 
+// scheduleSteal suspends the voting loop of every fifth member for share of the time, as a busy hypervisor does.
+func scheduleSteal(s *Simulation, share float64) {
+	const maxStealDuration = 40 * time.Millisecond
+	for _, m := range s.listMembers(func(m *member) bool { return share > 0 && m.id%5 == 0 }) {
+		var suspendLoop func()
+		suspendLoop = func() {
+			for _, p := range m.processes {
+				p.busyUntil = max(p.busyUntil, s.now) + s.drawDuration(maxStealDuration)
+			}
+			s.schedule(s.drawDuration(scaleDuration(maxStealDuration, 1/share)), suspendLoop)
+		}
+		suspendLoop()
+	}
+}
+
 func (selected *paceCase) measureRun(t *testing.T, scenario Scenario, slotCount int) *paceReport {
 	lies := scenario.Behaviours
 	if scenario.LyingCoordinatorCount != nil {
@@ -236,6 +252,7 @@ func (selected *paceCase) measureRun(t *testing.T, scenario Scenario, slotCount 
 		})
 	}
 	selected.scheduleSlowdown(s)
+	scheduleSteal(s, *paceStealShare)
 	meter.sampleWorkloads()
 	meter.sampleProofs()
 	report := meter.runSlots()
