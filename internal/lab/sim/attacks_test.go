@@ -293,9 +293,21 @@ func TestBurstThatTakesTheProposalCostsNoRoundTrip(t *testing.T) {
 // Byzantine members show their tickets only to one distant member, whose first anchors are lost.
 func TestLostAnchorCausesNoAudit(t *testing.T) {
 	t.Parallel()
+	_, auditCount := measureAuditsAfterLostAnchors(t, false)
+	require.Zero(t, auditCount)
+}
+
+// The coordinator cannot learn such a ticket, so the member must audit. It does that alone, and before the slot starts.
+func TestLossOfEveryAnchorCopyCostsOneAudit(t *testing.T) {
+	t.Parallel()
+	lostCount, auditCount := measureAuditsAfterLostAnchors(t, true)
+	require.Equal(t, lostCount, auditCount)
+}
+
+func measureAuditsAfterLostAnchors(t *testing.T, isEveryCopyLost bool) (lostCount, auditCount int) {
 	s := startInRegions(t, 1, func(scenario *Scenario) { scenario.Behaviours = []string{"selective_tickets"} }, 40, 60, 80)
 	distant := s.listMembers(func(m *member) bool { return m.isHonest() && m.id%regionCount != s.getHead().Coordinator%regionCount })[0].id
-	citedBatch, lostCount, auditCount := uint64(0), 0, 0
+	var citedBatch uint64
 	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
 		switch body := message.Body.(type) {
 		case *wire.Ticket:
@@ -305,6 +317,7 @@ func TestLostAnchorCausesNoAudit(t *testing.T) {
 				citedBatch, lostCount = body.Batch, lostCount+1
 				return true
 			}
+			return from == distant && isEveryCopyLost
 		case *wire.AuditRequest:
 			if from == distant {
 				auditCount++
@@ -312,10 +325,12 @@ func TestLostAnchorCausesNoAudit(t *testing.T) {
 		}
 		return false
 	}})
-	measurePace(s, 60, isAnyMember)
+	report := measurePace(s, 60, isAnyMember)
 	requireNoViolation(t, s)
 	require.NotZero(t, lostCount)
-	require.Zero(t, auditCount)
+	require.Zero(t, report.failedRoundCount)
+	require.Less(t, report.computeWait(1), 80*time.Millisecond, "%s", report)
+	return lostCount, auditCount
 }
 
 func TestPartitionedConflictIsProvedOnlyAfterHeal(t *testing.T) {

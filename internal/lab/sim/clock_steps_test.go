@@ -11,15 +11,23 @@ import (
 
 const defaultTimeBound = 250 * time.Millisecond
 
+// startWithAnchorsInTransit returns a cluster whose batch has just opened, and the clock offset at which its header will arrive over the time bound early.
+func startWithAnchorsInTransit(leadMillis uint32) (s *Simulation, earlyOffset time.Duration) {
+	scenario := NewHealthyScenario(1, 4)
+	scenario.Network.MinDelay, scenario.Parameters.RoundLeadMillis = 10*time.Millisecond, leadMillis
+	s = New(scenario)
+	s.runFor(10*time.Second - s.getLead() + 5*time.Millisecond)
+	return s, s.getLead() - 350*time.Millisecond
+}
+
 func TestClockThatStepsAcrossTimeBoundPreparesNothing(t *testing.T) {
-	t.Parallel()
+	runWithAndWithoutLead(t, requireNoVoteAcrossTimeBound)
+}
+
+func requireNoVoteAcrossTimeBound(t *testing.T, leadMillis uint32) {
 	// measureMinError returns the least distance of any clock from the certified time, from the proposal to the commit.
 	measureMinError := func(finalOffset time.Duration) time.Duration {
-		scenario := NewHealthyScenario(1, 4)
-		scenario.Network.MinDelay, scenario.Parameters.RoundLeadMillis = 10*time.Millisecond, 0
-		s := New(scenario)
-		// The anchors of this slot are in transit.
-		s.runFor(10*time.Second + 5*time.Millisecond)
+		s, earlyOffset := startWithAnchorsInTransit(leadMillis)
 		batch, steppedAt, readings := s.oracle.getCommittedCount()+1, s.now, []time.Duration(nil)
 		runWithOffset := func(offset, timeout time.Duration) (isCommitted bool) {
 			for _, m := range s.members {
@@ -30,7 +38,7 @@ func TestClockThatStepsAcrossTimeBoundPreparesNothing(t *testing.T) {
 				return s.oracle.getCommittedCount() == batch
 			})
 		}
-		require.False(t, runWithOffset(-350*time.Millisecond, 35*time.Millisecond))
+		require.False(t, runWithOffset(earlyOffset, 35*time.Millisecond))
 		require.True(t, runWithOffset(finalOffset, time.Second))
 		requireNoViolation(t, s)
 		header, minError := s.oracle.chain[batch].header, time.Hour
@@ -48,23 +56,22 @@ func TestClockThatStepsAcrossTimeBoundPreparesNothing(t *testing.T) {
 // From the proposal to the commit, at most one of four clocks is within the bound at any instant, and the others are slow.
 // Each is right when it is read, so the median's error exceeds the time bound, but by no more than one clock's steps.
 func TestClockStepsDuringVoteWidenTimeBoundByTheirSum(t *testing.T) {
-	t.Parallel()
-	const slowOffset = -500 * time.Millisecond
-	scenario := NewHealthyScenario(1, 4)
-	scenario.Network.MinDelay, scenario.Parameters.RoundLeadMillis = 10*time.Millisecond, 0
-	s := New(scenario)
-	// The anchors of this slot are in transit.
-	s.runFor(10*time.Second + 5*time.Millisecond)
+	runWithAndWithoutLead(t, requireTimeBoundWidenedBySteps)
+}
+
+func requireTimeBoundWidenedBySteps(t *testing.T, leadMillis uint32) {
+	s, earlyOffset := startWithAnchorsInTransit(leadMillis)
+	slowOffset := s.getLead() - 500*time.Millisecond
 	batch, steppedAt := s.oracle.getCommittedCount()+1, s.now
 	for _, m := range s.members {
-		m.setClockOffset(-350 * time.Millisecond)
+		m.setClockOffset(earlyOffset)
 	}
 	s.runFor(35 * time.Millisecond)
 	for _, m := range s.members {
 		m.setClockOffset(slowOffset)
 	}
 	for _, m := range s.members[1:] {
-		m.setClockOffset(0)
+		m.setClockOffset(s.getLead())
 		m.processes[0].scheduleDelivery(0, &wire.Message{Body: new(wire.Status)})
 		s.runFor(20 * time.Millisecond)
 		m.setClockOffset(slowOffset)
@@ -74,7 +81,7 @@ func TestClockStepsDuringVoteWidenTimeBoundByTheirSum(t *testing.T) {
 	require.Equal(t, batch, s.oracle.getCommittedCount())
 	header := s.oracle.chain[batch].header
 	require.Greater(t, s.oracle.proposals[header.ComputeHash()].proposedAt, steppedAt)
-	maxMedianReading := max(steppedAt+(35-350)*time.Millisecond, s.now+slowOffset)
+	maxMedianReading := max(steppedAt+35*time.Millisecond+earlyOffset, s.now+slowOffset)
 	var maxStepSum time.Duration
 	for _, m := range s.members {
 		var stepSum time.Duration

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -98,20 +99,27 @@ func TestHastenedSkipCertificatesDoNotStopSlowNetwork(t *testing.T) {
 
 // A Byzantine member repeats three requests to the coordinator, within the budget of its link.
 func TestRepeatedRequestsGetBoundedAnswers(t *testing.T) {
-	t.Parallel()
+	runWithAndWithoutLead(t, requireBoundedAnswers)
+}
+
+func requireBoundedAnswers(t *testing.T, leadMillis uint32) {
 	const requestInterval, retransmissionInterval = 5 * time.Millisecond, 20 * time.Millisecond
 	s := startAttackedCluster(t, 0, func(scenario *Scenario) {
-		// Without a lead, the coordinator has both answers for most of the period.
-		scenario.Parameters = protocol.GetDefaultParameters()
+		scenario.Parameters.RoundLeadMillis = leadMillis
 		setRoundTrips(scenario, 40, 60, 80)
 	})
-	coordinator, sender, counts := s.getHead().Coordinator, s.listByzantine()[0], make(map[string]int)
+	coordinator, counts := s.getHead().Coordinator, make(map[string]int)
+	// The nearest member gets the most answers, because none follows a new message within a round trip.
+	sender := slices.MinFunc(s.listByzantine(), func(first, second *member) int {
+		return int(s.scenario.Network.getRoundTrip(first.id, coordinator) - s.scenario.Network.getRoundTrip(second.id, coordinator))
+	})
 	var proposal *wire.Proposal
 	s.addFilter(filter{isDropped: func(from, to protocol.MemberID, message *wire.Message) bool {
 		if from == coordinator && to == sender.id {
-			if counts[getMessageKind(message)]++; proposal == nil {
-				proposal, _ = message.Body.(*wire.Proposal)
-			}
+			counts[getMessageKind(message)]++
+		}
+		if proposal == nil {
+			proposal, _ = message.Body.(*wire.Proposal)
 		}
 		return false
 	}})
@@ -192,4 +200,23 @@ func TestResignationBeforeTicketsDoesNotLetSuccessorChooseLeader(t *testing.T) {
 		require.Equal(t, skipCount+1, s.counts["skip quorum"])
 	}
 	requireNoViolation(t, s)
+}
+
+// With a lead, the round times out before any clock is within the allowance of such a time.
+func TestHeaderPostdatedIntoNextSlotCostsNoSlotWithLead(t *testing.T) {
+	t.Parallel()
+	s := startAttackedCluster(t, 1, func(scenario *Scenario) {
+		scenario.Parameters = protocol.GetDefaultParameters().UpgradeFormat(220)
+		scenario.Parameters.MaxTimeErrorMillis = 600
+	})
+	setBehaviours(t, s, "postdated_proposal")
+	report, postdatedCount := measurePace(s, 40, isAnyMember), 0
+	requireNoViolation(t, s)
+	for _, proposed := range s.oracle.proposals {
+		if header := proposed.header; header.Batch > 1 && header.TimeUnixMillis >= s.verifier.ComputeNextSlotStart(s.oracle.chain[header.Batch-1].header)+s.getPeriod().Milliseconds() {
+			postdatedCount++
+			require.False(t, proposed.isPrepared)
+		}
+	}
+	require.Equal(t, []int{1, 1, report.slotCount}, []int{postdatedCount, report.failedRoundCount, report.batchCount}, "%s", report)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -33,6 +34,17 @@ func (s *Simulation) getLead() time.Duration { return s.scenario.Parameters.GetR
 
 // getPhase returns the time since a timely batch last opened.
 func (s *Simulation) getPhase() time.Duration { return (s.now + s.getLead()) % s.getPeriod() }
+
+// runWithAndWithoutLead runs test with the default lead, and with a lead of 0 as in a network of version 1.
+func runWithAndWithoutLead(t *testing.T, test func(t *testing.T, leadMillis uint32)) {
+	t.Parallel()
+	for _, leadMillis := range slices.Compact([]uint32{healthyParameters.RoundLeadMillis, 0}) {
+		t.Run(fmt.Sprintf("lead=%d", leadMillis), func(t *testing.T) {
+			t.Parallel()
+			test(t, leadMillis)
+		})
+	}
+}
 
 func requireNoViolation(t *testing.T, s *Simulation) {
 	t.Helper()

@@ -93,6 +93,8 @@ var mutations = []mutation{
 	newMutation("later_slot", "parent_slot_time", "none",
 		disableCondition(votesPath, "actual.TimeUnixMillis < view.Verifier.ComputeNextSlotStart(view.Head.Header)")),
 	newMutation("own_anchor", "future_proposal", "clock_step", substitution{proposalsPath, "rule.FitsAnchor(proposed, min(anchor, clock)) && ", ""}),
+	newMutation("unmeasured_queueing", "future_proposal", "clock_step",
+		substitution{"internal/consensus/local/queueing.go", "min(anchorQueueCount*", "max(anchorQueueCount*"}),
 	newMutation("own_clock", "stale_proposal", "clock_step", substitution{proposalsPath, " && rule.IsFresh(proposed, max(anchor, clock))", ""}),
 	newMutation("clock_wait", "", "", substitution{proposalsPath, "VerdictValid && current.isReached", "VerdictValid"}),
 

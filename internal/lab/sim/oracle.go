@@ -185,7 +185,7 @@ func (o *oracle) checkRestoredVotes(p *process) {
 // checkStatement is called when a signer has returned statement to its engine.
 func (o *oracle) checkStatement(p *process, statement protocol.Statement) {
 	past, round := &o.histories[p.id], o.getRound(statement)
-	if statement.Type == protocol.TypeSeal {
+	if p.observed.signing.endInterval(statement, o.simulation.now); statement.Type == protocol.TypeSeal {
 		o.seals[statement] = true
 	}
 	// Up to its horizon, a member with an old log repeats logged votes, skips and abstains. checkConsistency covers those.
@@ -373,6 +373,7 @@ func (o *oracle) checkActions(p *process, actions *consensus.Actions) {
 	if now := p.readClocks().Monotonic; actions.Deadline <= now {
 		o.reportViolation(PropertyProgress, "member=%d has deadline=%s, expected later than %s", p.id, actions.Deadline, now)
 	}
+	p.observed.timeVotes(actions, o.simulation.now)
 	for _, certificate := range actions.Certificates {
 		o.checkCertificate(p, certificate.SignedStatement)
 		o.checkNotEarly(certificate.Statement)

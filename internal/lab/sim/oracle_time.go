@@ -118,8 +118,7 @@ func (o *oracle) checkVoterClock(p *process, vote protocol.Statement) {
 	if index := p.observed.findArrival(vote.HeaderHash); index >= 0 && p.id != header.Coordinator {
 		arrivedAt = p.observed.proposals[index].arrivedAt
 	}
-	const maxQueuedPeriodCount = 4
-	roundTrip := max(o.computeVoterRoundTrip(p, header, arrivedAt), min(p.engine.GetQueuedAnchorAge(), maxQueuedPeriodCount*o.getParameters(header).GetPeriod()))
+	roundTrip := max(o.computeVoterRoundTrip(p, header, arrivedAt), o.computeQueuedAnchorAge(p, header))
 	proposed.maxVoterRoundTrip = max(proposed.maxVoterRoundTrip, roundTrip)
 	maxLead := 2*o.computeAllowance(header, roundTrip) + o.getLead(header)
 	if anchored := o.convertTime(p.observed.anchors[vote.Round%2][header.Batch%2].TimeUnixMillis); certified < anchored-tolerance || certified > anchored+tolerance+maxLead {

@@ -93,10 +93,13 @@ func TestFalseCarryRequestsFailNoRound(t *testing.T) {
 
 // A member with a slow clock cuts its tree after the proposal until its lead has grown.
 func TestSlowClockNeedsNoLastingCarrying(t *testing.T) {
+	runWithAndWithoutLead(t, requireNoLastingCarrying)
+}
+
+func requireNoLastingCarrying(t *testing.T, leadMillis uint32) {
 	scenario := NewHealthyScenario(1, 7)
 	scenario.Network, scenario.AreStampsGuaranteed = Conditions{MinDelay: 30 * time.Millisecond}, true
-	// With a round lead, the head's arrival keeps such a member within one trip of the others.
-	scenario.Parameters.RoundLeadMillis = 0
+	scenario.Parameters.RoundLeadMillis = leadMillis
 	s := New(scenario)
 	s.runFor(5 * time.Second)
 	s.listMembers(func(m *member) bool { return m != s.getCoordinator() })[0].setClockOffset(-200 * time.Millisecond)

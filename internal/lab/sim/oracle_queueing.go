@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"laketon.example/laketon/internal/consensus"
+	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/wire"
+)
+
+// retainedLatencyCount exceeds the eight samples of a member, which omits those of outages and of some skip votes.
+const retainedLatencyCount = 32
+
+// voteTimer measures one interval in the life of a process's votes.
+type voteTimer struct {
+	startTimes map[protocol.Statement]time.Duration
+	latencies  []time.Duration
+}
+
+func (timer *voteTimer) startInterval(vote protocol.Statement, now time.Duration) {
+	if timer.startTimes == nil {
+		timer.startTimes = make(map[protocol.Statement]time.Duration)
+	}
+	if _, isStarted := timer.startTimes[vote]; !isStarted {
+		maps.DeleteFunc(timer.startTimes, func(earlier protocol.Statement, _ time.Duration) bool {
+			return earlier.Round+retainedLatencyCount < vote.Round
+		})
+		timer.startTimes[vote] = now
+	}
+}
+
+func (timer *voteTimer) endInterval(vote protocol.Statement, now time.Duration) {
+	if startedAt, isStarted := timer.startTimes[vote]; isStarted {
+		delete(timer.startTimes, vote)
+		timer.latencies = append(timer.latencies[max(0, len(timer.latencies)+1-retainedLatencyCount):], now-startedAt)
+	}
+}
+
+func (timer *voteTimer) findSecondLongest() time.Duration {
+	if len(timer.latencies) < 2 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(timer.latencies))[len(timer.latencies)-2]
+}
+
+// timeVotes follows the votes of one process from outside its engine. The signer's return ends the signing interval.
+func (observed *observations) timeVotes(actions *consensus.Actions, now time.Duration) {
+	for _, request := range actions.SignRequests {
+		if voteType := request.Statement.Type; voteType == protocol.TypePrepare || voteType == protocol.TypeSkip {
+			observed.signing.startInterval(request.Statement, now)
+		}
+	}
+	for _, send := range actions.Sends {
+		if vote, isVote := send.Message.Body.(*wire.Vote); isVote && vote.Statement.Type != protocol.TypePrepare {
+			observed.quorum.startInterval(vote.Statement, now)
+		}
+	}
+	for _, certificate := range actions.Certificates {
+		if certificate.Type == protocol.TypeSkip {
+			observed.quorum.endInterval(certificate.Statement, now)
+		}
+	}
+	for _, commit := range actions.Commits {
+		observed.quorum.endInterval(commit.Certificate.BuildCommit().Statement, now)
+	}
+}
+
+// computeQueuedAnchorAge returns the largest allowance for header that the latencies of the votes of p justify.
+// It is 0 while they fit in the declared phase timeout.
+func (o *oracle) computeQueuedAnchorAge(p *process, header *protocol.Header) time.Duration {
+	const queueCount, maxPeriodCount, phaseMargin = 3, 4, 50 * time.Millisecond
+	parameters := o.getParameters(header)
+	declared := parameters.GetMaxRoundTrip()/2 + phaseMargin
+	if parameters.Format == protocol.FormatV1 {
+		declared = max(time.Duration(parameters.MaxTimeErrorMillis)*time.Millisecond, parameters.GetPeriod()/2) * 35 / 100
+	}
+	measured := (p.observed.signing.findSecondLongest() + p.observed.quorum.findSecondLongest()) * 14 / 10
+	return min(queueCount*max(0, measured-declared), maxPeriodCount*parameters.GetPeriod())
+}
