@@ -38,6 +38,8 @@ const (
 // ErrInvalidBundle is wrapped by every error that the content of a bundle causes.
 var ErrInvalidBundle = errors.New("invalid bundle")
 
+var errNoBundle = fmt.Errorf("%w: the file does not start with %q, expected the output of laketon export", ErrInvalidBundle, bundleMagic)
+
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 type recordType uint8
@@ -124,7 +126,7 @@ func newRecordReader(input io.Reader) (*recordReader, error) {
 		return nil, err
 	}
 	if string(prefix[:len(bundleMagic)]) != bundleMagic {
-		return nil, fmt.Errorf("%w: the file does not start with %q, expected the output of laketon export", ErrInvalidBundle, bundleMagic)
+		return nil, errNoBundle
 	}
 	if version := prefix[len(bundleMagic)]; version != bundleVersion {
 		return nil, fmt.Errorf("%w: version=%d, expected %d", ErrInvalidBundle, version, bundleVersion)

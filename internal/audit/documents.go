@@ -18,9 +18,9 @@ type DocumentSet struct {
 	Trust *protocol.TrustStore
 	// Checkpoint, if not nil, is the hash of a header that must authenticate each document.
 	Checkpoint *protocol.Hash
-	// Bundle, if not nil, is the report on the bundle in BundleInput, verified against Checkpoint.
-	Bundle      *Report
-	BundleInput io.Reader
+	// Bundle, if not nil, is the report on the bundle that RereadBundle passes to consume, verified against Checkpoint.
+	Bundle       *Report
+	RereadBundle func(ctx context.Context, consume func(io.Reader) error) error
 }
 
 // Verdict is the outcome for one document. Both fields are nil for handovers that only supply the member set
@@ -122,8 +122,10 @@ func (set *DocumentSet) readNeighbors(ctx context.Context, headers headerIndex) 
 		}
 		previous = header
 	}
-	_, err := runAudit(ctx, set.BundleInput, Options{Checkpoint: &set.Bundle.LatestHeaderHash}, builder)
-	return neighbors, err
+	return neighbors, set.RereadBundle(ctx, func(bundle io.Reader) error {
+		_, err := runAudit(ctx, bundle, Options{Checkpoint: &set.Bundle.LatestHeaderHash}, builder)
+		return err
+	})
 }
 
 // selectLinked returns those of headers that the checkpoint authenticates, through the bundle and through parent hashes.

@@ -52,6 +52,14 @@ type Export struct {
 	// recent is linked to reported by path. It is unused if path is nil.
 	recent batchRange
 	path   *protocol.Path
+	// extension, if not nil, follows the other certificates.
+	extension *extension
+}
+
+// extension is a history proof and the certificates after it, up to lastBatch, copied from another bundle.
+type extension struct {
+	records   []record
+	lastBatch uint64
 }
 
 // PrepareExport resolves request against source. It reads only a few certificates, unless the history tree must be recomputed.
@@ -143,6 +151,9 @@ func (export *Export) WriteBundle(output io.Writer) error {
 	if export.path != nil {
 		finalBatch = export.recent.last
 	}
+	if export.extension != nil {
+		finalBatch = export.extension.lastBatch
+	}
 	writeValue(recordManifest, &export.manifest)
 	handovers := slices.DeleteFunc(slices.Clone(source.Handovers), func(handover *protocol.Handover) bool { return handover.Certificate.Header.Batch > finalBatch })
 	for _, handover := range handovers {
@@ -167,6 +178,9 @@ func (export *Export) WriteBundle(output io.Writer) error {
 	}
 	if err != nil {
 		return err
+	}
+	for _, copied := range cmp.Or(export.extension, new(extension)).records {
+		_ = writer.writeRecord(copied.kind, copied.payload) // Flush returns the error.
 	}
 	for _, evidence := range source.Evidence {
 		if isBundleSet[evidence.First.MemberSetHash] {

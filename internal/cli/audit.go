@@ -3,11 +3,8 @@ package cli
 import (
 	"bufio"
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -30,6 +27,7 @@ func newAuditCommand() *cobra.Command {
 		Short: "Check an exported bundle offline and report on it",
 		Long: `Check a bundle from 'laketon export', and report its leaders, times, seals, leaderless rounds,
 member changes and convictions. No node is contacted, and an invalid bundle gets no report.
+BUNDLE may be a directory of consecutive bundles, which get one report.
 One that lacks only the handover of its last batch gets a report and exit status 1, unless --handovers has it.
 
 Without --checkpoint every signature is checked. Keys that were retired long ago may have leaked,
@@ -71,29 +69,26 @@ That hash authenticates all earlier batches without their signatures.`,
 			return fmt.Errorf("--handovers: %w", err)
 		}
 		options.Handovers = supplied.ListHandovers()
-		file, err := os.Open(paths[0])
-		if err != nil {
-			return err
-		}
-		defer func() { _ = file.Close() }()
-		report, err := verifyBundleFile(command.Context(), trust, file, options)
-		if err != nil {
-			return classifyBundleError(file, err)
-		}
-		if format == "text" && !command.Flags().Changed("batches") {
-			listsBatches = report.CountBatches() <= maxListedBatchCount
-		}
-		var listBatches audit.BatchLister
-		if listsBatches {
-			if _, err := file.Seek(0, io.SeekStart); err != nil {
-				return fmt.Errorf("listing the batches reads the bundle twice; pass a regular file or --batches=false: %w", err)
+		return useBundleInput(command.Context(), paths[0], func(input *bundleInput) error {
+			report, err := input.verifyBundle(command.Context(), trust, options)
+			if err != nil {
+				return err
 			}
-			listBatches = func(visit func(*audit.Batch) error) error {
-				return classifyBundleError(file, report.ListBatches(command.Context(), file, visit))
+			if format == "text" && !command.Flags().Changed("batches") {
+				listsBatches = report.CountBatches() <= maxListedBatchCount
 			}
-		}
-		buffer := bufio.NewWriter(command.OutOrStdout())
-		return cmp.Or(writeReport(report, buffer, listBatches), buffer.Flush(), checkBundleComplete(file, report))
+			var listBatches audit.BatchLister
+			if listsBatches {
+				if err := input.rewindBundle(); err != nil {
+					return fmt.Errorf("listing the batches reads the bundle twice; pass a regular file or --batches=false: %w", err)
+				}
+				listBatches = func(visit func(*audit.Batch) error) error {
+					return input.readBundle(command.Context(), func(bundle io.Reader) error { return report.ListBatches(command.Context(), bundle, visit) })
+				}
+			}
+			buffer := bufio.NewWriter(command.OutOrStdout())
+			return cmp.Or(writeReport(report, buffer, listBatches), buffer.Flush(), input.checkComplete(report))
+		})
 	}
 	return command
 }
@@ -110,31 +105,4 @@ func addCheckpointFlag(command *cobra.Command) (parseCheckpoint func() (*protoco
 		}
 		return checkpoint, nil
 	}
-}
-
-func verifyBundleFile(ctx context.Context, trust *protocol.TrustStore, file *os.File, options audit.Options) (*audit.Report, error) {
-	information, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	if isTerminal(os.Stderr) && information.Size() > 0 {
-		bar := &progressBar{output: os.Stderr, totalByteCount: information.Size()}
-		defer bar.eraseLine()
-		options.ReportProgress = bar.drawProgress
-	}
-	return audit.VerifyBundle(ctx, trust, file, options)
-}
-
-func checkBundleComplete(file *os.File, report *audit.Report) error {
-	if err := report.CheckComplete(); err != nil {
-		return MarkRefusal(fmt.Errorf("%s: %w; supply it with --handovers, from a later bundle, /v1/handovers or a node's handovers.log", file.Name(), err))
-	}
-	return nil
-}
-
-func classifyBundleError(file *os.File, err error) error {
-	if errors.Is(err, audit.ErrInvalidBundle) {
-		return MarkRefusal(fmt.Errorf("%s: %w", file.Name(), err))
-	}
-	return err
 }

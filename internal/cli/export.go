@@ -18,14 +18,14 @@ import (
 var bundleOutput = atomicfile.OutputKind{Name: "bundle", MatchesContent: audit.IsBundle}
 
 type exportFlags struct {
-	nodeURL, caFile, dataDirectory, instant string
-	request                                 document.ExportRequest
-	allowsMissingProofs                     bool
+	nodeURL, caFile, dataDirectory, bundlePath, instant string
+	request                                             document.ExportRequest
+	allowsMissingProofs                                 bool
 }
 
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "export (--node URL | --data-dir DIR) [--from N --to M | --at TIME] --out FILE",
+		Use:   "export (--node URL | --data-dir DIR | --bundle DIR) [--from N --to M | --at TIME] --out FILE",
 		Short: "Write a self-contained audit bundle",
 		Long: `Write certificates, handovers and evidence to one file, for 'laketon audit' to check offline.
 Without a range or an instant, the bundle has every retained batch. It is also linked to the 32
@@ -41,6 +41,7 @@ A pipe gets the bundle as it arrives, so its reader must check the exit status.`
 	command.Flags().StringVar(&flags.nodeURL, "node", "", "`URL` of a node's API")
 	addCAFlag(command, &flags.caFile)
 	command.Flags().StringVar(&flags.dataDirectory, "data-dir", "", "a stopped node's data `DIR`, which is only read")
+	command.Flags().StringVar(&flags.bundlePath, "bundle", "", "`DIR` with consecutive bundles, or one bundle, to export from")
 	command.Flags().Uint64Var(&flags.request.FromBatch, "from", 0, "first batch `N` (default: the oldest retained)")
 	command.Flags().Uint64Var(&flags.request.ToBatch, "to", 0, "last batch `M` (default: the latest)")
 	command.Flags().StringVar(&flags.instant, "at", "", "export the batch that was the latest at `TIME`, in RFC 3339 with a time zone")
@@ -49,8 +50,8 @@ A pipe gets the bundle as it arrives, so its reader must check the exit status.`
 	output := AddOutputFlag(command)
 	outputFile := output.AddFileFlag("`FILE` to create, or a bundle to replace")
 	RequireFlags(command, "out")
-	command.MarkFlagsOneRequired("node", "data-dir")
-	command.MarkFlagsMutuallyExclusive("node", "data-dir")
+	command.MarkFlagsOneRequired("node", "data-dir", "bundle")
+	command.MarkFlagsMutuallyExclusive("node", "data-dir", "bundle")
 	command.MarkFlagsMutuallyExclusive("at", "from")
 	command.MarkFlagsMutuallyExclusive("at", "to")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -117,8 +118,11 @@ func (flags *exportFlags) checkExtent(extent *audit.Extent) error {
 	return nil
 }
 
-// streamBundle passes the bundle of the node or the data directory to consume.
+// streamBundle passes the bundle of the selected source to consume.
 func (flags *exportFlags) streamBundle(ctx context.Context, consume func(io.Reader) error) error {
+	if flags.bundlePath != "" {
+		return streamDirectoryBundle(ctx, flags.bundlePath, flags.request, consume)
+	}
 	if flags.dataDirectory == "" {
 		transport, err := newTransport(flags.caFile)
 		if err != nil {

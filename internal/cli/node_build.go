@@ -79,9 +79,5 @@ func streamStoredBundle(ctx context.Context, dataDirectory string, request docum
 	if err != nil {
 		return err
 	}
-	reader, writer := io.Pipe()
-	defer func() { _ = reader.Close() }()
-	defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
-	go func() { writer.CloseWithError(export.WriteBundle(writer)) }()
-	return consume(reader)
+	return streamExport(ctx, export, consume)
 }

@@ -35,7 +35,6 @@ func addSourceFlags(command *cobra.Command) *sourceFlags {
 	flags := new(sourceFlags)
 	command.Flags().StringArrayVar(&flags.nodeURLs, "node", nil, "`URL` of the API of a member or an observer; repeat it for each source")
 	addCAFlag(command, &flags.caFile)
-	RequireFlags(command, "node")
 	return flags
 }
 
@@ -66,7 +65,7 @@ the public API from it. One honest source suffices. It stops on SIGINT or SIGTER
 	keyFile := flags.String("tls-key-file", "", "PEM `FILE` with that certificate's private key")
 	logFormat := flags.String("log-format", "text", "`format` of the log on standard error: text or json")
 	command.MarkFlagsRequiredTogether("tls-certificate-file", "tls-key-file")
-	RequireFlags(command, "genesis", "dir", "listen")
+	RequireFlags(command, "node", "genesis", "dir", "listen")
 	command.RunE = func(command *cobra.Command, furtherURLs []string) error {
 		reloadRequests := make(chan os.Signal, 1)
 		signal.Notify(reloadRequests, syscall.SIGHUP)
@@ -121,16 +120,28 @@ func watchKeyPair(ctx context.Context, certificateFile, keyFile string, reloadRe
 
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "import --config FILE --node URL...",
-		Short: "Restore a stopped node's history from observers or members",
+		Use:   "import --config FILE (--node URL... | --bundle DIR --checkpoint HASH)",
+		Short: "Restore a stopped node's history from observers, members or bundles",
 		Long: `Import verifies and stores the certificates, handovers and evidence that a stopped node's data_dir lacks. It reads no key
 and does not touch the vote log. Once the node runs again, the other members fetch what they lack from it.`,
 		Example: "  laketon import --config acme/config.toml --node http://127.0.0.1:8001",
 	}
 	sources, output := addSourceFlags(command), AddOutputFlag(command)
 	configFile := command.Flags().String("config", "", "the node's configuration `file`")
+	bundlePath := command.Flags().String("bundle", "", "`DIR` with consecutive bundles, or one bundle, which --checkpoint must authenticate")
+	parseCheckpoint := addCheckpointFlag(command)
 	RequireFlags(command, "config")
+	command.MarkFlagsOneRequired("node", "bundle")
+	command.MarkFlagsMutuallyExclusive("bundle", "node")
+	command.MarkFlagsMutuallyExclusive("bundle", "ca-file")
+	command.MarkFlagsRequiredTogether("bundle", "checkpoint")
 	command.RunE = func(command *cobra.Command, furtherURLs []string) error {
+		checkpoint, err := parseCheckpoint()
+		if err != nil {
+			return err
+		} else if checkpoint != nil && len(furtherURLs) > 0 {
+			return errors.New("--bundle takes one path: put several bundles into one directory")
+		}
 		member, err := config.Load(*configFile)
 		if err != nil {
 			return err
@@ -144,7 +155,15 @@ and does not touch the vote log. Once the node runs again, the other members fet
 		}
 		configuration.RetainedBatchCount, configuration.Logger = member.RetainedBatchCount, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 		configuration.SetNumberDirectory = filepath.Dir(member.VoteLogFile)
-		result, err := observer.ImportHistory(command.Context(), configuration)
+		var result observer.ImportResult
+		if checkpoint == nil {
+			result, err = observer.ImportHistory(command.Context(), configuration)
+		} else {
+			err = useBundleInput(command.Context(), *bundlePath, func(input *bundleInput) (err error) {
+				result, err = observer.ImportBundle(command.Context(), configuration, input.rereadBundle, *checkpoint)
+				return err
+			})
+		}
 		if errors.Is(err, observer.ErrFork) || errors.Is(err, observer.ErrIncomplete) {
 			return MarkRefusal(err)
 		} else if err != nil {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -64,7 +62,7 @@ Every document is checked. The exit status is 2 if one is unreadable, and otherw
 	var flags trustFlags
 	addTrustFlags(command, &flags)
 	output, original, parseCheckpoint := AddOutputFlag(command), addOriginalFlag(command), addCheckpointFlag(command)
-	bundlePath := command.Flags().String("bundle", "", "`FILE` from laketon export, whose history the documents must agree with")
+	bundlePath := command.Flags().String("bundle", "", "`FILE` from laketon export, or a directory of consecutive ones, whose history the documents must agree with")
 	command.RunE = func(_ *cobra.Command, paths []string) (err error) {
 		set := new(audit.DocumentSet)
 		if set.Checkpoint, err = parseCheckpoint(); err != nil {
@@ -73,41 +71,39 @@ Every document is checked. The exit status is 2 if one is unreadable, and otherw
 		if set.Trust, err = flags.loadTrustStore(); err != nil {
 			return err
 		}
-		if command.Flags().Changed("bundle") {
-			file, err := os.Open(*bundlePath)
+		verifyDocuments := func() error {
+			results, verified, err := verifyFiles(command.Context(), set, paths)
 			if err != nil {
 				return err
 			}
-			defer func() { _ = file.Close() }()
-			if err := attachBundle(command.Context(), set, file); err != nil {
+			flags.trust = verified // The cache saves only signature checks, so it may hold refused handovers.
+			if err := original.readDigests(command, slices.Concat(results...)); err != nil {
+				return err
+			}
+			for _, fileResults := range results {
+				original.checkResults(fileResults)
+			}
+			return printVerdicts(output, slices.Concat(results...))
+		}
+		if *bundlePath == "" {
+			return verifyDocuments()
+		}
+		return useBundleInput(command.Context(), *bundlePath, func(input *bundleInput) error {
+			if err := attachBundle(command.Context(), set, input); err != nil {
 				return fmt.Errorf("--bundle: %w", err)
 			}
-		}
-		results, verified, err := verifyFiles(command.Context(), set, paths)
-		if err != nil {
-			return err
-		}
-		flags.trust = verified // The cache saves only signature checks, so it may hold refused handovers.
-		if err := original.readDigests(command, slices.Concat(results...)); err != nil {
-			return err
-		}
-		for _, fileResults := range results {
-			original.checkResults(fileResults)
-		}
-		return printVerdicts(output, slices.Concat(results...))
+			return verifyDocuments()
+		})
 	}
 	return command
 }
 
-func attachBundle(ctx context.Context, set *audit.DocumentSet, file *os.File) (err error) {
-	if set.Bundle, err = verifyBundleFile(ctx, set.Trust, file, audit.Options{Checkpoint: set.Checkpoint}); err != nil {
-		return classifyBundleError(file, err)
+func attachBundle(ctx context.Context, set *audit.DocumentSet, input *bundleInput) (err error) {
+	if set.Bundle, err = input.verifyBundle(ctx, set.Trust, audit.Options{Checkpoint: set.Checkpoint}); err != nil {
+		return err
 	}
-	set.BundleInput = file
-	if _, err := file.Seek(0, io.SeekStart); err != nil {
-		return fmt.Errorf("expected a regular file, because it is read twice: %w", err)
-	}
-	return checkBundleComplete(file, set.Bundle)
+	set.RereadBundle = input.rereadBundle
+	return input.checkComplete(set.Bundle)
 }
 
 // verifyFiles returns the verdicts of set on the documents in each of paths, and a store with the handovers that are worth caching.
