@@ -45,7 +45,7 @@ func (o *memberOperator) sealUntilEarly(digest protocol.Hash) (seal *document.Se
 
 func TestVerifiersAuditAcrossUpgradeToVersion2(t *testing.T) {
 	t.Parallel()
-	o := newMemberOperator(t, 4)
+	o := newVersion1Operator(t, 4)
 	nodeURL, memberName := o.Members[0].APIURL, o.Members[1].Name
 	requireRefusal := func(expectedStatus int, expected, flags string) {
 		require.Contains(t, o.runCommand(expectedStatus, append([]string{"members", "propose", "--node", nodeURL, "--out", o.newPath()}, strings.Fields(flags)...)...), expected)

@@ -28,6 +28,10 @@ type memberOperator struct {
 }
 
 func newMemberOperator(t *testing.T, memberCount int) *memberOperator {
+	return newOperatorOfCluster(t, nodetest.StartCluster(t, memberCount, nodetest.GetParameters()))
+}
+
+func newVersion1Operator(t *testing.T, memberCount int) *memberOperator {
 	return newOperatorOfCluster(t, nodetest.StartCluster(t, memberCount, nodetest.GetVersion1Parameters()))
 }
 
@@ -138,7 +142,7 @@ func (o *memberOperator) startNamedApplicant(name string) string {
 
 func TestReplaceMemberAndVerifyAcrossHandovers(t *testing.T) {
 	t.Parallel()
-	o := newMemberOperator(t, 4)
+	o := newVersion1Operator(t, 4)
 	change := o.approveChange(3, "--join", o.startApplicant(), "--leave", "3", "--period", "120ms")
 	require.Contains(t, o.submitFiles(1, change[:3]...), "approvalCount=2, expected at least 3")
 	rotation := o.signRotation(1)
@@ -226,10 +230,10 @@ func TestMoveTwoNodesAtOnce(t *testing.T) {
 func TestPendingChangeBlocksAnother(t *testing.T) {
 	t.Parallel()
 	// A change blocks others only until it has missed a naming window, so the first one must outlast the test.
-	parameters := nodetest.GetVersion1Parameters()
+	parameters := nodetest.GetParameters()
 	parameters.EpochLength = 1 << 14
 	o := newOperatorOfCluster(t, nodetest.StartCluster(t, 4, parameters))
-	admission, periodChange := o.approveChange(3, "--join", o.startApplicant()), o.approveChange(3, "--period", "120ms")
+	admission, periodChange := o.approveChange(3, "--join", o.startApplicant()), o.approveChange(3, "--period", "120ms", "--max-round-trip", "60ms")
 	o.StopMember(4)
 	o.submitFiles(0, admission...)
 	require.Contains(t, o.submitFiles(1, periodChange...), "only one of the two can take effect")
@@ -238,7 +242,7 @@ func TestPendingChangeBlocksAnother(t *testing.T) {
 func TestAdmissionWaitsForJoinerAndSubmitReportsOutcome(t *testing.T) {
 	t.Parallel()
 	o := newMemberOperator(t, 4)
-	admission, periodChange := o.approveChange(3, "--join", o.startApplicant()), o.approveChange(3, "--period", "120ms")
+	admission, periodChange := o.approveChange(3, "--join", o.startApplicant()), o.approveChange(3, "--period", "120ms", "--max-round-trip", "60ms")
 	o.StopMember(4)
 	o.StopMember(3)
 	o.submitFiles(0, admission...)
@@ -268,7 +272,7 @@ func TestNodeOfRemovedMemberRefusesRequests(t *testing.T) {
 
 func TestProposeAndApproveShowValuesAndRefuseUnworkableOnes(t *testing.T) {
 	t.Parallel()
-	o := newMemberOperator(t, 4)
+	o := newVersion1Operator(t, 4)
 	path, unworkablePath := o.newPath(), o.newPath()
 	propose := []string{"members", "propose", "--node", o.Members[0].APIURL, "--out", path}
 	approve := []string{"members", "approve", "--out", o.newPath(), "--owner-key", filepath.Join(filepath.Dir(o.Members[0].Config.KeyFile), config.OwnerKeyFileName)}
