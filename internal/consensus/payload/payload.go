@@ -147,7 +147,8 @@ func (p *Payload) BuildAnchor(round uint64) *protocol.Anchor {
 }
 
 // BuildChainedAnchor returns this member's unsigned anchor for the batch after the next, in the current round.
-// It is nil until that batch's ticket hold has ended and the member has drawn its ticket.
+// It is nil until that batch's ticket hold has ended and the member has drawn its ticket. An anchor that cites the due seal
+// cannot void it, and so does not wait for the seal hold.
 func (p *Payload) BuildChainedAnchor() *protocol.Anchor {
 	m, batch := p.member, p.member.Child.Batch+1
 	following := p.Tickets.findElection(batch)
@@ -157,6 +158,8 @@ func (p *Payload) BuildChainedAnchor() *protocol.Anchor {
 	inputs, dueBatch := Inputs{Ticket: following.lowest}, p.Seals.getDueBatch()+1
 	if held := p.Seals.verified[dueBatch]; len(held) > 0 && !m.IsOpenBatchMissing(dueBatch) {
 		inputs.Seal = new(held[0])
+	} else if !m.HasReached(following.sealHoldEndsAt) {
+		return nil
 	}
 	return p.buildAnchor(batch, m.Round, inputs, p.Stamps.cutChainedTree())
 }

@@ -48,8 +48,8 @@ func (t *Tickets) getAnnouncementLead() time.Duration {
 // election holds the tickets for one batch.
 type election struct {
 	input signer.TicketInput
-	// holdEndsAt is when the batch may first be anchored.
-	holdEndsAt time.Duration
+	// holdEndsAt is when the batch may first be anchored, and sealHoldEndsAt when that may be without the due seal.
+	holdEndsAt, sealHoldEndsAt time.Duration
 	// lowest is the lowest known ticket of a member that was unconvicted on its arrival.
 	lowest, own *verify.Ticket
 	// cache maps each checked claim to its ticket, or to nil if it is invalid.
@@ -106,12 +106,12 @@ func (t *Tickets) StartBatch() (holdEndsAt time.Duration) {
 	maps.DeleteFunc(t.elections, func(batch uint64, held *election) bool {
 		return batch <= m.Head.Header.Batch || held.lowest != nil && m.IsConvicted(held.lowest.GetClaim().Member)
 	})
-	holdEndsAt = t.findElection(m.Child.Batch).holdEndsAt
+	next := t.findElection(m.Child.Batch)
 	for offset := range uint64(safety.OpenElectionCount) {
 		t.findElection(m.Child.Batch + offset)
 	}
 	if following := t.findElection(m.Child.Batch + 1); following != nil {
-		following.holdEndsAt = max(following.holdEndsAt, m.Now.Monotonic+m.ScalePeriod(sealHold))
+		following.sealHoldEndsAt = m.Now.Monotonic + m.ScalePeriod(sealHold)
 	}
 	for _, peer := range m.Others {
 		for index, early := range t.early.GetState(peer) {
@@ -121,7 +121,7 @@ func (t *Tickets) StartBatch() (holdEndsAt time.Duration) {
 			}
 		}
 	}
-	return holdEndsAt
+	return max(next.holdEndsAt, next.sealHoldEndsAt)
 }
 
 func (t *Tickets) verifyClaim(current *election, claim protocol.TicketClaim) *verify.Ticket {

@@ -38,3 +38,19 @@ func TestLateCertificateDoesNotVoidPromptSeal(t *testing.T) {
 		})
 	}
 }
+
+// Three trips fit in a period, but the seal hold and four trips do not fit in two.
+func TestSealHoldDelaysNoAnchorThatCitesTheSeal(t *testing.T) {
+	t.Parallel()
+	const slotCount = 120
+	scenario := NewHealthyScenario(1, 7)
+	scenario.Parameters = protocol.GetDefaultParameters().UpgradeFormat(300)
+	scenario.Network, scenario.SealDelay = Conditions{MinDelay: 164 * time.Millisecond}, 10*time.Millisecond
+	s := New(scenario)
+	// The delay of the genesis shrinks by only 4 ms in each slot.
+	s.runFor(time.Minute)
+	report := measurePace(s, slotCount, isAnyMember)
+	requireNoViolation(t, s)
+	require.Equal(t, slotCount, report.batchCount, "%s", report)
+	require.Equal(t, report.pairCount, report.servedCount, "%s", report)
+}
