@@ -23,3 +23,6 @@ The voting loop only stores pointers. The repeated vote is an ordinary vote mess
 A member's report can still lower the margin, which makes a frozen member or a full disk visible at the next scrape.
 No observation can exclude a liar that votes in sampled rounds, or until it is needed, so the margin is an upper bound.
 A node that signs no skip vote takes no sample in a stall, and keeps its earlier result.
+
+An independent run on an overloaded host read 8 instead of 0. The probable cause, which a unit test reproduces, is one skipped round: members that withhold
+only prepare and commit votes sign its certificate, and then counted for 50 s. A skip certificate now counts only after 3 s without a batch.

@@ -81,13 +81,16 @@ func (tracker *Tracker) advanceTick() {
 func (tracker *Tracker) startDueSample(verifier *protocol.Verifier) {
 	tracker.mutex.Lock()
 	tracker.skipAge++
+	tracker.commitAge++
+	isStalled := tracker.commitAge >= stallTickCount
 	certificate, skip, skipAge := tracker.certificate, tracker.votes[voteKey{tracker.config.Self, protocol.TypeSkip}], tracker.skipAge
 	tracker.mutex.Unlock()
 
 	var certifiedRound uint64
 	if certificate != nil && certificate.MemberSetHash == verifier.MemberSetHash {
 		certifiedRound = certificate.Round
-		if slices.Contains(sampledTypes, certificate.Type) {
+		// While batches go on, a skip vote does not show that its signer votes for them.
+		if certificate.Type == protocol.TypeCommit || certificate.Type == protocol.TypeSkip && isStalled {
 			tracker.recordSigners(verifier, certificate.Signers)
 		}
 	}

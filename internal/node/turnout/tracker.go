@@ -53,8 +53,8 @@ type Tracker struct {
 	sums  map[protocol.MemberID]*wire.VoteSum
 	// certificate is the verified one of the highest round, or nil.
 	certificate *protocol.SignedStatement
-	// skipAge is the number of ticks since this member's latest skip vote.
-	skipAge int
+	// skipAge is the number of ticks since this member's latest skip vote, and commitAge since the latest commit certificate.
+	skipAge, commitAge int
 	// certificateAges holds the number of samples that have begun since each member's latest vote in a certificate, or since it joined.
 	certificateAges map[protocol.MemberID]int
 	// window holds the latest complete samples, which no longer change.
@@ -112,6 +112,9 @@ func (tracker *Tracker) HandleActions(actions *consensus.Actions) {
 func (tracker *Tracker) recordCertificate(certificate *protocol.SignedStatement) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
+	if certificate.Type == protocol.TypeCommit {
+		tracker.commitAge = 0
+	}
 	if latest := tracker.certificate; latest == nil || latest.MemberSetHash != certificate.MemberSetHash || latest.Round <= certificate.Round {
 		tracker.certificate = certificate
 	}

@@ -140,3 +140,24 @@ func TestSkipVotesCountInAStall(t *testing.T) {
 		c.requireNonvoters(t, 8, 9)
 	}
 }
+
+func (c *cluster) recordCertificate(voteType protocol.StatementType, round uint64, signers ...int) {
+	certificate := c.SignStatement(c.buildStatement(voteType, round), signers...)
+	for _, tracker := range c.trackers {
+		tracker.recordCertificate(certificate)
+	}
+}
+
+func TestSkipCertificateCountsOnlyInAStall(t *testing.T) {
+	c := newCluster(t)
+	const stride, lastRound = 20, 20 * (windowLength + 1)
+	for round := uint64(stride); round <= lastRound; round += stride {
+		c.runSample(round, func(protocol.Statement, int) *wire.Message { return &wire.Message{Body: &wire.HealthReport{}} })
+	}
+	c.recordCertificate(protocol.TypeCommit, lastRound+1, c.ListQuorum()...)
+	c.recordCertificate(protocol.TypeSkip, lastRound+2, 3, 4, 5, 6, 7, 8, 9)
+	c.advanceTicks(stallTickCount - 1)
+	c.requireNonvoters(t, 8, 9)
+	c.advanceTicks(1)
+	c.requireNonvoters(t)
+}
