@@ -166,3 +166,23 @@ func TestLostHandoversAreRefetchedAcrossPages(t *testing.T) {
 	running.waitForMetric(t, "laketon_observer_missing_batches", 0, 0)
 	running.waitForMetric(t, fmt.Sprintf("laketon_observer_source_invalid_answers_total{source=%q}", configuration.NodeURLs[0]), 0, 0)
 }
+
+// The failing status route keeps the follower from staging the handovers, so another task requests them first, and the store refuses them.
+func TestRefusalOfUnstagedHandoversIsNotAnInvalidAnswer(t *testing.T) {
+	t.Parallel()
+	network := newNetwork()
+	epoch, next := network.HandOver(testnet.Edit{Rotating: allMembers}, nil)
+	later := next.BuildChain(3, nil)
+	configuration := createDamagedDirectory(t, network, later[:2])
+	var handoverRequestCount atomic.Int32
+	configuration.NodeURLs = []string{startFilter(t, startSource(t, network, epoch, later).URL, func(response http.ResponseWriter, request *http.Request) bool {
+		isFailing := request.URL.Path == "/v1/handovers" && handoverRequestCount.Add(1) == 1 || request.URL.Path == "/v1/status" && handoverRequestCount.Load() < 3
+		if isFailing {
+			response.WriteHeader(http.StatusBadGateway)
+		}
+		return isFailing
+	})}
+	running := startObserver(t, configuration)
+	running.waitForMetric(t, "laketon_observer_batch", epochLength+3, epochLength+3)
+	require.Zero(t, fetchMetric(t, running.url, fmt.Sprintf("laketon_observer_source_invalid_answers_total{source=%q}", configuration.NodeURLs[0])))
+}

@@ -97,7 +97,8 @@ func fetchHandovers(ctx context.Context, sources []*source) {
 func (s *source) reportError(ctx context.Context, err error) {
 	switch {
 	case err == nil || ctx.Err() != nil:
-	case errors.Is(err, client.ErrInvalidAnswer):
+	// The client reports every refusal of the trust store as invalid, but refuseUnstagedHandovers refuses valid handovers too.
+	case errors.Is(err, client.ErrInvalidAnswer) && !errors.Is(err, errHandoversEndEarly):
 		s.invalidAnswerCount.Add(1)
 		s.invalidAnswerLog.Do(func() { s.logger.Error("source sent an invalid answer", "error", err) })
 	default:
