@@ -124,7 +124,7 @@ func (o *helpOperator) runMemberChangeExamples() {
 	o.runLines(o.takeExample("members list"), o.takeExample("members rotate"), o.takeExample("members propose"), o.takeExample("members approve"))
 	changeFile := filepath.Join(o.directory, "change.json")
 	o.runLines(fmt.Sprintf("mv acme.json %q %q approvals/", o.signAsOwner(1, "approve", changeFile), o.signAsOwner(2, "approve", changeFile)))
-	o.runLines(o.takeExample("members submit"))
+	o.runLines(o.takeExample("members tally"), o.takeExample("members submit"))
 	o.waitForSet(func(set *protocol.MemberSet) bool {
 		return set.FindMember(0).KeySequence == 1 && set.FindMember(4) != nil
 	})

@@ -24,10 +24,10 @@ Either takes effect at the end of the first epoch whose first quarter it reaches
 		Example: "  laketon members list --node http://127.0.0.1:7001 --genesis genesis.json",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			return errors.New("expected a subcommand: list, propose, approve, rotate or submit")
+			return errors.New("expected a subcommand: list, propose, approve, tally, rotate or submit")
 		},
 	}
-	command.AddCommand(newMembersListCommand(), newProposeCommand(), newApproveCommand())
+	command.AddCommand(newMembersListCommand(), newProposeCommand(), newApproveCommand(), newTallyCommand())
 	command.AddCommand(newNodeMembersCommands()...)
 	return command
 }

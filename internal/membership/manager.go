@@ -56,6 +56,8 @@ type Config struct {
 	Offenders *admission.Offenders
 	// SaveState makes the handovers in Trust durable, and then state.
 	SaveState func(state []byte) error
+	// ArchiveChange, if not nil, receives each change once a quorum's approvals of it are verified.
+	ArchiveChange func(*protocol.ApprovedChange)
 	// Checker defaults to the real curves.
 	Checker Checker
 	Random  *rand.Rand

@@ -224,6 +224,9 @@ func (n *negotiator) planChange(change *protocol.ApprovedChange) (*verifiedChang
 	}
 	return verified, append(steps, step{buildCost, func() error {
 		if n.pool.findChange(verified.hash) == nil && n.pool.checkChange(change, n.head.Header.TimeUnixMillis) == nil {
+			if n.config.ArchiveChange != nil {
+				n.config.ArchiveChange(change)
+			}
 			n.pool.changes = append(n.pool.changes, verified)
 			slices.SortFunc(n.pool.changes, func(a, b *verifiedChange) int {
 				return cmp.Or(cmp.Compare(a.ExpiryUnixMillis, b.ExpiryUnixMillis), bytes.Compare(a.hash[:], b.hash[:]))

@@ -141,6 +141,11 @@ func newService(config Config, applicantKey *protocol.PublicKey) (*Service, erro
 			}
 			return protocol.Signature{}, false
 		},
+		ArchiveChange: func(change *protocol.ApprovedChange) {
+			if err := archiveChange(settings.DataDirectory, change); err != nil {
+				config.Logger.Error("the approvals of a change are not stored; copy them from another member", "change", change.ComputeHash(), "error", err)
+			}
+		},
 		SaveState: func(state []byte) error {
 			err := config.Handovers.Sync()
 			if err == nil {
