@@ -5,6 +5,7 @@ import { OUTCOME_LABELS } from "./verification.ts";
 import type { Verifier } from "./verifier.ts";
 import type { Finding, Query } from "./worker/lookup.ts";
 
+const FINDING_LABELS = { ...OUTCOME_LABELS, failed: "No answer", malformed: "Input error" };
 const PLACEHOLDERS = { batch: "8412", round: "8420", time: "2027-01-01 09:30:00 UTC" };
 
 function describeSeal({ seal, sealFailure }: Finding): Child[] {
@@ -64,8 +65,8 @@ export class LookupPanel {
       ...(proof && { Proof: [createDownloadLink(`${query.key}-${query.text.replace(/\W/g, "")}.json`, proof)] }),
     };
     setContent("lookup-result",
-      createElement("p", { "data-verdict": outcome }, createElement("strong", {}, outcome === "failed" ? "No answer" : OUTCOME_LABELS[outcome]), " ",
-        createElement("span", { class: "note" }, outcome === "failed" ? "" : this.verifier.describeBasis())),
+      createElement("p", { "data-verdict": outcome }, createElement("strong", {}, FINDING_LABELS[outcome]), " ",
+        createElement("span", { class: "note" }, outcome === "failed" || outcome === "malformed" ? "" : this.verifier.describeBasis())),
       createElement("p", {}, text),
       createElement("dl", { class: "facts" }, ...Object.entries(facts).flatMap(([term, description]) => [createElement("dt", {}, term), createElement("dd", {}, ...description)])));
   }

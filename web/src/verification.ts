@@ -5,7 +5,7 @@ import type { FileVerdict } from "./worker/files.ts";
 
 const MAX_FILE_COUNT = 100;
 /** Verdicts are listed in this order. */
-export const OUTCOME_LABELS = { refused: "✗ Refused", failed: "Not checked", loaded: "Genesis loaded", valid: "✓ Valid" };
+export const OUTCOME_LABELS = { refused: "✗ Refused", mismatched: "✗ Not the original", failed: "Not checked", loaded: "Genesis loaded", valid: "✓ Valid", matched: "✓ Original" };
 
 /** Shows the verdicts on the files of the latest drop. */
 export class VerificationPanel {

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import type { Page } from "playwright-core";
@@ -105,9 +106,12 @@ testInBrowsers("verifying files", async (context, page) => {
     assert.deepEqual(await listOutcomes({ "h4.bundle": bundle }), ["valid"]);
   });
 
-  await context.test("a receipt and the file beside it say that they were not compared", async () => {
-    const [, ...verdicts] = await verifyFiles(page, { "g1.json": readSample("genesis.json"), "receipt.json": readSample("receipt-digest.json"), "contract.txt": "contract" });
-    for (const { text } of verdicts) assert.match(text, /No file was compared/);
+  await context.test("a receipt is compared with its original, even one that resembles a checkpoint", async () => {
+    const original = JSON.stringify({ type: "checkpoint", text: "contract".repeat(1 << 20) });
+    const body = JSON.stringify({ digests: [createHash("sha256").update(original).digest("hex")] });
+    const receipt = await (await fetch(`${url}/v1/stamps?wait=60s`, { method: "POST", headers: { "Content-Type": "application/json" }, body })).text();
+    assert.deepEqual(await listOutcomes({ "g1.json": genesis, "receipt.json": receipt, "right.json": original, "wrong.json": `${original} ` }), ["loaded", "valid", "matched", "mismatched"]);
+    assert.match((await verifyFiles(page, { "alone.json": receipt }))[0]!.text, /No original matches/);
   });
 
   await context.test("handovers count for later drops only if their own had no refusal", async () => {

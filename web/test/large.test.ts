@@ -44,7 +44,7 @@ testInBrowsers("the page of 300 members", async (context, page) => {
     assert.match(await findBatch("batch", "8,412"), /No answer.*knows no such batch/s);
     assert.match(await findBatch("batch", "1,5"), /whole number/);
     assert.match(await findBatch("round", "9000"), /not decided/);
-    assert.match(await findBatch("time", "2027-01-01 00:00:05"), /with a zone/);
+    assert.match(await findBatch("time", "2027-01-01 00:00:05"), /Input error.*with a zone/s);
   });
 
   await context.test("a link repeats a query, and its proof verifies offline", async () => {

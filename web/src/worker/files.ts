@@ -2,12 +2,13 @@ import { isBundle } from "../../../verifier/src/bundle/records.ts";
 import { decodeText } from "../../../verifier/src/document/text.ts";
 import { MAX_DOCUMENT_SIZE, type TrustStore, type Verdict, verifyBundle, verifyFiles as verifyDocumentFiles, verifySameHistory } from "../../../verifier/src/index.ts";
 import { formatError } from "../format.ts";
+import { compareOriginals } from "./originals.ts";
 import { readContent, type Trust } from "./trust.ts";
 
 export interface FileVerdict {
   fileName: string;
-  /** "loaded" is a genesis or checkpoint that is now in use. "failed" says nothing about the document. */
-  outcome: "valid" | "refused" | "loaded" | "failed";
+  /** "loaded" is a genesis or checkpoint that is now in use. "failed" says nothing about the document. The last two are for an original file. */
+  outcome: "valid" | "refused" | "loaded" | "failed" | "matched" | "mismatched";
   text: string;
 }
 
@@ -15,18 +16,28 @@ export interface FileVerdict {
 const MAX_BUNDLE_SIZE = 1 << 20;
 const HANDOVERS_TIMEOUT_MS = 2000;
 const MAX_LINE_COUNT = 20;
-const NO_COMPARISON_NOTE = 'No file was compared with a digest: use "laketon verify --file" for that.';
+
+type Kind = "genesis" | "checkpoint" | "document" | "other";
 
 /** Only selects the function of verification; the verifier parses the file again, strictly. */
-async function classifyFile(file: File): Promise<"genesis" | "checkpoint" | "document" | "other"> {
+async function classifyFile(file: File): Promise<{ kind: Kind; hasNetworkFields: boolean; hasDigest: boolean }> {
   const content = await readContent(file).catch(() => new Uint8Array());
-  if (isBundle(content)) return "document";
+  if (isBundle(content)) return { kind: "document", hasNetworkFields: true, hasDigest: false };
   const text = decodeText(content.subarray(0, MAX_DOCUMENT_SIZE));
   const type = /"type"\s*:\s*"(\w+)"/.exec(text)?.[1];
-  if (type === "checkpoint" || type === "genesis") return type;
-  if (text.includes('"encoded"')) return "document";
+  const traits = { hasNetworkFields: /"(network_id|encoded)"/.test(text), hasDigest: /"type"\s*:\s*"(receipt|seal|entry_proof)"/.test(text) && text.includes('"encoded"') };
+  if (type === "checkpoint" || type === "genesis") return { kind: type, ...traits };
+  if (text.includes('"encoded"')) return { kind: "document", ...traits };
   // The node's genesis must not stand in for an empty or damaged one of the user's.
-  return file.name === "genesis.json" ? "genesis" : "other";
+  return { kind: file.name === "genesis.json" ? "genesis" : "other", ...traits };
+}
+
+/** Beside a receipt, seal or entry proof, a "type" field alone does not make an original file a genesis or a checkpoint. */
+async function classifyFiles(files: File[]): Promise<Map<File, Kind>> {
+  const classified = [];
+  for (const file of files) classified.push({ file, ...(await classifyFile(file)) });
+  const mayHaveOriginal = classified.some(({ hasDigest }) => hasDigest);
+  return new Map(classified.map(({ file, kind, hasNetworkFields }) => [file, mayHaveOriginal && !hasNetworkFields && file.name !== "genesis.json" ? "other" : kind]));
 }
 
 async function readDroppedFile(file: File): Promise<Uint8Array> {
@@ -57,8 +68,7 @@ function summarizeFile(fileName: string, verdicts: Verdict[], success: FileVerdi
 
 /** Verifies the files of one drop: a genesis first, then a checkpoint, then the rest, which must fit one history. */
 export async function verifyFiles(trust: Trust, files: File[], isNodeReachable: boolean): Promise<{ verdicts: FileVerdict[]; caveat: string }> {
-  const kinds = new Map<File, Awaited<ReturnType<typeof classifyFile>>>();
-  for (const file of files) kinds.set(file, await classifyFile(file));
+  const kinds = await classifyFiles(files);
   const readFiles = (kind: string) => Promise.all(files.filter((file) => kinds.get(file) === kind).map(async (file) => ({ name: file.name, content: await readContent(file) })));
   const [genesisFiles, checkpointFiles] = [await readFiles("genesis"), await readFiles("checkpoint")];
   const loaded = trust.replaceGenesis(genesisFiles, checkpointFiles);
@@ -73,14 +83,13 @@ export async function verifyFiles(trust: Trust, files: File[], isNodeReachable: 
   const contents = new Map<File, Uint8Array>();
   for (const file of remainingFiles) await readDroppedFile(file).then((content) => contents.set(file, content), (error) => reportFailure(file, error));
   const checked = verifyContents(trust, await trust.loadStore(), [...contents.values()]);
-  const hasDigest = (verdict: Verdict) => verdict.isValid && Boolean(verdict.digests?.length);
-  const mayHaveOriginal = checked.flat().some(hasDigest);
-  for (const file of contents.keys()) {
-    const fileVerdicts = checked.shift() ?? [];
+  const results = [...contents.keys()].map((file, index) => {
+    const fileVerdicts = checked[index] ?? [];
     const verdict = summarizeFile(file.name, fileVerdicts, "valid");
-    if (verdict.outcome === "valid" && fileVerdicts.some(hasDigest)) verdict.text += `\n${NO_COMPARISON_NOTE}`;
-    else if (verdict.outcome === "refused" && mayHaveOriginal && kinds.get(file) === "other") verdict.text += `\nIt is no Laketon document. ${NO_COMPARISON_NOTE}`;
-    verdicts.push(verdict);
-  }
+    const digests = verdict.outcome === "valid" ? fileVerdicts.flatMap((valid) => (valid.isValid && valid.digests) || []) : [];
+    return { file, verdict, digests, isDocument: kinds.get(file) === "document" };
+  });
+  await compareOriginals(results);
+  verdicts.push(...results.map(({ verdict }) => verdict));
   return { verdicts, caveat: hasHandovers ? "" : "(the node supplied no handovers of this network, so keys that were retired since would still count)" };
 }

@@ -9,7 +9,7 @@ export interface Query {
 }
 
 export interface Finding {
-  outcome: "valid" | "refused" | "failed";
+  outcome: "valid" | "refused" | "failed" | "malformed";
   text: string;
   /** The batch of that number, round or slot, if there is one. */
   certificate?: Certificate;
@@ -30,29 +30,35 @@ function parseNumber(text: string): number {
   return Number(text.replace(/\D/g, ""));
 }
 
-async function resolveQuery(client: Client, { key, text }: Query): Promise<{ text: string; certificate?: Certificate; documents: (Certificate | Round)[] }> {
+async function resolveQuery(client: Client, key: Query["key"], value: number): Promise<{ text: string; certificate?: Certificate; documents: (Certificate | Round)[] }> {
   if (key === "batch") {
-    const certificate = await client.getBatch(parseNumber(text));
+    const certificate = await client.getBatch(value);
     return { text: "", certificate, documents: [certificate] };
   }
   if (key === "round") {
-    const answer = await client.getRound(parseNumber(text));
+    const answer = await client.getRound(value);
     if (!answer) throw new Error("That round is not decided yet, as far as this node knows.");
     const { round, certificate } = answer;
     if (answer.status === "certified") return { text: "", certificate, documents: [answer] };
     return { text: `Round ${round} had no batch and no leader. The next batch was ${certificate.batch}, in round ${certificate.round}.`, documents: [answer] };
   }
-  const instantUnixMs = Number(parseTime(text));
+  const instantUnixMs = value;
   const { certificate, next, summary } = await client.getBatchAt(new Date(instantUnixMs));
   if (!next) return { text: summary, certificate, documents: [certificate] };
   return { text: summary, certificate: next.slot_start_unix_ms <= instantUnixMs ? next : undefined, documents: [certificate, next] };
 }
 
-export function findBatch(trust: Trust, query: Query): Promise<Finding> {
+export async function findBatch(trust: Trust, query: Query): Promise<Finding> {
+  let value: number;
+  try {
+    value = query.key === "time" ? Number(parseTime(query.text)) : parseNumber(query.text);
+  } catch (error) {
+    return { outcome: "malformed", text: formatError(error) };
+  }
   return trust.useClient({}, async (client): Promise<Finding> => {
     // Without the later handovers, a certificate that is forged with retired keys would verify.
     await client.followHandovers();
-    const { text, certificate, documents } = await resolveQuery(client, query);
+    const { text, certificate, documents } = await resolveQuery(client, query.key, value);
     let sealFailure;
     const seal = certificate && (await client.getSeal(certificate.batch).catch((error) => void (sealFailure = formatError(error))));
     return { outcome: "valid", text, certificate, seal, sealFailure, proof: await client.encodeWithHandovers([...documents, ...(seal ? [seal] : [])]) };
