@@ -12,7 +12,7 @@ import (
 func TestTallyNamesApprovalsBeforeAndAfterHandover(t *testing.T) {
 	t.Parallel()
 	o := newMemberOperator(t, 4)
-	paths, otherPaths := o.approveChange(3, "--epoch-length", "32"), o.approveChange(3, "--epoch-length", "48")
+	paths, otherPaths := o.approveChange(3, "--epoch-length", "32", "--max-round-trip", "1ms"), o.approveChange(3, "--epoch-length", "48", "--max-round-trip", "1ms")
 	output := o.runCommand(1, "members", "tally", paths[0], paths[1], paths[2], paths[2], otherPaths[3])
 	require.Regexp(t, `valid +member 0 .*\nvalid +member 1 .*\nmissing +member 2 .*\nmissing +member 3 .*\ninvalid .*approval is for the change with.*\n.* has 2 valid approvals, and needs 3`, output)
 	require.Contains(t, o.runCommand(0, append([]string{"members", "tally"}, paths...)...), "do not show it in effect")
