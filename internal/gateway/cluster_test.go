@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,14 +46,17 @@ type firm struct {
 	*cluster
 	member protocol.MemberID
 	config gateway.Config
-	// lastNodeBatch is the lastBatch of its fakeNode.
-	lastNodeBatch uint64
+	// These are the firstBatch and lastBatch of its fakeNode.
+	firstNodeBatch atomic.Uint64
+	lastNodeBatch  uint64
 	// stopRun is nil while the gateway is down, and exited receives the result of gateway.Run.
 	stopRun context.CancelFunc
 	exited  chan error
 	// acknowledged holds the distinct entries that the gateway has acknowledged, in order.
 	acknowledged []document.PostedEntry
 	isIdle       bool
+	// firstAttemptBatch accompanies each request of postEntries.
+	firstAttemptBatch *uint64
 	// expectedRefusal is a further problem that postForPeriods accepts.
 	expectedRefusal document.ProblemType
 }
@@ -100,7 +104,7 @@ func runCluster(t *testing.T, options clusterOptions, test func(*cluster)) {
 
 func (f *firm) startGateway() {
 	config, node := f.config, f.chain.newNode(f.member)
-	config.Node, node.lastBatch = node, f.lastNodeBatch
+	config.Node, node.firstBatch, node.lastBatch = node, &f.firstNodeBatch, f.lastNodeBatch
 	config.APIListener, config.PeerListener = f.network.openListener("api."+config.PeerAddress), f.network.openListener(config.PeerAddress)
 	ctx, cancel := context.WithCancel(f.Context())
 	f.stopRun, f.exited = cancel, make(chan error, 1)
@@ -151,12 +155,17 @@ func (c *cluster) startAndWait(firms ...*firm) {
 	}
 }
 
-func (f *firm) sendRequest(method, path string, body []byte) *http.Response {
+func (f *firm) buildRequest(method, path string, body []byte) *http.Request {
 	f.Helper()
 	request, err := http.NewRequest(method, "http://api."+f.config.PeerAddress+path, bytes.NewReader(body))
 	require.NoError(f, err)
 	request.Header.Set("Authorization", "Bearer "+f.config.Token)
-	response, err := f.client.Do(request)
+	return request
+}
+
+func (f *firm) sendRequest(method, path string, body []byte) *http.Response {
+	f.Helper()
+	response, err := f.client.Do(f.buildRequest(method, path, body))
 	require.NoError(f, err)
 	return response
 }
@@ -187,7 +196,7 @@ func (f *firm) isReady() bool {
 }
 
 func (f *firm) postEntries(entries ...document.PostedEntry) (answer document.EntriesResponse, problem document.ProblemType) {
-	problem = f.callAPI(http.MethodPost, "/v1/entries", document.Encode(&document.EntriesRequest{Entries: entries}), &answer)
+	problem = f.callAPI(http.MethodPost, "/v1/entries", document.Encode(&document.EntriesRequest{Entries: entries, FirstAttemptBatch: f.firstAttemptBatch}), &answer)
 	return answer, problem
 }
 

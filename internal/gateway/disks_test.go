@@ -105,6 +105,9 @@ func TestEmptyDiskStartsFromSealedStateAndRefusesExpiredKeys(t *testing.T) {
 		require.Equal(c, status.FirstBatch, status.KeyFloorBatch)
 		repeated := document.Encode(&document.EntriesRequest{Entries: f.acknowledged[:1], FirstAttemptBatch: &firstAttemptBatch})
 		require.Equal(c, document.ProblemKeyExpired, f.callAPI(http.MethodPost, "/v1/entries", repeated, nil))
+		_, problem := f.postEntries(f.acknowledged[0])
+		require.Equal(c, document.ProblemKeyExpired, problem, "a retry without first_attempt_batch must not become a duplicate")
+		f.firstAttemptBatch = &status.AppliedBatch
 		answer, _ := f.postEntries(f.acknowledged[len(f.acknowledged)-1])
 		require.Equal(c, document.EntryFinal, answer.Entries[0].Status)
 		require.Equal(c, document.ProblemBatchPruned, f.callAPI(http.MethodGet, "/v1/stream?from_batch=1", nil, nil))
@@ -144,6 +147,7 @@ func TestOldDiskBeyondRetentionRequiresDiscardPending(t *testing.T) {
 		f.stopGateway()
 		f.config.DiscardPending = nil
 		c.startAndWait(f)
+		c.waitUntil("the skipped keys are older than the retention", func() bool { return f.getStatus().AppliedBatch >= f.getStatus().KeyFloorBatch+12 })
 		require.Empty(c, f.postNewEntries(1, 10))
 		var actual []document.StreamEntry
 		for _, batch := range f.readStream("", c.chain.latest.GetValue()+3) {

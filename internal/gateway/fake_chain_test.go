@@ -7,10 +7,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/lab/testnet"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // fakeChain certifies one batch in each period, and applies the node's rules for gateway signatures and seals with real keys.
@@ -90,6 +92,8 @@ type fakeNode struct {
 	trust  *protocol.TrustStore
 	// lastBatch, unless it is 0, is the last certificate that the node receives, as after its member has left.
 	lastBatch uint64
+	// firstBatch is the first certificate that the node retains.
+	firstBatch *atomic.Uint64
 }
 
 func (chain *fakeChain) newNode(member protocol.MemberID) *fakeNode {
@@ -112,6 +116,9 @@ func (node *fakeNode) WatchCertificates(ctx context.Context, handleCertificate f
 }
 
 func (node *fakeNode) GetCertificate(_ context.Context, batch uint64) (*protocol.LeaderCertificate, error) {
+	if batch < node.firstBatch.Load() {
+		return nil, &document.Problem{Type: document.ProblemBatchPruned}
+	}
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
 	for number := len(node.trust.ListHandovers()); number < node.findSetNumber(batch); number++ {

@@ -214,7 +214,7 @@ func (gateway *gateway) identifyMember(ctx context.Context) error {
 func (gateway *gateway) openStores() (err error) {
 	config, testing := &gateway.config, &gateway.config.Testing
 	if gateway.Queue, err = queue.Open(queue.Options{
-		Directory: config.DataDirectory, Member: gateway.Member,
+		Directory: config.DataDirectory, Member: gateway.Member, RetryBatchCount: cmp.Or(config.RetainedBatchCount, DefaultRetainedBatchCount),
 		MaxPendingSize: testing.MaxPendingSize, MaxKeyCount: testing.MaxKeyCount, SegmentSize: testing.SegmentSize, FaultHook: testing.FaultHook,
 	}); err != nil {
 		return fmt.Errorf("open the queue: %w; if it is damaged, move data_dir away and post again what the stream has not shown", err)
@@ -247,6 +247,7 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	}
 	gateway.closers = append(gateway.closers, func() error { services.Peers.CloseConnections(); return nil })
 	fetcher, batchLeader := fetch.NewFetcher(services, config.Testing.AlwaysRelays), leader.NewLeader(services, config.Testing.AlterProposal)
+	services.Chain.FetchPruned = fetcher.FetchCertificate
 	storer.RegisterHandlers(services, fetcher)
 	services.RegisterGauges()
 	gateway.server.SetStartError(nil)
@@ -265,6 +266,7 @@ func (gateway *gateway) runRoles(ctx context.Context) error {
 	streamReader := &reader.Reader{
 		Services: services, Fetcher: fetcher, DiscardPending: config.DiscardPending, ReplayBatchCount: cmp.Or(config.ReplayBatchCount, reader.DefaultReplayBatchCount),
 	}
+	services.Goroutines.Go(func() { streamReader.RepairBatches(ctx) })
 	return streamReader.ReadBatches(ctx)
 }
 

@@ -42,6 +42,12 @@ func (f *firm) listFinalKeys(member protocol.MemberID) (keys []string) {
 	return keys
 }
 
+// hasOnlyFinalPredecessors reports whether the gateway has acknowledged key, and before it only keys in finalKeys.
+func (f *firm) hasOnlyFinalPredecessors(key string, finalKeys []string) bool {
+	index := slices.IndexFunc(f.acknowledged, func(posted document.PostedEntry) bool { return !slices.Contains(finalKeys, posted.Key) })
+	return index >= 0 && f.acknowledged[index].Key == key
+}
+
 func TestTwoGatewaysOfOneFirmLoseAndRepeatNoEntry(t *testing.T) {
 	for seed := range 1 + *historyCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -64,11 +70,10 @@ func TestTwoGatewaysOfOneFirmLoseAndRepeatNoEntry(t *testing.T) {
 				c.waitUntil("no entry is pending", func() bool { return first.getStatus().PendingCount+second.getStatus().PendingCount == 0 })
 				actual := c.firms[0].listFinalKeys(first.member)
 				require.Equal(c, slices.Compact(slices.Sorted(slices.Values(listKeys(slices.Concat(first.acknowledged, second.acknowledged))))), slices.Sorted(slices.Values(actual)))
-				for _, f := range []*firm{first, second} {
-					expected := listKeys(f.acknowledged)
-					require.Equal(c, expected, slices.DeleteFunc(slices.Clone(actual), func(key string) bool { return !slices.Contains(expected, key) }))
-					require.Equal(c, actual, f.listFinalKeys(f.member))
+				for index, key := range actual {
+					require.True(c, first.hasOnlyFinalPredecessors(key, actual[:index]) || second.hasOnlyFinalPredecessors(key, actual[:index]), "key=%s", key)
 				}
+				require.Equal(c, [][]string{actual, actual}, [][]string{first.listFinalKeys(first.member), second.listFinalKeys(first.member)})
 				require.Equal(c, document.GatewaySuperseded, first.getStatus().State)
 				require.Equal(c, document.ProblemSuperseded, first.callAPI(http.MethodGet, "/readyz", nil, nil))
 				require.Equal(c, document.ProblemSuperseded, first.postNewEntries(1, 1))

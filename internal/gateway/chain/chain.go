@@ -68,6 +68,8 @@ func (batch *Batch) HasMember(member protocol.MemberID) bool {
 // Chain is safe for concurrent use.
 type Chain struct {
 	Node Node
+	// FetchPruned returns a verified certificate that Node no longer retains. It is set before the first call of WaitForBatch.
+	FetchPruned func(ctx context.Context, number uint64) (*protocol.LeaderCertificate, error)
 
 	latestNumber channels.Watermark
 	latest       atomic.Pointer[Batch]
@@ -148,6 +150,9 @@ func (chain *Chain) WaitForBatch(ctx context.Context, number uint64) (*Batch, er
 		}
 	}
 	certificate, err := chain.Node.GetCertificate(ctx, number)
+	if IsPruned(err) {
+		certificate, err = chain.FetchPruned(ctx, number)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("get the certificate of batch=%d: %w", number, err)
 	}

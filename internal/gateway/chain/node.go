@@ -2,11 +2,13 @@ package chain
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"laketon.example/laketon/internal/client"
 	"laketon.example/laketon/internal/protocol"
+	"laketon.example/laketon/internal/protocol/document"
 )
 
 // Node is the firm's own node. Every certificate that it returns has been verified against its trust store.
@@ -22,6 +24,12 @@ type Node interface {
 	IsLeaving(ctx context.Context, member protocol.MemberID, nextSetHash protocol.Hash) (bool, error)
 	SignForGateway(ctx context.Context, kind protocol.GatewayKind, batch uint64, digest protocol.Hash) ([]byte, error)
 	SubmitSeal(ctx context.Context, batch uint64, digest protocol.Hash, availability *protocol.Availability) error
+}
+
+// IsPruned reports whether err is a node's refusal of a certificate that it no longer retains.
+func IsPruned(err error) bool {
+	problem, isProblem := errors.AsType[*document.Problem](err)
+	return isProblem && problem.Type == document.ProblemBatchPruned
 }
 
 // ClientNode implements [Node] over HTTP. The Token of its client is the node's.

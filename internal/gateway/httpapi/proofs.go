@@ -3,11 +3,13 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 
 	"laketon.example/laketon/internal/api"
 	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/peer"
 	"laketon.example/laketon/internal/gateway/stream"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/document"
@@ -31,7 +33,9 @@ func (server *Server) getProof(response http.ResponseWriter, request *http.Reque
 		return err
 	}
 	recording, _, err := server.Chain.WaitForSeal(request.Context(), proof.Descriptor.Batch)
-	if err != nil {
+	if errors.As(err, new(*peer.PrunedError)) {
+		return api.NewProblem(document.ProblemBatchPruned, "no node retains the seal: %v", err)
+	} else if err != nil {
 		return api.NewProblem(document.ProblemCatchingUp, "the node did not supply the seal: %v", err)
 	}
 	isEarly := recording.Number < proof.Descriptor.Batch+uint64(recording.Parameters.SealLag)

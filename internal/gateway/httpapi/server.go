@@ -42,6 +42,7 @@ var problemTypes = map[error]document.ProblemType{
 	queue.ErrFull:         document.ProblemOverloaded,
 	core.ErrSuperseded:    document.ProblemSuperseded,
 	core.ErrMemberLeaving: document.ProblemMemberLeaving,
+	store.ErrDamaged:      document.ProblemCatchingUp,
 	store.ErrPruned:       document.ProblemBatchPruned,
 }
 

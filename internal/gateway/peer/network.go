@@ -50,6 +50,8 @@ var (
 	GetBatch = Route{http.MethodGet, "batches"}
 	// GetState returns a stream.SealedState.
 	GetState = Route{http.MethodGet, "states"}
+	// GetCertificate returns a protocol.LeaderCertificate from the peer's node.
+	GetCertificate = Route{http.MethodGet, "certificates"}
 	// postRecords sends records. Unless there are none, it returns those that the sender lacks.
 	postRecords = Route{http.MethodPost, "records"}
 )

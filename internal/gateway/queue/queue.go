@@ -30,6 +30,8 @@ const (
 type Options struct {
 	Directory string
 	Member    protocol.MemberID
+	// RetryBatchCount is the age up to which a retry without a first attempt batch must not repeat an entry whose key SkipToCursor has skipped.
+	RetryBatchCount uint64
 	// MaxPendingSize limits the encoded size of the pending entries, in bytes.
 	MaxPendingSize int
 	MaxKeyCount    int

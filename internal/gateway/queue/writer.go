@@ -111,6 +111,8 @@ func (queue *Queue) stageAddition(group *commitGroup, added *addition) error {
 			return fmt.Errorf("%w; key=%q is new", queue.refusal, key)
 		} else if batch := added.firstAttemptBatch; batch != nil && *batch < queue.delivered.floorBatch {
 			return fmt.Errorf("%w: key=%q first_attempt_batch=%d, expected at least key_floor_batch=%d", ErrKeyExpired, key, *batch, queue.delivered.floorBatch)
+		} else if batch == nil && queue.lacksRecentKeys() {
+			return fmt.Errorf("%w: key=%q has no first_attempt_batch, which is required because the data directory lacks the keys before key_floor_batch=%d", ErrKeyExpired, key, queue.delivered.floorBatch)
 		} else {
 			group.entries, group.byKey[string(key)], group.size = append(group.entries, posted), posted, group.size+len(posted)
 		}
@@ -122,6 +124,12 @@ func (queue *Queue) stageAddition(group *commitGroup, added *addition) error {
 		return fmt.Errorf("%w: pending entries would take %d bytes, expected at most %d", ErrFull, size, queue.options.MaxPendingSize)
 	}
 	return nil
+}
+
+// lacksRecentKeys reports whether a queue that had skipped nothing could remember more keys of the last RetryBatchCount batches.
+func (queue *Queue) lacksRecentKeys() bool {
+	index := &queue.delivered
+	return uint64(len(index.keys)) < min(index.cursor, uint64(index.maxCount)) && queue.appliedBatch < index.floorBatch+queue.options.RetryBatchCount-1
 }
 
 func (queue *Queue) writeEntries(entries []entry.Entry) error {

@@ -80,8 +80,8 @@ func (reader *Reader) applyBatches(ctx context.Context) *peer.PrunedError {
 
 // loadBatch waits until a batch is final and fetches it. The result is incomplete if ctx has ended.
 func (reader *Reader) loadBatch(ctx context.Context, number uint64) (final finalBatch) {
-	batch, digest := reader.waitForSeal(ctx, number)
-	if final.batch, final.finalAt = batch, time.Now(); digest == nil {
+	batch, digest, pruned := reader.waitForSeal(ctx, number)
+	if final.batch, final.pruned, final.finalAt = batch, pruned, time.Now(); digest == nil {
 		return final
 	}
 	var timeout time.Duration
@@ -100,15 +100,23 @@ func (reader *Reader) loadBatch(ctx context.Context, number uint64) (final final
 	return final
 }
 
-// waitForSeal returns a batch and its final digest. digest is nil if the batch is void or ctx has ended.
-func (reader *Reader) waitForSeal(ctx context.Context, number uint64) (batch *chain.Batch, digest *protocol.Hash) {
+// waitForSeal returns a batch and its final digest. digest is nil if the batch is void, its certificates are pruned, or ctx has ended.
+func (reader *Reader) waitForSeal(ctx context.Context, number uint64) (batch *chain.Batch, digest *protocol.Hash, pruned *peer.PrunedError) {
 	reader.RetryOperation(ctx, core.OperationNode, func() (err error) {
-		if batch, err = reader.Chain.WaitForBatch(ctx, number); err == nil {
-			_, digest, err = reader.Chain.WaitForSeal(ctx, number)
+		if batch, digest, err = reader.findSeal(ctx, number); errors.As(err, &pruned) {
+			return nil
 		}
 		return err
 	})
-	return batch, digest
+	return batch, digest, pruned
+}
+
+// findSeal is one attempt of waitForSeal.
+func (reader *Reader) findSeal(ctx context.Context, number uint64) (batch *chain.Batch, digest *protocol.Hash, err error) {
+	if batch, err = reader.Chain.WaitForBatch(ctx, number); err == nil {
+		_, digest, err = reader.Chain.WaitForSeal(ctx, number)
+	}
+	return batch, digest, err
 }
 
 func (reader *Reader) applyBatch(ctx context.Context, final finalBatch) {

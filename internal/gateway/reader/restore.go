@@ -55,21 +55,31 @@ func (reader *Reader) fetchStartState(ctx context.Context, firstRetained uint64)
 	target := max(latest.Number, minNumber-1+reader.ReplayBatchCount) - reader.ReplayBatchCount
 	var batch *chain.Batch
 	var digest *protocol.Hash
+	var pruned *peer.PrunedError
 	for number := target; number >= minNumber && digest == nil && ctx.Err() == nil; number-- {
-		batch, digest = reader.waitForSeal(ctx, number)
+		if batch, digest, pruned = reader.waitForSeal(ctx, number); pruned != nil {
+			return nil, pruned
+		}
 	}
 	if digest == nil && firstRetained == 0 {
 		return new(stream.NewInitialState(reader.Chain.FindVerifier(target), target)), nil
 	}
 	for number := target + 1; digest == nil; number++ {
-		if batch, digest = reader.waitForSeal(ctx, number); ctx.Err() != nil {
+		if batch, digest, pruned = reader.waitForSeal(ctx, number); pruned != nil {
+			return nil, pruned
+		} else if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 	}
+	return reader.fetchSealedState(ctx, batch, *digest)
+}
+
+// fetchSealedState returns the state in the descriptor of batch, which is sealed with digest.
+func (reader *Reader) fetchSealedState(ctx context.Context, batch *chain.Batch, digest protocol.Hash) (*stream.State, error) {
 	if streamStart := reader.Chain.FindStreamStart(); batch.GetStateBatch() < streamStart {
 		return reader.ReadState(streamStart - 1)
 	}
-	return reader.Fetcher.FetchState(ctx, batch, *digest)
+	return reader.Fetcher.FetchState(ctx, batch, digest)
 }
 
 // alignQueue advances the queue to state. If the member's cursor has not moved, every pending entry is still undelivered, and stays.

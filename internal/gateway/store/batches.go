@@ -83,6 +83,8 @@ func newBatch(outcome *stream.Outcome, deliveries []entry.Delivery) *Batch {
 type Batches struct {
 	log                *segmentlog.Log
 	retainedBatchCount uint64
+	repairDirectory    string
+	damaged            chan uint64
 	// last is nil while the store is empty.
 	last         atomic.Pointer[outcomeRecord]
 	appliedBatch channels.Watermark
@@ -95,7 +97,9 @@ func OpenBatches(options Options) (*Batches, error) {
 	if err != nil {
 		return nil, err
 	}
-	batches := &Batches{log: log, retainedBatchCount: options.RetainedBatchCount}
+	batches := &Batches{
+		log: log, retainedBatchCount: options.RetainedBatchCount, repairDirectory: filepath.Join(options.Directory, "repairs"), damaged: make(chan uint64, maxDamagedCount),
+	}
 	if maxNumber := log.GetMaxNumber(); maxNumber > 0 {
 		last, err := batches.readRecord((maxNumber - 1) / 2)
 		if err != nil {
@@ -180,7 +184,8 @@ func (batches *Batches) PruneBatches() error {
 		}
 	}
 	batches.publishRecord(&record)
-	return batches.log.DeleteBefore(computeOutcomeNumber(min(record.firstBatch-1, max(record.Batch, minStateCount)-minStateCount)))
+	firstNumber := computeOutcomeNumber(min(record.firstBatch-1, max(record.Batch, minStateCount)-minStateCount))
+	return errors.Join(batches.log.DeleteBefore(firstNumber), batches.pruneRepairs(firstNumber))
 }
 
 func (batches *Batches) readRecord(batch uint64) (*outcomeRecord, error) {
@@ -205,19 +210,25 @@ func (batches *Batches) ReadOutcome(batch uint64) (*stream.Outcome, error) {
 	if cached := batches.findCached(batch); cached != nil {
 		return cached.Outcome, nil
 	}
-	record, err := batches.readRecord(batch)
-	if err != nil {
+	encoded, err := batches.readRepairable(batch, computeOutcomeNumber(batch))
+	if errors.Is(err, ErrDamaged) {
+		return nil, err
+	} else if err != nil {
 		return nil, cmp.Or(batches.CheckRetained(batch), err)
 	}
-	return &record.Outcome, nil
+	record := new(outcomeRecord)
+	return &record.Outcome, codec.Decode(encoded, record)
 }
 
 // ReadBody returns the encoded erasure.Body of an applied, sealed batch.
 func (batches *Batches) ReadBody(batch uint64) ([]byte, error) {
-	if err := batches.CheckRetained(batch); err != nil {
+	outcome, err := batches.ReadOutcome(batch)
+	if err := cmp.Or(batches.CheckRetained(batch), err); err != nil {
 		return nil, err
+	} else if outcome.Descriptor == nil {
+		return nil, fmt.Errorf("batch=%d is void", batch)
 	}
-	encoded, err := batches.log.ReadRecord(computeBodyNumber(batch))
+	encoded, err := batches.readRepairable(batch, computeBodyNumber(batch))
 	return encoded, cmp.Or(batches.CheckRetained(batch), err)
 }
 

@@ -26,6 +26,8 @@ const (
 	bulkUploadShare = 0.25
 	// bulkChunkSize is the number of bytes that a request reserves at a time.
 	bulkChunkSize = 1 << 20
+	// maxCertificatesPerSecond bounds the requests that all peers together cause at the node.
+	maxCertificatesPerSecond = 50
 )
 
 // readerState limits what one peer downloads.
@@ -38,8 +40,8 @@ type readerState struct {
 
 type storer struct {
 	*core.Services
-	fetcher  *fetch.Fetcher
-	bulkRate *rate.Limiter
+	fetcher                   *fetch.Fetcher
+	bulkRate, certificateRate *rate.Limiter
 	// readers maps a member to its *readerState.
 	readers sync.Map
 }
@@ -47,11 +49,13 @@ type storer struct {
 // RegisterHandlers serves the routes of a storer. Each stored shard starts a prefetch in fetcher.
 func RegisterHandlers(services *core.Services, fetcher *fetch.Fetcher) {
 	storer := &storer{Services: services, fetcher: fetcher, bulkRate: rate.NewLimiter(min(rate.Inf, rate.Limit(bulkUploadShare*services.UploadBytesPerSecond)), bulkChunkSize)}
+	storer.certificateRate = rate.NewLimiter(maxCertificatesPerSecond, 1)
 	services.Peers.SetHandler(peer.PutShard, storer.handleShard)
 	services.Peers.SetHandler(peer.GetShard, storer.serveShard)
 	services.Peers.SetHandler(peer.GetContent, storer.serveContent)
 	services.Peers.SetHandler(peer.GetBatch, storer.serveBatch)
 	services.Peers.SetHandler(peer.GetState, storer.serveState)
+	services.Peers.SetHandler(peer.GetCertificate, storer.serveCertificate)
 }
 
 func (storer *storer) handleShard(ctx context.Context, request *peer.Request) ([]byte, error) {
@@ -170,5 +174,23 @@ func (storer *storer) serveState(ctx context.Context, request *peer.Request) ([]
 			return nil, fmt.Errorf("batch=%d is void", request.Batch)
 		}
 		return codec.Encode(&stream.SealedState{Descriptor: *outcome.Descriptor, State: *state}), nil
+	})
+}
+
+func (storer *storer) serveCertificate(ctx context.Context, request *peer.Request) ([]byte, error) {
+	if latestBatch := storer.Chain.GetLatestNumber(); request.Batch == 0 || request.Batch > latestBatch {
+		return nil, fmt.Errorf("batch=%d, expected 1 to %d", request.Batch, latestBatch)
+	}
+	return storer.serveBulk(ctx, request.Sender, func() ([]byte, error) {
+		if err := storer.certificateRate.Wait(ctx); err != nil {
+			return nil, err
+		}
+		certificate, err := storer.Chain.Node.GetCertificate(ctx, request.Batch)
+		if chain.IsPruned(err) {
+			return nil, &peer.PrunedError{FirstBatch: request.Batch + 1}
+		} else if err != nil {
+			return nil, fmt.Errorf("the node did not supply the certificate of batch=%d", request.Batch)
+		}
+		return codec.Encode(certificate), nil
 	})
 }

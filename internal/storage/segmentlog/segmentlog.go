@@ -30,7 +30,7 @@ type Options struct {
 	Directory string
 	// SegmentSize is the size in bytes from which a new segment starts.
 	SegmentSize int64
-	// IsReplaceable lets Open discard intact records after a damaged one in the last segment. Without it that is an error,
+	// IsReplaceable lets Open discard intact records after a damaged one in the last segment, and ReplayRecords skip them in the others. Without it that is an error,
 	// and each call of AppendRecords must pass one record, so that a power loss can tear only the last.
 	IsReplaceable bool
 	FaultHook     diskfault.Hook
@@ -205,7 +205,8 @@ func (log *Log) ReadRecord(number uint64) ([]byte, error) {
 // ReplayRecords calls handleRecord for every record, in the order of writing. It must not run during an append.
 func (log *Log) ReplayRecords(handleRecord func(Record) error) error {
 	for _, segment := range log.getSegments() {
-		if err := segment.scanRecords(func(record Record, _ int64) error { return handleRecord(record) }); err != nil {
+		err := segment.scanRecords(func(record Record, _ int64) error { return handleRecord(record) })
+		if isSkipped := log.options.IsReplaceable && errors.Is(err, recordlog.ErrDamaged); err != nil && !isSkipped {
 			return err
 		}
 	}

@@ -1,0 +1,85 @@
+package reader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"laketon.example/laketon/internal/gateway/core"
+	"laketon.example/laketon/internal/gateway/entry"
+	"laketon.example/laketon/internal/gateway/erasure"
+	"laketon.example/laketon/internal/gateway/store"
+	"laketon.example/laketon/internal/gateway/stream"
+)
+
+// RepairBatches rebuilds each stored batch that a read has found damaged from the peers' copies, until ctx ends.
+// After a failure, the next read of the batch causes another attempt.
+func (reader *Reader) RepairBatches(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case number := <-reader.Batches.GetDamagedBatches():
+			if damage := reader.Batches.CheckRecords(number); errors.Is(damage, store.ErrDamaged) {
+				reader.ReportFailure(core.OperationDisk, damage)
+				reader.ReportFailure(core.OperationRestore, reader.repairRange(ctx, number))
+			}
+		}
+	}
+}
+
+// repairRange repairs the batch with the number first, and the damaged ones that directly follow it.
+func (reader *Reader) repairRange(ctx context.Context, first uint64) error {
+	if first < reader.Chain.FindStreamStart() {
+		return reader.Batches.SaveRepair(&stream.Outcome{State: stream.NewInitialState(reader.Chain.FindVerifier(first), first)}, nil)
+	}
+	state, err := reader.findStateBefore(ctx, first)
+	if err != nil {
+		return fmt.Errorf("repair batch=%d: %w", first, err)
+	}
+	for number := state.Batch + 1; number <= first || errors.Is(reader.Batches.CheckRecords(number), store.ErrDamaged); number++ {
+		outcome, body, err := reader.rebuildBatch(ctx, state)
+		if err == nil && number >= first {
+			err = reader.Batches.SaveRepair(outcome, body)
+		}
+		if err != nil {
+			return fmt.Errorf("repair batch=%d: %w", number, err)
+		}
+		state = &outcome.State
+	}
+	reader.Logger.Info("repaired stored batches", "first_batch", first, "last_batch", state.Batch)
+	return nil
+}
+
+// findStateBefore returns the stored state of the batch before number, or else the latest sealed state before number.
+func (reader *Reader) findStateBefore(ctx context.Context, number uint64) (*stream.State, error) {
+	if state, err := reader.ReadState(number - 1); err == nil {
+		return state, nil
+	}
+	streamStart := reader.Chain.FindStreamStart()
+	for sealing := number - 1 + entry.ComputeStateLag(reader.Chain.GetLatest().Parameters); sealing >= streamStart; sealing-- {
+		if batch, digest, err := reader.findSeal(ctx, sealing); err != nil {
+			return nil, err
+		} else if digest != nil {
+			return reader.fetchSealedState(ctx, batch, *digest)
+		}
+	}
+	return reader.ReadState(streamStart - 1)
+}
+
+// rebuildBatch makes one attempt to derive the batch after state. body is nil if that is void.
+func (reader *Reader) rebuildBatch(ctx context.Context, state *stream.State) (outcome *stream.Outcome, body *erasure.Body, err error) {
+	batch, digest, err := reader.findSeal(ctx, state.Batch+1)
+	if err != nil {
+		return nil, nil, err
+	}
+	var content *stream.Content
+	if digest != nil {
+		if content, err = reader.Fetcher.FetchContent(ctx, batch, *digest, batch.GetRequestTimeout()); err != nil {
+			return nil, nil, err
+		}
+		body = content.Body
+	}
+	outcome, _ = state.ApplyBatch(batch.Verifier.MemberSet, batch.Header, content)
+	return outcome, body, nil
+}
