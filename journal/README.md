@@ -18,6 +18,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [One round on every host, and one version on every link](one-round-on-every-host.md)
 - [One measured timeout](measured-timeout.md)
 - [The early round](early-round.md)
+- [The seal hold at capacity](seal-hold.md)
 - [Recording a seal in the next header](early-seals.md)
 - [Format version 2](format-version-2.md)
 - [Group collectors](group-collectors.md)
@@ -115,6 +116,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Reviews by models that had not written the code](independent-review.md)
 - [Review of the tests that changed since 24168be](review-changed-tests.md)
 - [Review of the early round and its tests](review-early-round.md)
+- [Attack tests under the default lead](tests-with-lead.md)
 - [Promises weakened after commit 0fbfac0](weakened-promises.md)
 - [Restoring a network whose recent batches are lost](lost-open-batches.md)
 - [One pause detector, and library rate limiters](pause-and-rate-limits.md)

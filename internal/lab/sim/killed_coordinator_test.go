@@ -55,7 +55,7 @@ func TestLinksLostOnBothSidesOfRoundStartCostNoSlot(t *testing.T) {
 	t.Parallel()
 	for earlyMask := range 1 << 3 {
 		s := startDistantCluster(time.Millisecond)
-		s.runFor(10*time.Second + 490*time.Millisecond)
+		s.runFor(10*time.Second + 490*time.Millisecond - s.getLead())
 		first, coordinator := s.getHead(), s.getCoordinator()
 		others := s.listMembers(func(m *member) bool { return m != coordinator })
 		for index, m := range others {

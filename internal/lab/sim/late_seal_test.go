@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/wire"
 )
@@ -39,18 +40,29 @@ func TestLateCertificateDoesNotVoidPromptSeal(t *testing.T) {
 	}
 }
 
-// Three trips fit in a period, but the seal hold and four trips do not fit in two.
-func TestSealHoldDelaysNoAnchorThatCitesTheSeal(t *testing.T) {
-	t.Parallel()
+// measurePaceNearCapacity runs a cluster in which three trips fit in a period, but the seal hold and four trips do not fit in two.
+func measurePaceNearCapacity(t *testing.T, sealDelay time.Duration) *paceReport {
 	const slotCount = 120
 	scenario := NewHealthyScenario(1, 7)
 	scenario.Parameters = protocol.GetDefaultParameters().UpgradeFormat(300)
-	scenario.Network, scenario.SealDelay = Conditions{MinDelay: 164 * time.Millisecond}, 10*time.Millisecond
+	scenario.Network, scenario.SealDelay = Conditions{MinDelay: 164 * time.Millisecond}, sealDelay
 	s := New(scenario)
 	// The delay of the genesis shrinks by only 4 ms in each slot.
 	s.runFor(time.Minute)
 	report := measurePace(s, slotCount, isAnyMember)
 	requireNoViolation(t, s)
-	require.Equal(t, slotCount, report.batchCount, "%s", report)
+	return report
+}
+
+func TestSealHoldDelaysNoAnchorThatCitesTheSeal(t *testing.T) {
+	t.Parallel()
+	report := measurePaceNearCapacity(t, 10*time.Millisecond)
+	require.Equal(t, report.slotCount, report.batchCount, "%s", report)
 	require.Equal(t, report.pairCount, report.servedCount, "%s", report)
+}
+
+func TestKnownIssueUnsealedBatchesLowerCapacity(t *testing.T) {
+	t.Parallel()
+	report := measurePaceNearCapacity(t, time.Hour)
+	knownissue.RequireReproduced(t, report.servedCount < report.pairCount)
 }

@@ -6,37 +6,59 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"laketon.example/laketon/internal/lab/knownissue"
 	"laketon.example/laketon/internal/protocol"
 )
 
-// Every honest vote is needed. Each slowdown takes a round beyond four declared phase timeouts, and some beyond a period.
+const slowSlotCount = 40
+
+type slowConditions struct{ roundTripFactor, jitterMillis, maxSyncMillis int }
+
+// measureSlowCluster runs a cluster that needs every honest vote.
+func measureSlowCluster(t *testing.T, conditions slowConditions, leadMillis uint32) *paceReport {
+	const memberCount = 16
+	scenario := NewRegionalScenario(1, memberCount)
+	scenario.Parameters.RoundLeadMillis = leadMillis
+	scenario.LiarCount, scenario.Behaviours = protocol.ComputeFaultLimit(memberCount), []string{"silence"}
+	for index := range scenario.Network.RoundTrips {
+		scenario.Network.RoundTrips[index] *= time.Duration(conditions.roundTripFactor)
+	}
+	scenario.Network.Jitter, scenario.MaxSyncDelay = time.Duration(conditions.jitterMillis)*time.Millisecond, time.Duration(conditions.maxSyncMillis)*time.Millisecond
+	s := New(scenario)
+	s.runFor(30 * time.Second)
+	report := measurePace(s, slowSlotCount, isAnyMember)
+	requireNoViolation(t, s)
+	t.Log(report)
+	return report
+}
+
+// Each slowdown takes a round beyond four declared phase timeouts, and some beyond a period.
 func TestSlownessThatAllMembersMeasureDeposesNoCoordinator(t *testing.T) {
-	const memberCount, slotCount = 16, 40
+	t.Parallel()
 	for name, test := range map[string]struct {
-		roundTripFactor, jitterMillis, maxSyncMillis int
-		minBatchCount                                int
+		slowConditions
+		minBatchCount int
 	}{
-		"three times the round trips": {3, 2, 1, slotCount},
-		"jitter":                      {1, 70, 1, slotCount},
-		"slow syncs":                  {1, 2, 90, slotCount},
-		"very slow syncs":             {1, 2, 150, slotCount * 2 / 5},
-		"very slow syncs at one site": {0, 2, 150, slotCount * 2 / 5},
+		"three times the round trips": {slowConditions{3, 2, 1}, slowSlotCount},
+		"four times the round trips":  {slowConditions{4, 2, 1}, slowSlotCount},
+		"jitter":                      {slowConditions{1, 70, 1}, slowSlotCount},
+		"slow syncs":                  {slowConditions{1, 2, 90}, slowSlotCount},
+		"very slow syncs":             {slowConditions{1, 2, 200}, slowSlotCount * 4 / 5},
+		"very slow syncs at one site": {slowConditions{0, 2, 200}, slowSlotCount * 4 / 5},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			scenario := NewRegionalScenario(1, memberCount)
-			scenario.LiarCount, scenario.Behaviours = protocol.ComputeFaultLimit(memberCount), []string{"silence"}
-			for index := range scenario.Network.RoundTrips {
-				scenario.Network.RoundTrips[index] *= time.Duration(test.roundTripFactor)
-			}
-			scenario.Network.Jitter, scenario.MaxSyncDelay = time.Duration(test.jitterMillis)*time.Millisecond, time.Duration(test.maxSyncMillis)*time.Millisecond
-			s := New(scenario)
-			s.runFor(30 * time.Second)
-			report := measurePace(s, slotCount, isAnyMember)
-			requireNoViolation(t, s)
-			t.Log(report)
-			require.Zero(t, report.failedRoundCount)
-			require.GreaterOrEqual(t, report.batchCount, test.minBatchCount)
+			runWithAndWithoutLead(t, func(t *testing.T, leadMillis uint32) {
+				report := measureSlowCluster(t, test.slowConditions, leadMillis)
+				require.Zero(t, report.failedRoundCount)
+				require.GreaterOrEqual(t, report.batchCount, test.minBatchCount)
+			})
 		})
 	}
+}
+
+func TestKnownIssueRoundsFailBeyondCapacity(t *testing.T) {
+	t.Parallel()
+	report := measureSlowCluster(t, slowConditions{6, 2, 1}, 0)
+	require.GreaterOrEqual(t, report.batchCount, slowSlotCount/2)
+	knownissue.RequireReproduced(t, report.failedRoundCount > 0)
 }
