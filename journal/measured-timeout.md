@@ -48,7 +48,8 @@ and the next round had no quorum. Failed rounds in 32 seeds of 12 slots, with 30
 | both | 3 | 8 |
 
 The latest sample was rejected, because it lets an outage stretch the next timeouts, and three recovery tests then missed their limits.
-Liars can stretch the commit wait: three in a row that withhold the commit certificate cost 612 ms instead of 418. The process run was not repeated.
+Liars can stretch the commit wait: three in a row that withhold the commit certificate cost 612 ms instead of 418. With that rule, one run of `slowdown-network-abrupt` on 30 processes of a busy host
+still replaced two coordinators at the step. 4 of its 100 slots were late, and the longest wait was 1,283 ms.
 
 ## What remains
 

@@ -10,6 +10,7 @@
 | `LossOfEveryAnchorCopyCostsOneAudit` | New. It drops every copy, as the test of citations did. The member audits once, and no wait reaches 80 ms. |
 | `LinksLostOnBothSidesOfRoundStartCostNoSlot` | It cut the links around the slot's start, 200 ms after the round's. It counts from the opening. |
 | `SlownessThatAllMembersMeasureDeposesNoCoordinator` | It has both leads, fourfold round trips and syncs of 200 ms. Sixfold round trips are `KnownIssueRoundsFailBeyondCapacity`. |
+| `scenarios/slow-network-with-lead.json` | New. One run of 150 s with 7 members broke no promise, and its longest gap was 19.5 s of the allowed 45. |
 | the CLI's operator tests | They use version 2 with a lead, except the upgrade, the replacement of a member, and the refusals of version 1. |
 
 ## Findings without a change
