@@ -117,5 +117,5 @@ func CheckParameters(parameters protocol.Parameters, maxRoundTrip time.Duration)
 		return fmt.Errorf("epoch_length=%d, expected at most %d, which is 7 days at a period of %s: changes and key rotations take up to two epochs",
 			parameters.EpochLength, maxEpochLength, period)
 	}
-	return checkSealWindow(parameters)
+	return CheckSealWindow(parameters)
 }

@@ -29,17 +29,12 @@ func ComputeSupportedRoundTrip(parameters protocol.Parameters) time.Duration {
 	return min(parameters.GetMaxRoundTrip(), ComputeMaxRoundTrip(parameters))
 }
 
-// checkSealWindow returns nil unless parameters turn gateways on and leave a leader too little time to seal.
-func checkSealWindow(parameters protocol.Parameters) error {
-	// storageTime is a shard's sync and the storers' signatures.
-	const storageTime = 20 * time.Millisecond
-	period, roundTrip := parameters.GetPeriod(), parameters.GetMaxRoundTrip()
-	// The certificate takes one trip to the leader, and the seal one to the members, before the recording batch opens.
-	window := time.Duration(parameters.SealLag)*period - parameters.GetRoundLead() - roundTrip
-	// A leader collects for up to 0.4 periods, and disperses for as long.
-	if required := period*4/5 + roundTrip + storageTime; parameters.HasGateway() && window < required {
+// CheckSealWindow returns nil unless parameters turn gateways on and leave a leader too little time to seal.
+func CheckSealWindow(parameters protocol.Parameters) error {
+	schedule := parameters.ComputeSealSchedule()
+	if required := schedule.Window - schedule.MaxCollection + schedule.MinCollection; parameters.HasGateway() && schedule.Window < required {
 		return fmt.Errorf("seal window is %s with seal_lag=%d round_lead_ms=%d max_round_trip_ms=%d, expected at least %s for max_batch_mib=%d: choose a shorter lead, a longer period or, at genesis, a higher seal lag",
-			window, parameters.SealLag, parameters.RoundLeadMillis, parameters.MaxRoundTripMillis, required, parameters.MaxBatchMiB)
+			schedule.Window, parameters.SealLag, parameters.RoundLeadMillis, parameters.MaxRoundTripMillis, required, parameters.MaxBatchMiB)
 	}
 	return nil
 }

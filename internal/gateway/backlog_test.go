@@ -50,3 +50,22 @@ func TestBacklogDrainsIfRunsReachMostLeadersLate(t *testing.T) {
 		c.checkStreams()
 	})
 }
+
+func TestEntriesBecomeFinalIfEveryRunExceedsMinimumCollectionTime(t *testing.T) {
+	delayRuns := func(route peer.Route, handler peer.Handler) peer.Handler {
+		return func(ctx context.Context, request *peer.Request) ([]byte, error) {
+			if route == peer.PutRun {
+				channels.WaitForDelay(ctx, period/2)
+			}
+			return handler(ctx, request)
+		}
+	}
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		for _, f := range c.firms {
+			f.config.Testing.WrapHandler = delayRuns
+		}
+		c.startAndWait(c.firms...)
+		c.postForPeriods(4)
+		c.checkStreams()
+	})
+}

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"laketon.example/laketon/internal/channels"
 	"laketon.example/laketon/internal/gateway/chain"
@@ -18,19 +20,77 @@ import (
 // collection holds the runs for one batch. It is safe for concurrent use.
 type collection struct {
 	batch *chain.Batch
+	// capacity is the size limit of the content in bytes.
+	capacity int
+	// senderFinished is signaled when a member leaves awaited.
+	senderFinished chan struct{}
 	// complete is closed once every member's run has arrived, and closed once runs holds only the included ones.
 	complete, closed chan struct{}
 
 	mutex   sync.Mutex
 	senders map[protocol.MemberID]bool
+	// awaited holds the members whose runs are in transit, or were slow in the leader's previous batch and have not begun to arrive.
+	awaited map[protocol.MemberID]bool
+	// slowSenders holds the members whose runs began to arrive after the minimum collection time.
+	slowSenders map[protocol.MemberID]bool
 	// largeRunSize is the total size of the admitted runs that exceed an equal share of the batch.
 	largeRunSize int
 	runs         []*entry.Run
 	isClosed     bool
 }
 
-func newCollection(batch *chain.Batch) *collection {
-	return &collection{batch: batch, complete: make(chan struct{}), closed: make(chan struct{}), senders: map[protocol.MemberID]bool{}}
+func newCollection(batch *chain.Batch, capacity int, awaited []protocol.MemberID) *collection {
+	created := &collection{
+		batch: batch, capacity: capacity, senderFinished: make(chan struct{}, 1), complete: make(chan struct{}), closed: make(chan struct{}),
+		senders: map[protocol.MemberID]bool{}, awaited: map[protocol.MemberID]bool{}, slowSenders: map[protocol.MemberID]bool{},
+	}
+	for _, member := range awaited {
+		created.awaited[member] = true
+	}
+	return created
+}
+
+// listSlowSenders accepts a nil collection.
+func (collection *collection) listSlowSenders() []protocol.MemberID {
+	if collection == nil {
+		return nil
+	}
+	collection.mutex.Lock()
+	defer collection.mutex.Unlock()
+	return slices.Collect(maps.Keys(collection.slowSenders))
+}
+
+// waitForRuns returns once a run has had time to cross the network's stated round trip and no member is awaited.
+// Faulty members can always be awaited, so that wait takes at most half of the seal window's slack.
+func (collection *collection) waitForRuns(ctx context.Context) {
+	batch, schedule := collection.batch, collection.batch.Parameters.ComputeSealSchedule()
+	// The certificate can reach a sender one trip after the leader, and its run takes another.
+	duration := max(schedule.MinCollection, min(schedule.MinCollection/2+batch.Parameters.GetMaxRoundTrip(), schedule.MaxCollection))
+	ctx, cancel := context.WithDeadline(ctx, batch.ReceivedAt.Add(max(duration, (duration+schedule.MaxCollection)/2)))
+	defer cancel()
+	select {
+	case <-ctx.Done():
+	case <-collection.complete:
+		return
+	case <-time.After(time.Until(batch.ReceivedAt.Add(duration))):
+	}
+	for collection.hasAwaitedSender() && ctx.Err() == nil {
+		channels.WaitForSignal(ctx, collection.senderFinished)
+	}
+}
+
+func (collection *collection) hasAwaitedSender() bool {
+	collection.mutex.Lock()
+	defer collection.mutex.Unlock()
+	return len(collection.awaited) > 0
+}
+
+// finishSender records that the admitted run of sender has been added or has failed.
+func (collection *collection) finishSender(sender protocol.MemberID) {
+	collection.mutex.Lock()
+	defer collection.mutex.Unlock()
+	delete(collection.awaited, sender)
+	channels.SendSignal(collection.senderFinished)
 }
 
 // admitRun returns nil if the leader should read a run of size bytes from sender. It thus reads at most two batches' worth.
@@ -39,6 +99,9 @@ func (collection *collection) admitRun(sender protocol.MemberID, size int) error
 	defer collection.mutex.Unlock()
 	maxBatchSize := collection.batch.Parameters.GetMaxBatchBytes()
 	equalShare := maxBatchSize / collection.batch.Verifier.GetMemberCount()
+	if time.Since(collection.batch.ReceivedAt) >= collection.batch.Parameters.ComputeSealSchedule().MinCollection {
+		collection.slowSenders[sender] = true
+	}
 	switch maxSize := max(equalShare, min(stream.ComputeMaxRunSize(maxBatchSize), maxBatchSize-collection.largeRunSize)); {
 	case collection.isClosed:
 		return peer.ErrLateRun
@@ -49,7 +112,7 @@ func (collection *collection) admitRun(sender protocol.MemberID, size int) error
 	case size > equalShare:
 		collection.largeRunSize += size
 	}
-	collection.senders[sender] = true
+	collection.senders[sender], collection.awaited[sender] = true, true
 	return nil
 }
 
@@ -78,9 +141,12 @@ func (collection *collection) buildContent(capacity int) []byte {
 	return bytes.Join(encoded, nil)
 }
 
-// waitForInclusion returns nil once run is in the content.
+// waitForInclusion returns nil once run is certain to fit the content. For an equal share that is at once,
+// so that a distant sender has the answer before it builds its next run.
 func (collection *collection) waitForInclusion(ctx context.Context, run *entry.Run) error {
-	if !channels.WaitForSignal(ctx, collection.closed) {
+	if len(run.Encoded) <= collection.capacity/collection.batch.Verifier.GetMemberCount() {
+		return nil
+	} else if !channels.WaitForSignal(ctx, collection.closed) {
 		return ctx.Err()
 	} else if !slices.Contains(collection.runs, run) {
 		return fmt.Errorf("batch %d has no room for a run of %d bytes", collection.batch.Number, len(run.Encoded))

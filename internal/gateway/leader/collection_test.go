@@ -15,7 +15,7 @@ func TestFloodOfLargeRunsLeavesEqualShare(t *testing.T) {
 	const memberCount, maxBatchSize = 8, 1 << 20
 	parameters := protocol.GetDefaultParameters().UpgradeFormat(80)
 	parameters.MaxBatchMiB = 1
-	runs := newCollection(&chain.Batch{Verifier: testnet.New(memberCount, 1, parameters).Verifier, Parameters: parameters})
+	runs := newCollection(&chain.Batch{Verifier: testnet.New(memberCount, 1, parameters).Verifier, Parameters: parameters}, maxBatchSize, nil)
 	require.ErrorContains(t, runs.admitRun(0, maxBatchSize/4+1), "expected at most 262144")
 	for member := range protocol.MemberID(4) {
 		require.NoError(t, runs.admitRun(member, maxBatchSize/4))

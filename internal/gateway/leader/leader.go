@@ -16,12 +16,6 @@ import (
 	"laketon.example/laketon/internal/gateway/stream"
 )
 
-// The time to collect runs, and the time to upload the shards, in periods.
-const (
-	collectionPeriods = 0.4
-	dispersalPeriods  = 0.4
-)
-
 // Leader is safe for concurrent use.
 type Leader struct {
 	*core.Services
@@ -29,6 +23,8 @@ type Leader struct {
 
 	mutex       sync.Mutex
 	collections map[uint64]*collection
+	// latest is the collection that started last, or nil.
+	latest *collection
 }
 
 // NewLeader returns a leader that serves the route of runs. alterProposal is nil, except to test a faulty leader.
@@ -59,8 +55,8 @@ func (leader *Leader) waitForCollection(ctx context.Context, number uint64) (*co
 	defer leader.mutex.Unlock()
 	if leader.collections[number] == nil {
 		maps.DeleteFunc(leader.collections, func(_ uint64, held *collection) bool { return !leader.Chain.IsOpen(held.batch) })
-		started := newCollection(batch)
-		leader.collections[number] = started
+		started := newCollection(batch, leader.computeCapacity(batch), leader.latest.listSlowSenders())
+		leader.collections[number], leader.latest = started, started
 		leader.Goroutines.Go(func() {
 			if err := leader.leadBatch(started); err != nil {
 				leader.ReportFailure(core.OperationLead, fmt.Errorf("batch=%d: %w", number, err))
@@ -78,6 +74,7 @@ func (leader *Leader) handleRun(ctx context.Context, request *peer.Request) ([]b
 	if err := collection.admitRun(request.Sender, request.BodySize); err != nil {
 		return nil, err
 	}
+	defer collection.finishSender(request.Sender)
 	encoded, err := request.ReadBody(request.BodySize)
 	if err != nil {
 		return nil, err
@@ -98,17 +95,13 @@ func (leader *Leader) leadBatch(collection *collection) error {
 	batch := collection.batch
 	ctx, cancel := context.WithTimeout(leader.Lifetime, batch.GetRequestTimeout())
 	defer cancel()
-	select {
-	case <-ctx.Done():
-	case <-collection.complete:
-	case <-time.After(time.Duration(collectionPeriods*float64(batch.Parameters.GetPeriod())) - time.Since(batch.ReceivedAt)):
-	}
+	collection.waitForRuns(ctx)
 	state, err := leader.WaitForState(ctx, batch)
 	if err != nil {
 		collection.buildContent(0)
 		return err
 	}
-	proposal := newProposal(batch, state, collection.buildContent(leader.computeCapacity(batch)))
+	proposal := newProposal(batch, state, collection.buildContent(collection.capacity))
 	if leader.alterProposal != nil {
 		leader.alterProposal(proposal)
 	}
@@ -128,7 +121,7 @@ func (leader *Leader) leadBatch(collection *collection) error {
 
 // computeCapacity returns the size of the content whose shards the uplink carries in time. The largest entry always fits.
 func (leader *Leader) computeCapacity(batch *chain.Batch) int {
-	uploadSize := leader.UploadBytesPerSecond * dispersalPeriods * batch.Parameters.GetPeriod().Seconds()
+	uploadSize := leader.UploadBytesPerSecond * batch.Parameters.ComputeSealSchedule().Upload.Seconds()
 	contentSize := uploadSize * float64(batch.Code.DataCount) / float64(batch.Code.ShardCount-1)
 	return max(entry.RunOverhead+entry.MaxSize, int(min(contentSize, float64(batch.Parameters.GetMaxBatchBytes()))))
 }

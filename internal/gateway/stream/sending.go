@@ -49,6 +49,10 @@ type sentRun struct {
 	reply                             Reply
 }
 
+func (run sentRun) mayBeIncluded() bool {
+	return run.reply == ReplyAccepted || run.reply == ReplyPending
+}
+
 // SendWindow chooses the part of a member's queue for each run. Its choices affect only latency and bandwidth,
 // because the cursor rule discards repeated entries and runs after a gap. The zero value is ready for use.
 type SendWindow struct {
@@ -85,10 +89,15 @@ func (window *SendWindow) SelectEntries(batch, appliedBatch, cursor uint64, pend
 
 func (window *SendWindow) decideRuns(appliedBatch, cursor uint64) {
 	for ; len(window.undecided) > 0 && window.undecided[0].batch <= appliedBatch; window.undecided = window.undecided[1:] {
-		if window.overlapCount = max(0, window.overlapCount-1); window.undecided[0].endSequence > cursor {
+		run := window.undecided[0]
+		if run.firstSequence > cursor {
+			continue // The failure of an earlier run left a gap, so this one says nothing about its leader or its size.
+		}
+		// A refusal is known in time for the next run. Only a failure after an acceptance needs overlap.
+		if window.overlapCount = max(0, window.overlapCount-1); run.endSequence > cursor && run.mayBeIncluded() {
 			window.overlapCount = failureWindow
 		}
-		window.updateCongestionLimit(window.undecided[0], cursor)
+		window.updateCongestionLimit(run, cursor)
 	}
 }
 
@@ -107,7 +116,7 @@ func (window *SendWindow) updateCongestionLimit(run sentRun, cursor uint64) {
 // predictCursor returns the cursor after the undecided runs, if their leaders include those that they have not refused.
 func (window *SendWindow) predictCursor(cursor uint64) uint64 {
 	for _, run := range window.undecided {
-		if (run.reply == ReplyAccepted || run.reply == ReplyPending) && run.firstSequence <= cursor {
+		if run.mayBeIncluded() && run.firstSequence <= cursor {
 			cursor = max(cursor, run.endSequence)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"laketon.example/laketon/internal/config"
 	"laketon.example/laketon/internal/lab/gatewayadversary"
 )
 
@@ -28,7 +29,7 @@ func (b *planBuilder) resolveGateways() error {
 	}
 	b.plan.Gateways = new(*gateways)
 	b.plan.Gateways.EntriesPerSecond *= float64(b.plan.MemberCount) / float64(b.scenario.MemberCount)
-	return gatewayadversary.ValidateBehaviours(gateways.Behaviours)
+	return errors.Join(config.CheckSealWindow(b.plan.Parameters), gatewayadversary.ValidateBehaviours(gateways.Behaviours))
 }
 
 // partitionsGateways reports whether a partition must apply to gateways, which filter no packets themselves.
