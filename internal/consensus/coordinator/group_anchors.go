@@ -34,6 +34,11 @@ func (c *Coordinator) HandleAnchor(sender *local.Peer, message *wire.Anchor, sen
 	c.bundler.hasArrival = true
 }
 
+// lacksRoundAnchor reports whether held has no anchor that was sent in the current attempt. An early one may have expired.
+func (pool *anchorPool) lacksRoundAnchor(held *submission) bool {
+	return !pool.isCurrent(held) || held.isEarly
+}
+
 // SendBundle sends the coordinator the valid anchors of this collector's group that are due.
 func (c *Coordinator) SendBundle() {
 	m, b := c.member, &c.bundler
@@ -43,10 +48,9 @@ func (c *Coordinator) SendBundle() {
 	if b.attempt != m.GetProgress() {
 		b.attempt, b.phase, b.unsent, b.hasArrival = m.GetProgress(), b.newPhase(), nil, true
 	}
-	isUnusable := func(held *submission) bool { return !c.isCurrent(held) || held.isEarly }
 	if b.hasArrival {
 		for _, peer := range c.topology.ListGroup() {
-			if held := c.submissions.GetState(peer); !isUnusable(held) && !b.phase.senders.Contains(peer.Index) {
+			if held := c.submissions.GetState(peer); !c.lacksRoundAnchor(held) && !b.phase.senders.Contains(peer.Index) {
 				b.phase.addSender(peer)
 				b.unsent = append(b.unsent, held)
 			}
@@ -56,9 +60,9 @@ func (c *Coordinator) SendBundle() {
 		return
 	}
 	var anchors []wire.Anchor
-	b.unsent = slices.DeleteFunc(b.unsent, isUnusable)
+	b.unsent = slices.DeleteFunc(b.unsent, c.lacksRoundAnchor)
 	c.verifySubmissions(b.unsent, nil)
-	for _, held := range slices.DeleteFunc(b.unsent, isUnusable) {
+	for _, held := range slices.DeleteFunc(b.unsent, c.lacksRoundAnchor) {
 		// The sender's availability is verified only if this member has none for the seal.
 		anchors = append(anchors, wire.Anchor{Anchor: *held.anchor, Availability: cmp.Or(c.payload.Seals.FindCitedAvailability(held.anchor), held.availability)})
 	}
@@ -103,7 +107,7 @@ func (pool *anchorPool) readBundle(bundle receivedBundle) {
 	listed := protocol.NewBitmap(len(m.Members))
 	for position := range anchors {
 		message := &anchors[position]
-		if index, isMember := m.Verifier.MemberSet.FindIndex(message.Member); isMember && !listed.Contains(index) && !pool.isCurrent(pool.submissions.GetState(m.Members[index])) {
+		if index, isMember := m.Verifier.MemberSet.FindIndex(message.Member); isMember && !listed.Contains(index) && pool.lacksRoundAnchor(pool.submissions.GetState(m.Members[index])) {
 			listed.Add(index)
 			added = append(added, &submission{peer: m.Members[index], anchor: &message.Anchor, availability: message.Availability, receivedAt: m.Now.Monotonic})
 		}
