@@ -133,6 +133,24 @@ func TestCollectorsRequestLostVotes(t *testing.T) {
 	require.NotEmpty(t, isSent)
 }
 
+func TestOnlySilentMembersRefuseTimeRequests(t *testing.T) {
+	t.Parallel()
+	scenario := newGroupedScenario(7)
+	scenario.LiarCount, scenario.Behaviours = protocol.ComputeFaultLimit(groupedMemberCount), []string{"silence"}
+	s, refusalCounts := New(scenario), make(map[bool]int)
+	s.onTimeRequest = func(m *member, _ time.Duration, isAnswered bool) {
+		if !isAnswered {
+			refusalCounts[m.isLiar]++
+		}
+	}
+	s.runFor(8 * time.Second)
+	requireNoViolation(t, s)
+	require.Positive(t, refusalCounts[true])
+	require.Positive(t, s.counts["receipt"])
+	require.Zero(t, refusalCounts[false])
+	require.Zero(t, s.counts["refused time request"])
+}
+
 func TestMisstatedSitesCostNoSlot(t *testing.T) {
 	t.Parallel()
 	scenario := newGroupedScenario(5)

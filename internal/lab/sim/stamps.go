@@ -72,7 +72,11 @@ func (clients *stampClients) expireRequest(request *stampRequest, timeout time.D
 	if s.onTimeRequest != nil {
 		s.onTimeRequest(p.member, timeout, false)
 	}
-	if s.counts["refused time request"]++; isAnswerRequired {
+	// A silent liar sends no stamp root, so it refuses every request of its own clients.
+	if p.isHonest() {
+		s.counts["refused time request"]++
+	}
+	if isAnswerRequired {
 		s.reportViolation(PropertyStamp, "member=%d has no receipt after timeout=%s and %d further batches",
 			p.id, timeout, s.oracle.getCommittedCount()-request.committedCount)
 	}
