@@ -66,7 +66,7 @@ func (r *runner) deriveGenesis() *document.Genesis {
 	}
 	sitesByName := make(map[string]string)
 	if r.Plan.Parameters.Format != protocol.FormatV1 {
-		for index, site := range r.Plan.Sites {
+		for index, site := range r.Plan.StatedSites {
 			sitesByName[members[index].Name] = site
 		}
 	}

@@ -49,10 +49,10 @@ type Plan struct {
 	Parameters             protocol.Parameters
 	Setup
 	Layout Layout
-	// Sites holds the name of each member's site by id, or nothing.
-	Sites  []string
-	Routes []Route
-	Bursts wan.Bursts
+	// Sites holds the name of each member's site by id, or nothing. StatedSites holds those in the genesis.
+	Sites, StatedSites []string
+	Routes             []Route
+	Bursts             wan.Bursts
 	// Occurrences is in ascending order of Begin.
 	Occurrences  []Occurrence
 	Load         load.Config
@@ -90,7 +90,7 @@ func (scenario *Scenario) BuildPlan(overrides Overrides) (*Plan, error) {
 		Setup:       Setup{Seed: cmp.Or(overrides.Seed, scenario.Seed), Behaviours: scenario.Liars.Behaviours, FloodRate: scenario.Liars.FloodRate},
 	}
 	b := &planBuilder{scenario: scenario, overrides: overrides, plan: plan, timeScale: float64(plan.Duration) / float64(scenario.Duration)}
-	for _, step := range []func() error{b.validateSettings, b.resolveGroups, b.resolveNetwork, b.resolveRoutes, b.resolveParameters, b.resolveTimeline, b.resolveDisks, b.resolveSigners, b.resolveGateways, b.resolveClients} {
+	for _, step := range []func() error{b.validateSettings, b.resolveGroups, b.resolveStatedSites, b.resolveNetwork, b.resolveRoutes, b.resolveParameters, b.resolveTimeline, b.resolveDisks, b.resolveSigners, b.resolveGateways, b.resolveClients} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("scenario %s: %w", scenario.Name, err)
 		}

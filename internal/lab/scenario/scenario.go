@@ -57,6 +57,8 @@ type Liars struct {
 	IsDead bool `json:"dead"`
 	// FloodRate is in frames per second for each liar. 0 selects the adversary's default.
 	FloodRate int `json:"flood_rate"`
+	// MisstatesSite lists each liar in the genesis under the site that follows its real one.
+	MisstatesSite bool `json:"misstate_site"`
 }
 
 // Clock is a wall clock error that is present from the first start. Its fields are those of a clock step.

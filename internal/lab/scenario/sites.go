@@ -118,3 +118,18 @@ func (b *planBuilder) resolveParameters() error {
 	}
 	return parameters.Validate()
 }
+
+// resolveStatedSites follows resolveSites.
+func (b *planBuilder) resolveStatedSites() error {
+	plan, names := b.plan, b.plan.Layout.Names
+	if plan.StatedSites = slices.Clone(plan.Sites); !b.scenario.Liars.MisstatesSite {
+		return nil
+	}
+	if len(names) < 2 || len(plan.Sites) == 0 {
+		return fmt.Errorf("liars.misstate_site=true with siteCount=%d, expected at least 2", len(names))
+	}
+	for _, id := range plan.Liars {
+		plan.StatedSites[id] = names[(slices.Index(names, plan.Sites[id])+1)%len(names)]
+	}
+	return nil
+}
