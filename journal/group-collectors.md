@@ -59,6 +59,22 @@ and the coordinator handled 2,528 frames. The highest count of one node in one s
 At 3,000 healthy members, all 4 measured slots were served at 33 / 43 ms. The simulation took 17 minutes and over 20 GB. A member handled 54 frames, a collector 1,542
 and the coordinator 7,024, because most members were sending their anchors directly. They had probably fallen back during the start; that was not traced.
 
+## Sums and evidence
+
+Sums stay outside the evidence table. An honest collector stores each vote that it adds, and a receiver uses a sum only to form a certificate, which is evidence.
+What remains is a vote that only Byzantine collectors received and that no certificate contains. It changes no honest decision, and they could hide it by sending nothing.
+`TestVoteInSumIsProvedOnlyByItselfOrInCertificate` has both sides.
+
+This is a choice, not an impossibility. Treating sums like redundant certificates would prove that vote. By reasoning, not measurement: a collector at 1,000 members gets 118 sums a slot,
+an honest one can exceed the 4 unverified entries of a round and would be throttled, and a failed round would cost a pairing and a claim for each sum.
+
+## A second reading of the bundles
+
+A coordinator ignored a bundled anchor while it held an early anchor of that member for the same attempt, even an expired one, whereas a direct anchor replaced it.
+The member then counted only after its fallback. Both now follow one rule. This was found by reading; no run showed it.
+
+The simulator's many refused time requests with a silent third were those of the silent members' own clients. It now counts only honest members' refusals.
+
 ## Rejected
 
 | Option | Why |
@@ -75,4 +91,5 @@ and the coordinator 7,024, because most members were sending their anchors direc
 - With `f` liars, all collectors of a group lie in about one epoch of 729. The members then fall back to the coordinator, which can cost one slot, or two if anchors fall back separately.
 - Sums from the impaired members' groups come in several steps, so a collector at six sites receives 185 a slot, against 26 in three regions.
 - A single group of 300 still searches all 300 shares for forgers.
+- Members bypass their collectors for 32 periods or more after any late proposal, also one that a dead coordinator or the start has caused.
 - A chained anchor, and any anchor of a retry, goes directly to the coordinator.
