@@ -84,6 +84,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [One rule for stale answers](stale-answers.md)
 - [Availability certificates](availability-certificates.md)
 - [The gateway process](gateway-process.md)
+- [Exactly once with two gateways, a leaver, and lost data](gateway-exactly-once.md)
 
 ## Measurements
 

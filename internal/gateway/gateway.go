@@ -281,6 +281,6 @@ func (gateway *gateway) passFence(ctx context.Context) {
 		return
 	}
 	if gateway.FenceBatch.Store(fenceBatch); gateway.Batches.WaitForBatch(ctx, fenceBatch) == nil {
-		gateway.Logger.Info("gateway has caught up", "member", gateway.Member, "state", gateway.GetState(), "applied_batch", fenceBatch)
+		gateway.Logger.Info("gateway has caught up", "member", gateway.Member, "state", gateway.GetState(), "applied_batch", gateway.Batches.GetAppliedBatch())
 	}
 }

@@ -1,7 +1,10 @@
 package gateway_test
 
 import (
+	"context"
 	"fmt"
+	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,5 +67,22 @@ func TestStreamStartsAtApprovedChangeAndContinuesAcrossHandovers(t *testing.T) {
 		require.Equal(c, uint64(13), batches[0].Batch)
 		require.NotEmpty(c, joiner.acknowledged)
 		rotated.checkProofs(batches)
+	})
+}
+
+func TestSilentBootstrapAddressesDoNotDelayOthers(t *testing.T) {
+	runCluster(t, clusterOptions{memberCount: 4}, func(c *cluster) {
+		for _, f := range c.firms {
+			f.config.BootstrapAddresses = []string{"silent:1", "silent:2", "silent:3", "silent:4", "silent:5", "peer0:1"}
+			f.config.Testing.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+				if strings.HasPrefix(address, "silent") {
+					<-c.Context().Done()
+				}
+				return c.network.dialAddress(ctx, network, address)
+			}
+		}
+		startTime := time.Now()
+		c.startAndWait(c.firms...)
+		require.Less(c, time.Since(startTime), 10*time.Second, "simulated time, expected less than the handshake timeout")
 	})
 }

@@ -46,9 +46,22 @@ func (node ClientNode) GetMember(ctx context.Context) (protocol.MemberID, error)
 
 // WatchCertificates implements [Node].
 func (node ClientNode) WatchCertificates(ctx context.Context, handleCertificate func(*protocol.LeaderCertificate)) error {
+	member, err := node.GetMember(ctx)
+	if err := errors.Join(err, node.FollowHandovers(ctx)); err != nil {
+		return err
+	}
+	// A watch starts at the next certificate, which the node of a member that has left never receives.
+	trust := node.GetTrustStore()
+	if latest := trust.GetLatestVerifier().MemberSet; member < latest.NextMemberID && latest.Number > 0 && latest.FindMember(member) == nil {
+		handleCertificate(&trust.GetHandover(latest.Number).Certificate)
+	}
 	return node.Watch(ctx, client.WatchOptions{}, func(event client.Event) error {
-		if event.Certificate != nil {
-			handleCertificate(event.Certificate.GetDecoded())
+		if event.Certificate == nil {
+			return nil
+		}
+		certificate, latest := event.Certificate.GetDecoded(), trust.GetLatestVerifier()
+		if handleCertificate(certificate); certificate.Header.MemberSetHash == latest.MemberSetHash && latest.IsHandover(&certificate.Header) {
+			_ = node.FollowHandovers(ctx) // A leaver needs the next set to serve joiners. For others, the next certificate repeats this.
 		}
 		return nil
 	})

@@ -27,16 +27,20 @@ const (
 // RunGossip exchanges records, and keeps a connection to every known gateway so that a leader needs no handshakes, until ctx ends.
 func (network *Network) RunGossip(ctx context.Context) {
 	var calls sync.WaitGroup
-	var isBootstrapping atomic.Bool
+	// An address that accepts connections but does not answer must not delay the others.
+	addresses, isBootstrapping := network.options.BootstrapAddresses, make([]atomic.Bool, len(network.options.BootstrapAddresses))
 	defer calls.Wait()
 	for delay := time.Duration(0); ctx.Err() == nil; {
 		records := network.directory.listRecords()
 		rand.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
-		if addresses := network.options.BootstrapAddresses; len(addresses) > 0 && network.needsBootstrap() && !isBootstrapping.Swap(true) {
-			calls.Go(func() {
-				defer isBootstrapping.Store(false)
-				network.exchangeWithAddress(ctx, addresses[rand.IntN(len(addresses))], records)
-			})
+		for _, index := range rand.Perm(len(addresses)) {
+			if network.needsBootstrap() && !isBootstrapping[index].Swap(true) {
+				calls.Go(func() {
+					defer isBootstrapping[index].Store(false)
+					network.exchangeWithAddress(ctx, addresses[index], records)
+				})
+				break
+			}
 		}
 		for index, record := range records {
 			link := network.getLink(record.Member)
