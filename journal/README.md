@@ -107,6 +107,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 
 ## Code and tests
 
+- [RFC 3161, directories of bundles, and kept approvals](operator-tools.md)
 - [The simulator and its mutation check](simulator.md)
 - [A simulator that sees loss, CPU time and timed attacks](simulated-network-and-attacks.md)
 - [The fault lab](fault-lab.md)

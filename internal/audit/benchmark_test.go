@@ -3,7 +3,10 @@ package audit
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -16,6 +19,7 @@ import (
 
 	"laketon.example/laketon/internal/protocol"
 	"laketon.example/laketon/internal/protocol/codec"
+	"laketon.example/laketon/internal/protocol/document"
 	"laketon.example/laketon/internal/signer"
 )
 
@@ -110,12 +114,46 @@ func BenchmarkSignatures(b *testing.B) {
 func BenchmarkCheckpoint(b *testing.B) {
 	const batchCount = 1_000_000
 	s := newFastSigner(b)
+	bundle, last := s.buildUnsignedBundle(b, batchCount)
+	s.measureAudit(b, bundle, batchCount, Options{Checkpoint: new(last.ComputeHash())})
+}
+
+func (s *fastSigner) buildUnsignedBundle(b *testing.B, batchCount int) ([]byte, *protocol.Header) {
 	header := s.verifier.BuildGenesisHeader()
 	bundle := s.buildBundle(b, batchCount, func(int) *protocol.LeaderCertificate {
 		header = s.buildHeader(header)
 		return &protocol.LeaderCertificate{Header: *header, Signers: protocol.NewBitmap(benchmarkMemberCount)}
 	})
-	s.measureAudit(b, bundle, batchCount, Options{Checkpoint: new(header.ComputeHash())})
+	return bundle, header
+}
+
+// BenchmarkDirectory reads a million headers from one file. The exported history proof is not checked.
+func BenchmarkDirectory(b *testing.B) {
+	const batchCount = 1_000_000
+	s, path := newFastSigner(b), b.TempDir()
+	bundle, last := s.buildUnsignedBundle(b, batchCount)
+	require.NoError(b, os.WriteFile(filepath.Join(path, "1.bundle"), bundle, 0o600))
+	prepareExport := func(b *testing.B, request document.ExportRequest) *Export {
+		directory, err := OpenDirectory(path)
+		require.NoError(b, err)
+		export, err := directory.PrepareExport(b.Context(), request)
+		require.NoError(b, err)
+		return export
+	}
+	b.Run("audit", func(b *testing.B) {
+		for b.Loop() {
+			reader, writer := io.Pipe()
+			export := prepareExport(b, document.ExportRequest{})
+			go func() { writer.CloseWithError(export.WriteBundle(writer)) }()
+			_, err := VerifyBundle(b.Context(), s.trust, reader, Options{Checkpoint: new(last.ComputeHash())})
+			require.NoError(b, err)
+		}
+	})
+	b.Run("export-one-batch", func(b *testing.B) {
+		for b.Loop() {
+			require.NoError(b, prepareExport(b, document.ExportRequest{FromBatch: batchCount / 3, ToBatch: batchCount / 3}).WriteBundle(io.Discard))
+		}
+	})
 }
 
 // BenchmarkOneCertificate decodes and verifies certificates singly, each with other signers.

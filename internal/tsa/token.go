@@ -72,8 +72,11 @@ func ParseToken(data []byte) (*Token, error) {
 		return nil, fmt.Errorf("expected a JSON document or a complete RFC 3161 token: %w", err)
 	}
 	parse := timestamp.ParseResponse
-	if outer.First.Tag == asn1.TagOID {
+	switch outer.First.Tag {
+	case asn1.TagOID:
 		parse = timestamp.Parse
+	case asn1.TagInteger:
+		return nil, errors.New("the file begins like a time-stamp request, expected the authority's response")
 	}
 	parsed, err := parse(data)
 	if err != nil {
