@@ -142,7 +142,7 @@ func newService(config Config, applicantKey *protocol.PublicKey) (*Service, erro
 			return protocol.Signature{}, false
 		},
 		ArchiveChange: func(change *protocol.ApprovedChange) {
-			if err := archiveChange(settings.DataDirectory, change); err != nil {
+			if err := archiveChange(config.StateFiles, settings.DataDirectory, change); err != nil {
 				config.Logger.Error("the approvals of a change are not stored; copy them from another member", "change", change.ComputeHash(), "error", err)
 			}
 		},
